@@ -1,0 +1,65 @@
+// Package sqlstate defines the error that a SQL client receives.
+package sqlstate
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code is a five-character SQLSTATE.
+type Code string
+
+// Error holds the fields of a PostgreSQL ErrorResponse or NoticeResponse.
+type Error struct {
+	Severity   string // Empty means ERROR.
+	Code       Code
+	Message    string
+	Detail     string
+	Hint       string
+	Position   int // One-based character offset into the statement; 0 if unknown.
+	Where      string
+	Schema     string
+	Table      string
+	Column     string
+	DataType   string
+	Constraint string
+	Routine    string
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s (SQLSTATE %s)", e.Message, e.Code) }
+
+// Errorf returns an error with the given code and a formatted message.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// Unsupportedf returns the error for valid PostgreSQL that is not implemented. The arguments name the feature.
+func Unsupportedf(format string, args ...any) *Error {
+	return Errorf(FeatureNotSupported, "%s is not supported", fmt.Sprintf(format, args...))
+}
+
+// WithDetail sets the detail field and returns e.
+func (e *Error) WithDetail(format string, args ...any) *Error {
+	e.Detail = fmt.Sprintf(format, args...)
+	return e
+}
+
+// WithHint sets the hint field and returns e.
+func (e *Error) WithHint(format string, args ...any) *Error {
+	e.Hint = fmt.Sprintf(format, args...)
+	return e
+}
+
+// Convert returns the *Error in err's chain, or an internal error that holds err's text.
+func Convert(err error) *Error {
+	if sqlError, ok := errors.AsType[*Error](err); ok {
+		return sqlError
+	}
+	return &Error{Code: InternalError, Message: err.Error()}
+}
+
+// HasCode reports whether err's chain holds an *Error with the given code.
+func HasCode(err error, code Code) bool {
+	sqlError, ok := errors.AsType[*Error](err)
+	return ok && sqlError.Code == code
+}
