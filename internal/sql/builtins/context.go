@@ -1,0 +1,51 @@
+package builtins
+
+import (
+	"time"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// Context is the state of one execution that functions can reach. It is not safe for concurrent use.
+type Context struct {
+	types.Settings
+	StatementTime int64 // A timestamptz (see types.TimestampFromTime).
+	Session       Session
+	Sequences     Sequences
+	// Host is the executor's environment, for functions that other packages define. Built-ins never read it.
+	Host any
+}
+
+// Session is what functions need from the client's session.
+type Session interface {
+	GetDatabaseName() string
+	GetUserName() string
+	GetBackendPID() int32
+	// GetSetting returns a run-time parameter as SHOW prints it, or false if there is none with that name.
+	GetSetting(name string) (string, bool)
+	// SetSetting is set_config: it returns the new value as SHOW prints it.
+	SetSetting(name, value string, isLocal bool) (string, error)
+	// Sleep returns early, with an error, if the statement is canceled.
+	Sleep(duration time.Duration) error
+	// AcquireAdvisoryLock reports whether the lock was granted. With wait set, it returns true or an error.
+	AcquireAdvisoryLock(lock AdvisoryLock, wait bool) (bool, error)
+	// ReleaseAdvisoryLock releases a session-level lock once, and reports whether the session held it.
+	ReleaseAdvisoryLock(lock AdvisoryLock) (bool, error)
+	ReleaseAllAdvisoryLocks() error
+}
+
+// AdvisoryLock names an advisory lock and the mode in which it is requested.
+type AdvisoryLock struct {
+	Key           int64
+	IsPair        bool // Key is two 32-bit keys, a namespace of its own.
+	IsShared      bool
+	IsTransaction bool // Held until the transaction ends, not until the session releases it.
+}
+
+// Sequences implements the sequence functions. A sequence is identified by its regclass value.
+type Sequences interface {
+	NextValue(sequence types.OID) (int64, error)
+	GetCurrentValue(sequence types.OID) (int64, error)
+	GetLastValue() (int64, error)
+	SetValue(sequence types.OID, value int64, isCalled bool) error
+}

@@ -1,0 +1,200 @@
+// Package types defines SQL values and their types: input and output formats, ordering, hashing, and the
+// encodings of keys and stored values. PostgreSQL 17 with collation C.UTF-8 is the specification.
+package types
+
+import (
+	"math"
+	"strings"
+	"unsafe"
+)
+
+// kind is the physical representation of a Datum. Several SQL types share one.
+type kind uint8
+
+const (
+	kindNull     kind = iota
+	kindInt           // word is the value.
+	kindFloat         // word is the IEEE 754 bits.
+	kindBytes         // pointer and word are a string's data and length.
+	kindNumeric       // word or pointer is the coefficient; extra holds the scale and form.
+	kindInterval      // pointer is an *Interval.
+	kindTimeTZ        // word is the time of day; extra is the zone offset.
+	kindArray         // pointer is an *Array.
+	kindRecord        // pointer is a *Record.
+)
+
+// DatumSize is the size of a Datum in bytes, without the memory that it refers to.
+const DatumSize = int(unsafe.Sizeof(Datum{}))
+
+// Datum is an immutable SQL value. The zero value is NULL. A Datum does not know its SQL type: the caller uses
+// the accessor that belongs to the expression's *Type. Accessors of scalars return the zero value for NULL.
+//
+//	NewBool, Bool          boolean
+//	NewInt, Int            smallint, integer, bigint, oid, xid, reg*; date (days since 2000-01-01);
+//	                       timestamp and timestamptz (microseconds since 2000-01-01 UTC); time (microseconds)
+//	NewFloat, Float        real, double precision; an enum (its label's SortOrder)
+//	NewText, Text, Bytes   text, varchar, char(n), name, "char", unknown, json, bytea, void; uuid (16 bytes);
+//	                       jsonb (a jsonb.Value)
+//	NewArray, Array        arrays, int2vector, oidvector
+//	NewRecord, Record      row types
+//
+// Compare Datums with Type.Compare or Identical, never with ==.
+type Datum struct {
+	pointer unsafe.Pointer
+	word    uint64
+	tag     uint64 // The kind in the low 8 bits, and extra above them.
+}
+
+// Null is the NULL of every type.
+var Null Datum
+
+func (d Datum) getKind() kind { return kind(d.tag) }
+
+func (d Datum) getExtra() int64 { return int64(d.tag) >> 8 }
+
+func makeTag(k kind, extra int64) uint64 { return uint64(extra)<<8 | uint64(k) }
+
+// IsNull reports whether d is NULL.
+func (d Datum) IsNull() bool { return d.tag == 0 }
+
+// NewBool returns a boolean.
+func NewBool(value bool) Datum {
+	if value {
+		return NewInt(1)
+	}
+	return NewInt(0)
+}
+
+// Bool returns a boolean's value, and false for NULL.
+func (d Datum) Bool() bool { return d.word != 0 }
+
+// NewInt returns a value of any type that is represented by an integer.
+func NewInt(value int64) Datum { return Datum{word: uint64(value), tag: uint64(kindInt)} }
+
+// Int returns the value passed to NewInt.
+func (d Datum) Int() int64 { return int64(d.word) }
+
+// NewFloat returns a float. A value of type real must be representable as a float32.
+func NewFloat(value float64) Datum {
+	return Datum{word: math.Float64bits(value), tag: uint64(kindFloat)}
+}
+
+// Float returns the value passed to NewFloat.
+func (d Datum) Float() float64 { return math.Float64frombits(d.word) }
+
+// NewText returns a value of any type that is represented by a byte string.
+func NewText(value string) Datum {
+	if value == "" {
+		return Datum{tag: uint64(kindBytes)}
+	}
+	return Datum{pointer: unsafe.Pointer(unsafe.StringData(value)), word: uint64(len(value)), tag: uint64(kindBytes)}
+}
+
+// NewBytes is NewText without a copy. The caller must never modify value afterwards.
+func NewBytes(value []byte) Datum {
+	return NewText(unsafe.String(unsafe.SliceData(value), len(value)))
+}
+
+// Text returns the value passed to NewText or NewBytes.
+func (d Datum) Text() string { return unsafe.String((*byte)(d.pointer), d.word) }
+
+// Bytes is Text as a read-only slice.
+func (d Datum) Bytes() []byte { return unsafe.Slice((*byte)(d.pointer), d.word) }
+
+// Dimension is the extent of one dimension of an array.
+type Dimension struct {
+	Length     int
+	LowerBound int
+}
+
+// Array is the content of an array value.
+type Array struct {
+	Elements   []Datum     // In row-major order.
+	Dimensions []Dimension // Empty if and only if Elements is empty.
+}
+
+// NewArray returns a one-dimensional array with lower bound 1. It retains elements.
+func NewArray(elements []Datum) Datum { return newLinearArray(elements, 1) }
+
+// NewVector returns an int2vector or oidvector, whose lower bound is 0. It retains elements.
+func NewVector(elements []Datum) Datum { return newLinearArray(elements, 0) }
+
+func newLinearArray(elements []Datum, lowerBound int) Datum {
+	storage := &struct {
+		array      Array
+		dimensions [1]Dimension
+	}{Array{Elements: elements}, [1]Dimension{{len(elements), lowerBound}}}
+	if len(elements) > 0 {
+		storage.array.Dimensions = storage.dimensions[:]
+	}
+	return Datum{pointer: unsafe.Pointer(&storage.array), tag: uint64(kindArray)}
+}
+
+// NewShapedArray returns an array with the given dimensions, whose lengths must multiply to len(elements).
+func NewShapedArray(elements []Datum, dimensions []Dimension) Datum {
+	if len(elements) == 0 {
+		dimensions = nil
+	}
+	return Datum{pointer: unsafe.Pointer(&Array{elements, dimensions}), tag: uint64(kindArray)}
+}
+
+// Array returns the read-only content of an array, and nil for NULL.
+func (d Datum) Array() *Array { return (*Array)(d.pointer) }
+
+// Record is the content of a row value. It carries its type, because the pseudo-type record has no fields.
+type Record struct {
+	Type   *Type
+	Values []Datum // One for each of Type.Fields.
+}
+
+// NewRecord returns a row value. It retains values.
+func NewRecord(rowType *Type, values []Datum) Datum {
+	return Datum{pointer: unsafe.Pointer(&Record{rowType, values}), tag: uint64(kindRecord)}
+}
+
+// Record returns the read-only content of a row value, and nil for NULL.
+func (d Datum) Record() *Record { return (*Record)(d.pointer) }
+
+// MemorySize estimates the bytes that d occupies, including DatumSize.
+func (d Datum) MemorySize() int {
+	const headerSize = 64
+	switch d.getKind() {
+	case kindBytes:
+		return DatumSize + int(d.word)
+	case kindArray:
+		return DatumSize + headerSize + RowMemorySize(d.Array().Elements)
+	case kindRecord:
+		return DatumSize + headerSize + RowMemorySize(d.Record().Values)
+	}
+	return DatumSize
+}
+
+// RowMemorySize returns the sum of the values' MemorySize.
+func RowMemorySize(values []Datum) int {
+	size := 0
+	for _, value := range values {
+		size += value.MemorySize()
+	}
+	return size
+}
+
+// Clone returns a copy of d that aliases no caller's buffer, so that retaining it does not retain the buffer.
+func (d Datum) Clone() Datum {
+	switch d.getKind() {
+	case kindBytes:
+		return NewText(strings.Clone(d.Text()))
+	case kindArray:
+		return NewShapedArray(cloneValues(d.Array().Elements), d.Array().Dimensions)
+	case kindRecord:
+		return NewRecord(d.Record().Type, cloneValues(d.Record().Values))
+	}
+	return d
+}
+
+func cloneValues(values []Datum) []Datum {
+	clones := make([]Datum, len(values))
+	for i, value := range values {
+		clones[i] = value.Clone()
+	}
+	return clones
+}
