@@ -1,0 +1,54 @@
+package keys
+
+import "bytes"
+
+// Span is the half-open key interval [Start, End).
+type Span struct {
+	Start, End []byte
+}
+
+// MakePrefixSpan returns the span of all keys that start with prefix.
+func MakePrefixSpan(prefix []byte) Span { return Span{Start: prefix, End: MakePrefixEnd(prefix)} }
+
+// MakePrefixEnd returns the least key above every key that starts with prefix. The prefix must hold a byte below 0xff.
+func MakePrefixEnd(prefix []byte) []byte {
+	length := len(prefix)
+	for prefix[length-1] == 0xff {
+		length--
+	}
+	end := bytes.Clone(prefix[:length])
+	end[length-1]++
+	return end
+}
+
+// MakeSuccessor returns the least key above key.
+func MakeSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+
+// Contains reports whether key is in s.
+func (s Span) Contains(key []byte) bool {
+	return bytes.Compare(s.Start, key) <= 0 && bytes.Compare(key, s.End) < 0
+}
+
+// ContainsSpan reports whether every key of other is in s.
+func (s Span) ContainsSpan(other Span) bool {
+	return bytes.Compare(s.Start, other.Start) <= 0 && bytes.Compare(other.End, s.End) <= 0
+}
+
+// Overlaps reports whether s and other share a key.
+func (s Span) Overlaps(other Span) bool {
+	return bytes.Compare(s.Start, other.End) < 0 && bytes.Compare(other.Start, s.End) < 0
+}
+
+// IsEmpty reports whether s holds no key.
+func (s Span) IsEmpty() bool { return bytes.Compare(s.Start, s.End) >= 0 }
+
+// Intersect returns the keys that are in both s and other.
+func (s Span) Intersect(other Span) Span {
+	if bytes.Compare(other.Start, s.Start) > 0 {
+		s.Start = other.Start
+	}
+	if bytes.Compare(other.End, s.End) < 0 {
+		s.End = other.End
+	}
+	return s
+}

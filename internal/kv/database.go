@@ -1,0 +1,79 @@
+package kv
+
+import (
+	"context"
+
+	"github.com/baltra/baltradb/internal/admission"
+)
+
+// Cluster is the set of databases. It is safe for concurrent use. Methods that take the name of a missing database
+// return ErrDatabaseNotFound. The outcome of a change is unknown after SQLSTATE 40003.
+type Cluster interface {
+	// CreateDatabase creates an empty database, or returns ErrDatabaseExists.
+	CreateDatabase(ctx context.Context, name string, verifier []byte, budget admission.Budget) (Header, error)
+	// UpdateDatabase changes a database's settings. They are in force when it returns.
+	UpdateDatabase(ctx context.Context, name string, update DatabaseUpdate) (Header, error)
+	// DeleteDatabase deletes a database at once. Its space is reclaimed in the background.
+	DeleteDatabase(ctx context.Context, name string) error
+	// GetDatabase returns a database's header and usage.
+	GetDatabase(ctx context.Context, name string) (DatabaseInfo, error)
+	// ListDatabases returns up to limit databases in key order, starting after the named one; after may be empty.
+	ListDatabases(ctx context.Context, after string, limit int) ([]DatabaseInfo, error)
+	// OpenDatabase reads a database's header and catalog in one round trip, free of charge, and pins the incarnation.
+	// The catalog is omitted if its version is cachedSchemaVersion.
+	OpenDatabase(ctx context.Context, name string, cachedSchemaVersion Version) (Database, Header, Catalog, error)
+}
+
+// Database is one incarnation of a database. It is safe for concurrent use. Once the database is deleted, every
+// request fails with SQLSTATE 57P04.
+type Database interface {
+	// Begin starts a transaction, without a round trip.
+	Begin(options TxnOptions) Txn
+	// LoadCatalog returns the latest committed catalog. Its pairs are omitted if its version is cachedSchemaVersion.
+	LoadCatalog(ctx context.Context, cachedSchemaVersion Version) (Catalog, error)
+	// GetUsage returns the database's current usage.
+	GetUsage(ctx context.Context) (Usage, error)
+	// Charge adds work that was done outside a transaction, such as a login. It is reported with a later request.
+	Charge(cost admission.Cost)
+	// CheckBudget returns SQLSTATE 53400, without a round trip, while the retry delay of a recent throttle lasts.
+	CheckBudget() error
+}
+
+// Catalog is the content of keys.CatalogSpan at one schema version.
+type Catalog struct {
+	// Version is the commit version of the last schema change, or else the incarnation; so it differs between all
+	// catalogs that ever had the same database name.
+	Version Version
+	Pairs   []Pair
+}
+
+// Header is the record that defines a database.
+type Header struct {
+	// Incarnation is the version of the creating commit. It is never reused for the same name.
+	Incarnation   Version
+	SchemaVersion Version
+	// Verifier is the password verifier, which storage does not interpret.
+	Verifier []byte
+	Budget   admission.Budget
+}
+
+// DatabaseUpdate holds new settings. A nil field is unchanged.
+type DatabaseUpdate struct {
+	Verifier                             []byte
+	RUPerSecond, BurstRU, MaxStorageSize *int64
+}
+
+// Usage is what a database has consumed since its creation. StorageBytes is exact; the other counters can lose their
+// last seconds when the home range's leader fails.
+type Usage struct {
+	Cost                  admission.Cost
+	StorageBytes          int64
+	ThrottledRequestCount int64
+}
+
+// DatabaseInfo describes a database to an operator.
+type DatabaseInfo struct {
+	Name   string
+	Header Header
+	Usage  Usage
+}

@@ -1,0 +1,174 @@
+// Package kv is the contract between SQL and storage: transactions over one database's keys, the database lifecycle,
+// range descriptors and errors.
+package kv
+
+import (
+	"context"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
+)
+
+// Version orders the commits of one database. Zero is below every commit.
+type Version uint64
+
+// TxnOptions configures a transaction.
+type TxnOptions struct {
+	// SchemaVersion is the version of the catalog that the statements are planned with.
+	SchemaVersion Version
+	// Meter accumulates the caller's work, which the transaction reports with its requests, and accounts for the
+	// write buffer. It is required.
+	Meter *admission.Meter
+	// Interactive is set if the client sees results before the commit, so that the transaction cannot be re-executed.
+	// Plain reads of contended rows then take statement locks.
+	Interactive bool
+}
+
+// Txn is a serializable transaction on one database. It is not safe for concurrent use.
+//
+// Keys are relative keys, and no key may be a prefix of another. Values are not empty. Writes are buffered until
+// Commit, and the transaction copies what it keeps of any argument. Returned keys and values are immutable and stay
+// valid for as long as they are referenced.
+//
+// Any method with a context may return ErrSchemaChanged, ErrConflict, the context's cause, or a *sqlstate.Error.
+type Txn interface {
+	// Read executes all reads at the transaction's snapshot, normally in one round trip, and merges buffered writes.
+	// It returns one result per read.
+	Read(ctx context.Context, reads []Read, options ReadOptions) ([]Result, error)
+
+	// Put buffers a write. A key that may already exist must have been read, or its row must have been.
+	Put(key, value []byte) error
+	// Delete buffers a deletion.
+	Delete(key []byte) error
+	// Insert is Put for a key that must be absent. If the key exists, the result of makeError is returned, by this
+	// call or by a later Insert, Require, Check or Commit; so an autocommit INSERT is one round trip.
+	Insert(ctx context.Context, key, value []byte, makeError func() error) error
+	// Require states that key must exist, now and at commit, whatever its value. A violation is reported as for
+	// Insert. A buffered write of key decides at once, so call it after the statement's writes.
+	Require(ctx context.Context, key []byte, makeError func() error) error
+	// Check verifies the pending conditions of Insert and Require and, if the current statement has not contacted the
+	// home range, the schema version and that the database exists. It is free if there is nothing to verify. Call it
+	// before the client sees the outcome of a statement that depends on the database and that Commit does not follow.
+	Check(ctx context.Context) error
+
+	// Savepoint returns a position in the write buffer: after every write so far and before every later one.
+	Savepoint() Savepoint
+	// RollbackTo discards the writes, conditions, dropped spans and schema change made after savepoint.
+	RollbackTo(savepoint Savepoint)
+
+	// StartStatement marks the start of a client statement.
+	StartStatement()
+	// RestartStatement discards the current statement's reads and writes, keeps its locks, and advances the snapshot,
+	// so that the statement can be executed again after ErrConflict or ErrSchemaChanged. It returns ErrConflict if an
+	// earlier statement read something that has changed since. An implicit transaction is one statement, and may
+	// also restart after Commit failed with either error.
+	RestartStatement(ctx context.Context) error
+	// SetSchemaVersion replaces TxnOptions.SchemaVersion after ErrSchemaChanged. The caller has verified that the
+	// objects used by earlier statements are unchanged.
+	SetSchemaVersion(version Version)
+
+	// LockSpan waits for the transactions that hold statement locks in span, makes later writers of span wait until
+	// this transaction ends, and advances the snapshot. DDL calls it before it reads a table; so does a statement that
+	// keeps conflicting, with keys.RelativeSpan.
+	LockSpan(ctx context.Context, span keys.Span) error
+	// MarkSchemaChanged makes the commit version the database's schema version.
+	MarkSchemaChanged()
+	// DropSpan reclaims span after the commit. The transaction must also change the schema so that no later
+	// transaction uses a key in span.
+	DropSpan(span keys.Span)
+
+	// CreateSequence creates a sequence whose state is private to this transaction until it commits. The ID is an
+	// unused index ID; a transactional restart uses a new one. DropSpan of that index removes the sequence.
+	CreateSequence(id uint32, state SequenceState) error
+	// AdvanceSequence allocates between 1 and count values, spaced by the increment, and returns the first and their
+	// number. It is not undone by a rollback. It returns ErrSequenceExhausted at the limit.
+	AdvanceSequence(ctx context.Context, sequence Sequence, count int) (first int64, allocatedCount int, err error)
+	// SetSequence replaces a sequence's state. It is not undone by a rollback.
+	SetSequence(ctx context.Context, id uint32, state SequenceState) error
+	// GetSequence returns a sequence's state.
+	GetSequence(ctx context.Context, id uint32) (SequenceState, error)
+
+	// Commit applies the buffered writes exactly once and returns the commit version. Without writes it returns zero,
+	// and is free unless conditions are pending or locks are held. After an error, call RestartStatement or Rollback.
+	Commit(ctx context.Context) (Version, error)
+	// Rollback ends the transaction without blocking. After a successful Commit it does nothing.
+	Rollback()
+
+	// GetRoundTripCount returns the number of storage requests so far.
+	GetRoundTripCount() int
+}
+
+// Savepoint is a position in a transaction's write buffer. Txn.Savepoint never returns zero.
+type Savepoint uint32
+
+// Read is a point read of Start if End is nil, and otherwise a scan of [Start, End).
+type Read struct {
+	Start, End []byte
+	// Limit is the maximum number of pairs of a scan; zero means as many as fit in one reply.
+	Limit   int
+	Reverse bool
+	// Follow treats each value as a key and returns that key's value, in the same round trip.
+	Follow bool
+}
+
+// ReadOptions applies to all reads of one call.
+type ReadOptions struct {
+	// Before hides the buffered writes made after this savepoint, so that a statement does not read its own output.
+	// Zero shows all.
+	Before Savepoint
+	Lock   LockMode
+}
+
+// LockMode selects whether a read takes statement locks: on each returned row (the followed key under Follow), and on
+// the key of a point read even if it is absent. A locking read returns the latest committed values, and advances the
+// snapshot if necessary; it returns ErrConflict if an earlier read has changed since.
+type LockMode uint8
+
+// The lock modes.
+const (
+	LockNone       LockMode = iota
+	LockWait                // Wait for the holder; a deadlock is 40P01.
+	LockNoWait              // Fail with 55P03 if another transaction holds a lock.
+	LockSkipLocked          // Omit the rows that another transaction has locked.
+)
+
+// Pair is a key with its value.
+type Pair struct {
+	Key, Value []byte
+	// RowKey is the followed key under Read.Follow, and Value is then its value.
+	RowKey []byte
+}
+
+// Result is the outcome of one Read. A point read is always complete, with no pair or one.
+type Result struct {
+	Pairs []Pair
+	// Resume is non-nil if a scan stopped early: at its limit, at the reply size limit or at a range boundary. Pairs
+	// may then be shorter than the limit, even empty. Continue with Read.Advance.
+	Resume []byte
+}
+
+// Advance narrows r to the keys that result did not cover, and reports whether there are any.
+func (r *Read) Advance(result Result) bool {
+	if result.Resume == nil {
+		return false
+	}
+	if r.Reverse {
+		r.End = result.Resume
+	} else {
+		r.Start = result.Resume
+	}
+	return true
+}
+
+// Sequence holds the parameters of a sequence.
+type Sequence struct {
+	ID                  uint32
+	Increment, Min, Max int64
+	Cycle               bool
+}
+
+// SequenceState is a sequence's position. If IsCalled is false, LastValue is the next value.
+type SequenceState struct {
+	LastValue int64
+	IsCalled  bool
+}

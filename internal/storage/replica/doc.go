@@ -1,0 +1,2 @@
+// Package replica replicates ranges with Raft.
+package replica
