@@ -1,0 +1,57 @@
+package tenant
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// ErrInvalidArgument is wrapped by the errors for an invalid name, password or budget.
+var ErrInvalidArgument = errors.New("invalid argument")
+
+// NamePattern is the regular expression that a database name matches.
+const NamePattern = `^[a-z0-9_][a-z0-9_-]{0,62}$`
+
+const (
+	maxPasswordLength = 1024
+	// maxRequestUnits keeps a budget in nanoseconds far from overflowing an int64.
+	maxRequestUnits = 1_000_000_000_000
+	maxStorageSize  = 1 << 60
+)
+
+var nameExpression = regexp.MustCompile(NamePattern)
+
+// IsValidName reports whether a database can have the name. Check it before passing a client's input to kv.Cluster.
+func IsValidName(name string) bool { return nameExpression.MatchString(name) }
+
+func validateName(parameter, name string) error {
+	if !IsValidName(name) {
+		return fmt.Errorf("%w: %s %.80q does not match %s", ErrInvalidArgument, parameter, name, NamePattern)
+	}
+	return nil
+}
+
+func (s Settings) validate() error {
+	if s.Password != nil {
+		if length := len(*s.Password); length == 0 || length > maxPasswordLength {
+			return fmt.Errorf("%w: password has %d bytes, expected 1 to %d", ErrInvalidArgument, length, maxPasswordLength)
+		}
+		if strings.ContainsRune(*s.Password, 0) {
+			return fmt.Errorf("%w: password contains a NUL character", ErrInvalidArgument)
+		}
+	}
+	return cmp.Or(
+		validateLimit("ru_per_second", s.RUPerSecond, maxRequestUnits),
+		validateLimit("burst_ru", s.BurstRU, maxRequestUnits),
+		validateLimit("storage_bytes", s.MaxStorageSize, maxStorageSize),
+	)
+}
+
+func validateLimit(parameter string, value *int64, maximum int64) error {
+	if value != nil && (*value < 1 || *value > maximum) {
+		return fmt.Errorf("%w: %s is %d, expected 1 to %d", ErrInvalidArgument, parameter, *value, maximum)
+	}
+	return nil
+}
