@@ -1,0 +1,154 @@
+package catalog
+
+import "github.com/baltra/baltradb/internal/sql/types"
+
+// OID identifies an object within a database.
+type OID = types.OID
+
+// The OIDs that are equal in every database.
+const (
+	SystemSchemaOID      OID = 11
+	PublicSchemaOID      OID = 2200
+	InformationSchemaOID OID = 13318
+	TemporarySchemaOID   OID = 16000
+	FirstUserOID         OID = 16384
+	firstTemporaryOID    OID = 2_000_000_000
+)
+
+// A table or enum reserves the OIDs that follow its own for the objects derived from it.
+const (
+	arrayTypeOffset = 1
+	rowTypeOffset   = 2
+	viewRuleOffset  = 3
+	// TypeOIDCount is the number of consecutive OIDs to allocate for a Table or an Enum.
+	TypeOIDCount = 4
+)
+
+// Header holds the fields that every Object has.
+type Header struct {
+	OID       OID
+	SchemaOID OID // 0 for a Schema.
+	Name      string
+	Comment   string
+}
+
+// GetHeader implements Object.
+func (h *Header) GetHeader() *Header { return h }
+
+// Object is the unit of storage: a *Schema, *Table, *Sequence, *Enum, *Function or *Extension.
+// An object that belongs to a Catalog must not be modified; see Clone.
+type Object interface {
+	GetHeader() *Header
+	code(*coder)
+}
+
+// Dependency names an object, or one column of a table, that stored SQL text references.
+type Dependency struct {
+	OID      OID
+	ColumnID ColumnID // 0 for the whole object.
+}
+
+// Schema is a namespace.
+type Schema struct{ Header }
+
+// Sequence is the definition of a sequence. Its current value is stored outside the catalog.
+type Sequence struct {
+	Header
+	Type          *types.Type
+	Start         int64
+	Increment     int64
+	Minimum       int64
+	Maximum       int64
+	Cache         int64
+	Cycle         bool
+	OwnerTableOID OID // The table of the serial, identity or OWNED BY column; 0 if there is none.
+	OwnerColumnID ColumnID
+}
+
+// Enum is an enumerated type.
+type Enum struct {
+	Header
+	Labels []types.EnumLabel // In ascending SortOrder.
+	Type   *types.Type       // Derived.
+}
+
+// ParameterMode is the mode of a function parameter, as in pg_proc.proargmodes.
+type ParameterMode byte
+
+// The parameter modes.
+const (
+	ModeIn       ParameterMode = 'i'
+	ModeOut      ParameterMode = 'o'
+	ModeInOut    ParameterMode = 'b'
+	ModeVariadic ParameterMode = 'v'
+	ModeTable    ParameterMode = 't'
+)
+
+// IsInput reports whether the caller passes a value for the parameter.
+func (m ParameterMode) IsInput() bool { return m != ModeOut && m != ModeTable }
+
+// IsOutput reports whether the parameter is a column of the result.
+func (m ParameterMode) IsOutput() bool { return m != ModeIn && m != ModeVariadic }
+
+// Parameter is a parameter of a Function.
+type Parameter struct {
+	Name    string
+	Mode    ParameterMode
+	Type    *types.Type
+	Default string // SQL text, or empty.
+}
+
+// Volatility is a function's volatility, as in pg_proc.provolatile.
+type Volatility byte
+
+// The volatility categories.
+const (
+	Immutable Volatility = 'i'
+	Stable    Volatility = 's'
+	Volatile  Volatility = 'v'
+)
+
+// The languages of user-defined functions.
+const (
+	LanguageSQL     = "sql"
+	LanguagePLpgSQL = "plpgsql"
+)
+
+// Function is a user-defined function or procedure. Its body binds under the caller's search path.
+type Function struct {
+	Header
+	Parameters []Parameter
+	// ReturnType is the type of the only output parameter, or record if there are several.
+	ReturnType      *types.Type
+	ReturnsSet      bool
+	Language        string
+	Body            string
+	IsProcedure     bool
+	Volatility      Volatility
+	Strict          bool
+	SecurityDefiner bool
+	Parallel        byte     // As in pg_proc.proparallel; reported only.
+	Cost            float64  // 0 for the default; reported only.
+	RowEstimate     float64  // 0 for the default; reported only.
+	Settings        []string // The SET clauses, as name=value.
+}
+
+// GetInputTypes returns the types of the input parameters, which identify the function among its overloads.
+func (f *Function) GetInputTypes() []*types.Type {
+	var inputTypes []*types.Type
+	for _, parameter := range f.Parameters {
+		if parameter.Mode.IsInput() {
+			inputTypes = append(inputTypes, parameter.Type)
+		}
+	}
+	return inputTypes
+}
+
+// Extension records CREATE EXTENSION. The functions of the supported extensions are built in.
+type Extension struct {
+	Header
+	Version string
+}
+
+// GetRuleOID returns the OID of a view's pg_rewrite row.
+func (t *Table) GetRuleOID() OID { return t.OID + viewRuleOffset }

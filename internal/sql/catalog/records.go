@@ -1,0 +1,235 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// Record is the stored form of one object. In a result of Diff, an empty Value means deletion.
+type Record struct {
+	OID   OID
+	Value string
+}
+
+// countersOID is the OID of the record that holds the allocation counters.
+const countersOID OID = 0
+
+var initialCounters = counters{nextOID: FirstUserOID, nextIndexID: 1}
+
+// Empty is the catalog of a new database: it has no records, and only the schema public.
+var Empty = &Catalog{
+	counters: initialCounters,
+	entries:  []entry{{oid: PublicSchemaOID, object: implicitPublicSchema}},
+	names:    appendNames(nil, implicitPublicSchema),
+}
+
+// Load returns the catalog that consists of records, which must be in ascending OID order.
+func Load(records []Record) (*Catalog, error) {
+	if len(records) == 0 {
+		return Empty, nil
+	}
+	c := &Catalog{entries: make([]entry, 0, len(records)), names: make([]nameEntry, 0, 2*len(records))}
+	decoder := c.newDecoder(records[0].Value)
+	c.counters.code(&decoder)
+	if err := decoder.finish(records[0].OID); err != nil {
+		return nil, err
+	}
+	if !c.counters.isPublicExplicit {
+		c.entries = append(c.entries, Empty.entries...)
+	}
+	for _, record := range records[1:] {
+		c.entries = append(c.entries, entry{oid: record.OID, record: record.Value})
+	}
+	if err := c.decodeEntries(0, func(*entry) bool { return true }); err != nil {
+		return nil, err
+	}
+	for i := range c.entries {
+		c.names = appendNames(c.names, c.entries[i].object)
+	}
+	slices.SortFunc(c.names, compareNames)
+	return c, nil
+}
+
+// getDecodingPass orders the kinds of record so that every type is decoded before its uses.
+func getDecodingPass(kind byte) int {
+	switch kind {
+	case recordSchema:
+		return 0
+	case recordEnum:
+		return 1
+	case recordTable:
+		return 2
+	default:
+		return lastDecodingPass
+	}
+}
+
+const lastDecodingPass = 3
+
+// decodeEntries sets the object of each selected entry from its record, starting with the kinds of firstPass.
+func (c *Catalog) decodeEntries(firstPass int, isSelected func(*entry) bool) error {
+	for pass := firstPass; pass <= lastDecodingPass; pass++ {
+		for i := range c.entries {
+			e := &c.entries[i]
+			if e.object == implicitPublicSchema || getDecodingPass(getStoredKind(e.record)) != pass || !isSelected(e) {
+				continue
+			}
+			decoded, err := c.decodeEntry(e.oid, e.record)
+			if err != nil {
+				return err
+			}
+			*e = decoded
+		}
+	}
+	return nil
+}
+
+// recordHeaderSize counts the format version and the kind.
+const recordHeaderSize = 2
+
+func getStoredKind(record string) byte {
+	if len(record) < recordHeaderSize {
+		return recordCounters
+	}
+	return record[1]
+}
+
+func (c *Catalog) newDecoder(record string) coder {
+	if len(record) < recordHeaderSize || record[0] != formatVersion {
+		return coder{isDecoding: true, catalog: c, err: fmt.Errorf("the format version is not %d", formatVersion)}
+	}
+	return coder{isDecoding: true, catalog: c, input: record[recordHeaderSize:]}
+}
+
+// finish returns the error, if any, of decoding the record with the given OID.
+func (c *coder) finish(oid OID) error {
+	if c.input != "" {
+		c.fail("%d bytes follow the last field", len(c.input))
+	}
+	if c.err != nil {
+		return sqlstate.Errorf(sqlstate.DataCorrupted, "catalog record %d is invalid: %v", oid, c.err)
+	}
+	return nil
+}
+
+func (c *Catalog) decodeEntry(oid OID, record string) (entry, error) {
+	decoder := c.newDecoder(record)
+	object := newObject(getStoredKind(record))
+	if object == nil {
+		decoder.fail("unknown record kind %d", getStoredKind(record))
+		return entry{}, decoder.finish(oid)
+	}
+	object.GetHeader().OID = oid
+	object.code(&decoder)
+	if decoder.err == nil {
+		decoder.err = c.deriveFields(object)
+	}
+	return entry{oid: oid, object: object, record: record, usesUserTypes: decoder.usesUserTypes}, decoder.finish(oid)
+}
+
+// deriveFields sets the fields of a decoded object that are not stored.
+func (c *Catalog) deriveFields(object Object) error {
+	header := object.GetHeader()
+	if _, isSchema := object.(*Schema); isSchema {
+		return nil
+	}
+	schema := c.GetSchema(header.SchemaOID)
+	if schema == nil {
+		return fmt.Errorf("schema %d does not exist", header.SchemaOID)
+	}
+	arrayOID := header.OID + arrayTypeOffset
+	switch object := object.(type) {
+	case *Enum:
+		object.Type = types.NewEnumType(header.OID, arrayOID, schema.Name, header.Name, object.Labels)
+	case *Table:
+		object.RowType = types.NewCompositeType(header.OID+rowTypeOffset, arrayOID, schema.Name, header.Name, object.getFields())
+		return object.deriveKeyTypes()
+	}
+	return nil
+}
+
+func (t *Table) deriveKeyTypes() error {
+	for index := range t.AllIndexes() {
+		for i := range index.Keys {
+			if key := &index.Keys[i]; key.ColumnID != 0 {
+				column := t.GetColumn(key.ColumnID)
+				if column == nil {
+					return errors.New("an index key names a dropped column")
+				}
+				key.Type = column.Type
+			}
+		}
+	}
+	return nil
+}
+
+func encodeObject(object Object) string { return encodeRecord(getRecordKind(object), object.code) }
+
+func encodeRecord(kind byte, code func(*coder)) string {
+	encoder := coder{output: []byte{formatVersion, kind}}
+	code(&encoder)
+	return string(encoder.output)
+}
+
+// ListRecords returns the records of the catalog in OID order, temporary objects included.
+func (c *Catalog) ListRecords() []Record {
+	records := make([]Record, 0, len(c.entries)+1)
+	if c.counters != initialCounters {
+		records = append(records, Record{countersOID, encodeRecord(recordCounters, c.counters.code)})
+	}
+	for i := range c.entries {
+		if e := &c.entries[i]; e.record != "" {
+			records = append(records, Record{e.oid, e.record})
+		}
+	}
+	return records
+}
+
+// Diff returns the writes that turn the stored records of before into those of after.
+func Diff(before, after *Catalog) []Record {
+	var changes []Record
+	old := before.ListRecords()
+	for _, record := range after.ListRecords() {
+		for ; len(old) > 0 && old[0].OID < record.OID; old = old[1:] {
+			changes = append(changes, Record{OID: old[0].OID})
+		}
+		if len(old) == 0 || old[0] != record {
+			changes = append(changes, record)
+		}
+		if len(old) > 0 && old[0].OID == record.OID {
+			old = old[1:]
+		}
+	}
+	for _, removed := range old {
+		changes = append(changes, Record{OID: removed.OID})
+	}
+	return slices.DeleteFunc(changes, func(change Record) bool { return change.OID >= firstTemporaryOID })
+}
+
+// Hash is the SHA-256 digest of a catalog's records.
+type Hash [sha256.Size]byte
+
+// HashRecords returns the hash of the catalog that Load returns for records, without decoding them.
+func HashRecords(records []Record) Hash {
+	digest := sha256.New()
+	var framed []byte
+	for _, record := range records {
+		framed = binary.BigEndian.AppendUint32(framed[:0], record.OID)
+		framed = binary.AppendUvarint(framed, uint64(len(record.Value)))
+		framed = append(framed, record.Value...)
+		digest.Write(framed)
+	}
+	return Hash(digest.Sum(nil))
+}
+
+// GetHash returns the catalog's content hash. Catalogs with equal hashes are interchangeable.
+func (c *Catalog) GetHash() Hash {
+	c.hashOnce.Do(func() { c.hash = HashRecords(c.ListRecords()) })
+	return c.hash
+}

@@ -1,0 +1,166 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// The names of the schemas that every database has.
+const (
+	SystemSchemaName      = "pg_catalog"
+	InformationSchemaName = "information_schema"
+	PublicSchemaName      = "public"
+	TemporarySchemaName   = "pg_temp"
+)
+
+// SearchPath lists schema names, with "$user" already replaced or removed. Names that do not exist are skipped,
+// and pg_catalog is searched first unless it is listed.
+type SearchPath = []string
+
+// FindSchema returns the named schema, or nil.
+func (c *Catalog) FindSchema(name string) *Schema {
+	for _, schema := range systemSchemas {
+		if schema.Name == name {
+			return schema
+		}
+	}
+	return findObject[*Schema](c, schemaNamespace, 0, name)
+}
+
+// ResolveSchema returns the named schema or error 3F000.
+func (c *Catalog) ResolveSchema(name string) (*Schema, error) {
+	if schema := c.FindSchema(name); schema != nil {
+		return schema, nil
+	}
+	return nil, sqlstate.Errorf(sqlstate.InvalidSchemaName, `schema "%s" does not exist`, name)
+}
+
+// GetSearchedSchemas returns the schemas in which to look for a name, in order. schemaName is the name's
+// qualifier, or empty.
+func (c *Catalog) GetSearchedSchemas(path SearchPath, schemaName string) []*Schema {
+	var schemas []*Schema
+	if schemaName != "" {
+		path = []string{schemaName}
+	} else if !slices.Contains(path, SystemSchemaName) {
+		schemas = append(schemas, systemSchemas[0])
+	}
+	for _, name := range path {
+		if schema := c.FindSchema(name); schema != nil && !slices.Contains(schemas, schema) {
+			schemas = append(schemas, schema)
+		}
+	}
+	return schemas
+}
+
+// Relation is anything that pg_class lists. For an index, Table is the indexed table.
+type Relation struct {
+	Table    *Table
+	Index    *Index
+	Sequence *Sequence
+}
+
+// Exists reports whether r is a relation rather than the zero value.
+func (r Relation) Exists() bool { return r.Table != nil || r.Sequence != nil }
+
+// GetHeader returns the OID, schema, name and comment of the relation.
+func (r Relation) GetHeader() Header {
+	switch {
+	case r.Index != nil:
+		return Header{OID: r.Index.OID, SchemaOID: r.Table.SchemaOID, Name: r.Index.Name, Comment: r.Index.Comment}
+	case r.Table != nil:
+		return r.Table.Header
+	default:
+		return r.Sequence.Header
+	}
+}
+
+// GetRelation returns the relation with the given OID, or the zero value.
+func (c *Catalog) GetRelation(oid OID) Relation {
+	switch object := c.GetObject(oid).(type) {
+	case *Table:
+		return Relation{Table: object}
+	case *Sequence:
+		return Relation{Sequence: object}
+	}
+	if table := c.GetOwningTable(oid); table != nil {
+		if index := table.GetIndex(oid); index != nil {
+			return Relation{Table: table, Index: index}
+		}
+	}
+	return Relation{}
+}
+
+// FindRelationInSchema returns the named relation of one schema, or the zero value.
+func (c *Catalog) FindRelationInSchema(schemaOID OID, name string) Relation {
+	if schemaOID == SystemSchemaOID || schemaOID == InformationSchemaOID {
+		return Relation{Table: getSystemObjects().byName[systemName{schemaOID, name}]}
+	}
+	switch object := findObject[Object](c, relationNamespace, schemaOID, name).(type) {
+	case *Table:
+		return Relation{Table: object, Index: object.FindIndex(name)}
+	case *Sequence:
+		return Relation{Sequence: object}
+	default:
+		return Relation{}
+	}
+}
+
+// FindRelation returns the first relation with the given name, or the zero value. schemaName may be empty.
+func (c *Catalog) FindRelation(path SearchPath, schemaName, name string) Relation {
+	for _, schema := range c.GetSearchedSchemas(path, schemaName) {
+		if relation := c.FindRelationInSchema(schema.OID, name); relation.Exists() {
+			return relation
+		}
+	}
+	return Relation{}
+}
+
+// ResolveRelation is FindRelation with error 42P01 for a missing relation.
+func (c *Catalog) ResolveRelation(path SearchPath, schemaName, name string) (Relation, error) {
+	relation := c.FindRelation(path, schemaName, name)
+	if !relation.Exists() {
+		return relation, sqlstate.Errorf(sqlstate.UndefinedTable, `relation "%s" does not exist`, JoinName(schemaName, name))
+	}
+	return relation, nil
+}
+
+// ResolveTable returns the named table, view or system relation. schemaName may be empty.
+func (c *Catalog) ResolveTable(path SearchPath, schemaName, name string) (*Table, error) {
+	relation, err := c.ResolveRelation(path, schemaName, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case relation.Index != nil:
+		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, `cannot open relation "%s"`, name).
+			WithDetail("This operation is not supported for indexes.")
+	case relation.Sequence != nil:
+		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, `"%s" is not a table`, name)
+	default:
+		return relation.Table, nil
+	}
+}
+
+// FindFunctions returns the user-defined functions and procedures with the given name, in search order.
+func (c *Catalog) FindFunctions(path SearchPath, schemaName, name string) []*Function {
+	var functions []*Function
+	for _, schema := range c.GetSearchedSchemas(path, schemaName) {
+		for _, found := range c.findNamed(functionNamespace, schema.OID, name) {
+			functions = append(functions, c.GetFunction(found.objectOID))
+		}
+	}
+	return functions
+}
+
+// FindExtension returns the named installed extension, or nil.
+func (c *Catalog) FindExtension(name string) *Extension {
+	return findObject[*Extension](c, extensionNamespace, 0, name)
+}
+
+// JoinName returns name, prefixed with schemaName if that is not empty, as error messages print it.
+func JoinName(schemaName, name string) string {
+	if schemaName == "" {
+		return name
+	}
+	return schemaName + "." + name
+}

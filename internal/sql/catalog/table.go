@@ -1,0 +1,315 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// ColumnID identifies a column within its table and equals pg_attribute.attnum. It starts at 1 and is never reused.
+type ColumnID = int16
+
+// IndexID is the key prefix of an index's entries. It is unique within a database and never reused.
+type IndexID = uint32
+
+// TableKind distinguishes the relations that have columns.
+type TableKind byte
+
+// The kinds of table.
+const (
+	KindTable            TableKind = iota
+	KindView                       // Query defines the rows; Primary is nil.
+	KindMaterializedView           // Stored like a table, written only by REFRESH.
+	KindSystem                     // A computed relation of pg_catalog or information_schema; Primary is nil.
+)
+
+// Table is a table, view, materialized view or system relation.
+//
+// Stored SQL text (defaults, checks, index expressions and predicates, view queries) names every object outside
+// pg_catalog with its schema, so it binds identically under every search path.
+type Table struct {
+	Header
+	Kind         TableKind
+	Columns      []Column // Live columns, in ascending ID order.
+	LastColumnID ColumnID // The highest ID ever assigned, including dropped columns.
+	Primary      *Index   // Stores the rows. It has no keys and no name if they are keyed by a hidden row ID.
+	Indexes      []*Index // Secondary indexes, in creation order.
+	Checks       []*Check // Sorted by name, which is the evaluation order.
+	ForeignKeys  []*ForeignKey
+	Triggers     []*Trigger // Sorted by name, which is the firing order.
+	Policies     []*Policy
+	RowSecurity  bool
+	Unlogged     bool     // Reported only: every table is durable.
+	Options      []string // Storage parameters as name=value; reported only.
+
+	Query        string       // The defining SELECT of a view or materialized view.
+	Dependencies []Dependency // The objects that Query references.
+	Unpopulated  bool         // A materialized view created or refreshed WITH NO DATA.
+
+	RowType *types.Type // The composite type of a whole row. Derived; its OID is Table.OID + rowTypeOffset.
+}
+
+// Identity is the GENERATED ... AS IDENTITY mode of a column, as in pg_attribute.attidentity.
+type Identity byte
+
+// The identity modes.
+const (
+	IdentityNone      Identity = 0
+	IdentityAlways    Identity = 'a'
+	IdentityByDefault Identity = 'd'
+)
+
+// Column is a column of a Table.
+type Column struct {
+	ID      ColumnID
+	Name    string
+	Type    *types.Type
+	NotNull bool
+	// Default is the SQL text of the default, or empty. For an identity column it is the nextval call.
+	// The expression may need an assignment cast to Type.
+	Default      string
+	Generated    string // The SQL text of a stored generated column, or empty.
+	Identity     Identity
+	DefaultOID   OID          // The pg_attrdef row of Default or Generated.
+	Dependencies []Dependency // The objects that Default or Generated references.
+	// MissingValue is the value of this column in rows that were written before it was added, which
+	// hold no entry for it. If it is not NULL, writers must store NULL explicitly.
+	MissingValue types.Datum
+	Collation    string // An explicit COLLATE name; every accepted collation orders by code point.
+	Comment      string
+}
+
+// ConstraintKind is the type of a table constraint, as in pg_constraint.contype.
+type ConstraintKind byte
+
+// The constraint kinds.
+const (
+	ConstraintNone       ConstraintKind = 0
+	ConstraintPrimaryKey ConstraintKind = 'p'
+	ConstraintUnique     ConstraintKind = 'u'
+	ConstraintCheck      ConstraintKind = 'c'
+	ConstraintForeignKey ConstraintKind = 'f'
+)
+
+// MethodBTree is the only access method whose indexes have stored entries.
+const MethodBTree = "btree"
+
+// Index is a primary or secondary index. A primary key or unique constraint has the name of its index.
+type Index struct {
+	OID  OID
+	Name string
+	// ID is 0 if the index is only a definition (GIN and other methods): it has no entries, so
+	// writers and the planner ignore it.
+	ID                IndexID
+	Method            string
+	Keys              []IndexKey
+	IncludedColumns   []ColumnID // The INCLUDE list; reported only.
+	Unique            bool
+	NullsNotDistinct  bool
+	Predicate         string // The SQL text of a partial index's WHERE clause, or empty.
+	Dependencies      []Dependency
+	Options           []string
+	Comment           string
+	Constraint        ConstraintKind // ConstraintNone, ConstraintPrimaryKey or ConstraintUnique.
+	ConstraintOID     OID
+	ConstraintComment string
+}
+
+// IndexKey is one key column or key expression of an Index.
+type IndexKey struct {
+	ColumnID      ColumnID    // 0 for an expression.
+	Expression    string      // SQL text; empty for a column.
+	Type          *types.Type // The type of the column or the expression.
+	Descending    bool
+	NullsFirst    bool
+	OperatorClass string // A non-default operator class; it does not affect the order.
+	Collation     string
+}
+
+// Check is a CHECK constraint.
+type Check struct {
+	OID          OID
+	Name         string
+	Expression   string
+	NotValid     bool // Existing rows were not checked; new rows are.
+	NoInherit    bool
+	Dependencies []Dependency
+	Comment      string
+}
+
+// ReferentialAction is an ON UPDATE or ON DELETE action, as in pg_constraint.confdeltype.
+type ReferentialAction byte
+
+// The referential actions.
+const (
+	ActionNoAction   ReferentialAction = 'a'
+	ActionRestrict   ReferentialAction = 'r'
+	ActionCascade    ReferentialAction = 'c'
+	ActionSetNull    ReferentialAction = 'n'
+	ActionSetDefault ReferentialAction = 'd'
+)
+
+// ForeignKey is a FOREIGN KEY constraint, stored with the referencing table.
+type ForeignKey struct {
+	OID                OID
+	Name               string
+	Columns            []ColumnID
+	ReferencedTableOID OID
+	// ReferencedColumns[i] matches Columns[i]. The order may differ from the referenced index's key order, and
+	// the two types may differ (integer and bigint, varchar and text).
+	ReferencedColumns  []ColumnID
+	ReferencedIndexOID OID // The primary or unique index on ReferencedColumns.
+	OnUpdate           ReferentialAction
+	OnDelete           ReferentialAction
+	OnDeleteColumns    []ColumnID // The list of ON DELETE SET NULL (...); empty means all of Columns.
+	MatchFull          bool
+	Deferrable         bool
+	InitiallyDeferred  bool
+	NotValid           bool
+	Comment            string
+}
+
+// TriggerType is a set of the flags below, as in pg_trigger.tgtype. A trigger that is neither TriggerBefore nor
+// TriggerInsteadOf fires after its event.
+type TriggerType uint8
+
+// The trigger flags.
+const (
+	TriggerForEachRow TriggerType = 1 << iota
+	TriggerBefore
+	TriggerOnInsert
+	TriggerOnDelete
+	TriggerOnUpdate
+	TriggerOnTruncate
+	TriggerInsteadOf
+)
+
+// Has reports whether every flag of flags is set.
+func (t TriggerType) Has(flags TriggerType) bool { return t&flags == flags }
+
+// Trigger calls a function when its table is modified.
+type Trigger struct {
+	OID           OID
+	Name          string
+	Type          TriggerType
+	UpdateColumns []ColumnID // The UPDATE OF list, or empty.
+	When          string     // The SQL text of the WHEN condition over old.column and new.column, or empty.
+	FunctionOID   OID
+	Arguments     []string
+	Disabled      bool
+	Dependencies  []Dependency
+	Comment       string
+}
+
+// Policy is a row-level security policy. It is never enforced, because the only role owns every table.
+type Policy struct {
+	OID          OID
+	Name         string
+	Command      byte // As in pg_policy.polcmd.
+	Restrictive  bool
+	IsOwnerOnly  bool // The policy applies to the database owner rather than to PUBLIC.
+	Using        string
+	WithCheck    string
+	Dependencies []Dependency
+	Comment      string
+}
+
+// HasPrimaryKey reports whether rows are keyed by declared columns rather than by a hidden row ID.
+func (t *Table) HasPrimaryKey() bool { return t.Primary != nil && len(t.Primary.Keys) > 0 }
+
+// FindColumn returns the position in Columns of the named column, or -1.
+func (t *Table) FindColumn(name string) int {
+	for position := range t.Columns {
+		if t.Columns[position].Name == name {
+			return position
+		}
+	}
+	return -1
+}
+
+// FindColumnByID returns the position in Columns of the column with the given ID, or -1.
+func (t *Table) FindColumnByID(id ColumnID) int {
+	for position := min(int(id), len(t.Columns)) - 1; position >= 0; position-- {
+		if t.Columns[position].ID == id {
+			return position
+		}
+	}
+	return -1
+}
+
+// GetColumn returns the column with the given ID, or nil.
+func (t *Table) GetColumn(id ColumnID) *Column {
+	if position := t.FindColumnByID(id); position >= 0 {
+		return &t.Columns[position]
+	}
+	return nil
+}
+
+// GetColumnNames returns the names of the columns with the given IDs.
+func (t *Table) GetColumnNames(ids []ColumnID) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = t.GetColumn(id).Name
+	}
+	return names
+}
+
+// AllIndexes yields the indexes that are visible in SQL: the primary key, if any, then the secondary indexes.
+func (t *Table) AllIndexes() iter.Seq[*Index] {
+	return func(yield func(*Index) bool) {
+		if t.HasPrimaryKey() && !yield(t.Primary) {
+			return
+		}
+		slices.Values(t.Indexes)(yield)
+	}
+}
+
+// GetIndex returns the primary or secondary index with the given OID, or nil.
+func (t *Table) GetIndex(oid OID) *Index {
+	for index := range t.AllIndexes() {
+		if index.OID == oid {
+			return index
+		}
+	}
+	return nil
+}
+
+// FindIndex returns the primary or secondary index with the given name, or nil.
+func (t *Table) FindIndex(name string) *Index {
+	for index := range t.AllIndexes() {
+		if index.Name == name {
+			return index
+		}
+	}
+	return nil
+}
+
+// IsStored reports whether the index has entries.
+func (x *Index) IsStored() bool { return x.ID != 0 }
+
+// GetKeyColumnIDs returns the column of each key, with 0 for an expression.
+func (x *Index) GetKeyColumnIDs() []ColumnID {
+	ids := make([]ColumnID, len(x.Keys))
+	for i := range x.Keys {
+		ids[i] = x.Keys[i].ColumnID
+	}
+	return ids
+}
+
+// ResolveColumn returns the named column or error 42703.
+func (t *Table) ResolveColumn(name string) (*Column, error) {
+	if position := t.FindColumn(name); position >= 0 {
+		return &t.Columns[position], nil
+	}
+	return nil, sqlstate.Errorf(sqlstate.UndefinedColumn, `column "%s" of relation "%s" does not exist`, name, t.Name)
+}
+
+func (t *Table) getFields() []types.Field {
+	fields := make([]types.Field, len(t.Columns))
+	for i := range t.Columns {
+		fields[i] = types.Field{Name: t.Columns[i].Name, Type: t.Columns[i].Type}
+	}
+	return fields
+}

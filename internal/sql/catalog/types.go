@@ -1,0 +1,195 @@
+package catalog
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// unsupportedTypeNames are PostgreSQL's built-in types that package types does not implement.
+var unsupportedTypeNames = strings.Fields(`bit varbit money inet cidr macaddr macaddr8 xml tsvector tsquery
+	point line lseg box path polygon circle tid cid pg_lsn refcursor regconfig cstring event_trigger
+	int4range int8range numrange tsrange tstzrange daterange
+	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange`)
+
+// GetDefiningOID returns the OID of the Enum or Table that defines t or its element type, or 0 for a built-in type.
+func GetDefiningOID(t *types.Type) OID {
+	if t.Element != nil {
+		t = t.Element
+	}
+	switch {
+	case t.OID < FirstUserOID:
+		return 0
+	case t.Family == types.FamilyRecord:
+		return t.OID - rowTypeOffset
+	default:
+		return t.OID
+	}
+}
+
+// GetDefinedType returns the type of an Enum or the row type of a Table, and nil for any other object.
+func GetDefinedType(object Object) *types.Type {
+	switch object := object.(type) {
+	case *Enum:
+		return object.Type
+	case *Table:
+		return object.RowType
+	default:
+		return nil
+	}
+}
+
+// GetType returns the built-in or user-defined type with the given OID, or nil.
+func (c *Catalog) GetType(oid OID) *types.Type {
+	if oid < FirstUserOID {
+		return types.LookupOID(oid)
+	}
+	for _, offset := range [...]OID{0, arrayTypeOffset, rowTypeOffset} {
+		defined := GetDefinedType(c.GetObject(oid - offset))
+		switch {
+		case defined == nil:
+		case defined.OID == oid:
+			return defined
+		case defined.ArrayType().OID == oid:
+			return defined.ArrayType()
+		}
+	}
+	return nil
+}
+
+// FindTypeInSchema returns the type of one schema with the given pg_type.typname, or nil.
+func (c *Catalog) FindTypeInSchema(schemaOID OID, name string) *types.Type {
+	if schemaOID == SystemSchemaOID {
+		return types.LookupName(name)
+	}
+	if enum := findObject[*Enum](c, enumNamespace, schemaOID, name); enum != nil {
+		return enum.Type
+	}
+	if table := findObject[*Table](c, relationNamespace, schemaOID, name); table != nil && table.Name == name {
+		return table.RowType
+	}
+	if elementName, isArray := strings.CutPrefix(name, "_"); isArray {
+		if element := c.FindTypeInSchema(schemaOID, elementName); element != nil {
+			return element.ArrayType()
+		}
+	}
+	return nil
+}
+
+// FindType returns the first type with the given pg_type.typname, or nil. schemaName may be empty.
+func (c *Catalog) FindType(path SearchPath, schemaName, name string) *types.Type {
+	for _, schema := range c.GetSearchedSchemas(path, schemaName) {
+		if found := c.FindTypeInSchema(schema.OID, name); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// ResolveType returns the type that a type name denotes, with its modifier. It ignores SETOF.
+func (c *Catalog) ResolveType(path SearchPath, typeName *pg_query.TypeName) (*types.Type, error) {
+	if typeName.GetPctType() {
+		return c.resolveColumnType(path, typeName.GetNames())
+	}
+	schemaName, name, err := SplitName(typeName.GetNames())
+	if err != nil {
+		return nil, err
+	}
+	resolved := c.FindType(path, schemaName, name)
+	if resolved == nil {
+		return nil, c.newUndefinedTypeError(schemaName, name, len(typeName.GetArrayBounds()) > 0)
+	}
+	if len(typeName.GetTypmods()) > 0 {
+		if resolved, err = applyModifiers(resolved, typeName.GetTypmods()); err != nil {
+			return nil, err
+		}
+	}
+	if len(typeName.GetArrayBounds()) == 0 {
+		return resolved, nil
+	}
+	if resolved.ArrayType() == nil {
+		return nil, c.newUndefinedTypeError(schemaName, name, true)
+	}
+	return resolved.ArrayType(), nil
+}
+
+func (c *Catalog) newUndefinedTypeError(schemaName, name string, isArray bool) error {
+	if (schemaName == "" || schemaName == SystemSchemaName) && slices.Contains(unsupportedTypeNames, name) {
+		return sqlstate.Unsupportedf("type %s", name)
+	}
+	if schemaName != "" {
+		if _, err := c.ResolveSchema(schemaName); err != nil {
+			return err
+		}
+	}
+	if isArray {
+		name += "[]"
+	}
+	return sqlstate.Errorf(sqlstate.UndefinedObject, `type "%s" does not exist`, JoinName(schemaName, name))
+}
+
+func applyModifiers(base *types.Type, nodes []*pg_query.Node) (*types.Type, error) {
+	modifiers := make([]int32, len(nodes))
+	for i, node := range nodes {
+		constant := node.GetAConst()
+		if integer := constant.GetIval(); integer != nil {
+			modifiers[i] = integer.GetIval()
+			continue
+		}
+		value, err := strconv.ParseInt(constant.GetSval().GetSval(), 10, 32)
+		if err != nil {
+			return nil, sqlstate.Errorf(sqlstate.SyntaxError, "type modifiers must be simple constants or identifiers")
+		}
+		modifiers[i] = int32(value)
+	}
+	return base.WithModifiers(modifiers)
+}
+
+// resolveColumnType resolves table.column%TYPE.
+func (c *Catalog) resolveColumnType(path SearchPath, names []*pg_query.Node) (*types.Type, error) {
+	columnName := names[len(names)-1].GetString_().GetSval()
+	schemaName, tableName, err := SplitName(names[:len(names)-1])
+	if err != nil {
+		return nil, err
+	}
+	table, err := c.ResolveTable(path, schemaName, tableName)
+	if err != nil {
+		return nil, err
+	}
+	column, err := table.ResolveColumn(columnName)
+	if err != nil {
+		return nil, err
+	}
+	return column.Type, nil
+}
+
+// SplitName returns the parts of a possibly qualified name. schemaName is empty if the name has one part.
+func SplitName(names []*pg_query.Node) (schemaName, name string, err error) {
+	parts := GetStrings(names)
+	switch len(parts) {
+	case 1:
+		return "", parts[0], nil
+	case 2:
+		return parts[0], parts[1], nil
+	case 3:
+		return "", "", sqlstate.Errorf(sqlstate.FeatureNotSupported,
+			"cross-database references are not implemented: %s", strings.Join(parts, "."))
+	default:
+		return "", "", sqlstate.Errorf(sqlstate.SyntaxError,
+			"improper qualified name (too many dotted names): %s", strings.Join(parts, "."))
+	}
+}
+
+// GetStrings returns the values of a list of String nodes.
+func GetStrings(nodes []*pg_query.Node) []string {
+	values := make([]string, len(nodes))
+	for i, node := range nodes {
+		values[i] = node.GetString_().GetSval()
+	}
+	return values
+}
