@@ -178,6 +178,7 @@ func (p *Policy) code(c *coder) {
 
 func (s *Sequence) code(c *coder) {
 	s.Header.code(c)
+	codeInteger(c, &s.ID)
 	c.codeType(&s.Type)
 	c.codeSigned(&s.Start, &s.Increment, &s.Minimum, &s.Maximum, &s.Cache)
 	c.codeFlags(&s.Cycle)

@@ -54,6 +54,7 @@ type Schema struct{ Header }
 // Sequence is the definition of a sequence. Its current value is stored outside the catalog.
 type Sequence struct {
 	Header
+	ID            IndexID // Identifies the state in storage (kv.Sequence.ID). A restart allocates a new one.
 	Type          *types.Type
 	Start         int64
 	Increment     int64

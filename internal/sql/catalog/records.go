@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -20,7 +21,7 @@ type Record struct {
 // countersOID is the OID of the record that holds the allocation counters.
 const countersOID OID = 0
 
-var initialCounters = counters{nextOID: FirstUserOID, nextIndexID: 1}
+var initialCounters = counters{nextOID: FirstUserOID, nextIndexID: keys.FirstUserIndexID}
 
 // Empty is the catalog of a new database: it has no records, and only the schema public.
 var Empty = &Catalog{
