@@ -1,0 +1,52 @@
+// Package exec runs compiled plans.
+//
+// A plan is instantiated as a tree of pull-style operators and a set of closures, one per expression node, that
+// share one array of registers. Instances are pooled per statement, so a repeated execution compiles and allocates
+// almost nothing. Every loop steps the meter, and every buffer is charged to it.
+package exec
+
+import (
+	"context"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// Environment is everything that an execution takes from its session. Executions read it on every use and never
+// copy it, so a session keeps one and updates it between calls. Nested executions share it.
+type Environment struct {
+	// Context is passed to functions. Its Meter is required, and its Host must be this Environment.
+	builtins.Context
+	// StatementContext cancels the storage requests of the current statement or fetch.
+	StatementContext context.Context
+	Txn              kv.Txn
+	Catalog          *catalog.Catalog
+	SearchPath       catalog.SearchPath
+	SystemTables     SystemTables
+	Routines         Routines
+}
+
+// GetEnvironment returns the environment of the execution that called a function.
+func GetEnvironment(ctx *builtins.Context) *Environment {
+	environment, _ := ctx.Host.(*Environment)
+	return environment
+}
+
+// SystemTables computes the relations of pg_catalog and information_schema.
+type SystemTables interface {
+	// ScanSystemTable returns the rows of table, which the caller does not modify. equalities is empty or has one
+	// element per column; a row whose column differs from a non-NULL element may be omitted.
+	ScanSystemTable(environment *Environment, table *catalog.Table, equalities []types.Datum) ([][]types.Datum, error)
+}
+
+// Routines runs user-defined functions. The function is the *catalog.Function in call.Function.Definition, and args
+// has one value per input parameter, with defaults filled in and variadic arguments packed. The caller has handled
+// the NULL arguments of a strict function. Neither method retains args.
+type Routines interface {
+	// CallFunction runs a function that returns one value, which is a record if there are several OUT parameters.
+	CallFunction(environment *Environment, call *builtins.Call, args []types.Datum) (types.Datum, error)
+	// CallSetFunction runs a set-returning function, and returns one such value per row.
+	CallSetFunction(environment *Environment, call *builtins.Call, args []types.Datum) ([]types.Datum, error)
+}

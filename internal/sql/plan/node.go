@@ -1,0 +1,344 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+)
+
+// Node is one operator of a physical plan. For each row it writes its registers, and it may read any register that
+// an enclosing or preceding operator has written. Nodes are immutable once their statement is compiled.
+type Node interface {
+	getStructure() structure
+	// explain returns the node's title and properties for EXPLAIN.
+	explain(printer *printer) (title string, properties []Property)
+}
+
+// structure describes a node to the passes that treat all nodes alike.
+type structure struct {
+	inputs      []Node     // A later input may read the registers of an earlier one.
+	expressions []*Expr    // Nil elements are allowed.
+	reads       []ColumnID // Registers that the node reads other than through expressions.
+	writes      []ColumnID
+}
+
+// Projection stores an expression's value in a register.
+type Projection struct {
+	Column ColumnID
+	Expr   *Expr
+}
+
+func listProjectionExprs(projections []Projection) []*Expr {
+	exprs := make([]*Expr, len(projections))
+	for i, projection := range projections {
+		exprs[i] = projection.Expr
+	}
+	return exprs
+}
+
+func listProjectionColumns(projections []Projection) []ColumnID {
+	columns := make([]ColumnID, len(projections))
+	for i, projection := range projections {
+		columns[i] = projection.Column
+	}
+	return columns
+}
+
+// KeyMatch constrains one key column of an index to a value, or to each element of an array.
+type KeyMatch struct {
+	Value       *Expr
+	IsArray     bool
+	MatchesNull bool // A NULL Value selects the entries with NULL instead of none.
+}
+
+// KeyBound is one end of a range of the key columns that follow the matched ones, in ascending value order.
+type KeyBound struct {
+	Values    []*Expr // More than one for a row comparison.
+	Inclusive bool
+}
+
+// Scan reads the rows of a stored table through one of its indexes.
+type Scan struct {
+	Table *catalog.Table
+	Alias string
+	Index *catalog.Index
+	// Columns has the register of each of Table.Columns, or 0 if the column is not needed.
+	Columns                []ColumnID
+	KeyColumn, ValueColumn ColumnID
+	Matches                []KeyMatch
+	Lower, Upper           *KeyBound
+	// LikePattern, if set, restricts the key column that follows the matched ones to the pattern's literal prefix.
+	LikePattern *Expr
+	Reverse     bool
+	Filter      *Expr
+	Lock        RowLock
+
+	conditions []*Expr // The conditions that the key constraints stand for.
+}
+
+// IsPointLookup reports whether each combination of Matches identifies at most one entry by its whole key.
+func (n *Scan) IsPointLookup() bool {
+	return n.Index.Unique && len(n.Matches) == len(n.Index.Keys) &&
+		!slices.ContainsFunc(n.Matches, func(match KeyMatch) bool { return match.MatchesNull })
+}
+
+func (n *Scan) getStructure() structure {
+	expressions := []*Expr{n.Filter, n.LikePattern}
+	for _, match := range n.Matches {
+		expressions = append(expressions, match.Value)
+	}
+	for _, bound := range []*KeyBound{n.Lower, n.Upper} {
+		if bound != nil {
+			expressions = append(expressions, bound.Values...)
+		}
+	}
+	return structure{expressions: expressions, writes: append(slices.Clip(n.Columns), n.KeyColumn, n.ValueColumn)}
+}
+
+// SystemScan reads a relation of pg_catalog or information_schema.
+type SystemScan struct {
+	Table   *catalog.Table
+	Alias   string
+	Columns []ColumnID // As in Scan.
+	// Equalities has, for some of Table.Columns, the value that an enclosing Filter requires; otherwise nil.
+	Equalities []*Expr
+}
+
+func (n *SystemScan) getStructure() structure {
+	return structure{expressions: n.Equalities, writes: n.Columns}
+}
+
+// Values yields a list of rows.
+type Values struct {
+	Rows    [][]*Expr
+	Columns []ColumnID
+}
+
+func (n *Values) getStructure() structure {
+	return structure{expressions: slices.Concat(n.Rows...), writes: n.Columns}
+}
+
+// FunctionScan zips the rows of functions, padding the shorter ones with NULL.
+type FunctionScan struct {
+	Functions  []TableFunction
+	Ordinality ColumnID
+}
+
+func (n *FunctionScan) getStructure() structure {
+	result := structure{writes: []ColumnID{n.Ordinality}}
+	for _, function := range n.Functions {
+		result.expressions = append(result.expressions, function.Expr)
+		result.writes = append(result.writes, function.Columns...)
+	}
+	return result
+}
+
+// CommonTableScan reads the rows of a materialized common table, which are computed on demand and once.
+type CommonTableScan struct {
+	Table   *CommonTable
+	Columns []ColumnID
+}
+
+func (n *CommonTableScan) getStructure() structure {
+	return structure{reads: n.Table.Dependencies, writes: n.Columns}
+}
+
+// WorkTableScan reads the previous iteration's rows of the RecursiveUnion with the same Iteration.
+type WorkTableScan struct {
+	Name      string
+	Iteration ColumnID
+	Columns   []ColumnID
+}
+
+func (n *WorkTableScan) getStructure() structure {
+	return structure{reads: []ColumnID{n.Iteration}, writes: n.Columns}
+}
+
+// Filter passes the rows for which Condition is true.
+type Filter struct {
+	Input     Node
+	Condition *Expr
+	// OneTime is set if Condition does not read Input, so that it is evaluated once, before Input starts.
+	OneTime bool
+}
+
+func (n *Filter) getStructure() structure {
+	return structure{inputs: []Node{n.Input}, expressions: []*Expr{n.Condition}}
+}
+
+// Project evaluates expressions for each row, in order.
+type Project struct {
+	Input       Node
+	Projections []Projection
+}
+
+func (n *Project) getStructure() structure {
+	return structure{inputs: []Node{n.Input}, expressions: listProjectionExprs(n.Projections),
+		writes: listProjectionColumns(n.Projections)}
+}
+
+// NestedLoop restarts Inner, which holds the join condition, for each row of Outer. Kind is neither JoinRight nor
+// JoinFull. With an Inner that is a HashLookup it is a hash join.
+type NestedLoop struct {
+	Kind         JoinKind
+	Outer, Inner Node
+	InnerColumns []ColumnID // Set to NULL for an unmatched row of a left join.
+}
+
+func (n *NestedLoop) getStructure() structure { return structure{inputs: []Node{n.Outer, n.Inner}} }
+
+// LookupJoin is a NestedLoop over an index that reads the matches of many outer rows in one round trip.
+type LookupJoin struct {
+	Kind         JoinKind
+	Outer        Node
+	Inner        *Scan
+	OuterColumns []ColumnID // Buffered for each row of a batch.
+}
+
+func (n *LookupJoin) getStructure() structure { return structure{inputs: []Node{n.Outer, n.Inner}} }
+
+// HashLookup buffers Input once, and on each restart yields the rows whose Keys equal Probes. Without keys it yields
+// every row.
+type HashLookup struct {
+	Input        Node
+	Keys, Probes []*Expr
+	Columns      []ColumnID
+	// Dependencies are the registers outside Input that it reads. The buffer is rebuilt when one changes.
+	Dependencies []ColumnID
+}
+
+func (n *HashLookup) getStructure() structure {
+	return structure{inputs: []Node{n.Input}, expressions: slices.Concat(n.Keys, n.Probes)}
+}
+
+// HashRightJoin buffers Build and streams Probe. It yields every row of Build, and with Full every row of Probe.
+type HashRightJoin struct {
+	Full                       bool
+	Build, Probe               Node
+	Keys, Probes               []*Expr
+	Condition                  *Expr
+	BuildColumns, ProbeColumns []ColumnID
+}
+
+func (n *HashRightJoin) getStructure() structure {
+	return structure{inputs: []Node{n.Build, n.Probe}, expressions: slices.Concat(n.Keys, n.Probes, []*Expr{n.Condition})}
+}
+
+// Aggregate groups its input. Without Keys and Sets it yields exactly one row.
+type Aggregate struct {
+	Input Node
+	// Keys store each group's key. A key that is a plain column keeps that column's register.
+	Keys []Projection
+	Sets [][]int // As Query.GroupingSets.
+	// Calls are ExprAggregate expressions, and ExprGrouping expressions whose Args are expressions of Keys.
+	Calls []*Expr
+	// Carried registers keep their value in the first row of each group.
+	Carried []ColumnID
+}
+
+func (n *Aggregate) getStructure() structure {
+	result := structure{inputs: []Node{n.Input}, expressions: listProjectionExprs(n.Keys), reads: n.Carried,
+		writes: listProjectionColumns(n.Keys)}
+	result.addCalls(n.Calls)
+	return result
+}
+
+func (s *structure) addCalls(calls []*Expr) {
+	for _, call := range calls {
+		s.writes = append(s.writes, call.Column)
+		s.expressions = append(s.expressions, call.Args...)
+		if options := call.Aggregate; options != nil {
+			s.expressions = append(append(s.expressions, options.Filter), listSortExprs(options.OrderBy)...)
+		}
+	}
+}
+
+// Window evaluates window functions over an input that is sorted by PartitionBy and OrderBy.
+type Window struct {
+	Input       Node
+	PartitionBy []*Expr
+	OrderBy     []SortKey
+	Calls       []*Expr
+	Columns     []ColumnID
+}
+
+func (n *Window) getStructure() structure {
+	result := structure{inputs: []Node{n.Input}, expressions: slices.Concat(n.PartitionBy, listSortExprs(n.OrderBy))}
+	result.addCalls(n.Calls)
+	for _, call := range n.Calls {
+		for _, bound := range []FrameBound{call.Window.Start, call.Window.End} {
+			result.expressions = append(result.expressions, bound.Offset, bound.Boundary, bound.Key)
+		}
+	}
+	return result
+}
+
+// Sort orders its input, stably.
+type Sort struct {
+	Input   Node
+	Keys    []SortKey
+	Columns []ColumnID
+	// Bounded is set if the consumer reads no more rows than it announces, so that only those need to be kept.
+	Bounded bool
+}
+
+func (n *Sort) getStructure() structure {
+	return structure{inputs: []Node{n.Input}, expressions: listSortExprs(n.Keys)}
+}
+
+// Distinct passes the first row of each distinct value of Keys.
+type Distinct struct {
+	Input Node
+	Keys  []*Expr
+}
+
+func (n *Distinct) getStructure() structure {
+	return structure{inputs: []Node{n.Input}, expressions: n.Keys}
+}
+
+// Limit skips Offset rows and passes Count rows, and then the rows that equal the last one in TieKeys.
+type Limit struct {
+	Input         Node
+	Offset, Count *Expr
+	TieKeys       []*Expr
+}
+
+func (n *Limit) getStructure() structure {
+	return structure{inputs: []Node{n.Input}, expressions: append([]*Expr{n.Offset, n.Count}, n.TieKeys...)}
+}
+
+// LockRows takes the statement lock of the row whose key is in KeyColumn, unless that is NULL.
+type LockRows struct {
+	Input     Node
+	KeyColumn ColumnID
+	Lock      RowLock
+	Columns   []ColumnID
+}
+
+func (n *LockRows) getStructure() structure {
+	return structure{inputs: []Node{n.Input}, reads: []ColumnID{n.KeyColumn}}
+}
+
+// Operand is an input of a set operation, with the registers that hold its rows.
+type Operand struct {
+	Input   Node
+	Columns []ColumnID
+}
+
+// SetOperation combines two inputs. It is recursive if Iteration is set: the second operand then runs repeatedly,
+// until it yields no row.
+type SetOperation struct {
+	Operator  SetOperator
+	All       bool
+	Operands  [2]Operand
+	Columns   []ColumnID
+	Iteration ColumnID
+}
+
+func (n *SetOperation) getStructure() structure {
+	return structure{
+		inputs: []Node{n.Operands[0].Input, n.Operands[1].Input},
+		reads:  slices.Concat(n.Operands[0].Columns, n.Operands[1].Columns),
+		writes: append(slices.Clip(n.Columns), n.Iteration),
+	}
+}

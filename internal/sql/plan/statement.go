@@ -1,0 +1,126 @@
+// Package plan binds a parsed statement to a catalog and chooses how to execute it.
+//
+// The binder (bind_*.go) resolves names and types into a Query. The planner (plan_*.go) turns that into a tree of
+// Nodes by fixed rules and without statistics, so one plan serves every parameter value and every tenant with the
+// same catalog. Every column of a statement has its own register (ColumnID), so an expression means the same
+// anywhere in the tree, and a correlated reference is an ordinary column.
+package plan
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// Options holds every input of compilation other than the syntax tree.
+type Options struct {
+	Catalog    *catalog.Catalog
+	SearchPath catalog.SearchPath
+	// Text is the parsed text. It is optional, and converts the byte offsets of errors to character positions.
+	Text string
+	// ParameterTypes has the declared type of $1, $2 and so on. A nil or missing type is inferred.
+	ParameterTypes []*types.Type
+	// ForbidParameters makes a parameter beyond ParameterTypes an error, as in a simple query.
+	ForbidParameters bool
+	// LookupSystemFunctions, if set, returns further functions of pg_catalog with the given name.
+	LookupSystemFunctions func(name string) []*builtins.Function
+	// ResolveVariable, if set, is tried for every column reference, with the parts of its dotted name.
+	ResolveVariable func(names []string) (Variable, bool)
+	// ResultTypes, if set, are the types to which the result columns are coerced, as in an assignment, where a cast
+	// exists. A nil or missing type leaves the column as it is.
+	ResultTypes []*types.Type
+}
+
+// Variable is an external value, such as a PL/pgSQL variable, that an execution receives as a parameter.
+type Variable struct {
+	Index int // Zero-based index into the parameters.
+	Type  *types.Type
+	// NameCount is the number of leading names that identify the variable. The others select fields of it.
+	NameCount int
+}
+
+// Binding holds what the binder learns about a statement or an expression.
+type Binding struct {
+	// ParameterTypes has the type of each parameter. It is nil only for an index that no external variable uses.
+	ParameterTypes []*types.Type
+	// Registers describes each register, indexed by ColumnID.
+	Registers []Column
+	// Tables lists the tables and views that are read or written, including those behind views. System relations
+	// are listed too.
+	Tables []*catalog.Table
+	// Dependencies lists the user's relations, columns, types and functions that the text itself references.
+	Dependencies []catalog.Dependency
+	// ModifiesData is set if there is an INSERT, UPDATE or DELETE at any level.
+	ModifiesData bool
+	// LocksRows is set if there is a locking clause at any level.
+	LocksRows bool
+	// CallsUserFunctions is set if there is a call of a user-defined function.
+	CallsUserFunctions bool
+	// Volatility is the highest of the functions that are called.
+	Volatility builtins.Volatility
+}
+
+// Statement is a compiled SELECT, INSERT, UPDATE, DELETE or EXPLAIN. It is immutable and holds no tenant or session
+// value.
+type Statement struct {
+	Binding
+	// Columns describes the result rows.
+	Columns []Column
+	// ReturnsRows is false for a data-modifying statement without RETURNING.
+	ReturnsRows bool
+	Query       *Query
+	// Root writes each result row to the registers Results.
+	Root    Node
+	Results []ColumnID
+	// Writers are the data-modifying common tables, which run to completion whether or not they are read.
+	Writers []*CommonTable
+	// Explain is set for an EXPLAIN statement, whose Columns describe the plan's text.
+	Explain *ExplainOptions
+}
+
+// ExplainOptions holds the options of EXPLAIN.
+type ExplainOptions struct {
+	Analyze bool
+	Summary bool // Print the execution time, round trips and request units.
+	JSON    bool
+}
+
+// Property is one detail line of a node in the output of EXPLAIN.
+type Property struct {
+	Name, Value string
+}
+
+// Compile binds and plans a statement. It does not modify node.
+func Compile(options Options, node *pg.Node) (*Statement, error) { panic("pending") }
+
+// Bind is Compile without planning: the result has no Root.
+func Bind(options Options, node *pg.Node) (*Statement, error) { panic("pending") }
+
+// ExpressionSite describes where a standalone expression occurs. Such an expression has no aggregate, window
+// function or set-returning function.
+type ExpressionSite struct {
+	// Clause names the site in errors, as in "check constraints" or "DEFAULT expressions".
+	Clause string
+	// Table, if set, supplies the columns that the expression may reference.
+	Table *catalog.Table
+	// Aliases, if set, are the names under which rows of Table are visible, such as "old" and "new".
+	Aliases []string
+	// Type, if set, is the type to which the result is coerced, as in an assignment.
+	Type          *types.Type
+	AllowSubquery bool
+}
+
+// Expression is a bound and planned standalone expression.
+type Expression struct {
+	Binding
+	Root *Expr
+	// Inputs has the register of each column of the site's table, once per alias.
+	Inputs []ColumnID
+}
+
+// BindExpression binds a scalar expression, such as a default, a check or an index key. It does not modify node.
+func BindExpression(options Options, site ExpressionSite, node *pg.Node) (*Expression, error) {
+	panic("pending")
+}
