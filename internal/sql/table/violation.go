@@ -1,0 +1,124 @@
+package table
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// maxDescribedValueLength is the number of bytes of each value that "Failing row contains" prints.
+const maxDescribedValueLength = 64
+
+// Reporter makes PostgreSQL's errors for violations of one table's constraints. Clients parse their text.
+type Reporter struct {
+	Table      *catalog.Table
+	SchemaName string
+	Settings   *types.Settings
+}
+
+func (r *Reporter) newViolation(code sqlstate.Code, constraint, format string, args ...any) *sqlstate.Error {
+	violation := sqlstate.Errorf(code, format, args...)
+	violation.Schema, violation.Table, violation.Constraint = r.SchemaName, r.Table.Name, constraint
+	return violation
+}
+
+// NewNotNullViolation reports that the column at position is NULL in row.
+func (r *Reporter) NewNotNullViolation(position int, row []types.Datum) error {
+	name := r.Table.Columns[position].Name
+	violation := r.newViolation(sqlstate.NotNullViolation, "",
+		"null value in column \"%s\" of relation \"%s\" violates not-null constraint", name, r.Table.Name)
+	violation.Column = name
+	return violation.WithDetail("Failing row contains (%s).", r.describeRow(row))
+}
+
+// NewCheckViolation reports that row fails the named CHECK constraint.
+func (r *Reporter) NewCheckViolation(name string, row []types.Datum) error {
+	return r.newViolation(sqlstate.CheckViolation, name,
+		"new row for relation \"%s\" violates check constraint \"%s\"", r.Table.Name, name).
+		WithDetail("Failing row contains (%s).", r.describeRow(row))
+}
+
+// NewUniqueViolation reports that index already has an entry with the key values.
+func (r *Reporter) NewUniqueViolation(index *catalog.Index, values []types.Datum) error {
+	violation := r.newViolation(sqlstate.UniqueViolation, index.Name,
+		"duplicate key value violates unique constraint \"%s\"", index.Name)
+	violation.Routine = "_bt_check_unique"
+	return violation.WithDetail("Key %s already exists.", r.describeIndexKey(index, values))
+}
+
+// NewIndexBuildViolation reports that two existing rows have the key values of a new index.
+func (r *Reporter) NewIndexBuildViolation(index *catalog.Index, values []types.Datum) error {
+	return r.newViolation(sqlstate.UniqueViolation, index.Name, "could not create unique index \"%s\"", index.Name).
+		WithDetail("Key %s is duplicated.", r.describeIndexKey(index, values))
+}
+
+// NewMissingParentViolation reports that no row of referenced matches values, one for each column of the table's
+// foreign key. If a value is NULL, it reports the violation of MATCH FULL.
+func (r *Reporter) NewMissingParentViolation(foreignKey *catalog.ForeignKey, referenced *catalog.Table, values []types.Datum) error {
+	violation := r.newViolation(sqlstate.ForeignKeyViolation, foreignKey.Name,
+		"insert or update on table \"%s\" violates foreign key constraint \"%s\"", r.Table.Name, foreignKey.Name)
+	if slices.ContainsFunc(values, types.Datum.IsNull) {
+		return violation.WithDetail("MATCH FULL does not allow mixing of null and nonnull key values.")
+	}
+	return violation.WithDetail("Key %s is not present in table \"%s\".",
+		r.describeColumns(r.Table, foreignKey.Columns, values), referenced.Name)
+}
+
+// NewStillReferencedViolation reports that a row of the table references values, one for each referenced column of
+// its foreign key, which referenced no longer has.
+func (r *Reporter) NewStillReferencedViolation(foreignKey *catalog.ForeignKey, referenced *catalog.Table, values []types.Datum) error {
+	return r.newViolation(sqlstate.ForeignKeyViolation, foreignKey.Name,
+		"update or delete on table \"%s\" violates foreign key constraint \"%s\" on table \"%s\"",
+		referenced.Name, foreignKey.Name, r.Table.Name).
+		WithDetail("Key %s is still referenced from table \"%s\".",
+			r.describeColumns(referenced, foreignKey.ReferencedColumns, values), r.Table.Name)
+}
+
+func (r *Reporter) describeValue(valueType *types.Type, value types.Datum) string {
+	if value.IsNull() {
+		return "null"
+	}
+	return valueType.FormatText(r.Settings, value)
+}
+
+func (r *Reporter) describeRow(row []types.Datum) string {
+	texts := make([]string, len(r.Table.Columns))
+	for position := range texts {
+		text := r.describeValue(r.Table.Columns[position].Type, row[position])
+		if length := maxDescribedValueLength; len(text) > length {
+			for !utf8.RuneStart(text[length]) {
+				length--
+			}
+			text = text[:length] + "..."
+		}
+		texts[position] = text
+	}
+	return strings.Join(texts, ", ")
+}
+
+func (r *Reporter) describeIndexKey(index *catalog.Index, values []types.Datum) string {
+	names, texts := make([]string, len(values)), make([]string, len(values))
+	for i, key := range index.Keys {
+		if names[i] = key.Expression; key.Expression == "" {
+			names[i] = types.QuoteIdentifier(r.Table.GetColumn(key.ColumnID).Name)
+		}
+		texts[i] = r.describeValue(key.Type, values[i])
+	}
+	return describeKey(names, texts)
+}
+
+func (r *Reporter) describeColumns(definition *catalog.Table, ids []catalog.ColumnID, values []types.Datum) string {
+	texts := make([]string, len(values))
+	for i, id := range ids {
+		texts[i] = r.describeValue(definition.GetColumn(id).Type, values[i])
+	}
+	return describeKey(definition.GetColumnNames(ids), texts)
+}
+
+func describeKey(names, texts []string) string {
+	return "(" + strings.Join(names, ", ") + ")=(" + strings.Join(texts, ", ") + ")"
+}

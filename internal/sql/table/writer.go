@@ -1,0 +1,172 @@
+package table
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// WriterOptions configures a Writer.
+type WriterOptions struct {
+	Reporter
+	// Compile is required if an index has an expression or a predicate.
+	Compile Compiler
+	// IsBuildingIndexes reports a duplicate key as CREATE INDEX does, rather than as INSERT does.
+	IsBuildingIndexes bool
+}
+
+// Writer writes rows with their index entries, and enforces uniqueness as conditions of the transaction, without
+// reading. It checks no other constraint, and it is not safe for concurrent use.
+type Writer struct {
+	options WriterOptions
+	primary *IndexEncoder
+	indexes []*IndexEncoder // The secondary indexes that have entries.
+
+	rowKey, rowValue, oldEntryKey, newEntryKey []byte
+}
+
+// NewWriter returns a writer of options.Table.
+func NewWriter(options WriterOptions) (*Writer, error) {
+	definition := options.Table
+	primary, err := NewIndexEncoder(definition, definition.Primary, options.Compile)
+	if err != nil {
+		return nil, err
+	}
+	writer := &Writer{options: options, primary: primary}
+	for _, index := range definition.Indexes {
+		if !index.IsStored() {
+			continue
+		}
+		encoder, err := NewIndexEncoder(definition, index, options.Compile)
+		if err != nil {
+			return nil, err
+		}
+		writer.indexes = append(writer.indexes, encoder)
+	}
+	return writer, nil
+}
+
+// GetEncoder returns the encoder of one of the table's stored indexes.
+func (w *Writer) GetEncoder(index *catalog.Index) *IndexEncoder {
+	for _, encoder := range w.indexes {
+		if encoder.Index.ID == index.ID {
+			return encoder
+		}
+	}
+	return w.primary
+}
+
+// InsertRow writes a new row and returns its key, which is valid until the writer's next use.
+func (w *Writer) InsertRow(ctx context.Context, txn kv.Txn, row []types.Datum) (rowKey []byte, err error) {
+	definition := w.options.Table
+	w.rowValue = AppendRow(w.rowValue[:0], definition, row)
+	if !definition.HasPrimaryKey() {
+		w.rowKey = rowIDs.appendRowID(keys.AppendIndexID(w.rowKey[:0], definition.Primary.ID))
+		err = txn.Put(w.rowKey, w.rowValue)
+	} else if w.rowKey, err = w.primary.encodeEntryKey(w.rowKey, nil, row); err == nil {
+		err = w.insertEntry(ctx, txn, w.primary, w.rowKey, w.rowValue)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, encoder := range w.indexes {
+		if err := w.InsertIndexEntry(ctx, txn, encoder, w.rowKey, row); err != nil {
+			return nil, err
+		}
+	}
+	return w.rowKey, nil
+}
+
+// InsertIndexEntry writes the entry of an existing row in one secondary index, as a backfill does.
+func (w *Writer) InsertIndexEntry(ctx context.Context, txn kv.Txn, encoder *IndexEncoder, rowKey []byte, row []types.Datum) (err error) {
+	if w.newEntryKey, err = encoder.encodeEntryKey(w.newEntryKey, rowKey, row); len(w.newEntryKey) == 0 {
+		return err
+	}
+	return w.insertEntry(ctx, txn, encoder, w.newEntryKey, rowKey)
+}
+
+// insertEntry writes the entry of the row that encoder encoded last.
+func (w *Writer) insertEntry(ctx context.Context, txn kv.Txn, encoder *IndexEncoder, key, value []byte) error {
+	if !IsCompleteKey(encoder.Index, encoder.values) {
+		return txn.Put(key, value)
+	}
+	// The error may be made after the caller has reused the row.
+	if len(encoder.values) == 1 {
+		keyValue := encoder.values[0]
+		return txn.Insert(ctx, key, value, func() error { return w.newDuplicateError(encoder.Index, []types.Datum{keyValue}) })
+	}
+	keyValues := slices.Clone(encoder.values)
+	return txn.Insert(ctx, key, value, func() error { return w.newDuplicateError(encoder.Index, keyValues) })
+}
+
+func (w *Writer) newDuplicateError(index *catalog.Index, values []types.Datum) error {
+	if w.options.IsBuildingIndexes {
+		return w.options.NewIndexBuildViolation(index, values)
+	}
+	return w.options.NewUniqueViolation(index, values)
+}
+
+// UpdateRow replaces oldRow, which the transaction has read at rowKey, and rewrites only the index entries that
+// change. It returns the row's new key, which is valid until the writer's next use.
+func (w *Writer) UpdateRow(ctx context.Context, txn kv.Txn, rowKey []byte, oldRow, newRow []types.Datum) (newRowKey []byte, err error) {
+	newRowKey = rowKey
+	if !w.primary.isUnaffected(oldRow, newRow) {
+		if w.rowKey, err = w.primary.encodeEntryKey(w.rowKey, nil, newRow); err != nil {
+			return nil, err
+		}
+		newRowKey = w.rowKey
+	}
+	w.rowValue = AppendRow(w.rowValue[:0], w.options.Table, newRow)
+	isMoved := !bytes.Equal(rowKey, newRowKey)
+	if !isMoved {
+		err = txn.Put(rowKey, w.rowValue)
+	} else if err = txn.Delete(rowKey); err == nil {
+		err = w.insertEntry(ctx, txn, w.primary, newRowKey, w.rowValue)
+	}
+	for _, encoder := range w.indexes {
+		if err == nil && (isMoved || !encoder.isUnaffected(oldRow, newRow)) {
+			err = w.updateIndexEntry(ctx, txn, encoder, rowKey, newRowKey, oldRow, newRow)
+		}
+	}
+	return newRowKey, err
+}
+
+func (w *Writer) updateIndexEntry(ctx context.Context, txn kv.Txn, encoder *IndexEncoder, oldRowKey, newRowKey []byte, oldRow, newRow []types.Datum) (err error) {
+	if w.oldEntryKey, err = encoder.encodeEntryKey(w.oldEntryKey, oldRowKey, oldRow); err != nil {
+		return err
+	}
+	if w.newEntryKey, err = encoder.encodeEntryKey(w.newEntryKey, newRowKey, newRow); err != nil {
+		return err
+	}
+	if bytes.Equal(w.oldEntryKey, w.newEntryKey) {
+		if len(w.newEntryKey) == 0 || bytes.Equal(oldRowKey, newRowKey) {
+			return nil
+		}
+		return txn.Put(w.newEntryKey, newRowKey)
+	}
+	if len(w.oldEntryKey) > 0 {
+		err = txn.Delete(w.oldEntryKey)
+	}
+	if err != nil || len(w.newEntryKey) == 0 {
+		return err
+	}
+	return w.insertEntry(ctx, txn, encoder, w.newEntryKey, newRowKey)
+}
+
+// DeleteRow deletes row, which the transaction has read at rowKey.
+func (w *Writer) DeleteRow(txn kv.Txn, rowKey []byte, row []types.Datum) (err error) {
+	for _, encoder := range w.indexes {
+		if w.oldEntryKey, err = encoder.encodeEntryKey(w.oldEntryKey, rowKey, row); len(w.oldEntryKey) > 0 {
+			err = txn.Delete(w.oldEntryKey)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return txn.Delete(rowKey)
+}
