@@ -52,3 +52,40 @@ func (s Span) Intersect(other Span) Span {
 	}
 	return s
 }
+
+// In lists of read or written keys, a Span with a nil End denotes the single key Start. The following methods accept
+// that form.
+
+// IsPoint reports whether s denotes a single key.
+func (s Span) IsPoint() bool { return s.End == nil }
+
+// Widen returns s with an End. Since keys are prefix-free, the result holds the same keys.
+func (s Span) Widen() Span {
+	if s.IsPoint() {
+		return MakePrefixSpan(s.Start)
+	}
+	return s
+}
+
+// IsWithin reports whether every key of s is in bounds.
+func (s Span) IsWithin(bounds Span) bool {
+	if s.IsPoint() {
+		return bounds.Contains(s.Start)
+	}
+	return bounds.ContainsSpan(s)
+}
+
+// MakeRelativeSpan returns the relative keys whose cluster keys, under dataPrefix, are in clusterSpan.
+func MakeRelativeSpan(clusterSpan Span, dataPrefix []byte) Span {
+	return Span{Start: makeRelativeBound(clusterSpan.Start, dataPrefix), End: makeRelativeBound(clusterSpan.End, dataPrefix)}
+}
+
+func makeRelativeBound(bound, dataPrefix []byte) []byte {
+	switch {
+	case bytes.Compare(bound, dataPrefix) <= 0:
+		return RelativeSpan.Start
+	case bytes.HasPrefix(bound, dataPrefix):
+		return bound[len(dataPrefix):]
+	}
+	return RelativeSpan.End
+}

@@ -4,6 +4,7 @@ package kv
 
 import (
 	"context"
+	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
@@ -48,7 +49,8 @@ type Txn interface {
 	Require(ctx context.Context, key []byte, makeError func() error) error
 	// Check verifies the pending conditions of Insert and Require and, if the current statement has not contacted the
 	// home range, the schema version and that the database exists. It is free if there is nothing to verify. Call it
-	// before the client sees the outcome of a statement that depends on the database and that Commit does not follow.
+	// before the client sees an outcome that depends on the database and that Commit does not follow: rows, a command
+	// tag, or an execution error, since the locking reads of a transaction that is not Interactive are provisional.
 	Check(ctx context.Context) error
 
 	// Savepoint returns a position in the write buffer: after every write so far and before every later one.
@@ -71,6 +73,8 @@ type Txn interface {
 	// this transaction ends, and advances the snapshot. DDL calls it before it reads a table; so does a statement that
 	// keeps conflicting, with keys.RelativeSpan.
 	LockSpan(ctx context.Context, span keys.Span) error
+	// SetLockTimeout makes a wait for a statement lock fail with 55P03 after timeout. Zero, the default, waits forever.
+	SetLockTimeout(timeout time.Duration)
 	// MarkSchemaChanged makes the commit version the database's schema version.
 	MarkSchemaChanged()
 	// DropSpan reclaims span after the commit. The transaction must also change the schema so that no later

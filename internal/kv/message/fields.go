@@ -1,0 +1,152 @@
+package message
+
+import (
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// The exported encodings in this file are also part of the storage format.
+
+func appendList[T any](buffer []byte, list []T, appendElement func([]byte, T) []byte) []byte {
+	buffer = codec.AppendUint(buffer, len(list))
+	for index := range list {
+		buffer = appendElement(buffer, list[index])
+	}
+	return buffer
+}
+
+// makeList reads a list's length. The caller reads the elements, because a callback would move decoder to the heap.
+func makeList[T any](decoder *codec.Decoder) []T {
+	if count := decoder.ReadCount(); count > 0 {
+		return make([]T, count)
+	}
+	return nil
+}
+
+// AppendCommitID appends a prefix-free encoding of id.
+func AppendCommitID(buffer []byte, id CommitID) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, id[0]), id[1])
+}
+
+// ReadCommitID reads a value of AppendCommitID.
+func ReadCommitID(decoder *codec.Decoder) CommitID {
+	return CommitID{decoder.ReadUint(), decoder.ReadUint()}
+}
+
+func appendSpan(buffer []byte, span keys.Span) []byte {
+	return codec.AppendBytes(codec.AppendBytes(buffer, span.Start), span.End)
+}
+
+func readSpan(decoder *codec.Decoder) keys.Span {
+	return keys.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}
+}
+
+func readSpans(decoder *codec.Decoder) []keys.Span {
+	spans := makeList[keys.Span](decoder)
+	for index := range spans {
+		spans[index] = readSpan(decoder)
+	}
+	return spans
+}
+
+func appendRead(buffer []byte, read kv.Read) []byte {
+	buffer = appendSpan(buffer, keys.Span{Start: read.Start, End: read.End})
+	return codec.AppendBool(codec.AppendBool(codec.AppendUint(buffer, read.Limit), read.Reverse), read.Follow)
+}
+
+func readRead(decoder *codec.Decoder) kv.Read {
+	return kv.Read{
+		Start: decoder.ReadBytes(), End: decoder.ReadBytes(),
+		Limit: int(decoder.ReadUint()), Reverse: decoder.ReadBool(), Follow: decoder.ReadBool(),
+	}
+}
+
+func appendResult(buffer []byte, result kv.Result) []byte {
+	buffer = codec.AppendUint(codec.AppendBytes(buffer, result.Resume), len(result.Pairs))
+	for index := range result.Pairs {
+		pair := &result.Pairs[index]
+		buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, pair.Key), pair.Value), pair.RowKey)
+	}
+	return buffer
+}
+
+func readResult(decoder *codec.Decoder) kv.Result {
+	result := kv.Result{Resume: decoder.ReadBytes(), Pairs: makeList[kv.Pair](decoder)}
+	for index := range result.Pairs {
+		result.Pairs[index] = kv.Pair{Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), RowKey: decoder.ReadBytes()}
+	}
+	return result
+}
+
+func appendMutation(buffer []byte, mutation Mutation) []byte {
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, mutation.Key), mutation.Value)
+	return codec.AppendUint(codec.AppendBool(buffer, mutation.IsWrite), mutation.Condition)
+}
+
+func readMutation(decoder *codec.Decoder) Mutation {
+	return Mutation{
+		Key: decoder.ReadBytes(), Value: decoder.ReadBytes(),
+		IsWrite: decoder.ReadBool(), Condition: Condition(decoder.ReadUint()),
+	}
+}
+
+func appendSequence(buffer []byte, sequence kv.Sequence) []byte {
+	buffer = codec.AppendInt(codec.AppendUint(buffer, sequence.ID), sequence.Increment)
+	return codec.AppendBool(codec.AppendInt(codec.AppendInt(buffer, sequence.Min), sequence.Max), sequence.Cycle)
+}
+
+func readSequence(decoder *codec.Decoder) kv.Sequence {
+	return kv.Sequence{
+		ID: uint32(decoder.ReadUint()), Increment: decoder.ReadInt(),
+		Min: decoder.ReadInt(), Max: decoder.ReadInt(), Cycle: decoder.ReadBool(),
+	}
+}
+
+// AppendSequenceState appends the encoding of state.
+func AppendSequenceState(buffer []byte, state kv.SequenceState) []byte {
+	return codec.AppendBool(codec.AppendInt(buffer, state.LastValue), state.IsCalled)
+}
+
+// ReadSequenceState reads a value of AppendSequenceState.
+func ReadSequenceState(decoder *codec.Decoder) kv.SequenceState {
+	return kv.SequenceState{LastValue: decoder.ReadInt(), IsCalled: decoder.ReadBool()}
+}
+
+// AppendHeader appends the encoding of header.
+func AppendHeader(buffer []byte, header kv.Header) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, header.Incarnation), header.SchemaVersion)
+	buffer = codec.AppendInt(codec.AppendBytes(buffer, header.Verifier), header.Budget.RUPerSecond)
+	return codec.AppendInt(codec.AppendInt(buffer, header.Budget.BurstRU), header.Budget.MaxStorageSize)
+}
+
+// ReadHeader reads a value of AppendHeader.
+func ReadHeader(decoder *codec.Decoder) kv.Header {
+	return kv.Header{
+		Incarnation: kv.Version(decoder.ReadUint()), SchemaVersion: kv.Version(decoder.ReadUint()),
+		Verifier: decoder.ReadBytes(),
+		Budget:   admission.Budget{RUPerSecond: decoder.ReadInt(), BurstRU: decoder.ReadInt(), MaxStorageSize: decoder.ReadInt()},
+	}
+}
+
+// AppendUsage appends the encoding of usage.
+func AppendUsage(buffer []byte, usage kv.Usage) []byte {
+	buffer = codec.AppendInt(codec.AppendInt(buffer, int64(usage.Cost)), usage.StorageBytes)
+	return codec.AppendInt(buffer, usage.ThrottledRequestCount)
+}
+
+// ReadUsage reads a value of AppendUsage.
+func ReadUsage(decoder *codec.Decoder) kv.Usage {
+	return kv.Usage{
+		Cost: admission.Cost(decoder.ReadInt()), StorageBytes: decoder.ReadInt(), ThrottledRequestCount: decoder.ReadInt(),
+	}
+}
+
+func appendDatabase(buffer []byte, database kv.DatabaseInfo) []byte {
+	return AppendUsage(AppendHeader(codec.AppendBytes(buffer, database.Name), database.Header), database.Usage)
+}
+
+func readDatabase(decoder *codec.Decoder) kv.DatabaseInfo {
+	return kv.DatabaseInfo{Name: string(decoder.ReadBytes()), Header: ReadHeader(decoder), Usage: ReadUsage(decoder)}
+}

@@ -1,0 +1,50 @@
+package message
+
+import (
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// TaskKind selects what a task does with its spans.
+type TaskKind uint8
+
+// The task kinds.
+const (
+	// TaskResolve resolves the intents of a two-phase commit. With a version, it is the record of the decision.
+	TaskResolve TaskKind = iota
+	// TaskMeasure takes dropped spans off the database's usage, and then becomes a TaskReclaim.
+	TaskMeasure
+	// TaskReclaim deletes dropped spans.
+	TaskReclaim
+)
+
+// Task is durable work that the home leader finishes in the background, so that idle databases need no sweep.
+type Task struct {
+	Kind        TaskKind
+	Incarnation kv.Version
+	CommitID    CommitID
+	Version     kv.Version
+	Spans       []keys.Span
+}
+
+// MakeKey returns the task's key under the database prefix. It is the same before and after measuring.
+func (t *Task) MakeKey() []byte {
+	return AppendCommitID(codec.AppendBool(nil, t.Kind == TaskResolve), t.CommitID)
+}
+
+// Encode returns the encoding of t.
+func (t *Task) Encode() []byte {
+	buffer := codec.AppendUint(codec.AppendUint(nil, t.Kind), t.Incarnation)
+	return appendList(codec.AppendUint(AppendCommitID(buffer, t.CommitID), t.Version), t.Spans, appendSpan)
+}
+
+// DecodeTask decodes a task, which aliases data.
+func DecodeTask(data []byte) (Task, error) {
+	decoder := codec.NewDecoder(data)
+	task := Task{
+		Kind: TaskKind(decoder.ReadUint()), Incarnation: kv.Version(decoder.ReadUint()),
+		CommitID: ReadCommitID(&decoder), Version: kv.Version(decoder.ReadUint()), Spans: readSpans(&decoder),
+	}
+	return task, decoder.Err()
+}

@@ -1,0 +1,53 @@
+package kv
+
+import (
+	"bytes"
+
+	"github.com/baltra/baltradb/internal/keys"
+)
+
+// GetRowKey returns the key whose value the pair holds.
+func (p *Pair) GetRowKey() []byte {
+	if p.RowKey != nil {
+		return p.RowKey
+	}
+	return p.Key
+}
+
+// CompareKeys compares two keys in the order of the scan.
+func (r *Read) CompareKeys(left, right []byte) int {
+	if r.Reverse {
+		return bytes.Compare(right, left)
+	}
+	return bytes.Compare(left, right)
+}
+
+// MakeResumeAfter returns the Result.Resume of a scan that stops after key.
+func (r *Read) MakeResumeAfter(key []byte) []byte {
+	if r.Reverse {
+		return key
+	}
+	if resume := keys.MakePrefixEnd(key); bytes.Compare(resume, r.End) < 0 {
+		return resume
+	}
+	return r.End
+}
+
+// GetCoveredSpan returns the keys that a result with the given Resume accounts for.
+func (r *Read) GetCoveredSpan(resume []byte) keys.Span {
+	switch {
+	case resume == nil:
+		return keys.Span{Start: r.Start, End: r.End}
+	case r.Reverse:
+		return keys.Span{Start: resume, End: r.End}
+	}
+	return keys.Span{Start: r.Start, End: resume}
+}
+
+// ApplyLimit truncates a sorted result to the scan's limit.
+func (r *Read) ApplyLimit(result Result) Result {
+	if r.Limit > 0 && len(result.Pairs) > r.Limit {
+		return Result{Pairs: result.Pairs[:r.Limit], Resume: r.MakeResumeAfter(result.Pairs[r.Limit-1].Key)}
+	}
+	return result
+}

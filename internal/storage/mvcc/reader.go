@@ -1,0 +1,228 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Changes is what a range's leader knows about writes. It covers a write before the engine shows it, so a Reader asks
+// after it has read the data space. History is append-only, so no common engine snapshot is needed.
+type Changes interface {
+	// MayHaveDeletions reports false only if no key of span was deleted above version.
+	MayHaveDeletions(span keys.Span, version kv.Version) bool
+	// AppendEpochsAfter is Watermarks.AppendEpochsAfter.
+	AppendEpochsAfter(epochs []uint32, version kv.Version) ([]uint32, error)
+}
+
+// IntentError means that an intent in Span must be resolved or ignored first.
+type IntentError struct {
+	ID   message.CommitID
+	Span keys.Span
+}
+
+func (*IntentError) Error() string { return "key holds an intent of another transaction" }
+
+// Reader reads one incarnation of a database by relative key. Its results are valid until the next Reset.
+type Reader struct {
+	// IgnoredIntents are read past.
+	IgnoredIntents []message.CommitID
+	// Cost is the work since Reset.
+	Cost admission.Cost
+	// NewestVersion is the highest version among the latest values that were read since Reset.
+	NewestVersion kv.Version
+
+	history *History
+	changes Changes
+	// dataPrefix is the database prefix and the incarnation.
+	dataPrefix []byte
+	// lowestEpoch is the lowest epoch whose history was consulted.
+	lowestEpoch uint32
+
+	// cursor serves point reads after ExpectManyKeys. No key lies in [gapStart, the cursor's position).
+	cursor   *pebble.Iterator
+	gapStart []byte
+
+	arena, storedKey []byte
+	pairs            []kv.Pair
+	epochs           []uint32
+}
+
+// Reset prepares r for a request, and reuses its buffers.
+func (r *Reader) Reset(history *History, changes Changes, dataPrefix []byte) {
+	clear(r.pairs)
+	*r = Reader{
+		history: history, changes: changes, dataPrefix: dataPrefix, lowestEpoch: math.MaxUint32,
+		arena: r.arena[:0], storedKey: r.storedKey, pairs: r.pairs[:0], epochs: r.epochs,
+	}
+}
+
+// Close ends a request. It returns StatusTooOld if consulted history has been dropped, which voids all results.
+func (r *Reader) Close() (err error) {
+	if r.cursor != nil {
+		err = r.cursor.Close()
+		r.cursor = nil
+	}
+	if r.lowestEpoch < r.history.GetFloor() {
+		return message.StatusTooOld
+	}
+	return err
+}
+
+// GetBufferedSize returns the bytes that r holds for its results.
+func (r *Reader) GetBufferedSize() int { return len(r.arena) }
+
+// ExpectManyKeys makes point reads share one iterator over bounds, so that the keys in a gap, as in a bulk load, cost
+// one seek together.
+func (r *Reader) ExpectManyKeys(bounds keys.Span) (err error) {
+	r.cursor, err = r.openIterator(keys.DataSpace, bounds)
+	return err
+}
+
+func (r *Reader) appendStoredKey(buffer []byte, space keys.Space, key []byte) []byte {
+	return append(space.AppendKey(buffer, r.dataPrefix), key...)
+}
+
+func (r *Reader) getRelativeKey(storedKey []byte) []byte {
+	return storedKey[keys.SpaceLength+len(r.dataPrefix):]
+}
+
+// retain copies data into the arena.
+func (r *Reader) retain(data []byte) []byte {
+	start := len(r.arena)
+	r.arena = append(r.arena, data...)
+	return r.arena[start:len(r.arena):len(r.arena)]
+}
+
+func (r *Reader) openIterator(space keys.Space, span keys.Span) (*pebble.Iterator, error) {
+	r.Cost += admission.SeekCost
+	start := len(r.arena)
+	r.arena = r.appendStoredKey(r.arena, space, span.Start)
+	middle := len(r.arena)
+	r.arena = r.appendStoredKey(r.arena, space, span.End)
+	return r.history.engine.NewIter(&pebble.IterOptions{LowerBound: r.arena[start:middle], UpperBound: r.arena[middle:]})
+}
+
+// ReadRecord returns the stored record of key, whatever its version and intent.
+func (r *Reader) ReadRecord(key []byte) (record Record, err error) {
+	r.storedKey = r.appendStoredKey(r.storedKey[:0], keys.DataSpace, key)
+	start := len(r.arena)
+	if r.cursor != nil {
+		err = r.appendFromCursor()
+	} else {
+		r.Cost += admission.SeekCost
+		r.arena, err = appendValue(r.arena, r.history.engine, r.storedKey)
+	}
+	if err != nil || len(r.arena) == start {
+		return Record{}, err
+	}
+	r.Cost += admission.ReadByteCost * admission.Cost(len(r.arena)-start)
+	err = record.decode(r.arena[start:len(r.arena):len(r.arena)])
+	return record, err
+}
+
+func (r *Reader) appendFromCursor() error {
+	isInGap := r.gapStart != nil && bytes.Compare(r.gapStart, r.storedKey) <= 0 &&
+		(!r.cursor.Valid() || bytes.Compare(r.storedKey, r.cursor.Key()) <= 0)
+	if !isInGap {
+		r.Cost += admission.SeekCost / 2
+		r.gapStart = append(r.gapStart[:0], r.storedKey...)
+		r.cursor.SeekGE(r.storedKey)
+	}
+	if r.cursor.Valid() && bytes.Equal(r.cursor.Key(), r.storedKey) {
+		r.arena = append(r.arena, r.cursor.Value()...)
+	}
+	return r.cursor.Error()
+}
+
+// ReadLatest is ReadRecord, but fails on an intent that is not ignored.
+func (r *Reader) ReadLatest(key []byte) (Record, error) {
+	record, err := r.ReadRecord(key)
+	if err != nil {
+		return record, err
+	}
+	return record, r.checkIntent(&record, keys.Span{Start: key})
+}
+
+func (r *Reader) checkIntent(record *Record, span keys.Span) error {
+	if record.HasIntent && !slices.Contains(r.IgnoredIntents, record.IntentID) {
+		return &IntentError{ID: record.IntentID, Span: span}
+	}
+	return nil
+}
+
+// Get returns the value of key at snapshot, or nil.
+func (r *Reader) Get(key []byte, snapshot kv.Version) ([]byte, error) {
+	record, err := r.ReadLatest(key)
+	if err != nil {
+		return nil, err
+	}
+	r.NewestVersion = max(r.NewestVersion, record.Version)
+	switch {
+	case record.Exists() && record.Version <= snapshot:
+		return record.Value, nil
+	case record.Exists() || r.changes.MayHaveDeletions(keys.Span{Start: key}, snapshot):
+		return r.getFromHistory(key, snapshot)
+	}
+	return nil, nil
+}
+
+// Iterate calls visit for the records in span until it returns false. The arguments are valid during the call only.
+func (r *Reader) Iterate(span keys.Span, isReverse bool, visit func(key []byte, record *Record) (bool, error)) error {
+	var record Record
+	return r.iterateSpace(keys.DataSpace, span, isReverse, func(key, value []byte) (bool, error) {
+		if err := record.decode(value); err != nil {
+			return false, err
+		}
+		return visit(key, &record)
+	})
+}
+
+func (r *Reader) iterateSpace(space keys.Space, span keys.Span, isReverse bool, visit func(key, value []byte) (bool, error)) error {
+	if span.IsEmpty() {
+		return nil
+	}
+	iterator, err := r.openIterator(space, span)
+	if err != nil {
+		return err
+	}
+	start, step := (*pebble.Iterator).First, (*pebble.Iterator).Next
+	if isReverse {
+		start, step = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
+	}
+	for hasMore := start(iterator); hasMore; hasMore = hasMore && err == nil && step(iterator) {
+		value := iterator.Value()
+		r.Cost += admission.ScannedRowCost + admission.ReadByteCost*admission.Cost(len(value))
+		hasMore, err = visit(r.getRelativeKey(iterator.Key()), value)
+	}
+	if closeError := iterator.Close(); closeError != nil {
+		return errors.Join(err, closeError)
+	}
+	return err
+}
+
+// HasChanged reports whether a key of span was written above version. It fails on an intent that is not ignored.
+func (r *Reader) HasChanged(span keys.Span, version kv.Version) (hasChanged bool, err error) {
+	if span.IsPoint() {
+		record, err := r.ReadLatest(span.Start)
+		if err != nil || record.Exists() {
+			return record.Version > version, err
+		}
+		return r.HasDeletions(span, version)
+	}
+	err = r.Iterate(span, false, func(_ []byte, record *Record) (bool, error) {
+		hasChanged = record.Version > version
+		return !hasChanged, r.checkIntent(record, span)
+	})
+	if err != nil || hasChanged {
+		return hasChanged, err
+	}
+	return r.HasDeletions(span, version)
+}

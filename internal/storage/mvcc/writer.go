@@ -1,0 +1,92 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Writer builds the Pebble batch of one command. The batch has no index and no engine, so its methods cannot fail.
+type Writer struct {
+	// Cost is the work of replicating and storing the batch.
+	Cost admission.Cost
+
+	dataPrefix       []byte
+	batch            pebble.Batch
+	storedKey, value []byte
+}
+
+// Reset prepares w for a command on one incarnation of a database, and reuses its buffers.
+func (w *Writer) Reset(dataPrefix []byte) {
+	w.Cost, w.dataPrefix = 0, dataPrefix
+	w.batch.Reset()
+}
+
+// CopyBatch returns the representation of the batch.
+func (w *Writer) CopyBatch() []byte { return bytes.Clone(w.batch.Repr()) }
+
+// GetBatchSize returns the size of the batch in bytes.
+func (w *Writer) GetBatchSize() int { return w.batch.Len() }
+
+// Set stores value under the cluster key prefix+suffix in space. An empty value deletes the key.
+func (w *Writer) Set(space keys.Space, prefix, suffix, value []byte) {
+	w.storedKey = append(space.AppendKey(w.storedKey[:0], prefix), suffix...)
+	w.setStoredKey(value)
+}
+
+func (w *Writer) setStoredKey(value []byte) {
+	w.Cost += admission.WrittenKeyCost + admission.WrittenByteCost*admission.Cost(len(value))
+	if len(value) == 0 {
+		_ = w.batch.Delete(w.storedKey, nil)
+	} else {
+		_ = w.batch.Set(w.storedKey, value, nil)
+	}
+}
+
+// SetRecord stores record as it is, without history.
+func (w *Writer) SetRecord(key []byte, record *Record) {
+	w.value = w.value[:0]
+	if record.Exists() || record.HasIntent {
+		w.value = record.append(w.value)
+	}
+	w.Set(keys.DataSpace, w.dataPrefix, key, w.value)
+}
+
+// Commit replaces the record of key by value at version, and moves the previous value to history. An empty value
+// deletes the key.
+func (w *Writer) Commit(key, value []byte, version kv.Version, previous *Record) {
+	w.SetRecord(key, &Record{Version: version, Value: value})
+	if !previous.Exists() {
+		return
+	}
+	kind := byte(keys.UpdateHistory)
+	if len(value) == 0 {
+		kind = keys.DeleteHistory
+	}
+	w.storedKey = keys.MakeHistorySpace(kind, getEpoch(version)).AppendKey(w.storedKey[:0], w.dataPrefix)
+	w.storedKey = appendVersion(append(w.storedKey, key...), version)
+	w.value = (&Record{Version: previous.Version, Value: previous.Value}).append(w.value[:0])
+	w.setStoredKey(w.value)
+}
+
+// DeleteSpan removes the records in span with one range tombstone, and without history.
+func (w *Writer) DeleteSpan(span keys.Span) {
+	start := append(keys.DataSpace.AppendKey(nil, w.dataPrefix), span.Start...)
+	end := append(keys.DataSpace.AppendKey(nil, w.dataPrefix), span.End...)
+	_ = w.batch.DeleteRange(start, end, nil)
+}
+
+// SetOutcome records, in the epoch of version, that a commit succeeded at that version or can never succeed.
+func (w *Writer) SetOutcome(databasePrefix []byte, id message.CommitID, version kv.Version, isCommitted bool) {
+	w.storedKey = appendOutcomeKey(w.storedKey[:0], getEpoch(version), databasePrefix, id)
+	if !isCommitted {
+		version = 0
+	}
+	w.value = codec.AppendUint(w.value[:0], version)
+	w.setStoredKey(w.value)
+}
