@@ -1,0 +1,193 @@
+package routing
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// Route says where a range is. It is a hint.
+type Route struct {
+	Descriptor *kv.RangeDescriptor
+	// LeaderNodeID is the leader in the Raft term Term, or zero if that is unknown.
+	LeaderNodeID kv.NodeID
+	Term         uint64
+}
+
+// entry is the cached state of one descriptor.
+type entry struct {
+	descriptor *kv.RangeDescriptor
+	// target is the ID of the node that the next request goes to: the leader, or after a failure another replica.
+	target atomic.Uint64
+	// failureCount selects the replica after a failure, so that all get their turn.
+	failureCount atomic.Uint32
+	isLookingUp  atomic.Bool
+
+	// The cache's mutex guards these fields. The sequence orders changes.
+	leaderNodeID   kv.NodeID
+	term, sequence uint64
+}
+
+// advanceTarget moves on from a node that did not serve a request, unless another request already has.
+func (e *entry) advanceTarget(failedNodeID kv.NodeID) {
+	replicas := e.descriptor.Replicas
+	for range replicas {
+		if e.target.Load() != uint64(failedNodeID) {
+			return
+		}
+		next := replicas[e.failureCount.Add(1)%uint32(len(replicas))].NodeID
+		e.target.CompareAndSwap(uint64(failedNodeID), uint64(next))
+	}
+}
+
+// segment maps the keys from start up to the next segment's start. Its entry is nil if nothing is known.
+type segment struct {
+	start []byte
+	entry *entry
+}
+
+// cache maps each key to the descriptor of the highest generation that has been seen to contain it. Lookups take
+// no lock.
+type cache struct {
+	// segments is sorted, starts at the empty key, and is replaced on change.
+	segments atomic.Pointer[[]segment]
+
+	mutex    sync.Mutex
+	sequence uint64
+}
+
+func newCache() *cache {
+	c := &cache{}
+	c.segments.Store(&[]segment{{}})
+	return c
+}
+
+func findSegment(segments []segment, key []byte) int {
+	return sort.Search(len(segments), func(index int) bool { return bytes.Compare(segments[index].start, key) > 0 }) - 1
+}
+
+// findOverlap returns the index interval of the segments that overlap span, which is not empty.
+func findOverlap(segments []segment, span keys.Span) (first, end int) {
+	first, end = findSegment(segments, span.Start), findSegment(segments, span.End)
+	if !bytes.Equal(segments[end].start, span.End) {
+		end++
+	}
+	return first, end
+}
+
+func (c *cache) findEntry(key []byte) *entry {
+	segments := *c.segments.Load()
+	return segments[findSegment(segments, key)].entry
+}
+
+// insertRoutes records what is newer than the cached state.
+func (c *cache) insertRoutes(routes []Route) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	segments, isCopied := *c.segments.Load(), false
+	for _, route := range routes {
+		existing, hasOlder := compareOverlap(segments, route.Descriptor)
+		if hasOlder {
+			if !isCopied {
+				segments, isCopied = slices.Clone(segments), true
+			}
+			if existing == nil {
+				existing = c.newEntryLocked(route.Descriptor, segments)
+			}
+			segments = overlayEntry(segments, existing)
+		}
+		if existing != nil {
+			c.updateLeaderLocked(existing, route)
+		}
+	}
+	if isCopied {
+		c.segments.Store(&segments)
+	}
+}
+
+// compareOverlap returns the entry of descriptor if there is one, and whether descriptor is the newest for a key that
+// does not map to it yet.
+func compareOverlap(segments []segment, descriptor *kv.RangeDescriptor) (existing *entry, hasOlder bool) {
+	first, end := findOverlap(segments, descriptor.Span)
+	for _, segment := range segments[first:end] {
+		if segment.isOlderThan(descriptor) {
+			hasOlder = true
+		} else if cached := segment.entry.descriptor; cached.RangeID == descriptor.RangeID &&
+			cached.Generation == descriptor.Generation {
+			existing = segment.entry
+		}
+	}
+	return existing, hasOlder
+}
+
+func (s segment) isOlderThan(descriptor *kv.RangeDescriptor) bool {
+	return s.entry == nil || s.entry.descriptor.Generation < descriptor.Generation
+}
+
+// newEntryLocked keeps the previous target if it can, because splits and membership changes rarely move the leader.
+func (c *cache) newEntryLocked(descriptor *kv.RangeDescriptor, segments []segment) *entry {
+	c.sequence++
+	created := &entry{descriptor: descriptor, sequence: c.sequence}
+	created.target.Store(uint64(descriptor.Replicas[0].NodeID))
+	if previous := segments[findSegment(segments, descriptor.Span.Start)].entry; previous != nil {
+		if replica, isMember := descriptor.FindReplica(kv.NodeID(previous.target.Load())); isMember {
+			created.target.Store(uint64(replica.NodeID))
+		}
+	}
+	return created
+}
+
+// overlayEntry maps the keys of added that have an older descriptor to added. It modifies segments.
+func overlayEntry(segments []segment, added *entry) []segment {
+	span := added.descriptor.Span
+	for _, boundary := range [][]byte{span.Start, span.End} {
+		if index := findSegment(segments, boundary); !bytes.Equal(segments[index].start, boundary) {
+			segments = slices.Insert(segments, index+1, segment{start: boundary, entry: segments[index].entry})
+		}
+	}
+	first, end := findOverlap(segments, span)
+	for index := first; index < end; index++ {
+		if segments[index].isOlderThan(added.descriptor) {
+			segments[index].entry = added
+		}
+	}
+	// The neighbors take part, because a boundary was inserted even where the cached descriptor is newer.
+	first, end = max(first-1, 0), end+1
+	kept := slices.CompactFunc(segments[first:end], func(a, b segment) bool { return a.entry == b.entry })
+	return slices.Delete(segments, first+len(kept), end)
+}
+
+func (c *cache) updateLeaderLocked(cached *entry, route Route) {
+	if route.LeaderNodeID == 0 || route.Term < cached.term {
+		return
+	}
+	if route.Term > cached.term || route.LeaderNodeID != cached.leaderNodeID {
+		c.sequence++
+		cached.leaderNodeID, cached.term, cached.sequence = route.LeaderNodeID, route.Term, c.sequence
+	}
+	cached.target.Store(uint64(route.LeaderNodeID))
+}
+
+// listRoutes returns, in key order, the routes for span that changed after afterSequence, and the current sequence.
+// An outdated route can appear more than once, around newer ones.
+func (c *cache) listRoutes(span keys.Span, afterSequence uint64) ([]Route, uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if afterSequence == c.sequence || span.IsEmpty() {
+		return nil, c.sequence
+	}
+	segments := *c.segments.Load()
+	first, end := findOverlap(segments, span)
+	var routes []Route
+	for _, segment := range segments[first:end] {
+		if cached := segment.entry; cached != nil && cached.sequence > afterSequence {
+			routes = append(routes, Route{Descriptor: cached.descriptor, LeaderNodeID: cached.leaderNodeID, Term: cached.term})
+		}
+	}
+	return routes, c.sequence
+}

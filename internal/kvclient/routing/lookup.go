@@ -1,0 +1,153 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/rpc"
+)
+
+const (
+	lookupTimeout = 5 * time.Second
+	// refreshDelay lets redirects repair a route first, and bounds the lookups per range.
+	refreshDelay = 100 * time.Millisecond
+	// followInterval is the time between two requests for the changes of the range map.
+	followInterval = time.Second
+	// maxFallbackCount is the number of other known nodes that stand in for unreachable directories and seeds.
+	maxFallbackCount = 3
+)
+
+func (r *Router) resolveEntry(ctx context.Context, clusterKey []byte) (*entry, error) {
+	if cached := r.cache.findEntry(clusterKey); cached != nil {
+		return cached, nil
+	}
+	err := r.Refresh(ctx, makePointSpan(clusterKey))
+	if cached := r.cache.findEntry(clusterKey); cached != nil {
+		return cached, nil
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return nil, errors.Join(fmt.Errorf("%w: no route is known yet", kv.ErrNotDelivered), err)
+}
+
+// refreshEntry asks a directory about span if the entry is still in use after refreshDelay.
+func (r *Router) refreshEntry(cached *entry, span keys.Span) {
+	defer cached.isLookingUp.Store(false)
+	time.Sleep(refreshDelay)
+	if r.cache.findEntry(span.Start) == cached {
+		// If this fails, the next failed request starts another lookup.
+		_ = r.Refresh(context.Background(), span)
+	}
+}
+
+// Refresh fetches the routes of span from a directory.
+func (r *Router) Refresh(ctx context.Context, span keys.Span) error {
+	_, _, err := r.fetchFromDirectory(ctx, span, "", cursor{})
+	return err
+}
+
+// FollowChanges keeps the whole range map cached until ctx is done, so that an idle database's first query pays for no
+// lookup or redirect.
+func (r *Router) FollowChanges(ctx context.Context) {
+	ticker := time.NewTicker(followInterval)
+	defer ticker.Stop()
+	var address string
+	var position cursor
+	for {
+		// After a failure, both results are zero, and the next request starts over at any directory.
+		address, position, _ = r.fetchFromDirectory(ctx, keys.ClusterSpan, address, position)
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// fetchFromDirectory fetches routes from the first directory that answers, starting with preferredAddress if it is set.
+func (r *Router) fetchFromDirectory(
+	ctx context.Context, span keys.Span, preferredAddress string, after cursor,
+) (string, cursor, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	candidates := r.ListContactAddresses()
+	if preferredAddress != "" {
+		candidates = slices.Insert(candidates, 0, preferredAddress)
+	}
+	lastError := errors.New("no directory answered")
+	for isTried := map[string]bool{}; len(candidates) > 0; {
+		address := candidates[0]
+		if candidates = candidates[1:]; isTried[address] {
+			continue
+		}
+		isTried[address] = true
+		position, isDirectory, err := r.fetchRoutes(ctx, address, span, after)
+		switch {
+		case err != nil:
+			lastError = err
+		case isDirectory:
+			return address, position, nil
+		default:
+			candidates = append(r.listDirectories(), candidates...)
+		}
+	}
+	return "", cursor{}, lastError
+}
+
+func (r *Router) fetchRoutes(
+	ctx context.Context, address string, span keys.Span, after cursor,
+) (position cursor, isDirectory bool, err error) {
+	request := after.append(codec.AppendBytes(codec.AppendBytes(nil, span.Start), span.End))
+	reply, err := r.endpoint.GetPeer(rpc.Target{Address: address, Lane: rpc.LaneControl}).
+		Call(ctx, rpc.MethodLookupRoutes, request)
+	if err != nil {
+		return cursor{}, false, err
+	}
+	decoder := codec.NewDecoder(reply)
+	position, isDirectory = readCursor(&decoder), decoder.ReadBool()
+	directoryAddresses := make([]string, decoder.ReadCount())
+	for index := range directoryAddresses {
+		directoryAddresses[index] = string(decoder.ReadBytes())
+	}
+	if err := r.applyUpdate(&decoder); err != nil {
+		return cursor{}, false, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.directoryAddresses = directoryAddresses
+	return position, isDirectory, nil
+}
+
+func shuffleAddresses(addresses []string) []string {
+	addresses = slices.Clone(addresses)
+	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
+	return addresses
+}
+
+func (r *Router) listDirectories() []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return shuffleAddresses(r.directoryAddresses)
+}
+
+// ListContactAddresses returns storage nodes to try in turn: the directories, the seeds, and replicas of random ranges.
+func (r *Router) ListContactAddresses() []string {
+	addresses := append(r.listDirectories(), shuffleAddresses(r.seedAddresses)...)
+	segments := *r.cache.segments.Load()
+	for range maxFallbackCount {
+		if cached := segments[rand.IntN(len(segments))].entry; cached != nil {
+			if peer := r.findPeer(kv.NodeID(cached.target.Load())); peer != nil {
+				addresses = append(addresses, peer.GetTarget().Address)
+			}
+		}
+	}
+	return addresses
+}

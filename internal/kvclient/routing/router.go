@@ -1,0 +1,142 @@
+// Package routing delivers requests to the leaders of ranges.
+//
+// A Router caches the range map and learns from three sources: redirects, replies with attached routes, and the
+// directories. The directories are the few live storage nodes with the lowest IDs. Every node publishes the routes of
+// its replicas to them when a route or a directory changes, so they hold the whole map in memory, and routing depends
+// on no range being available.
+package routing
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/rpc"
+)
+
+var errRedirected = fmt.Errorf("%w: redirected", kv.ErrNotDelivered)
+
+// Router is a kv.Sender.
+type Router struct {
+	endpoint *rpc.Endpoint
+	cache    *cache
+	// peers maps a kv.NodeID to its *rpc.Peer in rpc.LaneRequest.
+	peers         sync.Map
+	seedAddresses []string
+
+	mutex              sync.Mutex
+	directoryAddresses []string
+}
+
+// NewRouter returns a router that finds the directories through the storage nodes at seedAddresses.
+func NewRouter(endpoint *rpc.Endpoint, seedAddresses []string) *Router {
+	return &Router{endpoint: endpoint, cache: newCache(), seedAddresses: seedAddresses}
+}
+
+// Locate implements kv.Sender.
+func (r *Router) Locate(ctx context.Context, clusterKey []byte) (*kv.RangeDescriptor, error) {
+	cached, err := r.resolveEntry(ctx, clusterKey)
+	if err != nil {
+		return nil, err
+	}
+	return cached.descriptor, nil
+}
+
+// Send implements kv.Sender.
+func (r *Router) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	return r.send(ctx, rpc.MethodKV, clusterKey, request)
+}
+
+// SendControl is Send for the handler of rpc.MethodRangeControl.
+func (r *Router) SendControl(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	return r.send(ctx, rpc.MethodRangeControl, clusterKey, request)
+}
+
+func (r *Router) send(ctx context.Context, method rpc.Method, clusterKey, request []byte) ([]byte, error) {
+	cached, err := r.resolveEntry(ctx, clusterKey)
+	if err != nil {
+		return nil, err
+	}
+	nodeID := kv.NodeID(cached.target.Load())
+	peer := r.findPeer(nodeID)
+	if peer == nil {
+		r.recordFailure(cached, nodeID, clusterKey)
+		return nil, fmt.Errorf("%w: address of node %d is unknown", kv.ErrNotDelivered, nodeID)
+	}
+	var keyLength [binary.MaxVarintLen64]byte
+	encoded, err := peer.Call(ctx, method, codec.AppendUint(keyLength[:0], len(clusterKey)), clusterKey, request)
+	if err != nil {
+		return nil, r.translateFailure(ctx, cached, nodeID, clusterKey, err)
+	}
+	decoder := codec.NewDecoder(encoded)
+	status := decoder.ReadUint()
+	if status == statusRedirect {
+		r.recordFailure(cached, nodeID, clusterKey)
+	}
+	if status != statusReply {
+		if err := r.applyUpdate(&decoder); err != nil {
+			return nil, err
+		}
+	}
+	if status == statusRedirect {
+		return nil, errRedirected
+	}
+	return decoder.ReadRest(), decoder.Err()
+}
+
+func (r *Router) translateFailure(ctx context.Context, cached *entry, nodeID kv.NodeID, key []byte, err error) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	r.recordFailure(cached, nodeID, key)
+	// A routed handler never fails a call, so a remote error comes from a node that has no handler yet.
+	if _, isRemote := errors.AsType[*rpc.RemoteError](err); isRemote || errors.Is(err, rpc.ErrNotSent) {
+		return fmt.Errorf("%w: %w", kv.ErrNotDelivered, err)
+	}
+	return err
+}
+
+// recordFailure makes the next request try another replica. All of them may have moved, so it also asks a directory.
+func (r *Router) recordFailure(cached *entry, nodeID kv.NodeID, clusterKey []byte) {
+	cached.advanceTarget(nodeID)
+	if cached.isLookingUp.CompareAndSwap(false, true) {
+		go r.refreshEntry(cached, makePointSpan(clusterKey))
+	}
+}
+
+func (r *Router) findPeer(nodeID kv.NodeID) *rpc.Peer {
+	value, _ := r.peers.Load(nodeID)
+	peer, _ := value.(*rpc.Peer)
+	return peer
+}
+
+func (r *Router) applyUpdate(decoder *codec.Decoder) error {
+	received, err := readUpdate(decoder)
+	if err != nil {
+		return err
+	}
+	for nodeID, address := range received.addresses {
+		if peer := r.findPeer(nodeID); peer == nil || peer.GetTarget().Address != address {
+			r.peers.Store(nodeID, r.endpoint.GetPeer(rpc.Target{Address: address, NodeID: nodeID, Lane: rpc.LaneRequest}))
+		}
+	}
+	r.cache.insertRoutes(received.routes)
+	return nil
+}
+
+// ListRoutes returns the cached routes that overlap span, in key order.
+func (r *Router) ListRoutes(span keys.Span) []Route {
+	routes, _ := r.cache.listRoutes(span, 0)
+	return routes
+}
+
+// makePointSpan returns a span that holds only key, and does not alias it.
+func makePointSpan(key []byte) keys.Span {
+	end := keys.MakeSuccessor(key)
+	return keys.Span{Start: end[:len(key)], End: end}
+}

@@ -1,0 +1,179 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/membership"
+	"github.com/baltra/baltradb/internal/rpc"
+)
+
+const (
+	directoryCount  = 3
+	publishInterval = 250 * time.Millisecond
+)
+
+// Node is the storage node that a Server runs on. Its methods do not block.
+type Node interface {
+	GetView() *membership.View
+	// ListRoutes returns the routes of the local replicas that overlap span.
+	ListRoutes(span keys.Span) []Route
+}
+
+// Server is the storage node's side of routing: it receives routed requests, publishes the node's routes, and is a
+// directory when its turn comes.
+type Server struct {
+	router *Router
+	local  membership.Member
+	node   Node
+}
+
+// NewServer starts answering lookups and publications on the endpoint of the node's own router.
+func NewServer(router *Router, local membership.Member, node Node) *Server {
+	s := &Server{router: router, local: local, node: node}
+	router.endpoint.Handle(rpc.MethodLookupRoutes, func(request rpc.Request) { go s.handleLookup(request) })
+	router.endpoint.Handle(rpc.MethodPublishRoutes, func(request rpc.Request) { go s.handlePublication(request) })
+	return s
+}
+
+// Handle passes the requests of Router.Send (rpc.MethodKV) or Router.SendControl (rpc.MethodRangeControl) to handler.
+func (s *Server) Handle(method rpc.Method, handler kv.Handler) {
+	s.router.endpoint.Handle(method, func(request rpc.Request) {
+		decoder := codec.NewDecoder(request.Payload)
+		clusterKey := decoder.ReadBytes()
+		if !keys.ClusterSpan.Contains(clusterKey) {
+			request.Fail(codec.ErrMalformed)
+			return
+		}
+		handler.Handle(clusterKey, decoder.ReadRest(), &responder{server: s, request: request, clusterKey: clusterKey})
+	})
+}
+
+// responder implements kv.Responder.
+type responder struct {
+	server     *Server
+	request    rpc.Request
+	clusterKey []byte
+}
+
+func (r *responder) Reply(reply []byte, attachRanges bool) {
+	if attachRanges {
+		r.request.Reply(r.appendRoutes(statusReplyWithRoutes), reply)
+	} else {
+		r.request.Reply([]byte{statusReply}, reply)
+	}
+}
+
+func (r *responder) Redirect() { r.request.Reply(r.appendRoutes(statusRedirect)) }
+
+func (r *responder) appendRoutes(status byte) []byte {
+	span := makePointSpan(r.clusterKey)
+	if prefix := keys.GetDatabasePrefix(r.clusterKey); prefix != nil {
+		span = keys.MakePrefixSpan(prefix)
+	}
+	// The cache knows ranges that have left this node.
+	routes := append(r.server.router.ListRoutes(span), r.server.node.ListRoutes(span)...)
+	return r.server.makeUpdate(routes).append([]byte{status})
+}
+
+func (s *Server) makeUpdate(routes []Route) update {
+	view := s.node.GetView()
+	result := update{routes: routes, addresses: map[kv.NodeID]string{}}
+	for _, route := range routes {
+		for _, replica := range route.Descriptor.Replicas {
+			if member, isKnown := view.FindMember(replica.NodeID); isKnown {
+				result.addresses[member.NodeID] = member.Address
+			}
+		}
+	}
+	return result
+}
+
+func (s *Server) handleLookup(request rpc.Request) {
+	decoder := codec.NewDecoder(request.Payload)
+	span := keys.Span{Start: decoder.ReadBytes(), End: decoder.ReadBytes()}
+	after := readCursor(&decoder)
+	if err := decoder.Err(); err != nil {
+		request.Fail(err)
+		return
+	}
+	if after.startID != s.local.StartID {
+		after = cursor{}
+	}
+	if after.sequence == 0 {
+		s.router.cache.insertRoutes(s.node.ListRoutes(span))
+	}
+	routes, sequence := s.router.cache.listRoutes(span, after.sequence)
+	directories := s.node.GetView().ListOldestLive(directoryCount)
+	reply := cursor{startID: s.local.StartID, sequence: sequence}.append(nil)
+	reply = codec.AppendBool(reply, slices.ContainsFunc(directories, func(member membership.Member) bool {
+		return member.NodeID == s.local.NodeID
+	}))
+	reply = codec.AppendUint(reply, len(directories))
+	for _, member := range directories {
+		reply = codec.AppendBytes(reply, member.Address)
+	}
+	request.Reply(s.makeUpdate(routes).append(reply))
+}
+
+func (s *Server) handlePublication(request rpc.Request) {
+	decoder := codec.NewDecoder(request.Payload)
+	if err := s.router.applyUpdate(&decoder); err != nil {
+		request.Fail(err)
+		return
+	}
+	request.Reply()
+}
+
+// PublishRoutes keeps the directories up to date with the local replicas until ctx is done. It sends nothing while
+// neither they nor the directories change. Followers publish too, so that a range without a leader can be found.
+func (s *Server) PublishRoutes(ctx context.Context) {
+	ticker := time.NewTicker(publishInterval)
+	defer ticker.Stop()
+	// positions holds, per directory, its StartID and the sequence of the local cache that it has received.
+	positions := map[kv.NodeID]*cursor{}
+	for {
+		s.router.cache.insertRoutes(s.node.ListRoutes(keys.ClusterSpan))
+		previous := positions
+		positions = map[kv.NodeID]*cursor{}
+		var group sync.WaitGroup
+		for _, directory := range s.node.GetView().ListOldestLive(directoryCount) {
+			position := previous[directory.NodeID]
+			if position == nil || position.startID != directory.StartID {
+				position = &cursor{startID: directory.StartID}
+			}
+			positions[directory.NodeID] = position
+			if directory.NodeID != s.local.NodeID {
+				group.Go(func() { s.publishChanges(ctx, directory, position) })
+			}
+		}
+		group.Wait()
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (s *Server) publishChanges(ctx context.Context, directory membership.Member, position *cursor) {
+	routes, sequence := s.router.cache.listRoutes(keys.ClusterSpan, position.sequence)
+	routes = slices.DeleteFunc(routes, func(route Route) bool {
+		_, isLocal := route.Descriptor.FindReplica(s.local.NodeID)
+		return !isLocal
+	})
+	if len(routes) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+		defer cancel()
+		peer := s.router.endpoint.GetPeer(rpc.Target{Address: directory.Address, NodeID: directory.NodeID, Lane: rpc.LaneControl})
+		if _, err := peer.Call(ctx, rpc.MethodPublishRoutes, s.makeUpdate(routes).append(nil)); err != nil {
+			return
+		}
+	}
+	position.sequence = sequence
+}

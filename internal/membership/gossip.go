@@ -1,0 +1,212 @@
+// Package membership tells each storage node which others exist, where they listen and whether they are up. It is a
+// hint for routing and placement: no guarantee depends on it, and it carries nothing per range or per database.
+package membership
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/memberlist"
+
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/rpc"
+)
+
+const (
+	// rejoinInterval paces the attempts to reach nodes that are down, which memberlist gives up on.
+	rejoinInterval = 500 * time.Millisecond
+	// rejoinNodeCount is the expected number of nodes that make such an attempt per interval.
+	rejoinNodeCount = 4
+	// seedRejoinPeriod is the expected number of attempts between two that consider the join addresses.
+	seedRejoinPeriod = 20
+	// downRetention is how long a node that is down stays in the view.
+	downRetention    = 24 * time.Hour
+	broadcastTimeout = 500 * time.Millisecond
+	// updatePadding is the room in the metadata for the flags that UpdateLocal sets.
+	updatePadding = 64
+)
+
+// Config configures a Gossip.
+type Config struct {
+	Local     Member
+	ClusterID string
+	// Endpoint listens on ListenAddress, whose UDP port gossip uses too.
+	Endpoint      *rpc.Endpoint
+	ListenAddress *net.TCPAddr
+	Credentials   *rpc.Credentials
+	JoinAddresses []string
+	Logger        *slog.Logger
+}
+
+// Gossip is a node's participation in the membership protocol. It is safe for concurrent use.
+type Gossip struct {
+	config    Config
+	list      *memberlist.Memberlist
+	transport *transport
+	// view is nil if members has changed since it was built.
+	view atomic.Pointer[View]
+
+	mutex   sync.Mutex
+	local   Member
+	members map[kv.NodeID]Member
+}
+
+// Start starts gossiping, and contacts the join addresses in the background.
+func Start(config Config) (*Gossip, error) {
+	g := &Gossip{config: config, local: config.Local, members: map[kv.NodeID]Member{}}
+	if size := len(delegate{g}.NodeMeta(0)); size+updatePadding > memberlist.MetaMaxSize {
+		return nil, fmt.Errorf("address %q and failure domain %q are too long", g.local.Address, g.local.FailureDomain)
+	}
+	var err error
+	if g.transport, err = newTransport(config); err != nil {
+		return nil, err
+	}
+	options := memberlist.DefaultLANConfig()
+	// The address is part of the name, because memberlist refuses a known name at a new address.
+	options.Name = fmt.Sprintf("%d@%s", g.local.NodeID, g.transport.advertised)
+	options.Label = config.ClusterID
+	options.Transport, options.Delegate, options.Events = g.transport, delegate{g}, delegate{g}
+	options.Logger = slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)
+	options.SuspicionMult, options.SuspicionMaxTimeoutMult, options.TCPTimeout = 3, 3, 3*time.Second
+	options.EnableCompression = false
+	if config.Credentials != nil {
+		options.SecretKey = config.Credentials.GossipKey
+	}
+	if g.list, err = memberlist.Create(options); err != nil {
+		g.transport.Shutdown()
+		return nil, err
+	}
+	for _, address := range config.JoinAddresses {
+		go g.joinAddress(address)
+	}
+	go g.runRejoins(g.transport.ctx)
+	return g, nil
+}
+
+// GetView returns the current members, this node included.
+func (g *Gossip) GetView() *View {
+	if view := g.view.Load(); view != nil {
+		return view
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := clock.System.Now()
+	maps.DeleteFunc(g.members, func(_ kv.NodeID, member Member) bool {
+		return !member.IsLive && now-member.DownSince > downRetention
+	})
+	view := NewView(slices.Collect(maps.Values(g.members)))
+	g.view.Store(view)
+	return view
+}
+
+// UpdateLocal changes this node's flags, and waits briefly for the change to spread.
+func (g *Gossip) UpdateLocal(update func(local *Member)) {
+	g.mutex.Lock()
+	update(&g.local)
+	g.mutex.Unlock()
+	if err := g.list.UpdateNode(broadcastTimeout); err != nil {
+		g.config.Logger.Debug("membership update is still spreading", "error", err)
+	}
+}
+
+// Close announces that this node is down, and stops gossiping.
+func (g *Gossip) Close() error {
+	if err := g.list.Leave(broadcastTimeout); err != nil {
+		g.config.Logger.Debug("departure is still spreading", "error", err)
+	}
+	return g.list.Shutdown()
+}
+
+func (g *Gossip) joinAddress(address string) {
+	if address == g.config.Local.Address {
+		return
+	}
+	if _, err := g.list.Join([]string{address}); err != nil {
+		g.config.Logger.Debug("cannot gossip with node", "address", address, "error", err)
+	}
+}
+
+// runRejoins heals the membership after partitions and restarts, at a total rate that is independent of the cluster's
+// size.
+func (g *Gossip) runRejoins(ctx context.Context) {
+	ticker := time.NewTicker(rejoinInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if rand.IntN(max(1, g.list.NumMembers())) >= rejoinNodeCount {
+			continue
+		}
+		if addresses := listMissingAddresses(g.GetView(), g.config.JoinAddresses); len(addresses) > 0 {
+			go g.joinAddress(addresses[rand.IntN(len(addresses))])
+		}
+	}
+}
+
+// listMissingAddresses returns the addresses of the members that are down, and the join addresses. Those may be other
+// names of live members, so they are included only now and then once the view is large enough to hold them all.
+func listMissingAddresses(view *View, joinAddresses []string) []string {
+	var addresses []string
+	for _, member := range view.Members {
+		if !member.IsLive && !member.IsReplaced {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	if len(view.Members) < max(2, len(joinAddresses)) || rand.IntN(seedRejoinPeriod) == 0 {
+		addresses = append(addresses, joinAddresses...)
+	}
+	return addresses
+}
+
+func (g *Gossip) observeNode(node *memberlist.Node, isLive bool) {
+	var member Member
+	if err := json.Unmarshal(node.Meta, &member); err != nil {
+		g.config.Logger.Warn("ignored a member with malformed metadata", "name", node.Name, "error", err)
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	previous := g.members[member.NodeID]
+	if !isLive && previous.StartID != member.StartID {
+		return // The node has restarted at another address.
+	}
+	if member.IsLive = isLive; !isLive {
+		member.DownSince = clock.System.Now()
+	}
+	if previous.IsLive != isLive {
+		g.config.Logger.Info("membership changed", "member", member.NodeID, "address", member.Address, "live", isLive)
+	}
+	g.members[member.NodeID] = member
+	g.view.Store(nil)
+}
+
+// delegate implements memberlist's Delegate and EventDelegate. There is no state besides the metadata.
+type delegate struct{ gossip *Gossip }
+
+func (d delegate) NodeMeta(int) []byte {
+	d.gossip.mutex.Lock()
+	defer d.gossip.mutex.Unlock()
+	encoded, _ := json.Marshal(d.gossip.local) // Member has only strings, integers and booleans.
+	return encoded
+}
+
+func (d delegate) NotifyJoin(node *memberlist.Node)   { d.gossip.observeNode(node, true) }
+func (d delegate) NotifyUpdate(node *memberlist.Node) { d.gossip.observeNode(node, true) }
+func (d delegate) NotifyLeave(node *memberlist.Node)  { d.gossip.observeNode(node, false) }
+func (delegate) NotifyMsg([]byte)                     {}
+func (delegate) GetBroadcasts(_, _ int) [][]byte      { return nil }
+func (delegate) LocalState(bool) []byte               { return nil }
+func (delegate) MergeRemoteState([]byte, bool)        {}

@@ -1,0 +1,62 @@
+package membership
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/rpc"
+)
+
+func startMember(t *testing.T, nodeID kv.NodeID, address string, joinAddresses ...string) (gossip *Gossip, stop func()) {
+	endpoint := rpc.NewEndpoint(rpc.Config{})
+	endpoint.SetIdentity("cluster", nodeID)
+	listenAddress, err := endpoint.Listen(address)
+	require.NoError(t, err)
+	gossip, err = Start(Config{
+		Local:     Member{NodeID: nodeID, Address: listenAddress.String(), StartID: rand.Uint64()},
+		ClusterID: "cluster", Endpoint: endpoint, ListenAddress: listenAddress, JoinAddresses: joinAddresses,
+		Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	stop = sync.OnceFunc(func() {
+		require.NoError(t, gossip.Close())
+		endpoint.Close()
+	})
+	t.Cleanup(stop)
+	return gossip, stop
+}
+
+func waitForMember(t *testing.T, observer *Gossip, nodeID kv.NodeID, condition func(Member) bool) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		member, isKnown := observer.GetView().FindMember(nodeID)
+		return isKnown && condition(member)
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestViewFollowsRestartsAndReplacements(t *testing.T) {
+	first, _ := startMember(t, 1, "127.0.0.1:0")
+	seed := first.config.Local.Address
+	second, stopSecond := startMember(t, 2, "127.0.0.1:0", seed)
+	waitForMember(t, first, 2, func(member Member) bool { return member.IsLive })
+
+	second.UpdateLocal(func(local *Member) { local.IsDraining = true })
+	waitForMember(t, first, 2, func(member Member) bool { return member.IsDraining })
+	stopSecond()
+	waitForMember(t, first, 2, func(member Member) bool { return !member.IsLive && !member.IsReplaced })
+
+	moved, stopMoved := startMember(t, 2, "127.0.0.1:0", seed)
+	address := moved.config.Local.Address
+	waitForMember(t, first, 2, func(member Member) bool { return member.IsLive && member.Address == address })
+	stopMoved()
+
+	startMember(t, 3, address, seed)
+	waitForMember(t, first, 2, func(member Member) bool { return member.IsReplaced })
+	require.Len(t, first.GetView().ListOldestLive(3), 2)
+}

@@ -1,0 +1,77 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// Member describes a storage node.
+type Member struct {
+	NodeID        kv.NodeID `json:"id"`
+	Address       string    `json:"address"`
+	FailureDomain string    `json:"domain"`
+	// StartID is random, and changes when the node restarts.
+	StartID    uint64 `json:"start"`
+	IsDraining bool   `json:"draining,omitempty"`
+	// IsStopping is set during a graceful shutdown.
+	IsStopping bool `json:"stopping,omitempty"`
+
+	// IsLive is the local failure detector's opinion, which lags a few seconds.
+	IsLive bool `json:"-"`
+	// DownSince is when IsLive became false, on clock.System.
+	DownSince time.Duration `json:"-"`
+	// IsReplaced is set if the node is down and a newer one is live at its address, so it is not coming back.
+	IsReplaced bool `json:"-"`
+}
+
+// View is an immutable list of the known members.
+type View struct {
+	// Members is sorted by NodeID.
+	Members []Member
+}
+
+// NewView returns the view of members, which it takes ownership of.
+func NewView(members []Member) *View {
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.NodeID, b.NodeID) })
+	newestLiveIDs := make(map[string]kv.NodeID, len(members))
+	for _, member := range members {
+		if member.IsLive {
+			newestLiveIDs[member.Address] = member.NodeID
+		}
+	}
+	for index := range members {
+		member := &members[index]
+		if member.IsReplaced = newestLiveIDs[member.Address] > member.NodeID; member.IsReplaced {
+			member.IsLive = false
+		}
+	}
+	return &View{Members: members}
+}
+
+// FindMember returns the member with an ID.
+func (v *View) FindMember(nodeID kv.NodeID) (Member, bool) {
+	index, isFound := slices.BinarySearchFunc(v.Members, nodeID, func(member Member, nodeID kv.NodeID) int {
+		return cmp.Compare(member.NodeID, nodeID)
+	})
+	if !isFound {
+		return Member{}, false
+	}
+	return v.Members[index], true
+}
+
+// ListOldestLive returns up to limit live members with the lowest IDs.
+func (v *View) ListOldestLive(limit int) []Member {
+	var members []Member
+	for _, member := range v.Members {
+		if len(members) == limit {
+			break
+		}
+		if member.IsLive {
+			members = append(members, member)
+		}
+	}
+	return members
+}

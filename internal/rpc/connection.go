@@ -1,0 +1,226 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+const (
+	readBufferSize = 16 << 10
+	// batchingThreshold is the number of other calls in flight from which a frame waits for more to share its write.
+	batchingThreshold = 4
+)
+
+// ErrNotSent means that no handler has received or will receive the request.
+var ErrNotSent = errors.New("request was not sent")
+
+// RemoteError is the argument of a handler's Request.Fail.
+type RemoteError struct{ Message string }
+
+func (e *RemoteError) Error() string { return e.Message }
+
+// Handler serves one method on the connection's reader goroutine, so it must not block.
+type Handler func(request Request)
+
+// Request is a received call or one-way message. A call needs exactly one Reply or Fail, from any goroutine.
+type Request struct {
+	// Payload belongs to the handler.
+	Payload []byte
+
+	connection *connection
+	callID     uint64
+}
+
+// GetSourceNodeID returns the sender's ID, or zero if it is not a storage node.
+func (r Request) GetSourceNodeID() kv.NodeID { return r.connection.sourceNodeID }
+
+// Reply sends the concatenation of parts. It does not block or retain them.
+func (r Request) Reply(parts ...[]byte) { r.connection.writeReply(frameReply, r.callID, parts) }
+
+// Fail makes the call return a *RemoteError with the text of err.
+func (r Request) Fail(err error) {
+	r.connection.writeReply(frameFailure, r.callID, [][]byte{[]byte(err.Error())})
+}
+
+type callResult struct {
+	payload []byte
+	err     error
+}
+
+var resultChannels = sync.Pool{New: func() any { return make(chan callResult, 1) }}
+
+// connection carries calls and messages from the side that dialed, and replies back. It queues frames until serve.
+type connection struct {
+	endpoint *Endpoint
+	// peer is nil on the accepting side, and sourceNodeID is zero on the dialing side.
+	peer         *Peer
+	sourceNodeID kv.NodeID
+	writer       *writer
+	closed       chan struct{}
+	activity     activity
+	// unansweredCount is the number of received calls without a reply.
+	unansweredCount atomic.Int32
+
+	mutex sync.Mutex
+	// socket is nil until the handshake has succeeded.
+	socket     *socket
+	closeError error
+	lastCallID uint64
+	// calls holds the calls in flight. Whoever removes a call sends its one result, unless that is the caller.
+	calls map[uint64]chan callResult
+}
+
+func newConnection(endpoint *Endpoint, peer *Peer) *connection {
+	c := &connection{endpoint: endpoint, peer: peer, closed: make(chan struct{}), calls: map[uint64]chan callResult{}}
+	c.writer = newWriter(c.close)
+	return c
+}
+
+func (c *connection) call(ctx context.Context, method Method, parts [][]byte) ([]byte, error) {
+	results := resultChannels.Get().(chan callResult)
+	defer resultChannels.Put(results)
+	c.mutex.Lock()
+	if c.closeError != nil {
+		c.mutex.Unlock()
+		return nil, c.peer.wrapNotSent(c.closeError)
+	}
+	c.lastCallID++
+	header := frameHeader{kind: frameRequest, method: method, callID: c.lastCallID}
+	expectsMore := len(c.calls) >= batchingThreshold
+	c.calls[header.callID] = results
+	c.mutex.Unlock()
+
+	c.activity.recordUse()
+	if err := c.writer.writeFrame(header, parts, expectsMore); err != nil {
+		c.finishCall(header.callID, callResult{err: c.peer.wrapNotSent(err)})
+	}
+	select {
+	case result := <-results:
+		return result.payload, result.err
+	case <-ctx.Done():
+		c.finishCall(header.callID, callResult{err: context.Cause(ctx)})
+		result := <-results
+		return result.payload, result.err
+	}
+}
+
+// finishCall delivers a call's result, unless it already has one.
+func (c *connection) finishCall(callID uint64, result callResult) {
+	c.mutex.Lock()
+	results := c.calls[callID]
+	delete(c.calls, callID)
+	c.mutex.Unlock()
+	if results != nil {
+		results <- result
+	}
+}
+
+func (c *connection) writeReply(kind frameKind, callID uint64, parts [][]byte) {
+	if callID == 0 {
+		return
+	}
+	expectsMore := c.unansweredCount.Add(-1) >= batchingThreshold
+	if err := c.writer.writeFrame(frameHeader{kind: kind, callID: callID}, parts, expectsMore); err != nil {
+		c.close(err)
+	}
+}
+
+// serve runs the connection over stream, which is socket or TLS on top of it, until it closes.
+func (c *connection) serve(stream net.Conn, socket *socket) {
+	c.mutex.Lock()
+	if c.closeError != nil {
+		c.mutex.Unlock()
+		socket.Close()
+		return
+	}
+	c.socket = socket
+	c.mutex.Unlock()
+	c.writer.start(stream, socket, c.closed)
+	c.close(c.readFrames(bufio.NewReaderSize(activityReader{stream, &c.activity}, readBufferSize)))
+}
+
+func (c *connection) readFrames(reader *bufio.Reader) error {
+	var large reassembler
+	encodedHeader := make([]byte, headerSize)
+	for {
+		if _, err := io.ReadFull(reader, encodedHeader); err != nil {
+			return err
+		}
+		header, err := decodeHeader(encodedHeader)
+		if err != nil {
+			return err
+		}
+		payload := make([]byte, header.size)
+		if _, err := io.ReadFull(reader, payload); err != nil {
+			return err
+		}
+		if header.kind == frameFragment {
+			if payload, err = large.addFragment(payload); err != nil {
+				return err
+			} else if payload == nil {
+				continue
+			}
+			header = large.header
+		}
+		if err := c.dispatchFrame(header, payload); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *connection) dispatchFrame(header frameHeader, payload []byte) error {
+	switch header.kind {
+	case frameRequest:
+		c.unansweredCount.Add(1)
+		c.endpoint.handleRequest(header.method, Request{Payload: payload, connection: c, callID: header.callID})
+	case frameMessage:
+		c.endpoint.handleRequest(header.method, Request{Payload: payload, connection: c})
+	case frameReply:
+		c.finishCall(header.callID, callResult{payload: payload})
+	case frameFailure:
+		c.finishCall(header.callID, callResult{err: &RemoteError{Message: string(payload)}})
+	case framePing:
+		return c.writer.writeFrame(frameHeader{kind: framePong}, nil, false)
+	case framePong:
+	default:
+		return fmt.Errorf("unknown frame kind %d", header.kind)
+	}
+	return nil
+}
+
+// close fails the calls in flight with cause. Only the first call has an effect.
+func (c *connection) close(cause error) {
+	c.mutex.Lock()
+	if c.closeError != nil {
+		c.mutex.Unlock()
+		return
+	}
+	calls, socket := c.calls, c.socket
+	c.calls, c.closeError = nil, cause
+	c.mutex.Unlock()
+
+	close(c.closed)
+	c.endpoint.removeConnection(c)
+	if socket != nil {
+		socket.Close()
+	}
+	if c.peer == nil {
+		return
+	}
+	c.peer.detachConnection(c, cause)
+	err := c.peer.wrapNotSent(cause)
+	if socket != nil {
+		err = fmt.Errorf("connection to %s failed: %w", c.peer.target.Address, cause)
+	}
+	for _, results := range calls {
+		results <- callResult{err: err}
+	}
+}

@@ -1,0 +1,197 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+const (
+	// protocolVersion covers the frames and the payloads of all methods.
+	protocolVersion = 1
+	// The first byte of a connection selects its security, so that a mismatch gets a clear error.
+	plaintextPreface = 'B'
+	tlsPreface       = 'S'
+	// acceptTimeout bounds how long a client that sends nothing holds a connection.
+	acceptTimeout = 10 * time.Second
+)
+
+// ErrRefused means that the configurations of the two sides do not match, so that a retry does not help.
+var ErrRefused = errors.New("connection is not allowed")
+
+type identity struct {
+	ClusterID string    `json:"cluster_id"`
+	NodeID    kv.NodeID `json:"node_id"`
+}
+
+// hello is the dialing side's first message. The answer is the reason for a refusal, or an empty string.
+type hello struct {
+	Version      int       `json:"version"`
+	Source       identity  `json:"source"`
+	TargetNodeID kv.NodeID `json:"target_node_id"`
+	// StreamMethod is zero for a connection of frames.
+	StreamMethod Method `json:"stream_method"`
+}
+
+func (e *Endpoint) checkPlaintextAllowed(ip net.IP, address string) error {
+	if e.config.Credentials == nil && !ip.IsLoopback() {
+		return fmt.Errorf("%w: %s is not a loopback address, so a cluster secret file is required", ErrRefused, address)
+	}
+	return nil
+}
+
+func (e *Endpoint) getPreface() byte {
+	if e.config.Credentials == nil {
+		return plaintextPreface
+	}
+	return tlsPreface
+}
+
+// exchangePrefaces fails unless both sides use the same security.
+func (e *Endpoint) exchangePrefaces(socket *socket) error {
+	preface := []byte{e.getPreface()}
+	if _, err := socket.Write(preface); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(socket, preface); err != nil {
+		return err
+	}
+	switch preface[0] {
+	case e.getPreface():
+		return nil
+	case plaintextPreface, tlsPreface:
+		return fmt.Errorf("%w: only one side has a cluster secret file", ErrRefused)
+	default:
+		return fmt.Errorf("%w: the other side is not a baltradb storage node", ErrRefused)
+	}
+}
+
+func (e *Endpoint) dial(ctx context.Context, target Target, streamMethod Method) (net.Conn, *socket, error) {
+	// Connecting and the handshake take up to four round trips.
+	deadline := time.Now().Add(2 * e.config.PingTimeout)
+	dialer := net.Dialer{Deadline: deadline, Control: func(_, address string, _ syscall.RawConn) error {
+		host, _, _ := net.SplitHostPort(address)
+		return e.checkPlaintextAllowed(net.ParseIP(host), target.Address)
+	}}
+	dialed, err := dialer.DialContext(ctx, "tcp", target.Address)
+	if err != nil {
+		return nil, nil, err
+	}
+	stream, socket, err := e.secureConnection(dialed.(*net.TCPConn), tls.Client, deadline)
+	if err == nil {
+		err = sendHello(stream, hello{
+			Version: protocolVersion, Source: *e.identity.Load(), TargetNodeID: target.NodeID, StreamMethod: streamMethod,
+		})
+	}
+	if err != nil {
+		dialed.Close()
+		return nil, nil, err
+	}
+	return stream, socket, nil
+}
+
+func (e *Endpoint) secureConnection(
+	connection *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, deadline time.Time,
+) (net.Conn, *socket, error) {
+	socket, err := newSocket(connection)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := socket.SetDeadline(deadline); err != nil {
+		return nil, nil, err
+	}
+	if err := e.exchangePrefaces(socket); err != nil {
+		return nil, nil, err
+	}
+	if e.config.Credentials == nil {
+		return socket, socket, nil
+	}
+	return wrap(socket, e.config.Credentials.tlsConfig), socket, nil
+}
+
+func sendHello(stream net.Conn, message hello) error {
+	if err := writeHandshakeMessage(stream, message); err != nil {
+		return err
+	}
+	var refusal string
+	if err := readHandshakeMessage(stream, &refusal); err != nil {
+		return err
+	}
+	if refusal != "" {
+		return fmt.Errorf("%w: %s", ErrRefused, refusal)
+	}
+	return stream.SetDeadline(time.Time{})
+}
+
+func (e *Endpoint) serveAccepted(accepted *net.TCPConn) error {
+	stream, socket, err := e.secureConnection(accepted, tls.Server, time.Now().Add(acceptTimeout))
+	if err != nil {
+		return err
+	}
+	var message hello
+	if err := readHandshakeMessage(stream, &message); err != nil {
+		return err
+	}
+	if err := e.checkHello(message); err != nil {
+		return errors.Join(err, writeHandshakeMessage(stream, err.Error()))
+	}
+	if err := errors.Join(writeHandshakeMessage(stream, ""), stream.SetDeadline(time.Time{})); err != nil {
+		return err
+	}
+	if message.StreamMethod != 0 {
+		(*e.streamHandlers[message.StreamMethod].Load())(stream)
+		return nil
+	}
+	connection := newConnection(e, nil)
+	connection.sourceNodeID = message.Source.NodeID
+	if !e.addConnection(connection) {
+		return errEndpointClosed
+	}
+	connection.serve(stream, socket)
+	return nil
+}
+
+func (e *Endpoint) checkHello(message hello) error {
+	local := e.identity.Load()
+	switch {
+	case message.Version != protocolVersion:
+		return fmt.Errorf("protocol version is %d, expected %d", message.Version, protocolVersion)
+	case message.Source.ClusterID != "" && message.Source.ClusterID != local.ClusterID:
+		return fmt.Errorf("node belongs to cluster %q, not %q", local.ClusterID, message.Source.ClusterID)
+	case message.TargetNodeID != 0 && message.TargetNodeID != local.NodeID:
+		return fmt.Errorf("address belongs to node %d, not node %d", local.NodeID, message.TargetNodeID)
+	case message.StreamMethod != 0 && e.streamHandlers[message.StreamMethod].Load() == nil:
+		return fmt.Errorf("node does not serve streams of method %d yet", message.StreamMethod)
+	}
+	return nil
+}
+
+func writeHandshakeMessage(stream io.Writer, message any) error {
+	encoded, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	_, err = stream.Write(append(binary.LittleEndian.AppendUint16(nil, uint16(len(encoded))), encoded...))
+	return err
+}
+
+func readHandshakeMessage(stream io.Reader, message any) error {
+	var size uint16
+	if err := binary.Read(stream, binary.LittleEndian, &size); err != nil {
+		return err
+	}
+	encoded := make([]byte, size)
+	if _, err := io.ReadFull(stream, encoded); err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, message)
+}

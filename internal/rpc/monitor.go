@@ -1,0 +1,92 @@
+package rpc
+
+import (
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+)
+
+// ticksPerTimeout is the number of monitor ticks in Config.PingTimeout. The monitor counts ticks and not time, so that
+// a pause of this process does not fail its peers.
+const ticksPerTimeout = 5
+
+var (
+	errPingTimeout = errors.New("peer does not answer pings")
+	errIdle        = errors.New("connection was idle")
+)
+
+// activity records a connection's traffic since the monitor's last tick.
+type activity struct {
+	wasUsed, hasReceived atomic.Bool
+	// The counts of consecutive ticks belong to the monitor.
+	silentTickCount, idleTickCount int
+}
+
+func (a *activity) recordUse() {
+	if !a.wasUsed.Load() {
+		a.wasUsed.Store(true)
+	}
+}
+
+// activityReader records received bytes, so that a slow large frame counts as an answer.
+type activityReader struct {
+	source   io.Reader
+	activity *activity
+}
+
+func (r activityReader) Read(buffer []byte) (int, error) {
+	size, err := r.source.Read(buffer)
+	if !r.activity.hasReceived.Load() {
+		r.activity.hasReceived.Store(true)
+	}
+	return size, err
+}
+
+func (e *Endpoint) runMonitor() {
+	interval := e.config.PingTimeout / ticksPerTimeout
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, connection := range e.listConnections() {
+			if connection.peer != nil {
+				connection.checkActivity(int(e.config.IdleTimeout / interval))
+			}
+		}
+	}
+}
+
+// checkActivity pings a dialed connection whose traffic is unanswered, and closes a silent or idle one. The accepting
+// side relies on TCP keep-alives.
+func (c *connection) checkActivity(maxIdleTickCount int) {
+	c.mutex.Lock()
+	isEstablished, hasCalls := c.socket != nil, len(c.calls) > 0
+	c.mutex.Unlock()
+	if !isEstablished {
+		return
+	}
+	a := &c.activity
+	if wasUsed := a.wasUsed.Swap(false); wasUsed || hasCalls {
+		a.idleTickCount = 0
+	} else if a.idleTickCount++; a.idleTickCount > maxIdleTickCount {
+		c.close(errIdle)
+		return
+	}
+	switch {
+	case a.hasReceived.Swap(false):
+		a.silentTickCount = 0
+	case a.silentTickCount >= ticksPerTimeout-1:
+		c.close(errPingTimeout)
+	case a.silentTickCount > 0:
+		a.silentTickCount++
+	case a.idleTickCount == 0:
+		a.silentTickCount = 1
+		// If the queue is full, the peer is not reading, and the timeout applies all the same.
+		_ = c.writer.writeFrame(frameHeader{kind: framePing}, nil, true)
+	}
+}

@@ -1,0 +1,135 @@
+package rpc
+
+import (
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+)
+
+const (
+	// maxQueuedSize is the queue size from which a connection refuses frames.
+	maxQueuedSize = 128 << 20
+	// maxRetainedBufferSize bounds the memory of an idle connection.
+	maxRetainedBufferSize = 128 << 10
+)
+
+var errQueueFull = errors.New("send queue is full")
+
+// writer coalesces the frames of one connection. At most one goroutine is the flusher: the one that queued a frame on
+// an idle connection, for one non-blocking write, and otherwise runFlusher.
+type writer struct {
+	// output and socket are set by start, before the first flush.
+	output net.Conn
+	socket *socket
+	// wakeUp passes the flusher's role to runFlusher.
+	wakeUp  chan struct{}
+	onError func(error)
+
+	mutex sync.Mutex
+	// hasFlusher is true whenever frames are queued, and before start.
+	hasFlusher    bool
+	queued, spare []byte
+	// largeFrames holds the unsent remainders of fragmented frames, of largeSize bytes in total.
+	largeFrames [][]byte
+	largeSize   int
+}
+
+func newWriter(onError func(error)) *writer {
+	return &writer{wakeUp: make(chan struct{}, 1), onError: onError, hasFlusher: true}
+}
+
+// start sends what was queued during the handshake, and later frames until closed is closed.
+func (w *writer) start(output net.Conn, socket *socket, closed <-chan struct{}) {
+	socket.stopBlocking()
+	w.output, w.socket = output, socket
+	w.wakeUp <- struct{}{}
+	go w.runFlusher(closed)
+}
+
+// writeFrame queues a frame without blocking. If expectsMore is set, other frames are likely to follow at once, and
+// the write is left to runFlusher so that they share it. One-way messages keep their order.
+func (w *writer) writeFrame(header frameHeader, parts [][]byte, expectsMore bool) error {
+	header.size = sumSizes(parts)
+	if err := checkPayloadSize(header.size); err != nil {
+		return err
+	}
+	var largeFrame []byte
+	if header.size > fragmentSize && header.kind != frameMessage {
+		largeFrame = appendFrame(make([]byte, 0, headerSize+header.size), header, parts...)
+	}
+	w.mutex.Lock()
+	if len(w.queued)+w.largeSize >= maxQueuedSize {
+		w.mutex.Unlock()
+		return errQueueFull
+	}
+	if largeFrame != nil {
+		w.largeFrames, w.largeSize = append(w.largeFrames, largeFrame), w.largeSize+len(largeFrame)
+	} else {
+		w.queued = appendFrame(w.queued, header, parts...)
+	}
+	hadFlusher := w.hasFlusher
+	w.hasFlusher = true
+	w.mutex.Unlock()
+	if !hadFlusher && (expectsMore || header.size > fragmentSize || w.flushBatch()) {
+		w.wakeUp <- struct{}{}
+	}
+	return nil
+}
+
+// flushBatch writes the queued frames and one fragment. It reports whether the caller is still the flusher.
+func (w *writer) flushBatch() bool {
+	w.mutex.Lock()
+	w.queueFragmentLocked()
+	batch := w.queued
+	w.queued, w.spare = w.spare, nil
+	w.mutex.Unlock()
+
+	if len(batch) > 0 {
+		if _, err := w.output.Write(batch); err != nil {
+			w.onError(err)
+			return false
+		}
+	}
+	hasOverflow := w.socket.hasOverflow()
+
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if cap(batch) <= maxRetainedBufferSize {
+		w.spare = batch[:0]
+	}
+	w.hasFlusher = hasOverflow || len(w.queued)+w.largeSize > 0
+	return w.hasFlusher
+}
+
+func (w *writer) queueFragmentLocked() {
+	if len(w.largeFrames) == 0 {
+		return
+	}
+	remainder := w.largeFrames[0]
+	size := min(len(remainder), fragmentSize)
+	w.queued = appendFrame(w.queued, frameHeader{kind: frameFragment, size: size}, remainder[:size])
+	w.largeFrames[0], w.largeSize = remainder[size:], w.largeSize-size
+	if size == len(remainder) {
+		w.largeFrames[0] = nil
+		w.largeFrames = w.largeFrames[1:]
+	}
+}
+
+func (w *writer) runFlusher(closed <-chan struct{}) {
+	for {
+		select {
+		case <-closed:
+			return
+		case <-w.wakeUp:
+		}
+		// Runnable goroutines add their frames first.
+		runtime.Gosched()
+		for isFlusher := true; isFlusher; isFlusher = w.flushBatch() {
+			if err := w.socket.drainOverflow(); err != nil {
+				w.onError(err)
+				return
+			}
+		}
+	}
+}
