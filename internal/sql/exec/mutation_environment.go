@@ -1,0 +1,33 @@
+package exec
+
+import (
+	"io"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// TriggerCall is one firing of a trigger.
+type TriggerCall struct {
+	Trigger  *catalog.Trigger
+	Function *catalog.Function
+	Table    *catalog.Table
+	// Event is exactly one of catalog.TriggerOnInsert, TriggerOnUpdate, TriggerOnDelete and TriggerOnTruncate.
+	Event catalog.TriggerType
+	// OldRow and NewRow are nil where the event has no such row. They are never modified, by either side.
+	OldRow, NewRow []types.Datum
+}
+
+// TriggerRunner runs trigger functions.
+type TriggerRunner interface {
+	// CallTrigger returns the read-only row that the function returned, or nil for NULL.
+	CallTrigger(environment *Environment, call TriggerCall) ([]types.Datum, error)
+}
+
+// CopyStream is the client's side of COPY. Its reader and writer pause the meter while they wait.
+type CopyStream interface {
+	// BeginCopyIn returns the concatenated data that the client sends.
+	BeginCopyIn(isBinary bool, columnCount int) (io.Reader, error)
+	// BeginCopyOut returns a writer that sends each Write as one message. It does not retain the bytes.
+	BeginCopyOut(isBinary bool, columnCount int) (io.Writer, error)
+}
