@@ -3,6 +3,7 @@ package builtins
 import (
 	"time"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
@@ -10,6 +11,7 @@ import (
 type Context struct {
 	types.Settings
 	StatementTime int64 // A timestamptz (see types.TimestampFromTime).
+	Meter         *admission.Meter
 	Session       Session
 	Sequences     Sequences
 	// Host is the executor's environment, for functions that other packages define. Built-ins never read it.
