@@ -48,3 +48,10 @@ func GetSize(key, value []byte) int64 {
 	}
 	return int64(len(key) + len(value))
 }
+
+// GetStoredSize is GetSize for an encoded record.
+func GetStoredSize(key, storedValue []byte) (int64, error) {
+	var record Record
+	err := record.decode(storedValue)
+	return GetSize(key, record.Value), err
+}

@@ -1,0 +1,159 @@
+package concurrency
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+// storageGraceSize is how much a commit that drops spans may add while over the storage budget.
+const storageGraceSize = 64 << 10
+
+// commitOnce evaluates a commit unless its ID already has an outcome. Once a commit has been resent, a failure is
+// recorded durably, so that a delayed earlier delivery cannot succeed afterwards.
+func (a *attempt) commitOnce() error {
+	if isFound, err := a.findOutcome(); isFound || err != nil {
+		return err
+	}
+	isResend := a.hasFlag(message.FlagResend)
+	err := a.admitAndEvaluate()
+	if !isResend || errors.Is(err, errHandedOver) || errors.Is(err, errRepeat) || errors.Is(err, errNeedsSlot) {
+		return err
+	}
+	a.writer.Reset(a.dataPrefix)
+	a.response.Status = message.StatusAborted
+	return a.propose(&proposal{commitID: a.request.CommitID}, newVersion, func(version kv.Version) {
+		a.writer.SetOutcome(a.tenant.prefix, a.request.CommitID, version, false)
+	})
+}
+
+func (a *attempt) findOutcome() (isFound bool, err error) {
+	request := &a.request
+	err = a.withLock(func() error {
+		for _, pending := range a.view.proposals {
+			if pending.commitID == request.CommitID {
+				if a.hasTimedOut {
+					return message.StatusAmbiguous
+				}
+				return a.waitLocked(&pending.waiters, waitTimeout)
+			}
+		}
+		return nil
+	})
+	if err != nil || kv.Version(a.view.writtenAt.overall.Load()) <= request.Snapshot {
+		return false, err
+	}
+	a.response.Version, err = a.reader.FindOutcome(a.tenant.prefix, request.CommitID, request.Snapshot)
+	if errors.Is(err, message.StatusTooOld) {
+		a.response.Version = a.view.leader.getAppliedVersion()
+	}
+	return a.response.Version != 0, err
+}
+
+// commit is the one-phase commit. The database's latch stands in for commit locks until the command is proposed.
+func (a *attempt) commit() error {
+	request := &a.request
+	err := a.withLock(func() error {
+		for index := 0; index < len(request.Mutations) && len(a.tenant.locks.owners) > 0; index++ {
+			if mutation := &request.Mutations[index]; mutation.IsWrite {
+				if err := a.waitForKeyLockLocked(mutation.Key); err != nil {
+					return err
+				}
+			}
+		}
+		return a.waitForCapacityLocked()
+	})
+	if err != nil {
+		return err
+	}
+	if len(request.Mutations) >= manyKeyCount {
+		if err := a.reader.ExpectManyKeys(a.bounds); err != nil {
+			return err
+		}
+	}
+	if err := a.validateChecks(true); err != nil {
+		return err
+	}
+	var sizeDelta int64
+	a.records = a.records[:0]
+	for index := range request.Mutations {
+		mutation := &request.Mutations[index]
+		record, err := a.checkCondition(mutation)
+		if err != nil {
+			return err
+		}
+		a.records = append(a.records, record)
+		sizeDelta += getSizeDelta(mutation, &record)
+	}
+	if err := a.checkStorageBudget(sizeDelta); err != nil {
+		return err
+	}
+	if err := a.reader.Close(); err != nil {
+		return err
+	}
+	pending := &proposal{
+		commitID: request.CommitID, mutations: request.Mutations, isOnePhase: true, releasesLocks: true,
+		sizeDelta: sizeDelta, usageDelta: sizeDelta,
+	}
+	return a.propose(pending, newVersion, func(version kv.Version) {
+		for index := range request.Mutations {
+			if mutation := &request.Mutations[index]; mutation.IsWrite {
+				a.writer.Commit(mutation.Key, mutation.Value, version, &a.records[index])
+			}
+		}
+		a.writeDecisionLocked(pending, version)
+	})
+}
+
+func getSizeDelta(mutation *message.Mutation, previous *mvcc.Record) int64 {
+	if !mutation.IsWrite {
+		return 0
+	}
+	return mvcc.GetSize(mutation.Key, mutation.Value) - mvcc.GetSize(mutation.Key, previous.Value)
+}
+
+func (a *attempt) checkStorageBudget(sizeDelta int64) error {
+	if sizeDelta <= 0 || (len(a.request.Drops) > 0 && sizeDelta <= storageGraceSize) {
+		return nil
+	}
+	return a.withLock(func() error {
+		if a.view.usage.StorageBytes+sizeDelta <= a.header.Budget.MaxStorageSize {
+			return nil
+		}
+		a.tenant.unstoredUsage.ThrottledRequestCount++
+		a.getDetails().Size = a.header.Budget.MaxStorageSize
+		return message.StatusStorageFull
+	})
+}
+
+// writeDecisionLocked writes what every commit keeps at home: its outcome, its schema change and its dropped spans.
+func (a *attempt) writeDecisionLocked(pending *proposal, version kv.Version) {
+	request := &a.request
+	a.writer.SetOutcome(a.tenant.prefix, request.CommitID, version, true)
+	if a.hasFlag(message.FlagSchemaChange) {
+		header := *a.header
+		header.SchemaVersion = version
+		a.writeHeader(pending, &header)
+	}
+	if len(request.Drops) > 0 {
+		a.writeTask(pending, message.Task{
+			Kind: message.TaskMeasure, Incarnation: request.Incarnation, CommitID: request.CommitID,
+			Version: version, Spans: request.Drops,
+		})
+	}
+}
+
+// writeHeader replaces the header, or deletes it if header is nil.
+func (a *attempt) writeHeader(pending *proposal, header *kv.Header) {
+	var value []byte
+	if header != nil {
+		header.Verifier = slices.Clone(header.Verifier)
+		value = message.AppendHeader(nil, *header)
+	}
+	a.writer.Set(keys.HeaderSpace, a.tenant.prefix, nil, value)
+	pending.changesHeader, pending.header = true, header
+}

@@ -1,0 +1,149 @@
+package concurrency
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+// headerSize is what a database's header and usage record count toward its range's size.
+const headerSize = 200
+
+// openDatabase returns the header and, at the same snapshot, the catalog.
+func (a *attempt) openDatabase() error {
+	if a.header == nil {
+		return message.StatusNotFound
+	}
+	a.response.Version = a.appliedVersion
+	a.tenant.mutex.Lock()
+	a.getDetails().Databases = []kv.DatabaseInfo{{Header: *a.header, Usage: a.view.getUsageLocked()}}
+	a.tenant.mutex.Unlock()
+	if a.request.Count == 0 || a.request.Version == a.header.SchemaVersion {
+		return nil
+	}
+	a.selectIncarnation(a.header.Incarnation)
+	a.reader.IgnoredIntents = a.request.IgnoredIntents
+	options := mvcc.ReadOptions{Snapshot: a.appliedVersion, MaxCost: math.MaxInt64}
+	if !a.isLarge {
+		options.MaxCost = maxInlineCost
+	}
+	var catalog kv.Result
+	for read, hasMore := (kv.Read{Start: keys.CatalogSpan.Start, End: keys.CatalogSpan.End}), true; hasMore; {
+		result, err := a.reader.Read(read, options)
+		if err != nil {
+			return err
+		}
+		catalog.Pairs = append(catalog.Pairs, result.Pairs...)
+		if hasMore = read.Advance(result); hasMore && !a.isLarge {
+			a.reader.Cost = 0
+			return errNeedsSlot
+		}
+	}
+	if a.request.Incarnation == 0 {
+		// The client has not authenticated yet.
+		a.reader.Cost = 0
+	}
+	a.response.Results = append(a.response.Results, catalog)
+	return a.checkHeaderUnchanged()
+}
+
+func (a *attempt) createDatabase() error {
+	if a.header != nil {
+		return message.StatusExists
+	}
+	pending := &proposal{commitID: a.request.CommitID, sizeDelta: headerSize, databaseCountDelta: 1}
+	return a.proposeHeader(pending, func(version kv.Version) *kv.Header {
+		header := a.request.Header
+		header.Incarnation, header.SchemaVersion = version, version
+		return &header
+	})
+}
+
+func (a *attempt) updateDatabase() error {
+	if a.header == nil {
+		return message.StatusNotFound
+	}
+	header, update := *a.header, a.request.Header
+	if len(update.Verifier) > 0 {
+		header.Verifier = update.Verifier
+	}
+	replaceIfSet(&header.Budget.RUPerSecond, update.Budget.RUPerSecond)
+	replaceIfSet(&header.Budget.BurstRU, update.Budget.BurstRU)
+	replaceIfSet(&header.Budget.MaxStorageSize, update.Budget.MaxStorageSize)
+	return a.proposeHeader(&proposal{commitID: a.request.CommitID}, func(kv.Version) *kv.Header {
+		// A smaller bucket loses its unused capacity first, so lowering the burst creates no debt.
+		lostCapacity := float64(max(0, a.header.Budget.BurstRU-header.Budget.BurstRU)) * float64(admission.RequestUnit)
+		a.tenant.bucket.Deficit = admission.Cost(max(0, float64(a.tenant.bucket.Deficit)-lostCapacity))
+		return &header
+	})
+}
+
+func replaceIfSet(field *int64, value int64) {
+	if value >= 0 {
+		*field = value
+	}
+}
+
+func (a *attempt) deleteDatabase() error {
+	pending := &proposal{commitID: a.request.CommitID, sizeDelta: -headerSize, databaseCountDelta: -1}
+	return a.proposeHeader(pending, func(version kv.Version) *kv.Header {
+		a.writer.Set(keys.UsageSpace, a.tenant.prefix, nil, nil)
+		a.writeTask(pending, message.Task{
+			Kind: message.TaskReclaim, Incarnation: a.header.Incarnation, CommitID: a.request.CommitID,
+			Version: version, Spans: []keys.Span{keys.RelativeSpan},
+		})
+		a.view.usage, a.tenant.unstoredUsage, a.tenant.bucket = usageRecord{}, kv.Usage{}, admission.Bucket{}
+		a.view.isDeleting, a.tenant.sequences = true, nil
+		return nil
+	})
+}
+
+// proposeHeader commits the header that makeHeaderLocked returns. The operator's requests cost the database nothing.
+func (a *attempt) proposeHeader(pending *proposal, makeHeaderLocked func(kv.Version) *kv.Header) error {
+	a.isHome = false
+	return a.propose(pending, newVersion, func(version kv.Version) {
+		a.view.isDeleting = false
+		a.writeHeader(pending, makeHeaderLocked(version))
+		a.writer.SetOutcome(a.tenant.prefix, a.request.CommitID, version, true)
+	})
+}
+
+// listDatabases serves TypeList, which concerns no single tenant.
+func (o *operation) listDatabases() {
+	rangeLeader := o.server.findLeader(o.clusterKey)
+	if rangeLeader == nil {
+		o.responder.Redirect()
+		return
+	}
+	details := &message.Details{Span: keys.Span{Start: rangeLeader.span.End}}
+	engine, span := o.server.config.Engine, keys.Span{Start: o.clusterKey, End: rangeLeader.span.End}
+	err := errNotLeader
+	o.server.useEngine(func() {
+		err = iterateSpace(engine, keys.HeaderSpace, span, func(prefix, value []byte) (_ bool, err error) {
+			database := kv.DatabaseInfo{Name: keys.GetDatabaseName(prefix)}
+			if database.Header, err = decodeHeader(bytes.Clone(value)); err != nil {
+				return false, err
+			}
+			usage, err := loadUsage(engine, prefix)
+			database.Usage = usage.Usage
+			details.Databases = append(details.Databases, database)
+			return len(details.Databases) < o.request.Count, err
+		})
+	})
+	reply := (&message.Response{Details: details}).Append(nil)
+	if err != nil {
+		reply = encodeFailure(err)
+	}
+	rangeLeader.leadership.Confirm(func(isConfirmed bool) {
+		if isConfirmed {
+			o.responder.Reply(reply, false)
+		} else {
+			o.responder.Redirect()
+		}
+	})
+}

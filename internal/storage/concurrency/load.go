@@ -1,0 +1,151 @@
+package concurrency
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+// maxHotDatabaseCount bounds RangeLoad.Hottest.
+const maxHotDatabaseCount = 8
+
+// RangeLoad is the storage work in one range.
+type RangeLoad struct {
+	RangeID kv.RangeID
+	Cost    admission.Cost
+	// Hottest is ordered by descending cost.
+	Hottest []DatabaseLoad
+}
+
+// DatabaseLoad is one database's part of a RangeLoad.
+type DatabaseLoad struct {
+	Prefix []byte
+	Cost   admission.Cost
+}
+
+// TakeLoad returns the work since the last call in each led range that had any.
+func (s *Server) TakeLoad() []RangeLoad {
+	var loads []RangeLoad
+	for _, rangeLeader := range s.listLeaders() {
+		rangeLeader.mutex.Lock()
+		views := rangeLeader.loadedViews
+		rangeLeader.loadedViews = nil
+		rangeLeader.mutex.Unlock()
+		if len(views) == 0 {
+			continue
+		}
+		load := RangeLoad{RangeID: rangeLeader.rangeID}
+		for _, loaded := range views {
+			cost := admission.Cost(loaded.load.Swap(0))
+			load.Cost += cost
+			load.Hottest = append(load.Hottest, DatabaseLoad{Prefix: loaded.tenant.prefix, Cost: cost})
+		}
+		slices.SortStableFunc(load.Hottest, func(left, right DatabaseLoad) int { return cmp.Compare(right.Cost, left.Cost) })
+		load.Hottest = load.Hottest[:min(len(load.Hottest), maxHotDatabaseCount)]
+		loads = append(loads, load)
+	}
+	return loads
+}
+
+// sizeSample is the size of the keys from one possible split key up to the next.
+type sizeSample struct {
+	key  []byte
+	size int64
+}
+
+// sampleDatabases returns one sample per database whose header is in span.
+func (s *Server) sampleDatabases(span keys.Span) (samples []sizeSample, err error) {
+	err = iterateSpace(s.config.Engine, keys.HeaderSpace, span, func(prefix, _ []byte) (bool, error) {
+		samples = append(samples, sizeSample{key: bytes.Clone(prefix), size: headerSize})
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	index := 0
+	err = iterateSpace(s.config.Engine, keys.UsageSpace, span, func(prefix, value []byte) (bool, error) {
+		for index < len(samples) && bytes.Compare(samples[index].key, prefix) < 0 {
+			index++
+		}
+		usage, err := decodeUsage(value)
+		if index < len(samples) && bytes.Equal(samples[index].key, prefix) {
+			samples[index].size += usage.StorageBytes
+		}
+		return true, err
+	})
+	return samples, err
+}
+
+// sampleRows reads the rows in span, and returns samples that are at most about 1% of the size read so far.
+func (s *Server) sampleRows(span keys.Span) (samples []sizeSample, err error) {
+	var totalSize int64
+	err = iterateSpace(s.config.Engine, keys.DataSpace, span, func(clusterKey, value []byte) (bool, error) {
+		relativeKey := clusterKey[len(keys.GetDatabasePrefix(clusterKey))+keys.IncarnationLength:]
+		isSplittable := relativeKey[0] >= keys.FirstUserIndexID
+		if len(samples) == 0 || (isSplittable && samples[len(samples)-1].size > totalSize/100) {
+			samples = append(samples, sizeSample{key: bytes.Clone(clusterKey)})
+		}
+		size, err := mvcc.GetStoredSize(relativeKey, value)
+		samples[len(samples)-1].size += size
+		totalSize += size
+		return s.ctx.Err() == nil, err
+	})
+	return samples, err
+}
+
+func sumSizes(samples []sizeSample) (size int64) {
+	for _, sample := range samples {
+		size += sample.size
+	}
+	return size
+}
+
+// isPartial reports whether span holds only a part of a database.
+func isPartial(span keys.Span) bool {
+	return keys.IsInsideDatabase(span.Start) || keys.IsInsideDatabase(span.End)
+}
+
+// ChooseSplit returns a key that halves a led range by size, and the size of the right side. The key lies between
+// databases unless the range holds at most one. It is nil if there is none. ChooseSplit may read the whole range.
+func (s *Server) ChooseSplit(rangeID kv.RangeID) (key []byte, rightSize int64, err error) {
+	rangeLeader := s.findLeaderByID(rangeID)
+	if rangeLeader == nil {
+		return nil, 0, errNotLeader
+	}
+	var samples []sizeSample
+	s.useEngine(func() {
+		if samples, err = s.sampleDatabases(rangeLeader.span); err == nil && len(samples) < 2 {
+			samples, err = s.sampleRows(rangeLeader.span)
+		}
+	})
+	if err != nil || len(samples) < 2 {
+		return nil, 0, err
+	}
+	totalSize := sumSizes(samples)
+	index, leftSize := 1, samples[0].size
+	for ; index < len(samples)-1 && leftSize+samples[index].size/2 < totalSize/2; index++ {
+		leftSize += samples[index].size
+	}
+	return samples[index].key, totalSize - leftSize, nil
+}
+
+// MeasureRight returns the size of a led range's part from key on. Between whole databases it reads no row.
+func (s *Server) MeasureRight(rangeID kv.RangeID, key []byte) (size int64, err error) {
+	rangeLeader := s.findLeaderByID(rangeID)
+	if rangeLeader == nil {
+		return 0, errNotLeader
+	}
+	span := keys.Span{Start: key, End: rangeLeader.span.End}
+	sample := s.sampleDatabases
+	if isPartial(span) {
+		sample = s.sampleRows
+	}
+	var samples []sizeSample
+	s.useEngine(func() { samples, err = sample(span) })
+	return sumSizes(samples), err
+}

@@ -1,0 +1,327 @@
+package concurrency
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+// maxInlineKeyCount is the most keys that a request may name and still run on the connection's goroutine.
+const maxInlineKeyCount = 48
+
+// operation is one request, from its arrival to its reply. One goroutine owns it at a time: an attempt must not touch
+// it after passing it to a wait queue or a proposal.
+type operation struct {
+	server     *Server
+	tenant     *tenant
+	clusterKey []byte
+	responder  kv.Responder
+	request    message.Request
+
+	// isLarge operations run in a scheduler slot.
+	isLarge     bool
+	isAdmitted  bool
+	hasTimedOut bool
+	// isAbandoned is set if the transaction ended while the operation waited for a lock.
+	isAbandoned bool
+}
+
+// handler describes how one message.Type is evaluated.
+type handler struct {
+	evaluate func(*attempt) error
+	traits   traits
+}
+
+type traits uint8
+
+const (
+	// isWrite handlers run under the database's latch.
+	isWrite traits = 1 << iota
+	// isThrottled handlers start new work, and need tokens at home.
+	isThrottled
+	// isCommit handlers take effect exactly once per commit ID.
+	isCommit
+	// skipsHeader handlers neither wait for a header change nor compare the header.
+	skipsHeader
+	// skipsConfirm handlers may succeed on a deposed leader, because a later step then fails.
+	skipsConfirm
+	// isBulk handlers always run in a scheduler slot.
+	isBulk
+)
+
+var handlers [message.TypeCount]handler
+
+func init() {
+	handlers = [...]handler{
+		message.TypeRead:      {(*attempt).read, isThrottled},
+		message.TypeRefresh:   {(*attempt).refresh, isThrottled},
+		message.TypeLockSpan:  {(*attempt).lockSpan, isThrottled},
+		message.TypeHeartbeat: {(*attempt).extendLeases, skipsHeader | skipsConfirm},
+		message.TypeUnlock:    {(*attempt).unlock, skipsHeader | skipsConfirm},
+		message.TypeCommit:    {(*attempt).commit, isWrite | isThrottled | isCommit},
+
+		message.TypeRegister:    {(*attempt).register, isWrite | isThrottled | skipsConfirm},
+		message.TypePrepare:     {(*attempt).prepare, isWrite | skipsHeader},
+		message.TypeTakeVersion: {(*attempt).takeVersion, isWrite | skipsConfirm},
+		message.TypeValidate:    {(*attempt).validatePrepared, skipsHeader},
+		message.TypeDecide:      {(*attempt).decide, isWrite | isCommit | skipsHeader},
+		message.TypeAbort:       {(*attempt).abort, isWrite | skipsHeader | skipsConfirm},
+		message.TypeGetOutcome:  {(*attempt).getOutcome, skipsHeader},
+		message.TypeResolve:     {(*attempt).resolve, isWrite | skipsHeader},
+
+		message.TypeMeasure:    {(*attempt).measure, skipsHeader | isBulk},
+		message.TypeReclaim:    {(*attempt).reclaim, isWrite | skipsHeader | isBulk},
+		message.TypeUpdateTask: {(*attempt).updateTask, isWrite | skipsHeader},
+
+		message.TypeAdvanceSequence: {(*attempt).advanceSequence, isWrite | isThrottled},
+		message.TypeSetSequence:     {(*attempt).setSequence, isWrite | isThrottled},
+		message.TypeGetSequence:     {(*attempt).getSequence, isWrite | isThrottled},
+
+		message.TypeOpen:   {(*attempt).openDatabase, 0},
+		message.TypeCreate: {(*attempt).createDatabase, isWrite | isCommit},
+		message.TypeUpdate: {(*attempt).updateDatabase, isWrite | isCommit},
+		message.TypeDelete: {(*attempt).deleteDatabase, isWrite | isCommit},
+	}
+}
+
+func (o *operation) hasTrait(trait traits) bool { return handlers[o.request.Type].traits&trait != 0 }
+
+func (o *operation) hasFlag(flag message.Flags) bool { return o.request.Flags&flag != 0 }
+
+func (o *operation) start() {
+	request := &o.request
+	o.isLarge = o.hasTrait(isBulk) ||
+		len(request.Reads)+len(request.Checks)+len(request.Mutations)+len(request.Spans) > maxInlineKeyCount
+	o.run()
+}
+
+// run evaluates o, now if that is quick, and otherwise in its tenant's turn.
+func (o *operation) run() {
+	switch {
+	case o.hasTrait(isWrite):
+		o.tenant.enqueueWrite(o)
+	case o.isLarge:
+		o.server.config.Scheduler.Submit(&o.tenant.share, o.evaluate)
+	default:
+		o.evaluate()
+	}
+}
+
+// The outcomes of an attempt that send no reply yet.
+var (
+	errHandedOver = errors.New("operation is waiting or proposed")
+	errRepeat     = errors.New("operation must be evaluated again")
+	errNeedsSlot  = errors.New("operation is too large to run inline")
+	errNotLeader  = errors.New("node does not lead the range")
+)
+
+// attempt is one evaluation of an operation.
+type attempt struct {
+	*operation
+	view *view
+	now  time.Duration
+	// isHome is set if the request is addressed to the home range; header is then the header at admission.
+	isHome bool
+	header *kv.Header
+	// appliedVersion is the range's applied version at admission, when no header change was pending.
+	appliedVersion kv.Version
+	// bounds are the relative keys that the range holds.
+	bounds     keys.Span
+	dataPrefix []byte
+
+	reader   mvcc.Reader
+	writer   mvcc.Writer
+	response message.Response
+	records  []mvcc.Record
+	// granted are the operations to run when the attempt ends.
+	granted []*operation
+}
+
+// maxPooledSize is the largest buffer that is kept for reuse.
+const maxPooledSize = 2 << 20
+
+var attemptPool = sync.Pool{New: func() any { return new(attempt) }}
+
+func (o *operation) evaluate() {
+	a := attemptPool.Get().(*attempt)
+	a.operation, a.view, a.header = o, nil, nil
+	a.response = message.Response{Results: a.response.Results[:0]}
+	err := errNotLeader
+	o.server.useEngine(func() { err = a.execute() })
+	granted := a.granted
+	a.granted = nil
+	isRepeated := errors.Is(err, errRepeat) || errors.Is(err, errNeedsSlot)
+	if !isRepeated && !errors.Is(err, errHandedOver) {
+		a.reply(err)
+	}
+	if a.reader.GetBufferedSize() <= maxPooledSize && a.writer.GetBatchSize() <= maxPooledSize {
+		attemptPool.Put(a)
+	}
+	runAll(granted)
+	if isRepeated {
+		o.isLarge = o.isLarge || errors.Is(err, errNeedsSlot)
+		o.run()
+	}
+}
+
+// execute evaluates the request. A nil error leaves the reply in a.response.
+func (a *attempt) execute() (err error) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			a.server.config.Logger.Error("request panicked", "panic", failure, "stack", string(debug.Stack()))
+			err = fmt.Errorf("storage request of type %d panicked: %v", a.request.Type, failure)
+		}
+	}()
+	if err := a.attach(); err != nil {
+		return err
+	}
+	err = a.dispatch()
+	if closeError := a.reader.Close(); closeError != nil && !errors.Is(err, errHandedOver) {
+		err = closeError
+	}
+	a.charge(a.reader.Cost)
+	return err
+}
+
+// attach finds the leadership and the view that the request addresses.
+func (a *attempt) attach() (err error) {
+	rangeLeader := a.server.findLeader(a.clusterKey)
+	if rangeLeader == nil || rangeLeader.isStopped.Load() {
+		return errNotLeader
+	}
+	a.now = a.server.config.Clock.Now()
+	a.isHome = len(a.clusterKey) == len(a.tenant.prefix)
+	a.tenant.mutex.Lock()
+	defer a.tenant.mutex.Unlock()
+	a.tenant.lastUsedAt = a.now
+	if a.view, err = a.tenant.getViewLocked(rangeLeader, a.now); err == nil {
+		a.selectIncarnation(a.request.Incarnation)
+		a.reader.IgnoredIntents = a.request.IgnoredIntents
+	}
+	return err
+}
+
+func (a *attempt) selectIncarnation(incarnation kv.Version) {
+	a.dataPrefix = keys.AppendIncarnation(append(a.dataPrefix[:0], a.tenant.prefix...), uint64(incarnation))
+	a.bounds = keys.MakeRelativeSpan(a.view.leader.span, a.dataPrefix)
+	a.reader.Reset(a.server.history, a.view, a.dataPrefix)
+	a.writer.Reset(a.dataPrefix)
+}
+
+func (a *attempt) dispatch() error {
+	if a.hasTrait(isCommit) {
+		return a.commitOnce()
+	}
+	return a.admitAndEvaluate()
+}
+
+func (a *attempt) admitAndEvaluate() error {
+	if err := a.checkBounds(); err != nil {
+		return err
+	}
+	if err := a.withLock(a.admitLocked); err != nil {
+		return err
+	}
+	return handlers[a.request.Type].evaluate(a)
+}
+
+func (a *attempt) withLock(action func() error) error {
+	a.tenant.mutex.Lock()
+	defer a.tenant.mutex.Unlock()
+	return action()
+}
+
+// checkBounds verifies that the range holds every key that the request reads or writes.
+func (a *attempt) checkBounds() error {
+	isWithin := true
+	for _, read := range a.request.Reads {
+		isWithin = isWithin && keys.Span{Start: read.Start, End: read.End}.IsWithin(a.bounds)
+	}
+	for _, span := range a.request.Checks {
+		isWithin = isWithin && span.IsWithin(a.bounds)
+	}
+	for index := range a.request.Mutations {
+		isWithin = isWithin && a.bounds.Contains(a.request.Mutations[index].Key)
+	}
+	if !isWithin {
+		return message.StatusWrongRange
+	}
+	return nil
+}
+
+// admitLocked applies the header and the budget to a request at home.
+func (a *attempt) admitLocked() error {
+	request := &a.request
+	if a.isAbandoned {
+		return message.StatusRetry
+	}
+	a.tenant.locks.extendLease(request, a.now)
+	checksHeader := a.isHome && !a.hasTrait(skipsHeader)
+	if checksHeader && a.view.headerBarrier != nil && !a.ownsHeaderBarrierLocked() {
+		a.expireRegistrationsLocked()
+		if a.view.headerBarrier != nil {
+			return a.waitLocked(a.view.headerBarrier, waitTimeout)
+		}
+	}
+	a.appliedVersion = a.view.leader.getAppliedVersion()
+	if a.isHome {
+		a.header = a.view.header
+		a.view.chargeLocked(request.Cost, a.now)
+		request.Cost = 0
+	}
+	if checksHeader && request.Incarnation != 0 && (a.header == nil || a.header.Incarnation != request.Incarnation) {
+		return message.StatusNotFound
+	}
+	if !a.isAdmitted && a.hasTrait(isThrottled) {
+		if err := a.takeTokensLocked(); err != nil {
+			return err
+		}
+	}
+	if checksHeader && request.SchemaVersion != 0 && a.header.SchemaVersion != request.SchemaVersion {
+		return message.StatusSchemaChanged
+	}
+	return nil
+}
+
+func (a *attempt) takeTokensLocked() error {
+	if a.header != nil {
+		if delay := a.tenant.bucket.GetRetryDelay(a.header.Budget); delay > 0 {
+			a.tenant.unstoredUsage.ThrottledRequestCount++
+			a.getDetails().RetryDelay = delay
+			return message.StatusThrottled
+		}
+	}
+	a.isAdmitted = true
+	a.reader.Cost += admission.ReadRequestCost
+	return nil
+}
+
+// charge accounts for storage work. Away from home, the coordinator passes it on to the bucket. It does not touch the
+// operation, which may have been handed over.
+func (a *attempt) charge(cost admission.Cost) {
+	if cost == 0 {
+		return
+	}
+	a.response.Cost += cost
+	a.view.leader.addLoad(a.view, cost)
+	if a.isHome {
+		a.view.tenant.mutex.Lock()
+		a.view.chargeLocked(cost, a.now)
+		a.view.tenant.mutex.Unlock()
+	}
+}
+
+func (a *attempt) getDetails() *message.Details {
+	if a.response.Details == nil {
+		a.response.Details = new(message.Details)
+	}
+	return a.response.Details
+}

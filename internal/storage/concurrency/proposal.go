@@ -1,0 +1,170 @@
+package concurrency
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+const (
+	// maxProposedSize is the bytes that one database may have in flight in one range before its next write waits, so
+	// that it cannot fill the shared log ahead of its neighbors.
+	maxProposedSize = 1 << 20
+	// newVersion asks propose to issue a version.
+	newVersion = kv.Version(math.MaxUint64)
+)
+
+// proposal is a command between its proposal and its application.
+type proposal struct {
+	// commitID is set if the command records that commit's outcome, and intentID if it changes that commit's intents.
+	commitID, intentID message.CommitID
+	// isReclaim is set if the command removes records that mutations does not name.
+	isReclaim bool
+	// mutations name the keys that the command writes.
+	mutations []message.Mutation
+	// isOnePhase is set if the mutations take effect with the command, and not with intents that the engine shows.
+	isOnePhase    bool
+	releasesLocks bool
+	// sizeDelta is the change of the range's size, and usageDelta that of the database's.
+	sizeDelta, usageDelta, databaseCountDelta int64
+	changesHeader                             bool
+	header                                    *kv.Header
+	// hasTask is set if the command stores a task, which is due after taskDelay.
+	hasTask   bool
+	taskDelay time.Duration
+	// taskKey is set if the command advances that task.
+	taskKey []byte
+	// onAppliedLocked, if set, updates the view, and may append woken operations to its argument.
+	onAppliedLocked func(granted []*operation) []*operation
+
+	op       *operation
+	view     *view
+	version  kv.Version
+	size     int
+	response message.Response
+	waiters  waitQueue
+}
+
+func (a *attempt) waitForCapacityLocked() error {
+	if a.view.proposedSize >= maxProposedSize {
+		return a.waitLocked(&a.view.proposals[0].waiters, waitTimeout)
+	}
+	return nil
+}
+
+// propose replicates what a.writer holds after writeLocked, which may be nil, and hands the operation over. The version
+// is that of the writes, or newVersion, or zero if they leave no history.
+func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked func(kv.Version)) error {
+	current, rangeLeader := a.view, a.view.leader
+	a.tenant.mutex.Lock()
+	defer a.tenant.mutex.Unlock()
+	rangeLeader.mutex.Lock()
+	defer rangeLeader.mutex.Unlock()
+	if version == newVersion {
+		version = rangeLeader.issueVersionLocked()
+	}
+	if writeLocked != nil {
+		writeLocked(version)
+	}
+	if pending.usageDelta != 0 {
+		current.usage.StorageBytes = max(0, current.usage.StorageBytes+pending.usageDelta)
+		current.writeUsageLocked(&a.writer)
+	}
+	a.reader.Cost += admission.WriteRequestCost + a.writer.Cost
+	pending.op, pending.view, pending.version, pending.size = a.operation, current, version, a.writer.GetBatchSize()
+	pending.response = message.Response{
+		Status: a.response.Status, Version: max(version, a.response.Version), Cost: a.reader.Cost, Details: a.response.Details,
+	}
+	current.addProposalLocked(pending)
+	if pending.releasesLocks {
+		// The next holder waits for this command, so it is already queued when the command is applied.
+		a.granted = a.tenant.locks.release(a.request.TxnID, a.now, a.granted)
+	}
+	rangeLeader.proposeLocked(&replica.Command{
+		Batch: a.writer.CopyBatch(), SizeDelta: pending.sizeDelta, DatabaseCountDelta: pending.databaseCountDelta,
+	}, version, pending.finish)
+	return errHandedOver
+}
+
+func (v *view) addProposalLocked(pending *proposal) {
+	v.proposals = append(v.proposals, pending)
+	v.proposedSize += pending.size
+	raiseBound(&v.writtenAt.overall, pending.version)
+	if v.pendingKeys == nil && len(pending.mutations) > 0 {
+		v.pendingKeys = map[string]pendingWrite{}
+	}
+	for index := range pending.mutations {
+		mutation := &pending.mutations[index]
+		if !mutation.IsWrite {
+			continue
+		}
+		exists := len(mutation.Value) > 0
+		v.pendingKeys[string(mutation.Key)] = pendingWrite{proposal: pending, exists: exists && pending.isOnePhase}
+		v.writtenAt.raise(mutation.Key, pending.version)
+		if !exists {
+			v.deletedAt.raise(mutation.Key, pending.version)
+		}
+	}
+	if pending.changesHeader && v.headerBarrier == nil {
+		v.headerBarrier = new(waitQueue)
+	}
+}
+
+// finish receives the outcome of replication.
+func (p *proposal) finish(outcome replica.Outcome) {
+	granted := p.updateView(outcome == replica.Applied)
+	if outcome == replica.Applied && p.hasTask {
+		p.op.server.scheduleTasks(p.view.leader, p.taskDelay)
+	}
+	switch outcome {
+	case replica.Applied:
+		p.op.sendResponse(&p.response)
+	case replica.Rejected:
+		p.op.redirect()
+	case replica.Unknown:
+		p.op.sendResponse(&message.Response{Status: message.StatusAmbiguous})
+	}
+	runAll(granted)
+}
+
+func (p *proposal) updateView(isApplied bool) (granted []*operation) {
+	current := p.view
+	current.tenant.mutex.Lock()
+	defer current.tenant.mutex.Unlock()
+	if !isApplied {
+		// The view keeps the command's effects, so it must serve nothing more.
+		current.leader.isStopped.Store(true)
+	} else {
+		if p.changesHeader {
+			current.header = p.header
+		}
+		current.leader.markApplied(p.version)
+		if p.onAppliedLocked != nil {
+			granted = p.onAppliedLocked(granted)
+		}
+	}
+	current.proposals = slices.DeleteFunc(current.proposals, func(candidate *proposal) bool { return candidate == p })
+	current.proposedSize -= p.size
+	for index := range p.mutations {
+		if key := p.mutations[index].Key; current.pendingKeys[string(key)].proposal == p {
+			delete(current.pendingKeys, string(key))
+		}
+	}
+	if p.changesHeader {
+		granted = current.liftHeaderBarrierLocked(granted)
+	}
+	return p.waiters.drainInto(granted)
+}
+
+func (v *view) liftHeaderBarrierLocked(granted []*operation) []*operation {
+	if v.headerBarrier != nil {
+		granted = v.headerBarrier.drainInto(granted)
+		v.headerBarrier = nil
+	}
+	return granted
+}

@@ -1,0 +1,279 @@
+package concurrency
+
+import (
+	"math"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+const (
+	// maxInlineCost is the reading that a request may do on the connection's goroutine.
+	maxInlineCost = admission.ReadRequestCost + admission.Cost(120*time.Microsecond)
+	// maxReplyCost is the reading per reply. It includes a cost per byte, so it also bounds the reply's size.
+	maxReplyCost = admission.Cost(750 * time.Microsecond)
+	// manyKeyCount is the number of point reads from which they share an iterator.
+	manyKeyCount = 16
+
+	// latestVersion reads the latest applied values.
+	latestVersion = kv.Version(math.MaxUint64 - 1)
+)
+
+// read serves plain reads, which never wait for a one-phase commit: its version is above every snapshot.
+func (a *attempt) read() (err error) {
+	request := &a.request
+	a.response.Version = request.Snapshot
+	if request.Snapshot == 0 {
+		a.response.Version = a.appliedVersion
+	}
+	if err := a.checkThreshold(); err != nil {
+		return err
+	}
+	if len(request.Reads)+len(request.Mutations) >= manyKeyCount {
+		if err := a.reader.ExpectManyKeys(a.bounds); err != nil {
+			return err
+		}
+	}
+	switch {
+	case len(request.Mutations) > 0:
+		err = a.checkPendingConditions()
+	case request.Lock != kv.LockNone:
+		err = a.readAndLock()
+	default:
+		err = a.executeReads(mvcc.ReadOptions{Snapshot: a.response.Version})
+	}
+	if err != nil {
+		return err
+	}
+	return a.checkHeaderUnchanged()
+}
+
+// checkThreshold keeps a range that has no header from serving a snapshot at which a reclaimed span existed. It is
+// called before and after reading.
+func (a *attempt) checkThreshold() error {
+	if a.isHome {
+		return nil
+	}
+	_, err := a.view.AppendEpochsAfter(nil, a.request.Snapshot)
+	return err
+}
+
+// checkHeaderUnchanged discards what was read while a dropped span may have been reclaimed.
+func (a *attempt) checkHeaderUnchanged() error {
+	if !a.isHome {
+		return a.checkThreshold()
+	}
+	return a.withLock(func() error {
+		if a.view.header != a.header {
+			return errRepeat
+		}
+		return nil
+	})
+}
+
+// executeReads answers as many reads as fit in a reply.
+func (a *attempt) executeReads(options mvcc.ReadOptions) error {
+	options.MaxCost = maxInlineCost
+	if a.isLarge {
+		options.MaxCost = maxReplyCost
+	}
+	for _, read := range a.request.Reads {
+		if !a.isLarge && read.Limit > 1000 {
+			return errNeedsSlot
+		}
+		result, err := a.reader.Read(read, options)
+		if err != nil {
+			return err
+		}
+		a.response.Results = append(a.response.Results, result)
+		if a.reader.Cost > options.MaxCost {
+			if !a.isLarge && (result.Resume != nil || len(a.response.Results) < len(a.request.Reads)) {
+				a.reader.Cost = admission.ReadRequestCost
+				return errNeedsSlot
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// readAndLock returns the latest values under statement locks. If they are newer than the snapshot, the snapshot
+// advances or the coordinator is told to advance it.
+func (a *attempt) readAndLock() error {
+	request := &a.request
+	options := mvcc.ReadOptions{Snapshot: latestVersion}
+	var writtenAt kv.Version
+	err := a.withLock(func() error {
+		for _, read := range request.Reads {
+			if read.End == nil && request.Lock != kv.LockSkipLocked {
+				if _, err := a.lockAndDrainLocked(read.Start); err != nil {
+					return err
+				}
+			}
+		}
+		if a.view.headerBarrier != nil && a.isHome {
+			return errRepeat
+		}
+		a.appliedVersion, writtenAt = a.view.leader.getAppliedVersion(), kv.Version(a.view.writtenAt.overall.Load())
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if a.isHome {
+		options.Snapshot = a.appliedVersion
+	}
+	if request.Lock == kv.LockSkipLocked {
+		options.ShouldSkip = func(rowKey []byte) bool {
+			a.tenant.mutex.Lock()
+			defer a.tenant.mutex.Unlock()
+			return a.tenant.locks.isLockedByOther(request.TxnID, rowKey, a.now)
+		}
+	}
+	if err := a.executeReads(options); err != nil {
+		return err
+	}
+	if err := a.withLock(func() error { return a.lockResultsLocked(writtenAt) }); err != nil {
+		return err
+	}
+	return a.advanceSnapshotIfStale()
+}
+
+// lockAndDrainLocked locks key and waits until its last commit is applied.
+func (a *attempt) lockAndDrainLocked(key []byte) (isNew bool, err error) {
+	if isNew, err = a.lockKeyLocked(key); err != nil {
+		return false, err
+	}
+	if pending := a.view.pendingKeys[string(key)].proposal; pending != nil {
+		return false, a.waitLocked(&pending.waiters, waitTimeout)
+	}
+	return isNew, nil
+}
+
+// lockResultsLocked locks the rows that were found. They are read again if they can have changed before their locks.
+func (a *attempt) lockResultsLocked(writtenAt kv.Version) error {
+	hasNewLock := false
+	for _, result := range a.response.Results {
+		for index := range result.Pairs {
+			isNew, err := a.lockAndDrainLocked(result.Pairs[index].GetRowKey())
+			if err != nil {
+				return err
+			}
+			hasNewLock = hasNewLock || isNew
+		}
+	}
+	if hasNewLock && kv.Version(a.view.writtenAt.overall.Load()) > min(writtenAt, a.appliedVersion) {
+		return errRepeat
+	}
+	return nil
+}
+
+func (a *attempt) advanceSnapshotIfStale() (err error) {
+	request := &a.request
+	if request.Snapshot == 0 {
+		a.response.Version = a.appliedVersion
+		return nil
+	}
+	isStale := a.reader.NewestVersion > request.Snapshot
+	for index := 0; index < len(a.response.Results) && !isStale && err == nil; index++ {
+		isStale, err = a.reader.HasDeletions(request.Reads[index].GetCoveredSpan(a.response.Results[index].Resume), request.Snapshot)
+	}
+	switch {
+	case err != nil || !isStale:
+		return err
+	case !a.hasFlag(message.FlagAdvance):
+		return message.StatusStale
+	}
+	a.response.Version = a.appliedVersion
+	return a.validateChecks(false)
+}
+
+// refresh verifies that a transaction's reads still hold at a newer snapshot.
+func (a *attempt) refresh() error {
+	a.response.Version = a.appliedVersion
+	return a.validateChecks(false)
+}
+
+// validateChecks fails if a key in Checks was written above the snapshot. Proposed commands count if includesProposed
+// is set; they are examined first, because a command moves from there to the engine.
+func (a *attempt) validateChecks(includesProposed bool) error {
+	snapshot := a.request.Snapshot
+	for _, span := range a.request.Checks {
+		// Only home learns of a two-phase commit's version before its intents are resolved.
+		if a.isHome && a.view.writtenAt.get(span) <= snapshot {
+			continue
+		}
+		if !span.IsPoint() && !a.isLarge && !a.isShortSpan(span) {
+			return errNeedsSlot
+		}
+		if includesProposed {
+			a.tenant.mutex.Lock()
+			pending := a.view.findPendingLocked(span)
+			a.tenant.mutex.Unlock()
+			if pending != nil && pending.isOnePhase {
+				return message.StatusConflict
+			}
+		}
+		if hasChanged, err := a.reader.HasChanged(span, snapshot); err != nil {
+			return err
+		} else if hasChanged {
+			return message.StatusConflict
+		}
+	}
+	return nil
+}
+
+// isShortSpan reports whether span can be validated inline.
+func (a *attempt) isShortSpan(span keys.Span) bool {
+	err := a.reader.Iterate(span, false, func([]byte, *mvcc.Record) (bool, error) { return a.reader.Cost <= maxInlineCost, nil })
+	return err == nil && a.reader.Cost <= maxInlineCost
+}
+
+// checkPendingConditions verifies the conditions of a statement before its transaction commits. Under LockWait, keys
+// that must stay absent are locked.
+func (a *attempt) checkPendingConditions() error {
+	for index := range a.request.Mutations {
+		mutation := &a.request.Mutations[index]
+		if mutation.Condition == message.ConditionAbsent && a.request.Lock == kv.LockWait {
+			err := a.withLock(func() error { _, err := a.lockKeyLocked(mutation.Key); return err })
+			if err != nil {
+				return err
+			}
+		}
+		if _, err := a.checkCondition(mutation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCondition verifies a mutation's condition against the latest state. For a write it returns the current record.
+func (a *attempt) checkCondition(mutation *message.Mutation) (mvcc.Record, error) {
+	a.tenant.mutex.Lock()
+	if pending := a.view.pendingKeys[string(mutation.Key)]; pending.proposal != nil {
+		defer a.tenant.mutex.Unlock()
+		// A row that is updated all the time must not starve the rows that refer to it.
+		if pending.exists && !mutation.IsWrite && mutation.Condition == message.ConditionExists {
+			return mvcc.Record{}, nil
+		}
+		return mvcc.Record{}, a.waitLocked(&pending.proposal.waiters, waitTimeout)
+	}
+	a.tenant.mutex.Unlock()
+	record, err := a.reader.ReadLatest(mutation.Key)
+	if err != nil {
+		return record, err
+	}
+	return record, a.compareCondition(mutation, record.Exists())
+}
+
+func (a *attempt) compareCondition(mutation *message.Mutation, exists bool) error {
+	if mutation.Condition == message.ConditionNone || exists == (mutation.Condition == message.ConditionExists) {
+		return nil
+	}
+	a.getDetails().Span.Start = mutation.Key
+	return message.StatusConditionFailed
+}

@@ -1,0 +1,101 @@
+package concurrency
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+var replyPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// setFailure makes err the status of response.
+func setFailure(response *message.Response, err error) {
+	response.Results = response.Results[:0]
+	if status, ok := errors.AsType[message.Status](err); ok {
+		response.Status = status
+	} else if intent, ok := errors.AsType[*mvcc.IntentError](err); ok {
+		response.Status, response.Details = message.StatusBlocked, &message.Details{CommitID: intent.ID, Span: intent.Span}
+	} else {
+		response.Status, response.Details = message.StatusInternal, &message.Details{Message: err.Error()}
+	}
+}
+
+func encodeFailure(err error) []byte {
+	var response message.Response
+	setFailure(&response, err)
+	return response.Append(nil)
+}
+
+// reply sends the outcome of an attempt that proposed nothing. What it says about the database is released only after
+// the leadership is confirmed.
+func (a *attempt) reply(err error) {
+	op := a.operation
+	if errors.Is(err, errNotLeader) {
+		op.redirect()
+		return
+	}
+	if err != nil {
+		setFailure(&a.response, err)
+	}
+	status := a.response.Status
+	// A request that is addressed to a later part of the database reaches home only through an outdated range cache.
+	attachRanges := status == message.StatusWrongRange || (a.view != nil && a.view.isHome && !a.isHome)
+	buffer := replyPool.Get().(*[]byte)
+	*buffer = a.response.Append((*buffer)[:0])
+	switch {
+	case a.view == nil, status == message.StatusThrottled, status == message.StatusWrongRange,
+		status == message.StatusOK && (op.hasTrait(skipsConfirm) || op.hasFlag(message.FlagSkipConfirm)):
+		op.send(buffer, attachRanges)
+	default:
+		a.view.leader.leadership.Confirm(func(isConfirmed bool) {
+			if isConfirmed {
+				op.send(buffer, attachRanges)
+			} else {
+				op.redirect()
+			}
+		})
+	}
+}
+
+// send ends the operation, and takes ownership of buffer.
+func (o *operation) send(buffer *[]byte, attachRanges bool) {
+	o.responder.Reply(*buffer, attachRanges)
+	if cap(*buffer) <= maxPooledSize {
+		replyPool.Put(buffer)
+	}
+	o.releaseTenant()
+}
+
+// sendResponse ends the operation.
+func (o *operation) sendResponse(response *message.Response) {
+	buffer := replyPool.Get().(*[]byte)
+	*buffer = response.Append((*buffer)[:0])
+	o.send(buffer, response.Status == message.StatusWrongRange)
+}
+
+// redirect ends an operation that has had no effect.
+func (o *operation) redirect() {
+	o.responder.Redirect()
+	o.releaseTenant()
+}
+
+func (o *operation) releaseTenant() {
+	owner := o.tenant
+	if owner.referenceCount.Add(-1) != 0 || o.request.Type != message.TypeOpen {
+		return
+	}
+	// Logins under arbitrary names must not accumulate state.
+	owner.mutex.Lock()
+	isMissing := owner.isMissingLocked()
+	owner.mutex.Unlock()
+	if isMissing {
+		o.server.evictTenant(owner, owner.isMissingLocked)
+	}
+}
+
+// isMissingLocked reports whether the tenant stands for a database that does not exist.
+func (t *tenant) isMissingLocked() bool {
+	return len(t.views) == 1 && t.views[0].isHome && t.views[0].header == nil
+}

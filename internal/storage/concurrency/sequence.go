@@ -1,0 +1,132 @@
+package concurrency
+
+import (
+	"time"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+const (
+	// A sequence reserves values ahead only once it has needed hotReservationCount reservations, each within
+	// hotReservationInterval of the last. A quiet sequence therefore has no gaps when its leader changes.
+	hotReservationCount    = 16
+	hotReservationInterval = time.Second
+	maxExtraValueCount     = 1024
+	// maxCachedSequenceCount bounds one database's reservations.
+	maxCachedSequenceCount = 1024
+)
+
+// sequenceCache holds values that are durably reserved and not yet given out. The database's latch guards it.
+type sequenceCache struct {
+	// record is the stored record that made the reservation, which is valid for as long as that is stored.
+	record sequenceRecord
+	// state is the last value given out.
+	state          kv.SequenceState
+	remainingCount int
+	increment      int64
+
+	reservedAt  time.Duration
+	streakCount int
+}
+
+// sequenceRecord is the value of a sequence's key. A record written by a transaction has no nonce.
+type sequenceRecord struct {
+	state kv.SequenceState
+	nonce uint64
+}
+
+// loadSequence returns the stored record, and the cache, whose state is the sequence's.
+func (a *attempt) loadSequence() (key []byte, stored mvcc.Record, cache *sequenceCache, err error) {
+	key = keys.AppendIndexID(nil, a.request.Sequence.ID)
+	if !a.bounds.Contains(key) {
+		return nil, stored, nil, message.StatusWrongRange
+	}
+	if stored, err = a.checkCondition(&message.Mutation{Key: key}); err != nil {
+		return nil, stored, nil, err
+	} else if !stored.Exists() {
+		return nil, stored, nil, message.StatusSchemaChanged
+	}
+	decoder := codec.NewDecoder(stored.Value)
+	record := sequenceRecord{state: message.ReadSequenceState(&decoder)}
+	if decoder.HasMore() {
+		record.nonce = decoder.ReadUint()
+	}
+	sequences := a.tenant.sequences
+	if cache = sequences[a.request.Sequence.ID]; cache == nil {
+		if sequences == nil || len(sequences) == maxCachedSequenceCount {
+			a.tenant.sequences = map[uint32]*sequenceCache{}
+		}
+		cache = &sequenceCache{state: record.state}
+		a.tenant.sequences[a.request.Sequence.ID] = cache
+	}
+	if cache.record != record {
+		cache.record, cache.state, cache.remainingCount = record, record.state, 0
+	}
+	return key, stored, cache, decoder.Err()
+}
+
+// storeSequence proposes ceiling as the stored state. The cache becomes valid when that is applied.
+func (a *attempt) storeSequence(key []byte, stored mvcc.Record, cache *sequenceCache, ceiling kv.SequenceState) error {
+	cache.record = sequenceRecord{state: ceiling, nonce: a.server.config.Random()}
+	value := codec.AppendUint(message.AppendSequenceState(nil, ceiling), cache.record.nonce)
+	sizeDelta := int64(len(value) - len(stored.Value))
+	a.writer.SetRecord(key, &mvcc.Record{Version: stored.Version, Value: value})
+	return a.propose(&proposal{mutations: []message.Mutation{{Key: key, Value: value, IsWrite: true}}, sizeDelta: sizeDelta}, 0, nil)
+}
+
+func (a *attempt) advanceSequence() error {
+	sequence := a.request.Sequence
+	key, stored, cache, err := a.loadSequence()
+	if err != nil {
+		return err
+	}
+	count := a.request.Count
+	isReserved := cache.remainingCount > 0 && cache.increment == sequence.Increment
+	if isReserved {
+		count = min(count, cache.remainingCount)
+	}
+	first, allocatedCount, next, err := sequence.Advance(cache.state, count)
+	if err != nil {
+		return message.StatusSequenceExhausted
+	}
+	// Limits that were altered can make the sequence wrap around inside its reservation.
+	isReserved = isReserved && first == cache.state.LastValue+sequence.Increment
+	details := a.getDetails()
+	details.SequenceState.LastValue, details.Count = first, allocatedCount
+	cache.state = next
+	if isReserved {
+		cache.remainingCount -= allocatedCount
+		return nil
+	}
+	if cache.streakCount++; a.now-cache.reservedAt > hotReservationInterval {
+		cache.streakCount = 0
+	}
+	extraCount := 0
+	if cache.streakCount >= hotReservationCount {
+		extraCount = min(maxExtraValueCount, 1<<min(cache.streakCount-hotReservationCount, 16))
+	}
+	_, reservedCount, ceiling, _ := sequence.Advance(kv.SequenceState{LastValue: next.LastValue}, 1+extraCount)
+	cache.remainingCount, cache.increment, cache.reservedAt = reservedCount-1, sequence.Increment, a.now
+	return a.storeSequence(key, stored, cache, ceiling)
+}
+
+func (a *attempt) setSequence() error {
+	key, stored, cache, err := a.loadSequence()
+	if err != nil {
+		return err
+	}
+	cache.state, cache.remainingCount = a.request.SequenceState, 0
+	return a.storeSequence(key, stored, cache, cache.state)
+}
+
+func (a *attempt) getSequence() error {
+	_, _, cache, err := a.loadSequence()
+	if err == nil {
+		a.getDetails().SequenceState = cache.state
+	}
+	return err
+}

@@ -1,0 +1,202 @@
+// Package concurrency evaluates transaction requests on the leaders of ranges: snapshots, statement locks, validation,
+// one- and two-phase commit, sequences, the database lifecycle and token buckets.
+//
+// No request blocks a goroutine. An attempt either finishes or registers its operation with what it waits for, and the
+// operation is then evaluated again from the start.
+package concurrency
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+	"github.com/baltra/baltradb/internal/storage/replica"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// DefaultHistoryRetention is the least time for which a snapshot of a changing database stays readable.
+const DefaultHistoryRetention = 10 * time.Minute
+
+// TaskRunner finishes background tasks, which may span ranges.
+type TaskRunner interface {
+	// StartTask runs task without blocking the caller, and then calls done.
+	StartTask(ctx context.Context, databasePrefix []byte, task message.Task, done func(error))
+}
+
+// Config configures a Server.
+type Config struct {
+	Engine    *pebble.DB
+	Clock     clock.Clock
+	Scheduler *admission.Scheduler
+	Client    TaskRunner
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// Random defaults to rand.Uint64. It must be safe for concurrent use.
+	Random func() uint64
+	// HistoryRetention defaults to DefaultHistoryRetention.
+	HistoryRetention time.Duration
+}
+
+// Server is a storage node's replica.Application and kv.Handler.
+type Server struct {
+	config  Config
+	history *mvcc.History
+	ctx     context.Context
+	cancel  context.CancelFunc
+	// backgroundShare is the scheduler share of the node's own work.
+	backgroundShare admission.Share
+
+	// closeMutex is held for reading during every use of the engine.
+	closeMutex sync.RWMutex
+	isClosed   bool
+
+	leadersMutex sync.RWMutex
+	// leaders is ordered by start key.
+	leaders []*leader
+
+	tenantsMutex sync.RWMutex
+	// tenants holds the recently used databases by prefix.
+	tenants map[string]*tenant
+
+	tasks taskQueue
+}
+
+// NewServer returns a server that leads no range yet.
+func NewServer(config Config) (*Server, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.HistoryRetention = cmp.Or(config.HistoryRetention, DefaultHistoryRetention)
+	if config.Random == nil {
+		config.Random = rand.Uint64
+	}
+	history, err := mvcc.OpenHistory(config.Engine, config.Clock)
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{config: config, history: history, tenants: map[string]*tenant{}}
+	server.ctx, server.cancel = context.WithCancel(context.Background())
+	config.Clock.AfterFunc(maintenanceInterval, server.maintain)
+	return server, nil
+}
+
+// Close stops background work, and returns once the engine is no longer in use.
+func (s *Server) Close() {
+	s.cancel()
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	s.isClosed = true
+}
+
+// useEngine calls use unless the server is closed, and reports whether it did. Calls must not nest.
+func (s *Server) useEngine(use func()) bool {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	if !s.isClosed {
+		use()
+	}
+	return !s.isClosed
+}
+
+// Handle implements kv.Handler.
+func (s *Server) Handle(clusterKey, request []byte, responder kv.Responder) {
+	op := &operation{server: s, clusterKey: clusterKey, responder: responder}
+	err := op.request.Decode(request)
+	prefix := keys.GetDatabasePrefix(clusterKey)
+	switch {
+	case err != nil:
+		responder.Reply(encodeFailure(err), false)
+	case op.request.Type == message.TypeList:
+		s.config.Scheduler.Submit(&s.backgroundShare, op.listDatabases)
+	case prefix == nil || s.findLeader(clusterKey) == nil:
+		responder.Redirect()
+	default:
+		op.tenant = s.acquireTenant(prefix)
+		op.start()
+	}
+}
+
+// findLeader returns this node's leadership of clusterKey, or nil.
+func (s *Server) findLeader(clusterKey []byte) *leader {
+	s.leadersMutex.RLock()
+	defer s.leadersMutex.RUnlock()
+	index, isFound := slices.BinarySearchFunc(s.leaders, clusterKey, compareLeaderStart)
+	if !isFound {
+		index--
+	}
+	if index < 0 || !s.leaders[index].span.Contains(clusterKey) {
+		return nil
+	}
+	return s.leaders[index]
+}
+
+func compareLeaderStart(candidate *leader, clusterKey []byte) int {
+	return bytes.Compare(candidate.span.Start, clusterKey)
+}
+
+func (s *Server) listLeaders() []*leader {
+	s.leadersMutex.RLock()
+	defer s.leadersMutex.RUnlock()
+	return slices.Clone(s.leaders)
+}
+
+// findLeaderByID returns this node's leadership of a range, or nil.
+func (s *Server) findLeaderByID(rangeID kv.RangeID) *leader {
+	for _, candidate := range s.listLeaders() {
+		if candidate.rangeID == rangeID {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// StartLeadership implements replica.Application.
+func (s *Server) StartLeadership(leadership replica.Leadership, state []byte) {
+	s.ObserveState(state)
+	started := newLeader(s, leadership, mvcc.DecodeWatermarks(state))
+	s.leadersMutex.Lock()
+	index, _ := slices.BinarySearchFunc(s.leaders, started.span.Start, compareLeaderStart)
+	s.leaders = slices.Insert(s.leaders, index, started)
+	s.leadersMutex.Unlock()
+	s.scheduleTasks(started, 0)
+}
+
+// StopLeadership implements replica.Application.
+func (s *Server) StopLeadership(leadership replica.Leadership) {
+	s.leadersMutex.Lock()
+	defer s.leadersMutex.Unlock()
+	index, isFound := slices.BinarySearchFunc(s.leaders, leadership.GetDescriptor().Span.Start, compareLeaderStart)
+	if isFound && s.leaders[index].leadership == leadership {
+		s.leaders[index].isStopped.Store(true)
+		s.leaders = slices.Delete(s.leaders, index, index+1)
+	}
+}
+
+// ObserveState implements replica.Application.
+func (s *Server) ObserveState(state []byte) { s.history.Observe(mvcc.DecodeMaxVersion(state)) }
+
+// MergeStates implements replica.Application.
+func (*Server) MergeStates(left, right []byte) []byte {
+	merged := mvcc.DecodeWatermarks(left)
+	merged.Merge(mvcc.DecodeWatermarks(right))
+	return merged.Encode()
+}
+
+// GetHistoryFloor implements replica.Application.
+func (s *Server) GetHistoryFloor() uint64 { return uint64(s.history.GetFloor()) }
+
+// RaiseHistoryFloor implements replica.Application.
+func (s *Server) RaiseHistoryFloor(floor uint64) {
+	if err := s.history.RaiseFloor(uint32(floor)); err != nil {
+		s.config.Logger.Error("cannot store the history floor", "floor", floor, "error", err)
+	}
+}

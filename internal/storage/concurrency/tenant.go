@@ -1,0 +1,125 @@
+package concurrency
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// tenant is a node's state for one database name. It survives splits and merges, and exists only while the database is
+// in use.
+type tenant struct {
+	prefix []byte
+	share  admission.Share
+	// referenceCount is the number of unanswered operations. It rises from zero only under Server.tenantsMutex.
+	referenceCount atomic.Int64
+
+	mutex      sync.Mutex
+	lastUsedAt time.Duration
+	// views has one element per led range that holds a part of the database.
+	views []*view
+
+	bucket admission.Bucket
+	// unstoredUsage is the cost and the throttles that the usage record lacks.
+	unstoredUsage kv.Usage
+
+	locks     lockTable
+	sequences map[uint32]*sequenceCache
+
+	// writeQueue is the database's latch: writes are evaluated one at a time, by whoever set isWriting.
+	writeQueue []*operation
+	isWriting  bool
+}
+
+func (s *Server) acquireTenant(prefix []byte) *tenant {
+	s.tenantsMutex.RLock()
+	found := s.tenants[string(prefix)]
+	if found != nil {
+		found.referenceCount.Add(1)
+	}
+	s.tenantsMutex.RUnlock()
+	if found != nil {
+		return found
+	}
+	s.tenantsMutex.Lock()
+	defer s.tenantsMutex.Unlock()
+	if found = s.tenants[string(prefix)]; found == nil {
+		found = &tenant{prefix: bytes.Clone(prefix)}
+		s.tenants[string(prefix)] = found
+	}
+	found.referenceCount.Add(1)
+	return found
+}
+
+// evictTenant forgets an unreferenced tenant for which isEvictableLocked holds.
+func (s *Server) evictTenant(candidate *tenant, isEvictableLocked func() bool) {
+	s.tenantsMutex.Lock()
+	defer s.tenantsMutex.Unlock()
+	if candidate.referenceCount.Load() != 0 || s.tenants[string(candidate.prefix)] != candidate {
+		return
+	}
+	candidate.mutex.Lock()
+	defer candidate.mutex.Unlock()
+	if isEvictableLocked() {
+		delete(s.tenants, string(candidate.prefix))
+	}
+}
+
+// getViewLocked returns the database's state in the range that owner leads, and loads it if necessary.
+func (t *tenant) getViewLocked(owner *leader, now time.Duration) (*view, error) {
+	for _, candidate := range t.views {
+		if candidate.leader == owner {
+			return candidate, nil
+		}
+	}
+	t.dropStoppedViewsLocked()
+	loaded, err := loadView(t, owner, now)
+	if err == nil {
+		t.views = append(t.views, loaded)
+	}
+	return loaded, err
+}
+
+func (t *tenant) dropStoppedViewsLocked() {
+	t.views = slices.DeleteFunc(t.views, func(candidate *view) bool { return candidate.leader.isStopped.Load() })
+}
+
+// maxWritesPerTurn bounds the queued writes that one goroutine evaluates before it yields to other tenants.
+const maxWritesPerTurn = 16
+
+// enqueueWrite evaluates op once the writes before it have been evaluated.
+func (t *tenant) enqueueWrite(op *operation) {
+	t.mutex.Lock()
+	t.writeQueue = append(t.writeQueue, op)
+	wasWriting := t.isWriting
+	t.isWriting = true
+	t.mutex.Unlock()
+	if !wasWriting {
+		t.drainWrites(op.server.config.Scheduler, false)
+	}
+}
+
+func (t *tenant) drainWrites(scheduler *admission.Scheduler, isInSlot bool) {
+	for writeCount := 0; ; writeCount++ {
+		t.mutex.Lock()
+		if len(t.writeQueue) == 0 {
+			t.isWriting = false
+			t.mutex.Unlock()
+			return
+		}
+		next := t.writeQueue[0]
+		if writeCount == maxWritesPerTurn || (next.isLarge && (!isInSlot || writeCount > 0)) {
+			t.mutex.Unlock()
+			scheduler.Submit(&t.share, func() { t.drainWrites(scheduler, true) })
+			return
+		}
+		t.writeQueue = slices.Delete(t.writeQueue, 0, 1)
+		t.mutex.Unlock()
+		next.evaluate()
+	}
+}

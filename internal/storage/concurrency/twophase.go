@@ -1,0 +1,270 @@
+package concurrency
+
+import (
+	"slices"
+	"time"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// coordinatorGracePeriod is how long a coordinator has to resolve its intents before home does.
+const coordinatorGracePeriod = 5 * time.Second
+
+// registration is an undecided two-phase commit. It exists only in the memory of the leadership that issued its ID, and
+// only that leadership can decide it. So an ID with neither a registration nor a decision record is aborted, and
+// neither starting nor aborting needs a write.
+type registration struct {
+	id        message.CommitID
+	spans     []keys.Span
+	expiresAt time.Duration
+	// version is zero until all intents are in place.
+	version           kv.Version
+	ownsHeaderBarrier bool
+	// isDeciding is set once the decision is being evaluated, which no one else may then prevent.
+	isDeciding bool
+	waiters    waitQueue
+}
+
+func (v *view) findRegistrationLocked(id message.CommitID) *registration {
+	for _, candidate := range v.registrations {
+		if candidate.id == id {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (v *view) removeRegistrationLocked(ended *registration, granted []*operation) []*operation {
+	v.registrations = slices.DeleteFunc(v.registrations, func(candidate *registration) bool { return candidate == ended })
+	if ended.ownsHeaderBarrier {
+		granted = v.liftHeaderBarrierLocked(granted)
+	}
+	return ended.waiters.drainInto(granted)
+}
+
+// expireRegistrationsLocked aborts the commits of dead coordinators.
+func (a *attempt) expireRegistrationsLocked() {
+	for _, candidate := range slices.Clone(a.view.registrations) {
+		if !candidate.isDeciding && candidate.expiresAt <= a.now {
+			a.granted = a.view.removeRegistrationLocked(candidate, a.granted)
+		}
+	}
+}
+
+func (a *attempt) ownsHeaderBarrierLocked() bool {
+	own := a.view.findRegistrationLocked(a.request.CommitID)
+	return own != nil && own.ownsHeaderBarrier
+}
+
+// waitForRegistrationsLocked waits for the undecided commits that write in span.
+func (a *attempt) waitForRegistrationsLocked(span keys.Span) error {
+	a.expireRegistrationsLocked()
+	for _, other := range a.view.registrations {
+		if slices.ContainsFunc(other.spans, func(written keys.Span) bool { return span.Overlaps(written.Widen()) }) {
+			return a.waitLocked(&other.waiters, waitTimeout)
+		}
+	}
+	return nil
+}
+
+func (a *attempt) register() error {
+	request := &a.request
+	started := &registration{
+		id: message.CommitID{request.TxnID, a.server.config.Random()}, spans: request.Spans, expiresAt: a.now + leaseDuration,
+	}
+	err := a.withLock(func() error {
+		for _, span := range request.Spans {
+			if err := a.waitForSpanLocksLocked(span); err != nil {
+				return err
+			}
+		}
+		a.expireRegistrationsLocked()
+		a.view.registrations = append(a.view.registrations, started)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	a.response.Version, a.getDetails().CommitID = a.appliedVersion, started.id
+	if !a.hasFlag(message.FlagStaged) {
+		return nil
+	}
+	pending := new(proposal)
+	a.writeTask(pending, message.Task{Incarnation: request.Incarnation, CommitID: started.id, Spans: request.Spans})
+	return a.propose(pending, 0, nil)
+}
+
+func (a *attempt) extendLeases() error {
+	return a.withLock(func() error {
+		if own := a.view.findRegistrationLocked(a.request.CommitID); own != nil {
+			own.expiresAt = a.now + leaseDuration
+		}
+		return nil
+	})
+}
+
+// prepare stores intents. It ignores statement locks and never waits for an intent, so it cannot deadlock. A delayed
+// duplicate finds its keys written above the registration, and fails.
+func (a *attempt) prepare() error {
+	request := &a.request
+	if err := a.withLock(a.waitForCapacityLocked); err != nil {
+		return err
+	}
+	if err := a.reader.ExpectManyKeys(a.bounds); err != nil {
+		return err
+	}
+	a.reader.IgnoredIntents = []message.CommitID{request.CommitID}
+	var sizeDelta int64
+	for index := range request.Mutations {
+		mutation := &request.Mutations[index]
+		record, err := a.checkCondition(mutation)
+		hasChanged := record.Version > request.Version
+		if err == nil && !record.Exists() {
+			hasChanged, err = a.reader.HasDeletions(keys.Span{Start: mutation.Key}, request.Version)
+		}
+		if err != nil {
+			return err
+		} else if hasChanged {
+			return message.StatusAborted
+		}
+		sizeDelta += getSizeDelta(mutation, &record)
+		record.HasIntent, record.IntentID, record.IntentValue = true, request.CommitID, mutation.Value
+		a.writer.SetRecord(mutation.Key, &record)
+	}
+	if err := a.reader.Close(); err != nil {
+		return err
+	}
+	a.getDetails().Size = sizeDelta
+	return a.propose(&proposal{intentID: request.CommitID, mutations: request.Mutations}, 0, nil)
+}
+
+// takeVersion orders a commit whose intents are all in place. From here on, a change of the schema holds back every
+// other request, which might otherwise get a later version under the old schema.
+func (a *attempt) takeVersion() error {
+	return a.withLock(func() error {
+		own := a.view.findRegistrationLocked(a.request.CommitID)
+		if own == nil {
+			return message.StatusAborted
+		}
+		if own.version == 0 {
+			a.view.leader.mutex.Lock()
+			own.version = a.view.leader.issueVersionLocked()
+			a.view.leader.mutex.Unlock()
+			a.view.writtenAt.raiseAll(own.version)
+			if a.hasFlag(message.FlagSchemaChange) {
+				own.ownsHeaderBarrier, a.view.headerBarrier = true, new(waitQueue)
+			}
+		}
+		own.expiresAt, a.response.Version = a.now+leaseDuration, own.version
+		return nil
+	})
+}
+
+// validatePrepared verifies a versioned commit's reads and conditions. Every commit with a lower version has its
+// intents in place or its command proposed.
+func (a *attempt) validatePrepared() error {
+	request := &a.request
+	a.reader.IgnoredIntents = []message.CommitID{request.CommitID}
+	if err := a.validateChecks(true); err != nil {
+		return err
+	}
+	for index := range request.Mutations {
+		mutation := &request.Mutations[index]
+		err := a.withLock(func() error {
+			if pending := a.view.pendingKeys[string(mutation.Key)].proposal; pending != nil && pending.version < request.Version {
+				return a.waitLocked(&pending.waiters, waitTimeout)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		value, err := a.reader.Get(mutation.Key, request.Version)
+		if err == nil {
+			err = a.compareCondition(mutation, value != nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// decide writes the decision record, which also tells a later leader where the intents are.
+func (a *attempt) decide() error {
+	request := &a.request
+	var own *registration
+	err := a.withLock(func() error {
+		own = a.view.findRegistrationLocked(request.CommitID)
+		switch {
+		case own == nil || own.version == 0:
+			return message.StatusAborted
+		case a.view.headerBarrier != nil && !own.ownsHeaderBarrier && len(a.view.proposals) > 0:
+			// The database may be being deleted.
+			return a.waitLocked(&a.view.proposals[len(a.view.proposals)-1].waiters, waitTimeout)
+		case a.view.header == nil || a.view.header.Incarnation != request.Incarnation:
+			return message.StatusNotFound
+		}
+		a.header, own.isDeciding = a.view.header, true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := a.checkStorageBudget(request.SizeDelta); err != nil {
+		return a.withLock(func() error {
+			a.granted = a.view.removeRegistrationLocked(own, a.granted)
+			return err
+		})
+	}
+	current := a.view
+	pending := &proposal{commitID: own.id, usageDelta: request.SizeDelta, onAppliedLocked: func(granted []*operation) []*operation {
+		return current.removeRegistrationLocked(own, granted)
+	}}
+	return a.propose(pending, own.version, func(version kv.Version) {
+		a.writeDecisionLocked(pending, version)
+		a.writeTask(pending, message.Task{Incarnation: request.Incarnation, CommitID: own.id, Version: version, Spans: own.spans})
+	})
+}
+
+func (a *attempt) abort() error {
+	return a.withLock(func() error {
+		if own := a.view.findRegistrationLocked(a.request.CommitID); own != nil && !own.isDeciding {
+			a.granted = a.view.removeRegistrationLocked(own, a.granted)
+		}
+		return nil
+	})
+}
+
+// getOutcome answers someone who found an intent. The decision record is removed only after every intent is resolved,
+// so StatusAborted is right for any intent that still exists.
+func (a *attempt) getOutcome() error {
+	request := &a.request
+	err := a.withLock(func() error {
+		a.expireRegistrationsLocked()
+		other := a.view.findRegistrationLocked(request.CommitID)
+		switch {
+		case other == nil:
+			return nil
+		case request.Snapshot != 0 && (other.version == 0 || other.version > request.Snapshot):
+			return message.StatusUndecided
+		}
+		return a.waitLocked(&other.waiters, waitTimeout)
+	})
+	if err != nil {
+		return err
+	}
+	value, err := a.loadTask((&message.Task{CommitID: request.CommitID}).MakeKey())
+	if err != nil {
+		return err
+	}
+	if value != nil {
+		task, err := message.DecodeTask(value)
+		if a.response.Version = task.Version; err != nil || task.Version != 0 {
+			return err
+		}
+	}
+	return message.StatusAborted
+}

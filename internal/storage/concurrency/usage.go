@@ -1,0 +1,166 @@
+package concurrency
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+	"github.com/baltra/baltradb/internal/storage/replica"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// maintenanceInterval is the period at which a node stores the usage of its active databases, evicts those that were
+// idle for a whole period, and expires history.
+const maintenanceInterval = 10 * time.Second
+
+// usageRecord is the value of a database's key in keys.UsageSpace. It also carries the token bucket to a new leader.
+type usageRecord struct {
+	kv.Usage
+	deficit admission.Cost
+	// storedAt is the version clock when deficit was current.
+	storedAt kv.Version
+}
+
+func loadUsage(engine *pebble.DB, prefix []byte) (usageRecord, error) {
+	value, err := mvcc.GetCopy(engine, keys.UsageSpace.AppendKey(nil, prefix))
+	if value == nil {
+		return usageRecord{}, err
+	}
+	return decodeUsage(value)
+}
+
+func decodeUsage(value []byte) (usageRecord, error) {
+	decoder := codec.NewDecoder(value)
+	record := usageRecord{
+		Usage: message.ReadUsage(&decoder), deficit: admission.Cost(decoder.ReadInt()), storedAt: kv.Version(decoder.ReadUint()),
+	}
+	return record, decoder.Err()
+}
+
+func (v *view) getUsageLocked() kv.Usage {
+	usage := v.usage.Usage
+	usage.Cost += v.tenant.unstoredUsage.Cost
+	usage.ThrottledRequestCount += v.tenant.unstoredUsage.ThrottledRequestCount
+	return usage
+}
+
+func (v *view) writeUsageLocked(writer *mvcc.Writer) {
+	v.usage = usageRecord{Usage: v.getUsageLocked(), deficit: v.tenant.bucket.Deficit, storedAt: v.leader.server.history.Now()}
+	v.tenant.unstoredUsage = kv.Usage{}
+	value := message.AppendUsage(make([]byte, 0, 48), v.usage.Usage)
+	writer.Set(keys.UsageSpace, v.tenant.prefix, nil, codec.AppendUint(codec.AppendInt(value, int64(v.usage.deficit)), v.usage.storedAt))
+}
+
+// restoreBucketLocked takes over the bucket that the previous leader stored, unless this node's is emptier.
+func (v *view) restoreBucketLocked(now time.Duration) {
+	versionNow := v.leader.server.history.Now()
+	age := time.Duration(versionNow-min(versionNow, v.usage.storedAt)) * time.Microsecond
+	stored := admission.RestoreBucket(v.usage.deficit, now-age)
+	stored.Charge(v.header.Budget, 0, now)
+	if v.chargeLocked(0, now); stored.Deficit > v.tenant.bucket.Deficit {
+		v.tenant.bucket = stored
+	}
+}
+
+// chargeLocked refills the bucket and takes cost from it.
+func (v *view) chargeLocked(cost admission.Cost, now time.Duration) {
+	if v.header != nil && !v.isDeleting {
+		v.tenant.bucket.Charge(v.header.Budget, cost, now)
+		v.tenant.unstoredUsage.Cost += cost
+	}
+}
+
+// storeUsage proposes the usage record of a database that has its home on this node, unless it is current. It calls
+// done once that has ended.
+func (t *tenant) storeUsage(now time.Duration, done func(replica.Outcome)) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	home := t.findHomeLocked()
+	if home == nil || home.isDeleting || t.unstoredUsage == (kv.Usage{}) {
+		return false
+	}
+	var writer mvcc.Writer
+	home.chargeLocked(0, now)
+	home.writeUsageLocked(&writer)
+	home.leader.mutex.Lock()
+	defer home.leader.mutex.Unlock()
+	home.leader.proposeLocked(&replica.Command{Batch: writer.CopyBatch()}, 0, done)
+	return true
+}
+
+// findHomeLocked returns the view of an existing database's home range, if this node leads it.
+func (t *tenant) findHomeLocked() *view {
+	t.dropStoppedViewsLocked()
+	for _, candidate := range t.views {
+		if candidate.header != nil {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// listTenants returns the active databases in key order.
+func (s *Server) listTenants() []*tenant {
+	s.tenantsMutex.RLock()
+	tenants := slices.Collect(maps.Values(s.tenants))
+	s.tenantsMutex.RUnlock()
+	slices.SortFunc(tenants, func(left, right *tenant) int { return bytes.Compare(left.prefix, right.prefix) })
+	return tenants
+}
+
+// FlushUsage stores the usage and the token buckets of a range's active databases, and then calls done. Placement calls
+// it before a leadership transfer.
+func (s *Server) FlushUsage(rangeID kv.RangeID, done func()) {
+	rangeLeader := s.findLeaderByID(rangeID)
+	if rangeLeader == nil {
+		done()
+		return
+	}
+	for _, active := range s.listTenants() {
+		if rangeLeader.span.Contains(active.prefix) {
+			active.storeUsage(s.config.Clock.Now(), func(replica.Outcome) {})
+		}
+	}
+	// Commands are applied in order, so an empty one marks the end.
+	var empty mvcc.Writer
+	rangeLeader.mutex.Lock()
+	defer rangeLeader.mutex.Unlock()
+	rangeLeader.proposeLocked(&replica.Command{Batch: empty.CopyBatch()}, 0, func(replica.Outcome) { done() })
+}
+
+// tenantsPerTurn is the number of databases that maintenance handles in one scheduler slot.
+const tenantsPerTurn = 64
+
+func (s *Server) maintain() {
+	isOpen := s.useEngine(func() {
+		if err := s.history.Expire(s.config.HistoryRetention); err != nil {
+			s.config.Logger.Error("cannot expire history", "error", err)
+		}
+	})
+	if isOpen {
+		s.maintainTenants(s.listTenants())
+	}
+}
+
+func (s *Server) maintainTenants(tenants []*tenant) {
+	now := s.config.Clock.Now()
+	turnLength := min(len(tenants), tenantsPerTurn)
+	for _, active := range tenants[:turnLength] {
+		// A stored bucket that is older than its eviction has refilled by as much as the evicted one.
+		if !active.storeUsage(now, func(replica.Outcome) {}) {
+			s.evictTenant(active, func() bool { return now-active.lastUsedAt >= maintenanceInterval })
+		}
+	}
+	if turnLength == len(tenants) {
+		s.config.Clock.AfterFunc(maintenanceInterval, s.maintain)
+		return
+	}
+	s.config.Clock.AfterFunc(time.Millisecond, func() { s.maintainTenants(tenants[turnLength:]) })
+}

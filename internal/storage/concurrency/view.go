@@ -1,0 +1,149 @@
+package concurrency
+
+import (
+	"bytes"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+// systemHeader is the implicit header of the cluster's own database.
+var systemHeader = kv.Header{
+	Incarnation: 1, SchemaVersion: 1,
+	Budget: admission.Budget{RUPerSecond: 1e9, BurstRU: 1e9, MaxStorageSize: math.MaxInt64},
+}
+
+// view is the state of one database under one leadership. The tenant's mutex guards all but the atomic fields. What it
+// records about proposed commands is never undone, because a failed proposal ends the leadership.
+type view struct {
+	tenant *tenant
+	leader *leader
+	isHome bool
+	load   atomic.Int64
+
+	// header is the applied header, or nil if the database does not exist or this is not its home. It is immutable.
+	header *kv.Header
+	// headerBarrier is set from when a change of the header takes its version until it is applied or aborted.
+	headerBarrier *waitQueue
+	// isDeleting is set from the proposal of a deletion until that of a creation.
+	isDeleting bool
+	// usage includes the proposed commands.
+	usage usageRecord
+
+	// writtenAt and deletedAt are upper bounds on the versions of the proposed writes and deletions.
+	writtenAt, deletedAt versionBounds
+	// proposals are the commands that are proposed and not yet applied, in order.
+	proposals    []*proposal
+	proposedSize int
+	// pendingKeys holds the last proposed write of each key. These are the commit locks of one-phase commits.
+	pendingKeys map[string]pendingWrite
+	// registrations are the undecided two-phase commits.
+	registrations []*registration
+}
+
+type pendingWrite struct {
+	proposal *proposal
+	exists   bool
+}
+
+func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, error) {
+	loaded := &view{tenant: owner, leader: rangeLeader, isHome: rangeLeader.span.Contains(owner.prefix)}
+	loaded.writtenAt.raiseAll(rangeLeader.getAppliedVersion())
+	loaded.deletedAt.raiseAll(rangeLeader.getAppliedVersion())
+	if !loaded.isHome {
+		return loaded, nil
+	}
+	engine := rangeLeader.server.config.Engine
+	value, err := mvcc.GetCopy(engine, keys.HeaderSpace.AppendKey(nil, owner.prefix))
+	switch {
+	case err != nil:
+		return nil, err
+	case value != nil:
+		loaded.header = new(kv.Header)
+		if *loaded.header, err = decodeHeader(value); err != nil {
+			return nil, err
+		}
+	case bytes.Equal(owner.prefix, keys.SystemPrefix):
+		loaded.header = &systemHeader
+	default:
+		return loaded, nil
+	}
+	if loaded.usage, err = loadUsage(engine, owner.prefix); err != nil {
+		return nil, err
+	}
+	loaded.restoreBucketLocked(now)
+	return loaded, nil
+}
+
+func decodeHeader(value []byte) (kv.Header, error) {
+	decoder := codec.NewDecoder(value)
+	header := message.ReadHeader(&decoder)
+	return header, decoder.Err()
+}
+
+// MayHaveDeletions implements mvcc.Changes.
+func (v *view) MayHaveDeletions(span keys.Span, version kv.Version) bool {
+	return v.deletedAt.get(span) > version
+}
+
+// AppendEpochsAfter implements mvcc.Changes.
+func (v *view) AppendEpochsAfter(epochs []uint32, version kv.Version) ([]uint32, error) {
+	v.leader.mutex.Lock()
+	defer v.leader.mutex.Unlock()
+	return v.leader.watermarks.AppendEpochsAfter(epochs, version)
+}
+
+// findPendingLocked returns a proposal that writes a key of span, or nil.
+func (v *view) findPendingLocked(span keys.Span) *proposal {
+	if span.IsPoint() {
+		return v.pendingKeys[string(span.Start)].proposal
+	}
+	for _, candidate := range v.proposals {
+		for index := range candidate.mutations {
+			if mutation := &candidate.mutations[index]; mutation.IsWrite && span.Contains(mutation.Key) {
+				return candidate
+			}
+		}
+	}
+	return nil
+}
+
+// versionBounds holds a version per group of indexes, so that a busy table does not make the others look changed.
+type versionBounds struct {
+	byFirstByte [32]atomic.Uint64
+	overall     atomic.Uint64
+}
+
+// raise records a write of key. Callers hold the tenant's mutex.
+func (b *versionBounds) raise(key []byte, version kv.Version) {
+	raiseBound(&b.byFirstByte[int(key[0])%len(b.byFirstByte)], version)
+	raiseBound(&b.overall, version)
+}
+
+func (b *versionBounds) raiseAll(version kv.Version) {
+	for index := range b.byFirstByte {
+		raiseBound(&b.byFirstByte[index], version)
+	}
+	raiseBound(&b.overall, version)
+}
+
+func raiseBound(bound *atomic.Uint64, version kv.Version) {
+	if uint64(version) > bound.Load() {
+		bound.Store(uint64(version))
+	}
+}
+
+func (b *versionBounds) get(span keys.Span) kv.Version {
+	firstByte := span.Start[0]
+	if span.IsPoint() || span.End[0] == firstByte || (len(span.End) == 1 && span.End[0] == firstByte+1) {
+		return kv.Version(b.byFirstByte[int(firstByte)%len(b.byFirstByte)].Load())
+	}
+	return kv.Version(b.overall.Load())
+}
