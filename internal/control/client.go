@@ -1,0 +1,196 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kvclient/routing"
+	"github.com/baltra/baltradb/internal/rpc"
+)
+
+const (
+	// AnnounceInterval is the time between two announcements of a query node.
+	AnnounceInterval = time.Second
+
+	callTimeout     = 10 * time.Second
+	pollInterval    = 100 * time.Millisecond
+	waitLogInterval = 10 * time.Second
+)
+
+var errNotInitialized = errors.New("cluster is not initialized; run `baltradb init`")
+
+// Config says how to reach a cluster.
+type Config struct {
+	// JoinAddresses are the addresses of some storage nodes.
+	JoinAddresses []string
+	// SecretFile is the path of the cluster secret. Without it, only loopback addresses are allowed.
+	SecretFile string
+	Logger     *slog.Logger
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	identity Identity
+	endpoint *rpc.Endpoint
+	router   *routing.Router
+	// ctx is canceled by Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func openEndpoint(config Config) (*rpc.Endpoint, error) {
+	if len(config.JoinAddresses) == 0 {
+		return nil, errors.New("at least one join address is required")
+	}
+	credentials, err := rpc.LoadCredentials(config.SecretFile)
+	if err != nil {
+		return nil, err
+	}
+	return rpc.NewEndpoint(rpc.Config{Credentials: credentials, Logger: config.Logger}), nil
+}
+
+// Connect waits until a join address belongs to an initialized cluster.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	endpoint, err := openEndpoint(config)
+	if err != nil {
+		return nil, err
+	}
+	state, err := PollAddresses(ctx, config, func(ctx context.Context, address string) (NodeState, error) {
+		state, err := GetStateProcedure.CallNode(ctx, endpoint, address, 0, None{})
+		if err == nil && state.NodeID == 0 {
+			err = errNotInitialized
+		}
+		return state, err
+	})
+	if err != nil {
+		endpoint.Close()
+		return nil, err
+	}
+	return newClient(endpoint, state.Identity, config.JoinAddresses), nil
+}
+
+// PollAddresses calls attempt with the join addresses in turn until it succeeds, and logs why it waits. It gives up if
+// ctx is done, or if every address refuses this node's configuration.
+func PollAddresses(
+	ctx context.Context, config Config, attempt func(ctx context.Context, address string) (NodeState, error),
+) (NodeState, error) {
+	for loggedAt := time.Now(); ; {
+		var failures []error
+		isRefused := len(config.JoinAddresses) > 0
+		for _, index := range rand.Perm(len(config.JoinAddresses)) {
+			attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
+			state, err := attempt(attemptContext, config.JoinAddresses[index])
+			cancel()
+			if err == nil {
+				return state, nil
+			}
+			failures, isRefused = append(failures, err), isRefused && errors.Is(err, rpc.ErrRefused)
+		}
+		if isRefused {
+			return NodeState{}, errors.Join(failures...)
+		}
+		if time.Since(loggedAt) > waitLogInterval {
+			loggedAt = time.Now()
+			cmp.Or(config.Logger, slog.Default()).Warn("waiting for an initialized cluster", "error", errors.Join(failures...))
+		}
+		select {
+		case <-ctx.Done():
+			return NodeState{}, errors.Join(append(failures, context.Cause(ctx))...)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func newClient(endpoint *rpc.Endpoint, identity Identity, joinAddresses []string) *Client {
+	endpoint.SetIdentity(identity.ClusterID, 0)
+	c := &Client{identity: identity, endpoint: endpoint, router: routing.NewRouter(endpoint, joinAddresses)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	go c.router.FollowChanges(c.ctx)
+	return c
+}
+
+// GetIdentity returns the cluster's identity.
+func (c *Client) GetIdentity() Identity { return c.identity }
+
+// GetSender returns the data path to the cluster.
+func (c *Client) GetSender() kv.Sender { return c.router }
+
+// Close fails the requests in flight and stops the background work.
+func (c *Client) Close() {
+	c.cancel()
+	c.endpoint.Close()
+}
+
+// callAnyNode calls a procedure on the first storage node that serves it.
+func callAnyNode[Request, Reply any](
+	ctx context.Context, c *Client, procedure Procedure[Request, Reply], request Request,
+) (reply Reply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, address := range c.router.ListContactAddresses() {
+		if reply, err = procedure.CallNode(ctx, c.endpoint, address, 0, request); err == nil {
+			return reply, nil
+		}
+	}
+	return reply, fmt.Errorf("no storage node answered: %w", err)
+}
+
+// AnnounceQueryNode lists this process as a query node until Close. It does not block.
+func (c *Client) AnnounceQueryNode(address, failureDomain string) {
+	go func() {
+		ticker := time.NewTicker(AnnounceInterval)
+		defer ticker.Stop()
+		node := Node{Role: RoleQuery, Address: address, FailureDomain: failureDomain}
+		for {
+			// Failures are retried at the next tick, and serving does not depend on either call.
+			if node.NodeID == 0 {
+				state, _ := callAnyNode(c.ctx, c, AllocateNodeIDProcedure, None{})
+				node.NodeID = state.NodeID
+			}
+			if node.NodeID != 0 {
+				_, _ = callAnyNode(c.ctx, c, AnnounceProcedure, node)
+			}
+			select {
+			case <-c.ctx.Done():
+				return
+			case <-ticker.C:
+			}
+		}
+	}()
+}
+
+// SplitRange makes clusterKey the start of a range. For a key inside a database, it first isolates that database.
+func (c *Client) SplitRange(ctx context.Context, clusterKey []byte) error {
+	if !keys.DatabasesSpan.Contains(clusterKey) {
+		return fmt.Errorf("split key %x is outside the databases' keys", clusterKey)
+	}
+	_, err := SplitProcedure.CallRange(ctx, c.router, clusterKey, None{})
+	return err
+}
+
+// IsolateDatabase returns once the named database, which need not exist, has ranges of its own. They are merged again
+// after they have been cool for the merge delay.
+func (c *Client) IsolateDatabase(ctx context.Context, name string) error {
+	span := c.makeDatabaseSpan(name)
+	if err := c.SplitRange(ctx, span.Start); err != nil {
+		return err
+	}
+	return c.SplitRange(ctx, span.End)
+}
+
+// TransferLeadership moves the leadership of the range that holds clusterKey to one of its voters.
+func (c *Client) TransferLeadership(ctx context.Context, clusterKey []byte, nodeID kv.NodeID) error {
+	_, err := TransferProcedure.CallRange(ctx, c.router, clusterKey, nodeID)
+	return err
+}
+
+func (c *Client) makeDatabaseSpan(name string) keys.Span {
+	return keys.MakePrefixSpan(keys.MakeDatabasePrefix(c.identity.HashKey, name))
+}

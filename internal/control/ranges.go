@@ -1,0 +1,234 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kvclient/routing"
+)
+
+const (
+	// settleTimeout is how long a listing is repeated while it shows a split, a merge or an election in progress.
+	settleTimeout = 300 * time.Millisecond
+	// maxConcurrentCheckCount paces the consistency check, which reads every replica in full.
+	maxConcurrentCheckCount = 4
+)
+
+// Range describes a range to an operator.
+type Range struct {
+	Descriptor *kv.RangeDescriptor
+	// LeaderNodeID is zero if the range is unavailable.
+	LeaderNodeID kv.NodeID
+	// LiveReplicaCount is the number of voters that answered, and TargetReplicaCount the number that should.
+	LiveReplicaCount, TargetReplicaCount int
+	SizeBytes, DatabaseCount             int64
+}
+
+// Status summarizes the ranges.
+type Status struct {
+	DatabaseCount                                                int64
+	RangeCount, UnderReplicatedRangeCount, UnavailableRangeCount int
+}
+
+// Inconsistency is a range whose replicas differ.
+type Inconsistency struct {
+	RangeID kv.RangeID
+	Detail  string
+}
+
+// ListRanges returns the ranges that overlap span in key order: up to limit, or all if it is zero.
+func (c *Client) ListRanges(ctx context.Context, span keys.Span, limit int) (ranges []Range, err error) {
+	if span.IsEmpty() {
+		return nil, nil
+	}
+	members, err := callAnyNode(ctx, c, ListMembersProcedure, None{})
+	if err != nil {
+		return nil, err
+	}
+	settleContext, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	// If the ranges do not settle, the last listing is the answer.
+	_ = Retry(settleContext, func() error {
+		if err = c.router.Refresh(ctx, span); err != nil {
+			return err
+		}
+		ranges = c.surveyRanges(ctx, members, span, limit)
+		return checkSettled(ranges, span, limit)
+	})
+	return ranges, cmp.Or(context.Cause(ctx), err)
+}
+
+// surveyRanges asks the nodes that the range map names for span.
+func (c *Client) surveyRanges(ctx context.Context, members []Node, span keys.Span, limit int) []Range {
+	routes := c.router.ListRoutes(span)
+	// Twice the limit leaves room for merges that the map does not show yet.
+	if limit > 0 && len(routes) > 2*limit {
+		routes = routes[:2*limit]
+		span = span.Intersect(keys.Span{Start: span.Start, End: routes[len(routes)-1].Descriptor.Span.End})
+	}
+	var reports []ReplicaReport
+	isNamed := map[kv.NodeID]bool{}
+	for _, route := range routes {
+		reports = append(reports, ReplicaReport{Route: routing.Route{Descriptor: route.Descriptor}})
+		for _, replica := range route.Descriptor.Replicas {
+			isNamed[replica.NodeID] = true
+		}
+	}
+	members = slices.DeleteFunc(slices.Clone(members), func(member Node) bool { return !isNamed[member.NodeID] })
+	replies := callNodes(ctx, c, members, ListReplicasProcedure, span)
+	replies[0] = reports
+	ranges := combineReports(replies)
+	if limit > 0 {
+		ranges = ranges[:min(limit, len(ranges))]
+	}
+	return ranges
+}
+
+// combineReports returns the newest state of each range, from the reports of the nodes that answered. The reports
+// under node ID zero come from the range map.
+func combineReports(replies map[kv.NodeID][]ReplicaReport) []Range {
+	type sourcedReport struct {
+		ReplicaReport
+		isFromLeader bool
+	}
+	var reports []sourcedReport
+	for nodeID, reply := range replies {
+		for _, report := range reply {
+			reports = append(reports, sourcedReport{report, nodeID != 0 && report.LeaderNodeID == nodeID})
+		}
+	}
+	// The best report of a range comes first: the leader's, at the highest generation and term.
+	slices.SortFunc(reports, func(a, b sourcedReport) int {
+		order := cmp.Or(cmp.Compare(b.Descriptor.Generation, a.Descriptor.Generation), cmp.Compare(b.Term, a.Term))
+		if order != 0 || a.isFromLeader == b.isFromLeader {
+			return order
+		} else if a.isFromLeader {
+			return -1
+		}
+		return 1
+	})
+	var ranges []Range
+	for _, report := range reports {
+		span := report.Descriptor.Span
+		index := sort.Search(len(ranges), func(index int) bool {
+			return bytes.Compare(ranges[index].Descriptor.Span.End, span.Start) > 0
+		})
+		if index == len(ranges) || !ranges[index].Descriptor.Span.Overlaps(span) {
+			ranges = slices.Insert(ranges, index, makeRange(report.ReplicaReport, report.isFromLeader, replies))
+		}
+	}
+	return ranges
+}
+
+func makeRange(report ReplicaReport, isFromLeader bool, replies map[kv.NodeID][]ReplicaReport) Range {
+	result := Range{Descriptor: report.Descriptor, SizeBytes: report.SizeBytes, DatabaseCount: report.DatabaseCount}
+	voterCount := 0
+	for _, replica := range report.Descriptor.Replicas {
+		if !replica.IsLearner {
+			voterCount++
+			if _, hasAnswered := replies[replica.NodeID]; hasAnswered {
+				result.LiveReplicaCount++
+			}
+		}
+	}
+	result.TargetReplicaCount = cmp.Or(report.TargetReplicaCount, voterCount)
+	if isFromLeader && 2*result.LiveReplicaCount > voterCount {
+		result.LeaderNodeID = report.LeaderNodeID
+	}
+	return result
+}
+
+func checkSettled(ranges []Range, span keys.Span, limit int) error {
+	covered := span.Start
+	for _, listed := range ranges {
+		if !listed.Descriptor.Span.Contains(covered) || listed.LeaderNodeID == 0 {
+			return fmt.Errorf("key %x has no leader", covered)
+		}
+		covered = listed.Descriptor.Span.End
+	}
+	if span.Contains(covered) && (limit == 0 || len(ranges) < limit) {
+		return fmt.Errorf("key %x has no range", covered)
+	}
+	return nil
+}
+
+// ListDatabaseRanges returns the ranges that hold the named database, or would if it existed.
+func (c *Client) ListDatabaseRanges(ctx context.Context, name string) ([]Range, error) {
+	return c.ListRanges(ctx, c.makeDatabaseSpan(name), 0)
+}
+
+// GetStatus asks every storage node. Keys that no reachable node knows a range for count as one unavailable range.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	ranges, err := c.ListRanges(ctx, keys.ClusterSpan, 0)
+	if err != nil {
+		return Status{}, err
+	}
+	status := Status{RangeCount: len(ranges)}
+	for _, listed := range ranges {
+		if listed.Descriptor.Span.Overlaps(keys.DatabasesSpan) {
+			status.DatabaseCount += listed.DatabaseCount
+		}
+		if listed.LiveReplicaCount < listed.TargetReplicaCount {
+			status.UnderReplicatedRangeCount++
+		}
+		if listed.LeaderNodeID == 0 {
+			status.UnavailableRangeCount++
+		}
+	}
+	if checkSettled(ranges, keys.ClusterSpan, 0) != nil {
+		status.UnavailableRangeCount = max(status.UnavailableRangeCount, 1)
+	}
+	return status, nil
+}
+
+// CheckConsistency compares the replicas of every range, and returns the ranges whose replicas differ.
+func (c *Client) CheckConsistency(ctx context.Context) ([]Inconsistency, error) {
+	ranges, err := c.ListRanges(ctx, keys.ClusterSpan, 0)
+	if err == nil {
+		err = checkSettled(ranges, keys.ClusterSpan, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	var inconsistencies []Inconsistency
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentCheckCount)
+	for _, listed := range ranges {
+		group.Go(func() error {
+			found, err := c.checkSpan(ctx, listed.Descriptor.Span)
+			mutex.Lock()
+			defer mutex.Unlock()
+			inconsistencies = append(inconsistencies, found...)
+			return err
+		})
+	}
+	err = group.Wait()
+	return inconsistencies, err
+}
+
+// checkSpan checks the ranges of span, which may have split since it was listed.
+func (c *Client) checkSpan(ctx context.Context, span keys.Span) ([]Inconsistency, error) {
+	var inconsistencies []Inconsistency
+	for !span.IsEmpty() {
+		result, err := CheckProcedure.CallRange(ctx, c.router, span.Start, None{})
+		if err != nil {
+			return inconsistencies, fmt.Errorf("cannot check the range of key %x: %w", span.Start, err)
+		}
+		if result.Difference != "" {
+			inconsistencies = append(inconsistencies, Inconsistency{RangeID: result.Descriptor.RangeID, Detail: result.Difference})
+		}
+		span.Start = result.Descriptor.Span.End
+	}
+	return inconsistencies, nil
+}
