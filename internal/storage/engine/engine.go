@@ -1,0 +1,168 @@
+// Package engine opens a node's Pebble instance.
+//
+// Pebble's write-ahead log is disabled, because the Raft log already holds every replicated write. Writes must use
+// pebble.NoSync. After a crash the engine holds a prefix of its batches: those that a flush covered.
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// formatVersion covers every stored format of a data directory.
+	formatVersion = "1"
+
+	defaultCacheBytes    = 512 << 20
+	defaultMemTableBytes = 32 << 20
+	maxMemTableCount     = 4
+	bloomBitsPerKey      = 10
+)
+
+var formatVersionKey = []byte("aformat")
+
+// Options configures Open. Only Directory is required.
+type Options struct {
+	// Directory is the node's data directory.
+	Directory string
+	// FS defaults to the operating system's filesystem.
+	FS vfs.FS
+	// CacheBytes is the block cache's capacity, in addition to the memtables. It is allocated on demand.
+	CacheBytes int64
+	// MemTableBytes is the size of one memtable. It bounds the log replay of a restart.
+	MemTableBytes uint64
+	Logger        *slog.Logger
+}
+
+// Engine is an open data directory.
+type Engine struct {
+	DB        *pebble.DB
+	FS        vfs.FS
+	Directory string
+
+	failure *failureState
+}
+
+// Open opens or creates the engine, and locks its directory. It refuses a format version that it does not know.
+func Open(options Options) (*Engine, error) {
+	if options.FS == nil {
+		options.FS = vfs.Default
+	}
+	engine := &Engine{FS: options.FS, Directory: options.Directory, failure: newFailureState()}
+	database, err := pebble.Open(options.FS.PathJoin(options.Directory, "engine"), makePebbleOptions(options, engine.failure))
+	if err != nil {
+		return nil, fmt.Errorf("open the storage engine in %q: %w", options.Directory, err)
+	}
+	engine.DB = database
+	if err := engine.checkFormatVersion(); err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return engine, nil
+}
+
+func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
+	memTableBytes := cmp.Or(options.MemTableBytes, defaultMemTableBytes)
+	result := &pebble.Options{
+		FS:                 options.FS,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		DisableWAL:         true,
+		// Pebble charges memtables to the cache.
+		CacheSize:                   cmp.Or(options.CacheBytes, defaultCacheBytes) + 2*int64(memTableBytes),
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: maxMemTableCount,
+		L0CompactionThreshold:       2,
+		// A write stall stops every tenant, so admission has to slow writers long before this.
+		L0StopWritesThreshold: 200,
+		LBaseMaxBytes:         256 << 20,
+		// Returns the space of deleted spans on an idle node.
+		FlushDelayDeleteRange:      30 * time.Second,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
+		Logger:                     pebbleLogger{logger: cmp.Or(options.Logger, slog.Default()), failure: failure},
+		EventListener: &pebble.EventListener{
+			BackgroundError: failure.report,
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				failure.report(fmt.Errorf("file %q is corrupt: %w", info.Path, info.Details))
+			},
+		},
+	}
+	result.Levels[0] = pebble.LevelOptions{
+		BlockSize:      8 << 10,
+		IndexBlockSize: 128 << 10,
+		FilterPolicy:   bloom.FilterPolicy(bloomBitsPerKey),
+	}
+	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// Without a write-ahead log, an ingestion that is queued behind the memtables would not be durable on return.
+	result.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	result.EnsureDefaults()
+	return result
+}
+
+func (e *Engine) checkFormatVersion() error {
+	version, err := e.Get(formatVersionKey)
+	switch {
+	case err != nil:
+		return err
+	case version == nil:
+		return e.SetDurably(formatVersionKey, []byte(formatVersion))
+	case string(version) != formatVersion:
+		return fmt.Errorf("data directory %q has format version %q, but this binary supports only version %q",
+			e.Directory, version, formatVersion)
+	}
+	return nil
+}
+
+// Get returns a copy of the value of key, or nil if there is none.
+func (e *Engine) Get(key []byte) ([]byte, error) {
+	value, closer, err := e.DB.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read key %q: %w", key, err)
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+// SetDurably writes one key and flushes. It is for rare writes.
+func (e *Engine) SetDurably(key, value []byte) error {
+	if err := e.DB.Set(key, value, pebble.NoSync); err != nil {
+		return fmt.Errorf("write key %q: %w", key, err)
+	}
+	return e.Flush()
+}
+
+// Flush makes every earlier write durable. Unlike Pebble's, which retries forever, it returns if the disk fails.
+func (e *Engine) Flush() error {
+	flushed, err := e.DB.AsyncFlush()
+	if err != nil {
+		return fmt.Errorf("flush the storage engine: %w", err)
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-e.failure.reported:
+		return e.GetFailure()
+	}
+}
+
+// GetFailure returns the first I/O error or corruption that Pebble reported, or nil.
+func (e *Engine) GetFailure() error {
+	select {
+	case <-e.failure.reported:
+		return e.failure.err
+	default:
+		return nil
+	}
+}
+
+// Close closes the engine. Unflushed writes are lost, and the next start replays them from the Raft log.
+func (e *Engine) Close() error { return e.DB.Close() }

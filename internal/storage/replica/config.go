@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/engine"
+)
+
+// Config configures Open. NodeID, Engine, Application and Transport are required. No callback may block.
+type Config struct {
+	NodeID      kv.NodeID
+	Engine      *engine.Engine
+	Application Application
+	Transport   Transport
+
+	// GetLoad returns a small opaque payload for the heartbeats to peers, which see it in PeerStatus.Load.
+	GetLoad func() []byte
+	// OnRangeChange is called when a local replica's descriptor or known leader changes.
+	OnRangeChange func(status RangeStatus)
+	// OnFailure is called once if the store takes itself out of service: its disk is full, stalled or corrupt, or it is
+	// an old copy (ErrStaleDisk). The store then sends and answers nothing.
+	OnFailure func(err error)
+
+	// LogSegmentBytes is the size of one log file. It defaults to 32 MiB.
+	LogSegmentBytes int
+	// SnapshotChunkBytes is the size of one snapshot message. It defaults to 256 KiB.
+	SnapshotChunkBytes int
+	// SnapshotBytesPerSecond paces each outgoing snapshot. It defaults to 64 MiB.
+	SnapshotBytesPerSecond int
+
+	Logger *slog.Logger
+	// Clock defaults to clock.System.
+	Clock clock.Clock
+	// Execute runs task later, concurrently with the caller. It defaults to a pool of goroutines.
+	Execute func(task func())
+	// Seed seeds election timeouts and boot IDs. Zero selects a random seed.
+	Seed uint64
+}
+
+// Transport carries messages to the Receive method of other nodes' stores.
+type Transport interface {
+	// Send does not block, does not call into the store, and does not retain message. It is safe for concurrent use.
+	// Messages may be lost, duplicated or reordered, but replication is fast only if those of one class are not.
+	Send(to kv.NodeID, class MessageClass, message []byte)
+}
+
+// MessageClass is a priority. A message should not wait behind those of a later class.
+type MessageClass uint8
+
+// The message classes.
+const (
+	// UrgentClass is heartbeats and leadership confirmations, which are small.
+	UrgentClass MessageClass = iota
+	// LogClass is Raft messages. A message holds about 1 MiB at most, plus one command.
+	LogClass
+	// BulkClass is snapshot chunks. The store paces them, and has one in flight per snapshot.
+	BulkClass
+)
+
+// The errors of Config.OnFailure and of range operations.
+var (
+	// ErrStaleDisk means that the data directory lacks writes that this node has acknowledged. The node must discard
+	// the directory and join under a new ID.
+	ErrStaleDisk = errors.New("the data directory is an old copy")
+	// ErrNotLeader means that this node does not lead the range. An operation that had started may still take effect.
+	ErrNotLeader = errors.New("this node does not lead the range")
+	// ErrRangeBusy means that another operation on the range is in progress.
+	ErrRangeBusy = errors.New("another operation on the range is in progress")
+	// ErrReplicaBehind means that the target replica has not caught up with the leader.
+	ErrReplicaBehind = errors.New("the replica has not caught up")
+)
+
+// RangeStatus describes one local replica. Its statistics may be one tick old. It is immutable.
+type RangeStatus struct {
+	Descriptor *kv.RangeDescriptor
+	// LeaderNodeID is zero if no leader is known.
+	LeaderNodeID             kv.NodeID
+	SizeBytes, DatabaseCount int64
+	AppliedIndex             uint64
+	// IsMerging is set on both sides of an unfinished merge.
+	IsMerging bool
+	// Followers is set only on the leader.
+	Followers []FollowerStatus
+}
+
+// FollowerStatus is the leader's view of another replica.
+type FollowerStatus struct {
+	NodeID     kv.NodeID
+	MatchIndex uint64
+	// IsCaughtUp means that the node is live and receives the log's tail, not a snapshot.
+	IsCaughtUp bool
+}
+
+// PeerStatus describes a node that shares a range with this one.
+type PeerStatus struct {
+	NodeID kv.NodeID
+	IsLive bool
+	// DownFor is the time since the peer stopped being live.
+	DownFor time.Duration
+	// Load is the peer's latest Config.GetLoad result.
+	Load []byte
+}
+
+// ReplicaChecksum is one replica's digest of its descriptor, statistics and keys in keys.DurableSpaces.
+type ReplicaChecksum struct {
+	NodeID kv.NodeID
+	// Checksum is nil if the replica did not answer.
+	Checksum []byte
+}
