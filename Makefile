@@ -1,0 +1,37 @@
+VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
+ARCHIVE = baltradb-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+
+.PHONY: build dev test test-clients lint dist clean
+
+# Writes bin/baltradb.
+build:
+	go build -trimpath -o bin/baltradb ./cmd/baltradb
+
+# Starts a local cluster and prints a psql command line. Example: make dev ARGS="--base-port 6000"
+dev: build
+	bin/baltradb dev $(ARGS)
+
+# Needs only Go and a C compiler.
+test:
+	go test -timeout 30m ./...
+
+# Also needs psql, Node.js and npm.
+test-clients:
+	go test -timeout 30m -tags clients ./test/...
+
+# Needs golangci-lint 2.
+lint:
+	golangci-lint run --build-tags clients ./...
+
+# Writes a release archive and its checksum to dist/.
+dist: build
+	rm -rf dist/$(ARCHIVE)
+	mkdir -p dist/$(ARCHIVE)/bin
+	cp bin/baltradb dist/$(ARCHIVE)/bin/
+	cp -R README.md docs deploy dist/$(ARCHIVE)/
+	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
+	rm -rf dist/$(ARCHIVE)
+	cd dist && shasum -a 256 $(ARCHIVE).tar.gz > $(ARCHIVE).tar.gz.sha256
+
+clean:
+	rm -rf bin dist

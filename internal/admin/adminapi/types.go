@@ -1,0 +1,156 @@
+// Package adminapi holds the JSON documents of the admin API, and its Go client.
+package adminapi
+
+// The roles of a node.
+const (
+	StorageRole = "storage"
+	QueryRole   = "query"
+)
+
+// Budget is the ceiling on a database's consumption.
+type Budget struct {
+	RUPerSecond  int64 `json:"ru_per_second" doc:"Sustained rate of request units."`
+	BurstRU      int64 `json:"burst_ru" doc:"Capacity of the token bucket."`
+	StorageBytes int64 `json:"storage_bytes" doc:"Logical size of rows and indexes."`
+}
+
+// BudgetUpdate is a Budget whose nil fields keep their current or default values.
+type BudgetUpdate struct {
+	RUPerSecond  *int64 `json:"ru_per_second,omitempty" doc:"Default 1000."`
+	BurstRU      *int64 `json:"burst_ru,omitempty" doc:"Default 100000."`
+	StorageBytes *int64 `json:"storage_bytes,omitempty" doc:"Default 1073741824."`
+}
+
+// DatabaseSettings holds the changeable properties of a database.
+type DatabaseSettings struct {
+	Password *string       `json:"password,omitempty" doc:"Generated if absent at creation."`
+	Budget   *BudgetUpdate `json:"budget,omitempty"`
+}
+
+// CreateDatabaseRequest is the body of POST /v1/databases.
+type CreateDatabaseRequest struct {
+	Name string `json:"name" doc:"Matches [a-z0-9_][a-z0-9_-]{0,62}."`
+	DatabaseSettings
+}
+
+// CreatedDatabase is a new database with its credentials, which no later request returns.
+type CreatedDatabase struct {
+	Name          string `json:"name"`
+	ID            string `json:"id"`
+	Password      string `json:"password"`
+	ConnectionURI string `json:"connection_uri"`
+	Budget        Budget `json:"budget"`
+}
+
+// Usage is what a database has consumed since its creation.
+type Usage struct {
+	RequestUnits      int64 `json:"request_units"`
+	StorageBytes      int64 `json:"storage_bytes"`
+	ThrottledRequests int64 `json:"throttled_requests"`
+}
+
+// Database describes a database.
+type Database struct {
+	Name   string `json:"name"`
+	ID     string `json:"id" doc:"Differs between databases that had the same name."`
+	Budget Budget `json:"budget"`
+	Usage  Usage  `json:"usage"`
+}
+
+// DatabasePage is one page of the list of databases.
+type DatabasePage struct {
+	Databases []Database `json:"databases" nullable:"false"`
+	Next      string     `json:"next,omitempty" doc:"The after parameter of the next page; absent on the last page."`
+}
+
+// Range describes a replicated range.
+type Range struct {
+	RangeID        uint64   `json:"range_id"`
+	LeaderNodeID   uint64   `json:"leader_node_id" doc:"0 while the range is unavailable."`
+	ReplicaNodeIDs []uint64 `json:"replica_node_ids" nullable:"false"`
+	SizeBytes      int64    `json:"size_bytes"`
+	DatabaseCount  int64    `json:"database_count"`
+}
+
+// RangePage is one page of a list of ranges.
+type RangePage struct {
+	Ranges []Range `json:"ranges" nullable:"false"`
+	Next   string  `json:"next,omitempty" doc:"The after parameter of the next page; absent on the last page."`
+}
+
+// Status summarizes the cluster.
+type Status struct {
+	DatabaseCount             int64 `json:"database_count"`
+	RangeCount                int   `json:"range_count"`
+	UnderReplicatedRangeCount int   `json:"under_replicated_range_count"`
+	UnavailableRangeCount     int   `json:"unavailable_range_count"`
+}
+
+// Node describes a member of the cluster.
+type Node struct {
+	NodeID        uint64 `json:"node_id"`
+	Role          string `json:"role" enum:"storage,query"`
+	Address       string `json:"address"`
+	FailureDomain string `json:"failure_domain"`
+	Live          bool   `json:"live"`
+	Draining      bool   `json:"draining"`
+	ReplicaCount  int    `json:"replica_count"`
+	LeaderCount   int    `json:"leader_count"`
+}
+
+// NodeList holds all nodes.
+type NodeList struct {
+	Nodes []Node `json:"nodes" nullable:"false"`
+}
+
+// MaxLocateNameCount bounds the names of a LocateRequest.
+const MaxLocateNameCount = 10_000
+
+// LocateRequest names databases, which need not exist.
+type LocateRequest struct {
+	Names []string `json:"names" maxItems:"10000" nullable:"false"`
+}
+
+// Locations holds, for each name of a LocateRequest, the range that is or would be the database's home.
+type Locations struct {
+	RangeIDs []uint64 `json:"range_ids" nullable:"false"`
+}
+
+// TransferRequest names the new leader of a database's home range.
+type TransferRequest struct {
+	NodeID uint64 `json:"node_id"`
+}
+
+// Inconsistency is a difference between the replicas of a range.
+type Inconsistency struct {
+	RangeID uint64 `json:"range_id"`
+	Detail  string `json:"detail"`
+}
+
+// ConsistencyReport is the result of comparing the replicas of every range.
+type ConsistencyReport struct {
+	Inconsistencies []Inconsistency `json:"inconsistencies" nullable:"false"`
+}
+
+// HotDatabase is a busy database with its recent load.
+type HotDatabase struct {
+	Name        string  `json:"name"`
+	RUPerSecond float64 `json:"ru_per_second"`
+}
+
+// HotDatabaseList holds the busiest databases, the busiest first.
+type HotDatabaseList struct {
+	Databases []HotDatabase `json:"databases" nullable:"false"`
+}
+
+// Statement is the usage of one statement text.
+type Statement struct {
+	Text           string  `json:"text"`
+	ExecutionCount int64   `json:"execution_count"`
+	RequestUnits   float64 `json:"request_units"`
+}
+
+// StatementList holds a database's most expensive recent statements, the most expensive first.
+type StatementList struct {
+	Statements []Statement `json:"statements" nullable:"false"`
+}

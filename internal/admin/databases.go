@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/tenant"
+)
+
+const databasePath = "/v1/databases/{name}"
+
+type nameInput struct {
+	Name string `path:"name"`
+}
+
+type createInput struct {
+	Body adminapi.CreateDatabaseRequest
+	host string
+}
+
+// Resolve records the host name by which the client reached this node.
+func (i *createInput) Resolve(ctx huma.Context) []error {
+	i.host = (&url.URL{Host: ctx.Host()}).Hostname()
+	return nil
+}
+
+type updateInput struct {
+	Name string `path:"name"`
+	Body adminapi.DatabaseSettings
+}
+
+func (s *server) registerDatabaseOperations() {
+	register(s.api, route{method: http.MethodPost, path: "/v1/databases", id: "create-database",
+		summary: "Create a database", status: http.StatusCreated}, s.createDatabase)
+	register(s.api, route{method: http.MethodGet, path: "/v1/databases", id: "list-databases",
+		summary: "List databases"}, s.listDatabases)
+	register(s.api, route{method: http.MethodGet, path: databasePath, id: "get-database",
+		summary: "Get a database's budget and usage"}, s.getDatabase)
+	register(s.api, route{method: http.MethodPatch, path: databasePath, id: "update-database",
+		summary: "Change a database's budget or password"}, s.updateDatabase)
+	register(s.api, route{method: http.MethodDelete, path: databasePath, id: "delete-database",
+		summary: "Delete a database"}, s.deleteDatabase)
+	register(s.api, route{method: http.MethodGet, path: databasePath + "/statements", id: "list-statements",
+		summary: "List a database's most expensive statements on this query node"}, s.listStatements)
+}
+
+func (s *server) createDatabase(ctx context.Context, input *createInput) (*body[adminapi.CreatedDatabase], error) {
+	name := input.Body.Name
+	header, password, err := s.Tenants.CreateDatabase(ctx, name, convertSettings(input.Body.DatabaseSettings))
+	if err != nil {
+		return nil, err
+	}
+	database := convertDatabase(kv.DatabaseInfo{Name: name, Header: header})
+	uri := adminapi.MakeConnectionURI(resolveUnspecifiedHost(s.SQLAddress, input.host), name, password)
+	if s.RequiresTLS {
+		uri += "?sslmode=require"
+	}
+	return &body[adminapi.CreatedDatabase]{adminapi.CreatedDatabase{
+		Name: name, ID: database.ID, Password: password, ConnectionURI: uri, Budget: database.Budget,
+	}}, nil
+}
+
+func (s *server) listDatabases(ctx context.Context, input *pageInput) (*body[adminapi.DatabasePage], error) {
+	databases, err := s.Tenants.ListDatabases(ctx, input.After, input.Limit+1)
+	if err != nil {
+		return nil, err
+	}
+	var next string
+	if len(databases) > input.Limit {
+		databases = databases[:input.Limit]
+		next = databases[input.Limit-1].Name
+	}
+	return &body[adminapi.DatabasePage]{adminapi.DatabasePage{Databases: convertAll(databases, convertDatabase), Next: next}}, nil
+}
+
+func (s *server) getDatabase(ctx context.Context, input *nameInput) (*body[adminapi.Database], error) {
+	database, err := s.Tenants.GetDatabase(ctx, input.Name)
+	return &body[adminapi.Database]{convertDatabase(database)}, err
+}
+
+func (s *server) updateDatabase(ctx context.Context, input *updateInput) (*body[adminapi.Database], error) {
+	if _, err := s.Tenants.UpdateDatabase(ctx, input.Name, convertSettings(input.Body)); err != nil {
+		return nil, err
+	}
+	return s.getDatabase(ctx, &nameInput{input.Name})
+}
+
+func (s *server) deleteDatabase(ctx context.Context, input *nameInput) (*struct{}, error) {
+	return nil, s.Tenants.DeleteDatabase(ctx, input.Name)
+}
+
+func (s *server) listStatements(ctx context.Context, input *nameInput) (*body[adminapi.StatementList], error) {
+	if _, err := s.Tenants.GetDatabase(ctx, input.Name); err != nil {
+		return nil, err
+	}
+	return &body[adminapi.StatementList]{adminapi.StatementList{Statements: s.ListStatements(input.Name)}}, nil
+}
+
+func convertSettings(settings adminapi.DatabaseSettings) tenant.Settings {
+	converted := tenant.Settings{Password: settings.Password}
+	if budget := settings.Budget; budget != nil {
+		converted.RUPerSecond, converted.BurstRU, converted.MaxStorageSize = budget.RUPerSecond, budget.BurstRU, budget.StorageBytes
+	}
+	return converted
+}
+
+func convertDatabase(database kv.DatabaseInfo) adminapi.Database {
+	// An incarnation is unique only among databases of one name.
+	id := sha256.Sum256(fmt.Appendf(nil, "%s/%d", database.Name, database.Header.Incarnation))
+	budget, usage := database.Header.Budget, database.Usage
+	return adminapi.Database{
+		Name:   database.Name,
+		ID:     fmt.Sprintf("%x", id[:16]),
+		Budget: adminapi.Budget{RUPerSecond: budget.RUPerSecond, BurstRU: budget.BurstRU, StorageBytes: budget.MaxStorageSize},
+		Usage: adminapi.Usage{
+			RequestUnits:      int64(math.Ceil(usage.Cost.ToRequestUnits())),
+			StorageBytes:      usage.StorageBytes,
+			ThrottledRequests: usage.ThrottledRequestCount,
+		},
+	}
+}
+
+// resolveUnspecifiedHost replaces a wildcard host in address, such as 0.0.0.0, by requestHost.
+func resolveUnspecifiedHost(address, requestHost string) string {
+	host, port, err := net.SplitHostPort(address)
+	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return net.JoinHostPort(requestHost, port)
+	}
+	return address
+}

@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"crypto/subtle"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+)
+
+func writeProblem(writer http.ResponseWriter, status int, detail string) {
+	writer.Header().Set("Content-Type", "application/problem+json")
+	writer.WriteHeader(status)
+	// A write error means that the client has disconnected.
+	_ = json.NewEncoder(writer).Encode(huma.NewError(status, detail))
+}
+
+// requireToken passes on the requests that carry the admin token. While the token is empty, it passes on none.
+func requireToken(getToken func() string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+		isCorrect := subtle.ConstantTimeCompare([]byte(token), []byte(getToken())) == 1
+		if !isCorrect || token == "" || !strings.EqualFold(scheme, "Bearer") {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			writeProblem(writer, http.StatusUnauthorized, "the Authorization header does not hold the admin token as a bearer token")
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// assumeJSON treats every body as JSON, because `curl -d` labels it as a form.
+func assumeJSON(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.Header.Set("Content-Type", "application/json")
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// ReportUnknownRoutes replaces the plain-text 404 and 405 responses of mux by problem documents.
+func ReportUnknownRoutes(mux *http.ServeMux) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		handler, pattern := mux.Handler(request)
+		if pattern != "" {
+			mux.ServeHTTP(writer, request)
+			return
+		}
+		recorder := statusRecorder{ResponseWriter: writer}
+		handler.ServeHTTP(&recorder, request)
+		writeProblem(writer, recorder.status, fmt.Sprintf("no route for %.20s %.200s", request.Method, request.URL.Path))
+	})
+}
+
+// statusRecorder keeps a response's headers, records its status and discards its body.
+type statusRecorder struct {
+	http.ResponseWriter
+	status int
+}
+
+func (r *statusRecorder) WriteHeader(status int) { r.status = status }
+
+func (r *statusRecorder) Write(content []byte) (int, error) { return len(content), nil }

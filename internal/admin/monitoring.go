@@ -1,0 +1,26 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// RegisterMonitoring adds the routes of every node: /healthz, /metrics and, behind the admin token, /debug/pprof/.
+// getToken returns the empty string until the node has joined its cluster and serves.
+func RegisterMonitoring(mux *http.ServeMux, gatherer prometheus.Gatherer, getToken func() string) {
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+		if getToken() == "" {
+			writeProblem(writer, http.StatusServiceUnavailable, "the node has not joined its cluster yet")
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
+	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		mux.Handle("GET /debug/pprof/"+path, requireToken(getToken, handler))
+	}
+}

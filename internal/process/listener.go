@@ -1,0 +1,68 @@
+package process
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+// ShutdownTimeout is how long a node waits for running requests when it stops.
+const ShutdownTimeout = 10 * time.Second
+
+// Security says how the listeners for clients and operators are protected.
+type Security struct {
+	// TLSConfig is nil if no certificate is configured.
+	TLSConfig *tls.Config
+	// AllowsPlaintext permits plaintext on addresses other than loopback.
+	AllowsPlaintext bool
+}
+
+// CheckAddress fails if address, the value of the named flag, is invalid or needs a certificate that s lacks.
+func (s Security) CheckAddress(flag, address string) error {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return fmt.Errorf("%s: %w", flag, err)
+	}
+	if s.TLSConfig == nil && !s.AllowsPlaintext && !resolved.IP.IsLoopback() {
+		return fmt.Errorf("%s %s is not a loopback address, so it needs --tls-cert-file and --tls-key-file "+
+			"(or --allow-plaintext behind a proxy that terminates TLS)", flag, address)
+	}
+	return nil
+}
+
+// ServeHTTP serves handler on address, with TLS if s has a certificate, until ctx ends. It then waits up to
+// ShutdownTimeout for running requests.
+func (s Security) ServeHTTP(ctx context.Context, address string, handler http.Handler, logger *slog.Logger) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	if s.TLSConfig != nil {
+		listener = tls.NewListener(listener, s.TLSConfig)
+	}
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), ShutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(shutdownContext); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return server.Close()
+}

@@ -1,0 +1,54 @@
+// Package process holds what the processes of both node kinds share: runtime limits, metrics, listeners and TLS.
+package process
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+)
+
+const (
+	maxBallastSize = 256 << 20
+	// fallbackMemorySize applies where the machine's memory cannot be determined.
+	fallbackMemorySize = 4 << 30
+)
+
+// ballast raises the heap size at which the collector runs. A node's live heap is small and its allocation rate high,
+// so without it the collector would run hundreds of times a second. Its pages are never touched, so never resident.
+var ballast []byte
+
+// GetAvailableMemory returns the bytes that this process's control group, or else its machine, provides.
+func GetAvailableMemory() int64 {
+	size, err := memlimit.FromSystem()
+	if err != nil {
+		size = fallbackMemorySize
+	}
+	if groupSize, err := memlimit.FromCgroup(); err == nil {
+		size = min(size, groupSize)
+	}
+	return int64(size)
+}
+
+// ConfigureRuntime limits the process to cpuCount processors, unless that is zero, and tunes the garbage collector for
+// a Go heap of at most heapLimit bytes. GOGC and GOMEMLIMIT take precedence.
+func ConfigureRuntime(cpuCount int, heapLimit int64) {
+	if cpuCount > 0 {
+		runtime.GOMAXPROCS(cpuCount)
+	}
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	ballast = make([]byte, min(maxBallastSize, heapLimit/8))
+	debug.SetMemoryLimit(heapLimit + int64(len(ballast)))
+}
+
+// NewRegistry returns a metric registry that holds the runtime's and the process's metrics.
+func NewRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+const closeTimeout = time.Second
+
+// Rows is a result in text format. NULL is the string "NULL".
+type Rows [][]string
+
+// Connection is a SQL connection with little client-side cost per query: values are text, and a socket deadline
+// replaces contexts. It is not safe for concurrent use.
+type Connection struct {
+	// UsesPreparedStatements makes Query prepare each statement text once, and otherwise use the unnamed statement.
+	UsesPreparedStatements bool
+
+	wire           *pgconn.PgConn
+	statementNames map[string]string
+	parameters     [][]byte
+}
+
+// connect opens a connection whose deadline is that of ctx.
+func connect(ctx context.Context, config *pgconn.Config) (*Connection, error) {
+	wire, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	connection := &Connection{wire: wire, statementNames: map[string]string{}}
+	deadline, _ := ctx.Deadline()
+	connection.SetDeadline(deadline)
+	return connection, nil
+}
+
+// SetDeadline sets the time after which calls fail and close the connection. The zero time means never.
+func (c *Connection) SetDeadline(deadline time.Time) {
+	// This fails only on a closed socket, which the next call reports.
+	_ = c.wire.Conn().SetDeadline(deadline)
+}
+
+// Execute runs statements with the simple protocol, and discards their rows.
+func (c *Connection) Execute(script string) error {
+	return c.wire.Exec(context.Background(), script).Close()
+}
+
+// Query runs one statement with the extended protocol.
+func (c *Connection) Query(statement string, arguments ...string) (Rows, error) {
+	c.parameters = c.parameters[:0]
+	for _, argument := range arguments {
+		c.parameters = append(c.parameters, []byte(argument))
+	}
+	if !c.UsesPreparedStatements {
+		return readRows(c.wire.ExecParams(context.Background(), statement, c.parameters, nil, nil, nil))
+	}
+	name, isPrepared := c.statementNames[statement]
+	if !isPrepared {
+		name = "statement_" + strconv.Itoa(len(c.statementNames))
+		if _, err := c.wire.Prepare(context.Background(), name, statement, nil); err != nil {
+			return nil, err
+		}
+		c.statementNames[statement] = name
+	}
+	return readRows(c.wire.ExecPrepared(context.Background(), name, c.parameters, nil, nil))
+}
+
+func readRows(reader *pgconn.ResultReader) (Rows, error) {
+	var rows Rows
+	for reader.NextRow() {
+		row := make([]string, len(reader.Values()))
+		for index, value := range reader.Values() {
+			if row[index] = string(value); value == nil {
+				row[index] = "NULL"
+			}
+		}
+		rows = append(rows, row)
+	}
+	_, err := reader.Close()
+	return rows, err
+}
+
+// IsClosed reports whether the connection has failed or was closed.
+func (c *Connection) IsClosed() bool { return c.wire.IsClosed() }
+
+// Close closes the connection.
+func (c *Connection) Close() {
+	c.SetDeadline(time.Now().Add(closeTimeout))
+	// The socket is closed even if the Terminate message cannot be sent.
+	_ = c.wire.Close(context.Background())
+}
+
+// GetSQLState returns the code of the server's error in err's chain, or the empty code.
+func GetSQLState(err error) sqlstate.Code {
+	if serverError, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return sqlstate.Code(serverError.Code)
+	}
+	return ""
+}
+
+// HadNoEffect reports whether err proves that its transaction did not commit.
+func HadNoEffect(err error) bool {
+	serverError, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && serverError.SeverityUnlocalized != "FATAL" && GetSQLState(err) != sqlstate.StatementCompletionUnknown
+}

@@ -1,0 +1,153 @@
+// Package client gives workloads a client's view of a system under test, which is a baltradb cluster or a PostgreSQL
+// server: its databases, connections to them, and its CPU time.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// ErrDatabaseExists is returned by Target.CreateDatabase.
+var ErrDatabaseExists = errors.New("database already exists")
+
+// Target is a system under test. It is safe for concurrent use.
+type Target interface {
+	// GetName returns the product's name.
+	GetName() string
+	// CreateDatabase creates an empty database. A nil budget means the default; PostgreSQL ignores it.
+	CreateDatabase(ctx context.Context, name string, budget *adminapi.BudgetUpdate) error
+	// DeleteDatabase deletes a database if it exists.
+	DeleteDatabase(ctx context.Context, name string) error
+	// Connect connects and authenticates to a database that CreateDatabase created.
+	Connect(ctx context.Context, name string) (*Connection, error)
+}
+
+// Cluster is a baltradb cluster as a Target.
+type Cluster struct {
+	Admin *adminapi.Client
+	// configs has one template per query node.
+	configs         []*pgconn.Config
+	connectionCount atomic.Uint64
+}
+
+// NewCluster returns the cluster whose query nodes listen on sqlAddresses. A nil tlsConfig means plaintext.
+func NewCluster(admin *adminapi.Client, sqlAddresses []string, tlsConfig *tls.Config) (*Cluster, error) {
+	if len(sqlAddresses) == 0 {
+		return nil, errors.New("no SQL address is given")
+	}
+	template, err := pgconn.ParseConfig("host=127.0.0.1 sslmode=disable")
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{Admin: admin}
+	for _, address := range sqlAddresses {
+		host, portText, splitError := net.SplitHostPort(address)
+		port, parseError := strconv.ParseUint(portText, 10, 16)
+		if splitError != nil || parseError != nil {
+			return nil, fmt.Errorf("SQL address %q is not HOST:PORT", address)
+		}
+		config := template.Copy()
+		config.Host, config.Port = host, uint16(port)
+		if tlsConfig != nil {
+			config.TLSConfig = tlsConfig.Clone()
+			config.TLSConfig.ServerName = host
+		}
+		cluster.configs = append(cluster.configs, config)
+	}
+	return cluster, nil
+}
+
+// GetName implements Target.
+func (c *Cluster) GetName() string { return "baltradb" }
+
+// CreateDatabase implements Target.
+func (c *Cluster) CreateDatabase(ctx context.Context, name string, budget *adminapi.BudgetUpdate) error {
+	_, err := c.Admin.CreateDatabase(ctx, name, adminapi.DatabaseSettings{Password: new(c.Admin.DerivePassword(name)), Budget: budget})
+	if adminapi.HasStatus(err, http.StatusConflict) {
+		return ErrDatabaseExists
+	}
+	return err
+}
+
+// DeleteDatabase implements Target.
+func (c *Cluster) DeleteDatabase(ctx context.Context, name string) error {
+	if err := c.Admin.DeleteDatabase(ctx, name); !adminapi.HasStatus(err, http.StatusNotFound) {
+		return err
+	}
+	return nil
+}
+
+// Connect implements Target. Like a load balancer, it takes the query nodes in turn and skips those that refuse the
+// TCP connection.
+func (c *Cluster) Connect(ctx context.Context, name string) (*Connection, error) {
+	firstIndex := int(c.connectionCount.Add(1) % uint64(len(c.configs)))
+	for attempt := 1; ; attempt++ {
+		connection, err := c.ConnectToNode(ctx, (firstIndex+attempt)%len(c.configs), name)
+		networkError, ok := errors.AsType[*net.OpError](err)
+		if !ok || networkError.Op != "dial" || attempt == len(c.configs) {
+			return connection, err
+		}
+	}
+}
+
+// ConnectToNode connects through the query node at nodeIndex of the SQL addresses.
+func (c *Cluster) ConnectToNode(ctx context.Context, nodeIndex int, name string) (*Connection, error) {
+	config := *c.configs[nodeIndex]
+	config.Database, config.User, config.Password = name, name, c.Admin.DerivePassword(name)
+	return connect(ctx, &config)
+}
+
+// PostgreSQL is a PostgreSQL server as a Target. One role owns all databases.
+type PostgreSQL struct{ config *pgconn.Config }
+
+// NewPostgreSQL returns the server at uri, whose role must be allowed to create databases.
+func NewPostgreSQL(uri string) (*PostgreSQL, error) {
+	config, err := pgconn.ParseConfig(uri)
+	return &PostgreSQL{config: config}, err
+}
+
+// GetName implements Target.
+func (p *PostgreSQL) GetName() string { return "PostgreSQL" }
+
+// CreateDatabase implements Target.
+func (p *PostgreSQL) CreateDatabase(ctx context.Context, name string, _ *adminapi.BudgetUpdate) error {
+	err := RunScript(ctx, p, p.config.Database, "CREATE DATABASE "+pgx.Identifier{name}.Sanitize())
+	if GetSQLState(err) == sqlstate.DuplicateDatabase {
+		return ErrDatabaseExists
+	}
+	return err
+}
+
+// DeleteDatabase implements Target.
+func (p *PostgreSQL) DeleteDatabase(ctx context.Context, name string) error {
+	return RunScript(ctx, p, p.config.Database, "DROP DATABASE IF EXISTS "+pgx.Identifier{name}.Sanitize()+" WITH (FORCE)")
+}
+
+// Connect implements Target.
+func (p *PostgreSQL) Connect(ctx context.Context, name string) (*Connection, error) {
+	config := *p.config
+	config.Database = name
+	return connect(ctx, &config)
+}
+
+// RunScript runs statements in one implicit transaction, on a connection of their own.
+func RunScript(ctx context.Context, target Target, name, script string) error {
+	connection, err := target.Connect(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return connection.Execute(script)
+}

@@ -1,0 +1,186 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/baltra/baltradb/internal/workload/app"
+	"github.com/baltra/baltradb/internal/workload/client"
+	"github.com/baltra/baltradb/internal/workload/report"
+)
+
+const (
+	// activeRUPerSecond is the budget of an active database, which the busiest one does not exhaust.
+	activeRUPerSecond = 2_000_000
+	// defaultExtraConnectionCount is the number of connections beyond one per active database.
+	defaultExtraConnectionCount = 256
+	maxPoolSize                 = 64
+)
+
+// FleetOptions configure the app mix over many databases.
+type FleetOptions struct {
+	Step          string        `default:"all" enum:"all,setup,run,delete" json:"-" help:"One of setup (create and load the databases, replacing old ones), run, all (setup, then run), delete."`
+	Prefix        string        `default:"fleet" json:"prefix" help:"Prefix of the databases' names."`
+	Databases     int           `default:"1000" json:"databases" help:"Number of databases, over all generators."`
+	ActivePercent float64       `default:"3" json:"active_percent" help:"Share of the databases that get the app mix. The others are idle."`
+	Users         int           `default:"20" json:"users" help:"Users in an active database; each has 10 posts."`
+	Rate          float64       `default:"2000" json:"rate" help:"App-mix operations per second from this generator."`
+	MigrationRate float64       `default:"2" json:"migration_rate" help:"Migrations per second; half go to active databases."`
+	ChurnRate     float64       `default:"1" json:"churn_rate" help:"Databases per second to create, load, query and delete."`
+	Connections   int           `json:"connections" placeholder:"N" help:"Limit on pooled connections. Default: one per active database, and 256."`
+	Warmup        time.Duration `default:"5s" json:"warmup_ns" help:"Length of the first phase."`
+	Duration      time.Duration `default:"30s" json:"duration_ns" help:"Length of the measured phase."`
+	Options
+}
+
+// fleet numbers this generator's databases from zero; the active ones come first.
+type fleet struct {
+	*generator
+	options                    FleetOptions
+	databaseCount, activeCount int
+}
+
+// RunFleet runs the fleet workload. The report is nil if the step measures nothing.
+func RunFleet(ctx context.Context, environment Environment, options FleetOptions) (*report.Report, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	f := &fleet{
+		generator:     newGenerator("fleet", environment, options.Options, options),
+		options:       options,
+		databaseCount: options.getOwnCount(options.Databases),
+		activeCount:   options.getOwnCount(int(math.Ceil(float64(options.Databases) * options.ActivePercent / 100))),
+	}
+	if options.Connections != 0 && options.Connections < f.activeCount {
+		return nil, fmt.Errorf("--connections is %d, expected at least one for each of %d active databases", options.Connections, f.activeCount)
+	}
+	switch options.Step {
+	case "delete":
+		return nil, f.deleteDatabases(ctx, f.databaseCount, f.makeName)
+	case "setup":
+		return nil, f.createDatabases(ctx)
+	case "all":
+		if err := f.createDatabases(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return f.measure(ctx)
+}
+
+func (o FleetOptions) validate() error {
+	return cmp.Or(
+		o.Options.validate(o.Prefix),
+		checkRange("--databases", o.Databases, o.GeneratorCount, maxDatabaseCount),
+		checkRange("--active-percent", o.ActivePercent, 0, 100),
+		checkRange("--users", o.Users, app.MinUserCount, maxUserCount),
+		checkRange("--rate", o.Rate, 0, maxRate),
+		checkRange("--migration-rate", o.MigrationRate, 0, maxRate),
+		checkRange("--churn-rate", o.ChurnRate, 0, maxRate),
+		checkRange("--connections", o.Connections, 0, maxConnectionCount),
+		checkRange("--warmup", o.Warmup, 0, maxPhaseDuration),
+		checkRange("--duration", o.Duration, time.Second, maxPhaseDuration),
+	)
+}
+
+func (f *fleet) makeName(index int) string {
+	return fmt.Sprintf("%s_%d", f.options.Prefix, index*f.GeneratorCount+f.GeneratorIndex)
+}
+
+func makeIdleDefinition(name string) databaseDefinition {
+	return databaseDefinition{name: name, scripts: app.NewDataset(name).MakeScripts(app.MinUserCount)}
+}
+
+func (f *fleet) createDatabases(ctx context.Context) error {
+	startTime := time.Now()
+	err := f.forEach(ctx, "creating databases", f.databaseCount, func(ctx context.Context, index int) error {
+		name := f.makeName(index)
+		if index >= f.activeCount {
+			return f.createDatabase(ctx, makeIdleDefinition(name))
+		}
+		return f.createDatabase(ctx, databaseDefinition{
+			name: name, budget: makeBudget(activeRUPerSecond), scripts: app.NewDataset(name).MakeScripts(f.options.Users),
+		})
+	})
+	if err == nil {
+		seconds := time.Since(startTime).Seconds()
+		note := fmt.Sprintf("created and loaded %d databases in %.1f s (%.0f/s)", f.databaseCount, seconds, float64(f.databaseCount)/seconds)
+		fmt.Fprintln(f.Progress, note)
+		f.recorder.AddNote("%s", note)
+	}
+	return err
+}
+
+func (f *fleet) measure(ctx context.Context) (*report.Report, error) {
+	f.recorder.AddPhase("warmup", f.options.Warmup)
+	f.recorder.AddPhase("measured", f.options.Duration)
+	tenants := f.addAppMix()
+	defer closeTenants(tenants)
+	f.addFirstQueries(f.databaseCount-f.activeCount, func(index int) string { return f.makeName(f.activeCount + index) })
+	f.addOneShotStream("migration", f.options.MigrationRate, f.migrateDatabase)
+	f.addOneShotStream("create and delete", f.options.ChurnRate, f.churnDatabase)
+
+	if err := f.openTenants(ctx, tenants); err != nil {
+		return nil, err
+	}
+	if err := f.run(ctx); err != nil {
+		return nil, err
+	}
+	err := f.verifyTenants(ctx, tenants)
+	return f.recorder.Finish(), err
+}
+
+// addAppMix gives each active database one connection, and divides the rest by share of the traffic.
+func (f *fleet) addAppMix() []*activeTenant {
+	arrivals := f.addStream(f.recorder.AddSeries("app mix"), f.options.Rate)
+	details := make([]*report.Series, len(app.FullMix))
+	for index, operation := range app.FullMix {
+		details[index] = f.recorder.AddDetail(operation.Name)
+	}
+	arrivals.lag = f.recorder.AddDetail("(generator lag)")
+
+	extraCount := cmp.Or(f.options.Connections, f.activeCount+defaultExtraConnectionCount) - f.activeCount
+	tenants := make([]*activeTenant, f.activeCount)
+	for index := range tenants {
+		share := app.GetZipfShare(index, f.activeCount)
+		tenants[index] = f.newActiveTenant(f.makeName(index), index, min(maxPoolSize, 1+int(share*float64(extraCount))))
+		f.addTenantQueue(arrivals, share, tenants[index], app.FullMix, details)
+	}
+	return tenants
+}
+
+func (f *fleet) migrateDatabase(ctx context.Context, random *rand.Rand) error {
+	candidateCount := f.databaseCount
+	if f.activeCount > 0 && random.IntN(2) == 0 {
+		candidateCount = f.activeCount
+	}
+	name := f.makeName(random.IntN(candidateCount))
+	return f.withConnection(ctx, name, func(connection *client.Connection) error {
+		return app.NewDataset(name).RunMigration(connection, random)
+	})
+}
+
+// churnDatabase takes a database through its whole life, and checks that an open connection gets no data afterwards.
+func (f *fleet) churnDatabase(ctx context.Context, random *rand.Rand) error {
+	// The name is not seeded, because a failed operation of an earlier run can leave its database behind.
+	name := f.options.Prefix + "_churn_" + strings.ToLower(cryptorand.Text())
+	if err := f.createDatabase(ctx, makeIdleDefinition(name)); err != nil {
+		return err
+	}
+	return f.withConnection(ctx, name, func(connection *client.Connection) error {
+		dataset := app.NewDataset(name)
+		if err := cmp.Or(dataset.RunFirstQuery(connection, random), f.Target.DeleteDatabase(ctx, name)); err != nil {
+			return err
+		}
+		if err := dataset.RunFirstQuery(connection, random); err == nil || errors.Is(err, app.ErrWrongAnswer) {
+			return fmt.Errorf("%w: a query succeeded after the database was deleted", app.ErrWrongAnswer)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,216 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/workload/app"
+	"github.com/baltra/baltradb/internal/workload/client"
+	"github.com/baltra/baltradb/internal/workload/report"
+)
+
+// timerResolution is the error of Go's timers in an idle process. It would count as latency, so the last part of a
+// wait is a system call.
+const timerResolution = 2 * time.Millisecond
+
+var errNotSent = errors.New("no connection became free within the timeout")
+
+// generator runs streams of operations against one clock. Times are measured from the start of the run.
+type generator struct {
+	Environment
+	Options
+	recorder *report.Recorder
+
+	startTime time.Time
+	// tasks run concurrently from the start time on.
+	tasks []func(context.Context)
+}
+
+// request is one arrival. Its seed determines the operation and its keys, whichever worker runs it.
+type request struct {
+	dueTime time.Duration
+	seed    uint64
+}
+
+// stream is a Poisson process whose arrivals do not wait for earlier ones to finish.
+type stream struct {
+	series *report.Series
+	// The stream is active in [startTime, endTime). Its rate rises linearly to peakRate during rampDuration.
+	startTime, endTime, rampDuration time.Duration
+	peakRate                         float64
+	// queues receive the arrivals by Zipf's law.
+	queues []chan request
+	// lag, if not nil, records how late arrivals are queued.
+	lag *report.Series
+}
+
+// executor runs one operation, and returns the detail series, if any, that it also belongs to.
+type executor func(context.Context, *rand.Rand) (*report.Series, error)
+
+func newGenerator(workload string, environment Environment, options Options, parameters any) *generator {
+	return &generator{Environment: environment, Options: options, recorder: report.NewRecorder(workload, environment.Target.GetName(), parameters)}
+}
+
+func (g *generator) getElapsed() time.Duration { return time.Since(g.startTime) }
+
+// newRandom returns a source that differs between the tasks, generators and seeds.
+func (g *generator) newRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(g.Seed, uint64(g.GeneratorIndex)<<32|uint64(len(g.tasks))))
+}
+
+// addStream schedules a stream, whose queues are added before the run.
+func (g *generator) addStream(series *report.Series, rate float64) *stream {
+	arrivals := &stream{series: series, endTime: g.recorder.GetDuration(), peakRate: rate}
+	random := g.newRandom()
+	g.tasks = append(g.tasks, func(ctx context.Context) { g.dispatch(ctx, arrivals, random) })
+	return arrivals
+}
+
+// addQueue adds a queue that gets share of the stream's arrivals, with one worker per executor.
+func (g *generator) addQueue(arrivals *stream, share float64, executors []executor) {
+	// An arrival that finds this many before it would time out anyway.
+	queue := make(chan request, 64+int(arrivals.peakRate*share*g.Timeout.Seconds()*1.5))
+	arrivals.queues = append(arrivals.queues, queue)
+	for _, execute := range executors {
+		g.tasks = append(g.tasks, func(ctx context.Context) { g.serveQueue(ctx, arrivals.series, queue, execute) })
+	}
+}
+
+func (g *generator) dispatch(ctx context.Context, arrivals *stream, random *rand.Rand) {
+	defer func() {
+		for _, queue := range arrivals.queues {
+			close(queue)
+		}
+	}()
+	if arrivals.peakRate == 0 || len(arrivals.queues) == 0 {
+		return
+	}
+	for second := arrivals.startTime.Seconds(); ; {
+		if second += random.ExpFloat64() / arrivals.peakRate; second >= arrivals.endTime.Seconds() {
+			return
+		}
+		dueTime := time.Duration(second * float64(time.Second))
+		// Dropping arrivals of the peak rate at random gives a Poisson process of the ramp's rate.
+		if time.Duration(random.Float64()*float64(arrivals.rampDuration)) > dueTime-arrivals.startTime {
+			continue
+		}
+		if !g.sleepUntil(ctx, dueTime) {
+			return
+		}
+		if arrivals.lag != nil {
+			arrivals.lag.Record(dueTime, g.getElapsed()-dueTime, report.Failure{})
+		}
+		select {
+		case arrivals.queues[app.PickZipf(random, len(arrivals.queues))] <- request{dueTime, random.Uint64()}:
+		default:
+			arrivals.series.Record(dueTime, g.Timeout, classifyError(errNotSent))
+		}
+	}
+}
+
+// sleepUntil reports whether ctx is still active.
+func (g *generator) sleepUntil(ctx context.Context, dueTime time.Duration) bool {
+	for ctx.Err() == nil {
+		switch remaining := dueTime - g.getElapsed(); {
+		case remaining <= 0:
+			return true
+		case remaining > timerResolution:
+			select {
+			case <-ctx.Done():
+			case <-time.After(remaining - timerResolution):
+			}
+		default:
+			// After an interruption, the loop sleeps again.
+			_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(remaining.Nanoseconds())))
+		}
+	}
+	return false
+}
+
+func (g *generator) serveQueue(ctx context.Context, series *report.Series, queue <-chan request, execute executor) {
+	source := rand.NewPCG(0, 0)
+	random := rand.New(source)
+	for arrival := range queue {
+		var detail *report.Series
+		err := errNotSent
+		if g.getElapsed()-arrival.dueTime < g.Timeout && ctx.Err() == nil {
+			source.Seed(arrival.seed, 0)
+			detail, err = execute(ctx, random)
+		}
+		latency, failure := g.getElapsed()-arrival.dueTime, classifyError(err)
+		if err != nil {
+			latency = max(latency, g.Timeout)
+		}
+		series.Record(arrival.dueTime, latency, failure)
+		if detail != nil {
+			detail.Record(arrival.dueTime, latency, failure)
+		}
+	}
+}
+
+func classifyError(err error) report.Failure {
+	if err == nil {
+		return report.Failure{}
+	}
+	cause := "connection"
+	networkError, isNetworkError := errors.AsType[net.Error](err)
+	problem, isProblem := errors.AsType[*adminapi.Problem](err)
+	switch code := client.GetSQLState(err); {
+	case errors.Is(err, app.ErrWrongAnswer):
+		cause = report.WrongAnswerCause
+	case code != "":
+		cause = string(code)
+	case isProblem:
+		cause = fmt.Sprintf("HTTP %d", problem.Status)
+	case errors.Is(err, errNotSent), isNetworkError && networkError.Timeout():
+		cause = "timeout"
+	}
+	return report.Failure{Cause: cause, Err: err}
+}
+
+// run runs all tasks through all phases, and returns when every operation has finished.
+func (g *generator) run(ctx context.Context) error {
+	g.startTime = time.Now()
+	if !g.StartAt.IsZero() {
+		delay := g.StartAt.Sub(g.startTime)
+		if delay < 0 {
+			return fmt.Errorf("--start-at passed %v before this generator was ready", -delay.Round(time.Millisecond))
+		}
+		g.startTime = g.startTime.Add(delay)
+		g.sleepUntil(ctx, 0)
+	}
+	var group sync.WaitGroup
+	for _, task := range append(g.tasks, g.measureCPU, g.printProgress) {
+		group.Go(func() { task(ctx) })
+	}
+	group.Wait()
+	return ctx.Err()
+}
+
+func (g *generator) measureCPU(ctx context.Context) {
+	previous := g.CPU.TakeSample(ctx)
+	for second := 1; second <= int(g.recorder.GetDuration().Seconds()); second++ {
+		if g.recorder.IsPhaseEnd(second) && g.sleepUntil(ctx, time.Duration(second)*time.Second) {
+			current := g.CPU.TakeSample(ctx)
+			g.recorder.SetCPUSeconds(second, client.GetSecondsBetween(previous, current))
+			previous = current
+		}
+	}
+}
+
+func (g *generator) printProgress(ctx context.Context) {
+	const completionDelay = 250 * time.Millisecond
+	for second := range int(g.recorder.GetDuration().Seconds()) {
+		if g.sleepUntil(ctx, time.Duration(second+1)*time.Second+completionDelay) {
+			fmt.Fprintln(g.Progress, g.recorder.DescribeSecond(second))
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/baltra/baltradb/internal/workload/app"
+	"github.com/baltra/baltradb/internal/workload/client"
+	"github.com/baltra/baltradb/internal/workload/report"
+)
+
+const (
+	steadyUserCount       = 20
+	steadyConnectionCount = 2
+	// viralRUPerOperation sizes a viral tenant's budget, at twice the cost of a small write.
+	viralRUPerOperation = 20
+	// runawayTimeout is when a runaway's query counts as hung.
+	runawayTimeout = time.Minute
+)
+
+var viralMixes = map[string]app.Mix{"reads": app.ReadMix, "writes": app.WriteMix, "hot-row": app.HotRowMix}
+
+// NoisyOptions configure the noisy test. Counts of databases are over all generators.
+type NoisyOptions struct {
+	Prefix string        `default:"noisy" json:"prefix" help:"Prefix of the databases' names."`
+	Keep   bool          `json:"-" help:"Keep the databases after the run."`
+	Idle   int           `default:"5000" json:"idle" help:"Number of idle databases."`
+	Quiet  time.Duration `default:"10s" json:"quiet_ns" help:"Length of the first phase, without viral or runaway traffic."`
+
+	Steady     int     `default:"10" json:"steady" help:"Number of steady databases, on the default budget."`
+	SteadyRate float64 `default:"50" json:"steady_rate" help:"App-mix operations per second of each steady database."`
+
+	Modes            []string      `group:"Viral tenants" default:"reads,writes,hot-row" enum:"reads,writes,hot-row" json:"modes" help:"One phase for each, with its own viral databases."`
+	Viral            int           `group:"Viral tenants" default:"1" json:"viral" help:"Number of viral databases in each phase."`
+	ViralRate        float64       `group:"Viral tenants" default:"20000" json:"viral_rate" help:"Peak queries per second of each."`
+	Ramp             time.Duration `group:"Viral tenants" default:"60s" json:"ramp_ns" help:"Time from zero to the peak rate; 0s is a step."`
+	Hold             time.Duration `group:"Viral tenants" default:"10s" json:"hold_ns" help:"Time at the peak rate."`
+	ViralUsers       int           `group:"Viral tenants" default:"200" json:"viral_users" help:"Users in each; each user has 10 posts."`
+	ViralConnections int           `group:"Viral tenants" default:"64" json:"viral_connections" help:"Pool size of each."`
+
+	Runaways           int           `group:"Runaway tenants" default:"1" json:"runaways" help:"Number of runaway databases."`
+	RunawayRows        int           `group:"Runaway tenants" default:"20000" json:"runaway_rows" help:"Rows in the table that each scans, joins and sorts."`
+	RunawayConnections int           `group:"Runaway tenants" default:"4" json:"runaway_connections" help:"Concurrent loops of each."`
+	RunawayRetryDelay  time.Duration `group:"Runaway tenants" default:"10ms" json:"runaway_retry_delay_ns" help:"Pause after an error, whatever the server's hint."`
+	LargeRunawayBudget bool          `group:"Runaway tenants" json:"large_runaway_budget" help:"Give them a viral tenant's budget in place of the default."`
+	Options
+}
+
+// noisy holds this generator's databases.
+type noisy struct {
+	*generator
+	options NoisyOptions
+	// cluster is nil for PostgreSQL, which has neither ranges nor budgets.
+	cluster *client.Cluster
+	runaway *app.Runaway
+
+	// The other name lists partition names. viralNames is ordered by mode.
+	names, viralNames, runawayNames, steadyNames, idleNames []string
+}
+
+// RunNoisy runs the noisy test.
+func RunNoisy(ctx context.Context, environment Environment, options NoisyOptions) (*report.Report, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	n := &noisy{generator: newGenerator("noisy", environment, options.Options, options), options: options, runaway: app.NewRunaway(options.RunawayRows)}
+	n.cluster, _ = environment.Target.(*client.Cluster)
+	if err := n.createDatabases(ctx); err != nil {
+		return nil, err
+	}
+	result, err := n.measure(ctx)
+	if err == nil && !options.Keep {
+		err = n.deleteDatabases(ctx, len(n.names), func(index int) string { return n.names[index] })
+	}
+	return result, err
+}
+
+func (o NoisyOptions) validate() error {
+	return cmp.Or(
+		o.Options.validate(o.Prefix),
+		checkRange("--idle", o.Idle, 0, maxDatabaseCount),
+		checkRange("--quiet", o.Quiet, 0, maxPhaseDuration),
+		checkRange("--steady", o.Steady, 0, maxConnectionCount),
+		checkRange("--steady-rate", o.SteadyRate, 0, maxRate),
+		checkRange("the number of --modes", len(o.Modes), 1, len(viralMixes)),
+		checkRange("--viral", o.Viral, 0, maxConnectionCount),
+		checkRange("--viral-rate", o.ViralRate, 1, maxRate),
+		checkRange("--ramp", o.Ramp, 0, maxPhaseDuration),
+		checkRange("--hold", o.Hold, max(0, time.Second-o.Ramp), maxPhaseDuration),
+		checkRange("--viral-users", o.ViralUsers, app.MinUserCount, maxUserCount),
+		checkRange("--viral-connections", o.ViralConnections, 1, maxConnectionCount),
+		checkRange("--runaways", o.Runaways, 0, maxConnectionCount),
+		checkRange("--runaway-rows", o.RunawayRows, 1, 10*maxUserCount),
+		checkRange("--runaway-connections", o.RunawayConnections, 1, maxConnectionCount),
+		checkRange("--runaway-retry-delay", o.RunawayRetryDelay, 0, time.Minute),
+	)
+}
+
+func (n *noisy) measure(ctx context.Context) (*report.Report, error) {
+	n.recorder.AddPhase("quiet", n.options.Quiet)
+	// Mode i runs in [boundaries[i], boundaries[i+1]).
+	var boundaries []time.Duration
+	for _, mode := range n.options.Modes {
+		boundaries = append(boundaries, n.recorder.AddPhase(mode, n.options.Ramp+n.options.Hold))
+	}
+	boundaries = append(boundaries, n.recorder.GetDuration())
+
+	n.addFirstQueries(len(n.idleNames), func(index int) string { return n.idleNames[index] })
+	tenants := slices.Concat(n.addSteadyTenants(), n.addViralTenants(boundaries))
+	defer closeTenants(tenants)
+	n.addRunaways(boundaries[0])
+	if err := n.openTenants(ctx, tenants); err != nil {
+		return nil, err
+	}
+	if err := n.notePacking(ctx); err != nil {
+		return nil, err
+	}
+	if err := n.run(ctx); err != nil {
+		return nil, err
+	}
+	err := n.verifyTenants(ctx, tenants)
+	return n.recorder.Finish(), err
+}
+
+func (n *noisy) addSteadyTenants() (tenants []*activeTenant) {
+	series := n.recorder.AddSeries("steady")
+	for index, name := range n.steadyNames {
+		tenant := n.newActiveTenant(name, index, steadyConnectionCount)
+		n.addTenantQueue(n.addStream(series, n.options.SteadyRate), 1, tenant, app.FullMix, nil)
+		tenants = append(tenants, tenant)
+	}
+	return tenants
+}
+
+func (n *noisy) addViralTenants(boundaries []time.Duration) (tenants []*activeTenant) {
+	series, lag := n.recorder.AddSeries("viral"), n.recorder.AddDetail("(generator lag)")
+	countPerMode := n.getOwnCount(n.options.Viral)
+	for index, name := range n.viralNames {
+		modeIndex := index / countPerMode
+		arrivals := n.addStream(series, n.options.ViralRate)
+		arrivals.startTime, arrivals.endTime = boundaries[modeIndex], boundaries[modeIndex+1]
+		arrivals.rampDuration, arrivals.lag = n.options.Ramp, lag
+		tenant := n.newActiveTenant(name, index, n.options.ViralConnections)
+		n.addTenantQueue(arrivals, 1, tenant, viralMixes[n.options.Modes[modeIndex]], nil)
+		tenants = append(tenants, tenant)
+		if n.cluster != nil {
+			n.tasks = append(n.tasks, func(ctx context.Context) { n.watchPlacement(ctx, name, arrivals.startTime, arrivals.endTime) })
+		}
+	}
+	return tenants
+}
+
+func (n *noisy) addRunaways(startTime time.Duration) {
+	series := n.recorder.AddSeries("runaway")
+	for _, name := range n.runawayNames {
+		for range n.options.RunawayConnections {
+			random := n.newRandom()
+			n.tasks = append(n.tasks, func(ctx context.Context) { n.loopRunaway(ctx, name, startTime, series, random) })
+		}
+		if n.cluster != nil {
+			n.tasks = append(n.tasks, func(ctx context.Context) { n.watchConsumption(ctx, name, startTime) })
+		}
+	}
+}
+
+// loopRunaway is a closed loop. Its errors are expected, so they count with their real latency.
+func (n *noisy) loopRunaway(ctx context.Context, name string, dueTime time.Duration, series *report.Series, random *rand.Rand) {
+	pooled := &pooledConnection{target: n.Target, name: name}
+	defer pooled.close()
+	for dueTime < n.recorder.GetDuration() && n.sleepUntil(ctx, dueTime) {
+		err := pooled.use(ctx, runawayTimeout, func(connection *client.Connection) error { return n.runaway.RunQuery(connection, random) })
+		endTime := n.getElapsed()
+		series.Record(dueTime, endTime-dueTime, classifyError(err))
+		if dueTime = endTime; err != nil {
+			dueTime += n.options.RunawayRetryDelay
+		}
+	}
+}

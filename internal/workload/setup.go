@@ -1,0 +1,125 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/workload/app"
+	"github.com/baltra/baltradb/internal/workload/client"
+)
+
+const (
+	// setupTimeout limits one attempt to load, open or verify one database.
+	setupTimeout      = 2 * time.Minute
+	setupAttemptCount = 5
+	setupRetryDelay   = time.Second
+)
+
+// makeBudget returns a budget of ruPerSecond with a burst of ten seconds.
+func makeBudget(ruPerSecond int64) *adminapi.BudgetUpdate {
+	return &adminapi.BudgetUpdate{RUPerSecond: &ruPerSecond, BurstRU: new(10 * ruPerSecond)}
+}
+
+// forEach runs step for each index below count, SetupConcurrency at a time, and shows progress. A failed step is
+// repeated, unless an answer was wrong, so that a node failure does not end a long setup.
+func (g *generator) forEach(ctx context.Context, activity string, count int, step func(context.Context, int) error) error {
+	var nextIndex, doneCount atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(count, g.SetupConcurrency) {
+		group.Go(func() error {
+			for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
+				if err := g.retry(ctx, func(ctx context.Context) error { return step(ctx, index) }); err != nil {
+					return fmt.Errorf("%s: %w", activity, err)
+				}
+				doneCount.Add(1)
+			}
+			return nil
+		})
+	}
+	finished := make(chan error)
+	go func() { finished <- group.Wait() }()
+	for startTime, ticks := time.Now(), time.Tick(time.Second); ; {
+		select {
+		case err := <-finished:
+			return err
+		case <-ticks:
+			fmt.Fprintf(g.Progress, "%s: %d of %d (%.0f/s)\n", activity, doneCount.Load(), count, float64(doneCount.Load())/time.Since(startTime).Seconds())
+		}
+	}
+}
+
+func (g *generator) retry(ctx context.Context, step func(context.Context) error) error {
+	for attempt := 1; ; attempt++ {
+		attemptContext, cancel := context.WithTimeout(ctx, setupTimeout)
+		err := step(attemptContext)
+		cancel()
+		if err == nil || ctx.Err() != nil || attempt == setupAttemptCount || errors.Is(err, app.ErrWrongAnswer) {
+			return err
+		}
+		fmt.Fprintf(g.Progress, "retrying after: %v\n", err)
+		g.recorder.AddFailure("setup", classifyError(err))
+		time.Sleep(setupRetryDelay)
+	}
+}
+
+// databaseDefinition says how to create a database.
+type databaseDefinition struct {
+	name    string
+	budget  *adminapi.BudgetUpdate
+	scripts []string
+	// scriptInterval paces the scripts, so that loading does not make the database hot.
+	scriptInterval time.Duration
+}
+
+// createDatabase creates and loads a database, in place of any of that name.
+func (g *generator) createDatabase(ctx context.Context, definition databaseDefinition) error {
+	err := g.Target.CreateDatabase(ctx, definition.name, definition.budget)
+	if errors.Is(err, client.ErrDatabaseExists) {
+		if err = g.Target.DeleteDatabase(ctx, definition.name); err == nil {
+			err = g.Target.CreateDatabase(ctx, definition.name, definition.budget)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("creating %s: %w", definition.name, err)
+	}
+	return g.withConnection(ctx, definition.name, func(connection *client.Connection) error {
+		for _, script := range definition.scripts {
+			connection.SetDeadline(time.Now().Add(setupTimeout))
+			if err := cmp.Or(connection.Execute(script), ctx.Err()); err != nil {
+				return err
+			}
+			time.Sleep(definition.scriptInterval)
+		}
+		return nil
+	})
+}
+
+func (g *generator) deleteDatabases(ctx context.Context, count int, getName func(int) string) error {
+	return g.forEach(ctx, "deleting databases", count, func(ctx context.Context, index int) error {
+		return g.Target.DeleteDatabase(ctx, getName(index))
+	})
+}
+
+// withConnection runs use on a new connection, which has the deadline of ctx.
+func (g *generator) withConnection(ctx context.Context, name string, use func(*client.Connection) error) error {
+	connection, err := g.Target.Connect(ctx, name)
+	if err == nil {
+		defer connection.Close()
+		err = use(connection)
+	}
+	return addDatabaseName(name, err)
+}
+
+func addDatabaseName(name string, err error) error {
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}

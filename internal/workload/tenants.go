@@ -1,0 +1,141 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/baltradb/internal/workload/app"
+	"github.com/baltra/baltradb/internal/workload/client"
+	"github.com/baltra/baltradb/internal/workload/report"
+)
+
+// oneShotWorkerCount bounds, per stream, the concurrent operations that open a connection of their own.
+const oneShotWorkerCount = 32
+
+// pooledConnection is one connection of an app's pool. It reconnects after a failure.
+type pooledConnection struct {
+	target                 client.Target
+	name                   string
+	usesPreparedStatements bool
+	connection             *client.Connection
+}
+
+// use runs operation, which must end within timeout.
+func (p *pooledConnection) use(ctx context.Context, timeout time.Duration, operation func(*client.Connection) error) error {
+	deadline := time.Now().Add(timeout)
+	if p.connection == nil || p.connection.IsClosed() {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		connection, err := p.target.Connect(ctx, p.name)
+		if err != nil {
+			return addDatabaseName(p.name, err)
+		}
+		p.connection, connection.UsesPreparedStatements = connection, p.usesPreparedStatements
+	}
+	p.connection.SetDeadline(deadline)
+	return addDatabaseName(p.name, operation(p.connection))
+}
+
+func (p *pooledConnection) close() {
+	if p.connection != nil {
+		p.connection.Close()
+	}
+}
+
+// activeTenant is a database under load, with its pool.
+type activeTenant struct {
+	name  string
+	pool  []*pooledConnection
+	state *app.Tenant
+}
+
+func (g *generator) newActiveTenant(name string, tenantIndex, connectionCount int) *activeTenant {
+	tenant := &activeTenant{name: name}
+	for range connectionCount {
+		tenant.pool = append(tenant.pool, &pooledConnection{target: g.Target, name: name, usesPreparedStatements: g.usesPreparedStatements(tenantIndex)})
+	}
+	return tenant
+}
+
+// openTenants reads the tenants' counters and fills their pools.
+func (g *generator) openTenants(ctx context.Context, tenants []*activeTenant) error {
+	return g.forEach(ctx, "connecting to active databases", len(tenants), func(ctx context.Context, index int) error {
+		tenant := tenants[index]
+		for _, pooled := range tenant.pool {
+			if err := pooled.use(ctx, setupTimeout, func(*client.Connection) error { return nil }); err != nil {
+				return err
+			}
+		}
+		return tenant.pool[0].use(ctx, setupTimeout, func(connection *client.Connection) (err error) {
+			tenant.state, err = app.OpenTenant(connection, tenant.name)
+			return err
+		})
+	})
+}
+
+// verifyTenants compares the tenants' final content with the acknowledged writes.
+func (g *generator) verifyTenants(ctx context.Context, tenants []*activeTenant) error {
+	return g.forEach(ctx, "verifying active databases", len(tenants), func(ctx context.Context, index int) error {
+		err := tenants[index].pool[0].use(ctx, setupTimeout, tenants[index].state.Verify)
+		if errors.Is(err, app.ErrWrongAnswer) {
+			g.recorder.AddFailure("final check", classifyError(err))
+			return nil
+		}
+		return err
+	})
+}
+
+func closeTenants(tenants []*activeTenant) {
+	for _, tenant := range tenants {
+		for _, pooled := range tenant.pool {
+			pooled.close()
+		}
+	}
+}
+
+// addTenantQueue makes a tenant's pool run mix for share of a stream's arrivals. details is nil, or parallel to mix.
+func (g *generator) addTenantQueue(arrivals *stream, share float64, tenant *activeTenant, mix app.Mix, details []*report.Series) {
+	executors := make([]executor, len(tenant.pool))
+	for poolIndex, pooled := range tenant.pool {
+		executors[poolIndex] = func(ctx context.Context, random *rand.Rand) (detail *report.Series, err error) {
+			index := mix.PickIndex(random)
+			if details != nil {
+				detail = details[index]
+			}
+			return detail, pooled.use(ctx, g.Timeout, func(connection *client.Connection) error {
+				return mix[index].Run(tenant.state, connection, random)
+			})
+		}
+	}
+	g.addQueue(arrivals, share, executors)
+}
+
+// addOneShotStream schedules operations that keep no connection. Their context ends after the timeout.
+func (g *generator) addOneShotStream(name string, rate float64, operation func(context.Context, *rand.Rand) error) {
+	execute := func(ctx context.Context, random *rand.Rand) (*report.Series, error) {
+		ctx, cancel := context.WithTimeout(ctx, g.Timeout)
+		defer cancel()
+		return nil, operation(ctx, random)
+	}
+	g.addQueue(g.addStream(g.recorder.AddSeries(name), rate), 1, slices.Repeat([]executor{execute}, oneShotWorkerCount))
+}
+
+// addFirstQueries schedules first queries. They visit all idleCount databases before any is visited again.
+func (g *generator) addFirstQueries(idleCount int, getName func(int) string) {
+	if idleCount == 0 {
+		return
+	}
+	// Names are hashed, so consecutive indexes are spread over the key space.
+	var visitCount atomic.Int64
+	visitCount.Store(g.newRandom().Int64N(int64(idleCount)))
+	g.addOneShotStream("first query", g.FirstQueryRate, func(ctx context.Context, random *rand.Rand) error {
+		name := getName(int(visitCount.Add(1) % int64(idleCount)))
+		return g.withConnection(ctx, name, func(connection *client.Connection) error {
+			return app.NewDataset(name).RunFirstQuery(connection, random)
+		})
+	})
+}
