@@ -12,8 +12,8 @@ import (
 const (
 	// stepsPerCheck spaces the clock readings about 10 µs apart.
 	stepsPerCheck = 128
-	// reportThreshold is the unreported cost at which a statement that makes no request reports on its own.
-	reportThreshold = Cost(5 * time.Millisecond)
+	// ReportThreshold is the unreported cost that is reported without waiting for a request to carry it.
+	ReportThreshold = Cost(5 * time.Millisecond)
 	// memoryChunkSize is the granularity of reservations, which keeps small statements off the shared counters.
 	memoryChunkSize = 64 << 10
 )
@@ -115,7 +115,7 @@ func (m *Meter) check() error {
 		return nil
 	}
 	m.measure()
-	if m.unreportedCost >= reportThreshold && m.reporter != nil {
+	if m.ShouldReport() && m.reporter != nil {
 		if err := m.reporter.ReportCost(m.ctx); err != nil {
 			return err
 		}
@@ -154,6 +154,9 @@ func (m *Meter) Charge(cost Cost) {
 
 // RecordStorageCost adds cost that storage has already taken from the bucket.
 func (m *Meter) RecordStorageCost(cost Cost) { m.totalCost += cost }
+
+// ShouldReport reports whether the unreported cost has reached ReportThreshold.
+func (m *Meter) ShouldReport() bool { return m.unreportedCost >= ReportThreshold }
 
 // TakeUnreportedCost returns the cost that has not reached the bucket yet, and resets it.
 func (m *Meter) TakeUnreportedCost() Cost {

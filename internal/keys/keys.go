@@ -106,5 +106,11 @@ func AppendIndexID(buffer []byte, indexID uint32) []byte {
 	return buffer
 }
 
+// HaveSameIndex reports whether two relative keys start with the same index ID.
+func HaveSameIndex(left, right []byte) bool {
+	length := 1 + max(0, int(left[0])-maxInlineIndexID)
+	return bytes.HasPrefix(right, left[:min(length, len(left))])
+}
+
 // MakeIndexSpan returns the relative keys of one index.
 func MakeIndexSpan(indexID uint32) Span { return MakePrefixSpan(AppendIndexID(nil, indexID)) }

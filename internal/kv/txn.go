@@ -41,6 +41,8 @@ type Txn interface {
 	Put(key, value []byte) error
 	// Delete buffers a deletion.
 	Delete(key []byte) error
+	// IsWrittenSince reports whether the buffer holds a write of key that was made after savepoint.
+	IsWrittenSince(key []byte, savepoint Savepoint) bool
 	// Insert is Put for a key that must be absent. If the key exists, the result of makeError is returned, by this
 	// call or by a later Insert, Require, Check or Commit; so an autocommit INSERT is one round trip.
 	Insert(ctx context.Context, key, value []byte, makeError func() error) error

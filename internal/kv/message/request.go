@@ -2,6 +2,8 @@
 package message
 
 import (
+	"time"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
@@ -71,6 +73,14 @@ const (
 	// TypeCount is the number of types.
 	TypeCount
 )
+
+// IsCommit reports whether a request takes effect exactly once per commit ID.
+func (t Type) IsCommit() bool {
+	return t == TypeCommit || t == TypeDecide || t == TypeCreate || t == TypeUpdate || t == TypeDelete
+}
+
+// WaitTimeout bounds one wait in storage, which then replies StatusRetry.
+const WaitTimeout = time.Second
 
 // Flags modify a request.
 type Flags uint8

@@ -39,7 +39,7 @@ func (a *attempt) findOutcome() (isFound bool, err error) {
 				if a.hasTimedOut {
 					return message.StatusAmbiguous
 				}
-				return a.waitLocked(&pending.waiters, waitTimeout)
+				return a.waitLocked(&pending.waiters, message.WaitTimeout)
 			}
 		}
 		return nil

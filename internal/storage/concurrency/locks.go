@@ -1,6 +1,7 @@
 package concurrency
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -166,6 +167,19 @@ func (a *attempt) releaseIfExpiredLocked(owner *lockOwner) bool {
 	return true
 }
 
+// releaseExpiredLocks removes the locks of dead coordinators that no one has asked for.
+func (t *tenant) releaseExpiredLocks(now time.Duration) {
+	var granted []*operation
+	t.mutex.Lock()
+	for _, txnID := range slices.Sorted(maps.Keys(t.locks.owners)) {
+		if t.locks.owners[txnID].expiresAt <= now {
+			granted = t.locks.release(txnID, now, granted)
+		}
+	}
+	t.mutex.Unlock()
+	runAll(granted)
+}
+
 // waitForOwnerLocked waits until the transaction of other ends.
 func (a *attempt) waitForOwnerLocked(other *lockOwner) error {
 	if a.releaseIfExpiredLocked(other) {
@@ -181,7 +195,7 @@ func (a *attempt) waitForOwnerLocked(other *lockOwner) error {
 		return message.StatusRetry
 	}
 	self.awaitedOwner = other
-	return a.waitLocked(&other.waiters, waitTimeout)
+	return a.waitLocked(&other.waiters, message.WaitTimeout)
 }
 
 // waitForSpanLocksLocked waits for the span locks that exclude the transaction from span.
@@ -227,7 +241,7 @@ func (a *attempt) waitForKeyLockLocked(key []byte) error {
 	if lock.isSoft || mode == message.LockSoft {
 		return a.waitLocked(&lock.waiters, softLockTimeout)
 	}
-	return a.waitLocked(&lock.waiters, waitTimeout)
+	return a.waitLocked(&lock.waiters, message.WaitTimeout)
 }
 
 // lockKeyLocked takes the statement lock of key, and reports whether the transaction did not hold it before.
@@ -275,7 +289,7 @@ func (a *attempt) lockSpan() error {
 			return a.waitForOwnerLocked(holder)
 		}
 		if pending := a.view.findPendingLocked(span); pending != nil {
-			return a.waitLocked(&pending.waiters, waitTimeout)
+			return a.waitLocked(&pending.waiters, message.WaitTimeout)
 		}
 		return a.waitForRegistrationsLocked(span)
 	})

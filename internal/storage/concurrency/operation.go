@@ -47,8 +47,6 @@ const (
 	isWrite traits = 1 << iota
 	// isThrottled handlers start new work, and need tokens at home.
 	isThrottled
-	// isCommit handlers take effect exactly once per commit ID.
-	isCommit
 	// skipsHeader handlers neither wait for a header change nor compare the header.
 	skipsHeader
 	// skipsConfirm handlers may succeed on a deposed leader, because a later step then fails.
@@ -66,13 +64,13 @@ func init() {
 		message.TypeLockSpan:  {(*attempt).lockSpan, isThrottled},
 		message.TypeHeartbeat: {(*attempt).extendLeases, skipsHeader | skipsConfirm},
 		message.TypeUnlock:    {(*attempt).unlock, skipsHeader | skipsConfirm},
-		message.TypeCommit:    {(*attempt).commit, isWrite | isThrottled | isCommit},
+		message.TypeCommit:    {(*attempt).commit, isWrite | isThrottled},
 
 		message.TypeRegister:    {(*attempt).register, isWrite | isThrottled | skipsConfirm},
 		message.TypePrepare:     {(*attempt).prepare, isWrite | skipsHeader},
 		message.TypeTakeVersion: {(*attempt).takeVersion, isWrite | skipsConfirm},
 		message.TypeValidate:    {(*attempt).validatePrepared, skipsHeader},
-		message.TypeDecide:      {(*attempt).decide, isWrite | isCommit | skipsHeader},
+		message.TypeDecide:      {(*attempt).decide, isWrite | skipsHeader},
 		message.TypeAbort:       {(*attempt).abort, isWrite | skipsHeader | skipsConfirm},
 		message.TypeGetOutcome:  {(*attempt).getOutcome, skipsHeader},
 		message.TypeResolve:     {(*attempt).resolve, isWrite | skipsHeader},
@@ -86,9 +84,9 @@ func init() {
 		message.TypeGetSequence:     {(*attempt).getSequence, isWrite | isThrottled},
 
 		message.TypeOpen:   {(*attempt).openDatabase, 0},
-		message.TypeCreate: {(*attempt).createDatabase, isWrite | isCommit},
-		message.TypeUpdate: {(*attempt).updateDatabase, isWrite | isCommit},
-		message.TypeDelete: {(*attempt).deleteDatabase, isWrite | isCommit},
+		message.TypeCreate: {(*attempt).createDatabase, isWrite},
+		message.TypeUpdate: {(*attempt).updateDatabase, isWrite},
+		message.TypeDelete: {(*attempt).deleteDatabase, isWrite},
 	}
 }
 
@@ -217,7 +215,7 @@ func (a *attempt) selectIncarnation(incarnation kv.Version) {
 }
 
 func (a *attempt) dispatch() error {
-	if a.hasTrait(isCommit) {
+	if a.request.Type.IsCommit() {
 		return a.commitOnce()
 	}
 	return a.admitAndEvaluate()
@@ -243,7 +241,8 @@ func (a *attempt) withLock(action func() error) error {
 func (a *attempt) checkBounds() error {
 	isWithin := true
 	for _, read := range a.request.Reads {
-		isWithin = isWithin && keys.Span{Start: read.Start, End: read.End}.IsWithin(a.bounds)
+		isWithin = isWithin && keys.Span{Start: read.Start, End: read.End}.IsWithin(a.bounds) &&
+			(!read.Follow || a.bounds.ContainsSpan(keys.RelativeSpan))
 	}
 	for _, span := range a.request.Checks {
 		isWithin = isWithin && span.IsWithin(a.bounds)
@@ -268,7 +267,7 @@ func (a *attempt) admitLocked() error {
 	if checksHeader && a.view.headerBarrier != nil && !a.ownsHeaderBarrierLocked() {
 		a.expireRegistrationsLocked()
 		if a.view.headerBarrier != nil {
-			return a.waitLocked(a.view.headerBarrier, waitTimeout)
+			return a.waitLocked(a.view.headerBarrier, message.WaitTimeout)
 		}
 	}
 	a.appliedVersion = a.view.leader.getAppliedVersion()

@@ -52,7 +52,7 @@ type proposal struct {
 
 func (a *attempt) waitForCapacityLocked() error {
 	if a.view.proposedSize >= maxProposedSize {
-		return a.waitLocked(&a.view.proposals[0].waiters, waitTimeout)
+		return a.waitLocked(&a.view.proposals[0].waiters, message.WaitTimeout)
 	}
 	return nil
 }

@@ -55,7 +55,7 @@ func (a *attempt) read() (err error) {
 // checkThreshold keeps a range that has no header from serving a snapshot at which a reclaimed span existed. It is
 // called before and after reading.
 func (a *attempt) checkThreshold() error {
-	if a.isHome {
+	if a.isHome || a.request.Snapshot == 0 {
 		return nil
 	}
 	_, err := a.view.AppendEpochsAfter(nil, a.request.Snapshot)
@@ -149,7 +149,7 @@ func (a *attempt) lockAndDrainLocked(key []byte) (isNew bool, err error) {
 		return false, err
 	}
 	if pending := a.view.pendingKeys[string(key)].proposal; pending != nil {
-		return false, a.waitLocked(&pending.waiters, waitTimeout)
+		return false, a.waitLocked(&pending.waiters, message.WaitTimeout)
 	}
 	return isNew, nil
 }
@@ -260,7 +260,7 @@ func (a *attempt) checkCondition(mutation *message.Mutation) (mvcc.Record, error
 		if pending.exists && !mutation.IsWrite && mutation.Condition == message.ConditionExists {
 			return mvcc.Record{}, nil
 		}
-		return mvcc.Record{}, a.waitLocked(&pending.proposal.waiters, waitTimeout)
+		return mvcc.Record{}, a.waitLocked(&pending.proposal.waiters, message.WaitTimeout)
 	}
 	a.tenant.mutex.Unlock()
 	record, err := a.reader.ReadLatest(mutation.Key)

@@ -70,7 +70,7 @@ func (a *attempt) reclaim() error {
 	err := a.withLock(func() error {
 		for _, other := range slices.Backward(a.view.proposals) {
 			if other.isReclaim || other.intentID != (message.CommitID{}) {
-				return a.waitLocked(&other.waiters, waitTimeout)
+				return a.waitLocked(&other.waiters, message.WaitTimeout)
 			}
 		}
 		return nil

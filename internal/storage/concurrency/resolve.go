@@ -50,7 +50,7 @@ func (a *attempt) resolve() error {
 func (a *attempt) waitForOverlappingProposalsLocked(spans []keys.Span) error {
 	for _, other := range a.view.proposals {
 		if other.isReclaim || (other.intentID == a.request.CommitID && slices.ContainsFunc(spans, other.overlaps)) {
-			return a.waitLocked(&other.waiters, waitTimeout)
+			return a.waitLocked(&other.waiters, message.WaitTimeout)
 		}
 	}
 	return a.waitForCapacityLocked()

@@ -59,7 +59,7 @@ func (a *attempt) updateTask() error {
 		// The stored task and the header must be current.
 		for _, other := range a.view.proposals {
 			if other.changesHeader || bytes.Equal(other.taskKey, request.Key) {
-				return a.waitLocked(&other.waiters, waitTimeout)
+				return a.waitLocked(&other.waiters, message.WaitTimeout)
 			}
 		}
 		a.header = a.view.header

@@ -63,7 +63,7 @@ func (a *attempt) waitForRegistrationsLocked(span keys.Span) error {
 	a.expireRegistrationsLocked()
 	for _, other := range a.view.registrations {
 		if slices.ContainsFunc(other.spans, func(written keys.Span) bool { return span.Overlaps(written.Widen()) }) {
-			return a.waitLocked(&other.waiters, waitTimeout)
+			return a.waitLocked(&other.waiters, message.WaitTimeout)
 		}
 	}
 	return nil
@@ -174,7 +174,7 @@ func (a *attempt) validatePrepared() error {
 		mutation := &request.Mutations[index]
 		err := a.withLock(func() error {
 			if pending := a.view.pendingKeys[string(mutation.Key)].proposal; pending != nil && pending.version < request.Version {
-				return a.waitLocked(&pending.waiters, waitTimeout)
+				return a.waitLocked(&pending.waiters, message.WaitTimeout)
 			}
 			return nil
 		})
@@ -203,7 +203,7 @@ func (a *attempt) decide() error {
 			return message.StatusAborted
 		case a.view.headerBarrier != nil && !own.ownsHeaderBarrier && len(a.view.proposals) > 0:
 			// The database may be being deleted.
-			return a.waitLocked(&a.view.proposals[len(a.view.proposals)-1].waiters, waitTimeout)
+			return a.waitLocked(&a.view.proposals[len(a.view.proposals)-1].waiters, message.WaitTimeout)
 		case a.view.header == nil || a.view.header.Incarnation != request.Incarnation:
 			return message.StatusNotFound
 		}
@@ -251,7 +251,7 @@ func (a *attempt) getOutcome() error {
 		case request.Snapshot != 0 && (other.version == 0 || other.version > request.Snapshot):
 			return message.StatusUndecided
 		}
-		return a.waitLocked(&other.waiters, waitTimeout)
+		return a.waitLocked(&other.waiters, message.WaitTimeout)
 	})
 	if err != nil {
 		return err

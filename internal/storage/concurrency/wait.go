@@ -8,9 +8,6 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// waitTimeout bounds one wait. The coordinator then sends the request again, unless its client has canceled.
-const waitTimeout = time.Second
-
 // waitQueue holds waiting operations in arrival order. The tenant's mutex guards it.
 type waitQueue []*waiter
 

@@ -1,0 +1,185 @@
+// Package kvclient coordinates transactions from a query node: it buffers writes, tracks reads, routes requests, and
+// retries them through leader changes, splits and merges.
+package kvclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/maypok86/otter/v2"
+)
+
+const (
+	// unavailableTimeout is how long a request is retried while its range has no reachable leader.
+	unavailableTimeout = 10 * time.Second
+	maxBackoff         = 50 * time.Millisecond
+	// maxCachedDatabaseCount bounds the shared handles.
+	maxCachedDatabaseCount = 50_000
+)
+
+// Runtime is every source of time, concurrency and randomness, so that a simulation can run clients deterministically.
+// Apart from Sleep, a client blocks only in kv.Sender.
+type Runtime interface {
+	clock.Clock
+	// Sleep returns after delay, or with the cause of ctx.
+	Sleep(ctx context.Context, delay time.Duration) error
+	// Go runs task concurrently.
+	Go(task func())
+	// Random returns a uniformly distributed value.
+	Random() uint64
+}
+
+type systemRuntime struct{ clock.Clock }
+
+func (systemRuntime) Sleep(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (systemRuntime) Go(task func()) { go task() }
+
+func (systemRuntime) Random() uint64 { return rand.Uint64() }
+
+// Config configures a Client.
+type Config struct {
+	Sender kv.Sender
+	// HashKey is the cluster's key for keys.MakeDatabasePrefix.
+	HashKey []byte
+	// Runtime defaults to the process's own.
+	Runtime Runtime
+	// SpillDirectory holds the write buffers of large transactions. It defaults to the temporary directory.
+	SpillDirectory string
+	// SpillSize is the size above which a write buffer moves to disk. It defaults to 16 MiB.
+	SpillSize int
+}
+
+// Client implements kv.Cluster.
+type Client struct {
+	config  Config
+	runtime Runtime
+	// databases lets the sessions of one database share their throttle state and statistics.
+	databases *otter.Cache[string, *database]
+}
+
+// New returns a client.
+func New(config Config) *Client {
+	if config.Runtime == nil {
+		config.Runtime = systemRuntime{clock.System}
+	}
+	if config.SpillSize == 0 {
+		config.SpillSize = 16 << 20
+	}
+	return &Client{
+		config: config, runtime: config.Runtime,
+		databases: otter.Must(&otter.Options[string, *database]{MaximumSize: maxCachedDatabaseCount}),
+	}
+}
+
+// backoff paces the attempts of one operation.
+type backoff struct {
+	attemptCount int
+	startedAt    time.Duration
+}
+
+// wait returns at once for the first two retries, which follow a redirect. It fails after unavailableTimeout.
+func (b *backoff) wait(ctx context.Context, runtime Runtime, cause error) error {
+	if b.attemptCount++; b.attemptCount == 1 {
+		b.startedAt = runtime.Now()
+	}
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case runtime.Now()-b.startedAt > unavailableTimeout:
+		return sqlstate.Errorf(sqlstate.CannotConnectNow, "no majority of the database's replicas is reachable").
+			WithDetail("The last attempt within %s failed: %v.", unavailableTimeout, cause)
+	case b.attemptCount <= 2:
+		return nil
+	}
+	limit := min(maxBackoff, 100*time.Microsecond<<min(b.attemptCount, 16))
+	return runtime.Sleep(ctx, limit/2+time.Duration(runtime.Random()%uint64(limit/2)))
+}
+
+var requestPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// maxPooledRequestSize is the largest request buffer that is reused.
+const maxPooledRequestSize = 1 << 20
+
+// send delivers request to the leader of clusterKey. It returns a status other than StatusOK as the error.
+//
+// A commit is resent under the same ID until it has a definite outcome, which cancellation does not interrupt.
+func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) error {
+	if request.Type.IsCommit() {
+		ctx = context.WithoutCancel(ctx)
+		request.Flags &^= message.FlagResend
+	}
+	var retry backoff
+	for {
+		err := c.sendOnce(ctx, clusterKey, request, response)
+		isResend := request.Flags&message.FlagResend != 0
+		switch {
+		case err == nil && isResend && (response.Status == message.StatusTooOld || response.Status == message.StatusInternal):
+			return newUnknownOutcomeError(response.Status)
+		case err == nil && response.Status != message.StatusAmbiguous:
+			return getFailure(response)
+		case err == nil:
+			err = response.Status
+		}
+		if request.Type.IsCommit() && !errors.Is(err, kv.ErrNotDelivered) {
+			request.Flags |= message.FlagResend
+		}
+		if err := retry.wait(ctx, c.runtime, err); err != nil {
+			if request.Flags&message.FlagResend != 0 {
+				return newUnknownOutcomeError(err)
+			}
+			return err
+		}
+	}
+}
+
+func (c *Client) sendOnce(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) error {
+	buffer := requestPool.Get().(*[]byte)
+	*buffer = request.Append((*buffer)[:0])
+	reply, err := c.config.Sender.Send(ctx, clusterKey, *buffer)
+	if cap(*buffer) <= maxPooledRequestSize {
+		requestPool.Put(buffer)
+	}
+	if err != nil {
+		return err
+	}
+	return response.Decode(reply)
+}
+
+func getFailure(response *message.Response) error {
+	switch response.Status {
+	case message.StatusOK:
+		return nil
+	case message.StatusInternal:
+		return fmt.Errorf("storage node failed: %s", response.Details.Message)
+	default:
+		return response.Status
+	}
+}
+
+func newUnknownOutcomeError(cause error) error {
+	return sqlstate.Errorf(sqlstate.StatementCompletionUnknown, "the outcome of the commit is unknown").
+		WithDetail("%s", sqlstate.Convert(cause).Message)
+}
+
+// hasStatus reports whether err, a result of send, is status. Statuses are never wrapped.
+func hasStatus(err error, status message.Status) bool { return err != nil && errors.Is(err, status) }
+
+func (c *Client) newCommitID() message.CommitID {
+	return message.CommitID{c.runtime.Random(), c.runtime.Random()}
+}

@@ -1,0 +1,151 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+func (c *Client) makePrefix(name string) []byte {
+	return keys.MakeDatabasePrefix(c.config.HashKey, name)
+}
+
+// sendLifecycle sends a request that concerns a database's header.
+func (c *Client) sendLifecycle(ctx context.Context, prefix []byte, request *message.Request) (*message.Response, error) {
+	response := new(message.Response)
+	for {
+		request.CommitID = c.newCommitID()
+		err := c.send(ctx, prefix, request, response)
+		switch {
+		case hasStatus(err, message.StatusNotFound):
+			return nil, kv.ErrDatabaseNotFound
+		case hasStatus(err, message.StatusExists):
+			return nil, kv.ErrDatabaseExists
+		case hasStatus(err, message.StatusBlocked):
+			// Only the catalog of the header in the response can hold an intent.
+			owner := c.newDatabase(prefix, response.Details.Databases[0].Header.Incarnation)
+			if err := owner.clearIntent(ctx, request, response); err != nil {
+				return nil, err
+			}
+		case !hasStatus(err, message.StatusRetry) && !hasStatus(err, message.StatusAborted) && !hasStatus(err, message.StatusTooOld):
+			return response, err
+		}
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// CreateDatabase implements kv.Cluster.
+func (c *Client) CreateDatabase(ctx context.Context, name string, verifier []byte, budget admission.Budget) (kv.Header, error) {
+	header := kv.Header{Verifier: verifier, Budget: budget}
+	response, err := c.sendLifecycle(ctx, c.makePrefix(name), &message.Request{Type: message.TypeCreate, Header: header})
+	if err != nil {
+		return kv.Header{}, err
+	}
+	header.Incarnation, header.SchemaVersion = response.Version, response.Version
+	return header, nil
+}
+
+// UpdateDatabase implements kv.Cluster.
+func (c *Client) UpdateDatabase(ctx context.Context, name string, update kv.DatabaseUpdate) (kv.Header, error) {
+	getOrUnchanged := func(value *int64) int64 {
+		if value == nil {
+			return -1
+		}
+		return *value
+	}
+	err := c.changeDatabase(ctx, name, &message.Request{Type: message.TypeUpdate, Header: kv.Header{
+		Verifier: update.Verifier,
+		Budget: admission.Budget{
+			RUPerSecond: getOrUnchanged(update.RUPerSecond), BurstRU: getOrUnchanged(update.BurstRU),
+			MaxStorageSize: getOrUnchanged(update.MaxStorageSize),
+		},
+	}})
+	if err != nil {
+		return kv.Header{}, err
+	}
+	info, err := c.GetDatabase(ctx, name)
+	return info.Header, err
+}
+
+// DeleteDatabase implements kv.Cluster.
+func (c *Client) DeleteDatabase(ctx context.Context, name string) error {
+	return c.changeDatabase(ctx, name, &message.Request{Type: message.TypeDelete})
+}
+
+// changeDatabase pins request to the current incarnation, so that a delayed delivery cannot affect a later one.
+func (c *Client) changeDatabase(ctx context.Context, name string, request *message.Request) error {
+	info, err := c.GetDatabase(ctx, name)
+	if err != nil {
+		return err
+	}
+	request.Incarnation = info.Header.Incarnation
+	_, err = c.sendLifecycle(ctx, c.makePrefix(name), request)
+	return err
+}
+
+// GetDatabase implements kv.Cluster.
+func (c *Client) GetDatabase(ctx context.Context, name string) (kv.DatabaseInfo, error) {
+	response, err := c.sendLifecycle(ctx, c.makePrefix(name), &message.Request{Type: message.TypeOpen})
+	if err != nil {
+		return kv.DatabaseInfo{}, err
+	}
+	info := response.Details.Databases[0]
+	info.Name = name
+	return info, nil
+}
+
+// ListDatabases implements kv.Cluster.
+func (c *Client) ListDatabases(ctx context.Context, after string, limit int) (databases []kv.DatabaseInfo, err error) {
+	start := keys.DatabasesSpan.Start
+	if after != "" {
+		start = keys.MakePrefixEnd(c.makePrefix(after))
+	}
+	for len(databases) < limit && bytes.Compare(start, keys.DatabasesSpan.End) < 0 {
+		var response message.Response
+		if err := c.send(ctx, start, &message.Request{Type: message.TypeList, Count: limit - len(databases)}, &response); err != nil {
+			return nil, err
+		}
+		databases, start = append(databases, response.Details.Databases...), response.Details.Span.Start
+	}
+	return databases, nil
+}
+
+// OpenDatabase implements kv.Cluster.
+func (c *Client) OpenDatabase(ctx context.Context, name string, cachedSchemaVersion kv.Version) (kv.Database, kv.Header, kv.Catalog, error) {
+	opened, isCached := c.databases.GetIfPresent(name)
+	var prefix []byte
+	if isCached {
+		prefix = opened.prefix
+	} else {
+		prefix = c.makePrefix(name)
+	}
+	response, err := c.sendLifecycle(ctx, prefix, &message.Request{Type: message.TypeOpen, Version: cachedSchemaVersion, Count: 1})
+	if err != nil {
+		return nil, kv.Header{}, kv.Catalog{}, err
+	}
+	header := response.Details.Databases[0].Header
+	if !isCached || opened.incarnation != header.Incarnation {
+		opened = c.newDatabase(prefix, header.Incarnation)
+		c.databases.Set(name, opened)
+	}
+	opened.observeVersion(response.Version)
+	return opened, header, getCatalog(response), nil
+}
+
+func getCatalog(response *message.Response) kv.Catalog {
+	catalog := kv.Catalog{Version: response.Details.Databases[0].Header.SchemaVersion}
+	if len(response.Results) > 0 {
+		catalog.Pairs = response.Results[0].Pairs
+	}
+	return catalog
+}
+
+// OpenSystemDatabase returns the database of the cluster's own records, which has no budget and no schema. Its
+// transactions leave TxnOptions.SchemaVersion zero.
+func (c *Client) OpenSystemDatabase() kv.Database { return c.newDatabase(keys.SystemPrefix, 1) }

@@ -1,0 +1,145 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+const (
+	// maxOnePhaseSize bounds, in buffered bytes, the commit that is one log entry.
+	maxOnePhaseSize = 1 << 20
+	// maxChunkSize bounds one request of a staged commit, in the same unit.
+	maxChunkSize = 512 << 10
+)
+
+// Commit implements kv.Txn.
+func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
+	if t.writes.isEmpty() && t.schemaChangedAt == 0 {
+		err = t.finishReadOnly(ctx)
+	} else {
+		err = t.retryRouting(ctx, func() error {
+			version, err = t.commitWrites(ctx)
+			return err
+		})
+	}
+	if err != nil {
+		return 0, err
+	}
+	t.database.observeVersion(version)
+	t.Rollback()
+	return version, nil
+}
+
+// finishReadOnly needs no validation: the transaction is serialized at its snapshot.
+func (t *txn) finishReadOnly(ctx context.Context) error {
+	if t.isProvisional {
+		return t.Check(ctx)
+	}
+	if t.meter.ShouldReport() {
+		return t.ReportCost(ctx)
+	}
+	return nil
+}
+
+// makeDecision returns a request with what home records of any commit.
+func (t *txn) makeDecision(requestType message.Type) message.Request {
+	request := message.Request{Type: requestType}
+	if t.schemaChangedAt != 0 {
+		request.Flags = message.FlagSchemaChange
+	}
+	for _, drop := range t.drops {
+		request.Drops = append(request.Drops, drop.span)
+	}
+	return request
+}
+
+// collectMutations returns the mutations of bounds, up to about maxSize, and the key to continue from, if any.
+func (t *txn) collectMutations(bounds keys.Span, dropped []keys.Span, maxSize int) (mutations []message.Mutation, next []byte, err error) {
+	size := 0
+	err = t.writes.iterateMutations(bounds.Start, dropped, func(mutation message.Mutation) bool {
+		size += versionOverhead + len(mutation.Key) + len(mutation.Value)
+		if bytes.Compare(mutation.Key, bounds.End) >= 0 || (size > maxSize && len(mutations) > 0) {
+			next = mutation.Key
+			return false
+		}
+		mutations = append(mutations, mutation)
+		return true
+	})
+	return mutations, next, err
+}
+
+func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) {
+	home, err := t.database.locate(ctx, nil)
+	if err != nil {
+		return 0, err
+	}
+	request := t.makeDecision(message.TypeCommit)
+	if len(request.Drops) > 0 {
+		// The commit omits the keys of dropped spans, with their conditions.
+		if err := t.checkConditions(ctx); err != nil {
+			return 0, err
+		}
+	}
+	var next []byte
+	if request.Mutations, next, err = t.collectMutations(home.bounds, request.Drops, maxOnePhaseSize); err != nil {
+		return 0, err
+	}
+	var violatedKey []byte
+	switch {
+	case next == nil && t.schemaChangedAt == 0 && !slices.ContainsFunc(request.Mutations, func(mutation message.Mutation) bool { return mutation.IsWrite }):
+		// Every write was rolled back.
+		if err := t.checkConditions(ctx); err != nil {
+			return 0, err
+		}
+		return 0, t.finishReadOnly(ctx)
+	case next == nil && !slices.ContainsFunc(t.reads.spans, func(span keys.Span) bool { return !span.IsWithin(home.bounds) }):
+		version, violatedKey, err = t.commitOnePhase(ctx, &request)
+	default:
+		version, violatedKey, err = t.commitTwoPhase(ctx)
+	}
+	if hasStatus(err, message.StatusConditionFailed) {
+		return 0, t.explainViolation(ctx, violatedKey)
+	}
+	return version, err
+}
+
+// explainViolation returns the error of the first violated condition. One that held earlier is a conflict.
+func (t *txn) explainViolation(ctx context.Context, violatedKey []byte) error {
+	if len(t.conditions) > 0 && bytes.Equal(t.conditions[0].mutation.Key, violatedKey) {
+		return t.conditions[0].makeError()
+	}
+	if err := t.checkConditions(ctx); err != nil {
+		return err
+	}
+	return message.StatusConflict
+}
+
+func (t *txn) commitOnePhase(ctx context.Context, request *message.Request) (_ kv.Version, violatedKey []byte, _ error) {
+	client := t.database.client
+	request.Checks, request.TxnID = t.reads.spans, client.runtime.Random()|1
+	request.Snapshot = t.snapshot
+	if len(request.Checks) == 0 {
+		request.Snapshot = kv.Version(t.database.knownVersion.Load())
+	}
+	for {
+		var response message.Response
+		request.CommitID = client.newCommitID()
+		err := t.call(ctx, t.database.prefix, request, &response)
+		switch {
+		case err == nil:
+			t.endLease(true)
+			return response.Version, nil, nil
+		case hasStatus(err, message.StatusConditionFailed):
+			return 0, response.Details.Span.Start, err
+		case hasStatus(err, message.StatusTooOld) && len(request.Checks) == 0:
+			request.Snapshot = response.Version
+		case !hasStatus(err, message.StatusAborted):
+			return 0, nil, err
+		}
+	}
+}

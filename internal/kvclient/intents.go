@@ -1,0 +1,107 @@
+package kvclient
+
+import (
+	"context"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// getOutcome returns a two-phase commit's version, or zero if it is aborted. If it is undecided, the result is
+// StatusUndecided if it cannot become visible at snapshot, and StatusRetry after a wait.
+func (d *database) getOutcome(ctx context.Context, id message.CommitID, snapshot kv.Version) (kv.Version, error) {
+	var response message.Response
+	err := d.send(ctx, d.prefix, &message.Request{Type: message.TypeGetOutcome, CommitID: id, Snapshot: snapshot}, &response)
+	if hasStatus(err, message.StatusAborted) {
+		return 0, nil
+	}
+	return response.Version, err
+}
+
+// clearIntent handles StatusBlocked, so that request can be sent again. Anyone may finish another transaction's
+// commit, because its coordinator may be dead.
+func (d *database) clearIntent(ctx context.Context, request *message.Request, response *message.Response) error {
+	blocker := response.Details
+	// Only a plain read may pass an undecided commit, and must then keep the snapshot that allows it.
+	var snapshot kv.Version
+	if request.Type == message.TypeRead && request.Lock == kv.LockNone && len(request.Mutations) == 0 {
+		request.Snapshot, snapshot = response.Version, response.Version
+	}
+	version, err := d.getOutcome(ctx, blocker.CommitID, snapshot)
+	switch {
+	case hasStatus(err, message.StatusUndecided):
+		request.IgnoredIntents = append(request.IgnoredIntents, blocker.CommitID)
+		return nil
+	case hasStatus(err, message.StatusRetry):
+		return context.Cause(ctx)
+	case err != nil:
+		return err
+	}
+	_, err = d.processSpans(ctx, message.Request{Type: message.TypeResolve, CommitID: blocker.CommitID, Version: version}, []keys.Span{blocker.Span})
+	return err
+}
+
+// processSpans sends a chunked request until it has covered spans, which are sorted, and returns the sum of the sizes.
+func (d *database) processSpans(ctx context.Context, request message.Request, spans []keys.Span) (size int64, err error) {
+	var retry backoff
+	for spans = slices.Clone(spans); len(spans) > 0; {
+		destination, err := d.locate(ctx, spans[0].Start)
+		if err != nil {
+			return size, err
+		}
+		var response message.Response
+		request.Spans = spans
+		err = d.call(ctx, destination.clusterKey, &request, &response, nil)
+		if hasStatus(err, message.StatusWrongRange) {
+			err = retry.wait(ctx, d.client.runtime, err)
+		} else if err == nil {
+			retry, size, spans = backoff{}, size+response.Details.Size, spans[response.Details.Count:]
+			if response.Details.Span.Start != nil {
+				spans[0] = response.Details.Span
+			}
+		}
+		if err != nil {
+			return size, err
+		}
+	}
+	return size, nil
+}
+
+// StartTask finishes a background task of a home range. Every step is idempotent.
+func (c *Client) StartTask(ctx context.Context, databasePrefix []byte, task message.Task, done func(error)) {
+	c.runtime.Go(func() { done(c.newDatabase(databasePrefix, task.Incarnation).runTask(ctx, task)) })
+}
+
+func (d *database) runTask(ctx context.Context, task message.Task) (err error) {
+	if task.Kind == message.TaskMeasure {
+		size, err := d.processSpans(ctx, message.Request{Type: message.TypeMeasure}, task.Spans)
+		if err != nil {
+			return err
+		}
+		task.Kind = message.TaskReclaim
+		if err := d.updateTask(ctx, task.MakeKey(), task.Encode(), -size); err != nil {
+			return err
+		}
+	}
+	request := message.Request{Type: message.TypeReclaim, Version: task.Version}
+	if task.Kind == message.TaskResolve {
+		request.Type, request.CommitID = message.TypeResolve, task.CommitID
+		if task.Version == 0 {
+			request.Version, err = d.getOutcome(ctx, task.CommitID, 0)
+		}
+	}
+	if err == nil {
+		_, err = d.processSpans(ctx, request, task.Spans)
+	}
+	if err != nil {
+		return err
+	}
+	return d.updateTask(ctx, task.MakeKey(), nil, 0)
+}
+
+func (d *database) updateTask(ctx context.Context, key, task []byte, sizeDelta int64) error {
+	request := message.Request{Type: message.TypeUpdateTask, Key: key, Task: task, SizeDelta: sizeDelta}
+	return d.call(ctx, d.prefix, &request, new(message.Response), nil)
+}

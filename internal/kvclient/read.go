@@ -1,0 +1,142 @@
+package kvclient
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// maxBufferedScanSize bounds the buffered writes that one scan merges.
+const maxBufferedScanSize = 512 << 10
+
+// Read implements kv.Txn.
+func (t *txn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) (results []kv.Result, err error) {
+	if len(reads) > 0 && t.writes.isEmpty() && !slices.ContainsFunc(reads, isEmptyScan) {
+		results, err = t.fetch(ctx, reads, options.Lock)
+	} else {
+		results, err = t.readThroughBuffer(ctx, reads, options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return results, t.followPairs(ctx, reads, results, options)
+}
+
+func isEmptyScan(read kv.Read) bool {
+	return read.End != nil && keys.Span{Start: read.Start, End: read.End}.IsEmpty()
+}
+
+func (t *txn) readThroughBuffer(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
+	results := make([]kv.Result, len(reads))
+	var remoteReads []kv.Read
+	var remoteIndexes []int
+	for index, read := range reads {
+		if read.End == nil {
+			write, err := t.writes.findWrite(read.Start, options.Before)
+			if err != nil {
+				return nil, err
+			}
+			if write != nil {
+				if write.value != nil {
+					results[index].Pairs = []kv.Pair{{Key: slices.Clone(read.Start), Value: write.value}}
+				}
+				continue
+			}
+		}
+		if !isEmptyScan(read) {
+			remoteReads, remoteIndexes = append(remoteReads, read), append(remoteIndexes, index)
+		}
+	}
+	if len(remoteReads) == 0 {
+		return results, nil
+	}
+	fetched, err := t.fetch(ctx, remoteReads, options.Lock)
+	for index := 0; err == nil && index < len(fetched); index++ {
+		if results[remoteIndexes[index]] = fetched[index]; remoteReads[index].End != nil {
+			results[remoteIndexes[index]], err = t.mergeBufferedWrites(&remoteReads[index], fetched[index], options.Before)
+		}
+	}
+	return results, err
+}
+
+// mergeBufferedWrites applies the buffered writes in the span that a scan's result covers.
+func (t *txn) mergeBufferedWrites(read *kv.Read, stored kv.Result, before kv.Savepoint) (kv.Result, error) {
+	merged, bufferedSize := kv.Result{Resume: stored.Resume}, 0
+	err := t.writes.iterate(read.GetCoveredSpan(stored.Resume), read.Reverse, func(key []byte, newest *version) (bool, error) {
+		write := t.writes.selectWrite(newest, before)
+		if write == nil {
+			return true, t.meter.Step(1)
+		}
+		for len(stored.Pairs) > 0 {
+			order := read.CompareKeys(stored.Pairs[0].Key, key)
+			if order > 0 {
+				break
+			} else if order < 0 {
+				merged.Pairs = append(merged.Pairs, stored.Pairs[0])
+			}
+			stored.Pairs = stored.Pairs[1:]
+		}
+		if write.value != nil {
+			merged.Pairs = append(merged.Pairs, kv.Pair{Key: key, Value: write.value})
+			bufferedSize += versionOverhead + len(key) + len(write.value)
+		}
+		if bufferedSize < maxBufferedScanSize && (read.Limit == 0 || len(merged.Pairs) < read.Limit) {
+			return true, t.meter.Step(1)
+		}
+		merged.Resume, stored.Pairs = read.MakeResumeAfter(key), nil
+		return false, nil
+	})
+	if merged.Pairs == nil {
+		merged.Pairs = stored.Pairs
+	} else {
+		merged.Pairs = append(merged.Pairs, stored.Pairs...)
+	}
+	return read.ApplyLimit(merged), err
+}
+
+// followPairs gives the pairs of Follow reads their rows: from the write buffer, or else by reading those that storage
+// has not followed.
+func (t *txn) followPairs(ctx context.Context, reads []kv.Read, results []kv.Result, options kv.ReadOptions) error {
+	var rowReads []kv.Read
+	var unfollowed []*kv.Pair
+	for readIndex := range reads {
+		for index := 0; reads[readIndex].Follow && index < len(results[readIndex].Pairs); index++ {
+			pair := &results[readIndex].Pairs[index]
+			isFollowed := pair.RowKey != nil
+			if !isFollowed {
+				pair.RowKey = pair.Value
+			}
+			write, err := t.writes.findWrite(pair.RowKey, options.Before)
+			switch {
+			case err != nil:
+				return err
+			case write != nil:
+				pair.Value = write.value
+			case !isFollowed:
+				rowReads, unfollowed = append(rowReads, kv.Read{Start: pair.RowKey}), append(unfollowed, pair)
+			}
+		}
+	}
+	if len(rowReads) > 0 {
+		rows, err := t.fetch(ctx, rowReads, options.Lock)
+		if err != nil {
+			return err
+		}
+		for index, pair := range unfollowed {
+			if pair.Value = nil; len(rows[index].Pairs) > 0 {
+				pair.Value = rows[index].Pairs[0].Value
+			} else if options.Lock != kv.LockSkipLocked {
+				return fmt.Errorf("index entry refers to a row that is absent at snapshot %d", t.snapshot)
+			}
+		}
+	}
+	for index := range reads {
+		if reads[index].Follow {
+			results[index].Pairs = slices.DeleteFunc(results[index].Pairs, func(pair kv.Pair) bool { return pair.Value == nil })
+		}
+	}
+	return nil
+}

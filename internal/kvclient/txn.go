@@ -1,0 +1,285 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// crossRangeDeadlockTimeout ends a lock wait of a transaction with locks in several ranges. Each node sees only its own
+// part of the wait-for graph.
+const crossRangeDeadlockTimeout = 5 * time.Second
+
+// txn implements kv.Txn.
+type txn struct {
+	database      *database
+	meter         *admission.Meter
+	schemaVersion kv.Version
+	isInteractive bool
+	lockTimeout   time.Duration
+
+	// snapshot is zero until the first read. Every key in reads is unchanged from when it was read until snapshot.
+	snapshot kv.Version
+	// isProvisional is set while snapshot may come from a deposed leader.
+	isProvisional bool
+	reads         readSet
+
+	writes writeBuffer
+	// conditions are those that no request has verified yet, in call order.
+	conditions []pendingCondition
+	drops      []droppedSpan
+	// schemaChangedAt is the position of the first MarkSchemaChanged, or zero.
+	schemaChangedAt kv.Savepoint
+
+	statementStart   kv.Savepoint
+	hasContactedHome bool
+
+	// lease is nil until the transaction may hold a lock or a registration.
+	lease *lease
+	// upgradeCandidates are rows that were read plainly, for upgradePredictor.
+	upgradeCandidates []upgradeCandidate
+	hasConflicted     bool
+	roundTripCount    int
+}
+
+type droppedSpan struct {
+	span     keys.Span
+	position kv.Savepoint
+}
+
+// Begin implements kv.Database.
+func (d *database) Begin(options kv.TxnOptions) kv.Txn {
+	started := &txn{
+		database: d, meter: options.Meter, schemaVersion: options.SchemaVersion, isInteractive: options.Interactive,
+		statementStart: 1,
+	}
+	started.writes = writeBuffer{config: &d.client.config, meter: options.Meter, position: 1}
+	options.Meter.SetReporter(started)
+	return started
+}
+
+// ReportCost implements admission.Reporter. It also works after the transaction has ended.
+func (t *txn) ReportCost(ctx context.Context) error {
+	t.meter.Pause()
+	defer t.meter.Resume()
+	return t.database.reportCost(ctx, t.meter.TakeUnreportedCost())
+}
+
+// call sends one of the transaction's requests, and waits for what is in its way. It returns statuses unconverted.
+func (t *txn) call(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) error {
+	runtime := t.database.client.runtime
+	var waitingSince time.Duration
+	return t.meterRequest(clusterKey, request, response, func() error {
+		return t.database.call(ctx, clusterKey, request, response, func() error {
+			if waitingSince == 0 {
+				waitingSince = runtime.Now() - message.WaitTimeout
+			}
+			switch elapsed := runtime.Now() - waitingSince; {
+			case t.lockTimeout > 0 && elapsed >= t.lockTimeout:
+				return sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to lock timeout")
+			case elapsed >= crossRangeDeadlockTimeout && t.lease != nil && t.lease.spansRanges():
+				return message.StatusDeadlock
+			}
+			return nil
+		})
+	})
+}
+
+// meterRequest fills in the transaction's fields of request, and accounts for the exchange that send makes.
+func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response *message.Response, send func() error) error {
+	t.meter.Pause()
+	defer t.meter.Resume()
+	isHome := t.database.isHome(clusterKey)
+	if isHome {
+		request.SchemaVersion, request.Cost = t.schemaVersion, t.meter.TakeUnreportedCost()
+	}
+	if t.lease != nil {
+		request.TxnID = t.lease.txnID
+	}
+	t.roundTripCount++
+	err := send()
+	if isHome {
+		t.meter.RecordStorageCost(response.Cost)
+		t.hasContactedHome = t.hasContactedHome || (err == nil && request.Flags&message.FlagSkipConfirm == 0)
+	} else {
+		t.meter.Charge(response.Cost)
+	}
+	if hasStatus(err, message.StatusDeadlock) && !t.isInteractive {
+		// The statement runs again, and first lets the other transaction proceed.
+		t.releaseLocks()
+		return message.StatusConflict
+	}
+	return t.convertDetailedError(err, response)
+}
+
+// convertDetailedError converts the statuses that need the response's details, which callers do not keep.
+func (t *txn) convertDetailedError(err error, response *message.Response) error {
+	if hasStatus(err, message.StatusThrottled) || hasStatus(err, message.StatusStorageFull) {
+		return t.database.convertError(err, response)
+	}
+	return err
+}
+
+// retryRouting calls action until its requests reach the right ranges, and converts its error.
+func (t *txn) retryRouting(ctx context.Context, action func() error) error {
+	if err := t.database.CheckBudget(); err != nil {
+		return err
+	}
+	var retry backoff
+	for {
+		err := action()
+		if !hasStatus(err, message.StatusWrongRange) {
+			t.hasConflicted = t.hasConflicted || hasStatus(err, message.StatusConflict)
+			return t.database.convertError(err, nil)
+		}
+		if err := t.backOff(ctx, &retry, err); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *txn) backOff(ctx context.Context, retry *backoff, cause error) error {
+	t.meter.Pause()
+	defer t.meter.Resume()
+	return retry.wait(ctx, t.database.client.runtime, cause)
+}
+
+// Savepoint implements kv.Txn.
+func (t *txn) Savepoint() kv.Savepoint { return t.writes.makeSavepoint() }
+
+// RollbackTo implements kv.Txn. Reads and locks stay, because the client has seen their results.
+func (t *txn) RollbackTo(savepoint kv.Savepoint) {
+	t.writes.rollBackTo(savepoint)
+	t.conditions = slices.DeleteFunc(t.conditions, func(condition pendingCondition) bool { return condition.position >= savepoint })
+	t.drops = slices.DeleteFunc(t.drops, func(drop droppedSpan) bool { return drop.position >= savepoint })
+	if t.schemaChangedAt >= savepoint {
+		t.schemaChangedAt = 0
+	}
+}
+
+// StartStatement implements kv.Txn.
+func (t *txn) StartStatement() {
+	t.statementStart, t.hasContactedHome = t.Savepoint(), false
+	t.reads.startStatement()
+}
+
+// RestartStatement implements kv.Txn.
+func (t *txn) RestartStatement(ctx context.Context) error {
+	t.RollbackTo(t.statementStart)
+	t.reads.discardStatement()
+	t.hasContactedHome = false
+	return t.retryRouting(ctx, func() error { return t.advanceSnapshot(ctx) })
+}
+
+// advanceSnapshot makes the next read see every commit so far, if the earlier reads still hold.
+func (t *txn) advanceSnapshot(ctx context.Context) error {
+	if len(t.reads.spans) == 0 {
+		t.snapshot, t.isProvisional = 0, false
+		return nil
+	}
+	return t.refresh(ctx)
+}
+
+// refresh takes a new snapshot from home, and verifies in every range that the reads hold until then.
+func (t *txn) refresh(ctx context.Context) error {
+	groups, err := t.groupSpans(ctx, t.reads.spans)
+	if err != nil {
+		return err
+	}
+	var snapshot kv.Version
+	for _, group := range groups {
+		var response message.Response
+		request := message.Request{Type: message.TypeRefresh, Snapshot: t.snapshot, Checks: group.spans}
+		if err := t.call(ctx, group.clusterKey, &request, &response); err != nil {
+			return err
+		}
+		if snapshot == 0 {
+			snapshot = response.Version
+		}
+	}
+	t.snapshot, t.isProvisional = snapshot, false
+	return nil
+}
+
+// spanGroup is the part of a list of spans that one range holds.
+type spanGroup struct {
+	target
+	spans []keys.Span
+}
+
+// groupSpans divides spans at range boundaries. The first group is home's, even if it is empty.
+func (t *txn) groupSpans(ctx context.Context, spans []keys.Span) ([]spanGroup, error) {
+	home, err := t.database.locate(ctx, nil)
+	if err != nil || home.bounds.ContainsSpan(keys.RelativeSpan) {
+		return []spanGroup{{target: home, spans: spans}}, err
+	}
+	groups := []spanGroup{{target: home}}
+	for _, span := range spans {
+		for span.Start != nil {
+			index := slices.IndexFunc(groups, func(group spanGroup) bool { return group.bounds.Contains(span.Start) })
+			if index < 0 {
+				destination, err := t.database.locate(ctx, span.Start)
+				if err != nil {
+					return nil, err
+				}
+				index, groups = len(groups), append(groups, spanGroup{target: destination})
+			}
+			group := &groups[index]
+			if span.IsWithin(group.bounds) {
+				group.spans, span = append(group.spans, span), keys.Span{}
+			} else {
+				group.spans, span.Start = append(group.spans, span.Intersect(group.bounds)), group.bounds.End
+			}
+		}
+	}
+	return groups, nil
+}
+
+// SetSchemaVersion implements kv.Txn.
+func (t *txn) SetSchemaVersion(version kv.Version) { t.schemaVersion = version }
+
+// SetLockTimeout implements kv.Txn.
+func (t *txn) SetLockTimeout(timeout time.Duration) { t.lockTimeout = timeout }
+
+// LockSpan implements kv.Txn.
+func (t *txn) LockSpan(ctx context.Context, span keys.Span) error {
+	return t.retryRouting(ctx, func() error {
+		t.addLockedRange(target{clusterKey: t.database.prefix})
+		request := message.Request{Type: message.TypeLockSpan, Spans: []keys.Span{span}}
+		if err := t.call(ctx, t.database.prefix, &request, new(message.Response)); err != nil {
+			return err
+		}
+		return t.advanceSnapshot(ctx)
+	})
+}
+
+// MarkSchemaChanged implements kv.Txn.
+func (t *txn) MarkSchemaChanged() {
+	if t.schemaChangedAt == 0 {
+		t.schemaChangedAt = t.writes.usePosition()
+	}
+}
+
+// DropSpan implements kv.Txn.
+func (t *txn) DropSpan(span keys.Span) {
+	span = keys.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
+	t.drops = append(t.drops, droppedSpan{span: span, position: t.writes.usePosition()})
+}
+
+// Rollback implements kv.Txn.
+func (t *txn) Rollback() {
+	t.recordUpgrades()
+	t.releaseLocks()
+	t.writes.close()
+	t.reads, t.conditions, t.drops, t.schemaChangedAt = readSet{}, nil, nil, 0
+}
+
+// GetRoundTripCount implements kv.Txn.
+func (t *txn) GetRoundTripCount() int { return t.roundTripCount }

@@ -1,0 +1,64 @@
+package kvclient
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+const (
+	// maxUpgradeCandidateCount bounds the rows of one transaction that are read under soft locks.
+	maxUpgradeCandidateCount = 16
+
+	minUpgradeScore = -2
+	maxUpgradeScore = 8
+)
+
+// upgradePredictor learns which indexes a database's interactive transactions read by key and then write. Two such
+// transactions on one row cannot both commit, and applications do not retry, so the read takes a soft lock. Reads that
+// are not followed by a write stay lock-free.
+type upgradePredictor struct {
+	scores [32]atomic.Int32
+}
+
+type upgradeCandidate struct {
+	// indexByte is the first byte of the key that was read.
+	indexByte byte
+	rowKey    []byte
+}
+
+func (p *upgradePredictor) getScore(indexByte byte) *atomic.Int32 {
+	return &p.scores[int(indexByte)%len(p.scores)]
+}
+
+// isUpgradeCandidate reports whether plain reads have the shape that precedes a write.
+func (t *txn) isUpgradeCandidate(reads []kv.Read) bool {
+	return t.isInteractive && len(t.upgradeCandidates)+len(reads) <= maxUpgradeCandidateCount && areAllPoints(reads)
+}
+
+func (t *txn) predictsUpgrade(read kv.Read) bool {
+	return t.database.upgrades.getScore(read.Start[0]).Load() >= 0
+}
+
+func (t *txn) addUpgradeCandidates(reads []kv.Read, results []kv.Result) {
+	for index, result := range results {
+		rowKey := reads[index].Start
+		if len(result.Pairs) > 0 {
+			rowKey = result.Pairs[0].GetRowKey()
+		}
+		t.upgradeCandidates = append(t.upgradeCandidates, upgradeCandidate{indexByte: reads[index].Start[0], rowKey: bytes.Clone(rowKey)})
+	}
+}
+
+// recordUpgrades is called when the transaction ends. A lost update of a score does no harm.
+func (t *txn) recordUpgrades() {
+	for _, candidate := range t.upgradeCandidates {
+		score, change := t.database.upgrades.getScore(candidate.indexByte), int32(-1)
+		if t.hasConflicted || t.IsWrittenSince(candidate.rowKey, 1) {
+			change = 4
+		}
+		score.Store(max(minUpgradeScore, min(maxUpgradeScore, score.Load()+change)))
+	}
+	t.upgradeCandidates = nil
+}

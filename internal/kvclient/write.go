@@ -1,0 +1,162 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// maxPendingConditionCount bounds the unverified conditions, each of which keeps what its error message needs.
+const maxPendingConditionCount = 4096
+
+type pendingCondition struct {
+	mutation  message.Mutation
+	makeError func() error
+	position  kv.Savepoint
+}
+
+// Put implements kv.Txn.
+func (t *txn) Put(key, value []byte) error {
+	return t.writes.add(key, version{value: value, isWrite: true})
+}
+
+// Delete implements kv.Txn.
+func (t *txn) Delete(key []byte) error { return t.writes.add(key, version{isWrite: true}) }
+
+// IsWrittenSince implements kv.Txn. An unreadable spill store fails the commit, so its error is not needed here.
+func (t *txn) IsWrittenSince(key []byte, savepoint kv.Savepoint) bool {
+	write, _ := t.writes.findWrite(key, 0)
+	return write != nil && write.position >= savepoint
+}
+
+// Insert implements kv.Txn.
+func (t *txn) Insert(ctx context.Context, key, value []byte, makeError func() error) error {
+	existing, err := t.writes.findVersion(key, 0)
+	switch {
+	case err != nil:
+		return err
+	case existing == nil:
+		return t.addCondition(ctx, key, version{value: value, isWrite: true, condition: message.ConditionAbsent}, makeError)
+	case existing.isWrite && existing.value == nil:
+		return t.Put(key, value)
+	}
+	return t.reportViolation(ctx, makeError)
+}
+
+// Require implements kv.Txn.
+func (t *txn) Require(ctx context.Context, key []byte, makeError func() error) error {
+	existing, err := t.writes.findVersion(key, 0)
+	switch {
+	case err != nil:
+		return err
+	case existing == nil:
+		return t.addCondition(ctx, key, version{condition: message.ConditionExists}, makeError)
+	case existing.isWrite && existing.value == nil:
+		return t.reportViolation(ctx, makeError)
+	}
+	return nil
+}
+
+// reportViolation returns the error of a condition that the buffer violates, unless an earlier one is violated too.
+func (t *txn) reportViolation(ctx context.Context, makeError func() error) error {
+	if err := t.checkConditions(ctx); err != nil {
+		return err
+	}
+	return makeError()
+}
+
+func (t *txn) addCondition(ctx context.Context, key []byte, added version, makeError func() error) error {
+	if err := t.writes.add(key, added); err != nil {
+		return err
+	}
+	t.conditions = append(t.conditions, pendingCondition{
+		mutation:  message.Mutation{Key: retain(&t.writes.arena, key), Condition: added.condition},
+		makeError: makeError, position: t.writes.position,
+	})
+	if len(t.conditions) >= maxPendingConditionCount {
+		return t.checkConditions(ctx)
+	}
+	return nil
+}
+
+// Check implements kv.Txn.
+func (t *txn) Check(ctx context.Context) error {
+	if err := t.checkConditions(ctx); err != nil {
+		return err
+	}
+	if t.hasContactedHome && !t.isProvisional {
+		return nil
+	}
+	return t.retryRouting(ctx, func() error {
+		if t.isProvisional {
+			return t.refresh(ctx)
+		}
+		return t.call(ctx, t.database.prefix, &message.Request{Type: message.TypeRead}, new(message.Response))
+	})
+}
+
+// checkConditions verifies the pending conditions, and returns the error of the first that is violated.
+func (t *txn) checkConditions(ctx context.Context) error {
+	if len(t.conditions) == 0 {
+		return nil
+	}
+	return t.retryRouting(ctx, func() error {
+		// Ranges are checked one after another, so a violation is the first only once all earlier conditions hold.
+		var violation *pendingCondition
+		for conditions := t.conditions; ; {
+			violatedKey, err := t.findViolatedKey(ctx, conditions)
+			if err != nil {
+				return err
+			} else if violatedKey == nil {
+				break
+			}
+			index := slices.IndexFunc(conditions, func(condition pendingCondition) bool { return bytes.Equal(condition.mutation.Key, violatedKey) })
+			violation, conditions = &conditions[index], conditions[:index]
+		}
+		if violation != nil {
+			return violation.makeError()
+		}
+		clear(t.conditions)
+		t.conditions = t.conditions[:0]
+		return nil
+	})
+}
+
+// findViolatedKey returns the key of one violated condition, or nil.
+func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition) ([]byte, error) {
+	spans := make([]keys.Span, len(conditions))
+	for index := range conditions {
+		spans[index].Start = conditions[index].mutation.Key
+	}
+	groups, err := t.groupSpans(ctx, spans)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range groups {
+		request := message.Request{Type: message.TypeRead, Snapshot: t.snapshot}
+		for index := range conditions {
+			if group.bounds.Contains(conditions[index].mutation.Key) {
+				request.Mutations = append(request.Mutations, conditions[index].mutation)
+			}
+		}
+		if len(request.Mutations) == 0 {
+			continue
+		}
+		// A bulk load takes no locks: it would fill the lock table, and rarely races for a key.
+		if t.isInteractive && len(conditions) < maxPendingConditionCount {
+			request.Lock = kv.LockWait
+			t.addLockedRange(group.target)
+		}
+		var response message.Response
+		if err := t.call(ctx, group.clusterKey, &request, &response); hasStatus(err, message.StatusConditionFailed) {
+			return response.Details.Span.Start, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,240 @@
+// Package storagetest runs the real transaction code in one process, on an in-memory engine and without replication.
+package storagetest
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/storage/concurrency"
+	"github.com/baltra/baltradb/internal/storage/replica"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// UnlimitedBudget never throttles.
+var UnlimitedBudget = admission.Budget{RUPerSecond: 1e9, BurstRU: 1e9, MaxStorageSize: math.MaxInt64}
+
+var hashKey = []byte("storagetest")
+
+// Cluster is a kv.Cluster whose ranges all live on one node.
+type Cluster struct {
+	*kvclient.Client
+	Server *concurrency.Server
+	Engine *pebble.DB
+	t      testing.TB
+
+	// mutex guards ranges, and orders commands with the ends of leaderships.
+	mutex       sync.Mutex
+	ranges      []*leadership
+	lastRangeID kv.RangeID
+	isClosed    bool
+
+	queueMutex sync.Mutex
+	// callbacks run in order on one goroutine, as on a real node.
+	callbacks []func()
+	isRunning bool
+}
+
+// NewCluster returns a cluster with one range, which is closed when the test ends.
+func NewCluster(t testing.TB) *Cluster {
+	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20})
+	require.NoError(t, err)
+	cluster := &Cluster{Engine: engine, t: t}
+	cluster.Client = cluster.NewClient(kvclient.Config{})
+	cluster.Server, err = concurrency.NewServer(concurrency.Config{
+		Engine: engine, Clock: clock.System, Client: cluster.Client,
+		Scheduler: admission.NewScheduler(clock.System, runtime.GOMAXPROCS(0)),
+	})
+	require.NoError(t, err)
+	cluster.ranges = []*leadership{cluster.startRange(keys.ClusterSpan, nil)}
+	t.Cleanup(func() {
+		cluster.Server.Close()
+		cluster.mutex.Lock()
+		defer cluster.mutex.Unlock()
+		cluster.isClosed = true
+		require.NoError(t, engine.Close())
+	})
+	return cluster
+}
+
+// NewDatabase returns an empty database without a budget, in a new cluster. Its transactions may leave
+// TxnOptions.SchemaVersion zero, which skips the check.
+func NewDatabase(t testing.TB) kv.Database { return NewCluster(t).AddDatabase("test") }
+
+// AddDatabase creates and opens a database without a budget or a password.
+func (c *Cluster) AddDatabase(name string) kv.Database {
+	_, err := c.CreateDatabase(context.Background(), name, nil, UnlimitedBudget)
+	require.NoError(c.t, err)
+	database, _, _, err := c.OpenDatabase(context.Background(), name, 0)
+	require.NoError(c.t, err)
+	return database
+}
+
+// NewClient returns the client of another query node. The sender defaults to the cluster.
+func (c *Cluster) NewClient(config kvclient.Config) *kvclient.Client {
+	if config.HashKey = hashKey; config.Sender == nil {
+		config.Sender = c
+	}
+	return kvclient.New(config)
+}
+
+// SplitDatabase starts a range at each of a database's relative keys.
+func (c *Cluster) SplitDatabase(name string, relativeKeys ...[]byte) {
+	info, err := c.GetDatabase(context.Background(), name)
+	require.NoError(c.t, err)
+	dataPrefix := keys.AppendIncarnation(keys.MakeDatabasePrefix(hashKey, name), uint64(info.Header.Incarnation))
+	for _, key := range relativeKeys {
+		c.split(slices.Concat(dataPrefix, key))
+	}
+}
+
+// SplitByIndex gives each of a database's first indexCount indexes a range of its own, before or after they exist.
+func (c *Cluster) SplitByIndex(name string, indexCount uint32) {
+	var boundaries [][]byte
+	for index := range indexCount {
+		boundaries = append(boundaries, keys.AppendIndexID(nil, keys.FirstUserIndexID+index))
+	}
+	c.SplitDatabase(name, boundaries...)
+}
+
+func (c *Cluster) split(key []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := c.findRangeLocked(key)
+	old := c.ranges[index]
+	if span := old.descriptor.Span; !bytes.Equal(span.Start, key) {
+		c.stopRange(old)
+		c.ranges = slices.Replace(c.ranges, index, index+1,
+			c.startRange(keys.Span{Start: span.Start, End: key}, old.state), c.startRange(keys.Span{Start: key, End: span.End}, old.state))
+	}
+}
+
+// MergeAll replaces all ranges by one. Like a leader change, it ends every leadership.
+func (c *Cluster) MergeAll() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var state []byte
+	for _, old := range c.ranges {
+		c.stopRange(old)
+		state = c.Server.MergeStates(state, old.state)
+	}
+	c.ranges = []*leadership{c.startRange(keys.ClusterSpan, state)}
+}
+
+func (c *Cluster) startRange(span keys.Span, state []byte) *leadership {
+	c.lastRangeID++
+	started := &leadership{cluster: c, state: state, descriptor: &kv.RangeDescriptor{RangeID: c.lastRangeID, Span: span}}
+	c.Server.StartLeadership(started, state)
+	return started
+}
+
+func (c *Cluster) stopRange(old *leadership) {
+	old.isStopped = true
+	c.Server.StopLeadership(old)
+}
+
+func (c *Cluster) findRangeLocked(clusterKey []byte) int {
+	return slices.IndexFunc(c.ranges, func(candidate *leadership) bool { return candidate.descriptor.Span.Contains(clusterKey) })
+}
+
+// Locate implements kv.Sender.
+func (c *Cluster) Locate(_ context.Context, clusterKey []byte) (*kv.RangeDescriptor, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.ranges[c.findRangeLocked(clusterKey)].descriptor, nil
+}
+
+// responder receives a reply, or nil for a redirect.
+type responder chan []byte
+
+func (r responder) Reply(reply []byte, _ bool) { r <- bytes.Clone(reply) }
+
+func (r responder) Redirect() { r <- nil }
+
+// Send implements kv.Sender.
+func (c *Cluster) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	replies := make(responder, 1)
+	c.Server.Handle(bytes.Clone(clusterKey), bytes.Clone(request), replies)
+	select {
+	case reply := <-replies:
+		if reply == nil {
+			return nil, kv.ErrNotDelivered
+		}
+		return reply, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (c *Cluster) enqueue(callback func()) {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	c.callbacks = append(c.callbacks, callback)
+	if !c.isRunning {
+		c.isRunning = true
+		go c.runCallbacks()
+	}
+}
+
+func (c *Cluster) runCallbacks() {
+	for {
+		c.queueMutex.Lock()
+		callbacks := c.callbacks
+		c.callbacks, c.isRunning = nil, len(callbacks) > 0
+		c.queueMutex.Unlock()
+		if len(callbacks) == 0 {
+			return
+		}
+		for _, callback := range callbacks {
+			callback()
+		}
+	}
+}
+
+// leadership implements replica.Leadership. The cluster's mutex guards its fields.
+type leadership struct {
+	cluster    *Cluster
+	descriptor *kv.RangeDescriptor
+	state      []byte
+	isStopped  bool
+}
+
+func (l *leadership) GetDescriptor() *kv.RangeDescriptor { return l.descriptor }
+
+func (l *leadership) Confirm(done func(bool)) {
+	l.cluster.enqueue(func() {
+		l.cluster.mutex.Lock()
+		isConfirmed := !l.isStopped
+		l.cluster.mutex.Unlock()
+		done(isConfirmed)
+	})
+}
+
+func (l *leadership) Propose(command *replica.Command, done func(replica.Outcome)) {
+	l.cluster.enqueue(func() { done(l.apply(command)) })
+}
+
+func (l *leadership) apply(command *replica.Command) replica.Outcome {
+	l.cluster.mutex.Lock()
+	defer l.cluster.mutex.Unlock()
+	if l.isStopped || l.cluster.isClosed {
+		return replica.Rejected
+	}
+	batch := l.cluster.Engine.NewBatch()
+	defer batch.Close()
+	require.NoError(l.cluster.t, batch.SetRepr(command.Batch))
+	require.NoError(l.cluster.t, batch.Commit(pebble.NoSync))
+	l.state = command.State
+	return replica.Applied
+}
