@@ -18,8 +18,9 @@ import (
 const (
 	// AnnounceInterval is the time between two announcements of a query node.
 	AnnounceInterval = time.Second
+	// CallTimeout bounds a call to a node.
+	CallTimeout = 10 * time.Second
 
-	callTimeout     = 10 * time.Second
 	pollInterval    = 100 * time.Millisecond
 	waitLogInterval = 10 * time.Second
 )
@@ -85,7 +86,7 @@ func PollAddresses(
 		var failures []error
 		isRefused := len(config.JoinAddresses) > 0
 		for _, index := range rand.Perm(len(config.JoinAddresses)) {
-			attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
+			attemptContext, cancel := context.WithTimeout(ctx, CallTimeout)
 			state, err := attempt(attemptContext, config.JoinAddresses[index])
 			cancel()
 			if err == nil {
@@ -132,7 +133,7 @@ func (c *Client) Close() {
 func callAnyNode[Request, Reply any](
 	ctx context.Context, c *Client, procedure Procedure[Request, Reply], request Request,
 ) (reply Reply, err error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	for _, address := range c.router.ListContactAddresses() {
 		if reply, err = procedure.CallNode(ctx, c.endpoint, address, 0, request); err == nil {

@@ -34,7 +34,7 @@ func callNodes[Request, Reply any](
 			continue
 		}
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 			defer cancel()
 			if reply, err := procedure.CallNode(ctx, c.endpoint, node.Address, node.NodeID, request); err == nil {
 				mutex.Lock()
@@ -132,10 +132,15 @@ func (c *Client) ListHotDatabases(ctx context.Context, limit int) ([]HotDatabase
 			loads[database.Name] += database.RUPerSecond
 		}
 	}
+	return RankDatabases(loads, limit), nil
+}
+
+// RankDatabases returns up to limit of the databases in loads, which is keyed by name, the busiest first.
+func RankDatabases(loads map[string]float64, limit int) []HotDatabase {
 	var databases []HotDatabase
 	for name, load := range loads {
 		databases = append(databases, HotDatabase{Name: name, RUPerSecond: load})
 	}
 	slices.SortFunc(databases, func(a, b HotDatabase) int { return cmp.Compare(b.RUPerSecond, a.RUPerSecond) })
-	return databases[:min(limit, len(databases))], nil
+	return databases[:min(limit, len(databases))]
 }

@@ -17,7 +17,6 @@ type Method uint8
 const (
 	MethodKV Method = iota + 1
 	MethodRaft
-	MethodSnapshot
 	MethodGossip
 	MethodLookupRoutes
 	MethodPublishRoutes
@@ -34,6 +33,7 @@ const (
 	LaneRaft                  // Log replication.
 	LaneHeartbeat             // Liveness and leadership confirmation.
 	LaneControl               // Routing, placement and administration.
+	LaneBulk                  // Snapshots.
 )
 
 type frameKind uint8

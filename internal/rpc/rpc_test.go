@@ -258,12 +258,12 @@ func TestStreamCarriesBytes(t *testing.T) {
 		var group sync.WaitGroup
 		defer group.Wait()
 		group.Add(1)
-		server.HandleStream(MethodSnapshot, func(stream net.Conn) {
+		server.HandleStream(MethodGossip, func(stream net.Conn) {
 			defer group.Done()
 			defer stream.Close()
 			_, _ = stream.Write(expected)
 		})
-		stream, err := startEndpoint(t, config).DialStream(t.Context(), target, MethodSnapshot)
+		stream, err := startEndpoint(t, config).DialStream(t.Context(), target, MethodGossip)
 		require.NoError(t, err)
 		defer stream.Close()
 		received, err := io.ReadAll(stream)

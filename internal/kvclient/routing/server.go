@@ -23,6 +23,8 @@ type Node interface {
 	GetView() *membership.View
 	// ListRoutes returns the routes of the local replicas that overlap span.
 	ListRoutes(span keys.Span) []Route
+	// RequestLeader gives the election of a key's range priority, if the node has a replica of it without a leader.
+	RequestLeader(clusterKey []byte)
 }
 
 // Server is the storage node's side of routing: it receives routed requests, publishes the node's routes, and is a
@@ -69,7 +71,10 @@ func (r *responder) Reply(reply []byte, attachRanges bool) {
 	}
 }
 
-func (r *responder) Redirect() { r.request.Reply(r.appendRoutes(statusRedirect)) }
+func (r *responder) Redirect() {
+	r.server.node.RequestLeader(r.clusterKey)
+	r.request.Reply(r.appendRoutes(statusRedirect))
+}
 
 func (r *responder) appendRoutes(status byte) []byte {
 	span := makePointSpan(r.clusterKey)

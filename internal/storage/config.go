@@ -1,0 +1,78 @@
+// Package storage is the storage node. It gives a data directory its identity in a cluster, and connects replication,
+// concurrency control and placement to the network.
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/placement"
+)
+
+// Config configures Run. DataDirectory and ListenAddress are required.
+type Config struct {
+	DataDirectory string
+	// ListenAddress is the node's one port, for TCP and UDP.
+	ListenAddress string
+	// AdvertiseAddress is where other nodes reach that port. It defaults to ListenAddress.
+	AdvertiseAddress string
+	// JoinAddresses are the addresses of some storage nodes, which may include this one.
+	JoinAddresses []string
+	// FailureDomain defaults to the host name.
+	FailureDomain string
+	// SecretFile is the path of the cluster secret. Without it, only loopback addresses are allowed.
+	SecretFile string
+	// CacheSize is the block cache's capacity in bytes. Zero selects the engine's default.
+	CacheSize int64
+	Placement placement.Config
+
+	Logger *slog.Logger
+	// Registerer receives the node's metrics, if it is set.
+	Registerer prometheus.Registerer
+	// OnServing is called once the node has joined, and again if it rejoins under a new ID.
+	OnServing func(kv.NodeID, control.Identity)
+}
+
+func (c Config) applyDefaults() (Config, error) {
+	if c.DataDirectory == "" || c.ListenAddress == "" {
+		return c, errors.New("a data directory and a listen address are required")
+	}
+	for _, address := range c.JoinAddresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return c, fmt.Errorf("invalid join address: %w", err)
+		}
+	}
+	if c.FailureDomain == "" {
+		var err error
+		if c.FailureDomain, err = os.Hostname(); err != nil {
+			return c, fmt.Errorf("cannot use the host name as the failure domain: %w", err)
+		}
+	}
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	return c, c.Placement.Validate()
+}
+
+// resolveAdvertiseAddress returns the address for other nodes, given the one that the node is bound to.
+func (c Config) resolveAdvertiseAddress(bound *net.TCPAddr) (string, error) {
+	address := cmp.Or(c.AdvertiseAddress, c.ListenAddress)
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", fmt.Errorf("invalid advertise address: %w", err)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return "", fmt.Errorf("other nodes cannot connect to %q; set --advertise to this machine's address", address)
+	}
+	if port == "0" {
+		port = strconv.Itoa(bound.Port)
+	}
+	return net.JoinHostPort(host, port), nil
+}

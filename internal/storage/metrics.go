@@ -1,0 +1,123 @@
+package storage
+
+import (
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/baltra/baltradb/internal/keys"
+)
+
+// exportedHotDatabaseCount bounds the per-database series.
+const exportedHotDatabaseCount = 10
+
+func describeMetric(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("baltradb_storage_"+name, help, labels, nil)
+}
+
+var (
+	nodeIDMetric          = describeMetric("node_id", "The node's ID.")
+	replicasMetric        = describeMetric("replicas", "Replicas on this node.")
+	leadersMetric         = describeMetric("leaders", "Ranges that this node leads.")
+	leaderlessMetric      = describeMetric("leaderless_replicas", "Replicas on this node that know no leader.")
+	underReplicatedMetric = describeMetric("under_replicated_ranges", "Led ranges with too few voters that are live and caught up.")
+	databasesMetric       = describeMetric("databases", "Databases in the led ranges.")
+	logicalBytesMetric    = describeMetric("replica_bytes", "Logical size of the replicas on this node.")
+	diskBytesMetric       = describeMetric("engine_disk_bytes", "Disk space of the storage engine, without the Raft log.")
+	sublevelsMetric       = describeMetric("engine_l0_sublevels", "Sublevels of level 0, which grow when compactions fall behind.")
+	cacheLookupsMetric    = describeMetric("block_cache_lookups_total", "Block cache lookups.", "result")
+	connectionsMetric     = describeMetric("node_connections", "Open connections from and to other nodes.")
+	liveMembersMetric     = describeMetric("live_members", "Storage nodes that gossip considers live.")
+	hotDatabaseMetric     = describeMetric("hot_database_ru_per_second", "Storage work of the busiest databases.", "database")
+)
+
+// metrics is a prometheus.Collector that outlives a change of node ID.
+type metrics struct {
+	actions         *prometheus.CounterVec
+	droppedMessages prometheus.Counter
+
+	// mutex keeps the node open during a collection.
+	mutex sync.Mutex
+	node  *node
+}
+
+func newMetrics(registerer prometheus.Registerer) (*metrics, error) {
+	m := &metrics{
+		actions: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "baltradb_storage_placement_actions_total", Help: "Completed splits, merges and moves.",
+		}, []string{"action"}),
+		droppedMessages: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "baltradb_storage_dropped_messages_total", Help: "Replication messages to nodes that were unreachable.",
+		}),
+	}
+	if registerer == nil {
+		return m, nil
+	}
+	return m, registerer.Register(m)
+}
+
+func (m *metrics) countAction(kind string) { m.actions.WithLabelValues(kind).Inc() }
+
+func (m *metrics) setNode(serving *node) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.node = serving
+}
+
+// Describe implements prometheus.Collector. The set of metrics changes when the node joins, so it describes none.
+func (*metrics) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(output chan<- prometheus.Metric) {
+	m.actions.Collect(output)
+	m.droppedMessages.Collect(output)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	n := m.node
+	if n == nil {
+		return
+	}
+	gauges := n.measureRanges()
+	engineMetrics, view := n.engine.DB.Metrics(), n.gossip.GetView()
+	gauges[nodeIDMetric] = int64(n.id)
+	gauges[diskBytesMetric] = int64(engineMetrics.DiskSpaceUsage())
+	gauges[sublevelsMetric] = int64(engineMetrics.Levels[0].Sublevels)
+	gauges[connectionsMetric] = int64(n.endpoint.GetConnectionCount())
+	gauges[liveMembersMetric] = int64(len(view.ListOldestLive(len(view.Members))))
+	for description, value := range gauges {
+		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value))
+	}
+	output <- prometheus.MustNewConstMetric(cacheLookupsMetric, prometheus.CounterValue, float64(engineMetrics.BlockCache.Hits), "hit")
+	output <- prometheus.MustNewConstMetric(cacheLookupsMetric, prometheus.CounterValue, float64(engineMetrics.BlockCache.Misses), "miss")
+	for _, database := range n.controller.ListHotDatabases(exportedHotDatabaseCount) {
+		output <- prometheus.MustNewConstMetric(hotDatabaseMetric, prometheus.GaugeValue, database.RUPerSecond, database.Name)
+	}
+}
+
+func (n *node) measureRanges() map[*prometheus.Desc]int64 {
+	gauges := map[*prometheus.Desc]int64{
+		replicasMetric: 0, logicalBytesMetric: 0, leaderlessMetric: 0, leadersMetric: 0, databasesMetric: 0, underReplicatedMetric: 0,
+	}
+	for _, status := range n.store.ListRanges(keys.ClusterSpan) {
+		gauges[replicasMetric]++
+		gauges[logicalBytesMetric] += status.SizeBytes
+		if status.LeaderNodeID == 0 {
+			gauges[leaderlessMetric]++
+		}
+		if status.LeaderNodeID != n.id {
+			continue
+		}
+		gauges[leadersMetric]++
+		gauges[databasesMetric] += status.DatabaseCount
+		voterCount := 1
+		for _, follower := range status.Followers {
+			if member, _ := status.Descriptor.FindReplica(follower.NodeID); follower.IsCaughtUp && !member.IsLearner {
+				voterCount++
+			}
+		}
+		if voterCount < n.controller.GetTargetReplicaCount(status.Descriptor) {
+			gauges[underReplicatedMetric]++
+		}
+	}
+	return gauges
+}

@@ -1,0 +1,245 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/kvclient/routing"
+	"github.com/baltra/baltradb/internal/membership"
+	"github.com/baltra/baltradb/internal/rpc"
+	"github.com/baltra/baltradb/internal/storage/concurrency"
+	"github.com/baltra/baltradb/internal/storage/engine"
+	"github.com/baltra/baltradb/internal/storage/placement"
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+const (
+	// handoverTimeout bounds the leadership transfers of a graceful shutdown.
+	handoverTimeout      = 5 * time.Second
+	handoverPollInterval = 10 * time.Millisecond
+)
+
+// errDiskFailure marks the failures after which closing the store could block forever.
+var errDiskFailure = errors.New("node is out of service")
+
+// Run runs a storage node. Once ctx is done, it hands its leaderships over and returns nil. If the disk fails, it
+// returns an error without closing the data directory, and the process should exit.
+func Run(ctx context.Context, config Config) error {
+	config, err := config.applyDefaults()
+	if err != nil {
+		return err
+	}
+	credentials, err := rpc.LoadCredentials(config.SecretFile)
+	if err != nil {
+		return err
+	}
+	metrics, err := newMetrics(config.Registerer)
+	if err != nil {
+		return err
+	}
+	for {
+		current := &node{config: config, logger: config.Logger, credentials: credentials, metrics: metrics, failures: make(chan error, 1)}
+		err := current.run(ctx)
+		if !errors.Is(err, replica.ErrStaleDisk) {
+			return err
+		}
+		path, renameError := setStoreAside(config.DataDirectory)
+		if renameError != nil {
+			return errors.Join(err, renameError)
+		}
+		config.Logger.Warn("rejoining under a new node ID; delete the old copy when it is no longer needed", "error", err, "path", path)
+	}
+}
+
+// node is the process's lifetime under one node ID.
+type node struct {
+	config      Config
+	logger      *slog.Logger
+	credentials *rpc.Credentials
+	metrics     *metrics
+	// failures receives the store's reason for going out of service.
+	failures chan error
+
+	engine   *engine.Engine
+	endpoint *rpc.Endpoint
+	mux      *control.Mux
+	bound    *net.TCPAddr
+	address  string
+
+	recordMutex sync.Mutex
+	record      nodeRecord
+
+	// These are set by startServing.
+	id         kv.NodeID
+	gossip     *membership.Gossip
+	router     *routing.Router
+	allocator  *allocator
+	server     *concurrency.Server
+	store      *replica.Store
+	controller *placement.Controller
+	queryNodes queryNodeList
+	background sync.WaitGroup
+}
+
+func (n *node) run(ctx context.Context) (err error) {
+	// The node keeps working after ctx is done, until it has handed over.
+	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
+	n.mux = control.NewMux(workContext)
+	n.endpoint = rpc.NewEndpoint(rpc.Config{Credentials: n.credentials, Logger: n.logger})
+	defer func() {
+		stopWork()
+		err = errors.Join(err, n.close(errors.Is(err, errDiskFailure)))
+	}()
+	if err := n.open(); err != nil {
+		return err
+	}
+	if err := n.acquireIdentity(ctx); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := n.startServing(workContext); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		n.handOver()
+		return nil
+	case err := <-n.failures:
+		if errors.Is(err, replica.ErrStaleDisk) {
+			return err
+		}
+		return fmt.Errorf("%w; check the free space and the health of the disk of %s: %w", errDiskFailure, n.config.DataDirectory, err)
+	}
+}
+
+// open locks the data directory and binds the port.
+func (n *node) open() (err error) {
+	// The directory holds the admin token.
+	directory := filepath.Join(n.config.DataDirectory, storeDirectoryName)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if n.engine, err = engine.Open(engine.Options{Directory: directory, CacheBytes: n.config.CacheSize, Logger: n.logger}); err != nil {
+		return err
+	}
+	if err := n.loadRecord(); err != nil {
+		return err
+	}
+	n.endpoint.SetIdentity(n.record.Identity.ClusterID, n.record.NodeID)
+	n.endpoint.Handle(rpc.MethodNodeControl, n.mux.HandleNodeRequest)
+	if n.bound, err = n.endpoint.Listen(n.config.ListenAddress); err != nil {
+		return err
+	}
+	n.address, err = n.config.resolveAdvertiseAddress(n.bound)
+	return err
+}
+
+func (n *node) startServing(ctx context.Context) (err error) {
+	record := n.getRecord()
+	n.id, n.logger = record.NodeID, n.logger.With("node", record.NodeID)
+	n.endpoint.SetIdentity(record.Identity.ClusterID, n.id)
+	local := membership.Member{
+		NodeID: n.id, Address: n.address, FailureDomain: n.config.FailureDomain, StartID: rand.Uint64(), IsDraining: record.IsDraining,
+	}
+	if n.gossip, err = membership.Start(membership.Config{
+		Local: local, ClusterID: record.Identity.ClusterID, Endpoint: n.endpoint, ListenAddress: n.bound,
+		Credentials: n.credentials, JoinAddresses: n.config.JoinAddresses, Logger: n.logger,
+	}); err != nil {
+		return err
+	}
+	n.router = routing.NewRouter(n.endpoint, []string{n.address})
+	if err := n.openStore(record.Identity); err != nil {
+		return err
+	}
+	n.controller = placement.NewController(n.config.Placement, placement.Node{
+		ID: n.id, Store: n.store, Server: n.server, Endpoint: n.endpoint, Router: n.router, Gossip: n.gossip, Logger: n.logger,
+		AllocateRangeID: n.allocator.allocateRangeID, CountAction: n.metrics.countAction,
+	}, n.mux)
+
+	n.endpoint.Handle(rpc.MethodRaft, func(request rpc.Request) { n.store.Receive(request.GetSourceNodeID(), request.Payload) })
+	n.store.Start()
+	routeServer := routing.NewServer(n.router, local, n)
+	routeServer.Handle(rpc.MethodKV, n.server)
+	routeServer.Handle(rpc.MethodRangeControl, n.mux)
+	n.registerProcedures()
+	n.background.Go(func() { routeServer.PublishRoutes(ctx) })
+	n.background.Go(func() { n.controller.Run(ctx) })
+	n.background.Go(func() { n.removeObsoleteReplicas(ctx) })
+	n.metrics.setNode(n)
+
+	n.logger.Info("storage node is serving", "address", n.address, "failure_domain", n.config.FailureDomain)
+	if n.config.OnServing != nil {
+		n.config.OnServing(n.id, record.Identity)
+	}
+	return nil
+}
+
+func (n *node) openStore(identity control.Identity) (err error) {
+	client := kvclient.New(kvclient.Config{Sender: n.router, HashKey: identity.HashKey})
+	n.allocator = &allocator{system: client.OpenSystemDatabase()}
+	if n.server, err = concurrency.NewServer(concurrency.Config{
+		Engine: n.engine.DB, Clock: clock.System, Scheduler: admission.NewScheduler(clock.System, runtime.GOMAXPROCS(0)),
+		Client: client, Logger: n.logger,
+	}); err != nil {
+		return err
+	}
+	n.store, err = replica.Open(replica.Config{
+		NodeID: n.id, Engine: n.engine, Application: n.server, Transport: raftTransport{n}, Logger: n.logger,
+		GetLoad:   func() []byte { return n.controller.GetEncodedLoad() },
+		OnFailure: func(err error) { n.failures <- err },
+	})
+	return err
+}
+
+// handOver lets placement move the leaderships away, as it does for any node that is not available.
+func (n *node) handOver() {
+	n.background.Go(func() { n.gossip.UpdateLocal(func(local *membership.Member) { local.IsStopping = true }) })
+	for deadline := time.Now().Add(handoverTimeout); n.controller.HasHandovers(); time.Sleep(handoverPollInterval) {
+		if time.Now().After(deadline) {
+			n.logger.Warn("stopping without having handed over every leadership", "timeout", handoverTimeout)
+			return
+		}
+		n.controller.Wake()
+	}
+}
+
+// close releases whatever was opened. The work's context is done.
+func (n *node) close(hasDiskFailed bool) (err error) {
+	n.metrics.setNode(nil)
+	if !hasDiskFailed {
+		n.background.Wait()
+		n.mux.Wait()
+	}
+	if n.gossip != nil {
+		err = n.gossip.Close()
+	}
+	n.endpoint.Close()
+	if hasDiskFailed {
+		return err
+	}
+	if n.store != nil {
+		err = errors.Join(err, n.store.Close())
+	}
+	if n.server != nil {
+		n.server.Close()
+	}
+	if n.engine != nil {
+		err = errors.Join(err, n.engine.Close())
+	}
+	return err
+}

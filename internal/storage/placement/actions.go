@@ -1,0 +1,207 @@
+package placement
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+const (
+	actionTimeout = 5 * time.Minute
+	// stepTimeout bounds the wait for one operation of the store.
+	stepTimeout = 10 * time.Second
+	// stepRetryDelay is the time between two attempts at a step that waits for another node.
+	stepRetryDelay = 10 * time.Millisecond
+	// unsplittableDelay is the number of intervals before a range without a split key is read again.
+	unsplittableDelay = 120
+)
+
+var errNoSplitKey = errors.New("range has no split key")
+
+func (c *Controller) runAction(ctx context.Context, led *ledRange, planned *action) {
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	err := c.executeAction(ctx, led, planned)
+	logger := c.node.Logger.With("action", planned.kind, "range", planned.descriptor.RangeID)
+	if planned.reason != "" {
+		logger = logger.With("reason", planned.reason, "source", planned.source, "target", planned.target)
+	}
+	switch {
+	case err == nil:
+		logger.Info("placement action completed")
+		c.node.CountAction(string(planned.kind))
+		defer c.Wake()
+	case errors.Is(err, errRefused) || errors.Is(err, context.Canceled):
+		logger.Debug("placement action was abandoned", "error", err)
+	default:
+		logger.Info("placement action failed", "error", err)
+	}
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	led.running = nil
+	switch now := clock.System.Now(); {
+	case err == nil:
+	case errors.Is(err, errNoSplitKey):
+		led.splitAt = now + unsplittableDelay*c.config.Interval
+	case planned.kind == actionMerge:
+		led.mergeAt = now + rand.N(c.config.MergeDelay/2+1)
+	case planned.getPace() == paceLeaderBalance || planned.getPace() == paceReplicaBalance:
+		led.balanceAt = now + 2*c.config.Interval
+	default:
+		led.retryAt = now + c.config.Interval/2
+	}
+}
+
+func (c *Controller) executeAction(ctx context.Context, led *ledRange, planned *action) error {
+	rangeID := planned.descriptor.RangeID
+	switch planned.kind {
+	case actionIsolate:
+		return c.isolateDatabases(ctx, planned)
+	case actionSplit:
+		if planned.keys == nil {
+			return c.splitInHalf(ctx, planned.descriptor)
+		}
+		return c.splitAtKeys(ctx, rangeID, planned.keys)
+	case actionMerge:
+		return c.mergeWithRight(ctx, led)
+	case actionTransfer:
+		if err := c.sendOffer(ctx, led, planned); err != nil {
+			return err
+		}
+		return c.transferLeadership(ctx, rangeID, planned.target)
+	default:
+		if planned.target != 0 {
+			if err := c.addVoter(ctx, led, planned); err != nil {
+				return err
+			}
+		}
+		if planned.source == 0 {
+			return nil
+		}
+		if planned.source == c.node.ID { // The next leader removes this replica.
+			return c.transferLeadership(ctx, rangeID, planned.target)
+		}
+		return runStep(ctx, func(done func(error)) { c.node.Store.RemoveReplica(rangeID, planned.source, done) })
+	}
+}
+
+// runStep waits for an asynchronous operation, and repeats it while the range is busy.
+func runStep(ctx context.Context, start func(done func(error))) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	for {
+		result := make(chan error, 1)
+		start(func(err error) { result <- err })
+		select {
+		case err := <-result:
+			if !errors.Is(err, replica.ErrRangeBusy) || !sleep(ctx, stepRetryDelay) {
+				return err
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (c *Controller) transferLeadership(ctx context.Context, rangeID kv.RangeID, target kv.NodeID) error {
+	if err := runStep(ctx, func(done func(error)) { c.node.Server.FlushUsage(rangeID, func() { done(nil) }) }); err != nil {
+		return err
+	}
+	return runStep(ctx, func(done func(error)) { c.node.Store.TransferLeadership(rangeID, target, done) })
+}
+
+// addVoter adds a learner and promotes it once it has caught up. It gives up if the target stops renewing its
+// reservation, and planRepair then removes the learner.
+func (c *Controller) addVoter(ctx context.Context, led *ledRange, planned *action) error {
+	if err := c.sendOffer(ctx, led, planned); err != nil {
+		return err
+	}
+	rangeID := planned.descriptor.RangeID
+	if err := runStep(ctx, func(done func(error)) { c.node.Store.AddLearner(rangeID, planned.target, done) }); err != nil {
+		return err
+	}
+	renewal := *planned
+	renewal.reason = reasonRequired
+	for renewedAt := time.Now(); ; {
+		err := runStep(ctx, func(done func(error)) { c.node.Store.PromoteLearner(rangeID, planned.target, done) })
+		if !errors.Is(err, replica.ErrReplicaBehind) || !sleep(ctx, stepRetryDelay) {
+			return err
+		}
+		if time.Since(renewedAt) > reservationLifetime/3 {
+			if err := c.sendOffer(ctx, led, &renewal); err != nil {
+				return err
+			}
+			renewedAt = time.Now()
+		}
+	}
+}
+
+func (c *Controller) isolateDatabases(ctx context.Context, planned *action) error {
+	var boundaries [][]byte
+	c.mutex.Lock()
+	for _, prefix := range planned.keys {
+		c.isolatedAt[string(prefix)] = clock.System.Now()
+		boundaries = append(boundaries, filterInside(planned.descriptor.Span, prefix, keys.MakePrefixEnd(prefix))...)
+	}
+	c.mutex.Unlock()
+	slices.SortFunc(boundaries, func(a, b []byte) int { return bytes.Compare(b, a) })
+	return c.splitAtKeys(ctx, planned.descriptor.RangeID, boundaries)
+}
+
+func (c *Controller) splitInHalf(ctx context.Context, descriptor *kv.RangeDescriptor) error {
+	key, rightSize, err := c.node.Server.ChooseSplit(descriptor.RangeID)
+	if err != nil {
+		return err
+	}
+	splitKeys := listSplitKeys(descriptor.Span, key)
+	switch {
+	case len(splitKeys) == 0:
+		return errNoSplitKey
+	case bytes.Equal(splitKeys[0], key):
+		return c.splitRange(ctx, descriptor.RangeID, key, rightSize)
+	default:
+		return c.splitAtKeys(ctx, descriptor.RangeID, splitKeys)
+	}
+}
+
+// splitAtKeys splits a range at keys in descending order.
+func (c *Controller) splitAtKeys(ctx context.Context, rangeID kv.RangeID, splitKeys [][]byte) error {
+	for _, key := range splitKeys {
+		var rightSize int64
+		// The application's leadership starts shortly after an election or the previous split.
+		measureContext, cancel := context.WithTimeout(ctx, callTimeout)
+		err := control.Retry(measureContext, func() (err error) {
+			rightSize, err = c.node.Server.MeasureRight(rangeID, key)
+			return err
+		})
+		cancel()
+		if err != nil {
+			return fmt.Errorf("%w: %w", replica.ErrNotLeader, err)
+		}
+		if err := c.splitRange(ctx, rangeID, key, rightSize); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Controller) splitRange(ctx context.Context, rangeID kv.RangeID, key []byte, rightSize int64) error {
+	allocateContext, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	rightID, err := c.node.AllocateRangeID(allocateContext)
+	if err != nil {
+		return err
+	}
+	return runStep(ctx, func(done func(error)) { c.node.Store.Split(rangeID, key, rightID, rightSize, done) })
+}

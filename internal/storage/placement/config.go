@@ -1,0 +1,79 @@
+// Package placement decides where ranges begin and end, and which nodes hold and lead them.
+//
+// There is no master. Each node plans for the ranges that it leads, from the membership view and the loads of a few
+// other nodes, and the target of a move can refuse it. The planner is a deterministic function of that state; the
+// Controller gathers the state and executes the actions. No guarantee depends on placement being right.
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// Config holds placement's thresholds, which should be the same on every node. A zero field means its default.
+type Config struct {
+	// MaxRangeBytes and MaxRangeDatabases are the sizes above which a range splits.
+	MaxRangeBytes, MaxRangeDatabases int64
+	// ReplicaCount is the number of voters per range, if there are enough nodes.
+	ReplicaCount int
+	// RangesPerNode is the least number of ranges per live node. A negative value turns that splitting off.
+	RangesPerNode int
+	// Interval is the time between two measurements of load.
+	Interval time.Duration
+	// DeadNodeTimeout is how long a node is down before its replicas are rebuilt elsewhere.
+	DeadNodeTimeout time.Duration
+	// MergeDelay is how long two ranges are cool and keep their bounds and leaders before they merge.
+	MergeDelay time.Duration
+	// HotRUPerSecond is the storage work from which a database is isolated. Below half of it, a database is cool.
+	HotRUPerSecond int64
+}
+
+// DefaultConfig holds the defaults.
+var DefaultConfig = Config{
+	MaxRangeBytes: 256 << 20, MaxRangeDatabases: 8192, ReplicaCount: 3, RangesPerNode: 4,
+	Interval: 500 * time.Millisecond, DeadNodeTimeout: 5 * time.Minute, MergeDelay: time.Minute, HotRUPerSecond: 1000,
+}
+
+const (
+	// systemReplicaCount applies to the system range where there are that many failure domains.
+	systemReplicaCount = 5
+	// dominantShare is the part of a range's load from which a hot database is isolated. It is below one half so that
+	// several databases that go viral together all qualify.
+	dominantShare = 0.125
+	// hotSampleCount is the number of consecutive measurements in which a database must dominate.
+	hotSampleCount = 3
+	// mergeFraction is the part of the split thresholds that a merged range may reach.
+	mergeFraction = 0.9
+)
+
+// Validate returns an error that names a field with an impossible value.
+func (c Config) Validate() error {
+	for _, field := range []struct {
+		name  string
+		value int64
+	}{
+		{"max range bytes", c.MaxRangeBytes}, {"max range databases", c.MaxRangeDatabases},
+		{"replica count", int64(c.ReplicaCount)}, {"placement interval", int64(c.Interval)},
+		{"dead node timeout", int64(c.DeadNodeTimeout)}, {"merge delay", int64(c.MergeDelay)},
+		{"hot RU per second", c.HotRUPerSecond},
+	} {
+		if field.value < 0 {
+			return fmt.Errorf("%s is %d, expected a positive value", field.name, field.value)
+		}
+	}
+	return nil
+}
+
+func (c Config) applyDefaults() Config {
+	return Config{
+		MaxRangeBytes:     cmp.Or(c.MaxRangeBytes, DefaultConfig.MaxRangeBytes),
+		MaxRangeDatabases: cmp.Or(c.MaxRangeDatabases, DefaultConfig.MaxRangeDatabases),
+		ReplicaCount:      cmp.Or(c.ReplicaCount, DefaultConfig.ReplicaCount),
+		RangesPerNode:     cmp.Or(c.RangesPerNode, DefaultConfig.RangesPerNode),
+		Interval:          cmp.Or(c.Interval, DefaultConfig.Interval),
+		DeadNodeTimeout:   cmp.Or(c.DeadNodeTimeout, DefaultConfig.DeadNodeTimeout),
+		MergeDelay:        cmp.Or(c.MergeDelay, DefaultConfig.MergeDelay),
+		HotRUPerSecond:    cmp.Or(c.HotRUPerSecond, DefaultConfig.HotRUPerSecond),
+	}
+}

@@ -1,0 +1,261 @@
+package placement
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/membership"
+)
+
+// model is a cluster of planners whose actions take effect at once. Each planner sees the other nodes' loads as they
+// were at the start of the interval.
+type model struct {
+	t       *testing.T
+	config  Config
+	random  *rand.Rand
+	now     time.Duration
+	members []membership.Member
+	// ranges is in key order.
+	ranges []*modelRange
+	// databases maps a prefix to the database's load.
+	databases    map[string]float64
+	lastRangeID  kv.RangeID
+	actionCounts map[actionKind]int
+}
+
+type modelRange struct {
+	ledRange
+	leaderID kv.NodeID
+}
+
+// newModel returns a newly initialized cluster with one node per element of domains.
+func newModel(t *testing.T, config Config, domains ...string) *model {
+	m := &model{
+		t: t, config: config.applyDefaults(), random: rand.New(rand.NewPCG(1, 2)),
+		databases: map[string]float64{}, actionCounts: map[actionKind]int{},
+	}
+	for _, domain := range domains {
+		m.addNode(domain)
+	}
+	for _, span := range []keys.Span{{Start: keys.SystemPrefix, End: keys.DatabasesSpan.Start}, keys.DatabasesSpan} {
+		m.ranges = append(m.ranges, m.makeRange(span, []kv.ReplicaDescriptor{{NodeID: 1}}, 1))
+	}
+	return m
+}
+
+func (m *model) makeRange(span keys.Span, replicas []kv.ReplicaDescriptor, leaderID kv.NodeID) *modelRange {
+	m.lastRangeID++
+	descriptor := &kv.RangeDescriptor{RangeID: m.lastRangeID, Span: span, Replicas: slices.Clone(replicas)}
+	return &modelRange{ledRange: ledRange{descriptor: descriptor, coolSince: m.now}, leaderID: leaderID}
+}
+
+func (m *model) addNode(domain string) kv.NodeID {
+	nodeID := kv.NodeID(len(m.members) + 1)
+	m.members = append(m.members, membership.Member{NodeID: nodeID, Address: fmt.Sprint(nodeID), FailureDomain: domain, IsLive: true})
+	return nodeID
+}
+
+func (m *model) stopNode(nodeID kv.NodeID) {
+	m.members[nodeID-1].IsLive, m.members[nodeID-1].DownSince = false, m.now
+	for _, led := range m.ranges {
+		if led.leaderID == nodeID {
+			led.leaderID = removeNode(listVoters(led.descriptor), nodeID)[0]
+		}
+	}
+}
+
+func (m *model) setLoad(name string, ruPerSecond float64) []byte {
+	prefix := keys.MakeDatabasePrefix(nil, name)
+	m.databases[string(prefix)] = ruPerSecond
+	return prefix
+}
+
+func (m *model) addIdleDatabases(count int) {
+	for index := range count {
+		m.setLoad(fmt.Sprint("idle", index), 0)
+	}
+}
+
+func (m *model) findRange(key []byte) *modelRange {
+	return m.ranges[slices.IndexFunc(m.ranges, func(led *modelRange) bool { return led.descriptor.Span.Contains(key) })]
+}
+
+func (m *model) listPrefixes(span keys.Span) [][]byte {
+	var prefixes [][]byte
+	for prefix := range m.databases {
+		if span.Contains([]byte(prefix)) {
+			prefixes = append(prefixes, []byte(prefix))
+		}
+	}
+	slices.SortFunc(prefixes, bytes.Compare)
+	return prefixes
+}
+
+func (m *model) measure(led *modelRange) {
+	prefixes := m.listPrefixes(led.descriptor.Span)
+	var hottest []databaseLoad
+	total := 0.0
+	for _, prefix := range prefixes {
+		if load := m.databases[string(prefix)]; load > 0 {
+			hottest, total = append(hottest, databaseLoad{prefix: prefix, ruPerSecond: load}), total+load
+		}
+	}
+	led.size = rangeSize{DatabaseCount: int64(len(prefixes))}
+	led.recordLoad(m.config, m.now, total, hottest)
+}
+
+func (m *model) computeLoads() map[kv.NodeID]nodeLoad {
+	loads := map[kv.NodeID]nodeLoad{}
+	for _, member := range m.members {
+		loads[member.NodeID] = nodeLoad{}
+	}
+	for _, led := range m.ranges {
+		for _, replica := range led.descriptor.Replicas {
+			load := loads[replica.NodeID]
+			if load.ReplicaCount++; replica.NodeID == led.leaderID {
+				load.LeaderCount, load.RUPerSecond = load.LeaderCount+1, load.RUPerSecond+led.ruPerSecond
+			}
+			loads[replica.NodeID] = load
+		}
+	}
+	return loads
+}
+
+// run advances the model, and returns the number of actions that took effect.
+func (m *model) run(duration time.Duration) (actionCount int) {
+	for end := m.now + duration; m.now < end; m.now += m.config.Interval {
+		for _, led := range m.ranges {
+			m.measure(led)
+		}
+		known, staleLoads := newTopology(membership.NewView(slices.Clone(m.members))), m.computeLoads()
+		for _, member := range m.members {
+			p := &planner{config: m.config, localID: member.NodeID, random: m.random, now: m.now, topology: known, loads: maps.Clone(staleLoads)}
+			p.loads[p.localID] = m.computeLoads()[p.localID]
+			for range candidateCount {
+				p.candidates = append(p.candidates, known.available[m.random.IntN(len(known.available))].NodeID)
+			}
+			actionCount += m.runPlanner(p)
+		}
+	}
+	return actionCount
+}
+
+func (m *model) runPlanner(p *planner) (actionCount int) {
+	var ranges []*ledRange
+	byID := map[kv.RangeID]*modelRange{}
+	for _, led := range m.ranges {
+		if led.leaderID == p.localID {
+			ranges, byID[led.descriptor.RangeID] = append(ranges, &led.ledRange), led
+		}
+	}
+	for _, planned := range p.planActions(ranges) {
+		led := byID[planned.descriptor.RangeID]
+		led.running = nil
+		if slices.Contains(m.ranges, led) && m.apply(p, led, planned) {
+			actionCount++
+			m.actionCounts[planned.kind]++
+		}
+	}
+	return actionCount
+}
+
+func (m *model) apply(p *planner, led *modelRange, planned *action) bool {
+	if planned.target != 0 {
+		if !m.config.isWorthwhile(p.makeOffer(&led.ledRange, planned), m.computeLoads()[planned.target]) {
+			led.balanceAt = m.now + 2*m.config.Interval
+			return false
+		}
+		require.True(m.t, isAvailable(m.members[planned.target-1]), "target of %+v", planned)
+	}
+	switch planned.kind {
+	case actionIsolate:
+		for _, prefix := range planned.keys {
+			m.split(keys.MakePrefixEnd(prefix))
+			m.split(prefix)
+			m.findRange(prefix).markIsolated(m.config, m.now)
+		}
+	case actionSplit:
+		if prefixes := m.listPrefixes(led.descriptor.Span); planned.keys == nil {
+			planned.keys = prefixes[len(prefixes)/2:]
+		}
+		m.split(planned.keys[0])
+	case actionMerge:
+		return m.merge(p, led)
+	case actionTransfer:
+		require.True(m.t, hasReplica(led.descriptor, planned.target))
+		led.leaderID, led.isolatedUntil, led.balanceAt = planned.target, 0, m.now+receivedBalanceDelay*m.config.Interval
+	case actionChangeReplicas:
+		if planned.target != 0 {
+			require.False(m.t, hasReplica(led.descriptor, planned.target))
+			led.descriptor.Replicas = append(led.descriptor.Replicas, kv.ReplicaDescriptor{NodeID: planned.target})
+		}
+		if planned.source == led.leaderID {
+			led.leaderID = planned.target
+		}
+		led.descriptor.Replicas = slices.DeleteFunc(led.descriptor.Replicas, func(replica kv.ReplicaDescriptor) bool {
+			return replica.NodeID == planned.source
+		})
+	}
+	return true
+}
+
+func (m *model) resize(led *modelRange, end []byte) {
+	descriptor := *led.descriptor
+	descriptor.Span.End = end
+	led.setDescriptor(&descriptor, m.now)
+}
+
+func (m *model) split(key []byte) {
+	if left := m.findRange(key); !bytes.Equal(left.descriptor.Span.Start, key) {
+		right := m.makeRange(keys.Span{Start: key, End: left.descriptor.Span.End}, left.descriptor.Replicas, left.leaderID)
+		m.resize(left, key)
+		m.ranges = slices.Insert(m.ranges, slices.Index(m.ranges, left)+1, right)
+	}
+}
+
+func (m *model) merge(p *planner, left *modelRange) bool {
+	right := m.findRange(left.descriptor.Span.End)
+	proposal := mergeProposal{Left: left.descriptor, LeaderNodeID: left.leaderID, Size: left.size}
+	if !p.canMergeInto(&right.ledRange, proposal) {
+		left.mergeAt = m.now + time.Duration(m.random.Int64N(int64(m.config.MergeDelay/2)))
+		return false
+	}
+	left.mergingUntil, right.mergingUntil, right.mergeTarget = m.now+mergeLifetime, m.now+mergeLifetime, &proposal
+	if right.leaderID != left.leaderID || !isColocated(left.descriptor, right.descriptor) {
+		return false
+	}
+	m.resize(left, right.descriptor.Span.End)
+	left.size.DatabaseCount += right.size.DatabaseCount
+	m.ranges = slices.DeleteFunc(m.ranges, func(led *modelRange) bool { return led == right })
+	return true
+}
+
+// settle runs until placement is quiet, and checks that it stays so.
+func (m *model) settle() {
+	m.t.Helper()
+	for round := 0; m.run(30*time.Second) > 0; round++ {
+		require.Less(m.t, round, 20, "placement does not converge: %v", m.actionCounts)
+	}
+}
+
+// requireReplicas checks the number of replicas of every range of databases, and of their distinct domains.
+func (m *model) requireReplicas(expectedCount, expectedDomainCount int) {
+	m.t.Helper()
+	for _, led := range m.ranges[1:] {
+		domains := map[string]bool{}
+		for _, replica := range led.descriptor.Replicas {
+			domains[m.members[replica.NodeID-1].FailureDomain] = true
+		}
+		require.Len(m.t, led.descriptor.Replicas, expectedCount)
+		require.Len(m.t, domains, expectedDomainCount)
+	}
+}

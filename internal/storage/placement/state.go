@@ -1,0 +1,171 @@
+package placement
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/membership"
+)
+
+// smoothingFactor is the weight of the latest measurement in a range's load.
+const smoothingFactor = 0.3
+
+// nodeLoad is what a node carries, including what it has agreed to take.
+type nodeLoad struct {
+	ReplicaCount, LeaderCount int
+	// RUPerSecond is the load of the ranges that the node leads.
+	RUPerSecond float64
+}
+
+// rangeSize is what the split thresholds apply to.
+type rangeSize struct{ Bytes, DatabaseCount int64 }
+
+type databaseLoad struct {
+	prefix      []byte
+	ruPerSecond float64
+	// dominantSampleCount is the number of consecutive measurements in which the database dominated the range.
+	dominantSampleCount int
+}
+
+// ledRange is a range that this node leads, with its history since the leadership or the bounds began.
+type ledRange struct {
+	descriptor *kv.RangeDescriptor
+	size       rangeSize
+	// lagging holds the followers that are down or behind.
+	lagging []kv.NodeID
+	// ruPerSecond is smoothed. The hottest databases are those of the latest measurement, the hottest first.
+	ruPerSecond float64
+	isMeasured  bool
+	hottest     []databaseLoad
+	// coolSince is the last time at which a database was not cool, or the start of the history.
+	coolSince time.Duration
+
+	// running is the action in progress.
+	running *action
+	// These are the earliest times for any action, a move for balance, a split by size and a merge proposal.
+	retryAt, balanceAt, splitAt, mergeAt time.Duration
+	// Until isolatedUntil, a newly isolated range seeks another leader than that of the range that it was part of.
+	isolatedUntil time.Duration
+	// A range takes part in one merge at a time, until mergingUntil. The right side moves to the nodes and the
+	// leader of mergeTarget, which is nil on the left side.
+	mergingUntil time.Duration
+	mergeTarget  *mergeProposal
+}
+
+// mergeProposal describes the left side of a merge to the right side.
+type mergeProposal struct {
+	Left         *kv.RangeDescriptor
+	LeaderNodeID kv.NodeID
+	Size         rangeSize
+}
+
+// setDescriptor starts a new history if the range has split.
+func (r *ledRange) setDescriptor(descriptor *kv.RangeDescriptor, now time.Duration) {
+	if order := bytes.Compare(descriptor.Span.End, r.descriptor.Span.End); order != 0 {
+		r.isMeasured, r.mergingUntil, r.mergeAt = false, 0, 0
+		r.hottest = slices.DeleteFunc(r.hottest, func(database databaseLoad) bool { return !descriptor.Span.Contains(database.prefix) })
+		if order < 0 {
+			r.coolSince = now
+		}
+	}
+	r.descriptor = descriptor
+}
+
+func (r *ledRange) markIsolated(config Config, now time.Duration) {
+	r.balanceAt, r.isolatedUntil = now+isolatedBalanceDelay*config.Interval, now+isolationMovePeriod*config.Interval
+}
+
+// recordLoad adds one measurement.
+func (r *ledRange) recordLoad(config Config, now time.Duration, ruPerSecond float64, hottest []databaseLoad) {
+	if !r.isMeasured {
+		r.ruPerSecond, r.isMeasured = ruPerSecond, true
+	}
+	r.ruPerSecond += smoothingFactor * (ruPerSecond - r.ruPerSecond)
+	threshold := float64(config.HotRUPerSecond)
+	for index := range hottest {
+		database := &hottest[index]
+		if database.ruPerSecond >= threshold/2 {
+			r.coolSince = now
+		}
+		if database.ruPerSecond < max(threshold, dominantShare*ruPerSecond) {
+			continue
+		}
+		database.dominantSampleCount = 1
+		for _, previous := range r.hottest {
+			if bytes.Equal(previous.prefix, database.prefix) {
+				database.dominantSampleCount += previous.dominantSampleCount
+			}
+		}
+	}
+	r.hottest = hottest
+}
+
+func (r *ledRange) isSystem() bool { return r.descriptor.Span.Contains(keys.SystemPrefix) }
+
+// getMergeTarget returns the left side of the merge that the range is the right side of, or nil.
+func (r *ledRange) getMergeTarget(now time.Duration) *mergeProposal {
+	if now < r.mergingUntil {
+		return r.mergeTarget
+	}
+	return nil
+}
+
+func listVoters(descriptor *kv.RangeDescriptor) []kv.NodeID {
+	voters := make([]kv.NodeID, 0, len(descriptor.Replicas))
+	for _, replica := range descriptor.Replicas {
+		if !replica.IsLearner {
+			voters = append(voters, replica.NodeID)
+		}
+	}
+	return voters
+}
+
+func hasReplica(descriptor *kv.RangeDescriptor, nodeID kv.NodeID) bool {
+	_, isMember := descriptor.FindReplica(nodeID)
+	return isMember
+}
+
+func isColocated(left, right *kv.RangeDescriptor) bool {
+	return len(left.Replicas) == len(right.Replicas) && len(listVoters(right)) == len(right.Replicas) &&
+		!slices.ContainsFunc(right.Replicas, func(replica kv.ReplicaDescriptor) bool { return !hasReplica(left, replica.NodeID) })
+}
+
+// topology is a membership view with its totals, which are computed once per change.
+type topology struct {
+	*membership.View
+	// available holds the nodes that can take replicas and leaderships now.
+	available []membership.Member
+	// nodeCount and domainCount include the nodes that are down but may come back.
+	nodeCount, domainCount int
+}
+
+func newTopology(view *membership.View) topology {
+	result := topology{View: view}
+	domains := map[string]bool{}
+	for _, member := range view.Members {
+		if !member.IsDraining && !member.IsReplaced {
+			result.nodeCount++
+			domains[member.FailureDomain] = true
+		}
+		if isAvailable(member) {
+			result.available = append(result.available, member)
+		}
+	}
+	result.domainCount = len(domains)
+	return result
+}
+
+func isAvailable(member membership.Member) bool {
+	return member.IsLive && !member.IsDraining && !member.IsStopping
+}
+
+// getReplicaTarget returns the number of voters that a range should have if there are enough nodes.
+func (t topology) getReplicaTarget(config Config, descriptor *kv.RangeDescriptor) int {
+	if descriptor.Span.Contains(keys.SystemPrefix) && t.domainCount >= systemReplicaCount {
+		return max(systemReplicaCount, config.ReplicaCount)
+	}
+	return config.ReplicaCount
+}

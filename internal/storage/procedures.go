@@ -1,0 +1,194 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/membership"
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+const (
+	// maxReportedDatabaseCount bounds NodeReport.HotDatabases.
+	maxReportedDatabaseCount = 32
+	// A query node is live for queryNodeLiveness after an announcement, and listed for queryNodeRetention.
+	queryNodeLiveness  = 3 * control.AnnounceInterval
+	queryNodeRetention = 10 * time.Minute
+	// checkAttemptCount is how often a consistency check is made before a voter's silence is an error. One attempt can
+	// coincide with a snapshot or a move.
+	checkAttemptCount = 3
+)
+
+func (n *node) registerProcedures() {
+	control.AllocateNodeIDProcedure.HandleNode(n.mux, n.handleAllocateNodeID)
+	control.ListMembersProcedure.HandleNode(n.mux, n.handleListMembers)
+	control.GetReportProcedure.HandleNode(n.mux, n.handleGetReport)
+	control.ListReplicasProcedure.HandleNode(n.mux, n.handleListReplicas)
+	control.AnnounceProcedure.HandleNode(n.mux, n.queryNodes.handleAnnouncement)
+	control.DrainProcedure.HandleNode(n.mux, n.handleDrain)
+	control.CheckProcedure.HandleRange(n.mux, n.handleCheck)
+}
+
+func (n *node) handleAllocateNodeID(ctx context.Context, _ control.None) (control.NodeState, error) {
+	ctx, cancel := context.WithTimeout(ctx, control.CallTimeout)
+	defer cancel()
+	nodeID, err := n.allocator.allocateNodeID(ctx)
+	return control.NodeState{Identity: n.getRecord().Identity, NodeID: nodeID}, err
+}
+
+func describeMember(member membership.Member) control.Node {
+	return control.Node{
+		NodeID: member.NodeID, Role: control.RoleStorage, Address: member.Address, FailureDomain: member.FailureDomain,
+		IsLive: member.IsLive, IsDraining: member.IsDraining,
+	}
+}
+
+func (n *node) handleListMembers(context.Context, control.None) ([]control.Node, error) {
+	var nodes []control.Node
+	for _, member := range n.gossip.GetView().Members {
+		nodes = append(nodes, describeMember(member))
+	}
+	return nodes, nil
+}
+
+func (n *node) handleGetReport(context.Context, control.None) (control.NodeReport, error) {
+	member, _ := n.gossip.GetView().FindMember(n.id)
+	local := describeMember(member)
+	for _, status := range n.store.ListRanges(keys.ClusterSpan) {
+		if local.ReplicaCount++; status.LeaderNodeID == n.id {
+			local.LeaderCount++
+		}
+	}
+	return control.NodeReport{
+		Nodes: append(n.queryNodes.listNodes(), local), HotDatabases: n.controller.ListHotDatabases(maxReportedDatabaseCount),
+	}, nil
+}
+
+func (n *node) handleListReplicas(_ context.Context, span keys.Span) ([]control.ReplicaReport, error) {
+	var reports []control.ReplicaReport
+	for _, status := range n.store.ListRanges(span) {
+		reports = append(reports, control.ReplicaReport{
+			Route: makeRoute(status), SizeBytes: status.SizeBytes, DatabaseCount: status.DatabaseCount,
+			TargetReplicaCount: n.controller.GetTargetReplicaCount(status.Descriptor),
+		})
+	}
+	return reports, nil
+}
+
+func (n *node) handleDrain(_ context.Context, nodeID kv.NodeID) (control.None, error) {
+	if nodeID != n.id {
+		n.controller.Retire(nodeID)
+		return control.None{}, nil
+	}
+	err := n.updateRecord(func(record *nodeRecord) error {
+		record.IsDraining = true
+		return nil
+	})
+	if err == nil {
+		n.logger.Info("draining")
+		n.gossip.UpdateLocal(func(local *membership.Member) { local.IsDraining = true })
+	}
+	return control.None{}, err
+}
+
+func (n *node) handleCheck(ctx context.Context, key []byte, _ control.None) (result control.CheckResult, err error) {
+	for range checkAttemptCount {
+		status, findError := n.controller.FindLedRange(key)
+		if findError != nil {
+			return result, findError
+		}
+		checksums, checkError := n.computeChecksums(ctx, status.Descriptor.RangeID)
+		if errors.Is(checkError, replica.ErrNotLeader) || errors.Is(checkError, replica.ErrRangeBusy) {
+			return result, control.ErrNotLeader
+		} else if checkError != nil {
+			return result, checkError
+		}
+		result.Descriptor = status.Descriptor
+		if result.Difference, err = compareChecksums(status.Descriptor, checksums); err == nil {
+			break
+		}
+	}
+	return result, err
+}
+
+func (n *node) computeChecksums(ctx context.Context, rangeID kv.RangeID) ([]replica.ReplicaChecksum, error) {
+	var checksums []replica.ReplicaChecksum
+	result := make(chan error, 1)
+	n.store.ComputeChecksums(rangeID, func(computed []replica.ReplicaChecksum, err error) {
+		checksums = computed
+		result <- err
+	})
+	select {
+	case err := <-result:
+		return checksums, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// compareChecksums describes a difference between the replicas that answered, or else fails if a voter did not.
+func compareChecksums(descriptor *kv.RangeDescriptor, checksums []replica.ReplicaChecksum) (difference string, err error) {
+	var first *replica.ReplicaChecksum
+	for _, other := range checksums {
+		member, isMember := descriptor.FindReplica(other.NodeID)
+		switch {
+		case other.Checksum == nil && isMember && !member.IsLearner:
+			err = fmt.Errorf("replica of range %d on node %d did not answer", descriptor.RangeID, other.NodeID)
+		case other.Checksum == nil:
+		case first == nil:
+			first = &other
+		case !bytes.Equal(first.Checksum, other.Checksum):
+			return fmt.Sprintf("node %d has checksum %x, but node %d has %x", first.NodeID, first.Checksum, other.NodeID, other.Checksum), nil
+		}
+	}
+	return "", err
+}
+
+// queryNodeList holds the query nodes that have announced themselves to this node.
+type queryNodeList struct {
+	mutex sync.Mutex
+	// announcements is keyed by address.
+	announcements map[string]announcement
+}
+
+type announcement struct {
+	node       control.Node
+	receivedAt time.Time
+}
+
+func (l *queryNodeList) handleAnnouncement(_ context.Context, node control.Node) (control.None, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.announcements == nil {
+		l.announcements = map[string]announcement{}
+	}
+	if _, isKnown := l.announcements[node.Address]; !isKnown {
+		l.removeExpiredLocked()
+	}
+	l.announcements[node.Address] = announcement{node: node, receivedAt: time.Now()}
+	return control.None{}, nil
+}
+
+func (l *queryNodeList) removeExpiredLocked() {
+	maps.DeleteFunc(l.announcements, func(_ string, latest announcement) bool { return time.Since(latest.receivedAt) > queryNodeRetention })
+}
+
+func (l *queryNodeList) listNodes() []control.Node {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.removeExpiredLocked()
+	var nodes []control.Node
+	for _, latest := range l.announcements {
+		latest.node.IsLive = time.Since(latest.receivedAt) < queryNodeLiveness
+		nodes = append(nodes, latest.node)
+	}
+	return nodes
+}
