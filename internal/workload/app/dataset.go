@@ -19,7 +19,7 @@ const (
 	MinUserCount = 2
 	postsPerUser = 10
 	// usersPerScript bounds the size of a loading transaction.
-	usersPerScript = 50
+	usersPerScript = 25
 )
 
 // The kinds of row that have a UUID.

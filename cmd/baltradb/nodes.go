@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/baltradb/internal/admin"
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/process"
+	"github.com/baltra/baltradb/internal/querynode"
+	"github.com/baltra/baltradb/internal/storage"
+	"github.com/baltra/baltradb/internal/tenant"
+)
+
+type storageCommand struct {
+	DataDir       string `required:"" type:"path" placeholder:"DIR" help:"Directory of this node's data."`
+	Listen        string `required:"" placeholder:"ADDR" help:"TCP and UDP address for other nodes."`
+	Advertise     string `placeholder:"ADDR" help:"Address at which other nodes reach this one. Default: --listen."`
+	MetricsListen string `placeholder:"ADDR" help:"HTTP address for /metrics, /healthz and profiling. Default: none."`
+	nodeFlags
+	Placement placementFlags `embed:"" group:"Placement"`
+}
+
+func (c *storageCommand) Run(signalContext context.Context) error {
+	logger, registry := c.makeLogger(), process.NewRegistry()
+	security, err := c.loadSecurity(logger)
+	if err != nil {
+		return err
+	}
+	// The block cache is allocated outside the Go heap.
+	cacheSize := c.getMemorySize() / 3
+	process.ConfigureRuntime(c.CPUs, c.getMemorySize()-cacheSize)
+
+	group, ctx := errgroup.WithContext(signalContext)
+	var adminToken atomic.Value
+	adminToken.Store("")
+	if c.MetricsListen != "" {
+		if err := security.CheckAddress("--metrics-listen", c.MetricsListen); err != nil {
+			return err
+		}
+		mux := http.NewServeMux()
+		admin.RegisterMonitoring(mux, registry, func() string { return adminToken.Load().(string) })
+		group.Go(func() error { return security.ServeHTTP(ctx, c.MetricsListen, mux, logger) })
+	}
+	err = storage.Run(ctx, storage.Config{
+		DataDirectory:    c.DataDir,
+		ListenAddress:    c.Listen,
+		AdvertiseAddress: c.Advertise,
+		JoinAddresses:    c.Join,
+		FailureDomain:    c.FailureDomain,
+		SecretFile:       c.ClusterSecretFile,
+		CacheSize:        cacheSize,
+		Placement:        c.Placement.makeConfig(),
+		Logger:           logger,
+		Registerer:       registry,
+		OnServing:        func(_ kv.NodeID, identity control.Identity) { adminToken.Store(identity.AdminToken) },
+	})
+	if ctx.Err() == nil {
+		return err
+	}
+	return errors.Join(err, group.Wait())
+}
+
+type queryCommand struct {
+	SQLListen    string `name:"sql-listen" default:"127.0.0.1:5432" placeholder:"ADDR" help:"Address for the PostgreSQL protocol. Default: ${default}."`
+	SQLAdvertise string `name:"sql-advertise" placeholder:"ADDR" help:"Address in connection URIs, such as a load balancer's. Default: --sql-listen."`
+	HTTPListen   string `name:"http-listen" default:"127.0.0.1:5433" placeholder:"ADDR" help:"Address for the Neon endpoints, the admin API and metrics. Default: ${default}."`
+	AdminListen  string `placeholder:"ADDR" help:"Separate address for the admin API and metrics."`
+	nodeFlags
+	GeneratedPasswordIterations uint16 `placeholder:"N" help:"PBKDF2 iterations for generated passwords. Some drivers reject fewer than the default, 4096."`
+}
+
+func (c *queryCommand) Run(ctx context.Context) error {
+	logger := c.makeLogger()
+	security, err := c.loadSecurity(logger)
+	if err != nil {
+		return err
+	}
+	process.ConfigureRuntime(c.CPUs, c.getMemorySize())
+	return querynode.Run(ctx, querynode.Config{
+		SQLAddress:          c.SQLListen,
+		SQLAdvertiseAddress: c.SQLAdvertise,
+		HTTPAddress:         c.HTTPListen,
+		AdminAddress:        c.AdminListen,
+		FailureDomain:       c.FailureDomain,
+		// The rest is for caches, connections and garbage.
+		QueryMemoryLimit: c.getMemorySize() / 2,
+		Control:          c.makeControlConfig(logger),
+		Security:         security,
+		Tenants:          tenant.Options{GeneratedPasswordIterationCount: int(c.GeneratedPasswordIterations)},
+		Logger:           logger,
+	})
+}
+
+type initCommand struct {
+	joinFlags
+	outputFlags
+	Timeout time.Duration `default:"1m" help:"How long to wait for the storage nodes."`
+}
+
+func (c *initCommand) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("the nodes at %v did not answer within %v", c.Join, c.Timeout))
+	defer cancel()
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	identity, err := control.InitializeCluster(ctx, c.makeControlConfig(logger))
+	if err != nil {
+		return err
+	}
+	return c.printResult(
+		map[string]string{"cluster_id": identity.ClusterID, "admin_token": identity.AdminToken},
+		[][]any{{"cluster ID", identity.ClusterID}, {"admin token", identity.AdminToken}},
+	)
+}
