@@ -99,7 +99,7 @@ func (c *connection) call(ctx context.Context, method Method, parts [][]byte) ([
 	c.mutex.Unlock()
 
 	c.activity.recordUse()
-	if err := c.writer.writeFrame(header, parts, expectsMore); err != nil {
+	if err := c.writeFrame(header, parts, expectsMore); err != nil {
 		c.finishCall(header.callID, callResult{err: c.peer.wrapNotSent(err)})
 	}
 	select {
@@ -110,6 +110,21 @@ func (c *connection) call(ctx context.Context, method Method, parts [][]byte) ([
 		result := <-results
 		return result.payload, result.err
 	}
+}
+
+// writeFrame sends a frame without blocking. If expectsMore is set, other frames are likely to follow at once.
+func (c *connection) writeFrame(header frameHeader, parts [][]byte, expectsMore bool) error {
+	isFlusher, err := c.writer.queueFrame(header, parts)
+	// Handlers make replies and confirmations. Other frames come from goroutines that the cork would only delay.
+	isFromHandler := c.peer == nil || c.peer.target.Lane == LaneHeartbeat
+	switch {
+	case !isFlusher || (isFromHandler && c.endpoint.cork.delayFlush(c.writer)):
+	case expectsMore:
+		c.writer.flushLater()
+	default:
+		c.writer.flushOnce()
+	}
+	return err
 }
 
 // finishCall delivers a call's result, unless it already has one.
@@ -128,7 +143,7 @@ func (c *connection) writeReply(kind frameKind, callID uint64, parts [][]byte) {
 		return
 	}
 	expectsMore := c.unansweredCount.Add(-1) >= batchingThreshold
-	if err := c.writer.writeFrame(frameHeader{kind: kind, callID: callID}, parts, expectsMore); err != nil {
+	if err := c.writeFrame(frameHeader{kind: kind, callID: callID}, parts, expectsMore); err != nil {
 		c.close(err)
 	}
 }
@@ -144,7 +159,36 @@ func (c *connection) serve(stream net.Conn, socket *socket) {
 	c.socket = socket
 	c.mutex.Unlock()
 	c.writer.start(stream, socket, c.closed)
-	c.close(c.readFrames(bufio.NewReaderSize(activityReader{stream, &c.activity}, readBufferSize)))
+	source := &streamReader{connection: c, stream: stream}
+	defer source.leaveCork()
+	c.close(c.readFrames(bufio.NewReaderSize(source, readBufferSize)))
+}
+
+// streamReader holds the cork between two reads of an accepted connection. It records every read as activity, so that
+// a slow large frame counts as an answer.
+type streamReader struct {
+	connection *connection
+	stream     io.Reader
+	hasCork    bool
+}
+
+func (r *streamReader) Read(buffer []byte) (int, error) {
+	r.leaveCork()
+	size, err := r.stream.Read(buffer)
+	if c := r.connection; c.peer == nil {
+		c.endpoint.cork.enter()
+		r.hasCork = true
+	} else if !c.activity.hasReceived.Load() {
+		c.activity.hasReceived.Store(true)
+	}
+	return size, err
+}
+
+func (r *streamReader) leaveCork() {
+	if r.hasCork {
+		r.hasCork = false
+		r.connection.endpoint.cork.leave()
+	}
 }
 
 func (c *connection) readFrames(reader *bufio.Reader) error {
@@ -188,7 +232,7 @@ func (c *connection) dispatchFrame(header frameHeader, payload []byte) error {
 	case frameFailure:
 		c.finishCall(header.callID, callResult{err: &RemoteError{Message: string(payload)}})
 	case framePing:
-		return c.writer.writeFrame(frameHeader{kind: framePong}, nil, false)
+		return c.writeFrame(frameHeader{kind: framePong}, nil, false)
 	case framePong:
 	default:
 		return fmt.Errorf("unknown frame kind %d", header.kind)

@@ -40,6 +40,7 @@ type Endpoint struct {
 	// ctx is canceled by Close.
 	ctx            context.Context
 	cancel         context.CancelFunc
+	cork           cork
 	identity       atomic.Pointer[identity]
 	handlers       [256]atomic.Pointer[Handler]
 	streamHandlers [256]atomic.Pointer[StreamHandler]

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/rawio"
 )
 
 const (
@@ -102,10 +103,11 @@ func (e *Endpoint) dial(ctx context.Context, target Target, streamMethod Method)
 func (e *Endpoint) secureConnection(
 	connection *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, deadline time.Time,
 ) (net.Conn, *socket, error) {
-	socket, err := newSocket(connection)
+	raw, err := rawio.NewConn(connection)
 	if err != nil {
 		return nil, nil, err
 	}
+	socket := &socket{Conn: raw}
 	if err := socket.SetDeadline(deadline); err != nil {
 		return nil, nil, err
 	}

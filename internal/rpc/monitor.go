@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"errors"
-	"io"
 	"sync/atomic"
 	"time"
 )
@@ -29,20 +28,6 @@ func (a *activity) recordUse() {
 	}
 }
 
-// activityReader records received bytes, so that a slow large frame counts as an answer.
-type activityReader struct {
-	source   io.Reader
-	activity *activity
-}
-
-func (r activityReader) Read(buffer []byte) (int, error) {
-	size, err := r.source.Read(buffer)
-	if !r.activity.hasReceived.Load() {
-		r.activity.hasReceived.Store(true)
-	}
-	return size, err
-}
-
 func (e *Endpoint) runMonitor() {
 	interval := e.config.PingTimeout / ticksPerTimeout
 	ticker := time.NewTicker(interval)
@@ -53,6 +38,7 @@ func (e *Endpoint) runMonitor() {
 			return
 		case <-ticker.C:
 		}
+		e.cork.flushDelayed() // A handler may be stuck on the disk.
 		for _, connection := range e.listConnections() {
 			if connection.peer != nil {
 				connection.checkActivity(int(e.config.IdleTimeout / interval))
@@ -87,6 +73,6 @@ func (c *connection) checkActivity(maxIdleTickCount int) {
 	case a.idleTickCount == 0:
 		a.silentTickCount = 1
 		// If the queue is full, the peer is not reading, and the timeout applies all the same.
-		_ = c.writer.writeFrame(frameHeader{kind: framePing}, nil, true)
+		_ = c.writeFrame(frameHeader{kind: framePing}, nil, false)
 	}
 }

@@ -64,7 +64,7 @@ func (p *Peer) Send(method Method, parts ...[]byte) error {
 		}
 	}
 	connection.activity.recordUse()
-	if err := connection.writer.writeFrame(frameHeader{kind: frameMessage, method: method}, parts, false); err != nil {
+	if err := connection.writeFrame(frameHeader{kind: frameMessage, method: method}, parts, false); err != nil {
 		return p.wrapNotSent(err)
 	}
 	return nil

@@ -1,43 +1,19 @@
 package rpc
 
 import (
-	"errors"
-	"net"
 	"sync"
-	"syscall"
+
+	"github.com/baltra/baltradb/internal/rawio"
 )
 
 // socket is a TCP connection whose Write, after stopBlocking, never waits: what the kernel does not accept is kept for
 // drainOverflow. It lies below TLS, so that any goroutine may write on an encrypted connection too.
 type socket struct {
-	*net.TCPConn
-	raw syscall.RawConn
+	*rawio.Conn
 
 	mutex         sync.Mutex
 	isNonBlocking bool
 	overflow      []byte
-	// input and writeError are the argument and the result of writeInput, which is bound once to avoid allocations.
-	input      []byte
-	writeError error
-	writeInput func(descriptor uintptr) bool
-}
-
-func newSocket(connection *net.TCPConn) (*socket, error) {
-	raw, err := connection.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	s := &socket{TCPConn: connection, raw: raw}
-	s.writeInput = func(descriptor uintptr) bool {
-		writtenSize, err := syscall.Write(int(descriptor), s.input)
-		if err == nil {
-			s.input = s.input[writtenSize:]
-		} else if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {
-			s.writeError = err
-		}
-		return true
-	}
-	return s, nil
 }
 
 func (s *socket) stopBlocking() {
@@ -51,16 +27,17 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isNonBlocking {
-		return s.TCPConn.Write(data)
+		return s.Conn.Write(data)
 	}
-	s.input = data
+	writtenSize := 0
 	if len(s.overflow) == 0 {
-		if err := s.raw.Write(s.writeInput); err != nil {
+		var err error
+		if writtenSize, err = s.TryWrite(data); err != nil {
 			return 0, err
 		}
 	}
-	s.overflow, s.input = append(s.overflow, s.input...), nil
-	return len(data), s.writeError
+	s.overflow = append(s.overflow, data[writtenSize:]...)
+	return len(data), nil
 }
 
 func (s *socket) hasOverflow() bool {
@@ -76,7 +53,7 @@ func (s *socket) drainOverflow() error {
 	for len(s.overflow) > 0 {
 		pending := s.overflow
 		s.mutex.Unlock()
-		_, err := s.TCPConn.Write(pending)
+		_, err := s.Conn.Write(pending)
 		s.mutex.Lock()
 		if err != nil {
 			return err

@@ -43,16 +43,16 @@ func newWriter(onError func(error)) *writer {
 func (w *writer) start(output net.Conn, socket *socket, closed <-chan struct{}) {
 	socket.stopBlocking()
 	w.output, w.socket = output, socket
-	w.wakeUp <- struct{}{}
+	w.flushLater()
 	go w.runFlusher(closed)
 }
 
-// writeFrame queues a frame without blocking. If expectsMore is set, other frames are likely to follow at once, and
-// the write is left to runFlusher so that they share it. One-way messages keep their order.
-func (w *writer) writeFrame(header frameHeader, parts [][]byte, expectsMore bool) error {
+// queueFrame queues a frame without blocking. If it returns true, the caller has become the flusher, and must call
+// flushOnce or flushLater. One-way messages keep their order.
+func (w *writer) queueFrame(header frameHeader, parts [][]byte) (isFlusher bool, err error) {
 	header.size = sumSizes(parts)
 	if err := checkPayloadSize(header.size); err != nil {
-		return err
+		return false, err
 	}
 	var largeFrame []byte
 	if header.size > fragmentSize && header.kind != frameMessage {
@@ -61,7 +61,7 @@ func (w *writer) writeFrame(header frameHeader, parts [][]byte, expectsMore bool
 	w.mutex.Lock()
 	if len(w.queued)+w.largeSize >= maxQueuedSize {
 		w.mutex.Unlock()
-		return errQueueFull
+		return false, errQueueFull
 	}
 	if largeFrame != nil {
 		w.largeFrames, w.largeSize = append(w.largeFrames, largeFrame), w.largeSize+len(largeFrame)
@@ -71,11 +71,18 @@ func (w *writer) writeFrame(header frameHeader, parts [][]byte, expectsMore bool
 	hadFlusher := w.hasFlusher
 	w.hasFlusher = true
 	w.mutex.Unlock()
-	if !hadFlusher && (expectsMore || header.size > fragmentSize || w.flushBatch()) {
-		w.wakeUp <- struct{}{}
-	}
-	return nil
+	return !hadFlusher, nil
 }
+
+// flushOnce makes one non-blocking write, and leaves the rest to runFlusher.
+func (w *writer) flushOnce() {
+	if w.flushBatch() {
+		w.flushLater()
+	}
+}
+
+// flushLater leaves the write to runFlusher, so that the frames that follow at once share it.
+func (w *writer) flushLater() { w.wakeUp <- struct{}{} }
 
 // flushBatch writes the queued frames and one fragment. It reports whether the caller is still the flusher.
 func (w *writer) flushBatch() bool {

@@ -1,0 +1,109 @@
+// Package rawio reads and writes TCP sockets without telling Go's scheduler about the system calls.
+//
+// The sockets are non-blocking, so the calls are short. An ordinary call wakes the runtime's monitor thread whenever
+// the process was idle, and that thread then polls every 20 µs; at low concurrency, this costs more than the request.
+// See journal/transport.md.
+package rawio
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+)
+
+// Conn is a TCP connection with cheaper reads and writes. One goroutine at a time may read, and one may write.
+type Conn struct {
+	net.Conn
+	raw         syscall.RawConn
+	read, write operation
+}
+
+// operation holds the argument and results of run, which is bound once so that a call allocates nothing.
+type operation struct {
+	number      uintptr
+	buffer      []byte
+	size        int
+	errorNumber syscall.Errno
+	mayWait     bool
+	run         func(descriptor uintptr) (isDone bool)
+}
+
+// NewConn wraps connection, which must not be read or written directly afterwards.
+func NewConn(connection *net.TCPConn) (*Conn, error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{Conn: connection, raw: raw, read: operation{number: syscall.SYS_READ}, write: operation{number: syscall.SYS_WRITE}}
+	c.read.run, c.write.run = c.read.callSystem, c.write.callSystem
+	return c, nil
+}
+
+func (o *operation) callSystem(descriptor uintptr) bool {
+	for {
+		size, _, errorNumber := syscall.RawSyscall(o.number, descriptor, uintptr(unsafe.Pointer(&o.buffer[0])), uintptr(len(o.buffer)))
+		switch errorNumber {
+		case 0:
+			o.size = int(size)
+		case syscall.EINTR:
+			continue
+		case syscall.EAGAIN:
+			return !o.mayWait
+		default:
+			o.errorNumber = errorNumber
+		}
+		return true
+	}
+}
+
+func (o *operation) prepare(buffer []byte, mayWait bool) {
+	o.buffer, o.mayWait, o.size, o.errorNumber = buffer, mayWait, 0, 0
+}
+
+func (o *operation) finish(name string, err error) (int, error) {
+	if o.buffer = nil; err == nil && o.errorNumber != 0 {
+		err = &net.OpError{Op: name, Net: "tcp", Err: os.NewSyscallError(name, o.errorNumber)}
+	}
+	return o.size, err
+}
+
+// Read implements net.Conn.
+func (c *Conn) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	c.read.prepare(buffer, true)
+	size, err := c.read.finish("read", c.raw.Read(c.read.run))
+	if size == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return size, err
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(data []byte) (writtenSize int, err error) {
+	for writtenSize < len(data) && err == nil {
+		var size int
+		size, err = c.writeOnce(data[writtenSize:], true)
+		writtenSize += size
+	}
+	return writtenSize, err
+}
+
+// TryWrite writes as much of data as the kernel accepts without waiting.
+func (c *Conn) TryWrite(data []byte) (int, error) {
+	if len(data) == 0 {
+		return 0, nil
+	}
+	return c.writeOnce(data, false)
+}
+
+// maxWriteSize bounds one system call, during which the garbage collector cannot stop the thread.
+const maxWriteSize = 256 << 10
+
+func (c *Conn) writeOnce(data []byte, mayWait bool) (int, error) {
+	c.write.prepare(data[:min(len(data), maxWriteSize)], mayWait)
+	return c.write.finish("write", c.raw.Write(c.write.run))
+}
