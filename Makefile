@@ -5,13 +5,13 @@ ARCHIVE = baltradb-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 # Writes bin/baltradb.
 build:
-	go build -trimpath -o bin/baltradb ./cmd/baltradb
+	go build -trimpath -ldflags "-X main.version=$(VERSION)" -o bin/baltradb ./cmd/baltradb
 
 # Starts a local cluster and prints a psql command line. Example: make dev ARGS="--base-port 6000"
 dev: build
 	bin/baltradb dev $(ARGS)
 
-# Needs only Go and a C compiler.
+# Needs only Go and a C compiler. The end-to-end tests start clusters on loopback.
 test:
 	go test -timeout 30m ./...
 

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"os"
 	"os/signal"
-	"runtime/debug"
+	"runtime"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -15,6 +15,9 @@ import (
 const description = `A multi-tenant, PostgreSQL-compatible distributed database.
 
 Start a local cluster with "baltradb dev". Every flag can also be set as BALTRADB_<FLAG> in the environment.`
+
+// version is set by the Makefile.
+var version = "unknown"
 
 type commandLine struct {
 	Dev     devCommand     `cmd:"" group:"Run a cluster" help:"Start a cluster on loopback, one process per node."`
@@ -49,7 +52,7 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Vars{"version": getVersion(), "host_name": hostName, "data_directory": "baltradb-data"},
+		kong.Vars{"version": "baltradb " + version + " " + runtime.Version(), "host_name": hostName, "data_directory": "baltradb-data"},
 		placementDefaults,
 	)
 	err := command.Run()
@@ -57,11 +60,4 @@ func main() {
 		command.Fatalf("interrupted")
 	}
 	command.FatalIfErrorf(err)
-}
-
-func getVersion() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		return "baltradb " + build.Main.Version + " " + build.GoVersion
-	}
-	return "baltradb (unknown version)"
 }

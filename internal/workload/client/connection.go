@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
 	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -28,8 +30,9 @@ type Connection struct {
 }
 
 // connect opens a connection whose deadline is that of ctx.
-func connect(ctx context.Context, config *pgconn.Config) (*Connection, error) {
-	wire, err := pgconn.ConnectConfig(ctx, config)
+func connect(ctx context.Context, config pgconn.Config) (*Connection, error) {
+	config.DialFunc = dial
+	wire, err := pgconn.ConnectConfig(ctx, &config)
 	if err != nil {
 		return nil, err
 	}
@@ -37,6 +40,14 @@ func connect(ctx context.Context, config *pgconn.Config) (*Connection, error) {
 	deadline, _ := ctx.Deadline()
 	connection.SetDeadline(deadline)
 	return connection, nil
+}
+
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	socket, err := (&net.Dialer{}).DialContext(ctx, network, address)
+	if tcpSocket, ok := socket.(*net.TCPConn); ok {
+		return rawio.NewConn(tcpSocket)
+	}
+	return socket, err
 }
 
 // SetDeadline sets the time after which calls fail and close the connection. The zero time means never.

@@ -106,7 +106,7 @@ func (c *Cluster) Connect(ctx context.Context, name string) (*Connection, error)
 func (c *Cluster) ConnectToNode(ctx context.Context, nodeIndex int, name string) (*Connection, error) {
 	config := *c.configs[nodeIndex]
 	config.Database, config.User, config.Password = name, name, c.Admin.DerivePassword(name)
-	return connect(ctx, &config)
+	return connect(ctx, config)
 }
 
 // PostgreSQL is a PostgreSQL server as a Target. One role owns all databases.
@@ -139,7 +139,7 @@ func (p *PostgreSQL) DeleteDatabase(ctx context.Context, name string) error {
 func (p *PostgreSQL) Connect(ctx context.Context, name string) (*Connection, error) {
 	config := *p.config
 	config.Database = name
-	return connect(ctx, &config)
+	return connect(ctx, config)
 }
 
 // RunScript runs statements in one implicit transaction, on a connection of their own.

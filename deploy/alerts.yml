@@ -1,0 +1,45 @@
+# Prometheus alert rules. They expect all nodes in the scrape job "baltradb".
+groups:
+  - name: baltradb
+    rules:
+      - alert: NodeDown
+        expr: up{job="baltradb"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: RangesUnavailable
+        expr: sum(increase(baltradb_sql_errors_total{sqlstate=~"57P03|40003"}[2m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Queries fail because ranges have no majority. See `baltradb status` and `baltradb node list`.
+      - alert: RangesUnderReplicated
+        expr: sum(baltradb_storage_under_replicated_ranges) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ranges lack a replica, and repair has not restored it."
+      - alert: NodeOverloaded
+        expr: rate(baltradb_sql_errors_total{sqlstate="53000"}[5m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests through {{ $labels.instance }} are being shed. See `baltradb top`, or add nodes."
+      - alert: StatementsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(baltradb_sql_statement_duration_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 statement latency is {{ $value | humanizeDuration }}."
+      - alert: CompactionsBehind
+        expr: baltradb_storage_engine_l0_sublevels > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not keep up with its writes."
+      - alert: InternalErrors
+        expr: sum(increase(baltradb_sql_errors_total{sqlstate="XX"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Statements fail with internal errors. See the query nodes' logs.
