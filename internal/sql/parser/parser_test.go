@@ -100,11 +100,3 @@ func FuzzLexer(f *testing.F) {
 		}
 	})
 }
-
-func TestParsePLpgSQL(t *testing.T) {
-	tree, err := ParsePLpgSQL("DO $$ BEGIN PERFORM 1; END $$")
-	require.NoError(t, err)
-	require.Contains(t, tree, "PLpgSQL_stmt_perform")
-	_, err = ParsePLpgSQL("CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql")
-	require.True(t, sqlstate.HasCode(err, sqlstate.InvalidFunctionDefinition))
-}

@@ -20,7 +20,14 @@ func TestSQL(t *testing.T) {
 	}
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		t.Parallel()
-		RunFile(t, path, createPostgresDatabase(t))
+		if *postgresURL != "" {
+			RunFile(t, path, createPostgresDatabase(t))
+			return
+		}
+		require.Equal(t, "false", flag.Lookup("rewrite").Value.String(), "expected output comes only from -postgres")
+		config, err := pgconn.ParseConfig(StartNode(t).CreateDatabase("sqltest"))
+		require.NoError(t, err)
+		RunFile(t, path, config)
 	})
 }
 

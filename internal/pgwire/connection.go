@@ -1,0 +1,156 @@
+package pgwire
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/baltradb/internal/rawio"
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// lingerTimeout is how long a failed connection discards input, so that closing it does not reset it before the
+// client has read the error.
+const lingerTimeout = time.Second
+
+var (
+	errShutdown        = newFatalError(sqlstate.AdminShutdown, "terminating connection due to administrator command")
+	errIdleTransaction = newFatalError(sqlstate.IdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout")
+	errIdleSession     = newFatalError(sqlstate.IdleSessionTimeout, "terminating connection due to idle-session timeout")
+)
+
+func newFatalError(code sqlstate.Code, format string, args ...any) *sqlstate.Error {
+	err := sqlstate.Errorf(code, format, args...)
+	err.Severity = sql.SeverityFatal
+	return err
+}
+
+// connection is the state of one client. It is the sql.Client of its session.
+type connection struct {
+	server *Server
+	socket net.Conn
+	// transport is socket, or TLS over it.
+	transport net.Conn
+	isTunnel  bool
+	input     inputBuffer
+	// session is nil until the client has authenticated. publishedSession is the same, for other goroutines.
+	session          *sql.Session
+	publishedSession atomic.Pointer[sql.Session]
+	// isIdle is set while the connection waits for a message outside a transaction.
+	isIdle atomic.Bool
+
+	hasReadDeadline, hasWriteDeadline bool
+	// isSkipping is set from an error in the extended protocol until Sync.
+	isSkipping bool
+	// isCopyingOut is set from CopyOutResponse until CopyDone or an error.
+	isCopyingOut bool
+}
+
+func (c *connection) serve() {
+	err := c.runSafely()
+	var output []byte
+	if c.session != nil {
+		output = c.session.Output
+		c.input.release()
+		c.session.Close()
+	}
+	if sqlError, ok := errors.AsType[*sqlstate.Error](err); ok {
+		c.reportFatalError(output, sqlError)
+	}
+	_ = c.transport.Close()
+}
+
+// runSafely returns why the connection ended. Only a *sqlstate.Error is reported to the client.
+func (c *connection) runSafely() (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.server.options.Logger.Error("connection panicked", "cause", cause, "stack", string(debug.Stack()))
+			err = sqlstate.Errorf(sqlstate.InternalError, "internal error: %v", cause)
+		}
+	}()
+	for err = c.startSession(); err == nil; {
+		var next message
+		if next, err = c.readStatementMessage(); err == nil {
+			err = c.handleMessage(next)
+		}
+	}
+	return err
+}
+
+func (c *connection) reportFatalError(output []byte, cause *sqlstate.Error) {
+	fatal := *cause
+	fatal.Severity = sql.SeverityFatal
+	_ = c.transport.SetDeadline(time.Now().Add(lingerTimeout))
+	if _, err := c.transport.Write(appendError(output, 'E', &fatal)); err != nil {
+		return
+	}
+	socket := c.socket
+	if wrapped, isWrapped := socket.(*rawio.Conn); isWrapped {
+		socket = wrapped.Conn
+	}
+	if tcp, isTCP := socket.(*net.TCPConn); isTCP && tcp.CloseWrite() == nil {
+		_, _ = io.Copy(io.Discard, c.socket)
+	}
+}
+
+// readStatementMessage returns the next message between statements. The session is suspended while it waits.
+func (c *connection) readStatementMessage() (message, error) {
+	if next, ok := c.input.takeMessage(); ok {
+		return next, nil
+	}
+	c.session.Suspend()
+	c.isIdle.Store(!c.session.IsInTransaction() && c.input.isEmpty())
+	next, err := c.waitForMessage()
+	c.isIdle.Store(false)
+	c.session.Resume()
+	return next, err
+}
+
+// readCopyMessage returns the next message in the middle of a statement.
+func (c *connection) readCopyMessage() (next message, err error) {
+	next, ok := c.input.takeMessage()
+	if !ok {
+		err = c.session.Wait(func(context.Context) error { next, err = c.waitForMessage(); return err })
+	}
+	return next, err
+}
+
+func (c *connection) waitForMessage() (message, error) {
+	if timeout := c.session.GetIdleTimeout(); timeout > 0 || c.hasReadDeadline {
+		c.hasReadDeadline = timeout > 0
+		_ = c.transport.SetReadDeadline(makeDeadline(timeout))
+	}
+	next, err := c.input.readMessage(c.transport)
+	switch {
+	case !errors.Is(err, os.ErrDeadlineExceeded):
+		return next, err
+	case c.server.isDraining.Load():
+		return next, errShutdown
+	case c.session.IsInTransaction():
+		return next, errIdleTransaction
+	}
+	return next, errIdleSession
+}
+
+func makeDeadline(timeout time.Duration) time.Time {
+	if timeout == 0 {
+		return time.Time{}
+	}
+	return time.Now().Add(timeout)
+}
+
+// Send implements sql.Client. A client that does not read cannot keep a transaction open past the idle timeout.
+func (c *connection) Send(output []byte) error {
+	if timeout := c.session.GetIdleTimeout(); timeout > 0 || c.hasWriteDeadline {
+		c.hasWriteDeadline = timeout > 0
+		_ = c.transport.SetWriteDeadline(makeDeadline(timeout))
+	}
+	_, err := c.transport.Write(output)
+	return err
+}

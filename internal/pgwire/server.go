@@ -1,0 +1,141 @@
+// Package pgwire serves PostgreSQL's wire protocol 3.0: TLS, SCRAM-SHA-256, the simple and extended query protocols,
+// COPY and cancellation.
+//
+// Each connection has one goroutine. It takes whole pipelines from one read, decodes messages in place, and answers
+// with one write per Sync.
+package pgwire
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/baltradb/internal/rawio"
+	"github.com/baltra/baltradb/internal/sql"
+)
+
+const (
+	// acceptRetryDelay follows a failed accept, which normally means that file descriptors are exhausted.
+	acceptRetryDelay  = 50 * time.Millisecond
+	drainPollInterval = 10 * time.Millisecond
+)
+
+// Options configures a Server. Engine is required.
+type Options struct {
+	Engine *sql.Engine
+	// TLSConfig, if set, is offered to every client.
+	TLSConfig *tls.Config
+	// AllowPlaintext accepts connections without TLS from addresses other than loopback.
+	AllowPlaintext bool
+	// ForwardCancel, if set, passes a cancel request that matches no local session to the other query nodes.
+	ForwardCancel func(ctx context.Context, key sql.CancelKey)
+	Logger        *slog.Logger
+}
+
+// Server serves client connections. It is safe for concurrent use.
+type Server struct {
+	options    Options
+	isDraining atomic.Bool
+
+	mutex       sync.Mutex
+	listeners   []net.Listener
+	connections map[*connection]struct{}
+}
+
+// NewServer returns a server without listeners.
+func NewServer(options Options) *Server {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	return &Server{options: options, connections: map[*connection]struct{}{}}
+}
+
+// Serve accepts connections until Shutdown, and then returns nil. It closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	s.mutex.Lock()
+	s.listeners = append(s.listeners, listener)
+	s.mutex.Unlock()
+	for !s.isDraining.Load() {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			go s.serveConnection(&connection{socket: wrapSocket(socket)})
+		case s.isDraining.Load():
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.options.Logger.Warn("cannot accept a SQL connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+	return nil
+}
+
+func wrapSocket(socket net.Conn) net.Conn {
+	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
+		if wrapped, err := rawio.NewConn(tcp); err == nil {
+			return wrapped
+		}
+	}
+	return socket
+}
+
+// ServeTunnel serves one connection whose transport the caller has secured, and returns after closing it. The client
+// sends its password in cleartext, as Neon's driver does over a WebSocket.
+func (s *Server) ServeTunnel(socket net.Conn) {
+	s.serveConnection(&connection{socket: socket, isTunnel: true})
+}
+
+func (s *Server) serveConnection(c *connection) {
+	c.server, c.transport = s, c.socket
+	s.mutex.Lock()
+	s.connections[c] = struct{}{}
+	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		delete(s.connections, c)
+		s.mutex.Unlock()
+	}()
+	c.serve()
+}
+
+// Shutdown stops accepting connections, and closes each one when it is outside a transaction. When ctx is done, it
+// interrupts the remaining ones and returns ctx's error.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.isDraining.Store(true)
+	s.mutex.Lock()
+	for _, listener := range s.listeners {
+		_ = listener.Close()
+	}
+	s.mutex.Unlock()
+	var err error
+	for {
+		if s.interruptConnections(err != nil) == 0 {
+			return err
+		}
+		time.Sleep(drainPollInterval)
+		err = ctx.Err()
+	}
+}
+
+// interruptConnections ends the idle connections, or all of them, and returns the number that are still open.
+func (s *Server) interruptConnections(isForced bool) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.connections {
+		if isForced {
+			if session := c.publishedSession.Load(); session != nil {
+				session.Interrupt(errShutdown)
+			}
+			_ = c.socket.SetDeadline(time.Now())
+		} else if c.isIdle.Load() {
+			_ = c.socket.SetReadDeadline(time.Now())
+		}
+	}
+	return len(s.connections)
+}

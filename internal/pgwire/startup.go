@@ -1,0 +1,233 @@
+package pgwire
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+const (
+	// startupTimeout bounds the time from a connection's acceptance to its authentication.
+	startupTimeout = 30 * time.Second
+	scramMechanism = "SCRAM-SHA-256"
+
+	// The codes that a startup packet can have in place of a protocol version.
+	cancelRequestCode = 1234<<16 | 5678
+	tlsRequestCode    = 1234<<16 | 5679
+	gssRequestCode    = 1234<<16 | 5680
+)
+
+// startupParameters is the content of a startup message.
+type startupParameters struct {
+	userName, databaseName string
+	settings               [][2]string
+	// unknownExtensions lists the requested protocol options.
+	unknownExtensions []string
+}
+
+// startSession negotiates TLS, authenticates the client, and leaves its session resumed.
+func (c *connection) startSession() error {
+	ctx, cancel := context.WithTimeout(context.Background(), startupTimeout)
+	defer cancel()
+	c.hasReadDeadline, c.hasWriteDeadline = true, true
+	_ = c.socket.SetDeadline(makeDeadline(startupTimeout))
+	version, fields, err := c.negotiate(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.checkTransport(); err != nil {
+		return err
+	}
+	parameters, err := decodeStartup(version, fields)
+	if err != nil {
+		return err
+	}
+	if version != pgproto3.ProtocolVersion30 || len(parameters.unknownExtensions) > 0 {
+		negotiation := &pgproto3.NegotiateProtocolVersion{
+			NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: parameters.unknownExtensions,
+		}
+		if err := c.sendStartupMessage(negotiation); err != nil {
+			return err
+		}
+	}
+	login, err := c.server.options.Engine.StartLogin(ctx, parameters.userName, parameters.databaseName)
+	if err != nil {
+		return sqlstate.Convert(err)
+	}
+	output, err := c.authenticate(ctx, login)
+	if err != nil {
+		return err
+	}
+	return c.openSession(login, parameters.settings, output)
+}
+
+// negotiate answers the requests that can precede the startup message, and returns that message.
+func (c *connection) negotiate(ctx context.Context) (version uint32, fields fieldReader, err error) {
+	const maxPacketCount = 3 // A request for GSSAPI, a request for TLS, and the startup message.
+	for range maxPacketCount {
+		c.isIdle.Store(true)
+		frame, err := c.input.readFrame(c.transport, 0)
+		c.isIdle.Store(false)
+		if err != nil {
+			return 0, fields, err
+		}
+		fields = fieldReader{remaining: frame[lengthSize:]}
+		switch version = fields.readUnsigned(4); version {
+		case cancelRequestCode:
+			c.cancelStatement(ctx, sql.CancelKey{ProcessID: fields.readUnsigned(4), Secret: fields.readUnsigned(4)})
+			return 0, fields, io.EOF
+		case tlsRequestCode, gssRequestCode:
+			if err := c.answerEncryptionRequest(version == tlsRequestCode); err != nil {
+				return 0, fields, err
+			}
+		default:
+			return version, fields, nil
+		}
+	}
+	return 0, fields, newFatalError(sqlstate.ProtocolViolation, "repeated encryption request")
+}
+
+func (c *connection) cancelStatement(ctx context.Context, key sql.CancelKey) {
+	if options := &c.server.options; !options.Engine.Cancel(key) && options.ForwardCancel != nil {
+		options.ForwardCancel(ctx, key)
+	}
+}
+
+func (c *connection) answerEncryptionRequest(isTLS bool) error {
+	config := c.server.options.TLSConfig
+	if !isTLS || config == nil || c.isTunnel || c.transport != c.socket {
+		_, err := c.transport.Write([]byte{'N'})
+		return err
+	}
+	if !c.input.isEmpty() {
+		return newFatalError(sqlstate.ProtocolViolation, "received unencrypted data after SSL request")
+	}
+	_, err := c.socket.Write([]byte{'S'})
+	c.transport = tls.Server(c.socket, config)
+	return err
+}
+
+func (c *connection) checkTransport() error {
+	if c.server.isDraining.Load() {
+		return newFatalError(sqlstate.CannotConnectNow, "the database system is shutting down")
+	}
+	address, _ := c.socket.RemoteAddr().(*net.TCPAddr)
+	if c.transport != c.socket || c.isTunnel || c.server.options.AllowPlaintext || address != nil && address.IP.IsLoopback() {
+		return nil
+	}
+	return newFatalError(sqlstate.InvalidAuthorizationSpecification, "connections from other hosts require TLS").
+		WithHint("Connect with sslmode=require or sslmode=verify-full.")
+}
+
+func decodeStartup(version uint32, fields fieldReader) (parameters startupParameters, err error) {
+	if version>>16 != pgproto3.ProtocolVersion30>>16 {
+		return parameters, newFatalError(sqlstate.FeatureNotSupported,
+			"unsupported frontend protocol %d.%d: server supports 3.0 to 3.0", version>>16, uint16(version))
+	}
+	for name := fields.readString(); name != ""; name = fields.readString() {
+		name, value := strings.Clone(name), strings.ToValidUTF8(strings.Clone(fields.readString()), "?")
+		switch {
+		case name == "user":
+			parameters.userName = value
+		case name == "database":
+			parameters.databaseName = value
+		case name == "options":
+			parameters.settings = append(ParseOptions(value), parameters.settings...)
+		case strings.HasPrefix(name, "_pq_."):
+			parameters.unknownExtensions = append(parameters.unknownExtensions, name)
+		default:
+			parameters.settings = append(parameters.settings, [2]string{name, value})
+		}
+	}
+	parameters.databaseName = cmp.Or(parameters.databaseName, parameters.userName)
+	return parameters, fields.finish()
+}
+
+// ParseOptions returns the settings in the options parameter of a connection: "-c name=value --name=value", where a
+// backslash escapes a space. It ignores other words, such as the routing hints of hosting services.
+func ParseOptions(options string) (settings [][2]string) {
+	words := strings.Fields(strings.NewReplacer(`\\`, `\`, `\ `, "\x00").Replace(options))
+	for index, word := range words {
+		isOption := strings.HasPrefix(word, "-c") || strings.HasPrefix(word, "--")
+		if isOption {
+			word = word[2:]
+		}
+		if name, value, ok := strings.Cut(word, "="); ok && (isOption || index > 0 && words[index-1] == "-c") {
+			settings = append(settings, [2]string{strings.ReplaceAll(name, "-", "_"), strings.ReplaceAll(value, "\x00", " ")})
+		}
+	}
+	return settings
+}
+
+func (c *connection) sendStartupMessage(outgoing pgproto3.BackendMessage) error {
+	_, err := c.transport.Write(appendMessage(nil, outgoing))
+	return err
+}
+
+// exchange sends an authentication request and returns the response.
+func (c *connection) exchange(request pgproto3.BackendMessage) (fieldReader, error) {
+	if err := c.sendStartupMessage(request); err != nil {
+		return fieldReader{}, err
+	}
+	response, err := c.input.readMessage(c.transport)
+	if err == nil && response.kind != 'p' {
+		err = newFatalError(sqlstate.ProtocolViolation, "expected a password response, got message type %d", response.kind)
+	}
+	return fieldReader{remaining: response.body}, err
+}
+
+// authenticate returns the messages that must precede AuthenticationOk.
+func (c *connection) authenticate(ctx context.Context, login *sql.Login) ([]byte, error) {
+	if c.isTunnel {
+		fields, err := c.exchange(&pgproto3.AuthenticationCleartextPassword{})
+		if err != nil {
+			return nil, err
+		}
+		return nil, login.CheckPassword(ctx, strings.Clone(fields.readString()))
+	}
+	conversation, err := login.StartConversation(nil)
+	if err != nil {
+		return nil, sqlstate.Convert(err)
+	}
+	fields, err := c.exchange(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
+	if err != nil {
+		return nil, err
+	}
+	if fields.readString() != scramMechanism {
+		return nil, newFatalError(sqlstate.ProtocolViolation, "client selected an invalid SASL authentication mechanism")
+	}
+	serverFirst, err := conversation.RespondToFirst(fields.readBytes(int(fields.readUnsigned(lengthSize))))
+	if err != nil {
+		return nil, err
+	}
+	if fields, err = c.exchange(&pgproto3.AuthenticationSASLContinue{Data: serverFirst}); err != nil {
+		return nil, err
+	}
+	serverFinal, err := conversation.RespondToFinal(fields.remaining)
+	return appendMessage(nil, &pgproto3.AuthenticationSASLFinal{Data: serverFinal}), err
+}
+
+func (c *connection) openSession(login *sql.Login, settings [][2]string, output []byte) error {
+	output = appendMessage(output, &pgproto3.AuthenticationOk{})
+	session, err := login.OpenSession(sql.SessionOptions{Client: c, Parameters: settings})
+	if err != nil {
+		_, _ = c.transport.Write(output)
+		return sqlstate.Convert(err)
+	}
+	c.session, c.input.account = session, session.GetMemoryAccount()
+	c.publishedSession.Store(session)
+	session.Resume()
+	key := session.GetCancelKey()
+	output, start := beginMessage(append(session.Output, output...), 'K')
+	session.Output = endMessage(appendInt32(appendInt32(output, int32(key.ProcessID)), int32(key.Secret)), start)
+	return c.sendReady()
+}

@@ -1,0 +1,139 @@
+package sql
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"encoding/binary"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+var (
+	errCanceled         = sqlstate.Errorf(sqlstate.QueryCanceled, "canceling statement due to user request")
+	errStatementTimeout = sqlstate.Errorf(sqlstate.QueryCanceled, "canceling statement due to statement timeout")
+	errLockTimeout      = sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to lock timeout")
+)
+
+// CancelKey authorizes the cancellation of a session's statements.
+type CancelKey struct {
+	ProcessID, Secret uint32
+}
+
+// cancellation holds the context of a session's statements. One context serves until it is canceled, so a statement
+// normally creates none.
+type cancellation struct {
+	// key is zero until it is requested, and then constant.
+	key   CancelKey
+	timer *time.Timer
+
+	// mutex guards cancel and fatalCause against Interrupt.
+	mutex  sync.Mutex
+	cancel context.CancelCauseFunc
+	// fatalCause cancels every later context too.
+	fatalCause error
+}
+
+// sessionRegistry finds sessions by process ID.
+type sessionRegistry struct {
+	mutex    sync.Mutex
+	sessions map[uint32]*Session
+}
+
+// GetCancelKey returns the key that Engine.Cancel accepts for the session.
+func (s *Session) GetCancelKey() CancelKey {
+	if s.cancellation.key.ProcessID == 0 {
+		s.engine.sessions.add(s)
+	}
+	return s.cancellation.key
+}
+
+func (r *sessionRegistry) add(s *Session) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.sessions == nil {
+		r.sessions = map[uint32]*Session{}
+	}
+	for key := &s.cancellation.key; key.ProcessID == 0 || r.sessions[key.ProcessID] != nil; {
+		var random [8]byte
+		_, _ = rand.Read(random[:]) // It never fails.
+		key.ProcessID = binary.BigEndian.Uint32(random[:]) & math.MaxInt32
+		key.Secret = binary.BigEndian.Uint32(random[4:])
+	}
+	r.sessions[s.cancellation.key.ProcessID] = s
+}
+
+func (r *sessionRegistry) remove(s *Session) {
+	if processID := s.cancellation.key.ProcessID; processID != 0 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.sessions, processID)
+	}
+}
+
+// Cancel cancels the running statement of this node's session with the given key, and reports whether there is such
+// a session.
+func (e *Engine) Cancel(key CancelKey) bool {
+	e.sessions.mutex.Lock()
+	s := e.sessions.sessions[key.ProcessID]
+	e.sessions.mutex.Unlock()
+	if s == nil || subtle.ConstantTimeEq(int32(s.cancellation.key.Secret), int32(key.Secret)) == 0 {
+		return false
+	}
+	s.Interrupt(errCanceled)
+	return true
+}
+
+// Interrupt makes the running statement, if any, fail with cause. If its severity is FATAL, so does every later one.
+func (s *Session) Interrupt(cause *sqlstate.Error) {
+	c := &s.cancellation
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cause.Severity == SeverityFatal {
+		c.fatalCause = cause
+	}
+	c.cancel(cause)
+}
+
+// startContext starts the meter, with a new context if the last one was canceled.
+func (s *Session) startContext() {
+	if ctx := s.environment.StatementContext; ctx == nil || ctx.Err() != nil {
+		c := &s.cancellation
+		c.mutex.Lock()
+		s.environment.StatementContext, c.cancel = context.WithCancelCause(context.Background())
+		if c.fatalCause != nil {
+			c.cancel(c.fatalCause)
+		}
+		c.mutex.Unlock()
+	}
+	s.meter.Start(s.environment.StatementContext)
+}
+
+// startStatementTimer enforces statement_timeout until stopStatementTimer.
+func (s *Session) startStatementTimer() {
+	if timeout := s.state.settings.StatementTimeout; timeout > 0 {
+		cancel := s.cancellation.cancel
+		s.cancellation.timer = time.AfterFunc(timeout, func() { cancel(errStatementTimeout) })
+	}
+}
+
+func (s *Session) stopStatementTimer() {
+	c := &s.cancellation
+	if c.timer != nil && !c.timer.Stop() {
+		// The timer's function may not have run yet, and must not affect the next statement.
+		c.cancel(errStatementTimeout)
+		s.startContext()
+	}
+	c.timer = nil
+}
+
+// limitLockWait applies lock_timeout to ctx.
+func (s *Session) limitLockWait(ctx context.Context) (context.Context, context.CancelFunc) {
+	if timeout := s.state.settings.LockTimeout; timeout > 0 {
+		return context.WithTimeoutCause(ctx, timeout, errLockTimeout)
+	}
+	return ctx, func() {}
+}

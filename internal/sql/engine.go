@@ -1,0 +1,120 @@
+// Package sql runs clients' sessions on a query node: transactions and their server-side retry, prepared statements,
+// cursors and run-time parameters. It knows no wire format; a Client encodes the results.
+//
+// An Engine holds what sessions share: the caches of parsed queries, catalogs and plans, the CPU scheduler, and the
+// state of each tenant that is in use.
+package sql
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/tenant"
+)
+
+const (
+	defaultMemoryLimit        = 2 << 30
+	defaultMaxConnectionCount = 1000
+	// tenantMemoryDivisor is the node's query memory divided by one tenant's.
+	tenantMemoryDivisor = 4
+
+	queryCacheSize   = 64 << 20
+	planCacheSize    = 256 << 20
+	catalogCacheSize = 256 << 20
+)
+
+// Options configures an Engine. Cluster and Authenticator are required.
+type Options struct {
+	Cluster       kv.Cluster
+	Authenticator *tenant.Authenticator
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+	// MemoryLimit is the query memory of all tenants together, in bytes. One tenant can use a quarter of it.
+	MemoryLimit int64
+	// MaxConnectionCount is the number of sessions that one database can have on this node.
+	MaxConnectionCount int
+}
+
+// Engine creates sessions. It is safe for concurrent use.
+type Engine struct {
+	options   Options
+	scheduler *admission.Scheduler
+	metrics   *metrics
+	tenants   *tenantRegistry
+	sessions  sessionRegistry
+
+	queries  *sharedCache[*query]
+	plans    *sharedCache[*cachedPlan]
+	catalogs *sharedCache[*catalog.Catalog]
+}
+
+// NewEngine returns an engine for the databases of options.Cluster.
+func NewEngine(options Options) *Engine {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.MemoryLimit = cmp.Or(options.MemoryLimit, defaultMemoryLimit)
+	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, defaultMaxConnectionCount)
+	engine := &Engine{
+		options:   options,
+		scheduler: admission.NewScheduler(clock.System, runtime.GOMAXPROCS(0)),
+		tenants:   newTenantRegistry(options.MemoryLimit, options.MaxConnectionCount),
+		queries:   newSharedCache[*query](queryCacheSize),
+		plans:     newSharedCache[*cachedPlan](planCacheSize),
+		catalogs:  newSharedCache[*catalog.Catalog](catalogCacheSize),
+	}
+	engine.metrics = newMetrics(options.Registerer, engine.tenants.memory)
+	return engine
+}
+
+// Close stops the engine's background work. Its sessions must have been closed.
+func (e *Engine) Close() { e.tenants.close() }
+
+// Login is a client's attempt to connect to a database, which may not exist.
+type Login struct {
+	engine *Engine
+	name   string
+	// database is nil if there is none with the name.
+	database kv.Database
+	header   kv.Header
+	stored   kv.Catalog
+	// cached is the node's catalog of the database when the login started, or nil.
+	cached *committedCatalog
+}
+
+// StartLogin reads a database's header and catalog. Only the password check reveals whether the database exists.
+func (e *Engine) StartLogin(ctx context.Context, userName, databaseName string) (*Login, error) {
+	login := &Login{engine: e, name: userName}
+	if userName != databaseName || !tenant.IsValidName(databaseName) {
+		return login, nil
+	}
+	var cachedVersion kv.Version
+	if state := e.tenants.find(databaseName); state != nil {
+		if login.cached = state.catalog.Load(); login.cached != nil {
+			cachedVersion = login.cached.version
+		}
+	}
+	database, header, stored, err := e.options.Cluster.OpenDatabase(ctx, databaseName, cachedVersion)
+	if errors.Is(err, kv.ErrDatabaseNotFound) {
+		return login, nil
+	}
+	login.database, login.header, login.stored = database, header, stored
+	return login, err
+}
+
+// StartConversation starts the SCRAM exchange; see tenant.Authenticator.
+func (l *Login) StartConversation(certificateHash []byte) (*tenant.Conversation, error) {
+	return l.engine.options.Authenticator.StartConversation(l.name, l.header.Verifier, certificateHash)
+}
+
+// CheckPassword returns SQLSTATE 28P01 unless password is the database's.
+func (l *Login) CheckPassword(ctx context.Context, password string) error {
+	return l.engine.options.Authenticator.CheckPassword(ctx, l.name, l.header.Verifier, password)
+}

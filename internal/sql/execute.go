@@ -1,0 +1,293 @@
+package sql
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// statementSteps is the meter's charge for one statement, so that a long pipeline is scheduled and can be canceled.
+const statementSteps = 16
+
+// ExecuteOptions says how to execute a portal.
+type ExecuteOptions struct {
+	// MaxRowCount suspends the portal after that many rows. Zero is no limit.
+	MaxRowCount int
+	// Describe puts the description before the rows. It then costs no round trip, unlike DescribePortal.
+	Describe bool
+	// IsLast says that Sync follows. An implicit transaction then commits before the statement completes, with no
+	// separate round trip for the statement's checks.
+	IsLast bool
+	// isSimple is set for a statement of a simple query, which describes only a result that has rows.
+	isSimple bool
+}
+
+// Execute runs a portal.
+func (s *Session) Execute(portalName string, options ExecuteOptions) error {
+	executed, err := s.findPortal(portalName)
+	if err != nil {
+		return s.Fail(err)
+	}
+	return s.executePortal(executed, options)
+}
+
+// ExecuteQuery runs the statements of a simple query, until one fails. It does not retain text.
+func (s *Session) ExecuteQuery(text string) error {
+	s.ClosePrepared("")
+	s.ClosePortal("")
+	var parsed *query
+	if err := s.perform(func() (err error) { parsed, err = s.getQuery(text); return err }); err != nil {
+		return err
+	}
+	options := ExecuteOptions{Describe: true, isSimple: true}
+	if len(parsed.statements) == 0 {
+		options.IsLast = true
+		return s.executePortal(&portal{statement: emptyStatement}, options)
+	}
+	for index := range parsed.statements {
+		options.IsLast = index == len(parsed.statements)-1
+		if err := s.FlushIfFull(); err != nil {
+			return s.Fail(err)
+		}
+		if err := s.executePortal(&portal{statement: &parsed.statements[index], signature: noParameters}, options); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Session) executePortal(p *portal, options ExecuteOptions) error {
+	startTime, startCost := time.Now(), s.meter.GetTotalCost()
+	s.startTransaction(startTime)
+	s.environment.StatementTime = types.TimestampFromTime(startTime)
+	s.startStatementTimer()
+	isResumed := p.isStarted
+	err := s.perform(func() error {
+		if isResumed {
+			return s.resumePortal(p, options)
+		}
+		return s.executeStep(step{portal: p, ExecuteOptions: options, serial: s.serial})
+	})
+	s.stopStatementTimer()
+	s.engine.metrics.statementDuration.Observe(time.Since(startTime).Seconds())
+	if p.statement.node.GetTransactionStmt() == nil && p.statement != emptyStatement {
+		s.tenant.usage.record(p.statement, s.meter.GetTotalCost()-startCost)
+	}
+	return err
+}
+
+// executeStep runs a portal from its start. It may be called again for the same step.
+func (s *Session) executeStep(current step) error {
+	p := current.portal
+	p.rewind()
+	err := s.startPortal(p)
+	if err == nil {
+		err = s.deliverResult(p, current.ExecuteOptions)
+	}
+	if err != nil {
+		p.rewind()
+		return err
+	}
+	s.recordStep(current)
+	return nil
+}
+
+// resumePortal continues a suspended portal, or a cursor.
+func (s *Session) resumePortal(p *portal, options ExecuteOptions) error {
+	if err := s.checkNotFailed(p.statement); err != nil {
+		return err
+	}
+	if !p.result.ReturnsRows {
+		return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, "portal cannot be run")
+	}
+	if err := s.prepareFetch(); err != nil {
+		return err
+	}
+	return s.deliverResult(p, options)
+}
+
+// prepareFetch verifies the database before the position of a portal changes, which cannot be undone.
+func (s *Session) prepareFetch() error {
+	if err := s.beginQuery(); err != nil {
+		return err
+	}
+	if err := s.checkTransaction(); err != nil {
+		return err
+	}
+	s.unit.isIrreversible = true
+	return nil
+}
+
+// beginQuery precedes every statement that can use the database.
+func (s *Session) beginQuery() error {
+	s.openUnit()
+	s.transaction.hasQueried = true
+	return s.tenant.database.CheckBudget()
+}
+
+// startPortal runs a utility statement, or starts a query.
+func (s *Session) startPortal(p *portal) error {
+	if err := s.meter.Step(statementSteps); err != nil {
+		return err
+	}
+	if err := s.checkNotFailed(p.statement); err != nil {
+		return err
+	}
+	p.isStarted = true
+	if p.statement.command == "" {
+		return s.startUtility(p)
+	}
+	return s.bindAndStartQuery(p, p.statement.node, p.statement.command)
+}
+
+func (s *Session) bindAndStartQuery(p *portal, node *pg.Node, command string) error {
+	compiled, err := s.planQuery(p.statement, node, p.signature)
+	if err != nil {
+		return err
+	}
+	if p.prepared != nil && node == p.statement.node {
+		if err := p.prepared.checkColumns(compiled.Columns); err != nil {
+			return err
+		}
+	}
+	parameters, err := s.decodeArguments(p, compiled.ParameterTypes)
+	if err != nil {
+		return err
+	}
+	return s.startQuery(p, command, compiled, parameters)
+}
+
+func (s *Session) planQuery(source *statement, node *pg.Node, declared signature) (*exec.Statement, error) {
+	if err := s.beginQuery(); err != nil {
+		return nil, err
+	}
+	return s.getPlan(source, node, declared)
+}
+
+func (s *Session) startQuery(p *portal, command string, compiled *exec.Statement, parameters []types.Datum) (err error) {
+	if s.transaction.isReadOnly && (compiled.Explain == nil || compiled.Explain.Analyze) {
+		if compiled.ModifiesData {
+			return newReadOnlyError(command)
+		} else if compiled.LocksRows {
+			return newReadOnlyError("SELECT FOR UPDATE")
+		}
+	}
+	s.recordTables(compiled.Tables...)
+	p.command, p.hasRowCount, p.compiled = command, compiled.Explain == nil, compiled
+	p.result = Result{ReturnsRows: compiled.ReturnsRows, Columns: compiled.Columns}
+	p.cursor, err = compiled.Start(&s.environment, parameters)
+	return err
+}
+
+// recordTables notes the relations whose definitions the transaction depends on.
+func (s *Session) recordTables(tables ...*catalog.Table) {
+	for _, table := range tables {
+		if t := &s.transaction; table.OID >= catalog.FirstUserOID && !slices.Contains(t.usedTables, table.OID) {
+			t.usedTables = append(t.usedTables, table.OID)
+		}
+	}
+}
+
+// deliverResult writes the rows of a started portal, finishes the statement and writes its tag.
+func (s *Session) deliverResult(p *portal, options ExecuteOptions) error {
+	result, client := &p.result, s.options.Client
+	result.Settings = &s.environment.Settings
+	if result.Formats == "" {
+		result.Formats = p.formats
+	}
+	if result.ReturnsRows && len(result.Formats) > 1 && len(result.Formats) != len(result.Columns) {
+		return sqlstate.Errorf(sqlstate.ProtocolViolation,
+			"bind message has %d result formats but query has %d columns", len(result.Formats), len(result.Columns))
+	}
+	// The first row comes before the description, because notices of the execution precede both.
+	row, err := p.nextRow()
+	if err != nil {
+		return err
+	}
+	if options.Describe && (result.ReturnsRows || !options.isSimple) {
+		s.Output = client.AppendDescription(s.Output, result)
+	}
+	deliveredCount, err := s.deliverRows(p, row, options.MaxRowCount)
+	if err != nil {
+		return err
+	}
+	if result.ReturnsRows {
+		p.rowCount = int64(deliveredCount)
+	}
+	// The end of the transaction closes the portal, but leaves these fields.
+	if err := s.finishStatement(p, options.IsLast); err != nil {
+		return err
+	}
+	s.Output = client.AppendCompletion(s.Output, result, s.makeTag(p))
+	return nil
+}
+
+// deliverRows writes row and those that follow it, and returns their number.
+func (s *Session) deliverRows(p *portal, row []types.Datum, maxRowCount int) (deliveredCount int, err error) {
+	const bytesPerStep = 64
+	// The rows of a write are not shown before it has been checked, or committed.
+	canStream := p.compiled == nil || !p.compiled.ModifiesData
+	for ; row != nil && err == nil; row, err = p.nextRow() {
+		if !p.result.ReturnsRows {
+			continue
+		}
+		previousSize := len(s.Output)
+		s.Output = s.options.Client.AppendRow(s.Output, &p.result, row)
+		if err := s.meter.Step(1 + (len(s.Output)-previousSize)/bytesPerStep); err != nil {
+			return 0, err
+		}
+		if err := s.limitOutput(canStream); err != nil {
+			return 0, err
+		}
+		if deliveredCount++; deliveredCount == maxRowCount {
+			break
+		}
+	}
+	return deliveredCount, err
+}
+
+// finishStatement verifies a statement before the client sees its outcome, and commits if it ends an implicit
+// transaction.
+func (s *Session) finishStatement(p *portal, isLast bool) error {
+	commits := isLast && s.transaction.isStarted && !s.transaction.isBlock
+	// A commit with writes verifies everything that a check does.
+	hasWrites := p.compiled != nil && p.rowCount > 0 && p.hasRowCount && p.command != "SELECT"
+	if s.transaction.hasQueried && (!commits || !hasWrites) && p.statement.node.GetTransactionStmt() == nil {
+		if err := s.checkTransaction(); err != nil {
+			return err
+		}
+	}
+	if commits {
+		if err := s.commit(); err != nil {
+			return err
+		}
+	} else if !p.isExhausted {
+		s.unit.isIrreversible = true
+	}
+	if p.prepared != nil && p.prepared.isNamed && p.statement.command != "" {
+		p.prepared.recordDescription(p.compiled.ParameterTypes, p.compiled.Columns)
+	}
+	return nil
+}
+
+// makeTag returns nil for a suspended portal.
+func (s *Session) makeTag(p *portal) []byte {
+	if !p.isExhausted {
+		return nil
+	}
+	tag := append(s.output.tag[:0], p.command...)
+	if p.command == "INSERT" {
+		tag = append(tag, " 0"...)
+	}
+	if p.hasRowCount {
+		tag = strconv.AppendInt(append(tag, ' '), p.rowCount, 10)
+	}
+	return tag
+}

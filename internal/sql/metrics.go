@@ -1,0 +1,52 @@
+package sql
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/baltra/baltradb/internal/admission"
+)
+
+// metrics has no per-database label.
+type metrics struct {
+	sessionCount                              prometheus.Gauge
+	statementDuration                         prometheus.Histogram
+	errorCount                                *prometheus.CounterVec
+	retryCount                                prometheus.Counter
+	parseCount, planCount, catalogReloadCount prometheus.Counter
+}
+
+// newMetrics registers nothing if registerer is nil.
+func newMetrics(registerer prometheus.Registerer, memory *admission.MemoryAccount) *metrics {
+	const prefix = "baltradb_sql_"
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "memory_bytes", Help: "Reserved query memory."},
+		func() float64 { return float64(memory.GetUsed()) })
+	return &metrics{
+		sessionCount: factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "sessions", Help: "Open sessions."}),
+		statementDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "statement_duration_seconds", Help: "Execution time of statements, with waits and retries.",
+			Buckets: prometheus.ExponentialBuckets(100e-6, 2.5, 14),
+		}),
+		// The class has at most 36*36 values, whatever codes RAISE names.
+		errorCount: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: prefix + "errors_total", Help: "Errors returned to clients, by SQLSTATE class, or by SQLSTATE for conflicts, limits and outages.",
+		}, []string{"sqlstate"}),
+		retryCount:         newCounter("retries_total", "Server-side re-executions after a conflict or a schema change."),
+		parseCount:         newCounter("parses_total", "Misses of the query cache."),
+		planCount:          newCounter("plans_total", "Misses of the plan cache."),
+		catalogReloadCount: newCounter("catalog_reloads_total", "Catalogs fetched after a schema change."),
+	}
+}
+
+func (m *metrics) recordError(code string) {
+	switch code {
+	case "40001", "40003", "40P01", "53000", "53200", "53300", "53400", "57014", "57P03", "57P04":
+	default:
+		code = code[:min(2, len(code))]
+	}
+	m.errorCount.WithLabelValues(code).Inc()
+}

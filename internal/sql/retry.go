@@ -1,0 +1,259 @@
+package sql
+
+import (
+	"cmp"
+	"errors"
+	"runtime/debug"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/advisory"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+const (
+	// lockingAttemptCount is the number of conflicts after which a unit locks every table, so that it must succeed.
+	lockingAttemptCount = 8
+	// maxAttemptCount bounds the retries when locks are lost or the schema keeps changing.
+	maxAttemptCount = 100
+	// maxUnitSize bounds the memory of a unit's steps.
+	maxUnitSize = 1 << 20
+)
+
+// tableSpan holds the keys of every table. It excludes advisory locks, which other transactions of the session write.
+var tableSpan = keys.Span{Start: keys.MakeIndexSpan(keys.FirstUserIndexID).Start, End: keys.RelativeSpan.End}
+
+// retryUnit is the run of statements of the current transaction whose output the client has not been sent. Storage
+// sees it as one statement, so after a conflict or a schema change the session executes all of it again and replaces
+// its output. This covers an autocommit statement, a pipelined batch, and a whole transaction that arrives in one
+// message.
+type retryUnit struct {
+	isOpen bool
+	// isIrreversible is set once the running action has sent output or has had an effect that cannot be undone.
+	isIrreversible bool
+	// isWholeTransaction is set if the transaction has had no earlier unit.
+	isWholeTransaction bool
+	// start, usedTableCount and locks are the state before the first step.
+	start          checkpoint
+	usedTableCount int
+	locks          advisory.Counts
+	// steps are the unit's finished statements.
+	steps []step
+	// retainedSize is the memory of their portals.
+	retainedSize int
+}
+
+// step is one execution of a portal.
+type step struct {
+	portal *portal
+	ExecuteOptions
+	// outputStart and outputEnd delimit the step's part of Session.Output.
+	outputStart, outputEnd int
+	// serial is Session.serial when the step ran.
+	serial uint64
+}
+
+// openUnit makes sure that a transaction and a unit are open.
+func (s *Session) openUnit() {
+	if s.unit.isOpen {
+		return
+	}
+	s.unit.isOpen, s.unit.isWholeTransaction = true, s.transaction.txn == nil
+	if s.transaction.txn == nil {
+		s.beginStorageTransaction()
+	}
+	s.transaction.txn.StartStatement()
+	s.unit.start, s.unit.usedTableCount = s.makeCheckpoint(), len(s.transaction.usedTables)
+	if s.locks != nil {
+		s.unit.locks = s.locks.GetCounts()
+	}
+}
+
+// closeUnit makes the unit's statements final.
+func (s *Session) closeUnit() {
+	if !s.unit.isOpen {
+		return
+	}
+	s.resetUnit()
+	s.releaseUnusedLocks()
+}
+
+func (s *Session) resetUnit() {
+	const maxRetainedStepCount = 64
+	steps := s.unit.steps
+	if clear(steps); cap(steps) > maxRetainedStepCount {
+		steps = nil
+	}
+	s.unit = retryUnit{steps: steps[:0]}
+}
+
+// recordStep adds a finished step to the unit, if there is one.
+func (s *Session) recordStep(finished step) {
+	if u := &s.unit; u.isOpen && !u.isIrreversible {
+		finished.outputStart, finished.outputEnd = s.output.actionStart, len(s.Output)
+		u.steps = append(u.steps, finished)
+		u.retainedSize += finished.portal.getMemorySize()
+		u.isIrreversible = u.retainedSize > maxUnitSize
+	}
+}
+
+// perform runs one client-visible action, and runs it again after the unit's steps while it fails with a retryable
+// error. Any other failure also fails the transaction.
+func (s *Session) perform(action func() error) error {
+	err := s.attempt(action)
+	if err != nil {
+		if err = s.retry(action, err); err != nil {
+			s.discardActionOutput()
+			return s.Fail(err)
+		}
+	}
+	if s.unit.isIrreversible {
+		s.closeUnit()
+		s.unit.isIrreversible = false
+	}
+	return nil
+}
+
+// attempt runs action once. A panic fails only the action.
+func (s *Session) attempt(action func() error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.engine.options.Logger.Error("statement panicked", "cause", cause, "stack", string(debug.Stack()))
+			s.startContext()
+			err = sqlstate.Errorf(sqlstate.InternalError, "internal error: %v", cause)
+		}
+	}()
+	s.output.actionStart, s.output.notices = len(s.Output), nil
+	if err = action(); err != nil {
+		err = s.verifyError(err)
+	}
+	return err
+}
+
+// verifyError replaces an error that an outdated catalog or a deleted database may have caused.
+func (s *Session) verifyError(err error) error {
+	sqlError, isFinal := errors.AsType[*sqlstate.Error](err)
+	if !isFinal || !s.unit.isOpen || s.transaction.isCommitting {
+		return err
+	}
+	switch sqlError.Code[:2] {
+	case "08", "25", "40", "53", "57", "XX": // These do not depend on the catalog.
+		return err
+	}
+	// A violation that the check finds belongs to an earlier row, so it also takes precedence.
+	return cmp.Or(s.checkTransaction(), err)
+}
+
+func isRetryable(err error) bool {
+	return errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrSchemaChanged)
+}
+
+// canRetry also accepts a deadlock, if a new transaction can replace the current one.
+func (s *Session) canRetry(err error) bool {
+	if !s.unit.isOpen || s.unit.isIrreversible {
+		return false
+	}
+	return isRetryable(err) || s.unit.isWholeTransaction && sqlstate.HasCode(err, sqlstate.DeadlockDetected)
+}
+
+func (s *Session) retry(action func() error, err error) error {
+	if !s.canRetry(err) {
+		return err
+	}
+	steps := slices.Clone(s.unit.steps)
+	// The caller's messages between the steps are kept.
+	original := slices.Clone(s.Output[:s.output.actionStart])
+	for attemptCount := 1; attemptCount < maxAttemptCount; attemptCount++ {
+		s.engine.metrics.retryCount.Inc()
+		if err = s.restartUnit(err); err != nil {
+			return err
+		}
+		if attemptCount >= lockingAttemptCount {
+			err = s.environment.Txn.LockSpan(s.environment.StatementContext, tableSpan)
+		}
+		if err == nil {
+			err = s.replay(steps, original, action)
+		}
+		if !s.canRetry(err) {
+			return err
+		}
+		s.Output = append(s.Output[:0], original...)
+		s.output.actionStart, s.output.notices = len(s.Output), nil
+	}
+	return err
+}
+
+// replay executes steps and then action, and rebuilds the output from original with their new results.
+func (s *Session) replay(steps []step, original []byte, action func() error) error {
+	s.Output = s.Output[:0]
+	copiedSize := 0
+	for _, previous := range steps {
+		s.Output = append(s.Output, original[copiedSize:previous.outputStart]...)
+		copiedSize = previous.outputEnd
+		if err := s.attempt(func() error { return s.executeStep(previous) }); err != nil {
+			if !s.canRetry(err) {
+				// The client takes every later message as skipped.
+				s.discardPreparedStatements(previous.serial)
+			}
+			return err
+		}
+	}
+	s.Output = append(s.Output, original[copiedSize:]...)
+	return s.attempt(action)
+}
+
+// restartUnit returns the session and the transaction to the start of the unit, at a newer snapshot.
+func (s *Session) restartUnit(cause error) error {
+	u, t := &s.unit, &s.transaction
+	t.usedTables = t.usedTables[:u.usedTableCount]
+	if isRetryable(cause) {
+		if err := s.restartStorageStatement(cause, u.start.state.hasSchemaChange); err != nil {
+			return err
+		}
+	} else {
+		t.txn.Rollback()
+		s.beginStorageTransaction()
+		t.txn.StartStatement()
+	}
+	for _, previous := range u.steps {
+		previous.portal.rewind()
+	}
+	u.steps, u.retainedSize, t.isCommitting = u.steps[:0], 0, false
+	s.restoreCheckpoint(u.start)
+	if s.locks != nil {
+		s.locks.RestoreCounts(u.locks)
+	}
+	return nil
+}
+
+// restartStorageStatement follows a retryable error. hasOwnChange says whether earlier units changed the schema.
+func (s *Session) restartStorageStatement(cause error, hasOwnChange bool) error {
+	t := &s.transaction
+	for range maxAttemptCount {
+		if errors.Is(cause, kv.ErrSchemaChanged) {
+			if err := s.adoptSchemaChange(hasOwnChange, t.usedTables); err != nil {
+				return err
+			}
+		}
+		if cause = t.txn.RestartStatement(s.environment.StatementContext); !errors.Is(cause, kv.ErrSchemaChanged) {
+			break
+		}
+	}
+	return cause
+}
+
+// convertError returns the error that a client receives for err.
+func convertError(err error) *sqlstate.Error {
+	if isRetryable(err) {
+		return sqlstate.Errorf(sqlstate.SerializationFailure, "%s", err.Error()).
+			WithHint("The transaction might succeed if retried.")
+	}
+	converted := sqlstate.Convert(err)
+	if converted.Code == sqlstate.DatabaseDropped {
+		fatal := *converted
+		fatal.Severity = SeverityFatal
+		return &fatal
+	}
+	return converted
+}

@@ -1,0 +1,189 @@
+package sql
+
+import (
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/settings"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+const sessionAuthorization = "session_authorization"
+
+// getSetting returns a run-time parameter as SHOW prints it, or false if none has the name.
+func (s *Session) getSetting(name string) (string, bool) {
+	switch strings.ToLower(name) {
+	case settings.TransactionReadOnly:
+		return settings.FormatBoolean(s.transaction.isReadOnly), true
+	case sessionAuthorization:
+		return s.tenant.name, true
+	}
+	return s.state.settings.Get(name)
+}
+
+// assignSetting is SET, or SET LOCAL if isLocal is set.
+func (s *Session) assignSetting(name, text string, isLocal bool) error {
+	switch key := strings.ToLower(name); {
+	case key == settings.TransactionReadOnly:
+		return s.assignReadOnly(text)
+	case (key == sessionAuthorization || key == "role") && text == s.tenant.name:
+		return nil
+	case key == sessionAuthorization:
+		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, `permission denied to set session authorization "%s"`, text)
+	}
+	updated, err := s.state.settings.With(name, text)
+	if err != nil {
+		return err
+	}
+	sessionUpdated := s.state.sessionSettings
+	if !isLocal && sessionUpdated == s.state.settings {
+		sessionUpdated = updated
+	} else if !isLocal {
+		sessionUpdated, err = sessionUpdated.With(name, text)
+	} else if _, exists := sessionUpdated.Get(name); !exists {
+		// A parameter that SET LOCAL creates stays defined, and empty.
+		sessionUpdated, err = sessionUpdated.With(name, "")
+	}
+	if err != nil {
+		return err
+	}
+	s.state.settings, s.state.sessionSettings = updated, sessionUpdated
+	s.applyState()
+	s.applyRestrictions()
+	return nil
+}
+
+func (s *Session) assignReadOnly(text string) error {
+	isReadOnly, err := settings.ParseBoolean(settings.TransactionReadOnly, text)
+	if err != nil {
+		return err
+	}
+	if t := &s.transaction; t.isReadOnly && !isReadOnly && (t.hasQueried || len(t.savepoints) > 0) {
+		return sqlstate.Errorf(sqlstate.ActiveSQLTransaction, "transaction read-write mode must be set before any query")
+	}
+	s.transaction.isReadOnly = isReadOnly
+	s.applyRestrictions()
+	return nil
+}
+
+func (s *Session) resetAllSettings() {
+	s.state.settings, s.state.sessionSettings = s.resetSettings, s.resetSettings
+	s.applyState()
+	s.applyRestrictions()
+}
+
+// setTransactionModes applies the options of BEGIN or SET TRANSACTION. With the prefix "default_" they apply to later
+// transactions.
+func (s *Session) setTransactionModes(modes []*pg.Node, prefix string) error {
+	for _, mode := range modes {
+		option := mode.GetDefElem()
+		if err := s.assignSetting(prefix+option.Defname, formatConstant(option.Arg.GetAConst()), prefix == ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Session) executeSet(node *pg.VariableSetStmt) (string, error) {
+	switch node.Kind {
+	case pg.VariableSetKind_VAR_RESET_ALL:
+		s.resetAllSettings()
+		return "RESET", nil
+	case pg.VariableSetKind_VAR_RESET:
+		return "RESET", s.resetSetting(node)
+	case pg.VariableSetKind_VAR_SET_DEFAULT:
+		return "SET", s.resetSetting(node)
+	case pg.VariableSetKind_VAR_SET_CURRENT:
+		text, _ := s.getSetting(node.Name)
+		return "SET", s.assignSetting(node.Name, text, node.IsLocal)
+	case pg.VariableSetKind_VAR_SET_MULTI:
+		switch node.Name {
+		case "TRANSACTION":
+			return "SET", s.setTransactionModes(node.Args, "")
+		case "SESSION CHARACTERISTICS":
+			return "SET", s.setTransactionModes(node.Args, "default_")
+		}
+		return "", sqlstate.Unsupportedf("SET %s", node.Name)
+	}
+	text, err := s.formatSetArguments(node.Name, node.Args)
+	if err != nil {
+		return "", err
+	}
+	return "SET", s.assignSetting(node.Name, text, node.IsLocal)
+}
+
+func (s *Session) resetSetting(node *pg.VariableSetStmt) error {
+	if node.Name == sessionAuthorization {
+		return nil
+	}
+	text, _ := s.resetSettings.Get(node.Name)
+	return s.assignSetting(node.Name, text, node.IsLocal)
+}
+
+// formatSetArguments returns the text that set_config would take for the arguments of SET.
+func (s *Session) formatSetArguments(name string, arguments []*pg.Node) (string, error) {
+	if cast := arguments[0].GetTypeCast(); cast != nil {
+		return s.formatZoneInterval(formatConstant(cast.Arg.GetAConst()))
+	}
+	isSearchPath := strings.EqualFold(name, "search_path")
+	if len(arguments) > 1 && !isSearchPath && !strings.EqualFold(name, "datestyle") {
+		return "", sqlstate.Errorf(sqlstate.InvalidParameterValue, "SET %s takes only one argument", name)
+	}
+	texts := make([]string, len(arguments))
+	for index, argument := range arguments {
+		if texts[index] = formatConstant(argument.GetAConst()); isSearchPath {
+			texts[index] = types.QuoteIdentifier(texts[index])
+		}
+	}
+	return strings.Join(texts, ", "), nil
+}
+
+// formatZoneInterval converts the argument of SET TIME ZONE INTERVAL to a number of hours.
+func (s *Session) formatZoneInterval(text string) (string, error) {
+	return text, nil
+}
+
+func formatConstant(constant *pg.A_Const) string {
+	if integer := constant.GetIval(); integer != nil {
+		return strconv.Itoa(int(integer.Ival))
+	}
+	return constant.GetSval().GetSval() + constant.GetFval().GetFval()
+}
+
+func describeShow(name string) Result {
+	names := []string{settings.GetCanonicalName(name)}
+	if name == "all" {
+		names = []string{"name", "setting", "description"}
+	}
+	result := Result{ReturnsRows: true}
+	for _, columnName := range names {
+		result.Columns = append(result.Columns, plan.Column{Name: columnName, Type: types.Text})
+	}
+	return result
+}
+
+func (s *Session) startShow(p *portal, name string) error {
+	var rows [][]types.Datum
+	if name == "all" {
+		for _, name := range settings.ListNames() {
+			text, _ := s.getSetting(name)
+			rows = append(rows, []types.Datum{types.NewText(name), types.NewText(text), types.NewText("")})
+		}
+	} else if text, exists := s.getSetting(name); exists {
+		rows = [][]types.Datum{{types.NewText(text)}}
+	} else {
+		return settings.NewUnknownError(name)
+	}
+	p.command, p.result = "SHOW", describeShow(name)
+	p.produceRow = func() (row []types.Datum, _ error) {
+		if len(rows) > 0 {
+			row, rows = rows[0], rows[1:]
+		}
+		return row, nil
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+// Package settings holds PostgreSQL's run-time parameters, as immutable values that a transaction can roll back by
+// restoring a pointer.
+package settings
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// maxTotalSize bounds the names and values that one session has set, in bytes.
+const maxTotalSize = 256 << 10
+
+// Values is an immutable assignment of all parameters. The exported fields are the parsed forms of those that change
+// the server's behavior.
+type Values struct {
+	// SearchPath may contain "$user". SearchPathText is its source, and identifies it.
+	SearchPath     []string
+	SearchPathText string
+	Location       *time.Location
+	IntervalStyle  types.IntervalStyle
+	// FloatDigitReduction is as in types.Settings.
+	FloatDigitReduction int
+	// A zero timeout is disabled.
+	StatementTimeout, LockTimeout, IdleInTransactionTimeout, IdleSessionTimeout time.Duration
+
+	IsReadOnlyByDefault bool
+	// minMessageLevel indexes messageLevels.
+	minMessageLevel int
+
+	// assigned holds the text of each parameter that was set, by lowercase name.
+	assigned  map[string]string
+	totalSize int
+}
+
+// Defaults has no parameter set.
+var Defaults = makeDefaults()
+
+func makeDefaults() *Values {
+	values := &Values{}
+	for _, parameter := range definitions {
+		if parameter.assign != nil {
+			// A test verifies that each default is valid.
+			_, _ = parameter.assign(values, parameter.name, parameter.defaultText)
+		}
+	}
+	return values
+}
+
+// Get returns a parameter as SHOW prints it, or false if none has the name.
+func (v *Values) Get(name string) (string, bool) {
+	name = strings.ToLower(name)
+	if text, ok := v.assigned[name]; ok {
+		return text, true
+	}
+	if parameter := definitionsByName[name]; parameter != nil {
+		return parameter.defaultText, true
+	}
+	return "", false
+}
+
+// With returns a copy of v in which the named parameter has the value text. A name with a dot creates a parameter.
+func (v *Values) With(name, text string) (*Values, error) {
+	updated, key := *v, strings.ToLower(name)
+	switch parameter := definitionsByName[key]; {
+	case parameter == nil && !strings.Contains(strings.Trim(name, "."), "."):
+		return nil, NewUnknownError(name)
+	case parameter != nil && parameter.assign == nil:
+		return nil, sqlstate.Errorf(sqlstate.CantChangeRuntimeParam, `parameter "%s" cannot be changed`, parameter.name)
+	case parameter != nil:
+		var err error
+		if text, err = parameter.assign(&updated, parameter.name, text); err != nil {
+			return nil, err
+		}
+	}
+	previous, exists := v.Get(key)
+	if exists && previous == text {
+		return v, nil
+	}
+	const entryOverhead = 32
+	if _, isAssigned := v.assigned[key]; isAssigned {
+		updated.totalSize -= entryOverhead + len(key) + len(previous)
+	}
+	if updated.totalSize += entryOverhead + len(key) + len(text); updated.totalSize > maxTotalSize {
+		return nil, sqlstate.Errorf(sqlstate.ProgramLimitExceeded,
+			`parameter "%s" exceeds the limit of %d bytes for a session's parameters`, name, maxTotalSize)
+	}
+	updated.assigned = make(map[string]string, len(v.assigned)+1)
+	maps.Copy(updated.assigned, v.assigned)
+	updated.assigned[strings.Clone(key)] = strings.Clone(text)
+	return &updated, nil
+}
+
+// NewUnknownError returns the error for a parameter that does not exist.
+func NewUnknownError(name string) error {
+	return sqlstate.Errorf(sqlstate.UndefinedObject, `unrecognized configuration parameter "%s"`, name)
+}
+
+// AllowsNotice reports whether client_min_messages lets the client receive a notice of the given severity.
+func (v *Values) AllowsNotice(severity string) bool {
+	level := slices.Index(messageLevels, strings.Replace(strings.ToLower(severity), "debug", "debug1", 1))
+	return level < 0 || level >= v.minMessageLevel
+}
+
+// ListChanges yields the name and value of each parameter that the protocol reports and that differs from previous,
+// or of all of them if previous is nil.
+func (v *Values) ListChanges(previous *Values) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		for _, name := range reportedNames {
+			text, _ := v.Get(name)
+			if previous != nil {
+				if previousText, _ := previous.Get(name); previousText == text {
+					continue
+				}
+			}
+			if !yield(name, text) {
+				return
+			}
+		}
+	}
+}
+
+// ListNames returns the names of the built-in parameters, in alphabetical order.
+func ListNames() []string {
+	names := slices.Sorted(maps.Keys(definitionsByName))
+	for index, key := range names {
+		names[index] = definitionsByName[key].name
+	}
+	return names
+}
+
+// GetCanonicalName returns a parameter's name in the case that SHOW prints.
+func GetCanonicalName(name string) string {
+	if parameter := definitionsByName[strings.ToLower(name)]; parameter != nil {
+		return parameter.name
+	}
+	return name
+}

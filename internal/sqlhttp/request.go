@@ -1,0 +1,91 @@
+package sqlhttp
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// requestBody is one query, or a batch of them that runs as one transaction.
+type requestBody struct {
+	queryBody
+	Queries []queryBody `json:"queries"`
+}
+
+type queryBody struct {
+	Query      *string           `json:"query"`
+	Parameters []json.RawMessage `json:"params"`
+}
+
+// executeRequest leaves the response in the session's output.
+func executeRequest(session *sql.Session, text []byte, header http.Header) error {
+	var body requestBody
+	if err := json.Unmarshal(text, &body); err != nil {
+		return sqlstate.Errorf(sqlstate.ProtocolViolation, "request body is not valid: %v", err)
+	}
+	if body.Queries == nil {
+		if err := executeQuery(session, body.queryBody, true); err != nil {
+			return err
+		}
+		return checkFinished(session)
+	}
+	// Every isolation level runs as serializable, and a read-only transaction never waits.
+	if header.Get("Neon-Batch-Read-Only") == "true" {
+		if err := executeQuery(session, queryBody{Query: new("SET TRANSACTION READ ONLY")}, false); err != nil {
+			return err
+		}
+	}
+	session.Output = append(session.Output[:0], `{"results":[`...)
+	for index, query := range body.Queries {
+		if index > 0 {
+			session.Output = append(session.Output, ',')
+		}
+		if err := executeQuery(session, query, index == len(body.Queries)-1); err != nil {
+			return err
+		}
+	}
+	session.Output = append(session.Output, "]}"...)
+	return checkFinished(session)
+}
+
+// checkFinished keeps a request from reporting success for writes that the end of its session rolls back.
+func checkFinished(session *sql.Session) error {
+	if session.GetStatus() != sql.StatusIdle {
+		return sqlstate.Unsupportedf("a transaction block that outlasts its HTTP request").
+			WithHint("Send the transaction as one batch, or use the WebSocket endpoint.")
+	}
+	return nil
+}
+
+func executeQuery(session *sql.Session, query queryBody, isLast bool) error {
+	if query.Query == nil {
+		return sqlstate.Errorf(sqlstate.ProtocolViolation, `request body has no field "query"`)
+	}
+	arguments := make([]sql.Argument, len(query.Parameters))
+	for index, parameter := range query.Parameters {
+		arguments[index] = decodeArgument(parameter)
+	}
+	if err := session.Prepare("", *query.Query, nil); err != nil {
+		return err
+	}
+	if err := session.Bind("", "", arguments, ""); err != nil {
+		return err
+	}
+	return session.Execute("", sql.ExecuteOptions{Describe: true, IsLast: isLast})
+}
+
+// decodeArgument takes a JSON string as PostgreSQL's text format, as the driver sends it, and any other value as its
+// JSON text.
+func decodeArgument(value json.RawMessage) (argument sql.Argument) {
+	switch value[0] {
+	case 'n':
+		argument.IsNull = true
+	case '"':
+		_ = json.Unmarshal(value, &argument.Value) // The request was valid JSON.
+	default:
+		argument.Value = string(value)
+	}
+	return argument
+}
