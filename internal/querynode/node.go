@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
@@ -13,7 +14,10 @@ import (
 	"github.com/baltra/baltradb/internal/admin/adminapi"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/process"
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sqlhttp"
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
@@ -59,7 +63,22 @@ func Run(ctx context.Context, config Config) error {
 
 	identity, registry := controlClient.GetIdentity(), process.NewRegistry()
 	cluster := kvclient.New(kvclient.Config{Sender: controlClient.GetSender(), HashKey: identity.HashKey})
+	engine := sql.NewEngine(sql.Options{
+		Cluster:       cluster,
+		Authenticator: tenant.NewAuthenticator([]byte(identity.AdminToken), config.Tenants),
+		Logger:        config.Logger,
+		Registerer:    registry,
+		MemoryLimit:   config.QueryMemoryLimit,
+	})
+	defer engine.Close()
+	sqlServer := pgwire.NewServer(pgwire.Options{
+		Engine: engine, TLSConfig: config.Security.TLSConfig, AllowPlaintext: config.Security.AllowsPlaintext, Logger: config.Logger,
+	})
+
 	muxes := map[string]*http.ServeMux{config.HTTPAddress: http.NewServeMux()}
+	neonHandler := sqlhttp.NewHandler(engine, sqlServer)
+	muxes[config.HTTPAddress].Handle("/sql", neonHandler)
+	muxes[config.HTTPAddress].Handle("/v2", neonHandler)
 	adminAddress := cmp.Or(config.AdminAddress, config.HTTPAddress)
 	if adminAddress != config.HTTPAddress {
 		muxes[adminAddress] = http.NewServeMux()
@@ -69,18 +88,32 @@ func Run(ctx context.Context, config Config) error {
 	admin.RegisterAPI(muxes[adminAddress], admin.Config{
 		Tenants:        tenant.NewService(cluster, config.Tenants),
 		Control:        controlClient,
-		ListStatements: func(name string) []adminapi.Statement { return nil },
+		ListStatements: func(name string) []adminapi.Statement { return listStatements(engine, name) },
 		SQLAddress:     advertiseAddress,
 		RequiresTLS:    config.Security.TLSConfig != nil,
 	})
 
 	controlClient.AnnounceQueryNode(config.SQLAddress, config.FailureDomain)
-	return serve(ctx, config, muxes)
+	return serve(ctx, config, sqlServer, muxes)
+}
+
+func listStatements(engine *sql.Engine, name string) []adminapi.Statement {
+	statements := []adminapi.Statement{}
+	for _, usage := range engine.ListExpensiveStatements(name) {
+		statements = append(statements, adminapi.Statement{Text: usage.Text, ExecutionCount: usage.ExecutionCount, RequestUnits: usage.RequestUnits})
+	}
+	return statements
 }
 
 // serve runs the SQL server, and one HTTP server per address in muxes, until ctx ends or one of them fails.
-func serve(ctx context.Context, config Config, muxes map[string]*http.ServeMux) error {
+func serve(ctx context.Context, config Config, sqlServer *pgwire.Server, muxes map[string]*http.ServeMux) error {
+	// The SQL port opens first, so that a successful health check covers it.
+	listener, err := net.Listen("tcp", config.SQLAddress)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return sqlServer.Serve(listener) })
 	for address, mux := range muxes {
 		group.Go(func() error {
 			return config.Security.ServeHTTP(ctx, address, admin.ReportUnknownRoutes(mux), config.Logger)
@@ -88,5 +121,11 @@ func serve(ctx context.Context, config Config, muxes map[string]*http.ServeMux) 
 	}
 	config.Logger.Info("serving", "sql_address", config.SQLAddress, "http_address", config.HTTPAddress)
 
+	<-ctx.Done()
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), process.ShutdownTimeout)
+	defer cancel()
+	if err := sqlServer.Shutdown(shutdownContext); err != nil {
+		config.Logger.Warn("closed SQL connections that were still busy", "error", err)
+	}
 	return group.Wait()
 }
