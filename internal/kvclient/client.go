@@ -180,6 +180,20 @@ func newUnknownOutcomeError(cause error) error {
 // hasStatus reports whether err, a result of send, is status. Statuses are never wrapped.
 func hasStatus(err error, status message.Status) bool { return err != nil && errors.Is(err, status) }
 
+// locate is Sender.Locate, which waits while no route is known, as after a start.
+func (c *Client) locate(ctx context.Context, clusterKey []byte) (*kv.RangeDescriptor, error) {
+	var retry backoff
+	for {
+		descriptor, err := c.config.Sender.Locate(ctx, clusterKey)
+		if err == nil {
+			return descriptor, nil
+		}
+		if err := retry.wait(ctx, c.runtime, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
 func (c *Client) newCommitID() message.CommitID {
 	return message.CommitID{c.runtime.Random(), c.runtime.Random()}
 }

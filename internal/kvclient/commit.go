@@ -121,8 +121,10 @@ func (t *txn) explainViolation(ctx context.Context, violatedKey []byte) error {
 
 func (t *txn) commitOnePhase(ctx context.Context, request *message.Request) (_ kv.Version, violatedKey []byte, _ error) {
 	client := t.database.client
-	request.Checks, request.TxnID = t.reads.spans, client.runtime.Random()|1
-	request.Snapshot = t.snapshot
+	request.Checks, request.Snapshot = t.reads.spans, t.snapshot
+	if t.lease == nil {
+		request.TxnID, request.Flags = client.runtime.Random()|1, request.Flags|message.FlagNoLease
+	}
 	if len(request.Checks) == 0 {
 		request.Snapshot = kv.Version(t.database.knownVersion.Load())
 	}

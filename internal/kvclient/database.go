@@ -64,7 +64,7 @@ func (d *database) locate(ctx context.Context, key []byte) (target, error) {
 	if key != nil {
 		clusterKey = append(d.dataPrefix, key...)
 	}
-	descriptor, err := d.client.config.Sender.Locate(ctx, clusterKey)
+	descriptor, err := d.client.locate(ctx, clusterKey)
 	if err != nil {
 		return target{}, err
 	}

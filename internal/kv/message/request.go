@@ -95,6 +95,8 @@ const (
 	FlagSkipConfirm
 	// FlagSchemaChange makes the commit version the schema version.
 	FlagSchemaChange
+	// FlagNoLease marks the commit of a transaction that holds no locks. Those that it gets by waiting end with it.
+	FlagNoLease
 	// FlagStaged makes a registration durable, so that the intents of a dead coordinator are removed unread.
 	FlagStaged
 )

@@ -16,12 +16,18 @@ const storageGraceSize = 64 << 10
 // commitOnce evaluates a commit unless its ID already has an outcome. Once a commit has been resent, a failure is
 // recorded durably, so that a delayed earlier delivery cannot succeed afterwards.
 func (a *attempt) commitOnce() error {
-	if isFound, err := a.findOutcome(); isFound || err != nil {
+	isFound, err := a.findOutcome()
+	isEvaluated := !isFound && err == nil
+	if isEvaluated {
+		err = a.admitAndEvaluate()
+	}
+	if errors.Is(err, errHandedOver) || errors.Is(err, errRepeat) || errors.Is(err, errNeedsSlot) {
 		return err
 	}
-	isResend := a.hasFlag(message.FlagResend)
-	err := a.admitAndEvaluate()
-	if !isResend || errors.Is(err, errHandedOver) || errors.Is(err, errRepeat) || errors.Is(err, errNeedsSlot) {
+	if isFound || a.hasFlag(message.FlagNoLease) {
+		_ = a.unlock()
+	}
+	if !isEvaluated || !a.hasFlag(message.FlagResend) {
 		return err
 	}
 	a.writer.Reset(a.dataPrefix)
@@ -65,30 +71,21 @@ func (a *attempt) commit() error {
 				}
 			}
 		}
-		return a.waitForCapacityLocked()
+		if err := a.validateAgainstProposalsLocked(); err != nil {
+			return err
+		}
+		return a.waitUntilWritableLocked(request.Mutations)
 	})
 	if err != nil {
 		return err
 	}
-	if len(request.Mutations) >= manyKeyCount {
-		if err := a.reader.ExpectManyKeys(a.bounds); err != nil {
-			return err
-		}
-	}
-	if err := a.validateChecks(true); err != nil {
+	if err := a.validateChecks(); err != nil {
 		return err
 	}
-	var sizeDelta int64
-	a.records = a.records[:0]
-	for index := range request.Mutations {
-		mutation := &request.Mutations[index]
-		record, err := a.checkCondition(mutation)
-		if err != nil {
-			return err
-		}
-		a.records = append(a.records, record)
-		sizeDelta += getSizeDelta(mutation, &record)
+	if err := a.loadRecords(request.Mutations); err != nil {
+		return err
 	}
+	sizeDelta := a.getSizeDelta()
 	if err := a.checkStorageBudget(sizeDelta); err != nil {
 		return err
 	}
@@ -109,11 +106,21 @@ func (a *attempt) commit() error {
 	})
 }
 
-func getSizeDelta(mutation *message.Mutation, previous *mvcc.Record) int64 {
-	if !mutation.IsWrite {
-		return 0
+func (a *attempt) waitUntilWritableLocked(mutations []message.Mutation) error {
+	if err := a.waitForCapacityLocked(); err != nil {
+		return err
 	}
-	return mvcc.GetSize(mutation.Key, mutation.Value) - mvcc.GetSize(mutation.Key, previous.Value)
+	return a.waitForPendingKeysLocked(mutations)
+}
+
+// getSizeDelta returns the growth by the request's mutations, after loadRecords.
+func (a *attempt) getSizeDelta() (sizeDelta int64) {
+	for index := range a.request.Mutations {
+		if mutation := &a.request.Mutations[index]; mutation.IsWrite {
+			sizeDelta += mvcc.GetSize(mutation.Key, mutation.Value) - mvcc.GetSize(mutation.Key, a.records[index].Value)
+		}
+	}
+	return sizeDelta
 }
 
 func (a *attempt) checkStorageBudget(sizeDelta int64) error {

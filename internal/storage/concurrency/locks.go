@@ -288,7 +288,7 @@ func (a *attempt) lockSpan() error {
 		if holder != nil {
 			return a.waitForOwnerLocked(holder)
 		}
-		if pending := a.view.findPendingLocked(span); pending != nil {
+		if pending := a.view.findCommitLocked(span); pending != nil {
 			return a.waitLocked(&pending.waiters, message.WaitTimeout)
 		}
 		return a.waitForRegistrationsLocked(span)

@@ -14,8 +14,12 @@ import (
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
-// maxInlineKeyCount is the most keys that a request may name and still run on the connection's goroutine.
-const maxInlineKeyCount = 48
+const (
+	// maxInlineKeyCount is the most keys that a request may name and still run on the connection's goroutine.
+	maxInlineKeyCount = 48
+	// manyKeyCount is the number of point reads from which they share an iterator.
+	manyKeyCount = 16
+)
 
 // operation is one request, from its arrival to its reply. One goroutine owns it at a time: an attempt must not touch
 // it after passing it to a wait queue or a proposal.
@@ -203,6 +207,9 @@ func (a *attempt) attach() (err error) {
 	if a.view, err = a.tenant.getViewLocked(rangeLeader, a.now); err == nil {
 		a.selectIncarnation(a.request.Incarnation)
 		a.reader.IgnoredIntents = a.request.IgnoredIntents
+		if len(a.request.Reads)+len(a.request.Mutations) >= manyKeyCount {
+			a.reader.ExpectManyKeys(a.bounds)
+		}
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
-	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
@@ -16,8 +15,6 @@ const (
 	maxInlineCost = admission.ReadRequestCost + admission.Cost(120*time.Microsecond)
 	// maxReplyCost is the reading per reply. It includes a cost per byte, so it also bounds the reply's size.
 	maxReplyCost = admission.Cost(750 * time.Microsecond)
-	// manyKeyCount is the number of point reads from which they share an iterator.
-	manyKeyCount = 16
 
 	// latestVersion reads the latest applied values.
 	latestVersion = kv.Version(math.MaxUint64 - 1)
@@ -32,11 +29,6 @@ func (a *attempt) read() (err error) {
 	}
 	if err := a.checkThreshold(); err != nil {
 		return err
-	}
-	if len(request.Reads)+len(request.Mutations) >= manyKeyCount {
-		if err := a.reader.ExpectManyKeys(a.bounds); err != nil {
-			return err
-		}
 	}
 	switch {
 	case len(request.Mutations) > 0:
@@ -189,91 +181,5 @@ func (a *attempt) advanceSnapshotIfStale() (err error) {
 		return message.StatusStale
 	}
 	a.response.Version = a.appliedVersion
-	return a.validateChecks(false)
-}
-
-// refresh verifies that a transaction's reads still hold at a newer snapshot.
-func (a *attempt) refresh() error {
-	a.response.Version = a.appliedVersion
-	return a.validateChecks(false)
-}
-
-// validateChecks fails if a key in Checks was written above the snapshot. Proposed commands count if includesProposed
-// is set; they are examined first, because a command moves from there to the engine.
-func (a *attempt) validateChecks(includesProposed bool) error {
-	snapshot := a.request.Snapshot
-	for _, span := range a.request.Checks {
-		// Only home learns of a two-phase commit's version before its intents are resolved.
-		if a.isHome && a.view.writtenAt.get(span) <= snapshot {
-			continue
-		}
-		if !span.IsPoint() && !a.isLarge && !a.isShortSpan(span) {
-			return errNeedsSlot
-		}
-		if includesProposed {
-			a.tenant.mutex.Lock()
-			pending := a.view.findPendingLocked(span)
-			a.tenant.mutex.Unlock()
-			if pending != nil && pending.isOnePhase {
-				return message.StatusConflict
-			}
-		}
-		if hasChanged, err := a.reader.HasChanged(span, snapshot); err != nil {
-			return err
-		} else if hasChanged {
-			return message.StatusConflict
-		}
-	}
-	return nil
-}
-
-// isShortSpan reports whether span can be validated inline.
-func (a *attempt) isShortSpan(span keys.Span) bool {
-	err := a.reader.Iterate(span, false, func([]byte, *mvcc.Record) (bool, error) { return a.reader.Cost <= maxInlineCost, nil })
-	return err == nil && a.reader.Cost <= maxInlineCost
-}
-
-// checkPendingConditions verifies the conditions of a statement before its transaction commits. Under LockWait, keys
-// that must stay absent are locked.
-func (a *attempt) checkPendingConditions() error {
-	for index := range a.request.Mutations {
-		mutation := &a.request.Mutations[index]
-		if mutation.Condition == message.ConditionAbsent && a.request.Lock == kv.LockWait {
-			err := a.withLock(func() error { _, err := a.lockKeyLocked(mutation.Key); return err })
-			if err != nil {
-				return err
-			}
-		}
-		if _, err := a.checkCondition(mutation); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkCondition verifies a mutation's condition against the latest state. For a write it returns the current record.
-func (a *attempt) checkCondition(mutation *message.Mutation) (mvcc.Record, error) {
-	a.tenant.mutex.Lock()
-	if pending := a.view.pendingKeys[string(mutation.Key)]; pending.proposal != nil {
-		defer a.tenant.mutex.Unlock()
-		// A row that is updated all the time must not starve the rows that refer to it.
-		if pending.exists && !mutation.IsWrite && mutation.Condition == message.ConditionExists {
-			return mvcc.Record{}, nil
-		}
-		return mvcc.Record{}, a.waitLocked(&pending.proposal.waiters, message.WaitTimeout)
-	}
-	a.tenant.mutex.Unlock()
-	record, err := a.reader.ReadLatest(mutation.Key)
-	if err != nil {
-		return record, err
-	}
-	return record, a.compareCondition(mutation, record.Exists())
-}
-
-func (a *attempt) compareCondition(mutation *message.Mutation, exists bool) error {
-	if mutation.Condition == message.ConditionNone || exists == (mutation.Condition == message.ConditionExists) {
-		return nil
-	}
-	a.getDetails().Span.Start = mutation.Key
-	return message.StatusConditionFailed
+	return a.validateChecks()
 }

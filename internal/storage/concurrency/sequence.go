@@ -45,7 +45,10 @@ func (a *attempt) loadSequence() (key []byte, stored mvcc.Record, cache *sequenc
 	if !a.bounds.Contains(key) {
 		return nil, stored, nil, message.StatusWrongRange
 	}
-	if stored, err = a.checkCondition(&message.Mutation{Key: key}); err != nil {
+	if err := a.withLock(func() error { return a.waitForPendingKeysLocked([]message.Mutation{{Key: key}}) }); err != nil {
+		return nil, stored, nil, err
+	}
+	if stored, err = a.reader.ReadLatest(key); err != nil {
 		return nil, stored, nil, err
 	} else if !stored.Exists() {
 		return nil, stored, nil, message.StatusSchemaChanged

@@ -109,34 +109,30 @@ func (a *attempt) extendLeases() error {
 // duplicate finds its keys written above the registration, and fails.
 func (a *attempt) prepare() error {
 	request := &a.request
-	if err := a.withLock(a.waitForCapacityLocked); err != nil {
-		return err
-	}
-	if err := a.reader.ExpectManyKeys(a.bounds); err != nil {
+	if err := a.withLock(func() error { return a.waitUntilWritableLocked(request.Mutations) }); err != nil {
 		return err
 	}
 	a.reader.IgnoredIntents = []message.CommitID{request.CommitID}
-	var sizeDelta int64
-	for index := range request.Mutations {
-		mutation := &request.Mutations[index]
-		record, err := a.checkCondition(mutation)
+	err := a.loadRecords(request.Mutations)
+	for index := 0; index < len(request.Mutations) && err == nil; index++ {
+		mutation, record := &request.Mutations[index], a.records[index]
 		hasChanged := record.Version > request.Version
-		if err == nil && !record.Exists() {
+		if !record.Exists() {
 			hasChanged, err = a.reader.HasDeletions(keys.Span{Start: mutation.Key}, request.Version)
 		}
-		if err != nil {
-			return err
-		} else if hasChanged {
+		if hasChanged {
 			return message.StatusAborted
 		}
-		sizeDelta += getSizeDelta(mutation, &record)
 		record.HasIntent, record.IntentID, record.IntentValue = true, request.CommitID, mutation.Value
 		a.writer.SetRecord(mutation.Key, &record)
+	}
+	if err != nil {
+		return err
 	}
 	if err := a.reader.Close(); err != nil {
 		return err
 	}
-	a.getDetails().Size = sizeDelta
+	a.getDetails().Size = a.getSizeDelta()
 	return a.propose(&proposal{intentID: request.CommitID, mutations: request.Mutations}, 0, nil)
 }
 
@@ -167,20 +163,22 @@ func (a *attempt) takeVersion() error {
 func (a *attempt) validatePrepared() error {
 	request := &a.request
 	a.reader.IgnoredIntents = []message.CommitID{request.CommitID}
-	if err := a.validateChecks(true); err != nil {
+	err := a.withLock(func() error {
+		for index := range request.Mutations {
+			if pending := a.view.findCommitLocked(keys.Span{Start: request.Mutations[index].Key}); pending != nil && pending.version < request.Version {
+				return a.waitLocked(&pending.waiters, message.WaitTimeout)
+			}
+		}
+		return a.validateAgainstProposalsLocked()
+	})
+	if err != nil {
+		return err
+	}
+	if err := a.validateChecks(); err != nil {
 		return err
 	}
 	for index := range request.Mutations {
 		mutation := &request.Mutations[index]
-		err := a.withLock(func() error {
-			if pending := a.view.pendingKeys[string(mutation.Key)].proposal; pending != nil && pending.version < request.Version {
-				return a.waitLocked(&pending.waiters, message.WaitTimeout)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
 		value, err := a.reader.Get(mutation.Key, request.Version)
 		if err == nil {
 			err = a.compareCondition(mutation, value != nil)

@@ -42,7 +42,7 @@ type view struct {
 	// proposals are the commands that are proposed and not yet applied, in order.
 	proposals    []*proposal
 	proposedSize int
-	// pendingKeys holds the last proposed write of each key. These are the commit locks of one-phase commits.
+	// pendingKeys holds the proposed write of each key; a second one waits. These are the commit locks of one-phase commits.
 	pendingKeys map[string]pendingWrite
 	// registrations are the undecided two-phase commits.
 	registrations []*registration
@@ -100,13 +100,16 @@ func (v *view) AppendEpochsAfter(epochs []uint32, version kv.Version) ([]uint32,
 	return v.leader.watermarks.AppendEpochsAfter(epochs, version)
 }
 
-// findPendingLocked returns a proposal that writes a key of span, or nil.
-func (v *view) findPendingLocked(span keys.Span) *proposal {
+// findCommitLocked returns a proposed one-phase commit that writes a key of span, or nil.
+func (v *view) findCommitLocked(span keys.Span) *proposal {
 	if span.IsPoint() {
-		return v.pendingKeys[string(span.Start)].proposal
+		if pending := v.pendingKeys[string(span.Start)].proposal; pending != nil && pending.isOnePhase {
+			return pending
+		}
+		return nil
 	}
 	for _, candidate := range v.proposals {
-		for index := range candidate.mutations {
+		for index := 0; candidate.isOnePhase && index < len(candidate.mutations); index++ {
 			if mutation := &candidate.mutations[index]; mutation.IsWrite && span.Contains(mutation.Key) {
 				return candidate
 			}

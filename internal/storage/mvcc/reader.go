@@ -47,8 +47,9 @@ type Reader struct {
 	lowestEpoch uint32
 
 	// cursor serves point reads after ExpectManyKeys. No key lies in [gapStart, the cursor's position).
-	cursor   *pebble.Iterator
-	gapStart []byte
+	cursor       *pebble.Iterator
+	cursorBounds keys.Span
+	gapStart     []byte
 
 	arena, storedKey []byte
 	pairs            []kv.Pair
@@ -80,11 +81,8 @@ func (r *Reader) Close() (err error) {
 func (r *Reader) GetBufferedSize() int { return len(r.arena) }
 
 // ExpectManyKeys makes point reads share one iterator over bounds, so that the keys in a gap, as in a bulk load, cost
-// one seek together.
-func (r *Reader) ExpectManyKeys(bounds keys.Span) (err error) {
-	r.cursor, err = r.openIterator(keys.DataSpace, bounds)
-	return err
-}
+// one seek together. They then all see the engine as it is at the first of them.
+func (r *Reader) ExpectManyKeys(bounds keys.Span) { r.cursorBounds = bounds }
 
 func (r *Reader) appendStoredKey(buffer []byte, space keys.Space, key []byte) []byte {
 	return append(space.AppendKey(buffer, r.dataPrefix), key...)
@@ -112,6 +110,11 @@ func (r *Reader) openIterator(space keys.Space, span keys.Span) (*pebble.Iterato
 
 // ReadRecord returns the stored record of key, whatever its version and intent.
 func (r *Reader) ReadRecord(key []byte) (record Record, err error) {
+	if r.cursor == nil && r.cursorBounds.Start != nil {
+		if r.cursor, err = r.openIterator(keys.DataSpace, r.cursorBounds); err != nil {
+			return Record{}, err
+		}
+	}
 	r.storedKey = r.appendStoredKey(r.storedKey[:0], keys.DataSpace, key)
 	start := len(r.arena)
 	if r.cursor != nil {

@@ -1,0 +1,114 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/stretchr/testify/require"
+)
+
+// manualClock runs callbacks when the test says so.
+type manualClock struct {
+	now       time.Duration
+	callbacks []func()
+}
+
+func (c *manualClock) Now() time.Duration { return c.now }
+
+func (c *manualClock) AfterFunc(_ time.Duration, callback func()) clock.Timer {
+	c.callbacks = append(c.callbacks, callback)
+	return nil
+}
+
+func (c *manualClock) runNext() {
+	callback := c.callbacks[0]
+	c.callbacks = c.callbacks[1:]
+	callback()
+}
+
+func TestBucketHoldsConsumptionToBudget(t *testing.T) {
+	budget := Budget{RUPerSecond: 1000, BurstRU: 5000}
+	var bucket Bucket
+	var consumed Cost
+	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
+		if bucket.Charge(budget, 0, now); bucket.GetRetryDelay(budget) == 0 {
+			// One request costs more than a second of refill.
+			bucket.Charge(budget, 1500*RequestUnit, now)
+			consumed += 1500 * RequestUnit
+		}
+	}
+	require.InDelta(t, 5000+60*1000, consumed.ToRequestUnits(), 1500)
+}
+
+func TestBucketBoundsDebt(t *testing.T) {
+	budget := Budget{RUPerSecond: 10, BurstRU: 10}
+	var bucket Bucket
+	bucket.Charge(budget, 1e9*RequestUnit, 0)
+	require.Equal(t, MaxDebtDuration+minRetryDelay, bucket.GetRetryDelay(budget))
+}
+
+func TestSchedulerSharesTimeNotTaskCount(t *testing.T) {
+	source := new(manualClock)
+	scheduler := NewScheduler(source, 1)
+	var shares [2]Share
+	var served [2]time.Duration
+	// The first tenant has ten tasks queued at all times, each five times as long as the second tenant's.
+	var submit func(tenant int, duration time.Duration)
+	submit = func(tenant int, duration time.Duration) {
+		scheduler.Submit(&shares[tenant], func() {
+			source.now += duration
+			served[tenant] += duration
+			submit(tenant, duration)
+		})
+	}
+	for range 10 {
+		submit(0, 5*time.Millisecond)
+	}
+	submit(1, time.Millisecond)
+	for source.now < time.Second {
+		require.Len(t, source.callbacks, 1, "one slot runs one task")
+		source.runNext()
+	}
+	require.InDelta(t, served[0], served[1], float64(10*time.Millisecond))
+}
+
+type failingReporter struct{ err error }
+
+func (r failingReporter) ReportCost(context.Context) error { return r.err }
+
+func TestMeterChargesRunningTimeAndStops(t *testing.T) {
+	source := new(manualClock)
+	meter := NewMeter(NewScheduler(source, 1), new(Share), NewMemoryAccount(nil, 1<<20))
+	ctx, cancel := context.WithCancelCause(context.Background())
+	meter.Start(ctx)
+	source.now += time.Millisecond
+	meter.Pause()
+	source.now += time.Hour
+	meter.Resume()
+	require.NoError(t, meter.Step(stepsPerCheck))
+	require.Equal(t, Cost(time.Millisecond), meter.GetTotalCost())
+
+	throttled, canceled := errors.New("throttled"), errors.New("canceled")
+	meter.SetReporter(failingReporter{throttled})
+	source.now += time.Duration(ReportThreshold)
+	require.Equal(t, throttled, meter.Step(stepsPerCheck))
+	cancel(canceled)
+	require.Equal(t, canceled, meter.Step(stepsPerCheck))
+	meter.Stop()
+	require.Equal(t, 1, meter.scheduler.freeSlotCount)
+}
+
+func TestFullNodeStillServesSmallTenants(t *testing.T) {
+	node := NewMemoryAccount(nil, 100<<20)
+	large, other, small := NewMemoryAccount(node, 64<<20), NewMemoryAccount(node, 64<<20), NewMemoryAccount(node, 64<<20)
+	require.NoError(t, large.Reserve(64<<20))
+	require.True(t, sqlstate.HasCode(large.Reserve(1), sqlstate.OutOfMemory))
+	require.NoError(t, other.Reserve(36<<20))
+	require.True(t, sqlstate.HasCode(other.Reserve(1), sqlstate.InsufficientResources))
+	require.NoError(t, small.Reserve(1<<20))
+	require.EqualValues(t, 101<<20, node.GetUsed())
+}

@@ -1,0 +1,119 @@
+package concurrency
+
+import (
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+// A command moves from the view's proposals to the engine. So an attempt examines the proposals for all of its keys
+// before it reads any key from the engine.
+
+// refresh verifies that a transaction's reads still hold at a newer snapshot.
+func (a *attempt) refresh() error {
+	a.response.Version = a.appliedVersion
+	return a.validateChecks()
+}
+
+// isUnchanged reports whether span needs no validation. Only home learns of a two-phase commit's version before its
+// intents are resolved.
+func (a *attempt) isUnchanged(span keys.Span) bool {
+	return a.isHome && a.view.writtenAt.get(span) <= a.request.Snapshot
+}
+
+// validateAgainstProposalsLocked fails if a proposed one-phase commit writes a key in Checks.
+func (a *attempt) validateAgainstProposalsLocked() error {
+	for _, span := range a.request.Checks {
+		if !a.isUnchanged(span) && a.view.findCommitLocked(span) != nil {
+			return message.StatusConflict
+		}
+	}
+	return nil
+}
+
+// validateChecks fails if the engine shows a write above the snapshot to a key in Checks.
+func (a *attempt) validateChecks() error {
+	for _, span := range a.request.Checks {
+		if a.isUnchanged(span) {
+			continue
+		}
+		if !span.IsPoint() && !a.isLarge && !a.isShortSpan(span) {
+			return errNeedsSlot
+		}
+		if hasChanged, err := a.reader.HasChanged(span, a.request.Snapshot); err != nil {
+			return err
+		} else if hasChanged {
+			return message.StatusConflict
+		}
+	}
+	return nil
+}
+
+// isShortSpan reports whether span can be validated inline.
+func (a *attempt) isShortSpan(span keys.Span) bool {
+	err := a.reader.Iterate(span, false, func([]byte, *mvcc.Record) (bool, error) { return a.reader.Cost <= maxInlineCost, nil })
+	return err == nil && a.reader.Cost <= maxInlineCost
+}
+
+// checkPendingConditions verifies the conditions of a statement before its transaction commits. Under LockWait, keys
+// that must stay absent are locked.
+func (a *attempt) checkPendingConditions() error {
+	mutations := a.request.Mutations
+	err := a.withLock(func() error {
+		for index := 0; index < len(mutations) && a.request.Lock == kv.LockWait; index++ {
+			if mutations[index].Condition == message.ConditionAbsent {
+				if _, err := a.lockKeyLocked(mutations[index].Key); err != nil {
+					return err
+				}
+			}
+		}
+		return a.waitForPendingKeysLocked(mutations)
+	})
+	if err != nil {
+		return err
+	}
+	return a.loadRecords(mutations)
+}
+
+// waitForPendingKeysLocked waits until the engine shows the proposed writes of the mutations' keys, and prepares
+// a.records for loadRecords.
+func (a *attempt) waitForPendingKeysLocked(mutations []message.Mutation) error {
+	a.records = append(a.records[:0], make([]mvcc.Record, len(mutations))...)
+	for index := 0; index < len(mutations) && len(a.view.pendingKeys) > 0; index++ {
+		mutation := &mutations[index]
+		switch pending := a.view.pendingKeys[string(mutation.Key)]; {
+		case pending.proposal == nil:
+		case pending.exists && !mutation.IsWrite && mutation.Condition == message.ConditionExists:
+			// A row that is updated all the time must not starve the rows that refer to it.
+			a.records[index].Value = presentValue
+		default:
+			return a.waitLocked(&pending.proposal.waiters, message.WaitTimeout)
+		}
+	}
+	return nil
+}
+
+// loadRecords reads the latest record of each mutation's key into a.records, and verifies its condition.
+func (a *attempt) loadRecords(mutations []message.Mutation) (err error) {
+	for index := range mutations {
+		record := &a.records[index]
+		if !record.Exists() {
+			if *record, err = a.reader.ReadLatest(mutations[index].Key); err != nil {
+				return err
+			}
+		}
+		if err := a.compareCondition(&mutations[index], record.Exists()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *attempt) compareCondition(mutation *message.Mutation, exists bool) error {
+	if mutation.Condition == message.ConditionNone || exists == (mutation.Condition == message.ConditionExists) {
+		return nil
+	}
+	a.getDetails().Span.Start = mutation.Key
+	return message.StatusConditionFailed
+}

@@ -1,0 +1,54 @@
+# Commit protocol: presumed abort, intents in place, write buffer on the query node
+
+## Problem
+
+A commit that spans ranges, or is too large for one log entry, needs two phases; any blocked reader must be able to finish
+it; splits and merges happen underneath; and a 1 GB COPY must run in bounded memory, with savepoints and reads of its own
+writes.
+
+## Where the commit locks live
+
+| Option | Finding (reasoning) |
+| --- | --- |
+| One staged record per chunk, and a lock table in memory | A new leader must rebuild the table, a split must cut chunks apart or wait for all prepared commits, and the table grows with the transaction. |
+| **An intent inside each key's record** | Nothing to rebuild, splits and merges need no code, and readers find it with the read they do anyway. Every key is written twice. |
+
+## The transaction record
+
+A durable "pending" record costs one more replication round per commit. Instead, home registers the commit in memory, under
+an ID that it generates, and only that leadership can decide it. An ID with neither a registration nor a decision record is
+aborted. A leader change aborts the commits in flight, and the coordinator repeats them under a new ID from its buffer, so
+the client sees nothing. Large commits also write a task record at the start, because otherwise the intents of a dead
+coordinator would stay until someone reads them.
+
+The ID must come from home. With a client-chosen ID, a delayed copy of the first request could register a commit again after
+a reader had removed some of its intents.
+
+## Large transactions
+
+The starting design stages chunks in storage while the transaction runs. Then reads of own writes and savepoint rollbacks
+are distributed operations, and the commit locks are held for as long as the client takes to send its data. Instead the
+write buffer moves to a temporary Pebble instance on the query node beyond 16 MiB, and staging starts at COMMIT. The price
+is one more local write of the data, and disk space on query nodes.
+
+## Locks
+
+Statement locks live per database and node, not per leadership, so a split does not drop them. They have a lease instead of
+a tie to a connection, and a waiter takes over an expired lock, so storage runs no timer for them.
+
+`SELECT stock; UPDATE stock` in two concurrent transactions cannot both commit serializably, and applications do not retry.
+Locking every point read of an explicit transaction would serialize read-only transactions on a popular row. Locking only
+rows that were recently contended misses the first collision on each row, which is most collisions when keys are spread.
+So the query node learns per index whether point reads are followed by a write of that row, starts from "yes", and takes a
+*soft* lock: nobody waits more than 200 ms for or by one, and it gives way in a deadlock.
+
+## Bugs that the first randomized test found
+
+The test runs transfers with lost replies and delayed requests while ranges split and merge.
+
+1. A commit that waited for a statement lock was given the lock. If it then failed, its coordinator did not know that it
+   held one, and everyone else waited for the 3 s lease. Such a commit now releases its locks when it ends.
+2. A lost update. Requests with many keys share one Pebble iterator, and opened it before they checked for commands in
+   flight. A command that was applied between the two was in neither. I had reasoned correctly about the order for single
+   gets and then broke it with the optimization. Now an attempt examines the proposals for all keys first, and the iterator
+   opens at the first read.

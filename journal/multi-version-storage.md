@@ -1,0 +1,46 @@
+# Multi-version storage: latest value in place, history by epoch
+
+## Problem
+
+Snapshots need old versions, and old versions need garbage collection. Three requirements pull against the usual layout:
+a row that is updated 20,000 times a second must stay cheap to read and to scan past; an idle database may have no sweep;
+and a replicated single-row write should cost about 50 µs of cluster CPU. Pebble costs about 4.8 µs per written key with
+compaction (inherited figure), on each of three replicas, so every key written per commit costs about 14 µs.
+
+## Options
+
+These are counts from the design, not measurements; only the chosen layout was built.
+
+| Layout | Keys written for one updated row | Current read | Garbage collection |
+| --- | --- | --- | --- |
+| Version in the key | row, commit record, cleanup entry; later 3 deletions: 6 | seek; a scan steps over every version | replicated, per key, from a durable queue |
+| In place, undo log per key | row, undo, commit record, cleanup entry; later 3 deletions: 7 | get | the same |
+| In place, one undo record per commit | 2; later 1 deletion | get | replicated; but an old read follows a chain with one hop per update, and a split inside a database must cut records apart |
+| In place, undo only in the leader's memory | row, commit record: 2 | get | none; but every leader move (which is what happens to a hot tenant) ends running snapshots, and a long dump needs unbounded memory |
+| **In place, history in one key space per epoch** | row, undo, commit record: 3; an insert 2 | get | three range tombstones per node every 134 s, no replication |
+
+## Decision
+
+The last one. A history key starts with the epoch of the replacing version, so a node drops a whole epoch for all ranges at
+once, and compaction discards whole files. Inserts write no undo: a latest version above the snapshot without history
+means that the key was absent. Deletions are real Pebble deletions with their own history space, so a scan at an old
+snapshot merges only deleted keys, and only if the index has had a deletion since the snapshot.
+
+What it costs: history is kept for 10 minutes whether or not anyone needs it, and is not charged to the storage budget
+(request units bound it). Replicas differ in their history spaces, so the consistency check leaves them out, and a range
+snapshot carries the sender's floor.
+
+## Versions without a ceiling
+
+The starting design issues snapshots below a replicated ceiling. Raising that ceiling is a Raft write, which would wake an
+idle range for its first read. Here a snapshot is the range's highest applied version, and a version becomes visible only
+through the home range's log, so a new leader is above everything without a ceiling. A two-phase commit's version exists
+only in memory until its decision, which only the same leadership can write.
+
+A first idea was to reject snapshots older than the node's floor. That rejects every snapshot of a range that has been idle
+for ten minutes, as soon as someone writes. So the range's replicated state lists the highest version written in each
+recent epoch (at most 8 numbers), and a snapshot is too old only if a write above it lies in a dropped epoch.
+
+Versions are microseconds, but not of the wall clock: one `date -s` into next year would push every version, and every node
+that sees one, a year ahead, and no history would expire until then. Each node counts monotonic time from the highest
+version that it has seen.
