@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -49,6 +51,7 @@ type Engine struct {
 	FS        vfs.FS
 	Directory string
 
+	options *pebble.Options
 	failure *failureState
 }
 
@@ -58,7 +61,8 @@ func Open(options Options) (*Engine, error) {
 		options.FS = vfs.Default
 	}
 	engine := &Engine{FS: options.FS, Directory: options.Directory, failure: newFailureState()}
-	database, err := pebble.Open(options.FS.PathJoin(options.Directory, "engine"), makePebbleOptions(options, engine.failure))
+	engine.options = makePebbleOptions(options, engine.failure)
+	database, err := pebble.Open(options.FS.PathJoin(options.Directory, "engine"), engine.options)
 	if err != nil {
 		return nil, fmt.Errorf("open the storage engine in %q: %w", options.Directory, err)
 	}
@@ -152,6 +156,17 @@ func (e *Engine) Flush() error {
 	case <-e.failure.reported:
 		return e.GetFailure()
 	}
+}
+
+// CreateTable creates a table file for ingestion. Closing the writer syncs it.
+func (e *Engine) CreateTable(path string) (*sstable.Writer, error) {
+	file, err := e.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	// Syncing as it grows keeps one large sync from delaying the Raft log's.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.DB.TableFormat())), nil
 }
 
 // GetFailure returns the first I/O error or corruption that Pebble reported, or nil.

@@ -72,13 +72,17 @@ var (
 	ErrRangeBusy = errors.New("another operation on the range is in progress")
 	// ErrReplicaBehind means that the target replica has not caught up with the leader.
 	ErrReplicaBehind = errors.New("the replica has not caught up")
+	// ErrMergeAborted means that a merge had no effect.
+	ErrMergeAborted = errors.New("the merge was aborted, because a replica did not confirm it in time")
 )
 
 // RangeStatus describes one local replica. Its statistics may be one tick old. It is immutable.
 type RangeStatus struct {
 	Descriptor *kv.RangeDescriptor
 	// LeaderNodeID is zero if no leader is known.
-	LeaderNodeID             kv.NodeID
+	LeaderNodeID kv.NodeID
+	// Term orders the reports of a range's leader.
+	Term                     uint64
 	SizeBytes, DatabaseCount int64
 	AppliedIndex             uint64
 	// IsMerging is set on both sides of an unfinished merge.

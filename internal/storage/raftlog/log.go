@@ -1,0 +1,178 @@
+// Package raftlog stores the Raft logs and votes of all of a node's replicas in one sequence of segment files, so that
+// one fsync serves every range. Memory holds each entry's location, and its payload until it is applied.
+//
+// A Log and its Groups belong to one goroutine at a time. Only Frame.Write and Compaction.RemoveSegments run beside it.
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/baltra/baltradb/internal/codec"
+)
+
+// The kinds of record in a frame. All but metadataRecord continue with a GroupID.
+const (
+	metadataRecord uint8 = iota + 1 // The node's metadata.
+	stateRecord                     // Term, vote and commit index.
+	entriesRecord                   // Entries that replace the log from their first index on, and the commit index.
+	truncateRecord                  // The index and term up to which the log is discarded.
+	resetRecord                     // The index and term after which an empty log continues.
+)
+
+// Log is a node's log.
+type Log struct {
+	fs           vfs.FS
+	directory    string
+	segmentBytes int
+
+	groups   map[GroupID]*Group
+	metadata []byte
+
+	// segments is in order. Its last element receives the pending frame, and may have no file yet.
+	segments []*segment
+	// pending is the frame under construction, header included. It starts at pendingPosition and gets nextSequence.
+	pending         []byte
+	pendingPosition position
+	nextSequence    uint64
+	// hasGroupRecords reports whether pending holds more than metadata.
+	hasGroupRecords bool
+	spareBuffer     []byte
+
+	// Everything before durablePosition is synced.
+	durablePosition position
+	watermark       uint64
+	readFailure     error
+	writer          segmentWriter
+}
+
+// GetGroup returns a replica's log, which is empty if it is new.
+func (l *Log) GetGroup(id GroupID) *Group {
+	group := l.groups[id]
+	if group == nil {
+		group = &Group{log: l, id: id}
+		l.groups[id] = group
+	}
+	return group
+}
+
+// ListGroups returns every group, ordered by ID.
+func (l *Log) ListGroups() []*Group {
+	return slices.SortedFunc(maps.Values(l.groups), func(a, b *Group) int {
+		return cmp.Or(cmp.Compare(a.id.RangeID, b.id.RangeID), cmp.Compare(a.id.ReplicaID, b.id.ReplicaID))
+	})
+}
+
+// GetMetadata returns the latest value of SetMetadata.
+func (l *Log) GetMetadata() []byte { return l.metadata }
+
+// SetMetadata replaces the node's opaque metadata.
+func (l *Log) SetMetadata(metadata []byte) {
+	l.metadata = metadata
+	l.pending = codec.AppendBytes(append(l.pending, metadataRecord), metadata)
+}
+
+// GetWatermark returns a frame sequence number that covers every durable record of every group. It never decreases,
+// even across restarts, and writing only metadata does not raise it.
+func (l *Log) GetWatermark() uint64 { return l.watermark }
+
+// GetReadFailure returns the first error met while reading an entry back from its segment.
+func (l *Log) GetReadFailure() error { return l.readFailure }
+
+// HasPendingRecords reports whether TakeFrame has anything to return.
+func (l *Log) HasPendingRecords() bool { return len(l.pending) > frameHeaderLength }
+
+// TakeFrame returns the pending records. The caller writes the frame, and calls FinishFrame before it takes another.
+func (l *Log) TakeFrame() *Frame {
+	frame := &Frame{
+		writer:          &l.writer,
+		path:            l.segments[len(l.segments)-1].path,
+		data:            l.pending,
+		sequence:        l.nextSequence,
+		hasGroupRecords: l.hasGroupRecords,
+	}
+	l.nextSequence++
+	l.pendingPosition += position(len(l.pending))
+	if l.pendingPosition.getOffset() >= l.segmentBytes {
+		l.startSegment()
+	}
+	frame.end = l.pendingPosition
+	l.pending = append(l.spareBuffer[:0], make([]byte, frameHeaderLength)...)
+	l.spareBuffer, l.hasGroupRecords = nil, false
+	return frame
+}
+
+// FinishFrame records that frame is durable.
+func (l *Log) FinishFrame(frame *Frame) {
+	l.durablePosition = frame.end
+	if frame.hasGroupRecords {
+		l.watermark = frame.sequence
+	}
+	if cap(frame.data) <= maxSpareBufferBytes {
+		l.spareBuffer = frame.data
+	}
+}
+
+// Sync writes the pending records on the caller's goroutine. No other frame may be in progress.
+func (l *Log) Sync() error {
+	frame := l.TakeFrame()
+	if err := frame.Write(); err != nil {
+		return err
+	}
+	l.FinishFrame(frame)
+	return nil
+}
+
+// Close closes the files. Pending records are lost.
+func (l *Log) Close() error {
+	err := l.writer.close()
+	for _, segment := range l.segments {
+		err = errors.Join(err, segment.close())
+	}
+	return err
+}
+
+func (l *Log) startSegment() {
+	l.pendingPosition = makePosition(l.addSegment(l.nextSequence).number, 0)
+}
+
+func (l *Log) addSegment(firstSequence uint64) *segment {
+	added := &segment{path: l.fs.PathJoin(l.directory, fmt.Sprintf(segmentNameFormat, firstSequence))}
+	if len(l.segments) > 0 {
+		added.number = l.segments[len(l.segments)-1].number + 1
+	}
+	l.segments = append(l.segments, added)
+	return added
+}
+
+func (l *Log) startRecord(kind uint8, id GroupID) {
+	l.hasGroupRecords = true
+	l.pending = codec.AppendUint(codec.AppendUint(append(l.pending, kind), id.RangeID), id.ReplicaID)
+}
+
+func (l *Log) appendUints(values ...uint64) {
+	for _, value := range values {
+		l.pending = codec.AppendUint(l.pending, value)
+	}
+}
+
+// readPayload reads an entry's type and data from its segment.
+func (l *Log) readPayload(location entryLocation) ([]byte, error) {
+	segment := l.segments[location.position.getSegmentNumber()-l.segments[0].number]
+	payload := make([]byte, location.length)
+	err := segment.readAt(l.fs, payload, location.position.getOffset())
+	if err == nil && crc32.Checksum(payload, checksumTable) != location.checksum {
+		err = ErrCorrupt
+	}
+	if err != nil {
+		err = fmt.Errorf("read offset %d of %q: %w", location.position.getOffset(), segment.path, err)
+		l.readFailure = cmp.Or(l.readFailure, err)
+	}
+	return payload, err
+}

@@ -1,0 +1,162 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A segment is named after its first sequence number, and holds frames followed by zeros. A frame is one group commit:
+//
+//	checksum of the rest (4 bytes) | length of the records (4) | sequence number (8) | records
+const (
+	segmentNameFormat = "%016x.log"
+	frameHeaderLength = 16
+
+	// paddingBytes is how far the writer extends a file with zeros. Syncing an overwrite needs no filesystem journal.
+	paddingBytes        = 256 << 10
+	maxSpareBufferBytes = 4 << 20
+)
+
+// ErrCorrupt reports that synced bytes of the log are damaged or missing.
+var ErrCorrupt = errors.New("the Raft log is corrupt")
+
+var (
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+	padding       [paddingBytes]byte
+)
+
+// position is a segment number and an offset. Positions are ordered, and are valid until the log is closed.
+type position uint64
+
+func makePosition(segmentNumber, offset int) position {
+	return position(segmentNumber)<<32 | position(offset)
+}
+
+func (p position) getSegmentNumber() int { return int(p >> 32) }
+func (p position) getOffset() int        { return int(uint32(p)) }
+
+type segment struct {
+	number int
+	path   string
+	// reader is opened on first use.
+	reader vfs.File
+}
+
+func (s *segment) readAt(fs vfs.FS, buffer []byte, offset int) error {
+	if s.reader == nil {
+		reader, err := fs.Open(s.path)
+		if err != nil {
+			return err
+		}
+		s.reader = reader
+	}
+	_, err := s.reader.ReadAt(buffer, int64(offset))
+	return err
+}
+
+func (s *segment) close() error { return closeFile(&s.reader) }
+
+func closeFile(file *vfs.File) error {
+	if *file == nil {
+		return nil
+	}
+	err := (*file).Close()
+	*file = nil
+	return err
+}
+
+// Frame is the records of one group commit.
+type Frame struct {
+	writer          *segmentWriter
+	path            string
+	data            []byte
+	sequence        uint64
+	end             position
+	hasGroupRecords bool
+}
+
+// Write makes the frame durable. After an error the log must not be written again.
+func (f *Frame) Write() error {
+	binary.LittleEndian.PutUint32(f.data[4:], uint32(len(f.data)-frameHeaderLength))
+	binary.LittleEndian.PutUint64(f.data[8:], f.sequence)
+	binary.LittleEndian.PutUint32(f.data, crc32.Checksum(f.data[4:], checksumTable))
+	if err := f.writer.write(f.path, f.data); err != nil {
+		return fmt.Errorf("write the Raft log %q: %w", f.path, err)
+	}
+	return nil
+}
+
+// parseFrame returns the length that the header at the start of data states, or 0 if that is impossible, and whether
+// the frame is intact and has the expected sequence number.
+func parseFrame(data []byte, expectedSequence uint64) (length int, isValid bool) {
+	if len(data) < frameHeaderLength {
+		return 0, false
+	}
+	length = frameHeaderLength + int(binary.LittleEndian.Uint32(data[4:]))
+	if length > len(data) {
+		return 0, false
+	}
+	return length, binary.LittleEndian.Uint64(data[8:]) == expectedSequence &&
+		binary.LittleEndian.Uint32(data) == crc32.Checksum(data[4:length], checksumTable)
+}
+
+type segmentWriter struct {
+	fs        vfs.FS
+	directory string
+	// paddingBytes is at most len(padding).
+	paddingBytes int
+
+	path string
+	file vfs.File
+	// offset <= size.
+	offset, size int64
+}
+
+func (w *segmentWriter) write(path string, data []byte) error {
+	if path != w.path {
+		if err := w.createSegment(path); err != nil {
+			return err
+		}
+	}
+	if _, err := w.file.WriteAt(data, w.offset); err != nil {
+		return err
+	}
+	w.offset += int64(len(data))
+	if w.offset > w.size {
+		w.size = w.offset
+		// Padding would double the bytes written for large frames, whose sync time is not the journal's anyway.
+		if len(data) < w.paddingBytes/4 {
+			if _, err := w.file.WriteAt(padding[:w.paddingBytes], w.offset); err != nil {
+				return err
+			}
+			w.size += int64(w.paddingBytes)
+		}
+	}
+	return w.file.SyncData()
+}
+
+func (w *segmentWriter) createSegment(path string) error {
+	if err := w.close(); err != nil {
+		return err
+	}
+	file, err := w.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.path, w.file, w.offset, w.size = path, file, 0, 0
+	return syncDirectory(w.fs, w.directory)
+}
+
+func (w *segmentWriter) close() error { return closeFile(&w.file) }
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

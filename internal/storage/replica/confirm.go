@@ -1,0 +1,332 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+const (
+	// confirmCheckInterval is the period of the timer that runs while rounds are outstanding. A round that survives a
+	// whole period asks every voter, and repeats that every confirmRetryChecks periods.
+	confirmCheckInterval = 5 * time.Millisecond
+	confirmRetryChecks   = 20
+	confirmTimeoutChecks = int(electionTimeoutTicks * tickInterval / confirmCheckInterval)
+)
+
+// confirmer confirms leaderships. A round asks a majority of the voters whether their term is still at most the
+// leader's. If so, no later leader had been elected when the round was sent. A split, merge or freeze in the same term
+// needs no check by the voters, because the leader seals the leadership before it proposes one.
+//
+// Each peer has one request in flight, and the rounds of all ranges that arrive meanwhile share the next. Any goroutine
+// may call the methods.
+type confirmer struct {
+	store         *Store
+	handleTimeout func()
+
+	mutex sync.Mutex
+	peers map[kv.NodeID]*confirmPeer
+	// requests holds the unanswered requests, in order of their IDs.
+	requests      []confirmRequest
+	nextRequestID uint64
+	// rounds holds every unfinished round, and finished ones until the next check.
+	rounds       []*confirmRound
+	checkCount   int
+	isTimerArmed bool
+	buffer       []byte
+}
+
+type confirmPeer struct {
+	nodeID kv.NodeID
+	// bootID is the start of the peer whose answers count. It has been verified against the peer's old watermark.
+	bootID uint64
+	isLive bool
+	// lateCheck is the check at which the peer was last found slow, so the least is asked first.
+	lateCheck int
+	// rank breaks ties. It differs between askers, so that they do not all prefer the same node.
+	rank uint64
+	// inflightID is the request that holds back the queued rounds, or zero.
+	inflightID uint64
+	queued     []*confirmRound
+}
+
+type confirmRequest struct {
+	id         uint64
+	peer       *confirmPeer
+	rounds     []*confirmRound
+	startCheck int
+}
+
+// confirmationState is the confirmer's part of a leadership.
+type confirmationState struct {
+	// openRound has not been sent to any peer, so further callers may join it.
+	openRound *confirmRound
+	// parked holds the callers that arrived after the seal. They fail when the leadership stops.
+	parked              []func(bool)
+	isSealed, isStopped bool
+}
+
+type confirmRound struct {
+	leadership *leadership
+	descriptor *kv.RangeDescriptor
+	// callbacks is nil once the round has finished.
+	callbacks []func(bool)
+	// confirmedMask has one bit per index of descriptor.Replicas.
+	confirmedMask uint64
+	missingCount  int
+	startCheck    int
+	// firstCallback backs callbacks, to save an allocation.
+	firstCallback [1]func(bool)
+}
+
+func (c *confirmer) initialize(store *Store) {
+	c.store, c.handleTimeout, c.peers = store, c.checkRounds, make(map[kv.NodeID]*confirmPeer)
+	// A response to an earlier start of this node must match no request.
+	c.nextRequestID = store.bootID>>1 + 1
+}
+
+func (c *confirmer) getPeerLocked(nodeID kv.NodeID) *confirmPeer {
+	peer := c.peers[nodeID]
+	if peer == nil {
+		peer = &confirmPeer{nodeID: nodeID}
+		c.peers[nodeID] = peer
+	}
+	return peer
+}
+
+func (c *confirmer) setPeer(nodeID kv.NodeID, bootID uint64, isLive bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	peer := c.getPeerLocked(nodeID)
+	peer.bootID, peer.isLive, peer.rank = bootID, isLive, bootID*(c.store.bootID|1)
+}
+
+func (c *confirmer) removePeer(nodeID kv.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.peers, nodeID)
+}
+
+func (c *confirmer) confirm(l *leadership, done func(bool)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch state := &l.confirmation; {
+	case state.isStopped:
+		c.store.config.Execute(func() { done(false) })
+	case state.isSealed:
+		state.parked = append(state.parked, done)
+	case state.openRound != nil:
+		state.openRound.callbacks = append(state.openRound.callbacks, done)
+	default:
+		c.startRoundLocked(l, done)
+	}
+}
+
+func (c *confirmer) startRoundLocked(l *leadership, done func(bool)) {
+	round := &confirmRound{leadership: l, descriptor: l.GetDescriptor(), startCheck: c.checkCount}
+	var candidatesArray [8]*confirmPeer
+	candidates := candidatesArray[:0]
+	for _, member := range round.descriptor.Replicas {
+		if !member.IsLearner && member.NodeID != c.store.config.NodeID {
+			candidates = append(candidates, c.getPeerLocked(member.NodeID))
+		}
+	}
+	round.missingCount = (len(candidates) + 1) / 2
+	if round.missingCount == 0 {
+		c.store.config.Execute(func() { done(true) })
+		return
+	}
+	round.firstCallback[0] = done
+	round.callbacks = round.firstCallback[:]
+	l.confirmation.openRound = round
+	c.rounds = append(c.rounds, round)
+	// The order is the same for all ranges, so that their rounds share messages.
+	slices.SortFunc(candidates, compareConfirmPeers)
+	for _, peer := range candidates[:round.missingCount] {
+		peer.queued = append(peer.queued, round)
+		c.sendRequestLocked(peer)
+	}
+	if !c.isTimerArmed {
+		c.isTimerArmed = true
+		c.store.config.Clock.AfterFunc(confirmCheckInterval, c.handleTimeout)
+	}
+}
+
+func compareConfirmPeers(a, b *confirmPeer) int {
+	switch {
+	case a.isLive && !b.isLive:
+		return -1
+	case b.isLive && !a.isLive:
+		return 1
+	case a.lateCheck != b.lateCheck:
+		return a.lateCheck - b.lateCheck
+	}
+	return cmp.Compare(a.rank, b.rank)
+}
+
+// sendRequestLocked sends a peer's queued rounds, unless a request is in flight.
+func (c *confirmer) sendRequestLocked(peer *confirmPeer) {
+	if peer.inflightID != 0 {
+		return
+	}
+	peer.queued = slices.DeleteFunc(peer.queued, (*confirmRound).isFinished)
+	if len(peer.queued) == 0 {
+		return
+	}
+	c.nextRequestID++
+	c.requests = append(c.requests, confirmRequest{c.nextRequestID, peer, peer.queued, c.checkCount})
+	c.buffer = codec.AppendUint(append(c.buffer[:0], confirmRequestMessage), c.nextRequestID)
+	for _, round := range peer.queued {
+		round.close()
+		member, _ := round.descriptor.FindReplica(peer.nodeID)
+		c.buffer = codec.AppendUint(codec.AppendUint(c.buffer, round.descriptor.RangeID), member.ReplicaID)
+		c.buffer = codec.AppendUint(c.buffer, round.leadership.term)
+	}
+	peer.inflightID, peer.queued = c.nextRequestID, nil
+	c.store.config.Transport.Send(peer.nodeID, UrgentClass, c.buffer)
+}
+
+func (r *confirmRound) isFinished() bool { return r.callbacks == nil }
+
+// close stops further callers from joining the round.
+func (r *confirmRound) close() {
+	if state := &r.leadership.confirmation; state.openRound == r {
+		state.openRound = nil
+	}
+}
+
+// finish appends the round's callbacks to callbacks.
+func (r *confirmRound) finish(callbacks []func(bool)) []func(bool) {
+	r.close()
+	callbacks = append(callbacks, r.callbacks...)
+	r.callbacks, r.firstCallback[0] = nil, nil
+	return callbacks
+}
+
+// answerConfirmRequest runs on the transport's goroutine.
+func (s *Store) answerConfirmRequest(from kv.NodeID, request []byte) {
+	if !s.isServing.Load() {
+		return
+	}
+	decoder := codec.NewDecoder(request)
+	response := append(make([]byte, 0, 24+len(request)/3), confirmResponseMessage)
+	response = codec.AppendUint(codec.AppendUint(response, decoder.ReadUint()), s.bootID)
+	s.directory.mutex.RLock()
+	for decoder.HasMore() {
+		r, replicaID, term := s.directory.byID[kv.RangeID(decoder.ReadUint())], decoder.ReadUint(), decoder.ReadUint()
+		response = codec.AppendBool(response, r != nil && uint64(r.id) == replicaID && r.term.Load() <= term)
+	}
+	s.directory.mutex.RUnlock()
+	s.config.Transport.Send(from, UrgentClass, response)
+}
+
+func (c *confirmer) handleResponse(from kv.NodeID, response []byte) {
+	decoder := codec.NewDecoder(response)
+	requestID, bootID := decoder.ReadUint(), decoder.ReadUint()
+	var callbacksArray [32]func(bool)
+	callbacks := callbacksArray[:0]
+	c.mutex.Lock()
+	index := slices.IndexFunc(c.requests, func(request confirmRequest) bool { return request.id == requestID })
+	if index >= 0 && c.requests[index].peer.nodeID == from && c.requests[index].peer.bootID == bootID {
+		request := c.requests[index]
+		c.requests = slices.Delete(c.requests, index, index+1)
+		for _, round := range request.rounds {
+			if decoder.ReadBool() && round.recordConfirmation(from) {
+				callbacks = round.finish(callbacks)
+			}
+		}
+		if request.peer.inflightID == requestID {
+			request.peer.inflightID = 0
+			c.sendRequestLocked(request.peer)
+		}
+	}
+	c.mutex.Unlock()
+	runCallbacks(callbacks, true)
+}
+
+// recordConfirmation reports whether a voter's confirmation completes the majority.
+func (r *confirmRound) recordConfirmation(from kv.NodeID) bool {
+	bit := uint64(1) << slices.IndexFunc(r.descriptor.Replicas, func(member kv.ReplicaDescriptor) bool {
+		return member.NodeID == from
+	})
+	if r.confirmedMask&bit == 0 {
+		r.confirmedMask |= bit
+		r.missingCount--
+	}
+	return r.missingCount == 0
+}
+
+// checkRounds widens and repeats slow rounds, and fails those that have timed out.
+func (c *confirmer) checkRounds() {
+	var failed []func(bool)
+	var asked []*confirmPeer
+	c.mutex.Lock()
+	c.checkCount++
+	c.requests = slices.DeleteFunc(c.requests, func(request confirmRequest) bool {
+		isLate := c.checkCount-request.startCheck > 1
+		if isLate && request.peer.inflightID == request.id {
+			request.peer.inflightID, request.peer.lateCheck = 0, c.checkCount
+			asked = append(asked, request.peer)
+		}
+		return isLate && !slices.ContainsFunc(request.rounds, func(round *confirmRound) bool { return !round.isFinished() })
+	})
+	c.rounds = slices.DeleteFunc(c.rounds, (*confirmRound).isFinished)
+	for _, round := range c.rounds {
+		if age := c.checkCount - round.startCheck; age > confirmTimeoutChecks {
+			failed = round.finish(failed)
+		} else if age%confirmRetryChecks == 2 {
+			asked = c.queueForAllVotersLocked(round, asked)
+		}
+	}
+	for _, peer := range asked {
+		c.sendRequestLocked(peer)
+	}
+	if c.isTimerArmed = len(c.rounds)+len(c.requests) > 0; c.isTimerArmed {
+		c.store.config.Clock.AfterFunc(confirmCheckInterval, c.handleTimeout)
+	}
+	c.mutex.Unlock()
+	runCallbacks(failed, false)
+}
+
+func (c *confirmer) queueForAllVotersLocked(round *confirmRound, asked []*confirmPeer) []*confirmPeer {
+	for index, member := range round.descriptor.Replicas {
+		if !member.IsLearner && member.NodeID != c.store.config.NodeID && round.confirmedMask&(1<<index) == 0 {
+			peer := c.getPeerLocked(member.NodeID)
+			peer.queued = append(peer.queued, round)
+			asked = append(asked, peer)
+		}
+	}
+	return asked
+}
+
+// seal keeps later callers out of every round. Earlier callers may still succeed.
+func (c *confirmer) seal(l *leadership) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	l.confirmation.isSealed = true
+}
+
+// stop fails all of a leadership's callers.
+func (c *confirmer) stop(l *leadership) {
+	var failed []func(bool)
+	c.mutex.Lock()
+	for _, round := range c.rounds {
+		if round.leadership == l {
+			failed = round.finish(failed)
+		}
+	}
+	failed = append(failed, l.confirmation.parked...)
+	l.confirmation = confirmationState{isStopped: true}
+	c.mutex.Unlock()
+	runCallbacks(failed, false)
+}
+
+func runCallbacks(callbacks []func(bool), isConfirmed bool) {
+	for _, callback := range callbacks {
+		callback(isConfirmed)
+	}
+}

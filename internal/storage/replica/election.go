@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+const (
+	// electionTimeoutTicks is how long an awake follower waits for its leader, and a leader for a quorum.
+	electionTimeoutTicks = 15
+	// campaignRetryTicks is the least time between two campaigns of a replica.
+	campaignRetryTicks = 3
+	// maxCampaignsPerTick paces the elections of ranges that no request waits for.
+	maxCampaignsPerTick = 64
+)
+
+// electionState replaces Raft's own election timer, which is not seeded and which cannot be paced. Only leaders call
+// RawNode.Tick, so a follower rejects votes until the store calls ForgetLeader.
+type electionState struct {
+	// silentTickCount is the time since the follower heard its leader, or woke.
+	silentTickCount int
+	// campaignDelayTicks counts down while no leader is known.
+	campaignDelayTicks int
+	campaignCount      int
+	// isRequested means that a request found no leader. Any goroutine may set it.
+	isRequested atomic.Bool
+}
+
+func (s *Store) tickFollower(r *replica) {
+	if r.leaderID != 0 {
+		if r.silentTickCount++; r.silentTickCount > electionTimeoutTicks {
+			s.forgetLeader(r)
+		}
+		return
+	}
+	if r.campaignDelayTicks--; r.campaignDelayTicks > 0 {
+		return
+	}
+	if !r.isRequested.Swap(false) {
+		if s.campaignBudget == 0 {
+			return
+		}
+		s.campaignBudget--
+	}
+	if r.campaignCount > 0 {
+		s.queryDescriptor(r)
+	}
+	r.campaignCount++
+	s.backOffCampaign(r)
+	s.stepRaftLocally(r, r.rawNode.Campaign)
+}
+
+// forgetLeader lets a follower grant votes, and schedules its own campaign.
+func (s *Store) forgetLeader(r *replica) {
+	s.stepRaftLocally(r, r.rawNode.ForgetLeader)
+	s.wakeReplica(r)
+	s.deferCampaign(r)
+}
+
+// deferCampaign staggers the live voters by their order in the descriptor, so that they do not split the vote.
+func (s *Store) deferCampaign(r *replica) {
+	r.campaignDelayTicks, r.campaignCount = 1, 0
+	if !r.isInitialized() {
+		return
+	}
+	for _, member := range listVoters(r.descriptor) {
+		if member.ReplicaID == r.id {
+			return
+		}
+		if s.isNodeLive(member.NodeID) || !s.history.isVerified {
+			r.campaignDelayTicks += 2
+		}
+	}
+}
+
+// backOffCampaign leaves time for an election in progress, and more after each failure in case disks are slow.
+func (s *Store) backOffCampaign(r *replica) {
+	r.campaignDelayTicks = campaignRetryTicks + s.random.IntN(campaignRetryTicks) + 2*min(max(0, r.campaignCount-2), 8)
+}
+
+// handleMemberLiveness wakes a replica if the change of another member's node concerns it.
+func (s *Store) handleMemberLiveness(r *replica, member kv.ReplicaDescriptor, isLive bool) {
+	switch {
+	case r.isLeader():
+		s.wakeReplica(r)
+		if !isLive {
+			r.rawNode.ReportUnreachable(uint64(member.ReplicaID))
+		}
+	case !isLive && r.leaderID == member.ReplicaID:
+		s.forgetLeader(r)
+	case isLive && r.leaderID == 0 && r.campaignCount > 0:
+		s.deferCampaign(r)
+	}
+}
+
+func (s *Store) tickLeader(r *replica) {
+	if r.operation != nil {
+		r.operation.tickCount++
+	}
+	s.advanceLeader(r)
+	if !s.canQuiesce(r) {
+		r.rawNode.Tick()
+		s.markDirty(r)
+		return
+	}
+	r.isAwake = false
+	for _, member := range r.descriptor.Replicas {
+		if member.ReplicaID != r.id && r.getProgress(member.ReplicaID).Match == r.appliedIndex {
+			heartbeat := makeRaftMessage(raftpb.MsgHeartbeat, r.id, member.ReplicaID, r.term.Load())
+			heartbeat.Commit = new(r.appliedIndex)
+			s.sendRaftMessage(r, quiesceRecord, heartbeat)
+		}
+	}
+}
+
+// canQuiesce reports whether a leader has nothing to do until a proposal, a message or a change of liveness wakes it.
+func (s *Store) canQuiesce(r *replica) bool {
+	if !r.isSettledLeader() || r.isMerging() || r.operation != nil || r.appliedIndex != r.log.GetLastIndex() ||
+		r.leadership.hasCommands() {
+		return false
+	}
+	for _, member := range r.descriptor.Replicas {
+		if s.isNodeLive(member.NodeID) && r.getProgress(member.ReplicaID).Match != r.appliedIndex {
+			return false
+		}
+	}
+	return s.hasLiveQuorum(r.descriptor)
+}
+
+func (s *Store) hasLiveQuorum(descriptor *kv.RangeDescriptor) bool {
+	margin := 0
+	for _, member := range descriptor.Replicas {
+		switch {
+		case member.IsLearner:
+		case s.isNodeLive(member.NodeID):
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
+}
+
+// quiesceFollower stops a follower's ticks if the leader's last heartbeat covers its whole log.
+func (s *Store) quiesceFollower(r *replica, heartbeat *raftpb.Message) {
+	if r.leaderID == kv.ReplicaID(heartbeat.GetFrom()) && r.term.Load() == heartbeat.GetTerm() &&
+		r.log.GetLastIndex() == heartbeat.GetCommit() && !r.isMerging() {
+		r.isAwake = false
+	}
+}

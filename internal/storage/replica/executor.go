@@ -1,0 +1,26 @@
+package replica
+
+// goroutinePool reuses goroutines, whose stacks have already grown. It has as many as tasks have ever run at once.
+type goroutinePool struct {
+	tasks  chan func()
+	closed chan struct{}
+}
+
+func (p goroutinePool) execute(task func()) {
+	select {
+	case p.tasks <- task:
+	default:
+		go p.runTasks(task)
+	}
+}
+
+func (p goroutinePool) runTasks(task func()) {
+	for {
+		task()
+		select {
+		case task = <-p.tasks:
+		case <-p.closed:
+			return
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/baltra/baltradb/internal/storage/raftlog"
+)
+
+// logWriter is the state of the group commit. One frame is written at a time, and the next collects meanwhile.
+type logWriter struct {
+	isWriting bool
+	// writeTickCount is the number of ticks for which the current write has run.
+	writeTickCount int
+	// current waits for the frame being written, and next for the pending records.
+	current, next []syncWaiter
+	isCompacting  bool
+}
+
+// syncWaiter is either a callback, or the responses that rawNode may emit only after a sync.
+type syncWaiter struct {
+	callback  func()
+	replica   *replica
+	rawNode   *raft.RawNode
+	responses []*raftpb.Message
+}
+
+// awaitSync runs waiter once everything written to the log so far is durable, which may be at once.
+func (s *Store) awaitSync(waiter syncWaiter) {
+	switch writer := &s.logWriter; {
+	case s.log.HasPendingRecords():
+		writer.next = append(writer.next, waiter)
+	case writer.isWriting:
+		writer.current = append(writer.current, waiter)
+	default:
+		s.releaseWaiter(waiter)
+	}
+}
+
+func (s *Store) releaseWaiter(waiter syncWaiter) {
+	if waiter.callback != nil {
+		waiter.callback()
+		return
+	}
+	r := waiter.replica
+	for _, response := range waiter.responses {
+		if response.GetTo() != uint64(r.id) {
+			s.sendRaftMessage(r, raftRecord, response)
+		} else if r.rawNode == waiter.rawNode && !r.isDestroyed {
+			s.stepRaft(r, response)
+		}
+	}
+}
+
+func (s *Store) startLogWrite() {
+	writer := &s.logWriter
+	if writer.isWriting || !s.log.HasPendingRecords() {
+		return
+	}
+	writer.isWriting = true
+	writer.current, writer.next = writer.next, writer.current
+	frame := s.log.TakeFrame()
+	s.config.Execute(func() {
+		if !s.runGuarded(frame.Write) {
+			return
+		}
+		s.inbox.mutex.Lock()
+		s.inbox.writtenFrame = frame
+		// Continuing as the loop saves a goroutine wake-up on every commit.
+		if s.inbox.claimLoopAndUnlock() {
+			s.runLoop()
+		}
+	})
+}
+
+func (s *Store) finishLogWrite(frame *raftlog.Frame) {
+	writer := &s.logWriter
+	s.log.FinishFrame(frame)
+	writer.isWriting, writer.writeTickCount = false, 0
+	for _, waiter := range writer.current {
+		s.releaseWaiter(waiter)
+	}
+	clear(writer.current)
+	writer.current = writer.current[:0]
+	s.compactLog()
+}
+
+// compactLog runs the steps of raftlog.Compaction if the log is too large.
+func (s *Store) compactLog() {
+	if s.logWriter.isCompacting {
+		return
+	}
+	compaction := s.log.StartCompaction()
+	if compaction == nil {
+		return
+	}
+	s.logWriter.isCompacting = true
+	s.runInBackground(s.config.Engine.Flush, func() {
+		if !s.checkError(compaction.TruncateGroups()) {
+			return
+		}
+		s.awaitSync(syncWaiter{callback: func() {
+			s.runInBackground(compaction.RemoveSegments, func() { s.logWriter.isCompacting = false })
+		}})
+	})
+}

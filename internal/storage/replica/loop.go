@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/raftlog"
+)
+
+// maxInboxBytes bounds the received messages that wait for the loop. Further ones are dropped.
+const maxInboxBytes = 64 << 20
+
+// events is the input of one iteration of the loop.
+type events struct {
+	tasks []func()
+	// proposers holds the leaderships with new commands.
+	proposers    []*leadership
+	batches      []receivedBatch
+	batchBytes   int
+	writtenFrame *raftlog.Frame
+	hasTick      bool
+}
+
+type receivedBatch struct {
+	from kv.NodeID
+	data []byte
+}
+
+// inbox collects events from every goroutine.
+type inbox struct {
+	mutex sync.Mutex
+	events
+	hasEvents bool
+	isStarted bool
+	// isLoopRunning means that the loop will look at the inbox again without being scheduled.
+	isLoopRunning bool
+	// missedTickCount is the number of timer periods since the loop last took a tick.
+	missedTickCount int
+}
+
+// claimLoopAndUnlock ends the addition of an event, and reports whether the caller must run the loop.
+func (i *inbox) claimLoopAndUnlock() bool {
+	mustRun := !i.isLoopRunning
+	i.hasEvents, i.isLoopRunning = true, true
+	i.mutex.Unlock()
+	return mustRun
+}
+
+// wakeLoopAndUnlock ends the addition of an event. The caller holds the inbox's mutex.
+func (s *Store) wakeLoopAndUnlock() {
+	if s.inbox.claimLoopAndUnlock() {
+		s.config.Execute(s.runLoopTask)
+	}
+}
+
+// post runs task in the loop, even if the store has halted. Any goroutine may call it.
+func (s *Store) post(task func()) {
+	s.inbox.mutex.Lock()
+	s.inbox.tasks = append(s.inbox.tasks, task)
+	s.wakeLoopAndUnlock()
+}
+
+func (s *Store) postUnlessHalted(task func()) {
+	s.post(func() {
+		if !s.isHalted.Load() {
+			task()
+		}
+	})
+}
+
+// Receive handles a message of Transport.Send. It does not block and does not retain message.
+func (s *Store) Receive(from kv.NodeID, message []byte) {
+	if len(message) == 0 || s.isHalted.Load() {
+		return
+	}
+	switch message[0] {
+	case confirmRequestMessage:
+		s.answerConfirmRequest(from, message[1:])
+	case confirmResponseMessage:
+		s.confirmer.handleResponse(from, message[1:])
+	case batchMessage:
+		data := bytes.Clone(message[1:])
+		s.inbox.mutex.Lock()
+		if !s.inbox.isStarted || s.inbox.batchBytes > maxInboxBytes {
+			s.inbox.mutex.Unlock()
+			return
+		}
+		s.inbox.batches = append(s.inbox.batches, receivedBatch{from: from, data: data})
+		s.inbox.batchBytes += len(data)
+		s.wakeLoopAndUnlock()
+	}
+}
+
+func (s *Store) runLoop() {
+	for s.runIteration() {
+	}
+}
+
+// runIteration handles the events in the inbox. If there are none, it releases the loop and returns false.
+func (s *Store) runIteration() bool {
+	s.loopMutex.Lock()
+	defer s.loopMutex.Unlock()
+	if !s.takeEvents() {
+		return false
+	}
+	for _, task := range s.events.tasks {
+		task()
+	}
+	for _, proposer := range s.events.proposers {
+		s.acceptCommands(proposer)
+	}
+	if s.isHalted.Load() {
+		return true
+	}
+	if s.events.writtenFrame != nil {
+		s.finishLogWrite(s.events.writtenFrame)
+	}
+	for _, batch := range s.events.batches {
+		s.handleBatch(batch.from, batch.data)
+	}
+	if s.events.hasTick {
+		s.handleTick()
+	}
+	s.processOutput()
+	return true
+}
+
+func (s *Store) takeEvents() bool {
+	clear(s.events.tasks)
+	clear(s.events.proposers)
+	clear(s.events.batches)
+	empty := events{tasks: s.events.tasks[:0], proposers: s.events.proposers[:0], batches: s.events.batches[:0]}
+	s.inbox.mutex.Lock()
+	defer s.inbox.mutex.Unlock()
+	s.events, s.inbox.events = s.inbox.events, empty
+	s.inbox.isLoopRunning, s.inbox.hasEvents = s.inbox.hasEvents, false
+	if s.events.hasTick {
+		s.inbox.missedTickCount = 0
+	}
+	return s.inbox.isLoopRunning
+}
+
+// processOutput drains the Raft groups. It starts the network and the disk before it applies, so the three overlap.
+func (s *Store) processOutput() {
+	for !s.isHalted.Load() {
+		// Handling one replica may append others.
+		for index := 0; index < len(s.dirty); index++ {
+			r := s.dirty[index]
+			r.isDirty = false
+			if !r.isDestroyed {
+				s.proposeCommands(r)
+				s.handleReady(r)
+			}
+		}
+		clear(s.dirty)
+		s.dirty = s.dirty[:0]
+		s.sendBatches()
+		s.startLogWrite()
+		if len(s.applier.queue) == 0 {
+			return
+		}
+		s.applyQueue()
+	}
+}
+
+func (s *Store) markDirty(r *replica) {
+	if !r.isDirty {
+		r.isDirty = true
+		s.dirty = append(s.dirty, r)
+	}
+}

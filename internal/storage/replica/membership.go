@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// transferTimeoutTicks bounds how long a leadership transfer holds back commands.
+const transferTimeoutTicks = 5
+
+// AddLearner adds a non-voting replica, which then receives a snapshot.
+func (s *Store) AddLearner(rangeID kv.RangeID, nodeID kv.NodeID, done func(error)) {
+	s.startOperation(rangeID, done, proposeOnce(func(r *replica) error {
+		if _, exists := r.descriptor.FindReplica(nodeID); exists || nodeID == 0 {
+			return fmt.Errorf("node %d already has a replica, or is invalid", nodeID)
+		}
+		learner := kv.ReplicaDescriptor{NodeID: nodeID, ReplicaID: r.descriptor.NextReplicaID, IsLearner: true}
+		return s.proposeMembershipChange(r, raftpb.ConfChangeAddLearnerNode, learner)
+	}))
+}
+
+// PromoteLearner makes a learner a voter. It fails with ErrReplicaBehind until the learner has caught up.
+func (s *Store) PromoteLearner(rangeID kv.RangeID, nodeID kv.NodeID, done func(error)) {
+	s.startOperation(rangeID, done, proposeOnce(func(r *replica) error {
+		member, _ := r.descriptor.FindReplica(nodeID)
+		if !member.IsLearner {
+			return fmt.Errorf("node %d has no learner", nodeID)
+		}
+		if !s.getFollowerStatus(r, member).IsCaughtUp {
+			return fmt.Errorf("node %d: %w", nodeID, ErrReplicaBehind)
+		}
+		member.IsLearner = false
+		return s.proposeMembershipChange(r, raftpb.ConfChangeAddNode, member)
+	}))
+}
+
+// RemoveReplica removes a replica other than the leader's, if there is one on the node. A voter first becomes a
+// learner: if it deleted itself at once, a member that has not yet applied the removal might still need its vote.
+func (s *Store) RemoveReplica(rangeID kv.RangeID, nodeID kv.NodeID, done func(error)) {
+	s.startOperation(rangeID, done, func(r *replica) (bool, error) {
+		member, exists := r.descriptor.FindReplica(nodeID)
+		switch {
+		case !exists:
+			return true, nil
+		case member.ReplicaID == r.id:
+			return false, errors.New("the leader cannot remove its own replica; transfer the leadership first")
+		case member.IsLearner:
+			return false, s.proposeMembershipChange(r, raftpb.ConfChangeRemoveNode, member)
+		}
+		member.IsLearner = true
+		return false, s.proposeMembershipChange(r, raftpb.ConfChangeAddLearnerNode, member)
+	})
+}
+
+// proposeMembershipChange proposes to add, replace or remove one member.
+func (s *Store) proposeMembershipChange(r *replica, changeType raftpb.ConfChangeType, member kv.ReplicaDescriptor) error {
+	next := makeNextDescriptor(r.descriptor)
+	switch index := slices.IndexFunc(next.Replicas, func(other kv.ReplicaDescriptor) bool {
+		return other.ReplicaID == member.ReplicaID
+	}); {
+	case index < 0:
+		next.Replicas = append(next.Replicas, member)
+		next.NextReplicaID++
+	case changeType == raftpb.ConfChangeRemoveNode:
+		next.Replicas = slices.Delete(next.Replicas, index, index+1)
+	default:
+		next.Replicas[index] = member
+	}
+	if !s.hasLiveQuorum(next) {
+		return fmt.Errorf("changing the replica on node %d would leave no live majority", member.NodeID)
+	}
+	change := &raftpb.ConfChange{Type: &changeType, NodeId: new(uint64(member.ReplicaID)), Context: next.Append(nil)}
+	return s.recordProposal(r, r.rawNode.ProposeConfChange(change))
+}
+
+func (s *Store) applyMembershipChange(r *replica, data []byte) error {
+	var change raftpb.ConfChange
+	err := proto.Unmarshal(data, &change)
+	decoder := codec.NewDecoder(change.GetContext())
+	descriptor := kv.ReadRangeDescriptor(&decoder)
+	if err := errors.Join(err, decoder.Err()); err != nil {
+		return err
+	}
+	if member, _ := descriptor.FindReplica(s.config.NodeID); member.ReplicaID != r.id {
+		return s.destroyReplica(r, r.id+1)
+	}
+	if r.isLeader() && change.GetType() == raftpb.ConfChangeRemoveNode {
+		s.sendRecord(r.findNode(kv.ReplicaID(change.GetNodeId())), descriptorRecord, change.GetContext())
+	}
+	r.descriptor = descriptor
+	if s.applier.isLive {
+		r.rawNode.ApplyConfChange(&change)
+	}
+	return s.commitChange(r)
+}
+
+// TransferLeadership hands the leadership to a voter that has caught up. It first lets the commands in progress
+// finish, so that none has an unknown outcome. It succeeds once this node has stopped leading.
+func (s *Store) TransferLeadership(rangeID kv.RangeID, nodeID kv.NodeID, done func(error)) {
+	s.startOperation(rangeID, done, func(r *replica) (bool, error) {
+		member, exists := r.descriptor.FindReplica(nodeID)
+		switch {
+		case !exists || member.IsLearner:
+			return false, fmt.Errorf("node %d has no voter", nodeID)
+		case member.ReplicaID == r.id:
+			return true, nil
+		case !s.getFollowerStatus(r, member).IsCaughtUp || r.operation.tickCount > transferTimeoutTicks:
+			return false, fmt.Errorf("node %d: %w", nodeID, ErrReplicaBehind)
+		}
+		r.isTransferring = true
+		if r.leadership.proposedCount == 0 && r.getProgress(member.ReplicaID).Match == r.appliedIndex {
+			r.operation.endsWithLeadership = true
+			s.sendRaftMessage(r, raftRecord, makeRaftMessage(raftpb.MsgTimeoutNow, r.id, member.ReplicaID, r.term.Load()))
+		}
+		return false, nil
+	})
+}

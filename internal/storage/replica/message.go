@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/raftlog"
+)
+
+// The first byte of a transport message.
+const (
+	batchMessage byte = iota + 1 // A batchHeader, then records.
+	confirmRequestMessage
+	confirmResponseMessage
+)
+
+// The kinds of record in a batch.
+const (
+	raftRecord              byte = iota + 1
+	quiesceRecord                // A Raft heartbeat that needs no response, after which the follower stops ticking.
+	loadRecord                   // The payload of a node heartbeat.
+	descriptorQueryRecord        // A leaderless replica's descriptor, to be answered with a newer one.
+	descriptorRecord             // Evidence against obsolete replicas.
+	mergeConfirmationRecord      // The sender is ready to apply a merge.
+	snapshotOfferRecord
+	snapshotChunkRecord
+	snapshotReplyRecord
+	checksumRecord
+)
+
+func (s *Store) handleBatch(from kv.NodeID, data []byte) {
+	decoder := codec.NewDecoder(data)
+	header := readBatchHeader(&decoder)
+	if decoder.Err() != nil || from == s.config.NodeID || !s.acceptHeader(s.getPeer(from), header) {
+		return
+	}
+	for decoder.HasMore() && s.isServing.Load() {
+		switch kind := byte(decoder.ReadUint()); kind {
+		case raftRecord, quiesceRecord:
+			rangeID := kv.RangeID(decoder.ReadUint())
+			if message := readRaftMessage(&decoder); decoder.Err() == nil {
+				s.handleRaftMessage(from, rangeID, message, kind == quiesceRecord)
+			}
+		default:
+			payload := codec.NewDecoder(decoder.ReadBytes())
+			s.handleRecord(from, kind, &payload)
+		}
+	}
+}
+
+// handleRecord handles the records that have a length prefix. Each handler ignores a malformed payload.
+func (s *Store) handleRecord(from kv.NodeID, kind byte, payload *codec.Decoder) {
+	switch kind {
+	case loadRecord:
+		s.getPeer(from).load = payload.ReadRest()
+	case descriptorQueryRecord:
+		s.answerDescriptorQuery(from, payload)
+	case descriptorRecord:
+		if descriptor := kv.ReadRangeDescriptor(payload); payload.Err() == nil {
+			s.removeObsoleteReplicas(descriptor)
+		}
+	case mergeConfirmationRecord:
+		s.handleMergeConfirmation(from, readMergeID(payload))
+	case snapshotOfferRecord:
+		s.handleSnapshotOffer(from, payload)
+	case snapshotChunkRecord:
+		s.handleSnapshotChunk(from, payload)
+	case snapshotReplyRecord:
+		s.handleSnapshotReply(payload)
+	case checksumRecord:
+		s.recordChecksum(from, payload.ReadUint(), payload.ReadRest())
+	}
+}
+
+// sendRecord adds a record with a length prefix to a peer's next batch.
+func (s *Store) sendRecord(to kv.NodeID, kind byte, payload []byte) {
+	peer := s.openBatch(to)
+	peer.outbox = codec.AppendBytes(append(peer.outbox, kind), payload)
+}
+
+func (s *Store) sendRaftMessage(r *replica, kind byte, message *raftpb.Message) {
+	to := r.findNode(kv.ReplicaID(message.GetTo()))
+	if to == 0 || to == s.config.NodeID {
+		return
+	}
+	peer := s.openBatch(to)
+	peer.outbox = appendRaftMessage(codec.AppendUint(append(peer.outbox, kind), r.rangeID), message)
+}
+
+func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {
+	for _, field := range [...]uint64{
+		uint64(message.GetType()), message.GetTo(), message.GetFrom(), message.GetTerm(),
+		message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint(),
+	} {
+		buffer = codec.AppendUint(buffer, field)
+	}
+	buffer = codec.AppendBytes(codec.AppendBool(buffer, message.GetReject()), message.GetContext())
+	buffer = codec.AppendUint(buffer, len(message.GetEntries()))
+	for _, entry := range message.GetEntries() {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, entry.GetTerm()), uint64(entry.GetType()))
+		buffer = codec.AppendBytes(buffer, entry.GetData())
+	}
+	return buffer
+}
+
+// readRaftMessage returns a message whose fields share one allocation, and whose entries alias the input.
+func readRaftMessage(decoder *codec.Decoder) *raftpb.Message {
+	fields := &struct {
+		message     raftpb.Message
+		messageType raftpb.MessageType
+		numbers     [7]uint64
+		reject      bool
+	}{messageType: raftpb.MessageType(decoder.ReadUint())}
+	message := &fields.message
+	for index, field := range [...]**uint64{
+		&message.To, &message.From, &message.Term, &message.LogTerm, &message.Index, &message.Commit, &message.RejectHint,
+	} {
+		fields.numbers[index] = decoder.ReadUint()
+		*field = &fields.numbers[index]
+	}
+	fields.reject = decoder.ReadBool()
+	message.Type, message.Reject, message.Context = &fields.messageType, &fields.reject, decoder.ReadBytes()
+	message.Entries = make([]*raftpb.Entry, decoder.ReadCount())
+	for offset := range message.Entries {
+		message.Entries[offset] = raftlog.MakeEntry(message.GetIndex()+1+uint64(offset),
+			decoder.ReadUint(), raftpb.EntryType(decoder.ReadUint()), decoder.ReadBytes())
+	}
+	return message
+}
+
+// makeRaftMessage returns a message that the store, not Raft, originates.
+func makeRaftMessage(messageType raftpb.MessageType, from, to kv.ReplicaID, term uint64) *raftpb.Message {
+	return &raftpb.Message{Type: &messageType, From: new(uint64(from)), To: new(uint64(to)), Term: &term}
+}

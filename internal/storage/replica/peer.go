@@ -1,0 +1,225 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+const (
+	heartbeatIntervalTicks = 3
+	livenessTimeoutTicks   = 15
+	// peerRetentionTicks is how long a silent node that shares no range is remembered.
+	peerRetentionTicks = int(time.Hour / tickInterval)
+	maxBatchBytes      = 512 << 10
+)
+
+// peer is another node. Its timeouts count ticks, so a pause of this node expires nobody.
+type peer struct {
+	nodeID kv.NodeID
+	// sharesRange is this node's view, and expectsHeartbeats the peer's.
+	sharesRange, expectsHeartbeats bool
+	// isLive means that the peer was recently heard, and was serving.
+	isLive                  bool
+	lastHeardTick, downTick int
+	load                    []byte
+
+	// watermark is the latest that the peer has reported after verifying its disk against the previous one.
+	watermark watermark
+	// hasVerifiedDisk means that this node has compared its own disk with the watermark that the peer remembers.
+	hasVerifiedDisk bool
+
+	// outbox is a batch of LogClass, or is empty.
+	outbox []byte
+}
+
+type peerTable struct {
+	byID btree.Map[kv.NodeID, *peer]
+	// unsent holds the peers whose outbox may not be empty.
+	unsent []*peer
+	// isMembershipStale means that a descriptor has changed since sharesRange was computed.
+	isMembershipStale bool
+	statuses          atomic.Pointer[[]PeerStatus]
+}
+
+// batchHeader starts every batch, so every batch is also a heartbeat.
+type batchHeader struct {
+	sender watermark
+	// receiver is what the sender remembers of the receiver.
+	receiver                                watermark
+	hasVerifiedDisk, isServing, sharesRange bool
+}
+
+func (s *Store) appendBatchHeader(buffer []byte, to *peer) []byte {
+	buffer = to.watermark.append(s.getWatermark().append(append(buffer, batchMessage)))
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, to.hasVerifiedDisk), s.isServing.Load()), to.sharesRange)
+}
+
+func readBatchHeader(decoder *codec.Decoder) batchHeader {
+	return batchHeader{
+		sender: readWatermark(decoder), receiver: readWatermark(decoder),
+		hasVerifiedDisk: decoder.ReadBool(), isServing: decoder.ReadBool(), sharesRange: decoder.ReadBool(),
+	}
+}
+
+// ListPeers returns the nodes that share a range with this one.
+func (s *Store) ListPeers() []PeerStatus {
+	if statuses := s.peers.statuses.Load(); statuses != nil {
+		return slices.Clone(*statuses)
+	}
+	return nil
+}
+
+func (s *Store) getPeer(nodeID kv.NodeID) *peer {
+	found, exists := s.peers.byID.Get(nodeID)
+	if !exists {
+		found = &peer{nodeID: nodeID, lastHeardTick: s.tickCount, downTick: s.tickCount}
+		s.peers.byID.Set(nodeID, found)
+	}
+	return found
+}
+
+func (s *Store) isNodeLive(nodeID kv.NodeID) bool {
+	found, exists := s.peers.byID.Get(nodeID)
+	return nodeID == s.config.NodeID || exists && found.isLive
+}
+
+// openBatch returns a peer whose outbox is ready for another record.
+func (s *Store) openBatch(nodeID kv.NodeID) *peer {
+	to := s.getPeer(nodeID)
+	if len(to.outbox) >= maxBatchBytes {
+		s.sendBatch(to)
+	}
+	if len(to.outbox) == 0 {
+		to.outbox = s.appendBatchHeader(to.outbox, to)
+		s.peers.unsent = append(s.peers.unsent, to)
+	}
+	return to
+}
+
+func (s *Store) sendBatches() {
+	for _, to := range s.peers.unsent {
+		s.sendBatch(to)
+	}
+	s.peers.unsent = s.peers.unsent[:0]
+}
+
+func (s *Store) sendBatch(to *peer) {
+	if len(to.outbox) > 0 && s.isServing.Load() {
+		s.config.Transport.Send(to.nodeID, LogClass, to.outbox)
+	}
+	to.outbox = to.outbox[:0]
+	if cap(to.outbox) > maxBatchBytes {
+		to.outbox = nil
+	}
+}
+
+// sendAlone sends a batch of one record at once.
+func (s *Store) sendAlone(to *peer, class MessageClass, kind byte, payload []byte) {
+	if !s.isHalted.Load() {
+		s.config.Transport.Send(to.nodeID, class, codec.AppendBytes(append(s.appendBatchHeader(nil, to), kind), payload))
+	}
+}
+
+func (s *Store) sendHeartbeats(peers ...*peer) {
+	var load []byte
+	if s.config.GetLoad != nil {
+		load = s.config.GetLoad()
+	}
+	for _, to := range peers {
+		if to.sharesRange || to.expectsHeartbeats {
+			s.sendAlone(to, UrgentClass, loadRecord, load)
+		}
+	}
+}
+
+// acceptHeader updates a peer's liveness and watermark, and reports whether the batch's records may be handled.
+func (s *Store) acceptHeader(from *peer, header batchHeader) bool {
+	if !s.checkError(s.history.verify(header.receiver, s.log.GetWatermark(), from.nodeID)) {
+		return false
+	}
+	isFirstContact := !from.hasVerifiedDisk
+	from.hasVerifiedDisk, from.expectsHeartbeats = true, header.sharesRange
+	isNewBoot := header.sender.bootID != from.watermark.bootID
+	if isNewBoot && header.sender.bootCount > from.watermark.bootCount {
+		s.setPeerLiveness(from, false)
+	}
+	isAccepted := s.updateWatermark(from, header)
+	if isFirstContact || !header.hasVerifiedDisk {
+		s.sendAlone(from, UrgentClass, loadRecord, nil)
+	}
+	if isFirstContact {
+		s.updateServing()
+	}
+	if isAccepted {
+		from.lastHeardTick = s.tickCount
+		s.setPeerLiveness(from, header.isServing)
+	}
+	return isAccepted && header.isServing
+}
+
+func (s *Store) setPeerLiveness(changed *peer, isLive bool) {
+	if changed.isLive == isLive {
+		return
+	}
+	changed.isLive, changed.downTick = isLive, s.tickCount
+	s.config.Logger.Info("peer liveness changed", "peer_node_id", changed.nodeID, "is_live", isLive)
+	s.confirmer.setPeer(changed.nodeID, changed.watermark.bootID, isLive)
+	for _, r := range s.directory.byStartKey.Values() {
+		if member, isMember := r.descriptor.FindReplica(changed.nodeID); isMember {
+			s.handleMemberLiveness(r, member, isLive)
+		}
+	}
+}
+
+func (s *Store) tickPeers() {
+	if s.peers.isMembershipStale {
+		s.findSharingPeers()
+	}
+	var statuses []PeerStatus
+	peers := s.peers.byID.Values()
+	for _, other := range peers {
+		silentTicks := s.tickCount - other.lastHeardTick
+		if silentTicks > livenessTimeoutTicks {
+			other.expectsHeartbeats = false
+			s.setPeerLiveness(other, false)
+		}
+		if other.sharesRange {
+			status := PeerStatus{NodeID: other.nodeID, IsLive: other.isLive, Load: other.load}
+			if !other.isLive {
+				status.DownFor = time.Duration(s.tickCount-other.downTick) * tickInterval
+			}
+			statuses = append(statuses, status)
+		} else if silentTicks > peerRetentionTicks {
+			s.peers.byID.Delete(other.nodeID)
+			s.confirmer.removePeer(other.nodeID)
+		}
+	}
+	s.peers.statuses.Store(&statuses)
+	if s.tickCount%heartbeatIntervalTicks == 0 || !s.history.isVerified {
+		s.sendHeartbeats(peers...)
+	}
+}
+
+func (s *Store) findSharingPeers() {
+	s.peers.isMembershipStale = false
+	sharing := make(map[kv.NodeID]bool)
+	for _, r := range s.directory.byStartKey.Values() {
+		for _, member := range r.descriptor.Replicas {
+			if member.NodeID != s.config.NodeID && !sharing[member.NodeID] {
+				sharing[s.getPeer(member.NodeID).nodeID] = true
+			}
+		}
+	}
+	for _, other := range s.peers.byID.Values() {
+		if sharing[other.nodeID] && !other.sharesRange {
+			other.downTick = s.tickCount
+		}
+		other.sharesRange = sharing[other.nodeID]
+	}
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// ObserveDescriptor removes the local replicas that descriptor proves obsolete. Any node may have reported it.
+func (s *Store) ObserveDescriptor(descriptor *kv.RangeDescriptor) {
+	s.postUnlessHalted(func() { s.removeObsoleteReplicas(descriptor) })
+}
+
+// removeObsoleteReplicas deletes a replica that was removed from its range, and those whose ranges were merged away.
+func (s *Store) removeObsoleteReplicas(descriptor *kv.RangeDescriptor) {
+	if r := s.directory.byID[descriptor.RangeID]; r != nil && r.id < descriptor.NextReplicaID {
+		if member, _ := descriptor.FindReplica(s.config.NodeID); member.ReplicaID != r.id {
+			s.checkError(s.destroyReplica(r, r.id+1))
+		}
+	}
+	for _, r := range s.directory.listOverlapping(descriptor.Span) {
+		if isMergedAway(r, descriptor) && s.findAbsorber(r) == nil {
+			s.checkError(s.destroyReplica(r, mergedTombstone))
+		}
+	}
+}
+
+// isMergedAway reports whether descriptor proves that r's range no longer exists: a range keeps its start key for life.
+func isMergedAway(r *replica, descriptor *kv.RangeDescriptor) bool {
+	return r.rangeID != descriptor.RangeID && r.descriptor.Generation < descriptor.Generation &&
+		descriptor.Span.Contains(r.descriptor.Span.Start)
+}
+
+// queryDescriptor asks the other members whether a leaderless replica is obsolete.
+func (s *Store) queryDescriptor(r *replica) {
+	for _, member := range r.descriptor.Replicas {
+		if member.ReplicaID != r.id {
+			s.sendRecord(member.NodeID, descriptorQueryRecord, r.descriptor.Append(nil))
+		}
+	}
+}
+
+func (s *Store) answerDescriptorQuery(from kv.NodeID, payload *codec.Decoder) {
+	theirs := kv.ReadRangeDescriptor(payload)
+	if r := s.directory.find(theirs.Span.Start); r != nil && r.descriptor.Generation > theirs.Generation {
+		s.sendRecord(from, descriptorRecord, r.descriptor.Append(nil))
+	}
+}
+
+// destroyReplica deletes a replica and its data in one batch. No replica with an ID below tombstone is created again.
+func (s *Store) destroyReplica(r *replica, tombstone kv.ReplicaID) error {
+	s.detachReplica(r)
+	err := addWrites(s.applier.batch, listTombstoneWrites(r.rangeID, tombstone))
+	if r.isInitialized() {
+		s.config.Logger.Info("removing a replica", "range_id", r.rangeID, "replica_id", r.id)
+		err = errors.Join(err, s.clearSpan(r.descriptor.Span))
+	}
+	if err != nil {
+		return err
+	}
+	s.commitBatch()
+	return nil
+}
+
+// detachReplica removes a replica from memory.
+func (s *Store) detachReplica(r *replica) {
+	r.isDestroyed = true
+	r.log.Drop()
+	s.directory.remove(r)
+	s.peers.isMembershipStale = true
+	s.stopLeading(r, ErrNotLeader)
+}
+
+// clearSpan adds the deletion of a span, in every replicated space, to the batch.
+func (s *Store) clearSpan(span keys.Span) error {
+	storedSpans, err := listStoredSpans(s.config.Engine.DB, keys.ReplicatedSpaces, span)
+	for _, stored := range storedSpans {
+		err = errors.Join(err, s.applier.batch.DeleteRange(stored.Start, stored.End, nil))
+	}
+	return err
+}

@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// A snapshot is a sequence of numbered messages: an offer (number 0), then chunks of stored keys in order. The sender
+// repeats each message until the receiver asks for the next, declines, or reports the installation.
+const (
+	maxOutgoingSnapshots = 2
+	snapshotResendTicks  = 5
+	snapshotTimeoutTicks = 100
+	// snapshotRetryTicks is the delay after a failure, so that a refusing node is not asked on every tick.
+	snapshotRetryTicks = 3
+)
+
+// The receiver's replies.
+const (
+	snapshotContinue uint8 = iota // With the number of the message that it expects.
+	snapshotWait                  // It is still working on the last message.
+	snapshotDone
+	snapshotRefused
+)
+
+// snapshotTarget is a follower for which Raft has asked for a snapshot.
+type snapshotTarget struct {
+	leader     *replica
+	term       uint64
+	followerID kv.ReplicaID
+	// startTick is the earliest start.
+	startTick int
+}
+
+type outgoingSnapshot struct {
+	snapshotTarget
+	id     uint64
+	nodeID kv.NodeID
+	source *pebble.Snapshot
+	// remaining holds the stored keys that are still to be read. It belongs to the background task while isReading.
+	remaining []keys.Span
+	isReading bool
+
+	// payload is the message in flight.
+	number                       uint64
+	payload                      []byte
+	lastSentTick, lastAnswerTick int
+}
+
+// isNeeded reports whether Raft still waits for the snapshot. The right side of a split often catches up without it.
+func (t snapshotTarget) isNeeded() bool {
+	r := t.leader
+	return !r.isDestroyed && r.isLeader() && r.term.Load() == t.term &&
+		r.getProgress(t.followerID).State == tracker.StateSnapshot
+}
+
+func (s *Store) queueSnapshot(leader *replica, followerID kv.ReplicaID) {
+	s.snapshotQueue = append(s.snapshotQueue, snapshotTarget{leader, leader.term.Load(), followerID, s.tickCount + 1})
+}
+
+func (s *Store) tickOutgoingSnapshots() {
+	for _, outgoing := range slices.Clone(s.outgoingSnapshots) {
+		switch {
+		case outgoing.isReading:
+		case !outgoing.isNeeded() || !s.isNodeLive(outgoing.nodeID) ||
+			s.tickCount-outgoing.lastAnswerTick > snapshotTimeoutTicks:
+			s.finishOutgoingSnapshot(outgoing, false)
+		case s.tickCount-outgoing.lastSentTick >= snapshotResendTicks:
+			s.sendSnapshotMessage(outgoing)
+		}
+	}
+	s.startQueuedSnapshots()
+}
+
+func (s *Store) startQueuedSnapshots() {
+	s.snapshotQueue = slices.DeleteFunc(s.snapshotQueue, func(target snapshotTarget) bool {
+		isRunning := slices.ContainsFunc(s.outgoingSnapshots, func(outgoing *outgoingSnapshot) bool {
+			return outgoing.leader == target.leader && outgoing.term == target.term && outgoing.followerID == target.followerID
+		})
+		if isRunning || !target.isNeeded() {
+			return true
+		}
+		nodeID := target.leader.findNode(target.followerID)
+		canStart := len(s.outgoingSnapshots) < maxOutgoingSnapshots && s.tickCount >= target.startTick && s.isNodeLive(nodeID)
+		if canStart {
+			s.startSnapshot(target, nodeID)
+		}
+		return canStart
+	})
+}
+
+func (s *Store) startSnapshot(target snapshotTarget, nodeID kv.NodeID) {
+	outgoing := &outgoingSnapshot{
+		snapshotTarget: target, id: s.random.Uint64(), nodeID: nodeID, source: s.openEngineSnapshot(),
+		lastAnswerTick: s.tickCount,
+	}
+	offer := snapshotOffer{
+		id: outgoing.id, leaderID: target.leader.id, followerID: target.followerID, term: target.term,
+		historyFloor: s.config.Application.GetHistoryFloor(), state: target.leader.rangeState,
+	}
+	outgoing.payload = offer.append(nil)
+	// The first read replaces this span of cluster keys with its stored spans.
+	outgoing.remaining = []keys.Span{offer.state.descriptor.Span}
+	s.outgoingSnapshots = append(s.outgoingSnapshots, outgoing)
+	s.sendSnapshotMessage(outgoing)
+}
+
+func (s *Store) sendSnapshotMessage(outgoing *outgoingSnapshot) {
+	kind := snapshotChunkRecord
+	if outgoing.number == 0 {
+		kind = snapshotOfferRecord
+	}
+	outgoing.lastSentTick = s.tickCount
+	s.sendAlone(s.getPeer(outgoing.nodeID), BulkClass, kind, outgoing.payload)
+}
+
+func (s *Store) handleSnapshotReply(payload *codec.Decoder) {
+	id, reply, number := payload.ReadUint(), uint8(payload.ReadUint()), payload.ReadUint()
+	index := slices.IndexFunc(s.outgoingSnapshots, func(outgoing *outgoingSnapshot) bool { return outgoing.id == id })
+	if index < 0 || payload.Err() != nil || s.outgoingSnapshots[index].isReading {
+		return
+	}
+	outgoing := s.outgoingSnapshots[index]
+	outgoing.lastAnswerTick = s.tickCount
+	switch {
+	case reply == snapshotDone || reply == snapshotRefused:
+		s.finishOutgoingSnapshot(outgoing, reply == snapshotDone)
+		s.startQueuedSnapshots()
+	case reply == snapshotContinue && number == outgoing.number+1:
+		s.sendNextChunk(outgoing)
+	}
+}
+
+func (s *Store) sendNextChunk(outgoing *outgoingSnapshot) {
+	outgoing.isReading = true
+	outgoing.number++
+	delay := time.Duration(len(outgoing.payload)) * time.Second / time.Duration(s.config.SnapshotBytesPerSecond)
+	s.config.Clock.AfterFunc(delay, func() {
+		s.runInBackground(func() error { return outgoing.readChunk(s.config.SnapshotChunkBytes) }, func() {
+			outgoing.isReading, outgoing.lastAnswerTick = false, s.tickCount
+			s.sendSnapshotMessage(outgoing)
+		})
+	})
+}
+
+// readChunk runs in the background. A chunk is the snapshot's ID, a number, and keys with values. The last ends with an
+// empty key.
+func (o *outgoingSnapshot) readChunk(chunkBytes int) (err error) {
+	if o.number == 1 {
+		if o.remaining, err = listStoredSpans(o.source, keys.ReplicatedSpaces, o.remaining[0]); err != nil {
+			return err
+		}
+	}
+	o.payload = codec.AppendUint(codec.AppendUint(o.payload[:0], o.id), o.number)
+	for ; len(o.remaining) > 0; o.remaining = o.remaining[1:] {
+		isFull := false
+		err := scanSpan(o.source, o.remaining[0], func(key, value []byte) bool {
+			o.payload = codec.AppendBytes(codec.AppendBytes(o.payload, key), value)
+			if isFull = len(o.payload) >= chunkBytes; isFull {
+				o.remaining[0].Start = keys.MakeSuccessor(key)
+			}
+			return !isFull
+		})
+		if err != nil || isFull {
+			return err
+		}
+	}
+	o.payload = codec.AppendBytes(o.payload, "")
+	return nil
+}
+
+func (s *Store) finishOutgoingSnapshot(outgoing *outgoingSnapshot, isDone bool) {
+	s.outgoingSnapshots = slices.DeleteFunc(s.outgoingSnapshots, func(other *outgoingSnapshot) bool { return other == outgoing })
+	s.closeEngineSnapshot(outgoing.source)
+	switch {
+	case !outgoing.isNeeded():
+	case isDone:
+		outgoing.leader.rawNode.ReportSnapshot(uint64(outgoing.followerID), raft.SnapshotFinish)
+	default:
+		outgoing.startTick = s.tickCount + snapshotRetryTicks
+		s.snapshotQueue = append(s.snapshotQueue, outgoing.snapshotTarget)
+	}
+}

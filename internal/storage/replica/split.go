@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// Split moves the keys from key on to a new range, whose first leader is this node.
+func (s *Store) Split(rangeID kv.RangeID, key []byte, rightID kv.RangeID, rightSizeBytes int64, done func(error)) {
+	entry := codec.AppendInt(codec.AppendUint(codec.AppendBytes([]byte{splitEntry}, key), rightID), rightSizeBytes)
+	key = bytes.Clone(key)
+	s.startOperation(rangeID, done, proposeOnce(func(r *replica) error {
+		if span := r.descriptor.Span; !span.Contains(key) || bytes.Equal(key, span.Start) {
+			return fmt.Errorf("split key %x is not inside the span [%x, %x)", key, span.Start, span.End)
+		}
+		if rightID == 0 || s.directory.byID[rightID] != nil || s.isRemoved(rightID, 0) {
+			return fmt.Errorf("range ID %d is not unused", rightID)
+		}
+		return s.proposeBarrier(r, entry)
+	}))
+}
+
+func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
+	key, rightID, rightSizeBytes := bytes.Clone(decoder.ReadBytes()), kv.RangeID(decoder.ReadUint()), decoder.ReadInt()
+	s.stopLeadership(left)
+	right := makeInitialState(makeNextDescriptor(left.descriptor))
+	right.descriptor.RangeID, right.descriptor.Span.Start = rightID, key
+	right.applicationState = left.applicationState
+	right.sizeBytes = max(0, min(rightSizeBytes, left.sizeBytes))
+	err := scanSpan(s.config.Engine.DB, keys.HeaderSpace.MakeSpan(right.descriptor.Span), func(_, _ []byte) bool {
+		right.databaseCount++
+		return true
+	})
+	if err := errors.Join(err, decoder.Err()); err != nil {
+		return err
+	}
+	left.descriptor = makeNextDescriptor(left.descriptor)
+	left.descriptor.Span.End = key
+	left.boundsVersion++
+	left.sizeBytes -= right.sizeBytes
+	left.databaseCount -= right.databaseCount
+
+	// While this replica lagged, the right side may have moved away from this node, and perhaps back under a new ID.
+	existing := s.directory.byID[rightID]
+	if existing != nil && existing.id != left.id || s.isRemoved(rightID, left.id) {
+		return errors.Join(s.clearSpan(right.descriptor.Span), s.commitChange(left))
+	}
+	if err := errors.Join(addWrites(s.applier.batch, listStateWrites(&right)), s.commitChange(left)); err != nil {
+		return err
+	}
+	return s.startRightSide(left, existing, right)
+}
+
+// startRightSide initializes the right side of a split. It may already exist, uninitialized, and have voted.
+func (s *Store) startRightSide(left, existing *replica, state rangeState) error {
+	var leaderID kv.ReplicaID
+	if existing != nil {
+		leaderID = existing.leaderID
+	}
+	right, err := s.initializeReplica(left.id, state)
+	switch {
+	case err != nil:
+		return err
+	case leaderID != 0:
+		// The leader has found the log empty, and would otherwise send a snapshot.
+		s.acknowledgeState(right, leaderID, right.term.Load(), initialIndex, initialTerm)
+	case left.isLeader() && right.term.Load() == initialTerm:
+		s.stepRaft(right, makeRaftMessage(raftpb.MsgTimeoutNow, right.id, right.id, initialTerm))
+	default:
+		s.backOffCampaign(right)
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tidwall/btree"
+
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/raftlog"
+)
+
+const (
+	defaultLogSegmentBytes        = 32 << 20
+	defaultSnapshotChunkBytes     = 256 << 10
+	defaultSnapshotBytesPerSecond = 64 << 20
+)
+
+// Store holds one node's replicas. It is safe for concurrent use. The range operations do not block, run on the
+// range's leader, one at a time per range, and call done once, from the store's loop.
+type Store struct {
+	config Config
+	// bootID identifies this start of the node.
+	bootID uint64
+
+	// isHalted is set once, by a failure or by Close. The loop then only fails what is submitted to it.
+	isHalted atomic.Bool
+	// isServing is clear until the peers have checked the disk, and while it stalls.
+	isServing atomic.Bool
+	closed    chan struct{}
+	// backgroundMutex is read-locked by every background task, and locked by Close.
+	backgroundMutex sync.RWMutex
+
+	inbox     inbox
+	directory directory
+	confirmer confirmer
+	// runLoopTask is runLoop, bound once.
+	runLoopTask func()
+
+	// loopMutex guards the remaining fields. Only Close contends with the loop for it.
+	loopMutex sync.Mutex
+	random    *rand.Rand
+	events    events
+	tickCount int
+
+	log       *raftlog.Log
+	logWriter logWriter
+	history   bootHistory
+	peers     peerTable
+
+	// dirty holds the replicas that may have Raft output, and awake those that tick.
+	dirty, awake []*replica
+	// campaignBudget is the number of elections that may still start in this tick.
+	campaignBudget int
+	applier        applier
+
+	snapshotQueue     []snapshotTarget
+	outgoingSnapshots []*outgoingSnapshot
+	incomingSnapshots []*incomingSnapshot
+	checksumRequests  btree.Map[uint64, *checksumRequest]
+	// engineSnapshots holds the open engine snapshots, which Close must release.
+	engineSnapshots map[*pebble.Snapshot]struct{}
+}
+
+// Open recovers the store. It calls Application.ObserveState, but sends nothing before Start.
+func Open(config Config) (*Store, error) {
+	store := &Store{closed: make(chan struct{}), engineSnapshots: make(map[*pebble.Snapshot]struct{})}
+	config.LogSegmentBytes = cmp.Or(config.LogSegmentBytes, defaultLogSegmentBytes)
+	config.SnapshotChunkBytes = cmp.Or(config.SnapshotChunkBytes, defaultSnapshotChunkBytes)
+	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Clock = cmp.Or(config.Clock, clock.System)
+	if config.Execute == nil {
+		config.Execute = goroutinePool{tasks: make(chan func()), closed: store.closed}.execute
+	}
+	store.config = config
+	store.random = rand.New(rand.NewPCG(cmp.Or(config.Seed, rand.Uint64()), uint64(config.NodeID)))
+	store.bootID = store.random.Uint64()
+	store.runLoopTask = store.runLoop
+	store.directory.byID = make(map[kv.RangeID]*replica)
+	store.confirmer.initialize(store)
+
+	fs := config.Engine.FS
+	log, err := raftlog.Open(fs, fs.PathJoin(config.Engine.Directory, "raftlog"), config.LogSegmentBytes)
+	if err != nil {
+		return nil, err
+	}
+	store.log = log
+	if err := store.recoverState(); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return store, nil
+}
+
+// Start starts replication.
+func (s *Store) Start() {
+	s.inbox.mutex.Lock()
+	s.inbox.isStarted = true
+	s.inbox.mutex.Unlock()
+	s.handleTimer()
+}
+
+// Close stops the store. It does not close the engine.
+func (s *Store) Close() error {
+	s.isHalted.Store(true)
+	s.isServing.Store(false)
+	s.loopMutex.Lock()
+	defer s.loopMutex.Unlock()
+	s.backgroundMutex.Lock()
+	defer s.backgroundMutex.Unlock()
+	select {
+	case <-s.closed:
+		return nil
+	default:
+		close(s.closed)
+	}
+	s.abandonWork()
+	var err error
+	for snapshot := range s.engineSnapshots {
+		err = errors.Join(err, snapshot.Close())
+	}
+	for _, incoming := range s.incomingSnapshots {
+		incoming.files.discard()
+	}
+	return errors.Join(err, s.log.Close())
+}
+
+// checkError takes the store out of service if err is not nil, and reports whether it is nil. Any goroutine may call it.
+func (s *Store) checkError(err error) bool {
+	if err == nil {
+		return true
+	}
+	if s.isHalted.Swap(true) {
+		return false
+	}
+	s.isServing.Store(false)
+	s.config.Logger.Error("this storage node is out of service", "node_id", s.config.NodeID,
+		"data_directory", s.config.Engine.Directory, "error", err)
+	s.post(s.abandonWork)
+	if s.config.OnFailure != nil {
+		s.config.OnFailure(err)
+	}
+	return false
+}
+
+// abandonWork fails everything that waits on a halted store.
+func (s *Store) abandonWork() {
+	for _, r := range s.directory.byStartKey.Values() {
+		s.stopLeading(r, ErrNotLeader)
+	}
+	for _, id := range s.checksumRequests.Keys() {
+		s.finishChecksums(id)
+	}
+}
+
+// runInBackground runs task outside the loop, then done inside it. An error takes the store out of service.
+func (s *Store) runInBackground(task func() error, done func()) {
+	s.config.Execute(func() {
+		if s.runGuarded(task) {
+			s.postUnlessHalted(done)
+		}
+	})
+}
+
+// runGuarded runs a background task unless the store has halted, and reports whether it succeeded.
+func (s *Store) runGuarded(task func() error) bool {
+	s.backgroundMutex.RLock()
+	defer s.backgroundMutex.RUnlock()
+	return !s.isHalted.Load() && s.checkError(task())
+}
+
+// openEngineSnapshot returns a view of everything that has been applied.
+func (s *Store) openEngineSnapshot() *pebble.Snapshot {
+	s.commitBatch()
+	snapshot := s.config.Engine.DB.NewSnapshot()
+	s.engineSnapshots[snapshot] = struct{}{}
+	return snapshot
+}
+
+func (s *Store) closeEngineSnapshot(snapshot *pebble.Snapshot) {
+	delete(s.engineSnapshots, snapshot)
+	s.checkError(snapshot.Close())
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// A node whose log write takes stallTicks stops serving until it ends, and fails after stallFailureTicks.
+	stallTicks        = 15
+	stallFailureTicks = 300
+)
+
+// handleTimer runs outside the loop, so that it notices when the engine blocks the loop.
+func (s *Store) handleTimer() {
+	if s.isHalted.Load() || !s.checkError(s.config.Engine.GetFailure()) {
+		return
+	}
+	s.config.Clock.AfterFunc(tickInterval, s.handleTimer)
+	s.inbox.mutex.Lock()
+	s.inbox.hasTick = true
+	s.inbox.missedTickCount++
+	missedTickCount := s.inbox.missedTickCount
+	s.wakeLoopAndUnlock()
+	s.checkError(checkStall("the storage engine", missedTickCount))
+}
+
+func checkStall(component string, tickCount int) error {
+	if tickCount <= stallFailureTicks {
+		return nil
+	}
+	return fmt.Errorf("the disk has stalled: %s made no progress for %v", component, stallFailureTicks*tickInterval)
+}
+
+func (s *Store) handleTick() {
+	s.tickCount++
+	if s.logWriter.isWriting {
+		s.logWriter.writeTickCount++
+	}
+	if !s.checkError(checkStall("the Raft log", s.logWriter.writeTickCount)) || !s.checkError(s.log.GetReadFailure()) {
+		return
+	}
+	s.tickPeers()
+	s.updateServing()
+	if !s.history.isVerified {
+		return
+	}
+	if s.history.hasUnsavedWatermarks && s.tickCount%watermarkSaveIntervalTicks == 0 {
+		s.saveWatermarks()
+	}
+	s.tickReplicas()
+	s.tickOutgoingSnapshots()
+	s.tickIncomingSnapshots()
+	s.tickChecksums()
+}
+
+// updateServing decides whether this node takes part in replication, and tells its peers of a change.
+func (s *Store) updateServing() {
+	history := &s.history
+	history.isVerified = history.isVerified || s.tickCount > verificationTimeoutTicks || s.hasHeardAllPeers()
+	isServing := history.isVerified && s.logWriter.writeTickCount <= stallTicks && !s.isHalted.Load()
+	if s.isServing.Swap(isServing) == isServing {
+		return
+	}
+	if !isServing {
+		s.config.Logger.Warn("the Raft log's disk is stalled, so this node stops serving until the write ends",
+			"stall_duration", stallTicks*tickInterval)
+	}
+	s.sendHeartbeats(s.peers.byID.Values()...)
+}
+
+func (s *Store) tickReplicas() {
+	s.campaignBudget = maxCampaignsPerTick
+	for _, r := range s.awake {
+		if !r.isAwake || r.isDestroyed {
+			continue
+		}
+		if r.merge != nil {
+			s.supportMerge(r)
+		}
+		if r.isLeader() {
+			s.tickLeader(r)
+		} else {
+			s.tickFollower(r)
+		}
+		s.publishStatus(r)
+	}
+	s.awake = slices.DeleteFunc(s.awake, func(r *replica) bool {
+		r.isListedAwake = r.isAwake && !r.isDestroyed
+		return !r.isListedAwake
+	})
+}
+
+// wakeReplica makes an initialized replica tick.
+func (s *Store) wakeReplica(r *replica) {
+	if r.isAwake || !r.isInitialized() {
+		return
+	}
+	r.isAwake, r.silentTickCount = true, 0
+	if !r.isListedAwake {
+		r.isListedAwake = true
+		s.awake = append(s.awake, r)
+	}
+}
