@@ -68,7 +68,7 @@ func (c *Client) ListNodes(ctx context.Context) ([]Node, error) {
 		member.IsLive = false
 		nodes[member.NodeID] = member
 	}
-	// A restarted query node has a new ID, and replaces the old one at its address.
+	// A restarted query node has a new ID, and replaces the old one at its location.
 	newestQueryIDs := map[string]kv.NodeID{}
 	for _, report := range reports {
 		for _, node := range report.Nodes {
@@ -76,12 +76,12 @@ func (c *Client) ListNodes(ctx context.Context) ([]Node, error) {
 				nodes[node.NodeID] = node
 			}
 			if node.Role == RoleQuery {
-				newestQueryIDs[node.Address] = max(newestQueryIDs[node.Address], node.NodeID)
+				newestQueryIDs[node.GetLocation()] = max(newestQueryIDs[node.GetLocation()], node.NodeID)
 			}
 		}
 	}
 	maps.DeleteFunc(nodes, func(nodeID kv.NodeID, node Node) bool {
-		return node.Role == RoleQuery && newestQueryIDs[node.Address] != nodeID
+		return node.Role == RoleQuery && newestQueryIDs[node.GetLocation()] != nodeID
 	})
 	c.countUnreachableReplicas(nodes)
 	return slices.SortedFunc(maps.Values(nodes), func(a, b Node) int { return cmp.Compare(a.NodeID, b.NodeID) }), nil

@@ -40,6 +40,9 @@ type Node struct {
 	ReplicaCount, LeaderCount    int
 }
 
+// GetLocation tells query nodes apart across restarts. Their addresses alone may be equal, as behind a load balancer.
+func (n Node) GetLocation() string { return n.FailureDomain + " " + n.Address }
+
 // ReplicaReport is one node's knowledge of a range that it has a replica of.
 type ReplicaReport struct {
 	routing.Route

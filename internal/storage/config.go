@@ -71,6 +71,12 @@ func (c Config) resolveAdvertiseAddress(bound *net.TCPAddr) (string, error) {
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		return "", fmt.Errorf("other nodes cannot connect to %q; set --advertise to this machine's address", address)
 	}
+	// Some systems map the host name to a loopback address, which gossip would pass on.
+	if resolved, err := net.ResolveTCPAddr("tcp", address); err != nil {
+		return "", fmt.Errorf("invalid advertise address: %w", err)
+	} else if resolved.IP.IsLoopback() && !bound.IP.IsLoopback() && host != "localhost" && net.ParseIP(host) == nil {
+		return "", fmt.Errorf("%q resolves to the loopback address %s; set --advertise to this machine's address", host, resolved.IP)
+	}
 	if port == "0" {
 		port = strconv.Itoa(bound.Port)
 	}

@@ -50,7 +50,7 @@ func (n *node) ListRoutes(span keys.Span) []routing.Route {
 func (n *node) RequestLeader(clusterKey []byte) { n.store.FindRange(clusterKey) }
 
 func makeRoute(status replica.RangeStatus) routing.Route {
-	return routing.Route{Descriptor: status.Descriptor, LeaderNodeID: status.LeaderNodeID}
+	return routing.Route{Descriptor: status.Descriptor, LeaderNodeID: status.LeaderNodeID, Term: status.Term}
 }
 
 // removeObsoleteReplicas shows the store the cluster's descriptors for the replicas that stay without a leader. If such

@@ -155,7 +155,7 @@ func compareChecksums(descriptor *kv.RangeDescriptor, checksums []replica.Replic
 // queryNodeList holds the query nodes that have announced themselves to this node.
 type queryNodeList struct {
 	mutex sync.Mutex
-	// announcements is keyed by address.
+	// announcements is keyed by location.
 	announcements map[string]announcement
 }
 
@@ -170,10 +170,10 @@ func (l *queryNodeList) handleAnnouncement(_ context.Context, node control.Node)
 	if l.announcements == nil {
 		l.announcements = map[string]announcement{}
 	}
-	if _, isKnown := l.announcements[node.Address]; !isKnown {
+	if _, isKnown := l.announcements[node.GetLocation()]; !isKnown {
 		l.removeExpiredLocked()
 	}
-	l.announcements[node.Address] = announcement{node: node, receivedAt: time.Now()}
+	l.announcements[node.GetLocation()] = announcement{node: node, receivedAt: time.Now()}
 	return control.None{}, nil
 }
 

@@ -1,0 +1,213 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/rpc"
+	"github.com/baltra/baltradb/internal/storage/placement"
+	"github.com/baltra/baltradb/internal/storage/replica"
+	"github.com/baltra/baltradb/test/harness"
+)
+
+// testCluster runs storage nodes in this process, on real sockets and disks.
+type testCluster struct {
+	t       *testing.T
+	control control.Config
+	configs []Config
+	stops   []func()
+	client  *control.Client
+	kv      kv.Cluster
+}
+
+func startCluster(t *testing.T, nodeCount int, secretFile string, options placement.Config) *testCluster {
+	c := &testCluster{t: t, control: control.Config{SecretFile: secretFile}, stops: make([]func(), nodeCount)}
+	basePort := harness.ReservePorts(t)
+	for index := range nodeCount {
+		c.control.JoinAddresses = append(c.control.JoinAddresses, fmt.Sprintf("127.0.0.1:%d", basePort+index))
+	}
+	options.Interval = 50 * time.Millisecond
+	for index, address := range c.control.JoinAddresses {
+		c.configs = append(c.configs, Config{
+			DataDirectory: t.TempDir(), ListenAddress: address, JoinAddresses: c.control.JoinAddresses, FailureDomain: address,
+			SecretFile: secretFile, Placement: options, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		})
+		c.startNode(index)
+	}
+	identity, err := control.InitializeCluster(harness.NewContext(t), c.control)
+	require.NoError(t, err)
+	c.connect()
+	require.Equal(t, identity, c.client.GetIdentity())
+	return c
+}
+
+func (c *testCluster) startNode(index int) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	c.configs[index].Registerer = prometheus.NewPedanticRegistry()
+	config := c.configs[index]
+	go func() { result <- Run(ctx, config) }()
+	c.stops[index] = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(c.t, <-result)
+	})
+	c.t.Cleanup(c.stops[index])
+}
+
+func (c *testCluster) connect() {
+	var err error
+	c.client, err = control.Connect(harness.NewContext(c.t), c.control)
+	require.NoError(c.t, err)
+	c.t.Cleanup(c.client.Close)
+	c.kv = kvclient.New(kvclient.Config{Sender: c.client.GetSender(), HashKey: c.client.GetIdentity().HashKey})
+}
+
+func (c *testCluster) createDatabase(name string) {
+	_, err := c.kv.CreateDatabase(harness.NewContext(c.t), name, []byte("verifier"), admission.DefaultBudget)
+	require.NoError(c.t, err)
+}
+
+func (c *testCluster) listRanges() []control.Range {
+	ranges, err := c.client.ListRanges(harness.NewContext(c.t), keys.ClusterSpan, 0)
+	require.NoError(c.t, err)
+	return ranges
+}
+
+func TestSmallClustersServeAndRestart(t *testing.T) {
+	for nodeCount := 1; nodeCount <= 3; nodeCount++ {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			c := startCluster(t, nodeCount, "", placement.Config{})
+			for _, listed := range c.listRanges() {
+				require.Len(t, listed.Descriptor.Replicas, nodeCount)
+			}
+			c.createDatabase("first")
+			_, err := control.InitializeCluster(harness.NewContext(t), c.control)
+			require.ErrorIs(t, err, control.ErrAlreadyInitialized)
+
+			for _, stop := range c.stops {
+				stop()
+			}
+			for index := range c.configs {
+				c.startNode(index)
+			}
+			_, err = c.kv.GetDatabase(harness.NewContext(t), "first")
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestAdministrationOverTLS(t *testing.T) {
+	secretFile := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(secretFile, []byte(strings.Repeat("s", 32)), 0o600))
+	c, ctx := startCluster(t, 3, secretFile, placement.Config{MaxRangeDatabases: 4, RangesPerNode: -1}), harness.NewContext(t)
+	_, err := control.Connect(ctx, control.Config{JoinAddresses: c.control.JoinAddresses})
+	require.ErrorIs(t, err, rpc.ErrRefused)
+
+	const databaseCount = 20
+	for index := range databaseCount {
+		c.createDatabase(fmt.Sprint("database", index))
+	}
+	harness.WaitUntil(t, "the ranges have split by database count", func() bool {
+		status, err := c.client.GetStatus(ctx)
+		return err == nil && status.DatabaseCount == databaseCount &&
+			!slices.ContainsFunc(c.listRanges(), func(listed control.Range) bool { return listed.DatabaseCount > 4 })
+	})
+	require.NoError(t, c.client.IsolateDatabase(ctx, "database7"))
+	prefix := keys.MakeDatabasePrefix(c.client.GetIdentity().HashKey, "database7")
+	require.NoError(t, c.client.TransferLeadership(ctx, prefix, 3))
+	require.ErrorContains(t, c.client.TransferLeadership(ctx, prefix, 99), "node 99 holds no replica")
+	require.ErrorContains(t, c.client.SplitRange(ctx, keys.MakeSuccessor(prefix)), "header from its catalog")
+	ranges, err := c.client.ListDatabaseRanges(ctx, "database7")
+	require.NoError(t, err)
+	require.Len(t, ranges, 1)
+	require.Equal(t, keys.MakePrefixSpan(prefix), ranges[0].Descriptor.Span)
+
+	var pagedCount int
+	for span := keys.ClusterSpan; !span.IsEmpty(); span.Start = ranges[len(ranges)-1].Descriptor.Span.End {
+		ranges, err = c.client.ListRanges(ctx, span, 2)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(ranges), 2)
+		pagedCount += len(ranges)
+	}
+	require.Len(t, c.listRanges(), pagedCount)
+
+	c.client.AnnounceQueryNode("127.0.0.1:5432", "query")
+	harness.WaitUntil(t, "the query node is listed", func() bool {
+		nodes, err := c.client.ListNodes(ctx)
+		return err == nil && len(nodes) == 4 && nodes[3].Role == control.RoleQuery && nodes[3].IsLive
+	})
+	require.ErrorIs(t, c.client.DrainNode(ctx, 99), control.ErrNodeNotFound)
+	inconsistencies, err := c.client.CheckConsistency(ctx)
+	require.NoError(t, err)
+	require.Empty(t, inconsistencies)
+	families, err := c.configs[0].Registerer.(*prometheus.Registry).Gather()
+	require.NoError(t, err)
+	require.Greater(t, len(families), 10)
+}
+
+func TestDataPathServesWhileSystemRangeIsDown(t *testing.T) {
+	c, ctx := startCluster(t, 2, "", placement.Config{ReplicaCount: 1}), harness.NewContext(t)
+	systemNodeID := func() kv.NodeID { return c.listRanges()[0].Descriptor.Replicas[0].NodeID }
+	harness.WaitUntil(t, "the replicas are balanced", func() bool {
+		nodes, err := c.client.ListNodes(ctx)
+		return err == nil && nodes[0].ReplicaCount+nodes[1].ReplicaCount == 9 && min(nodes[0].ReplicaCount, nodes[1].ReplicaCount) == 4
+	})
+	nodes, err := c.client.ListNodes(ctx)
+	require.NoError(t, err)
+	stopped := nodes[systemNodeID()-1]
+	var name string
+	for index := 0; name == ""; index++ {
+		ranges, err := c.client.ListDatabaseRanges(ctx, fmt.Sprint("database", index))
+		require.NoError(t, err)
+		if ranges[0].LeaderNodeID != stopped.NodeID {
+			name = fmt.Sprint("database", index)
+		}
+	}
+	c.stops[slices.Index(c.control.JoinAddresses, stopped.Address)]()
+	c.connect()
+	c.createDatabase(name)
+	require.Zero(t, c.listRanges()[0].LeaderNodeID)
+}
+
+func TestRunRefusesBadConfiguration(t *testing.T) {
+	for expected, change := range map[string]func(*Config){
+		"data directory and a listen address": func(config *Config) { config.DataDirectory = "" },
+		"invalid join address":                func(config *Config) { config.JoinAddresses = []string{"host"} },
+		"set --advertise":                     func(config *Config) { config.AdvertiseAddress = "0.0.0.0:1" },
+		"cannot read the cluster secret":      func(config *Config) { config.SecretFile = filepath.Join(t.TempDir(), "missing") },
+		"replica count is -1":                 func(config *Config) { config.Placement.ReplicaCount = -1 },
+	} {
+		config := Config{DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0"}
+		change(&config)
+		require.ErrorContains(t, Run(t.Context(), config), expected)
+	}
+}
+
+func TestCompareChecksums(t *testing.T) {
+	descriptor := &kv.RangeDescriptor{Replicas: []kv.ReplicaDescriptor{{NodeID: 1}, {NodeID: 2}, {NodeID: 3, IsLearner: true}}}
+	checksums := []replica.ReplicaChecksum{{NodeID: 1, Checksum: []byte{7}}, {NodeID: 2}, {NodeID: 3}}
+	_, err := compareChecksums(descriptor, checksums)
+	require.ErrorContains(t, err, "on node 2 did not answer")
+	for checksum, expected := range map[byte]string{7: "", 8: "node 1 has checksum 07, but node 2 has 08"} {
+		checksums[1].Checksum = []byte{checksum}
+		difference, err := compareChecksums(descriptor, checksums)
+		require.NoError(t, err)
+		require.Equal(t, expected, difference)
+	}
+}
