@@ -4,8 +4,13 @@ package types
 
 import (
 	"math"
+	"math/big"
 	"strings"
 	"unsafe"
+
+	"github.com/baltra/baltradb/internal/sql/types/datetime"
+	"github.com/baltra/baltradb/internal/sql/types/decimal"
+	"github.com/baltra/baltradb/internal/sql/types/jsonb"
 )
 
 // kind is the physical representation of a Datum. Several SQL types share one.
@@ -26,6 +31,9 @@ const (
 // DatumSize is the size of a Datum in bytes, without the memory that it refers to.
 const DatumSize = int(unsafe.Sizeof(Datum{}))
 
+// MaxValueSize is the size of the largest value that a function builds.
+const MaxValueSize = 256 << 20
+
 // Datum is an immutable SQL value. The zero value is NULL. A Datum does not know its SQL type: the caller uses
 // the accessor that belongs to the expression's *Type. Accessors of scalars return the zero value for NULL.
 //
@@ -33,11 +41,11 @@ const DatumSize = int(unsafe.Sizeof(Datum{}))
 //	NewInt, Int            smallint, integer, bigint, oid, xid, reg*; date (days since 2000-01-01);
 //	                       timestamp and timestamptz (microseconds since 2000-01-01 UTC); time (microseconds)
 //	NewFloat, Float        real, double precision; an enum (its label's SortOrder)
-//	NewText, Text, Bytes   text, varchar, char(n), name, "char", unknown, json, bytea, void; uuid (16 bytes);
-//	                       jsonb (a jsonb.Value)
+//	NewText, Text, Bytes   text, varchar, char(n), name, "char", unknown, json, bytea, void; uuid (16 bytes)
 //	NewArray, Array        arrays, int2vector, oidvector
 //	NewRecord, Record      row types
 //
+// numeric, interval, timetz and jsonb have accessors of their own.
 // Compare Datums with Type.Compare or Identical, never with ==.
 type Datum struct {
 	pointer unsafe.Pointer
@@ -51,6 +59,14 @@ var Null Datum
 func (d Datum) getKind() kind { return kind(d.tag) }
 
 func (d Datum) getExtra() int64 { return int64(d.tag) >> 8 }
+
+// getPointer returns nil for another kind, so that a type confusion is a recoverable panic and not a wild read.
+func (d Datum) getPointer(expected kind) unsafe.Pointer {
+	if d.getKind() != expected {
+		return nil
+	}
+	return d.pointer
+}
 
 func makeTag(k kind, extra int64) uint64 { return uint64(extra)<<8 | uint64(k) }
 
@@ -101,6 +117,46 @@ func (d Datum) Text() string { return unsafe.String((*byte)(d.pointer), d.word) 
 // Bytes is Text as a read-only slice.
 func (d Datum) Bytes() []byte { return unsafe.Slice((*byte)(d.pointer), d.word) }
 
+// NewNumeric returns a numeric.
+func NewNumeric(value decimal.Decimal) Datum {
+	extra := int64(value.Scale)<<8 | int64(uint8(value.Form))
+	return Datum{pointer: unsafe.Pointer(value.Big), word: uint64(value.Small), tag: makeTag(kindNumeric, extra)}
+}
+
+// Numeric returns the value passed to NewNumeric.
+func (d Datum) Numeric() decimal.Decimal {
+	extra := d.getExtra()
+	return decimal.Decimal{Small: int64(d.word), Big: (*big.Int)(d.getPointer(kindNumeric)), Scale: int32(extra >> 8),
+		Form: decimal.Form(extra)}
+}
+
+// NewInterval returns an interval.
+func NewInterval(value datetime.Interval) Datum {
+	return Datum{pointer: unsafe.Pointer(&value), tag: uint64(kindInterval)}
+}
+
+// Interval returns the value passed to NewInterval. d must not be NULL.
+func (d Datum) Interval() datetime.Interval { return *(*datetime.Interval)(d.getPointer(kindInterval)) }
+
+// NewTimeTZ returns a time with time zone. offset is in seconds east of UTC.
+func NewTimeTZ(timeOfDay int64, offset int) Datum {
+	return Datum{word: uint64(timeOfDay), tag: makeTag(kindTimeTZ, int64(offset))}
+}
+
+// TimeTZ returns the values passed to NewTimeTZ.
+func (d Datum) TimeTZ() (timeOfDay int64, offset int) { return d.Int(), int(d.getExtra()) }
+
+// NewJSONB returns a jsonb value, or NULL for an absent one.
+func NewJSONB(value jsonb.Value) Datum {
+	if value == "" {
+		return Null
+	}
+	return NewText(string(value))
+}
+
+// JSONB returns the value passed to NewJSONB.
+func (d Datum) JSONB() jsonb.Value { return jsonb.Value(d.Text()) }
+
 // Dimension is the extent of one dimension of an array.
 type Dimension struct {
 	Length     int
@@ -139,7 +195,7 @@ func NewShapedArray(elements []Datum, dimensions []Dimension) Datum {
 }
 
 // Array returns the read-only content of an array, and nil for NULL.
-func (d Datum) Array() *Array { return (*Array)(d.pointer) }
+func (d Datum) Array() *Array { return (*Array)(d.getPointer(kindArray)) }
 
 // Record is the content of a row value. It carries its type, because the pseudo-type record has no fields.
 type Record struct {
@@ -153,7 +209,7 @@ func NewRecord(rowType *Type, values []Datum) Datum {
 }
 
 // Record returns the read-only content of a row value, and nil for NULL.
-func (d Datum) Record() *Record { return (*Record)(d.pointer) }
+func (d Datum) Record() *Record { return (*Record)(d.getPointer(kindRecord)) }
 
 // MemorySize estimates the bytes that d occupies, including DatumSize.
 func (d Datum) MemorySize() int {
@@ -161,12 +217,29 @@ func (d Datum) MemorySize() int {
 	switch d.getKind() {
 	case kindBytes:
 		return DatumSize + int(d.word)
+	case kindNumeric, kindInterval:
+		if d.pointer != nil {
+			return DatumSize + headerSize + d.Numeric().EstimateSize()/2
+		}
 	case kindArray:
 		return DatumSize + headerSize + RowMemorySize(d.Array().Elements)
 	case kindRecord:
 		return DatumSize + headerSize + RowMemorySize(d.Record().Values)
 	}
 	return DatumSize
+}
+
+// GetShallowSize estimates, in constant time, the bytes that an operation on d reads.
+func (d Datum) GetShallowSize() int {
+	switch d.getKind() {
+	case kindBytes:
+		return int(d.word)
+	case kindNumeric:
+		return d.Numeric().EstimateSize()
+	case kindArray:
+		return DatumSize * len(d.Array().Elements)
+	}
+	return 0
 }
 
 // RowMemorySize returns the sum of the values' MemorySize.

@@ -1,6 +1,13 @@
 package types
 
-import "time"
+import (
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/baltra/baltradb/internal/sql/types/datetime"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
 
 // IntervalStyle is the setting that selects the output format of intervals.
 type IntervalStyle uint8
@@ -29,8 +36,25 @@ type ObjectNames interface {
 	FormatObjectName(aliasType *Type, oid OID) (string, bool)
 }
 
-// KeyOrder is the direction and NULL placement of one key column. The zero value is ASC NULLS LAST.
-type KeyOrder struct {
-	Descending bool
-	NullsFirst bool
+func (s *Settings) getReference() datetime.Reference {
+	return datetime.Reference{Now: s.TransactionTime, Location: s.Location}
 }
+
+// TimestampFromTime returns the timestamptz representation of an instant.
+func TimestampFromTime(instant time.Time) int64 { return datetime.FromTime(instant) }
+
+// LoadTimeZone resolves a value of the TimeZone setting: an IANA name in any case, a POSIX offset or a number of
+// hours. The location's String is the value that SHOW prints.
+func LoadTimeZone(name string) (*time.Location, error) {
+	const hoursPerWeek = 7 * 24
+	if hours, err := strconv.ParseFloat(name, 64); err == nil && math.Abs(hours) < hoursPerWeek {
+		return NewFixedTimeZone(int(hours * 3600)), nil
+	}
+	if location := datetime.LoadZone(name); location != nil {
+		return location, nil
+	}
+	return nil, sqlstate.Errorf(sqlstate.InvalidParameterValue, `invalid value for parameter "TimeZone": "%s"`, name)
+}
+
+// NewFixedTimeZone returns the zone of SET TIME ZONE INTERVAL, offsetSeconds east of UTC.
+func NewFixedTimeZone(offsetSeconds int) *time.Location { return datetime.NewFixedZone(offsetSeconds) }

@@ -1,0 +1,180 @@
+package types
+
+import (
+	"math"
+	"math/bits"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/types/decimal"
+	"github.com/baltra/baltradb/internal/sql/types/jsonb"
+)
+
+// KeyOrder is the direction and NULL placement of one key column. The zero value is ASC NULLS LAST.
+type KeyOrder struct {
+	Descending bool
+	NullsFirst bool
+}
+
+// The first byte of a key column. This is a stored format. A descending column is the complement of the
+// ascending one, so the markers of values lie strictly between those of NULL in both directions.
+const (
+	keyTerminator = 0x00 // Ends a string or a list; it sorts below anything that could continue one.
+	keyNullFirst  = 0x01
+	keyValue      = 0x10 // Starts a value that has no marker of its own.
+	keyNumeric    = 0x20 // Numeric zero; the other classes are up to 3 above and 2 below it.
+	keyIntZero    = 0x30 // A negative integer of n bytes has keyIntZero - n.
+	keyIntLarge   = 0xf0 // An integer of n bytes above maxInlineInt has keyIntLarge + n.
+	keyNullLast   = 0xfe
+
+	maxInlineInt = keyIntLarge - keyIntZero
+)
+
+// AppendKey appends the order-preserving, prefix-free encoding of d, which may be NULL. Values of one family
+// that compare equal encode equally, so a key cannot be decoded. The first byte is never 0x00 or 0xFF.
+func (t *Type) AppendKey(key []byte, d Datum, order KeyOrder) []byte {
+	switch {
+	case d.IsNull() && order.NullsFirst:
+		return append(key, keyNullFirst)
+	case d.IsNull():
+		return append(key, keyNullLast)
+	}
+	return complementFrom(t.appendAscendingKey(key, d), len(key), order.Descending)
+}
+
+// AppendTextPrefixKey appends the bytes that start the key of every FamilyText value that starts with prefix.
+func AppendTextPrefixKey(key []byte, prefix string, order KeyOrder) []byte {
+	return complementFrom(append(append(key, keyValue), prefix...), len(key), order.Descending)
+}
+
+func complementFrom(key []byte, start int, condition bool) []byte {
+	if condition {
+		for i := start; i < len(key); i++ {
+			key[i] = ^key[i]
+		}
+	}
+	return key
+}
+
+func (t *Type) appendAscendingKey(key []byte, d Datum) []byte {
+	switch d.getKind() {
+	case kindInt:
+		return appendIntKey(key, d.Int())
+	case kindFloat:
+		return appendFloatKey(key, d.Float())
+	case kindNumeric:
+		return appendNumericKey(key, d.Numeric())
+	case kindTimeTZ:
+		return appendIntKey(appendIntKey(key, d.getUTCTime()), -d.getExtra())
+	case kindInterval:
+		days, microseconds := d.Interval().Normalize()
+		return appendIntKey(appendIntKey(key, days), microseconds)
+	case kindArray:
+		return t.appendArrayKey(append(key, keyValue), d.Array())
+	case kindRecord:
+		key = append(key, keyValue)
+		for i, field := range d.Record().Type.Fields {
+			key = field.Type.AppendKey(key, d.Record().Values[i], KeyOrder{})
+		}
+		return append(key, keyTerminator)
+	}
+	key = append(key, keyValue)
+	switch t.Family {
+	case FamilyUUID:
+		return append(key, d.Text()...)
+	case FamilyBPChar:
+		return appendTextKey(key, TrimPadding(d.Text()))
+	case FamilyBytea:
+		return append(appendTextKey(key, strings.ReplaceAll(d.Text(), "\x00", "\x00\xff")), keyTerminator)
+	case FamilyJSONB:
+		if d.JSONB().IsEmptyArray() {
+			return append(key, keyTerminator)
+		}
+		return appendJSONBKey(key, d.JSONB())
+	}
+	return appendTextKey(key, d.Text())
+}
+
+// appendTextKey relies on text containing no NUL.
+func appendTextKey(key []byte, text string) []byte {
+	return append(append(key, text...), keyTerminator)
+}
+
+func appendIntKey(key []byte, value int64) []byte {
+	switch {
+	case value < 0:
+		size := max(1, (bits.Len64(uint64(^value))+7)/8)
+		return appendBigEndian(append(key, keyIntZero-byte(size)), uint64(value), size)
+	case value <= maxInlineInt:
+		return append(key, keyIntZero+byte(value))
+	}
+	size := (bits.Len64(uint64(value)) + 7) / 8
+	return appendBigEndian(append(key, keyIntLarge+byte(size)), uint64(value), size)
+}
+
+func appendFloatKey(key []byte, value float64) []byte {
+	ordered := math.Float64bits(value) | 1<<63 // This also maps -0 to 0.
+	if value < 0 {
+		ordered = ^math.Float64bits(value)
+	} else if math.IsNaN(value) {
+		ordered = math.MaxUint64
+	}
+	return appendBigEndian(append(key, keyValue), ordered, 8)
+}
+
+// appendNumericKey writes a class, and for a finite nonzero value the exponent and the digits in base 100.
+func appendNumericKey(key []byte, value decimal.Decimal) []byte {
+	key = append(key, byte(keyNumeric+value.Sign()+int(value.Form)))
+	if !value.IsFinite() || value.IsZero() {
+		return key
+	}
+	var scratch [24]byte
+	digits, exponent := value.AppendSignificand(scratch[:0])
+	start := len(key)
+	key = appendIntKey(key, int64(exponent))
+	for i := 0; i < len(digits); i += 2 {
+		pair := 1 + 10*(digits[i]-'0')
+		if i+1 < len(digits) {
+			pair += digits[i+1] - '0'
+		}
+		key = append(key, pair)
+	}
+	return complementFrom(append(key, keyTerminator), start, value.Sign() < 0)
+}
+
+func (t *Type) appendArrayKey(key []byte, array *Array) []byte {
+	for _, element := range array.Elements {
+		key = t.Element.AppendKey(key, element, KeyOrder{})
+	}
+	key = append(key, keyTerminator, byte(len(array.Dimensions)))
+	for _, dimension := range array.Dimensions {
+		key = appendIntKey(key, int64(dimension.Length))
+	}
+	for _, dimension := range array.Dimensions {
+		key = appendIntKey(key, int64(dimension.LowerBound))
+	}
+	return key
+}
+
+func appendJSONBKey(key []byte, value jsonb.Value) []byte {
+	key = append(key, 1+byte(value.Kind()))
+	switch value.Kind() {
+	case jsonb.KindString:
+		return appendTextKey(key, value.Text())
+	case jsonb.KindNumber:
+		return appendNumericKey(key, value.Number())
+	case jsonb.KindArray:
+		key = appendIntKey(key, int64(value.Len()))
+		for i := range value.Len() {
+			key = appendJSONBKey(key, value.GetElement(i))
+		}
+		return key
+	case jsonb.KindObject:
+		key = appendIntKey(key, int64(value.Len()))
+		for i := range value.Len() {
+			member := value.GetMemberAt(i)
+			key = appendJSONBKey(appendTextKey(key, member.Key), member.Value)
+		}
+		return key
+	}
+	return append(key, value.Text()...)
+}

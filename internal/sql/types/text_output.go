@@ -1,0 +1,134 @@
+package types
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/baltra/baltradb/internal/sql/types/datetime"
+)
+
+// The decimal digits that a float32 and a float64 always preserve.
+const (
+	Float4Digits = 6
+	Float8Digits = 15
+)
+
+// AppendText appends the text output of d, which must not be NULL.
+func (t *Type) AppendText(settings *Settings, output []byte, d Datum) []byte {
+	switch t.Family {
+	case FamilyBool:
+		return append(output, "ft"[d.word])
+	case FamilyInt:
+		return strconv.AppendInt(output, d.Int(), 10)
+	case FamilyOID:
+		return t.appendOID(settings, output, OID(d.Int()))
+	case FamilyFloat:
+		return t.appendFloat(settings, output, d.Float())
+	case FamilyNumeric:
+		return d.Numeric().AppendText(output)
+	case FamilyChar:
+		if d.word == 1 && d.Text()[0] >= 0x80 {
+			return fmt.Appendf(output, `\%03o`, d.Text()[0])
+		}
+	case FamilyBytea:
+		return hex.AppendEncode(append(output, `\x`...), d.Bytes())
+	case FamilyUUID:
+		return appendUUID(output, d.Bytes())
+	case FamilyDate:
+		return datetime.AppendDate(output, d.Int())
+	case FamilyTime:
+		return datetime.AppendTime(output, d.Int())
+	case FamilyTimeTZ:
+		timeOfDay, offset := d.TimeTZ()
+		return datetime.AppendOffset(datetime.AppendTime(output, timeOfDay), offset)
+	case FamilyTimestamp:
+		return datetime.AppendTimestamp(output, d.Int(), datetime.StyleSQL)
+	case FamilyTimestampTZ:
+		return datetime.AppendTimestampTZ(output, d.Int(), settings.Location, datetime.StyleSQL)
+	case FamilyInterval:
+		if settings.IntervalStyle == IntervalStyleISO8601 {
+			return d.Interval().AppendISO8601(output)
+		}
+		return d.Interval().AppendText(output)
+	case FamilyJSONB:
+		return d.JSONB().AppendText(output)
+	case FamilyEnum:
+		return append(output, t.getLabel(d)...)
+	case FamilyArray:
+		return t.appendArray(settings, output, d.Array())
+	case FamilyRecord:
+		return appendRecord(settings, output, d.Record())
+	}
+	return append(output, d.Text()...)
+}
+
+// FormatText returns the text output of d, which must not be NULL.
+func (t *Type) FormatText(settings *Settings, d Datum) string {
+	switch t.Family {
+	case FamilyText, FamilyBPChar, FamilyJSON:
+		return d.Text()
+	case FamilyEnum:
+		return t.getLabel(d)
+	}
+	return NewBytes(t.AppendText(settings, make([]byte, 0, 40), d)).Text()
+}
+
+// HasStableOutput reports whether AppendText depends on Settings.
+func (t *Type) HasStableOutput() bool {
+	if t.Element != nil {
+		return t.Element.HasStableOutput()
+	}
+	return t.HasStableInput() || t.Family == FamilyInterval
+}
+
+func (t *Type) getLabel(d Datum) string {
+	index, _ := slices.BinarySearchFunc(t.Labels, d.Float(), func(label EnumLabel, sortOrder float64) int {
+		return cmp.Compare(label.SortOrder, sortOrder)
+	})
+	return t.Labels[index].Name
+}
+
+func (t *Type) appendOID(settings *Settings, output []byte, oid OID) []byte {
+	if t.IsOIDAlias() && oid == 0 {
+		return append(output, '-')
+	}
+	if t.IsOIDAlias() && settings.Names != nil {
+		if name, exists := settings.Names.FormatObjectName(t, oid); exists {
+			return append(output, name...)
+		}
+	}
+	return strconv.AppendUint(output, uint64(oid), 10)
+}
+
+func (t *Type) appendFloat(settings *Settings, output []byte, value float64) []byte {
+	switch {
+	case math.IsInf(value, 1):
+		return append(output, "Infinity"...)
+	case math.IsInf(value, -1):
+		return append(output, "-Infinity"...)
+	}
+	digitCount, fixedLimit, bitSize := Float8Digits, 1e15, 8*int(t.Length)
+	if t.Is(Float4) {
+		digitCount, fixedLimit = Float4Digits, 1e6
+	}
+	if settings.FloatDigitReduction > 0 {
+		return strconv.AppendFloat(output, value, 'g', max(1, digitCount+1-settings.FloatDigitReduction), 64)
+	}
+	magnitude := math.Abs(value)
+	if magnitude >= fixedLimit || magnitude != 0 && magnitude < 1e-4 && (bitSize == 64 || float32(magnitude) < 1e-4) {
+		return strconv.AppendFloat(output, value, 'e', -1, bitSize)
+	}
+	return strconv.AppendFloat(output, value, 'f', -1, bitSize)
+}
+
+func appendUUID(output, value []byte) []byte {
+	output = hex.AppendEncode(output, value[:4])
+	for i := 4; i < 10; i += 2 {
+		output = hex.AppendEncode(append(output, '-'), value[i:i+2])
+	}
+	return hex.AppendEncode(append(output, '-'), value[10:])
+}
