@@ -18,6 +18,26 @@ type Context struct {
 	Host any
 }
 
+// bytesPerStep is the amount of data whose processing counts as one step of the meter.
+const bytesPerStep = 64
+
+// checkAllocation is called before a value of size bytes is built. It fails if the tenant could not hold the
+// value. Whoever retains the value charges it.
+func (ctx *Context) checkAllocation(size int) error {
+	const uncheckedSize = 4096
+	switch {
+	case size <= uncheckedSize:
+		return nil
+	case size > types.MaxValueSize:
+		return types.NewValueSizeError()
+	}
+	if err := ctx.Meter.Grow(size); err != nil {
+		return err
+	}
+	ctx.Meter.Shrink(size)
+	return nil
+}
+
 // Session is what functions need from the client's session.
 type Session interface {
 	GetDatabaseName() string

@@ -112,6 +112,9 @@ type Call struct {
 	Columns []types.Field
 	// Implementation receives the arguments as written. It is empty if the function has none.
 	Implementation
+
+	writtenTypes []*types.Type // The arguments' types before coercion.
+	spreadsArray bool          // The last argument is a VARIADIC array whose elements stand for arguments of types.Any.
 }
 
 // CallSite describes a function call as written. An untyped literal, NULL or parameter has types.Unknown.
@@ -137,3 +140,9 @@ type Cast struct {
 	Eval       UnaryFunc // Nil if the representation is unchanged, as from integer to bigint or varchar to text.
 	Volatility Volatility
 }
+
+// The types that nearly every declaration of this package mentions.
+type (
+	datum   = types.Datum
+	sqlType = types.Type
+)

@@ -66,7 +66,7 @@ func (d Decimal) Float64() float64 {
 	return value
 }
 
-// FromFloat returns value rounded to digitCount significant digits.
+// FromFloat returns value rounded to digitCount significant digits; -1 takes the fewest that identify it.
 func FromFloat(value float64, digitCount int) Decimal {
 	d, _ := Parse(strconv.FormatFloat(value, 'g', digitCount, 64)) // Every formatted float is valid input.
 	return d

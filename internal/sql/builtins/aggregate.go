@@ -1,0 +1,235 @@
+package builtins
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/datetime"
+	"github.com/baltra/baltradb/internal/sql/types/decimal"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+func aggregate(newAggregator func() Aggregator) Implementation {
+	return Implementation{NewAggregator: newAggregator}
+}
+
+// addGenericAggregate is addGeneric for an aggregate.
+func (r *registry) addGenericAggregate(signature string, newAggregator func(call *Call) Aggregator) {
+	r.insert(signature, Function{Kind: KindAggregate, Specialize: func(call *Call) (Implementation, error) {
+		return aggregate(func() Aggregator { return newAggregator(call) }), nil
+	}})
+}
+
+func registerAggregates(r *registry) {
+	newCounter := aggregate(func() Aggregator { return new(counter) })
+	r.add("count() int8", newCounter)
+	r.add("count(any) int8", newCounter)
+	for _, name := range []string{"int2", "int4", "int8", "float4", "float8", "numeric", "text", "bpchar", "oid", "date",
+		"time", "timetz", "timestamp", "timestamptz", "interval", "anyenum", "anyarray"} {
+		signature := fmt.Sprintf("(%[1]s) %[1]s", name)
+		r.addComparing("min"+signature, Function{Kind: KindAggregate}, selectExtreme(-1))
+		r.addComparing("max"+signature, Function{Kind: KindAggregate}, selectExtreme(1))
+	}
+	r.add("any_value(anyelement) anyelement", fold(pure2(func(first, _ datum) datum { return first })))
+	r.add("bool_and every(bool) bool", fold(pure2(func(a, b bool) bool { return a && b })))
+	r.add("bool_or(bool) bool", fold(pure2(func(a, b bool) bool { return a || b })))
+	for _, t := range integerTypes {
+		signature := fmt.Sprintf("(%[1]s) %[1]s", t.Name)
+		r.add("bit_and"+signature, fold(pure2(func(a, b int64) int64 { return a & b })))
+		r.add("bit_or"+signature, fold(pure2(func(a, b int64) int64 { return a | b })))
+		r.add("bit_xor"+signature, fold(pure2(func(a, b int64) int64 { return a ^ b })))
+	}
+	registerSums(r)
+	newJoiner := aggregate(func() Aggregator { return new(stringJoiner) })
+	r.add("string_agg(text, text) text nullable", newJoiner)
+	r.add("string_agg(bytea, bytea) bytea nullable", newJoiner)
+	r.add("array_agg(anynonarray) anyarray nullable", collect(func(_ *Context, values []datum) (datum, error) {
+		return types.NewArray(values), nil
+	}))
+	r.add("array_agg(anyarray) anyarray nullable", collect(stackAccumulatedArrays))
+}
+
+func registerSums(r *registry) {
+	addInts := binary(getIntegerRange(types.Int8).add)
+	r.add("sum(int2) int8", fold(addInts))
+	r.add("sum(int4) int8", fold(addInts))
+	r.add("sum(float4) float4", fold(fallible2(narrowResult(addFloats))))
+	r.add("sum(float8) float8", fold(fallible2(addFloats)))
+	r.add("sum(interval) interval", fold(fallible2(datetime.Interval.Add)))
+	for _, name := range []string{"int8", "numeric"} {
+		r.add("sum("+name+") numeric", aggregate(func() Aggregator { return &numericSum{isInteger: name != "numeric"} }))
+	}
+	for _, name := range []string{"int2", "int4", "int8", "numeric"} {
+		r.add("avg("+name+") numeric", aggregate(func() Aggregator {
+			return &numericSum{isInteger: name != "numeric", isAverage: true}
+		}))
+	}
+	averageFloats := average(fallible2(addFloats), fallible2(func(sum float64, count int64) (float64, error) {
+		return sum / float64(count), nil
+	}))
+	r.add("avg(float4) float8", averageFloats)
+	r.add("avg(float8) float8", averageFloats)
+	r.add("avg(interval) interval", average(fallible2(datetime.Interval.Add),
+		fallible2(func(sum datetime.Interval, count int64) (datetime.Interval, error) { return sum.Divide(float64(count)) })))
+}
+
+type counter int64
+
+func (c *counter) Add(*Context, []datum) error {
+	*c++
+	return nil
+}
+
+func (c *counter) Result(*Context) (datum, error) { return types.NewInt(int64(*c)), nil }
+
+// reducer starts with the first value, and combines each further value with its state.
+type reducer struct {
+	state   datum
+	count   int64
+	combine BinaryFunc
+	finish  BinaryFunc // Receives the state and the count; nil returns the state.
+}
+
+func fold(combine Implementation) Implementation { return average(combine, Implementation{}) }
+
+func average(combine, divide Implementation) Implementation {
+	return aggregate(func() Aggregator { return &reducer{combine: combine.Binary, finish: divide.Binary} })
+}
+
+func (r *reducer) Add(ctx *Context, args []datum) (err error) {
+	if r.count++; r.count == 1 {
+		r.state = args[0].Clone()
+		return ctx.Meter.Grow(r.state.GetShallowSize())
+	}
+	r.state, err = r.combine(ctx, r.state, args[0])
+	return err
+}
+
+func (r *reducer) Result(ctx *Context) (datum, error) {
+	if r.finish == nil || r.count == 0 {
+		return r.state, nil
+	}
+	return r.finish(ctx, r.state, types.NewInt(r.count))
+}
+
+// selectExtreme specializes min for direction -1 and max for 1. Of equal values, the last one wins.
+func selectExtreme(direction int) func(call *Call) Implementation {
+	return func(call *Call) Implementation {
+		compare := call.ArgumentTypes[0].GetComparator()
+		return fold(binary(func(_ *Context, best, next datum) (datum, error) {
+			if order := compare(best, next); order == direction || order == 0 && types.Identical(best, next) {
+				return best, nil
+			}
+			return next.Clone(), nil
+		}))
+	}
+}
+
+// numericSum is the exact sum or average of integers or numerics.
+type numericSum struct {
+	sum                  decimal.Decimal
+	count                int64
+	isInteger, isAverage bool
+}
+
+func getExactValue(value datum, isInteger bool) decimal.Decimal {
+	if isInteger {
+		return decimal.FromInt(value.Int())
+	}
+	return value.Numeric()
+}
+
+func (s *numericSum) Add(_ *Context, args []datum) (err error) {
+	s.count++
+	s.sum, err = decimal.Add(s.sum, getExactValue(args[0], s.isInteger))
+	return err
+}
+
+func (s *numericSum) Result(*Context) (datum, error) {
+	switch {
+	case s.count == 0:
+		return types.Null, nil
+	case s.isAverage:
+		quotient, err := decimal.Divide(s.sum, decimal.FromInt(s.count))
+		return types.NewNumeric(quotient), err
+	}
+	return types.NewNumeric(s.sum), nil
+}
+
+// chargedBuffer is an append-only buffer whose capacity is charged to the meter. A result can alias its content.
+type chargedBuffer struct {
+	content     []byte
+	chargedSize int
+}
+
+// charge accounts for the growth since the last call.
+func (b *chargedBuffer) charge(ctx *Context) error {
+	growth := cap(b.content) - b.chargedSize
+	if len(b.content) > types.MaxValueSize {
+		return types.NewValueSizeError()
+	}
+	b.chargedSize += growth
+	return ctx.Meter.Grow(growth)
+}
+
+type stringJoiner struct {
+	chargedBuffer
+	hasValue bool
+}
+
+func (j *stringJoiner) Add(ctx *Context, args []datum) error {
+	if args[0].IsNull() {
+		return nil
+	}
+	if j.hasValue {
+		j.content = append(j.content, args[1].Text()...)
+	}
+	j.content, j.hasValue = append(j.content, args[0].Text()...), true
+	return j.charge(ctx)
+}
+
+func (j *stringJoiner) Result(*Context) (datum, error) {
+	if !j.hasValue {
+		return types.Null, nil
+	}
+	return types.NewBytes(j.content), nil
+}
+
+// collector retains all arguments of all rows. Its result is NULL if there are none.
+type collector struct {
+	values []datum
+	finish ScalarFunc // May retain the slice, but not modify it.
+}
+
+func collect(finish ScalarFunc) Implementation {
+	return aggregate(func() Aggregator { return &collector{finish: finish} })
+}
+
+func (c *collector) Add(ctx *Context, args []datum) error {
+	for _, value := range args {
+		c.values = append(c.values, value.Clone())
+	}
+	return ctx.Meter.Grow(types.RowMemorySize(args))
+}
+
+func (c *collector) Result(ctx *Context) (datum, error) {
+	if len(c.values) == 0 {
+		return types.Null, nil
+	}
+	return c.finish(ctx, slices.Clip(c.values))
+}
+
+func stackAccumulatedArrays(_ *Context, arrays []datum) (datum, error) {
+	switch {
+	case slices.ContainsFunc(arrays, datum.IsNull):
+		return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "cannot accumulate null arrays")
+	case len(arrays[0].Array().Elements) == 0:
+		return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot accumulate empty arrays")
+	}
+	stacked, err := types.StackArrays(arrays)
+	if sqlstate.HasCode(err, sqlstate.ArraySubscriptError) {
+		err = sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot accumulate arrays of different dimensionality")
+	}
+	return stacked, err
+}

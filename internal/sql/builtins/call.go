@@ -1,0 +1,141 @@
+package builtins
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// bindCall completes the call of the chosen candidate: its concrete types and its implementation.
+func bindCall(site CallSite, match candidate) (*Call, error) {
+	function := match.function
+	call := &Call{Function: function, ParameterIndexes: match.indexes, writtenTypes: site.ArgumentTypes}
+	if match.indexes == nil {
+		call.ParameterIndexes = []int{0, 1}[:len(match.declared)]
+	}
+	if err := call.resolveTypes(site.ArgumentTypes, match.declared); err != nil {
+		return nil, err
+	}
+	if last := len(match.declared) - 1; site.ExplicitVariadic && function.Variadic && match.declared[last].Is(types.Any) {
+		if call.spreadsArray = true; call.ArgumentTypes[last].Element == nil {
+			return nil, sqlstate.Errorf(sqlstate.DatatypeMismatch, "VARIADIC argument must be an array")
+		}
+	}
+	call.Implementation = function.Implementation
+	if function.Specialize != nil {
+		var err error
+		if call.Implementation, err = function.Specialize(call); err != nil {
+			return nil, err
+		}
+	}
+	hasVariableSize := func(t *sqlType) bool { return t.Length < 0 }
+	if function.Comparison == NotComparison && slices.ContainsFunc(call.ArgumentTypes, hasVariableSize) {
+		call.meterArguments()
+	}
+	call.deriveEval()
+	call.arrangeArguments(match.isExpanded)
+	return call, nil
+}
+
+func (call *Call) resolveTypes(actual, declared []*sqlType) (err error) {
+	function := call.Function
+	binding, _ := bindPolymorphicTypes(actual, declared)
+	call.ArgumentTypes = make([]*sqlType, len(actual))
+	for i, parameter := range declared {
+		switch {
+		case parameter.Is(types.Any) && isUnknown(actual[i]):
+			call.ArgumentTypes[i] = types.Text
+		case parameter.Is(types.Any), parameter.Is(types.AnyRecord) && !isUnknown(actual[i]),
+			parameter.Is(types.AnyArray) && actual[i].IsVector():
+			call.ArgumentTypes[i] = actual[i]
+		default:
+			if call.ArgumentTypes[i], err = binding.substitute(parameter); err != nil {
+				return err
+			}
+		}
+	}
+	if call.Result, err = binding.substitute(function.Result); err != nil {
+		return err
+	}
+	call.Columns = slices.Clone(function.Columns)
+	for i, column := range call.Columns {
+		if call.Columns[i].Type, err = binding.substitute(column.Type); err != nil {
+			return err
+		}
+	}
+	if len(call.Columns) > 1 && call.Result.Is(types.AnyRecord) {
+		call.Result = types.NewRecordType(call.Columns)
+	} else if call.Columns == nil && function.Kind == KindSetReturning {
+		call.Columns = []types.Field{{Type: call.Result}}
+	}
+	return nil
+}
+
+// meterArguments steps the meter in proportion to the arguments, so that large values reach its checks sooner.
+func (m *Implementation) meterArguments() {
+	if eval := m.Unary; eval != nil {
+		m.Unary = func(ctx *Context, a datum) (datum, error) {
+			if err := ctx.Meter.Step(a.GetShallowSize() / bytesPerStep); err != nil {
+				return types.Null, err
+			}
+			return eval(ctx, a)
+		}
+	}
+	if eval := m.Binary; eval != nil {
+		m.Binary = func(ctx *Context, a, b datum) (datum, error) {
+			if err := ctx.Meter.Step((a.GetShallowSize() + b.GetShallowSize()) / bytesPerStep); err != nil {
+				return types.Null, err
+			}
+			return eval(ctx, a, b)
+		}
+	}
+	if eval := m.Eval; eval != nil {
+		m.Eval = func(ctx *Context, args []datum) (datum, error) {
+			for _, argument := range args {
+				if err := ctx.Meter.Step(argument.GetShallowSize() / bytesPerStep); err != nil {
+					return types.Null, err
+				}
+			}
+			return eval(ctx, args)
+		}
+	}
+}
+
+func (m *Implementation) deriveEval() {
+	if eval := m.Unary; eval != nil {
+		m.Eval = func(ctx *Context, args []datum) (datum, error) { return eval(ctx, args[0]) }
+	}
+	if eval := m.Binary; eval != nil {
+		m.Eval = func(ctx *Context, args []datum) (datum, error) { return eval(ctx, args[0], args[1]) }
+	}
+}
+
+// arrangeArguments makes the implementation accept the arguments as written, if they differ from the parameters.
+func (call *Call) arrangeArguments(isExpanded bool) {
+	function, indexes := call.Function, call.ParameterIndexes
+	last := len(function.Parameters) - 1
+	if isExpanded && function.Parameters[last].Is(types.Any) ||
+		!isExpanded && len(indexes) == last+1 && slices.IsSorted(indexes) {
+		return
+	}
+	arrange := func(args []datum) []datum {
+		arranged := make([]datum, last+1)
+		copy(arranged[last+1-len(function.Defaults):], function.Defaults)
+		for i, index := range indexes {
+			arranged[index] = args[i]
+		}
+		if isExpanded {
+			arranged[last] = types.NewArray(slices.Clone(args[last:]))
+		}
+		return arranged
+	}
+	eval, start := call.Eval, call.Rows
+	call.Unary, call.Binary = nil, nil
+	if eval != nil {
+		call.Eval = func(ctx *Context, args []datum) (datum, error) { return eval(ctx, arrange(args)) }
+	}
+	if start != nil {
+		call.Rows = func(ctx *Context, args []datum) (RowIterator, error) { return start(ctx, arrange(args)) }
+	}
+}

@@ -1,0 +1,217 @@
+package builtins
+
+import (
+	"time"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/datetime"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+type interval = datetime.Interval
+
+func registerDateTimeArithmetic(r *registry) {
+	r.add("now transaction_timestamp() timestamptz stable", nullary(func(ctx *Context) (int64, error) { return ctx.TransactionTime, nil }))
+	r.add("statement_timestamp() timestamptz stable", nullary(func(ctx *Context) (int64, error) { return ctx.StatementTime, nil }))
+	r.add("clock_timestamp() timestamptz volatile", nullary(func(*Context) (int64, error) { return datetime.FromTime(time.Now()), nil }))
+
+	r.addCommutative("date", "int4", "date", fallible2(addDays))
+	r.add("-(date, int4) date", fallible2(func(date, days int64) (int64, error) { return addDays(date, -days) }))
+	r.add("-(date, date) int4", fallible2(func(a, b int64) (int64, error) {
+		if !datetime.IsFiniteDate(a) || !datetime.IsFiniteDate(b) {
+			return 0, sqlstate.Errorf(sqlstate.DatetimeFieldOverflow, "cannot subtract infinite dates")
+		}
+		return a - b, nil
+	}))
+	r.addCommutative("date", "time", "timestamp", fallible2(func(date, timeOfDay int64) (int64, error) {
+		return addToDate(date, interval{Microseconds: timeOfDay})
+	}))
+	r.addCommutative("date", "timetz", "timestamptz", fallible2(func(date int64, timeTZ datum) (int64, error) {
+		timeOfDay, offset := timeTZ.TimeTZ()
+		return addToDate(date, interval{Microseconds: timeOfDay - int64(offset)*datetime.Second})
+	}))
+	r.add("-(time, time) interval", pure2(func(a, b int64) interval { return interval{Microseconds: a - b} }))
+	for _, name := range []string{"timestamp", "timestamptz"} {
+		r.add("-("+name+", "+name+") interval", fallible2(datetime.SubtractTimestamps))
+		r.add("isfinite("+name+") bool", pure1(datetime.IsFinite))
+	}
+	r.add("isfinite(date) bool", pure1(datetime.IsFiniteDate))
+	registerIntervalAddition(r)
+	registerIntervals(r)
+	registerAge(r)
+	registerOverlaps(r)
+}
+
+// addCommutative registers + with its operands in both orders.
+func (r *registry) addCommutative(left, right, result string, implementation Implementation) {
+	r.add("+("+left+", "+right+") "+result, implementation)
+	r.add("+("+right+", "+left+") "+result, swapArguments(implementation))
+}
+
+func registerIntervalAddition(r *registry) {
+	for _, operation := range []struct {
+		operand, result string
+		add             Implementation
+	}{
+		{"date", "timestamp", fallible2(addToDate)},
+		{"timestamp", "timestamp", fallible2(func(timestamp int64, span interval) (int64, error) {
+			return datetime.AddInterval(timestamp, span, nil)
+		})},
+		{"timestamptz", "timestamptz stable", binary(addInSessionZone)},
+		{"time", "time", fallible2(addToTime)},
+		{"timetz", "timetz", fallible2(func(timeTZ datum, span interval) (datum, error) {
+			timeOfDay, offset := timeTZ.TimeTZ()
+			timeOfDay, err := addToTime(timeOfDay, span)
+			return types.NewTimeTZ(timeOfDay, offset), err
+		})},
+	} {
+		r.addCommutative(operation.operand, "interval", operation.result, operation.add)
+		names := "-"
+		if operation.operand == "timestamptz" {
+			names = "- date_subtract"
+		}
+		r.add(names+"("+operation.operand+", interval) "+operation.result, binary(func(ctx *Context, a datum, span interval) (datum, error) {
+			negated, err := span.Negate()
+			if err != nil {
+				return types.Null, err
+			}
+			return operation.add.Binary(ctx, a, types.NewInterval(negated))
+		}))
+	}
+	r.add("date_add(timestamptz, interval) timestamptz stable", binary(addInSessionZone))
+	r.add("date_add(timestamptz, interval, text) timestamptz", ternary(addInZone))
+	r.add("date_subtract(timestamptz, interval, text) timestamptz",
+		ternary(func(ctx *Context, timestamp int64, span interval, zone string) (int64, error) {
+			negated, err := span.Negate()
+			if err != nil {
+				return 0, err
+			}
+			return addInZone(ctx, timestamp, negated, zone)
+		}))
+}
+
+func registerIntervals(r *registry) {
+	r.add("+(interval, interval) interval", fallible2(interval.Add))
+	r.add("-(interval, interval) interval", fallible2(interval.Subtract))
+	r.add("-(interval) interval", fallible1(interval.Negate))
+	r.add("*(interval, float8) interval", fallible2(interval.Multiply))
+	r.add("*(float8, interval) interval", swapArguments(fallible2(interval.Multiply)))
+	r.add("/(interval, float8) interval", fallible2(interval.Divide))
+	r.add("justify_hours(interval) interval", fallible1(interval.JustifyHours))
+	r.add("justify_days(interval) interval", fallible1(interval.JustifyDays))
+	r.add("justify_interval(interval) interval", fallible1(interval.Justify))
+	r.add("isfinite(interval) bool", pure1(interval.IsFinite))
+}
+
+func registerAge(r *registry) {
+	getMidnight := func(ctx *Context) int64 {
+		return datetime.TimestampToDate(ctx.toLocal(ctx.TransactionTime)) * datetime.Day
+	}
+	r.add("age(timestamp, timestamp) interval", fallible2(datetime.ComputeAge))
+	r.add("age(timestamptz, timestamptz) interval stable", binary(func(ctx *Context, a, b int64) (interval, error) {
+		return datetime.ComputeAge(ctx.toLocal(a), ctx.toLocal(b))
+	}))
+	r.add("age(timestamp) interval stable", unary(func(ctx *Context, timestamp int64) (interval, error) {
+		return datetime.ComputeAge(getMidnight(ctx), timestamp)
+	}))
+	r.add("age(timestamptz) interval stable", unary(func(ctx *Context, timestamp int64) (interval, error) {
+		return datetime.ComputeAge(getMidnight(ctx), ctx.toLocal(timestamp))
+	}))
+}
+
+func addDays(date, days int64) (int64, error) {
+	switch {
+	case !datetime.IsFiniteDate(date):
+		return date, nil
+	case !datetime.IsDateInRange(date + days):
+		return 0, datetime.NewRangeError("date")
+	}
+	return date + days, nil
+}
+
+func addToDate(date int64, span interval) (int64, error) {
+	midnight, err := datetime.DateToTimestamp(date)
+	if err != nil {
+		return 0, err
+	}
+	return datetime.AddInterval(midnight, span, nil)
+}
+
+func addInSessionZone(ctx *Context, timestamp int64, span interval) (int64, error) {
+	return datetime.AddInterval(timestamp, span, ctx.Location)
+}
+
+func addInZone(_ *Context, timestamp int64, span interval, zone string) (int64, error) {
+	location, err := loadZone(zone)
+	if err != nil {
+		return 0, err
+	}
+	return datetime.AddInterval(timestamp, span, location)
+}
+
+func loadZone(name string) (*time.Location, error) {
+	if location := datetime.LoadZoneOrAbbreviation(name); location != nil {
+		return location, nil
+	}
+	return nil, datetime.NewUnknownZoneError(name)
+}
+
+func addToTime(timeOfDay int64, span interval) (int64, error) {
+	if !span.IsFinite() {
+		return 0, sqlstate.Errorf(sqlstate.DatetimeFieldOverflow, "cannot add infinite interval to time")
+	}
+	_, sum := datetime.Split(timeOfDay + span.Microseconds%datetime.Day)
+	return sum, nil
+}
+
+// registerOverlaps registers OVERLAPS, in which each period ends with a point in time or with a length.
+func registerOverlaps(r *registry) {
+	for _, name := range []string{"timestamp", "timestamptz", "time"} {
+		for _, ends := range [][2]string{{name, name}, {name, "interval"}, {"interval", name}, {"interval", "interval"}} {
+			result := "bool nullable"
+			if name == "timestamptz" && ends != [2]string{name, name} {
+				result = "bool stable nullable"
+			}
+			r.addGeneric("overlaps("+name+", "+ends[0]+", "+name+", "+ends[1]+") "+result, specializeOverlaps)
+		}
+	}
+}
+
+func specializeOverlaps(call *Call) Implementation {
+	addition, _ := ResolveOperator("+", call.ArgumentTypes[0], types.Interval) // Every period type has it.
+	return scalar(func(ctx *Context, args []datum) (result datum, err error) {
+		var periods [2][2]datum
+		for i := range periods {
+			start, end := args[2*i], args[2*i+1]
+			if call.ArgumentTypes[2*i+1].Is(types.Interval) && !end.IsNull() {
+				if start.IsNull() {
+					return types.Null, nil
+				}
+				if end, err = addition.Binary(ctx, start, end); err != nil {
+					return types.Null, err
+				}
+			}
+			if types.Int8.CompareNullable(start, end) > 0 {
+				start, end = end, start
+			}
+			periods[i] = [2]datum{start, end}
+		}
+		return comparePeriods(periods[0], periods[1]), nil
+	})
+}
+
+// comparePeriods reports whether two half-open periods overlap. Only an end can be NULL, unless both bounds are.
+func comparePeriods(earlier, later [2]datum) datum {
+	if earlier[0].Int() > later[0].Int() {
+		earlier, later = later, earlier
+	}
+	switch {
+	case earlier[0].IsNull() || later[0].IsNull() || earlier[1].IsNull():
+		return types.Null
+	case earlier[0].Int() < later[0].Int() && later[0].Int() < earlier[1].Int():
+		return types.NewBool(true)
+	case later[1].IsNull():
+		return types.Null
+	}
+	return types.NewBool(earlier[0].Int() == later[0].Int())
+}

@@ -1,0 +1,113 @@
+package builtins
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"time"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// utf8EncodingID is PostgreSQL's number for the only supported encoding.
+const utf8EncodingID = 6
+
+func registerSession(r *registry) {
+	r.add("version() text stable", nullary(func(ctx *Context) (string, error) {
+		version, _ := ctx.Session.GetSetting("server_version")
+		return fmt.Sprintf("PostgreSQL %s on %s-%s, compiled by %s, 64-bit", version, runtime.GOARCH, runtime.GOOS,
+			runtime.Version()), nil
+	}))
+	r.add("current_database() name stable", nullary(func(ctx *Context) (string, error) { return ctx.Session.GetDatabaseName(), nil }))
+	r.add("current_user session_user getpgusername() name stable", nullary(func(ctx *Context) (string, error) {
+		return ctx.Session.GetUserName(), nil
+	}))
+	r.add("pg_backend_pid() int4 stable", nullary(func(ctx *Context) (int, error) { return int(ctx.Session.GetBackendPID()), nil }))
+	r.add("current_setting(text, bool = false) text stable", binary(getSetting))
+	r.add("set_config(text, text, bool) text volatile nullable", scalar(setSetting))
+	r.add("pg_is_in_recovery() bool volatile", constant(types.NewBool(false)))
+	r.add("pg_client_encoding getdatabaseencoding() name stable", constant(types.NewText("UTF8")))
+	r.add("pg_encoding_to_char(int4) name stable", pure1(func(id int) string {
+		return map[int]string{0: "SQL_ASCII", utf8EncodingID: "UTF8"}[id]
+	}))
+	r.addGeneric("pg_typeof(any) regtype stable nullable", func(call *Call) Implementation {
+		return constant(types.NewInt(int64(call.writtenTypes[0].OID)))
+	})
+	r.add("pg_sleep(float8) void volatile", unary(func(ctx *Context, seconds float64) (datum, error) {
+		if seconds <= 0 || math.IsNaN(seconds) {
+			return types.VoidValue, nil
+		}
+		return types.VoidValue, ctx.Session.Sleep(time.Duration(min(seconds, math.MaxInt32) * float64(time.Second)))
+	}))
+	registerSequences(r)
+	registerAdvisoryLocks(r)
+}
+
+func getSetting(ctx *Context, name string, allowsMissing bool) (datum, error) {
+	if value, exists := ctx.Session.GetSetting(name); exists {
+		return types.NewText(value), nil
+	}
+	if allowsMissing {
+		return types.Null, nil
+	}
+	return types.Null, sqlstate.Errorf(sqlstate.UndefinedObject, `unrecognized configuration parameter "%s"`, name)
+}
+
+func setSetting(ctx *Context, args []datum) (datum, error) {
+	if args[0].IsNull() {
+		return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "SET requires parameter name")
+	}
+	value, err := ctx.Session.SetSetting(args[0].Clone().Text(), args[1].Clone().Text(), args[2].Bool())
+	return types.NewText(value), err
+}
+
+func registerSequences(r *registry) {
+	r.add("nextval(regclass) int8 volatile", unary(func(ctx *Context, sequence int64) (int64, error) {
+		return ctx.Sequences.NextValue(types.OID(sequence))
+	}))
+	r.add("currval(regclass) int8 volatile", unary(func(ctx *Context, sequence int64) (int64, error) {
+		return ctx.Sequences.GetCurrentValue(types.OID(sequence))
+	}))
+	r.add("lastval() int8 volatile", nullary(func(ctx *Context) (int64, error) { return ctx.Sequences.GetLastValue() }))
+	r.add("setval(regclass, int8, bool = true) int8 volatile",
+		ternary(func(ctx *Context, sequence, value int64, isCalled bool) (int64, error) {
+			return value, ctx.Sequences.SetValue(types.OID(sequence), value, isCalled)
+		}))
+}
+
+func registerAdvisoryLocks(r *registry) {
+	acquire := func(ctx *Context, lock AdvisoryLock) (datum, error) {
+		_, err := ctx.Session.AcquireAdvisoryLock(lock, true)
+		return types.VoidValue, err
+	}
+	tryToAcquire := func(ctx *Context, lock AdvisoryLock) (datum, error) {
+		isGranted, err := ctx.Session.AcquireAdvisoryLock(lock, false)
+		return types.NewBool(isGranted), err
+	}
+	release := func(ctx *Context, lock AdvisoryLock) (datum, error) {
+		wasHeld, err := ctx.Session.ReleaseAdvisoryLock(lock)
+		return types.NewBool(wasHeld), err
+	}
+	add := func(name, result string, isTransaction bool, perform func(*Context, AdvisoryLock) (datum, error)) {
+		for _, suffix := range []string{"", "_shared"} {
+			implementation := scalar(func(ctx *Context, args []datum) (datum, error) {
+				lock := AdvisoryLock{Key: args[0].Int(), IsPair: len(args) == 2, IsShared: suffix != "", IsTransaction: isTransaction}
+				if lock.IsPair {
+					lock.Key = lock.Key<<32 | int64(uint32(args[1].Int()))
+				}
+				return perform(ctx, lock)
+			})
+			r.add(name+suffix+"(int8) "+result+" volatile", implementation)
+			r.add(name+suffix+"(int4, int4) "+result+" volatile", implementation)
+		}
+	}
+	add("pg_advisory_lock", "void", false, acquire)
+	add("pg_advisory_xact_lock", "void", true, acquire)
+	add("pg_try_advisory_lock", "bool", false, tryToAcquire)
+	add("pg_try_advisory_xact_lock", "bool", true, tryToAcquire)
+	add("pg_advisory_unlock", "bool", false, release)
+	r.add("pg_advisory_unlock_all() void volatile", nullary(func(ctx *Context) (datum, error) {
+		return types.VoidValue, ctx.Session.ReleaseAllAdvisoryLocks()
+	}))
+}

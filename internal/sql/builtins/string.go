@@ -1,0 +1,226 @@
+package builtins
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+func registerStrings(r *registry) {
+	r.add("|| textcat(text, text) text", binary(concatenate))
+	r.addGeneric("||(anynonarray, text) text", concatenateAsText)
+	r.addGeneric("||(text, anynonarray) text", concatenateAsText)
+	r.add("length char_length character_length(text) int4", pure1(utf8.RuneCountInString))
+	r.add("length char_length character_length(bpchar) int4", pure1(func(text string) int {
+		return utf8.RuneCountInString(types.TrimPadding(text))
+	}))
+	for _, name := range []string{"text", "bpchar", "bytea"} {
+		r.add("octet_length("+name+") int4", pure1(datum.GetShallowSize))
+	}
+	r.add("bit_length(text) int4", pure1(func(text string) int { return 8 * len(text) }))
+	r.add("lower(text) text", pure1(strings.ToLower))
+	r.add("upper(text) text", pure1(strings.ToUpper))
+	r.add("initcap(text) text", pure1(capitalizeWords))
+	r.add("reverse(text) text", pure1(func(text string) string {
+		characters := []rune(text)
+		slices.Reverse(characters)
+		return string(characters)
+	}))
+	r.add("btrim(text, text = ' ') text", pure2(strings.Trim))
+	r.add("ltrim(text, text = ' ') text", pure2(strings.TrimLeft))
+	r.add("rtrim(text, text = ' ') text", pure2(strings.TrimRight))
+	r.add("^@ starts_with(text, text) bool", pure2(strings.HasPrefix))
+	r.add("strpos position(text, text) int4", pure2(findPosition))
+	r.add("left(text, int4) text", pure2(func(text string, count int) string { return text[:findSplit(text, count)] }))
+	r.add("right(text, int4) text", pure2(func(text string, count int) string {
+		if count == 0 {
+			return ""
+		}
+		return text[findSplit(text, -count):]
+	}))
+	registerSubstrings(r, "text", types.SkipCharacters, utf8.RuneCountInString)
+	r.add("repeat(text, int4) text", binary(repeatText))
+	r.add("lpad(text, int4, text = ' ') text", ternary(func(ctx *Context, text string, length int, fill string) (string, error) {
+		text, padding, err := computePadding(ctx, text, length, fill)
+		return padding + text, err
+	}))
+	r.add("rpad(text, int4, text = ' ') text", ternary(func(ctx *Context, text string, length int, fill string) (string, error) {
+		text, padding, err := computePadding(ctx, text, length, fill)
+		return text + padding, err
+	}))
+	r.add("replace(text, text, text) text", ternary(replaceText))
+	r.add("translate(text, text, text) text", ternary(translateText))
+	r.add("split_part(text, text, int4) text", ternary(getPart))
+	r.add("ascii(text) int4", pure1(func(text string) int {
+		character, _ := utf8.DecodeRuneInString(text + "\x00"[:1-min(1, len(text))])
+		return int(character)
+	}))
+	r.add("chr(int4) text", fallible1(convertCodePoint))
+	r.add("quote_ident(text) text", pure1(types.QuoteIdentifier))
+}
+
+func concatenate(ctx *Context, a, b datum) (datum, error) {
+	if err := ctx.checkAllocation(len(a.Text()) + len(b.Text())); err != nil {
+		return types.Null, err
+	}
+	return types.NewText(a.Text() + b.Text()), nil
+}
+
+// concatenateAsText casts both operands to text. The call is as volatile as those casts.
+func concatenateAsText(call *Call) Implementation {
+	left, _ := FindCast(call.ArgumentTypes[0], types.Text, Explicit) // Every type has a cast to text.
+	right, _ := FindCast(call.ArgumentTypes[1], types.Text, Explicit)
+	function := *call.Function
+	function.Volatility, call.Function = max(left.Volatility, right.Volatility), &function
+	return binary(func(ctx *Context, a, b datum) (result datum, err error) {
+		if a, err = left.apply(ctx, a); err != nil {
+			return types.Null, err
+		}
+		if b, err = right.apply(ctx, b); err != nil {
+			return types.Null, err
+		}
+		return concatenate(ctx, a, b)
+	})
+}
+
+func capitalizeWords(text string) string {
+	isInsideWord := false
+	return strings.Map(func(character rune) rune {
+		convert := unicode.ToUpper
+		if isInsideWord {
+			convert = unicode.ToLower
+		}
+		isInsideWord = unicode.IsLetter(character) || character >= '0' && character <= '9'
+		return convert(character)
+	}, text)
+}
+
+func findPosition(text, part string) int {
+	offset := strings.Index(text, part)
+	if offset < 0 {
+		return 0
+	}
+	return utf8.RuneCountInString(text[:offset]) + 1
+}
+
+// findSplit returns the byte offset after count characters, or before the last -count.
+func findSplit(text string, count int) int {
+	if count < 0 {
+		count += utf8.RuneCountInString(text)
+	}
+	return types.SkipCharacters(text, max(count, 0))
+}
+
+// registerSubstrings serves text and bytea. skip converts an index to a byte offset, and count measures a value.
+func registerSubstrings(r *registry, typeName string, skip func(text string, index int) int, count func(string) int) {
+	newLengthError := func() error { return sqlstate.Errorf(sqlstate.SubstringError, "negative substring length not allowed") }
+	cut := func(_ *Context, text string, start, length int) (string, error) {
+		if length < 0 {
+			return "", newLengthError()
+		}
+		text = text[skip(text, max(start-1, 0)):]
+		return text[:skip(text, max(length+min(start-1, 0), 0))], nil
+	}
+	overlay := func(ctx *Context, args []datum) (datum, error) {
+		text, start, length := args[0].Text(), getInt(args[2]), count(args[1].Text())
+		if len(args) > 3 {
+			length = getInt(args[3])
+		}
+		if start <= 0 {
+			return types.Null, newLengthError()
+		}
+		return concatenate(ctx, types.NewText(text[:skip(text, start-1)]+args[1].Text()),
+			types.NewText(text[skip(text, max(start+length-1, 0)):]))
+	}
+	add := func(signature string, implementation Implementation) {
+		r.add(strings.ReplaceAll(signature, "T", typeName), implementation)
+	}
+	add("substr substring(T, int4, int4) T", ternary(cut))
+	add("substr substring(T, int4) T", binary(func(ctx *Context, text string, start int) (string, error) {
+		return cut(ctx, text, start, math.MaxInt64/2)
+	}))
+	add("overlay(T, T, int4) T", scalar(overlay))
+	add("overlay(T, T, int4, int4) T", scalar(overlay))
+}
+
+func repeatText(ctx *Context, text string, count int) (string, error) {
+	count = max(count, 0)
+	if err := ctx.checkAllocation(len(text) * count); err != nil {
+		return "", err
+	}
+	return strings.Repeat(text, count), ctx.Meter.Step(len(text) * count / bytesPerStep)
+}
+
+// computePadding returns text cut to length characters, and the repetitions of fill that extend it to length.
+func computePadding(ctx *Context, text string, length int, fill string) (kept, padding string, err error) {
+	missingCount, fillLength := length-utf8.RuneCountInString(text), utf8.RuneCountInString(fill)
+	if missingCount <= 0 || fill == "" {
+		return text[:types.SkipCharacters(text, max(length, 0))], "", nil
+	}
+	padding, err = repeatText(ctx, fill, missingCount/fillLength)
+	return text, padding + fill[:types.SkipCharacters(fill, missingCount%fillLength)], err
+}
+
+func replaceText(ctx *Context, text, old, replacement string) (string, error) {
+	if old == "" {
+		return text, nil
+	}
+	if err := ctx.checkAllocation(len(text) + strings.Count(text, old)*(len(replacement)-len(old))); err != nil {
+		return "", err
+	}
+	return strings.ReplaceAll(text, old, replacement), nil
+}
+
+func translateText(_ *Context, text, from, to string) (string, error) {
+	const deleted = -1
+	replacements, targets := map[rune]rune{}, []rune(to)
+	for i, character := range slices.Backward([]rune(from)) {
+		if replacements[character] = deleted; i < len(targets) {
+			replacements[character] = targets[i]
+		}
+	}
+	return strings.Map(func(character rune) rune {
+		if replacement, exists := replacements[character]; exists {
+			return replacement
+		}
+		return character
+	}, text), nil
+}
+
+func getPart(_ *Context, text, delimiter string, position int) (string, error) {
+	switch {
+	case position == 0:
+		return "", sqlstate.Errorf(sqlstate.InvalidParameterValue, "field position must not be zero")
+	case delimiter == "" && (position == 1 || position == -1):
+		return text, nil
+	case delimiter == "":
+		return "", nil
+	case position < 0:
+		position += strings.Count(text, delimiter) + 2
+	}
+	for part := range strings.SplitSeq(text, delimiter) {
+		if position--; position == 0 {
+			return part, nil
+		}
+	}
+	return "", nil
+}
+
+func convertCodePoint(code int) (string, error) {
+	switch {
+	case code < 0:
+		return "", sqlstate.Errorf(sqlstate.InvalidParameterValue, "character number must be positive")
+	case code == 0:
+		return "", sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "null character not permitted")
+	case code > unicode.MaxRune:
+		return "", sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "requested character too large for encoding: %d", code)
+	case !utf8.ValidRune(rune(code)):
+		return "", sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "requested character not valid for encoding: %d", code)
+	}
+	return string(rune(code)), nil
+}
