@@ -88,16 +88,20 @@ func (r *Reporter) describeValue(valueType *types.Type, value types.Datum) strin
 func (r *Reporter) describeRow(row []types.Datum) string {
 	texts := make([]string, len(r.Table.Columns))
 	for position := range texts {
-		text := r.describeValue(r.Table.Columns[position].Type, row[position])
-		if length := maxDescribedValueLength; len(text) > length {
-			for !utf8.RuneStart(text[length]) {
-				length--
-			}
-			text = text[:length] + "..."
-		}
-		texts[position] = text
+		texts[position] = AbbreviateText(r.describeValue(r.Table.Columns[position].Type, row[position]), maxDescribedValueLength)
 	}
 	return strings.Join(texts, ", ")
+}
+
+// AbbreviateText cuts text after at most maxLength bytes, between two characters, and marks the cut.
+func AbbreviateText(text string, maxLength int) string {
+	if len(text) <= maxLength {
+		return text
+	}
+	for maxLength > 0 && !utf8.RuneStart(text[maxLength]) {
+		maxLength--
+	}
+	return text[:maxLength] + "..."
 }
 
 func (r *Reporter) describeIndexKey(index *catalog.Index, values []types.Datum) string {

@@ -23,7 +23,8 @@ type WriterOptions struct {
 // Writer writes rows with their index entries, and enforces uniqueness as conditions of the transaction, without
 // reading. It checks no other constraint, and it is not safe for concurrent use.
 type Writer struct {
-	options WriterOptions
+	options WriterOptions // Immutable, because a pending condition's error reads it after the writer is reused.
+	settings *types.Settings
 	primary *IndexEncoder
 	indexes []*IndexEncoder // The secondary indexes that have entries.
 
@@ -37,7 +38,7 @@ func NewWriter(options WriterOptions) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := &Writer{options: options, primary: primary}
+	writer := &Writer{options: options, settings: options.Settings, primary: primary}
 	for _, index := range definition.Indexes {
 		if !index.IsStored() {
 			continue
@@ -51,6 +52,9 @@ func NewWriter(options WriterOptions) (*Writer, error) {
 	return writer, nil
 }
 
+// SetSettings replaces the settings that format the errors of later writes.
+func (w *Writer) SetSettings(settings *types.Settings) { w.settings = settings }
+
 // GetEncoder returns the encoder of one of the table's stored indexes.
 func (w *Writer) GetEncoder(index *catalog.Index) *IndexEncoder {
 	for _, encoder := range w.indexes {
@@ -61,21 +65,22 @@ func (w *Writer) GetEncoder(index *catalog.Index) *IndexEncoder {
 	return w.primary
 }
 
-// InsertRow writes a new row and returns its key, which is valid until the writer's next use.
-func (w *Writer) InsertRow(ctx context.Context, txn kv.Txn, row []types.Datum) (rowKey []byte, err error) {
+// InsertRow writes a new row and returns its key, which is valid until the writer's next use. The transaction must
+// have read the row's key in each of verifiedIndexes and found it absent. A concurrent insertion into one of those is
+// then a conflict rather than a unique violation.
+func (w *Writer) InsertRow(ctx context.Context, txn kv.Txn, row []types.Datum, verifiedIndexes ...*catalog.Index) (rowKey []byte, err error) {
 	definition := w.options.Table
-	w.rowValue = AppendRow(w.rowValue[:0], definition, row)
 	if !definition.HasPrimaryKey() {
 		w.rowKey = rowIDs.appendRowID(keys.AppendIndexID(w.rowKey[:0], definition.Primary.ID))
-		err = txn.Put(w.rowKey, w.rowValue)
-	} else if w.rowKey, err = w.primary.encodeEntryKey(w.rowKey, nil, row); err == nil {
-		err = w.insertEntry(ctx, txn, w.primary, w.rowKey, w.rowValue)
+	} else if w.rowKey, err = w.primary.encodeEntryKey(w.rowKey, nil, row); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	w.rowValue = AppendRow(w.rowValue[:0], definition, row)
+	if err := w.insertEntry(ctx, txn, w.primary, w.rowKey, w.rowValue, verifiedIndexes...); err != nil {
 		return nil, err
 	}
 	for _, encoder := range w.indexes {
-		if err := w.InsertIndexEntry(ctx, txn, encoder, w.rowKey, row); err != nil {
+		if err := w.InsertIndexEntry(ctx, txn, encoder, w.rowKey, row, verifiedIndexes...); err != nil {
 			return nil, err
 		}
 	}
@@ -83,32 +88,36 @@ func (w *Writer) InsertRow(ctx context.Context, txn kv.Txn, row []types.Datum) (
 }
 
 // InsertIndexEntry writes the entry of an existing row in one secondary index, as a backfill does.
-func (w *Writer) InsertIndexEntry(ctx context.Context, txn kv.Txn, encoder *IndexEncoder, rowKey []byte, row []types.Datum) (err error) {
+func (w *Writer) InsertIndexEntry(ctx context.Context, txn kv.Txn, encoder *IndexEncoder, rowKey []byte, row []types.Datum, verifiedIndexes ...*catalog.Index) (err error) {
 	if w.newEntryKey, err = encoder.encodeEntryKey(w.newEntryKey, rowKey, row); len(w.newEntryKey) == 0 {
 		return err
 	}
-	return w.insertEntry(ctx, txn, encoder, w.newEntryKey, rowKey)
+	return w.insertEntry(ctx, txn, encoder, w.newEntryKey, rowKey, verifiedIndexes...)
 }
 
 // insertEntry writes the entry of the row that encoder encoded last.
-func (w *Writer) insertEntry(ctx context.Context, txn kv.Txn, encoder *IndexEncoder, key, value []byte) error {
-	if !IsCompleteKey(encoder.Index, encoder.values) {
+func (w *Writer) insertEntry(ctx context.Context, txn kv.Txn, encoder *IndexEncoder, key, value []byte, verifiedIndexes ...*catalog.Index) error {
+	index, settings := encoder.Index, w.settings
+	if len(index.Keys) == 0 || !IsCompleteKey(index, encoder.values) || slices.Contains(verifiedIndexes, index) {
 		return txn.Put(key, value)
 	}
-	// The error may be made after the caller has reused the row.
+	// The error may be made after the caller has reused the row. A single value is copied into the closure, which
+	// saves an allocation.
 	if len(encoder.values) == 1 {
 		keyValue := encoder.values[0]
-		return txn.Insert(ctx, key, value, func() error { return w.newDuplicateError(encoder.Index, []types.Datum{keyValue}) })
+		return txn.Insert(ctx, key, value, func() error { return w.newDuplicateError(settings, index, keyValue) })
 	}
 	keyValues := slices.Clone(encoder.values)
-	return txn.Insert(ctx, key, value, func() error { return w.newDuplicateError(encoder.Index, keyValues) })
+	return txn.Insert(ctx, key, value, func() error { return w.newDuplicateError(settings, index, keyValues...) })
 }
 
-func (w *Writer) newDuplicateError(index *catalog.Index, values []types.Datum) error {
+func (w *Writer) newDuplicateError(settings *types.Settings, index *catalog.Index, values ...types.Datum) error {
+	reporter := w.options.Reporter
+	reporter.Settings = settings
 	if w.options.IsBuildingIndexes {
-		return w.options.NewIndexBuildViolation(index, values)
+		return reporter.NewIndexBuildViolation(index, values)
 	}
-	return w.options.NewUniqueViolation(index, values)
+	return reporter.NewUniqueViolation(index, values)
 }
 
 // UpdateRow replaces oldRow, which the transaction has read at rowKey, and rewrites only the index entries that
