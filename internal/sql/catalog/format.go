@@ -170,8 +170,7 @@ func (t *Trigger) code(c *coder) {
 
 func (p *Policy) code(c *coder) {
 	c.codeOID(&p.OID)
-	c.codeString(&p.Name, &p.Using, &p.WithCheck, &p.Comment)
-	codeInteger(c, &p.Command)
+	c.codeString(&p.Name, &p.Command, &p.Using, &p.WithCheck, &p.Comment)
 	c.codeFlags(&p.Restrictive, &p.IsOwnerOnly)
 	c.codeDependencies(&p.Dependencies)
 }
@@ -209,6 +208,7 @@ func (f *Function) code(c *coder) {
 	codeInteger(c, &f.Parallel)
 	c.codeFloat(&f.Cost, &f.RowEstimate)
 	c.codeStrings(&f.Settings)
+	c.codeDependencies(&f.Dependencies)
 }
 
 func (e *Extension) code(c *coder) {

@@ -1,6 +1,11 @@
 package catalog
 
-import "github.com/baltra/baltradb/internal/sql/types"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+)
 
 // OID identifies an object within a database.
 type OID = types.OID
@@ -128,19 +133,40 @@ type Function struct {
 	Volatility      Volatility
 	Strict          bool
 	SecurityDefiner bool
-	Parallel        byte     // As in pg_proc.proparallel; reported only.
-	Cost            float64  // 0 for the default; reported only.
-	RowEstimate     float64  // 0 for the default; reported only.
-	Settings        []string // The SET clauses, as name=value.
+	Parallel        byte         // As in pg_proc.proparallel; reported only.
+	Cost            float64      // 0 for the default; reported only.
+	RowEstimate     float64      // 0 for the default; reported only.
+	Settings        []string     // The SET clauses, as name=value.
+	Dependencies    []Dependency // The objects that the parameter defaults reference.
+}
+
+// The values of COST and ROWS for a function that declares neither.
+const (
+	DefaultFunctionCost = 100
+	DefaultRowEstimate  = 1000
+)
+
+// GetCost returns pg_proc.procost.
+func (f *Function) GetCost() float64 { return cmp.Or(f.Cost, DefaultFunctionCost) }
+
+// GetRowEstimate returns pg_proc.prorows.
+func (f *Function) GetRowEstimate() float64 {
+	if !f.ReturnsSet {
+		return 0
+	}
+	return cmp.Or(f.RowEstimate, DefaultRowEstimate)
+}
+
+// GetInputs returns the parameters for which the caller passes a value.
+func (f *Function) GetInputs() []Parameter {
+	return slices.DeleteFunc(slices.Clone(f.Parameters), func(parameter Parameter) bool { return !parameter.Mode.IsInput() })
 }
 
 // GetInputTypes returns the types of the input parameters, which identify the function among its overloads.
 func (f *Function) GetInputTypes() []*types.Type {
 	var inputTypes []*types.Type
-	for _, parameter := range f.Parameters {
-		if parameter.Mode.IsInput() {
-			inputTypes = append(inputTypes, parameter.Type)
-		}
+	for _, parameter := range f.GetInputs() {
+		inputTypes = append(inputTypes, parameter.Type)
 	}
 	return inputTypes
 }
@@ -153,3 +179,14 @@ type Extension struct {
 
 // GetRuleOID returns the OID of a view's pg_rewrite row.
 func (t *Table) GetRuleOID() OID { return t.OID + viewRuleOffset }
+
+// AvailableExtensions are the extensions that CREATE EXTENSION accepts, without an OID or a schema.
+var AvailableExtensions = []*Extension{
+	{Header{Name: "pgcrypto", Comment: "cryptographic functions"}, "1.3"},
+	{Header{Name: "uuid-ossp", Comment: "generate universally unique identifiers (UUIDs)"}, "1.1"},
+}
+
+// FindAvailableExtension returns the named element of AvailableExtensions, or nil.
+func FindAvailableExtension(name string) *Extension {
+	return findFirst(AvailableExtensions, func(extension *Extension) bool { return extension.Name == name })
+}

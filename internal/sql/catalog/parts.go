@@ -1,6 +1,9 @@
 package catalog
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // AllPartOIDs yields the OIDs of the objects stored inside the table's record: defaults, indexes, constraints,
 // triggers and policies.
@@ -45,4 +48,128 @@ func (c *Catalog) GetOwningTable(partOID OID) *Table {
 		}
 	})
 	return c.owningTables[partOID]
+}
+
+// Constraint is any constraint of a table. At most one field is set.
+type Constraint struct {
+	Index      *Index // A primary key or unique constraint.
+	Check      *Check
+	ForeignKey *ForeignKey
+}
+
+// Exists reports whether c is a constraint rather than the zero value.
+func (c Constraint) Exists() bool { return c != Constraint{} }
+
+// GetFields returns the constraint's OID, and pointers to its name and its comment.
+func (c Constraint) GetFields() (oid OID, name, comment *string) {
+	switch {
+	case c.Index != nil:
+		return c.Index.ConstraintOID, &c.Index.Name, &c.Index.ConstraintComment
+	case c.Check != nil:
+		return c.Check.OID, &c.Check.Name, &c.Check.Comment
+	default:
+		return c.ForeignKey.OID, &c.ForeignKey.Name, &c.ForeignKey.Comment
+	}
+}
+
+// GetOID returns the OID of the constraint.
+func (c Constraint) GetOID() OID {
+	oid, _, _ := c.GetFields()
+	return oid
+}
+
+// GetName returns the name of the constraint.
+func (c Constraint) GetName() string {
+	_, name, _ := c.GetFields()
+	return *name
+}
+
+// AllConstraints yields the table's checks, keys and foreign keys.
+func (t *Table) AllConstraints() iter.Seq[Constraint] {
+	return func(yield func(Constraint) bool) {
+		for _, check := range t.Checks {
+			if !yield(Constraint{Check: check}) {
+				return
+			}
+		}
+		for index := range t.AllIndexes() {
+			if index.Constraint != ConstraintNone && !yield(Constraint{Index: index}) {
+				return
+			}
+		}
+		for _, foreignKey := range t.ForeignKeys {
+			if !yield(Constraint{ForeignKey: foreignKey}) {
+				return
+			}
+		}
+	}
+}
+
+// FindConstraint returns the named constraint, or the zero value.
+func (t *Table) FindConstraint(name string) Constraint {
+	for constraint := range t.AllConstraints() {
+		if constraint.GetName() == name {
+			return constraint
+		}
+	}
+	return Constraint{}
+}
+
+// GetConstraint returns the constraint with the given OID, or the zero value.
+func (t *Table) GetConstraint(oid OID) Constraint {
+	for constraint := range t.AllConstraints() {
+		if constraint.GetOID() == oid {
+			return constraint
+		}
+	}
+	return Constraint{}
+}
+
+func findFirst[T any](elements []*T, matches func(*T) bool) *T {
+	if position := slices.IndexFunc(elements, matches); position >= 0 {
+		return elements[position]
+	}
+	return nil
+}
+
+// FindTrigger returns the named trigger, or nil.
+func (t *Table) FindTrigger(name string) *Trigger {
+	return findFirst(t.Triggers, func(trigger *Trigger) bool { return trigger.Name == name })
+}
+
+// GetTrigger returns the trigger with the given OID, or nil.
+func (t *Table) GetTrigger(oid OID) *Trigger {
+	return findFirst(t.Triggers, func(trigger *Trigger) bool { return trigger.OID == oid })
+}
+
+// FindPolicy returns the named policy, or nil.
+func (t *Table) FindPolicy(name string) *Policy {
+	return findFirst(t.Policies, func(policy *Policy) bool { return policy.Name == name })
+}
+
+// GetPolicy returns the policy with the given OID, or nil.
+func (t *Table) GetPolicy(oid OID) *Policy {
+	return findFirst(t.Policies, func(policy *Policy) bool { return policy.OID == oid })
+}
+
+// FindColumnByDefault returns the column whose default or generation expression has the given OID, or nil.
+func (t *Table) FindColumnByDefault(oid OID) *Column {
+	if position := slices.IndexFunc(t.Columns, func(column Column) bool { return column.DefaultOID == oid }); position >= 0 {
+		return &t.Columns[position]
+	}
+	return nil
+}
+
+// GetIdentitySequence returns the sequence of an identity column.
+func (c *Catalog) GetIdentitySequence(column *Column) *Sequence {
+	return c.GetSequence(column.Dependencies[0].OID)
+}
+
+// IsIdentitySequence reports whether sequence belongs to an identity column.
+func (c *Catalog) IsIdentitySequence(sequence *Sequence) bool {
+	if sequence.OwnerTableOID == 0 {
+		return false
+	}
+	column := c.GetTable(sequence.OwnerTableOID).GetColumn(sequence.OwnerColumnID)
+	return column.Identity != IdentityNone && c.GetIdentitySequence(column).OID == sequence.OID
 }

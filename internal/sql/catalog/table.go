@@ -207,7 +207,7 @@ type Trigger struct {
 type Policy struct {
 	OID          OID
 	Name         string
-	Command      byte // As in pg_policy.polcmd.
+	Command      string // all, select, insert, update or delete.
 	Restrictive  bool
 	IsOwnerOnly  bool // The policy applies to the database owner rather than to PUBLIC.
 	Using        string
