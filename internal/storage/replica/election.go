@@ -149,5 +149,6 @@ func (s *Store) quiesceFollower(r *replica, heartbeat *raftpb.Message) {
 	if r.leaderID == kv.ReplicaID(heartbeat.GetFrom()) && r.term.Load() == heartbeat.GetTerm() &&
 		r.log.GetLastIndex() == heartbeat.GetCommit() && !r.isMerging() {
 		r.isAwake = false
+		s.publishStatus(r)
 	}
 }

@@ -44,8 +44,16 @@ func (s *Store) queryDescriptor(r *replica) {
 
 func (s *Store) answerDescriptorQuery(from kv.NodeID, payload *codec.Decoder) {
 	theirs := kv.ReadRangeDescriptor(payload)
-	if r := s.directory.find(theirs.Span.Start); r != nil && r.descriptor.Generation > theirs.Generation {
+	r := s.directory.find(theirs.Span.Start)
+	if r == nil {
+		return
+	}
+	if r.descriptor.Generation > theirs.Generation {
 		s.sendRecord(from, descriptorRecord, r.descriptor.Append(nil))
+	}
+	// A learner cannot campaign, so this is how a quiescent leader learns that its last heartbeat was lost.
+	if r.isLeader() {
+		s.wakeReplica(r)
 	}
 }
 

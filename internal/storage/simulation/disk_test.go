@@ -1,0 +1,55 @@
+package simulation
+
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// disk is a node's filesystem. It intercepts the syncs of the Raft log, which all run on the simulation's goroutine.
+type disk struct {
+	vfs.FS
+	// beforeLogSync may fail the sync, or crash the node between a frame's write and its sync.
+	beforeLogSync func(file *logFile) error
+}
+
+func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	if err != nil || !strings.Contains(name, "raftlog") {
+		return file, err
+	}
+	return &logFile{File: file, disk: d}, nil
+}
+
+type logFile struct {
+	vfs.File
+	disk *disk
+	// The frame that has been written since the last sync, if frameLength is not zero.
+	frameOffset int64
+	frameLength int
+}
+
+func (f *logFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.frameLength == 0 {
+		f.frameOffset, f.frameLength = offset, len(data)
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *logFile) SyncData() error {
+	if f.disk.beforeLogSync != nil {
+		if err := f.disk.beforeLogSync(f); err != nil {
+			return err
+		}
+	}
+	f.frameLength = 0
+	return f.File.SyncData()
+}
+
+// tearFrame makes only the first keptLength bytes of the unsynced frame durable.
+func (f *logFile) tearFrame(keptLength int) error {
+	if _, err := f.File.WriteAt(make([]byte, f.frameLength-keptLength), f.frameOffset+int64(keptLength)); err != nil {
+		return err
+	}
+	return f.File.SyncData()
+}

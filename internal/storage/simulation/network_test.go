@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"bytes"
+	"hash/crc32"
+	"time"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+const networkLatency = 200 * time.Microsecond
+
+type link struct {
+	from, to kv.NodeID
+}
+
+// network delivers the stores' messages. Without faults each link keeps their order.
+type network struct {
+	lossRate, duplicationRate float64
+	// delayRate is the share of messages that are delayed by up to maxDelay, and so reordered.
+	delayRate float64
+	maxDelay  time.Duration
+	blocked   map[link]bool
+	// filter drops the messages for which it returns false.
+	filter func(route link, class replica.MessageClass) bool
+
+	messageCounts [replica.BulkClass + 1]int
+	// digest covers every message sent, so equal digests mean equal runs.
+	digest uint32
+}
+
+type transport struct {
+	cluster *cluster
+	process *process
+	from    kv.NodeID
+}
+
+func (t transport) Send(to kv.NodeID, class replica.MessageClass, message []byte) {
+	c, route := t.cluster, link{t.from, to}
+	if t.process.isEnded || c.blocked[route] || c.filter != nil && !c.filter(route, class) {
+		return
+	}
+	c.messageCounts[class]++
+	c.digest = crc32.Update(c.digest, crc32.IEEETable, message)
+	message = bytes.Clone(message)
+	for isSent := !c.drawBool(c.lossRate); isSent; isSent = c.drawBool(c.duplicationRate) {
+		c.AfterFunc(c.drawLatency(), func() {
+			if receiver := c.findNode(to); receiver != nil && receiver.store != nil {
+				store := receiver.store
+				receiver.process.run(func() { store.Receive(t.from, message) })
+			}
+		})
+	}
+}
+
+func (c *cluster) drawLatency() time.Duration {
+	if !c.drawBool(c.delayRate) {
+		return networkLatency
+	}
+	// Most delays are short, and a few reach maxDelay.
+	return networkLatency + c.drawDuration(c.maxDelay>>c.random.IntN(10))
+}
+
+// isolate cuts a node off in both directions.
+func (c *cluster) isolate(isolated *node) {
+	for _, other := range c.nodes {
+		c.blocked[link{isolated.id, other.id}], c.blocked[link{other.id, isolated.id}] = true, true
+	}
+}
+
+func (c *cluster) heal() { clear(c.blocked) }

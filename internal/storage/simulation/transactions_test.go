@@ -1,0 +1,356 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/baltra/baltradb/internal/storage/concurrency"
+	"github.com/baltra/baltradb/internal/storage/replica"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+const (
+	databaseCount = 3
+	rowCount      = 16
+	// Tokens are rows that move by a delete and an insert, so their number is constant.
+	tokenCount, tokenSlotCount = 3, 8
+	rowIndexID                 = keys.FirstUserIndexID
+	tokenIndexID               = keys.FirstUserIndexID + 1
+	sessionCount               = 3
+)
+
+var (
+	hashKey          = []byte("simulation")
+	errTokenConflict = errors.New("the slot holds a token")
+)
+
+// transactionCluster runs the real transaction server on every node, and real clients as coroutines.
+type transactionCluster struct {
+	*cluster
+	databases [databaseCount]databaseHistory
+	current   *coroutine
+	isEnded   bool
+	// rowLimit is the number of rows that transactions use, which sets their contention.
+	rowLimit int
+}
+
+type databaseHistory struct {
+	name       string
+	dataPrefix []byte
+	records    []*transactionRecord
+}
+
+type transactionApplication struct{ *concurrency.Server }
+
+func newTransactionCluster(t *testing.T, seed uint64) *transactionCluster {
+	c := &transactionCluster{}
+	c.cluster = newCluster(t, seed, randomNodeCount, func(n *node) replica.Application {
+		c.cluster = n.cluster
+		client, _ := c.newClient(n.process)
+		server, err := concurrency.NewServer(concurrency.Config{
+			Engine: n.engine.DB, Clock: n.process, Scheduler: admission.NewScheduler(n.process, 2), Client: client,
+			Logger: n.getLogger(), Random: c.random.Uint64,
+			// A short retention makes the run drop history and expire commit records.
+			HistoryRetention: drawElement(&c.scheduler, []time.Duration{2 * time.Second, time.Minute}),
+		})
+		require.NoError(t, err)
+		return &transactionApplication{server}
+	})
+	c.rowLimit = drawElement(&c.scheduler, []int{2, 6, rowCount})
+	return c
+}
+
+func (c *transactionCluster) newClient(owner *process) (*kvclient.Client, *clientRuntime) {
+	runtime := &clientRuntime{process: owner, cluster: c}
+	return kvclient.New(kvclient.Config{Sender: runtime, Runtime: runtime, HashKey: hashKey}), runtime
+}
+
+// runToCompletion runs task as the only client of a new query node.
+func (c *transactionCluster) runToCompletion(description string, task func(*kvclient.Client, *clientRuntime)) {
+	client, runtime := c.newClient(&process{scheduler: &c.scheduler})
+	isDone := false
+	runtime.Go(func() {
+		task(client, runtime)
+		isDone = true
+	})
+	c.waitUntil(2*settleTimeout, description, func() bool { return isDone })
+}
+
+func makeRelativeKey(indexID uint32, position int) []byte {
+	return append(keys.AppendIndexID(nil, indexID), byte(position))
+}
+
+func beginTransaction(database kv.Database, isInteractive bool) kv.Txn {
+	return database.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter(), Interactive: isInteractive})
+}
+
+func (c *transactionCluster) createDatabases(client *kvclient.Client, _ *clientRuntime) {
+	ctx := context.Background()
+	for index := range c.databases {
+		history := &c.databases[index]
+		history.name = fmt.Sprint("database", index)
+		header, err := client.CreateDatabase(ctx, history.name, nil, storagetest.UnlimitedBudget)
+		require.NoError(c.t, err)
+		history.dataPrefix = keys.AppendIncarnation(keys.MakeDatabasePrefix(hashKey, history.name), uint64(header.Incarnation))
+		database, _, _, err := client.OpenDatabase(ctx, history.name, 0)
+		require.NoError(c.t, err)
+		txn := beginTransaction(database, false)
+		for slot := range tokenCount {
+			require.NoError(c.t, txn.Insert(ctx, makeRelativeKey(tokenIndexID, slot), []byte{1}, func() error { return errTokenConflict }))
+		}
+		_, err = txn.Commit(ctx)
+		require.NoError(c.t, err)
+	}
+}
+
+// drawSplitKey returns a key between databases or, if splitsDatabases is set, perhaps between two rows.
+func (c *transactionCluster) drawSplitKey(splitsDatabases bool) []byte {
+	prefix := drawElement(&c.scheduler, c.databases[:]).dataPrefix
+	switch {
+	case !splitsDatabases || c.drawBool(0.3):
+		return keys.GetDatabasePrefix(prefix)
+	case c.drawBool(0.3):
+		return slices.Concat(prefix, makeRelativeKey(tokenIndexID, c.random.IntN(tokenSlotCount)))
+	}
+	return slices.Concat(prefix, makeRelativeKey(rowIndexID, c.random.IntN(c.rowLimit)))
+}
+
+func TestRandomTransactions(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) { runRandomTransactions(t, seed) })
+}
+
+func runRandomTransactions(t *testing.T, seed uint64) *transactionCluster {
+	c := newTransactionCluster(t, seed)
+	c.runToCompletion("the databases exist", c.createDatabases)
+	isRunning, splitsDatabases := true, c.drawBool(0.75)
+	c.runRandomOperations(func() []byte { return c.drawSplitKey(splitsDatabases) }, &isRunning)
+	c.runRandomFaults(&isRunning)
+	queryNodes := []*process{c.startQueryNode(&isRunning), c.startQueryNode(&isRunning)}
+	c.repeat(2*time.Second, func() bool {
+		index := c.random.IntN(len(queryNodes))
+		if c.drawBool(0.5) {
+			c.trace("crash query node %d", index)
+			queryNodes[index].isEnded, queryNodes[index] = true, c.startQueryNode(&isRunning)
+		} else {
+			c.trace("pause query node %d", index)
+			queryNodes[index].isPaused = true
+			c.AfterFunc(c.drawDuration(8*time.Second>>c.random.IntN(6)), queryNodes[index].resume)
+		}
+		return isRunning
+	})
+	c.runFor(faultDuration)
+	isRunning = false
+	c.removeFaults()
+	// Every client finishes or gives up, so that no transaction follows the final read.
+	c.runFor(30 * time.Second)
+	for _, queryNode := range queryNodes {
+		queryNode.isEnded = true
+	}
+	c.runToCompletion("the final rows are read", c.checkDatabases)
+	c.checkConvergence()
+	return c
+}
+
+func (c *transactionCluster) startQueryNode(isRunning *bool) *process {
+	owner := &process{scheduler: &c.scheduler}
+	client, runtime := c.newClient(owner)
+	for range sessionCount {
+		runtime.Go(func() {
+			for ctx := context.Background(); *isRunning; _ = runtime.Sleep(ctx, c.drawDuration(100*time.Millisecond)) {
+				history := &c.databases[c.random.IntN(databaseCount)>>c.random.IntN(2)]
+				database, _, _, err := client.OpenDatabase(ctx, history.name, 0)
+				c.checkExpectedError(err)
+				for count := 0; err == nil && count < 8 && *isRunning; count++ {
+					c.runTransaction(database, history)
+				}
+			}
+		})
+	}
+	return owner
+}
+
+// checkExpectedError fails the test on an error that faults do not explain.
+func (c *transactionCluster) checkExpectedError(err error) {
+	if err == nil || errors.Is(err, kv.ErrConflict) || errors.Is(err, errTokenConflict) {
+		return
+	}
+	require.Contains(c.t, []sqlstate.Code{
+		sqlstate.SerializationFailure, sqlstate.DeadlockDetected, sqlstate.CannotConnectNow,
+		sqlstate.StatementCompletionUnknown,
+	}, sqlstate.Convert(err).Code, "at %v: %v", c.now, err)
+}
+
+// runTransaction runs a random transaction, and executes it again after a conflict, as a query node does.
+func (c *transactionCluster) runTransaction(database kv.Database, history *databaseHistory) {
+	ctx := context.Background()
+	txn := beginTransaction(database, c.drawBool(0.3))
+	defer txn.Rollback()
+	txn.StartStatement()
+	for attemptCount, startTime := 0, c.now; ; attemptCount++ {
+		attempt := &transactionAttempt{cluster: c, txn: txn, index: len(history.records), tokenCount: tokenCount}
+		attempt.outcome, attempt.startTime = outcomeAborted, startTime
+		history.records = append(history.records, &attempt.transactionRecord)
+		err := attempt.run(ctx)
+		c.trace("%s: transaction %d: %+v: %v", history.name, attempt.index, attempt.transactionRecord, err)
+		c.checkExpectedError(err)
+		if !errors.Is(err, kv.ErrConflict) || attemptCount == 3 {
+			return
+		}
+		if err := txn.RestartStatement(ctx); err != nil {
+			c.checkExpectedError(err)
+			return
+		}
+	}
+}
+
+type transactionAttempt struct {
+	transactionRecord
+	cluster *transactionCluster
+	txn     kv.Txn
+	index   int
+	// tokenCount is the number of tokens that the attempt saw.
+	tokenCount int
+}
+
+func (a *transactionAttempt) run(ctx context.Context) error {
+	c := a.cluster
+	for _, row := range c.random.Perm(c.rowLimit)[:1+c.random.IntN(min(3, c.rowLimit))] {
+		var err error
+		switch choice := c.random.IntN(10); {
+		case choice < 5:
+			err = a.appendToRow(ctx, row, drawElement(&c.scheduler, []kv.LockMode{kv.LockNone, kv.LockWait}))
+		case choice < 7:
+			_, err = a.readRows(ctx, kv.Read{Start: makeRelativeKey(rowIndexID, row)}, kv.LockNone)
+		case choice < 9:
+			end := makeRelativeKey(rowIndexID, min(rowCount, row+1+c.random.IntN(6)))
+			scan := kv.Read{Start: makeRelativeKey(rowIndexID, row), End: end, Reverse: c.drawBool(0.3), Limit: c.random.IntN(4)}
+			_, err = a.readRows(ctx, scan, kv.LockNone)
+		default:
+			err = a.moveToken(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return a.commit(ctx)
+}
+
+func (a *transactionAttempt) commit(ctx context.Context) error {
+	if err := a.txn.Check(ctx); err != nil {
+		return err
+	}
+	a.outcome = outcomeUnknown
+	_, err := a.txn.Commit(ctx)
+	a.endTime = a.cluster.now
+	if err == nil {
+		a.outcome = outcomeCommitted
+		require.Equal(a.cluster.t, tokenCount, a.tokenCount, "transaction %d saw a wrong number of tokens", a.index)
+	} else if sqlstate.Convert(err).Code != sqlstate.StatementCompletionUnknown {
+		a.outcome = outcomeAborted
+	}
+	return err
+}
+
+func (a *transactionAttempt) readAll(ctx context.Context, read kv.Read, lock kv.LockMode) (pairs []kv.Pair, err error) {
+	for {
+		results, err := a.txn.Read(ctx, []kv.Read{read}, kv.ReadOptions{Lock: lock})
+		if err != nil {
+			return nil, err
+		}
+		if pairs = append(pairs, results[0].Pairs...); !read.Advance(results[0]) {
+			return pairs, nil
+		}
+	}
+}
+
+// readRows records every row that the read covers, absent ones too, and returns all rows by position.
+func (a *transactionAttempt) readRows(ctx context.Context, read kv.Read, lock kv.LockMode) ([][]int, error) {
+	pairs, err := a.readAll(ctx, read, lock)
+	if err != nil {
+		return nil, err
+	}
+	rows := make([][]int, rowCount)
+	for _, pair := range pairs {
+		for decoder, row := codec.NewDecoder(pair.Value), pair.Key[1]; decoder.HasMore(); {
+			rows[row] = append(rows[row], int(decoder.ReadUint()))
+		}
+	}
+	first, end := int(read.Start[1]), int(read.Start[1])+1
+	if read.End != nil {
+		end = int(read.End[1])
+	}
+	for row := first; row < end; row++ {
+		a.reads = append(a.reads, rowRead{row, rows[row]})
+	}
+	return rows, nil
+}
+
+func (a *transactionAttempt) appendToRow(ctx context.Context, row int, lock kv.LockMode) error {
+	key := makeRelativeKey(rowIndexID, row)
+	rows, err := a.readRows(ctx, kv.Read{Start: key}, lock)
+	if err != nil {
+		return err
+	}
+	var value []byte
+	for _, writer := range rows[row] {
+		value = codec.AppendUint(value, writer)
+	}
+	a.writtenRows = append(a.writtenRows, row)
+	return a.txn.Put(key, codec.AppendUint(value, a.index))
+}
+
+func (a *transactionAttempt) listTokens(ctx context.Context) ([]kv.Pair, error) {
+	span := keys.MakeIndexSpan(tokenIndexID)
+	tokens, err := a.readAll(ctx, kv.Read{Start: span.Start, End: span.End}, kv.LockNone)
+	if err == nil && len(tokens) != tokenCount {
+		a.tokenCount = len(tokens)
+	}
+	return tokens, err
+}
+
+func (a *transactionAttempt) moveToken(ctx context.Context) error {
+	c := a.cluster
+	tokens, err := a.listTokens(ctx)
+	if err != nil || len(tokens) == 0 || c.drawBool(0.3) {
+		return err
+	}
+	if err := a.txn.Delete(drawElement(&c.scheduler, tokens).Key); err != nil {
+		return err
+	}
+	slot := makeRelativeKey(tokenIndexID, c.random.IntN(tokenSlotCount))
+	if err := a.txn.Insert(ctx, slot, []byte{1}, func() error { return errTokenConflict }); err != nil {
+		return err
+	}
+	// A taken slot must be reported before the statement's next read counts the tokens.
+	return a.txn.Check(ctx)
+}
+
+// checkDatabases locks and reads everything, which also shows that no abandoned lock remains.
+func (c *transactionCluster) checkDatabases(client *kvclient.Client, _ *clientRuntime) {
+	ctx := context.Background()
+	for index := range c.databases {
+		history := &c.databases[index]
+		database, _, _, err := client.OpenDatabase(ctx, history.name, 0)
+		require.NoError(c.t, err)
+		final := &transactionAttempt{cluster: c, txn: beginTransaction(database, false), index: math.MaxInt, tokenCount: tokenCount}
+		final.startTime = c.now
+		rows, err := final.readRows(ctx, kv.Read{Start: makeRelativeKey(rowIndexID, 0), End: makeRelativeKey(rowIndexID, rowCount)}, kv.LockWait)
+		require.NoError(c.t, err)
+		_, err = final.listTokens(ctx)
+		require.NoError(c.t, errors.Join(err, final.commit(ctx)))
+		require.NoError(c.t, checkHistory(history.records, rows), history.name)
+	}
+}
