@@ -24,7 +24,7 @@ import (
 
 const (
 	// rejoinInterval paces the attempts to reach nodes that are down, which memberlist gives up on.
-	rejoinInterval = 500 * time.Millisecond
+	rejoinInterval = time.Second
 	// rejoinNodeCount is the expected number of nodes that make such an attempt per interval.
 	rejoinNodeCount = 4
 	// seedRejoinPeriod is the expected number of attempts between two that consider the join addresses.

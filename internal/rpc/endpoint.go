@@ -27,7 +27,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// PingTimeout is the silence after which a connection or a handshake fails. The default is 1 s.
 	PingTimeout time.Duration
-	// IdleTimeout is the time after which an unused connection closes. The default is 10 minutes.
+	// IdleTimeout is the time after which an unused connection closes. The default is 10 minutes, and so
+	// 10 s in LaneControl.
 	IdleTimeout time.Duration
 }
 

@@ -10,6 +10,13 @@ import (
 // a pause of this process does not fail its peers.
 const ticksPerTimeout = 5
 
+// messagePingTickCount is the number of ticks between two pings of a connection that carries only one-way messages.
+// Nobody waits for those, and a ping per heartbeat would triple an idle cluster's traffic.
+const messagePingTickCount = 4 * ticksPerTimeout
+
+// controlIdleDivisor shortens the idle timeout of LaneControl, whose calls go to ever different nodes.
+const controlIdleDivisor = 60
+
 var (
 	errPingTimeout = errors.New("peer does not answer pings")
 	errIdle        = errors.New("connection was idle")
@@ -19,7 +26,7 @@ var (
 type activity struct {
 	wasUsed, hasReceived atomic.Bool
 	// The counts of consecutive ticks belong to the monitor.
-	silentTickCount, idleTickCount int
+	silentTickCount, idleTickCount, unpingedTickCount int
 }
 
 func (a *activity) recordUse() {
@@ -56,7 +63,11 @@ func (c *connection) checkActivity(maxIdleTickCount int) {
 	if !isEstablished {
 		return
 	}
+	if c.peer.target.Lane == LaneControl {
+		maxIdleTickCount /= controlIdleDivisor
+	}
 	a := &c.activity
+	a.unpingedTickCount++
 	if wasUsed := a.wasUsed.Swap(false); wasUsed || hasCalls {
 		a.idleTickCount = 0
 	} else if a.idleTickCount++; a.idleTickCount > maxIdleTickCount {
@@ -70,8 +81,8 @@ func (c *connection) checkActivity(maxIdleTickCount int) {
 		c.close(errPingTimeout)
 	case a.silentTickCount > 0:
 		a.silentTickCount++
-	case a.idleTickCount == 0:
-		a.silentTickCount = 1
+	case hasCalls || (a.idleTickCount == 0 && a.unpingedTickCount >= messagePingTickCount):
+		a.silentTickCount, a.unpingedTickCount = 1, 0
 		// If the queue is full, the peer is not reading, and the timeout applies all the same.
 		_ = c.writeFrame(frameHeader{kind: framePing}, nil, false)
 	}

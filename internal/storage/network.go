@@ -49,6 +49,13 @@ func (n *node) ListRoutes(span keys.Span) []routing.Route {
 // RequestLeader implements routing.Node.
 func (n *node) RequestLeader(clusterKey []byte) { n.store.FindRange(clusterKey) }
 
+func (n *node) signalRouteChange(replica.RangeStatus) {
+	select {
+	case n.routeChanges <- struct{}{}:
+	default:
+	}
+}
+
 func makeRoute(status replica.RangeStatus) routing.Route {
 	return routing.Route{Descriptor: status.Descriptor, LeaderNodeID: status.LeaderNodeID, Term: status.Term}
 }

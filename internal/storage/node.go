@@ -84,15 +84,16 @@ type node struct {
 	record      nodeRecord
 
 	// These are set by startServing.
-	id         kv.NodeID
-	gossip     *membership.Gossip
-	router     *routing.Router
-	allocator  *allocator
-	server     *concurrency.Server
-	store      *replica.Store
-	controller *placement.Controller
-	queryNodes queryNodeList
-	background sync.WaitGroup
+	id           kv.NodeID
+	gossip       *membership.Gossip
+	router       *routing.Router
+	allocator    *allocator
+	server       *concurrency.Server
+	store        *replica.Store
+	controller   *placement.Controller
+	routeChanges chan struct{}
+	queryNodes   queryNodeList
+	background   sync.WaitGroup
 }
 
 func (n *node) run(ctx context.Context) (err error) {
@@ -177,7 +178,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	routeServer.Handle(rpc.MethodKV, n.server)
 	routeServer.Handle(rpc.MethodRangeControl, n.mux)
 	n.registerProcedures()
-	n.background.Go(func() { routeServer.PublishRoutes(ctx) })
+	n.background.Go(func() { routeServer.PublishRoutes(ctx, n.routeChanges) })
 	n.background.Go(func() { n.controller.Run(ctx) })
 	n.background.Go(func() { n.removeObsoleteReplicas(ctx) })
 	n.metrics.setNode(n)
@@ -198,10 +199,12 @@ func (n *node) openStore(identity control.Identity) (err error) {
 	}); err != nil {
 		return err
 	}
+	n.routeChanges = make(chan struct{}, 1)
 	n.store, err = replica.Open(replica.Config{
 		NodeID: n.id, Engine: n.engine, Application: n.server, Transport: raftTransport{n}, Logger: n.logger,
-		GetLoad:   func() []byte { return n.controller.GetEncodedLoad() },
-		OnFailure: func(err error) { n.failures <- err },
+		GetLoad:       func() []byte { return n.controller.GetEncodedLoad() },
+		OnRangeChange: n.signalRouteChange,
+		OnFailure:     func(err error) { n.failures <- err },
 	})
 	return err
 }

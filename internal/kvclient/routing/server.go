@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	directoryCount  = 3
-	publishInterval = 250 * time.Millisecond
+	directoryCount = 3
+	// publishInterval bounds how long a new directory waits, and minPublishDelay the rate of publications.
+	publishInterval = time.Second
+	minPublishDelay = 50 * time.Millisecond
 )
 
 // Node is the storage node that a Server runs on. Its methods do not block.
@@ -137,7 +139,8 @@ func (s *Server) handlePublication(request rpc.Request) {
 
 // PublishRoutes keeps the directories up to date with the local replicas until ctx is done. It sends nothing while
 // neither they nor the directories change. Followers publish too, so that a range without a leader can be found.
-func (s *Server) PublishRoutes(ctx context.Context) {
+// A value in changes says that a local route has changed.
+func (s *Server) PublishRoutes(ctx context.Context, changes <-chan struct{}) {
 	ticker := time.NewTicker(publishInterval)
 	defer ticker.Stop()
 	// positions holds, per directory, its StartID and the sequence of the local cache that it has received.
@@ -162,6 +165,8 @@ func (s *Server) PublishRoutes(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+		case <-changes:
+			time.Sleep(minPublishDelay)
 		}
 	}
 }

@@ -50,6 +50,9 @@ func (c *Controller) runAction(ctx context.Context, led *ledRange, planned *acti
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	led.running = nil
+	if planned.kind != actionMerge {
+		c.pollDelay = 0
+	}
 	switch now := clock.System.Now(); {
 	case err == nil:
 	case errors.Is(err, errNoSplitKey):

@@ -29,8 +29,11 @@ func (p *planner) planSplit(led *ledRange) *action {
 	if led.isSystem() {
 		return nil
 	}
-	if key := findGridKey(led.descriptor.Span, p.getGridSize()); key != nil {
-		return &action{kind: actionSplit, keys: [][]byte{key}}
+	// In a new cluster, a range moves away first. Splitting first would put every range on the same few nodes.
+	if p.getLoad(p.localID).LeaderCount < gridLeaderFactor*p.config.RangesPerNode {
+		if key := findGridKey(led.descriptor.Span, p.getGridSize()); key != nil {
+			return &action{kind: actionSplit, keys: [][]byte{key}}
+		}
 	}
 	if p.now >= led.splitAt && (led.size.Bytes > p.config.MaxRangeBytes || led.size.DatabaseCount > p.config.MaxRangeDatabases) {
 		return &action{kind: actionSplit}

@@ -43,6 +43,8 @@ const (
 	dominantShare = 0.125
 	// hotSampleCount is the number of consecutive measurements in which a database must dominate.
 	hotSampleCount = 3
+	// gridLeaderFactor times RangesPerNode is above any node's fair share of the ranges that the grid makes.
+	gridLeaderFactor = 3
 	// mergeFraction is the part of the split thresholds that a merged range may reach.
 	mergeFraction = 0.9
 )

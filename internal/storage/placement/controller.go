@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// candidateCount is the number of random nodes whose load is fetched per interval.
+	// candidateCount is the number of random nodes that are considered for moves at a time.
 	candidateCount = 2
 	// minPlanDelay bounds the rate of planning while actions keep finishing.
 	minPlanDelay = 5 * time.Millisecond
@@ -30,6 +30,7 @@ const (
 	// These delays are in units of Config.Interval.
 	receivedBalanceDelay = 10 // After a leadership arrives, so that loads settle before it moves again.
 	isolatedBalanceDelay = 2  // After an isolation, so that the new range's load is known.
+	maxPollDelay         = 16 // Between two choices of candidates.
 	isolationMovePeriod  = 20 // The length of ledRange.isolatedUntil.
 )
 
@@ -64,9 +65,9 @@ type Controller struct {
 	// reservations holds the accepted offers that have not arrived.
 	reservations map[reservationKey]reservation
 	// isolatedAt holds, by prefix, the recently isolated databases whose range has not appeared.
-	isolatedAt     map[string]time.Duration
-	candidateLoads map[kv.NodeID]nodeLoad
-	measuredAt     time.Duration
+	isolatedAt                      map[string]time.Duration
+	candidateLoads                  map[kv.NodeID]nodeLoad
+	measuredAt, polledAt, pollDelay time.Duration
 }
 
 // NewController returns a controller that serves placement's procedures on mux.
@@ -93,7 +94,6 @@ func NewController(config Config, node Node, mux *control.Mux) *Controller {
 func (c *Controller) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() { c.pollCandidates(ctx) })
 	ticker := time.NewTicker(c.config.Interval)
 	defer ticker.Stop()
 	for {
@@ -109,6 +109,9 @@ func (c *Controller) Run(ctx context.Context) {
 		c.withState(func() {
 			if isTick {
 				c.measureLoadLocked()
+				if candidates := c.chooseCandidatesLocked(); candidates != nil {
+					group.Go(func() { c.pollCandidates(ctx, candidates) })
+				}
 			}
 			for _, planned := range c.planner.planActions(slices.Collect(maps.Values(c.ranges))) {
 				led := c.ranges[planned.descriptor.RangeID]
@@ -147,7 +150,7 @@ func (c *Controller) withState(use func()) {
 
 func (c *Controller) updateTopologyLocked() {
 	if view := c.node.Gossip.GetView(); view != c.planner.topology.View {
-		c.planner.topology = newTopology(view)
+		c.planner.topology, c.pollDelay = newTopology(view), 0
 	}
 }
 

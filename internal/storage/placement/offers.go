@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 const (
@@ -47,27 +48,38 @@ func decodeLoad(encoded []byte) (nodeLoad, error) {
 	return load, decoder.Err()
 }
 
-// pollCandidates samples the nodes that this one may share no range with. Heartbeats carry the loads of the others.
-func (c *Controller) pollCandidates(ctx context.Context) {
-	for sleep(ctx, c.config.Interval) {
-		c.mutex.Lock()
-		available := c.planner.topology.available
-		c.mutex.Unlock()
-		loads := map[kv.NodeID]nodeLoad{}
-		var candidates []kv.NodeID
-		for attempt := 0; attempt < candidateCount && len(available) > 0; attempt++ {
-			member := available[rand.IntN(len(available))]
-			if member.NodeID == c.node.ID {
-				continue
-			}
-			if load, err := callNode(ctx, c, getLoadProcedure, member.NodeID, control.None{}); err == nil {
-				loads[member.NodeID], candidates = load, append(candidates, member.NodeID)
-			}
-		}
-		c.mutex.Lock()
-		c.candidateLoads, c.planner.candidates = loads, candidates
-		c.mutex.Unlock()
+// chooseCandidatesLocked returns the next random candidates, if they are due. While no action runs and the membership
+// is constant, that is ever less often, because each may cost a new connection.
+func (c *Controller) chooseCandidatesLocked() (candidates []kv.NodeID) {
+	p := &c.planner
+	if p.now-c.polledAt < c.pollDelay || len(p.topology.available) == 0 {
+		return nil
 	}
+	c.polledAt, c.pollDelay = p.now, min(2*c.pollDelay+c.config.Interval/2, maxPollDelay*c.config.Interval)
+	for range candidateCount {
+		if nodeID := p.topology.available[p.random.IntN(len(p.topology.available))].NodeID; nodeID != c.node.ID {
+			candidates = append(candidates, nodeID)
+		}
+	}
+	return candidates
+}
+
+// pollCandidates fetches the loads of the candidates that share no range with this node. Heartbeats carry the others'.
+func (c *Controller) pollCandidates(ctx context.Context, candidates []kv.NodeID) {
+	peers, loads := c.node.Store.ListPeers(), map[kv.NodeID]nodeLoad{}
+	candidates = slices.DeleteFunc(candidates, func(nodeID kv.NodeID) bool {
+		if slices.ContainsFunc(peers, func(peer replica.PeerStatus) bool { return peer.NodeID == nodeID }) {
+			return false
+		}
+		load, err := callNode(ctx, c, getLoadProcedure, nodeID, control.None{})
+		if err == nil {
+			loads[nodeID] = load
+		}
+		return err != nil
+	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.candidateLoads, c.planner.candidates = loads, candidates
 }
 
 func sleep(ctx context.Context, delay time.Duration) bool {
