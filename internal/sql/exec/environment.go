@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // Environment is everything that an execution takes from its session. Executions read it on every use and never
@@ -26,6 +27,11 @@ type Environment struct {
 	SearchPath       catalog.SearchPath
 	SystemTables     SystemTables
 	Routines         Routines
+	Triggers         TriggerRunner
+	Deferred         DeferredChecks
+	CopyStream       CopyStream
+	// Notify sends a notice to the client.
+	Notify func(*sqlstate.Error)
 }
 
 // GetEnvironment returns the environment of the execution that called a function.

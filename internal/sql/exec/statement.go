@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // Statement is an executable statement. It is safe for concurrent use by any sessions and tenants whose catalog it
@@ -16,7 +17,7 @@ type Statement struct {
 	cursors sync.Pool
 }
 
-// Compile binds and plans a SELECT, INSERT, UPDATE, DELETE or EXPLAIN statement.
+// Compile binds and plans a SELECT, INSERT, UPDATE, DELETE, MERGE or EXPLAIN statement.
 func Compile(options plan.Options, node *pg.Node) (*Statement, error) {
 	planned, err := plan.Compile(options, node)
 	if err != nil {
@@ -25,36 +26,164 @@ func Compile(options plan.Options, node *pg.Node) (*Statement, error) {
 	return &Statement{Statement: planned}, nil
 }
 
-// GetMemorySize estimates the heap bytes that the statement retains.
-func (s *Statement) GetMemorySize() int { panic("pending") }
-
 // Start begins an execution, which sees the transaction's writes so far and none made later. It reads nothing until
-// the first Next. parameters has one value per ParameterTypes, and is retained until Close.
+// the first Next. parameters has one value per ParameterTypes; the slice is not retained.
 func (s *Statement) Start(environment *Environment, parameters []types.Datum) (*Cursor, error) {
-	panic("pending")
+	if len(parameters) < len(s.ParameterTypes) {
+		return nil, sqlstate.Errorf(sqlstate.UndefinedParameter, "there is no parameter $%d", len(parameters)+1)
+	}
+	cursor, ok := s.cursors.Get().(*Cursor)
+	if !ok {
+		cursor = s.newCursor()
+	}
+	cursor.attach(environment, &s.Binding)
+	copy(cursor.parameters, parameters)
+	return cursor, nil
 }
 
 // Cursor is one execution of a Statement. It holds no lock or goroutine, so it can stay suspended between calls.
-type Cursor struct{}
+type Cursor struct {
+	execution
+	pool *sync.Pool
+	root operator
+	// buffered holds the result of a statement that runs to completion before it returns a row.
+	buffered *rowBuffer
+	position int
+	row      []types.Datum
+	rowGoal  int
+	rowCount int64
+	state    cursorState
+}
+
+type cursorState uint8
+
+const (
+	cursorNew cursorState = iota
+	cursorStreaming
+	cursorBuffered
+	cursorExhausted
+)
+
+func (s *Statement) newCursor() *Cursor {
+	c := &Cursor{pool: &s.cursors}
+	c.statement = s.Statement
+	c.initialize(&s.Binding)
+	if s.Explain != nil && s.Explain.Analyze {
+		c.statistics = map[plan.Node]*plan.NodeStatistics{}
+	}
+	c.root = c.build(s.Root)
+	for _, writer := range s.Writers {
+		c.getCommonTable(writer)
+	}
+	c.row = c.newScratch(len(s.Columns))
+	if s.ModifiesData || s.Explain != nil {
+		c.buffered = c.newRowBuffer(len(s.Columns))
+	}
+	return c
+}
+
+// SetRowGoal announces, before the first Next, that the caller is likely to stop after rowCount rows.
+func (c *Cursor) SetRowGoal(rowCount int) { c.rowGoal = rowCount }
 
 // Next returns the next row, which is valid until the next call, or nil after the last. A statement that modifies
 // data has done all its work when the first call returns. After an error, only Close may be called.
-func (c *Cursor) Next() ([]types.Datum, error) { panic("pending") }
+func (c *Cursor) Next() ([]types.Datum, error) {
+	if c.state == cursorNew {
+		if err := c.start(); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case c.state == cursorStreaming:
+		hasRow, err := c.root.next()
+		if !hasRow {
+			c.state = cursorExhausted
+			return nil, err
+		}
+		c.rowCount++
+		c.loadRegisters(c.row, c.statement.Results)
+		return c.row, nil
+	case c.state == cursorBuffered && c.position < c.buffered.rowCount:
+		c.position++
+		return c.buffered.getRow(c.position - 1), c.meter.Step(1)
+	}
+	return nil, nil
+}
+
+func (c *Cursor) start() error {
+	if c.buffered == nil {
+		c.state = cursorStreaming
+		return c.root.open(c.rowGoal)
+	}
+	c.state = cursorBuffered
+	if c.statement.Explain != nil {
+		return c.explain()
+	}
+	return c.runToCompletion(c.statement.ReturnsRows)
+}
+
+// runToCompletion exhausts the plan and its data-modifying common tables.
+func (c *Cursor) runToCompletion(keepsRows bool) error {
+	err := drain(c.root, func() error {
+		c.rowCount++
+		if !keepsRows {
+			return nil
+		}
+		return c.buffered.appendRegisters(c.statement.Results)
+	})
+	if err != nil {
+		return err
+	}
+	for _, writer := range c.statement.Writers {
+		if err := c.getCommonTable(writer).exhaust(); err != nil {
+			return err
+		}
+	}
+	for _, finisher := range c.finishers {
+		if err := finisher(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // GetRowCount returns the number of rows so far: those affected by INSERT, UPDATE or DELETE, or else those returned.
-func (c *Cursor) GetRowCount() int64 { panic("pending") }
+func (c *Cursor) GetRowCount() int64 { return c.rowCount }
 
 // Close releases the cursor's memory. It must be called exactly once, and the cursor must not be used afterwards.
-func (c *Cursor) Close() { panic("pending") }
+func (c *Cursor) Close() {
+	c.detach()
+	c.state, c.position, c.rowGoal, c.rowCount = cursorNew, 0, 0, 0
+	c.pool.Put(c)
+}
 
 // Evaluator evaluates a standalone expression. It is not safe for concurrent use.
-type Evaluator struct{}
+type Evaluator struct {
+	execution  execution
+	expression *plan.Expression
+	evaluate   evaluator
+}
 
-// NewEvaluator returns an evaluator of expression. The caller closes it.
-func NewEvaluator(environment *Environment, expression *plan.Expression) *Evaluator { panic("pending") }
+// NewEvaluator returns an evaluator of expression. Until the caller closes it, it computes the stable parts of the
+// expression once, as a statement does.
+func NewEvaluator(environment *Environment, expression *plan.Expression) *Evaluator {
+	v := &Evaluator{expression: expression}
+	v.execution.initialize(&expression.Binding)
+	v.evaluate = v.execution.compile(expression.Root)
+	v.attach(environment)
+	return v
+}
+
+// attach makes a closed evaluator usable again.
+func (v *Evaluator) attach(environment *Environment) {
+	v.execution.attach(environment, &v.expression.Binding)
+}
 
 // Evaluate returns the expression's value for row, which has one value per plan.Expression.Inputs.
-func (v *Evaluator) Evaluate(row []types.Datum) (types.Datum, error) { panic("pending") }
+func (v *Evaluator) Evaluate(row []types.Datum) (types.Datum, error) {
+	v.execution.storeRegisters(v.expression.Inputs, row)
+	return v.evaluate()
+}
 
 // Close releases the evaluator's memory.
-func (v *Evaluator) Close() { panic("pending") }
+func (v *Evaluator) Close() { v.execution.detach() }

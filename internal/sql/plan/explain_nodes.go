@@ -144,15 +144,7 @@ func (n *Window) explain(*printer) (string, []Property) { return "WindowAgg", ni
 func (n *Sort) explain(p *printer) (string, []Property) {
 	terms := make([]string, len(n.Keys))
 	for i, key := range n.Keys {
-		terms[i] = p.formatExpr(key.Expr)
-		if key.Descending {
-			terms[i] += " DESC"
-		}
-		if key.NullsFirst && !key.Descending {
-			terms[i] += " NULLS FIRST"
-		} else if !key.NullsFirst && key.Descending {
-			terms[i] += " NULLS LAST"
-		}
+		terms[i] = p.formatExpr(key.Expr) + FormatKeyOrder(key.KeyOrder)
 	}
 	title := "Sort"
 	if n.Bounded {

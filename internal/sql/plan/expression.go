@@ -85,6 +85,7 @@ type Expr struct {
 	Explicit bool
 	// SQLSyntax marks a call that was written in the standard's special syntax, such as EXTRACT(x FROM y).
 	SQLSyntax bool
+	Variadic  bool // The last argument of a call is marked VARIADIC.
 	Type      *types.Type
 	Args      []*Expr
 	Value     types.Datum
@@ -122,10 +123,11 @@ type Subquery struct {
 	Plan Node
 	// Dependencies are the registers outside Query that it reads. Its rows are constant while they are.
 	Dependencies []ColumnID
-	// Keys and Probes are set if Expr.Args[0] is the conjunction of Probes[i] = Keys[i], where Keys read only
-	// Query's targets, so that the rows can be hashed.
-	Keys, Probes []*Expr
 }
+
+// IsVolatile reports whether the subquery must run on every evaluation. As in PostgreSQL, an uncorrelated one runs
+// once, whatever it calls.
+func (s *Subquery) IsVolatile() bool { return s.Query.isVolatile && len(s.Dependencies) > 0 }
 
 // AggregateOptions holds the clauses of an aggregate call.
 type AggregateOptions struct {
@@ -213,7 +215,7 @@ func (e *Expr) GetVolatility() builtins.Volatility {
 			volatility = max(volatility, node.Call.Function.Volatility)
 		case node.Kind == ExprCast:
 			volatility = max(volatility, node.Cast.Volatility)
-		case node.Kind == ExprSubquery && node.Subquery.Query.isVolatile && len(node.Subquery.Dependencies) > 0:
+		case node.Kind == ExprSubquery && node.Subquery.IsVolatile():
 			volatility = builtins.Volatile
 		case node.Kind == ExprSubquery:
 			volatility = max(volatility, builtins.Stable)
@@ -312,7 +314,8 @@ func equalSortKeys(a, b []SortKey) bool {
 	return slices.EqualFunc(a, b, func(x, y SortKey) bool { return x.KeyOrder == y.KeyOrder && x.Expr.Equal(y.Expr) })
 }
 
-func listSortExprs(keys []SortKey) []*Expr {
+// ListSortExprs returns the expression of each key.
+func ListSortExprs(keys []SortKey) []*Expr {
 	exprs := make([]*Expr, len(keys))
 	for i, key := range keys {
 		exprs[i] = key.Expr

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
 )
 
 // Node is one operator of a physical plan. For each row it writes its registers, and it may read any register that
@@ -53,7 +54,7 @@ type KeyMatch struct {
 
 // KeyBound is one end of a range of the key columns that follow the matched ones, in ascending value order.
 type KeyBound struct {
-	Values    []*Expr // More than one for a row comparison.
+	Values    []*Expr // More than one for a row comparison; none for a bound that only excludes NULL.
 	Inclusive bool
 }
 
@@ -73,13 +74,20 @@ type Scan struct {
 	Filter      *Expr
 	Lock        RowLock
 
-	conditions []*Expr // The conditions that the key constraints stand for.
+	conditions   []*Expr // The conditions that the key constraints stand for.
+	IsCorrelated bool    // The key constraints read registers.
 }
 
 // IsPointLookup reports whether each combination of Matches identifies at most one entry by its whole key.
 func (n *Scan) IsPointLookup() bool {
 	return n.Index.Unique && len(n.Matches) == len(n.Index.Keys) &&
 		!slices.ContainsFunc(n.Matches, func(match KeyMatch) bool { return match.MatchesNull })
+}
+
+// SplitColumns divides Columns into those that Filter reads and the others. Both parallel Table.Columns.
+func (n *Scan) SplitColumns() (filterColumns, otherColumns []ColumnID) {
+	read := n.Filter.collectColumns()
+	return maskColumns(n.Columns, read), maskColumns(n.Columns, newColumnSet(n.Columns...).subtract(read))
 }
 
 func (n *Scan) getStructure() structure {
@@ -248,7 +256,7 @@ func (s *structure) addCalls(calls []*Expr) {
 		s.writes = append(s.writes, call.Column)
 		s.expressions = append(s.expressions, call.Args...)
 		if options := call.Aggregate; options != nil {
-			s.expressions = append(append(s.expressions, options.Filter), listSortExprs(options.OrderBy)...)
+			s.expressions = append(append(s.expressions, options.Filter), ListSortExprs(options.OrderBy)...)
 		}
 	}
 }
@@ -263,7 +271,7 @@ type Window struct {
 }
 
 func (n *Window) getStructure() structure {
-	result := structure{inputs: []Node{n.Input}, expressions: slices.Concat(n.PartitionBy, listSortExprs(n.OrderBy))}
+	result := structure{inputs: []Node{n.Input}, expressions: slices.Concat(n.PartitionBy, ListSortExprs(n.OrderBy))}
 	result.addCalls(n.Calls)
 	for _, call := range n.Calls {
 		for _, bound := range []FrameBound{call.Window.Start, call.Window.End} {
@@ -283,7 +291,7 @@ type Sort struct {
 }
 
 func (n *Sort) getStructure() structure {
-	return structure{inputs: []Node{n.Input}, expressions: listSortExprs(n.Keys)}
+	return structure{inputs: []Node{n.Input}, expressions: ListSortExprs(n.Keys)}
 }
 
 // Distinct passes the first row of each distinct value of Keys.
@@ -319,26 +327,26 @@ func (n *LockRows) getStructure() structure {
 	return structure{inputs: []Node{n.Input}, reads: []ColumnID{n.KeyColumn}}
 }
 
-// Operand is an input of a set operation, with the registers that hold its rows.
-type Operand struct {
-	Input   Node
-	Columns []ColumnID
-}
-
 // SetOperation combines two inputs. It is recursive if Iteration is set: the second operand then runs repeatedly,
 // until it yields no row.
 type SetOperation struct {
 	Operator  SetOperator
 	All       bool
-	Operands  [2]Operand
+	Inputs    [2]Node // Each writes Columns.
 	Columns   []ColumnID
+	Types     []*types.Type
 	Iteration ColumnID
 }
 
 func (n *SetOperation) getStructure() structure {
-	return structure{
-		inputs: []Node{n.Operands[0].Input, n.Operands[1].Input},
-		reads:  slices.Concat(n.Operands[0].Columns, n.Operands[1].Columns),
-		writes: append(slices.Clip(n.Columns), n.Iteration),
+	result := structure{inputs: n.Inputs[:], writes: []ColumnID{n.Iteration}}
+	if !n.IsConcatenation() {
+		result.reads = n.Columns
 	}
+	return result
+}
+
+// IsConcatenation reports whether n only appends one input to the other.
+func (n *SetOperation) IsConcatenation() bool {
+	return n.Operator == Union && n.All && n.Iteration == 0
 }

@@ -193,8 +193,9 @@ type Source struct {
 	All         bool
 	Operands    [2]*Query
 
-	// computed holds the whole-row and system columns that the statement references.
-	computed []Projection
+	// Computed holds the whole-row (see WholeRowName) and tableoid columns that the statement references.
+	Computed []Projection
+
 	// outerColumns are the registers outside the source that it reads. It is not set for a join.
 	outerColumns columnSet
 }

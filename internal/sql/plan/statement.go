@@ -7,8 +7,6 @@
 package plan
 
 import (
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -38,8 +36,19 @@ type Variable struct {
 	Index int // Zero-based index into the parameters.
 	Type  *types.Type
 	// NameCount is the number of leading names that identify the variable. The others select fields of it.
-	NameCount int
+	NameCount  int
+	Precedence VariablePrecedence
 }
+
+// VariablePrecedence says what a name means that matches both a variable and a column.
+type VariablePrecedence uint8
+
+// The variable precedences.
+const (
+	AmbiguityIsError VariablePrecedence = iota
+	ColumnWins
+	VariableWins
+)
 
 // Binding holds what the binder learns about a statement or an expression.
 type Binding struct {
@@ -50,8 +59,6 @@ type Binding struct {
 	// Tables lists the tables and views that are read or written, including those behind views. System relations
 	// are listed too.
 	Tables []*catalog.Table
-	// Dependencies lists the user's relations, columns, types and functions that the text itself references.
-	Dependencies []catalog.Dependency
 	// ModifiesData is set if there is an INSERT, UPDATE or DELETE at any level.
 	ModifiesData bool
 	// LocksRows is set if there is a locking clause at any level.
@@ -78,6 +85,14 @@ type Statement struct {
 	Writers []*CommonTable
 	// Explain is set for an EXPLAIN statement, whose Columns describe the plan's text.
 	Explain *ExplainOptions
+
+	exprCount int
+}
+
+// GetMemorySize estimates the heap bytes that the statement retains, without the text of its literals.
+func (s *Statement) GetMemorySize() int {
+	const baseSize, exprSize, registerSize = 2048, 320, 320
+	return baseSize + s.exprCount*exprSize + len(s.Registers)*registerSize
 }
 
 // ExplainOptions holds the options of EXPLAIN.
@@ -92,12 +107,6 @@ type Property struct {
 	Name, Value string
 }
 
-// Compile binds and plans a statement. It does not modify node.
-func Compile(options Options, node *pg.Node) (*Statement, error) { panic("pending") }
-
-// Bind is Compile without planning: the result has no Root.
-func Bind(options Options, node *pg.Node) (*Statement, error) { panic("pending") }
-
 // ExpressionSite describes where a standalone expression occurs. Such an expression has no aggregate, window
 // function or set-returning function.
 type ExpressionSite struct {
@@ -110,6 +119,8 @@ type ExpressionSite struct {
 	// Type, if set, is the type to which the result is coerced, as in an assignment.
 	Type          *types.Type
 	AllowSubquery bool
+	// SkipPlanning leaves the subqueries unplanned, so the expression cannot be evaluated.
+	SkipPlanning bool
 }
 
 // Expression is a bound and planned standalone expression.
@@ -118,9 +129,4 @@ type Expression struct {
 	Root *Expr
 	// Inputs has the register of each column of the site's table, once per alias.
 	Inputs []ColumnID
-}
-
-// BindExpression binds a scalar expression, such as a default, a check or an index key. It does not modify node.
-func BindExpression(options Options, site ExpressionSite, node *pg.Node) (*Expression, error) {
-	panic("pending")
 }

@@ -1,0 +1,79 @@
+package exec
+
+import "github.com/baltra/baltradb/internal/sql/plan"
+
+// commonTable buffers the rows of a WITH query as its scans ask for them.
+type commonTable struct {
+	input        operator
+	columns      []plan.ColumnID
+	dependencies *dependencyTracker
+	rows         *rowBuffer
+	isExhausted  bool
+}
+
+func (e *execution) getCommonTable(definition *plan.CommonTable) *commonTable {
+	if table, ok := e.commonTables[definition]; ok {
+		return table
+	}
+	columns := definition.Query.ListTargetColumns()
+	table := &commonTable{input: e.build(definition.Plan), columns: columns,
+		dependencies: e.newDependencyTracker(definition.Dependencies), rows: e.newRowBuffer(len(columns))}
+	if e.commonTables == nil {
+		e.commonTables = map[*plan.CommonTable]*commonTable{}
+	}
+	e.commonTables[definition] = table
+	return table
+}
+
+// start runs the query from its beginning, unless it has already started with the same dependencies.
+func (t *commonTable) start() error {
+	if !t.dependencies.refresh() {
+		return nil
+	}
+	t.rows.reset()
+	t.isExhausted = false
+	return t.input.open(0)
+}
+
+func (t *commonTable) advance() (hasRow bool, err error) {
+	if !t.isExhausted {
+		hasRow, err = t.input.next()
+		t.isExhausted = !hasRow
+	}
+	return hasRow, err
+}
+
+// exhaust runs the rest of the query for its effects.
+func (t *commonTable) exhaust() error {
+	err := t.start()
+	for err == nil && !t.isExhausted {
+		_, err = t.advance()
+	}
+	return err
+}
+
+type commonTableScan struct {
+	table    *commonTable
+	columns  []plan.ColumnID
+	position int
+}
+
+func (o *commonTableScan) open(int) error {
+	o.position = 0
+	return o.table.start()
+}
+
+func (o *commonTableScan) next() (bool, error) {
+	rows := o.table.rows
+	if o.position == rows.rowCount {
+		if hasRow, err := o.table.advance(); !hasRow {
+			return false, err
+		}
+		if err := rows.appendRegisters(o.table.columns); err != nil {
+			return false, err
+		}
+	}
+	rows.restore(o.position, o.columns)
+	o.position++
+	return rows.memory.execution.step()
+}

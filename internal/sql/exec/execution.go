@@ -1,0 +1,243 @@
+package exec
+
+import (
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// operator yields rows by writing registers.
+//
+// An operator that overwrites the registers of its input, as one that buffers rows does, must restore the input's
+// last row before it asks for the next: the input may be a join that still depends on them.
+type operator interface {
+	// open starts or restarts the operator. rowGoal is the number of rows after which the consumer expects to stop,
+	// or 0 if it reads all. It sizes storage requests, and does not limit the rows.
+	open(rowGoal int) error
+	// next reports whether it has written another row. It is not called again after it returns false.
+	next() (bool, error)
+}
+
+// execution is one instance of a plan. It is built once and then serves one execution at a time.
+type execution struct {
+	statement  *plan.Statement // Nil for a standalone expression.
+	registers  []types.Datum
+	parameters []types.Datum
+
+	// These are set from attach until detach.
+	environment *Environment
+	context     *builtins.Context
+	meter       *admission.Meter
+	// savepoint hides the statement's own writes from its reads.
+	savepoint    kv.Savepoint
+	reservedSize int
+
+	finishers []func() error
+	closers   []func()
+	mutations *mutationQueue
+
+	// These are used while the instance is built.
+	subqueries   map[*plan.Expr]evaluator
+	commonTables map[*plan.CommonTable]*commonTable
+	workTables   map[plan.ColumnID]*rowBuffer
+	// skipsCaching is set where caching an expression's value for the execution cannot pay.
+	skipsCaching bool
+
+	// statistics is set for EXPLAIN ANALYZE.
+	statistics map[plan.Node]*plan.NodeStatistics
+}
+
+func (e *execution) initialize(binding *plan.Binding) {
+	values := make([]types.Datum, len(binding.Registers)+len(binding.ParameterTypes))
+	e.registers, e.parameters = values[:len(binding.Registers)], values[len(binding.Registers):]
+	e.onClose(func() { clear(values) })
+}
+
+func (e *execution) attach(environment *Environment, binding *plan.Binding) {
+	e.environment, e.context, e.meter = environment, &environment.Context, environment.Meter
+	if len(binding.Tables) > 0 && environment.Txn != nil {
+		e.savepoint = environment.Txn.Savepoint()
+	}
+}
+
+// detach drops every value and reference that belongs to the session, so that another can use the instance.
+func (e *execution) detach() {
+	for _, closer := range e.closers {
+		closer()
+	}
+	e.release(e.reservedSize)
+	e.environment, e.context, e.meter, e.savepoint = nil, nil, nil, 0
+}
+
+// onClose registers a function that clears an operator's state at the end of every execution.
+func (e *execution) onClose(closer func()) { e.closers = append(e.closers, closer) }
+
+// onFinish registers a function that runs once every operator of a data-modifying statement is exhausted.
+func (e *execution) onFinish(finisher func() error) { e.finishers = append(e.finishers, finisher) }
+
+// reserve charges size bytes to the meter until they are released or the execution ends.
+func (e *execution) reserve(size int) error {
+	if err := e.meter.Grow(size); err != nil {
+		return err
+	}
+	e.reservedSize += size
+	return nil
+}
+
+func (e *execution) release(size int) {
+	if size != 0 {
+		e.meter.Shrink(size)
+		e.reservedSize -= size
+	}
+}
+
+// memoryCharge is the part of an execution's memory that one buffer holds.
+type memoryCharge struct {
+	execution *execution
+	size      int
+}
+
+func (c *memoryCharge) grow(size int) error {
+	if err := c.execution.reserve(size); err != nil {
+		return err
+	}
+	c.size += size
+	return nil
+}
+
+// adopt takes over size bytes that a function has charged to the meter.
+func (c *memoryCharge) adopt(size int) {
+	c.size += size
+	c.execution.reservedSize += size
+}
+
+func (c *memoryCharge) shrink(size int) {
+	c.execution.release(size)
+	c.size -= size
+}
+
+func (c *memoryCharge) clear() { c.shrink(c.size) }
+
+func (e *execution) loadRegisters(values []types.Datum, columns []plan.ColumnID) {
+	for i, id := range columns {
+		values[i] = e.registers[id]
+	}
+}
+
+func (e *execution) storeRegisters(columns []plan.ColumnID, values []types.Datum) {
+	for i, id := range columns {
+		e.registers[id] = values[i]
+	}
+}
+
+func (e *execution) clearRegisters(columns []plan.ColumnID) {
+	for _, id := range columns {
+		e.registers[id] = types.Null
+	}
+}
+
+// newScratch returns a slice for intermediate values, which is cleared at the end of each execution.
+func (e *execution) newScratch(length int) []types.Datum {
+	values := make([]types.Datum, length)
+	if length > 0 {
+		e.onClose(func() { clear(values) })
+	}
+	return values
+}
+
+// build instantiates a plan node.
+func (e *execution) build(node plan.Node) operator {
+	built := e.buildOperator(node)
+	if e.statistics == nil {
+		return built
+	}
+	return &countingOperator{built, e.getStatistics(node)}
+}
+
+func (e *execution) buildOperator(node plan.Node) operator {
+	switch n := node.(type) {
+	case *plan.Scan:
+		return e.buildScan(n)
+	case *plan.SystemScan:
+		return e.buildSystemScan(n)
+	case *plan.Values:
+		return e.buildValues(n)
+	case *plan.FunctionScan:
+		return e.buildFunctionScan(n)
+	case *plan.CommonTableScan:
+		return &commonTableScan{table: e.getCommonTable(n.Table), columns: n.Columns}
+	case *plan.WorkTableScan:
+		return &bufferScan{rows: e.workTables[n.Iteration], columns: n.Columns}
+	case *plan.Filter:
+		return e.buildFilter(n)
+	case *plan.Project:
+		return e.buildProject(n)
+	case *plan.NestedLoop:
+		return &nestedLoop{execution: e, node: n, outer: e.build(n.Outer), inner: e.build(n.Inner)}
+	case *plan.LookupJoin:
+		return e.buildLookupJoin(n)
+	case *plan.HashLookup:
+		return e.buildHashLookup(n)
+	case *plan.HashRightJoin:
+		return e.buildHashRightJoin(n)
+	case *plan.Aggregate:
+		return e.buildAggregate(n)
+	case *plan.Window:
+		return e.buildWindow(n)
+	case *plan.Sort:
+		return e.buildSort(n)
+	case *plan.Distinct:
+		return &distinct{input: e.build(n.Input), keys: e.compileList(n.Keys), seen: e.newKeyTable(plan.ListTypes(n.Keys))}
+	case *plan.Limit:
+		return e.buildLimit(n)
+	case *plan.LockRows:
+		return e.buildLockRows(n)
+	case *plan.SetOperation:
+		return e.buildSetOperation(n)
+	}
+	return e.buildMutation(node)
+}
+
+// drain opens input and calls visit for each of its rows.
+func drain(input operator, visit func() error) error {
+	if err := input.open(0); err != nil {
+		return err
+	}
+	for {
+		if hasRow, err := input.next(); !hasRow {
+			return err
+		}
+		if err := visit(); err != nil {
+			return err
+		}
+	}
+}
+
+// dependencyTracker tells whether a result that was computed from some registers is still current.
+type dependencyTracker struct {
+	execution *execution
+	columns   []plan.ColumnID
+	values    []types.Datum
+	isValid   bool
+}
+
+func (e *execution) newDependencyTracker(columns []plan.ColumnID) *dependencyTracker {
+	tracker := &dependencyTracker{execution: e, columns: columns, values: e.newScratch(len(columns))}
+	e.onClose(func() { tracker.isValid = false })
+	return tracker
+}
+
+// refresh reports whether the result must be computed again, and assumes that it then is.
+func (t *dependencyTracker) refresh() bool {
+	for i := 0; t.isValid && i < len(t.columns); i++ {
+		t.isValid = types.Identical(t.values[i], t.execution.registers[t.columns[i]])
+	}
+	if t.isValid {
+		return false
+	}
+	t.execution.loadRegisters(t.values, t.columns)
+	t.isValid = true
+	return true
+}

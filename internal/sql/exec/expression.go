@@ -1,0 +1,231 @@
+package exec
+
+import (
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// evaluator returns the value of an expression for the current registers.
+type evaluator func() (types.Datum, error)
+
+// operand is an expression whose value is read without a call if it is a register, a parameter or a constant.
+type operand struct {
+	value    *types.Datum
+	evaluate evaluator
+}
+
+func (o *operand) get() (types.Datum, error) {
+	if o.value != nil {
+		return *o.value, nil
+	}
+	return o.evaluate()
+}
+
+func (e *execution) compileOperand(expr *plan.Expr) operand {
+	switch expr = expr.StripRelabeling(); {
+	case expr.Kind == plan.ExprConstant:
+		return operand{value: &expr.Value}
+	case expr.Kind == plan.ExprParameter:
+		return operand{value: &e.parameters[expr.Index]}
+	case expr.IsRegister():
+		return operand{value: &e.registers[expr.Column]}
+	case !e.skipsCaching && isInvariant(expr):
+		return operand{evaluate: e.compileInvariant(expr)}
+	}
+	return operand{evaluate: e.compileOperation(expr)}
+}
+
+func (e *execution) compileOperands(exprs []*plan.Expr) []operand {
+	operands := make([]operand, len(exprs))
+	for i, expr := range exprs {
+		operands[i] = e.compileOperand(expr)
+	}
+	return operands
+}
+
+// compile returns the evaluator of expr, or nil if expr is nil.
+func (e *execution) compile(expr *plan.Expr) evaluator {
+	if expr == nil {
+		return nil
+	}
+	compiled := e.compileOperand(expr)
+	if value := compiled.value; value != nil {
+		return func() (types.Datum, error) { return *value, nil }
+	}
+	return compiled.evaluate
+}
+
+// isInvariant reports whether expr has one value for a whole execution.
+func isInvariant(expr *plan.Expr) bool {
+	return !expr.Contains(func(node *plan.Expr) bool { return node.IsRegister() || node.Kind == plan.ExprSubquery }) &&
+		expr.GetVolatility() != builtins.Volatile
+}
+
+// compileInvariant evaluates expr on first use, so that an error is raised only if the expression is reached.
+func (e *execution) compileInvariant(expr *plan.Expr) evaluator {
+	e.skipsCaching = true
+	evaluate := e.compileOperation(expr)
+	e.skipsCaching = false
+	var value types.Datum
+	isKnown := false
+	e.onClose(func() { value, isKnown = types.Null, false })
+	return func() (_ types.Datum, err error) {
+		if !isKnown {
+			value, err = evaluate()
+			isKnown = err == nil
+		}
+		return value, err
+	}
+}
+
+// exprList evaluates several expressions into a slice that it reuses.
+type exprList struct {
+	operands []operand
+	values   []types.Datum
+}
+
+func (e *execution) compileList(exprs []*plan.Expr) exprList {
+	return exprList{e.compileOperands(exprs), e.newScratch(len(exprs))}
+}
+
+func (l *exprList) evaluate() ([]types.Datum, error) {
+	return l.values, evaluateInto(l.values, l.operands)
+}
+
+func evaluateInto(values []types.Datum, operands []operand) (err error) {
+	for i := range operands {
+		if value := operands[i].value; value != nil {
+			values[i] = *value
+		} else if values[i], err = operands[i].evaluate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// testCondition reports whether condition is nil or true.
+func testCondition(condition evaluator) (bool, error) {
+	if condition == nil {
+		return true, nil
+	}
+	value, err := condition()
+	return err == nil && value.Bool(), err
+}
+
+func (e *execution) compileOperation(expr *plan.Expr) evaluator {
+	switch expr.Kind {
+	case plan.ExprCall, plan.ExprOperator:
+		return e.compileCall(expr)
+	case plan.ExprCast:
+		return e.compileUnary(expr.Cast.Eval, expr.Args[0], true)
+	case plan.ExprAnd, plan.ExprOr:
+		return e.compileLogical(expr)
+	case plan.ExprNot:
+		return e.compileUnary(negate, expr.Args[0], true)
+	case plan.ExprIsNull:
+		return e.compileNullTest(expr)
+	case plan.ExprBooleanTest:
+		return e.compileUnary(func(_ *builtins.Context, value types.Datum) (types.Datum, error) {
+			return types.NewBool(types.Identical(value, expr.Value) != expr.Negated), nil
+		}, expr.Args[0], false)
+	case plan.ExprDistinct:
+		return e.compileDistinct(expr)
+	case plan.ExprNullIf:
+		return e.compileNullIf(expr)
+	case plan.ExprCoalesce:
+		return e.compileCoalesce(expr)
+	case plan.ExprGreatest:
+		return e.compileGreatest(expr)
+	case plan.ExprCase:
+		return e.compileCase(expr)
+	case plan.ExprRowCompare:
+		return e.compileRowComparison(expr)
+	case plan.ExprAny, plan.ExprAll:
+		return e.compileArrayComparison(expr)
+	case plan.ExprArray, plan.ExprRow:
+		return e.compileConstructor(expr)
+	case plan.ExprField:
+		return e.compileField(expr)
+	case plan.ExprSubscript, plan.ExprSlice:
+		return e.compileSubscript(expr)
+	}
+	return e.compileSubquery(expr)
+}
+
+func negate(_ *builtins.Context, value types.Datum) (types.Datum, error) {
+	return types.NewBool(!value.Bool()), nil
+}
+
+func (e *execution) compileUnary(function builtins.UnaryFunc, arg *plan.Expr, isStrict bool) evaluator {
+	input := e.compileOperand(arg)
+	return func() (types.Datum, error) {
+		value, err := input.get()
+		if err != nil || isStrict && value.IsNull() {
+			return types.Null, err
+		}
+		return function(e.context, value)
+	}
+}
+
+func (e *execution) compileBinary(function builtins.BinaryFunc, args []*plan.Expr, isStrict bool) evaluator {
+	left, right := e.compileOperand(args[0]), e.compileOperand(args[1])
+	if a, b := left.value, right.value; a != nil && b != nil && isStrict {
+		return func() (types.Datum, error) {
+			if a.IsNull() || b.IsNull() {
+				return types.Null, nil
+			}
+			return function(e.context, *a, *b)
+		}
+	}
+	return func() (types.Datum, error) {
+		a, err := left.get()
+		if err != nil {
+			return types.Null, err
+		}
+		b, err := right.get()
+		if err != nil || isStrict && (a.IsNull() || b.IsNull()) {
+			return types.Null, err
+		}
+		return function(e.context, a, b)
+	}
+}
+
+// getBinaryFunc returns the implementation of an operator.
+func getBinaryFunc(call *builtins.Call) builtins.BinaryFunc {
+	if call.Binary != nil {
+		return call.Binary
+	}
+	return func(ctx *builtins.Context, a, b types.Datum) (types.Datum, error) {
+		return call.Eval(ctx, []types.Datum{a, b})
+	}
+}
+
+func isUserFunction(call *builtins.Call) bool {
+	_, ok := call.Function.Definition.(*catalog.Function)
+	return ok
+}
+
+func (e *execution) compileCall(expr *plan.Expr) evaluator {
+	call := expr.Call
+	function, isStrict := call.Eval, !call.Function.AcceptsNull
+	switch {
+	case isUserFunction(call):
+		function = func(_ *builtins.Context, args []types.Datum) (types.Datum, error) {
+			return e.environment.Routines.CallFunction(e.environment, call, args)
+		}
+	case call.Unary != nil && len(expr.Args) == 1:
+		return e.compileUnary(call.Unary, expr.Args[0], isStrict)
+	case call.Binary != nil && len(expr.Args) == 2:
+		return e.compileBinary(call.Binary, expr.Args, isStrict)
+	}
+	args := e.compileList(expr.Args)
+	return func() (types.Datum, error) {
+		values, err := args.evaluate()
+		if err != nil || isStrict && hasNull(values) {
+			return types.Null, err
+		}
+		return function(e.context, values)
+	}
+}

@@ -1,0 +1,146 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+type functionScan struct {
+	execution  *execution
+	functions  []*tableFunction
+	ordinality plan.ColumnID
+	rowCount   int64
+}
+
+// tableFunction yields the rows of one function of a functionScan.
+type tableFunction struct {
+	execution *execution
+	plan.TableFunction
+	// args are the arguments of a set-returning function, or else the scalar expression itself.
+	args         exprList
+	returnsSet   bool
+	iterator     builtins.RowIterator // Nil once exhausted.
+	row          []types.Datum
+	memory       memoryCharge
+	bufferedRows []types.Datum
+}
+
+func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
+	o := &functionScan{execution: e, ordinality: node.Ordinality}
+	for _, definition := range node.Functions {
+		expr := definition.Expr
+		function := &tableFunction{execution: e, TableFunction: definition, memory: memoryCharge{execution: e},
+			returnsSet: expr.Kind == plan.ExprCall && expr.Call.Function.Kind == builtins.KindSetReturning}
+		args, width := []*plan.Expr{expr}, 1
+		if function.returnsSet {
+			if args = expr.Args; !isUserFunction(expr.Call) {
+				width = len(expr.Call.Columns)
+			}
+		}
+		function.args, function.row = e.compileList(args), e.newScratch(width)
+		e.onClose(function.reset)
+		o.functions = append(o.functions, function)
+	}
+	return o
+}
+
+func (o *functionScan) open(int) error {
+	o.rowCount = 0
+	for _, function := range o.functions {
+		if err := function.open(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *functionScan) next() (bool, error) {
+	hasAnyRow := false
+	for _, function := range o.functions {
+		hasRow, err := function.next()
+		if err != nil {
+			return false, err
+		}
+		hasAnyRow = hasAnyRow || hasRow
+	}
+	if !hasAnyRow {
+		return false, nil
+	}
+	o.rowCount++
+	o.execution.registers[o.ordinality] = types.NewInt(o.rowCount)
+	return o.execution.step()
+}
+
+func (f *tableFunction) reset() {
+	f.iterator, f.bufferedRows = nil, nil
+	f.memory.clear()
+}
+
+func (f *tableFunction) open() error {
+	f.reset()
+	e, call := f.execution, f.Expr.Call
+	args, err := f.args.evaluate()
+	switch {
+	case err != nil:
+		return err
+	case !f.returnsSet:
+		f.bufferedRows = args
+	case !call.Function.AcceptsNull && hasNull(args):
+		return nil
+	case isUserFunction(call):
+		if f.bufferedRows, err = e.environment.Routines.CallSetFunction(e.environment, call, args); err != nil {
+			return err
+		}
+	default:
+		f.iterator, err = call.Rows(e.context, args)
+		return err
+	}
+	f.iterator = f.readBufferedRow
+	return f.memory.grow(types.RowMemorySize(f.bufferedRows))
+}
+
+func (f *tableFunction) readBufferedRow(row []types.Datum) (bool, error) {
+	if len(f.bufferedRows) == 0 {
+		return false, nil
+	}
+	row[0], f.bufferedRows = f.bufferedRows[0], f.bufferedRows[1:]
+	return true, nil
+}
+
+// next writes the function's next row, or NULLs once there is none.
+func (f *tableFunction) next() (hasRow bool, err error) {
+	if f.iterator != nil {
+		hasRow, err = f.iterator(f.row)
+	}
+	switch {
+	case !hasRow || err != nil:
+		f.iterator = nil
+		f.execution.clearRegisters(f.Columns)
+		return false, err
+	case f.ExpandsRecord:
+		return true, f.expandRecord(f.row[0])
+	case len(f.row) > len(f.Columns):
+		f.execution.registers[f.Columns[0]] = types.NewRecord(f.Expr.Type, slices.Clone(f.row))
+	default:
+		f.execution.storeRegisters(f.Columns, f.row)
+	}
+	return true, nil
+}
+
+func (f *tableFunction) expandRecord(value types.Datum) error {
+	if value.IsNull() {
+		f.execution.clearRegisters(f.Columns)
+		return nil
+	}
+	record := value.Record()
+	if record.Type != f.Expr.Type && !slices.EqualFunc(record.Type.Fields, f.Expr.Type.Fields,
+		func(actual, expected types.Field) bool { return isReadableAs(actual.Type, expected.Type) }) {
+		return sqlstate.Errorf(sqlstate.DatatypeMismatch, "function return row and query-specified return row do not match")
+	}
+	f.execution.storeRegisters(f.Columns, record.Values)
+	return nil
+}

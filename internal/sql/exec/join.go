@@ -1,0 +1,196 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/plan"
+)
+
+// matchState tracks the inner rows of the current outer row of a join.
+type matchState struct {
+	isActive bool // There is an outer row whose inner rows are not exhausted.
+	hasMatch bool
+}
+
+// advance takes the outcome of asking for an inner row, and reports whether the join yields a row, and whether that
+// row's inner columns are NULL.
+func (s *matchState) advance(kind plan.JoinKind, hasInnerRow bool) (yields, isPadded bool) {
+	if hasInnerRow {
+		s.hasMatch, s.isActive = true, kind != plan.JoinSemi && kind != plan.JoinAnti
+		return kind != plan.JoinAnti, false
+	}
+	s.isActive = false
+	isPadded = !s.hasMatch && (kind == plan.JoinLeft || kind == plan.JoinAnti)
+	return isPadded, isPadded
+}
+
+func getInnerRowGoal(kind plan.JoinKind, rowGoal int) int {
+	if kind == plan.JoinSemi || kind == plan.JoinAnti {
+		return 1
+	}
+	return rowGoal
+}
+
+type nestedLoop struct {
+	execution    *execution
+	node         *plan.NestedLoop
+	outer, inner operator
+	innerRowGoal int
+	matchState
+}
+
+func (o *nestedLoop) open(rowGoal int) error {
+	o.matchState, o.innerRowGoal = matchState{}, getInnerRowGoal(o.node.Kind, rowGoal)
+	return o.outer.open(rowGoal)
+}
+
+func (o *nestedLoop) next() (bool, error) {
+	for {
+		if !o.isActive {
+			if hasRow, err := o.outer.next(); !hasRow {
+				return false, err
+			}
+			o.matchState = matchState{isActive: true}
+			if err := o.inner.open(o.innerRowGoal); err != nil {
+				return false, err
+			}
+		}
+		hasInnerRow, err := o.inner.next()
+		if err != nil {
+			return false, err
+		}
+		if yields, isPadded := o.advance(o.node.Kind, hasInnerRow); yields {
+			if isPadded {
+				o.execution.clearRegisters(o.node.InnerColumns)
+			}
+			return true, nil
+		}
+	}
+}
+
+const (
+	defaultBatchRowCount = 256
+	// maxBatchSize ends a batch of large rows early, in bytes.
+	maxBatchSize = 1 << 20
+)
+
+// rowBatcher reads its input ahead in batches, for an operator that sends one storage request per batch. The
+// operator replays every row of a batch, which leaves the registers as the input expects them.
+type rowBatcher struct {
+	input        operator
+	columns      []plan.ColumnID
+	rows         *rowBuffer
+	position     int // The number of rows replayed.
+	nextRowCount int
+	isExhausted  bool
+}
+
+func (e *execution) newRowBatcher(input plan.Node, columns []plan.ColumnID) rowBatcher {
+	return rowBatcher{input: e.build(input), columns: columns, rows: e.newRowBuffer(len(columns))}
+}
+
+func (b *rowBatcher) open(rowGoal int) error {
+	b.rows.reset()
+	b.position, b.isExhausted, b.nextRowCount = 0, false, min(rowGoal, maxReadsPerRequest)
+	if rowGoal == 0 {
+		b.nextRowCount = defaultBatchRowCount
+	}
+	return b.input.open(rowGoal)
+}
+
+// fill reads the next batch, and calls visit on each row. It reports whether the batch has any.
+func (b *rowBatcher) fill(visit func() error) (bool, error) {
+	b.rows.reset()
+	b.position = 0
+	for !b.isExhausted && b.rows.rowCount < b.nextRowCount && b.rows.memory.size < maxBatchSize {
+		hasRow, err := b.input.next()
+		if b.isExhausted = !hasRow; hasRow {
+			if err = b.rows.appendRegisters(b.columns); err == nil {
+				err = visit()
+			}
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	b.nextRowCount = min(2*b.nextRowCount, maxReadsPerRequest)
+	return b.rows.rowCount > 0, nil
+}
+
+// replay restores the next row of the batch, if there is one.
+func (b *rowBatcher) replay() bool {
+	if b.position == b.rows.rowCount {
+		return false
+	}
+	b.rows.restore(b.position, b.columns)
+	b.position++
+	return true
+}
+
+type lookupJoin struct {
+	kind         plan.JoinKind
+	outer        rowBatcher
+	inner        *scan
+	innerColumns []plan.ColumnID
+	innerRowGoal int
+	// readEnds has, for each row of the batch, the index after its last read.
+	readEnds   []int
+	statistics *plan.NodeStatistics // Of the inner scan, or nil.
+	matchState
+}
+
+func (e *execution) buildLookupJoin(node *plan.LookupJoin) operator {
+	inner := node.Inner
+	return &lookupJoin{kind: node.Kind, outer: e.newRowBatcher(node.Outer, node.OuterColumns), inner: e.buildScan(inner),
+		innerColumns: append(slices.Clip(inner.Columns), inner.KeyColumn, inner.ValueColumn),
+		statistics:   e.getStatistics(inner)}
+}
+
+func (o *lookupJoin) open(rowGoal int) error {
+	o.matchState, o.innerRowGoal = matchState{}, getInnerRowGoal(o.kind, rowGoal)
+	if o.inner.filter != nil {
+		o.innerRowGoal *= batchGrowthFactor
+	}
+	return o.outer.open(rowGoal)
+}
+
+func (o *lookupJoin) fillBatch() (bool, error) {
+	o.inner.reset()
+	o.readEnds = o.readEnds[:0]
+	hasRows, err := o.outer.fill(func() error {
+		err := o.inner.addReads()
+		o.readEnds = append(o.readEnds, len(o.inner.reader.reads))
+		return err
+	})
+	o.inner.reader.start(o.innerRowGoal)
+	return hasRows, err
+}
+
+func (o *lookupJoin) next() (bool, error) {
+	for {
+		for !o.isActive {
+			if o.outer.replay() {
+				o.matchState = matchState{isActive: true}
+				o.statistics.AddStart()
+			} else if hasRows, err := o.fillBatch(); !hasRows {
+				return false, err
+			}
+		}
+		end := o.readEnds[o.outer.position-1]
+		hasInnerRow, err := o.inner.nextBefore(end)
+		if err != nil {
+			return false, err
+		}
+		o.statistics.AddRow(hasInnerRow)
+		yields, isPadded := o.advance(o.kind, hasInnerRow)
+		if !o.isActive {
+			o.inner.reader.skipTo(end)
+		}
+		if isPadded {
+			o.inner.execution.clearRegisters(o.innerColumns)
+		}
+		if yields {
+			return true, nil
+		}
+	}
+}

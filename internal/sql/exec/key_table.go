@@ -1,0 +1,171 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+const (
+	initialSlotCount = 16
+	// keyOverheadSize covers the slots of one key at the lowest load factor.
+	keyOverheadSize = 32
+)
+
+// keyTable numbers distinct keys in the order of their insertion. NULL equals NULL.
+//
+// It is an open-addressing table with linear probing. A slot holds the high half of the key's hash, which also
+// selects the slot, and the key's number plus one.
+type keyTable struct {
+	keys        *rowBuffer
+	keyTypes    []*types.Type
+	comparators []func(a, b types.Datum) int
+	slots       []uint64
+}
+
+func (e *execution) newKeyTable(keyTypes []*types.Type) *keyTable {
+	table := &keyTable{keys: e.newRowBuffer(len(keyTypes)), keyTypes: keyTypes, comparators: listComparators(keyTypes)}
+	e.onClose(table.reset)
+	return table
+}
+
+func listComparators(keyTypes []*types.Type) []func(a, b types.Datum) int {
+	comparators := make([]func(a, b types.Datum) int, len(keyTypes))
+	for i, keyType := range keyTypes {
+		comparators[i] = keyType.GetComparator()
+	}
+	return comparators
+}
+
+// equalKeys reports whether two keys are not distinct.
+func equalKeys(comparators []func(a, b types.Datum) int, a, b []types.Datum) bool {
+	for i, compare := range comparators {
+		if a[i].IsNull() != b[i].IsNull() || !a[i].IsNull() && compare(a[i], b[i]) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func hasNull(values []types.Datum) bool { return slices.ContainsFunc(values, types.Datum.IsNull) }
+
+func (t *keyTable) reset() {
+	t.keys.reset()
+	t.slots = resetSlice(t.slots)
+}
+
+// probe returns the slot that holds key or would, with the high half of its hash, and the key's number or -1.
+func (t *keyTable) probe(key []types.Datum) (slot int, tag uint64, number int) {
+	var hash uint64
+	for i, keyType := range t.keyTypes {
+		hash = keyType.Hash(hash, key[i])
+	}
+	tag = hash >> 32
+	mask := len(t.slots) - 1
+	for slot = int(tag) & mask; t.slots[slot] != 0; slot = (slot + 1) & mask {
+		if entry := t.slots[slot]; entry>>32 == tag {
+			if number = int(uint32(entry)) - 1; equalKeys(t.comparators, t.keys.getRow(number), key) {
+				return slot, tag, number
+			}
+		}
+	}
+	return slot, tag, -1
+}
+
+// find returns the number of key, or -1.
+func (t *keyTable) find(key []types.Datum) int {
+	if t.keys.rowCount == 0 {
+		return -1
+	}
+	_, _, number := t.probe(key)
+	return number
+}
+
+// insert returns the number of key, and whether it had to be added. It does not retain the slice.
+func (t *keyTable) insert(key []types.Datum) (number int, isNew bool, err error) {
+	if 2*t.keys.rowCount >= len(t.slots) {
+		t.grow()
+	}
+	slot, tag, number := t.probe(key)
+	if number >= 0 {
+		return number, false, nil
+	}
+	number = t.keys.rowCount
+	t.slots[slot] = tag<<32 | uint64(number+1)
+	if err := t.keys.appendRow(key); err != nil {
+		return 0, false, err
+	}
+	return number, true, t.keys.memory.grow(keyOverheadSize)
+}
+
+func (t *keyTable) grow() {
+	previous := t.slots
+	if len(previous) == 0 {
+		t.slots = append(previous, make([]uint64, initialSlotCount)...)
+		return
+	}
+	t.slots = make([]uint64, 2*len(previous))
+	mask := len(t.slots) - 1
+	for _, entry := range previous {
+		if entry == 0 {
+			continue
+		}
+		slot := int(entry>>32) & mask
+		for t.slots[slot] != 0 {
+			slot = (slot + 1) & mask
+		}
+		t.slots[slot] = entry
+	}
+}
+
+// noRow ends a chain of a rowIndex.
+const noRow = -1
+
+// rowIndex is a hash table of rows. The rows of one key are chained in the order of their insertion.
+type rowIndex struct {
+	keys   *keyTable
+	rows   *rowBuffer
+	chains []rowChain // By key number.
+	links  []int32    // By row: the next row with the same key.
+}
+
+type rowChain struct{ first, last int32 }
+
+func (e *execution) newRowIndex(keyTypes []*types.Type, width int) *rowIndex {
+	index := &rowIndex{keys: e.newKeyTable(keyTypes), rows: e.newRowBuffer(width)}
+	e.onClose(index.reset)
+	return index
+}
+
+func (x *rowIndex) reset() {
+	x.keys.reset()
+	x.rows.reset()
+	x.chains, x.links = resetSlice(x.chains), resetSlice(x.links)
+}
+
+// linkLastRow files the row that was just appended to x.rows under key. A key with a NULL matches nothing.
+func (x *rowIndex) linkLastRow(key []types.Datum) error {
+	row := int32(len(x.links))
+	x.links = append(x.links, noRow)
+	if hasNull(key) {
+		return nil
+	}
+	number, isNew, err := x.keys.insert(key)
+	switch {
+	case err != nil:
+		return err
+	case isNew:
+		x.chains = append(x.chains, rowChain{row, row})
+	default:
+		x.links[x.chains[number].last], x.chains[number].last = row, row
+	}
+	return nil
+}
+
+// findFirst returns the first row with the given key, or noRow.
+func (x *rowIndex) findFirst(key []types.Datum) int32 {
+	if number := x.keys.find(key); number >= 0 {
+		return x.chains[number].first
+	}
+	return noRow
+}

@@ -1,0 +1,67 @@
+package exec
+
+import (
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/plan"
+)
+
+// lockRows locks rows that were read without a lock. If one has changed since, the locking read fails with a
+// conflict, and the statement restarts with the lock held; so the rows that pass need no second check.
+type lockRows struct {
+	execution *execution
+	node      *plan.LockRows
+	input     rowBatcher
+	reads     []kv.Read
+	results   []kv.Result // For the rows of the batch that are not yet replayed and have a key.
+	// remainingGoal is the number of rows that the consumer still expects, or at most 0 if it reads all.
+	remainingGoal int
+}
+
+func (e *execution) buildLockRows(node *plan.LockRows) operator {
+	o := &lockRows{execution: e, node: node, input: e.newRowBatcher(node.Input, node.Columns)}
+	e.onClose(func() { o.reads, o.results = resetSlice(o.reads), nil })
+	return o
+}
+
+func (o *lockRows) open(rowGoal int) error {
+	o.remainingGoal = rowGoal
+	return o.input.open(rowGoal)
+}
+
+func (o *lockRows) lockBatch() (hasRows bool, err error) {
+	if o.remainingGoal > 0 {
+		o.input.nextRowCount = min(o.remainingGoal, maxReadsPerRequest)
+	}
+	o.reads = resetSlice(o.reads)
+	hasRows, err = o.input.fill(func() error {
+		if key := o.execution.registers[o.node.KeyColumn]; !key.IsNull() {
+			o.reads = append(o.reads, kv.Read{Start: key.Bytes()})
+		}
+		return nil
+	})
+	if hasRows && len(o.reads) > 0 {
+		var results []kv.Result
+		results, err = o.execution.read(o.reads, getLockMode(o.node.Lock))
+		o.results = append(o.results[:0], results...)
+	}
+	return hasRows && err == nil, err
+}
+
+func (o *lockRows) next() (bool, error) {
+	for {
+		if !o.input.replay() {
+			if hasRows, err := o.lockBatch(); !hasRows {
+				return false, err
+			}
+			continue
+		}
+		isLocked := true
+		if !o.execution.registers[o.node.KeyColumn].IsNull() {
+			isLocked, o.results = len(o.results[0].Pairs) > 0, o.results[1:]
+		}
+		if isLocked {
+			o.remainingGoal--
+			return true, nil
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package exec
+
+import (
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/table"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// scan reads the rows of a table through an index.
+type scan struct {
+	execution *execution
+	node      *plan.Scan
+	spans     spanBuilder
+	reader    pairReader
+	filter    evaluator
+	// filterDecoder decodes the columns that the filter reads, and decoder the others. Either may be nil.
+	filterDecoder, decoder *table.Decoder
+}
+
+func (e *execution) buildScan(node *plan.Scan) *scan {
+	o := &scan{execution: e, node: node, spans: e.newSpanBuilder(node), filter: e.compile(node.Filter),
+		reader: pairReader{execution: e, lock: getLockMode(node.Lock), cache: e.newIndexCache(node),
+			memory: memoryCharge{execution: e}}}
+	filterColumns, otherColumns := node.SplitColumns()
+	o.filterDecoder, o.decoder = newDecoder(node, filterColumns), newDecoder(node, otherColumns)
+	e.onClose(o.reset)
+	return o
+}
+
+// newDecoder returns the decoder of the columns whose register is not 0, or nil if there are none.
+func newDecoder(node *plan.Scan, columns []plan.ColumnID) *table.Decoder {
+	slots, isEmpty := make([]int, len(columns)), true
+	for position, id := range columns {
+		if slots[position] = -1; id != 0 {
+			slots[position], isEmpty = int(id), false
+		}
+	}
+	if isEmpty {
+		return nil
+	}
+	return table.NewDecoder(node.Table, slots)
+}
+
+func (o *scan) reset() {
+	o.reader.reset()
+	o.spans.reset()
+}
+
+// addReads appends the reads for the current registers.
+func (o *scan) addReads() (err error) {
+	o.reader.reads, err = o.spans.appendReads(o.reader.reads)
+	return err
+}
+
+func (o *scan) open(rowGoal int) error {
+	o.reset()
+	if err := o.addReads(); err != nil {
+		return err
+	}
+	if o.reader.lock != kv.LockNone {
+		o.reader.start(rowGoal)
+		if rowGoal > 0 {
+			o.reader.maxReadCount = min(rowGoal, maxReadsPerRequest)
+		}
+		return nil
+	}
+	if o.filter != nil && rowGoal > 0 {
+		rowGoal = 2*rowGoal + 8
+	}
+	o.reader.start(rowGoal)
+	return nil
+}
+
+func (o *scan) next() (bool, error) { return o.nextBefore(len(o.reader.reads)) }
+
+// nextBefore yields the next row of the reads before end that passes the filter.
+func (o *scan) nextBefore(end int) (bool, error) {
+	e := o.execution
+	for {
+		pair, err := o.reader.next(end)
+		if pair == nil {
+			return false, err
+		}
+		if err := e.meter.Step(1); err != nil {
+			return false, err
+		}
+		if o.filter != nil {
+			if passes, err := o.applyFilter(pair); err != nil {
+				return false, err
+			} else if !passes {
+				continue
+			}
+		}
+		if o.node.KeyColumn != 0 || o.node.ValueColumn != 0 {
+			o.storePair(pair)
+		}
+		if o.decoder != nil {
+			err = o.decoder.Decode(pair.Value, e.registers)
+		}
+		return err == nil, err
+	}
+}
+
+func (o *scan) applyFilter(pair *kv.Pair) (bool, error) {
+	if o.filterDecoder != nil {
+		if err := o.filterDecoder.Decode(pair.Value, o.execution.registers); err != nil {
+			return false, err
+		}
+	}
+	passes, err := o.filter()
+	return passes.Bool(), err
+}
+
+// storePair writes the stored row. Register 0, which nothing reads, takes the part that is not needed.
+func (o *scan) storePair(pair *kv.Pair) {
+	key := pair.RowKey
+	if key == nil {
+		key = pair.Key
+	}
+	registers := o.execution.registers
+	registers[o.node.KeyColumn], registers[o.node.ValueColumn] = types.NewBytes(key), types.NewBytes(pair.Value)
+}
+
+// systemScan reads a computed relation.
+type systemScan struct {
+	execution  *execution
+	node       *plan.SystemScan
+	equalities exprList
+	rows       [][]types.Datum
+	memory     memoryCharge
+}
+
+func (e *execution) buildSystemScan(node *plan.SystemScan) operator {
+	equalities := make([]*plan.Expr, len(node.Equalities))
+	for i, value := range node.Equalities {
+		if equalities[i] = value; value == nil {
+			equalities[i] = plan.NewConstant(types.Null, types.Unknown)
+		}
+	}
+	o := &systemScan{execution: e, node: node, equalities: e.compileList(equalities), memory: memoryCharge{execution: e}}
+	e.onClose(o.reset)
+	return o
+}
+
+func (o *systemScan) reset() {
+	o.rows = nil
+	o.memory.clear()
+}
+
+func (o *systemScan) open(int) error {
+	o.reset()
+	equalities, err := o.equalities.evaluate()
+	if err != nil {
+		return err
+	}
+	environment := o.execution.environment
+	if o.rows, err = environment.SystemTables.ScanSystemTable(environment, o.node.Table, equalities); err != nil {
+		return err
+	}
+	return o.memory.grow(len(o.rows) * (rowOverheadSize + len(o.node.Columns)*types.DatumSize))
+}
+
+func (o *systemScan) next() (bool, error) {
+	if len(o.rows) == 0 {
+		return false, nil
+	}
+	o.execution.storeRegisters(o.node.Columns, o.rows[0])
+	o.rows = o.rows[1:]
+	return o.execution.step()
+}

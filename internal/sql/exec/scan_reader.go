@@ -1,0 +1,157 @@
+package exec
+
+import (
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/plan"
+)
+
+const (
+	// maxReadsPerRequest bounds the reads that share one round trip.
+	maxReadsPerRequest = 1024
+	// A scan that outlasts its row goal asks for batchGrowthFactor times as many rows each time, and past
+	// maxLimitedBatchSize for as many as fit in a reply.
+	batchGrowthFactor   = 4
+	maxLimitedBatchSize = 4096
+	pairSize            = 72
+)
+
+var lockModes = [...]kv.LockMode{plan.WaitBlock: kv.LockWait, plan.WaitSkip: kv.LockSkipLocked, plan.WaitError: kv.LockNoWait}
+
+func getLockMode(lock plan.RowLock) kv.LockMode {
+	if lock.Strength == plan.LockNone {
+		return kv.LockNone
+	}
+	return lockModes[lock.Wait]
+}
+
+// pairReader returns the pairs of a list of reads in order, and fetches them in as few round trips as it can.
+type pairReader struct {
+	execution *execution
+	lock      kv.LockMode
+	cache     *indexCache // Nil unless the scan is restarted with varying keys.
+	reads     []kv.Read
+	states    []readState // Parallels reads.
+	current   int         // The read whose pairs are being returned.
+	batchSize int         // The Limit of the next request's scans, or 0.
+	// maxReadCount bounds the reads of the next request.
+	maxReadCount int
+	request      []kv.Read
+	memory       memoryCharge
+}
+
+type readState struct {
+	pairs      []kv.Pair // Fetched, and not yet returned.
+	size       int       // The memory of the reply that pairs is a part of.
+	isComplete bool
+}
+
+// reset drops the reads and their results.
+func (r *pairReader) reset() {
+	r.reads, r.states, r.request = resetSlice(r.reads), resetSlice(r.states), resetSlice(r.request)
+	r.memory.clear()
+}
+
+// start begins to return the pairs of r.reads. The caller expects to need pairGoal pairs of each; 0 means all.
+func (r *pairReader) start(pairGoal int) {
+	r.states = append(r.states, make([]readState, len(r.reads))...)
+	r.current, r.batchSize, r.maxReadCount = 0, pairGoal, maxReadsPerRequest
+}
+
+// next returns the next pair of the reads before end, or nil.
+func (r *pairReader) next(end int) (*kv.Pair, error) {
+	for r.current < end {
+		state := &r.states[r.current]
+		switch {
+		case len(state.pairs) > 0:
+			pair := &state.pairs[0]
+			state.pairs = state.pairs[1:]
+			return pair, nil
+		case state.isComplete:
+			r.skipTo(r.current + 1)
+		default:
+			if err := r.fetch(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// skipTo abandons the reads before end.
+func (r *pairReader) skipTo(end int) {
+	for ; r.current < end; r.current++ {
+		r.discard(&r.states[r.current])
+	}
+}
+
+func (r *pairReader) discard(state *readState) {
+	r.memory.shrink(state.size)
+	state.pairs, state.size = nil, 0
+}
+
+// fetch continues the current read and the later ones that have nothing buffered.
+func (r *pairReader) fetch() error {
+	if r.cache != nil && r.cache.isComplete {
+		r.states[r.current] = readState{pairs: r.cache.find(r.reads[r.current]), isComplete: true}
+		return r.execution.meter.Step(2)
+	}
+	window := r.states[r.current:min(r.current+r.maxReadCount, len(r.states))]
+	isPending := func(state *readState) bool { return !state.isComplete && len(state.pairs) == 0 }
+	r.request = r.request[:0]
+	for i := range window {
+		if isPending(&window[i]) {
+			read := r.reads[r.current+i]
+			if read.End != nil {
+				read.Limit = r.batchSize
+			}
+			r.request = append(r.request, read)
+		}
+	}
+	results, err := r.execution.read(r.request, r.lock)
+	if err != nil {
+		return err
+	}
+	pairCount := 0
+	for i := range window {
+		if state := &window[i]; isPending(state) {
+			r.discard(state)
+			result := results[0]
+			results = results[1:]
+			*state = readState{result.Pairs, measurePairs(result.Pairs), !r.reads[r.current+i].Advance(result)}
+			if err := r.memory.grow(state.size); err != nil {
+				return err
+			}
+			pairCount += len(result.Pairs)
+		}
+	}
+	r.growBatch()
+	if r.cache != nil {
+		return r.cache.recordRequest(len(r.request), pairCount)
+	}
+	return nil
+}
+
+// growBatch enlarges the next request. A locking one stays small, so that it locks few rows that are not needed.
+func (r *pairReader) growBatch() {
+	if r.lock == kv.LockSkipLocked {
+		return
+	}
+	r.maxReadCount = min(r.maxReadCount*batchGrowthFactor, maxReadsPerRequest)
+	if r.batchSize *= batchGrowthFactor; r.batchSize > maxLimitedBatchSize {
+		r.batchSize = 0
+	}
+}
+
+func measurePairs(pairs []kv.Pair) int {
+	size := len(pairs) * pairSize
+	for i := range pairs {
+		size += len(pairs[i].Key) + len(pairs[i].Value)
+	}
+	return size
+}
+
+// read executes reads as of the start of the statement.
+func (e *execution) read(reads []kv.Read, lock kv.LockMode) ([]kv.Result, error) {
+	environment := e.environment
+	return environment.Txn.Read(environment.StatementContext, reads, kv.ReadOptions{Before: e.savepoint, Lock: lock})
+}

@@ -1,0 +1,156 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/table"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// readSize approximates the memory of one kv.Read and its result, without the keys.
+const readSize = 160
+
+// spanBuilder turns the key constraints of a scan into storage reads.
+type spanBuilder struct {
+	node                  *plan.Scan
+	matches, lower, upper exprList
+	likePrefix            string
+	arrayPosition         int // The index of the match that is an array, or -1.
+	isPointLookup         bool
+	// keyBytes holds the keys of the reads since the last reset.
+	keyBytes []byte
+	memory   memoryCharge
+}
+
+func (e *execution) newSpanBuilder(node *plan.Scan) spanBuilder {
+	b := spanBuilder{node: node, isPointLookup: node.IsPointLookup(), memory: memoryCharge{execution: e},
+		arrayPosition: slices.IndexFunc(node.Matches, func(match plan.KeyMatch) bool { return match.IsArray })}
+	values := make([]*plan.Expr, len(node.Matches))
+	for i, match := range node.Matches {
+		values[i] = match.Value
+	}
+	b.matches = e.compileList(values)
+	if node.Lower != nil {
+		b.lower = e.compileList(node.Lower.Values)
+	}
+	if node.Upper != nil {
+		b.upper = e.compileList(node.Upper.Values)
+	}
+	if node.LikePattern != nil {
+		b.likePrefix = builtins.ExtractLikePrefix(node.LikePattern.StripRelabeling().Value.Text())
+	}
+	return b
+}
+
+// reset invalidates the reads built so far.
+func (b *spanBuilder) reset() {
+	b.keyBytes = resetSlice(b.keyBytes)
+	b.memory.clear()
+}
+
+// appendReads appends the reads for the current registers, in the order of the scan.
+func (b *spanBuilder) appendReads(reads []kv.Read) ([]kv.Read, error) {
+	values, err := b.matches.evaluate()
+	if err != nil {
+		return reads, err
+	}
+	for i, value := range values {
+		if value.IsNull() && !b.node.Matches[i].MatchesNull {
+			return reads, nil
+		}
+	}
+	for _, bound := range []*exprList{&b.lower, &b.upper} {
+		if boundValues, err := bound.evaluate(); err != nil || len(boundValues) > 0 && boundValues[0].IsNull() {
+			return reads, err
+		}
+	}
+	if b.arrayPosition < 0 {
+		return b.appendRead(reads, values), nil
+	}
+	return b.appendArrayReads(reads, values)
+}
+
+func (b *spanBuilder) appendArrayReads(reads []kv.Read, values []types.Datum) ([]kv.Read, error) {
+	first := len(reads)
+	for _, element := range values[b.arrayPosition].Array().Elements {
+		if element.IsNull() {
+			continue
+		}
+		if err := b.memory.grow(readSize + 2*element.MemorySize()); err != nil {
+			return reads, err
+		}
+		if err := b.memory.execution.meter.Step(4); err != nil {
+			return reads, err
+		}
+		values[b.arrayPosition] = element
+		reads = b.appendRead(reads, values)
+	}
+	added := reads[first:]
+	slices.SortFunc(added, func(x, y kv.Read) int { return slices.Compare(x.Start, y.Start) })
+	added = slices.CompactFunc(added, func(x, y kv.Read) bool { return slices.Equal(x.Start, y.Start) })
+	if b.node.Reverse {
+		slices.Reverse(added)
+	}
+	return reads[:first+len(added)], nil
+}
+
+func (b *spanBuilder) appendRead(reads []kv.Read, values []types.Datum) []kv.Read {
+	node, start := b.node, len(b.keyBytes)
+	b.keyBytes = table.AppendKeyPrefix(b.keyBytes, node.Index, values)
+	prefix := slices.Clip(b.keyBytes[start:])
+	read := kv.Read{Start: prefix, Follow: node.Index.ID != node.Table.Primary.ID}
+	if b.isPointLookup {
+		return append(reads, read)
+	}
+	var span keys.Span
+	switch {
+	case node.Lower != nil || node.Upper != nil:
+		span = b.makeRangeSpan(prefix)
+	case b.likePrefix != "":
+		span = table.MakeTextPrefixSpan(prefix, &node.Index.Keys[len(values)], b.likePrefix)
+	default:
+		span = keys.MakePrefixSpan(prefix)
+	}
+	if span.IsEmpty() {
+		return reads
+	}
+	read.Start, read.End, read.Reverse = span.Start, span.End, node.Reverse
+	return append(reads, read)
+}
+
+func (b *spanBuilder) makeRangeSpan(prefix []byte) keys.Span {
+	columns := b.node.Index.Keys[len(b.node.Matches):]
+	makeBound := func(bound *plan.KeyBound, values []types.Datum) table.Bound {
+		if len(values) == 0 {
+			return table.Bound{}
+		}
+		return table.Bound{Value: values[0], Inclusive: bound.Inclusive || len(values) > 1}
+	}
+	span := table.MakeRangeSpan(prefix, &columns[0], makeBound(b.node.Lower, b.lower.values),
+		makeBound(b.node.Upper, b.upper.values))
+	// The later fields of a row comparison narrow the span; its filter rejects the NULLs that remain inside.
+	narrow := func(bound *plan.KeyBound, values []types.Datum, isStart bool) {
+		if len(values) < 2 || hasNull(values) {
+			return
+		}
+		key := prefix
+		for i, value := range values {
+			key = table.AppendKeyValue(key, &columns[i], value)
+		}
+		if isStart != bound.Inclusive {
+			key = keys.MakePrefixEnd(key)
+		}
+		if isStart {
+			span.Start = key
+		} else {
+			span.End = key
+		}
+	}
+	narrow(b.node.Lower, b.lower.values, !columns[0].Descending)
+	narrow(b.node.Upper, b.upper.values, columns[0].Descending)
+	return span
+}

@@ -1,0 +1,290 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// listCandidates returns the functions with the given name, in search order.
+func (b *binder) listCandidates(schemaName, name string) []*builtins.Function {
+	var candidates []*builtins.Function
+	if schemaName == "" || schemaName == types.CatalogSchema {
+		candidates = append(builtins.LookupFunctions(name), windowFunctions[name]...)
+	}
+	if b.options.LookupSystemFunctions != nil &&
+		(schemaName == "" || schemaName == types.CatalogSchema || schemaName == "information_schema") {
+		candidates = append(candidates, b.options.LookupSystemFunctions(name)...)
+	}
+	if schemaName == types.CatalogSchema {
+		return candidates
+	}
+	if schemaName != "" {
+		_, err := b.options.Catalog.ResolveSchema(schemaName)
+		b.check(err)
+	}
+	for _, function := range b.options.Catalog.FindFunctions(b.options.SearchPath, schemaName, name) {
+		candidates = append(candidates, DescribeUserFunction(function))
+	}
+	for extension := range catalog.All[*catalog.Extension](b.options.Catalog) {
+		functions, _ := builtins.LookupExtensionFunctions(extension.Name)
+		for _, function := range functions {
+			if function.Name == name && (schemaName == "" || schemaName == b.options.Catalog.GetSchemaName(extension)) {
+				candidates = append(candidates, function)
+			}
+		}
+	}
+	return candidates
+}
+
+// DescribeUserFunction returns a user-defined function as a candidate for overload resolution. Its defaults are
+// placeholders.
+func DescribeUserFunction(function *catalog.Function) *builtins.Function {
+	result := &builtins.Function{OID: function.OID, Name: function.Name, Result: function.ReturnType,
+		AcceptsNull: !function.Strict, Definition: function, Volatility: builtins.Volatile}
+	switch function.Volatility {
+	case catalog.Immutable:
+		result.Volatility = builtins.Immutable
+	case catalog.Stable:
+		result.Volatility = builtins.Stable
+	}
+	if function.ReturnsSet {
+		result.Kind = builtins.KindSetReturning
+	}
+	for _, parameter := range function.Parameters {
+		if parameter.Mode.IsOutput() {
+			result.Columns = append(result.Columns, types.Field{Name: parameter.Name, Type: parameter.Type})
+		}
+		if !parameter.Mode.IsInput() {
+			continue
+		}
+		result.Parameters = append(result.Parameters, parameter.Type)
+		result.ParameterNames = append(result.ParameterNames, parameter.Name)
+		result.Variadic = parameter.Mode == catalog.ModeVariadic
+		if parameter.Default != "" {
+			result.Defaults = append(result.Defaults, types.Null)
+		}
+	}
+	return result
+}
+
+// makeSystemCall returns a call of a scalar function of pg_catalog.
+func (b *binder) makeSystemCall(s *scope, name string, args ...*Expr) *Expr {
+	site := builtins.CallSite{Name: name, ArgumentTypes: ListTypes(args)}
+	call, err := builtins.ResolveFunction(site, b.listCandidates(types.CatalogSchema, name))
+	b.check(err)
+	return b.makeCall(s, call, site, args)
+}
+
+func (b *binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite, args []*Expr) *Expr {
+	for i, arg := range args {
+		args[i] = b.coerce(arg, call.ArgumentTypes[i])
+	}
+	b.noteVolatility(s, call.Function.Volatility)
+	if function, ok := call.Function.Definition.(*catalog.Function); ok {
+		b.CallsUserFunctions = true
+		args = b.arrangeUserArguments(function, call, site, args)
+	}
+	result := &Expr{Kind: ExprCall, Type: call.Result, Name: site.Name, Call: call, Args: args,
+		Variadic: site.ExplicitVariadic}
+	if columns := listOutputColumns(call); len(columns) > 1 && result.Type.Fields == nil {
+		result.Type = types.NewRecordType(columns)
+	}
+	return result
+}
+
+func listOutputColumns(call *builtins.Call) []types.Field {
+	if call.Function.Kind == builtins.KindSetReturning {
+		return call.Columns
+	}
+	return call.Function.Columns
+}
+
+// arrangeUserArguments returns one expression per input parameter of a user-defined function.
+func (b *binder) arrangeUserArguments(function *catalog.Function, call *builtins.Call, site builtins.CallSite,
+	args []*Expr) []*Expr {
+	arranged := make([]*Expr, len(call.Function.Parameters))
+	for i, arg := range args {
+		index := call.ParameterIndexes[i]
+		if !call.Function.Variadic || site.ExplicitVariadic || index < len(arranged)-1 {
+			arranged[index] = arg
+			continue
+		}
+		if arranged[index] == nil {
+			arranged[index] = &Expr{Kind: ExprArray, Type: b.getArrayType(arg.Type)}
+		}
+		arranged[index].Args = append(arranged[index].Args, arg)
+	}
+	inputs := slices.DeleteFunc(slices.Clone(function.Parameters),
+		func(parameter catalog.Parameter) bool { return !parameter.Mode.IsInput() })
+	for i, parameter := range inputs {
+		if arranged[i] != nil {
+			continue
+		}
+		arranged[i] = b.bindStoredExpr(parameter.Default)
+		if !parameter.Type.IsPolymorphic() {
+			arranged[i] = b.coerceArgument("DEFAULT", arranged[i], parameter.Type)
+		}
+	}
+	return arranged
+}
+
+func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) *Expr {
+	schemaName, name, err := catalog.SplitName(node.Funcname)
+	b.check(err)
+	candidates := b.listCandidates(schemaName, name)
+	isAggregate := node.Over == nil && slices.ContainsFunc(candidates,
+		func(candidate *builtins.Function) bool { return candidate.Kind == builtins.KindAggregate })
+	argumentScope, outerColumns := s, []columnSet(nil)
+	if isAggregate {
+		argumentScope, outerColumns = s.forClause(s.clause, s.permissions&forbidSubquery|insideAggregate), s.saveOuterColumns()
+	} else if node.Over != nil {
+		argumentScope = s.forClause(s.clause, s.permissions&(forbidSubquery|allowAggregate)|insideWindow)
+	}
+
+	site, args := b.bindArguments(argumentScope, name, node)
+	options := b.bindAggregateOptions(argumentScope, node)
+	if node.AggWithinGroup {
+		args = append(args, ListSortExprs(options.OrderBy)...)
+	}
+	site.ArgumentTypes = ListTypes(args)
+	call, err := builtins.ResolveFunction(site, candidates)
+	if err != nil {
+		return b.bindFunctionStyleCast(schemaName, name, args, err)
+	}
+	if function, ok := call.Function.Definition.(*catalog.Function); ok && function.IsProcedure {
+		b.fail(sqlstate.Errorf(sqlstate.WrongObjectType, "%s is a procedure", name).
+			WithHint("To call a procedure, use CALL."))
+	}
+	result := b.makeCall(s, call, site, args)
+	result.SQLSyntax, result.location = node.Funcformat == pg.CoercionForm_COERCE_SQL_SYNTAX, b.location
+	b.checkCallDecorations(result, node)
+	switch {
+	case node.Over != nil:
+		result.Aggregate = options
+		return b.registerWindowCall(s, result, node.Over)
+	case call.Function.Kind == builtins.KindAggregate:
+		result.Kind, result.Aggregate = ExprAggregate, options
+		b.checkDistinctAggregate(result)
+		return b.registerAggregate(s, result, outerColumns)
+	case call.Function.Kind == builtins.KindSetReturning:
+		return b.registerSetFunction(s, result)
+	}
+	return result
+}
+
+func (b *binder) bindArguments(s *scope, name string, node *pg.FuncCall) (builtins.CallSite, []*Expr) {
+	site := builtins.CallSite{Name: name, ExplicitVariadic: node.FuncVariadic}
+	args := make([]*Expr, len(node.Args))
+	for i, arg := range node.Args {
+		if named := arg.GetNamedArgExpr(); named != nil {
+			if site.ArgumentNames == nil {
+				site.ArgumentNames = make([]string, len(args))
+			}
+			if slices.Contains(site.ArgumentNames, named.Name) {
+				b.failf(sqlstate.SyntaxError, `argument name "%s" used more than once`, named.Name)
+			}
+			site.ArgumentNames[i], arg = named.Name, named.Arg
+		} else if site.ArgumentNames != nil {
+			b.failf(sqlstate.SyntaxError, "positional argument cannot follow named argument")
+		}
+		args[i] = b.bindExpr(s, arg)
+	}
+	return site, args
+}
+
+// bindFunctionStyleCast binds a call such as text(x), which matches no function, or fails with resolutionError.
+func (b *binder) bindFunctionStyleCast(schemaName, name string, args []*Expr, resolutionError error) *Expr {
+	target := b.options.Catalog.FindType(b.options.SearchPath, schemaName, name)
+	if len(args) != 1 || target == nil || target.Family == types.FamilyRecord ||
+		b.tryCoerce(args[0], target, builtins.Explicit) == nil {
+		b.fail(resolutionError)
+	}
+	return b.castExplicitly(args[0], target)
+}
+
+// checkCallDecorations fails if node has a clause that the resolved kind of function does not take.
+func (b *binder) checkCallDecorations(call *Expr, node *pg.FuncCall) {
+	function, name := call.Call.Function, call.Name
+	fail := func(format string) { b.failf(sqlstate.WrongObjectType, format, name) }
+	switch function.Kind {
+	case builtins.KindWindow:
+		if node.Over == nil {
+			fail("window function %s requires an OVER clause")
+		}
+		if node.AggFilter != nil {
+			b.failf(sqlstate.FeatureNotSupported, "FILTER is not implemented for non-aggregate window functions")
+		}
+	case builtins.KindAggregate:
+		isOrderedSet := function.DirectCount > 0 || name == "mode"
+		switch {
+		case isOrderedSet && !node.AggWithinGroup:
+			fail("WITHIN GROUP is required for ordered-set aggregate %s")
+		case !isOrderedSet && node.AggWithinGroup:
+			fail("%s is not an ordered-set aggregate, so it cannot have WITHIN GROUP")
+		case isOrderedSet && node.Over != nil:
+			b.failf(sqlstate.FeatureNotSupported, "OVER is not supported for ordered-set aggregate %s", name)
+		case len(call.Args) == 0 && !node.AggStar:
+			fail("%s(*) must be used to call a parameterless aggregate function")
+		}
+	default:
+		switch {
+		case node.AggStar:
+			fail("%[1]s(*) specified, but %[1]s is not an aggregate function")
+		case node.AggDistinct:
+			fail("DISTINCT specified, but %s is not an aggregate function")
+		case node.AggWithinGroup:
+			fail("WITHIN GROUP specified, but %s is not an aggregate function")
+		case len(node.AggOrder) > 0:
+			fail("ORDER BY specified, but %s is not an aggregate function")
+		case node.AggFilter != nil:
+			fail("FILTER specified, but %s is not an aggregate function")
+		case node.Over != nil:
+			fail("OVER specified, but %s is not a window function nor an aggregate function")
+		}
+	}
+}
+
+// registerCall appends call to calls and gives it a register, unless an equal call is there already.
+func (b *binder) registerCall(calls *[]*Expr, call *Expr) *Expr {
+	if !slices.ContainsFunc(call.Args, (*Expr).isVolatile) {
+		for _, existing := range *calls {
+			if isSameCall(existing, call) {
+				return existing
+			}
+		}
+	}
+	call.Column = b.newRegister(Column{Name: call.Name, Type: call.Type})
+	*calls = append(*calls, call)
+	return call
+}
+
+func isSameCall(a, b *Expr) bool {
+	if a.Kind != b.Kind || a.Name != b.Name || !equalExprs(a.Args, b.Args) ||
+		a.Call != nil && a.Call.Function.OID != b.Call.Function.OID {
+		return false
+	}
+	if x, y := a.Aggregate, b.Aggregate; x != nil &&
+		(x.Distinct != y.Distinct || !x.Filter.Equal(y.Filter) || !equalSortKeys(x.OrderBy, y.OrderBy)) {
+		return false
+	}
+	return a.Window == nil || a.Window.hasSameOrdering(b.Window) && a.Window.hasSameFrame(b.Window)
+}
+
+func (b *binder) registerSetFunction(s *scope, call *Expr) *Expr {
+	switch {
+	case s.permissions&insideAggregate != 0:
+		b.failf(sqlstate.FeatureNotSupported, "aggregate function calls cannot contain set-returning function calls")
+	case s.permissions&insideWindow != 0:
+		b.failf(sqlstate.FeatureNotSupported, "window function calls cannot contain set-returning function calls")
+	case s.permissions&allowSetFunction == 0:
+		b.failf(sqlstate.FeatureNotSupported, "set-returning functions are not allowed in %s", s.clause)
+	}
+	call.Kind = ExprSetFunction
+	return b.registerCall(&s.query.SetFunctions, call)
+}

@@ -1,0 +1,98 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// deriveColumnName returns the name that PostgreSQL gives to a result column without an alias. expr is node, bound.
+func deriveColumnName(node *pg.Node, expr *Expr) string {
+	if expr.Kind == ExprSubquery && expr.Subquery.Kind == SubqueryScalar {
+		return expr.Subquery.Query.Targets[0].Name
+	}
+	if name, _ := findColumnName(node); name != "" {
+		return name
+	}
+	return "?column?"
+}
+
+// findColumnName returns the name that node suggests, or "". An enclosing cast replaces a weak name.
+func findColumnName(node *pg.Node) (name string, isStrong bool) {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_ColumnRef:
+		name = findLastName(n.ColumnRef.Fields)
+	case *pg.Node_AIndirection:
+		if name = findLastName(n.AIndirection.Indirection); name == "" {
+			return findColumnName(n.AIndirection.Arg)
+		}
+	case *pg.Node_FuncCall:
+		name = findLastName(n.FuncCall.Funcname)
+	case *pg.Node_AExpr:
+		if n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
+			name = "nullif"
+		}
+	case *pg.Node_TypeCast:
+		if name, isStrong = findColumnName(n.TypeCast.Arg); !isStrong {
+			return findLastName(n.TypeCast.TypeName.Names), false
+		}
+	case *pg.Node_CollateClause:
+		return findColumnName(n.CollateClause.Arg)
+	case *pg.Node_CaseExpr:
+		if name, isStrong = findColumnName(n.CaseExpr.Defresult); !isStrong {
+			return "case", false
+		}
+	case *pg.Node_SubLink:
+		name = findSubqueryName(n.SubLink)
+	case *pg.Node_AArrayExpr:
+		name = "array"
+	case *pg.Node_RowExpr:
+		name = "row"
+	case *pg.Node_CoalesceExpr:
+		name = "coalesce"
+	case *pg.Node_GroupingFunc:
+		name = "grouping"
+	case *pg.Node_MinMaxExpr:
+		name = strings.ToLower(strings.TrimPrefix(n.MinMaxExpr.Op.String(), "IS_"))
+	case *pg.Node_SqlvalueFunction:
+		keyword, _ := getKeyword(n.SqlvalueFunction)
+		name = strings.ToLower(keyword)
+	}
+	return name, name != ""
+}
+
+func findLastName(nodes []*pg.Node) string {
+	for _, node := range slices.Backward(nodes) {
+		if name := node.GetString_(); name != nil {
+			return name.Sval
+		}
+	}
+	return ""
+}
+
+func findSubqueryName(link *pg.SubLink) string {
+	switch link.SubLinkType {
+	case pg.SubLinkType_EXISTS_SUBLINK:
+		return "exists"
+	case pg.SubLinkType_ARRAY_SUBLINK:
+		return "array"
+	case pg.SubLinkType_EXPR_SUBLINK:
+		statement := link.Subselect.GetSelectStmt()
+		for statement.Larg != nil {
+			statement = statement.Larg
+		}
+		if len(statement.TargetList) == 0 {
+			return "column1"
+		}
+		target := statement.TargetList[0].GetResTarget()
+		if target.Name != "" {
+			return target.Name
+		}
+		if name, _ := findColumnName(target.Val); name != "" {
+			return name
+		}
+		return "?column?"
+	}
+	return ""
+}

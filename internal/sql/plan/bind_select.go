@@ -1,0 +1,330 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// bindSelect binds SELECT, VALUES or a set operation. A target that is an untyped literal or parameter keeps the
+// type unknown, for the caller to resolve with setTargetExpr.
+func (b *binder) bindSelect(parent *scope, statement *pg.SelectStmt) *Query {
+	return b.bindRecursiveSelect(parent, statement, nil)
+}
+
+// bindRecursiveSelect is bindSelect for the query of entry, which may reference itself unless it is nil.
+func (b *binder) bindRecursiveSelect(parent *scope, statement *pg.SelectStmt, entry *commonTableEntry) *Query {
+	b.enter()
+	if statement.IntoClause != nil {
+		b.failf(sqlstate.SyntaxError, "SELECT ... INTO is not allowed here")
+	}
+	s := newScope(parent)
+	b.bindWith(s, statement.WithClause)
+	switch {
+	case statement.Op != pg.SetOperation_SETOP_NONE && statement.Larg != nil:
+		b.selectAllColumns(s, b.bindSetOperation(s, statement, entry))
+	case len(statement.ValuesLists) > 0:
+		b.selectAllColumns(s, b.bindValues(s, statement.ValuesLists))
+	default:
+		b.bindSelectCore(s, statement)
+	}
+	b.bindOrderBy(s, statement.SortClause)
+	b.bindDistinct(s, statement.DistinctClause)
+	b.bindLimit(s, statement)
+	b.checkGrouping(s.query)
+	for _, clause := range statement.LockingClause {
+		b.bindLockingClause(s, clause.GetLockingClause())
+	}
+	b.depth--
+	return s.query
+}
+
+func (b *binder) bindSelectCore(s *scope, statement *pg.SelectStmt) {
+	b.bindFrom(s, statement.FromClause)
+	b.declareWindows(s, statement.WindowClause)
+	b.bindTargets(s.forClause("SELECT", allowAll), statement.TargetList)
+	s.query.Where = b.bindWhere(s, statement.WhereClause)
+	s.query.Having = b.bindCondition(s.forClause("HAVING", allowAggregate), "HAVING", statement.HavingClause)
+	b.bindGroupBy(s, statement)
+}
+
+// selectAllColumns makes the query of s return the columns of source.
+func (b *binder) selectAllColumns(s *scope, source *Source) {
+	s.query.From = source
+	s.relations = []*relation{b.newRelation("", source.Columns)}
+	for _, column := range s.relations[0].columns {
+		b.addTarget(s.query, column.name, column.expr)
+	}
+}
+
+// bindTargets appends a select list or a RETURNING list to the targets of the query of s.
+func (b *binder) bindTargets(s *scope, nodes []*pg.Node) {
+	for _, node := range nodes {
+		target := node.GetResTarget()
+		columns, isStar := b.expandStar(s, target.Val)
+		for _, column := range columns {
+			b.addTarget(s.query, column.name, column.expr)
+		}
+		if isStar {
+			continue
+		}
+		expr, name := b.bindExpr(s, target.Val), target.Name
+		if name == "" {
+			name = deriveColumnName(target.Val, expr)
+		}
+		b.addTarget(s.query, name, expr)
+	}
+}
+
+func (b *binder) addTarget(query *Query, name string, expr *Expr) {
+	if len(query.Targets) == maxTargetCount {
+		b.failf(sqlstate.TooManyColumns, "target lists can have at most %d entries", maxTargetCount)
+	}
+	column := Column{Name: name, Type: expr.Type}
+	if expr.Kind == ExprColumn {
+		column.TableOID, column.Number = b.Registers[expr.Column].TableOID, b.Registers[expr.Column].Number
+	}
+	query.Targets = append(query.Targets, Target{Name: name, Expr: expr, Column: b.newRegister(column)})
+}
+
+// setTargetExpr replaces the expression of a target by a conversion of it.
+func (b *binder) setTargetExpr(target *Target, expr *Expr) {
+	target.Expr = expr
+	b.Registers[target.Column].Type = expr.Type
+}
+
+func (b *binder) resolveUnknownTargets(query *Query) {
+	for i := range query.Targets {
+		b.setTargetExpr(&query.Targets[i], b.resolveUnknown(query.Targets[i].Expr))
+	}
+}
+
+// bindTargetReference binds an item of ORDER BY, DISTINCT ON or GROUP BY, which may be a target's name or position.
+// With preferInput, a column of FROM hides a target of the same name.
+func (b *binder) bindTargetReference(s *scope, node *pg.Node, preferInput bool) *Expr {
+	if location, ok := getLocation(node); ok {
+		b.setLocation(location)
+	}
+	targets := s.query.Targets
+	index := -1
+	if constant := node.GetAConst(); constant != nil {
+		if constant.GetIval() == nil {
+			b.failf(sqlstate.SyntaxError, "non-integer constant in %s", s.clause)
+		}
+		if index = int(constant.GetIval().Ival) - 1; index < 0 || index >= len(targets) {
+			b.failf(sqlstate.InvalidColumnReference, "%s position %d is not in select list", s.clause, index+1)
+		}
+	} else if fields := node.GetColumnRef().GetFields(); len(fields) == 1 && !endsWithStar(fields) {
+		if name := fields[0].GetString_().Sval; !preferInput || b.findLocalColumn(s, name) == nil {
+			index = b.findTarget(s, name)
+		}
+	}
+	if index < 0 {
+		expr := b.bindExpr(s, node)
+		if index = slices.IndexFunc(targets, func(target Target) bool { return target.Expr.Equal(expr) }); index < 0 {
+			return b.resolveUnknown(expr)
+		}
+	}
+	b.setTargetExpr(&targets[index], b.resolveUnknown(targets[index].Expr))
+	return targets[index].Expr
+}
+
+func (b *binder) findTarget(s *scope, name string) int {
+	index := -1
+	for i, target := range s.query.Targets {
+		if target.Name != name {
+			continue
+		}
+		if index < 0 {
+			index = i
+		} else if !target.Expr.Equal(s.query.Targets[index].Expr) {
+			b.failf(sqlstate.AmbiguousColumn, `%s "%s" is ambiguous`, s.clause, name)
+		}
+	}
+	return index
+}
+
+func (b *binder) makeSortKey(expr *Expr, node *pg.SortBy) SortKey {
+	key := SortKey{Expr: b.resolveUnknown(expr)}
+	if !key.Expr.Type.IsComparable() {
+		b.pointAt(expr)
+		b.fail(sqlstate.Errorf(sqlstate.UndefinedFunction, "could not identify an ordering operator for type %s", expr.Type).
+			WithHint("Use an explicit ordering operator or modify the query."))
+	}
+	key.Descending = node.SortbyDir == pg.SortByDir_SORTBY_DESC
+	if node.SortbyDir == pg.SortByDir_SORTBY_USING {
+		name := b.getOperatorName(node.UseOp)
+		if name != "<" && name != ">" {
+			b.failf(sqlstate.WrongObjectType, "operator %s is not a valid ordering operator", name)
+		}
+		key.Descending = name == ">"
+	}
+	key.NullsFirst = node.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST ||
+		key.Descending && node.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_LAST
+	return key
+}
+
+func (b *binder) bindOrderBy(s *scope, items []*pg.Node) {
+	query := s.query
+	s = s.forClause("ORDER BY", allowAll)
+	for _, item := range items {
+		key := b.makeSortKey(b.bindTargetReference(s, item.GetSortBy().Node, false), item.GetSortBy())
+		if query.From != nil && query.From.Kind == SourceSetOperation && key.Expr.Kind != ExprColumn {
+			b.pointAt(key.Expr)
+			b.fail(sqlstate.Errorf(sqlstate.FeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause").
+				WithDetail("Only result column names can be used, not expressions or functions."))
+		}
+		if !slices.ContainsFunc(ListSortExprs(query.OrderBy), key.Expr.Equal) {
+			query.OrderBy = append(query.OrderBy, key)
+		}
+	}
+}
+
+func (b *binder) bindDistinct(s *scope, items []*pg.Node) {
+	query := s.query
+	if len(items) == 0 {
+		return
+	}
+	if items[0].GetNode() == nil {
+		query.Distinct = true
+		b.resolveUnknownTargets(query)
+		targets := query.listTargetExprs()
+		for _, key := range query.OrderBy {
+			if !slices.ContainsFunc(targets, key.Expr.Equal) {
+				b.pointAt(key.Expr)
+				b.failf(sqlstate.InvalidColumnReference, "for SELECT DISTINCT, ORDER BY expressions must appear in select list")
+			}
+		}
+		for _, target := range targets {
+			b.requireEquality(target)
+		}
+		return
+	}
+	for _, item := range items {
+		key := b.bindTargetReference(s.forClause("DISTINCT ON", allowAll), item, false)
+		b.requireEquality(key)
+		if !slices.ContainsFunc(query.DistinctOn, key.Equal) {
+			query.DistinctOn = append(query.DistinctOn, key)
+		}
+	}
+	for _, key := range query.OrderBy[:min(len(query.OrderBy), len(query.DistinctOn))] {
+		if !slices.ContainsFunc(query.DistinctOn, key.Expr.Equal) {
+			b.pointAt(query.DistinctOn[0])
+			b.failf(sqlstate.InvalidColumnReference, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions")
+		}
+	}
+}
+
+func (b *binder) bindLimit(s *scope, statement *pg.SelectStmt) {
+	bindCount := func(construct string, node *pg.Node) *Expr {
+		if node == nil {
+			return nil
+		}
+		count := b.coerceArgument(construct, b.bindExpr(s.forClause(construct, allowNone), node), types.Int8)
+		b.checkVariableFree(s, construct, count)
+		return count
+	}
+	s.query.Offset = bindCount("OFFSET", statement.LimitOffset)
+	s.query.Limit = bindCount("LIMIT", statement.LimitCount)
+	s.query.WithTies = statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES
+}
+
+// checkVariableFree fails if expr reads a column of the query level of s.
+func (b *binder) checkVariableFree(s *scope, construct string, expr *Expr) {
+	if !expr.collectColumns().isSubsetOf(s.query.outerColumns) {
+		b.pointAt(expr)
+		b.failf(sqlstate.InvalidColumnReference, "argument of %s must not contain variables", construct)
+	}
+}
+
+func (b *binder) bindLockingClause(s *scope, clause *pg.LockingClause) {
+	name := map[pg.LockClauseStrength]string{
+		pg.LockClauseStrength_LCS_FORKEYSHARE:    "FOR KEY SHARE",
+		pg.LockClauseStrength_LCS_FORSHARE:       "FOR SHARE",
+		pg.LockClauseStrength_LCS_FORNOKEYUPDATE: "FOR NO KEY UPDATE",
+		pg.LockClauseStrength_LCS_FORUPDATE:      "FOR UPDATE",
+	}[clause.Strength]
+	lock := RowLock{Strength: LockUpdate}
+	if strings.HasSuffix(name, "SHARE") {
+		lock.Strength = LockShare
+	}
+	switch clause.WaitPolicy {
+	case pg.LockWaitPolicy_LockWaitSkip:
+		lock.Wait = WaitSkip
+	case pg.LockWaitPolicy_LockWaitError:
+		lock.Wait = WaitError
+	}
+	b.LocksRows, b.location = true, 0
+	b.noteVolatility(s, builtins.Volatile)
+	b.checkLockable(s.query, name)
+	if len(clause.LockedRels) == 0 {
+		b.lockSource(s.query.From, lock, name)
+	}
+	for _, node := range clause.LockedRels {
+		table := node.GetRangeVar()
+		b.setLocation(table.Location)
+		if table.Schemaname != "" {
+			b.failf(sqlstate.SyntaxError, "%s must specify unqualified relation names", name)
+		}
+		found, owner := b.findRelation(s, "", table.Relname)
+		if found == nil || owner.query != s.query {
+			b.failf(sqlstate.UndefinedTable, `relation "%s" in %s clause not found in FROM clause`, table.Relname, name)
+		}
+		b.lockSource(found.source, lock, name)
+	}
+	b.location = 0
+	b.checkNullableLocks(s.query.From, false, splitConjunction(s.query.Where), name)
+}
+
+func (b *binder) checkLockable(query *Query, name string) {
+	conflict := ""
+	switch {
+	case query.From != nil && query.From.Kind == SourceSetOperation:
+		conflict = "UNION/INTERSECT/EXCEPT"
+	case query.Distinct || len(query.DistinctOn) > 0:
+		conflict = "DISTINCT clause"
+	case len(query.GroupBy) > 0:
+		conflict = "GROUP BY clause"
+	case query.Having != nil:
+		conflict = "HAVING clause"
+	case query.isGrouped():
+		conflict = "aggregate functions"
+	case len(query.Windows) > 0:
+		conflict = "window functions"
+	case len(query.SetFunctions) > 0:
+		conflict = "set-returning functions in the target list"
+	default:
+		return
+	}
+	b.failf(sqlstate.FeatureNotSupported, "%s is not allowed with %s", name, conflict)
+}
+
+// lockSource applies lock to the stored tables of source, including those inside subqueries and views.
+func (b *binder) lockSource(source *Source, lock RowLock, name string) {
+	source.visitLeaves(func(leaf *Source) {
+		switch {
+		case leaf.Kind == SourceQuery:
+			b.checkLockable(leaf.Query, name)
+			b.lockSource(leaf.Query.From, lock, name)
+		case leaf.Kind == SourceTable && leaf.Table.Primary != nil:
+			leaf.Lock = RowLock{max(leaf.Lock.Strength, lock.Strength), max(leaf.Lock.Wait, lock.Wait)}
+		}
+	})
+}
+
+func (b *binder) checkNullableLocks(source *Source, isNullable bool, filters []*Expr, name string) {
+	switch {
+	case source == nil:
+	case source.Kind == SourceJoin:
+		kind := source.reduceJoinKind(filters)
+		b.checkNullableLocks(source.Left, isNullable || kind == JoinRight || kind == JoinFull, filters, name)
+		b.checkNullableLocks(source.Right, isNullable || kind == JoinLeft || kind == JoinFull, filters, name)
+	case isNullable && source.Lock.Strength != LockNone:
+		b.failf(sqlstate.FeatureNotSupported, "%s cannot be applied to the nullable side of an outer join", name)
+	}
+}

@@ -1,0 +1,96 @@
+package plan
+
+import (
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// bindSetOperation binds the operands of a set operation. If entry is set, the second operand may reference it.
+func (b *binder) bindSetOperation(s *scope, statement *pg.SelectStmt, entry *commonTableEntry) *Source {
+	source := &Source{Kind: SourceSetOperation, All: statement.All}
+	switch statement.Op {
+	case pg.SetOperation_SETOP_INTERSECT:
+		source.SetOperator = Intersect
+	case pg.SetOperation_SETOP_EXCEPT:
+		source.SetOperator = Except
+	}
+	if len(statement.Larg.LockingClause)+len(statement.Rarg.LockingClause) > 0 {
+		b.failf(sqlstate.FeatureNotSupported, "FOR UPDATE is not allowed with UNION/INTERSECT/EXCEPT")
+	}
+	left := b.bindSelect(s, statement.Larg)
+	if entry != nil {
+		entry.initialTerm, entry.recursionScope = left, s
+	}
+	right := b.bindSelect(s, statement.Rarg)
+	source.Operands = [2]*Query{left, right}
+	source.outerColumns = left.outerColumns.union(right.outerColumns)
+	if entry != nil && entry.iteration != 0 {
+		source.Iteration = entry.iteration
+		source.outerColumns = source.outerColumns.subtract(newColumnSet(entry.iteration))
+		b.checkRecursion(statement, right)
+	}
+	if len(left.Targets) != len(right.Targets) {
+		if len(right.Targets) > 0 {
+			b.pointAt(right.Targets[0].Expr)
+		}
+		b.failf(sqlstate.SyntaxError, "each %s query must have the same number of columns", source.SetOperator)
+	}
+	for i := range left.Targets {
+		exprs := []*Expr{left.Targets[i].Expr, right.Targets[i].Expr}
+		initialType := exprs[0].Type
+		common := b.unifyTypes(source.SetOperator.String(), exprs)
+		if source.Iteration != 0 && (!initialType.Is(common) || initialType.Typmod != common.Typmod) {
+			b.pointAt(exprs[0])
+			b.fail(sqlstate.Errorf(sqlstate.DatatypeMismatch,
+				`recursive query "%s" column %d has type %s in non-recursive term but type %s overall`,
+				entry.table.Name, i+1, initialType.FormatName(), common.FormatName()).
+				WithHint("Cast the output of the non-recursive term to the correct type."))
+		}
+		if !source.All || source.SetOperator != Union {
+			b.requireEquality(exprs[0])
+		}
+		b.setTargetExpr(&left.Targets[i], exprs[0])
+		b.setTargetExpr(&right.Targets[i], exprs[1])
+		source.Columns = append(source.Columns, b.newRegister(Column{Name: left.Targets[i].Name, Type: common}))
+	}
+	return source
+}
+
+func (b *binder) bindValues(s *scope, lists []*pg.Node) *Source {
+	s = s.forClause("VALUES", allowNone)
+	rows := make([][]*Expr, len(lists))
+	for i, list := range lists {
+		if rows[i] = b.bindExprList(s, list.GetList().GetItems()); len(rows[i]) != len(rows[0]) {
+			b.failf(sqlstate.SyntaxError, "VALUES lists must all be the same length")
+		}
+	}
+	columnTypes := make([]*types.Type, len(rows[0]))
+	values := make([]*Expr, len(rows))
+	for column := range columnTypes {
+		for i, row := range rows {
+			values[i] = row[column]
+		}
+		columnTypes[column] = b.unifyTypes("VALUES", values)
+		for i, row := range rows {
+			row[column] = values[i]
+		}
+	}
+	return b.newValuesSource(rows, columnTypes)
+}
+
+// newValuesSource returns a source of rows whose expressions have the given types.
+func (b *binder) newValuesSource(rows [][]*Expr, columnTypes []*types.Type) *Source {
+	source := &Source{Kind: SourceValues, Rows: rows}
+	for i, columnType := range columnTypes {
+		column := Column{Name: "column" + strconv.Itoa(i+1), Type: columnType}
+		source.Columns = append(source.Columns, b.newRegister(column))
+	}
+	for _, row := range rows {
+		source.outerColumns.addSet(collectAllColumns(row))
+	}
+	return source
+}

@@ -1,0 +1,177 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// specialSyntaxes gives the standard's spelling of a function, by its number of arguments. %1 is the first argument.
+var specialSyntaxes = map[string]map[int]string{
+	"btrim":     {1: "TRIM(BOTH FROM %1)", 2: "TRIM(BOTH %2 FROM %1)"},
+	"ltrim":     {1: "TRIM(LEADING FROM %1)", 2: "TRIM(LEADING %2 FROM %1)"},
+	"rtrim":     {1: "TRIM(TRAILING FROM %1)", 2: "TRIM(TRAILING %2 FROM %1)"},
+	"substring": {2: "SUBSTRING(%1 FROM %2)", 3: "SUBSTRING(%1 FROM %2 FOR %3)"},
+	"position":  {2: "POSITION((%2) IN (%1))"},
+	"overlay":   {3: "OVERLAY(%1 PLACING %2 FROM %3)", 4: "OVERLAY(%1 PLACING %2 FROM %3 FOR %4)"},
+	"overlaps":  {4: "((%1, %2) OVERLAPS (%3, %4))"},
+	"timezone":  {1: "(%1 AT LOCAL)", 2: "(%2 AT TIME ZONE %1)"},
+	"extract":   {2: "EXTRACT(%1 FROM %2)"},
+}
+
+func (d *Deparser) writeCall(e *Expr) {
+	if syntax := specialSyntaxes[e.Name][len(e.Args)]; e.SQLSyntax && syntax != "" {
+		d.writeSpecialSyntax(e, syntax)
+		return
+	}
+	d.writeFunctionName(e.Call.Function)
+	d.write("(")
+	options := e.Aggregate
+	if options == nil {
+		d.writeArguments(e, e.Args)
+		d.write(")")
+		return
+	}
+	d.writeIf(options.Distinct, "DISTINCT ")
+	d.writeIf(len(e.Args) == 0 && e.Call.Function.Kind == builtins.KindAggregate, "*")
+	if options.WithinGroup {
+		d.writeArguments(e, e.Args[:len(e.Args)-len(options.OrderBy)])
+		d.write(") WITHIN GROUP (ORDER BY ")
+	} else {
+		d.writeArguments(e, e.Args)
+		d.writeIf(len(options.OrderBy) > 0, " ORDER BY ")
+	}
+	d.writeSortKeys(options.OrderBy, d.writeKeyExpr)
+	if options.Filter != nil {
+		d.write(") FILTER (WHERE ")
+		d.writeExpr(options.Filter, false)
+	}
+	d.write(")")
+	if e.Window != nil {
+		d.writeWindow(e.Window)
+	}
+}
+
+func (d *Deparser) writeSpecialSyntax(e *Expr, syntax string) {
+	parts := strings.Split(syntax, "%")
+	d.write(parts[0])
+	for _, part := range parts[1:] {
+		switch arg := e.Args[part[0]-'1']; {
+		case e.Name == "extract" && arg == e.Args[0] && isPlainWord(arg.Value.Text()):
+			d.write(arg.Value.Text())
+		case e.Name == "extract" && arg == e.Args[0]:
+			d.writeConstant(arg, labelNever)
+		case e.Name == "timezone":
+			d.writeOperand(arg, e, false)
+		default:
+			d.writeExpr(arg, false)
+		}
+		d.write(part[1:])
+	}
+}
+
+// isPlainWord reports whether the field of EXTRACT reads back unchanged without quotes. The grammar reports the
+// fields that are keywords in lower case.
+func isPlainWord(text string) bool {
+	return text != "" && strings.Trim(text, "abcdefghijklmnopqrstuvwxyz") == ""
+}
+
+func (d *Deparser) writeFunctionName(function *builtins.Function) {
+	if _, isUserDefined := function.Definition.(*catalog.Function); isUserDefined {
+		d.AddDependency(catalog.Dependency{OID: function.OID})
+		d.write(d.Names.FormatFunction(d.Names.Catalog.GetFunction(function.OID)))
+		return
+	}
+	for extension := range catalog.All[*catalog.Extension](d.Names.Catalog) {
+		if functions, _ := builtins.LookupExtensionFunctions(extension.Name); slices.Contains(functions, function) {
+			d.AddDependency(catalog.Dependency{OID: extension.OID})
+			isVisible := slices.Contains(d.Names.SearchPath, d.Names.Catalog.GetSchemaName(extension))
+			d.write(d.Names.Qualify(extension.SchemaOID, function.Name, isVisible))
+			return
+		}
+	}
+	d.writeIdentifier(function.Name)
+}
+
+// writeArguments prints the arguments that the call spelled out. From the first that is out of position, it names them.
+func (d *Deparser) writeArguments(call *Expr, args []*Expr) {
+	function, indexes := call.Call.Function, call.Call.ParameterIndexes
+	_, isUserDefined := function.Definition.(*catalog.Function)
+	if isUserDefined {
+		// The arguments of such a call are one per parameter, with the variadic ones packed.
+		indexes, args = slices.Compact(slices.Clone(indexes)), nil
+		for _, index := range indexes {
+			args = append(args, call.Args[index])
+		}
+	}
+	isNamed := false
+	for i, arg := range args {
+		d.writeIf(i > 0, ", ")
+		isVariadic := function.Variadic && indexes[i] == len(function.Parameters)-1
+		d.writeIf(isVariadic && (isUserDefined || call.Variadic), "VARIADIC ")
+		if isNamed = isNamed || indexes[i] != i && !isVariadic; isNamed {
+			d.write(types.QuoteIdentifier(function.ParameterNames[indexes[i]]), " => ")
+		}
+		d.writeArgument(arg)
+	}
+}
+
+// writeKeyExpr prints an item of ORDER BY, GROUP BY, DISTINCT ON or PARTITION BY.
+func (d *Deparser) writeKeyExpr(e *Expr) {
+	if isLiteral(e) {
+		// A bare integer would be the position of a result column.
+		d.writeConstant(e, labelAlways)
+		return
+	}
+	isCall := e.Kind == ExprCall && e.Keyword == "" || e.Kind >= ExprAggregate || e.Kind == ExprCast && e.Cast.Eval != nil
+	needsParentheses := e.Kind != ExprColumn && (d.Pretty || isCall)
+	d.writeIf(needsParentheses, "(")
+	d.writeArgument(e)
+	d.writeIf(needsParentheses, ")")
+}
+
+func (d *Deparser) writeSortKeys(keys []SortKey, writeExpr func(*Expr)) {
+	writeList(d, keys, func(key SortKey) {
+		writeExpr(key.Expr)
+		d.write(FormatKeyOrder(key.KeyOrder))
+	})
+}
+
+// FormatKeyOrder returns the keywords, each after a space, by which order differs from the default.
+func FormatKeyOrder(order types.KeyOrder) string {
+	return map[types.KeyOrder]string{
+		{NullsFirst: true}:                   " NULLS FIRST",
+		{Descending: true}:                   " DESC NULLS LAST",
+		{Descending: true, NullsFirst: true}: " DESC",
+	}[order]
+}
+
+func (d *Deparser) writeWindow(window *WindowDefinition) {
+	var clauses []string
+	if len(window.PartitionBy) > 0 {
+		clauses = append(clauses, "PARTITION BY "+d.capture(func() { writeList(d, window.PartitionBy, d.writeKeyExpr) }))
+	}
+	if len(window.OrderBy) > 0 {
+		clauses = append(clauses, "ORDER BY "+d.capture(func() { d.writeSortKeys(window.OrderBy, d.writeKeyExpr) }))
+	}
+	if window.ExplicitFrame {
+		clauses = append(clauses, [...]string{FrameRange: "RANGE", FrameRows: "ROWS", FrameGroups: "GROUPS"}[window.Mode]+
+			" BETWEEN "+d.formatFrameBound(window.Start)+" AND "+d.formatFrameBound(window.End)+
+			[...]string{ExcludeCurrentRow: " EXCLUDE CURRENT ROW", ExcludeGroup: " EXCLUDE GROUP", ExcludeTies: " EXCLUDE TIES"}[window.Exclusion])
+	}
+	d.write(" OVER (", strings.Join(clauses, " "), ")")
+}
+
+func (d *Deparser) formatFrameBound(bound FrameBound) string {
+	keywords := [...]string{
+		UnboundedPreceding: "UNBOUNDED PRECEDING", OffsetPreceding: " PRECEDING", CurrentRow: "CURRENT ROW",
+		OffsetFollowing: " FOLLOWING", UnboundedFollowing: "UNBOUNDED FOLLOWING",
+	}[bound.Kind]
+	if bound.Offset == nil {
+		return keywords
+	}
+	return d.FormatExpr(bound.Offset) + keywords
+}

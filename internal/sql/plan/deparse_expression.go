@@ -1,0 +1,400 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// writeExpr prints an expression. showImplicit selects whether a cast at its root is printed if it is implicit.
+func (d *Deparser) writeExpr(e *Expr, showImplicit bool) {
+	if e.Keyword != "" {
+		d.write(e.Keyword)
+		return
+	}
+	switch e.Kind {
+	case ExprConstant:
+		d.writeConstant(e, labelIfNeeded)
+	case ExprParameter:
+		d.write("$", strconv.Itoa(e.Index+1))
+	case ExprColumn:
+		d.writeColumn(d.getColumn(e.Column), d.QualifyColumns)
+	case ExprCall, ExprSetFunction, ExprAggregate, ExprWindow:
+		d.writeCall(e)
+	case ExprCast:
+		d.writeCast(e, showImplicit)
+	case ExprNullIf:
+		d.writeForm("NULLIF", e.Args)
+	case ExprCoalesce:
+		d.writeForm("COALESCE", e.Args)
+	case ExprGreatest:
+		d.writeForm(map[bool]string{false: "GREATEST", true: "LEAST"}[e.Negated], e.Args)
+	case ExprGrouping:
+		d.writeForm("GROUPING", e.Args)
+	case ExprCase:
+		d.writeCase(e)
+	case ExprArray:
+		d.writeArray(e)
+	case ExprRow:
+		d.writeRow(e)
+	case ExprField, ExprSubscript, ExprSlice:
+		d.writeIndirection(e)
+	case ExprRowCompare:
+		d.write("(ROW")
+		d.writeRowOperand(e.Args, 0)
+		d.write(" ", e.Name, " ROW")
+		d.writeRowOperand(e.Args, 1)
+		d.write(")")
+	case ExprSubquery:
+		d.writeSubquery(e)
+	default:
+		d.writeIf(!d.Pretty, "(")
+		d.writeOperation(e, showImplicit)
+		d.writeIf(!d.Pretty, ")")
+	}
+}
+
+func (d *Deparser) writeArgument(e *Expr) { d.writeExpr(e, true) }
+
+func (d *Deparser) writeForm(name string, args []*Expr) {
+	d.write(name, "(")
+	writeList(d, args, d.writeArgument)
+	d.write(")")
+}
+
+// writeOperation prints a prefix, infix or postfix construct without enclosing parentheses.
+func (d *Deparser) writeOperation(e *Expr, showImplicit bool) {
+	switch e.Kind {
+	case ExprOperator:
+		if len(e.Args) == 2 {
+			d.writeOperand(e.Args[0], e, true)
+			d.write(" ")
+		}
+		d.write(e.Name, " ")
+		d.writeOperand(e.Args[len(e.Args)-1], e, true)
+	case ExprAnd, ExprOr:
+		for i, arg := range e.Args {
+			d.writeIf(i > 0, map[ExprKind]string{ExprAnd: " AND ", ExprOr: " OR "}[e.Kind])
+			d.writeOperand(arg, e, false)
+			// The grammar would merge the first term into the enclosing list.
+			d.writeIf(d.ForStorage && i == 0 && arg.Kind == e.Kind, "::boolean")
+		}
+	case ExprNot:
+		d.write("NOT ")
+		d.writeOperand(e.Args[0], e, false)
+	case ExprIsNull, ExprBooleanTest:
+		d.writeOperand(e.Args[0], e, e.Kind == ExprIsNull)
+		d.write(" IS ")
+		d.writeIf(e.Negated, "NOT ")
+		d.write(getTestKeyword(e))
+	case ExprDistinct:
+		if e.Negated {
+			distinct := *e
+			distinct.Negated = false
+			d.writeOperation(newBoolean(ExprNot, &distinct), false)
+			return
+		}
+		d.writeOperand(e.Args[0], e, true)
+		d.write(" IS DISTINCT FROM ")
+		d.writeOperand(e.Args[1], e, true)
+	case ExprAny, ExprAll:
+		d.writeOperand(e.Args[0], e, true)
+		d.write(" ", e.Name, map[ExprKind]string{ExprAny: " ANY (", ExprAll: " ALL ("}[e.Kind])
+		d.writeOperand(e.Args[1], e, true)
+		// Without a cast, the grammar would read ANY ((SELECT ...)) as a comparison with the subquery's rows.
+		if array := stripImplicitCasts(e.Args[1]); array.Kind == ExprSubquery && array.Subquery.Kind == SubqueryScalar {
+			d.writeTypeLabel(e.Args[1].Type)
+		}
+		d.write(")")
+	default:
+		d.writeOperand(e.Args[0], e, showImplicit)
+		d.write(" COLLATE ", types.QuoteIdentifier(e.Name))
+	}
+}
+
+func getTestKeyword(test *Expr) string {
+	switch {
+	case test.Kind == ExprIsNull:
+		return "NULL"
+	case test.Value.IsNull():
+		return "UNKNOWN"
+	default:
+		return strings.ToUpper(strconv.FormatBool(test.Value.Bool()))
+	}
+}
+
+// writeOperand prints e as an operand of parent.
+func (d *Deparser) writeOperand(e, parent *Expr, showImplicit bool) {
+	needsParentheses := d.Pretty && !isSelfDelimiting(e, parent)
+	d.writeIf(needsParentheses, "(")
+	d.writeExpr(e, showImplicit)
+	d.writeIf(needsParentheses, ")")
+}
+
+// isSelfDelimiting reports whether PostgreSQL's pretty printer omits the parentheses around e in parent.
+func isSelfDelimiting(e, parent *Expr) bool {
+	isInLogical := parent.Kind == ExprAnd || parent.Kind == ExprOr || parent.Kind == ExprNot
+	switch e.Kind {
+	case ExprCast:
+		return e.Cast.Eval != nil || isSelfDelimiting(e.Args[0], e)
+	case ExprOperator:
+		if parent.Kind != ExprOperator {
+			return isInLogical
+		}
+		inner, outer := getArithmeticPrecedence(e), getArithmeticPrecedence(parent)
+		return outer > 0 && (inner > outer || inner == outer && e == parent.Args[0])
+	case ExprSubquery, ExprIsNull, ExprBooleanTest, ExprDistinct:
+		return isInLogical
+	case ExprAnd, ExprNot:
+		return parent.Kind == ExprAnd || parent.Kind == ExprOr
+	case ExprOr:
+		return parent.Kind == ExprOr
+	case ExprAny, ExprAll, ExprRowCompare, ExprCollate:
+		return false
+	default:
+		return true
+	}
+}
+
+// getArithmeticPrecedence returns 1 for an addition, 2 for a multiplication and 0 for any other operator.
+func getArithmeticPrecedence(operator *Expr) int {
+	if len(operator.Args) != 2 {
+		return 0
+	}
+	return map[string]int{"+": 1, "-": 1, "*": 2, "/": 2, "%": 2}[operator.Name]
+}
+
+func (d *Deparser) writeColumn(column printedColumn, isQualified bool) {
+	d.AddDependency(column.origin)
+	if !slices.Contains(d.UsedRelations, column.relation) {
+		d.UsedRelations = append(d.UsedRelations, column.relation)
+	}
+	if column.name == WholeRowName {
+		d.write(types.QuoteIdentifier(column.relation), ".*")
+		return
+	}
+	d.writeIf(isQualified && column.relation != "", types.QuoteIdentifier(column.relation), ".")
+	d.writeIdentifier(column.name)
+}
+
+// labelMode says whether a constant is followed by its type.
+type labelMode uint8
+
+const (
+	labelIfNeeded labelMode = iota // Unless the bare constant has that type.
+	labelNever
+	labelAlways
+)
+
+// isLiteral reports whether e is a constant, or a literal that is read on execution.
+func isLiteral(e *Expr) bool {
+	return e.Kind == ExprConstant || e.Kind == ExprCast && e.Args[0].Kind == ExprConstant && e.Args[0].Type.Is(types.Unknown)
+}
+
+func (d *Deparser) writeConstant(e *Expr, mode labelMode) {
+	needsLabel := !e.Type.Is(types.Unknown)
+	switch text, isNull := d.getConstantText(e); {
+	case isNull:
+		d.write("NULL")
+	case e.Type.Is(types.Bool):
+		d.write(strconv.FormatBool(e.Value.Bool()))
+		needsLabel = false
+	case e.Type.Is(types.Int4) && text[0] != '-',
+		e.Type.Is(types.Numeric) && text[0] >= '0' && text[0] <= '9' && strings.Contains(text, "."):
+		d.write(text)
+		needsLabel = e.Type.Typmod != types.NoTypmod
+	default:
+		d.write("'", strings.ReplaceAll(text, "'", "''"), "'")
+	}
+	if mode == labelAlways || mode == labelIfNeeded && needsLabel {
+		d.writeTypeLabel(e.Type)
+	}
+}
+
+func (d *Deparser) getConstantText(e *Expr) (text string, isNull bool) {
+	if e.Kind == ExprCast {
+		if text = e.Args[0].Value.Text(); d.NormalizeLiteral != nil {
+			text = d.NormalizeLiteral(text, e.Type)
+		}
+		return text, e.Args[0].Value.IsNull()
+	}
+	if e.Value.IsNull() {
+		return "", true
+	}
+	currentType := e.Type
+	if catalog.GetDefiningOID(e.Type) != 0 {
+		currentType = cmp.Or(d.Names.Catalog.GetType(e.Type.OID), e.Type)
+	}
+	return currentType.FormatText(cmp.Or(d.Settings, &types.Settings{}), e.Value), false
+}
+
+func isImplicitCast(e *Expr) bool {
+	return e.Kind == ExprCast && !e.Explicit && e.Keyword == "" && !isLiteral(e)
+}
+
+func stripImplicitCasts(e *Expr) *Expr {
+	for isImplicitCast(e) {
+		e = e.Args[0]
+	}
+	return e
+}
+
+func (d *Deparser) writeCast(e *Expr, showImplicit bool) {
+	switch arg := e.Args[0]; {
+	case isLiteral(e):
+		d.writeConstant(e, labelIfNeeded)
+		return
+	case isImplicitCast(e) && (!showImplicit || d.ForStorage):
+		d.writeOperand(arg, e, false)
+		return
+	case isLiteral(arg) && arg.Type.Is(e.Type) && arg.Type.Typmod == types.NoTypmod:
+		d.writeConstant(arg, labelNever)
+	default:
+		d.writeIf(!d.Pretty, "(")
+		d.writeOperand(arg, e, false)
+		d.writeIf(!d.Pretty, ")")
+	}
+	d.writeTypeLabel(e.Type)
+}
+
+func (d *Deparser) writeCase(e *Expr) {
+	args := e.Args
+	d.startLine(0, "CASE")
+	d.indentation += itemIndentation
+	if e.Column != 0 {
+		d.write(" ")
+		d.writeArgument(args[0])
+		args = args[1:]
+	}
+	for ; len(args) > 1; args = args[2:] {
+		condition := args[0]
+		if e.Column != 0 {
+			condition = condition.Args[1]
+		}
+		d.startLine(0, "WHEN ")
+		d.writeExpr(condition, false)
+		d.write(" THEN ")
+		d.writeArgument(args[1])
+	}
+	d.startLine(0, "ELSE ")
+	d.writeArgument(args[0])
+	d.indentation -= itemIndentation
+	d.startLine(0, "END")
+}
+
+func (d *Deparser) writeArray(e *Expr) {
+	d.write("ARRAY[")
+	writeList(d, e.Args, d.writeArgument)
+	d.write("]")
+	if len(e.Args) == 0 {
+		d.writeTypeLabel(e.Type)
+	}
+}
+
+func (d *Deparser) writeRow(e *Expr) {
+	if e.Type.Is(types.AnyRecord) {
+		d.writeForm("ROW", e.Args)
+		return
+	}
+	if relation, ok := d.findWholeRow(e); ok {
+		d.writeColumn(printedColumn{relation, WholeRowName, catalog.Dependency{OID: catalog.GetDefiningOID(e.Type)}}, true)
+		return
+	}
+	d.writeForm("ROW", e.Args)
+	d.writeTypeLabel(e.Type)
+}
+
+// findWholeRow returns the relation of which row lists every column in order, as the binder writes "new.*".
+func (d *Deparser) findWholeRow(row *Expr) (relation string, ok bool) {
+	for i, arg := range row.Args {
+		if arg.Kind != ExprColumn || arg.Column != row.Args[0].Column+ColumnID(i) ||
+			d.getColumn(arg.Column).origin.OID != catalog.GetDefiningOID(row.Type) {
+			return "", false
+		}
+		relation, ok = d.getColumn(arg.Column).relation, true
+	}
+	return relation, ok
+}
+
+func (d *Deparser) writeIndirection(e *Expr) {
+	container := e.Args[0]
+	isBare := container.Kind == ExprField || e.Kind == ExprField && container.Kind == ExprSubscript ||
+		e.Kind != ExprField && container.Kind == ExprColumn
+	d.writeIf(!isBare, "(")
+	d.writeExpr(container, e.Kind == ExprField)
+	d.writeIf(!isBare, ")")
+	if e.Kind == ExprField {
+		d.write(".")
+		d.writeFieldName(e)
+		return
+	}
+	for i, subscript := range e.Args[1:] {
+		isLower, isUpper := e.Kind == ExprSlice && i%2 == 0, e.Kind == ExprSlice && i%2 == 1
+		d.writeIf(!isUpper, "[")
+		if value := subscript.Value.Int(); subscript.Kind != ExprConstant || value != math.MinInt && value != math.MaxInt {
+			d.writeExpr(subscript, false)
+		}
+		d.write(map[bool]string{true: ":", false: "]"}[isLower])
+	}
+}
+
+func (d *Deparser) writeFieldName(e *Expr) {
+	table := d.Names.Catalog.GetTable(catalog.GetDefiningOID(e.Args[0].Type))
+	if table == nil || e.Index >= len(table.Columns) {
+		d.writeIdentifier(e.Name)
+		return
+	}
+	d.AddDependency(catalog.Dependency{OID: table.OID, ColumnID: table.Columns[e.Index].ID})
+	d.writeIdentifier(table.Columns[e.Index].Name)
+}
+
+// writeRowOperand prints the left or the right operands of comparisons as a parenthesized list.
+func (d *Deparser) writeRowOperand(comparisons []*Expr, side int) {
+	d.write("(")
+	writeList(d, comparisons, func(comparison *Expr) { d.writeArgument(comparison.Args[side]) })
+	d.write(")")
+}
+
+func (d *Deparser) writeSubquery(e *Expr) {
+	if d.FormatSubquery != nil {
+		d.write(d.FormatSubquery(e.Subquery))
+		return
+	}
+	kind := e.Subquery.Kind
+	d.writeIf(kind == SubqueryArray, "ARRAY")
+	d.write("(")
+	isNested := kind != SubqueryScalar && kind != SubqueryArray
+	if kind == SubqueryExists {
+		d.write("EXISTS ")
+	} else if isNested {
+		d.writeQuantifier(kind, e.Args[0])
+	}
+	d.writeIf(isNested, "(")
+	d.writeQuery(e.Subquery.Query, resultNames{})
+	d.writeIf(isNested, ")")
+	d.write(")")
+}
+
+// writeQuantifier prints the left operand and the operator of an ANY or ALL subquery.
+func (d *Deparser) writeQuantifier(kind SubqueryKind, test *Expr) {
+	operator := test.Name
+	if test.Kind == ExprOperator {
+		d.writeArgument(test.Args[0])
+	} else {
+		operator = test.Args[0].Name
+		d.writeRowOperand(test.Args, 0)
+	}
+	switch {
+	case kind == SubqueryAll:
+		d.write(" ", operator, " ALL ")
+	case operator == "=":
+		d.write(" IN ")
+	default:
+		d.write(" ", operator, " ANY ")
+	}
+}

@@ -1,0 +1,258 @@
+package plan
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// resultNames says how the result columns of a query are named.
+type resultNames struct {
+	names []string // If not nil, replaces the targets' names.
+	// areVisible is set if an enclosing query or a client uses the names, so that even "?column?" is printed.
+	areVisible bool
+}
+
+func (r resultNames) getName(query *Query, index int) string {
+	if r.names != nil {
+		return r.names[index]
+	}
+	return query.Targets[index].Name
+}
+
+// isQueryBody reports whether source is the VALUES list or set operation that its query consists of.
+func isQueryBody(source *Source) bool {
+	return source != nil && (source.Kind == SourceValues || source.Kind == SourceSetOperation)
+}
+
+func (d *Deparser) writeQuery(query *Query, names resultNames) {
+	indentation, relationCount, qualifyColumns := d.indentation, len(d.relationNames), d.QualifyColumns
+	isNested := d.depth > 0 || relationCount > 0
+	d.depth++
+	leafCount := d.declareSources(query.From)
+	d.QualifyColumns = d.ForStorage || isNested || leafCount != 1
+	d.writeWith(query)
+	switch {
+	case !isQueryBody(query.From):
+		d.writeSelect(query, names)
+	case query.From.Kind == SourceSetOperation:
+		d.writeSetOperation(query.From, names)
+	default:
+		d.writeValues(query, names)
+	}
+	if len(query.OrderBy) > 0 {
+		d.startClause(1, " ORDER BY ")
+		d.writeSortKeys(query.OrderBy, func(key *Expr) { d.writeOrderByExpr(query, names, key) })
+	}
+	d.writeLimit(query)
+	d.writeLocks(query.From)
+	d.depth--
+	d.indentation, d.relationNames, d.QualifyColumns = indentation, d.relationNames[:relationCount], qualifyColumns
+}
+
+func (d *Deparser) writeWith(query *Query) {
+	if len(query.With) == 0 {
+		return
+	}
+	d.indentation += clauseIndentation
+	d.write(" WITH ")
+	d.writeIf(query.Recursive, "RECURSIVE ")
+	writeList(d, query.With, func(table *CommonTable) {
+		d.writeIdentifier(table.Name)
+		if len(table.ColumnNames) > 0 {
+			d.writeIdentifierList(table.ColumnNames)
+		}
+		d.write(" AS ")
+		d.writeIf(table.Materialized, "MATERIALIZED ")
+		d.write("(")
+		d.startLine(0, "")
+		d.writeQuery(table.Query, resultNames{areVisible: true})
+		d.startLine(0, ")")
+	})
+	d.indentation -= clauseIndentation
+	d.startLine(0, "")
+}
+
+func (d *Deparser) writeSelect(query *Query, names resultNames) {
+	d.indentation += clauseIndentation
+	d.write(" SELECT")
+	if len(query.DistinctOn) > 0 {
+		d.write(" DISTINCT ON (")
+		writeList(d, query.DistinctOn, func(key *Expr) { d.writeOrderByExpr(query, names, key) })
+		d.write(")")
+	}
+	d.writeIf(query.Distinct, " DISTINCT")
+	for i, target := range query.Targets {
+		d.write(map[bool]string{true: " ", false: ", "}[i == 0])
+		text := d.capture(func() { d.writeTarget(target.Expr, names.getName(query, i), names.areVisible) })
+		if strings.HasPrefix(text, "\n") {
+			d.trimSpaces()
+		} else if i > 0 {
+			d.startClause(itemIndentation, "")
+		}
+		d.write(text)
+	}
+	if query.From != nil {
+		d.startClause(2, " FROM ")
+		d.writeSource(query.From)
+	}
+	if query.Where != nil {
+		d.startClause(1, " WHERE ")
+		d.writeExpr(query.Where, false)
+	}
+	d.writeGroupBy(query)
+	if query.Having != nil {
+		d.startClause(0, " HAVING ")
+		d.writeExpr(query.Having, false)
+	}
+}
+
+func (d *Deparser) writeTarget(expr *Expr, name string, isNameVisible bool) {
+	// Only a set operation converts a target implicitly, and it does so again when the text is bound.
+	expr = stripImplicitCasts(expr)
+	d.writeArgument(expr)
+	derivedName := ""
+	if expr.Kind == ExprColumn {
+		if derivedName = d.getColumn(expr.Column).name; derivedName == WholeRowName {
+			d.writeTypeLabel(expr.Type)
+		}
+	} else if !isNameVisible {
+		derivedName = "?column?"
+	}
+	d.writeIf(name != derivedName, " AS ", types.QuoteIdentifier(name))
+}
+
+// writeOrderByExpr prints a sort key, in which a bare name would denote a result column before an input column.
+func (d *Deparser) writeOrderByExpr(query *Query, names resultNames, key *Expr) {
+	if key.Kind != ExprColumn {
+		d.writeKeyExpr(key)
+		return
+	}
+	if isQueryBody(query.From) {
+		d.write(strconv.Itoa(slices.Index(query.From.Columns, key.Column) + 1))
+		return
+	}
+	column, isQualified := d.getColumn(key.Column), d.QualifyColumns
+	for i, target := range query.Targets {
+		isQualified = isQualified || names.getName(query, i) == column.name && !target.Expr.Equal(key)
+	}
+	d.writeColumn(column, isQualified)
+}
+
+func (d *Deparser) writeGroupBy(query *Query) {
+	if len(query.GroupBy) == 0 && query.GroupingSets == nil {
+		return
+	}
+	d.startClause(1, " GROUP BY ")
+	if query.GroupingSets == nil {
+		writeList(d, query.GroupBy, d.writeKeyExpr)
+		return
+	}
+	d.write("GROUPING SETS (")
+	writeList(d, query.GroupingSets, func(set []int) {
+		d.write("(")
+		writeList(d, set, func(index int) { d.writeKeyExpr(query.GroupBy[index]) })
+		d.write(")")
+	})
+	d.write(")")
+}
+
+func (d *Deparser) writeLimit(query *Query) {
+	if query.Offset != nil {
+		d.startClause(0, " OFFSET ")
+		d.writeExpr(query.Offset, false)
+	}
+	switch {
+	case query.Limit == nil:
+	case query.WithTies:
+		d.startClause(0, " FETCH FIRST ("+d.FormatExpr(query.Limit)+") ROWS WITH TIES")
+	case query.Limit.Kind == ExprConstant && query.Limit.Value.IsNull():
+		d.startClause(0, " LIMIT ALL")
+	default:
+		d.startClause(0, " LIMIT ")
+		d.writeExpr(query.Limit, false)
+	}
+}
+
+func (d *Deparser) writeLocks(from *Source) {
+	from.visitLeaves(func(source *Source) {
+		if source.Lock.Strength != LockNone {
+			d.startClause(0, [...]string{LockShare: " FOR SHARE OF ", LockUpdate: " FOR UPDATE OF "}[source.Lock.Strength])
+			d.writeIdentifier(d.sources[source].name)
+			d.write([...]string{WaitSkip: " SKIP LOCKED", WaitError: " NOWAIT"}[source.Lock.Wait])
+		}
+	})
+}
+
+// writeValues prints a VALUES query. If its columns are renamed, it is wrapped in a SELECT.
+func (d *Deparser) writeValues(query *Query, names resultNames) {
+	d.indentation += clauseIndentation
+	isRenamed := false
+	for i, target := range query.Targets {
+		isRenamed = isRenamed || names.getName(query, i) != target.Name
+	}
+	d.writeIf(isRenamed, " SELECT * FROM (")
+	d.write(" VALUES ")
+	writeList(d, query.From.Rows, func(row []*Expr) {
+		d.write("(")
+		for i, value := range row {
+			d.writeIf(i > 0, ",")
+			d.writeExpr(value, false)
+		}
+		d.write(")")
+	})
+	if isRenamed {
+		d.write(`) "*VALUES*"`)
+		d.writeIdentifierList(names.names)
+	}
+}
+
+// hasOuterClauses reports whether query has a clause that applies to a whole set operation unless it is parenthesized.
+func hasOuterClauses(query *Query) bool {
+	return len(query.With) > 0 || len(query.OrderBy) > 0 || query.Limit != nil || query.Offset != nil
+}
+
+func (d *Deparser) writeSetOperation(operation *Source, names resultNames) {
+	left, right := operation.Operands[0], operation.Operands[1]
+	if inner := getSetOperation(left); inner != nil && (inner.SetOperator != operation.SetOperator || inner.All != operation.All) {
+		d.writeNestedSetOperation(inner, names)
+		d.write(" ")
+	} else {
+		d.writeSetOperand(left, names)
+		d.startLine(0, "")
+	}
+	d.write([...]string{Union: "UNION ", Intersect: "INTERSECT ", Except: "EXCEPT "}[operation.SetOperator])
+	d.writeIf(operation.All, "ALL ")
+	names.areVisible = false
+	if inner := getSetOperation(right); inner != nil {
+		d.writeNestedSetOperation(inner, names)
+	} else {
+		d.startLine(0, "")
+		d.writeSetOperand(right, names)
+	}
+}
+
+// getSetOperation returns the set operation that is all of query, or nil.
+func getSetOperation(query *Query) *Source {
+	if query.From == nil || query.From.Kind != SourceSetOperation || hasOuterClauses(query) {
+		return nil
+	}
+	return query.From
+}
+
+func (d *Deparser) writeNestedSetOperation(operation *Source, names resultNames) {
+	d.write("(")
+	d.indentation += clauseIndentation
+	d.startLine(0, "")
+	d.writeSetOperation(operation, names)
+	d.indentation -= clauseIndentation
+	d.startLine(0, ")")
+}
+
+func (d *Deparser) writeSetOperand(query *Query, names resultNames) {
+	d.writeIf(hasOuterClauses(query), "(")
+	d.writeQuery(query, names)
+	d.writeIf(hasOuterClauses(query), ")")
+}

@@ -1,0 +1,205 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// printedSource is how a FROM item is named.
+type printedSource struct {
+	name        string
+	columnNames []string
+	// needsAlias and needsColumnAliases are set if the names differ from those that the item has by itself.
+	needsAlias, needsColumnAliases bool
+}
+
+// makeUnique returns name, with a numeric suffix if taken holds it.
+func makeUnique(name string, taken []string) string {
+	const maxBaseLength = 56 // Leaves room for a suffix within the length of an identifier.
+	unique := name
+	for suffix := 1; slices.Contains(taken, unique); suffix++ {
+		runes := []rune(name)
+		for len(string(runes)) > maxBaseLength {
+			runes = runes[:len(runes)-1]
+		}
+		unique = string(runes) + "_" + strconv.Itoa(suffix)
+	}
+	return unique
+}
+
+// declareSources gives the items of a FROM clause names that no enclosing query uses, and returns their number.
+func (d *Deparser) declareSources(from *Source) (count int) {
+	if d.sources == nil {
+		d.sources = map[*Source]printedSource{}
+	}
+	from.visitLeaves(func(source *Source) {
+		if count++; isQueryBody(source) {
+			return
+		}
+		ownName, ownColumnNames := d.getOwnNames(source)
+		printed := printedSource{name: makeUnique(cmp.Or(source.Alias, ownName, "unnamed_subquery"), d.relationNames)}
+		d.relationNames = append(d.relationNames, printed.name)
+		for i, id := range source.Columns {
+			name := ownColumnNames[i]
+			if i < len(source.ColumnAliases) {
+				name = source.ColumnAliases[i]
+			}
+			column := printedColumn{relation: printed.name, name: makeUnique(name, printed.columnNames)}
+			if source.Table != nil && d.Names.Catalog.GetTable(source.Table.OID) != nil {
+				column.origin = catalog.Dependency{OID: source.Table.OID, ColumnID: source.Table.Columns[i].ID}
+			}
+			printed.columnNames = append(printed.columnNames, column.name)
+			d.declareColumn(id, column)
+		}
+		for _, computed := range source.Computed {
+			d.declareColumn(computed.Column, printedColumn{relation: printed.name, name: d.Registers[computed.Column].Name})
+		}
+		printed.needsColumnAliases = source.Kind == SourceFunction || !slices.Equal(printed.columnNames, ownColumnNames)
+		printed.needsAlias = source.Alias != "" || printed.name != ownName || printed.needsColumnAliases
+		d.sources[source] = printed
+	})
+	return count
+}
+
+// getOwnNames returns the name and the column names that a FROM item has without an alias.
+func (d *Deparser) getOwnNames(source *Source) (name string, columnNames []string) {
+	for i, id := range source.Columns {
+		columnName := d.Registers[id].Name
+		switch {
+		case source.Table != nil:
+			columnName = d.getCurrentTable(source.Table).GetColumn(source.Table.Columns[i].ID).Name
+		case source.Kind == SourceQuery:
+			columnName = source.Query.Targets[i].Name
+		case source.CommonTable != nil && i < len(source.CommonTable.ColumnNames):
+			columnName = source.CommonTable.ColumnNames[i]
+		case source.CommonTable != nil:
+			columnName = source.CommonTable.Query.Targets[i].Name
+		}
+		columnNames = append(columnNames, columnName)
+	}
+	switch {
+	case source.Table != nil:
+		name = d.getCurrentTable(source.Table).Name
+	case source.CommonTable != nil:
+		name = source.CommonTable.Name
+	case source.Kind == SourceFunction:
+		name = source.Functions[0].Expr.Name
+	}
+	return name, columnNames
+}
+
+func (d *Deparser) writeSource(source *Source) {
+	switch {
+	case source.Kind == SourceJoin:
+		d.writeJoin(source)
+		return
+	case source.Table != nil:
+		d.AddDependency(catalog.Dependency{OID: source.Table.OID})
+		d.write(d.Names.FormatRelation(d.Names.Catalog.GetRelation(source.Table.OID)))
+	case source.CommonTable != nil:
+		d.writeIdentifier(source.CommonTable.Name)
+	case source.Kind == SourceFunction:
+		d.writeIf(source.Lateral || !source.outerColumns.isEmpty() && d.depth == 1, "LATERAL ")
+		d.writeTableFunctions(source)
+	default:
+		d.writeIf(source.Lateral, "LATERAL ")
+		d.write("(")
+		d.writeQuery(source.Query, resultNames{areVisible: true})
+		d.write(")")
+	}
+	printed := d.sources[source]
+	d.writeIf(printed.needsAlias, " ", types.QuoteIdentifier(printed.name))
+	if len(source.Functions) == 1 && !source.Ordinality && hasColumnDefinitions(source.Functions[0]) {
+		d.writeColumnDefinitions(source.Functions[0])
+	} else if printed.needsColumnAliases && len(printed.columnNames) > 0 {
+		d.writeIdentifierList(printed.columnNames)
+	}
+}
+
+// hasColumnDefinitions reports whether the columns of function come from a column definition list.
+func hasColumnDefinitions(function TableFunction) bool {
+	call := function.Expr.Call
+	return function.Expr.Kind == ExprCall && call.Function.Result.Is(types.AnyRecord) && len(call.Function.Columns) == 0
+}
+
+func (d *Deparser) writeColumnDefinitions(function TableFunction) {
+	d.write("(")
+	writeList(d, function.Columns, func(id ColumnID) {
+		d.write(types.QuoteIdentifier(d.getColumn(id).name), " ")
+		d.writeTypeName(d.Registers[id].Type)
+	})
+	d.write(")")
+}
+
+func (d *Deparser) writeTableFunctions(source *Source) {
+	needsRowsFrom := len(source.Functions) > 1 || source.Ordinality && hasColumnDefinitions(source.Functions[0])
+	d.writeIf(needsRowsFrom, "ROWS FROM(")
+	writeList(d, source.Functions, func(function TableFunction) {
+		if expr := function.Expr; expr.Kind == ExprCall || expr.Kind == ExprCoalesce || expr.Keyword != "" {
+			d.writeArgument(expr)
+		} else {
+			d.write("CAST(", d.FormatExpr(expr), " AS ")
+			d.writeTypeName(expr.Type)
+			d.write(")")
+		}
+		if needsRowsFrom && hasColumnDefinitions(function) {
+			d.write(" AS ")
+			d.writeColumnDefinitions(function)
+		}
+	})
+	d.writeIf(needsRowsFrom, ")")
+	d.writeIf(source.Ordinality, " WITH ORDINALITY")
+}
+
+// writeJoin omits the alias of a join, because references to its columns are bound to those of its inputs.
+func (d *Deparser) writeJoin(join *Source) {
+	if join.Implicit {
+		d.writeSource(join.Left)
+		d.write(",")
+		d.startClause(itemIndentation, "")
+		d.writeSource(join.Right)
+		return
+	}
+	keywords := [...]string{JoinInner: " JOIN ", JoinLeft: " LEFT JOIN ", JoinRight: " RIGHT JOIN ", JoinFull: " FULL JOIN "}[join.JoinKind]
+	if join.JoinKind == JoinInner && join.Condition == nil {
+		keywords = " CROSS JOIN "
+	}
+	isRightNested := d.Pretty && join.Right.Kind == SourceJoin
+	d.writeIf(!d.Pretty, "(")
+	d.writeSource(join.Left)
+	d.startClause(itemIndentation, keywords)
+	d.writeIf(isRightNested, "(")
+	d.writeSource(join.Right)
+	d.writeIf(isRightNested, ")")
+	switch {
+	case d.canWriteUsing(join):
+		d.FormatExpr(join.Condition) // Records the dependencies on the compared columns.
+		d.write(" USING ")
+		d.writeIdentifierList(join.Using)
+	case join.Condition != nil:
+		d.write(" ON ")
+		d.writeIf(!d.Pretty, "(")
+		d.writeExpr(join.Condition, false)
+		d.writeIf(!d.Pretty, ")")
+	case join.JoinKind != JoinInner:
+		d.write(" ON TRUE")
+	}
+	d.writeIf(!d.Pretty, ")")
+}
+
+// canWriteUsing reports whether the join has a USING list whose columns still have those names.
+func (d *Deparser) canWriteUsing(join *Source) bool {
+	if len(join.Using) == 0 {
+		return false
+	}
+	for i, equality := range splitConjunction(join.Condition) {
+		if equality.Contains(func(e *Expr) bool { return e.Kind == ExprColumn && d.getColumn(e.Column).name != join.Using[i] }) {
+			return false
+		}
+	}
+	return true
+}

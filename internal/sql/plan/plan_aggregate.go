@@ -1,0 +1,172 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+const groupSelectivity = 0.1
+
+// canFilterBeforeGrouping reports whether a condition on groups selects the same groups when it is applied to rows.
+func (q *Query) canFilterBeforeGrouping(condition *Expr) bool {
+	return len(q.GroupBy) > 0 && q.GroupingSets == nil && !condition.isVolatile() &&
+		!condition.Contains(func(node *Expr) bool { return node.Kind >= ExprSubquery }) &&
+		!slices.ContainsFunc(q.GroupBy, (*Expr).isVolatile)
+}
+
+// planExtremum plans the input of a lone min or max as the first entry of an index, and reports whether it could.
+func (q *queryPlanner) planExtremum(input request) bool {
+	query := q.query
+	if len(query.Aggregates) != 1 || len(query.GroupBy) > 0 || query.From == nil || query.From.Kind != SourceTable {
+		return false
+	}
+	call := query.Aggregates[0]
+	if call.Name != "min" && call.Name != "max" || call.Aggregate.Filter != nil {
+		return false
+	}
+	isNotNull := newBoolean(ExprIsNull, call.Args[0])
+	isNotNull.Negated = true
+	input.filters = append(slices.Clip(input.filters), isNotNull)
+	input.order = []SortKey{{call.Args[0], types.KeyOrder{Descending: call.Name == "max"}}}
+	input.rowGoal = 1
+	candidate := q.planFrom(query.From, input)
+	if !candidate.isOrdered || call.Args[0].isVolatile() {
+		return false
+	}
+	q.path = candidate
+	q.node = &Limit{Input: q.node, Count: NewConstant(types.NewInt(1), types.Int8)}
+	q.runCost, q.rowCount = q.runCost/max(q.rowCount, 1), 1
+	return true
+}
+
+// getGroupKeys returns the register of each grouping expression. A plain column keeps its own, so that the
+// subqueries above the aggregate, which are not rewritten, read the group's value.
+func (p *planner) getGroupKeys(query *Query) []Projection {
+	keys, ok := p.groupKeys[query]
+	if ok {
+		return keys
+	}
+	inputs := query.From.collectOutputs()
+	for _, expr := range query.GroupBy {
+		id := expr.Column
+		if expr.Kind != ExprColumn || !inputs.contains(id) {
+			id = p.newRegister(Column{Name: expr.Name, Type: expr.Type})
+		}
+		keys = append(keys, Projection{id, expr})
+	}
+	p.groupKeys[query] = keys
+	return keys
+}
+
+// replaceKeys rewrites an expression that is evaluated above the aggregate to read the grouping registers.
+func (q *queryPlanner) replaceKeys(expr *Expr) *Expr {
+	if len(q.keys) == 0 {
+		return expr
+	}
+	return expr.rewrite(func(node *Expr) *Expr {
+		for _, key := range q.keys {
+			if key.Expr.Equal(node) {
+				return q.newColumnExpr(key.Column)
+			}
+		}
+		return nil
+	})
+}
+
+func (q *queryPlanner) addAggregate(having []*Expr) {
+	query := q.query
+	q.addSetFunctions(query.findSetFunctions(query.GroupBy))
+	q.keys = q.getGroupKeys(query)
+	q.node = &Aggregate{Input: q.node, Keys: q.keys, Sets: query.GroupingSets, Calls: query.Aggregates,
+		Carried: query.carriedColumns}
+	q.block(memoryRowCost)
+	switch {
+	case query.GroupingSets != nil:
+		q.rowCount = q.rowCount*groupSelectivity + float64(len(query.GroupingSets)) + 1
+	case len(query.GroupBy) == 0:
+		q.rowCount = 1
+	default:
+		q.rowCount = scaleRowCount(q.rowCount, groupSelectivity)
+	}
+	q.sortedBy = nil
+	q.addFilters(mapExprs(having, q.replaceKeys))
+}
+
+// addSetFunctions joins each row to the results of calls. Calls of the same nesting depth advance together.
+func (q *queryPlanner) addSetFunctions(calls []*Expr) {
+	_, pending := partition(calls, func(call *Expr) bool { return slices.Contains(q.plannedSetFunctions, call) })
+	q.plannedSetFunctions = append(q.plannedSetFunctions, pending...)
+	for len(pending) > 0 {
+		var unavailable columnSet
+		for _, call := range pending {
+			unavailable.add(call.Column)
+		}
+		var ready []*Expr
+		pending, ready = partition(pending, func(call *Expr) bool {
+			return collectAllColumns(call.Args).intersects(unavailable)
+		})
+		scan := &FunctionScan{}
+		for _, call := range ready {
+			expr := &Expr{Kind: ExprCall, Type: call.Type, Name: call.Name, Call: call.Call,
+				Args: mapExprs(call.Args, q.replaceKeys)}
+			scan.Functions = append(scan.Functions, TableFunction{Expr: expr, Columns: []ColumnID{call.Column}})
+		}
+		q.node = &NestedLoop{Outer: q.node, Inner: scan}
+		q.rowCount = max(q.rowCount, 1) * assumedFunctionRowCount
+	}
+}
+
+func (w *WindowDefinition) getSortOrder() []SortKey {
+	var order []SortKey
+	for _, expr := range w.PartitionBy {
+		order = append(order, SortKey{Expr: expr})
+	}
+	return append(order, w.OrderBy...)
+}
+
+// addWindows adds one Window, over a Sort if necessary, for each distinct partitioning and ordering.
+func (q *queryPlanner) addWindows() {
+	for pending := q.query.Windows; len(pending) > 0; {
+		window := pending[0].Window
+		var calls []*Expr
+		calls, pending = partition(pending, func(call *Expr) bool { return call.Window.hasSameOrdering(window) })
+		order := window.getSortOrder()
+		q.addSetFunctions(q.query.findSetFunctions(ListSortExprs(order)))
+		resolve := q.stabilizeKeys(order)
+		q.addSort(order, resolve, false)
+		q.node = &Window{Input: q.node, PartitionBy: mapExprs(window.PartitionBy, resolve),
+			OrderBy: mapSortKeys(window.OrderBy, resolve), Calls: mapExprs(calls, q.replaceKeysInWindowCall)}
+	}
+}
+
+// stabilizeKeys stores the volatile keys of order in registers, so that a Sort and a Window see the same values.
+// It returns the function that rewrites a key for them.
+func (q *queryPlanner) stabilizeKeys(order []SortKey) func(*Expr) *Expr {
+	stored := map[*Expr]*Expr{}
+	for _, key := range order {
+		if key.Expr.GetVolatility() == builtins.Volatile {
+			id := q.newRegister(Column{Type: key.Expr.Type})
+			q.node = &Project{Input: q.node, Projections: []Projection{{id, q.replaceKeys(key.Expr)}}}
+			stored[key.Expr] = q.newColumnExpr(id)
+		}
+	}
+	return func(expr *Expr) *Expr {
+		if register := stored[expr]; register != nil {
+			return register
+		}
+		return q.replaceKeys(expr)
+	}
+}
+
+func (q *queryPlanner) replaceKeysInWindowCall(call *Expr) *Expr {
+	result, window := *call, *call.Window
+	result.Args = mapExprs(call.Args, q.replaceKeys)
+	result.Aggregate = &AggregateOptions{Filter: q.replaceKeys(call.Aggregate.Filter)}
+	for _, bound := range []*FrameBound{&window.Start, &window.End} {
+		bound.Boundary, bound.Key = q.replaceKeys(bound.Boundary), q.replaceKeys(bound.Key)
+	}
+	result.Window = &window
+	return &result
+}

@@ -1,0 +1,134 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// isEquality reports whether condition is true exactly if its two operands, which one hash function and one key
+// encoding cover, are equal.
+func isEquality(condition *Expr) bool {
+	return condition.Kind == ExprOperator && condition.Call.Function.Comparison == builtins.Equal &&
+		condition.Args[0].Type.Family == condition.Args[1].Type.Family && !condition.isVolatile()
+}
+
+// splitEqualities finds the conditions key = probe where key reads only the given columns and probe reads none of
+// them. It also returns the other conditions.
+func splitEqualities(conditions []*Expr, columns columnSet) (keys, probes, others []*Expr) {
+	for _, condition := range conditions {
+		key, probe := orientEquality(condition, columns)
+		if key == nil {
+			others = append(others, condition)
+			continue
+		}
+		keys, probes = append(keys, key), append(probes, probe)
+	}
+	return keys, probes, others
+}
+
+func orientEquality(condition *Expr, columns columnSet) (key, probe *Expr) {
+	if !isEquality(condition) || !condition.Args[0].Type.IsComparable() {
+		return nil, nil
+	}
+	for side := range 2 {
+		key, probe = condition.Args[side], condition.Args[1-side]
+		if read := key.collectColumns(); !read.isEmpty() && read.isSubsetOf(columns) &&
+			!probe.collectColumns().intersects(columns) {
+			return key, probe
+		}
+	}
+	return nil, nil
+}
+
+// normalizeConditions rewrites the spellings of a condition that ORMs use into the forms that the planner matches.
+func normalizeConditions(conditions []*Expr) []*Expr {
+	var result []*Expr
+	for _, condition := range conditions {
+		result = append(result, splitConjunction(normalizeCondition(condition))...)
+	}
+	return result
+}
+
+func normalizeCondition(condition *Expr) *Expr {
+	args := condition.Args
+	switch {
+	case condition.Kind == ExprNot && args[0].Kind == ExprIsNull && args[0].Args[0].Type.Family != types.FamilyRecord:
+		test := *args[0]
+		test.Negated = !test.Negated
+		return &test
+	case condition.Kind == ExprBooleanTest && !condition.Negated && !condition.Value.IsNull():
+		return testBoolean(args[0], condition.Value)
+	case isEquality(condition) && args[1].Kind == ExprConstant && args[1].Type.Is(types.Bool) && !args[1].Value.IsNull():
+		return testBoolean(args[0], args[1].Value)
+	case condition.Kind == ExprOr && len(args) > 1:
+		return factorDisjunction(condition)
+	}
+	return condition
+}
+
+func testBoolean(expr *Expr, expected types.Datum) *Expr {
+	if expected.Bool() {
+		return expr
+	}
+	return newBoolean(ExprNot, expr)
+}
+
+// factorDisjunction adds to an OR the terms that all its branches share, which may be join or index conditions.
+func factorDisjunction(disjunction *Expr) *Expr {
+	shared := slices.DeleteFunc(splitConjunction(disjunction.Args[0]), (*Expr).isVolatile)
+	for _, branch := range disjunction.Args[1:] {
+		terms := splitConjunction(branch)
+		shared = slices.DeleteFunc(shared, func(term *Expr) bool { return !slices.ContainsFunc(terms, term.Equal) })
+	}
+	return newConjunction(append(shared, disjunction))
+}
+
+// propagateEqualities derives "b = value" from "a = b" and "a = value", where value reads none of outputs.
+func (p *planner) propagateEqualities(conditions []*Expr, outputs columnSet) []*Expr {
+	keys, values, others := splitEqualities(conditions, outputs)
+	links := slices.DeleteFunc(others, func(condition *Expr) bool {
+		return !isEquality(condition) || condition.Args[0].StripRelabeling().Kind != ExprColumn ||
+			condition.Args[1].StripRelabeling().Kind != ExprColumn
+	})
+	for i := 0; i < len(keys); i++ {
+		for _, link := range links {
+			for side := range 2 {
+				from, to := link.Args[side], link.Args[1-side]
+				if !isSameKey(from, keys[i]) || values[i].containsKind(ExprSubquery) ||
+					slices.ContainsFunc(keys, func(key *Expr) bool { return isSameKey(key, to) }) {
+					continue
+				}
+				if _, err := builtins.ResolveOperator("=", to.Type, values[i].Type); err == nil {
+					conditions = append(conditions, p.makeOperator("=", to, values[i]))
+					keys, values = append(keys, to), append(values, values[i])
+				}
+			}
+		}
+	}
+	return conditions
+}
+
+// isSameKey reports whether two expressions have the same value and the same ordering.
+func isSameKey(a, b *Expr) bool {
+	return a.Type.Family == b.Type.Family && a.StripRelabeling().Equal(b.StripRelabeling())
+}
+
+// implies reports whether predicate holds for every row for which all of conditions hold.
+func implies(conditions []*Expr, predicate *Expr) bool {
+	if slices.ContainsFunc(conditions, predicate.Equal) {
+		return true
+	}
+	switch predicate.Kind {
+	case ExprIsNull:
+		column := predicate.Args[0]
+		return predicate.Negated && column.Kind == ExprColumn && column.Type.Family != types.FamilyRecord &&
+			slices.ContainsFunc(conditions, func(condition *Expr) bool {
+				return condition.rejectsNulls(newColumnSet(column.Column))
+			})
+	case ExprOr:
+		return slices.ContainsFunc(predicate.Args, func(branch *Expr) bool { return implies(conditions, branch) })
+	}
+	return false
+}

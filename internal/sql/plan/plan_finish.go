@@ -1,0 +1,132 @@
+package plan
+
+import "slices"
+
+// finishNode completes a chosen plan, from the root down: it drops the columns that nothing reads, tells each
+// buffering operator which registers to keep, and plans the subqueries and common tables.
+//
+// needed holds the registers that are read above node, and receives those that node reads.
+func (p *planner) finishNode(node Node, needed *columnSet) {
+	pruneNode(node, *needed)
+	description := node.getStructure()
+	// A Sort and a HashLookup evaluate their own expressions on live rows, so they need not keep those inputs.
+	switch n := node.(type) {
+	case *Sort:
+		n.Columns = listNeededOutputs(n.Input, *needed)
+	case *HashLookup:
+		n.Columns = listNeededOutputs(n.Input, *needed)
+	case *NestedLoop:
+		n.InnerColumns = listNeededOutputs(n.Inner, *needed)
+	}
+	needed.add(description.reads...)
+	for _, expr := range description.expressions {
+		p.finishExpr(expr)
+		needed.addSet(expr.collectColumns())
+	}
+	switch n := node.(type) {
+	case *Scan:
+		n.Columns = maskColumns(n.Columns, *needed)
+		keys := maskColumns([]ColumnID{n.KeyColumn, n.ValueColumn}, *needed)
+		n.KeyColumn, n.ValueColumn = keys[0], keys[1]
+	case *SystemScan:
+		n.Columns = maskColumns(n.Columns, *needed)
+	case *CommonTableScan:
+		p.finishCommonTable(n.Table)
+	case *Window:
+		n.Columns = listNeededOutputs(n.Input, *needed)
+	case *LockRows:
+		n.Columns = listNeededOutputs(n.Input, *needed)
+	case *HashRightJoin:
+		n.BuildColumns, n.ProbeColumns = listNeededOutputs(n.Build, *needed), listNeededOutputs(n.Probe, *needed)
+	case *LookupJoin:
+		p.finishNode(n.Inner, needed)
+		n.OuterColumns = listNeededOutputs(n.Outer, *needed)
+		description.inputs = []Node{n.Outer}
+	}
+	for _, input := range slices.Backward(description.inputs) {
+		p.finishNode(input, needed)
+	}
+}
+
+func pruneNode(node Node, needed columnSet) {
+	switch n := node.(type) {
+	case *Project:
+		n.Projections, _ = partition(n.Projections, func(projection Projection) bool {
+			return needed.contains(projection.Column) || projection.Expr.isVolatile()
+		})
+	case *Aggregate:
+		n.Calls, _ = partition(n.Calls, func(call *Expr) bool {
+			return needed.contains(call.Column) || slices.ContainsFunc(call.Args, (*Expr).isVolatile)
+		})
+	}
+}
+
+// maskColumns returns a copy of columns with 0 for each register that is not needed.
+func maskColumns(columns []ColumnID, needed columnSet) []ColumnID {
+	masked := make([]ColumnID, len(columns))
+	for i, id := range columns {
+		if needed.contains(id) {
+			masked[i] = id
+		}
+	}
+	return masked
+}
+
+func listNeededOutputs(node Node, needed columnSet) []ColumnID {
+	var outputs columnSet
+	collectWrites(node, &outputs)
+	return outputs.intersect(needed).subtract(newColumnSet(0)).toSlice()
+}
+
+func collectWrites(node Node, writes *columnSet) {
+	description := node.getStructure()
+	writes.add(description.writes...)
+	for _, input := range description.inputs {
+		collectWrites(input, writes)
+	}
+}
+
+// planRoot returns the finished plan of a query that no other query's filters or ordering reach.
+func (p *planner) planRoot(query *Query, outputs []ColumnID, r request, needed columnSet) Node {
+	root := p.planQuery(query, outputs, r).node
+	p.finishNode(root, &needed)
+	return root
+}
+
+func (p *planner) finishCommonTable(table *CommonTable) {
+	if table.Plan == nil {
+		outputs := table.Query.ListTargetColumns()
+		table.Plan = p.planRoot(table.Query, outputs, request{isRestarted: len(table.Dependencies) > 0},
+			newColumnSet(outputs...))
+	}
+}
+
+// finishExpr plans the subqueries of expr, which may be nil.
+func (p *planner) finishExpr(expr *Expr) {
+	expr.Contains(func(node *Expr) bool {
+		if node.Kind == ExprSubquery && node.Subquery.Plan == nil {
+			p.planSubquery(node.Subquery)
+		}
+		return false
+	})
+}
+
+func (p *planner) planSubquery(subquery *Subquery) {
+	outputs := subquery.Query.ListTargetColumns()
+	r, needed := request{isRestarted: len(subquery.Dependencies) > 0}, newColumnSet(outputs...)
+	if subquery.Kind == SubqueryExists {
+		r.rowGoal, needed = 1, nil
+	}
+	subquery.Plan = p.planRoot(subquery.Query, outputs, r, needed)
+}
+
+// SplitSubqueryComparison returns the two sides of the comparison of a SubqueryAny expression if it is a conjunction
+// of equalities, so that the subquery's rows can be hashed by keys. Otherwise it returns nil.
+func SplitSubqueryComparison(expr *Expr) (keys, probes []*Expr) {
+	targets := newColumnSet(expr.Subquery.Query.ListTargetColumns()...)
+	keys, probes, others := splitEqualities(splitConjunction(expr.Args[0]), targets)
+	if expr.Subquery.Kind != SubqueryAny || len(others) > 0 {
+		return nil, nil
+	}
+	return keys, probes
+}

@@ -1,0 +1,276 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// indexMatcher turns the filters of a table into the key constraints of a scan over one index.
+type indexMatcher struct {
+	*planner
+	scan    *Scan
+	index   *boundIndex
+	outputs columnSet
+	// filters are the conditions that the key constraints do not imply.
+	filters    []*Expr
+	entryCount float64
+	hasArray   bool
+}
+
+// matchKeys constrains the leading keys by equality, and the next one by a range.
+func (m *indexMatcher) matchKeys() {
+	for position, key := range m.index.keys {
+		if !m.matchEquality(key) {
+			m.matchRange(position)
+			return
+		}
+	}
+	if m.scan.IsPointLookup() {
+		m.entryCount = 1
+		if m.hasArray {
+			m.entryCount = assumedArrayLength
+		}
+	}
+}
+
+// use records that a key constraint stands for filter. Unless it isExact, the filter still applies.
+func (m *indexMatcher) use(filter *Expr, isExact bool, selectivity float64) {
+	if !slices.Contains(m.scan.conditions, filter) {
+		m.scan.conditions = append(m.scan.conditions, filter)
+	}
+	if isExact {
+		m.filters = slices.DeleteFunc(slices.Clone(m.filters), func(other *Expr) bool { return other == filter })
+	}
+	m.entryCount = scaleRowCount(m.entryCount, selectivity)
+}
+
+// isBound reports whether value can be computed before the scan.
+func (m *indexMatcher) isBound(value *Expr) bool {
+	return !value.collectColumns().intersects(m.outputs) && !value.isVolatile()
+}
+
+// orient returns the comparison of key with a value that condition makes, or NotComparison.
+func (m *indexMatcher) orient(condition, key *Expr, isKey func(a, b *Expr) bool) (builtins.Comparison, *Expr) {
+	if condition.Kind != ExprOperator || condition.Call.Function.Comparison == builtins.NotComparison {
+		return builtins.NotComparison, nil
+	}
+	comparison, left, right := condition.Call.Function.Comparison, condition.Args[0], condition.Args[1]
+	switch {
+	case isKey(left, key) && m.isBound(right):
+		return comparison, right
+	case isKey(right, key) && m.isBound(left):
+		return commute(comparison), left
+	}
+	return builtins.NotComparison, nil
+}
+
+func commute(comparison builtins.Comparison) builtins.Comparison {
+	switch comparison {
+	case builtins.Less:
+		return builtins.Greater
+	case builtins.LessOrEqual:
+		return builtins.GreaterOrEqual
+	case builtins.Greater:
+		return builtins.Less
+	case builtins.GreaterOrEqual:
+		return builtins.LessOrEqual
+	}
+	return comparison
+}
+
+// findValue returns the only value that condition allows for key, or nil.
+func (m *indexMatcher) findValue(condition, key *Expr) *Expr {
+	if comparison, value := m.orient(condition, key, isSameKey); comparison == builtins.Equal &&
+		value.Type.Family == key.Type.Family {
+		return value
+	}
+	if key.Type.Is(types.Bool) && (condition.Equal(key) || condition.Kind == ExprNot && condition.Args[0].Equal(key)) {
+		return NewConstant(types.NewBool(condition.Equal(key)), types.Bool)
+	}
+	return nil
+}
+
+func (m *indexMatcher) matchEquality(key *Expr) bool {
+	selectivity := estimateEqualitySelectivity(key.Type)
+	accept := func(filter *Expr, match KeyMatch, isExact bool, selectivity float64) bool {
+		m.scan.Matches = append(m.scan.Matches, match)
+		m.hasArray = m.hasArray || match.IsArray
+		m.use(filter, isExact, selectivity)
+		return true
+	}
+	for _, filter := range m.filters {
+		if value := m.findValue(filter, key); value != nil {
+			return accept(filter, KeyMatch{Value: value}, true, selectivity)
+		}
+	}
+	for _, filter := range m.filters {
+		if filter.Kind == ExprIsNull && !filter.Negated && isSameKey(filter.Args[0], key) &&
+			key.Type.Family != types.FamilyRecord {
+			match := KeyMatch{Value: NewConstant(types.Null, key.Type), MatchesNull: true}
+			return accept(filter, match, true, lowCardinalitySelectivity)
+		}
+		// One array per scan keeps the number of spans linear in the input.
+		if m.hasArray || key.Type.ArrayType() == nil {
+			continue
+		}
+		if array, isExact := m.findArray(filter, key); array != nil {
+			selectivity = min(selectivity*assumedArrayLength, lowCardinalitySelectivity)
+			return accept(filter, KeyMatch{Value: array, IsArray: true}, isExact, selectivity)
+		}
+	}
+	return false
+}
+
+// findArray returns an array of the values that condition allows for key, and whether it allows all of them.
+func (m *indexMatcher) findArray(condition, key *Expr) (array *Expr, isExact bool) {
+	switch condition.Kind {
+	case ExprAny:
+		array = condition.Args[1]
+		if condition.Call.Function.Comparison == builtins.Equal && isSameKey(condition.Args[0], key) &&
+			array.Type.Element.Family == key.Type.Family && m.isBound(array) {
+			return array, true
+		}
+	case ExprOr:
+		array = &Expr{Kind: ExprArray, Type: key.Type.ArrayType()}
+		for _, branch := range condition.Args {
+			terms := splitConjunction(branch)
+			index := slices.IndexFunc(terms, func(term *Expr) bool { return m.findValue(term, key) != nil })
+			if index < 0 {
+				return nil, false
+			}
+			array.Args = append(array.Args, m.findValue(terms[index], key))
+		}
+		return array, false
+	case ExprSubquery:
+		return m.convertInSubquery(condition, key), true
+	}
+	return nil, false
+}
+
+// convertInSubquery returns ARRAY(subquery) for the condition "key IN (subquery)", or nil for any other.
+func (m *indexMatcher) convertInSubquery(condition, key *Expr) *Expr {
+	subquery := condition.Subquery
+	if subquery.Kind != SubqueryAny || len(subquery.Query.Targets) != 1 || !isEquality(condition.Args[0]) {
+		return nil
+	}
+	left, right := condition.Args[0].Args[0], condition.Args[0].Args[1]
+	if !isSameKey(left, key) || right.StripRelabeling().Kind != ExprColumn {
+		return nil
+	}
+	array := &Expr{Kind: ExprSubquery, Type: key.Type.ArrayType(),
+		Subquery: &Subquery{Kind: SubqueryArray, Query: subquery.Query, Dependencies: subquery.Dependencies}}
+	if !m.isBound(array) {
+		return nil
+	}
+	return array
+}
+
+func (m *indexMatcher) matchRange(position int) {
+	key := m.index.keys[position]
+	for _, filter := range m.filters {
+		if filter.Kind == ExprRowCompare {
+			m.matchRowComparison(filter, position)
+		}
+	}
+	for _, filter := range m.filters {
+		comparison, value := m.orient(filter, key, isSameKey)
+		if value != nil && value.Type.Family == key.Type.Family {
+			if m.setBound(comparison, value) {
+				m.use(filter, true, rangeSelectivity)
+			}
+		} else if isTemporal(key.Type) {
+			m.matchTemporalRange(filter, key)
+		}
+	}
+	for _, filter := range m.filters {
+		switch {
+		case m.scan.Lower != nil || m.scan.Upper != nil || m.scan.LikePattern != nil:
+			return
+		case m.isPrefixMatch(filter, key):
+			m.scan.LikePattern = filter.Args[1]
+			m.use(filter, false, rangeSelectivity)
+		case filter.Kind == ExprIsNull && filter.Negated && isSameKey(filter.Args[0], key) &&
+			key.Type.Family != types.FamilyRecord:
+			m.scan.Lower = &KeyBound{}
+			m.use(filter, true, 1)
+		}
+	}
+}
+
+// isPrefixMatch reports whether filter is "key LIKE pattern" with a constant pattern that starts with literal text.
+// A parameter is not matched, because a pattern that starts with a wildcard would read the table through the index.
+func (m *indexMatcher) isPrefixMatch(filter, key *Expr) bool {
+	if filter.Kind != ExprOperator || filter.Name != "~~" || key.Type.Family != types.FamilyText ||
+		!isSameKey(filter.Args[0], key) {
+		return false
+	}
+	pattern := filter.Args[1].StripRelabeling()
+	return pattern.Kind == ExprConstant && builtins.ExtractLikePrefix(pattern.Value.Text()) != ""
+}
+
+// setBound sets the end of the range that comparison limits, and reports whether that end was still open.
+func (m *indexMatcher) setBound(comparison builtins.Comparison, values ...*Expr) bool {
+	end := &m.scan.Lower
+	switch comparison {
+	case builtins.Less, builtins.LessOrEqual:
+		end = &m.scan.Upper
+	case builtins.Greater, builtins.GreaterOrEqual:
+	default:
+		return false
+	}
+	if *end != nil {
+		return false
+	}
+	*end = &KeyBound{Values: values, Inclusive: comparison == builtins.LessOrEqual || comparison == builtins.GreaterOrEqual}
+	return true
+}
+
+// matchRowComparison bounds the keys from position on by the leading fields of a row comparison.
+func (m *indexMatcher) matchRowComparison(filter *Expr, position int) {
+	definitions := m.index.index.Keys
+	var values []*Expr
+	var comparison builtins.Comparison
+	for i, pair := range filter.Args {
+		if position+i == len(definitions) || definitions[position+i].Descending != definitions[position].Descending {
+			break
+		}
+		pairComparison, value := m.orient(pair, m.index.keys[position+i], isSameKey)
+		if value == nil || i > 0 && pairComparison != comparison {
+			break
+		}
+		comparison, values = pairComparison, append(values, value)
+	}
+	if m.setBound(comparison, values...) {
+		bound := m.scan.Lower
+		if comparison == builtins.Less || comparison == builtins.LessOrEqual {
+			bound = m.scan.Upper
+		}
+		bound.Inclusive = bound.Inclusive || len(values) < len(filter.Args)
+		m.use(filter, false, rangeSelectivity)
+	}
+}
+
+// matchTemporalRange bounds a date or timestamp key that filter compares with another temporal type. Converting the
+// value depends on the time zone and is not monotonic across a transition, so the bound is one day wider.
+func (m *indexMatcher) matchTemporalRange(filter, key *Expr) {
+	comparison, value := m.orient(filter, key, func(operand, key *Expr) bool {
+		return operand.Equal(key) || operand.Kind == ExprCast && !operand.Explicit && operand.Args[0].Equal(key)
+	})
+	if value == nil || !isTemporal(value.Type) {
+		return
+	}
+	widen := func(operator string) *Expr {
+		day := m.coerce(NewConstant(types.NewText("1 day"), types.Unknown), types.Interval)
+		return m.castExplicitly(m.makeOperator(operator, m.castExplicitly(value, key.Type.Base()), day), key.Type.Base())
+	}
+	isLower := comparison == builtins.Greater || comparison == builtins.GreaterOrEqual || comparison == builtins.Equal
+	isUpper := comparison == builtins.Less || comparison == builtins.LessOrEqual || comparison == builtins.Equal
+	if isLower && m.setBound(builtins.GreaterOrEqual, widen("-")) {
+		m.use(filter, false, rangeSelectivity)
+	}
+	if isUpper && m.setBound(builtins.LessOrEqual, widen("+")) {
+		m.use(filter, false, rangeSelectivity)
+	}
+}

@@ -1,0 +1,379 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+const (
+	maxJoinItemCount = 128
+	// maxFirstItemCount bounds the items that are tried as the first of a join order.
+	maxFirstItemCount = 6
+)
+
+// joinItem is one input of a left-deep join order.
+type joinItem struct {
+	source *Source
+	kind   JoinKind // JoinInner, JoinLeft, JoinSemi or JoinAnti.
+	// conditions decide which rows match, for an item that is not joined by JoinInner.
+	conditions []*Expr
+	outputs    columnSet
+	// required are the outputs of other items that must precede this one.
+	required columnSet
+	// isLateral is set if the source itself reads other items.
+	isLateral bool
+	// innerPaths caches the plans of the item as an inner input.
+	innerPaths []innerPath
+}
+
+type innerPath struct {
+	filters     []*Expr
+	isRestarted bool
+	streamed    path
+	buffered    path // Has no node if the item cannot or need not be buffered.
+}
+
+type joinFilter struct {
+	condition *Expr
+	columns   columnSet // The outputs of items that it reads.
+}
+
+// joinPlanner orders the items of one FROM clause.
+type joinPlanner struct {
+	*planner
+	request    request
+	items      []*joinItem
+	conditions []*Expr
+	filters    []joinFilter
+}
+
+// partialJoin is a plan for some of the items.
+type partialJoin struct {
+	path
+	outputs   columnSet
+	remaining []*joinItem
+}
+
+// planFrom returns a plan for a FROM clause, which may be nil, that applies the filters of r.
+func (p *planner) planFrom(from *Source, r request) path {
+	if from == nil {
+		result := path{node: &Values{Rows: [][]*Expr{nil}}, rowCount: 1, isOrdered: true}
+		result.addFilters(r.filters)
+		return result
+	}
+	j := &joinPlanner{planner: p, request: r, conditions: normalizeConditions(r.filters)}
+	j.addSource(from)
+	outputs := from.collectOutputs()
+	if len(j.items) > 1 {
+		j.conditions = p.propagateEqualities(j.conditions, outputs)
+	}
+	var oneTime, volatile []*Expr
+	for _, condition := range j.conditions {
+		columns := condition.collectColumns().intersect(outputs)
+		switch {
+		case condition.isVolatile():
+			volatile = append(volatile, condition)
+		case columns.isEmpty():
+			oneTime = append(oneTime, condition)
+		case !j.addSemiJoin(condition):
+			j.filters = append(j.filters, joinFilter{condition, columns})
+		}
+	}
+	j.findRequirements(outputs)
+	result := j.chooseOrder()
+	result.addFilters(volatile)
+	result.addOneTimeFilters(oneTime)
+	return result
+}
+
+func (p *path) addOneTimeFilters(conditions []*Expr) {
+	// Query builders pad a condition with terms such as 1 = 1, which must not hide a scan from the rules above it.
+	conditions = slices.DeleteFunc(conditions, func(condition *Expr) bool {
+		return isEquality(condition) && condition.Args[0].Kind == ExprConstant && !condition.Args[0].Value.IsNull() &&
+			condition.Args[0].Equal(condition.Args[1])
+	})
+	if len(conditions) > 0 {
+		p.node = &Filter{Input: p.node, Condition: newFilterCondition(conditions), OneTime: true}
+	}
+}
+
+// addSource flattens the inner and left joins of source into items.
+func (j *joinPlanner) addSource(source *Source) {
+	if source.Kind != SourceJoin {
+		j.addItem(source, JoinInner, nil)
+		return
+	}
+	conditions := normalizeConditions(splitConjunction(source.Condition))
+	switch source.reduceJoinKind(j.conditions) {
+	case JoinInner:
+		j.conditions = append(j.conditions, conditions...)
+		j.addSource(source.Left)
+		j.addSource(source.Right)
+	case JoinLeft:
+		j.addSource(source.Left)
+		j.addItem(source.Right, JoinLeft, conditions)
+	case JoinRight:
+		j.addSource(source.Right)
+		j.addItem(source.Left, JoinLeft, conditions)
+	default:
+		j.addItem(source, JoinInner, nil)
+	}
+}
+
+func (j *joinPlanner) addItem(source *Source, kind JoinKind, conditions []*Expr) {
+	if len(j.items) == maxJoinItemCount {
+		j.failf(sqlstate.StatementTooComplex, "a query may join at most %d tables", maxJoinItemCount)
+	}
+	j.items = append(j.items, &joinItem{source: source, kind: kind, conditions: conditions, outputs: source.collectOutputs()})
+}
+
+// addSemiJoin turns [NOT] EXISTS over one table into an item, so that its lookups are batched.
+func (j *joinPlanner) addSemiJoin(condition *Expr) bool {
+	kind := JoinSemi
+	if condition.Kind == ExprNot {
+		kind, condition = JoinAnti, condition.Args[0]
+	}
+	if condition.Kind != ExprSubquery || condition.Subquery.Kind != SubqueryExists {
+		return false
+	}
+	query := condition.Subquery.Query
+	if query.From == nil || query.From.Kind != SourceTable || query.isVolatile || query.isGrouped() ||
+		query.Limit != nil || query.Offset != nil || len(query.SetFunctions) > 0 || len(j.items) == maxJoinItemCount {
+		return false
+	}
+	j.addItem(query.From, kind, normalizeConditions(splitConjunction(query.Where)))
+	return true
+}
+
+func (j *joinPlanner) findRequirements(outputs columnSet) {
+	for _, item := range j.items {
+		lateral := item.source.collectOuterColumns().intersect(outputs)
+		item.isLateral = !lateral.isEmpty()
+		item.required = lateral.union(collectAllColumns(item.conditions).intersect(outputs)).subtract(item.outputs)
+	}
+}
+
+// listFilters returns the filters that read item and nothing but item and preceding.
+func (j *joinPlanner) listFilters(item *joinItem, preceding columnSet) []*Expr {
+	available := preceding.union(item.outputs)
+	var conditions []*Expr
+	for _, filter := range j.filters {
+		if filter.columns.intersects(item.outputs) && filter.columns.isSubsetOf(available) {
+			conditions = append(conditions, filter.condition)
+		}
+	}
+	return conditions
+}
+
+// chooseOrder tries the most promising items first, extends each order greedily, and returns the cheapest plan.
+func (j *joinPlanner) chooseOrder() path {
+	var starts []partialJoin
+	for _, item := range j.items {
+		if item.kind == JoinInner && item.required.isEmpty() && (len(starts) == 0 || !j.isSearchExhausted()) {
+			starts = append(starts, j.start(item))
+		}
+	}
+	getCost := func(candidate partialJoin) float64 {
+		return candidate.estimateCost(j.request, j.request.getStartCount())
+	}
+	slices.SortStableFunc(starts, func(a, b partialJoin) int {
+		return cmp.Compare(getCost(a)+a.rowCount, getCost(b)+b.rowCount)
+	})
+	var best partialJoin
+	for i, candidate := range starts[:min(len(starts), maxFirstItemCount)] {
+		for len(candidate.remaining) > 0 {
+			candidate = j.extend(candidate)
+		}
+		if i == 0 || getCost(candidate) < getCost(best) {
+			best = candidate
+		}
+		if j.isSearchExhausted() {
+			break
+		}
+	}
+	return best.path
+}
+
+// start plans item as the outermost input. The joins above it preserve its order.
+func (j *joinPlanner) start(item *joinItem) partialJoin {
+	r := j.request
+	r.filters = j.listFilters(item, nil)
+	var otherOutputs columnSet
+	remaining := slices.DeleteFunc(slices.Clone(j.items), func(other *joinItem) bool { return other == item })
+	for _, other := range remaining {
+		otherOutputs.addSet(other.outputs)
+	}
+	providesOrder := !collectAllColumns(ListSortExprs(r.order)).intersects(otherOutputs)
+	if !providesOrder {
+		r.order, r.rowGoal = nil, 0
+	}
+	result := j.planSource(item.source, r)
+	if r.isRestarted && item.source.collectOuterColumns().isEmpty() && !item.source.isVolatile() {
+		buffered := j.planBuffered(item, r, result)
+		if buffered.node != nil && buffered.estimateCost(r, assumedRestartCount) < result.estimateCost(r, assumedRestartCount) {
+			result = buffered
+		}
+	}
+	result.isOrdered = result.isOrdered && providesOrder
+	return partialJoin{result, item.outputs, remaining}
+}
+
+// extend joins the next item: a connected inner one before an outer or lateral one, and a cross join last.
+func (j *joinPlanner) extend(outer partialJoin) partialJoin {
+	var best partialJoin
+	bestRank, bestCost := 0, 0.0
+	for i, item := range outer.remaining {
+		if !item.required.isSubsetOf(outer.outputs) {
+			continue
+		}
+		rank := j.rankItem(item, outer.outputs)
+		if best.node != nil && (rank > bestRank || rank == bestRank && (item.kind == JoinLeft || j.isSearchExhausted())) {
+			continue
+		}
+		joined := j.join(outer, item)
+		cost := joined.estimateCost(request{}, j.request.getStartCount()) + joined.rowCount
+		if best.node == nil || rank < bestRank || cost < bestCost {
+			remaining := slices.Delete(slices.Clone(outer.remaining), i, i+1)
+			best, bestRank, bestCost = partialJoin{joined, outer.outputs.union(item.outputs), remaining}, rank, cost
+		}
+	}
+	return best
+}
+
+func (j *joinPlanner) rankItem(item *joinItem, preceding columnSet) int {
+	isConnected := func(filter *Expr) bool { return filter.collectColumns().intersects(preceding) }
+	switch {
+	case item.kind == JoinLeft || item.isLateral:
+		return 1
+	case item.kind != JoinInner || slices.ContainsFunc(j.listFilters(item, preceding), isConnected):
+		return 0
+	}
+	return 2
+}
+
+func (j *joinPlanner) join(outer partialJoin, item *joinItem) path {
+	filters, laterFilters := j.listFilters(item, outer.outputs), []*Expr(nil)
+	if item.kind != JoinInner {
+		filters, laterFilters = item.conditions, filters
+	}
+	outerRowCount := outer.rowCount
+	if j.request.rowGoal > 0 && outer.isOrdered {
+		outerRowCount = min(outerRowCount, max(j.request.rowGoal, 2))
+	}
+	startCount := outerRowCount * j.request.getStartCount()
+	candidates := j.getInnerPath(item, filters, startCount > 1)
+	inner := candidates.streamed
+	isBuffered := candidates.buffered.node != nil && (item.source.isVolatile() ||
+		candidates.buffered.estimateCost(request{}, startCount) < inner.estimateCost(request{}, startCount))
+	if isBuffered {
+		inner = candidates.buffered
+	}
+	result := joinByNestedLoop(outer.path, inner, item)
+	if isBuffered && item.kind == JoinLeft && !j.request.isRestarted && outer.rowCount < assumedSystemTableRowCount {
+		result = j.tryRightHash(outer, item, result)
+	}
+	result.addFilters(laterFilters)
+	return result
+}
+
+func joinByNestedLoop(outer, inner path, item *joinItem) path {
+	result := outer
+	result.setupCost += inner.setupCost
+	if scan, ok := inner.node.(*Scan); ok && outer.rowCount > 1 && scan.IsCorrelated {
+		result.node = &LookupJoin{Kind: item.kind, Outer: outer.node, Inner: scan}
+		result.startupCost += roundTripCost
+		result.runCost += outer.rowCount * (batchedSeekCost + inner.runCost)
+	} else {
+		result.node = &NestedLoop{Kind: item.kind, Outer: outer.node, Inner: inner.node}
+		result.runCost += outer.rowCount * (inner.startupCost + inner.runCost)
+	}
+	switch item.kind {
+	case JoinSemi, JoinAnti:
+		result.rowCount = scaleRowCount(outer.rowCount, otherSelectivity)
+	default:
+		result.rowCount = scaleRowCount(max(outer.rowCount, 1), max(inner.rowCount, 1))
+	}
+	return result
+}
+
+// tryRightHash returns the left join that buffers the few outer rows instead of a whole table, if that is cheaper.
+func (j *joinPlanner) tryRightHash(outer partialJoin, item *joinItem, current path) path {
+	local, correlated := splitLocalFilters(item, item.conditions)
+	if item.source.Kind != SourceTable || item.source.Table.Primary == nil {
+		return current
+	}
+	probe := j.planSource(item.source, request{filters: local})
+	result := joinByRightHash(outer.path, probe, correlated, outer.outputs, item.outputs)
+	result.rowCount, result.isOrdered = current.rowCount, len(j.request.order) == 0
+	// A subquery's order is not in the request, but its consumer may rely on it, as it can in PostgreSQL.
+	if len(result.node.(*HashRightJoin).Keys) == 0 || j.items[0].source.Kind != SourceTable ||
+		result.estimateCost(j.request, 1) >= current.estimateCost(j.request, 1) {
+		return current
+	}
+	return result
+}
+
+func (j *joinPlanner) getInnerPath(item *joinItem, filters []*Expr, isRestarted bool) innerPath {
+	for _, cached := range item.innerPaths {
+		if cached.isRestarted == isRestarted && slices.Equal(cached.filters, filters) {
+			return cached
+		}
+	}
+	r := request{filters: filters, isRestarted: isRestarted}
+	result := innerPath{filters: filters, isRestarted: isRestarted}
+	if item.isLateral || !j.isSearchExhausted() || item.source.Kind == SourceTable {
+		result.streamed = j.planInnerSource(item, r)
+	}
+	if !item.isLateral && (isRestarted || result.streamed.node == nil) {
+		result.buffered = j.planBuffered(item, r, result.streamed)
+	}
+	if result.streamed.node == nil {
+		result.streamed = result.buffered
+	}
+	item.innerPaths = append(item.innerPaths, result)
+	return result
+}
+
+// planInnerSource is planSource for filters that may not read the source at all, or may be volatile.
+func (j *joinPlanner) planInnerSource(item *joinItem, r request) path {
+	var volatile []*Expr
+	volatile, r.filters = partition(r.filters, (*Expr).isVolatile)
+	result := j.planSource(item.source, r)
+	result.addFilters(volatile)
+	return result
+}
+
+func splitLocalFilters(item *joinItem, filters []*Expr) (local, correlated []*Expr) {
+	return partition(filters, func(filter *Expr) bool {
+		return filter.collectColumns().isSubsetOf(item.outputs) && !filter.isVolatile()
+	})
+}
+
+// planBuffered returns a plan that reads item once and then looks up each restart's rows in memory. It returns no
+// plan if streamed is a lookup in an index, whose cost does not grow with the table.
+func (j *joinPlanner) planBuffered(item *joinItem, r request, streamed path) path {
+	node := streamed.node
+	if project, ok := node.(*Project); ok && item.source.Kind == SourceTable {
+		node = project.Input
+	}
+	if scan, ok := node.(*Scan); ok && scan.IsCorrelated || streamed.node != nil && j.isSearchExhausted() &&
+		item.source.Kind != SourceTable && !item.source.isVolatile() {
+		return path{}
+	}
+	local, correlated := splitLocalFilters(item, r.filters)
+	input := j.planSource(item.source, request{filters: local, order: r.order})
+	lookup := &HashLookup{Input: input.node, Dependencies: item.source.collectOuterColumns().toSlice()}
+	var others []*Expr
+	lookup.Keys, lookup.Probes, others = splitEqualities(correlated, item.outputs)
+	input.block(bufferedRowCost)
+	result := path{node: lookup, rowCount: input.rowCount, setupCost: input.setupCost + input.startupCost,
+		isOrdered: input.isOrdered}
+	for _, key := range lookup.Keys {
+		result.rowCount = scaleRowCount(result.rowCount, estimateEqualitySelectivity(key.Type))
+	}
+	result.runCost = result.rowCount * memoryRowCost
+	result.addFilters(others)
+	return result
+}

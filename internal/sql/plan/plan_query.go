@@ -1,0 +1,362 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+const (
+	// maxPlanAttemptCount bounds the search: after so many sources are planned, the first valid plan is taken.
+	maxPlanAttemptCount = 5000
+	// maxPushedFilterSize bounds the nodes of a filter that is rewritten for a subquery, where it can grow.
+	maxPushedFilterSize = 1000
+)
+
+// planner chooses the operators for bound queries. It may plan a query several times, for different requests.
+type planner struct {
+	*binder
+	attemptCount int
+	indexes      map[*Source][]*boundIndex
+	groupKeys    map[*Query][]Projection
+}
+
+func newPlanner(b *binder) *planner {
+	b.location = 0
+	return &planner{binder: b, indexes: map[*Source][]*boundIndex{}, groupKeys: map[*Query][]Projection{}}
+}
+
+func (p *planner) isSearchExhausted() bool { return p.attemptCount > maxPlanAttemptCount }
+
+// queryPlanner builds the operators above the FROM clause of one query.
+type queryPlanner struct {
+	*planner
+	path
+	query *Query
+	// keys are the grouping expressions that have been replaced by registers so far.
+	keys []Projection
+	// sortedBy is the known order of the rows.
+	sortedBy []SortKey
+	// plannedSetFunctions are the calls of query.SetFunctions that the path already evaluates.
+	plannedSetFunctions []*Expr
+	// pendingTargets have not been evaluated yet.
+	pendingTargets []Projection
+}
+
+// planQuery returns a plan that writes the targets of query to outputs, over which r is expressed.
+func (p *planner) planQuery(query *Query, outputs []ColumnID, r request) path {
+	q := &queryPlanner{planner: p, query: query}
+	for i, target := range query.Targets {
+		q.pendingTargets = append(q.pendingTargets, Projection{outputs[i], target.Expr})
+	}
+	pushed, remaining := q.pushFilters(r.filters)
+	desiredOrder := q.translateOrder(r.order)
+	where, having := splitConjunction(query.Where), splitConjunction(query.Having)
+	if query.isGrouped() {
+		var movable []*Expr
+		movable, having = partition(append(having, pushed...), query.canFilterBeforeGrouping)
+		pushed = movable
+	}
+
+	input := q.describeInput(r, desiredOrder, len(remaining) > 0)
+	input.filters = append(where, pushed...)
+	q.planInput(input)
+	if query.Mutation != nil {
+		q.addLocks()
+		q.node = query.Mutation.planMutation(q.node)
+	}
+	if query.isGrouped() {
+		q.addAggregate(having)
+	}
+	q.addWindows()
+	q.addSetFunctions(query.SetFunctions)
+	q.addDistinctAndSort()
+	if query.Mutation == nil {
+		q.addLocks()
+	}
+	q.addLimit()
+	q.projectTargets(func(Projection) bool { return true })
+	q.addFilters(remaining)
+	q.isOrdered = len(r.order) == 0 || desiredOrder != nil && q.isSortedBy(desiredOrder)
+	return q.path
+}
+
+// translate rewrites an expression over the outputs into one over the query's own columns, or returns nil if that
+// would evaluate a target again that is not cheap and repeatable.
+func (q *queryPlanner) translate(expr *Expr) *Expr {
+	outputs := newColumnSet(listProjectionColumns(q.pendingTargets)...)
+	translated := expr.rewrite(func(node *Expr) *Expr {
+		for _, target := range q.pendingTargets {
+			if node.Kind == ExprColumn && node.Column == target.Column && !target.Expr.containsKind(ExprSubquery) {
+				return target.Expr
+			}
+		}
+		return nil
+	})
+	size := 0
+	isUnsuitable := translated.Contains(func(node *Expr) bool {
+		if node.Kind != ExprConstant && node.Kind != ExprParameter {
+			size++
+		}
+		return size > maxPushedFilterSize || node.Kind == ExprWindow || node.Kind == ExprSetFunction
+	})
+	if isUnsuitable || translated.isVolatile() || translated.collectColumns().intersects(outputs) {
+		return nil
+	}
+	return translated
+}
+
+// pushFilters returns the filters that may apply before the query's windows and DISTINCT, translated, and the others.
+func (q *queryPlanner) pushFilters(filters []*Expr) (pushed, remaining []*Expr) {
+	query := q.query
+	if query.Limit != nil || query.Offset != nil || query.Mutation != nil {
+		return nil, filters
+	}
+	// A filter commutes with an operator if it is constant within each group of rows that the operator relates.
+	var groupings [][]*Expr
+	if len(query.DistinctOn) > 0 {
+		groupings = append(groupings, query.DistinctOn)
+	}
+	for _, call := range query.Windows {
+		groupings = append(groupings, call.Window.PartitionBy)
+	}
+	for _, filter := range filters {
+		translated := q.translate(filter)
+		dependsOnRow := func(keys []*Expr) bool { return !query.isDeterminedBy(translated, keys) }
+		if translated == nil || slices.ContainsFunc(groupings, dependsOnRow) {
+			remaining = append(remaining, filter)
+		} else {
+			pushed = append(pushed, splitConjunction(translated)...)
+		}
+	}
+	return pushed, remaining
+}
+
+// isDeterminedBy reports whether expr reads the query's rows only through keys.
+func (q *Query) isDeterminedBy(expr *Expr, keys []*Expr) bool {
+	rest := expr.rewrite(func(node *Expr) *Expr {
+		if slices.ContainsFunc(keys, node.Equal) {
+			return NewConstant(types.Null, node.Type)
+		}
+		return nil
+	})
+	rowColumns := q.From.collectOutputs()
+	for _, call := range slices.Concat(q.Aggregates, q.Windows, q.SetFunctions) {
+		rowColumns.add(call.Column)
+	}
+	return !rest.collectColumns().intersects(rowColumns)
+}
+
+// translateOrder is translate for an ordering. It returns nil if any key cannot be translated.
+func (q *queryPlanner) translateOrder(order []SortKey) []SortKey {
+	var translated []SortKey
+	for _, key := range order {
+		if key.Expr = q.translate(key.Expr); key.Expr == nil {
+			return nil
+		}
+		translated = append(translated, key)
+	}
+	return translated
+}
+
+// describeInput returns the order and the row goal that the query's own operators and its consumer pass to FROM.
+func (q *queryPlanner) describeInput(r request, desiredOrder []SortKey, hasRemainingFilters bool) request {
+	query := q.query
+	input := request{isRestarted: r.isRestarted}
+	if query.isGrouped() || query.Mutation != nil {
+		return input
+	}
+	input.order = query.getSortOrder()
+	switch {
+	case query.Limit != nil:
+		input.rowGoal = estimateCount(query.Limit) + estimateCount(query.Offset)
+	case len(input.order) == 0 && len(query.Windows) == 0 && query.Offset == nil:
+		input.order = desiredOrder
+		if len(desiredOrder) == len(r.order) && !hasRemainingFilters {
+			input.rowGoal = r.rowGoal
+		}
+	}
+	if len(query.Windows) > 0 {
+		windowOrder := query.Windows[0].Window.getSortOrder()
+		isBlocking := func(call *Expr) bool { return call.Name != "row_number" }
+		if slices.ContainsFunc(query.Windows, isBlocking) || !hasPrefix(windowOrder, input.order) {
+			input.rowGoal = 0
+		}
+		input.order = windowOrder
+	}
+	if slices.ContainsFunc(input.order, func(key SortKey) bool {
+		return key.Expr.Contains(func(node *Expr) bool { return node.Kind >= ExprSubquery }) || key.Expr.isVolatile()
+	}) {
+		input.order, input.rowGoal = nil, 0
+	}
+	return input
+}
+
+// estimateCount returns the value of a LIMIT or OFFSET expression, or a guess.
+func estimateCount(count *Expr) float64 {
+	if count == nil {
+		return 0
+	}
+	if count = count.StripRelabeling(); count.Kind == ExprConstant && count.Type.Family == types.FamilyInt &&
+		!count.Value.IsNull() {
+		return max(float64(count.Value.Int()), 0)
+	}
+	return assumedRowLimit
+}
+
+// getSortOrder returns ORDER BY, extended by the DISTINCT ON expressions that it omits.
+func (q *Query) getSortOrder() []SortKey {
+	order := slices.Clip(q.OrderBy)
+	for _, expr := range q.DistinctOn {
+		if !slices.ContainsFunc(ListSortExprs(order), expr.Equal) {
+			order = append(order, SortKey{Expr: expr})
+		}
+	}
+	return order
+}
+
+func hasPrefix(order, prefix []SortKey) bool {
+	return len(prefix) <= len(order) && equalSortKeys(order[:len(prefix)], prefix)
+}
+
+func (q *queryPlanner) isSortedBy(order []SortKey) bool {
+	return q.rowCount <= 1 || hasPrefix(q.sortedBy, order)
+}
+
+func (q *queryPlanner) planInput(input request) {
+	q.query.From.visitLeaves(func(source *Source) {
+		if source.Lock.Strength != LockNone && source.KeyColumn == 0 {
+			source.KeyColumn = q.newRegister(Column{Name: "key", Type: types.Bytea})
+		}
+	})
+	if q.planExtremum(input) {
+		return
+	}
+	if q.path = q.planFrom(q.query.From, input); q.isOrdered {
+		q.sortedBy = input.order
+	}
+}
+
+// projectTargets evaluates the pending targets that satisfy isSelected, and returns them.
+func (q *queryPlanner) projectTargets(isSelected func(Projection) bool) []Projection {
+	var selected, projections []Projection
+	selected, q.pendingTargets = partition(q.pendingTargets, isSelected)
+	for _, target := range selected {
+		if expr := q.replaceKeys(target.Expr); !expr.IsRegister() || expr.Column != target.Column {
+			projections = append(projections, Projection{target.Column, expr})
+		}
+	}
+	if len(projections) > 0 {
+		q.node = &Project{Input: q.node, Projections: projections}
+	}
+	return selected
+}
+
+// addDistinctAndSort evaluates only the targets that DISTINCT and ORDER BY read, so that a LIMIT spares the others.
+func (q *queryPlanner) addDistinctAndSort() {
+	query := q.query
+	order := query.getSortOrder()
+	projected := q.projectTargets(func(target Projection) bool {
+		return query.Distinct || !target.Expr.IsRegister() && slices.ContainsFunc(ListSortExprs(order), target.Expr.Equal)
+	})
+	resolve := func(expr *Expr) *Expr {
+		for _, target := range projected {
+			if target.Expr.Equal(expr) {
+				return &Expr{Kind: ExprColumn, Type: expr.Type, Column: target.Column}
+			}
+		}
+		return q.replaceKeys(expr)
+	}
+	if query.Distinct {
+		q.node = &Distinct{Input: q.node, Keys: q.newColumnExprs(listProjectionColumns(projected))}
+		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
+	}
+	isBounded := query.Limit != nil && !query.WithTies && len(query.DistinctOn) == 0 && !query.skipsLockedRows()
+	q.addSort(order, resolve, isBounded)
+	if len(query.DistinctOn) > 0 {
+		q.node = &Distinct{Input: q.node, Keys: mapExprs(query.DistinctOn, resolve)}
+		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
+	}
+}
+
+func mapExprs(exprs []*Expr, convert func(*Expr) *Expr) []*Expr {
+	result := make([]*Expr, len(exprs))
+	for i, expr := range exprs {
+		result[i] = convert(expr)
+	}
+	return result
+}
+
+func mapSortKeys(keys []SortKey, convert func(*Expr) *Expr) []SortKey {
+	result := slices.Clone(keys)
+	for i := range result {
+		result[i].Expr = convert(result[i].Expr)
+	}
+	return result
+}
+
+func (q *queryPlanner) addSort(order []SortKey, resolve func(*Expr) *Expr, isBounded bool) {
+	if q.isSortedBy(order) {
+		return
+	}
+	q.node, q.sortedBy = &Sort{Input: q.node, Keys: mapSortKeys(order, resolve), Bounded: isBounded}, order
+	q.block(sortedRowCost)
+}
+
+func (q *Query) skipsLockedRows() bool {
+	skips := false
+	q.From.visitLeaves(func(source *Source) { skips = skips || source.Lock.Wait == WaitSkip })
+	return skips
+}
+
+// addLocks locks the rows that reach this point. A scan locks them itself, which saves a round trip and reads the
+// latest values, unless it would then lock rows that a later operator discards.
+func (q *queryPlanner) addLocks() {
+	q.query.From.visitLeaves(func(source *Source) {
+		if source.Lock.Strength == LockNone {
+			return
+		}
+		if scan := q.findLockableScan(); scan != nil && scan.KeyColumn == source.KeyColumn {
+			scan.Lock = source.Lock
+			return
+		}
+		q.node = &LockRows{Input: q.node, KeyColumn: source.KeyColumn, Lock: source.Lock}
+	})
+}
+
+func (q *queryPlanner) findLockableScan() *Scan {
+	for node := q.node; ; {
+		switch n := node.(type) {
+		case *Project:
+			node = n.Input
+		case *Sort:
+			if q.query.Limit != nil {
+				return nil
+			}
+			node = n.Input
+		case *Scan:
+			if n.Filter == nil || n.IsPointLookup() {
+				return n
+			}
+			return nil
+		default:
+			return nil
+		}
+	}
+}
+
+func (q *queryPlanner) addLimit() {
+	query := q.query
+	if query.Limit == nil && query.Offset == nil {
+		return
+	}
+	limit := &Limit{Input: q.node, Offset: query.Offset, Count: query.Limit}
+	if query.WithTies {
+		limit.TieKeys = mapExprs(ListSortExprs(query.OrderBy), q.replaceKeys)
+	}
+	q.node = limit
+	if count := max(estimateCount(query.Limit), 1); query.Limit != nil && !query.WithTies && count < q.rowCount {
+		q.runCost *= count / q.rowCount
+		q.rowCount = count
+	}
+}

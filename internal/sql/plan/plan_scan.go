@@ -1,0 +1,153 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// boundIndex is an index whose keys and predicate are expressed over the registers of one source.
+type boundIndex struct {
+	// index is the definition. A non-unique one is extended by the primary key, as its entries are.
+	index     *catalog.Index
+	keys      []*Expr
+	predicate []*Expr
+}
+
+func (p *planner) getIndexes(source *Source) []*boundIndex {
+	if indexes, ok := p.indexes[source]; ok {
+		return indexes
+	}
+	table := source.Table
+	columns := &relation{name: table.Name}
+	for i, id := range source.Columns {
+		columns.columns = append(columns.columns, namedExpr{table.Columns[i].Name, p.newColumnExpr(id)})
+	}
+	var indexes []*boundIndex
+	for _, index := range slices.Concat([]*catalog.Index{table.Primary}, table.Indexes) {
+		if !index.IsStored() {
+			continue
+		}
+		if !index.Unique && index != table.Primary {
+			extended := *index
+			extended.Keys = slices.Concat(index.Keys, table.Primary.Keys)
+			index = &extended
+		}
+		bound := &boundIndex{index: index}
+		for _, key := range index.Keys {
+			if key.ColumnID == 0 {
+				bound.keys = append(bound.keys, p.bindStoredExpr(key.Expression, columns))
+			} else {
+				bound.keys = append(bound.keys, columns.columns[table.FindColumnByID(key.ColumnID)].expr)
+			}
+		}
+		if index.Predicate != "" {
+			bound.predicate = normalizeConditions(splitConjunction(p.bindStoredExpr(index.Predicate, columns)))
+		}
+		indexes = append(indexes, bound)
+	}
+	p.indexes[source] = indexes
+	return indexes
+}
+
+// planTable returns the cheapest scan of a stored table.
+func (p *planner) planTable(source *Source, r request) path {
+	if source.Table.Unpopulated {
+		p.fail(sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `materialized view "%s" has not been populated`,
+			source.Table.Name).WithHint("Use the REFRESH MATERIALIZED VIEW command."))
+	}
+	var best path
+	rowCount := applySelectivity(assumedTableRowCount, r.filters)
+	var candidates []path
+	for _, index := range p.getIndexes(source) {
+		if !slices.ContainsFunc(index.predicate, func(term *Expr) bool { return !implies(r.filters, term) }) {
+			candidate := p.planIndexScan(source, index, r)
+			rowCount = min(rowCount, candidate.rowCount)
+			candidates = append(candidates, candidate)
+		}
+	}
+	for _, candidate := range candidates {
+		candidate.rowCount = rowCount
+		candidate.isOrdered = candidate.isOrdered || rowCount <= 1
+		if best.node == nil || candidate.estimateCost(r, 1) < best.estimateCost(r, 1) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+func (p *planner) planIndexScan(source *Source, index *boundIndex, r request) path {
+	scan := &Scan{Table: source.Table, Alias: source.Alias, Index: index.index, Columns: source.Columns,
+		KeyColumn: source.KeyColumn, ValueColumn: source.ValueColumn}
+	m := &indexMatcher{planner: p, scan: scan, index: index, outputs: source.collectOutputs(), filters: r.filters,
+		entryCount: assumedTableRowCount}
+	if len(index.predicate) > 0 {
+		m.entryCount *= lowCardinalitySelectivity
+	}
+	m.matchKeys()
+	scan.Filter = newFilterCondition(m.filters)
+	scan.IsCorrelated = !collectAllColumns(scan.conditions).isSubsetOf(m.outputs)
+
+	rowCost := followedRowCost
+	if index.index == source.Table.Primary {
+		rowCost = scannedRowCost
+	}
+	result := path{node: scan, rowCount: applySelectivity(m.entryCount, m.filters), startupCost: roundTripCost,
+		runCost: m.entryCount * rowCost}
+	// Among indexes that seem equally selective, prefer the one that leaves fewer conditions to check.
+	result.runCost += m.entryCount * memoryRowCost * float64(len(m.filters)) / float64(len(r.filters)+1)
+	for _, isReverse := range []bool{false, true} {
+		if result.isOrdered = m.providesOrder(source, r, isReverse); result.isOrdered {
+			scan.Reverse = isReverse
+			break
+		}
+	}
+	return result
+}
+
+// providesOrder reports whether the scan, in the given direction, yields the rows in the order of r.
+func (m *indexMatcher) providesOrder(source *Source, r request, isReverse bool) bool {
+	constants, _, _ := splitEqualities(r.filters, m.outputs)
+	isConstant := func(expr *Expr) bool {
+		return slices.ContainsFunc(constants, func(constant *Expr) bool { return isSameKey(constant, expr) })
+	}
+	position, hasNullKey := 0, false
+	for _, key := range r.order {
+		if isConstant(key.Expr) || !key.Expr.collectColumns().intersects(m.outputs) {
+			continue
+		}
+		for ; position < len(m.index.keys) && !isSameKey(m.index.keys[position], key.Expr); position++ {
+			isFixed := position < len(m.scan.Matches) && !m.scan.Matches[position].IsArray
+			if !isFixed && !isConstant(m.index.keys[position]) {
+				return false
+			}
+			hasNullKey = hasNullKey || m.isNullable(source, position)
+		}
+		if position == len(m.index.keys) {
+			// The preceding keys identify the row, so the later ones do not matter.
+			return position > 0 && (m.index.index.Unique && !hasNullKey || !m.index.index.Unique && source.Table.HasPrimaryKey())
+		}
+		definition, isNullable := m.index.index.Keys[position], m.isNullable(source, position)
+		if (definition.Descending != isReverse) != key.Descending ||
+			isNullable && (definition.NullsFirst != isReverse) != key.NullsFirst {
+			return false
+		}
+		hasNullKey = hasNullKey || isNullable
+		position++
+	}
+	return true
+}
+
+// isNullable reports whether the scan can reach entries whose key column at position is NULL.
+func (m *indexMatcher) isNullable(source *Source, position int) bool {
+	scan := m.scan
+	if position < len(scan.Matches) {
+		return scan.Matches[position].MatchesNull
+	}
+	if position == len(scan.Matches) && (scan.Lower != nil || scan.Upper != nil) {
+		return false
+	}
+	column := source.Table.GetColumn(scan.Index.Keys[position].ColumnID)
+	return column == nil || !column.NotNull
+}

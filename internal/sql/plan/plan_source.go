@@ -1,0 +1,135 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+)
+
+// planSource returns a plan for one FROM item that applies the filters of r.
+func (p *planner) planSource(source *Source, r request) path {
+	p.attemptCount++
+	if len(source.Computed) == 0 {
+		return p.planSourceColumns(source, r)
+	}
+	computed := newColumnSet(listProjectionColumns(source.Computed)...)
+	var late []*Expr
+	late, r.filters = partition(r.filters, func(filter *Expr) bool { return filter.collectColumns().intersects(computed) })
+	isOrderComputed := collectAllColumns(ListSortExprs(r.order)).intersects(computed)
+	if isOrderComputed {
+		r.order, r.rowGoal = nil, 0
+	}
+	result := p.planSourceColumns(source, r)
+	result.node = &Project{Input: result.node, Projections: source.Computed}
+	result.isOrdered = result.isOrdered && !isOrderComputed
+	result.addFilters(late)
+	return result
+}
+
+func (p *planner) planSourceColumns(source *Source, r request) path {
+	switch {
+	case source.Kind == SourceTable && source.Table.Kind != catalog.KindSystem:
+		return p.planTable(source, r)
+	case source.Kind == SourceQuery:
+		return p.planQuery(source.Query, source.Columns, r)
+	case source.Kind == SourceCommonTable && source.CommonTable.isInlined():
+		return p.planQuery(source.CommonTable.Query, source.Columns, r)
+	case source.Kind == SourceJoin && source.reduceJoinKind(r.filters) != JoinFull:
+		return p.planFrom(source, r)
+	case source.Kind == SourceSetOperation:
+		return p.planSetOperation(source, r)
+	}
+	result := p.planUnfilteredSource(source, r)
+	result.isOrdered = len(r.order) == 0
+	result.addFilters(r.filters)
+	return result
+}
+
+// isInlined reports whether the table is planned as a subquery of its only reference, as in PostgreSQL.
+func (t *CommonTable) isInlined() bool {
+	isRecursive := t.Query.From != nil && t.Query.From.Iteration != 0
+	return t.referenceCount == 1 && !t.Materialized && !t.Query.isVolatile && !isRecursive
+}
+
+func (p *planner) planUnfilteredSource(source *Source, r request) path {
+	result := path{rowCount: assumedFunctionRowCount}
+	switch source.Kind {
+	case SourceJoin:
+		return p.planFullJoin(source, r)
+	case SourceTable:
+		result.node, result.rowCount = newSystemScan(source, r.filters), assumedSystemTableRowCount
+		result.startupCost = assumedSystemTableRowCount * bufferedRowCost
+	case SourceCommonTable:
+		result.node = &CommonTableScan{Table: source.CommonTable, Columns: source.Columns}
+		result.rowCount = assumedSystemTableRowCount
+	case SourceWorkTable:
+		result.node = &WorkTableScan{Name: source.CommonTable.Name, Iteration: source.Iteration, Columns: source.Columns}
+	case SourceValues:
+		result.node, result.rowCount = &Values{Rows: source.Rows, Columns: source.Columns}, float64(len(source.Rows))
+	case SourceFunction:
+		scan := &FunctionScan{Functions: source.Functions}
+		if source.Ordinality {
+			scan.Ordinality = source.Columns[len(source.Columns)-1]
+		}
+		result.node = scan
+	}
+	result.runCost = result.rowCount * memoryRowCost
+	return result
+}
+
+func newSystemScan(source *Source, filters []*Expr) *SystemScan {
+	scan := &SystemScan{Table: source.Table, Alias: source.Alias, Columns: source.Columns}
+	keys, probes, _ := splitEqualities(filters, source.collectOutputs())
+	for i, key := range keys {
+		column := key.StripRelabeling()
+		position := slices.Index(source.Columns, column.Column)
+		if column.Kind != ExprColumn || position < 0 || column.Type.Family != key.Type.Family {
+			continue
+		}
+		if scan.Equalities == nil {
+			scan.Equalities = make([]*Expr, len(source.Columns))
+		}
+		scan.Equalities[position] = probes[i]
+	}
+	return scan
+}
+
+func (p *planner) planSetOperation(source *Source, r request) path {
+	operation := &SetOperation{Operator: source.SetOperator, All: source.All, Columns: source.Columns,
+		Types: ListTypes(p.newColumnExprs(source.Columns)), Iteration: source.Iteration}
+	result := path{node: operation, isOrdered: len(r.order) == 0}
+	remaining, pushed := partition(r.filters, func(filter *Expr) bool { return source.Iteration != 0 || filter.isVolatile() })
+	for i, query := range source.Operands {
+		isRestarted := r.isRestarted || i == 1 && source.Iteration != 0
+		operand := p.planQuery(query, source.Columns, request{filters: pushed, isRestarted: isRestarted})
+		operation.Inputs[i] = operand.node
+		result.rowCount += max(operand.rowCount, 1)
+		result.setupCost += operand.setupCost
+		result.runCost += operand.startupCost + operand.runCost
+	}
+	result.addFilters(remaining)
+	return result
+}
+
+func (p *planner) planFullJoin(source *Source, r request) path {
+	left := p.planFrom(source.Left, request{isRestarted: r.isRestarted})
+	right := p.planFrom(source.Right, request{isRestarted: r.isRestarted})
+	result := joinByRightHash(right, left, splitConjunction(source.Condition), source.Right.collectOutputs(),
+		source.Left.collectOutputs())
+	result.node.(*HashRightJoin).Full = true
+	result.rowCount = max(left.rowCount+right.rowCount, 2)
+	return result
+}
+
+// joinByRightHash returns a join that buffers build, all of whose rows it yields, and streams probe.
+func joinByRightHash(build, probe path, conditions []*Expr, buildOutputs, probeOutputs columnSet) path {
+	hashable, others := partition(conditions, func(condition *Expr) bool {
+		keys, _, _ := splitEqualities([]*Expr{condition}, buildOutputs)
+		return len(keys) == 1 && !keys[0].collectColumns().intersects(probeOutputs)
+	})
+	join := &HashRightJoin{Build: build.node, Probe: probe.node, Condition: newFilterCondition(others)}
+	join.Keys, join.Probes, _ = splitEqualities(hashable, buildOutputs)
+	build.block(bufferedRowCost)
+	return path{node: join, setupCost: build.setupCost + probe.setupCost,
+		startupCost: build.startupCost + probe.startupCost, runCost: probe.runCost + probe.rowCount*memoryRowCost}
+}

@@ -1,0 +1,115 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// visitLeaves calls visit for each source under s, which may be nil, that is not a join.
+func (s *Source) visitLeaves(visit func(*Source)) {
+	switch {
+	case s == nil:
+	case s.Kind == SourceJoin:
+		s.Left.visitLeaves(visit)
+		s.Right.visitLeaves(visit)
+	default:
+		visit(s)
+	}
+}
+
+// collectOutputs returns the registers that s, which may be nil, exposes.
+func (s *Source) collectOutputs() columnSet {
+	var outputs columnSet
+	s.visitLeaves(func(leaf *Source) {
+		outputs.add(leaf.Columns...)
+		outputs.add(listProjectionColumns(leaf.Computed)...)
+		for _, id := range []ColumnID{leaf.KeyColumn, leaf.ValueColumn} {
+			if id != 0 {
+				outputs.add(id)
+			}
+		}
+	})
+	return outputs
+}
+
+// collectOuterColumns returns the registers outside s that it reads.
+func (s *Source) collectOuterColumns() columnSet {
+	if s.Kind != SourceJoin {
+		return s.outerColumns
+	}
+	columns := s.Left.collectOuterColumns().union(s.Right.collectOuterColumns())
+	columns.addSet(s.Condition.collectColumns())
+	return columns.subtract(s.collectOutputs())
+}
+
+// isVolatile reports whether s can yield other rows when it is restarted with the same outer columns.
+func (s *Source) isVolatile() bool {
+	switch s.Kind {
+	case SourceQuery:
+		return s.Query.isVolatile
+	case SourceSetOperation:
+		return s.Operands[0].isVolatile || s.Operands[1].isVolatile
+	case SourceJoin:
+		return s.Left.isVolatile() || s.Right.isVolatile() || s.Condition.isVolatile()
+	}
+	return slices.ContainsFunc(s.Functions, func(function TableFunction) bool { return function.Expr.isVolatile() }) ||
+		slices.ContainsFunc(s.Rows, func(row []*Expr) bool { return slices.ContainsFunc(row, (*Expr).isVolatile) })
+}
+
+// reduceJoinKind returns the kind of join s, without the NULL-extended rows that filters would reject anyway.
+func (s *Source) reduceJoinKind(filters []*Expr) JoinKind {
+	rejectsNullRow := func(side *Source) bool {
+		outputs := side.collectOutputs()
+		return slices.ContainsFunc(filters, func(filter *Expr) bool { return filter.rejectsNulls(outputs) })
+	}
+	keepsLeft := (s.JoinKind == JoinLeft || s.JoinKind == JoinFull) && !rejectsNullRow(s.Right)
+	keepsRight := (s.JoinKind == JoinRight || s.JoinKind == JoinFull) && !rejectsNullRow(s.Left)
+	switch {
+	case keepsLeft && keepsRight:
+		return JoinFull
+	case keepsLeft:
+		return JoinLeft
+	case keepsRight:
+		return JoinRight
+	}
+	return JoinInner
+}
+
+// rejectsNulls reports whether the condition e cannot be true if all of columns are NULL.
+func (e *Expr) rejectsNulls(columns columnSet) bool {
+	switch e.Kind {
+	case ExprAnd:
+		return slices.ContainsFunc(e.Args, func(arg *Expr) bool { return arg.rejectsNulls(columns) })
+	case ExprOr:
+		return len(e.Args) > 0 && !slices.ContainsFunc(e.Args, func(arg *Expr) bool { return !arg.rejectsNulls(columns) })
+	case ExprIsNull:
+		return e.Negated && e.Args[0].propagatesNulls(columns)
+	case ExprBooleanTest:
+		return e.Negated == e.Value.IsNull() && e.Args[0].propagatesNulls(columns)
+	case ExprAny:
+		return !e.Call.Function.AcceptsNull && (e.Args[0].propagatesNulls(columns) || e.Args[1].propagatesNulls(columns))
+	}
+	return e.propagatesNulls(columns)
+}
+
+// propagatesNulls reports whether e is NULL if all of columns are.
+func (e *Expr) propagatesNulls(columns columnSet) bool {
+	switch e.Kind {
+	case ExprColumn:
+		return columns.contains(e.Column)
+	case ExprCall, ExprOperator:
+		// A variadic argument becomes an element of an array that is not NULL.
+		if function := e.Call.Function; function.AcceptsNull || function.Variadic {
+			return false
+		}
+	case ExprCast, ExprCollate, ExprNot, ExprField:
+	default:
+		return false
+	}
+	return slices.ContainsFunc(e.Args, func(arg *Expr) bool { return arg.propagatesNulls(columns) })
+}
+
+func isTemporal(t *types.Type) bool {
+	return t.Family == types.FamilyDate || t.Family == types.FamilyTimestamp || t.Family == types.FamilyTimestampTZ
+}
