@@ -13,7 +13,8 @@ type NamedOID struct {
 	Name string
 }
 
-func findOID(objects []NamedOID, name string) OID {
+// FindOID returns the OID of the named element of objects, or 0.
+func FindOID(objects []NamedOID, name string) OID {
 	if position := slices.IndexFunc(objects, func(object NamedOID) bool { return object.Name == name }); position >= 0 {
 		return objects[position].OID
 	}
@@ -27,13 +28,13 @@ const DefaultCollation = "default"
 var Collations = []NamedOID{{100, DefaultCollation}, {811, "pg_c_utf8"}, {950, "C"}, {951, "POSIX"}, {962, "ucs_basic"}}
 
 // FindCollation returns the OID of the named collation, or 0.
-func FindCollation(name string) OID { return findOID(Collations, name) }
+func FindCollation(name string) OID { return FindOID(Collations, name) }
 
 // AccessMethods are the accepted index methods.
 var AccessMethods = []NamedOID{{403, MethodBTree}, {405, "hash"}, {2742, "gin"}, {3580, "brin"}}
 
 // FindAccessMethod returns the OID of the named index method, or 0.
-func FindAccessMethod(name string) OID { return findOID(AccessMethods, name) }
+func FindAccessMethod(name string) OID { return FindOID(AccessMethods, name) }
 
 // OperatorClass is a row of pg_opclass. No class changes how an index is stored.
 type OperatorClass struct {

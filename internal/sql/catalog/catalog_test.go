@@ -103,8 +103,8 @@ func TestTruncatedRecordIsRejected(t *testing.T) {
 
 func TestSystemRelationsHaveKnownTypes(t *testing.T) {
 	for _, relation := range ListSystemRelations() {
-		for _, column := range relation.Table.Columns {
-			require.NotNil(t, column.Type, "%s.%s", relation.Table.Name, column.Name)
+		for _, column := range relation.Columns {
+			require.NotNil(t, column.Type, "%s.%s", relation.Name, column.Name)
 		}
 	}
 	require.Equal(t, KindSystem, getTestTable(t, Empty, "pg_class").Kind)

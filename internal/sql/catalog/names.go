@@ -64,6 +64,9 @@ func (n Names) FormatBaseType(t *types.Type) string {
 
 // IsFunctionVisible reports whether the function's unqualified name and input types denote it.
 func (n Names) IsFunctionVisible(function *Function) bool {
+	if function.OID < FirstUserOID {
+		return function.SchemaOID == SystemSchemaOID || slices.Contains(n.SearchPath, n.Catalog.GetSchemaName(function))
+	}
 	found := n.Catalog.FindOverload(n.SearchPath, "", function.Name, function.GetInputTypes())
 	return found != nil && found.OID == function.OID
 }

@@ -84,6 +84,30 @@ func (c Constraint) GetName() string {
 	return *name
 }
 
+// GetKind returns the type of the constraint.
+func (c Constraint) GetKind() ConstraintKind {
+	switch {
+	case c.Index != nil:
+		return c.Index.Constraint
+	case c.Check != nil:
+		return ConstraintCheck
+	default:
+		return ConstraintForeignKey
+	}
+}
+
+// GetColumnIDs returns the constrained columns of table, which declares the constraint.
+func (c Constraint) GetColumnIDs(table *Table) []ColumnID {
+	switch {
+	case c.Index != nil:
+		return c.Index.GetKeyColumnIDs()
+	case c.Check != nil:
+		return ListColumnIDs(c.Check.Dependencies, table.OID)
+	default:
+		return c.ForeignKey.Columns
+	}
+}
+
 // AllConstraints yields the table's checks, keys and foreign keys.
 func (t *Table) AllConstraints() iter.Seq[Constraint] {
 	return func(yield func(Constraint) bool) {

@@ -19,16 +19,13 @@ var systemSchemas = []*Schema{
 	{Header{OID: TemporarySchemaOID, Name: TemporarySchemaName}},
 }
 
+// ListSystemSchemas returns pg_catalog, information_schema and pg_temp. The slice is read-only.
+func ListSystemSchemas() []*Schema { return systemSchemas }
+
 // PublicSchemaComment is the comment of schema public in a new database.
 const PublicSchemaComment = "standard public schema"
 
 var implicitPublicSchema = &Schema{Header{OID: PublicSchemaOID, Name: PublicSchemaName, Comment: PublicSchemaComment}}
-
-// SystemRelation is a table of kind KindSystem.
-type SystemRelation struct {
-	Table  *Table
-	IsView bool // PostgreSQL defines it as a view.
-}
 
 type systemName struct {
 	schemaOID OID
@@ -36,7 +33,7 @@ type systemName struct {
 }
 
 type systemObjects struct {
-	relations []SystemRelation
+	relations []*Table
 	byOID     map[OID]Object
 	byName    map[systemName]*Table
 }
@@ -52,17 +49,17 @@ var getSystemObjects = sync.OnceValue(func() *systemObjects {
 		}
 		relation := parseSystemRelation(line)
 		objects.relations = append(objects.relations, relation)
-		objects.byOID[relation.Table.OID] = relation.Table
-		objects.byName[systemName{relation.Table.SchemaOID, relation.Table.Name}] = relation.Table
+		objects.byOID[relation.OID] = relation
+		objects.byName[systemName{relation.SchemaOID, relation.Name}] = relation
 	}
 	return objects
 })
 
 // ListSystemRelations returns the relations of pg_catalog and information_schema. The slice is read-only.
-func ListSystemRelations() []SystemRelation { return getSystemObjects().relations }
+func ListSystemRelations() []*Table { return getSystemObjects().relations }
 
 // parseSystemRelation parses one line of system_relations.txt.
-func parseSystemRelation(line string) SystemRelation {
+func parseSystemRelation(line string) *Table {
 	table := &Table{Kind: KindSystem}
 	var relationKind string
 	if _, err := fmt.Sscan(line, &table.SchemaOID, &table.OID, &relationKind, &table.Name); err != nil {
@@ -74,5 +71,6 @@ func parseSystemRelation(line string) SystemRelation {
 		table.Columns = append(table.Columns, Column{ID: table.LastColumnID, Name: name, Type: types.LookupName(typeName)})
 	}
 	table.RowType = types.NewRecordType(table.getFields())
-	return SystemRelation{Table: table, IsView: relationKind == "v"}
+	table.IsSystemView = relationKind == "v"
+	return table
 }

@@ -48,7 +48,8 @@ type Table struct {
 	Dependencies []Dependency // The objects that Query references.
 	Unpopulated  bool         // A materialized view created or refreshed WITH NO DATA.
 
-	RowType *types.Type // The composite type of a whole row. Derived; its OID is Table.OID + rowTypeOffset.
+	IsSystemView bool        // PostgreSQL defines this system relation as a view.
+	RowType      *types.Type // The composite type of a whole row. Derived; its OID is Table.OID + rowTypeOffset.
 }
 
 // Identity is the GENERATED ... AS IDENTITY mode of a column, as in pg_attribute.attidentity.
@@ -218,6 +219,9 @@ type Policy struct {
 
 // HasPrimaryKey reports whether rows are keyed by declared columns rather than by a hidden row ID.
 func (t *Table) HasPrimaryKey() bool { return t.Primary != nil && len(t.Primary.Keys) > 0 }
+
+// HasIndexes reports whether AllIndexes yields any.
+func (t *Table) HasIndexes() bool { return t.HasPrimaryKey() || len(t.Indexes) > 0 }
 
 // FindColumn returns the position in Columns of the named column, or -1.
 func (t *Table) FindColumn(name string) int {

@@ -1,0 +1,130 @@
+package ddl
+
+import (
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// findIntoClause returns the leftmost operand of a SELECT if that has an INTO clause, and otherwise nil.
+func findIntoClause(statement *pg.SelectStmt) *pg.SelectStmt {
+	for statement.Larg != nil {
+		statement = statement.Larg
+	}
+	if statement.IntoClause == nil {
+		return nil
+	}
+	return statement
+}
+
+func (e *executor) selectInto(statement *pg.SelectStmt) error {
+	query := proto.CloneOf(statement)
+	leftmost := findIntoClause(query)
+	into := leftmost.IntoClause
+	leftmost.IntoClause = nil
+	return e.createTableAs(&pg.CreateTableAsStmt{Query: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}, Into: into})
+}
+
+// createTableAs executes CREATE TABLE AS and CREATE MATERIALIZED VIEW.
+func (e *executor) createTableAs(statement *pg.CreateTableAsStmt) error {
+	kind, into := catalog.KindTable, statement.Into
+	if statement.Objtype == pg.ObjectType_OBJECT_MATVIEW {
+		kind, e.tag = catalog.KindMaterializedView, "CREATE MATERIALIZED VIEW"
+	}
+	if err := checkTableStorage(into.AccessMethod, into.TableSpaceName); err != nil {
+		return err
+	}
+	query, err := e.bindQuery(statement.Query)
+	if err != nil {
+		return err
+	}
+	header, err := e.resolveNewRelation(into.Rel)
+	if err != nil {
+		return err
+	}
+	if err := e.checkRelationNameUnused(header.SchemaOID, header.Name); err != nil {
+		return e.skipDuplicate(statement.IfNotExists, err)
+	}
+	if len(into.ColNames) > len(query.Columns) {
+		return sqlstate.Errorf(sqlstate.SyntaxError, "too many column names were specified")
+	}
+	t, err := e.newTable(header, kind)
+	if err != nil {
+		return err
+	}
+	t.table.Unlogged = into.Rel.Relpersistence == persistenceUnlogged
+	if t.table.Options, err = setStorageParameters(nil, into.Options); err != nil {
+		return err
+	}
+	if err := t.setViewColumns(listQueryFields(query, into.ColNames)); err != nil {
+		return err
+	}
+	if kind == catalog.KindMaterializedView {
+		t.table.Unpopulated = into.SkipData
+		if err := t.setQuery(query); err != nil {
+			return err
+		}
+	}
+	if into.SkipData {
+		return t.save()
+	}
+	rowCount, err := t.loadRows(statement.Query)
+	e.tag = "SELECT " + strconv.Itoa(rowCount)
+	return err
+}
+
+// loadRows saves the table and inserts the rows of query. The query is bound first, so that the table cannot hide
+// a relation of the same name later in the search path.
+func (t *tableEditor) loadRows(query *pg.Node) (rowCount int, err error) {
+	statement, err := exec.Compile(t.getPlanOptions(), query)
+	if err != nil {
+		return 0, err
+	}
+	if err := t.save(); err != nil {
+		return 0, err
+	}
+	compiled := &evaluators{executor: t.executor, table: t.getSaved()}
+	defer compiled.close()
+	writer, err := t.newWriter(compiled)
+	if err != nil {
+		return 0, err
+	}
+	err = t.runStatement(statement, func(row []types.Datum) error {
+		rowCount++
+		_, err := writer.InsertRow(t.StatementContext, t.Txn, row)
+		return err
+	})
+	return rowCount, err
+}
+
+// refreshView replaces a materialized view's rows. Readers are never blocked, so CONCURRENTLY changes nothing.
+func (e *executor) refreshView(statement *pg.RefreshMatViewStmt) error {
+	relation, err := e.resolveRelation(statement.Relation)
+	if err != nil {
+		return err
+	}
+	if mismatch := checkRelationKind(relation, pg.ObjectType_OBJECT_MATVIEW); mismatch != nil {
+		mismatch.Code = sqlstate.FeatureNotSupported
+		return mismatch
+	}
+	query, err := parser.ParseStatement(relation.Table.Query)
+	if err != nil {
+		return err
+	}
+	e.dropStorage(relation.Table)
+	return e.editTable(relation.Table, func(t *tableEditor) error {
+		t.table.Unpopulated = statement.SkipData
+		if err := t.replaceStorage(); err != nil || statement.SkipData {
+			return err
+		}
+		_, err := t.loadRows(query)
+		return err
+	})
+}

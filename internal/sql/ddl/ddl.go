@@ -1,0 +1,186 @@
+// Package ddl executes the statements that change a database's schema.
+//
+// A statement edits a private copy of the catalog, does its work on rows through the caller's transaction, and
+// buffers the changed catalog records in that transaction, so it commits or rolls back with everything else.
+// Rows are never converted in place: a change of encoding writes them under new index IDs and drops the old spans.
+package ddl
+
+import (
+	"fmt"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// Result is the outcome of a statement.
+type Result struct {
+	// Catalog is the schema after the statement. It is private to the transaction until that commits.
+	Catalog *catalog.Catalog
+	Tag     string
+	// IsSchemaChanged is false if no stored record changed, as after a no-op IF NOT EXISTS or a change of pg_temp.
+	IsSchemaChanged bool
+	// Notices is set even if the statement fails.
+	Notices []*sqlstate.Error
+}
+
+// executor is the state of one statement. Its Environment.Catalog follows the editor, so that expressions see the
+// objects created so far.
+type executor struct {
+	*exec.Environment
+	editor  *catalog.Editor
+	tag     string
+	notices []*sqlstate.Error
+}
+
+// IsStatement reports whether Execute handles node.
+func IsStatement(node *pg.Node) bool {
+	_, run := dispatch(node)
+	return run != nil
+}
+
+// Execute runs a statement for which IsStatement holds. It modifies neither node nor, once it returns, environment.
+func Execute(environment *exec.Environment, node *pg.Node) (Result, error) {
+	before := environment.Catalog
+	defer func() { environment.Catalog = before }()
+	tag, run := dispatch(node)
+	e := &executor{Environment: environment, editor: catalog.NewEditor(before), tag: tag}
+	if err := run(e); err != nil {
+		return Result{Notices: e.notices}, err
+	}
+	isChanged, err := catalog.WriteChanges(e.Txn, before, e.Catalog)
+	return Result{Catalog: e.Catalog, Tag: e.tag, IsSchemaChanged: isChanged, Notices: e.notices}, err
+}
+
+type handler func(*executor) error
+
+func handle[T any](method func(*executor, T) error, statement T) handler {
+	return func(e *executor) error { return method(e, statement) }
+}
+
+// dispatch returns the command tag and the handler of a statement, or nil if it is not DDL.
+func dispatch(node *pg.Node) (string, handler) {
+	switch node := node.GetNode().(type) {
+	case *pg.Node_CreateStmt:
+		return "CREATE TABLE", handle((*executor).createTable, node.CreateStmt)
+	case *pg.Node_CreateTableAsStmt:
+		return "CREATE TABLE AS", handle((*executor).createTableAs, node.CreateTableAsStmt)
+	case *pg.Node_SelectStmt:
+		if findIntoClause(node.SelectStmt) != nil {
+			return "SELECT INTO", handle((*executor).selectInto, node.SelectStmt)
+		}
+	case *pg.Node_IndexStmt:
+		return "CREATE INDEX", handle((*executor).createIndex, node.IndexStmt)
+	case *pg.Node_CreateSchemaStmt:
+		return "CREATE SCHEMA", handle((*executor).createSchema, node.CreateSchemaStmt)
+	case *pg.Node_CreateSeqStmt:
+		return "CREATE SEQUENCE", handle((*executor).createSequence, node.CreateSeqStmt)
+	case *pg.Node_CreateEnumStmt:
+		return "CREATE TYPE", handle((*executor).createEnum, node.CreateEnumStmt)
+	case *pg.Node_ViewStmt:
+		return "CREATE VIEW", handle((*executor).createView, node.ViewStmt)
+	case *pg.Node_CreateFunctionStmt:
+		if node.CreateFunctionStmt.IsProcedure {
+			return "CREATE PROCEDURE", handle((*executor).createFunction, node.CreateFunctionStmt)
+		}
+		return "CREATE FUNCTION", handle((*executor).createFunction, node.CreateFunctionStmt)
+	case *pg.Node_CreateTrigStmt:
+		return "CREATE TRIGGER", handle((*executor).createTrigger, node.CreateTrigStmt)
+	case *pg.Node_CreatePolicyStmt:
+		return "CREATE POLICY", handle((*executor).createPolicy, node.CreatePolicyStmt)
+	case *pg.Node_CreateExtensionStmt:
+		return "CREATE EXTENSION", handle((*executor).createExtension, node.CreateExtensionStmt)
+	case *pg.Node_AlterTableStmt:
+		return getTag("ALTER", node.AlterTableStmt.Objtype), handle((*executor).alterRelation, node.AlterTableStmt)
+	case *pg.Node_AlterSeqStmt:
+		return "ALTER SEQUENCE", handle((*executor).alterSequence, node.AlterSeqStmt)
+	case *pg.Node_AlterEnumStmt:
+		return "ALTER TYPE", handle((*executor).alterEnum, node.AlterEnumStmt)
+	case *pg.Node_AlterFunctionStmt:
+		return getTag("ALTER", node.AlterFunctionStmt.Objtype), handle((*executor).alterFunction, node.AlterFunctionStmt)
+	case *pg.Node_AlterPolicyStmt:
+		return "ALTER POLICY", handle((*executor).alterPolicy, node.AlterPolicyStmt)
+	case *pg.Node_AlterOwnerStmt:
+		return getTag("ALTER", node.AlterOwnerStmt.ObjectType), handle((*executor).alterOwner, node.AlterOwnerStmt)
+	case *pg.Node_AlterObjectSchemaStmt:
+		statement := node.AlterObjectSchemaStmt
+		return getTag("ALTER", statement.ObjectType), handle((*executor).setSchema, statement)
+	case *pg.Node_AlterDefaultPrivilegesStmt:
+		return "ALTER DEFAULT PRIVILEGES", handle((*executor).grant, node.AlterDefaultPrivilegesStmt.Action)
+	case *pg.Node_RenameStmt:
+		return getTag("ALTER", getRenamedObjectType(node.RenameStmt)), handle((*executor).rename, node.RenameStmt)
+	case *pg.Node_DropStmt:
+		return getTag("DROP", node.DropStmt.RemoveType), handle((*executor).drop, node.DropStmt)
+	case *pg.Node_TruncateStmt:
+		return "TRUNCATE TABLE", handle((*executor).truncate, node.TruncateStmt)
+	case *pg.Node_CommentStmt:
+		return "COMMENT", handle((*executor).setComment, node.CommentStmt)
+	case *pg.Node_GrantStmt:
+		if node.GrantStmt.IsGrant {
+			return "GRANT", handle((*executor).grant, node.GrantStmt)
+		}
+		return "REVOKE", handle((*executor).grant, node.GrantStmt)
+	case *pg.Node_RefreshMatViewStmt:
+		return "REFRESH MATERIALIZED VIEW", handle((*executor).refreshView, node.RefreshMatViewStmt)
+	case *pg.Node_ReindexStmt:
+		return "REINDEX", handle((*executor).reindex, node.ReindexStmt)
+	}
+	return "", nil
+}
+
+// put stores object in the private catalog.
+func (e *executor) put(object catalog.Object) error {
+	if err := e.editor.Put(object); err != nil {
+		return err
+	}
+	e.Catalog = e.editor.GetCatalog()
+	return e.Meter.Step(catalogEditStepCount)
+}
+
+// catalogEditStepCount is the metered work of copying the catalog's directories.
+const catalogEditStepCount = 100
+
+// edit applies change to a copy of object and stores the copy.
+func edit[T catalog.Object](e *executor, object T, change func(T) error) error {
+	clone, err := catalog.Clone(e.Catalog, object)
+	if err != nil {
+		return err
+	}
+	if err := change(clone); err != nil {
+		return err
+	}
+	return e.put(clone)
+}
+
+func (e *executor) addNotice(code sqlstate.Code, format string, args ...any) *sqlstate.Error {
+	notice := &sqlstate.Error{Severity: "NOTICE", Code: code, Message: fmt.Sprintf(format, args...)}
+	e.notices = append(e.notices, notice)
+	return notice
+}
+
+// skipDuplicate implements IF NOT EXISTS: if isAllowed, it turns the error that an object exists into a notice.
+func (e *executor) skipDuplicate(isAllowed bool, duplicate error) error {
+	if !isAllowed {
+		return duplicate
+	}
+	cause := sqlstate.Convert(duplicate)
+	e.addNotice(cause.Code, "%s, skipping", cause.Message)
+	return nil
+}
+
+// skipMissing implements IF EXISTS: if isAllowed, it turns an error that an object does not exist into a notice.
+func (e *executor) skipMissing(isAllowed bool, err error) error {
+	if err == nil || !isAllowed {
+		return err
+	}
+	switch cause := sqlstate.Convert(err); cause.Code {
+	case sqlstate.UndefinedTable, sqlstate.UndefinedColumn, sqlstate.UndefinedObject, sqlstate.UndefinedFunction,
+		sqlstate.InvalidSchemaName:
+		e.addNotice(sqlstate.SuccessfulCompletion, "%s, skipping", cause.Message)
+		return nil
+	default:
+		return err
+	}
+}

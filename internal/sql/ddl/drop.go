@@ -1,0 +1,115 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+func (e *executor) drop(statement *pg.DropStmt) error {
+	var targets []catalog.Dependency
+	for _, name := range statement.Objects {
+		target, err := e.resolveDropped(statement, name)
+		if err == nil {
+			targets = append(targets, target)
+		} else if err := e.skipMissing(statement.MissingOk, err); err != nil {
+			return err
+		}
+	}
+	if len(targets) == 0 {
+		return nil
+	}
+	return e.dropObjects(targets, statement.Behavior)
+}
+
+// resolveDropped is resolveObject with the errors of DROP.
+func (e *executor) resolveDropped(statement *pg.DropStmt, name *pg.Node) (catalog.Dependency, error) {
+	target, err := e.resolveObject(statement.RemoveType, name)
+	names := catalog.GetStrings(name.GetList().GetItems())
+	kindName := getObjectTypeName(statement.RemoveType)
+	switch {
+	case isRelationType(statement.RemoveType) && sqlstate.HasCode(err, sqlstate.UndefinedTable):
+		code := sqlstate.UndefinedTable
+		if statement.RemoveType == pg.ObjectType_OBJECT_INDEX {
+			code = sqlstate.UndefinedObject
+		}
+		return target, sqlstate.Errorf(code, `%s "%s" does not exist`, kindName, names[len(names)-1])
+	case isRelationType(statement.RemoveType) && sqlstate.HasCode(err, sqlstate.WrongObjectType):
+		actual := getRelationKindName(e.Catalog.GetRelation(target.OID))
+		return target, sqlstate.Convert(err).WithHint("Use DROP %s to remove %s.", strings.ToUpper(actual), addArticle(actual))
+	case statement.MissingOk && len(names) > 1 && sqlstate.HasCode(err, sqlstate.UndefinedObject):
+		return target, sqlstate.Errorf(sqlstate.UndefinedObject, `%s "%s" for relation "%s" does not exist`,
+			kindName, names[len(names)-1], strings.Join(names[:len(names)-1], "."))
+	}
+	return target, err
+}
+
+// dropObjects drops targets and everything that depends on them, if behavior allows that.
+func (e *executor) dropObjects(targets []catalog.Dependency, behavior pg.DropBehavior) error {
+	deletions, err := e.findDeletions(targets)
+	if err != nil {
+		return err
+	}
+	if err := e.reportDependents(deletions, targets, behavior); err != nil {
+		return err
+	}
+	// Parts go first, while every type that their tables use still exists.
+	for _, table := range deletions.listChangedTables() {
+		if err := e.editTable(table, func(t *tableEditor) error { return t.removeParts(deletions) }); err != nil {
+			return err
+		}
+	}
+	for _, deleted := range deletions.ordered {
+		if deleted.object.ColumnID == 0 {
+			e.removeObject(deleted.object.OID)
+		}
+	}
+	return nil
+}
+
+// removeObject removes a top-level object with its storage. It ignores the OID of a table's part.
+func (e *executor) removeObject(oid catalog.OID) {
+	switch object := e.Catalog.GetObject(oid).(type) {
+	case nil:
+		return
+	case *catalog.Table:
+		e.dropStorage(object)
+	case *catalog.Sequence:
+		e.dropSequenceState(object)
+	}
+	e.editor.Remove(oid)
+	e.Catalog = e.editor.GetCatalog()
+}
+
+// removeParts removes the deleted columns, defaults, indexes, constraints, triggers and policies of the table.
+func (t *tableEditor) removeParts(deletions *deletionSet) error {
+	old, table := t.getSaved(), t.table
+	isDeleted := func(oid catalog.OID) bool { return deletions.contains(catalog.Dependency{OID: oid}) }
+	table.Columns = slices.DeleteFunc(table.Columns, func(column catalog.Column) bool {
+		return deletions.contains(catalog.Dependency{OID: table.OID, ColumnID: column.ID})
+	})
+	for i := range table.Columns {
+		if column := &table.Columns[i]; isDeleted(column.DefaultOID) {
+			column.Default, column.Dependencies, column.DefaultOID = "", nil, 0
+		}
+	}
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool {
+		if isDeleted(index.OID) {
+			t.dropIndexStorage(index)
+		}
+		return isDeleted(index.OID)
+	})
+	table.Checks = slices.DeleteFunc(table.Checks, func(check *catalog.Check) bool { return isDeleted(check.OID) })
+	table.ForeignKeys = slices.DeleteFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return isDeleted(key.OID) })
+	table.Triggers = slices.DeleteFunc(table.Triggers, func(trigger *catalog.Trigger) bool { return isDeleted(trigger.OID) })
+	table.Policies = slices.DeleteFunc(table.Policies, func(policy *catalog.Policy) bool { return isDeleted(policy.OID) })
+	if !table.HasPrimaryKey() || !isDeleted(table.Primary.OID) {
+		return nil
+	}
+	table.Primary = newHiddenPrimaryIndex(table.Primary.ID)
+	return t.rebuild(old, nil)
+}

@@ -1,0 +1,126 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+func (e *executor) createEnum(statement *pg.CreateEnumStmt) error {
+	schemaName, name, err := catalog.SplitName(statement.TypeName)
+	if err != nil {
+		return err
+	}
+	schema, err := e.resolveCreationSchema(schemaName)
+	if err != nil {
+		return err
+	}
+	if err := e.checkTypeNameUnused(schema.OID, name); err != nil {
+		return err
+	}
+	enum := &catalog.Enum{Header: catalog.Header{OID: e.editor.AllocateOIDs(catalog.TypeOIDCount), SchemaOID: schema.OID, Name: name}}
+	isUsed := map[string]bool{}
+	for position, label := range catalog.GetStrings(statement.Vals) {
+		if err := checkLabelLength(label); err != nil {
+			return err
+		}
+		if isUsed[label] {
+			return sqlstate.Errorf(sqlstate.UniqueViolation, `duplicate key value violates unique constraint "pg_enum_typid_label_index"`)
+		}
+		isUsed[label] = true
+		enum.Labels = append(enum.Labels, types.EnumLabel{OID: e.editor.AllocateOIDs(1), Name: label, SortOrder: float64(position + 1)})
+	}
+	return e.put(enum)
+}
+
+func checkLabelLength(label string) error {
+	if len(label) > maxNameLength {
+		return sqlstate.Errorf(sqlstate.InvalidName, `invalid enum label "%s"`, label).
+			WithDetail("Labels must be %d bytes or less.", maxNameLength)
+	}
+	return nil
+}
+
+// resolveEnum returns the enum that a TypeName or a list of names denotes.
+func (e *executor) resolveEnum(name *pg.Node) (*catalog.Enum, error) {
+	typeName := name.GetTypeName()
+	if typeName == nil {
+		typeName = &pg.TypeName{Names: name.GetList().GetItems()}
+	}
+	resolved, err := e.Catalog.ResolveType(e.SearchPath, typeName)
+	switch {
+	case err != nil:
+		return nil, err
+	case resolved.OID < catalog.FirstUserOID:
+		return nil, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "must be owner of type %s", resolved)
+	case resolved.Family != types.FamilyEnum:
+		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, "%s is not an enum", resolved)
+	}
+	return e.Catalog.GetEnum(resolved.OID), nil
+}
+
+func (e *executor) alterEnum(statement *pg.AlterEnumStmt) error {
+	enum, err := e.resolveEnum(pg.MakeListNode(statement.TypeName))
+	if err != nil {
+		return err
+	}
+	if err := checkLabelLength(statement.NewVal); err != nil {
+		return err
+	}
+	if _, err := resolveLabel(enum, statement.NewVal); err == nil {
+		return e.skipDuplicate(statement.SkipIfNewValExists,
+			sqlstate.Errorf(sqlstate.DuplicateObject, `enum label "%s" already exists`, statement.NewVal))
+	}
+	// The syntax tree cannot tell an absent string from an empty one, but only ADD VALUE sets a position.
+	if statement.OldVal == "" && (statement.NewValIsAfter || statement.NewValNeighbor != "") {
+		return edit(e, enum, func(enum *catalog.Enum) error { return e.addLabel(enum, statement) })
+	}
+	return e.changeNames(enum.OID, func() error {
+		return edit(e, enum, func(enum *catalog.Enum) error {
+			position, err := resolveLabel(enum, statement.OldVal)
+			if err == nil {
+				enum.Labels[position].Name = statement.NewVal
+			}
+			return err
+		})
+	})
+}
+
+func resolveLabel(enum *catalog.Enum, name string) (position int, err error) {
+	if position = slices.IndexFunc(enum.Labels, func(label types.EnumLabel) bool { return label.Name == name }); position < 0 {
+		err = sqlstate.Errorf(sqlstate.InvalidParameterValue, `"%s" is not an existing enum label`, name)
+	}
+	return position, err
+}
+
+// addLabel gives the new label a sort order between its neighbors', because stored values hold the sort order.
+func (e *executor) addLabel(enum *catalog.Enum, statement *pg.AlterEnumStmt) (err error) {
+	position := len(enum.Labels)
+	if statement.NewValNeighbor != "" {
+		if position, err = resolveLabel(enum, statement.NewValNeighbor); err != nil {
+			return err
+		}
+		if statement.NewValIsAfter {
+			position++
+		}
+	}
+	label := types.EnumLabel{OID: e.editor.AllocateOIDs(1), Name: statement.NewVal, SortOrder: 1}
+	switch {
+	case len(enum.Labels) == 0:
+	case position == 0:
+		label.SortOrder = enum.Labels[0].SortOrder - 1
+	case position == len(enum.Labels):
+		label.SortOrder = enum.Labels[position-1].SortOrder + 1
+	default:
+		lower, upper := enum.Labels[position-1], enum.Labels[position]
+		if label.SortOrder = (lower.SortOrder + upper.SortOrder) / 2; label.SortOrder <= lower.SortOrder || label.SortOrder >= upper.SortOrder {
+			return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, `no sort order is left between enum labels "%s" and "%s"`, lower.Name, upper.Name)
+		}
+	}
+	enum.Labels = slices.Insert(enum.Labels, position, label)
+	return nil
+}

@@ -1,0 +1,121 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/deparse"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/pgcatalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/table"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// getFormatter returns the formatter that binds under the session's search path and prints stored text.
+func (e *executor) getFormatter() *deparse.Formatter {
+	formatter := pgcatalog.NewFormatter(e.Environment, deparse.StyleStored)
+	formatter.Output.SearchPath = nil
+	return formatter
+}
+
+func (e *executor) getPlanOptions() plan.Options { return e.getFormatter().Input }
+
+// getNames returns the names of objects as messages print them.
+func (e *executor) getNames() catalog.Names {
+	return catalog.Names{Catalog: e.Catalog, SearchPath: e.SearchPath}
+}
+
+// getDefaultSite omits the type modifier, which applies when a row is written.
+func getDefaultSite(column *catalog.Column) plan.ExpressionSite {
+	return plan.ExpressionSite{Clause: "DEFAULT expressions", Type: column.Type.Base()}
+}
+
+func getGeneratedSite(definition *catalog.Table, column *catalog.Column) plan.ExpressionSite {
+	return plan.ExpressionSite{Clause: "column generation expressions", Table: definition, Type: column.Type.Base()}
+}
+
+func getCheckSite(definition *catalog.Table) plan.ExpressionSite {
+	return plan.ExpressionSite{Clause: "check constraints", Table: definition}
+}
+
+// mergeDependencies returns the union of two lists.
+func mergeDependencies(first, second []catalog.Dependency) []catalog.Dependency {
+	for _, dependency := range second {
+		if !slices.Contains(first, dependency) {
+			first = append(first, dependency)
+		}
+	}
+	return first
+}
+
+// evaluators holds the compiled expressions of one pass over a table.
+type evaluators struct {
+	executor *executor
+	table    *catalog.Table
+	open     []*exec.Evaluator
+	// volatility is the highest of the compiled expressions.
+	volatility builtins.Volatility
+}
+
+// compileNode returns the evaluator of an expression over the table's rows. resultType may be nil.
+func (v *evaluators) compileNode(node *pg.Node, resultType *types.Type) (table.Expression, error) {
+	site := plan.ExpressionSite{Clause: "transform expressions", Table: v.table, Type: resultType}
+	expression, err := plan.BindExpression(v.executor.getPlanOptions(), site, node)
+	if err != nil {
+		return nil, err
+	}
+	evaluator := exec.NewEvaluator(v.executor.Environment, expression)
+	v.open, v.volatility = append(v.open, evaluator), max(v.volatility, expression.Volatility)
+	return evaluator.Evaluate, nil
+}
+
+// compileText is a table.Compiler.
+func (v *evaluators) compileText(text string) (table.Expression, error) {
+	node, err := parser.ParseExpression(text)
+	if err != nil {
+		return nil, err
+	}
+	return v.compileNode(node, nil)
+}
+
+func (v *evaluators) close() {
+	for _, evaluator := range v.open {
+		evaluator.Close()
+	}
+}
+
+// runStatement calls visit for each row of a statement.
+func (e *executor) runStatement(statement *exec.Statement, visit func(row []types.Datum) error) error {
+	cursor, err := statement.Start(e.Environment, nil)
+	if err != nil {
+		return err
+	}
+	defer cursor.Close()
+	for {
+		row, err := cursor.Next()
+		if row == nil || err != nil {
+			return err
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+}
+
+// runText is runStatement for SQL text.
+func (e *executor) runText(text string, visit func(row []types.Datum) error) error {
+	node, err := parser.ParseStatement(text)
+	if err != nil {
+		return err
+	}
+	statement, err := exec.Compile(e.getPlanOptions(), node)
+	if err != nil {
+		return err
+	}
+	return e.runStatement(statement, visit)
+}

@@ -1,0 +1,45 @@
+package ddl
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+func (e *executor) createExtension(statement *pg.CreateExtensionStmt) error {
+	name := statement.Extname
+	if name == catalog.LanguagePLpgSQL || e.Catalog.FindExtension(name) != nil {
+		return e.skipDuplicate(statement.IfNotExists, sqlstate.Errorf(sqlstate.DuplicateObject, `extension "%s" already exists`, name))
+	}
+	available := catalog.FindAvailableExtension(name)
+	if available == nil {
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, `extension "%s" is not available`, name).
+			WithHint("The view pg_available_extensions lists the supported extensions.")
+	}
+	options, err := collectOptions(statement.Options)
+	if err != nil {
+		return err
+	}
+	if option := options["new_version"]; option != nil && getOptionText(option.Arg) != available.Version {
+		return sqlstate.Errorf(sqlstate.InvalidParameterValue,
+			`extension "%s" has no installation script nor update path for version "%s"`, name, getOptionText(option.Arg))
+	}
+	schema, err := e.resolveCreationSchema(options["schema"].GetArg().GetString_().GetSval())
+	if err != nil {
+		return err
+	}
+	extension := *available
+	extension.OID, extension.SchemaOID = e.editor.AllocateOIDs(1), schema.OID
+	return e.put(&extension)
+}
+
+func (e *executor) resolveExtension(name string) (catalog.OID, error) {
+	if name == catalog.LanguagePLpgSQL {
+		return 0, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "must be owner of extension %s", name)
+	}
+	if extension := e.Catalog.FindExtension(name); extension != nil {
+		return extension.OID, nil
+	}
+	return 0, sqlstate.Errorf(sqlstate.UndefinedObject, `extension "%s" does not exist`, name)
+}

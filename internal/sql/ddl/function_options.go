@@ -1,0 +1,134 @@
+package ddl
+
+import (
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// applyFunctionOptions applies the clauses of CREATE FUNCTION or ALTER FUNCTION.
+func (e *executor) applyFunctionOptions(function *catalog.Function, nodes []*pg.Node) error {
+	hasBody := function.Language != ""
+	for _, node := range nodes {
+		option := node.GetDefElem()
+		hasBody = hasBody || option.Defname == "as"
+		if err := e.applyFunctionOption(function, option); err != nil {
+			return err
+		}
+	}
+	switch {
+	case function.Language == "":
+		return newFunctionDefinitionError("no language specified")
+	case !hasBody:
+		return newFunctionDefinitionError("no function body specified")
+	case function.Language == "c" || function.Language == "internal":
+		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied for language %s", function.Language)
+	case function.Language != catalog.LanguageSQL && function.Language != catalog.LanguagePLpgSQL:
+		return sqlstate.Errorf(sqlstate.UndefinedObject, `language "%s" does not exist`, function.Language)
+	}
+	return nil
+}
+
+func (e *executor) applyFunctionOption(function *catalog.Function, option *pg.DefElem) (err error) {
+	switch text := getOptionText(option.Arg); option.Defname {
+	case "as":
+		function.Body = option.Arg.GetList().GetItems()[0].GetString_().GetSval()
+	case "language":
+		function.Language = text
+	case "volatility":
+		function.Volatility = catalog.Volatility(text[0])
+	case "strict":
+		function.Strict = text == "true"
+	case "security":
+		function.SecurityDefiner = text == "true"
+	case "parallel":
+		if text != "safe" && text != "restricted" && text != "unsafe" {
+			return sqlstate.Errorf(sqlstate.SyntaxError, `parameter "parallel" must be SAFE, RESTRICTED, or UNSAFE`)
+		}
+		function.Parallel = text[0]
+	case "cost":
+		function.Cost, err = parsePositiveOption(option)
+	case "rows":
+		function.RowEstimate, err = parsePositiveOption(option)
+	case "set":
+		return e.applyFunctionSetting(function, option.Arg.GetVariableSetStmt())
+	case "leakproof":
+		if text == "true" {
+			return sqlstate.Errorf(sqlstate.InsufficientPrivilege, "only superuser can define a leakproof function")
+		}
+	default:
+		return sqlstate.Unsupportedf("function option %s", strings.ToUpper(option.Defname))
+	}
+	return err
+}
+
+func parsePositiveOption(option *pg.DefElem) (float64, error) {
+	value, err := strconv.ParseFloat(getOptionText(option.Arg), 32)
+	if err != nil || value <= 0 {
+		return 0, sqlstate.Errorf(sqlstate.InvalidParameterValue, "%s must be positive", strings.ToUpper(option.Defname))
+	}
+	return value, nil
+}
+
+// applyFunctionSetting applies a SET or RESET clause.
+func (e *executor) applyFunctionSetting(function *catalog.Function, clause *pg.VariableSetStmt) error {
+	if clause.Kind == pg.VariableSetKind_VAR_RESET_ALL {
+		function.Settings = nil
+		return nil
+	}
+	value, exists := e.Session.GetSetting(clause.Name)
+	if !exists && !strings.Contains(clause.Name, ".") {
+		return sqlstate.Errorf(sqlstate.UndefinedObject, `unrecognized configuration parameter "%s"`, clause.Name)
+	}
+	function.Settings = removeAssignment(function.Settings, clause.Name)
+	switch clause.Kind {
+	case pg.VariableSetKind_VAR_SET_VALUE:
+		value = formatSettingValue(clause)
+	case pg.VariableSetKind_VAR_SET_CURRENT:
+	default:
+		return nil
+	}
+	function.Settings = append(function.Settings, clause.Name+"="+value)
+	return nil
+}
+
+func formatSettingValue(clause *pg.VariableSetStmt) string {
+	items := make([]string, len(clause.Args))
+	for i, argument := range clause.Args {
+		switch constant := argument.GetAConst(); {
+		case constant.GetIval() != nil:
+			items[i] = strconv.Itoa(int(constant.GetIval().Ival))
+		case constant.GetFval() != nil:
+			items[i] = constant.GetFval().Fval
+		case clause.Name == "search_path":
+			items[i] = types.QuoteIdentifier(constant.GetSval().GetSval())
+		default:
+			items[i] = constant.GetSval().GetSval()
+		}
+	}
+	return strings.Join(items, ", ")
+}
+
+// checkFunctionBody reports the syntax errors of a function's body, unless check_function_bodies is off.
+func (e *executor) checkFunctionBody(function *catalog.Function) error {
+	if function.ReturnType.Is(types.Trigger) {
+		if function.Language == catalog.LanguageSQL {
+			return newFunctionDefinitionError("SQL functions cannot return type trigger")
+		}
+		if len(function.GetInputs()) > 0 {
+			return newFunctionDefinitionError("trigger functions cannot have declared arguments").
+				WithHint("The arguments of the trigger can be accessed through TG_NARGS and TG_ARGV instead.")
+		}
+	}
+	if setting, _ := e.Session.GetSetting("check_function_bodies"); setting == "off" {
+		return nil
+	}
+	_, err := parser.Parse(function.Body)
+	return err
+}

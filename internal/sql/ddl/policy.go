@@ -1,0 +1,73 @@
+package ddl
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+func newDuplicatePolicyError(table *catalog.Table, name string) error {
+	return sqlstate.Errorf(sqlstate.DuplicateObject, `policy "%s" for table "%s" already exists`, name, table.Name)
+}
+
+func (e *executor) createPolicy(statement *pg.CreatePolicyStmt) error {
+	return e.editNamedTable(statement.Table, func(t *tableEditor) error {
+		if t.table.FindPolicy(statement.PolicyName) != nil {
+			return newDuplicatePolicyError(t.table, statement.PolicyName)
+		}
+		policy := &catalog.Policy{
+			OID: e.editor.AllocateOIDs(1), Name: statement.PolicyName, Command: statement.CmdName, Restrictive: !statement.Permissive}
+		t.table.Policies = append(t.table.Policies, policy)
+		return t.configurePolicy(policy, statement.Roles, statement.Qual, statement.WithCheck)
+	})
+}
+
+func (e *executor) alterPolicy(statement *pg.AlterPolicyStmt) error {
+	return e.editNamedTable(statement.Table, func(t *tableEditor) error {
+		policy := t.table.FindPolicy(statement.PolicyName)
+		if policy == nil {
+			return newUndefinedPartError("policy", statement.PolicyName, t.table)
+		}
+		return t.configurePolicy(policy, statement.Roles, statement.Qual, statement.WithCheck)
+	})
+}
+
+// configurePolicy replaces the clauses that are not nil.
+func (t *tableEditor) configurePolicy(policy *catalog.Policy, roles []*pg.Node, using, withCheck *pg.Node) error {
+	switch {
+	case withCheck != nil && (policy.Command == "select" || policy.Command == "delete"):
+		return sqlstate.Errorf(sqlstate.SyntaxError, "WITH CHECK cannot be applied to SELECT or DELETE")
+	case using != nil && policy.Command == "insert":
+		return sqlstate.Errorf(sqlstate.SyntaxError, "only WITH CHECK expression allowed for INSERT")
+	}
+	policy.IsOwnerOnly = policy.IsOwnerOnly || len(roles) > 0
+	for _, node := range roles {
+		if err := t.checkRole(node.GetRoleSpec()); err != nil {
+			return err
+		}
+		policy.IsOwnerOnly = policy.IsOwnerOnly && node.GetRoleSpec().Roletype != pg.RoleSpecType_ROLESPEC_PUBLIC
+	}
+	policy.Dependencies = nil
+	if err := t.setPolicyCondition(policy, &policy.Using, using); err != nil {
+		return err
+	}
+	return t.setPolicyCondition(policy, &policy.WithCheck, withCheck)
+}
+
+// setPolicyCondition stores node in text or, if node is nil, keeps text. It adds the condition's dependencies.
+func (t *tableEditor) setPolicyCondition(policy *catalog.Policy, text *string, node *pg.Node) (err error) {
+	if node == nil && *text == "" {
+		return nil
+	}
+	if node == nil {
+		if node, err = parser.ParseExpression(*text); err != nil {
+			return err
+		}
+	}
+	stored, err := t.formatCondition("POLICY", plan.ExpressionSite{Clause: "policy expressions", Table: t.getSaved(), AllowSubquery: true}, node)
+	*text, policy.Dependencies = stored.Text, mergeDependencies(policy.Dependencies, stored.Dependencies)
+	return err
+}

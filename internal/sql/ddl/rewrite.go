@@ -1,0 +1,118 @@
+package ddl
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/deparse"
+	"github.com/baltra/baltradb/internal/sql/plan"
+)
+
+// changeNames runs change, which renames or moves the object with the given OID or one of its columns or labels, and
+// then updates the stored text that mentions the object. It binds each text to the old catalog and prints it with
+// the names of the new one.
+func (e *executor) changeNames(oid catalog.OID, change func() error) error {
+	before, formatter := e.Catalog, e.getFormatter()
+	formatter.Input.SearchPath = nil
+	if err := change(); err != nil {
+		return err
+	}
+	formatter.Output.Catalog = e.Catalog
+	r := &rewriter{formatter: formatter, changedOID: oid}
+	for object := range catalog.All[catalog.Object](before) {
+		if !slices.ContainsFunc(listStoredTexts(object, object), r.isAffected) {
+			continue
+		}
+		err := edit(e, e.Catalog.GetObject(object.GetHeader().OID), func(clone catalog.Object) error {
+			return r.rewriteObject(object, clone)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type rewriter struct {
+	formatter  *deparse.Formatter
+	changedOID catalog.OID
+}
+
+// storedText is one piece of SQL text in an object.
+type storedText struct {
+	text         *string
+	dependencies []catalog.Dependency
+	site         plan.ExpressionSite
+	isQuery      bool
+}
+
+func (r *rewriter) isAffected(stored storedText) bool {
+	return *stored.text != "" && slices.ContainsFunc(stored.dependencies, func(dependency catalog.Dependency) bool {
+		object := r.formatter.Input.Catalog.GetObject(dependency.OID)
+		if object == nil {
+			object = r.formatter.Input.Catalog.GetOwningTable(dependency.OID)
+		}
+		return dependency.OID == r.changedOID || object.GetHeader().SchemaOID == r.changedOID
+	})
+}
+
+func (r *rewriter) rewriteObject(old, clone catalog.Object) error {
+	for _, stored := range listStoredTexts(old, clone) {
+		if !r.isAffected(stored) {
+			continue
+		}
+		var result deparse.Result
+		var err error
+		if stored.isQuery {
+			result, err = r.formatter.FormatView(stored.site.Table)
+		} else {
+			result, err = r.formatter.FormatText(stored.site, *stored.text)
+		}
+		if err != nil {
+			return err
+		}
+		*stored.text = result.Text
+	}
+	return nil
+}
+
+// listStoredTexts returns the texts of object, with sites that bind them to old, an earlier version of it.
+func listStoredTexts(old, object catalog.Object) []storedText {
+	var texts []storedText
+	add := func(site plan.ExpressionSite, dependencies []catalog.Dependency, fields ...*string) {
+		for _, field := range fields {
+			texts = append(texts, storedText{text: field, dependencies: dependencies, site: site})
+		}
+	}
+	if function, ok := object.(*catalog.Function); ok {
+		for i := range function.Parameters {
+			add(plan.ExpressionSite{}, function.Dependencies, &function.Parameters[i].Default)
+		}
+	}
+	table, ok := object.(*catalog.Table)
+	if !ok {
+		return texts
+	}
+	oldTable, _ := old.(*catalog.Table)
+	rowSite := plan.ExpressionSite{Table: oldTable, AllowSubquery: true}
+	texts = append(texts, storedText{text: &table.Query, dependencies: table.Dependencies, site: rowSite, isQuery: true})
+	for i := range table.Columns {
+		add(rowSite, table.Columns[i].Dependencies, &table.Columns[i].Default, &table.Columns[i].Generated)
+	}
+	for _, index := range table.Indexes {
+		add(rowSite, index.Dependencies, &index.Predicate)
+		for i := range index.Keys {
+			add(rowSite, index.Dependencies, &index.Keys[i].Expression)
+		}
+	}
+	for _, check := range table.Checks {
+		add(rowSite, check.Dependencies, &check.Expression)
+	}
+	for _, trigger := range table.Triggers {
+		add(deparse.GetTriggerSite(oldTable), trigger.Dependencies, &trigger.When)
+	}
+	for _, policy := range table.Policies {
+		add(rowSite, policy.Dependencies, &policy.Using, &policy.WithCheck)
+	}
+	return texts
+}

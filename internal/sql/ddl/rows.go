@@ -1,0 +1,175 @@
+package ddl
+
+import (
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/table"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// lockTable makes writers of the table wait, so that a scan of it can validate at commit.
+func (e *executor) lockTable(definition *catalog.Table) error {
+	return e.Txn.LockSpan(e.StatementContext, keys.MakeIndexSpan(definition.Primary.ID))
+}
+
+// scanTable locks a table and visits its rows. It then verifies the uniqueness conditions that visit has added.
+func (e *executor) scanTable(definition *catalog.Table, visit func(rowKey []byte, row []types.Datum) error) error {
+	if err := e.lockTable(definition); err != nil {
+		return err
+	}
+	if err := table.Scan(e.StatementContext, e.Txn, e.Meter, definition, visit); err != nil {
+		return err
+	}
+	return e.Txn.Check(e.StatementContext)
+}
+
+func (e *executor) newReporter(definition *catalog.Table) table.Reporter {
+	return table.Reporter{Table: definition, SchemaName: e.Catalog.GetSchemaName(definition), Settings: &e.Settings}
+}
+
+// newWriter returns a writer of the table that compiled evaluates expressions for.
+func (e *executor) newWriter(compiled *evaluators) (*table.Writer, error) {
+	return table.NewWriter(table.WriterOptions{
+		Reporter: e.newReporter(compiled.table), Compile: compiled.compileText, IsBuildingIndexes: true})
+}
+
+// backfillIndex saves the table and writes the entries of its new secondary index.
+func (t *tableEditor) backfillIndex(oid catalog.OID) error {
+	if t.isNew {
+		return nil
+	}
+	if err := t.save(); err != nil {
+		return err
+	}
+	saved := t.getSaved()
+	compiled := &evaluators{executor: t.executor, table: saved}
+	defer compiled.close()
+	writer, err := t.newWriter(compiled)
+	if err != nil {
+		return err
+	}
+	encoder := writer.GetEncoder(saved.GetIndex(oid))
+	return t.scanTable(saved, func(rowKey []byte, row []types.Datum) error {
+		return writer.InsertIndexEntry(t.StatementContext, t.Txn, encoder, rowKey, row)
+	})
+}
+
+// dropStorage reclaims the rows and index entries of a table after the commit.
+func (e *executor) dropStorage(definition *catalog.Table) {
+	if definition.Primary != nil {
+		e.dropIndexStorage(definition.Primary)
+	}
+	for _, index := range definition.Indexes {
+		e.dropIndexStorage(index)
+	}
+}
+
+func (e *executor) dropIndexStorage(index *catalog.Index) {
+	if index.IsStored() {
+		e.Txn.DropSpan(keys.MakeIndexSpan(index.ID))
+	}
+}
+
+// replaceStorage empties the table by giving every stored index a new ID, and saves it. The caller drops the old spans.
+func (t *tableEditor) replaceStorage() error {
+	t.table.Primary.ID = t.editor.AllocateIndexID()
+	for _, index := range t.table.Indexes {
+		if index.IsStored() {
+			index.ID = t.editor.AllocateIndexID()
+		}
+	}
+	for i := range t.table.Columns {
+		t.table.Columns[i].MissingValue = types.Null
+	}
+	return t.save()
+}
+
+// rebuild streams the rows of old, an earlier definition of the table, into new storage for the edited definition.
+// transforms computes columns from an old row; every other column keeps its value.
+func (t *tableEditor) rebuild(old *catalog.Table, transforms map[catalog.ColumnID]table.Expression) error {
+	if t.isNew {
+		return nil
+	}
+	if err := t.replaceStorage(); err != nil {
+		return err
+	}
+	saved := t.getSaved()
+	compiled := &evaluators{executor: t.executor, table: saved}
+	defer compiled.close()
+	writer, err := t.newWriter(compiled)
+	if err != nil {
+		return err
+	}
+	sources := listColumnSources(old, saved, transforms)
+	row := make([]types.Datum, len(saved.Columns))
+	err = t.scanTable(old, func(_ []byte, oldRow []types.Datum) (err error) {
+		for position, source := range sources {
+			if row[position], err = source(oldRow); err != nil {
+				return err
+			}
+			if column := &saved.Columns[position]; column.NotNull && row[position].IsNull() {
+				return t.newNullValuesError(column)
+			}
+		}
+		_, err = writer.InsertRow(t.StatementContext, t.Txn, row)
+		return err
+	})
+	t.dropStorage(old)
+	return err
+}
+
+// listColumnSources returns, for each column of current, the function that computes it from a row of old.
+func listColumnSources(old, current *catalog.Table, transforms map[catalog.ColumnID]table.Expression) []table.Expression {
+	sources := make([]table.Expression, len(current.Columns))
+	for position, column := range current.Columns {
+		if sources[position] = transforms[column.ID]; sources[position] == nil {
+			oldPosition := old.FindColumnByID(column.ID)
+			sources[position] = func(row []types.Datum) (types.Datum, error) { return row[oldPosition], nil }
+		}
+	}
+	return sources
+}
+
+func (t *tableEditor) newNullValuesError(column *catalog.Column) error {
+	violation := sqlstate.Errorf(sqlstate.NotNullViolation, `column "%s" of relation "%s" contains null values`, column.Name, t.table.Name)
+	violation.Schema, violation.Table, violation.Column = t.Catalog.GetSchemaName(t.table), t.table.Name, column.Name
+	return violation
+}
+
+// validateNotNull saves the table and checks that no row has NULL in column.
+func (t *tableEditor) validateNotNull(column *catalog.Column) error {
+	if err := t.save(); err != nil {
+		return err
+	}
+	position := t.table.FindColumnByID(column.ID)
+	return t.scanTable(t.getSaved(), func(_ []byte, row []types.Datum) error {
+		if row[position].IsNull() {
+			return t.newNullValuesError(column)
+		}
+		return nil
+	})
+}
+
+// validateCheck checks the rows of the saved table against check.
+func (t *tableEditor) validateCheck(check *catalog.Check) error {
+	if t.isNew {
+		return nil
+	}
+	compiled := &evaluators{executor: t.executor, table: t.getSaved()}
+	defer compiled.close()
+	condition, err := compiled.compileText(check.Expression)
+	if err != nil {
+		return err
+	}
+	return t.scanTable(compiled.table, func(_ []byte, row []types.Datum) error {
+		result, err := condition(row)
+		if err != nil || result.IsNull() || result.Bool() {
+			return err
+		}
+		violation := sqlstate.Errorf(sqlstate.CheckViolation,
+			`check constraint "%s" of relation "%s" is violated by some row`, check.Name, t.table.Name)
+		violation.Schema, violation.Table, violation.Constraint = t.Catalog.GetSchemaName(t.table), t.table.Name, check.Name
+		return violation
+	})
+}

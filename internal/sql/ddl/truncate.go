@@ -1,0 +1,63 @@
+package ddl
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// truncate empties tables by giving them new index IDs, so its cost does not depend on their size.
+func (e *executor) truncate(statement *pg.TruncateStmt) error {
+	tables, err := e.listTruncatedTables(statement)
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		e.dropStorage(table)
+		if err := e.editTable(table, (*tableEditor).replaceStorage); err != nil {
+			return err
+		}
+		if !statement.RestartSeqs {
+			continue
+		}
+		for _, sequence := range e.Catalog.GetOwnedSequences(table) {
+			err := edit(e, sequence, func(sequence *catalog.Sequence) error { return e.restartSequence(sequence, sequence.Start) })
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// listTruncatedTables returns the named tables and, under CASCADE, those that reference them.
+func (e *executor) listTruncatedTables(statement *pg.TruncateStmt) ([]*catalog.Table, error) {
+	var tables []*catalog.Table
+	for _, name := range statement.Relations {
+		relation, err := e.resolveRelationOfKind(name.GetRangeVar(), pg.ObjectType_OBJECT_TABLE)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(tables, relation.Table) {
+			tables = append(tables, relation.Table)
+		}
+	}
+	for i := 0; i < len(tables); i++ {
+		for _, inbound := range e.Catalog.GetInboundForeignKeys(tables[i]) {
+			if slices.Contains(tables, inbound.Table) {
+				continue
+			}
+			if statement.Behavior != pg.DropBehavior_DROP_CASCADE {
+				return nil, sqlstate.Errorf(sqlstate.FeatureNotSupported, "cannot truncate a table referenced in a foreign key constraint").
+					WithDetail(`Table "%s" references "%s".`, inbound.Table.Name, tables[i].Name).
+					WithHint(`Truncate table "%s" at the same time, or use TRUNCATE ... CASCADE.`, inbound.Table.Name)
+			}
+			e.addNotice(sqlstate.SuccessfulCompletion, `truncate cascades to table "%s"`, inbound.Table.Name)
+			tables = append(tables, inbound.Table)
+		}
+	}
+	return tables, nil
+}

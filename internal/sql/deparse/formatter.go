@@ -1,0 +1,188 @@
+// Package deparse converts between bound SQL and text: the text that the catalog stores, and the definitions that
+// PostgreSQL's introspection functions print.
+//
+// Stored text is not what clients see. It is bound again and printed under the client's search path and time zone.
+package deparse
+
+import (
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// Style selects the form of printed text.
+type Style uint8
+
+// The styles.
+const (
+	StylePlain  Style = iota // As PostgreSQL prints by default.
+	StylePretty              // As PostgreSQL prints with pretty set to true.
+	StyleStored              // For the catalog: it binds to the same tree in every session.
+)
+
+// Formatter binds SQL under Input and prints it under Output. The two catalogs differ while an object is renamed.
+type Formatter struct {
+	Input    plan.Options
+	Output   catalog.Names
+	Settings types.Settings // The session's, which read literals and, except in stored text, print them.
+	Style    Style
+}
+
+// Result is printed SQL with what was learned about it.
+type Result struct {
+	Text         string
+	Dependencies []catalog.Dependency
+	UsedAliases  []string // The names of the relations whose columns an expression references.
+	Root         *plan.Expr
+	// Volatility is that of an expression whose literals have been read, as they have in Text.
+	Volatility builtins.Volatility
+}
+
+// printer prints one bound expression or query.
+type printer struct {
+	plan.Deparser
+	formatter *Formatter
+	err       error // The first literal that could not be read.
+}
+
+func (f *Formatter) newPrinter(registers []plan.Column) *printer {
+	p := &printer{formatter: f, Deparser: plan.Deparser{
+		Names: f.Output, Registers: registers, Pretty: f.Style == StylePretty, ForStorage: f.Style == StyleStored}}
+	if f.Style != StyleStored {
+		p.Settings = &f.Settings
+	}
+	p.NormalizeLiteral = p.normalizeLiteral
+	return p
+}
+
+func (p *printer) finish(result Result) (Result, error) {
+	result.Dependencies, result.UsedAliases = p.Dependencies, p.UsedRelations
+	return result, p.err
+}
+
+// normalizeLiteral reads a literal such as 'now' or 'users_id_seq' once, as PostgreSQL does when it parses DDL.
+func (p *printer) normalizeLiteral(text string, literalType *types.Type) string {
+	f := p.formatter
+	input, output := f.Settings, types.Settings{}
+	if p.Settings != nil {
+		output = *p.Settings
+	}
+	input.Names = ObjectNames{Names: catalog.Names{Catalog: f.Input.Catalog, SearchPath: f.Input.SearchPath}, Fallback: f.Settings.Names}
+	output.Names = ObjectNames{Names: f.Output, Fallback: f.Settings.Names}
+	value, err := literalType.ParseText(&input, text)
+	if err != nil {
+		p.err = err
+		return text
+	}
+	switch oid := catalog.OID(value.Int()); {
+	case literalType.Is(types.RegClass) && f.Output.Catalog.GetRelation(oid).Exists():
+		p.AddDependency(catalog.Dependency{OID: oid})
+	case literalType.Is(types.RegType) && f.Output.Catalog.GetType(oid) != nil:
+		p.AddDependency(catalog.Dependency{OID: catalog.GetDefiningOID(f.Output.Catalog.GetType(oid))})
+	}
+	return literalType.FormatText(&output, value)
+}
+
+// FormatNode binds and prints an expression.
+func (f *Formatter) FormatNode(site plan.ExpressionSite, node *pg.Node) (Result, error) {
+	site.SkipPlanning = true
+	expression, err := plan.BindExpression(f.Input, site, node)
+	if err != nil {
+		return Result{}, err
+	}
+	p := f.newPrinter(expression.Registers)
+	p.DeclareInputs(site, expression.Inputs)
+	return p.finish(Result{Text: p.FormatExpr(expression.Root), Root: expression.Root, Volatility: getVolatility(expression.Root)})
+}
+
+func getVolatility(expr *plan.Expr) builtins.Volatility {
+	volatility := builtins.Immutable
+	switch {
+	case expr.Call != nil:
+		volatility = expr.Call.Function.Volatility
+	case expr.Kind == plan.ExprCast && !expr.Args[0].Type.Is(types.Unknown):
+		volatility = expr.Cast.Volatility
+	}
+	for _, arg := range expr.Args {
+		volatility = max(volatility, getVolatility(arg))
+	}
+	return volatility
+}
+
+// FormatText binds and prints the text of an expression.
+func (f *Formatter) FormatText(site plan.ExpressionSite, text string) (Result, error) {
+	node, err := parser.ParseExpression(text)
+	if err != nil {
+		return Result{}, err
+	}
+	result, err := f.FormatNode(site, node)
+	return result, clearPosition(err)
+}
+
+// clearPosition removes a position that refers to stored text from err, which may be nil.
+func clearPosition(err error) error {
+	if err == nil {
+		return nil
+	}
+	cleared := *sqlstate.Convert(err)
+	cleared.Position = 0
+	return &cleared
+}
+
+// FormatQuery prints a bound SELECT as the definition of view, whose column names it takes.
+func (f *Formatter) FormatQuery(query *plan.Statement, view *catalog.Table) (Result, error) {
+	columnNames := make([]string, len(view.Columns))
+	for i := range view.Columns {
+		columnNames[i] = view.Columns[i].Name
+	}
+	p := f.newPrinter(query.Registers)
+	return p.finish(Result{Text: p.FormatQuery(query.Query, columnNames)})
+}
+
+// BindQuery binds the text of a SELECT.
+func (f *Formatter) BindQuery(text string) (*plan.Statement, error) {
+	node, err := parser.ParseStatement(text)
+	if err != nil {
+		return nil, clearPosition(err)
+	}
+	query, err := plan.Bind(f.Input, node)
+	return query, clearPosition(err)
+}
+
+// FormatView prints the query of a view or materialized view.
+func (f *Formatter) FormatView(view *catalog.Table) (Result, error) {
+	query, err := f.BindQuery(view.Query)
+	if err != nil {
+		return Result{}, err
+	}
+	return f.FormatQuery(query, view)
+}
+
+// GetTriggerSite returns the site of the WHEN condition of a trigger on table.
+func GetTriggerSite(table *catalog.Table) plan.ExpressionSite {
+	return plan.ExpressionSite{Clause: "trigger WHEN conditions", Table: table, Aliases: []string{"old", "new"}}
+}
+
+// NameIndexExpression returns the column name that an index expression suggests.
+func NameIndexExpression(node *pg.Node) string {
+	if name := plan.SuggestColumnName(node); name != "" {
+		return name
+	}
+	return "expr"
+}
+
+// quoteList joins the quoted names.
+func quoteList(names []string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = types.QuoteIdentifier(name)
+	}
+	return strings.Join(quoted, ", ")
+}

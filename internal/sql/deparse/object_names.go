@@ -1,0 +1,141 @@
+package deparse
+
+import (
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// ObjectNames is the input and output of regclass, regtype and regnamespace under one catalog and search path.
+type ObjectNames struct {
+	catalog.Names
+	// Fallback handles the other reg* types.
+	Fallback types.ObjectNames
+}
+
+// ResolveObjectName implements types.ObjectNames.
+func (n ObjectNames) ResolveObjectName(aliasType *types.Type, text string) (types.OID, error) {
+	switch aliasType.OID {
+	case types.RegClass.OID:
+		relation, err := n.ResolveRelationName(text)
+		if err != nil {
+			return 0, err
+		}
+		return relation.GetHeader().OID, nil
+	case types.RegType.OID:
+		resolved, err := n.ResolveTypeName(text)
+		if err != nil {
+			return 0, err
+		}
+		return resolved.OID, nil
+	case types.RegNamespace.OID:
+		name, err := ParseSimpleName(text)
+		if err != nil {
+			return 0, err
+		}
+		schema, err := n.Catalog.ResolveSchema(name)
+		if err != nil {
+			return 0, err
+		}
+		return schema.OID, nil
+	default:
+		return n.Fallback.ResolveObjectName(aliasType, text)
+	}
+}
+
+// FormatObjectName implements types.ObjectNames.
+func (n ObjectNames) FormatObjectName(aliasType *types.Type, oid types.OID) (string, bool) {
+	switch aliasType.OID {
+	case types.RegClass.OID:
+		if relation := n.Catalog.GetRelation(oid); relation.Exists() {
+			return n.FormatRelation(relation), true
+		}
+	case types.RegType.OID:
+		if found := n.Catalog.GetType(oid); found != nil {
+			return n.FormatBaseType(found), true
+		}
+	case types.RegNamespace.OID:
+		if schema := n.Catalog.GetSchema(oid); schema != nil {
+			return types.QuoteIdentifier(schema.Name), true
+		}
+	default:
+		return n.Fallback.FormatObjectName(aliasType, oid)
+	}
+	return "", false
+}
+
+// ResolveRelationName returns the relation with a possibly qualified and quoted name.
+func (n ObjectNames) ResolveRelationName(text string) (catalog.Relation, error) {
+	schemaName, name, err := ParseQualifiedName(text)
+	if err == nil && schemaName != "" {
+		_, err = n.Catalog.ResolveSchema(schemaName)
+	}
+	if err != nil {
+		return catalog.Relation{}, err
+	}
+	return n.Catalog.ResolveRelation(n.SearchPath, schemaName, name)
+}
+
+// ResolveTypeName returns the type that text names in SQL syntax.
+func (n ObjectNames) ResolveTypeName(text string) (*types.Type, error) {
+	typeName, err := parser.ParseTypeName(text)
+	if err != nil {
+		return nil, err
+	}
+	return n.Catalog.ResolveType(n.SearchPath, typeName)
+}
+
+// maxNameLength is the length in bytes to which an identifier is truncated.
+const maxNameLength = 63
+
+func newNameSyntaxError() error { return sqlstate.Errorf(sqlstate.InvalidName, "invalid name syntax") }
+
+// ParseSimpleName returns the identifier that text consists of.
+func ParseSimpleName(text string) (string, error) {
+	name, rest, ok := cutIdentifier(text, '.')
+	if !ok || rest != "" {
+		return "", newNameSyntaxError()
+	}
+	return name, nil
+}
+
+// ParseQualifiedName splits a name of one or two identifiers. schemaName is empty if there is one.
+func ParseQualifiedName(text string) (schemaName, name string, err error) {
+	first, rest, ok := cutIdentifier(text, '.')
+	if ok && rest == "" {
+		return "", first, nil
+	}
+	if rest, isQualified := strings.CutPrefix(rest, "."); ok && isQualified {
+		name, err = ParseSimpleName(rest)
+		return first, name, err
+	}
+	return "", "", newNameSyntaxError()
+}
+
+// cutIdentifier removes a quoted or unquoted identifier, with the white space around it, from the start of text.
+func cutIdentifier(text string, separator rune) (name, rest string, ok bool) {
+	const spaces = " \t\n\r\f"
+	rest = strings.TrimLeft(text, spaces)
+	if !strings.HasPrefix(rest, `"`) {
+		end := strings.IndexAny(rest+" ", spaces+string(separator))
+		name, rest, ok = strings.Map(lowerASCII, rest[:end]), rest[end:], end > 0
+	}
+	for isFirst := true; strings.HasPrefix(rest, `"`); isFirst = false {
+		var part string
+		if part, rest, ok = strings.Cut(rest[1:], `"`); !isFirst {
+			name += `"`
+		}
+		name += part
+	}
+	return strings.ToValidUTF8(name[:min(len(name), maxNameLength)], ""), strings.TrimLeft(rest, spaces), ok
+}
+
+func lowerASCII(character rune) rune {
+	if character >= 'A' && character <= 'Z' {
+		return character - 'A' + 'a'
+	}
+	return character
+}

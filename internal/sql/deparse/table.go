@@ -1,0 +1,187 @@
+package deparse
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// FormatRowExpression prints stored text that can reference the columns of table, which may be nil.
+func (f *Formatter) FormatRowExpression(table *catalog.Table, text string) (string, error) {
+	result, err := f.FormatText(plan.ExpressionSite{Table: table, AllowSubquery: true}, text)
+	return result.Text, err
+}
+
+// FormatDefault prints the default or generation expression of a column.
+func (f *Formatter) FormatDefault(table *catalog.Table, column *catalog.Column) (string, error) {
+	result, err := f.FormatText(plan.ExpressionSite{Table: table, Type: column.Type.Base()}, column.Default+column.Generated)
+	return result.Text, err
+}
+
+// FormatTableName qualifies the name always, except in the pretty style.
+func (f *Formatter) FormatTableName(table *catalog.Table) string {
+	isBare := f.Style == StylePretty && f.Output.IsRelationVisible(catalog.Relation{Table: table})
+	return f.Output.Qualify(table.SchemaOID, table.Name, isBare)
+}
+
+// FormatIndexColumn prints the column or expression of an index key, without its options.
+func (f *Formatter) FormatIndexColumn(table *catalog.Table, key catalog.IndexKey) (string, error) {
+	if key.ColumnID != 0 {
+		return types.QuoteIdentifier(table.GetColumn(key.ColumnID).Name), nil
+	}
+	result, err := f.FormatText(plan.ExpressionSite{Table: table}, key.Expression)
+	if err != nil {
+		return "", err
+	}
+	switch root := result.Root; {
+	case root.Kind == plan.ExprCall, root.Kind == plan.ExprCoalesce, root.Kind == plan.ExprNullIf, root.Kind == plan.ExprGreatest:
+		return result.Text, nil
+	default:
+		return "(" + result.Text + ")", nil
+	}
+}
+
+// FormatIndex prints a CREATE INDEX statement, as pg_get_indexdef does.
+func (f *Formatter) FormatIndex(table *catalog.Table, index *catalog.Index) (string, error) {
+	keys := make([]string, len(index.Keys))
+	for i, key := range index.Keys {
+		text, err := f.FormatIndexColumn(table, key)
+		if err != nil {
+			return "", err
+		}
+		keys[i] = text + prefixName(" COLLATE ", key.Collation) + prefixName(" ", key.OperatorClass) +
+			plan.FormatKeyOrder(types.KeyOrder{Descending: key.Descending, NullsFirst: key.NullsFirst})
+	}
+	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING %s (%s)%s%s", includeIf(index.Unique, "UNIQUE "),
+		types.QuoteIdentifier(index.Name), f.FormatTableName(table), index.Method, strings.Join(keys, ", "),
+		formatColumnClause(" INCLUDE ", table, index.IncludedColumns), includeIf(index.NullsNotDistinct, " NULLS NOT DISTINCT"))
+	if len(index.Options) > 0 {
+		text += " WITH (" + formatStorageParameters(index.Options) + ")"
+	}
+	if index.Predicate == "" {
+		return text, nil
+	}
+	predicate, err := f.FormatRowExpression(table, index.Predicate)
+	return text + " WHERE " + predicate, err
+}
+
+func formatStorageParameters(parameters []string) string {
+	formatted := make([]string, len(parameters))
+	for i, parameter := range parameters {
+		name, value, _ := strings.Cut(parameter, "=")
+		if types.QuoteIdentifier(value) != value {
+			value = types.QuoteLiteral(value)
+		}
+		formatted[i] = name + "=" + value
+	}
+	return strings.Join(formatted, ", ")
+}
+
+func includeIf(condition bool, text string) string {
+	if condition {
+		return text
+	}
+	return ""
+}
+
+// prefixName returns prefix and the quoted name, or nothing if name is empty.
+func prefixName(prefix, name string) string {
+	return includeIf(name != "", prefix+types.QuoteIdentifier(name))
+}
+
+// formatColumnClause returns prefix and a parenthesized list of columns, or nothing if there are none.
+func formatColumnClause(prefix string, table *catalog.Table, ids []catalog.ColumnID) string {
+	return includeIf(len(ids) > 0, prefix+"("+quoteList(table.GetColumnNames(ids))+")")
+}
+
+// FormatConstraint prints a constraint without its name, as pg_get_constraintdef does.
+func (f *Formatter) FormatConstraint(table *catalog.Table, constraint catalog.Constraint) (string, error) {
+	if index := constraint.Index; index != nil {
+		keywords := "PRIMARY KEY "
+		if index.Constraint == catalog.ConstraintUnique {
+			keywords = "UNIQUE " + includeIf(index.NullsNotDistinct, "NULLS NOT DISTINCT ")
+		}
+		return formatColumnClause(keywords, table, index.GetKeyColumnIDs()) + formatColumnClause(" INCLUDE ", table, index.IncludedColumns), nil
+	}
+	if check := constraint.Check; check != nil {
+		text, err := f.FormatRowExpression(table, check.Expression)
+		return "CHECK (" + text + ")" + includeIf(check.NoInherit, " NO INHERIT") + includeIf(check.NotValid, " NOT VALID"), err
+	}
+	key := constraint.ForeignKey
+	referenced := f.Output.Catalog.GetTable(key.ReferencedTableOID)
+	return formatColumnClause("FOREIGN KEY ", table, key.Columns) +
+		formatColumnClause(" REFERENCES "+f.Output.FormatRelation(catalog.Relation{Table: referenced}), referenced, key.ReferencedColumns) +
+		includeIf(key.MatchFull, " MATCH FULL") +
+		includeIf(key.OnUpdate != catalog.ActionNoAction, " ON UPDATE "+FormatAction(key.OnUpdate)) +
+		includeIf(key.OnDelete != catalog.ActionNoAction, " ON DELETE "+FormatAction(key.OnDelete)) +
+		formatColumnClause(" ", table, key.OnDeleteColumns) + includeIf(key.Deferrable, " DEFERRABLE") +
+		includeIf(key.InitiallyDeferred, " INITIALLY DEFERRED") + includeIf(key.NotValid, " NOT VALID"), nil
+}
+
+var actionKeywords = map[catalog.ReferentialAction]string{
+	catalog.ActionNoAction: "NO ACTION", catalog.ActionRestrict: "RESTRICT", catalog.ActionCascade: "CASCADE",
+	catalog.ActionSetNull: "SET NULL", catalog.ActionSetDefault: "SET DEFAULT",
+}
+
+// FormatAction returns the keywords of a referential action.
+func FormatAction(action catalog.ReferentialAction) string { return actionKeywords[action] }
+
+// ListTriggerEvents returns the keywords of the events that fire a trigger.
+func ListTriggerEvents(trigger *catalog.Trigger) []string {
+	var events []string
+	for i, keyword := range []string{"INSERT", "DELETE", "UPDATE", "TRUNCATE"} {
+		if trigger.Type.Has(catalog.TriggerOnInsert << i) {
+			events = append(events, keyword)
+		}
+	}
+	return events
+}
+
+// GetTriggerKeywords returns BEFORE or AFTER, and ROW or STATEMENT.
+func GetTriggerKeywords(trigger *catalog.Trigger) (timing, level string) {
+	timing, level = "AFTER", "STATEMENT"
+	if trigger.Type.Has(catalog.TriggerBefore) {
+		timing = "BEFORE"
+	}
+	if trigger.Type.Has(catalog.TriggerForEachRow) {
+		level = "ROW"
+	}
+	return timing, level
+}
+
+// FormatTriggerAction prints the EXECUTE FUNCTION clause of a trigger.
+func (f *Formatter) FormatTriggerAction(trigger *catalog.Trigger) string {
+	arguments := make([]string, len(trigger.Arguments))
+	for i, argument := range trigger.Arguments {
+		arguments[i] = quoteString(argument)
+	}
+	return "EXECUTE FUNCTION " + f.Output.FormatFunction(f.Output.Catalog.GetFunction(trigger.FunctionOID)) +
+		"(" + strings.Join(arguments, ", ") + ")"
+}
+
+// quoteString returns a standard-conforming string literal.
+func quoteString(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
+
+// FormatTrigger prints a CREATE TRIGGER statement, as pg_get_triggerdef does.
+func (f *Formatter) FormatTrigger(table *catalog.Table, trigger *catalog.Trigger) (string, error) {
+	events := ListTriggerEvents(trigger)
+	for i, event := range events {
+		if event == "UPDATE" && len(trigger.UpdateColumns) > 0 {
+			events[i] += " OF " + quoteList(table.GetColumnNames(trigger.UpdateColumns))
+		}
+	}
+	var condition string
+	if trigger.When != "" {
+		result, err := f.FormatText(GetTriggerSite(table), trigger.When)
+		if err != nil {
+			return "", err
+		}
+		condition = "WHEN (" + result.Text + ") "
+	}
+	timing, level := GetTriggerKeywords(trigger)
+	return fmt.Sprintf("CREATE TRIGGER %s %s %s ON %s FOR EACH %s %s%s", types.QuoteIdentifier(trigger.Name), timing,
+		strings.Join(events, " OR "), f.FormatTableName(table), level, condition, f.FormatTriggerAction(trigger)), nil
+}

@@ -1,0 +1,157 @@
+package pgcatalog
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+)
+
+// The OIDs of the objects that every database has. Built-in objects have PostgreSQL's.
+const (
+	heapMethodOID        catalog.OID = 2
+	systemRoleOID        catalog.OID = 10
+	internalLanguageOID  catalog.OID = 12
+	sqlLanguageOID       catalog.OID = 14
+	defaultTablespaceOID catalog.OID = 1663
+	databaseOwnerRoleOID catalog.OID = 6171
+	plpgsqlExtensionOID  catalog.OID = 13615
+	plpgsqlLanguageOID   catalog.OID = 13619
+	databaseOID          catalog.OID = 16382
+	userRoleOID          catalog.OID = 16383
+
+	utf8Encoding = 6
+	localeName   = "C.UTF-8"
+)
+
+// listRoleNames returns the tenant's role, and those that own the built-in objects and the schema public.
+func listRoleNames(userName string) []catalog.NamedOID {
+	return []catalog.NamedOID{
+		{OID: systemRoleOID, Name: "pg_system"}, {OID: databaseOwnerRoleOID, Name: "pg_database_owner"}, {OID: userRoleOID, Name: userName}}
+}
+
+func findName(objects []catalog.NamedOID, oid catalog.OID) (string, bool) {
+	for _, object := range objects {
+		if object.OID == oid {
+			return object.Name, true
+		}
+	}
+	return "", false
+}
+
+func (s *scan) getRoleName(oid catalog.OID) string {
+	name, _ := findName(listRoleNames(s.Session.GetUserName()), oid)
+	return name
+}
+
+func (s *scan) listRoles() {
+	for _, role := range listRoleNames(s.Session.GetUserName()) {
+		s.add("oid", role.OID, "rolname", role.Name, "rolsuper", false, "rolinherit", true, "rolcreaterole", false,
+			"rolcreatedb", false, "rolcanlogin", role.OID == userRoleOID, "rolreplication", false, "rolconnlimit", -1,
+			"rolpassword", "********", "rolbypassrls", false)
+	}
+}
+
+func (s *scan) listUsers() {
+	s.add("usename", s.Session.GetUserName(), "usesysid", userRoleOID, "usecreatedb", false, "usesuper", false,
+		"userepl", false, "usebypassrls", false, "passwd", "********")
+}
+
+func (s *scan) listDatabases() {
+	s.add("oid", databaseOID, "datname", s.Session.GetDatabaseName(), "datdba", userRoleOID, "encoding", utf8Encoding,
+		"datlocprovider", 'c', "datallowconn", true, "datconnlimit", -1, "dattablespace", defaultTablespaceOID,
+		"datcollate", localeName, "datctype", localeName)
+}
+
+func (s *scan) listTablespaces() {
+	s.add("oid", defaultTablespaceOID, "spcname", "pg_default", "spcowner", systemRoleOID)
+}
+
+// listSchemas returns the schemas that clients see. pg_temp exists only while the session has an object in it.
+func listSchemas(c *catalog.Catalog) []*catalog.Schema {
+	var schemas []*catalog.Schema
+	for _, schema := range catalog.ListSystemSchemas() {
+		if schema.OID != catalog.TemporarySchemaOID || c.HasTemporaryObjects() {
+			schemas = append(schemas, schema)
+		}
+	}
+	return slices.AppendSeq(schemas, catalog.All[*catalog.Schema](c))
+}
+
+func getSchemaOwner(schema *catalog.Schema) catalog.OID {
+	return choose(schema.OID == catalog.PublicSchemaOID, databaseOwnerRoleOID, getOwner(schema.OID))
+}
+
+func (s *scan) listNamespaces() {
+	for _, schema := range listSchemas(s.Catalog) {
+		added := s.add("oid", schema.OID, "nspname", schema.Name, "nspowner", getSchemaOwner(schema))
+		if schema.OID == catalog.PublicSchemaOID {
+			added.set("nspacl", []string{"pg_database_owner=UC/pg_database_owner", "=U/pg_database_owner"})
+		}
+	}
+}
+
+func (s *scan) listAccessMethods() {
+	s.add("oid", heapMethodOID, "amname", "heap", "amtype", 't')
+	for _, method := range catalog.AccessMethods {
+		s.add("oid", method.OID, "amname", method.Name, "amtype", 'i')
+	}
+}
+
+func (s *scan) listOperatorClasses() {
+	for _, class := range catalog.OperatorClasses {
+		if s.accepts("oid", class.OID) {
+			s.add("oid", class.OID, "opcmethod", catalog.FindAccessMethod(class.Method), "opcname", class.Name,
+				"opcnamespace", catalog.SystemSchemaOID, "opcowner", systemRoleOID, "opcintype", class.Input.OID, "opcdefault", class.IsDefault)
+		}
+	}
+}
+
+func (s *scan) listCollations() {
+	for _, collation := range catalog.Collations {
+		s.add("oid", collation.OID, "collname", collation.Name, "collnamespace", catalog.SystemSchemaOID, "collowner", systemRoleOID,
+			"collprovider", choose(collation.Name == catalog.DefaultCollation, 'd', 'c'), "collisdeterministic", true, "collencoding", -1)
+	}
+}
+
+var languages = []catalog.NamedOID{
+	{OID: internalLanguageOID, Name: "internal"}, {OID: sqlLanguageOID, Name: catalog.LanguageSQL}, {OID: plpgsqlLanguageOID, Name: catalog.LanguagePLpgSQL}}
+
+func (s *scan) listLanguages() {
+	for _, language := range languages {
+		s.add("oid", language.OID, "lanname", language.Name, "lanowner", systemRoleOID,
+			"lanispl", language.OID == plpgsqlLanguageOID, "lanpltrusted", language.OID != internalLanguageOID)
+	}
+}
+
+var plpgsqlExtension = &catalog.Extension{Version: "1.0", Header: catalog.Header{
+	OID: plpgsqlExtensionOID, SchemaOID: catalog.SystemSchemaOID, Name: catalog.LanguagePLpgSQL, Comment: "PL/pgSQL procedural language"}}
+
+func (s *scan) listExtensions() {
+	for _, extension := range slices.AppendSeq([]*catalog.Extension{plpgsqlExtension}, catalog.All[*catalog.Extension](s.Catalog)) {
+		s.add("oid", extension.OID, "extname", extension.Name, "extowner", getOwner(extension.OID), "extnamespace", extension.SchemaOID,
+			"extrelocatable", extension != plpgsqlExtension, "extversion", extension.Version)
+	}
+}
+
+func (s *scan) listAvailableExtensions() {
+	for _, extension := range append([]*catalog.Extension{plpgsqlExtension}, catalog.AvailableExtensions...) {
+		isInstalled := extension == plpgsqlExtension || s.Catalog.FindExtension(extension.Name) != nil
+		s.add("name", extension.Name, "default_version", extension.Version,
+			"installed_version", nullIfEmpty(includeIf(isInstalled, extension.Version)), "comment", extension.Comment)
+	}
+}
+
+// settingLister is implemented by a session that can enumerate its run-time parameters.
+type settingLister interface{ ListSettingNames() []string }
+
+func (s *scan) listSettings() {
+	lister, ok := s.Session.(settingLister)
+	if !ok {
+		return
+	}
+	for _, name := range lister.ListSettingNames() {
+		if value, exists := s.Session.GetSetting(name); exists {
+			s.add("name", name, "setting", value, "pending_restart", false)
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package pgcatalog
+
+import (
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+)
+
+const (
+	languageClass catalog.Class = 2612
+	// extensionMembership is the pg_depend.deptype of an extension's objects.
+	extensionMembership catalog.DependencyKind = 'e'
+)
+
+func (s *scan) addDependency(edge catalog.DependencyEdge, referencedClass catalog.Class) {
+	if s.accepts("objid", edge.Dependent.OID) && s.accepts("refobjid", edge.Referenced.OID) && s.accepts("classid", edge.Class) {
+		s.add("classid", edge.Class, "objid", edge.Dependent.OID, "objsubid", edge.Dependent.ColumnID, "refclassid", referencedClass,
+			"refobjid", edge.Referenced.OID, "refobjsubid", edge.Referenced.ColumnID, "deptype", byte(edge.Kind))
+	}
+}
+
+func (s *scan) addWholeDependency(class catalog.Class, oid catalog.OID, kind catalog.DependencyKind, referencedClass catalog.Class, referencedOID catalog.OID) {
+	s.addDependency(catalog.DependencyEdge{
+		Class: class, Dependent: catalog.Dependency{OID: oid}, Referenced: catalog.Dependency{OID: referencedOID}, Kind: kind}, referencedClass)
+}
+
+func (s *scan) listDependencies() {
+	for _, edge := range s.Catalog.ListDependencyEdges() {
+		if edge.Class == catalog.ClassRule {
+			edge.Dependent.OID = s.Catalog.GetTable(edge.Dependent.OID).GetRuleOID()
+		}
+		s.addDependency(edge, s.Catalog.GetClass(edge.Referenced.OID))
+	}
+	s.addWholeDependency(languageClass, plpgsqlLanguageOID, extensionMembership, catalog.ClassExtension, plpgsqlExtensionOID)
+	for object := range catalog.All[catalog.Object](s.Catalog) {
+		if defined := catalog.GetDefinedType(object); defined != nil {
+			s.addWholeDependency(catalog.ClassType, defined.ArrayType().OID, catalog.DependencyInternal, catalog.ClassType, defined.OID)
+		}
+		switch object := object.(type) {
+		case *catalog.Table:
+			s.addWholeDependency(catalog.ClassType, object.RowType.OID, catalog.DependencyInternal, catalog.ClassRelation, object.OID)
+			if object.Query != "" {
+				s.addWholeDependency(catalog.ClassRule, object.GetRuleOID(), catalog.DependencyInternal, catalog.ClassRelation, object.OID)
+			}
+		case *catalog.Extension:
+			functions, _ := builtins.LookupExtensionFunctions(object.Name)
+			for _, function := range functions {
+				s.addWholeDependency(catalog.ClassFunction, function.OID, extensionMembership, catalog.ClassExtension, object.OID)
+			}
+		}
+	}
+}
+
+// description is a row of pg_description.
+type description struct {
+	class    catalog.Class
+	oid      catalog.OID
+	columnID catalog.ColumnID
+	text     string
+}
+
+// listObjectDescriptions returns the comments of an object and of its parts.
+func listObjectDescriptions(c *catalog.Catalog, object catalog.Object) []description {
+	var descriptions []description
+	add := func(class catalog.Class, oid catalog.OID, columnID catalog.ColumnID, text string) {
+		if text != "" {
+			descriptions = append(descriptions, description{class, oid, columnID, text})
+		}
+	}
+	header := object.GetHeader()
+	add(c.GetClass(header.OID), header.OID, 0, header.Comment)
+	table, ok := object.(*catalog.Table)
+	if !ok {
+		return descriptions
+	}
+	for i := range table.Columns {
+		add(catalog.ClassRelation, table.OID, table.Columns[i].ID, table.Columns[i].Comment)
+	}
+	for index := range table.AllIndexes() {
+		add(catalog.ClassRelation, index.OID, 0, index.Comment)
+	}
+	for constraint := range table.AllConstraints() {
+		oid, _, comment := constraint.GetFields()
+		add(catalog.ClassConstraint, oid, 0, *comment)
+	}
+	for _, trigger := range table.Triggers {
+		add(catalog.ClassTrigger, trigger.OID, 0, trigger.Comment)
+	}
+	for _, policy := range table.Policies {
+		add(catalog.ClassPolicy, policy.OID, 0, policy.Comment)
+	}
+	return descriptions
+}
+
+func (s *scan) listDescriptions() {
+	descriptions := []description{{catalog.ClassExtension, plpgsqlExtensionOID, 0, plpgsqlExtension.Comment}}
+	for object := range catalog.All[catalog.Object](s.Catalog) {
+		descriptions = append(descriptions, listObjectDescriptions(s.Catalog, object)...)
+	}
+	for _, found := range descriptions {
+		s.add("objoid", found.oid, "classoid", found.class, "objsubid", found.columnID, "description", found.text)
+	}
+}
+
+// findDescription returns the comment of an object or column, or an empty string. A class of 0 matches any.
+func findDescription(c *catalog.Catalog, class catalog.Class, oid catalog.OID, columnID catalog.ColumnID) string {
+	object := c.GetObject(oid)
+	if object == nil {
+		table := c.GetOwningTable(oid)
+		if table == nil {
+			return ""
+		}
+		object = table
+	}
+	for _, found := range listObjectDescriptions(c, object) {
+		if found.oid == oid && found.columnID == columnID && (class == 0 || class == found.class) {
+			return found.text
+		}
+	}
+	return ""
+}

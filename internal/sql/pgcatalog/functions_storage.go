@@ -1,0 +1,89 @@
+package pgcatalog
+
+import (
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+func (r *registry) defineStorageFunctions() {
+	r.defineRelationSize("pg_relation_size", true, false)
+	r.defineRelationSize("pg_table_size", true, false)
+	r.defineRelationSize("pg_indexes_size", false, true)
+	r.defineRelationSize("pg_total_relation_size", true, true)
+	r.define("pg_database_size", types.Int8, func(c call) (any, error) {
+		if err := checkDatabaseName(c, c.getText(0)); err != nil {
+			return nil, err
+		}
+		return measureDatabase(c)
+	}, types.Name)
+	r.define("pg_database_size", types.Int8, func(c call) (any, error) {
+		if c.getOID(0) != databaseOID {
+			return nil, nil
+		}
+		return measureDatabase(c)
+	}, types.Oid)
+	r.define("pg_tablespace_location", types.Text, returnConstant(""), types.Oid)
+	r.define("pg_sequence_last_value", types.Int8, getLastSequenceValue, types.RegClass)
+}
+
+// storageSizer is implemented by a session that can read its database's usage.
+type storageSizer interface{ GetStorageSize() (int64, error) }
+
+func measureDatabase(c call) (any, error) {
+	if sizer, ok := c.Session.(storageSizer); ok {
+		return sizer.GetStorageSize()
+	}
+	return nil, nil
+}
+
+// defineRelationSize adds a function that returns the bytes of a relation's keys and values. It reads them, because
+// storage counts bytes only per database.
+func (r *registry) defineRelationSize(name string, countsOwn, countsIndexes bool) {
+	r.define(name, types.Int8, func(c call) (any, error) {
+		relation := c.Catalog.GetRelation(c.getOID(0))
+		if !relation.Exists() {
+			return nil, nil
+		}
+		var indexes []*catalog.Index
+		switch table := relation.Table; {
+		case relation.Index != nil:
+			// The primary index is the table, and is counted as that.
+			indexes = choose(countsOwn && relation.Index != table.Primary, []*catalog.Index{relation.Index}, nil)
+		case table != nil && table.Primary != nil:
+			indexes = append(choose(countsOwn, []*catalog.Index{table.Primary}, nil), choose(countsIndexes, table.Indexes, nil)...)
+		}
+		return measureIndexes(c, indexes)
+	}, types.RegClass)
+}
+
+func measureIndexes(c call, indexes []*catalog.Index) (size int64, err error) {
+	for _, index := range indexes {
+		span := keys.MakeIndexSpan(index.ID)
+		reads := []kv.Read{{Start: span.Start, End: span.End}}
+		for hasMore := index.IsStored(); hasMore; {
+			results, err := c.Txn.Read(c.StatementContext, reads, kv.ReadOptions{})
+			if err != nil {
+				return 0, err
+			}
+			for _, pair := range results[0].Pairs {
+				size += int64(len(pair.Key) + len(pair.Value))
+			}
+			if err := c.Meter.Step(len(results[0].Pairs)); err != nil {
+				return 0, err
+			}
+			hasMore = reads[0].Advance(results[0])
+		}
+	}
+	return size, nil
+}
+
+func getLastSequenceValue(c call) (any, error) {
+	sequence := c.Catalog.GetSequence(c.getOID(0))
+	if sequence == nil {
+		return nil, nil
+	}
+	state, err := c.Txn.GetSequence(c.StatementContext, sequence.ID)
+	return choose[any](state.IsCalled, state.LastValue, nil), err
+}

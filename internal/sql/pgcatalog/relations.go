@@ -1,0 +1,243 @@
+package pgcatalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/deparse"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// getRelationKind returns pg_class.relkind.
+func getRelationKind(table *catalog.Table) rune {
+	switch {
+	case table.Kind == catalog.KindView || table.IsSystemView:
+		return 'v'
+	case table.Kind == catalog.KindMaterializedView:
+		return 'm'
+	default:
+		return 'r'
+	}
+}
+
+func getOwner(oid catalog.OID) catalog.OID {
+	return choose(oid < catalog.FirstUserOID, systemRoleOID, userRoleOID)
+}
+
+// addClass appends the columns that every kind of relation has, and reports whether the query can use the row.
+func (s *scan) addClass(header catalog.Header, kind rune) (row, bool) {
+	if !s.accepts("oid", header.OID) || !s.accepts("relname", header.Name) ||
+		!s.accepts("relnamespace", header.SchemaOID) || !s.accepts("relkind", kind) {
+		return row{}, false
+	}
+	return s.add("oid", header.OID, "relname", header.Name, "relnamespace", header.SchemaOID, "relowner", getOwner(header.OID),
+		"relkind", kind, "relpersistence", 'p', "relreplident", 'n', "relispopulated", true, "reltuples", -1.0,
+		"relfilenode", choose(kind == 'v', 0, header.OID)), true
+}
+
+func (s *scan) listClasses() {
+	// PostgreSQL implements a foreign key with triggers on both tables, and psql looks for keys only if it sees any.
+	isReferenced := map[catalog.OID]bool{}
+	for table := range s.allUserTables() {
+		for _, foreignKey := range table.ForeignKeys {
+			isReferenced[foreignKey.ReferencedTableOID] = true
+		}
+	}
+	for table := range s.allTables() {
+		kind, persistence := getRelationKind(table), choose(table.Unlogged, 'u', 'p')
+		if class, ok := s.addClass(table.Header, kind); ok {
+			class.set("reltype", choose(table.Kind == catalog.KindSystem, 0, table.RowType.OID), "relam", choose(kind == 'v', 0, heapMethodOID),
+				"relhasindex", table.HasIndexes(), "relpersistence", persistence,
+				"relnatts", table.LastColumnID, "relchecks", len(table.Checks), "relhasrules", table.Query != "",
+				"relhastriggers", len(table.Triggers)+len(table.ForeignKeys) > 0 || isReferenced[table.OID],
+				"relrowsecurity", table.RowSecurity, "relispopulated", !table.Unpopulated,
+				"relreplident", choose(kind == 'v', 'n', 'd'), "reloptions", table.Options)
+		}
+		for index := range table.AllIndexes() {
+			if class, ok := s.addClass(catalog.Relation{Table: table, Index: index}.GetHeader(), 'i'); ok {
+				class.set("relam", catalog.FindAccessMethod(index.Method), "relnatts", len(index.Keys)+len(index.IncludedColumns),
+					"relpersistence", persistence, "reloptions", index.Options)
+			}
+		}
+	}
+	for sequence := range catalog.All[*catalog.Sequence](s.Catalog) {
+		if class, ok := s.addClass(sequence.Header, 'S'); ok {
+			class.set("relnatts", 3, "reltuples", 1.0, "relpages", 1)
+		}
+	}
+}
+
+func (s *scan) addAttribute(relationOID catalog.OID, number int, name string, valueType *types.Type, collation string) row {
+	return s.add("attrelid", relationOID, "attname", name, "atttypid", valueType.OID, "attlen", valueType.Length, "attnum", number,
+		"attcacheoff", -1, "atttypmod", int(valueType.Typmod), "attndims", choose(valueType.Element != nil && !valueType.IsVector(), 1, 0),
+		"attbyval", isPassedByValue(valueType), "attalign", getAlignment(valueType), "attstorage", getStorage(valueType),
+		"attislocal", true, "attcollation", getCollationOID(valueType, collation))
+}
+
+func (s *scan) listAttributes() {
+	for table := range s.allTables() {
+		if s.accepts("attrelid", table.OID) {
+			s.listTableAttributes(table)
+		}
+		for index := range table.AllIndexes() {
+			if s.accepts("attrelid", index.OID) {
+				s.listIndexAttributes(table, index)
+			}
+		}
+	}
+}
+
+func (s *scan) listTableAttributes(table *catalog.Table) {
+	for id := range table.LastColumnID {
+		column := table.GetColumn(id + 1)
+		if column == nil {
+			s.addAttribute(table.OID, int(id+1), fmt.Sprintf("........pg.dropped.%d........", id+1), types.Int4, "").
+				set("atttypid", 0, "attisdropped", true)
+			continue
+		}
+		s.addAttribute(table.OID, int(column.ID), column.Name, column.Type, column.Collation).
+			set("attnotnull", column.NotNull, "atthasdef", column.DefaultOID != 0, "atthasmissing", !column.MissingValue.IsNull(),
+				"attidentity", byte(column.Identity), "attgenerated", includeIf(column.Generated != "", "s"))
+	}
+}
+
+func (s *scan) listIndexAttributes(table *catalog.Table, index *catalog.Index) {
+	for i, key := range listIndexColumns(table, index) {
+		if key.ColumnID != 0 {
+			s.addAttribute(index.OID, i+1, table.GetColumn(key.ColumnID).Name, key.Type, key.Collation)
+			continue
+		}
+		node, err := parser.ParseExpression(key.Expression)
+		s.addAttribute(index.OID, i+1, s.check(deparse.NameIndexExpression(node), err), key.Type, key.Collation)
+	}
+}
+
+// listIndexColumns returns the keys of an index followed by its included columns, each with its effective collation.
+func listIndexColumns(table *catalog.Table, index *catalog.Index) []catalog.IndexKey {
+	columns := slices.Clone(index.Keys)
+	for _, id := range index.IncludedColumns {
+		columns = append(columns, catalog.IndexKey{ColumnID: id, Type: table.GetColumn(id).Type})
+	}
+	for i, key := range columns {
+		if key.Collation == "" && key.ColumnID != 0 {
+			columns[i].Collation = table.GetColumn(key.ColumnID).Collation
+		}
+	}
+	return columns
+}
+
+// listDefaults lists pg_attrdef. Every column of type pg_node_tree holds stored SQL text, which pg_get_expr prints.
+func (s *scan) listDefaults() {
+	for table := range s.allUserTables() {
+		for i := range table.Columns {
+			if column := &table.Columns[i]; column.DefaultOID != 0 && s.accepts("adrelid", table.OID) {
+				s.add("oid", column.DefaultOID, "adrelid", table.OID, "adnum", column.ID, "adbin", column.Default+column.Generated)
+			}
+		}
+	}
+}
+
+func (s *scan) listIndexes() {
+	for table := range s.allUserTables() {
+		for index := range table.AllIndexes() {
+			if s.accepts("indrelid", table.OID) && s.accepts("indexrelid", index.OID) {
+				s.addIndex(table, index)
+			}
+		}
+	}
+}
+
+func (s *scan) addIndex(table *catalog.Table, index *catalog.Index) {
+	columns := listIndexColumns(table, index)
+	var collations, classes []catalog.OID
+	var options []int16
+	var expressions []string
+	for _, key := range columns[:len(index.Keys)] {
+		class := catalog.FindOperatorClass(index.Method, key.OperatorClass)
+		if class == nil {
+			class = catalog.FindDefaultOperatorClass(index.Method, key.Type)
+		}
+		collations, classes = append(collations, getCollationOID(key.Type, key.Collation)), append(classes, class.OID)
+		options = append(options, choose[int16](key.Descending, 1, 0)+choose[int16](key.NullsFirst, 2, 0))
+		if key.Expression != "" {
+			expressions = append(expressions, key.Expression)
+		}
+	}
+	s.add("indexrelid", index.OID, "indrelid", table.OID, "indnatts", len(columns), "indnkeyatts", len(index.Keys),
+		"indisunique", index.Unique, "indnullsnotdistinct", index.NullsNotDistinct,
+		"indisprimary", index.Constraint == catalog.ConstraintPrimaryKey, "indimmediate", true,
+		"indisvalid", true, "indisready", true, "indislive", true,
+		"indkey", toVector(slices.Concat(index.GetKeyColumnIDs(), index.IncludedColumns)),
+		"indcollation", toVector(collations), "indclass", toVector(classes), "indoption", toVector(options),
+		"indexprs", nullIfEmpty(strings.Join(expressions, ", ")), "indpred", nullIfEmpty(index.Predicate))
+}
+
+func (s *scan) listConstraints() {
+	for table := range s.allUserTables() {
+		if !s.accepts("conrelid", table.OID) {
+			continue
+		}
+		for constraint := range table.AllConstraints() {
+			if !s.accepts("conname", constraint.GetName()) || !s.accepts("oid", constraint.GetOID()) {
+				continue
+			}
+			added := s.add("oid", constraint.GetOID(), "conname", constraint.GetName(), "connamespace", table.SchemaOID,
+				"contype", byte(constraint.GetKind()), "convalidated", true, "conrelid", table.OID, "conislocal", true, "connoinherit", true,
+				"confupdtype", ' ', "confdeltype", ' ', "confmatchtype", ' ', "conkey", constraint.GetColumnIDs(table))
+			if key := constraint.ForeignKey; key != nil {
+				added.set("condeferrable", key.Deferrable, "condeferred", key.InitiallyDeferred, "convalidated", !key.NotValid,
+					"conindid", key.ReferencedIndexOID, "confrelid", key.ReferencedTableOID, "confupdtype", byte(key.OnUpdate),
+					"confdeltype", byte(key.OnDelete), "confmatchtype", choose(key.MatchFull, 'f', 's'),
+					"confkey", key.ReferencedColumns, "confdelsetcols", key.OnDeleteColumns)
+			} else if check := constraint.Check; check != nil {
+				added.set("convalidated", !check.NotValid, "connoinherit", check.NoInherit, "conbin", check.Expression)
+			} else {
+				added.set("conindid", constraint.Index.OID)
+			}
+		}
+	}
+}
+
+func (s *scan) listSequences() {
+	for sequence := range catalog.All[*catalog.Sequence](s.Catalog) {
+		if s.accepts("seqrelid", sequence.OID) {
+			s.add("seqrelid", sequence.OID, "seqtypid", sequence.Type.OID, "seqstart", sequence.Start, "seqincrement", sequence.Increment,
+				"seqmax", sequence.Maximum, "seqmin", sequence.Minimum, "seqcache", sequence.Cache, "seqcycle", sequence.Cycle)
+		}
+	}
+}
+
+func (s *scan) listTriggers() {
+	for table := range s.allUserTables() {
+		for _, trigger := range table.Triggers {
+			s.add("oid", trigger.OID, "tgrelid", table.OID, "tgname", trigger.Name, "tgfoid", trigger.FunctionOID,
+				"tgtype", int(trigger.Type), "tgenabled", choose(trigger.Disabled, 'D', 'O'), "tgnargs", len(trigger.Arguments),
+				"tgattr", toVector(trigger.UpdateColumns), "tgargs", strings.Join(append(slices.Clone(trigger.Arguments), ""), "\x00"),
+				"tgqual", nullIfEmpty(trigger.When))
+		}
+	}
+}
+
+var policyCommands = map[string]rune{"all": '*', "select": 'r', "insert": 'a', "update": 'w', "delete": 'd'}
+
+func (s *scan) listPolicies() {
+	for table := range s.allUserTables() {
+		for _, policy := range table.Policies {
+			s.add("oid", policy.OID, "polname", policy.Name, "polrelid", table.OID, "polcmd", policyCommands[policy.Command],
+				"polpermissive", !policy.Restrictive, "polroles", []catalog.OID{choose(policy.IsOwnerOnly, userRoleOID, 0)},
+				"polqual", nullIfEmpty(policy.Using), "polwithcheck", nullIfEmpty(policy.WithCheck))
+		}
+	}
+}
+
+func (s *scan) listRules() {
+	for table := range s.allUserTables() {
+		if table.Query != "" {
+			s.add("oid", table.GetRuleOID(), "rulename", "_RETURN", "ev_class", table.OID, "ev_type", '1', "ev_enabled", 'O',
+				"is_instead", true, "ev_qual", "<>", "ev_action", table.Query)
+		}
+	}
+}

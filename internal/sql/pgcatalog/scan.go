@@ -1,0 +1,256 @@
+package pgcatalog
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/deparse"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// generators computes each system relation, by name. A relation without a generator describes a feature that is
+// not supported, and is empty.
+var generators = map[string]func(*scan){
+	"pg_am": (*scan).listAccessMethods, "pg_attrdef": (*scan).listDefaults, "pg_attribute": (*scan).listAttributes,
+	"pg_available_extensions": (*scan).listAvailableExtensions, "pg_class": (*scan).listClasses,
+	"pg_collation": (*scan).listCollations, "pg_constraint": (*scan).listConstraints, "pg_database": (*scan).listDatabases,
+	"pg_depend": (*scan).listDependencies, "pg_description": (*scan).listDescriptions, "pg_enum": (*scan).listEnumLabels,
+	"pg_extension": (*scan).listExtensions, "pg_index": (*scan).listIndexes, "pg_language": (*scan).listLanguages,
+	"pg_namespace": (*scan).listNamespaces, "pg_opclass": (*scan).listOperatorClasses, "pg_policy": (*scan).listPolicies,
+	"pg_proc": (*scan).listProcedures, "pg_rewrite": (*scan).listRules, "pg_roles": (*scan).listRoles,
+	"pg_sequence": (*scan).listSequences, "pg_settings": (*scan).listSettings, "pg_tablespace": (*scan).listTablespaces,
+	"pg_trigger": (*scan).listTriggers, "pg_type": (*scan).listTypes, "pg_user": (*scan).listUsers,
+
+	"pg_indexes": (*scan).describeIndexes, "pg_matviews": (*scan).describeMaterializedViews,
+	"pg_policies": (*scan).describePolicies, "pg_sequences": (*scan).describeSequences,
+	"pg_tables": (*scan).describeTables, "pg_views": (*scan).describeViews,
+	"pg_stat_all_indexes": (*scan).describeIndexStatistics, "pg_stat_user_indexes": (*scan).describeIndexStatistics,
+	"pg_stat_all_tables": (*scan).describeTableStatistics, "pg_stat_user_tables": (*scan).describeTableStatistics,
+	"pg_statio_all_tables": (*scan).describeTableStatistics, "pg_statio_user_tables": (*scan).describeTableStatistics,
+
+	"check_constraints": (*scan).listStandardChecks, "columns": (*scan).listStandardColumns,
+	"constraint_column_usage": (*scan).listConstraintColumnUsage, "constraint_table_usage": (*scan).listConstraintTableUsage,
+	"key_column_usage": (*scan).listKeyColumnUsage, "parameters": (*scan).listStandardParameters,
+	"referential_constraints": (*scan).listReferentialConstraints, "routines": (*scan).listStandardRoutines,
+	"schemata": (*scan).listStandardSchemas, "sequences": (*scan).listStandardSequences,
+	"table_constraints": (*scan).listTableConstraints, "tables": (*scan).listStandardTables,
+	"triggers": (*scan).listStandardTriggers, "views": (*scan).listStandardViews,
+}
+
+// layout describes the rows of one system relation.
+type layout struct {
+	positions map[string]int
+	// blankRow holds the value of each column that a generator omits: zero where PostgreSQL declares the column
+	// NOT NULL, and otherwise NULL.
+	blankRow []types.Datum
+}
+
+var getLayouts = sync.OnceValue(func() map[catalog.OID]*layout {
+	layouts := map[catalog.OID]*layout{}
+	for _, relation := range catalog.ListSystemRelations() {
+		columns := relation.Columns
+		result := &layout{positions: map[string]int{}, blankRow: make([]types.Datum, len(columns))}
+		for position, column := range columns {
+			result.positions[column.Name] = position
+			switch family := column.Type.Family; {
+			case relation.IsSystemView:
+			case family == types.FamilyBool || family == types.FamilyInt || family == types.FamilyOID:
+				result.blankRow[position] = types.NewInt(0)
+			case family == types.FamilyChar:
+				result.blankRow[position] = types.NewText("")
+			}
+		}
+		layouts[relation.OID] = result
+	}
+	return layouts
+})
+
+// SystemTables implements exec.SystemTables.
+type SystemTables struct{}
+
+// ScanSystemTable implements exec.SystemTables. A sequence reads as one row of last_value, log_cnt and is_called.
+func (SystemTables) ScanSystemTable(environment *exec.Environment, table *catalog.Table, equalities []types.Datum) ([][]types.Datum, error) {
+	if sequence := environment.Catalog.GetSequence(table.OID); sequence != nil {
+		state, err := environment.Txn.GetSequence(environment.StatementContext, sequence.ID)
+		return [][]types.Datum{toDatums([]any{state.LastValue, 0, state.IsCalled})}, err
+	}
+	generate := generators[table.Name]
+	if generate == nil {
+		return nil, nil
+	}
+	s := &scan{
+		Environment: environment, layout: getLayouts()[table.OID], equalities: equalities,
+		formatter: NewFormatter(environment, deparse.StylePlain),
+	}
+	generate(s)
+	environment.Meter.Shrink(s.chargedSize)
+	return s.rows, s.err
+}
+
+// scan accumulates the rows of one system relation. After an error it ignores further rows.
+type scan struct {
+	*exec.Environment
+	*layout
+	formatter   *deparse.Formatter
+	equalities  []types.Datum
+	rows        [][]types.Datum
+	chargedSize int
+	err         error
+}
+
+// add appends a row, given as alternating column names and values. The result is valid until the next call.
+func (s *scan) add(pairs ...any) row {
+	added := row{s.layout, slices.Clone(s.blankRow)}
+	size := len(added.values) * types.DatumSize
+	if s.err == nil {
+		s.err = s.Meter.Step(len(pairs))
+	}
+	if s.err == nil {
+		s.err = s.Meter.Grow(size)
+	}
+	if s.err == nil {
+		s.rows, s.chargedSize = append(s.rows, added.values), s.chargedSize+size
+	}
+	return added.set(pairs...)
+}
+
+// row is a row under construction.
+type row struct {
+	*layout
+	values []types.Datum
+}
+
+// set assigns alternating column names and values.
+func (r row) set(pairs ...any) row {
+	for ; len(pairs) > 0; pairs = pairs[2:] {
+		name, _ := pairs[0].(string)
+		position, ok := r.positions[name]
+		if !ok {
+			panic(fmt.Sprintf("the system relation has no column %q", name))
+		}
+		r.values[position] = toDatum(pairs[1])
+	}
+	return r
+}
+
+// accepts reports whether the query can use a row whose named column has value. Generators test it before costly work.
+func (s *scan) accepts(name string, value any) bool {
+	if s.err != nil || len(s.equalities) == 0 {
+		return s.err == nil
+	}
+	expected := s.equalities[s.positions[name]]
+	return expected.IsNull() || types.Identical(expected, toDatum(value))
+}
+
+// check returns text and records err.
+func (s *scan) check(text string, err error) string {
+	if s.err == nil {
+		s.err = err
+	}
+	if s.err == nil {
+		s.err = s.Meter.Step(len(text))
+	}
+	return text
+}
+
+// toDatum converts a Go value. A byte is a "char", in which 0 is empty, and an empty slice is NULL.
+func toDatum(value any) types.Datum {
+	switch value := value.(type) {
+	case types.Datum:
+		return value
+	case string:
+		return types.NewText(value)
+	case bool:
+		return types.NewBool(value)
+	case byte:
+		return types.NewText(includeIf(value != 0, string(rune(value))))
+	case rune:
+		return types.NewText(string(value))
+	case int:
+		return types.NewInt(int64(value))
+	case int16:
+		return types.NewInt(int64(value))
+	case int64:
+		return types.NewInt(value)
+	case catalog.OID:
+		return types.NewInt(int64(value))
+	case float64:
+		return types.NewFloat(float64(float32(value)))
+	case []string:
+		return toArray(value)
+	case []int16:
+		return toArray(value)
+	case []catalog.OID:
+		return toArray(value)
+	case nil:
+		return types.Null
+	default:
+		panic(fmt.Sprintf("a %T has no SQL representation", value))
+	}
+}
+
+func toDatums[T any](values []T) []types.Datum {
+	datums := make([]types.Datum, len(values))
+	for i, value := range values {
+		datums[i] = toDatum(value)
+	}
+	return datums
+}
+
+func toArray[T any](values []T) types.Datum {
+	if len(values) == 0 {
+		return types.Null
+	}
+	return types.NewArray(toDatums(values))
+}
+
+func toVector[T any](values []T) types.Datum { return types.NewVector(toDatums(values)) }
+
+// choose returns first if condition holds, and otherwise second.
+func choose[T any](condition bool, first, second T) T {
+	if condition {
+		return first
+	}
+	return second
+}
+
+func includeIf(condition bool, text string) string { return choose(condition, text, "") }
+
+func nullIfEmpty(text string) any { return choose[any](text == "", nil, text) }
+
+func mapSlice[T, R any](values []T, convert func(T) R) []R {
+	converted := make([]R, len(values))
+	for i, value := range values {
+		converted[i] = convert(value)
+	}
+	return converted
+}
+
+func (s *scan) allUserTables() iter.Seq[*catalog.Table] {
+	return catalog.All[*catalog.Table](s.Catalog)
+}
+
+// allTables yields the user's tables and views, then the system relations.
+func (s *scan) allTables() iter.Seq[*catalog.Table] {
+	return func(yield func(*catalog.Table) bool) {
+		for table := range s.allUserTables() {
+			if !yield(table) {
+				return
+			}
+		}
+		for _, relation := range catalog.ListSystemRelations() {
+			if !yield(relation) {
+				return
+			}
+		}
+	}
+}
+
+// acceptsTable is accepts for the two columns that hold the schema and the name of table.
+func (s *scan) acceptsTable(schemaColumn, nameColumn string, table *catalog.Table) bool {
+	return s.accepts(nameColumn, table.Name) && s.accepts(schemaColumn, s.Catalog.GetSchemaName(table))
+}

@@ -1,0 +1,154 @@
+package pgcatalog
+
+import (
+	"cmp"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// The input functions by which drivers recognize arrays, enums and row types.
+const (
+	arrayInputOID  catalog.OID = 750
+	recordInputOID catalog.OID = 2290
+	enumInputOID   catalog.OID = 3506
+)
+
+var inputFunctions = []catalog.NamedOID{{OID: arrayInputOID, Name: "array_in"}, {OID: recordInputOID, Name: "record_in"}, {OID: enumInputOID, Name: "enum_in"}}
+
+func isPassedByValue(t *types.Type) bool { return t.Length > 0 && t.Length <= 8 }
+
+// getAlignment returns pg_type.typalign.
+func getAlignment(t *types.Type) rune {
+	switch {
+	case t.Element != nil:
+		return choose(getAlignment(t.Element) == 'd', 'd', 'i')
+	case t.Length == 1 || t.Is(types.UUID) || t.Is(types.Name):
+		return 'c'
+	case t.Length == 2:
+		return 's'
+	case t.Length >= 8 || t.Family == types.FamilyRecord:
+		return 'd'
+	default:
+		return 'i'
+	}
+}
+
+// getStorage returns pg_type.typstorage.
+func getStorage(t *types.Type) rune {
+	switch {
+	case t.Length != -1 || t.IsVector():
+		return 'p'
+	case t.Is(types.Numeric):
+		return 'm'
+	default:
+		return 'x'
+	}
+}
+
+// getCollationOID returns the collation of a value of type t with the given COLLATE name, which may be empty.
+func getCollationOID(t *types.Type, name string) catalog.OID {
+	if !t.IsCollatable() {
+		return 0
+	}
+	return catalog.FindCollation(cmp.Or(name, choose(cmp.Or(t.Element, t).Is(types.Name), "C", catalog.DefaultCollation)))
+}
+
+func (s *scan) listTypes() {
+	for _, builtin := range types.ListBuiltins() {
+		s.addType(builtin, catalog.SystemSchemaOID)
+	}
+	for object := range catalog.All[catalog.Object](s.Catalog) {
+		if defined := catalog.GetDefinedType(object); defined != nil {
+			s.addType(defined, object.GetHeader().SchemaOID)
+			s.addType(defined.ArrayType(), object.GetHeader().SchemaOID)
+		}
+	}
+}
+
+func (s *scan) addType(t *types.Type, schemaOID catalog.OID) {
+	if !s.accepts("oid", t.OID) || !s.accepts("typname", t.Name) {
+		return
+	}
+	added := s.add("oid", t.OID, "typname", t.Name, "typnamespace", schemaOID, "typowner", getOwner(t.OID), "typlen", t.Length,
+		"typbyval", isPassedByValue(t), "typtype", 'b', "typcategory", byte(t.Category), "typispreferred", t.Preferred,
+		"typisdefined", true, "typdelim", ',', "typalign", getAlignment(t), "typstorage", getStorage(t), "typtypmod", -1,
+		"typcollation", getCollationOID(t, ""))
+	if array := t.ArrayType(); array != nil {
+		added.set("typarray", array.OID)
+	}
+	switch {
+	case t.Element != nil:
+		added.set("typelem", t.Element.OID, "typinput", choose(t.IsVector(), 0, arrayInputOID))
+	case t.Category == types.CategoryEnum:
+		added.set("typtype", 'e', "typinput", enumInputOID)
+	case t.Category == types.CategoryComposite:
+		added.set("typtype", 'c', "typinput", recordInputOID, "typrelid", catalog.GetDefiningOID(t))
+	case t.Category == types.CategoryPseudo || t.Is(types.Unknown):
+		added.set("typtype", 'p')
+	}
+}
+
+// listEnumLabels lists the labels in sort order, which is what tools that omit ORDER BY expect.
+func (s *scan) listEnumLabels() {
+	for enum := range catalog.All[*catalog.Enum](s.Catalog) {
+		if !s.accepts("enumtypid", enum.OID) {
+			continue
+		}
+		for _, label := range enum.Labels {
+			s.add("oid", label.OID, "enumtypid", enum.OID, "enumsortorder", label.SortOrder, "enumlabel", label.Name)
+		}
+	}
+}
+
+// typeFacets holds the columns by which information_schema describes a type. Each is nil if it does not apply.
+type typeFacets struct {
+	characterLength, octetLength, precision, radix, scale, datetimePrecision any
+}
+
+// The encoding of type modifiers.
+const (
+	typmodHeaderSize      = 4
+	maxBytesPerCharacter  = 4
+	maxTextSize           = 1 << 30
+	defaultTimePrecision  = 6
+	fullIntervalPrecision = 0xffff
+)
+
+func getTypeFacets(t *types.Type) (facets typeFacets) {
+	typmod := int(t.Typmod)
+	switch t.Family {
+	case types.FamilyText, types.FamilyBPChar:
+		if typmod >= typmodHeaderSize {
+			facets.characterLength, facets.octetLength = typmod-typmodHeaderSize, (typmod-typmodHeaderSize)*maxBytesPerCharacter
+		} else if t.Category == types.CategoryString && !t.Is(types.Name) {
+			facets.octetLength = maxTextSize
+		}
+	case types.FamilyInt:
+		facets.precision, facets.radix, facets.scale = 8*t.Length, 2, 0
+	case types.FamilyFloat:
+		facets.precision, facets.radix = choose(t.Is(types.Float4), 24, 53), 2
+	case types.FamilyNumeric:
+		if facets.radix = 10; typmod >= typmodHeaderSize {
+			facets.precision, facets.scale = (typmod-typmodHeaderSize)>>16, (typmod-typmodHeaderSize)&0xffff
+		}
+	case types.FamilyDate:
+		facets.datetimePrecision = 0
+	case types.FamilyTime, types.FamilyTimeTZ, types.FamilyTimestamp, types.FamilyTimestampTZ, types.FamilyInterval:
+		precision := typmod & fullIntervalPrecision
+		facets.datetimePrecision = choose(precision == fullIntervalPrecision, defaultTimePrecision, precision)
+	}
+	return facets
+}
+
+// getStandardTypeName returns the data_type column of information_schema.
+func getStandardTypeName(t *types.Type) string {
+	switch {
+	case t.Element != nil:
+		return "ARRAY"
+	case t.OID >= catalog.FirstUserOID:
+		return "USER-DEFINED"
+	default:
+		return t.String()
+	}
+}

@@ -1,0 +1,39 @@
+# The catalog: one compact record per object, in sorted slices
+
+## Problem
+
+An idle database costs only its bytes, and its first query loads its whole catalog. The budget is about 3 KB for a
+few tables (the median surveyed app has 7 tables and 60 columns; inherited figure). Apps also migrate all day, so an
+edit must not cost as much as a load, and databases with one schema should share one in-memory catalog and its plans.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| PostgreSQL's layout: a row per column, constraint and index | Not built. The median schema would need over 100 keys, and each key repeats the database prefix. |
+| One value for the whole catalog | Not built. Every DDL statement would rewrite it: 148 KB of Raft log per `ALTER` at 500 tables. |
+| One record per top-level object, with indexes, constraints and triggers inside their table | Chosen. |
+| Protocol buffers for the record | Not built. It needs a second set of generated structs and a conversion to the linked form. |
+| A positional varint format, with one field list for both directions | Chosen. Decoded strings alias the record. |
+| Maps by OID and by name | Not built. An immutable catalog would copy them on every edit, and iteration order must be deterministic. |
+| Two sorted slices, copied per edit | Chosen. |
+
+Measured with `go test ./internal/sql/catalog -bench Catalog`, once, on a shared 32-core machine under other load. Each
+table has nine columns, two defaults, a primary key, an index and a foreign key.
+
+| Tables | Stored bytes | Load | Hash of the records | Edit one table and diff |
+| --- | --- | --- | --- | --- |
+| 7 | 2,023 | 53 µs | 2.5 µs | 16 µs |
+| 56 | 16,319 | 397 µs | 15 µs | 30 µs |
+| 500 | 148,448 | 3.3 ms | 155 µs | 107 µs |
+
+Hashing is 20 times cheaper than loading, so a query node hashes the records first and decodes only on a cache miss.
+
+## Consequences
+
+- An edit encodes the object and decodes it again. What the transaction sees is therefore exactly what a later load
+  returns, and a field that the format omits fails the first test that uses it.
+- Inbound foreign keys and dependency edges are derived by a scan, not stored, so they cannot disagree with the objects.
+- Schema `public` has no record until it is changed, so creating a database writes no catalog.
+- An enum value is stored as its label's sort order, and a new label takes the midpoint of its neighbors. No row is
+  rewritten, at the price of about 50 consecutive insertions into one gap.

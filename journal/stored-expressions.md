@@ -1,0 +1,31 @@
+# Stored expressions: canonical SQL text, printed by binding it again
+
+## Problem
+
+Defaults, checks, index expressions and views must survive renames, mean the same under every search path, and print
+exactly as PostgreSQL prints them, because schema diff tools compare that text. PostgreSQL's text shows types that the
+user never wrote: `status IN ('a')` on a `varchar` column prints as `((status)::text = 'a'::text)`.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Store the user's text | Rejected. `SELECT *` would grow with its table, names would follow the search path, and `'now'::timestamp` would not be frozen. |
+| Serialize the bound tree, as `pg_node_tree` does | Rejected. It is several times larger and ties a stored format to the binder's structs. |
+| Store PostgreSQL's printed text | Rejected before it was built. That text is not a fixed point: `(ARRAY['a'::varchar])::text[]` binds to a different tree and prints differently the second time, which is also why PostgreSQL's own dump changes after a restore. |
+| Store printed text without implicit casts, with every name qualified | Chosen. Binding inserts the same casts again. |
+
+One printer serves storage, introspection and `EXPLAIN`. It takes names from a catalog by OID, so a rename binds each
+affected text to the old catalog and prints it with the new one. It records a dependency whenever it prints a name, so
+the dependencies are exactly what the text mentions.
+
+## Traps found
+
+- The grammar flattens `(a AND b) AND c`, which `BETWEEN` produces. Stored text writes `(a AND b)::boolean` to keep the shape.
+- `ALTER COLUMN TYPE` in PostgreSQL turns implicit casts into explicit ones, so that path prints them before it binds again.
+- `JOIN ... USING (id)` stops being valid when one side's column is renamed. The printer then falls back to `ON`.
+
+## Cost
+
+Introspection parses and binds each text that it prints. Filters on a table's name or OID are pushed into the
+generators of the system relations, so a per-table query prints only that table's expressions.
