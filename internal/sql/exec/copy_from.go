@@ -1,0 +1,293 @@
+package exec
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/copyformat"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/table"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// maxContextLength is the number of bytes of input that an error's context shows.
+const maxContextLength = 100
+
+// copyInput converts the input of COPY FROM to rows, and inserts them.
+type copyInput struct {
+	environment *Environment
+	format      *copyformat.Options
+	definition  *catalog.Table
+	// positions, names, isForcedNotNull and isForcedNull parallel the fields of a row.
+	positions                     []int
+	names                         []string
+	isForcedNotNull, isForcedNull []bool
+	filter                        *Evaluator // The WHERE clause, or nil.
+
+	reader *copyformat.Reader
+	writer *tableWriter
+	// lines has the origin of each row of the current batch.
+	lines           []copyLine
+	skippedRowCount int
+}
+
+type copyLine struct {
+	number int
+	text   []byte // Nil if unknown.
+}
+
+func copyFrom(environment *Environment, options plan.Options, statement *pg.CopyStmt, format *copyformat.Options) (result CopyResult, err error) {
+	input := &copyInput{environment: environment, format: format}
+	target, err := input.bind(options, statement)
+	if err != nil {
+		return result, err
+	}
+	if statement.WhereClause != nil {
+		site := plan.ExpressionSite{Clause: "COPY FROM WHERE conditions", Table: input.definition, Type: types.Bool}
+		condition, err := plan.BindExpression(options, site, statement.WhereClause)
+		if err != nil {
+			return result, err
+		}
+		input.filter = NewEvaluator(environment, condition)
+		defer input.filter.Close()
+	}
+	var queue mutationQueue
+	defer queue.reset()
+	if input.writer, err = queue.getWriter(environment, target); err != nil {
+		return result, err
+	}
+	input.writer.isIsolated = !target.RunsUserCode && input.filter == nil
+	// An outdated schema is found before the stream begins, so that the statement can still be restarted.
+	if err := environment.Txn.Check(environment.StatementContext); err != nil {
+		return result, err
+	}
+	source, err := environment.CopyStream.BeginCopyIn(format.Format == copyformat.Binary, len(input.positions))
+	if err != nil {
+		return result, err
+	}
+	input.reader = copyformat.NewReader(format, source, environment.Meter)
+	defer input.reader.Close()
+	if result.RowCount, err = input.insertRows(); err != nil {
+		return result, err
+	}
+	result.Tables = target.ListTables()
+	return result, queue.finish()
+}
+
+func (c *copyInput) bind(options plan.Options, statement *pg.CopyStmt) (target *plan.WritableTable, err error) {
+	if c.definition, c.positions, err = resolveCopyTarget(options, statement); err != nil {
+		return nil, err
+	}
+	if err := plan.CheckWritable(c.definition, "copying into"); err != nil {
+		return nil, err
+	}
+	for _, position := range c.positions {
+		c.names = append(c.names, c.definition.Columns[position].Name)
+	}
+	if c.isForcedNotNull, err = resolveColumnSet("FORCE_NOT_NULL", c.format.ForceNotNull, c.names); err != nil {
+		return nil, err
+	}
+	if c.isForcedNull, err = resolveColumnSet("FORCE_NULL", c.format.ForceNull, c.names); err != nil {
+		return nil, err
+	}
+	positionsWithoutDefault := c.positions
+	if c.format.Default != nil {
+		positionsWithoutDefault = nil
+	}
+	return plan.BindInsertTarget(options, c.definition, plan.ListOtherPositions(c.definition, positionsWithoutDefault))
+}
+
+func (c *copyInput) insertRows() (rowCount int64, err error) {
+	if err := c.writer.startEvent(catalog.TriggerOnInsert, nil); err != nil {
+		return 0, err
+	}
+	if err := c.readHeader(); err != nil {
+		return 0, c.addContext(err, c.getCurrentLine())
+	}
+	var batch insertBatch
+	for defaultPositions := plan.ListOtherPositions(c.definition, c.positions); !batch.isLast; {
+		c.lines = c.lines[:0]
+		if err := batch.fill(c.writer, defaultPositions, c.writer.target.RunsUserCode, c.readRow); err != nil {
+			return 0, err
+		}
+		for ordinal := range batch.rowCount {
+			isInserted, err := c.insertRow(batch.getRow(ordinal))
+			if err != nil {
+				return 0, c.addContext(err, c.lines[ordinal])
+			}
+			if isInserted {
+				rowCount++
+			}
+		}
+	}
+	if c.skippedRowCount == 1 {
+		c.notify("1 row was skipped due to data type incompatibility")
+	} else if c.skippedRowCount > 1 {
+		c.notify("%d rows were skipped due to data type incompatibility", c.skippedRowCount)
+	}
+	return rowCount, c.writer.endEvent(catalog.TriggerOnInsert, nil)
+}
+
+func (c *copyInput) insertRow(row []types.Datum) (bool, error) {
+	if c.filter != nil {
+		if isSelected, err := c.filter.Evaluate(row); err != nil || !isSelected.Bool() {
+			return false, err
+		}
+	}
+	return c.writer.insertRow(row)
+}
+
+func (c *copyInput) notify(format string, args ...any) {
+	notice := sqlstate.Errorf(sqlstate.SuccessfulCompletion, format, args...)
+	notice.Severity = "NOTICE"
+	c.environment.Notify(notice)
+}
+
+func (c *copyInput) readHeader() error {
+	if c.format.Header == copyformat.HeaderNone {
+		return nil
+	}
+	fields, err := c.reader.ReadRow()
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	if err != nil || c.format.Header != copyformat.HeaderMatch {
+		return err
+	}
+	if len(fields) != len(c.names) {
+		return sqlstate.Errorf(sqlstate.BadCopyFileFormat, "wrong number of fields in header line: got %d, expected %d", len(fields), len(c.names))
+	}
+	for i, field := range fields {
+		if string(field.Data) != c.names[i] {
+			return sqlstate.Errorf(sqlstate.BadCopyFileFormat, `column name mismatch in header line field %d: got "%s", expected "%s"`,
+				i+1, strings.ToValidUTF8(string(field.Data), "?"), c.names[i])
+		}
+	}
+	return nil
+}
+
+func (c *copyInput) readRow(row []types.Datum) (bool, error) {
+	for {
+		fields, err := c.reader.ReadRow()
+		if errors.Is(err, io.EOF) {
+			return false, nil
+		}
+		if err == nil {
+			err = c.environment.Meter.Step(len(fields))
+		}
+		if err != nil {
+			return false, c.addContext(err, c.getCurrentLine())
+		}
+		if isValid, err := c.convertFields(fields, row); isValid || err != nil {
+			c.lines = append(c.lines, c.getCurrentLine())
+			return isValid, err
+		}
+		c.skippedRowCount++
+	}
+}
+
+// convertFields returns false for a row that ON_ERROR skips.
+func (c *copyInput) convertFields(fields []copyformat.Field, row []types.Datum) (isValid bool, err error) {
+	isBinary, columnCount := c.format.Format == copyformat.Binary, len(c.positions)
+	if isBinary && len(fields) != columnCount {
+		return false, c.newLineError("row field count is %d, expected %d", len(fields), columnCount)
+	}
+	if len(fields) > columnCount && (columnCount > 0 || len(c.reader.GetLine()) > 0) {
+		return false, c.newLineError("extra data after last expected column")
+	}
+	for i, position := range c.positions {
+		if i == len(fields) {
+			return false, c.newLineError(`missing data for column "%s"`, c.names[i])
+		}
+		switch field := fields[i]; {
+		case field.Kind == copyformat.FieldDefault:
+			if err := c.writer.fillDefaults(row, position); err != nil {
+				return false, err
+			}
+		case field.Kind == copyformat.FieldNull && !c.isForcedNotNull[i],
+			field.Kind == copyformat.FieldValue && c.isForcedNull[i] && string(field.Data) == c.format.Null:
+			row[position] = types.Null
+		default:
+			if row[position], err = c.parseValue(c.definition.Columns[position].Type, field.Data); err != nil {
+				return false, c.handleInvalidValue(err, c.names[i], field.Data)
+			}
+		}
+	}
+	return true, nil
+}
+
+func (c *copyInput) parseValue(columnType *types.Type, data []byte) (value types.Datum, err error) {
+	if text := types.NewBytes(data).Text(); c.format.Format == copyformat.Binary {
+		value, err = columnType.ParseBinary(data)
+	} else if err = types.CheckEncoding(text); err == nil {
+		value, err = columnType.ParseText(&c.environment.Settings, text)
+	}
+	if err != nil || columnType.Typmod == types.NoTypmod {
+		return value, err
+	}
+	return columnType.ApplyTypmod(value, false)
+}
+
+// handleInvalidValue returns nil if ON_ERROR skips the row.
+func (c *copyInput) handleInvalidValue(err error, columnName string, data []byte) error {
+	lineNumber := c.reader.GetLineNumber()
+	switch {
+	case sqlstate.HasCode(err, sqlstate.CharacterNotInRepertoire):
+		return c.addContext(err, copyLine{number: lineNumber})
+	case !c.format.IgnoresErrors:
+		location := fmt.Sprintf("line %d, column %s", lineNumber, columnName)
+		if c.format.Format == copyformat.Binary {
+			data = nil
+		}
+		return c.addLocation(err, location, data)
+	case c.format.IsVerbose:
+		c.notify(`skipping row due to data type incompatibility at line %d for column "%s": "%s"`, lineNumber, columnName, abbreviateInput(data))
+	}
+	return nil
+}
+
+func (c *copyInput) getCurrentLine() copyLine { return copyLine{c.reader.GetLineNumber(), c.reader.GetLine()} }
+
+func (c *copyInput) newLineError(format string, args ...any) error {
+	return c.addContext(sqlstate.Errorf(sqlstate.BadCopyFileFormat, format, args...), c.getCurrentLine())
+}
+
+// addContext names the line in err. A unique or foreign key violation gets none, because a later row may report it.
+func (c *copyInput) addContext(err error, line copyLine) error {
+	if sqlstate.HasCode(err, sqlstate.UniqueViolation) || sqlstate.HasCode(err, sqlstate.ForeignKeyViolation) {
+		return err
+	}
+	return c.addLocation(err, fmt.Sprintf("line %d", line.number), line.text)
+}
+
+func (c *copyInput) addLocation(err error, location string, data []byte) error {
+	if data != nil {
+		location += `: "` + abbreviateInput(data) + `"`
+	}
+	return AddErrorContext(err, "COPY "+c.definition.Name+", "+location)
+}
+
+func abbreviateInput(data []byte) string {
+	text := table.AbbreviateText(types.NewBytes(data).Text(), maxContextLength)
+	return strings.ReplaceAll(strings.ToValidUTF8(text, "?"), "\x00", "?")
+}
+
+// AddErrorContext returns err with one more line of context, if it is an error for the client.
+func AddErrorContext(err error, line string) error {
+	sqlError, isSQLError := errors.AsType[*sqlstate.Error](err)
+	if !isSQLError {
+		return err
+	}
+	extended := *sqlError
+	if extended.Where != "" {
+		extended.Where += "\n"
+	}
+	extended.Where += line
+	return &extended
+}

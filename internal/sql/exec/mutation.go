@@ -1,0 +1,218 @@
+package exec
+
+import (
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// mutationOperator holds what the operators of all data-modifying statements share.
+type mutationOperator struct {
+	execution *execution
+	base      *plan.MutationBase
+	input     operator
+	writer    *tableWriter // Set by start.
+	// events are the statement-level events, in the order of their BEFORE triggers.
+	events []triggerEvent
+	// oldRow and newRow are reused for each row.
+	oldRow, newRow []types.Datum
+}
+
+func (e *execution) buildMutation(node plan.Node) operator {
+	if insert, isInsert := node.(*plan.Insert); isInsert {
+		return e.buildInsert(insert)
+	}
+	modify, _ := node.(*plan.Modify)
+	return e.buildModify(modify)
+}
+
+func (e *execution) initializeMutation(o *mutationOperator, base *plan.MutationBase) {
+	if e.mutations == nil {
+		e.mutations = new(mutationQueue)
+		e.onFinish(e.mutations.finish)
+		e.onClose(e.mutations.reset)
+	}
+	width := len(base.Outputs)
+	*o = mutationOperator{execution: e, base: base, input: e.build(base.Input), oldRow: e.newScratch(width), newRow: e.newScratch(width)}
+}
+
+func (o *mutationOperator) start() (err error) {
+	e := o.execution
+	if o.writer, err = e.mutations.getWriter(e.environment, o.base.Target); err != nil {
+		return err
+	}
+	o.writer.isIsolated = len(e.statement.Writers) == 0 && !o.runsUserCode()
+	for _, event := range o.events {
+		if err := o.writer.startEvent(event.event, event.assignedPositions); err != nil {
+			return err
+		}
+	}
+	return o.input.open(0)
+}
+
+func (o *mutationOperator) runsUserCode() bool {
+	return o.base.Target.RunsUserCode || o.execution.statement.CallsUserFunctions
+}
+
+func (o *mutationOperator) end() error {
+	for i := len(o.events) - 1; i >= 0; i-- {
+		if err := o.writer.endEvent(o.events[i].event, o.events[i].assignedPositions); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// assignments is a compiled plan.Assignments.
+type assignments struct {
+	positions []int
+	values    []evaluator
+}
+
+func (e *execution) compileAssignments(source *plan.Assignments) assignments {
+	return assignments{source.Positions, e.compileAll(source.Values)}
+}
+
+func (a *assignments) apply(row []types.Datum) (err error) {
+	for i, value := range a.values {
+		if row[a.positions[i]], err = value(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compileOptionalCondition returns a function that reports whether condition is true or nil.
+func (e *execution) compileOptionalCondition(condition *plan.Expr) func() (bool, error) {
+	if condition == nil {
+		return func() (bool, error) { return true, nil }
+	}
+	evaluate := e.compile(condition)
+	return func() (bool, error) {
+		result, err := evaluate()
+		return err == nil && result.Bool(), err
+	}
+}
+
+// updateStoredRow applies changes to old, and leaves the result in newRow.
+func (o *mutationOperator) updateStoredRow(old storedRow, changes *assignments) (bool, error) {
+	copy(o.newRow, old.values)
+	if err := changes.apply(o.newRow); err != nil {
+		return false, err
+	}
+	return o.writer.updateRow(old, o.newRow, changes.positions)
+}
+
+// modifyOperator executes UPDATE, DELETE and MERGE.
+type modifyOperator struct {
+	mutationOperator
+	node    *plan.Modify
+	actions []compiledAction
+}
+
+type compiledAction struct {
+	*plan.Action
+	isChosen func() (bool, error)
+	changes  assignments
+}
+
+func (e *execution) buildModify(node *plan.Modify) operator {
+	o := &modifyOperator{node: node}
+	e.initializeMutation(&o.mutationOperator, &node.MutationBase)
+	for i := range node.Actions {
+		action := &node.Actions[i]
+		o.actions = append(o.actions, compiledAction{action, e.compileOptionalCondition(action.Condition), e.compileAssignments(&action.Assignments)})
+	}
+	for _, event := range []catalog.TriggerType{catalog.TriggerOnInsert, catalog.TriggerOnUpdate, catalog.TriggerOnDelete} {
+		statementEvent := triggerEvent{}
+		for _, action := range node.Actions {
+			if action.Event == event {
+				statementEvent.event, statementEvent.assignedPositions = event, append(statementEvent.assignedPositions, action.Positions...)
+			}
+		}
+		if statementEvent.event != 0 {
+			o.events = append(o.events, statementEvent)
+		}
+	}
+	return o
+}
+
+func (o *modifyOperator) open(int) error { return o.start() }
+
+func (o *modifyOperator) next() (bool, error) {
+	for {
+		hasRow, err := o.input.next()
+		if err != nil {
+			return false, err
+		}
+		if !hasRow {
+			return false, o.end()
+		}
+		row, err := o.modifyRow()
+		if row != nil || err != nil {
+			if err == nil {
+				o.execution.storeRegisters(o.base.Outputs, row)
+			}
+			return err == nil, err
+		}
+	}
+}
+
+// modifyRow returns the affected row, or nil if there is none.
+func (o *modifyOperator) modifyRow() ([]types.Datum, error) {
+	for i := range o.actions {
+		action := &o.actions[i]
+		isChosen, err := action.isChosen()
+		if err != nil || isChosen && action.Event == 0 {
+			return nil, err
+		}
+		if !isChosen {
+			continue
+		}
+		row, apply := o.newRow, o.changeStoredRow
+		switch action.Event {
+		case catalog.TriggerOnInsert:
+			apply = o.insertRow
+		case catalog.TriggerOnDelete:
+			row = o.oldRow
+		}
+		if isAffected, err := apply(action); !isAffected {
+			return nil, err
+		}
+		return row, nil
+	}
+	return nil, nil
+}
+
+func (o *modifyOperator) insertRow(action *compiledAction) (bool, error) {
+	for _, position := range action.DefaultPositions {
+		if err := o.writer.fillDefaults(o.newRow, position); err != nil {
+			return false, err
+		}
+	}
+	if err := action.changes.apply(o.newRow); err != nil {
+		return false, err
+	}
+	return o.writer.insertRow(o.newRow)
+}
+
+func (o *modifyOperator) changeStoredRow(action *compiledAction) (bool, error) {
+	e := o.execution
+	old := storedRow{key: e.registers[o.node.KeyColumn].Bytes(), values: o.oldRow, readAt: e.savepoint}
+	// As in PostgreSQL, only the first change of a row in one statement takes effect.
+	if canRepeat := o.node.IsJoined || len(e.statement.Writers) > 0; canRepeat && e.environment.Txn.IsWrittenSince(old.key, e.savepoint) {
+		if o.node.IsMerge() {
+			return false, sqlstate.Errorf(sqlstate.CardinalityViolation, "MERGE command cannot affect row a second time").
+				WithHint("Ensure that not more than one source row matches any one target row.")
+		}
+		return false, nil
+	}
+	if err := o.base.Target.Decoder.Decode(e.registers[o.node.ValueColumn].Bytes(), o.oldRow); err != nil {
+		return false, err
+	}
+	if action.Event == catalog.TriggerOnDelete {
+		return o.writer.deleteRow(old)
+	}
+	return o.updateStoredRow(old, &action.changes)
+}

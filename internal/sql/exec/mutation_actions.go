@@ -1,0 +1,175 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// removal is a set of keys that a parent table no longer has, with the action to take on their children.
+type removal struct {
+	reference *plan.Reference
+	action    catalog.ReferentialAction
+	isDelete  bool
+	keys      []removedKey
+}
+
+// removedKey holds a parent's values of the referenced columns. newValues is nil if the row was deleted.
+type removedKey struct {
+	oldValues, newValues []types.Datum
+}
+
+// queueRemovals queues the referenced keys that oldRow has and newRow, which is nil for a deletion, has not.
+func (w *tableWriter) queueRemovals(oldRow, newRow []types.Datum) error {
+	for _, reference := range w.target.Inbound {
+		if newRow != nil && hasIdenticalValues(oldRow, newRow, reference.ParentPositions) {
+			continue
+		}
+		key, action := removedKey{oldValues: appendValuesAt(nil, oldRow, reference.ParentPositions)}, reference.ForeignKey.OnDelete
+		if slices.ContainsFunc(key.oldValues, types.Datum.IsNull) {
+			continue
+		}
+		if newRow != nil {
+			key.newValues, action = appendValuesAt(nil, newRow, reference.ParentPositions), reference.ForeignKey.OnUpdate
+		}
+		var err error
+		if action == catalog.ActionNoAction && w.environment.Deferred.isDeferred(reference.ForeignKey) {
+			err = w.environment.Deferred.add(w.environment, deferredCheck{parentCheck: parentCheck{reference: reference, values: key.oldValues}, isRemoval: true})
+		} else {
+			err = w.queue.addRemovedKey(reference, action, key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (q *mutationQueue) addRemovedKey(reference *plan.Reference, action catalog.ReferentialAction, key removedKey) error {
+	isDelete := key.newValues == nil
+	position := slices.IndexFunc(q.removals, func(removed *removal) bool {
+		return removed.reference.ForeignKey == reference.ForeignKey && removed.action == action && removed.isDelete == isDelete
+	})
+	if position < 0 {
+		position = len(q.removals)
+		q.removals = append(q.removals, &removal{reference: reference, action: action, isDelete: isDelete})
+	}
+	q.removals[position].keys = append(q.removals[position].keys, key)
+	return q.chargeEntry(key.oldValues, key.newValues)
+}
+
+// enforceRemovals handles one level of a cascade. It reads the children of all removals together, then takes the
+// actions in order, as PostgreSQL does.
+func (q *mutationQueue) enforceRemovals(removals []*removal) error {
+	searches := make([]*childSearch, len(removals))
+	for i, removed := range removals {
+		searches[i] = newChildSearch(removed)
+	}
+	if err := q.findChildren(searches...); err != nil {
+		return err
+	}
+	for _, search := range searches {
+		// An earlier action may have changed, moved or deleted some of the children.
+		isOutdated := func(child childRow) bool { return q.environment.Txn.IsWrittenSince(child.key, search.readAt) }
+		if slices.ContainsFunc(search.children, isOutdated) {
+			if err := q.findChildren(search); err != nil {
+				return err
+			}
+		}
+		enforce := q.rejectChildren
+		if plan.IsModifyingAction(search.action) {
+			enforce = q.modifyChildren
+		}
+		if err := enforce(search); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rejectChildren enforces RESTRICT, and NO ACTION, which accepts another parent row that now has the key.
+func (q *mutationQueue) rejectChildren(search *childSearch) error {
+	reference := search.reference
+	slices.SortStableFunc(search.children, func(a, b childRow) int { return a.keyOrdinal - b.keyOrdinal })
+	for _, child := range slices.CompactFunc(search.children, func(a, b childRow) bool { return a.keyOrdinal == b.keyOrdinal }) {
+		values := search.keys[child.keyOrdinal].oldValues
+		if search.action == catalog.ActionNoAction {
+			_, isReplaced, err := readKey(q.environment, kv.Read{Start: makePathKey(reference.ParentPath, values)}, kv.LockNone)
+			if err != nil {
+				return err
+			}
+			if isReplaced {
+				continue
+			}
+		}
+		return newChildReporter(q.environment, reference).NewStillReferencedViolation(reference.ForeignKey, reference.Parent, values)
+	}
+	return nil
+}
+
+// modifyChildren applies CASCADE, SET NULL or SET DEFAULT.
+func (q *mutationQueue) modifyChildren(search *childSearch) error {
+	reference := search.reference
+	writer, err := q.getWriter(q.environment, reference.WritableChild)
+	if err != nil {
+		return err
+	}
+	// The statement's own rows are written; from here on, actions can follow each other on one row.
+	writer.isIsolated = false
+	event, positions := catalog.TriggerOnUpdate, reference.ChildPositions
+	if search.isDelete {
+		positions = reference.DeletePositions
+		if search.action == catalog.ActionCascade {
+			event = catalog.TriggerOnDelete
+		}
+	}
+	if err := writer.startEvent(event, positions); err != nil {
+		return err
+	}
+	width := len(reference.Child.Columns)
+	oldRow, newRow := make([]types.Datum, width), make([]types.Datum, width)
+	for _, child := range search.children {
+		if err := writer.target.Decoder.Decode(child.value, oldRow); err != nil {
+			return err
+		}
+		old := storedRow{child.key, oldRow, search.readAt}
+		if event == catalog.TriggerOnDelete {
+			_, err = writer.deleteRow(old)
+		} else {
+			err = q.updateChild(writer, search, search.keys[child.keyOrdinal], old, newRow, positions)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writer.endEvent(event, positions)
+}
+
+func (q *mutationQueue) updateChild(writer *tableWriter, search *childSearch, key removedKey, old storedRow, row []types.Datum, positions []int) (err error) {
+	reference := search.reference
+	copy(row, old.values)
+	for i, position := range positions {
+		switch search.action {
+		case catalog.ActionCascade:
+			row[position], err = applyCast(q.environment, reference.ToChild[i], key.newValues[i])
+		case catalog.ActionSetDefault:
+			err = writer.fillDefaults(row, position)
+		default:
+			row[position] = types.Null
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if _, err := writer.updateRow(old, row, positions); err != nil {
+		return err
+	}
+	// The default may be the removed key itself.
+	if hasIdenticalValues(old.values, row, positions) {
+		return q.addRemovedKey(reference, catalog.ActionNoAction, key)
+	}
+	return nil
+}

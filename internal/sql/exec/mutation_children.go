@@ -1,0 +1,148 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// childRow is a row that references a removed key.
+type childRow struct {
+	key, value []byte
+	keyOrdinal int // Index into removal.keys.
+}
+
+// childSearch finds the children of one removal.
+type childSearch struct {
+	*removal
+	// keyOrdinals maps each removed key of the parent's index to its index in removal.keys. It decides what matches;
+	// an index of the child only narrows the rows to look at.
+	keyOrdinals map[string]int
+	children    []childRow
+	readAt      kv.Savepoint
+
+	values []types.Datum
+	key    []byte
+}
+
+// childRead is one unfinished read of a search.
+type childRead struct {
+	kv.Read
+	search *childSearch
+}
+
+func newChildSearch(removed *removal) *childSearch {
+	search := &childSearch{
+		removal: removed, keyOrdinals: make(map[string]int, len(removed.keys)),
+		values: make([]types.Datum, len(removed.reference.ChildPositions)),
+	}
+	for ordinal, key := range slices.Backward(removed.keys) {
+		search.keyOrdinals[string(makePathKey(removed.reference.ParentPath, key.oldValues))] = ordinal
+	}
+	return search
+}
+
+// isExact reports whether every row that the search reads is a child.
+func (s *childSearch) isExact() bool {
+	return len(s.reference.ChildPath.Ordinals) == len(s.reference.ChildPositions)
+}
+
+func (s *childSearch) appendReads(reads []childRead) []childRead {
+	path, primary := s.reference.ChildPath, s.reference.Child.Primary
+	if path.Index == nil {
+		span := keys.MakeIndexSpan(primary.ID)
+		return append(reads, childRead{kv.Read{Start: span.Start, End: span.End}, s})
+	}
+	limit := 0
+	if s.isExact() && !plan.IsModifyingAction(s.action) {
+		limit = 1
+	}
+	isRead := make(map[string]bool, len(s.keys))
+	for _, key := range s.keys {
+		if span := keys.MakePrefixSpan(makePathKey(path, key.oldValues)); !isRead[string(span.Start)] {
+			isRead[string(span.Start)] = true
+			reads = append(reads, childRead{kv.Read{Start: span.Start, End: span.End, Limit: limit, Follow: path.Index != primary}, s})
+		}
+	}
+	return reads
+}
+
+// findChildren runs searches together, normally in one round trip. It locks the children that an action will modify,
+// in a second round trip if a search has to read other rows too.
+func (q *mutationQueue) findChildren(searches ...*childSearch) error {
+	var reads []childRead
+	isExact, isModifying := true, false
+	for _, search := range searches {
+		search.children, search.readAt = nil, q.environment.Txn.Savepoint()
+		reads = search.appendReads(reads)
+		isExact, isModifying = isExact && search.isExact(), isModifying || plan.IsModifyingAction(search.action)
+	}
+	if isExact && isModifying {
+		return q.readChildren(reads, kv.LockWait)
+	}
+	if err := q.readChildren(reads, kv.LockNone); err != nil {
+		return err
+	}
+	reads = reads[:0]
+	for _, search := range searches {
+		if plan.IsModifyingAction(search.action) {
+			for _, child := range search.children {
+				reads = append(reads, childRead{kv.Read{Start: child.key}, search})
+			}
+			search.children = search.children[:0]
+		}
+	}
+	return q.readChildren(reads, kv.LockWait)
+}
+
+func (q *mutationQueue) readChildren(reads []childRead, lock kv.LockMode) error {
+	var batch []kv.Read
+	for len(reads) > 0 {
+		batch = batch[:0]
+		for _, read := range reads[:min(len(reads), maxReadsPerRequest)] {
+			batch = append(batch, read.Read)
+		}
+		results, err := q.environment.Txn.Read(q.environment.StatementContext, batch, kv.ReadOptions{Lock: lock})
+		if err != nil {
+			return err
+		}
+		for i, result := range results {
+			read := reads[i]
+			if err := q.collectChildren(read.search, result.Pairs); err != nil {
+				return err
+			}
+			if isAtLimit := read.Limit > 0 && len(result.Pairs) > 0; !isAtLimit && read.Advance(result) {
+				reads = append(reads, read)
+			}
+		}
+		reads = reads[len(batch):]
+	}
+	return nil
+}
+
+func (q *mutationQueue) collectChildren(search *childSearch, pairs []kv.Pair) (err error) {
+	for _, pair := range pairs {
+		if err := q.environment.Meter.Step(1); err != nil {
+			return err
+		}
+		if err := search.reference.ChildDecoder.Decode(pair.Value, search.values); err != nil {
+			return err
+		}
+		if search.key, err = appendReferencedKey(q.environment, search.key[:0], search.reference, search.values); err != nil {
+			return err
+		}
+		ordinal, isChild := search.keyOrdinals[string(search.key)]
+		if !isChild {
+			continue
+		}
+		if err := q.charge(queueEntrySize + len(pair.Value)); err != nil {
+			return err
+		}
+		// The copies let go of a reply that may hold mostly other rows.
+		search.children = append(search.children, childRow{slices.Clone(getRowKey(pair)), slices.Clone(pair.Value), ordinal})
+	}
+	return nil
+}

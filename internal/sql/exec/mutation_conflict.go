@@ -1,0 +1,125 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// conflictResolver executes ON CONFLICT. One locking read fetches the arbiter keys of a whole batch; it locks absent
+// keys too, so concurrent upserts of a new key queue instead of failing validation.
+type conflictResolver struct {
+	*mutationOperator
+	action    *plan.ConflictAction
+	isUpdated func() (bool, error)
+	changes   assignments
+
+	// reads and results hold the arbiter keys of the batch. Those of a row end at its element of readEnds.
+	reads    []kv.Read
+	results  []kv.Result
+	readEnds []int
+	readAt   kv.Savepoint
+}
+
+func newConflictResolver(operator *mutationOperator, action *plan.ConflictAction) *conflictResolver {
+	e := operator.execution
+	r := &conflictResolver{mutationOperator: operator, action: action}
+	if action.Update != nil {
+		r.isUpdated, r.changes = e.compileOptionalCondition(action.Condition), e.compileAssignments(action.Update)
+		r.events = append(r.events, triggerEvent{event: catalog.TriggerOnUpdate, assignedPositions: action.Update.Positions})
+	}
+	e.onClose(func() {
+		clear(r.reads)
+		r.results = nil
+	})
+	return r
+}
+
+// prepareBatch finalizes the rows, removes those that a trigger skips, and reads their conflicts.
+func (r *conflictResolver) prepareBatch(batch *insertBatch) error {
+	clear(r.reads)
+	r.reads, r.results, r.readEnds = r.reads[:0], r.results[:0], r.readEnds[:0]
+	for ordinal := range batch.rowCount {
+		row := batch.getRow(ordinal)
+		isKept, err := r.writer.prepareInsert(row)
+		if isKept {
+			copy(batch.getRow(len(r.readEnds)), row)
+			err = r.addReads(row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	batch.rowCount = len(r.readEnds)
+	environment := r.execution.environment
+	r.readAt = environment.Txn.Savepoint()
+	for reads := range slices.Chunk(r.reads, maxReadsPerRequest) {
+		results, err := environment.Txn.Read(environment.StatementContext, reads, kv.ReadOptions{Lock: kv.LockWait})
+		if err != nil {
+			return err
+		}
+		r.results = append(r.results, results...)
+	}
+	return nil
+}
+
+func (r *conflictResolver) addReads(row []types.Datum) error {
+	const typicalKeySize = 32
+	for _, index := range r.action.Arbiters {
+		key, err := r.writer.rows.GetEncoder(index).AppendUniqueKey(make([]byte, 0, typicalKeySize), row)
+		if err != nil {
+			return err
+		}
+		if len(key) > 0 {
+			r.reads = append(r.reads, kv.Read{Start: key, Follow: index != r.base.Target.Table.Primary})
+		}
+	}
+	r.readEnds = append(r.readEnds, len(r.reads))
+	return nil
+}
+
+// findConflict returns the first row that shares an arbiter key with the batch's row at ordinal.
+func (r *conflictResolver) findConflict(ordinal int) (pair kv.Pair, isFound bool, err error) {
+	environment, start := r.execution.environment, 0
+	if ordinal > 0 {
+		start = r.readEnds[ordinal-1]
+	}
+	for i := start; i < r.readEnds[ordinal] && !isFound && err == nil; i++ {
+		if ordinal > 0 && environment.Txn.IsWrittenSince(r.reads[i].Start, r.readAt) {
+			pair, isFound, err = readKey(environment, r.reads[i], kv.LockNone)
+		} else if isFound = len(r.results[i].Pairs) > 0; isFound {
+			pair = r.results[i].Pairs[0]
+		}
+	}
+	return pair, isFound, err
+}
+
+// upsertRow inserts row or takes the conflict action. An updated row is left in newRow.
+func (r *conflictResolver) upsertRow(ordinal int, row []types.Datum) (isAffected, isUpdated bool, err error) {
+	pair, isFound, err := r.findConflict(ordinal)
+	if err != nil || isFound && r.action.Update == nil {
+		return false, false, err
+	}
+	if !isFound {
+		err = r.writer.insertPreparedRow(row, r.action.Arbiters)
+		return err == nil, false, err
+	}
+	old := storedRow{key: getRowKey(pair), values: r.oldRow, readAt: r.execution.savepoint}
+	if r.execution.environment.Txn.IsWrittenSince(old.key, old.readAt) {
+		return false, false, sqlstate.Errorf(sqlstate.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
+			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
+	}
+	if err := r.base.Target.Decoder.Decode(pair.Value, r.oldRow); err != nil {
+		return false, false, err
+	}
+	r.execution.storeRegisters(r.base.Outputs, r.oldRow)
+	r.execution.storeRegisters(r.action.Excluded, row)
+	if isUpdated, err = r.isUpdated(); isUpdated {
+		isUpdated, err = r.updateStoredRow(old, &r.changes)
+	}
+	return isUpdated, isUpdated, err
+}

@@ -1,0 +1,192 @@
+package exec
+
+import (
+	"maps"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// allConstraints is the key of SET CONSTRAINTS ALL among constraint OIDs.
+const allConstraints catalog.OID = 0
+
+// DeferredChecks holds a transaction's deferred foreign key checks and its SET CONSTRAINTS modes. The zero value is
+// empty. Its memory stays charged to the meter until the transaction ends.
+type DeferredChecks struct {
+	// Existing elements are never modified, so a copy of the struct is a snapshot.
+	checks []deferredCheck
+	modes  map[catalog.OID]bool // True for DEFERRED.
+}
+
+// deferredCheck is a parentCheck or, with isRemoval, the NO ACTION check of a parent's former values.
+type deferredCheck struct {
+	parentCheck
+	isRemoval bool
+	plannedBy *catalog.Catalog
+}
+
+// DeferredMark is a position in a DeferredChecks.
+type DeferredMark struct{ snapshot DeferredChecks }
+
+// Mark returns the current position, for a savepoint or a statement restart.
+func (d *DeferredChecks) Mark() DeferredMark { return DeferredMark{*d} }
+
+// RollbackTo restores the state at mark, and invalidates later marks.
+func (d *DeferredChecks) RollbackTo(mark DeferredMark) { *d = mark.snapshot }
+
+// Reset ends the transaction.
+func (d *DeferredChecks) Reset() { *d = DeferredChecks{} }
+
+// Flush runs the pending checks. Call it before every commit.
+func (d *DeferredChecks) Flush(environment *Environment) error {
+	if len(d.checks) == 0 {
+		return nil
+	}
+	checks := d.checks
+	d.checks = nil
+	return runDeferredChecks(environment, checks)
+}
+
+func (d *DeferredChecks) isDeferred(foreignKey *catalog.ForeignKey) bool {
+	if !foreignKey.Deferrable {
+		return false
+	}
+	for _, oid := range [...]catalog.OID{foreignKey.OID, allConstraints} {
+		if isDeferred, isSet := d.modes[oid]; isSet {
+			return isDeferred
+		}
+	}
+	return foreignKey.InitiallyDeferred
+}
+
+func (d *DeferredChecks) add(environment *Environment, check deferredCheck) error {
+	check.plannedBy = environment.Catalog
+	d.checks = append(d.checks, check)
+	return environment.Meter.Grow(queueEntrySize + len(check.rowKey) + types.RowMemorySize(check.values))
+}
+
+func runDeferredChecks(environment *Environment, checks []deferredCheck) error {
+	queue := mutationQueue{environment: environment}
+	defer queue.reset()
+	replanned := map[*plan.Reference]*plan.Reference{}
+	for _, check := range checks {
+		err := check.replan(environment.Catalog, replanned)
+		switch {
+		case err != nil:
+		case check.reference == nil:
+		case check.isRemoval:
+			err = queue.addRemovedKey(check.reference, catalog.ActionNoAction, removedKey{oldValues: check.values})
+		default:
+			err = check.verify(environment)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return queue.finish()
+}
+
+// replan adapts the check to schema changes that followed it. It clears the reference if the check is obsolete.
+func (c *deferredCheck) replan(current *catalog.Catalog, replanned map[*plan.Reference]*plan.Reference) (err error) {
+	if c.plannedBy == current {
+		return nil
+	}
+	previous, isReplanned := c.reference, false
+	if c.reference, isReplanned = replanned[previous]; !isReplanned {
+		c.reference, err = replanReference(current, previous)
+		replanned[previous] = c.reference
+	}
+	if c.reference != nil && c.reference.Child.Primary.ID != previous.Child.Primary.ID {
+		c.rowKey = nil
+	}
+	return err
+}
+
+// replanReference returns nil if the foreign key was dropped.
+func replanReference(current *catalog.Catalog, previous *plan.Reference) (*plan.Reference, error) {
+	child := current.GetTable(previous.Child.OID)
+	if child == nil {
+		return nil, nil
+	}
+	position := slices.IndexFunc(child.ForeignKeys, func(foreignKey *catalog.ForeignKey) bool { return foreignKey.OID == previous.ForeignKey.OID })
+	if position < 0 {
+		return nil, nil
+	}
+	reference, err := plan.NewReference(current, child, child.ForeignKeys[position])
+	if err != nil {
+		return nil, err
+	}
+	for i, position := range reference.ChildPositions {
+		if child.Columns[position].Type.Family != previous.Child.Columns[previous.ChildPositions[i]].Type.Family ||
+			reference.Parent.Columns[reference.ParentPositions[i]].Type.Family != previous.Parent.Columns[previous.ParentPositions[i]].Type.Family {
+			return nil, sqlstate.Errorf(sqlstate.ObjectInUse, "cannot ALTER TABLE \"%s\" because it has pending trigger events", child.Name)
+		}
+	}
+	return reference, nil
+}
+
+// SetConstraints executes SET CONSTRAINTS, and runs the pending checks that it makes immediate.
+func SetConstraints(environment *Environment, statement *pg.ConstraintsSetStmt) error {
+	d, modes := &environment.Deferred, map[catalog.OID]bool{}
+	if len(statement.Constraints) == 0 {
+		modes[allConstraints] = statement.Deferred
+	} else {
+		maps.Copy(modes, d.modes)
+	}
+	for _, node := range statement.Constraints {
+		foreignKeys, err := resolveDeferrable(environment, node.GetRangeVar(), statement.Deferred)
+		if err != nil {
+			return err
+		}
+		for _, foreignKey := range foreignKeys {
+			modes[foreignKey.OID] = statement.Deferred
+		}
+	}
+	pending := d.checks
+	d.modes, d.checks = modes, nil
+	var due []deferredCheck
+	for _, check := range pending {
+		if d.isDeferred(check.reference.ForeignKey) {
+			d.checks = append(d.checks, check)
+		} else {
+			due = append(due, check)
+		}
+	}
+	return runDeferredChecks(environment, due)
+}
+
+// resolveDeferrable returns the deferrable constraints with a name, in the first schema that has any constraint of
+// that name.
+func resolveDeferrable(environment *Environment, name *pg.RangeVar, mustBeDeferrable bool) ([]*catalog.ForeignKey, error) {
+	for _, schema := range environment.Catalog.GetSearchedSchemas(environment.SearchPath, name.Schemaname) {
+		var deferrable []*catalog.ForeignKey
+		hasImmediate := false
+		for definition := range catalog.All[*catalog.Table](environment.Catalog) {
+			if definition.SchemaOID != schema.OID {
+				continue
+			}
+			index := definition.FindIndex(name.Relname)
+			hasImmediate = hasImmediate || index != nil && index.Constraint != catalog.ConstraintNone ||
+				slices.ContainsFunc(definition.Checks, func(check *catalog.Check) bool { return check.Name == name.Relname })
+			for _, foreignKey := range definition.ForeignKeys {
+				if foreignKey.Name == name.Relname && foreignKey.Deferrable {
+					deferrable = append(deferrable, foreignKey)
+				} else if foreignKey.Name == name.Relname {
+					hasImmediate = true
+				}
+			}
+		}
+		if hasImmediate && mustBeDeferrable {
+			return nil, sqlstate.Errorf(sqlstate.WrongObjectType, "constraint \"%s\" is not deferrable", name.Relname)
+		}
+		if hasImmediate || len(deferrable) > 0 {
+			return deferrable, nil
+		}
+	}
+	return nil, sqlstate.Errorf(sqlstate.UndefinedObject, "constraint \"%s\" does not exist", name.Relname)
+}

@@ -1,0 +1,276 @@
+package exec
+
+import (
+	"bytes"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/table"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// stepsPerWrittenKey is the metered work of encoding and buffering one key.
+const stepsPerWrittenKey = 4
+
+// tableWriter applies row changes to one table, with its triggers, generated columns and constraints.
+type tableWriter struct {
+	target      *plan.WritableTable
+	queue       *mutationQueue
+	environment *Environment // Nil between executions.
+	rows        *table.Writer
+	stepsPerRow int
+
+	// These parallel the fields of target, with nil where target has no expression.
+	defaults, generated, checks, triggerConditions []*Evaluator
+	evaluators                                     []*Evaluator // All of the above, and those of indexes.
+
+	// startedEvents and endedEvents are the events whose BEFORE and AFTER statement triggers this statement has handled.
+	startedEvents, endedEvents catalog.TriggerType
+	// isIsolated is set if nothing else in the statement writes before it ends, so that a row needs no second look.
+	isIsolated bool
+	// lastParentKeys has the key that each outbound reference required last.
+	lastParentKeys [][]byte
+	parentKey      []byte
+	values         []types.Datum
+}
+
+// storedRow is a row as the transaction read it.
+type storedRow struct {
+	key    []byte
+	values []types.Datum
+	// readAt is a savepoint that no write of the row precedes unseen.
+	readAt kv.Savepoint
+}
+
+func newTableWriter(queue *mutationQueue, target *plan.WritableTable) (*tableWriter, error) {
+	w := &tableWriter{
+		target: target, queue: queue, lastParentKeys: make([][]byte, len(target.Outbound)),
+		stepsPerRow: stepsPerWrittenKey * (1 + len(target.Table.Indexes)),
+	}
+	for position, columnDefault := range target.Defaults {
+		var expression *plan.Expression
+		if columnDefault != nil && columnDefault.Sequence == nil {
+			expression = columnDefault.Expression
+		}
+		w.defaults = append(w.defaults, w.addEvaluator(expression))
+		w.generated = append(w.generated, w.addEvaluator(target.Generated[position]))
+	}
+	for _, check := range target.Checks {
+		w.checks = append(w.checks, w.addEvaluator(check))
+	}
+	for _, trigger := range target.Triggers {
+		w.triggerConditions = append(w.triggerConditions, w.addEvaluator(trigger.Condition))
+	}
+	var err error
+	w.rows, err = table.NewWriter(table.WriterOptions{
+		Reporter: table.Reporter{Table: target.Table, SchemaName: target.SchemaName},
+		Compile: func(text string) (table.Expression, error) {
+			return w.addEvaluator(target.IndexExpressions[text]).Evaluate, nil
+		},
+	})
+	return w, err
+}
+
+func (w *tableWriter) addEvaluator(expression *plan.Expression) *Evaluator {
+	if expression == nil {
+		return nil
+	}
+	evaluator := NewEvaluator(w.queue.environment, expression)
+	w.evaluators = append(w.evaluators, evaluator)
+	return evaluator
+}
+
+func (w *tableWriter) attach(environment *Environment) {
+	if w.environment != nil {
+		return
+	}
+	w.environment = environment
+	w.rows.SetSettings(&environment.Settings)
+	for _, evaluator := range w.evaluators {
+		evaluator.attach(environment)
+	}
+}
+
+func (w *tableWriter) detach() {
+	if w.environment == nil {
+		return
+	}
+	for _, evaluator := range w.evaluators {
+		evaluator.Close()
+	}
+	for i := range w.lastParentKeys {
+		w.lastParentKeys[i] = w.lastParentKeys[i][:0]
+	}
+	w.rows.SetSettings(nil)
+	w.environment, w.startedEvents, w.endedEvents, w.isIsolated = nil, 0, 0, false
+}
+
+func (w *tableWriter) getReporter() *table.Reporter {
+	return &table.Reporter{Table: w.target.Table, SchemaName: w.target.SchemaName, Settings: &w.environment.Settings}
+}
+
+// fillDefaults sets the column at position to its default in each of rows, which are concatenated. A sequence is
+// advanced once for all of them.
+func (w *tableWriter) fillDefaults(rows []types.Datum, position int) (err error) {
+	width, columnDefault := len(w.target.Defaults), w.target.Defaults[position]
+	var block sequenceBlock
+	for start := 0; start < len(rows) && err == nil; start += width {
+		value := &rows[start+position]
+		switch {
+		case columnDefault == nil:
+			*value = types.Null
+		case columnDefault.Sequence == nil:
+			*value, err = w.defaults[position].Evaluate(nil)
+		default:
+			if block.count == 0 {
+				if block, err = allocateSequenceBlock(w.environment, columnDefault.Sequence, (len(rows)-start)/width); err != nil {
+					return err
+				}
+			}
+			*value, err = applyCast(w.environment, columnDefault.Cast, types.NewInt(block.takeValue()))
+		}
+	}
+	return err
+}
+
+// completeRow computes the generated columns of row, and checks its NOT NULL and CHECK constraints.
+func (w *tableWriter) completeRow(row []types.Datum) (err error) {
+	definition := w.target.Table
+	for position, generated := range w.generated {
+		if generated == nil {
+			continue
+		}
+		if row[position], err = generated.Evaluate(row); err != nil {
+			return err
+		}
+	}
+	for position := range row {
+		if row[position].IsNull() && definition.Columns[position].NotNull {
+			return w.getReporter().NewNotNullViolation(position, row)
+		}
+	}
+	for i, check := range w.checks {
+		result, err := check.Evaluate(row)
+		if err != nil {
+			return err
+		}
+		if !result.IsNull() && !result.Bool() {
+			return w.getReporter().NewCheckViolation(definition.Checks[i].Name, row)
+		}
+	}
+	return w.environment.Meter.Step(w.stepsPerRow)
+}
+
+// prepareInsert makes row final and valid. It returns false if a trigger skips the row.
+func (w *tableWriter) prepareInsert(row []types.Datum) (bool, error) {
+	if isKept, err := w.fireBeforeRow(catalog.TriggerOnInsert, nil, row, nil); !isKept {
+		return false, err
+	}
+	err := w.completeRow(row)
+	return err == nil, err
+}
+
+// insertPreparedRow writes a row that prepareInsert accepted. verifiedIndexes is as for table.Writer.InsertRow.
+func (w *tableWriter) insertPreparedRow(row []types.Datum, verifiedIndexes []*catalog.Index) error {
+	rowKey, err := w.rows.InsertRow(w.environment.StatementContext, w.environment.Txn, row, verifiedIndexes...)
+	if err != nil {
+		return err
+	}
+	for i := range w.target.Outbound {
+		if err := w.checkParent(i, rowKey, row); err != nil {
+			return err
+		}
+	}
+	return w.queueAfterRow(catalog.TriggerOnInsert, nil, row, nil)
+}
+
+// insertRow is prepareInsert followed by insertPreparedRow.
+func (w *tableWriter) insertRow(row []types.Datum) (bool, error) {
+	if isKept, err := w.prepareInsert(row); !isKept {
+		return false, err
+	}
+	err := w.insertPreparedRow(row, nil)
+	return err == nil, err
+}
+
+// updateRow replaces old by row, in which the statement assigned the columns at assignedPositions. It leaves the
+// final values in row, and returns false if a trigger skips it.
+func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositions []int) (bool, error) {
+	if isKept, err := w.fireBeforeRow(catalog.TriggerOnUpdate, old.values, row, assignedPositions); !isKept {
+		return false, err
+	}
+	if err := w.completeRow(row); err != nil {
+		return false, err
+	}
+	if err := w.checkUnmodified(old, "updated"); err != nil {
+		return false, err
+	}
+	rowKey, err := w.rows.UpdateRow(w.environment.StatementContext, w.environment.Txn, old.key, old.values, row)
+	if err != nil {
+		return false, err
+	}
+	if err := w.queueRemovals(old.values, row); err != nil {
+		return false, err
+	}
+	// A pending check finds its row by key, so it does not follow a row that moves.
+	isMoved := !bytes.Equal(rowKey, old.key)
+	for i, reference := range w.target.Outbound {
+		if isMoved || !hasIdenticalValues(old.values, row, reference.ChildPositions) {
+			if err := w.checkParent(i, rowKey, row); err != nil {
+				return false, err
+			}
+		}
+	}
+	err = w.queueAfterRow(catalog.TriggerOnUpdate, old.values, row, assignedPositions)
+	return err == nil, err
+}
+
+// deleteRow returns false if a trigger skips the row.
+func (w *tableWriter) deleteRow(old storedRow) (bool, error) {
+	if isKept, err := w.fireBeforeRow(catalog.TriggerOnDelete, old.values, nil, nil); !isKept {
+		return false, err
+	}
+	if err := w.environment.Meter.Step(w.stepsPerRow); err != nil {
+		return false, err
+	}
+	if err := w.checkUnmodified(old, "deleted"); err != nil {
+		return false, err
+	}
+	if err := w.rows.DeleteRow(w.environment.Txn, old.key, old.values); err != nil {
+		return false, err
+	}
+	if err := w.queueRemovals(old.values, nil); err != nil {
+		return false, err
+	}
+	err := w.queueAfterRow(catalog.TriggerOnDelete, old.values, nil, nil)
+	return err == nil, err
+}
+
+// checkUnmodified fails if a trigger or function has written the row since it was read. Its index entries would
+// otherwise be derived from outdated values.
+func (w *tableWriter) checkUnmodified(old storedRow, action string) error {
+	if w.isIsolated || !w.environment.Txn.IsWrittenSince(old.key, old.readAt) {
+		return nil
+	}
+	return sqlstate.Errorf(sqlstate.TriggeredDataChangeViolation,
+		"tuple to be %s was already modified by an operation triggered by the current command", action).
+		WithHint("Consider using an AFTER trigger instead of a BEFORE trigger to propagate changes to other rows.")
+}
+
+func hasIdenticalValues(a, b []types.Datum, positions []int) bool {
+	for _, position := range positions {
+		if !types.Identical(a[position], b[position]) {
+			return false
+		}
+	}
+	return true
+}
+
+func appendValuesAt(values, row []types.Datum, positions []int) []types.Datum {
+	for _, position := range positions {
+		values = append(values, row[position])
+	}
+	return values
+}

@@ -1,0 +1,126 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// mutationBinder binds one INSERT, UPDATE, DELETE or MERGE.
+type mutationBinder struct {
+	*binder
+	scope  *scope
+	tables *tableBinder
+	table  *catalog.Table
+	base   MutationBase
+	// output is the affected row, as RETURNING sees it.
+	output *relation
+}
+
+// mutationStatement has the clauses that all data-modifying statements share.
+type mutationStatement interface {
+	GetWithClause() *pg.WithClause
+	GetRelation() *pg.RangeVar
+}
+
+func (b *binder) bindMutation(parent *scope, node *pg.Node) *Query {
+	m := &mutationBinder{binder: b, scope: newScope(parent), tables: newTableBinder(b.options)}
+	switch statement := node.Node.(type) {
+	case *pg.Node_InsertStmt:
+		m.bindTarget(statement.InsertStmt, "inserting into")
+		m.bindInsert(statement.InsertStmt)
+	case *pg.Node_UpdateStmt:
+		m.bindTarget(statement.UpdateStmt, "updating")
+		m.bindUpdate(statement.UpdateStmt)
+	case *pg.Node_DeleteStmt:
+		m.bindTarget(statement.DeleteStmt, "deleting from")
+		m.bindDelete(statement.DeleteStmt)
+	case *pg.Node_MergeStmt:
+		m.bindTarget(statement.MergeStmt, "merging into")
+		m.bindMerge(statement.MergeStmt)
+	}
+	for _, target := range m.tables.tables {
+		for _, definition := range target.ListTables() {
+			if !slices.Contains(b.Tables, definition) {
+				b.Tables = append(b.Tables, definition)
+			}
+		}
+	}
+	b.exprCount += m.tables.nodeCount
+	return m.scope.query
+}
+
+func (m *mutationBinder) bindTarget(statement mutationStatement, action string) {
+	m.bindWith(m.scope, statement.GetWithClause())
+	m.table = m.resolveTable(statement.GetRelation())
+	m.useTable(m.table)
+	m.location = 0
+	m.check(CheckWritable(m.table, action))
+	var err error
+	m.base.Target, err = m.tables.bindTable(m.table)
+	m.check(err)
+	m.base.Alias = m.table.Name
+	if alias := statement.GetRelation().Alias; alias != nil {
+		m.base.Alias = alias.Aliasname
+	}
+	m.output, m.base.Outputs = m.newTableRelation(m.table, m.base.Alias)
+}
+
+// bindStoredRows returns a Modify without actions, with the locking source and the relation of the rows it changes.
+func (m *mutationBinder) bindStoredRows(command string, name *pg.RangeVar) (*Modify, *Source, *relation) {
+	source, stored := m.bindTable(m.table, name.Alias)
+	source.Lock = RowLock{Strength: LockUpdate}
+	source.KeyColumn = m.newRegister(Column{Name: "row key", Type: types.Bytea})
+	source.ValueColumn = m.newRegister(Column{Name: "row value", Type: types.Bytea})
+	node := &Modify{MutationBase: m.base, Command: command, KeyColumn: source.KeyColumn, ValueColumn: source.ValueColumn}
+	m.scope.query.Mutation = node
+	return node, source, stored
+}
+
+// bindFilteredRows binds the clauses that UPDATE and DELETE share. It returns the relation of the stored rows.
+func (m *mutationBinder) bindFilteredRows(command string, name *pg.RangeVar, from []*pg.Node, where *pg.Node, returning []*pg.Node) (*Modify, *relation) {
+	node, source, stored := m.bindStoredRows(command, name)
+	node.IsJoined = len(from) > 0
+	s := m.scope
+	s.query.From, s.relations = source, []*relation{stored}
+	m.bindFrom(s, from)
+	s.query.Where = m.bindWhere(s, where)
+	m.bindReturning(returning, append([]*relation{m.output}, s.relations[1:]...))
+	return node, stored
+}
+
+func (m *mutationBinder) bindReturning(targets []*pg.Node, relations []*relation) {
+	m.bindTargets(m.scope.withRelations(relations, nil).forClause("RETURNING", allowNone), targets)
+}
+
+func (m *mutationBinder) bindUpdate(statement *pg.UpdateStmt) {
+	node, stored := m.bindFilteredRows("Update", statement.Relation, statement.FromClause, statement.WhereClause, statement.ReturningList)
+	node.Actions = []Action{{Event: catalog.TriggerOnUpdate, Assignments: m.bindSetClause(m.scope, stored, statement.TargetList)}}
+}
+
+func (m *mutationBinder) bindDelete(statement *pg.DeleteStmt) {
+	node, _ := m.bindFilteredRows("Delete", statement.Relation, statement.UsingClause, statement.WhereClause, statement.ReturningList)
+	node.Actions = []Action{{Event: catalog.TriggerOnDelete}}
+	m.bindInbound()
+}
+
+func (m *mutationBinder) bindInbound() {
+	m.location = 0
+	m.check(m.tables.bindInbound(m.base.Target))
+}
+
+// canChangeReferencedKey reports whether an update that assigns positions can change a column of a unique index,
+// which is all that a foreign key can reference.
+func (m *mutationBinder) canChangeReferencedKey(positions []int) bool {
+	for index := range m.table.AllIndexes() {
+		for _, position := range findPositions(m.table, index.GetKeyColumnIDs()) {
+			if index.Unique && position >= 0 && (slices.Contains(positions, position) || m.table.Columns[position].Generated != "") {
+				return true
+			}
+		}
+	}
+	return m.base.Target.RunsUserCode
+}

@@ -1,0 +1,215 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+func (m *mutationBinder) resolveTargetColumn(target *pg.ResTarget) int {
+	m.setLocation(target.Location)
+	position := m.table.FindColumn(target.Name)
+	if position < 0 {
+		err := sqlstate.Errorf(sqlstate.UndefinedColumn, `column "%s" of relation "%s" does not exist`, target.Name, m.table.Name)
+		if len(target.Indirection) > 0 && target.Name == m.base.Alias {
+			err.Hint = "SET target columns cannot be qualified with the relation name."
+		}
+		m.fail(err)
+	}
+	return position
+}
+
+// assignToColumn converts value to the type of the column at position.
+func (m *mutationBinder) assignToColumn(position int, value *Expr) *Expr {
+	column := &m.table.Columns[position]
+	return m.assignValue(`column "%s" is of type %s but expression is of type %s`, column.Name, column.Type, value)
+}
+
+// assignValue converts value to target. The format of the error takes name and the two types.
+func (m *mutationBinder) assignValue(format, name string, target *types.Type, value *Expr) *Expr {
+	result := m.tryAssign(value, target)
+	if result == nil {
+		m.pointAt(value)
+		m.fail(sqlstate.Errorf(sqlstate.DatatypeMismatch, format, name, target, value.Type).
+			WithHint("You will need to rewrite or cast the expression."))
+	}
+	return result
+}
+
+// bindDefaultValue binds the keyword DEFAULT for the column at position.
+func (m *mutationBinder) bindDefaultValue(position int) *Expr {
+	column := &m.table.Columns[position]
+	if column.Default == "" {
+		return NewConstant(types.Null, column.Type)
+	}
+	return m.assignToColumn(position, m.bindStoredExpr(column.Default))
+}
+
+// bindValueList is bindExprList that returns nil for the keyword DEFAULT.
+func (m *mutationBinder) bindValueList(s *scope, nodes []*pg.Node) []*Expr {
+	values := make([]*Expr, 0, len(nodes))
+	for i, node := range nodes {
+		if node.GetSetToDefault() != nil {
+			values = append(values, nil)
+		} else {
+			values = append(values, m.bindExprList(s, nodes[i:i+1])...)
+		}
+	}
+	return values
+}
+
+// bindSetClause binds the SET list of an update, whose old row is the relation stored.
+func (m *mutationBinder) bindSetClause(s *scope, stored *relation, targets []*pg.Node) Assignments {
+	s = s.forClause("UPDATE", allowNone)
+	values := m.bindSetValues(s, targets)
+	var result Assignments
+	var wholePositions []int
+	for i, node := range targets {
+		target := node.GetResTarget()
+		position := m.resolveTargetColumn(target)
+		slot := slices.Index(result.Positions, position)
+		if slot < 0 {
+			slot = len(result.Positions)
+			result.Positions, result.Values = append(result.Positions, position), append(result.Values, stored.columns[position].expr)
+		} else if len(target.Indirection) == 0 || slices.Contains(wholePositions, position) {
+			m.location = 0
+			m.failf(sqlstate.SyntaxError, `multiple assignments to same column "%s"`, target.Name)
+		}
+		if len(target.Indirection) > 0 {
+			result.Values[slot] = m.bindPartAssignment(s, target, result.Values[slot], values[i])
+		} else if wholePositions = append(wholePositions, position); values[i] == nil {
+			result.Values[slot] = m.bindDefaultValue(position)
+		} else {
+			result.Values[slot] = m.assignToColumn(position, values[i])
+		}
+		if values[i] != nil {
+			m.checkAssignable(position, `column "%s" can only be updated to DEFAULT`, "")
+		}
+	}
+	if m.canChangeReferencedKey(result.Positions) {
+		m.bindInbound()
+	}
+	return result
+}
+
+// checkAssignable fails if the column at position is always generated. format takes the column's name.
+func (m *mutationBinder) checkAssignable(position int, format, identityHint string) {
+	column := &m.table.Columns[position]
+	if column.Generated == "" && column.Identity != catalog.IdentityAlways {
+		return
+	}
+	m.location = 0
+	err := sqlstate.Errorf(sqlstate.GeneratedAlways, format, column.Name)
+	if column.Generated != "" {
+		m.fail(err.WithDetail(`Column "%s" is a generated column.`, column.Name))
+	}
+	err.Hint = identityHint
+	m.fail(err.WithDetail(`Column "%s" is an identity column defined as GENERATED ALWAYS.`, column.Name))
+}
+
+// bindSetValues returns the value of each item of a SET list, or nil for DEFAULT.
+func (m *mutationBinder) bindSetValues(s *scope, targets []*pg.Node) []*Expr {
+	var values []*Expr
+	for len(values) < len(targets) {
+		node := targets[len(values)].GetResTarget().Val
+		switch multiple := node.GetMultiAssignRef(); {
+		case multiple != nil:
+			values = append(values, m.bindMultipleValues(s, multiple.Source, int(multiple.Ncolumns))...)
+		case node.GetSetToDefault() != nil:
+			values = append(values, nil)
+		default:
+			values = append(values, m.bindExpr(s, node))
+		}
+	}
+	return values
+}
+
+// bindMultipleValues binds the source of SET (a, b) = source.
+func (m *mutationBinder) bindMultipleValues(s *scope, source *pg.Node, columnCount int) []*Expr {
+	if location, ok := getLocation(source); ok {
+		m.setLocation(location)
+	}
+	if link := source.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
+		return m.bindRowSubquery(s, link, columnCount)
+	}
+	row := source.GetRowExpr()
+	if row == nil {
+		m.failf(sqlstate.FeatureNotSupported, "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression")
+	}
+	values := m.bindValueList(s, row.Args)
+	if len(values) != columnCount {
+		m.setLocation(row.Location)
+		m.failf(sqlstate.SyntaxError, "number of columns does not match number of values")
+	}
+	return values
+}
+
+// bindPartAssignment returns container with the part that target's subscripts select replaced by value.
+func (m *mutationBinder) bindPartAssignment(s *scope, target *pg.ResTarget, container, value *Expr) *Expr {
+	if value == nil {
+		m.failf(sqlstate.FeatureNotSupported, "cannot set an array element to DEFAULT")
+	}
+	var subscripts []*pg.A_Indices
+	for _, step := range target.Indirection {
+		subscript := step.GetAIndices()
+		if subscript == nil || subscript.IsSlice {
+			m.failUnsupported("assignment to a field or an array slice")
+		}
+		subscripts = append(subscripts, subscript)
+	}
+	const mismatchFormat = `subscripted assignment to "%s" requires type %s but expression is of type %s`
+	if container.Type.Is(types.JSONB) {
+		value = m.assignValue(mismatchFormat, target.Name, types.JSONB, value)
+		return m.replaceJSONMember(s, container, subscripts, m.coalesceJSON(value, "null"))
+	}
+	element := m.bindSubscripts(s, container, subscripts)
+	args := append(element.Args, m.assignValue(mismatchFormat, target.Name, element.Type, value))
+	call := &builtins.Call{Function: setElementFunction, Result: container.Type, Implementation: setElementFunction.Implementation}
+	return &Expr{Kind: ExprCall, Type: container.Type, Name: setElementFunction.Name, Call: call, Args: args}
+}
+
+func (m *mutationBinder) coalesceJSON(value *Expr, literal string) *Expr {
+	fallback := m.coerce(NewConstant(types.NewText(literal), types.Unknown), types.JSONB)
+	return &Expr{Kind: ExprCoalesce, Type: types.JSONB, Args: []*Expr{value, fallback}}
+}
+
+// replaceJSONMember creates the objects on the path that are missing, as a subscripted assignment does.
+func (m *mutationBinder) replaceJSONMember(s *scope, container *Expr, subscripts []*pg.A_Indices, value *Expr) *Expr {
+	if len(subscripts) == 0 {
+		return value
+	}
+	m.enter()
+	member := m.bindJSONSubscripts(s, container, subscripts[:1])
+	path := member.Args[1]
+	if path.Args[0].Kind == ExprCast && path.Args[0].Args[0].Type.Family == types.FamilyInt {
+		m.failUnsupported("assignment to an integer subscript of jsonb")
+	}
+	value = m.replaceJSONMember(s, member, subscripts[1:], value)
+	m.depth--
+	return m.makeSystemCall(s, "jsonb_set", m.coalesceJSON(container, "{}"), path, value)
+}
+
+// setElementFunction takes an array, its subscripts and the new element.
+var setElementFunction = &builtins.Function{
+	Name: "array_set_element", AcceptsNull: true,
+	Implementation: builtins.Implementation{Eval: func(_ *builtins.Context, args []types.Datum) (types.Datum, error) {
+		return SetArrayElement(args[0], args[1:len(args)-1], args[len(args)-1])
+	}},
+}
+
+// SetArrayElement returns array, which may be NULL, with the element at subscripts replaced.
+func SetArrayElement(array types.Datum, subscripts []types.Datum, element types.Datum) (types.Datum, error) {
+	indexes := make([]int, len(subscripts))
+	for i, subscript := range subscripts {
+		if subscript.IsNull() {
+			return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "array subscript in assignment must not be null")
+		}
+		indexes[i] = int(subscript.Int())
+	}
+	return array.Array().WithElement(indexes, element)
+}

@@ -1,0 +1,171 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// insertColumns is the column list of an INSERT.
+type insertColumns struct {
+	targets   []*pg.Node // Empty if the list is implicit.
+	positions []int
+	override  pg.OverridingKind
+}
+
+func (m *mutationBinder) bindInsert(statement *pg.InsertStmt) {
+	node := &Insert{MutationBase: m.base}
+	m.scope.query.Mutation = node
+	columns := m.bindInsertColumns(statement.Cols, statement.Override)
+	switch source := statement.SelectStmt.GetSelectStmt(); {
+	case source == nil:
+	case isPlainValues(source):
+		m.bindInsertValues(node, columns, source.ValuesLists)
+	default:
+		m.bindInsertQuery(node, columns, source)
+	}
+	node.DefaultPositions = m.bindOmittedColumns(node.Positions)
+	if statement.OnConflictClause != nil {
+		node.Conflict = m.bindConflictAction(statement.OnConflictClause)
+	}
+	node.XmaxColumn = m.newRegister(Column{Name: "xmax", Type: types.XID})
+	m.output.systemColumns = []namedExpr{{"xmax", m.newColumnExpr(node.XmaxColumn)}}
+	m.bindReturning(statement.ReturningList, []*relation{m.output})
+}
+
+func isPlainValues(source *pg.SelectStmt) bool {
+	return len(source.ValuesLists) > 0 && len(source.SortClause) == 0 && len(source.LockingClause) == 0 &&
+		source.LimitCount == nil && source.LimitOffset == nil && source.WithClause == nil
+}
+
+func (m *mutationBinder) bindInsertColumns(targets []*pg.Node, override pg.OverridingKind) insertColumns {
+	columns := insertColumns{targets: targets, override: override}
+	if len(targets) == 0 {
+		columns.positions = ListOtherPositions(m.table, nil)
+	}
+	for _, node := range targets {
+		target := node.GetResTarget()
+		position := m.resolveTargetColumn(target)
+		if len(target.Indirection) > 0 {
+			m.failUnsupported("a subscript or field in the column list of INSERT")
+		}
+		if slices.Contains(columns.positions, position) {
+			m.failf(sqlstate.DuplicateColumn, `column "%s" specified more than once`, target.Name)
+		}
+		columns.positions = append(columns.positions, position)
+	}
+	return columns
+}
+
+// ListOtherPositions returns the positions of the columns of definition that are not in positions.
+func ListOtherPositions(definition *catalog.Table, positions []int) []int {
+	var others []int
+	for position := range definition.Columns {
+		if !slices.Contains(positions, position) {
+			others = append(others, position)
+		}
+	}
+	return others
+}
+
+// bindOmittedColumns returns the positions that are not in positions, and binds their defaults.
+func (m *mutationBinder) bindOmittedColumns(positions []int) []int {
+	omitted := ListOtherPositions(m.table, positions)
+	m.location = 0
+	m.check(m.tables.bindDefaults(m.base.Target, omitted))
+	return omitted
+}
+
+// assignRow converts one row of values, in place, to the types of columns. A nil value stands for DEFAULT, and a
+// value that OVERRIDING USER VALUE discards becomes nil.
+func (m *mutationBinder) assignRow(columns insertColumns, values []*Expr) {
+	if count := len(columns.positions); len(values) > count {
+		if m.location = 0; values[count] != nil {
+			m.pointAt(values[count])
+		}
+		m.failf(sqlstate.SyntaxError, "INSERT has more expressions than target columns")
+	}
+	if len(values) < len(columns.targets) {
+		m.setLocation(columns.targets[len(values)].GetResTarget().Location)
+		m.failf(sqlstate.SyntaxError, "INSERT has more target columns than expressions")
+	}
+	for i, value := range values {
+		if value == nil {
+			continue
+		}
+		position := columns.positions[i]
+		values[i] = m.assignToColumn(position, value)
+		switch isIdentity := m.table.Columns[position].Identity != catalog.IdentityNone; {
+		case isIdentity && columns.override == pg.OverridingKind_OVERRIDING_USER_VALUE:
+			values[i] = nil
+		case !isIdentity || columns.override != pg.OverridingKind_OVERRIDING_SYSTEM_VALUE:
+			m.checkAssignable(position, `cannot insert a non-DEFAULT value into column "%s"`, "Use OVERRIDING SYSTEM VALUE to override.")
+		}
+	}
+}
+
+// bindInsertValues treats a column that is DEFAULT in every row as omitted, so that its sequence is advanced in batches.
+func (m *mutationBinder) bindInsertValues(node *Insert, columns insertColumns, lists []*pg.Node) {
+	s := m.scope.forClause("VALUES", allowNone)
+	rows := make([][]*Expr, len(lists))
+	for i, list := range lists {
+		rows[i] = m.bindValueList(s, list.GetList().Items)
+		if len(rows[i]) != len(rows[0]) {
+			if m.location = 0; len(rows[i]) > 0 && rows[i][0] != nil {
+				m.pointAt(rows[i][0])
+			}
+			m.failf(sqlstate.SyntaxError, "VALUES lists must all be the same length")
+		}
+		m.assignRow(columns, rows[i])
+	}
+	var columnTypes []*types.Type
+	for i, position := range columns.positions[:len(rows[0])] {
+		if !slices.ContainsFunc(rows, func(row []*Expr) bool { return row[i] != nil }) {
+			continue
+		}
+		var defaultValue *Expr
+		for _, row := range rows {
+			if row[i] == nil && defaultValue == nil {
+				defaultValue = m.bindDefaultValue(position)
+			}
+			if row[len(columnTypes)] = row[i]; row[i] == nil {
+				row[len(columnTypes)] = defaultValue
+			}
+		}
+		node.Positions, columnTypes = append(node.Positions, position), append(columnTypes, m.table.Columns[position].Type)
+	}
+	for i := range rows {
+		rows[i] = rows[i][:len(columnTypes)]
+	}
+	source := m.newValuesSource(rows, columnTypes)
+	m.scope.query.From, node.Columns = source, source.Columns
+}
+
+func (m *mutationBinder) bindInsertQuery(node *Insert, columns insertColumns, source *pg.SelectStmt) {
+	query := m.bindSelect(m.scope.forClause(fromSubqueryClause, allowNone), source)
+	// The conversions belong above the query, where they cannot change what DISTINCT or ORDER BY compares. Only an
+	// untyped literal or parameter takes its column's type inside it.
+	for i := range min(len(query.Targets), len(columns.positions)) {
+		if target := &query.Targets[i]; target.Expr.Type.Is(types.Unknown) {
+			m.setTargetExpr(target, m.assignToColumn(columns.positions[i], target.Expr))
+		}
+	}
+	values := m.newColumnExprs(query.ListTargetColumns())
+	for i, value := range values {
+		m.pointAt(query.Targets[i].Expr)
+		value.location = m.location
+	}
+	m.assignRow(columns, values)
+	converted := &Query{From: newQuerySource(query), outerColumns: query.outerColumns, isVolatile: query.isVolatile}
+	for i, value := range values {
+		if value != nil {
+			m.addTarget(converted, m.table.Columns[columns.positions[i]].Name, value)
+			node.Positions = append(node.Positions, columns.positions[i])
+		}
+	}
+	m.scope.query.From, node.Columns = newQuerySource(converted), converted.ListTargetColumns()
+}

@@ -1,0 +1,101 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// mergeCase describes the rows that one kind of WHEN clause handles.
+type mergeCase struct {
+	condition   *Expr
+	scope       *scope
+	isExhausted bool // A clause without a condition precedes.
+}
+
+// bindMerge reads the join of the source, on the left, with the target. The join is outer on each side whose
+// unmatched rows a WHEN clause handles.
+func (m *mutationBinder) bindMerge(statement *pg.MergeStmt) {
+	node, target, stored := m.bindStoredRows("Merge", statement.Relation)
+	node.IsJoined = true
+	s, storedRelations := m.scope, []*relation{stored}
+	source, sourceRelations := m.bindFromItem(s.withRelations(nil, storedRelations), statement.SourceRelation)
+	m.checkAliasConflicts(storedRelations, sourceRelations)
+	s.relations = slices.Concat(sourceRelations, storedRelations)
+	join := &Source{Kind: SourceJoin, Left: source, Right: target, JoinKind: chooseMergeJoin(statement.MergeWhenClauses)}
+	join.Condition = m.bindCondition(s.forClause("JOIN conditions", allowNone), "JOIN/ON", statement.JoinCondition)
+	s.query.From = join
+
+	hasTarget := newBoolean(ExprIsNull, m.newColumnExpr(node.KeyColumn))
+	hasTarget.Negated = true
+	cases := map[pg.MergeMatchKind]*mergeCase{
+		pg.MergeMatchKind_MERGE_WHEN_MATCHED:               {condition: hasTarget, scope: s},
+		pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_TARGET: {condition: newBoolean(ExprNot, hasTarget), scope: s.withRelations(sourceRelations, storedRelations)},
+	}
+	if join.JoinKind == JoinRight || join.JoinKind == JoinFull {
+		if source.Kind == SourceJoin {
+			m.failUnsupported("WHEN NOT MATCHED BY SOURCE with a join as the source")
+		}
+		hasSource := m.getComputedColumn(sourceRelations[0], "source exists", NewConstant(types.NewBool(true), types.Bool))
+		cases[pg.MergeMatchKind_MERGE_WHEN_MATCHED].condition = newBoolean(ExprAnd, hasTarget, hasSource)
+		cases[pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE] = &mergeCase{
+			condition: newBoolean(ExprIsNull, hasSource), scope: s.withRelations(storedRelations, sourceRelations),
+		}
+	}
+	for _, item := range statement.MergeWhenClauses {
+		clause := item.GetMergeWhenClause()
+		node.Actions = append(node.Actions, m.bindMergeAction(clause, cases[clause.MatchKind], stored))
+	}
+	m.bindReturning(statement.ReturningList, append(slices.Clip(sourceRelations), m.output))
+}
+
+func chooseMergeJoin(clauses []*pg.Node) JoinKind {
+	hasClause := func(kind pg.MergeMatchKind) bool {
+		return slices.ContainsFunc(clauses, func(clause *pg.Node) bool { return clause.GetMergeWhenClause().MatchKind == kind })
+	}
+	keepsSource := hasClause(pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_TARGET)
+	switch keepsTarget := hasClause(pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE); {
+	case keepsSource && keepsTarget:
+		return JoinFull
+	case keepsSource:
+		return JoinLeft
+	case keepsTarget:
+		return JoinRight
+	}
+	return JoinInner
+}
+
+func (m *mutationBinder) bindMergeAction(clause *pg.MergeWhenClause, rows *mergeCase, stored *relation) Action {
+	if rows.isExhausted {
+		m.location = 0
+		m.failf(sqlstate.SyntaxError, "unreachable WHEN clause specified after unconditional WHEN clause")
+	}
+	action := Action{Condition: rows.condition}
+	if rows.isExhausted = clause.Condition == nil; !rows.isExhausted {
+		condition := m.bindCondition(rows.scope.forClause("MERGE WHEN conditions", allowNone), "WHEN", clause.Condition)
+		action.Condition = newBoolean(ExprAnd, rows.condition, condition)
+	}
+	switch clause.CommandType {
+	case pg.CmdType_CMD_UPDATE:
+		action.Event, action.Assignments = catalog.TriggerOnUpdate, m.bindSetClause(rows.scope, stored, clause.TargetList)
+	case pg.CmdType_CMD_DELETE:
+		action.Event = catalog.TriggerOnDelete
+		m.bindInbound()
+	case pg.CmdType_CMD_INSERT:
+		action.Event = catalog.TriggerOnInsert
+		columns := m.bindInsertColumns(clause.TargetList, clause.Override)
+		values := m.bindValueList(rows.scope.forClause("VALUES", allowNone), clause.Values)
+		m.assignRow(columns, values)
+		for i, value := range values {
+			if value != nil {
+				action.Positions, action.Values = append(action.Positions, columns.positions[i]), append(action.Values, value)
+			}
+		}
+		action.DefaultPositions = m.bindOmittedColumns(action.Positions)
+	}
+	return action
+}

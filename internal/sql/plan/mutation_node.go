@@ -1,0 +1,116 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// MutationBase holds what every mutation node has. Such a node yields one row per affected row.
+type MutationBase struct {
+	Input  Node
+	Target *WritableTable
+	Alias  string
+	// Outputs receive the affected row: the new one, or the deleted one.
+	Outputs []ColumnID
+}
+
+// Assignments gives values to the columns at Positions.
+type Assignments struct {
+	Positions []int
+	Values    []*Expr
+}
+
+// Insert inserts one row for each row of Input.
+type Insert struct {
+	MutationBase
+	// Columns has the register of the column at each of Positions. The columns at DefaultPositions take their defaults.
+	Columns                     []ColumnID
+	Positions, DefaultPositions []int
+	Conflict                    *ConflictAction
+	// XmaxColumn receives 0 for an inserted row and 1 for an updated one, which applications read as xmax.
+	XmaxColumn ColumnID
+}
+
+// ConflictAction is an ON CONFLICT clause.
+type ConflictAction struct {
+	Arbiters []*catalog.Index
+	// Update is nil for DO NOTHING. It and Condition read the existing row from Outputs, and the proposed row from
+	// Excluded.
+	Update    *Assignments
+	Condition *Expr
+	Excluded  []ColumnID
+}
+
+// Modify is UPDATE, DELETE or MERGE: for each row of Input, it takes the first action whose condition holds.
+type Modify struct {
+	MutationBase
+	Command string // Update, Delete or Merge.
+	// KeyColumn and ValueColumn hold the stored row. They are NULL for an unmatched source row of MERGE.
+	KeyColumn, ValueColumn ColumnID
+	Actions                []Action
+	// IsJoined is set if Input can yield a stored row more than once.
+	IsJoined bool
+}
+
+// Action is what Modify does with one row.
+type Action struct {
+	// Event is catalog.TriggerOnInsert, TriggerOnUpdate or TriggerOnDelete, or zero to do nothing.
+	Event     catalog.TriggerType
+	Condition *Expr // Nil is true.
+	Assignments
+	DefaultPositions []int // The other columns of an insertion.
+}
+
+// IsMerge reports whether affecting a row twice is an error.
+func (n *Modify) IsMerge() bool { return n.Command == "Merge" }
+
+func (n *Insert) planMutation(input Node) Node {
+	n.Input = input
+	return n
+}
+
+func (n *Modify) planMutation(input Node) Node {
+	n.Input = input
+	return n
+}
+
+func (n *Insert) getStructure() structure {
+	result := structure{inputs: []Node{n.Input}, reads: n.Columns, writes: append(slices.Clip(n.Outputs), n.XmaxColumn)}
+	if n.Conflict != nil && n.Conflict.Update != nil {
+		result.expressions = append(slices.Clip(n.Conflict.Update.Values), n.Conflict.Condition)
+		result.writes = append(result.writes, n.Conflict.Excluded...)
+	}
+	return result
+}
+
+func (n *Modify) getStructure() structure {
+	result := structure{inputs: []Node{n.Input}, reads: []ColumnID{n.KeyColumn, n.ValueColumn}, writes: n.Outputs}
+	for _, action := range n.Actions {
+		result.expressions = append(append(result.expressions, action.Condition), action.Values...)
+	}
+	return result
+}
+
+func (n *Insert) explain(p *printer) (string, []Property) {
+	title := "Insert on " + formatRelation(n.Target.Table.Name, n.Alias)
+	if n.Conflict == nil {
+		return title, nil
+	}
+	resolution := "NOTHING"
+	if n.Conflict.Update != nil {
+		resolution = "UPDATE"
+	}
+	names := make([]string, len(n.Conflict.Arbiters))
+	for i, index := range n.Conflict.Arbiters {
+		names[i] = types.QuoteIdentifier(index.Name)
+	}
+	properties := []Property{{"Conflict Resolution", resolution}, {"Conflict Arbiter Indexes", strings.Join(names, ", ")}}
+	return title, append(properties, p.describeExprs("Conflict Filter", n.Conflict.Condition)...)
+}
+
+func (n *Modify) explain(*printer) (string, []Property) {
+	return n.Command + " on " + formatRelation(n.Target.Table.Name, n.Alias), nil
+}

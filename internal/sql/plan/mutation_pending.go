@@ -1,5 +1,0 @@
-package plan
-
-import pg "github.com/pganalyze/pg_query_go/v6"
-
-func (b *binder) bindMutation(*scope, *pg.Node) *Query { panic("pending") }

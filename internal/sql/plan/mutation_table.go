@@ -1,0 +1,295 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/table"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// WritableTable holds the bound rules that every write of a table follows. A position is an index into Table.Columns.
+type WritableTable struct {
+	Table      *catalog.Table
+	SchemaName string
+	Decoder    *table.Decoder // Decodes whole rows.
+	// Defaults has, by position, the defaults that the statement can use; nil stands for NULL.
+	Defaults []*Default
+	// Generated has, by position, the expression of each generated column.
+	Generated        []*Expression
+	Checks           []*Expression          // Parallels Table.Checks.
+	IndexExpressions map[string]*Expression // Key expressions and predicates, by stored text.
+	Triggers         []*Trigger             // The enabled ones, in firing order.
+	Outbound         []*Reference
+	// Inbound has the foreign keys that reference the table, if the statement can delete or update its rows.
+	Inbound []*Reference
+	// RunsUserCode is set if a function can run while rows are being written, and so read or write the table.
+	RunsUserCode bool
+
+	isInboundBound bool
+}
+
+// Default is the bound default of a column.
+type Default struct {
+	Expression *Expression
+	// Sequence is set if Expression is only nextval of it, converted by Cast, so that values can be allocated in batches.
+	Sequence *catalog.Sequence
+	Cast     builtins.Cast
+}
+
+// Trigger is a bound trigger.
+type Trigger struct {
+	*catalog.Trigger
+	Function *catalog.Function
+	// Condition is the WHEN clause over the old row followed by the new row, or nil.
+	Condition       *Expression
+	UpdatePositions []int
+}
+
+// tableBinder binds the tables that one mutation writes, directly or through referential actions.
+type tableBinder struct {
+	options Options
+	tables  []*WritableTable
+	// nodeCount estimates the expressions, registers and columns that the tables retain.
+	nodeCount int
+}
+
+func newTableBinder(options Options) *tableBinder {
+	return &tableBinder{options: Options{
+		Catalog: options.Catalog, SearchPath: options.SearchPath, LookupSystemFunctions: options.LookupSystemFunctions,
+		ForbidParameters: true,
+	}}
+}
+
+// BindInsertTarget binds a table for insertions, with the defaults of the columns at defaultPositions.
+func BindInsertTarget(options Options, definition *catalog.Table, defaultPositions []int) (*WritableTable, error) {
+	binder := newTableBinder(options)
+	target, err := binder.bindTable(definition)
+	if err != nil {
+		return nil, err
+	}
+	return target, binder.bindDefaults(target, defaultPositions)
+}
+
+// bindStoredText binds an expression of the catalog.
+func (b *tableBinder) bindStoredText(target *WritableTable, text string, site ExpressionSite) (*Expression, error) {
+	node, err := parser.ParseExpression(text)
+	if err != nil {
+		return nil, err
+	}
+	expression, err := BindExpression(b.options, site, node)
+	if err != nil {
+		return nil, clearPosition(err)
+	}
+	target.RunsUserCode = target.RunsUserCode || expression.CallsUserFunctions
+	const bytesPerNode = 8
+	b.nodeCount += len(text)/bytesPerNode + len(expression.Registers)
+	return expression, nil
+}
+
+// clearPosition removes the position of an error in stored text, which the client has not sent.
+func clearPosition(err error) error {
+	sqlError := sqlstate.Convert(err)
+	sqlError.Position = 0
+	return sqlError
+}
+
+func (b *tableBinder) bindTable(definition *catalog.Table) (*WritableTable, error) {
+	for _, target := range b.tables {
+		if target.Table == definition {
+			return target, nil
+		}
+	}
+	target := &WritableTable{
+		Table:      definition,
+		SchemaName: b.options.Catalog.GetSchemaName(definition),
+		Decoder:    table.NewRowDecoder(definition),
+		Defaults:   make([]*Default, len(definition.Columns)),
+		Generated:  make([]*Expression, len(definition.Columns)),
+	}
+	b.tables, b.nodeCount = append(b.tables, target), b.nodeCount+len(definition.Columns)
+	for _, bind := range []func(*WritableTable) error{b.bindGenerated, b.bindChecks, b.bindIndexes, b.bindTriggers, b.bindOutbound} {
+		if err := bind(target); err != nil {
+			return nil, err
+		}
+	}
+	return target, nil
+}
+
+func (b *tableBinder) bindDefaults(target *WritableTable, positions []int) error {
+	for _, position := range positions {
+		column := &target.Table.Columns[position]
+		if column.Default == "" || target.Defaults[position] != nil {
+			continue
+		}
+		expression, err := b.bindStoredText(target, column.Default, ExpressionSite{Clause: "DEFAULT expressions", Type: column.Type})
+		if err != nil {
+			return err
+		}
+		target.Defaults[position] = b.newDefault(column, expression)
+	}
+	return nil
+}
+
+func (b *tableBinder) newDefault(column *catalog.Column, expression *Expression) *Default {
+	result, call := &Default{Expression: expression}, expression.Root
+	if call.Kind == ExprCast {
+		result.Cast, call = call.Cast, call.Args[0]
+	}
+	if call.Kind != ExprCall || call.Name != "nextval" || expression.CallsUserFunctions || len(column.Dependencies) != 1 {
+		return result
+	}
+	if argument := call.Args[0]; argument.Kind == ExprConstant || argument.Kind == ExprCast && argument.Args[0].Kind == ExprConstant {
+		result.Sequence = b.options.Catalog.GetSequence(column.Dependencies[0].OID)
+	}
+	return result
+}
+
+func (b *tableBinder) bindGenerated(target *WritableTable) (err error) {
+	for position, column := range target.Table.Columns {
+		if column.Generated == "" {
+			continue
+		}
+		site := ExpressionSite{Clause: "column generation expressions", Table: target.Table, Type: column.Type}
+		if target.Generated[position], err = b.bindStoredText(target, column.Generated, site); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *tableBinder) bindChecks(target *WritableTable) error {
+	site := ExpressionSite{Clause: "check constraints", Table: target.Table, Type: types.Bool}
+	for _, check := range target.Table.Checks {
+		expression, err := b.bindStoredText(target, check.Expression, site)
+		if err != nil {
+			return err
+		}
+		target.Checks = append(target.Checks, expression)
+	}
+	return nil
+}
+
+func (b *tableBinder) bindIndexes(target *WritableTable) (err error) {
+	var texts []string
+	for _, index := range target.Table.Indexes {
+		if index.IsStored() {
+			texts = append(texts, index.Predicate)
+			for _, key := range index.Keys {
+				texts = append(texts, key.Expression)
+			}
+		}
+	}
+	target.IndexExpressions = map[string]*Expression{}
+	site := ExpressionSite{Clause: "index expressions", Table: target.Table}
+	for _, text := range texts {
+		if text == "" || target.IndexExpressions[text] != nil {
+			continue
+		}
+		if target.IndexExpressions[text], err = b.bindStoredText(target, text, site); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *tableBinder) bindTriggers(target *WritableTable) (err error) {
+	site := ExpressionSite{Clause: "trigger WHEN conditions", Table: target.Table, Aliases: []string{"old", "new"}, Type: types.Bool}
+	for _, definition := range target.Table.Triggers {
+		if definition.Disabled {
+			continue
+		}
+		trigger := &Trigger{
+			Trigger:         definition,
+			Function:        b.options.Catalog.GetFunction(definition.FunctionOID),
+			UpdatePositions: findPositions(target.Table, definition.UpdateColumns),
+		}
+		if definition.When != "" {
+			if trigger.Condition, err = b.bindStoredText(target, definition.When, site); err != nil {
+				return err
+			}
+		}
+		target.Triggers = append(target.Triggers, trigger)
+		target.RunsUserCode = target.RunsUserCode || definition.Type.Has(catalog.TriggerBefore)
+	}
+	return nil
+}
+
+func (b *tableBinder) bindOutbound(target *WritableTable) error {
+	for _, foreignKey := range target.Table.ForeignKeys {
+		reference, err := NewReference(b.options.Catalog, target.Table, foreignKey)
+		if err != nil {
+			return err
+		}
+		target.Outbound = append(target.Outbound, reference)
+	}
+	return nil
+}
+
+// bindInbound binds the foreign keys that reference target, and every table that their actions can write.
+func (b *tableBinder) bindInbound(target *WritableTable) error {
+	if target.isInboundBound {
+		return nil
+	}
+	target.isInboundBound = true
+	for _, inbound := range b.options.Catalog.GetInboundForeignKeys(target.Table) {
+		reference, err := NewReference(b.options.Catalog, inbound.Table, inbound.ForeignKey)
+		if err != nil {
+			return err
+		}
+		target.Inbound = append(target.Inbound, reference)
+		if err := b.bindActions(reference); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *tableBinder) bindActions(reference *Reference) (err error) {
+	actions := []catalog.ReferentialAction{reference.ForeignKey.OnDelete, reference.ForeignKey.OnUpdate}
+	if !slices.ContainsFunc(actions, IsModifyingAction) {
+		return nil
+	}
+	if reference.WritableChild, err = b.bindTable(reference.Child); err != nil {
+		return err
+	}
+	if slices.Contains(actions, catalog.ActionSetDefault) {
+		if err := b.bindDefaults(reference.WritableChild, reference.ChildPositions); err != nil {
+			return err
+		}
+	}
+	return b.bindInbound(reference.WritableChild)
+}
+
+// ListTables returns the table and those that its foreign keys connect it to. It may repeat one.
+func (t *WritableTable) ListTables() []*catalog.Table {
+	tables := []*catalog.Table{t.Table}
+	for _, reference := range slices.Concat(t.Outbound, t.Inbound) {
+		tables = append(tables, reference.Parent, reference.Child)
+	}
+	return tables
+}
+
+func findPositions(definition *catalog.Table, ids []catalog.ColumnID) []int {
+	positions := make([]int, len(ids))
+	for i, id := range ids {
+		positions[i] = definition.FindColumnByID(id)
+	}
+	return positions
+}
+
+// CheckWritable returns an error unless definition is an ordinary table. action is a phrase such as "insert into".
+func CheckWritable(definition *catalog.Table, action string) error {
+	switch definition.Kind {
+	case catalog.KindView:
+		return sqlstate.Unsupportedf("%s view \"%s\"", action, definition.Name)
+	case catalog.KindMaterializedView:
+		return sqlstate.Errorf(sqlstate.WrongObjectType, "cannot change materialized view \"%s\"", definition.Name)
+	case catalog.KindSystem:
+		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied for table %s", definition.Name)
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package plpgsql
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// others is the condition that matches every error but a failed assertion.
+const others sqlstate.Code = ""
+
+// noActiveHandler is the SQLSTATE of a statement that needs a running exception handler.
+const noActiveHandler sqlstate.Code = "0Z002"
+
+// fatalClasses are the SQLSTATE classes that no handler catches: the session must see conflicts, exhausted budgets,
+// cancellation and lost storage.
+var fatalClasses = []string{"08", "40", "53", "57", "58", "XX"}
+
+// handler is one WHEN clause of an EXCEPTION section.
+type handler struct {
+	conditions []sqlstate.Code
+	body       []statement
+}
+
+func (h *handler) isMatch(code sqlstate.Code) bool {
+	return slices.ContainsFunc(h.conditions, func(condition sqlstate.Code) bool {
+		if condition == others {
+			return code != sqlstate.AssertFailure
+		}
+		return condition == code || condition[2:] == "000" && condition[:2] == code[:2]
+	})
+}
+
+func isValidCode(text string) bool {
+	return len(text) == 5 && strings.Trim(text, "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ") == ""
+}
+
+func lookupCondition(name string) (sqlstate.Code, error) {
+	code, isFound := sqlstate.CodeByCondition[name]
+	if !isFound {
+		return "", sqlstate.Errorf(sqlstate.UndefinedObject, `unrecognized exception condition "%s"`, name)
+	}
+	return code, nil
+}
+
+// parseCondition parses a condition name or SQLSTATE 'code', and returns the code with its spelling.
+func (p *bodyParser) parseCondition() (code sqlstate.Code, text string) {
+	if p.accept("sqlstate") {
+		if text = p.parseString(); !isValidCode(text) {
+			p.failf(sqlstate.SyntaxError, `invalid SQLSTATE code at or near "'%s'"`, text)
+		}
+		return sqlstate.Code(text), text
+	}
+	text = p.parseIdentifier()
+	code, err := lookupCondition(text)
+	p.check(err)
+	return code, text
+}
+
+// parseHandlers parses an EXCEPTION section, and returns the action that runs body under it.
+func (p *bodyParser) parseHandlers(body []statement) action {
+	codeSlot := p.declare(variable{name: "sqlstate", declaredType: types.Text, isConstant: true})
+	messageSlot := p.declare(variable{name: "sqlerrm", declaredType: types.Text, isConstant: true})
+	var handlers []handler
+	for p.expect("when"); len(handlers) == 0 || p.accept("when"); {
+		var conditions []sqlstate.Code
+		for len(conditions) == 0 || p.accept("or") {
+			code := others
+			if !p.accept("others") {
+				code, _ = p.parseCondition()
+			}
+			conditions = append(conditions, code)
+		}
+		p.expect("then")
+		handlers = append(handlers, handler{conditions, p.parseStatements("when", "end")})
+	}
+	return func(f *frame) (jump, error) {
+		result, matched, err := f.runProtected(body, handlers)
+		if matched == nil {
+			return result, err
+		}
+		outer := f.caught
+		defer func() { f.caught = outer }()
+		f.caught = sqlstate.Convert(err)
+		f.values[codeSlot], f.values[messageSlot] = types.NewText(string(f.caught.Code)), types.NewText(f.caught.Message)
+		return f.runStatements(matched.body)
+	}
+}
+
+// runProtected runs body in a subtransaction. If a handler matches its error, it rolls back and returns that handler.
+func (f *frame) runProtected(body []statement, handlers []handler) (jump, *handler, error) {
+	// A pending violation of an earlier statement must not be caught here.
+	if err := f.checkTransaction(); err != nil {
+		return jump{}, nil, err
+	}
+	block, savepoint := f.current, f.runtime.host.Savepoint()
+	result, err := func() (jump, error) {
+		f.runtime.protectedDepth++
+		defer func() { f.runtime.protectedDepth-- }()
+		return f.runStatements(body)
+	}()
+	if !isCatchable(err) {
+		return result, nil, err
+	}
+	// The error may stem from a provisional read, or follow a violation that is still pending.
+	if earlier := f.checkTransaction(); earlier != nil && !sqlstate.HasCode(earlier, sqlstate.Convert(err).Code) {
+		if err = earlier; !isCatchable(err) {
+			return jump{}, nil, err
+		}
+	}
+	for i := range handlers {
+		if handlers[i].isMatch(sqlstate.Convert(err).Code) {
+			err = f.addContext(err)
+			f.current = block
+			f.runtime.host.RollbackTo(savepoint)
+			return jump{}, &handlers[i], err
+		}
+	}
+	return jump{}, nil, err
+}
+
+func isCatchable(err error) bool {
+	sqlError, isSQLError := errors.AsType[*sqlstate.Error](err)
+	return isSQLError && (sqlError.Routine == raiseRoutine || !slices.Contains(fatalClasses, string(sqlError.Code[:2])))
+}
+
+// stackedItems are the items of GET STACKED DIAGNOSTICS.
+var stackedItems = map[string]func(*sqlstate.Error) string{
+	"returned_sqlstate":    func(e *sqlstate.Error) string { return string(e.Code) },
+	"message_text":         func(e *sqlstate.Error) string { return e.Message },
+	"pg_exception_detail":  func(e *sqlstate.Error) string { return e.Detail },
+	"pg_exception_hint":    func(e *sqlstate.Error) string { return e.Hint },
+	"pg_exception_context": func(e *sqlstate.Error) string { return e.Where },
+	"schema_name":          func(e *sqlstate.Error) string { return e.Schema },
+	"table_name":           func(e *sqlstate.Error) string { return e.Table },
+	"column_name":          func(e *sqlstate.Error) string { return e.Column },
+	"constraint_name":      func(e *sqlstate.Error) string { return e.Constraint },
+	"pg_datatype_name":     func(e *sqlstate.Error) string { return e.DataType },
+}
+
+// parseDiagnostics parses what follows GET.
+func (p *bodyParser) parseDiagnostics() action {
+	isStacked := p.accept("stacked")
+	if !isStacked {
+		p.accept("current")
+	}
+	p.expect("diagnostics")
+	var items []func(*frame) error
+	for len(items) == 0 || p.accept(",") {
+		destination := p.parseWritableTarget()
+		if !p.accept("=", ":=") {
+			p.failNear("syntax error")
+		}
+		items = append(items, p.parseDiagnosticsItem(destination, isStacked))
+	}
+	return func(f *frame) (_ jump, err error) {
+		if isStacked && f.caught == nil {
+
+			err = sqlstate.Errorf(noActiveHandler, "GET STACKED DIAGNOSTICS cannot be used outside an exception handler")
+		}
+		for i := 0; i < len(items) && err == nil; i++ {
+			err = items[i](f)
+		}
+		return jump{}, err
+	}
+}
+
+func (p *bodyParser) parseDiagnosticsItem(destination *target, isStacked bool) func(*frame) error {
+	name := p.parseIdentifier()
+	switch getText := stackedItems[name]; {
+	case isStacked && getText != nil:
+		return func(f *frame) error { return f.assign(destination, types.NewText(getText(f.caught)), types.Text) }
+	case !isStacked && name == "row_count":
+		return func(f *frame) error { return f.assign(destination, types.NewInt(f.rowCount), types.Int8) }
+	case !isStacked && name == "pg_context":
+		return func(f *frame) error { return f.assign(destination, types.NewText(f.describeCurrent()), types.Text) }
+	}
+	p.failf(sqlstate.SyntaxError, "diagnostics item %s is not allowed in this GET DIAGNOSTICS", strings.ToUpper(name))
+	return nil
+}

@@ -1,0 +1,268 @@
+package plpgsql
+
+import (
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// fragment is an SQL statement or expression in a body. An expression is parsed as the select list of a query.
+type fragment struct {
+	text  string
+	node  *pg.Node
+	names *namespace
+	// variableSlot is the variable that the expression consists of, or -1.
+	variableSlot int
+	// parameterCount is the highest $n in the text.
+	parameterCount int
+	cached         atomic.Pointer[query]
+}
+
+// query is a planned statement, with the inputs that the plan is valid for.
+type query struct {
+	*exec.Statement
+	rowType    *types.Type
+	memorySize int
+
+	catalogHash catalog.Hash
+	searchPath  catalog.SearchPath
+	resultTypes []*types.Type
+	// recordSlots are the variables that the plan reads and whose type can change.
+	recordSlots []int
+}
+
+func (p *bodyParser) newFragment(text string, node *pg.Node) *fragment {
+	result := &fragment{text: text, node: node, names: p.names, variableSlot: -1}
+	lexer := parser.NewLexer(text)
+	for token := lexer.Next(); token.Kind != parser.TokenEnd; token = lexer.Next() {
+		if token.Kind == parser.TokenParameter {
+			number, _ := strconv.Atoi(token.Text[1:])
+			result.parameterCount = max(result.parameterCount, number)
+		}
+	}
+	return result
+}
+
+func (p *bodyParser) parseSQL(text string) *fragment {
+	node, err := parser.ParseStatement(text)
+	p.check(err)
+	return p.newFragment(text, node)
+}
+
+// parseExpression parses an expression up to one of terminators.
+func (p *bodyParser) parseExpression(terminators ...string) *fragment {
+	return p.makeExpression(p.readExpressionText(terminators...))
+}
+
+func (p *bodyParser) readExpressionText(terminators ...string) string {
+	text := p.readText(terminators...)
+	if text == "" {
+		p.failNear("missing expression")
+	}
+	return text
+}
+
+func (p *bodyParser) makeExpression(text string) *fragment {
+	result := p.parseSQL("SELECT " + text)
+	result.text = text
+	if targets := result.node.GetSelectStmt().GetTargetList(); len(targets) == 1 {
+		if fields := targets[0].GetResTarget().GetVal().GetColumnRef().GetFields(); len(fields) == 1 && isSingleToken(text) {
+			if slot, nameCount := p.names.resolve(catalog.GetStrings(fields), p.program.variables); nameCount == 1 {
+				result.variableSlot = slot
+			}
+		}
+	}
+	return result
+}
+
+func isSingleToken(text string) bool {
+	lexer := parser.NewLexer(text)
+	return lexer.Next().Text == text
+}
+
+// isPlannable reports whether node has a plan, unlike a utility statement.
+func isPlannable(node *pg.Node) bool {
+	switch node.Node.(type) {
+	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_ExplainStmt, *pg.Node_CallStmt:
+		return true
+	}
+	return node.GetSelectStmt() != nil && node.GetSelectStmt().IntoClause == nil
+}
+
+func compileQuery(options plan.Options, node *pg.Node) (*query, error) {
+	if !isPlannable(node) {
+		return nil, sqlstate.Errorf(sqlstate.InvalidCursorDefinition, "cannot use a statement that returns no rows as a query")
+	}
+	options.ForbidParameters = true
+	var statement *exec.Statement
+	var err error
+	if call := node.GetCallStmt(); call != nil {
+		statement, err = CompileCall(options, call)
+	} else {
+		statement, err = exec.Compile(options, node)
+	}
+	if err != nil {
+		return nil, clearPosition(err)
+	}
+	fields := make([]types.Field, len(statement.Columns))
+	for i, column := range statement.Columns {
+		fields[i] = types.Field{Name: column.Name, Type: column.Type}
+	}
+	return &query{
+		Statement: statement, rowType: types.NewRecordType(fields), memorySize: statement.GetMemorySize(),
+		catalogHash: options.Catalog.GetHash(), searchPath: slices.Clone(options.SearchPath), resultTypes: options.ResultTypes,
+	}, nil
+}
+
+// prepare returns the plan of source for the current catalog and variable types. Where a cast exists, its columns
+// have resultTypes.
+func (f *frame) prepare(source *fragment, resultTypes ...*types.Type) (*query, error) {
+	cached := source.cached.Load()
+	if cached != nil && cached.catalogHash == f.environment.Catalog.GetHash() && slices.Equal(cached.searchPath, f.environment.SearchPath) &&
+		slices.EqualFunc(cached.resultTypes, resultTypes, isSameType) &&
+		!slices.ContainsFunc(cached.recordSlots, func(slot int) bool { return !isSameType(cached.ParameterTypes[slot], f.getType(slot)) }) {
+		return cached, nil
+	}
+	planned, err := f.planFragment(source, slices.Clone(resultTypes))
+	if err != nil {
+		return nil, err
+	}
+	source.cached.Store(planned)
+	return planned, nil
+}
+
+func (f *frame) planFragment(source *fragment, resultTypes []*types.Type) (*query, error) {
+	// The slots after the parameters must not be reachable as $n, with a type that the binder infers.
+	if source.parameterCount > f.program.parameterCount {
+		return nil, sqlstate.Errorf(sqlstate.UndefinedParameter, "there is no parameter $%d", source.parameterCount)
+	}
+	options := f.runtime.host.GetPlanOptions()
+	options.ResultTypes, options.ParameterTypes = resultTypes, nil
+	for slot := range source.parameterCount {
+		options.ParameterTypes = append(options.ParameterTypes, f.getType(slot))
+	}
+	var fieldErr error
+	options.ResolveVariable = func(names []string) (plan.Variable, bool) {
+		slot, nameCount := source.names.resolve(names, f.program.variables)
+		if nameCount == 0 {
+			return plan.Variable{}, false
+		}
+		if variableType := f.getType(slot); nameCount < len(names) && variableType.Family == types.FamilyRecord {
+			if _, err := f.resolveField(slot, variableType, names[nameCount]); err != nil {
+				fieldErr = err
+				return plan.Variable{}, false
+			}
+		}
+		return plan.Variable{Index: slot, Type: f.getType(slot), NameCount: nameCount, Precedence: f.program.precedence}, true
+	}
+	planned, err := compileQuery(options, source.node)
+	if fieldErr != nil && sqlstate.HasCode(err, sqlstate.UndefinedTable) {
+		return nil, fieldErr
+	}
+	if err != nil {
+		return nil, err
+	}
+	for slot, parameterType := range planned.ParameterTypes {
+		if parameterType != nil && parameterType.Family == types.FamilyRecord {
+			planned.recordSlots = append(planned.recordSlots, slot)
+		}
+	}
+	return planned, nil
+}
+
+// runQuery executes planned and calls visit, which may be nil, with each row until it returns false. It returns the
+// number of rows that were returned or affected.
+func (f *frame) runQuery(planned *query, parameters []types.Datum, visit func(row []types.Datum) (bool, error)) (rowCount int64, err error) {
+	if planned.ModifiesData && f.program.function.Volatility != catalog.Volatile {
+		return 0, sqlstate.Errorf(sqlstate.FeatureNotSupported, "a data-modifying statement is not allowed in a non-volatile function")
+	}
+	f.runtime.host.RecordTables(planned.Statement)
+	// Each level of a recursion instantiates the plan again, and evaluates it on the stack.
+	if f.runtime.callDepth > 1 {
+		if err := f.environment.Meter.Grow(planned.memorySize); err != nil {
+			return 0, err
+		}
+		defer f.environment.Meter.Shrink(planned.memorySize)
+	}
+	cursor, err := planned.Start(f.environment, parameters[:len(planned.ParameterTypes)])
+	if err != nil {
+		return 0, err
+	}
+	defer cursor.Close()
+	row, err := cursor.Next()
+	// A violation that storage would report at commit must reach the enclosing EXCEPTION clause.
+	if err == nil && planned.ModifiesData && f.runtime.protectedDepth > 0 {
+		err = f.checkTransaction()
+	}
+	for isContinued := true; err == nil && row != nil; row, err = cursor.Next() {
+		if visit != nil {
+			if isContinued, err = visit(row); err != nil || !isContinued {
+				break
+			}
+		}
+	}
+	return cursor.GetRowCount(), err
+}
+
+func (f *frame) checkTransaction() error { return f.environment.Txn.Check(f.environment.StatementContext) }
+
+// evaluate returns the value of expression, converted to preferredType, which may be nil, if a cast exists.
+func (f *frame) evaluate(expression *fragment, preferredType *types.Type) (value types.Datum, valueType *types.Type, err error) {
+	if slot := expression.variableSlot; slot >= 0 {
+		return f.values[slot], f.getType(slot), nil
+	}
+	if preferredType != nil && preferredType.Family == types.FamilyRecord {
+		preferredType = nil
+	}
+	planned, err := f.prepare(expression, preferredType)
+	if err != nil {
+		return value, nil, err
+	}
+	if count := len(planned.Columns); count != 1 {
+		return value, nil, sqlstate.Errorf(sqlstate.SyntaxError, "query returned %d columns", count)
+	}
+	hasRow := false
+	_, err = f.runQuery(planned, f.values, func(row []types.Datum) (bool, error) {
+		if hasRow {
+			return false, sqlstate.Errorf(sqlstate.CardinalityViolation, "query returned more than one row")
+		}
+		value, hasRow = row[0], true
+		return true, nil
+	})
+	return value, planned.Columns[0].Type, err
+}
+
+func (f *frame) evaluateAs(expression *fragment, target *types.Type) (types.Datum, error) {
+	value, valueType, err := f.evaluate(expression, target)
+	if err != nil {
+		return types.Null, err
+	}
+	return f.convert(value, valueType, target)
+}
+
+// isTrue evaluates a condition. A nil condition is true.
+func (f *frame) isTrue(condition *fragment) (bool, error) {
+	if condition == nil {
+		return true, nil
+	}
+	value, err := f.evaluateAs(condition, types.Bool)
+	return err == nil && value.Bool(), err
+}
+
+// evaluateText returns the text output of expression.
+func (f *frame) evaluateText(expression *fragment) (text string, isNull bool, err error) {
+	value, valueType, err := f.evaluate(expression, nil)
+	if err != nil || value.IsNull() {
+		return "", true, err
+	}
+	return valueType.FormatText(&f.environment.Settings, value), false, nil
+}

@@ -1,0 +1,328 @@
+package plpgsql
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+const (
+	// frameOverhead approximates the stack of one call, in bytes.
+	frameOverhead = 4 << 10
+	// bytesPerStep is the size of assigned data that one step of the meter stands for.
+	bytesPerStep = 64
+)
+
+// jumpTarget is a block or loop that EXIT or CONTINUE can name.
+type jumpTarget struct {
+	label  string
+	isLoop bool
+}
+
+// jump is a transfer of control. The zero value proceeds to the next statement.
+type jump struct {
+	target     *jumpTarget
+	isContinue bool
+}
+
+// returnJump leaves the routine.
+var returnJump = jump{target: new(jumpTarget)}
+
+// action executes one statement.
+type action func(*frame) (jump, error)
+
+type statement struct {
+	line int
+	name string
+	run  action
+}
+
+// target is a variable, or a field or an element of one, that receives a value.
+type target struct {
+	slot       int
+	fields     []string
+	subscripts []*fragment
+}
+
+// frame is the state of one call.
+type frame struct {
+	runtime     *Runtime
+	environment *exec.Environment
+	program     *program
+	values      []types.Datum // By slot.
+	// sizes has the bytes charged for each slot, and chargedSize is the total of the frame.
+	sizes       []int
+	chargedSize int
+	rowCount    int64 // Of the last SQL statement.
+	// current is the innermost running statement. An error leaves it at the one that failed.
+	current *statement
+	// caught is the error that the innermost running handler handles.
+	caught    *sqlstate.Error
+	result    types.Datum
+	resultSet []types.Datum
+}
+
+func (r *Runtime) newFrame(environment *exec.Environment, called *program) *frame {
+	count := len(called.variables)
+	return &frame{runtime: r, environment: environment, program: called, values: make([]types.Datum, count), sizes: make([]int, count)}
+}
+
+func (f *frame) charge(size int) error {
+	if size < 0 {
+		f.environment.Meter.Shrink(-size)
+	} else if err := f.environment.Meter.Grow(size); err != nil {
+		return err
+	}
+	f.chargedSize += size
+	return nil
+}
+
+func (f *frame) run() error {
+	if f.runtime.callDepth >= maxCallDepth {
+		return sqlstate.Errorf(sqlstate.StatementTooComplex, "stack depth limit exceeded").
+			WithDetail("Functions and triggers can be nested %d deep.", maxCallDepth)
+	}
+	f.runtime.callDepth++
+	defer func() {
+		f.runtime.callDepth--
+		f.environment.Meter.Shrink(f.chargedSize)
+	}()
+	if err := f.charge(frameOverhead + len(f.values)*types.DatumSize); err != nil {
+		return err
+	}
+	if f.program.function.Language == catalog.LanguagePLpgSQL {
+		f.setFound(false)
+	}
+	result, err := f.runStatements(f.program.body)
+	if err == nil && result != returnJump {
+		err = f.returnImplicitly()
+	}
+	return f.addContext(err)
+}
+
+// addContext names the current statement in err. The context of a deep recursion is cut off.
+func (f *frame) addContext(err error) error {
+	const maxContextLength = 4 << 10
+	if err == nil || len(sqlstate.Convert(err).Where) > maxContextLength {
+		return err
+	}
+	return exec.AddErrorContext(err, f.describeCurrent())
+}
+
+func (f *frame) describeCurrent() string {
+	switch {
+	case f.current == nil:
+		return f.program.describe()
+	case f.program.function.Language == catalog.LanguageSQL:
+		return fmt.Sprintf("%s statement %d", f.program.describe(), f.current.line)
+	}
+	return fmt.Sprintf("%s line %d at %s", f.program.describe(), f.current.line, f.current.name)
+}
+
+func (f *frame) runStatements(statements []statement) (jump, error) {
+	enclosing := f.current
+	// An empty loop body must still be cancellable.
+	if err := f.environment.Meter.Step(1 + len(statements)); err != nil {
+		return jump{}, err
+	}
+	for i := range statements {
+		f.current = &statements[i]
+		if result, err := statements[i].run(f); err != nil {
+			return jump{}, err
+		} else if result.target != nil {
+			f.current = enclosing
+			return result, nil
+		}
+	}
+	f.current = enclosing
+	return jump{}, nil
+}
+
+func (f *frame) setFound(isFound bool) { f.values[f.program.foundSlot] = types.NewBool(isFound) }
+
+// getType returns the current type of a variable.
+func (f *frame) getType(slot int) *types.Type {
+	return getActualType(f.values[slot], f.program.variables[slot].declaredType)
+}
+
+// getActualType returns the type that a record carries, and staticType for any other value.
+func getActualType(value types.Datum, staticType *types.Type) *types.Type {
+	if staticType.Family == types.FamilyRecord && !value.IsNull() {
+		return value.Record().Type
+	}
+	return staticType
+}
+
+// setVariable stores a value that has the variable's declared type.
+func (f *frame) setVariable(slot int, value types.Datum) error {
+	if declared := &f.program.variables[slot]; declared.isNotNull && value.IsNull() {
+		return sqlstate.Errorf(sqlstate.NullValueNotAllowed, `null value cannot be assigned to variable "%s" declared NOT NULL`, declared.name)
+	}
+	size := value.MemorySize() - types.DatumSize
+	if size > 0 || f.sizes[slot] > 0 {
+		if err := f.charge(size - f.sizes[slot]); err != nil {
+			return err
+		}
+	}
+	f.values[slot], f.sizes[slot] = value, size
+	return f.environment.Meter.Step(size / bytesPerStep)
+}
+
+// resolveField returns the index of a field of a variable's record, which has the type rowType.
+func (f *frame) resolveField(slot int, rowType *types.Type, name string) (int, error) {
+	variableName := f.program.variables[slot].name
+	if rowType == types.AnyRecord {
+		return 0, sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `record "%s" is not assigned yet`, variableName).
+			WithDetail("The tuple structure of a not-yet-assigned record is indeterminate.")
+	}
+	index := findField(rowType, name)
+	if index < 0 {
+		return 0, sqlstate.Errorf(sqlstate.UndefinedColumn, `record "%s" has no field "%s"`, variableName, name)
+	}
+	return index, nil
+}
+
+// getTargetType returns the type that destination accepts, or nil if that takes an assignment to find out.
+func (f *frame) getTargetType(destination *target) *types.Type {
+	result := f.program.variables[destination.slot].declaredType
+	if len(destination.fields) > 0 {
+		rowType := f.getType(destination.slot)
+		index := findField(rowType, destination.fields[0])
+		if index < 0 || len(destination.fields) > 1 {
+			return nil
+		}
+		result = rowType.Fields[index].Type
+	}
+	if len(destination.subscripts) > 0 {
+		return result.Element
+	}
+	return result
+}
+
+func (f *frame) assignExpression(destination *target, expression *fragment) error {
+	value, valueType, err := f.evaluate(expression, f.getTargetType(destination))
+	if err != nil {
+		return err
+	}
+	return f.assign(destination, value, valueType)
+}
+
+func (f *frame) assign(destination *target, value types.Datum, valueType *types.Type) error {
+	slot := destination.slot
+	value, err := f.replacePart(destination, destination.fields, f.values[slot], f.program.variables[slot].declaredType, value, valueType)
+	if err != nil {
+		return err
+	}
+	return f.setVariable(slot, value)
+}
+
+// replacePart returns container with the part that fields and destination's subscripts select replaced by value.
+func (f *frame) replacePart(destination *target, fields []string, container types.Datum, containerType *types.Type,
+	value types.Datum, valueType *types.Type) (types.Datum, error) {
+	if len(fields) == 0 && len(destination.subscripts) == 0 {
+		return f.convert(value, valueType, containerType)
+	}
+	if len(fields) == 0 {
+		return f.replaceElement(destination.subscripts, container, containerType, value, valueType)
+	}
+	rowType := getActualType(container, containerType)
+	index, err := f.resolveField(destination.slot, rowType, fields[0])
+	if err != nil {
+		return types.Null, err
+	}
+	values := make([]types.Datum, len(rowType.Fields))
+	if !container.IsNull() {
+		copy(values, container.Record().Values)
+	}
+	values[index], err = f.replacePart(destination, fields[1:], values[index], rowType.Fields[index].Type, value, valueType)
+	return types.NewRecord(rowType, values), err
+}
+
+func (f *frame) replaceElement(subscripts []*fragment, array types.Datum, arrayType *types.Type,
+	value types.Datum, valueType *types.Type) (types.Datum, error) {
+	if arrayType.Element == nil {
+		return types.Null, sqlstate.Unsupportedf("assignment to a subscript of a variable of type %s", arrayType)
+	}
+	value, err := f.convert(value, valueType, arrayType.Element)
+	indexes := make([]types.Datum, len(subscripts))
+	for i := 0; i < len(subscripts) && err == nil; i++ {
+		indexes[i], err = f.evaluateAs(subscripts[i], types.Int4)
+	}
+	if err != nil {
+		return types.Null, err
+	}
+	return plan.SetArrayElement(array, indexes, value)
+}
+
+// assignRow stores a row in one row variable, or else column by column. A nil row stands for NULLs.
+func (f *frame) assignRow(targets []*target, row []types.Datum, rowType *types.Type) error {
+	values := make([]types.Datum, len(rowType.Fields))
+	copy(values, row)
+	if first := targets[0]; len(targets) == 1 && len(first.fields) == 0 && f.program.variables[first.slot].declaredType.Family == types.FamilyRecord {
+		return f.assign(first, types.NewRecord(rowType, values), rowType)
+	}
+	for i, destination := range targets {
+		value, valueType := types.Null, types.Text
+		if i < len(values) {
+			value, valueType = values[i], rowType.Fields[i].Type
+		}
+		if err := f.assign(destination, value, valueType); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// convert applies the assignment cast, or else converts through text, as PL/pgSQL does.
+func (f *frame) convert(value types.Datum, source, target *types.Type) (types.Datum, error) {
+	switch isRecord := source.Family == types.FamilyRecord; {
+	case value.IsNull():
+		return value, nil
+	case isRecord && target.Family == types.FamilyRecord:
+		return f.convertRecord(value, target)
+	case source.Is(target) && (target.Typmod == types.NoTypmod || target.Typmod == source.Typmod):
+		return value, nil
+	case target.Is(types.AnyRecord):
+		return value, sqlstate.Errorf(sqlstate.DatatypeMismatch, "cannot assign non-composite value to a record variable")
+	}
+	if cast, isFound := builtins.FindCast(source, target, builtins.Assignment); isFound && cast.Eval == nil {
+		return value, nil
+	} else if isFound {
+		return cast.Eval(&f.environment.Context, value)
+	}
+	value, err := target.ParseText(&f.environment.Settings, source.FormatText(&f.environment.Settings, value))
+	if err != nil {
+		return value, err
+	}
+	return target.ApplyTypmod(value, false)
+}
+
+// convertRecord converts by position. It drops surplus fields, and sets missing ones to NULL.
+func (f *frame) convertRecord(value types.Datum, target *types.Type) (_ types.Datum, err error) {
+	record := value.Record()
+	if record.Type == target || target == types.AnyRecord {
+		return value, nil
+	}
+	values := make([]types.Datum, len(target.Fields))
+	for i := range min(len(values), len(record.Values)) {
+		if values[i], err = f.convert(record.Values[i], record.Type.Fields[i].Type, target.Fields[i].Type); err != nil {
+			return types.Null, err
+		}
+	}
+	return types.NewRecord(target, values), nil
+}
+
+// isSameType reports whether a plan for values of type a can read values of type b.
+func isSameType(a, b *types.Type) bool {
+	if a == b || a == nil || b == nil {
+		return a == b
+	}
+	return a.Is(b) && a.Typmod == b.Typmod && isSameType(a.Element, b.Element) &&
+		slices.EqualFunc(a.Fields, b.Fields, func(x, y types.Field) bool { return x.Name == y.Name && isSameType(x.Type, y.Type) })
+}

@@ -1,0 +1,125 @@
+package plpgsql
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// procedureAlias is the function name under which the binder sees the procedures that a CALL can denote.
+const procedureAlias = "called procedure"
+
+// CompileCall plans CALL as a query over the procedure's result, which has one row with the output parameters, if any.
+func CompileCall(options plan.Options, statement *pg.CallStmt) (*exec.Statement, error) {
+	schemaName, name, err := catalog.SplitName(statement.Funccall.Funcname)
+	if err != nil {
+		return nil, err
+	}
+	candidates := listProcedures(options, schemaName, name)
+	lookupOthers := options.LookupSystemFunctions
+	options.LookupSystemFunctions = func(name string) []*builtins.Function {
+		if name == procedureAlias {
+			return candidates
+		}
+		return lookupOthers(name)
+	}
+	call := proto.CloneOf(statement.Funccall)
+	call.Funcname = []*pg.Node{pg.MakeStrNode(procedureAlias)}
+	query := &pg.SelectStmt{
+		TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode([]*pg.Node{pg.MakeAStarNode()}, -1), -1)},
+		FromClause: []*pg.Node{pg.MakeSimpleRangeFunctionNode([]*pg.Node{
+			pg.MakeListNode([]*pg.Node{{Node: &pg.Node_FuncCall{FuncCall: call}}, {}}),
+		})},
+	}
+	compiled, err := exec.Compile(options, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
+	if err != nil {
+		renamed := *sqlstate.Convert(err)
+		if suffix, isAboutProcedure := strings.CutPrefix(renamed.Message, "function "+procedureAlias); isAboutProcedure {
+			renamed.Message = "procedure " + catalog.JoinName(schemaName, name) + suffix
+			renamed.Hint = strings.Replace(renamed.Hint, "function", "procedure", 1)
+		}
+		return nil, &renamed
+	}
+	compiled.ReturnsRows = !compiled.Columns[0].Type.Is(types.Void)
+	return compiled, nil
+}
+
+// listProcedures describes procedures as functions. CALL passes an argument for an OUT parameter too.
+func listProcedures(options plan.Options, schemaName, name string) []*builtins.Function {
+	var candidates []*builtins.Function
+	for _, procedure := range options.Catalog.FindFunctions(options.SearchPath, schemaName, name) {
+		if !procedure.IsProcedure {
+			continue
+		}
+		function := *procedure
+		function.IsProcedure, function.ReturnType, function.Parameters = false, types.Void, slices.Clone(procedure.Parameters)
+		for i := range function.Parameters {
+			parameter := &function.Parameters[i]
+			if !parameter.Mode.IsOutput() {
+				continue
+			}
+			if parameter.Mode = catalog.ModeInOut; function.ReturnType == types.Void {
+				function.ReturnType = parameter.Type
+			} else {
+				function.ReturnType = types.AnyRecord
+			}
+		}
+		candidates = append(candidates, plan.DescribeUserFunction(&function))
+	}
+	return candidates
+}
+
+// makeCallAction returns the action of CALL in a body, which assigns the output parameters to their arguments.
+func makeCallAction(source *fragment, statement *pg.CallStmt) action {
+	return func(f *frame) (jump, error) {
+		planned, err := f.prepare(source)
+		if err != nil {
+			return jump{}, err
+		}
+		var into *intoClause
+		if planned.ReturnsRows {
+			if into, err = f.findOutputArguments(source, statement, planned.Query.From.Functions[0].Expr.Call); err != nil {
+				return jump{}, err
+			}
+		}
+		_, err = f.runQueryInto(planned, f.values, into)
+		return jump{}, err
+	}
+}
+
+func (f *frame) findOutputArguments(source *fragment, statement *pg.CallStmt, call *builtins.Call) (*intoClause, error) {
+	function, _ := call.Function.Definition.(*catalog.Function)
+	into := new(intoClause)
+	for index, parameter := range function.Parameters {
+		if !parameter.Mode.IsOutput() {
+			continue
+		}
+		var names []string
+		if position := slices.Index(call.ParameterIndexes, index); position >= 0 {
+			argument := statement.Funccall.Args[position]
+			if named := argument.GetNamedArgExpr(); named != nil {
+				argument = named.Arg
+			}
+			names = catalog.GetStrings(argument.GetColumnRef().GetFields())
+		}
+		slot, nameCount := 0, 0
+		if len(names) > 0 {
+			slot, nameCount = source.names.resolve(names, f.program.variables)
+		}
+		if nameCount == 0 || f.program.variables[slot].isConstant {
+			return nil, sqlstate.Errorf(sqlstate.SyntaxError,
+				`procedure parameter "%s" is an output parameter but corresponding argument is not writable`, parameter.Name)
+		}
+		into.targets = append(into.targets, &target{slot: slot, fields: names[nameCount:]})
+	}
+	return into, nil
+}

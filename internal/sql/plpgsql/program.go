@@ -1,0 +1,189 @@
+package plpgsql
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// signature is a function with the types of one call in place of its polymorphic ones.
+type signature struct {
+	function       *catalog.Function
+	parameterTypes []*types.Type // Parallels function.Parameters.
+	// resultType is the type of one result. For a trigger it is the table's row type.
+	resultType *types.Type
+}
+
+// newSignature leaves polymorphic types unresolved if call is nil.
+func newSignature(function *catalog.Function, call *builtins.Call) signature {
+	result := signature{function: function, resultType: function.ReturnType}
+	if function.ReturnType.Is(types.Trigger) {
+		result.resultType = types.AnyRecord
+	} else if call != nil && function.ReturnType.IsPolymorphic() {
+		result.resultType = eraseFields(call.Result)
+	}
+	var outputs []types.Field
+	inputCount := 0
+	for _, parameter := range function.Parameters {
+		parameterType := parameter.Type
+		if call != nil && parameterType.IsPolymorphic() {
+			parameterType = resolveParameterType(call, parameter, inputCount, len(outputs))
+		}
+		result.parameterTypes = append(result.parameterTypes, eraseFields(parameterType))
+		if parameter.Mode.IsInput() {
+			inputCount++
+		}
+		if parameter.Mode.IsOutput() {
+			outputs = append(outputs, types.Field{Name: parameter.Name, Type: eraseFields(parameterType)})
+		}
+	}
+	if len(outputs) > 1 {
+		result.resultType = types.NewRecordType(outputs)
+	} else if len(outputs) == 1 {
+		result.resultType = outputs[0].Type
+	}
+	return result
+}
+
+// eraseFields returns t without what its OID does not determine, because calls with equal OIDs share a program.
+func eraseFields(t *types.Type) *types.Type {
+	if builtin := types.LookupOID(t.OID); builtin != nil {
+		return builtin
+	}
+	return t
+}
+
+// resolveParameterType returns the type of a polymorphic parameter in call, or its declared type if call does not tell.
+func resolveParameterType(call *builtins.Call, parameter catalog.Parameter, inputIndex, outputIndex int) *types.Type {
+	switch argument := slices.Index(call.ParameterIndexes, inputIndex); {
+	case !parameter.Mode.IsInput() && len(call.Function.Columns) == 1:
+		return call.Result
+	case !parameter.Mode.IsInput() && outputIndex < len(call.Columns):
+		return call.Columns[outputIndex].Type
+	case !parameter.Mode.IsInput() || argument < 0:
+		return parameter.Type
+	case parameter.Mode == catalog.ModeVariadic && call.ArgumentTypes[argument].Element == nil:
+		return call.ArgumentTypes[argument].ArrayType()
+	default:
+		return call.ArgumentTypes[argument]
+	}
+}
+
+// variable describes one slot of a frame.
+type variable struct {
+	name string
+	// declaredType is types.AnyRecord for a record variable, whose fields are those of its current value.
+	declaredType          *types.Type
+	isConstant, isNotNull bool
+}
+
+// namespace is an immutable list of the names in scope, innermost first.
+type namespace struct {
+	parent *namespace
+	label  string // Of the block or function that declares the name.
+	name   string
+	slot   int
+}
+
+// resolve finds the variable that starts a dotted name, and returns its slot and the number of names that denote it.
+// The count is zero if there is none.
+func (n *namespace) resolve(names []string, variables []variable) (slot, nameCount int) {
+	for ; n != nil; n = n.parent {
+		if n.name == names[0] && (len(names) == 1 || variables[n.slot].declaredType.Family == types.FamilyRecord) {
+			return n.slot, 1
+		}
+		if len(names) > 1 && n.label == names[0] && n.name == names[1] {
+			return n.slot, 2
+		}
+	}
+	return 0, 0
+}
+
+// program is a parsed body. It is immutable apart from the plans that its fragments cache.
+type program struct {
+	signature
+	key       string
+	variables []variable
+	// The parameters that $1, $2 and so on denote have the first parameterCount slots.
+	parameterCount          int
+	inputSlots, outputSlots []int
+	foundSlot               int
+	// triggerSlot is the first slot of triggerVariables, and usesTriggerDetails is set if the body may read a TG_ one.
+	triggerSlot        int
+	usesTriggerDetails bool
+	precedence         plan.VariablePrecedence
+	body               []statement
+}
+
+func compileProgram(options plan.Options, called signature) (compiled *program, err error) {
+	p := newBodyParser(options, &program{signature: called})
+	defer p.recoverFailure(&err)
+	p.declareParameters()
+	if called.function.Language == catalog.LanguageSQL {
+		p.parseSQLBody()
+	} else {
+		p.parseBody()
+	}
+	return p.program, nil
+}
+
+// checkResolved fails if a polymorphic type remains, whose values could not be interpreted.
+func (p *program) checkResolved() error {
+	if p.resultType.IsPolymorphic() || slices.ContainsFunc(p.parameterTypes, (*types.Type).IsPolymorphic) {
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, `could not determine actual argument type for polymorphic function "%s"`, p.function.Name)
+	}
+	return nil
+}
+
+func (p *program) isTrigger() bool { return p.function.ReturnType.Is(types.Trigger) }
+
+// describe returns the routine's name in the context of an error.
+func (p *program) describe() string {
+	if p.function.Language == catalog.LanguageSQL {
+		return `SQL function "` + p.function.Name + `"`
+	}
+	if p.function.Name == "" {
+		return "PL/pgSQL function inline_code_block"
+	}
+	var typeNames []string
+	for _, inputType := range p.function.GetInputTypes() {
+		typeNames = append(typeNames, inputType.String())
+	}
+	return "PL/pgSQL function " + types.QuoteIdentifier(p.function.Name) + "(" + strings.Join(typeNames, ",") + ")"
+}
+
+// declare adds a variable to the current block.
+func (p *bodyParser) declare(declared variable) int {
+	p.program.variables = append(p.program.variables, declared)
+	slot := len(p.program.variables) - 1
+	p.addName(declared.name, slot)
+	return slot
+}
+
+func (p *bodyParser) addName(name string, slot int) {
+	p.names = &namespace{parent: p.names, label: p.label, name: name, slot: slot}
+}
+
+func (p *bodyParser) declareParameters() {
+	compiled, function := p.program, p.program.function
+	p.label = function.Name
+	for i, parameter := range function.Parameters {
+		// An SQL function neither numbers nor names its output parameters.
+		if function.Language == catalog.LanguageSQL && !parameter.Mode.IsInput() {
+			continue
+		}
+		slot := p.declare(variable{name: parameter.Name, declaredType: compiled.parameterTypes[i]})
+		if parameter.Mode.IsInput() {
+			compiled.inputSlots = append(compiled.inputSlots, slot)
+		}
+		if parameter.Mode.IsOutput() {
+			compiled.outputSlots = append(compiled.outputSlots, slot)
+		}
+	}
+	compiled.parameterCount = len(compiled.variables)
+}

@@ -1,0 +1,173 @@
+package plpgsql
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+func (p *bodyParser) parseReturn() action {
+	compiled := p.program
+	if p.isAt("next", "query") {
+		return p.parseSetReturn()
+	}
+	if !compiled.hasImplicitResult() {
+		value := p.parseExpression(";")
+		return func(f *frame) (_ jump, err error) {
+			f.result, err = f.evaluateResult(value)
+			return returnJump, err
+		}
+	}
+	switch {
+	case p.isAt(";"):
+	case compiled.function.ReturnsSet:
+		p.check(sqlstate.Errorf(sqlstate.DatatypeMismatch, "RETURN cannot have a parameter in function returning set").
+			WithHint("Use RETURN NEXT or RETURN QUERY."))
+	case len(compiled.outputSlots) > 0:
+		p.failf(sqlstate.DatatypeMismatch, "RETURN cannot have a parameter in function with OUT parameters")
+	default:
+		p.failf(sqlstate.DatatypeMismatch, "RETURN cannot have a parameter in function returning void")
+	}
+	return func(f *frame) (jump, error) { return returnJump, f.returnImplicitly() }
+}
+
+func (p *program) hasImplicitResult() bool {
+	return p.function.ReturnsSet || len(p.outputSlots) > 0 || p.resultType.Is(types.Void)
+}
+
+// returnImplicitly sets the result of a routine that ends without returning an expression.
+func (f *frame) returnImplicitly() error {
+	switch compiled := f.program; {
+	case compiled.isTrigger():
+		return sqlstate.Errorf(sqlstate.FunctionExecutedNoReturnStatement, "control reached end of trigger procedure without RETURN")
+	case !compiled.hasImplicitResult():
+		return sqlstate.Errorf(sqlstate.FunctionExecutedNoReturnStatement, "control reached end of function without RETURN")
+	case compiled.function.Language == catalog.LanguagePLpgSQL && len(compiled.outputSlots) > 0:
+		f.result = f.collectOutputs()
+	default:
+		f.result = types.VoidValue
+	}
+	return nil
+}
+
+func (f *frame) collectOutputs() types.Datum {
+	slots := f.program.outputSlots
+	if len(slots) == 1 {
+		return f.values[slots[0]]
+	}
+	values := make([]types.Datum, len(slots))
+	for i, slot := range slots {
+		values[i] = f.values[slot]
+	}
+	return types.NewRecord(f.program.resultType, values)
+}
+
+func (f *frame) evaluateResult(expression *fragment) (types.Datum, error) {
+	resultType := f.program.resultType
+	value, valueType, err := f.evaluate(expression, resultType)
+	if err != nil || value.IsNull() {
+		return types.Null, err
+	}
+	if resultType.Family != types.FamilyRecord {
+		return f.convert(value, valueType, resultType)
+	}
+	if valueType.Family != types.FamilyRecord {
+		return types.Null, sqlstate.Errorf(sqlstate.DatatypeMismatch, "cannot return non-composite value from function returning composite type")
+	}
+	if rowType := value.Record().Type; rowType != resultType && resultType != types.AnyRecord {
+		message := "returned record type does not match expected record type"
+		if f.program.isTrigger() {
+			message = "returned row structure does not match the structure of the triggering table"
+		}
+		if err := checkStructure(message, rowType.Fields, resultType.Fields); err != nil {
+			return types.Null, err
+		}
+	}
+	return f.convertRecord(value, resultType)
+}
+
+// checkStructure fails with message unless two rows have the same column types.
+func checkStructure(message string, returned, expected []types.Field) error {
+	for i := range min(len(returned), len(expected)) {
+		if actual := returned[i].Type; !actual.Is(expected[i].Type) && !actual.Is(types.Unknown) {
+			return sqlstate.Errorf(sqlstate.DatatypeMismatch, "%s", message).WithDetail(
+				"Returned type %s does not match expected type %s in column %d.", actual.FormatName(), expected[i].Type.FormatName(), i+1)
+		}
+	}
+	if len(returned) != len(expected) {
+		return sqlstate.Errorf(sqlstate.DatatypeMismatch, "%s", message).WithDetail(
+			"Number of returned columns (%d) does not match expected column count (%d).", len(returned), len(expected))
+	}
+	return nil
+}
+
+// parseSetReturn parses what follows RETURN in RETURN NEXT and RETURN QUERY.
+func (p *bodyParser) parseSetReturn() action {
+	keyword := "QUERY"
+	if p.isAt("next") {
+		keyword = "NEXT"
+	}
+	if p.advance(); !p.program.function.ReturnsSet {
+		p.failf(sqlstate.DatatypeMismatch, "cannot use RETURN %s in a non-SETOF function", keyword)
+	}
+	if keyword == "QUERY" {
+		open := p.parseRowSource(";")
+		return func(f *frame) (jump, error) { return jump{}, f.returnQuery(open) }
+	}
+	if len(p.program.outputSlots) > 0 {
+		if !p.isAt(";") {
+			p.failf(sqlstate.DatatypeMismatch, "RETURN NEXT cannot have a parameter in function with OUT parameters")
+		}
+		return func(f *frame) (jump, error) { return jump{}, f.addResult(f.collectOutputs()) }
+	}
+	expression := p.parseExpression(";")
+	return func(f *frame) (jump, error) {
+		value, err := f.evaluateResult(expression)
+		if err != nil {
+			return jump{}, err
+		}
+		return jump{}, f.addResult(value)
+	}
+}
+
+func (f *frame) addResult(value types.Datum) error {
+	f.resultSet = append(f.resultSet, value)
+	return f.charge(value.MemorySize())
+}
+
+// listResultFields returns the columns that a query must have to yield the routine's results, or nil if any will do.
+func (p *program) listResultFields() []types.Field {
+	if p.resultType.Family == types.FamilyRecord {
+		return p.resultType.Fields
+	}
+	return []types.Field{{Type: p.resultType}}
+}
+
+// makeResult converts a row of planned, whose columns match listResultFields, to one result.
+func (f *frame) makeResult(planned *query, row []types.Datum) (types.Datum, error) {
+	if resultType := f.program.resultType; resultType.Family != types.FamilyRecord {
+		return f.convert(row[0], planned.Columns[0].Type, resultType)
+	}
+	return f.convertRecord(types.NewRecord(planned.rowType, slices.Clone(row)), f.program.resultType)
+}
+
+func (f *frame) returnQuery(open rowSource) error {
+	planned, parameters, err := open(f)
+	if expected := f.program.listResultFields(); err == nil && expected != nil {
+		err = checkStructure("structure of query does not match function result type", planned.rowType.Fields, expected)
+	}
+	if err != nil {
+		return err
+	}
+	f.rowCount, err = f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) {
+		value, err := f.makeResult(planned, row)
+		if err != nil {
+			return false, err
+		}
+		return true, f.addResult(value)
+	})
+	f.setFound(f.rowCount > 0)
+	return err
+}

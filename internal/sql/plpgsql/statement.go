@@ -1,0 +1,276 @@
+package plpgsql
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// intoClause receives the first row of a statement.
+type intoClause struct {
+	targets  []*target
+	// isStrict requires exactly one row, and isSingleRow at most one.
+	isStrict, isSingleRow bool
+}
+
+func (p *bodyParser) parseInto() *intoClause {
+	return &intoClause{isStrict: p.accept("strict"), targets: p.parseTargetList()}
+}
+
+// parseSQLStatement parses an SQL statement, and removes its INTO clause.
+func (p *bodyParser) parseSQLStatement() action {
+	var into *intoClause
+	var previous parser.Token
+	text, start := "", p.token.Start
+	for !p.isAt(";") {
+		if p.token.Kind == parser.TokenEnd {
+			p.failNear("syntax error")
+		}
+		if !p.isAt("into") || matches(previous, "insert", "merge", "as", ".") {
+			previous = p.advance()
+			continue
+		}
+		if into != nil {
+			p.failNear("INTO specified more than once")
+		}
+		text = p.text[start:p.advance().Start]
+		into = p.parseInto()
+		start = p.token.Start
+	}
+	source := p.parseSQL(text + p.text[start:max(start, p.consumedEnd)])
+	if call := source.node.GetCallStmt(); call != nil {
+		return makeCallAction(source, call)
+	}
+	return func(f *frame) (jump, error) {
+		return jump{}, addStatementContext(f.runStatement(source, into), source.text)
+	}
+}
+
+func addStatementContext(err error, text string) error {
+	const maxShownLength = 1 << 10
+	if err == nil || len(text)+len(sqlstate.Convert(err).Where) > maxShownLength {
+		return err
+	}
+	return exec.AddErrorContext(err, `SQL statement "`+text+`"`)
+}
+
+func (f *frame) runStatement(source *fragment, into *intoClause) error {
+	if !isPlannable(source.node) {
+		return f.runUtility(source.node, into)
+	}
+	planned, err := f.prepare(source)
+	if err != nil {
+		return err
+	}
+	if into == nil && planned.ReturnsRows {
+		missing := sqlstate.Errorf(sqlstate.SyntaxError, "query has no destination for result data")
+		if source.node.GetSelectStmt() != nil {
+			missing.Hint = "If you want to discard the results of a SELECT, use PERFORM instead."
+		}
+		return missing
+	}
+	if into != nil && planned.Query != nil && planned.Query.Mutation != nil {
+		into = &intoClause{targets: into.targets, isStrict: into.isStrict, isSingleRow: true}
+	}
+	f.rowCount, err = f.runQueryInto(planned, f.values, into)
+	f.setFound(f.rowCount > 0)
+	return err
+}
+
+func newIntoError() error {
+	return sqlstate.Errorf(sqlstate.SyntaxError, "INTO used with a command that cannot return data")
+}
+
+func (f *frame) runUtility(node *pg.Node, into *intoClause) error {
+	switch {
+	case into != nil:
+		return newIntoError()
+	case node.GetTransactionStmt() != nil:
+		return sqlstate.Unsupportedf("transaction control in a routine")
+	case node.GetCopyStmt() != nil:
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "cannot COPY to/from client in PL/pgSQL")
+	case f.program.function.Volatility != catalog.Volatile:
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "a utility statement is not allowed in a non-volatile function")
+	}
+	f.rowCount = 0
+	if err := f.runtime.host.ExecuteUtility(node); err != nil {
+		return clearPosition(err)
+	}
+	if f.runtime.protectedDepth > 0 {
+		return f.checkTransaction()
+	}
+	return nil
+}
+
+// runQueryInto executes planned. It discards the rows if into is nil.
+func (f *frame) runQueryInto(planned *query, parameters []types.Datum, into *intoClause) (rowCount int64, err error) {
+	if into == nil {
+		return f.runQuery(planned, parameters, nil)
+	}
+	if !planned.ReturnsRows {
+		return 0, newIntoError()
+	}
+	var first []types.Datum
+	hasRow := false
+	rowCount, err = f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) {
+		if hasRow {
+			return false, sqlstate.Errorf(sqlstate.TooManyRows, "query returned more than one row").
+				WithHint("Make sure the query returns a single row, or use LIMIT 1.")
+		}
+		first, hasRow = slices.Clone(row), true
+		return into.isStrict || into.isSingleRow, nil
+	})
+	if err == nil && !hasRow && into.isStrict {
+		err = sqlstate.Errorf(sqlstate.NoDataFound, "query returned no rows")
+	}
+	if err != nil {
+		return 0, err
+	}
+	return rowCount, f.assignRow(into.targets, first, planned.rowType)
+}
+
+func (p *bodyParser) parsePerform() action {
+	source := p.parseSQL("SELECT " + p.readExpressionText(";"))
+	return func(f *frame) (jump, error) {
+		planned, err := f.prepare(source)
+		if err == nil {
+			f.rowCount, err = f.runQuery(planned, f.values, nil)
+			f.setFound(f.rowCount > 0)
+		}
+		return jump{}, addStatementContext(err, source.text)
+	}
+}
+
+// dynamicSQL is the command string of EXECUTE, with its USING list.
+type dynamicSQL struct {
+	command   *fragment
+	arguments []*fragment
+}
+
+func (p *bodyParser) parseArguments(terminators ...string) []*fragment {
+	terminators = append(slices.Clip(terminators), ",")
+	arguments := []*fragment{p.parseExpression(terminators...)}
+	for p.accept(",") {
+		arguments = append(arguments, p.parseExpression(terminators...))
+	}
+	return arguments
+}
+
+// dynamicCall is an evaluated dynamicSQL.
+type dynamicCall struct {
+	statements     []parser.Statement
+	parameters     []types.Datum
+	parameterTypes []*types.Type
+}
+
+func (f *frame) evaluateDynamic(source *dynamicSQL) (call dynamicCall, err error) {
+	text, isNull, err := f.evaluateText(source.command)
+	if err != nil {
+		return call, err
+	}
+	if isNull {
+		return call, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "query string argument of EXECUTE is null")
+	}
+	for _, argument := range source.arguments {
+		value, valueType, err := f.evaluate(argument, nil)
+		if err != nil {
+			return call, err
+		}
+		call.parameters, call.parameterTypes = append(call.parameters, value), append(call.parameterTypes, getActualType(value, valueType))
+	}
+	if err := f.environment.Meter.Step(len(text)); err != nil {
+		return call, err
+	}
+	if call.statements, err = parser.Parse(text); err != nil {
+		return call, clearPosition(err)
+	}
+	return call, nil
+}
+
+func (f *frame) planDynamic(call dynamicCall, node *pg.Node) (*query, error) {
+	options := f.runtime.host.GetPlanOptions()
+	options.ParameterTypes = call.parameterTypes
+	return compileQuery(options, node)
+}
+
+func (p *bodyParser) parseExecute() action {
+	source := &dynamicSQL{command: p.parseExpression(";", "into", "using")}
+	var into *intoClause
+	for !p.isAt(";") {
+		switch {
+		case into == nil && p.accept("into"):
+			into = p.parseInto()
+		case source.arguments == nil && p.accept("using"):
+			source.arguments = p.parseArguments(";", "into")
+		default:
+			p.failNear("syntax error")
+		}
+	}
+	return func(f *frame) (jump, error) {
+		call, err := f.evaluateDynamic(source)
+		for i := 0; i < len(call.statements) && err == nil; i++ {
+			destination := into
+			if i < len(call.statements)-1 {
+				destination = nil
+			}
+			err = addStatementContext(f.runDynamic(call, call.statements[i].AST, destination), call.statements[i].Text)
+		}
+		return jump{}, err
+	}
+}
+
+func (f *frame) runDynamic(call dynamicCall, node *pg.Node, into *intoClause) error {
+	if !isPlannable(node) {
+		return f.runUtility(node, into)
+	}
+	planned, err := f.planDynamic(call, node)
+	if err == nil {
+		f.rowCount, err = f.runQueryInto(planned, call.parameters, into)
+	}
+	return err
+}
+
+// rowSource plans the query of FOR or RETURN QUERY, and returns it with its parameters.
+type rowSource func(*frame) (*query, []types.Datum, error)
+
+func (p *bodyParser) parseRowSource(terminator string) rowSource {
+	open := p.parseQueryOrExecute(terminator)
+	return func(f *frame) (*query, []types.Datum, error) {
+		planned, parameters, err := open(f)
+		if err == nil && !planned.ReturnsRows {
+			err = sqlstate.Errorf(sqlstate.InvalidCursorDefinition, "cannot use a statement that returns no rows as a query")
+		}
+		return planned, parameters, err
+	}
+}
+
+func (p *bodyParser) parseQueryOrExecute(terminator string) rowSource {
+	if !p.accept("execute") {
+		source := p.parseSQL(p.readExpressionText(terminator))
+		return func(f *frame) (*query, []types.Datum, error) {
+			planned, err := f.prepare(source)
+			return planned, f.values, err
+		}
+	}
+	source := &dynamicSQL{command: p.parseExpression(terminator, "using")}
+	if p.accept("using") {
+		source.arguments = p.parseArguments(terminator)
+	}
+	return func(f *frame) (*query, []types.Datum, error) {
+		call, err := f.evaluateDynamic(source)
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(call.statements) != 1 {
+			return nil, nil, sqlstate.Errorf(sqlstate.InvalidCursorDefinition, "cannot open multi-query plan as cursor")
+		}
+		planned, err := f.planDynamic(call, call.statements[0].AST)
+		return planned, call.parameters, err
+	}
+}

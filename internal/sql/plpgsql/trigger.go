@@ -1,0 +1,79 @@
+package plpgsql
+
+import (
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// triggerDetails are the variables of a trigger function that follow NEW and OLD, in the order of listTriggerDetails.
+var triggerDetails = []variable{
+	{name: "tg_name", declaredType: types.Name},
+	{name: "tg_when", declaredType: types.Text},
+	{name: "tg_level", declaredType: types.Text},
+	{name: "tg_op", declaredType: types.Text},
+	{name: "tg_relid", declaredType: types.Oid},
+	{name: "tg_relname", declaredType: types.Name},
+	{name: "tg_table_name", declaredType: types.Name},
+	{name: "tg_table_schema", declaredType: types.Name},
+	{name: "tg_nargs", declaredType: types.Int4},
+	{name: "tg_argv", declaredType: types.TextArray},
+}
+
+var eventNames = map[catalog.TriggerType]string{
+	catalog.TriggerOnInsert: "INSERT", catalog.TriggerOnUpdate: "UPDATE",
+	catalog.TriggerOnDelete: "DELETE", catalog.TriggerOnTruncate: "TRUNCATE",
+}
+
+func (p *bodyParser) declareTriggerVariables() {
+	compiled := p.program
+	compiled.triggerSlot = p.declare(variable{name: "new", declaredType: compiled.resultType})
+	p.declare(variable{name: "old", declaredType: compiled.resultType})
+	if compiled.usesTriggerDetails = strings.Contains(strings.ToLower(p.text), "tg_"); compiled.usesTriggerDetails {
+		for _, detail := range triggerDetails {
+			p.declare(detail)
+		}
+	}
+}
+
+func (f *frame) setTriggerVariables(call exec.TriggerCall) {
+	values := f.values[f.program.triggerSlot:]
+	for i, row := range [...][]types.Datum{call.NewRow, call.OldRow} {
+		if row != nil {
+			values[i] = types.NewRecord(f.program.resultType, row)
+		}
+	}
+	if f.program.usesTriggerDetails {
+		copy(values[2:], listTriggerDetails(f.environment.Catalog, call))
+	}
+}
+
+func listTriggerDetails(schema *catalog.Catalog, call exec.TriggerCall) []types.Datum {
+	trigger, timing, level := call.Trigger, "AFTER", "STATEMENT"
+	if trigger.Type.Has(catalog.TriggerBefore) {
+		timing = "BEFORE"
+	}
+	if trigger.Type.Has(catalog.TriggerForEachRow) {
+		level = "ROW"
+	}
+	arguments := types.Null
+	if len(trigger.Arguments) > 0 {
+		elements := make([]types.Datum, len(trigger.Arguments))
+		for i, argument := range trigger.Arguments {
+			elements[i] = types.NewText(argument)
+		}
+		arguments = types.NewVector(elements)
+	}
+	schemaName := ""
+	if owner := schema.GetSchema(call.Table.SchemaOID); owner != nil {
+		schemaName = owner.Name
+	}
+	tableName := types.NewText(call.Table.Name)
+	return []types.Datum{
+		types.NewText(trigger.Name), types.NewText(timing), types.NewText(level), types.NewText(eventNames[call.Event]),
+		types.NewInt(int64(call.Table.OID)), tableName, tableName, types.NewText(schemaName),
+		types.NewInt(int64(len(trigger.Arguments))), arguments,
+	}
+}
