@@ -37,6 +37,8 @@ type applier struct {
 	written   []*replica
 	callbacks []func(Outcome)
 
+	lastCommitTick int
+
 	// entryBatch and buffer are scratch space.
 	entryBatch pebble.Batch
 	buffer     []byte
@@ -136,6 +138,7 @@ func (s *Store) commitBatch() {
 	if err == nil && !applier.batch.Empty() {
 		err = applier.batch.Commit(pebble.NoSync)
 		applier.batch.Reset()
+		applier.lastCommitTick = s.tickCount
 	}
 	outcome := Unknown
 	if s.checkError(err) {
@@ -144,6 +147,9 @@ func (s *Store) commitBatch() {
 	for _, r := range applier.written {
 		r.hasUnwrittenProgress = false
 		r.log.MarkApplied(r.appliedIndex)
+		if r.databaseCount != r.status.DatabaseCount {
+			s.publishStatus(r)
+		}
 		s.config.Application.ObserveState(r.applicationState)
 	}
 	for _, callback := range applier.callbacks {

@@ -36,10 +36,20 @@ type Config struct {
 	// Clock defaults to clock.System.
 	Clock clock.Clock
 	// Execute runs task later, concurrently with the caller. It defaults to a pool of goroutines.
-	Execute func(task func())
+	Execute func(kind TaskKind, task func())
 	// Seed seeds election timeouts and boot IDs. Zero selects a random seed.
 	Seed uint64
 }
+
+// TaskKind tells an executor what a task does.
+type TaskKind uint8
+
+// The kinds of task.
+const (
+	LoopTask       TaskKind = iota // Runs the loop, or a callback.
+	LogWriteTask                   // Writes and syncs the log, then may continue as the loop.
+	BackgroundTask                 // Flushes the engine, or reads or writes bulk data.
+)
 
 // Transport carries messages to the Receive method of other nodes' stores.
 type Transport interface {
@@ -76,7 +86,7 @@ var (
 	ErrMergeAborted = errors.New("the merge was aborted, because a replica did not confirm it in time")
 )
 
-// RangeStatus describes one local replica. Its statistics may be one tick old. It is immutable.
+// RangeStatus describes one local replica. Its size and indexes may be one tick old. It is immutable.
 type RangeStatus struct {
 	Descriptor *kv.RangeDescriptor
 	// LeaderNodeID is zero if no leader is known.

@@ -116,7 +116,7 @@ func (c *confirmer) confirm(l *leadership, done func(bool)) {
 	defer c.mutex.Unlock()
 	switch state := &l.confirmation; {
 	case state.isStopped:
-		c.store.config.Execute(func() { done(false) })
+		c.store.config.Execute(LoopTask, func() { done(false) })
 	case state.isSealed:
 		state.parked = append(state.parked, done)
 	case state.openRound != nil:
@@ -137,7 +137,7 @@ func (c *confirmer) startRoundLocked(l *leadership, done func(bool)) {
 	}
 	round.missingCount = (len(candidates) + 1) / 2
 	if round.missingCount == 0 {
-		c.store.config.Execute(func() { done(true) })
+		c.store.config.Execute(LoopTask, func() { done(true) })
 		return
 	}
 	round.firstCallback[0] = done

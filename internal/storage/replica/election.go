@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,6 +26,8 @@ type electionState struct {
 	// campaignDelayTicks counts down while no leader is known.
 	campaignDelayTicks int
 	campaignCount      int
+	// hasYielded abandons the current pre-vote.
+	hasYielded bool
 	// isRequested means that a request found no leader. Any goroutine may set it.
 	isRequested atomic.Bool
 }
@@ -48,7 +51,7 @@ func (s *Store) tickFollower(r *replica) {
 	if r.campaignCount > 0 {
 		s.queryDescriptor(r)
 	}
-	r.campaignCount++
+	r.campaignCount, r.hasYielded = r.campaignCount+1, false
 	s.backOffCampaign(r)
 	s.stepRaftLocally(r, r.rawNode.Campaign)
 }
@@ -79,6 +82,22 @@ func (s *Store) deferCampaign(r *replica) {
 // backOffCampaign leaves time for an election in progress, and more after each failure in case disks are slow.
 func (s *Store) backOffCampaign(r *replica) {
 	r.campaignDelayTicks = campaignRetryTicks + s.random.IntN(campaignRetryTicks) + 2*min(max(0, r.campaignCount-2), 8)
+}
+
+// yieldToCandidate avoids a split vote with a candidate that can win this replica's vote. It delays only the first
+// campaign, so a candidate that cannot hear the answers does not hold back the others.
+func (s *Store) yieldToCandidate(r *replica, request *raftpb.Message) {
+	lastIndex := r.log.GetLastIndex()
+	lastTerm, _ := r.log.Term(lastIndex)
+	isBehind := cmp.Or(cmp.Compare(request.GetLogTerm(), lastTerm), cmp.Compare(request.GetIndex(), lastIndex)) < 0
+	switch {
+	case r.leaderID != 0 || isBehind || request.GetTerm() <= r.term.Load():
+	case r.campaignCount == 0:
+		r.campaignCount++
+		s.backOffCampaign(r)
+	case kv.ReplicaID(request.GetFrom()) < r.id:
+		r.hasYielded = true
+	}
 }
 
 // handleMemberLiveness wakes a replica if the change of another member's node concerns it.

@@ -6,7 +6,7 @@ type goroutinePool struct {
 	closed chan struct{}
 }
 
-func (p goroutinePool) execute(task func()) {
+func (p goroutinePool) execute(_ TaskKind, task func()) {
 	select {
 	case p.tasks <- task:
 	default:

@@ -60,7 +60,7 @@ func (s *Store) startLogWrite() {
 	writer.isWriting = true
 	writer.current, writer.next = writer.next, writer.current
 	frame := s.log.TakeFrame()
-	s.config.Execute(func() {
+	s.config.Execute(LogWriteTask, func() {
 		if !s.runGuarded(frame.Write) {
 			return
 		}

@@ -50,7 +50,7 @@ func (i *inbox) claimLoopAndUnlock() bool {
 // wakeLoopAndUnlock ends the addition of an event. The caller holds the inbox's mutex.
 func (s *Store) wakeLoopAndUnlock() {
 	if s.inbox.claimLoopAndUnlock() {
-		s.config.Execute(s.runLoopTask)
+		s.config.Execute(LoopTask, s.runLoopTask)
 	}
 }
 

@@ -37,11 +37,16 @@ func (s *Store) handleRaftMessage(from kv.NodeID, rangeID kv.RangeID, message *r
 		if senderID == r.leaderID && message.GetTerm() > r.term.Load() {
 			s.forgetLeader(r)
 		}
+		s.yieldToCandidate(r, message)
+	case raftpb.MsgPreVoteResp:
+		if r.hasYielded {
+			return
+		}
 	case raftpb.MsgAppResp:
 		r.sendsEmptyAppends = r.sendsEmptyAppends || message.GetReject()
 	case raftpb.MsgHeartbeatResp:
 		r.sendsEmptyAppends = true
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+	case raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
 	default:
 		return
 	}

@@ -161,7 +161,7 @@ func (s *Store) abandonWork() {
 
 // runInBackground runs task outside the loop, then done inside it. An error takes the store out of service.
 func (s *Store) runInBackground(task func() error, done func()) {
-	s.config.Execute(func() {
+	s.config.Execute(BackgroundTask, func() {
 		if s.runGuarded(task) {
 			s.postUnlessHalted(done)
 		}

@@ -11,6 +11,8 @@ const (
 	// A node whose log write takes stallTicks stops serving until it ends, and fails after stallFailureTicks.
 	stallTicks        = 15
 	stallFailureTicks = 300
+	// idleFlushTicks after its last write a node flushes the engine, so that compactions can return deleted space.
+	idleFlushTicks = 300
 )
 
 // handleTimer runs outside the loop, so that it notices when the engine blocks the loop.
@@ -54,6 +56,9 @@ func (s *Store) handleTick() {
 	s.tickOutgoingSnapshots()
 	s.tickIncomingSnapshots()
 	s.tickChecksums()
+	if s.applier.lastCommitTick > 0 && s.tickCount == s.applier.lastCommitTick+idleFlushTicks {
+		s.runInBackground(s.config.Engine.Flush, func() {})
+	}
 }
 
 // updateServing decides whether this node takes part in replication, and tells its peers of a change.

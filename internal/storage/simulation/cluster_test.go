@@ -19,11 +19,13 @@ import (
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
-var isTracing = flag.Bool("trace", false, "print the faults, operations and node logs of a run")
+var isTracing = flag.Bool("print-events", false, "print the faults, operations and node logs of a run")
 
 const (
 	replicaCount  = 3
 	dataDirectory = "/"
+	// smallLogSegmentBytes makes a few hundred writes truncate the log.
+	smallLogSegmentBytes = 4 << 10
 	// settleTimeout bounds every wait on a cluster without faults.
 	settleTimeout = time.Minute
 )
@@ -39,7 +41,7 @@ type cluster struct {
 	// newApplication creates the application of a starting node.
 	newApplication  func(n *node) replica.Application
 	logSegmentBytes int
-	// slowTaskRate is the share of a node's tasks, such as log writes, that start late.
+	// slowTaskRate is the share of log writes and background tasks that start late.
 	slowTaskRate float64
 	lastRangeID  kv.RangeID
 }
@@ -58,14 +60,19 @@ type node struct {
 	// failure is the error that took the store out of service. Unless mayFail is set, it fails the test.
 	failure error
 	mayFail bool
+	// taskCount is the number of the store's tasks that have run.
+	taskCount int
+	// stalledWrites holds the log writes that wait while isLogStalled is set.
+	isLogStalled  bool
+	stalledWrites []func()
 }
 
 // newCluster starts nodes, of which the first three hold one range over all keys.
-func newCluster(t *testing.T, seed uint64, nodeCount int, newApplication func(*node) replica.Application) *cluster {
+func newCluster(t *testing.T, seed uint64, nodeCount, logSegmentBytes int, newApplication func(*node) replica.Application) *cluster {
 	c := &cluster{
 		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))},
 		network:   network{blocked: make(map[link]bool)},
-		t:         t, newApplication: newApplication, logSegmentBytes: 4 << 10, lastRangeID: 1,
+		t:         t, newApplication: newApplication, logSegmentBytes: logSegmentBytes, lastRangeID: 1,
 	}
 	descriptor := &kv.RangeDescriptor{RangeID: 1, Generation: 1, Span: keys.ClusterSpan, NextReplicaID: replicaCount + 1}
 	for id := 1; id <= replicaCount; id++ {
@@ -144,7 +151,7 @@ func (n *node) openStore() error {
 		Transport:       transport{cluster: c, process: current, from: n.id},
 		LogSegmentBytes: c.logSegmentBytes, SnapshotChunkBytes: 512,
 		Logger: n.getLogger(), Clock: current, Seed: c.random.Uint64() | 1,
-		Execute: func(task func()) { current.AfterFunc(c.drawTaskDelay(), task) },
+		Execute: n.execute,
 		OnFailure: func(err error) {
 			if !current.isEnded {
 				require.True(c.t, n.mayFail, "node %d failed at %v: %v", n.id, c.now, err)
@@ -163,8 +170,30 @@ func (n *node) openStore() error {
 	return nil
 }
 
-func (c *cluster) drawTaskDelay() time.Duration {
-	if c.drawBool(c.slowTaskRate) {
+func (n *node) execute(kind replica.TaskKind, task func()) {
+	if kind == replica.LogWriteTask && n.isLogStalled {
+		n.stalledWrites = append(n.stalledWrites, task)
+		return
+	}
+	n.process.AfterFunc(n.cluster.drawTaskDelay(kind), func() {
+		task()
+		n.taskCount++
+	})
+}
+
+// stallLog makes the node's log writes hang until resumeLog.
+func (n *node) stallLog() { n.isLogStalled = true }
+
+func (n *node) resumeLog() {
+	writes := n.stalledWrites
+	n.isLogStalled, n.stalledWrites = false, nil
+	for _, write := range writes {
+		n.execute(replica.LogWriteTask, write)
+	}
+}
+
+func (c *cluster) drawTaskDelay(kind replica.TaskKind) time.Duration {
+	if kind != replica.LoopTask && c.drawBool(c.slowTaskRate) {
 		return c.drawDuration(2 * time.Second >> c.random.IntN(10))
 	}
 	return c.drawDuration(100 * time.Microsecond)

@@ -56,12 +56,12 @@ type counterApplication struct {
 	active  []*counterLeadership
 }
 
-func newCounterCluster(t *testing.T, seed uint64, nodeCount int) *counterCluster {
+func newCounterCluster(t *testing.T, seed uint64, nodeCount, logSegmentBytes int) *counterCluster {
 	c := &counterCluster{}
 	for index := range c.counters {
 		c.counters[index] = counterHistory{rejectedIDs: make(map[uint64]bool), writeIDs: make(map[uint64]uint64)}
 	}
-	c.cluster = newCluster(t, seed, nodeCount, func(n *node) replica.Application {
+	c.cluster = newCluster(t, seed, nodeCount, logSegmentBytes, func(n *node) replica.Application {
 		return &counterApplication{cluster: c, node: n}
 	})
 	return c

@@ -4,5 +4,5 @@
 //
 //	go test ./internal/storage/simulation                       # the fixed seeds and the scripted cases
 //	go test ./internal/storage/simulation -run Random -seeds 10000 -timeout 0
-//	go test ./internal/storage/simulation -run RandomReplication -first-seed 42 -seeds 1 -trace -v   # replay
+//	go test ./internal/storage/simulation -run RandomReplication -first-seed 42 -seeds 1 -print-events -v   # replay
 package simulation

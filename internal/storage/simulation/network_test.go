@@ -17,6 +17,7 @@ type link struct {
 
 // network delivers the stores' messages. Without faults each link keeps their order.
 type network struct {
+	// Half of the duplicates are truncated, as malformed input.
 	lossRate, duplicationRate float64
 	// delayRate is the share of messages that are delayed by up to maxDelay, and so reordered.
 	delayRate float64
@@ -44,14 +45,21 @@ func (t transport) Send(to kv.NodeID, class replica.MessageClass, message []byte
 	c.messageCounts[class]++
 	c.digest = crc32.Update(c.digest, crc32.IEEETable, message)
 	message = bytes.Clone(message)
-	for isSent := !c.drawBool(c.lossRate); isSent; isSent = c.drawBool(c.duplicationRate) {
-		c.AfterFunc(c.drawLatency(), func() {
-			if receiver := c.findNode(to); receiver != nil && receiver.store != nil {
-				store := receiver.store
-				receiver.process.run(func() { store.Receive(t.from, message) })
-			}
-		})
+	if !c.drawBool(c.lossRate) {
+		c.deliver(route, message)
 	}
+	if c.drawBool(c.duplicationRate) {
+		c.deliver(route, message[:min(len(message), c.random.IntN(2*len(message)))])
+	}
+}
+
+func (c *cluster) deliver(route link, message []byte) {
+	c.AfterFunc(c.drawLatency(), func() {
+		if receiver := c.findNode(route.to); receiver != nil && receiver.store != nil {
+			store := receiver.store
+			receiver.process.run(func() { store.Receive(route.from, message) })
+		}
+	})
 }
 
 func (c *cluster) drawLatency() time.Duration {

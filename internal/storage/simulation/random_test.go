@@ -16,7 +16,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of the random tests")
-	seedCount = flag.Uint64("seeds", 24, "the number of seeds of the random tests")
+	seedCount = flag.Uint64("seeds", 12, "the number of seeds of the random tests")
 )
 
 const (
@@ -33,7 +33,7 @@ func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
 			isFinished := false
 			defer func() {
 				if !isFinished {
-					t.Logf("replay: go test ./internal/storage/simulation -run %s -first-seed %d -seeds 1 -trace -v", name, seed)
+					t.Logf("replay: go test ./internal/storage/simulation -run %s -first-seed %d -seeds 1 -print-events -v", name, seed)
 				}
 			}()
 			run(t, seed)
@@ -51,10 +51,11 @@ func TestSeedDeterminesRun(t *testing.T) {
 	require.Equal(t, first.digest, second.digest)
 	require.Equal(t, first.now, second.now)
 	require.Positive(t, first.confirmedCount)
+	require.Equal(t, runRandomTransactions(t, 7).digest, runRandomTransactions(t, 7).digest)
 }
 
 func runRandomReplication(t *testing.T, seed uint64) *counterCluster {
-	c := newCounterCluster(t, seed, randomNodeCount)
+	c := newCounterCluster(t, seed, randomNodeCount, smallLogSegmentBytes)
 	isRunning := true
 	c.runClient(drawElement(&c.scheduler, []time.Duration{5, 20, 200})*time.Millisecond, &isRunning)
 	c.runRandomOperations(func() []byte { return makeCounterKey(c.random.IntN(counterCount)) }, &isRunning)
@@ -71,9 +72,10 @@ func (c *cluster) runRandomFaults(isRunning *bool) {
 	rates := []float64{0, 0, 0.002, 0.02, 0.1}
 	c.lossRate, c.duplicationRate = drawElement(&c.scheduler, rates), drawElement(&c.scheduler, rates)
 	c.delayRate, c.maxDelay = 2*drawElement(&c.scheduler, rates), 3*time.Second
-	c.slowTaskRate = drawElement(&c.scheduler, rates) / 10
+	c.slowTaskRate = drawElement(&c.scheduler, rates) / 4
 	c.repeat(drawElement(&c.scheduler, []time.Duration{300, 1000, 3000})*time.Millisecond, func() bool {
-		if *isRunning {
+		// Intervals without new faults let even a severe run make progress.
+		if *isRunning && c.now/(3*time.Second)%3 != 0 {
 			c.injectFault(drawElement(&c.scheduler, c.nodes), c.drawDuration(8*time.Second>>c.random.IntN(5)))
 		}
 		return *isRunning

@@ -57,7 +57,7 @@ type transactionApplication struct{ *concurrency.Server }
 
 func newTransactionCluster(t *testing.T, seed uint64) *transactionCluster {
 	c := &transactionCluster{}
-	c.cluster = newCluster(t, seed, randomNodeCount, func(n *node) replica.Application {
+	c.cluster = newCluster(t, seed, randomNodeCount, 64<<10, func(n *node) replica.Application {
 		c.cluster = n.cluster
 		client, _ := c.newClient(n.process)
 		server, err := concurrency.NewServer(concurrency.Config{
@@ -169,12 +169,13 @@ func (c *transactionCluster) startQueryNode(isRunning *bool) *process {
 	client, runtime := c.newClient(owner)
 	for range sessionCount {
 		runtime.Go(func() {
-			for ctx := context.Background(); *isRunning; _ = runtime.Sleep(ctx, c.drawDuration(100*time.Millisecond)) {
+			for ctx := context.Background(); *isRunning; {
 				history := &c.databases[c.random.IntN(databaseCount)>>c.random.IntN(2)]
 				database, _, _, err := client.OpenDatabase(ctx, history.name, 0)
 				c.checkExpectedError(err)
 				for count := 0; err == nil && count < 8 && *isRunning; count++ {
 					c.runTransaction(database, history)
+					_ = runtime.Sleep(ctx, c.drawDuration(40*time.Millisecond))
 				}
 			}
 		})

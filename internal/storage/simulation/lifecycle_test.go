@@ -1,0 +1,252 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+var (
+	leftKey  = makeCounterKey(0)
+	rightKey = makeCounterKey(counterCount / 2)
+)
+
+// truncateLogs writes to a counter until every running node has compacted its earlier log.
+func (c *counterCluster) truncateLogs(index int) {
+	for range 500 {
+		c.completeIncrement(index)
+	}
+}
+
+func (n *node) countRanges() int { return len(n.store.ListRanges(keys.ClusterSpan)) }
+
+func TestSplitHasALeaderAtOnce(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 1)
+	c.completeOperation(leftKey, c.splitAt(rightKey))
+	startTime := c.now
+	require.Same(t, c.nodes[0], c.completeIncrement(counterCount-1))
+	require.Less(t, c.now-startTime, 15*time.Millisecond)
+	c.checkCounters()
+	require.Zero(t, c.messageCounts[replica.BulkClass], "a split needs no snapshot")
+}
+
+// Node 3 votes in the right range before it applies the split, and must neither forget the vote nor take a snapshot
+// that overlaps its left replica.
+func TestSplitKeepsTheTermOfAnEarlyVoter(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 1)
+	late := c.nodes[2]
+	c.blocked[link{1, late.id}] = true
+	c.completeOperation(leftKey, c.splitAt(rightKey))
+	c.completeOperation(rightKey, bindNode((*replica.Store).TransferLeadership, 2))
+	c.completeIncrement(counterCount - 1)
+	c.runFor(time.Second)
+	require.Equal(t, 1, late.countRanges())
+
+	_, right := c.findLeader(rightKey)
+	c.heal()
+	c.blocked[link{2, late.id}] = true
+	c.waitUntil(settleTimeout, "node 3 applies the split", func() bool { return late.countRanges() == 2 })
+	status, _ := late.store.FindRange(rightKey)
+	require.Equal(t, right.Term, status.Term)
+	c.heal()
+	c.checkCounters()
+}
+
+// Node 3 never applies the split, so the right range needs the vote of a replica without data.
+func TestRightSideFailsOverWhenAFollowerSkippedTheSplit(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 1)
+	c.nodes[2].crash()
+	c.completeOperation(leftKey, c.splitAt(rightKey))
+	c.truncateLogs(0)
+	c.nodes[0].crash()
+	c.nodes[2].start()
+	c.completeIncrement(counterCount - 1)
+	require.Positive(t, c.messageCounts[replica.BulkClass])
+	c.removeFaults()
+	c.checkCounters()
+}
+
+func TestLaggingFollowerCatchesUpFromTheLogOnDisk(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 1)
+	c.nodes[2].crash()
+	for range 50 {
+		c.completeIncrement(0)
+	}
+	c.removeFaults()
+	c.checkCounters()
+	require.Zero(t, c.messageCounts[replica.BulkClass])
+}
+
+func TestMergeIsAbortedWithoutEveryReplica(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 2)
+	c.nodes[2].process.isPaused = true
+	require.ErrorIs(t, c.tryOperation(leftKey, c.mergeRight), replica.ErrMergeAborted)
+	c.completeIncrement(counterCount - 1)
+	c.removeFaults()
+	c.completeOperation(leftKey, c.mergeRight)
+	c.checkCounters()
+	require.Equal(t, 1, c.nodes[2].countRanges())
+}
+
+func TestMergeBlocksOtherOperationsAndTheRightSide(t *testing.T) {
+	c := newQuiescentCluster(t, 4, 2)
+	c.nodes[2].process.isPaused = true
+	right, lastKey := c.nodes[0].findLeadership(counterCount-1), makeCounterKey(counterCount-1)
+	c.nodes[0].store.Merge(1, 2, func(error) {})
+	c.waitUntil(time.Second, "the right side is frozen", func() bool { return right.isStopped })
+	for _, key := range [][]byte{leftKey, lastKey} {
+		require.ErrorIs(t, c.tryOperation(key, bindNode((*replica.Store).AddLearner, 4)), replica.ErrRangeBusy)
+		require.ErrorIs(t, c.tryOperation(key, c.splitAt(key)), replica.ErrRangeBusy)
+	}
+	require.False(t, c.tryRead(right, counterCount-1))
+	require.True(t, c.tryIncrement(c.nodes[0], 0, time.Second), "the left side keeps serving")
+}
+
+// Node 3 confirms the merge and misses its commit, so a snapshot of the left range must absorb its right replica.
+func TestSnapshotAbsorbsAFrozenReplica(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 2)
+	c.filter = func(route link, _ replica.MessageClass) bool {
+		status, _ := c.nodes[2].store.GetRange(2)
+		return route.to != 3 || !status.IsMerging
+	}
+	require.NoError(t, c.tryOperation(leftKey, c.mergeRight))
+	c.truncateLogs(counterCount - 1)
+	require.Equal(t, 2, c.nodes[2].countRanges())
+	c.removeFaults()
+	c.checkCounters()
+	require.Positive(t, c.messageCounts[replica.BulkClass])
+}
+
+func TestRemovedReplicaDeletesItselfAfterARestart(t *testing.T) {
+	c := newQuiescentCluster(t, 4, 1)
+	removed := c.nodes[2]
+	removed.crash()
+	c.moveReplica(leftKey, removed.id, 4)
+	removed.start()
+	c.waitUntil(5*time.Second, "the replica is deleted", func() bool { return removed.countRanges() == 0 })
+	c.checkCounters()
+}
+
+func TestInvalidOperationsAreRefused(t *testing.T) {
+	c := newQuiescentCluster(t, 4, 3)
+	store := c.nodes[0].store
+	cases := map[string]func(done func(error)){
+		"is not inside the span":        func(done func(error)) { store.Split(1, keys.ClusterSpan.Start, 9, 0, done) },
+		"range ID 2 is not unused":      func(done func(error)) { store.Split(1, leftKey, 2, 0, done) },
+		"not adjacent":                  func(done func(error)) { store.Merge(1, 3, done) },
+		"node 2 already has a replica":  func(done func(error)) { store.AddLearner(1, 2, done) },
+		"node 4 has no learner":         func(done func(error)) { store.PromoteLearner(1, 4, done) },
+		"cannot remove its own replica": func(done func(error)) { store.RemoveReplica(1, 1, done) },
+		"node 4 has no voter":           func(done func(error)) { store.TransferLeadership(1, 4, done) },
+		"does not lead the range":       func(done func(error)) { c.nodes[1].store.AddLearner(1, 4, done) },
+		"would leave no live majority":  func(done func(error)) { store.RemoveReplica(1, 2, done) },
+	}
+	c.nodes[2].crash()
+	c.runFor(2 * time.Second)
+	for expectedMessage, start := range cases {
+		err := c.tryOperation(leftKey, func(_ *replica.Store, _ *kv.RangeDescriptor, done func(error)) { start(done) })
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestChecksumsRevealADivergedReplica(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 1)
+	require.NoError(t, c.nodes[1].engine.SetDurably(keys.DataSpace.AppendKey(nil, leftKey), []byte{9}))
+	checksums := c.computeChecksums(leftKey)
+	require.Equal(t, checksums[0].Checksum, checksums[2].Checksum)
+	require.NotEqual(t, checksums[0].Checksum, checksums[1].Checksum)
+	c.nodes[2].crash()
+	require.Nil(t, c.computeChecksums(leftKey)[2].Checksum)
+}
+
+// lifecycleScenario is a sequence of operations on the left range of a cluster with four nodes.
+type lifecycleScenario struct {
+	name       string
+	rangeCount int
+	operations func(c *counterCluster) []rangeOperation
+}
+
+var lifecycleScenarios = []lifecycleScenario{
+	{"split", 1, func(c *counterCluster) []rangeOperation { return []rangeOperation{c.splitAt(rightKey)} }},
+	{"merge", 2, func(c *counterCluster) []rangeOperation { return []rangeOperation{c.mergeRight} }},
+	{"move", 1, func(*counterCluster) []rangeOperation {
+		return []rangeOperation{
+			bindNode((*replica.Store).AddLearner, 4), bindNode((*replica.Store).PromoteLearner, 4), bindNode((*replica.Store).RemoveReplica, 3),
+		}
+	}},
+}
+
+// A node's durable state changes only in its tasks: loop iterations, log writes, snapshot chunks and flushes. Each
+// subtest crashes one node, or all, after the first task of a scenario, then after the second, and so on to the end.
+func TestCrashAtEveryStep(t *testing.T) {
+	for _, scenario := range lifecycleScenarios {
+		for _, victims := range [][]int{{0}, {2}, {3}, {0, 1, 2, 3}} {
+			if victims[0] == 3 && scenario.name != "move" {
+				continue
+			}
+			t.Run(fmt.Sprint(scenario.name, victims), func(t *testing.T) {
+				t.Parallel()
+				step := 1
+				for hasCrashed := true; hasCrashed; step++ {
+					t.Run(fmt.Sprint("step=", step), func(t *testing.T) { hasCrashed = crashAtStep(t, scenario, victims, step) })
+					hasCrashed = hasCrashed && !t.Failed()
+				}
+				require.Greater(t, step, 5)
+			})
+		}
+	}
+}
+
+// crashAtStep reports whether the scenario was long enough for the first victim to run stepCount tasks.
+func crashAtStep(t *testing.T, scenario lifecycleScenario, victims []int, stepCount int) bool {
+	c := newQuiescentCluster(t, 4, scenario.rangeCount)
+	observed := c.nodes[victims[0]]
+	crashTaskCount, endTime := observed.taskCount+stepCount, time.Duration(0)
+	for index := range counterCount {
+		c.increment(c.nodes[0].findLeadership(index), index, func(replica.Outcome) {})
+	}
+	c.runInSequence(scenario.operations(c), func() { endTime = c.now + 2*time.Millisecond })
+	c.waitUntil(settleTimeout, "the scenario ends", func() bool {
+		return observed.taskCount >= crashTaskCount || endTime != 0 && c.now > endTime
+	})
+	if observed.taskCount < crashTaskCount {
+		return false
+	}
+	for _, index := range victims {
+		// The engine may have flushed at any point.
+		if stepCount%3 == index%3 {
+			require.NoError(t, c.nodes[index].engine.Flush())
+		}
+		c.nodes[index].crash()
+	}
+	c.runFor(time.Duration(stepCount%2) * 3 * time.Second)
+	c.removeFaults()
+	c.runFor(3 * time.Second)
+	c.checkCounters()
+	return true
+}
+
+// runInSequence runs operations on node 1 while it is up, and waits out a learner's snapshot.
+func (c *cluster) runInSequence(operations []rangeOperation, done func()) {
+	leader := c.nodes[0]
+	if len(operations) == 0 || !leader.isRunning() {
+		done()
+		return
+	}
+	current := leader.process
+	status, _ := leader.store.FindRange(leftKey)
+	operations[0](leader.store, status.Descriptor, func(err error) {
+		if err == nil {
+			current.AfterFunc(0, func() { c.runInSequence(operations[1:], done) })
+		} else if errors.Is(err, replica.ErrReplicaBehind) {
+			current.AfterFunc(100*time.Millisecond, func() { c.runInSequence(operations, done) })
+		}
+	})
+}
