@@ -38,14 +38,7 @@ func AppendRow(output []byte, definition *catalog.Table, row []types.Datum) []by
 // Decoder extracts chosen columns from row values. It is immutable and safe for concurrent use.
 type Decoder struct {
 	tableName string
-	columns   []decodedColumn // In ascending ID order.
-}
-
-type decodedColumn struct {
-	id           uint64
-	slot         int
-	columnType   *types.Type
-	missingValue types.Datum
+	columns   []types.TaggedField // In ascending ID order.
 }
 
 // NewDecoder returns a decoder that writes the column at each position to output[slots[position]]. It skips the
@@ -55,7 +48,9 @@ func NewDecoder(definition *catalog.Table, slots []int) *Decoder {
 	for position, slot := range slots {
 		if slot >= 0 {
 			column := &definition.Columns[position]
-			decoder.columns = append(decoder.columns, decodedColumn{uint64(column.ID), slot, column.Type, column.MissingValue})
+			decoder.columns = append(decoder.columns, types.TaggedField{
+ID: uint64(column.ID), Slot: slot, Type: column.Type, MissingValue: column.MissingValue,
+})
 		}
 	}
 	return decoder
@@ -74,37 +69,7 @@ func NewRowDecoder(definition *catalog.Table) *Decoder {
 // last chosen column.
 func (d *Decoder) Decode(value []byte, output []types.Datum) error {
 	if len(value) == 0 || value[0] != rowFormatVersion {
-		return d.newCorruptionError()
+		return sqlstate.Errorf(sqlstate.DataCorrupted, "a row of table \"%s\" is not in row format %d", d.tableName, rowFormatVersion)
 	}
-	data, columns := value[1:], d.columns
-	for len(columns) > 0 && len(data) > 0 {
-		id, idLength := uint64(data[0]), 1
-		if id >= 0x80 {
-			if id, idLength = binary.Uvarint(data); idLength <= 0 {
-				return d.newCorruptionError()
-			}
-		}
-		var err error
-		switch column := &columns[0]; {
-		case id == column.id:
-			output[column.slot], data, err = column.columnType.DecodeValue(data[idLength:])
-			columns = columns[1:]
-		case id < column.id:
-			data, err = types.SkipValue(data[idLength:])
-		default:
-			output[column.slot] = column.missingValue
-			columns = columns[1:]
-		}
-		if err != nil {
-			return err
-		}
-	}
-	for i := range columns {
-		output[columns[i].slot] = columns[i].missingValue
-	}
-	return nil
-}
-
-func (d *Decoder) newCorruptionError() error {
-	return sqlstate.Errorf(sqlstate.DataCorrupted, "a row of table \"%s\" is not in row format %d", d.tableName, rowFormatVersion)
+	return types.DecodeTaggedValues(value[1:], d.columns, output)
 }
