@@ -1,15 +1,14 @@
 package control
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
+	"github.com/tidwall/btree"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -117,17 +116,18 @@ func combineReports(replies map[kv.NodeID][]ReplicaReport) []Range {
 		}
 		return 1
 	})
-	var ranges []Range
+	var rangesByEnd btree.Map[string, Range]
 	for _, report := range reports {
-		span := report.Descriptor.Span
-		index := sort.Search(len(ranges), func(index int) bool {
-			return bytes.Compare(ranges[index].Descriptor.Span.End, span.Start) > 0
+		span, isSuperseded := report.Descriptor.Span, false
+		rangesByEnd.Ascend(string(keys.MakeSuccessor(span.Start)), func(_ string, next Range) bool {
+			isSuperseded = next.Descriptor.Span.Overlaps(span)
+			return false
 		})
-		if index == len(ranges) || !ranges[index].Descriptor.Span.Overlaps(span) {
-			ranges = slices.Insert(ranges, index, makeRange(report.ReplicaReport, report.isFromLeader, replies))
+		if !isSuperseded {
+			rangesByEnd.Set(string(span.End), makeRange(report.ReplicaReport, report.isFromLeader, replies))
 		}
 	}
-	return ranges
+	return rangesByEnd.Values()
 }
 
 func makeRange(report ReplicaReport, isFromLeader bool, replies map[kv.NodeID][]ReplicaReport) Range {

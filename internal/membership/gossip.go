@@ -5,6 +5,7 @@ package membership
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/memberlist"
+	"golang.org/x/time/rate"
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/kv"
@@ -30,8 +32,9 @@ const (
 	// seedRejoinPeriod is the expected number of attempts between two that consider the join addresses.
 	seedRejoinPeriod = 20
 	// downRetention is how long a node that is down stays in the view.
-	downRetention    = 24 * time.Hour
-	broadcastTimeout = 500 * time.Millisecond
+	downRetention            = 24 * time.Hour
+	isolationWarningInterval = 30 * time.Second
+	broadcastTimeout         = 500 * time.Millisecond
 	// updatePadding is the room in the metadata for the flags that UpdateLocal sets.
 	updatePadding = 64
 )
@@ -50,9 +53,11 @@ type Config struct {
 
 // Gossip is a node's participation in the membership protocol. It is safe for concurrent use.
 type Gossip struct {
-	config    Config
-	list      *memberlist.Memberlist
-	transport *transport
+	config           Config
+	list             *memberlist.Memberlist
+	transport        *transport
+	startedAt        time.Time
+	isolationWarning rate.Sometimes
 	// view is nil if members has changed since it was built.
 	view atomic.Pointer[View]
 
@@ -63,7 +68,10 @@ type Gossip struct {
 
 // Start starts gossiping, and contacts the join addresses in the background.
 func Start(config Config) (*Gossip, error) {
-	g := &Gossip{config: config, local: config.Local, members: map[kv.NodeID]Member{}}
+	g := &Gossip{
+		config: config, local: config.Local, members: map[kv.NodeID]Member{},
+		startedAt: time.Now(), isolationWarning: rate.Sometimes{Interval: isolationWarningInterval},
+	}
 	if size := len(delegate{g}.NodeMeta(0)); size+updatePadding > memberlist.MetaMaxSize {
 		return nil, fmt.Errorf("address %q and failure domain %q are too long", g.local.Address, g.local.FailureDomain)
 	}
@@ -83,8 +91,7 @@ func Start(config Config) (*Gossip, error) {
 		options.SecretKey = config.Credentials.GossipKey
 	}
 	if g.list, err = memberlist.Create(options); err != nil {
-		g.transport.Shutdown()
-		return nil, err
+		return nil, errors.Join(err, g.transport.Shutdown())
 	}
 	for _, address := range config.JoinAddresses {
 		go g.joinAddress(address)
@@ -133,6 +140,9 @@ func (g *Gossip) joinAddress(address string) {
 	}
 	if _, err := g.list.Join([]string{address}); err != nil {
 		g.config.Logger.Debug("cannot gossip with node", "address", address, "error", err)
+		if len(g.GetView().Members) == 1 && time.Since(g.startedAt) > isolationWarningInterval {
+			g.isolationWarning.Do(func() { g.config.Logger.Warn("no other storage node has been reached", "error", err) })
+		}
 	}
 }
 
@@ -186,7 +196,7 @@ func (g *Gossip) observeNode(node *memberlist.Node, isLive bool) {
 	if member.IsLive = isLive; !isLive {
 		member.DownSince = clock.System.Now()
 	}
-	if previous.IsLive != isLive {
+	if previous.IsLive != isLive && member.NodeID != g.local.NodeID {
 		g.config.Logger.Info("membership changed", "member", member.NodeID, "address", member.Address, "live", isLive)
 	}
 	g.members[member.NodeID] = member

@@ -67,7 +67,7 @@ type responder struct {
 
 func (r *responder) Reply(reply []byte, attachRanges bool) {
 	if attachRanges {
-		r.request.Reply(r.appendRoutes(statusReplyWithRoutes), reply)
+		r.request.Reply(r.server.encodeRoutes(statusReplyWithRoutes, makeDatabaseSpan(r.clusterKey)), reply)
 	} else {
 		r.request.Reply([]byte{statusReply}, reply)
 	}
@@ -75,17 +75,21 @@ func (r *responder) Reply(reply []byte, attachRanges bool) {
 
 func (r *responder) Redirect() {
 	r.server.node.RequestLeader(r.clusterKey)
-	r.request.Reply(r.appendRoutes(statusRedirect))
+	r.request.Reply(r.server.encodeRoutes(statusRedirect, makePointSpan(r.clusterKey)))
 }
 
-func (r *responder) appendRoutes(status byte) []byte {
-	span := makePointSpan(r.clusterKey)
-	if prefix := keys.GetDatabasePrefix(r.clusterKey); prefix != nil {
-		span = keys.MakePrefixSpan(prefix)
+// makeDatabaseSpan returns the keys of the database that holds clusterKey, or else only that key.
+func makeDatabaseSpan(clusterKey []byte) keys.Span {
+	if prefix := keys.GetDatabasePrefix(clusterKey); prefix != nil {
+		return keys.MakePrefixSpan(prefix)
 	}
+	return makePointSpan(clusterKey)
+}
+
+func (s *Server) encodeRoutes(status byte, span keys.Span) []byte {
 	// The cache knows ranges that have left this node.
-	routes := append(r.server.router.ListRoutes(span), r.server.node.ListRoutes(span)...)
-	return r.server.makeUpdate(routes).append([]byte{status})
+	routes := append(s.router.ListRoutes(span), s.node.ListRoutes(span)...)
+	return s.makeUpdate(routes).append([]byte{status})
 }
 
 func (s *Server) makeUpdate(routes []Route) update {

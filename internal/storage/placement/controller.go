@@ -77,7 +77,7 @@ func NewController(config Config, node Node, mux *control.Mux) *Controller {
 		config: config, node: node, wakeUp: make(chan struct{}, 1), measuredAt: now,
 		planner: planner{
 			config: config, localID: node.ID, startedAt: now, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-			loads: map[kv.NodeID]nodeLoad{}, retired: map[kv.NodeID]bool{},
+			loads: map[kv.NodeID]nodeLoad{}, unreachable: map[kv.NodeID]bool{}, retired: map[kv.NodeID]bool{},
 		},
 		ranges: map[kv.RangeID]*ledRange{}, reservations: map[reservationKey]reservation{}, isolatedAt: map[string]time.Duration{},
 	}
@@ -137,8 +137,10 @@ func (c *Controller) withState(use func()) {
 	p.now = clock.System.Now()
 	c.updateTopologyLocked()
 	clear(p.loads)
+	clear(p.unreachable)
 	maps.Copy(p.loads, c.candidateLoads)
 	for _, peer := range c.node.Store.ListPeers() {
+		p.unreachable[peer.NodeID] = !peer.IsLive
 		if load, err := decodeLoad(peer.Load); err == nil {
 			p.loads[peer.NodeID] = load
 		}

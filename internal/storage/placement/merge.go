@@ -2,10 +2,12 @@ package placement
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 const (
@@ -33,13 +35,17 @@ func (c *Controller) mergeWithRight(ctx context.Context, left *ledRange) error {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
 		answer, err := mergeProcedure.CallRange(callContext, c.node.Router, proposal.Left.Span.End, proposal)
 		cancel()
+		if answer.IsReady {
+			err = runStep(ctx, func(done func(error)) { c.node.Store.Merge(proposal.Left.RangeID, answer.RangeID, done) })
+			if err == nil {
+				return nil
+			}
+		}
 		switch {
-		case err != nil:
+		case err != nil && !errors.Is(err, replica.ErrReplicaBehind):
 			return err
 		case !answer.IsAccepted:
 			return errRefused
-		case answer.IsReady:
-			return runStep(ctx, func(done func(error)) { c.node.Store.Merge(proposal.Left.RangeID, answer.RangeID, done) })
 		case !isAccepted:
 			isAccepted = true
 		case !sleep(ctx, delay):

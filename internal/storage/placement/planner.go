@@ -80,6 +80,8 @@ type planner struct {
 	loads map[kv.NodeID]nodeLoad
 	// candidates are a few random nodes with fresh loads, to which replicas may move for balance.
 	candidates []kv.NodeID
+	// unreachable holds the peers whose heartbeats have stopped, which gossip notices later.
+	unreachable map[kv.NodeID]bool
 	// retired holds the nodes that an operator drained while they were down.
 	retired map[kv.NodeID]bool
 }
@@ -142,7 +144,7 @@ func (p *planner) getMember(nodeID kv.NodeID) membership.Member {
 
 func (p *planner) getHealth(nodeID kv.NodeID) health {
 	switch member := p.getMember(nodeID); {
-	case isAvailable(member):
+	case isAvailable(member) && !p.unreachable[nodeID]:
 		return healthAvailable
 	case member.IsLive && member.IsDraining:
 		return healthDraining

@@ -74,7 +74,7 @@ func (p *planner) planRemoval(led *ledRange, voters []kv.NodeID) *action {
 	}
 	liveCount := 0
 	for _, nodeID := range removeNode(voters, removed) {
-		liveCount += countIf(p.getMember(nodeID).IsLive)
+		liveCount += countIf(p.getMember(nodeID).IsLive && !p.unreachable[nodeID])
 	}
 	if 2*liveCount <= len(voters)-1 {
 		return nil
@@ -111,7 +111,8 @@ func (p *planner) chooseNewNode(descriptor *kv.RangeDescriptor, isAcceptable fun
 		start := p.random.IntN(len(available))
 		for offset := range available {
 			member := available[(start+offset)%len(available)]
-			if !hasReplica(descriptor, member.NodeID) && !slices.Contains(chosen, member.NodeID) && isAcceptable(member) {
+			if !hasReplica(descriptor, member.NodeID) && !slices.Contains(chosen, member.NodeID) && !p.unreachable[member.NodeID] &&
+				isAcceptable(member) {
 				chosen = append(chosen, member.NodeID)
 				break
 			}
