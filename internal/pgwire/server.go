@@ -33,15 +33,17 @@ type Options struct {
 	TLSConfig *tls.Config
 	// AllowPlaintext accepts connections without TLS from addresses other than loopback.
 	AllowPlaintext bool
-	// ForwardCancel, if set, passes a cancel request that matches no local session to the other query nodes.
-	ForwardCancel func(ctx context.Context, key sql.CancelKey)
-	Logger        *slog.Logger
+	// ListPeers, if set, returns the sql.Options.NodeAddress of every query node, so that a cancel request can be
+	// forwarded to the node of its session.
+	ListPeers func(ctx context.Context) ([]string, error)
+	Logger    *slog.Logger
 }
 
 // Server serves client connections. It is safe for concurrent use.
 type Server struct {
 	options    Options
 	isDraining atomic.Bool
+	forwarder  cancelForwarder
 
 	mutex       sync.Mutex
 	listeners   []net.Listener
@@ -51,7 +53,10 @@ type Server struct {
 // NewServer returns a server without listeners.
 func NewServer(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	return &Server{options: options, connections: map[*connection]struct{}{}}
+	return &Server{
+		options: options, connections: map[*connection]struct{}{},
+		forwarder: cancelForwarder{slots: make(chan struct{}, maxForwardCount)},
+	}
 }
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes listener.

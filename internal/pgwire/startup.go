@@ -40,7 +40,7 @@ func (c *connection) startSession() error {
 	defer cancel()
 	c.hasReadDeadline, c.hasWriteDeadline = true, true
 	_ = c.socket.SetDeadline(makeDeadline(startupTimeout))
-	version, fields, err := c.negotiate(ctx)
+	version, fields, err := c.negotiate()
 	if err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (c *connection) startSession() error {
 }
 
 // negotiate answers the requests that can precede the startup message, and returns that message.
-func (c *connection) negotiate(ctx context.Context) (version uint32, fields fieldReader, err error) {
+func (c *connection) negotiate() (version uint32, fields fieldReader, err error) {
 	const maxPacketCount = 3 // A request for GSSAPI, a request for TLS, and the startup message.
 	for range maxPacketCount {
 		c.isIdle.Store(true)
@@ -83,7 +83,7 @@ func (c *connection) negotiate(ctx context.Context) (version uint32, fields fiel
 		fields = fieldReader{remaining: frame[lengthSize:]}
 		switch version = fields.readUnsigned(4); version {
 		case cancelRequestCode:
-			c.cancelStatement(ctx, sql.CancelKey{ProcessID: fields.readUnsigned(4), Secret: fields.readUnsigned(4)})
+			c.server.handleCancelRequest(fields)
 			return 0, fields, io.EOF
 		case tlsRequestCode, gssRequestCode:
 			if err := c.answerEncryptionRequest(version == tlsRequestCode); err != nil {
@@ -94,12 +94,6 @@ func (c *connection) negotiate(ctx context.Context) (version uint32, fields fiel
 		}
 	}
 	return 0, fields, newFatalError(sqlstate.ProtocolViolation, "repeated encryption request")
-}
-
-func (c *connection) cancelStatement(ctx context.Context, key sql.CancelKey) {
-	if options := &c.server.options; !options.Engine.Cancel(key) && options.ForwardCancel != nil {
-		options.ForwardCancel(ctx, key)
-	}
 }
 
 func (c *connection) answerEncryptionRequest(isTLS bool) error {
@@ -226,8 +220,7 @@ func (c *connection) openSession(login *sql.Login, settings [][2]string, output 
 	c.session, c.input.account = session, session.GetMemoryAccount()
 	c.publishedSession.Store(session)
 	session.Resume()
-	key := session.GetCancelKey()
 	output, start := beginMessage(append(session.Output, output...), 'K')
-	session.Output = endMessage(appendInt32(appendInt32(output, int32(key.ProcessID)), int32(key.Secret)), start)
+	session.Output = endMessage(appendCancelKey(output, session.GetCancelKey()), start)
 	return c.sendReady()
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/binary"
+	"hash/crc32"
 	"math"
 	"sync"
 	"time"
@@ -21,6 +22,18 @@ var (
 // CancelKey authorizes the cancellation of a session's statements.
 type CancelKey struct {
 	ProcessID, Secret uint32
+}
+
+// nodeTagMask selects the bits of a process ID that are a hash of the node's address.
+const nodeTagMask = 1<<10 - 1
+
+func makeNodeTag(nodeAddress string) uint32 {
+	return crc32.ChecksumIEEE([]byte(nodeAddress)) & nodeTagMask
+}
+
+// MayBelongTo reports whether the node with the given Options.NodeAddress can have issued k.
+func (k CancelKey) MayBelongTo(nodeAddress string) bool {
+	return k.ProcessID&nodeTagMask == makeNodeTag(nodeAddress)
 }
 
 // cancellation holds the context of a session's statements. One context serves until it is canceled, so a statement
@@ -60,7 +73,7 @@ func (r *sessionRegistry) add(s *Session) {
 	for key := &s.cancellation.key; key.ProcessID == 0 || r.sessions[key.ProcessID] != nil; {
 		var random [8]byte
 		_, _ = rand.Read(random[:]) // It never fails.
-		key.ProcessID = binary.BigEndian.Uint32(random[:]) & math.MaxInt32
+		key.ProcessID = binary.BigEndian.Uint32(random[:])&math.MaxInt32&^nodeTagMask | makeNodeTag(s.engine.options.NodeAddress)
 		key.Secret = binary.BigEndian.Uint32(random[4:])
 	}
 	r.sessions[s.cancellation.key.ProcessID] = s

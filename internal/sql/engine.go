@@ -27,6 +27,7 @@ const (
 	// tenantMemoryDivisor is the node's query memory divided by one tenant's.
 	tenantMemoryDivisor = 4
 
+	shapeCacheSize   = 16 << 20
 	queryCacheSize   = 64 << 20
 	planCacheSize    = 256 << 20
 	catalogCacheSize = 256 << 20
@@ -38,10 +39,15 @@ type Options struct {
 	Authenticator *tenant.Authenticator
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
+	// NodeAddress is where the other query nodes reach this one's SQL port. Cancel keys carry its hash.
+	NodeAddress string
 	// MemoryLimit is the query memory of all tenants together, in bytes. One tenant can use a quarter of it.
 	MemoryLimit int64
 	// MaxConnectionCount is the number of sessions that one database can have on this node.
 	MaxConnectionCount int
+	// DisableRowBatching commits every autocommit update of a contended row by itself. It exists to measure what
+	// batching gains; see journal/hot-row-batching.md.
+	DisableRowBatching bool
 }
 
 // Engine creates sessions. It is safe for concurrent use.
@@ -52,6 +58,7 @@ type Engine struct {
 	tenants   *tenantRegistry
 	sessions  sessionRegistry
 
+	shapes   *sharedCache[*queryShape]
 	queries  *sharedCache[*query]
 	plans    *sharedCache[*cachedPlan]
 	catalogs *sharedCache[*catalog.Catalog]
@@ -66,6 +73,7 @@ func NewEngine(options Options) *Engine {
 		options:   options,
 		scheduler: admission.NewScheduler(clock.System, runtime.GOMAXPROCS(0)),
 		tenants:   newTenantRegistry(options.MemoryLimit, options.MaxConnectionCount),
+		shapes:    newSharedCache[*queryShape](shapeCacheSize),
 		queries:   newSharedCache[*query](queryCacheSize),
 		plans:     newSharedCache[*cachedPlan](planCacheSize),
 		catalogs:  newSharedCache[*catalog.Catalog](catalogCacheSize),

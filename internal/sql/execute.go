@@ -42,13 +42,21 @@ func (s *Session) Execute(portalName string, options ExecuteOptions) error {
 func (s *Session) ExecuteQuery(text string) error {
 	s.ClosePrepared("")
 	s.ClosePortal("")
+	var lifted *portal
 	var parsed *query
-	if err := s.perform(func() (err error) { parsed, err = s.getQuery(text); return err }); err != nil {
+	err := s.perform(func() (err error) {
+		if lifted, err = s.liftQuery(text); lifted == nil && err == nil {
+			parsed, err = s.getQuery(text)
+		}
 		return err
-	}
-	options := ExecuteOptions{Describe: true, isSimple: true}
-	if len(parsed.statements) == 0 {
-		options.IsLast = true
+	})
+	options := ExecuteOptions{Describe: true, IsLast: true, isSimple: true}
+	switch {
+	case err != nil:
+		return err
+	case lifted != nil:
+		return s.executePortal(lifted, options)
+	case len(parsed.statements) == 0:
 		return s.executePortal(&portal{statement: emptyStatement}, options)
 	}
 	for index := range parsed.statements {
@@ -88,7 +96,9 @@ func (s *Session) executeStep(current step) error {
 	p := current.portal
 	p.rewind()
 	err := s.startPortal(p)
-	if err == nil {
+	if err == nil && s.canBatch(current) {
+		err = s.deliverClaimedResult(current)
+	} else if err == nil {
 		err = s.deliverResult(p, current.ExecuteOptions)
 	}
 	if err != nil {
@@ -143,6 +153,8 @@ func (s *Session) startPortal(p *portal) error {
 	p.isStarted = true
 	if p.statement.command == "" {
 		return s.startUtility(p)
+	} else if p.originalText != "" {
+		return s.startLiftedQuery(p)
 	}
 	return s.bindAndStartQuery(p, p.statement.node, p.statement.command)
 }
@@ -180,7 +192,7 @@ func (s *Session) startQuery(p *portal, command string, compiled *exec.Statement
 		}
 	}
 	s.recordTables(compiled.Tables...)
-	p.command, p.hasRowCount, p.compiled = command, compiled.Explain == nil, compiled
+	p.command, p.hasRowCount, p.compiled = command, compiled.Explain == nil && command != "CALL", compiled
 	p.result = Result{ReturnsRows: compiled.ReturnsRows, Columns: compiled.Columns}
 	p.cursor, err = compiled.Start(&s.environment, parameters)
 	return err
@@ -197,6 +209,13 @@ func (s *Session) recordTables(tables ...*catalog.Table) {
 
 // deliverResult writes the rows of a started portal, finishes the statement and writes its tag.
 func (s *Session) deliverResult(p *portal, options ExecuteOptions) error {
+	if err := s.writeRows(p, options); err != nil {
+		return err
+	}
+	return s.completeResult(p, options.IsLast)
+}
+
+func (s *Session) writeRows(p *portal, options ExecuteOptions) error {
 	result, client := &p.result, s.options.Client
 	result.Settings = &s.environment.Settings
 	if result.Formats == "" {
@@ -205,6 +224,9 @@ func (s *Session) deliverResult(p *portal, options ExecuteOptions) error {
 	if result.ReturnsRows && len(result.Formats) > 1 && len(result.Formats) != len(result.Columns) {
 		return sqlstate.Errorf(sqlstate.ProtocolViolation,
 			"bind message has %d result formats but query has %d columns", len(result.Formats), len(result.Columns))
+	}
+	if p.cursor != nil && options.MaxRowCount > 0 {
+		p.cursor.SetRowGoal(options.MaxRowCount)
 	}
 	// The first row comes before the description, because notices of the execution precede both.
 	row, err := p.nextRow()
@@ -215,17 +237,17 @@ func (s *Session) deliverResult(p *portal, options ExecuteOptions) error {
 		s.Output = client.AppendDescription(s.Output, result)
 	}
 	deliveredCount, err := s.deliverRows(p, row, options.MaxRowCount)
-	if err != nil {
-		return err
-	}
 	if result.ReturnsRows {
 		p.rowCount = int64(deliveredCount)
 	}
-	// The end of the transaction closes the portal, but leaves these fields.
-	if err := s.finishStatement(p, options.IsLast); err != nil {
+	return err
+}
+
+func (s *Session) completeResult(p *portal, isLast bool) error {
+	if err := s.finishStatement(p, isLast); err != nil {
 		return err
 	}
-	s.Output = client.AppendCompletion(s.Output, result, s.makeTag(p))
+	s.Output = s.options.Client.AppendCompletion(s.Output, &p.result, s.makeTag(p))
 	return nil
 }
 
@@ -258,8 +280,7 @@ func (s *Session) deliverRows(p *portal, row []types.Datum, maxRowCount int) (de
 func (s *Session) finishStatement(p *portal, isLast bool) error {
 	commits := isLast && s.transaction.isStarted && !s.transaction.isBlock
 	// A commit with writes verifies everything that a check does.
-	hasWrites := p.compiled != nil && p.rowCount > 0 && p.hasRowCount && p.command != "SELECT"
-	if s.transaction.hasQueried && (!commits || !hasWrites) && p.statement.node.GetTransactionStmt() == nil {
+	if s.transaction.hasQueried && (!commits || !p.hasWrites()) && p.statement.node.GetTransactionStmt() == nil {
 		if err := s.checkTransaction(); err != nil {
 			return err
 		}

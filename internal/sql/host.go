@@ -7,9 +7,11 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -47,6 +49,12 @@ func (h *host) Sleep(duration time.Duration) error {
 	})
 }
 
+func (h *host) GetStorageSize() (int64, error) {
+	var usage kv.Usage
+	err := h.getSession().Wait(func(ctx context.Context) (err error) { usage, err = h.tenant.database.GetUsage(ctx); return err })
+	return usage.StorageBytes, err
+}
+
 func (h *host) SendNotice(notice *sqlstate.Error) { h.getSession().addNotice(notice) }
 
 func (h *host) LoadPlan(key string, size int, build func() (any, error)) (any, error) {
@@ -56,6 +64,8 @@ func (h *host) LoadPlan(key string, size int, build func() (any, error)) (any, e
 			return value, size, err
 		})
 }
+
+func (h *host) GetPlanOptions() plan.Options { return h.getSession().getPlanOptions() }
 
 func (h *host) ExecuteUtility(node *pg.Node) error {
 	_, err := h.getSession().executeUtility(node)

@@ -8,7 +8,9 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/pgcatalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/plpgsql"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -95,7 +97,7 @@ func (s *Session) getPlan(source *statement, node *pg.Node, declared signature) 
 		if err != nil {
 			return nil, 0, err
 		}
-		compiled, err := exec.Compile(options, node)
+		compiled, err := compileStatement(options, node)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -105,10 +107,22 @@ func (s *Session) getPlan(source *statement, node *pg.Node, declared signature) 
 	return compiled, err
 }
 
-func (s *Session) makePlanOptions(source *statement, declared signature) (plan.Options, error) {
-	parameterTypes, err := declared.resolveTypes(s.environment.Catalog)
+func compileStatement(options plan.Options, node *pg.Node) (*exec.Statement, error) {
+	if call := node.GetCallStmt(); call != nil {
+		return plpgsql.CompileCall(options, call)
+	}
+	return exec.Compile(options, node)
+}
+
+func (s *Session) getPlanOptions() plan.Options {
 	return plan.Options{
-		Catalog: s.environment.Catalog, SearchPath: s.environment.SearchPath, Text: source.query.text,
-		ParameterTypes: parameterTypes, ForbidParameters: declared == noParameters,
-	}, err
+		Catalog: s.environment.Catalog, SearchPath: s.environment.SearchPath, LookupSystemFunctions: pgcatalog.LookupFunctions,
+	}
+}
+
+func (s *Session) makePlanOptions(source *statement, declared signature) (options plan.Options, err error) {
+	options = s.getPlanOptions()
+	options.Text, options.ForbidParameters = source.query.text, declared == noParameters
+	options.ParameterTypes, err = declared.resolveTypes(options.Catalog)
+	return options, err
 }

@@ -30,8 +30,10 @@ type portal struct {
 	// prepared is nil unless the portal was bound to a prepared statement.
 	prepared  *preparedStatement
 	arguments []Argument
-	formats   Formats
-	serial    uint64
+	// originalText is the client's text if the arguments were its literals. It is valid only during ExecuteQuery.
+	originalText string
+	formats      Formats
+	serial       uint64
 	// isHoldable is set for a cursor that outlives its transaction.
 	isHoldable bool
 	// reservedSize is what the tenant's memory account holds for a named portal.
@@ -69,6 +71,11 @@ func (e *execution) nextRow() (row []types.Datum, err error) {
 	}
 	e.isExhausted = row == nil
 	return row, err
+}
+
+// hasWrites reports whether a finished statement is known to have written a row.
+func (e *execution) hasWrites() bool {
+	return e.compiled != nil && e.hasRowCount && e.rowCount > 0 && e.command != "SELECT"
 }
 
 func (e *execution) closeCursor() {

@@ -34,6 +34,7 @@ type retryUnit struct {
 	isIrreversible bool
 	// isWholeTransaction is set if the transaction has had no earlier unit.
 	isWholeTransaction bool
+	isRestarted        bool
 	// start, usedTableCount and locks are the state before the first step.
 	start          checkpoint
 	usedTableCount int
@@ -72,9 +73,6 @@ func (s *Session) openUnit() {
 
 // closeUnit makes the unit's statements final.
 func (s *Session) closeUnit() {
-	if !s.unit.isOpen {
-		return
-	}
 	s.resetUnit()
 	s.releaseUnusedLocks()
 }
@@ -110,7 +108,6 @@ func (s *Session) perform(action func() error) error {
 	}
 	if s.unit.isIrreversible {
 		s.closeUnit()
-		s.unit.isIrreversible = false
 	}
 	return nil
 }
@@ -220,6 +217,7 @@ func (s *Session) restartUnit(cause error) error {
 		previous.portal.rewind()
 	}
 	u.steps, u.retainedSize, t.isCommitting = u.steps[:0], 0, false
+	u.isRestarted = true
 	s.restoreCheckpoint(u.start)
 	if s.locks != nil {
 		s.locks.RestoreCounts(u.locks)

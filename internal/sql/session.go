@@ -10,6 +10,8 @@ import (
 	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/pgcatalog"
+	"github.com/baltra/baltradb/internal/sql/plpgsql"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/tenant"
 )
@@ -28,6 +30,7 @@ type Session struct {
 	options      SessionOptions
 	meter        *admission.Meter
 	environment  exec.Environment
+	routines     *plpgsql.Runtime
 	cancellation cancellation
 	output       outputState
 
@@ -43,6 +46,7 @@ type Session struct {
 
 	transaction transaction
 	unit        retryUnit
+	claimingTxn claimingTxn
 	// locks is nil until the first use of an advisory lock.
 	locks *advisory.Holder
 
@@ -118,6 +122,15 @@ func newSession(engine *Engine, state *tenantState, options SessionOptions, init
 		state: sessionState{settings: initial, sessionSettings: initial},
 	}
 	s.committedState = s.state
+	s.routines = plpgsql.NewRuntime((*host)(s))
+	environment := &s.environment
+	environment.Meter, environment.Session, environment.Host = s.meter, (*host)(s), environment
+	environment.Names = pgcatalog.NewObjectNames(environment)
+	environment.SystemTables = pgcatalog.SystemTables{}
+	environment.Routines, environment.Triggers = s.routines, s.routines
+	environment.CopyStream, _ = options.Client.(exec.CopyStream)
+	environment.Notify = s.addNotice
+	environment.Sequences = exec.NewSequenceState(environment)
 	return s
 }
 

@@ -144,7 +144,17 @@ func (s *Session) formatSetArguments(name string, arguments []*pg.Node) (string,
 
 // formatZoneInterval converts the argument of SET TIME ZONE INTERVAL to a number of hours.
 func (s *Session) formatZoneInterval(text string) (string, error) {
-	return text, nil
+	const microsecondsPerHour = 3600e6
+	value, err := types.Interval.ParseText(&s.environment.Settings, text)
+	if err != nil {
+		return "", err
+	}
+	interval := value.Interval()
+	if interval.Months != 0 || interval.Days != 0 {
+		return "", sqlstate.Errorf(sqlstate.InvalidParameterValue, `invalid value for parameter "TimeZone": "INTERVAL '%s'"`, text).
+			WithDetail("Cannot specify months or days in time zone interval.")
+	}
+	return strconv.FormatFloat(float64(interval.Microseconds)/microsecondsPerHour, 'f', -1, 64), nil
 }
 
 func formatConstant(constant *pg.A_Const) string {

@@ -56,6 +56,8 @@ func getCommand(node *pg.Node) string {
 		return "DELETE"
 	case *pg.Node_MergeStmt:
 		return "MERGE"
+	case *pg.Node_CallStmt:
+		return "CALL"
 	case *pg.Node_ExplainStmt:
 		return "EXPLAIN"
 	}

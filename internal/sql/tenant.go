@@ -34,8 +34,9 @@ type tenantState struct {
 	// reloadSemaphore has one slot, so that concurrent sessions fetch a new catalog once.
 	reloadSemaphore chan struct{}
 
-	queryQuota, planQuota, catalogQuota cacheQuota
-	usage                               usageTable
+	shapeQuota, queryQuota, planQuota, catalogQuota cacheQuota
+	claims                                          rowClaims
+	usage                                           usageTable
 }
 
 // tenantRegistry holds the state of the tenants that are or were recently in use.
@@ -112,7 +113,7 @@ func (r *tenantRegistry) release(state *tenantState) {
 
 func (t *tenantState) getMemorySize() int {
 	const fixedSize = 1 << 10
-	size := fixedSize + t.usage.getMemorySize() +
+	size := fixedSize + t.usage.getMemorySize() + t.shapeQuota.getMemorySize() +
 		t.queryQuota.getMemorySize() + t.planQuota.getMemorySize() + t.catalogQuota.getMemorySize()
 	if committed := t.catalog.Load(); committed != nil {
 		size += committed.catalog.GetMemorySize()

@@ -53,12 +53,12 @@ type checkpoint struct {
 }
 
 func (s *Session) makeCheckpoint() checkpoint {
-	return checkpoint{s.state, s.transaction.transactionMode, new(exec.DeferredChecks).Mark()}
+	return checkpoint{s.state, s.transaction.transactionMode, s.environment.Deferred.Mark()}
 }
 
 func (s *Session) restoreCheckpoint(target checkpoint) {
 	s.state, s.transaction.transactionMode = target.state, target.mode
-	new(exec.DeferredChecks).RollbackTo(target.deferred)
+	s.environment.Deferred.RollbackTo(target.deferred)
 	s.applyState()
 	s.applyRestrictions()
 }
@@ -124,7 +124,7 @@ func (s *Session) commit() error {
 	if t := &s.transaction; t.txn != nil && t.hasQueried {
 		s.openUnit()
 		t.isCommitting = true
-		if err := new(exec.DeferredChecks).Flush(&s.environment); err != nil {
+		if err := s.environment.Deferred.Flush(&s.environment); err != nil {
 			return err
 		}
 		version, err := s.commitStorageTransaction()
@@ -180,7 +180,7 @@ func (s *Session) rollback() {
 func (s *Session) endTransaction() {
 	s.discardTransactionPortals()
 	s.endStorageTransaction()
-	new(exec.DeferredChecks).Reset()
+	s.environment.Deferred.Reset()
 	s.transaction = transaction{usedTables: s.transaction.usedTables[:0]}
 	s.resetUnit()
 	s.meter.Shrink(s.meter.GetUsedSize())

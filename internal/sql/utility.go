@@ -9,6 +9,8 @@ import (
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/ddl"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -84,11 +86,9 @@ func (s *Session) executeUtility(node *pg.Node) (string, error) {
 	}
 	switch concrete := node.Node.(type) {
 	case *pg.Node_DoStmt:
-		return "DO", nil
-	case *pg.Node_CallStmt:
-		return "CALL", nil
+		return "DO", s.routines.ExecuteDo(&s.environment, concrete.DoStmt)
 	case *pg.Node_ConstraintsSetStmt:
-		return "SET CONSTRAINTS", nil
+		return "SET CONSTRAINTS", exec.SetConstraints(&s.environment, concrete.ConstraintsSetStmt)
 	case *pg.Node_LockStmt:
 		return "LOCK TABLE", s.lockTables(concrete.LockStmt)
 	case *pg.Node_VacuumStmt:
@@ -96,7 +96,7 @@ func (s *Session) executeUtility(node *pg.Node) (string, error) {
 	case *pg.Node_UnlistenStmt: // No session listens.
 		return "UNLISTEN", nil
 	}
-	if node == nil {
+	if ddl.IsStatement(node) {
 		return s.executeDDL(node)
 	}
 	return "", sqlstate.Unsupportedf("%s", getStatementName(node))
@@ -119,7 +119,19 @@ func (s *Session) executeDDL(node *pg.Node) (string, error) {
 			return "", err
 		}
 	}
-	return "", nil
+	result, err := ddl.Execute(&s.environment, node)
+	for _, notice := range result.Notices {
+		s.addNotice(notice)
+	}
+	if err != nil {
+		return "", err
+	}
+	if result.Catalog != s.environment.Catalog {
+		s.state.editedCatalog = result.Catalog
+		s.state.hasSchemaChange = s.state.hasSchemaChange || result.IsSchemaChanged
+		s.applyState()
+	}
+	return result.Tag, nil
 }
 
 func (s *Session) resolveTable(name *pg.RangeVar) (*catalog.Table, error) {
@@ -170,7 +182,24 @@ func (s *Session) executeVacuum(node *pg.VacuumStmt) (string, error) {
 }
 
 func (s *Session) executeCopy(source *statement, node *pg.CopyStmt) (int64, error) {
-	return 0, nil
+	if s.environment.CopyStream == nil {
+		return 0, sqlstate.Unsupportedf("COPY over HTTP")
+	}
+	if err := s.beginQuery(); err != nil {
+		return 0, err
+	}
+	if node.IsFrom {
+		if err := s.checkWritable("COPY FROM"); err != nil {
+			return 0, err
+		}
+	}
+	options, err := s.makePlanOptions(source, noParameters)
+	if err != nil {
+		return 0, err
+	}
+	result, err := exec.Copy(&s.environment, options, node)
+	s.recordTables(result.Tables...)
+	return result.RowCount, err
 }
 
 func (s *Session) executeDiscard(target pg.DiscardMode) (string, error) {
@@ -185,6 +214,9 @@ func (s *Session) executeDiscard(target pg.DiscardMode) (string, error) {
 		if s.locks != nil {
 			s.locks.ReleaseSessionLocks()
 		}
+	}
+	if isAll || target == pg.DiscardMode_DISCARD_SEQUENCES {
+		s.environment.Sequences = exec.NewSequenceState(&s.environment)
 	}
 	if edited := s.state.editedCatalog; edited != nil && (isAll || target == pg.DiscardMode_DISCARD_TEMP) {
 		s.state.editedCatalog = edited.WithTemporaryObjects(catalog.Empty)

@@ -40,9 +40,10 @@ func StartNodeWithOptions(t testing.TB, cluster *storagetest.Cluster, engineOpti
 		engineOptions.Cluster = cluster
 	}
 	engineOptions.Authenticator = tenant.NewAuthenticator([]byte("secret"), tenant.Options{})
-	serverOptions.Engine = sql.NewEngine(engineOptions)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	engineOptions.NodeAddress = listener.Addr().String()
+	serverOptions.Engine = sql.NewEngine(engineOptions)
 	node := &Node{
 		Cluster: cluster, Engine: serverOptions.Engine, Server: pgwire.NewServer(serverOptions),
 		Address: listener.Addr().String(), t: t,

@@ -15,9 +15,6 @@ import (
 var postgresURL = flag.String("postgres", "", "run against the PostgreSQL 17 server with this superuser URL")
 
 func TestSQL(t *testing.T) {
-	if *postgresURL == "" {
-		return
-	}
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		t.Parallel()
 		if *postgresURL != "" {

@@ -1,0 +1,71 @@
+package advisory
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+var testLock = builtins.AdvisoryLock{Key: 7}
+
+func acquireTestLock(t *testing.T, database kv.Database) *Holder {
+	holder := NewHolder(database, time.Hour)
+	t.Cleanup(holder.Close)
+	isGranted, err := holder.Acquire(t.Context(), testLock, false)
+	require.NoError(t, err)
+	require.True(t, isGranted)
+	return holder
+}
+
+// tryAcquireAt acts as another node whose clock shows now.
+func tryAcquireAt(t *testing.T, holder *Holder, now time.Time) bool {
+	isGranted, err := holder.store.createRecord(t.Context(), makeLockID(testLock), holderID{1}, now, time.Hour)
+	require.NoError(t, err)
+	return isGranted
+}
+
+func TestHolderOfRevokedLockCannotCommit(t *testing.T) {
+	database := storagetest.NewDatabase(t)
+	holder := acquireTestLock(t, database)
+	commitWrite := func() error {
+		txn := database.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
+		defer txn.Rollback()
+		require.NoError(t, txn.Put(keys.AppendIndexID(nil, keys.FirstUserIndexID), []byte("value")))
+		require.NoError(t, holder.RequireLeases(t.Context(), txn))
+		_, err := txn.Commit(t.Context())
+		return err
+	}
+	require.False(t, tryAcquireAt(t, holder, time.Now()))
+	require.NoError(t, commitWrite())
+	require.True(t, tryAcquireAt(t, holder, time.Now().Add(2*time.Hour)))
+	holder.renewLeases()
+	require.True(t, sqlstate.HasCode(commitWrite(), sqlstate.AdminShutdown))
+}
+
+func TestRenewalExtendsLease(t *testing.T) {
+	holder := acquireTestLock(t, storagetest.NewDatabase(t))
+	holder.leaseDuration = 3 * time.Hour
+	holder.renewLeases()
+	require.False(t, tryAcquireAt(t, holder, time.Now().Add(2*time.Hour)))
+}
+
+func TestReleaseCanBeUndoneUntilDeletion(t *testing.T) {
+	holder := acquireTestLock(t, storagetest.NewDatabase(t))
+	counts := holder.GetCounts()
+	require.True(t, holder.Release(testLock))
+	require.False(t, holder.Release(testLock))
+	holder.RestoreCounts(counts)
+	holder.DeleteUnused()
+	require.False(t, tryAcquireAt(t, holder, time.Now()))
+	holder.ReleaseSessionLocks()
+	holder.DeleteUnused()
+	require.True(t, tryAcquireAt(t, holder, time.Now()))
+}

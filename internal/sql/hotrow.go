@@ -1,0 +1,273 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// Autocommit statements that update the same row share commits. See journal/hot-row-batching.md.
+//
+//  1. A statement whose first read locks one key claims that key on this node until it has committed.
+//  2. A statement that finds its key claimed has done nothing yet, and queues.
+//  3. The claim passes to the first in the queue, which executes all queued statements, in order, in one transaction.
+//     Their sessions are blocked meanwhile, so it can use their state.
+//  4. A statement that fails, or whose batch does not commit, then runs alone, and so gets its own error.
+
+const (
+	maxBatchLength = 256
+	// maxBatchAttemptCount bounds the executions of a batch that conflicts.
+	maxBatchAttemptCount = 4
+	// batchLockTimeout bounds a batch's wait for a lock, because its statements cannot be canceled.
+	batchLockTimeout = 100 * time.Millisecond
+)
+
+var (
+	errRowClaimed = errors.New("another statement on this node has claimed the row")
+	// errNotBatched tells a queued statement to run alone.
+	errNotBatched = errors.New("the statement was not committed with a batch")
+	// errClaimPassed tells a queued statement to run the batch.
+	errClaimPassed = errors.New("the claim of the row was passed on")
+)
+
+// rowClaims holds a tenant's claimed keys, by hash, each with its queue. A collision only makes two rows share a batch.
+type rowClaims struct {
+	mutex  sync.Mutex
+	queues map[uint64][]*queuedStatement
+}
+
+type queuedStatement struct {
+	session *Session
+	step    step
+	// outcome receives one value: nil once the statement has committed.
+	outcome chan error
+	// isExecuted is set if the statement's writes are in the batch's transaction.
+	isExecuted bool
+}
+
+// claim reports whether the caller now holds key. If not, it appends queued, unless that is nil.
+func (c *rowClaims) claim(key uint64, queued *queuedStatement) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queue, isClaimed := c.queues[key]
+	if isClaimed && queued != nil {
+		c.queues[key] = append(queue, queued)
+	} else if !isClaimed {
+		if c.queues == nil {
+			c.queues = map[uint64][]*queuedStatement{}
+		}
+		c.queues[key] = nil
+	}
+	return !isClaimed
+}
+
+func (c *rowClaims) release(key uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if queue := c.queues[key]; len(queue) > 0 {
+		c.queues[key] = queue[1:]
+		queue[0].outcome <- errClaimPassed
+	} else {
+		delete(c.queues, key)
+	}
+}
+
+// takeBatch appends the first queued statements to batch. The caller holds key.
+func (c *rowClaims) takeBatch(key uint64, batch []*queuedStatement) []*queuedStatement {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queue := c.queues[key]
+	length := min(len(queue), maxBatchLength)
+	c.queues[key] = queue[length:]
+	return append(batch, queue[:length]...)
+}
+
+// withdraw reports whether queued was still waiting, in which case it receives no outcome.
+func (c *rowClaims) withdraw(key uint64, queued *queuedStatement) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.Index(c.queues[key], queued)
+	if index >= 0 {
+		c.queues[key] = slices.Delete(c.queues[key], index, index+1)
+	}
+	return index >= 0
+}
+
+// claimingTxn claims the key of a statement's first read.
+type claimingTxn struct {
+	kv.Txn
+	claims            *rowClaims
+	key               uint64
+	hasRead, hasClaim bool
+}
+
+func (t *claimingTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
+	if !t.hasRead && len(reads) == 1 && reads[0].End == nil && options.Lock == kv.LockWait {
+		t.key = maphash.Bytes(hashSeed, reads[0].Start)
+		if t.hasClaim = t.claims.claim(t.key, nil); !t.hasClaim {
+			return nil, errRowClaimed
+		}
+	}
+	t.hasRead = true
+	return t.Txn.Read(ctx, reads, options)
+}
+
+// canBatch reports whether a started step is a whole transaction whose only effects are its writes and its result.
+func (s *Session) canBatch(current step) bool {
+	compiled := current.portal.compiled
+	if compiled == nil || !compiled.ModifiesData || !current.IsLast || current.MaxRowCount > 0 || s.engine.options.DisableRowBatching {
+		return false
+	}
+	// A restarted unit may hold locks, and deadlock detection does not see the queue.
+	isAlone := !s.transaction.isBlock && s.unit.isWholeTransaction && len(s.unit.steps) == 0 && !s.unit.isRestarted && s.locks == nil
+	return isAlone && s.state.settings.LockTimeout == 0 && !compiled.CallsUserFunctions && compiled.Volatility != builtins.Volatile &&
+		!slices.ContainsFunc(compiled.Tables, func(table *catalog.Table) bool { return len(table.Triggers) > 0 })
+}
+
+// deliverClaimedResult is deliverResult for a step that can be batched.
+func (s *Session) deliverClaimedResult(current step) error {
+	claiming, p := &s.claimingTxn, current.portal
+	*claiming = claimingTxn{Txn: s.environment.Txn, claims: &s.tenant.claims}
+	defer func() {
+		if claiming.hasClaim {
+			claiming.claims.release(claiming.key)
+		}
+		*claiming = claimingTxn{}
+		s.applyRestrictions()
+	}()
+	s.environment.Txn = claiming
+	err := s.deliverResult(p, current.ExecuteOptions)
+	if !errors.Is(err, errRowClaimed) {
+		return err
+	}
+	s.environment.Txn = claiming.Txn
+	p.rewind()
+	switch err = s.runInBatch(current); {
+	case errors.Is(err, errNotBatched):
+		s.undoBatchedStatement(p)
+		if err := s.startPortal(p); err != nil {
+			return err
+		}
+		return s.deliverResult(p, current.ExecuteOptions)
+	case err != nil:
+		return err
+	}
+	// The session's own transaction is empty.
+	s.transaction.hasQueried = false
+	return s.completeResult(p, true)
+}
+
+// runInBatch returns nil once the step's rows are in the output and its writes are committed.
+func (s *Session) runInBatch(current step) error {
+	claiming, queued := &s.claimingTxn, &queuedStatement{session: s, step: current, outcome: make(chan error, 1)}
+	ctx := s.environment.StatementContext
+	// From here on, another goroutine may use the session.
+	s.meter.Pause()
+	outcome := errClaimPassed
+	if !claiming.claims.claim(claiming.key, queued) {
+		select {
+		case outcome = <-queued.outcome:
+		case <-ctx.Done():
+			if outcome = context.Cause(ctx); !claiming.claims.withdraw(claiming.key, queued) {
+				outcome = <-queued.outcome
+			}
+		}
+	}
+	s.meter.Resume()
+	if !errors.Is(outcome, errClaimPassed) {
+		return outcome
+	}
+	s.runBatch(claiming.key, claiming.claims.takeBatch(claiming.key, []*queuedStatement{queued}))
+	return <-queued.outcome
+}
+
+// runBatch sends each statement its outcome, and releases key.
+func (s *Session) runBatch(key uint64, batch []*queuedStatement) {
+	txn := s.tenant.database.Begin(kv.TxnOptions{SchemaVersion: s.committed.version, Meter: s.meter})
+	outcome := errNotBatched
+	defer func() {
+		txn.Rollback()
+		s.tenant.claims.release(key)
+		for _, queued := range batch {
+			if queued.isExecuted {
+				queued.outcome <- outcome
+			} else {
+				queued.outcome <- errNotBatched
+			}
+		}
+	}()
+	txn.SetLockTimeout(batchLockTimeout)
+	txn.StartStatement()
+	for range maxBatchAttemptCount {
+		err := s.executeBatch(txn, batch)
+		if err == nil {
+			// If the commit panics, its outcome is unknown.
+			outcome = sqlstate.Errorf(sqlstate.StatementCompletionUnknown, "the outcome of the commit is unknown")
+			_, err = txn.Commit(context.Background())
+		}
+		if outcome = err; err == nil {
+			s.engine.metrics.batchedCount.Add(float64(len(batch)))
+			return
+		} else if code := convertError(err).Code; code == sqlstate.StatementCompletionUnknown || code == sqlstate.InternalError {
+			return // The batch may have committed, so no statement may run again.
+		}
+		if outcome = errNotBatched; !errors.Is(err, kv.ErrConflict) || txn.RestartStatement(context.Background()) != nil {
+			return
+		}
+	}
+}
+
+// executeBatch leaves out the statements that fail for a reason of their own.
+func (s *Session) executeBatch(txn kv.Txn, batch []*queuedStatement) error {
+	hasWrites := false
+	for _, queued := range batch {
+		member, start := queued.session, txn.Savepoint()
+		if queued.isExecuted = false; member.committed != s.committed {
+			continue
+		}
+		err := member.executeBorrowing(queued.step, txn, s.meter)
+		if queued.isExecuted = err == nil; isRetryable(err) || sqlstate.HasCode(err, sqlstate.LockNotAvailable) {
+			return err
+		} else if err != nil {
+			txn.RollbackTo(start)
+		}
+		hasWrites = hasWrites || err == nil && queued.step.portal.hasWrites()
+	}
+	if hasWrites {
+		return nil
+	}
+	return txn.Check(context.Background())
+}
+
+// executeBorrowing executes a step of this session, up to its last row, in the transaction of a batch.
+func (s *Session) executeBorrowing(current step, txn kv.Txn, meter *admission.Meter) error {
+	environment := &s.environment
+	ownTxn, ownContext := environment.Txn, environment.StatementContext
+	defer func() { environment.Txn, environment.Meter, environment.StatementContext = ownTxn, s.meter, ownContext }()
+	s.undoBatchedStatement(current.portal)
+	environment.Txn, environment.Meter, environment.StatementContext = txn, meter, context.Background()
+	defer current.portal.closeCursor()
+	if err := s.startPortal(current.portal); err != nil {
+		return err
+	}
+	if err := s.writeRows(current.portal, current.ExecuteOptions); err != nil {
+		return err
+	}
+	defer environment.Deferred.Reset()
+	return environment.Deferred.Flush(environment)
+}
+
+func (s *Session) undoBatchedStatement(p *portal) {
+	p.rewind()
+	s.environment.Deferred.Reset()
+	s.Output = s.Output[:s.output.actionStart]
+}

@@ -1,0 +1,115 @@
+package sqlhttp
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+type testClient struct {
+	t                     *testing.T
+	endpoint, databaseURL string
+}
+
+func startEndpoint(t *testing.T) testClient {
+	node := sqltest.StartNode(t)
+	server := httptest.NewServer(NewHandler(node.Engine, node.Server))
+	t.Cleanup(server.Close)
+	url := node.CreateDatabase("shop")
+	sqltest.Connect(t, url).Run("CREATE TABLE t (id int PRIMARY KEY, name text)")
+	return testClient{t, server.URL, url}
+}
+
+// post sends the driver's headers, sets each of flagHeaders to true, and returns the response's body.
+func (c testClient) post(expectedStatus int, body string, flagHeaders ...string) string {
+	c.t.Helper()
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.endpoint+"/sql", strings.NewReader(body))
+	require.NoError(c.t, err)
+	request.Header.Set("Neon-Connection-String", c.databaseURL)
+	for _, name := range append(flagHeaders, "Neon-Raw-Text-Output", "Neon-Array-Mode") {
+		request.Header.Set(name, "true")
+	}
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	require.Equal(c.t, expectedStatus, response.StatusCode, "%s", text)
+	return string(text)
+}
+
+func TestSingleQuery(t *testing.T) {
+	client := startEndpoint(t)
+	require.JSONEq(t, `{"command": "SELECT", "rowCount": 2, "rowAsArray": true, "rows": [["[\"é\\\n"], [null]], "fields": [
+		{"name": "a\"", "dataTypeID": 25, "tableID": 0, "columnID": 0, "dataTypeSize": -1, "dataTypeModifier": -1, "format": "text"}]}`,
+		client.post(http.StatusOK, `{"query": "SELECT $1 AS \"a\"\"\" UNION ALL SELECT $2", "params": ["[\"é\\\n", null]}`))
+	require.JSONEq(t, `{"command": "DROP", "rowCount": null, "rowAsArray": true, "rows": [], "fields": []}`,
+		client.post(http.StatusOK, `{"query": "DROP TABLE t", "params": []}`))
+}
+
+func TestBatchIsAtomic(t *testing.T) {
+	client := startEndpoint(t)
+	const inserted = `{"command": "INSERT", "rowCount": 1, "rowAsArray": true, "rows": [], "fields": []}`
+	makeBatch := func(first, second string) string {
+		const insert = `{"query": "INSERT INTO t VALUES ($1)", "params": [`
+		return `{"queries": [` + insert + first + `]}, ` + insert + second + `]}]}`
+	}
+	require.Contains(t, client.post(http.StatusBadRequest, makeBatch("1", "2"), "Neon-Batch-Read-Only"), `"25006"`)
+	require.JSONEq(t, `{"results": [`+inserted+`, `+inserted+`]}`, client.post(http.StatusOK, makeBatch("1", `"2"`)))
+	require.JSONEq(t, `{"message": "duplicate key value violates unique constraint \"t_pkey\"", "code": "23505", "severity": "ERROR",
+		"detail": "Key (id)=(2) already exists.", "schema": "public", "table": "t", "constraint": "t_pkey"}`,
+		client.post(http.StatusBadRequest, makeBatch("3", "2")))
+	require.Equal(t, "2", sqltest.Connect(t, client.databaseURL).Run("SELECT count(*) FROM t"))
+	require.JSONEq(t, `{"results": []}`, client.post(http.StatusOK, `{"queries": []}`))
+}
+
+func TestBadRequestsKeepSQLState(t *testing.T) {
+	client := startEndpoint(t)
+	for body, expectedCode := range map[string]string{
+		`{"query"`:                            "08P01",
+		`{}`:                                  "08P01",
+		`{"query": "SELECT 1; SELECT 2"}`:     "42601",
+		`{"query": "SELECT 1\u0000; oops"}`:   "22021",
+		`{"query": "BEGIN"}`:                  "0A000",
+		`{"query": "COPY t TO STDOUT"}`:       "0A000",
+		strings.Repeat(" ", maxRequestSize+1): "54000",
+	} {
+		require.Contains(t, client.post(http.StatusBadRequest, body), `"code":"`+expectedCode)
+	}
+	client.databaseURL = strings.Replace(client.databaseURL, sqltest.Password, "wrong", 1)
+	require.Contains(t, client.post(http.StatusBadRequest, `{"query": "SELECT 1"}`), `"28P01"`)
+}
+
+func TestWebSocketTunnel(t *testing.T) {
+	client := startEndpoint(t)
+	config, err := pgconn.ParseConfig(client.databaseURL)
+	require.NoError(t, err)
+	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		socket, _, err := websocket.Dial(ctx, client.endpoint+"/v2", nil) //nolint:bodyclose // Dial closes it.
+		if err != nil {
+			return nil, err
+		}
+		return websocket.NetConn(t.Context(), socket, websocket.MessageBinary), nil
+	}
+	connection, err := pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	large := []byte(strings.Repeat("x", 1<<20))
+	result := connection.ExecParams(t.Context(), "SELECT $1", [][]byte{large}, nil, nil, nil).Read()
+	require.NoError(t, result.Err)
+	require.Len(t, result.Rows[0][0], len(large))
+	require.NoError(t, connection.Close(t.Context()))
+
+	config.Password = "wrong"
+	_, err = pgconn.ConnectConfig(t.Context(), config)
+	require.Equal(t, "28P01", sqltest.GetCode(err))
+}
