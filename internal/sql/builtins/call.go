@@ -17,6 +17,10 @@ func bindCall(site CallSite, match candidate) (*Call, error) {
 	if err := call.resolveTypes(site.ArgumentTypes, match.declared); err != nil {
 		return nil, err
 	}
+	if site.ColumnDefinitions != nil && call.Result.Is(types.AnyRecord) && call.Result.Fields == nil {
+		call.Result = types.NewRecordType(site.ColumnDefinitions)
+	}
+	call.deriveColumns()
 	if last := len(match.declared) - 1; site.ExplicitVariadic && function.Variadic && match.declared[last].Is(types.Any) {
 		if call.spreadsArray = true; call.ArgumentTypes[last].Element == nil {
 			return nil, sqlstate.Errorf(sqlstate.DatatypeMismatch, "VARIADIC argument must be an array")
@@ -66,10 +70,15 @@ func (call *Call) resolveTypes(actual, declared []*sqlType) (err error) {
 	}
 	if len(call.Columns) > 1 && call.Result.Is(types.AnyRecord) {
 		call.Result = types.NewRecordType(call.Columns)
-	} else if call.Columns == nil && function.Kind == KindSetReturning {
-		call.Columns = []types.Field{{Type: call.Result}}
 	}
 	return nil
+}
+
+// deriveColumns gives a set-returning function without OUT parameters its one column.
+func (call *Call) deriveColumns() {
+	if call.Columns == nil && call.Function.Kind == KindSetReturning {
+		call.Columns = []types.Field{{Type: call.Result}}
+	}
 }
 
 // meterArguments steps the meter in proportion to the arguments, so that large values reach its checks sooner.

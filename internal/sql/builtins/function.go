@@ -88,7 +88,10 @@ type Function struct {
 	Volatility     Volatility
 	AcceptsNull    bool // The function is not strict.
 	Comparison     Comparison
-	DirectCount    int // The number of direct arguments of an ordered-set aggregate; 0 for any other function.
+	// IsOrderedSet marks an aggregate that needs WITHIN GROUP. Its arguments are DirectCount direct ones and then
+	// the sort key, and it receives its rows sorted.
+	IsOrderedSet bool
+	DirectCount  int
 
 	// Implementation receives one argument per parameter: defaults filled in, named arguments in position, and
 	// variadic arguments packed into an array, unless the parameter is types.Any.
@@ -108,7 +111,8 @@ type Call struct {
 	// ParameterIndexes has the index in Function.Parameters of each argument.
 	ParameterIndexes []int
 	Result           *types.Type
-	// Columns describes the rows of a set-returning function. A single column without an OUT parameter has no name.
+	// Columns describes the rows of a set-returning function. Without OUT parameters there is one unnamed
+	// column of type Result, which may be a row type.
 	Columns []types.Field
 	// Implementation receives the arguments as written. It is empty if the function has none.
 	Implementation
@@ -123,6 +127,8 @@ type CallSite struct {
 	ArgumentTypes    []*types.Type
 	ArgumentNames    []string // Nil, or one per argument with "" for a positional one.
 	ExplicitVariadic bool     // The last argument is marked VARIADIC.
+	// ColumnDefinitions is the list in FROM f(...) AS t(a int, b text), for a function that returns record.
+	ColumnDefinitions []types.Field
 }
 
 // CastContext says where a cast may be applied. A later context also allows the casts of the earlier ones.

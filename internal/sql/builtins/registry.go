@@ -27,7 +27,11 @@ var (
 func init() {
 	catalogRegistry = newRegistry(firstFunctionOID,
 		registerComparisons, registerIntegers, registerFloats, registerNumerics, registerStrings, registerLike,
-		registerAggregates, registerSession, registerRandom, registerDateTimeArithmetic)
+		registerAggregates, registerSession, registerRandom, registerDateTimeArithmetic,
+		registerDateTimeFields, registerDateTimeConstructors, registerJSON, registerArrays, registerSeries, registerFormat,
+		registerRegularExpressions, registerBytes, registerEnums, registerStatistics, registerOrderedSetAggregates)
+	extensionRegistries["uuid-ossp"] = newRegistry(firstFunctionOID+2000, registerUUIDExtension)
+	extensionRegistries["pgcrypto"] = newRegistry(firstFunctionOID+2100, registerCryptoExtension)
 }
 
 func newRegistry(firstOID types.OID, registrations ...func(*registry)) *registry {

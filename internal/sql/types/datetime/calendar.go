@@ -184,3 +184,13 @@ func RoundToPrecision(microseconds int64, precision int) int64 {
 	}
 	return (microseconds + unit/2) / unit * unit
 }
+
+// CountEraPeriods returns the number of c's year, century or millennium, whose length in years is given. It is
+// negative for BC, and never 0.
+func (c Civil) CountEraPeriods(length int) int {
+	count := (c.GetEraYear() + length - 1) / length
+	if c.Year <= 0 {
+		return -count
+	}
+	return count
+}

@@ -88,6 +88,18 @@ func LoadZoneOrAbbreviation(name string) *time.Location {
 	return LoadZone(name)
 }
 
+// LoadZoneOrOffset is LoadZoneOrAbbreviation in which +05 is east of UTC, as in a timestamp.
+func LoadZoneOrOffset(name string) (*time.Location, error) {
+	if strings.HasPrefix(name, "+") || strings.HasPrefix(name, "-") {
+		if offset, err := parseOffset(name); err == nil {
+			return NewFixedZone(offset), nil
+		}
+	} else if location := LoadZoneOrAbbreviation(name); location != nil && !isDigit(name[0]) {
+		return location, nil
+	}
+	return nil, NewUnknownZoneError(name)
+}
+
 // NewFixedZone returns the zone offsetSeconds east of UTC, named as PostgreSQL names it: <+05:30>-05:30.
 func NewFixedZone(offsetSeconds int) *time.Location {
 	offset, posixSign := string(AppendOffset(nil, offsetSeconds)), '-'

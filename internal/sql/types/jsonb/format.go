@@ -78,3 +78,15 @@ func AppendQuoted(output []byte, text string) []byte {
 	}
 	return append(append(output, text[start:]...), '"')
 }
+
+// EstimatePrettySize returns about the length of AppendPretty's output for v at the given nesting level.
+func (v Value) EstimatePrettySize(level int) int {
+	if v.IsScalar() {
+		return len(v) + 4*level
+	}
+	size := 8 * level
+	for element := range v.Elements() {
+		size += element.EstimatePrettySize(level + 1)
+	}
+	return size
+}

@@ -147,7 +147,7 @@ func (p *parser) parseContainer(kind Kind, closer byte) (Value, error) {
 	case kind == KindObject:
 		return NewObject(entries), nil
 	}
-	return newContainer(KindArray, len(entries), func(i int) string { return string(entries[i].Value) }), nil
+	return NewArrayOfValues(entries), nil
 }
 
 // parseEntry parses one element or member, and advances to the token after it.

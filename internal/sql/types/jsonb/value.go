@@ -78,6 +78,11 @@ func NewArray(elements []Value) Value {
 	return newContainer(KindArray, len(elements), func(i int) string { return string(elements[i]) })
 }
 
+// NewArrayOfValues returns a JSON array of the members' values.
+func NewArrayOfValues(members []Member) Value {
+	return newContainer(KindArray, len(members), func(i int) string { return string(members[i].Value) })
+}
+
 // NewObject returns a JSON object, in which the last of duplicate keys wins. It reorders members.
 func NewObject(members []Member) Value {
 	slices.Reverse(members)

@@ -1,0 +1,248 @@
+package builtins
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+func registerArrays(r *registry) {
+	registerArrayShape(r)
+	registerArraySearch(r)
+	r.add("|| array_cat(anycompatiblearray, anycompatiblearray) anycompatiblearray nullable", binary(concatenateArrays))
+	r.add("|| array_append(anycompatiblearray, anycompatible) anycompatiblearray nullable",
+		binary(func(ctx *Context, array, element datum) (datum, error) {
+			return insertElement(ctx, array, element, true)
+		}))
+	r.add("|| array_prepend(anycompatible, anycompatiblearray) anycompatiblearray nullable",
+		binary(func(ctx *Context, element, array datum) (datum, error) {
+			return insertElement(ctx, array, element, false)
+		}))
+	r.add("array_fill(anyelement, int4[]) anyarray nullable", scalar(fillArray))
+	r.add("array_fill(anyelement, int4[], int4[]) anyarray nullable", scalar(fillArray))
+	r.addGeneric("trim_array(anyarray, int4) anyarray", func(call *Call) Implementation {
+		return fallible2(func(array datum, count int) (datum, error) {
+			length := countItems(call.ArgumentTypes[0], array)
+			if count < 0 || count > length {
+				return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError,
+					"number of elements to trim must be between 0 and %d", length)
+			}
+			return selectItems(array.Array(), length-count, func(index int) int { return index }), nil
+		})
+	})
+	r.addGeneric("array_shuffle(anyarray) anyarray volatile", specializeSample)
+	r.addGeneric("array_sample(anyarray, int4) anyarray volatile", specializeSample)
+	r.add("unnest(anyarray) setof anyelement", rows(func(_ *Context, args []datum) (RowIterator, error) {
+		return iterateValues(args[0].Array().Elements), nil
+	}))
+	r.addGeneric("array_to_string(anyarray, text) text stable", specializeJoin)
+	r.addGeneric("array_to_string(anyarray, text, text) text stable nullable", specializeJoin)
+	for _, parameters := range []string{"(text, text)", "(text, text, text)"} {
+		r.addSplitter("string_to", parameters, " nullable", splitString)
+	}
+}
+
+// addSplitter registers the functions prefix_array and prefix_table. split returns nil for a NULL array.
+func (r *registry) addSplitter(prefix, parameters, flags string, split func(ctx *Context, args []datum) ([]datum, error)) {
+	r.add(prefix+"_array"+parameters+" text[]"+flags, scalar(func(ctx *Context, args []datum) (datum, error) {
+		parts, err := split(ctx, args)
+		if parts == nil {
+			return types.Null, err
+		}
+		return types.NewArray(parts), err
+	}))
+	r.add(prefix+"_table"+parameters+" setof text"+flags, rows(func(ctx *Context, args []datum) (RowIterator, error) {
+		parts, err := split(ctx, args)
+		return iterateValues(parts), err
+	}))
+}
+
+func registerArrayShape(r *registry) {
+	describe := func(get func(types.Dimension) int) Implementation {
+		return pure2(func(array *types.Array, dimension int) datum {
+			if dimension < 1 || dimension > len(array.Dimensions) {
+				return types.Null
+			}
+			return newInt(get(array.Dimensions[dimension-1]))
+		})
+	}
+	r.add("array_length(anyarray, int4) int4", describe(func(dimension types.Dimension) int { return dimension.Length }))
+	r.add("array_lower(anyarray, int4) int4", describe(func(dimension types.Dimension) int { return dimension.LowerBound }))
+	r.add("array_upper(anyarray, int4) int4", describe(types.Dimension.GetUpperBound))
+	r.add("cardinality(anyarray) int4", pure1(func(array *types.Array) int { return len(array.Elements) }))
+	r.add("array_ndims(anyarray) int4", pure1(func(array *types.Array) datum {
+		if len(array.Elements) == 0 {
+			return types.Null
+		}
+		return newInt(len(array.Dimensions))
+	}))
+	r.add("array_dims(anyarray) text", pure1(func(array *types.Array) datum {
+		if len(array.Elements) == 0 {
+			return types.Null
+		}
+		return types.NewBytes(array.AppendBounds(nil))
+	}))
+	r.add("generate_subscripts(anyarray, int4, bool = false) setof int4", rows(func(_ *Context, args []datum) (RowIterator, error) {
+		var dimension types.Dimension
+		if dimensions, number := args[0].Array().Dimensions, getInt(args[1]); number >= 1 && number <= len(dimensions) {
+			dimension = dimensions[number-1]
+		}
+		isReversed := args[2].Bool()
+		return iterateIndexes(dimension.Length, func(index int, row []datum) error {
+			if row[0] = newInt(dimension.LowerBound + index); isReversed {
+				row[0] = newInt(dimension.GetUpperBound() - index)
+			}
+			return nil
+		}), nil
+	}))
+}
+
+func isEmptyArray(array datum) bool { return array.IsNull() || len(array.Array().Elements) == 0 }
+
+// joinElements returns an array of the concatenated parts, in the given shape.
+func joinElements(ctx *Context, dimensions []types.Dimension, parts ...[]datum) (datum, error) {
+	count, err := types.CountElements(dimensions)
+	if err == nil {
+		err = ctx.checkAllocation(count * types.DatumSize)
+	}
+	if err != nil {
+		return types.Null, err
+	}
+	return types.NewShapedArray(slices.Concat(parts...), dimensions), nil
+}
+
+func insertElement(ctx *Context, array, element datum, atEnd bool) (datum, error) {
+	if isEmptyArray(array) {
+		return types.NewArray([]datum{element}), nil
+	}
+	old := array.Array()
+	if len(old.Dimensions) > 1 {
+		return types.Null, sqlstate.Errorf(sqlstate.DataException, "argument must be empty or one-dimensional array")
+	}
+	dimensions := []types.Dimension{{Length: len(old.Elements) + 1, LowerBound: old.Dimensions[0].LowerBound}}
+	if atEnd {
+		return joinElements(ctx, dimensions, old.Elements, []datum{element})
+	}
+	return joinElements(ctx, dimensions, []datum{element}, old.Elements)
+}
+
+func concatenateArrays(ctx *Context, a, b datum) (datum, error) {
+	switch {
+	case b.IsNull() || isEmptyArray(b) && !isEmptyArray(a):
+		return a, nil
+	case isEmptyArray(a):
+		return b, nil
+	}
+	outer, inner := a.Array().Dimensions, b.Array().Dimensions
+	if len(outer) < len(inner) {
+		outer, inner = inner, outer
+	}
+	dimensions := slices.Clone(outer)
+	if dimensions[0].Length++; len(outer) == len(inner) {
+		dimensions[0].Length, inner = outer[0].Length+inner[0].Length, inner[1:]
+	}
+	if !slices.Equal(outer[1:], inner) {
+		return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot concatenate incompatible arrays")
+	}
+	return joinElements(ctx, dimensions, a.Array().Elements, b.Array().Elements)
+}
+
+func fillArray(ctx *Context, args []datum) (datum, error) {
+	for _, bounds := range args[1:] {
+		switch {
+		case bounds.IsNull():
+			return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "dimension array or low bound array cannot be null")
+		case len(bounds.Array().Dimensions) > 1 || len(bounds.Array().Elements) != len(args[1].Array().Elements):
+			return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "wrong number of array subscripts")
+		case bounds.Array().HasNull():
+			return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "dimension values cannot be null")
+		}
+	}
+	dimensions := make([]types.Dimension, len(args[1].Array().Elements))
+	for i, length := range args[1].Array().Elements {
+		if dimensions[i] = (types.Dimension{Length: getInt(length), LowerBound: 1}); len(args) > 2 {
+			dimensions[i].LowerBound = getInt(args[2].Array().Elements[i])
+		}
+	}
+	count, err := types.CountElements(dimensions)
+	if err == nil {
+		err = ctx.checkAllocation(count * args[0].MemorySize())
+	}
+	if err != nil {
+		return types.Null, err
+	}
+	return types.NewShapedArray(slices.Repeat(args[:1], count), dimensions), nil
+}
+
+// selectItems returns count items of an array's first dimension. getSource maps a new index to an old one.
+func selectItems(array *types.Array, count int, getSource func(index int) int) datum {
+	if count == 0 {
+		return types.NewArray(nil)
+	}
+	length := len(array.Elements) / array.Dimensions[0].Length
+	elements, dimensions := make([]datum, 0, count*length), slices.Clone(array.Dimensions)
+	for i := range count {
+		elements = append(elements, array.Elements[getSource(i)*length:][:length]...)
+	}
+	dimensions[0] = types.Dimension{Length: count, LowerBound: 1}
+	return types.NewShapedArray(elements, dimensions)
+}
+
+func specializeSample(call *Call) Implementation {
+	return scalar(func(_ *Context, args []datum) (datum, error) {
+		order := rand.Perm(countItems(call.ArgumentTypes[0], args[0]))
+		count := len(order)
+		if len(args) > 1 {
+			if count = getInt(args[1]); count < 0 || count > len(order) {
+				return types.Null, sqlstate.Errorf(sqlstate.InvalidParameterValue, "sample size must be between 0 and %d", len(order))
+			}
+		}
+		return selectItems(args[0].Array(), count, func(index int) int { return order[index] }), nil
+	})
+}
+
+// specializeJoin is array_to_string(array, delimiter [, null_string]).
+func specializeJoin(call *Call) Implementation {
+	elementType := call.ArgumentTypes[0].Element
+	return scalar(func(ctx *Context, args []datum) (datum, error) {
+		if args[0].IsNull() || args[1].IsNull() {
+			return types.Null, nil
+		}
+		elements := args[0].Array().Elements
+		if len(args) == 2 || args[2].IsNull() {
+			return joinValues(ctx, args[1].Text(), elements, func(int) *sqlType { return elementType })
+		}
+		texts := slices.Repeat(args[2:], len(elements))
+		for i, element := range elements {
+			if !element.IsNull() {
+				texts[i] = types.NewText(elementType.FormatText(&ctx.Settings, element))
+			}
+		}
+		return joinValues(ctx, args[1].Text(), texts, func(int) *sqlType { return types.Text })
+	})
+}
+
+// splitString is string_to_array(text, delimiter [, null_string]). A NULL delimiter separates all characters.
+func splitString(ctx *Context, args []datum) ([]datum, error) {
+	text, delimiter := args[0].Text(), args[1].Text()
+	if args[0].IsNull() {
+		return nil, nil
+	}
+	sequence, count := strings.SplitSeq(text, delimiter), strings.Count(text, delimiter)+1
+	if delimiter == "" && !args[1].IsNull() {
+		sequence, count = slices.Values([]string{text}), 1
+	}
+	if err := ctx.checkAllocation(count * types.DatumSize); err != nil || text == "" {
+		return []datum{}, err
+	}
+	parts := make([]datum, 0, count)
+	for part := range sequence {
+		if parts = append(parts, types.NewText(part)); len(args) > 2 && !args[2].IsNull() && part == args[2].Text() {
+			parts[len(parts)-1] = types.Null
+		}
+	}
+	return parts, nil
+}

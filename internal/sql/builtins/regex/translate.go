@@ -1,0 +1,279 @@
+// Package regex runs PostgreSQL's regular expressions on Go's linear-time engine, which has no back references
+// and no lookaround.
+package regex
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// Options are the flags of a regular expression.
+type Options struct {
+	IgnoresCase bool
+	// DotStopsAtNewline also applies to negated bracket expressions.
+	DotStopsAtNewline bool
+	AnchorsMatchLines bool
+	IgnoresWhitespace bool
+	IsLiteral         bool
+	IsGlobal          bool
+}
+
+// ParseOptions returns the options of a flags argument.
+func ParseOptions(flags string) (Options, error) {
+	var options Options
+	for _, flag := range flags {
+		if !options.set(flag) {
+			return options, sqlstate.Errorf(sqlstate.InvalidParameterValue, `invalid regular expression option: "%c"`, flag)
+		}
+	}
+	return options, nil
+}
+
+func (o *Options) set(flag rune) bool {
+	switch flag {
+	case 'g':
+		o.IsGlobal = true
+	case 'c', 'i':
+		o.IgnoresCase = flag == 'i'
+	case 'm', 'n', 'p', 'w', 's':
+		o.DotStopsAtNewline, o.AnchorsMatchLines = flag != 'w' && flag != 's', flag != 'p' && flag != 's'
+	case 't', 'x':
+		o.IgnoresWhitespace = flag == 'x'
+	case 'q':
+		o.IsLiteral = true
+	default:
+		return false
+	}
+	return true
+}
+
+func newSyntaxError(problem string) error {
+	return sqlstate.Errorf(sqlstate.InvalidRegularExpression, "invalid regular expression: %s", problem)
+}
+
+// classes holds the content of a Go bracket expression for each named class.
+var classes = map[string]string{
+	"alpha": `\pL`, "alnum": `\pL0-9`, "word": `\pL0-9_`, "digit": `0-9`, "upper": `\p{Lu}`, "lower": `\p{Ll}`,
+	"space": `\t-\r\x85\pZ`, "blank": `\t `, "punct": `\pP\pS`, "cntrl": `\p{Cc}`, "xdigit": `0-9A-Fa-f`,
+	"ascii": `\x00-\x7f`, "graph": `\pL\pM\pN\pP\pS`, "print": `\pL\pM\pN\pP\pS\p{Zs}`,
+}
+
+var (
+	classEscapes     = map[byte]string{'d': classes["digit"], 's': classes["space"], 'w': classes["word"]}
+	characterEscapes = map[byte]rune{'a': '\a', 'b': '\b', 'B': '\\', 'e': 0x1b, 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t', 'v': '\v'}
+	// assertionEscapes treats the start and end of a word as any boundary, since a word usually adjoins them.
+	assertionEscapes = map[byte]string{'A': `\A`, 'Z': `\z`, 'm': `\b`, 'M': `\b`, 'y': `\b`, 'Y': `\B`}
+)
+
+// translator rewrites a pattern in Go's syntax.
+type translator struct {
+	Options
+	rest   string
+	output strings.Builder
+	// prefersShortest is set if the first quantifier is non-greedy, which decides for the whole expression.
+	prefersShortest, hasQuantifier bool
+}
+
+func (t *translator) skip(prefix string) (found bool) {
+	t.rest, found = strings.CutPrefix(t.rest, prefix)
+	return found
+}
+
+func (t *translator) takeRune() rune {
+	character, size := utf8.DecodeRuneInString(t.rest)
+	t.rest = t.rest[size:]
+	return character
+}
+
+func (t *translator) writeLiteral(character rune) { fmt.Fprintf(&t.output, `\x{%x}`, character) }
+
+func (t *translator) translate() error {
+	if err := t.readDirectives(); err != nil {
+		return err
+	}
+	for flag, isSet := range map[string]bool{"(?i)": t.IgnoresCase, "(?s)": !t.DotStopsAtNewline, "(?m)": t.AnchorsMatchLines} {
+		if isSet {
+			t.output.WriteString(flag)
+		}
+	}
+	for t.rest != "" {
+		if t.IsLiteral {
+			t.writeLiteral(t.takeRune())
+		} else if err := t.translateItem(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readDirectives reads a leading ***= or (?flags).
+func (t *translator) readDirectives() error {
+	if t.IsLiteral = t.IsLiteral || t.skip("***="); t.IsLiteral {
+		return nil
+	}
+	t.skip("***:")
+	if len(t.rest) < 3 || !strings.HasPrefix(t.rest, "(?") || !unicode.IsLetter(rune(t.rest[2])) {
+		return nil
+	}
+	flags, rest, isClosed := strings.Cut(t.rest[2:], ")")
+	for _, flag := range flags {
+		if !isClosed || flag == 'g' || !t.set(flag) {
+			return newSyntaxError("invalid embedded option")
+		}
+	}
+	t.rest = rest
+	return nil
+}
+
+func (t *translator) translateItem() error {
+	switch {
+	case t.skip("[[:<:]]") || t.skip("[[:>:]]"):
+		t.output.WriteString(`\b`)
+	case t.skip("["):
+		return t.translateBracket()
+	case t.skip(`\`):
+		return t.translateEscape(false)
+	case t.skip("(?:"):
+		t.output.WriteString("(?:")
+	case t.skip("(?#"):
+		_, t.rest, _ = strings.Cut(t.rest, ")")
+	case t.skip("(?=") || t.skip("(?!") || t.skip("(?<=") || t.skip("(?<!"):
+		return sqlstate.Unsupportedf("lookaround in a regular expression")
+	case t.skip("(?"):
+		return newSyntaxError("quantifier operand invalid")
+	case t.IgnoresWhitespace && t.skip("#"):
+		_, t.rest, _ = strings.Cut(t.rest, "\n")
+	default:
+		return t.translateCharacter(t.takeRune())
+	}
+	return nil
+}
+
+func (t *translator) translateCharacter(character rune) error {
+	switch {
+	case t.IgnoresWhitespace && unicode.IsSpace(character):
+	case character == '{' && t.rest != "" && unicode.IsDigit(rune(t.rest[0])):
+		return t.translateBound()
+	case strings.ContainsRune("*+?", character):
+		t.output.WriteRune(character)
+		t.finishQuantifier(true)
+	case strings.ContainsRune("()|.^$", character):
+		t.output.WriteRune(character)
+	default:
+		t.writeLiteral(character)
+	}
+	return nil
+}
+
+func (t *translator) finishQuantifier(hasPreference bool) {
+	isLazy := t.skip("?")
+	if isLazy {
+		t.output.WriteByte('?')
+	}
+	if hasPreference && !t.hasQuantifier {
+		t.prefersShortest, t.hasQuantifier = isLazy, true
+	}
+}
+
+func (t *translator) translateBound() error {
+	const maxRepetitionCount = 255
+	bound, rest, isClosed := strings.Cut(t.rest, "}")
+	if !isClosed {
+		return newSyntaxError("braces {} not balanced")
+	}
+	low, high, isRange := strings.Cut(bound, ",")
+	for _, digits := range []string{low, high} {
+		if count, err := strconv.ParseUint("0"+digits, 10, 32); err != nil || count > maxRepetitionCount {
+			return newSyntaxError("invalid repetition count(s)")
+		}
+	}
+	t.rest = rest
+	t.output.WriteString("{" + bound + "}")
+	t.finishQuantifier(isRange)
+	return nil
+}
+
+func (t *translator) translateBracket() error {
+	isNegated := t.skip("^")
+	t.output.WriteString(map[bool]string{false: "[", true: "[^"}[isNegated])
+	if isNegated && t.DotStopsAtNewline {
+		t.writeLiteral('\n')
+	}
+	for isFirst := true; isFirst || !t.skip("]"); isFirst = false {
+		switch {
+		case t.rest == "":
+			return newSyntaxError("brackets [] not balanced")
+		case t.skip("[:"):
+			var name string
+			if name, t.rest, _ = strings.Cut(t.rest, ":]"); classes[name] == "" {
+				return newSyntaxError("invalid character class")
+			}
+			t.output.WriteString(classes[name])
+		case t.skip("[.") || t.skip("[="):
+			return sqlstate.Unsupportedf("a collating element in a regular expression")
+		case t.skip(`\`):
+			if err := t.translateEscape(true); err != nil {
+				return err
+			}
+		case !isFirst && !strings.HasPrefix(t.rest, "-]") && t.skip("-"):
+			t.output.WriteByte('-')
+		default:
+			t.writeLiteral(t.takeRune())
+		}
+	}
+	t.output.WriteByte(']')
+	return nil
+}
+
+// translateEscape translates what follows a backslash.
+func (t *translator) translateEscape(isInBracket bool) error {
+	if t.rest == "" {
+		return newSyntaxError(`invalid escape \ sequence`)
+	}
+	character := t.takeRune()
+	if character >= utf8.RuneSelf || !unicode.IsLetter(character) && !unicode.IsDigit(character) {
+		t.writeLiteral(character)
+		return nil
+	}
+	letter := byte(character)
+	switch class, isNegated := classEscapes[letter|0x20], letter < 'a'; {
+	case class != "" && isInBracket && isNegated:
+		t.output.WriteString(`\` + string(letter)) // Only Go's ASCII classes can be negated inside brackets.
+	case class != "" && isInBracket:
+		t.output.WriteString(class)
+	case class != "" && isNegated:
+		t.output.WriteString("[^" + class + "]")
+	case class != "":
+		t.output.WriteString("[" + class + "]")
+	case characterEscapes[letter] != 0:
+		t.writeLiteral(characterEscapes[letter])
+	case assertionEscapes[letter] != "" && !isInBracket:
+		t.output.WriteString(assertionEscapes[letter])
+	case letter >= '1' && letter <= '9':
+		return sqlstate.Unsupportedf("a back reference in a regular expression")
+	default:
+		return t.translateCodePoint(letter)
+	}
+	return nil
+}
+
+// translateCodePoint translates \xHH, \uHHHH, \UHHHHHHHH or \0OO, after its letter.
+func (t *translator) translateCodePoint(letter byte) error {
+	alphabet, base, prefix := "0123456789abcdefABCDEF", 16, ""
+	if letter == '0' {
+		alphabet, base, prefix = alphabet[:8], 8, "0"
+	}
+	length := min(len(t.rest)-len(strings.TrimLeft(t.rest, alphabet)), map[byte]int{'x': 8, 'u': 4, 'U': 8, '0': 2}[letter])
+	code, err := strconv.ParseUint(prefix+t.rest[:length], base, 21)
+	if err != nil {
+		return newSyntaxError(`invalid escape \ sequence`)
+	}
+	t.rest = t.rest[length:]
+	t.writeLiteral(rune(code))
+	return nil
+}
