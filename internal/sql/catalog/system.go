@@ -58,6 +58,9 @@ var getSystemObjects = sync.OnceValue(func() *systemObjects {
 // ListSystemRelations returns the relations of pg_catalog and information_schema. The slice is read-only.
 func ListSystemRelations() []*Table { return getSystemObjects().relations }
 
+// yesOrNoTypmod encodes varchar(3), the base type of information_schema.yes_or_no.
+const yesOrNoTypmod = 7
+
 // parseSystemRelation parses one line of system_relations.txt.
 func parseSystemRelation(line string) *Table {
 	table := &Table{Kind: KindSystem}
@@ -67,8 +70,12 @@ func parseSystemRelation(line string) *Table {
 	}
 	for _, definition := range strings.Fields(line)[4:] {
 		name, typeName, _ := strings.Cut(definition, ":")
+		columnType := types.LookupName(typeName)
+		if typeName == "yes_or_no" {
+			columnType = types.Varchar.WithTypmod(yesOrNoTypmod)
+		}
 		table.LastColumnID++
-		table.Columns = append(table.Columns, Column{ID: table.LastColumnID, Name: name, Type: types.LookupName(typeName)})
+		table.Columns = append(table.Columns, Column{ID: table.LastColumnID, Name: name, Type: columnType})
 	}
 	table.RowType = types.NewRecordType(table.getFields())
 	table.IsSystemView = relationKind == "v"

@@ -74,13 +74,7 @@ func (t *tableEditor) alterColumn(command *pg.AlterTableCmd) error {
 	}
 	switch command.Subtype {
 	case pg.AlterTableType_AT_ColumnDefault:
-		if column.Identity != catalog.IdentityNone {
-			return t.newColumnError(sqlstate.SyntaxError, column, "is an identity column")
-		}
-		if column.Generated != "" {
-			return t.newColumnError(sqlstate.SyntaxError, column, "is a generated column")
-		}
-		return t.setDefault(column, command.Def)
+		return t.alterDefault(column, command.Def)
 	case pg.AlterTableType_AT_SetNotNull:
 		if column.NotNull {
 			return nil
@@ -101,7 +95,7 @@ func (t *tableEditor) alterColumn(command *pg.AlterTableCmd) error {
 	}
 }
 
-func (t *tableEditor) newColumnError(code sqlstate.Code, column *catalog.Column, problem string) error {
+func (t *tableEditor) newColumnError(code sqlstate.Code, column *catalog.Column, problem string) *sqlstate.Error {
 	return sqlstate.Errorf(code, `column "%s" of relation "%s" %s`, column.Name, t.table.Name, problem)
 }
 
@@ -111,8 +105,24 @@ func (t *tableEditor) skipAbsentProperty(command *pg.AlterTableCmd, column *cata
 	if !command.MissingOk {
 		return err
 	}
-	t.addNotice(sqlstate.SuccessfulCompletion, "%s, skipping", sqlstate.Convert(err).Message)
+	t.addNotice(sqlstate.SuccessfulCompletion, "%s, skipping", err.Message)
 	return nil
+}
+
+// alterDefault executes SET DEFAULT or, if expression is nil, DROP DEFAULT.
+func (t *tableEditor) alterDefault(column *catalog.Column, expression *pg.Node) error {
+	const hint = "Use ALTER TABLE ... ALTER COLUMN ... %s instead."
+	switch {
+	case column.Identity != catalog.IdentityNone && expression != nil:
+		return t.newColumnError(sqlstate.SyntaxError, column, "is an identity column")
+	case column.Identity != catalog.IdentityNone:
+		return t.newColumnError(sqlstate.SyntaxError, column, "is an identity column").WithHint(hint, "DROP IDENTITY")
+	case column.Generated != "" && expression != nil:
+		return t.newColumnError(sqlstate.SyntaxError, column, "is a generated column").WithHint(hint, "SET EXPRESSION")
+	case column.Generated != "":
+		return t.newColumnError(sqlstate.SyntaxError, column, "is a generated column").WithHint(hint, "DROP EXPRESSION")
+	}
+	return t.setDefault(column, expression)
 }
 
 func (t *tableEditor) dropNotNull(column *catalog.Column) error {

@@ -41,6 +41,9 @@ func (e *executor) resolveDropped(statement *pg.DropStmt, name *pg.Node) (catalo
 	case isRelationType(statement.RemoveType) && sqlstate.HasCode(err, sqlstate.WrongObjectType):
 		actual := getRelationKindName(e.Catalog.GetRelation(target.OID))
 		return target, sqlstate.Convert(err).WithHint("Use DROP %s to remove %s.", strings.ToUpper(actual), addArticle(actual))
+	case statement.MissingOk && name.GetObjectWithArgs().GetArgsUnspecified() && sqlstate.HasCode(err, sqlstate.UndefinedFunction):
+		return target, sqlstate.Errorf(sqlstate.UndefinedFunction, "%s %s() does not exist",
+			kindName, strings.Join(catalog.GetStrings(name.GetObjectWithArgs().Objname), "."))
 	case statement.MissingOk && len(names) > 1 && sqlstate.HasCode(err, sqlstate.UndefinedObject):
 		return target, sqlstate.Errorf(sqlstate.UndefinedObject, `%s "%s" for relation "%s" does not exist`,
 			kindName, names[len(names)-1], strings.Join(names[:len(names)-1], "."))

@@ -192,8 +192,11 @@ func (e *executor) resolveFunction(objectType pg.ObjectType, signature *pg.Objec
 		}
 		inputTypes = append(inputTypes, inputType)
 	}
+	isOtherKind := func(function *catalog.Function) bool {
+		return objectType != pg.ObjectType_OBJECT_ROUTINE && function.IsProcedure != (objectType == pg.ObjectType_OBJECT_PROCEDURE)
+	}
 	if signature.ArgsUnspecified {
-		switch functions := e.Catalog.FindFunctions(e.SearchPath, schemaName, name); len(functions) {
+		switch functions := slices.DeleteFunc(e.Catalog.FindFunctions(e.SearchPath, schemaName, name), isOtherKind); len(functions) {
 		case 0:
 			return nil, sqlstate.Errorf(sqlstate.UndefinedFunction, `could not find a %s named "%s"`, kindName, fullName)
 		case 1:
@@ -206,7 +209,7 @@ func (e *executor) resolveFunction(objectType pg.ObjectType, signature *pg.Objec
 	switch function := e.Catalog.FindOverload(e.SearchPath, schemaName, name, inputTypes); {
 	case function == nil:
 		return nil, sqlstate.Errorf(sqlstate.UndefinedFunction, "%s %s does not exist", kindName, e.formatCall(fullName, inputTypes))
-	case objectType != pg.ObjectType_OBJECT_ROUTINE && function.IsProcedure != (objectType == pg.ObjectType_OBJECT_PROCEDURE):
+	case isOtherKind(function):
 		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, "%s is not a %s", e.formatCall(fullName, inputTypes), kindName)
 	default:
 		return function, nil

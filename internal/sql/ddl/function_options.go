@@ -7,7 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
-	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/plpgsql"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -129,6 +129,5 @@ func (e *executor) checkFunctionBody(function *catalog.Function) error {
 	if setting, _ := e.Session.GetSetting("check_function_bodies"); setting == "off" {
 		return nil
 	}
-	_, err := parser.Parse(function.Body)
-	return err
+	return plpgsql.CheckFunction(e.getPlanOptions(), function)
 }

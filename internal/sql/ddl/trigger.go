@@ -69,8 +69,6 @@ func checkTriggerClauses(statement *pg.CreateTrigStmt, triggerType catalog.Trigg
 		return sqlstate.Errorf(sqlstate.WrongObjectType, `"%s" is a table`, table.Name).WithDetail("Tables cannot have INSTEAD OF triggers.")
 	case triggerType.Has(catalog.TriggerOnTruncate | catalog.TriggerForEachRow):
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "TRUNCATE FOR EACH ROW triggers are not supported")
-	case triggerType.Has(catalog.TriggerOnTruncate):
-		return sqlstate.Unsupportedf("a TRUNCATE trigger")
 	}
 	return nil
 }

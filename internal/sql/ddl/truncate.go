@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -13,6 +14,9 @@ import (
 func (e *executor) truncate(statement *pg.TruncateStmt) error {
 	tables, err := e.listTruncatedTables(statement)
 	if err != nil {
+		return err
+	}
+	if err := e.fireTruncateTriggers(tables, true); err != nil {
 		return err
 	}
 	for _, table := range tables {
@@ -28,6 +32,15 @@ func (e *executor) truncate(statement *pg.TruncateStmt) error {
 			if err != nil {
 				return err
 			}
+		}
+	}
+	return e.fireTruncateTriggers(tables, false)
+}
+
+func (e *executor) fireTruncateTriggers(tables []*catalog.Table, isBefore bool) error {
+	for _, table := range tables {
+		if err := exec.FireTruncateTriggers(e.Environment, e.getPlanOptions(), e.Catalog.GetTable(table.OID), isBefore); err != nil {
+			return err
 		}
 	}
 	return nil

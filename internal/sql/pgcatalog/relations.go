@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -122,8 +123,8 @@ func listIndexColumns(table *catalog.Table, index *catalog.Index) []catalog.Inde
 		columns = append(columns, catalog.IndexKey{ColumnID: id, Type: table.GetColumn(id).Type})
 	}
 	for i, key := range columns {
-		if key.Collation == "" && key.ColumnID != 0 {
-			columns[i].Collation = table.GetColumn(key.ColumnID).Collation
+		for _, id := range choose(key.ColumnID != 0, []catalog.ColumnID{key.ColumnID}, catalog.ListColumnIDs(index.Dependencies, table.OID)) {
+			columns[i].Collation = cmp.Or(columns[i].Collation, table.GetColumn(id).Collation)
 		}
 	}
 	return columns
