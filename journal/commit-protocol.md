@@ -52,3 +52,13 @@ The test runs transfers with lost replies and delayed requests while ranges spli
    flight. A command that was applied between the two was in neither. I had reasoned correctly about the order for single
    gets and then broke it with the optimization. Now an attempt examines the proposals for all keys first, and the iterator
    opens at the first read.
+3. `Expire` computed `now - min(now, retention)` from two readings of the clock. In a cluster's first ten minutes the
+   difference could be -1, which set the history floor to the highest epoch. It showed only because one run of the test
+   happened to last the 10 s until the first maintenance.
+
+## Bulk commits
+
+`go test ./internal/kvclient -bench Load -cpu 4` (500,000 rows of 100 bytes, one engine, no replication), one run each on a
+busy machine: 2.70 s at first, and 1.24 s after these changes together, which were not timed separately: four chunks in
+flight instead of one; one pass over the spill store instead of two; no lookup for a key above its index's highest buffered
+key; no compression in the spill store; binary search in large commands in flight instead of a map entry per key.

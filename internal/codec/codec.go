@@ -15,6 +15,11 @@ func AppendUint[T ~uint8 | ~uint32 | ~uint64 | ~int](buffer []byte, value T) []b
 	return binary.AppendUvarint(buffer, uint64(value))
 }
 
+// AppendFixedUint appends eight bytes that sort as value does.
+func AppendFixedUint(buffer []byte, value uint64) []byte {
+	return binary.BigEndian.AppendUint64(buffer, value)
+}
+
 // AppendInt appends a variable-length signed integer.
 func AppendInt(buffer []byte, value int64) []byte { return binary.AppendVarint(buffer, value) }
 
@@ -55,6 +60,17 @@ func (d *Decoder) HasMore() bool { return len(d.remaining) > 0 }
 func (d *Decoder) ReadUint() uint64 {
 	value, length := binary.Uvarint(d.remaining)
 	d.advance(length)
+	return value
+}
+
+// ReadFixedUint reads a value of AppendFixedUint.
+func (d *Decoder) ReadFixedUint() uint64 {
+	if len(d.remaining) < 8 {
+		d.advance(0)
+		return 0
+	}
+	value := binary.BigEndian.Uint64(d.remaining)
+	d.advance(8)
 	return value
 }
 

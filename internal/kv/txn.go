@@ -54,6 +54,9 @@ type Txn interface {
 	// before the client sees an outcome that depends on the database and that Commit does not follow: rows, a command
 	// tag, or an execution error, since the locking reads of a transaction that is not Interactive are provisional.
 	Check(ctx context.Context) error
+	// CheckWrite is Check for a statement that returns no rows, which needs no round trip if it has left no condition
+	// and an earlier statement has reached the database.
+	CheckWrite(ctx context.Context) error
 
 	// Savepoint returns a position in the write buffer: after every write so far and before every later one.
 	Savepoint() Savepoint

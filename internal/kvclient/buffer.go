@@ -36,6 +36,12 @@ type bufferEntry struct {
 	newest version
 }
 
+// bufferedIndex makes it cheap to write an index in key order.
+type bufferedIndex struct {
+	lowestKey, highestKey []byte
+	hint                  btree.PathHint
+}
+
 // positionInterval is [start, end).
 type positionInterval struct{ start, end kv.Savepoint }
 
@@ -53,6 +59,8 @@ type writeBuffer struct {
 
 	entries *btree.BTreeG[*bufferEntry]
 	probe   bufferEntry
+	// indexes is sorted, and has an element for each index that has had a version.
+	indexes []bufferedIndex
 	arena   []byte
 	// spill holds versions that are older than those in entries.
 	spill                 *spillStore
@@ -112,20 +120,50 @@ func (b *writeBuffer) selectWrite(newest *version, before kv.Savepoint) *version
 	return nil
 }
 
-func (b *writeBuffer) findEntry(key []byte) *bufferEntry {
-	if b.entries == nil {
-		return nil
+// searchIndexes returns the position of key's index in b.indexes, and whether it is there.
+func (b *writeBuffer) searchIndexes(key []byte) (int, bool) {
+	return slices.BinarySearchFunc(b.indexes, key, func(candidate bufferedIndex, key []byte) int {
+		if keys.HaveSameIndex(candidate.lowestKey, key) {
+			return 0
+		}
+		return bytes.Compare(candidate.lowestKey, key)
+	})
+}
+
+// extendIndex records that key, which stays valid, has a version.
+func (b *writeBuffer) extendIndex(key []byte) *bufferedIndex {
+	position, isFound := b.searchIndexes(key)
+	if !isFound {
+		b.indexes = slices.Insert(b.indexes, position, bufferedIndex{lowestKey: key, highestKey: key})
 	}
-	b.probe.key = key
-	entry, _ := b.entries.Get(&b.probe)
-	return entry
+	index := &b.indexes[position]
+	if bytes.Compare(key, index.highestKey) > 0 {
+		index.highestKey = key
+	} else if bytes.Compare(key, index.lowestKey) < 0 {
+		index.lowestKey = key
+	}
+	return index
+}
+
+// listIndexSpans returns one span per index that covers its keys.
+func (b *writeBuffer) listIndexSpans() (spans []keys.Span) {
+	for _, index := range b.indexes {
+		spans = append(spans, keys.Span{Start: index.lowestKey, End: keys.MakePrefixEnd(index.highestKey)})
+	}
+	return spans
 }
 
 // findVersion returns the version of key that is in effect before a savepoint, or nil.
 func (b *writeBuffer) findVersion(key []byte, before kv.Savepoint) (*version, error) {
-	if entry := b.findEntry(key); entry != nil {
-		if selected := b.selectVersion(&entry.newest, before); selected != nil {
-			return selected, nil
+	position, isFound := b.searchIndexes(key)
+	if !isFound || bytes.Compare(key, b.indexes[position].highestKey) > 0 {
+		return nil, nil
+	}
+	if b.probe.key = key; b.entries != nil {
+		if entry, isFound := b.entries.GetHint(&b.probe, &b.indexes[position].hint); isFound {
+			if selected := b.selectVersion(&entry.newest, before); selected != nil {
+				return selected, nil
+			}
 		}
 	}
 	if b.spill == nil {
@@ -155,7 +193,7 @@ func (b *writeBuffer) add(key []byte, added version) error {
 	}
 	added.position, added.value = b.usePosition(), retain(&b.arena, added.value)
 	entry := &bufferEntry{key: retain(&b.arena, key), newest: added}
-	if replaced, isFound := b.entries.Set(entry); isFound {
+	if replaced, isFound := b.entries.SetHint(entry, &b.extendIndex(entry.key).hint); isFound {
 		entry.newest.previous = &replaced.newest
 	}
 	if b.memorySize > b.config.SpillSize {
@@ -249,5 +287,5 @@ func (b *writeBuffer) close() {
 	if b.spill != nil {
 		b.spill.close()
 	}
-	b.spill, b.rolledBack, b.totalSize = nil, nil, 0
+	b.spill, b.rolledBack, b.indexes, b.totalSize = nil, nil, nil, 0
 }

@@ -194,6 +194,6 @@ func (c *Client) locate(ctx context.Context, clusterKey []byte) (*kv.RangeDescri
 	}
 }
 
-func (c *Client) newCommitID() message.CommitID {
-	return message.CommitID{c.runtime.Random(), c.runtime.Random()}
+func (c *Client) newCommitID(recent kv.Version) message.CommitID {
+	return message.CommitID{uint64(recent), c.runtime.Random()}
 }

@@ -18,7 +18,7 @@ func (c *Client) makePrefix(name string) []byte {
 func (c *Client) sendLifecycle(ctx context.Context, prefix []byte, request *message.Request) (*message.Response, error) {
 	response := new(message.Response)
 	for {
-		request.CommitID = c.newCommitID()
+		request.CommitID = c.newCommitID(request.Incarnation)
 		err := c.send(ctx, prefix, request, response)
 		switch {
 		case hasStatus(err, message.StatusNotFound):

@@ -61,6 +61,7 @@ func (t *txn) makeDecision(requestType message.Type) message.Request {
 // collectMutations returns the mutations of bounds, up to about maxSize, and the key to continue from, if any.
 func (t *txn) collectMutations(bounds keys.Span, dropped []keys.Span, maxSize int) (mutations []message.Mutation, next []byte, err error) {
 	size := 0
+	mutations = make([]message.Mutation, 0, min(t.writes.totalSize, maxSize)/versionOverhead)
 	err = t.writes.iterateMutations(bounds.Start, dropped, func(mutation message.Mutation) bool {
 		size += versionOverhead + len(mutation.Key) + len(mutation.Value)
 		if bytes.Compare(mutation.Key, bounds.End) >= 0 || (size > maxSize && len(mutations) > 0) {
@@ -130,7 +131,7 @@ func (t *txn) commitOnePhase(ctx context.Context, request *message.Request) (_ k
 	}
 	for {
 		var response message.Response
-		request.CommitID = client.newCommitID()
+		request.CommitID = client.newCommitID(request.Snapshot)
 		err := t.call(ctx, t.database.prefix, request, &response)
 		switch {
 		case err == nil:

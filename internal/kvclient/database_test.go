@@ -159,8 +159,9 @@ func (s *dyingSender) Send(ctx context.Context, clusterKey, request []byte) ([]b
 		if message.Type(request[0]) != s.lastType {
 			return reply, err
 		}
-		s.isDead.Store(true)
-		close(s.died)
+		if !s.isDead.Swap(true) {
+			close(s.died)
+		}
 	}
 	select {}
 }

@@ -1,7 +1,6 @@
 package kvclient
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"os"
@@ -31,8 +30,9 @@ type spillStore struct {
 	directory string
 	engine    *pebble.DB
 	meter     *admission.Meter
-	// highestKeys holds the highest key per first byte, so that loading in key order never reads.
-	highestKeys [256][]byte
+	// arena and versions hold what reads return.
+	arena    []byte
+	versions []version
 }
 
 // silentLogger drops Pebble's progress messages.
@@ -52,6 +52,8 @@ func openSpillStore(parent string, meter *admission.Meter) (*spillStore, error) 
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 64,
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].BlockSize, options.FormatMajorVersion = 16<<10, pebble.FormatNewest
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	var err error
 	if store.directory, err = os.MkdirTemp(parent, spillPattern); err == nil {
 		store.engine, err = pebble.Open(store.directory, options)
@@ -93,9 +95,6 @@ func (s *spillStore) addEntries(entries *btree.BTreeG[*bufferEntry]) (err error)
 	var value []byte
 	entries.Scan(func(entry *bufferEntry) bool {
 		value = appendChain(value[:0], &entry.newest)
-		if highest := &s.highestKeys[entry.key[0]]; bytes.Compare(entry.key, *highest) > 0 {
-			*highest = append((*highest)[:0], entry.key...)
-		}
 		if err = batch.Merge(entry.key, value, nil); err == nil && batch.Len() > 64<<10 {
 			err = s.commitBatch(batch)
 		}
@@ -130,21 +129,22 @@ func appendChain(buffer []byte, newest *version) []byte {
 	return buffer
 }
 
-func decodeChain(value []byte) (newest *version, err error) {
-	decoder := codec.NewDecoder(bytes.Clone(value))
+func (s *spillStore) decodeChain(value []byte) (newest *version, err error) {
+	decoder := codec.NewDecoder(retain(&s.arena, value))
 	for decoder.HasMore() {
-		newest = &version{
+		if len(s.versions) == cap(s.versions) {
+			s.versions = make([]version, 0, 64)
+		}
+		s.versions = append(s.versions, version{
 			position: kv.Savepoint(decoder.ReadUint()), isWrite: decoder.ReadBool(),
 			condition: message.Condition(decoder.ReadUint()), value: decoder.ReadBytes(), previous: newest,
-		}
+		})
+		newest = &s.versions[len(s.versions)-1]
 	}
 	return newest, decoder.Err()
 }
 
 func (s *spillStore) findChain(key []byte) (*version, error) {
-	if bytes.Compare(key, s.highestKeys[key[0]]) > 0 {
-		return nil, nil
-	}
 	value, closer, err := s.engine.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -152,7 +152,7 @@ func (s *spillStore) findChain(key []byte) (*version, error) {
 		return nil, err
 	}
 	defer closer.Close()
-	return decodeChain(value)
+	return s.decodeChain(value)
 }
 
 func (s *spillStore) iterate(span keys.Span, isReverse bool, visit func(key []byte, newest *version) (bool, error)) error {
@@ -166,11 +166,11 @@ func (s *spillStore) iterate(span keys.Span, isReverse bool, visit func(key []by
 		start, step = iterator.Last, iterator.Prev
 	}
 	for isValid := start(); isValid; isValid = step() {
-		newest, err := decodeChain(iterator.Value())
+		newest, err := s.decodeChain(iterator.Value())
 		if err != nil {
 			return err
 		}
-		if hasMore, err := visit(bytes.Clone(iterator.Key()), newest); !hasMore || err != nil {
+		if hasMore, err := visit(retain(&s.arena, iterator.Key()), newest); !hasMore || err != nil {
 			return err
 		}
 	}

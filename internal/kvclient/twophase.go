@@ -1,8 +1,14 @@
 package kvclient
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"slices"
+	"sort"
+	"sync"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -27,8 +33,15 @@ type twoPhaseCommit struct {
 	// registeredAt is below the commit's version.
 	registeredAt    kv.Version
 	hasRequirements bool
-	// response is the last reply.
-	response message.Response
+
+	// mutex guards the following fields while requests run in parallel.
+	mutex sync.Mutex
+	// chunks cover the intents, in pieces that one request resolves.
+	chunks [][]keys.Span
+	// failure is the reply that ended the attempt.
+	failure message.Response
+	// homeCost and otherCost are the storage work that the meter has not seen.
+	homeCost, otherCost admission.Cost
 }
 
 func (t *txn) commitTwoPhase(ctx context.Context) (_ kv.Version, violatedKey []byte, _ error) {
@@ -40,7 +53,6 @@ func (t *txn) commitTwoPhase(ctx context.Context) (_ kv.Version, violatedKey []b
 	var retry backoff
 	for range maxTwoPhaseAttemptCount {
 		err := commit.attempt(ctx)
-		failure := commit.response
 		if sqlstate.HasCode(err, sqlstate.StatementCompletionUnknown) || sqlstate.HasCode(err, sqlstate.CannotConnectNow) {
 			// Whoever meets the intents, or else home, finishes the commit.
 			return 0, nil, err
@@ -50,11 +62,11 @@ func (t *txn) commitTwoPhase(ctx context.Context) (_ kv.Version, violatedKey []b
 		case err == nil:
 			return commit.task.Version, nil, nil
 		case hasStatus(err, message.StatusConditionFailed):
-			return 0, failure.Details.Span.Start, err
+			return 0, commit.failure.Details.Span.Start, err
 		case hasStatus(err, message.StatusBlocked):
 			// Waiting only after the own intents are gone rules out deadlocks between commits.
 			t.meter.Pause()
-			err = t.database.clearIntent(ctx, &commit.decision, &failure)
+			err = t.database.clearIntent(ctx, &commit.decision, &commit.failure)
 			t.meter.Resume()
 		case hasStatus(err, message.StatusAborted):
 			err = nil
@@ -71,93 +83,160 @@ func (t *txn) commitTwoPhase(ctx context.Context) (_ kv.Version, violatedKey []b
 }
 
 func (c *twoPhaseCommit) listWrittenSpans() error {
-	var points, condensed []keys.Span
+	c.task = message.Task{Incarnation: c.database.incarnation}
 	err := c.writes.iterateMutations(keys.RelativeSpan.Start, c.decision.Drops, func(mutation message.Mutation) bool {
-		if !mutation.IsWrite {
-			c.hasRequirements = true
-			return true
+		if mutation.IsWrite {
+			c.task.Spans = append(c.task.Spans, keys.Span{Start: mutation.Key})
 		}
-		if len(points) <= maxListedKeyCount {
-			points = append(points, keys.Span{Start: mutation.Key})
-		}
-		condensed = extendSpans(condensed, keys.Span{Start: mutation.Key, End: mutation.Key})
-		return true
+		return len(c.task.Spans) <= maxListedKeyCount
 	})
-	c.task = message.Task{Incarnation: c.database.incarnation, Spans: points}
-	c.isStaged = len(points) > maxListedKeyCount || c.writes.totalSize > maxOnePhaseSize
-	if len(points) > maxListedKeyCount {
-		for index := range condensed {
-			condensed[index].End = keys.MakePrefixEnd(condensed[index].End)
-		}
-		c.task.Spans = condensed
+	c.isStaged = len(c.task.Spans) > maxListedKeyCount || c.writes.totalSize > maxOnePhaseSize
+	if len(c.task.Spans) > maxListedKeyCount {
+		c.task.Spans = c.writes.listIndexSpans()
 	}
 	return err
 }
 
-// send makes one step. It waits for commands in flight, but not for the intents of another commit.
-func (c *twoPhaseCommit) send(ctx context.Context, clusterKey []byte, request *message.Request) error {
-	request.CommitID = c.task.CommitID
-	return c.meterRequest(clusterKey, request, &c.response, func() error {
-		for {
-			if err := c.database.send(ctx, clusterKey, request, &c.response); !hasStatus(err, message.StatusRetry) {
-				return err
-			} else if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-		}
+// send makes one step at home. It waits for commands in flight, but not for the intents of another commit.
+func (c *twoPhaseCommit) send(ctx context.Context, request *message.Request) (*message.Response, error) {
+	response := new(message.Response)
+	return response, c.meterRequest(c.database.prefix, request, response, func() error {
+		return c.sendUnmetered(ctx, c.database.prefix, request, response)
 	})
 }
 
+func (c *twoPhaseCommit) sendUnmetered(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) error {
+	request.CommitID = c.task.CommitID
+	for {
+		if err := c.database.send(ctx, clusterKey, request, response); !hasStatus(err, message.StatusRetry) {
+			return err
+		} else if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// sendParallel makes one of the steps that run concurrently.
+func (c *twoPhaseCommit) sendParallel(ctx context.Context, clusterKey []byte, request message.Request) error {
+	var response message.Response
+	err := c.sendUnmetered(ctx, clusterKey, &request, &response)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.roundTripCount++
+	if c.database.isHome(clusterKey) {
+		c.homeCost += response.Cost
+	} else {
+		c.otherCost += response.Cost
+	}
+	switch {
+	case err == nil && request.Type == message.TypePrepare:
+		c.decision.SizeDelta += response.Details.Size
+	case (hasStatus(err, message.StatusBlocked) || hasStatus(err, message.StatusConditionFailed)) && c.failure.Status == message.StatusOK:
+		c.failure = response
+	}
+	return err
+}
+
+// join waits for concurrent steps. A failure with details takes precedence, so that the error and c.failure agree.
+func (c *twoPhaseCommit) join(requests *requestGroup, err error) error {
+	err = cmp.Or(requests.wait(), err)
+	c.meter.RecordStorageCost(c.homeCost)
+	c.meter.Charge(c.otherCost)
+	if c.homeCost, c.otherCost = 0, 0; c.failure.Status != message.StatusOK {
+		return c.failure.Status
+	}
+	return err
+}
+
 func (c *twoPhaseCommit) attempt(ctx context.Context) error {
-	c.task.CommitID, c.task.Version, c.decision.SizeDelta = message.CommitID{}, 0, 0
-	register := message.Request{Type: message.TypeRegister, Spans: c.task.Spans}
+	c.task.CommitID, c.task.Version, c.decision.SizeDelta, c.chunks, c.failure = message.CommitID{}, 0, 0, nil, message.Response{}
+	register, response := message.Request{Type: message.TypeRegister, Spans: c.task.Spans}, new(message.Response)
 	if c.isStaged {
 		register.Flags = message.FlagStaged
 	}
-	if err := c.call(ctx, c.database.prefix, &register, &c.response); err != nil {
+	if err := c.call(ctx, c.database.prefix, &register, response); err != nil {
 		return err
 	}
-	c.task.CommitID, c.registeredAt = c.response.Details.CommitID, c.response.Version
+	c.task.CommitID, c.registeredAt = response.Details.CommitID, response.Version
 	c.lease.setCommitID(c.task.CommitID)
-	err := c.sendMutations(ctx, message.Request{Type: message.TypePrepare, Version: c.registeredAt}, true)
+	requests := c.newRequestGroup()
+	err := c.startMutations(ctx, requests, message.Request{Type: message.TypePrepare, Version: c.registeredAt})
+	if err := c.join(requests, err); err != nil {
+		return err
+	}
+	response, err = c.send(ctx, &message.Request{Type: message.TypeTakeVersion, Flags: c.decision.Flags & message.FlagSchemaChange})
 	if err != nil {
 		return err
 	}
-	if err := c.send(ctx, c.database.prefix, &message.Request{Type: message.TypeTakeVersion, Flags: c.decision.Flags &^ message.FlagResend}); err != nil {
-		return err
-	}
-	c.task.Version = c.response.Version
-	if err := c.validate(ctx); err != nil {
+	c.task.Version = response.Version
+	if err := c.join(requests, c.startValidation(ctx, requests)); err != nil {
 		return err
 	}
 	c.decision.Snapshot = c.registeredAt
-	return c.send(ctx, c.database.prefix, &c.decision)
+	_, err = c.send(ctx, &c.decision)
+	return err
 }
 
-// sendMutations sends, in chunks, either the writes or the conditions without a write.
-func (c *twoPhaseCommit) sendMutations(ctx context.Context, request message.Request, areWrites bool) error {
-	var retry backoff
+// startMutations sends, in chunks, the writes to prepare them, or else the conditions without a write.
+func (c *twoPhaseCommit) startMutations(ctx context.Context, requests *requestGroup, request message.Request) error {
+	areWrites := request.Type == message.TypePrepare
 	for start := keys.RelativeSpan.Start; start != nil; {
 		destination, err := c.database.locate(ctx, start)
 		if err != nil {
 			return err
 		}
-		mutations, next, err := c.collectMutations(keys.Span{Start: start, End: destination.bounds.End}, c.decision.Drops, maxChunkSize)
-		request.Mutations = mutations[:0]
+		var mutations []message.Mutation
+		mutations, start, err = c.collectMutations(keys.Span{Start: start, End: destination.bounds.End}, c.decision.Drops, maxChunkSize)
+		if err != nil {
+			return err
+		}
+		mutations = slices.DeleteFunc(mutations, func(mutation message.Mutation) bool {
+			c.hasRequirements = c.hasRequirements || !mutation.IsWrite
+			return mutation.IsWrite != areWrites
+		})
+		if len(mutations) == 0 {
+			continue
+		}
+		if areWrites {
+			c.chunks = append(c.chunks, listMutatedSpans(mutations))
+		}
+		if err := requests.start(func() error { return c.sendMutations(ctx, request, mutations) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listMutatedSpans returns sorted spans that cover mutations, and that keep no large buffer alive.
+func listMutatedSpans(mutations []message.Mutation) (spans []keys.Span) {
+	if len(mutations) <= maxListedKeyCount {
 		for _, mutation := range mutations {
-			if mutation.IsWrite == areWrites {
-				request.Mutations = append(request.Mutations, mutation)
-			}
+			spans = append(spans, keys.Span{Start: bytes.Clone(mutation.Key)})
 		}
-		if err == nil && len(request.Mutations) > 0 {
-			if err = c.send(ctx, destination.clusterKey, &request); err == nil && areWrites {
-				c.decision.SizeDelta += c.response.Details.Size
-			}
+		return spans
+	}
+	for _, mutation := range mutations {
+		spans = extendSpans(spans, keys.Span{Start: mutation.Key, End: mutation.Key})
+	}
+	for index := range spans {
+		spans[index].End = keys.MakePrefixEnd(spans[index].End)
+	}
+	return spans
+}
+
+// sendMutations sends one chunk, in several requests if its range has split.
+func (c *twoPhaseCommit) sendMutations(ctx context.Context, request message.Request, mutations []message.Mutation) error {
+	var retry backoff
+	for len(mutations) > 0 {
+		destination, err := c.database.locate(ctx, mutations[0].Key)
+		if err != nil {
+			return err
 		}
-		if hasStatus(err, message.StatusWrongRange) {
-			err = c.backOff(ctx, &retry, err)
-		} else {
-			start, retry = next, backoff{}
+		request.Mutations = mutations[:sort.Search(len(mutations), func(index int) bool { return !destination.bounds.Contains(mutations[index].Key) })]
+		if err = c.sendParallel(ctx, destination.clusterKey, request); err == nil {
+			mutations = mutations[len(request.Mutations):]
+		} else if hasStatus(err, message.StatusWrongRange) {
+			err = retry.wait(ctx, c.database.client.runtime, err)
 		}
 		if err != nil {
 			return err
@@ -166,19 +245,19 @@ func (c *twoPhaseCommit) sendMutations(ctx context.Context, request message.Requ
 	return nil
 }
 
-func (c *twoPhaseCommit) validate(ctx context.Context) error {
+func (c *twoPhaseCommit) startValidation(ctx context.Context, requests *requestGroup) error {
 	request := message.Request{Type: message.TypeValidate, Snapshot: c.snapshot, Version: c.task.Version}
 	groups, err := c.groupSpans(ctx, c.reads.spans)
 	for index := 0; err == nil && index < len(groups); index++ {
-		if request.Checks = groups[index].spans; len(request.Checks) > 0 {
-			err = c.send(ctx, groups[index].clusterKey, &request)
+		if group, request := groups[index], request; len(group.spans) > 0 {
+			request.Checks = group.spans
+			err = requests.start(func() error { return c.sendParallel(ctx, group.clusterKey, request) })
 		}
 	}
 	if err != nil || !c.hasRequirements {
 		return err
 	}
-	request.Checks = nil
-	return c.sendMutations(ctx, request, false)
+	return c.startMutations(ctx, requests, request)
 }
 
 // finish resolves the intents of a decided or failed attempt. If that fails, others finish it.
@@ -196,7 +275,13 @@ func (c *twoPhaseCommit) finish(ctx context.Context, isCommitted bool) {
 	} else if owner.send(ctx, owner.prefix, &message.Request{Type: message.TypeAbort, CommitID: task.CommitID}, new(message.Response)) != nil {
 		return
 	}
-	if _, err := owner.processSpans(ctx, resolve, task.Spans); err == nil && (isCommitted || c.isStaged) {
+	requests := c.newRequestGroup()
+	for _, chunk := range c.chunks {
+		if requests.start(func() error { _, err := owner.processSpans(ctx, resolve, chunk); return err }) != nil {
+			break
+		}
+	}
+	if requests.wait() == nil && (isCommitted || c.isStaged) {
 		owner.client.runtime.Go(func() { _ = owner.updateTask(ctx, task.MakeKey(), nil, 0) })
 	}
 }

@@ -99,6 +99,14 @@ func (t *txn) Check(ctx context.Context) error {
 	})
 }
 
+// CheckWrite implements kv.Txn.
+func (t *txn) CheckWrite(ctx context.Context) error {
+	if t.snapshot != 0 && !t.isProvisional {
+		return t.checkConditions(ctx)
+	}
+	return t.Check(ctx)
+}
+
 // checkConditions verifies the pending conditions, and returns the error of the first that is violated.
 func (t *txn) checkConditions(ctx context.Context) error {
 	if len(t.conditions) == 0 {
@@ -137,7 +145,7 @@ func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition
 		return nil, err
 	}
 	for _, group := range groups {
-		request := message.Request{Type: message.TypeRead, Snapshot: t.snapshot}
+		request := message.Request{Type: message.TypeRead, Snapshot: t.snapshot, Mutations: make([]message.Mutation, 0, len(group.spans))}
 		for index := range conditions {
 			if group.bounds.Contains(conditions[index].mutation.Key) {
 				request.Mutations = append(request.Mutations, conditions[index].mutation)

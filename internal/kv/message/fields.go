@@ -25,14 +25,14 @@ func makeList[T any](decoder *codec.Decoder) []T {
 	return nil
 }
 
-// AppendCommitID appends a prefix-free encoding of id.
+// AppendCommitID appends an order-preserving encoding of id.
 func AppendCommitID(buffer []byte, id CommitID) []byte {
-	return codec.AppendUint(codec.AppendUint(buffer, id[0]), id[1])
+	return codec.AppendFixedUint(codec.AppendFixedUint(buffer, id[0]), id[1])
 }
 
 // ReadCommitID reads a value of AppendCommitID.
 func ReadCommitID(decoder *codec.Decoder) CommitID {
-	return CommitID{decoder.ReadUint(), decoder.ReadUint()}
+	return CommitID{decoder.ReadFixedUint(), decoder.ReadFixedUint()}
 }
 
 func appendSpan(buffer []byte, span keys.Span) []byte {

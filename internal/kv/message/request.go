@@ -105,7 +105,8 @@ const (
 // requester makes another transaction wait for long, or deadlock.
 const LockSoft = kv.LockSkipLocked + 1
 
-// CommitID identifies one attempt to commit.
+// CommitID identifies one attempt to commit: a recent version and a random number. The version keeps a database's new
+// outcome records adjacent, which makes them cheap to insert.
 type CommitID [2]uint64
 
 // Condition is what must hold for a key when a transaction commits.

@@ -50,7 +50,12 @@ func (a *attempt) findOutcome() (isFound bool, err error) {
 		}
 		return nil
 	})
-	if err != nil || kv.Version(a.view.writtenAt.overall.Load()) <= request.Snapshot {
+	// A first delivery can only find the outcome of a resend that overtook it.
+	recordedAt := a.view.resentAt
+	if a.hasFlag(message.FlagResend) {
+		recordedAt = kv.Version(a.view.writtenAt.overall.Load())
+	}
+	if err != nil || recordedAt <= request.Snapshot {
 		return false, err
 	}
 	a.response.Version, err = a.reader.FindOutcome(a.tenant.prefix, request.CommitID, request.Snapshot)

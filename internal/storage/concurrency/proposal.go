@@ -1,11 +1,14 @@
 package concurrency
 
 import (
+	"bytes"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/replica"
@@ -25,7 +28,7 @@ type proposal struct {
 	commitID, intentID message.CommitID
 	// isReclaim is set if the command removes records that mutations does not name.
 	isReclaim bool
-	// mutations name the keys that the command writes.
+	// mutations name the keys that the command writes, in order.
 	mutations []message.Mutation
 	// isOnePhase is set if the mutations take effect with the command, and not with intents that the engine shows.
 	isOnePhase    bool
@@ -50,6 +53,25 @@ type proposal struct {
 	waiters  waitQueue
 }
 
+func (p *proposal) isLarge() bool { return len(p.mutations) > maxInlineKeyCount }
+
+// findWrite returns the proposal's first write in span, or nil.
+func (p *proposal) findWrite(span keys.Span) *message.Mutation {
+	if len(p.mutations) == 0 || bytes.Compare(p.mutations[len(p.mutations)-1].Key, span.Start) < 0 {
+		return nil
+	}
+	index := sort.Search(len(p.mutations), func(index int) bool { return bytes.Compare(p.mutations[index].Key, span.Start) >= 0 })
+	for ; index < len(p.mutations); index++ {
+		mutation := &p.mutations[index]
+		if !bytes.Equal(mutation.Key, span.Start) && !span.Contains(mutation.Key) {
+			break
+		} else if mutation.IsWrite {
+			return mutation
+		}
+	}
+	return nil
+}
+
 func (a *attempt) waitForCapacityLocked() error {
 	if a.view.proposedSize >= maxProposedSize {
 		return a.waitLocked(&a.view.proposals[0].waiters, message.WaitTimeout)
@@ -67,6 +89,9 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 	defer rangeLeader.mutex.Unlock()
 	if version == newVersion {
 		version = rangeLeader.issueVersionLocked()
+	}
+	if a.hasFlag(message.FlagResend) {
+		current.resentAt = max(current.resentAt, version)
 	}
 	if writeLocked != nil {
 		writeLocked(version)
@@ -95,23 +120,37 @@ func (v *view) addProposalLocked(pending *proposal) {
 	v.proposals = append(v.proposals, pending)
 	v.proposedSize += pending.size
 	raiseBound(&v.writtenAt.overall, pending.version)
-	if v.pendingKeys == nil && len(pending.mutations) > 0 {
-		v.pendingKeys = map[string]pendingWrite{}
+	if pending.isLarge() {
+		v.largeProposals = append(v.largeProposals, pending)
+	} else if v.pendingKeys == nil && len(pending.mutations) > 0 {
+		v.pendingKeys = map[string]*proposal{}
 	}
 	for index := range pending.mutations {
 		mutation := &pending.mutations[index]
 		if !mutation.IsWrite {
 			continue
 		}
-		exists := len(mutation.Value) > 0
-		v.pendingKeys[string(mutation.Key)] = pendingWrite{proposal: pending, exists: exists && pending.isOnePhase}
+		if !pending.isLarge() {
+			v.pendingKeys[string(mutation.Key)] = pending
+		}
 		v.writtenAt.raise(mutation.Key, pending.version)
-		if !exists {
+		if mutation.Value == nil {
 			v.deletedAt.raise(mutation.Key, pending.version)
 		}
 	}
 	if pending.changesHeader && v.headerBarrier == nil {
 		v.headerBarrier = new(waitQueue)
+	}
+}
+
+func (v *view) removeProposalLocked(ended *proposal) {
+	isEnded := func(candidate *proposal) bool { return candidate == ended }
+	v.proposals, v.largeProposals = slices.DeleteFunc(v.proposals, isEnded), slices.DeleteFunc(v.largeProposals, isEnded)
+	v.proposedSize -= ended.size
+	for index := 0; index < len(ended.mutations) && !ended.isLarge(); index++ {
+		if mutation := &ended.mutations[index]; mutation.IsWrite {
+			delete(v.pendingKeys, string(mutation.Key))
+		}
 	}
 }
 
@@ -148,13 +187,7 @@ func (p *proposal) updateView(isApplied bool) (granted []*operation) {
 			granted = p.onAppliedLocked(granted)
 		}
 	}
-	current.proposals = slices.DeleteFunc(current.proposals, func(candidate *proposal) bool { return candidate == p })
-	current.proposedSize -= p.size
-	for index := range p.mutations {
-		if key := p.mutations[index].Key; current.pendingKeys[string(key)].proposal == p {
-			delete(current.pendingKeys, string(key))
-		}
-	}
+	current.removeProposalLocked(p)
 	if p.changesHeader {
 		granted = current.liftHeaderBarrierLocked(granted)
 	}

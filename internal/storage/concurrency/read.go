@@ -140,7 +140,7 @@ func (a *attempt) lockAndDrainLocked(key []byte) (isNew bool, err error) {
 	if isNew, err = a.lockKeyLocked(key); err != nil {
 		return false, err
 	}
-	if pending := a.view.pendingKeys[string(key)].proposal; pending != nil {
+	if pending := a.view.findPendingLocked(key); pending != nil {
 		return false, a.waitLocked(&pending.waiters, message.WaitTimeout)
 	}
 	return isNew, nil

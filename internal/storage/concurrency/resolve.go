@@ -10,7 +10,7 @@ import (
 )
 
 // maxResolveSize bounds the command of one TypeResolve.
-const maxResolveSize = 384 << 10
+const maxResolveSize = 640 << 10
 
 // resolve commits or removes the intents of one commit, up to a bound, and reports how far it got.
 func (a *attempt) resolve() error {
@@ -49,18 +49,12 @@ func (a *attempt) resolve() error {
 // then keeps those intents as they are.
 func (a *attempt) waitForOverlappingProposalsLocked(spans []keys.Span) error {
 	for _, other := range a.view.proposals {
-		if other.isReclaim || (other.intentID == a.request.CommitID && slices.ContainsFunc(spans, other.overlaps)) {
+		isWritten := func(span keys.Span) bool { return other.findWrite(span) != nil }
+		if other.isReclaim || (other.intentID == a.request.CommitID && slices.ContainsFunc(spans, isWritten)) {
 			return a.waitLocked(&other.waiters, message.WaitTimeout)
 		}
 	}
 	return a.waitForCapacityLocked()
-}
-
-// overlaps reports whether span meets the interval of the proposal's mutations, which are sorted.
-func (p *proposal) overlaps(span keys.Span) bool {
-	return span.Widen().Overlaps(keys.Span{
-		Start: p.mutations[0].Key, End: keys.MakePrefixEnd(p.mutations[len(p.mutations)-1].Key),
-	})
 }
 
 // resolveSpan returns the part of span that it did not reach.
@@ -72,7 +66,7 @@ func (a *attempt) resolveSpan(pending *proposal, span keys.Span) (remaining keys
 	}
 	return a.iterateChunk(span, func(key []byte, record *mvcc.Record) bool {
 		a.resolveRecord(pending, key, record)
-		return a.writer.GetBatchSize() < maxResolveSize && a.reader.Cost < maxReplyCost
+		return a.writer.GetBatchSize() < maxResolveSize && a.reader.Cost < 2*maxReplyCost
 	})
 }
 

@@ -72,7 +72,7 @@ func (a *attempt) waitForRegistrationsLocked(span keys.Span) error {
 func (a *attempt) register() error {
 	request := &a.request
 	started := &registration{
-		id: message.CommitID{request.TxnID, a.server.config.Random()}, spans: request.Spans, expiresAt: a.now + leaseDuration,
+		id: message.CommitID{uint64(a.appliedVersion), a.server.config.Random()}, spans: request.Spans, expiresAt: a.now + leaseDuration,
 	}
 	err := a.withLock(func() error {
 		for _, span := range request.Spans {

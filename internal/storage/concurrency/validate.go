@@ -80,15 +80,16 @@ func (a *attempt) checkPendingConditions() error {
 // a.records for loadRecords.
 func (a *attempt) waitForPendingKeysLocked(mutations []message.Mutation) error {
 	a.records = append(a.records[:0], make([]mvcc.Record, len(mutations))...)
-	for index := 0; index < len(mutations) && len(a.view.pendingKeys) > 0; index++ {
+	for index := 0; index < len(mutations) && len(a.view.proposals) > 0; index++ {
 		mutation := &mutations[index]
-		switch pending := a.view.pendingKeys[string(mutation.Key)]; {
-		case pending.proposal == nil:
-		case pending.exists && !mutation.IsWrite && mutation.Condition == message.ConditionExists:
+		switch pending := a.view.findPendingLocked(mutation.Key); {
+		case pending == nil:
+		case !mutation.IsWrite && mutation.Condition == message.ConditionExists && pending.isOnePhase &&
+			pending.findWrite(keys.Span{Start: mutation.Key}).Value != nil:
 			// A row that is updated all the time must not starve the rows that refer to it.
 			a.records[index].Value = presentValue
 		default:
-			return a.waitLocked(&pending.proposal.waiters, message.WaitTimeout)
+			return a.waitLocked(&pending.waiters, message.WaitTimeout)
 		}
 	}
 	return nil

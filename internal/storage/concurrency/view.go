@@ -39,22 +39,23 @@ type view struct {
 
 	// writtenAt and deletedAt are upper bounds on the versions of the proposed writes and deletions.
 	writtenAt, deletedAt versionBounds
+	// resentAt is an upper bound on the versions of the outcomes that a resent commit has recorded. The database's
+	// latch guards it.
+	resentAt kv.Version
 	// proposals are the commands that are proposed and not yet applied, in order.
 	proposals    []*proposal
 	proposedSize int
-	// pendingKeys holds the proposed write of each key; a second one waits. These are the commit locks of one-phase commits.
-	pendingKeys map[string]pendingWrite
+	// pendingKeys indexes the keys that the small proposals write, and largeProposals lists the others. A key has at
+	// most one proposed write. These are the commit locks of one-phase commits.
+	pendingKeys    map[string]*proposal
+	largeProposals []*proposal
 	// registrations are the undecided two-phase commits.
 	registrations []*registration
 }
 
-type pendingWrite struct {
-	proposal *proposal
-	exists   bool
-}
-
 func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, error) {
 	loaded := &view{tenant: owner, leader: rangeLeader, isHome: rangeLeader.span.Contains(owner.prefix)}
+	loaded.resentAt = rangeLeader.getAppliedVersion()
 	loaded.writtenAt.raiseAll(rangeLeader.getAppliedVersion())
 	loaded.deletedAt.raiseAll(rangeLeader.getAppliedVersion())
 	if !loaded.isHome {
@@ -100,19 +101,27 @@ func (v *view) AppendEpochsAfter(epochs []uint32, version kv.Version) ([]uint32,
 	return v.leader.watermarks.AppendEpochsAfter(epochs, version)
 }
 
+// findPendingLocked returns the proposal that writes key, or nil.
+func (v *view) findPendingLocked(key []byte) *proposal {
+	for _, candidate := range v.largeProposals {
+		if candidate.findWrite(keys.Span{Start: key}) != nil {
+			return candidate
+		}
+	}
+	return v.pendingKeys[string(key)]
+}
+
 // findCommitLocked returns a proposed one-phase commit that writes a key of span, or nil.
 func (v *view) findCommitLocked(span keys.Span) *proposal {
 	if span.IsPoint() {
-		if pending := v.pendingKeys[string(span.Start)].proposal; pending != nil && pending.isOnePhase {
+		if pending := v.findPendingLocked(span.Start); pending != nil && pending.isOnePhase {
 			return pending
 		}
 		return nil
 	}
 	for _, candidate := range v.proposals {
-		for index := 0; candidate.isOnePhase && index < len(candidate.mutations); index++ {
-			if mutation := &candidate.mutations[index]; mutation.IsWrite && span.Contains(mutation.Key) {
-				return candidate
-			}
+		if candidate.isOnePhase && candidate.findWrite(span) != nil {
+			return candidate
 		}
 	}
 	return nil

@@ -86,7 +86,8 @@ func (h *History) GetFloor() uint32 { return h.floor.Load() }
 
 // Expire drops the epochs that ended more than retention ago.
 func (h *History) Expire(retention time.Duration) error {
-	return h.RaiseFloor(getEpoch(h.Now() - min(h.Now(), kv.Version(retention.Microseconds()))))
+	now := h.Now()
+	return h.RaiseFloor(getEpoch(now - min(now, kv.Version(retention.Microseconds()))))
 }
 
 // RaiseFloor drops the history below the epoch floor.
