@@ -24,6 +24,8 @@ type devCommand struct {
 	BasePort     int            `default:"5432" help:"First query node's SQL port. Each node uses ports from a block of 10 above it."`
 	NodeCPUs     uint16         `name:"node-cpus" placeholder:"N" help:"Each node's GOMAXPROCS. Default: all processors."`
 	NodeMemory   byteSize       `placeholder:"SIZE" help:"Each node's memory. Default: an equal share of half of the machine's."`
+	StorageFlag  []string       `sep:"none" placeholder:"--FLAG=VALUE" help:"Further flag for the storage nodes; repeatable."`
+	QueryFlag    []string       `sep:"none" placeholder:"--FLAG=VALUE" help:"Further flag for the query nodes; repeatable."`
 	Placement    placementFlags `embed:"" group:"Placement"`
 }
 
@@ -46,7 +48,8 @@ func (c *devCommand) Run(ctx context.Context) error {
 		BasePort:         c.BasePort,
 		NodeCPUCount:     int(c.NodeCPUs),
 		NodeMemorySize:   int64(c.NodeMemory),
-		StorageFlags:     c.Placement.formatArguments(),
+		StorageFlags:     append(c.Placement.formatArguments(), c.StorageFlag...),
+		QueryFlags:       c.QueryFlag,
 		OnExit: func(node *devcluster.Node, err error) {
 			fmt.Fprintf(os.Stderr, "%v. It is not restarted; its log is %s\n", err, node.LogPath)
 		},

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math"
-	"net"
 	"net/http"
 	"net/url"
 
@@ -13,6 +12,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
@@ -60,7 +60,7 @@ func (s *server) createDatabase(ctx context.Context, input *createInput) (*body[
 		return nil, err
 	}
 	database := convertDatabase(kv.DatabaseInfo{Name: name, Header: header})
-	uri := adminapi.MakeConnectionURI(resolveUnspecifiedHost(s.SQLAddress, input.host), name, password)
+	uri := adminapi.MakeConnectionURI(process.ReplaceWildcardHost(s.SQLAddress, input.host), name, password)
 	if s.RequiresTLS {
 		uri += "?sslmode=require"
 	}
@@ -127,13 +127,4 @@ func convertDatabase(database kv.DatabaseInfo) adminapi.Database {
 			ThrottledRequests: usage.ThrottledRequestCount,
 		},
 	}
-}
-
-// resolveUnspecifiedHost replaces a wildcard host in address, such as 0.0.0.0, by requestHost.
-func resolveUnspecifiedHost(address, requestHost string) string {
-	host, port, err := net.SplitHostPort(address)
-	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
-		return net.JoinHostPort(requestHost, port)
-	}
-	return address
 }

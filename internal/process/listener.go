@@ -66,3 +66,12 @@ func (s Security) ServeHTTP(ctx context.Context, address string, handler http.Ha
 	}
 	return server.Close()
 }
+
+// ReplaceWildcardHost returns address with replacement as its host if that is a wildcard, such as 0.0.0.0.
+func ReplaceWildcardHost(address, replacement string) string {
+	host, port, err := net.SplitHostPort(address)
+	if err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return net.JoinHostPort(replacement, port)
+	}
+	return address
+}

@@ -7,12 +7,15 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/baltradb/internal/admin"
 	"github.com/baltra/baltradb/internal/admin/adminapi"
 	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/process"
@@ -25,8 +28,11 @@ import (
 type Config struct {
 	// SQLAddress serves the PostgreSQL protocol.
 	SQLAddress string
-	// SQLAdvertiseAddress appears in connection URIs; empty means SQLAddress.
-	SQLAdvertiseAddress string
+	// AdvertiseAddress is where other query nodes reach SQLAddress, to forward cancel requests. Empty means SQLAddress,
+	// with the host name in place of a wildcard.
+	AdvertiseAddress string
+	// PublicSQLAddress appears in connection URIs; empty means SQLAddress.
+	PublicSQLAddress string
 	// HTTPAddress serves the Neon endpoints.
 	HTTPAddress string
 	// AdminAddress serves the admin API and metrics; empty means HTTPAddress.
@@ -34,6 +40,8 @@ type Config struct {
 	FailureDomain string
 	// QueryMemoryLimit bounds the memory of all running queries, in bytes.
 	QueryMemoryLimit int64
+	// DisableRowBatching is sql.Options.DisableRowBatching.
+	DisableRowBatching bool
 
 	Control  control.Config
 	Security process.Security
@@ -54,77 +62,120 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.checkAddresses(); err != nil {
 		return err
 	}
+	hostName, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, process.ReplaceWildcardHost(config.SQLAddress, hostName))
 	config.Logger.Info("connecting to the cluster", "join", config.Control.JoinAddresses)
 	controlClient, err := control.Connect(ctx, config.Control)
 	if err != nil {
 		return err
 	}
 	defer controlClient.Close()
-
-	identity, registry := controlClient.GetIdentity(), process.NewRegistry()
-	cluster := kvclient.New(kvclient.Config{Sender: controlClient.GetSender(), HashKey: identity.HashKey})
-	engine := sql.NewEngine(sql.Options{
-		Cluster:       cluster,
-		Authenticator: tenant.NewAuthenticator([]byte(identity.AdminToken), config.Tenants),
-		Logger:        config.Logger,
-		Registerer:    registry,
-		MemoryLimit:   config.QueryMemoryLimit,
-	})
-	defer engine.Close()
-	sqlServer := pgwire.NewServer(pgwire.Options{
-		Engine: engine, TLSConfig: config.Security.TLSConfig, AllowPlaintext: config.Security.AllowsPlaintext, Logger: config.Logger,
-	})
-
-	muxes := map[string]*http.ServeMux{config.HTTPAddress: http.NewServeMux()}
-	neonHandler := sqlhttp.NewHandler(engine, sqlServer)
-	muxes[config.HTTPAddress].Handle("/sql", neonHandler)
-	muxes[config.HTTPAddress].Handle("/v2", neonHandler)
-	adminAddress := cmp.Or(config.AdminAddress, config.HTTPAddress)
-	if adminAddress != config.HTTPAddress {
-		muxes[adminAddress] = http.NewServeMux()
-	}
-	advertiseAddress := cmp.Or(config.SQLAdvertiseAddress, config.SQLAddress)
-	admin.RegisterMonitoring(muxes[adminAddress], registry, func() string { return identity.AdminToken })
-	admin.RegisterAPI(muxes[adminAddress], admin.Config{
-		Tenants:        tenant.NewService(cluster, config.Tenants),
-		Control:        controlClient,
-		ListStatements: func(name string) []adminapi.Statement { return listStatements(engine, name) },
-		SQLAddress:     advertiseAddress,
-		RequiresTLS:    config.Security.TLSConfig != nil,
-	})
-
-	controlClient.AnnounceQueryNode(config.SQLAddress, config.FailureDomain)
-	return serve(ctx, config, sqlServer, muxes)
+	n := newNode(config, controlClient)
+	defer n.engine.Close()
+	return n.serve(ctx)
 }
 
-func listStatements(engine *sql.Engine, name string) []adminapi.Statement {
+type node struct {
+	config    Config
+	control   *control.Client
+	cluster   kv.Cluster
+	registry  *prometheus.Registry
+	engine    *sql.Engine
+	sqlServer *pgwire.Server
+}
+
+func newNode(config Config, controlClient *control.Client) *node {
+	identity := controlClient.GetIdentity()
+	n := &node{
+		config:   config,
+		control:  controlClient,
+		cluster:  kvclient.New(kvclient.Config{Sender: controlClient.GetSender(), HashKey: identity.HashKey}),
+		registry: process.NewRegistry(),
+	}
+	n.engine = sql.NewEngine(sql.Options{
+		Cluster:            n.cluster,
+		Authenticator:      tenant.NewAuthenticator([]byte(identity.AdminToken), config.Tenants),
+		Logger:             config.Logger,
+		Registerer:         n.registry,
+		NodeAddress:        config.AdvertiseAddress,
+		MemoryLimit:        config.QueryMemoryLimit,
+		DisableRowBatching: config.DisableRowBatching,
+	})
+	n.sqlServer = pgwire.NewServer(pgwire.Options{
+		Engine:         n.engine,
+		TLSConfig:      config.Security.TLSConfig,
+		AllowPlaintext: config.Security.AllowsPlaintext,
+		ListPeers:      n.listPeers,
+		Logger:         config.Logger,
+	})
+	return n
+}
+
+// makeMuxes returns the routes of each HTTP address.
+func (n *node) makeMuxes() map[string]*http.ServeMux {
+	clientMux := http.NewServeMux()
+	neonHandler := sqlhttp.NewHandler(n.engine, n.sqlServer)
+	clientMux.Handle("/sql", neonHandler)
+	clientMux.Handle("/v2", neonHandler)
+
+	adminAddress, adminMux := cmp.Or(n.config.AdminAddress, n.config.HTTPAddress), clientMux
+	if adminAddress != n.config.HTTPAddress {
+		adminMux = http.NewServeMux()
+	}
+	admin.RegisterMonitoring(adminMux, n.registry, func() string { return n.control.GetIdentity().AdminToken })
+	admin.RegisterAPI(adminMux, admin.Config{
+		Tenants:        tenant.NewService(n.cluster, n.config.Tenants),
+		Control:        n.control,
+		ListStatements: n.listStatements,
+		SQLAddress:     cmp.Or(n.config.PublicSQLAddress, n.config.SQLAddress),
+		RequiresTLS:    n.config.Security.TLSConfig != nil,
+	})
+	return map[string]*http.ServeMux{n.config.HTTPAddress: clientMux, adminAddress: adminMux}
+}
+
+func (n *node) listStatements(name string) []adminapi.Statement {
 	statements := []adminapi.Statement{}
-	for _, usage := range engine.ListExpensiveStatements(name) {
+	for _, usage := range n.engine.ListExpensiveStatements(name) {
 		statements = append(statements, adminapi.Statement{Text: usage.Text, ExecutionCount: usage.ExecutionCount, RequestUnits: usage.RequestUnits})
 	}
 	return statements
 }
 
-// serve runs the SQL server, and one HTTP server per address in muxes, until ctx ends or one of them fails.
-func serve(ctx context.Context, config Config, sqlServer *pgwire.Server, muxes map[string]*http.ServeMux) error {
+func (n *node) listPeers(ctx context.Context) (addresses []string, err error) {
+	members, err := n.control.ListNodes(ctx)
+	for _, member := range members {
+		if member.Role == adminapi.QueryRole && member.IsLive {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses, err
+}
+
+// serve runs the SQL and HTTP servers until ctx ends or one of them fails.
+func (n *node) serve(ctx context.Context) error {
+	config := n.config
 	// The SQL port opens first, so that a successful health check covers it.
 	listener, err := net.Listen("tcp", config.SQLAddress)
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return sqlServer.Serve(listener) })
-	for address, mux := range muxes {
+	group.Go(func() error { return n.sqlServer.Serve(listener) })
+	for address, mux := range n.makeMuxes() {
 		group.Go(func() error {
 			return config.Security.ServeHTTP(ctx, address, admin.ReportUnknownRoutes(mux), config.Logger)
 		})
 	}
+	n.control.AnnounceQueryNode(config.AdvertiseAddress, config.FailureDomain)
 	config.Logger.Info("serving", "sql_address", config.SQLAddress, "http_address", config.HTTPAddress)
 
 	<-ctx.Done()
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), process.ShutdownTimeout)
 	defer cancel()
-	if err := sqlServer.Shutdown(shutdownContext); err != nil {
+	if err := n.sqlServer.Shutdown(shutdownContext); err != nil {
 		config.Logger.Warn("closed SQL connections that were still busy", "error", err)
 	}
 	return group.Wait()
