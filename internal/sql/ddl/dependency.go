@@ -140,36 +140,6 @@ func (e *executor) reportDependents(deletions *deletionSet, targets []catalog.De
 	return nil
 }
 
-// describeObject names an object, a column or a part of a table as PostgreSQL's messages do.
 func (e *executor) describeObject(target catalog.Dependency) string {
-	names := e.getNames()
-	if target.ColumnID != 0 {
-		return fmt.Sprintf("column %s of %s",
-			e.Catalog.GetTable(target.OID).GetColumn(target.ColumnID).Name, e.describeObject(catalog.Dependency{OID: target.OID}))
-	}
-	switch object := e.Catalog.GetObject(target.OID).(type) {
-	case *catalog.Schema:
-		return "schema " + object.Name
-	case *catalog.Extension:
-		return "extension " + object.Name
-	case *catalog.Enum:
-		return "type " + names.FormatType(object.Type)
-	case *catalog.Function:
-		return "function " + names.FormatSignature(object)
-	}
-	if relation := e.Catalog.GetRelation(target.OID); relation.Exists() {
-		return getRelationKindName(relation) + " " + names.FormatRelation(relation)
-	}
-	table := e.Catalog.GetOwningTable(target.OID)
-	owner := e.describeObject(catalog.Dependency{OID: table.OID})
-	if constraint := table.GetConstraint(target.OID); constraint.Exists() {
-		return fmt.Sprintf("constraint %s on %s", constraint.GetName(), owner)
-	}
-	if trigger := table.GetTrigger(target.OID); trigger != nil {
-		return fmt.Sprintf("trigger %s on %s", trigger.Name, owner)
-	}
-	if policy := table.GetPolicy(target.OID); policy != nil {
-		return fmt.Sprintf("policy %s on %s", policy.Name, owner)
-	}
-	return fmt.Sprintf("default value for column %s of %s", table.FindColumnByDefault(target.OID).Name, owner)
+	return e.getNames().DescribeObject(target)
 }

@@ -39,7 +39,7 @@ func (e *executor) resolveDropped(statement *pg.DropStmt, name *pg.Node) (catalo
 		}
 		return target, sqlstate.Errorf(code, `%s "%s" does not exist`, kindName, names[len(names)-1])
 	case isRelationType(statement.RemoveType) && sqlstate.HasCode(err, sqlstate.WrongObjectType):
-		actual := getRelationKindName(e.Catalog.GetRelation(target.OID))
+		actual := e.Catalog.GetRelation(target.OID).GetKindName()
 		return target, sqlstate.Convert(err).WithHint("Use DROP %s to remove %s.", strings.ToUpper(actual), addArticle(actual))
 	case statement.MissingOk && name.GetObjectWithArgs().GetArgsUnspecified() && sqlstate.HasCode(err, sqlstate.UndefinedFunction):
 		return target, sqlstate.Errorf(sqlstate.UndefinedFunction, "%s %s() does not exist",

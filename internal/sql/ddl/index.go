@@ -33,7 +33,7 @@ func (e *executor) createIndex(statement *pg.IndexStmt) error {
 
 // newRelationKindError reports that an operation does not apply to the relation's kind.
 func newRelationKindError(relation catalog.Relation, format string, args ...any) error {
-	plural := getRelationKindName(relation) + "s"
+	plural := relation.GetKindName() + "s"
 	if relation.Index != nil {
 		plural = "indexes"
 	}

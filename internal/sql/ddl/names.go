@@ -158,22 +158,6 @@ func (e *executor) checkTypeNameUnused(schemaOID catalog.OID, name string) error
 	return nil
 }
 
-// getRelationKindName returns the word by which messages call a relation.
-func getRelationKindName(relation catalog.Relation) string {
-	switch {
-	case relation.Index != nil:
-		return "index"
-	case relation.Sequence != nil:
-		return "sequence"
-	case relation.Table.Kind == catalog.KindView:
-		return "view"
-	case relation.Table.Kind == catalog.KindMaterializedView:
-		return "materialized view"
-	default:
-		return "table"
-	}
-}
-
 // getObjectTypeName returns the SQL keywords of an object type in lower case.
 func getObjectTypeName(objectType pg.ObjectType) string {
 	if objectType == pg.ObjectType_OBJECT_MATVIEW {
@@ -217,7 +201,7 @@ func (e *executor) resolveRelation(name *pg.RangeVar) (catalog.Relation, error) 
 
 // checkRelationKind returns error 42809 unless the relation is of the kind that the statement names.
 func checkRelationKind(relation catalog.Relation, objectType pg.ObjectType) *sqlstate.Error {
-	if expected := getObjectTypeName(objectType); getRelationKindName(relation) != expected {
+	if expected := getObjectTypeName(objectType); relation.GetKindName() != expected {
 		return sqlstate.Errorf(sqlstate.WrongObjectType, `"%s" is not %s`, relation.GetHeader().Name, addArticle(expected))
 	}
 	return nil

@@ -58,7 +58,7 @@ func (s *scan) listUsers() {
 
 func (s *scan) listDatabases() {
 	s.add("oid", databaseOID, "datname", s.Session.GetDatabaseName(), "datdba", userRoleOID, "encoding", utf8Encoding,
-		"datlocprovider", 'c', "datallowconn", true, "datconnlimit", -1, "dattablespace", defaultTablespaceOID,
+		"datlocprovider", 'b', "datlocale", localeName, "datallowconn", true, "datconnlimit", -1, "dattablespace", defaultTablespaceOID,
 		"datcollate", localeName, "datctype", localeName)
 }
 

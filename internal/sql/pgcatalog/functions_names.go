@@ -28,14 +28,18 @@ func (r *registry) defineNameFunctions() {
 	r.define("pg_table_is_visible", types.Bool, isTableVisible, types.Oid)
 	r.define("pg_type_is_visible", types.Bool, isTypeVisible, types.Oid)
 	r.define("pg_function_is_visible", types.Bool, isFunctionVisible, types.Oid)
-	for _, kind := range []string{"collation", "opclass"} {
+	for _, kind := range []string{"collation", "conversion", "opclass", "operator", "opfamily", "statistics_obj", "ts_config", "ts_dict"} {
 		r.define("pg_"+kind+"_is_visible", types.Bool, returnConstant(true), types.Oid)
 	}
-	r.define("obj_description", types.Text, describeObject, types.Oid)
-	r.define("obj_description", types.Text, describeObject, types.Oid, types.Name)
+	r.define("obj_description", types.Text, getObjectComment, types.Oid)
+	r.define("obj_description", types.Text, getObjectComment, types.Oid, types.Name)
 	r.define("col_description", types.Text, func(c call) (any, error) {
 		return nullIfEmpty(findDescription(c.Catalog, catalog.ClassRelation, c.getOID(0), catalog.ColumnID(c.args[1].Int()))), nil
 	}, types.Oid, types.Int4)
+	r.define("pg_describe_object", types.Text, identifyObject, types.Oid, types.Oid, types.Int4)
+	r.define("pg_char_to_encoding", types.Int4, func(c call) (any, error) {
+		return choose(slices.Contains([]string{"UTF8", "UTF-8", "UNICODE"}, strings.ToUpper(c.getText(0))), utf8Encoding, -1), nil
+	}, types.Name)
 	r.define("shobj_description", types.Text, returnConstant(nil), types.Oid, types.Name)
 	r.defineSet("pg_options_to_table", []types.Field{{Name: "option_name", Type: types.Text}, {Name: "option_value", Type: types.Text}},
 		listOptions, types.TextArray)
@@ -129,7 +133,7 @@ func isFunctionVisible(c call) (any, error) {
 	return nil, nil
 }
 
-func describeObject(c call) (any, error) {
+func getObjectComment(c call) (any, error) {
 	var class catalog.Class
 	if len(c.args) > 1 {
 		relation := c.Catalog.FindRelationInSchema(catalog.SystemSchemaOID, c.getText(1))
@@ -139,6 +143,20 @@ func describeObject(c call) (any, error) {
 		class = relation.Table.OID
 	}
 	return nullIfEmpty(findDescription(c.Catalog, class, c.getOID(0), 0)), nil
+}
+
+func identifyObject(c call) (any, error) {
+	names, oid := getNames(c.Environment), c.getOID(1)
+	if name, ok := findName(languages, oid); ok && c.getOID(0) == languageClass {
+		return "language " + name, nil
+	}
+	if function := findFunction(c.Catalog, oid); function != nil && c.getOID(0) == catalog.ClassFunction {
+		return "function " + names.FormatSignature(function), nil
+	}
+	if found := c.Catalog.GetType(oid); found != nil && c.getOID(0) == catalog.ClassType {
+		return "type " + names.FormatBaseType(found), nil
+	}
+	return nullIfEmpty(names.DescribeObject(catalog.Dependency{OID: oid, ColumnID: catalog.ColumnID(max(c.args[2].Int(), 0))})), nil
 }
 
 func listOptions(c call) [][]any {

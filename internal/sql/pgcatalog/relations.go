@@ -75,7 +75,7 @@ func (s *scan) addAttribute(relationOID catalog.OID, number int, name string, va
 	return s.add("attrelid", relationOID, "attname", name, "atttypid", valueType.OID, "attlen", valueType.Length, "attnum", number,
 		"attcacheoff", -1, "atttypmod", int(valueType.Typmod), "attndims", choose(valueType.Element != nil && !valueType.IsVector(), 1, 0),
 		"attbyval", isPassedByValue(valueType), "attalign", getAlignment(valueType), "attstorage", getStorage(valueType),
-		"attislocal", true, "attcollation", getCollationOID(valueType, collation))
+		"attislocal", true, "attstattarget", nil, "attcollation", getCollationOID(valueType, collation))
 }
 
 func (s *scan) listAttributes() {
