@@ -57,7 +57,7 @@ func TestSeedDeterminesRun(t *testing.T) {
 func runRandomReplication(t *testing.T, seed uint64) *counterCluster {
 	c := newCounterCluster(t, seed, randomNodeCount, smallLogSegmentBytes)
 	isRunning := true
-	c.runClient(drawElement(&c.scheduler, []time.Duration{5, 20, 200})*time.Millisecond, &isRunning)
+	c.runClient(c.drawMilliseconds(5, 20, 200), &isRunning)
 	c.runRandomOperations(func() []byte { return makeCounterKey(c.random.IntN(counterCount)) }, &isRunning)
 	c.runRandomFaults(&isRunning)
 	c.runFor(faultDuration)
@@ -73,7 +73,7 @@ func (c *cluster) runRandomFaults(isRunning *bool) {
 	c.lossRate, c.duplicationRate = drawElement(&c.scheduler, rates), drawElement(&c.scheduler, rates)
 	c.delayRate, c.maxDelay = 2*drawElement(&c.scheduler, rates), 3*time.Second
 	c.slowTaskRate = drawElement(&c.scheduler, rates) / 4
-	c.repeat(drawElement(&c.scheduler, []time.Duration{300, 1000, 3000})*time.Millisecond, func() bool {
+	c.repeat(c.drawMilliseconds(300, 1000, 3000), func() bool {
 		// Intervals without new faults let even a severe run make progress.
 		if *isRunning && c.now/(3*time.Second)%3 != 0 {
 			c.injectFault(drawElement(&c.scheduler, c.nodes), c.drawDuration(8*time.Second>>c.random.IntN(5)))
@@ -125,7 +125,7 @@ func (c *cluster) injectFault(n *node, duration time.Duration) {
 
 // runRandomOperations splits, merges and moves ranges on any node that believes it leads them, while isRunning holds.
 func (c *cluster) runRandomOperations(drawKey func() []byte, isRunning *bool) {
-	c.repeat(drawElement(&c.scheduler, []time.Duration{10, 40, 200})*time.Millisecond, func() bool {
+	c.repeat(c.drawMilliseconds(10, 40, 200), func() bool {
 		key := drawKey()
 		for _, n := range c.listRunningNodes() {
 			statuses := n.store.ListRanges(keys.Span{Start: key, End: keys.MakeSuccessor(key)})

@@ -88,6 +88,10 @@ func (s *scheduler) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit) + 1))
 }
 
+func (s *scheduler) drawMilliseconds(choices ...int) time.Duration {
+	return time.Duration(drawElement(s, choices)) * time.Millisecond
+}
+
 func (s *scheduler) drawBool(probability float64) bool { return s.random.Float64() < probability }
 
 func drawElement[T any](s *scheduler, elements []T) T { return elements[s.random.IntN(len(elements))] }
