@@ -122,7 +122,7 @@ func (r *Reader) readTextRow() error {
 	const maxFieldCount = 2048
 	for rest, hasMore := r.line, true; hasMore && len(r.fields) < maxFieldCount; {
 		var field Field
-		length := 0
+		var length int
 		switch {
 		case isPlain:
 			if length = bytes.IndexByte(rest, r.options.Delimiter); length < 0 {

@@ -62,7 +62,7 @@ func copyFrom(environment *Environment, options plan.Options, statement *pg.Copy
 	if input.writer, err = queue.getWriter(environment, target); err != nil {
 		return result, err
 	}
-	input.writer.isIsolated = !target.RunsUserCode && input.filter == nil
+	input.writer.isIsolated = !target.RunsUserCode(catalog.TriggerOnInsert) && input.filter == nil
 	// An outdated schema is found before the stream begins, so that the statement can still be restarted.
 	if err := environment.Txn.Check(environment.StatementContext); err != nil {
 		return result, err
@@ -113,7 +113,7 @@ func (c *copyInput) insertRows() (rowCount int64, err error) {
 	var batch insertBatch
 	for defaultPositions := plan.ListOtherPositions(c.definition, c.positions); !batch.isLast; {
 		c.lines = c.lines[:0]
-		if err := batch.fill(c.writer, defaultPositions, c.writer.target.RunsUserCode, c.readRow); err != nil {
+		if err := batch.fill(c.writer, defaultPositions, c.writer.target.CallsUserFunctions, c.readRow); err != nil {
 			return 0, err
 		}
 		for ordinal := range batch.rowCount {
@@ -252,7 +252,9 @@ func (c *copyInput) handleInvalidValue(err error, columnName string, data []byte
 	return nil
 }
 
-func (c *copyInput) getCurrentLine() copyLine { return copyLine{c.reader.GetLineNumber(), c.reader.GetLine()} }
+func (c *copyInput) getCurrentLine() copyLine {
+	return copyLine{c.reader.GetLineNumber(), c.reader.GetLine()}
+}
 
 func (c *copyInput) newLineError(format string, args ...any) error {
 	return c.addContext(sqlstate.Errorf(sqlstate.BadCopyFileFormat, format, args...), c.getCurrentLine())

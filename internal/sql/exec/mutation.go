@@ -42,17 +42,14 @@ func (o *mutationOperator) start() (err error) {
 	if o.writer, err = e.mutations.getWriter(e.environment, o.base.Target); err != nil {
 		return err
 	}
-	o.writer.isIsolated = len(e.statement.Writers) == 0 && !o.runsUserCode()
+	o.writer.isIsolated = len(e.statement.Writers) == 0 && !e.statement.CallsUserFunctions
 	for _, event := range o.events {
+		o.writer.isIsolated = o.writer.isIsolated && !o.base.Target.RunsUserCode(event.event)
 		if err := o.writer.startEvent(event.event, event.assignedPositions); err != nil {
 			return err
 		}
 	}
 	return o.input.open(0)
-}
-
-func (o *mutationOperator) runsUserCode() bool {
-	return o.base.Target.RunsUserCode || o.execution.statement.CallsUserFunctions
 }
 
 func (o *mutationOperator) end() error {

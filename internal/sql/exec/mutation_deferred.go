@@ -96,7 +96,8 @@ func (c *deferredCheck) replan(current *catalog.Catalog, replanned map[*plan.Ref
 	if c.plannedBy == current {
 		return nil
 	}
-	previous, isReplanned := c.reference, false
+	previous := c.reference
+	var isReplanned bool
 	if c.reference, isReplanned = replanned[previous]; !isReplanned {
 		c.reference, err = replanReference(current, previous)
 		replanned[previous] = c.reference

@@ -115,7 +115,11 @@ func (o *insertOperator) next() (bool, error) {
 
 func (o *insertOperator) startBatch() error {
 	o.nextOrdinal = 0
-	if err := o.batch.fill(o.writer, o.node.DefaultPositions, o.runsUserCode(), o.readRow); err != nil || o.conflicts == nil {
+	// An upsert runs the BEFORE INSERT triggers of a whole batch before it writes any row.
+	target := o.base.Target
+	isSingleRow := o.execution.statement.CallsUserFunctions || target.CallsUserFunctions ||
+		o.conflicts != nil && target.RunsUserCode(catalog.TriggerOnInsert)
+	if err := o.batch.fill(o.writer, o.node.DefaultPositions, isSingleRow, o.readRow); err != nil || o.conflicts == nil {
 		return err
 	}
 	return o.conflicts.prepareBatch(&o.batch)

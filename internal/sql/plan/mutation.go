@@ -122,5 +122,5 @@ func (m *mutationBinder) canChangeReferencedKey(positions []int) bool {
 			}
 		}
 	}
-	return m.base.Target.RunsUserCode
+	return m.base.Target.BeforeEvents.Has(catalog.TriggerOnUpdate)
 }

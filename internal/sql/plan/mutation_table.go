@@ -26,10 +26,16 @@ type WritableTable struct {
 	Outbound         []*Reference
 	// Inbound has the foreign keys that reference the table, if the statement can delete or update its rows.
 	Inbound []*Reference
-	// RunsUserCode is set if a function can run while rows are being written, and so read or write the table.
-	RunsUserCode bool
+	// CallsUserFunctions is set if one of the expressions does. BeforeEvents has the events with BEFORE triggers.
+	CallsUserFunctions bool
+	BeforeEvents       catalog.TriggerType
 
 	isInboundBound bool
+}
+
+// RunsUserCode reports whether a function can run, and so read or write the table, while rows undergo event.
+func (t *WritableTable) RunsUserCode(event catalog.TriggerType) bool {
+	return t.CallsUserFunctions || t.BeforeEvents.Has(event)
 }
 
 // Default is the bound default of a column.
@@ -84,7 +90,7 @@ func (b *tableBinder) bindStoredText(target *WritableTable, text string, site Ex
 	if err != nil {
 		return nil, clearPosition(err)
 	}
-	target.RunsUserCode = target.RunsUserCode || expression.CallsUserFunctions
+	target.CallsUserFunctions = target.CallsUserFunctions || expression.CallsUserFunctions
 	const bytesPerNode = 8
 	b.nodeCount += len(text)/bytesPerNode + len(expression.Registers)
 	return expression, nil
@@ -213,7 +219,9 @@ func (b *tableBinder) bindTriggers(target *WritableTable) (err error) {
 			}
 		}
 		target.Triggers = append(target.Triggers, trigger)
-		target.RunsUserCode = target.RunsUserCode || definition.Type.Has(catalog.TriggerBefore)
+		if definition.Type.Has(catalog.TriggerBefore) {
+			target.BeforeEvents |= definition.Type
+		}
 	}
 	return nil
 }

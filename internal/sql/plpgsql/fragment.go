@@ -203,17 +203,20 @@ func (f *frame) runQuery(planned *query, parameters []types.Datum, visit func(ro
 	if err == nil && planned.ModifiesData && f.runtime.protectedDepth > 0 {
 		err = f.checkTransaction()
 	}
-	for isContinued := true; err == nil && row != nil; row, err = cursor.Next() {
-		if visit != nil {
-			if isContinued, err = visit(row); err != nil || !isContinued {
-				break
-			}
+	for ; err == nil && row != nil; row, err = cursor.Next() {
+		if visit == nil {
+			continue
+		}
+		if isContinued, err := visit(row); err != nil || !isContinued {
+			return cursor.GetRowCount(), err
 		}
 	}
 	return cursor.GetRowCount(), err
 }
 
-func (f *frame) checkTransaction() error { return f.environment.Txn.Check(f.environment.StatementContext) }
+func (f *frame) checkTransaction() error {
+	return f.environment.Txn.Check(f.environment.StatementContext)
+}
 
 // evaluate returns the value of expression, converted to preferredType, which may be nil, if a cast exists.
 func (f *frame) evaluate(expression *fragment, preferredType *types.Type) (value types.Datum, valueType *types.Type, err error) {

@@ -188,25 +188,31 @@ func (f *frame) resolveField(slot int, rowType *types.Type, name string) (int, e
 	return index, nil
 }
 
-// getTargetType returns the type that destination accepts, or nil if that takes an assignment to find out.
-func (f *frame) getTargetType(destination *target) *types.Type {
+// resolveTargetType returns the type that destination accepts, or nil for a subscript of what is not an array.
+func (f *frame) resolveTargetType(destination *target) (*types.Type, error) {
 	result := f.program.variables[destination.slot].declaredType
 	if len(destination.fields) > 0 {
-		rowType := f.getType(destination.slot)
-		index := findField(rowType, destination.fields[0])
-		if index < 0 || len(destination.fields) > 1 {
-			return nil
+		result = f.getType(destination.slot)
+	}
+	for _, name := range destination.fields {
+		index, err := f.resolveField(destination.slot, result, name)
+		if err != nil {
+			return nil, err
 		}
-		result = rowType.Fields[index].Type
+		result = result.Fields[index].Type
 	}
 	if len(destination.subscripts) > 0 {
-		return result.Element
+		return result.Element, nil
 	}
-	return result
+	return result, nil
 }
 
 func (f *frame) assignExpression(destination *target, expression *fragment) error {
-	value, valueType, err := f.evaluate(expression, f.getTargetType(destination))
+	targetType, err := f.resolveTargetType(destination)
+	if err != nil {
+		return err
+	}
+	value, valueType, err := f.evaluate(expression, targetType)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,199 @@
+package sqltest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+// recordingSender counts the requests that a query node waits for, and the keys of its last commit.
+type recordingSender struct {
+	kv.Sender
+	requestCount, committedKeyCount atomic.Int64
+}
+
+func (s *recordingSender) Send(ctx context.Context, clusterKey, encoded []byte) ([]byte, error) {
+	var request message.Request
+	if err := request.Decode(encoded); err != nil {
+		return nil, err
+	}
+	if request.Type != message.TypeUnlock && request.Type != message.TypeHeartbeat {
+		s.requestCount.Add(1)
+	}
+	if request.Type == message.TypeCommit {
+		s.committedKeyCount.Store(int64(len(request.Mutations)))
+	}
+	return s.Sender.Send(ctx, clusterKey, encoded)
+}
+
+func connectWithRecorder(t *testing.T) (*Connection, *recordingSender) {
+	cluster := storagetest.NewCluster(t)
+	sender := &recordingSender{Sender: cluster}
+	node := StartNodeWithOptions(t, cluster, sql.Options{Cluster: cluster.NewClient(kvclient.Config{Sender: sender})}, pgwire.Options{})
+	return Connect(t, node.CreateDatabase("app")), sender
+}
+
+func TestMutationRoundTrips(t *testing.T) {
+	connection, sender := connectWithRecorder(t)
+	connection.Run(`
+		CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, visits int DEFAULT 0 CHECK (visits >= 0));
+		CREATE TABLE posts (id int PRIMARY KEY, author int REFERENCES users ON DELETE CASCADE, title text UNIQUE);
+		CREATE INDEX ON posts (author);
+		CREATE TABLE likes (post int REFERENCES posts ON DELETE CASCADE, who int, PRIMARY KEY (post, who));
+		CREATE TABLE events (id serial PRIMARY KEY, note text);
+		CREATE TABLE logs (note text, author int REFERENCES events DEFERRABLE INITIALLY DEFERRED);
+		CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note := upper(NEW.note); RETURN NEW; END';
+		CREATE TRIGGER touched BEFORE UPDATE ON events FOR EACH ROW EXECUTE FUNCTION touch()`)
+	connection.Run("SELECT count(*) FROM users")
+	for _, test := range []struct {
+		statement     string
+		expectedCount int64
+	}{
+		{"INSERT INTO users VALUES (1, 'a'), (2, 'b') RETURNING *", 1},
+		{"INSERT INTO posts SELECT i, 1 + i % 2, i FROM generate_series(1, 200) i", 1},
+		{"INSERT INTO likes SELECT i, 1 FROM generate_series(1, 200) i", 1},
+		{"INSERT INTO events (note) VALUES ('one')", 2},
+		{"INSERT INTO events SELECT FROM generate_series(1, 500)", 2},
+		{"INSERT INTO events VALUES (DEFAULT, 'a'), (DEFAULT, 'b'), (DEFAULT, 'c')", 2},
+		{"INSERT INTO logs VALUES ('no key', 1)", 1},
+		{"UPDATE users SET visits = visits + 1 WHERE id = 1", 2},
+		{"UPDATE users SET email = 'c' WHERE email = 'b'", 2},
+		{"UPDATE posts SET author = 2, title = 'moved' WHERE id = 2", 2},
+		{"UPDATE events SET note = 'triggered' WHERE id = 1", 2},
+		{"INSERT INTO users VALUES (1, 'a'), (3, 'd') ON CONFLICT (email) DO UPDATE SET visits = users.visits + 1", 2},
+		{"DELETE FROM likes WHERE post = 1 AND who = 1", 2},
+		// The user, its posts, their likes, and the commit.
+		{"DELETE FROM users WHERE id = 1", 4},
+	} {
+		before := sender.requestCount.Load()
+		connection.Run(test.statement)
+		assert.Equal(t, test.expectedCount, sender.requestCount.Load()-before, test.statement)
+	}
+}
+
+func TestUpdateRewritesOnlyChangedIndexEntries(t *testing.T) {
+	connection, sender := connectWithRecorder(t)
+	connection.Run(`
+		CREATE TABLE t (id int PRIMARY KEY, name text, visits int);
+		CREATE INDEX ON t (name);
+		CREATE INDEX ON t (lower(name));
+		INSERT INTO t VALUES (1, 'indexed', 0)`)
+	for _, test := range []struct {
+		assignments      string
+		expectedKeyCount int64
+	}{{"visits = 1, name = name", 1}, {"name = 'INDEXED'", 3}, {"name = 'other'", 5}, {"id = 2", 6}} {
+		connection.Run("UPDATE t SET " + test.assignments + " WHERE id = 1")
+		assert.Equal(t, test.expectedKeyCount, sender.committedKeyCount.Load(), test.assignments)
+	}
+}
+
+// runConcurrently runs the statements of makeStatement on several connections, and fails on any error code that is
+// not allowed.
+func runConcurrently(t *testing.T, url string, makeStatement func(client, iteration int) string, allowedCodes ...string) {
+	const clientCount, iterationCount = 4, 50
+	var group errgroup.Group
+	for client := range clientCount {
+		connection := Connect(t, url)
+		group.Go(func() error {
+			for iteration := range iterationCount {
+				statement := makeStatement(client, iteration)
+				if code := connection.TryRun(statement); code != "" && !slices.Contains(allowedCodes, code) {
+					return fmt.Errorf("%s failed with %s", statement, code)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+}
+
+func TestConcurrentUpsertsNeverFail(t *testing.T) {
+	url := StartNode(t).CreateDatabase("app")
+	connection := Connect(t, url)
+	connection.Run("CREATE TABLE counters (id serial PRIMARY KEY, name int UNIQUE, total int)")
+	runConcurrently(t, url, func(_, iteration int) string {
+		return fmt.Sprintf("INSERT INTO counters (name, total) VALUES (%d, 1) ON CONFLICT (name) DO UPDATE SET total = counters.total + 1", iteration)
+	})
+	require.Equal(t, "50 4 4", connection.Run("SELECT concat_ws(' ', count(*), min(total), max(total)) FROM counters"))
+}
+
+func TestConcurrentCascadesLeaveNoOrphan(t *testing.T) {
+	url := StartNode(t).CreateDatabase("app")
+	connection := Connect(t, url)
+	connection.Run(`
+		CREATE TABLE parent (id int PRIMARY KEY);
+		CREATE TABLE indexed (parent int REFERENCES parent ON DELETE CASCADE);
+		CREATE INDEX ON indexed (parent);
+		CREATE TABLE unindexed (parent int REFERENCES parent ON DELETE CASCADE);
+		INSERT INTO parent SELECT generate_series(0, 49)`)
+	statements := []string{
+		"DELETE FROM parent WHERE id = %d", "INSERT INTO indexed VALUES (%d)",
+		"INSERT INTO unindexed VALUES (%d)", "INSERT INTO indexed VALUES (%d)",
+	}
+	runConcurrently(t, url, func(client, iteration int) string { return fmt.Sprintf(statements[client], iteration) }, "23503")
+	require.Equal(t, "0", connection.Run("SELECT count(*) FROM (TABLE indexed UNION ALL TABLE unindexed) children"))
+}
+
+func TestExceptionHandlerDoesNotSeeConflicts(t *testing.T) {
+	url := StartNode(t).CreateDatabase("app")
+	connection := Connect(t, url)
+	connection.Run(`
+		CREATE TABLE counter (id int PRIMARY KEY, total int);
+		INSERT INTO counter VALUES (1, 0);
+		CREATE FUNCTION increment() RETURNS void LANGUAGE plpgsql AS $$
+		DECLARE previous int;
+		BEGIN
+			SELECT total INTO previous FROM counter;
+			UPDATE counter SET total = previous + 1 WHERE id = 1;
+		EXCEPTION WHEN OTHERS THEN NULL;
+		END $$`)
+	runConcurrently(t, url, func(int, int) string { return "SELECT increment()" })
+	require.Equal(t, "200", connection.Run("SELECT total FROM counter"))
+}
+
+func TestBinaryCopyRestoresRows(t *testing.T) {
+	connection := Connect(t, StartNode(t).CreateDatabase("app"))
+	connection.Run(`
+		CREATE TABLE source (id int PRIMARY KEY, name text, price numeric(6, 2), tags text[], data jsonb);
+		CREATE TABLE restored (id int PRIMARY KEY, name text, price numeric(6, 2), tags text[], data jsonb);
+		INSERT INTO source SELECT i, nullif(repeat('é', i % 9), ''), i / 7.0, ARRAY['a', NULL], jsonb_build_object('i', i)
+		FROM generate_series(1, 10000) i`)
+	var data bytes.Buffer
+	_, err := connection.CopyTo(t.Context(), &data, "COPY source TO STDOUT (FORMAT binary)")
+	require.NoError(t, err)
+	tag, err := connection.CopyFrom(t.Context(), &data, "COPY restored FROM STDIN (FORMAT binary)")
+	require.NoError(t, err)
+	require.EqualValues(t, 10000, tag.RowsAffected())
+	require.Equal(t, "0", connection.Run("SELECT count(*) FROM (TABLE source EXCEPT TABLE restored) missing"))
+}
+
+func TestCopyErrorNamesTheLine(t *testing.T) {
+	connection := Connect(t, StartNode(t).CreateDatabase("app"))
+	connection.Run("CREATE TABLE t (id int NOT NULL, note text)")
+	for input, expected := range map[string]string{
+		"1,a\nx,b\n":     `COPY t, line 2, column id: "x"`,
+		"1,a\n,b\n3,c\n": `COPY t, line 2: ",b"`,
+		"1;a\n":          `COPY t, line 1, column id: "1;a"`,
+	} {
+		_, err := connection.CopyFrom(t.Context(), strings.NewReader(input), "COPY t FROM STDIN CSV")
+		var serverError *pgconn.PgError
+		require.ErrorAs(t, err, &serverError)
+		require.Equal(t, expected, serverError.Where)
+	}
+}
