@@ -12,19 +12,44 @@ func (c *Catalog) HasSameTable(other *Catalog, oid OID) bool {
 	if table == nil || !c.hasSameRecord(other, oid) {
 		return false
 	}
-	for i := range table.Columns {
-		if enumOID := GetDefiningOID(table.Columns[i].Type); enumOID != 0 && !c.hasSameRecord(other, enumOID) {
-			return false
-		}
-	}
-	for _, trigger := range table.Triggers {
-		if !c.hasSameRecord(other, trigger.FunctionOID) {
-			return false
-		}
+	if table.usesObject(func(used OID) bool { return !c.hasSameRecord(other, used) }) {
+		return false
 	}
 	return slices.EqualFunc(c.GetInboundForeignKeys(table), other.GetInboundForeignKeys(table), func(a, b InboundForeignKey) bool {
 		return a.ForeignKey.OID == b.ForeignKey.OID && c.hasSameRecord(other, a.Table.OID)
 	})
+}
+
+// usesObject reports whether one of the table's enum types or trigger functions satisfies matches.
+func (t *Table) usesObject(matches func(OID) bool) bool {
+	for i := range t.Columns {
+		if enumOID := GetDefiningOID(t.Columns[i].Type); enumOID != 0 && matches(enumOID) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(t.Triggers, func(trigger *Trigger) bool { return matches(trigger.FunctionOID) })
+}
+
+// ListChangedTables returns the tables of c for which HasSameTable(after) is false. changes is Diff(c, after).
+func (c *Catalog) ListChangedTables(after *Catalog, changes []Record) []*Table {
+	isChanged := map[OID]bool{}
+	for _, change := range changes {
+		isChanged[change.OID] = true
+		for _, version := range []*Table{c.GetTable(change.OID), after.GetTable(change.OID)} {
+			if version != nil {
+				for _, foreignKey := range version.ForeignKeys {
+					isChanged[foreignKey.ReferencedTableOID] = true
+				}
+			}
+		}
+	}
+	var tables []*Table
+	for table := range All[*Table](c) {
+		if isChanged[table.OID] || table.usesObject(func(used OID) bool { return isChanged[used] }) {
+			tables = append(tables, table)
+		}
+	}
+	return tables
 }
 
 func (c *Catalog) hasSameRecord(other *Catalog, oid OID) bool {

@@ -24,10 +24,8 @@ func ReadRecords(pairs []kv.Pair) ([]Record, error) {
 	return records, nil
 }
 
-// WriteChanges buffers the writes that turn the stored catalog before into after, and marks the schema as changed.
-// It reports whether there were any.
-func WriteChanges(txn kv.Txn, before, after *Catalog) (bool, error) {
-	changes := Diff(before, after)
+// WriteChanges buffers the result of Diff and marks the schema as changed.
+func WriteChanges(txn kv.Txn, changes []Record) error {
 	for _, change := range changes {
 		key := binary.BigEndian.AppendUint32(keys.AppendIndexID(nil, keys.CatalogIndexID), change.OID)
 		var err error
@@ -37,13 +35,11 @@ func WriteChanges(txn kv.Txn, before, after *Catalog) (bool, error) {
 			err = txn.Put(key, []byte(change.Value))
 		}
 		if err != nil {
-			return false, err
+			return err
 		}
 	}
-	if len(changes) > 0 {
-		txn.MarkSchemaChanged()
-	}
-	return len(changes) > 0, nil
+	txn.MarkSchemaChanged()
+	return nil
 }
 
 // GetParameters returns what storage needs to advance the sequence.

@@ -33,6 +33,8 @@ type executor struct {
 	editor  *catalog.Editor
 	tag     string
 	notices []*sqlstate.Error
+	// lockedIndexes are those whose spans the statement has locked.
+	lockedIndexes []catalog.IndexID
 }
 
 // IsStatement reports whether Execute handles node.
@@ -47,11 +49,24 @@ func Execute(environment *exec.Environment, node *pg.Node) (Result, error) {
 	defer func() { environment.Catalog = before }()
 	tag, run := dispatch(node)
 	e := &executor{Environment: environment, editor: catalog.NewEditor(before), tag: tag}
-	if err := run(e); err != nil {
-		return Result{Notices: e.notices}, err
+	if err := run(e); err != nil || e.Catalog == before {
+		return Result{Catalog: before, Tag: e.tag, Notices: e.notices}, err
 	}
-	isChanged, err := catalog.WriteChanges(e.Txn, before, e.Catalog)
-	return Result{Catalog: e.Catalog, Tag: e.tag, IsSchemaChanged: isChanged, Notices: e.notices}, err
+	changes := catalog.Diff(before, e.Catalog)
+	return Result{Catalog: e.Catalog, Tag: e.tag, IsSchemaChanged: len(changes) > 0, Notices: e.notices}, e.writeChanges(before, changes)
+}
+
+// writeChanges first waits for the transactions that have written a changed table, which could not commit afterwards.
+func (e *executor) writeChanges(before *catalog.Catalog, changes []catalog.Record) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	for _, table := range before.ListChangedTables(e.Catalog, changes) {
+		if err := e.lockTable(table); err != nil {
+			return err
+		}
+	}
+	return catalog.WriteChanges(e.Txn, changes)
 }
 
 type handler func(*executor) error

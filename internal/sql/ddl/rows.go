@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"slices"
+
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/table"
@@ -8,9 +10,23 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// lockTable makes writers of the table wait, so that a scan of it can validate at commit.
+// lockTable waits for the table's writers and makes later ones wait, so that a scan of it can validate at commit.
+// An INSERT without a primary key locks only its unique keys.
 func (e *executor) lockTable(definition *catalog.Table) error {
-	return e.Txn.LockSpan(e.StatementContext, keys.MakeIndexSpan(definition.Primary.ID))
+	if definition.Primary == nil {
+		return nil
+	}
+	for _, index := range append([]*catalog.Index{definition.Primary}, definition.Indexes...) {
+		isLockedByWriters := index == definition.Primary || index.Unique && !definition.HasPrimaryKey()
+		if !isLockedByWriters || slices.Contains(e.lockedIndexes, index.ID) {
+			continue
+		}
+		if err := e.Txn.LockSpan(e.StatementContext, keys.MakeIndexSpan(index.ID)); err != nil {
+			return err
+		}
+		e.lockedIndexes = append(e.lockedIndexes, index.ID)
+	}
+	return nil
 }
 
 // scanTable locks a table and visits its rows. It then verifies the uniqueness conditions that visit has added.

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -79,6 +80,9 @@ func printExpression(c call, formatter *deparse.Formatter) (any, error) {
 	if site.Table == nil && c.getOID(1) != 0 {
 		return nil, nil
 	}
+	if column := findColumnByDefault(site.Table, c.getText(0)); column != nil {
+		return formatter.FormatDefault(site.Table, column)
+	}
 	node, err := parser.ParseExpression(c.getText(0))
 	if err != nil {
 		return nil, err
@@ -96,6 +100,16 @@ func printExpression(c call, formatter *deparse.Formatter) (any, error) {
 		texts[i] = result.Text
 	}
 	return strings.Join(texts, ", "), nil
+}
+
+// findColumnByDefault returns a column of table, which may be nil, whose default or generation expression is text.
+func findColumnByDefault(table *catalog.Table, text string) *catalog.Column {
+	for i := 0; table != nil && i < len(table.Columns); i++ {
+		if column := &table.Columns[i]; column.DefaultOID != 0 && cmp.Or(column.Default, column.Generated) == text {
+			return column
+		}
+	}
+	return nil
 }
 
 func printConstraint(c call, formatter *deparse.Formatter) (any, error) {
