@@ -3,7 +3,8 @@ package catalog
 import "slices"
 
 // HasSameTable reports whether a statement on the table with the given OID behaves identically under c and other.
-// It compares the table, the foreign keys that reference it, its enum types and its trigger functions.
+// It compares the table, its enum types, its trigger functions and the set of foreign keys that reference it. The
+// caller compares the other tables that the statement reaches through foreign keys.
 func (c *Catalog) HasSameTable(other *Catalog, oid OID) bool {
 	if c == other {
 		return true
@@ -16,7 +17,7 @@ func (c *Catalog) HasSameTable(other *Catalog, oid OID) bool {
 		return false
 	}
 	return slices.EqualFunc(c.GetInboundForeignKeys(table), other.GetInboundForeignKeys(table), func(a, b InboundForeignKey) bool {
-		return a.ForeignKey.OID == b.ForeignKey.OID && c.hasSameRecord(other, a.Table.OID)
+		return a.ForeignKey.OID == b.ForeignKey.OID
 	})
 }
 
@@ -35,12 +36,9 @@ func (c *Catalog) ListChangedTables(after *Catalog, changes []Record) []*Table {
 	isChanged := map[OID]bool{}
 	for _, change := range changes {
 		isChanged[change.OID] = true
-		for _, version := range []*Table{c.GetTable(change.OID), after.GetTable(change.OID)} {
-			if version != nil {
-				for _, foreignKey := range version.ForeignKeys {
-					isChanged[foreignKey.ReferencedTableOID] = true
-				}
-			}
+		old, current := c.GetTable(change.OID), after.GetTable(change.OID)
+		for _, foreignKey := range slices.Concat(listOwnForeignKeys(old, current), listOwnForeignKeys(current, old)) {
+			isChanged[foreignKey.ReferencedTableOID] = true
 		}
 	}
 	var tables []*Table
@@ -50,6 +48,16 @@ func (c *Catalog) ListChangedTables(after *Catalog, changes []Record) []*Table {
 		}
 	}
 	return tables
+}
+
+// listOwnForeignKeys returns the foreign keys of table that other, a version of it, lacks. Either may be nil.
+func listOwnForeignKeys(table, other *Table) []*ForeignKey {
+	if table == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(table.ForeignKeys), func(foreignKey *ForeignKey) bool {
+		return other != nil && other.GetConstraint(foreignKey.OID).Exists()
+	})
 }
 
 func (c *Catalog) hasSameRecord(other *Catalog, oid OID) bool {
