@@ -265,4 +265,5 @@ func registerJSON(r *registry) {
 	registerRowToJSON(r)
 	registerJSONPredicates(r)
 	registerJSONUpdates(r)
+	registerJSONPath(r)
 }

@@ -29,7 +29,8 @@ func init() {
 		registerComparisons, registerIntegers, registerFloats, registerNumerics, registerStrings, registerLike,
 		registerAggregates, registerSession, registerRandom, registerDateTimeArithmetic,
 		registerDateTimeFields, registerDateTimeConstructors, registerJSON, registerArrays, registerSeries, registerFormat,
-		registerRegularExpressions, registerBytes, registerEnums, registerStatistics, registerOrderedSetAggregates)
+		registerRegularExpressions, registerBytes, registerEnums, registerStatistics, registerOrderedSetAggregates,
+		registerTemplates)
 	extensionRegistries["uuid-ossp"] = newRegistry(firstFunctionOID+2000, registerUUIDExtension)
 	extensionRegistries["pgcrypto"] = newRegistry(firstFunctionOID+2100, registerCryptoExtension)
 }

@@ -1,6 +1,7 @@
 package builtins
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -57,7 +58,7 @@ func registerStrings(r *registry) {
 	r.add("translate(text, text, text) text", ternary(translateText))
 	r.add("split_part(text, text, int4) text", ternary(getPart))
 	r.add("ascii(text) int4", pure1(func(text string) int {
-		character, _ := utf8.DecodeRuneInString(text + "\x00"[:1-min(1, len(text))])
+		character, _ := utf8.DecodeRuneInString(cmp.Or(text, "\x00"))
 		return int(character)
 	}))
 	r.add("chr(int4) text", fallible1(convertCodePoint))

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types/datetime"
 	"github.com/baltra/baltradb/internal/sql/types/decimal"
 	"github.com/baltra/baltradb/internal/sql/types/jsonb"
+	"github.com/baltra/baltradb/internal/sql/types/jsonpath"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -55,6 +56,12 @@ func (t *Type) ParseText(settings *Settings, text string) (Datum, error) {
 	case FamilyJSONB:
 		value, err := jsonb.Parse(text)
 		return NewJSONB(value), err
+	case FamilyJSONPath:
+		path, err := jsonpath.Parse(text)
+		if err != nil {
+			return Null, err
+		}
+		return NewText(path.String()), nil
 	case FamilyEnum:
 		return t.parseEnum(text)
 	case FamilyArray:
@@ -117,11 +124,8 @@ func (t *Type) newInputRangeError(text string) error {
 }
 
 func parseBool(text string) (Datum, error) {
-	word := strings.ToLower(strings.Trim(text, whitespace))
-	for i, spelling := range [...]string{"false", "true", "no", "yes", "off", "on", "0", "1"} {
-		if word != "" && word != "o" && strings.HasPrefix(spelling, word) {
-			return NewBool(i%2 == 1), nil
-		}
+	if value, isValid := jsonpath.ParseBool(strings.Trim(text, whitespace)); isValid {
+		return NewBool(value), nil
 	}
 	return Null, Bool.newInputError(text)
 }

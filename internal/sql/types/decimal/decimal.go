@@ -70,6 +70,9 @@ func FromBig(coefficient *big.Int, scale int) Decimal {
 	return Decimal{Big: coefficient, Scale: int32(scale)}
 }
 
+// NewPowerOfTen returns 10 raised to an exponent that is not negative.
+func NewPowerOfTen(exponent int) Decimal { return FromBig(getPowerOfTen(exponent), 0) }
+
 func newInfinity(sign int) Decimal { return Decimal{Form: Form(sign)} }
 
 func newOverflowError() error {
