@@ -257,3 +257,28 @@ func TestLockModes(t *testing.T) {
 		requireCommit(t, other)
 	})
 }
+
+// Increments read each other's writes before those are durable, while leaderships end with commands in flight.
+func TestHotRowCountIsExact(t *testing.T) {
+	const workerCount, incrementCount = 8, 400
+	cluster := storagetest.NewCluster(t)
+	database := cluster.AddDatabase("test")
+	var workers errgroup.Group
+	for worker := range workerCount {
+		workers.Go(func() error {
+			for index := range incrementCount {
+				if worker == 0 && index%10 == 0 {
+					cluster.MergeAll()
+				}
+				if err := runImplicit(database, func(txn kv.Txn) error { return addToNumber(txn, 0, 1, kv.LockWait) }); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, workers.Wait())
+	count, err := readNumber(beginTxn(database, false), 0, kv.LockNone)
+	require.NoError(t, err)
+	require.EqualValues(t, workerCount*incrementCount, count)
+}

@@ -70,7 +70,7 @@ func (t *txn) fetchFromRanges(ctx context.Context, reads []kv.Read, lock kv.Lock
 	results := make([]kv.Result, len(reads))
 	for groupIndex, group := range groups {
 		// Every statement checks the header, and the first takes its snapshot, at home.
-		if groupIndex == 0 && len(group.reads) == 0 && t.hasContactedHome && t.snapshot != 0 {
+		if groupIndex == 0 && len(group.reads) == 0 && t.hasContactedHome && t.snapshot != 0 && t.dependency == 0 {
 			continue
 		}
 		groupLock := lock
@@ -154,6 +154,10 @@ func (t *txn) fetchFromRange(ctx context.Context, destination target, reads []kv
 		}
 		if t.snapshot != response.Version {
 			t.snapshot, t.isProvisional = response.Version, request.Flags&message.FlagSkipConfirm != 0
+		}
+		// Any later read at home has waited until the snapshot was durable.
+		if t.database.isHome(destination.clusterKey) {
+			t.dependency = response.Dependency
 		}
 		for index := range response.Results {
 			t.recordRead(&remaining[index], &response.Results[index], lock)

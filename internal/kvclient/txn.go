@@ -29,7 +29,9 @@ type txn struct {
 	snapshot kv.Version
 	// isProvisional is set while snapshot may come from a deposed leader.
 	isProvisional bool
-	reads         readSet
+	// dependency is message.Request.Dependency.
+	dependency uint64
+	reads      readSet
 
 	writes writeBuffer
 	// conditions are those that no request has verified yet, in call order.
@@ -99,6 +101,7 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	isHome := t.database.isHome(clusterKey)
 	if isHome {
 		request.SchemaVersion, request.Cost = t.schemaVersion, t.meter.TakeUnreportedCost()
+		request.Dependency = t.dependency
 	}
 	if t.lease != nil {
 		request.TxnID = t.lease.txnID
@@ -181,7 +184,7 @@ func (t *txn) RestartStatement(ctx context.Context) error {
 // advanceSnapshot makes the next read see every commit so far, if the earlier reads still hold.
 func (t *txn) advanceSnapshot(ctx context.Context) error {
 	if len(t.reads.spans) == 0 {
-		t.snapshot, t.isProvisional = 0, false
+		t.snapshot, t.isProvisional, t.dependency = 0, false, 0
 		return nil
 	}
 	return t.refresh(ctx)
@@ -204,7 +207,7 @@ func (t *txn) refresh(ctx context.Context) error {
 			snapshot = response.Version
 		}
 	}
-	t.snapshot, t.isProvisional = snapshot, false
+	t.snapshot, t.isProvisional, t.dependency = snapshot, false, 0
 	return nil
 }
 

@@ -91,7 +91,8 @@ const (
 	FlagResend Flags = 1 << iota
 	// FlagAdvance states that Checks is the whole read set, so that a locking read may advance the snapshot.
 	FlagAdvance
-	// FlagSkipConfirm allows a reply from a deposed leader, because the commit will validate it.
+	// FlagSkipConfirm allows a reply from a deposed leader, or from a write that is not durable yet, because the
+	// commit will validate it.
 	FlagSkipConfirm
 	// FlagSchemaChange makes the commit version the schema version.
 	FlagSchemaChange
@@ -138,6 +139,8 @@ type Request struct {
 	// Snapshot is the version that the transaction reads at, or zero. For a commit it is also a lower bound on the
 	// version of every earlier delivery.
 	Snapshot kv.Version
+	// Dependency is not zero if Snapshot may not be durable yet. It names the only leadership that can serve it.
+	Dependency uint64
 	// TxnID owns statement locks.
 	TxnID uint64
 	// Cost is work done elsewhere, which home charges to the bucket.
@@ -167,6 +170,7 @@ func (r *Request) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, r.Incarnation)
 	buffer = codec.AppendUint(buffer, r.SchemaVersion)
 	buffer = codec.AppendUint(buffer, r.Snapshot)
+	buffer = codec.AppendUint(buffer, r.Dependency)
 	buffer = codec.AppendUint(buffer, r.TxnID)
 	buffer = codec.AppendInt(buffer, int64(r.Cost))
 	buffer = appendList(buffer, r.Reads, appendRead)
@@ -199,7 +203,7 @@ func (r *Request) Decode(data []byte) error {
 	r.Incarnation = kv.Version(decoder.ReadUint())
 	r.SchemaVersion = kv.Version(decoder.ReadUint())
 	r.Snapshot = kv.Version(decoder.ReadUint())
-	r.TxnID = decoder.ReadUint()
+	r.Dependency, r.TxnID = decoder.ReadUint(), decoder.ReadUint()
 	r.Cost = admission.Cost(decoder.ReadInt())
 	r.Reads = makeList[kv.Read](&decoder)
 	for index := range r.Reads {

@@ -62,6 +62,8 @@ type Response struct {
 	Status Status
 	// Version is the snapshot of a read, or the version of a commit.
 	Version kv.Version
+	// Dependency is the Request.Dependency of a snapshot that is not durable yet.
+	Dependency uint64
 	// Cost is the storage work. Home has charged it to the bucket; other ranges have not.
 	Cost admission.Cost
 	// Results answers a non-empty prefix of the reads.
@@ -88,6 +90,7 @@ type Details struct {
 func (r *Response) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, r.Status)
 	buffer = codec.AppendUint(buffer, r.Version)
+	buffer = codec.AppendUint(buffer, r.Dependency)
 	buffer = codec.AppendInt(buffer, int64(r.Cost))
 	buffer = appendList(buffer, r.Results, appendResult)
 	if r.Details == nil {
@@ -107,10 +110,11 @@ func (r *Response) Append(buffer []byte) []byte {
 func (r *Response) Decode(data []byte) error {
 	decoder := codec.NewDecoder(data)
 	*r = Response{
-		Status:  Status(decoder.ReadUint()),
-		Version: kv.Version(decoder.ReadUint()),
-		Cost:    admission.Cost(decoder.ReadInt()),
-		Results: makeList[kv.Result](&decoder),
+		Status:     Status(decoder.ReadUint()),
+		Version:    kv.Version(decoder.ReadUint()),
+		Dependency: decoder.ReadUint(),
+		Cost:       admission.Cost(decoder.ReadInt()),
+		Results:    makeList[kv.Result](&decoder),
 	}
 	for index := range r.Results {
 		r.Results[index] = readResult(&decoder)

@@ -20,7 +20,9 @@ type leader struct {
 	leadership replica.Leadership
 	rangeID    kv.RangeID
 	span       keys.Span
-	isStopped  atomic.Bool
+	// nonce identifies the leadership to the cache, and to transactions that have read its proposals.
+	nonce     uint64
+	isStopped atomic.Bool
 	// appliedVersion is at or above every acknowledged commit, and below every one-phase commit that is not applied.
 	appliedVersion atomic.Uint64
 	// isSearchScheduled is set while an immediate (0) or a delayed (1) search for tasks is pending.
@@ -40,13 +42,17 @@ func newLeader(server *Server, leadership replica.Leadership, watermarks mvcc.Wa
 	descriptor := leadership.GetDescriptor()
 	started := &leader{
 		server: server, leadership: leadership, rangeID: descriptor.RangeID, span: descriptor.Span,
-		watermarks: watermarks, issuedVersion: watermarks.GetMaxVersion(),
+		nonce: server.config.Random() | 1, watermarks: watermarks, issuedVersion: watermarks.GetMaxVersion(),
 	}
 	started.appliedVersion.Store(uint64(started.issuedVersion))
 	return started
 }
 
 func (l *leader) getAppliedVersion() kv.Version { return kv.Version(l.appliedVersion.Load()) }
+
+func (l *leader) getCache() mvcc.CacheScope {
+	return mvcc.CacheScope{Cache: l.server.cache, Nonce: l.nonce}
+}
 
 // issueVersionLocked returns a version above all earlier ones of the range.
 func (l *leader) issueVersionLocked() kv.Version {

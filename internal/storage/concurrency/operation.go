@@ -18,7 +18,7 @@ const (
 	// maxInlineKeyCount is the most keys that a request may name and still run on the connection's goroutine.
 	maxInlineKeyCount = 48
 	// manyKeyCount is the number of point reads from which they share an iterator.
-	manyKeyCount = 16
+	manyKeyCount = 64
 )
 
 // operation is one request, from its arrival to its reply. One goroutine owns it at a time: an attempt must not touch
@@ -217,7 +217,7 @@ func (a *attempt) attach() (err error) {
 func (a *attempt) selectIncarnation(incarnation kv.Version) {
 	a.dataPrefix = keys.AppendIncarnation(append(a.dataPrefix[:0], a.tenant.prefix...), uint64(incarnation))
 	a.bounds = keys.MakeRelativeSpan(a.view.leader.span, a.dataPrefix)
-	a.reader.Reset(a.server.history, a.view, a.dataPrefix)
+	a.reader.Reset(a.server.history, a.view, a.view.leader.getCache(), a.dataPrefix)
 	a.writer.Reset(a.dataPrefix)
 }
 
@@ -294,7 +294,7 @@ func (a *attempt) admitLocked() error {
 	if checksHeader && request.SchemaVersion != 0 && a.header.SchemaVersion != request.SchemaVersion {
 		return message.StatusSchemaChanged
 	}
-	return nil
+	return a.checkDependencyLocked()
 }
 
 func (a *attempt) takeTokensLocked() error {

@@ -148,7 +148,7 @@ func (v *view) removeProposalLocked(ended *proposal) {
 	v.proposals, v.largeProposals = slices.DeleteFunc(v.proposals, isEnded), slices.DeleteFunc(v.largeProposals, isEnded)
 	v.proposedSize -= ended.size
 	for index := 0; index < len(ended.mutations) && !ended.isLarge(); index++ {
-		if mutation := &ended.mutations[index]; mutation.IsWrite {
+		if mutation := &ended.mutations[index]; v.pendingKeys[string(mutation.Key)] == ended {
 			delete(v.pendingKeys, string(mutation.Key))
 		}
 	}
@@ -156,6 +156,9 @@ func (v *view) removeProposalLocked(ended *proposal) {
 
 // finish receives the outcome of replication.
 func (p *proposal) finish(outcome replica.Outcome) {
+	if outcome == replica.Applied {
+		p.updateCache()
+	}
 	granted := p.updateView(outcome == replica.Applied)
 	if outcome == replica.Applied && p.hasTask {
 		p.op.server.scheduleTasks(p.view.leader, p.taskDelay)
@@ -169,6 +172,19 @@ func (p *proposal) finish(outcome replica.Outcome) {
 		p.op.sendResponse(&message.Response{Status: message.StatusAmbiguous})
 	}
 	runAll(granted)
+}
+
+func (p *proposal) updateCache() {
+	var version kv.Version
+	if p.isOnePhase && !p.isLarge() {
+		version = p.version
+	}
+	dataPrefix := keys.AppendIncarnation(append(make([]byte, 0, 96), p.view.tenant.prefix...), uint64(p.op.request.Incarnation))
+	for index := range p.mutations {
+		if mutation := &p.mutations[index]; mutation.IsWrite {
+			p.view.leader.getCache().Update(dataPrefix, mutation.Key, mutation.Value, version)
+		}
+	}
 }
 
 func (p *proposal) updateView(isApplied bool) (granted []*operation) {

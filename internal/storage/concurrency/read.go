@@ -99,10 +99,17 @@ func (a *attempt) readAndLock() error {
 	request := &a.request
 	options := mvcc.ReadOptions{Snapshot: latestVersion}
 	var writtenAt kv.Version
+	var isAnswered bool
 	err := a.withLock(func() error {
 		for _, read := range request.Reads {
 			if read.End == nil && request.Lock != kv.LockSkipLocked {
-				if _, err := a.lockAndDrainLocked(read.Start); err != nil {
+				if _, err := a.lockKeyLocked(read.Start); err != nil {
+					return err
+				}
+				if isAnswered = a.readPendingWriteLocked(); isAnswered {
+					return nil
+				}
+				if err := a.waitForPendingWriteLocked(read.Start); err != nil {
 					return err
 				}
 			}
@@ -113,7 +120,7 @@ func (a *attempt) readAndLock() error {
 		a.appliedVersion, writtenAt = a.view.leader.getAppliedVersion(), kv.Version(a.view.writtenAt.overall.Load())
 		return nil
 	})
-	if err != nil {
+	if err != nil || isAnswered {
 		return err
 	}
 	if a.isHome {
@@ -135,15 +142,11 @@ func (a *attempt) readAndLock() error {
 	return a.advanceSnapshotIfStale()
 }
 
-// lockAndDrainLocked locks key and waits until its last commit is applied.
-func (a *attempt) lockAndDrainLocked(key []byte) (isNew bool, err error) {
-	if isNew, err = a.lockKeyLocked(key); err != nil {
-		return false, err
-	}
+func (a *attempt) waitForPendingWriteLocked(key []byte) error {
 	if pending := a.view.findPendingLocked(key); pending != nil {
-		return false, a.waitLocked(&pending.waiters, message.WaitTimeout)
+		return a.waitLocked(&pending.waiters, message.WaitTimeout)
 	}
-	return isNew, nil
+	return nil
 }
 
 // lockResultsLocked locks the rows that were found. They are read again if they can have changed before their locks.
@@ -151,7 +154,11 @@ func (a *attempt) lockResultsLocked(writtenAt kv.Version) error {
 	hasNewLock := false
 	for _, result := range a.response.Results {
 		for index := range result.Pairs {
-			isNew, err := a.lockAndDrainLocked(result.Pairs[index].GetRowKey())
+			rowKey := result.Pairs[index].GetRowKey()
+			isNew, err := a.lockKeyLocked(rowKey)
+			if err == nil {
+				err = a.waitForPendingWriteLocked(rowKey)
+			}
 			if err != nil {
 				return err
 			}

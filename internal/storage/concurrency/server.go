@@ -44,6 +44,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Random defaults to rand.Uint64. It must be safe for concurrent use.
 	Random func() uint64
+	// RowCacheSize defaults to 256 MiB, which is allocated on demand.
+	RowCacheSize int
 	// HistoryRetention defaults to DefaultHistoryRetention.
 	HistoryRetention time.Duration
 }
@@ -52,6 +54,7 @@ type Config struct {
 type Server struct {
 	config  Config
 	history *mvcc.History
+	cache   *mvcc.Cache
 	ctx     context.Context
 	cancel  context.CancelFunc
 	// backgroundShare is the scheduler share of the node's own work.
@@ -83,7 +86,7 @@ func NewServer(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	server := &Server{config: config, history: history, tenants: map[string]*tenant{}}
+	server := &Server{config: config, history: history, cache: mvcc.NewCache(cmp.Or(config.RowCacheSize, 256<<20)), tenants: map[string]*tenant{}}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	config.Clock.AfterFunc(maintenanceInterval, server.maintain)
 	return server, nil
@@ -95,6 +98,7 @@ func (s *Server) Close() {
 	s.closeMutex.Lock()
 	defer s.closeMutex.Unlock()
 	s.isClosed = true
+	s.cache.Close()
 }
 
 // useEngine calls use unless the server is closed, and reports whether it did. Calls must not nest.

@@ -25,7 +25,10 @@ func (a *attempt) isUnchanged(span keys.Span) bool {
 // validateAgainstProposalsLocked fails if a proposed one-phase commit writes a key in Checks.
 func (a *attempt) validateAgainstProposalsLocked() error {
 	for _, span := range a.request.Checks {
-		if !a.isUnchanged(span) && a.view.findCommitLocked(span) != nil {
+		if a.isUnchanged(span) {
+			continue
+		}
+		if pending := a.view.findCommitLocked(span); pending != nil && !a.isSeen(pending) {
 			return message.StatusConflict
 		}
 	}
@@ -88,6 +91,8 @@ func (a *attempt) waitForPendingKeysLocked(mutations []message.Mutation) error {
 			pending.findWrite(keys.Span{Start: mutation.Key}).Value != nil:
 			// A row that is updated all the time must not starve the rows that refer to it.
 			a.records[index].Value = presentValue
+		case a.isSeen(pending) && pending.findWrite(keys.Span{Start: mutation.Key}).Value != nil:
+			a.records[index] = mvcc.Record{Version: pending.version, Value: pending.findWrite(keys.Span{Start: mutation.Key}).Value}
 		default:
 			return a.waitLocked(&pending.waiters, message.WaitTimeout)
 		}

@@ -3,6 +3,7 @@ package concurrency
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,8 +46,8 @@ type view struct {
 	// proposals are the commands that are proposed and not yet applied, in order.
 	proposals    []*proposal
 	proposedSize int
-	// pendingKeys indexes the keys that the small proposals write, and largeProposals lists the others. A key has at
-	// most one proposed write. These are the commit locks of one-phase commits.
+	// pendingKeys indexes the keys that the small proposals write, and largeProposals lists the others. Only one-phase
+	// commits propose a second write of a key. These are the commit locks of one-phase commits.
 	pendingKeys    map[string]*proposal
 	largeProposals []*proposal
 	// registrations are the undecided two-phase commits.
@@ -101,17 +102,18 @@ func (v *view) AppendEpochsAfter(epochs []uint32, version kv.Version) ([]uint32,
 	return v.leader.watermarks.AppendEpochsAfter(epochs, version)
 }
 
-// findPendingLocked returns the proposal that writes key, or nil.
+// findPendingLocked returns the last proposal that writes key, or nil.
 func (v *view) findPendingLocked(key []byte) *proposal {
+	last := v.pendingKeys[string(key)]
 	for _, candidate := range v.largeProposals {
-		if candidate.findWrite(keys.Span{Start: key}) != nil {
-			return candidate
+		if (last == nil || candidate.version > last.version) && candidate.findWrite(keys.Span{Start: key}) != nil {
+			last = candidate
 		}
 	}
-	return v.pendingKeys[string(key)]
+	return last
 }
 
-// findCommitLocked returns a proposed one-phase commit that writes a key of span, or nil.
+// findCommitLocked returns the last proposed one-phase commit that writes a key of span, or nil.
 func (v *view) findCommitLocked(span keys.Span) *proposal {
 	if span.IsPoint() {
 		if pending := v.findPendingLocked(span.Start); pending != nil && pending.isOnePhase {
@@ -119,7 +121,7 @@ func (v *view) findCommitLocked(span keys.Span) *proposal {
 		}
 		return nil
 	}
-	for _, candidate := range v.proposals {
+	for _, candidate := range slices.Backward(v.proposals) {
 		if candidate.isOnePhase && candidate.findWrite(span) != nil {
 			return candidate
 		}

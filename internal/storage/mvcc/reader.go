@@ -41,6 +41,7 @@ type Reader struct {
 
 	history *History
 	changes Changes
+	cache   CacheScope
 	// dataPrefix is the database prefix and the incarnation.
 	dataPrefix []byte
 	// lowestEpoch is the lowest epoch whose history was consulted.
@@ -57,10 +58,10 @@ type Reader struct {
 }
 
 // Reset prepares r for a request, and reuses its buffers.
-func (r *Reader) Reset(history *History, changes Changes, dataPrefix []byte) {
+func (r *Reader) Reset(history *History, changes Changes, cache CacheScope, dataPrefix []byte) {
 	clear(r.pairs)
 	*r = Reader{
-		history: history, changes: changes, dataPrefix: dataPrefix, lowestEpoch: math.MaxUint32,
+		history: history, changes: changes, cache: cache, dataPrefix: dataPrefix, lowestEpoch: math.MaxUint32,
 		arena: r.arena[:0], storedKey: r.storedKey, pairs: r.pairs[:0], epochs: r.epochs,
 	}
 }
@@ -121,7 +122,9 @@ func (r *Reader) ReadRecord(key []byte) (record Record, err error) {
 		err = r.appendFromCursor()
 	} else {
 		r.Cost += admission.SeekCost
-		r.arena, err = appendValue(r.arena, r.history.engine, r.storedKey)
+		r.arena, err = r.cache.appendRecord(r.arena, r.dataPrefix, key, func(buffer []byte) ([]byte, error) {
+			return appendValue(buffer, r.history.engine, r.storedKey)
+		})
 	}
 	if err != nil || len(r.arena) == start {
 		return Record{}, err

@@ -29,6 +29,8 @@ func (r *Record) append(buffer []byte) []byte {
 	return append(codec.AppendBytes(buffer, r.IntentValue), r.Value...)
 }
 
+func hasEncodedIntent(data []byte) bool { return len(data) > 0 && data[0]&1 != 0 }
+
 // decode sets r from data, which it then aliases.
 func (r *Record) decode(data []byte) error {
 	decoder := codec.NewDecoder(data)
