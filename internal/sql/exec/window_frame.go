@@ -2,6 +2,7 @@ package exec
 
 import (
 	"sort"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -69,10 +70,15 @@ func (b *frameBound) prepare(side string) error {
 func checkRangeOffset(offsetType *types.Type, offset types.Datum) error {
 	settings := &types.Settings{}
 	zero, err := offsetType.ParseText(settings, "0")
-	if err == nil && (offsetType.Compare(offset, zero) < 0 || offsetType.FormatText(settings, offset) == "NaN") {
+	switch text := offsetType.FormatText(settings, offset); {
+	case err != nil:
+		return err
+	case offsetType.Compare(offset, zero) < 0 || text == "NaN":
 		return sqlstate.Errorf(sqlstate.InvalidPrecedingOrFollowingSize, "invalid preceding or following size in window function")
+	case strings.EqualFold(text, "infinity"):
+		return sqlstate.Unsupportedf("an infinite RANGE offset")
 	}
-	return err
+	return nil
 }
 
 // locate returns the first row of the frame, or with isEnd the row after its last.

@@ -62,7 +62,8 @@ func (b *binder) registerAggregate(s *scope, call *Expr, savedOuterColumns []col
 		owner.query.outerColumns = savedOuterColumns[i]
 		owner = owner.parent
 	}
-	if owner.permissions&insideAggregate != 0 {
+	isNested := func(other *Expr) bool { return columns.contains(other.Column) }
+	if owner.permissions&insideAggregate != 0 || slices.ContainsFunc(owner.query.Aggregates, isNested) {
 		b.failf(sqlstate.GroupingError, "aggregate function calls cannot be nested")
 	}
 	if owner.permissions&allowAggregate == 0 {

@@ -188,8 +188,12 @@ func (b *binder) bindSubscripts(s *scope, container *Expr, subscripts []*pg.A_In
 		}
 		return b.bindJSONSubscripts(s, container, subscripts)
 	}
+	if container.Type.Is(types.Name) && !isSlice && len(subscripts) == 1 {
+		return b.bindNameSubscript(s, container, subscripts[0].Uidx)
+	}
 	element := container.Type.Element
 	if element == nil {
+		b.pointAt(container)
 		b.failf(sqlstate.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting",
 			container.Type)
 	}
@@ -217,6 +221,13 @@ func (b *binder) bindSubscript(s *scope, node *pg.Node, omittedValue int64) *Exp
 		b.failf(sqlstate.DatatypeMismatch, "array subscript must have type integer")
 	}
 	return subscript
+}
+
+// bindNameSubscript binds name[index], the "char" at a zero-based index, which pg_dump uses.
+func (b *binder) bindNameSubscript(s *scope, name *Expr, index *pg.Node) *Expr {
+	one := NewConstant(types.NewInt(1), types.Int4)
+	position := b.makeOperator("+", b.bindSubscript(s, index, 0), one)
+	return b.castExplicitly(b.makeSystemCall(s, "substr", name, position, one), types.Char)
 }
 
 // bindJSONSubscripts binds a path of subscripts as the operator #>, which also accepts an index as text.

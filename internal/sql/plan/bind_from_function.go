@@ -1,9 +1,10 @@
 package plan
 
 import (
+	"strconv"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -43,13 +44,18 @@ func (b *binder) bindFromFunctions(s *scope, node *pg.RangeFunction) (*Source, *
 	source := &Source{Kind: SourceFunction, Ordinality: node.Ordinality, Lateral: node.Lateral}
 	isScalar := false
 	for _, item := range items {
-		function := TableFunction{Expr: b.bindTableFunction(s, item.node)}
-		fields := b.describeTableFunction(&function, item.definitions)
-		isScalar = len(fields) == 1 && !function.ExpandsRecord && len(item.definitions) == 0
-		for _, field := range fields {
-			if field.Name == "" && len(items) == 1 && node.Alias != nil {
+		definitions := b.bindColumnDefinitions(item.definitions)
+		function := TableFunction{Expr: b.bindTableFunction(s, item.node, definitions)}
+		fields := b.describeTableFunction(&function, definitions)
+		isScalar = len(fields) == 1 && !function.ExpandsRecord && definitions == nil
+		for i, field := range fields {
+			switch {
+			case field.Name != "":
+			case len(fields) > 1:
+				field.Name = "column" + strconv.Itoa(i+1)
+			case len(items) == 1 && node.Alias != nil:
 				field.Name = node.Alias.Aliasname
-			} else if field.Name == "" {
+			default:
 				field.Name = deriveColumnName(item.node, function.Expr)
 			}
 			function.Columns = append(function.Columns, b.newRegister(Column{Name: field.Name, Type: field.Type}))
@@ -66,10 +72,12 @@ func (b *binder) bindFromFunctions(s *scope, node *pg.RangeFunction) (*Source, *
 	return source, result
 }
 
-func (b *binder) bindTableFunction(s *scope, node *pg.Node) *Expr {
+func (b *binder) bindTableFunction(s *scope, node *pg.Node, definitions []types.Field) *Expr {
+	s = s.forClause("functions in FROM", allowSetFunction)
+	s.tableFunction, s.columnDefinitions = node.GetFuncCall(), definitions
 	existing := s.query.SetFunctions
 	s.query.SetFunctions = nil
-	expr := b.resolveUnknown(b.bindExpr(s.forClause("functions in FROM", allowSetFunction), node))
+	expr := b.resolveUnknown(b.bindExpr(s, node))
 	calls := s.query.SetFunctions
 	s.query.SetFunctions = existing
 	if len(calls) > 0 && calls[0] != expr {
@@ -84,20 +92,25 @@ func (b *binder) bindTableFunction(s *scope, node *pg.Node) *Expr {
 }
 
 // describeTableFunction returns the columns of a function in FROM, and sets its ExpandsRecord.
-func (b *binder) describeTableFunction(function *TableFunction, definitions []*pg.Node) []types.Field {
+func (b *binder) describeTableFunction(function *TableFunction, definitions []types.Field) []types.Field {
 	expr := function.Expr
-	isUntypedRecord := expr.Type.Is(types.AnyRecord) && expr.Type.Fields == nil
+	isCall := expr.Kind == ExprCall
 	switch {
-	case isUntypedRecord && len(definitions) == 0:
+	case definitions == nil && expr.Type.Is(types.AnyRecord) && expr.Type.Fields == nil:
 		b.failf(sqlstate.SyntaxError, `a column definition list is required for functions returning "record"`)
-	case isUntypedRecord:
-		b.applyColumnDefinitions(expr, definitions)
-	case len(definitions) > 0:
+	case definitions == nil:
+	case !expr.Type.Is(types.AnyRecord):
 		b.failf(sqlstate.SyntaxError, `a column definition list is only allowed for functions returning "record"`)
+	case isCall && len(expr.Call.Function.Columns) > 1:
+		b.failf(sqlstate.SyntaxError, "a column definition list is redundant for a function with OUT parameters")
+	default:
+		typed := *expr
+		typed.Type = types.NewRecordType(definitions)
+		function.Expr, expr = &typed, &typed
 	}
-	if expr.Kind == ExprCall {
+	if isCall {
 		columns := listOutputColumns(expr.Call)
-		if len(columns) > 1 && expr.Call.Rows != nil || len(columns) == 1 && expr.Type.Family != types.FamilyRecord {
+		if len(columns) > 1 && expr.Call.Rows != nil || len(columns) == 1 && columns[0].Type.Family != types.FamilyRecord {
 			return columns
 		}
 	}
@@ -108,25 +121,10 @@ func (b *binder) describeTableFunction(function *TableFunction, definitions []*p
 	return expr.Type.Fields
 }
 
-// applyColumnDefinitions gives a function that returns record the type of a column definition list.
-func (b *binder) applyColumnDefinitions(expr *Expr, definitions []*pg.Node) {
-	fields := make([]types.Field, len(definitions))
-	for i, node := range definitions {
-		fields[i] = types.Field{Name: node.GetColumnDef().Colname, Type: b.resolveType(node.GetColumnDef().TypeName)}
+func (b *binder) bindColumnDefinitions(definitions []*pg.Node) []types.Field {
+	var fields []types.Field
+	for _, node := range definitions {
+		fields = append(fields, types.Field{Name: node.GetColumnDef().Colname, Type: b.resolveType(node.GetColumnDef().TypeName)})
 	}
-	expr.Type = types.NewRecordType(fields)
-	if expr.Kind != ExprCall {
-		return
-	}
-	call := *expr.Call
-	call.Result = expr.Type
-	if call.Function.Kind == builtins.KindSetReturning {
-		call.Columns = []types.Field{{Type: expr.Type}}
-	}
-	if call.Function.Specialize != nil {
-		var err error
-		call.Implementation, err = call.Function.Specialize(&call)
-		b.check(err)
-	}
-	expr.Call = &call
+	return fields
 }

@@ -180,6 +180,9 @@ func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) *Expr {
 
 func (b *binder) bindArguments(s *scope, name string, node *pg.FuncCall) (builtins.CallSite, []*Expr) {
 	site := builtins.CallSite{Name: name, ExplicitVariadic: node.FuncVariadic}
+	if node == s.tableFunction {
+		site.ColumnDefinitions = s.columnDefinitions
+	}
 	args := make([]*Expr, len(node.Args))
 	for i, arg := range node.Args {
 		if named := arg.GetNamedArgExpr(); named != nil {
@@ -201,7 +204,7 @@ func (b *binder) bindArguments(s *scope, name string, node *pg.FuncCall) (builti
 // bindFunctionStyleCast binds a call such as text(x), which matches no function, or fails with resolutionError.
 func (b *binder) bindFunctionStyleCast(schemaName, name string, args []*Expr, resolutionError error) *Expr {
 	target := b.options.Catalog.FindType(b.options.SearchPath, schemaName, name)
-	if len(args) != 1 || target == nil || target.Family == types.FamilyRecord ||
+	if len(args) != 1 || target == nil || args[0].Type.Family == types.FamilyRecord ||
 		b.tryCoerce(args[0], target, builtins.Explicit) == nil {
 		b.fail(resolutionError)
 	}

@@ -119,6 +119,8 @@ func (b *binder) makeRowComparison(name string, left, right []*Expr) *Expr {
 	return nil
 }
 
+func isRowConstructor(expr *Expr) bool { return expr.Kind == ExprRow && expr.Type.Is(types.AnyRecord) }
+
 func (b *binder) makeDistinct(left, right *Expr, isNegated bool) *Expr {
 	if left.Kind == ExprConstant && left.Value.IsNull() {
 		left, right = right, left
@@ -128,7 +130,7 @@ func (b *binder) makeDistinct(left, right *Expr, isNegated bool) *Expr {
 		test.Negated = !isNegated
 		return test
 	}
-	if left.Kind != ExprRow || right.Kind != ExprRow {
+	if !isRowConstructor(left) || !isRowConstructor(right) {
 		result := b.makeComparison("IS DISTINCT FROM", "=", left, right)
 		result.Kind, result.Negated = ExprDistinct, isNegated
 		return result

@@ -177,7 +177,8 @@ func (b *binder) bindOrderBy(s *scope, items []*pg.Node) {
 		if query.From != nil && query.From.Kind == SourceSetOperation && key.Expr.Kind != ExprColumn {
 			b.pointAt(key.Expr)
 			b.fail(sqlstate.Errorf(sqlstate.FeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause").
-				WithDetail("Only result column names can be used, not expressions or functions."))
+				WithDetail("Only result column names can be used, not expressions or functions.").
+				WithHint("Add the expression/function to every SELECT, or move the UNION into a FROM clause."))
 		}
 		if !slices.ContainsFunc(ListSortExprs(query.OrderBy), key.Expr.Equal) {
 			query.OrderBy = append(query.OrderBy, key)
@@ -274,6 +275,9 @@ func (b *binder) bindLockingClause(s *scope, clause *pg.LockingClause) {
 		found, owner := b.findRelation(s, "", table.Relname)
 		if found == nil || owner.query != s.query {
 			b.failf(sqlstate.UndefinedTable, `relation "%s" in %s clause not found in FROM clause`, table.Relname, name)
+		}
+		if found.source == nil {
+			b.failf(sqlstate.FeatureNotSupported, "%s cannot be applied to a join", name)
 		}
 		b.lockSource(found.source, lock, name)
 	}

@@ -69,8 +69,12 @@ func (p *planner) planQuery(query *Query, outputs []ColumnID, r request) path {
 		q.addAggregate(having)
 	}
 	q.addWindows()
-	q.addSetFunctions(query.SetFunctions)
+	// As in PostgreSQL, set-returning functions run after sorting and DISTINCT ON unless those need one of them.
+	if query.Distinct || len(query.findSetFunctions(ListSortExprs(query.getSortOrder()))) > 0 {
+		q.addSetFunctions(query.SetFunctions)
+	}
 	q.addDistinctAndSort()
+	q.addSetFunctions(query.SetFunctions)
 	if query.Mutation == nil {
 		q.addLocks()
 	}
@@ -225,8 +229,8 @@ func (q *queryPlanner) isSortedBy(order []SortKey) bool {
 
 func (q *queryPlanner) planInput(input request) {
 	q.query.From.visitLeaves(func(source *Source) {
-		if source.Lock.Strength != LockNone && source.KeyColumn == 0 {
-			source.KeyColumn = q.newRegister(Column{Name: "key", Type: types.Bytea})
+		if source.Lock.Strength != LockNone {
+			q.getKeyColumn(source)
 		}
 	})
 	if q.planExtremum(input) {
@@ -271,7 +275,8 @@ func (q *queryPlanner) addDistinctAndSort() {
 		q.node = &Distinct{Input: q.node, Keys: q.newColumnExprs(listProjectionColumns(projected))}
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
 	}
-	isBounded := query.Limit != nil && !query.WithTies && len(query.DistinctOn) == 0 && !query.skipsLockedRows()
+	isBounded := query.Limit != nil && !query.WithTies && len(query.DistinctOn) == 0 && !query.skipsLockedRows() &&
+		len(q.plannedSetFunctions) == len(query.SetFunctions)
 	q.addSort(order, resolve, isBounded)
 	if len(query.DistinctOn) > 0 {
 		q.node = &Distinct{Input: q.node, Keys: mapExprs(query.DistinctOn, resolve)}

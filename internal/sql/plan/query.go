@@ -193,7 +193,7 @@ type Source struct {
 	All         bool
 	Operands    [2]*Query
 
-	// Computed holds the whole-row (see WholeRowName) and tableoid columns that the statement references.
+	// Computed holds the whole-row (see WholeRowName) and system columns that the statement references.
 	Computed []Projection
 
 	// outerColumns are the registers outside the source that it reads. It is not set for a join.

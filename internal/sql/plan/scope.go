@@ -37,6 +37,9 @@ type scope struct {
 	windows         []*pg.WindowDef
 	clause          string // Names the clause in errors, as in "WHERE".
 	permissions     permissions
+	// columnDefinitions is the column definition list of tableFunction, the call in FROM that is being bound.
+	columnDefinitions []types.Field
+	tableFunction     *pg.FuncCall
 }
 
 // relation is a FROM item as names see it.
@@ -129,7 +132,20 @@ func (b *binder) findColumn(r *relation, name string) *Expr {
 	if name == "tableoid" && r.table != nil && r.table.Kind != catalog.KindView {
 		return b.getComputedColumn(r, name, NewConstant(types.NewInt(int64(r.table.OID)), types.Oid))
 	}
+	if name == "ctid" && r.source != nil && r.source.Kind == SourceTable && r.table.Primary != nil {
+		// The row's key stands in for its address: it is unique and ordered, which is all that statements rely on.
+		key := b.newColumnExpr(b.getKeyColumn(r.source))
+		return b.getComputedColumn(r, name, b.castExplicitly(key, types.Text))
+	}
 	return nil
+}
+
+// getKeyColumn returns the register that receives the keys of a stored table's rows.
+func (b *binder) getKeyColumn(source *Source) ColumnID {
+	if source.KeyColumn == 0 {
+		source.KeyColumn = b.newRegister(Column{Name: "key", Type: types.Bytea})
+	}
+	return source.KeyColumn
 }
 
 // getComputedColumn returns a reference to a column that r's source computes as value.
@@ -160,8 +176,7 @@ func (b *binder) getWholeRow(r *relation) *Expr {
 		row.Args = append(row.Args, column.expr)
 		fields[i] = types.Field{Name: column.name, Type: column.expr.Type}
 	}
-	if r.table != nil && r.table.RowType != nil && slices.EqualFunc(fields, r.table.RowType.Fields,
-		func(a, b types.Field) bool { return a.Name == b.Name }) {
+	if r.table != nil && r.table.RowType != nil {
 		row.Type = r.table.RowType
 	} else {
 		row.Type = types.NewRecordType(fields)
