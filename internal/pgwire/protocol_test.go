@@ -193,9 +193,8 @@ func FuzzMessages(f *testing.F) {
 		}
 		f.Add(input)
 	}
-	url := sqltest.StartNode(f).CreateDatabase("shop") + "&statement_timeout=1000"
 	f.Fuzz(func(t *testing.T, input []byte) {
-		client := connectRaw(t, url)
+		client := connectRaw(t, sqltest.StartNode(t).CreateDatabase("shop")+"&statement_timeout=1000")
 		go func() {
 			_, _ = client.socket.Write(input)
 			_ = client.socket.(*net.TCPConn).CloseWrite()

@@ -41,7 +41,7 @@ func TestWrongPasswordAndMissingDatabaseLookAlike(t *testing.T) {
 
 func TestStartupParameters(t *testing.T) {
 	url := sqltest.StartNode(t).CreateDatabase("shop")
-	connection := sqltest.Connect(t, url+`&max_protocol_version=3.2&timezone=Asia/Tokyo&options=-c%20app.name=a%5C%20b%20--lock-timeout=1s%20endpoint=x`)
+	connection := sqltest.Connect(t, url+`&max_protocol_version=3.2&timezone=Asia/Tokyo&options=-c%20app.name%3Da%5C%20b%20--lock-timeout%3D1s%20endpoint%3Dx`)
 	require.Equal(t, "Asia/Tokyo", connection.ParameterStatus("TimeZone"))
 	require.Equal(t, "17.0", connection.ParameterStatus("server_version"))
 	require.Equal(t, "a b1s", connection.Run("RESET ALL; SELECT current_setting('app.name') || current_setting('lock_timeout')"))

@@ -59,12 +59,18 @@ func (s *Session) ExecuteQuery(text string) error {
 	case len(parsed.statements) == 0:
 		return s.executePortal(&portal{statement: emptyStatement}, options)
 	}
-	for index := range parsed.statements {
-		options.IsLast = index == len(parsed.statements)-1
+	return s.executeStatements(parsed.statements, options)
+}
+
+func (s *Session) executeStatements(statements []statement, options ExecuteOptions) error {
+	s.hasQueuedCommit = statements[len(statements)-1].node.GetTransactionStmt().GetKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT
+	defer func() { s.hasQueuedCommit = false }()
+	for index := range statements {
+		options.IsLast = index == len(statements)-1
 		if err := s.FlushIfFull(); err != nil {
 			return s.Fail(err)
 		}
-		if err := s.executePortal(&portal{statement: &parsed.statements[index], signature: noParameters}, options); err != nil {
+		if err := s.executePortal(&portal{statement: &statements[index], signature: noParameters}, options); err != nil {
 			return err
 		}
 	}
@@ -125,9 +131,7 @@ func (s *Session) resumePortal(p *portal, options ExecuteOptions) error {
 
 // prepareFetch verifies the database before the position of a portal changes, which cannot be undone.
 func (s *Session) prepareFetch() error {
-	if err := s.beginQuery(); err != nil {
-		return err
-	}
+	s.beginQuery()
 	if err := s.checkTransaction(); err != nil {
 		return err
 	}
@@ -136,10 +140,9 @@ func (s *Session) prepareFetch() error {
 }
 
 // beginQuery precedes every statement that can use the database.
-func (s *Session) beginQuery() error {
+func (s *Session) beginQuery() {
 	s.openUnit()
 	s.transaction.hasQueried = true
-	return s.tenant.database.CheckBudget()
 }
 
 // startPortal runs a utility statement, or starts a query.
@@ -148,6 +151,10 @@ func (s *Session) startPortal(p *portal) error {
 		return err
 	}
 	if err := s.checkNotFailed(p.statement); err != nil {
+		return err
+	}
+	// A throttled tenant must be able to end its transactions.
+	if err := s.tenant.database.CheckBudget(); err != nil && !canEndFailure(p.statement.node.GetTransactionStmt()) {
 		return err
 	}
 	p.isStarted = true
@@ -177,9 +184,7 @@ func (s *Session) bindAndStartQuery(p *portal, node *pg.Node, command string) er
 }
 
 func (s *Session) planQuery(source *statement, node *pg.Node, declared signature) (*exec.Statement, error) {
-	if err := s.beginQuery(); err != nil {
-		return nil, err
-	}
+	s.beginQuery()
 	return s.getPlan(source, node, declared)
 }
 
@@ -279,11 +284,17 @@ func (s *Session) deliverRows(p *portal, row []types.Datum, maxRowCount int) (de
 // transaction.
 func (s *Session) finishStatement(p *portal, isLast bool) error {
 	commits := isLast && s.transaction.isStarted && !s.transaction.isBlock
-	// A commit with writes verifies everything that a check does.
-	if s.transaction.hasQueried && (!commits || !p.hasWrites()) && p.statement.node.GetTransactionStmt() == nil {
-		if err := s.checkTransaction(); err != nil {
-			return err
-		}
+	var err error
+	switch {
+	case !s.transaction.hasQueried || !s.unit.isOpen || p.statement.node.GetTransactionStmt() != nil:
+	case p.hasWrites() && commits: // The commit verifies everything.
+	case p.hasWrites() && !p.result.ReturnsRows:
+		err = s.transaction.txn.CheckWrite(s.environment.StatementContext)
+	default:
+		err = s.checkTransaction()
+	}
+	if err != nil {
+		return err
 	}
 	if commits {
 		if err := s.commit(); err != nil {

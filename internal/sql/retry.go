@@ -116,9 +116,7 @@ func (s *Session) perform(action func() error) error {
 func (s *Session) attempt(action func() error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			s.engine.options.Logger.Error("statement panicked", "cause", cause, "stack", string(debug.Stack()))
-			s.startContext()
-			err = sqlstate.Errorf(sqlstate.InternalError, "internal error: %v", cause)
+			err = s.convertPanic(cause)
 		}
 	}()
 	s.output.actionStart, s.output.notices = len(s.Output), nil
@@ -128,14 +126,26 @@ func (s *Session) attempt(action func() error) (err error) {
 	return err
 }
 
-// verifyError replaces an error that an outdated catalog or a deleted database may have caused.
+// convertPanic passes on the limit error with which an output function, which cannot return one, panics.
+func (s *Session) convertPanic(cause any) error {
+	s.startContext()
+	s.output.notices = nil
+	if limitError, isLimit := cause.(*sqlstate.Error); isLimit {
+		return limitError
+	}
+	s.engine.options.Logger.Error("statement panicked", "cause", cause, "stack", string(debug.Stack()))
+	return sqlstate.Errorf(sqlstate.InternalError, "internal error: %v", cause)
+}
+
+// verifyError replaces an error that an outdated catalog, a provisional read or a deleted database may have caused.
 func (s *Session) verifyError(err error) error {
 	sqlError, isFinal := errors.AsType[*sqlstate.Error](err)
 	if !isFinal || !s.unit.isOpen || s.transaction.isCommitting {
 		return err
 	}
 	switch sqlError.Code[:2] {
-	case "08", "25", "40", "53", "57", "XX": // These do not depend on the catalog.
+	case "08", "25", "40", "53", "57", "XX": // These need no verification, but the notices before them would.
+		s.output.notices = nil
 		return err
 	}
 	// A violation that the check finds belongs to an earlier row, so it also takes precedence.

@@ -173,10 +173,10 @@ func TestSchemaChangeOfUsedTableFailsTransaction(t *testing.T) {
 	app.Run("COMMIT")
 
 	app.Run("BEGIN")
-	app.Run("INSERT INTO t VALUES (2, 'b')")
-	migrator.Run("CREATE INDEX ON t (name)")
+	app.Run("INSERT INTO other SELECT FROM t")
+	migrator.Run("TRUNCATE t")
 	require.Equal(t, "40001", app.TryRun("COMMIT"))
-	require.Equal(t, "1", app.Run("SELECT count(*) FROM t"))
+	require.Equal(t, "0", app.Run("SELECT count(*) FROM other"))
 }
 
 func TestConcurrentMigrationsAllApply(t *testing.T) {

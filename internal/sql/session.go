@@ -47,6 +47,8 @@ type Session struct {
 	transaction transaction
 	unit        retryUnit
 	claimingTxn claimingTxn
+	// hasQueuedCommit is set during a simple query that ends with COMMIT.
+	hasQueuedCommit bool
 	// locks is nil until the first use of an advisory lock.
 	locks *advisory.Holder
 

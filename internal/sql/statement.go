@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/ddl"
 	"github.com/baltra/baltradb/internal/sql/parser"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -42,10 +43,10 @@ type statement struct {
 // emptyStatement stands for a query without statements.
 var emptyStatement = &statement{}
 
-func getCommand(node *pg.Node) string {
-	switch node := node.GetNode().(type) {
+func getCommand(source *pg.Node) string {
+	switch source.GetNode().(type) {
 	case *pg.Node_SelectStmt:
-		if node.SelectStmt.IntoClause == nil {
+		if !ddl.IsStatement(source) {
 			return "SELECT"
 		}
 	case *pg.Node_InsertStmt:

@@ -91,7 +91,9 @@ func (s *Session) beginStorageTransaction() {
 		s.startTransaction(time.Now())
 	}
 	s.committed = s.tenant.catalog.Load()
-	t.txn = s.tenant.database.Begin(kv.TxnOptions{SchemaVersion: s.committed.version, Meter: s.meter, Interactive: t.isBlock})
+	t.txn = s.tenant.database.Begin(kv.TxnOptions{
+		SchemaVersion: s.committed.version, Meter: s.meter, Interactive: t.isBlock && !s.hasQueuedCommit,
+	})
 	s.applyState()
 	s.applyRestrictions()
 }
@@ -123,8 +125,8 @@ func (s *Session) Sync() error {
 func (s *Session) commit() error {
 	if t := &s.transaction; t.txn != nil && t.hasQueried {
 		s.openUnit()
-		t.isCommitting = true
-		if err := s.environment.Deferred.Flush(&s.environment); err != nil {
+		err := s.verifyError(s.environment.Deferred.Flush(&s.environment))
+		if t.isCommitting = true; err != nil {
 			return err
 		}
 		version, err := s.commitStorageTransaction()

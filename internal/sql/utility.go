@@ -81,9 +81,7 @@ func (s *Session) executeUtility(node *pg.Node) (string, error) {
 	if set := node.GetVariableSetStmt(); set != nil {
 		return s.executeSet(set)
 	}
-	if err := s.beginQuery(); err != nil {
-		return "", err
-	}
+	s.beginQuery()
 	switch concrete := node.Node.(type) {
 	case *pg.Node_DoStmt:
 		return "DO", s.routines.ExecuteDo(&s.environment, concrete.DoStmt)
@@ -185,9 +183,7 @@ func (s *Session) executeCopy(source *statement, node *pg.CopyStmt) (int64, erro
 	if s.environment.CopyStream == nil {
 		return 0, sqlstate.Unsupportedf("COPY over HTTP")
 	}
-	if err := s.beginQuery(); err != nil {
-		return 0, err
-	}
+	s.beginQuery()
 	if node.IsFrom {
 		if err := s.checkWritable("COPY FROM"); err != nil {
 			return 0, err

@@ -67,7 +67,7 @@ func TestBatchIsAtomic(t *testing.T) {
 	require.Contains(t, client.post(http.StatusBadRequest, makeBatch("1", "2"), "Neon-Batch-Read-Only"), `"25006"`)
 	require.JSONEq(t, `{"results": [`+inserted+`, `+inserted+`]}`, client.post(http.StatusOK, makeBatch("1", `"2"`)))
 	require.JSONEq(t, `{"message": "duplicate key value violates unique constraint \"t_pkey\"", "code": "23505", "severity": "ERROR",
-		"detail": "Key (id)=(2) already exists.", "schema": "public", "table": "t", "constraint": "t_pkey"}`,
+		"detail": "Key (id)=(2) already exists.", "schema": "public", "table": "t", "constraint": "t_pkey", "routine": "_bt_check_unique"}`,
 		client.post(http.StatusBadRequest, makeBatch("3", "2")))
 	require.Equal(t, "2", sqltest.Connect(t, client.databaseURL).Run("SELECT count(*) FROM t"))
 	require.JSONEq(t, `{"results": []}`, client.post(http.StatusOK, `{"queries": []}`))
