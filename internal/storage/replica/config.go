@@ -65,7 +65,7 @@ type MessageClass uint8
 const (
 	// UrgentClass is heartbeats and leadership confirmations, which are small.
 	UrgentClass MessageClass = iota
-	// LogClass is Raft messages. A message holds about 1 MiB at most, plus one command.
+	// LogClass is Raft messages. A message holds about 512 KiB at most, plus one command.
 	LogClass
 	// BulkClass is snapshot chunks. The store paces them, and has one in flight per snapshot.
 	BulkClass

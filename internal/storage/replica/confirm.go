@@ -47,7 +47,7 @@ type confirmPeer struct {
 	isLive bool
 	// lateCheck is the check at which the peer was last found slow, so the least is asked first.
 	lateCheck int
-	// rank breaks ties. It differs between askers, so that they do not all prefer the same node.
+	// rank breaks ties.
 	rank uint64
 	// inflightID is the request that holds back the queued rounds, or zero.
 	inflightID uint64
@@ -92,7 +92,7 @@ func (c *confirmer) initialize(store *Store) {
 func (c *confirmer) getPeerLocked(nodeID kv.NodeID) *confirmPeer {
 	peer := c.peers[nodeID]
 	if peer == nil {
-		peer = &confirmPeer{nodeID: nodeID}
+		peer = &confirmPeer{nodeID: nodeID, rank: c.store.rankNode(nodeID)}
 		c.peers[nodeID] = peer
 	}
 	return peer
@@ -102,7 +102,7 @@ func (c *confirmer) setPeer(nodeID kv.NodeID, bootID uint64, isLive bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	peer := c.getPeerLocked(nodeID)
-	peer.bootID, peer.isLive, peer.rank = bootID, isLive, bootID*(c.store.bootID|1)
+	peer.bootID, peer.isLive = bootID, isLive
 }
 
 func (c *confirmer) removePeer(nodeID kv.NodeID) {

@@ -11,7 +11,7 @@ import (
 )
 
 // maxCoalescedBytes ends the addition of commands to an entry.
-const maxCoalescedBytes = 256 << 10
+const maxCoalescedBytes = 128 << 10
 
 // leadership implements Leadership.
 type leadership struct {
@@ -51,6 +51,10 @@ func (l *leadership) Propose(command *Command, done func(Outcome)) {
 		inbox.proposers = append(inbox.proposers, l)
 	}
 	l.submitted = append(l.submitted, proposal{command: command, done: done})
+	if inbox.isLogWriting && !l.store.isHalted.Load() {
+		inbox.mutex.Unlock()
+		return
+	}
 	l.store.wakeLoopAndUnlock()
 }
 

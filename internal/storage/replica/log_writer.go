@@ -43,13 +43,23 @@ func (s *Store) releaseWaiter(waiter syncWaiter) {
 		return
 	}
 	r := waiter.replica
-	for _, response := range waiter.responses {
+	for index, response := range waiter.responses {
+		if index+1 < len(waiter.responses) && isImpliedBy(response, waiter.responses[index+1]) {
+			continue
+		}
 		if response.GetTo() != uint64(r.id) {
 			s.sendRaftMessage(r, raftRecord, response)
 		} else if r.rawNode == waiter.rawNode && !r.isDestroyed {
 			s.stepRaft(r, response)
 		}
 	}
+}
+
+// isImpliedBy reports whether response acknowledges a prefix of what next acknowledges.
+func isImpliedBy(response, next *raftpb.Message) bool {
+	return response.GetType() == raftpb.MsgAppResp && next.GetType() == raftpb.MsgAppResp &&
+		!response.GetReject() && !next.GetReject() && response.GetTo() == next.GetTo() &&
+		response.GetTerm() == next.GetTerm() && response.GetIndex() <= next.GetIndex()
 }
 
 func (s *Store) startLogWrite() {
@@ -60,12 +70,15 @@ func (s *Store) startLogWrite() {
 	writer.isWriting = true
 	writer.current, writer.next = writer.next, writer.current
 	frame := s.log.TakeFrame()
+	s.inbox.mutex.Lock()
+	s.inbox.isLogWriting = true
+	s.inbox.mutex.Unlock()
 	s.config.Execute(LogWriteTask, func() {
 		if !s.runGuarded(frame.Write) {
 			return
 		}
 		s.inbox.mutex.Lock()
-		s.inbox.writtenFrame = frame
+		s.inbox.writtenFrame, s.inbox.isLogWriting = frame, false
 		// Continuing as the loop saves a goroutine wake-up on every commit.
 		if s.inbox.claimLoopAndUnlock() {
 			s.runLoop()

@@ -35,6 +35,9 @@ type inbox struct {
 	isStarted bool
 	// isLoopRunning means that the loop will look at the inbox again without being scheduled.
 	isLoopRunning bool
+	// isLogWriting means that a log write will end and run the loop. Commands wait for that: their leader cannot apply
+	// them before its next write anyway, and so they share one entry per range and one message per peer.
+	isLogWriting bool
 	// missedTickCount is the number of timer periods since the loop last took a tick.
 	missedTickCount int
 }
@@ -79,7 +82,7 @@ func (s *Store) Receive(from kv.NodeID, message []byte) {
 		s.answerConfirmRequest(from, message[1:])
 	case confirmResponseMessage:
 		s.confirmer.handleResponse(from, message[1:])
-	case batchMessage:
+	case batchMessage, appendBatchMessage, heartbeatMessage:
 		data := bytes.Clone(message[1:])
 		s.inbox.mutex.Lock()
 		if !s.inbox.isStarted || s.inbox.batchBytes > maxInboxBytes {
@@ -88,6 +91,10 @@ func (s *Store) Receive(from kv.NodeID, message []byte) {
 		}
 		s.inbox.batches = append(s.inbox.batches, receivedBatch{from: from, data: data})
 		s.inbox.batchBytes += len(data)
+		if message[0] == heartbeatMessage || message[0] == appendBatchMessage && s.inbox.isLogWriting {
+			s.inbox.mutex.Unlock()
+			return
+		}
 		s.wakeLoopAndUnlock()
 	}
 }
@@ -122,7 +129,16 @@ func (s *Store) runIteration() bool {
 	if s.events.hasTick {
 		s.handleTick()
 	}
-	s.processOutput()
+	// The network and the disk start first, so that both overlap with the application of entries.
+	s.drainGroups()
+	if len(s.applier.queue) > 0 && !s.isHalted.Load() {
+		s.applyQueue()
+		s.drainGroups()
+	}
+	// A range with a backlog continues in the next iteration, so the other ranges wait for maxApplyBytes at most.
+	if len(s.applier.queue) > 0 {
+		s.post(func() {})
+	}
 	return true
 }
 
@@ -134,6 +150,9 @@ func (s *Store) takeEvents() bool {
 	s.inbox.mutex.Lock()
 	defer s.inbox.mutex.Unlock()
 	s.events, s.inbox.events = s.inbox.events, empty
+	if s.inbox.isLogWriting && !s.events.hasTick && !s.isHalted.Load() {
+		s.events.proposers, s.inbox.proposers = s.inbox.proposers, s.events.proposers
+	}
 	s.inbox.isLoopRunning, s.inbox.hasEvents = s.inbox.hasEvents, false
 	if s.events.hasTick {
 		s.inbox.missedTickCount = 0
@@ -141,27 +160,24 @@ func (s *Store) takeEvents() bool {
 	return s.inbox.isLoopRunning
 }
 
-// processOutput drains the Raft groups. It starts the network and the disk before it applies, so the three overlap.
-func (s *Store) processOutput() {
-	for !s.isHalted.Load() {
-		// Handling one replica may append others.
-		for index := 0; index < len(s.dirty); index++ {
-			r := s.dirty[index]
-			r.isDirty = false
-			if !r.isDestroyed {
-				s.proposeCommands(r)
-				s.handleReady(r)
-			}
-		}
-		clear(s.dirty)
-		s.dirty = s.dirty[:0]
-		s.sendBatches()
-		s.startLogWrite()
-		if len(s.applier.queue) == 0 {
-			return
-		}
-		s.applyQueue()
+// drainGroups takes the Raft groups' output, sends their messages and starts the log write.
+func (s *Store) drainGroups() {
+	if s.isHalted.Load() {
+		return
 	}
+	// Handling one replica may append others.
+	for index := 0; index < len(s.dirty); index++ {
+		r := s.dirty[index]
+		r.isDirty = false
+		if !r.isDestroyed {
+			s.proposeCommands(r)
+			s.handleReady(r)
+		}
+	}
+	clear(s.dirty)
+	s.dirty = s.dirty[:0]
+	s.sendBatches()
+	s.startLogWrite()
 }
 
 func (s *Store) markDirty(r *replica) {

@@ -10,7 +10,9 @@ import (
 
 // The first byte of a transport message.
 const (
-	batchMessage byte = iota + 1 // A batchHeader, then records.
+	batchMessage       byte = iota + 1 // A batchHeader, then records.
+	appendBatchMessage                 // A batch of only appends, which can wait for the end of the receiver's log write.
+	heartbeatMessage                   // A periodic batch, which can wait for the receiver's next tick.
 	confirmRequestMessage
 	confirmResponseMessage
 )
@@ -71,21 +73,6 @@ func (s *Store) handleRecord(from kv.NodeID, kind byte, payload *codec.Decoder) 
 	case checksumRecord:
 		s.recordChecksum(from, payload.ReadUint(), payload.ReadRest())
 	}
-}
-
-// sendRecord adds a record with a length prefix to a peer's next batch.
-func (s *Store) sendRecord(to kv.NodeID, kind byte, payload []byte) {
-	peer := s.openBatch(to)
-	peer.outbox = codec.AppendBytes(append(peer.outbox, kind), payload)
-}
-
-func (s *Store) sendRaftMessage(r *replica, kind byte, message *raftpb.Message) {
-	to := r.findNode(kv.ReplicaID(message.GetTo()))
-	if to == 0 || to == s.config.NodeID {
-		return
-	}
-	peer := s.openBatch(to)
-	peer.outbox = appendRaftMessage(codec.AppendUint(append(peer.outbox, kind), r.rangeID), message)
 }
 
 func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {

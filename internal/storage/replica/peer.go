@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,8 @@ const (
 	livenessTimeoutTicks   = 15
 	// peerRetentionTicks is how long a silent node that shares no range is remembered.
 	peerRetentionTicks = int(time.Hour / tickInterval)
-	maxBatchBytes      = 512 << 10
+	// maxBatchHeaderLength covers the message type, two watermarks and three flags.
+	maxBatchHeaderLength = 1 + 6*binary.MaxVarintLen64 + 3
 )
 
 // peer is another node. Its timeouts count ticks, so a pause of this node expires nobody.
@@ -34,14 +36,14 @@ type peer struct {
 	// hasVerifiedDisk means that this node has compared its own disk with the watermark that the peer remembers.
 	hasVerifiedDisk bool
 
-	// outbox is a batch of LogClass, or is empty.
-	outbox []byte
+	outbox
 }
 
 type peerTable struct {
 	byID btree.Map[kv.NodeID, *peer]
-	// unsent holds the peers whose outbox may not be empty.
-	unsent []*peer
+	// unsent holds the peers whose outbox is not empty. A timer runs the loop for those that wait.
+	unsent       []*peer
+	isTimerArmed bool
 	// isMembershipStale means that a descriptor has changed since sharesRange was computed.
 	isMembershipStale bool
 	statuses          atomic.Pointer[[]PeerStatus]
@@ -56,7 +58,7 @@ type batchHeader struct {
 }
 
 func (s *Store) appendBatchHeader(buffer []byte, to *peer) []byte {
-	buffer = to.watermark.append(s.getWatermark().append(append(buffer, batchMessage)))
+	buffer = to.watermark.append(s.getWatermark().append(buffer))
 	return codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, to.hasVerifiedDisk), s.isServing.Load()), to.sharesRange)
 }
 
@@ -89,51 +91,14 @@ func (s *Store) isNodeLive(nodeID kv.NodeID) bool {
 	return nodeID == s.config.NodeID || exists && found.isLive
 }
 
-// openBatch returns a peer whose outbox is ready for another record.
-func (s *Store) openBatch(nodeID kv.NodeID) *peer {
-	to := s.getPeer(nodeID)
-	if len(to.outbox) >= maxBatchBytes {
-		s.sendBatch(to)
-	}
-	if len(to.outbox) == 0 {
-		to.outbox = s.appendBatchHeader(to.outbox, to)
-		s.peers.unsent = append(s.peers.unsent, to)
-	}
-	return to
-}
-
-func (s *Store) sendBatches() {
-	for _, to := range s.peers.unsent {
-		s.sendBatch(to)
-	}
-	s.peers.unsent = s.peers.unsent[:0]
-}
-
-func (s *Store) sendBatch(to *peer) {
-	if len(to.outbox) > 0 && s.isServing.Load() {
-		s.config.Transport.Send(to.nodeID, LogClass, to.outbox)
-	}
-	to.outbox = to.outbox[:0]
-	if cap(to.outbox) > maxBatchBytes {
-		to.outbox = nil
-	}
-}
-
-// sendAlone sends a batch of one record at once.
-func (s *Store) sendAlone(to *peer, class MessageClass, kind byte, payload []byte) {
-	if !s.isHalted.Load() {
-		s.config.Transport.Send(to.nodeID, class, codec.AppendBytes(append(s.appendBatchHeader(nil, to), kind), payload))
-	}
-}
-
-func (s *Store) sendHeartbeats(peers ...*peer) {
+func (s *Store) sendHeartbeats(messageType byte) {
 	var load []byte
 	if s.config.GetLoad != nil {
 		load = s.config.GetLoad()
 	}
-	for _, to := range peers {
+	for _, to := range s.peers.byID.Values() {
 		if to.sharesRange || to.expectsHeartbeats {
-			s.sendAlone(to, UrgentClass, loadRecord, load)
+			s.sendAlone(to, messageType, UrgentClass, loadRecord, load)
 		}
 	}
 }
@@ -151,7 +116,7 @@ func (s *Store) acceptHeader(from *peer, header batchHeader) bool {
 	}
 	isAccepted := s.updateWatermark(from, header)
 	if isFirstContact || !header.hasVerifiedDisk {
-		s.sendAlone(from, UrgentClass, loadRecord, nil)
+		s.sendAlone(from, batchMessage, UrgentClass, loadRecord, nil)
 	}
 	if isFirstContact {
 		s.updateServing()
@@ -182,8 +147,7 @@ func (s *Store) tickPeers() {
 		s.findSharingPeers()
 	}
 	var statuses []PeerStatus
-	peers := s.peers.byID.Values()
-	for _, other := range peers {
+	for _, other := range s.peers.byID.Values() {
 		silentTicks := s.tickCount - other.lastHeardTick
 		if silentTicks > livenessTimeoutTicks {
 			other.expectsHeartbeats = false
@@ -201,8 +165,10 @@ func (s *Store) tickPeers() {
 		}
 	}
 	s.peers.statuses.Store(&statuses)
-	if s.tickCount%heartbeatIntervalTicks == 0 || !s.history.isVerified {
-		s.sendHeartbeats(peers...)
+	if !s.history.isVerified {
+		s.sendHeartbeats(batchMessage)
+	} else if s.tickCount%heartbeatIntervalTicks == 0 {
+		s.sendHeartbeats(heartbeatMessage)
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	maxAppendBytes   = 512 << 10
-	maxApplyBytes    = 2 << 20
+	maxAppendBytes   = 256 << 10
+	maxApplyBytes    = 128 << 10
 	maxInflightBytes = 8 << 20
 	maxInflightCount = 256
 	// maxSenderCount bounds replica.senders.

@@ -119,7 +119,7 @@ func (s *Store) sendSnapshotMessage(outgoing *outgoingSnapshot) {
 		kind = snapshotOfferRecord
 	}
 	outgoing.lastSentTick = s.tickCount
-	s.sendAlone(s.getPeer(outgoing.nodeID), BulkClass, kind, outgoing.payload)
+	s.sendAlone(s.getPeer(outgoing.nodeID), batchMessage, BulkClass, kind, outgoing.payload)
 }
 
 func (s *Store) handleSnapshotReply(payload *codec.Decoder) {

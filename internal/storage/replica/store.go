@@ -121,6 +121,8 @@ func (s *Store) Close() error {
 		close(s.closed)
 	}
 	s.abandonWork()
+	// The loop rejects the commands that were waiting for a log write.
+	s.post(func() {})
 	var err error
 	for snapshot := range s.engineSnapshots {
 		err = errors.Join(err, snapshot.Close())

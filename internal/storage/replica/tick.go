@@ -73,7 +73,7 @@ func (s *Store) updateServing() {
 		s.config.Logger.Warn("the Raft log's disk is stalled, so this node stops serving until the write ends",
 			"stall_duration", stallTicks*tickInterval)
 	}
-	s.sendHeartbeats(s.peers.byID.Values()...)
+	s.sendHeartbeats(batchMessage)
 }
 
 func (s *Store) tickReplicas() {
