@@ -30,11 +30,19 @@ type rowBuffer struct {
 	width    int
 	rowCount int
 	chunks   [][]types.Datum
+	// isTransient is set if the rows are dropped so soon that they may keep storage replies in memory.
+	isTransient bool
 }
 
 func (e *execution) newRowBuffer(width int) *rowBuffer {
 	buffer := &rowBuffer{memory: memoryCharge{execution: e}, width: width}
 	e.onClose(buffer.reset)
+	return buffer
+}
+
+func (e *execution) newTransientRowBuffer(width int) *rowBuffer {
+	buffer := e.newRowBuffer(width)
+	buffer.isTransient = true
 	return buffer
 }
 
@@ -69,7 +77,7 @@ func (b *rowBuffer) retain(row []types.Datum) error {
 	size := rowOverheadSize
 	for i, value := range row {
 		valueSize := value.MemorySize()
-		if size += valueSize; valueSize > types.DatumSize {
+		if size += valueSize; valueSize > types.DatumSize && !b.isTransient {
 			row[i] = value.Clone()
 		}
 	}

@@ -41,6 +41,7 @@ type execution struct {
 	// These are used while the instance is built.
 	subqueries   map[*plan.Expr]evaluator
 	commonTables map[*plan.CommonTable]*commonTable
+	lookaheads   map[*plan.Lookahead]*lookahead
 	workTables   map[plan.ColumnID]*rowBuffer
 	// skipsCaching is set where caching an expression's value for the execution cannot pay.
 	skipsCaching bool
@@ -178,6 +179,8 @@ func (e *execution) buildOperator(node plan.Node) operator {
 		return &nestedLoop{execution: e, node: n, outer: e.build(n.Outer), inner: e.build(n.Inner)}
 	case *plan.LookupJoin:
 		return e.buildLookupJoin(n)
+	case *plan.Lookahead:
+		return e.buildLookahead(n)
 	case *plan.HashLookup:
 		return e.buildHashLookup(n)
 	case *plan.HashRightJoin:

@@ -86,7 +86,7 @@ type rowBatcher struct {
 }
 
 func (e *execution) newRowBatcher(input plan.Node, columns []plan.ColumnID) rowBatcher {
-	return rowBatcher{input: e.build(input), columns: columns, rows: e.newRowBuffer(len(columns))}
+	return rowBatcher{input: e.build(input), columns: columns, rows: e.newTransientRowBuffer(len(columns))}
 }
 
 func (b *rowBatcher) open(rowGoal int) error {
@@ -147,10 +147,7 @@ func (e *execution) buildLookupJoin(node *plan.LookupJoin) operator {
 }
 
 func (o *lookupJoin) open(rowGoal int) error {
-	o.matchState, o.innerRowGoal = matchState{}, getInnerRowGoal(o.kind, rowGoal)
-	if o.inner.filter != nil {
-		o.innerRowGoal *= batchGrowthFactor
-	}
+	o.matchState, o.innerRowGoal = matchState{}, o.inner.getPairGoal(getInnerRowGoal(o.kind, rowGoal))
 	return o.outer.open(rowGoal)
 }
 

@@ -95,7 +95,7 @@ func (o *hashRightJoin) open(int) error {
 	}
 	rowCount := o.build.index.rows.rowCount
 	o.isMatched, o.unmatchedPosition, o.matchState = make([]bool, rowCount), -1, matchState{}
-	if rowCount == 0 && !o.node.Full {
+	if rowCount == 0 && o.node.Kind != plan.JoinFull {
 		o.unmatchedPosition = 0
 		return nil
 	}
@@ -114,14 +114,14 @@ func (o *hashRightJoin) next() (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if _, isPadded := o.advance(plan.JoinLeft, hasMatch); hasMatch || isPadded && o.node.Full {
+		if _, isPadded := o.advance(plan.JoinLeft, hasMatch); hasMatch || isPadded && o.node.Kind == plan.JoinFull {
 			if isPadded {
 				o.execution.clearRegisters(o.node.BuildColumns)
 			}
 			return true, nil
 		}
 	}
-	for o.unmatchedPosition < len(o.isMatched) {
+	for o.node.Kind != plan.JoinInner && o.unmatchedPosition < len(o.isMatched) {
 		row := o.unmatchedPosition
 		if o.unmatchedPosition++; !o.isMatched[row] {
 			o.build.index.rows.restore(row, o.node.BuildColumns)

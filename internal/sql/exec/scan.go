@@ -9,11 +9,12 @@ import (
 
 // scan reads the rows of a table through an index.
 type scan struct {
-	execution *execution
-	node      *plan.Scan
-	spans     spanBuilder
-	reader    pairReader
-	filter    evaluator
+	execution  *execution
+	node       *plan.Scan
+	spans      spanBuilder
+	reader     pairReader
+	prefetcher *prefetcher // Nil unless the scan has a Lookahead.
+	filter     evaluator
 	// filterDecoder decodes the columns that the filter reads, and decoder the others. Either may be nil.
 	filterDecoder, decoder *table.Decoder
 }
@@ -22,6 +23,7 @@ func (e *execution) buildScan(node *plan.Scan) *scan {
 	o := &scan{execution: e, node: node, spans: e.newSpanBuilder(node), filter: e.compile(node.Filter),
 		reader: pairReader{execution: e, lock: getLockMode(node.Lock), cache: e.newIndexCache(node),
 			memory: memoryCharge{execution: e}}}
+	o.prefetcher = e.newPrefetcher(node)
 	filterColumns, otherColumns := node.SplitColumns()
 	o.filterDecoder, o.decoder = newDecoder(node, filterColumns), newDecoder(node, otherColumns)
 	e.onClose(o.reset)
@@ -65,11 +67,20 @@ func (o *scan) open(rowGoal int) error {
 		}
 		return nil
 	}
-	if o.filter != nil && rowGoal > 0 {
-		rowGoal = 2*rowGoal + 8
+	o.reader.start(o.getPairGoal(rowGoal))
+	if o.prefetcher != nil {
+		return o.prefetcher.supply(&o.reader)
 	}
-	o.reader.start(rowGoal)
 	return nil
+}
+
+// getPairGoal returns the number of pairs to request for rowGoal rows. Extra pairs cost less than another round trip.
+func (o *scan) getPairGoal(rowGoal int) int {
+	const minFilteredPairCount = 16
+	if o.filter == nil || rowGoal == 0 {
+		return rowGoal
+	}
+	return max(2*rowGoal, minFilteredPairCount)
 }
 
 func (o *scan) next() (bool, error) { return o.nextBefore(len(o.reader.reads)) }

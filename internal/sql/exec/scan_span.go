@@ -28,7 +28,7 @@ type spanBuilder struct {
 
 func (e *execution) newSpanBuilder(node *plan.Scan) spanBuilder {
 	b := spanBuilder{node: node, isPointLookup: node.IsPointLookup(), memory: memoryCharge{execution: e},
-		arrayPosition: slices.IndexFunc(node.Matches, func(match plan.KeyMatch) bool { return match.IsArray })}
+		arrayPosition: node.FindArrayMatch()}
 	values := make([]*plan.Expr, len(node.Matches))
 	for i, match := range node.Matches {
 		values[i] = match.Value

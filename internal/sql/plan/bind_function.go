@@ -224,7 +224,7 @@ func (b *binder) checkCallDecorations(call *Expr, node *pg.FuncCall) {
 			b.failf(sqlstate.FeatureNotSupported, "FILTER is not implemented for non-aggregate window functions")
 		}
 	case builtins.KindAggregate:
-		isOrderedSet := function.DirectCount > 0 || name == "mode"
+		isOrderedSet := function.IsOrderedSet
 		switch {
 		case isOrderedSet && !node.AggWithinGroup:
 			fail("WITHIN GROUP is required for ordered-set aggregate %s")

@@ -66,7 +66,7 @@ func (p *printer) formatExpr(expr *Expr) string { return p.deparser.FormatExpr(e
 // FormatPlan returns the rows of an EXPLAIN statement.
 func (s *Statement) FormatPlan(report Report) ([]string, error) {
 	p := &printer{Report: report, deparser: Deparser{Names: report.Names, Registers: s.Registers,
-		QualifyColumns: s.Query.From != nil && s.Query.From.Kind == SourceJoin || len(s.Tables) > 1,
+		QualifyColumns: s.Query.From != nil && s.Query.From.Kind != SourceTable || len(s.Tables) > 1,
 		FormatSubquery: func(subquery *Subquery) string { return "(" + getSubplanLabel(subquery) + ")" }}}
 	root := p.explainNode(s.Root)
 	for _, writer := range s.Writers {

@@ -116,6 +116,8 @@ func (n *NestedLoop) explain(*printer) (string, []Property) {
 
 func (n *LookupJoin) explain(*printer) (string, []Property) { return "Lookup " + n.Kind.String(), nil }
 
+func (n *Lookahead) explain(*printer) (string, []Property) { return "Lookahead", nil }
+
 func (n *HashLookup) explain(p *printer) (string, []Property) {
 	if len(n.Keys) == 0 {
 		return "Materialize", nil
@@ -124,11 +126,7 @@ func (n *HashLookup) explain(p *printer) (string, []Property) {
 }
 
 func (n *HashRightJoin) explain(p *printer) (string, []Property) {
-	kind := JoinRight
-	if n.Full {
-		kind = JoinFull
-	}
-	return "Hash " + kind.String(),
+	return "Hash " + n.Kind.String(),
 		append(p.describeHashCondition(n.Keys, n.Probes), p.describeExprs("Join Filter", n.Condition)...)
 }
 

@@ -73,6 +73,8 @@ type Scan struct {
 	Reverse     bool
 	Filter      *Expr
 	Lock        RowLock
+	// Lookahead, if set, buffers the next values of the registers that the key constraints read.
+	Lookahead *Lookahead
 
 	conditions   []*Expr // The conditions that the key constraints stand for.
 	IsCorrelated bool    // The key constraints read registers.
@@ -90,8 +92,13 @@ func (n *Scan) SplitColumns() (filterColumns, otherColumns []ColumnID) {
 	return maskColumns(n.Columns, read), maskColumns(n.Columns, newColumnSet(n.Columns...).subtract(read))
 }
 
-func (n *Scan) getStructure() structure {
-	expressions := []*Expr{n.Filter, n.LikePattern}
+// FindArrayMatch returns the index of the match that is an array, or -1.
+func (n *Scan) FindArrayMatch() int {
+	return slices.IndexFunc(n.Matches, func(match KeyMatch) bool { return match.IsArray })
+}
+
+func (n *Scan) listKeyExprs() []*Expr {
+	expressions := []*Expr{n.LikePattern}
 	for _, match := range n.Matches {
 		expressions = append(expressions, match.Value)
 	}
@@ -100,7 +107,12 @@ func (n *Scan) getStructure() structure {
 			expressions = append(expressions, bound.Values...)
 		}
 	}
-	return structure{expressions: expressions, writes: append(slices.Clip(n.Columns), n.KeyColumn, n.ValueColumn)}
+	return expressions
+}
+
+func (n *Scan) getStructure() structure {
+	return structure{expressions: append(n.listKeyExprs(), n.Filter),
+		writes: append(slices.Clip(n.Columns), n.KeyColumn, n.ValueColumn)}
 }
 
 // SystemScan reads a relation of pg_catalog or information_schema.
@@ -205,6 +217,15 @@ type LookupJoin struct {
 
 func (n *LookupJoin) getStructure() structure { return structure{inputs: []Node{n.Outer, n.Inner}} }
 
+// Lookahead passes Input through in batches. The scans that refer to it read the matches of a whole batch in one round
+// trip, although they run once per row, inside a lateral or correlated subquery.
+type Lookahead struct {
+	Input   Node
+	Columns []ColumnID
+}
+
+func (n *Lookahead) getStructure() structure { return structure{inputs: []Node{n.Input}} }
+
 // HashLookup buffers Input once, and on each restart yields the rows whose Keys equal Probes. Without keys it yields
 // every row.
 type HashLookup struct {
@@ -219,9 +240,10 @@ func (n *HashLookup) getStructure() structure {
 	return structure{inputs: []Node{n.Input}, expressions: slices.Concat(n.Keys, n.Probes)}
 }
 
-// HashRightJoin buffers Build and streams Probe. It yields every row of Build, and with Full every row of Probe.
+// HashRightJoin buffers Build and streams Probe. Kind is JoinInner, JoinRight, which yields every row of Build, or
+// JoinFull.
 type HashRightJoin struct {
-	Full                       bool
+	Kind                       JoinKind
 	Build, Probe               Node
 	Keys, Probes               []*Expr
 	Condition                  *Expr

@@ -41,9 +41,18 @@ func (p *planner) finishNode(node Node, needed *columnSet) {
 	case *LookupJoin:
 		p.finishNode(n.Inner, needed)
 		n.OuterColumns = listNeededOutputs(n.Outer, *needed)
-		description.inputs = []Node{n.Outer}
+	case *NestedLoop:
+		p.finishNode(n.Inner, needed)
+	case *Lookahead:
+		n.Columns = listNeededOutputs(n.Input, *needed)
 	}
-	for _, input := range slices.Backward(description.inputs) {
+	addLookahead(node)
+	inputs := node.getStructure().inputs
+	switch node.(type) {
+	case *LookupJoin, *NestedLoop:
+		inputs = inputs[:1]
+	}
+	for _, input := range slices.Backward(inputs) {
 		p.finishNode(input, needed)
 	}
 }

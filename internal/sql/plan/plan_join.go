@@ -209,6 +209,13 @@ func (j *joinPlanner) start(item *joinItem) partialJoin {
 	if !providesOrder {
 		r.order, r.rowGoal = nil, 0
 	}
+	// A subquery that runs for each row stays above the scan, where its lookups can be batched.
+	var subqueries []*Expr
+	subqueries, r.filters = partition(r.filters, func(filter *Expr) bool {
+		return filter.Contains(func(node *Expr) bool {
+			return node.Kind == ExprSubquery && newColumnSet(node.Subquery.Dependencies...).intersects(item.outputs)
+		})
+	})
 	result := j.planSource(item.source, r)
 	if r.isRestarted && item.source.collectOuterColumns().isEmpty() && !item.source.isVolatile() {
 		buffered := j.planBuffered(item, r, result)
@@ -217,6 +224,7 @@ func (j *joinPlanner) start(item *joinItem) partialJoin {
 		}
 	}
 	result.isOrdered = result.isOrdered && providesOrder
+	result.addFilters(subqueries)
 	return partialJoin{result, item.outputs, remaining}
 }
 
@@ -271,8 +279,8 @@ func (j *joinPlanner) join(outer partialJoin, item *joinItem) path {
 		inner = candidates.buffered
 	}
 	result := joinByNestedLoop(outer.path, inner, item)
-	if isBuffered && item.kind == JoinLeft && !j.request.isRestarted && outer.rowCount < assumedSystemTableRowCount {
-		result = j.tryRightHash(outer, item, result)
+	if isBuffered && !j.request.isRestarted && outer.rowCount < assumedTableRowCount {
+		result = j.tryRightHash(outer, item, filters, result)
 	}
 	result.addFilters(laterFilters)
 	return result
@@ -298,14 +306,15 @@ func joinByNestedLoop(outer, inner path, item *joinItem) path {
 	return result
 }
 
-// tryRightHash returns the left join that buffers the few outer rows instead of a whole table, if that is cheaper.
-func (j *joinPlanner) tryRightHash(outer partialJoin, item *joinItem, current path) path {
-	local, correlated := splitLocalFilters(item, item.conditions)
-	if item.source.Kind != SourceTable || item.source.Table.Primary == nil {
+// tryRightHash returns the join that buffers the outer rows instead of a whole table, if that is cheaper than current.
+func (j *joinPlanner) tryRightHash(outer partialJoin, item *joinItem, filters []*Expr, current path) path {
+	kind, isSupported := map[JoinKind]JoinKind{JoinInner: JoinInner, JoinLeft: JoinRight}[item.kind]
+	if !isSupported || item.source.Kind != SourceTable || item.source.Table.Primary == nil {
 		return current
 	}
+	local, correlated := splitLocalFilters(item, filters)
 	probe := j.planSource(item.source, request{filters: local})
-	result := joinByRightHash(outer.path, probe, correlated, outer.outputs, item.outputs)
+	result := joinByRightHash(kind, outer.path, probe, correlated, outer.outputs)
 	result.rowCount, result.isOrdered = current.rowCount, len(j.request.order) == 0
 	// A subquery's order is not in the request, but its consumer may rely on it, as it can in PostgreSQL.
 	if len(result.node.(*HashRightJoin).Keys) == 0 || j.items[0].source.Kind != SourceTable ||

@@ -114,21 +114,16 @@ func (p *planner) planSetOperation(source *Source, r request) path {
 func (p *planner) planFullJoin(source *Source, r request) path {
 	left := p.planFrom(source.Left, request{isRestarted: r.isRestarted})
 	right := p.planFrom(source.Right, request{isRestarted: r.isRestarted})
-	result := joinByRightHash(right, left, splitConjunction(source.Condition), source.Right.collectOutputs(),
-		source.Left.collectOutputs())
-	result.node.(*HashRightJoin).Full = true
+	result := joinByRightHash(JoinFull, right, left, splitConjunction(source.Condition), source.Right.collectOutputs())
 	result.rowCount = max(left.rowCount+right.rowCount, 2)
 	return result
 }
 
-// joinByRightHash returns a join that buffers build, all of whose rows it yields, and streams probe.
-func joinByRightHash(build, probe path, conditions []*Expr, buildOutputs, probeOutputs columnSet) path {
-	hashable, others := partition(conditions, func(condition *Expr) bool {
-		keys, _, _ := splitEqualities([]*Expr{condition}, buildOutputs)
-		return len(keys) == 1 && !keys[0].collectColumns().intersects(probeOutputs)
-	})
-	join := &HashRightJoin{Build: build.node, Probe: probe.node, Condition: newFilterCondition(others)}
-	join.Keys, join.Probes, _ = splitEqualities(hashable, buildOutputs)
+// joinByRightHash returns a join that buffers build and streams probe.
+func joinByRightHash(kind JoinKind, build, probe path, conditions []*Expr, buildOutputs columnSet) path {
+	keys, probes, others := splitEqualities(conditions, buildOutputs)
+	join := &HashRightJoin{Kind: kind, Build: build.node, Probe: probe.node, Keys: keys, Probes: probes,
+		Condition: newFilterCondition(others)}
 	build.block(bufferedRowCost)
 	return path{node: join, setupCost: build.setupCost + probe.setupCost,
 		startupCost: build.startupCost + probe.startupCost, runCost: probe.runCost + probe.rowCount*memoryRowCost}
