@@ -22,6 +22,9 @@ type Catalog struct {
 	hashOnce sync.Once
 	hash     Hash
 
+	inboundOnce sync.Once
+	inbound     map[OID][]InboundForeignKey
+
 	owningTablesOnce sync.Once
 	owningTables     map[OID]*Table
 }
@@ -167,18 +170,20 @@ type InboundForeignKey struct {
 }
 
 // GetInboundForeignKeys returns the foreign keys that reference table, including its own, in creation order.
-// It visits every table, so call it at plan time.
+// The slice is read-only. The first call on a catalog visits every table.
 func (c *Catalog) GetInboundForeignKeys(table *Table) []InboundForeignKey {
-	var inbound []InboundForeignKey
-	for referencing := range All[*Table](c) {
-		for _, foreignKey := range referencing.ForeignKeys {
-			if foreignKey.ReferencedTableOID == table.OID {
-				inbound = append(inbound, InboundForeignKey{referencing, foreignKey})
+	c.inboundOnce.Do(func() {
+		c.inbound = map[OID][]InboundForeignKey{}
+		for referencing := range All[*Table](c) {
+			for _, key := range referencing.ForeignKeys {
+				c.inbound[key.ReferencedTableOID] = append(c.inbound[key.ReferencedTableOID], InboundForeignKey{referencing, key})
 			}
 		}
-	}
-	slices.SortFunc(inbound, func(a, b InboundForeignKey) int { return cmp.Compare(a.ForeignKey.OID, b.ForeignKey.OID) })
-	return inbound
+		for _, inbound := range c.inbound {
+			slices.SortFunc(inbound, func(a, b InboundForeignKey) int { return cmp.Compare(a.ForeignKey.OID, b.ForeignKey.OID) })
+		}
+	})
+	return slices.Clip(c.inbound[table.OID])
 }
 
 // GetOwnedSequences returns the sequences of the serial, identity and OWNED BY columns of table.
@@ -194,7 +199,7 @@ func (c *Catalog) GetOwnedSequences(table *Table) []*Sequence {
 
 // GetMemorySize estimates the heap bytes that the catalog retains.
 func (c *Catalog) GetMemorySize() int {
-	const bytesPerObject, bytesPerRecordByte = 256, 10
+	const bytesPerObject, bytesPerRecordByte = 256, 12
 	size := 0
 	for i := range c.entries {
 		size += bytesPerObject + bytesPerRecordByte*len(c.entries[i].record)

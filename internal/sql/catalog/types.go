@@ -62,6 +62,14 @@ func (c *Catalog) GetType(oid OID) *types.Type {
 	return nil
 }
 
+// GetTypeDefiner returns the Enum or Table that defines the type with the given OID, or nil.
+func (c *Catalog) GetTypeDefiner(oid OID) Object {
+	if found := c.GetType(oid); found != nil {
+		return c.GetObject(GetDefiningOID(found))
+	}
+	return nil
+}
+
 // FindTypeInSchema returns the type of one schema with the given pg_type.typname, or nil.
 func (c *Catalog) FindTypeInSchema(schemaOID OID, name string) *types.Type {
 	if schemaOID == SystemSchemaOID {

@@ -258,7 +258,7 @@ func (t *tableEditor) revalidateConstraints(changedIDs []catalog.ColumnID, hasCh
 			}
 		}
 	}
-	affected := slices.DeleteFunc(t.Catalog.GetInboundForeignKeys(saved), func(inbound catalog.InboundForeignKey) bool {
+	affected := slices.DeleteFunc(slices.Clone(t.Catalog.GetInboundForeignKeys(saved)), func(inbound catalog.InboundForeignKey) bool {
 		return !referencesAny(inbound.ForeignKey.ReferencedColumns, changedIDs)
 	})
 	for _, foreignKey := range saved.ForeignKeys {

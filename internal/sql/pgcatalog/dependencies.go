@@ -11,8 +11,12 @@ const (
 	extensionMembership catalog.DependencyKind = 'e'
 )
 
+// addDependency derives the class of the referenced object if referencedClass is 0.
 func (s *scan) addDependency(edge catalog.DependencyEdge, referencedClass catalog.Class) {
 	if s.accepts("objid", edge.Dependent.OID) && s.accepts("refobjid", edge.Referenced.OID) && s.accepts("classid", edge.Class) {
+		if referencedClass == 0 {
+			referencedClass = s.Catalog.GetClass(edge.Referenced.OID)
+		}
 		s.add("classid", edge.Class, "objid", edge.Dependent.OID, "objsubid", edge.Dependent.ColumnID, "refclassid", referencedClass,
 			"refobjid", edge.Referenced.OID, "refobjsubid", edge.Referenced.ColumnID, "deptype", byte(edge.Kind))
 	}
@@ -28,7 +32,7 @@ func (s *scan) listDependencies() {
 		if edge.Class == catalog.ClassRule {
 			edge.Dependent.OID = s.Catalog.GetTable(edge.Dependent.OID).GetRuleOID()
 		}
-		s.addDependency(edge, s.Catalog.GetClass(edge.Referenced.OID))
+		s.addDependency(edge, 0)
 	}
 	s.addWholeDependency(languageClass, plpgsqlLanguageOID, extensionMembership, catalog.ClassExtension, plpgsqlExtensionOID)
 	for object := range catalog.All[catalog.Object](s.Catalog) {

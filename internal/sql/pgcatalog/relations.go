@@ -39,21 +39,19 @@ func (s *scan) addClass(header catalog.Header, kind rune) (row, bool) {
 		"relfilenode", choose(kind == 'v', 0, header.OID)), true
 }
 
+// hasTriggers counts foreign keys, which PostgreSQL implements with triggers on both tables. psql relies on that.
+func (s *scan) hasTriggers(table *catalog.Table) bool {
+	return len(table.Triggers)+len(table.ForeignKeys)+len(s.Catalog.GetInboundForeignKeys(table)) > 0
+}
+
 func (s *scan) listClasses() {
-	// PostgreSQL implements a foreign key with triggers on both tables, and psql looks for keys only if it sees any.
-	isReferenced := map[catalog.OID]bool{}
-	for table := range s.allUserTables() {
-		for _, foreignKey := range table.ForeignKeys {
-			isReferenced[foreignKey.ReferencedTableOID] = true
-		}
-	}
 	for table := range s.allTables() {
 		kind, persistence := getRelationKind(table), choose(table.Unlogged, 'u', 'p')
 		if class, ok := s.addClass(table.Header, kind); ok {
 			class.set("reltype", choose(table.Kind == catalog.KindSystem, 0, table.RowType.OID), "relam", choose(kind == 'v', 0, heapMethodOID),
 				"relhasindex", table.HasIndexes(), "relpersistence", persistence,
 				"relnatts", table.LastColumnID, "relchecks", len(table.Checks), "relhasrules", table.Query != "",
-				"relhastriggers", len(table.Triggers)+len(table.ForeignKeys) > 0 || isReferenced[table.OID],
+				"relhastriggers", s.hasTriggers(table),
 				"relrowsecurity", table.RowSecurity, "relispopulated", !table.Unpopulated,
 				"relreplident", choose(kind == 'v', 'n', 'd'), "reloptions", table.Options)
 		}
@@ -182,7 +180,7 @@ func (s *scan) listConstraints() {
 			continue
 		}
 		for constraint := range table.AllConstraints() {
-			if !s.accepts("conname", constraint.GetName()) || !s.accepts("oid", constraint.GetOID()) {
+			if !s.accepts("conname", constraint.GetName()) || !s.accepts("contype", byte(constraint.GetKind())) {
 				continue
 			}
 			added := s.add("oid", constraint.GetOID(), "conname", constraint.GetName(), "connamespace", table.SchemaOID,

@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"fmt"
 	"iter"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -43,7 +44,8 @@ var generators = map[string]func(*scan){
 
 // layout describes the rows of one system relation.
 type layout struct {
-	positions map[string]int
+	positions       map[string]int
+	locatingColumns []string
 	// blankRow holds the value of each column that a generator omits: zero where PostgreSQL declares the column
 	// NOT NULL, and otherwise NULL.
 	blankRow []types.Datum
@@ -53,7 +55,7 @@ var getLayouts = sync.OnceValue(func() map[catalog.OID]*layout {
 	layouts := map[catalog.OID]*layout{}
 	for _, relation := range catalog.ListSystemRelations() {
 		columns := relation.Columns
-		result := &layout{positions: map[string]int{}, blankRow: make([]types.Datum, len(columns))}
+		result := &layout{positions: map[string]int{}, blankRow: make([]types.Datum, len(columns)), locatingColumns: locatingColumns[relation.Name]}
 		for position, column := range columns {
 			result.positions[column.Name] = position
 			switch family := column.Type.Family; {
@@ -139,11 +141,16 @@ func (r row) set(pairs ...any) row {
 
 // accepts reports whether the query can use a row whose named column has value. Generators test it before costly work.
 func (s *scan) accepts(name string, value any) bool {
-	if s.err != nil || len(s.equalities) == 0 {
-		return s.err == nil
+	expected := s.getExpected(name)
+	return s.err == nil && (expected.IsNull() || types.Identical(expected, toDatum(value)))
+}
+
+// getExpected returns the value that the query requires of the named column, or NULL.
+func (s *scan) getExpected(name string) types.Datum {
+	if len(s.equalities) == 0 {
+		return types.Null
 	}
-	expected := s.equalities[s.positions[name]]
-	return expected.IsNull() || types.Identical(expected, toDatum(value))
+	return s.equalities[s.positions[name]]
 }
 
 // check returns text and records err.
@@ -189,7 +196,7 @@ func toDatum(value any) types.Datum {
 	case nil:
 		return types.Null
 	default:
-		panic(fmt.Sprintf("a %T has no SQL representation", value))
+		panic("a value of type " + reflect.TypeOf(value).String() + " has no SQL representation")
 	}
 }
 
@@ -230,7 +237,31 @@ func mapSlice[T, R any](values []T, convert func(T) R) []R {
 	return converted
 }
 
+// locatingColumns gives the columns of each system relation that hold the OID of a table or of one of its parts.
+var locatingColumns = map[string][]string{
+	"pg_attrdef": {"adrelid"}, "pg_attribute": {"attrelid"}, "pg_class": {"oid"}, "pg_constraint": {"oid", "conrelid"},
+	"pg_index": {"indrelid", "indexrelid"}, "pg_policy": {"polrelid"}, "pg_trigger": {"tgrelid"},
+}
+
+// locateTable returns the only table that can have matching rows, which may be nil, or false if any table can.
+func (s *scan) locateTable() (*catalog.Table, bool) {
+	for _, name := range s.locatingColumns {
+		if expected := s.getExpected(name); !expected.IsNull() {
+			oid := catalog.OID(expected.Int())
+			if table := s.Catalog.GetTable(oid); table != nil {
+				return choose(table.Kind == catalog.KindSystem, nil, table), true
+			}
+			return s.Catalog.GetOwningTable(oid), true
+		}
+	}
+	return nil, false
+}
+
+// allUserTables yields the user's tables and views, or only those that can have matching rows.
 func (s *scan) allUserTables() iter.Seq[*catalog.Table] {
+	if table, isLocated := s.locateTable(); isLocated {
+		return slices.Values(choose(table != nil, []*catalog.Table{table}, nil))
+	}
 	return catalog.All[*catalog.Table](s.Catalog)
 }
 

@@ -2,6 +2,7 @@ package pgcatalog
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -58,7 +59,11 @@ func (s *scan) listTypes() {
 	for _, builtin := range types.ListBuiltins() {
 		s.addType(builtin, catalog.SystemSchemaOID)
 	}
-	for object := range catalog.All[catalog.Object](s.Catalog) {
+	objects := catalog.All[catalog.Object](s.Catalog)
+	if expected := s.getExpected("oid"); !expected.IsNull() {
+		objects = slices.Values([]catalog.Object{s.Catalog.GetTypeDefiner(catalog.OID(expected.Int()))})
+	}
+	for object := range objects {
 		if defined := catalog.GetDefinedType(object); defined != nil {
 			s.addType(defined, object.GetHeader().SchemaOID)
 			s.addType(defined.ArrayType(), object.GetHeader().SchemaOID)

@@ -9,10 +9,8 @@ import (
 func (s *scan) describeTables() {
 	for table := range s.allTables() {
 		if getRelationKind(table) == 'r' && s.acceptsTable("schemaname", "tablename", table) {
-			hasTriggers := len(table.Triggers)+len(table.ForeignKeys) > 0 ||
-				table.Kind == catalog.KindTable && len(s.Catalog.GetInboundForeignKeys(table)) > 0
 			s.add("schemaname", s.Catalog.GetSchemaName(table), "tablename", table.Name, "tableowner", s.getRoleName(getOwner(table.OID)),
-				"hasindexes", table.HasIndexes(), "hasrules", false, "hastriggers", hasTriggers, "rowsecurity", table.RowSecurity)
+				"hasindexes", table.HasIndexes(), "hasrules", false, "hastriggers", s.hasTriggers(table), "rowsecurity", table.RowSecurity)
 		}
 	}
 }
