@@ -24,10 +24,11 @@ const (
 	// formatVersion covers every stored format of a data directory.
 	formatVersion = "1"
 
-	defaultCacheBytes    = 512 << 20
-	defaultMemTableBytes = 32 << 20
-	maxMemTableCount     = 4
-	bloomBitsPerKey      = 10
+	defaultCacheBytes      = 512 << 20
+	defaultMemTableBytes   = 32 << 20
+	maxMemTableCount       = 4
+	congestedSublevelCount = 16
+	bloomBitsPerKey        = 10
 )
 
 var formatVersionKey = []byte("aformat")
@@ -84,7 +85,7 @@ func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       2,
-		// A write stall stops every tenant, so admission has to slow writers long before this.
+		// A write stall stops every tenant, so IsCongested slows bulk writers long before this.
 		L0StopWritesThreshold: 200,
 		LBaseMaxBytes:         256 << 20,
 		// Returns the space of deleted spans on an idle node.
@@ -167,6 +168,15 @@ func (e *Engine) CreateTable(path string) (*sstable.Writer, error) {
 	// Syncing as it grows keeps one large sync from delaying the Raft log's.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.DB.TableFormat())), nil
+}
+
+// IsCongested reports whether flushes or compactions are falling behind, long before Pebble would stall every write.
+// It may wait for the disk.
+func (e *Engine) IsCongested() bool {
+	metrics := e.DB.Metrics()
+	level0 := &metrics.Levels[0]
+	return metrics.MemTable.Size >= (maxMemTableCount-1)*e.options.MemTableSize ||
+		level0.Sublevels >= congestedSublevelCount && uint64(level0.TablesSize) >= e.options.MemTableSize
 }
 
 // GetFailure returns the first I/O error or corruption that Pebble reported, or nil.

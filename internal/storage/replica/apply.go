@@ -139,6 +139,7 @@ func (s *Store) commitBatch() {
 		err = applier.batch.Commit(pebble.NoSync)
 		applier.batch.Reset()
 		applier.lastCommitTick = s.tickCount
+		s.hasWritten.Store(true)
 	}
 	outcome := Unknown
 	if s.checkError(err) {

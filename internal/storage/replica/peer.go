@@ -17,8 +17,8 @@ const (
 	livenessTimeoutTicks   = 15
 	// peerRetentionTicks is how long a silent node that shares no range is remembered.
 	peerRetentionTicks = int(time.Hour / tickInterval)
-	// maxBatchHeaderLength covers the message type, two watermarks and three flags.
-	maxBatchHeaderLength = 1 + 6*binary.MaxVarintLen64 + 3
+	// maxBatchHeaderLength covers the message type, two watermarks and four flags.
+	maxBatchHeaderLength = 1 + 6*binary.MaxVarintLen64 + 4
 )
 
 // peer is another node. Its timeouts count ticks, so a pause of this node expires nobody.
@@ -30,6 +30,7 @@ type peer struct {
 	isLive                  bool
 	lastHeardTick, downTick int
 	load                    []byte
+	isCongested             bool
 
 	// watermark is the latest that the peer has reported after verifying its disk against the previous one.
 	watermark watermark
@@ -53,19 +54,23 @@ type peerTable struct {
 type batchHeader struct {
 	sender watermark
 	// receiver is what the sender remembers of the receiver.
-	receiver                                watermark
-	hasVerifiedDisk, isServing, sharesRange bool
+	receiver                                             watermark
+	hasVerifiedDisk, isServing, sharesRange, isCongested bool
 }
 
 func (s *Store) appendBatchHeader(buffer []byte, to *peer) []byte {
 	buffer = to.watermark.append(s.getWatermark().append(buffer))
-	return codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, to.hasVerifiedDisk), s.isServing.Load()), to.sharesRange)
+	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isEngineCongested.Load()} {
+		buffer = codec.AppendBool(buffer, flag)
+	}
+	return buffer
 }
 
 func readBatchHeader(decoder *codec.Decoder) batchHeader {
 	return batchHeader{
 		sender: readWatermark(decoder), receiver: readWatermark(decoder),
-		hasVerifiedDisk: decoder.ReadBool(), isServing: decoder.ReadBool(), sharesRange: decoder.ReadBool(),
+		hasVerifiedDisk: decoder.ReadBool(), isServing: decoder.ReadBool(),
+		sharesRange: decoder.ReadBool(), isCongested: decoder.ReadBool(),
 	}
 }
 
@@ -122,7 +127,7 @@ func (s *Store) acceptHeader(from *peer, header batchHeader) bool {
 		s.updateServing()
 	}
 	if isAccepted {
-		from.lastHeardTick = s.tickCount
+		from.lastHeardTick, from.isCongested = s.tickCount, header.isCongested
 		s.setPeerLiveness(from, header.isServing)
 	}
 	return isAccepted && header.isServing
@@ -147,6 +152,7 @@ func (s *Store) tickPeers() {
 		s.findSharingPeers()
 	}
 	var statuses []PeerStatus
+	isCongested := false
 	for _, other := range s.peers.byID.Values() {
 		silentTicks := s.tickCount - other.lastHeardTick
 		if silentTicks > livenessTimeoutTicks {
@@ -154,6 +160,7 @@ func (s *Store) tickPeers() {
 			s.setPeerLiveness(other, false)
 		}
 		if other.sharesRange {
+			isCongested = isCongested || other.isLive && other.isCongested
 			status := PeerStatus{NodeID: other.nodeID, IsLive: other.isLive, Load: other.load}
 			if !other.isLive {
 				status.DownFor = time.Duration(s.tickCount-other.downTick) * tickInterval
@@ -165,6 +172,7 @@ func (s *Store) tickPeers() {
 		}
 	}
 	s.peers.statuses.Store(&statuses)
+	s.isPeerCongested.Store(isCongested)
 	if !s.history.isVerified {
 		s.sendHeartbeats(batchMessage)
 	} else if s.tickCount%heartbeatIntervalTicks == 0 {

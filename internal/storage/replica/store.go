@@ -33,7 +33,10 @@ type Store struct {
 	isHalted atomic.Bool
 	// isServing is clear until the peers have checked the disk, and while it stalls.
 	isServing atomic.Bool
-	closed    chan struct{}
+	// hasWritten means that the engine has been written since isEngineCongested was computed.
+	hasWritten, isEngineCongested, isPeerCongested atomic.Bool
+
+	closed chan struct{}
 	// backgroundMutex is read-locked by every background task, and locked by Close.
 	backgroundMutex sync.RWMutex
 
@@ -132,6 +135,10 @@ func (s *Store) Close() error {
 	}
 	return errors.Join(err, s.log.Close())
 }
+
+// IsCongested reports whether the engine of this node or of a live peer is falling behind its writes. Bulk writers should
+// then slow down, because a stalled engine stops every tenant.
+func (s *Store) IsCongested() bool { return s.isEngineCongested.Load() || s.isPeerCongested.Load() }
 
 // checkError takes the store out of service if err is not nil, and reports whether it is nil. Any goroutine may call it.
 func (s *Store) checkError(err error) bool {

@@ -27,6 +27,12 @@ func (s *Store) handleTimer() {
 	missedTickCount := s.inbox.missedTickCount
 	s.wakeLoopAndUnlock()
 	s.checkError(checkStall("the storage engine", missedTickCount))
+	if s.hasWritten.Swap(false) || s.isEngineCongested.Load() {
+		s.runGuarded(func() error {
+			s.isEngineCongested.Store(s.config.Engine.IsCongested())
+			return nil
+		})
+	}
 }
 
 func checkStall(component string, tickCount int) error {

@@ -83,6 +83,8 @@ func newCluster(t *testing.T, seed uint64, nodeCount, logSegmentBytes int, newAp
 			n.process.isEnded = true
 			n.close()
 		}
+		// The testing package keeps this function until every seed has run.
+		*c = cluster{}
 	})
 	for id := 1; id <= nodeCount; id++ {
 		n := &node{cluster: c, id: kv.NodeID(id), memory: vfs.NewCrashableMem()}

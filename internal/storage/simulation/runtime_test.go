@@ -50,7 +50,7 @@ func (r *clientRuntime) Go(task func()) {
 			task()
 		})
 		started.next = next
-		r.cluster.t.Cleanup(stop)
+		r.cluster.coroutineStops = append(r.cluster.coroutineStops, stop)
 		r.resumeCoroutine(started)
 	})
 }
@@ -70,7 +70,6 @@ func (r *clientRuntime) suspend(start func(wake func())) {
 		}
 	})
 	if r.cluster.isEnded || !suspended.yield(struct{}{}) {
-		r.cluster.isEnded = true
 		panic(testEnded{})
 	}
 }

@@ -29,6 +29,7 @@ const (
 	tokenCount, tokenSlotCount = 3, 8
 	rowIndexID                 = keys.FirstUserIndexID
 	tokenIndexID               = keys.FirstUserIndexID + 1
+	sessionInterval            = 40 * time.Millisecond
 	sessionCount               = 3
 )
 
@@ -42,9 +43,12 @@ type transactionCluster struct {
 	*cluster
 	databases [databaseCount]databaseHistory
 	current   *coroutine
-	isEnded   bool
+	// coroutineStops unwinds the coroutines once isEnded is set.
+	coroutineStops []func()
+	isEnded        bool
 	// rowLimit is the number of rows that transactions use, which sets their contention.
-	rowLimit int
+	rowLimit   int
+	hotRowRate float64
 }
 
 type databaseHistory struct {
@@ -62,14 +66,22 @@ func newTransactionCluster(t *testing.T, seed uint64) *transactionCluster {
 		client, _ := c.newClient(n.process)
 		server, err := concurrency.NewServer(concurrency.Config{
 			Engine: n.engine.DB, Clock: n.process, Scheduler: admission.NewScheduler(n.process, 2), Client: client,
-			Logger: n.getLogger(), Random: c.random.Uint64,
+			Logger: n.getLogger(), Random: c.random.Uint64, RowCacheSize: drawElement(&c.scheduler, []int{16 << 10, 1 << 20}),
 			// A short retention makes the run drop history and expire commit records.
 			HistoryRetention: drawElement(&c.scheduler, []time.Duration{2 * time.Second, time.Minute}),
 		})
 		require.NoError(t, err)
 		return &transactionApplication{server}
 	})
-	c.rowLimit = drawElement(&c.scheduler, []int{2, 6, rowCount})
+	t.Cleanup(func() {
+		c.isEnded = true
+		for _, stop := range c.coroutineStops {
+			stop()
+		}
+		*c = transactionCluster{}
+	})
+	c.hotRowRate = drawElement(&c.scheduler, []float64{0, 0.2, 0.8})
+	c.rowLimit = drawElement(&c.scheduler, []int{1, 2, 6, rowCount})
 	return c
 }
 
@@ -175,7 +187,8 @@ func (c *transactionCluster) startQueryNode(isRunning *bool) *process {
 				c.checkExpectedError(err)
 				for count := 0; err == nil && count < 8 && *isRunning; count++ {
 					c.runTransaction(database, history)
-					_ = runtime.Sleep(ctx, c.drawDuration(40*time.Millisecond))
+					// Sessions wake together, so that their transactions overlap.
+					_ = runtime.Sleep(ctx, sessionInterval-c.now%sessionInterval+c.drawDuration(2*time.Millisecond))
 				}
 			}
 		})
@@ -228,6 +241,13 @@ type transactionAttempt struct {
 
 func (a *transactionAttempt) run(ctx context.Context) error {
 	c := a.cluster
+	if c.drawBool(c.hotRowRate) {
+		// An implicit update of one row, which may read a write that is not yet durable.
+		if err := a.appendToRow(ctx, 0, kv.LockWait); err != nil {
+			return err
+		}
+		return a.commit(ctx)
+	}
 	for _, row := range c.random.Perm(c.rowLimit)[:1+c.random.IntN(min(3, c.rowLimit))] {
 		var err error
 		switch choice := c.random.IntN(10); {
@@ -250,8 +270,10 @@ func (a *transactionAttempt) run(ctx context.Context) error {
 }
 
 func (a *transactionAttempt) commit(ctx context.Context) error {
-	if err := a.txn.Check(ctx); err != nil {
-		return err
+	if len(a.writtenRows) == 0 || a.cluster.drawBool(0.3) {
+		if err := a.txn.Check(ctx); err != nil {
+			return err
+		}
 	}
 	a.outcome = outcomeUnknown
 	_, err := a.txn.Commit(ctx)
