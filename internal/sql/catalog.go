@@ -86,30 +86,11 @@ func (s *Session) adoptSchemaChange(hasOwnChange bool, usedTables []catalog.OID)
 	return nil
 }
 
-// haveSameTables compares the given tables, the tables that they reference, and every table that a referential action
-// can reach from them.
+// haveSameTables ignores a table that only a rolled back statement had created.
 func haveSameTables(before, after *catalog.Catalog, oids []catalog.OID) bool {
-	oids = slices.Clone(oids)
-	for index := 0; index < len(oids); index++ {
-		table := before.GetTable(oids[index])
-		if table == nil { // Created by DDL that was rolled back.
-			continue
-		}
-		if !before.HasSameTable(after, table.OID) {
-			return false
-		}
-		for _, foreignKey := range table.ForeignKeys {
-			if !before.HasSameTable(after, foreignKey.ReferencedTableOID) {
-				return false
-			}
-		}
-		for _, inbound := range before.GetInboundForeignKeys(table) {
-			if !slices.Contains(oids, inbound.Table.OID) {
-				oids = append(oids, inbound.Table.OID)
-			}
-		}
-	}
-	return true
+	return !slices.ContainsFunc(oids, func(oid catalog.OID) bool {
+		return before.GetTable(oid) != nil && !before.HasSameTable(after, oid)
+	})
 }
 
 // publishOwnCatalog spares this node the reload after the session has committed a schema change.

@@ -33,6 +33,9 @@ func (h *host) GetSetting(name string) (string, bool) { return h.getSession().ge
 func (h *host) ListSettingNames() []string { return settings.ListNames() }
 
 func (h *host) SetSetting(name, value string, isLocal bool) (string, error) {
+	if err := h.getSession().checkNotBorrowing(); err != nil {
+		return "", err
+	}
 	err := h.getSession().assignSetting(name, value, isLocal)
 	value, _ = h.GetSetting(name)
 	return value, err
@@ -68,6 +71,9 @@ func (h *host) LoadPlan(key string, size int, build func() (any, error)) (any, e
 func (h *host) GetPlanOptions() plan.Options { return h.getSession().getPlanOptions() }
 
 func (h *host) ExecuteUtility(node *pg.Node) error {
+	if err := h.getSession().checkNotBorrowing(); err != nil {
+		return err
+	}
 	_, err := h.getSession().executeUtility(node)
 	return err
 }

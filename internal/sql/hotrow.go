@@ -10,8 +10,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/sql/builtins"
-	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -121,7 +119,7 @@ func (t *claimingTxn) Read(ctx context.Context, reads []kv.Read, options kv.Read
 	return t.Txn.Read(ctx, reads, options)
 }
 
-// canBatch reports whether a started step is a whole transaction whose only effects are its writes and its result.
+// canBatch reports whether a started step is a whole transaction that writes.
 func (s *Session) canBatch(current step) bool {
 	compiled := current.portal.compiled
 	if compiled == nil || !compiled.ModifiesData || !current.IsLast || current.MaxRowCount > 0 || s.engine.options.DisableRowBatching {
@@ -129,8 +127,7 @@ func (s *Session) canBatch(current step) bool {
 	}
 	// A restarted unit may hold locks, and deadlock detection does not see the queue.
 	isAlone := !s.transaction.isBlock && s.unit.isWholeTransaction && len(s.unit.steps) == 0 && !s.unit.isRestarted && s.locks == nil
-	return isAlone && s.state.settings.LockTimeout == 0 && !compiled.CallsUserFunctions && compiled.Volatility != builtins.Volatile &&
-		!slices.ContainsFunc(compiled.Tables, func(table *catalog.Table) bool { return len(table.Triggers) > 0 })
+	return isAlone && s.state.settings.LockTimeout == 0
 }
 
 // deliverClaimedResult is deliverResult for a step that can be batched.
@@ -151,17 +148,12 @@ func (s *Session) deliverClaimedResult(current step) error {
 	}
 	s.environment.Txn = claiming.Txn
 	p.rewind()
-	switch err = s.runInBatch(current); {
-	case errors.Is(err, errNotBatched):
-		s.undoBatchedStatement(p)
-		if err := s.startPortal(p); err != nil {
-			return err
-		}
-		return s.deliverResult(p, current.ExecuteOptions)
-	case err != nil:
+	if err = s.runInBatch(current); errors.Is(err, errNotBatched) {
+		return kv.ErrConflict // A restarted unit runs alone.
+	} else if err != nil {
 		return err
 	}
-	// The session's own transaction is empty.
+	// The session's own transaction is discarded.
 	s.transaction.hasQueried = false
 	return s.completeResult(p, true)
 }
@@ -248,26 +240,33 @@ func (s *Session) executeBatch(txn kv.Txn, batch []*queuedStatement) error {
 	return txn.Check(context.Background())
 }
 
-// executeBorrowing executes a step of this session, up to its last row, in the transaction of a batch.
-func (s *Session) executeBorrowing(current step, txn kv.Txn, meter *admission.Meter) error {
-	environment := &s.environment
-	ownTxn, ownContext := environment.Txn, environment.StatementContext
-	defer func() { environment.Txn, environment.Meter, environment.StatementContext = ownTxn, s.meter, ownContext }()
-	s.undoBatchedStatement(current.portal)
-	environment.Txn, environment.Meter, environment.StatementContext = txn, meter, context.Background()
-	defer current.portal.closeCursor()
-	if err := s.startPortal(current.portal); err != nil {
-		return err
+// checkNotBorrowing precedes each effect on the session, and each wait, which a batch could not undo or bound.
+func (s *Session) checkNotBorrowing() error {
+	if s.isBorrowing {
+		return errNotBatched
 	}
-	if err := s.writeRows(current.portal, current.ExecuteOptions); err != nil {
-		return err
-	}
-	defer environment.Deferred.Reset()
-	return environment.Deferred.Flush(environment)
+	return nil
 }
 
-func (s *Session) undoBatchedStatement(p *portal) {
+// executeBorrowing executes a step of this session, up to its last row, in the transaction of a batch.
+func (s *Session) executeBorrowing(current step, txn kv.Txn, meter *admission.Meter) error {
+	environment, p := &s.environment, current.portal
+	ownTxn, ownContext := s.transaction.txn, environment.StatementContext
+	defer func() {
+		p.closeCursor()
+		environment.Deferred.Reset()
+		s.transaction.txn, environment.Txn, s.isBorrowing = ownTxn, ownTxn, false
+		environment.Meter, environment.StatementContext = s.meter, ownContext
+	}()
 	p.rewind()
-	s.environment.Deferred.Reset()
-	s.Output = s.Output[:s.output.actionStart]
+	s.Output, s.output.notices = s.Output[:s.output.actionStart], nil
+	s.transaction.txn, environment.Txn, s.isBorrowing = txn, txn, true
+	environment.Meter, environment.StatementContext = meter, context.Background()
+	if err := s.startPortal(p); err != nil {
+		return err
+	}
+	if err := s.writeRows(p, current.ExecuteOptions); err != nil {
+		return err
+	}
+	return environment.Deferred.Flush(environment)
 }

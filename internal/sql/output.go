@@ -148,7 +148,7 @@ func (s *Session) limitOutput(canStream bool) error {
 	if len(s.Output) < s.output.chargedSize+streamingThreshold {
 		return nil
 	}
-	if canStream && !s.options.IsSingleRequest {
+	if canStream && !s.options.IsSingleRequest && !s.isBorrowing {
 		return s.Stream(true)
 	}
 	if err := s.tenant.memory.Reserve(int64(cap(s.Output) - s.output.chargedSize)); err != nil {

@@ -11,7 +11,7 @@ import (
 // what functions and triggers do.
 func (s *Session) applyRestrictions() {
 	txn := s.transaction.txn
-	if txn != nil {
+	if txn != nil && !s.isBorrowing {
 		txn.SetLockTimeout(s.state.settings.LockTimeout)
 		if s.transaction.isReadOnly {
 			txn = readOnlyTxn{txn}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -199,4 +200,33 @@ func TestAdvisoryLockSerializesAcrossNodes(t *testing.T) {
 			assert.Empty(t, connection.TryRun(text), text)
 		}
 	})
+}
+
+func TestBatchedUpdatesKeepTriggersAndSessionsApart(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	url := startNode(t, sql.Options{Registerer: registry}).CreateDatabase("shop")
+	admin := sqltest.Connect(t, url)
+	admin.Run(`CREATE TABLE counter (id int PRIMARY KEY, total int, writer int);
+		CREATE TABLE history (total int PRIMARY KEY);
+		INSERT INTO counter VALUES (1, 0, 0);
+		CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			NEW.writer := pg_backend_pid();
+			BEGIN INSERT INTO history VALUES (-NEW.total); PERFORM 1 / 0; EXCEPTION WHEN division_by_zero THEN END;
+			INSERT INTO history VALUES (NEW.total);
+			IF NEW.total % 7 = 0 THEN PERFORM set_config('app.total', NEW.total::text, false); END IF;
+			RETURN NEW;
+		END $$;
+		CREATE TRIGGER record BEFORE UPDATE ON counter FOR EACH ROW EXECUTE FUNCTION record()`)
+	runClients(t, []string{url}, 16, 30, func(connection *sqltest.Connection) {
+		results, err := connection.Exec(t.Context(), "UPDATE counter SET total = total + 1 WHERE id = 1 RETURNING total, writer").ReadAll()
+		if !assert.NoError(t, err) {
+			return
+		}
+		assert.Equal(t, fmt.Sprint(connection.PID()), string(results[0].Rows[0][1]))
+		if total, _ := strconv.Atoi(string(results[0].Rows[0][0])); total%7 == 0 {
+			assert.Equal(t, strconv.Itoa(total), connection.Run("SHOW app.total"))
+		}
+	})
+	require.Equal(t, "(480,1,480)", admin.Run("SELECT (count(*), min(total), max(total)) FROM history"))
+	require.Positive(t, getMetric(t, registry, "batched_statements_total"))
 }

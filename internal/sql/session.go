@@ -47,6 +47,8 @@ type Session struct {
 	transaction transaction
 	unit        retryUnit
 	claimingTxn claimingTxn
+	// isBorrowing is set while the session's statement runs in the transaction of a batch.
+	isBorrowing bool
 	// hasQueuedCommit is set during a simple query that ends with COMMIT.
 	hasQueuedCommit bool
 	// locks is nil until the first use of an advisory lock.
@@ -179,6 +181,9 @@ func (s *Session) Suspend() {
 
 // Wait runs wait, which blocks on the client in the middle of a statement, without metering it.
 func (s *Session) Wait(wait func(ctx context.Context) error) error {
+	if err := s.checkNotBorrowing(); err != nil {
+		return err
+	}
 	s.meter.Pause()
 	defer s.meter.Resume()
 	return wait(s.environment.StatementContext)

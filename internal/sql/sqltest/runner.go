@@ -3,7 +3,7 @@
 //
 //	go test ./internal/sql/sqltest -run TestSQL/AREA -rewrite -postgres postgres://postgres@localhost/postgres
 //
-// Each file of testdata gets an empty database. Its directives are:
+// Each file of testdata runs on an empty database in one range, and on one with a range per index. Its directives are:
 //
 //	sql      Runs each statement of the input as its own simple query.
 //	batch    Runs the whole input as one simple query.

@@ -22,9 +22,17 @@ func TestSQL(t *testing.T) {
 			return
 		}
 		require.Equal(t, "false", flag.Lookup("rewrite").Value.String(), "expected output comes only from -postgres")
-		config, err := pgconn.ParseConfig(StartNode(t).CreateDatabase("sqltest"))
-		require.NoError(t, err)
-		RunFile(t, path, config)
+		for name, splitIndexCount := range map[string]uint32{"packed": 0, "split": 64} {
+			t.Run(name, func(t *testing.T) {
+				node := StartNode(t)
+				config, err := pgconn.ParseConfig(node.CreateDatabase("sqltest"))
+				require.NoError(t, err)
+				if splitIndexCount > 0 {
+					node.Cluster.SplitByIndex("sqltest", splitIndexCount)
+				}
+				RunFile(t, path, config)
+			})
+		}
 	})
 }
 
