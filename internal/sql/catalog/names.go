@@ -76,6 +76,11 @@ func (n Names) FormatFunction(function *Function) string {
 	return n.Qualify(function.SchemaOID, function.Name, n.IsFunctionVisible(function))
 }
 
+// FormatExtensionMember returns the name of a function or operator class that an extension provides.
+func (n Names) FormatExtensionMember(extension *Extension, name string) string {
+	return n.Qualify(extension.SchemaOID, name, slices.Contains(n.SearchPath, n.Catalog.GetSchemaName(extension)))
+}
+
 // FormatSignature returns a function's name with its input types, as regprocedure prints it.
 func (n Names) FormatSignature(function *Function) string {
 	return n.FormatFunction(function) + "(" + n.FormatTypeList(function.GetInputTypes(), ",") + ")"

@@ -182,6 +182,7 @@ func (t *Table) GetRuleOID() OID { return t.OID + viewRuleOffset }
 
 // AvailableExtensions are the extensions that CREATE EXTENSION accepts, without an OID or a schema.
 var AvailableExtensions = []*Extension{
+	{Header{Name: "pg_trgm", Comment: "text similarity measurement and index searching based on trigrams"}, "1.6"},
 	{Header{Name: "pgcrypto", Comment: "cryptographic functions"}, "1.3"},
 	{Header{Name: "uuid-ossp", Comment: "generate universally unique identifiers (UUIDs)"}, "1.1"},
 }

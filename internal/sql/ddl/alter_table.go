@@ -55,6 +55,9 @@ func (e *executor) alterRelation(statement *pg.AlterTableStmt) error {
 		switch {
 		case command.Subtype == pg.AlterTableType_AT_ChangeOwner:
 			err = e.checkRole(command.Newowner)
+		case command.Subtype == pg.AlterTableType_AT_SetLogged && relation.Sequence != nil:
+		case command.Subtype == pg.AlterTableType_AT_ColumnDefault && checkRelationKind(relation, pg.ObjectType_OBJECT_VIEW) == nil:
+			err = sqlstate.Unsupportedf("a default on a view's column")
 		case isApplicable(command, relation):
 			passes[getPass(command)] = append(passes[getPass(command)], command)
 		default:

@@ -216,7 +216,7 @@ func (t *tableEditor) rebindExpressions(oldFormatter *deparse.Formatter, old *ca
 			if key := &index.Keys[i]; key.ColumnID != 0 {
 				key.Type = t.table.GetColumn(key.ColumnID).Type
 			}
-			if err := normalizeOperatorClass(index.Method, &index.Keys[i]); err != nil {
+			if err := t.normalizeOperatorClass(index, &index.Keys[i]); err != nil {
 				return false, err
 			}
 		}

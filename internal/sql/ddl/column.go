@@ -210,7 +210,7 @@ func (t *tableEditor) setDefault(column *catalog.Column, expression *pg.Node) er
 		return nil
 	}
 	stored, err := t.formatColumnExpression(column, getDefaultSite(column), expression)
-	if sqlstate.HasCode(err, sqlstate.UndefinedColumn) {
+	if sqlstate.HasCode(err, sqlstate.UndefinedColumn) || expression.GetColumnRef() != nil {
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "cannot use column reference in DEFAULT expression")
 	}
 	if err != nil {
@@ -232,6 +232,9 @@ func (t *tableEditor) setGenerated(column *catalog.Column, expression *pg.Node) 
 	stored, err := t.formatColumnExpression(column, getGeneratedSite(t.getSaved(), column), expression)
 	if err != nil {
 		return err
+	}
+	if slices.Contains(stored.Dependencies, catalog.Dependency{OID: t.table.OID}) {
+		return sqlstate.Errorf(sqlstate.InvalidObjectDefinition, "cannot use whole-row variable in column generation expression")
 	}
 	if stored.Volatility != builtins.Immutable {
 		return sqlstate.Errorf(sqlstate.InvalidObjectDefinition, "generation expression is not immutable")

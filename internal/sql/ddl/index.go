@@ -96,6 +96,10 @@ func (t *tableEditor) bindIndex(statement *pg.IndexStmt) (*catalog.Index, error)
 			return nil, err
 		}
 	}
+	// ADD COLUMN would change the value of such an expression without updating its entries.
+	if slices.Contains(index.Dependencies, catalog.Dependency{OID: t.table.OID}) {
+		return nil, sqlstate.Unsupportedf("an index on a whole-row reference")
+	}
 	var err error
 	index.Options, err = setStorageParameters(nil, statement.Options)
 	return index, err
@@ -146,7 +150,7 @@ func (t *tableEditor) appendIndexKey(index *catalog.Index, element *pg.IndexElem
 	if names := catalog.GetStrings(element.Opclass); len(names) > 0 {
 		key.OperatorClass = names[len(names)-1]
 	}
-	if err := normalizeOperatorClass(index.Method, &key); err != nil {
+	if err := t.normalizeOperatorClass(index, &key); err != nil {
 		return err
 	}
 	index.Keys = append(index.Keys, key)
@@ -187,7 +191,8 @@ func (t *tableEditor) setIndexPredicate(index *catalog.Index, node *pg.Node) err
 }
 
 // normalizeOperatorClass checks that the key's operator class accepts its type, and clears it if it is the default.
-func normalizeOperatorClass(method string, key *catalog.IndexKey) error {
+func (e *executor) normalizeOperatorClass(index *catalog.Index, key *catalog.IndexKey) error {
+	method := index.Method
 	defaultClass := catalog.FindDefaultOperatorClass(method, key.Type)
 	if key.OperatorClass == "" {
 		if defaultClass == nil || method == catalog.MethodBTree && !key.Type.IsComparable() {
@@ -198,13 +203,15 @@ func normalizeOperatorClass(method string, key *catalog.IndexKey) error {
 		return nil
 	}
 	switch class := catalog.FindOperatorClass(method, key.OperatorClass); {
-	case class == nil:
+	case class == nil || class.Extension != "" && e.Catalog.FindExtension(class.Extension) == nil:
 		return sqlstate.Errorf(sqlstate.UndefinedObject,
 			`operator class "%s" does not exist for access method "%s"`, key.OperatorClass, method)
 	case !class.Accepts(key.Type):
 		return sqlstate.Errorf(sqlstate.DatatypeMismatch, `operator class "%s" does not accept data type %s`, class.Name, key.Type)
 	case class == defaultClass:
 		key.OperatorClass = ""
+	case class.Extension != "":
+		index.Dependencies = mergeDependencies(index.Dependencies, []catalog.Dependency{{OID: e.Catalog.FindExtension(class.Extension).OID}})
 	}
 	return nil
 }

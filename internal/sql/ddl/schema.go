@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -27,13 +28,21 @@ func (e *executor) createSchema(statement *pg.CreateSchemaStmt) error {
 	searchPath := e.SearchPath
 	defer func() { e.SearchPath = searchPath }()
 	e.SearchPath = append(catalog.SearchPath{name}, searchPath...)
-	for _, element := range statement.SchemaElts {
+	elements := slices.Clone(statement.SchemaElts)
+	slices.SortStableFunc(elements, func(a, b *pg.Node) int { return getElementRank(a) - getElementRank(b) })
+	for _, element := range elements {
 		_, run := dispatch(element)
 		if err := run(e); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// getElementRank orders the statements inside CREATE SCHEMA so that each follows those that it can depend on.
+func getElementRank(element *pg.Node) int {
+	tag, _ := dispatch(element)
+	return slices.Index([]string{"CREATE SEQUENCE", "CREATE TABLE", "CREATE VIEW", "CREATE INDEX", "CREATE TRIGGER", "GRANT"}, tag)
 }
 
 func (e *executor) checkNewSchemaName(name string) error {

@@ -52,7 +52,7 @@ func (f *Formatter) FormatIndex(table *catalog.Table, index *catalog.Index) (str
 		if err != nil {
 			return "", err
 		}
-		keys[i] = text + prefixName(" COLLATE ", key.Collation) + prefixName(" ", key.OperatorClass) +
+		keys[i] = text + prefixName(" COLLATE ", key.Collation) + f.formatOperatorClass(index, key) +
 			plan.FormatKeyOrder(types.KeyOrder{Descending: key.Descending, NullsFirst: key.NullsFirst})
 	}
 	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING %s (%s)%s%s", includeIf(index.Unique, "UNIQUE "),
@@ -66,6 +66,14 @@ func (f *Formatter) FormatIndex(table *catalog.Table, index *catalog.Index) (str
 	}
 	predicate, err := f.FormatRowExpression(table, index.Predicate)
 	return text + " WHERE " + predicate, err
+}
+
+// formatOperatorClass returns a space and the name of the key's class, unless that is the default.
+func (f *Formatter) formatOperatorClass(index *catalog.Index, key catalog.IndexKey) string {
+	if class := catalog.FindOperatorClass(index.Method, key.OperatorClass); class != nil && class.Extension != "" {
+		return " " + f.Output.FormatExtensionMember(f.Output.Catalog.FindExtension(class.Extension), class.Name)
+	}
+	return prefixName(" ", key.OperatorClass)
 }
 
 func formatStorageParameters(parameters []string) string {

@@ -99,7 +99,8 @@ func (s *scan) listAccessMethods() {
 
 func (s *scan) listOperatorClasses() {
 	for _, class := range catalog.OperatorClasses {
-		if s.accepts("oid", class.OID) {
+		// An extension's classes are listed as built in, so that pg_dump does not try to define them.
+		if s.accepts("oid", class.OID) && (class.Extension == "" || s.Catalog.FindExtension(class.Extension) != nil) {
 			s.add("oid", class.OID, "opcmethod", catalog.FindAccessMethod(class.Method), "opcname", class.Name,
 				"opcnamespace", catalog.SystemSchemaOID, "opcowner", systemRoleOID, "opcintype", class.Input.OID, "opcdefault", class.IsDefault)
 		}

@@ -100,8 +100,10 @@ func (s *scan) listEnumLabels() {
 		if !s.accepts("enumtypid", enum.OID) {
 			continue
 		}
-		for _, label := range enum.Labels {
-			s.add("oid", label.OID, "enumtypid", enum.OID, "enumsortorder", label.SortOrder, "enumlabel", label.Name)
+		// Like PostgreSQL, it renumbers the labels once the column's type, real, cannot tell them apart.
+		isRenumbered := slices.ContainsFunc(enum.Labels, func(label types.EnumLabel) bool { return float64(float32(label.SortOrder)) != label.SortOrder })
+		for i, label := range enum.Labels {
+			s.add("oid", label.OID, "enumtypid", enum.OID, "enumsortorder", choose(isRenumbered, float64(i+1), label.SortOrder), "enumlabel", label.Name)
 		}
 	}
 }

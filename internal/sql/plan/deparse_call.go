@@ -88,8 +88,7 @@ func (d *Deparser) writeFunctionName(function *builtins.Function) {
 	for extension := range catalog.All[*catalog.Extension](d.Names.Catalog) {
 		if functions, _ := builtins.LookupExtensionFunctions(extension.Name); slices.Contains(functions, function) {
 			d.AddDependency(catalog.Dependency{OID: extension.OID})
-			isVisible := slices.Contains(d.Names.SearchPath, d.Names.Catalog.GetSchemaName(extension))
-			d.write(d.Names.Qualify(extension.SchemaOID, function.Name, isVisible))
+			d.write(d.Names.FormatExtensionMember(extension, function.Name))
 			return
 		}
 	}

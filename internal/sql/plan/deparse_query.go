@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
@@ -145,6 +146,12 @@ func (d *Deparser) writeGroupBy(query *Query) {
 	if len(query.GroupBy) == 0 && query.GroupingSets == nil {
 		return
 	}
+	// A column outside GROUP BY is valid only while its table has its primary key.
+	query.From.visitLeaves(func(source *Source) {
+		if source.Kind == SourceTable && source.Table.HasPrimaryKey() && source.collectOutputs().intersects(newColumnSet(query.carriedColumns...)) {
+			d.AddDependency(catalog.Dependency{OID: source.Table.Primary.ConstraintOID})
+		}
+	})
 	d.startClause(1, " GROUP BY ")
 	if query.GroupingSets == nil {
 		writeList(d, query.GroupBy, d.writeKeyExpr)

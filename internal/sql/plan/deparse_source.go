@@ -45,7 +45,8 @@ func (d *Deparser) declareSources(from *Source) (count int) {
 		d.relationNames = append(d.relationNames, printed.name)
 		for i, id := range source.Columns {
 			name := ownColumnNames[i]
-			if i < len(source.ColumnAliases) {
+			// Stored text names a table's columns, because positional aliases would shift when one is dropped.
+			if i < len(source.ColumnAliases) && (source.Table == nil || !d.ForStorage) {
 				name = source.ColumnAliases[i]
 			}
 			column := printedColumn{relation: printed.name, name: makeUnique(name, printed.columnNames)}
@@ -146,6 +147,12 @@ func (d *Deparser) writeTableFunctions(source *Source) {
 			d.writeTypeName(expr.Type)
 			d.write(")")
 		}
+		// The column aliases of a function that returns a table's rows are positional.
+		if table := d.Names.Catalog.GetTable(catalog.GetDefiningOID(function.Expr.Type)); table != nil {
+			for i := range table.Columns {
+				d.AddDependency(catalog.Dependency{OID: table.OID, ColumnID: table.Columns[i].ID})
+			}
+		}
 		if needsRowsFrom && hasColumnDefinitions(function) {
 			d.write(" AS ")
 			d.writeColumnDefinitions(function)
@@ -193,7 +200,8 @@ func (d *Deparser) writeJoin(join *Source) {
 
 // canWriteUsing reports whether the join has a USING list whose columns still have those names.
 func (d *Deparser) canWriteUsing(join *Source) bool {
-	if len(join.Using) == 0 {
+	// In stored text, a column that is added to one table of a nested join could make the list ambiguous.
+	if len(join.Using) == 0 || d.ForStorage && (join.Left.Kind == SourceJoin || join.Right.Kind == SourceJoin) {
 		return false
 	}
 	for i, equality := range splitConjunction(join.Condition) {
