@@ -2,6 +2,7 @@ package routing
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
@@ -23,26 +24,23 @@ type Route struct {
 type entry struct {
 	descriptor *kv.RangeDescriptor
 	// target is the ID of the node that the next request goes to: the leader, or after a failure another replica.
-	target atomic.Uint64
-	// failureCount selects the replica after a failure, so that all get their turn.
-	failureCount atomic.Uint32
-	isLookingUp  atomic.Bool
+	target      atomic.Uint64
+	isLookingUp atomic.Bool
 
 	// The cache's mutex guards these fields. The sequence orders changes.
 	leaderNodeID   kv.NodeID
 	term, sequence uint64
 }
 
-// advanceTarget moves on from a node that did not serve a request, unless another request already has.
+// advanceTarget moves on from a node that did not serve a request, unless another request already has. The next one
+// is random: a rotation can fall into step with a follower's outdated hint, and never reach the third replica.
 func (e *entry) advanceTarget(failedNodeID kv.NodeID) {
 	replicas := e.descriptor.Replicas
-	for range replicas {
-		if e.target.Load() != uint64(failedNodeID) {
-			return
-		}
-		next := replicas[e.failureCount.Add(1)%uint32(len(replicas))].NodeID
-		e.target.CompareAndSwap(uint64(failedNodeID), uint64(next))
+	index := rand.IntN(len(replicas))
+	if replicas[index].NodeID == failedNodeID {
+		index = (index + 1) % len(replicas)
 	}
+	e.target.CompareAndSwap(uint64(failedNodeID), uint64(replicas[index].NodeID))
 }
 
 // segment maps the keys from start up to the next segment's start. Its entry is nil if nothing is known.

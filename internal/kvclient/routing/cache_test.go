@@ -70,11 +70,12 @@ func TestLeaderHintsAreOrderedByTerm(t *testing.T) {
 func TestFailuresReachEveryReplicaDespiteStaleHints(t *testing.T) {
 	cache, stale := newCache(), []Route{{makeDescriptor(1, 0, 9), 1, 7}}
 	tried := map[uint64]bool{}
-	for range 3 {
+	for range 200 {
 		cache.insertRoutes(stale)
 		cached := cache.findEntry([]byte{2, 1})
 		cached.advanceTarget(1)
 		tried[cached.target.Load()] = true
+		cached.advanceTarget(kv.NodeID(cached.target.Load()))
 	}
 	require.Equal(t, map[uint64]bool{2: true, 3: true}, tried)
 }
