@@ -22,7 +22,9 @@ latency. The dispatcher sleeps its last 2 ms in `select(2)`. Its lag is a row of
 **One range for the noisy test.** Names are hashed with a secret key, so the test cannot compute neighbors. Rejected: a
 cluster flag that turns splitting off, because the split is what the test observes. Chosen: `POST /v1/locate`, and
 trying names until enough fall in one range. The tenants are loaded slowly, because a fast load is itself hot and gets
-the tenant isolated before the test starts. Each mode gets a new viral tenant for the same reason.
+the tenant isolated before the test starts. Each mode gets a new viral tenant for the same reason. With viral tenants
+at random keys, the first isolation cut the range in two, and the second and third viral tenants started beside only 87
+and 528 databases. They are now the first in key order, and the runaways the last.
 
 **Schemas.** Every database has one column with a name of its own. Identical schemas would share catalogs and plans, and
 a first query would never pay for compiling.

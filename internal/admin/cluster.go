@@ -85,13 +85,13 @@ func (s *server) transferLeadership(ctx context.Context, input *transferInput) (
 	return nil, s.Control.TransferLeadership(ctx, s.makeHomeKey(input.Name), kv.NodeID(nodeID))
 }
 
-func (s *server) locateDatabases(ctx context.Context, input *body[adminapi.LocateRequest]) (*body[adminapi.Locations], error) {
+func (s *server) locateDatabases(ctx context.Context, input *body[adminapi.LocateRequest]) (*body[adminapi.LocationList], error) {
 	// The range cache is only a hint, so the ranges come from their leaders.
 	ranges, err := s.Control.ListRanges(ctx, keys.DatabasesSpan, 0)
 	if err != nil {
 		return nil, err
 	}
-	rangeIDs := make([]uint64, len(input.Body.Names))
+	locations := make([]adminapi.Location, len(input.Body.Names))
 	for index, name := range input.Body.Names {
 		if !tenant.IsValidName(name) {
 			return nil, fmt.Errorf("%w: names[%d] does not match %s", tenant.ErrInvalidArgument, index, tenant.NamePattern)
@@ -103,9 +103,9 @@ func (s *server) locateDatabases(ctx context.Context, input *body[adminapi.Locat
 		if homeIndex == len(ranges) {
 			return nil, fmt.Errorf("no known range holds database %q", name)
 		}
-		rangeIDs[index] = uint64(ranges[homeIndex].Descriptor.RangeID)
+		locations[index] = adminapi.Location{Name: name, RangeID: uint64(ranges[homeIndex].Descriptor.RangeID), Key: hex.EncodeToString(homeKey)}
 	}
-	return &body[adminapi.Locations]{adminapi.Locations{RangeIDs: rangeIDs}}, nil
+	return &body[adminapi.LocationList]{adminapi.LocationList{Locations: locations}}, nil
 }
 
 func (s *server) makeHomeKey(name string) []byte {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
@@ -19,25 +20,28 @@ const (
 
 func (n *noisy) createDatabases(ctx context.Context) error {
 	viralCount := n.getOwnCount(n.options.Viral) * len(n.options.Modes)
-	runawayEnd := viralCount + n.getOwnCount(n.options.Runaways)
-	steadyEnd := runawayEnd + n.getOwnCount(n.options.Steady)
+	steadyEnd := viralCount + n.getOwnCount(n.options.Steady)
+	idleEnd := steadyEnd + n.getOwnCount(n.options.Idle)
 	err := n.retry(ctx, func(ctx context.Context) (err error) {
-		n.names, err = n.chooseNames(ctx, steadyEnd+n.getOwnCount(n.options.Idle))
+		n.names, err = n.chooseNames(ctx, idleEnd+n.getOwnCount(n.options.Runaways))
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	n.viralNames, n.runawayNames = n.names[:viralCount], n.names[viralCount:runawayEnd]
-	n.steadyNames, n.idleNames = n.names[runawayEnd:steadyEnd], n.names[steadyEnd:]
+	// The noisy databases are first and last in key order, so isolating one leaves all the others together.
+	n.viralNames, n.steadyNames = n.names[:viralCount], n.names[viralCount:steadyEnd]
+	n.idleNames, n.runawayNames = n.names[steadyEnd:idleEnd], n.names[idleEnd:]
 
 	viralBudget := makeBudget(max(int64(n.options.ViralRate*viralRUPerOperation), 10_000))
 	return n.forEach(ctx, "creating databases", len(n.names), func(ctx context.Context, index int) error {
+		// The runaways, which take longest to load, come first.
+		index = (index + idleEnd) % len(n.names)
 		definition := makeIdleDefinition(n.names[index])
 		switch dataset := app.NewDataset(definition.name); {
 		case index < viralCount:
 			definition.budget, definition.scripts, definition.scriptInterval = viralBudget, dataset.MakeScripts(n.options.ViralUsers), loadInterval
-		case index < runawayEnd:
+		case index >= idleEnd:
 			definition.scripts, definition.scriptInterval = n.runaway.Scripts, loadInterval
 			if n.options.LargeRunawayBudget {
 				definition.budget = viralBudget
@@ -49,13 +53,13 @@ func (n *noisy) createDatabases(ctx context.Context) error {
 	})
 }
 
-// chooseNames returns count names whose databases would all be in one range. A name's hash determines its range, so
-// it asks the cluster about candidates. All generators choose the range of one common name.
+// chooseNames returns count names whose databases would all be in one range, in key order. A name's hash determines
+// its range, so it asks the cluster about candidates. All generators choose the range of one common name.
 func (n *noisy) chooseNames(ctx context.Context, count int) ([]string, error) {
-	var names []string
-	for firstNumber := 0; len(names) < count; firstNumber += adminapi.MaxLocateNameCount {
+	var locations []adminapi.Location
+	for firstNumber := 0; len(locations) < count; firstNumber += adminapi.MaxLocateNameCount {
 		if firstNumber > maxCandidateCount {
-			return nil, fmt.Errorf("only %d of %d names fall in the range of %q; choose another --prefix", len(names), firstNumber, n.options.Prefix)
+			return nil, fmt.Errorf("only %d of %d names fall in the range of %q; choose another --prefix", len(locations), firstNumber, n.options.Prefix)
 		}
 		candidates := []string{n.options.Prefix}
 		for number := firstNumber; len(candidates) < adminapi.MaxLocateNameCount; number++ {
@@ -65,31 +69,32 @@ func (n *noisy) chooseNames(ctx context.Context, count int) ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		names = append(names, neighbors[1:]...)
+		locations = append(locations, neighbors[1:]...)
 	}
-	return names[:count], nil
+	slices.SortStableFunc(locations[:count], func(left, right adminapi.Location) int { return strings.Compare(left.Key, right.Key) })
+	names := make([]string, count)
+	for index := range names {
+		names[index] = locations[index].Name
+	}
+	return names, nil
 }
 
-// findNeighbors returns the names that are in the same range as the first.
-func (n *noisy) findNeighbors(ctx context.Context, names []string) ([]string, error) {
+// findNeighbors returns the locations of the names that are in the same range as the first. On PostgreSQL, all are.
+func (n *noisy) findNeighbors(ctx context.Context, names []string) (locations []adminapi.Location, err error) {
 	if n.cluster == nil {
-		return names, nil
+		for _, name := range names {
+			locations = append(locations, adminapi.Location{Name: name})
+		}
+		return locations, nil
 	}
-	var rangeIDs []uint64
 	for chunk := range slices.Chunk(names, adminapi.MaxLocateNameCount) {
-		chunkRangeIDs, err := n.cluster.Admin.LocateDatabases(ctx, chunk)
+		chunkLocations, err := n.cluster.Admin.LocateDatabases(ctx, chunk)
 		if err != nil {
 			return nil, err
 		}
-		rangeIDs = append(rangeIDs, chunkRangeIDs...)
+		locations = append(locations, chunkLocations...)
 	}
-	var neighbors []string
-	for index, rangeID := range rangeIDs {
-		if rangeID == rangeIDs[0] {
-			neighbors = append(neighbors, names[index])
-		}
-	}
-	return neighbors, nil
+	return slices.DeleteFunc(locations, func(location adminapi.Location) bool { return location.RangeID != locations[0].RangeID }), nil
 }
 
 // notePacking reports whether the databases still share a range, which the cluster may have split during the setup.

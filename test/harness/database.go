@@ -58,9 +58,10 @@ func QueryValue[Value any](t testing.TB, connection *pgx.Conn, statement string,
 }
 
 // RequireSQLState requires that err is a server error with the expected code, and returns it.
-func RequireSQLState(t testing.TB, err error, expected sqlstate.Code) (serverError *pgconn.PgError) {
+func RequireSQLState(t testing.TB, err error, expected sqlstate.Code) pgconn.PgError {
 	t.Helper()
+	var serverError *pgconn.PgError
 	require.ErrorAs(t, err, &serverError)
 	require.EqualValues(t, expected, serverError.Code, serverError.Message)
-	return serverError
+	return *serverError
 }

@@ -114,10 +114,10 @@ func (c *Client) TransferLeadership(ctx context.Context, name string, nodeID uin
 	return err
 }
 
-// LocateDatabases returns the ID of the home range for each of up to MaxLocateNameCount names.
-func (c *Client) LocateDatabases(ctx context.Context, names []string) ([]uint64, error) {
-	locations, err := call[Locations](ctx, c, http.MethodPost, "/v1/locate", LocateRequest{names})
-	return locations.RangeIDs, err
+// LocateDatabases returns the location of each of up to MaxLocateNameCount names.
+func (c *Client) LocateDatabases(ctx context.Context, names []string) ([]Location, error) {
+	list, err := call[LocationList](ctx, c, http.MethodPost, "/v1/locate", LocateRequest{names})
+	return list.Locations, err
 }
 
 // ListStatements returns a database's most expensive statements, summed over the client's query nodes.

@@ -111,9 +111,16 @@ type LocateRequest struct {
 	Names []string `json:"names" maxItems:"10000" nullable:"false"`
 }
 
-// Locations holds, for each name of a LocateRequest, the range that is or would be the database's home.
-type Locations struct {
-	RangeIDs []uint64 `json:"range_ids" nullable:"false"`
+// Location is where a database is, or would be if it existed.
+type Location struct {
+	Name    string `json:"name"`
+	RangeID uint64 `json:"range_id" doc:"The home range."`
+	Key     string `json:"key" doc:"In hexadecimal; it sorts as the databases do."`
+}
+
+// LocationList holds one Location for each name of a LocateRequest.
+type LocationList struct {
+	Locations []Location `json:"locations" nullable:"false"`
 }
 
 // TransferRequest names the new leader of a database's home range.

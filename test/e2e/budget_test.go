@@ -1,0 +1,83 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/baltra/baltradb/test/harness"
+)
+
+func TestBudgets(t *testing.T) {
+	runSubtests(t, map[string]func(*testing.T, *harness.Cluster){
+		"endless query": testEndlessQuery,
+		"request units": testRequestUnitBudget,
+		"storage":       testStorageBudget,
+	})
+}
+
+// repeatUntilError returns the number of successful executions of statement, and the first error.
+func repeatUntilError(t *testing.T, connection *pgx.Conn, statement string) (int, error) {
+	ctx := harness.NewContext(t)
+	for successCount := 0; ; successCount++ {
+		if _, err := connection.Exec(ctx, statement); err != nil {
+			return successCount, err
+		}
+	}
+}
+
+func setBudget(t *testing.T, cluster *harness.Cluster, name string, budget *adminapi.BudgetUpdate) {
+	_, err := cluster.Admin.UpdateDatabase(harness.NewContext(t), name, adminapi.DatabaseSettings{Budget: budget})
+	require.NoError(t, err)
+}
+
+func testRequestUnitBudget(t *testing.T, cluster *harness.Cluster) {
+	ctx := harness.NewContext(t)
+	database, neighbor := cluster.CreateDatabase(t, "throttled", nil), cluster.CreateDatabase(t, "neighbor", nil)
+	connection := database.Connect(t, 0)
+	harness.Execute(t, connection, "CREATE TABLE visits (id serial PRIMARY KEY)")
+	setBudget(t, cluster, database.Name, &adminapi.BudgetUpdate{RUPerSecond: new(int64(1)), BurstRU: new(int64(500))})
+
+	successCount, err := repeatUntilError(t, connection, "INSERT INTO visits DEFAULT VALUES")
+	throttle := harness.RequireSQLState(t, err, sqlstate.ConfigurationLimitExceeded)
+	require.Contains(t, throttle.Message, "request unit")
+	require.Regexp(t, `^retry after \d+ ms$`, throttle.Hint)
+	harness.Execute(t, neighbor.Connect(t, 0), "CREATE TABLE visits (id serial PRIMARY KEY)")
+	harness.WaitUntil(t, "the throttled request is counted", func() bool {
+		current, err := cluster.Admin.GetDatabase(ctx, database.Name)
+		return err == nil && current.Usage.ThrottledRequests > 0
+	})
+
+	setBudget(t, cluster, database.Name, harness.LargeBudget)
+	var rowCount int
+	harness.WaitUntil(t, "the new budget is in force", func() bool {
+		return connection.QueryRow(ctx, "SELECT count(*) FROM visits").Scan(&rowCount) == nil
+	})
+	require.Equal(t, successCount, rowCount, "the throttled insert has no effect")
+}
+
+func testEndlessQuery(t *testing.T, cluster *harness.Cluster) {
+	database := cluster.CreateDatabase(t, "endless", &adminapi.BudgetUpdate{BurstRU: new(int64(5000))})
+	_, err := database.Connect(t, 0).Exec(harness.NewContext(t),
+		"SELECT count(*) FROM generate_series(1, 10000) a, generate_series(1, 10000) b, generate_series(1, 10000) c WHERE a + b + c > 5")
+	harness.RequireSQLState(t, err, sqlstate.ConfigurationLimitExceeded)
+}
+
+func testStorageBudget(t *testing.T, cluster *harness.Cluster) {
+	const insert = "INSERT INTO blobs (content) VALUES (repeat('x', 10000))"
+	database := cluster.CreateDatabase(t, "full", harness.LargeBudget)
+	setBudget(t, cluster, database.Name, &adminapi.BudgetUpdate{StorageBytes: new(int64(200_000))})
+	connection := database.Connect(t, 0)
+	harness.Execute(t, connection, "CREATE TABLE blobs (id serial PRIMARY KEY, content text)")
+
+	successCount, err := repeatUntilError(t, connection, insert)
+	require.Contains(t, harness.RequireSQLState(t, err, sqlstate.ConfigurationLimitExceeded).Message, "storage")
+	require.InDelta(t, 20, successCount, 2)
+	require.Equal(t, successCount, harness.QueryValue[int](t, connection, "SELECT count(*) FROM blobs"))
+
+	harness.Execute(t, connection, "DELETE FROM blobs WHERE id <= 10")
+	harness.Execute(t, connection, insert)
+}
