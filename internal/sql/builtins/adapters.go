@@ -2,6 +2,7 @@ package builtins
 
 import (
 	"fmt"
+	"net/netip"
 
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sql/types/datetime"
@@ -30,6 +31,7 @@ func getConversion[T any]() conversion[T] {
 		conversion[decimal.Decimal]{datum.Numeric, types.NewNumeric},
 		conversion[datetime.Interval]{datum.Interval, types.NewInterval},
 		conversion[jsonb.Value]{datum.JSONB, types.NewJSONB},
+		conversion[netip.Prefix]{datum.Network, types.NewNetwork},
 		conversion[*types.Array]{unwrap: datum.Array},
 	} {
 		if match, isMatch := candidate.(conversion[T]); isMatch {
@@ -138,10 +140,14 @@ func variadicAny(eval typedFunc) func(call *Call) Implementation {
 		}
 		return scalar(func(ctx *Context, args []datum) (datum, error) {
 			if call.spreadsArray {
-				if args[last].IsNull() {
+				switch {
+				case !args[last].IsNull():
+					args = append(args[:last:last], args[last].Array().Elements...)
+				case call.Function.Name == "format": // It alone takes NULL for an empty list.
+					args = args[:last]
+				default:
 					return types.Null, nil
 				}
-				args = append(args[:last:last], args[last].Array().Elements...)
 			}
 			return eval(ctx, args, getType)
 		})

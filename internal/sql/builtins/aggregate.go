@@ -26,7 +26,7 @@ func registerAggregates(r *registry) {
 	r.add("count() int8", newCounter)
 	r.add("count(any) int8", newCounter)
 	for _, name := range []string{"int2", "int4", "int8", "float4", "float8", "numeric", "text", "bpchar", "oid", "date",
-		"time", "timetz", "timestamp", "timestamptz", "interval", "anyenum", "anyarray"} {
+		"time", "timetz", "timestamp", "timestamptz", "interval", "inet", "anyenum", "anyarray"} {
 		signature := fmt.Sprintf("(%[1]s) %[1]s", name)
 		r.addComparing("min"+signature, Function{Kind: KindAggregate}, selectExtreme(-1))
 		r.addComparing("max"+signature, Function{Kind: KindAggregate}, selectExtreme(1))
@@ -65,11 +65,6 @@ func registerSums(r *registry) {
 			return &numericSum{isInteger: name != "numeric", isAverage: true}
 		}))
 	}
-	averageFloats := average(fallible2(addFloats), fallible2(func(sum float64, count int64) (float64, error) {
-		return sum / float64(count), nil
-	}))
-	r.add("avg(float4) float8", averageFloats)
-	r.add("avg(float8) float8", averageFloats)
 	r.add("avg(interval) interval", average(fallible2(datetime.Interval.Add),
 		fallible2(func(sum datetime.Interval, count int64) (datetime.Interval, error) { return sum.Divide(float64(count)) })))
 }
@@ -221,15 +216,15 @@ func (c *collector) Result(ctx *Context) (datum, error) {
 }
 
 func stackAccumulatedArrays(_ *Context, arrays []datum) (datum, error) {
-	switch {
-	case slices.ContainsFunc(arrays, datum.IsNull):
-		return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "cannot accumulate null arrays")
-	case len(arrays[0].Array().Elements) == 0:
-		return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot accumulate empty arrays")
+	for i, array := range arrays {
+		switch {
+		case array.IsNull():
+			return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "cannot accumulate null arrays")
+		case i == 0 && isEmptyArray(array):
+			return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot accumulate empty arrays")
+		case !slices.Equal(array.Array().Dimensions, arrays[0].Array().Dimensions):
+			return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot accumulate arrays of different dimensionality")
+		}
 	}
-	stacked, err := types.StackArrays(arrays)
-	if sqlstate.HasCode(err, sqlstate.ArraySubscriptError) {
-		err = sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot accumulate arrays of different dimensionality")
-	}
-	return stacked, err
+	return types.StackArrays(arrays)
 }

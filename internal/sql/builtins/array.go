@@ -30,7 +30,7 @@ func registerArrays(r *registry) {
 				return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError,
 					"number of elements to trim must be between 0 and %d", length)
 			}
-			return selectItems(array.Array(), length-count, func(index int) int { return index }), nil
+			return selectItems(array.Array(), length-count, false, func(index int) int { return index }), nil
 		})
 	})
 	r.addGeneric("array_shuffle(anyarray) anyarray volatile", specializeSample)
@@ -178,7 +178,7 @@ func fillArray(ctx *Context, args []datum) (datum, error) {
 }
 
 // selectItems returns count items of an array's first dimension. getSource maps a new index to an old one.
-func selectItems(array *types.Array, count int, getSource func(index int) int) datum {
+func selectItems(array *types.Array, count int, keepsBound bool, getSource func(index int) int) datum {
 	if count == 0 {
 		return types.NewArray(nil)
 	}
@@ -187,7 +187,9 @@ func selectItems(array *types.Array, count int, getSource func(index int) int) d
 	for i := range count {
 		elements = append(elements, array.Elements[getSource(i)*length:][:length]...)
 	}
-	dimensions[0] = types.Dimension{Length: count, LowerBound: 1}
+	if dimensions[0].Length = count; !keepsBound {
+		dimensions[0].LowerBound = 1
+	}
 	return types.NewShapedArray(elements, dimensions)
 }
 
@@ -200,7 +202,7 @@ func specializeSample(call *Call) Implementation {
 				return types.Null, sqlstate.Errorf(sqlstate.InvalidParameterValue, "sample size must be between 0 and %d", len(order))
 			}
 		}
-		return selectItems(args[0].Array(), count, func(index int) int { return order[index] }), nil
+		return selectItems(args[0].Array(), count, len(args) == 1, func(index int) int { return order[index] }), nil
 	})
 }
 
@@ -245,4 +247,11 @@ func splitString(ctx *Context, args []datum) ([]datum, error) {
 		}
 	}
 	return parts, nil
+}
+
+func checkOneDimensional(arrays ...*types.Array) error {
+	if slices.ContainsFunc(arrays, func(array *types.Array) bool { return len(array.Dimensions) > 1 }) {
+		return sqlstate.Errorf(sqlstate.ArraySubscriptError, "wrong number of array subscripts")
+	}
+	return nil
 }

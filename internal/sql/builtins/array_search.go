@@ -42,6 +42,9 @@ func registerArraySearch(r *registry) {
 	add("array_replace(anycompatiblearray, anycompatible, anycompatible) anycompatiblearray nullable", replaceElements)
 	r.addGeneric("width_bucket(anycompatible, anycompatiblearray) int4", func(call *Call) Implementation {
 		return fallible2(func(operand datum, thresholds *types.Array) (int, error) {
+			if err := checkOneDimensional(thresholds); err != nil {
+				return 0, err
+			}
 			if thresholds.HasNull() {
 				return 0, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "thresholds array must not contain NULLs")
 			}

@@ -2,6 +2,7 @@ package builtins
 
 import (
 	"math"
+	"net/netip"
 	"strconv"
 
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -26,6 +27,8 @@ var castTable = func() casts {
 	table.addStringCasts()
 	table.addDateTimeCasts()
 	table.addJSONCasts()
+	table.add(types.CIDR, types.Inet, Implicit, relabel)
+	table.add(types.Inet, types.CIDR, Assignment, pure1(netip.Prefix.Masked))
 	return table
 }()
 
@@ -120,6 +123,7 @@ func (c casts) addStringCasts() {
 		c.add(t, types.Char, Assignment, Implementation{Unary: newTextConversion(t, types.Char).Eval})
 		c.add(types.Char, t, context, Implementation{Unary: newTextConversion(types.Char, t).Eval})
 		c.add(types.Bool, t, Assignment, pure1(strconv.FormatBool))
+		c.add(types.Inet, t, Assignment, pure1(func(value datum) string { return types.CIDR.FormatText(nil, value) }))
 	}
 	for _, t := range []*sqlType{types.Varchar, types.Name, types.NodeTree} {
 		c.add(t, types.Text, Implicit, relabel)

@@ -88,6 +88,8 @@ func findBin(_ *Context, stride interval, timestamp, origin int64) (int64, error
 		return timestamp, nil
 	case !datetime.IsFinite(origin):
 		return 0, datetime.NewRangeError("origin")
+	case !stride.IsFinite():
+		return 0, sqlstate.Errorf(sqlstate.DatetimeFieldOverflow, "timestamps cannot be binned into infinite intervals")
 	case stride.Months != 0:
 		return 0, sqlstate.Errorf(sqlstate.FeatureNotSupported, "timestamps cannot be binned into intervals containing months or years")
 	case math.Abs(float64(stride.Days)*datetime.Day+float64(stride.Microseconds)) >= math.MaxInt64,

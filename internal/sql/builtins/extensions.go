@@ -35,7 +35,7 @@ func registerUUIDExtension(r *registry) {
 	}
 }
 
-// registerCryptoExtension registers the hashing and random functions of pgcrypto.
+// registerCryptoExtension registers the hashing, password and random functions of pgcrypto.
 func registerCryptoExtension(r *registry) {
 	const maxRandomSize = 1024
 	r.add("gen_random_uuid() uuid volatile", randomUUID)
@@ -45,6 +45,8 @@ func registerCryptoExtension(r *registry) {
 		}
 		return drawBytes(size), nil
 	}))
+	r.add("gen_salt(text, int4 = 6) text volatile", fallible2(generateSalt))
+	r.add("crypt(text, text) text", binary(hashPassword))
 	for _, name := range []string{"text", "bytea"} {
 		r.add("digest("+name+", text) bytea", fallible2(func(data []byte, algorithm string) ([]byte, error) {
 			newHash, err := lookupHash(algorithm)

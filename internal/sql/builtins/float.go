@@ -142,8 +142,8 @@ func registerTrigonometry(r *registry) {
 		{"asind", func(value float64) float64 { return toDegrees(computeAsin(value)) }},
 		{"acosd", func(value float64) float64 { return toDegrees(computeAcos(value)) }},
 		{"atand", func(value float64) float64 { return toDegrees(computeAtan(value)) }},
-		{"sinh", math.Sinh}, {"cosh", math.Cosh}, {"tanh", math.Tanh}, {"asinh", math.Asinh}, {"acosh", math.Acosh},
-		{"atanh", math.Atanh}, {"erf", math.Erf}, {"erfc", math.Erfc},
+		{"sinh", computeSinh}, {"cosh", computeCosh}, {"tanh", computeTanh}, {"asinh", computeAsinh}, {"acosh", computeAcosh},
+		{"atanh", computeAtanh}, {"erf", computeErf}, {"erfc", computeErfc},
 	} {
 		r.add(function.name+signature, fallible1(func(value float64) (float64, error) {
 			result := function.compute(value)

@@ -24,6 +24,9 @@ func (f jsonFlavor) registerConstructors(r *registry) {
 	}
 	r.add(f.expand("JSON_object(text[]) JSON"), unary(f.buildObjectOfPairs))
 	r.add(f.expand("JSON_object(text[], text[]) JSON"), binary(func(ctx *Context, keys, values *types.Array) (datum, error) {
+		if err := checkOneDimensional(keys, values); err != nil {
+			return types.Null, err
+		}
 		if len(keys.Elements) != len(values.Elements) {
 			return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "mismatched array dimensions")
 		}
@@ -182,6 +185,8 @@ func (a *jsonAggregator) Add(ctx *Context, args []datum) (err error) {
 	switch a.hasRow = true; {
 	case a.builder.isObject && a.builder.flavor.isBinary && args[0].IsNull():
 		return newJSONError("field name must not be null")
+	case a.builder.isObject && args[0].IsNull():
+		return newNullKeyError()
 	case a.skipsNull && args[len(args)-1].IsNull():
 	case a.builder.isObject:
 		err = a.builder.addMember(ctx, a.argumentTypes[0], args[0], a.argumentTypes[1], args[1])

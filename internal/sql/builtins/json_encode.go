@@ -192,7 +192,7 @@ func (b *jsonBuilder) finish(ctx *Context) (datum, error) {
 	var value jsonb.Value
 	switch {
 	case !b.flavor.isBinary && b.text == nil:
-		return types.NewText(b.getBrackets()), nil
+		return types.NewText(b.getBrackets()[:1] + b.padding + b.padding + b.getBrackets()[1:]), nil
 	case !b.flavor.isBinary:
 		return types.NewText(string(b.text) + b.padding + b.getBrackets()[1:]), nil
 	case b.isObject:

@@ -66,6 +66,9 @@ func concatenateJSONB(ctx *Context, a, b jsonb.Value) (jsonb.Value, error) {
 
 // deleteKeys removes an object's members, or an array's strings.
 func deleteKeys(value jsonb.Value, keys *types.Array) (jsonb.Value, error) {
+	if err := checkOneDimensional(keys); err != nil {
+		return "", err
+	}
 	if value.IsScalar() {
 		return "", newJSONError("cannot delete from scalar")
 	}
@@ -83,6 +86,9 @@ func deleteKeys(value jsonb.Value, keys *types.Array) (jsonb.Value, error) {
 }
 
 func deletePath(value jsonb.Value, path *types.Array) (jsonb.Value, error) {
+	if err := checkOneDimensional(path); err != nil {
+		return "", err
+	}
 	if value.IsScalar() {
 		return "", newJSONError("cannot delete path in scalar")
 	}
@@ -124,6 +130,9 @@ type pathUpdate struct {
 
 // store applies the update to the arguments target, path and replacement.
 func (u pathUpdate) store(ctx *Context, args []datum) (datum, error) {
+	if err := checkOneDimensional(args[1].Array()); err != nil {
+		return types.Null, err
+	}
 	if args[0].JSONB().IsScalar() {
 		return types.Null, newJSONError("cannot set path in scalar")
 	}

@@ -23,3 +23,11 @@ func computeTan(value float64) float64      { return float64(C.tan(C.double(valu
 func computeAsin(value float64) float64     { return float64(C.asin(C.double(value))) }
 func computeAcos(value float64) float64     { return float64(C.acos(C.double(value))) }
 func computeAtan(value float64) float64     { return float64(C.atan(C.double(value))) }
+func computeSinh(value float64) float64     { return float64(C.sinh(C.double(value))) }
+func computeCosh(value float64) float64     { return float64(C.cosh(C.double(value))) }
+func computeTanh(value float64) float64     { return float64(C.tanh(C.double(value))) }
+func computeAsinh(value float64) float64    { return float64(C.asinh(C.double(value))) }
+func computeAcosh(value float64) float64    { return float64(C.acosh(C.double(value))) }
+func computeAtanh(value float64) float64    { return float64(C.atanh(C.double(value))) }
+func computeErf(value float64) float64      { return float64(C.erf(C.double(value))) }
+func computeErfc(value float64) float64     { return float64(C.erfc(C.double(value))) }

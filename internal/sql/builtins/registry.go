@@ -2,6 +2,7 @@ package builtins
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -30,9 +31,10 @@ func init() {
 		registerAggregates, registerSession, registerRandom, registerDateTimeArithmetic,
 		registerDateTimeFields, registerDateTimeConstructors, registerJSON, registerArrays, registerSeries, registerFormat,
 		registerRegularExpressions, registerBytes, registerEnums, registerStatistics, registerOrderedSetAggregates,
-		registerTemplates)
+		registerTemplates, registerNetworks)
 	extensionRegistries["uuid-ossp"] = newRegistry(firstFunctionOID+2000, registerUUIDExtension)
 	extensionRegistries["pgcrypto"] = newRegistry(firstFunctionOID+2100, registerCryptoExtension)
+	extensionRegistries["pg_trgm"] = newRegistry(firstFunctionOID+2200, registerTrigramExtension)
 }
 
 func newRegistry(firstOID types.OID, registrations ...func(*registry)) *registry {
@@ -49,6 +51,14 @@ func LookupFunctions(name string) []*Function { return slices.Clip(catalogRegist
 
 // ListFunctions returns every built-in function, in OID order. The slice is read-only.
 func ListFunctions() []*Function { return slices.Clip(catalogRegistry.list) }
+
+// ListOperators returns every built-in operator, ordered by name.
+func ListOperators() (operators []*Function) {
+	for _, name := range slices.Sorted(maps.Keys(catalogRegistry.operators)) {
+		operators = append(operators, catalogRegistry.operators[name]...)
+	}
+	return operators
+}
 
 // LookupExtensionFunctions returns the functions that CREATE EXTENSION adds, or false for an unknown extension.
 func LookupExtensionFunctions(extension string) ([]*Function, bool) {

@@ -248,8 +248,9 @@ func convertSimilarPattern(pattern, escape string) (string, error) {
 			replacement = `\` + replacement
 		case isInBracket || character == '[':
 			isInBracket = character != ']'
-		case character == '%' && len(separators) == 2 && hasSeparator:
-			replacement = ".*?" // The part before the first separator matches as little as it can.
+		case strings.ContainsRune("%*+", character) && len(separators) == 2 && hasSeparator:
+			// The part before the first separator matches as little as it can.
+			replacement = strings.Replace(replacement, "%", ".*", 1) + "?"
 		case character == '%':
 			replacement = ".*"
 		case character == '_':

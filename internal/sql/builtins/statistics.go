@@ -1,6 +1,7 @@
 package builtins
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -32,6 +33,9 @@ func registerStatistics(r *registry) {
 				return variance, m.count > float64(measure.correction)
 			})
 		}
+	}
+	for _, name := range []string{"float4", "float8"} {
+		r.addMoments("avg("+name+") float8", func(m *moments) (float64, bool) { return m.sumX / m.count, true })
 	}
 	registerRegression(r)
 }
@@ -75,18 +79,25 @@ func (r *registry) addMoments(signature string, finish func(*moments) (float64, 
 
 func (m *moments) Add(_ *Context, args []datum) error {
 	x, y := args[len(args)-1].Float(), args[0].Float()
+	previous := *m
 	m.count, m.sumX, m.sumY = m.count+1, m.sumX+x, m.sumY+y
 	deviationX, deviationY := float64(x*m.count)-m.sumX, float64(y*m.count)-m.sumY
-	divisor := m.count * max(m.count-1, 1)
-	if len(args) == 1 {
-		m.squaresX += deviationX * deviationX / divisor
-	} else {
-		scale := 1 / divisor
-		m.squaresX += float64(deviationX * deviationX * scale)
-		m.squaresY += float64(deviationY * deviationY * scale)
-		m.products += float64(deviationX * deviationY * scale)
+	scale := 1 / (m.count * max(m.count-1, 1))
+	m.squaresX += float64(deviationX * deviationX * scale)
+	m.squaresY += float64(deviationY * deviationY * scale)
+	m.products += float64(deviationX * deviationY * scale)
+	// An infinite result is an overflow, unless an input is infinite; then the deviation is undefined.
+	hasInfiniteX, hasInfiniteY := isInfinite(x) || isInfinite(previous.sumX), isInfinite(y) || isInfinite(previous.sumY)
+	return cmp.Or(checkMoment(&m.squaresX, m.sumX, hasInfiniteX), checkMoment(&m.squaresY, m.sumY, hasInfiniteY),
+		checkMoment(&m.products, 0, hasInfiniteX || hasInfiniteY))
+}
+
+func checkMoment(moment *float64, sum float64, hasInfiniteInput bool) error {
+	if !isInfinite(*moment) && !isInfinite(sum) {
+		return nil
 	}
-	_, err := checkFloat(m.squaresX+m.squaresY, false, true)
+	*moment = math.NaN()
+	_, err := checkFloat(math.Inf(1), hasInfiniteInput, true)
 	return err
 }
 

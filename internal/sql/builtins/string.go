@@ -8,6 +8,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -62,6 +64,14 @@ func registerStrings(r *registry) {
 		return int(character)
 	}))
 	r.add("chr(int4) text", fallible1(convertCodePoint))
+	r.add("normalize(text, text = NFC) text", fallible2(func(text, name string) (string, error) {
+		form, err := lookupNormalForm(name)
+		return form.String(text), err
+	}))
+	r.add("is_normalized(text, text = NFC) bool", fallible2(func(text, name string) (bool, error) {
+		form, err := lookupNormalForm(name)
+		return form.IsNormalString(text), err
+	}))
 	r.add("quote_ident(text) text", pure1(types.QuoteIdentifier))
 }
 
@@ -134,6 +144,9 @@ func registerSubstrings(r *registry, typeName string, skip func(text string, ind
 		}
 		if start <= 0 {
 			return types.Null, newLengthError()
+		}
+		if _, err := getIntegerRange(types.Int4).check(int64(start + length)); err != nil {
+			return types.Null, err
 		}
 		return concatenate(ctx, types.NewText(text[:skip(text, start-1)]+args[1].Text()),
 			types.NewText(text[skip(text, max(start+length-1, 0)):]))
@@ -224,4 +237,12 @@ func convertCodePoint(code int) (string, error) {
 		return "", sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "requested character not valid for encoding: %d", code)
 	}
 	return string(rune(code)), nil
+}
+
+func lookupNormalForm(name string) (norm.Form, error) {
+	forms := map[string]norm.Form{"NFC": norm.NFC, "NFD": norm.NFD, "NFKC": norm.NFKC, "NFKD": norm.NFKD}
+	if form, exists := forms[strings.ToUpper(name)]; exists {
+		return form, nil
+	}
+	return norm.NFC, sqlstate.Errorf(sqlstate.InvalidParameterValue, "invalid normalization form: %s", name)
 }

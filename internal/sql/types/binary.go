@@ -9,8 +9,11 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// jsonbWireVersion precedes the text of jsonb and jsonpath in the binary format.
-const jsonbWireVersion = 1
+const (
+	// jsonbWireVersion precedes the text of jsonb and jsonpath in the binary format.
+	jsonbWireVersion = 1
+	canonicalNaN     = 0x7ff8 << 48
+)
 
 func appendInt32[T ~int | ~int32 | ~int64 | ~uint32](output []byte, value T) []byte {
 	return binary.BigEndian.AppendUint32(output, uint32(value))
@@ -36,6 +39,9 @@ func readBigEndian(data []byte) int64 {
 func (t *Type) AppendBinary(output []byte, d Datum) []byte {
 	switch t.Family {
 	case FamilyFloat:
+		if math.IsNaN(d.Float()) {
+			d.word = canonicalNaN
+		}
 		if t.Is(Float4) {
 			return appendInt32(output, math.Float32bits(float32(d.Float())))
 		}
@@ -54,6 +60,8 @@ func (t *Type) AppendBinary(output []byte, d Datum) []byte {
 		return appendInt32(appendInt32(output, interval.Days), interval.Months)
 	case FamilyJSONB, FamilyJSONPath:
 		return t.AppendText(nil, append(output, jsonbWireVersion), d)
+	case FamilyNetwork:
+		return t.appendBinaryNetwork(output, d.Network())
 	case FamilyEnum:
 		return append(output, t.getLabel(d)...)
 	case FamilyArray:
@@ -106,6 +114,8 @@ func newBinaryFormatError() error {
 // ParseBinary is t's receive function. It does not apply t's modifier. The result does not alias data.
 func (t *Type) ParseBinary(data []byte) (Datum, error) {
 	switch t.Family {
+	case FamilyNetwork:
+		return t.parseBinaryNetwork(data)
 	case FamilyBytea:
 		return NewText(string(data)), nil
 	case FamilyNumeric:

@@ -40,6 +40,8 @@ func (t *Type) GetComparator() func(a, b Datum) int {
 		return func(a, b Datum) int { return a.Interval().Compare(b.Interval()) }
 	case FamilyJSONB:
 		return func(a, b Datum) int { return jsonb.Compare(a.JSONB(), b.JSONB()) }
+	case FamilyNetwork:
+		return func(a, b Datum) int { return a.Network().Compare(b.Network()) }
 	case FamilyArray:
 		return t.compareArrays
 	case FamilyRecord:

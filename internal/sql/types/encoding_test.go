@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"math/big"
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,7 @@ var (
 	testComposite = NewCompositeType(20002, 20003, "public", "item",
 		[]Field{{"name", Text}, {"price", Numeric}, {"tags", TextArray}})
 	testTypes = []*Type{Bool, Int2, Int4, Int8, Oid, Float4, Float8, Numeric, Text, BPChar, Char, Bytea, UUID, Date, Time,
-		TimeTZ, Timestamp, TimestampTZ, Interval, JSONB, testEnum, testComposite, TextArray, Numeric.ArrayType(),
+		TimeTZ, Timestamp, TimestampTZ, Interval, JSONB, Inet, testEnum, testComposite, TextArray, Numeric.ArrayType(),
 		Bytea.ArrayType(), testEnum.ArrayType(), testComposite.ArrayType()}
 )
 
@@ -100,6 +101,9 @@ func drawValue(t *rapid.T, valueType *Type) Datum {
 			Months: int32(drawInt(-1e9, 1e9))})
 	case FamilyJSONB:
 		return NewJSONB(drawJSONB(t, 2))
+	case FamilyNetwork:
+		address, _ := netip.AddrFromSlice(drawValue(t, UUID).Bytes()[:4+12*drawInt(0, 1)])
+		return NewNetwork(netip.PrefixFrom(address, int(drawInt(0, 32))))
 	case FamilyEnum:
 		return NewFloat(rapid.SampledFrom(valueType.Labels).Draw(t, "label").SortOrder)
 	case FamilyArray:

@@ -81,6 +81,8 @@ func (t *Type) appendAscendingKey(key []byte, d Datum) []byte {
 	switch t.Family {
 	case FamilyUUID:
 		return append(key, d.Text()...)
+	case FamilyNetwork:
+		return appendNetworkKey(key, d.Network())
 	case FamilyBPChar:
 		return appendTextKey(key, TrimPadding(d.Text()))
 	case FamilyBytea:

@@ -62,6 +62,8 @@ func (t *Type) ParseText(settings *Settings, text string) (Datum, error) {
 			return Null, err
 		}
 		return NewText(path.String()), nil
+	case FamilyNetwork:
+		return t.parseNetwork(text)
 	case FamilyEnum:
 		return t.parseEnum(text)
 	case FamilyArray:
@@ -283,7 +285,7 @@ func (t *Type) parseDateTime(reference datetime.Reference, text string) (Datum, 
 		timeOfDay, offset, err := datetime.ParseTime(text, reference, t.sqlName)
 		return NewTimeTZ(timeOfDay, offset), err
 	case FamilyInterval:
-		interval, err := datetime.ParseInterval(text, getIntervalRange(t.Typmod).lastUnit)
+		interval, err := datetime.ParseInterval(text, getIntervalRange(t.Typmod).lastUnit, t.Typmod>>16 == maskMinute|maskSecond)
 		return NewInterval(interval), err
 	}
 	timestamp, err := datetime.ParseTimestamp(text, reference, t.Family == FamilyTimestampTZ)

@@ -58,6 +58,8 @@ func (t *Type) AppendText(settings *Settings, output []byte, d Datum) []byte {
 		return d.JSONB().AppendText(output)
 	case FamilyEnum:
 		return append(output, t.getLabel(d)...)
+	case FamilyNetwork:
+		return t.appendNetwork(output, d.Network())
 	case FamilyArray:
 		return t.appendArray(settings, output, d.Array())
 	case FamilyRecord:

@@ -18,6 +18,7 @@ const (
 	CategoryComposite Category = 'C'
 	CategoryDateTime  Category = 'D'
 	CategoryEnum      Category = 'E'
+	CategoryNetwork   Category = 'I'
 	CategoryNumeric   Category = 'N'
 	CategoryPseudo    Category = 'P'
 	CategoryString    Category = 'S'
@@ -52,10 +53,10 @@ const (
 	FamilyJSON
 	FamilyJSONB
 	FamilyJSONPath
+	FamilyNetwork // inet, cidr.
 	FamilyEnum
 	FamilyArray
 	FamilyRecord
-	familyCount
 )
 
 // NoTypmod is the Typmod of a type without a modifier.

@@ -29,8 +29,10 @@ const (
 type Pattern struct {
 	fromStart *regexp.Regexp
 	// fromInside first consumes the character before the start, so that ^ and \b see it.
-	fromInside       *regexp.Regexp
-	instructionCount int
+	fromInside *regexp.Regexp
+	tree       *syntax.Regexp // Set instead of the two above if the pattern needs backtracking.
+
+	groupCount, instructionCount int
 }
 
 type cacheKey struct {
@@ -70,7 +72,7 @@ func Compile(meter *admission.Meter, text string, options Options) (*Pattern, er
 	if err := t.translate(); err != nil {
 		return nil, err
 	}
-	pattern, err := compileTranslated(t.output.String(), !t.prefersShortest)
+	pattern, err := t.compile()
 	if syntaxError, isSyntaxError := errors.AsType[*syntax.Error](err); isSyntaxError {
 		if problem, isKnown := syntaxProblems[syntaxError.Code]; isKnown {
 			return nil, newSyntaxError(problem)
@@ -83,14 +85,19 @@ func Compile(meter *admission.Meter, text string, options Options) (*Pattern, er
 	return pattern, err
 }
 
-func compileTranslated(text string, isLongest bool) (*Pattern, error) {
+func (t *translator) compile() (*Pattern, error) {
+	text := t.output.String()
 	tree, err := syntax.Parse(text, syntax.Perl)
 	if err != nil {
 		return nil, err
 	}
-	pattern := &Pattern{instructionCount: countInstructions(tree)}
+	pattern := &Pattern{groupCount: numberGroups(tree, 0), instructionCount: countInstructions(tree)}
 	if pattern.instructionCount > maxInstructionCount {
 		return nil, newSyntaxError(tooComplex)
+	}
+	if t.needsBacktracking {
+		pattern.tree = tree
+		return pattern, nil
 	}
 	if pattern.fromStart, err = regexp.Compile(text); err != nil {
 		return nil, err
@@ -98,7 +105,7 @@ func compileTranslated(text string, isLongest bool) (*Pattern, error) {
 	if pattern.fromInside, err = regexp.Compile("(?s:.)(?:" + text + ")"); err != nil {
 		return nil, err
 	}
-	if isLongest {
+	if !t.prefersShortest {
 		pattern.fromStart.Longest()
 		pattern.fromInside.Longest()
 	}
@@ -118,7 +125,7 @@ func countInstructions(tree *syntax.Regexp) int {
 }
 
 // CountGroups returns the number of capturing groups.
-func (p *Pattern) CountGroups() int { return p.fromStart.NumSubexp() }
+func (p *Pattern) CountGroups() int { return p.groupCount }
 
 // meteredReader ends the input when the meter fails.
 type meteredReader struct {
@@ -142,6 +149,9 @@ func (r *meteredReader) ReadRune() (rune, int, error) {
 
 // Find returns the byte offsets of the first match from start on, and of its groups, or nil.
 func (p *Pattern) Find(meter *admission.Meter, text string, start int) (offsets []int, err error) {
+	if p.tree != nil {
+		return p.findByBacktracking(meter, text, start)
+	}
 	expression, base := p.fromStart, 0
 	if start > 0 {
 		_, size := utf8.DecodeLastRuneInString(text[:start])

@@ -1,5 +1,5 @@
-// Package regex runs PostgreSQL's regular expressions on Go's linear-time engine, which has no back references
-// and no lookaround.
+// Package regex runs PostgreSQL's regular expressions on Go's linear-time engine, or, if they have back
+// references or lookaround, on a backtracking matcher.
 package regex
 
 import (
@@ -77,6 +77,10 @@ type translator struct {
 	output strings.Builder
 	// prefersShortest is set if the first quantifier is non-greedy, which decides for the whole expression.
 	prefersShortest, hasQuantifier bool
+	needsBacktracking              bool
+	groupCount                     int
+	// openGroups says of each open parenthesis whether it is, or lies inside, a lookaround.
+	openGroups []bool
 }
 
 func (t *translator) skip(prefix string) (found bool) {
@@ -138,18 +142,53 @@ func (t *translator) translateItem() error {
 		return t.translateBracket()
 	case t.skip(`\`):
 		return t.translateEscape(false)
-	case t.skip("(?:"):
-		t.output.WriteString("(?:")
 	case t.skip("(?#"):
 		_, t.rest, _ = strings.Cut(t.rest, ")")
-	case t.skip("(?=") || t.skip("(?!") || t.skip("(?<=") || t.skip("(?<!"):
-		return sqlstate.Unsupportedf("lookaround in a regular expression")
-	case t.skip("(?"):
-		return newSyntaxError("quantifier operand invalid")
+	case t.skip("("):
+		return t.openGroup()
+	case t.skip(")"):
+		t.openGroups = t.openGroups[:max(0, len(t.openGroups)-1)]
+		t.output.WriteByte(')')
 	case t.IgnoresWhitespace && t.skip("#"):
 		_, t.rest, _ = strings.Cut(t.rest, "\n")
 	default:
 		return t.translateCharacter(t.takeRune())
+	}
+	return nil
+}
+
+var lookarounds = map[string]string{
+	"?=": groupAhead, "?!": groupNegated + groupAhead, "?<=": groupBehind, "?<!": groupNegated + groupBehind,
+}
+
+func (t *translator) isInLookaround() bool {
+	return len(t.openGroups) > 0 && t.openGroups[len(t.openGroups)-1]
+}
+
+// openGroup translates what follows an opening parenthesis.
+func (t *translator) openGroup() error {
+	name := ""
+	if t.isInLookaround() {
+		name = groupUnused
+	}
+	for marker, lookaround := range lookarounds {
+		if name != "" && name != groupUnused {
+			break
+		}
+		if t.skip(marker) {
+			name, t.needsBacktracking = lookaround, true
+		}
+	}
+	switch t.openGroups = append(t.openGroups, name != ""); {
+	case t.skip("?:"):
+		t.output.WriteString("(?:")
+	case t.skip("?"):
+		return newSyntaxError("quantifier operand invalid")
+	case name != "":
+		t.output.WriteString("(?P<" + name + ">")
+	default:
+		t.output.WriteByte('(')
+		t.groupCount++
 	}
 	return nil
 }
@@ -162,7 +201,7 @@ func (t *translator) translateCharacter(character rune) error {
 	case strings.ContainsRune("*+?", character):
 		t.output.WriteRune(character)
 		t.finishQuantifier(true)
-	case strings.ContainsRune("()|.^$", character):
+	case strings.ContainsRune("|.^$", character):
 		t.output.WriteRune(character)
 	default:
 		t.writeLiteral(character)
@@ -255,7 +294,11 @@ func (t *translator) translateEscape(isInBracket bool) error {
 	case assertionEscapes[letter] != "" && !isInBracket:
 		t.output.WriteString(assertionEscapes[letter])
 	case letter >= '1' && letter <= '9':
-		return sqlstate.Unsupportedf("a back reference in a regular expression")
+		if isInBracket || t.isInLookaround() || int(letter-'0') > t.groupCount {
+			return newSyntaxError("invalid backreference number")
+		}
+		t.output.WriteString("(?P<" + groupReference + string(letter) + ">)")
+		t.needsBacktracking = true
 	default:
 		return t.translateCodePoint(letter)
 	}

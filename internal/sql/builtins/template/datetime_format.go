@@ -279,7 +279,7 @@ func (m Moment) getName(keyword string, isFilled bool) (text string, width int, 
 	case "AM", "PM", "A.M.", "P.M.":
 		return spellWithPeriods(keyword, "AM", "PM", m.clock%datetime.Day >= 12*datetime.Hour), 0, false
 	case "RM":
-		return formatRoman(m.civil.Month), 4, false
+		return formatRoman((m.civil.Month+23)%12 + 1), 4, false
 	case "AD", "BC", "A.D.", "B.C.":
 		text = spellWithPeriods(keyword, "AD", "BC", m.civil.Year <= 0)
 	case "MONTH":

@@ -127,20 +127,20 @@ func (f *NumberFormat) format(value decimal.Decimal, scale int) ([]byte, error) 
 		return nil, err
 	}
 	value = value.Round(scale)
-	w := numberWriter{NumberFormat: f, digits: f.arrangeDigits(value, isFilled), isNegative: value.Sign() < 0, isFilled: isFilled}
+	w := numberWriter{NumberFormat: f, digits: f.arrangeDigits(value, scale, isFilled), isNegative: value.Sign() < 0, isFilled: isFilled}
 	for _, next := range f.nodes {
 		w.writeNode(next)
 	}
 	return w.output, nil
 }
 
-func (f *NumberFormat) arrangeDigits(value decimal.Decimal, isFilled bool) string {
+func (f *NumberFormat) arrangeDigits(value decimal.Decimal, scale int, isFilled bool) string {
 	integer, fraction, _ := strings.Cut(value.Abs().String(), ".")
-	if integer == "0" && f.hasPoint {
+	if integer == "0" && f.hasPoint && f.integerCount > 0 {
 		integer = ""
 	}
-	if len(integer) > f.integerCount || value.Form == decimal.PositiveInfinity || value.Form == decimal.NegativeInfinity {
-		return strings.Repeat("#", f.integerCount+f.fractionCount)
+	if len(integer) > f.integerCount {
+		return strings.Repeat("#", f.integerCount+scale)
 	}
 	if isFilled {
 		fraction = fraction[:min(len(fraction), max(len(strings.TrimRight(fraction, "0")), f.lastZero+1-f.integerCount))]
@@ -195,7 +195,7 @@ func (w *numberWriter) writeNode(next node) {
 		w.position++
 		w.finishNumber()
 	case ".", "D":
-		if w.isFilled || len(w.digits) > w.integerCount || w.fractionCount == 0 && w.hasStarted {
+		if w.fractionCount > 0 && (w.isFilled || len(w.digits) > w.integerCount || strings.HasPrefix(w.digits, "#")) {
 			w.writeSignificant(".")
 		}
 	case ",", "G":

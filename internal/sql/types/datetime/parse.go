@@ -338,7 +338,7 @@ func (p *parser) addWord(word string) error {
 	if lookupName(DayNames, word) != 0 {
 		return p.mark(hasWeekday)
 	}
-	if p.location = loadNamedZone(word); p.location == nil {
+	if p.location = loadNamedZone(cmp.Or(abbreviationZones[word], word)); p.location == nil {
 		return errSyntax
 	}
 	return p.mark(hasZone)
@@ -383,6 +383,9 @@ func (p *parser) finish() error {
 	case p.prefix != "" || p.isTimeOnly && p.present&hasTime == 0:
 		return errSyntax
 	case p.isTimeOnly && p.present&hasDate == 0:
+		if p.location != nil && GetOffset(minDate*Day, p.location) != GetOffset(0, p.location) {
+			return errSyntax // The offset depends on the date.
+		}
 		return nil
 	}
 	return p.finishDate()

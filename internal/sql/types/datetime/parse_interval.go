@@ -13,11 +13,13 @@ import (
 type intervalBuilder struct {
 	months, days, microseconds int64
 	present                    uint32 // One bit per Unit.
+	lacksHours                 bool
 }
 
 // ParseInterval is the input function of interval. defaultUnit applies to a final number without a unit.
-func ParseInterval(text string, defaultUnit Unit) (Interval, error) {
-	var builder intervalBuilder
+// With lacksHours, as in MINUTE TO SECOND, 1:30 means minutes and seconds.
+func ParseInterval(text string, defaultUnit Unit, lacksHours bool) (Interval, error) {
+	builder := intervalBuilder{lacksHours: lacksHours}
 	var err error
 	switch word := strings.ToLower(strings.TrimSpace(text)); {
 	case word == "infinity" || word == "+infinity" || word == "-infinity":
@@ -102,6 +104,9 @@ func (b *intervalBuilder) addMicroseconds(microseconds int64) error {
 
 func (b *intervalBuilder) addClock(text string) error {
 	text, sign := cutSign(text)
+	if b.lacksHours && strings.Count(text, ":") == 1 {
+		text = "0:" + text
+	}
 	microseconds, err := parseClock(text)
 	return cmp.Or(err, b.mark(UnitHour, UnitMinute, UnitSecond, UnitMillisecond, UnitMicrosecond),
 		b.addMicroseconds(sign*microseconds))
@@ -121,21 +126,21 @@ func (b *intervalBuilder) addYearsAndMonths(text string) error {
 
 // addNumber adds a signed decimal number of units. Its fraction cascades to smaller units.
 func (b *intervalBuilder) addNumber(text string, unit Unit) error {
-	text, sign := cutSign(text)
-	integerDigits, fractionDigits, _ := strings.Cut(text, ".")
+	unsigned, sign := cutSign(text)
+	integerDigits, fractionDigits, _ := strings.Cut(unsigned, ".")
 	fraction, err := parseFraction(fractionDigits)
 	if err != nil || skipAny(integerDigits, 0, digitCharacters) != len(integerDigits) {
 		return errSyntax
 	}
-	length, limit := unitLengths[unit], int64(math.MaxInt32)
+	length, lowLimit, limit := unitLengths[unit], int64(math.MinInt32), int64(math.MaxInt32)
 	if length.Microseconds != 0 {
-		limit = math.MaxInt64 / length.Microseconds
+		lowLimit, limit = math.MinInt64/length.Microseconds, math.MaxInt64/length.Microseconds
 	}
-	count, err := strconv.ParseInt("0"+integerDigits, 10, 64)
-	if err != nil || count > limit {
+	count, err := strconv.ParseInt(text[:len(text)-len(unsigned)]+"0"+integerDigits, 10, 64)
+	if err != nil || count > limit || count < lowLimit {
 		return errFieldRange
 	}
-	count, fraction = sign*count, float64(sign)*fraction
+	fraction *= float64(sign)
 	b.months += count * int64(length.Months)
 	b.days += count * int64(length.Days)
 	fractionalDays := fraction * float64(length.Days)

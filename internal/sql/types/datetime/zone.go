@@ -1,6 +1,7 @@
 package datetime
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -14,11 +15,17 @@ import (
 var abbreviationOffsets = map[string]int{
 	"z": 0, "zulu": 0, "ut": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0, "bst": 60, "cet": 60, "met": 60, "wat": 60,
 	"mez": 60, "cest": 120, "mest": 120, "mesz": 120, "eet": 120, "ist": 120, "sast": 120, "eest": 180, "idt": 180,
-	"eat": 180, "msk": 180, "pkt": 300, "npt": 345, "mmt": 390, "ict": 420, "hkt": 480, "sgt": 480, "myt": 480,
+	"eat": 180, "pkt": 300, "npt": 345, "mmt": 390, "ict": 420, "hkt": 480, "myt": 480,
 	"pht": 480, "awst": 480, "jst": 540, "kst": 540, "acst": 570, "aest": 600, "acdt": 630, "aedt": 660,
-	"nzst": 720, "nzdt": 780, "brst": -120, "ndt": -150, "adt": -180, "art": -180, "brt": -180, "nst": -210,
+	"nzst": 720, "nzdt": 780, "brst": -120, "ndt": -150, "adt": -180, "brt": -180, "nst": -210,
 	"ast": -240, "edt": -240, "est": -300, "cdt": -300, "cot": -300, "pet": -300, "cst": -360, "mdt": -360,
 	"mst": -420, "pdt": -420, "pst": -480, "akdt": -480, "akst": -540, "hst": -600,
+}
+
+// abbreviationZones holds the abbreviations whose offset has changed over time.
+var abbreviationZones = map[string]string{
+	"msk": "Europe/Moscow", "sgt": "Asia/Singapore", "art": "America/Argentina/Buenos_Aires", "clt": "America/Santiago",
+	"vet": "America/Caracas",
 }
 
 // irregularZoneWords restores the words of IANA names that are not simply capitalized.
@@ -85,7 +92,7 @@ func LoadZoneOrAbbreviation(name string) *time.Location {
 		}
 		return time.FixedZone(strings.ToUpper(name), minutes*60)
 	}
-	return LoadZone(name)
+	return LoadZone(cmp.Or(abbreviationZones[strings.ToLower(name)], name))
 }
 
 // LoadZoneOrOffset is LoadZoneOrAbbreviation in which +05 is east of UTC, as in a timestamp.

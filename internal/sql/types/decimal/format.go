@@ -178,10 +178,11 @@ func fromDigits(digits string, scale int) (Decimal, error) {
 	return FromBig(coefficient, scale), nil
 }
 
-// The values of the binary format's sign field.
+// The constants of the binary format.
 const (
-	signNegative = 0x4000
-	headerSize   = 8
+	signNegative  = 0x4000
+	headerSize    = 8
+	infinityScale = 32 // Meaningless, but what PostgreSQL sends.
 )
 
 var specialSigns = map[Form]uint16{NaN: 0xC000, PositiveInfinity: 0xD000, NegativeInfinity: 0xF000}
@@ -193,7 +194,9 @@ func (d Decimal) AppendBinary(output []byte) []byte {
 	var exponent int
 	var sign uint16
 	if d.Form != Finite {
-		sign = specialSigns[d.Form]
+		if sign = specialSigns[d.Form]; d.Form != NaN {
+			d.Scale = infinityScale
+		}
 	} else if !d.IsZero() {
 		digits, exponent = d.AppendSignificand(scratch[:0])
 		if d.Sign() < 0 {

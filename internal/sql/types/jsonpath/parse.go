@@ -142,14 +142,27 @@ func (p *parser) unquote(token string) string {
 	if !strings.HasPrefix(token, `"`) {
 		return token
 	}
-	if value, err := jsonb.Parse(token); err == nil {
-		return value.Text()
+	value, err := jsonb.Parse(escapePattern.ReplaceAllStringFunc(token, convertEscape))
+	if err != nil {
+		p.fail(sqlstate.Errorf(sqlstate.SyntaxError, "invalid string %s in jsonpath input", token))
+		return ""
 	}
-	// Unlike JSON, a path allows a backslash before any character.
-	return escapePattern.ReplaceAllString(strings.TrimSuffix(token[1:], `"`), "$1")
+	return value.Text()
 }
 
-var escapePattern = regexp.MustCompile(`(?s)\\(.)`)
+// escapePattern matches the escapes and control characters that a path allows and JSON does not.
+var escapePattern = regexp.MustCompile(`\\(?:x[[:xdigit:]]{2}|u\{[[:xdigit:]]{1,6}\}|[^ubfnrtx])|[\x01-\x1f]`)
+
+func convertEscape(escape string) string {
+	text := strings.TrimPrefix(escape, `\`)
+	if code, err := strconv.ParseUint(strings.Trim(text[1:], "{}"), 16, 21); err == nil {
+		text = string(rune(code))
+	} else if text == "v" {
+		text = "\v"
+	}
+	quoted := jsonb.AppendQuoted(nil, text)
+	return string(quoted[1 : len(quoted)-1])
+}
 
 func (p *parser) parseUnary() *node {
 	switch {

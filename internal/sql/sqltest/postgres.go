@@ -1,0 +1,35 @@
+package sqltest
+
+import (
+	"context"
+	"crypto/rand"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+)
+
+// CreatePostgresDatabase creates a database whose owner is not a superuser, and drops it after the test.
+func CreatePostgresDatabase(t testing.TB, superuserURL string) *pgconn.Config {
+	config, err := pgconn.ParseConfig(superuserURL)
+	require.NoError(t, err)
+	admin, err := pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	name := "sqltest_" + strings.ToLower(rand.Text())
+	t.Cleanup(func() {
+		require.NoError(t, admin.Exec(context.Background(), "DROP DATABASE IF EXISTS "+name+" WITH (FORCE)").Close())
+		require.NoError(t, admin.Close(context.Background()))
+	})
+	for _, statement := range []string{
+		"DO $$ BEGIN CREATE ROLE sqltest LOGIN PASSWORD 'sqltest'; EXCEPTION WHEN duplicate_object OR unique_violation THEN END $$",
+		"CREATE DATABASE " + name + " OWNER sqltest TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'",
+		"ALTER DATABASE " + name + " SET timezone = 'UTC'",
+		"ALTER DATABASE " + name + " SET default_transaction_isolation = 'serializable'",
+	} {
+		require.NoError(t, admin.Exec(t.Context(), statement).Close())
+	}
+	config = config.Copy()
+	config.Database, config.User, config.Password = name, "sqltest", "sqltest"
+	return config
+}

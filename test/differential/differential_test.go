@@ -1,0 +1,124 @@
+package differential
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+var (
+	postgresURL     = flag.String("postgres", "", "compare with the PostgreSQL 17 server that has this superuser URL")
+	firstSeed       = flag.Uint64("first-seed", 1, "the first seed")
+	seedCount       = flag.Uint64("seeds", 4, "the number of seeds, each of which has its own schema")
+	statementCount  = flag.Int("statements", 500, "the number of statements per seed")
+	callCount       = flag.Int("calls", 4, "the number of calls per built-in function")
+	replayDirectory = flag.String("replay-directory", "", "write a psql script that ends with the first difference of each seed here")
+)
+
+func connectToPostgres(t *testing.T) *pgconn.PgConn {
+	connection, err := pgconn.ConnectConfig(t.Context(), sqltest.CreatePostgresDatabase(t, *postgresURL))
+	require.NoError(t, err)
+	return connection
+}
+
+func execute(t *testing.T, connection *pgconn.PgConn, statement Statement) Outcome {
+	outcome, err := Execute(t.Context(), connection, statement)
+	require.NoError(t, err, statement)
+	assert.NotEqual(t, string(sqlstate.InternalError), outcome.Code, "%s\n%s", statement, outcome.Message)
+	return outcome
+}
+
+// comparison runs statements on several databases, of which the first is the reference.
+type comparison struct {
+	t           *testing.T
+	names       []string
+	connections []*pgconn.PgConn
+	history     strings.Builder
+}
+
+func newComparison(t *testing.T) *comparison {
+	const splitIndexCount = 40
+	c, node := &comparison{t: t}, sqltest.StartNode(t)
+	if *postgresURL != "" {
+		c.names, c.connections = []string{"postgres"}, []*pgconn.PgConn{connectToPostgres(t)}
+	}
+	for _, name := range []string{"packed", "split"} {
+		c.names, c.connections = append(c.names, name), append(c.connections, sqltest.Connect(t, node.CreateDatabase(name)).PgConn)
+	}
+	node.Cluster.SplitByIndex("split", splitIndexCount)
+	return c
+}
+
+// compare returns the reference's outcome. A difference in a write ends the test, since the data has diverged.
+func (c *comparison) compare(statement Statement) Outcome {
+	fmt.Fprintln(&c.history, statement)
+	expected := execute(c.t, c.connections[0], statement)
+	isReported, hasDiverged := false, false
+	for i, connection := range c.connections[1:] {
+		difference := DescribeDifference(expected, execute(c.t, connection, statement))
+		if difference != "" && !isReported {
+			c.writeReplay()
+			c.t.Errorf("%s differs from %s:\n%s\n%s", c.names[i+1], c.names[0], statement, difference)
+		}
+		isReported = isReported || difference != ""
+		hasDiverged = hasDiverged || isReported && statement.IsWrite || connection.TxStatus() != c.connections[0].TxStatus()
+	}
+	if hasDiverged {
+		c.t.FailNow()
+	}
+	return expected
+}
+
+func (c *comparison) writeReplay() {
+	if *replayDirectory != "" && !c.t.Failed() {
+		path := filepath.Join(*replayDirectory, filepath.Base(c.t.Name())+".sql")
+		require.NoError(c.t, os.WriteFile(path, []byte(c.history.String()), 0o600))
+	}
+}
+
+func TestGeneratedStatements(t *testing.T) {
+	var totalCount, errorCount, nonEmptyCount atomic.Int64
+	t.Cleanup(func() {
+		t.Logf("%d statements: %d failed on the reference, %d returned rows", totalCount.Load(), errorCount.Load(), nonEmptyCount.Load())
+		require.Less(t, 4*errorCount.Load(), totalCount.Load(), "most statements must be valid")
+	})
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			c, generator := newComparison(t), NewGenerator(seed)
+			for _, statement := range generator.GenerateSchema() {
+				c.compare(statement)
+			}
+			var outcome Outcome
+			for range *statementCount {
+				outcome = c.compare(generator.GenerateStatement(outcome.Code != ""))
+				if totalCount.Add(1); outcome.Code != "" {
+					errorCount.Add(1)
+				} else if len(outcome.Lines) > 2 {
+					nonEmptyCount.Add(1)
+				}
+			}
+		})
+	}
+}
+
+func TestBuiltinCalls(t *testing.T) {
+	c := newComparison(t)
+	c.compare(Statement{Text: "SET TIME ZONE 'America/New_York'"})
+	calls := GenerateCalls(*firstSeed, *callCount)
+	for _, statement := range calls {
+		c.compare(statement)
+	}
+	t.Logf("%d calls", len(calls))
+}
