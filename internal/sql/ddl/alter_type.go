@@ -129,7 +129,8 @@ func (t *tableEditor) checkTypeDependents(column *catalog.Column) error {
 		if edge.Referenced != changed {
 			continue
 		}
-		user, description := "", t.describeObject(edge.Dependent)
+		var user string
+		description := t.describeObject(edge.Dependent)
 		switch {
 		case edge.Class == catalog.ClassRule:
 			user, description = "by a view or rule", "rule _RETURN on "+description

@@ -169,10 +169,8 @@ func edit[T catalog.Object](e *executor, object T, change func(T) error) error {
 	return e.put(clone)
 }
 
-func (e *executor) addNotice(code sqlstate.Code, format string, args ...any) *sqlstate.Error {
-	notice := &sqlstate.Error{Severity: "NOTICE", Code: code, Message: fmt.Sprintf(format, args...)}
-	e.notices = append(e.notices, notice)
-	return notice
+func (e *executor) addNotice(code sqlstate.Code, format string, args ...any) {
+	e.notices = append(e.notices, &sqlstate.Error{Severity: "NOTICE", Code: code, Message: fmt.Sprintf(format, args...)})
 }
 
 // skipDuplicate implements IF NOT EXISTS: if isAllowed, it turns the error that an object exists into a notice.

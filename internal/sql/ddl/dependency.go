@@ -135,7 +135,8 @@ func (e *executor) reportDependents(deletions *deletionSet, targets []catalog.De
 	case count == 1:
 		e.addNotice(sqlstate.SuccessfulCompletion, "%s", detail)
 	default:
-		e.addNotice(sqlstate.SuccessfulCompletion, "drop cascades to %d other objects", count).Detail = detail
+		e.addNotice(sqlstate.SuccessfulCompletion, "drop cascades to %d other objects", count)
+		e.notices[len(e.notices)-1].Detail = detail
 	}
 	return nil
 }

@@ -107,6 +107,9 @@ func (t *tableEditor) setQuery(query *plan.Statement) error {
 	if err != nil {
 		return err
 	}
+	if _, err := t.getFormatter().BindQuery(stored.Text); err != nil {
+		return sqlstate.Unsupportedf("a view with this query").WithDetail("Its stored form is invalid: %s.", sqlstate.Convert(err).Message)
+	}
 	t.table.Query, t.table.Dependencies = stored.Text, stored.Dependencies
 	return t.save()
 }

@@ -36,8 +36,8 @@ func (f *Formatter) FormatIndexColumn(table *catalog.Table, key catalog.IndexKey
 	if err != nil {
 		return "", err
 	}
-	switch root := result.Root; {
-	case root.Kind == plan.ExprCall, root.Kind == plan.ExprCoalesce, root.Kind == plan.ExprNullIf, root.Kind == plan.ExprGreatest:
+	switch result.Root.Kind {
+	case plan.ExprCall, plan.ExprCoalesce, plan.ExprNullIf, plan.ExprGreatest:
 		return result.Text, nil
 	default:
 		return "(" + result.Text + ")", nil

@@ -297,6 +297,10 @@ func (d *Deparser) writeArray(e *Expr) {
 }
 
 func (d *Deparser) writeRow(e *Expr) {
+	if e.Type.Is(types.AnyRecord) && len(e.Args) > 0 && e.Type.Fields[0].Name != "f1" {
+		d.writeNamedRow(e)
+		return
+	}
 	if e.Type.Is(types.AnyRecord) {
 		d.writeForm("ROW", e.Args)
 		return
@@ -307,6 +311,17 @@ func (d *Deparser) writeRow(e *Expr) {
 	}
 	d.writeForm("ROW", e.Args)
 	d.writeTypeLabel(e.Type)
+}
+
+// writeNamedRow prints the whole row of a join's alias as a subquery, because ROW would lose its field names.
+func (d *Deparser) writeNamedRow(row *Expr) {
+	alias := makeUnique("joined", d.relationNames)
+	d.write("(SELECT ", alias, ".*::record FROM (SELECT ")
+	for i, arg := range row.Args {
+		d.writeIf(i > 0, ", ")
+		d.writeTarget(arg, row.Type.Fields[i].Name, true)
+	}
+	d.write(") ", alias, ")")
 }
 
 // findWholeRow returns the relation of which row lists every column in order, as the binder writes "new.*".

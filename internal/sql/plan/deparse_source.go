@@ -123,8 +123,13 @@ func (d *Deparser) writeSource(source *Source) {
 
 // hasColumnDefinitions reports whether the columns of function come from a column definition list.
 func hasColumnDefinitions(function TableFunction) bool {
-	call := function.Expr.Call
-	return function.Expr.Kind == ExprCall && call.Function.Result.Is(types.AnyRecord) && len(call.Function.Columns) == 0
+	call := function.Expr
+	if call.Kind != ExprCall || !call.Type.Is(types.AnyRecord) || len(call.Call.Function.Columns) > 0 {
+		return false
+	}
+	// A polymorphic function takes its columns from its first argument, if that has any.
+	return call.Call.Function.Result.Is(types.AnyRecord) ||
+		len(call.Args) > 0 && call.Args[0].Type.Is(types.AnyRecord) && call.Args[0].Type.Fields == nil
 }
 
 func (d *Deparser) writeColumnDefinitions(function TableFunction) {

@@ -1,0 +1,139 @@
+package ddl_test
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+const databaseName = "app"
+
+func getDatabaseInfo(t *testing.T, node *sqltest.Node) kv.DatabaseInfo {
+	t.Helper()
+	info, err := node.Cluster.GetDatabase(t.Context(), databaseName)
+	require.NoError(t, err)
+	return info
+}
+
+func TestStatementsWithoutEffectKeepSchemaVersion(t *testing.T) {
+	node := sqltest.StartNode(t)
+	connection := sqltest.Connect(t, node.CreateDatabase(databaseName))
+	const function = "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'"
+	connection.Run(`CREATE TABLE t (id serial PRIMARY KEY, name text NOT NULL); CREATE INDEX by_name ON t (name);
+		CREATE TYPE mood AS ENUM ('calm'); CREATE EXTENSION pgcrypto; CREATE VIEW v AS SELECT id FROM t;` + function)
+	expected := getDatabaseInfo(t, node).Header.SchemaVersion
+	for _, statement := range []string{
+		"CREATE TABLE IF NOT EXISTS t (other serial)",
+		"CREATE INDEX IF NOT EXISTS by_name ON t (id)",
+		"CREATE SCHEMA IF NOT EXISTS public",
+		"CREATE SEQUENCE IF NOT EXISTS t_id_seq",
+		"CREATE EXTENSION IF NOT EXISTS pgcrypto",
+		"CREATE OR REPLACE VIEW v AS SELECT id FROM t",
+		function,
+		"ALTER TABLE t ADD COLUMN IF NOT EXISTS name text, DROP COLUMN IF EXISTS missing, ALTER name SET NOT NULL",
+		"ALTER TYPE mood ADD VALUE IF NOT EXISTS 'calm'",
+		"DROP TABLE IF EXISTS missing",
+		"GRANT ALL ON t TO PUBLIC",
+		"CREATE FUNCTION pg_temp.private() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+		"BEGIN; DROP TABLE t CASCADE; ROLLBACK",
+	} {
+		connection.Run(statement)
+		require.Equal(t, expected, getDatabaseInfo(t, node).Header.SchemaVersion, statement)
+	}
+}
+
+func TestUnsupportedClausesAreRejected(t *testing.T) {
+	connection := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase(databaseName))
+	connection.Run(`CREATE TABLE t (id int); CREATE VIEW v AS SELECT id FROM t;
+		CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'`)
+	for _, statement := range []string{
+		"CREATE TEMPORARY TABLE u (id int)",
+		"CREATE TABLE u (id int) PARTITION BY RANGE (id)",
+		"CREATE TABLE u () INHERITS (t)",
+		"CREATE TABLE u (id int UNIQUE DEFERRABLE)",
+		"CREATE TABLE u (id int, EXCLUDE (id WITH =))",
+		"CREATE TABLE u (nested t)",
+		"CREATE INDEX ON t ((t IS NULL))",
+		"CREATE VIEW w AS SELECT id FROM t WITH CHECK OPTION",
+		"CREATE VIEW w AS SELECT (1, 2) = (SELECT 1, 2)",
+		"CREATE TRIGGER keep INSTEAD OF INSERT ON v FOR EACH ROW EXECUTE FUNCTION keep()",
+		"CREATE CONSTRAINT TRIGGER keep AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION keep()",
+		"CREATE EXTENSION postgis",
+		"ALTER TABLE t FORCE ROW LEVEL SECURITY",
+		"REVOKE ALL ON t FROM CURRENT_USER",
+	} {
+		assert.EqualValues(t, sqlstate.FeatureNotSupported, connection.TryRun(statement), statement)
+	}
+}
+
+func TestTemporaryFunctionIsPrivate(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabase(databaseName)
+	owner, other := sqltest.Connect(t, url), sqltest.Connect(t, url)
+	owner.Run("CREATE FUNCTION pg_temp.private() RETURNS int LANGUAGE sql AS 'SELECT 7'")
+	other.Run("CREATE TABLE t ()")
+	require.Equal(t, "7", owner.Run("SELECT pg_temp.private() FROM (SELECT count(*) FROM t) counted"))
+	require.EqualValues(t, sqlstate.UndefinedFunction, other.TryRun("SELECT pg_temp.private()"))
+}
+
+// Writers on one node run while another node rebuilds their table. No statement may fail, and no row may be lost.
+func TestRebuildsUnderConcurrentWrites(t *testing.T) {
+	const writerCount, roundCount = 4, 5
+	node := sqltest.StartNode(t)
+	migrator := sqltest.Connect(t, node.CreateDatabase(databaseName))
+	migrator.Run("CREATE TABLE t (id int, owner int, version int DEFAULT 0)")
+	writerNode := sqltest.StartNodeWithOptions(t, node.Cluster, sql.Options{}, pgwire.Options{})
+
+	var insertedCount atomic.Int64
+	var isDone atomic.Bool
+	var writers sync.WaitGroup
+	for owner := range writerCount {
+		connection := sqltest.Connect(t, writerNode.GetURL(databaseName))
+		writers.Go(func() {
+			for isFirst := true; isFirst || !isDone.Load(); isFirst = false {
+				id := insertedCount.Add(1)
+				assert.Empty(t, connection.TryRun(fmt.Sprintf("INSERT INTO t (id, owner) VALUES (%d, %d)", id, owner)))
+				assert.Empty(t, connection.TryRun(fmt.Sprintf("UPDATE t SET version = version + 1 WHERE id = %d", id)))
+			}
+		})
+	}
+	for range roundCount {
+		for _, statement := range []string{
+			"CREATE INDEX by_owner ON t (owner, version)", "ALTER TABLE t ADD PRIMARY KEY (id)", "ALTER TABLE t ALTER id TYPE numeric",
+			"ALTER TABLE t ADD CONSTRAINT positive CHECK (id > 0)", "ALTER TABLE t DROP CONSTRAINT t_pkey, DROP CONSTRAINT positive",
+			"ALTER TABLE t ALTER id TYPE int", "DROP INDEX by_owner",
+		} {
+			assert.Empty(t, migrator.TryRun(statement), statement)
+		}
+	}
+	migrator.Run("CREATE INDEX by_owner ON t (owner, version)")
+	isDone.Store(true)
+	writers.Wait()
+
+	expected := fmt.Sprint(insertedCount.Load())
+	require.Equal(t, expected, migrator.Run("SELECT count(*) FROM t"))
+	require.Equal(t, expected, migrator.Run("SELECT count(DISTINCT id) FROM t WHERE owner IN (0, 1, 2, 3) AND version = 1"))
+}
+
+func TestDroppedStorageIsReclaimed(t *testing.T) {
+	node := sqltest.StartNode(t)
+	connection := sqltest.Connect(t, node.CreateDatabase(databaseName))
+	connection.Run(`CREATE TABLE t (id int, name text UNIQUE); INSERT INTO t SELECT n, n FROM generate_series(1, 1000) n`)
+	connection.Run("ALTER TABLE t ADD PRIMARY KEY (id), ADD number serial")
+	connection.Run("ALTER TABLE t ALTER id TYPE text")
+	connection.Run("ALTER TABLE t DROP COLUMN name, DROP COLUMN id")
+	connection.Run("TRUNCATE t RESTART IDENTITY; INSERT INTO t DEFAULT VALUES")
+	connection.Run("DROP TABLE t")
+	const countersRecordSize = 32
+	require.Eventually(t, func() bool { return getDatabaseInfo(t, node).Usage.StorageBytes <= countersRecordSize }, time.Minute, 10*time.Millisecond)
+}
