@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -14,7 +15,7 @@ const (
 	// maxOnePhaseSize bounds, in buffered bytes, the commit that is one log entry.
 	maxOnePhaseSize = 1 << 20
 	// maxChunkSize bounds one request of a staged commit, in the same unit.
-	maxChunkSize = 512 << 10
+	maxChunkSize = 192 << 10
 )
 
 // Commit implements kv.Txn.
@@ -90,7 +91,6 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 	if request.Mutations, next, err = t.collectMutations(home.bounds, request.Drops, maxOnePhaseSize); err != nil {
 		return 0, err
 	}
-	var violatedKey []byte
 	switch {
 	case next == nil && t.schemaChangedAt == 0 && !slices.ContainsFunc(request.Mutations, func(mutation message.Mutation) bool { return mutation.IsWrite }):
 		// Every write was rolled back.
@@ -99,28 +99,18 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 		}
 		return 0, t.finishReadOnly(ctx)
 	case next == nil && !slices.ContainsFunc(t.reads.spans, func(span keys.Span) bool { return !span.IsWithin(home.bounds) }):
-		version, violatedKey, err = t.commitOnePhase(ctx, &request)
+		version, err = t.commitOnePhase(ctx, &request)
 	default:
-		version, violatedKey, err = t.commitTwoPhase(ctx)
+		version, err = t.commitTwoPhase(ctx)
 	}
 	if hasStatus(err, message.StatusConditionFailed) {
-		return 0, t.explainViolation(ctx, violatedKey)
+		// Report the first violated condition. One that held earlier is a conflict.
+		return 0, cmp.Or(t.checkConditions(ctx), error(message.StatusConflict))
 	}
 	return version, err
 }
 
-// explainViolation returns the error of the first violated condition. One that held earlier is a conflict.
-func (t *txn) explainViolation(ctx context.Context, violatedKey []byte) error {
-	if len(t.conditions) > 0 && bytes.Equal(t.conditions[0].mutation.Key, violatedKey) {
-		return t.conditions[0].makeError()
-	}
-	if err := t.checkConditions(ctx); err != nil {
-		return err
-	}
-	return message.StatusConflict
-}
-
-func (t *txn) commitOnePhase(ctx context.Context, request *message.Request) (_ kv.Version, violatedKey []byte, _ error) {
+func (t *txn) commitOnePhase(ctx context.Context, request *message.Request) (kv.Version, error) {
 	client := t.database.client
 	request.Checks, request.Snapshot = t.reads.spans, t.snapshot
 	if t.lease == nil {
@@ -136,13 +126,11 @@ func (t *txn) commitOnePhase(ctx context.Context, request *message.Request) (_ k
 		switch {
 		case err == nil:
 			t.endLease(true)
-			return response.Version, nil, nil
-		case hasStatus(err, message.StatusConditionFailed):
-			return 0, response.Details.Span.Start, err
+			return response.Version, nil
 		case hasStatus(err, message.StatusTooOld) && len(request.Checks) == 0:
 			request.Snapshot = response.Version
 		case !hasStatus(err, message.StatusAborted):
-			return 0, nil, err
+			return 0, err
 		}
 	}
 }

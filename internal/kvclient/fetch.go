@@ -24,6 +24,9 @@ func areAllPoints(reads []kv.Read) bool {
 // fetch executes reads in storage, without the buffered writes, and adds them to the read set. A pair that is to be
 // followed but has no RowKey is not followed yet.
 func (t *txn) fetch(ctx context.Context, reads []kv.Read, lock kv.LockMode) (results []kv.Result, err error) {
+	if lock != kv.LockNone {
+		t.markUpgrades(reads)
+	}
 	if lock != kv.LockNone || !t.isUpgradeCandidate(reads) {
 		return t.fetchWithLock(ctx, reads, lock)
 	}

@@ -64,17 +64,13 @@ func (l *lease) sendHeartbeats() {
 	}
 }
 
-// notifyRanges makes a few attempts in the background. A lost notification only lets the lease expire.
+// notifyRanges sends request in the background. A lost notification only lets the lease expire.
 func (l *lease) notifyRanges(request message.Request, ranges []target) {
-	client := l.database.client
-	request.TxnID, request.Incarnation = l.txnID, l.database.incarnation
+	request.TxnID = l.txnID
 	for _, destination := range ranges {
-		client.runtime.Go(func() {
-			for range 3 {
-				if client.sendOnce(context.Background(), destination.clusterKey, &request, new(message.Response)) == nil {
-					return
-				}
-			}
+		l.database.client.runtime.Go(func() {
+			request := request
+			_ = l.database.send(context.Background(), destination.clusterKey, &request, new(message.Response))
 		})
 	}
 }

@@ -38,16 +38,16 @@ type twoPhaseCommit struct {
 	mutex sync.Mutex
 	// chunks cover the intents, in pieces that one request resolves.
 	chunks [][]keys.Span
-	// failure is the reply that ended the attempt.
+	// failure is the reply that names an intent in the way.
 	failure message.Response
 	// homeCost and otherCost are the storage work that the meter has not seen.
 	homeCost, otherCost admission.Cost
 }
 
-func (t *txn) commitTwoPhase(ctx context.Context) (_ kv.Version, violatedKey []byte, _ error) {
+func (t *txn) commitTwoPhase(ctx context.Context) (kv.Version, error) {
 	commit := &twoPhaseCommit{txn: t, decision: t.makeDecision(message.TypeDecide)}
 	if err := commit.listWrittenSpans(); err != nil {
-		return 0, nil, err
+		return 0, err
 	}
 	t.addLockedRange(target{clusterKey: t.database.prefix})
 	var retry backoff
@@ -55,14 +55,12 @@ func (t *txn) commitTwoPhase(ctx context.Context) (_ kv.Version, violatedKey []b
 		err := commit.attempt(ctx)
 		if sqlstate.HasCode(err, sqlstate.StatementCompletionUnknown) || sqlstate.HasCode(err, sqlstate.CannotConnectNow) {
 			// Whoever meets the intents, or else home, finishes the commit.
-			return 0, nil, err
+			return 0, err
 		}
 		commit.finish(ctx, err == nil)
 		switch {
 		case err == nil:
-			return commit.task.Version, nil, nil
-		case hasStatus(err, message.StatusConditionFailed):
-			return 0, commit.failure.Details.Span.Start, err
+			return commit.task.Version, nil
 		case hasStatus(err, message.StatusBlocked):
 			// Waiting only after the own intents are gone rules out deadlocks between commits.
 			t.meter.Pause()
@@ -76,10 +74,10 @@ func (t *txn) commitTwoPhase(ctx context.Context) (_ kv.Version, violatedKey []b
 			err = t.backOff(ctx, &retry, message.StatusAborted)
 		}
 		if err != nil {
-			return 0, nil, err
+			return 0, err
 		}
 	}
-	return 0, nil, message.StatusConflict
+	return 0, message.StatusConflict
 }
 
 func (c *twoPhaseCommit) listWrittenSpans() error {
@@ -131,7 +129,7 @@ func (c *twoPhaseCommit) sendParallel(ctx context.Context, clusterKey []byte, re
 	switch {
 	case err == nil && request.Type == message.TypePrepare:
 		c.decision.SizeDelta += response.Details.Size
-	case (hasStatus(err, message.StatusBlocked) || hasStatus(err, message.StatusConditionFailed)) && c.failure.Status == message.StatusOK:
+	case hasStatus(err, message.StatusBlocked) && c.failure.Status == message.StatusOK:
 		c.failure = response
 	}
 	return err

@@ -47,7 +47,6 @@ type txn struct {
 	lease *lease
 	// upgradeCandidates are rows that were read plainly, for upgradePredictor.
 	upgradeCandidates []upgradeCandidate
-	hasConflicted     bool
 	roundTripCount    int
 }
 
@@ -139,7 +138,6 @@ func (t *txn) retryRouting(ctx context.Context, action func() error) error {
 	for {
 		err := action()
 		if !hasStatus(err, message.StatusWrongRange) {
-			t.hasConflicted = t.hasConflicted || hasStatus(err, message.StatusConflict)
 			return t.database.convertError(err, nil)
 		}
 		if err := t.backOff(ctx, &retry, err); err != nil {

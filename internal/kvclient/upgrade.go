@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -26,6 +27,7 @@ type upgradeCandidate struct {
 	// indexByte is the first byte of the key that was read.
 	indexByte byte
 	rowKey    []byte
+	isLocked  bool
 }
 
 func (p *upgradePredictor) getScore(indexByte byte) *atomic.Int32 {
@@ -51,12 +53,20 @@ func (t *txn) addUpgradeCandidates(reads []kv.Read, results []kv.Result) {
 	}
 }
 
+// markUpgrades is called before locking reads, which count as writes even if they fail with a conflict.
+func (t *txn) markUpgrades(reads []kv.Read) {
+	for index := range t.upgradeCandidates {
+		candidate := &t.upgradeCandidates[index]
+		candidate.isLocked = candidate.isLocked || slices.ContainsFunc(reads, func(read kv.Read) bool { return bytes.Equal(read.Start, candidate.rowKey) })
+	}
+}
+
 // recordUpgrades is called when the transaction ends. A lost update of a score does no harm.
 func (t *txn) recordUpgrades() {
 	for _, candidate := range t.upgradeCandidates {
 		score, change := t.database.upgrades.getScore(candidate.indexByte), int32(-1)
-		if t.hasConflicted || t.IsWrittenSince(candidate.rowKey, 1) {
-			change = 4
+		if candidate.isLocked || t.IsWrittenSince(candidate.rowKey, 1) {
+			change = 2
 		}
 		score.Store(max(minUpgradeScore, min(maxUpgradeScore, score.Load()+change)))
 	}

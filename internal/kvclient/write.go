@@ -126,12 +126,31 @@ func (t *txn) checkConditions(ctx context.Context) error {
 			violation, conditions = &conditions[index], conditions[:index]
 		}
 		if violation != nil {
-			return violation.makeError()
+			return t.observeViolation(ctx, violation)
 		}
 		clear(t.conditions)
 		t.conditions = t.conditions[:0]
 		return nil
 	})
+}
+
+// observeViolation returns the error of a violated condition. That error reveals the key's latest state, which the
+// transaction may outlive by a savepoint, so it counts as a read.
+func (t *txn) observeViolation(ctx context.Context, violation *pendingCondition) error {
+	err := t.advanceSnapshot(ctx)
+	if hasStatus(err, message.StatusConflict) && t.isInteractive {
+		// Applications handle this error and not a conflict. The outdated read keeps the transaction from writing.
+		return violation.makeError()
+	} else if err != nil {
+		return err
+	}
+	results, err := t.fetchFromRanges(ctx, []kv.Read{{Start: violation.mutation.Key}}, kv.LockNone)
+	if err != nil {
+		return err
+	} else if exists := len(results[0].Pairs) > 0; exists == (violation.mutation.Condition == message.ConditionExists) {
+		return message.StatusConflict
+	}
+	return violation.makeError()
 }
 
 // findViolatedKey returns the key of one violated condition, or nil.

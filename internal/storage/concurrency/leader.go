@@ -23,6 +23,8 @@ type leader struct {
 	// nonce identifies the leadership to the cache, and to transactions that have read its proposals.
 	nonce     uint64
 	isStopped atomic.Bool
+	// startVersion is the first appliedVersion.
+	startVersion kv.Version
 	// appliedVersion is at or above every acknowledged commit, and below every one-phase commit that is not applied.
 	appliedVersion atomic.Uint64
 	// isSearchScheduled is set while an immediate (0) or a delayed (1) search for tasks is pending.
@@ -42,7 +44,8 @@ func newLeader(server *Server, leadership replica.Leadership, watermarks mvcc.Wa
 	descriptor := leadership.GetDescriptor()
 	started := &leader{
 		server: server, leadership: leadership, rangeID: descriptor.RangeID, span: descriptor.Span,
-		nonce: server.config.Random() | 1, watermarks: watermarks, issuedVersion: watermarks.GetMaxVersion(),
+		nonce: server.config.Random() | 1, watermarks: watermarks,
+		startVersion: watermarks.GetMaxVersion(), issuedVersion: watermarks.GetMaxVersion(),
 	}
 	started.appliedVersion.Store(uint64(started.issuedVersion))
 	return started

@@ -163,21 +163,26 @@ func (a *attempt) releaseIfExpiredLocked(owner *lockOwner) bool {
 	if owner.expiresAt > a.now {
 		return false
 	}
+	a.server.config.Logger.Info("releasing the locks of an unresponsive transaction", "range_id", a.view.leader.rangeID)
 	a.granted = a.tenant.locks.release(owner.txnID, a.now, a.granted)
 	return true
 }
 
 // releaseExpiredLocks removes the locks of dead coordinators that no one has asked for.
 func (t *tenant) releaseExpiredLocks(now time.Duration) {
-	var granted []*operation
 	t.mutex.Lock()
-	for _, txnID := range slices.Sorted(maps.Keys(t.locks.owners)) {
-		if t.locks.owners[txnID].expiresAt <= now {
-			granted = t.locks.release(txnID, now, granted)
-		}
-	}
+	granted := t.locks.releaseAll(now, nil, func(owner *lockOwner) bool { return owner.expiresAt <= now })
 	t.mutex.Unlock()
 	runAll(granted)
+}
+
+func (t *lockTable) releaseAll(now time.Duration, granted []*operation, shouldRelease func(*lockOwner) bool) []*operation {
+	for _, txnID := range slices.Sorted(maps.Keys(t.owners)) {
+		if shouldRelease(t.owners[txnID]) {
+			granted = t.release(txnID, now, granted)
+		}
+	}
+	return granted
 }
 
 // waitForOwnerLocked waits until the transaction of other ends.
@@ -291,7 +296,10 @@ func (a *attempt) lockSpan() error {
 		if pending := a.view.findCommitLocked(span); pending != nil {
 			return a.waitLocked(&pending.waiters, message.WaitTimeout)
 		}
-		return a.waitForRegistrationsLocked(span)
+		if err := a.waitForRegistrationsLocked(span); err != nil {
+			return err
+		}
+		return a.checkSchemaVersion()
 	})
 }
 

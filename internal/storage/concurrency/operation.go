@@ -34,6 +34,8 @@ type operation struct {
 	isLarge     bool
 	isAdmitted  bool
 	hasTimedOut bool
+	// hasYielded is set once a bulk write has been delayed for congestion.
+	hasYielded bool
 	// isAbandoned is set if the transaction ended while the operation waited for a lock.
 	isAbandoned bool
 }
@@ -204,7 +206,7 @@ func (a *attempt) attach() (err error) {
 	a.tenant.mutex.Lock()
 	defer a.tenant.mutex.Unlock()
 	a.tenant.lastUsedAt = a.now
-	if a.view, err = a.tenant.getViewLocked(rangeLeader, a.now); err == nil {
+	if a.view, err = a.getViewLocked(rangeLeader); err == nil {
 		a.selectIncarnation(a.request.Incarnation)
 		a.reader.IgnoredIntents = a.request.IgnoredIntents
 		if len(a.request.Reads)+len(a.request.Mutations) >= manyKeyCount {
@@ -291,10 +293,20 @@ func (a *attempt) admitLocked() error {
 			return err
 		}
 	}
-	if checksHeader && request.SchemaVersion != 0 && a.header.SchemaVersion != request.SchemaVersion {
-		return message.StatusSchemaChanged
+	// A span lock is taken first, or DDL that queues behind other DDL would never get it.
+	if checksHeader && request.Type != message.TypeLockSpan {
+		if err := a.checkSchemaVersion(); err != nil {
+			return err
+		}
 	}
 	return a.checkDependencyLocked()
+}
+
+func (a *attempt) checkSchemaVersion() error {
+	if a.request.SchemaVersion != 0 && a.header.SchemaVersion != a.request.SchemaVersion {
+		return message.StatusSchemaChanged
+	}
+	return nil
 }
 
 func (a *attempt) takeTokensLocked() error {

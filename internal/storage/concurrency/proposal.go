@@ -18,6 +18,7 @@ const (
 	// maxProposedSize is the bytes that one database may have in flight in one range before its next write waits, so
 	// that it cannot fill the shared log ahead of its neighbors.
 	maxProposedSize = 1 << 20
+	congestionDelay = 50 * time.Millisecond
 	// newVersion asks propose to issue a version.
 	newVersion = kv.Version(math.MaxUint64)
 )
@@ -72,7 +73,15 @@ func (p *proposal) findWrite(span keys.Span) *message.Mutation {
 	return nil
 }
 
+// waitForCapacityLocked holds back a database that has too much in flight, and slows bulk writes before the engine would
+// stall every tenant.
 func (a *attempt) waitForCapacityLocked() error {
+	if isCongested := a.server.config.IsCongested; a.isLarge && !a.hasYielded && isCongested != nil && isCongested() {
+		op := a.operation
+		op.hasYielded = true
+		a.server.config.Clock.AfterFunc(congestionDelay, op.run)
+		return errHandedOver
+	}
 	if a.view.proposedSize >= maxProposedSize {
 		return a.waitLocked(&a.view.proposals[0].waiters, message.WaitTimeout)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // maxResolveSize bounds the command of one TypeResolve.
-const maxResolveSize = 640 << 10
+const maxResolveSize = 256 << 10
 
 // resolve commits or removes the intents of one commit, up to a bound, and reports how far it got.
 func (a *attempt) resolve() error {

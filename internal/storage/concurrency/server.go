@@ -40,6 +40,8 @@ type Config struct {
 	Clock     clock.Clock
 	Scheduler *admission.Scheduler
 	Client    TaskRunner
+	// IsCongested, if set, reports whether an engine that this node replicates to is close to a write stall.
+	IsCongested func() bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Random defaults to rand.Uint64. It must be safe for concurrent use.

@@ -71,22 +71,26 @@ func (s *Server) evictTenant(candidate *tenant, isEvictableLocked func() bool) {
 }
 
 // getViewLocked returns the database's state in the range that owner leads, and loads it if necessary.
-func (t *tenant) getViewLocked(owner *leader, now time.Duration) (*view, error) {
+func (a *attempt) getViewLocked(owner *leader) (*view, error) {
+	t := a.tenant
 	for _, candidate := range t.views {
 		if candidate.leader == owner {
 			return candidate, nil
 		}
 	}
-	t.dropStoppedViewsLocked()
-	loaded, err := loadView(t, owner, now)
+	isPredecessor := func(old *view) bool { return old.leader.span.Overlaps(owner.span) }
+	if slices.ContainsFunc(t.views, func(old *view) bool {
+		return isPredecessor(old) && old.leader.getAppliedVersion() != owner.startVersion
+	}) {
+		// Another node has led the range meanwhile, and has received the commits that end these locks.
+		a.granted = t.locks.releaseAll(a.now, a.granted, func(*lockOwner) bool { return true })
+	}
+	t.views = slices.DeleteFunc(t.views, func(old *view) bool { return isPredecessor(old) && old.leader.isStopped.Load() })
+	loaded, err := loadView(t, owner, a.now)
 	if err == nil {
 		t.views = append(t.views, loaded)
 	}
 	return loaded, err
-}
-
-func (t *tenant) dropStoppedViewsLocked() {
-	t.views = slices.DeleteFunc(t.views, func(candidate *view) bool { return candidate.leader.isStopped.Load() })
 }
 
 // maxWritesPerTurn bounds the queued writes that one goroutine evaluates before it yields to other tenants.

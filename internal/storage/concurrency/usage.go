@@ -97,9 +97,8 @@ func (t *tenant) storeUsage(now time.Duration, done func(replica.Outcome)) bool 
 
 // findHomeLocked returns the view of an existing database's home range, if this node leads it.
 func (t *tenant) findHomeLocked() *view {
-	t.dropStoppedViewsLocked()
 	for _, candidate := range t.views {
-		if candidate.header != nil {
+		if candidate.header != nil && !candidate.leader.isStopped.Load() {
 			return candidate
 		}
 	}
