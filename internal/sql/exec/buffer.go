@@ -7,7 +7,7 @@ import (
 
 const (
 	// maxRetainedLength is the most elements of capacity that a buffer keeps between executions.
-	maxRetainedLength = 512
+	maxRetainedLength = 4096
 	// rowOverheadSize covers the indexes and links that operators keep beside each buffered row.
 	rowOverheadSize = 16
 	// A rowBuffer grows by chunks of rowsPerChunk rows, so that a large one is never copied.

@@ -182,7 +182,7 @@ func (e *execution) buildOperator(node plan.Node) operator {
 	case *plan.Lookahead:
 		return e.buildLookahead(n)
 	case *plan.HashLookup:
-		return e.buildHashLookup(n)
+		return e.buildAdaptiveLookup(n)
 	case *plan.HashRightJoin:
 		return e.buildHashRightJoin(n)
 	case *plan.Aggregate:

@@ -69,7 +69,8 @@ func (o *nestedLoop) next() (bool, error) {
 }
 
 const (
-	defaultBatchRowCount = 256
+	// maxBatchRowCount makes a round trip small against the batch's lookups, and fills one chunk of a rowBuffer.
+	maxBatchRowCount = rowsPerChunk
 	// maxBatchSize ends a batch of large rows early, in bytes.
 	maxBatchSize = 1 << 20
 )
@@ -91,9 +92,9 @@ func (e *execution) newRowBatcher(input plan.Node, columns []plan.ColumnID) rowB
 
 func (b *rowBatcher) open(rowGoal int) error {
 	b.rows.reset()
-	b.position, b.isExhausted, b.nextRowCount = 0, false, min(rowGoal, maxReadsPerRequest)
+	b.position, b.isExhausted, b.nextRowCount = 0, false, min(rowGoal, maxBatchRowCount)
 	if rowGoal == 0 {
-		b.nextRowCount = defaultBatchRowCount
+		b.nextRowCount = maxBatchRowCount
 	}
 	return b.input.open(rowGoal)
 }
@@ -113,7 +114,7 @@ func (b *rowBatcher) fill(visit func() error) (bool, error) {
 			return false, err
 		}
 	}
-	b.nextRowCount = min(2*b.nextRowCount, maxReadsPerRequest)
+	b.nextRowCount = min(2*b.nextRowCount, maxBatchRowCount)
 	return b.rows.rowCount > 0, nil
 }
 

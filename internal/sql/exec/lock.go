@@ -30,7 +30,7 @@ func (o *lockRows) open(rowGoal int) error {
 
 func (o *lockRows) lockBatch() (hasRows bool, err error) {
 	if o.remainingGoal > 0 {
-		o.input.nextRowCount = min(o.remainingGoal, maxReadsPerRequest)
+		o.input.nextRowCount = min(o.remainingGoal, maxBatchRowCount)
 	}
 	o.reads = resetSlice(o.reads)
 	hasRows, err = o.input.fill(func() error {

@@ -3,10 +3,12 @@ package exec
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
 )
 
 // Approximate costs of storage work, in nanoseconds.
@@ -30,8 +32,10 @@ type indexCache struct {
 	remaining kv.Read
 	pairTime  int // The cost of reading one pair.
 	// credit is the cost of the lookups that has not been matched by loading.
-	credit      int
-	pairs       []kv.Pair
+	credit int
+	pairs  []kv.Pair
+	// positions finds a key in pairs. It is built by the first point read of the complete cache.
+	positions   map[string]int32
 	isComplete  bool
 	isAbandoned bool
 	memory      memoryCharge
@@ -43,7 +47,7 @@ func (e *execution) newIndexCache(node *plan.Scan) *indexCache {
 		return nil
 	}
 	span := keys.MakeIndexSpan(node.Index.ID)
-	whole := kv.Read{Start: span.Start, End: span.End, Follow: node.Index.ID != node.Table.Primary.ID}
+	whole := kv.Read{Start: span.Start, End: span.End, Follow: node.FollowsEntries()}
 	cache := &indexCache{execution: e, whole: whole, remaining: whole, pairTime: scannedPairTime,
 		memory: memoryCharge{execution: e}}
 	if whole.Follow {
@@ -55,6 +59,7 @@ func (e *execution) newIndexCache(node *plan.Scan) *indexCache {
 
 func (c *indexCache) reset() {
 	c.remaining, c.credit, c.pairs, c.isComplete, c.isAbandoned = c.whole, 0, nil, false, false
+	c.positions = nil
 	c.memory.clear()
 }
 
@@ -68,7 +73,7 @@ func (c *indexCache) recordRequest(readCount, pairCount int) error {
 			return err
 		}
 		loaded := results[0].Pairs
-		if size := measurePairs(loaded); c.memory.size+size > maxIndexCacheSize || c.memory.grow(size) != nil {
+		if size := measurePairs(loaded) + len(loaded)*keyOverheadSize; c.memory.size+size > maxIndexCacheSize || c.memory.grow(size) != nil {
 			c.reset()
 			c.isAbandoned = true
 			return nil
@@ -82,22 +87,31 @@ func (c *indexCache) recordRequest(readCount, pairCount int) error {
 
 // find returns the result of read from the complete cache.
 func (c *indexCache) find(read kv.Read) []kv.Pair {
-	start, isFound := findPair(c.pairs, read.Start)
-	pairs := c.pairs[start:]
 	if read.End == nil {
-		if isFound {
-			return pairs[:1]
-		}
-		return nil
+		return c.findKey(read.Start)
 	}
-	end, _ := findPair(pairs, read.End)
-	if pairs = pairs[:end]; read.Reverse {
+	pairs := c.pairs[searchPairs(c.pairs, read.Start):]
+	if pairs = pairs[:searchPairs(pairs, read.End)]; read.Reverse {
 		pairs = slices.Clone(pairs)
 		slices.Reverse(pairs)
 	}
 	return pairs
 }
 
-func findPair(pairs []kv.Pair, key []byte) (int, bool) {
-	return slices.BinarySearchFunc(pairs, key, func(pair kv.Pair, key []byte) int { return bytes.Compare(pair.Key, key) })
+func (c *indexCache) findKey(key []byte) []kv.Pair {
+	if c.positions == nil {
+		c.positions = make(map[string]int32, len(c.pairs))
+		for position := range c.pairs {
+			c.positions[types.NewBytes(c.pairs[position].Key).Text()] = int32(position)
+		}
+	}
+	if position, ok := c.positions[string(key)]; ok {
+		return c.pairs[position : position+1]
+	}
+	return nil
+}
+
+// searchPairs returns the number of pairs below key.
+func searchPairs(pairs []kv.Pair, key []byte) int {
+	return sort.Search(len(pairs), func(i int) bool { return bytes.Compare(pairs[i].Key, key) >= 0 })
 }

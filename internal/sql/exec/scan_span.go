@@ -21,13 +21,15 @@ type spanBuilder struct {
 	likePrefix            string
 	arrayPosition         int // The index of the match that is an array, or -1.
 	isPointLookup         bool
+	followsEntries        bool
 	// keyBytes holds the keys of the reads since the last reset.
 	keyBytes []byte
 	memory   memoryCharge
 }
 
 func (e *execution) newSpanBuilder(node *plan.Scan) spanBuilder {
-	b := spanBuilder{node: node, isPointLookup: node.IsPointLookup(), memory: memoryCharge{execution: e},
+	b := spanBuilder{node: node, isPointLookup: node.IsPointLookup(), followsEntries: node.FollowsEntries(),
+		memory:        memoryCharge{execution: e},
 		arrayPosition: node.FindArrayMatch()}
 	values := make([]*plan.Expr, len(node.Matches))
 	for i, match := range node.Matches {
@@ -102,7 +104,7 @@ func (b *spanBuilder) appendRead(reads []kv.Read, values []types.Datum) []kv.Rea
 	node, start := b.node, len(b.keyBytes)
 	b.keyBytes = table.AppendKeyPrefix(b.keyBytes, node.Index, values)
 	prefix := slices.Clip(b.keyBytes[start:])
-	read := kv.Read{Start: prefix, Follow: node.Index.ID != node.Table.Primary.ID}
+	read := kv.Read{Start: prefix, Follow: b.followsEntries}
 	if b.isPointLookup {
 		return append(reads, read)
 	}

@@ -55,6 +55,9 @@ func (l RowLock) describe() []Property {
 
 func (n *Scan) explain(p *printer) (string, []Property) {
 	title := "Index Scan"
+	if n.Index.ID != n.Table.Primary.ID && !n.FollowsEntries() {
+		title = "Index Only Scan"
+	}
 	if n.Reverse {
 		title += " Backward"
 	}

@@ -92,6 +92,12 @@ func (n *Scan) SplitColumns() (filterColumns, otherColumns []ColumnID) {
 	return maskColumns(n.Columns, read), maskColumns(n.Columns, newColumnSet(n.Columns...).subtract(read))
 }
 
+// FollowsEntries reports whether the scan reads a secondary index and needs more than the existence of its entries.
+func (n *Scan) FollowsEntries() bool {
+	return n.Index.ID != n.Table.Primary.ID && (n.KeyColumn != 0 || n.ValueColumn != 0 || n.Lock.Strength != LockNone ||
+		slices.ContainsFunc(n.Columns, func(id ColumnID) bool { return id != 0 }))
+}
+
 // FindArrayMatch returns the index of the match that is an array, or -1.
 func (n *Scan) FindArrayMatch() int {
 	return slices.IndexFunc(n.Matches, func(match KeyMatch) bool { return match.IsArray })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -279,7 +280,9 @@ func (j *joinPlanner) join(outer partialJoin, item *joinItem) path {
 		inner = candidates.buffered
 	}
 	result := joinByNestedLoop(outer.path, inner, item)
-	if isBuffered && !j.request.isRestarted && outer.rowCount < assumedTableRowCount {
+	readsWholeTable := isBuffered && outer.rowCount < assumedTableRowCount ||
+		outer.rowCount == assumedTableRowCount && j.followsForeignKey(inner.node)
+	if readsWholeTable && !j.request.isRestarted {
 		result = j.tryRightHash(outer, item, filters, result)
 	}
 	result.addFilters(laterFilters)
@@ -304,6 +307,19 @@ func joinByNestedLoop(outer, inner path, item *joinItem) path {
 		result.rowCount = scaleRowCount(max(outer.rowCount, 1), max(inner.rowCount, 1))
 	}
 	return result
+}
+
+// followsForeignKey reports whether node finds the rows that reference the outer row. Under an unfiltered outer table
+// those are all rows, which one scan reads far faster than the index does.
+func (j *joinPlanner) followsForeignKey(node Node) bool {
+	scan, ok := node.(*Scan)
+	if !ok || len(scan.Matches) == 0 || scan.Index.ID == scan.Table.Primary.ID {
+		return false
+	}
+	value := scan.Matches[0].Value.StripRelabeling()
+	return value.Kind == ExprColumn && slices.ContainsFunc(scan.Table.ForeignKeys, func(key *catalog.ForeignKey) bool {
+		return key.Columns[0] == scan.Index.Keys[0].ColumnID && key.ReferencedTableOID == j.Registers[value.Column].TableOID
+	})
 }
 
 // tryRightHash returns the join that buffers the outer rows instead of a whole table, if that is cheaper than current.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -51,12 +52,52 @@ func (p *planner) getIndexes(source *Source) []*boundIndex {
 	return indexes
 }
 
-// planTable returns the cheapest scan of a stored table.
+// maxUnionBranchCount bounds the branches of an OR that may each get a scan.
+const maxUnionBranchCount = 8
+
+// planTable returns the cheapest way to read a stored table.
 func (p *planner) planTable(source *Source, r request) path {
 	if source.Table.Unpopulated {
 		p.fail(sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `materialized view "%s" has not been populated`,
 			source.Table.Name).WithHint("Use the REFRESH MATERIALIZED VIEW command."))
 	}
+	best := p.planBestScan(source, r)
+	for i, filter := range r.filters {
+		if filter.Kind != ExprOr || len(filter.Args) > maxUnionBranchCount || filter.containsKind(ExprSubquery) ||
+			p.isSearchExhausted() {
+			continue
+		}
+		union := p.planScanUnion(source, filter.Args, slices.Delete(slices.Clone(r.filters), i, i+1))
+		if union.isOrdered = len(r.order) == 0; union.node != nil && union.estimateCost(r, 1) < best.estimateCost(r, 1) {
+			best = union
+		}
+	}
+	return best
+}
+
+// planScanUnion returns one scan per branch of an OR, each without the rows of the earlier ones. It returns no plan
+// unless an index finds the rows of every branch by equality.
+func (p *planner) planScanUnion(source *Source, branches, filters []*Expr) path {
+	var result path
+	for _, branch := range branches {
+		p.attemptCount++
+		scan := p.planBestScan(source, request{filters: slices.Concat(normalizeConditions([]*Expr{branch}), filters)})
+		if node, ok := scan.node.(*Scan); !ok || len(node.Matches) == 0 {
+			return path{}
+		}
+		if result.node != nil {
+			scan.node = &SetOperation{Operator: Union, All: true, Inputs: [2]Node{result.node, scan.node}}
+		}
+		result.node = scan.node
+		result.rowCount += scan.rowCount
+		result.runCost += scan.startupCost + scan.runCost
+		isNotTrue := &Expr{Kind: ExprBooleanTest, Type: types.Bool, Args: []*Expr{branch}, Value: types.NewBool(true), Negated: true}
+		filters = append(filters, isNotTrue)
+	}
+	return result
+}
+
+func (p *planner) planBestScan(source *Source, r request) path {
 	var best path
 	rowCount := applySelectivity(assumedTableRowCount, r.filters)
 	var candidates []path

@@ -167,7 +167,11 @@ func (g *generator) makeCondition(scope []column, depth int) string {
 	case 10:
 		return choose(g, g.makeColumn(scope, textType)+" LIKE "+choose(g, "'a%'", "'ab_'", "'%b'"),
 			g.makeColumn(scope, timestampType)+" "+operator+choose(g, " date", " timestamptz")+" '2024-01-02'")
-	case 11, 12:
+	case 11:
+		return "(" + g.makeList(3, " OR ", func() string {
+			return g.makeColumn(scope, integerType) + " = " + choose(g, g.makeLiteral(integerType), g.makeColumn(scope, integerType))
+		}) + ")"
+	case 12:
 		return choose(g, "", "", "NOT ") + "(" +
 			g.makeList(3, choose(g, " OR ", " OR ", " AND "), func() string { return g.makeCondition(scope, depth-1) }) + ")"
 	case 13, 14:
