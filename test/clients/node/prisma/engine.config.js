@@ -1,0 +1,21 @@
+// Makes the Prisma 6 command line use its WebAssembly schema engine, because the native one is not an npm package.
+import { PrismaPg } from '@prisma/adapter-pg';
+import pg from 'pg';
+
+// The adapter rejects the types that only catalogs have, on PostgreSQL too, so their columns are relabeled as text.
+const TEXT_OID_BY_CATALOG_OID = { 18: 25, 19: 25, 1002: 1009, 1003: 1009 };
+
+class CatalogPool extends pg.Pool {
+  async query(...args) {
+    const result = await super.query(...args);
+    for (const field of result.fields ?? []) field.dataTypeID = TEXT_OID_BY_CATALOG_OID[field.dataTypeID] ?? field.dataTypeID;
+    return result;
+  }
+}
+
+export default {
+  experimental: { adapter: true },
+  engine: 'js',
+  schema: process.env.SCHEMA_PATH,
+  adapter: async () => new PrismaPg(new CatalogPool({ connectionString: process.env.DATABASE_URL, allowExitOnIdle: true })),
+};
