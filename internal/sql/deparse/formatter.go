@@ -33,6 +33,8 @@ type Formatter struct {
 	Output   catalog.Names
 	Settings types.Settings // The session's, which read literals and, except in stored text, print them.
 	Style    Style
+	// DatabaseName may qualify a name in a regclass literal.
+	DatabaseName string
 }
 
 // Result is printed SQL with what was learned about it.
@@ -74,7 +76,8 @@ func (p *printer) normalizeLiteral(text string, literalType *types.Type) string 
 	if p.Settings != nil {
 		output = *p.Settings
 	}
-	input.Names = ObjectNames{Names: catalog.Names{Catalog: f.Input.Catalog, SearchPath: f.Input.SearchPath}, Fallback: f.Settings.Names}
+	input.Names = ObjectNames{Names: catalog.Names{Catalog: f.Input.Catalog, SearchPath: f.Input.SearchPath},
+		DatabaseName: f.DatabaseName, Fallback: f.Settings.Names}
 	output.Names = ObjectNames{Names: f.Output, Fallback: f.Settings.Names}
 	value, err := literalType.ParseText(&input, text)
 	if err != nil {

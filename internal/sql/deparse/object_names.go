@@ -12,6 +12,8 @@ import (
 // ObjectNames is the input and output of regclass, regtype and regnamespace under one catalog and search path.
 type ObjectNames struct {
 	catalog.Names
+	// DatabaseName is the only name that the first of three parts may have.
+	DatabaseName string
 	// Fallback handles the other reg* types.
 	Fallback types.ObjectNames
 }
@@ -67,9 +69,19 @@ func (n ObjectNames) FormatObjectName(aliasType *types.Type, oid types.OID) (str
 	return "", false
 }
 
+// removeDatabaseName shortens database.schema.name to schema.name.
+func (n ObjectNames) removeDatabaseName(text string) string {
+	first, rest, _ := cutIdentifier(text, '.')
+	rest, isQualified := strings.CutPrefix(rest, ".")
+	if _, last, _ := cutIdentifier(rest, '.'); isQualified && first == n.DatabaseName && strings.HasPrefix(last, ".") {
+		return rest
+	}
+	return text
+}
+
 // ResolveRelationName returns the relation with a possibly qualified and quoted name.
 func (n ObjectNames) ResolveRelationName(text string) (catalog.Relation, error) {
-	schemaName, name, err := ParseQualifiedName(text)
+	schemaName, name, err := ParseQualifiedName(n.removeDatabaseName(text))
 	if err == nil && schemaName != "" {
 		_, err = n.Catalog.ResolveSchema(schemaName)
 	}
@@ -81,7 +93,7 @@ func (n ObjectNames) ResolveRelationName(text string) (catalog.Relation, error) 
 
 // ResolveTypeName returns the type that text names in SQL syntax.
 func (n ObjectNames) ResolveTypeName(text string) (*types.Type, error) {
-	typeName, err := parser.ParseTypeName(text)
+	typeName, err := parser.ParseTypeName(n.removeDatabaseName(text))
 	if err != nil {
 		return nil, err
 	}
@@ -109,8 +121,13 @@ func ParseQualifiedName(text string) (schemaName, name string, err error) {
 		return "", first, nil
 	}
 	if rest, isQualified := strings.CutPrefix(rest, "."); ok && isQualified {
-		name, err = ParseSimpleName(rest)
-		return first, name, err
+		name, rest, ok = cutIdentifier(rest, '.')
+		if ok && rest == "" {
+			return first, name, nil
+		}
+		if ok && rest[0] == '.' {
+			return "", "", sqlstate.Errorf(sqlstate.FeatureNotSupported, `cross-database references are not implemented: "%s"`, text)
+		}
 	}
 	return "", "", newNameSyntaxError()
 }

@@ -20,7 +20,7 @@ type objectNames struct{ environment *exec.Environment }
 func NewObjectNames(environment *exec.Environment) types.ObjectNames { return objectNames{environment} }
 
 func (n objectNames) getSchemaObjectNames() deparse.ObjectNames {
-	return deparse.ObjectNames{Names: getNames(n.environment), Fallback: n}
+	return deparse.ObjectNames{Names: getNames(n.environment), DatabaseName: n.environment.Session.GetDatabaseName(), Fallback: n}
 }
 
 // ResolveObjectName implements types.ObjectNames.

@@ -17,6 +17,7 @@ func NewFormatter(environment *exec.Environment, style deparse.Style) *deparse.F
 			ForbidParameters: true, LookupSystemFunctions: LookupFunctions,
 		},
 		Output: getNames(environment), Settings: environment.Settings, Style: style,
+		DatabaseName: environment.Session.GetDatabaseName(),
 	}
 }
 
