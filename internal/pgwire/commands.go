@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"bytes"
+	"errors"
 	"io"
 
 	"github.com/baltra/baltradb/internal/sql"
@@ -220,9 +221,14 @@ func (c *connection) handleExecute(fields fieldReader, describe bool) error {
 		return c.session.Fail(err)
 	}
 	following, ok := c.input.peekMessage()
-	return c.session.Execute(name, sql.ExecuteOptions{
+	err := c.session.Execute(name, sql.ExecuteOptions{
 		MaxRowCount: max(0, int(maxRowCount)), Describe: describe, IsLast: ok && following.kind == messageSync,
 	})
+	// PostgreSQL raises this error in Bind, and postgres.js prepares again only if it has not seen BindComplete.
+	if errors.Is(err, sql.ErrStaleStatement) {
+		c.session.Output = bytes.TrimSuffix(c.session.Output, appendEmptyMessage(nil, '2'))
+	}
+	return err
 }
 
 func (c *connection) handleClose(fields fieldReader) error {

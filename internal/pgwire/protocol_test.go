@@ -71,6 +71,13 @@ func summarizeMessage(response pgproto3.BackendMessage) string {
 	return fmt.Sprintf("%c:%s", encoded[0], field)
 }
 
+func encodeMessages(requests messages) (encoded []byte) {
+	for _, request := range requests {
+		encoded, _ = request.Encode(encoded)
+	}
+	return encoded
+}
+
 func makeQuery(text string) messages { return messages{&pgproto3.Query{String: text}} }
 
 func TestRowLimitsSuspendPortal(t *testing.T) {
@@ -105,6 +112,15 @@ func TestExtendedProtocolReportsMisuse(t *testing.T) {
 	client.exchange(makeQuery("BEGIN; SET application_name = x"), "C:BEGIN C:SET S:application_name=x Z:T")
 	client.exchange(messages{&pgproto3.Parse{Query: "SELEC"}, sync}, "E:42601 S:application_name= Z:E")
 	client.exchange(messages{&pgproto3.Parse{Query: "SELECT 1"}, sync}, "E:25P02 Z:E")
+}
+
+func TestStaleStatementFailsInPlaceOfBindComplete(t *testing.T) {
+	client := connectRaw(t, sqltest.StartNode(t).CreateDatabase("shop"))
+	client.exchange(makeQuery("CREATE TABLE t (a int)"), "C:CREATE_TABLE Z:I")
+	execute := messages{&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Execute{}, &pgproto3.Sync{}}
+	client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "SELECT * FROM t"}}, execute...), "1 2 C:SELECT_0 Z:I")
+	client.exchange(makeQuery("ALTER TABLE t ADD b int"), "C:ALTER_TABLE Z:I")
+	client.exchange(execute, "E:0A000 Z:I")
 }
 
 func TestLateSyncCommits(t *testing.T) {
@@ -187,11 +203,7 @@ func FuzzMessages(f *testing.F) {
 		},
 		{&pgproto3.Query{String: "CREATE TABLE t (a int); COPY t FROM STDIN; DROP TABLE t"}, &pgproto3.CopyData{Data: []byte("1\n")}, &pgproto3.CopyDone{}},
 	} {
-		var input []byte
-		for _, request := range requests {
-			input, _ = request.Encode(input)
-		}
-		f.Add(input)
+		f.Add(encodeMessages(requests))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		client := connectRaw(t, sqltest.StartNode(t).CreateDatabase("shop")+"&statement_timeout=1000")

@@ -162,6 +162,9 @@ func (s *Session) startFetch(p *portal, node *pg.FetchStmt) error {
 			return err
 		}
 	}
+	if cursor.hasFailed {
+		return errPortalFailed
+	}
 	if err := s.prepareFetch(); err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func (s *Session) ExecuteQuery(text string) error {
 	case lifted != nil:
 		return s.executePortal(lifted, options)
 	case len(parsed.statements) == 0:
-		return s.executePortal(&portal{statement: emptyStatement}, options)
+		return s.executePortal(s.allocatePortal("", emptyStatement, noParameters), options)
 	}
 	return s.executeStatements(parsed.statements, options)
 }
@@ -70,7 +70,7 @@ func (s *Session) executeStatements(statements []statement, options ExecuteOptio
 		if err := s.FlushIfFull(); err != nil {
 			return s.Fail(err)
 		}
-		if err := s.executePortal(&portal{statement: &statements[index], signature: noParameters}, options); err != nil {
+		if err := s.executePortal(s.allocatePortal("", &statements[index], noParameters), options); err != nil {
 			return err
 		}
 	}
@@ -121,7 +121,7 @@ func (s *Session) resumePortal(p *portal, options ExecuteOptions) error {
 		return err
 	}
 	if !p.result.ReturnsRows {
-		return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, "portal cannot be run")
+		return errPortalFailed
 	}
 	if err := s.prepareFetch(); err != nil {
 		return err

@@ -40,7 +40,8 @@ func (s *Session) liftQuery(text string) (*portal, error) {
 	if err != nil {
 		return nil, nil // The client's own text gives the error, if it has one.
 	}
-	lifted := &portal{statement: &template.statements[0], originalText: text}
+	lifted := s.allocatePortal("", &template.statements[0], noParameters)
+	lifted.originalText = text
 	lifted.arguments, scratch.signature = make([]Argument, 0, shape.parameterCount), scratch.signature[:0]
 	for index, literal := range literals {
 		if shape.liftings[index].IsLifted {

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -43,8 +44,8 @@ type portal struct {
 
 // execution is the state of a portal that has started. Its zero value is a portal that has not.
 type execution struct {
-	isStarted, isExhausted bool
-	result                 Result
+	isStarted, isExhausted, hasFailed bool
+	result                            Result
 	// command is the tag, without the row count if hasRowCount is set.
 	command     string
 	hasRowCount bool
@@ -56,20 +57,31 @@ type execution struct {
 	// produceRow, if set, yields the rows of a utility statement.
 	produceRow func() ([]types.Datum, error)
 	scroll     scrollState
+	// inlineParameters spares a short parameter list an allocation.
+	inlineParameters [4]types.Datum
 }
+
+var errPortalFailed = sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, "portal cannot be run")
 
 // nextRow returns nil after the last row.
 func (e *execution) nextRow() (row []types.Datum, err error) {
+	if e.hasFailed {
+		return nil, errPortalFailed
+	}
+	// A panic leaves the execution failed.
+	e.hasFailed = true
 	switch {
 	case e.cursor != nil:
-		if row, err = e.cursor.Next(); row == nil {
-			e.rowCount = e.cursor.GetRowCount()
-			e.closeCursor()
-		}
+		row, err = e.cursor.Next()
 	case e.produceRow != nil && !e.isExhausted:
 		row, err = e.produceRow()
 	}
-	e.isExhausted = row == nil
+	e.hasFailed, e.isExhausted = false, row == nil
+	if e.cursor != nil && row == nil {
+		e.rowCount = e.cursor.GetRowCount()
+		e.closeCursor()
+	}
+	e.hasFailed = err != nil
 	return row, err
 }
 
@@ -78,11 +90,12 @@ func (e *execution) hasWrites() bool {
 	return e.compiled != nil && e.hasRowCount && e.rowCount > 0 && e.command != "SELECT"
 }
 
+// closeCursor abandons a cursor that has panicked, because closing returns it to a pool that tenants share.
 func (e *execution) closeCursor() {
-	if cursor := e.cursor; cursor != nil {
-		e.cursor = nil
-		cursor.Close()
+	if e.cursor != nil && !e.hasFailed {
+		e.cursor.Close()
 	}
+	e.cursor = nil
 }
 
 // rewind returns the portal to its state before the first execution.
@@ -104,17 +117,30 @@ func (s *Session) Bind(portalName, statementName string, arguments []Argument, f
 				`bind message supplies %d parameters, but prepared statement "%s" requires %d`,
 				len(arguments), statementName, bound.parameterCount)
 		}
-		return s.addPortal(portalName, &portal{
-			statement: source, signature: bound.signature, prepared: bound, arguments: arguments, formats: formats,
-		})
+		created := s.allocatePortal(portalName, source, bound.signature)
+		created.prepared, created.arguments, created.formats = bound, arguments, formats
+		return s.addPortal(portalName, created)
 	})
+}
+
+// allocatePortal returns a portal that has not started. An unnamed one replaces the previous, and reuses the
+// session's memory unless a retry may need that.
+func (s *Session) allocatePortal(name string, source *statement, declared signature) *portal {
+	if name == "" {
+		s.ClosePortal("")
+	}
+	if name != "" || len(s.unit.steps) > 0 {
+		return &portal{statement: source, signature: declared}
+	}
+	s.reusedPortal.rewind()
+	s.reusedPortal = portal{statement: source, signature: declared}
+	return &s.reusedPortal
 }
 
 func (s *Session) addPortal(name string, created *portal) error {
 	s.serial++
 	created.serial = s.serial
 	if name == "" {
-		s.ClosePortal("")
 		s.unnamedPortal = created
 		return nil
 	}
@@ -233,7 +259,7 @@ func (s *Session) decodeArguments(p *portal, parameterTypes []*types.Type) ([]ty
 	if len(p.arguments) == 0 {
 		return nil, nil
 	}
-	parameters := make([]types.Datum, len(p.arguments))
+	parameters := slices.Grow(p.inlineParameters[:0], len(p.arguments))[:len(p.arguments)]
 	for index, argument := range p.arguments {
 		var err error
 		switch expected := parameterTypes[index]; {
@@ -243,7 +269,7 @@ func (s *Session) decodeArguments(p *portal, parameterTypes []*types.Type) ([]ty
 				parameters[index], err = expected.ParseText(&s.environment.Settings, argument.Value)
 			}
 		case p.prepared.parameterTypes != nil && !p.prepared.parameterTypes[index].Is(expected):
-			return nil, errStaleStatement
+			return nil, ErrStaleStatement
 		default:
 			parameters[index], err = expected.ParseBinary(types.NewText(argument.Value).Bytes())
 		}

@@ -203,8 +203,8 @@ func (p *preparedStatement) recordDescription(parameterTypes []*types.Type, colu
 	}
 }
 
-// errStaleStatement has the code and routine by which drivers recognize that they must prepare again.
-var errStaleStatement = &sqlstate.Error{
+// ErrStaleStatement has the code and routine by which drivers recognize that they must prepare again.
+var ErrStaleStatement = &sqlstate.Error{
 	Code: sqlstate.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery",
 }
 
@@ -216,7 +216,7 @@ func (p *preparedStatement) checkColumns(columns []plan.Column) error {
 	}) {
 		return nil
 	}
-	return errStaleStatement
+	return ErrStaleStatement
 }
 
 // executePrepare runs the PREPARE statement.

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// lockingAttemptCount is the number of conflicts after which a unit locks every table, so that it must succeed.
-	lockingAttemptCount = 8
+	// lockingConflictCount is the number of conflicts after which a unit locks every table, so that it must succeed.
+	lockingConflictCount = 8
 	// maxAttemptCount bounds the retries when locks are lost or the schema keeps changing.
 	maxAttemptCount = 100
 	// maxUnitSize bounds the memory of a unit's steps.
@@ -171,12 +171,16 @@ func (s *Session) retry(action func() error, err error) error {
 	steps := slices.Clone(s.unit.steps)
 	// The caller's messages between the steps are kept.
 	original := slices.Clone(s.Output[:s.output.actionStart])
-	for attemptCount := 1; attemptCount < maxAttemptCount; attemptCount++ {
+	conflictCount := 0
+	for range maxAttemptCount {
+		if errors.Is(err, kv.ErrConflict) {
+			conflictCount++
+		}
 		s.engine.metrics.retryCount.Inc()
 		if err = s.restartUnit(err); err != nil {
 			return err
 		}
-		if attemptCount >= lockingAttemptCount {
+		if conflictCount >= lockingConflictCount {
 			err = s.environment.Txn.LockSpan(s.environment.StatementContext, tableSpan)
 		}
 		if err == nil {

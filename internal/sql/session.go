@@ -58,6 +58,7 @@ type Session struct {
 	portals         map[string]*portal
 	unnamedPrepared *preparedStatement
 	unnamedPortal   *portal
+	reusedPortal    portal
 	// serial counts the creations of prepared statements and portals, so that a rollback can find the later ones.
 	serial uint64
 
@@ -168,6 +169,9 @@ func (s *Session) Suspend() {
 	s.releaseOutput()
 	if s.transaction.txn != nil {
 		return
+	}
+	if s.unnamedPortal == nil {
+		s.reusedPortal = portal{}
 	}
 	if s.lastQuery != nil && len(s.lastQuery.text) > maxRetainedTextSize ||
 		s.lastPlan != nil && len(s.lastPlan.key.text) > maxRetainedTextSize {

@@ -56,7 +56,7 @@ func connectReference(t *testing.T, node *Node) *Connection {
 	if *postgresURL == "" {
 		return Connect(t, node.CreateDatabase("reference"))
 	}
-	config := createPostgresDatabase(t)
+	config := CreatePostgresDatabase(t, *postgresURL)
 	config.RuntimeParams["jit"] = "off"
 	connection, err := pgconn.ConnectConfig(t.Context(), config)
 	require.NoError(t, err)

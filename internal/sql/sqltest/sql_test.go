@@ -1,10 +1,7 @@
 package sqltest
 
 import (
-	"context"
-	"crypto/rand"
 	"flag"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
@@ -18,7 +15,7 @@ func TestSQL(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		t.Parallel()
 		if *postgresURL != "" {
-			RunFile(t, path, createPostgresDatabase(t))
+			RunFile(t, path, CreatePostgresDatabase(t, *postgresURL))
 			return
 		}
 		require.Equal(t, "false", flag.Lookup("rewrite").Value.String(), "expected output comes only from -postgres")
@@ -34,28 +31,4 @@ func TestSQL(t *testing.T) {
 			})
 		}
 	})
-}
-
-// createPostgresDatabase creates a database whose owner is not a superuser, and drops it after the test.
-func createPostgresDatabase(t *testing.T) *pgconn.Config {
-	config, err := pgconn.ParseConfig(*postgresURL)
-	require.NoError(t, err)
-	admin, err := pgconn.ConnectConfig(t.Context(), config)
-	require.NoError(t, err)
-	name := "sqltest_" + strings.ToLower(rand.Text())
-	t.Cleanup(func() {
-		require.NoError(t, admin.Exec(context.Background(), "DROP DATABASE IF EXISTS "+name+" WITH (FORCE)").Close())
-		require.NoError(t, admin.Close(context.Background()))
-	})
-	for _, statement := range []string{
-		"DO $$ BEGIN CREATE ROLE sqltest LOGIN PASSWORD 'sqltest'; EXCEPTION WHEN duplicate_object OR unique_violation THEN END $$",
-		"CREATE DATABASE " + name + " OWNER sqltest TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'",
-		"ALTER DATABASE " + name + " SET timezone = 'UTC'",
-		"ALTER DATABASE " + name + " SET default_transaction_isolation = 'serializable'",
-	} {
-		require.NoError(t, admin.Exec(t.Context(), statement).Close())
-	}
-	config = config.Copy()
-	config.Database, config.User, config.Password = name, "sqltest", "sqltest"
-	return config
 }
