@@ -25,6 +25,7 @@ const (
 	// checkAttemptCount is how often a consistency check is made before a voter's silence is an error. One attempt can
 	// coincide with a snapshot or a move.
 	checkAttemptCount = 3
+	checkPollInterval = 200 * time.Millisecond
 )
 
 func (n *node) registerProcedures() {
@@ -105,7 +106,7 @@ func (n *node) handleCheck(ctx context.Context, key []byte, _ control.None) (res
 		if findError != nil {
 			return result, findError
 		}
-		checksums, checkError := n.computeChecksums(ctx, status.Descriptor.RangeID)
+		checksums, checkError := n.computeChecksums(ctx, status.Descriptor)
 		if errors.Is(checkError, replica.ErrNotLeader) || errors.Is(checkError, replica.ErrRangeBusy) {
 			return result, control.ErrNotLeader
 		} else if checkError != nil {
@@ -119,18 +120,26 @@ func (n *node) handleCheck(ctx context.Context, key []byte, _ control.None) (res
 	return result, err
 }
 
-func (n *node) computeChecksums(ctx context.Context, rangeID kv.RangeID) ([]replica.ReplicaChecksum, error) {
+// computeChecksums fails with replica.ErrRangeBusy if the range's members change, because a replica that is removed or
+// receives a snapshot never answers.
+func (n *node) computeChecksums(ctx context.Context, descriptor *kv.RangeDescriptor) ([]replica.ReplicaChecksum, error) {
 	var checksums []replica.ReplicaChecksum
 	result := make(chan error, 1)
-	n.store.ComputeChecksums(rangeID, func(computed []replica.ReplicaChecksum, err error) {
+	n.store.ComputeChecksums(descriptor.RangeID, func(computed []replica.ReplicaChecksum, err error) {
 		checksums = computed
 		result <- err
 	})
-	select {
-	case err := <-result:
-		return checksums, err
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+	for {
+		select {
+		case err := <-result:
+			return checksums, err
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-time.After(checkPollInterval):
+			if status, isLocal := n.store.GetRange(descriptor.RangeID); !isLocal || status.Descriptor.Generation != descriptor.Generation {
+				return nil, replica.ErrRangeBusy
+			}
+		}
 	}
 }
 
