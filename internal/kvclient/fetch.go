@@ -146,7 +146,11 @@ func (t *txn) fetchFromRange(ctx context.Context, destination target, reads []kv
 			t.prepareLockingRead(&request, destination)
 		}
 		var response message.Response
-		err := t.call(ctx, destination.clusterKey, &request, &response)
+		if t.isLongScan(&request) {
+			err = t.callLongScan(ctx, destination, &request, &response)
+		} else {
+			err = t.call(ctx, destination.clusterKey, &request, &response)
+		}
 		if hasStatus(err, message.StatusStale) {
 			if err = t.refresh(ctx); err == nil {
 				continue
@@ -189,6 +193,9 @@ func (t *txn) prepareLockingRead(request *message.Request, home target) {
 func (t *txn) recordRead(read *kv.Read, result *kv.Result, lock kv.LockMode) {
 	if read.End != nil && result.Resume != nil && (bytes.Equal(result.Resume, read.End) || bytes.Equal(result.Resume, read.Start)) {
 		result.Resume = nil
+	}
+	if result.Resume != nil {
+		t.lastResume = result.Resume
 	}
 	if lock != kv.LockSkipLocked {
 		t.reads.add(read.GetCoveredSpan(result.Resume))

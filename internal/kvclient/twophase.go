@@ -138,8 +138,8 @@ func (c *twoPhaseCommit) sendParallel(ctx context.Context, clusterKey []byte, re
 // join waits for concurrent steps. A failure with details takes precedence, so that the error and c.failure agree.
 func (c *twoPhaseCommit) join(requests *requestGroup, err error) error {
 	err = cmp.Or(requests.wait(), err)
-	c.meter.RecordStorageCost(c.homeCost)
-	c.meter.Charge(c.otherCost)
+	c.recordCost(true, c.homeCost)
+	c.recordCost(false, c.otherCost)
 	if c.homeCost, c.otherCost = 0, 0; c.failure.Status != message.StatusOK {
 		return c.failure.Status
 	}

@@ -32,6 +32,9 @@ type txn struct {
 	// dependency is message.Request.Dependency.
 	dependency uint64
 	reads      readSet
+	// lastResume is where the last incomplete scan stopped.
+	lastResume []byte
+	readAhead  *readAhead
 
 	writes writeBuffer
 	// conditions are those that no request has verified yet, in call order.
@@ -107,18 +110,23 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	}
 	t.roundTripCount++
 	err := send()
-	if isHome {
-		t.meter.RecordStorageCost(response.Cost)
-		t.hasContactedHome = t.hasContactedHome || (err == nil && request.Flags&message.FlagSkipConfirm == 0)
-	} else {
-		t.meter.Charge(response.Cost)
-	}
+	t.recordCost(isHome, response.Cost)
+	t.hasContactedHome = t.hasContactedHome || (isHome && err == nil && request.Flags&message.FlagSkipConfirm == 0)
 	if hasStatus(err, message.StatusDeadlock) && !t.isInteractive {
 		// The statement runs again, and first lets the other transaction proceed.
 		t.releaseLocks()
 		return message.StatusConflict
 	}
 	return t.convertDetailedError(err, response)
+}
+
+// recordCost accounts for storage work, which only home has already taken from the bucket.
+func (t *txn) recordCost(isHome bool, cost admission.Cost) {
+	if isHome {
+		t.meter.RecordStorageCost(cost)
+	} else {
+		t.meter.Charge(cost)
+	}
 }
 
 // convertDetailedError converts the statuses that need the response's details, which callers do not keep.
@@ -279,7 +287,7 @@ func (t *txn) Rollback() {
 	t.recordUpgrades()
 	t.releaseLocks()
 	t.writes.close()
-	t.reads, t.conditions, t.drops, t.schemaChangedAt = readSet{}, nil, nil, 0
+	t.reads, t.readAhead, t.conditions, t.drops, t.schemaChangedAt = readSet{}, nil, nil, nil, 0
 }
 
 // GetRoundTripCount implements kv.Txn.

@@ -98,6 +98,8 @@ const (
 	FlagSchemaChange
 	// FlagNoLease marks the commit of a transaction that holds no locks. Those that it gets by waiting end with it.
 	FlagNoLease
+	// FlagLarge marks a scan that is known to be long, and so starts in a scheduler slot.
+	FlagLarge
 	// FlagStaged makes a registration durable, so that the intents of a dead coordinator are removed unread.
 	FlagStaged
 )

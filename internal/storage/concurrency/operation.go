@@ -102,7 +102,7 @@ func (o *operation) hasFlag(flag message.Flags) bool { return o.request.Flags&fl
 
 func (o *operation) start() {
 	request := &o.request
-	o.isLarge = o.hasTrait(isBulk) ||
+	o.isLarge = o.hasTrait(isBulk) || o.hasFlag(message.FlagLarge) ||
 		len(request.Reads)+len(request.Checks)+len(request.Mutations)+len(request.Spans) > maxInlineKeyCount
 	o.run()
 }

@@ -10,8 +10,12 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// maxRestoredKeyCount bounds the deleted keys per epoch that one scan restores from history.
-const maxRestoredKeyCount = 256
+const (
+	// maxRestoredKeyCount bounds the deleted keys per epoch that one scan restores from history.
+	maxRestoredKeyCount = 256
+	// manyFollowedCount is the number of rows after which a request reads the rest through an iterator, past the cache.
+	manyFollowedCount = 64
+)
 
 // ReadOptions applies to one Read.
 type ReadOptions struct {
@@ -28,7 +32,7 @@ func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
 	if read.End == nil {
 		value, err := r.Get(read.Start, options.Snapshot)
 		if err == nil {
-			err = r.addPair(read, options, read.Start, value)
+			err = r.addPair(&read, &options, read.Start, value)
 		}
 		return kv.Result{Pairs: r.pairs[start:]}, err
 	}
@@ -46,7 +50,7 @@ func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
 		} else if value, err = r.getFromHistory(key, options.Snapshot); err != nil {
 			return false, err
 		}
-		err = r.addPair(read, options, key, value)
+		err = r.addPair(&read, &options, key, value)
 		if (read.Limit > 0 && len(r.pairs)-start >= read.Limit) || r.Cost > options.MaxCost {
 			resume = read.MakeResumeAfter(key)
 		}
@@ -59,12 +63,15 @@ func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
 }
 
 // addPair adds key to the current result, unless value is empty or the row is skipped.
-func (r *Reader) addPair(read kv.Read, options ReadOptions, key, value []byte) (err error) {
+func (r *Reader) addPair(read *kv.Read, options *ReadOptions, key, value []byte) (err error) {
 	if len(value) == 0 {
 		return nil
 	}
 	pair := kv.Pair{Key: key, Value: value}
 	if read.Follow {
+		if len(r.pairs) == manyFollowedCount {
+			r.ExpectManyKeys(keys.RelativeSpan)
+		}
 		pair.RowKey = value
 		if pair.Value, err = r.Get(value, options.Snapshot); err != nil {
 			return err
@@ -106,7 +113,7 @@ func (r *Reader) restoreDeletedPairs(read kv.Read, options ReadOptions, start in
 	for _, key := range deletedKeys {
 		value, err := r.getFromHistory(key, options.Snapshot)
 		if err == nil {
-			err = r.addPair(read, options, key, value)
+			err = r.addPair(&read, &options, key, value)
 		}
 		if err != nil {
 			return kv.Result{}, err

@@ -1,0 +1,67 @@
+package kvclient
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// readAhead is the next reply of a long scan, which storage produces while the executor consumes the current one.
+type readAhead struct {
+	read                    kv.Read
+	snapshot, schemaVersion kv.Version
+	isHome                  bool
+	requests                *requestGroup
+	response                message.Response
+}
+
+// isLongScan reports whether request is a plain scan that continues the transaction's last scan without a limit.
+func (t *txn) isLongScan(request *message.Request) bool {
+	if len(request.Reads) != 1 || request.Lock != kv.LockNone || t.lastResume == nil || t.snapshot == 0 || t.dependency != 0 {
+		return false
+	}
+	read := &request.Reads[0]
+	return read.End != nil && read.Limit == 0 && (bytes.Equal(t.lastResume, read.Start) || bytes.Equal(t.lastResume, read.End))
+}
+
+// callLongScan is call for a request for which isLongScan holds.
+func (t *txn) callLongScan(ctx context.Context, destination target, request *message.Request, response *message.Response) error {
+	request.Flags |= message.FlagLarge
+	if !t.takeReadAhead(request, response) {
+		if err := t.call(ctx, destination.clusterKey, request, response); err != nil {
+			return err
+		}
+	}
+	next := request.Reads[0]
+	if !next.Advance(response.Results[0]) || isEmptyScan(next) {
+		return nil
+	}
+	next.Start, next.End = bytes.Clone(next.Start), bytes.Clone(next.End)
+	ahead := &readAhead{
+		read: next, snapshot: t.snapshot, schemaVersion: t.schemaVersion,
+		isHome: t.database.isHome(destination.clusterKey), requests: t.newRequestGroup(),
+	}
+	t.readAhead = ahead
+	nextRequest := message.Request{
+		Type: message.TypeRead, Flags: message.FlagLarge, Snapshot: t.snapshot, SchemaVersion: t.schemaVersion, Reads: []kv.Read{next},
+	}
+	return ahead.requests.start(func() error { return t.database.send(ctx, destination.clusterKey, &nextRequest, &ahead.response) })
+}
+
+// takeReadAhead reports whether request has been answered already. Such a reply may precede the current statement, so
+// it does not count as contact with home.
+func (t *txn) takeReadAhead(request *message.Request, response *message.Response) bool {
+	ahead, read := t.readAhead, &request.Reads[0]
+	t.readAhead = nil
+	if ahead == nil || ahead.snapshot != t.snapshot || ahead.schemaVersion != t.schemaVersion ||
+		!bytes.Equal(ahead.read.Start, read.Start) || !bytes.Equal(ahead.read.End, read.End) ||
+		ahead.read.Reverse != read.Reverse || ahead.read.Follow != read.Follow || ahead.requests.wait() != nil {
+		return false
+	}
+	*response = ahead.response
+	t.roundTripCount++
+	t.recordCost(ahead.isHome, response.Cost)
+	return true
+}
