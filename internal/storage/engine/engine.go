@@ -7,6 +7,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -28,7 +29,9 @@ const (
 	defaultMemTableBytes   = 32 << 20
 	maxMemTableCount       = 4
 	congestedSublevelCount = 16
-	bloomBitsPerKey        = 10
+	// garbageDivisor bounds the deleted bytes of an idle engine to an eighth of its size.
+	garbageDivisor  = 8
+	bloomBitsPerKey = 10
 )
 
 var formatVersionKey = []byte("aformat")
@@ -84,11 +87,12 @@ func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 		CacheSize:                   cmp.Or(options.CacheBytes, defaultCacheBytes) + 2*int64(memTableBytes),
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
-		L0CompactionThreshold:       2,
+		// Compacts at four sublevels. Every flush spans all spaces, so each compaction rewrites the whole base level.
+		L0CompactionThreshold: 8,
 		// A write stall stops every tenant, so IsCongested slows bulk writers long before this.
 		L0StopWritesThreshold: 200,
 		LBaseMaxBytes:         256 << 20,
-		// Returns the space of deleted spans on an idle node.
+		// A range tombstone in the memtable slows every iterator.
 		FlushDelayDeleteRange:      30 * time.Second,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
 		Logger:                     pebbleLogger{logger: cmp.Or(options.Logger, slog.Default()), failure: failure},
@@ -177,6 +181,24 @@ func (e *Engine) IsCongested() bool {
 	level0 := &metrics.Levels[0]
 	return metrics.MemTable.Size >= (maxMemTableCount-1)*e.options.MemTableSize ||
 		level0.Sublevels >= congestedSublevelCount && uint64(level0.TablesSize) >= e.options.MemTableSize
+}
+
+// ReclaimSpace compacts the whole engine if flushed deletions may cover a large share of it. Writes trigger compactions by
+// themselves, so this is for an idle node. Pebble's estimate trails a flush by a moment.
+func (e *Engine) ReclaimSpace(ctx context.Context) error {
+	metrics := e.DB.Metrics()
+	garbageBytes := int64(metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate)
+	// The estimate omits what deletions cover within level 0.
+	if level0 := &metrics.Levels[0]; level0.Sublevels > 1 {
+		garbageBytes += level0.TablesSize
+	}
+	if garbageBytes*garbageDivisor <= metrics.Total().TablesSize {
+		return nil
+	}
+	if err := e.DB.Compact(ctx, []byte{0}, []byte{0xff}, false); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("compact the storage engine: %w", err)
+	}
+	return nil
 }
 
 // GetFailure returns the first I/O error or corruption that Pebble reported, or nil.

@@ -1,11 +1,14 @@
 package engine
 
 import (
+	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,5 +57,26 @@ func TestFlushReturnsWhenTheDiskIsFull(t *testing.T) {
 	require.ErrorIs(t, engine.SetDurably([]byte("key"), []byte("value")), syscall.ENOSPC)
 	require.ErrorIs(t, engine.GetFailure(), syscall.ENOSPC)
 	isFull.Store(false)
+	require.NoError(t, engine.Close())
+}
+
+func TestReclaimSpaceRemovesDeletedKeys(t *testing.T) {
+	engine, err := Open(Options{Directory: "/data", FS: vfs.NewMem()})
+	require.NoError(t, err)
+	value := make([]byte, 1000)
+	for index := range 2000 {
+		_, _ = rand.Read(value)
+		require.NoError(t, engine.DB.Set(fmt.Appendf(nil, "d%04d", index), value, pebble.NoSync))
+	}
+	require.NoError(t, engine.Flush())
+	fullSize := engine.DB.Metrics().Total().TablesSize
+	for index := range 20 {
+		require.NoError(t, engine.DB.DeleteRange(fmt.Appendf(nil, "d%02d10", index), fmt.Appendf(nil, "d%02d99", index), pebble.NoSync))
+	}
+	require.NoError(t, engine.Flush())
+	require.Eventually(t, func() bool {
+		return engine.ReclaimSpace(t.Context()) == nil && engine.DB.Metrics().Total().TablesSize < fullSize/4
+	}, 10*time.Second, 10*time.Millisecond)
+	require.False(t, engine.IsCongested())
 	require.NoError(t, engine.Close())
 }

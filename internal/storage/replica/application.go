@@ -38,6 +38,13 @@ type Leadership interface {
 	Propose(command *Command, done func(Outcome))
 }
 
+// LeaseHolder is the optional part of a Leadership that Config.ReadLease turns on.
+type LeaseHolder interface {
+	// HasLease returns true only if a Confirm at this moment could succeed, provided that the nodes' clocks run at
+	// about the same rate. It sends nothing.
+	HasLease() bool
+}
+
 // Command is an evaluated write.
 type Command struct {
 	// Batch is the representation of a Pebble batch. Its stored keys lie in the leadership's span, in any space of

@@ -25,6 +25,12 @@ type Config struct {
 	// an old copy (ErrStaleDisk). The store then sends and answers nothing.
 	OnFailure func(err error)
 
+	// ReadLease lets one confirmation cover the reads of this long, up to MaxReadLease. It saves a busy range's reads a
+	// round trip between storage nodes, but little CPU time. It is off by default, because a read may then be stale
+	// if a node's monotonic clock stops, as when its virtual machine is suspended. Turn it on, on every node, where
+	// that cannot happen and the round trip is long. See journal/read-confirmation.md.
+	ReadLease time.Duration
+
 	// LogSegmentBytes is the size of one log file. It defaults to 32 MiB.
 	LogSegmentBytes int
 	// SnapshotChunkBytes is the size of one snapshot message. It defaults to 256 KiB.

@@ -68,6 +68,7 @@ type confirmationState struct {
 	// parked holds the callers that arrived after the seal. They fail when the leadership stops.
 	parked              []func(bool)
 	isSealed, isStopped bool
+	isLeaseForfeited    bool
 }
 
 type confirmRound struct {
@@ -79,6 +80,8 @@ type confirmRound struct {
 	confirmedMask uint64
 	missingCount  int
 	startCheck    int
+	// promise is the least time from startTime for which the confirming voters withhold their votes.
+	startTime, promise time.Duration
 	// firstCallback backs callbacks, to save an allocation.
 	firstCallback [1]func(bool)
 }
@@ -128,6 +131,9 @@ func (c *confirmer) confirm(l *leadership, done func(bool)) {
 
 func (c *confirmer) startRoundLocked(l *leadership, done func(bool)) {
 	round := &confirmRound{leadership: l, descriptor: l.GetDescriptor(), startCheck: c.checkCount}
+	if config := &c.store.config; config.ReadLease > 0 {
+		round.startTime, round.promise = config.Clock.Now(), config.ReadLease
+	}
 	var candidatesArray [8]*confirmPeer
 	candidates := candidatesArray[:0]
 	for _, member := range round.descriptor.Replicas {
@@ -207,18 +213,20 @@ func (r *confirmRound) finish(callbacks []func(bool)) []func(bool) {
 	return callbacks
 }
 
-// answerConfirmRequest runs on the transport's goroutine.
+// answerConfirmRequest runs on the transport's goroutine. The response states how long this node withholds its votes
+// from the ranges that it confirms.
 func (s *Store) answerConfirmRequest(from kv.NodeID, request []byte) {
 	if !s.isServing.Load() {
 		return
 	}
 	decoder := codec.NewDecoder(request)
-	response := append(make([]byte, 0, 24+len(request)/3), confirmResponseMessage)
+	response := append(make([]byte, 0, 32+len(request)/3), confirmResponseMessage)
 	response = codec.AppendUint(codec.AppendUint(response, decoder.ReadUint()), s.bootID)
+	response = codec.AppendInt(response, int64(s.config.ReadLease))
 	s.directory.mutex.RLock()
 	for decoder.HasMore() {
 		r, replicaID, term := s.directory.byID[kv.RangeID(decoder.ReadUint())], decoder.ReadUint(), decoder.ReadUint()
-		response = codec.AppendBool(response, r != nil && uint64(r.id) == replicaID && r.term.Load() <= term)
+		response = codec.AppendBool(response, r != nil && uint64(r.id) == replicaID && s.confirmTerm(r, term))
 	}
 	s.directory.mutex.RUnlock()
 	s.config.Transport.Send(from, UrgentClass, response)
@@ -226,7 +234,7 @@ func (s *Store) answerConfirmRequest(from kv.NodeID, request []byte) {
 
 func (c *confirmer) handleResponse(from kv.NodeID, response []byte) {
 	decoder := codec.NewDecoder(response)
-	requestID, bootID := decoder.ReadUint(), decoder.ReadUint()
+	requestID, bootID, promise := decoder.ReadUint(), decoder.ReadUint(), time.Duration(decoder.ReadInt())
 	var callbacksArray [32]func(bool)
 	callbacks := callbacksArray[:0]
 	c.mutex.Lock()
@@ -235,7 +243,8 @@ func (c *confirmer) handleResponse(from kv.NodeID, response []byte) {
 		request := c.requests[index]
 		c.requests = slices.Delete(c.requests, index, index+1)
 		for _, round := range request.rounds {
-			if decoder.ReadBool() && round.recordConfirmation(from) {
+			if decoder.ReadBool() && !round.isFinished() && round.recordConfirmation(from, promise) {
+				round.extendLease()
 				callbacks = round.finish(callbacks)
 			}
 		}
@@ -249,7 +258,8 @@ func (c *confirmer) handleResponse(from kv.NodeID, response []byte) {
 }
 
 // recordConfirmation reports whether a voter's confirmation completes the majority.
-func (r *confirmRound) recordConfirmation(from kv.NodeID) bool {
+func (r *confirmRound) recordConfirmation(from kv.NodeID, promise time.Duration) bool {
+	r.promise = min(r.promise, promise)
 	bit := uint64(1) << slices.IndexFunc(r.descriptor.Replicas, func(member kv.ReplicaDescriptor) bool {
 		return member.NodeID == from
 	})
@@ -308,6 +318,7 @@ func (c *confirmer) seal(l *leadership) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	l.confirmation.isSealed = true
+	l.forfeitLeaseLocked()
 }
 
 // stop fails all of a leadership's callers.
@@ -321,6 +332,7 @@ func (c *confirmer) stop(l *leadership) {
 	}
 	failed = append(failed, l.confirmation.parked...)
 	l.confirmation = confirmationState{isStopped: true}
+	l.forfeitLeaseLocked()
 	c.mutex.Unlock()
 	runCallbacks(failed, false)
 }

@@ -3,7 +3,7 @@ package replica
 // goroutinePool reuses goroutines, whose stacks have already grown. It has as many as tasks have ever run at once.
 type goroutinePool struct {
 	tasks  chan func()
-	closed chan struct{}
+	closed <-chan struct{}
 }
 
 func (p goroutinePool) execute(_ TaskKind, task func()) {

@@ -50,7 +50,7 @@ func (s *Store) releaseWaiter(waiter syncWaiter) {
 		if response.GetTo() != uint64(r.id) {
 			s.sendRaftMessage(r, raftRecord, response)
 		} else if r.rawNode == waiter.rawNode && !r.isDestroyed {
-			s.stepRaft(r, response)
+			s.stepUnlessPromised(r, response)
 		}
 	}
 }

@@ -172,6 +172,8 @@ func (s *Store) drainGroups() {
 		if !r.isDestroyed {
 			s.proposeCommands(r)
 			s.handleReady(r)
+			// A replica that is dirty again may hold a vote whose term is not yet published.
+			r.promise.isVoting.CompareAndSwap(true, r.isDirty)
 		}
 	}
 	clear(s.dirty)

@@ -34,7 +34,7 @@ func (s *Store) checkIdleLeader(r *replica) error {
 	switch {
 	case r == nil || !r.isLeader() || s.isHalted.Load():
 		return ErrNotLeader
-	case !r.isSettledLeader() || r.operation != nil || r.isMerging():
+	case !r.isSettledLeader() || r.leadership == nil || r.operation != nil || r.isMerging():
 		return ErrRangeBusy
 	}
 	return nil

@@ -50,7 +50,7 @@ func (s *Store) handleRaftMessage(from kv.NodeID, rangeID kv.RangeID, message *r
 	default:
 		return
 	}
-	s.stepRaft(r, message)
+	s.stepUnlessPromised(r, message)
 	if r.isTransferring && message.GetType() == raftpb.MsgAppResp {
 		s.advanceLeader(r)
 	}

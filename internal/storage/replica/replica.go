@@ -38,6 +38,7 @@ type replica struct {
 
 	// term is raised before any vote of that term is sent. Any goroutine may read it.
 	term     atomic.Uint64
+	promise  votePromise
 	leaderID kv.ReplicaID
 	// status is guarded by the directory's mutex.
 	status RangeStatus
@@ -61,6 +62,8 @@ type leaderState struct {
 	isChangePending bool
 	// isTransferring holds back commands.
 	isTransferring bool
+	// hasSentTransfer means that a follower may force an election at any time in this term.
+	hasSentTransfer bool
 	// sendsEmptyAppends lets the next Ready send appends without entries. Most only carry the commit index, which the
 	// next append or tick carries as well.
 	sendsEmptyAppends bool

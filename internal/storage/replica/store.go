@@ -2,11 +2,14 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
@@ -27,7 +30,8 @@ const (
 type Store struct {
 	config Config
 	// bootID identifies this start of the node.
-	bootID uint64
+	bootID   uint64
+	openTime time.Duration
 
 	// isHalted is set once, by a failure or by Close. The loop then only fails what is submitted to it.
 	isHalted atomic.Bool
@@ -36,7 +40,9 @@ type Store struct {
 	// hasWritten means that the engine has been written since isEngineCongested was computed.
 	hasWritten, isEngineCongested, isPeerCongested atomic.Bool
 
-	closed chan struct{}
+	// lifetime ends in Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	// backgroundMutex is read-locked by every background task, and locked by Close.
 	backgroundMutex sync.RWMutex
 
@@ -51,6 +57,7 @@ type Store struct {
 	random    *rand.Rand
 	events    events
 	tickCount int
+	isClosed  bool
 
 	log       *raftlog.Log
 	logWriter logWriter
@@ -73,16 +80,20 @@ type Store struct {
 
 // Open recovers the store. It calls Application.ObserveState, but sends nothing before Start.
 func Open(config Config) (*Store, error) {
-	store := &Store{closed: make(chan struct{}), engineSnapshots: make(map[*pebble.Snapshot]struct{})}
+	if config.ReadLease < 0 || config.ReadLease > MaxReadLease {
+		return nil, fmt.Errorf("the read lease is %v, but must be between 0 and %v", config.ReadLease, MaxReadLease)
+	}
+	store := &Store{engineSnapshots: make(map[*pebble.Snapshot]struct{})}
+	store.lifetime, store.endLifetime = context.WithCancel(context.Background())
 	config.LogSegmentBytes = cmp.Or(config.LogSegmentBytes, defaultLogSegmentBytes)
 	config.SnapshotChunkBytes = cmp.Or(config.SnapshotChunkBytes, defaultSnapshotChunkBytes)
 	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Clock = cmp.Or(config.Clock, clock.System)
 	if config.Execute == nil {
-		config.Execute = goroutinePool{tasks: make(chan func()), closed: store.closed}.execute
+		config.Execute = goroutinePool{tasks: make(chan func()), closed: store.lifetime.Done()}.execute
 	}
-	store.config = config
+	store.config, store.openTime = config, config.Clock.Now()
 	store.random = rand.New(rand.NewPCG(cmp.Or(config.Seed, rand.Uint64()), uint64(config.NodeID)))
 	store.bootID = store.random.Uint64()
 	store.runLoopTask = store.runLoop
@@ -113,16 +124,15 @@ func (s *Store) Start() {
 func (s *Store) Close() error {
 	s.isHalted.Store(true)
 	s.isServing.Store(false)
+	s.endLifetime()
 	s.loopMutex.Lock()
 	defer s.loopMutex.Unlock()
 	s.backgroundMutex.Lock()
 	defer s.backgroundMutex.Unlock()
-	select {
-	case <-s.closed:
+	if s.isClosed {
 		return nil
-	default:
-		close(s.closed)
 	}
+	s.isClosed = true
 	s.abandonWork()
 	// The loop rejects the commands that were waiting for a log write.
 	s.post(func() {})

@@ -11,8 +11,9 @@ const (
 	// A node whose log write takes stallTicks stops serving until it ends, and fails after stallFailureTicks.
 	stallTicks        = 15
 	stallFailureTicks = 300
-	// idleFlushTicks after its last write a node flushes the engine, so that compactions can return deleted space.
-	idleFlushTicks = 300
+	// This long after its last write, a node flushes the engine and then returns deleted space.
+	idleFlushTicks   = 100
+	idleReclaimTicks = 150
 )
 
 // handleTimer runs outside the loop, so that it notices when the engine blocks the loop.
@@ -62,8 +63,15 @@ func (s *Store) handleTick() {
 	s.tickOutgoingSnapshots()
 	s.tickIncomingSnapshots()
 	s.tickChecksums()
-	if s.applier.lastCommitTick > 0 && s.tickCount == s.applier.lastCommitTick+idleFlushTicks {
+	s.maintainIdleEngine()
+}
+
+func (s *Store) maintainIdleEngine() {
+	switch s.tickCount - s.applier.lastCommitTick {
+	case idleFlushTicks:
 		s.runInBackground(s.config.Engine.Flush, func() {})
+	case idleReclaimTicks:
+		s.runInBackground(func() error { return s.config.Engine.ReclaimSpace(s.lifetime) }, func() {})
 	}
 }
 

@@ -39,11 +39,17 @@ type cluster struct {
 	t     *testing.T
 	nodes []*node
 	// newApplication creates the application of a starting node.
-	newApplication  func(n *node) replica.Application
-	logSegmentBytes int
+	newApplication func(n *node) replica.Application
+	clusterOptions
 	// slowTaskRate is the share of log writes and background tasks that start late.
 	slowTaskRate float64
 	lastRangeID  kv.RangeID
+}
+
+type clusterOptions struct {
+	seed                       uint64
+	nodeCount, logSegmentBytes int
+	readLease                  time.Duration
 }
 
 // node is a machine. Its store is nil while it is down.
@@ -68,11 +74,11 @@ type node struct {
 }
 
 // newCluster starts nodes, of which the first three hold one range over all keys.
-func newCluster(t *testing.T, seed uint64, nodeCount, logSegmentBytes int, newApplication func(*node) replica.Application) *cluster {
+func newCluster(t *testing.T, options clusterOptions, newApplication func(*node) replica.Application) *cluster {
 	c := &cluster{
-		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))},
+		scheduler: scheduler{random: rand.New(rand.NewPCG(options.seed, 0))},
 		network:   network{blocked: make(map[link]bool)},
-		t:         t, newApplication: newApplication, logSegmentBytes: logSegmentBytes, lastRangeID: 1,
+		t:         t, newApplication: newApplication, clusterOptions: options, lastRangeID: 1,
 	}
 	descriptor := &kv.RangeDescriptor{RangeID: 1, Generation: 1, Span: keys.ClusterSpan, NextReplicaID: replicaCount + 1}
 	for id := 1; id <= replicaCount; id++ {
@@ -86,7 +92,7 @@ func newCluster(t *testing.T, seed uint64, nodeCount, logSegmentBytes int, newAp
 		// The testing package keeps this function until every seed has run.
 		*c = cluster{}
 	})
-	for id := 1; id <= nodeCount; id++ {
+	for id := 1; id <= options.nodeCount; id++ {
 		n := &node{cluster: c, id: kv.NodeID(id), memory: vfs.NewCrashableMem()}
 		c.nodes = append(c.nodes, n)
 		n.openEngine()
@@ -151,7 +157,7 @@ func (n *node) openStore() error {
 	store, err := replica.Open(replica.Config{
 		NodeID: n.id, Engine: n.engine, Application: n.application,
 		Transport:       transport{cluster: c, process: current, from: n.id},
-		LogSegmentBytes: c.logSegmentBytes, SnapshotChunkBytes: 512,
+		LogSegmentBytes: c.logSegmentBytes, SnapshotChunkBytes: 512, ReadLease: c.readLease,
 		Logger: n.getLogger(), Clock: current, Seed: c.random.Uint64() | 1,
 		Execute: n.execute,
 		OnFailure: func(err error) {

@@ -56,12 +56,12 @@ type counterApplication struct {
 	active  []*counterLeadership
 }
 
-func newCounterCluster(t *testing.T, seed uint64, nodeCount, logSegmentBytes int) *counterCluster {
+func newCounterCluster(t *testing.T, options clusterOptions) *counterCluster {
 	c := &counterCluster{}
 	for index := range c.counters {
 		c.counters[index] = counterHistory{rejectedIDs: make(map[uint64]bool), writeIDs: make(map[uint64]uint64)}
 	}
-	c.cluster = newCluster(t, seed, nodeCount, logSegmentBytes, func(n *node) replica.Application {
+	c.cluster = newCluster(t, options, func(n *node) replica.Application {
 		return &counterApplication{cluster: c, node: n}
 	})
 	return c
@@ -185,17 +185,24 @@ func (c *counterCluster) increment(l *counterLeadership, index int, done func(re
 	})
 }
 
+func (l *counterLeadership) hasLease() bool { return l.Leadership.(replica.LeaseHolder).HasLease() }
+
 // read reads a counter on a leader, and checks that a confirmed value is current.
 func (c *counterCluster) read(l *counterLeadership, index int, done func(isConfirmed bool)) {
 	value, acknowledged, wasSuperseded, startTime := l.node.readCounter(index), c.counters[index].acknowledged, l.isSuperseded, c.now
-	l.Confirm(func(isConfirmed bool) {
+	checkRead := func(isConfirmed bool) {
 		if isConfirmed {
 			c.confirmedCount++
 			require.False(c.t, wasSuperseded, "node %d confirmed a leadership that was superseded at %v", l.node.id, startTime)
 			require.GreaterOrEqual(c.t, value, acknowledged, "node %d served a stale counter %d at %v", l.node.id, index, startTime)
 		}
 		done(isConfirmed)
-	})
+	}
+	if l.hasLease() {
+		checkRead(true)
+	} else {
+		l.Confirm(checkRead)
+	}
 }
 
 // runClient reads and increments random counters on every node that believes it leads them, while isRunning holds.

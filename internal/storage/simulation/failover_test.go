@@ -15,7 +15,14 @@ const failoverLimit = 3 * time.Second
 
 // newQuiescentCluster returns a cluster whose ranges 1 to rangeCount are led by node 1, and have stopped ticking.
 func newQuiescentCluster(t *testing.T, nodeCount, rangeCount int) *counterCluster {
-	c := newCounterCluster(t, 1, nodeCount, smallLogSegmentBytes*max(1, rangeCount/4))
+	return newLeasingCluster(t, nodeCount, rangeCount, 0)
+}
+
+func newLeasingCluster(t *testing.T, nodeCount, rangeCount int, readLease time.Duration) *counterCluster {
+	c := newCounterCluster(t, clusterOptions{
+		seed: 1, nodeCount: nodeCount, logSegmentBytes: smallLogSegmentBytes * max(1, rangeCount/4), readLease: readLease,
+	})
+	c.completeOperation(leftKey, bindNode((*replica.Store).TransferLeadership, 1))
 	c.completeIncrement(0)
 	for index := 1; index < rangeCount; index++ {
 		key := append(makeCounterKey(index*counterCount/rangeCount), byte(index>>8), byte(index))
@@ -119,94 +126,6 @@ func TestFailoverWhenOnlyTheLastFollowerIsCurrent(t *testing.T) {
 	c.nodes[0].crash()
 	c.heal()
 	c.waitUntil(failoverLimit, "node 3 leads", func() bool { return c.nodes[2].findLeadership(0) != nil })
-}
-
-func TestConfirmationSharesMessagesAndWakesNoGroup(t *testing.T) {
-	c := newQuiescentCluster(t, 3, counterCount)
-	heartbeatCount := c.countMessages(300 * time.Millisecond)[replica.UrgentClass]
-	for range 10 {
-		for index := range counterCount {
-			c.read(c.nodes[0].findLeadership(index), index, func(bool) {})
-		}
-	}
-	sentCount := c.messageCounts[replica.UrgentClass] - heartbeatCount
-	counts := c.countMessages(300 * time.Millisecond)
-	require.Equal(t, 10*counterCount, c.confirmedCount)
-	require.Equal(t, 4, sentCount+counts[replica.UrgentClass]-heartbeatCount, "the first read's round trip, and one for all others")
-	require.Zero(t, counts[replica.LogClass])
-}
-
-func TestConfirmationSurvivesEitherFollower(t *testing.T) {
-	for _, followerIndex := range []int{1, 2} {
-		c := newQuiescentCluster(t, 3, 1)
-		c.nodes[followerIndex].process.isPaused = true
-		startTime := c.now
-		for range 10 {
-			require.True(t, c.tryRead(c.nodes[0].findLeadership(0), 0))
-		}
-		require.Less(t, c.now-startTime, 20*time.Millisecond, "only the first read may wait for the paused follower")
-	}
-}
-
-func TestMinorityNeitherReadsNorWrites(t *testing.T) {
-	c := newQuiescentCluster(t, 3, 1)
-	isolated := c.nodes[0]
-	l := isolated.findLeadership(0)
-	c.isolate(isolated)
-	outcomes := make([]replica.Outcome, 0, 1)
-	c.increment(l, 0, func(outcome replica.Outcome) { outcomes = append(outcomes, outcome) })
-	require.False(t, c.tryRead(l, 0))
-	c.waitUntil(5*time.Second, "the leader steps down", func() bool { return l.isStopped })
-	require.Equal(t, []replica.Outcome{replica.Unknown}, outcomes)
-	c.removeFaults()
-	c.checkCounters()
-}
-
-// A lease based on node-pair liveness has two leaders here: every node stays live to the old leader, which never hears
-// of the election that it started.
-func TestNoConfirmationAfterAnUnreportedTransfer(t *testing.T) {
-	c := newQuiescentCluster(t, 3, 1)
-	old := c.nodes[0].findLeadership(0)
-	c.filter = func(route link, class replica.MessageClass) bool {
-		return route.to != 1 || class == replica.UrgentClass
-	}
-	require.ErrorIs(t, c.tryOperation(makeCounterKey(0), bindNode((*replica.Store).TransferLeadership, 2)), replica.ErrReplicaBehind)
-	require.True(t, c.tryIncrement(c.nodes[1], 0, time.Second))
-	require.False(t, old.isStopped)
-	require.False(t, c.tryRead(old, 0))
-}
-
-// A restarted follower has forgotten its leader and votes at once, which a lease would have to wait out.
-func TestNoConfirmationAfterRestartedFollowersElect(t *testing.T) {
-	c := newQuiescentCluster(t, 3, 1)
-	old := c.nodes[0].findLeadership(0)
-	c.filter = func(route link, class replica.MessageClass) bool {
-		return route.to != 1 && route.from != 1 || class == replica.UrgentClass
-	}
-	for _, follower := range c.nodes[1:] {
-		follower.crash()
-		follower.start()
-	}
-	c.waitUntil(time.Second, "a follower leads", func() bool { return c.isServedWithout(c.nodes[0]) })
-	require.False(t, old.isStopped)
-	require.False(t, c.tryRead(old, 0))
-}
-
-// The followers commit and apply a split while the leader's own log write is slow, so the terms of the left side agree.
-func TestNoConfirmationOnceASplitIsProposed(t *testing.T) {
-	c := newQuiescentCluster(t, 3, 1)
-	leader, key := c.nodes[0], makeCounterKey(1)
-	old := leader.findLeadership(1)
-	leader.store.Split(1, key, 2, 0, func(error) {})
-	leader.stallLog()
-	c.waitUntil(1400*time.Millisecond, "a follower leads the right side", func() bool {
-		return c.nodes[1].findLeadership(1) != nil || c.nodes[2].findLeadership(1) != nil
-	})
-	require.False(t, old.isStopped)
-	c.read(old, 1, func(isConfirmed bool) { require.False(t, isConfirmed) })
-	c.runFor(50 * time.Millisecond)
-	leader.resumeLog()
-	c.checkCounters()
 }
 
 func TestTransferLeavesNoOutcomeUnknown(t *testing.T) {

@@ -42,6 +42,15 @@ func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
 	}
 }
 
+// makeRandomOptions turns read leases on for a quarter of the seeds.
+func makeRandomOptions(seed uint64, logSegmentBytes int) clusterOptions {
+	options := clusterOptions{seed: seed, nodeCount: randomNodeCount, logSegmentBytes: logSegmentBytes}
+	if seed%4 == 0 {
+		options.readLease = replica.MaxReadLease
+	}
+	return options
+}
+
 func TestRandomReplication(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) { runRandomReplication(t, seed) })
 }
@@ -55,7 +64,7 @@ func TestSeedDeterminesRun(t *testing.T) {
 }
 
 func runRandomReplication(t *testing.T, seed uint64) *counterCluster {
-	c := newCounterCluster(t, seed, randomNodeCount, smallLogSegmentBytes)
+	c := newCounterCluster(t, makeRandomOptions(seed, smallLogSegmentBytes))
 	isRunning := true
 	c.runClient(c.drawMilliseconds(5, 20, 200), &isRunning)
 	c.runRandomOperations(func() []byte { return makeCounterKey(c.random.IntN(counterCount)) }, &isRunning)

@@ -61,7 +61,7 @@ type transactionApplication struct{ *concurrency.Server }
 
 func newTransactionCluster(t *testing.T, seed uint64) *transactionCluster {
 	c := &transactionCluster{}
-	c.cluster = newCluster(t, seed, randomNodeCount, 64<<10, func(n *node) replica.Application {
+	c.cluster = newCluster(t, makeRandomOptions(seed, 64<<10), func(n *node) replica.Application {
 		c.cluster = n.cluster
 		client, _ := c.newClient(n.process)
 		server, err := concurrency.NewServer(concurrency.Config{
