@@ -200,9 +200,12 @@ func (c *Catalog) GetOwnedSequences(table *Table) []*Sequence {
 // GetMemorySize estimates the heap bytes that the catalog retains.
 func (c *Catalog) GetMemorySize() int {
 	const bytesPerObject, bytesPerRecordByte = 256, 12
-	size := 0
+	return bytesPerObject*len(c.entries) + bytesPerRecordByte*c.getStoredSize()
+}
+
+func (c *Catalog) getStoredSize() (size int) {
 	for i := range c.entries {
-		size += bytesPerObject + bytesPerRecordByte*len(c.entries[i].record)
+		size += len(c.entries[i].record)
 	}
 	return size
 }

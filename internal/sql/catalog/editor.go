@@ -51,6 +51,9 @@ func (e *Editor) Put(object Object) error {
 	if record == e.current.getRecord(oid) {
 		return nil
 	}
+	if err := e.current.checkGrowth(len(record) - len(e.current.getRecord(oid))); err != nil {
+		return err
+	}
 	isReplacement := e.current.GetObject(oid) != nil
 	next := e.copyWithout(oid)
 	added, err := next.decodeEntry(oid, record)
@@ -64,6 +67,18 @@ func (e *Editor) Put(object Object) error {
 		}
 	}
 	e.current = next
+	return nil
+}
+
+// MaxStoredSize bounds the bytes of a catalog's records, because a query node loads all of them for a first query.
+const MaxStoredSize = 8 << 20
+
+// checkGrowth fails if addedSize more bytes would exceed MaxStoredSize.
+func (c *Catalog) checkGrowth(addedSize int) error {
+	if addedSize > 0 && c.getStoredSize()+addedSize > MaxStoredSize {
+		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "the database's schema would exceed the limit of %d bytes", MaxStoredSize).
+			WithHint("Drop unused objects.")
+	}
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -136,4 +137,23 @@ func TestDroppedStorageIsReclaimed(t *testing.T) {
 	connection.Run("DROP TABLE t")
 	const countersRecordSize = 32
 	require.Eventually(t, func() bool { return getDatabaseInfo(t, node).Usage.StorageBytes <= countersRecordSize }, time.Minute, 10*time.Millisecond)
+}
+
+func TestSchemaSizeIsLimited(t *testing.T) {
+	const commentSize = 1 << 20
+	node := sqltest.StartNode(t)
+	connection := sqltest.Connect(t, node.CreateDatabase(databaseName))
+	addTable := func(number int) string {
+		return connection.TryRun(fmt.Sprintf(`DO $$ BEGIN CREATE TABLE t%[1]d ();
+			EXECUTE format('COMMENT ON TABLE t%[1]d IS %%L', repeat('x', %[2]d)); END $$`, number, commentSize))
+	}
+	const lastNumber = catalog.MaxStoredSize / commentSize
+	for number := 1; number < lastNumber; number++ {
+		require.Empty(t, addTable(number))
+	}
+	require.EqualValues(t, sqlstate.ProgramLimitExceeded, addTable(lastNumber))
+
+	coldNode := sqltest.StartNodeWithOptions(t, node.Cluster, sql.Options{}, pgwire.Options{})
+	sqltest.Connect(t, coldNode.GetURL(databaseName)).Run("DROP TABLE t1")
+	require.Empty(t, addTable(lastNumber))
 }
