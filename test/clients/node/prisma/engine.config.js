@@ -13,6 +13,13 @@ class CatalogPool extends pg.Pool {
   }
 }
 
+// The engine never clears the 60-second timeout of its advisory lock, which would keep each command from exiting.
+const setReferencedTimeout = globalThis.setTimeout;
+globalThis.setTimeout = (callback, delay, ...args) => {
+  const timer = setReferencedTimeout(callback, delay, ...args);
+  return delay >= 60_000 ? timer.unref() : timer;
+};
+
 export default {
   experimental: { adapter: true },
   engine: 'js',
