@@ -1,6 +1,10 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
 
 // HasSameTable reports whether a statement on the table with the given OID behaves identically under c and other.
 // It compares the table, its enum types, its trigger functions and the set of foreign keys that reference it. The
@@ -19,6 +23,15 @@ func (c *Catalog) HasSameTable(other *Catalog, oid OID) bool {
 	return slices.EqualFunc(c.GetInboundForeignKeys(table), other.GetInboundForeignKeys(table), func(a, b InboundForeignKey) bool {
 		return a.ForeignKey.OID == b.ForeignKey.OID
 	})
+}
+
+// CheckUnaltered returns error 55006 unless c holds the definition of table that a running statement was planned
+// with. A function or trigger can run DDL, after which the statement would write outdated indexes.
+func (c *Catalog) CheckUnaltered(table *Table) error {
+	if c.getRecord(table.OID) == table.record {
+		return nil
+	}
+	return sqlstate.Errorf(sqlstate.ObjectInUse, `cannot alter table "%s" because it is being used by active queries in this session`, table.Name)
 }
 
 // usesObject reports whether one of the table's enum types or trigger functions satisfies matches.

@@ -128,6 +128,9 @@ func (c *Catalog) decodeEntry(oid OID, record string) (entry, error) {
 	}
 	object.GetHeader().OID = oid
 	object.code(&decoder)
+	if table, ok := object.(*Table); ok {
+		table.record = record
+	}
 	if decoder.err == nil {
 		decoder.err = c.deriveFields(object)
 	}

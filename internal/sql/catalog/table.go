@@ -50,6 +50,8 @@ type Table struct {
 
 	IsSystemView bool        // PostgreSQL defines this system relation as a view.
 	RowType      *types.Type // The composite type of a whole row. Derived; its OID is Table.OID + rowTypeOffset.
+
+	record string // The stored form that the table was decoded from.
 }
 
 // Identity is the GENERATED ... AS IDENTITY mode of a column, as in pg_attribute.attidentity.
