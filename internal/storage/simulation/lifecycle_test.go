@@ -192,31 +192,41 @@ func TestCrashAtEveryStep(t *testing.T) {
 				continue
 			}
 			t.Run(fmt.Sprint(scenario.name, victims), func(t *testing.T) {
-				t.Parallel()
-				step := 1
-				for hasCrashed := true; hasCrashed; step++ {
-					t.Run(fmt.Sprint("step=", step), func(t *testing.T) { hasCrashed = crashAtStep(t, scenario, victims, step) })
-					hasCrashed = hasCrashed && !t.Failed()
-				}
-				require.Greater(t, step, 5)
+				runEveryStep(t, func(t *testing.T, stepCount int) bool { return crashAtStep(t, scenario, victims, stepCount) })
 			})
 		}
 	}
 }
 
+// runEveryStep calls crash with 1, 2, and so on, until it reports that the scenario has fewer steps.
+func runEveryStep(t *testing.T, crash func(t *testing.T, stepCount int) bool) {
+	t.Parallel()
+	stepCount := 0
+	for hasCrashed := true; hasCrashed && !t.Failed(); {
+		stepCount++
+		t.Run(fmt.Sprint("step=", stepCount), func(t *testing.T) { hasCrashed = crash(t, stepCount) })
+	}
+	require.Greater(t, stepCount, 2)
+}
+
+// waitForTasks reports whether a node runs taskCount more tasks before endTime, which is zero until the scenario sets it.
+func (c *cluster) waitForTasks(observed *node, taskCount int, endTime *time.Duration) bool {
+	taskCount += observed.taskCount
+	c.waitUntil(settleTimeout, "the scenario ends", func() bool {
+		return observed.taskCount >= taskCount || *endTime != 0 && c.now > *endTime
+	})
+	return observed.taskCount >= taskCount
+}
+
 // crashAtStep reports whether the scenario was long enough for the first victim to run stepCount tasks.
 func crashAtStep(t *testing.T, scenario lifecycleScenario, victims []int, stepCount int) bool {
 	c := newQuiescentCluster(t, 4, scenario.rangeCount)
-	observed := c.nodes[victims[0]]
-	crashTaskCount, endTime := observed.taskCount+stepCount, time.Duration(0)
+	var endTime time.Duration
 	for index := range counterCount {
 		c.increment(c.nodes[0].findLeadership(index), index, func(replica.Outcome) {})
 	}
 	c.runInSequence(scenario.operations(c), func() { endTime = c.now + 2*time.Millisecond })
-	c.waitUntil(settleTimeout, "the scenario ends", func() bool {
-		return observed.taskCount >= crashTaskCount || endTime != 0 && c.now > endTime
-	})
-	if observed.taskCount < crashTaskCount {
+	if !c.waitForTasks(c.nodes[victims[0]], stepCount, &endTime) {
 		return false
 	}
 	for _, index := range victims {

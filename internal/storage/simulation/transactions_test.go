@@ -30,6 +30,7 @@ const (
 	rowIndexID                 = keys.FirstUserIndexID
 	tokenIndexID               = keys.FirstUserIndexID + 1
 	sessionInterval            = 40 * time.Millisecond
+	transactionLogSegmentBytes = 64 << 10
 	sessionCount               = 3
 )
 
@@ -59,9 +60,9 @@ type databaseHistory struct {
 
 type transactionApplication struct{ *concurrency.Server }
 
-func newTransactionCluster(t *testing.T, seed uint64) *transactionCluster {
+func newTransactionCluster(t *testing.T, options clusterOptions) *transactionCluster {
 	c := &transactionCluster{}
-	c.cluster = newCluster(t, makeRandomOptions(seed, 64<<10), func(n *node) replica.Application {
+	c.cluster = newCluster(t, options, func(n *node) replica.Application {
 		c.cluster = n.cluster
 		client, _ := c.newClient(n.process)
 		server, err := concurrency.NewServer(concurrency.Config{
@@ -91,11 +92,15 @@ func (c *transactionCluster) newClient(owner *process) (*kvclient.Client, *clien
 }
 
 // runToCompletion runs task as the only client of a new query node.
-func (c *transactionCluster) runToCompletion(description string, task func(*kvclient.Client, *clientRuntime)) {
+func (c *transactionCluster) runToCompletion(description string, task func(*kvclient.Client)) {
 	client, runtime := c.newClient(&process{scheduler: &c.scheduler})
+	c.runCoroutine(runtime, description, func() { task(client) })
+}
+
+func (c *transactionCluster) runCoroutine(runtime *clientRuntime, description string, task func()) {
 	isDone := false
 	runtime.Go(func() {
-		task(client, runtime)
+		task()
 		isDone = true
 	})
 	c.waitUntil(2*settleTimeout, description, func() bool { return isDone })
@@ -109,7 +114,13 @@ func beginTransaction(database kv.Database, isInteractive bool) kv.Txn {
 	return database.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter(), Interactive: isInteractive})
 }
 
-func (c *transactionCluster) createDatabases(client *kvclient.Client, _ *clientRuntime) {
+func (c *transactionCluster) openDatabase(client *kvclient.Client, history *databaseHistory) kv.Database {
+	database, _, _, err := client.OpenDatabase(context.Background(), history.name, 0)
+	require.NoError(c.t, err)
+	return database
+}
+
+func (c *transactionCluster) createDatabases(client *kvclient.Client) {
 	ctx := context.Background()
 	for index := range c.databases {
 		history := &c.databases[index]
@@ -117,8 +128,7 @@ func (c *transactionCluster) createDatabases(client *kvclient.Client, _ *clientR
 		header, err := client.CreateDatabase(ctx, history.name, nil, storagetest.UnlimitedBudget)
 		require.NoError(c.t, err)
 		history.dataPrefix = keys.AppendIncarnation(keys.MakeDatabasePrefix(hashKey, history.name), uint64(header.Incarnation))
-		database, _, _, err := client.OpenDatabase(ctx, history.name, 0)
-		require.NoError(c.t, err)
+		database := c.openDatabase(client, history)
 		txn := beginTransaction(database, false)
 		for slot := range tokenCount {
 			require.NoError(c.t, txn.Insert(ctx, makeRelativeKey(tokenIndexID, slot), []byte{1}, func() error { return errTokenConflict }))
@@ -145,7 +155,7 @@ func TestRandomTransactions(t *testing.T) {
 }
 
 func runRandomTransactions(t *testing.T, seed uint64) *transactionCluster {
-	c := newTransactionCluster(t, seed)
+	c := newTransactionCluster(t, makeRandomOptions(seed, transactionLogSegmentBytes))
 	c.runToCompletion("the databases exist", c.createDatabases)
 	isRunning, splitsDatabases := true, c.drawBool(0.75)
 	c.runRandomOperations(func() []byte { return c.drawSplitKey(splitsDatabases) }, &isRunning)
@@ -362,12 +372,11 @@ func (a *transactionAttempt) moveToken(ctx context.Context) error {
 }
 
 // checkDatabases locks and reads everything, which also shows that no abandoned lock remains.
-func (c *transactionCluster) checkDatabases(client *kvclient.Client, _ *clientRuntime) {
+func (c *transactionCluster) checkDatabases(client *kvclient.Client) {
 	ctx := context.Background()
 	for index := range c.databases {
 		history := &c.databases[index]
-		database, _, _, err := client.OpenDatabase(ctx, history.name, 0)
-		require.NoError(c.t, err)
+		database := c.openDatabase(client, history)
 		final := &transactionAttempt{cluster: c, txn: beginTransaction(database, false), index: math.MaxInt, tokenCount: tokenCount}
 		final.startTime = c.now
 		rows, err := final.readRows(ctx, kv.Read{Start: makeRelativeKey(rowIndexID, 0), End: makeRelativeKey(rowIndexID, rowCount)}, kv.LockWait)
