@@ -114,12 +114,33 @@ func testCondition(condition evaluator) (bool, error) {
 	return err == nil && value.Bool(), err
 }
 
+// chargeResult charges the latest result of an expression that allocates, which a register or an argument list may
+// hold. Otherwise many expressions, each below the tenant's memory limit, could together exceed it.
+func (e *execution) chargeResult(expr *plan.Expr, evaluate evaluator) evaluator {
+	const minChargedSize = 1024
+	if expr.Type.Length >= 0 || expr.Type.Family == types.FamilyNumeric {
+		return evaluate
+	}
+	memory := &memoryCharge{execution: e}
+	e.onClose(memory.clear)
+	return func() (types.Datum, error) {
+		value, err := evaluate()
+		memory.clear()
+		if size := value.MemorySize(); size >= minChargedSize && err == nil {
+			if err = memory.grow(size); err == nil {
+				err = e.meter.Step(size / minChargedSize)
+			}
+		}
+		return value, err
+	}
+}
+
 func (e *execution) compileOperation(expr *plan.Expr) evaluator {
 	switch expr.Kind {
 	case plan.ExprCall, plan.ExprOperator:
-		return e.compileCall(expr)
+		return e.chargeResult(expr, e.compileCall(expr))
 	case plan.ExprCast:
-		return e.compileUnary(expr.Cast.Eval, expr.Args[0], true)
+		return e.chargeResult(expr, e.compileUnary(expr.Cast.Eval, expr.Args[0], true))
 	case plan.ExprAnd, plan.ExprOr:
 		return e.compileLogical(expr)
 	case plan.ExprNot:
@@ -145,7 +166,7 @@ func (e *execution) compileOperation(expr *plan.Expr) evaluator {
 	case plan.ExprAny, plan.ExprAll:
 		return e.compileArrayComparison(expr)
 	case plan.ExprArray, plan.ExprRow:
-		return e.compileConstructor(expr)
+		return e.chargeResult(expr, e.compileConstructor(expr))
 	case plan.ExprField:
 		return e.compileField(expr)
 	case plan.ExprSubscript, plan.ExprSlice:

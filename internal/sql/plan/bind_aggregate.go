@@ -19,6 +19,7 @@ const (
 func (b *binder) bindAggregateOptions(s *scope, node *pg.FuncCall) *AggregateOptions {
 	options := &AggregateOptions{Distinct: node.AggDistinct, WithinGroup: node.AggWithinGroup}
 	options.Filter = b.bindCondition(s.forClause("FILTER", s.permissions&forbidSubquery), "FILTER", node.AggFilter)
+	b.checkListLength(len(node.AggOrder))
 	for _, item := range node.AggOrder {
 		options.OrderBy = append(options.OrderBy, b.makeSortKey(b.bindExpr(s, item.GetSortBy().Node), item.GetSortBy()))
 	}
@@ -98,6 +99,7 @@ func (b *binder) bindGrouping(s *scope, node *pg.GroupingFunc) *Expr {
 
 func (b *binder) bindGroupBy(s *scope, statement *pg.SelectStmt) {
 	s = s.forClause("GROUP BY", allowSetFunction)
+	b.checkListLength(len(statement.GroupClause))
 	sets := [][]int{nil}
 	hasGroupingSets := false
 	for _, item := range statement.GroupClause {
@@ -185,6 +187,7 @@ func (b *binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 	if index < 0 {
 		index = len(s.query.GroupBy)
 		s.query.GroupBy = append(s.query.GroupBy, key)
+		b.checkListLength(len(s.query.GroupBy))
 	}
 	return []int{index}
 }
@@ -244,6 +247,7 @@ func (b *binder) checkGrouping(query *Query) {
 	var carried columnSet
 	for _, expr := range query.listPostGroupExprs() {
 		expr = expr.rewrite(func(node *Expr) *Expr {
+			b.step(len(query.GroupBy))
 			if slices.ContainsFunc(query.GroupBy, node.Equal) {
 				return NewConstant(types.Null, node.Type)
 			}

@@ -16,6 +16,7 @@ const fromSubqueryClause = "FROM clause of their own query level"
 // bindFrom cross joins the items of a FROM list to the query of s, and adds their relations to s. A relation that s
 // already has, such as the target of an UPDATE, cannot be referenced laterally.
 func (b *binder) bindFrom(s *scope, items []*pg.Node) {
+	b.checkJoinItemCount(len(items))
 	existingCount := len(s.relations)
 	for _, item := range items {
 		source, relations := b.bindFromItem(s.withRelations(s.relations[existingCount:], s.relations[:existingCount]), item)
@@ -25,6 +26,12 @@ func (b *binder) bindFrom(s *scope, items []*pg.Node) {
 			source = &Source{Kind: SourceJoin, Left: s.query.From, Right: source, Implicit: true}
 		}
 		s.query.From = source
+	}
+}
+
+func (b *binder) checkJoinItemCount(count int) {
+	if count > maxJoinItemCount {
+		b.failf(sqlstate.StatementTooComplex, "a query may join at most %d tables", maxJoinItemCount)
 	}
 }
 
@@ -189,6 +196,7 @@ func (b *binder) bindJoin(s *scope, node *pg.JoinExpr) (*Source, []*relation) {
 	}
 	b.checkAliasConflicts(leftRelations, rightRelations)
 	relations := slices.Concat(leftRelations, rightRelations)
+	b.checkJoinItemCount(len(relations) - 1)
 	left, right := leftRelations[len(leftRelations)-1], rightRelations[len(rightRelations)-1]
 
 	source.Using = catalog.GetStrings(node.UsingClause)

@@ -264,6 +264,8 @@ func (b *binder) registerCall(calls *[]*Expr, call *Expr) *Expr {
 	}
 	call.Column = b.newRegister(Column{Name: call.Name, Type: call.Type})
 	*calls = append(*calls, call)
+	b.checkListLength(len(*calls))
+	b.step(len(*calls))
 	return call
 }
 

@@ -82,9 +82,7 @@ func (b *binder) bindTargets(s *scope, nodes []*pg.Node) {
 }
 
 func (b *binder) addTarget(query *Query, name string, expr *Expr) {
-	if len(query.Targets) == maxTargetCount {
-		b.failf(sqlstate.TooManyColumns, "target lists can have at most %d entries", maxTargetCount)
-	}
+	b.checkListLength(len(query.Targets) + 1)
 	column := Column{Name: name, Type: expr.Type}
 	if expr.Kind == ExprColumn {
 		column.TableOID, column.Number = b.Registers[expr.Column].TableOID, b.Registers[expr.Column].Number
@@ -172,6 +170,7 @@ func (b *binder) makeSortKey(expr *Expr, node *pg.SortBy) SortKey {
 func (b *binder) bindOrderBy(s *scope, items []*pg.Node) {
 	query := s.query
 	s = s.forClause("ORDER BY", allowAll)
+	b.checkListLength(len(items))
 	for _, item := range items {
 		key := b.makeSortKey(b.bindTargetReference(s, item.GetSortBy().Node, false), item.GetSortBy())
 		if query.From != nil && query.From.Kind == SourceSetOperation && key.Expr.Kind != ExprColumn {
@@ -206,6 +205,7 @@ func (b *binder) bindDistinct(s *scope, items []*pg.Node) {
 		}
 		return
 	}
+	b.checkListLength(len(items))
 	for _, item := range items {
 		key := b.bindTargetReference(s.forClause("DISTINCT ON", allowAll), item, false)
 		b.requireEquality(key)
@@ -286,7 +286,7 @@ func (b *binder) bindLockingClause(s *scope, clause *pg.LockingClause) {
 }
 
 func (b *binder) checkLockable(query *Query, name string) {
-	conflict := ""
+	var conflict string
 	switch {
 	case query.From != nil && query.From.Kind == SourceSetOperation:
 		conflict = "UNION/INTERSECT/EXCEPT"

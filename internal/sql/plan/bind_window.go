@@ -85,6 +85,7 @@ func (b *binder) registerWindowCall(s *scope, call *Expr, over *pg.WindowDef) *E
 
 // declareWindows makes the windows of a WINDOW clause visible in s.
 func (b *binder) declareWindows(s *scope, nodes []*pg.Node) {
+	b.checkListLength(len(nodes))
 	for _, node := range nodes {
 		window := node.GetWindowDef()
 		if slices.ContainsFunc(s.windows, func(other *pg.WindowDef) bool { return other.Name == window.Name }) {
@@ -119,6 +120,7 @@ func (b *binder) bindWindow(s *scope, node *pg.WindowDef, visibleCount int) *Win
 			b.failf(sqlstate.WindowingError, `cannot copy window "%s" because it has a frame clause`, node.Refname)
 		}
 	}
+	b.checkListLength(len(node.PartitionClause) + len(node.OrderClause))
 	for _, item := range node.PartitionClause {
 		key := b.resolveUnknown(b.bindExpr(s, item))
 		b.requireEquality(key)

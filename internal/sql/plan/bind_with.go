@@ -26,6 +26,7 @@ func (b *binder) bindWith(s *scope, clause *pg.WithClause) {
 		return
 	}
 	s.query.Recursive = clause.Recursive
+	b.checkListLength(len(clause.Ctes))
 	var entries []*commonTableEntry
 	for _, item := range clause.Ctes {
 		node := item.GetCommonTableExpr()

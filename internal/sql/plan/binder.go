@@ -24,6 +24,9 @@ const (
 	maxTargetCount    = 1664
 )
 
+// stepsPerExpr is the approximate cost of binding or planning one expression, in steps of the meter.
+const stepsPerExpr = 10
+
 // binder holds the state of one compilation.
 //
 // Like encoding/json, it reports an error by panicking with a bindFailure, which the entry points recover, so its
@@ -107,9 +110,26 @@ func (b *binder) pointAt(expr *Expr) {
 func (b *binder) enter() {
 	b.depth++
 	b.exprCount++
+	b.step(stepsPerExpr)
 	if b.depth > maxBindDepth || b.exprCount > maxExprCount {
 		b.fail(sqlstate.Errorf(sqlstate.StatementTooComplex, "statement is too complex").WithDetail(
 			"A statement may have %d expressions, nested %d deep, after views are expanded.", maxExprCount, maxBindDepth))
+	}
+}
+
+// checkListLength bounds a list whose items are compared with each other. PostgreSQL counts them as targets.
+func (b *binder) checkListLength(length int) {
+	if length > maxTargetCount {
+		b.failf(sqlstate.TooManyColumns, "target lists can have at most %d entries", maxTargetCount)
+	}
+}
+
+// step lets the meter, if there is one, cancel or deschedule a long compilation.
+func (b *binder) step(stepCount int) {
+	if b.options.Meter != nil {
+		if err := b.options.Meter.Step(stepCount); err != nil {
+			panic(bindFailure{err})
+		}
 	}
 }
 

@@ -66,6 +66,7 @@ func (q *queryPlanner) replaceKeys(expr *Expr) *Expr {
 		return expr
 	}
 	return expr.rewrite(func(node *Expr) *Expr {
+		q.step(len(q.keys))
 		for _, key := range q.keys {
 			if key.Expr.Equal(node) {
 				return q.newColumnExpr(key.Column)

@@ -7,6 +7,9 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
+// maxComparedConditionCount bounds the lists of conditions to which the optional, superlinear rules apply.
+const maxComparedConditionCount = 128
+
 // isEquality reports whether condition is true exactly if its two operands, which one hash function and one key
 // encoding cover, are equal.
 func isEquality(condition *Expr) bool {
@@ -78,6 +81,9 @@ func testBoolean(expr *Expr, expected types.Datum) *Expr {
 // factorDisjunction adds to an OR the terms that all its branches share, which may be join or index conditions.
 func factorDisjunction(disjunction *Expr) *Expr {
 	shared := slices.DeleteFunc(splitConjunction(disjunction.Args[0]), (*Expr).isVolatile)
+	if len(shared) > maxComparedConditionCount {
+		return disjunction
+	}
 	for _, branch := range disjunction.Args[1:] {
 		terms := splitConjunction(branch)
 		shared = slices.DeleteFunc(shared, func(term *Expr) bool { return !slices.ContainsFunc(terms, term.Equal) })

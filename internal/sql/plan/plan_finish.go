@@ -7,6 +7,7 @@ import "slices"
 //
 // needed holds the registers that are read above node, and receives those that node reads.
 func (p *planner) finishNode(node Node, needed *columnSet) {
+	p.step(stepsPerExpr)
 	pruneNode(node, *needed)
 	description := node.getStructure()
 	// A Sort and a HashLookup evaluate their own expressions on live rows, so they need not keep those inputs.

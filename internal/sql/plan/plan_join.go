@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 const (
@@ -67,7 +66,7 @@ func (p *planner) planFrom(from *Source, r request) path {
 	j := &joinPlanner{planner: p, request: r, conditions: normalizeConditions(r.filters)}
 	j.addSource(from)
 	outputs := from.collectOutputs()
-	if len(j.items) > 1 {
+	if len(j.items) > 1 && len(j.conditions) <= maxComparedConditionCount {
 		j.conditions = p.propagateEqualities(j.conditions, outputs)
 	}
 	var oneTime, volatile []*Expr
@@ -124,9 +123,7 @@ func (j *joinPlanner) addSource(source *Source) {
 }
 
 func (j *joinPlanner) addItem(source *Source, kind JoinKind, conditions []*Expr) {
-	if len(j.items) == maxJoinItemCount {
-		j.failf(sqlstate.StatementTooComplex, "a query may join at most %d tables", maxJoinItemCount)
-	}
+	j.checkJoinItemCount(len(j.items) + 1)
 	j.items = append(j.items, &joinItem{source: source, kind: kind, conditions: conditions, outputs: source.collectOutputs()})
 }
 
@@ -158,6 +155,7 @@ func (j *joinPlanner) findRequirements(outputs columnSet) {
 
 // listFilters returns the filters that read item and nothing but item and preceding.
 func (j *joinPlanner) listFilters(item *joinItem, preceding columnSet) []*Expr {
+	j.step(len(j.filters))
 	available := preceding.union(item.outputs)
 	var conditions []*Expr
 	for _, filter := range j.filters {

@@ -26,6 +26,13 @@ func newPlanner(b *binder) *planner {
 	return &planner{binder: b, indexes: map[*Source][]*boundIndex{}, groupKeys: map[*Query][]Projection{}}
 }
 
+// countAttempt accounts for planning one source, whose cost grows with its filters.
+func (p *planner) countAttempt(r request) {
+	const filtersPerAttempt = 16
+	p.attemptCount += 1 + len(r.filters)/filtersPerAttempt
+	p.step(stepsPerExpr * (filtersPerAttempt + len(r.filters)))
+}
+
 func (p *planner) isSearchExhausted() bool { return p.attemptCount > maxPlanAttemptCount }
 
 // queryPlanner builds the operators above the FROM clause of one query.

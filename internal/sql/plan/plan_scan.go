@@ -80,8 +80,9 @@ func (p *planner) planTable(source *Source, r request) path {
 func (p *planner) planScanUnion(source *Source, branches, filters []*Expr) path {
 	var result path
 	for _, branch := range branches {
-		p.attemptCount++
-		scan := p.planBestScan(source, request{filters: slices.Concat(normalizeConditions([]*Expr{branch}), filters)})
+		r := request{filters: slices.Concat(normalizeConditions([]*Expr{branch}), filters)}
+		p.countAttempt(r)
+		scan := p.planBestScan(source, r)
 		if node, ok := scan.node.(*Scan); !ok || len(node.Matches) == 0 {
 			return path{}
 		}

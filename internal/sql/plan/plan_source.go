@@ -8,7 +8,7 @@ import (
 
 // planSource returns a plan for one FROM item that applies the filters of r.
 func (p *planner) planSource(source *Source, r request) path {
-	p.attemptCount++
+	p.countAttempt(r)
 	if len(source.Computed) == 0 {
 		return p.planSourceColumns(source, r)
 	}

@@ -7,6 +7,7 @@
 package plan
 
 import (
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -16,6 +17,8 @@ import (
 type Options struct {
 	Catalog    *catalog.Catalog
 	SearchPath catalog.SearchPath
+	// Meter, if set, is stepped during compilation. It does not affect the result.
+	Meter *admission.Meter
 	// Text is the parsed text. It is optional, and converts the byte offsets of errors to character positions.
 	Text string
 	// ParameterTypes has the declared type of $1, $2 and so on. A nil or missing type is inferred.

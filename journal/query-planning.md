@@ -1,0 +1,46 @@
+# Query planning without statistics
+
+## Problem
+
+Most databases are tiny, a few grow quickly, and databases with equal schemas share plans. Statistics would make plans
+private to a tenant and need background work for idle ones. Without them, a plan must be tolerable at every table size.
+
+## Decision
+
+Choose the plan with the smaller worst case, and adapt during execution.
+
+| Choice | Cost if the guess is wrong |
+| --- | --- |
+| An index lookup where a hash join was better | A constant factor per outer row |
+| A hash join where a lookup was better | The whole inner table, however few rows are needed |
+
+So the index always wins. Once lookups have cost as much as reading the index, the executor reads it (`indexCache`).
+A scalar subquery over 1,000 rows then took 19 round trips instead of one per row.
+
+A hash join is a nested loop over a `HashLookup`, which buffers its input once and is probed at each restart. The same
+node serves a correlated subquery on a foreign key without an index, which is common, in linear time.
+
+The planner makes one top-down pass with a request (filters, order, row goal) instead of rewriting a tree. It plans a
+subquery again for each candidate join order, which is exponential in the nesting depth, so it takes the first valid
+plan after 5,000 attempts.
+
+## What failed
+
+- Hashing only the inner side buffered the large table in `small JOIN large` without an index. `HashRightJoin` buffers
+  the outer rows instead.
+- `users LEFT JOIN orders` over all 10,000 users and 500,000 orders took 4.4 s through the index (PostgreSQL: 0.33 s; a
+  scan of orders: 0.39 s). A declared foreign key shows that such a join reads every inner row, so it now scans. Without
+  the declaration, and for correlated subqueries, the slow plan remains once the index exceeds the cache's 32 MiB.
+- `user_id = 5 OR id = 77` scanned the table (298 ms against 0.5 ms). It is now one index scan per branch.
+- Stress statements showed that equality propagation over 10,000 conditions, and 30,000 sort keys, group keys or 25,000
+  aggregates, each ran for more than 4 s without being cancellable. They are now bounded, the slowest stress statement
+  takes under 1 s, and compilation steps the meter.
+- Never send those statements to an uncapped PostgreSQL. It expands 60 nested `SELECT a + a - a` exponentially, ignored
+  `statement_timeout` while it did, and took all 125 GiB of the machine.
+
+## Verification
+
+`TestGeneratedStatements` compares random schemas, queries and DML with PostgreSQL 17 (`-postgres URL -seed-count 400`
+gives 100,000 statements). One seed of the first run differed, and there PostgreSQL is wrong: it drops an ORDER BY key that
+WHERE equates to a constant even if ROLLUP sets it to NULL. `SELECT g FROM generate_series(1, 3) g WHERE g = 1 GROUP BY
+ROLLUP (g) ORDER BY 1 DESC` returns NULL last there.
