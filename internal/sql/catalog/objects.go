@@ -29,6 +29,9 @@ const (
 	TypeOIDCount = 4
 )
 
+// IsTemporary reports whether oid belongs to an object of schema pg_temp.
+func IsTemporary(oid OID) bool { return oid >= firstTemporaryOID }
+
 // Header holds the fields that every Object has.
 type Header struct {
 	OID       OID

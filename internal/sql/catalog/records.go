@@ -213,7 +213,7 @@ func Diff(before, after *Catalog) []Record {
 	for _, removed := range old {
 		changes = append(changes, Record{OID: removed.OID})
 	}
-	return slices.DeleteFunc(changes, func(change Record) bool { return change.OID >= firstTemporaryOID })
+	return slices.DeleteFunc(changes, func(change Record) bool { return IsTemporary(change.OID) })
 }
 
 // Hash is the SHA-256 digest of a catalog's records.

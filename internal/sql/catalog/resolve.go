@@ -119,6 +119,9 @@ func (c *Catalog) FindRelation(path SearchPath, schemaName, name string) Relatio
 // ResolveRelation is FindRelation with error 42P01 for a missing relation.
 func (c *Catalog) ResolveRelation(path SearchPath, schemaName, name string) (Relation, error) {
 	relation := c.FindRelation(path, schemaName, name)
+	if !relation.Exists() && isUnsupportedRelation(schemaName, name) {
+		return relation, sqlstate.Unsupportedf("system relation %s", name)
+	}
 	if !relation.Exists() {
 		return relation, sqlstate.Errorf(sqlstate.UndefinedTable, `relation "%s" does not exist`, JoinName(schemaName, name))
 	}

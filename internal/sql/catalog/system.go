@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	_ "embed"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -11,6 +13,16 @@ import (
 
 //go:embed system_relations.txt
 var systemRelationsText string
+
+// unsupportedRelationsText lists the qualified names of PostgreSQL's other system relations.
+//
+//go:embed unsupported_relations.txt
+var unsupportedRelationsText string
+
+func isUnsupportedRelation(schemaName, name string) bool {
+	qualified := JoinName(cmp.Or(schemaName, SystemSchemaName), name)
+	return strings.Contains(unsupportedRelationsText, qualified) && slices.Contains(strings.Fields(unsupportedRelationsText), qualified)
+}
 
 // systemSchemas exist in every database without a record. pg_catalog is first.
 var systemSchemas = []*Schema{

@@ -8,7 +8,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
-	"github.com/baltra/baltradb/internal/sql/parser"
 	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -43,13 +42,9 @@ func (t *tableEditor) fillColumn(column *catalog.Column) error {
 		return err
 	}
 	if text := cmp.Or(column.Default, column.Generated); text != "" {
-		node, err := parser.ParseExpression(text)
-		if err != nil {
-			return err
-		}
 		compiled := &evaluators{executor: t.executor, table: t.getSaved()}
 		defer compiled.close()
-		evaluate, err := compiled.compileNode(node, column.Type)
+		evaluate, err := compiled.compileTypedText(text, column.Type)
 		if err != nil {
 			return err
 		}

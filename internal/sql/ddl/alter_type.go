@@ -36,7 +36,7 @@ func (t *tableEditor) alterColumnTypes(commands []*pg.AlterTableCmd) error {
 		if err != nil {
 			return err
 		}
-		if transforms[column.ID], err = compiled.compileNode(source, column.Type); err != nil {
+		if transforms[column.ID], err = compiled.compileNode(t.getPlanOptions(), source, column.Type); err != nil {
 			return err
 		}
 		changedIDs, needsRebuild = append(changedIDs, column.ID), needsRebuild || !isUnchanged

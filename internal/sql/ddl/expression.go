@@ -63,9 +63,9 @@ type evaluators struct {
 }
 
 // compileNode returns the evaluator of an expression over the table's rows. resultType may be nil.
-func (v *evaluators) compileNode(node *pg.Node, resultType *types.Type) (table.Expression, error) {
+func (v *evaluators) compileNode(options plan.Options, node *pg.Node, resultType *types.Type) (table.Expression, error) {
 	site := plan.ExpressionSite{Clause: "transform expressions", Table: v.table, Type: resultType}
-	expression, err := plan.BindExpression(v.executor.getPlanOptions(), site, node)
+	expression, err := plan.BindExpression(options, site, node)
 	if err != nil {
 		return nil, err
 	}
@@ -76,11 +76,15 @@ func (v *evaluators) compileNode(node *pg.Node, resultType *types.Type) (table.E
 
 // compileText is a table.Compiler.
 func (v *evaluators) compileText(text string) (table.Expression, error) {
+	return v.compileTypedText(text, nil)
+}
+
+func (v *evaluators) compileTypedText(text string, resultType *types.Type) (table.Expression, error) {
 	node, err := parser.ParseExpression(text)
 	if err != nil {
 		return nil, err
 	}
-	return v.compileNode(node, nil)
+	return v.compileNode(v.executor.getFormatter().ForStoredText().Input, node, resultType)
 }
 
 func (v *evaluators) close() {

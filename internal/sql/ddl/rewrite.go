@@ -12,8 +12,7 @@ import (
 // then updates the stored text that mentions the object. It binds each text to the old catalog and prints it with
 // the names of the new one.
 func (e *executor) changeNames(oid catalog.OID, change func() error) error {
-	before, formatter := e.Catalog, e.getFormatter()
-	formatter.Input.SearchPath = nil
+	before, formatter := e.Catalog, e.getFormatter().ForStoredText()
 	if err := change(); err != nil {
 		return err
 	}

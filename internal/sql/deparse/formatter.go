@@ -5,6 +5,7 @@
 package deparse
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -66,6 +67,9 @@ func (f *Formatter) newPrinter(registers []plan.Column) *printer {
 
 func (p *printer) finish(result Result) (Result, error) {
 	result.Dependencies, result.UsedAliases = p.Dependencies, p.UsedRelations
+	if p.ForStorage && slices.ContainsFunc(p.Dependencies, func(used catalog.Dependency) bool { return catalog.IsTemporary(used.OID) }) {
+		return result, sqlstate.Unsupportedf("a stored expression that calls a temporary function")
+	}
 	return result, p.err
 }
 
@@ -119,14 +123,21 @@ func getVolatility(expr *plan.Expr) builtins.Volatility {
 	return volatility
 }
 
-// FormatText binds and prints the text of an expression.
+// FormatText binds and prints the stored text of an expression.
 func (f *Formatter) FormatText(site plan.ExpressionSite, text string) (Result, error) {
 	node, err := parser.ParseExpression(text)
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := f.FormatNode(site, node)
+	result, err := f.ForStoredText().FormatNode(site, node)
 	return result, clearPosition(err)
+}
+
+// ForStoredText returns a copy of f that binds without a search path, so that no later function can hide a built-in one.
+func (f *Formatter) ForStoredText() *Formatter {
+	stored := *f
+	stored.Input.SearchPath = nil
+	return &stored
 }
 
 // clearPosition removes a position that refers to stored text from err, which may be nil.
@@ -149,13 +160,13 @@ func (f *Formatter) FormatQuery(query *plan.Statement, view *catalog.Table) (Res
 	return p.finish(Result{Text: p.FormatQuery(query.Query, columnNames)})
 }
 
-// BindQuery binds the text of a SELECT.
+// BindQuery binds the stored text of a SELECT.
 func (f *Formatter) BindQuery(text string) (*plan.Statement, error) {
 	node, err := parser.ParseStatement(text)
 	if err != nil {
 		return nil, clearPosition(err)
 	}
-	query, err := plan.Bind(f.Input, node)
+	query, err := plan.Bind(f.ForStoredText().Input, node)
 	return query, clearPosition(err)
 }
 

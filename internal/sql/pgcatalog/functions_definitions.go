@@ -93,7 +93,7 @@ func printExpression(c call, formatter *deparse.Formatter) (any, error) {
 	}
 	texts := make([]string, len(nodes))
 	for i, node := range nodes {
-		result, err := formatter.FormatNode(site, node)
+		result, err := formatter.ForStoredText().FormatNode(site, node)
 		if err != nil {
 			return nil, err
 		}
