@@ -15,7 +15,7 @@ var samples = map[string]string{
 	"bool": "t|f", "int2": "0|1|-1|2|7|-32768|32767", "int4": "0|1|1|-1|2|2|3|5|12|-4|28|100|2024|-2147483648|2147483647",
 	"int8":   "0|1|-1|3|20|10240|-99999999|123456789012|9223372036854775807|-9223372036854775808",
 	"float4": "0|1|-1.5|0.1|2.5|1e10|1e-10|123456.7|3e38|NaN|Infinity",
-	"float8": "0|1|-1|0.5|2.5|-3.5|0.1|30|45|59.9999|1e-5|1234.5678|1e15|1700000000.123|1e308|1e-308|NaN|Infinity|-Infinity",
+	"float8": "0|1|-1|0.5|2.5|-3.5|0.1|30|45|59.9999|1e-5|1234.5678|1e15|1e23|1700000000.123|1e308|1e-308|NaN|Infinity|-Infinity",
 	"numeric": "0|0.00|1|-1|2|10|0.5|-2.5|1.05|0.001|99.995|1234.5678|-0.000012345|9999|10000|123456789012345678|" +
 		"9223372036854775808|12345678901234567890.123456789|1e-30|NaN|Infinity|-Infinity",
 	"text":   "|a|abc|b|a,b,,c|,| pad |Hello wORLD-x1|éÄß€😀|%b%|a_c|it's|\\|\"q\"|12|1.5|t|2024-02-29|{1,2}|null",
@@ -77,7 +77,7 @@ const (
 // uncomparedFunctions depend on the server, or their cost or precision depends on the platform.
 var uncomparedFunctions = strings.Fields(`version current_database current_user session_user getpgusername pg_backend_pid
 	now transaction_timestamp statement_timestamp current_setting pg_column_size pg_encoding_to_char generate_series array_fill
-	repeat lpad rpad factorial sind cosd tand cotd asind acosd atand atan2d any_value pg_input_error_info`)
+	repeat lpad rpad factorial sind cosd tand cotd asind acosd atand atan2d any_value`)
 
 var polymorphicChoices = []*types.Type{types.Int4, types.Text, types.Numeric}
 

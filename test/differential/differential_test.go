@@ -57,6 +57,7 @@ func newComparison(t *testing.T) *comparison {
 		c.names, c.connections = append(c.names, name), append(c.connections, sqltest.Connect(t, node.CreateDatabase(name)).PgConn)
 	}
 	node.Cluster.SplitByIndex("split", splitIndexCount)
+	c.compare(Statement{Text: "SET statement_timeout = '30s'"})
 	return c
 }
 

@@ -145,7 +145,8 @@ func concatenateArrays(ctx *Context, a, b datum) (datum, error) {
 		dimensions[0].Length, inner = outer[0].Length+inner[0].Length, inner[1:]
 	}
 	if !slices.Equal(outer[1:], inner) {
-		return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot concatenate incompatible arrays")
+		return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot concatenate incompatible arrays").
+			WithDetail("Arrays with differing dimensions are not compatible for concatenation.")
 	}
 	return joinElements(ctx, dimensions, a.Array().Elements, b.Array().Elements)
 }

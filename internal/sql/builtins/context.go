@@ -14,6 +14,8 @@ type Context struct {
 	Meter         *admission.Meter
 	Session       Session
 	Sequences     Sequences
+	// ChooseUUID, if set, returns the result of a call that generated a random UUID, so that a replay can repeat it.
+	ChooseUUID func(generated []byte) []byte
 	// Host is the executor's environment, for functions that other packages define. Built-ins never read it.
 	Host any
 }

@@ -15,13 +15,13 @@ import (
 // registerUUIDExtension registers the functions of uuid-ossp.
 func registerUUIDExtension(r *registry) {
 	r.add("uuid_generate_v4() uuid volatile", randomUUID)
-	r.add("uuid_generate_v1 uuid_generate_v1mc() uuid volatile", nullary(func(*Context) ([]byte, error) {
+	r.add("uuid_generate_v1 uuid_generate_v1mc() uuid volatile", nullary(func(ctx *Context) ([]byte, error) {
 		const nodeOffset = 10
 		value, err := uuid.NewUUID()
 		// A random multicast address hides the host's.
 		copy(value[nodeOffset:], drawBytes(len(value)-nodeOffset))
 		value[nodeOffset] |= 0x03
-		return value[:], err
+		return ctx.chooseUUID(value[:]), err
 	}))
 	for version, algorithm := range []string{3: "md5", 5: "sha1"} {
 		if algorithm != "" {

@@ -32,7 +32,14 @@ func registerRandom(r *registry) {
 	}))
 }
 
-var randomUUID = nullary(func(*Context) ([]byte, error) { return setUUIDVersion(drawBytes(16), 4), nil })
+var randomUUID = nullary(func(ctx *Context) ([]byte, error) { return ctx.chooseUUID(setUUIDVersion(drawBytes(16), 4)), nil })
+
+func (ctx *Context) chooseUUID(generated []byte) []byte {
+	if ctx.ChooseUUID == nil {
+		return generated
+	}
+	return ctx.ChooseUUID(generated)
+}
 
 func drawBytes(count int) []byte {
 	value := make([]byte, count)

@@ -82,10 +82,13 @@ func (m *moments) Add(_ *Context, args []datum) error {
 	previous := *m
 	m.count, m.sumX, m.sumY = m.count+1, m.sumX+x, m.sumY+y
 	deviationX, deviationY := float64(x*m.count)-m.sumX, float64(y*m.count)-m.sumY
-	scale := 1 / (m.count * max(m.count-1, 1))
-	m.squaresX += float64(deviationX * deviationX * scale)
-	m.squaresY += float64(deviationY * deviationY * scale)
-	m.products += float64(deviationX * deviationY * scale)
+	if divisor := m.count * max(m.count-1, 1); len(args) == 1 {
+		m.squaresX += deviationX * deviationX / divisor
+	} else { // Multiplying by the reciprocal rounds differently, as it does in PostgreSQL.
+		m.squaresX += float64(deviationX * deviationX * (1 / divisor))
+		m.squaresY += float64(deviationY * deviationY * (1 / divisor))
+		m.products += float64(deviationX * deviationY * (1 / divisor))
+	}
 	// An infinite result is an overflow, unless an input is infinite; then the deviation is undefined.
 	hasInfiniteX, hasInfiniteY := isInfinite(x) || isInfinite(previous.sumX), isInfinite(y) || isInfinite(previous.sumY)
 	return cmp.Or(checkMoment(&m.squaresX, m.sumX, hasInfiniteX), checkMoment(&m.squaresY, m.sumY, hasInfiniteY),

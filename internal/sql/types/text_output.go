@@ -5,8 +5,10 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"math/big"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/types/datetime"
 )
@@ -122,9 +124,30 @@ func (t *Type) appendFloat(settings *Settings, output []byte, value float64) []b
 	}
 	magnitude := math.Abs(value)
 	if magnitude >= fixedLimit || magnitude != 0 && magnitude < 1e-4 && (bitSize == 64 || float32(magnitude) < 1e-4) {
-		return strconv.AppendFloat(output, value, 'e', -1, bitSize)
+		return appendScientific(output, value, bitSize)
 	}
 	return strconv.AppendFloat(output, value, 'f', -1, bitSize)
+}
+
+// appendScientific writes the fewest digits that are strictly nearer to value than to its neighbors. Go also
+// accepts a midpoint, such as 1e23, that rounds to value.
+func appendScientific(output []byte, value float64, bitSize int) []byte {
+	text := strconv.FormatFloat(value, 'e', -1, bitSize)
+	for precision := strings.IndexByte(strings.TrimPrefix(text, "-"), 'e') - 1; isMidpoint(text, bitSize); precision++ {
+		text = strconv.FormatFloat(value, 'e', max(precision, 1), bitSize)
+	}
+	return append(output, text...)
+}
+
+// isMidpoint reports whether text has exactly one more significant bit than a float of bitSize bits.
+func isMidpoint(text string, bitSize int) bool {
+	const workingPrecision = 128
+	midpointBits := uint(54)
+	if bitSize == 32 {
+		midpointBits = 25
+	}
+	exact, _, err := big.ParseFloat(text, 10, workingPrecision, big.ToZero)
+	return err == nil && exact.IsInt() && exact.Acc() == big.Exact && exact.MinPrec() == midpointBits
 }
 
 func appendUUID(output, value []byte) []byte {

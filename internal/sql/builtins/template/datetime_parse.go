@@ -186,7 +186,8 @@ func (p *dateTimeParser) readInteger(keyword string, width int, isFixed bool) (v
 	unsigned := strings.TrimPrefix(strings.TrimPrefix(text, "-"), "+")
 	length = len(text) - len(strings.TrimLeft(unsigned, "0123456789"))
 	if length == len(text)-len(unsigned) || isFixed && length < width {
-		return 0, 0, newDateTimeError(`invalid value "%s" for "%s"`, strings.ToValidUTF8(text[:min(width, len(text))], ""), keyword)
+		return 0, 0, newDateTimeError(`invalid value "%s" for "%s"`, strings.ToValidUTF8(text[:min(width, len(text))], ""), keyword).
+			WithDetail("Value must be an integer.")
 	}
 	parsed, err := strconv.ParseInt(text[:length], 10, 32)
 	if err != nil {

@@ -65,9 +65,10 @@ const (
 func isDigit(character byte) bool  { return character >= '0' && character <= '9' }
 func isLetter(character byte) bool { return character >= 'a' && character <= 'z' }
 
-// skipAny returns the index of the first byte from start on that is not in characters.
+// skipAny returns the index of the first byte from start on that is not in characters. Digits come first in them.
 func skipAny(text string, start int, characters string) int {
-	for start < len(text) && strings.IndexByte(characters, text[start]) >= 0 {
+	allowsDigits := characters[0] == '0'
+	for start < len(text) && (allowsDigits && isDigit(text[start]) || strings.IndexByte(characters, text[start]) >= 0) {
 		start++
 	}
 	return start
