@@ -22,6 +22,8 @@ type TriggerCall struct {
 type TriggerRunner interface {
 	// CallTrigger returns the read-only row that the function returned, or nil for NULL.
 	CallTrigger(environment *Environment, call TriggerCall) ([]types.Datum, error)
+	// GetTriggerDepth returns the number of running trigger functions.
+	GetTriggerDepth() int
 }
 
 // CopyStream is the client's side of COPY. Its reader and writer pause the meter while they wait.

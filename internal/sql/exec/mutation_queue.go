@@ -64,6 +64,9 @@ func (q *mutationQueue) finish() error {
 			return err
 		}
 	}
+	if err := q.checkTablesUnchanged(); err != nil {
+		return err
+	}
 	for i := range q.parentChecks {
 		if err := q.parentChecks[i].verify(q.environment); err != nil {
 			return err
@@ -71,6 +74,19 @@ func (q *mutationQueue) finish() error {
 	}
 	for i := range q.events {
 		if _, err := q.environment.Triggers.CallTrigger(q.environment, q.events[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkTablesUnchanged fails if a function or trigger has altered a table while the statement was writing it.
+func (q *mutationQueue) checkTablesUnchanged() error {
+	for _, writer := range q.writers {
+		if writer.environment == nil {
+			continue
+		}
+		if err := writer.environment.Catalog.CheckUnaltered(writer.target.Table); err != nil {
 			return err
 		}
 	}

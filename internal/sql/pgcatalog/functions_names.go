@@ -19,6 +19,7 @@ func (r *registry) defineNameFunctions() {
 	r.define("format_type", types.Text, formatType, types.Oid, types.Int4).AcceptsNull = true
 	r.define("current_schema", types.Name, getCurrentSchema)
 	r.define("current_schemas", types.Name.ArrayType(), listCurrentSchemas, types.Bool)
+	r.define("pg_trigger_depth", types.Int4, func(c call) (any, error) { return c.Triggers.GetTriggerDepth(), nil })
 	r.define("pg_my_temp_schema", types.Oid, func(c call) (any, error) {
 		return choose(c.Catalog.HasTemporaryObjects(), catalog.TemporarySchemaOID, 0), nil
 	})

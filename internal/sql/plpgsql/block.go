@@ -293,8 +293,7 @@ func (p *bodyParser) parseKeywordStatement(keyword string) (name string, run act
 
 // isAtAssignment reports whether a name is followed by what cannot follow the first word of any other statement.
 func (p *bodyParser) isAtAssignment() bool {
-	return (isIdentifier(p.token) || p.token.Kind == parser.TokenParameter) && matches(p.peekSecond(), ":=", "=", "[", ".") &&
-		!p.isAt("return", "select", "perform", "if")
+	return (isIdentifier(p.token) || p.token.Kind == parser.TokenParameter) && matches(p.peekSecond(), ":=", "=", "[", ".")
 }
 
 func (p *bodyParser) parseAssignment() action {

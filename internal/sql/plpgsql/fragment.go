@@ -30,6 +30,7 @@ type fragment struct {
 // query is a planned statement, with the inputs that the plan is valid for.
 type query struct {
 	*exec.Statement
+	scalar *exec.Scalar // Nil unless the statement is a plain expression.
 	rowType    *types.Type
 	memorySize int
 
@@ -118,7 +119,7 @@ func compileQuery(options plan.Options, node *pg.Node) (*query, error) {
 		fields[i] = types.Field{Name: column.Name, Type: column.Type}
 	}
 	return &query{
-		Statement: statement, rowType: types.NewRecordType(fields), memorySize: statement.GetMemorySize(),
+		Statement: statement, scalar: exec.NewScalar(statement), rowType: types.NewRecordType(fields), memorySize: statement.GetMemorySize(),
 		catalogHash: options.Catalog.GetHash(), searchPath: slices.Clone(options.SearchPath), resultTypes: options.ResultTypes,
 	}, nil
 }
@@ -232,6 +233,10 @@ func (f *frame) evaluate(expression *fragment, preferredType *types.Type) (value
 	}
 	if count := len(planned.Columns); count != 1 {
 		return value, nil, sqlstate.Errorf(sqlstate.SyntaxError, "query returned %d columns", count)
+	}
+	if planned.scalar != nil {
+		value, err = planned.scalar.Evaluate(f.environment, f.values)
+		return value, planned.Columns[0].Type, err
 	}
 	hasRow := false
 	_, err = f.runQuery(planned, f.values, func(row []types.Datum) (bool, error) {

@@ -44,8 +44,8 @@ type Host interface {
 
 // Runtime implements exec.Routines and exec.TriggerRunner for one session.
 type Runtime struct {
-	host      Host
-	callDepth int
+	host Host
+	callDepth, triggerDepth int
 	// protectedDepth counts the running blocks that have an EXCEPTION clause.
 	protectedDepth int
 	// temporary is the last program of pg_temp. Such a function belongs to the session, so it is not shared.
@@ -114,6 +114,8 @@ func (r *Runtime) callFunction(environment *exec.Environment, call *builtins.Cal
 
 // CallTrigger implements exec.TriggerRunner.
 func (r *Runtime) CallTrigger(environment *exec.Environment, call exec.TriggerCall) ([]types.Datum, error) {
+	r.triggerDepth++
+	defer func() { r.triggerDepth-- }()
 	f, err := r.runFunction(environment, call.Function, makeKey(call.Function, []*types.Type{call.Table.RowType}, []int{0}),
 		func() signature { return signature{function: call.Function, resultType: call.Table.RowType} },
 		func(f *frame) { f.setTriggerVariables(call) })
@@ -122,6 +124,9 @@ func (r *Runtime) CallTrigger(environment *exec.Environment, call exec.TriggerCa
 	}
 	return f.result.Record().Values, nil
 }
+
+// GetTriggerDepth implements exec.TriggerRunner.
+func (r *Runtime) GetTriggerDepth() int { return r.triggerDepth }
 
 // makeKey returns the cache key of a function's program, which depends on the types that it is called with.
 func makeKey(function *catalog.Function, argumentTypes []*types.Type, parameterIndexes []int) string {

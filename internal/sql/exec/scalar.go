@@ -1,0 +1,49 @@
+package exec
+
+import (
+	"sync"
+
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// Scalar evaluates a query that is a single expression over its parameters, without a cursor or operators. It is safe
+// for concurrent use.
+type Scalar struct {
+	statement *plan.Statement
+	instances sync.Pool
+}
+
+type scalarInstance struct {
+	execution
+	evaluate evaluator
+}
+
+// NewScalar returns nil unless statement is "SELECT expression", with no other clause, subquery or user function.
+func NewScalar(statement *Statement) *Scalar {
+	q := statement.Query
+	if statement.Explain != nil || statement.ModifiesData || statement.CallsUserFunctions || len(q.Targets) != 1 ||
+		q.From != nil || q.Where != nil || q.Having != nil || q.Limit != nil || q.Offset != nil || q.GroupingSets != nil ||
+		len(q.Aggregates)+len(q.Windows)+len(q.SetFunctions)+len(q.OrderBy)+len(q.GroupBy) > 0 ||
+		q.Targets[0].Expr.Contains(func(node *plan.Expr) bool { return node.Kind == plan.ExprSubquery }) {
+		return nil
+	}
+	return &Scalar{statement: statement.Statement}
+}
+
+// Evaluate returns the expression's value. parameters is as for Statement.Start.
+func (s *Scalar) Evaluate(environment *Environment, parameters []types.Datum) (types.Datum, error) {
+	instance, isPooled := s.instances.Get().(*scalarInstance)
+	if !isPooled {
+		instance = new(scalarInstance)
+		instance.initialize(&s.statement.Binding)
+		instance.skipsCaching = true
+		instance.evaluate = instance.compile(s.statement.Query.Targets[0].Expr)
+	}
+	instance.attach(environment, &s.statement.Binding)
+	copy(instance.parameters, parameters)
+	value, err := instance.evaluate()
+	instance.detach()
+	s.instances.Put(instance)
+	return value, err
+}
