@@ -22,9 +22,10 @@ import (
 const generatorGCPercent = 800
 
 type workloadCommands struct {
-	Fleet fleetCommand `cmd:"" help:"Run the app mix over many databases, with first queries to idle ones."`
-	Noisy noisyCommand `cmd:"" help:"Measure idle and steady tenants beside viral and runaway ones."`
-	Merge mergeCommand `cmd:"" help:"Merge the JSON reports of simultaneous generators, or print or plot one."`
+	Fleet  fleetCommand  `cmd:"" help:"Run the app mix over many databases, with first queries to idle ones."`
+	Noisy  noisyCommand  `cmd:"" help:"Measure idle and steady tenants beside viral and runaway ones."`
+	Verify verifyCommand `cmd:"" help:"Record what clients send and receive, and check it against the guarantees."`
+	Merge  mergeCommand  `cmd:"" help:"Merge the JSON reports of simultaneous generators, or print or plot one."`
 }
 
 // targetFlags choose the system under test.

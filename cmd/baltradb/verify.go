@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/baltra/baltradb/internal/workload/client"
+	"github.com/baltra/baltradb/internal/workload/verify"
+	"github.com/baltra/baltradb/internal/workload/verify/check"
+	"github.com/baltra/baltradb/internal/workload/verify/history"
+)
+
+type verifyCommand struct {
+	verify.Options
+	Keep        bool   `help:"Keep the databases. They are always kept if a check fails."`
+	SaveHistory string `type:"path" placeholder:"FILE" help:"Write the history to this file, as gzipped JSON lines."`
+	LoadHistory string `type:"existingfile" placeholder:"FILE" help:"Check a saved history, and use no cluster."`
+	Output      string `type:"path" placeholder:"FILE" help:"Also write the report to this file, as JSON."`
+	outputFlags
+	adminFlags
+	SQLAddr []string `group:"Cluster" name:"sql-addr" placeholder:"ADDR" help:"SQL addresses of at least two query nodes; needed with --admin-url. They use TLS if the admin URL does."`
+}
+
+func (c *verifyCommand) Run(ctx context.Context) error {
+	if c.LoadHistory != "" {
+		return c.checkFile()
+	}
+	environment, err := targetFlags{adminFlags: c.adminFlags, SQLAddr: c.SQLAddr}.makeEnvironment()
+	if err != nil {
+		return err
+	}
+	run, err := verify.Prepare(ctx, environment.Target.(*client.Cluster), c.Options, environment.Progress)
+	if err != nil {
+		return err
+	}
+	recorded := run.Record(ctx)
+	if err := errors.Join(writeFile(c.SaveHistory, recorded.Write), c.checkHistory(recorded)); err != nil || c.Keep {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Timeout)
+	defer cancel()
+	return run.DeleteDatabases(ctx)
+}
+
+func (c *verifyCommand) checkFile() error {
+	file, err := os.Open(c.LoadHistory)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	recorded, err := history.Read(file)
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", c.LoadHistory, err)
+	}
+	return c.checkHistory(recorded)
+}
+
+// checkHistory prints the report, and fails unless every check passes.
+func (c *verifyCommand) checkHistory(recorded *history.History) error {
+	report := check.CheckHistory(recorded)
+	writeJSON := func(output io.Writer) error { return json.NewEncoder(output).Encode(report) }
+	writeStandardOutput := report.WriteTable
+	if c.JSON {
+		writeStandardOutput = writeJSON
+	}
+	return errors.Join(writeStandardOutput(os.Stdout), writeFile(c.Output, writeJSON), report.GetError())
+}

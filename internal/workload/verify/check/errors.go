@@ -1,0 +1,81 @@
+package check
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/baltra/baltradb/internal/workload/verify/history"
+)
+
+const (
+	checkedErrors  = "errors"
+	throttleErrors = "throttle errors"
+	recoveries     = "commits after a throttle error"
+)
+
+var (
+	// transientCodes are documented for any statement.
+	transientCodes = []sqlstate.Code{"40001", "40P01", "40003", "53000", "57P01", "57P03"}
+	// scenarioCodes are those that a scenario provokes.
+	scenarioCodes = map[history.Scenario][]sqlstate.Code{
+		history.Counter:     {sqlstate.CheckViolation},
+		history.Throttle:    {sqlstate.CheckViolation},
+		history.Constraints: {sqlstate.UniqueViolation, sqlstate.ForeignKeyViolation},
+		history.Deletion:    {sqlstate.DatabaseDropped, sqlstate.InvalidPassword},
+	}
+	retryHintExpression = regexp.MustCompile(`^retry after [0-9]+ ms$`)
+)
+
+func getSQLState(operation *history.Operation) sqlstate.Code {
+	return sqlstate.Code(operation.GetSQLState())
+}
+
+// checkErrors checks that every statement got an answer or lost its connection, that every SQLSTATE is documented,
+// and that only the database above its budget was throttled.
+func checkErrors(report *Report, operations []*history.Operation) {
+	result := report.GetResult(Errors)
+	for _, operation := range operations {
+		report.OutcomeCounts[operation.Outcome]++
+		if operation.Error == nil {
+			continue
+		}
+		result.Evidence[checkedErrors]++
+		report.ErrorCounts[cmp.Or(operation.Error.SQLState, "connection")]++
+		switch code := getSQLState(operation); {
+		case operation.Error.IsTimeout:
+			result.addViolation("a statement got no answer:%v", operation)
+		case operation.Error.IsMalformed:
+			result.addViolation("a result was malformed:%v", operation)
+		case code == sqlstate.ConfigurationLimitExceeded:
+			checkThrottleError(report.GetResult(Throttling), operation)
+		case code == sqlstate.CheckViolation && operation.FindStep(history.Violate) == nil:
+			result.addViolation("a valid row was rejected:%v", operation)
+		case code != "" && !slices.Contains(transientCodes, code) && !slices.Contains(scenarioCodes[operation.Scenario], code):
+			result.addViolation("SQLSTATE "+string(code)+" is not documented for this operation:%v", operation)
+		}
+	}
+}
+
+func checkThrottleError(result *Result, operation *history.Operation) {
+	result.Evidence[throttleErrors]++
+	if operation.Scenario != history.Throttle {
+		result.addViolation("a database under its budget was throttled:%v", operation)
+	} else if !retryHintExpression.MatchString(operation.Error.Hint) {
+		result.addViolation("the hint %q does not match %s:%v", operation.Error.Hint, retryHintExpression, operation)
+	}
+}
+
+// countRecoveries shows that throttling ends when the bucket refills.
+func countRecoveries(result *Result, operations []*history.Operation) {
+	isThrottled := false
+	for _, operation := range operations {
+		if getSQLState(operation) == sqlstate.ConfigurationLimitExceeded {
+			isThrottled = true
+		} else if isThrottled && operation.Outcome == history.Committed {
+			isThrottled = false
+			result.Evidence[recoveries]++
+		}
+	}
+}
