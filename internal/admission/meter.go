@@ -3,7 +3,6 @@ package admission
 import (
 	"context"
 	"math"
-	"runtime"
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
@@ -133,8 +132,7 @@ func (m *Meter) waitForSlot() {
 		m.scheduler.acquire(m.share, m.grant)
 	}
 	<-m.granted
-	// Goroutines that this one made runnable are queued on its processor.
-	runtime.Gosched()
+	m.scheduler.yield()
 	m.isLong, m.hasSlot, m.sliceTime, m.measuredAt = true, true, 0, m.scheduler.clock.Now()
 }
 

@@ -16,6 +16,8 @@ const TimeSlice = 200 * time.Microsecond
 // and always find a free processor.
 type Scheduler struct {
 	clock clock.Clock
+	// yielders holds the unused ones. It is nil in a simulation, where nothing may block.
+	yielders chan *yielder
 
 	mutex         sync.Mutex
 	freeSlotCount int
@@ -33,13 +35,18 @@ type Share struct {
 
 // NewScheduler returns a scheduler for a process that has processorCount processors.
 func NewScheduler(source clock.Clock, processorCount int) *Scheduler {
-	return &Scheduler{clock: source, freeSlotCount: max(1, processorCount*3/4)}
+	scheduler := &Scheduler{clock: source, freeSlotCount: max(1, processorCount*3/4)}
+	if source == clock.System {
+		scheduler.yielders = make(chan *yielder, scheduler.freeSlotCount)
+	}
+	return scheduler
 }
 
 // Submit runs task in a slot. The task must not block, and should end within a few time slices.
 func (s *Scheduler) Submit(share *Share, task func()) {
 	s.acquire(share, func() {
 		s.clock.AfterFunc(0, func() {
+			s.yield()
 			start := s.clock.Now()
 			task()
 			s.release(share, s.clock.Now()-start)

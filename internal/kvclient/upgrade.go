@@ -20,18 +20,22 @@ const (
 // transactions on one row cannot both commit, and applications do not retry, so the read takes a soft lock. Reads that
 // are not followed by a write stay lock-free.
 type upgradePredictor struct {
-	scores [32]atomic.Int32
+	// Reads of absent keys have their own score, because find-or-create writes only after those.
+	foundScores, absentScores [32]atomic.Int32
 }
 
 type upgradeCandidate struct {
 	// indexByte is the first byte of the key that was read.
-	indexByte byte
-	rowKey    []byte
-	isLocked  bool
+	indexByte          byte
+	rowKey             []byte
+	isAbsent, isLocked bool
 }
 
-func (p *upgradePredictor) getScore(indexByte byte) *atomic.Int32 {
-	return &p.scores[int(indexByte)%len(p.scores)]
+func (p *upgradePredictor) getScore(indexByte byte, isAbsent bool) *atomic.Int32 {
+	if isAbsent {
+		return &p.absentScores[int(indexByte)%len(p.absentScores)]
+	}
+	return &p.foundScores[int(indexByte)%len(p.foundScores)]
 }
 
 // isUpgradeCandidate reports whether plain reads have the shape that precedes a write.
@@ -40,7 +44,8 @@ func (t *txn) isUpgradeCandidate(reads []kv.Read) bool {
 }
 
 func (t *txn) predictsUpgrade(read kv.Read) bool {
-	return t.database.upgrades.getScore(read.Start[0]).Load() >= 0
+	upgrades := &t.database.upgrades
+	return upgrades.getScore(read.Start[0], false).Load() >= 0 || upgrades.getScore(read.Start[0], true).Load() > 0
 }
 
 func (t *txn) addUpgradeCandidates(reads []kv.Read, results []kv.Result) {
@@ -49,7 +54,9 @@ func (t *txn) addUpgradeCandidates(reads []kv.Read, results []kv.Result) {
 		if len(result.Pairs) > 0 {
 			rowKey = result.Pairs[0].GetRowKey()
 		}
-		t.upgradeCandidates = append(t.upgradeCandidates, upgradeCandidate{indexByte: reads[index].Start[0], rowKey: bytes.Clone(rowKey)})
+		t.upgradeCandidates = append(t.upgradeCandidates, upgradeCandidate{
+			indexByte: reads[index].Start[0], rowKey: bytes.Clone(rowKey), isAbsent: len(result.Pairs) == 0,
+		})
 	}
 }
 
@@ -64,7 +71,7 @@ func (t *txn) markUpgrades(reads []kv.Read) {
 // recordUpgrades is called when the transaction ends. A lost update of a score does no harm.
 func (t *txn) recordUpgrades() {
 	for _, candidate := range t.upgradeCandidates {
-		score, change := t.database.upgrades.getScore(candidate.indexByte), int32(-1)
+		score, change := t.database.upgrades.getScore(candidate.indexByte, candidate.isAbsent), int32(-1)
 		if candidate.isLocked || t.IsWrittenSince(candidate.rowKey, 1) {
 			change = 2
 		}

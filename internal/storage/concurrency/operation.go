@@ -1,13 +1,13 @@
 package concurrency
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"runtime/debug"
 	"sync"
 	"time"
 
-	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -210,10 +210,31 @@ func (a *attempt) attach() (err error) {
 		a.selectIncarnation(a.request.Incarnation)
 		a.reader.IgnoredIntents = a.request.IgnoredIntents
 		if len(a.request.Reads)+len(a.request.Mutations) >= manyKeyCount {
-			a.reader.ExpectManyKeys(a.bounds)
+			a.reader.ExpectManyKeys(getKeyInterval(&a.request))
 		}
 	}
 	return err
+}
+
+// getKeyInterval returns the least span that holds the first key of every read and mutation. A wider one would make a
+// seek step over every tombstone up to the next live key.
+func getKeyInterval(request *message.Request) keys.Span {
+	lowest, highest := keys.RelativeSpan.End, keys.RelativeSpan.Start
+	include := func(key []byte) {
+		if bytes.Compare(key, lowest) < 0 {
+			lowest = key
+		}
+		if bytes.Compare(key, highest) > 0 {
+			highest = key
+		}
+	}
+	for index := range request.Reads {
+		include(request.Reads[index].Start)
+	}
+	for index := range request.Mutations {
+		include(request.Mutations[index].Key)
+	}
+	return keys.Span{Start: lowest, End: keys.MakePrefixEnd(highest)}
 }
 
 func (a *attempt) selectIncarnation(incarnation kv.Version) {
@@ -263,78 +284,6 @@ func (a *attempt) checkBounds() error {
 		return message.StatusWrongRange
 	}
 	return nil
-}
-
-// admitLocked applies the header and the budget to a request at home.
-func (a *attempt) admitLocked() error {
-	request := &a.request
-	if a.isAbandoned {
-		return message.StatusRetry
-	}
-	a.tenant.locks.extendLease(request, a.now)
-	checksHeader := a.isHome && !a.hasTrait(skipsHeader)
-	if checksHeader && a.view.headerBarrier != nil && !a.ownsHeaderBarrierLocked() {
-		a.expireRegistrationsLocked()
-		if a.view.headerBarrier != nil {
-			return a.waitLocked(a.view.headerBarrier, message.WaitTimeout)
-		}
-	}
-	a.appliedVersion = a.view.leader.getAppliedVersion()
-	if a.isHome {
-		a.header = a.view.header
-		a.view.chargeLocked(request.Cost, a.now)
-		request.Cost = 0
-	}
-	if checksHeader && request.Incarnation != 0 && (a.header == nil || a.header.Incarnation != request.Incarnation) {
-		return message.StatusNotFound
-	}
-	if !a.isAdmitted && a.hasTrait(isThrottled) {
-		if err := a.takeTokensLocked(); err != nil {
-			return err
-		}
-	}
-	// A span lock is taken first, or DDL that queues behind other DDL would never get it.
-	if checksHeader && request.Type != message.TypeLockSpan {
-		if err := a.checkSchemaVersion(); err != nil {
-			return err
-		}
-	}
-	return a.checkDependencyLocked()
-}
-
-func (a *attempt) checkSchemaVersion() error {
-	if a.request.SchemaVersion != 0 && a.header.SchemaVersion != a.request.SchemaVersion {
-		return message.StatusSchemaChanged
-	}
-	return nil
-}
-
-func (a *attempt) takeTokensLocked() error {
-	if a.header != nil {
-		if delay := a.tenant.bucket.GetRetryDelay(a.header.Budget); delay > 0 {
-			a.tenant.unstoredUsage.ThrottledRequestCount++
-			a.getDetails().RetryDelay = delay
-			return message.StatusThrottled
-		}
-	}
-	a.isAdmitted = true
-	a.reader.Cost += admission.ReadRequestCost
-	return nil
-}
-
-// charge accounts for storage work. Away from home, the coordinator passes it on to the bucket. It does not touch the
-// operation, which may have been handed over.
-func (a *attempt) charge(cost admission.Cost) {
-	if cost == 0 {
-		return
-	}
-	a.response.Cost += cost
-	a.view.leader.addLoad(a.view, cost)
-	if a.isHome {
-		a.view.tenant.mutex.Lock()
-		a.view.chargeLocked(cost, a.now)
-		a.view.tenant.mutex.Unlock()
-	}
 }
 
 func (a *attempt) getDetails() *message.Details {

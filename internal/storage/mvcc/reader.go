@@ -81,9 +81,13 @@ func (r *Reader) Close() (err error) {
 // GetBufferedSize returns the bytes that r holds for its results.
 func (r *Reader) GetBufferedSize() int { return len(r.arena) }
 
-// ExpectManyKeys makes point reads share one iterator over bounds, so that the keys in a gap, as in a bulk load, cost
+// ExpectManyKeys makes the point reads within bounds share one iterator, so that the keys in a gap, as in a bulk load, cost
 // one seek together. They then all see the engine as it is at the first of them.
-func (r *Reader) ExpectManyKeys(bounds keys.Span) { r.cursorBounds = bounds }
+func (r *Reader) ExpectManyKeys(bounds keys.Span) {
+	if r.cursor == nil {
+		r.cursorBounds = bounds
+	}
+}
 
 func (r *Reader) appendStoredKey(buffer []byte, space keys.Space, key []byte) []byte {
 	return append(space.AppendKey(buffer, r.dataPrefix), key...)
@@ -111,14 +115,15 @@ func (r *Reader) openIterator(space keys.Space, span keys.Span) (*pebble.Iterato
 
 // ReadRecord returns the stored record of key, whatever its version and intent.
 func (r *Reader) ReadRecord(key []byte) (record Record, err error) {
-	if r.cursor == nil && r.cursorBounds.Start != nil {
+	usesCursor := r.cursorBounds.Contains(key)
+	if usesCursor && r.cursor == nil {
 		if r.cursor, err = r.openIterator(keys.DataSpace, r.cursorBounds); err != nil {
 			return Record{}, err
 		}
 	}
 	r.storedKey = r.appendStoredKey(r.storedKey[:0], keys.DataSpace, key)
 	start := len(r.arena)
-	if r.cursor != nil {
+	if usesCursor {
 		err = r.appendFromCursor()
 	} else {
 		r.Cost += admission.SeekCost
