@@ -55,6 +55,7 @@ func (c *OperatorClass) Accepts(keyType *types.Type) bool {
 func getIndexedType(keyType *types.Type) *types.Type {
 	return cmp.Or(map[types.Family]*types.Type{
 		types.FamilyText: types.Text, types.FamilyOID: types.Oid, types.FamilyEnum: types.AnyEnum, types.FamilyArray: types.AnyArray,
+		types.FamilyNetwork: types.Inet,
 	}[keyType.Family], keyType)
 }
 
@@ -150,6 +151,9 @@ var OperatorClasses = []*OperatorClass{
 	{10142, "brin", "timestamptz_minmax_ops", types.TimestampTZ, true, ""},
 	{10148, "brin", "timetz_minmax_ops", types.TimeTZ, true, ""},
 	{10156, "brin", "uuid_minmax_ops", types.UUID, true, ""},
+	{10015, MethodBTree, "inet_ops", types.Inet, true, ""},
+	{10016, "hash", "inet_ops", types.Inet, true, ""},
+	{10017, "gist", "inet_ops", types.Inet, false, ""},
 	{14900, "gin", "gin_trgm_ops", types.Text, false, "pg_trgm"},
 	{14901, "gist", "gist_trgm_ops", types.Text, false, "pg_trgm"},
 }

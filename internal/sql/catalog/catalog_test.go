@@ -109,3 +109,11 @@ func TestSystemRelationsHaveKnownTypes(t *testing.T) {
 	}
 	require.Equal(t, KindSystem, getTestTable(t, Empty, "pg_class").Kind)
 }
+
+func TestEveryComparableTypeCanBeIndexed(t *testing.T) {
+	for _, builtin := range types.ListBuiltins() {
+		if builtin.IsComparable() && builtin.Family != types.FamilyRecord {
+			require.NotNil(t, FindDefaultOperatorClass(MethodBTree, builtin), builtin.Name)
+		}
+	}
+}

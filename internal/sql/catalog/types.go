@@ -12,7 +12,7 @@ import (
 )
 
 // unsupportedTypeNames are PostgreSQL's built-in types that package types does not implement.
-var unsupportedTypeNames = strings.Fields(`bit varbit money inet cidr macaddr macaddr8 xml tsvector tsquery
+var unsupportedTypeNames = strings.Fields(`bit varbit money macaddr macaddr8 xml tsvector tsquery
 	point line lseg box path polygon circle tid cid pg_lsn refcursor regconfig cstring event_trigger
 	int4range int8range numrange tsrange tstzrange daterange
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange`)
