@@ -22,10 +22,11 @@ import (
 )
 
 type storageCommand struct {
-	DataDir       string `required:"" type:"path" placeholder:"DIR" help:"Directory of this node's data."`
-	Listen        string `required:"" placeholder:"ADDR" help:"TCP and UDP address for other nodes."`
-	Advertise     string `placeholder:"ADDR" help:"Address at which other nodes reach this one. Default: --listen."`
-	MetricsListen string `placeholder:"ADDR" help:"HTTP address for /metrics, /healthz and profiling. Default: none."`
+	DataDir       string        `required:"" type:"path" placeholder:"DIR" help:"Directory of this node's data."`
+	Listen        string        `required:"" placeholder:"ADDR" help:"TCP and UDP address for other nodes."`
+	Advertise     string        `placeholder:"ADDR" help:"Address at which other nodes reach this one. Default: --listen."`
+	MetricsListen string        `placeholder:"ADDR" help:"HTTP address for /metrics, /healthz and profiling. Default: none."`
+	ReadLease     time.Duration `help:"Lets one leadership confirmation cover the reads of this long, up to 500ms. Reads may then be stale if a clock stops. Set it on every storage node."`
 	nodeFlags
 	Placement placementFlags `embed:"" group:"Placement"`
 }
@@ -58,6 +59,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		JoinAddresses:    c.Join,
 		FailureDomain:    c.FailureDomain,
 		SecretFile:       c.ClusterSecretFile,
+		ReadLease:        c.ReadLease,
 		CacheSize:        cacheSize,
 		Placement:        c.Placement.makeConfig(),
 		Logger:           logger,

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,6 +34,8 @@ type Config struct {
 	SecretFile string
 	// CacheSize is the block cache's capacity in bytes. Zero selects the engine's default.
 	CacheSize int64
+	// ReadLease is replica.Config.ReadLease.
+	ReadLease time.Duration
 	Placement placement.Config
 
 	Logger *slog.Logger

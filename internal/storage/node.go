@@ -203,6 +203,7 @@ func (n *node) openStore(identity control.Identity) (err error) {
 	n.store, err = replica.Open(replica.Config{
 		NodeID: n.id, Engine: n.engine, Application: n.server, Transport: raftTransport{n}, Logger: n.logger,
 		GetLoad:       func() []byte { return n.controller.GetEncodedLoad() },
+		ReadLease:     n.config.ReadLease,
 		OnRangeChange: n.signalRouteChange,
 		OnFailure:     func(err error) { n.failures <- err },
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
+	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 var replyPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -45,7 +46,7 @@ func (a *attempt) reply(err error) {
 	buffer := replyPool.Get().(*[]byte)
 	*buffer = a.response.Append((*buffer)[:0])
 	switch {
-	case a.view == nil, status == message.StatusThrottled, status == message.StatusWrongRange,
+	case a.view == nil, a.view.leader.hasLease(), status == message.StatusThrottled, status == message.StatusWrongRange,
 		status == message.StatusOK && (op.hasTrait(skipsConfirm) || op.hasFlag(message.FlagSkipConfirm)):
 		op.send(buffer, attachRanges)
 	default:
@@ -98,4 +99,10 @@ func (o *operation) releaseTenant() {
 // isMissingLocked reports whether the tenant stands for a database that does not exist.
 func (t *tenant) isMissingLocked() bool {
 	return len(t.views) == 1 && t.views[0].isHome && t.views[0].header == nil
+}
+
+// hasLease reports whether a read lease makes a confirmation unnecessary.
+func (l *leader) hasLease() bool {
+	holder, isHolder := l.leadership.(replica.LeaseHolder)
+	return isHolder && holder.HasLease()
 }

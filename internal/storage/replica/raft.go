@@ -34,7 +34,8 @@ func (s *Store) handleRaftMessage(from kv.NodeID, rangeID kv.RangeID, message *r
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		s.wakeReplica(r)
-		if senderID == r.leaderID && message.GetTerm() > r.term.Load() {
+		// An uninitialized replica neither ticks nor follows its leader's liveness, so it must not defend that leader.
+		if (senderID == r.leaderID || !r.isInitialized()) && message.GetTerm() > r.term.Load() {
 			s.forgetLeader(r)
 		}
 		s.yieldToCandidate(r, message)

@@ -15,6 +15,8 @@ import (
 
 const counterCount = 24
 
+var historyFloorKey = []byte("cfloor")
+
 // counterCluster runs the least application that can check the contract of replica.Leadership. A counter is one
 // database. An increment reads the counter on the leader and writes the next value, as evaluated commands do.
 type counterCluster struct {
@@ -130,9 +132,13 @@ func (a *counterApplication) StopLeadership(leadership replica.Leadership) {
 	a.active = slices.Delete(a.active, index, index+1)
 }
 
-func (*counterApplication) ObserveState([]byte)      {}
-func (*counterApplication) GetHistoryFloor() uint64  { return 0 }
-func (*counterApplication) RaiseHistoryFloor(uint64) {}
+func (*counterApplication) ObserveState([]byte) {}
+
+func (a *counterApplication) GetHistoryFloor() uint64 { return a.node.readNumber(historyFloorKey) }
+
+func (a *counterApplication) RaiseHistoryFloor(floor uint64) {
+	require.NoError(a.cluster.t, a.node.engine.DB.Set(historyFloorKey, binary.AppendUvarint(nil, floor), pebble.NoSync))
+}
 
 func (*counterApplication) MergeStates(left, right []byte) []byte {
 	return binary.AppendUvarint(nil, max(decodeNumber(left), decodeNumber(right)))

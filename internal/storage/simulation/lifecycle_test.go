@@ -73,6 +73,24 @@ func TestRightSideFailsOverWhenAFollowerSkippedTheSplit(t *testing.T) {
 	c.checkCounters()
 }
 
+// Node 3's empty right replica has heard node 1 lead. It has no timer and no descriptor to notice that node's death.
+func TestEmptyReplicaForgetsItsLeader(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 1)
+	c.nodes[2].crash()
+	c.completeOperation(leftKey, c.splitAt(rightKey))
+	c.truncateLogs(0)
+	c.filter = func(_ link, class replica.MessageClass) bool { return class != replica.BulkClass }
+	c.nodes[2].start()
+	c.runFor(time.Second)
+	c.nodes[0].crash()
+	c.filter = nil
+	c.waitUntil(failoverLimit, "node 2 leads the right side", func() bool {
+		leader, _ := c.findLeader(rightKey)
+		return leader == c.nodes[1]
+	})
+	c.completeIncrement(counterCount - 1)
+}
+
 func TestLaggingFollowerCatchesUpFromTheLogOnDisk(t *testing.T) {
 	c := newQuiescentCluster(t, 3, 1)
 	c.nodes[2].crash()
@@ -122,6 +140,18 @@ func TestSnapshotAbsorbsAFrozenReplica(t *testing.T) {
 	c.removeFaults()
 	c.checkCounters()
 	require.Positive(t, c.messageCounts[replica.BulkClass])
+}
+
+func TestHistoryFloorIsDurableWithItsSnapshot(t *testing.T) {
+	c := newQuiescentCluster(t, 4, 1)
+	receiver := c.nodes[3]
+	c.nodes[0].application.RaiseHistoryFloor(7)
+	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, receiver.id))
+	c.waitUntil(settleTimeout, "the snapshot is installed", func() bool { return receiver.countRanges() == 1 })
+	receiver.crash()
+	receiver.start()
+	require.Equal(t, 1, receiver.countRanges())
+	require.EqualValues(t, 7, receiver.application.GetHistoryFloor())
 }
 
 func TestRemovedReplicaDeletesItselfAfterARestart(t *testing.T) {
