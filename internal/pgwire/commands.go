@@ -134,7 +134,26 @@ func (c *connection) handleParse(fields fieldReader) error {
 	if err := fields.finish(); err != nil {
 		return c.session.Fail(err)
 	}
-	return c.acknowledge('1', c.session.Prepare(name, text, oids))
+	if err := c.acknowledge('1', c.session.Prepare(name, text, oids)); err != nil {
+		return err
+	}
+	following, ok := c.input.peekMessage()
+	if !ok || following.kind != messageDescribe {
+		return nil
+	}
+	peeked := fieldReader{remaining: following.body}
+	if describedName, isPortal, err := peeked.readTarget(); err != nil || isPortal || describedName != name {
+		return nil
+	}
+	// A driver takes Parse and Describe as one request, and may reuse the name if that fails. Only Describe reaches
+	// storage, so its error undoes the Parse.
+	c.input.takeMessage()
+	err := c.describeStatement(name)
+	if err != nil {
+		c.session.ClosePrepared(name)
+		c.session.Output = bytes.TrimSuffix(c.session.Output, appendEmptyMessage(nil, '1'))
+	}
+	return err
 }
 
 func (c *connection) handleBind(fields fieldReader) error {

@@ -14,6 +14,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
 )
 
@@ -121,6 +123,18 @@ func TestStaleStatementFailsInPlaceOfBindComplete(t *testing.T) {
 	client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "SELECT * FROM t"}}, execute...), "1 2 C:SELECT_0 Z:I")
 	client.exchange(makeQuery("ALTER TABLE t ADD b int"), "C:ALTER_TABLE Z:I")
 	client.exchange(execute, "E:0A000 Z:I")
+}
+
+func TestFailedDescribeUndoesParse(t *testing.T) {
+	node := sqltest.StartNode(t)
+	client := connectRaw(t, node.CreateDatabase("shop"))
+	migrator := sqltest.Connect(t, sqltest.StartNodeWithOptions(t, node.Cluster, sql.Options{}, pgwire.Options{}).GetURL("shop"))
+	client.exchange(makeQuery("CREATE TABLE t ()"), "C:CREATE_TABLE Z:I")
+	prepare := messages{&pgproto3.Parse{Name: "s", Query: "SELECT FROM t"}, &pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{}}
+	migrator.Run("DROP TABLE t")
+	client.exchange(prepare, "E:42P01 Z:I")
+	migrator.Run("CREATE TABLE t ()")
+	client.exchange(prepare, "1 t T Z:I")
 }
 
 func TestLateSyncCommits(t *testing.T) {

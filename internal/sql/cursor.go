@@ -44,11 +44,8 @@ func (c *scrollState) seek(position int64) []types.Datum {
 }
 
 func (s *Session) declareCursor(declaration *portal, node *pg.DeclareCursorStmt) (err error) {
-	cursor := &portal{
-		statement: declaration.statement, signature: declaration.signature, prepared: declaration.prepared,
-		arguments: declaration.arguments, isHoldable: node.Options&cursorHold != 0,
-	}
-	if node.Options&cursorBinary != 0 {
+	cursor := &portal{binding: declaration.binding, isHoldable: node.Options&cursorHold != 0}
+	if cursor.formats = ""; node.Options&cursorBinary != 0 {
 		cursor.formats = Formats([]byte{byte(FormatBinary)})
 	}
 	if !cursor.isHoldable && len(declaration.statement.query.statements) == 1 {

@@ -1,8 +1,10 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -42,6 +44,9 @@ func (s *Session) Execute(portalName string, options ExecuteOptions) error {
 func (s *Session) ExecuteQuery(text string) error {
 	s.ClosePrepared("")
 	s.ClosePortal("")
+	if s.transaction.history.isComplete {
+		text = strings.Clone(text)
+	}
 	var lifted *portal
 	var parsed *query
 	err := s.perform(func() (err error) {
@@ -81,14 +86,19 @@ func (s *Session) executePortal(p *portal, options ExecuteOptions) error {
 	startTime, startCost := time.Now(), s.meter.GetTotalCost()
 	s.startTransaction(startTime)
 	s.environment.StatementTime = types.TimestampFromTime(startTime)
+	s.transaction.isEnding = endsBlock(p.statement.node.GetTransactionStmt())
 	s.startStatementTimer()
-	isResumed := p.isStarted
+	isResumed, wasFailed := p.isStarted, s.transaction.isFailed
+	current := step{portal: p, ExecuteOptions: options, serial: s.serial}
 	err := s.perform(func() error {
 		if isResumed {
 			return s.resumePortal(p, options)
 		}
-		return s.executeStep(step{portal: p, ExecuteOptions: options, serial: s.serial})
+		return s.executeStep(current)
 	})
+	if err != nil && !wasFailed {
+		s.recordHistory(current, err)
+	}
 	s.stopStatementTimer()
 	s.engine.metrics.statementDuration.Observe(time.Since(startTime).Seconds())
 	if p.statement.node.GetTransactionStmt() == nil && p.statement != emptyStatement {
@@ -99,8 +109,12 @@ func (s *Session) executePortal(p *portal, options ExecuteOptions) error {
 
 // executeStep runs a portal from its start. It may be called again for the same step.
 func (s *Session) executeStep(current step) error {
-	p := current.portal
-	p.rewind()
+	p, history := current.portal, &s.transaction.history
+	// The history starts after BEGIN.
+	isRecorded := history.isComplete && s.transaction.isBlock
+	if p.rewind(); !history.isReplaying {
+		history.draws = nil
+	}
 	err := s.startPortal(p)
 	if err == nil && s.canBatch(current) {
 		err = s.deliverClaimedResult(current)
@@ -111,7 +125,9 @@ func (s *Session) executeStep(current step) error {
 		p.rewind()
 		return err
 	}
-	s.recordStep(current)
+	if s.recordStep(current); isRecorded {
+		s.recordHistory(current, nil)
+	}
 	return nil
 }
 
@@ -136,7 +152,7 @@ func (s *Session) prepareFetch() error {
 		return err
 	}
 	s.unit.isIrreversible = true
-	return nil
+	return s.checkRepeatable()
 }
 
 // beginQuery precedes every statement that can use the database.
@@ -145,16 +161,20 @@ func (s *Session) beginQuery() {
 	s.transaction.hasQueried = true
 }
 
+// admitStatement never keeps a client from ending its transaction, throttled or not.
+func (s *Session) admitStatement(source *statement) error {
+	if canEndFailure(source.node.GetTransactionStmt()) {
+		return nil
+	}
+	if err := cmp.Or(s.checkNotFailed(source), s.checkNotLost(), s.checkBudget()); err != nil {
+		return err
+	}
+	return s.meter.Step(statementSteps)
+}
+
 // startPortal runs a utility statement, or starts a query.
 func (s *Session) startPortal(p *portal) error {
-	if err := s.meter.Step(statementSteps); err != nil {
-		return err
-	}
-	if err := s.checkNotFailed(p.statement); err != nil {
-		return err
-	}
-	// A throttled tenant must be able to end its transactions.
-	if err := s.tenant.database.CheckBudget(); err != nil && !canEndFailure(p.statement.node.GetTransactionStmt()) {
+	if err := s.admitStatement(p.statement); err != nil {
 		return err
 	}
 	p.isStarted = true
@@ -191,9 +211,9 @@ func (s *Session) planQuery(source *statement, node *pg.Node, declared signature
 func (s *Session) startQuery(p *portal, command string, compiled *exec.Statement, parameters []types.Datum) (err error) {
 	if s.transaction.isReadOnly && (compiled.Explain == nil || compiled.Explain.Analyze) {
 		if compiled.ModifiesData {
-			return newReadOnlyError(command)
+			return s.checkWritable(command)
 		} else if compiled.LocksRows {
-			return newReadOnlyError("SELECT FOR UPDATE")
+			return s.checkWritable("SELECT FOR UPDATE")
 		}
 	}
 	s.recordTables(compiled.Tables...)

@@ -41,16 +41,7 @@ func (h *host) SetSetting(name, value string, isLocal bool) (string, error) {
 	return value, err
 }
 
-func (h *host) Sleep(duration time.Duration) error {
-	return h.getSession().Wait(func(ctx context.Context) error {
-		select {
-		case <-time.After(duration):
-			return nil
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	})
-}
+func (h *host) Sleep(duration time.Duration) error { return h.getSession().sleep(duration) }
 
 func (h *host) GetStorageSize() (int64, error) {
 	var usage kv.Usage
@@ -88,6 +79,9 @@ func (h *host) RollbackTo(target any) { h.getSession().restoreSavepoint(target.(
 
 func (h *host) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool) (isGranted bool, err error) {
 	s := h.getSession()
+	if err := s.checkRepeatable(); err != nil {
+		return false, err
+	}
 	if s.locks == nil {
 		s.locks = advisory.NewHolder(s.tenant.database, advisory.DefaultLeaseDuration)
 	}
@@ -101,6 +95,9 @@ func (h *host) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool) (isGra
 }
 
 func (h *host) ReleaseAdvisoryLock(lock builtins.AdvisoryLock) (bool, error) {
+	if err := h.getSession().checkRepeatable(); err != nil {
+		return false, err
+	}
 	if h.locks != nil && h.locks.Release(lock) {
 		return true, nil
 	}
@@ -113,10 +110,11 @@ func (h *host) ReleaseAdvisoryLock(lock builtins.AdvisoryLock) (bool, error) {
 }
 
 func (h *host) ReleaseAllAdvisoryLocks() error {
-	if h.locks != nil {
+	err := h.getSession().checkRepeatable()
+	if err == nil && h.locks != nil {
 		h.locks.ReleaseSessionLocks()
 	}
-	return nil
+	return err
 }
 
 // releaseUnusedLocks gives up the advisory locks whose release can no longer be undone by a retry.

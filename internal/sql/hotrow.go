@@ -255,12 +255,15 @@ func (s *Session) executeBorrowing(current step, txn kv.Txn, meter *admission.Me
 	defer func() {
 		p.closeCursor()
 		environment.Deferred.Reset()
-		s.transaction.txn, environment.Txn, s.isBorrowing = ownTxn, ownTxn, false
+		s.transaction.txn, s.isBorrowing = ownTxn, false
+		s.applyRestrictions()
 		environment.Meter, environment.StatementContext = s.meter, ownContext
 	}()
 	p.rewind()
 	s.Output, s.output.notices = s.Output[:s.output.actionStart], nil
-	s.transaction.txn, environment.Txn, s.isBorrowing = txn, txn, true
+	s.transaction.txn, s.isBorrowing = txn, true
+	s.applyRestrictions()
+	s.restoreSequences(s.unit.sequences)
 	environment.Meter, environment.StatementContext = meter, context.Background()
 	if err := s.startPortal(p); err != nil {
 		return err

@@ -176,3 +176,13 @@ func TestTimeoutsReleaseLocks(t *testing.T) {
 	require.Equal(t, "1", waiter.Run(update))
 	require.Equal(t, "25P03", sqltest.GetCode(holder.WaitForNotification(t.Context())))
 }
+
+func TestFailedCommitEndsBlock(t *testing.T) {
+	connection, sender := connectObserved(t)
+	for _, text := range []string{"BEGIN", "BEGIN; SAVEPOINT s"} {
+		connection.Run(text + "; INSERT INTO t VALUES (1)")
+		sender.shouldPanic.Store(true)
+		require.Equal(t, "XX000", connection.TryRun("COMMIT"))
+		require.EqualValues(t, 'I', connection.TxStatus())
+	}
+}

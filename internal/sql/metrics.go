@@ -12,7 +12,7 @@ type metrics struct {
 	sessionCount                              prometheus.Gauge
 	statementDuration                         prometheus.Histogram
 	errorCount                                *prometheus.CounterVec
-	retryCount, batchedCount                  prometheus.Counter
+	retryCount, replayCount, batchedCount     prometheus.Counter
 	parseCount, planCount, catalogReloadCount prometheus.Counter
 }
 
@@ -36,6 +36,7 @@ func newMetrics(registerer prometheus.Registerer, memory *admission.MemoryAccoun
 			Name: prefix + "errors_total", Help: "Errors returned to clients, by SQLSTATE class, or by SQLSTATE for conflicts, limits and outages.",
 		}, []string{"sqlstate"}),
 		retryCount:         newCounter("retries_total", "Server-side re-executions after a conflict or a schema change."),
+		replayCount:        newCounter("replays_total", "Transaction blocks that a replay saved from a serialization failure."),
 		batchedCount:       newCounter("batched_statements_total", "Updates of a contended row that ran in a batch."),
 		parseCount:         newCounter("parses_total", "Misses of the query cache."),
 		planCount:          newCounter("plans_total", "Misses of the plan cache."),

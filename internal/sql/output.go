@@ -124,6 +124,9 @@ func (s *Session) Stream(isRequired bool) error {
 	if err := s.checkTransaction(); err != nil {
 		return err
 	}
+	if err := s.checkRepeatable(); err != nil {
+		return err
+	}
 	s.unit.isIrreversible = true
 	return s.sendOutput()
 }
@@ -148,7 +151,7 @@ func (s *Session) limitOutput(canStream bool) error {
 	if len(s.Output) < s.output.chargedSize+streamingThreshold {
 		return nil
 	}
-	if canStream && !s.options.IsSingleRequest && !s.isBorrowing {
+	if canStream && !s.options.IsSingleRequest && !s.isBorrowing && !s.transaction.history.isReplaying {
 		return s.Stream(true)
 	}
 	if err := s.tenant.memory.Reserve(int64(cap(s.Output) - s.output.chargedSize)); err != nil {

@@ -74,7 +74,7 @@ func (s *Session) loadPlan(key planKey, textHash uint64, build func() (any, int,
 		maphash.Comparable(hashSeed, [2]string{key.searchPath, string(key.signature)})
 	cached, found := s.engine.plans.get(hash)
 	if !found || cached.key != key {
-		if err := s.tenant.database.CheckBudget(); err != nil {
+		if err := s.checkBudget(); err != nil {
 			return nil, err
 		}
 		s.engine.metrics.planCount.Inc()
@@ -123,6 +123,7 @@ func (s *Session) getPlanOptions() plan.Options {
 func (s *Session) makePlanOptions(source *statement, declared signature) (options plan.Options, err error) {
 	options = s.getPlanOptions()
 	options.Text, options.ForbidParameters = source.query.text, declared == noParameters
+	options.Meter = s.environment.Meter
 	options.ParameterTypes, err = declared.resolveTypes(options.Catalog)
 	return options, err
 }

@@ -24,17 +24,23 @@ type Argument struct {
 	Format Format
 }
 
-// portal is a statement with its arguments: a protocol portal, a statement of a simple query, or a cursor.
-type portal struct {
+// binding is a statement with its arguments.
+type binding struct {
 	statement *statement
 	signature signature
-	// prepared is nil unless the portal was bound to a prepared statement.
+	// prepared is nil unless the arguments were bound to a prepared statement.
 	prepared  *preparedStatement
 	arguments []Argument
-	// originalText is the client's text if the arguments were its literals. It is valid only during ExecuteQuery.
+	// originalText is the client's text if the arguments were its literals. Outside a transaction block, it is valid
+	// only during ExecuteQuery.
 	originalText string
 	formats      Formats
-	serial       uint64
+}
+
+// portal is an executable binding: a protocol portal, a statement of a simple query, or a cursor.
+type portal struct {
+	binding
+	serial uint64
 	// isHoldable is set for a cursor that outlives its transaction.
 	isHoldable bool
 	// reservedSize is what the tenant's memory account holds for a named portal.
@@ -130,10 +136,10 @@ func (s *Session) allocatePortal(name string, source *statement, declared signat
 		s.ClosePortal("")
 	}
 	if name != "" || len(s.unit.steps) > 0 {
-		return &portal{statement: source, signature: declared}
+		return &portal{binding: binding{statement: source, signature: declared}}
 	}
 	s.reusedPortal.rewind()
-	s.reusedPortal = portal{statement: source, signature: declared}
+	s.reusedPortal = portal{binding: binding{statement: source, signature: declared}}
 	return &s.reusedPortal
 }
 
@@ -150,10 +156,7 @@ func (s *Session) addPortal(name string, created *portal) error {
 	if len(s.portals) >= maxPortalCount {
 		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a session can have at most %d cursors", maxPortalCount)
 	}
-	created.reservedSize = int64(len(name) + created.getMemorySize())
-	if created.statement.query != nil {
-		created.reservedSize += int64(created.statement.query.size)
-	}
+	created.reservedSize = int64(len(name) + created.getMemorySize() + created.statement.getMemorySize())
 	if err := s.tenant.memory.Reserve(created.reservedSize); err != nil {
 		return err
 	}

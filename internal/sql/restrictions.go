@@ -4,49 +4,97 @@ import (
 	"context"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// applyRestrictions gives the executor the transaction, limited by its mode and the settings. The limits also cover
-// what functions and triggers do.
+// executorTxn is the transaction as the executor, functions and triggers see it. It enforces the read-only mode, and
+// records what a re-execution needs to know about sequences.
+type executorTxn struct {
+	kv.Txn
+	session *Session
+}
+
+// applyRestrictions gives the executor the session's transaction, limited by the settings.
 func (s *Session) applyRestrictions() {
 	txn := s.transaction.txn
+	s.executorTxn, s.environment.Txn = executorTxn{txn, s}, &s.executorTxn
 	if txn != nil && !s.isBorrowing {
 		txn.SetLockTimeout(s.state.settings.LockTimeout)
-		if s.transaction.isReadOnly {
-			txn = readOnlyTxn{txn}
-		}
 	}
-	s.environment.Txn = txn
 }
 
 // checkWritable rejects the named command in a read-only transaction.
 func (s *Session) checkWritable(command string) error {
 	if s.transaction.isReadOnly {
-		return newReadOnlyError(command)
+		return sqlstate.Errorf(sqlstate.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
 	}
 	return nil
 }
 
-func newReadOnlyError(command string) error {
-	return sqlstate.Errorf(sqlstate.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
+func (t *executorTxn) Put(key, value []byte) error {
+	if err := t.session.checkWritable("UPDATE"); err != nil {
+		return err
+	}
+	return t.Txn.Put(key, value)
 }
 
-// readOnlyTxn rejects every write.
-type readOnlyTxn struct{ kv.Txn }
-
-func (readOnlyTxn) Put(_, _ []byte) error { return newReadOnlyError("UPDATE") }
-
-func (readOnlyTxn) Delete([]byte) error { return newReadOnlyError("DELETE") }
-
-func (readOnlyTxn) Insert(context.Context, []byte, []byte, func() error) error {
-	return newReadOnlyError("INSERT")
+func (t *executorTxn) Delete(key []byte) error {
+	if err := t.session.checkWritable("DELETE"); err != nil {
+		return err
+	}
+	return t.Txn.Delete(key)
 }
 
-func (readOnlyTxn) AdvanceSequence(context.Context, kv.Sequence, int) (int64, int, error) {
-	return 0, 0, newReadOnlyError("nextval()")
+func (t *executorTxn) Insert(ctx context.Context, key, value []byte, makeError func() error) error {
+	if err := t.session.checkWritable("INSERT"); err != nil {
+		return err
+	}
+	return t.Txn.Insert(ctx, key, value, makeError)
 }
 
-func (readOnlyTxn) SetSequence(context.Context, uint32, kv.SequenceState) error {
-	return newReadOnlyError("setval()")
+func (t *executorTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count int) (int64, int, error) {
+	s := t.session
+	if err := s.checkWritable("nextval()"); err != nil {
+		return 0, 0, err
+	}
+	s.saveSequences()
+	request := drawRequest{sequenceID: sequence.ID, count: count}
+	if repeated, found := s.repeatDraw(request); found {
+		return repeated.first, repeated.allocatedCount, nil
+	}
+	first, allocatedCount, err := t.Txn.AdvanceSequence(ctx, sequence, count)
+	if err == nil {
+		s.recordDraw(draw{drawRequest: request, first: first, allocatedCount: allocatedCount})
+	}
+	return first, allocatedCount, err
+}
+
+func (t *executorTxn) SetSequence(ctx context.Context, id uint32, state kv.SequenceState) error {
+	s := t.session
+	if err := s.checkWritable("setval()"); err != nil {
+		return err
+	}
+	if err := s.checkRepeatable(); err != nil {
+		return err
+	}
+	s.saveSequences()
+	return t.Txn.SetSequence(ctx, id, state)
+}
+
+// saveSequences precedes each change of currval. A re-execution must not see the values of an earlier attempt.
+func (s *Session) saveSequences() {
+	if s.unit.sequences == nil {
+		s.unit.sequences = s.sequences.Clone()
+	}
+	if history := &s.transaction.history; history.sequences == nil {
+		history.sequences = s.unit.sequences
+	}
+}
+
+// restoreSequences does nothing if saved is nil.
+func (s *Session) restoreSequences(saved *exec.SequenceState) {
+	if saved != nil {
+		*s.sequences = *saved.Clone()
+	}
 }

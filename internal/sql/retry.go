@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -35,10 +36,13 @@ type retryUnit struct {
 	// isWholeTransaction is set if the transaction has had no earlier unit.
 	isWholeTransaction bool
 	isRestarted        bool
-	// start, usedTableCount and locks are the state before the first step.
+	// start, usedTableCount, locks and historyLength are the state before the first step.
 	start          checkpoint
 	usedTableCount int
 	locks          advisory.Counts
+	historyLength  int
+	// sequences is the state before the unit first changed it, or nil.
+	sequences *exec.SequenceState
 	// steps are the unit's finished statements.
 	steps []step
 	// retainedSize is the memory of their portals.
@@ -66,6 +70,7 @@ func (s *Session) openUnit() {
 	}
 	s.transaction.txn.StartStatement()
 	s.unit.start, s.unit.usedTableCount = s.makeCheckpoint(), len(s.transaction.usedTables)
+	s.unit.historyLength = len(s.transaction.history.entries)
 	if s.locks != nil {
 		s.unit.locks = s.locks.GetCounts()
 	}
@@ -143,13 +148,23 @@ func (s *Session) verifyError(err error) error {
 	if !isFinal || !s.unit.isOpen || s.transaction.isCommitting {
 		return err
 	}
-	switch sqlError.Code[:2] {
-	case "08", "25", "40", "53", "57", "XX": // These need no verification, but the notices before them would.
+	if !dependsOnData(sqlError) {
+		// The error needs no verification, but the notices before it would.
 		s.output.notices = nil
 		return err
 	}
 	// A violation that the check finds belongs to an earlier row, so it also takes precedence.
 	return cmp.Or(s.checkTransaction(), err)
+}
+
+// dependsOnData reports whether an error follows from the catalog and the rows, rather than from the connection, the
+// transaction's state, a conflict, a limit, a timeout or a defect.
+func dependsOnData(err *sqlstate.Error) bool {
+	switch err.Code[:2] {
+	case "08", "25", "40", "53", "57", "XX":
+		return false
+	}
+	return err.Code != sqlstate.LockNotAvailable
 }
 
 func isRetryable(err error) bool {
@@ -206,6 +221,7 @@ func (s *Session) replay(steps []step, original []byte, action func() error) err
 			if !s.canRetry(err) {
 				// The client takes every later message as skipped.
 				s.discardPreparedStatements(previous.serial)
+				s.transaction.isEnding = false
 			}
 			return err
 		}
@@ -219,7 +235,11 @@ func (s *Session) restartUnit(cause error) error {
 	u, t := &s.unit, &s.transaction
 	t.usedTables = t.usedTables[:u.usedTableCount]
 	if isRetryable(cause) {
-		if err := s.restartStorageStatement(cause, u.start.state.hasSchemaChange); err != nil {
+		err := s.restartStorageStatement(cause, u.start.state.hasSchemaChange)
+		if err != nil && s.canReplay(err) {
+			err = s.replayTransaction(err)
+		}
+		if err != nil {
 			return err
 		}
 	} else {
@@ -233,6 +253,8 @@ func (s *Session) restartUnit(cause error) error {
 	u.steps, u.retainedSize, t.isCommitting = u.steps[:0], 0, false
 	u.isRestarted = true
 	s.restoreCheckpoint(u.start)
+	s.restoreSequences(u.sequences)
+	t.history.entries = t.history.entries[:min(u.historyLength, len(t.history.entries))]
 	if s.locks != nil {
 		s.locks.RestoreCounts(u.locks)
 	}

@@ -31,6 +31,7 @@ type Session struct {
 	meter        *admission.Meter
 	environment  exec.Environment
 	routines     *plpgsql.Runtime
+	sequences    *exec.SequenceState
 	cancellation cancellation
 	output       outputState
 
@@ -46,6 +47,7 @@ type Session struct {
 
 	transaction transaction
 	unit        retryUnit
+	executorTxn executorTxn
 	claimingTxn claimingTxn
 	// isBorrowing is set while the session's statement runs in the transaction of a batch.
 	isBorrowing bool
@@ -134,8 +136,9 @@ func newSession(engine *Engine, state *tenantState, options SessionOptions, init
 	environment.SystemTables = pgcatalog.SystemTables{}
 	environment.Routines, environment.Triggers = s.routines, s.routines
 	environment.CopyStream, _ = options.Client.(exec.CopyStream)
-	environment.Notify = s.addNotice
-	environment.Sequences = exec.NewSequenceState(environment)
+	environment.Notify, environment.ChooseUUID = s.addNotice, s.chooseUUID
+	s.sequences = exec.NewSequenceState(environment)
+	environment.Sequences = s.sequences
 	return s
 }
 

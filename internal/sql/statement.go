@@ -43,6 +43,14 @@ type statement struct {
 // emptyStatement stands for a query without statements.
 var emptyStatement = &statement{}
 
+// getMemorySize returns the bytes that a reference to the statement retains.
+func (s *statement) getMemorySize() int {
+	if s.query == nil {
+		return 0
+	}
+	return s.query.size
+}
+
 func getCommand(source *pg.Node) string {
 	switch source.GetNode().(type) {
 	case *pg.Node_SelectStmt:
@@ -93,7 +101,8 @@ func (s *Session) getQuery(text string) (*query, error) {
 }
 
 func (s *Session) parseQuery(text string, hash uint64) (*query, error) {
-	if err := s.tenant.database.CheckBudget(); err != nil && !isTransactionEnd(text) {
+	isExempt := isTransactionEnd(text)
+	if err := s.checkBudget(); err != nil && !isExempt {
 		return nil, err
 	}
 	if err := types.CheckEncoding(text); err != nil {
@@ -121,6 +130,9 @@ func (s *Session) parseQuery(text string, hash uint64) (*query, error) {
 			query: parsed, index: index, hash: hash + uint64(index), text: source.Text, summary: summarizeText(source.Text),
 			node: source.AST, command: getCommand(source.AST),
 		}
+	}
+	if isExempt {
+		return parsed, nil
 	}
 	return parsed, s.meter.Step(tokenCount * parseStepsPerToken)
 }

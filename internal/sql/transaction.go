@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -27,8 +28,13 @@ type transaction struct {
 	transactionMode
 	// isFailed is set in a transaction block from an error until a rollback.
 	isFailed bool
-	// isCommitting makes an error end the transaction, even in a block.
+	// isEnding is set during COMMIT and ROLLBACK, whose errors end the transaction even in a block.
+	isEnding bool
+	// isCommitting is set once the commit has been sent, after which an error needs no verification.
 	isCommitting bool
+	// isLost is set once a replay has failed, and the effects of earlier statements are gone.
+	isLost  bool
+	history history
 	// hasQueried is set once a statement that can use the database has run.
 	hasQueried bool
 	// txn is nil until a statement needs it.
@@ -101,7 +107,7 @@ func (s *Session) beginStorageTransaction() {
 func (s *Session) endStorageTransaction() {
 	if t := &s.transaction; t.txn != nil {
 		t.txn.Rollback()
-		t.txn, s.environment.Txn = nil, nil
+		t.txn, s.executorTxn.Txn = nil, nil
 	}
 }
 
@@ -125,7 +131,7 @@ func (s *Session) Sync() error {
 func (s *Session) commit() error {
 	if t := &s.transaction; t.txn != nil && t.hasQueried {
 		s.openUnit()
-		err := s.verifyError(s.environment.Deferred.Flush(&s.environment))
+		err := s.verifyError(cmp.Or(s.checkNotLost(), s.environment.Deferred.Flush(&s.environment)))
 		if t.isCommitting = true; err != nil {
 			return err
 		}
@@ -201,7 +207,7 @@ func (s *Session) Fail(err error) error {
 	s.engine.metrics.recordError(string(converted.Code))
 	s.startContext()
 	switch t := &s.transaction; {
-	case !t.isBlock || t.isCommitting:
+	case !t.isBlock || t.isEnding:
 		s.rollback()
 	case len(t.savepoints) == 0:
 		// Nothing can be saved, so the locks are released before the client's ROLLBACK.
@@ -211,6 +217,9 @@ func (s *Session) Fail(err error) error {
 	default:
 		t.isFailed = true
 		s.closeUnit()
+	}
+	if converted.Code == sqlstate.ConfigurationLimitExceeded {
+		_ = s.sleep(throttleDelay) // A cancellation only ends the delay.
 	}
 	return converted
 }

@@ -22,13 +22,12 @@ type savepoint struct {
 
 const savepointSize = 256
 
+func endsBlock(node *pg.TransactionStmt) bool {
+	return node.GetKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT || node.GetKind() == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK
+}
+
 func canEndFailure(node *pg.TransactionStmt) bool {
-	switch node.GetKind() {
-	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK,
-		pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
-		return true
-	}
-	return false
+	return endsBlock(node) || node.GetKind() == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO
 }
 
 // executeTransactionControl returns the statement's tag.
@@ -59,8 +58,14 @@ func (s *Session) beginBlock(modes []*pg.Node) error {
 	if s.transaction.isBlock {
 		s.addWarning(sqlstate.ActiveSQLTransaction, "there is already a transaction in progress")
 	}
-	s.transaction.isBlock = true
-	return s.setTransactionModes(modes, "")
+	t := &s.transaction
+	isFirst := !t.isBlock && !t.hasQueried
+	t.isBlock = true
+	err := s.setTransactionModes(modes, "")
+	if isFirst {
+		t.history = history{isComplete: true, start: s.makeCheckpoint()}
+	}
+	return err
 }
 
 func (s *Session) endBlock(command string, isChained bool, end func() error) error {

@@ -111,6 +111,9 @@ func (s *Session) executeDDL(node *pg.Node) (string, error) {
 	if err := s.checkWritable(getStatementName(node)); err != nil {
 		return "", err
 	}
+	if err := s.checkRepeatable(); err != nil {
+		return "", err
+	}
 	// Two schema changes cannot be merged, so the later one waits here, before it has any effect.
 	if !s.state.hasSchemaChange {
 		if err := s.environment.Txn.LockSpan(s.environment.StatementContext, keys.CatalogSpan); err != nil {
@@ -212,7 +215,7 @@ func (s *Session) executeDiscard(target pg.DiscardMode) (string, error) {
 		}
 	}
 	if isAll || target == pg.DiscardMode_DISCARD_SEQUENCES {
-		s.environment.Sequences = exec.NewSequenceState(&s.environment)
+		s.sequences.Reset()
 	}
 	if edited := s.state.editedCatalog; edited != nil && (isAll || target == pg.DiscardMode_DISCARD_TEMP) {
 		s.state.editedCatalog = edited.WithTemporaryObjects(catalog.Empty)
