@@ -26,9 +26,9 @@ type Config struct {
 	OnFailure func(err error)
 
 	// ReadLease lets one confirmation cover the reads of this long, up to MaxReadLease. It saves a busy range's reads a
-	// round trip between storage nodes, but little CPU time. It is off by default, because a read may then be stale
-	// if a node's monotonic clock stops, as when its virtual machine is suspended. Turn it on, on every node, where
-	// that cannot happen and the round trip is long. See journal/read-confirmation.md.
+	// round trip, and about half of their CPU time on storage nodes. It is off by default, because a read may then be
+	// stale if a node's monotonic clock stops, as when its virtual machine is suspended. Turn it on, on every node,
+	// where that cannot happen. See journal/read-confirmation.md.
 	ReadLease time.Duration
 
 	// LogSegmentBytes is the size of one log file. It defaults to 32 MiB.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -72,7 +73,11 @@ func TestNoConfirmationAfterAnUnreportedTransfer(t *testing.T) {
 		c.filter = func(route link, class replica.MessageClass) bool {
 			return route.to != 1 || class == replica.UrgentClass
 		}
-		require.ErrorIs(t, c.tryOperation(makeCounterKey(0), bindNode((*replica.Store).TransferLeadership, 2)), replica.ErrReplicaBehind)
+		var result error
+		c.nodes[0].store.TransferLeadership(1, 2, func(err error) { result = err })
+		c.waitUntil(10*time.Millisecond, "the target leads", func() bool { return c.nodes[1].findLeadership(0) != nil })
+		require.False(t, old.hasLease())
+		c.waitUntil(time.Second, "the transfer is aborted", func() bool { return errors.Is(result, replica.ErrReplicaBehind) })
 		require.True(t, c.tryIncrement(c.nodes[1], 0, time.Second))
 		require.False(t, old.isStopped)
 		require.False(t, c.tryRead(old, 0))
