@@ -187,7 +187,13 @@ func (o *limit) open(int) (err error) {
 	if o.passedCount > math.MaxInt32 || o.skippedCount > math.MaxInt32 {
 		return o.input.open(0)
 	}
-	return o.input.open(int(o.skippedCount + o.passedCount))
+	rowGoal := int(o.skippedCount + o.passedCount)
+	if input, ok := o.input.(*scan); ok {
+		skippedCount, err := input.openAfter(int(o.skippedCount), rowGoal)
+		o.skippedCount -= int64(skippedCount)
+		return err
+	}
+	return o.input.open(rowGoal)
 }
 
 func (o *limit) next() (bool, error) {

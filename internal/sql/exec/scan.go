@@ -74,6 +74,33 @@ func (o *scan) open(rowGoal int) error {
 	return nil
 }
 
+// openAfter is open for a consumer that discards the first offset rows. It passes over as many of them as it can
+// without fetching the rows of their index entries, and returns that number.
+func (o *scan) openAfter(offset, rowGoal int) (skippedCount int, err error) {
+	// Fewer rows cost less than the additional round trip.
+	const minSkippedCount = 64
+	if err := o.open(rowGoal); err != nil || offset < minSkippedCount || !o.spans.followsEntries || o.filter != nil ||
+		o.prefetcher != nil || o.reader.lock != kv.LockNone || len(o.reader.reads) != 1 || o.spans.isPointLookup {
+		return 0, err
+	}
+	read, state := &o.reader.reads[0], &o.reader.states[0]
+	for skippedCount < offset && !state.isComplete {
+		entries := *read
+		entries.Follow, entries.Limit = false, offset-skippedCount
+		results, err := o.execution.read([]kv.Read{entries}, kv.LockNone)
+		if err == nil {
+			err = o.execution.meter.Step(len(results[0].Pairs))
+		}
+		if err != nil {
+			return 0, err
+		}
+		skippedCount += len(results[0].Pairs)
+		state.isComplete = !read.Advance(results[0])
+	}
+	o.reader.batchSize = rowGoal - skippedCount
+	return skippedCount, nil
+}
+
 // getPairGoal returns the number of pairs to request for rowGoal rows. Extra pairs cost less than another round trip.
 func (o *scan) getPairGoal(rowGoal int) int {
 	const minFilteredPairCount = 16

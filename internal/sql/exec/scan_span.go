@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -92,8 +93,11 @@ func (b *spanBuilder) appendArrayReads(reads []kv.Read, values []types.Datum) ([
 		reads = b.appendRead(reads, values)
 	}
 	added := reads[first:]
-	slices.SortFunc(added, func(x, y kv.Read) int { return slices.Compare(x.Start, y.Start) })
-	added = slices.CompactFunc(added, func(x, y kv.Read) bool { return slices.Equal(x.Start, y.Start) })
+	compare := func(x, y kv.Read) int { return bytes.Compare(x.Start, y.Start) }
+	if err := sortMetered(b.memory.execution.meter, added, compare); err != nil {
+		return reads, err
+	}
+	added = slices.CompactFunc(added, func(x, y kv.Read) bool { return compare(x, y) == 0 })
 	if b.node.Reverse {
 		slices.Reverse(added)
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -132,19 +133,28 @@ func (s *sorter) sort() (err error) {
 			err = meter.Step(1)
 		}
 	}
-	// After an error all entries compare equal, which ends the sort in linear time.
-	comparisonCount := 0
-	slices.SortFunc(s.entries, func(a, b sortEntry) int {
-		if comparisonCount++; comparisonCount%termsPerStep == 0 && err == nil {
-			err = meter.Step(1)
-		}
-		switch {
-		case err != nil:
-			return 0
-		case a.prefix != b.prefix:
+	if err != nil {
+		return err
+	}
+	return sortMetered(meter, s.entries, func(a, b sortEntry) int {
+		if a.prefix != b.prefix {
 			return cmp.Compare(a.prefix, b.prefix)
 		}
 		return cmp.Or(s.compareRows(s.rows.getRow(int(a.row)), s.rows.getRow(int(b.row))), int(a.row-b.row))
+	})
+}
+
+// sortMetered is slices.SortFunc under meter. After an error all items compare equal, which ends it in linear time.
+func sortMetered[T any](meter *admission.Meter, items []T, compare func(a, b T) int) (err error) {
+	comparisonCount := 0
+	slices.SortFunc(items, func(a, b T) int {
+		if comparisonCount++; comparisonCount%termsPerStep == 0 && err == nil {
+			err = meter.Step(1)
+		}
+		if err != nil {
+			return 0
+		}
+		return compare(a, b)
 	})
 	return err
 }

@@ -76,8 +76,8 @@ func (p *planner) planQuery(query *Query, outputs []ColumnID, r request) path {
 		q.addAggregate(having)
 	}
 	q.addWindows()
-	// As in PostgreSQL, set-returning functions run after sorting and DISTINCT ON unless those need one of them.
-	if query.Distinct || len(query.findSetFunctions(ListSortExprs(query.getSortOrder()))) > 0 {
+	// As in PostgreSQL, set-returning functions run after ORDER BY and DISTINCT ON unless those need one of them.
+	if query.Distinct || len(query.OrderBy) == 0 || len(query.findSetFunctions(ListSortExprs(query.getSortOrder()))) > 0 {
 		q.addSetFunctions(query.SetFunctions)
 	}
 	q.addDistinctAndSort()
