@@ -22,6 +22,8 @@ The rejected options were reasoned about, not built. Deleting a user with 100 po
 
 - Any `BEFORE` trigger first turned off batching. The round-trip test showed 501 requests for 500 serial rows, because the
   table had the usual `updated_at` trigger. Triggers now count per event, and the same statement takes 2.
+- Batched defaults gave wrong values when one column's default was `currval` of another's sequence. A batch is now a
+  single row whenever anything can observe a sequence.
 - A trigger can run `CREATE INDEX` on the table being written, which left the statement's later rows out of the index.
   PostgreSQL's regression files found it. It now fails with `55006`.
 
@@ -39,5 +41,5 @@ Each statement ran on PostgreSQL 17 and on baltradb. None of it is in the reposi
 | --- | --- |
 | Migrations of 23 public apps (Prisma, Drizzle, scripts, Supabase with a stub `auth` schema) | Of the 6,280 statements that PostgreSQL accepts, 9 failed, in 2 apps. The first run had 102 failures, mostly from the missing type `inet`. |
 | 1,454 generated inserts, updates, deletes and function calls on those schemas | 19 differed in SQLSTATE or row count, all after one of those failures. |
-| 15 regression files on DML, foreign keys, triggers and routines | 188 of the 5,388 statements that baltradb did not reject with `0A000` differed in SQLSTATE, rows or notices. Nearly all need a missing type, role or function, print a plan, are invalid in a way that baltradb reports differently or accepts, or depend on heap order. |
+| 15 regression files on DML, foreign keys, triggers and routines | 188 of the 5,388 statements that baltradb did not reject with `0A000` differed in SQLSTATE, rows or notices. Apart from the two bugs above and `pg_trigger_depth`, all since fixed, nearly all need a missing type, role or function, print a plan, are invalid in a way that baltradb reports differently or accepts, or depend on heap order. |
 | 70 variants of a CSV file (separators, line endings, encodings, spellings) | The same rows or the same error in all. |

@@ -113,7 +113,7 @@ func (c *copyInput) insertRows() (rowCount int64, err error) {
 	var batch insertBatch
 	for defaultPositions := plan.ListOtherPositions(c.definition, c.positions); !batch.isLast; {
 		c.lines = c.lines[:0]
-		if err := batch.fill(c.writer, defaultPositions, c.writer.target.CallsUserFunctions, c.readRow); err != nil {
+		if err := batch.fill(c.writer, defaultPositions, false, c.readRow); err != nil {
 			return 0, err
 		}
 		for ordinal := range batch.rowCount {

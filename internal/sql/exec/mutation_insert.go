@@ -25,10 +25,12 @@ func (b *insertBatch) getRow(ordinal int) []types.Datum {
 	return b.values[ordinal*b.width : (ordinal+1)*b.width]
 }
 
-// fill replaces the batch by rows that readRow writes, and completes them with defaults. Functions must see each row
-// written before the next is computed, so isSingleRow is set if one can run.
+// fill replaces the batch by rows that readRow writes, and completes them with defaults. A user function, or one that
+// reads a sequence, must see each row written before the next is computed, so isSingleRow is set if readRow calls one.
 func (b *insertBatch) fill(writer *tableWriter, defaultPositions []int, isSingleRow bool, readRow func(row []types.Datum) (bool, error)) error {
-	b.values, b.rowCount, b.width = b.values[:0], 0, len(writer.target.Defaults)
+	target := writer.target
+	isSingleRow = isSingleRow || target.ObservesSequences || target.RunsUserCode(catalog.TriggerOnInsert)
+	b.values, b.rowCount, b.width = b.values[:0], 0, len(target.Defaults)
 	for size := 0; size < maxInsertBatchSize && len(b.values) < maxInsertBatchValueCount && (b.rowCount == 0 || !isSingleRow); b.rowCount++ {
 		b.values = slices.Grow(b.values, b.width)
 		row := b.values[len(b.values):][:b.width]
@@ -115,10 +117,7 @@ func (o *insertOperator) next() (bool, error) {
 
 func (o *insertOperator) startBatch() error {
 	o.nextOrdinal = 0
-	// An upsert runs the BEFORE INSERT triggers of a whole batch before it writes any row.
-	target := o.base.Target
-	isSingleRow := o.execution.statement.CallsUserFunctions || target.CallsUserFunctions ||
-		o.conflicts != nil && target.RunsUserCode(catalog.TriggerOnInsert)
+	isSingleRow := o.execution.statement.CallsUserFunctions || o.node.CallsSequenceFunctions
 	if err := o.batch.fill(o.writer, o.node.DefaultPositions, isSingleRow, o.readRow); err != nil || o.conflicts == nil {
 		return err
 	}

@@ -35,6 +35,7 @@ func (m *mutationBinder) bindInsert(statement *pg.InsertStmt) {
 	node.XmaxColumn = m.newRegister(Column{Name: "xmax", Type: types.XID})
 	m.output.systemColumns = []namedExpr{{"xmax", m.newColumnExpr(node.XmaxColumn)}}
 	m.bindReturning(statement.ReturningList, []*relation{m.output})
+	node.CallsSequenceFunctions = slices.ContainsFunc(m.scope.query.listTargetExprs(), callsSequenceFunction)
 }
 
 func isPlainValues(source *pg.SelectStmt) bool {

@@ -32,6 +32,8 @@ type Insert struct {
 	Conflict                    *ConflictAction
 	// XmaxColumn receives 0 for an inserted row and 1 for an updated one, which applications read as xmax.
 	XmaxColumn ColumnID
+	// CallsSequenceFunctions is set if Input, Conflict or RETURNING does.
+	CallsSequenceFunctions bool
 }
 
 // ConflictAction is an ON CONFLICT clause.
@@ -69,7 +71,13 @@ func (n *Modify) IsMerge() bool { return n.Command == "Merge" }
 
 func (n *Insert) planMutation(input Node) Node {
 	n.Input = input
+	n.CallsSequenceFunctions = n.CallsSequenceFunctions || hasSequenceCall(n)
 	return n
+}
+
+func hasSequenceCall(node Node) bool {
+	parts := node.getStructure()
+	return slices.ContainsFunc(parts.expressions, callsSequenceFunction) || slices.ContainsFunc(parts.inputs, hasSequenceCall)
 }
 
 func (n *Modify) planMutation(input Node) Node {

@@ -29,6 +29,8 @@ type WritableTable struct {
 	// CallsUserFunctions is set if one of the expressions does. BeforeEvents has the events with BEFORE triggers.
 	CallsUserFunctions bool
 	BeforeEvents       catalog.TriggerType
+	// ObservesSequences is set if allocating the sequence values of several rows at once could change their values.
+	ObservesSequences bool
 
 	isInboundBound bool
 }
@@ -135,9 +137,21 @@ func (b *tableBinder) bindDefaults(target *WritableTable, positions []int) error
 		if err != nil {
 			return err
 		}
-		target.Defaults[position] = b.newDefault(column, expression)
+		bound := b.newDefault(column, expression)
+		if bound.Sequence == nil && callsSequenceFunction(expression.Root) || bound.Sequence != nil &&
+			slices.ContainsFunc(target.Defaults, func(other *Default) bool { return other != nil && other.Sequence == bound.Sequence }) {
+			target.ObservesSequences = true
+		}
+		target.Defaults[position] = bound
 	}
 	return nil
+}
+
+func callsSequenceFunction(expr *Expr) bool {
+	return expr.Contains(func(node *Expr) bool {
+		return node.Kind == ExprCall && slices.Contains([]string{"nextval", "currval", "lastval", "setval"}, node.Name) ||
+			node.Kind == ExprSubquery && node.Subquery.Query.isVolatile
+	})
 }
 
 func (b *tableBinder) newDefault(column *catalog.Column, expression *Expression) *Default {
