@@ -3,6 +3,7 @@ package exec
 import (
 	"io"
 
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -24,7 +25,13 @@ type TriggerRunner interface {
 	CallTrigger(environment *Environment, call TriggerCall) ([]types.Datum, error)
 	// GetTriggerDepth returns the number of running trigger functions.
 	GetTriggerDepth() int
+	// SwapStableSavepoint makes STABLE and IMMUTABLE functions ignore the writes after savepoint, or none if it is
+	// zero. It returns the previous value.
+	SwapStableSavepoint(savepoint kv.Savepoint) kv.Savepoint
 }
+
+// HideWritesSince makes a cursor, before its first Next, ignore the writes after an earlier savepoint.
+func (c *Cursor) HideWritesSince(savepoint kv.Savepoint) { c.savepoint = savepoint }
 
 // CopyStream is the client's side of COPY. Its reader and writer pause the meter while they wait.
 type CopyStream interface {

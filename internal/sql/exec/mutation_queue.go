@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -18,6 +19,9 @@ type mutationQueue struct {
 	parentChecks []parentCheck
 	events       []TriggerCall
 	chargedSize  int
+	// isHidingWrites is set while this statement has replaced the stable savepoint, which was outerSavepoint.
+	isHidingWrites bool
+	outerSavepoint kv.Savepoint
 }
 
 // getWriter returns the statement's writer of target, attached to environment.
@@ -36,6 +40,20 @@ func (q *mutationQueue) getWriter(environment *Environment, target *plan.Writabl
 	q.writers = append(q.writers, writer)
 	writer.attach(environment)
 	return writer, nil
+}
+
+// hideWrites keeps the statement's writes, which follow savepoint, from the STABLE functions that it calls.
+func (q *mutationQueue) hideWrites(savepoint kv.Savepoint) {
+	if !q.isHidingWrites {
+		q.isHidingWrites, q.outerSavepoint = true, q.environment.Triggers.SwapStableSavepoint(savepoint)
+	}
+}
+
+func (q *mutationQueue) revealWrites() {
+	if q.isHidingWrites {
+		q.isHidingWrites = false
+		q.environment.Triggers.SwapStableSavepoint(q.outerSavepoint)
+	}
 }
 
 // chargeEntry accounts for one queued entry that retains rows, until reset.
@@ -57,6 +75,7 @@ func (q *mutationQueue) charge(size int) error {
 
 // finish runs the queued work. A referential action can queue more.
 func (q *mutationQueue) finish() error {
+	defer q.revealWrites()
 	for len(q.removals) > 0 {
 		removals := q.removals
 		q.removals = nil
@@ -98,6 +117,7 @@ func (q *mutationQueue) reset() {
 	if q.environment == nil {
 		return
 	}
+	q.revealWrites()
 	q.environment.Meter.Shrink(q.chargedSize)
 	for _, writer := range q.writers {
 		writer.detach()

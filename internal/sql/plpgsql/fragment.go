@@ -30,7 +30,7 @@ type fragment struct {
 // query is a planned statement, with the inputs that the plan is valid for.
 type query struct {
 	*exec.Statement
-	scalar *exec.Scalar // Nil unless the statement is a plain expression.
+	scalar     *exec.Scalar // Nil unless the statement is a plain expression.
 	rowType    *types.Type
 	memorySize int
 
@@ -199,6 +199,9 @@ func (f *frame) runQuery(planned *query, parameters []types.Datum, visit func(ro
 		return 0, err
 	}
 	defer cursor.Close()
+	if savepoint := f.runtime.stableSavepoint; savepoint != 0 {
+		cursor.HideWritesSince(savepoint)
+	}
 	row, err := cursor.Next()
 	// A violation that storage would report at commit must reach the enclosing EXCEPTION clause.
 	if err == nil && planned.ModifiesData && f.runtime.protectedDepth > 0 {

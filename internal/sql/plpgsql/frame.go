@@ -88,6 +88,9 @@ func (f *frame) run() error {
 		return sqlstate.Errorf(sqlstate.StatementTooComplex, "stack depth limit exceeded").
 			WithDetail("Functions and triggers can be nested %d deep.", maxCallDepth)
 	}
+	if f.program.function.Volatility == catalog.Volatile {
+		defer f.runtime.SwapStableSavepoint(f.runtime.SwapStableSavepoint(0))
+	}
 	f.runtime.callDepth++
 	defer func() {
 		f.runtime.callDepth--

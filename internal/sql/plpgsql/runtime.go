@@ -11,6 +11,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
@@ -44,10 +45,12 @@ type Host interface {
 
 // Runtime implements exec.Routines and exec.TriggerRunner for one session.
 type Runtime struct {
-	host Host
+	host                    Host
 	callDepth, triggerDepth int
 	// protectedDepth counts the running blocks that have an EXCEPTION clause.
 	protectedDepth int
+	// stableSavepoint, unless zero, precedes the writes that the running functions must not see.
+	stableSavepoint kv.Savepoint
 	// temporary is the last program of pg_temp. Such a function belongs to the session, so it is not shared.
 	temporary *program
 }
@@ -127,6 +130,12 @@ func (r *Runtime) CallTrigger(environment *exec.Environment, call exec.TriggerCa
 
 // GetTriggerDepth implements exec.TriggerRunner.
 func (r *Runtime) GetTriggerDepth() int { return r.triggerDepth }
+
+// SwapStableSavepoint implements exec.TriggerRunner.
+func (r *Runtime) SwapStableSavepoint(savepoint kv.Savepoint) (previous kv.Savepoint) {
+	previous, r.stableSavepoint = r.stableSavepoint, savepoint
+	return previous
+}
 
 // makeKey returns the cache key of a function's program, which depends on the types that it is called with.
 func makeKey(function *catalog.Function, argumentTypes []*types.Type, parameterIndexes []int) string {
