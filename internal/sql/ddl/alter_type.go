@@ -30,6 +30,9 @@ func (t *tableEditor) alterColumnTypes(commands []*pg.AlterTableCmd) error {
 		if err != nil {
 			return err
 		}
+		if slices.Contains(changedIDs, column.ID) {
+			return sqlstate.Errorf(sqlstate.FeatureNotSupported, `cannot alter type of column "%s" twice`, column.Name)
+		}
 		definition := command.Def.GetColumnDef()
 		source := cmp.Or(definition.RawDefault, pg.MakeColumnRefNode(makeNameList(column.Name), -1))
 		isUnchanged, err := t.changeColumnType(column, definition, source)

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -103,7 +104,12 @@ func resolveReferencedKey(foreignKey *catalog.ForeignKey, referenced *catalog.Ta
 	if len(slices.Compact(slices.Clone(sortedIDs))) < len(ids) {
 		return sqlstate.Errorf(sqlstate.InvalidForeignKey, "foreign key referenced-columns list must not contain duplicates")
 	}
-	for index := range referenced.AllIndexes() {
+	// Of several matching indexes, PostgreSQL depends on the oldest.
+	indexes := slices.SortedFunc(referenced.AllIndexes(), func(a, b *catalog.Index) int { return cmp.Compare(a.OID, b.OID) })
+	if len(names) == 0 {
+		indexes = []*catalog.Index{referenced.Primary}
+	}
+	for _, index := range indexes {
 		if !index.Unique || index.Predicate != "" || !slices.Equal(slices.Sorted(slices.Values(index.GetKeyColumnIDs())), sortedIDs) {
 			continue
 		}

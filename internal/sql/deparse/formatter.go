@@ -5,6 +5,7 @@
 package deparse
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -109,6 +110,8 @@ func (f *Formatter) FormatNode(site plan.ExpressionSite, node *pg.Node) (Result,
 	return p.finish(Result{Text: p.FormatExpr(expression.Root), Root: expression.Root, Volatility: getVolatility(expression.Root)})
 }
 
+func isEnum(t *types.Type) bool { return cmp.Or(t.Element, t).Family == types.FamilyEnum }
+
 func getVolatility(expr *plan.Expr) builtins.Volatility {
 	volatility := builtins.Immutable
 	switch {
@@ -116,6 +119,10 @@ func getVolatility(expr *plan.Expr) builtins.Volatility {
 		volatility = expr.Call.Function.Volatility
 	case expr.Kind == plan.ExprCast && !expr.Args[0].Type.Is(types.Unknown):
 		volatility = expr.Cast.Volatility
+		// A label can be renamed, which would outdate index entries and generated values.
+		if isEnum(expr.Type) != isEnum(expr.Args[0].Type) {
+			volatility = max(volatility, builtins.Stable)
+		}
 	}
 	for _, arg := range expr.Args {
 		volatility = max(volatility, getVolatility(arg))
