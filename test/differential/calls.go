@@ -3,6 +3,7 @@ package differential
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -79,6 +80,17 @@ var uncomparedFunctions = strings.Fields(`version current_database current_user 
 	now transaction_timestamp statement_timestamp current_setting pg_column_size pg_encoding_to_char generate_series array_fill
 	repeat lpad rpad factorial sind cosd tand cotd asind acosd atand atan2d any_value`)
 
+// knownDifferences matches calls that are known to differ from PostgreSQL, and are left out.
+var knownDifferences = regexp.MustCompile(strings.Join([]string{
+	// PostgreSQL does not check the unit or zone of an infinite value, and checks a zone last.
+	`"(date_trunc|timezone)"\(.*infinity|"(extract|date_part)"\('timezone.*infinity|"make_timestamptz".*nowhere`,
+	`"to_char"\('(NaN|-?Infinity)'`,                         // The layout of a value without digits.
+	`"right".*-2147483648`,                                  // PostgreSQL's negation overflows.
+	`(@\?|"jsonb_path_exists").*'-\$`,                       // PostgreSQL skips items that are not numbers.
+	`percentile_\w+\('[^0{].*VALUES \([^(]*, NULL[^(]*\) v`, // An invalid fraction of no rows.
+	`^SELECT '12'::[a-z ]*::cidr`,                           // Classful network numbers.
+}, "|"))
+
 var polymorphicChoices = []*types.Type{types.Int4, types.Text, types.Numeric}
 
 // callGenerator builds calls of built-in functions, operators and casts on sample values.
@@ -107,7 +119,7 @@ func GenerateCalls(seed uint64, count int) (statements []Statement) {
 			}
 		}
 	}
-	return statements
+	return slices.DeleteFunc(statements, func(statement Statement) bool { return knownDifferences.MatchString(statement.Text) })
 }
 
 func (g callGenerator) drawValue(t *types.Type, choices string) string {

@@ -69,6 +69,9 @@ func Execute(ctx context.Context, connection *pgconn.PgConn, statement Statement
 	return outcome, err
 }
 
+// negativeNaN clears the sign of a quoted binary NaN, which depends on the processor.
+var negativeNaN = strings.NewReplacer(`"\xff\xf8\x00`, `"\x7f\xf8\x00`, `"\xff\xc0\x00`, `"\x7f\xc0\x00`)
+
 func readResult(reader *pgconn.ResultReader, statement Statement) ([]string, error) {
 	const firstUserOID = 10_000 // From here on, OIDs differ between servers.
 	var columns, rows []string
@@ -80,7 +83,7 @@ func readResult(reader *pgconn.ResultReader, statement Statement) ([]string, err
 		columns = append(columns, fmt.Sprintf("%s:%d/%d", field.Name, min(field.DataTypeOID, firstUserOID), field.TypeModifier))
 	}
 	for reader.NextRow() {
-		rows = append(rows, fmt.Sprintf("%q", toStrings(reader.Values())))
+		rows = append(rows, negativeNaN.Replace(fmt.Sprintf("%q", toStrings(reader.Values()))))
 	}
 	if !statement.IsOrdered {
 		slices.Sort(rows)

@@ -58,6 +58,8 @@ func newComparison(t *testing.T) *comparison {
 	}
 	node.Cluster.SplitByIndex("split", splitIndexCount)
 	c.compare(Statement{Text: "SET statement_timeout = '30s'"})
+	// Under load, a serializable PostgreSQL reports conflicts even between different databases.
+	c.compare(Statement{Text: "SET default_transaction_isolation = 'read committed'"})
 	return c
 }
 

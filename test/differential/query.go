@@ -93,7 +93,13 @@ func (g *Generator) drawSource(visible []column, depth int) (string, []column) {
 			return "(" + joinEach(outputs, func(_ int, t *valueType) string { return g.drawExpression(nil, t, 0) }) + ")"
 		})
 		return fmt.Sprintf("(VALUES %s) %s (%s)", rows, alias, joinNames(nameOutputs(outputs))), qualify(alias, nameOutputs(outputs))
-	case choice < 30:
+	case choice < 29 && depth > 0:
+		name, source := g.makeName("w"), pick(g.shape, g.tables).name
+		return fmt.Sprintf("(WITH RECURSIVE %[1]s (o0, o1) AS (SELECT id::int, 0 FROM %[2]s WHERE id < %[3]d %[4]s SELECT t.id::int, o1 + 1 "+
+				"FROM %[1]s JOIN %[2]s t ON t.id = o0 + %[5]d WHERE o1 < 2) TABLE %[1]s) %[6]s", name, source, g.values.IntN(6),
+				pick(g.shape, split("UNION; UNION ALL")), g.values.IntN(3), alias),
+			qualify(alias, nameOutputs([]*valueType{lookupType("int"), lookupType("int")}))
+	case choice < 32:
 		array := g.drawExpression(visible, lookupType("text[]"), 0)
 		return fmt.Sprintf("unnest(%s) WITH ORDINALITY %s (o0, o1)", array, alias),
 			qualify(alias, nameOutputs([]*valueType{lookupType("text"), lookupType("int")}))

@@ -155,7 +155,20 @@ func (g *Generator) drawWrite(t *table) string {
 		source, joined := g.drawSource(nil, 1)
 		return fmt.Sprintf("UPDATE %s SET %s FROM %s%s", t.name, g.drawAssignments(t, columns, 1), source, g.drawWhere(columns, joined, 0))
 	}
+	if g.hasChance(30) {
+		return g.drawMerge(t)
+	}
 	return fmt.Sprintf("DELETE FROM %s WHERE id %% 4 = %d AND %s", t.name, g.values.IntN(4), g.drawPredicate(columns, 2))
+}
+
+// drawMerge joins on id with a source whose ids are distinct, so that no row is affected twice.
+func (g *Generator) drawMerge(t *table) string {
+	source := pick(g.shape, g.tables)
+	scope := append(qualify(t.name, t.columns), column{"m.id", lookupType("int")})
+	return fmt.Sprintf("MERGE INTO %[1]s USING (SELECT DISTINCT id FROM %[2]s%[3]s) m ON %[1]s.id = m.id "+
+		"WHEN MATCHED AND m.id %% 7 = %[4]d THEN DELETE WHEN MATCHED AND %[5]s THEN UPDATE SET %[6]s "+
+		"WHEN NOT MATCHED THEN INSERT (%[7]s) VALUES (m.id%[8]s)", t.name, source.name, g.drawWhere(nil, source.columns, 0), g.values.IntN(7),
+		g.drawPredicate(scope, 1), g.drawAssignments(t, scope, 1), joinNames(t.columns[:len(t.key)]), strings.Repeat(", true", len(t.key)-1))
 }
 
 func (g *Generator) drawControl() string {
@@ -170,7 +183,10 @@ func (g *Generator) drawControl() string {
 	case g.isInTransaction:
 		g.isInTransaction = false
 		return pick(g.shape, split("COMMIT; ROLLBACK"))
-	case choice < 24:
+	case choice < 23:
+		subject := pick(g.shape, t.columns)
+		return fmt.Sprintf("ALTER TABLE %s ALTER COLUMN %s TYPE %s", t.name, subject.name, pick(g.shape, subject.valueType.columnTypes))
+	case choice < 29:
 		return fmt.Sprintf("ALTER TABLE %s ADD COLUMN %s", t.name, g.drawColumn(t))
 	}
 	g.isInTransaction = true
@@ -203,7 +219,11 @@ func (g *Generator) drawStatement() Statement {
 	switch t, choice := pick(g.shape, g.tables), g.shape.IntN(100); {
 	case choice < 25:
 		return Statement{Text: g.drawWrite(t) + pick(g.shape, []string{"", " RETURNING " + t.name + ".*"}), IsWrite: true}
-	case choice < 30:
+	case choice < 28:
+		// The main query sees the table as it was before the write.
+		return Statement{Text: fmt.Sprintf("WITH written AS (%s RETURNING %[2]s.id) SELECT * FROM %[2]s WHERE id IN (TABLE written)",
+			g.drawWrite(t), t.name), IsWrite: true}
+	case choice < 32:
 		return Statement{Text: "TABLE " + t.name}
 	case choice < 50:
 		return Statement{Text: g.drawPage(), IsOrdered: true}

@@ -63,7 +63,7 @@ func findMembership(elementType *sqlType, set, probes *types.Array, isPresent bo
 		elements = slices.SortedFunc(slices.Values(elements), elementType.CompareNullable)
 	}
 	return slices.ContainsFunc(probes.Elements, func(probe datum) bool {
-		found := false
+		var found bool
 		if isSorted {
 			_, found = slices.BinarySearchFunc(elements, probe, elementType.CompareNullable)
 		} else {
@@ -90,7 +90,7 @@ func findPositions(elementType *sqlType, array *types.Array, expected datum) (po
 }
 
 func findFirstPosition(elementType *sqlType, args []datum) (datum, error) {
-	if len(args) > 2 && args[2].IsNull() {
+	if len(args) > 2 && args[2].IsNull() && len(args[0].Array().Dimensions) == 1 {
 		return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "initial position must not be null")
 	}
 	positions, err := findPositions(elementType, args[0].Array(), args[1])

@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"strconv"
 
-	"golang.org/x/crypto/blowfish"
+	"golang.org/x/crypto/blowfish" //nolint:staticcheck // bcrypt is defined on this cipher.
 
 	"github.com/baltra/baltradb/internal/sqlstate"
 )

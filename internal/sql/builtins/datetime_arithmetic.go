@@ -185,9 +185,8 @@ func specializeOverlaps(call *Call) Implementation {
 			start, end := args[2*i], args[2*i+1]
 			if call.ArgumentTypes[2*i+1].Is(types.Interval) && !end.IsNull() {
 				if start.IsNull() {
-					return types.Null, nil
-				}
-				if end, err = addition.Binary(ctx, start, end); err != nil {
+					end = types.Null
+				} else if end, err = addition.Binary(ctx, start, end); err != nil {
 					return types.Null, err
 				}
 			}

@@ -49,10 +49,11 @@ func registerDateTimeFields(r *registry) {
 		return truncateTimestamp(types.TimestampTZ, name, timestamp, location)
 	}))
 	r.add("date_trunc(text, interval) interval", fallible2(func(name string, span interval) (interval, error) {
-		if unit := datetime.LookupUnit(name); unit.IsSpan() && unit != datetime.UnitWeek {
+		unit := datetime.LookupUnit(name)
+		if unit.IsSpan() && unit != datetime.UnitWeek {
 			return span.Truncate(unit), nil
 		}
-		return span, newUnitError(types.Interval, name, datetime.LookupUnit(name).IsSpan())
+		return span, newUnitError(types.Interval, name, unit.IsSpan() || unit >= datetime.UnitZone)
 	}))
 	r.add("date_bin(interval, timestamp, timestamp) timestamp", ternary(findBin))
 	r.add("date_bin(interval, timestamptz, timestamptz) timestamptz", ternary(findBin))

@@ -109,6 +109,9 @@ func parsePathIndex(text string) (int, bool) {
 }
 
 func (f jsonFlavor) followPath(ctx *Context, document string, path *types.Array) (_ string, err error) {
+	if !f.isBinary {
+		document = strings.TrimSpace(document)
+	}
 	for _, step := range path.Elements {
 		if document == "" || step.IsNull() || err != nil {
 			return "", err

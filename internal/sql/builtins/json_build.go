@@ -138,6 +138,10 @@ func (f jsonFlavor) buildObjectOfPairs(ctx *Context, pairs *types.Array) (datum,
 // appendWithoutNulls appends compact JSON text without the members whose value is null.
 func (f jsonFlavor) appendWithoutNulls(ctx *Context, output []byte, document string) ([]byte, error) {
 	kind := f.getKind(document)
+	if kind == jsonb.KindString {
+		text, err := f.toText(document)
+		return jsonb.AppendQuoted(output, text.Text()), err
+	}
 	if kind < jsonb.KindArray {
 		return append(output, strings.TrimSpace(f.getType().FormatText(nil, types.NewText(document)))...), nil
 	}

@@ -70,6 +70,7 @@ func appendJSONContainer(ctx *Context, output []byte, t *sqlType, value datum, s
 			output = append(jsonb.AppendQuoted(output, field.Name), ':')
 		}
 		output = appendJSON(ctx, output, field.Type, item)
+		types.RequireValueSize(len(output))
 	}
 	return append(output, brackets[1])
 }

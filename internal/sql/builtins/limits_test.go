@@ -46,6 +46,7 @@ func TestLargeResultsAreRefused(t *testing.T) {
 		{sqlstate.StatementTooComplex, []string{"jsonb_set", "[[1]]", "{0}", deep}},
 		{sqlstate.StatementTooComplex, []string{"jsonb_path_exists", "1", strings.Repeat("(", 100_000)}},
 		{sqlstate.ProgramLimitExceeded, []string{"jsonb_typeof", "[" + strings.Repeat("1e99999,", 200) + "1]"}},
+		{sqlstate.ProgramLimitExceeded, []string{"jsonb_typeof", deep[:999] + `"` + strings.Repeat(long, 10) + `"` + deep[1001:]}},
 		{sqlstate.InvalidRegularExpression, []string{"regexp_like", "a", "((a{255}){255}){255}"}},
 		{sqlstate.InvalidRegularExpression, []string{"regexp_like", long, "(?=a)(a|b)*"}},
 	} {

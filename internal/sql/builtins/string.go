@@ -34,9 +34,9 @@ func registerStrings(r *registry) {
 		slices.Reverse(characters)
 		return string(characters)
 	}))
-	r.add("btrim(text, text = ' ') text", pure2(strings.Trim))
-	r.add("ltrim(text, text = ' ') text", pure2(strings.TrimLeft))
-	r.add("rtrim(text, text = ' ') text", pure2(strings.TrimRight))
+	r.add("btrim(text, text = ' ') text", trimWith(strings.Trim, strings.TrimFunc))
+	r.add("ltrim(text, text = ' ') text", trimWith(strings.TrimLeft, strings.TrimLeftFunc))
+	r.add("rtrim(text, text = ' ') text", trimWith(strings.TrimRight, strings.TrimRightFunc))
 	r.add("^@ starts_with(text, text) bool", pure2(strings.HasPrefix))
 	r.add("strpos position(text, text) int4", pure2(findPosition))
 	r.add("left(text, int4) text", pure2(func(text string, count int) string { return text[:findSplit(text, count)] }))
@@ -96,6 +96,21 @@ func concatenateAsText(call *Call) Implementation {
 			return types.Null, err
 		}
 		return concatenate(ctx, a, b)
+	})
+}
+
+// trimWith uses a set for many characters, because trim scans them for every character that it removes.
+func trimWith(trim func(text, characters string) string, trimFunc func(string, func(rune) bool) string) Implementation {
+	const maxScannedLength = 64
+	return pure2(func(text, characters string) string {
+		if len(characters) <= maxScannedLength {
+			return trim(text, characters)
+		}
+		isTrimmed := map[rune]bool{}
+		for _, character := range characters {
+			isTrimmed[character] = true
+		}
+		return trimFunc(text, func(character rune) bool { return isTrimmed[character] })
 	})
 }
 

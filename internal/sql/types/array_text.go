@@ -53,6 +53,7 @@ func (t *Type) appendElements(settings *Settings, output []byte, elements []Datu
 				output = quoteItem(output, offset, '\\')
 			}
 		}
+		RequireValueSize(len(output))
 		start = end
 	}
 	return append(output, '}')
@@ -64,12 +65,10 @@ func needsQuotes(item []byte, brackets string) bool {
 }
 
 // quoteItem puts output[offset:] in double quotes, with quoteEscape before each quote and backslashes doubled.
-// Every level of nesting doubles the escapes, so it panics, failing the statement, past MaxValueSize.
+// Every level of nesting doubles the escapes.
 func quoteItem(output []byte, offset int, quoteEscape byte) []byte {
 	item := string(output[offset:])
-	if len(item) > MaxValueSize/4 && len(item)+3*strings.Count(item, `\`) > MaxValueSize {
-		panic(NewValueSizeError())
-	}
+	RequireValueSize(len(item) + strings.Count(item, `\`) + strings.Count(item, `"`))
 	output = append(output[:offset], '"')
 	for i := range len(item) {
 		switch item[i] {
@@ -81,12 +80,6 @@ func quoteItem(output []byte, offset int, quoteEscape byte) []byte {
 		output = append(output, item[i])
 	}
 	return append(output, '"')
-}
-
-// NewValueSizeError returns the error for a value above MaxValueSize.
-func NewValueSizeError() error {
-	return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "requested length too large").
-		WithDetail("A value can hold at most %d bytes.", MaxValueSize)
 }
 
 // arrayParser reads an array literal.

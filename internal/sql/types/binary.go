@@ -84,6 +84,7 @@ func (t *Type) appendBinaryItem(output []byte, d Datum) []byte {
 	}
 	start := len(output)
 	output = t.AppendBinary(output, d)
+	RequireValueSize(len(output))
 	binary.BigEndian.PutUint32(output[start-4:], uint32(len(output)-start))
 	return output
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types/datetime"
 	"github.com/baltra/baltradb/internal/sql/types/decimal"
 	"github.com/baltra/baltradb/internal/sql/types/jsonb"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // kind is the physical representation of a Datum. Several SQL types share one.
@@ -201,11 +202,36 @@ func (d Datum) Array() *Array { return (*Array)(d.getPointer(kindArray)) }
 type Record struct {
 	Type   *Type
 	Values []Datum // One for each of Type.Fields.
+
+	memorySize, depth int
 }
 
-// NewRecord returns a row value. It retains values.
+// maxRecordDepth bounds every recursion over a value.
+const maxRecordDepth = 1000
+
+// getRecordDepth returns how deeply records are nested in values.
+func getRecordDepth(values []Datum) (depth int) {
+	for _, value := range values {
+		switch value.getKind() {
+		case kindRecord:
+			depth = max(depth, value.Record().depth)
+		case kindArray:
+			depth = max(depth, getRecordDepth(value.Array().Elements))
+		}
+	}
+	return depth
+}
+
+// NewRecord returns a row value. It retains values, which must be complete. A loop can nest rows without bound, so
+// it panics with an SQL error, which fails the statement, if the row is too deep or too large.
 func NewRecord(rowType *Type, values []Datum) Datum {
-	return Datum{pointer: unsafe.Pointer(&Record{rowType, values}), tag: uint64(kindRecord)}
+	record := &Record{rowType, values, RowMemorySize(values), getRecordDepth(values) + 1}
+	if record.depth > maxRecordDepth {
+		panic(sqlstate.Errorf(sqlstate.StatementTooComplex, "stack depth limit exceeded").
+			WithDetail("Row values can be nested %d levels deep.", maxRecordDepth))
+	}
+	RequireValueSize(record.memorySize)
+	return Datum{pointer: unsafe.Pointer(record), tag: uint64(kindRecord)}
 }
 
 // Record returns the read-only content of a row value, and nil for NULL.
@@ -224,7 +250,7 @@ func (d Datum) MemorySize() int {
 	case kindArray:
 		return DatumSize + headerSize + RowMemorySize(d.Array().Elements)
 	case kindRecord:
-		return DatumSize + headerSize + RowMemorySize(d.Record().Values)
+		return DatumSize + headerSize + d.Record().memorySize
 	}
 	return DatumSize
 }
@@ -238,6 +264,8 @@ func (d Datum) GetShallowSize() int {
 		return d.Numeric().EstimateSize()
 	case kindArray:
 		return DatumSize * len(d.Array().Elements)
+	case kindRecord:
+		return d.Record().memorySize
 	}
 	return 0
 }
@@ -270,4 +298,18 @@ func cloneValues(values []Datum) []Datum {
 		clones[i] = value.Clone()
 	}
 	return clones
+}
+
+// NewValueSizeError returns the error for a value above MaxValueSize.
+func NewValueSizeError() error {
+	return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "requested length too large").
+		WithDetail("A value can hold at most %d bytes.", MaxValueSize)
+}
+
+// RequireValueSize panics with NewValueSizeError, which fails the statement, if size is above MaxValueSize. It is
+// for constructors and output functions, which return no error.
+func RequireValueSize(size int) {
+	if size > MaxValueSize {
+		panic(NewValueSizeError())
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -208,5 +209,15 @@ func TestCommonValuesNeedNoAllocation(t *testing.T) {
 			decoded, _, _ := valueType.DecodeValue(stored)
 			valueType.AppendText(settings, valueType.AppendKey(stored, decoded, KeyOrder{}), decoded)
 		}), valueType.Name)
+	}
+}
+
+func TestRecordNestingIsBounded(t *testing.T) {
+	for fieldCount, expected := range map[int]string{1: "stack depth limit exceeded (SQLSTATE 54001)", 2: NewValueSizeError().Error()} {
+		require.PanicsWithError(t, expected, func() {
+			for value := Null; ; {
+				value = NewRecord(AnyRecord, slices.Repeat([]Datum{NewArray([]Datum{value})}, fieldCount))
+			}
+		})
 	}
 }

@@ -362,7 +362,7 @@ func (p *dateTimeParser) computeDate() (date int64, err error) {
 		date = int64(fields[fieldJulian] - datetime.JulianEpoch)
 	case p.usesISOWeeks && yearDay != 0:
 		january4 := datetime.Civil{Year: civil.Year, Month: 1, Day: 4}.ToDate()
-		date = january4 + int64(yearDay-datetime.GetISOWeekday(january4)+max(fields[fieldWeekday]-1, 0))
+		date = january4 + int64(yearDay-datetime.GetISOWeekday(january4)+max(min(fields[fieldWeekday], 7)-1, 0))
 	case yearDay != 0 && civil.Month == 1 && civil.Day == 1:
 		if date = civil.ToDate() + int64(yearDay-1); datetime.ToCivil(date).Year != civil.Year {
 			return 0, datetime.NewFieldRangeError(p.input)

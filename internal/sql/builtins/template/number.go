@@ -268,7 +268,7 @@ func (f *NumberFormat) Parse(input string) (decimal.Decimal, error) {
 			return decimal.Decimal{}, sqlstate.Errorf(sqlstate.FeatureNotSupported, `"%s" not supported for input`, next.keyword)
 		case "9", "0", ".", "D":
 			input = strings.TrimPrefix(input, " ")
-			if len(digits) == 0 && input != "" && strings.Contains("+-<", input[:1]) {
+			if len(digits) == 0 && input != "" && (input[0] == '+' || input[0] == '-' || input[0] == '<' && f.signKeyword == "PR") {
 				isNegative, input = input[0] != '+', input[1:]
 			}
 			switch character := cmp.Or(input, " ")[0]; {
@@ -303,6 +303,9 @@ func (f *NumberFormat) finishParse(digits string, isNegative bool) (decimal.Deci
 		sign = "-"
 	}
 	value, err := decimal.Parse(sign + digits)
+	if err == nil {
+		value, err = value.Fit(f.integerCount+int(value.Scale), int(value.Scale))
+	}
 	if err != nil || f.shiftCount == 0 {
 		return value, err
 	}

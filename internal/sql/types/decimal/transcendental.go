@@ -12,6 +12,8 @@ const (
 	guardDigits = 30
 	// maxExpArgument bounds the argument of Exp, as in PostgreSQL, and with it the working precision.
 	maxExpArgument = 6000
+	// roundedLog10E is the constant from which PostgreSQL derives result scales.
+	roundedLog10E = 0.434294481903252
 )
 
 // Sqrt returns the square root of d.
@@ -45,7 +47,7 @@ func Exp(d Decimal) (Decimal, error) {
 	if estimate <= -maxExpArgument {
 		return New(0, maxResultScale), nil
 	}
-	exponent := int(estimate * math.Log10E)
+	exponent := int(estimate * roundedLog10E)
 	scale := chooseScale(exponent, d, d)
 	return fromBigFloat(computeExp(d.toBigFloat(getPrecision(exponent+scale))), scale), nil
 }
@@ -76,6 +78,9 @@ func Log(base, d Decimal) (Decimal, error) {
 		return Decimal{}, NewDivisionByZeroError()
 	}
 	baseExponent := base.estimateLnExponent()
+	if baseExponent < -maxResultScale { // The working precision would make one call take seconds.
+		return Decimal{}, sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "the base of a logarithm is too close to 1")
+	}
 	scale := chooseScale(d.estimateLnExponent()-baseExponent, base, d)
 	precision := getPrecision(scale + 2*max(0, -baseExponent))
 	logarithm := computeLn(d.toBigFloat(precision))
@@ -166,23 +171,26 @@ func raiseToInteger(base Decimal, count int64, exponent Decimal) (Decimal, error
 }
 
 func raiseToFraction(base, exponent Decimal) (Decimal, error) {
-	// The logarithm of a base near 1 loses one digit for each leading zero of base - 1.
-	lostDigits := max(0, -base.estimateLnExponent())
-	computeArgument := func(digitCount int) *big.Float {
-		precision := getPrecision(digitCount + lostDigits)
-		logarithm := computeLn(base.toBigFloat(precision))
-		return logarithm.Mul(logarithm, exponent.toBigFloat(precision))
+	// The result's scale derives from an estimate with 8 digits, whose rounding shows in results such as 100^0.5.
+	const estimateDigits = 8
+	estimateScale := max(0, estimateDigits-base.estimateLnExponent())
+	product, err := Multiply(fromBigFloat(computeLn(base.toBigFloat(getPrecision(estimateScale))), estimateScale), exponent)
+	if err != nil {
+		return Decimal{}, err
 	}
-	estimate, _ := computeArgument(0).Float64()
+	estimate := product.Round(estimateScale).Float64()
 	if estimate >= maxExpArgument {
 		return Decimal{}, newOverflowError()
 	}
 	if estimate <= -maxExpArgument {
 		return New(0, maxResultScale), nil
 	}
-	resultExponent := int(estimate * math.Log10E)
+	resultExponent := int(estimate * roundedLog10E)
 	scale := chooseScale(resultExponent, base, exponent)
-	return fromBigFloat(computeExp(computeArgument(resultExponent+scale)), scale), nil
+	// The logarithm of a base near 1 loses one digit for each leading zero of base - 1.
+	precision := getPrecision(max(0, resultExponent+scale) + estimateScale)
+	logarithm := computeLn(base.toBigFloat(precision))
+	return fromBigFloat(computeExp(logarithm.Mul(logarithm, exponent.toBigFloat(precision))), scale), nil
 }
 
 // estimateLog10 returns log10(|d|) of a finite d other than 0, which may be beyond the range of float64.

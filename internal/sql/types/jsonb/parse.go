@@ -12,6 +12,9 @@ const (
 	MaxDepth = 1000
 	// maxNumberGrowth bounds the digits that exponents, as in 1e100000, add to one document.
 	maxNumberGrowth = 16 << 20
+	// Each container copies its content, so parsing costs the size times the depth. These bound it.
+	maxAverageDepth = 32
+	freeCopySize    = 256 << 20
 )
 
 func newDepthError() error {
@@ -25,6 +28,7 @@ type parser struct {
 	builds       bool
 	depth        int
 	numberGrowth int
+	copiedSize   int
 	members      []Member // A stack of the open containers' entries.
 	// visit, if set, receives the text of each entry of the outermost container.
 	visit func(key, text string)
@@ -161,6 +165,9 @@ func (p *parser) parseEntry(kind Kind) (err error) {
 	start := p.start
 	if member.Value, err = p.parseValue(); err != nil {
 		return err
+	}
+	if p.copiedSize += len(member.Value); p.copiedSize > freeCopySize+maxAverageDepth*len(p.text) {
+		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a jsonb value of %d bytes is nested too deeply", len(p.text))
 	}
 	if p.builds {
 		p.members = append(p.members, member)

@@ -14,7 +14,7 @@ import (
 // maxTokenCount bounds the depth of a path, and so of every recursion over it.
 const maxTokenCount = 4000
 
-var tokenPattern = regexp.MustCompile(`(?s)^\s*(\$?"(?:[^"\\]|\\.)*"|(?:\d+\.?\d*|\.\d+)(?:[eE][+-]?\d+)?|` +
+var tokenPattern = regexp.MustCompile(`(?s)^\s*(\$?"(?:[^"\\]|\\.)*"|(?:0\.\d*|0|[1-9]\d*\.?\d*|\.\d+)(?:[eE][+-]?\d+)?|` +
 	`\*\*|&&|\|\||[=!<>]=|<>|\$?[^\s?%$.[\]{}()|&!=<>@#,*:\-+/\\"]+|\S)`)
 
 // parser is a precedence-climbing parser. After its first error it sees only the end of the input.

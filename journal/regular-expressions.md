@@ -1,0 +1,17 @@
+# Regular expressions
+
+**Problem.** A costly pattern must not hold a CPU slot, and a match must stop when its statement is canceled or throttled.
+
+| Option | Finding |
+| --- | --- |
+| Go's `regexp` alone | Linear time, but a 10,000-state pattern on a long string is still seconds in one call. It has no lookaround or back references, which 61 statements of PostgreSQL's regression files use, as do password checks. |
+| dlclark/regexp2 | Has both, but can be stopped only by a timeout, not by the meter. Not built. |
+| `regexp`, with a small backtracking matcher over `regexp/syntax` trees for the rest | Chosen. |
+
+A match whose worst case is short runs directly. A longer one reads its input through an `io.RuneReader` that steps the
+meter. `regexp` cannot start at an offset, and cutting the string breaks `^` and word boundaries in global matches, so a
+second program first consumes the preceding character.
+
+Wrong guess: leftmost-longest matching would give PostgreSQL's results. It does for the whole match, once a non-greedy
+first quantifier switches it off, but groups follow Perl's rules. Four regression statements that mix greedy and
+non-greedy groups differ.

@@ -1,0 +1,47 @@
+# Value representation
+
+**Problem.** A point read has about 20 µs of CPU for the whole cluster (inherited from the design), and a runaway scan's
+allocations become its neighbors' garbage collection. Values must therefore pass from a row buffer to the wire without
+allocating, and still behave exactly as in PostgreSQL.
+
+Figures: `go test ./internal/sql/types -bench . -cpu 1`, one run on a shared, loaded 32-core machine.
+
+## Datum
+
+| Option | Finding |
+| --- | --- |
+| An interface | Allocates for every string, float and most integers. Not built. |
+| A 24-byte struct: pointer, word, tag | Chosen. Strings, UUIDs and jsonb alias the row buffer. A context and two values fit in argument registers. |
+
+A test pins decoding, key encoding and printing at zero allocations for bigint, numeric, text, float, timestamptz, uuid and
+jsonb. Decoding and printing take 32 ns for a bigint, 54 ns for a UUID, 137 ns for a timestamptz and 249 ns for a
+three-member jsonb. An interval does not fit beside the tag and allocates; it is usually a constant.
+
+The tag holds the physical kind, so a stored value can be skipped without its type, which dropped columns need.
+
+## numeric
+
+| Option | Multiply and add, as in `sum(price * quantity)` |
+| --- | --- |
+| cockroachdb/apd, the design's choice, with a new value for each result | 293 ns, 2 allocations |
+| An int64 coefficient inside the Datum, and math/big on overflow | 13 ns, none |
+
+apd also has a precision where PostgreSQL has result scales, which derive from its base-10000 digits, so those rules had
+to be written either way. Wrong guess: a binary approximation seemed enough for integer powers, but 0.5^17 is an exact tie
+at the result scale, so small powers are computed exactly.
+
+## Enums
+
+A value is its label's sort order, a float. A new label takes a midpoint, so comparison and keys need no catalog, and
+neither `ADD VALUE BEFORE` nor `RENAME VALUE` rewrites rows. An OID would need a lookup in every comparison.
+
+## jsonb
+
+Containers have an offset table of 1 to 4 bytes per entry, so `->` is a binary search that returns a substring. Numbers are
+stored as their output text, because they are printed far more often than compared. The price is that `1e100000` expands
+and that each container copies its content during parsing; both have a limit.
+
+## Keys
+
+Keys are not decodable, because 1.0 and 1.00, or '1 day' and '24 hours', must encode equally. Rows therefore repeat their
+key columns in the value.
