@@ -33,7 +33,9 @@ func (s *recordingSender) Send(ctx context.Context, clusterKey, encoded []byte) 
 	if err := request.Decode(encoded); err != nil {
 		return nil, err
 	}
-	if request.Type != message.TypeUnlock && request.Type != message.TypeHeartbeat {
+	// A statement reports its cost after a few milliseconds, in a read that names no schema version.
+	isCostReport := request.Type == message.TypeRead && request.SchemaVersion == 0
+	if !isCostReport && request.Type != message.TypeUnlock && request.Type != message.TypeHeartbeat {
 		s.requestCount.Add(1)
 	}
 	if request.Type == message.TypeCommit {
