@@ -30,7 +30,9 @@ plan after 5,000 attempts.
   the outer rows instead.
 - `users LEFT JOIN orders` over all 10,000 users and 500,000 orders took 4.4 s through the index (PostgreSQL: 0.33 s; a
   scan of orders: 0.39 s). A declared foreign key shows that such a join reads every inner row, so it now scans. Without
-  the declaration, and for correlated subqueries, the slow plan remains once the index exceeds the cache's 32 MiB.
+  the declaration, the cache now derives the index from a scan of the table and keeps only the needed columns: 2.5 s, and
+  6.3 s to 2.4 s for a correlated EXISTS (PostgreSQL: 0.07 s). Both figures are single runs on a loaded machine.
+- `OFFSET 100000` over an index fetched every skipped row (383 ms). Skipping bare entries takes 48 ms (PostgreSQL: 13 ms).
 - `user_id = 5 OR id = 77` scanned the table (298 ms against 0.5 ms). It is now one index scan per branch.
 - Stress statements showed that equality propagation over 10,000 conditions, and 30,000 sort keys, group keys or 25,000
   aggregates, each ran for more than 4 s without being cancellable. They are now bounded, the slowest stress statement
@@ -43,4 +45,4 @@ plan after 5,000 attempts.
 `TestGeneratedStatements` compares random schemas, queries and DML with PostgreSQL 17 (`-postgres URL -seed-count 400`
 gives 100,000 statements). One seed of the first run differed, and there PostgreSQL is wrong: it drops an ORDER BY key that
 WHERE equates to a constant even if ROLLUP sets it to NULL. `SELECT g FROM generate_series(1, 3) g WHERE g = 1 GROUP BY
-ROLLUP (g) ORDER BY 1 DESC` returns NULL last there.
+ROLLUP (g) ORDER BY 1 DESC` returns NULL last there. A later run of 400 seeds, with more kinds of condition, found no difference.

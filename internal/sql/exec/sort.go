@@ -186,17 +186,37 @@ func (o *sortOperator) open(rowGoal int) error {
 	}
 	o.sorter.reset(rowGoal)
 	o.position = 0
-	err := drain(o.input, func() error {
-		if err := evaluateInto(o.row, o.keys); err != nil {
-			return err
-		}
-		o.execution.loadRegisters(o.row[len(o.keys):], o.node.Columns)
-		return o.sorter.add(o.row)
-	})
-	if err != nil {
+	if err := o.load(rowGoal); err != nil {
 		return err
 	}
 	return o.sorter.sort()
+}
+
+// load reads the input. If that is presorted, it stops at the first change of the first key after bound rows.
+func (o *sortOperator) load(bound int) error {
+	if !o.node.IsPresorted {
+		bound = 0
+	}
+	if err := o.input.open(2 * bound); err != nil {
+		return err
+	}
+	var lastKey [1]types.Datum
+	for rowCount := 0; ; rowCount++ {
+		if hasRow, err := o.input.next(); !hasRow {
+			return err
+		}
+		if err := evaluateInto(o.row, o.keys); err != nil {
+			return err
+		}
+		if bound > 0 && rowCount >= bound && !equalKeys(o.sorter.comparators[:1], o.row, lastKey[:]) {
+			return nil
+		}
+		lastKey[0] = o.row[0]
+		o.execution.loadRegisters(o.row[len(o.keys):], o.node.Columns)
+		if err := o.sorter.add(o.row); err != nil {
+			return err
+		}
+	}
 }
 
 func (o *sortOperator) next() (bool, error) {

@@ -151,6 +151,9 @@ func (n *Sort) explain(p *printer) (string, []Property) {
 	if n.Bounded {
 		title = "Top-N Sort"
 	}
+	if n.IsPresorted {
+		title = "Incremental Sort"
+	}
 	return title, []Property{{"Sort Key", strings.Join(terms, ", ")}}
 }
 

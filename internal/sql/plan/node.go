@@ -316,6 +316,8 @@ type Sort struct {
 	Columns []ColumnID
 	// Bounded is set if the consumer reads no more rows than it announces, so that only those need to be kept.
 	Bounded bool
+	// IsPresorted is set if Input is ordered by the first key, so that a bounded sort can stop reading it.
+	IsPresorted bool
 }
 
 func (n *Sort) getStructure() structure {

@@ -245,7 +245,30 @@ func (q *queryPlanner) planInput(input request) {
 	}
 	if q.path = q.planFrom(q.query.From, input); q.isOrdered {
 		q.sortedBy = input.order
+		return
 	}
+	q.planPartialOrder(input)
+}
+
+// planPartialOrder replaces the input by one that is ordered by the first sort key, if a top-N sort can then stop early
+// and that is cheaper.
+func (q *queryPlanner) planPartialOrder(input request) {
+	if len(input.order) < 2 || input.rowGoal == 0 || !q.query.hasBoundedSort() || len(q.query.Windows) > 0 ||
+		q.isSearchExhausted() {
+		return
+	}
+	partial := input
+	partial.order, partial.rowGoal = input.order[:1], 2*input.rowGoal
+	candidate, startCount := q.planFrom(q.query.From, partial), input.getStartCount()
+	if candidate.isOrdered && candidate.estimateCost(partial, startCount) < q.estimateCost(input, startCount) {
+		q.path, q.sortedBy = candidate, partial.order
+		q.runCost *= min(1, partial.rowGoal/q.rowCount)
+	}
+}
+
+// hasBoundedSort reports whether every sorted row counts toward LIMIT.
+func (q *Query) hasBoundedSort() bool {
+	return q.Limit != nil && !q.WithTies && len(q.DistinctOn) == 0 && len(q.SetFunctions) == 0 && !q.skipsLockedRows()
 }
 
 // projectTargets evaluates the pending targets that satisfy isSelected, and returns them.
@@ -282,9 +305,7 @@ func (q *queryPlanner) addDistinctAndSort() {
 		q.node = &Distinct{Input: q.node, Keys: q.newColumnExprs(listProjectionColumns(projected))}
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
 	}
-	isBounded := query.Limit != nil && !query.WithTies && len(query.DistinctOn) == 0 && !query.skipsLockedRows() &&
-		len(q.plannedSetFunctions) == len(query.SetFunctions)
-	q.addSort(order, resolve, isBounded)
+	q.addSort(order, resolve, query.hasBoundedSort())
 	if len(query.DistinctOn) > 0 {
 		q.node = &Distinct{Input: q.node, Keys: mapExprs(query.DistinctOn, resolve)}
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
@@ -311,7 +332,9 @@ func (q *queryPlanner) addSort(order []SortKey, resolve func(*Expr) *Expr, isBou
 	if q.isSortedBy(order) {
 		return
 	}
-	q.node, q.sortedBy = &Sort{Input: q.node, Keys: mapSortKeys(order, resolve), Bounded: isBounded}, order
+	q.node = &Sort{Input: q.node, Keys: mapSortKeys(order, resolve), Bounded: isBounded,
+		IsPresorted: isBounded && q.isSortedBy(order[:1])}
+	q.sortedBy = order
 	q.block(sortedRowCost)
 }
 
@@ -341,6 +364,10 @@ func (q *queryPlanner) findLockableScan() *Scan {
 		switch n := node.(type) {
 		case *Project:
 			node = n.Input
+		case *Filter:
+			if node = n.Input; !n.OneTime {
+				return nil
+			}
 		case *Sort:
 			if q.query.Limit != nil {
 				return nil

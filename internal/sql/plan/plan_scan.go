@@ -67,12 +67,47 @@ func (p *planner) planTable(source *Source, r request) path {
 			p.isSearchExhausted() {
 			continue
 		}
-		union := p.planScanUnion(source, filter.Args, slices.Delete(slices.Clone(r.filters), i, i+1))
+		rest := r
+		rest.filters = slices.Delete(slices.Clone(r.filters), i, i+1)
+		if choice := p.planOptionalFilter(source, filter, rest, best); choice.node != nil {
+			return choice
+		}
+		union := p.planScanUnion(source, filter.Args, rest.filters)
 		if union.isOrdered = len(r.order) == 0; union.node != nil && union.estimateCost(r, 1) < best.estimateCost(r, 1) {
 			best = union
 		}
 	}
 	return best
+}
+
+// planOptionalFilter plans a filter such as "$1 IS NULL OR column = $1" as a choice, on execution, between a plan
+// without the filter and a scan by the column. It returns no plan unless that scan is far cheaper than current.
+func (p *planner) planOptionalFilter(source *Source, filter *Expr, rest request, current path) path {
+	outputs := source.collectOutputs()
+	conditions, switches := partition(filter.Args, func(branch *Expr) bool { return branch.collectColumns().intersects(outputs) })
+	if len(conditions) != 1 || len(switches) == 0 {
+		return path{}
+	}
+	narrowed := rest
+	narrowed.filters = slices.Concat(normalizeConditions(conditions), rest.filters)
+	p.countAttempt(narrowed)
+	filtered := p.planBestScan(source, narrowed)
+	if filtered.estimateCost(rest, 1) > current.estimateCost(rest, 1)/2 {
+		return path{}
+	}
+	result, isDisabled := p.planTable(source, rest), newBoolean(ExprOr, switches...)
+	result.addOneTimeFilters([]*Expr{isDisabled})
+	if !filtered.isOrdered && result.isOrdered {
+		filtered.node, filtered.isOrdered = &Sort{Input: filtered.node, Keys: rest.order}, true
+	}
+	filtered.addOneTimeFilters([]*Expr{newIsNotTrue(isDisabled)})
+	result.node = &SetOperation{Operator: Union, All: true, Inputs: [2]Node{result.node, filtered.node}}
+	result.rowCount = max(result.rowCount, filtered.rowCount)
+	return result
+}
+
+func newIsNotTrue(condition *Expr) *Expr {
+	return &Expr{Kind: ExprBooleanTest, Type: types.Bool, Args: []*Expr{condition}, Value: types.NewBool(true), Negated: true}
 }
 
 // planScanUnion returns one scan per branch of an OR, each without the rows of the earlier ones. It returns no plan
@@ -92,8 +127,7 @@ func (p *planner) planScanUnion(source *Source, branches, filters []*Expr) path 
 		result.node = scan.node
 		result.rowCount += scan.rowCount
 		result.runCost += scan.startupCost + scan.runCost
-		isNotTrue := &Expr{Kind: ExprBooleanTest, Type: types.Bool, Args: []*Expr{branch}, Value: types.NewBool(true), Negated: true}
-		filters = append(filters, isNotTrue)
+		filters = append(filters, newIsNotTrue(branch))
 	}
 	return result
 }

@@ -158,7 +158,9 @@ func (g *generator) makeCondition(scope []column, depth int) string {
 	case 6:
 		return fmt.Sprintf("%s %s (%s)", left, choose(g, "IN", "IN", "NOT IN"), g.makeList(4, ", ", literal))
 	case 7:
-		return fmt.Sprintf("%s BETWEEN %s AND %s", left, literal(), literal())
+		value := literal()
+		return choose(g, fmt.Sprintf("%s BETWEEN %s AND %s", left, value, literal()),
+			fmt.Sprintf("(%s IS NULL OR %s = %[1]s)", value, left))
 	case 8:
 		return fmt.Sprintf("(%s, %s) %s (%s, %s)", left, g.makeColumn(scope, integerType), operator, literal(),
 			g.makeLiteral(integerType))
