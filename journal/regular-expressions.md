@@ -9,9 +9,11 @@
 | `regexp`, with a small backtracking matcher over `regexp/syntax` trees for the rest | Chosen. |
 
 A match whose worst case is short runs directly. A longer one reads its input through an `io.RuneReader` that steps the
-meter. `regexp` cannot start at an offset, and cutting the string breaks `^` and word boundaries in global matches, so a
+meter. `regexp` cannot start at an offset, and cutting the string breaks `^` in global matches, so a
 second program first consumes the preceding character.
 
-Wrong guess: leftmost-longest matching would give PostgreSQL's results. It does for the whole match, once a non-greedy
-first quantifier switches it off, but groups follow Perl's rules. Four regression statements that mix greedy and
-non-greedy groups differ.
+Leftmost-longest matching gives PostgreSQL's overall match, once a non-greedy first quantifier switches it off. Groups
+follow Perl's rules, so four regression statements that mix greedy and non-greedy groups differ.
+
+Wrong guess: Go's ASCII `\W` and `\b` would be close enough. `[\W_]+`, the usual way to make a slug, then removed accented
+letters. Negated classes are now expanded to ranges, and word boundaries use the backtracking matcher.

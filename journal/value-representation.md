@@ -27,8 +27,9 @@ The tag holds the physical kind, so a stored value can be skipped without its ty
 | An int64 coefficient inside the Datum, and math/big on overflow | 13 ns, none |
 
 apd also has a precision where PostgreSQL has result scales, which derive from its base-10000 digits, so those rules had
-to be written either way. Wrong guess: a binary approximation seemed enough for integer powers, but 0.5^17 is an exact tie
-at the result scale, so small powers are computed exactly.
+to be written either way. Wrong guess: the exact logarithm would do for estimating a power's scale. PostgreSQL rounds it to 8
+digits first, and the differential test found that this shows in 1e-30^0.5. Small integer powers are computed exactly,
+because 0.5^17 is a tie at the result scale.
 
 ## Enums
 

@@ -16,9 +16,9 @@ import (
 const (
 	// The limits keep one compilation, which cannot be interrupted, within a few milliseconds.
 	maxPatternLength    = 8 << 10
+	maxTranslatedLength = 256 << 10
 	maxInstructionCount = 10_000
-	// cacheCapacity is in instructions, of which each takes up to a few kilobytes if it is a Unicode class.
-	cacheCapacity = 100_000
+	cacheCapacity       = 32 << 20 // In bytes.
 	// instructionsPerStep is how many pairs of an instruction and a character count as one step of the meter.
 	instructionsPerStep = 16
 	// maxUninterruptedSteps is the longest worst case of a match that runs without checking the meter.
@@ -28,11 +28,11 @@ const (
 // Pattern is a compiled regular expression. It is safe for concurrent use.
 type Pattern struct {
 	fromStart *regexp.Regexp
-	// fromInside first consumes the character before the start, so that ^ and \b see it.
+	// fromInside first consumes the character before the start, so that ^ sees it.
 	fromInside *regexp.Regexp
 	tree       *syntax.Regexp // Set instead of the two above if the pattern needs backtracking.
 
-	groupCount, instructionCount int
+	groupCount, instructionCount, memorySize int
 }
 
 type cacheKey struct {
@@ -43,7 +43,7 @@ type cacheKey struct {
 var cache = otter.Must(&otter.Options[cacheKey, *Pattern]{
 	MaximumWeight: cacheCapacity,
 	Weigher: func(key cacheKey, pattern *Pattern) uint32 {
-		return uint32(pattern.instructionCount + len(key.text)/64)
+		return uint32(pattern.memorySize + len(key.text))
 	},
 })
 
@@ -91,7 +91,8 @@ func (t *translator) compile() (*Pattern, error) {
 	if err != nil {
 		return nil, err
 	}
-	pattern := &Pattern{groupCount: numberGroups(tree, 0), instructionCount: countInstructions(tree)}
+	pattern := &Pattern{groupCount: numberGroups(tree, 0)}
+	pattern.instructionCount, pattern.memorySize = measureProgram(tree)
 	if pattern.instructionCount > maxInstructionCount {
 		return nil, newSyntaxError(tooComplex)
 	}
@@ -112,16 +113,19 @@ func (t *translator) compile() (*Pattern, error) {
 	return pattern, nil
 }
 
-// countInstructions estimates the size of the compiled program, in which repetitions are unrolled.
-func countInstructions(tree *syntax.Regexp) int {
-	count := 1
+// measureProgram estimates the compiled programs, in which repetitions are unrolled.
+func measureProgram(tree *syntax.Regexp) (instructionCount, memorySize int) {
+	const instructionSize, runeSize = 200, 8
+	instructionCount, memorySize = 1, instructionSize+runeSize*len(tree.Rune)
 	if tree.Op == syntax.OpLiteral {
-		count = len(tree.Rune)
+		instructionCount, memorySize = len(tree.Rune), instructionSize*len(tree.Rune)
 	}
 	for _, child := range tree.Sub {
-		count += countInstructions(child)
+		childCount, childSize := measureProgram(child)
+		instructionCount, memorySize = instructionCount+childCount, memorySize+childSize
 	}
-	return count * max(1, tree.Min, tree.Max)
+	repetitionCount := max(1, tree.Min, tree.Max)
+	return instructionCount * repetitionCount, memorySize * repetitionCount
 }
 
 // CountGroups returns the number of capturing groups.

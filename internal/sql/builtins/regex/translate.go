@@ -1,9 +1,11 @@
 // Package regex runs PostgreSQL's regular expressions on Go's linear-time engine, or, if they have back
-// references or lookaround, on a backtracking matcher.
+// references, lookaround or word boundaries, on a backtracking matcher.
 package regex
 
 import (
 	"fmt"
+	"regexp/syntax"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -66,9 +68,24 @@ var classes = map[string]string{
 var (
 	classEscapes     = map[byte]string{'d': classes["digit"], 's': classes["space"], 'w': classes["word"]}
 	characterEscapes = map[byte]rune{'a': '\a', 'b': '\b', 'B': '\\', 'e': 0x1b, 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t', 'v': '\v'}
-	// assertionEscapes treats the start and end of a word as any boundary, since a word usually adjoins them.
-	assertionEscapes = map[byte]string{'A': `\A`, 'Z': `\z`, 'm': `\b`, 'M': `\b`, 'y': `\b`, 'Y': `\B`}
+	anchorEscapes    = map[byte]string{'A': `\A`, 'Z': `\z`}
+	// wordEscapes need backtracking, because Go's engine knows only ASCII words and no direction.
+	wordEscapes = map[byte]string{
+		'y': `\b`, 'Y': `\B`,
+		'm': `\b(?P<` + groupAhead + `>[` + classes["word"] + `])`,
+		'M': `\b(?P<` + groupNegated + groupAhead + `>[` + classes["word"] + `])`,
+	}
 )
+
+// complementClass returns the content of a bracket expression that matches what class does not.
+func complementClass(class string) string {
+	tree, _ := syntax.Parse("[^"+class+"]", syntax.Perl) // Every named class is valid.
+	var ranges strings.Builder
+	for bounds := range slices.Chunk(tree.Rune, 2) {
+		fmt.Fprintf(&ranges, `\x{%x}-\x{%x}`, bounds[0], bounds[1])
+	}
+	return ranges.String()
+}
 
 // translator rewrites a pattern in Go's syntax.
 type translator struct {
@@ -136,8 +153,10 @@ func (t *translator) readDirectives() error {
 
 func (t *translator) translateItem() error {
 	switch {
-	case t.skip("[[:<:]]") || t.skip("[[:>:]]"):
-		t.output.WriteString(`\b`)
+	case t.skip("[[:<:]]"):
+		t.rest = `\m` + t.rest
+	case t.skip("[[:>:]]"):
+		t.rest = `\M` + t.rest
 	case t.skip("["):
 		return t.translateBracket()
 	case t.skip(`\`):
@@ -172,11 +191,9 @@ func (t *translator) openGroup() error {
 		name = groupUnused
 	}
 	for marker, lookaround := range lookarounds {
-		if name != "" && name != groupUnused {
-			break
-		}
 		if t.skip(marker) {
 			name, t.needsBacktracking = lookaround, true
+			break
 		}
 	}
 	switch t.openGroups = append(t.openGroups, name != ""); {
@@ -281,8 +298,10 @@ func (t *translator) translateEscape(isInBracket bool) error {
 	}
 	letter := byte(character)
 	switch class, isNegated := classEscapes[letter|0x20], letter < 'a'; {
+	case t.output.Len() > maxTranslatedLength:
+		return newSyntaxError(tooComplex)
 	case class != "" && isInBracket && isNegated:
-		t.output.WriteString(`\` + string(letter)) // Only Go's ASCII classes can be negated inside brackets.
+		t.output.WriteString(complementClass(class))
 	case class != "" && isInBracket:
 		t.output.WriteString(class)
 	case class != "" && isNegated:
@@ -291,8 +310,11 @@ func (t *translator) translateEscape(isInBracket bool) error {
 		t.output.WriteString("[" + class + "]")
 	case characterEscapes[letter] != 0:
 		t.writeLiteral(characterEscapes[letter])
-	case assertionEscapes[letter] != "" && !isInBracket:
-		t.output.WriteString(assertionEscapes[letter])
+	case anchorEscapes[letter] != "" && !isInBracket:
+		t.output.WriteString(anchorEscapes[letter])
+	case wordEscapes[letter] != "" && !isInBracket:
+		t.output.WriteString(wordEscapes[letter])
+		t.needsBacktracking = true
 	case letter >= '1' && letter <= '9':
 		if isInBracket || t.isInLookaround() || int(letter-'0') > t.groupCount {
 			return newSyntaxError("invalid backreference number")
