@@ -41,5 +41,5 @@ Each statement ran on PostgreSQL 17 and on baltradb. None of it is in the reposi
 | --- | --- |
 | Migrations of 23 public apps (Prisma, Drizzle, scripts, Supabase with a stub `auth` schema) | Of the 6,280 statements that PostgreSQL accepts, 9 failed, in 2 apps. The first run had 102 failures, mostly from the missing type `inet`. |
 | 1,454 generated inserts, updates, deletes and function calls on those schemas | 19 differed in SQLSTATE or row count, all after one of those failures. |
-| 15 regression files on DML, foreign keys, triggers and routines | 188 of the 5,388 statements that baltradb did not reject with `0A000` differed in SQLSTATE, rows or notices. Apart from the two bugs above and `pg_trigger_depth`, all since fixed, nearly all need a missing type, role or function, print a plan, are invalid in a way that baltradb reports differently or accepts, or depend on heap order. |
+| 15 regression files on DML, foreign keys, triggers and routines | 148 of the 5,382 statements that baltradb did not reject with `0A000` differ in SQLSTATE, rows or notices; 188 did in the first run, which found two of the bugs above. Nearly all of the rest need a missing type, role or function, print a plan, are invalid in a way that baltradb reports differently or accepts, or depend on heap order. |
 | 70 variants of a CSV file (separators, line endings, encodings, spellings) | The same rows or the same error in all. |
