@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -58,13 +59,12 @@ func (c *Client) ListRanges(ctx context.Context, span keys.Span, limit int) (ran
 	defer cancel()
 	// If the ranges do not settle, the last listing is the answer.
 	_ = Retry(settleContext, func() error {
-		if err = c.router.Refresh(ctx, span); err != nil {
-			return err
-		}
+		// Without a directory, the cached map still names the nodes to ask.
+		refreshError := c.router.Refresh(ctx, span)
 		ranges = c.surveyRanges(ctx, members, span, limit)
-		return checkSettled(ranges, span, limit)
+		return errors.Join(refreshError, checkSettled(ranges, span, limit))
 	})
-	return ranges, cmp.Or(context.Cause(ctx), err)
+	return ranges, context.Cause(ctx)
 }
 
 // surveyRanges asks the nodes that the range map names for span.

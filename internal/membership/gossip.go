@@ -29,6 +29,8 @@ const (
 	rejoinInterval = time.Second
 	// rejoinNodeCount is the expected number of nodes that make such an attempt per interval.
 	rejoinNodeCount = 4
+	// seedTimeout is how long a starting node waits for one join address before it also tries the next.
+	seedTimeout = 300 * time.Millisecond
 	// seedRejoinPeriod is the expected number of attempts between two that consider the join addresses.
 	seedRejoinPeriod = 20
 	// downRetention is how long a node that is down stays in the view.
@@ -93,9 +95,7 @@ func Start(config Config) (*Gossip, error) {
 	if g.list, err = memberlist.Create(options); err != nil {
 		return nil, errors.Join(err, g.transport.Shutdown())
 	}
-	for _, address := range config.JoinAddresses {
-		go g.joinAddress(address)
-	}
+	go g.joinSeeds(g.transport.ctx)
 	go g.runRejoins(g.transport.ctx)
 	return g, nil
 }
@@ -142,6 +142,28 @@ func (g *Gossip) joinAddress(address string) {
 		g.config.Logger.Debug("cannot gossip with node", "address", address, "error", err)
 		if len(g.GetView().Members) == 1 && time.Since(g.startedAt) > isolationWarningInterval {
 			g.isolationWarning.Do(func() { g.config.Logger.Warn("no other storage node has been reached", "error", err) })
+		}
+	}
+}
+
+// joinSeeds contacts the join addresses one after another, until the view is large enough to hold them all. Each
+// exchange carries the whole membership, so contacting all of them would overload them when many nodes start.
+func (g *Gossip) joinSeeds(ctx context.Context) {
+	seeds := g.config.JoinAddresses
+	for _, index := range rand.Perm(len(seeds)) {
+		joined := make(chan struct{})
+		go func() {
+			defer close(joined)
+			g.joinAddress(seeds[index])
+		}()
+		select {
+		case <-ctx.Done():
+			return
+		case <-joined:
+		case <-time.After(seedTimeout):
+		}
+		if g.GetView().CountLive() > len(seeds) {
+			return
 		}
 	}
 }

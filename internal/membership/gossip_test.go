@@ -58,5 +58,14 @@ func TestViewFollowsRestartsAndReplacements(t *testing.T) {
 
 	startMember(t, 3, address, seed)
 	waitForMember(t, first, 2, func(member Member) bool { return member.IsReplaced })
-	require.Len(t, first.GetView().ListOldestLive(3), 2)
+	require.Equal(t, 2, first.GetView().CountLive())
+}
+
+func TestListOldestPerDomain(t *testing.T) {
+	view := NewView([]Member{
+		{NodeID: 5, Address: "5", FailureDomain: "c", IsLive: true}, {NodeID: 4, Address: "4", FailureDomain: "b", IsLive: true},
+		{NodeID: 3, Address: "3", FailureDomain: "a", IsLive: true}, {NodeID: 2, Address: "2", FailureDomain: "a", IsLive: true},
+		{NodeID: 1, Address: "1", FailureDomain: "b"},
+	})
+	require.Equal(t, []Member{view.Members[1], view.Members[3]}, view.ListOldestPerDomain(2))
 }

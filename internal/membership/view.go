@@ -62,14 +62,25 @@ func (v *View) FindMember(nodeID kv.NodeID) (Member, bool) {
 	return v.Members[index], true
 }
 
-// ListOldestLive returns up to limit live members with the lowest IDs.
-func (v *View) ListOldestLive(limit int) []Member {
+// CountLive returns the number of live members.
+func (v *View) CountLive() int {
+	count := 0
+	for _, member := range v.Members {
+		if member.IsLive {
+			count++
+		}
+	}
+	return count
+}
+
+// ListOldestPerDomain returns the live members with the lowest IDs of up to limit failure domains.
+func (v *View) ListOldestPerDomain(limit int) []Member {
 	var members []Member
 	for _, member := range v.Members {
 		if len(members) == limit {
 			break
 		}
-		if member.IsLive {
+		if member.IsLive && !slices.ContainsFunc(members, func(other Member) bool { return other.FailureDomain == member.FailureDomain }) {
 			members = append(members, member)
 		}
 	}

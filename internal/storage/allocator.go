@@ -2,23 +2,25 @@ package storage
 
 import (
 	"context"
+	"errors"
+	"math"
 	"sync"
 
 	"github.com/baltra/baltradb/internal/admission"
-	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// rangeIDBlockSize is the number of range IDs that a node reserves at once, so that most splits do not involve the
+// rangeIDBlockSize is the number of range IDs that a node asks for at once, so that most splits do not involve the
 // system range.
 const rangeIDBlockSize = 16
 
-// The counters in the system database, each of which holds the number of IDs allocated since initialization.
+// The sequences of the system database. Unlike a counter in a row, a sequence holds no lock across round trips, so
+// thousands of nodes can use it at once.
 var (
-	nodeCounterKey  = keys.AppendIndexID(nil, keys.FirstUserIndexID)
-	rangeCounterKey = keys.AppendIndexID(nil, keys.FirstUserIndexID+1)
+	nodeSequence  = kv.Sequence{ID: keys.FirstUserIndexID, Increment: 1, Min: int64(founderNodeID) + 1, Max: math.MaxInt64}
+	rangeSequence = kv.Sequence{ID: keys.FirstUserIndexID + 1, Increment: 1, Min: int64(firstRangeID) + 1, Max: math.MaxInt64}
 )
 
 // allocator returns IDs that are never reused. It may skip some.
@@ -31,46 +33,52 @@ type allocator struct {
 }
 
 func (a *allocator) allocateNodeID(ctx context.Context) (kv.NodeID, error) {
-	previous, err := a.advanceCounter(ctx, nodeCounterKey, 1)
-	return founderNodeID + 1 + kv.NodeID(previous), err
+	first, _, err := a.advanceSequence(ctx, nodeSequence, 1)
+	return kv.NodeID(first), err
 }
 
 func (a *allocator) allocateRangeID(ctx context.Context) (kv.RangeID, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.nextRangeID == a.endRangeID {
-		previous, err := a.advanceCounter(ctx, rangeCounterKey, rangeIDBlockSize)
+		first, count, err := a.advanceSequence(ctx, rangeSequence, rangeIDBlockSize)
 		if err != nil {
 			return 0, err
 		}
-		a.nextRangeID = firstRangeID + 1 + kv.RangeID(previous)
-		a.endRangeID = a.nextRangeID + rangeIDBlockSize
+		a.nextRangeID, a.endRangeID = kv.RangeID(first), kv.RangeID(first)+kv.RangeID(count)
 	}
 	a.nextRangeID++
 	return a.nextRangeID - 1, nil
 }
 
-// advanceCounter adds count to a counter, and returns its previous value.
-func (a *allocator) advanceCounter(ctx context.Context, key []byte, count uint64) (previous uint64, err error) {
-	err = control.Retry(ctx, func() error {
-		txn := a.system.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
+func (a *allocator) begin() kv.Txn {
+	return a.system.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
+}
+
+// advanceSequence allocates between 1 and maxCount values, and creates the sequence on its first use.
+func (a *allocator) advanceSequence(ctx context.Context, sequence kv.Sequence, maxCount int) (first int64, count int, err error) {
+	err = control.Retry(ctx, func() (err error) {
+		txn := a.begin()
 		defer txn.Rollback()
-		results, err := txn.Read(ctx, []kv.Read{{Start: key}}, kv.ReadOptions{Lock: kv.LockWait})
-		if err != nil {
-			return err
+		if first, count, err = txn.AdvanceSequence(ctx, sequence, maxCount); errors.Is(err, kv.ErrSchemaChanged) {
+			err = errors.Join(err, a.createSequence(ctx, sequence))
 		}
-		previous = 0
-		for _, pair := range results[0].Pairs {
-			decoder := codec.NewDecoder(pair.Value)
-			if previous = decoder.ReadUint(); decoder.Err() != nil {
-				return decoder.Err()
-			}
-		}
-		if err := txn.Put(key, codec.AppendUint(nil, previous+count)); err != nil {
-			return err
-		}
-		_, err = txn.Commit(ctx)
 		return err
 	})
-	return previous, err
+	return first, count, err
+}
+
+// createSequence reads the sequence's key first, so that the commit fails if another node has created it meanwhile.
+func (a *allocator) createSequence(ctx context.Context, sequence kv.Sequence) error {
+	txn := a.begin()
+	defer txn.Rollback()
+	results, err := txn.Read(ctx, []kv.Read{{Start: keys.AppendIndexID(nil, sequence.ID)}}, kv.ReadOptions{})
+	if err != nil || len(results[0].Pairs) > 0 {
+		return err
+	}
+	if err := txn.CreateSequence(sequence.ID, kv.SequenceState{LastValue: sequence.Min}); err != nil {
+		return err
+	}
+	_, err = txn.Commit(ctx)
+	return err
 }

@@ -83,7 +83,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	gauges[diskBytesMetric] = int64(engineMetrics.DiskSpaceUsage())
 	gauges[sublevelsMetric] = int64(engineMetrics.Levels[0].Sublevels)
 	gauges[connectionsMetric] = int64(n.endpoint.GetConnectionCount())
-	gauges[liveMembersMetric] = int64(len(view.ListOldestLive(len(view.Members))))
+	gauges[liveMembersMetric] = int64(view.CountLive())
 	for description, value := range gauges {
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value))
 	}

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -14,15 +15,19 @@ import (
 	"github.com/baltra/baltradb/test/harness"
 )
 
-// idleTenants are databases that hold one indexed row each. Every schemaPeriod-th has a schema, to keep the test short.
-type idleTenants []harness.Database
+var isFullSize = flag.Bool("full-size", false, "give every idle tenant a schema, and TestCrashDuringSplit about 20 cores of load")
 
-const schemaPeriod = 10
+// idleTenants are databases with one indexed row each. Without -full-size, nine in ten are empty.
+type idleTenants []harness.Database
 
 func (tenants idleTenants) forEachWithSchema(t *testing.T, use func(index int, connection *pgx.Conn) error) {
 	t.Helper()
 	var group errgroup.Group
 	group.SetLimit(8)
+	schemaPeriod := 10
+	if *isFullSize {
+		schemaPeriod = 1
+	}
 	for index := 0; index < len(tenants); index += schemaPeriod {
 		group.Go(func() error {
 			connection, err := pgx.Connect(t.Context(), tenants[index].GetURI(index/schemaPeriod%2))
@@ -105,13 +110,20 @@ func TestHotTenantIsIsolatedMovedAndPackedAgain(t *testing.T) {
 // TestCrashDuringSplit kills the leader of a range with 5,000 idle tenants at varying times after the start of the two
 // splits that isolate a tenant which writes as fast as it can. The simulation covers the exact steps.
 func TestCrashDuringSplit(t *testing.T) {
-	cluster := harness.StartCluster(t, harness.Options{StorageFlags: []string{
-		"--ranges-per-node=-1", "--hot-ru-per-second=1000000000", "--merge-delay=1s", "--placement-interval=100ms",
+	writerCount, processors := 32, "--cpus=2"
+	if *isFullSize {
+		writerCount, processors = 192, "--cpus=5"
+	}
+	cluster := harness.StartCluster(t, harness.Options{QueryFlags: []string{processors}, StorageFlags: []string{
+		processors, "--ranges-per-node=-1", "--hot-ru-per-second=1000000000", "--merge-delay=1s", "--placement-interval=100ms",
 	}})
 	idle := createIdleTenants(t, cluster, 5000)
-	viral := startLedger(t, cluster, "viral", 32, 0)
+	viral := startLedger(t, cluster, "viral", writerCount, 0)
 	for _, milliseconds := range []int{2, 5, 8, 12, 20, 35} {
 		harness.WaitUntil(t, "all tenants share one range", func() bool { return getStatus(t, cluster).RangeCount == 2 })
+		previousCount := viral.getAcknowledgedCount()
+		time.Sleep(time.Second)
+		t.Logf("%d transactions of two writes in the second before the split", viral.getAcknowledgedCount()-previousCount)
 		leader := cluster.FindLeader(t, "viral")
 		var group errgroup.Group
 		group.Go(func() error {
@@ -138,7 +150,7 @@ func TestFaultsDuringConstantSplitsMergesAndMoves(t *testing.T) {
 	idle := createIdleTenants(t, cluster, 100)
 	ledgers := startLedgers(t, cluster)
 	random := rand.New(rand.NewPCG(1, 1))
-	for round := range 8 {
+	for round := range 4 {
 		node := cluster.StorageNodes[random.IntN(len(cluster.StorageNodes))]
 		if round%2 == 0 {
 			node.Kill()

@@ -1,9 +1,9 @@
 // Package routing delivers requests to the leaders of ranges.
 //
 // A Router caches the range map and learns from three sources: redirects, replies with attached routes, and the
-// directories. The directories are the few live storage nodes with the lowest IDs. Every node publishes the routes of
-// its replicas to them when a route or a directory changes, so they hold the whole map in memory, and routing depends
-// on no range being available.
+// directories. The directories are the oldest live storage nodes of three failure domains. Every node publishes the
+// routes of its replicas to them when a route or a directory changes, so they hold the whole map in memory, and routing
+// depends on no range being available.
 package routing
 
 import (

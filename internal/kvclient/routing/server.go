@@ -120,7 +120,7 @@ func (s *Server) handleLookup(request rpc.Request) {
 		s.router.cache.insertRoutes(s.node.ListRoutes(span))
 	}
 	routes, sequence := s.router.cache.listRoutes(span, after.sequence)
-	directories := s.node.GetView().ListOldestLive(directoryCount)
+	directories := s.node.GetView().ListOldestPerDomain(directoryCount)
 	reply := cursor{startID: s.local.StartID, sequence: sequence}.append(nil)
 	reply = codec.AppendBool(reply, slices.ContainsFunc(directories, func(member membership.Member) bool {
 		return member.NodeID == s.local.NodeID
@@ -154,7 +154,7 @@ func (s *Server) PublishRoutes(ctx context.Context, changes <-chan struct{}) {
 		previous := positions
 		positions = map[kv.NodeID]*cursor{}
 		var group sync.WaitGroup
-		for _, directory := range s.node.GetView().ListOldestLive(directoryCount) {
+		for _, directory := range s.node.GetView().ListOldestPerDomain(directoryCount) {
 			position := previous[directory.NodeID]
 			if position == nil || position.startID != directory.StartID {
 				position = &cursor{startID: directory.StartID}
