@@ -29,3 +29,18 @@ the dependencies are exactly what the text mentions.
 
 Introspection parses and binds each text that it prints. Filters on a table's name or OID are pushed into the
 generators of the system relations, so a per-table query prints only that table's expressions.
+
+## Wrong guesses
+
+Replaying PostgreSQL's regression files, wrapping about 4,200 of their queries in views, and comparing random DDL
+sequences with PostgreSQL 17 found that omitting detail from stored text is not always safe:
+
+| Assumption | Failure | Fix |
+| --- | --- | --- |
+| A table's column aliases can be stored as written | They are positional, so dropping an unused column shifted them to other columns. | Stored text uses the columns' own names. |
+| `USING` can be stored whenever its names are unchanged | In a nested join, a column added later made it ambiguous. | It is stored only between two plain items. |
+| Text without implicit casts binds the same forever | A better-matching user function created later would win. | Stored text is bound without a search path. |
+| A view depends only on what it names | Selecting an ungrouped column needs the table's primary key. | The view depends on that constraint. |
+| A cast's volatility is enough for an index | `enum::text` changes when a label is renamed. | It counts as stable, as in PostgreSQL. |
+
+A view whose stored text does not bind is refused when it is created, so a gap in the printer is an error and not a broken view.

@@ -85,7 +85,9 @@ func (t *tableEditor) changeColumnType(column *catalog.Column, definition *pg.Co
 		return false, sqlstate.Errorf(sqlstate.InvalidColumnDefinition, "cannot specify USING when altering type of generated column").
 			WithDetail(`Column "%s" is a generated column.`, column.Name)
 	}
-	bound, err := t.getFormatter().FormatNode(plan.ExpressionSite{Clause: "transform expressions", Table: t.getSaved()}, source)
+	formatter := t.getFormatter()
+	formatter.Style = deparse.StylePlain // USING is not stored, so it may call a temporary function.
+	bound, err := formatter.FormatNode(plan.ExpressionSite{Clause: "transform expressions", Table: t.getSaved()}, source)
 	if err != nil {
 		return false, err
 	}
