@@ -145,11 +145,14 @@ func (g callGenerator) drawArguments(function *builtins.Function, element *types
 	}
 	for i, parameter := range parameters {
 		switch {
-		case parameter.Is(types.Any) && function.Kind == builtins.KindAggregate, parameter.IsPolymorphic() && !strings.HasSuffix(parameter.Name, "array"),
+		case parameter.Is(types.Any) && function.Kind == builtins.KindAggregate,
+			parameter.IsPolymorphic() && !strings.HasSuffix(parameter.Name, "array"),
 			parameter.Is(types.AnyNonArray):
 			parameter = element
 		case parameter.Is(types.Any):
-			parameter = types.LookupName(pick(g.Rand, strings.Fields("text int4 bool float8 numeric timestamptz date interval jsonb _int4 bytea")))
+			parameter = types.LookupName(
+				pick(g.Rand, strings.Fields("text int4 bool float8 numeric timestamptz date interval jsonb _int4 bytea")),
+			)
 		case parameter.IsPolymorphic():
 			parameter = element.ArrayType()
 		}

@@ -93,7 +93,12 @@ func (c *comparison) writeReplay() {
 func TestGeneratedStatements(t *testing.T) {
 	var totalCount, errorCount, nonEmptyCount atomic.Int64
 	t.Cleanup(func() {
-		t.Logf("%d statements: %d failed on the reference, %d returned rows", totalCount.Load(), errorCount.Load(), nonEmptyCount.Load())
+		t.Logf(
+			"%d statements: %d failed on the reference, %d returned rows",
+			totalCount.Load(),
+			errorCount.Load(),
+			nonEmptyCount.Load(),
+		)
 		require.Less(t, 4*errorCount.Load(), totalCount.Load(), "most statements must be valid")
 	})
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {

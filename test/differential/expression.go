@@ -24,14 +24,18 @@ func split(list string) []string { return strings.Split(list, "; ") }
 
 var valueTypes = []*valueType{
 	{"int", split("int; int; bigint; smallint"), split("0; 1; 2; 3; 4; 5; 7; 10; -1; -3; 200; 999"),
-		split("(({int}::int + {int}) % 1000); (({int}::int - {int}) % 1000); ({int}::int * {int} % 1000); ({int} / nullif({int}, 0)); " +
-			"abs({int}); (- {int}); length({text}); {bool}::int; cardinality({text[]}); extract(day FROM {date})::int; " +
-			"({jsonb} ->> 'n')::int; (({date} - {date}) % 1000); (round({numeric})::int % 1000); array_position({text[]}, {text})"),
+		split(
+			"(({int}::int + {int}) % 1000); (({int}::int - {int}) % 1000); ({int}::int * {int} % 1000); ({int} / nullif({int}, 0)); " +
+				"abs({int}); (- {int}); length({text}); {bool}::int; cardinality({text[]}); extract(day FROM {date})::int; " +
+				"({jsonb} ->> 'n')::int; (({date} - {date}) % 1000); (round({numeric})::int % 1000); array_position({text[]}, {text})",
+		),
 		split("(count(*)@ % 1000); (count({any})@ % 1000); (count(DISTINCT {any})@ % 1000); (sum({int}::int)@ % 1000); min({int})@; " +
 			"max({int})@; (sum(DISTINCT {int}::int)@ % 1000)")},
 	{"text", split("text; text; varchar(30)"), split("; a; ab; abc; b; B; ba; é; a b; a%; z; it's"),
-		split("left({text} || {text}, 12); lower({text}); upper({text}); substr({text}, {int}::int % 3, 2); {int}::text; trim({text}); " +
-			"({jsonb} ->> 's'); ({text[]})[1]; {mood}::text; left(concat({text}, {int}), 12); to_char({date}, 'YYYY-MM'); reverse({text})"),
+		split(
+			"left({text} || {text}, 12); lower({text}); upper({text}); substr({text}, {int}::int % 3, 2); {int}::text; trim({text}); " +
+				"({jsonb} ->> 's'); ({text[]})[1]; {mood}::text; left(concat({text}, {int}), 12); to_char({date}, 'YYYY-MM'); reverse({text})",
+		),
 		split("min({text})@; max({text})@; left(string_agg(# ORDER BY {=})@, 12)")},
 	{"bool", split("boolean"), split("true; false"),
 		split("({bool} AND {bool}); ({bool} OR {bool}); (NOT {bool}); ({bool} IS TRUE); ({bool} IS NOT FALSE); ({any} IS NULL); " +
@@ -41,7 +45,9 @@ var valueTypes = []*valueType{
 			"({T} IS DISTINCT FROM {T}); ({T} = {T}); ({T} >= {T}); ({T} NOT IN ({T}, {T})); ({T} BETWEEN {T} AND {T})"),
 		split("bool_and({bool})@; bool_or({bool})@")},
 	{"numeric", split("numeric(8, 2)"), split("0.00; 1.00; 1.50; 2.00; -0.25; 9.99; 100.10"),
-		split("(({numeric} + {numeric}) % 1000); round({numeric} * {numeric} % 1000, 2); round({numeric} / 3, 2); {int}::numeric(8, 2)"),
+		split(
+			"(({numeric} + {numeric}) % 1000); round({numeric} * {numeric} % 1000, 2); round({numeric} / 3, 2); {int}::numeric(8, 2)",
+		),
 		split("(sum({numeric})@ % 1000); round(avg({numeric})@, 2); round(avg({int})@, 2); max({numeric})@")},
 	{"float8", split("float8; real"), split("0; 1; 0.5; -2.25; 100"), split("{int}::float8; abs({float8}); ({int}::float8 / 4)"),
 		split("min({float8})@")},
@@ -50,10 +56,22 @@ var valueTypes = []*valueType{
 	{"timestamp", split("timestamp; timestamp(3)"), split("2024-01-01; 2024-01-01 12:00; 2024-02-29 23:59:59.5; 2024-03-10 02:30"),
 		split("({timestamp} + {int} % 50 * interval '1 hour'); date_trunc('month', {timestamp}); {date}::timestamp; " +
 			"({timestamptz} AT TIME ZONE 'Asia/Tokyo')"), split("max({timestamp})@")},
-	{"timestamptz", split("timestamptz"), split("2024-01-01 00:00+00; 2024-01-01 07:00-05; 2024-03-10 07:00+00; 2024-03-01 04:59:59.5+00"),
-		split("({timestamptz} - interval '1 day'); {timestamp}::timestamptz; date_trunc('day', {timestamptz})"), split("min({timestamptz})@")},
-	{"uuid", split("uuid"), split("00000000-0000-0000-0000-000000000001; a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11; ffffffff-ffff-ffff-ffff-ffffffffffff"),
-		split("md5({text})::uuid"), nil},
+	{
+		"timestamptz",
+		split("timestamptz"),
+		split("2024-01-01 00:00+00; 2024-01-01 07:00-05; 2024-03-10 07:00+00; 2024-03-01 04:59:59.5+00"),
+		split(
+			"({timestamptz} - interval '1 day'); {timestamp}::timestamptz; date_trunc('day', {timestamptz})",
+		),
+		split("min({timestamptz})@"),
+	},
+	{
+		"uuid",
+		split("uuid"),
+		split("00000000-0000-0000-0000-000000000001; a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11; ffffffff-ffff-ffff-ffff-ffffffffffff"),
+		split("md5({text})::uuid"),
+		nil,
+	},
 	{"jsonb", split("jsonb"), split(`{}; {"n": 1}; {"n": 2, "s": "a"}; {"s": "b", "a": [1, 2]}; {"n": null}`),
 		split("({jsonb} || {jsonb}); jsonb_build_object('n', {int}, 's', {text}); ({jsonb} - {text})"),
 		split("jsonb_build_object('s', left(md5((jsonb_agg(# ORDER BY {=})@)::text), 8))")},
@@ -167,16 +185,32 @@ func (g *Generator) drawPredicate(scope []column, depth int) string {
 	}
 	switch choice := g.shape.IntN(100); {
 	case choice < 22 && depth > 0:
-		return fmt.Sprintf("(%s %s %s)", g.drawPredicate(scope, depth-1), pick(g.shape, split("AND; AND; OR")), g.drawPredicate(scope, depth-1))
+		return fmt.Sprintf(
+			"(%s %s %s)",
+			g.drawPredicate(scope, depth-1),
+			pick(g.shape, split("AND; AND; OR")),
+			g.drawPredicate(scope, depth-1),
+		)
 	case choice < 30 && depth > 1:
 		operator := pick(g.shape, split("IN; IN; NOT IN; > ANY; <= ALL"))
 		return fmt.Sprintf("%s %s (%s)", subject.name, operator, g.drawQuery(scope, []*valueType{subject.valueType}, depth-2, false))
 	case choice < 37 && depth > 1:
-		return fmt.Sprintf("%s (%s)", pick(g.shape, split("EXISTS; NOT EXISTS")), g.drawQuery(scope, []*valueType{g.drawType()}, depth-2, false))
+		return fmt.Sprintf(
+			"%s (%s)",
+			pick(g.shape, split("EXISTS; NOT EXISTS")),
+			g.drawQuery(scope, []*valueType{g.drawType()}, depth-2, false),
+		)
 	case choice < 65:
 		return fmt.Sprintf("%s %s %s", subject.name, pick(g.shape, split("=; =; <; <=; >; >=; <>")), drawOperand())
 	case choice < 71:
-		return fmt.Sprintf("%s %s (%s, %s, %s)", subject.name, pick(g.shape, split("IN; IN; NOT IN")), drawOperand(), drawOperand(), drawOperand())
+		return fmt.Sprintf(
+			"%s %s (%s, %s, %s)",
+			subject.name,
+			pick(g.shape, split("IN; IN; NOT IN")),
+			drawOperand(),
+			drawOperand(),
+			drawOperand(),
+		)
 	case choice < 76:
 		return fmt.Sprintf("%s BETWEEN %s AND %s", subject.name, drawOperand(), drawOperand())
 	case choice < 82:
@@ -209,5 +243,7 @@ func (g *Generator) drawAggregate(rows []column, t *valueType, suffix string) st
 		argument += ", ','"
 	}
 	before, after, _ := strings.Cut(call, ")@")
-	return strings.NewReplacer("(# ", "("+argument+" ", "{=}", strings.TrimSuffix(argument, ", ','")).Replace(before) + ")" + suffix + after
+	return strings.NewReplacer("(# ", "("+argument+" ", "{=}", strings.TrimSuffix(argument, ", ','")).
+		Replace(before) +
+		")" + suffix + after
 }

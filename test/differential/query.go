@@ -83,10 +83,20 @@ func (g *Generator) drawSource(visible []column, depth int) (string, []column) {
 	case choice < 12 && depth > 0:
 		return fmt.Sprintf("(%s) %s", g.drawQuery(nil, outputs, depth-1, false), alias), qualify(alias, nameOutputs(outputs))
 	case choice < 20 && depth > 0 && visible != nil:
-		return fmt.Sprintf("LATERAL (%s) %s", g.drawQuery(visible, outputs, depth-1, false), alias), qualify(alias, nameOutputs(outputs))
+		return fmt.Sprintf(
+				"LATERAL (%s) %s",
+				g.drawQuery(visible, outputs, depth-1, false),
+				alias,
+			), qualify(
+				alias,
+				nameOutputs(outputs),
+			)
 	case choice < 24 && depth > 0:
 		name, query := g.makeName("w"), g.drawQuery(nil, outputs, depth-1, false)
-		body := pick(g.shape, split("TABLE %[1]s; SELECT * FROM %[1]s UNION ALL TABLE %[1]s; SELECT a.* FROM %[1]s a JOIN %[1]s b USING (o0) WHERE a = b"))
+		body := pick(
+			g.shape,
+			split("TABLE %[1]s; SELECT * FROM %[1]s UNION ALL TABLE %[1]s; SELECT a.* FROM %[1]s a JOIN %[1]s b USING (o0) WHERE a = b"),
+		)
 		return fmt.Sprintf("(WITH %s AS (%s) %s) %s", name, query, fmt.Sprintf(body, name), alias), qualify(alias, nameOutputs(outputs))
 	case choice < 27:
 		rows := joinEach(make([]int, 3), func(int, int) string {
@@ -95,10 +105,20 @@ func (g *Generator) drawSource(visible []column, depth int) (string, []column) {
 		return fmt.Sprintf("(VALUES %s) %s (%s)", rows, alias, joinNames(nameOutputs(outputs))), qualify(alias, nameOutputs(outputs))
 	case choice < 29 && depth > 0:
 		name, source := g.makeName("w"), pick(g.shape, g.tables).name
-		return fmt.Sprintf("(WITH RECURSIVE %[1]s (o0, o1) AS (SELECT id::int, 0 FROM %[2]s WHERE id < %[3]d %[4]s SELECT t.id::int, o1 + 1 "+
-				"FROM %[1]s JOIN %[2]s t ON t.id = o0 + %[5]d WHERE o1 < 2) TABLE %[1]s) %[6]s", name, source, g.values.IntN(6),
-				pick(g.shape, split("UNION; UNION ALL")), g.values.IntN(3), alias),
-			qualify(alias, nameOutputs([]*valueType{lookupType("int"), lookupType("int")}))
+		return fmt.Sprintf(
+				"(WITH RECURSIVE %[1]s (o0, o1) AS (SELECT id::int, 0 FROM %[2]s WHERE id < %[3]d %[4]s SELECT t.id::int, o1 + 1 "+
+					"FROM %[1]s JOIN %[2]s t ON t.id = o0 + %[5]d WHERE o1 < 2) TABLE %[1]s) %[6]s",
+				name,
+				source,
+				g.values.IntN(6),
+				pick(g.shape, split("UNION; UNION ALL")),
+				g.values.IntN(3),
+				alias,
+			),
+			qualify(
+				alias,
+				nameOutputs([]*valueType{lookupType("int"), lookupType("int")}),
+			)
 	case choice < 32:
 		array := g.drawExpression(visible, lookupType("text[]"), 0)
 		return fmt.Sprintf("unnest(%s) WITH ORDINALITY %s (o0, o1)", array, alias),
@@ -180,8 +200,15 @@ func (g *Generator) drawSelect(outer []column, outputs []*valueType, depth int) 
 		prefix += "DISTINCT "
 	case choice < 48:
 		key := pick(g.shape, columns).name
-		return fmt.Sprintf("SELECT * FROM (SELECT DISTINCT ON (%s) %s%s ORDER BY %[1]s%[4]s, %s) %s", key, g.drawOutputs(outputs, drawOutput),
-			tail, g.drawDirection(), joinNames(columns), g.makeName("s"))
+		return fmt.Sprintf(
+			"SELECT * FROM (SELECT DISTINCT ON (%s) %s%s ORDER BY %[1]s%[4]s, %s) %s",
+			key,
+			g.drawOutputs(outputs, drawOutput),
+			tail,
+			g.drawDirection(),
+			joinNames(columns),
+			g.makeName("s"),
+		)
 	}
 	return prefix + g.drawOutputs(outputs, drawOutput) + tail
 }

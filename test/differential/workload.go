@@ -65,7 +65,9 @@ func (g *Generator) drawTable() string {
 	for range 3 + g.shape.IntN(5) {
 		definitions = append(definitions, g.drawColumn(t))
 	}
-	if parents := slices.DeleteFunc(slices.Clone(g.tables), func(parent *table) bool { return len(parent.key) > 1 }); len(parents) > 0 {
+	if parents := slices.DeleteFunc(slices.Clone(g.tables), func(parent *table) bool { return len(parent.key) > 1 }); len(
+		parents,
+	) > 0 {
 		t.columns = append(t.columns, column{"parent", integer})
 		definitions = append(definitions, fmt.Sprintf("parent int REFERENCES %s (id) ON DELETE %s ON UPDATE CASCADE",
 			pick(g.shape, parents).name, pick(g.shape, split("CASCADE; SET NULL; NO ACTION"))))
@@ -103,7 +105,11 @@ func (g *Generator) drawIndex(t *table) string {
 		return key.name + g.drawDirection()
 	}))
 	if subject := pick(g.shape, t.columns); g.hasChance(20) {
-		text += fmt.Sprintf(" WHERE %s %s", subject.name, pick(g.shape, []string{"IS NULL", "IS NOT NULL", "> " + g.drawLiteral(subject.valueType)}))
+		text += fmt.Sprintf(
+			" WHERE %s %s",
+			subject.name,
+			pick(g.shape, []string{"IS NULL", "IS NOT NULL", "> " + g.drawLiteral(subject.valueType)}),
+		)
 	}
 	return text
 }
@@ -140,7 +146,13 @@ func (g *Generator) drawWrite(t *table) string {
 		return g.drawInsert(t, 1+g.shape.IntN(6)) + " ON CONFLICT DO NOTHING"
 	case choice < 55:
 		scope := slices.Concat(columns, qualify("excluded", t.columns))
-		return fmt.Sprintf("%s ON CONFLICT (%s) DO UPDATE SET %s%s", g.drawInsert(t, 1), key, g.drawAssignments(t, scope, 1), g.drawWhere(nil, scope, 0))
+		return fmt.Sprintf(
+			"%s ON CONFLICT (%s) DO UPDATE SET %s%s",
+			g.drawInsert(t, 1),
+			key,
+			g.drawAssignments(t, scope, 1),
+			g.drawWhere(nil, scope, 0),
+		)
 	case choice < 60:
 		source := pick(g.shape, g.tables)
 		return fmt.Sprintf("INSERT INTO %s (%s) SELECT (id + %d) %% %d%s FROM %s%s ON CONFLICT (%s) DO NOTHING", t.name,
@@ -153,7 +165,13 @@ func (g *Generator) drawWrite(t *table) string {
 	case choice < 90:
 		// The assignments do not use the joined row, because any of several can match.
 		source, joined := g.drawSource(nil, 1)
-		return fmt.Sprintf("UPDATE %s SET %s FROM %s%s", t.name, g.drawAssignments(t, columns, 1), source, g.drawWhere(columns, joined, 0))
+		return fmt.Sprintf(
+			"UPDATE %s SET %s FROM %s%s",
+			t.name,
+			g.drawAssignments(t, columns, 1),
+			source,
+			g.drawWhere(columns, joined, 0),
+		)
 	}
 	if g.hasChance(30) {
 		return g.drawMerge(t)
@@ -165,10 +183,22 @@ func (g *Generator) drawWrite(t *table) string {
 func (g *Generator) drawMerge(t *table) string {
 	source := pick(g.shape, g.tables)
 	scope := append(qualify(t.name, t.columns), column{"m.id", lookupType("int")})
-	return fmt.Sprintf("MERGE INTO %[1]s USING (SELECT DISTINCT id FROM %[2]s%[3]s) m ON %[1]s.id = m.id "+
-		"WHEN MATCHED AND m.id %% 7 = %[4]d THEN DELETE WHEN MATCHED AND %[5]s THEN UPDATE SET %[6]s "+
-		"WHEN NOT MATCHED THEN INSERT (%[7]s) VALUES (m.id%[8]s)", t.name, source.name, g.drawWhere(nil, source.columns, 0), g.values.IntN(7),
-		g.drawPredicate(scope, 1), g.drawAssignments(t, scope, 1), joinNames(t.columns[:len(t.key)]), strings.Repeat(", true", len(t.key)-1))
+	return fmt.Sprintf(
+		"MERGE INTO %[1]s USING (SELECT DISTINCT id FROM %[2]s%[3]s) m ON %[1]s.id = m.id "+
+			"WHEN MATCHED AND m.id %% 7 = %[4]d THEN DELETE WHEN MATCHED AND %[5]s THEN UPDATE SET %[6]s "+
+			"WHEN NOT MATCHED THEN INSERT (%[7]s) VALUES (m.id%[8]s)",
+		t.name,
+		source.name,
+		g.drawWhere(nil, source.columns, 0),
+		g.values.IntN(7),
+		g.drawPredicate(
+			scope,
+			1,
+		),
+		g.drawAssignments(t, scope, 1),
+		joinNames(t.columns[:len(t.key)]),
+		strings.Repeat(", true", len(t.key)-1),
+	)
 }
 
 func (g *Generator) drawControl() string {

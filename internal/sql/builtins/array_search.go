@@ -34,10 +34,13 @@ func registerArraySearch(r *registry) {
 	})
 	add("array_position(anycompatiblearray, anycompatible) int4 nullable", findFirstPosition)
 	add("array_position(anycompatiblearray, anycompatible, int4) int4 nullable", findFirstPosition)
-	add("array_positions(anycompatiblearray, anycompatible) int4[] nullable", func(elementType *sqlType, args []datum) (datum, error) {
-		positions, err := findPositions(elementType, args[0].Array(), args[1])
-		return types.NewArray(positions), err
-	})
+	add(
+		"array_positions(anycompatiblearray, anycompatible) int4[] nullable",
+		func(elementType *sqlType, args []datum) (datum, error) {
+			positions, err := findPositions(elementType, args[0].Array(), args[1])
+			return types.NewArray(positions), err
+		},
+	)
 	add("array_remove(anycompatiblearray, anycompatible) anycompatiblearray nullable", removeElements)
 	add("array_replace(anycompatiblearray, anycompatible, anycompatible) anycompatiblearray nullable", replaceElements)
 	r.addGeneric("width_bucket(anycompatible, anycompatiblearray) int4", func(call *Call) Implementation {

@@ -56,7 +56,10 @@ func registerBytes(r *registry) {
 		r.add(name+"(bytea) bytea", pure1(func(data []byte) []byte { return computeDigest(hashAlgorithms[name](), data) }))
 	}
 	r.add("hashtext(text) int4", pure1(func(data []byte) int { return int(int32(hashBytes(data, 0))) }))
-	r.add("hashtextextended(text, int8) int8", pure2(func(data []byte, seed int64) int64 { return int64(hashBytes(data, uint64(seed))) }))
+	r.add(
+		"hashtextextended(text, int8) int8",
+		pure2(func(data []byte, seed int64) int64 { return int64(hashBytes(data, uint64(seed))) }),
+	)
 }
 
 func trimBytes(data, leading, trailing []byte) []byte {

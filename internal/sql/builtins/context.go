@@ -1,10 +1,13 @@
 package builtins
 
 import (
+	"strings"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/sql/builtins/template"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/jsonpath"
 )
 
 // Context is the state of one execution that functions can reach. It is not safe for concurrent use.
@@ -18,6 +21,28 @@ type Context struct {
 	ChooseUUID func(generated []byte) []byte
 	// Host is the executor's environment, for functions that other packages define. Built-ins never read it.
 	Host any
+
+	paths         parseCache[*jsonpath.Path]
+	numberFormats parseCache[*template.NumberFormat]
+}
+
+// parseCache holds the last few parsed patterns, which are nearly always the same for every row.
+type parseCache[T any] struct{ entries map[string]T }
+
+func (c *parseCache[T]) get(text string, parse func(string) (T, error)) (T, error) {
+	const maxEntryCount, maxTextLength = 8, 256
+	if parsed, isCached := c.entries[text]; isCached {
+		return parsed, nil
+	}
+	text = strings.Clone(text)
+	parsed, err := parse(text)
+	if err == nil && len(text) <= maxTextLength {
+		if c.entries == nil || len(c.entries) == maxEntryCount {
+			c.entries = map[string]T{}
+		}
+		c.entries[text] = parsed
+	}
+	return parsed, err
 }
 
 // bytesPerStep is the amount of data whose processing counts as one step of the meter.

@@ -11,9 +11,15 @@ import (
 type interval = datetime.Interval
 
 func registerDateTimeArithmetic(r *registry) {
-	r.add("now transaction_timestamp() timestamptz stable", nullary(func(ctx *Context) (int64, error) { return ctx.TransactionTime, nil }))
+	r.add(
+		"now transaction_timestamp() timestamptz stable",
+		nullary(func(ctx *Context) (int64, error) { return ctx.TransactionTime, nil }),
+	)
 	r.add("statement_timestamp() timestamptz stable", nullary(func(ctx *Context) (int64, error) { return ctx.StatementTime, nil }))
-	r.add("clock_timestamp() timestamptz volatile", nullary(func(*Context) (int64, error) { return datetime.FromTime(time.Now()), nil }))
+	r.add(
+		"clock_timestamp() timestamptz volatile",
+		nullary(func(*Context) (int64, error) { return datetime.FromTime(time.Now()), nil }),
+	)
 
 	r.addCommutative("date", "int4", "date", fallible2(addDays))
 	r.add("-(date, int4) date", fallible2(func(date, days int64) (int64, error) { return addDays(date, -days) }))
@@ -70,13 +76,16 @@ func registerIntervalAddition(r *registry) {
 		if operation.operand == "timestamptz" {
 			names = "- date_subtract"
 		}
-		r.add(names+"("+operation.operand+", interval) "+operation.result, binary(func(ctx *Context, a datum, span interval) (datum, error) {
-			negated, err := span.Negate()
-			if err != nil {
-				return types.Null, err
-			}
-			return operation.add.Binary(ctx, a, types.NewInterval(negated))
-		}))
+		r.add(
+			names+"("+operation.operand+", interval) "+operation.result,
+			binary(func(ctx *Context, a datum, span interval) (datum, error) {
+				negated, err := span.Negate()
+				if err != nil {
+					return types.Null, err
+				}
+				return operation.add.Binary(ctx, a, types.NewInterval(negated))
+			}),
+		)
 	}
 	r.add("date_add(timestamptz, interval) timestamptz stable", binary(addInSessionZone))
 	r.add("date_add(timestamptz, interval, text) timestamptz", ternary(addInZone))

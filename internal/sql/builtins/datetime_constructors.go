@@ -20,13 +20,16 @@ func registerDateTimeConstructors(r *registry) {
 	r.add("make_timestamptz("+timestampFields+") timestamptz stable", scalar(func(ctx *Context, args []datum) (datum, error) {
 		return makeTimestamp(ctx, args, ctx.Location)
 	}))
-	r.add("make_timestamptz("+timestampFields+", timezone text) timestamptz stable", scalar(func(ctx *Context, args []datum) (datum, error) {
-		location, err := datetime.LoadZoneOrOffset(args[6].Text())
-		if err != nil {
-			return types.Null, err
-		}
-		return makeTimestamp(ctx, args, location)
-	}))
+	r.add(
+		"make_timestamptz("+timestampFields+", timezone text) timestamptz stable",
+		scalar(func(ctx *Context, args []datum) (datum, error) {
+			location, err := datetime.LoadZoneOrOffset(args[6].Text())
+			if err != nil {
+				return types.Null, err
+			}
+			return makeTimestamp(ctx, args, location)
+		}),
+	)
 	r.add("make_interval(years int4 = 0, months int4 = 0, weeks int4 = 0, days int4 = 0, hours int4 = 0, mins int4 = 0, "+
 		"secs float8 = 0) interval", scalar(makeInterval))
 	r.add("to_timestamp(float8) timestamptz", fallible1(convertEpoch))

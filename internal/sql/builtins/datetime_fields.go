@@ -41,13 +41,16 @@ func registerDateTimeFields(r *registry) {
 	r.add("date_trunc(text, timestamptz) timestamptz stable", binary(func(ctx *Context, name string, timestamp int64) (int64, error) {
 		return truncateTimestamp(types.TimestampTZ, name, timestamp, ctx.Location)
 	}))
-	r.add("date_trunc(text, timestamptz, text) timestamptz", ternary(func(_ *Context, name string, timestamp int64, zone string) (int64, error) {
-		location, err := loadZone(zone)
-		if err != nil {
-			return 0, err
-		}
-		return truncateTimestamp(types.TimestampTZ, name, timestamp, location)
-	}))
+	r.add(
+		"date_trunc(text, timestamptz, text) timestamptz",
+		ternary(func(_ *Context, name string, timestamp int64, zone string) (int64, error) {
+			location, err := loadZone(zone)
+			if err != nil {
+				return 0, err
+			}
+			return truncateTimestamp(types.TimestampTZ, name, timestamp, location)
+		}),
+	)
 	r.add("date_trunc(text, interval) interval", fallible2(func(name string, span interval) (interval, error) {
 		unit := datetime.LookupUnit(name)
 		if unit.IsSpan() && unit != datetime.UnitWeek {

@@ -25,9 +25,12 @@ func registerUUIDExtension(r *registry) {
 	}))
 	for version, algorithm := range []string{3: "md5", 5: "sha1"} {
 		if algorithm != "" {
-			r.add("uuid_generate_v"+string(rune('0'+version))+"(namespace uuid, name text) uuid", pure2(func(namespace, name []byte) []byte {
-				return setUUIDVersion(computeDigest(hashAlgorithms[algorithm](), slices.Concat(namespace, name))[:16], byte(version))
-			}))
+			r.add(
+				"uuid_generate_v"+string(rune('0'+version))+"(namespace uuid, name text) uuid",
+				pure2(func(namespace, name []byte) []byte {
+					return setUUIDVersion(computeDigest(hashAlgorithms[algorithm](), slices.Concat(namespace, name))[:16], byte(version))
+				}),
+			)
 		}
 	}
 	for i, value := range []uuid.UUID{uuid.Nil, uuid.NameSpaceDNS, uuid.NameSpaceURL, uuid.NameSpaceOID, uuid.NameSpaceX500} {

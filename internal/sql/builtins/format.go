@@ -106,7 +106,10 @@ func formatArguments(ctx *Context, args []datum, getType func(int) *sqlType) (da
 			output, template = append(output, '%'), rest[1:]
 			continue
 		}
-		match := specifierPattern.FindStringSubmatch(rest)
+		match := []string{0: "s", 6: "s"} // What specifierPattern finds in the usual case.
+		if !strings.HasPrefix(rest, "s") {
+			match = specifierPattern.FindStringSubmatch(rest)
+		}
 		text, err := f.formatSpecifier(match)
 		if err == nil {
 			err = ctx.checkAllocation(len(output) + len(text))

@@ -25,7 +25,10 @@ func newTestContext(parent context.Context) *Context {
 // evaluateOnText calls a scalar function with each argument parsed from the text of the same index, cyclically.
 // It returns NULL and no error if an argument is not valid for its parameter.
 func evaluateOnText(ctx *Context, function *Function, texts []string) (*Call, datum, error) {
-	call, err := ResolveFunction(CallSite{ArgumentTypes: function.Parameters, ExplicitVariadic: function.Variadic}, []*Function{function})
+	call, err := ResolveFunction(
+		CallSite{ArgumentTypes: function.Parameters, ExplicitVariadic: function.Variadic},
+		[]*Function{function},
+	)
 	if err != nil {
 		return nil, types.Null, err
 	}

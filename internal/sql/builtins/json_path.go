@@ -64,7 +64,7 @@ func getPredicateResult(items []jsonb.Value, _, isSilent bool) (datum, error) {
 
 // evaluatePath returns the items up to the first error. hasFailed reports an error that was suppressed.
 func evaluatePath(ctx *Context, args []datum, needsOnlyOne bool) (items []jsonb.Value, hasFailed bool, err error) {
-	path, err := jsonpath.Parse(args[1].Text())
+	path, err := ctx.paths.get(args[1].Text(), jsonpath.Parse)
 	if err != nil {
 		return nil, false, err
 	}

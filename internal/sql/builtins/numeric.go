@@ -78,7 +78,10 @@ func getScale(value decimal.Decimal) datum {
 // calculator chains numeric operations. Its first error is sticky.
 type calculator struct{ err error }
 
-func (c *calculator) apply(compute func(a, b decimal.Decimal) (decimal.Decimal, error), a, b decimal.Decimal) (result decimal.Decimal) {
+func (c *calculator) apply(
+	compute func(a, b decimal.Decimal) (decimal.Decimal, error),
+	a, b decimal.Decimal,
+) (result decimal.Decimal) {
 	if c.err == nil {
 		result, c.err = compute(a, b)
 	}

@@ -42,11 +42,14 @@ func registerRegularExpressions(r *registry) {
 	r.add("regexp_replace(text, text, text, int4, int4 = 1, text = '') text", scalar(replaceMatches))
 	r.add("regexp_count(text, text, int4 = 1, text = '') int4", scalar(countMatches))
 	r.add("regexp_instr(text, text, int4 = 1, int4 = 1, int4 = 0, text = '', int4 = 0) int4", scalar(locateMatch))
-	r.add("regexp_substr(text, text, int4 = 1, int4 = 1, text = '', int4 = 0) text", scalar(func(ctx *Context, args []datum) (datum, error) {
-		m := newSingleMatcher(ctx, "regexp_substr", args[0].Text(), args[1].Text(), args[4].Text())
-		group := m.seekGroup(getInt(args[2]), getInt(args[3]), getInt(args[5]))
-		return m.getGroup(group), m.err
-	}))
+	r.add(
+		"regexp_substr(text, text, int4 = 1, int4 = 1, text = '', int4 = 0) text",
+		scalar(func(ctx *Context, args []datum) (datum, error) {
+			m := newSingleMatcher(ctx, "regexp_substr", args[0].Text(), args[1].Text(), args[4].Text())
+			group := m.seekGroup(getInt(args[2]), getInt(args[3]), getInt(args[5]))
+			return m.getGroup(group), m.err
+		}),
+	)
 	r.addSplitter("regexp_split_to", "(text, text, text = '')", "", splitAtMatches)
 	r.add(`similar_to_escape(text, text = \) text`, fallible2(convertSimilarPattern))
 	r.add("substring(text, text, text) text", ternary(func(ctx *Context, text, pattern, escape string) (datum, error) {

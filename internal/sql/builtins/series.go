@@ -15,9 +15,12 @@ func registerSeries(r *registry) {
 		r.add(fmt.Sprintf("generate_series(%[1]s, %[1]s, %[1]s = 1) setof %[1]s", name), rows(generateIntegers))
 	}
 	r.add("generate_series(numeric, numeric, numeric = 1) setof numeric", rows(generateNumerics))
-	r.add("generate_series(timestamp, timestamp, interval) setof timestamp", rows(func(ctx *Context, args []datum) (RowIterator, error) {
-		return generateTimestamps(ctx, args, nil)
-	}))
+	r.add(
+		"generate_series(timestamp, timestamp, interval) setof timestamp",
+		rows(func(ctx *Context, args []datum) (RowIterator, error) {
+			return generateTimestamps(ctx, args, nil)
+		}),
+	)
 	r.add("generate_series(timestamptz, timestamptz, interval) setof timestamptz stable",
 		rows(func(ctx *Context, args []datum) (RowIterator, error) {
 			return generateTimestamps(ctx, args, ctx.Location)
@@ -33,7 +36,13 @@ func registerSeries(r *registry) {
 }
 
 // generateSeries iterates from start to stop in a direction of -1 or 1. advance returns NULL to end the series.
-func generateSeries(ctx *Context, t *sqlType, start, stop datum, direction int, advance func(datum) (datum, error)) (RowIterator, error) {
+func generateSeries(
+	ctx *Context,
+	t *sqlType,
+	start, stop datum,
+	direction int,
+	advance func(datum) (datum, error),
+) (RowIterator, error) {
 	if direction == 0 {
 		return nil, sqlstate.Errorf(sqlstate.InvalidParameterValue, "step size cannot equal zero")
 	}

@@ -25,8 +25,8 @@ func registerTemplates(r *registry) {
 		})
 	}
 	for _, t := range []*sqlType{types.Numeric, types.Int4, types.Int8, types.Float4, types.Float8} {
-		add("to_char("+t.Name+", text) text", func(_ *Context, value datum, pattern string) (datum, error) {
-			return formatNumber(t, value, pattern)
+		add("to_char("+t.Name+", text) text", func(ctx *Context, value datum, pattern string) (datum, error) {
+			return formatNumber(ctx, t, value, pattern)
 		})
 	}
 	add("to_date(text, text) date", func(_ *Context, input datum, pattern string) (datum, error) {
@@ -37,8 +37,8 @@ func registerTemplates(r *registry) {
 		timestamp, err := template.ParseTimestamp(input.Text(), pattern, ctx.Location)
 		return types.NewInt(timestamp), err
 	})
-	add("to_number(text, text) numeric", func(_ *Context, input datum, pattern string) (datum, error) {
-		format, err := template.ParseNumberFormat(pattern)
+	add("to_number(text, text) numeric", func(ctx *Context, input datum, pattern string) (datum, error) {
+		format, err := ctx.numberFormats.get(pattern, template.ParseNumberFormat)
 		if err != nil || pattern == "" {
 			return types.Null, err
 		}
@@ -61,8 +61,8 @@ func formatMoment(ctx *Context, t *sqlType, value datum, pattern string) (datum,
 	return types.NewBytes(output), err
 }
 
-func formatNumber(t *sqlType, value datum, pattern string) (datum, error) {
-	format, err := template.ParseNumberFormat(pattern)
+func formatNumber(ctx *Context, t *sqlType, value datum, pattern string) (datum, error) {
+	format, err := ctx.numberFormats.get(pattern, template.ParseNumberFormat)
 	if err != nil {
 		return types.Null, err
 	}

@@ -67,8 +67,18 @@ var classes = map[string]string{
 
 var (
 	classEscapes     = map[byte]string{'d': classes["digit"], 's': classes["space"], 'w': classes["word"]}
-	characterEscapes = map[byte]rune{'a': '\a', 'b': '\b', 'B': '\\', 'e': 0x1b, 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t', 'v': '\v'}
-	anchorEscapes    = map[byte]string{'A': `\A`, 'Z': `\z`}
+	characterEscapes = map[byte]rune{
+		'a': '\a',
+		'b': '\b',
+		'B': '\\',
+		'e': 0x1b,
+		'f': '\f',
+		'n': '\n',
+		'r': '\r',
+		't': '\t',
+		'v': '\v',
+	}
+	anchorEscapes = map[byte]string{'A': `\A`, 'Z': `\z`}
 	// wordEscapes need backtracking, because Go's engine knows only ASCII words and no direction.
 	wordEscapes = map[byte]string{
 		'y': `\b`, 'Y': `\B`,

@@ -121,8 +121,12 @@ func NewIntervalMoment(span datetime.Interval) Moment {
 
 // Format is to_char.
 func (m Moment) Format(template string) ([]byte, error) {
-	var output []byte
+	output := make([]byte, 0, 2*len(template))
 	for next := range scanDateTimeTemplate(template) {
+		if next.keyword == "" {
+			output = append(output, next.literal...)
+			continue
+		}
 		keyword := strings.ToUpper(next.keyword)
 		if value, width, isNumber := m.getNumber(keyword); isNumber {
 			output = appendDateTimeNumber(output, next, keyword, value, width)
@@ -141,7 +145,7 @@ func (m Moment) Format(template string) ([]byte, error) {
 		if next.isFilled {
 			width = 0
 		}
-		output = fmt.Appendf(append(output, next.literal...), "%-*s", width, text)
+		output = fmt.Appendf(output, "%-*s", width, text)
 	}
 	return output, nil
 }
@@ -155,6 +159,8 @@ func appendDateTimeNumber(output []byte, format node, keyword string, value, wid
 	}
 	if keyword == "Y,YYY" {
 		output = fmt.Appendf(output, "%d,%03d", value/1000, value%1000)
+	} else if value >= 0 {
+		output = datetime.AppendPadded(output, uint64(value), width)
 	} else {
 		output = fmt.Appendf(output, "%0*d", width, value)
 	}
@@ -207,7 +213,10 @@ func getFractionWidth(keyword string) int {
 }
 
 func (m Moment) getDateNumber(keyword string) (value, width int, isNumber bool) {
-	isoYear, isoWeek := datetime.GetISOWeek(m.date)
+	var isoYear, isoWeek int
+	if keyword[0] == 'I' {
+		isoYear, isoWeek = datetime.GetISOWeek(m.date)
+	}
 	switch civil := m.civil; keyword {
 	case "IYYY", "IYY", "IY", "I":
 		civil.Year = isoYear
@@ -274,7 +283,7 @@ func (m Moment) getName(keyword string, isFilled bool) (text string, width int, 
 	const longestName = 9
 	month, day := datetime.MonthNames[(m.civil.Month+23)%12], datetime.DayNames[datetime.GetWeekday(m.date)]
 	switch keyword {
-	case "", "FX":
+	case "FX":
 		return "", 0, false
 	case "AM", "PM", "A.M.", "P.M.":
 		return spellWithPeriods(keyword, "AM", "PM", m.clock%datetime.Day >= 12*datetime.Hour), 0, false

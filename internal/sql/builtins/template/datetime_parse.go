@@ -299,7 +299,8 @@ func (p *dateTimeParser) readZone(keyword string) (err error) {
 	}
 	p.rest = strings.TrimLeft(p.rest, "+-")
 	isCompact := len(p.rest)-len(strings.TrimLeft(p.rest, "0123456789")) > 2
-	if p.fields[fieldZoneHour], _, err = p.readInteger(keyword, 2, isCompact); err == nil && keyword != "TZH" && strings.HasPrefix(p.rest, ":") {
+	if p.fields[fieldZoneHour], _, err = p.readInteger(keyword, 2, isCompact); err == nil && keyword != "TZH" &&
+		strings.HasPrefix(p.rest, ":") {
 		p.rest = p.rest[1:]
 		p.fields[fieldZoneMinute], _, err = p.readInteger(keyword, 2, false)
 	}
@@ -309,7 +310,13 @@ func (p *dateTimeParser) readZone(keyword string) (err error) {
 func (p *dateTimeParser) computeClock() (int64, error) {
 	fields := &p.fields
 	hour := cmp.Or(fields[fieldHour], fields[fieldDaySecond]/3600)
-	minute, second := cmp.Or(fields[fieldMinute], fields[fieldDaySecond]/60%60), cmp.Or(fields[fieldSecond], fields[fieldDaySecond]%60)
+	minute, second := cmp.Or(
+		fields[fieldMinute],
+		fields[fieldDaySecond]/60%60,
+	), cmp.Or(
+		fields[fieldSecond],
+		fields[fieldDaySecond]%60,
+	)
 	if p.uses12Hours {
 		if hour < 1 || hour > 12 {
 			return 0, newDateTimeError(`hour "%d" is invalid for the 12-hour clock`, hour).

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -17,7 +16,8 @@ var numberKeywords = indexKeywords(", . 0 9 B C D EEEE FM G L MI PL PR RN SG SP 
 
 // NumberFormat is a parsed template for numbers.
 type NumberFormat struct {
-	nodes []node // Keywords are in upper case, and ordinal holds their spelling.
+	nodes    []node          // Keywords are in upper case, and ordinal holds their spelling.
+	keywords map[string]node // The last node of each keyword.
 
 	integerCount, fractionCount int // The digit positions before and after the point.
 	shiftCount                  int // The digit positions after V, which integerCount includes.
@@ -30,7 +30,7 @@ type NumberFormat struct {
 
 // ParseNumberFormat parses a template of to_char or to_number.
 func ParseNumberFormat(template string) (*NumberFormat, error) {
-	f := &NumberFormat{firstZero: -1, lastZero: -1}
+	f := &NumberFormat{keywords: map[string]node{}, firstZero: -1, lastZero: -1}
 	for isShifted := false; template != ""; {
 		written := findKeyword(numberKeywords, template)
 		next := node{keyword: strings.ToUpper(written), ordinal: written}
@@ -38,6 +38,7 @@ func ParseNumberFormat(template string) (*NumberFormat, error) {
 			next, template = cutLiteral(template)
 		}
 		f.nodes, isShifted = append(f.nodes, next), isShifted || next.keyword == "V"
+		f.keywords[next.keyword] = next
 		if problem := f.addKeyword(next.keyword, isShifted); problem != "" {
 			return nil, sqlstate.Errorf(sqlstate.SyntaxError, "%s", problem)
 		}
@@ -78,13 +79,6 @@ func (f *NumberFormat) addKeyword(keyword string, isShifted bool) (problem strin
 	return ""
 }
 
-func (f *NumberFormat) find(keyword string) (node, bool) {
-	if index := slices.IndexFunc(f.nodes, func(n node) bool { return n.keyword == keyword }); index >= 0 {
-		return f.nodes[index], true
-	}
-	return node{}, false
-}
-
 // numberWriter is the state of formatting one number.
 type numberWriter struct {
 	*NumberFormat
@@ -104,7 +98,7 @@ func (f *NumberFormat) Format(value decimal.Decimal) ([]byte, error) {
 // FormatFloat is to_char for a float, whose fraction ends at significantDigits and is rounded in binary.
 func (f *NumberFormat) FormatFloat(value float64, significantDigits int) ([]byte, error) {
 	scale := max(0, min(f.fractionCount, significantDigits-len(strconv.FormatFloat(math.Abs(value), 'f', 0, 64))))
-	if _, isScientific := f.find("EEEE"); isScientific {
+	if _, isScientific := f.keywords["EEEE"]; isScientific {
 		return f.formatScientific(decimal.FromFloat(value, f.fractionCount+1)), nil
 	}
 	rounded, err := decimal.Parse(strconv.FormatFloat(value, 'f', scale+f.shiftCount, 64))
@@ -115,11 +109,11 @@ func (f *NumberFormat) FormatFloat(value float64, significantDigits int) ([]byte
 }
 
 func (f *NumberFormat) format(value decimal.Decimal, scale int) ([]byte, error) {
-	_, isFilled := f.find("FM")
-	if roman, isRoman := f.find("RN"); isRoman {
+	_, isFilled := f.keywords["FM"]
+	if roman, isRoman := f.keywords["RN"]; isRoman {
 		return formatRomanNumber(value, roman, isFilled), nil
 	}
-	if _, isScientific := f.find("EEEE"); isScientific {
+	if _, isScientific := f.keywords["EEEE"]; isScientific {
 		return f.formatScientific(value), nil
 	}
 	value, err := decimal.Multiply(value, decimal.NewPowerOfTen(f.shiftCount))
@@ -127,7 +121,13 @@ func (f *NumberFormat) format(value decimal.Decimal, scale int) ([]byte, error) 
 		return nil, err
 	}
 	value = value.Round(scale)
-	w := numberWriter{NumberFormat: f, digits: f.arrangeDigits(value, scale, isFilled), isNegative: value.Sign() < 0, isFilled: isFilled}
+	w := numberWriter{
+		NumberFormat: f,
+		digits:       f.arrangeDigits(value, scale, isFilled),
+		isNegative:   value.Sign() < 0,
+		isFilled:     isFilled,
+	}
+	w.output = make([]byte, 0, len(f.nodes)+1)
 	for _, next := range f.nodes {
 		w.writeNode(next)
 	}
@@ -199,7 +199,11 @@ func (w *numberWriter) writeNode(next node) {
 			w.writeSignificant(".")
 		}
 	case ",", "G":
-		w.write(map[bool]string{true: ",", false: " "}[w.hasStarted])
+		if w.hasStarted {
+			w.write(",")
+		} else {
+			w.write(" ")
+		}
 	case "L":
 		w.output = append(w.output, ' ')
 	case "MI":
@@ -209,7 +213,8 @@ func (w *numberWriter) writeNode(next node) {
 	case "SG":
 		w.writeSign("-", "+")
 	case "TH":
-		if tail, err := strconv.Atoi(strings.TrimSpace(w.digits[max(0, len(w.digits)-2):])); err == nil && !w.isNegative && !w.hasPoint {
+		if tail, err := strconv.Atoi(strings.TrimSpace(w.digits[max(0, len(w.digits)-2):])); err == nil && !w.isNegative &&
+			!w.hasPoint {
 			w.write(getOrdinalSuffix(next.ordinal, tail))
 		}
 	}

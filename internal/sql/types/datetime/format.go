@@ -15,7 +15,8 @@ const (
 	StyleJSON              // 2024-01-02T03:04:05+00:00
 )
 
-func appendPadded(output []byte, value uint64, width int) []byte {
+// AppendPadded appends value with leading zeros up to width digits.
+func AppendPadded(output []byte, value uint64, width int) []byte {
 	if width == 2 && value < 100 {
 		return append(output, byte('0'+value/10), byte('0'+value%10))
 	}
@@ -35,9 +36,9 @@ func appendInfinity(output []byte, value int64) []byte {
 }
 
 func appendCivil(output []byte, civil Civil) []byte {
-	output = append(appendPadded(output, uint64(civil.GetEraYear()), 4), '-')
-	output = append(appendPadded(output, uint64(civil.Month), 2), '-')
-	return appendPadded(output, uint64(civil.Day), 2)
+	output = append(AppendPadded(output, uint64(civil.GetEraYear()), 4), '-')
+	output = append(AppendPadded(output, uint64(civil.Month), 2), '-')
+	return AppendPadded(output, uint64(civil.Day), 2)
 }
 
 func appendEra(output []byte, civil Civil) []byte {
@@ -59,16 +60,16 @@ func AppendDate(output []byte, date int64) []byte {
 // AppendTime appends a non-negative number of microseconds as HH:MM:SS with a fraction if it is not zero.
 func AppendTime(output []byte, microseconds int64) []byte {
 	value := uint64(microseconds)
-	output = append(appendPadded(output, value/Hour, 2), ':')
-	output = append(appendPadded(output, value/Minute%60, 2), ':')
-	return appendFraction(appendPadded(output, value/Second%60, 2), value%Second)
+	output = append(AppendPadded(output, value/Hour, 2), ':')
+	output = append(AppendPadded(output, value/Minute%60, 2), ':')
+	return appendFraction(AppendPadded(output, value/Second%60, 2), value%Second)
 }
 
 func appendFraction(output []byte, microseconds uint64) []byte {
 	if microseconds == 0 {
 		return output
 	}
-	return bytes.TrimRight(appendPadded(append(output, '.'), microseconds, 6), "0")
+	return bytes.TrimRight(AppendPadded(append(output, '.'), microseconds, 6), "0")
 }
 
 // AppendOffset appends seconds east of UTC as +HH, with minutes and seconds if they are not zero.
@@ -79,12 +80,12 @@ func appendOffset(output []byte, offset int, style Style) []byte {
 	if offset < 0 {
 		sign = '-'
 	}
-	output = appendPadded(append(output, sign), seconds/3600, 2)
+	output = AppendPadded(append(output, sign), seconds/3600, 2)
 	if seconds%3600 != 0 || style == StyleJSON {
-		output = appendPadded(append(output, ':'), seconds/60%60, 2)
+		output = AppendPadded(append(output, ':'), seconds/60%60, 2)
 	}
 	if seconds%60 != 0 {
-		output = appendPadded(append(output, ':'), seconds%60, 2)
+		output = AppendPadded(append(output, ':'), seconds%60, 2)
 	}
 	return output
 }

@@ -133,9 +133,11 @@ func (d Decimal) getLeadingGroup() (weight, group int) {
 // divideToScale divides finite values, and rounds half away from zero or truncates.
 func divideToScale(a, b Decimal, scale int, round bool) Decimal {
 	shift := scale + int(b.Scale) - int(a.Scale)
-	if a.Big == nil && b.Big == nil && shift >= 0 && shift < len(powersOfTen) {
+	// The power of ten is applied in two factors, of which the first must keep the dividend within 64 bits.
+	lastShift := min(shift, len(powersOfTen)-1)
+	if scaled, fits := a.rescaleSmall(a.Scale + int32(shift-lastShift)); fits && b.Big == nil && shift >= 0 {
 		divisor := getMagnitude(b.Small)
-		if high, low := bits.Mul64(getMagnitude(a.Small), uint64(powersOfTen[shift])); high < divisor {
+		if high, low := bits.Mul64(getMagnitude(scaled), uint64(powersOfTen[lastShift])); high < divisor {
 			if quotient, remainder := bits.Div64(high, low, divisor); quotient < math.MaxInt64 {
 				if round && remainder >= divisor-remainder {
 					quotient++

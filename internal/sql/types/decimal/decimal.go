@@ -87,9 +87,18 @@ func (d Decimal) getCoefficient() *big.Int {
 	return big.NewInt(d.Small)
 }
 
+var bigPowersOfTen = func() (powers [128]*big.Int) {
+	powers[0] = big.NewInt(1)
+	for i := 1; i < len(powers); i++ {
+		powers[i] = new(big.Int).Mul(powers[i-1], big.NewInt(10))
+	}
+	return powers
+}()
+
+// getPowerOfTen returns a read-only value.
 func getPowerOfTen(exponent int) *big.Int {
-	if exponent < len(powersOfTen) {
-		return big.NewInt(powersOfTen[exponent])
+	if exponent < len(bigPowersOfTen) {
+		return bigPowersOfTen[exponent]
 	}
 	return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(exponent)), nil)
 }

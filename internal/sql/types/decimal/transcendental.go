@@ -258,7 +258,8 @@ func computeExp(x *big.Float) *big.Float {
 func computeLn(x *big.Float) *big.Float {
 	one, rootCount := newBigFloat(1, x), 0
 	z := newBigFloat(0, x)
-	for ; z.Sub(x, one).Sign() != 0 && z.MantExp(nil) > -reductionBits; rootCount++ {
+	rootBits := min(reductionBits, 2+int(x.Prec())/256) // A root costs about as much as ten terms of the series.
+	for ; z.Sub(x, one).Sign() != 0 && z.MantExp(nil) > -rootBits; rootCount++ {
 		x.Sqrt(x)
 	}
 	z.Quo(z, x.Add(x, one))

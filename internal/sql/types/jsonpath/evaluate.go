@@ -126,7 +126,8 @@ func (e evaluator) evaluate(n *node, receive receiver) error {
 		return receive(truth)
 	}
 	apply := func(item jsonb.Value) error { return e.access(n, item, receive) }
-	if n.kind == kindElements || n.kind == kindIndexes || n.kind == kindDescend || n.kind == kindMethod && (n.name == "type" || n.name == "size") {
+	if n.kind == kindElements || n.kind == kindIndexes || n.kind == kindDescend ||
+		n.kind == kindMethod && (n.name == "type" || n.name == "size") {
 		return e.evaluate(n.left, apply)
 	}
 	return e.evaluate(n.left, e.unwrap(apply))
@@ -143,11 +144,17 @@ func (e evaluator) access(n *node, item jsonb.Value, receive receiver) error {
 		}
 		return e.reportStructuralError(sqlstate.SQLJSONMemberNotFound, `JSON object does not contain key "%s"`, n.name)
 	case n.kind == kindMembers && kind != jsonb.KindObject:
-		return e.reportStructuralError(sqlstate.SQLJSONObjectNotFound, "jsonpath wildcard member accessor can only be applied to an object")
+		return e.reportStructuralError(
+			sqlstate.SQLJSONObjectNotFound,
+			"jsonpath wildcard member accessor can only be applied to an object",
+		)
 	case n.kind == kindMembers || n.kind == kindElements && kind == jsonb.KindArray:
 		return e.sendElements(item, receive)
 	case n.kind == kindElements && e.isStrict:
-		return e.reportStructuralError(sqlstate.SQLJSONArrayNotFound, "jsonpath wildcard array accessor can only be applied to an array")
+		return e.reportStructuralError(
+			sqlstate.SQLJSONArrayNotFound,
+			"jsonpath wildcard array accessor can only be applied to an array",
+		)
 	case n.kind == kindElements:
 		return receive(item)
 	case n.kind == kindIndexes:
