@@ -62,3 +62,14 @@ The test runs transfers with lost replies and delayed requests while ranges spli
 busy machine: 2.70 s at first, and 1.24 s after these changes together, which were not timed separately: four chunks in
 flight instead of one; one pass over the spill store instead of two; no lookup for a key above its index's highest buffered
 key; no compression in the spill store; binary search in large commands in flight instead of a map entry per key.
+
+## Bugs that the independent check found
+
+- A login that met an intent in the catalog panicked: the failure replaced the reply's details, which held the header that
+  the client needed to resolve the intent. No earlier test combined DDL, a split database and new connections.
+- An upsert reported `23505` on a second unique index although its own read of the arbiter had been outdated. I had let
+  explicit transactions report a violation even when their reads no longer held, because applications handle `23505` and not
+  `40001`. That answer fits no serial order. It is now a conflict, and the session's replay turns most of those into the
+  right result.
+- Writers stalled for the 3 s lease after leader changes: a release was tried three times without a pause, and all three fell
+  into the same election. Releases now retry like any request, and a node drops its locks when another node has led meanwhile.

@@ -23,7 +23,7 @@ func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 	if t.writes.isEmpty() && t.schemaChangedAt == 0 {
 		err = t.finishReadOnly(ctx)
 	} else {
-		err = t.retryRouting(ctx, func() error {
+		err = t.retryAdmitted(ctx, func() error {
 			version, err = t.commitWrites(ctx)
 			return err
 		})

@@ -203,6 +203,38 @@ func TestReadersFinishTheCommitOfADeadCoordinator(t *testing.T) {
 	}
 }
 
+func TestLoginResolvesCatalogIntents(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	cluster.AddDatabase("test")
+	cluster.SplitDatabase("test", makeKey(0))
+	sender := &dyingSender{Sender: cluster, lastType: message.TypeDecide, died: make(chan struct{})}
+	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender}).OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	expected := []kv.Pair{{Key: []byte{keys.CatalogIndexID, 1}, Value: []byte("table")}}
+	go func() {
+		_ = runImplicit(database, func(txn kv.Txn) error {
+			txn.MarkSchemaChanged()
+			return errors.Join(txn.Put(expected[0].Key, expected[0].Value), txn.Put(makeKey(1), encodeNumber(1)))
+		})
+	}()
+	<-sender.died
+	_, _, catalog, err := cluster.OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	require.Equal(t, expected, catalog.Pairs)
+}
+
+func TestViolationAfterAChangedReadIsAConflict(t *testing.T) {
+	forEachLayout(t, func(t *testing.T, database kv.Database) {
+		txn := beginTxn(database, true)
+		defer txn.Rollback()
+		_, err := scanAll(txn, kv.Read{Start: makeKey(0), End: makeKey(1)}, kv.ReadOptions{})
+		require.NoError(t, err)
+		require.NoError(t, runImplicit(database, func(other kv.Txn) error { return loadRows(other, 3) }))
+		require.NoError(t, txn.Insert(ctx, makeKey(2), encodeNumber(1), makeViolation))
+		require.ErrorIs(t, txn.Check(ctx), kv.ErrConflict)
+	})
+}
+
 func TestSequencesIncreaseAcrossLeaderships(t *testing.T) {
 	cluster := storagetest.NewCluster(t)
 	database := cluster.AddDatabase("test")

@@ -142,6 +142,11 @@ func (t *txn) retryRouting(ctx context.Context, action func() error) error {
 	if err := t.database.CheckBudget(); err != nil {
 		return err
 	}
+	return t.retryAdmitted(ctx, action)
+}
+
+// retryAdmitted is retryRouting for an action that only home may throttle.
+func (t *txn) retryAdmitted(ctx context.Context, action func() error) error {
 	var retry backoff
 	for {
 		err := action()

@@ -137,11 +137,7 @@ func (t *txn) checkConditions(ctx context.Context) error {
 // observeViolation returns the error of a violated condition. That error reveals the key's latest state, which the
 // transaction may outlive by a savepoint, so it counts as a read.
 func (t *txn) observeViolation(ctx context.Context, violation *pendingCondition) error {
-	err := t.advanceSnapshot(ctx)
-	if hasStatus(err, message.StatusConflict) && t.isInteractive {
-		// Applications handle this error and not a conflict. The outdated read keeps the transaction from writing.
-		return violation.makeError()
-	} else if err != nil {
+	if err := t.advanceSnapshot(ctx); err != nil {
 		return err
 	}
 	results, err := t.fetchFromRanges(ctx, []kv.Read{{Start: violation.mutation.Key}}, kv.LockNone)

@@ -59,6 +59,10 @@ func (a *attempt) chargeReportedCostLocked() {
 	if a.view.chargeLocked(0, a.now); a.header == nil {
 		return
 	}
+	// Refusing the commit of reads that were admitted would waste them, and leave a tenant over budget with no writes.
+	if a.request.Type == message.TypeCommit && len(a.request.Checks) > 0 && !a.isAdmitted {
+		a.markAdmitted()
+	}
 	isRefused := !a.isAdmitted && a.hasTrait(isThrottled) && a.tenant.bucket.GetRetryDelay(a.header.Budget) > 0
 	if isRefused && cost <= maxRefusalCost {
 		return

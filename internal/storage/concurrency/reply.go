@@ -16,10 +16,15 @@ func setFailure(response *message.Response, err error) {
 	response.Results = response.Results[:0]
 	if status, ok := errors.AsType[message.Status](err); ok {
 		response.Status = status
-	} else if intent, ok := errors.AsType[*mvcc.IntentError](err); ok {
-		response.Status, response.Details = message.StatusBlocked, &message.Details{CommitID: intent.ID, Span: intent.Span}
+		return
+	}
+	if response.Details == nil {
+		response.Details = new(message.Details)
+	}
+	if intent, ok := errors.AsType[*mvcc.IntentError](err); ok {
+		response.Status, response.Details.CommitID, response.Details.Span = message.StatusBlocked, intent.ID, intent.Span
 	} else {
-		response.Status, response.Details = message.StatusInternal, &message.Details{Message: err.Error()}
+		response.Status, response.Details.Message = message.StatusInternal, err.Error()
 	}
 }
 
