@@ -32,7 +32,7 @@ generators of the system relations, so a per-table query prints only that table'
 
 ## Wrong guesses
 
-Replaying PostgreSQL's regression files, wrapping about 4,200 of their queries in views, and comparing random DDL
+Replaying PostgreSQL's regression files, wrapping about 4,000 of their queries in views, and comparing random DDL
 sequences with PostgreSQL 17 found that omitting detail from stored text is not always safe:
 
 | Assumption | Failure | Fix |

@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -87,19 +88,12 @@ func (t *tableEditor) loadRows(query *pg.Node) (rowCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := t.save(); err != nil {
-		return 0, err
-	}
-	compiled := &evaluators{executor: t.executor, table: t.getSaved()}
-	defer compiled.close()
-	writer, err := t.newWriter(compiled)
-	if err != nil {
-		return 0, err
-	}
-	err = t.runStatement(statement, func(row []types.Datum) error {
-		rowCount++
-		_, err := writer.InsertRow(t.StatementContext, t.Txn, row)
-		return err
+	err = t.writeRows(func(_ *catalog.Table, writer *table.Writer) error {
+		return t.runStatement(statement, func(row []types.Datum) error {
+			rowCount++
+			_, err := writer.InsertRow(t.StatementContext, t.Txn, row)
+			return err
+		})
 	})
 	return rowCount, err
 }

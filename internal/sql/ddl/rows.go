@@ -44,10 +44,19 @@ func (e *executor) newReporter(definition *catalog.Table) table.Reporter {
 	return table.Reporter{Table: definition, SchemaName: e.Catalog.GetSchemaName(definition), Settings: &e.Settings}
 }
 
-// newWriter returns a writer of the table that compiled evaluates expressions for.
-func (e *executor) newWriter(compiled *evaluators) (*table.Writer, error) {
-	return table.NewWriter(table.WriterOptions{
-		Reporter: e.newReporter(compiled.table), Compile: compiled.compileText, IsBuildingIndexes: true})
+// writeRows saves the table and calls write with the saved definition and a writer of it.
+func (t *tableEditor) writeRows(write func(saved *catalog.Table, writer *table.Writer) error) error {
+	if err := t.save(); err != nil {
+		return err
+	}
+	compiled := &evaluators{executor: t.executor, table: t.getSaved()}
+	defer compiled.close()
+	writer, err := table.NewWriter(table.WriterOptions{
+		Reporter: t.newReporter(compiled.table), Compile: compiled.compileText, IsBuildingIndexes: true})
+	if err != nil {
+		return err
+	}
+	return write(compiled.table, writer)
 }
 
 // backfillIndex saves the table and writes the entries of its new secondary index.
@@ -55,19 +64,11 @@ func (t *tableEditor) backfillIndex(oid catalog.OID) error {
 	if t.isNew {
 		return nil
 	}
-	if err := t.save(); err != nil {
-		return err
-	}
-	saved := t.getSaved()
-	compiled := &evaluators{executor: t.executor, table: saved}
-	defer compiled.close()
-	writer, err := t.newWriter(compiled)
-	if err != nil {
-		return err
-	}
-	encoder := writer.GetEncoder(saved.GetIndex(oid))
-	return t.scanTable(saved, func(rowKey []byte, row []types.Datum) error {
-		return writer.InsertIndexEntry(t.StatementContext, t.Txn, encoder, rowKey, row)
+	return t.writeRows(func(saved *catalog.Table, writer *table.Writer) error {
+		encoder := writer.GetEncoder(saved.GetIndex(oid))
+		return t.scanTable(saved, func(rowKey []byte, row []types.Datum) error {
+			return writer.InsertIndexEntry(t.StatementContext, t.Txn, encoder, rowKey, row)
+		})
 	})
 }
 
@@ -110,29 +111,23 @@ func (t *tableEditor) rebuild(old *catalog.Table, transforms map[catalog.ColumnI
 	if err := t.replaceStorage(); err != nil {
 		return err
 	}
-	saved := t.getSaved()
-	compiled := &evaluators{executor: t.executor, table: saved}
-	defer compiled.close()
-	writer, err := t.newWriter(compiled)
-	if err != nil {
-		return err
-	}
-	sources := listColumnSources(old, saved, transforms)
-	row := make([]types.Datum, len(saved.Columns))
-	err = t.scanTable(old, func(_ []byte, oldRow []types.Datum) (err error) {
-		for position, source := range sources {
-			if row[position], err = source(oldRow); err != nil {
-				return err
-			}
-			if column := &saved.Columns[position]; column.NotNull && row[position].IsNull() {
-				return t.newNullValuesError(column)
-			}
-		}
-		_, err = writer.InsertRow(t.StatementContext, t.Txn, row)
-		return err
-	})
 	t.dropStorage(old)
-	return err
+	return t.writeRows(func(saved *catalog.Table, writer *table.Writer) error {
+		sources := listColumnSources(old, saved, transforms)
+		row := make([]types.Datum, len(saved.Columns))
+		return t.scanTable(old, func(_ []byte, oldRow []types.Datum) (err error) {
+			for position, source := range sources {
+				if row[position], err = source(oldRow); err != nil {
+					return err
+				}
+				if column := &saved.Columns[position]; column.NotNull && row[position].IsNull() {
+					return t.newNullValuesError(column)
+				}
+			}
+			_, err = writer.InsertRow(t.StatementContext, t.Txn, row)
+			return err
+		})
+	})
 }
 
 // listColumnSources returns, for each column of current, the function that computes it from a row of old.
