@@ -45,4 +45,9 @@ plan after 5,000 attempts.
 `TestGeneratedStatements` compares random schemas, queries and DML with PostgreSQL 17 (`-postgres URL -seed-count 400`
 gives 100,000 statements). One seed of the first run differed, and there PostgreSQL is wrong: it drops an ORDER BY key that
 WHERE equates to a constant even if ROLLUP sets it to NULL. `SELECT g FROM generate_series(1, 3) g WHERE g = 1 GROUP BY
-ROLLUP (g) ORDER BY 1 DESC` returns NULL last there. A later run of 400 seeds, with more kinds of condition, found no difference.
+ROLLUP (g) ORDER BY 1 DESC` returns NULL last there. The generator now avoids that combination.
+
+The generated tables are too small to reach the adaptive paths, so the same test was run with every threshold of the
+executor lowered to 1 or 2. That found a wrong result: the keys that the index cache derived differed from the stored
+ones in their suffix, so a lookup that started in storage and continued in the cache skipped rows. Repeat that run after
+changing batching or caching.

@@ -138,27 +138,28 @@ func searchPairs(pairs []kv.Pair, key []byte) int {
 }
 
 // entryBuilder converts rows into the pairs that reading their entries in a secondary index would return, with only the
-// columns that the scan needs.
+// columns that the scan needs. The keys equal the stored ones, so a read that started in storage can continue here.
 type entryBuilder struct {
-	execution    *execution
-	node         *plan.Scan
-	decoder      *table.Decoder
-	keyPositions []int
-	row, key     []types.Datum
+	execution *execution
+	node      *plan.Scan
+	decoder   *table.Decoder
+	encoder   *table.IndexEncoder
+	row       []types.Datum
 }
 
 // newEntryBuilder returns nil unless the index has an entry for every row, keyed by plain columns.
 func (e *execution) newEntryBuilder(node *plan.Scan) *entryBuilder {
-	if node.Index.Predicate != "" || node.KeyColumn != 0 || slices.Contains(node.Index.GetKeyColumnIDs(), 0) {
+	index := node.Table.GetIndex(node.Index.OID)
+	keyColumnIDs := index.GetKeyColumnIDs()
+	if index.Predicate != "" || node.KeyColumn != 0 || slices.Contains(keyColumnIDs, 0) {
 		return nil
 	}
-	b := &entryBuilder{execution: e, node: node, row: e.newScratch(len(node.Columns)), key: e.newScratch(len(node.Index.Keys))}
-	for _, key := range node.Index.Keys {
-		b.keyPositions = append(b.keyPositions, node.Table.FindColumnByID(key.ColumnID))
-	}
+	// The encoder can fail only to compile an expression.
+	encoder, _ := table.NewIndexEncoder(node.Table, index, nil)
+	b := &entryBuilder{execution: e, node: node, encoder: encoder, row: e.newScratch(len(node.Columns))}
 	slots := make([]int, len(node.Columns))
 	for position, id := range node.Columns {
-		if slots[position] = -1; id != 0 || slices.Contains(b.keyPositions, position) {
+		if slots[position] = -1; id != 0 || slices.Contains(keyColumnIDs, node.Table.Columns[position].ID) {
 			slots[position] = position
 		}
 	}
@@ -171,14 +172,12 @@ func (b *entryBuilder) buildEntries(rows []kv.Pair) ([]kv.Pair, error) {
 	var data []byte
 	ends := make([][2]int, len(rows))
 	for i, row := range rows {
-		if err := b.decoder.Decode(row.Value, b.row); err != nil {
+		err := b.decoder.Decode(row.Value, b.row)
+		if err == nil {
+			data, err = b.encoder.AppendEntryKey(data, row.Key, b.row)
+		}
+		if err != nil {
 			return nil, err
-		}
-		for keyIndex, position := range b.keyPositions {
-			b.key[keyIndex] = b.row[position]
-		}
-		if data = table.AppendKeyPrefix(data, b.node.Index, b.key); !table.IsCompleteKey(b.node.Index, b.key) {
-			data = append(data, row.Key...)
 		}
 		keyEnd := len(data)
 		data = table.AppendRow(data, b.node.Table, b.row)

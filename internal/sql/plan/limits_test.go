@@ -72,3 +72,16 @@ func TestCompilationIsCancellable(t *testing.T) {
 	meter.Start(ctx)
 	require.ErrorIs(t, compileText(t, "SELECT 0 IN ("+listItems("%d", 10_000)+")", meter), expected)
 }
+
+func TestUnsupportedSyntaxIsRefused(t *testing.T) {
+	for _, text := range []string{
+		"SELECT FROM pg_class TABLESAMPLE SYSTEM (1)",
+		"SELECT JSON_OBJECT('a': 1)",
+		"SELECT xmin FROM pg_class",
+		"WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n FROM r) CYCLE n SET is_cycle USING path TABLE r",
+		"EXPLAIN (FORMAT YAML) SELECT",
+	} {
+		err := compileText(t, text, nil)
+		require.True(t, sqlstate.HasCode(err, sqlstate.FeatureNotSupported), "%s: %v", text, err)
+	}
+}

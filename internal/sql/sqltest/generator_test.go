@@ -284,7 +284,7 @@ func (g *generator) makeSelect(outer []column, resultTypes []valueType, depth in
 	makeTarget := func(t valueType) string {
 		return g.makeExpr(slices.Concat(local, choose(g, nil, nil, outer)), t, depth)
 	}
-	suffix := ""
+	where, suffix := g.makeWhere(outer, local, depth), ""
 	switch g.IntN(8) {
 	case 0, 1:
 		keys := []column{choose(g, local...), choose(g, local...)}[:g.IntN(3)]
@@ -293,8 +293,14 @@ func (g *generator) makeSelect(outer []column, resultTypes []valueType, depth in
 		for i, key := range keys {
 			names[i] = key.name
 		}
+		// PostgreSQL 17 ignores a sort or DISTINCT key that a condition equates to a constant, even where ROLLUP sets it
+		// to NULL, so it is a valid reference only for a ROLLUP over a whole table.
+		grouping := ""
+		if isTable := !strings.Contains(from, "("); isTable && len(keys) > 0 && g.flipCoin(30) {
+			grouping, where = "ROLLUP ", ""
+		}
 		if len(keys) > 0 {
-			suffix = " GROUP BY " + choose(g, "", "", "", "ROLLUP ") + "(" + strings.Join(names, ", ") + ")"
+			suffix = " GROUP BY " + grouping + "(" + strings.Join(names, ", ") + ")"
 		}
 		suffix += choose(g, " HAVING count(*) >= 0", " HAVING count(*) > 1", " HAVING "+g.makeCondition(keys, 0))
 	case 2:
@@ -305,7 +311,7 @@ func (g *generator) makeSelect(outer []column, resultTypes []valueType, depth in
 		targets[i] = fmt.Sprintf("%s AS c%d", makeTarget(t), i)
 	}
 	return fmt.Sprintf("SELECT %s%s FROM %s%s%s", choose(g, "", "", "", "", "DISTINCT "), strings.Join(targets, ", "), from,
-		g.makeWhere(outer, local, depth), suffix)
+		where, suffix)
 }
 
 func (g *generator) makeQuery(outer []column, resultTypes []valueType, depth int) string {
