@@ -44,6 +44,8 @@ func (t Token) IsKeyword(keyword string) bool {
 type Lexer struct {
 	text     string
 	position int
+	// signsEnd ends the run of + and - that an operator gave back. Scanning it again would take quadratic time.
+	signsEnd int
 }
 
 // NewLexer returns a lexer at the start of text.
@@ -256,9 +258,7 @@ func (l *Lexer) scanDollar() TokenKind {
 // that a=-1 has two operators.
 func (l *Lexer) scanOperator() TokenKind {
 	start := l.position
-	if sign := l.peek(0); (sign == '+' || sign == '-') && start > 0 && isOperatorCharacter(l.text[start-1]) &&
-		l.text[start-1] != '/' {
-		// The previous operator gave this sign back; scanning its run again would take quadratic time.
+	if start < l.signsEnd {
 		l.position++
 		return TokenOperator
 	}
@@ -268,7 +268,7 @@ func (l *Lexer) scanOperator() TokenKind {
 		}
 	}
 	if operator := l.text[start:l.position]; len(operator) > 1 && !strings.ContainsAny(operator, "~!@#^&|`?%") {
-		l.position = start + max(1, len(strings.TrimRight(operator, "+-")))
+		l.signsEnd, l.position = l.position, start+max(1, len(strings.TrimRight(operator, "+-")))
 	}
 	return TokenOperator
 }

@@ -76,7 +76,7 @@ func TestParseAcceptsWideTrees(t *testing.T) {
 // FuzzLexer requires that the guard sees each string and comment where PostgreSQL's scanner does.
 func FuzzLexer(f *testing.F) {
 	for _, seed := range []string{
-		"select a=-1, 'x''y', e'\\'' \n '\\'', $a$ $ $a$, \"a\"\"b\" /* /* */ */ -- c", "1.e+5 1..2 .5 $1 a$b u&'x' b'01' <=+- @- x",
+		"select a=-1, 'x''y', e'\\'' \n '\\'', $a$ $ $a$, \"a\"\"b\" /* /* */ */ -- c", "1.e+5 1..2 .5 $1 a$b u&'x' b'01' <=+- @- x :=++&",
 	} {
 		f.Add(seed)
 	}

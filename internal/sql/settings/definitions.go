@@ -31,6 +31,7 @@ var reportedNames = []string{
 
 var definitions = []definition{
 	// Parameters that change behavior.
+	{"check_function_bodies", "on", assignBoolean},
 	{"client_min_messages", "notice", assignMessageLevel},
 	{"default_transaction_read_only", "off", assignReadOnlyDefault},
 	{"extra_float_digits", "1", assignFloatDigits},
@@ -62,7 +63,6 @@ var definitions = []definition{
 
 	// Parameters that change no result: labels, and hints for PostgreSQL's planner and storage.
 	{"application_name", "", assignText},
-	{"check_function_bodies", "on", assignBoolean},
 	{"default_statistics_target", "100", assignText},
 	{"default_text_search_config", "pg_catalog.english", assignText},
 	{"default_toast_compression", "pglz", assignEnum("pglz", "lz4")},
