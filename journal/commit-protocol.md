@@ -73,3 +73,10 @@ key; no compression in the spill store; binary search in large commands in fligh
   right result.
 - Writers stalled for the 3 s lease after leader changes: a release was tried three times without a pause, and all three fell
   into the same election. Releases now retry like any request, and a node drops its locks when another node has led meanwhile.
+
+## A lost update that the simulation found
+
+Seed 2412. A transaction had its snapshot from a new leader, and its next locking read reached the old leader, just resumed.
+Locking reads of implicit transactions skip the confirmation, "because the commit validates them". But validation only asks
+whether a key changed *after the snapshot*, and the stale value predated it. Home now refuses any request whose snapshot is
+above its applied version.

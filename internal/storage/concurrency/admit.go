@@ -38,7 +38,7 @@ func (a *attempt) admitLocked() error {
 			return err
 		}
 	}
-	return a.checkDependencyLocked()
+	return a.checkSnapshotLocked()
 }
 
 func (a *attempt) checkSchemaVersion() error {

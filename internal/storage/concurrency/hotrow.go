@@ -31,23 +31,23 @@ func (a *attempt) readPendingWriteLocked() bool {
 	return true
 }
 
-// checkDependencyLocked admits a request whose snapshot may not be durable.
-func (a *attempt) checkDependencyLocked() error {
+// checkSnapshotLocked admits a request at home only if this leadership has everything up to its snapshot.
+func (a *attempt) checkSnapshotLocked() error {
 	request := &a.request
-	switch {
-	case request.Dependency == 0:
-		return nil
-	case request.Dependency != a.view.leader.nonce:
-		return message.StatusConflict
-	case request.Type == message.TypeCommit:
-		return nil
-	}
-	for _, pending := range a.view.proposals {
-		if pending.version == request.Snapshot {
-			return a.waitLocked(&pending.waiters, message.WaitTimeout)
+	if request.Dependency != 0 {
+		if request.Dependency != a.view.leader.nonce {
+			return message.StatusConflict
+		} else if request.Type == message.TypeCommit {
+			return nil
+		}
+		for _, pending := range a.view.proposals {
+			if pending.version == request.Snapshot {
+				return a.waitLocked(&pending.waiters, message.WaitTimeout)
+			}
 		}
 	}
-	if a.appliedVersion < request.Snapshot {
+	// A deposed leader's unconfirmed reply would pass for a value at the snapshot, and validation would accept it.
+	if a.isHome && a.appliedVersion < request.Snapshot {
 		return errNotLeader
 	}
 	return nil
