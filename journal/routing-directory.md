@@ -19,12 +19,12 @@ These were compared by reasoning, not measured.
 
 ## Decision
 
-The three live nodes with the lowest IDs are directories. A directory is only that node's own routing cache, into which
+The live nodes with the lowest IDs in three failure domains are directories. A directory is only that node's own routing cache, into which
 every node publishes the routes of its replicas: on a change, and in full when gossip shows a new directory or a new
 start ID. An idle cluster publishes nothing. Query nodes ask one directory per second for the changes since their
 cursor, so their leader hints are fresh too. Routes carry their nodes' addresses, so query nodes do not gossip.
 
-The system range is left with two counters, for node and range IDs. There are no node records: gossip and the
+The system range is left with two sequences, for node and range IDs. There are no node records: gossip and the
 descriptors say the same, and the replication layer's peers, not the system range, remember disk watermarks, because
 after a crash of every node no range is available until nodes have voted.
 

@@ -1,0 +1,55 @@
+# The node-to-node transport
+
+## Problem
+
+A point read crosses the transport twice, so its cost is a large part of the floor. Inherited figures for one call,
+both ends, at 128 and at 1 in flight: unary gRPC 68 and 161 µs, a batched gRPC stream 9.3 and 132 µs, coalesced frames
+4.2 and 67 µs. Frames were chosen on those; gRPC was not measured again.
+
+On the test machine (AMD EPYC, nested virtualization) one socket write costs about 10 µs and waking an idle processor 20
+to 50 µs. So the design minimizes those two, and copies and allocations hardly matter.
+
+## Echo between two processes
+
+`GOMAXPROCS=4 go test ./internal/rpc -bench Call`, CPU of both processes per 100-byte call, mean of two alternating runs.
+
+| Step | 1 in flight | 4 | 16 | 128 |
+| --- | --- | --- | --- | --- |
+| The sender writes inline, or a flusher goroutine does from 4 in flight | 204 µs | 87 | 35 | 31 |
+| + `RawSyscall` for reads and writes (`rawio`) | 125 | 59 | 25 | 29 |
+| + replies corked until the reader's buffer is empty | 112 | 53 | 18 | 9.0 |
+| The last, with `GOMAXPROCS=1` (one run) | 93 | 31 | 8.5 | 2.4 |
+| The last, both processes pinned to one core (one run) | 29 | 18 | 7.3 | 2.4 |
+
+TLS added 0 to 5 µs to the first row.
+
+- **Wrong guess:** that the number of unanswered calls tells a server when to batch. A handler that answers inline
+  always sees zero, so every reply was its own write.
+- An ordinary system call wakes the runtime's monitor thread if the process was idle, and that thread then polls every
+  20 µs. It was 26% of the profile at one in flight.
+- The cork is per endpoint and not per connection, because a read's reply is written from the reader of another
+  connection: the one that delivers the leadership confirmation.
+- Three quarters of a lone call's cost is waking idle processors, as the pinned row shows.
+
+## Each mechanism by itself, under SQL
+
+pgbench, prepared point SELECT on one database, three storage and two query nodes with `--node-cpus 2` on four cores.
+Cluster CPU per query, one run of 2 s each; the column for one client is noise.
+
+| Variant | 1 client | 16 | 128 |
+| --- | --- | --- | --- |
+| As built | 384 µs | 75 | 35 |
+| Always write inline | 368 | 71 | 41 |
+| Always write from the flusher | 376 | 65 | 45 |
+| The flusher does not yield before it writes | 366 | 86 | 65 |
+| No cork | 346 | 88 | 49 |
+
+The yield matters most. Without it the flusher, which Go runs next, writes before the other runnable sessions have
+queued their requests.
+
+## Other decisions
+
+- Lanes are separate connections. Priorities within one would still queue in the kernel's socket buffer.
+- Calls and replies above 32 KiB are fragmented between the small frames. One-way messages are not, to keep their order.
+- Every node derives the same Ed25519 key from the cluster secret and pins it. A certificate authority would add
+  issuing and expiry, and no protection, since every node may do everything.
