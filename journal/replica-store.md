@@ -25,7 +25,8 @@ wrong: the left side may have committed, split again and arrived by snapshot. So
 until the right range has raised its generation.
 
 **A snapshot is installed inside the loop.** A background flush comes first, so the flush that blocks the loop is small.
-Installing in the background needs a paused state for up to three replicas. The pause of the loop was not measured.
+Installing in the background needs a paused state for up to three replicas. The loop paused for 4 to 14 ms in 17
+installations on a new node, one of them of 200 MB; a node with a write load was not measured.
 
 **A voter is demoted before it is removed,** because a member that has not applied a removal may still need that vote.
 
@@ -37,6 +38,7 @@ Installing in the background needs a paused state for up to three replicas. The 
 | Failover of 200 ranges took over 3 s. Pacing erased the stagger between two followers, and they split the vote twice. | A replica yields once to a candidate that can win. Failover takes 1.67 s of simulated time. |
 | A panic in one of about 4,000 seeds: a merge froze a right side that was elected in the same iteration. | Operations wait for the leadership's start. |
 | A range stayed without a leader in seed 5026. An empty replica that had heard a leader never forgot it, because it has no timer. | It forgets its leader at any vote request. |
+| A lost update in seed 2412. A transaction took its snapshot from a new leader, and a deposed one answered its locking read without confirmation. The commit validated only later changes. | A leader that is behind the snapshot refuses the request. |
 | A restored leader disk went undetected when the node died within 1 ms of its write. | None. A node's last writes are unreported until its next message; the manual states the limit. |
 
 ## Planted bugs
