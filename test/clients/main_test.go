@@ -34,7 +34,9 @@ func startServer(t *testing.T) (createDatabase func(*testing.T) string) {
 		return createPostgresDatabase
 	}
 	cluster := harness.StartCluster(t, harness.Options{})
-	return func(t *testing.T) string { return cluster.CreateDatabase(t, makeDatabaseName(), harness.LargeBudget).GetURI(0) }
+	return func(t *testing.T) string {
+		return cluster.CreateDatabase(t, makeDatabaseName(), harness.LargeBudget).GetURI(0)
+	}
 }
 
 func makeDatabaseName() string { return "client_" + strings.ToLower(rand.Text()) }

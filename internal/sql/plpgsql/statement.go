@@ -14,7 +14,7 @@ import (
 
 // intoClause receives the first row of a statement.
 type intoClause struct {
-	targets  []*target
+	targets []*target
 	// isStrict requires exactly one row, and isSingleRow at most one.
 	isStrict, isSingleRow bool
 }

@@ -49,8 +49,8 @@ func NewDecoder(definition *catalog.Table, slots []int) *Decoder {
 		if slot >= 0 {
 			column := &definition.Columns[position]
 			decoder.columns = append(decoder.columns, types.TaggedField{
-ID: uint64(column.ID), Slot: slot, Type: column.Type, MissingValue: column.MissingValue,
-})
+				ID: uint64(column.ID), Slot: slot, Type: column.Type, MissingValue: column.MissingValue,
+			})
 		}
 	}
 	return decoder

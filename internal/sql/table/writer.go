@@ -23,10 +23,10 @@ type WriterOptions struct {
 // Writer writes rows with their index entries, and enforces uniqueness as conditions of the transaction, without
 // reading. It checks no other constraint, and it is not safe for concurrent use.
 type Writer struct {
-	options WriterOptions // Immutable, because a pending condition's error reads it after the writer is reused.
+	options  WriterOptions // Immutable, because a pending condition's error reads it after the writer is reused.
 	settings *types.Settings
-	primary *IndexEncoder
-	indexes []*IndexEncoder // The secondary indexes that have entries.
+	primary  *IndexEncoder
+	indexes  []*IndexEncoder // The secondary indexes that have entries.
 
 	rowKey, rowValue, oldEntryKey, newEntryKey []byte
 }
