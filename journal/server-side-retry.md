@@ -15,6 +15,10 @@ A unit lasts until output is flushed, and storage sees it as one statement. The 
 an unnamed statement with `Describe` needs no request of its own to verify the catalog: a point SELECT and an INSERT take 1
 request to storage, and an UPDATE 2 (`TestAutocommitStatementsTakeMinimalRoundTrips`).
 
+Checking each write of a pipeline before the next cost one request per INSERT. The writes of an implicit batch now share
+the commit's check, and only a batch that fails runs again with a check per statement, to attribute the error. A batch of 100
+INSERTs takes 1 request (`TestBatchOfInsertsSharesRoundTrips`).
+
 ## Replay of a transaction block
 
 Statement locks live in a leader's memory, so a leader move failed the open transactions of exactly the busiest tenants. A

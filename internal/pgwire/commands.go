@@ -42,7 +42,9 @@ func (c *connection) handleMessage(next message) error {
 	case messageFunctionCall:
 		return c.finishCycle(c.session.Fail(sqlstate.Unsupportedf("the function call message")))
 	case messageFlush:
-		return c.session.Flush()
+		if err = c.session.CheckPostponed(); err == nil {
+			return c.session.Flush()
+		}
 	case messageTerminate:
 		return io.EOF
 	case messageCopyData, messageCopyDone, messageCopyFail: // The rest of a COPY that has failed.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -135,6 +136,25 @@ func TestFailedDescribeUndoesParse(t *testing.T) {
 	client.exchange(prepare, "E:42P01 Z:I")
 	migrator.Run("CREATE TABLE t ()")
 	client.exchange(prepare, "1 t T Z:I")
+}
+
+func TestViolationInBatchBelongsToItsStatement(t *testing.T) {
+	client := connectRaw(t, sqltest.StartNode(t).CreateDatabase("shop"))
+	client.exchange(makeQuery("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2)"), "C:CREATE_TABLE C:INSERT_0_1 Z:I")
+	inserts := messages{&pgproto3.Parse{Query: "INSERT INTO t VALUES ($1)"}}
+	for _, id := range []string{"1", "2", "3"} {
+		inserts = append(inserts, &pgproto3.Bind{Parameters: [][]byte{[]byte(id)}}, &pgproto3.Execute{})
+	}
+	sync := &pgproto3.Sync{}
+	for _, suffix := range []messages{
+		{sync}, {&pgproto3.Flush{}, sync}, {&pgproto3.Close{ObjectType: 'P'}, sync}, {&pgproto3.Parse{Query: "SELEC"}, sync},
+		{&pgproto3.Parse{Name: "skipped", Query: "SELECT 1"}, &pgproto3.Describe{ObjectType: 'S', Name: "skipped"}, sync},
+	} {
+		client.exchange(slices.Concat(inserts, suffix), "1 2 C:INSERT_0_1 2 E:23505 Z:I")
+	}
+	for _, suffix := range []string{"SELECT 1", "BEGIN", "COMMIT", "ROLLBACK", "SELECT generate_series(1, 100000)", "PREPARE p AS SELECT 1"} {
+		client.exchange(makeQuery("INSERT INTO t VALUES (1); INSERT INTO t VALUES (2); "+suffix), "C:INSERT_0_1 E:23505 Z:I")
+	}
 }
 
 func TestLateSyncCommits(t *testing.T) {

@@ -127,10 +127,21 @@ func (s *Session) admitStatement(source *statement) error {
 	return s.meter.Step(statementSteps)
 }
 
+func canShareCheck(source *statement) bool {
+	return source.command == "INSERT" || source.command == "UPDATE" || source.command == "DELETE" ||
+		source.node.GetTransactionStmt().GetKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT
+}
+
 // startPortal runs a utility statement, or starts a query.
 func (s *Session) startPortal(p *portal) error {
 	if err := s.admitStatement(p.statement); err != nil {
 		return err
+	}
+	// Only a write or the commit can share the check of earlier writes. Other statements can have lasting effects.
+	if s.unit.hasPostponedCheck && !canShareCheck(p.statement) {
+		if err := s.checkTransaction(); err != nil {
+			return err
+		}
 	}
 	p.isStarted = true
 	if p.statement.command == "" {

@@ -83,6 +83,19 @@ func TestAutocommitStatementsTakeMinimalRoundTrips(t *testing.T) {
 	}
 }
 
+func TestBatchOfInsertsSharesRoundTrips(t *testing.T) {
+	connection, sender := connectObserved(t)
+	var batch pgconn.Batch
+	for id := range 100 {
+		batch.ExecParams("INSERT INTO t VALUES ($1, 0)", [][]byte{fmt.Append(nil, id)}, nil, nil, nil)
+	}
+	sender.requestCount.Store(0)
+	require.NoError(t, connection.ExecBatch(t.Context(), &batch).Close())
+	t.Logf("%d requests", sender.requestCount.Load())
+	// Reports of accumulated cost can add to the one commit.
+	require.Less(t, sender.requestCount.Load(), int64(50))
+}
+
 func TestPanicFailsOneStatement(t *testing.T) {
 	connection, sender := connectObserved(t)
 	sender.shouldPanic.Store(true)

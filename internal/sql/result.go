@@ -83,7 +83,9 @@ func (s *Session) finishStatement(p *portal, isLast bool) error {
 	switch {
 	case !s.transaction.hasQueried || !s.unit.isOpen || p.statement.node.GetTransactionStmt() != nil:
 	case p.hasWrites() && commits: // The commit verifies everything.
-	case p.hasWrites() && !p.result.ReturnsRows:
+	case p.hasWrites() && !p.result.ReturnsRows && s.canPostponeCheck(p):
+		s.unit.hasPostponedCheck = true
+	case p.hasWrites() && !p.result.ReturnsRows && !s.unit.hasPostponedCheck:
 		err = s.transaction.txn.CheckWrite(s.environment.StatementContext)
 	default:
 		err = s.checkTransaction()
@@ -102,6 +104,22 @@ func (s *Session) finishStatement(p *portal, isLast bool) error {
 		p.prepared.recordDescription(p.compiled.ParameterTypes, p.compiled.Columns)
 	}
 	return nil
+}
+
+// canPostponeCheck lets the writes of an implicit batch share one check. It holds only while the unit is far from
+// its limits, and can therefore run again to find the statement that a violation belongs to.
+func (s *Session) canPostponeCheck(p *portal) bool {
+	u := &s.unit
+	return !s.transaction.isBlock && !u.isRestarted && !u.isIrreversible &&
+		u.retainedSize+p.getMemorySize() < maxUnitSize/2 && len(s.Output) < streamingThreshold/2
+}
+
+// CheckPostponed verifies the statements so far. Call it before a Flush that the client requests.
+func (s *Session) CheckPostponed() error {
+	if !s.unit.hasPostponedCheck {
+		return nil
+	}
+	return s.perform(s.checkTransaction)
 }
 
 // makeTag returns nil for a suspended portal.

@@ -35,7 +35,9 @@ type retryUnit struct {
 	isIrreversible bool
 	// isWholeTransaction is set if the transaction has had no earlier unit.
 	isWholeTransaction bool
-	isRestarted        bool
+	// hasPostponedCheck is set while a finished step has not been verified.
+	hasPostponedCheck bool
+	isRestarted       bool
 	// start, usedTableCount, locks and historyLength are the state before the first step.
 	start          checkpoint
 	usedTableCount int
@@ -127,6 +129,9 @@ func (s *Session) attempt(action func() error) (err error) {
 	s.output.actionStart, s.output.notices = len(s.Output), nil
 	if err = action(); err != nil {
 		err = s.verifyError(err)
+		if u := &s.unit; u.hasPostponedCheck && !u.isIrreversible && dependsOnData(convertError(err)) {
+			return kv.ErrConflict // A restarted unit checks each statement.
+		}
 	}
 	return err
 }
@@ -251,7 +256,7 @@ func (s *Session) restartUnit(cause error) error {
 		previous.portal.rewind()
 	}
 	u.steps, u.retainedSize, t.isCommitting = u.steps[:0], 0, false
-	u.isRestarted = true
+	u.isRestarted, u.hasPostponedCheck = true, false
 	s.restoreCheckpoint(u.start)
 	s.restoreSequences(u.sequences)
 	t.history.entries = t.history.entries[:min(u.historyLength, len(t.history.entries))]

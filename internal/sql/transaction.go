@@ -116,7 +116,9 @@ func (s *Session) checkTransaction() error {
 	if !s.unit.isOpen {
 		return nil
 	}
-	return s.transaction.txn.Check(s.environment.StatementContext)
+	err := s.transaction.txn.Check(s.environment.StatementContext)
+	s.unit.hasPostponedCheck = s.unit.hasPostponedCheck && err != nil
+	return err
 }
 
 // Sync commits the implicit transaction, if there is one.
