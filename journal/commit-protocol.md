@@ -80,3 +80,10 @@ Seed 2412. A transaction had its snapshot from a new leader, and its next lockin
 Locking reads of implicit transactions skip the confirmation, "because the commit validates them". But validation only asks
 whether a key changed *after the snapshot*, and the stale value predated it. Home now refuses any request whose snapshot is
 above its applied version.
+
+## Span locks deadlocked across nodes
+
+On separate machines, all writers of a split database stalled for 2 to 7 s about every 10 s. A statement that kept conflicting
+locked the database's tables at home and then waited for a row lock on another node, whose holder waited at home to commit.
+No node saw the cycle. Now the holder of a span lock takes no row locks in other ranges, and a span lock that is still
+draining holds a writer back for only 200 ms.

@@ -9,7 +9,7 @@ compaction (inherited figure), on each of three replicas, so every key written p
 
 ## Options
 
-These are counts from the design, not measurements; only the chosen layout was built.
+These are counts on paper, not measurements; only the chosen layout was built.
 
 | Layout | Keys written for one updated row | Current read | Garbage collection |
 | --- | --- | --- | --- |

@@ -34,7 +34,7 @@ get_counters() {
 printf '%-26s %10s %10s %7s\n' SHAPE RU 'CPU US' 'US/RU'
 while IFS='|' read -r shape statement; do
   before=$(get_counters)
-  count=$(printf '\\set id random(1, 19000)\n%s' "$statement" |
+  count=$(printf '\\set id random(1, 19000)\n%s;\n' "$statement" |
     taskset -c "$CLIENT_CPUS" pgbench --no-vacuum --client 32 --jobs 4 --time "$DURATION" --protocol prepared --file - 2>&1 |
     awk '/actually processed/ { print $6 }')
   # shellcheck disable=SC2046,SC2086

@@ -77,7 +77,7 @@ func (t *txn) fetchFromRanges(ctx context.Context, reads []kv.Read, lock kv.Lock
 			continue
 		}
 		groupLock := lock
-		if len(group.reads) == 0 || group.locksLater {
+		if len(group.reads) == 0 || group.locksLater || (groupIndex > 0 && lock == kv.LockWait && t.lease.coversReads(group.reads)) {
 			groupLock = kv.LockNone
 		}
 		groupResults, err := t.fetchFromRange(ctx, group.target, group.reads, groupLock)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -18,6 +20,8 @@ const heartbeatInterval = 750 * time.Millisecond
 type lease struct {
 	database *database
 	txnID    uint64
+	// spans are the granted span locks.
+	spans []keys.Span
 
 	mutex sync.Mutex
 	// ranges are those that may hold locks, or the registration.
@@ -48,6 +52,14 @@ func (t *txn) addLockedRange(destination target) {
 }
 
 func (l *lease) spansRanges() bool { return len(l.ranges) > 1 }
+
+// coversReads reports whether a span lock holds all of reads. They then need no row locks, whose holders in other
+// ranges would be waiting for the span lock at home.
+func (l *lease) coversReads(reads []kv.Read) bool {
+	return l != nil && slices.ContainsFunc(l.spans, func(locked keys.Span) bool {
+		return !slices.ContainsFunc(reads, func(read kv.Read) bool { return !keys.Span{Start: read.Start, End: read.End}.IsWithin(locked) })
+	})
+}
 
 func (l *lease) setCommitID(id message.CommitID) {
 	l.mutex.Lock()

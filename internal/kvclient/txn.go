@@ -270,6 +270,7 @@ func (t *txn) LockSpan(ctx context.Context, span keys.Span) error {
 		if err := t.call(ctx, t.database.prefix, &request, new(message.Response)); err != nil {
 			return err
 		}
+		t.lease.spans = append(t.lease.spans, keys.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
 		return t.advanceSnapshot(ctx)
 	})
 }

@@ -15,6 +15,9 @@ const (
 	leaseDuration = 3 * time.Second
 	// softLockTimeout bounds a wait for, or by, a soft lock.
 	softLockTimeout = 200 * time.Millisecond
+	// drainWaitTimeout bounds a wait for a span lock that is not granted yet. Its requester may itself wait for the
+	// waiter through a lock on another node, which no node can see.
+	drainWaitTimeout = 200 * time.Millisecond
 	// maxLockCount bounds a database's lock table. Further keys stay unlocked, which can only cost a retry.
 	maxLockCount = 100_000
 )
@@ -40,7 +43,9 @@ type lockOwner struct {
 	expiresAt time.Duration
 	// locks may include locks that another owner has taken over.
 	locks []*keyLock
-	spans []keys.Span
+	// spans[grantedCount:] are still being drained.
+	spans        []keys.Span
+	grantedCount int
 	// waiters wait for the transaction to end.
 	waiters waitQueue
 	// awaitedLock or awaitedOwner is the owner's edge in the wait-for graph.
@@ -138,18 +143,17 @@ func (o *lockOwner) holdsKeyIn(span keys.Span) bool {
 
 // findSpanOwner returns another owner whose span lock excludes txnID from span, or nil. A transaction that already
 // holds a key in that span is being drained, and proceeds.
-func (t *lockTable) findSpanOwner(txnID uint64, span keys.Span) *lockOwner {
+func (t *lockTable) findSpanOwner(txnID uint64, span keys.Span, ignoresDraining bool) (_ *lockOwner, isGranted bool) {
+	self := t.owners[txnID]
 	for _, other := range t.spanOwners {
-		if other.txnID == txnID {
-			continue
-		}
-		for _, locked := range other.spans {
-			if self := t.owners[txnID]; locked.Overlaps(span.Widen()) && (self == nil || !self.holdsKeyIn(locked)) {
-				return other
+		for index, locked := range other.spans {
+			isGranted := index < other.grantedCount
+			if other != self && (isGranted || !ignoresDraining) && locked.Overlaps(span.Widen()) && (self == nil || !self.holdsKeyIn(locked)) {
+				return other, isGranted
 			}
 		}
 	}
-	return nil
+	return nil, false
 }
 
 // isLockedByOther reports whether LockSkipLocked omits key.
@@ -186,7 +190,7 @@ func (t *lockTable) releaseAll(now time.Duration, granted []*operation, shouldRe
 }
 
 // waitForOwnerLocked waits until the transaction of other ends.
-func (a *attempt) waitForOwnerLocked(other *lockOwner) error {
+func (a *attempt) waitForOwnerLocked(other *lockOwner, timeout time.Duration) error {
 	if a.releaseIfExpiredLocked(other) {
 		return errRepeat
 	}
@@ -200,15 +204,19 @@ func (a *attempt) waitForOwnerLocked(other *lockOwner) error {
 		return message.StatusRetry
 	}
 	self.awaitedOwner = other
-	return a.waitLocked(&other.waiters, message.WaitTimeout)
+	return a.waitLocked(&other.waiters, timeout)
 }
 
 // waitForSpanLocksLocked waits for the span locks that exclude the transaction from span.
 func (a *attempt) waitForSpanLocksLocked(span keys.Span) error {
-	if other := a.tenant.locks.findSpanOwner(a.request.TxnID, span); other != nil {
-		return a.waitForOwnerLocked(other)
+	switch other, isGranted := a.tenant.locks.findSpanOwner(a.request.TxnID, span, a.hasTimedOut); {
+	case other == nil:
+		return nil
+	case isGranted:
+		return a.waitForOwnerLocked(other, message.WaitTimeout)
+	default:
+		return a.waitForOwnerLocked(other, drainWaitTimeout)
 	}
-	return nil
 }
 
 // waitForKeyLockLocked returns nil once no other transaction holds key.
@@ -291,7 +299,7 @@ func (a *attempt) lockSpan() error {
 			}
 		}
 		if holder != nil {
-			return a.waitForOwnerLocked(holder)
+			return a.waitForOwnerLocked(holder, message.WaitTimeout)
 		}
 		if pending := a.view.findCommitLocked(span); pending != nil {
 			return a.waitLocked(&pending.waiters, message.WaitTimeout)
@@ -299,6 +307,7 @@ func (a *attempt) lockSpan() error {
 		if err := a.waitForRegistrationsLocked(span); err != nil {
 			return err
 		}
+		self.grantedCount = len(self.spans)
 		return a.checkSchemaVersion()
 	})
 }
@@ -306,7 +315,7 @@ func (a *attempt) lockSpan() error {
 func (a *attempt) waitForAllSpanOwnersLocked(self *lockOwner, span keys.Span) error {
 	for _, other := range a.tenant.locks.spanOwners {
 		if other != self && slices.ContainsFunc(other.spans, span.Overlaps) {
-			return a.waitForOwnerLocked(other)
+			return a.waitForOwnerLocked(other, message.WaitTimeout)
 		}
 	}
 	return nil
