@@ -3,6 +3,8 @@ package harness
 import (
 	"cmp"
 	"context"
+	"io/fs"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -27,6 +29,8 @@ type Options struct {
 	// StorageNodeCount and QueryNodeCount are at most 9.
 	StorageNodeCount, QueryNodeCount int
 	StorageFlags, QueryFlags         []string
+	// InitialFiles, if set, is copied into the cluster's data directory before the start.
+	InitialFiles fs.FS
 	// OnExit replaces the default, which fails the test when a node exits by itself.
 	OnExit func(*devcluster.Node, error)
 }
@@ -55,6 +59,9 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	}
 	if config.OnExit == nil {
 		config.OnExit = func(_ *devcluster.Node, err error) { t.Error(err) }
+	}
+	if options.InitialFiles != nil {
+		require.NoError(t, os.CopyFS(config.DataDirectory, options.InitialFiles))
 	}
 	cluster, err := devcluster.Start(NewContext(t), config)
 	require.NoError(t, err)
