@@ -46,3 +46,19 @@ and that each container copies its content during parsing; both have a limit.
 
 Keys are not decodable, because 1.0 and 1.00, or '1 day' and '24 hours', must encode equally. Rows therefore repeat their
 key columns in the value.
+
+## Functions against PostgreSQL
+
+Time per row of one expression over `generate_series(1, 50000)`, as a multiple of PostgreSQL 17's: best of two runs, on a
+loaded machine, where ratios moved by up to 2x between runs.
+
+| Expression | First version | Change | After |
+| --- | --- | --- | --- |
+| `ln` of numeric | 12.5 | Fewer square roots at low precision | 5.9 |
+| `@?` with a filter | 11.2 | The parsed path is cached in the context | 4.7 |
+| `to_char` of numeric | 9.0 | The parsed template is cached | 2.0 or less |
+| `sqrt` of numeric | 6.3 | A table of big powers of ten | 2.8 |
+| `avg(i / 7.0)` | 4.0 | The same, and 128-bit division for larger scales | 2.8 |
+| `to_char` of timestamptz | 4.6 | No `fmt` for numbers: no clear gain | 4.3 |
+
+Sums, casts to text, `md5`, `json_agg` and `date_trunc` took 0.2 to 0.9 times PostgreSQL's time.

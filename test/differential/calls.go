@@ -84,11 +84,14 @@ var uncomparedFunctions = strings.Fields(`version current_database current_user 
 var knownDifferences = regexp.MustCompile(strings.Join([]string{
 	// PostgreSQL does not check the unit or zone of an infinite value, and checks a zone last.
 	`"(date_trunc|timezone)"\(.*infinity|"(extract|date_part)"\('timezone.*infinity|"make_timestamptz".*nowhere`,
-	`"to_char"\('(NaN|-?Infinity)'`,                         // The layout of a value without digits.
-	`"right".*-2147483648`,                                  // PostgreSQL's negation overflows.
-	`(@\?|"jsonb_path_exists").*'-\$`,                       // PostgreSQL skips items that are not numbers.
-	`percentile_\w+\('[^0{].*VALUES \([^(]*, NULL[^(]*\) v`, // An invalid fraction of no rows.
-	`^SELECT '12'::[a-z ]*::cidr`,                           // Classful network numbers.
+	`"to_char"\('(NaN|-?Infinity)'`,                                   // The layout of a value without digits.
+	`"to_char"\('-?\d{10}.*('99V99'|rn'|'RN')|"make_interval".*1e308`, // Other symptoms of an overflow.
+	`"to_number".*'FM`,                                                // PostgreSQL spends an input character on FM.
+	`"trim_array".*NULL`,                                              // The binary format keeps a stale NULL flag.
+	`"right".*-2147483648`,                                            // PostgreSQL's negation overflows.
+	`(@\?|"jsonb_path_exists").*'-\$`,                                 // PostgreSQL skips items that are not numbers.
+	`percentile_\w+\('[^0{].*VALUES \([^(]*, NULL[^(]*\) v`,           // An invalid fraction of no rows.
+	`^SELECT '(12|1.5)'::[a-z ]*::cidr`,                               // Classful network numbers.
 }, "|"))
 
 var polymorphicChoices = []*types.Type{types.Int4, types.Text, types.Numeric}

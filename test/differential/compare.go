@@ -70,7 +70,7 @@ func Execute(ctx context.Context, connection *pgconn.PgConn, statement Statement
 }
 
 // negativeNaN clears the sign of a quoted binary NaN, which depends on the processor.
-var negativeNaN = strings.NewReplacer(`"\xff\xf8\x00`, `"\x7f\xf8\x00`, `"\xff\xc0\x00`, `"\x7f\xc0\x00`)
+var negativeNaN = strings.NewReplacer(`\xff\xf8\x00\x00\x00`, `\x7f\xf8\x00\x00\x00`, `"\xff\xc0\x00`, `"\x7f\xc0\x00`)
 
 func readResult(reader *pgconn.ResultReader, statement Statement) ([]string, error) {
 	const firstUserOID = 10_000 // From here on, OIDs differ between servers.

@@ -12,6 +12,7 @@ import (
 
 // CreatePostgresDatabase creates a database whose owner is not a superuser, and drops it after the test.
 func CreatePostgresDatabase(t testing.TB, superuserURL string) *pgconn.Config {
+	require.NotEmpty(t, superuserURL, "an empty URL would connect to the default server")
 	config, err := pgconn.ParseConfig(superuserURL)
 	require.NoError(t, err)
 	admin, err := pgconn.ConnectConfig(t.Context(), config)

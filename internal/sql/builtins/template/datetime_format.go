@@ -154,7 +154,7 @@ func appendDateTimeNumber(output []byte, format node, keyword string, value, wid
 	isFraction := keyword == "MS" || keyword == "US" || keyword[0] == 'F'
 	if format.isFilled && !isFraction {
 		width = 0
-	} else if value < 0 && keyword != "DD" && !isFraction {
+	} else if value < 0 && keyword != "DD" && keyword != "WW" && !isFraction {
 		width++
 	}
 	if keyword == "Y,YYY" {

@@ -87,6 +87,7 @@ type numberWriter struct {
 	position   int
 	isNegative bool
 	isFilled   bool
+	omitsPoint bool
 	hasStarted bool // A digit or the point has been written.
 }
 
@@ -127,6 +128,7 @@ func (f *NumberFormat) format(value decimal.Decimal, scale int) ([]byte, error) 
 		isNegative:   value.Sign() < 0,
 		isFilled:     isFilled,
 	}
+	w.omitsPoint = isFilled && scale == 0
 	w.output = make([]byte, 0, len(f.nodes)+1)
 	for _, next := range f.nodes {
 		w.writeNode(next)
@@ -195,7 +197,7 @@ func (w *numberWriter) writeNode(next node) {
 		w.position++
 		w.finishNumber()
 	case ".", "D":
-		if w.fractionCount > 0 && (w.isFilled || len(w.digits) > w.integerCount || strings.HasPrefix(w.digits, "#")) {
+		if w.fractionCount > 0 && !w.omitsPoint && (w.isFilled || len(w.digits) > w.integerCount || strings.Trim(w.digits, "#") == "") {
 			w.writeSignificant(".")
 		}
 	case ",", "G":
@@ -285,12 +287,14 @@ func (f *NumberFormat) Parse(input string) (decimal.Decimal, error) {
 				}
 			}
 			input = input[min(1, len(input)):]
-			isNegative = isNegative || f.signKeyword != "" && len(digits) > 0 && strings.HasPrefix(input, "-")
+			isNegative = isNegative || f.signKeyword != "" && f.signKeyword != "PR" && len(digits) > 0 && strings.HasPrefix(input, "-")
 		case ",", "G":
 			input = strings.TrimPrefix(input, ",")
 		case "MI", "PL", "SG":
 			isNegative = isNegative || next.keyword != "PL" && strings.HasPrefix(input, "-")
-			input = skipDecoration(input, 1, "0123456789.,")
+			if next.keyword != "PL" || !strings.HasPrefix(input, "-") {
+				input = skipDecoration(input, 1, "0123456789.,")
+			}
 		case "L":
 			input = skipDecoration(input, 1, "0123456789.,+-")
 		case "TH":
@@ -314,7 +318,11 @@ func (f *NumberFormat) finishParse(digits string, isNegative bool) (decimal.Deci
 	if err != nil || f.shiftCount == 0 {
 		return value, err
 	}
-	return decimal.Divide(value, decimal.NewPowerOfTen(f.shiftCount))
+	factor, err := decimal.Power(decimal.FromInt(10), decimal.FromInt(int64(-f.shiftCount)))
+	if err != nil {
+		return factor, err
+	}
+	return decimal.Multiply(value, factor)
 }
 
 // skipDecoration skips up to count characters, and stops at one of stops.
