@@ -23,7 +23,7 @@ set -euo pipefail
 : "${BALTRADB:=$(dirname "$0")/../bin/baltradb}"
 : "${POSTGRES_BIN:=$(pg_config --bindir 2>/dev/null || true)}"
 : "${POSTGRES_USER:=nobody}"                # runs PostgreSQL if this script runs as root
-: "${DEV_ARGUMENTS:=--query-nodes 1}"
+: "${DEV_ARGUMENTS:=--query-nodes 1 --node-cpus 2}"
 : "${FLEET_ARGUMENTS:=--databases 200 --active-percent 25 --connections 150 --rate 8000}"
 : "${NOISY_ARGUMENTS:=}"
 : "${POSTGRES_IDLE_DATABASES:=100}"         # noisy's --idle for PostgreSQL, where each takes 3 x 7.6 MB
