@@ -125,6 +125,7 @@ func TestRebuildsUnderConcurrentWrites(t *testing.T) {
 
 	expected := fmt.Sprint(insertedCount.Load())
 	require.Equal(t, expected, migrator.Run("SELECT count(*) FROM t"))
+	require.Equal(t, "0", migrator.Run("SELECT count(*) FROM baltradb_check_indexes()"))
 	require.Equal(t, expected, migrator.Run("SELECT count(DISTINCT id) FROM t WHERE owner IN (0, 1, 2, 3) AND version = 1"))
 }
 

@@ -79,11 +79,11 @@ func (r *registry) define(name string, result *types.Type, run implementation, p
 }
 
 // defineSet adds a strict, stable set-returning function.
-func (r *registry) defineSet(name string, columns []types.Field, list func(call) [][]any, parameters ...*types.Type) *builtins.Function {
+func (r *registry) defineSet(name string, columns []types.Field, list func(call) ([][]any, error), parameters ...*types.Type) *builtins.Function {
 	function := &builtins.Function{Name: name, Kind: builtins.KindSetReturning, Parameters: parameters, Columns: columns,
 		Result: choose(len(columns) > 1, types.AnyRecord, columns[0].Type)}
 	function.Rows = func(ctx *builtins.Context, args []types.Datum) (builtins.RowIterator, error) {
-		rows := list(call{exec.GetEnvironment(ctx), args})
+		rows, err := list(call{exec.GetEnvironment(ctx), args})
 		return func(row []types.Datum) (bool, error) {
 			if len(rows) == 0 {
 				return false, nil
@@ -91,7 +91,7 @@ func (r *registry) defineSet(name string, columns []types.Field, list func(call)
 			copy(row, toDatums(rows[0]))
 			rows = rows[1:]
 			return true, nil
-		}, nil
+		}, err
 	}
 	return r.add(function)
 }

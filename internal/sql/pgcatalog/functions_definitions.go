@@ -51,7 +51,7 @@ func (r *registry) defineDefinitionFunctions() {
 		r.define(name, types.Text, returnConstant(nil), types.Oid)
 	}
 	r.definePrinter("pg_get_ruledef", printRule, types.Oid)
-	r.defineSet("pg_partition_ancestors", []types.Field{{Name: "relid", Type: types.RegClass}}, func(call) [][]any { return nil }, types.RegClass)
+	r.defineSet("pg_partition_ancestors", []types.Field{{Name: "relid", Type: types.RegClass}}, func(call) ([][]any, error) { return nil, nil }, types.RegClass)
 	r.define("pg_relation_is_publishable", types.Bool, func(c call) (any, error) {
 		table := c.Catalog.GetTable(c.getOID(0))
 		return table != nil && table.Kind == catalog.KindTable && !table.Unlogged, nil

@@ -160,16 +160,16 @@ func identifyObject(c call) (any, error) {
 	return nullIfEmpty(names.DescribeObject(catalog.Dependency{OID: oid, ColumnID: catalog.ColumnID(max(c.args[2].Int(), 0))})), nil
 }
 
-func listOptions(c call) [][]any {
+func listOptions(c call) ([][]any, error) {
 	return mapSlice(c.args[0].Array().Elements, func(option types.Datum) []any {
 		name, value, hasValue := strings.Cut(option.Text(), "=")
 		return []any{name, choose[any](hasValue, value, nil)}
-	})
+	}), nil
 }
 
-func expandArray(c call) (rows [][]any) {
+func expandArray(c call) (rows [][]any, _ error) {
 	for i, element := range c.args[0].Array().Elements {
 		rows = append(rows, []any{element, i + 1})
 	}
-	return rows
+	return rows, nil
 }

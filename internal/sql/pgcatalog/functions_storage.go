@@ -1,8 +1,11 @@
 package pgcatalog
 
 import (
+	"cmp"
+
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -24,6 +27,7 @@ func (r *registry) defineStorageFunctions() {
 		}
 		return measureDatabase(c)
 	}, types.Oid)
+	r.defineSet("baltradb_check_indexes", []types.Field{{Name: "problem", Type: types.Text}}, checkIndexes).Volatility = builtins.Volatile
 	r.define("pg_tablespace_location", types.Text, returnConstant(""), types.Oid)
 	r.define("pg_sequence_last_value", types.Int8, getLastSequenceValue, types.RegClass)
 }
@@ -60,23 +64,34 @@ func (r *registry) defineRelationSize(name string, countsOwn, countsIndexes bool
 
 func measureIndexes(c call, indexes []*catalog.Index) (size int64, err error) {
 	for _, index := range indexes {
-		span := keys.MakeIndexSpan(index.ID)
-		reads := []kv.Read{{Start: span.Start, End: span.End}}
-		for hasMore := index.IsStored(); hasMore; {
-			results, err := c.Txn.Read(c.StatementContext, reads, kv.ReadOptions{})
-			if err != nil {
-				return 0, err
-			}
-			for _, pair := range results[0].Pairs {
-				size += int64(len(pair.Key) + len(pair.Value))
-			}
-			if err := c.Meter.Step(len(results[0].Pairs)); err != nil {
-				return 0, err
-			}
-			hasMore = reads[0].Advance(results[0])
+		err := scanIndex(c, index, func(key, value []byte) error {
+			size += int64(len(key) + len(value))
+			return nil
+		})
+		if err != nil {
+			return 0, err
 		}
 	}
 	return size, nil
+}
+
+// scanIndex calls visit for each stored entry of index.
+func scanIndex(c call, index *catalog.Index, visit func(key, value []byte) error) error {
+	span := keys.MakeIndexSpan(index.ID)
+	reads := []kv.Read{{Start: span.Start, End: span.End}}
+	for hasMore := index.IsStored(); hasMore; {
+		results, err := c.Txn.Read(c.StatementContext, reads, kv.ReadOptions{})
+		if err != nil {
+			return err
+		}
+		for _, pair := range results[0].Pairs {
+			if err := cmp.Or(visit(pair.Key, pair.Value), c.Meter.Step(1)); err != nil {
+				return err
+			}
+		}
+		hasMore = reads[0].Advance(results[0])
+	}
+	return nil
 }
 
 func getLastSequenceValue(c call) (any, error) {

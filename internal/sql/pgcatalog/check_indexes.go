@@ -1,0 +1,135 @@
+package pgcatalog
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"hash/maphash"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/deparse"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/table"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+var digestSeed = maphash.MakeSeed()
+
+// entryDigest summarizes a set of index entries in constant memory, whatever their order. As a kv.Txn it receives the
+// entries that a table.Writer would write.
+type entryDigest struct {
+	kv.Txn
+	entryCount int64
+	hashSum    uint64
+}
+
+// Put implements kv.Txn.
+func (d *entryDigest) Put(key, value []byte) error {
+	d.entryCount++
+	d.hashSum += maphash.Comparable(digestSeed, [2]uint64{maphash.Bytes(digestSeed, key), maphash.Bytes(digestSeed, value)})
+	return nil
+}
+
+// Insert implements kv.Txn.
+func (d *entryDigest) Insert(_ context.Context, key, value []byte, _ func() error) error {
+	return d.Put(key, value)
+}
+
+// checkIndexes implements baltradb_check_indexes. It returns one row for each index that disagrees with its table at
+// the transaction's snapshot.
+func checkIndexes(c call) (rows [][]any, err error) {
+	for definition := range catalog.All[*catalog.Table](c.Catalog) {
+		if definition.Primary == nil || !definition.HasIndexes() {
+			continue
+		}
+		checker := &indexChecker{call: c, table: definition}
+		if err := checker.checkTable(); err != nil {
+			return nil, err
+		}
+		rows = append(rows, checker.problems...)
+	}
+	return rows, nil
+}
+
+// indexChecker checks the indexes of one table.
+type indexChecker struct {
+	call
+	table      *catalog.Table
+	evaluators []*exec.Evaluator
+	problems   [][]any
+}
+
+func (k *indexChecker) addProblem(index *catalog.Index, format string, args ...any) {
+	name := getNames(k.Environment).Qualify(k.table.SchemaOID, index.Name, false)
+	k.problems = append(k.problems, []any{"index " + name + ": " + fmt.Sprintf(format, args...)})
+}
+
+func (k *indexChecker) compileText(text string) (table.Expression, error) {
+	node, err := parser.ParseExpression(text)
+	if err != nil {
+		return nil, err
+	}
+	options := NewFormatter(k.Environment, deparse.StyleStored).ForStoredText().Input
+	expression, err := plan.BindExpression(options, plan.ExpressionSite{Table: k.table}, node)
+	if err != nil {
+		return nil, err
+	}
+	evaluator := exec.NewEvaluator(k.Environment, expression)
+	k.evaluators = append(k.evaluators, evaluator)
+	return evaluator.Evaluate, nil
+}
+
+func (k *indexChecker) checkTable() error {
+	defer func() {
+		for _, evaluator := range k.evaluators {
+			evaluator.Close()
+		}
+	}()
+	expected, err := k.digestRows()
+	if err != nil {
+		return err
+	}
+	for i, index := range k.table.Indexes {
+		var stored entryDigest
+		if err := scanIndex(k.call, index, stored.Put); err != nil {
+			return err
+		}
+		if stored.entryCount != expected[i].entryCount {
+			k.addProblem(index, "%d entries are stored, but the table's rows need %d", stored.entryCount, expected[i].entryCount)
+		} else if stored.hashSum != expected[i].hashSum {
+			k.addProblem(index, "its %d entries differ from those that the table's rows need", stored.entryCount)
+		}
+	}
+	return nil
+}
+
+// digestRows checks that each row is stored under its primary key, and returns the expected entries of each of the
+// table's secondary indexes.
+func (k *indexChecker) digestRows() ([]entryDigest, error) {
+	writer, err := table.NewWriter(table.WriterOptions{Reporter: table.Reporter{Table: k.table}, Compile: k.compileText})
+	if err != nil {
+		return nil, err
+	}
+	expected, misplacedCount := make([]entryDigest, len(k.table.Indexes)), 0
+	var primaryKey []byte
+	err = table.Scan(k.StatementContext, k.Txn, k.Meter, k.table, func(rowKey []byte, row []types.Datum) (err error) {
+		if k.table.HasPrimaryKey() {
+			if primaryKey, err = writer.GetEncoder(k.table.Primary).AppendUniqueKey(primaryKey[:0], row); !bytes.Equal(primaryKey, rowKey) {
+				misplacedCount++
+			}
+		}
+		for i, index := range k.table.Indexes {
+			if err == nil && index.IsStored() {
+				err = writer.InsertIndexEntry(k.StatementContext, &expected[i], writer.GetEncoder(index), rowKey, row)
+			}
+		}
+		return err
+	})
+	if misplacedCount > 0 {
+		k.addProblem(k.table.Primary, "%d rows are not stored under their primary key", misplacedCount)
+	}
+	return expected, err
+}

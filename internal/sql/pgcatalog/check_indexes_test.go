@@ -1,0 +1,58 @@
+package pgcatalog_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+// corruptIndex commits the writes that corrupt makes, given the stored entries of the named index.
+func corruptIndex(t *testing.T, node *sqltest.Node, indexName string, corrupt func(kv.Txn, []kv.Pair) error) {
+	database, _, stored, err := node.Cluster.OpenDatabase(t.Context(), "app", 0)
+	require.NoError(t, err)
+	records, err := catalog.ReadRecords(stored.Pairs)
+	require.NoError(t, err)
+	loaded, err := catalog.Load(records)
+	require.NoError(t, err)
+	span := keys.MakeIndexSpan(loaded.FindRelationInSchema(catalog.PublicSchemaOID, indexName).Index.ID)
+
+	txn := database.Begin(kv.TxnOptions{SchemaVersion: stored.Version, Meter: admission.NewUnlimitedMeter()})
+	defer txn.Rollback()
+	results, err := txn.Read(t.Context(), []kv.Read{{Start: span.Start, End: span.End}}, kv.ReadOptions{})
+	require.NoError(t, err)
+	require.NoError(t, corrupt(txn, results[0].Pairs))
+	_, err = txn.Commit(t.Context())
+	require.NoError(t, err)
+}
+
+func TestCheckIndexesFindsPlantedInconsistencies(t *testing.T) {
+	const query = "SELECT coalesce(string_agg(problem, E'\\n'), '') FROM baltradb_check_indexes()"
+	node := sqltest.StartNode(t)
+	connection := sqltest.Connect(t, node.CreateDatabase("app"))
+	connection.Run(everyObjectKind)
+	connection.Run(`CREATE TABLE t (id int, name text, score int); CREATE TABLE keyed (id int PRIMARY KEY);
+		CREATE UNIQUE INDEX missing ON t (id); CREATE INDEX dangling ON t (lower(name)) WHERE id > 1; CREATE INDEX wrong ON t (score DESC);
+		INSERT INTO t VALUES (1, 'A', 1), (2, 'B', NULL), (3, NULL, 3), (NULL, 'D', 3); INSERT INTO keyed VALUES (1), (2)`)
+	require.Empty(t, connection.Run(query))
+
+	corruptIndex(t, node, "missing", func(txn kv.Txn, entries []kv.Pair) error { return txn.Delete(entries[0].Key) })
+	corruptIndex(t, node, "dangling", func(txn kv.Txn, entries []kv.Pair) error {
+		key := slices.Clone(entries[0].Key)
+		key[len(key)-1]++
+		return txn.Put(key, entries[0].Value)
+	})
+	pointAtNext := func(txn kv.Txn, entries []kv.Pair) error { return txn.Put(entries[0].Key, entries[1].Value) }
+	corruptIndex(t, node, "wrong", pointAtNext)
+	corruptIndex(t, node, "keyed_pkey", pointAtNext)
+	require.Equal(t, `index public.missing: 3 entries are stored, but the table's rows need 4
+index public.dangling: 3 entries are stored, but the table's rows need 2
+index public.wrong: its 4 entries differ from those that the table's rows need
+index public.keyed_pkey: 1 rows are not stored under their primary key`, connection.Run(query))
+}
