@@ -37,6 +37,9 @@ moves was not measured by itself.
 - Escalating to a lock on all tables after any 8 retries. Concurrent migrations retry on schema changes while they queue for
   the catalog lock, so the two locks were taken in opposite orders, and about 20% of their commits got `40P01`. Only conflicts
   count now.
+- Locking all tables, and keeping the row locks. In a database over several ranges this deadlocked with open transactions
+  across nodes, and stopped every writer for 2 to 7 s. A unit now releases its row locks, locks only its own tables, and gives
+  way when a wait times out.
 - Comparing every table that a foreign key can reach, to decide whether a transaction survives a schema change. An ALTER of
   any child failed each transaction that had touched the parent. Plans already list the tables that they check or cascade to.
 - Clearing the "committing" flag on restart. If the restart then failed, a failed COMMIT left the block open, in 3 of about

@@ -170,10 +170,8 @@ func (s *Session) replayTransaction(cause error) (err error) {
 	output, actionStart := s.Output, s.output.actionStart
 	h.entries, h.isReplaying, s.Output = h.entries[:unit.historyLength], true, nil
 	h.replayCount++
-	t.txn.Rollback()
 	s.state, t.transactionMode = h.start.state, h.start.mode
-	s.beginStorageTransaction()
-	t.txn.StartStatement()
+	s.replaceStorageTransaction()
 	for range maxAttemptCount {
 		if err = s.replayEntries(); !isRetryable(err) {
 			break
@@ -188,8 +186,7 @@ func (s *Session) replayTransaction(cause error) (err error) {
 	s.unit, s.environment.StatementTime = unit, statementTime
 	s.Output, s.output.actionStart, s.output.notices = output, actionStart, nil
 	if err != nil {
-		t.txn.Rollback()
-		s.beginStorageTransaction()
+		s.replaceStorageTransaction()
 		t.savepoints, t.isLost = savepoints, true
 		s.discardHistory()
 		if errors.Is(err, errDiverged) {

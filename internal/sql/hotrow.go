@@ -6,7 +6,6 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
@@ -25,8 +24,6 @@ const (
 	maxBatchLength = 256
 	// maxBatchAttemptCount bounds the executions of a batch that conflicts.
 	maxBatchAttemptCount = 4
-	// batchLockTimeout bounds a batch's wait for a lock, because its statements cannot be canceled.
-	batchLockTimeout = 100 * time.Millisecond
 )
 
 var (
@@ -197,7 +194,7 @@ func (s *Session) runBatch(key uint64, batch []*queuedStatement) {
 			}
 		}
 	}()
-	txn.SetLockTimeout(batchLockTimeout)
+	txn.SetLockTimeout(sharedLockTimeout)
 	txn.StartStatement()
 	for range maxBatchAttemptCount {
 		err := s.executeBatch(txn, batch)

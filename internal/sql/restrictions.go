@@ -2,11 +2,16 @@ package sql
 
 import (
 	"context"
+	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
+
+// sharedLockTimeout bounds a lock wait that other statements queue behind: that of a batch, whose statements cannot
+// be canceled, and that of an escalated unit, whose deadlock across ranges would take seconds to detect.
+const sharedLockTimeout = 100 * time.Millisecond
 
 // executorTxn is the transaction as the executor, functions and triggers see it. It enforces the read-only mode, and
 // records what a re-execution needs to know about sequences.
@@ -19,7 +24,11 @@ type executorTxn struct {
 func (s *Session) applyRestrictions() {
 	txn := s.transaction.txn
 	s.executorTxn, s.environment.Txn = executorTxn{txn, s}, &s.executorTxn
-	if txn != nil && !s.isBorrowing {
+	switch {
+	case txn == nil || s.isBorrowing:
+	case s.unit.isEscalated:
+		txn.SetLockTimeout(sharedLockTimeout)
+	default:
 		txn.SetLockTimeout(s.state.settings.LockTimeout)
 	}
 }
@@ -30,6 +39,21 @@ func (s *Session) checkWritable(command string) error {
 		return sqlstate.Errorf(sqlstate.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
 	}
 	return nil
+}
+
+func (t *executorTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
+	if options.Lock == kv.LockWait && (t.session.unit.isEscalated || t.session.isBorrowing) {
+		var cancel context.CancelFunc
+		ctx, cancel = limitSharedWait(ctx)
+		defer cancel()
+	}
+	return t.Txn.Read(ctx, reads, options)
+}
+
+// limitSharedWait applies sharedLockTimeout to ctx. Txn.SetLockTimeout, which also covers the commit, is checked
+// only once a second.
+func limitSharedWait(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, sharedLockTimeout, errLockTimeout)
 }
 
 func (t *executorTxn) Put(key, value []byte) error {

@@ -9,21 +9,19 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 const (
-	// lockingConflictCount is the number of conflicts after which a unit locks every table, so that it must succeed.
+	// lockingConflictCount is the number of conflicts after which a unit locks its tables.
 	lockingConflictCount = 8
 	// maxAttemptCount bounds the retries when locks are lost or the schema keeps changing.
 	maxAttemptCount = 100
 	// maxUnitSize bounds the memory of a unit's steps.
 	maxUnitSize = 1 << 20
 )
-
-// tableSpan holds the keys of every table. It excludes advisory locks, which other transactions of the session write.
-var tableSpan = keys.Span{Start: keys.MakeIndexSpan(keys.FirstUserIndexID).Start, End: keys.RelativeSpan.End}
 
 // retryUnit is the run of statements of the current transaction whose output the client has not been sent. Storage
 // sees it as one statement, so after a conflict or a schema change the session executes all of it again and replaces
@@ -37,7 +35,9 @@ type retryUnit struct {
 	isWholeTransaction bool
 	// hasPostponedCheck is set while a finished step has not been verified.
 	hasPostponedCheck bool
-	isRestarted       bool
+	// isEscalated is set while the unit holds the locks of its tables.
+	isEscalated bool
+	isRestarted bool
 	// start, usedTableCount, locks and historyLength are the state before the first step.
 	start          checkpoint
 	usedTableCount int
@@ -80,7 +80,10 @@ func (s *Session) openUnit() {
 
 // closeUnit makes the unit's statements final.
 func (s *Session) closeUnit() {
-	s.resetUnit()
+	wasEscalated := s.unit.isEscalated
+	if s.resetUnit(); wasEscalated {
+		s.applyRestrictions()
+	}
 	s.releaseUnusedLocks()
 }
 
@@ -176,12 +179,13 @@ func isRetryable(err error) bool {
 	return errors.Is(err, kv.ErrConflict) || errors.Is(err, kv.ErrSchemaChanged)
 }
 
-// canRetry also accepts a deadlock, if a new transaction can replace the current one.
+// canRetry also accepts a deadlock or the timeout of an escalated unit, if a new transaction can replace the current one.
 func (s *Session) canRetry(err error) bool {
 	if !s.unit.isOpen || s.unit.isIrreversible {
 		return false
 	}
-	return isRetryable(err) || s.unit.isWholeTransaction && sqlstate.HasCode(err, sqlstate.DeadlockDetected)
+	return isRetryable(err) || s.unit.isWholeTransaction && sqlstate.HasCode(err, sqlstate.DeadlockDetected) ||
+		s.unit.isEscalated && sqlstate.HasCode(err, sqlstate.LockNotAvailable)
 }
 
 func (s *Session) retry(action func() error, err error) error {
@@ -197,11 +201,12 @@ func (s *Session) retry(action func() error, err error) error {
 			conflictCount++
 		}
 		s.engine.metrics.retryCount.Inc()
+		conflictingTables := slices.Clone(s.transaction.usedTables)
 		if err = s.restartUnit(err); err != nil {
 			return err
 		}
-		if conflictCount >= lockingConflictCount {
-			err = s.environment.Txn.LockSpan(s.environment.StatementContext, tableSpan)
+		if conflictCount >= lockingConflictCount && s.unit.isWholeTransaction {
+			conflictCount, err = 0, s.escalateUnit(conflictingTables)
 		}
 		if err == nil {
 			err = s.replay(steps, original, action)
@@ -213,6 +218,24 @@ func (s *Session) retry(action func() error, err error) error {
 		s.output.actionStart, s.output.notices = len(s.Output), nil
 	}
 	return err
+}
+
+// escalateUnit keeps other writers out of the tables of a restarted unit. It first releases the unit's row locks,
+// which those writers may be waiting for.
+func (s *Session) escalateUnit(tableOIDs []catalog.OID) error {
+	s.unit.isEscalated = true
+	s.replaceStorageTransaction()
+	ctx, cancel := limitSharedWait(s.environment.StatementContext)
+	defer cancel()
+	slices.Sort(tableOIDs)
+	for _, oid := range tableOIDs {
+		if table := s.environment.Catalog.GetTable(oid); table != nil && table.Primary != nil {
+			if err := s.environment.Txn.LockSpan(ctx, keys.MakeIndexSpan(table.Primary.ID)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // replay executes steps and then action, and rebuilds the output from original with their new results.
@@ -248,9 +271,8 @@ func (s *Session) restartUnit(cause error) error {
 			return err
 		}
 	} else {
-		t.txn.Rollback()
-		s.beginStorageTransaction()
-		t.txn.StartStatement()
+		u.isEscalated = false
+		s.replaceStorageTransaction()
 	}
 	for _, previous := range u.steps {
 		previous.portal.rewind()

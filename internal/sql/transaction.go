@@ -104,6 +104,13 @@ func (s *Session) beginStorageTransaction() {
 	s.applyRestrictions()
 }
 
+// replaceStorageTransaction discards every read, write and lock so far.
+func (s *Session) replaceStorageTransaction() {
+	s.transaction.txn.Rollback()
+	s.beginStorageTransaction()
+	s.transaction.txn.StartStatement()
+}
+
 func (s *Session) endStorageTransaction() {
 	if t := &s.transaction; t.txn != nil {
 		t.txn.Rollback()

@@ -2,6 +2,7 @@ package sqlhttp
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -12,15 +13,17 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// encoder is the sql.Client of one request. It writes each result as a JSON object whose rows are arrays of text.
+// encoder is the sql.Client of one request. It writes each result as a JSON object.
 type encoder struct {
 	writer http.ResponseWriter
+	// The driver sets both: every value is then a string, and a row is an array instead of an object.
+	isRawText, isArrayMode bool
 	// text is scratch space for one value.
 	text []byte
 }
 
 func (e *encoder) AppendDescription(output []byte, result *sql.Result) []byte {
-	output = append(output, `{"rowAsArray":true,"fields":[`...)
+	output = fmt.Appendf(output, `{"rowAsArray":%t,"fields":[`, e.isArrayMode)
 	for _, column := range result.Columns {
 		output = appendJSONString(append(appendSeparator(output), `{"name":`...), column.Name)
 		output = fmt.Appendf(output,
@@ -31,16 +34,36 @@ func (e *encoder) AppendDescription(output []byte, result *sql.Result) []byte {
 }
 
 func (e *encoder) AppendRow(output []byte, result *sql.Result, row []types.Datum) []byte {
-	output = append(appendSeparator(output), '[')
-	for index := range result.Columns {
-		if output = appendSeparator(output); row[index].IsNull() {
-			output = append(output, "null"...)
-			continue
-		}
-		e.text = result.Columns[index].Type.AppendText(result.Settings, e.text[:0], row[index])
-		output = appendJSONString(output, e.text)
+	brackets := "{}"
+	if e.isArrayMode {
+		brackets = "[]"
 	}
-	return append(output, ']')
+	output = append(appendSeparator(output), brackets[0])
+	for index := range result.Columns {
+		column := &result.Columns[index]
+		if output = appendSeparator(output); !e.isArrayMode {
+			output = append(appendJSONString(output, column.Name), ':')
+		}
+		output = e.appendValue(output, result.Settings, column.Type, row[index])
+	}
+	return append(output, brackets[1])
+}
+
+// appendValue keeps bigint and numeric as strings, because JavaScript would round them.
+func (e *encoder) appendValue(output []byte, settings *types.Settings, valueType *types.Type, value types.Datum) []byte {
+	if value.IsNull() {
+		return append(output, "null"...)
+	}
+	e.text = valueType.AppendText(settings, e.text[:0], value)
+	switch family := valueType.Family; {
+	case e.isRawText:
+	case family == types.FamilyBool:
+		return strconv.AppendBool(output, value.Bool())
+	case family == types.FamilyJSON, family == types.FamilyJSONB, family == types.FamilyInt && !valueType.Is(types.Int8),
+		family == types.FamilyFloat && json.Valid(e.text): // NaN and the infinities are not JSON numbers.
+		return append(output, e.text...)
+	}
+	return appendJSONString(output, e.text)
 }
 
 func (e *encoder) AppendCompletion(output []byte, _ *sql.Result, tag []byte) []byte {
@@ -62,9 +85,9 @@ func (e *encoder) Send(output []byte) error {
 	return err
 }
 
-// appendSeparator appends a comma unless an array has just been opened.
+// appendSeparator appends a comma unless an array or an object has just been opened.
 func appendSeparator(output []byte) []byte {
-	if output[len(output)-1] == '[' {
+	if last := output[len(output)-1]; last == '[' || last == '{' {
 		return output
 	}
 	return append(output, ',')

@@ -74,12 +74,11 @@ func (h *handler) serveQuery(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (h *handler) runRequest(writer http.ResponseWriter, request *http.Request) error {
-	for _, name := range []string{"Neon-Raw-Text-Output", "Neon-Array-Mode"} {
-		if request.Header.Get(name) != "true" {
-			return sqlstate.Unsupportedf("a request without the header %s: true", name)
-		}
-	}
-	session, err := h.openSession(request, &encoder{writer: writer})
+	session, err := h.openSession(request, &encoder{
+		writer:      writer,
+		isRawText:   request.Header.Get("Neon-Raw-Text-Output") == "true",
+		isArrayMode: request.Header.Get("Neon-Array-Mode") == "true",
+	})
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 type testClient struct {
 	t                     *testing.T
 	endpoint, databaseURL string
+	driverHeaders         []string
 }
 
 func startEndpoint(t *testing.T) testClient {
@@ -27,7 +28,7 @@ func startEndpoint(t *testing.T) testClient {
 	t.Cleanup(server.Close)
 	url := node.CreateDatabase("shop")
 	sqltest.Connect(t, url).Run("CREATE TABLE t (id int PRIMARY KEY, name text)")
-	return testClient{t, server.URL, url}
+	return testClient{t, server.URL, url, []string{"Neon-Raw-Text-Output", "Neon-Array-Mode"}}
 }
 
 // post sends the driver's headers, sets each of flagHeaders to true, and returns the response's body.
@@ -36,7 +37,7 @@ func (c testClient) post(expectedStatus int, body string, flagHeaders ...string)
 	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.endpoint+"/sql", strings.NewReader(body))
 	require.NoError(c.t, err)
 	request.Header.Set("Neon-Connection-String", c.databaseURL)
-	for _, name := range append(flagHeaders, "Neon-Raw-Text-Output", "Neon-Array-Mode") {
+	for _, name := range append(flagHeaders, c.driverHeaders...) {
 		request.Header.Set(name, "true")
 	}
 	response, err := http.DefaultClient.Do(request)
@@ -55,6 +56,14 @@ func TestSingleQuery(t *testing.T) {
 		client.post(http.StatusOK, `{"query": "SELECT $1 AS \"a\"\"\" UNION ALL SELECT $2", "params": ["[\"é\\\n", null]}`))
 	require.JSONEq(t, `{"command": "DROP", "rowCount": null, "rowAsArray": true, "rows": [], "fields": []}`,
 		client.post(http.StatusOK, `{"query": "DROP TABLE t", "params": []}`))
+}
+
+func TestPlainRequestGetsObjectsWithJSONValues(t *testing.T) {
+	client := startEndpoint(t)
+	client.driverHeaders = nil
+	require.Contains(t,
+		client.post(http.StatusOK, `{"query": "SELECT 1 a, 1::int8 b, true c, 1.5::float8 d, 'NaN'::float8 e, '[1]'::json f, NULL g"}`),
+		`"rows":[{"a":1,"b":"1","c":true,"d":1.5,"e":"NaN","f":[1],"g":null}]`)
 }
 
 func TestBatchIsAtomic(t *testing.T) {
