@@ -51,3 +51,8 @@ The generated tables are too small to reach the adaptive paths, so the same test
 executor lowered to 1 or 2. That found a wrong result: the keys that the index cache derived differed from the stored
 ones in their suffix, so a lookup that started in storage and continued in the cache skipped rows. Repeat that run after
 changing batching or caching.
+
+Of the 2,195 comparable queries in 25 files of PostgreSQL's regression suite, 2,017 give the same rows, column types or
+SQLSTATE. 81 use unsupported features, 50 differ in whether or how an error is reported, 8 fail only here, and 39 give
+other rows. Of those, 33 appear to depend on the order of ties, 3 follow a statement that the two systems treat
+differently, 2 are view text, and 1 groups by one expression twice.

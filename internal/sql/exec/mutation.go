@@ -83,18 +83,6 @@ func (a *assignments) apply(row []types.Datum) (err error) {
 	return nil
 }
 
-// compileOptionalCondition returns a function that reports whether condition is true or nil.
-func (e *execution) compileOptionalCondition(condition *plan.Expr) func() (bool, error) {
-	if condition == nil {
-		return func() (bool, error) { return true, nil }
-	}
-	evaluate := e.compile(condition)
-	return func() (bool, error) {
-		result, err := evaluate()
-		return err == nil && result.Bool(), err
-	}
-}
-
 // updateStoredRow applies changes to old, and leaves the result in newRow.
 func (o *mutationOperator) updateStoredRow(old storedRow, changes *assignments) (bool, error) {
 	copy(o.newRow, old.values)
@@ -113,8 +101,8 @@ type modifyOperator struct {
 
 type compiledAction struct {
 	*plan.Action
-	isChosen func() (bool, error)
-	changes  assignments
+	condition evaluator
+	changes   assignments
 }
 
 func (e *execution) buildModify(node *plan.Modify) operator {
@@ -122,7 +110,7 @@ func (e *execution) buildModify(node *plan.Modify) operator {
 	e.initializeMutation(&o.mutationOperator, &node.MutationBase)
 	for i := range node.Actions {
 		action := &node.Actions[i]
-		o.actions = append(o.actions, compiledAction{action, e.compileOptionalCondition(action.Condition), e.compileAssignments(&action.Assignments)})
+		o.actions = append(o.actions, compiledAction{action, e.compile(action.Condition), e.compileAssignments(&action.Assignments)})
 	}
 	for _, event := range []catalog.TriggerType{catalog.TriggerOnInsert, catalog.TriggerOnUpdate, catalog.TriggerOnDelete} {
 		statementEvent := triggerEvent{}
@@ -163,7 +151,7 @@ func (o *modifyOperator) next() (bool, error) {
 func (o *modifyOperator) modifyRow() ([]types.Datum, error) {
 	for i := range o.actions {
 		action := &o.actions[i]
-		isChosen, err := action.isChosen()
+		isChosen, err := testCondition(action.condition)
 		if err != nil || isChosen && action.Event == 0 {
 			return nil, err
 		}

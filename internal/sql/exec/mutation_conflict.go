@@ -15,7 +15,7 @@ import (
 type conflictResolver struct {
 	*mutationOperator
 	action    *plan.ConflictAction
-	isUpdated func() (bool, error)
+	condition evaluator
 	changes   assignments
 
 	// reads and results hold the arbiter keys of the batch. Those of a row end at its element of readEnds.
@@ -29,7 +29,7 @@ func newConflictResolver(operator *mutationOperator, action *plan.ConflictAction
 	e := operator.execution
 	r := &conflictResolver{mutationOperator: operator, action: action}
 	if action.Update != nil {
-		r.isUpdated, r.changes = e.compileOptionalCondition(action.Condition), e.compileAssignments(action.Update)
+		r.condition, r.changes = e.compile(action.Condition), e.compileAssignments(action.Update)
 		r.events = append(r.events, triggerEvent{event: catalog.TriggerOnUpdate, assignedPositions: action.Update.Positions})
 	}
 	e.onClose(func() {
@@ -118,7 +118,7 @@ func (r *conflictResolver) upsertRow(ordinal int, row []types.Datum) (isAffected
 	}
 	r.execution.storeRegisters(r.base.Outputs, r.oldRow)
 	r.execution.storeRegisters(r.action.Excluded, row)
-	if isUpdated, err = r.isUpdated(); isUpdated {
+	if isUpdated, err = testCondition(r.condition); isUpdated {
 		isUpdated, err = r.updateStoredRow(old, &r.changes)
 	}
 	return isUpdated, isUpdated, err

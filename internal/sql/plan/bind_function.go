@@ -21,7 +21,8 @@ func (b *binder) listCandidates(schemaName, name string) []*builtins.Function {
 		(schemaName == "" || schemaName == types.CatalogSchema || schemaName == "information_schema") {
 		candidates = append(candidates, b.options.LookupSystemFunctions(name)...)
 	}
-	if schemaName == types.CatalogSchema {
+	// Stored text qualifies every other function, so one that was created later must not compete.
+	if schemaName == types.CatalogSchema || schemaName == "" && b.storedTextDepth > 0 {
 		return candidates
 	}
 	if schemaName != "" {

@@ -67,7 +67,7 @@ type tableBinder struct {
 
 func newTableBinder(options Options) *tableBinder {
 	return &tableBinder{options: Options{
-		Catalog: options.Catalog, SearchPath: options.SearchPath, LookupSystemFunctions: options.LookupSystemFunctions,
+		Catalog: options.Catalog, LookupSystemFunctions: options.LookupSystemFunctions,
 		ForbidParameters: true,
 	}}
 }
