@@ -1,6 +1,6 @@
 # Value representation
 
-**Problem.** A point read has about 20 µs of CPU for the whole cluster (inherited from the design), and a runaway scan's
+**Problem.** A point read has about 20 µs of CPU for the whole cluster (an earlier estimate, inherited), and a runaway scan's
 allocations become its neighbors' garbage collection. Values must therefore pass from a row buffer to the wire without
 allocating, and still behave exactly as in PostgreSQL.
 
@@ -23,7 +23,7 @@ The tag holds the physical kind, so a stored value can be skipped without its ty
 
 | Option | Multiply and add, as in `sum(price * quantity)` |
 | --- | --- |
-| cockroachdb/apd, the design's choice, with a new value for each result | 293 ns, 2 allocations |
+| cockroachdb/apd, the first candidate, with a new value for each result | 293 ns, 2 allocations |
 | An int64 coefficient inside the Datum, and math/big on overflow | 13 ns, none |
 
 apd also has a precision where PostgreSQL has result scales, which derive from its base-10000 digits, so those rules had

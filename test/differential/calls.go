@@ -88,6 +88,7 @@ var knownDifferences = regexp.MustCompile(strings.Join([]string{
 	`"to_char"\('-?\d{10}.*('99V99'|rn'|'RN')|"make_interval".*1e308`, // Other symptoms of an overflow.
 	`"to_number".*'FM`,                                                // PostgreSQL spends an input character on FM.
 	`"trim_array".*NULL`,                                              // The binary format keeps a stale NULL flag.
+	`::text (%|<->) `,                                                 // PostgreSQL needs pg_trgm.
 	`"right".*-2147483648`,                                            // PostgreSQL's negation overflows.
 	`(@\?|"jsonb_path_exists").*'-\$`,                                 // PostgreSQL skips items that are not numbers.
 	`percentile_\w+\('[^0{].*VALUES \([^(]*, NULL[^(]*\) v`,           // An invalid fraction of no rows.

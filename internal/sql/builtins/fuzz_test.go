@@ -47,7 +47,8 @@ func evaluateOnText(ctx *Context, function *Function, texts []string) (*Call, da
 func FuzzScalarFunctions(f *testing.F) {
 	functions := slices.DeleteFunc(append(ListOperators(), ListFunctions()...), func(function *Function) bool {
 		return function.Kind != KindScalar || function.Volatility == Volatile || len(function.Parameters) == 0 ||
-			function.Name == "current_setting" || function.Result.Is(types.AnyRecord) ||
+			function.Name == "current_setting" || function.Name == "%" && function.Volatility == Stable ||
+			function.Result.Is(types.AnyRecord) ||
 			slices.ContainsFunc(function.Parameters, func(t *sqlType) bool { return t.Category == types.CategoryPseudo })
 	})
 	f.Add("2024-02-29 é", "YYYY-MM-DD FMth", "i")

@@ -31,7 +31,7 @@ func init() {
 		registerAggregates, registerSession, registerRandom, registerDateTimeArithmetic,
 		registerDateTimeFields, registerDateTimeConstructors, registerJSON, registerArrays, registerSeries, registerFormat,
 		registerRegularExpressions, registerBytes, registerEnums, registerStatistics, registerOrderedSetAggregates,
-		registerTemplates, registerNetworks)
+		registerTemplates, registerNetworks, registerTrigramOperators)
 	extensionRegistries["uuid-ossp"] = newRegistry(firstFunctionOID+2000, registerUUIDExtension)
 	extensionRegistries["pgcrypto"] = newRegistry(firstFunctionOID+2100, registerCryptoExtension)
 	extensionRegistries["pg_trgm"] = newRegistry(firstFunctionOID+2200, registerTrigramExtension)

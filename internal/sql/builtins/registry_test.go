@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 func TestOverloadsHaveDistinctParameters(t *testing.T) {
@@ -15,5 +17,17 @@ func TestOverloadsHaveDistinctParameters(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestMissingPostgresFunctionsAreUnsupported(t *testing.T) {
+	for name, expected := range map[string]sqlstate.Code{
+		"to_tsvector": sqlstate.FeatureNotSupported, "tstzrange": sqlstate.FeatureNotSupported, "points": sqlstate.UndefinedFunction,
+	} {
+		_, err := ResolveFunction(CallSite{Name: name}, LookupFunctions(name))
+		require.True(t, sqlstate.HasCode(err, expected), err)
+	}
+	for _, function := range ListFunctions() {
+		require.NotRegexp(t, unsupportedFunctions, function.Name)
 	}
 }

@@ -20,6 +20,9 @@ type candidate struct {
 // ResolveFunction chooses among candidates, of which the earlier hides a later one with the same parameters.
 // count(*) is a call without arguments.
 func ResolveFunction(site CallSite, candidates []*Function) (*Call, error) {
+	if len(candidates) == 0 && unsupportedFunctions.MatchString(site.Name) {
+		return nil, sqlstate.Unsupportedf("function %s", site.Name)
+	}
 	var matches []candidate
 	for _, function := range candidates {
 		if match, fits := matchArguments(site, function); fits {
@@ -71,6 +74,9 @@ func newOperatorError(name string, left, right *sqlType, isAmbiguous bool) error
 	description, subject, remedy := name+" "+right.String(), "type", "an explicit type cast"
 	if left != nil {
 		description, subject, remedy = left.String()+" "+description, "types", "explicit type casts"
+	}
+	if left != nil && left.Category == types.CategoryString && slices.Contains(unsupportedTextOperators, name) {
+		return sqlstate.Unsupportedf("operator %s", description)
 	}
 	if isAmbiguous {
 		return sqlstate.Errorf(sqlstate.AmbiguousFunction, "operator is not unique: %s", description).WithHint(

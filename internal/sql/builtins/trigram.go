@@ -1,6 +1,7 @@
 package builtins
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -19,6 +20,24 @@ func registerTrigramExtension(r *registry) {
 			elements = append(elements, types.NewText(string(trigram[:])))
 		}
 		return types.NewArray(elements), err
+	}))
+}
+
+// registerTrigramOperators registers pg_trgm's operators. Operators have no scope, so they exist without it.
+func registerTrigramOperators(r *registry) {
+	r.add("<->(text, text) float4", binary(func(ctx *Context, a, b string) (float64, error) {
+		similarity, err := computeSimilarity(ctx, a, b)
+		return float64(float32(1 - similarity)), err
+	}))
+	r.add("%(text, text) bool stable", binary(func(ctx *Context, a, b string) (bool, error) {
+		const defaultThreshold = "0.3"
+		setting, _ := ctx.Session.GetSetting("pg_trgm.similarity_threshold")
+		threshold, err := types.Float8.ParseText(nil, cmp.Or(setting, defaultThreshold))
+		if err != nil {
+			return false, err
+		}
+		similarity, err := computeSimilarity(ctx, a, b)
+		return similarity >= threshold.Float(), err
 	}))
 }
 

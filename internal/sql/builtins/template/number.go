@@ -128,7 +128,7 @@ func (f *NumberFormat) format(value decimal.Decimal, scale int) ([]byte, error) 
 		isNegative:   value.Sign() < 0,
 		isFilled:     isFilled,
 	}
-	w.omitsPoint = isFilled && scale == 0
+	w.omitsPoint = isFilled && scale == 0 && !strings.HasPrefix(w.digits, "#")
 	w.output = make([]byte, 0, len(f.nodes)+1)
 	for _, next := range f.nodes {
 		w.writeNode(next)
