@@ -17,6 +17,7 @@ type databaseCommands struct {
 	Delete     deleteDatabaseCommand  `cmd:"" help:"Delete a database, at once and for good."`
 	Statements listStatementsCommand  `cmd:"" help:"List a database's most expensive recent statements."`
 	Isolate    isolateDatabaseCommand `cmd:"" help:"Give a database ranges of its own."`
+	Check      checkIndexesCommand    `cmd:"" help:"Compare a database's indexes with their tables."`
 }
 
 type databaseFlags struct {
@@ -118,6 +119,27 @@ func (c *isolateDatabaseCommand) Run(ctx context.Context, client *adminapi.Clien
 		return err
 	}
 	return c.printRanges(ranges)
+}
+
+type checkIndexesCommand struct{ databaseFlags }
+
+func (c *checkIndexesCommand) Run(ctx context.Context, client *adminapi.Client) error {
+	report, err := client.CheckIndexes(ctx, c.Name)
+	if err != nil {
+		return err
+	}
+	if len(report.Inconsistencies) == 0 {
+		return c.printResult(report, [][]any{{"Every index matches its table."}})
+	}
+	var rows [][]any
+	for _, inconsistency := range report.Inconsistencies {
+		// Quoting keeps the control characters of a tenant's names from the operator's terminal.
+		rows = append(rows, []any{fmt.Sprintf("%q", inconsistency)})
+	}
+	if err := c.printResult(report, rows); err != nil {
+		return err
+	}
+	return fmt.Errorf("found %d inconsistent indexes", len(rows))
 }
 
 func tabulateDatabases(databases ...adminapi.Database) [][]any {

@@ -111,13 +111,18 @@ type initCommand struct {
 	joinFlags
 	outputFlags
 	Timeout time.Duration `default:"1m" help:"How long to wait for the storage nodes."`
+	Show    bool          `help:"Initialize nothing, and print the ID and admin token of the existing cluster."`
 }
 
 func (c *initCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("the nodes at %v did not answer within %v", c.Join, c.Timeout))
 	defer cancel()
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	identity, err := control.InitializeCluster(ctx, c.makeControlConfig(logger))
+	getIdentity := control.InitializeCluster
+	if c.Show {
+		getIdentity = control.FetchIdentity
+	}
+	identity, err := getIdentity(ctx, c.makeControlConfig(logger))
 	if err != nil {
 		return err
 	}

@@ -7,12 +7,14 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/process"
+	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
@@ -51,6 +53,8 @@ func (s *server) registerDatabaseOperations() {
 		summary: "Delete a database"}, s.deleteDatabase)
 	register(s.api, route{method: http.MethodGet, path: databasePath + "/statements", id: "list-statements",
 		summary: "List a database's most expensive statements on this query node"}, s.listStatements)
+	register(s.api, route{method: http.MethodPost, path: databasePath + "/check-indexes", id: "check-indexes",
+		summary: "Compare a database's indexes with their tables", timeout: time.Hour}, s.checkIndexes)
 }
 
 func (s *server) createDatabase(ctx context.Context, input *createInput) (*body[adminapi.CreatedDatabase], error) {
@@ -103,6 +107,14 @@ func (s *server) listStatements(ctx context.Context, input *nameInput) (*body[ad
 		return nil, err
 	}
 	return &body[adminapi.StatementList]{adminapi.StatementList{Statements: s.ListStatements(input.Name)}}, nil
+}
+
+func (s *server) checkIndexes(ctx context.Context, input *nameInput) (*body[adminapi.IndexReport], error) {
+	inconsistencies, err := s.CheckIndexes(ctx, input.Name)
+	if sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded) {
+		return nil, huma.Error429TooManyRequests(err.Error() + "; raise its budget for the check")
+	}
+	return &body[adminapi.IndexReport]{adminapi.IndexReport{Inconsistencies: append([]string{}, inconsistencies...)}}, err
 }
 
 func convertSettings(settings adminapi.DatabaseSettings) tenant.Settings {

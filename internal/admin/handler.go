@@ -29,6 +29,8 @@ type Config struct {
 	Control *control.Client
 	// ListStatements returns a database's most expensive statements on this node.
 	ListStatements func(name string) []adminapi.Statement
+	// CheckIndexes describes each index of a database that differs from its table.
+	CheckIndexes func(ctx context.Context, name string) ([]string, error)
 	// SQLAddress is the host and port in connection URIs. An unspecified host is replaced by that of the request.
 	SQLAddress string
 	// RequiresTLS adds sslmode=require to connection URIs.

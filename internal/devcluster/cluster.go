@@ -139,15 +139,10 @@ func startAll(nodes []*Node) error {
 func (c *Cluster) initialize(ctx context.Context) (string, error) {
 	config := control.Config{JoinAddresses: c.config.makeJoinAddresses(), Logger: slog.New(slog.DiscardHandler)}
 	identity, err := control.InitializeCluster(ctx, config)
-	if !errors.Is(err, control.ErrAlreadyInitialized) {
-		return identity.AdminToken, err
+	if errors.Is(err, control.ErrAlreadyInitialized) {
+		identity, err = control.FetchIdentity(ctx, config)
 	}
-	client, err := control.Connect(ctx, config)
-	if err != nil {
-		return "", err
-	}
-	defer client.Close()
-	return client.GetIdentity().AdminToken, nil
+	return identity.AdminToken, err
 }
 
 // AddStorageNode starts one more storage node, and does not wait until it has joined.

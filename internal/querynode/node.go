@@ -130,6 +130,7 @@ func (n *node) makeMuxes() map[string]*http.ServeMux {
 		Tenants:        tenant.NewService(n.cluster, n.config.Tenants),
 		Control:        n.control,
 		ListStatements: n.listStatements,
+		CheckIndexes:   n.checkIndexes,
 		SQLAddress:     cmp.Or(n.config.PublicSQLAddress, n.config.SQLAddress),
 		RequiresTLS:    n.config.Security.TLSConfig != nil,
 	})

@@ -67,6 +67,8 @@ func testBadAdminRequests(t *testing.T, cluster *harness.Cluster) {
 		{"POST /v1/databases", `{"name": "` + strings.Repeat("a", 64) + `"}`, 400, "does not match"},
 		{"POST /v1/databases", `{"name": "a", "password": ""}`, 400, "password"},
 		{"POST /v1/databases", `{"name": "a", "budget": {"ru_per_second": -1}}`, 400, "ru_per_second is -1"},
+		{"POST /v1/databases", `{"name": "a", "budget": {"burst_ru": -2.5e3}}`, 400, "burst_ru is -2500"},
+		{"POST /v1/databases", `{"name": "a", "budget": {"burst_ru": 1e30}}`, 422, "burst_ru"},
 		{"GET /v1/databases?limit=0", ``, 422, "limit"},
 		{"GET /v1/databases?after=%00", ``, 400, "after"},
 		{"GET /v1/ranges?after=zz", ``, 400, "after"},

@@ -61,6 +61,9 @@ func TestBulkLoad(t *testing.T) {
 		require.Contains(t, harness.QueryValue[string](t, reader, "EXPLAIN "+query), "documents_payload")
 		require.Equal(t, id, harness.QueryValue[int](t, reader, query))
 	}
+	indexReport, err := cluster.Admin.CheckIndexes(t.Context(), database.Name)
+	require.NoError(t, err)
+	require.Empty(t, indexReport.Inconsistencies)
 	report, err := cluster.Admin.CheckConsistency(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, report.Inconsistencies)

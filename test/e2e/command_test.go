@@ -121,6 +121,8 @@ func TestClientCommands(t *testing.T) {
 		{"db statements shop", "generate_series", ""},
 		{"db isolate shop", "[1 2 3]", ""},
 		{"range list --database shop --json", `"database_count": 1`, ""},
+		{"db check shop", "Every index matches", ""},
+		{"db check absent", "", "HTTP 404"},
 		{"range check", "identical", ""},
 		{"node list", cluster.StorageNodes[2].Address, ""},
 		{"node drain 12345", "", "HTTP 404"},
@@ -154,6 +156,7 @@ func TestSecureDeployment(t *testing.T) {
 		"--admin-listen", makeAddress(3), "--tls-cert-file", certificateFile, "--tls-key-file", keyFile)
 	token := strings.TrimSpace(startCommand(t, environment, executable, "init").waitForOutput(t, "admin token"))
 	startCommand(t, environment, executable, "init").waitForOutput(t, "already initialized")
+	require.Equal(t, token, strings.TrimSpace(startCommand(t, environment, executable, "init", "--show").waitForOutput(t, "admin token")))
 	query.waitForOutput(t, "serving")
 
 	runClient := func(adminAddress string, arguments ...string) (string, error) {

@@ -96,6 +96,9 @@ func testArchive(t *testing.T, path string) {
 	for query, expected := range expectedStoredValues {
 		require.Equal(t, expected, harness.QueryValue[string](t, connection, query), query)
 	}
+	report, err := cluster.Admin.CheckIndexes(ctx, storedDatabaseName)
+	require.NoError(t, err)
+	require.Empty(t, report.Inconsistencies)
 	for statement, expectedCode := range map[string]sqlstate.Code{
 		"INSERT INTO customers VALUES (gen_random_uuid(), 'ANN@example.com')":   sqlstate.UniqueViolation,
 		"INSERT INTO orders (customer_id, total) VALUES (gen_random_uuid(), 1)": sqlstate.ForeignKeyViolation,

@@ -173,6 +173,11 @@ func (c *Client) CheckConsistency(ctx context.Context) (ConsistencyReport, error
 	return call[ConsistencyReport](ctx, c, http.MethodPost, "/v1/check-consistency", nil)
 }
 
+// CheckIndexes compares a database's indexes with their tables.
+func (c *Client) CheckIndexes(ctx context.Context, name string) (IndexReport, error) {
+	return call[IndexReport](ctx, c, http.MethodPost, makeDatabasePath(name)+"/check-indexes", nil)
+}
+
 // Collect returns the items of a list, up to its first error.
 func Collect[Item any](items iter.Seq2[Item, error]) ([]Item, error) {
 	collected := []Item{}

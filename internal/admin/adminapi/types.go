@@ -1,6 +1,12 @@
 // Package adminapi holds the JSON documents of the admin API, and its Go client.
 package adminapi
 
+import (
+	"encoding/json"
+	"fmt"
+	"math/big"
+)
+
 // The roles of a node.
 const (
 	StorageRole = "storage"
@@ -19,6 +25,24 @@ type BudgetUpdate struct {
 	RUPerSecond  *int64 `json:"ru_per_second,omitempty" doc:"Default 1000."`
 	BurstRU      *int64 `json:"burst_ru,omitempty" doc:"Default 100000."`
 	StorageBytes *int64 `json:"storage_bytes,omitempty" doc:"Default 1073741824."`
+}
+
+// UnmarshalJSON accepts every notation of an integer, such as 1e9 and 5000.0, as JSON Schema does.
+func (u *BudgetUpdate) UnmarshalJSON(text []byte) error {
+	var numbers map[string]*float64
+	if err := json.Unmarshal(text, &numbers); err != nil {
+		return err
+	}
+	for name, field := range map[string]**int64{"ru_per_second": &u.RUPerSecond, "burst_ru": &u.BurstRU, "storage_bytes": &u.StorageBytes} {
+		if number := numbers[name]; number != nil {
+			value, accuracy := big.NewFloat(*number).Int64()
+			if accuracy != big.Exact {
+				return fmt.Errorf("%s is %v, expected a 64-bit integer", name, *number)
+			}
+			*field = &value
+		}
+	}
+	return nil
 }
 
 // DatabaseSettings holds the changeable properties of a database.
@@ -137,6 +161,11 @@ type Inconsistency struct {
 // ConsistencyReport is the result of comparing the replicas of every range.
 type ConsistencyReport struct {
 	Inconsistencies []Inconsistency `json:"inconsistencies" nullable:"false"`
+}
+
+// IndexReport describes each index of a database that differs from its table.
+type IndexReport struct {
+	Inconsistencies []string `json:"inconsistencies" nullable:"false"`
 }
 
 // HotDatabase is a busy database with its recent load.

@@ -1,0 +1,64 @@
+package querynode
+
+import (
+	"context"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+const checkIndexesQuery = "SELECT * FROM pg_catalog.baltradb_check_indexes()"
+
+var errCheckCanceled = &sqlstate.Error{
+	Severity: sql.SeverityFatal, Code: sqlstate.QueryCanceled, Message: "canceling the index check because its request ended",
+}
+
+// checkIndexes compares a database's indexes with their tables, and describes each one that differs. The admin token
+// stands in for the password. The work is charged to the database, because index expressions are the tenant's code.
+func (n *node) checkIndexes(ctx context.Context, name string) ([]string, error) {
+	login, err := n.engine.StartLogin(ctx, name, name)
+	if err != nil {
+		return nil, err
+	}
+	var collector textCollector
+	session, err := login.OpenSession(sql.SessionOptions{Client: &collector, IsSingleRequest: true})
+	if sqlstate.HasCode(err, sqlstate.InvalidPassword) {
+		return nil, kv.ErrDatabaseNotFound
+	} else if err != nil {
+		return nil, err
+	}
+	defer session.Close()
+	defer context.AfterFunc(ctx, func() { session.Interrupt(errCheckCanceled) })()
+	session.Resume()
+	if err := session.ExecuteQuery(checkIndexesQuery); err != nil {
+		return nil, err
+	}
+	if err := session.Sync(); err != nil {
+		return nil, err
+	}
+	err = session.Flush()
+	return collector.values, err
+}
+
+// textCollector is a sql.Client that collects a text column. Values pass through the session's output, which a retry
+// discards, each with a NUL terminator, which no text contains.
+type textCollector struct{ values []string }
+
+func (*textCollector) AppendDescription(output []byte, _ *sql.Result) []byte { return output }
+
+func (*textCollector) AppendCompletion(output []byte, _ *sql.Result, _ []byte) []byte { return output }
+
+func (*textCollector) AppendNotice(output []byte, _ *sqlstate.Error) []byte { return output }
+
+func (*textCollector) AppendRow(output []byte, _ *sql.Result, row []types.Datum) []byte {
+	return append(append(output, row[0].Text()...), 0)
+}
+
+func (c *textCollector) Send(output []byte) error {
+	values := strings.Split(string(output), "\x00")
+	c.values = append(c.values, values[:len(values)-1]...)
+	return nil
+}
