@@ -41,7 +41,6 @@ func makeDeletionScenario(prefix string) scenario {
 	return scenario{
 		name: history.Deletion, clientCount: 1, interval: 500 * time.Millisecond, runOperation: generator.reuseName,
 		readFinalState: func(s *session) {
-			s.record(func() {})
 			for _, name := range generator.deletedNames {
 				connectToDeleted(s, name, incarnationsPerName-1)
 			}

@@ -84,8 +84,6 @@ func (r *Run) runClient(ctx context.Context, s *session, scenario scenario) {
 	}
 }
 
-// readFinalStates repeats each final read, on the query nodes in turn, until it succeeds. The checkers report one that
-// never does.
 func (r *Run) readFinalStates() {
 	ctx, cancel := context.WithTimeout(context.Background(), r.options.Timeout)
 	defer cancel()
@@ -97,18 +95,26 @@ func (r *Run) readFinalStates() {
 			}
 			s := r.makeSession(database, scenario)
 			s.isFinal = true
-			group.Go(func() {
-				defer s.disconnect()
-				for scenario.readFinalState(s); s.hasFailed() && sleep(ctx, reconnectDelay); scenario.readFinalState(s) {
-					if s.operation.GetSQLState() != string(sqlstate.ConfigurationLimitExceeded) {
-						s.disconnect()
-						s.node = (s.node + 1) % r.cluster.GetNodeCount()
-					}
-				}
-			})
+			group.Go(func() { r.readFinalState(ctx, s, scenario) })
 		}
 	}
 	group.Wait()
+}
+
+// readFinalState retries after transient errors. The checkers report a final read that never succeeds.
+func (r *Run) readFinalState(ctx context.Context, s *session, scenario scenario) {
+	defer s.disconnect()
+	for {
+		scenario.readFinalState(s)
+		if s.operation == nil || !s.hasFailed() || !s.operation.Error.IsTransient() || !sleep(ctx, reconnectDelay) {
+			return
+		}
+		// A new connection would be charged to a bucket that is already empty.
+		if s.operation.GetSQLState() != string(sqlstate.ConfigurationLimitExceeded) {
+			s.disconnect()
+			s.node = (s.node + 1) % r.cluster.GetNodeCount()
+		}
+	}
 }
 
 func (r *Run) getElapsedTime() time.Duration { return time.Since(r.startTime) }

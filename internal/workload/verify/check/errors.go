@@ -16,8 +16,6 @@ const (
 )
 
 var (
-	// transientCodes are documented for any statement.
-	transientCodes = []sqlstate.Code{"40001", "40P01", "40003", "53000", "57P01", "57P03"}
 	// scenarioCodes are those that a scenario provokes.
 	scenarioCodes = map[history.Scenario][]sqlstate.Code{
 		history.Counter:     {sqlstate.CheckViolation},
@@ -52,7 +50,7 @@ func checkErrors(report *Report, operations []*history.Operation) {
 			checkThrottleError(report.GetResult(Throttling), operation)
 		case code == sqlstate.CheckViolation && operation.FindStep(history.Violate) == nil:
 			result.addViolation("a valid row was rejected:%v", operation)
-		case code != "" && !slices.Contains(transientCodes, code) && !slices.Contains(scenarioCodes[operation.Scenario], code):
+		case !operation.Error.IsTransient() && !slices.Contains(scenarioCodes[operation.Scenario], code):
 			result.addViolation("SQLSTATE "+string(code)+" is not documented for this operation:%v", operation)
 		}
 	}

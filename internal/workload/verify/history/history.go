@@ -4,6 +4,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -136,6 +137,14 @@ type Error struct {
 	IsTimeout bool `json:"is_timeout,omitempty"`
 	// IsMalformed reports a result that holds something other than integers.
 	IsMalformed bool `json:"is_malformed,omitempty"`
+}
+
+// transientCodes are documented for any statement.
+var transientCodes = []string{"40001", "40P01", "40003", "53000", "53400", "57P01", "57P03"}
+
+// IsTransient reports whether a correct server can give the error for any statement, and succeed on a retry.
+func (e *Error) IsTransient() bool {
+	return e.SQLState == "" || slices.Contains(transientCodes, e.SQLState)
 }
 
 // Operation is one transaction. In the Lock scenario it is one critical section, and Outcome is that of its write.
