@@ -60,6 +60,8 @@ Each of these changes was made alone, and the package's default tests were run.
 
 ## Known mistakes of other systems
 
+These are the published mistakes that concern replication and the engine.
+
 | Mistake | Test |
 | --- | --- |
 | A split is not atomic, or overwrites a vote | `TestCrashAtEveryStep`, `TestSplitKeepsTheTermOfAnEarlyVoter` |
@@ -70,4 +72,6 @@ Each of these changes was made alone, and the package's default tests were run.
 | The only current follower stays quiescent | `TestFailoverWhenOnlyTheLastFollowerIsCurrent` |
 | All groups wake at once | `TestElectionsArePacedWithRequestedRangesFirst` |
 | A read on an expired lease | `TestNoConfirmationAfter*` |
+| An ambiguous commit is retried without deduplication | `TestRandomTransactions`, `TestCrashAtEveryStepOfACommit` |
+| Pebble's defaults, or a range deletion per truncated entry | By inspection: the options are set, and the log is not in Pebble |
 | An old disk rejoins under its ID | `TestOldDiskIsDetected*` |
