@@ -17,7 +17,8 @@ The current figures are in docs/scale.md. This is what limited them, in the orde
   a confirmation round and a reply. The test network's tunnels used more CPU than the nodes, so they set the ceiling of
   376,000 operations/s. Leases would remove the confirmation; fewer pairs would restore batching.
 - **Creation.** Each database of the workload costs about 10 to 20 ms on a query node, 29% of it in the parser and 14%
-  in binding multi-row INSERT statements. PBKDF2 alone is 0.7 ms. Creation without a schema was not measured.
+  in binding multi-row INSERT statements. PBKDF2 alone is 0.7 ms. Without a schema, an oversubscribed machine reached 4,250/s;
+  that says little about the ceiling.
 - **Membership is O(nodes) in memory** on every storage node, and in each periodic full exchange.
 
 The run on 1,000 machines did not happen: starting them takes about 11 minutes, and the time for it was lost to a

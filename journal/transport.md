@@ -47,6 +47,14 @@ Cluster CPU per query, one run of 2 s each; the column for one client is noise.
 The yield matters most. Without it the flusher, which Go runs next, writes before the other runnable sessions have
 queued their requests.
 
+## What remains
+
+In the app mix at 8,000 operations/s on four cores (409 µs per operation), the transport's writes are 11% of the
+profile and all socket reads 5%. Parking and waking threads is 19%, and the monitor thread, which the log's `fdatasync`
+wakes, 6%. Not tried: skipping the read that returns `EAGAIN`, worth about 1.5%, which TLS's pull interface prevents.
+Fewer processors per node spin less: with five nodes on those four cores, `--node-cpus` 4, 2 and 1 gave 404, 369 and
+351 µs, in one run each.
+
 ## Other decisions
 
 - Lanes are separate connections. Priorities within one would still queue in the kernel's socket buffer.
