@@ -12,7 +12,7 @@ to 30 of them against each other with loads that are one interval old, and requi
 
 - **The target decides.** The source sends its own load with an offer; the target applies the same predicate to its
   current load plus its reservations. Stale loads then cost a refusal. The alternative, fresher loads, needs traffic
-  that grows with the cluster. Per interval a node polls two random nodes; heartbeats carry its peers' loads.
+  that grows with the cluster. A node polls at most two random nodes per interval; heartbeats carry its peers' loads.
 - **One score for leaderships:** the count, plus 1 per 2,000 RU/s. Separate rules for count and load undo each other's
   moves. With one score, a database at 20,000 RU/s weighs 11, so its leader sheds cold ranges, which is the isolation
   that the neighbors need.
