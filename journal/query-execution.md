@@ -2,7 +2,7 @@
 
 ## Problem
 
-A point SELECT has about 21 µs of cluster CPU in all (inherited from the design), so the executor may take 1 to 2 µs.
+A point SELECT has about 21 µs of cluster CPU in all (inherited figure), so the executor may take 1 to 2 µs.
 A plan is shared between tenants and must hold no state. ORMs nest lateral and correlated subqueries several levels deep.
 
 ## Options
