@@ -1,0 +1,69 @@
+# The independent history check
+
+## Problem
+
+Tests written beside the code share its author's assumptions. `baltradb workload verify` was written from the design's
+promises, the public interface and the manual, without reading the implementation. It sees only SQL connections and the
+admin API.
+
+## Decisions
+
+**Record first, judge later.** Clients log every statement, argument and result, and the checkers read nothing else. A
+violation prints the transactions involved, a saved history can be checked again, and a checker's test is a history of
+three lines.
+
+**List-append for transactions, and a linearizability search only for constraints.** A search over whole transactions is
+exponential in the concurrent and ambiguous ones. With unique elements the final lists give the write order, and the check
+is a topological sort. Absent keys count as empty lists, so phantoms and write skew are ordinary cycles, and need no scenario
+of their own. Constraint errors do not fit that model. They go to porcupine, with a new key every 50 operations; that also
+finds an error without a cause, which a count of duplicates and orphans would miss.
+
+**Five scenarios share one checker.** A hot row, a bulk rewrite, a migration, a critical section and a throttled database
+each increment one counter, and write its new value into everything else that they change. "Saw half of it" becomes "the
+numbers in one result differ".
+
+**Stricter than promised.** Real-time order is required between all transactions, not only from a commit to a read. Reads
+of transactions that later fail must be a committed state too. Both held. Any SQLSTATE outside the manual is a violation,
+and that simplest check found most of the bugs.
+
+**Mutual exclusion is judged by lost updates, not by overlapping intervals.** With a lease, two clients can both believe
+that they hold a lock; the promise is that only one of them commits.
+
+**Planted bugs come from a proxy, not from switches in the server.** It replaces bytes by as many others: `BEGIN` by spaces,
+`ROLLBACK TO` by `RELEASE`, one lock key by another. That tests the scenarios and the recorder too, on a real cluster. Ten
+checks have such a bug. `real time` and `deletion` have only corrupted histories, because a stateless proxy cannot serve an
+old answer.
+
+## What it found
+
+No run showed a lost, duplicated or reordered write, a stale read, half of a schema change or data of a deleted database.
+It found these:
+
+| Finding | Seen as |
+| --- | --- |
+| Refused statements were charged, so debt grew while nothing was admitted | 3 commits in 25 s, at three times the budget; `throttling` was inconclusive |
+| A write was admitted for its read and refused at its commit | 17 writes in 80 s; 152 in 100 s after the fix |
+| `53400` between Parse and Describe left the statement prepared | `42P05` on every retry |
+| A failed `COMMIT` sometimes left the block open | `25P02` for the following transactions, soon after a node's restart |
+| A login panicked on a database with several ranges and frequent DDL | `XX000`, about once a minute |
+| An upsert saw a concurrent insert in one unique index but not in the other | One `23505` that no serial order gives, in 174,000 operations |
+| Span locks deadlocked with row locks on other nodes | All writes of a multi-range database stopped for 2 to 7 s, without any fault; at most 0.23 s after the fix |
+| Time in which a query node was paused was charged as work | A pause of 5 s added 204,000 RU to a statement of 4,500, and locked its database out for 60 s |
+| Advisory lock leases depend on the query nodes' clocks | 161 `57P01` while a clock was an hour ahead for 15 s. Exclusion held; the manual now states it. |
+
+Three of these were no violation at all: they showed as too little evidence, or in the unavailability figure. A check that
+reported only pass or fail would have hidden them.
+
+## Mistakes
+
+- The report first kept five examples per check, and 2,688 `42P05` hid six `25P02`. It now keeps examples of each kind.
+- A planted bug that skipped a `DELETE` mattered only if the table shrank through the proxied node, and was missed in one of
+  three runs. Each planted bug now has an effect every time, and the test waits for ten of each.
+- Final reads retried every error, also one from a schema that a planted bug had broken. They now retry only transient ones.
+- After a power failure of the query nodes, two databases seemed unavailable for 15 s. That was the clients' own TCP
+  keepalive: all their probes were waiting on dead connections. The unavailability figure includes such waits.
+
+## Not covered
+
+Latency bounds, the HTTP and WebSocket endpoints, `COPY`, triggers, storage budgets and `--read-lease`. The seed fixes each
+client's choices but not their interleaving, so a failure is reproduced from its saved history, not from its seed.
