@@ -37,3 +37,10 @@ Failed work is charged, and at first that included statements that were refused 
 database at three times its budget and got 3 commits in 25 s: refusing cost more than the budget refilled, so the debt grew
 to its bound. Now a refused statement adds no debt unless it had done more than 40 RU of work, a request that finds tokens is
 served even if its own cost empties the bucket, and the query node delays each refusal instead.
+
+## Elapsed time is not CPU time
+
+Go has no CPU clock per goroutine, so the meter reads the monotonic clock. The independent check paused a query node for 5 s
+in the middle of a statement: the database was charged 204,000 RU and locked out for 60 s. One interval between readings is
+now charged at most 2 ms, plus 200 ns for each step that was reported around it. Work that reports no steps is undercharged
+beyond that, so parsing reports its input's length.

@@ -13,7 +13,7 @@ generated passwords and 4,096 for chosen ones. Two findings reversed it.
 
 1. **Drivers.** pgx 5.13 and node-postgres accept any positive count (read in their source). But Bun's SQL client
    rejects counts below 4,096 (oven-sh/bun pull request 38133), so did the SCRAM library of pgjdbc (ongres/scram issue
-   20), xdg-go/scram's client does by default, and node-postgres has an open request to do so (issue 3655).
+   20), xdg-go/scram's client does by default, and node-postgres has an open request to do so (node-postgres#3655).
 2. **The count is sent before the proof.** With two counts in use, the count that a missing database pretends to have
    differs from that of some real ones, so a wrong password and a missing database are no longer indistinguishable.
 

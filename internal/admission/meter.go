@@ -13,6 +13,10 @@ const (
 	stepsPerCheck = 128
 	// ReportThreshold is the unreported cost that is reported without waiting for a request to carry it.
 	ReportThreshold = Cost(5 * time.Millisecond)
+	// maxIntervalTime bounds the charge between two clock readings, beyond what the steps between them account for. A
+	// longer interval means that the process was paused or descheduled, which is not the tenant's work.
+	maxIntervalTime = 2 * time.Millisecond
+	maxStepTime     = 200 * time.Nanosecond
 	// memoryChunkSize is the granularity of reservations, which keeps small statements off the shared counters.
 	memoryChunkSize = 64 << 10
 )
@@ -39,6 +43,8 @@ type Meter struct {
 	pauseDepth int
 	// measuredAt is the end of the time that has been charged.
 	measuredAt time.Duration
+	// allowedTime is the running time that the last steps have announced.
+	allowedTime time.Duration
 	// sliceTime is the running time since Start or since the last scheduling decision.
 	sliceTime time.Duration
 	// isLong is set once the statement has outlasted its first slice.
@@ -106,7 +112,10 @@ func (m *Meter) Step(stepCount int) error {
 }
 
 func (m *Meter) check() error {
-	m.remainingSteps = stepsPerCheck
+	// Steps may be reported before their work or after it, so they extend the intervals on both sides.
+	stepTime := time.Duration(min(stepsPerCheck-m.remainingSteps, math.MaxInt32)) * maxStepTime
+	m.remainingSteps, m.allowedTime = stepsPerCheck, m.allowedTime+stepTime
+	defer func() { m.allowedTime = stepTime }()
 	if m.ctx.Err() != nil {
 		return context.Cause(m.ctx)
 	}
@@ -138,8 +147,8 @@ func (m *Meter) waitForSlot() {
 
 func (m *Meter) measure() {
 	now := m.scheduler.clock.Now()
-	elapsed := now - m.measuredAt
-	m.measuredAt = now
+	elapsed := min(now-m.measuredAt, maxIntervalTime+m.allowedTime)
+	m.measuredAt, m.allowedTime = now, 0
 	m.sliceTime += elapsed
 	m.Charge(Cost(elapsed))
 }

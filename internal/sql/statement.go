@@ -116,6 +116,11 @@ func (s *Session) parseQuery(text string, hash uint64) (*query, error) {
 		return nil, err
 	}
 	defer s.meter.Shrink(tokenCount * parseSizePerToken)
+	// The parser cannot be interrupted, so its work is announced.
+	const parseStepsPerToken = 25
+	if err := s.meter.Step(tokenCount * parseStepsPerToken); err != nil {
+		return nil, err
+	}
 	s.engine.metrics.parseCount.Inc()
 	parsedStatements, err := parser.Parse(text)
 	if err != nil {
