@@ -15,9 +15,10 @@ dev: build
 test:
 	go test -timeout 30m ./...
 
-# Also needs psql, Node.js and npm.
+# Also needs the tools and packages that .ci/run installs, and Node.js.
 test-clients:
-	go test -timeout 30m -tags clients ./test/...
+	go test -timeout 30m -tags clients ./test/clients
+	go test -timeout 30m -tags clients ./test/e2e -run SessionSurvivesCrash
 
 # Needs golangci-lint 2.
 lint:

@@ -47,3 +47,16 @@ was built.
 
 An unbounded PostgreSQL planner query took all memory of the development machine for 25 minutes. `statement_timeout` does not
 stop that planner loop; an address-space limit on the reference server does.
+
+## Baseline against `cc3c4a1`
+
+docs/benchmarks.md has the tables. CPU per operation did not change beyond the noise. The one clear gain is the neighbors' p99
+while a viral database reads beside a runaway's burst: first queries 15–25 ms before and 7–9 ms after, steady databases 8.5–11 ms
+before and 4.3–4.8 ms after. The yield through the network poller is the likely cause, but other changes lie between the commits.
+
+`GOMAXPROCS` matters when nodes share cores. With four nodes on four cores, one run each, a prepared read cost 65, 58 and 44 µs
+at 4, 2 and 1 processors per node, at 33,000, 36,000 and 28,000 reads/s. The comparison script uses 2.
+
+The first suspect for sysbench's read-write collapse was the soft locks: any conflict raised the score of all of a transaction's
+reads, so they all kept locking. Fixing that did not rescue it. Its range scans cover rows that others update, so validation must
+fail, and the replay sees different results.

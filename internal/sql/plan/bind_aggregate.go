@@ -117,6 +117,13 @@ func (b *binder) bindGroupBy(s *scope, statement *pg.SelectStmt) {
 	if !hasGroupingSets {
 		return
 	}
+	// Equal keys are merged, but two output columns with one expression can be in different grouping sets.
+	targets := s.query.listTargetExprs()
+	for _, key := range s.query.GroupBy {
+		if first := slices.IndexFunc(targets, key.Equal); first >= 0 && slices.ContainsFunc(targets[first+1:], key.Equal) {
+			b.failf(sqlstate.FeatureNotSupported, "selecting a key of grouping sets twice is not supported")
+		}
+	}
 	for _, set := range sets {
 		slices.Sort(set)
 		set = slices.Compact(set)
