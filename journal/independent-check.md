@@ -48,10 +48,10 @@ It found these:
 | A login panicked on a database with several ranges and frequent DDL | `XX000`, about once a minute |
 | An upsert saw a concurrent insert in one unique index but not in the other | One `23505` that no serial order gives, in 174,000 operations |
 | Span locks deadlocked with row locks on other nodes | All writes of a multi-range database stopped for 2 to 7 s, without any fault; at most 0.23 s after the fix |
-| Time in which a query node was paused was charged as work | A pause of 5 s added 204,000 RU to a statement of 4,500, and locked its database out for 60 s |
+| Time in which a query node was paused was charged as work | A pause of 5 s added 204,000 RU to a statement of 4,500, and locked its database out for 60 s. It adds nothing measurable after the fix. |
 | Advisory lock leases depend on the query nodes' clocks | 161 `57P01` while a clock was an hour ahead for 15 s. Exclusion held; the manual now states it. |
 
-Three of these were no violation at all: they showed as too little evidence, or in the unavailability figure. A check that
+Four of these were no violation at all: they showed as too little evidence, a low count or a long unavailability. A check that
 reported only pass or fail would have hidden them.
 
 ## Mistakes
@@ -65,5 +65,6 @@ reported only pass or fail would have hidden them.
 
 ## Not covered
 
-Latency bounds, the HTTP and WebSocket endpoints, `COPY`, triggers, storage budgets and `--read-lease`. The seed fixes each
+Latency bounds, the HTTP and WebSocket endpoints, `COPY`, triggers and storage budgets. `--read-lease 200ms` passed one
+local run of 170 s with kills and pauses, which cannot stop a monotonic clock. The seed fixes each
 client's choices but not their interleaving, so a failure is reproduced from its saved history, not from its seed.
