@@ -117,8 +117,7 @@ func (s *Session) parseQuery(text string, hash uint64) (*query, error) {
 	}
 	defer s.meter.Shrink(tokenCount * parseSizePerToken)
 	// The parser cannot be interrupted, so its work is announced.
-	const parseStepsPerToken = 25
-	if err := s.meter.Step(tokenCount * parseStepsPerToken); err != nil {
+	if err := s.meter.Step(tokenCount * parseStepsPerToken); err != nil && !isExempt {
 		return nil, err
 	}
 	s.engine.metrics.parseCount.Inc()
@@ -136,10 +135,7 @@ func (s *Session) parseQuery(text string, hash uint64) (*query, error) {
 			node: source.AST, command: getCommand(source.AST),
 		}
 	}
-	if isExempt {
-		return parsed, nil
-	}
-	return parsed, s.meter.Step(tokenCount * parseStepsPerToken)
+	return parsed, nil
 }
 
 // isTransactionEnd reports whether text is short and ends a transaction, which a throttled tenant must be able to do.

@@ -119,9 +119,9 @@ func (b *binder) bindGroupBy(s *scope, statement *pg.SelectStmt) {
 	}
 	// Equal keys are merged, but two output columns with one expression can be in different grouping sets.
 	targets := s.query.listTargetExprs()
-	for _, key := range s.query.GroupBy {
+	for _, key := range s.query.repeatedGroupKeys {
 		if first := slices.IndexFunc(targets, key.Equal); first >= 0 && slices.ContainsFunc(targets[first+1:], key.Equal) {
-			b.failf(sqlstate.FeatureNotSupported, "selecting a key of grouping sets twice is not supported")
+			b.failf(sqlstate.FeatureNotSupported, "a key of grouping sets that is both listed and selected twice is not supported")
 		}
 	}
 	for _, set := range sets {
@@ -195,6 +195,8 @@ func (b *binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 		index = len(s.query.GroupBy)
 		s.query.GroupBy = append(s.query.GroupBy, key)
 		b.checkListLength(len(s.query.GroupBy))
+	} else {
+		s.query.repeatedGroupKeys = append(s.query.repeatedGroupKeys, key)
 	}
 	return []int{index}
 }

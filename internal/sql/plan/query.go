@@ -33,6 +33,8 @@ type Query struct {
 
 	// carriedColumns are ungrouped columns that depend functionally on GroupBy.
 	carriedColumns []ColumnID
+	// repeatedGroupKeys are the keys that GROUP BY lists more than once.
+	repeatedGroupKeys []*Expr
 	// outerColumns are the registers outside the query that it reads.
 	outerColumns columnSet
 	// isVolatile is set if the query calls a volatile function, locks rows or modifies data.
