@@ -56,3 +56,10 @@ Of the 2,195 comparable queries in 25 files of PostgreSQL's regression suite, 2,
 SQLSTATE. 81 use unsupported features, 50 differ in whether or how an error is reported, 8 fail only here, and 39 give
 other rows. Of those, 33 appear to depend on the order of ties, 3 follow a statement that the two systems treat
 differently, 2 are view text, and 1 groups by one expression twice.
+
+## Aliases of one expression in grouping sets
+
+`SELECT g a, g b ... GROUP BY a, ROLLUP (b)` gave wrong rows, because equal keys are merged. It now gives `0A000`. The first guard
+refused every key that is selected twice, and the differential test showed on three of 100 new seeds that this was too wide; it now
+also requires that GROUP BY lists the key twice. Two other seeds met PostgreSQL's omitted sort, described above. For one of them,
+ordering by `key + 0` made PostgreSQL return as many rows as baltradb.
