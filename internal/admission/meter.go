@@ -180,12 +180,8 @@ func (m *Meter) GetTotalCost() Cost {
 	return m.totalCost
 }
 
-// SetReporter sets the receiver of a long statement's cost, which may be nil, and returns the previous one.
-func (m *Meter) SetReporter(reporter Reporter) Reporter {
-	previous := m.reporter
-	m.reporter = reporter
-	return previous
-}
+// SetReporter sets the receiver of a long statement's cost, which may be nil.
+func (m *Meter) SetReporter(reporter Reporter) { m.reporter = reporter }
 
 // Grow accounts for size more bytes, before they are allocated. It returns SQLSTATE 53200 past the tenant's limit.
 // Whoever grows the meter shrinks it again.

@@ -49,8 +49,6 @@ func (h *host) GetStorageSize() (int64, error) {
 	return usage.StorageBytes, err
 }
 
-func (h *host) SendNotice(notice *sqlstate.Error) { h.getSession().addNotice(notice) }
-
 func (h *host) LoadPlan(key string, size int, build func() (any, error)) (any, error) {
 	return h.getSession().loadPlan(planKey{text: key, signature: routineSignature}, maphash.String(hashSeed, key),
 		func() (any, int, error) {
