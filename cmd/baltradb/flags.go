@@ -48,9 +48,10 @@ type nodeFlags struct {
 	CPUs   int      `name:"cpus" group:"Resources" placeholder:"N" help:"Processors to use. Default: all."`
 	Memory byteSize `group:"Resources" placeholder:"SIZE" help:"Memory to use. Default: 3/4 of the machine's or control group's."`
 
-	TLSCertFile    string `group:"TLS" name:"tls-cert-file" type:"existingfile" and:"tls" placeholder:"FILE" help:"PEM certificate chain for SQL and HTTP listeners; reloaded when it changes. Required off loopback."`
-	TLSKeyFile     string `group:"TLS" name:"tls-key-file" type:"existingfile" and:"tls" placeholder:"FILE" help:"PEM private key of the certificate."`
-	AllowPlaintext bool   `group:"TLS" help:"Accept plaintext SQL and HTTP off loopback, as behind a proxy that terminates TLS."`
+	TLSCertFile    string `group:"Security" name:"tls-cert-file" type:"existingfile" and:"tls" placeholder:"FILE" help:"PEM certificate chain for SQL and HTTP listeners; reloaded when it changes. Required off loopback."`
+	TLSKeyFile     string `group:"Security" name:"tls-key-file" type:"existingfile" and:"tls" placeholder:"FILE" help:"PEM private key of the certificate."`
+	AllowPlaintext bool   `group:"Security" help:"Accept plaintext SQL and HTTP off loopback, as behind a proxy that terminates TLS."`
+	AdminTokenFile string `group:"Security" type:"existingfile" placeholder:"FILE" help:"Admin tokens, one per line, that replace the generated one; reloaded when it changes."`
 
 	LogLevel  slog.Level `group:"Logging" default:"info" help:"One of debug, info, warn, error."`
 	LogFormat string     `group:"Logging" default:"text" enum:"text,json" help:"One of text, json."`
@@ -84,7 +85,10 @@ func (f nodeFlags) makeLogger() *slog.Logger {
 func (f nodeFlags) loadSecurity(logger *slog.Logger) (security process.Security, err error) {
 	security.AllowsPlaintext = f.AllowPlaintext
 	if f.TLSCertFile != "" {
-		security.TLSConfig, err = process.LoadTLSConfig(f.TLSCertFile, f.TLSKeyFile, clock.System, logger)
+		err = security.LoadCertificate(f.TLSCertFile, f.TLSKeyFile, clock.System, logger)
+	}
+	if err == nil && f.AdminTokenFile != "" {
+		err = security.LoadAdminTokens(f.AdminTokenFile, clock.System, logger)
 	}
 	return security, err
 }

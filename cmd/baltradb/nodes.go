@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"sync/atomic"
@@ -42,15 +43,25 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 	process.ConfigureRuntime(c.CPUs, c.getMemorySize()-cacheSize)
 
 	group, ctx := errgroup.WithContext(signalContext)
-	var adminToken atomic.Value
-	adminToken.Store("")
+	// identity is nil until the node serves.
+	var identity atomic.Pointer[control.Identity]
+	listTokens := func() []string {
+		if joined := identity.Load(); joined != nil {
+			return security.ListAdminTokens(joined.AdminToken)
+		}
+		return nil
+	}
 	if c.MetricsListen != "" {
 		if err := security.CheckAddress("--metrics-listen", c.MetricsListen); err != nil {
 			return err
 		}
+		listener, err := net.Listen("tcp", c.MetricsListen)
+		if err != nil {
+			return err
+		}
 		mux := http.NewServeMux()
-		admin.RegisterMonitoring(mux, registry, func() string { return adminToken.Load().(string) })
-		group.Go(func() error { return security.ServeHTTP(ctx, c.MetricsListen, mux, logger) })
+		admin.RegisterMonitoring(mux, registry, listTokens)
+		group.Go(func() error { return security.ServeHTTP(ctx, listener, mux, logger) })
 	}
 	err = storage.Run(ctx, storage.Config{
 		DataDirectory:    c.DataDir,
@@ -64,7 +75,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		Placement:        c.Placement.makeConfig(),
 		Logger:           logger,
 		Registerer:       registry,
-		OnServing:        func(_ kv.NodeID, identity control.Identity) { adminToken.Store(identity.AdminToken) },
+		OnServing:        func(_ kv.NodeID, joined control.Identity) { identity.Store(&joined) },
 	})
 	if ctx.Err() == nil {
 		return err

@@ -27,6 +27,8 @@ const (
 type Config struct {
 	Tenants *tenant.Service
 	Control *control.Client
+	// ListTokens returns the tokens that authorize requests.
+	ListTokens func() []string
 	// ListStatements returns a database's most expensive statements on this node.
 	ListStatements func(name string) []adminapi.Statement
 	// CheckIndexes describes each index of a database that differs from its table.
@@ -66,8 +68,7 @@ func RegisterAPI(mux *http.ServeMux, config Config) {
 
 	mux.Handle("GET /openapi.json", apiMux)
 	mux.Handle("GET /openapi.yaml", apiMux)
-	getToken := func() string { return config.Control.GetIdentity().AdminToken }
-	mux.Handle("/v1/", requireToken(getToken, assumeJSON(ReportUnknownRoutes(apiMux))))
+	mux.Handle("/v1/", requireToken(config.ListTokens, assumeJSON(ReportUnknownRoutes(apiMux))))
 }
 
 // route describes an operation. A zero status means 200, or 204 without a body; a zero timeout means defaultTimeout.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -17,11 +18,13 @@ func writeProblem(writer http.ResponseWriter, status int, detail string) {
 	_ = json.NewEncoder(writer).Encode(huma.NewError(status, detail))
 }
 
-// requireToken passes on the requests that carry the admin token. While the token is empty, it passes on none.
-func requireToken(getToken func() string, next http.Handler) http.Handler {
+// requireToken passes on the requests that carry one of the admin tokens.
+func requireToken(listTokens func() []string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		isCorrect := subtle.ConstantTimeCompare([]byte(token), []byte(getToken())) == 1
+		isCorrect := slices.ContainsFunc(listTokens(), func(expected string) bool {
+			return subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
+		})
 		if !isCorrect || token == "" || !strings.EqualFold(scheme, "Bearer") {
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			writeProblem(writer, http.StatusUnauthorized, "the Authorization header does not hold the admin token as a bearer token")

@@ -10,10 +10,10 @@ import (
 )
 
 // RegisterMonitoring adds the routes of every node: /healthz, /metrics and, behind the admin token, /debug/pprof/.
-// getToken returns the empty string until the node has joined its cluster and serves.
-func RegisterMonitoring(mux *http.ServeMux, gatherer prometheus.Gatherer, getToken func() string) {
+// listTokens returns nothing until the node has joined its cluster and serves.
+func RegisterMonitoring(mux *http.ServeMux, gatherer prometheus.Gatherer, listTokens func() []string) {
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
-		if getToken() == "" {
+		if len(listTokens()) == 0 {
 			writeProblem(writer, http.StatusServiceUnavailable, "the node has not joined its cluster yet")
 			return
 		}
@@ -21,6 +21,6 @@ func RegisterMonitoring(mux *http.ServeMux, gatherer prometheus.Gatherer, getTok
 	})
 	mux.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		mux.Handle("GET /debug/pprof/"+path, requireToken(getToken, handler))
+		mux.Handle("GET /debug/pprof/"+path, requireToken(listTokens, handler))
 	}
 }

@@ -14,14 +14,6 @@ import (
 // ShutdownTimeout is how long a node waits for running requests when it stops.
 const ShutdownTimeout = 10 * time.Second
 
-// Security says how the listeners for clients and operators are protected.
-type Security struct {
-	// TLSConfig is nil if no certificate is configured.
-	TLSConfig *tls.Config
-	// AllowsPlaintext permits plaintext on addresses other than loopback.
-	AllowsPlaintext bool
-}
-
 // CheckAddress fails if address, the value of the named flag, is invalid or needs a certificate that s lacks.
 func (s Security) CheckAddress(flag, address string) error {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
@@ -35,13 +27,9 @@ func (s Security) CheckAddress(flag, address string) error {
 	return nil
 }
 
-// ServeHTTP serves handler on address, with TLS if s has a certificate, until ctx ends. It then waits up to
+// ServeHTTP serves handler on listener, with TLS if s has a certificate, until ctx ends. It then waits up to
 // ShutdownTimeout for running requests.
-func (s Security) ServeHTTP(ctx context.Context, address string, handler http.Handler, logger *slog.Logger) error {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
+func (s Security) ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	if s.TLSConfig != nil {
 		listener = tls.NewListener(listener, s.TLSConfig)
 	}

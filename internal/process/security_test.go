@@ -25,11 +25,11 @@ func TestCertificateIsReloaded(t *testing.T) {
 	directory, source := t.TempDir(), &manualClock{}
 	certificateFile, keyFile := filepath.Join(directory, "certificate.pem"), filepath.Join(directory, "key.pem")
 	first := processtest.WriteCertificate(t, certificateFile, keyFile)
-	config, err := LoadTLSConfig(certificateFile, keyFile, source, slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
+	var security Security
+	require.NoError(t, security.LoadCertificate(certificateFile, keyFile, source, slog.New(slog.DiscardHandler)))
 	getServedCertificate := func() []byte {
-		source.now += certificateReloadInterval
-		certificate, err := config.GetCertificate(nil)
+		source.now += reloadInterval
+		certificate, err := security.TLSConfig.GetCertificate(nil)
 		require.NoError(t, err)
 		return certificate.Certificate[0]
 	}
@@ -40,6 +40,30 @@ func TestCertificateIsReloaded(t *testing.T) {
 
 	second := processtest.WriteCertificate(t, certificateFile, keyFile)
 	require.Equal(t, second.Raw, getServedCertificate())
+}
+
+func TestAdminTokensAreReloaded(t *testing.T) {
+	const oldToken, newToken = "old-token-0123456789abcdef", "new-token-0123456789abcdef"
+	path, source, logger := filepath.Join(t.TempDir(), "tokens"), &manualClock{}, slog.New(slog.DiscardHandler)
+	var security Security
+	require.Equal(t, []string{"generated"}, security.ListAdminTokens("generated"))
+	require.NoError(t, os.WriteFile(path, []byte("short\n"), 0o600))
+	require.ErrorContains(t, security.LoadAdminTokens(path, source, logger), "expected at least 24")
+	require.NoError(t, os.WriteFile(path, []byte(oldToken), 0o600))
+	require.NoError(t, security.LoadAdminTokens(path, source, logger))
+
+	for _, step := range []struct {
+		content  string
+		expected []string
+	}{
+		{oldToken + "\r\n" + newToken + "\r\n", []string{oldToken, newToken}},
+		{"", []string{oldToken, newToken}},
+		{newToken + "\n", []string{newToken}},
+	} {
+		require.NoError(t, os.WriteFile(path, []byte(step.content), 0o600))
+		source.now += reloadInterval
+		require.Equal(t, step.expected, security.ListAdminTokens("generated"))
+	}
 }
 
 func TestOnlyLoopbackAllowsPlaintextByDefault(t *testing.T) {

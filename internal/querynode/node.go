@@ -125,10 +125,12 @@ func (n *node) makeMuxes() map[string]*http.ServeMux {
 	if adminAddress != n.config.HTTPAddress {
 		adminMux = http.NewServeMux()
 	}
-	admin.RegisterMonitoring(adminMux, n.registry, func() string { return n.control.GetIdentity().AdminToken })
+	listTokens := func() []string { return n.config.Security.ListAdminTokens(n.control.GetIdentity().AdminToken) }
+	admin.RegisterMonitoring(adminMux, n.registry, listTokens)
 	admin.RegisterAPI(adminMux, admin.Config{
 		Tenants:        tenant.NewService(n.cluster, n.config.Tenants),
 		Control:        n.control,
+		ListTokens:     listTokens,
 		ListStatements: n.listStatements,
 		CheckIndexes:   n.checkIndexes,
 		SQLAddress:     cmp.Or(n.config.PublicSQLAddress, n.config.SQLAddress),
@@ -158,17 +160,25 @@ func (n *node) listPeers(ctx context.Context) (addresses []string, err error) {
 // serve runs the SQL and HTTP servers until ctx ends or one of them fails.
 func (n *node) serve(ctx context.Context) error {
 	config := n.config
-	// The SQL port opens first, so that a successful health check covers it.
+	// All ports open before any is served, so that a successful health check covers them.
 	listener, err := net.Listen("tcp", config.SQLAddress)
 	if err != nil {
 		return err
 	}
+	defer listener.Close()
+	handlers := map[net.Listener]http.Handler{}
+	for address, mux := range n.makeMuxes() {
+		httpListener, err := net.Listen("tcp", address)
+		if err != nil {
+			return err
+		}
+		defer httpListener.Close()
+		handlers[httpListener] = admin.ReportUnknownRoutes(mux)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.sqlServer.Serve(listener) })
-	for address, mux := range n.makeMuxes() {
-		group.Go(func() error {
-			return config.Security.ServeHTTP(ctx, address, admin.ReportUnknownRoutes(mux), config.Logger)
-		})
+	for httpListener, handler := range handlers {
+		group.Go(func() error { return config.Security.ServeHTTP(ctx, httpListener, handler, config.Logger) })
 	}
 	n.control.AnnounceQueryNode(config.AdvertiseAddress, config.FailureDomain)
 	config.Logger.Info("serving", "sql_address", config.SQLAddress, "http_address", config.HTTPAddress)

@@ -152,8 +152,11 @@ func TestSecureDeployment(t *testing.T) {
 	environment := []string{"BALTRADB_JOIN=" + makeAddress(0), "BALTRADB_CLUSTER_SECRET_FILE=" + secretFile, "BALTRADB_MEMORY=1GiB"}
 
 	startCommand(t, environment, executable, "storage", "--data-dir", filepath.Join(directory, "data"), "--listen", makeAddress(0), "--replica-count", "1")
-	query := startCommand(t, environment, executable, "query", "--sql-listen", makeAddress(1), "--http-listen", makeAddress(2),
-		"--admin-listen", makeAddress(3), "--tls-cert-file", certificateFile, "--tls-key-file", keyFile)
+	queryArguments := []string{
+		executable, "query", "--sql-listen", makeAddress(1), "--http-listen", makeAddress(2), "--admin-listen", makeAddress(3),
+		"--tls-cert-file", certificateFile, "--tls-key-file", keyFile,
+	}
+	query := startCommand(t, environment, queryArguments...)
 	token := strings.TrimSpace(startCommand(t, environment, executable, "init").waitForOutput(t, "admin token"))
 	startCommand(t, environment, executable, "init").waitForOutput(t, "already initialized")
 	require.Equal(t, token, strings.TrimSpace(startCommand(t, environment, executable, "init", "--show").waitForOutput(t, "admin token")))
@@ -162,10 +165,6 @@ func TestSecureDeployment(t *testing.T) {
 	runClient := func(adminAddress string, arguments ...string) (string, error) {
 		return harness.RunCommand(t, append(arguments, "--admin-url", "https://"+adminAddress, "--admin-token", token, "--tls-ca-file", certificateFile)...)
 	}
-	harness.WaitUntil(t, "the admin API answers", func() bool {
-		_, err := runClient(makeAddress(3), "status")
-		return err == nil
-	})
 	_, err := runClient(makeAddress(2), "status")
 	require.ErrorContains(t, err, "HTTP 404", "--admin-listen moves the admin API")
 
@@ -175,5 +174,16 @@ func TestSecureDeployment(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(output), &created))
 	require.Contains(t, created.ConnectionURI, "sslmode=require")
 	require.Equal(t, 1, harness.QueryValue[int](t, connectToURI(t, created.ConnectionURI+"&sslrootcert="+certificateFile), "SELECT 1"))
+	query.stop(t)
+
+	tokenFile, newToken := filepath.Join(directory, "admin-tokens"), rand.Text()
+	require.NoError(t, os.WriteFile(tokenFile, []byte(newToken+"\n"), 0o600))
+	query = startCommand(t, environment, append(queryArguments, "--admin-token-file", tokenFile)...)
+	query.waitForOutput(t, "serving")
+	_, err = runClient(makeAddress(3), "status")
+	require.ErrorContains(t, err, "HTTP 401", "the token file revokes the generated token")
+	token = newToken
+	_, err = runClient(makeAddress(3), "status")
+	require.NoError(t, err)
 	query.stop(t)
 }
