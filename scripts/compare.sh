@@ -8,6 +8,7 @@
 #   select-unnamed select-prepared update tpcb      pgbench; closed loop
 #   point-select read-only read-write               sysbench's oltp scripts; closed loop
 #   fleet noisy                                     baltradb workload; open loop
+#   wide                                            baltradb workload; one statement at a time, with its own table
 #
 # The variables below are the settings; the environment overrides them.
 set -euo pipefail
@@ -26,10 +27,11 @@ set -euo pipefail
 : "${DEV_ARGUMENTS:=--query-nodes 1 --node-cpus 2}"
 : "${FLEET_ARGUMENTS:=--databases 200 --active-percent 25 --connections 150 --rate 8000}"
 : "${NOISY_ARGUMENTS:=}"
+: "${WIDE_ARGUMENTS:=}"
 : "${POSTGRES_IDLE_DATABASES:=100}"         # noisy's --idle for PostgreSQL, where each takes 3 x 7.6 MB
 : "${RESULTS_DIRECTORY:=$(mktemp -d -t baltradb-results-XXXXXX)}"
 
-readonly ALL_BENCHMARKS="select-unnamed select-prepared update tpcb point-select read-only read-write fleet noisy"
+readonly ALL_BENCHMARKS="select-unnamed select-prepared update tpcb point-select read-only read-write fleet noisy wide"
 readonly POSTGRES_PORT=$((BASE_PORT + 90))
 readonly CLIENT_THREADS=4
 export PGHOST=127.0.0.1 PGUSER=bench PGDATABASE=bench PGSSLMODE=disable
@@ -177,6 +179,15 @@ run_workload() {
     }' "$log" | while IFS='|' read -ra result; do record_result "${result[0]}" "$system" "${result[@]:1}"; done
 }
 
+# Runs both systems, because PostgreSQL's answers are the expected ones.
+run_wide() {
+  [[ -v server_pids[postgresql] && -v server_pids[baltradb] ]] || fail "wide needs both systems in SYSTEMS"
+  # shellcheck disable=SC2086
+  run_client "$BALTRADB" workload wide --data-dir "$work_directory/baltradb" --repeats "$ROUNDS" --pg-dump "$POSTGRES_BIN/pg_dump" \
+    --peer-url "postgres://$PGUSER@$PGHOST:$POSTGRES_PORT/$PGDATABASE" $WIDE_ARGUMENTS 2> "$RESULTS_DIRECTORY/wide.progress" |
+    tee "$RESULTS_DIRECTORY/wide.txt" || fail "wide failed: $(tail -n 5 "$RESULTS_DIRECTORY/wide.progress")"
+}
+
 run_benchmark() {
   local benchmark=$1 system=$2 round=$3
   local arguments=("$benchmark" "$system" "$RESULTS_DIRECTORY/$benchmark-$system-$round.log")
@@ -209,6 +220,7 @@ echo "$("$BALTRADB" --version), $("$POSTGRES_BIN/postgres" --version)"
 echo "servers on CPUs $SERVER_CPUS, clients on CPUs $CLIENT_CPUS; full output in $RESULTS_DIRECTORY"
 record_result BENCHMARK SYSTEM OPS/S "P99 MS" "CPU US/OP" FAILED
 for benchmark in $benchmarks; do
+  if [[ $benchmark == wide ]]; then run_wide; continue; fi
   for ((round = 1; round <= ROUNDS; round++)); do
     for system in $SYSTEMS; do run_benchmark "$benchmark" "$system" "$round"; done
   done

@@ -1,0 +1,17 @@
+package client
+
+import "github.com/jackc/pgx/v5/pgconn"
+
+// MakeConfig returns the settings of a connection to the named database through the first query node.
+func (c *Cluster) MakeConfig(name string) *pgconn.Config {
+	config := c.configs[0].Copy()
+	config.Database, config.User, config.Password = name, name, c.Admin.DerivePassword(name)
+	return config
+}
+
+// MakeConfig returns the settings of a connection to the named database.
+func (p *PostgreSQL) MakeConfig(name string) *pgconn.Config {
+	config := p.config.Copy()
+	config.Database = name
+	return config
+}

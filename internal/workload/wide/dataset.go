@@ -1,0 +1,68 @@
+package wide
+
+import (
+	"fmt"
+	"strings"
+)
+
+// loadBatchSize is the number of rows that one statement inserts.
+const loadBatchSize = 50_000
+
+// dimension is what the size of a dataset counts.
+type dimension string
+
+const (
+	dimensionRows   dimension = "rows"
+	dimensionTables dimension = "tables"
+)
+
+// makeLoadScripts returns the scripts that create a dataset. Every value is a function of its row's number.
+func (d dimension) makeLoadScripts(size int) []string {
+	if d == dimensionTables {
+		return append(makeTableScripts(size), "ANALYZE")
+	}
+	return append(makeRowScripts(size), "VACUUM ANALYZE")
+}
+
+func makeRowScripts(rowCount int) []string {
+	customerCount := max(rowCount/10, 1)
+	scripts := []string{`
+		CREATE TABLE customers (id int PRIMARY KEY, name text NOT NULL, country text NOT NULL);
+		CREATE TABLE orders (id bigint PRIMARY KEY, customer_id int NOT NULL, status text NOT NULL, quantity int NOT NULL,
+			price numeric(10, 2) NOT NULL, created timestamptz NOT NULL, note text, data jsonb NOT NULL);
+		CREATE INDEX ON orders (customer_id);
+		CREATE INDEX ON orders (created)`}
+	addBatches := func(count int, insert string) {
+		for first := 1; first <= count; first += loadBatchSize {
+			scripts = append(scripts, fmt.Sprintf("%s FROM generate_series(%d::bigint, %d) i", insert, first, min(first+loadBatchSize-1, count)))
+		}
+	}
+	addBatches(customerCount, "INSERT INTO customers SELECT i, 'customer ' || i, 'country ' || i * 31 % 50")
+	addBatches(rowCount, fmt.Sprintf(`INSERT INTO orders SELECT i, i * 7919 %% %d + 1,
+		(ARRAY['new', 'paid', 'shipped', 'delivered', 'returned'])[i * i %% 13 %% 5 + 1], i * 37 %% 101, i * 104729 %% 100003 / 100.0,
+		timestamptz '2026-01-01 00:00:00+00' + i * 613 %% %d * interval '30 seconds', CASE WHEN i %% 10 <> 0 THEN md5(i::text) END,
+		jsonb_build_object('channel', 'channel ' || i %% 7, 'score', i %% 1000, 'tags', jsonb_build_array('tag ' || i %% 20, 'any'))`,
+		customerCount, rowCount))
+	return scripts
+}
+
+func makeTableScripts(tableCount int) []string {
+	scripts := make([]string, tableCount)
+	for index := range scripts {
+		scripts[index] = fmt.Sprintf(`
+			CREATE TABLE table_%[1]d (id serial PRIMARY KEY, parent_id int REFERENCES table_%[2]d, name text NOT NULL UNIQUE,
+				amount numeric(10, 2) CHECK (amount >= 0), created timestamptz NOT NULL DEFAULT now(), data jsonb);
+			CREATE INDEX ON table_%[1]d (parent_id);
+			INSERT INTO table_%[1]d (name, created) VALUES ('first', '2026-01-01 00:00:00+00')`, index, index/2)
+	}
+	return scripts
+}
+
+// makeCopyInput returns rowCount rows of the table scratch in COPY's text format.
+func makeCopyInput(rowCount int) string {
+	var input strings.Builder
+	for id := 1; id <= rowCount; id++ {
+		fmt.Fprintf(&input, "%d\t%d\t%d\tnote of the order with the number %d\n", id, id*7919%rowCount, id%101, id)
+	}
+	return input.String()
+}

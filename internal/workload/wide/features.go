@@ -1,0 +1,99 @@
+package wide
+
+// action is how a feature's statement is sent.
+type action uint8
+
+const (
+	actionQuery action = iota
+	actionCopyIn
+	actionCopyOut
+	// actionConnect opens a new connection for the statement.
+	actionConnect
+	actionDump
+)
+
+// feature is one timed statement.
+type feature struct {
+	name      string
+	action    action
+	statement string
+	// isOrdered makes the order of the rows part of the answer.
+	isOrdered bool
+	// setup runs before each timed run, and check after it. The rows of check are part of the answer.
+	setup, check string
+}
+
+const (
+	dropScratch   = "DROP TABLE IF EXISTS scratch; "
+	createScratch = dropScratch + "CREATE TABLE scratch (id bigint PRIMARY KEY, customer_id int, quantity int, note text); "
+	createKeyless = dropScratch + "CREATE TABLE scratch (id bigint, customer_id int, quantity int, note text); "
+	fillScratch   = "INSERT INTO scratch SELECT id, customer_id, quantity, note FROM orders"
+	checkScratch  = "SELECT count(*), sum(id), sum(customer_id), sum(quantity), max(note) FROM scratch"
+)
+
+var features = map[dimension][]feature{dimensionRows: rowFeatures, dimensionTables: tableFeatures}
+
+var rowFeatures = []feature{
+	{name: "count", statement: "SELECT count(*) FROM orders"},
+	{name: "scan-all", statement: "SELECT * FROM orders"},
+	{name: "scan-narrow", statement: "SELECT id, quantity FROM orders"},
+	{name: "scan-offset", statement: "SELECT id, note FROM orders ORDER BY id OFFSET (SELECT max(id) / 2 FROM orders) LIMIT 20", isOrdered: true},
+	{name: "filter-equal", statement: "SELECT id, price FROM orders WHERE quantity = 7 AND status = 'paid'"},
+	{name: "filter-range", statement: "SELECT count(*) FROM orders WHERE price BETWEEN 100 AND 200 AND note IS NOT NULL"},
+	{name: "filter-like", statement: "SELECT id FROM orders WHERE note LIKE '%abc%'"},
+	{name: "filter-expression", statement: "SELECT id FROM orders WHERE quantity * price > 99000 OR upper(note) = 'X'"},
+	{name: "index-count", statement: "SELECT count(*) FROM orders WHERE created >= '2026-01-01 04:00:00+00'"},
+	{name: "index-range", statement: "SELECT id, price FROM orders WHERE created < '2026-01-05 00:00:00+00'"},
+	{name: "index-unselective", statement: "SELECT sum(quantity) FROM orders WHERE created >= '2026-01-01 04:00:00+00'"},
+	{name: "aggregate", statement: "SELECT sum(quantity), avg(price), min(created), max(price), count(note) FROM orders"},
+	{name: "aggregate-expression", statement: "SELECT sum(price * quantity) FILTER (WHERE status <> 'returned') FROM orders"},
+	{name: "aggregate-distinct", statement: "SELECT count(DISTINCT customer_id) FROM orders"},
+	{name: "group-few", statement: "SELECT status, count(*), sum(price) FROM orders GROUP BY status"},
+	{name: "group-month", statement: "SELECT date_trunc('month', created), count(*), sum(quantity) FROM orders GROUP BY 1"},
+	{name: "group-many", statement: "SELECT customer_id, count(*), sum(price) FROM orders GROUP BY customer_id"},
+	{name: "group-unique", statement: "SELECT count(*) FROM (SELECT note, count(*) FROM orders GROUP BY note) groups"},
+	{name: "sort-top", statement: "SELECT * FROM orders ORDER BY price DESC, id LIMIT 20", isOrdered: true},
+	{name: "sort-narrow", statement: "SELECT id, price FROM orders ORDER BY price, id", isOrdered: true},
+	{name: "sort-all", statement: "SELECT * FROM orders ORDER BY note, id", isOrdered: true},
+	{name: "window", statement: `SELECT count(*), sum(id) FROM (
+		SELECT id, row_number() OVER (PARTITION BY customer_id ORDER BY price DESC, id) FROM orders) ranked WHERE row_number = 1`},
+	{name: "join-aggregate", statement: `SELECT country, count(*), sum(price) FROM orders JOIN customers ON customers.id = customer_id
+		GROUP BY country`},
+	{name: "join-filtered", statement: `SELECT name, orders.id FROM customers JOIN orders ON customers.id = customer_id
+		WHERE country = 'country 7'`},
+	{name: "join-left", statement: `SELECT customers.id, count(orders.id) FROM customers LEFT JOIN orders ON customers.id = customer_id
+		GROUP BY customers.id`},
+	{name: "join-unindexed", statement: "SELECT count(*) FROM orders JOIN customers ON name = 'customer ' || quantity"},
+	{name: "join-anti", statement: `SELECT count(*) FROM customers
+		WHERE NOT EXISTS (SELECT FROM orders WHERE customer_id = customers.id AND quantity > 90)`},
+	{name: "json-filter", statement: "SELECT count(*) FROM orders WHERE data->>'channel' = 'channel 3'"},
+	{name: "json-contains", statement: `SELECT count(*) FROM orders WHERE data @> '{"tags": ["tag 7"]}'`},
+	{name: "json-group", statement: "SELECT data->>'channel', sum((data->>'score')::int) FROM orders GROUP BY 1"},
+	{name: "json-nested", statement: `SELECT id, (SELECT json_agg(json_build_object('id', id, 'price', price) ORDER BY id)
+		FROM orders WHERE customer_id = customers.id) FROM customers WHERE id <= 1000`},
+	{name: "copy-out", action: actionCopyOut, statement: "COPY orders TO STDOUT"},
+	{name: "copy-in", action: actionCopyIn, statement: "COPY scratch FROM STDIN", setup: createScratch, check: checkScratch},
+	{name: "insert-select", statement: fillScratch, setup: createScratch, check: checkScratch},
+	{name: "create-index", statement: "CREATE INDEX ON scratch (customer_id)", setup: createScratch + fillScratch,
+		check: "SELECT id FROM scratch WHERE customer_id = 7"},
+	{name: "add-primary-key", statement: "ALTER TABLE scratch ADD PRIMARY KEY (id)", setup: createKeyless + fillScratch, check: checkScratch},
+	{name: "add-column", statement: "ALTER TABLE scratch ADD COLUMN added int NOT NULL DEFAULT 3", setup: createScratch + fillScratch,
+		check: "SELECT sum(added) FROM scratch"},
+	{name: "update-all", statement: "UPDATE scratch SET quantity = quantity + 1", setup: createScratch + fillScratch, check: checkScratch},
+	{name: "delete-half", statement: "DELETE FROM scratch WHERE id % 2 = 0", setup: createScratch + fillScratch, check: checkScratch},
+}
+
+var tableFeatures = []feature{
+	{name: "connect", action: actionConnect, statement: "SELECT name FROM table_0 WHERE id = 1"},
+	{name: "list-tables", statement: "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'"},
+	{name: "list-columns", statement: `SELECT table_name, column_name, data_type, is_nullable, column_default
+		FROM information_schema.columns WHERE table_schema = 'public'`},
+	{name: "list-indexes", statement: "SELECT tablename, indexname, indexdef FROM pg_indexes WHERE schemaname = 'public'"},
+	{name: "list-constraints", statement: `SELECT relname, conname, pg_get_constraintdef(pg_constraint.oid) FROM pg_constraint
+		JOIN pg_class ON pg_class.oid = conrelid JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE nspname = 'public'`},
+	{name: "describe-table", statement: `SELECT attname, format_type(atttypid, atttypmod), attnotnull FROM pg_attribute
+		WHERE attrelid = 'table_0'::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum`, isOrdered: true},
+	{name: "pg-dump", action: actionDump},
+	{name: "create-table", statement: "CREATE TABLE scratch (id serial PRIMARY KEY, parent_id int REFERENCES table_0)", setup: dropScratch,
+		check: "SELECT count(*) FROM scratch"},
+}
