@@ -66,6 +66,8 @@ type Gossip struct {
 	mutex   sync.Mutex
 	local   Member
 	members map[kv.NodeID]Member
+	// isClosed stops the events of memberlist's suspicion timers, which outlive its shutdown.
+	isClosed bool
 }
 
 // Start starts gossiping, and contacts the join addresses in the background.
@@ -131,6 +133,9 @@ func (g *Gossip) Close() error {
 	if err := g.list.Leave(broadcastTimeout); err != nil {
 		g.config.Logger.Debug("departure is still spreading", "error", err)
 	}
+	g.mutex.Lock()
+	g.isClosed = true
+	g.mutex.Unlock()
 	return g.list.Shutdown()
 }
 
@@ -211,6 +216,9 @@ func (g *Gossip) observeNode(node *memberlist.Node, isLive bool) {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	if g.isClosed {
+		return
+	}
 	previous := g.members[member.NodeID]
 	if !isLive && previous.StartID != member.StartID {
 		return // The node has restarted at another address.

@@ -161,27 +161,34 @@ func TestAdministrationOverTLS(t *testing.T) {
 	require.Greater(t, len(families), 10)
 }
 
-func TestDataPathServesWhileSystemRangeIsDown(t *testing.T) {
-	c, ctx := startCluster(t, 2, "", placement.Config{ReplicaCount: 1}), harness.NewContext(t)
-	systemNodeID := func() kv.NodeID { return c.listRanges()[0].Descriptor.Replicas[0].NodeID }
-	harness.WaitUntil(t, "the replicas are balanced", func() bool {
-		nodes, err := c.client.ListNodes(ctx)
-		return err == nil && nodes[0].ReplicaCount+nodes[1].ReplicaCount == 9 && min(nodes[0].ReplicaCount, nodes[1].ReplicaCount) == 4
-	})
-	nodes, err := c.client.ListNodes(ctx)
-	require.NoError(t, err)
-	stopped := nodes[systemNodeID()-1]
-	var name string
-	for index := 0; name == ""; index++ {
-		ranges, err := c.client.ListDatabaseRanges(ctx, fmt.Sprint("database", index))
-		require.NoError(t, err)
-		if ranges[0].LeaderNodeID != stopped.NodeID {
-			name = fmt.Sprint("database", index)
+// waitForSingleReplicas waits until each of rangeCount ranges has one replica, and the two nodes' counts differ by at most 1.
+func (c *testCluster) waitForSingleReplicas(rangeCount int) (ranges []control.Range) {
+	harness.WaitUntil(c.t, "the replicas are balanced", func() bool {
+		ranges = c.listRanges()
+		counts := map[kv.NodeID]int{}
+		for _, listed := range ranges {
+			if len(listed.Descriptor.Replicas) == 1 {
+				counts[listed.LeaderNodeID]++
+			}
 		}
-	}
-	c.stops[slices.Index(c.control.JoinAddresses, stopped.Address)]()
+		return len(ranges) == rangeCount && counts[1]+counts[2] == rangeCount && min(counts[1], counts[2]) == rangeCount/2
+	})
+	return ranges
+}
+
+func TestSingleReplicasAreBalanced(t *testing.T) {
+	startCluster(t, 2, "", placement.Config{ReplicaCount: 1}).waitForSingleReplicas(9)
+}
+
+func TestDataPathServesWhileSystemRangeIsDown(t *testing.T) {
+	// Without splits there are two ranges. One on each node is final, because a move needs a difference of 2.
+	c := startCluster(t, 2, "", placement.Config{ReplicaCount: 1, RangesPerNode: -1})
+	systemNodeID := c.waitForSingleReplicas(2)[0].LeaderNodeID
+	nodes, err := c.client.ListNodes(harness.NewContext(t))
+	require.NoError(t, err)
+	c.stops[slices.Index(c.control.JoinAddresses, nodes[systemNodeID-1].Address)]()
 	c.connect()
-	c.createDatabase(name)
+	c.createDatabase("first")
 	require.Zero(t, c.listRanges()[0].LeaderNodeID)
 }
 

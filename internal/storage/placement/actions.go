@@ -92,7 +92,8 @@ func (c *Controller) executeAction(ctx context.Context, led *ledRange, planned *
 		if planned.source == 0 {
 			return nil
 		}
-		if planned.source == c.node.ID { // The next leader removes this replica.
+		if planned.source == c.node.ID { // The next leader removes this replica, which stops counting now.
+			c.withState(func() { c.departures[rangeID] = c.planner.now + stepTimeout })
 			return c.transferLeadership(ctx, rangeID, planned.target)
 		}
 		return runStep(ctx, func(done func(error)) { c.node.Store.RemoveReplica(rangeID, planned.source, done) })

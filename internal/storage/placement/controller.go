@@ -64,6 +64,8 @@ type Controller struct {
 	replicaCount int
 	// reservations holds the accepted offers that have not arrived.
 	reservations map[reservationKey]reservation
+	// departures holds, by range, the time until which a local replica that has been replaced is expected to be removed.
+	departures map[kv.RangeID]time.Duration
 	// isolatedAt holds, by prefix, the recently isolated databases whose range has not appeared.
 	isolatedAt                      map[string]time.Duration
 	candidateLoads                  map[kv.NodeID]nodeLoad
@@ -80,6 +82,7 @@ func NewController(config Config, node Node, mux *control.Mux) *Controller {
 			loads: map[kv.NodeID]nodeLoad{}, unreachable: map[kv.NodeID]bool{}, retired: map[kv.NodeID]bool{},
 		},
 		ranges: map[kv.RangeID]*ledRange{}, reservations: map[reservationKey]reservation{}, isolatedAt: map[string]time.Duration{},
+		departures: map[kv.RangeID]time.Duration{},
 	}
 	c.withState(func() {})
 	getLoadProcedure.HandleNode(mux, func(context.Context, control.None) (nodeLoad, error) { return c.getLocalLoad(), nil })
@@ -188,7 +191,24 @@ func (c *Controller) updateRangesLocked() {
 	}
 	maps.DeleteFunc(c.reservations, func(_ reservationKey, reserved reservation) bool { return now > reserved.expiresAt })
 	maps.DeleteFunc(c.isolatedAt, func(_ string, at time.Duration) bool { return now-at > isolationMovePeriod*c.config.Interval })
-	c.replicaCount = len(statuses)
+	maps.DeleteFunc(c.departures, func(_ kv.RangeID, expiresAt time.Duration) bool { return now > expiresAt })
+	c.replicaCount = c.countReplicasLocked(statuses)
+}
+
+// countReplicasLocked returns the number of replicas that this node will hold when the moves in progress are complete.
+func (c *Controller) countReplicasLocked(statuses []replica.RangeStatus) int {
+	rangeIDs := make(map[kv.RangeID]bool, len(statuses))
+	for _, status := range statuses {
+		if _, isDeparting := c.departures[status.Descriptor.RangeID]; !isDeparting {
+			rangeIDs[status.Descriptor.RangeID] = true
+		}
+	}
+	for key := range c.reservations {
+		if !key.isLeadership {
+			rangeIDs[key.rangeID] = true
+		}
+	}
+	return len(rangeIDs)
 }
 
 // startHistoryLocked continues the history of a leadership that arrived by an offer.
@@ -216,8 +236,6 @@ func (c *Controller) updateLocalLoadLocked() {
 		if key.isLeadership {
 			load.LeaderCount++
 			load.RUPerSecond += reserved.RUPerSecond
-		} else if _, hasLearner := c.node.Store.GetRange(key.rangeID); !hasLearner {
-			load.ReplicaCount++
 		}
 	}
 	c.planner.loads[c.node.ID] = load

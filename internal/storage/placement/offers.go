@@ -126,6 +126,7 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (isAccepted 
 		isAccepted = p.getHealth(p.localID) == healthAvailable && c.config.isWorthwhile(proposed, p.getLoad(p.localID)) &&
 			(proposed.IsLeadership || incomingCount < maxIncomingReplicaCount)
 		if isAccepted {
+			delete(c.departures, proposed.RangeID)
 			c.reservations[key] = reservation{offer: proposed, expiresAt: p.now + reservationLifetime}
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/membership"
+	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 func TestNewClusterSpreadsReplicasAndLeaders(t *testing.T) {
@@ -185,4 +186,15 @@ func TestRepairRemovesLeftoverLearnerAndKeepsLiveMajority(t *testing.T) {
 func TestValidateNamesNegativeField(t *testing.T) {
 	require.NoError(t, Config{RangesPerNode: -1}.Validate())
 	require.ErrorContains(t, Config{MaxRangeBytes: -5}.Validate(), "max range bytes is -5")
+}
+
+func TestReplicaCountIncludesMovesInProgress(t *testing.T) {
+	var statuses []replica.RangeStatus
+	for rangeID := range kv.RangeID(4) {
+		statuses = append(statuses, replica.RangeStatus{Descriptor: &kv.RangeDescriptor{RangeID: rangeID}})
+	}
+	controller := &Controller{departures: map[kv.RangeID]time.Duration{1: time.Second, 8: time.Second}}
+	require.Equal(t, 3, controller.countReplicasLocked(statuses), "range 1 is departing, and range 8 has departed")
+	controller.reservations = map[reservationKey]reservation{{rangeID: 2}: {}, {rangeID: 5}: {}, {rangeID: 6, isLeadership: true}: {}}
+	require.Equal(t, 4, controller.countReplicasLocked(statuses), "the learner of range 2 counts once")
 }
