@@ -99,12 +99,12 @@ func (a *attempt) commit() error {
 	}
 	pending := &proposal{
 		commitID: request.CommitID, mutations: request.Mutations, isOnePhase: true, releasesLocks: true,
-		sizeDelta: sizeDelta, usageDelta: sizeDelta,
+		undos: make([][]byte, len(request.Mutations)), sizeDelta: sizeDelta, usageDelta: sizeDelta,
 	}
 	return a.propose(pending, newVersion, func(version kv.Version) {
 		for index := range request.Mutations {
 			if mutation := &request.Mutations[index]; mutation.IsWrite {
-				a.writer.Commit(mutation.Key, mutation.Value, version, &a.records[index])
+				pending.undos[index] = a.writer.Commit(mutation.Key, mutation.Value, version, &a.records[index])
 			}
 		}
 		a.writeDecisionLocked(pending, version)

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -31,6 +32,8 @@ type proposal struct {
 	isReclaim bool
 	// mutations name the keys that the command writes, in order.
 	mutations []message.Mutation
+	// undos holds the mvcc.Record.Undo of each mutation of a one-phase commit.
+	undos [][]byte
 	// isOnePhase is set if the mutations take effect with the command, and not with intents that the engine shows.
 	isOnePhase    bool
 	releasesLocks bool
@@ -58,8 +61,21 @@ func (p *proposal) isLarge() bool { return len(p.mutations) > maxInlineKeyCount 
 
 // findWrite returns the proposal's first write in span, or nil.
 func (p *proposal) findWrite(span keys.Span) *message.Mutation {
+	if index := p.findWriteIndex(span); index >= 0 {
+		return &p.mutations[index]
+	}
+	return nil
+}
+
+// getRecord returns what a one-phase commit stores for the mutation at index.
+func (p *proposal) getRecord(index int) mvcc.Record {
+	return mvcc.Record{Version: p.version, Value: p.mutations[index].Value, Undo: p.undos[index]}
+}
+
+// findWriteIndex returns the index of the proposal's first write in span, or -1.
+func (p *proposal) findWriteIndex(span keys.Span) int {
 	if len(p.mutations) == 0 || bytes.Compare(p.mutations[len(p.mutations)-1].Key, span.Start) < 0 {
-		return nil
+		return -1
 	}
 	index := sort.Search(len(p.mutations), func(index int) bool { return bytes.Compare(p.mutations[index].Key, span.Start) >= 0 })
 	for ; index < len(p.mutations); index++ {
@@ -67,10 +83,10 @@ func (p *proposal) findWrite(span keys.Span) *message.Mutation {
 		if !bytes.Equal(mutation.Key, span.Start) && !span.Contains(mutation.Key) {
 			break
 		} else if mutation.IsWrite {
-			return mutation
+			return index
 		}
 	}
-	return nil
+	return -1
 }
 
 // waitForCapacityLocked holds back a database that has too much in flight, and slows bulk writes before the engine would
@@ -184,14 +200,14 @@ func (p *proposal) finish(outcome replica.Outcome) {
 }
 
 func (p *proposal) updateCache() {
-	var version kv.Version
-	if p.isOnePhase && !p.isLarge() {
-		version = p.version
-	}
 	dataPrefix := keys.AppendIncarnation(append(make([]byte, 0, 96), p.view.tenant.prefix...), uint64(p.op.request.Incarnation))
 	for index := range p.mutations {
 		if mutation := &p.mutations[index]; mutation.IsWrite {
-			p.view.leader.getCache().Update(dataPrefix, mutation.Key, mutation.Value, version)
+			var record mvcc.Record
+			if p.isOnePhase && !p.isLarge() {
+				record = p.getRecord(index)
+			}
+			p.view.leader.getCache().Update(dataPrefix, mutation.Key, &record)
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (a *attempt) resolveRecord(pending *proposal, key []byte, record *mvcc.Reco
 	}
 	mutation := message.Mutation{Key: bytes.Clone(key), IsWrite: true, Value: presentValue}
 	if a.request.Version == 0 {
-		a.writer.SetRecord(key, &mvcc.Record{Version: record.Version, Value: record.Value})
+		a.writer.SetRecord(key, &mvcc.Record{Version: record.Version, Value: record.Value, Undo: record.Undo})
 	} else {
 		a.writer.Commit(key, record.IntentValue, a.request.Version, record)
 		pending.sizeDelta += mvcc.GetSize(key, record.IntentValue) - mvcc.GetSize(key, record.Value)

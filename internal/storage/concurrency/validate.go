@@ -92,7 +92,7 @@ func (a *attempt) waitForPendingKeysLocked(mutations []message.Mutation) error {
 			// A row that is updated all the time must not starve the rows that refer to it.
 			a.records[index].Value = presentValue
 		case a.isSeen(pending) && pending.findWrite(keys.Span{Start: mutation.Key}).Value != nil:
-			a.records[index] = mvcc.Record{Version: pending.version, Value: pending.findWrite(keys.Span{Start: mutation.Key}).Value}
+			a.records[index] = pending.getRecord(pending.findWriteIndex(keys.Span{Start: mutation.Key}))
 		default:
 			return a.waitLocked(&pending.waiters, message.WaitTimeout)
 		}

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/VictoriaMetrics/fastcache"
-	"github.com/baltra/baltradb/internal/kv"
 )
 
 // maxCachedRecordSize keeps a few large rows from evicting many small ones.
@@ -69,15 +68,15 @@ func (s CacheScope) appendRecord(buffer, dataPrefix, key []byte, load func([]byt
 
 // Update must follow every applied change of key, before anything relies on that change. A version of zero means that
 // the new record is not known.
-func (s CacheScope) Update(dataPrefix, key, value []byte, version kv.Version) {
+func (s CacheScope) Update(dataPrefix, key []byte, record *Record) {
 	cacheKey := s.appendKey(make([]byte, 0, 128), dataPrefix, key)
 	stripe := s.Cache.getStripe(cacheKey)
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	stripe.changeCount++
-	if version == 0 || len(value) == 0 || len(value) > maxCachedRecordSize {
+	if record.Version == 0 || !record.Exists() || len(record.Value) > maxCachedRecordSize {
 		s.Cache.entries.Del(cacheKey)
 	} else {
-		s.Cache.entries.Set(cacheKey, (&Record{Version: version, Value: value}).append(make([]byte, 0, 512)))
+		s.Cache.entries.Set(cacheKey, record.append(make([]byte, 0, 512)))
 	}
 }

@@ -179,7 +179,9 @@ func (r *Reader) Get(key []byte, snapshot kv.Version) ([]byte, error) {
 	switch {
 	case record.Exists() && record.Version <= snapshot:
 		return record.Value, nil
-	case record.Exists() || r.changes.MayHaveDeletions(keys.Span{Start: key}, snapshot):
+	case record.Exists():
+		return r.getReplacedValue(key, &record, snapshot)
+	case r.changes.MayHaveDeletions(keys.Span{Start: key}, snapshot):
 		return r.getFromHistory(key, snapshot)
 	}
 	return nil, nil

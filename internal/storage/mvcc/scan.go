@@ -47,7 +47,7 @@ func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
 		var value []byte
 		if record.Version <= options.Snapshot {
 			value = r.retain(record.Value)
-		} else if value, err = r.getFromHistory(key, options.Snapshot); err != nil {
+		} else if value, err = r.getReplacedValue(key, record, options.Snapshot); err != nil {
 			return false, err
 		}
 		err = r.addPair(&read, &options, key, value)

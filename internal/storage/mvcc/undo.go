@@ -31,8 +31,16 @@ func (r *Reader) listEpochs(version kv.Version) (epochs []uint32, err error) {
 	return r.epochs, err
 }
 
-// getFromHistory returns the value at snapshot of a key whose latest value is not visible there: what the first write
-// above snapshot replaced. An insert replaces nothing and leaves no history.
+// getReplacedValue returns the value at snapshot of a key whose latest record is above snapshot.
+func (r *Reader) getReplacedValue(key []byte, latest *Record, snapshot kv.Version) ([]byte, error) {
+	if value, err := r.rewindRecord(latest, snapshot); value != nil || err != nil {
+		return value, err
+	}
+	return r.getFromHistory(key, snapshot)
+}
+
+// getFromHistory returns the value at snapshot of a key from the first record that moved to history above snapshot. An
+// insert replaces nothing and leaves no history.
 func (r *Reader) getFromHistory(key []byte, snapshot kv.Version) ([]byte, error) {
 	epochs, err := r.listEpochs(snapshot)
 	if err != nil {
@@ -55,10 +63,7 @@ func (r *Reader) getFromHistory(key []byte, snapshot kv.Version) ([]byte, error)
 			break
 		}
 	}
-	if replaced.Version > snapshot {
-		return nil, nil
-	}
-	return replaced.Value, nil
+	return r.rewindRecord(&replaced, snapshot)
 }
 
 // iterateDeletions calls visit for each deletion above version in span, epoch by epoch, until it returns false for

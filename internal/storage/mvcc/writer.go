@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+const undoSpaceSize = 4 << 10
+
 // Writer builds the Pebble batch of one command. The batch has no index and no engine, so its methods cannot fail.
 type Writer struct {
 	// Cost is the work of replicating and storing the batch.
@@ -19,6 +21,8 @@ type Writer struct {
 	dataPrefix       []byte
 	batch            pebble.Batch
 	storedKey, value []byte
+	// undoSpace is the unused rest of an allocation for the results of Commit.
+	undoSpace []byte
 }
 
 // Reset prepares w for a command on one incarnation of a database, and reuses its buffers.
@@ -57,20 +61,31 @@ func (w *Writer) SetRecord(key []byte, record *Record) {
 	w.Set(keys.DataSpace, w.dataPrefix, key, w.value)
 }
 
-// Commit replaces the record of key by value at version, and moves the previous value to history. An empty value
-// deletes the key.
-func (w *Writer) Commit(key, value []byte, version kv.Version, previous *Record) {
-	w.SetRecord(key, &Record{Version: version, Value: value})
-	if !previous.Exists() {
-		return
+// Commit replaces the record of key by value at version. An empty value deletes the key. It returns the new record's
+// Undo, which stays valid, or else moves the previous record to history.
+func (w *Writer) Commit(key, value []byte, version kv.Version, previous *Record) (undo []byte) {
+	if previous.Exists() && len(value) > 0 {
+		if cap(w.undoSpace) < 2*maxInlineUndoSize {
+			w.undoSpace = make([]byte, 0, undoSpaceSize)
+		}
+		undo = appendUndo(w.undoSpace, value, version, previous)
+		w.undoSpace = undo[len(undo):]
 	}
+	w.SetRecord(key, &Record{Version: version, Value: value, Undo: undo})
+	if previous.Exists() && len(undo) == 0 {
+		w.addHistory(key, value, version, previous)
+	}
+	return undo
+}
+
+func (w *Writer) addHistory(key, value []byte, version kv.Version, previous *Record) {
 	kind := byte(keys.UpdateHistory)
 	if len(value) == 0 {
 		kind = keys.DeleteHistory
 	}
 	w.storedKey = keys.MakeHistorySpace(kind, getEpoch(version)).AppendKey(w.storedKey[:0], w.dataPrefix)
 	w.storedKey = appendVersion(append(w.storedKey, key...), version)
-	w.value = (&Record{Version: previous.Version, Value: previous.Value}).append(w.value[:0])
+	w.value = (&Record{Version: previous.Version, Value: previous.Value, Undo: previous.Undo}).append(w.value[:0])
 	w.setStoredKey(w.value)
 }
 
