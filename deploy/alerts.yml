@@ -32,6 +32,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 statement latency is {{ $value | humanizeDuration }}."
+      - alert: DiskSlow
+        expr: histogram_quantile(0.99, rate(baltradb_storage_log_write_duration_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 log write on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
       - alert: CompactionsBehind
         expr: baltradb_storage_engine_l0_sublevels > 10
         for: 10m

@@ -25,7 +25,7 @@ import (
 type storageCommand struct {
 	DataDir       string        `required:"" type:"path" placeholder:"DIR" help:"Directory of this node's data."`
 	Listen        string        `required:"" placeholder:"ADDR" help:"TCP and UDP address for other nodes."`
-	Advertise     string        `placeholder:"ADDR" help:"Address at which other nodes reach this one. Default: --listen."`
+	Advertise     string        `placeholder:"ADDR" help:"Address at which other nodes reach this one. Default: --listen, with the address that routes to --join in place of a wildcard."`
 	MetricsListen string        `placeholder:"ADDR" help:"HTTP address for /metrics, /healthz and profiling. Default: none."`
 	ReadLease     time.Duration `help:"Lets one leadership confirmation cover the reads of this long, up to 500ms. Reads may then be stale if a clock stops. Set it on every storage node."`
 	nodeFlags

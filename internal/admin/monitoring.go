@@ -9,9 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-// RegisterMonitoring adds the routes of every node: /healthz, /metrics and, behind the admin token, /debug/pprof/.
-// listTokens returns nothing until the node has joined its cluster and serves.
-func RegisterMonitoring(mux *http.ServeMux, gatherer prometheus.Gatherer, listTokens func() []string) {
+// RegisterHealthCheck adds /healthz. listTokens returns nothing until the node has joined its cluster and serves.
+func RegisterHealthCheck(mux *http.ServeMux, listTokens func() []string) {
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
 		if len(listTokens()) == 0 {
 			writeProblem(writer, http.StatusServiceUnavailable, "the node has not joined its cluster yet")
@@ -19,6 +18,11 @@ func RegisterMonitoring(mux *http.ServeMux, gatherer prometheus.Gatherer, listTo
 		}
 		fmt.Fprintln(writer, "ok")
 	})
+}
+
+// RegisterMonitoring adds the routes of every node: /healthz, /metrics and, behind the admin token, /debug/pprof/.
+func RegisterMonitoring(mux *http.ServeMux, gatherer prometheus.Gatherer, listTokens func() []string) {
+	RegisterHealthCheck(mux, listTokens)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.Handle("GET /debug/pprof/"+path, requireToken(listTokens, handler))

@@ -70,6 +70,9 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger.Info("connecting to the cluster", "join", config.Control.JoinAddresses)
 	controlClient, err := control.Connect(ctx, config.Control)
 	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
 		return err
 	}
 	defer controlClient.Close()
@@ -88,12 +91,13 @@ type node struct {
 }
 
 func newNode(config Config, controlClient *control.Client) *node {
-	identity := controlClient.GetIdentity()
+	identity, registry := controlClient.GetIdentity(), process.NewRegistry()
+	sender := newTimedSender(controlClient.GetSender(), registry)
 	n := &node{
 		config:   config,
 		control:  controlClient,
-		cluster:  kvclient.New(kvclient.Config{Sender: controlClient.GetSender(), HashKey: identity.HashKey}),
-		registry: process.NewRegistry(),
+		cluster:  kvclient.New(kvclient.Config{Sender: sender, HashKey: identity.HashKey}),
+		registry: registry,
 	}
 	n.engine = sql.NewEngine(sql.Options{
 		Cluster:            n.cluster,
@@ -121,11 +125,12 @@ func (n *node) makeMuxes() map[string]*http.ServeMux {
 	clientMux.Handle("/sql", neonHandler)
 	clientMux.Handle("/v2", neonHandler)
 
+	listTokens := func() []string { return n.config.Security.ListAdminTokens(n.control.GetIdentity().AdminToken) }
 	adminAddress, adminMux := cmp.Or(n.config.AdminAddress, n.config.HTTPAddress), clientMux
 	if adminAddress != n.config.HTTPAddress {
 		adminMux = http.NewServeMux()
+		admin.RegisterHealthCheck(clientMux, listTokens)
 	}
-	listTokens := func() []string { return n.config.Security.ListAdminTokens(n.control.GetIdentity().AdminToken) }
 	admin.RegisterMonitoring(adminMux, n.registry, listTokens)
 	admin.RegisterAPI(adminMux, admin.Config{
 		Tenants:        tenant.NewService(n.cluster, n.config.Tenants),

@@ -162,7 +162,11 @@ func TestIdleConnectionClosesAndReopens(t *testing.T) {
 	server, target := startEchoServer(t, Config{})
 	peer := startEndpoint(t, Config{PingTimeout: time.Second, IdleTimeout: time.Millisecond}).GetPeer(target)
 	for range 2 {
+		// The idle timeout may close the connection before the request is written, which is safe to retry.
 		_, err := peer.Call(t.Context(), MethodKV)
+		for errors.Is(err, ErrNotSent) && errors.Is(err, errIdle) {
+			_, err = peer.Call(t.Context(), MethodKV)
+		}
 		require.NoError(t, err)
 		require.Eventually(t, func() bool { return server.GetConnectionCount() == 0 }, time.Minute, time.Millisecond)
 	}

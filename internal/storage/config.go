@@ -24,7 +24,8 @@ type Config struct {
 	DataDirectory string
 	// ListenAddress is the node's one port, for TCP and UDP.
 	ListenAddress string
-	// AdvertiseAddress is where other nodes reach that port. It defaults to ListenAddress.
+	// AdvertiseAddress is where other nodes reach that port. It defaults to ListenAddress, with the source
+	// address of the route to JoinAddresses in place of a wildcard.
 	AdvertiseAddress string
 	// JoinAddresses are the addresses of some storage nodes, which may include this one.
 	JoinAddresses []string
@@ -72,7 +73,10 @@ func (c Config) resolveAdvertiseAddress(bound *net.TCPAddr) (string, error) {
 		return "", fmt.Errorf("invalid advertise address: %w", err)
 	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return "", fmt.Errorf("other nodes cannot connect to %q; set --advertise to this machine's address", address)
+		if host = findSourceHost(c.JoinAddresses); host == "" {
+			return "", fmt.Errorf("other nodes cannot connect to %q; set --advertise to this machine's address", address)
+		}
+		address = net.JoinHostPort(host, port)
 	}
 	// Some systems map the host name to a loopback address, which gossip would pass on.
 	if resolved, err := net.ResolveTCPAddr("tcp", address); err != nil {
@@ -84,4 +88,21 @@ func (c Config) resolveAdvertiseAddress(bound *net.TCPAddr) (string, error) {
 		port = strconv.Itoa(bound.Port)
 	}
 	return net.JoinHostPort(host, port), nil
+}
+
+// findSourceHost returns the IP address from which this machine reaches the first of addresses that is not loopback, or
+// the empty string. Connecting a UDP socket selects a route and sends nothing.
+func findSourceHost(addresses []string) string {
+	for _, address := range addresses {
+		socket, err := net.Dial("udp", address)
+		if err != nil {
+			continue
+		}
+		source := socket.LocalAddr().(*net.UDPAddr).IP
+		socket.Close()
+		if !source.IsLoopback() {
+			return source.String()
+		}
+	}
+	return ""
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,8 +34,9 @@ var (
 
 // metrics is a prometheus.Collector that outlives a change of node ID.
 type metrics struct {
-	actions         *prometheus.CounterVec
-	droppedMessages prometheus.Counter
+	actions           *prometheus.CounterVec
+	droppedMessages   prometheus.Counter
+	logWriteDurations prometheus.Histogram
 
 	// mutex keeps the node open during a collection.
 	mutex sync.Mutex
@@ -49,6 +51,10 @@ func newMetrics(registerer prometheus.Registerer) (*metrics, error) {
 		droppedMessages: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "baltradb_storage_dropped_messages_total", Help: "Replication messages to nodes that were unreachable.",
 		}),
+		logWriteDurations: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "baltradb_storage_log_write_duration_seconds", Help: "Writes and syncs of the Raft log, which every commit waits for.",
+			Buckets: prometheus.ExponentialBuckets(50e-6, 2.5, 13),
+		}),
 	}
 	if registerer == nil {
 		return m, nil
@@ -57,6 +63,10 @@ func newMetrics(registerer prometheus.Registerer) (*metrics, error) {
 }
 
 func (m *metrics) countAction(kind string) { m.actions.WithLabelValues(kind).Inc() }
+
+func (m *metrics) recordLogWrite(duration time.Duration) {
+	m.logWriteDurations.Observe(duration.Seconds())
+}
 
 func (m *metrics) setNode(serving *node) {
 	m.mutex.Lock()
@@ -71,6 +81,7 @@ func (*metrics) Describe(chan<- *prometheus.Desc) {}
 func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	m.actions.Collect(output)
 	m.droppedMessages.Collect(output)
+	m.logWriteDurations.Collect(output)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	n := m.node

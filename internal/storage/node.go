@@ -205,6 +205,7 @@ func (n *node) openStore(identity control.Identity) (err error) {
 		GetLoad:       func() []byte { return n.controller.GetEncodedLoad() },
 		ReadLease:     n.config.ReadLease,
 		OnRangeChange: n.signalRouteChange,
+		OnLogWrite:    n.metrics.recordLogWrite,
 		OnFailure:     func(err error) { n.failures <- err },
 	})
 	return err

@@ -184,11 +184,15 @@ func TestDataPathServesWhileSystemRangeIsDown(t *testing.T) {
 	// Without splits there are two ranges. One on each node is final, because a move needs a difference of 2.
 	c := startCluster(t, 2, "", placement.Config{ReplicaCount: 1, RangesPerNode: -1})
 	systemNodeID := c.waitForSingleReplicas(2)[0].LeaderNodeID
+	// One split keeps the placement final, and gives the new client a range that it must find without the system range.
+	require.NoError(t, c.client.SplitRange(harness.NewContext(t), keys.MakeHashBoundary(1, 2)))
 	nodes, err := c.client.ListNodes(harness.NewContext(t))
 	require.NoError(t, err)
 	c.stops[slices.Index(c.control.JoinAddresses, nodes[systemNodeID-1].Address)]()
 	c.connect()
-	c.createDatabase("first")
+	for index := range 16 {
+		c.createDatabase(fmt.Sprint("database", index))
+	}
 	require.Zero(t, c.listRanges()[0].LeaderNodeID)
 }
 

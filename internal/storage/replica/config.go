@@ -21,6 +21,8 @@ type Config struct {
 	GetLoad func() []byte
 	// OnRangeChange is called when a local replica's descriptor or known leader changes.
 	OnRangeChange func(status RangeStatus)
+	// OnLogWrite, if set, is called with the duration of each write and sync of the log.
+	OnLogWrite func(duration time.Duration)
 	// OnFailure is called once if the store takes itself out of service: its disk is full, stalled or corrupt, or it is
 	// an old copy (ErrStaleDisk). The store then sends and answers nothing.
 	OnFailure func(err error)

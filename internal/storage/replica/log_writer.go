@@ -74,8 +74,12 @@ func (s *Store) startLogWrite() {
 	s.inbox.isLogWriting = true
 	s.inbox.mutex.Unlock()
 	s.config.Execute(LogWriteTask, func() {
+		start := s.config.Clock.Now()
 		if !s.runGuarded(frame.Write) {
 			return
+		}
+		if s.config.OnLogWrite != nil {
+			s.config.OnLogWrite(s.config.Clock.Now() - start)
 		}
 		s.inbox.mutex.Lock()
 		s.inbox.writtenFrame, s.inbox.isLogWriting = frame, false

@@ -1,0 +1,34 @@
+package querynode
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// timedSender measures the requests to storage nodes, which separates their latency from the query node's own.
+type timedSender struct {
+	kv.Sender
+	durations prometheus.Histogram
+}
+
+func newTimedSender(sender kv.Sender, registerer prometheus.Registerer) *timedSender {
+	durations := promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
+		Name:    "baltradb_kv_request_duration_seconds",
+		Help:    "Round trips to storage nodes, with lock waits and replication.",
+		Buckets: prometheus.ExponentialBuckets(100e-6, 2.5, 14),
+	})
+	return &timedSender{Sender: sender, durations: durations}
+}
+
+// Send implements kv.Sender.
+func (s *timedSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	start := clock.System.Now()
+	reply, err := s.Sender.Send(ctx, clusterKey, request)
+	s.durations.Observe((clock.System.Now() - start).Seconds())
+	return reply, err
+}
