@@ -15,6 +15,7 @@ set -euo pipefail
 : "${CLIENT_CPUS:=10-15}"
 : "${BASE_PORT:=6400}"
 : "${BALTRADB:=$(dirname "$0")/../bin/baltradb}"
+: "${SERVER:=$BALTRADB}"                    # the nodes' binary, if it is another version than the generator's
 : "${DEV_ARGUMENTS:=--node-cpus 2}"
 : "${DATABASES:=100000}"
 : "${FLEET_DIRECTORY:=}"                    # keeps the fleet for later invocations
@@ -31,7 +32,7 @@ start_cluster() {
   rm -f "$1/cluster.json"
   export BALTRADB_DATA_DIR=$1
   # shellcheck disable=SC2086
-  taskset -c "$SERVER_CPUS" "$BALTRADB" dev --base-port "$BASE_PORT" $DEV_ARGUMENTS > /dev/null 2>&1 &
+  taskset -c "$SERVER_CPUS" "$SERVER" dev --base-port "$BASE_PORT" $DEV_ARGUMENTS > /dev/null 2>&1 &
   cluster_pid=$!
   until [[ -f $1/cluster.json ]]; do
     kill -0 "$cluster_pid"

@@ -3,7 +3,6 @@ package workload
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,18 +16,17 @@ const (
 	steadyConnectionCount = 2
 	// viralRUPerOperation sizes a viral tenant's budget, at twice the cost of a small write.
 	viralRUPerOperation = 20
-	// runawayTimeout is when a runaway's query counts as hung.
-	runawayTimeout = time.Minute
 )
 
 var viralMixes = map[string]app.Mix{"reads": app.ReadMix, "writes": app.WriteMix, "hot-row": app.HotRowMix}
 
 // NoisyOptions configure the noisy test. Counts of databases are over all generators.
 type NoisyOptions struct {
-	Prefix string        `default:"noisy" json:"prefix" help:"Prefix of the databases' names."`
-	Keep   bool          `json:"-" help:"Keep the databases after the run."`
-	Idle   int           `default:"5000" json:"idle" help:"Number of idle databases."`
-	Quiet  time.Duration `default:"10s" json:"quiet_ns" help:"Length of the first phase, without viral or runaway traffic."`
+	Prefix        string        `default:"noisy" json:"prefix" help:"Prefix of the databases' names."`
+	Keep          bool          `json:"-" help:"Keep the databases after the run."`
+	Idle          int           `default:"5000" json:"idle" help:"Number of idle databases."`
+	Quiet         time.Duration `default:"10s" json:"quiet_ns" help:"Length of the first phase, without viral or runaway traffic."`
+	RepackTimeout time.Duration `json:"-" help:"After the traffic, wait up to this long until the databases share one range again, and report how long that took."`
 
 	Steady     int     `default:"10" json:"steady" help:"Number of steady databases, on the default budget."`
 	SteadyRate float64 `default:"50" json:"steady_rate" help:"App-mix operations per second of each steady database."`
@@ -41,7 +39,8 @@ type NoisyOptions struct {
 	ViralUsers       int           `group:"Viral tenants" default:"200" json:"viral_users" help:"Users in each; each user has 10 posts."`
 	ViralConnections int           `group:"Viral tenants" default:"64" json:"viral_connections" help:"Pool size of each."`
 
-	Runaways           int           `group:"Runaway tenants" default:"1" json:"runaways" help:"Number of runaway databases."`
+	Runaways           int           `group:"Runaway tenants" default:"1" json:"runaways" help:"Number of runaway databases of each kind."`
+	RunawayKinds       []string      `group:"Runaway tenants" default:"queries" json:"runaway_kinds" help:"Each kind runs through every mode, with its own databases: queries (a scan, a cross join and a sort), scan, cross-join, recursive-cte, plpgsql-loop, huge-sort, huge-string, regex, write-flood, ddl-flood, connection-storm, prepared-statements, unread-results, abandoned-transaction, retry-loop, full-storage, or all."`
 	RunawayRows        int           `group:"Runaway tenants" default:"20000" json:"runaway_rows" help:"Rows in the table that each scans, joins and sorts."`
 	RunawayConnections int           `group:"Runaway tenants" default:"4" json:"runaway_connections" help:"Concurrent loops of each."`
 	RunawayRetryDelay  time.Duration `group:"Runaway tenants" default:"10ms" json:"runaway_retry_delay_ns" help:"Pause after an error, whatever the server's hint."`
@@ -56,17 +55,19 @@ type noisy struct {
 	// cluster is nil for PostgreSQL, which has neither ranges nor budgets.
 	cluster *client.Cluster
 	runaway *app.Runaway
+	kinds   []app.RunawayKind
 
-	// The other name lists partition names. viralNames is ordered by mode.
+	// The other name lists partition names. viralNames is ordered by phase, and runawayNames by kind.
 	names, viralNames, runawayNames, steadyNames, idleNames []string
 }
 
 // RunNoisy runs the noisy test.
 func RunNoisy(ctx context.Context, environment Environment, options NoisyOptions) (*report.Report, error) {
-	if err := options.validate(); err != nil {
+	kinds, err := app.FindRunawayKinds(options.RunawayKinds)
+	if err := cmp.Or(options.validate(), err); err != nil {
 		return nil, err
 	}
-	n := &noisy{generator: newGenerator("noisy", environment, options.Options, options), options: options, runaway: app.NewRunaway(options.RunawayRows)}
+	n := &noisy{generator: newGenerator("noisy", environment, options.Options, options), options: options, runaway: app.NewRunaway(options.RunawayRows), kinds: kinds}
 	n.cluster, _ = environment.Target.(*client.Cluster)
 	if err := n.createDatabases(ctx); err != nil {
 		return nil, err
@@ -93,6 +94,7 @@ func (o NoisyOptions) validate() error {
 		checkRange("--viral-users", o.ViralUsers, app.MinUserCount, maxUserCount),
 		checkRange("--viral-connections", o.ViralConnections, 1, maxConnectionCount),
 		checkRange("--runaways", o.Runaways, 0, maxConnectionCount),
+		checkRange("the number of --runaway-kinds", len(o.RunawayKinds), 1, len(app.RunawayKinds)),
 		checkRange("--runaway-rows", o.RunawayRows, 1, 10*maxUserCount),
 		checkRange("--runaway-connections", o.RunawayConnections, 1, maxConnectionCount),
 		checkRange("--runaway-retry-delay", o.RunawayRetryDelay, 0, time.Minute),
@@ -100,29 +102,42 @@ func (o NoisyOptions) validate() error {
 }
 
 func (n *noisy) measure(ctx context.Context) (*report.Report, error) {
-	n.recorder.AddPhase("quiet", n.options.Quiet)
-	// Mode i runs in [boundaries[i], boundaries[i+1]).
-	var boundaries []time.Duration
-	for _, mode := range n.options.Modes {
-		boundaries = append(boundaries, n.recorder.AddPhase(mode, n.options.Ramp+n.options.Hold))
-	}
-	boundaries = append(boundaries, n.recorder.GetDuration())
-
+	boundaries := n.addPhases()
 	n.addFirstQueries(len(n.idleNames), func(index int) string { return n.idleNames[index] })
 	tenants := slices.Concat(n.addSteadyTenants(), n.addViralTenants(boundaries))
 	defer closeTenants(tenants)
-	n.addRunaways(boundaries[0])
+	n.addRunaways(boundaries)
+	n.tasks = append(n.tasks, n.watchMemory)
 	if err := n.openTenants(ctx, tenants); err != nil {
 		return nil, err
 	}
-	if err := n.notePacking(ctx); err != nil {
+	rangeCount, err := n.notePacking(ctx)
+	if err != nil {
 		return nil, err
 	}
 	if err := n.run(ctx); err != nil {
 		return nil, err
 	}
-	err := n.verifyTenants(ctx, tenants)
+	endTime := n.getElapsed()
+	if err = n.verifyTenants(ctx, tenants); err == nil && n.cluster != nil && n.options.RepackTimeout > 0 {
+		err = n.waitUntilRepacked(ctx, endTime, rangeCount)
+	}
 	return n.recorder.Finish(), err
+}
+
+// addPhases adds the quiet phase, and one for each runaway kind and mode. Of those, phase i runs in
+// [boundaries[i], boundaries[i+1]).
+func (n *noisy) addPhases() (boundaries []time.Duration) {
+	n.recorder.AddPhase("quiet", n.options.Quiet)
+	for _, kind := range n.kinds {
+		for _, name := range n.options.Modes {
+			if len(n.kinds) > 1 {
+				name = kind.Name + "/" + name
+			}
+			boundaries = append(boundaries, n.recorder.AddPhase(name, n.options.Ramp+n.options.Hold))
+		}
+	}
+	return append(boundaries, n.recorder.GetDuration())
 }
 
 func (n *noisy) addSteadyTenants() (tenants []*activeTenant) {
@@ -137,45 +152,18 @@ func (n *noisy) addSteadyTenants() (tenants []*activeTenant) {
 
 func (n *noisy) addViralTenants(boundaries []time.Duration) (tenants []*activeTenant) {
 	series, lag := n.recorder.AddSeries("viral"), n.recorder.AddDetail("(generator lag)")
-	countPerMode := n.getOwnCount(n.options.Viral)
+	countPerPhase := n.getOwnCount(n.options.Viral)
 	for index, name := range n.viralNames {
-		modeIndex := index / countPerMode
+		phaseIndex := index / countPerPhase
 		arrivals := n.addStream(series, n.options.ViralRate)
-		arrivals.startTime, arrivals.endTime = boundaries[modeIndex], boundaries[modeIndex+1]
+		arrivals.startTime, arrivals.endTime = boundaries[phaseIndex], boundaries[phaseIndex+1]
 		arrivals.rampDuration, arrivals.lag = n.options.Ramp, lag
 		tenant := n.newActiveTenant(name, index, n.options.ViralConnections)
-		n.addTenantQueue(arrivals, 1, tenant, viralMixes[n.options.Modes[modeIndex]], nil)
+		n.addTenantQueue(arrivals, 1, tenant, viralMixes[n.options.Modes[phaseIndex%len(n.options.Modes)]], nil)
 		tenants = append(tenants, tenant)
 		if n.cluster != nil {
 			n.tasks = append(n.tasks, func(ctx context.Context) { n.watchPlacement(ctx, name, arrivals.startTime, arrivals.endTime) })
 		}
 	}
 	return tenants
-}
-
-func (n *noisy) addRunaways(startTime time.Duration) {
-	series := n.recorder.AddSeries("runaway")
-	for _, name := range n.runawayNames {
-		for range n.options.RunawayConnections {
-			random := n.newRandom()
-			n.tasks = append(n.tasks, func(ctx context.Context) { n.loopRunaway(ctx, name, startTime, series, random) })
-		}
-		if n.cluster != nil {
-			n.tasks = append(n.tasks, func(ctx context.Context) { n.watchConsumption(ctx, name, startTime) })
-		}
-	}
-}
-
-// loopRunaway is a closed loop. Its errors are expected, so they count with their real latency.
-func (n *noisy) loopRunaway(ctx context.Context, name string, dueTime time.Duration, series *report.Series, random *rand.Rand) {
-	pooled := &pooledConnection{target: n.Target, name: name}
-	defer pooled.close()
-	for dueTime < n.recorder.GetDuration() && n.sleepUntil(ctx, dueTime) {
-		err := pooled.use(ctx, runawayTimeout, func(connection *client.Connection) error { return n.runaway.RunQuery(connection, random) })
-		endTime := n.getElapsed()
-		series.Record(dueTime, endTime-dueTime, classifyError(err))
-		if dueTime = endTime; err != nil {
-			dueTime += n.options.RunawayRetryDelay
-		}
-	}
 }

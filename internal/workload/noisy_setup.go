@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,14 +17,16 @@ const (
 	maxCandidateCount = 50_000_000
 	// loadInterval paces the loading of large databases below the rate at which a cluster isolates them.
 	loadInterval = 500 * time.Millisecond
+	// maxRunawayRowSize bounds the stored bytes of one row that a runaway is loaded with.
+	maxRunawayRowSize = 128
 )
 
 func (n *noisy) createDatabases(ctx context.Context) error {
-	viralCount := n.getOwnCount(n.options.Viral) * len(n.options.Modes)
+	viralCount := n.getOwnCount(n.options.Viral) * len(n.options.Modes) * len(n.kinds)
 	steadyEnd := viralCount + n.getOwnCount(n.options.Steady)
 	idleEnd := steadyEnd + n.getOwnCount(n.options.Idle)
 	err := n.retry(ctx, func(ctx context.Context) (err error) {
-		n.names, err = n.chooseNames(ctx, idleEnd+n.getOwnCount(n.options.Runaways))
+		n.names, err = n.chooseNames(ctx, idleEnd+n.getOwnCount(n.options.Runaways)*len(n.kinds))
 		return err
 	})
 	if err != nil {
@@ -43,8 +46,12 @@ func (n *noisy) createDatabases(ctx context.Context) error {
 			definition.budget, definition.scripts, definition.scriptInterval = viralBudget, dataset.MakeScripts(n.options.ViralUsers), loadInterval
 		case index >= idleEnd:
 			definition.scripts, definition.scriptInterval = n.runaway.Scripts, loadInterval
+			definition.budget = &adminapi.BudgetUpdate{}
 			if n.options.LargeRunawayBudget {
-				definition.budget = viralBudget
+				*definition.budget = *viralBudget
+			}
+			if limit := n.kinds[n.getRunawayKindIndex(index-idleEnd)].StorageLimit; limit > 0 {
+				definition.budget.StorageBytes = new(limit + int64(n.options.RunawayRows)*maxRunawayRowSize)
 			}
 		case index < steadyEnd:
 			definition.scripts = dataset.MakeScripts(steadyUserCount)
@@ -97,20 +104,40 @@ func (n *noisy) findNeighbors(ctx context.Context, names []string) (locations []
 	return slices.DeleteFunc(locations, func(location adminapi.Location) bool { return location.RangeID != locations[0].RangeID }), nil
 }
 
-// notePacking reports whether the databases still share a range, which the cluster may have split during the setup.
-func (n *noisy) notePacking(ctx context.Context) error {
-	if n.cluster == nil {
-		return nil
-	}
-	return n.retry(ctx, func(ctx context.Context) error {
+// readPacking returns how many of the test's databases share the range of the first, and the cluster's range count.
+func (n *noisy) readPacking(ctx context.Context) (neighborCount, rangeCount int, err error) {
+	err = n.retry(ctx, func(ctx context.Context) error {
+		status, statusError := n.cluster.Admin.GetStatus(ctx)
 		neighbors, err := n.findNeighbors(ctx, n.names)
-		if err != nil {
+		neighborCount, rangeCount = len(neighbors), status.RangeCount
+		return errors.Join(statusError, err)
+	})
+	return neighborCount, rangeCount, err
+}
+
+// notePacking reports whether the databases still share a range, which the cluster may have split during the setup.
+func (n *noisy) notePacking(ctx context.Context) (rangeCount int, err error) {
+	if n.cluster == nil {
+		return 0, nil
+	}
+	neighborCount, rangeCount, err := n.readPacking(ctx)
+	n.recorder.AddNote("at the start, %d of the test's %d databases shared one of %d ranges", neighborCount, len(n.names), rangeCount)
+	if neighborCount < len(n.names) {
+		n.recorder.AddNote("warning: the range split during the setup; use fewer --idle databases, or raise the cluster's split thresholds")
+	}
+	return rangeCount, err
+}
+
+// waitUntilRepacked reports when, after the traffic's endTime, the splits that it caused have been undone.
+func (n *noisy) waitUntilRepacked(ctx context.Context, endTime time.Duration, initialRangeCount int) error {
+	for {
+		neighborCount, rangeCount, err := n.readPacking(ctx)
+		elapsed := n.getElapsed() - endTime
+		isRepacked := neighborCount == len(n.names) && rangeCount <= initialRangeCount
+		if err != nil || isRepacked || elapsed >= n.options.RepackTimeout {
+			n.recorder.AddNote("%.0f s after the traffic, %d of the test's %d databases shared one of %d ranges", elapsed.Seconds(), neighborCount, len(n.names), rangeCount)
 			return err
 		}
-		n.recorder.AddNote("at the start, %d of the test's %d databases shared one range", len(neighbors), len(n.names))
-		if len(neighbors) < len(n.names) {
-			n.recorder.AddNote("warning: the range split during the setup; use fewer --idle databases, or raise the cluster's split thresholds")
-		}
-		return nil
-	})
+		n.sleepUntil(ctx, n.getElapsed()+time.Second)
+	}
 }

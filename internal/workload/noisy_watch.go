@@ -10,7 +10,21 @@ import (
 	"github.com/baltra/baltradb/internal/workload/report"
 )
 
-const watchInterval = 250 * time.Millisecond
+const (
+	watchInterval = 250 * time.Millisecond
+	// memorySampleSecondCount spaces the samples of the nodes' memory, each of which costs them a scrape.
+	memorySampleSecondCount = 5
+)
+
+// watchMemory samples the nodes' memory periodically, and in the last second of each phase.
+func (n *noisy) watchMemory(ctx context.Context) {
+	for second := range int(n.recorder.GetDuration().Seconds()) {
+		isDue := (second+1)%memorySampleSecondCount == 0 || n.recorder.IsPhaseEnd(second+1)
+		if isDue && n.sleepUntil(ctx, time.Duration(second)*time.Second) {
+			n.recorder.ObserveResidentSize(second, n.CPU.ReadMaxResidentSize(ctx))
+		}
+	}
+}
 
 // watchPlacement records when a viral database gets its own range, and when that range's leader or replicas change.
 func (n *noisy) watchPlacement(ctx context.Context, name string, startTime, endTime time.Duration) {
@@ -43,8 +57,8 @@ func (n *noisy) watchPlacement(ctx context.Context, name string, startTime, endT
 
 // watchConsumption compares a runaway's usage with its budget. The sustained rate is that of the second half of its
 // time, by when the burst is spent.
-func (n *noisy) watchConsumption(ctx context.Context, name string, startTime time.Duration) {
-	endTime := n.recorder.GetDuration()
+func (n *noisy) watchConsumption(ctx context.Context, tenant runawayTenant) {
+	name, startTime, endTime := tenant.name, tenant.startTime, tenant.endTime
 	var databases []adminapi.Database
 	var seconds []float64
 	for _, dueTime := range []time.Duration{startTime, (startTime + endTime) / 2, endTime} {
@@ -59,7 +73,7 @@ func (n *noisy) watchConsumption(ctx context.Context, name string, startTime tim
 		databases, seconds = append(databases, database), append(seconds, n.getElapsed().Seconds())
 	}
 	budget, usage := databases[2].Budget, databases[2].Usage
-	n.recorder.AddNote("runaway %s used %d RU in %.0f s, and %.0f RU/s in the second half; its budget is %d RU/s with a burst of %d RU",
-		name, usage.RequestUnits-databases[0].Usage.RequestUnits, seconds[2]-seconds[0],
+	n.recorder.AddNote("runaway %s (%s) used %d RU in %.0f s, and %.0f RU/s in the second half; its budget is %d RU/s with a burst of %d RU",
+		name, tenant.kind.Name, usage.RequestUnits-databases[0].Usage.RequestUnits, seconds[2]-seconds[0],
 		float64(usage.RequestUnits-databases[1].Usage.RequestUnits)/(seconds[2]-seconds[1]), budget.RUPerSecond, budget.BurstRU)
 }

@@ -17,7 +17,7 @@ const (
 	maxAmount      = 1000
 )
 
-// Runaway is a buggy app: it loops over a full scan, a cross join and a sort of one large table.
+// Runaway is the data of a buggy app, and the answers of a full scan, a cross join and a sort of its large table.
 type Runaway struct {
 	// Scripts create and load the table.
 	Scripts []string
@@ -41,7 +41,8 @@ func NewRunaway(rowCount int) *Runaway {
 	}
 	slices.Sort(payloads)
 	runaway := &Runaway{
-		Scripts: []string{"CREATE TABLE events (id integer PRIMARY KEY, amount integer NOT NULL, payload text NOT NULL)"},
+		Scripts: []string{"CREATE TABLE events (id integer PRIMARY KEY, amount integer NOT NULL, payload text NOT NULL);" +
+			"CREATE TABLE logs (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), payload text NOT NULL)"},
 		queries: []checkedQuery{
 			{"SELECT count(*) FROM events WHERE payload LIKE '%77%'", strconv.Itoa(matchCount)},
 			{fmt.Sprintf("SELECT count(*) FROM events a CROSS JOIN events b WHERE a.id < %d AND a.amount + b.amount > %d",
@@ -66,8 +67,6 @@ func countPairs(amounts []int) (pairCount int) {
 	return pairCount
 }
 
-// RunQuery runs one of the expensive queries and checks its answer.
-func (r *Runaway) RunQuery(connection *client.Connection, random *rand.Rand) error {
-	query := r.queries[random.IntN(len(r.queries))]
-	return expectRows(connection, client.Rows{{query.expected}}, query.statement)
+func (q checkedQuery) run(connection *client.Connection) error {
+	return expectRows(connection, client.Rows{{q.expected}}, q.statement)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -70,15 +71,29 @@ func (c *Connection) Query(statement string, arguments ...string) (Rows, error) 
 	if !c.UsesPreparedStatements {
 		return readRows(c.wire.ExecParams(context.Background(), statement, c.parameters, nil, nil, nil))
 	}
-	name, isPrepared := c.statementNames[statement]
-	if !isPrepared {
-		name = "statement_" + strconv.Itoa(len(c.statementNames))
-		if _, err := c.wire.Prepare(context.Background(), name, statement, nil); err != nil {
-			return nil, err
-		}
+	if err := c.Prepare(statement); err != nil {
+		return nil, err
+	}
+	return readRows(c.wire.ExecPrepared(context.Background(), c.statementNames[statement], c.parameters, nil, nil))
+}
+
+// Prepare creates a named prepared statement, unless the connection has one with that text.
+func (c *Connection) Prepare(statement string) error {
+	if _, isPrepared := c.statementNames[statement]; isPrepared {
+		return nil
+	}
+	name := "statement_" + strconv.Itoa(len(c.statementNames))
+	_, err := c.wire.Prepare(context.Background(), name, statement, nil)
+	if err == nil {
 		c.statementNames[statement] = name
 	}
-	return readRows(c.wire.ExecPrepared(context.Background(), name, c.parameters, nil, nil))
+	return err
+}
+
+// SendWithoutReading starts a statement whose result is never read. Only Close may follow.
+func (c *Connection) SendWithoutReading(statement string) error {
+	c.wire.Frontend().SendQuery(&pgproto3.Query{String: statement})
+	return c.wire.Frontend().Flush()
 }
 
 func readRows(reader *pgconn.ResultReader) (Rows, error) {

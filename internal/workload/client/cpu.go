@@ -20,7 +20,7 @@ const (
 	ticksPerSecond = 100
 )
 
-// CPUMeter reads the CPU time of the servers under test.
+// CPUMeter reads the CPU time and memory of the servers under test.
 type CPUMeter struct {
 	// MetricsURLs are the Prometheus endpoints of baltradb nodes.
 	MetricsURLs []string
@@ -34,26 +34,40 @@ type CPUSample map[string]float64
 
 // TakeSample reads all servers.
 func (m CPUMeter) TakeSample(ctx context.Context) CPUSample {
-	sample := CPUSample{}
+	sample := CPUSample(m.scrapeNodes(ctx, "process_cpu_seconds_total"))
 	for _, processID := range m.ProcessIDs {
 		if seconds, err := readProcessTree(processID); err == nil {
 			sample[strconv.Itoa(processID)] = seconds
 		}
 	}
+	return sample
+}
+
+// ReadMaxResidentSize returns the resident bytes of the largest baltradb node, or zero if none answers.
+func (m CPUMeter) ReadMaxResidentSize(ctx context.Context) (size int64) {
+	for _, nodeSize := range m.scrapeNodes(ctx, "process_resident_memory_bytes") {
+		size = max(size, int64(nodeSize))
+	}
+	return size
+}
+
+// scrapeNodes maps the URL of each node that answers to its value of a counter or gauge.
+func (m CPUMeter) scrapeNodes(ctx context.Context, metricName string) map[string]float64 {
+	values := map[string]float64{}
 	httpClient := &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{TLSClientConfig: m.TLSConfig, DisableKeepAlives: true}}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, metricsURL := range m.MetricsURLs {
 		group.Go(func() {
-			if seconds, err := scrapeCPUSeconds(ctx, httpClient, metricsURL); err == nil {
+			if value, err := scrapeMetric(ctx, httpClient, metricsURL, metricName); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				sample[metricsURL] = seconds
+				values[metricsURL] = value
 			}
 		})
 	}
 	group.Wait()
-	return sample
+	return values
 }
 
 // GetSecondsBetween returns the CPU time of all servers between two samples. It returns zero, for unknown, if a server
@@ -73,7 +87,7 @@ func GetSecondsBetween(start, end CPUSample) float64 {
 	return total
 }
 
-func scrapeCPUSeconds(ctx context.Context, httpClient *http.Client, metricsURL string) (float64, error) {
+func scrapeMetric(ctx context.Context, httpClient *http.Client, metricsURL, metricName string) (float64, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, metricsURL, nil)
 	if err != nil {
 		return 0, err
@@ -88,11 +102,11 @@ func scrapeCPUSeconds(ctx context.Context, httpClient *http.Client, metricsURL s
 	if err != nil {
 		return 0, err
 	}
-	metrics := families["process_cpu_seconds_total"].GetMetric()
+	metrics := families[metricName].GetMetric()
 	if len(metrics) == 0 {
-		return 0, fmt.Errorf("%s has no process_cpu_seconds_total", metricsURL)
+		return 0, fmt.Errorf("%s has no %s", metricsURL, metricName)
 	}
-	return metrics[0].GetCounter().GetValue(), nil
+	return metrics[0].GetCounter().GetValue() + metrics[0].GetGauge().GetValue(), nil
 }
 
 // readProcessTree returns the CPU seconds of a process, its children, and those that it has reaped.

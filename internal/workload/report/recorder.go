@@ -75,6 +75,14 @@ func (r *Recorder) SetCPUSeconds(endSecond int, cpuSeconds float64) {
 	r.report.Phases[r.phaseIndexes[endSecond-1]].CPUSeconds = cpuSeconds
 }
 
+// ObserveResidentSize records the resident bytes of the largest node in second.
+func (r *Recorder) ObserveResidentSize(second int, size int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	phase := &r.report.Phases[r.phaseIndexes[second]]
+	phase.MaxResidentSize = max(phase.MaxResidentSize, size)
+}
+
 // AddSeries adds a series that has a timeline.
 func (r *Recorder) AddSeries(name string) *Series {
 	series := r.AddDetail(name)

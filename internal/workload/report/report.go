@@ -57,7 +57,9 @@ type Phase struct {
 	CPUSeconds float64 `json:"cpu_seconds,omitempty"`
 	// CPUPerOperation is CPUSeconds over the successful operations of all rows that are not details.
 	CPUPerOperation float64 `json:"cpu_per_operation_us,omitempty"`
-	Rows            []Row   `json:"rows"`
+	// MaxResidentSize is the highest sampled memory of any node, in bytes; zero if unknown.
+	MaxResidentSize int64 `json:"max_resident_bytes,omitempty"`
+	Rows            []Row `json:"rows"`
 }
 
 // Row is one series in one phase.
@@ -120,6 +122,7 @@ func (r *Report) Merge(other *Report) error {
 func (p *Phase) merge(other Phase) {
 	// Every generator that measures CPU time measures the same servers.
 	p.CPUSeconds = max(p.CPUSeconds, other.CPUSeconds)
+	p.MaxResidentSize = max(p.MaxResidentSize, other.MaxResidentSize)
 	for _, row := range other.Rows {
 		if existing := p.FindRow(row.Name); existing != nil {
 			existing.merge(row.Sample)

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -15,6 +16,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	fmt.Fprintf(writer, "%s on %s\n", r.Workload, r.Target)
 	for _, phase := range r.Phases {
 		phase.writeTable(writer)
+		r.writeWorstSeconds(writer, phase)
 	}
 	fmt.Fprintln(writer)
 	for _, note := range r.Notes {
@@ -46,6 +48,21 @@ func (p *Phase) writeTable(writer io.Writer) {
 	if p.CPUSeconds > 0 {
 		fmt.Fprintf(writer, "  server CPU: %.2f cores, %.0f µs per operation\n", p.CPUSeconds/float64(p.EndSecond-p.StartSecond), p.CPUPerOperation)
 	}
+	if p.MaxResidentSize > 0 {
+		fmt.Fprintf(writer, "  largest node: %d MiB resident\n", p.MaxResidentSize>>20)
+	}
+}
+
+// writeWorstSeconds prints, for each timeline, the highest p99 of any second in phase.
+func (r *Report) writeWorstSeconds(writer io.Writer, phase Phase) {
+	var parts []string
+	for _, timeline := range r.Timelines {
+		worst := slices.MaxFunc(timeline.Seconds[phase.StartSecond:phase.EndSecond], func(left, right Sample) int { return cmp.Compare(left.P99, right.P99) })
+		if worst.Count > 0 {
+			parts = append(parts, fmt.Sprintf("%s %.1f ms", timeline.Name, worst.P99))
+		}
+	}
+	fmt.Fprintf(writer, "  p99 of the worst second: %s\n", strings.Join(parts, ", "))
 }
 
 func (s *Sample) describeErrors() string {
