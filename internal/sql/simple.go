@@ -14,10 +14,10 @@ func (s *Session) ExecuteQuery(text string) error {
 		text = strings.Clone(text)
 	}
 	var lifted *portal
-	var parsed *query
+	var statements []scriptStatement
 	err := s.perform(func() (err error) {
 		if lifted, err = s.liftQuery(text); lifted == nil && err == nil {
-			parsed, err = s.getQuery(text)
+			statements, err = s.bindScript(text)
 		}
 		return err
 	})
@@ -27,22 +27,24 @@ func (s *Session) ExecuteQuery(text string) error {
 		return err
 	case lifted != nil:
 		return s.executePortal(lifted, options)
-	case len(parsed.statements) == 0:
+	case len(statements) == 0:
 		return s.executePortal(s.allocatePortal("", emptyStatement, noParameters), options)
 	}
-	return s.executeStatements(parsed.statements, options)
+	return s.executeStatements(statements, options)
 }
 
-func (s *Session) executeStatements(statements []statement, options ExecuteOptions) error {
-	s.hasQueuedCommit = statements[len(statements)-1].node.GetTransactionStmt().GetKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT
+func (s *Session) executeStatements(statements []scriptStatement, options ExecuteOptions) error {
+	s.hasQueuedCommit = statements[len(statements)-1].statement.node.GetTransactionStmt().GetKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT
 	defer func() { s.hasQueuedCommit = false }()
 	for index := range statements {
 		options.IsLast = index == len(statements)-1
 		if err := s.FlushIfFull(); err != nil {
 			return s.Fail(err)
 		}
-		if err := s.executePortal(s.allocatePortal("", &statements[index], noParameters), options); err != nil {
-			return err
+		next := s.allocatePortal("", nil, noParameters)
+		next.binding = statements[index].binding
+		if err := s.executePortal(next, options); err != nil {
+			return statements[index].locateError(err)
 		}
 	}
 	return nil

@@ -120,7 +120,7 @@ func (s *Session) executeDDL(node *pg.Node) (string, error) {
 			return "", err
 		}
 	}
-	result, err := ddl.Execute(&s.environment, node)
+	result, err := ddl.Execute(&s.environment, s.committed.catalog, node)
 	for _, notice := range result.Notices {
 		s.addNotice(notice)
 	}

@@ -197,6 +197,9 @@ func (c *Catalog) GetOwnedSequences(table *Table) []*Sequence {
 	return owned
 }
 
+// HasAllocatedIndexID reports whether this catalog or an earlier version of it has used id.
+func (c *Catalog) HasAllocatedIndexID(id IndexID) bool { return id < c.counters.nextIndexID }
+
 // GetMemorySize estimates the heap bytes that the catalog retains.
 func (c *Catalog) GetMemorySize() int {
 	const bytesPerObject, bytesPerRecordByte = 256, 12

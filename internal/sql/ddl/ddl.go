@@ -33,6 +33,8 @@ type executor struct {
 	editor  *catalog.Editor
 	tag     string
 	notices []*sqlstate.Error
+	// committed is the catalog that other transactions see.
+	committed *catalog.Catalog
 	// lockedIndexes are those whose spans the statement has locked.
 	lockedIndexes []catalog.IndexID
 }
@@ -44,11 +46,12 @@ func IsStatement(node *pg.Node) bool {
 }
 
 // Execute runs a statement for which IsStatement holds. It modifies neither node nor, once it returns, environment.
-func Execute(environment *exec.Environment, node *pg.Node) (Result, error) {
+// committed is the catalog without the transaction's own changes.
+func Execute(environment *exec.Environment, committed *catalog.Catalog, node *pg.Node) (Result, error) {
 	before := environment.Catalog
 	defer func() { environment.Catalog = before }()
 	tag, run := dispatch(node)
-	e := &executor{Environment: environment, editor: catalog.NewEditor(before), tag: tag}
+	e := &executor{Environment: environment, editor: catalog.NewEditor(before), committed: committed, tag: tag}
 	if err := run(e); err != nil || e.Catalog == before {
 		return Result{Catalog: before, Tag: e.tag, Notices: e.notices}, err
 	}

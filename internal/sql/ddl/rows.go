@@ -11,14 +11,15 @@ import (
 )
 
 // lockTable waits for the table's writers and makes later ones wait, so that a scan of it can validate at commit.
-// An INSERT without a primary key locks only its unique keys.
+// An INSERT without a primary key locks only its unique keys. Storage that this transaction has allocated has no other
+// writers.
 func (e *executor) lockTable(definition *catalog.Table) error {
 	if definition.Primary == nil {
 		return nil
 	}
 	for _, index := range append([]*catalog.Index{definition.Primary}, definition.Indexes...) {
 		isLockedByWriters := index == definition.Primary || index.Unique && !definition.HasPrimaryKey()
-		if !isLockedByWriters || slices.Contains(e.lockedIndexes, index.ID) {
+		if !isLockedByWriters || !e.committed.HasAllocatedIndexID(index.ID) || slices.Contains(e.lockedIndexes, index.ID) {
 			continue
 		}
 		if err := e.Txn.LockSpan(e.StatementContext, keys.MakeIndexSpan(index.ID)); err != nil {

@@ -74,7 +74,7 @@ func newEnvironment(t testing.TB) *exec.Environment {
 			runStatement(t, environment, compileStatement(t, environment, statement.Text))
 			continue
 		}
-		result, err := ddl.Execute(environment, statement.AST)
+		result, err := ddl.Execute(environment, environment.Catalog, statement.AST)
 		require.NoError(t, err)
 		environment.Catalog = result.Catalog
 	}

@@ -180,7 +180,7 @@ func (b *binder) noteVolatility(s *scope, volatility builtins.Volatility) {
 // bindStoredExpr binds the SQL text of a default, check or index expression over the given relations.
 func (b *binder) bindStoredExpr(text string, relations ...*relation) *Expr {
 	b.storedTextDepth++
-	node, err := parser.ParseExpression(text)
+	node, err := parser.ParseStoredExpression(text)
 	b.check(err)
 	s := newScope(nil)
 	s.relations = relations

@@ -84,7 +84,7 @@ func BindInsertTarget(options Options, definition *catalog.Table, defaultPositio
 
 // bindStoredText binds an expression of the catalog.
 func (b *tableBinder) bindStoredText(target *WritableTable, text string, site ExpressionSite) (*Expression, error) {
-	node, err := parser.ParseExpression(text)
+	node, err := parser.ParseStoredExpression(text)
 	if err != nil {
 		return nil, err
 	}
