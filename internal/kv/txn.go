@@ -126,6 +126,10 @@ type ReadOptions struct {
 	// Zero shows all.
 	Before Savepoint
 	Lock   LockMode
+	// IsBlind states of a locking read of one key that the client learns only whether the key exists, unless Check
+	// follows. An Interactive transaction then does not wait for the replication of the key's last update. If that is
+	// lost, the transaction's next request fails with ErrConflict.
+	IsBlind bool
 }
 
 // LockMode selects whether a read takes statement locks: on each returned row (the followed key under Follow), and on

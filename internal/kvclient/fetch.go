@@ -160,7 +160,7 @@ func (t *txn) fetchFromRange(ctx context.Context, destination target, reads []kv
 			return nil, err
 		}
 		if t.snapshot != response.Version {
-			t.snapshot, t.isProvisional = response.Version, request.Flags&message.FlagSkipConfirm != 0
+			t.snapshot, t.isProvisional = response.Version, request.Flags&message.FlagSkipConfirm != 0 && !t.isInteractive
 		}
 		// Any later read at home has waited until the snapshot was durable.
 		if t.database.isHome(destination.clusterKey) {
@@ -187,6 +187,12 @@ func (t *txn) prepareLockingRead(request *message.Request, home target) {
 	isOutside := func(span keys.Span) bool { return !span.IsWithin(home.bounds) }
 	if len(t.reads.spans) <= maxAttachedCheckCount && !slices.ContainsFunc(t.reads.spans, isOutside) {
 		request.Flags, request.Checks = request.Flags|message.FlagAdvance, t.reads.spans
+	}
+	if t.isReadingBlindly && t.isInteractive && request.Flags&message.FlagAdvance != 0 && home.bounds.ContainsSpan(keys.RelativeSpan) {
+		// Whatever leader answers is not behind a confirmed snapshot.
+		if request.Flags |= message.FlagBlind; t.snapshot != 0 {
+			request.Flags |= message.FlagSkipConfirm
+		}
 	}
 }
 

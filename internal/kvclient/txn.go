@@ -31,7 +31,10 @@ type txn struct {
 	isProvisional bool
 	// dependency is message.Request.Dependency.
 	dependency uint64
-	reads      readSet
+	// isReadingBlindly is set during a read with kv.ReadOptions.IsBlind, and hasVisibleRead by any other read of the
+	// current statement.
+	isReadingBlindly, hasVisibleRead bool
+	reads                            readSet
 	// lastResume is where the last incomplete scan stopped.
 	lastResume []byte
 	readAhead  *readAhead
@@ -180,7 +183,7 @@ func (t *txn) RollbackTo(savepoint kv.Savepoint) {
 
 // StartStatement implements kv.Txn.
 func (t *txn) StartStatement() {
-	t.statementStart, t.hasContactedHome = t.Savepoint(), false
+	t.statementStart, t.hasContactedHome, t.hasVisibleRead = t.Savepoint(), false, false
 	t.reads.startStatement()
 }
 

@@ -88,20 +88,24 @@ func (t *txn) Check(ctx context.Context) error {
 	if err := t.checkConditions(ctx); err != nil {
 		return err
 	}
-	if t.hasContactedHome && !t.isProvisional {
+	if t.hasContactedHome && !t.isProvisional && t.dependency == 0 {
 		return nil
 	}
 	return t.retryRouting(ctx, func() error {
 		if t.isProvisional {
 			return t.refresh(ctx)
 		}
-		return t.call(ctx, t.database.prefix, &message.Request{Type: message.TypeRead}, new(message.Response))
+		err := t.call(ctx, t.database.prefix, &message.Request{Type: message.TypeRead, Snapshot: t.snapshot}, new(message.Response))
+		if err == nil {
+			t.dependency = 0
+		}
+		return err
 	})
 }
 
 // CheckWrite implements kv.Txn.
 func (t *txn) CheckWrite(ctx context.Context) error {
-	if t.snapshot != 0 && !t.isProvisional {
+	if t.snapshot != 0 && !t.isProvisional && (t.dependency == 0 || !t.hasVisibleRead) {
 		return t.checkConditions(ctx)
 	}
 	return t.Check(ctx)

@@ -73,6 +73,8 @@ func (s *Session) executeStep(current step) error {
 	err := s.startPortal(p)
 	if err == nil && s.canBatch(current) {
 		err = s.deliverClaimedResult(current)
+	} else if err == nil && isRecorded && isBlindUpdate(p.compiled) {
+		err = s.deliverBlindResult(current)
 	} else if err == nil {
 		err = s.deliverResult(p, current.ExecuteOptions)
 	}

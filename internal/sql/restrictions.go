@@ -47,6 +47,7 @@ func (t *executorTxn) Read(ctx context.Context, reads []kv.Read, options kv.Read
 		ctx, cancel = limitSharedWait(ctx)
 		defer cancel()
 	}
+	options.IsBlind = t.session.isUpdatingBlindly
 	return t.Txn.Read(ctx, reads, options)
 }
 

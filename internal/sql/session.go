@@ -53,6 +53,8 @@ type Session struct {
 	isBorrowing bool
 	// hasQueuedCommit is set during a simple query that ends with COMMIT.
 	hasQueuedCommit bool
+	// isUpdatingBlindly is set while a statement runs for which isBlindUpdate holds.
+	isUpdatingBlindly bool
 	// locks is nil until the first use of an advisory lock.
 	locks *advisory.Holder
 

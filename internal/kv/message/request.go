@@ -83,7 +83,7 @@ func (t Type) IsCommit() bool {
 const WaitTimeout = time.Second
 
 // Flags modify a request.
-type Flags uint8
+type Flags uint32
 
 // The request flags.
 const (
@@ -102,6 +102,8 @@ const (
 	FlagLarge
 	// FlagStaged makes a registration durable, so that the intents of a dead coordinator are removed unread.
 	FlagStaged
+	// FlagBlind marks a locking read that is kv.ReadOptions.IsBlind. It requires FlagAdvance.
+	FlagBlind
 )
 
 // LockSoft is a lock mode for plain reads that are likely to be followed by a write. Neither its holder nor its
@@ -168,7 +170,7 @@ type Request struct {
 
 // Append appends the encoding of r. The frequent types end early.
 func (r *Request) Append(buffer []byte) []byte {
-	buffer = append(buffer, byte(r.Type), byte(r.Flags), byte(r.Lock))
+	buffer = append(codec.AppendUint(append(buffer, byte(r.Type)), r.Flags), byte(r.Lock))
 	buffer = codec.AppendUint(buffer, r.Incarnation)
 	buffer = codec.AppendUint(buffer, r.SchemaVersion)
 	buffer = codec.AppendUint(buffer, r.Snapshot)

@@ -4,11 +4,12 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
 // Updates of one row are pipelined: the next one reads the value that is still being replicated, and takes its version
 // as the snapshot. That is safe only under the same leadership, where a later command is applied only if all earlier
-// ones are. Every request but the commit waits until that snapshot is durable.
+// ones are. Every request but the commit and a blind read waits until that snapshot is durable.
 
 // readPendingWriteLocked answers the first read of an implicit transaction from a proposal, and reports whether it did.
 // The transaction holds the key's lock.
@@ -31,13 +32,71 @@ func (a *attempt) readPendingWriteLocked() bool {
 	return true
 }
 
+// lockAndReadBlindly serves a FlagBlind read, if necessary as an ordinary locking read.
+func (a *attempt) lockAndReadBlindly() error {
+	err := a.withLock(func() error {
+		_, err := a.lockKeyLocked(a.request.Reads[0].Start)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if isAnswered, err := a.readBlindly(); isAnswered || err != nil {
+		return err
+	}
+	a.request.Flags &^= message.FlagBlind
+	return errRepeat
+}
+
+// readBlindly answers a FlagBlind read, whose snapshot may not be durable, and reports whether it did. The transaction
+// holds the key's lock. A proposed value is returned only for a key that also exists durably.
+func (a *attempt) readBlindly() (isAnswered bool, err error) {
+	request, key := &a.request, a.request.Reads[0].Start
+	var proposed mvcc.Record
+	err = a.withLock(func() error {
+		if a.view.headerBarrier != nil {
+			return errRepeat
+		}
+		a.appliedVersion = a.view.leader.getAppliedVersion()
+		if pending := a.view.findCommitLocked(keys.Span{Start: key}); pending != nil {
+			proposed = pending.getRecord(pending.findWriteIndex(keys.Span{Start: key}))
+		}
+		isAnswered = a.validateAgainstProposalsLocked() == nil
+		return nil
+	})
+	if err != nil || !isAnswered {
+		return false, err
+	}
+	record, err := a.reader.ReadLatest(key)
+	if err != nil || !record.Exists() || (proposed.Version != 0 && !proposed.Exists()) {
+		return false, err
+	}
+	// The snapshot can advance only to a version that the validation of the proposals has covered.
+	if record.Version > max(a.appliedVersion, proposed.Version) {
+		return false, nil
+	} else if proposed.Exists() {
+		record = proposed
+	}
+	if a.response.Version = request.Snapshot; record.Version > request.Snapshot {
+		a.response.Version = max(record.Version, a.appliedVersion)
+		if err := a.validateChecks(); err != nil {
+			return false, err
+		}
+	}
+	if a.response.Version > a.appliedVersion {
+		a.response.Dependency = a.view.leader.nonce
+	}
+	a.response.Results = append(a.response.Results, kv.Result{Pairs: []kv.Pair{{Key: key, Value: record.Value}}})
+	return true, nil
+}
+
 // checkSnapshotLocked admits a request at home only if this leadership has everything up to its snapshot.
 func (a *attempt) checkSnapshotLocked() error {
 	request := &a.request
 	if request.Dependency != 0 {
 		if request.Dependency != a.view.leader.nonce {
 			return message.StatusConflict
-		} else if request.Type == message.TypeCommit {
+		} else if request.Type == message.TypeCommit || a.hasFlag(message.FlagBlind) {
 			return nil
 		}
 		for _, pending := range a.view.proposals {

@@ -33,6 +33,8 @@ func (a *attempt) read() (err error) {
 	switch {
 	case len(request.Mutations) > 0:
 		err = a.checkPendingConditions()
+	case a.hasFlag(message.FlagBlind):
+		err = a.lockAndReadBlindly()
 	case request.Lock != kv.LockNone:
 		err = a.readAndLock()
 	default:

@@ -220,7 +220,7 @@ func (c *transactionCluster) checkExpectedError(err error) {
 // runTransaction runs a random transaction, and executes it again after a conflict, as a query node does.
 func (c *transactionCluster) runTransaction(database kv.Database, history *databaseHistory) {
 	ctx := context.Background()
-	txn := beginTransaction(database, c.drawBool(0.3))
+	txn := beginTransaction(database, c.drawBool(0.5))
 	defer txn.Rollback()
 	txn.StartStatement()
 	for attemptCount, startTime := 0, c.now; ; attemptCount++ {
@@ -299,7 +299,7 @@ func (a *transactionAttempt) commit(ctx context.Context) error {
 
 func (a *transactionAttempt) readAll(ctx context.Context, read kv.Read, lock kv.LockMode) (pairs []kv.Pair, err error) {
 	for {
-		results, err := a.txn.Read(ctx, []kv.Read{read}, kv.ReadOptions{Lock: lock})
+		results, err := a.txn.Read(ctx, []kv.Read{read}, kv.ReadOptions{Lock: lock, IsBlind: a.cluster.drawBool(0.7)})
 		if err != nil {
 			return nil, err
 		}
