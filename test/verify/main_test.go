@@ -32,7 +32,7 @@ func runWorkload(t *testing.T, cluster *harness.Cluster, sqlAddresses []string, 
 	target, err := client.NewCluster(cluster.Admin, sqlAddresses, nil)
 	require.NoError(t, err)
 	run, err := verify.Prepare(t.Context(), target, verify.Options{
-		Seed: 1, Duration: time.Hour, Timeout: harness.Timeout, Prefix: "verify", Load: 1,
+		Seed: 1, Duration: time.Hour, Timeout: harness.Timeout, Prefix: "verify", Load: 1, LoadRows: 2000,
 		PackedDatabases: 1, SplitDatabases: 1, IdleDatabases: 20, MoveInterval: 500 * time.Millisecond,
 	}, io.Discard)
 	require.NoError(t, err)

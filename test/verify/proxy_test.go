@@ -38,6 +38,8 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			{"report an internal error", "C40001", "CXX000", check.Errors},
 			{"skip part of a migration", "ALTER TABLE subjects ALTER", "--", check.AtomicDDL},
 			{"skip part of a bulk write", "SET version = excluded.version", "SET version = 0", check.BulkWrites},
+			{"skip rows of an aggregate", "FROM events WHERE kind = $1", "FROM events WHERE kind > $1", check.Aggregates},
+			{"miss rows in an index", "FROM loaded WHERE tag >= 0", "FROM loaded WHERE tag >= 9", check.Loads},
 			{"miss a child", "FROM children WHERE family = $1)", "FROM children WHERE family =-$1)", check.Constraints},
 		},
 		{

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"strconv"
 	"time"
@@ -60,6 +61,12 @@ func (c *Connection) SetDeadline(deadline time.Time) {
 // Execute runs statements with the simple protocol, and discards their rows.
 func (c *Connection) Execute(script string) error {
 	return c.wire.Exec(context.Background(), script).Close()
+}
+
+// CopyFrom runs a COPY FROM STDIN statement with the content of source.
+func (c *Connection) CopyFrom(statement string, source io.Reader) error {
+	_, err := c.wire.CopyFrom(context.Background(), source, statement)
+	return err
 }
 
 // Query runs one statement with the extended protocol.

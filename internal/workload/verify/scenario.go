@@ -25,5 +25,6 @@ const paddingColumn = "{padding}"
 func makeTenantScenarios() []scenario {
 	return []scenario{
 		makeListScenario(), makeCounterScenario(), makeConstraintScenario(), makeSequenceScenario(), makeLockScenario(),
+		makeAggregateScenario(),
 	}
 }

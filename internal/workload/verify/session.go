@@ -104,6 +104,12 @@ func (s *session) execute(step history.Step, script string) {
 	s.send(step, func() (client.Rows, error) { return nil, s.connection.Execute(script) })
 }
 
+// copyFrom sends a COPY FROM STDIN statement and its rows, which the history omits.
+func (s *session) copyFrom(step history.Step, statement, rows string) {
+	step.SQL = statement
+	s.send(step, func() (client.Rows, error) { return nil, s.connection.CopyFrom(statement, strings.NewReader(rows)) })
+}
+
 // query sends a statement with the extended protocol, and returns the integers in each row.
 func (s *session) query(step history.Step, statement string, arguments ...any) [][]int64 {
 	step.SQL = statement

@@ -24,6 +24,7 @@ type Options struct {
 	PackedDatabases int           `default:"2" help:"Databases with small rows, under full load."`
 	SplitDatabases  int           `default:"2" help:"Databases with large rows, under full load. They span many ranges if the cluster's --max-range-bytes is about 512KiB."`
 	IdleDatabases   int           `default:"40" help:"Databases that share ranges with the others, and get an occasional write."`
+	LoadRows        int           `default:"5000" help:"Most rows of the table that is repeatedly copied and indexed."`
 	Load            float64       `default:"1" help:"Factor on the rate of every client."`
 	MoveInterval    time.Duration `default:"1s" help:"Time between requests to isolate a database or transfer its leadership; 0 turns them off."`
 }
@@ -47,6 +48,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("--prefix %q does not match %s", o.Prefix, prefixExpression)
 	case o.Duration <= 0 || o.Timeout <= 0 || !(o.Load > 0):
 		return fmt.Errorf("--duration is %v, --timeout %v and --load %v, expected positive values", o.Duration, o.Timeout, o.Load)
+	case o.LoadRows < 1:
+		return fmt.Errorf("--load-rows is %d, expected at least 1", o.LoadRows)
 	case min(o.PackedDatabases, o.SplitDatabases, o.IdleDatabases) < 1 || max(o.PackedDatabases, o.SplitDatabases, o.IdleDatabases) > maxDatabaseCount:
 		return fmt.Errorf("--packed-databases is %d, --split-databases %d and --idle-databases %d, expected 1 to %d each",
 			o.PackedDatabases, o.SplitDatabases, o.IdleDatabases, maxDatabaseCount)
@@ -101,6 +104,7 @@ func (r *Run) planDatabases(prefix string) {
 	for index := range r.options.SplitDatabases {
 		addTenant("split", index, largeRowSize, makeBulkScenario())
 	}
+	r.tenantNames = append(r.tenantNames, add("loaded", largeBudget, 0, makeLoadScenarios(r.options.LoadRows)...))
 	var idleNames []string
 	idleCounter := makeCounterScenario()
 	idleCounter.clientCount = 0

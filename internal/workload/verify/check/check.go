@@ -16,6 +16,8 @@ const (
 	RealTime        = "real time"
 	Counters        = "counters"
 	BulkWrites      = "bulk writes"
+	Loads           = "loads and index builds"
+	Aggregates      = "aggregates"
 	Constraints     = "constraints"
 	Sequences       = "sequences"
 	AdvisoryLocks   = "advisory locks"
@@ -35,6 +37,8 @@ var requirements = []struct {
 	{RealTime, map[string]int{crossNodeReads: 20}},
 	{Counters, map[string]int{increments: 100, observations: 100}},
 	{BulkWrites, map[string]int{increments: 2, observations: 4}},
+	{Loads, map[string]int{increments: 2, observations: 4}},
+	{Aggregates, map[string]int{increments: 10, observations: 20}},
 	{Constraints, map[string]int{uniqueViolations: 10, foreignKeyViolations: 10}},
 	{Sequences, map[string]int{sequenceValues: 100}},
 	{AdvisoryLocks, map[string]int{increments: 20}},
@@ -42,6 +46,12 @@ var requirements = []struct {
 	{Throttling, map[string]int{throttleErrors: 10, recoveries: 2}},
 	{Deletion, map[string]int{refusedAccesses: 9, reusedNames: 1}},
 	{Errors, map[string]int{checkedErrors: 10}},
+}
+
+// counterChecks names the check of each scenario that keeps a counter.
+var counterChecks = map[history.Scenario]string{
+	history.Counter: Counters, history.Bulk: BulkWrites, history.Load: Loads, history.Aggregates: Aggregates,
+	history.Lock: AdvisoryLocks, history.Schema: AtomicDDL, history.Throttle: Throttling,
 }
 
 const maxExampleCount = 3
@@ -112,19 +122,14 @@ func CheckHistory(recorded *history.History) *Report {
 
 // checkScenario checks the operations of one scenario in one database.
 func checkScenario(report *Report, operations []*history.Operation) {
-	switch operations[0].Scenario {
+	scenario := operations[0].Scenario
+	if name, hasCounter := counterChecks[scenario]; hasCounter {
+		checkCounter(report.GetResult(name), operations)
+	}
+	switch scenario {
 	case history.Lists:
 		checkLists(report, operations)
-	case history.Counter:
-		checkCounter(report.GetResult(Counters), operations)
-	case history.Bulk:
-		checkCounter(report.GetResult(BulkWrites), operations)
-	case history.Lock:
-		checkCounter(report.GetResult(AdvisoryLocks), operations)
-	case history.Schema:
-		checkCounter(report.GetResult(AtomicDDL), operations)
 	case history.Throttle:
-		checkCounter(report.GetResult(Throttling), operations)
 		countRecoveries(report.GetResult(Throttling), operations)
 	case history.Constraints:
 		checkConstraints(report.GetResult(Constraints), operations)
@@ -133,7 +138,9 @@ func checkScenario(report *Report, operations []*history.Operation) {
 	case history.Deletion:
 		checkDeletion(report.GetResult(Deletion), operations)
 	default:
-		report.GetResult(Errors).addGap("scenario %q has no checker", operations[0].Scenario)
+		if counterChecks[scenario] == "" {
+			report.GetResult(Errors).addGap("scenario %q has no checker", scenario)
+		}
 	}
 }
 

@@ -127,9 +127,7 @@ func TestLists(t *testing.T) {
 func TestCounter(t *testing.T) {
 	increment := func(value int64) history.Step { return makeStep(history.Increment, row(value)) }
 	read := func(values ...int64) history.Step { return makeStep(history.ReadCounter, values) }
-	for scenario, name := range map[history.Scenario]string{
-		history.Counter: Counters, history.Bulk: BulkWrites, history.Lock: AdvisoryLocks, history.Schema: AtomicDDL, history.Throttle: Throttling,
-	} {
+	for scenario, name := range counterChecks {
 		runTestCases(t, scenario, []testCase{
 			{"valid", "", "", operations{commit(1, 3, increment(2)), commit(2, 4, read(0), increment(1)), fail("40003", 5, 6, increment(0)), finish(read(3, 3))}},
 			{"lost update", name, "two increments returned 1", operations{commit(1, 3, increment(1)), commit(2, 4, increment(1))}},

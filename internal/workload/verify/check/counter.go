@@ -71,7 +71,7 @@ func getInitialValue(result *Result, operation *history.Operation) (value int64,
 		switch {
 		case !step.IsAnswered:
 		case step.Action == history.Violate:
-			result.addViolation("a CHECK constraint was not enforced:%v", operation)
+			result.addViolation("a constraint was not enforced:%v", operation)
 		case step.Action == history.Increment && len(stepValues) > 0:
 			values = append(values, stepValues[0]-1)
 		case step.Action == history.Compare && !areEqual(stepValues), step.Action == history.ReadCounter && len(stepValues) == 0:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/workload/verify/history"
@@ -13,6 +14,8 @@ const (
 	checkedErrors  = "errors"
 	throttleErrors = "throttle errors"
 	recoveries     = "commits after a throttle error"
+
+	constraintViolationClass = "23"
 )
 
 var (
@@ -20,6 +23,7 @@ var (
 	scenarioCodes = map[history.Scenario][]sqlstate.Code{
 		history.Counter:     {sqlstate.CheckViolation},
 		history.Throttle:    {sqlstate.CheckViolation},
+		history.Load:        {sqlstate.UniqueViolation},
 		history.Constraints: {sqlstate.UniqueViolation, sqlstate.ForeignKeyViolation},
 		history.Deletion:    {sqlstate.DatabaseDropped, sqlstate.InvalidPassword},
 	}
@@ -48,10 +52,11 @@ func checkErrors(report *Report, operations []*history.Operation) {
 			result.addViolation("a result was malformed:%v", operation)
 		case code == sqlstate.ConfigurationLimitExceeded:
 			checkThrottleError(report.GetResult(Throttling), operation)
-		case code == sqlstate.CheckViolation && operation.FindStep(history.Violate) == nil:
-			result.addViolation("a valid row was rejected:%v", operation)
 		case !operation.Error.IsTransient() && !slices.Contains(scenarioCodes[operation.Scenario], code):
 			result.addViolation("SQLSTATE "+string(code)+" is not documented for this operation:%v", operation)
+		case strings.HasPrefix(string(code), constraintViolationClass) && operation.Scenario != history.Constraints &&
+			operation.FindStep(history.Violate) == nil:
+			result.addViolation("a valid row was rejected:%v", operation)
 		}
 	}
 }

@@ -44,6 +44,8 @@ const (
 	Lists       Scenario = "lists"
 	Counter     Scenario = "counter"
 	Bulk        Scenario = "bulk"
+	Load        Scenario = "load"
+	Aggregates  Scenario = "aggregates"
 	Constraints Scenario = "constraints"
 	Sequence    Scenario = "sequence"
 	Lock        Scenario = "lock"
@@ -77,7 +79,8 @@ const (
 	RollbackToSavepoint Action = "rollback to savepoint"
 )
 
-// The actions of the scenarios that keep one counter per database: Counter, Bulk, Lock, Schema and Throttle.
+// The actions of the scenarios that keep one counter per database: Counter, Bulk, Load, Aggregates, Lock, Schema and
+// Throttle.
 const (
 	// Increment adds one, and may return the new value.
 	Increment Action = "increment"
@@ -85,7 +88,7 @@ const (
 	ReadCounter Action = "read counter"
 	// Compare returns values that are equal in every committed state.
 	Compare Action = "compare"
-	// Violate breaks a CHECK constraint.
+	// Violate breaks a constraint.
 	Violate Action = "violate"
 )
 
