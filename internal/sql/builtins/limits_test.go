@@ -48,7 +48,7 @@ func TestLargeResultsAreRefused(t *testing.T) {
 		{sqlstate.ProgramLimitExceeded, []string{"jsonb_typeof", "[" + strings.Repeat("1e99999,", 200) + "1]"}},
 		{sqlstate.ProgramLimitExceeded, []string{"jsonb_typeof", deep[:999] + `"` + strings.Repeat(long, 10) + `"` + deep[1001:]}},
 		{sqlstate.InvalidRegularExpression, []string{"regexp_like", "a", "((a{255}){255}){255}"}},
-		{sqlstate.InvalidRegularExpression, []string{"regexp_like", long, "(?=a)(a|b)*"}},
+		{sqlstate.OutOfMemory, []string{"regexp_match", long, "(a|b)*"}},
 	} {
 		err := evaluateByName(t, newTestContext(t.Context()), test.call[0], test.call[1:]...)
 		require.True(t, sqlstate.HasCode(err, test.expected), "%s: %.200v", test.call[0], err)
@@ -73,7 +73,7 @@ func TestSuperlinearCallsCanBeInterrupted(t *testing.T) {
 	for _, call := range [][]string{
 		{"~~", long, "%" + long[:50_000] + "b"},
 		{"regexp_like", long, "(a{1,100}){1,9}b"},
-		{"regexp_like", long[:100], `(a*)*\1b`},
+		{"regexp_like", strings.Repeat("ab", 5000), `^((.)+\2)*$`},
 		{"jsonb_contains", "[" + zeros + "1]", "[" + strings.Repeat("1,", 10_000) + "1]"},
 		{"jsonb_path_exists", "[" + zeros + "0]", "$[*] ? (@ > $[*])"},
 	} {

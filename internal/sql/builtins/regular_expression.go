@@ -154,8 +154,10 @@ func (m *matcher) getGroups() datum {
 
 func hasMatch(ctx *Context, text, pattern, flags string) (bool, error) {
 	m := newSingleMatcher(ctx, "regexp_like", text, pattern, flags)
-	found := m.advance()
-	return found, m.err
+	if m.err != nil {
+		return false, m.err
+	}
+	return m.pattern.HasMatch(ctx.Meter, text)
 }
 
 func extractSubstring(ctx *Context, text, pattern string) (datum, error) {
@@ -235,7 +237,7 @@ func convertSimilarPattern(pattern, escape string) (string, error) {
 	escapeCharacter, err := getEscapeCharacter(escape)
 	var output strings.Builder
 	separators := []string{"){1,1}?(", "){1,1}(?:"}
-	isEscaped, isInBracket, hasSeparator := false, false, escape != "" && strings.Contains(pattern, escape+`"`)
+	isEscaped, isInBracket := false, false
 	for _, character := range pattern {
 		replacement, wasEscaped := string(character), isEscaped
 		switch isEscaped = false; {
@@ -251,9 +253,6 @@ func convertSimilarPattern(pattern, escape string) (string, error) {
 			replacement = `\` + replacement
 		case isInBracket || character == '[':
 			isInBracket = character != ']'
-		case strings.ContainsRune("%*+", character) && len(separators) == 2 && hasSeparator:
-			// The part before the first separator matches as little as it can.
-			replacement = strings.Replace(replacement, "%", ".*", 1) + "?"
 		case character == '%':
 			replacement = ".*"
 		case character == '_':

@@ -1,10 +1,11 @@
+// Package regex implements PostgreSQL's regular expressions. Go's engine finds the match if it can express the
+// pattern. An automaton of this package finds the others, and assigns the groups.
 package regex
 
 import (
-	"errors"
 	"io"
 	"regexp"
-	"regexp/syntax"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -15,24 +16,30 @@ import (
 
 const (
 	// The limits keep one compilation, which cannot be interrupted, within a few milliseconds.
-	maxPatternLength    = 8 << 10
-	maxTranslatedLength = 256 << 10
-	maxInstructionCount = 10_000
-	cacheCapacity       = 32 << 20 // In bytes.
-	// instructionsPerStep is how many pairs of an instruction and a character count as one step of the meter.
-	instructionsPerStep = 16
+	maxPatternLength  = 8 << 10
+	maxBracketLength  = 256 << 10
+	maxGoSyntaxLength = 64 << 10
+	maxRangeCount     = 200_000
+	maxStateCount     = 20_000
+	cacheCapacity     = 32 << 20 // In bytes.
+	// statesPerStep is how many pairs of a state and a character count as one step of the meter.
+	statesPerStep = 32
 	// maxUninterruptedSteps is the longest worst case of a match that runs without checking the meter.
 	maxUninterruptedSteps = 4096
+
+	tooComplex = "regular expression is too complex"
 )
 
 // Pattern is a compiled regular expression. It is safe for concurrent use.
 type Pattern struct {
-	fromStart *regexp.Regexp
-	// fromInside first consumes the character before the start, so that ^ sees it.
-	fromInside *regexp.Regexp
-	tree       *syntax.Regexp // Set instead of the two above if the pattern needs backtracking.
+	tree      *node
+	automaton automaton
+	// fromStart and fromInside find the leftmost longest match, and are nil if Go's engine cannot. fromInside first
+	// consumes the character before the start, so that ^ sees it.
+	fromStart, fromInside *regexp.Regexp
 
-	groupCount, instructionCount, memorySize int
+	ignoresCase            bool
+	groupCount, memorySize int
 }
 
 type cacheKey struct {
@@ -47,17 +54,10 @@ var cache = otter.Must(&otter.Options[cacheKey, *Pattern]{
 	},
 })
 
-var syntaxProblems = map[syntax.ErrorCode]string{
-	syntax.ErrMissingParen: "parentheses () not balanced", syntax.ErrUnexpectedParen: "parentheses () not balanced",
-	syntax.ErrMissingRepeatArgument: "quantifier operand invalid", syntax.ErrInvalidRepeatOp: "quantifier operand invalid",
-	syntax.ErrInvalidRepeatSize: "invalid repetition count(s)", syntax.ErrInvalidCharRange: "invalid character range",
-	syntax.ErrInvalidEscape: `invalid escape \ sequence`,
-}
-
-const tooComplex = "regular expression is too complex"
 
 // Compile returns the pattern, from a cache if it can.
 func Compile(meter *admission.Meter, text string, options Options) (*Pattern, error) {
+	const stateSize, rangeSize = 250, 32
 	options.IsGlobal = false
 	if pattern, isCached := cache.GetIfPresent(cacheKey{text, options}); isCached {
 		return pattern, nil
@@ -68,64 +68,36 @@ func Compile(meter *admission.Meter, text string, options Options) (*Pattern, er
 	if err := meter.Step(maxUninterruptedSteps); err != nil {
 		return nil, err
 	}
-	t := translator{Options: options, rest: text}
-	if err := t.translate(); err != nil {
-		return nil, err
+	p := parser{Options: options, rest: text, sets: map[string]*characterSet{}}
+	pattern := &Pattern{tree: p.parsePattern()}
+	if p.err != nil {
+		return nil, p.err
 	}
-	pattern, err := t.compile()
-	if syntaxError, isSyntaxError := errors.AsType[*syntax.Error](err); isSyntaxError {
-		if problem, isKnown := syntaxProblems[syntaxError.Code]; isKnown {
-			return nil, newSyntaxError(problem)
-		}
+	if pattern.automaton.build(pattern.tree); len(pattern.automaton.edges) > maxStateCount {
 		return nil, newSyntaxError(tooComplex)
 	}
-	if err == nil {
-		cache.Set(cacheKey{strings.Clone(text), options}, pattern)
-	}
-	return pattern, err
-}
-
-func (t *translator) compile() (*Pattern, error) {
-	text := t.output.String()
-	tree, err := syntax.Parse(text, syntax.Perl)
-	if err != nil {
-		return nil, err
-	}
-	pattern := &Pattern{groupCount: numberGroups(tree, 0)}
-	pattern.instructionCount, pattern.memorySize = measureProgram(tree)
-	if pattern.instructionCount > maxInstructionCount {
-		return nil, newSyntaxError(tooComplex)
-	}
-	if t.needsBacktracking {
-		pattern.tree = tree
-		return pattern, nil
-	}
-	if pattern.fromStart, err = regexp.Compile(text); err != nil {
-		return nil, err
-	}
-	if pattern.fromInside, err = regexp.Compile("(?s:.)(?:" + text + ")"); err != nil {
-		return nil, err
-	}
-	if !t.prefersShortest {
-		pattern.fromStart.Longest()
-		pattern.fromInside.Longest()
-	}
+	pattern.ignoresCase, pattern.groupCount = p.IgnoresCase, len(p.groups)
+	pattern.memorySize = stateSize*len(pattern.automaton.edges) + rangeSize*p.rangeCount
+	pattern.compileForGo()
+	cache.Set(cacheKey{strings.Clone(text), options}, pattern)
 	return pattern, nil
 }
 
-// measureProgram estimates the compiled programs, in which repetitions are unrolled.
-func measureProgram(tree *syntax.Regexp) (instructionCount, memorySize int) {
-	const instructionSize, runeSize = 200, 8
-	instructionCount, memorySize = 1, instructionSize+runeSize*len(tree.Rune)
-	if tree.Op == syntax.OpLiteral {
-		instructionCount, memorySize = len(tree.Rune), instructionSize*len(tree.Rune)
+// compileForGo leaves the pattern to the automaton if it exceeds the syntax or the limits of Go's engine.
+func (p *Pattern) compileForGo() {
+	var text strings.Builder
+	if !p.tree.writeGoSyntax(&text) {
+		return
 	}
-	for _, child := range tree.Sub {
-		childCount, childSize := measureProgram(child)
-		instructionCount, memorySize = instructionCount+childCount, memorySize+childSize
+	fromStart, startError := regexp.Compile(text.String())
+	fromInside, insideError := regexp.Compile("(?s:.)" + text.String())
+	if startError == nil && insideError == nil {
+		if p.tree.preference != preferShortest {
+			fromStart.Longest()
+			fromInside.Longest()
+		}
+		p.fromStart, p.fromInside = fromStart, fromInside
 	}
-	repetitionCount := max(1, tree.Min, tree.Max)
-	return instructionCount * repetitionCount, memorySize * repetitionCount
 }
 
 // CountGroups returns the number of capturing groups.
@@ -151,32 +123,92 @@ func (r *meteredReader) ReadRune() (rune, int, error) {
 	return character, size, nil
 }
 
-// Find returns the byte offsets of the first match from start on, and of its groups, or nil.
-func (p *Pattern) Find(meter *admission.Meter, text string, start int) (offsets []int, err error) {
-	if p.tree != nil {
-		return p.findByBacktracking(meter, text, start)
+
+// HasMatch reports whether text contains a match.
+func (p *Pattern) HasMatch(meter *admission.Meter, text string) (bool, error) {
+	if p.fromStart != nil {
+		offsets, err := p.findWithGo(meter, text, 0)
+		return offsets != nil, err
 	}
-	expression, base := p.fromStart, 0
+	s := p.newSearch(meter, text)
+	found := s.mayMatch(0) && (!p.tree.hasReference || s.findFrom(0))
+	return found, s.err
+}
+
+// Find returns the byte offsets of the first match from start on, and of its groups, or nil.
+func (p *Pattern) Find(meter *admission.Meter, text string, start int) ([]int, error) {
+	if p.fromStart == nil {
+		s := p.newSearch(meter, text)
+		return s.finish(s.mayMatch(start) && s.findFrom(start))
+	}
+	offsets, err := p.findWithGo(meter, text, start)
+	if offsets == nil || err != nil || p.groupCount == 0 && p.tree.preference != preferShortest {
+		return offsets, err
+	}
+	s := p.newSearch(meter, text)
+	return s.finish(s.findAt(span{offsets[0], offsets[1]}))
+}
+
+// findWithGo returns the bounds of the leftmost match, or nil. The end is only an upper bound for a pattern that
+// prefers the shortest match.
+func (p *Pattern) findWithGo(meter *admission.Meter, text string, start int) (offsets []int, err error) {
+	expression, base, stateCount := p.fromStart, 0, len(p.automaton.edges)
 	if start > 0 {
 		_, size := utf8.DecodeLastRuneInString(text[:start])
 		expression, base = p.fromInside, start-size
 	}
-	if stepCount := (len(text) - base) * p.instructionCount / instructionsPerStep; stepCount <= maxUninterruptedSteps {
-		offsets, err = expression.FindStringSubmatchIndex(text[base:]), meter.Step(stepCount)
+	if stepCount := (len(text) - base) * stateCount / statesPerStep; stepCount <= maxUninterruptedSteps {
+		offsets, err = expression.FindStringIndex(text[base:]), meter.Step(stepCount)
 	} else {
-		reader := meteredReader{rest: text[base:], meter: meter, stepCount: 1 + p.instructionCount/instructionsPerStep}
-		offsets = expression.FindReaderSubmatchIndex(&reader)
+		reader := meteredReader{rest: text[base:], meter: meter, stepCount: 1 + stateCount/statesPerStep}
+		offsets = expression.FindReaderIndex(&reader)
 		err = reader.err
 	}
-	if offsets == nil || start == 0 {
-		return offsets, err
+	if offsets != nil && start > 0 {
+		_, size := utf8.DecodeRuneInString(text[base+offsets[0]:])
+		offsets[0], offsets[1] = base+offsets[0]+size, base+offsets[1]
 	}
-	for i, offset := range offsets {
-		if offset >= 0 {
-			offsets[i] += base
+	return offsets, err
+}
+
+func (p *Pattern) newSearch(meter *admission.Meter, text string) *search {
+	return &search{pattern: p, meter: meter, text: text, visits: make([]int, len(p.automaton.edges)),
+		offsets: slices.Repeat([]int{-1}, 2*(p.groupCount+1)), err: meter.Step(len(p.automaton.edges) / statesPerStep)}
+}
+
+func (s *search) finish(found bool) ([]int, error) {
+	if !found || s.err != nil {
+		return nil, s.err
+	}
+	return s.offsets, nil
+}
+
+// mayMatch reports, in one pass, whether the automaton accepts a part of the text from start on.
+func (s *search) mayMatch(start int) bool {
+	return s.hasMatch(simulation{fragment: s.pattern.tree.fragment, position: start, limit: len(s.text), isUnanchored: true})
+}
+
+func (s *search) findFrom(start int) bool {
+	for ; start <= len(s.text) && s.err == nil; start++ {
+		if (start == len(s.text) || utf8.RuneStart(s.text[start])) && s.findAt(span{start, len(s.text)}) {
+			return true
 		}
 	}
-	_, size := utf8.DecodeRuneInString(text[offsets[0]:])
-	offsets[0] += size
-	return offsets, err
+	return false
+}
+
+// findAt finds the preferred match that starts at text.start and lies within text.
+func (s *search) findAt(text span) bool {
+	tree := s.pattern.tree
+	for candidates := text; ; {
+		end := s.findEnd(tree, text.start, candidates, nil)
+		if end < 0 {
+			return false
+		}
+		if s.clearGroups(tree); s.assignGroups(tree, span{text.start, end}) {
+			s.offsets[0], s.offsets[1] = text.start, end
+			return true
+		}
+		candidates = candidates.exclude(tree, end)
+	}
 }
