@@ -163,6 +163,30 @@ func TestMemoryIsBoundedAndReturned(t *testing.T) {
 	require.Zero(t, getMetric(t, registry, "memory_bytes"))
 }
 
+func TestValuesOfOneRowShareMemoryLimit(t *testing.T) {
+	connection := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: 32 << 20}).CreateDatabase("shop"))
+	list := func(format string) string {
+		items := make([]string, 40)
+		for index := range items {
+			items[index] = strings.ReplaceAll(format, "#", fmt.Sprint(index))
+		}
+		return strings.Join(items, ", ")
+	}
+	const from = " FROM (SELECT repeat('x', 300000) AS x, array_fill(1, ARRAY[10000]) AS a OFFSET 0) s"
+	connection.Run("CREATE TABLE wide (" + list("c# text") + "); CREATE TABLE narrow AS SELECT x" + from)
+	for _, text := range []string{
+		"SELECT " + list("x") + from,
+		"COPY (SELECT " + list("x") + from + ") TO STDOUT",
+		"INSERT INTO wide SELECT " + list("x") + from,
+		"SELECT num_nulls(" + list("a[#:]") + ")" + from,
+		"SELECT num_nulls(" + list("(SELECT x FROM narrow WHERE # >= 0)") + ")",
+		"SELECT num_nulls(" + list("string_to_table(left(x, 10000), 'x', '#')") + ")" + from,
+		"SELECT num_nulls(" + list("jsonb_path_query(to_jsonb(a), '$[# to last]')") + ")" + from,
+	} {
+		require.Equal(t, "53200", connection.TryRun(text), text[:60])
+	}
+}
+
 func TestEveryKindOfWorkExhaustsBudget(t *testing.T) {
 	for _, text := range []string{
 		"SELECT 1", "SELEC 1", "SHOW timezone", "SELECT count(*) FROM generate_series(1, 100000000000)", "DO $$ BEGIN LOOP END LOOP; END $$",

@@ -72,16 +72,27 @@ func Execute(ctx context.Context, connection *pgconn.PgConn, statement Statement
 // negativeNaN clears the sign of a quoted binary NaN, which depends on the processor.
 var negativeNaN = strings.NewReplacer(`\xff\xf8\x00\x00\x00`, `\x7f\xf8\x00\x00\x00`, `"\xff\xc0\x00`, `"\x7f\xc0\x00`)
 
-func readResult(reader *pgconn.ResultReader, statement Statement) ([]string, error) {
+func formatColumns(fields []pgconn.FieldDescription) string {
 	const firstUserOID = 10_000 // From here on, OIDs differ between servers.
-	var columns, rows []string
-	for _, field := range reader.FieldDescriptions() {
-		// PostgreSQL reports the modifier of the branch that remains after constant folding.
-		if strings.Contains(statement.Text, "CASE") || strings.Contains(statement.Text, "coalesce") {
-			field.TypeModifier = 0
-		}
+	var columns []string
+	for _, field := range fields {
 		columns = append(columns, fmt.Sprintf("%s:%d/%d", field.Name, min(field.DataTypeOID, firstUserOID), field.TypeModifier))
 	}
+	return strings.Join(columns, " ")
+}
+
+// Describe replaces the columns of a successful outcome by those that the server infers without a plan. PostgreSQL's
+// executor reports the type modifier of whichever branch of CASE, COALESCE or UNION its planner has kept.
+func (o *Outcome) Describe(ctx context.Context, connection *pgconn.PgConn, statement Statement) error {
+	description, err := connection.Prepare(ctx, "", statement.Text, nil)
+	if err == nil {
+		o.Lines[0] = formatColumns(description.Fields)
+	}
+	return err
+}
+
+func readResult(reader *pgconn.ResultReader, statement Statement) ([]string, error) {
+	columns, rows := formatColumns(reader.FieldDescriptions()), []string(nil)
 	for reader.NextRow() {
 		rows = append(rows, negativeNaN.Replace(fmt.Sprintf("%q", toStrings(reader.Values()))))
 	}
@@ -89,7 +100,7 @@ func readResult(reader *pgconn.ResultReader, statement Statement) ([]string, err
 		slices.Sort(rows)
 	}
 	tag, err := reader.Close()
-	return slices.Concat([]string{strings.Join(columns, " ")}, rows, []string{tag.String()}), err
+	return slices.Concat([]string{columns}, rows, []string{tag.String()}), err
 }
 
 func (o Outcome) getLine(index int) string {

@@ -67,6 +67,9 @@ func newComparison(t *testing.T) *comparison {
 func (c *comparison) compare(statement Statement) Outcome {
 	fmt.Fprintln(&c.history, statement)
 	expected := execute(c.t, c.connections[0], statement)
+	if *postgresURL != "" && len(expected.Lines) > 0 && expected.Lines[0] != "" {
+		require.NoError(c.t, expected.Describe(c.t.Context(), c.connections[0], statement))
+	}
 	isReported, hasDiverged := false, false
 	for i, connection := range c.connections[1:] {
 		difference := DescribeDifference(expected, execute(c.t, connection, statement))

@@ -165,6 +165,12 @@ func iterateIndexes(count int, fill func(index int, row []datum) error) RowItera
 	}
 }
 
+// iterateList is iterateIndexes for rows that come from a list of count entries, which it charges.
+func iterateList(ctx *Context, count int, fill func(index int, row []datum) error) (RowIterator, error) {
+	const entrySize = 32
+	return iterateIndexes(count, fill), ctx.Meter.Grow(entrySize * count)
+}
+
 func iterateValues(values []datum) RowIterator {
 	return iterateIndexes(len(values), func(index int, row []datum) error {
 		row[0] = values[index]

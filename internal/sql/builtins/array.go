@@ -56,7 +56,10 @@ func (r *registry) addSplitter(prefix, parameters, flags string, split func(ctx 
 	}))
 	r.add(prefix+"_table"+parameters+" setof text"+flags, rows(func(ctx *Context, args []datum) (RowIterator, error) {
 		parts, err := split(ctx, args)
-		return iterateValues(parts), err
+		if err != nil {
+			return nil, err
+		}
+		return iterateValues(parts), ctx.Meter.Grow(len(parts) * types.DatumSize)
 	}))
 }
 

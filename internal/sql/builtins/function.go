@@ -48,7 +48,8 @@ type UnaryFunc func(ctx *Context, a types.Datum) (types.Datum, error)
 // BinaryFunc evaluates a function of two arguments.
 type BinaryFunc func(ctx *Context, a, b types.Datum) (types.Datum, error)
 
-// RowsFunc starts a set-returning function. It neither modifies nor retains the slice args.
+// RowsFunc starts a set-returning function. It neither modifies nor retains the slice args. It charges the memory
+// that the iterator retains, which the caller releases.
 type RowsFunc func(ctx *Context, args []types.Datum) (RowIterator, error)
 
 // RowIterator writes the next row into row, which has one element per Call.Columns, or returns false at the end.

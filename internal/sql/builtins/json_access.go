@@ -205,7 +205,10 @@ func (f jsonFlavor) iterateEntries(nameSuffix string, expected jsonb.Kind, conve
 			return nil, f.newKindError(f.getType().Name+nameSuffix, expected, actual)
 		}
 		entries, err := f.listEntries(ctx, args[0].Text())
-		return iterateIndexes(len(entries), func(index int, row []datum) (err error) {
+		if err != nil {
+			return nil, err
+		}
+		return iterateList(ctx, len(entries), func(index int, row []datum) (err error) {
 			if expected == jsonb.KindObject {
 				row[0], row = types.NewText(entries[index].key), row[1:]
 			}
@@ -213,7 +216,7 @@ func (f jsonFlavor) iterateEntries(nameSuffix string, expected jsonb.Kind, conve
 				row[0], err = convert(entries[index].document)
 			}
 			return err
-		}), err
+		})
 	})
 }
 

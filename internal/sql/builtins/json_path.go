@@ -32,10 +32,13 @@ func registerJSONPath(r *registry) {
 	}))
 	r.add("jsonb_path_query"+parameters+"setof jsonb", rows(func(ctx *Context, args []datum) (RowIterator, error) {
 		items, _, err := evaluatePath(ctx, args, false)
-		return iterateIndexes(len(items), func(index int, row []datum) error {
+		if err != nil {
+			return nil, err
+		}
+		return iterateList(ctx, len(items), func(index int, row []datum) error {
 			row[0] = types.NewJSONB(items[index])
 			return nil
-		}), err
+		})
 	}))
 }
 
@@ -101,6 +104,5 @@ func (h pathHost) MatchPattern(text, pattern, flags string) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	offsets, err := compiled.Find(h.ctx.Meter, text, 0)
-	return offsets != nil, err
+	return compiled.HasMatch(h.ctx.Meter, text)
 }

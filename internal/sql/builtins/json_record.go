@@ -53,13 +53,16 @@ func (f jsonFlavor) specializePopulate(call *Call) (Implementation, error) {
 			return nil, newJSONError("cannot call %s on a non-array", name)
 		}
 		entries, err := f.listEntries(ctx, document)
-		return iterateIndexes(len(entries), func(index int, row []datum) (err error) {
+		if err != nil {
+			return nil, err
+		}
+		return iterateList(ctx, len(entries), func(index int, row []datum) (err error) {
 			if f.getKind(entries[index].document) != jsonb.KindObject {
 				return newJSONError("argument of %s must be an array of objects", name)
 			}
 			row[0], err = f.populateRecord(ctx, rowType, base, entries[index].document)
 			return err
-		}), err
+		})
 	}), nil
 }
 

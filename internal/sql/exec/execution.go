@@ -121,6 +121,27 @@ func (c *memoryCharge) shrink(size int) {
 
 func (c *memoryCharge) clear() { c.shrink(c.size) }
 
+// hold replaces the charge by that of the one value or row, of size bytes, that its owner now refers to.
+func (c *memoryCharge) hold(size int) error {
+	const minChargedSize = 1024
+	if c.size > 0 {
+		c.clear()
+	}
+	if size < minChargedSize {
+		return nil
+	}
+	if err := c.grow(size); err != nil {
+		return err
+	}
+	return c.execution.meter.Step(size / minChargedSize)
+}
+
+func (e *execution) newMemoryCharge() *memoryCharge {
+	memory := &memoryCharge{execution: e}
+	e.onClose(memory.clear)
+	return memory
+}
+
 func (e *execution) loadRegisters(values []types.Datum, columns []plan.ColumnID) {
 	for i, id := range columns {
 		values[i] = e.registers[id]

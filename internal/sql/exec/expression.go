@@ -117,19 +117,14 @@ func testCondition(condition evaluator) (bool, error) {
 // chargeResult charges the latest result of an expression that allocates, which a register or an argument list may
 // hold. Otherwise many expressions, each below the tenant's memory limit, could together exceed it.
 func (e *execution) chargeResult(expr *plan.Expr, evaluate evaluator) evaluator {
-	const minChargedSize = 1024
-	if expr.Type.Length >= 0 || expr.Type.Family == types.FamilyNumeric {
+	if expr.Type.Length >= 0 {
 		return evaluate
 	}
-	memory := &memoryCharge{execution: e}
-	e.onClose(memory.clear)
+	memory := e.newMemoryCharge()
 	return func() (types.Datum, error) {
 		value, err := evaluate()
-		memory.clear()
-		if size := value.MemorySize(); size >= minChargedSize && err == nil {
-			if err = memory.grow(size); err == nil {
-				err = e.meter.Step(size / minChargedSize)
-			}
+		if err == nil && !value.IsInline() {
+			err = memory.hold(value.MemorySize())
 		}
 		return value, err
 	}
@@ -169,8 +164,10 @@ func (e *execution) compileOperation(expr *plan.Expr) evaluator {
 		return e.chargeResult(expr, e.compileConstructor(expr))
 	case plan.ExprField:
 		return e.compileField(expr)
-	case plan.ExprSubscript, plan.ExprSlice:
+	case plan.ExprSubscript:
 		return e.compileSubscript(expr)
+	case plan.ExprSlice:
+		return e.chargeResult(expr, e.compileSubscript(expr))
 	}
 	return e.compileSubquery(expr)
 }

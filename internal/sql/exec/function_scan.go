@@ -96,7 +96,9 @@ func (f *tableFunction) open() error {
 			return err
 		}
 	default:
+		usedSize := e.meter.GetUsedSize()
 		f.iterator, err = call.Rows(e.context, args)
+		f.memory.adopt(e.meter.GetUsedSize() - usedSize)
 		return err
 	}
 	f.iterator = f.readBufferedRow

@@ -146,6 +146,12 @@ func (w *tableWriter) completeRow(row []types.Datum) (err error) {
 			return err
 		}
 	}
+	// Many columns can refer to one large value, which the row's encoding repeats.
+	size := types.RowMemorySize(row)
+	if err := w.environment.Meter.Grow(size); err != nil {
+		return err
+	}
+	w.environment.Meter.Shrink(size)
 	for position := range row {
 		if row[position].IsNull() && definition.Columns[position].NotNull {
 			return w.getReporter().NewNotNullViolation(position, row)

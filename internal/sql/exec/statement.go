@@ -50,9 +50,11 @@ type Cursor struct {
 	buffered *rowBuffer
 	position int
 	row      []types.Datum
-	rowGoal  int
-	rowCount int64
-	state    cursorState
+	// rowMemory covers the client's encoding of row, whose columns may all refer to one large value.
+	rowMemory *memoryCharge
+	rowGoal   int
+	rowCount  int64
+	state     cursorState
 }
 
 type cursorState uint8
@@ -75,7 +77,7 @@ func (s *Statement) newCursor() *Cursor {
 	for _, writer := range s.Writers {
 		c.getCommonTable(writer)
 	}
-	c.row = c.newScratch(len(s.Columns))
+	c.row, c.rowMemory = c.newScratch(len(s.Columns)), c.newMemoryCharge()
 	if s.ModifiesData || s.Explain != nil {
 		c.buffered = c.newRowBuffer(len(s.Columns))
 	}
@@ -102,7 +104,7 @@ func (c *Cursor) Next() ([]types.Datum, error) {
 		}
 		c.rowCount++
 		c.loadRegisters(c.row, c.statement.Results)
-		return c.row, nil
+		return c.row, c.rowMemory.hold(types.RowMemorySize(c.row))
 	case c.state == cursorBuffered && c.position < c.buffered.rowCount:
 		c.position++
 		return c.buffered.getRow(c.position - 1), c.meter.Step(1)

@@ -35,7 +35,7 @@ func (e *execution) compileSubquery(expr *plan.Expr) evaluator {
 	var evaluate evaluator
 	switch subquery.Kind {
 	case plan.SubqueryScalar:
-		evaluate = runner.cacheValue(runner.readScalar)
+		evaluate = runner.cacheValue(e.chargeResult(expr, runner.readScalar))
 	case plan.SubqueryExists:
 		evaluate = runner.cacheValue(runner.readExists)
 	case plan.SubqueryArray:
@@ -90,8 +90,7 @@ func (r *subqueryRunner) readScalar() (types.Datum, error) {
 
 func (r *subqueryRunner) newArrayReader() evaluator {
 	e := r.execution
-	memory := &memoryCharge{execution: e}
-	e.onClose(memory.clear)
+	memory := e.newMemoryCharge()
 	isNested := r.expr.Subquery.Query.Targets[0].Expr.Type.Is(r.expr.Type)
 	return func() (types.Datum, error) {
 		memory.clear()

@@ -101,9 +101,8 @@ func (b *binder) bindGroupBy(s *scope, statement *pg.SelectStmt) {
 	s = s.forClause("GROUP BY", allowSetFunction)
 	b.checkListLength(len(statement.GroupClause))
 	sets := [][]int{nil}
-	hasGroupingSets := false
+	s.query.hasGroupingSets = slices.ContainsFunc(statement.GroupClause, func(item *pg.Node) bool { return item.GetGroupingSet() != nil })
 	for _, item := range statement.GroupClause {
-		hasGroupingSets = hasGroupingSets || item.GetGroupingSet() != nil
 		var product [][]int
 		itemSets := b.bindGroupingItem(s, item)
 		b.checkGroupingSetCount(len(sets) * len(itemSets))
@@ -114,15 +113,8 @@ func (b *binder) bindGroupBy(s *scope, statement *pg.SelectStmt) {
 		}
 		sets = product
 	}
-	if !hasGroupingSets {
+	if !s.query.hasGroupingSets {
 		return
-	}
-	// Equal keys are merged, but two output columns with one expression can be in different grouping sets.
-	targets := s.query.listTargetExprs()
-	for _, key := range s.query.repeatedGroupKeys {
-		if first := slices.IndexFunc(targets, key.Equal); first >= 0 && slices.ContainsFunc(targets[first+1:], key.Equal) {
-			b.failf(sqlstate.FeatureNotSupported, "a key of grouping sets that is both listed and selected twice is not supported")
-		}
 	}
 	for _, set := range sets {
 		slices.Sort(set)
@@ -182,7 +174,7 @@ func (b *binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 		}
 		return indexes
 	}
-	key := b.bindTargetReference(s, node, true)
+	key, targetIndex := b.bindTargetReference(s, node, true)
 	b.pointAt(key)
 	if key.containsKind(ExprAggregate) {
 		b.failf(sqlstate.GroupingError, "aggregate functions are not allowed in GROUP BY")
@@ -190,13 +182,17 @@ func (b *binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 		b.failf(sqlstate.WindowingError, "window functions are not allowed in GROUP BY")
 	}
 	b.requireEquality(key)
-	index := slices.IndexFunc(s.query.GroupBy, key.Equal)
+	query := s.query
+	index := slices.IndexFunc(query.GroupBy, key.Equal)
+	if index >= 0 && query.hasGroupingSets && targetIndex >= 0 && query.groupKeyTargets[index] != targetIndex {
+		// Two result columns with one expression can be in different sets, so the second gets an identity of its own.
+		key, index = &Expr{Kind: ExprCast, Type: key.Type, Args: []*Expr{key}, Index: targetIndex + 1}, -1
+		query.Targets[targetIndex].Expr = key
+	}
 	if index < 0 {
-		index = len(s.query.GroupBy)
-		s.query.GroupBy = append(s.query.GroupBy, key)
-		b.checkListLength(len(s.query.GroupBy))
-	} else {
-		s.query.repeatedGroupKeys = append(s.query.repeatedGroupKeys, key)
+		index = len(query.GroupBy)
+		query.GroupBy, query.groupKeyTargets = append(query.GroupBy, key), append(query.groupKeyTargets, targetIndex)
+		b.checkListLength(len(query.GroupBy))
 	}
 	return []int{index}
 }

@@ -103,8 +103,8 @@ func (b *binder) resolveUnknownTargets(query *Query) {
 }
 
 // bindTargetReference binds an item of ORDER BY, DISTINCT ON or GROUP BY, which may be a target's name or position.
-// With preferInput, a column of FROM hides a target of the same name.
-func (b *binder) bindTargetReference(s *scope, node *pg.Node, preferInput bool) *Expr {
+// With preferInput, a column of FROM hides a target of the same name. It also returns the target's index, or -1.
+func (b *binder) bindTargetReference(s *scope, node *pg.Node, preferInput bool) (*Expr, int) {
 	if location, ok := getLocation(node); ok {
 		b.setLocation(location)
 	}
@@ -125,11 +125,11 @@ func (b *binder) bindTargetReference(s *scope, node *pg.Node, preferInput bool) 
 	if index < 0 {
 		expr := b.bindExpr(s, node)
 		if index = slices.IndexFunc(targets, func(target Target) bool { return target.Expr.Equal(expr) }); index < 0 {
-			return b.resolveUnknown(expr)
+			return b.resolveUnknown(expr), index
 		}
 	}
 	b.setTargetExpr(&targets[index], b.resolveUnknown(targets[index].Expr))
-	return targets[index].Expr
+	return targets[index].Expr, index
 }
 
 func (b *binder) findTarget(s *scope, name string) int {
@@ -172,7 +172,8 @@ func (b *binder) bindOrderBy(s *scope, items []*pg.Node) {
 	s = s.forClause("ORDER BY", allowAll)
 	b.checkListLength(len(items))
 	for _, item := range items {
-		key := b.makeSortKey(b.bindTargetReference(s, item.GetSortBy().Node, false), item.GetSortBy())
+		expr, _ := b.bindTargetReference(s, item.GetSortBy().Node, false)
+		key := b.makeSortKey(expr, item.GetSortBy())
 		if query.From != nil && query.From.Kind == SourceSetOperation && key.Expr.Kind != ExprColumn {
 			b.pointAt(key.Expr)
 			b.fail(sqlstate.Errorf(sqlstate.FeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause").
@@ -207,7 +208,7 @@ func (b *binder) bindDistinct(s *scope, items []*pg.Node) {
 	}
 	b.checkListLength(len(items))
 	for _, item := range items {
-		key := b.bindTargetReference(s.forClause("DISTINCT ON", allowAll), item, false)
+		key, _ := b.bindTargetReference(s.forClause("DISTINCT ON", allowAll), item, false)
 		b.requireEquality(key)
 		if !slices.ContainsFunc(query.DistinctOn, key.Equal) {
 			query.DistinctOn = append(query.DistinctOn, key)

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
@@ -120,6 +121,10 @@ func (d *Deparser) writeArguments(call *Expr, args []*Expr) {
 
 // writeKeyExpr prints an item of ORDER BY, GROUP BY, DISTINCT ON or PARTITION BY.
 func (d *Deparser) writeKeyExpr(e *Expr) {
+	if e.Kind == ExprCast && e.Index > 0 {
+		d.write(strconv.Itoa(e.Index))
+		return
+	}
 	if isLiteral(e) {
 		// A bare integer would be the position of a result column.
 		d.writeConstant(e, labelAlways)

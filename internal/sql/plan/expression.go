@@ -23,7 +23,8 @@ const (
 	ExprCall
 	// ExprOperator is the operator Call over one (prefix) or two Args. Name is its symbol.
 	ExprOperator
-	// ExprCast converts Args[0] with Cast. Explicit is set if the statement spells it out.
+	// ExprCast converts Args[0] with Cast. Explicit is set if the statement spells it out. A positive
+	// Index is the position of a result column that is a grouping key apart from an equal one.
 	ExprCast
 	// ExprAnd is the conjunction of Args.
 	ExprAnd

@@ -33,8 +33,9 @@ type Query struct {
 
 	// carriedColumns are ungrouped columns that depend functionally on GroupBy.
 	carriedColumns []ColumnID
-	// repeatedGroupKeys are the keys that GROUP BY lists more than once.
-	repeatedGroupKeys []*Expr
+	// groupKeyTargets has the index of the target that each of GroupBy names, or -1. It is set while binding.
+	groupKeyTargets []int
+	hasGroupingSets bool
 	// outerColumns are the registers outside the query that it reads.
 	outerColumns columnSet
 	// isVolatile is set if the query calls a volatile function, locks rows or modifies data.

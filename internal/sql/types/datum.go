@@ -237,6 +237,9 @@ func NewRecord(rowType *Type, values []Datum) Datum {
 // Record returns the read-only content of a row value, and nil for NULL.
 func (d Datum) Record() *Record { return (*Record)(d.getPointer(kindRecord)) }
 
+// IsInline reports whether d refers to no memory.
+func (d Datum) IsInline() bool { return d.pointer == nil }
+
 // MemorySize estimates the bytes that d occupies, including DatumSize.
 func (d Datum) MemorySize() int {
 	const headerSize = 64
