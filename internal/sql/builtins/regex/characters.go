@@ -44,7 +44,6 @@ func complementClass(class string) string {
 	return ranges.String()
 }
 
-
 const invalidEscape = `invalid escape \ sequence`
 
 // characterSet is the set of characters that one position of a pattern accepts.

@@ -45,4 +45,3 @@ func (o *Options) set(flag rune) bool {
 func newSyntaxError(problem string) error {
 	return sqlstate.Errorf(sqlstate.InvalidRegularExpression, "invalid regular expression: %s", problem)
 }
-

@@ -54,7 +54,6 @@ var cache = otter.Must(&otter.Options[cacheKey, *Pattern]{
 	},
 })
 
-
 // Compile returns the pattern, from a cache if it can.
 func Compile(meter *admission.Meter, text string, options Options) (*Pattern, error) {
 	const stateSize, rangeSize = 250, 32
@@ -122,7 +121,6 @@ func (r *meteredReader) ReadRune() (rune, int, error) {
 	r.rest = r.rest[size:]
 	return character, size, nil
 }
-
 
 // HasMatch reports whether text contains a match.
 func (p *Pattern) HasMatch(meter *admission.Meter, text string) (bool, error) {
