@@ -20,6 +20,33 @@ unnecessary: within its term only the leader can propose one, so it stops confir
 | 1 range | 64 | 12 | 2.7 |
 | 256 ranges | 72 | 29 | 5.2 |
 
+## Asking the voter from the query node
+
+With the leader's confirmation, a read waits for two round trips in series: query node to leader, and leader to voter. The
+proof needs only that both nodes were asked after the read began, not that the leader asks. So the leader names a *witness*
+(node, boot ID, range, replica ID, term), the query node caches it with the route, and sends each later read and its
+confirmation at once. The leader replies without confirming only if the request names the witness that it would choose now,
+so a membership change, a seal or a restart of the voter falls back to the leader's own round. A witness that refuses, or
+answers 5 to 10 ms after the leader, costs one repetition of the read, and the range then uses no witness for 1 s. With five
+voters no single witness suffices, and the leader confirms.
+
+In the same commit, the later reads of a statement need no confirmation at all if home holds the whole database: the first
+read checked the header, and any node that has applied the snapshot holds the same rows at it.
+
+`pgbench --select-only --protocol prepared`, which has one read per statement and so shows the witness alone. Four cores of a
+busy machine, medians of five alternating 1 s runs:
+
+| Clients | Reads/s, leader confirms | Reads/s, witness | CPU µs, leader confirms | CPU µs, witness |
+| --- | --- | --- | --- | --- |
+| 1 | 2,033 | 2,675 | 440 | 402 |
+| 8 | 10,101 | 13,639 | 206 | 174 |
+| 32 | 27,048 | 38,742 | 91 | 75 |
+| 128 | 38,988 | 46,313 | 82 | 78 |
+
+The app mix at 8,000/s did not change in that run (392 and 395 µs), although its joins also skip confirmations. Wrong guess:
+that confirmations would be nearly free there, because they share writes with the requests to the witness's own ranges. At
+that rate few frames share a write.
+
 ## Lease
 
 A confirming voter also promises not to vote for the lease's duration, and the leader skips confirmations for seven

@@ -73,7 +73,7 @@ func (t *txn) fetchFromRanges(ctx context.Context, reads []kv.Read, lock kv.Lock
 	results := make([]kv.Result, len(reads))
 	for groupIndex, group := range groups {
 		// Every statement checks the header, and the first takes its snapshot, at home.
-		if groupIndex == 0 && len(group.reads) == 0 && t.hasContactedHome && t.snapshot != 0 && t.dependency == 0 {
+		if groupIndex == 0 && len(group.reads) == 0 && t.hasConfirmedSnapshot() {
 			continue
 		}
 		groupLock := lock
@@ -144,6 +144,8 @@ func (t *txn) fetchFromRange(ctx context.Context, destination target, reads []kv
 		}
 		if lock != kv.LockNone && t.database.isHome(destination.clusterKey) {
 			t.prepareLockingRead(&request, destination)
+		} else if t.hasConfirmedSnapshot() && destination.bounds.ContainsSpan(keys.RelativeSpan) {
+			request.Flags |= message.FlagSkipConfirm
 		}
 		var response message.Response
 		if t.isLongScan(&request) {
@@ -178,6 +180,12 @@ func (t *txn) fetchFromRange(ctx context.Context, destination target, reads []kv
 			return results, nil
 		}
 	}
+}
+
+// hasConfirmedSnapshot reports whether the statement has checked the header and has a durable snapshot. Any node that
+// has applied the snapshot holds the same rows at it, whether or not it still leads.
+func (t *txn) hasConfirmedSnapshot() bool {
+	return t.hasContactedHome && t.snapshot != 0 && t.dependency == 0
 }
 
 func (t *txn) prepareLockingRead(request *message.Request, home target) {

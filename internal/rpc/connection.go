@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -50,13 +49,6 @@ func (r Request) Fail(err error) {
 	r.connection.writeReply(frameFailure, r.callID, [][]byte{[]byte(err.Error())})
 }
 
-type callResult struct {
-	payload []byte
-	err     error
-}
-
-var resultChannels = sync.Pool{New: func() any { return make(chan callResult, 1) }}
-
 // connection carries calls and messages from the side that dialed, and replies back. It queues frames until serve.
 type connection struct {
 	endpoint *Endpoint
@@ -84,34 +76,6 @@ func newConnection(endpoint *Endpoint, peer *Peer) *connection {
 	return c
 }
 
-func (c *connection) call(ctx context.Context, method Method, parts [][]byte) ([]byte, error) {
-	results := resultChannels.Get().(chan callResult)
-	defer resultChannels.Put(results)
-	c.mutex.Lock()
-	if c.closeError != nil {
-		c.mutex.Unlock()
-		return nil, c.peer.wrapNotSent(c.closeError)
-	}
-	c.lastCallID++
-	header := frameHeader{kind: frameRequest, method: method, callID: c.lastCallID}
-	expectsMore := len(c.calls) >= batchingThreshold
-	c.calls[header.callID] = results
-	c.mutex.Unlock()
-
-	c.activity.recordUse()
-	if err := c.writeFrame(header, parts, expectsMore); err != nil {
-		c.finishCall(header.callID, callResult{err: c.peer.wrapNotSent(err)})
-	}
-	select {
-	case result := <-results:
-		return result.payload, result.err
-	case <-ctx.Done():
-		c.finishCall(header.callID, callResult{err: context.Cause(ctx)})
-		result := <-results
-		return result.payload, result.err
-	}
-}
-
 // writeFrame sends a frame without blocking. If expectsMore is set, other frames are likely to follow at once.
 func (c *connection) writeFrame(header frameHeader, parts [][]byte, expectsMore bool) error {
 	isFlusher, err := c.writer.queueFrame(header, parts)
@@ -125,17 +89,6 @@ func (c *connection) writeFrame(header frameHeader, parts [][]byte, expectsMore 
 		c.writer.flushOnce()
 	}
 	return err
-}
-
-// finishCall delivers a call's result, unless it already has one.
-func (c *connection) finishCall(callID uint64, result callResult) {
-	c.mutex.Lock()
-	results := c.calls[callID]
-	delete(c.calls, callID)
-	c.mutex.Unlock()
-	if results != nil {
-		results <- result
-	}
 }
 
 func (c *connection) writeReply(kind frameKind, callID uint64, parts [][]byte) {

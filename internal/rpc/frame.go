@@ -22,6 +22,7 @@ const (
 	MethodPublishRoutes
 	MethodNodeControl
 	MethodRangeControl
+	MethodConfirm
 )
 
 // Lane separates traffic that must not queue behind other traffic.

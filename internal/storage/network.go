@@ -49,6 +49,9 @@ func (n *node) ListRoutes(span keys.Span) []routing.Route {
 // RequestLeader implements routing.Node.
 func (n *node) RequestLeader(clusterKey []byte) { n.store.FindRange(clusterKey) }
 
+// ConfirmAsWitness implements routing.Node.
+func (n *node) ConfirmAsWitness(witness kv.Witness) bool { return n.store.ConfirmAsWitness(witness) }
+
 func (n *node) signalRouteChange(replica.RangeStatus) {
 	select {
 	case n.routeChanges <- struct{}{}:

@@ -5,11 +5,15 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// The first byte of a reply to rpc.MethodKV.
+// replyFlags is the first byte of a reply to rpc.MethodKV. The parts that it announces follow in this order, and then
+// the handler's reply.
+type replyFlags uint8
+
 const (
-	statusReply           = iota // The handler's reply follows.
-	statusReplyWithRoutes        // An update and the handler's reply follow.
-	statusRedirect               // An update follows.
+	hasWitness   replyFlags = 1 << iota // A kv.Witness follows.
+	hasUpdate                           // An update follows.
+	needsWitness                        // The reply is valid only if the request's witness confirms.
+	isRedirect                          // No handler has acted.
 )
 
 // update carries routes together with the addresses of their nodes, so that a router needs no membership list.

@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/rpc"
 )
 
@@ -26,8 +27,9 @@ type Router struct {
 	endpoint *rpc.Endpoint
 	cache    *cache
 	// peers maps a kv.NodeID to its *rpc.Peer in rpc.LaneRequest.
-	peers         sync.Map
-	seedAddresses []string
+	peers           sync.Map
+	seedAddresses   []string
+	witnessDeadline sharedDeadline
 
 	mutex              sync.Mutex
 	directoryAddresses []string
@@ -68,22 +70,33 @@ func (r *Router) send(ctx context.Context, method rpc.Method, clusterKey, reques
 		r.recordFailure(cached, nodeID, clusterKey)
 		return nil, fmt.Errorf("%w: address of node %d is unknown", kv.ErrNotDelivered, nodeID)
 	}
-	var keyLength [binary.MaxVarintLen64]byte
-	encoded, err := peer.Call(ctx, method, codec.AppendUint(keyLength[:0], len(clusterKey)), clusterKey, request)
+	var confirmation witnessCall
+	if method == rpc.MethodKV && message.AcceptsWitness(request) {
+		confirmation = r.startWitnessCall(&cached.witness)
+	}
+	var buffer [witnessBufferSize + binary.MaxVarintLen64]byte
+	prefix := codec.AppendUint(confirmation.witness.Append(buffer[:0]), len(clusterKey))
+	encoded, err := peer.Call(ctx, method, prefix, clusterKey, request)
+	decoder := codec.NewDecoder(encoded)
+	flags := replyFlags(decoder.ReadUint())
+	if err := r.finishWitnessCall(&cached.witness, confirmation, flags&needsWitness != 0); err != nil {
+		return nil, err
+	}
 	if err != nil {
 		return nil, r.translateFailure(ctx, cached, nodeID, clusterKey, err)
 	}
-	decoder := codec.NewDecoder(encoded)
-	status := decoder.ReadUint()
-	if status == statusRedirect {
+	if flags&isRedirect != 0 {
 		r.recordFailure(cached, nodeID, clusterKey)
 	}
-	if status != statusReply {
+	if flags&hasWitness != 0 {
+		cached.witness.setWitness(kv.ReadWitness(&decoder))
+	}
+	if flags&hasUpdate != 0 {
 		if err := r.applyUpdate(&decoder); err != nil {
 			return nil, err
 		}
 	}
-	if status == statusRedirect {
+	if flags&isRedirect != 0 {
 		return nil, errRedirected
 	}
 	return decoder.ReadRest(), decoder.Err()

@@ -27,6 +27,8 @@ type Node interface {
 	ListRoutes(span keys.Span) []Route
 	// RequestLeader gives the election of a key's range priority, if the node has a replica of it without a leader.
 	RequestLeader(clusterKey []byte)
+	// ConfirmAsWitness reports whether the node is witness and knows of no later term.
+	ConfirmAsWitness(witness kv.Witness) bool
 }
 
 // Server is the storage node's side of routing: it receives routed requests, publishes the node's routes, and is a
@@ -37,11 +39,12 @@ type Server struct {
 	node   Node
 }
 
-// NewServer starts answering lookups and publications on the endpoint of the node's own router.
+// NewServer starts answering lookups, publications and confirmations on the endpoint of the node's own router.
 func NewServer(router *Router, local membership.Member, node Node) *Server {
 	s := &Server{router: router, local: local, node: node}
 	router.endpoint.Handle(rpc.MethodLookupRoutes, func(request rpc.Request) { go s.handleLookup(request) })
 	router.endpoint.Handle(rpc.MethodPublishRoutes, func(request rpc.Request) { go s.handlePublication(request) })
+	router.endpoint.Handle(rpc.MethodConfirm, s.handleConfirmation)
 	return s
 }
 
@@ -49,12 +52,12 @@ func NewServer(router *Router, local membership.Member, node Node) *Server {
 func (s *Server) Handle(method rpc.Method, handler kv.Handler) {
 	s.router.endpoint.Handle(method, func(request rpc.Request) {
 		decoder := codec.NewDecoder(request.Payload)
-		clusterKey := decoder.ReadBytes()
+		witness, clusterKey := kv.ReadWitness(&decoder), decoder.ReadBytes()
 		if !keys.ClusterSpan.Contains(clusterKey) {
 			request.Fail(codec.ErrMalformed)
 			return
 		}
-		handler.Handle(clusterKey, decoder.ReadRest(), &responder{server: s, request: request, clusterKey: clusterKey})
+		handler.Handle(clusterKey, decoder.ReadRest(), &responder{server: s, request: request, clusterKey: clusterKey, witness: witness})
 	})
 }
 
@@ -63,19 +66,36 @@ type responder struct {
 	server     *Server
 	request    rpc.Request
 	clusterKey []byte
+	// witness is the one that the sender has asked, and with hasWitness the one that it should ask.
+	witness kv.Witness
+	flags   replyFlags
+}
+
+func (r *responder) DelegateConfirmation(witness kv.Witness) bool {
+	if witness != r.witness {
+		r.witness, r.flags = witness, hasWitness
+	} else if witness.NodeID != 0 {
+		r.flags = needsWitness
+	}
+	return r.flags == needsWitness
 }
 
 func (r *responder) Reply(reply []byte, attachRanges bool) {
-	if attachRanges {
-		r.request.Reply(r.server.encodeRoutes(statusReplyWithRoutes, makeDatabaseSpan(r.clusterKey)), reply)
-	} else {
-		r.request.Reply([]byte{statusReply}, reply)
+	var buffer [1 + witnessBufferSize]byte
+	prefix := append(buffer[:0], byte(r.flags))
+	if r.flags == hasWitness {
+		prefix = r.witness.Append(prefix)
 	}
+	if attachRanges {
+		prefix[0] |= byte(hasUpdate)
+		prefix = r.server.appendRoutes(prefix, makeDatabaseSpan(r.clusterKey))
+	}
+	r.request.Reply(prefix, reply)
 }
 
 func (r *responder) Redirect() {
 	r.server.node.RequestLeader(r.clusterKey)
-	r.request.Reply(r.server.encodeRoutes(statusRedirect, makePointSpan(r.clusterKey)))
+	r.request.Reply(r.server.appendRoutes([]byte{byte(isRedirect | hasUpdate)}, makePointSpan(r.clusterKey)))
 }
 
 // makeDatabaseSpan returns the keys of the database that holds clusterKey, or else only that key.
@@ -86,10 +106,10 @@ func makeDatabaseSpan(clusterKey []byte) keys.Span {
 	return makePointSpan(clusterKey)
 }
 
-func (s *Server) encodeRoutes(status byte, span keys.Span) []byte {
+func (s *Server) appendRoutes(buffer []byte, span keys.Span) []byte {
 	// The cache knows ranges that have left this node.
 	routes := append(s.router.ListRoutes(span), s.node.ListRoutes(span)...)
-	return s.makeUpdate(routes).append([]byte{status})
+	return s.makeUpdate(routes).append(buffer)
 }
 
 func (s *Server) makeUpdate(routes []Route) update {

@@ -52,7 +52,8 @@ func (a *attempt) reply(err error) {
 	*buffer = a.response.Append((*buffer)[:0])
 	switch {
 	case a.view == nil, a.view.leader.hasLease(), status == message.StatusThrottled, status == message.StatusWrongRange,
-		status == message.StatusOK && (op.hasTrait(skipsConfirm) || op.hasFlag(message.FlagSkipConfirm)):
+		status == message.StatusOK && (op.hasTrait(skipsConfirm) || op.hasFlag(message.FlagSkipConfirm)),
+		op.responder.DelegateConfirmation(a.view.leader.leadership.GetWitness()):
 		op.send(buffer, attachRanges)
 	default:
 		a.view.leader.leadership.Confirm(func(isConfirmed bool) {

@@ -16,6 +16,8 @@ const (
 	confirmCheckInterval = 5 * time.Millisecond
 	confirmRetryChecks   = 20
 	confirmTimeoutChecks = int(electionTimeoutTicks * tickInterval / confirmCheckInterval)
+	// maxInlineVoterCount is the number of voters that are listed without an allocation.
+	maxInlineVoterCount = 8
 )
 
 // confirmer confirms leaderships. A round asks a majority of the voters whether their term is still at most the
@@ -134,14 +136,9 @@ func (c *confirmer) startRoundLocked(l *leadership, done func(bool)) {
 	if config := &c.store.config; config.ReadLease > 0 {
 		round.startTime, round.promise = config.Clock.Now(), config.ReadLease
 	}
-	var candidatesArray [8]*confirmPeer
-	candidates := candidatesArray[:0]
-	for _, member := range round.descriptor.Replicas {
-		if !member.IsLearner && member.NodeID != c.store.config.NodeID {
-			candidates = append(candidates, c.getPeerLocked(member.NodeID))
-		}
-	}
-	round.missingCount = (len(candidates) + 1) / 2
+	var storage [maxInlineVoterCount]*confirmPeer
+	peers := c.appendQuorumPeersLocked(storage[:0], round.descriptor)
+	round.missingCount = len(peers)
 	if round.missingCount == 0 {
 		c.store.config.Execute(LoopTask, func() { done(true) })
 		return
@@ -150,9 +147,7 @@ func (c *confirmer) startRoundLocked(l *leadership, done func(bool)) {
 	round.callbacks = round.firstCallback[:]
 	l.confirmation.openRound = round
 	c.rounds = append(c.rounds, round)
-	// The order is the same for all ranges, so that their rounds share messages.
-	slices.SortFunc(candidates, compareConfirmPeers)
-	for _, peer := range candidates[:round.missingCount] {
+	for _, peer := range peers {
 		peer.queued = append(peer.queued, round)
 		c.sendRequestLocked(peer)
 	}
@@ -160,6 +155,18 @@ func (c *confirmer) startRoundLocked(l *leadership, done func(bool)) {
 		c.isTimerArmed = true
 		c.store.config.Clock.AfterFunc(confirmCheckInterval, c.handleTimeout)
 	}
+}
+
+// appendQuorumPeersLocked appends to an empty slice the fewest voters that form a majority with this node.
+func (c *confirmer) appendQuorumPeersLocked(peers []*confirmPeer, descriptor *kv.RangeDescriptor) []*confirmPeer {
+	for _, member := range descriptor.Replicas {
+		if !member.IsLearner && member.NodeID != c.store.config.NodeID {
+			peers = append(peers, c.getPeerLocked(member.NodeID))
+		}
+	}
+	// The order is the same for all ranges, so that their confirmations share messages.
+	slices.SortFunc(peers, compareConfirmPeers)
+	return peers[:(len(peers)+1)/2]
 }
 
 func compareConfirmPeers(a, b *confirmPeer) int {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -34,5 +35,31 @@ func TestDeposedLeaderCausesNoLostUpdate(t *testing.T) {
 		results, err := txn.Read(t.Context(), []kv.Read{{Start: firstRowKey}}, kv.ReadOptions{Lock: kv.LockWait})
 		require.NoError(t, err)
 		require.Len(t, results[0].Pairs, 1, "the read misses a commit below its snapshot")
+	})
+}
+
+// The deposed leader still names the witness that the client has asked, so only the witness can refuse the read.
+func TestWitnessRefusesDeposedLeader(t *testing.T) {
+	c := newTransactionCluster(t, clusterOptions{seed: 1, nodeCount: replicaCount, logSegmentBytes: transactionLogSegmentBytes})
+	c.runToCompletion("the databases exist", c.createDatabases)
+	history, deposed := &c.databases[0], c.nodes[0]
+	deposedRoutes := deposed.store.ListRanges(keys.ClusterSpan)
+
+	client, runtime := c.newClient(&process{scheduler: &c.scheduler})
+	c.runCoroutine(runtime, "the read ends", func() {
+		database := c.openDatabase(client, history)
+		deposedWitnesses := maps.Clone(runtime.witnesses)
+		require.NotZero(t, deposedWitnesses[deposedRoutes[0].Descriptor.RangeID])
+		c.isolate(deposed)
+		deposed.process.isPaused = true
+		require.NoError(t, insertKeys(t.Context(), beginTransaction(database, false), firstRowKey))
+
+		deposed.process.resume()
+		runtime.routes, runtime.witnesses = slices.Clone(deposedRoutes), deposedWitnesses
+		txn := beginTransaction(database, false)
+		defer txn.Rollback()
+		results, err := txn.Read(t.Context(), []kv.Read{{Start: firstRowKey}}, kv.ReadOptions{})
+		require.NoError(t, err)
+		require.Len(t, results[0].Pairs, 1, "the read misses an acknowledged commit")
 	})
 }

@@ -10,11 +10,15 @@ import (
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 // pingTimeout is how long a request waits on a node that does not answer.
 const pingTimeout = time.Second
+
+// witnessTimeout is how long a reply waits for its confirmation.
+const witnessTimeout = 10 * time.Millisecond
 
 var errConnectionLost = errors.New("the connection was lost")
 
@@ -33,6 +37,8 @@ type clientRuntime struct {
 	cluster *transactionCluster
 	// routes is a cache that is refreshed only after a failure or on a node's hint.
 	routes []replica.RangeStatus
+	// witnesses holds what the leader of each range named last.
+	witnesses map[kv.RangeID]kv.Witness
 }
 
 func (r *clientRuntime) Random() uint64 { return r.cluster.random.Uint64() }
@@ -127,6 +133,11 @@ func (r *clientRuntime) Send(_ context.Context, key, request []byte) ([]byte, er
 	}
 	pending := &call{runtime: r, target: target, process: target.process, key: bytes.Clone(key)}
 	server, request := target.application.(*transactionApplication), bytes.Clone(request)
+	var confirmation *call
+	if message.AcceptsWitness(request) {
+		pending.witness = r.witnesses[route.Descriptor.RangeID]
+		confirmation = r.askWitness(pending.witness)
+	}
 	r.suspend(func(wake func()) {
 		pending.wake = wake
 		pending.transmit(func() { pending.process.run(func() { server.Handle(pending.key, request, pending) }) })
@@ -135,7 +146,40 @@ func (r *clientRuntime) Send(_ context.Context, key, request []byte) ([]byte, er
 	if pending.err != nil {
 		r.refreshRoute(key)
 	}
+	r.witnesses[route.Descriptor.RangeID] = pending.witness
+	if pending.err == nil && pending.needsWitness && !r.waitForWitness(confirmation) {
+		delete(r.witnesses, route.Descriptor.RangeID)
+		return nil, errConnectionLost
+	}
 	return pending.reply, pending.err
+}
+
+// askWitness returns a call that finishes only if witness confirms.
+func (r *clientRuntime) askWitness(witness kv.Witness) *call {
+	pending := &call{runtime: r, target: r.cluster.findNode(witness.NodeID), wake: func() {}}
+	if pending.target == nil || !pending.target.isRunning() {
+		return pending
+	}
+	store := pending.target.store
+	pending.process = pending.target.process
+	pending.transmit(func() {
+		pending.process.run(func() {
+			if store.ConfirmAsWitness(witness) {
+				pending.Reply(nil, false)
+			}
+		})
+	})
+	return pending
+}
+
+func (r *clientRuntime) waitForWitness(pending *call) bool {
+	if !pending.isDone {
+		r.suspend(func(wake func()) {
+			pending.wake = wake
+			r.AfterFunc(witnessTimeout, wake)
+		})
+	}
+	return pending.isDone
 }
 
 // call implements kv.Responder.
@@ -147,6 +191,8 @@ type call struct {
 	err            error
 	isLost, isDone bool
 	wake           func()
+	witness        kv.Witness
+	needsWitness   bool
 }
 
 func (c *call) transmit(deliver func()) {
@@ -183,6 +229,11 @@ func (c *call) Reply(reply []byte, attachRanges bool) {
 		}
 		c.finish(reply, nil)
 	})
+}
+
+func (c *call) DelegateConfirmation(witness kv.Witness) bool {
+	c.witness, c.needsWitness = witness, witness == c.witness && witness.NodeID != 0
+	return c.needsWitness
 }
 
 func (c *call) Redirect() { c.transmit(func() { c.finish(nil, kv.ErrNotDelivered) }) }

@@ -87,7 +87,7 @@ func newTransactionCluster(t *testing.T, options clusterOptions) *transactionClu
 }
 
 func (c *transactionCluster) newClient(owner *process) (*kvclient.Client, *clientRuntime) {
-	runtime := &clientRuntime{process: owner, cluster: c}
+	runtime := &clientRuntime{process: owner, cluster: c, witnesses: map[kv.RangeID]kv.Witness{}}
 	return kvclient.New(kvclient.Config{Sender: runtime, Runtime: runtime, HashKey: hashKey}), runtime
 }
 

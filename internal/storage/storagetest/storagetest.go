@@ -160,6 +160,8 @@ type responder chan []byte
 
 func (r responder) Reply(reply []byte, _ bool) { r <- bytes.Clone(reply) }
 
+func (responder) DelegateConfirmation(kv.Witness) bool { return false }
+
 func (r responder) Redirect() { r <- nil }
 
 // Send implements kv.Sender.
@@ -211,6 +213,8 @@ type leadership struct {
 }
 
 func (l *leadership) GetDescriptor() *kv.RangeDescriptor { return l.descriptor }
+
+func (*leadership) GetWitness() kv.Witness { return kv.Witness{} }
 
 func (l *leadership) Confirm(done func(bool)) {
 	l.cluster.enqueue(func() {
