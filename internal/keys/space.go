@@ -17,6 +17,10 @@ var (
 	UsageSpace = Space{'f'}
 	// TaskSpace holds unfinished work: spans to reclaim and decided multi-range commits.
 	TaskSpace = Space{'g'}
+	// IntentSpace holds a descriptor for each chunk of a two-phase commit's provisional writes.
+	IntentSpace = Space{'h'}
+	// ChunkSpace holds the writes of the large chunks.
+	ChunkSpace = Space{'i'}
 )
 
 // The kinds of history space. Each kind has one space per epoch, which a node drops as a whole.
@@ -30,7 +34,7 @@ var (
 	// ReplicatedSpaces holds the stored keys of every replicated space.
 	ReplicatedSpaces = Span{Start: []byte{'d'}, End: []byte{'x'}}
 	// DurableSpaces holds the stored keys that are identical on all replicas at the same log index.
-	DurableSpaces = Span{Start: []byte{'d'}, End: []byte{'h'}}
+	DurableSpaces = Span{Start: []byte{'d'}, End: []byte{'j'}}
 )
 
 // MakeHistorySpace returns the space of one history kind and epoch. The epoch is below 1<<24.

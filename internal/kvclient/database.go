@@ -32,6 +32,8 @@ type database struct {
 	// The last throttle is repeated until throttledUntil, and its retry delay ends at retryAt.
 	throttledUntil, retryAt atomic.Int64
 	upgrades                upgradePredictor
+	// backgroundResolutionCount is the number of acknowledged commits that this node is still resolving.
+	backgroundResolutionCount atomic.Int32
 }
 
 func (c *Client) newDatabase(prefix []byte, incarnation kv.Version) *database {

@@ -23,8 +23,12 @@ type requestGroup struct {
 	wake         context.CancelFunc
 }
 
+func newRequestGroup(runtime Runtime, meter *admission.Meter) *requestGroup {
+	return &requestGroup{runtime: runtime, meter: meter, wake: func() {}}
+}
+
 func (t *txn) newRequestGroup() *requestGroup {
-	return &requestGroup{runtime: t.database.client.runtime, meter: t.meter, wake: func() {}}
+	return newRequestGroup(t.database.client.runtime, t.meter)
 }
 
 // start runs task concurrently, unless an earlier task has failed, whose error it then returns.

@@ -26,7 +26,7 @@ func (d *database) clearIntent(ctx context.Context, request *message.Request, re
 	blocker := response.Details
 	// Only a plain read may pass an undecided commit, and must then keep the snapshot that allows it.
 	var snapshot kv.Version
-	if request.Type == message.TypeRead && request.Lock == kv.LockNone && len(request.Mutations) == 0 {
+	if request.IsPlainRead() {
 		request.Snapshot, snapshot = response.Version, response.Version
 	}
 	version, err := d.getOutcome(ctx, blocker.CommitID, snapshot)
@@ -39,8 +39,25 @@ func (d *database) clearIntent(ctx context.Context, request *message.Request, re
 	case err != nil:
 		return err
 	}
-	_, err = d.processSpans(ctx, message.Request{Type: message.TypeResolve, CommitID: blocker.CommitID, Version: version}, []keys.Span{blocker.Span})
+	return d.resolveBlocker(ctx, blocker, version)
+}
+
+func (d *database) resolveBlocker(ctx context.Context, blocker *message.Details, version kv.Version) error {
+	_, err := d.processSpans(ctx, message.Request{Type: message.TypeResolve, CommitID: blocker.CommitID, Version: version}, []keys.Span{blocker.Span})
 	return err
+}
+
+// clearEndedIntent is clearIntent for a commit that holds intents, and so must not wait. It returns StatusBlocked if the
+// other commit is undecided.
+func (d *database) clearEndedIntent(ctx context.Context, blocker *message.Details) error {
+	const lowestSnapshot = 1
+	version, err := d.getOutcome(ctx, blocker.CommitID, lowestSnapshot)
+	if hasStatus(err, message.StatusUndecided) {
+		return message.StatusBlocked
+	} else if err != nil {
+		return err
+	}
+	return d.resolveBlocker(ctx, blocker, version)
 }
 
 // processSpans sends a chunked request until it has covered spans, which are sorted, and returns the sum of the sizes.

@@ -87,6 +87,13 @@ func (l *lease) notifyRanges(request message.Request, ranges []target) {
 	}
 }
 
+// unlockRanges releases the locks, and waits for that. A failure only lets the lease expire.
+func (l *lease) unlockRanges(ctx context.Context) {
+	for _, destination := range l.ranges {
+		_ = l.database.send(ctx, destination.clusterKey, &message.Request{Type: message.TypeUnlock, TxnID: l.txnID}, new(message.Response))
+	}
+}
+
 // releaseLocks ends the lease. A later lock gets a new ID, which the release in flight cannot affect.
 func (t *txn) releaseLocks() { t.endLease(false) }
 

@@ -1,7 +1,6 @@
 package kvclient
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -36,8 +35,6 @@ type twoPhaseCommit struct {
 
 	// mutex guards the following fields while requests run in parallel.
 	mutex sync.Mutex
-	// chunks cover the intents, in pieces that one request resolves.
-	chunks [][]keys.Span
 	// failure is the reply that names an intent in the way.
 	failure message.Response
 	// homeCost and otherCost are the storage work that the meter has not seen.
@@ -118,6 +115,12 @@ func (c *twoPhaseCommit) sendUnmetered(ctx context.Context, clusterKey []byte, r
 func (c *twoPhaseCommit) sendParallel(ctx context.Context, clusterKey []byte, request message.Request) error {
 	var response message.Response
 	err := c.sendUnmetered(ctx, clusterKey, &request, &response)
+	for hasStatus(err, message.StatusBlocked) {
+		if err = c.database.clearEndedIntent(ctx, response.Details); err != nil {
+			break
+		}
+		err = c.sendUnmetered(ctx, clusterKey, &request, &response)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.roundTripCount++
@@ -147,7 +150,7 @@ func (c *twoPhaseCommit) join(requests *requestGroup, err error) error {
 }
 
 func (c *twoPhaseCommit) attempt(ctx context.Context) error {
-	c.task.CommitID, c.task.Version, c.decision.SizeDelta, c.chunks, c.failure = message.CommitID{}, 0, 0, nil, message.Response{}
+	c.task.CommitID, c.task.Version, c.decision.SizeDelta, c.failure = message.CommitID{}, 0, 0, message.Response{}
 	register, response := message.Request{Type: message.TypeRegister, Spans: c.task.Spans}, new(message.Response)
 	if c.isStaged {
 		register.Flags = message.FlagStaged
@@ -195,31 +198,11 @@ func (c *twoPhaseCommit) startMutations(ctx context.Context, requests *requestGr
 		if len(mutations) == 0 {
 			continue
 		}
-		if areWrites {
-			c.chunks = append(c.chunks, listMutatedSpans(mutations))
-		}
 		if err := requests.start(func() error { return c.sendMutations(ctx, request, mutations) }); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// listMutatedSpans returns sorted spans that cover mutations, and that keep no large buffer alive.
-func listMutatedSpans(mutations []message.Mutation) (spans []keys.Span) {
-	if len(mutations) <= maxListedKeyCount {
-		for _, mutation := range mutations {
-			spans = append(spans, keys.Span{Start: bytes.Clone(mutation.Key)})
-		}
-		return spans
-	}
-	for _, mutation := range mutations {
-		spans = extendSpans(spans, keys.Span{Start: mutation.Key, End: mutation.Key})
-	}
-	for index := range spans {
-		spans[index].End = keys.MakePrefixEnd(spans[index].End)
-	}
-	return spans
 }
 
 // sendMutations sends one chunk, in several requests if its range has split.
@@ -258,7 +241,8 @@ func (c *twoPhaseCommit) startValidation(ctx context.Context, requests *requestG
 	return c.startMutations(ctx, requests, request)
 }
 
-// finish resolves the intents of a decided or failed attempt. If that fails, others finish it.
+// finish resolves the intents of a decided or failed attempt. If that fails, others finish it. A staged commit is
+// acknowledged before its resolution, unless the database already has maxBackgroundResolutionCount of those.
 func (c *twoPhaseCommit) finish(ctx context.Context, isCommitted bool) {
 	if c.task.CommitID == (message.CommitID{}) {
 		return
@@ -266,20 +250,26 @@ func (c *twoPhaseCommit) finish(ctx context.Context, isCommitted bool) {
 	c.meter.Pause()
 	defer c.meter.Resume()
 	ctx = context.WithoutCancel(ctx)
-	owner, task := c.database, c.task
-	resolve := message.Request{Type: message.TypeResolve, CommitID: task.CommitID}
-	if isCommitted {
-		resolve.Version, resolve.TxnID = task.Version, c.lease.txnID
-	} else if owner.send(ctx, owner.prefix, &message.Request{Type: message.TypeAbort, CommitID: task.CommitID}, new(message.Response)) != nil {
+	owner := c.database
+	if !isCommitted && owner.send(ctx, owner.prefix, &message.Request{Type: message.TypeAbort, CommitID: c.task.CommitID}, new(message.Response)) != nil {
 		return
 	}
-	requests := c.newRequestGroup()
-	for _, chunk := range c.chunks {
-		if requests.start(func() error { _, err := owner.processSpans(ctx, resolve, chunk); return err }) != nil {
-			break
+	groups, err := c.groupSpans(ctx, c.task.Spans)
+	if err != nil {
+		return
+	}
+	pending := resolution{database: owner, task: c.task, groups: groups, isStaged: c.isStaged}
+	switch {
+	case !isCommitted:
+		pending.task.Version = 0
+	case c.isStaged:
+		// The session's next statement must not find this transaction's locks.
+		c.lease.unlockRanges(ctx)
+		if pending.startInBackground(ctx) {
+			return
 		}
+	default:
+		pending.txnID = c.lease.txnID
 	}
-	if requests.wait() == nil && (isCommitted || c.isStaged) {
-		owner.client.runtime.Go(func() { _ = owner.updateTask(ctx, task.MakeKey(), nil, 0) })
-	}
+	pending.run(ctx)
 }

@@ -25,6 +25,9 @@ func makeList[T any](decoder *codec.Decoder) []T {
 	return nil
 }
 
+// CommitIDLength is the length of an encoded CommitID.
+const CommitIDLength = 16
+
 // AppendCommitID appends an order-preserving encoding of id.
 func AppendCommitID(buffer []byte, id CommitID) []byte {
 	return codec.AppendFixedUint(codec.AppendFixedUint(buffer, id[0]), id[1])
@@ -90,6 +93,20 @@ func readMutation(decoder *codec.Decoder) Mutation {
 		Key: decoder.ReadBytes(), Value: decoder.ReadBytes(),
 		IsWrite: decoder.ReadBool(), Condition: Condition(decoder.ReadUint()),
 	}
+}
+
+// AppendMutations appends the encoding of mutations.
+func AppendMutations(buffer []byte, mutations []Mutation) []byte {
+	return appendList(buffer, mutations, appendMutation)
+}
+
+// ReadMutations reads a value of AppendMutations.
+func ReadMutations(decoder *codec.Decoder) []Mutation {
+	mutations := makeList[Mutation](decoder)
+	for index := range mutations {
+		mutations[index] = readMutation(decoder)
+	}
+	return mutations
 }
 
 func appendSequence(buffer []byte, sequence kv.Sequence) []byte {

@@ -2,6 +2,8 @@
 package message
 
 import (
+	"bytes"
+	"sort"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -42,7 +44,7 @@ const (
 	TypeAbort
 	// TypeGetOutcome returns the outcome of CommitID, or StatusUndecided if it cannot be visible at Snapshot.
 	TypeGetOutcome
-	// TypeResolve commits at Version, or removes if that is zero, a first chunk of the intents of CommitID in Spans.
+	// TypeResolve commits at Version, or removes if that is zero, one chunk of the intents of CommitID in Spans.
 	TypeResolve
 
 	// TypeMeasure returns the size of a first chunk of Spans[0].
@@ -133,6 +135,11 @@ type Mutation struct {
 	Condition Condition
 }
 
+// SearchMutations returns the index of the first of the sorted mutations whose key is at least key.
+func SearchMutations(mutations []Mutation, key []byte) int {
+	return sort.Search(len(mutations), func(index int) bool { return bytes.Compare(mutations[index].Key, key) >= 0 })
+}
+
 // Request is any request. All keys are relative. In Checks and Spans, a nil End denotes the single key Start.
 type Request struct {
 	Type  Type
@@ -168,6 +175,11 @@ type Request struct {
 	Header        kv.Header
 }
 
+// IsPlainRead reports whether r only reads its snapshot, and so may pass the intents of an undecided commit.
+func (r *Request) IsPlainRead() bool {
+	return r.Type == TypeRead && r.Lock == kv.LockNone && len(r.Mutations) == 0
+}
+
 // Append appends the encoding of r. The frequent types end early.
 func (r *Request) Append(buffer []byte) []byte {
 	buffer = append(codec.AppendUint(append(buffer, byte(r.Type)), r.Flags), byte(r.Lock))
@@ -180,7 +192,7 @@ func (r *Request) Append(buffer []byte) []byte {
 	buffer = appendList(buffer, r.Reads, appendRead)
 	buffer = appendList(buffer, r.IgnoredIntents, AppendCommitID)
 	buffer = appendList(buffer, r.Checks, appendSpan)
-	buffer = appendList(buffer, r.Mutations, appendMutation)
+	buffer = AppendMutations(buffer, r.Mutations)
 	if r.Type == TypeRead {
 		return buffer
 	}
@@ -218,10 +230,7 @@ func (r *Request) Decode(data []byte) error {
 		r.IgnoredIntents[index] = ReadCommitID(&decoder)
 	}
 	r.Checks = readSpans(&decoder)
-	r.Mutations = makeList[Mutation](&decoder)
-	for index := range r.Mutations {
-		r.Mutations[index] = readMutation(&decoder)
-	}
+	r.Mutations = ReadMutations(&decoder)
 	if r.Type == TypeRead {
 		return decoder.Err()
 	}

@@ -124,7 +124,7 @@ func (o *operation) listDatabases() {
 	engine, span := o.server.config.Engine, keys.Span{Start: o.clusterKey, End: rangeLeader.span.End}
 	err := errNotLeader
 	o.server.useEngine(func() {
-		err = iterateSpace(engine, keys.HeaderSpace, span, func(prefix, value []byte) (_ bool, err error) {
+		err = mvcc.IterateSpace(engine, keys.HeaderSpace, span, func(prefix, value []byte) (_ bool, err error) {
 			database := kv.DatabaseInfo{Name: keys.GetDatabaseName(prefix)}
 			if database.Header, err = decodeHeader(bytes.Clone(value)); err != nil {
 				return false, err

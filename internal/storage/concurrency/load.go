@@ -60,7 +60,7 @@ type sizeSample struct {
 
 // sampleDatabases returns one sample per database whose header is in span.
 func (s *Server) sampleDatabases(span keys.Span) (samples []sizeSample, err error) {
-	err = iterateSpace(s.config.Engine, keys.HeaderSpace, span, func(prefix, _ []byte) (bool, error) {
+	err = mvcc.IterateSpace(s.config.Engine, keys.HeaderSpace, span, func(prefix, _ []byte) (bool, error) {
 		samples = append(samples, sizeSample{key: bytes.Clone(prefix), size: headerSize})
 		return true, nil
 	})
@@ -68,7 +68,7 @@ func (s *Server) sampleDatabases(span keys.Span) (samples []sizeSample, err erro
 		return nil, err
 	}
 	index := 0
-	err = iterateSpace(s.config.Engine, keys.UsageSpace, span, func(prefix, value []byte) (bool, error) {
+	err = mvcc.IterateSpace(s.config.Engine, keys.UsageSpace, span, func(prefix, value []byte) (bool, error) {
 		for index < len(samples) && bytes.Compare(samples[index].key, prefix) < 0 {
 			index++
 		}
@@ -84,7 +84,7 @@ func (s *Server) sampleDatabases(span keys.Span) (samples []sizeSample, err erro
 // sampleRows reads the rows in span, and returns samples that are at most about 1% of the size read so far.
 func (s *Server) sampleRows(span keys.Span) (samples []sizeSample, err error) {
 	var totalSize int64
-	err = iterateSpace(s.config.Engine, keys.DataSpace, span, func(clusterKey, value []byte) (bool, error) {
+	err = mvcc.IterateSpace(s.config.Engine, keys.DataSpace, span, func(clusterKey, value []byte) (bool, error) {
 		relativeKey := clusterKey[len(keys.GetDatabasePrefix(clusterKey))+keys.IncarnationLength:]
 		isSplittable := relativeKey[0] >= keys.FirstUserIndexID
 		if len(samples) == 0 || (isSplittable && samples[len(samples)-1].size > totalSize/100) {

@@ -209,6 +209,7 @@ func (a *attempt) attach() (err error) {
 	if a.view, err = a.getViewLocked(rangeLeader); err == nil {
 		a.selectIncarnation(a.request.Incarnation)
 		a.reader.IgnoredIntents = a.request.IgnoredIntents
+		a.reader.AssumesIntents = a.request.IsPlainRead()
 		if len(a.request.Reads)+len(a.request.Mutations) >= manyKeyCount {
 			a.reader.ExpectManyKeys(getKeyInterval(&a.request))
 		}

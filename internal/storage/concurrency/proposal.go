@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -26,15 +25,15 @@ const (
 
 // proposal is a command between its proposal and its application.
 type proposal struct {
-	// commitID is set if the command records that commit's outcome, and intentID if it changes that commit's intents.
-	commitID, intentID message.CommitID
+	// commitID is set if the command records that commit's outcome.
+	commitID message.CommitID
 	// isReclaim is set if the command removes records that mutations does not name.
 	isReclaim bool
 	// mutations name the keys that the command writes, in order.
 	mutations []message.Mutation
 	// undos holds the mvcc.Record.Undo of each mutation of a one-phase commit.
 	undos [][]byte
-	// isOnePhase is set if the mutations take effect with the command, and not with intents that the engine shows.
+	// isOnePhase is set if the mutations take effect with the command, and not as the resolution of intents.
 	isOnePhase    bool
 	releasesLocks bool
 	// sizeDelta is the change of the range's size, and usageDelta that of the database's.
@@ -77,7 +76,7 @@ func (p *proposal) findWriteIndex(span keys.Span) int {
 	if len(p.mutations) == 0 || bytes.Compare(p.mutations[len(p.mutations)-1].Key, span.Start) < 0 {
 		return -1
 	}
-	index := sort.Search(len(p.mutations), func(index int) bool { return bytes.Compare(p.mutations[index].Key, span.Start) >= 0 })
+	index := message.SearchMutations(p.mutations, span.Start)
 	for ; index < len(p.mutations); index++ {
 		mutation := &p.mutations[index]
 		if !bytes.Equal(mutation.Key, span.Start) && !span.Contains(mutation.Key) {

@@ -21,9 +21,6 @@ const (
 // iterateChunk visits the records of span in this range until visit returns false, and returns the rest of span, with
 // a nil Start if there is none.
 func (a *attempt) iterateChunk(span keys.Span, visit func(key []byte, record *mvcc.Record) bool) (keys.Span, error) {
-	if !a.bounds.Contains(span.Start) {
-		return keys.Span{}, message.StatusWrongRange
-	}
 	local := span.Intersect(a.bounds)
 	remaining := keys.Span{Start: local.End, End: span.End}
 	err := a.reader.Iterate(local, false, func(key []byte, record *mvcc.Record) (bool, error) {
@@ -43,6 +40,12 @@ func (a *attempt) iterateChunk(span keys.Span, visit func(key []byte, record *mv
 
 // visitDroppedChunk measures the first chunk of a dropped span, reports the rest, and returns its first keys.
 func (a *attempt) visitDroppedChunk() (firstKeys [][]byte, err error) {
+	if !a.bounds.Contains(a.request.Spans[0].Start) {
+		return nil, message.StatusWrongRange
+	}
+	if err := a.reader.CheckIntents(a.request.Spans[0].Intersect(a.bounds)); err != nil {
+		return nil, err
+	}
 	details, keyCount := a.getDetails(), 0
 	details.Span, err = a.iterateChunk(a.request.Spans[0], func(key []byte, record *mvcc.Record) bool {
 		details.Size += mvcc.GetSize(key, record.Value)
@@ -69,7 +72,7 @@ func (a *attempt) reclaim() error {
 	request := &a.request
 	err := a.withLock(func() error {
 		for _, other := range slices.Backward(a.view.proposals) {
-			if other.isReclaim || other.intentID != (message.CommitID{}) {
+			if other.isReclaim {
 				return a.waitLocked(&other.waiters, message.WaitTimeout)
 			}
 		}

@@ -2,90 +2,112 @@ package concurrency
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
-// maxResolveSize bounds the command of one TypeResolve.
-const maxResolveSize = 256 << 10
-
-// resolve commits or removes the intents of one commit, up to a bound, and reports how far it got.
+// resolve commits or removes one chunk of a commit, and reports the spans that then hold no other. Concurrent requests
+// for the same spans take different chunks.
 func (a *attempt) resolve() error {
 	request := &a.request
-	if err := a.withLock(func() error { return a.waitForOverlappingProposalsLocked(request.Spans) }); err != nil {
-		return err
+	if !a.bounds.Contains(request.Spans[0].Start) {
+		return message.StatusWrongRange
 	}
-	pending := &proposal{intentID: request.CommitID, releasesLocks: request.TxnID != 0}
-	details := a.getDetails()
-	for _, span := range request.Spans {
-		if !a.bounds.Contains(span.Start) {
-			break
-		}
-		if !span.IsPoint() && !a.isLarge {
+	var chunk *mvcc.Chunk
+	var hasMore bool
+	err := a.withLock(func() error {
+		var isAnyResolving bool
+		chunk, hasMore, isAnyResolving = a.findUnresolvedChunk()
+		if chunk == nil && isAnyResolving && len(a.view.proposals) > 0 {
+			return a.waitLocked(&a.view.proposals[len(a.view.proposals)-1].waiters, message.WaitTimeout)
+		} else if chunk == nil {
+			return nil
+		} else if !chunk.IsInline() && !a.isLarge {
 			return errNeedsSlot
 		}
-		remaining, err := a.resolveSpan(pending, span)
-		if err != nil {
-			return err
+		return a.waitForCapacityLocked()
+	})
+	if err != nil {
+		return err
+	}
+	if details := a.getDetails(); !hasMore {
+		a.reportResolvedSpans(details)
+	}
+	if chunk == nil {
+		return nil
+	}
+	return a.resolveChunk(chunk)
+}
+
+// findUnresolvedChunk returns the first chunk in the request's spans whose resolution is not proposed yet.
+func (a *attempt) findUnresolvedChunk() (first *mvcc.Chunk, hasMore, isAnyResolving bool) {
+	intents := a.view.GetIntents()
+	for _, span := range a.request.Spans {
+		for _, chunk := range intents.ListChunks(a.request.CommitID, span) {
+			switch {
+			case chunk.IsResolving:
+				isAnyResolving = true
+			case first == nil:
+				first = chunk
+			case first != chunk:
+				return first, true, isAnyResolving
+			}
 		}
-		if details.Span = remaining; remaining.Start != nil {
-			break
+	}
+	return first, false, isAnyResolving
+}
+
+// reportResolvedSpans reports the part of the request's spans that lies in this range as finished.
+func (a *attempt) reportResolvedSpans(details *message.Details) {
+	for _, span := range a.request.Spans {
+		if !span.IsWithin(a.bounds) {
+			if bytes.Compare(span.Start, a.bounds.End) < 0 {
+				details.Span = keys.Span{Start: bytes.Clone(a.bounds.End), End: span.End}
+			}
+			return
 		}
 		details.Count++
 	}
-	if details.Count == 0 && details.Span.Start == nil {
-		return message.StatusWrongRange
-	}
-	if len(pending.mutations) == 0 {
-		return nil
-	}
-	return a.propose(pending, request.Version, nil)
 }
 
-// waitForOverlappingProposalsLocked waits until the engine shows every proposed change to an intent in spans. The latch
-// then keeps those intents as they are.
-func (a *attempt) waitForOverlappingProposalsLocked(spans []keys.Span) error {
-	for _, other := range a.view.proposals {
-		isWritten := func(span keys.Span) bool { return other.findWrite(span) != nil }
-		if other.isReclaim || (other.intentID == a.request.CommitID && slices.ContainsFunc(spans, isWritten)) {
-			return a.waitLocked(&other.waiters, message.WaitTimeout)
+func (a *attempt) resolveChunk(chunk *mvcc.Chunk) (err error) {
+	version, current := a.request.Version, a.view
+	pending := &proposal{releasesLocks: a.request.TxnID != 0, onAppliedLocked: func(granted []*operation) []*operation {
+		current.setIntentsLocked(current.GetIntents().Remove(chunk))
+		return granted
+	}}
+	if version != 0 {
+		if pending.mutations, err = a.reader.ReadChunk(chunk); err != nil {
+			return err
+		}
+		if pending.sizeDelta, err = a.commitIntents(pending.mutations, version); err != nil {
+			return err
 		}
 	}
-	return a.waitForCapacityLocked()
+	a.writer.DeleteChunk(chunk)
+	// The commit has paid for this work when it prepared the chunk.
+	a.reader.Cost, a.writer.Cost = 0, 0
+	chunk.IsResolving = true
+	return a.propose(pending, version, nil)
 }
 
-// resolveSpan returns the part of span that it did not reach.
-func (a *attempt) resolveSpan(pending *proposal, span keys.Span) (remaining keys.Span, err error) {
-	if span.IsPoint() {
-		record, err := a.reader.ReadRecord(span.Start)
-		a.resolveRecord(pending, span.Start, &record)
-		return keys.Span{}, err
+// commitIntents writes the values of intents, which have kept their keys unchanged since they were prepared.
+func (a *attempt) commitIntents(intents []message.Mutation, version kv.Version) (sizeDelta int64, err error) {
+	if len(intents) >= manyKeyCount {
+		a.reader.ExpectManyKeys(keys.Span{Start: intents[0].Key, End: keys.MakePrefixEnd(intents[len(intents)-1].Key)})
 	}
-	return a.iterateChunk(span, func(key []byte, record *mvcc.Record) bool {
-		a.resolveRecord(pending, key, record)
-		return a.writer.GetBatchSize() < maxResolveSize && a.reader.Cost < 2*maxReplyCost
-	})
-}
-
-func (a *attempt) resolveRecord(pending *proposal, key []byte, record *mvcc.Record) {
-	if !record.HasIntent || record.IntentID != a.request.CommitID {
-		return
-	}
-	mutation := message.Mutation{Key: bytes.Clone(key), IsWrite: true, Value: presentValue}
-	if a.request.Version == 0 {
-		a.writer.SetRecord(key, &mvcc.Record{Version: record.Version, Value: record.Value, Undo: record.Undo})
-	} else {
-		a.writer.Commit(key, record.IntentValue, a.request.Version, record)
-		pending.sizeDelta += mvcc.GetSize(key, record.IntentValue) - mvcc.GetSize(key, record.Value)
-		if len(record.IntentValue) == 0 {
-			mutation.Value = nil
+	for _, intent := range intents {
+		var previous mvcc.Record
+		if intent.Condition != message.ConditionAbsent {
+			if previous, err = a.reader.ReadRecord(intent.Key); err != nil {
+				return 0, err
+			}
 		}
+		a.writer.Commit(intent.Key, intent.Value, version, &previous)
+		sizeDelta += mvcc.GetSize(intent.Key, intent.Value) - mvcc.GetSize(intent.Key, previous.Value)
 	}
-	pending.mutations = append(pending.mutations, mutation)
+	return sizeDelta, a.reader.Close()
 }
-
-// presentValue stands for any value in a proposal's mutations, where only deletions differ.
-var presentValue = []byte{1}

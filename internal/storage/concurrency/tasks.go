@@ -9,7 +9,6 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -104,7 +103,7 @@ func (s *Server) findTasks(rangeLeader *leader) error {
 		return nil
 	}
 	queue, foundCount := &s.tasks, 0
-	return iterateSpace(s.config.Engine, keys.TaskSpace, rangeLeader.span, func(clusterKey, value []byte) (bool, error) {
+	return mvcc.IterateSpace(s.config.Engine, keys.TaskSpace, rangeLeader.span, func(clusterKey, value []byte) (bool, error) {
 		if foundCount == maxTasksPerSearch {
 			s.scheduleTasks(rangeLeader, taskRetryDelay/20)
 			return false, nil
@@ -148,20 +147,4 @@ func (s *Server) startTasks() {
 			s.startTasks()
 		})
 	}
-}
-
-// iterateSpace calls visit for the keys of span in space until it returns false.
-func iterateSpace(engine *pebble.DB, space keys.Space, span keys.Span, visit func(clusterKey, value []byte) (bool, error)) error {
-	stored := space.MakeSpan(span)
-	iterator, err := engine.NewIter(&pebble.IterOptions{LowerBound: stored.Start, UpperBound: stored.End})
-	if err != nil {
-		return err
-	}
-	defer iterator.Close()
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		if hasMore, err := visit(iterator.Key()[keys.SpaceLength:], iterator.Value()); !hasMore || err != nil {
-			return err
-		}
-	}
-	return iterator.Error()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -22,6 +23,8 @@ type registration struct {
 	// version is zero until all intents are in place.
 	version           kv.Version
 	ownsHeaderBarrier bool
+	// writtenBefore bounds the writes of the commits with a lower version.
+	writtenBefore versionBounds
 	// isDeciding is set once the decision is being evaluated, which no one else may then prevent.
 	isDeciding bool
 	waiters    waitQueue
@@ -105,35 +108,62 @@ func (a *attempt) extendLeases() error {
 	})
 }
 
-// prepare stores intents. It ignores statement locks and never waits for an intent, so it cannot deadlock. A delayed
-// duplicate finds its keys written above the registration, and fails.
+// prepare stores a chunk of intents. It ignores statement locks and never waits for an intent, so it cannot deadlock. A
+// duplicate that arrives after the resolution finds its keys written above the registration, and fails.
 func (a *attempt) prepare() error {
-	request := &a.request
+	request, current := &a.request, a.view
 	if err := a.withLock(func() error { return a.waitUntilWritableLocked(request.Mutations) }); err != nil {
 		return err
 	}
 	a.reader.IgnoredIntents = []message.CommitID{request.CommitID}
-	err := a.loadRecords(request.Mutations)
-	for index := 0; index < len(request.Mutations) && err == nil; index++ {
-		mutation, record := &request.Mutations[index], a.records[index]
-		hasChanged := record.Version > request.Version
-		if !record.Exists() {
-			hasChanged, err = a.reader.HasDeletions(keys.Span{Start: mutation.Key}, request.Version)
+	if err := a.loadRecords(request.Mutations); err != nil {
+		return err
+	}
+	if err := a.checkUnchangedSinceRegistration(); err != nil {
+		return err
+	}
+	a.getDetails().Size = a.getSizeDelta()
+	for index := range request.Mutations {
+		// The resolution is charged now: it writes the value, and the history of a key that exists.
+		intent := &request.Mutations[index]
+		intent.Condition, a.reader.Cost = message.ConditionAbsent, a.reader.Cost+admission.WrittenKeyCost
+		if a.records[index].Exists() {
+			intent.Condition, a.reader.Cost = message.ConditionExists, a.reader.Cost+admission.WrittenKeyCost
+		}
+	}
+	chunk := a.writer.SetChunk(request.CommitID, request.Mutations)
+	err := a.withLock(func() error {
+		intents, isAdded := current.GetIntents().Add(chunk)
+		if !isAdded {
+			return message.StatusAborted
+		}
+		current.setIntentsLocked(intents)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return a.propose(&proposal{onAppliedLocked: func(granted []*operation) []*operation {
+		chunk.MarkStored()
+		return granted
+	}}, 0, nil)
+}
+
+// checkUnchangedSinceRegistration follows loadRecords, and closes the reader.
+func (a *attempt) checkUnchangedSinceRegistration() (err error) {
+	request := &a.request
+	for index := range request.Mutations {
+		hasChanged := a.records[index].Version > request.Version
+		if !a.records[index].Exists() {
+			if hasChanged, err = a.reader.HasDeletions(keys.Span{Start: request.Mutations[index].Key}, request.Version); err != nil {
+				return err
+			}
 		}
 		if hasChanged {
 			return message.StatusAborted
 		}
-		record.HasIntent, record.IntentID, record.IntentValue = true, request.CommitID, mutation.Value
-		a.writer.SetRecord(mutation.Key, &record)
 	}
-	if err != nil {
-		return err
-	}
-	if err := a.reader.Close(); err != nil {
-		return err
-	}
-	a.getDetails().Size = a.getSizeDelta()
-	return a.propose(&proposal{intentID: request.CommitID, mutations: request.Mutations}, 0, nil)
+	return a.reader.Close()
 }
 
 // takeVersion orders a commit whose intents are all in place. From here on, a change of the schema holds back every
@@ -148,7 +178,10 @@ func (a *attempt) takeVersion() error {
 			a.view.leader.mutex.Lock()
 			own.version = a.view.leader.issueVersionLocked()
 			a.view.leader.mutex.Unlock()
-			a.view.writtenAt.raiseAll(own.version)
+			a.view.writtenAt.copyTo(&own.writtenBefore)
+			for _, span := range own.spans {
+				a.view.writtenAt.raise(span.Start, own.version)
+			}
 			if a.hasFlag(message.FlagSchemaChange) {
 				own.ownsHeaderBarrier, a.view.headerBarrier = true, new(waitQueue)
 			}
@@ -164,6 +197,9 @@ func (a *attempt) validatePrepared() error {
 	request := &a.request
 	a.reader.IgnoredIntents = []message.CommitID{request.CommitID}
 	err := a.withLock(func() error {
+		if own := a.view.findRegistrationLocked(request.CommitID); own != nil && own.version != 0 {
+			request.Checks = slices.DeleteFunc(request.Checks, func(span keys.Span) bool { return own.writtenBefore.get(span) <= request.Snapshot })
+		}
 		for index := range request.Mutations {
 			if pending := a.view.findCommitLocked(keys.Span{Start: request.Mutations[index].Key}); pending != nil && pending.version < request.Version {
 				return a.waitLocked(&pending.waiters, message.WaitTimeout)

@@ -16,10 +16,10 @@ func (a *attempt) refresh() error {
 	return a.validateChecks()
 }
 
-// isUnchanged reports whether span needs no validation. Only home learns of a two-phase commit's version before its
-// intents are resolved.
+// isUnchanged reports whether no write of span above the snapshot is known. Only home learns of a two-phase commit's
+// version before its intents are resolved.
 func (a *attempt) isUnchanged(span keys.Span) bool {
-	return a.isHome && a.view.writtenAt.get(span) <= a.request.Snapshot
+	return a.view.writtenAt.get(span) <= a.request.Snapshot
 }
 
 // validateAgainstProposalsLocked fails if a proposed one-phase commit writes a key in Checks.
@@ -38,7 +38,12 @@ func (a *attempt) validateAgainstProposalsLocked() error {
 // validateChecks fails if the engine shows a write above the snapshot to a key in Checks.
 func (a *attempt) validateChecks() error {
 	for _, span := range a.request.Checks {
-		if a.isUnchanged(span) {
+		if a.isHome && a.isUnchanged(span) {
+			continue
+		}
+		if err := a.reader.CheckIntents(span); err != nil {
+			return err
+		} else if a.isUnchanged(span) {
 			continue
 		}
 		if !span.IsPoint() && !a.isLarge && !a.isShortSpan(span) {
@@ -58,6 +63,9 @@ func (a *attempt) isShortSpan(span keys.Span) bool {
 	err := a.reader.Iterate(span, false, func([]byte, *mvcc.Record) (bool, error) { return a.reader.Cost <= maxInlineCost, nil })
 	return err == nil && a.reader.Cost <= maxInlineCost
 }
+
+// presentValue stands for the value of a key that is only known to exist.
+var presentValue = []byte{1}
 
 // checkPendingConditions verifies the conditions of a statement before its transaction commits. Under LockWait, keys
 // that must stay absent are locked.

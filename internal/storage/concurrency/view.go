@@ -50,6 +50,8 @@ type view struct {
 	// commits propose a second write of a key. These are the commit locks of one-phase commits.
 	pendingKeys    map[string]*proposal
 	largeProposals []*proposal
+	// intents is replaced under the tenant's mutex.
+	intents atomic.Pointer[mvcc.Intents]
 	// registrations are the undecided two-phase commits.
 	registrations []*registration
 }
@@ -59,10 +61,11 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 	loaded.resentAt = rangeLeader.getAppliedVersion()
 	loaded.writtenAt.raiseAll(rangeLeader.getAppliedVersion())
 	loaded.deletedAt.raiseAll(rangeLeader.getAppliedVersion())
-	if !loaded.isHome {
-		return loaded, nil
-	}
 	engine := rangeLeader.server.config.Engine
+	intents, err := mvcc.LoadIntents(engine, rangeLeader.span.Intersect(keys.MakePrefixSpan(owner.prefix)))
+	if loaded.setIntentsLocked(intents); err != nil || !loaded.isHome {
+		return loaded, err
+	}
 	value, err := mvcc.GetCopy(engine, keys.HeaderSpace.AppendKey(nil, owner.prefix))
 	switch {
 	case err != nil:
@@ -101,6 +104,11 @@ func (v *view) AppendEpochsAfter(epochs []uint32, version kv.Version) ([]uint32,
 	defer v.leader.mutex.Unlock()
 	return v.leader.watermarks.AppendEpochsAfter(epochs, version)
 }
+
+// GetIntents implements mvcc.Changes.
+func (v *view) GetIntents() mvcc.Intents { return *v.intents.Load() }
+
+func (v *view) setIntentsLocked(intents mvcc.Intents) { v.intents.Store(&intents) }
 
 // findPendingLocked returns the last proposal that writes key, or nil.
 func (v *view) findPendingLocked(key []byte) *proposal {
@@ -146,6 +154,13 @@ func (b *versionBounds) raiseAll(version kv.Version) {
 		raiseBound(&b.byFirstByte[index], version)
 	}
 	raiseBound(&b.overall, version)
+}
+
+func (b *versionBounds) copyTo(target *versionBounds) {
+	for index := range b.byFirstByte {
+		target.byFirstByte[index].Store(b.byFirstByte[index].Load())
+	}
+	target.overall.Store(b.overall.Load())
 }
 
 func raiseBound(bound *atomic.Uint64, version kv.Version) {

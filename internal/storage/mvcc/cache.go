@@ -11,7 +11,7 @@ import (
 // maxCachedRecordSize keeps a few large rows from evicting many small ones.
 const maxCachedRecordSize = 4 << 10
 
-// Cache holds the records, and the absence, of recently read keys, outside the Go heap. It holds no intent. An entry
+// Cache holds the records, and the absence, of recently read keys, outside the Go heap. An entry
 // belongs to one leadership, through which every change of its key passes. Scans bypass it.
 type Cache struct {
 	entries *fastcache.Cache
@@ -56,7 +56,7 @@ func (s CacheScope) appendRecord(buffer, dataPrefix, key []byte, load func([]byt
 	changeCount := stripe.changeCount
 	stripe.mutex.Unlock()
 	extended, err := load(buffer)
-	if encoded := extended[len(buffer):]; err == nil && len(encoded) <= maxCachedRecordSize && !hasEncodedIntent(encoded) {
+	if encoded := extended[len(buffer):]; err == nil && len(encoded) <= maxCachedRecordSize {
 		stripe.mutex.Lock()
 		if stripe.changeCount == changeCount {
 			s.Cache.entries.Set(cacheKey, encoded)

@@ -108,3 +108,19 @@ func (h *History) RaiseFloor(floor uint32) error {
 	}
 	return errors.Join(err, batch.Commit(pebble.NoSync))
 }
+
+// IterateSpace calls visit for the keys of span in space until it returns false.
+func IterateSpace(engine *pebble.DB, space keys.Space, span keys.Span, visit func(clusterKey, value []byte) (bool, error)) error {
+	stored := space.MakeSpan(span)
+	iterator, err := engine.NewIter(&pebble.IterOptions{LowerBound: stored.Start, UpperBound: stored.End})
+	if err != nil {
+		return err
+	}
+	defer iterator.Close()
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		if hasMore, err := visit(iterator.Key()[keys.SpaceLength:], iterator.Value()); !hasMore || err != nil {
+			return err
+		}
+	}
+	return iterator.Error()
+}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
@@ -20,20 +19,17 @@ type Changes interface {
 	MayHaveDeletions(span keys.Span, version kv.Version) bool
 	// AppendEpochsAfter is Watermarks.AppendEpochsAfter.
 	AppendEpochsAfter(epochs []uint32, version kv.Version) ([]uint32, error)
+	// GetIntents returns the chunks from their proposal until their removal is applied.
+	GetIntents() Intents
 }
-
-// IntentError means that an intent in Span must be resolved or ignored first.
-type IntentError struct {
-	ID   message.CommitID
-	Span keys.Span
-}
-
-func (*IntentError) Error() string { return "key holds an intent of another transaction" }
 
 // Reader reads one incarnation of a database by relative key. Its results are valid until the next Reset.
 type Reader struct {
 	// IgnoredIntents are read past.
 	IgnoredIntents []message.CommitID
+	// AssumesIntents treats every key in the interval of a large chunk as an intent, which saves reading the chunk. It is
+	// for requests that can ignore an undecided commit.
+	AssumesIntents bool
 	// Cost is the work since Reset.
 	Cost admission.Cost
 	// NewestVersion is the highest version among the latest values that were read since Reset.
@@ -46,6 +42,11 @@ type Reader struct {
 	dataPrefix []byte
 	// lowestEpoch is the lowest epoch whose history was consulted.
 	lowestEpoch uint32
+
+	// intents is valid if hasIntents is set.
+	intents      Intents
+	hasIntents   bool
+	loadedChunks []loadedChunk
 
 	// cursor serves point reads after ExpectManyKeys. No key lies in [gapStart, the cursor's position).
 	cursor       *pebble.Iterator
@@ -113,7 +114,7 @@ func (r *Reader) openIterator(space keys.Space, span keys.Span) (*pebble.Iterato
 	return r.history.engine.NewIter(&pebble.IterOptions{LowerBound: r.arena[start:middle], UpperBound: r.arena[middle:]})
 }
 
-// ReadRecord returns the stored record of key, whatever its version and intent.
+// ReadRecord returns the stored record of key, whatever its version, and ignores intents.
 func (r *Reader) ReadRecord(key []byte) (record Record, err error) {
 	usesCursor := r.cursorBounds.Contains(key)
 	if usesCursor && r.cursor == nil {
@@ -140,12 +141,13 @@ func (r *Reader) ReadRecord(key []byte) (record Record, err error) {
 }
 
 func (r *Reader) appendFromCursor() error {
-	isInGap := r.gapStart != nil && bytes.Compare(r.gapStart, r.storedKey) <= 0 &&
-		(!r.cursor.Valid() || bytes.Compare(r.storedKey, r.cursor.Key()) <= 0)
-	if !isInGap {
-		r.Cost += admission.SeekCost / 2
+	isBehind := r.gapStart == nil || bytes.Compare(r.storedKey, r.gapStart) < 0
+	if isBehind || r.isCursorBelowKey() {
+		if isBehind || !r.stepCursor() {
+			r.Cost += admission.SeekCost / 2
+			r.cursor.SeekGE(r.storedKey)
+		}
 		r.gapStart = append(r.gapStart[:0], r.storedKey...)
-		r.cursor.SeekGE(r.storedKey)
 	}
 	if r.cursor.Valid() && bytes.Equal(r.cursor.Key(), r.storedKey) {
 		r.arena = append(r.arena, r.cursor.Value()...)
@@ -153,20 +155,31 @@ func (r *Reader) appendFromCursor() error {
 	return r.cursor.Error()
 }
 
-// ReadLatest is ReadRecord, but fails on an intent that is not ignored.
-func (r *Reader) ReadLatest(key []byte) (Record, error) {
-	record, err := r.ReadRecord(key)
-	if err != nil {
-		return record, err
-	}
-	return record, r.checkIntent(&record, keys.Span{Start: key})
+func (r *Reader) isCursorBelowKey() bool {
+	return r.cursor.Valid() && bytes.Compare(r.cursor.Key(), r.storedKey) < 0
 }
 
-func (r *Reader) checkIntent(record *Record, span keys.Span) error {
-	if record.HasIntent && !slices.Contains(r.IgnoredIntents, record.IntentID) {
-		return &IntentError{ID: record.IntentID, Span: span}
+// maxCursorStepCount is the number of steps that cost about as much as a seek.
+const maxCursorStepCount = 3
+
+// stepCursor moves the cursor forward to r.storedKey, and reports false if that takes more than maxCursorStepCount steps.
+func (r *Reader) stepCursor() bool {
+	for stepCount := 0; r.isCursorBelowKey(); stepCount++ {
+		if stepCount == maxCursorStepCount {
+			return false
+		}
+		r.Cost += admission.ScannedRowCost
+		r.cursor.Next()
 	}
-	return nil
+	return true
+}
+
+// ReadLatest is ReadRecord, but fails on an intent that is not ignored.
+func (r *Reader) ReadLatest(key []byte) (Record, error) {
+	if err := r.CheckIntents(keys.Span{Start: key}); err != nil {
+		return Record{}, err
+	}
+	return r.ReadRecord(key)
 }
 
 // Get returns the value of key at snapshot, or nil.
@@ -230,9 +243,12 @@ func (r *Reader) HasChanged(span keys.Span, version kv.Version) (hasChanged bool
 		}
 		return r.HasDeletions(span, version)
 	}
+	if err := r.CheckIntents(span); err != nil {
+		return false, err
+	}
 	err = r.Iterate(span, false, func(_ []byte, record *Record) (bool, error) {
 		hasChanged = record.Version > version
-		return !hasChanged, r.checkIntent(record, span)
+		return !hasChanged, nil
 	})
 	if err != nil || hasChanged {
 		return hasChanged, err

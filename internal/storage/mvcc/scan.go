@@ -38,10 +38,10 @@ func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
 	}
 	var resume []byte
 	span := keys.Span{Start: read.Start, End: read.End}
+	if err := r.CheckIntents(span); err != nil {
+		return kv.Result{}, err
+	}
 	err := r.Iterate(span, read.Reverse, func(key []byte, record *Record) (_ bool, err error) {
-		if err := r.checkIntent(record, span); err != nil {
-			return false, err
-		}
 		r.NewestVersion = max(r.NewestVersion, record.Version)
 		key = r.retain(key)
 		var value []byte

@@ -55,7 +55,7 @@ func (w *Writer) setStoredKey(value []byte) {
 // SetRecord stores record as it is, without history.
 func (w *Writer) SetRecord(key []byte, record *Record) {
 	w.value = w.value[:0]
-	if record.Exists() || record.HasIntent {
+	if record.Exists() {
 		w.value = record.append(w.value)
 	}
 	w.Set(keys.DataSpace, w.dataPrefix, key, w.value)

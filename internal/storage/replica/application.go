@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -16,6 +19,9 @@ type Application interface {
 	ObserveState(state []byte)
 	// MergeStates returns the state of a merged range. It is deterministic. A split copies the state to both sides.
 	MergeStates(left, right []byte) []byte
+	// SplitData adds to batch the writes that divide the values that straddle a split at leftSpan.End. It is
+	// deterministic and idempotent, and reads the engine, which holds every earlier entry.
+	SplitData(leftSpan keys.Span, batch *pebble.Batch) error
 	// GetHistoryFloor returns a value that a snapshot's sender reads after it has opened the engine snapshot.
 	GetHistoryFloor() uint64
 	// RaiseHistoryFloor is called with the sender's value before a snapshot is applied. The application persists it

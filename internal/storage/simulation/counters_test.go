@@ -140,6 +140,8 @@ func (a *counterApplication) RaiseHistoryFloor(floor uint64) {
 	require.NoError(a.cluster.t, a.node.engine.DB.Set(historyFloorKey, binary.AppendUvarint(nil, floor), pebble.NoSync))
 }
 
+func (*counterApplication) SplitData(keys.Span, *pebble.Batch) error { return nil }
+
 func (*counterApplication) MergeStates(left, right []byte) []byte {
 	return binary.AppendUvarint(nil, max(decodeNumber(left), decodeNumber(right)))
 }

@@ -115,6 +115,9 @@ func (c *Cluster) split(key []byte) {
 	old := c.ranges[index]
 	if span := old.descriptor.Span; !bytes.Equal(span.Start, key) {
 		c.stopRange(old)
+		batch := c.Engine.NewBatch()
+		require.NoError(c.t, c.Server.SplitData(keys.Span{Start: span.Start, End: key}, batch))
+		require.NoError(c.t, batch.Commit(pebble.NoSync))
 		c.ranges = slices.Replace(c.ranges, index, index+1,
 			c.startRange(keys.Span{Start: span.Start, End: key}, old.state), c.startRange(keys.Span{Start: key, End: span.End}, old.state))
 	}

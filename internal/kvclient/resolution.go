@@ -1,0 +1,58 @@
+package kvclient
+
+import (
+	"context"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+const (
+	// maxBackgroundResolutionCount bounds a database's backlog of acknowledged commits, per query node.
+	maxBackgroundResolutionCount = 2
+	// stagedResolverCount is the number of requests that resolve a staged commit in one range at a time.
+	stagedResolverCount = 3
+)
+
+// resolution is a coordinator's last step. It refers to no transaction, and so can outlive one.
+type resolution struct {
+	database *database
+	// task has a Version of zero after an abort.
+	task     message.Task
+	groups   []spanGroup
+	isStaged bool
+	// txnID, unless it is zero, has statement locks that end with the intents.
+	txnID uint64
+}
+
+// startInBackground reports false, and does nothing, if the database's backlog is full.
+func (r resolution) startInBackground(ctx context.Context) bool {
+	count := &r.database.backgroundResolutionCount
+	if count.Add(1) > maxBackgroundResolutionCount {
+		count.Add(-1)
+		return false
+	}
+	r.database.client.runtime.Go(func() {
+		defer count.Add(-1)
+		r.run(ctx)
+	})
+	return true
+}
+
+func (r resolution) run(ctx context.Context) {
+	runtime, resolverCount := r.database.client.runtime, 1
+	if r.isStaged {
+		resolverCount = stagedResolverCount
+	}
+	request := message.Request{Type: message.TypeResolve, CommitID: r.task.CommitID, Version: r.task.Version, TxnID: r.txnID}
+	requests := newRequestGroup(runtime, admission.NewUnlimitedMeter())
+	for _, group := range r.groups {
+		for index := 0; index < resolverCount && len(group.spans) > 0; index++ {
+			// A failure is also the result of wait.
+			_ = requests.start(func() error { _, err := r.database.processSpans(ctx, request, group.spans); return err })
+		}
+	}
+	if requests.wait() == nil && (r.task.Version != 0 || r.isStaged) {
+		runtime.Go(func() { _ = r.database.updateTask(ctx, r.task.MakeKey(), nil, 0) })
+	}
+}
