@@ -1,12 +1,14 @@
 #!/usr/bin/env bash
 # Runs benchmarks against baltradb and against PostgreSQL with two standbys under quorum commit, in turn and on the same
-# cores, and prints throughput, p99 latency and the CPU time of all server processes per operation. Linux only.
+# cores, and prints throughput, p99 latency and the CPU time of all server processes per operation. It needs
+# Linux, PostgreSQL 17, jq and, for its benchmarks, sysbench.
 #
 # Usage: scripts/compare.sh [BENCHMARK...]
 #
 # Benchmarks (default: all):
 #   select-unnamed select-prepared update tpcb      pgbench; closed loop
 #   point-select read-only read-write               sysbench's oltp scripts; closed loop
+#   app-mix                                         baltradb workload fleet; closed loop
 #   fleet noisy                                     baltradb workload; open loop
 #   wide                                            baltradb workload; one statement at a time, with its own table
 #
@@ -18,7 +20,7 @@ set -euo pipefail
 : "${SYSTEMS:=postgresql baltradb}"
 : "${ROUNDS:=3}"
 : "${DURATION:=15}"                         # seconds per run, except for noisy
-: "${CLIENTS:=32}"                          # connections of pgbench and sysbench
+: "${CLIENTS:=32 128 256}"                  # connection counts of the closed-loop benchmarks
 : "${SCALE:=5}"                             # pgbench scale; sysbench gets 20,000 rows per unit
 : "${BASE_PORT:=6400}"                      # uses the 100 ports from here
 : "${BALTRADB:=$(dirname "$0")/../bin/baltradb}"
@@ -26,12 +28,14 @@ set -euo pipefail
 : "${POSTGRES_USER:=nobody}"                # runs PostgreSQL if this script runs as root
 : "${DEV_ARGUMENTS:=--query-nodes 1 --node-cpus 2}"
 : "${FLEET_ARGUMENTS:=--databases 200 --active-percent 25 --connections 150 --rate 8000}"
+: "${APP_MIX_ARGUMENTS:=--databases 32 --active-percent 50 --first-query-rate 0 --warmup 2s}"
 : "${NOISY_ARGUMENTS:=}"
 : "${WIDE_ARGUMENTS:=}"
 : "${POSTGRES_IDLE_DATABASES:=100}"         # noisy's --idle for PostgreSQL, where each takes 3 x 7.6 MB
 : "${RESULTS_DIRECTORY:=$(mktemp -d -t baltradb-results-XXXXXX)}"
 
-readonly ALL_BENCHMARKS="select-unnamed select-prepared update tpcb point-select read-only read-write fleet noisy wide"
+readonly CLOSED_LOOP_BENCHMARKS="select-unnamed select-prepared update tpcb point-select read-only read-write app-mix"
+readonly ALL_BENCHMARKS="$CLOSED_LOOP_BENCHMARKS fleet noisy wide"
 readonly POSTGRES_PORT=$((BASE_PORT + 90))
 readonly CLIENT_THREADS=4
 export PGHOST=127.0.0.1 PGUSER=bench PGDATABASE=bench PGSSLMODE=disable
@@ -116,7 +120,18 @@ get_cpu_microseconds() {
 }
 
 # Arguments: benchmark, system, throughput, p99, CPU per operation, failure count.
-record_result() { printf '%-34s %-11s %10s %9s %10s %8s\n' "$@" | tee -a "$RESULTS_DIRECTORY/summary.txt"; }
+record_result() { printf '%-34s %-11s %10s %9s %10s %8s %8s\n' "$@" "$client_count" | tee -a "$RESULTS_DIRECTORY/summary.txt"; }
+
+# Prints the medians of each system's rounds, at the connection count with its highest throughput.
+print_best_results() {
+  echo
+  echo "Medians at each system's best connection count:"
+  jq --raw-input --null-input --raw-output '
+    def median: sort | (.[(length - 1) / 2 | floor] + .[length / 2 | floor]) / 2;
+    [inputs | [splits(" +")] | select(.[-1] | test("^[0-9]+$"))] | group_by(.[0:2])[] |
+    group_by(.[-1]) | map(.[0][0:2] + (map(.[2:] | map(tonumber)) | transpose | map(median))) | max_by(.[2]) | @tsv
+  ' "$RESULTS_DIRECTORY/summary.txt" | awk '{ printf "%-34s %-11s %10d %9.2f %10d %8d %8d\n", $1, $2, $3, $4, $5, $6, $7 }'
+}
 
 # Arguments: benchmark, system, CPU microseconds at the start, operation count, p99, failure count.
 record_closed_loop() {
@@ -133,7 +148,7 @@ run_pgbench() {
     loaded[pgbench-$system]=true
   fi
   start_cpu=$(get_cpu_microseconds "$system")
-  "${pgbench[@]}" --no-vacuum --client "$CLIENTS" --jobs "$CLIENT_THREADS" --time "$DURATION" --scale "$SCALE" \
+  "${pgbench[@]}" --no-vacuum --client "$client_count" --jobs "$CLIENT_THREADS" --time "$DURATION" --scale "$SCALE" \
     --log --log-prefix "$work_directory/latency" --sampling-rate 0.1 "$@" > "$log" 2>&1 || fail "pgbench failed: $(tail -n 5 "$log")"
   p99=$(cut -d ' ' -f 3 "$work_directory"/latency.* | sort -n | awk '{ values[NR] = $1 } END { printf "%.2f", values[int(NR * 0.99)] / 1000 }')
   rm "$work_directory"/latency.*
@@ -150,31 +165,35 @@ run_sysbench() {
     loaded[sysbench-$system]=true
   fi
   start_cpu=$(get_cpu_microseconds "$system")
-  "${sysbench[@]}" --threads="$CLIENTS" --time="$DURATION" --percentile=99 run > "$log" 2>&1 || fail "sysbench failed: $(tail -n 5 "$log")"
+  "${sysbench[@]}" --threads="$client_count" --time="$DURATION" --percentile=99 run > "$log" 2>&1 || fail "sysbench failed: $(tail -n 5 "$log")"
   record_closed_loop "$benchmark" "$system" "$start_cpu" "$(awk '/transactions:/ { print $2 }' "$log")" \
     "$(awk '/99th percentile/ { print $3 }' "$log")" "$(awk '/ignored errors/ { print $3 }' "$log")"
 }
 
 run_workload() {
-  local benchmark=$1 system=$2 log=$3 target=(--data-dir "$work_directory/baltradb") pid result
-  shift 3
+  local benchmark=$1 system=$2 log=$3 workload=$4 target=(--data-dir "$work_directory/baltradb") pid result
+  shift 4
+  if [[ $workload == fleet ]]; then
+    target+=(--step "$([[ -v loaded[$benchmark-$system] ]] && echo run || echo all)")
+    loaded[$benchmark-$system]=true
+  fi
   if [[ $system == postgresql ]]; then
-    target=(--postgres-url "postgres://$PGUSER@$PGHOST:$POSTGRES_PORT/$PGDATABASE")
+    target+=(--postgres-url "postgres://$PGUSER@$PGHOST:$POSTGRES_PORT/$PGDATABASE")
     for pid in ${server_pids[postgresql]}; do target+=(--postgres-pid "$pid"); done
     if [[ $benchmark == noisy ]]; then target+=(--idle "$POSTGRES_IDLE_DATABASES"); fi
   fi
-  run_client "$BALTRADB" workload "$benchmark" "$@" "${target[@]}" --output "${log%.log}.json" --plot "${log%.log}.svg" \
+  run_client "$BALTRADB" workload "$workload" "$@" "${target[@]}" --output "${log%.log}.json" --plot "${log%.log}.svg" \
     > "$log" 2> "${log%.log}.progress" || fail "$benchmark failed: $(tail -n 5 "$log" "${log%.log}.progress")"
   # The table's columns are separated by at least two spaces. A phase's CPU time is that of all its operations.
   awk -F '  +' -v benchmark="$benchmark" '
     / COUNT / { split($1, words, " "); phase = words[1]; count = 0 }
-    /^  (app mix|first query|steady|viral) / { rows[++count] = benchmark " " phase " " $2 "|" $4 "|" $6; text[count] = $9 }
+    /^  (app mix|first query|steady|viral) / { rows[++count] = (benchmark == "app-mix" ? benchmark : benchmark " " phase " " $2) "|" $4 "|" $6; text[count] = $9 }
     /^  server CPU/ && phase != "warmup" {
       split($2, words, " ")
       for (row = 1; row <= count; row++) {
         failure_count = 0
         for (part = split(text[row], parts, ", "); part > 0; part--) failure_count += parts[part]
-        print rows[row] "|" (rows[row] ~ /app mix|viral/ ? words[5] : "-") "|" failure_count
+        print rows[row] "|" (rows[row] ~ /app.mix|viral/ ? words[5] : "-") "|" failure_count
       }
     }' "$log" | while IFS='|' read -ra result; do record_result "${result[0]}" "$system" "${result[@]:1}"; done
 }
@@ -190,7 +209,7 @@ run_wide() {
 
 run_benchmark() {
   local benchmark=$1 system=$2 round=$3
-  local arguments=("$benchmark" "$system" "$RESULTS_DIRECTORY/$benchmark-$system-$round.log")
+  local arguments=("$benchmark" "$system" "$RESULTS_DIRECTORY/$benchmark-$system-$client_count-$round.log")
   # shellcheck disable=SC2086
   case $benchmark in
     select-unnamed) run_pgbench "${arguments[@]}" --select-only --protocol extended ;;
@@ -198,8 +217,11 @@ run_benchmark() {
     update) run_pgbench "${arguments[@]}" --file "$(dirname "$0")/update.pgbench" --protocol prepared ;;
     tpcb) run_pgbench "${arguments[@]}" --protocol prepared ;;
     point-select | read-only | read-write) run_sysbench "${arguments[@]}" ;;
-    fleet) run_workload "${arguments[@]}" --step "$( ((round == 1)) && echo all || echo run)" --seed "$round" --duration "${DURATION}s" $FLEET_ARGUMENTS ;;
-    noisy) run_workload "${arguments[@]}" --seed "$round" --prefix "noisy$round" $NOISY_ARGUMENTS ;;
+    app-mix)
+      run_workload "${arguments[@]}" fleet --prefix mix --closed-loop --connections "$client_count" --seed "$round" \
+        --duration "${DURATION}s" $APP_MIX_ARGUMENTS ;;
+    fleet) run_workload "${arguments[@]}" fleet --seed "$round" --duration "${DURATION}s" $FLEET_ARGUMENTS ;;
+    noisy) run_workload "${arguments[@]}" noisy --seed "$round" --prefix "noisy$round" $NOISY_ARGUMENTS ;;
   esac
 }
 
@@ -218,10 +240,13 @@ for system in $SYSTEMS; do "start_$system"; done
 
 echo "$("$BALTRADB" --version), $("$POSTGRES_BIN/postgres" --version)"
 echo "servers on CPUs $SERVER_CPUS, clients on CPUs $CLIENT_CPUS; full output in $RESULTS_DIRECTORY"
-record_result BENCHMARK SYSTEM OPS/S "P99 MS" "CPU US/OP" FAILED
+client_count=CLIENTS record_result BENCHMARK SYSTEM OPS/S "P99 MS" "CPU US/OP" FAILED
 for benchmark in $benchmarks; do
   if [[ $benchmark == wide ]]; then run_wide; continue; fi
-  for ((round = 1; round <= ROUNDS; round++)); do
-    for system in $SYSTEMS; do run_benchmark "$benchmark" "$system" "$round"; done
+  for client_count in $([[ " $CLOSED_LOOP_BENCHMARKS " == *" $benchmark "* ]] && echo "$CLIENTS" || echo -); do
+    for ((round = 1; round <= ROUNDS; round++)); do
+      for system in $SYSTEMS; do run_benchmark "$benchmark" "$system" "$round"; done
+    done
   done
 done
+if [[ $CLIENTS == *" "* ]] && grep -q '[0-9]$' "$RESULTS_DIRECTORY/summary.txt"; then print_best_results; fi

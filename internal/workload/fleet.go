@@ -32,6 +32,7 @@ type FleetOptions struct {
 	ActivePercent float64       `default:"3" json:"active_percent" help:"Share of the databases that get the app mix. The others are idle."`
 	Users         int           `default:"20" json:"users" help:"Users in an active database; each has 10 posts."`
 	Rate          float64       `default:"2000" json:"rate" help:"App-mix operations per second from this generator."`
+	ClosedLoop    bool          `json:"closed_loop" help:"Ignore --rate, and keep every connection busy. This measures throughput and CPU time at saturation, not latency."`
 	MigrationRate float64       `default:"2" json:"migration_rate" help:"Migrations per second; half go to active databases."`
 	ChurnRate     float64       `default:"1" json:"churn_rate" help:"Databases per second to create, load, query and delete."`
 	Connections   int           `json:"connections" placeholder:"N" help:"Limit on pooled connections. Default: one per active database, and 256."`
@@ -143,7 +144,9 @@ func (f *fleet) addAppMix() []*activeTenant {
 	for index, operation := range app.FullMix {
 		details[index] = f.recorder.AddDetail(operation.Name)
 	}
-	arrivals.lag = f.recorder.AddDetail("(generator lag)")
+	if arrivals.isClosedLoop = f.options.ClosedLoop; !arrivals.isClosedLoop {
+		arrivals.lag = f.recorder.AddDetail("(generator lag)")
+	}
 
 	extraCount := cmp.Or(f.options.Connections, f.activeCount+defaultExtraConnectionCount) - f.activeCount
 	tenants := make([]*activeTenant, f.activeCount)

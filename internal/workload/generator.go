@@ -48,6 +48,8 @@ type stream struct {
 	peakRate                         float64
 	// queues receive the arrivals by Zipf's law.
 	queues []chan request
+	// isClosedLoop replaces the arrivals: each worker starts an operation when its last one has ended.
+	isClosedLoop bool
 	// lag, if not nil, records how late arrivals are queued.
 	lag *report.Series
 }
@@ -76,6 +78,17 @@ func (g *generator) addStream(series *report.Series, rate float64) *stream {
 
 // addQueue adds a queue that gets share of the stream's arrivals, with one worker per executor.
 func (g *generator) addQueue(arrivals *stream, share float64, executors []executor) {
+	if arrivals.isClosedLoop {
+		for _, execute := range executors {
+			random := g.newRandom()
+			g.tasks = append(g.tasks, func(ctx context.Context) {
+				for ctx.Err() == nil && g.getElapsed() < arrivals.endTime {
+					g.serveRequest(ctx, arrivals.series, g.getElapsed(), random, execute)
+				}
+			})
+		}
+		return
+	}
 	// An arrival that finds this many before it would time out anyway.
 	queue := make(chan request, 64+int(arrivals.peakRate*share*g.Timeout.Seconds()*1.5))
 	arrivals.queues = append(arrivals.queues, queue)
@@ -139,20 +152,24 @@ func (g *generator) serveQueue(ctx context.Context, series *report.Series, queue
 	source := rand.NewPCG(0, 0)
 	random := rand.New(source)
 	for arrival := range queue {
-		var detail *report.Series
-		err := errNotSent
-		if g.getElapsed()-arrival.dueTime < g.Timeout && ctx.Err() == nil {
-			source.Seed(arrival.seed, 0)
-			detail, err = execute(ctx, random)
-		}
-		latency, failure := g.getElapsed()-arrival.dueTime, classifyError(err)
-		if err != nil {
-			latency = max(latency, g.Timeout)
-		}
-		series.Record(arrival.dueTime, latency, failure)
-		if detail != nil {
-			detail.Record(arrival.dueTime, latency, failure)
-		}
+		source.Seed(arrival.seed, 0)
+		g.serveRequest(ctx, series, arrival.dueTime, random, execute)
+	}
+}
+
+func (g *generator) serveRequest(ctx context.Context, series *report.Series, dueTime time.Duration, random *rand.Rand, execute executor) {
+	var detail *report.Series
+	err := errNotSent
+	if g.getElapsed()-dueTime < g.Timeout && ctx.Err() == nil {
+		detail, err = execute(ctx, random)
+	}
+	latency, failure := g.getElapsed()-dueTime, classifyError(err)
+	if err != nil {
+		latency = max(latency, g.Timeout)
+	}
+	series.Record(dueTime, latency, failure)
+	if detail != nil {
+		detail.Record(dueTime, latency, failure)
 	}
 }
 
