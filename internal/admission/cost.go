@@ -20,7 +20,14 @@ const (
 	WriteRequestCost = RequestUnit * 2
 	WrittenKeyCost   = RequestUnit * 4 / 10
 	WrittenByteCost  = Cost(15)
-	ConnectionCost   = RequestUnit * 8
+	// The work on rows that the segment cache holds, and on a scan's result.
+	CachedSeekCost   = Cost(400)
+	CachedRowCost    = Cost(20)
+	CountedRowCost   = Cost(4)
+	FieldTestCost    = Cost(10)
+	ReturnedPairCost = Cost(40)
+
+	ConnectionCost = RequestUnit * 8
 )
 
 // ToRequestUnits returns c in request units.

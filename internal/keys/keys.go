@@ -108,9 +108,16 @@ func AppendIndexID(buffer []byte, indexID uint32) []byte {
 
 // HaveSameIndex reports whether two relative keys start with the same index ID.
 func HaveSameIndex(left, right []byte) bool {
-	length := 1 + max(0, int(left[0])-maxInlineIndexID)
-	return bytes.HasPrefix(right, left[:min(length, len(left))])
+	return bytes.HasPrefix(right, getIndexPrefix(left))
 }
+
+// getIndexPrefix returns as much of an index ID as a relative key holds.
+func getIndexPrefix(key []byte) []byte {
+	return key[:min(1+max(0, int(key[0])-maxInlineIndexID), len(key))]
+}
+
+// MakeIndexEnd returns the end of the index that a key of RelativeSpan is in.
+func MakeIndexEnd(key []byte) []byte { return MakePrefixEnd(getIndexPrefix(key)) }
 
 // MakeIndexSpan returns the relative keys of one index.
 func MakeIndexSpan(indexID uint32) Span { return MakePrefixSpan(AppendIndexID(nil, indexID)) }

@@ -14,6 +14,9 @@ func (p *Pair) GetRowKey() []byte {
 	return p.Key
 }
 
+// GetRowCount returns the number of pairs or packed rows.
+func (r *Result) GetRowCount() int { return len(r.Pairs) + r.PackedCount }
+
 // CompareKeys compares two keys in the order of the scan.
 func (r *Read) CompareKeys(left, right []byte) int {
 	if r.Reverse {

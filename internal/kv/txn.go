@@ -118,6 +118,18 @@ type Read struct {
 	Reverse bool
 	// Follow treats each value as a key and returns that key's value, in the same round trip.
 	Follow bool
+	// Selection, if set, allows storage to shorten a scan's result. The reads of one call have the same.
+	Selection *Selection
+}
+
+// Selection is a hint: any result may be given as if there were none. Limit counts the rows that are not omitted.
+type Selection struct {
+	// Program is a result of fields.AppendProgram. Rows that fail its filter may be omitted.
+	Program []byte
+	// IsPacked allows Result.Packed in place of Result.Pairs.
+	IsPacked bool
+	// RowSpan holds every key that Read.Follow can reach. All of it counts as read.
+	RowSpan keys.Span
 }
 
 // ReadOptions applies to all reads of one call.
@@ -155,6 +167,9 @@ type Pair struct {
 // Result is the outcome of one Read. A point read is always complete, with no pair or one.
 type Result struct {
 	Pairs []Pair
+	// Packed holds the projections of PackedCount rows, for fields.SplitPacked. Pairs is then empty.
+	Packed      []byte
+	PackedCount int
 	// Resume is non-nil if a scan stopped early: at its limit, at the reply size limit or at a range boundary. Pairs
 	// may then be shorter than the limit, even empty. Continue with Read.Advance.
 	Resume []byte

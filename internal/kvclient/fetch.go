@@ -123,6 +123,10 @@ func (t *txn) groupReads(ctx context.Context, home target, reads []kv.Read) ([]r
 			group = &groups[index]
 		}
 		group.locksLater = read.Follow && read.End != nil && (group.locksLater || len(group.reads) == 0)
+		if read.Follow {
+			// The selection is for the rows, not for their entries.
+			read.Selection = nil
+		}
 		if read.Follow = false; read.End != nil {
 			clipped := keys.Span{Start: read.Start, End: read.End}.Intersect(group.bounds)
 			read.Start, read.End = clipped.Start, clipped.End
@@ -146,6 +150,9 @@ func (t *txn) fetchFromRange(ctx context.Context, destination target, reads []kv
 			t.prepareLockingRead(&request, destination)
 		} else if t.hasConfirmedSnapshot() && destination.bounds.ContainsSpan(keys.RelativeSpan) {
 			request.Flags |= message.FlagSkipConfirm
+		}
+		if lock == kv.LockNone && len(remaining) > 0 && remaining[0].Selection != nil {
+			request.Program, request.IsPacked = remaining[0].Selection.Program, remaining[0].Selection.IsPacked
 		}
 		var response message.Response
 		if t.isLongScan(&request) {
@@ -214,7 +221,9 @@ func (t *txn) recordRead(read *kv.Read, result *kv.Result, lock kv.LockMode) {
 	if lock != kv.LockSkipLocked {
 		t.reads.add(read.GetCoveredSpan(result.Resume))
 	}
-	if lock == kv.LockSkipLocked || read.Follow {
+	if read.Follow && read.Selection != nil {
+		t.reads.add(read.Selection.RowSpan)
+	} else if lock == kv.LockSkipLocked || read.Follow {
 		for index := range result.Pairs {
 			t.reads.add(keys.Span{Start: result.Pairs[index].GetRowKey()})
 		}

@@ -35,7 +35,9 @@ func (t *txn) readThroughBuffer(ctx context.Context, reads []kv.Read, options kv
 	results := make([]kv.Result, len(reads))
 	var remoteReads []kv.Read
 	var remoteIndexes []int
+	selection := t.limitSelection(reads)
 	for index, read := range reads {
+		read.Selection = selection
 		if read.End == nil {
 			write, err := t.writes.findWrite(read.Start, options.Before)
 			if err != nil {
@@ -57,11 +59,29 @@ func (t *txn) readThroughBuffer(ctx context.Context, reads []kv.Read, options kv
 	}
 	fetched, err := t.fetch(ctx, remoteReads, options.Lock)
 	for index := 0; err == nil && index < len(fetched); index++ {
-		if results[remoteIndexes[index]] = fetched[index]; remoteReads[index].End != nil {
+		if results[remoteIndexes[index]] = fetched[index]; remoteReads[index].End != nil && fetched[index].PackedCount == 0 {
 			results[remoteIndexes[index]], err = t.mergeBufferedWrites(&remoteReads[index], fetched[index], options.Before)
 		}
 	}
 	return results, err
+}
+
+// limitSelection returns as much of the selection of reads as leaves their results mergeable with the buffered writes.
+func (t *txn) limitSelection(reads []kv.Read) *kv.Selection {
+	if len(reads) == 0 || reads[0].Selection == nil {
+		return nil
+	}
+	selection, written := reads[0].Selection, t.writes.listIndexSpans()
+	isWritten := func(read kv.Read) bool {
+		return slices.ContainsFunc(written, keys.Span{Start: read.Start, End: read.End}.Widen().Overlaps)
+	}
+	switch {
+	case reads[0].Follow && (slices.ContainsFunc(written, selection.RowSpan.Overlaps) || slices.ContainsFunc(reads, isWritten)):
+		return nil
+	case selection.IsPacked && slices.ContainsFunc(reads, isWritten):
+		return &kv.Selection{Program: selection.Program}
+	}
+	return selection
 }
 
 // mergeBufferedWrites applies the buffered writes in the span that a scan's result covers.

@@ -10,11 +10,10 @@ import (
 
 // readAhead is the next reply of a long scan, which storage produces while the executor consumes the current one.
 type readAhead struct {
-	read                    kv.Read
-	snapshot, schemaVersion kv.Version
-	isHome                  bool
-	requests                *requestGroup
-	response                message.Response
+	request  message.Request
+	isHome   bool
+	requests *requestGroup
+	response message.Response
 }
 
 // isLongScan reports whether request is a plain scan that continues the transaction's last scan without a limit.
@@ -40,24 +39,32 @@ func (t *txn) callLongScan(ctx context.Context, destination target, request *mes
 	}
 	next.Start, next.End = bytes.Clone(next.Start), bytes.Clone(next.End)
 	ahead := &readAhead{
-		read: next, snapshot: t.snapshot, schemaVersion: t.schemaVersion,
+		request: message.Request{
+			Type: message.TypeRead, Flags: request.Flags, Snapshot: t.snapshot, SchemaVersion: t.schemaVersion,
+			Reads: []kv.Read{next}, Program: bytes.Clone(request.Program), IsPacked: request.IsPacked,
+		},
 		isHome: t.database.isHome(destination.clusterKey), requests: t.newRequestGroup(),
 	}
 	t.readAhead = ahead
-	nextRequest := message.Request{
-		Type: message.TypeRead, Flags: message.FlagLarge, Snapshot: t.snapshot, SchemaVersion: t.schemaVersion, Reads: []kv.Read{next},
-	}
-	return ahead.requests.start(func() error { return t.database.send(ctx, destination.clusterKey, &nextRequest, &ahead.response) })
+	sent := ahead.request
+	return ahead.requests.start(func() error { return t.database.send(ctx, destination.clusterKey, &sent, &ahead.response) })
+}
+
+// isSameScan reports whether two requests for one scan without a limit have the same reply at one snapshot.
+func isSameScan(left, right *message.Request) bool {
+	leftRead, rightRead := &left.Reads[0], &right.Reads[0]
+	return bytes.Equal(leftRead.Start, rightRead.Start) && bytes.Equal(leftRead.End, rightRead.End) &&
+		leftRead.Reverse == rightRead.Reverse && leftRead.Follow == rightRead.Follow &&
+		bytes.Equal(left.Program, right.Program) && left.IsPacked == right.IsPacked
 }
 
 // takeReadAhead reports whether request has been answered already. Such a reply may precede the current statement, so
 // it does not count as contact with home.
 func (t *txn) takeReadAhead(request *message.Request, response *message.Response) bool {
-	ahead, read := t.readAhead, &request.Reads[0]
+	ahead := t.readAhead
 	t.readAhead = nil
-	if ahead == nil || ahead.snapshot != t.snapshot || ahead.schemaVersion != t.schemaVersion ||
-		!bytes.Equal(ahead.read.Start, read.Start) || !bytes.Equal(ahead.read.End, read.End) ||
-		ahead.read.Reverse != read.Reverse || ahead.read.Follow != read.Follow || ahead.requests.wait() != nil {
+	if ahead == nil || ahead.request.Snapshot != t.snapshot || ahead.request.SchemaVersion != t.schemaVersion ||
+		!isSameScan(&ahead.request, request) || ahead.requests.wait() != nil {
 		return false
 	}
 	*response = ahead.response

@@ -33,7 +33,7 @@ type Config struct {
 	FailureDomain string
 	// SecretFile is the path of the cluster secret. Without it, only loopback addresses are allowed.
 	SecretFile string
-	// CacheSize is the block cache's capacity in bytes. Zero selects the engine's default.
+	// CacheSize is the block cache's capacity in bytes. The segment cache takes half as much of the Go heap. Zero selects defaults.
 	CacheSize int64
 	// ReadLease is replica.Config.ReadLease.
 	ReadLease time.Duration

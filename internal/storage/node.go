@@ -195,7 +195,8 @@ func (n *node) openStore(identity control.Identity) (err error) {
 	n.allocator = &allocator{system: client.OpenSystemDatabase()}
 	if n.server, err = concurrency.NewServer(concurrency.Config{
 		Engine: n.engine.DB, Clock: clock.System, Scheduler: admission.NewScheduler(clock.System, runtime.GOMAXPROCS(0)),
-		Client: client, Logger: n.logger, IsCongested: func() bool { return n.store.IsCongested() },
+		SegmentCacheSize: int(n.config.CacheSize / 2),
+		Client:           client, Logger: n.logger, IsCongested: func() bool { return n.store.IsCongested() },
 	}); err != nil {
 		return err
 	}

@@ -67,7 +67,11 @@ func readRead(decoder *codec.Decoder) kv.Read {
 }
 
 func appendResult(buffer []byte, result kv.Result) []byte {
-	buffer = codec.AppendUint(codec.AppendBytes(buffer, result.Resume), len(result.Pairs))
+	buffer = codec.AppendUint(codec.AppendBytes(buffer, result.Resume), result.PackedCount)
+	if result.PackedCount > 0 {
+		return codec.AppendBytes(buffer, result.Packed)
+	}
+	buffer = codec.AppendUint(buffer, len(result.Pairs))
 	for index := range result.Pairs {
 		pair := &result.Pairs[index]
 		buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, pair.Key), pair.Value), pair.RowKey)
@@ -76,7 +80,12 @@ func appendResult(buffer []byte, result kv.Result) []byte {
 }
 
 func readResult(decoder *codec.Decoder) kv.Result {
-	result := kv.Result{Resume: decoder.ReadBytes(), Pairs: makeList[kv.Pair](decoder)}
+	result := kv.Result{Resume: decoder.ReadBytes(), PackedCount: int(decoder.ReadUint())}
+	if result.PackedCount > 0 {
+		result.Packed = decoder.ReadBytes()
+		return result
+	}
+	result.Pairs = makeList[kv.Pair](decoder)
 	for index := range result.Pairs {
 		result.Pairs[index] = kv.Pair{Key: decoder.ReadBytes(), Value: decoder.ReadBytes(), RowKey: decoder.ReadBytes()}
 	}

@@ -158,6 +158,9 @@ type Request struct {
 	Cost admission.Cost
 
 	Reads []kv.Read
+	// Program and IsPacked are those of the kv.Selection of all Reads, if Program is not empty.
+	Program  []byte
+	IsPacked bool
 	// IgnoredIntents are commits known not to be visible at Snapshot.
 	IgnoredIntents []CommitID
 	Checks         []keys.Span
@@ -194,7 +197,7 @@ func (r *Request) Append(buffer []byte) []byte {
 	buffer = appendList(buffer, r.Checks, appendSpan)
 	buffer = AppendMutations(buffer, r.Mutations)
 	if r.Type == TypeRead {
-		return buffer
+		return codec.AppendBool(codec.AppendBytes(buffer, r.Program), r.IsPacked)
 	}
 	buffer = AppendCommitID(buffer, r.CommitID)
 	buffer = appendList(buffer, r.Drops, appendSpan)
@@ -232,6 +235,7 @@ func (r *Request) Decode(data []byte) error {
 	r.Checks = readSpans(&decoder)
 	r.Mutations = ReadMutations(&decoder)
 	if r.Type == TypeRead {
+		r.Program, r.IsPacked = decoder.ReadBytes(), decoder.ReadBool()
 		return decoder.Err()
 	}
 	r.CommitID = ReadCommitID(&decoder)

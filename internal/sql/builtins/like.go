@@ -39,6 +39,16 @@ func ExtractLikePrefix(pattern string) string {
 	return string(prefix)
 }
 
+// ExtractLikeLiteral returns the longest run of plain characters in a LIKE pattern, which every match contains.
+func ExtractLikeLiteral(pattern string) (longest string) {
+	for literal := range strings.FieldsFuncSeq(pattern, func(character rune) bool { return strings.ContainsRune(`%_\`, character) }) {
+		if len(literal) > len(longest) {
+			longest = literal
+		}
+	}
+	return longest
+}
+
 // matchLike backtracks only to the last %, which is sufficient and takes O(len(text) * len(pattern)) at worst.
 func matchLike(ctx *Context, text, pattern string, isBinary bool) (bool, error) {
 	skipCharacter := func(text string) string {

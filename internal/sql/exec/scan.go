@@ -22,11 +22,15 @@ type scan struct {
 func (e *execution) buildScan(node *plan.Scan) *scan {
 	o := &scan{execution: e, node: node, spans: e.newSpanBuilder(node), filter: e.compile(node.Filter),
 		reader: pairReader{execution: e, lock: getLockMode(node.Lock), cache: e.newIndexCache(node),
-			memory: memoryCharge{execution: e}}}
+			selections: e.newSelectionBuilder(node),
+			memory:     memoryCharge{execution: e}}}
 	o.prefetcher = e.newPrefetcher(node)
 	filterColumns, otherColumns := node.SplitColumns()
 	o.filterDecoder, o.decoder = newDecoder(node, filterColumns), newDecoder(node, otherColumns)
-	e.onClose(o.reset)
+	e.onClose(func() {
+		o.reset()
+		o.reader.fetchedCount = 0
+	})
 	return o
 }
 
@@ -75,29 +79,32 @@ func (o *scan) open(rowGoal int) error {
 }
 
 // openAfter is open for a consumer that discards the first offset rows. It passes over as many of them as it can
-// without fetching the rows of their index entries, and returns that number.
+// without fetching them, and returns that number.
 func (o *scan) openAfter(offset, rowGoal int) (skippedCount int, err error) {
 	// Fewer rows cost less than the additional round trip.
-	const minSkippedCount = 64
-	if err := o.open(rowGoal); err != nil || offset < minSkippedCount || !o.spans.followsEntries || o.filter != nil ||
+	minSkippedCount := 1024
+	if o.spans.followsEntries {
+		minSkippedCount = 64
+	}
+	if err := o.open(rowGoal); err != nil || offset < minSkippedCount || o.filter != nil ||
 		o.prefetcher != nil || o.reader.lock != kv.LockNone || len(o.reader.reads) != 1 || o.spans.isPointLookup {
 		return 0, err
 	}
 	read, state := &o.reader.reads[0], &o.reader.states[0]
 	for skippedCount < offset && !state.isComplete {
 		entries := *read
-		entries.Follow, entries.Limit = false, offset-skippedCount
+		entries.Follow, entries.Limit, entries.Selection = false, offset-skippedCount, countSelection
 		results, err := o.execution.read([]kv.Read{entries}, kv.LockNone)
 		if err == nil {
-			err = o.execution.meter.Step(len(results[0].Pairs))
+			err = o.execution.meter.Step(1 + len(results[0].Pairs))
 		}
 		if err != nil {
 			return 0, err
 		}
-		skippedCount += len(results[0].Pairs)
+		skippedCount += results[0].GetRowCount()
 		state.isComplete = !read.Advance(results[0])
 	}
-	o.reader.batchSize = rowGoal - skippedCount
+	o.reader.batchSize = max(rowGoal-skippedCount, 0)
 	return skippedCount, nil
 }
 

@@ -88,7 +88,7 @@ func (p *prefetcher) supply(reader *pairReader) error {
 	position, read := p.positions[p.source.position-1], &reader.reads[0]
 	if position >= 0 && bytes.Equal(p.reads[position].Start, read.Start) && bytes.Equal(p.reads[position].End, read.End) {
 		result := p.results[position]
-		reader.states[0] = readState{pairs: result.Pairs, isComplete: !read.Advance(result)}
+		reader.states[0] = readState{Result: result, isComplete: !read.Advance(result)}
 		reader.growBatch()
 	}
 	return nil

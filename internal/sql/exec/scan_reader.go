@@ -2,6 +2,7 @@ package exec
 
 import (
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
 
@@ -13,6 +14,9 @@ const (
 	batchGrowthFactor   = 4
 	maxLimitedBatchSize = 4096
 	pairSize            = 72
+	// minSelectedFollowCount is the number of rows after which a scan through a secondary index uses its selection,
+	// which makes the whole table count as read.
+	minSelectedFollowCount = 2048
 )
 
 var lockModes = [...]kv.LockMode{plan.WaitBlock: kv.LockWait, plan.WaitSkip: kv.LockSkipLocked, plan.WaitError: kv.LockNoWait}
@@ -26,28 +30,35 @@ func getLockMode(lock plan.RowLock) kv.LockMode {
 
 // pairReader returns the pairs of a list of reads in order, and fetches them in as few round trips as it can.
 type pairReader struct {
-	execution *execution
-	lock      kv.LockMode
-	cache     *indexCache // Nil unless the scan is restarted with varying keys.
-	reads     []kv.Read
-	states    []readState // Parallels reads.
-	current   int         // The read whose pairs are being returned.
-	batchSize int         // The Limit of the next request's scans, or 0.
+	execution  *execution
+	lock       kv.LockMode
+	cache      *indexCache       // Nil unless the scan is restarted with varying keys.
+	selections *selectionBuilder // May be nil.
+	reads      []kv.Read
+	states     []readState // Parallels reads.
+	current    int         // The read whose pairs are being returned.
+	batchSize  int         // The Limit of the next request's scans, or 0.
 	// maxReadCount bounds the reads of the next request.
 	maxReadCount int
 	request      []kv.Read
-	memory       memoryCharge
+	// fetchedCount is the number of rows that storage has returned in this execution.
+	fetchedCount int
+	// unpacked holds the current packed row.
+	unpacked kv.Pair
+	memory   memoryCharge
 }
 
 type readState struct {
-	pairs      []kv.Pair // Fetched, and not yet returned.
-	size       int       // The memory of the reply that pairs is a part of.
+	// Result holds the rows that are fetched and not yet returned.
+	kv.Result
+	size       int // The memory of the reply that the rows are a part of.
 	isComplete bool
 }
 
 // reset drops the reads and their results.
 func (r *pairReader) reset() {
 	r.reads, r.states, r.request = resetSlice(r.reads), resetSlice(r.states), resetSlice(r.request)
+	r.unpacked.Value = nil
 	r.memory.clear()
 }
 
@@ -57,14 +68,18 @@ func (r *pairReader) start(pairGoal int) {
 	r.current, r.batchSize, r.maxReadCount = 0, pairGoal, maxReadsPerRequest
 }
 
-// next returns the next pair of the reads before end, or nil.
+// next returns the next pair of the reads before end, or nil. That of a packed row has only a value.
 func (r *pairReader) next(end int) (*kv.Pair, error) {
 	for r.current < end {
 		state := &r.states[r.current]
 		switch {
-		case len(state.pairs) > 0:
-			pair := &state.pairs[0]
-			state.pairs = state.pairs[1:]
+		case state.PackedCount > 0:
+			state.PackedCount--
+			r.unpacked.Value, state.Packed = fields.SplitPacked(state.Packed)
+			return &r.unpacked, nil
+		case len(state.Pairs) > 0:
+			pair := &state.Pairs[0]
+			state.Pairs = state.Pairs[1:]
 			return pair, nil
 		case state.isComplete:
 			r.skipTo(r.current + 1)
@@ -86,23 +101,24 @@ func (r *pairReader) skipTo(end int) {
 
 func (r *pairReader) discard(state *readState) {
 	r.memory.shrink(state.size)
-	state.pairs, state.size = nil, 0
+	state.Result, state.size = kv.Result{}, 0
 }
 
 // fetch continues the current read and the later ones that have nothing buffered.
 func (r *pairReader) fetch() error {
 	if r.cache != nil && r.cache.isComplete {
-		r.states[r.current] = readState{pairs: r.cache.find(r.reads[r.current]), isComplete: true}
+		r.states[r.current] = readState{Result: kv.Result{Pairs: r.cache.find(r.reads[r.current])}, isComplete: true}
 		return r.execution.meter.Step(2)
 	}
 	window := r.states[r.current:min(r.current+r.maxReadCount, len(r.states))]
-	isPending := func(state *readState) bool { return !state.isComplete && len(state.pairs) == 0 }
+	isPending := func(state *readState) bool { return !state.isComplete && state.GetRowCount() == 0 }
 	r.request = r.request[:0]
+	selection := r.getSelection()
 	for i := range window {
 		if isPending(&window[i]) {
 			read := r.reads[r.current+i]
 			if read.End != nil {
-				read.Limit = r.batchSize
+				read.Limit, read.Selection = r.batchSize, selection
 			}
 			r.request = append(r.request, read)
 		}
@@ -117,18 +133,26 @@ func (r *pairReader) fetch() error {
 			r.discard(state)
 			result := results[0]
 			results = results[1:]
-			*state = readState{result.Pairs, measurePairs(result.Pairs), !r.reads[r.current+i].Advance(result)}
+			*state = readState{result, measurePairs(result.Pairs) + len(result.Packed), !r.reads[r.current+i].Advance(result)}
 			if err := r.memory.grow(state.size); err != nil {
 				return err
 			}
-			pairCount += len(result.Pairs)
+			pairCount += result.GetRowCount()
 		}
 	}
+	r.fetchedCount += pairCount
 	r.growBatch()
 	if r.cache != nil {
 		return r.cache.recordRequest(len(r.request), pairCount)
 	}
 	return nil
+}
+
+func (r *pairReader) getSelection() *kv.Selection {
+	if r.selections == nil || r.reads[r.current].Follow && r.fetchedCount < minSelectedFollowCount {
+		return nil
+	}
+	return r.selections.getSelection()
 }
 
 // growBatch enlarges the next request. A locking one stays small, so that it locks few rows that are not needed.

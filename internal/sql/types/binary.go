@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/types/datetime"
 	"github.com/baltra/baltradb/internal/sql/types/decimal"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -24,15 +25,6 @@ func appendBigEndian(output []byte, value uint64, size int) []byte {
 		output = append(output, byte(value>>shift))
 	}
 	return output
-}
-
-// readBigEndian decodes a signed integer of 1 to 8 bytes.
-func readBigEndian(data []byte) int64 {
-	value := int64(int8(data[0]))
-	for _, next := range data[1:] {
-		value = value<<8 | int64(next)
-	}
-	return value
 }
 
 // AppendBinary appends the binary wire format of d, which must not be NULL, without a length prefix.
@@ -149,7 +141,7 @@ func (t *Type) ParseBinary(data []byte) (Datum, error) {
 }
 
 func (t *Type) parseFixedBinary(data []byte) (Datum, error) {
-	value := readBigEndian(data[:min(8, len(data))])
+	value := fields.ReadBigEndian(data[:min(8, len(data))])
 	result, isInRange := NewInt(value), true
 	switch t.Family {
 	case FamilyBool:
@@ -171,11 +163,11 @@ func (t *Type) parseFixedBinary(data []byte) (Datum, error) {
 	case FamilyTime:
 		isInRange = value >= 0 && value <= datetime.Day
 	case FamilyTimeTZ:
-		offset := -int(readBigEndian(data[8:]))
+		offset := -int(fields.ReadBigEndian(data[8:]))
 		result, isInRange = NewTimeTZ(value, offset), value >= 0 && value <= datetime.Day && max(offset, -offset) < 16*3600
 	case FamilyInterval:
-		result = NewInterval(datetime.Interval{Microseconds: value, Days: int32(readBigEndian(data[8:12])),
-			Months: int32(readBigEndian(data[12:]))})
+		result = NewInterval(datetime.Interval{Microseconds: value, Days: int32(fields.ReadBigEndian(data[8:12])),
+			Months: int32(fields.ReadBigEndian(data[12:]))})
 	}
 	if !isInRange {
 		return Null, datetime.NewRangeError(t.Name)
@@ -203,7 +195,7 @@ func (r *binaryReader) read(size int) []byte {
 
 func (r *binaryReader) readInt32() int {
 	if data := r.read(4); r.err == nil {
-		return int(readBigEndian(data))
+		return int(fields.ReadBigEndian(data))
 	}
 	return 0
 }

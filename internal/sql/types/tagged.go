@@ -1,6 +1,10 @@
 package types
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/baltra/baltradb/internal/kv/fields"
+)
 
 // TaggedField selects one value of a sequence of (varint ID, stored value) pairs.
 type TaggedField struct {
@@ -11,14 +15,14 @@ type TaggedField struct {
 	MissingValue Datum
 }
 
-// DecodeTaggedValues writes the values of fields to output, where they alias data. Both fields and data are in
+// DecodeTaggedValues writes the values of selected to output, where they alias data. Both selected and data are in
 // ascending ID order, and it reads no further than the last field.
 //
 // This is the inner loop of every scan, so it handles integers and short strings without a call.
-func DecodeTaggedValues(data []byte, fields []TaggedField, output []Datum) (err error) {
+func DecodeTaggedValues(data []byte, selected []TaggedField, output []Datum) (err error) {
 	position := 0
-	for i := range fields {
-		field := &fields[i]
+	for i := range selected {
+		field := &selected[i]
 		output[field.Slot] = field.MissingValue
 		for position < len(data) {
 			id, start := uint64(data[position]), position+1
@@ -36,8 +40,8 @@ func DecodeTaggedValues(data []byte, fields []TaggedField, output []Datum) (err 
 				return newCorruptionError()
 			}
 			tag := data[start]
-			if position = start + int(fixedSizes[tag]); position == start {
-				_, size := locatePayload(data[start:])
+			if position = start + int(fields.FixedSizes[tag]); position == start {
+				_, size := fields.LocatePayload(data[start:])
 				position += size
 			}
 			if position <= start || position > len(data) {
@@ -47,12 +51,12 @@ func DecodeTaggedValues(data []byte, fields []TaggedField, output []Datum) (err 
 				continue
 			}
 			switch value := &output[field.Slot]; {
-			case tag >= valueSmallInt:
-				*value = NewInt(int64(tag - valueSmallInt))
-			case tag >= valueShortBytes:
+			case tag >= fields.TagSmallInt:
+				*value = NewInt(int64(tag - fields.TagSmallInt))
+			case tag >= fields.TagShortBytes:
 				*value = NewBytes(data[start+1 : position])
-			case tag < valueFloat && tag != valueNull:
-				*value = NewInt(readBigEndian(data[start+1 : position]))
+			case tag < fields.TagFloat && tag != fields.TagNull:
+				*value = NewInt(fields.ReadBigEndian(data[start+1 : position]))
 			default:
 				if *value, _, err = field.Type.DecodeValue(data[start:position]); err != nil {
 					return err
@@ -63,18 +67,3 @@ func DecodeTaggedValues(data []byte, fields []TaggedField, output []Datum) (err 
 	}
 	return nil
 }
-
-// fixedSizes has the size of a stored value by its first byte, or 0 if a length follows that byte.
-var fixedSizes = func() (sizes [256]uint8) {
-	for tag := range sizes {
-		switch {
-		case tag >= valueSmallInt:
-			sizes[tag] = 1
-		case tag >= valueShortBytes:
-			sizes[tag] = uint8(1 + tag - valueShortBytes)
-		case tag < valueFloat:
-			sizes[tag] = uint8(1 + tag)
-		}
-	}
-	return sizes
-}()

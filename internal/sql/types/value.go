@@ -6,43 +6,37 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/types/datetime"
 	"github.com/baltra/baltradb/internal/sql/types/decimal"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// The first byte of a stored value, from which its length follows without its type. This is a stored format.
+// The tags of the stored values that storage cannot compare. This is a stored format.
 const (
-	valueNull = 0x00 // 0x01 to 0x08 start a big-endian integer of that many bytes.
-	// valueFloat to valueRecord are followed by the payload's length as a varint, and the payload.
-	valueFloat      = 0x09 // The bits, big-endian, without trailing zero bytes.
-	valueBytes      = 0x0a
-	valueNumeric    = 0x0b // Varints: 4 * scale + form + 1, and the coefficient.
-	valueBigNumeric = 0x0c // A varint of 2 * scale + 1 if negative, and the coefficient's magnitude.
-	valueInterval   = 0x0d // Varints: months, days, microseconds.
-	valueTimeTZ     = 0x0e // Varints: time of day, offset.
-	valueArray      = 0x0f // Varints: dimension count, each length and lower bound. Then the elements.
-	valueRecord     = 0x10 // The fields.
-	valueShortBytes = 0x11 // Plus the length, followed by the bytes.
-	valueSmallInt   = 0x80 // Plus the integer.
+	valueBigNumeric = fields.TagOpaque + iota // A varint of 2 * scale + 1 if negative, and the coefficient's magnitude.
+	valueInterval                             // Varints: months, days, microseconds.
+	valueTimeTZ                               // Varints: time of day, offset.
+	valueArray                                // Varints: dimension count, each length and lower bound. Then the elements.
+	valueRecord                               // The fields.
 )
 
 // AppendValue appends the self-delimiting stored encoding of d, which may be NULL.
 func AppendValue(output []byte, d Datum) []byte {
 	switch d.getKind() {
 	case kindNull:
-		return append(output, valueNull)
+		return append(output, fields.TagNull)
 	case kindInt:
-		if d.word < valueSmallInt {
-			return append(output, valueSmallInt+byte(d.word))
+		if d.word < fields.TagSmallInt {
+			return append(output, fields.TagSmallInt+byte(d.word))
 		}
 		size := bits.Len64(uint64(d.Int()^d.Int()>>63))/8 + 1
 		return appendBigEndian(append(output, byte(size)), d.word, size)
 	case kindBytes:
-		if d.word < valueSmallInt-valueShortBytes {
-			return append(append(output, valueShortBytes+byte(d.word)), d.Text()...)
+		if d.word < fields.TagSmallInt-fields.TagShortBytes {
+			return append(append(output, fields.TagShortBytes+byte(d.word)), d.Text()...)
 		}
-		return append(binary.AppendUvarint(append(output, valueBytes), d.word), d.Text()...)
+		return append(binary.AppendUvarint(append(output, fields.TagBytes), d.word), d.Text()...)
 	}
 	start := len(output)
 	output, tag := appendPayload(append(output, 0, 0), d)
@@ -68,11 +62,11 @@ func appendPayload(output []byte, d Datum) (result []byte, tag byte) {
 	switch d.getKind() {
 	case kindFloat:
 		zeroCount := bits.TrailingZeros64(d.word) / 8
-		return appendBigEndian(output, d.word>>(8*zeroCount), 8-zeroCount), valueFloat
+		return appendBigEndian(output, d.word>>(8*zeroCount), 8-zeroCount), fields.TagFloat
 	case kindNumeric:
 		value := d.Numeric()
 		if value.Big == nil {
-			return appendVarints(output, 4*int64(value.Scale)+int64(value.Form)+1, value.Small), valueNumeric
+			return appendVarints(output, 4*int64(value.Scale)+int64(value.Form)+1, value.Small), fields.TagDecimal
 		}
 		return append(appendVarints(output, 2*int64(value.Scale)+int64(1-value.Sign())/2), value.Big.Bytes()...), valueBigNumeric
 	case kindInterval:
@@ -94,34 +88,9 @@ func newCorruptionError() error {
 	return sqlstate.Errorf(sqlstate.DataCorrupted, "a stored value is truncated or malformed")
 }
 
-// locatePayload returns the bounds of the first value's payload. end is -1 if data is truncated.
-func locatePayload(data []byte) (start, end int) {
-	if len(data) == 0 {
-		return 0, -1
-	}
-	start, length := 1, uint64(0)
-	switch tag := data[0]; {
-	case tag >= valueSmallInt:
-	case tag >= valueShortBytes:
-		length = uint64(tag - valueShortBytes)
-	case tag < valueFloat:
-		length = uint64(tag)
-	default:
-		var size int
-		if length, size = binary.Uvarint(data[1:]); size <= 0 {
-			return 0, -1
-		}
-		start += size
-	}
-	if length > uint64(len(data)-start) {
-		return 0, -1
-	}
-	return start, start + int(length)
-}
-
 // SkipValue returns the bytes after the value at the start of data.
 func SkipValue(data []byte) ([]byte, error) {
-	if _, end := locatePayload(data); end >= 0 {
+	if _, end := fields.LocatePayload(data); end >= 0 {
 		return data[end:], nil
 	}
 	return nil, newCorruptionError()
@@ -130,20 +99,20 @@ func SkipValue(data []byte) ([]byte, error) {
 // DecodeValue decodes the value at the start of data and returns the remaining bytes. The result aliases data,
 // which must never be modified afterwards.
 func (t *Type) DecodeValue(data []byte) (Datum, []byte, error) {
-	start, end := locatePayload(data)
+	start, end := fields.LocatePayload(data)
 	if end < 0 {
 		return Null, nil, newCorruptionError()
 	}
 	tag, payload, rest := data[0], data[start:end], data[end:]
 	switch {
-	case tag >= valueSmallInt:
-		return NewInt(int64(tag - valueSmallInt)), rest, nil
-	case tag >= valueShortBytes || tag == valueBytes:
+	case tag >= fields.TagSmallInt:
+		return NewInt(int64(tag - fields.TagSmallInt)), rest, nil
+	case tag >= fields.TagShortBytes || tag == fields.TagBytes:
 		return NewBytes(payload), rest, nil
-	case tag == valueNull:
+	case tag == fields.TagNull:
 		return Null, rest, nil
-	case tag < valueFloat:
-		return NewInt(readBigEndian(payload)), rest, nil
+	case tag < fields.TagFloat:
+		return NewInt(fields.ReadBigEndian(payload)), rest, nil
 	}
 	reader := payloadReader{data: payload}
 	value := reader.decode(t, tag)
@@ -173,11 +142,11 @@ func (r *payloadReader) readValue(valueType *Type) Datum {
 
 func (r *payloadReader) decode(t *Type, tag byte) Datum {
 	switch tag {
-	case valueFloat:
+	case fields.TagFloat:
 		var word [8]byte
 		copy(word[:], r.data)
 		return Datum{word: binary.BigEndian.Uint64(word[:]), tag: uint64(kindFloat)}
-	case valueNumeric:
+	case fields.TagDecimal:
 		header := r.readVarint()
 		return NewNumeric(decimal.Decimal{Small: r.readVarint(), Scale: int32(header / 4), Form: decimal.Form(header%4 - 1)})
 	case valueBigNumeric:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
@@ -142,6 +143,7 @@ type attempt struct {
 	dataPrefix []byte
 
 	reader   mvcc.Reader
+	selector fields.Selector
 	writer   mvcc.Writer
 	response message.Response
 	records  []mvcc.Record

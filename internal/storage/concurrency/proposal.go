@@ -207,6 +207,7 @@ func (p *proposal) updateCache() {
 				record = p.getRecord(index)
 			}
 			p.view.leader.getCache().Update(dataPrefix, mutation.Key, &record)
+			p.view.segments.Invalidate(keys.Span{Start: mutation.Key})
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (a *attempt) read() (err error) {
 	case request.Lock != kv.LockNone:
 		err = a.readAndLock()
 	default:
-		err = a.executeReads(mvcc.ReadOptions{Snapshot: a.response.Version})
+		err = a.executePlainReads()
 	}
 	if err != nil {
 		return err
@@ -67,6 +67,20 @@ func (a *attempt) checkHeaderUnchanged() error {
 		}
 		return nil
 	})
+}
+
+func (a *attempt) executePlainReads() error {
+	options := mvcc.ReadOptions{
+		Snapshot: a.response.Version, IsLong: a.isLarge,
+		Segments: mvcc.SegmentScope{Set: a.view.segments, Bounds: a.bounds, Now: a.now},
+	}
+	if a.request.Program != nil {
+		if err := a.selector.Load(a.request.Program); err != nil {
+			return err
+		}
+		options.Selector, options.IsPacked = &a.selector, a.request.IsPacked
+	}
+	return a.executeReads(options)
 }
 
 // executeReads answers as many reads as fit in a reply.

@@ -55,6 +55,9 @@ type Reader struct {
 
 	arena, storedKey []byte
 	pairs            []kv.Pair
+	packed           []byte
+	followedCount    int
+	builder          segmentBuilder
 	epochs           []uint32
 }
 
@@ -63,7 +66,7 @@ func (r *Reader) Reset(history *History, changes Changes, cache CacheScope, data
 	clear(r.pairs)
 	*r = Reader{
 		history: history, changes: changes, cache: cache, dataPrefix: dataPrefix, lowestEpoch: math.MaxUint32,
-		arena: r.arena[:0], storedKey: r.storedKey, pairs: r.pairs[:0], epochs: r.epochs,
+		arena: r.arena[:0], storedKey: r.storedKey, pairs: r.pairs[:0], epochs: r.epochs, packed: r.packed[:0], builder: r.builder,
 	}
 }
 
@@ -80,7 +83,7 @@ func (r *Reader) Close() (err error) {
 }
 
 // GetBufferedSize returns the bytes that r holds for its results.
-func (r *Reader) GetBufferedSize() int { return len(r.arena) }
+func (r *Reader) GetBufferedSize() int { return len(r.arena) + len(r.packed) }
 
 // ExpectManyKeys makes the point reads within bounds share one iterator, so that the keys in a gap, as in a bulk load, cost
 // one seek together. They then all see the engine as it is at the first of them.
@@ -188,12 +191,17 @@ func (r *Reader) Get(key []byte, snapshot kv.Version) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return r.getVisibleValue(key, &record, snapshot)
+}
+
+// getVisibleValue returns the value at snapshot of a key with the given latest record, or nil.
+func (r *Reader) getVisibleValue(key []byte, record *Record, snapshot kv.Version) ([]byte, error) {
 	r.NewestVersion = max(r.NewestVersion, record.Version)
 	switch {
 	case record.Exists() && record.Version <= snapshot:
 		return record.Value, nil
 	case record.Exists():
-		return r.getReplacedValue(key, &record, snapshot)
+		return r.getReplacedValue(key, record, snapshot)
 	case r.changes.MayHaveDeletions(keys.Span{Start: key}, snapshot):
 		return r.getFromHistory(key, snapshot)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/fields"
 )
 
 const (
@@ -24,69 +25,222 @@ type ReadOptions struct {
 	MaxCost admission.Cost
 	// ShouldSkip, if set, omits rows by their key.
 	ShouldSkip func(rowKey []byte) bool
+	// Selector, if set, filters a scan's rows. If IsPacked is set too, the result holds their projections.
+	Selector *fields.Selector
+	IsPacked bool
+	Segments SegmentScope
+	// IsLong is set if the request reads many keys.
+	IsLong bool
 }
 
 // Read executes a point read or a scan.
 func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
-	start := len(r.pairs)
+	s := scanner{Reader: r, read: read, options: options, pairStart: len(r.pairs), packedStart: len(r.packed)}
 	if read.End == nil {
-		value, err := r.Get(read.Start, options.Snapshot)
-		if err == nil {
-			err = r.addPair(&read, &options, read.Start, value)
-		}
-		return kv.Result{Pairs: r.pairs[start:]}, err
+		return s.readPoint()
 	}
-	var resume []byte
-	span := keys.Span{Start: read.Start, End: read.End}
-	if err := r.CheckIntents(span); err != nil {
+	if err := r.CheckIntents(keys.Span{Start: read.Start, End: read.End}); err != nil {
 		return kv.Result{}, err
 	}
-	err := r.Iterate(span, read.Reverse, func(key []byte, record *Record) (_ bool, err error) {
-		r.NewestVersion = max(r.NewestVersion, record.Version)
-		key = r.retain(key)
-		var value []byte
-		if record.Version <= options.Snapshot {
-			value = r.retain(record.Value)
-		} else if value, err = r.getReplacedValue(key, record, options.Snapshot); err != nil {
-			return false, err
-		}
-		err = r.addPair(&read, &options, key, value)
-		if (read.Limit > 0 && len(r.pairs)-start >= read.Limit) || r.Cost > options.MaxCost {
-			resume = read.MakeResumeAfter(key)
-		}
-		return resume == nil, err
-	})
-	if err != nil {
+	startCost := r.Cost
+	if err := s.scan(); err != nil {
 		return kv.Result{}, err
 	}
-	return r.restoreDeletedPairs(read, options, start, resume)
+	if options.Selector == nil {
+		return s.restoreDeletedPairs()
+	}
+	if hasDeletions, err := r.HasDeletions(read.GetCoveredSpan(s.resume), options.Snapshot); !hasDeletions {
+		return s.makeResult(), err
+	}
+	// Deleted rows are merged by key, so the scan is repeated for whole pairs.
+	options.MaxCost, options.Selector, options.IsPacked = options.MaxCost+r.Cost-startCost, nil, false
+	return r.Read(read, options)
 }
 
-// addPair adds key to the current result, unless value is empty or the row is skipped.
-func (r *Reader) addPair(read *kv.Read, options *ReadOptions, key, value []byte) (err error) {
-	if len(value) == 0 {
+// scanner is the state of one Read.
+type scanner struct {
+	*Reader
+	read    kv.Read
+	options ReadOptions
+	// The result is what follows these positions in the reader's buffers.
+	pairStart, packedStart int
+	rowCount               int
+	// resume is set once the scan must stop.
+	resume []byte
+}
+
+func (s *scanner) makeResult() kv.Result {
+	if s.options.IsPacked {
+		return kv.Result{Packed: s.packed[s.packedStart:], PackedCount: s.rowCount, Resume: s.resume}
+	}
+	return kv.Result{Pairs: s.pairs[s.pairStart:], Resume: s.resume}
+}
+
+func (s *scanner) readPoint() (_ kv.Result, err error) {
+	s.options.Selector, s.options.IsPacked = nil, false
+	var value []byte
+	if s.options.IsLong {
+		value, err = s.getThroughSegments(s.read.Start, &s.options)
+	} else {
+		value, err = s.Get(s.read.Start, s.options.Snapshot)
+	}
+	if err == nil {
+		err = s.addRow(s.read.Start, value)
+	}
+	return s.makeResult(), err
+}
+
+// scan reads each part of the span from a segment if there is one, and otherwise from the engine.
+func (s *scanner) scan() (err error) {
+	scope, isReverse := &s.options.Segments, s.read.Reverse
+	fillsEagerly := s.options.IsLong && !isReverse && (s.read.Limit == 0 || s.read.Limit >= maxSegmentEntryCount)
+	for remaining := (keys.Span{Start: s.read.Start, End: s.read.End}); err == nil && s.resume == nil && !remaining.IsEmpty(); {
+		found, part := s.findSegment(scope, remaining, isReverse)
+		if found == nil && fillsEagerly {
+			if found, err = s.fillSegment(scope, remaining.Start); err != nil {
+				return err
+			}
+		}
+		if found != nil {
+			part, err = found.span, s.scanSegment(found, remaining)
+		} else {
+			err = s.scanEngine(part)
+		}
+		if isReverse {
+			remaining.End = part.Start
+		} else {
+			remaining.Start = part.End
+		}
+	}
+	return err
+}
+
+func (s *scanner) scanEngine(span keys.Span) error {
+	startCost := s.Cost
+	err := s.Iterate(span, s.read.Reverse, func(key []byte, record *Record) (_ bool, err error) {
+		s.NewestVersion = max(s.NewestVersion, record.Version)
+		value := record.Value
+		if !s.options.IsPacked {
+			key, value = s.retain(key), s.retain(value)
+		}
+		if record.Version > s.options.Snapshot {
+			if value, err = s.getReplacedValue(key, record, s.options.Snapshot); err != nil {
+				return false, err
+			}
+		}
+		if err := s.addRow(key, value); err != nil || !s.isFull() {
+			return err == nil, err
+		}
+		s.resume = s.read.MakeResumeAfter(s.retain(key))
+		return false, nil
+	})
+	if err != nil {
+		return err
+	}
+	if s.read.Reverse && s.resume != nil {
+		span.Start = s.resume
+	}
+	return s.recordMiss(&s.options.Segments, span.Start, s.Cost-startCost)
+}
+
+func (s *scanner) scanSegment(source *segment, span keys.Span) error {
+	s.Cost += admission.CachedSeekCost
+	index, end := source.findRecords(span)
+	step, rowCost := 1, s.getCachedRowCost()
+	if s.read.Reverse {
+		index, end, step = end-1, index-1, -1
+	}
+	if count := (end - index) * step; rowCost == 0 && source.maxVersion <= s.options.Snapshot && (s.read.Limit == 0 || s.rowCount+count < s.read.Limit) {
+		// The scan only counts. The cost bounds the rows that one reply stands for.
+		s.rowCount, s.Cost = s.rowCount+count, s.Cost+admission.CountedRowCost*admission.Cost(count)
+		if count > 0 && s.isFull() {
+			s.resume = s.read.MakeResumeAfter(source.getKey(end - step))
+		}
 		return nil
 	}
-	pair := kv.Pair{Key: key, Value: value}
-	if read.Follow {
-		if len(r.pairs) == manyFollowedCount {
-			r.ExpectManyKeys(keys.RelativeSpan)
+	for ; index != end; index += step {
+		s.Cost += rowCost + admission.CountedRowCost
+		value, err := s.getSegmentValue(source, index, s.options.Snapshot)
+		if err == nil {
+			err = s.addRow(source.getKey(index), value)
 		}
-		pair.RowKey = value
-		if pair.Value, err = r.Get(value, options.Snapshot); err != nil {
+		if err != nil {
 			return err
-		} else if pair.Value == nil {
-			return fmt.Errorf("index entry refers to a row that is absent at snapshot %d", options.Snapshot)
 		}
-	}
-	if options.ShouldSkip == nil || !options.ShouldSkip(pair.GetRowKey()) {
-		r.pairs = append(r.pairs, pair)
+		if s.isFull() {
+			s.resume = s.read.MakeResumeAfter(source.getKey(index))
+			break
+		}
 	}
 	return nil
 }
 
-// restoreDeletedPairs completes the result r.pairs[start:] with the keys that were deleted above the snapshot.
-func (r *Reader) restoreDeletedPairs(read kv.Read, options ReadOptions, start int, resume []byte) (kv.Result, error) {
+// getCachedRowCost returns the cost of one row of a segment, beyond counting it and the bytes of the result.
+func (s *scanner) getCachedRowCost() admission.Cost {
+	if !s.options.IsPacked || s.read.Follow {
+		return admission.CachedRowCost
+	}
+	if selector := s.options.Selector; selector.GetTestCount()+selector.GetProjectedCount() > 0 {
+		return admission.CachedRowCost
+	}
+	return 0
+}
+
+func (s *scanner) isFull() bool {
+	return s.Cost > s.options.MaxCost || s.read.Limit > 0 && s.rowCount >= s.read.Limit
+}
+
+// addRow adds key to the result, unless value is empty or the row is skipped or filtered out. It retains both slices
+// unless the result is packed.
+func (s *scanner) addRow(key, value []byte) (err error) {
+	if len(value) == 0 {
+		return nil
+	}
+	var rowKey []byte
+	if s.read.Follow {
+		rowKey = value
+		if value, err = s.followEntry(rowKey); err != nil {
+			return err
+		}
+	}
+	if selector := s.options.Selector; selector != nil {
+		if testCount := selector.GetTestCount(); testCount > 0 {
+			if s.Cost += admission.FieldTestCost * admission.Cost(testCount*(1+len(value)>>8)); !selector.Passes(value) {
+				return nil
+			}
+		}
+		if s.options.IsPacked {
+			size := len(s.packed)
+			s.packed = selector.AppendProjection(s.packed, value)
+			s.rowCount, s.Cost = s.rowCount+1, s.Cost+admission.ReadByteCost*admission.Cost(len(s.packed)-size)
+			return nil
+		}
+	}
+	s.addPair(kv.Pair{Key: key, Value: value, RowKey: rowKey})
+	return nil
+}
+
+func (s *scanner) addPair(pair kv.Pair) {
+	if s.options.ShouldSkip == nil || !s.options.ShouldSkip(pair.GetRowKey()) {
+		s.pairs, s.rowCount = append(s.pairs, pair), s.rowCount+1
+		s.Cost += admission.ReturnedPairCost + admission.ReadByteCost*admission.Cost(len(pair.Key)+len(pair.Value))
+	}
+}
+
+func (s *scanner) followEntry(rowKey []byte) ([]byte, error) {
+	if s.followedCount++; s.followedCount == manyFollowedCount {
+		s.ExpectManyKeys(keys.RelativeSpan)
+	}
+	value, err := s.getThroughSegments(rowKey, &s.options)
+	if err == nil && value == nil {
+		return nil, fmt.Errorf("index entry refers to a row that is absent at snapshot %d", s.options.Snapshot)
+	}
+	return value, err
+}
+
+// restoreDeletedPairs completes the result with the keys that were deleted above the snapshot.
+func (s *scanner) restoreDeletedPairs() (kv.Result, error) {
+	r, read, options, start, resume := s.Reader, &s.read, &s.options, s.pairStart, s.resume
 	var deletedKeys [][]byte
 	var currentEpoch uint32
 	var countInEpoch int
@@ -113,7 +267,7 @@ func (r *Reader) restoreDeletedPairs(read kv.Read, options ReadOptions, start in
 	for _, key := range deletedKeys {
 		value, err := r.getFromHistory(key, options.Snapshot)
 		if err == nil {
-			err = r.addPair(&read, &options, key, value)
+			err = s.addRow(key, value)
 		}
 		if err != nil {
 			return kv.Result{}, err

@@ -1,0 +1,56 @@
+package fields
+
+import "github.com/baltra/baltradb/internal/codec"
+
+// The limits of a program, which bound its work per row.
+const (
+	MaxTestCount   = 64
+	MaxOperandSize = 256
+)
+
+// Outcomes is a set of results of testing one field.
+type Outcomes uint8
+
+// The outcomes. A value that cannot be compared with the operand has Less, Equal and Greater.
+const (
+	Less Outcomes = 1 << iota
+	Equal
+	Greater
+	Null
+	Absent
+
+	NotNull = Less | Equal | Greater
+)
+
+// Test passes a row if one of its field's outcomes is in Passing.
+type Test struct {
+	FieldID uint64
+	Passing Outcomes
+	// Operand is a value. Integers, decimals and floats compare by magnitude, and byte strings by their bytes.
+	Operand []byte
+	// IsSubstring makes the outcome for a byte string Equal if it contains the operand's bytes, and otherwise Less.
+	IsSubstring bool
+	// EndsClause is set on the last of a run of alternative tests.
+	EndsClause bool
+}
+
+// AppendProgram appends the program that passes the rows that pass one test of every clause, and that keeps the
+// fields with the given ascending IDs.
+func AppendProgram(buffer []byte, tests []Test, projection []uint64) []byte {
+	buffer = codec.AppendUint(buffer, len(tests))
+	for _, test := range tests {
+		buffer = codec.AppendBytes(codec.AppendUint(codec.AppendUint(buffer, test.FieldID), test.Passing), test.Operand)
+		buffer = codec.AppendBool(codec.AppendBool(buffer, test.IsSubstring), test.EndsClause)
+	}
+	for _, id := range projection {
+		buffer = codec.AppendUint(buffer, id)
+	}
+	return buffer
+}
+
+func readTest(decoder *codec.Decoder) Test {
+	return Test{
+		FieldID: decoder.ReadUint(), Passing: Outcomes(decoder.ReadUint()), Operand: decoder.ReadBytes(),
+		IsSubstring: decoder.ReadBool(), EndsClause: decoder.ReadBool(),
+	}
+}

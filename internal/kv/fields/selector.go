@@ -1,0 +1,160 @@
+package fields
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/codec"
+)
+
+// Selector runs a program. It is not safe for concurrent use.
+type Selector struct {
+	tests []loadedTest
+	// testedIDs and projection are ascending.
+	testedIDs, projection []uint64
+	locations             []Location
+}
+
+// loadedTest is a test with its operand decoded.
+type loadedTest struct {
+	Test
+	// slot is the index of the field in Selector.testedIDs.
+	slot    int
+	class   class
+	integer int64
+	float   float64
+	decimal decimal
+	bytes   []byte
+}
+
+// Load replaces the selector's program, and reuses its buffers. The selector aliases program.
+func (s *Selector) Load(program []byte) error {
+	decoder := codec.NewDecoder(program)
+	s.tests, s.testedIDs, s.projection = s.tests[:0], s.testedIDs[:0], s.projection[:0]
+	for range decoder.ReadCount() {
+		test := readTest(&decoder)
+		if _, end := LocatePayload(test.Operand); end != len(test.Operand) || end > MaxOperandSize || len(s.tests) == MaxTestCount {
+			return codec.ErrMalformed
+		}
+		s.tests, s.testedIDs = append(s.tests, loadTest(test)), append(s.testedIDs, test.FieldID)
+	}
+	for decoder.HasMore() {
+		s.projection = append(s.projection, decoder.ReadUint())
+	}
+	slices.Sort(s.testedIDs)
+	s.testedIDs = slices.Compact(s.testedIDs)
+	for index := range s.tests {
+		s.tests[index].slot = slices.Index(s.testedIDs, s.tests[index].FieldID)
+	}
+	s.locations = append(s.locations[:0], make([]Location, max(len(s.testedIDs), len(s.projection)))...)
+	return decoder.Err()
+}
+
+func loadTest(test Test) loadedTest {
+	loaded := loadedTest{Test: test, class: classes[test.Operand[0]]}
+	switch loaded.class {
+	case classInteger:
+		loaded.integer = readInteger(test.Operand)
+	case classFloat:
+		loaded.float = readFloat(test.Operand)
+	case classDecimal:
+		loaded.decimal = readDecimal(test.Operand)
+	case classBytes:
+		loaded.bytes = getPayload(test.Operand)
+	}
+	return loaded
+}
+
+// GetTestCount returns the number of the program's tests.
+func (s *Selector) GetTestCount() int { return len(s.tests) }
+
+// GetProjectedCount returns the number of fields that the program keeps.
+func (s *Selector) GetProjectedCount() int { return len(s.projection) }
+
+// Passes reports whether row passes the program's filter. A malformed row passes, so that its reader reports it.
+func (s *Selector) Passes(row []byte) bool {
+	if !Locate(row, s.testedIDs, s.locations) {
+		return true
+	}
+	isPassed := false
+	for index := range s.tests {
+		test := &s.tests[index]
+		if !isPassed {
+			outcomes := Absent
+			if location := &s.locations[test.slot]; location.End != 0 {
+				outcomes = test.evaluate(row[location.ValueStart:location.End])
+			}
+			isPassed = outcomes&test.Passing != 0
+		}
+		if test.EndsClause {
+			if !isPassed {
+				return false
+			}
+			isPassed = false
+		}
+	}
+	return true
+}
+
+func (t *loadedTest) evaluate(value []byte) Outcomes {
+	switch class := classes[value[0]]; {
+	case class == classNull:
+		return Null
+	case class != t.class || class == classOpaque:
+		return NotNull
+	case class == classInteger:
+		return compareNumbers(readInteger(value), t.integer)
+	case class == classDecimal:
+		return compareDecimals(readDecimal(value), t.decimal)
+	case class == classFloat:
+		return compareNumbers(readFloat(value), t.float)
+	case !t.IsSubstring:
+		return compareNumbers(bytes.Compare(getPayload(value), t.bytes), 0)
+	case bytes.Contains(getPayload(value), t.bytes):
+		return Equal
+	}
+	return Less
+}
+
+// AppendProjection appends the length of row's projection as a varint, and the projection, which is a row. It appends
+// nothing if the program keeps no field. A malformed row is kept whole.
+func (s *Selector) AppendProjection(packed, row []byte) []byte {
+	if len(s.projection) == 0 {
+		return packed
+	}
+	locations := s.locations[:len(s.projection)]
+	if !Locate(row, s.projection, locations) {
+		return codec.AppendBytes(packed, row)
+	}
+	size := 1
+	for index := range locations {
+		if location := &locations[index]; location.End != 0 {
+			size += location.End - location.Start
+		}
+	}
+	packed = binary.AppendUvarint(packed, uint64(size))
+	// Adjacent fields are copied together. The header starts the first run.
+	start, end := 0, 1
+	for index := range locations {
+		location := &locations[index]
+		if location.End == 0 {
+			continue
+		}
+		if location.Start != end {
+			packed, start = append(packed, row[start:end]...), location.Start
+		}
+		end = location.End
+	}
+	return append(packed, row[start:end]...)
+}
+
+// SplitPacked returns the first row of a sequence that AppendProjection wrote, and the others. The row is empty if the
+// sequence is empty or truncated.
+func SplitPacked(packed []byte) (row, rest []byte) {
+	length, size := binary.Uvarint(packed)
+	if size <= 0 || length > uint64(len(packed)-size) {
+		return nil, nil
+	}
+	return packed[size:][:length], packed[size:][length:]
+}

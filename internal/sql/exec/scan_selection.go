@@ -1,0 +1,301 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/fields"
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/jsonb"
+)
+
+// countSelection asks for the number of a scan's rows only.
+var countSelection = &kv.Selection{Program: fields.AppendProgram(nil, nil, nil), IsPacked: true}
+
+// selectionBuilder derives what storage may omit from a scan's result: the columns that nothing reads, and rows that
+// evidently fail the filter. The scan still applies its whole filter, so a test may pass any row that it cannot decide.
+type selectionBuilder struct {
+	execution  *execution
+	node       *plan.Scan
+	clauses    []testAppender
+	projection []uint64
+	selection  kv.Selection
+	isBuilt    bool
+}
+
+// testAppender appends alternative tests, of which each row that satisfies a condition passes one. It returns false if
+// there are none for this execution's values.
+type testAppender func(tests []fields.Test) ([]fields.Test, bool)
+
+// newSelectionBuilder returns nil if storage can omit nothing.
+func (e *execution) newSelectionBuilder(node *plan.Scan) *selectionBuilder {
+	if node.IsPointLookup() || node.Lock.Strength != plan.LockNone {
+		return nil
+	}
+	b := &selectionBuilder{execution: e, node: node}
+	b.addClauses(node.Filter)
+	b.selection.IsPacked = node.KeyColumn == 0 && node.ValueColumn == 0
+	if !b.selection.IsPacked && len(b.clauses) == 0 {
+		return nil
+	}
+	for position, id := range node.Columns {
+		if id != 0 {
+			b.projection = append(b.projection, uint64(node.Table.Columns[position].ID))
+		}
+	}
+	b.selection.RowSpan = keys.MakeIndexSpan(node.Table.Primary.ID)
+	e.onClose(func() { b.isBuilt = false })
+	return b
+}
+
+// getSelection returns the selection of the current execution.
+func (b *selectionBuilder) getSelection() *kv.Selection {
+	if b.isBuilt {
+		return &b.selection
+	}
+	var tests []fields.Test
+	for _, appendClause := range b.clauses {
+		if extended, ok := appendClause(tests); ok && len(extended) > len(tests) && len(extended) <= fields.MaxTestCount {
+			tests = extended
+			tests[len(tests)-1].EndsClause = true
+		}
+	}
+	b.selection.Program, b.isBuilt = fields.AppendProgram(b.selection.Program[:0], tests, b.projection), true
+	return &b.selection
+}
+
+func (b *selectionBuilder) addClauses(condition *plan.Expr) {
+	if condition == nil {
+		return
+	}
+	if condition.Kind == plan.ExprAnd {
+		for _, term := range condition.Args {
+			b.addClauses(term)
+		}
+	} else if clause := b.compileCondition(condition); clause != nil && len(b.clauses) < fields.MaxTestCount {
+		b.clauses = append(b.clauses, clause)
+	}
+}
+
+// compileCondition returns nil unless storage can test a consequence of condition.
+func (b *selectionBuilder) compileCondition(condition *plan.Expr) testAppender {
+	args := condition.Args
+	switch condition.Kind {
+	case plan.ExprOr:
+		return b.compileAlternatives(args)
+	case plan.ExprAnd:
+		for _, term := range args {
+			if appendTests := b.compileCondition(term); appendTests != nil {
+				return appendTests
+			}
+		}
+	case plan.ExprColumn:
+		return b.compileFixedTest(condition, fields.Equal, types.NewBool(true))
+	case plan.ExprNot:
+		return b.compileFixedTest(args[0], fields.Equal, types.NewBool(false))
+	case plan.ExprIsNull:
+		if args[0].Type.Family == types.FamilyRecord {
+			return nil
+		} else if condition.Negated {
+			return b.compileFixedTest(args[0], fields.NotNull, types.Null)
+		}
+		return b.compileFixedTest(args[0], fields.Null|fields.Absent, types.Null)
+	case plan.ExprOperator, plan.ExprAny:
+		if len(args) == 2 && !isUserFunction(condition.Call) {
+			return b.compileOperator(condition)
+		}
+	}
+	return nil
+}
+
+func (b *selectionBuilder) compileAlternatives(conditions []*plan.Expr) testAppender {
+	if len(conditions) > fields.MaxTestCount {
+		return nil
+	}
+	alternatives := make([]testAppender, len(conditions))
+	for i, condition := range conditions {
+		if alternatives[i] = b.compileCondition(condition); alternatives[i] == nil {
+			return nil
+		}
+	}
+	return func(tests []fields.Test) (_ []fields.Test, ok bool) {
+		for _, appendTests := range alternatives {
+			if tests, ok = appendTests(tests); !ok {
+				break
+			}
+		}
+		return tests, ok
+	}
+}
+
+// findColumn returns the scanned column that expr is, or nil.
+func (b *selectionBuilder) findColumn(expr *plan.Expr) *catalog.Column {
+	stripped := expr.StripRelabeling()
+	position := slices.Index(b.node.Columns, stripped.Column)
+	if stripped.Kind != plan.ExprColumn || position < 0 || stripped.Type.Family != expr.Type.Family {
+		return nil
+	}
+	return &b.node.Table.Columns[position]
+}
+
+func appendTest(tests []fields.Test, column *catalog.Column, passing fields.Outcomes, operand types.Datum) ([]fields.Test, bool) {
+	if !column.MissingValue.IsNull() {
+		passing |= fields.Absent
+	}
+	if operand.GetShallowSize() > fields.MaxOperandSize {
+		return tests, false
+	}
+	encoded := types.AppendValue(nil, operand)
+	return append(tests, fields.Test{FieldID: uint64(column.ID), Passing: passing, Operand: encoded}), len(encoded) <= fields.MaxOperandSize
+}
+
+func (b *selectionBuilder) compileFixedTest(expr *plan.Expr, passing fields.Outcomes, operand types.Datum) testAppender {
+	column := b.findColumn(expr)
+	if column == nil {
+		return nil
+	}
+	return func(tests []fields.Test) ([]fields.Test, bool) { return appendTest(tests, column, passing, operand) }
+}
+
+// compileOperand returns the appender that passes the value of expr to appendTests, or nil unless expr has one value
+// per execution. If that value is an error, the scan's filter reports it.
+func (b *selectionBuilder) compileOperand(expr *plan.Expr, appendTests func([]fields.Test, types.Datum) ([]fields.Test, bool)) testAppender {
+	if !isInvariant(expr) || expr.Contains(func(node *plan.Expr) bool { return node.Call != nil && isUserFunction(node.Call) }) {
+		return nil
+	}
+	operand := b.execution.compileOperand(expr)
+	return func(tests []fields.Test) ([]fields.Test, bool) {
+		value, err := operand.get()
+		if err != nil || value.IsNull() {
+			return tests, false
+		}
+		return appendTests(tests, value)
+	}
+}
+
+// passingOutcomes has the outcomes that satisfy each comparison if the column is its left operand, and its right one.
+var passingOutcomes = [...][2]fields.Outcomes{
+	builtins.Equal:          {fields.Equal, fields.Equal},
+	builtins.NotEqual:       {fields.Less | fields.Greater, fields.Less | fields.Greater},
+	builtins.Less:           {fields.Less, fields.Greater},
+	builtins.LessOrEqual:    {fields.Less | fields.Equal, fields.Greater | fields.Equal},
+	builtins.Greater:        {fields.Greater, fields.Less},
+	builtins.GreaterOrEqual: {fields.Greater | fields.Equal, fields.Less | fields.Equal},
+}
+
+func (b *selectionBuilder) compileOperator(condition *plan.Expr) testAppender {
+	left, right, comparison := condition.Args[0], condition.Args[1], condition.Call.Function.Comparison
+	column := b.findColumn(left)
+	switch {
+	case condition.Kind == plan.ExprAny:
+		return b.compileArrayComparison(column, passingOutcomes[comparison][0], right)
+	case column != nil && condition.Name == "~~" && column.Type.Family == types.FamilyText:
+		return b.compileSubstringTest(column, right, func(pattern types.Datum) string { return builtins.ExtractLikeLiteral(pattern.Text()) })
+	case column != nil && condition.Name == "@>" && column.Type.Family == types.FamilyJSONB && right.Type.Family == types.FamilyJSONB:
+		return b.compileSubstringTest(column, right, func(contained types.Datum) string { return findLongestString(contained.JSONB()) })
+	case comparison == builtins.NotComparison || left.Type.Family != right.Type.Family:
+		return nil
+	case column != nil:
+		return b.compileComparison(column, passingOutcomes[comparison][0], right)
+	case comparison == builtins.Equal && left.Kind == plan.ExprOperator && left.Name == "->>":
+		return b.compileSubstringTest(b.findDocument(left), right, getStoredJSONText)
+	}
+	return b.compileComparison(b.findColumn(right), passingOutcomes[comparison][1], left)
+}
+
+// isOrderedAsStored reports whether values of t compare as package fields compares their stored forms.
+func isOrderedAsStored(t *types.Type) bool {
+	switch t.Family {
+	case types.FamilyBool, types.FamilyInt, types.FamilyOID, types.FamilyDate, types.FamilyTime, types.FamilyTimestamp,
+		types.FamilyTimestampTZ, types.FamilyFloat, types.FamilyEnum, types.FamilyNumeric, types.FamilyText,
+		types.FamilyBytea, types.FamilyUUID:
+		return true
+	}
+	return false
+}
+
+func (b *selectionBuilder) compileComparison(column *catalog.Column, passing fields.Outcomes, operand *plan.Expr) testAppender {
+	if column == nil || !isOrderedAsStored(column.Type) {
+		return nil
+	}
+	return b.compileOperand(operand, func(tests []fields.Test, value types.Datum) ([]fields.Test, bool) {
+		return appendTest(tests, column, passing, value)
+	})
+}
+
+func (b *selectionBuilder) compileArrayComparison(column *catalog.Column, passing fields.Outcomes, array *plan.Expr) testAppender {
+	if column == nil || passing == 0 || !isOrderedAsStored(column.Type) || array.Type.Element == nil || array.Type.Element.Family != column.Type.Family {
+		return nil
+	}
+	return b.compileOperand(array, func(tests []fields.Test, value types.Datum) ([]fields.Test, bool) {
+		elements := value.Array().Elements
+		ok := len(elements) <= fields.MaxTestCount
+		for i := 0; i < len(elements) && ok; i++ {
+			tests, ok = appendTest(tests, column, passing, elements[i])
+		}
+		return tests, ok
+	})
+}
+
+// compileSubstringTest tests for the bytes that getSubstring derives from the value of operand, unless they are empty.
+func (b *selectionBuilder) compileSubstringTest(column *catalog.Column, operand *plan.Expr, getSubstring func(types.Datum) string) testAppender {
+	const maxSubstringSize = 64
+	if column == nil {
+		return nil
+	}
+	return b.compileOperand(operand, func(tests []fields.Test, value types.Datum) ([]fields.Test, bool) {
+		substring := getSubstring(value)
+		tests, ok := appendTest(tests, column, fields.Equal, types.NewText(substring[:min(len(substring), maxSubstringSize)]))
+		tests[len(tests)-1].IsSubstring = true
+		return tests, ok && substring != ""
+	})
+}
+
+// findDocument returns the jsonb column that a chain of -> and ->> operators starts from, or nil.
+func (b *selectionBuilder) findDocument(expr *plan.Expr) *catalog.Column {
+	for expr.Kind == plan.ExprOperator && (expr.Name == "->" || expr.Name == "->>") && !isUserFunction(expr.Call) {
+		if expr = expr.Args[0]; expr.Type.Family != types.FamilyJSONB {
+			return nil
+		}
+	}
+	if expr.Type.Family != types.FamilyJSONB {
+		return nil
+	}
+	return b.findColumn(expr)
+}
+
+// getStoredJSONText returns text if a jsonb value for which ->> gives text must hold those bytes, as a string and a
+// number do.
+func getStoredJSONText(value types.Datum) string {
+	if text := value.Text(); text != "" && text != "true" && text != "false" && text[0] != '[' && text[0] != '{' {
+		return text
+	}
+	return ""
+}
+
+// findLongestString returns the longest of a document's first string values, which each document that contains it holds.
+func findLongestString(document jsonb.Value) (longest string) {
+	const maxVisitedCount = 64
+	pending := []jsonb.Value{document}
+	for i := 0; i < len(pending); i++ {
+		switch value := pending[i]; value.Kind() {
+		case jsonb.KindString:
+			if len(value.Text()) > len(longest) {
+				longest = value.Text()
+			}
+		case jsonb.KindArray:
+			for index := range min(value.Len(), maxVisitedCount-len(pending)) {
+				pending = append(pending, value.GetElement(index))
+			}
+		case jsonb.KindObject:
+			for index := range min(value.Len(), maxVisitedCount-len(pending)) {
+				pending = append(pending, value.GetMemberAt(index).Value)
+			}
+		}
+	}
+	return longest
+}

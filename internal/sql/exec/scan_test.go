@@ -1,0 +1,130 @@
+package exec_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+// itemsSchema has enough rows for several replies and segments, NULLs, special values, and columns that old rows lack.
+const itemsSchema = `
+	CREATE TYPE level AS ENUM ('low', 'middle', 'high');
+	CREATE TABLE items (id int PRIMARY KEY, bucket int, dropped int, number bigint, amount numeric, ratio float8, label text,
+		padded char(4), flag boolean, level level, day date, data jsonb);
+	CREATE INDEX ON items (bucket);
+	INSERT INTO items SELECT i, i * 7 % 1000, i, nullif(i % 11 - 5, 4) * 100000000000,
+		(ARRAY['1.50', '1.5', '-2', '0', '0.000', '1e30', '1e-50', 'NaN', '-Infinity', '900000000000000000', NULL])[i % 11 + 1]::numeric,
+		(ARRAY['-0', '0', '1.5', 'NaN', 'Infinity', '-3', NULL])[i % 7 + 1]::float8,
+		CASE WHEN i % 13 > 0 THEN repeat('é', i % 3 * 40) || 'a_b%' || i % 17 END, 'a' || i % 3, nullif(i % 3, 2) = 1,
+		(enum_range(NULL::level))[i % 4], date '2000-01-01' + (i % 9 - 4),
+		(ARRAY['{"k": "v1"}', '{"k": 1.0}', '{"k": true}', '{"k": ["v1"]}', '{"k": {"k": "v1"}}', '{"j": "v1"}', '"v1"', NULL])[i % 8 + 1]::jsonb
+	FROM generate_series(1, 5000) i;
+	ALTER TABLE items DROP COLUMN dropped, ADD COLUMN added int DEFAULT 7, ADD COLUMN absent int;
+	UPDATE items SET added = nullif(id % 4, 0), absent = id % 3 WHERE id % 50 = 0`
+
+var itemConditions = []string{
+	"number = 0", "number < -100000000000", "200000000000 <= number", "number <> 0", "number IN (0, NULL, 100000000000)",
+	"number = NULL", "number > ANY ('{}')", "number IS NULL", "number IS NOT NULL AND id > 4000",
+	"amount = 1.500", "amount > 0", "amount <= 0.00", "amount < 1e29", "amount = 'NaN'", "amount > 899999999999999999.99", "amount < 1e-49",
+	"ratio = 0", "ratio > 1", "ratio < 'NaN'", "ratio <> 'NaN'", "ratio >= 1.5::real",
+	"label = 'a_b%3'", "label > 'b'", "label = repeat('é', 80) || 'a_b%3'", `label LIKE '%a\_b\%1_'`, "label LIKE '_%éa%'", "label NOT LIKE '%b%1'",
+	"padded = 'a1'", "padded::text = 'a1'", "padded LIKE 'a1 %'", "flag", "NOT flag", "flag IS NOT TRUE", "level > 'low'", "day < '2000-01-01'",
+	"day < timestamp '2000-01-01 12:00'", "added = 7", "added IS NULL", "added <> 7", "absent IS NULL", "absent = 1",
+	"data->>'k' = 'v1'", "data->>'k' = '1.0'", "data->>'k' = 'true'", `data->>'k' = '["v1"]'`, "data->'k'->>'k' = 'v1'",
+	`data @> '{"k": ["v1"]}'`, `data @> '{"k": 1}'`, `data @> '"v1"'`,
+	"flag OR number = 0", "flag OR number + 1 = 1", "(flag AND number = 0) OR level = 'high'", "id < 0 AND number = 1 / 0",
+	"bucket > 100 AND number = 0", "bucket BETWEEN 5 AND 900", "bucket < 30 AND flag",
+}
+
+// startLayouts runs test on a database in one range, and on one with a range per index.
+func startLayouts(t *testing.T, schema string, test func(t *testing.T, url string)) {
+	for _, isSplit := range []bool{false, true} {
+		t.Run(fmt.Sprint("split ", isSplit), func(t *testing.T) {
+			t.Parallel()
+			node := sqltest.StartNode(t)
+			url := node.CreateDatabase("test")
+			sqltest.Connect(t, url).Run(schema)
+			if isSplit {
+				node.Cluster.SplitByIndex("test", 8)
+			}
+			test(t, url)
+		})
+	}
+}
+
+func TestStorageOmitsNoMatchingRow(t *testing.T) {
+	startLayouts(t, itemsSchema, func(t *testing.T, url string) {
+		connection, writer := sqltest.Connect(t, url), sqltest.Connect(t, url)
+		// Storage tests nothing inside CASE, and returns whole pairs if the query reads ctid.
+		const summary = "SELECT concat_ws(' ', count(*), sum(id), sum(added), max(label), count(%s)) FROM items WHERE %s"
+		requireSameRows := func() {
+			for _, condition := range itemConditions {
+				expected := connection.Run(fmt.Sprintf(summary, "ctid", "CASE WHEN "+condition+" THEN true END"))
+				require.Equal(t, expected, connection.Run(fmt.Sprintf(summary, "1", condition)), condition)
+			}
+		}
+		requireSameRows()
+
+		connection.Run("BEGIN; SELECT id FROM items WHERE id = 1")
+		expected := connection.Run(fmt.Sprintf(summary, "1", "flag"))
+		writer.Run("DELETE FROM items WHERE id % 700 = 1; UPDATE items SET flag = NOT flag WHERE id % 90 = 0; INSERT INTO items (id, flag) VALUES (0, true)")
+		require.Equal(t, expected, connection.Run(fmt.Sprintf(summary, "1", "flag")))
+		require.Equal(t, "5000", connection.Run("SELECT count(*) FROM items"))
+
+		connection.Run("ROLLBACK; BEGIN; UPDATE items SET number = 0, flag = true WHERE id % 37 = 0; DELETE FROM items WHERE id % 41 = 0")
+		requireSameRows()
+	})
+}
+
+func TestOmittedRowsAreValidated(t *testing.T) {
+	startLayouts(t, itemsSchema, func(t *testing.T, url string) {
+		connection, writer := sqltest.Connect(t, url), sqltest.Connect(t, url)
+		for _, condition := range []string{"absent = 99", "absent = 99 AND bucket > 0"} {
+			require.Equal(t, "0", connection.Run("BEGIN; SELECT count(label) FROM items WHERE "+condition))
+			writer.Run("UPDATE items SET absent = 99 WHERE id = 4857")
+			require.Equal(t, "40001", connection.TryRun("INSERT INTO items (id) VALUES (-1); COMMIT"), condition)
+			connection.Run("ROLLBACK")
+			writer.Run("UPDATE items SET absent = 0 WHERE id = 4857")
+		}
+	})
+}
+
+// Each writer moves an amount to a new row, and must then see that row in a scan whose total is unchanged.
+func TestScansSeeConcurrentCommits(t *testing.T) {
+	const schema = "CREATE TABLE accounts (id int PRIMARY KEY, amount int); INSERT INTO accounts SELECT 2 * i, 1 FROM generate_series(1, 3000) i"
+	const writerCount = 3
+	startLayouts(t, schema, func(t *testing.T, url string) {
+		var group errgroup.Group
+		for writerIndex := range writerCount {
+			connection := sqltest.Connect(t, url)
+			group.Go(func() error {
+				for _, number := range rand.New(rand.NewPCG(1, uint64(writerIndex))).Perm(1000)[:60] {
+					id := 2 * (number*writerCount + writerIndex + 1)
+					var values []string
+					for _, statement := range []string{
+						"WITH moved AS (DELETE FROM accounts WHERE id = %d RETURNING *) INSERT INTO accounts SELECT 6001 - id, amount FROM moved RETURNING amount",
+						"SELECT sum(amount) || ' ' || count(*) FILTER (WHERE id = 6001 - %d) FROM accounts",
+						"SELECT count(*) FROM accounts WHERE id <> -%d",
+					} {
+						result := connection.ExecParams(t.Context(), fmt.Sprintf(statement, id), nil, nil, nil, nil).Read()
+						if result.Err != nil {
+							return result.Err
+						}
+						values = append(values, string(result.Rows[0][0]))
+					}
+					if actual := strings.Join(values, " "); actual != "1 3000 1 3000" {
+						return fmt.Errorf("moving id %d gave %q", id, actual)
+					}
+				}
+				return nil
+			})
+		}
+		require.NoError(t, group.Wait())
+	})
+}

@@ -1,0 +1,54 @@
+package mvcc
+
+import (
+	"testing"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/stretchr/testify/require"
+)
+
+var testPrefix = []byte("prefix")
+
+func makeSpan(start, end string) keys.Span { return keys.Span{Start: []byte(start), End: []byte(end)} }
+
+// fillSpan adds an empty segment, and calls during between the start and the end of the fill.
+func fillSpan(set *SegmentSet, span keys.Span, during func()) {
+	fill := set.startFill(keys.Span{Start: span.Start, End: keys.RelativeSpan.End})
+	during()
+	set.finishFill(fill, new(segmentBuilder).build(span), testPrefix)
+}
+
+func TestChangeDiscardsOnlyItsSegment(t *testing.T) {
+	cache := NewSegmentCache(1 << 20)
+	set := cache.OpenSet(1, testPrefix)
+	change := func(key string) func() { return func() { set.Invalidate(keys.Span{Start: []byte(key)}) } }
+	fillSpan(set, makeSpan("b", "d"), change("d"))
+	fillSpan(set, makeSpan("d", "f"), change("d"))
+	fillSpan(set, makeSpan("f", "h"), change("a"))
+	require.NotNil(t, set.findFirst(testPrefix, makeSpan("b", "d"), false))
+	require.Nil(t, set.findFirst(testPrefix, makeSpan("d", "f"), false))
+	require.Nil(t, set.findFirst([]byte("other"), makeSpan("b", "d"), false))
+
+	require.Same(t, set, cache.OpenSet(1, testPrefix))
+	require.NotSame(t, set, cache.OpenSet(2, testPrefix))
+
+	change("f")()
+	require.Equal(t, makeSpan("b", "d"), set.findFirst(testPrefix, keys.RelativeSpan, true).span)
+	set.Invalidate(makeSpan("a", "c"))
+	require.Empty(t, set.segments)
+	require.Zero(t, cache.size)
+	require.Empty(t, cache.sets)
+}
+
+func TestFullCacheEvictsOnlyUnusedSegments(t *testing.T) {
+	cache := NewSegmentCache(2 * segmentOverhead)
+	set := cache.OpenSet(1, testPrefix)
+	fillSpan(set, makeSpan("a", "b"), func() {})
+	fillSpan(set, makeSpan("b", "c"), func() {})
+	require.False(t, cache.makeRoom(minSegmentResidence-1))
+
+	set.segments[0].usedAt.Store(1)
+	require.True(t, cache.makeRoom(minSegmentResidence))
+	require.Len(t, set.segments, 1)
+	require.Equal(t, makeSpan("a", "b"), set.segments[0].span)
+}

@@ -1,0 +1,106 @@
+package mvcc
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// fillCredit is the cost of misses that pays for one fill, so that fills at most double the cost of reads that never hit.
+const fillCredit = admission.Cost(100 * time.Microsecond)
+
+// SegmentScope lets a Read use and fill a database's segments.
+type SegmentScope struct {
+	// Set is nil if the read must see the engine.
+	Set *SegmentSet
+	// Bounds are the keys that the range holds.
+	Bounds keys.Span
+	Now    time.Duration
+}
+
+// findSegment returns the segment that holds the start of span in the direction of a scan, or else the part of span
+// that precedes the first segment.
+func (r *Reader) findSegment(scope *SegmentScope, span keys.Span, isReverse bool) (found *segment, gap keys.Span) {
+	if scope.Set == nil {
+		return nil, span
+	}
+	switch found = scope.Set.findFirst(r.dataPrefix, span, isReverse); {
+	case found == nil:
+		return nil, span
+	case isReverse && bytes.Compare(found.span.End, span.End) < 0:
+		return nil, keys.Span{Start: found.span.End, End: span.End}
+	case !isReverse && bytes.Compare(found.span.Start, span.Start) > 0:
+		return nil, keys.Span{Start: span.Start, End: found.span.Start}
+	}
+	found.usedAt.Store(int64(scope.Now))
+	return found, keys.Span{}
+}
+
+// fillSegment reads a segment that starts at start, which no segment holds. It returns nil if the cache has no room.
+func (r *Reader) fillSegment(scope *SegmentScope, start []byte) (filled *segment, err error) {
+	if scope.Set == nil || !scope.Set.cache.makeRoom(scope.Now) {
+		return nil, nil
+	}
+	span := keys.Span{Start: bytes.Clone(start), End: keys.MakeIndexEnd(start)}.Intersect(scope.Bounds)
+	if filled, span = r.findSegment(scope, span, false); filled != nil || span.IsEmpty() {
+		return filled, nil
+	}
+	span.End = bytes.Clone(span.End)
+	fill := scope.Set.startFill(span)
+	defer func() { scope.Set.finishFill(fill, filled, r.dataPrefix) }()
+	r.builder.reset()
+	err = r.Iterate(span, false, func(key []byte, record *Record) (bool, error) {
+		if r.builder.add(key, record) {
+			return true, nil
+		}
+		span.End = bytes.Clone(key)
+		return false, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	filled = r.builder.build(span)
+	filled.usedAt.Store(int64(scope.Now))
+	return filled, nil
+}
+
+// recordMiss accounts for cost that a segment at key would have saved, and fills one once misses have paid for it.
+func (r *Reader) recordMiss(scope *SegmentScope, key []byte, cost admission.Cost) error {
+	if scope.Set == nil || admission.Cost(scope.Set.credit.Add(int64(cost))) < fillCredit {
+		return nil
+	}
+	scope.Set.credit.Store(0)
+	_, err := r.fillSegment(scope, key)
+	return err
+}
+
+// getSegmentValue returns the value at snapshot of a segment's record, or nil.
+func (r *Reader) getSegmentValue(source *segment, index int, snapshot kv.Version) ([]byte, error) {
+	if source.entries[index].version > snapshot {
+		return r.Get(source.getKey(index), snapshot)
+	}
+	return source.getValue(index), nil
+}
+
+// getThroughSegments is Get for one of many keys.
+func (r *Reader) getThroughSegments(key []byte, options *ReadOptions) ([]byte, error) {
+	if err := r.CheckIntents(keys.Span{Start: key}); err != nil {
+		return nil, err
+	}
+	r.storedKey = append(append(r.storedKey[:0], key...), 0)
+	if found, _ := r.findSegment(&options.Segments, keys.Span{Start: key, End: r.storedKey}, false); found != nil {
+		r.Cost += admission.CachedSeekCost
+		if index := found.findKey(key); index >= 0 {
+			return r.getSegmentValue(found, index, options.Snapshot)
+		}
+		return r.getVisibleValue(key, &Record{}, options.Snapshot)
+	}
+	value, err := r.Get(key, options.Snapshot)
+	if err == nil && options.IsLong {
+		err = r.recordMiss(&options.Segments, key, 2*admission.SeekCost)
+	}
+	return value, err
+}
