@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -148,10 +149,14 @@ func TestTransfersAreSerializableAndExactlyOnce(t *testing.T) {
 
 // forEachLayout runs test on a packed database, and on one whose keys 0, 1 and 2 are in three ranges.
 func forEachLayout(t *testing.T, test func(t *testing.T, database kv.Database)) {
+	forEachLayoutWithClock(t, clock.System, test)
+}
+
+func forEachLayoutWithClock(t *testing.T, source clock.Clock, test func(t *testing.T, database kv.Database)) {
 	for _, isSplit := range []bool{false, true} {
 		t.Run(fmt.Sprint("split ", isSplit), func(t *testing.T) {
 			t.Parallel()
-			cluster := storagetest.NewCluster(t)
+			cluster := storagetest.NewClusterWithClock(t, source)
 			database := cluster.AddDatabase("test")
 			if isSplit {
 				cluster.SplitDatabase("test", makeKey(1), makeKey(2))
@@ -188,9 +193,10 @@ func TestWriteSkewAndPhantomsConflict(t *testing.T) {
 	})
 }
 
-// Read-then-write transactions of an application that does not retry queue instead of failing.
+// Read-then-write transactions of an application that does not retry queue instead of failing, as long as no
+// wait for a soft lock times out.
 func TestInteractiveUpdatesDoNotConflict(t *testing.T) {
-	forEachLayout(t, func(t *testing.T, database kv.Database) {
+	forEachLayoutWithClock(t, storagetest.SlowClock, func(t *testing.T, database kv.Database) {
 		var workers errgroup.Group
 		for range 4 {
 			workers.Go(func() error {
@@ -204,7 +210,7 @@ func TestInteractiveUpdatesDoNotConflict(t *testing.T) {
 					if err == nil {
 						_, err = txn.Commit(ctx)
 					}
-					if err != nil {
+					if txn.Rollback(); err != nil {
 						return err
 					}
 				}

@@ -245,7 +245,8 @@ func (n *node) close(hasDiskFailed bool) (err error) {
 		n.server.Close()
 	}
 	if n.engine != nil {
-		err = errors.Join(err, n.engine.Close())
+		// The flush saves the next start from replaying the log.
+		err = errors.Join(err, n.engine.Flush(), n.engine.Close())
 	}
 	return err
 }

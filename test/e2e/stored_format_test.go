@@ -54,7 +54,8 @@ func TestStoredDataDirectories(t *testing.T) {
 	}
 }
 
-// writeArchive archives a storage node that was stopped once and then killed, so opening it replays the Raft log.
+// writeArchive archives a storage node that was stopped once and then killed, so some rows are in Pebble's tables and
+// others only in the Raft log.
 func writeArchive(t *testing.T, path string) {
 	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 1, QueryNodeCount: 1})
 	database := cluster.CreateDatabase(t, storedDatabaseName, &adminapi.BudgetUpdate{RUPerSecond: new(int64(storedRUPerSecond))})

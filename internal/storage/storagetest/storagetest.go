@@ -47,13 +47,16 @@ type Cluster struct {
 }
 
 // NewCluster returns a cluster with one range, which is closed when the test ends.
-func NewCluster(t testing.TB) *Cluster {
-	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20})
+func NewCluster(t testing.TB) *Cluster { return NewClusterWithClock(t, clock.System) }
+
+// NewClusterWithClock is NewCluster with the clock of the storage side's timeouts, leases and budgets.
+func NewClusterWithClock(t testing.TB, source clock.Clock) *Cluster {
+	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quietLogger{pebble.DefaultLogger}, DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20})
 	require.NoError(t, err)
 	cluster := &Cluster{Engine: engine, t: t}
 	cluster.Client = cluster.NewClient(kvclient.Config{})
 	cluster.Server, err = concurrency.NewServer(concurrency.Config{
-		Engine: engine, Clock: clock.System, Client: cluster.Client,
+		Engine: engine, Clock: source, Client: cluster.Client,
 		Scheduler: admission.NewScheduler(clock.System, runtime.GOMAXPROCS(0)),
 	})
 	require.NoError(t, err)
@@ -67,6 +70,11 @@ func NewCluster(t testing.TB) *Cluster {
 	})
 	return cluster
 }
+
+// quietLogger discards Pebble's informational messages.
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
 
 // NewDatabase returns an empty database without a budget, in a new cluster. Its transactions may leave
 // TxnOptions.SchemaVersion zero, which skips the check.

@@ -10,7 +10,8 @@ const (
 	counterSchema = `
 		CREATE TABLE counters (id int PRIMARY KEY, value bigint NOT NULL, guard int CHECK (guard = 0));
 		INSERT INTO counters VALUES (1, 0, 0)`
-	incrementSQL = `UPDATE counters SET value = value + 1, guard = $2 WHERE id = $1`
+	incrementSQL   = `UPDATE counters SET value = value + 1, guard = $2 WHERE id = $1`
+	readCounterSQL = `SELECT value FROM counters WHERE id = $1`
 )
 
 var (
@@ -61,7 +62,15 @@ func runCounterOperation(s *session) {
 		s.record(func() { s.query(history.Step{Action: history.Violate}, incrementSQL+" RETURNING value", 1, 1) })
 	case choice == 6:
 		s.recordTransaction(func() { s.query(incrementStep, incrementSQL+" RETURNING value", 1, 0) })
-	case choice < 10:
+	case choice == 7:
+		s.recordTransaction(func() {
+			s.query(incrementStep, incrementSQL, 1, 0)
+			if s.random.IntN(2) == 0 {
+				// This reads the result of the same increment.
+				s.query(incrementStep, readCounterSQL, 1)
+			}
+		})
+	case choice < 11:
 		s.record(func() { s.query(incrementStep, incrementSQL, 1, 0) })
 	default:
 		s.record(func() { s.query(incrementStep, incrementSQL+" RETURNING value", 1, 0) })
@@ -69,5 +78,5 @@ func runCounterOperation(s *session) {
 }
 
 func readCounter(s *session) {
-	s.record(func() { s.query(readCounterStep, `SELECT value FROM counters WHERE id = $1`, 1) })
+	s.record(func() { s.query(readCounterStep, readCounterSQL, 1) })
 }

@@ -32,7 +32,7 @@ func makeLoadScenarios(maxRowCount int) []scenario {
 	l := loader{maxRowCount: maxRowCount, batchRowCount: 1 + maxRowCount/3}
 	return []scenario{
 		{name: history.Load, schema: loadSchema, clientCount: 1, interval: 300 * time.Millisecond, runOperation: l.replaceRows},
-		{name: history.Load, clientCount: 1, interval: time.Second, runOperation: l.runAutocommitOperation},
+		{name: history.Load, clientCount: 2, interval: 2 * time.Second, runOperation: l.runAutocommitOperation},
 		{name: history.Load, clientCount: 1, interval: 300 * time.Millisecond, runOperation: l.readTables, readFinalState: l.readTables},
 		{name: history.Load, clientCount: 2, interval: 20 * time.Millisecond, runOperation: l.updateTag},
 	}
