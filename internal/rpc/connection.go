@@ -111,16 +111,10 @@ func (c *connection) serve(stream net.Conn, socket *socket) {
 	}
 	c.socket = socket
 	c.mutex.Unlock()
-	run := runGRPCClient
-	if c.peer == nil {
-		run = runGRPCServer
-	}
-	c.close(run(stream, func(stream net.Conn) {
-		c.writer.start(stream, socket, c.closed)
-		source := &streamReader{connection: c, stream: stream}
-		defer source.leaveCork()
-		c.close(c.readFrames(bufio.NewReaderSize(source, readBufferSize)))
-	}))
+	c.writer.start(stream, socket, c.closed)
+	source := &streamReader{connection: c, stream: stream}
+	defer source.leaveCork()
+	c.close(c.readFrames(bufio.NewReaderSize(source, readBufferSize)))
 }
 
 // streamReader holds the cork between two reads of an accepted connection. It records every read as activity, so that

@@ -41,6 +41,7 @@ func newWriter(onError func(error)) *writer {
 
 // start sends what was queued during the handshake, and later frames until closed is closed.
 func (w *writer) start(output net.Conn, socket *socket, closed <-chan struct{}) {
+	socket.stopBlocking()
 	w.output, w.socket = output, socket
 	w.flushLater()
 	go w.runFlusher(closed)
