@@ -28,7 +28,7 @@ type Config struct {
 	// PingTimeout is the silence after which a connection or a handshake fails. The default is 1 s.
 	PingTimeout time.Duration
 	// IdleTimeout is the time after which an unused connection closes. The default is 10 minutes, and so
-	// 10 s in LaneControl.
+	// 10 s for a connection that no tenant's request needs.
 	IdleTimeout time.Duration
 }
 

@@ -14,8 +14,8 @@ const ticksPerTimeout = 5
 // Nobody waits for those, and a ping per heartbeat would triple an idle cluster's traffic.
 const messagePingTickCount = 4 * ticksPerTimeout
 
-// controlIdleDivisor shortens the idle timeout of LaneControl, whose calls go to ever different nodes.
-const controlIdleDivisor = 60
+// shortIdleDivisor shortens the idle timeout of the lanes in which no tenant would wait for the next handshake.
+const shortIdleDivisor = 60
 
 var (
 	errPingTimeout = errors.New("peer does not answer pings")
@@ -63,8 +63,8 @@ func (c *connection) checkActivity(maxIdleTickCount int) {
 	if !isEstablished {
 		return
 	}
-	if c.peer.target.Lane == LaneControl {
-		maxIdleTickCount /= controlIdleDivisor
+	if !c.peer.isKeptOpen() {
+		maxIdleTickCount /= shortIdleDivisor
 	}
 	a := &c.activity
 	a.unpingedTickCount++
@@ -86,4 +86,15 @@ func (c *connection) checkActivity(maxIdleTickCount int) {
 		// If the queue is full, the peer is not reading, and the timeout applies all the same.
 		_ = c.writeFrame(frameHeader{kind: framePing}, nil, false)
 	}
+}
+
+// isKeptOpen reports whether a tenant's request may need the connection. In LaneRaft, that is so while the two nodes
+// share a range, and therefore exchange heartbeats.
+func (p *Peer) isKeptOpen() bool {
+	if p.target.Lane != LaneRaft {
+		return p.target.Lane == LaneRequest
+	}
+	heartbeatTarget := p.target
+	heartbeatTarget.Lane = LaneHeartbeat
+	return p.endpoint.GetPeer(heartbeatTarget).established.Load() != nil
 }

@@ -172,6 +172,18 @@ func TestIdleConnectionClosesAndReopens(t *testing.T) {
 	}
 }
 
+func TestRaftConnectionIsKeptOnlyBesideHeartbeats(t *testing.T) {
+	_, target := startEchoServer(t, Config{})
+	endpoint := startEndpoint(t, Config{IdleTimeout: 1000 * time.Hour})
+	getPeer := func(lane Lane) *Peer { return endpoint.GetPeer(Target{Address: target.Address, Lane: lane}) }
+	require.True(t, getPeer(LaneRequest).isKeptOpen())
+	require.False(t, getPeer(LaneRaft).isKeptOpen())
+	_, err := getPeer(LaneHeartbeat).Call(t.Context(), MethodKV)
+	require.NoError(t, err)
+	require.True(t, getPeer(LaneRaft).isKeptOpen())
+	require.False(t, getPeer(LaneBulk).isKeptOpen())
+}
+
 func TestPeerReconnectsAfterRestart(t *testing.T) {
 	server, target := startEchoServer(t, Config{})
 	server.Close()

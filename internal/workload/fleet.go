@@ -21,7 +21,8 @@ const (
 	activeRUPerSecond = 2_000_000
 	// defaultExtraConnectionCount is the number of connections beyond one per active database.
 	defaultExtraConnectionCount = 256
-	maxPoolSize                 = 64
+	// A pool has at most defaultMaxPoolSize connections, or with --connections what one query node admits.
+	defaultMaxPoolSize, maxPoolSize = 64, 1000
 )
 
 // FleetOptions configure the app mix over many databases.
@@ -149,10 +150,14 @@ func (f *fleet) addAppMix() []*activeTenant {
 	}
 
 	extraCount := cmp.Or(f.options.Connections, f.activeCount+defaultExtraConnectionCount) - f.activeCount
+	poolSizeLimit := maxPoolSize
+	if f.options.Connections == 0 {
+		poolSizeLimit = defaultMaxPoolSize
+	}
 	tenants := make([]*activeTenant, f.activeCount)
 	for index := range tenants {
 		share := app.GetZipfShare(index, f.activeCount)
-		tenants[index] = f.newActiveTenant(f.makeName(index), index, min(maxPoolSize, 1+int(share*float64(extraCount))))
+		tenants[index] = f.newActiveTenant(f.makeName(index), index, min(poolSizeLimit, 1+int(share*float64(extraCount))))
 		f.addTenantQueue(arrivals, share, tenants[index], app.FullMix, details)
 	}
 	return tenants

@@ -63,13 +63,17 @@ func (g *generator) newActiveTenant(name string, tenantIndex, connectionCount in
 
 // openTenants reads the tenants' counters and fills their pools.
 func (g *generator) openTenants(ctx context.Context, tenants []*activeTenant) error {
-	return g.forEach(ctx, "connecting to active databases", len(tenants), func(ctx context.Context, index int) error {
+	var connections []*pooledConnection
+	for _, tenant := range tenants {
+		connections = append(connections, tenant.pool...)
+	}
+	if err := g.forEach(ctx, "connecting to active databases", len(connections), func(ctx context.Context, index int) error {
+		return connections[index].use(ctx, setupTimeout, func(*client.Connection) error { return nil })
+	}); err != nil {
+		return err
+	}
+	return g.forEach(ctx, "reading active databases", len(tenants), func(ctx context.Context, index int) error {
 		tenant := tenants[index]
-		for _, pooled := range tenant.pool {
-			if err := pooled.use(ctx, setupTimeout, func(*client.Connection) error { return nil }); err != nil {
-				return err
-			}
-		}
 		return tenant.pool[0].use(ctx, setupTimeout, func(connection *client.Connection) (err error) {
 			tenant.state, err = app.OpenTenant(connection, tenant.name)
 			return err

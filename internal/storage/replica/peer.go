@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	heartbeatIntervalTicks = 3
-	livenessTimeoutTicks   = 15
+	// Heartbeats report the log's watermark, so they are more frequent while it changes.
+	heartbeatIntervalTicks, idleHeartbeatIntervalTicks = 3, 5
+	livenessTimeoutTicks                               = 15
 	// peerRetentionTicks is how long a silent node that shares no range is remembered.
 	peerRetentionTicks = int(time.Hour / tickInterval)
 	// maxBatchHeaderLength covers the message type, two watermarks and four flags.
@@ -48,6 +49,9 @@ type peerTable struct {
 	// isMembershipStale means that a descriptor has changed since sharesRange was computed.
 	isMembershipStale bool
 	statuses          atomic.Pointer[[]PeerStatus]
+	// heartbeatTick and heartbeatWatermark are those of the last periodic heartbeat.
+	heartbeatTick      int
+	heartbeatWatermark watermark
 }
 
 // batchHeader starts every batch, so every batch is also a heartbeat.
@@ -175,7 +179,9 @@ func (s *Store) tickPeers() {
 	s.isPeerCongested.Store(isCongested)
 	if !s.history.isVerified {
 		s.sendHeartbeats(batchMessage)
-	} else if s.tickCount%heartbeatIntervalTicks == 0 {
+	} else if elapsedTicks, current := s.tickCount-s.peers.heartbeatTick, s.getWatermark(); elapsedTicks >= idleHeartbeatIntervalTicks ||
+		elapsedTicks >= heartbeatIntervalTicks && current != s.peers.heartbeatWatermark {
+		s.peers.heartbeatTick, s.peers.heartbeatWatermark = s.tickCount, current
 		s.sendHeartbeats(heartbeatMessage)
 	}
 }

@@ -26,14 +26,14 @@ func runWithAndWithoutLease(t *testing.T, test func(t *testing.T, c *counterClus
 
 func TestConfirmationSharesMessagesAndWakesNoGroup(t *testing.T) {
 	c := newQuiescentCluster(t, 3, counterCount)
-	heartbeatCount := c.countMessages(300 * time.Millisecond)[replica.UrgentClass]
+	heartbeatCount := c.countMessages(500 * time.Millisecond)[replica.UrgentClass]
 	for range 10 {
 		for index := range counterCount {
 			c.read(c.nodes[0].findLeadership(index), index, func(bool) {})
 		}
 	}
 	sentCount := c.messageCounts[replica.UrgentClass] - heartbeatCount
-	counts := c.countMessages(300 * time.Millisecond)
+	counts := c.countMessages(500 * time.Millisecond)
 	require.Equal(t, 10*counterCount, c.confirmedCount)
 	require.Equal(t, 4, sentCount+counts[replica.UrgentClass]-heartbeatCount, "the first read's round trip, and one for all others")
 	require.Zero(t, counts[replica.LogClass])
