@@ -76,6 +76,51 @@ func TestSchedulerSharesTimeNotTaskCount(t *testing.T) {
 	require.InDelta(t, served[0], served[1], float64(10*time.Millisecond))
 }
 
+func TestStalledSlotIsLentToOtherTenantsOnly(t *testing.T) {
+	source := new(manualClock)
+	scheduler := NewScheduler(source, 1)
+	var stalled, neighbor Share
+	var grants []string
+	record := func(name string) func() { return func() { grants = append(grants, name) } }
+	scheduler.acquire(&stalled, record("stalled"))
+	scheduler.acquire(&stalled, record("stalled again"))
+	scheduler.acquire(&neighbor, record("neighbor"))
+	scheduler.lendSlotIfStalled()
+	require.Equal(t, []string{"stalled"}, grants)
+
+	source.now += stallTimeout
+	scheduler.lendSlotIfStalled()
+	scheduler.handOver(&neighbor, TimeSlice, record("neighbor"))
+	require.Equal(t, []string{"stalled", "neighbor", "neighbor"}, grants)
+
+	scheduler.release(&stalled, stallTimeout)
+	require.Len(t, grants, 3, "the end of the stall repays the loan")
+	scheduler.release(&neighbor, TimeSlice)
+	require.Equal(t, "stalled again", grants[3])
+	scheduler.release(&stalled, TimeSlice)
+	require.Equal(t, 1, scheduler.freeSlotCount)
+	require.False(t, scheduler.hasLoan)
+}
+
+func TestCreditCoversOnlyOccasionalLongWork(t *testing.T) {
+	source := new(manualClock)
+	scheduler := NewScheduler(source, 1)
+	var share Share
+	countSlices := func() (sliceCount int) {
+		for scheduler.takeCredit(&share, TimeSlice) {
+			sliceCount++
+		}
+		return sliceCount
+	}
+	require.EqualValues(t, maxCredit/TimeSlice, countSlices())
+	source.now += TimeSlice * creditDivisor
+	require.Equal(t, 1, countSlices())
+
+	source.now += time.Hour
+	scheduler.acquire(&share, func() {})
+	require.Zero(t, countSlices(), "a tenant that uses slots has no credit")
+}
+
 type failingReporter struct{ err error }
 
 func (r failingReporter) ReportCost(context.Context) error { return r.err }

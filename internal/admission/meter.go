@@ -128,7 +128,11 @@ func (m *Meter) check() error {
 			return err
 		}
 	}
-	if m.sliceTime >= TimeSlice || (m.isLong && !m.hasSlot) {
+	switch {
+	case m.sliceTime < TimeSlice && m.isLong == m.hasSlot:
+	case !m.isLong && m.scheduler.takeCredit(m.share, m.sliceTime):
+		m.sliceTime = 0
+	default:
 		m.waitForSlot()
 	}
 	return nil
@@ -140,9 +144,21 @@ func (m *Meter) waitForSlot() {
 	} else {
 		m.scheduler.acquire(m.share, m.grant)
 	}
-	<-m.granted
+	m.waitForGrant()
 	m.scheduler.yield()
 	m.isLong, m.hasSlot, m.sliceTime, m.measuredAt = true, true, 0, m.scheduler.clock.Now()
+}
+
+func (m *Meter) waitForGrant() {
+	for len(m.granted) == 0 {
+		select {
+		case <-m.granted:
+			return
+		case <-time.After(stallTimeout):
+			m.scheduler.lendSlotIfStalled()
+		}
+	}
+	<-m.granted
 }
 
 func (m *Meter) measure() {

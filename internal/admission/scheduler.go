@@ -8,16 +8,22 @@ import (
 	"github.com/baltra/baltradb/internal/clock"
 )
 
-// TimeSlice is how long work runs before it must queue for a slot, and how long it then keeps one.
-const TimeSlice = 200 * time.Microsecond
+const (
+	// TimeSlice is how long work runs before it must queue for a slot, and how long it then keeps one.
+	TimeSlice = 200 * time.Microsecond
+	// A tenant that has not needed a slot lately may run for maxCredit beyond its first slices without one, which covers
+	// compiling an idle database's first query. The credit refills at 1/creditDivisor of a processor.
+	maxCredit     = 3 * time.Millisecond
+	creditDivisor = 100
+	// stallTimeout is how long every slot may be held by work that cannot be interrupted, before one more is lent.
+	stallTimeout = 3 * time.Millisecond
+)
 
 // Scheduler shares a node's processors between tenants. Go's scheduler has no priorities, so work that outlasts its
 // first time slice runs through fewer slots than processors, least-served tenant first. Short requests never queue,
 // and always find a free processor.
 type Scheduler struct {
 	clock clock.Clock
-	// yielders holds the unused ones. It is nil in a simulation, where nothing may block.
-	yielders chan *yielder
 
 	mutex         sync.Mutex
 	freeSlotCount int
@@ -25,22 +31,31 @@ type Scheduler struct {
 	waiting []*Share
 	// virtualTime is the service of the share that was last given a slot. An idle tenant earns no credit below it.
 	virtualTime time.Duration
+	// grantedAt is when a slot was last given.
+	grantedAt time.Duration
+	// hasLoan is set while there is one extra slot, which was lent at lentAt.
+	hasLoan bool
+	lentAt  time.Duration
 }
 
 // Share is one tenant's position in a Scheduler. The zero value is ready for use.
 type Share struct {
 	service time.Duration
 	waiters []func()
+	// slotCount is the number of slots that the tenant holds, and grantedAt is when it was last given one.
+	slotCount int
+	grantedAt time.Duration
+	// creditFullAt is when the credit will have refilled.
+	creditFullAt time.Duration
 }
 
 // NewScheduler returns a scheduler for a process that has processorCount processors.
 func NewScheduler(source clock.Clock, processorCount int) *Scheduler {
-	scheduler := &Scheduler{clock: source, freeSlotCount: max(1, processorCount*3/4)}
-	if source == clock.System {
-		scheduler.yielders = make(chan *yielder, scheduler.freeSlotCount)
-	}
-	return scheduler
+	return &Scheduler{clock: source, freeSlotCount: GetSlotCount(processorCount)}
 }
+
+// GetSlotCount returns how many of processorCount processors long work may use at a time.
+func GetSlotCount(processorCount int) int { return max(1, processorCount*3/4) }
 
 // Submit runs task in a slot. The task must not block, and should end within a few time slices.
 func (s *Scheduler) Submit(share *Share, task func()) {
@@ -54,13 +69,25 @@ func (s *Scheduler) Submit(share *Share, task func()) {
 	})
 }
 
+// takeCredit reports whether share may continue without a slot after running for elapsed.
+func (s *Scheduler) takeCredit(share *Share, elapsed time.Duration) bool {
+	now := s.clock.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if share.creditFullAt-now > (maxCredit-TimeSlice)*creditDivisor {
+		return false
+	}
+	share.creditFullAt = max(share.creditFullAt, now) + elapsed*creditDivisor
+	return true
+}
+
 // acquire calls grant, which must not block, once the caller owns a slot.
 func (s *Scheduler) acquire(share *Share, grant func()) {
 	s.mutex.Lock()
 	if s.freeSlotCount > 0 {
 		s.freeSlotCount--
 		share.service = max(share.service, s.virtualTime)
-		s.virtualTime = share.service
+		s.recordGrantLocked(share)
 		s.mutex.Unlock()
 		grant()
 		return
@@ -88,16 +115,43 @@ func (s *Scheduler) handOver(share *Share, elapsed time.Duration, regrant func()
 	if regrant != nil {
 		s.enqueueLocked(share, regrant)
 	}
-	if len(s.waiting) == 0 {
-		s.freeSlotCount++
+	share.slotCount--
+	if s.hasLoan && share.grantedAt < s.lentAt {
+		// The stall has ended, so the loan is repaid. A waiter then gets the lent slot when that is released.
+		s.hasLoan = false
 		s.mutex.Unlock()
 		return
 	}
-	nextIndex := 0
+	s.grantNextAndUnlock()
+}
+
+// lendSlotIfStalled adds one slot, for the tenants that hold none, if no slot has been given for stallTimeout.
+func (s *Scheduler) lendSlotIfStalled() {
+	s.mutex.Lock()
+	now := s.clock.Now()
+	if s.hasLoan || len(s.waiting) == 0 || now-s.grantedAt < stallTimeout {
+		s.mutex.Unlock()
+		return
+	}
+	s.hasLoan, s.lentAt = true, now
+	s.grantNextAndUnlock()
+}
+
+// grantNextAndUnlock gives an unused slot to the least-served waiter, or else frees it or repays the loan with it.
+func (s *Scheduler) grantNextAndUnlock() {
+	nextIndex := -1
 	for index, candidate := range s.waiting {
-		if candidate.service < s.waiting[nextIndex].service {
+		if (!s.hasLoan || candidate.slotCount == 0) && (nextIndex < 0 || candidate.service < s.waiting[nextIndex].service) {
 			nextIndex = index
 		}
+	}
+	if nextIndex < 0 {
+		if !s.hasLoan {
+			s.freeSlotCount++
+		}
+		s.hasLoan = false
+		s.mutex.Unlock()
+		return
 	}
 	next := s.waiting[nextIndex]
 	grant := next.waiters[0]
@@ -105,7 +159,13 @@ func (s *Scheduler) handOver(share *Share, elapsed time.Duration, regrant func()
 	if len(next.waiters) == 0 {
 		s.waiting = slices.Delete(s.waiting, nextIndex, nextIndex+1)
 	}
-	s.virtualTime = max(s.virtualTime, next.service)
+	s.recordGrantLocked(next)
 	s.mutex.Unlock()
 	grant()
+}
+
+func (s *Scheduler) recordGrantLocked(share *Share) {
+	s.virtualTime, s.grantedAt = max(s.virtualTime, share.service), s.clock.Now()
+	share.slotCount++
+	share.grantedAt, share.creditFullAt = s.grantedAt, s.grantedAt+maxCredit*creditDivisor
 }

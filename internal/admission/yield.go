@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+
+	"github.com/baltra/baltradb/internal/clock"
 )
 
 // yielder gives up the processor until Go has polled the network. runtime.Gosched is not enough: the runtime runs the
@@ -36,14 +38,16 @@ func newYielder() (*yielder, error) {
 	return created, err
 }
 
-// yield is called by the owner of a slot, so there are never more yielders than slots.
-func (s *Scheduler) yield() {
-	if s.yielders == nil {
-		return
-	}
+// maxIdleYielderCount bounds the pipes that stay open.
+const maxIdleYielderCount = 64
+
+var idleYielders = make(chan *yielder, maxIdleYielderCount)
+
+// Yield lets the goroutines whose network input has arrived run before the caller continues.
+func Yield() {
 	var current *yielder
 	select {
-	case current = <-s.yielders:
+	case current = <-idleYielders:
 	default:
 		var err error
 		if current, err = newYielder(); err != nil {
@@ -53,5 +57,15 @@ func (s *Scheduler) yield() {
 		}
 	}
 	_ = current.raw.Read(current.signal)
-	s.yielders <- current
+	select {
+	case idleYielders <- current:
+	default: // The garbage collector closes the pipe.
+	}
+}
+
+// yield does nothing in a simulation, where nothing may block.
+func (s *Scheduler) yield() {
+	if s.clock == clock.System {
+		Yield()
+	}
 }

@@ -59,11 +59,11 @@ func (c *connection) startSession() error {
 			return err
 		}
 	}
-	login, err := c.server.options.Engine.StartLogin(ctx, parameters.userName, parameters.databaseName)
+	login, response, err := c.startLogin(ctx, parameters)
 	if err != nil {
-		return sqlstate.Convert(err)
+		return err
 	}
-	output, err := c.authenticate(ctx, login)
+	output, err := c.authenticate(ctx, login, response)
 	if err != nil {
 		return err
 	}
@@ -167,11 +167,7 @@ func (c *connection) sendStartupMessage(outgoing pgproto3.BackendMessage) error 
 	return err
 }
 
-// exchange sends an authentication request and returns the response.
-func (c *connection) exchange(request pgproto3.BackendMessage) (fieldReader, error) {
-	if err := c.sendStartupMessage(request); err != nil {
-		return fieldReader{}, err
-	}
+func (c *connection) readAuthenticationResponse() (fieldReader, error) {
 	response, err := c.input.readMessage(c.transport)
 	if err == nil && response.kind != 'p' {
 		err = newFatalError(sqlstate.ProtocolViolation, "expected a password response, got message type %d", response.kind)
@@ -179,22 +175,33 @@ func (c *connection) exchange(request pgproto3.BackendMessage) (fieldReader, err
 	return fieldReader{remaining: response.body}, err
 }
 
-// authenticate returns the messages that must precede AuthenticationOk.
-func (c *connection) authenticate(ctx context.Context, login *sql.Login) ([]byte, error) {
+// startLogin reads the database's header while the first authentication request makes its round trip, and returns the
+// client's response.
+func (c *connection) startLogin(ctx context.Context, parameters startupParameters) (*sql.Login, fieldReader, error) {
+	var request pgproto3.BackendMessage = &pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}}
 	if c.isTunnel {
-		fields, err := c.exchange(&pgproto3.AuthenticationCleartextPassword{})
-		if err != nil {
-			return nil, err
-		}
+		request = &pgproto3.AuthenticationCleartextPassword{}
+	}
+	if err := c.sendStartupMessage(request); err != nil {
+		return nil, fieldReader{}, err
+	}
+	login, loginError := c.server.options.Engine.StartLogin(ctx, parameters.userName, parameters.databaseName)
+	// Closing a socket with unread input would reset it, and the client could lose the error.
+	response, err := c.readAuthenticationResponse()
+	if loginError != nil {
+		err = sqlstate.Convert(loginError)
+	}
+	return login, response, err
+}
+
+// authenticate takes the client's first response, and returns the messages that must precede AuthenticationOk.
+func (c *connection) authenticate(ctx context.Context, login *sql.Login, fields fieldReader) ([]byte, error) {
+	if c.isTunnel {
 		return nil, login.CheckPassword(ctx, strings.Clone(fields.readString()))
 	}
 	conversation, err := login.StartConversation(nil)
 	if err != nil {
 		return nil, sqlstate.Convert(err)
-	}
-	fields, err := c.exchange(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
-	if err != nil {
-		return nil, err
 	}
 	if fields.readString() != scramMechanism {
 		return nil, newFatalError(sqlstate.ProtocolViolation, "client selected an invalid SASL authentication mechanism")
@@ -203,7 +210,10 @@ func (c *connection) authenticate(ctx context.Context, login *sql.Login) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	if fields, err = c.exchange(&pgproto3.AuthenticationSASLContinue{Data: serverFirst}); err != nil {
+	if err := c.sendStartupMessage(&pgproto3.AuthenticationSASLContinue{Data: serverFirst}); err != nil {
+		return nil, err
+	}
+	if fields, err = c.readAuthenticationResponse(); err != nil {
 		return nil, err
 	}
 	serverFinal, err := conversation.RespondToFinal(fields.remaining)

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	maxBallastSize = 256 << 20
+	maxBallastSize = 1 << 30
 	// fallbackMemorySize applies where the machine's memory cannot be determined.
 	fallbackMemorySize = 4 << 30
 )

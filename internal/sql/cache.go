@@ -3,12 +3,18 @@ package sql
 import (
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 )
 
-// cacheQuotaDivisor is a shared cache's size divided by what one tenant can insert into it.
-const cacheQuotaDivisor = 16
+const (
+	// cacheQuotaDivisor is a shared cache's size divided by what one tenant can insert into it.
+	cacheQuotaDivisor = 16
+	// unfilteredEntryCount is the size up to which a cache admits a key at its first insertion.
+	unfilteredEntryCount = 512
+	fingerprintCount     = 1 << 18
+)
 
 // hashSeed keys the hashes of all caches, so that a client cannot construct collisions.
 var hashSeed = maphash.MakeSeed()
@@ -18,6 +24,9 @@ var hashSeed = maphash.MakeSeed()
 type sharedCache[V any] struct {
 	entries   *otter.Cache[uint64, cacheEntry[V]]
 	quotaSize int
+	// fingerprints remembers the keys that were offered recently, and a key is admitted when it is offered again. Values
+	// that are used once, such as a migration's plans, would only lengthen every garbage collection.
+	fingerprints []atomic.Uint32
 }
 
 type cacheEntry[V any] struct {
@@ -40,7 +49,7 @@ type cacheInsertion struct {
 
 func newSharedCache[V any](size int) *sharedCache[V] {
 	return &sharedCache[V]{
-		quotaSize: size / cacheQuotaDivisor,
+		quotaSize: size / cacheQuotaDivisor, fingerprints: make([]atomic.Uint32, fingerprintCount),
 		entries: otter.Must(&otter.Options[uint64, cacheEntry[V]]{
 			MaximumWeight: uint64(size),
 			Weigher:       func(_ uint64, entry cacheEntry[V]) uint32 { return entry.size },
@@ -53,10 +62,10 @@ func (c *sharedCache[V]) get(key uint64) (V, bool) {
 	return entry.value, found
 }
 
-// put inserts a value of size bytes, unless it would take more than a quarter of the quota.
+// put inserts a value of size bytes, unless it would take more than a quarter of the quota, or its key is new.
 func (c *sharedCache[V]) put(quota *cacheQuota, key uint64, value V, size int) {
 	const entryOverhead = 256
-	if size += entryOverhead; size > c.quotaSize/4 {
+	if size += entryOverhead; size > c.quotaSize/4 || !c.admitKey(key) {
 		return
 	}
 	quota.mutex.Lock()
@@ -67,6 +76,11 @@ func (c *sharedCache[V]) put(quota *cacheQuota, key uint64, value V, size int) {
 		quota.totalSize -= quota.insertions[0].size
 	}
 	c.entries.Set(key, cacheEntry[V]{value, uint32(size)})
+}
+
+func (c *sharedCache[V]) admitKey(key uint64) bool {
+	fingerprint := uint32(key>>32) | 1
+	return c.fingerprints[key%fingerprintCount].Swap(fingerprint) == fingerprint || c.entries.EstimatedSize() < unfilteredEntryCount
 }
 
 // getMemorySize returns the bytes that the list itself retains.

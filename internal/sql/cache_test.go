@@ -26,6 +26,18 @@ func TestTenantCannotFlushSharedCache(t *testing.T) {
 	require.Less(t, cache.entries.EstimatedSize(), 10+cacheSize/cacheQuotaDivisor/entrySize)
 }
 
+func TestFilledCacheAdmitsOnlyRepeatedKeys(t *testing.T) {
+	cache := newSharedCache[int](1 << 30)
+	var quota cacheQuota
+	for key := range uint64(2 * unfilteredEntryCount) {
+		cache.put(&quota, key, 1, 1)
+	}
+	require.Equal(t, unfilteredEntryCount, cache.entries.EstimatedSize())
+	cache.put(&quota, unfilteredEntryCount, 1, 1)
+	_, found := cache.get(unfilteredEntryCount)
+	require.True(t, found)
+}
+
 func TestUsageTableKeepsExpensiveStatement(t *testing.T) {
 	var usage usageTable
 	expensive := &statement{hash: 1, summary: "expensive"}

@@ -4,8 +4,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"runtime"
+	"sync"
 
 	"github.com/xdg-go/scram"
+
+	"github.com/baltra/baltradb/internal/admission"
 )
 
 const (
@@ -22,8 +26,18 @@ const (
 	verifierLength  = serverKeyOffset + sha256.Size
 )
 
+// getDerivationSlots returns a semaphore that leaves processors free for queries during a burst of creations or of
+// cleartext logins.
+var getDerivationSlots = sync.OnceValue(func() chan struct{} {
+	return make(chan struct{}, admission.GetSlotCount(runtime.GOMAXPROCS(0)))
+})
+
 // deriveCredentials runs PBKDF2. As in PostgreSQL, a password that SASLprep rejects is used as it is.
 func deriveCredentials(password string, factors scram.KeyFactors) (scram.StoredCredentials, error) {
+	slots := getDerivationSlots()
+	slots <- struct{}{}
+	defer func() { <-slots }()
+	admission.Yield()
 	client, err := scram.SHA256.NewClient("", password, "")
 	if err != nil {
 		if client, err = scram.SHA256.NewClientUnprepped("", password, ""); err != nil {

@@ -37,7 +37,7 @@ type NoisyOptions struct {
 	Ramp             time.Duration `group:"Viral tenants" default:"60s" json:"ramp_ns" help:"Time from zero to the peak rate; 0s is a step."`
 	Hold             time.Duration `group:"Viral tenants" default:"10s" json:"hold_ns" help:"Time at the peak rate."`
 	ViralUsers       int           `group:"Viral tenants" default:"200" json:"viral_users" help:"Users in each; each user has 10 posts."`
-	ViralConnections int           `group:"Viral tenants" default:"64" json:"viral_connections" help:"Pool size of each."`
+	ViralConnections int           `group:"Viral tenants" default:"256" json:"viral_connections" help:"Pool size of each. It must exceed the rate times the latency, or the pool limits the rate."`
 
 	Runaways           int           `group:"Runaway tenants" default:"1" json:"runaways" help:"Number of runaway databases of each kind."`
 	RunawayKinds       []string      `group:"Runaway tenants" default:"queries" json:"runaway_kinds" help:"Each kind runs through every mode, with its own databases: queries (a scan, a cross join and a sort), scan, cross-join, recursive-cte, plpgsql-loop, huge-sort, huge-string, regex, write-flood, ddl-flood, connection-storm, prepared-statements, unread-results, abandoned-transaction, retry-loop, full-storage, or all."`

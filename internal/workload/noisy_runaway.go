@@ -13,6 +13,8 @@ import (
 const (
 	// runawayTimeout is how long after its phases a runaway's finite operation counts as hung.
 	runawayTimeout = time.Minute
+	// connectionLeadTime is the interval before a runaway's start over which its connections are opened.
+	connectionLeadTime = 2 * time.Second
 	// unfinishedCause is the outcome of an endless operation that is still running when its phases end.
 	unfinishedCause = "unfinished"
 )
@@ -54,6 +56,10 @@ func (n *noisy) loopRunaway(ctx context.Context, tenant runawayTenant, series *r
 	defer cancel()
 	pooled := &pooledConnection{target: n.Target, name: tenant.name}
 	defer pooled.close()
+	// An app's pool is open before its bug starts. A failure here recurs in the loop, which records it.
+	if n.sleepUntil(ctx, tenant.startTime-time.Duration(random.Int64N(int64(connectionLeadTime)))) {
+		_ = pooled.use(ctx, runawayTimeout, func(*client.Connection) error { return nil })
+	}
 	connect := func() (*client.Connection, error) { return n.Target.Connect(ctx, tenant.name) }
 	for dueTime := tenant.startTime; dueTime < tenant.endTime && n.sleepUntil(ctx, dueTime); {
 		err := pooled.use(ctx, deadline-n.getElapsed(), func(connection *client.Connection) error {

@@ -80,7 +80,7 @@ func Open(options Options) (*Engine, error) {
 func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 	memTableBytes := cmp.Or(options.MemTableBytes, defaultMemTableBytes)
 	result := &pebble.Options{
-		FS:                 options.FS,
+		FS:                 yieldingFS{options.FS},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
 		// Pebble charges memtables to the cache.
@@ -165,7 +165,7 @@ func (e *Engine) Flush() error {
 
 // CreateTable creates a table file for ingestion. Closing the writer syncs it.
 func (e *Engine) CreateTable(path string) (*sstable.Writer, error) {
-	file, err := e.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := e.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}

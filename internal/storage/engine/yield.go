@@ -1,0 +1,40 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/baltra/baltradb/internal/admission"
+)
+
+// yieldingFS makes the writers of tables give up the processor after each time slice. A flush or compaction never
+// waits, so it would otherwise keep a processor for Go's 10 ms at a time. See journal/cpu-scheduling.md.
+type yieldingFS struct{ vfs.FS }
+
+// Create implements vfs.FS.
+func (fs yieldingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(path, category)
+	// Any other filesystem belongs to a simulation, where nothing may block.
+	if err != nil || fs.FS != vfs.Default {
+		return file, err
+	}
+	return &yieldingFile{File: file}, nil
+}
+
+// yieldingFile is written block by block, and its producer waits for each write.
+type yieldingFile struct {
+	vfs.File
+	sliceStart time.Time
+}
+
+// Write implements io.Writer.
+func (f *yieldingFile) Write(data []byte) (int, error) {
+	if f.sliceStart.IsZero() {
+		f.sliceStart = time.Now()
+	} else if time.Since(f.sliceStart) >= admission.TimeSlice {
+		admission.Yield()
+		f.sliceStart = time.Now()
+	}
+	return f.File.Write(data)
+}
