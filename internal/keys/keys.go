@@ -108,13 +108,16 @@ func AppendIndexID(buffer []byte, indexID uint32) []byte {
 
 // HaveSameIndex reports whether two relative keys start with the same index ID.
 func HaveSameIndex(left, right []byte) bool {
-	return bytes.HasPrefix(right, getIndexPrefix(left))
+	return len(right) > 0 && left[0] == right[0] && (left[0] <= maxInlineIndexID || bytes.HasPrefix(right, getIndexPrefix(left)))
 }
 
 // getIndexPrefix returns as much of an index ID as a relative key holds.
 func getIndexPrefix(key []byte) []byte {
 	return key[:min(1+max(0, int(key[0])-maxInlineIndexID), len(key))]
 }
+
+// MakeEnclosingIndexSpan returns the index that a key of RelativeSpan is in.
+func MakeEnclosingIndexSpan(key []byte) Span { return MakePrefixSpan(getIndexPrefix(key)) }
 
 // MakeIndexEnd returns the end of the index that a key of RelativeSpan is in.
 func MakeIndexEnd(key []byte) []byte { return MakePrefixEnd(getIndexPrefix(key)) }

@@ -9,37 +9,48 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient/recordstore"
 	"github.com/baltra/baltradb/internal/sqlstate"
-	"github.com/tidwall/btree"
 )
 
 const (
 	maxKeySize         = 16 << 10
 	maxValueSize       = 16 << 20
 	maxTransactionSize = 8 << 30
-	// versionOverhead is the memory of a buffered write beyond its key and value.
+	// versionOverhead is what a write counts toward the size limits, beyond its key and value.
 	versionOverhead = 112
+	// maxVisitedVersionCount is the number of versions of one key after which a scan seeks past the rest.
+	maxVisitedVersionCount = 16
 )
 
-// version is one buffered write, or one condition, of a key.
+// The flags of a record are writeFlag, and above it the condition.
+const (
+	writeFlag = 1
+	anyFlags  = 0xff
+)
+
+// version is one buffered write, or one condition, of a key. A condition without a write never follows a write.
 type version struct {
 	// value is nil for a deletion.
 	value     []byte
-	previous  *version
 	position  kv.Savepoint
 	isWrite   bool
 	condition message.Condition
 }
 
-type bufferEntry struct {
-	key    []byte
-	newest version
+func (v *version) makeTag() recordstore.Tag {
+	tag := recordstore.Tag{Position: uint32(v.position), Flags: uint8(v.condition) << 1}
+	if v.isWrite {
+		tag.Flags |= writeFlag
+	}
+	return tag
 }
 
-// bufferedIndex makes it cheap to write an index in key order.
-type bufferedIndex struct {
-	lowestKey, highestKey []byte
-	hint                  btree.PathHint
+func decodeVersion(record recordstore.Record) version {
+	tag := record.GetTag()
+	return version{
+		value: record.GetValue(), position: kv.Savepoint(tag.Position), isWrite: tag.Flags&writeFlag != 0, condition: message.Condition(tag.Flags >> 1),
+	}
 }
 
 // positionInterval is [start, end).
@@ -48,23 +59,20 @@ type positionInterval struct{ start, end kv.Savepoint }
 // writeBuffer holds a transaction's writes until it commits: in memory up to a bound, and on the query node's disk
 // beyond it. Storage therefore holds nothing of a running transaction, and savepoints are local.
 type writeBuffer struct {
-	config *Config
-	meter  *admission.Meter
-
 	// position is that of the next write. isPositionUsed is set if anything has it.
 	position       kv.Savepoint
 	isPositionUsed bool
 	// rolledBack is sorted and disjoint.
 	rolledBack []positionInterval
 
-	entries *btree.BTreeG[*bufferEntry]
-	probe   bufferEntry
-	// indexes is sorted, and has an element for each index that has had a version.
-	indexes []bufferedIndex
-	arena   []byte
-	// spill holds versions that are older than those in entries.
-	spill                 *spillStore
-	memorySize, totalSize int
+	records   recordstore.Store
+	totalSize int
+	// found is the result of the last findVersion.
+	found version
+}
+
+func makeWriteBuffer(config *Config, meter *admission.Meter) writeBuffer {
+	return writeBuffer{position: 1, records: recordstore.Store{Meter: meter, Directory: config.SpillDirectory, MaxMemorySize: config.SpillSize}}
 }
 
 func (b *writeBuffer) isEmpty() bool { return b.totalSize == 0 }
@@ -104,102 +112,52 @@ func (b *writeBuffer) isRolledBack(position kv.Savepoint) bool {
 	return index < len(b.rolledBack) && b.rolledBack[index].start <= position
 }
 
-// selectVersion returns the newest version of a chain that is in effect before a savepoint; zero means now.
-func (b *writeBuffer) selectVersion(newest *version, before kv.Savepoint) *version {
-	for newest != nil && ((before != 0 && newest.position >= before) || b.isRolledBack(newest.position)) {
-		newest = newest.previous
-	}
-	return newest
+// isInEffect reports whether a version precedes a savepoint, of which zero means now, and has not been rolled back.
+func (b *writeBuffer) isInEffect(tag recordstore.Tag, before kv.Savepoint) bool {
+	position := kv.Savepoint(tag.Position)
+	return (before == 0 || position < before) && !b.isRolledBack(position)
 }
 
-// selectWrite is selectVersion for writes. A condition without a write is only ever a key's oldest version.
-func (b *writeBuffer) selectWrite(newest *version, before kv.Savepoint) *version {
-	if selected := b.selectVersion(newest, before); selected != nil && selected.isWrite {
-		return selected
-	}
-	return nil
-}
-
-// searchIndexes returns the position of key's index in b.indexes, and whether it is there.
-func (b *writeBuffer) searchIndexes(key []byte) (int, bool) {
-	return slices.BinarySearchFunc(b.indexes, key, func(candidate bufferedIndex, key []byte) int {
-		if keys.HaveSameIndex(candidate.lowestKey, key) {
-			return 0
-		}
-		return bytes.Compare(candidate.lowestKey, key)
-	})
-}
-
-// extendIndex records that key, which stays valid, has a version.
-func (b *writeBuffer) extendIndex(key []byte) *bufferedIndex {
-	position, isFound := b.searchIndexes(key)
-	if !isFound {
-		b.indexes = slices.Insert(b.indexes, position, bufferedIndex{lowestKey: key, highestKey: key})
-	}
-	index := &b.indexes[position]
-	if bytes.Compare(key, index.highestKey) > 0 {
-		index.highestKey = key
-	} else if bytes.Compare(key, index.lowestKey) < 0 {
-		index.lowestKey = key
-	}
-	return index
-}
-
-// listIndexSpans returns one span per index that covers its keys.
-func (b *writeBuffer) listIndexSpans() (spans []keys.Span) {
-	for _, index := range b.indexes {
-		spans = append(spans, keys.Span{Start: index.lowestKey, End: keys.MakePrefixEnd(index.highestKey)})
-	}
-	return spans
-}
-
-// findVersion returns the version of key that is in effect before a savepoint, or nil.
+// findVersion returns the version of key that is in effect before a savepoint, or nil. The next call overwrites it.
 func (b *writeBuffer) findVersion(key []byte, before kv.Savepoint) (*version, error) {
-	position, isFound := b.searchIndexes(key)
-	if !isFound || bytes.Compare(key, b.indexes[position].highestKey) > 0 {
-		return nil, nil
-	}
-	if b.probe.key = key; b.entries != nil {
-		if entry, isFound := b.entries.GetHint(&b.probe, &b.indexes[position].hint); isFound {
-			if selected := b.selectVersion(&entry.newest, before); selected != nil {
-				return selected, nil
-			}
-		}
-	}
-	if b.spill == nil {
-		return nil, nil
-	}
-	newest, err := b.spill.findChain(key)
-	return b.selectVersion(newest, before), err
+	return b.keepFound(b.records.Find(key, anyFlags, func(tag recordstore.Tag) bool { return b.isInEffect(tag, before) }))
 }
 
+// findRequired is findVersion, but may miss a condition on disk: verifying it again costs less than reading it.
+func (b *writeBuffer) findRequired(key []byte) (*version, error) {
+	return b.keepFound(b.records.Find(key, writeFlag, func(tag recordstore.Tag) bool { return b.isInEffect(tag, 0) }))
+}
+
+func (b *writeBuffer) keepFound(record recordstore.Record, err error) (*version, error) {
+	if record == nil {
+		return nil, err
+	}
+	b.found = decodeVersion(record)
+	return &b.found, nil
+}
+
+// findWrite is findVersion for writes.
 func (b *writeBuffer) findWrite(key []byte, before kv.Savepoint) (*version, error) {
 	found, err := b.findVersion(key, before)
-	return b.selectWrite(found, before), err
+	if found == nil || !found.isWrite {
+		return nil, err
+	}
+	return found, nil
 }
 
-func (b *writeBuffer) add(key []byte, added version) error {
+// add returns the buffer's copy of key.
+func (b *writeBuffer) add(key []byte, added version) ([]byte, error) {
 	size := versionOverhead + len(key) + len(added.value)
 	if err := checkWriteLimits(len(key), len(added.value), b.totalSize+size); err != nil {
-		return err
+		return nil, err
 	}
-	if err := b.meter.Grow(size); err != nil {
-		return err
+	added.position = b.usePosition()
+	record, err := b.records.Add(key, added.value, added.makeTag())
+	if err != nil {
+		return nil, err
 	}
-	b.memorySize, b.totalSize = b.memorySize+size, b.totalSize+size
-	if b.entries == nil {
-		b.entries = btree.NewBTreeGOptions(func(left, right *bufferEntry) bool { return bytes.Compare(left.key, right.key) < 0 },
-			btree.Options{NoLocks: true})
-	}
-	added.position, added.value = b.usePosition(), retain(&b.arena, added.value)
-	entry := &bufferEntry{key: retain(&b.arena, key), newest: added}
-	if replaced, isFound := b.entries.SetHint(entry, &b.extendIndex(entry.key).hint); isFound {
-		entry.newest.previous = &replaced.newest
-	}
-	if b.memorySize > b.config.SpillSize {
-		return b.moveToSpill()
-	}
-	return nil
+	b.totalSize += size
+	return record.GetKey(), nil
 }
 
 func checkWriteLimits(keySize, valueSize, transactionSize int) error {
@@ -214,78 +172,73 @@ func checkWriteLimits(keySize, valueSize, transactionSize int) error {
 	return nil
 }
 
-func (b *writeBuffer) moveToSpill() (err error) {
-	if b.spill == nil {
-		if b.spill, err = openSpillStore(b.config.SpillDirectory, b.meter); err != nil {
+// iterateWrites calls visit with each key of span that has a write in effect before a savepoint, until it returns false.
+// The value of a deletion is nil. The arguments stay valid.
+func (b *writeBuffer) iterateWrites(span keys.Span, isReverse bool, before kv.Savepoint, visit func(key, value []byte) bool) error {
+	var key []byte
+	var selected recordstore.Record
+	var versionCount int
+	visitSelected := func() bool {
+		return selected == nil || !decodeVersion(selected).isWrite || visit(key, selected.GetValue())
+	}
+	for hasMore := true; ; key, selected, versionCount = nil, nil, 0 {
+		err := b.records.Iterate(span, isReverse, func(record recordstore.Record) (bool, error) {
+			if !bytes.Equal(record.GetKey(), key) {
+				hasMore = visitSelected()
+				key, selected, versionCount = record.GetKey(), nil, 0
+			}
+			if (selected == nil || !isReverse) && b.isInEffect(record.GetTag(), before) {
+				selected = record
+			}
+			versionCount++
+			return hasMore && versionCount < maxVisitedVersionCount, nil
+		})
+		if err == nil && versionCount == maxVisitedVersionCount {
+			selected, err = b.records.Find(key, anyFlags, func(tag recordstore.Tag) bool { return b.isInEffect(tag, before) })
+		}
+		if err != nil || !hasMore || !visitSelected() || versionCount < maxVisitedVersionCount {
 			return err
 		}
-	}
-	if b.entries != nil {
-		if err := b.spill.addEntries(b.entries); err != nil {
-			return err
+		if isReverse {
+			span.End = key
+		} else {
+			span.Start = keys.MakePrefixEnd(key)
 		}
 	}
-	b.releaseMemory()
-	return nil
 }
 
-func (b *writeBuffer) releaseMemory() {
-	// A session may have reset its meter already.
-	b.meter.Shrink(min(b.memorySize, b.meter.GetUsedSize()))
-	b.entries, b.arena, b.memorySize = nil, nil, 0
-}
-
-// iterate calls visit with each key of span and its versions, until it returns false. The arguments stay valid.
-func (b *writeBuffer) iterate(span keys.Span, isReverse bool, visit func(key []byte, newest *version) (bool, error)) (err error) {
-	if b.spill != nil {
-		if err := b.moveToSpill(); err != nil {
-			return err
+// iterateMutations calls visit with the net effect on each key outside dropped, in order, until it returns false.
+func (b *writeBuffer) iterateMutations(dropped []keys.Span, visit func(message.Mutation) (bool, error)) error {
+	var mutation message.Mutation
+	visitMutation := func() (bool, error) {
+		if mutation.Key == nil || slices.ContainsFunc(dropped, func(span keys.Span) bool { return span.Contains(mutation.Key) }) {
+			return true, nil
 		}
-		return b.spill.iterate(span, isReverse, visit)
+		return visit(mutation)
 	}
-	if b.entries == nil {
-		return nil
-	}
-	visitEntry := func(entry *bufferEntry) (hasMore bool) {
-		if !span.Contains(entry.key) {
-			return isReverse && bytes.Equal(entry.key, span.End)
+	hasMore := true
+	err := b.records.Iterate(keys.RelativeSpan, false, func(record recordstore.Record) (_ bool, err error) {
+		if !b.isInEffect(record.GetTag(), 0) {
+			return true, nil
 		}
-		hasMore, err = visit(entry.key, &entry.newest)
-		return hasMore && err == nil
-	}
-	if isReverse {
-		b.probe.key = span.End
-		b.entries.Descend(&b.probe, visitEntry)
-	} else {
-		b.probe.key = span.Start
-		b.entries.Ascend(&b.probe, visitEntry)
+		next := decodeVersion(record)
+		if key := record.GetKey(); !bytes.Equal(key, mutation.Key) {
+			hasMore, err = visitMutation()
+			mutation.Key, mutation.Condition = key, next.condition
+		}
+		mutation.Value, mutation.IsWrite = next.value, next.isWrite
+		return hasMore, err
+	})
+	if err == nil && hasMore {
+		_, err = visitMutation()
 	}
 	return err
 }
 
-// iterateMutations calls visit with the net effect on each key from start on, outside dropped, until it returns false.
-func (b *writeBuffer) iterateMutations(start []byte, dropped []keys.Span, visit func(message.Mutation) bool) error {
-	return b.iterate(keys.Span{Start: start, End: keys.RelativeSpan.End}, false, func(key []byte, newest *version) (bool, error) {
-		last := b.selectVersion(newest, 0)
-		if last == nil || slices.ContainsFunc(dropped, func(span keys.Span) bool { return span.Contains(key) }) {
-			return true, nil
-		}
-		first := last
-		for older := b.selectVersion(last.previous, 0); older != nil; older = b.selectVersion(older.previous, 0) {
-			first = older
-		}
-		return visit(message.Mutation{Key: key, Value: last.value, IsWrite: last.isWrite, Condition: first.condition}), b.meter.Step(1)
-	})
-}
-
 // close discards all writes. Savepoints stay valid.
 func (b *writeBuffer) close() {
-	if b.totalSize == 0 {
-		return
+	if b.totalSize > 0 {
+		b.records.Clear()
+		b.rolledBack, b.totalSize, b.found = nil, 0, version{}
 	}
-	b.releaseMemory()
-	if b.spill != nil {
-		b.spill.close()
-	}
-	b.spill, b.rolledBack, b.indexes, b.totalSize = nil, nil, nil, 0
 }

@@ -59,20 +59,22 @@ func (t *txn) makeDecision(requestType message.Type) message.Request {
 	return request
 }
 
-// collectMutations returns the mutations of bounds, up to about maxSize, and the key to continue from, if any.
-func (t *txn) collectMutations(bounds keys.Span, dropped []keys.Span, maxSize int) (mutations []message.Mutation, next []byte, err error) {
-	size := 0
-	mutations = make([]message.Mutation, 0, min(t.writes.totalSize, maxSize)/versionOverhead)
-	err = t.writes.iterateMutations(bounds.Start, dropped, func(mutation message.Mutation) bool {
-		size += versionOverhead + len(mutation.Key) + len(mutation.Value)
-		if bytes.Compare(mutation.Key, bounds.End) >= 0 || (size > maxSize && len(mutations) > 0) {
-			next = mutation.Key
-			return false
-		}
+// getMutationSize returns what a mutation counts toward the size of a request.
+func getMutationSize(mutation *message.Mutation) int {
+	return versionOverhead + len(mutation.Key) + len(mutation.Value)
+}
+
+// collectMutations returns all mutations if they are within bounds and fit in one log entry, and otherwise false.
+func (t *txn) collectMutations(bounds keys.Span, dropped []keys.Span) (mutations []message.Mutation, isComplete bool, err error) {
+	size, isComplete := 0, true
+	mutations = make([]message.Mutation, 0, min(t.writes.totalSize, maxOnePhaseSize)/versionOverhead)
+	err = t.writes.iterateMutations(dropped, func(mutation message.Mutation) (bool, error) {
+		size += getMutationSize(&mutation)
+		isComplete = bytes.Compare(mutation.Key, bounds.End) < 0 && (size <= maxOnePhaseSize || len(mutations) == 0)
 		mutations = append(mutations, mutation)
-		return true
+		return isComplete, nil
 	})
-	return mutations, next, err
+	return mutations, isComplete, err
 }
 
 func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) {
@@ -87,18 +89,18 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 			return 0, err
 		}
 	}
-	var next []byte
-	if request.Mutations, next, err = t.collectMutations(home.bounds, request.Drops, maxOnePhaseSize); err != nil {
+	var isComplete bool
+	if request.Mutations, isComplete, err = t.collectMutations(home.bounds, request.Drops); err != nil {
 		return 0, err
 	}
 	switch {
-	case next == nil && t.schemaChangedAt == 0 && !slices.ContainsFunc(request.Mutations, func(mutation message.Mutation) bool { return mutation.IsWrite }):
+	case isComplete && t.schemaChangedAt == 0 && !slices.ContainsFunc(request.Mutations, func(mutation message.Mutation) bool { return mutation.IsWrite }):
 		// Every write was rolled back.
 		if err := t.checkConditions(ctx); err != nil {
 			return 0, err
 		}
 		return 0, t.finishReadOnly(ctx)
-	case next == nil && !slices.ContainsFunc(t.reads.spans, func(span keys.Span) bool { return !span.IsWithin(home.bounds) }):
+	case isComplete && !slices.ContainsFunc(t.reads.spans, func(span keys.Span) bool { return !span.IsWithin(home.bounds) }):
 		version, err = t.commitOnePhase(ctx, &request)
 	default:
 		version, err = t.commitTwoPhase(ctx)

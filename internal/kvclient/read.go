@@ -71,7 +71,7 @@ func (t *txn) limitSelection(reads []kv.Read) *kv.Selection {
 	if len(reads) == 0 || reads[0].Selection == nil {
 		return nil
 	}
-	selection, written := reads[0].Selection, t.writes.listIndexSpans()
+	selection, written := reads[0].Selection, t.writes.records.ListIndexSpans()
 	isWritten := func(read kv.Read) bool {
 		return slices.ContainsFunc(written, keys.Span{Start: read.Start, End: read.End}.Widen().Overlaps)
 	}
@@ -87,11 +87,7 @@ func (t *txn) limitSelection(reads []kv.Read) *kv.Selection {
 // mergeBufferedWrites applies the buffered writes in the span that a scan's result covers.
 func (t *txn) mergeBufferedWrites(read *kv.Read, stored kv.Result, before kv.Savepoint) (kv.Result, error) {
 	merged, bufferedSize := kv.Result{Resume: stored.Resume}, 0
-	err := t.writes.iterate(read.GetCoveredSpan(stored.Resume), read.Reverse, func(key []byte, newest *version) (bool, error) {
-		write := t.writes.selectWrite(newest, before)
-		if write == nil {
-			return true, t.meter.Step(1)
-		}
+	err := t.writes.iterateWrites(read.GetCoveredSpan(stored.Resume), read.Reverse, before, func(key, value []byte) bool {
 		for len(stored.Pairs) > 0 {
 			order := read.CompareKeys(stored.Pairs[0].Key, key)
 			if order > 0 {
@@ -101,15 +97,15 @@ func (t *txn) mergeBufferedWrites(read *kv.Read, stored kv.Result, before kv.Sav
 			}
 			stored.Pairs = stored.Pairs[1:]
 		}
-		if write.value != nil {
-			merged.Pairs = append(merged.Pairs, kv.Pair{Key: key, Value: write.value})
-			bufferedSize += versionOverhead + len(key) + len(write.value)
+		if value != nil {
+			merged.Pairs = append(merged.Pairs, kv.Pair{Key: key, Value: value})
+			bufferedSize += versionOverhead + len(key) + len(value)
 		}
 		if bufferedSize < maxBufferedScanSize && (read.Limit == 0 || len(merged.Pairs) < read.Limit) {
-			return true, t.meter.Step(1)
+			return true
 		}
 		merged.Resume, stored.Pairs = read.MakeResumeAfter(key), nil
-		return false, nil
+		return false
 	})
 	if merged.Pairs == nil {
 		merged.Pairs = stored.Pairs

@@ -1,9 +1,9 @@
 package kvclient
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"slices"
 	"sort"
 	"sync"
 
@@ -79,15 +79,15 @@ func (t *txn) commitTwoPhase(ctx context.Context) (kv.Version, error) {
 
 func (c *twoPhaseCommit) listWrittenSpans() error {
 	c.task = message.Task{Incarnation: c.database.incarnation}
-	err := c.writes.iterateMutations(keys.RelativeSpan.Start, c.decision.Drops, func(mutation message.Mutation) bool {
+	err := c.writes.iterateMutations(c.decision.Drops, func(mutation message.Mutation) (bool, error) {
 		if mutation.IsWrite {
 			c.task.Spans = append(c.task.Spans, keys.Span{Start: mutation.Key})
 		}
-		return len(c.task.Spans) <= maxListedKeyCount
+		return len(c.task.Spans) <= maxListedKeyCount, nil
 	})
 	c.isStaged = len(c.task.Spans) > maxListedKeyCount || c.writes.totalSize > maxOnePhaseSize
 	if len(c.task.Spans) > maxListedKeyCount {
-		c.task.Spans = c.writes.listIndexSpans()
+		c.task.Spans = c.writes.records.ListIndexSpans()
 	}
 	return err
 }
@@ -181,28 +181,35 @@ func (c *twoPhaseCommit) attempt(ctx context.Context) error {
 // startMutations sends, in chunks, the writes to prepare them, or else the conditions without a write.
 func (c *twoPhaseCommit) startMutations(ctx context.Context, requests *requestGroup, request message.Request) error {
 	areWrites := request.Type == message.TypePrepare
-	for start := keys.RelativeSpan.Start; start != nil; {
-		destination, err := c.database.locate(ctx, start)
-		if err != nil {
-			return err
+	var chunk []message.Mutation
+	var destination target
+	var size int
+	startChunk := func() error {
+		if len(chunk) == 0 {
+			return nil
 		}
-		var mutations []message.Mutation
-		mutations, start, err = c.collectMutations(keys.Span{Start: start, End: destination.bounds.End}, c.decision.Drops, maxChunkSize)
-		if err != nil {
-			return err
-		}
-		mutations = slices.DeleteFunc(mutations, func(mutation message.Mutation) bool {
-			c.hasRequirements = c.hasRequirements || !mutation.IsWrite
-			return mutation.IsWrite != areWrites
-		})
-		if len(mutations) == 0 {
-			continue
-		}
-		if err := requests.start(func() error { return c.sendMutations(ctx, request, mutations) }); err != nil {
-			return err
-		}
+		mutations := chunk
+		chunk, size = make([]message.Mutation, 0, len(chunk)+len(chunk)/8), 0
+		return requests.start(func() error { return c.sendMutations(ctx, request, mutations) })
 	}
-	return nil
+	err := c.writes.iterateMutations(c.decision.Drops, func(mutation message.Mutation) (_ bool, err error) {
+		if c.hasRequirements = c.hasRequirements || !mutation.IsWrite; mutation.IsWrite != areWrites {
+			return true, nil
+		}
+		isInNextRange := bytes.Compare(mutation.Key, destination.bounds.End) >= 0
+		if isInNextRange || size+getMutationSize(&mutation) > maxChunkSize {
+			err = startChunk()
+		}
+		if isInNextRange && err == nil {
+			destination, err = c.database.locate(ctx, mutation.Key)
+		}
+		chunk, size = append(chunk, mutation), size+getMutationSize(&mutation)
+		return true, err
+	})
+	if err != nil {
+		return err
+	}
+	return startChunk()
 }
 
 // sendMutations sends one chunk, in several requests if its range has split.

@@ -42,6 +42,9 @@ type txn struct {
 	writes writeBuffer
 	// conditions are those that no request has verified yet, in call order.
 	conditions []pendingCondition
+	// emptySpans had no stored key during the current statement, so inserts into them need no verification before the
+	// commit.
+	emptySpans []keys.Span
 	drops      []droppedSpan
 	// schemaChangedAt is the position of the first MarkSchemaChanged, or zero.
 	schemaChangedAt kv.Savepoint
@@ -67,7 +70,7 @@ func (d *database) Begin(options kv.TxnOptions) kv.Txn {
 		database: d, meter: options.Meter, schemaVersion: options.SchemaVersion, isInteractive: options.Interactive,
 		statementStart: 1,
 	}
-	started.writes = writeBuffer{config: &d.client.config, meter: options.Meter, position: 1}
+	started.writes = makeWriteBuffer(&d.client.config, options.Meter)
 	options.Meter.SetReporter(started)
 	return started
 }
@@ -184,12 +187,14 @@ func (t *txn) RollbackTo(savepoint kv.Savepoint) {
 // StartStatement implements kv.Txn.
 func (t *txn) StartStatement() {
 	t.statementStart, t.hasContactedHome, t.hasVisibleRead = t.Savepoint(), false, false
+	t.emptySpans = nil
 	t.reads.startStatement()
 }
 
 // RestartStatement implements kv.Txn.
 func (t *txn) RestartStatement(ctx context.Context) error {
 	t.RollbackTo(t.statementStart)
+	t.emptySpans = nil
 	t.reads.discardStatement()
 	t.hasContactedHome = false
 	return t.retryRouting(ctx, func() error { return t.advanceSnapshot(ctx) })

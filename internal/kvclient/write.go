@@ -21,11 +21,12 @@ type pendingCondition struct {
 
 // Put implements kv.Txn.
 func (t *txn) Put(key, value []byte) error {
-	return t.writes.add(key, version{value: value, isWrite: true})
+	_, err := t.writes.add(key, version{value: value, isWrite: true})
+	return err
 }
 
 // Delete implements kv.Txn.
-func (t *txn) Delete(key []byte) error { return t.writes.add(key, version{isWrite: true}) }
+func (t *txn) Delete(key []byte) error { return t.Put(key, nil) }
 
 // IsWrittenSince implements kv.Txn. An unreadable spill store fails the commit, so its error is not needed here.
 func (t *txn) IsWrittenSince(key []byte, savepoint kv.Savepoint) bool {
@@ -49,7 +50,7 @@ func (t *txn) Insert(ctx context.Context, key, value []byte, makeError func() er
 
 // Require implements kv.Txn.
 func (t *txn) Require(ctx context.Context, key []byte, makeError func() error) error {
-	existing, err := t.writes.findVersion(key, 0)
+	existing, err := t.writes.findRequired(key)
 	switch {
 	case err != nil:
 		return err
@@ -70,15 +71,55 @@ func (t *txn) reportViolation(ctx context.Context, makeError func() error) error
 }
 
 func (t *txn) addCondition(ctx context.Context, key []byte, added version, makeError func() error) error {
-	if err := t.writes.add(key, added); err != nil {
+	key, err := t.writes.add(key, added)
+	if err != nil || (added.condition == message.ConditionAbsent && t.isInEmptySpan(key)) {
 		return err
 	}
 	t.conditions = append(t.conditions, pendingCondition{
-		mutation:  message.Mutation{Key: retain(&t.writes.arena, key), Condition: added.condition},
-		makeError: makeError, position: t.writes.position,
+		mutation: message.Mutation{Key: key, Condition: added.condition}, makeError: makeError, position: t.writes.position,
 	})
-	if len(t.conditions) >= maxPendingConditionCount {
-		return t.checkConditions(ctx)
+	if len(t.conditions) < maxPendingConditionCount {
+		return nil
+	}
+	if err := t.retryRouting(ctx, func() error { return t.findEmptySpans(ctx) }); err != nil {
+		return err
+	}
+	t.conditions = slices.DeleteFunc(t.conditions, func(condition pendingCondition) bool {
+		return condition.mutation.Condition == message.ConditionAbsent && t.isInEmptySpan(condition.mutation.Key)
+	})
+	return t.verifyConditions(ctx, kv.LockNone)
+}
+
+func (t *txn) isInEmptySpan(key []byte) bool {
+	return slices.ContainsFunc(t.emptySpans, func(span keys.Span) bool { return span.Contains(key) })
+}
+
+// findEmptySpans finds the highest stored key of each index that the last pending conditions insert into, once per
+// statement. A load into a new or empty index, or past its end, then needs no more round trips.
+func (t *txn) findEmptySpans(ctx context.Context) error {
+	const sampleCount = 16
+	for _, condition := range t.conditions[len(t.conditions)-sampleCount:] {
+		key := condition.mutation.Key
+		isKnown := slices.ContainsFunc(t.emptySpans, func(span keys.Span) bool { return keys.HaveSameIndex(key, span.Start) })
+		if isKnown || condition.mutation.Condition != message.ConditionAbsent {
+			continue
+		}
+		destination, err := t.database.locate(ctx, key)
+		if err != nil {
+			return err
+		}
+		span := keys.MakeEnclosingIndexSpan(key).Intersect(destination.bounds)
+		read := kv.Read{Start: span.Start, End: span.End, Reverse: true, Limit: 1}
+		var response message.Response
+		if err := t.call(ctx, destination.clusterKey, &message.Request{Type: message.TypeRead, Reads: []kv.Read{read}}, &response); err != nil {
+			return err
+		}
+		if result := response.Results[0]; len(result.Pairs) > 0 {
+			span.Start = keys.MakeSuccessor(result.Pairs[0].Key)
+		} else if result.Resume != nil {
+			span.Start = result.Resume
+		}
+		t.emptySpans = append(t.emptySpans, keys.Span{Start: bytes.Clone(span.Start), End: span.End})
 	}
 	return nil
 }
@@ -113,6 +154,15 @@ func (t *txn) CheckWrite(ctx context.Context) error {
 
 // checkConditions verifies the pending conditions, and returns the error of the first that is violated.
 func (t *txn) checkConditions(ctx context.Context) error {
+	if t.isInteractive {
+		return t.verifyConditions(ctx, kv.LockWait)
+	}
+	return t.verifyConditions(ctx, kv.LockNone)
+}
+
+// verifyConditions is checkConditions, which under LockWait also locks the absent keys. A bulk load takes no locks: it
+// would fill the lock table, and rarely races for a key.
+func (t *txn) verifyConditions(ctx context.Context, lock kv.LockMode) error {
 	if len(t.conditions) == 0 {
 		return nil
 	}
@@ -120,7 +170,7 @@ func (t *txn) checkConditions(ctx context.Context) error {
 		// Ranges are checked one after another, so a violation is the first only once all earlier conditions hold.
 		var violation *pendingCondition
 		for conditions := t.conditions; ; {
-			violatedKey, err := t.findViolatedKey(ctx, conditions)
+			violatedKey, err := t.findViolatedKey(ctx, conditions, lock)
 			if err != nil {
 				return err
 			} else if violatedKey == nil {
@@ -154,7 +204,7 @@ func (t *txn) observeViolation(ctx context.Context, violation *pendingCondition)
 }
 
 // findViolatedKey returns the key of one violated condition, or nil.
-func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition) ([]byte, error) {
+func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition, lock kv.LockMode) ([]byte, error) {
 	spans := make([]keys.Span, len(conditions))
 	for index := range conditions {
 		spans[index].Start = conditions[index].mutation.Key
@@ -173,9 +223,7 @@ func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition
 		if len(request.Mutations) == 0 {
 			continue
 		}
-		// A bulk load takes no locks: it would fill the lock table, and rarely races for a key.
-		if t.isInteractive && len(conditions) < maxPendingConditionCount {
-			request.Lock = kv.LockWait
+		if request.Lock = lock; lock != kv.LockNone {
 			t.addLockedRange(group.target)
 		}
 		var response message.Response
