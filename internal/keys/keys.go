@@ -90,6 +90,9 @@ func AppendIncarnation(prefix []byte, incarnation uint64) []byte {
 	return binary.BigEndian.AppendUint64(prefix, ^incarnation)
 }
 
+// FirstTemporaryIndexID is the lowest index ID of a temporary table or sequence, whose keys never reach storage.
+const FirstTemporaryIndexID = 1 << 31
+
 // maxInlineIndexID is the largest index ID that is encoded in one byte.
 const maxInlineIndexID = 0xef
 

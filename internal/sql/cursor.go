@@ -76,28 +76,36 @@ func (s *Session) declareCursor(declaration *portal, node *pg.DeclareCursorStmt)
 	return s.addPortal(node.Portalname, cursor)
 }
 
-// materializeCursor charges the rows to the tenant directly, because they can outlive the transaction.
-func (s *Session) materializeCursor(cursor *portal) error {
+// addRow charges a row to the tenant directly, because it can outlive the transaction.
+func (c *scrollState) addRow(row []types.Datum) error {
 	const rowOverhead = 24
-	scroll := &cursor.scroll
-	scroll.account = s.tenant.memory
+	size := int64(rowOverhead + types.RowMemorySize(row))
+	if err := c.account.Reserve(size); err != nil {
+		return err
+	}
+	c.reservedSize += size
+	stored := make([]types.Datum, len(row))
+	for index, value := range row {
+		stored[index] = value.Clone()
+	}
+	c.rows = append(c.rows, stored)
+	return nil
+}
+
+// nextRow moves a materialized cursor forward.
+func (c *scrollState) nextRow() ([]types.Datum, error) { return c.seek(c.position + 1), nil }
+
+func (s *Session) materializeCursor(cursor *portal) error {
+	cursor.scroll.account = s.tenant.memory
 	for {
 		row, err := cursor.nextRow()
 		if row == nil {
-			cursor.isExhausted = false
-			cursor.produceRow = func() ([]types.Datum, error) { return scroll.seek(scroll.position + 1), nil }
+			cursor.isExhausted, cursor.produceRow = false, cursor.scroll.nextRow
 			return err
 		}
-		size := int64(rowOverhead + types.RowMemorySize(row))
-		if err := scroll.account.Reserve(size); err != nil {
+		if err := cursor.scroll.addRow(row); err != nil {
 			return err
 		}
-		scroll.reservedSize += size
-		stored := make([]types.Datum, len(row))
-		for index, value := range row {
-			stored[index] = value.Clone()
-		}
-		scroll.rows = append(scroll.rows, stored)
 	}
 }
 
@@ -147,32 +155,40 @@ func planFetch(scroll *scrollState, node *pg.FetchStmt) (first, stride, count in
 	return scroll.position, 0, 1
 }
 
-// startFetch runs FETCH or MOVE.
-func (s *Session) startFetch(p *portal, node *pg.FetchStmt) error {
+// startMotion returns the cursor that node names, and the function that yields the rows which node passes.
+func (s *Session) startMotion(node *pg.FetchStmt, prepare func() error) (*portal, func() ([]types.Datum, error), error) {
 	cursor, err := s.findPortal(node.Portalname)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if !cursor.isStarted {
 		if err := s.startPortal(cursor); err != nil {
 			cursor.rewind()
-			return err
+			return nil, nil, err
 		}
 	}
 	if cursor.hasFailed {
-		return errPortalFailed
+		return nil, nil, errPortalFailed
 	}
-	if err := s.prepareFetch(); err != nil {
-		return err
+	if err := prepare(); err != nil {
+		return nil, nil, err
 	}
 	position, stride, remainingCount := planFetch(&cursor.scroll, node)
-	produceRow := func() ([]types.Datum, error) {
+	return cursor, func() ([]types.Datum, error) {
 		if remainingCount == 0 {
 			return nil, nil
 		}
 		row, err := moveCursor(cursor, position)
 		position, remainingCount = position+stride, remainingCount-1
 		return row, err
+	}, nil
+}
+
+// startFetch runs FETCH or MOVE.
+func (s *Session) startFetch(p *portal, node *pg.FetchStmt) error {
+	cursor, produceRow, err := s.startMotion(node, s.prepareFetch)
+	if err != nil {
+		return err
 	}
 	p.hasRowCount = true
 	if !node.Ismove {

@@ -17,7 +17,7 @@ import (
 )
 
 // host is a session as the functions and routines of its running statement see it. It implements builtins.Session
-// and plpgsql.Host, whose methods are not part of Session's API.
+// ddl.Host and plpgsql.Host, whose methods are not part of Session's API.
 type host Session
 
 func (h *host) getSession() *Session { return (*Session)(h) }
@@ -73,7 +73,11 @@ func (h *host) RecordTables(compiled *exec.Statement) {
 
 func (h *host) Savepoint() any { return h.getSession().makeSavepoint("") }
 
-func (h *host) RollbackTo(target any) { h.getSession().restoreSavepoint(target.(savepoint)) }
+func (h *host) RollbackTo(target any) {
+	s, restored := h.getSession(), target.(savepoint)
+	s.restoreSavepoint(restored)
+	s.discardPortals(restored.serial)
+}
 
 func (h *host) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool) (isGranted bool, err error) {
 	s := h.getSession()
@@ -84,9 +88,13 @@ func (h *host) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool) (isGra
 		s.locks = advisory.NewHolder(s.tenant.database, advisory.DefaultLeaseDuration)
 	}
 	err = s.Wait(func(ctx context.Context) error {
+		// lock_timeout covers the wait for another holder, and not the commit of a free lock's record.
+		if isGranted, err = s.locks.Acquire(ctx, lock, false); isGranted || err != nil || !wait {
+			return err
+		}
 		ctx, cancel := s.limitLockWait(ctx)
 		defer cancel()
-		isGranted, err = s.locks.Acquire(ctx, lock, wait)
+		isGranted, err = s.locks.Acquire(ctx, lock, true)
 		return err
 	})
 	return isGranted, err

@@ -124,7 +124,7 @@ func (s *Session) canBatch(current step) bool {
 	}
 	// A restarted unit may hold locks, and deadlock detection does not see the queue.
 	isAlone := !s.transaction.isBlock && s.unit.isWholeTransaction && len(s.unit.steps) == 0 && !s.unit.isRestarted && s.locks == nil
-	return isAlone && s.state.settings.LockTimeout == 0
+	return isAlone && s.state.settings.LockTimeout == 0 && s.temporaryStore == nil
 }
 
 // deliverClaimedResult is deliverResult for a step that can be batched.

@@ -45,6 +45,8 @@ type retryUnit struct {
 	historyLength  int
 	// sequences is the state before the unit first changed it, or nil.
 	sequences *exec.SequenceState
+	// firstCursorSerial is the serial of the first cursor that a routine opened in the unit, or zero.
+	firstCursorSerial uint64
 	// steps are the unit's finished statements.
 	steps []step
 	// retainedSize is the memory of their portals.
@@ -281,6 +283,7 @@ func (s *Session) restartUnit(cause error) error {
 	u.isRestarted, u.hasPostponedCheck = true, false
 	s.restoreCheckpoint(u.start)
 	s.restoreSequences(u.sequences)
+	s.discardUnitCursors()
 	t.history.entries = t.history.entries[:min(u.historyLength, len(t.history.entries))]
 	if s.locks != nil {
 		s.locks.RestoreCounts(u.locks)

@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/pgcatalog"
 	"github.com/baltra/baltradb/internal/sql/plpgsql"
 	"github.com/baltra/baltradb/internal/sql/settings"
+	"github.com/baltra/baltradb/internal/sql/temporary"
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
@@ -55,6 +56,9 @@ type Session struct {
 	hasQueuedCommit bool
 	// isUpdatingBlindly is set while a statement runs for which isBlindUpdate holds.
 	isUpdatingBlindly bool
+	// temporaryStore is nil unless the session has temporary objects, or its transaction has had some.
+	temporaryStore     *temporary.Store
+	unnamedCursorCount int
 	// locks is nil until the first use of an advisory lock.
 	locks *advisory.Holder
 
@@ -147,6 +151,7 @@ func newSession(engine *Engine, state *tenantState, options SessionOptions, init
 // Close rolls back the transaction and releases everything that the session holds.
 func (s *Session) Close() {
 	s.meter.Stop()
+	s.committedState.editedCatalog = nil
 	s.rollback()
 	s.discardPortals(0)
 	s.discardPreparedStatements(0)

@@ -100,6 +100,9 @@ func (s *Session) beginStorageTransaction() {
 	t.txn = s.tenant.database.Begin(kv.TxnOptions{
 		SchemaVersion: s.committed.version, Meter: s.meter, Interactive: t.isBlock && !s.hasQueuedCommit,
 	})
+	if s.temporaryStore != nil {
+		t.txn = s.temporaryStore.Wrap(t.txn)
+	}
 	s.applyState()
 	s.applyRestrictions()
 }
@@ -140,7 +143,7 @@ func (s *Session) Sync() error {
 func (s *Session) commit() error {
 	if t := &s.transaction; t.txn != nil && t.hasQueried {
 		s.openUnit()
-		err := s.verifyError(cmp.Or(s.checkNotLost(), s.environment.Deferred.Flush(&s.environment)))
+		err := s.verifyError(cmp.Or(s.checkNotLost(), s.environment.Deferred.Flush(&s.environment), s.applyCommitActions()))
 		if t.isCommitting = true; err != nil {
 			return err
 		}
@@ -197,6 +200,7 @@ func (s *Session) rollback() {
 func (s *Session) endTransaction() {
 	s.discardTransactionPortals()
 	s.endStorageTransaction()
+	s.releaseTemporaryStore()
 	s.environment.Deferred.Reset()
 	s.transaction = transaction{usedTables: s.transaction.usedTables[:0]}
 	s.resetUnit()

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/ddl"
 	"github.com/baltra/baltradb/internal/sql/exec"
@@ -93,6 +94,8 @@ func (s *Session) executeUtility(node *pg.Node) (string, error) {
 		return s.executeVacuum(concrete.VacuumStmt)
 	case *pg.Node_UnlistenStmt: // No session listens.
 		return "UNLISTEN", nil
+	case *pg.Node_NotifyStmt:
+		return "NOTIFY", builtins.CheckNotification(concrete.NotifyStmt.Conditionname, concrete.NotifyStmt.Payload)
 	}
 	if ddl.IsStatement(node) {
 		return s.executeDDL(node)
@@ -105,34 +108,6 @@ func getStatementName(node *pg.Node) string {
 	message := node.ProtoReflect()
 	field := message.WhichOneof(message.Descriptor().Oneofs().Get(0))
 	return strings.ToUpper(strings.ReplaceAll(strings.TrimSuffix(string(field.Name()), "_stmt"), "_", " "))
-}
-
-func (s *Session) executeDDL(node *pg.Node) (string, error) {
-	if err := s.checkWritable(getStatementName(node)); err != nil {
-		return "", err
-	}
-	if err := s.checkRepeatable(); err != nil {
-		return "", err
-	}
-	// Two schema changes cannot be merged, so the later one waits here, before it has any effect.
-	if !s.state.hasSchemaChange {
-		if err := s.environment.Txn.LockSpan(s.environment.StatementContext, keys.CatalogSpan); err != nil {
-			return "", err
-		}
-	}
-	result, err := ddl.Execute(&s.environment, s.committed.catalog, node)
-	for _, notice := range result.Notices {
-		s.addNotice(notice)
-	}
-	if err != nil {
-		return "", err
-	}
-	if result.Catalog != s.environment.Catalog {
-		s.state.editedCatalog = result.Catalog
-		s.state.hasSchemaChange = s.state.hasSchemaChange || result.IsSchemaChanged
-		s.applyState()
-	}
-	return result.Tag, nil
 }
 
 func (s *Session) resolveTable(name *pg.RangeVar) (*catalog.Table, error) {
@@ -175,7 +150,13 @@ func (s *Session) executeVacuum(node *pg.VacuumStmt) (string, error) {
 		}
 	}
 	for _, relation := range node.Rels {
-		if _, err := s.resolveTable(relation.GetVacuumRelation().Relation); err != nil {
+		table, err := s.resolveTable(relation.GetVacuumRelation().Relation)
+		for _, name := range catalog.GetStrings(relation.GetVacuumRelation().VaCols) {
+			if err == nil {
+				_, err = table.ResolveColumn(name)
+			}
+		}
+		if err != nil {
 			return "", err
 		}
 	}
@@ -207,6 +188,13 @@ func (s *Session) executeDiscard(target pg.DiscardMode) (string, error) {
 		if err := s.forbidBlock("DISCARD ALL"); err != nil {
 			return "", err
 		}
+	}
+	if isAll || target == pg.DiscardMode_DISCARD_TEMP {
+		if err := s.dropTemporaryObjects(); err != nil {
+			return "", err
+		}
+	}
+	if isAll {
 		s.discardPortals(0)
 		s.discardPreparedStatements(0)
 		s.resetAllSettings()
@@ -217,10 +205,7 @@ func (s *Session) executeDiscard(target pg.DiscardMode) (string, error) {
 	if isAll || target == pg.DiscardMode_DISCARD_SEQUENCES {
 		s.sequences.Reset()
 	}
-	if edited := s.state.editedCatalog; edited != nil && (isAll || target == pg.DiscardMode_DISCARD_TEMP) {
-		s.state.editedCatalog = edited.WithTemporaryObjects(catalog.Empty)
-		s.applyState()
-	}
+
 	s.unit.isIrreversible = true
 	return strings.Replace(target.String(), "_", " ", 1), nil
 }

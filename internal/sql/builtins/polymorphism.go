@@ -95,7 +95,7 @@ func ResolveCommonType(construct string, inputs []*types.Type) (*types.Type, err
 		if !canCoerce(input, common) {
 			return nil, sqlstate.Errorf(sqlstate.CannotCoerce, "%s could not convert type %s to %s", construct, input, common)
 		}
-		if !input.Is(common) || input.Typmod != common.Typmod {
+		if !input.Is(common) || input.Typmod != common.Typmod || input.GetCatalogOID() != common.GetCatalogOID() {
 			common = common.Base()
 		}
 	}

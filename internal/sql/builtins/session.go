@@ -32,7 +32,7 @@ func registerSession(r *registry) {
 		return map[int]string{0: "SQL_ASCII", utf8EncodingID: "UTF8"}[id]
 	}))
 	r.addGeneric("pg_typeof(any) regtype stable nullable", func(call *Call) Implementation {
-		return constant(types.NewInt(int64(call.writtenTypes[0].OID)))
+		return constant(types.NewInt(int64(call.writtenTypes[0].GetCatalogOID())))
 	})
 	r.add("pg_sleep(float8) void volatile", unary(func(ctx *Context, seconds float64) (datum, error) {
 		if seconds <= 0 || math.IsNaN(seconds) {

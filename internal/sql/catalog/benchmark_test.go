@@ -14,19 +14,19 @@ func buildAppCatalog(t testing.TB, tableCount int) *Catalog {
 	t.Helper()
 	editor := NewEditor(Empty)
 	for i := range tableCount {
-		table := &Table{Header: Header{OID: editor.AllocateOIDs(TypeOIDCount), SchemaOID: PublicSchemaOID, Name: fmt.Sprintf("app_table_%d", i)}}
+		table := &Table{Header: Header{OID: editor.AllocateOIDs(PublicSchemaOID, TypeOIDCount), SchemaOID: PublicSchemaOID, Name: fmt.Sprintf("app_table_%d", i)}}
 		for table.LastColumnID < 9 {
 			table.LastColumnID++
 			table.Columns = append(table.Columns, Column{ID: table.LastColumnID, Name: fmt.Sprintf("column_%d", table.LastColumnID), Type: types.Text})
 		}
-		table.Columns[0].Default, table.Columns[0].DefaultOID = "gen_random_uuid()", editor.AllocateOIDs(1)
-		table.Columns[8].Default, table.Columns[8].DefaultOID = "now()", editor.AllocateOIDs(1)
+		table.Columns[0].Default, table.Columns[0].DefaultOID = "gen_random_uuid()", editor.AllocateOIDs(PublicSchemaOID, 1)
+		table.Columns[8].Default, table.Columns[8].DefaultOID = "now()", editor.AllocateOIDs(PublicSchemaOID, 1)
 		newIndex := func(suffix string, columnID ColumnID) *Index {
-			return &Index{OID: editor.AllocateOIDs(1), Name: table.Name + suffix, ID: editor.AllocateIndexID(),
+			return &Index{OID: editor.AllocateOIDs(PublicSchemaOID, 1), Name: table.Name + suffix, ID: editor.AllocateIndexID(PublicSchemaOID),
 				Method: MethodBTree, Keys: []IndexKey{{ColumnID: columnID}}}
 		}
 		table.Primary, table.Indexes = newIndex("_pkey", 1), []*Index{newIndex("_column_2_idx", 2)}
-		table.ForeignKeys = []*ForeignKey{{OID: editor.AllocateOIDs(1), Name: table.Name + "_column_2_fkey", Columns: []ColumnID{2},
+		table.ForeignKeys = []*ForeignKey{{OID: editor.AllocateOIDs(PublicSchemaOID, 1), Name: table.Name + "_column_2_fkey", Columns: []ColumnID{2},
 			ReferencedTableOID: table.OID, ReferencedColumns: []ColumnID{1}, ReferencedIndexOID: table.Primary.OID}}
 		require.NoError(t, editor.Put(table))
 	}

@@ -42,8 +42,10 @@ type entry struct {
 	oid    OID
 	object Object
 	record string // Empty for the implicit schema public.
-	// usesUserTypes is true if object points to the type of another object, and must be decoded again when that changes.
-	usesUserTypes bool
+	// usesEnums and usesRowTypes are true if object points to the type of an Enum or of a Table, and must be decoded
+	// again when that changes.
+	usesEnums, usesRowTypes bool
+	isPending               bool // decodeEntries has yet to set object.
 }
 
 // namespace separates names that do not conflict with each other.
@@ -52,7 +54,7 @@ type namespace byte
 const (
 	schemaNamespace namespace = iota
 	relationNamespace
-	enumNamespace
+	typeNamespace
 	functionNamespace
 	extensionNamespace
 )
@@ -80,12 +82,15 @@ func appendNames(names []nameEntry, object Object) []nameEntry {
 	case *Schema:
 		name.namespace = schemaNamespace
 	case *Enum:
-		name.namespace = enumNamespace
+		name.namespace = typeNamespace
 	case *Function:
 		name.namespace = functionNamespace
 	case *Extension:
 		name.namespace, name.schemaOID = extensionNamespace, 0
 	case *Table:
+		if object.Kind == KindDomain {
+			name.namespace = typeNamespace
+		}
 		for index := range object.AllIndexes() {
 			indexName := name
 			indexName.name = index.Name

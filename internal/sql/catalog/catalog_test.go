@@ -15,15 +15,15 @@ var publicPath = SearchPath{PublicSchemaName}
 func buildCatalog(t testing.TB) *Catalog {
 	t.Helper()
 	editor := NewEditor(Empty)
-	enum := &Enum{Header: Header{OID: editor.AllocateOIDs(TypeOIDCount), SchemaOID: PublicSchemaOID, Name: "mood"},
-		Labels: []types.EnumLabel{{OID: editor.AllocateOIDs(1), Name: "calm", SortOrder: 1}}}
+	enum := &Enum{Header: Header{OID: editor.AllocateOIDs(PublicSchemaOID, TypeOIDCount), SchemaOID: PublicSchemaOID, Name: "mood"},
+		Labels: []types.EnumLabel{{OID: editor.AllocateOIDs(PublicSchemaOID, 1), Name: "calm", SortOrder: 1}}}
 	require.NoError(t, editor.Put(enum))
 	for name, columnType := range map[string]*types.Type{"users": editor.GetCatalog().GetType(enum.OID), "logs": types.Text} {
 		require.NoError(t, editor.Put(&Table{
-			Header:       Header{OID: editor.AllocateOIDs(TypeOIDCount), SchemaOID: PublicSchemaOID, Name: name},
+			Header:       Header{OID: editor.AllocateOIDs(PublicSchemaOID, TypeOIDCount), SchemaOID: PublicSchemaOID, Name: name},
 			Columns:      []Column{{ID: 1, Name: "id", Type: types.Int4, NotNull: true}, {ID: 3, Name: "value", Type: columnType}},
 			LastColumnID: 3,
-			Primary: &Index{OID: editor.AllocateOIDs(1), Name: name + "_pkey", ID: editor.AllocateIndexID(), Method: MethodBTree,
+			Primary: &Index{OID: editor.AllocateOIDs(PublicSchemaOID, 1), Name: name + "_pkey", ID: editor.AllocateIndexID(PublicSchemaOID), Method: MethodBTree,
 				Keys: []IndexKey{{ColumnID: 1}}, Unique: true, Constraint: ConstraintPrimaryKey},
 		}))
 	}
@@ -80,7 +80,7 @@ func TestDroppedPublicSchemaStaysDropped(t *testing.T) {
 func TestTemporaryObjectsAreNotStored(t *testing.T) {
 	editor := NewEditor(Empty)
 	require.NoError(t, editor.Put(&Function{
-		Header: Header{OID: editor.AllocateTemporaryOID(), SchemaOID: TemporarySchemaOID, Name: "f"}, ReturnType: types.Int4}))
+		Header: Header{OID: editor.AllocateOIDs(TemporarySchemaOID, 1), SchemaOID: TemporarySchemaOID, Name: "f"}, ReturnType: types.Int4}))
 	require.Empty(t, Diff(Empty, editor.GetCatalog()))
 
 	stored := buildCatalog(t)

@@ -17,8 +17,8 @@ type coder struct {
 	input      string   // The undecoded remainder. Decoded strings alias it, so a record costs one allocation for them.
 	catalog    *Catalog // Resolves user-defined types while decoding.
 
-	usesUserTypes bool
-	err           error
+	usesEnums, usesRowTypes bool
+	err                     error
 }
 
 func (c *coder) fail(format string, args ...any) {
@@ -149,18 +149,27 @@ func (c *coder) codeType(field **types.Type) {
 	var oid OID
 	var typmod int64
 	if !c.isDecoding {
-		oid, typmod = (*field).OID, int64((*field).Typmod)
+		oid, typmod = (*field).GetCatalogOID(), int64((*field).Typmod)
 	}
 	c.codeOID(&oid)
 	c.codeSigned(&typmod)
 	if !c.isDecoding {
 		return
 	}
-	c.usesUserTypes = c.usesUserTypes || oid >= FirstUserOID
-	if decoded := c.catalog.GetType(oid); decoded != nil {
-		*field = decoded.WithTypmod(int32(typmod))
-	} else {
+	if err := c.catalog.decodeTypeDefiner(oid); err != nil {
+		c.fail("type %d is invalid: %v", oid, err)
+	}
+	decoded := c.catalog.GetType(oid)
+	if decoded == nil {
 		c.fail("type %d does not exist", oid)
+		return
+	}
+	*field = decoded.WithTypmod(int32(typmod))
+	switch c.catalog.GetObject(GetDefiningOID(decoded)).(type) {
+	case *Enum:
+		c.usesEnums = true
+	case *Table:
+		c.usesRowTypes = true
 	}
 }
 

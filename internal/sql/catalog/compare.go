@@ -7,7 +7,7 @@ import (
 )
 
 // HasSameTable reports whether a statement on the table with the given OID behaves identically under c and other.
-// It compares the table, its enum types, its trigger functions and the set of foreign keys that reference it. The
+// It compares the table, its user-defined types, its trigger functions and the set of foreign keys that reference it. The
 // caller compares the other tables that the statement reaches through foreign keys.
 func (c *Catalog) HasSameTable(other *Catalog, oid OID) bool {
 	if c == other {
@@ -34,10 +34,10 @@ func (c *Catalog) CheckUnaltered(table *Table) error {
 	return sqlstate.Errorf(sqlstate.ObjectInUse, `cannot alter table "%s" because it is being used by active queries in this session`, table.Name)
 }
 
-// usesObject reports whether one of the table's enum types or trigger functions satisfies matches.
+// usesObject reports whether one of the table's user-defined types or trigger functions satisfies matches.
 func (t *Table) usesObject(matches func(OID) bool) bool {
 	for i := range t.Columns {
-		if enumOID := GetDefiningOID(t.Columns[i].Type); enumOID != 0 && matches(enumOID) {
+		if containsDefiner(t.Columns[i].Type, matches) {
 			return true
 		}
 	}

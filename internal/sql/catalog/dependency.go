@@ -54,7 +54,11 @@ func ListColumnIDs(dependencies []Dependency, tableOID OID) []ColumnID {
 
 // GetClass returns the class of an object, or of an index.
 func (c *Catalog) GetClass(oid OID) Class {
-	switch c.GetObject(oid).(type) {
+	switch object := c.GetObject(oid).(type) {
+	case *Table:
+		if object.IsType() {
+			return ClassType
+		}
 	case *Schema:
 		return ClassSchema
 	case *Enum:
@@ -108,33 +112,62 @@ func (l *edgeList) addType(referenced *types.Type) {
 
 // ListDependencyEdges returns every dependency between the user's objects.
 func (c *Catalog) ListDependencyEdges() []DependencyEdge {
-	var list edgeList
+	var edges []DependencyEdge
 	for object := range All[Object](c) {
-		header := object.GetHeader()
-		list.start(c.GetClass(header.OID), header.OID, 0)
-		if header.SchemaOID != 0 {
-			list.add(DependencyNormal, Dependency{OID: header.SchemaOID})
+		edges = c.appendEdges(edges, object)
+	}
+	return edges
+}
+
+// appendEdges appends the dependencies of object and of its parts.
+func (c *Catalog) appendEdges(edges []DependencyEdge, object Object) []DependencyEdge {
+	list, header := edgeList{edges: edges}, object.GetHeader()
+	list.start(c.GetClass(header.OID), header.OID, 0)
+	if header.SchemaOID != 0 {
+		list.add(DependencyNormal, Dependency{OID: header.SchemaOID})
+	}
+	switch object := object.(type) {
+	case *Sequence:
+		if owner := (Dependency{object.OwnerTableOID, object.OwnerColumnID}); c.IsIdentitySequence(object) {
+			list.add(DependencyInternal, owner)
+		} else if owner.OID != 0 {
+			list.add(DependencyAutomatic, owner)
 		}
-		switch object := object.(type) {
-		case *Sequence:
-			if owner := (Dependency{object.OwnerTableOID, object.OwnerColumnID}); c.IsIdentitySequence(object) {
-				list.add(DependencyInternal, owner)
-			} else if owner.OID != 0 {
-				list.add(DependencyAutomatic, owner)
-			}
-		case *Function:
-			list.addType(object.ReturnType)
-			for _, parameter := range object.Parameters {
-				list.addType(parameter.Type)
-			}
-			list.add(DependencyNormal, object.Dependencies...)
-		case *Table:
-			list.addColumnEdges(object)
-			list.addConstraintEdges(object)
-			list.addRuleEdges(object)
+	case *Function:
+		list.addType(object.ReturnType)
+		for _, parameter := range object.Parameters {
+			list.addType(parameter.Type)
 		}
+		list.add(DependencyNormal, object.Dependencies...)
+	case *Table:
+		if object.Kind == KindDomain {
+			list.addDomainEdges(object)
+			break
+		}
+		list.addColumnEdges(object)
+		list.addConstraintEdges(object)
+		list.addRuleEdges(object)
 	}
 	return list.edges
+}
+
+func (l *edgeList) addDomainEdges(domain *Table) {
+	l.addType(domain.Columns[0].Type)
+	l.add(DependencyNormal, domain.Columns[0].Dependencies...)
+	for _, check := range domain.Checks {
+		l.start(ClassConstraint, check.OID, 0)
+		l.add(DependencyAutomatic, Dependency{OID: domain.OID})
+		l.addForeign(domain, check.Dependencies)
+	}
+}
+
+// addForeign adds edges to the dependencies that are not table or its columns.
+func (l *edgeList) addForeign(table *Table, dependencies []Dependency) {
+	for _, dependency := range dependencies {
+		if dependency.OID != table.OID {
+			l.add(DependencyNormal, dependency)
+		}
+	}
 }
 
 func (l *edgeList) addColumnEdges(table *Table) {
@@ -156,9 +189,6 @@ func (l *edgeList) addColumnEdges(table *Table) {
 }
 
 func (l *edgeList) addConstraintEdges(table *Table) {
-	addForeign := func(dependencies []Dependency) {
-		l.add(DependencyNormal, slices.DeleteFunc(slices.Clone(dependencies), func(d Dependency) bool { return d.OID == table.OID })...)
-	}
 	for index := range table.AllIndexes() {
 		l.start(ClassRelation, index.OID, 0)
 		if index.Constraint != ConstraintNone {
@@ -167,12 +197,12 @@ func (l *edgeList) addConstraintEdges(table *Table) {
 		}
 		l.addColumns(DependencyAutomatic, table.OID,
 			slices.Concat(index.GetKeyColumnIDs(), index.IncludedColumns, ListColumnIDs(index.Dependencies, table.OID)))
-		addForeign(index.Dependencies)
+		l.addForeign(table, index.Dependencies)
 	}
 	for _, check := range table.Checks {
 		l.start(ClassConstraint, check.OID, 0)
 		l.addColumns(DependencyAutomatic, table.OID, ListColumnIDs(check.Dependencies, table.OID))
-		addForeign(check.Dependencies)
+		l.addForeign(table, check.Dependencies)
 	}
 	for _, foreignKey := range table.ForeignKeys {
 		l.start(ClassConstraint, foreignKey.OID, 0)

@@ -9,6 +9,8 @@ func (r Relation) GetKindName() string {
 		return "index"
 	case r.Sequence != nil:
 		return "sequence"
+	case r.Table.IsType():
+		return "composite type"
 	case r.Table.Kind == KindView:
 		return "view"
 	case r.Table.Kind == KindMaterializedView:
@@ -23,7 +25,8 @@ func (r Relation) GetKindName() string {
 func (n Names) DescribeObject(target Dependency) string {
 	if target.ColumnID != 0 {
 		if table := n.Catalog.GetTable(target.OID); table != nil && table.GetColumn(target.ColumnID) != nil {
-			return fmt.Sprintf("column %s of %s", table.GetColumn(target.ColumnID).Name, n.DescribeObject(Dependency{OID: target.OID}))
+			relation := Relation{Table: table}
+			return fmt.Sprintf("column %s of %s %s", table.GetColumn(target.ColumnID).Name, relation.GetKindName(), n.FormatRelation(relation))
 		}
 		return ""
 	}
@@ -34,6 +37,10 @@ func (n Names) DescribeObject(target Dependency) string {
 		return "extension " + object.Name
 	case *Enum:
 		return "type " + n.FormatType(object.Type)
+	case *Table:
+		if object.IsType() {
+			return "type " + n.FormatType(object.RowType)
+		}
 	case *Function:
 		return "function " + n.FormatSignature(object)
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -11,6 +12,8 @@ import (
 type Editor struct {
 	current  *Catalog
 	counters counters
+	// temporaryCounters allocates for schema pg_temp. It is zero until its first use.
+	temporaryCounters counters
 }
 
 // NewEditor returns an editor whose current catalog is source.
@@ -19,31 +22,40 @@ func NewEditor(source *Catalog) *Editor { return &Editor{current: source, counte
 // GetCatalog returns the catalog with every Put and Remove so far.
 func (e *Editor) GetCatalog() *Catalog { return e.current }
 
-// AllocateOIDs returns the first of count consecutive unused OIDs.
-func (e *Editor) AllocateOIDs(count int) OID {
-	first := e.counters.nextOID
-	e.counters.nextOID += OID(count)
-	return first
-}
-
-// AllocateTemporaryOID returns an unused OID for an object of schema pg_temp. It leaves the stored catalog unchanged.
-func (e *Editor) AllocateTemporaryOID() OID {
-	if temporary := e.current.getTemporaryEntries(); len(temporary) > 0 {
-		return temporary[len(temporary)-1].oid + 1
+// getCounters returns the counters for the objects of a schema. Those of pg_temp leave the stored catalog unchanged.
+func (e *Editor) getCounters(schemaOID OID) *counters {
+	if schemaOID != TemporarySchemaOID {
+		return &e.counters
 	}
-	return firstTemporaryOID
+	if e.temporaryCounters.nextOID == 0 {
+		e.temporaryCounters = e.current.computeTemporaryCounters()
+	}
+	return &e.temporaryCounters
 }
 
-// AllocateIndexID returns an index ID that the database has never used.
-func (e *Editor) AllocateIndexID() IndexID {
-	e.counters.nextIndexID++
-	return e.counters.nextIndexID - 1
+// AllocateOIDs returns the first of count consecutive unused OIDs for an object of the given schema.
+func (e *Editor) AllocateOIDs(schemaOID OID, count int) OID {
+	source := e.getCounters(schemaOID)
+	source.nextOID += OID(count)
+	return source.nextOID - OID(count)
+}
+
+// AllocateIndexID returns an unused index ID for an object of the given schema. Only pg_temp ever reuses one.
+func (e *Editor) AllocateIndexID(schemaOID OID) IndexID {
+	source := e.getCounters(schemaOID)
+	source.nextIndexID++
+	return source.nextIndexID - 1
+}
+
+// IsUnchanged reports whether the catalog already holds an object that equals object.
+func (e *Editor) IsUnchanged(object Object) bool {
+	return encodeObject(object) == e.current.getRecord(object.GetHeader().OID)
 }
 
 // Put adds object, or replaces the object with the same OID. The catalog holds a decoded copy with its derived
 // fields set, so the caller may continue to modify object.
 func (e *Editor) Put(object Object) error {
-	if e.counters.nextOID >= firstTemporaryOID {
+	if e.counters.nextOID >= firstTemporaryOID || e.counters.nextIndexID >= keys.FirstTemporaryIndexID {
 		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "the database has used all %d object identifiers", firstTemporaryOID)
 	}
 	oid := object.GetHeader().OID
@@ -63,6 +75,11 @@ func (e *Editor) Put(object Object) error {
 	next.insertEntry(added)
 	if isReplacement {
 		if err := next.relinkTypes(added.object); err != nil {
+			return err
+		}
+	}
+	if next.HasTemporaryObjects() && !IsTemporary(oid) {
+		if err := next.checkNoTemporaryDependency(added.object); err != nil {
 			return err
 		}
 	}
@@ -106,7 +123,12 @@ func (c *Catalog) insertEntry(added entry) {
 // relinkTypes decodes again the objects that can hold a previous name or definition of changed in a type.
 func (c *Catalog) relinkTypes(changed Object) error {
 	kind := getRecordKind(changed)
-	return c.decodeEntries(getDecodingPass(kind)+1, func(e *entry) bool { return e.usesUserTypes || kind == recordSchema })
+	if kind != recordSchema && GetDefinedType(changed) == nil {
+		return nil
+	}
+	return c.decodeEntries(func(e *entry) bool {
+		return kind == recordSchema || e.usesRowTypes || e.usesEnums && kind == recordEnum
+	})
 }
 
 // Clone returns a deep copy of an object of c, to be modified and passed to Editor.Put.
@@ -114,27 +136,4 @@ func Clone[T Object](c *Catalog, object T) (T, error) {
 	decoded, err := c.decodeEntry(object.GetHeader().OID, encodeObject(object))
 	clone, _ := decoded.object.(T)
 	return clone, err
-}
-
-func (c *Catalog) getTemporaryEntries() []entry {
-	start, _ := c.findEntry(firstTemporaryOID)
-	return c.entries[start:]
-}
-
-// HasTemporaryObjects reports whether the catalog holds objects of schema pg_temp, which are never stored.
-func (c *Catalog) HasTemporaryObjects() bool { return len(c.getTemporaryEntries()) > 0 }
-
-// WithTemporaryObjects returns c, which has no temporary objects, together with those of source.
-// An object whose types no longer exist is omitted.
-func (c *Catalog) WithTemporaryObjects(source *Catalog) *Catalog {
-	if !source.HasTemporaryObjects() {
-		return c
-	}
-	next := &Catalog{counters: c.counters, entries: slices.Clone(c.entries), names: slices.Clone(c.names)}
-	for _, temporary := range source.getTemporaryEntries() {
-		if added, err := next.decodeEntry(temporary.oid, temporary.record); err == nil {
-			next.insertEntry(added)
-		}
-	}
-	return next
 }

@@ -69,7 +69,11 @@ func (t *Table) code(c *coder) {
 	codeInteger(c, &t.Kind)
 	codeInteger(c, &t.LastColumnID)
 	hasPrimary := t.Primary != nil
-	c.codeFlags(&hasPrimary, &t.RowSecurity, &t.Unlogged, &t.Unpopulated)
+	hasCommitAction := t.OnCommit != CommitPreserveRows
+	c.codeFlags(&hasPrimary, &t.RowSecurity, &t.Unlogged, &t.Unpopulated, &hasCommitAction)
+	if hasCommitAction {
+		codeInteger(c, &t.OnCommit)
+	}
 	codeSlice(c, &t.Columns, (*Column).code)
 	if hasPrimary {
 		if c.isDecoding {
@@ -117,7 +121,7 @@ func (x *Index) code(c *coder) {
 	codeSlice(c, &x.Keys, (*IndexKey).code)
 	hasDetails := x.Method != MethodBTree || x.Predicate != "" || x.Comment != "" || x.ConstraintComment != "" ||
 		len(x.IncludedColumns)+len(x.Dependencies)+len(x.Options) > 0
-	c.codeFlags(&x.Unique, &x.NullsNotDistinct, &hasDetails)
+	c.codeFlags(&x.Unique, &x.NullsNotDistinct, &hasDetails, &x.Deferrable, &x.InitiallyDeferred)
 	if hasDetails {
 		c.codeString(&x.Method, &x.Predicate, &x.Comment, &x.ConstraintComment)
 		c.codeColumnIDs(&x.IncludedColumns)
@@ -164,7 +168,11 @@ func (t *Trigger) code(c *coder) {
 	codeInteger(c, &t.Type)
 	c.codeColumnIDs(&t.UpdateColumns)
 	c.codeStrings(&t.Arguments)
-	c.codeFlags(&t.Disabled)
+	hasTransitionTables := t.OldTableName != "" || t.NewTableName != ""
+	c.codeFlags(&t.Disabled, &t.IsConstraint, &t.Deferrable, &t.InitiallyDeferred, &hasTransitionTables)
+	if hasTransitionTables {
+		c.codeString(&t.OldTableName, &t.NewTableName)
+	}
 	c.codeDependencies(&t.Dependencies)
 }
 
@@ -203,7 +211,7 @@ func (f *Function) code(c *coder) {
 	})
 	c.codeType(&f.ReturnType)
 	c.codeString(&f.Language, &f.Body)
-	c.codeFlags(&f.ReturnsSet, &f.IsProcedure, &f.Strict, &f.SecurityDefiner)
+	c.codeFlags(&f.ReturnsSet, &f.IsProcedure, &f.Strict, &f.SecurityDefiner, &f.HasStandardBody)
 	codeInteger(c, &f.Volatility)
 	codeInteger(c, &f.Parallel)
 	c.codeFloat(&f.Cost, &f.RowEstimate)

@@ -36,8 +36,9 @@ func (n Names) FormatRelation(relation Relation) string {
 
 // IsTypeVisible reports whether the type's unqualified name denotes it.
 func (n Names) IsTypeVisible(t *types.Type) bool {
-	found := n.Catalog.FindType(n.SearchPath, "", t.Name)
-	return found != nil && found.Is(t)
+	_, name := t.GetCatalogName()
+	found := n.Catalog.FindType(n.SearchPath, "", name)
+	return found != nil && found.GetCatalogOID() == t.GetCatalogOID()
 }
 
 // FormatType returns the name of a type with its modifier. A user-defined type takes its name from n.Catalog.
@@ -48,7 +49,7 @@ func (n Names) FormatType(t *types.Type) string {
 	}
 	header := definer.GetHeader()
 	name := n.Qualify(header.SchemaOID, header.Name, n.IsTypeVisible(GetDefinedType(definer)))
-	if t.Element != nil {
+	if t.Element != nil && t.Domain == nil {
 		return name + "[]"
 	}
 	return name

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -140,7 +141,20 @@ type Function struct {
 	Cost            float64      // 0 for the default; reported only.
 	RowEstimate     float64      // 0 for the default; reported only.
 	Settings        []string     // The SET clauses, as name=value.
-	Dependencies    []Dependency // The objects that the parameter defaults reference.
+	Dependencies    []Dependency // The objects that the parameter defaults and a standard body reference.
+	// HasStandardBody is set if Body was written as RETURN or BEGIN ATOMIC. It then names objects with their schemas.
+	HasStandardBody bool
+}
+
+// ReturnKeyword starts a standard body that is a single expression.
+const ReturnKeyword = "RETURN "
+
+// ConvertReturnBody returns a standard body as executable statements, and whether it starts with ReturnKeyword.
+func ConvertReturnBody(body string) (statements string, isReturn bool) {
+	if expression, isReturn := strings.CutPrefix(body, ReturnKeyword); isReturn {
+		return "SELECT " + expression, true
+	}
+	return body, false
 }
 
 // The values of COST and ROWS for a function that declares neither.

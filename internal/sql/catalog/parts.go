@@ -96,6 +96,17 @@ func (c Constraint) GetKind() ConstraintKind {
 	}
 }
 
+// GetDeferral returns whether the constraint is DEFERRABLE, and whether it is INITIALLY DEFERRED.
+func (c Constraint) GetDeferral() (isDeferrable, isInitiallyDeferred bool) {
+	switch {
+	case c.Index != nil:
+		return c.Index.Deferrable, c.Index.InitiallyDeferred
+	case c.ForeignKey != nil:
+		return c.ForeignKey.Deferrable, c.ForeignKey.InitiallyDeferred
+	}
+	return false, false
+}
+
 // GetColumnIDs returns the constrained columns of table, which declares the constraint.
 func (c Constraint) GetColumnIDs(table *Table) []ColumnID {
 	switch {
@@ -191,9 +202,10 @@ func (c *Catalog) GetIdentitySequence(column *Column) *Sequence {
 
 // IsIdentitySequence reports whether sequence belongs to an identity column.
 func (c *Catalog) IsIdentitySequence(sequence *Sequence) bool {
-	if sequence.OwnerTableOID == 0 {
+	table := c.GetTable(sequence.OwnerTableOID)
+	if table == nil {
 		return false
 	}
-	column := c.GetTable(sequence.OwnerTableOID).GetColumn(sequence.OwnerColumnID)
-	return column.Identity != IdentityNone && c.GetIdentitySequence(column).OID == sequence.OID
+	column := table.GetColumn(sequence.OwnerColumnID)
+	return column != nil && column.Identity != IdentityNone && c.GetIdentitySequence(column).OID == sequence.OID
 }

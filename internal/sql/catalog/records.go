@@ -47,7 +47,7 @@ func Load(records []Record) (*Catalog, error) {
 	for _, record := range records[1:] {
 		c.entries = append(c.entries, entry{oid: record.OID, record: record.Value})
 	}
-	if err := c.decodeEntries(0, func(*entry) bool { return true }); err != nil {
+	if err := c.decodeEntries(func(*entry) bool { return true }); err != nil {
 		return nil, err
 	}
 	for i := range c.entries {
@@ -57,38 +57,49 @@ func Load(records []Record) (*Catalog, error) {
 	return c, nil
 }
 
-// getDecodingPass orders the kinds of record so that every type is decoded before its uses.
-func getDecodingPass(kind byte) int {
-	switch kind {
-	case recordSchema:
-		return 0
-	case recordEnum:
-		return 1
-	case recordTable:
-		return 2
-	default:
-		return lastDecodingPass
+// decodeEntries sets the object of each selected entry from its record. Schemas come first, and the definition of a
+// type is decoded at its first use.
+func (c *Catalog) decodeEntries(isSelected func(*entry) bool) error {
+	for i := range c.entries {
+		if e := &c.entries[i]; e.object != implicitPublicSchema && isSelected(e) {
+			e.object, e.isPending = nil, true
+		}
 	}
-}
-
-const lastDecodingPass = 3
-
-// decodeEntries sets the object of each selected entry from its record, starting with the kinds of firstPass.
-func (c *Catalog) decodeEntries(firstPass int, isSelected func(*entry) bool) error {
-	for pass := firstPass; pass <= lastDecodingPass; pass++ {
+	for _, isSchemaPass := range [...]bool{true, false} {
 		for i := range c.entries {
-			e := &c.entries[i]
-			if e.object == implicitPublicSchema || getDecodingPass(getStoredKind(e.record)) != pass || !isSelected(e) {
-				continue
+			if e := &c.entries[i]; e.isPending && (getStoredKind(e.record) == recordSchema) == isSchemaPass {
+				if err := c.decodePending(e); err != nil {
+					return err
+				}
 			}
-			decoded, err := c.decodeEntry(e.oid, e.record)
-			if err != nil {
-				return err
-			}
-			*e = decoded
 		}
 	}
 	return nil
+}
+
+// decodePending clears isPending first, so that a type which contains itself is an error and not a recursion.
+func (c *Catalog) decodePending(e *entry) error {
+	e.isPending = false
+	decoded, err := c.decodeEntry(e.oid, e.record)
+	if err == nil {
+		*e = decoded
+	}
+	return err
+}
+
+// decodeTypeDefiner decodes the object that defines the type with the given OID, if that is pending.
+func (c *Catalog) decodeTypeDefiner(typeOID OID) error {
+	if typeOID < FirstUserOID {
+		return nil
+	}
+	position, found := c.findEntry(typeOID)
+	if !found {
+		position-- // An object reserves the OIDs that follow its own.
+	}
+	if position < 0 || !c.entries[position].isPending {
+		return nil
+	}
+	return c.decodePending(&c.entries[position])
 }
 
 // recordHeaderSize counts the format version and the kind.
@@ -134,7 +145,7 @@ func (c *Catalog) decodeEntry(oid OID, record string) (entry, error) {
 	if decoder.err == nil {
 		decoder.err = c.deriveFields(object)
 	}
-	return entry{oid: oid, object: object, record: record, usesUserTypes: decoder.usesUserTypes}, decoder.finish(oid)
+	return entry{oid: oid, object: object, record: record, usesEnums: decoder.usesEnums, usesRowTypes: decoder.usesRowTypes}, decoder.finish(oid)
 }
 
 // deriveFields sets the fields of a decoded object that are not stored.
@@ -152,9 +163,23 @@ func (c *Catalog) deriveFields(object Object) error {
 	case *Enum:
 		object.Type = types.NewEnumType(header.OID, arrayOID, schema.Name, header.Name, object.Labels)
 	case *Table:
+		if object.Kind == KindDomain {
+			return object.deriveDomainType(schema)
+		}
 		object.RowType = types.NewCompositeType(header.OID+rowTypeOffset, arrayOID, schema.Name, header.Name, object.getFields())
 		return object.deriveKeyTypes()
 	}
+	return nil
+}
+
+func (t *Table) deriveDomainType(schema *Schema) error {
+	if len(t.Columns) != 1 {
+		return fmt.Errorf("a domain has %d columns", len(t.Columns))
+	}
+	t.RowType = types.NewDomainType(types.Domain{
+		OID: t.OID + rowTypeOffset, ArrayOID: t.OID + arrayTypeOffset, Schema: schema.Name, Name: t.Name,
+		Base: t.Columns[0].Type, Default: t.Columns[0].GetDefault(),
+	})
 	return nil
 }
 

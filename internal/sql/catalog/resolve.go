@@ -79,6 +79,9 @@ func (r Relation) GetHeader() Header {
 func (c *Catalog) GetRelation(oid OID) Relation {
 	switch object := c.GetObject(oid).(type) {
 	case *Table:
+		if object.Kind == KindDomain {
+			return Relation{}
+		}
 		return Relation{Table: object}
 	case *Sequence:
 		return Relation{Sequence: object}
@@ -108,7 +111,7 @@ func (c *Catalog) FindRelationInSchema(schemaOID OID, name string) Relation {
 
 // FindRelation returns the first relation with the given name, or the zero value. schemaName may be empty.
 func (c *Catalog) FindRelation(path SearchPath, schemaName, name string) Relation {
-	for _, schema := range c.GetSearchedSchemas(path, schemaName) {
+	for _, schema := range c.GetRelationSchemas(path, schemaName) {
 		if relation := c.FindRelationInSchema(schema.OID, name); relation.Exists() {
 			return relation
 		}
@@ -137,6 +140,9 @@ func (c *Catalog) ResolveTable(path SearchPath, schemaName, name string) (*Table
 	case relation.Index != nil:
 		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, `cannot open relation "%s"`, name).
 			WithDetail("This operation is not supported for indexes.")
+	case relation.Table != nil && relation.Table.IsType():
+		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, `cannot open relation "%s"`, name).
+			WithDetail("This operation is not supported for composite types.")
 	case relation.Sequence != nil:
 		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, `"%s" is not a table`, name)
 	default:

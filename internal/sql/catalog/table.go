@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -23,9 +25,24 @@ const (
 	KindView                       // Query defines the rows; Primary is nil.
 	KindMaterializedView           // Stored like a table, written only by REFRESH.
 	KindSystem                     // A computed relation of pg_catalog or information_schema; Primary is nil.
+	KindCompositeType              // Columns are the attributes; Primary is nil.
+	KindDomain                     // One column, named DomainValueName, has the base type, the default and NOT NULL; Primary is nil.
 )
 
-// Table is a table, view, materialized view or system relation.
+// DomainValueName is the column by which the checks of a domain refer to its value.
+const DomainValueName = "value"
+
+// CommitAction is the ON COMMIT clause of a temporary table.
+type CommitAction byte
+
+// The commit actions.
+const (
+	CommitPreserveRows CommitAction = iota
+	CommitDeleteRows
+	CommitDrop
+)
+
+// Table is a table, view, materialized view or system relation, or the definition of a composite type or a domain.
 //
 // Stored SQL text (defaults, checks, index expressions and predicates, view queries) names every object outside
 // pg_catalog with its schema, so it binds identically under every search path.
@@ -41,6 +58,7 @@ type Table struct {
 	Triggers     []*Trigger // Sorted by name, which is the firing order.
 	Policies     []*Policy
 	RowSecurity  bool
+	OnCommit     CommitAction
 	Unlogged     bool     // Reported only: every table is durable.
 	Options      []string // Storage parameters as name=value; reported only.
 
@@ -49,7 +67,7 @@ type Table struct {
 	Unpopulated  bool         // A materialized view created or refreshed WITH NO DATA.
 
 	IsSystemView bool        // PostgreSQL defines this system relation as a view.
-	RowType      *types.Type // The composite type of a whole row. Derived; its OID is Table.OID + rowTypeOffset.
+	RowType      *types.Type // The type of a whole row, or the domain. Derived; its OID is Table.OID + rowTypeOffset.
 
 	record string // The stored form that the table was decoded from.
 }
@@ -105,19 +123,22 @@ type Index struct {
 	Name string
 	// ID is 0 if the index is only a definition (GIN and other methods): it has no entries, so
 	// writers and the planner ignore it.
-	ID                IndexID
-	Method            string
-	Keys              []IndexKey
-	IncludedColumns   []ColumnID // The INCLUDE list; reported only.
-	Unique            bool
-	NullsNotDistinct  bool
-	Predicate         string // The SQL text of a partial index's WHERE clause, or empty.
-	Dependencies      []Dependency
-	Options           []string
-	Comment           string
-	Constraint        ConstraintKind // ConstraintNone, ConstraintPrimaryKey or ConstraintUnique.
-	ConstraintOID     OID
-	ConstraintComment string
+	ID              IndexID
+	Method          string
+	Keys            []IndexKey
+	IncludedColumns []ColumnID // The INCLUDE list; reported only.
+	Unique          bool
+	// Deferrable marks the index of a deferrable unique constraint. It is not Unique, because it can hold duplicates
+	// until the constraint is checked.
+	Deferrable, InitiallyDeferred bool
+	NullsNotDistinct              bool
+	Predicate                     string // The SQL text of a partial index's WHERE clause, or empty.
+	Dependencies                  []Dependency
+	Options                       []string
+	Comment                       string
+	Constraint                    ConstraintKind // ConstraintNone, ConstraintPrimaryKey or ConstraintUnique.
+	ConstraintOID                 OID
+	ConstraintComment             string
 }
 
 // IndexKey is one key column or key expression of an Index.
@@ -192,6 +213,30 @@ const (
 // Has reports whether every flag of flags is set.
 func (t TriggerType) Has(flags TriggerType) bool { return t&flags == flags }
 
+// GetKeywords returns BEFORE, AFTER or INSTEAD OF, and ROW or STATEMENT.
+func (t TriggerType) GetKeywords() (timing, level string) {
+	timing, level = "AFTER", "STATEMENT"
+	if t.Has(TriggerBefore) {
+		timing = "BEFORE"
+	} else if t.Has(TriggerInsteadOf) {
+		timing = "INSTEAD OF"
+	}
+	if t.Has(TriggerForEachRow) {
+		level = "ROW"
+	}
+	return timing, level
+}
+
+// GetEventKeyword returns the keyword of t, which is a single event.
+func (t TriggerType) GetEventKeyword() string {
+	return [...]string{"INSERT", "DELETE", "UPDATE", "TRUNCATE"}[bits.TrailingZeros8(uint8(t/TriggerOnInsert))]
+}
+
+// HasInsteadOfTrigger reports whether a trigger takes the place of event on a view.
+func (t *Table) HasInsteadOfTrigger(event TriggerType) bool {
+	return slices.ContainsFunc(t.Triggers, func(trigger *Trigger) bool { return trigger.Type.Has(TriggerInsteadOf | event) })
+}
+
 // Trigger calls a function when its table is modified.
 type Trigger struct {
 	OID           OID
@@ -202,8 +247,12 @@ type Trigger struct {
 	FunctionOID   OID
 	Arguments     []string
 	Disabled      bool
-	Dependencies  []Dependency
-	Comment       string
+	// OldTableName and NewTableName are the transition tables of REFERENCING, or empty.
+	OldTableName, NewTableName string
+	// IsConstraint marks a constraint trigger, the only kind that can be Deferrable.
+	IsConstraint, Deferrable, InitiallyDeferred bool
+	Dependencies                                []Dependency
+	Comment                                     string
 }
 
 // Policy is a row-level security policy. It is never enforced, because the only role owns every table.
@@ -217,6 +266,30 @@ type Policy struct {
 	WithCheck    string
 	Dependencies []Dependency
 	Comment      string
+}
+
+// IsType reports whether t defines only a type: a composite type or a domain.
+func (t *Table) IsType() bool { return t.Kind == KindCompositeType || t.Kind == KindDomain }
+
+// GetOption returns the value of the named element of Options, or an empty string.
+func (t *Table) GetOption(name string) string {
+	for _, option := range t.Options {
+		if value, isMatch := strings.CutPrefix(option, name+"="); isMatch {
+			return value
+		}
+	}
+	return ""
+}
+
+// CheckOptionName is the option of a view that holds the mode of WITH CHECK OPTION: local or cascaded.
+const CheckOptionName = "check_option"
+
+// GetDefault returns the SQL text of the column's default or else of its domain's, or an empty string.
+func (column *Column) GetDefault() string {
+	if domain := column.Type.Domain; domain != nil && column.Default == "" && column.Generated == "" {
+		return domain.Default
+	}
+	return column.Default
 }
 
 // HasPrimaryKey reports whether rows are keyed by declared columns rather than by a hidden row ID.

@@ -13,16 +13,18 @@ import (
 
 // unsupportedTypeNames are PostgreSQL's built-in types that package types does not implement.
 var unsupportedTypeNames = strings.Fields(`bit varbit money macaddr macaddr8 xml tsvector tsquery
-	point line lseg box path polygon circle tid cid pg_lsn refcursor regconfig cstring event_trigger
+	point line lseg box path polygon circle tid cid pg_lsn anyrange anycompatiblerange anymultirange anycompatiblemultirange regconfig cstring event_trigger
 	int4range int8range numrange tsrange tstzrange daterange
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange`)
 
 // GetDefiningOID returns the OID of the Enum or Table that defines t or its element type, or 0 for a built-in type.
 func GetDefiningOID(t *types.Type) OID {
-	if t.Element != nil {
+	if t.Element != nil && t.Domain == nil {
 		t = t.Element
 	}
 	switch {
+	case t.Domain != nil:
+		return t.Domain.OID - rowTypeOffset
 	case t.OID < FirstUserOID:
 		return 0
 	case t.Family == types.FamilyRecord:
@@ -53,9 +55,9 @@ func (c *Catalog) GetType(oid OID) *types.Type {
 		defined := GetDefinedType(c.GetObject(oid - offset))
 		switch {
 		case defined == nil:
-		case defined.OID == oid:
+		case defined.GetCatalogOID() == oid:
 			return defined
-		case defined.ArrayType().OID == oid:
+		case defined.ArrayType() != nil && defined.ArrayType().GetCatalogOID() == oid:
 			return defined.ArrayType()
 		}
 	}
@@ -75,8 +77,8 @@ func (c *Catalog) FindTypeInSchema(schemaOID OID, name string) *types.Type {
 	if schemaOID == SystemSchemaOID {
 		return types.LookupName(name)
 	}
-	if enum := findObject[*Enum](c, enumNamespace, schemaOID, name); enum != nil {
-		return enum.Type
+	if defined := GetDefinedType(findObject[Object](c, typeNamespace, schemaOID, name)); defined != nil {
+		return defined
 	}
 	if table := findObject[*Table](c, relationNamespace, schemaOID, name); table != nil && table.Name == name {
 		return table.RowType
@@ -91,7 +93,7 @@ func (c *Catalog) FindTypeInSchema(schemaOID OID, name string) *types.Type {
 
 // FindType returns the first type with the given pg_type.typname, or nil. schemaName may be empty.
 func (c *Catalog) FindType(path SearchPath, schemaName, name string) *types.Type {
-	for _, schema := range c.GetSearchedSchemas(path, schemaName) {
+	for _, schema := range c.GetRelationSchemas(path, schemaName) {
 		if found := c.FindTypeInSchema(schema.OID, name); found != nil {
 			return found
 		}
@@ -142,6 +144,9 @@ func (c *Catalog) newUndefinedTypeError(schemaName, name string, isArray bool) e
 }
 
 func applyModifiers(base *types.Type, nodes []*pg_query.Node) (*types.Type, error) {
+	if base.IsNamedByDomain() {
+		return nil, sqlstate.Errorf(sqlstate.SyntaxError, `type modifier is not allowed for type "%s"`, base)
+	}
 	modifiers := make([]int32, len(nodes))
 	for i, node := range nodes {
 		constant := node.GetAConst()
@@ -165,7 +170,7 @@ func (c *Catalog) resolveColumnType(path SearchPath, names []*pg_query.Node) (*t
 	if err != nil {
 		return nil, err
 	}
-	table, err := c.ResolveTable(path, schemaName, tableName)
+	table, err := c.ResolveRowDefinition(path, schemaName, tableName)
 	if err != nil {
 		return nil, err
 	}
@@ -174,6 +179,32 @@ func (c *Catalog) resolveColumnType(path SearchPath, names []*pg_query.Node) (*t
 		return nil, err
 	}
 	return column.Type, nil
+}
+
+// ResolveRowDefinition is ResolveTable that also accepts a composite type.
+func (c *Catalog) ResolveRowDefinition(path SearchPath, schemaName, name string) (*Table, error) {
+	if table := c.FindRelation(path, schemaName, name).Table; table != nil && table.IsType() {
+		return table, nil
+	}
+	return c.ResolveTable(path, schemaName, name)
+}
+
+// ContainsType reports whether a value of type t can hold, at any depth, one of the type that definerOID defines.
+func ContainsType(t *types.Type, definerOID OID) bool {
+	return containsDefiner(t, func(oid OID) bool { return oid == definerOID })
+}
+
+// containsDefiner reports whether the object that defines t, or a type within t, satisfies matches.
+func containsDefiner(t *types.Type, matches func(OID) bool) bool {
+	switch oid := GetDefiningOID(t); {
+	case oid != 0 && matches(oid):
+		return true
+	case t.Domain != nil:
+		return containsDefiner(t.Domain.Base, matches)
+	case t.Element != nil:
+		return containsDefiner(t.Element, matches)
+	}
+	return slices.ContainsFunc(t.Fields, func(field types.Field) bool { return containsDefiner(field.Type, matches) })
 }
 
 // SplitName returns the parts of a possibly qualified name. schemaName is empty if the name has one part.

@@ -18,6 +18,7 @@ func (t *tableEditor) addColumn(command *pg.AlterTableCmd) error {
 	if err := checkColumnNameUnused(t.table, definition.Colname); err != nil {
 		return t.skipDuplicate(command.MissingOk, err)
 	}
+	before := t.Catalog
 	constraints, err := t.defineColumn(definition)
 	if err != nil {
 		return err
@@ -32,7 +33,10 @@ func (t *tableEditor) addColumn(command *pg.AlterTableCmd) error {
 	if err := t.fillColumn(column); err != nil {
 		return err
 	}
-	return t.addConstraints(slices.DeleteFunc(constraints, isGeneration))
+	if err := t.addConstraints(slices.DeleteFunc(constraints, isGeneration)); err != nil {
+		return err
+	}
+	return t.rewriteRowTypeUsers(before)
 }
 
 // fillColumn gives existing rows the value of a column's default or generation expression. It rewrites them only if
@@ -41,7 +45,10 @@ func (t *tableEditor) fillColumn(column *catalog.Column) error {
 	if err := t.save(); err != nil {
 		return err
 	}
-	if text := cmp.Or(column.Default, column.Generated); text != "" {
+	if text := cmp.Or(column.GetDefault(), column.Generated); text != "" {
+		if err := t.checkRowTypeNotStored("add a column with a default to", nil); err != nil {
+			return err
+		}
 		compiled := &evaluators{executor: t.executor, table: t.getSaved()}
 		defer compiled.close()
 		evaluate, err := compiled.compileTypedText(text, column.Type)
@@ -52,6 +59,11 @@ func (t *tableEditor) fillColumn(column *catalog.Column) error {
 			return t.rebuild(compiled.table, map[catalog.ColumnID]table.Expression{column.ID: evaluate})
 		}
 		if column.MissingValue, err = evaluate(make([]types.Datum, len(t.table.Columns))); err != nil {
+			return err
+		}
+	}
+	if column.Type.ContainsDomain {
+		if err := t.validateDomainColumn(column); err != nil {
 			return err
 		}
 	}

@@ -55,9 +55,8 @@ func (e *executor) alterRelation(statement *pg.AlterTableStmt) error {
 		switch {
 		case command.Subtype == pg.AlterTableType_AT_ChangeOwner:
 			err = e.checkRole(command.Newowner)
-		case command.Subtype == pg.AlterTableType_AT_SetLogged && relation.Sequence != nil:
-		case command.Subtype == pg.AlterTableType_AT_ColumnDefault && checkRelationKind(relation, pg.ObjectType_OBJECT_VIEW) == nil:
-			err = sqlstate.Unsupportedf("a default on a view's column")
+		case relation.Sequence != nil && (command.Subtype == pg.AlterTableType_AT_SetLogged || command.Subtype == pg.AlterTableType_AT_SetUnLogged):
+		case relation.Index != nil && command.Subtype == pg.AlterTableType_AT_SetStatistics:
 		case isApplicable(command, relation):
 			passes[getPass(command)] = append(passes[getPass(command)], command)
 		default:
@@ -85,9 +84,14 @@ func isApplicable(command *pg.AlterTableCmd, relation catalog.Relation) bool {
 	switch command.Subtype {
 	case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions, pg.AlterTableType_AT_SetTableSpace:
 		return relation.Sequence == nil
-	default:
-		return checkRelationKind(relation, pg.ObjectType_OBJECT_TABLE) == nil
 	}
+	if relation.Table == nil || relation.Index != nil {
+		return false
+	}
+	// The grammar of ALTER TYPE has only the commands that apply to a composite type.
+	kind := relation.Table.Kind
+	return kind == catalog.KindTable || kind == catalog.KindCompositeType ||
+		kind == catalog.KindView && command.Subtype == pg.AlterTableType_AT_ColumnDefault
 }
 
 var wordBoundary = regexp.MustCompile(`([a-z])([A-Z])`)
@@ -125,7 +129,7 @@ func (t *tableEditor) runCommand(command *pg.AlterTableCmd, relation catalog.Rel
 	case pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull,
 		pg.AlterTableType_AT_AddIdentity, pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity,
 		pg.AlterTableType_AT_SetExpression, pg.AlterTableType_AT_DropExpression, pg.AlterTableType_AT_SetStatistics,
-		pg.AlterTableType_AT_SetStorage, pg.AlterTableType_AT_SetCompression:
+		pg.AlterTableType_AT_SetOptions, pg.AlterTableType_AT_ResetOptions, pg.AlterTableType_AT_SetStorage, pg.AlterTableType_AT_SetCompression:
 		return t.alterColumn(command)
 	case pg.AlterTableType_AT_AddConstraint:
 		return t.addConstraint(command.Def.GetConstraint())
@@ -166,8 +170,10 @@ func (t *tableEditor) alterStorageParameters(command *pg.AlterTableCmd, index *c
 		parameters = &t.table.GetIndex(index.OID).Options
 	}
 	if command.Subtype == pg.AlterTableType_AT_SetRelOptions {
-		*parameters, err = setStorageParameters(*parameters, nodes)
-		return err
+		if *parameters, err = setStorageParameters(*parameters, nodes); err != nil {
+			return err
+		}
+		return t.checkViewOptions()
 	}
 	for _, node := range nodes {
 		*parameters = removeAssignment(*parameters, node.GetDefElem().Defname)

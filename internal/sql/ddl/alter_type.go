@@ -65,6 +65,9 @@ func (t *tableEditor) alterColumnTypes(commands []*pg.AlterTableCmd) error {
 	if err != nil {
 		return err
 	}
+	if t.table.IsType() {
+		return nil
+	}
 	return t.revalidateConstraints(changedIDs, needsRebuild)
 }
 
@@ -75,7 +78,7 @@ func (t *tableEditor) changeColumnType(column *catalog.Column, definition *pg.Co
 	if err != nil {
 		return false, err
 	}
-	if err := checkColumnType(column.Name, target); err != nil {
+	if err := cmp.Or(t.checkColumnType(column.Name, target), t.checkRowTypeNotStored("alter the type of a column of", nil)); err != nil {
 		return false, err
 	}
 	if column.Collation, err = resolveCollation(definition.CollClause.GetCollname(), target); err != nil {
@@ -86,7 +89,7 @@ func (t *tableEditor) changeColumnType(column *catalog.Column, definition *pg.Co
 			WithDetail(`Column "%s" is a generated column.`, column.Name)
 	}
 	formatter := t.getFormatter()
-	formatter.Style = deparse.StylePlain // USING is not stored, so it may call a temporary function.
+
 	bound, err := formatter.FormatNode(plan.ExpressionSite{Clause: "transform expressions", Table: t.getSaved()}, source)
 	if err != nil {
 		return false, err
@@ -101,7 +104,7 @@ func (t *tableEditor) changeColumnType(column *catalog.Column, definition *pg.Co
 	if root.Kind == plan.ExprCast && root.Type.Is(target) && root.Type.Typmod == target.Typmod {
 		root = root.Args[0]
 	}
-	isUnchanged = root.Kind == plan.ExprColumn && isWidening(column.Type, target) &&
+	isUnchanged = root.Kind == plan.ExprColumn && isWidening(column.Type, target) && !target.ContainsDomain &&
 		slices.Equal(catalog.ListColumnIDs(bound.Dependencies, t.table.OID), []catalog.ColumnID{column.ID})
 	column.Type = target
 	return isUnchanged, t.retypeDefault(column)
@@ -204,7 +207,7 @@ func (t *tableEditor) rebindExpressions(oldFormatter *deparse.Formatter, old *ca
 		if err != nil {
 			return false, err
 		}
-		stored, err := t.formatCondition("CHECK", getCheckSite(t.getSaved()), node)
+		stored, err := t.formatCondition("CHECK", plan.GetCheckSite(t.getSaved()), node)
 		if err != nil {
 			return false, err
 		}

@@ -35,7 +35,7 @@ func (t *tableEditor) appendColumn(name string, columnType *types.Type) (*catalo
 	if len(t.table.Columns) >= maxColumnCount || t.table.LastColumnID == math.MaxInt16 {
 		return nil, sqlstate.Errorf(sqlstate.TooManyColumns, "tables can have at most %d columns", maxColumnCount)
 	}
-	if err := checkColumnType(name, columnType); err != nil {
+	if err := t.checkColumnType(name, columnType); err != nil {
 		return nil, err
 	}
 	t.table.LastColumnID++
@@ -45,7 +45,7 @@ func (t *tableEditor) appendColumn(name string, columnType *types.Type) (*catalo
 
 func checkColumnName(table *catalog.Table, name string) error {
 	isSystemName := slices.Contains([]string{"tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"}, name)
-	if isSystemName && table.Kind != catalog.KindView {
+	if isSystemName && table.Primary != nil {
 		return sqlstate.Errorf(sqlstate.DuplicateColumn, `column name "%s" conflicts with a system column name`, name)
 	}
 	return nil
@@ -58,7 +58,7 @@ func checkColumnNameUnused(table *catalog.Table, name string) error {
 	return nil
 }
 
-func checkColumnType(name string, columnType *types.Type) error {
+func (t *tableEditor) checkColumnType(name string, columnType *types.Type) error {
 	element := columnType
 	if element.Element != nil {
 		element = element.Element
@@ -66,8 +66,8 @@ func checkColumnType(name string, columnType *types.Type) error {
 	switch {
 	case element.Category == types.CategoryPseudo || element.Is(types.Unknown):
 		return sqlstate.Errorf(sqlstate.InvalidTableDefinition, `column "%s" has pseudo-type %s`, name, columnType)
-	case element.Family == types.FamilyRecord:
-		return sqlstate.Unsupportedf("a column of composite type")
+	case catalog.ContainsType(columnType, t.table.OID):
+		return sqlstate.Errorf(sqlstate.InvalidTableDefinition, "composite type %s cannot be made a member of itself", t.table.Name)
 	}
 	return nil
 }
@@ -217,10 +217,10 @@ func (t *tableEditor) setDefault(column *catalog.Column, expression *pg.Node) er
 		return err
 	}
 	// PostgreSQL keeps DEFAULT NULL only where a length coercion wraps the constant.
-	if root := stored.Root; root.Kind == plan.ExprConstant && root.Value.IsNull() && column.Type.Typmod == types.NoTypmod {
+	if root := stored.Root; root.Kind == plan.ExprConstant && root.Value.IsNull() && column.Type.Typmod == types.NoTypmod && column.Type.Domain == nil {
 		return nil
 	}
-	column.Default, column.Dependencies, column.DefaultOID = stored.Text, stored.Dependencies, t.editor.AllocateOIDs(1)
+	column.Default, column.Dependencies, column.DefaultOID = stored.Text, stored.Dependencies, t.allocateOID()
 	return nil
 }
 
@@ -239,7 +239,7 @@ func (t *tableEditor) setGenerated(column *catalog.Column, expression *pg.Node) 
 	if stored.Volatility != builtins.Immutable {
 		return sqlstate.Errorf(sqlstate.InvalidObjectDefinition, "generation expression is not immutable")
 	}
-	column.Generated, column.Dependencies, column.DefaultOID = stored.Text, stored.Dependencies, t.editor.AllocateOIDs(1)
+	column.Generated, column.Dependencies, column.DefaultOID = stored.Text, stored.Dependencies, t.allocateOID()
 	return checkGeneratedColumns(t.table)
 }
 

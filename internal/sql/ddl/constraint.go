@@ -54,12 +54,12 @@ func (t *tableEditor) addCheck(constraint *pg.Constraint) error {
 	if err := t.save(); err != nil {
 		return err
 	}
-	stored, err := t.formatCondition("CHECK", getCheckSite(t.getSaved()), constraint.RawExpr)
+	stored, err := t.formatCondition("CHECK", plan.GetCheckSite(t.getSaved()), constraint.RawExpr)
 	if err != nil {
 		return err
 	}
 	var columnNames []string
-	if ids := catalog.ListColumnIDs(stored.Dependencies, t.table.OID); len(ids) == 1 {
+	if ids := catalog.ListColumnIDs(stored.Dependencies, t.table.OID); len(ids) == 1 && !t.table.IsType() {
 		columnNames = t.table.GetColumnNames(ids)
 	}
 	name, err := t.chooseConstraintName(constraint.Conname, columnNames, "check")
@@ -69,7 +69,7 @@ func (t *tableEditor) addCheck(constraint *pg.Constraint) error {
 		return err
 	}
 	check := &catalog.Check{
-		OID: t.editor.AllocateOIDs(1), Name: name, Expression: stored.Text, Dependencies: stored.Dependencies,
+		OID: t.allocateOID(), Name: name, Expression: stored.Text, Dependencies: stored.Dependencies,
 		NotValid: constraint.SkipValidation && !t.isNew, NoInherit: constraint.IsNoInherit,
 	}
 	t.table.Checks = append(t.table.Checks, check)
@@ -88,8 +88,8 @@ func sortParts(table *catalog.Table) {
 
 // addKey adds a primary key or a unique constraint.
 func (t *tableEditor) addKey(constraint *pg.Constraint, kind catalog.ConstraintKind) error {
-	if constraint.Deferrable {
-		return sqlstate.Unsupportedf("a deferrable primary key or unique constraint")
+	if constraint.Deferrable && (kind == catalog.ConstraintPrimaryKey || constraint.Indexname != "") {
+		return sqlstate.Unsupportedf("a deferrable primary key, or a deferrable constraint with USING INDEX,")
 	}
 	if constraint.Indexname != "" {
 		return t.addKeyUsingIndex(constraint, kind)
@@ -97,6 +97,7 @@ func (t *tableEditor) addKey(constraint *pg.Constraint, kind catalog.ConstraintK
 	statement := &pg.IndexStmt{
 		Idxname: constraint.Conname, AccessMethod: catalog.MethodBTree, Unique: true, Options: constraint.Options,
 		NullsNotDistinct: constraint.NullsNotDistinct, TableSpace: constraint.Indexspace,
+		Deferrable: constraint.Deferrable, Initdeferred: constraint.Initdeferred,
 	}
 	names := catalog.GetStrings(constraint.Keys)
 	for i, name := range names {
@@ -142,7 +143,7 @@ func (t *tableEditor) addKeyUsingIndex(constraint *pg.Constraint, kind catalog.C
 	if kind == catalog.ConstraintPrimaryKey && t.table.HasPrimaryKey() {
 		return newMultiplePrimaryKeysError(t.table)
 	}
-	index.Constraint, index.ConstraintOID = kind, t.editor.AllocateOIDs(1)
+	index.Constraint, index.ConstraintOID = kind, t.allocateOID()
 	if kind != catalog.ConstraintPrimaryKey {
 		return nil
 	}

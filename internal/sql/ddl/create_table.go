@@ -26,6 +26,9 @@ func (e *executor) createTable(statement *pg.CreateStmt) error {
 		return err
 	}
 	t.table.Unlogged = statement.Relation.Relpersistence == persistenceUnlogged
+	if err := t.setCommitAction(statement.Oncommit); err != nil {
+		return err
+	}
 	if t.table.Options, err = setStorageParameters(nil, statement.Options); err != nil {
 		return err
 	}
@@ -48,13 +51,18 @@ func (e *executor) createTable(statement *pg.CreateStmt) error {
 			return err
 		}
 	}
-	if err := t.addConstraints(constraints); err != nil {
+	// A foreign key can reference a key that LIKE copies.
+	isForeignKey := func(constraint *pg.Constraint) bool { return constraint.Contype == pg.ConstrType_CONSTR_FOREIGN }
+	if err := t.addConstraints(slices.DeleteFunc(slices.Clone(constraints), isForeignKey)); err != nil {
 		return err
 	}
 	for _, clause := range likeClauses {
 		if err := t.copyConstraints(clause); err != nil {
 			return err
 		}
+	}
+	if err := t.addConstraints(slices.DeleteFunc(constraints, func(c *pg.Constraint) bool { return !isForeignKey(c) })); err != nil {
+		return err
 	}
 	return t.save()
 }
@@ -67,8 +75,7 @@ func checkCreateTableClauses(statement *pg.CreateStmt) error {
 		return sqlstate.Unsupportedf("table inheritance")
 	case statement.OfTypename != nil:
 		return sqlstate.Unsupportedf("CREATE TABLE OF")
-	case statement.Oncommit > pg.OnCommitAction_ONCOMMIT_NOOP && statement.Relation.Relpersistence != persistenceTemporary:
-		return sqlstate.Errorf(sqlstate.InvalidTableDefinition, "ON COMMIT can only be used on temporary tables")
+
 	}
 	return checkTableStorage(statement.AccessMethod, statement.Tablespacename)
 }

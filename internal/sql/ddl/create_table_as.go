@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"slices"
 	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -61,6 +62,9 @@ func (e *executor) createTableAs(statement *pg.CreateTableAsStmt) error {
 		return err
 	}
 	t.table.Unlogged = into.Rel.Relpersistence == persistenceUnlogged
+	if err := t.setCommitAction(into.OnCommit); err != nil {
+		return err
+	}
 	if t.table.Options, err = setStorageParameters(nil, into.Options); err != nil {
 		return err
 	}
@@ -108,6 +112,11 @@ func (e *executor) refreshView(statement *pg.RefreshMatViewStmt) error {
 		mismatch.Code = sqlstate.FeatureNotSupported
 		return mismatch
 	}
+	if statement.Concurrent {
+		if err := checkConcurrentRefresh(relation.Table, statement.SkipData); err != nil {
+			return err
+		}
+	}
 	query, err := parser.ParseStatement(relation.Table.Query)
 	if err != nil {
 		return err
@@ -121,4 +130,21 @@ func (e *executor) refreshView(statement *pg.RefreshMatViewStmt) error {
 		_, err := t.loadRows(query)
 		return err
 	})
+}
+
+// checkConcurrentRefresh enforces the conditions that PostgreSQL puts on REFRESH ... CONCURRENTLY.
+func checkConcurrentRefresh(view *catalog.Table, skipsData bool) error {
+	isKey := func(index *catalog.Index) bool {
+		return index.Unique && index.Predicate == "" && !slices.Contains(index.GetKeyColumnIDs(), 0)
+	}
+	switch {
+	case view.Unpopulated:
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "CONCURRENTLY cannot be used when the materialized view is not populated")
+	case skipsData:
+		return sqlstate.Errorf(sqlstate.SyntaxError, "CONCURRENTLY and WITH NO DATA options cannot be used together")
+	case !slices.ContainsFunc(view.Indexes, isKey):
+		return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `cannot refresh materialized view "%s" concurrently`, view.Name).
+			WithHint("Create a unique index with no WHERE clause on one or more columns of the materialized view.")
+	}
+	return nil
 }

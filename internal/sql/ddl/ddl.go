@@ -26,13 +26,25 @@ type Result struct {
 	Notices []*sqlstate.Error
 }
 
+// Host is what statements need from the session.
+type Host interface {
+	// GetCommittedCatalog returns the catalog without the transaction's own changes.
+	GetCommittedCatalog() *catalog.Catalog
+	// LockSchema precedes each change of a stored record. Two schema changes cannot be merged, so the later one waits.
+	LockSchema() error
+	// EnableTemporaryStorage makes the transaction serve the keys of temporary tables and sequences.
+	EnableTemporaryStorage()
+}
+
 // executor is the state of one statement. Its Environment.Catalog follows the editor, so that expressions see the
 // objects created so far.
 type executor struct {
 	*exec.Environment
-	editor  *catalog.Editor
-	tag     string
-	notices []*sqlstate.Error
+	host           Host
+	isSchemaLocked bool
+	editor         *catalog.Editor
+	tag            string
+	notices        []*sqlstate.Error
 	// committed is the catalog that other transactions see.
 	committed *catalog.Catalog
 	// lockedIndexes are those whose spans the statement has locked.
@@ -46,12 +58,15 @@ func IsStatement(node *pg.Node) bool {
 }
 
 // Execute runs a statement for which IsStatement holds. It modifies neither node nor, once it returns, environment.
-// committed is the catalog without the transaction's own changes.
-func Execute(environment *exec.Environment, committed *catalog.Catalog, node *pg.Node) (Result, error) {
+func Execute(environment *exec.Environment, host Host, node *pg.Node) (Result, error) {
+	tag, run := dispatch(node)
+	return execute(environment, host, tag, run)
+}
+
+func execute(environment *exec.Environment, host Host, tag string, run handler) (Result, error) {
 	before := environment.Catalog
 	defer func() { environment.Catalog = before }()
-	tag, run := dispatch(node)
-	e := &executor{Environment: environment, editor: catalog.NewEditor(before), committed: committed, tag: tag}
+	e := &executor{Environment: environment, host: host, editor: catalog.NewEditor(before), committed: host.GetCommittedCatalog(), tag: tag}
 	if err := run(e); err != nil || e.Catalog == before {
 		return Result{Catalog: before, Tag: e.tag, Notices: e.notices}, err
 	}
@@ -97,6 +112,12 @@ func dispatch(node *pg.Node) (string, handler) {
 		return "CREATE SEQUENCE", handle((*executor).createSequence, node.CreateSeqStmt)
 	case *pg.Node_CreateEnumStmt:
 		return "CREATE TYPE", handle((*executor).createEnum, node.CreateEnumStmt)
+	case *pg.Node_CompositeTypeStmt:
+		return "CREATE TYPE", handle((*executor).createCompositeType, node.CompositeTypeStmt)
+	case *pg.Node_CreateDomainStmt:
+		return "CREATE DOMAIN", handle((*executor).createDomain, node.CreateDomainStmt)
+	case *pg.Node_AlterDomainStmt:
+		return "ALTER DOMAIN", handle((*executor).alterDomain, node.AlterDomainStmt)
 	case *pg.Node_ViewStmt:
 		return "CREATE VIEW", handle((*executor).createView, node.ViewStmt)
 	case *pg.Node_CreateFunctionStmt:
@@ -148,8 +169,23 @@ func dispatch(node *pg.Node) (string, handler) {
 	return "", nil
 }
 
+// prepareChange precedes a change of the object with the given OID, or of its storage.
+func (e *executor) prepareChange(oid catalog.OID) error {
+	if catalog.IsTemporary(oid) || e.isSchemaLocked {
+		return nil
+	}
+	e.isSchemaLocked = true
+	return e.host.LockSchema()
+}
+
 // put stores object in the private catalog.
 func (e *executor) put(object catalog.Object) error {
+	if e.editor.IsUnchanged(object) {
+		return nil
+	}
+	if err := e.prepareChange(object.GetHeader().OID); err != nil {
+		return err
+	}
 	if err := e.editor.Put(object); err != nil {
 		return err
 	}

@@ -56,20 +56,14 @@ func TestStatementsWithoutEffectKeepSchemaVersion(t *testing.T) {
 
 func TestUnsupportedClausesAreRejected(t *testing.T) {
 	connection := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase(databaseName))
-	connection.Run(`CREATE TABLE t (id int); CREATE VIEW v AS SELECT id FROM t;
-		CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'`)
+	connection.Run("CREATE TABLE t (id int)")
 	for _, statement := range []string{
-		"CREATE TEMPORARY TABLE u (id int)",
 		"CREATE TABLE u (id int) PARTITION BY RANGE (id)",
 		"CREATE TABLE u () INHERITS (t)",
-		"CREATE TABLE u (id int UNIQUE DEFERRABLE)",
+		"CREATE TABLE u (id int PRIMARY KEY DEFERRABLE)",
 		"CREATE TABLE u (id int, EXCLUDE (id WITH =))",
-		"CREATE TABLE u (nested t)",
 		"CREATE INDEX ON t ((t IS NULL))",
-		"CREATE VIEW w AS SELECT id FROM t WITH CHECK OPTION",
 		"CREATE VIEW w AS SELECT (1, 2) = (SELECT 1, 2)",
-		"CREATE TRIGGER keep INSTEAD OF INSERT ON v FOR EACH ROW EXECUTE FUNCTION keep()",
-		"CREATE CONSTRAINT TRIGGER keep AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION keep()",
 		"CREATE EXTENSION postgis",
 		"CREATE VIEW w AS SELECT * FROM pg_locks",
 		"CREATE FUNCTION pg_temp.one() RETURNS int LANGUAGE sql AS 'SELECT 1'; ALTER TABLE t ALTER id SET DEFAULT pg_temp.one()",

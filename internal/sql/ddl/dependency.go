@@ -66,7 +66,7 @@ func (s *deletionSet) includes(object catalog.Dependency) bool {
 
 func (s *deletionSet) add(added deletion) {
 	// A view cannot lose a column, so it is dropped whole.
-	if added.object.ColumnID != 0 && s.catalog.GetTable(added.object.OID).Kind != catalog.KindTable {
+	if added.object.ColumnID != 0 && s.catalog.GetTable(added.object.OID).Query != "" {
 		added.object.ColumnID = 0
 	}
 	if existing := s.byObject[added.object]; existing != nil {

@@ -20,9 +20,6 @@ func (e *executor) drop(statement *pg.DropStmt) error {
 			return err
 		}
 	}
-	if len(targets) == 0 {
-		return nil
-	}
 	return e.dropObjects(targets, statement.Behavior)
 }
 
@@ -53,6 +50,9 @@ func (e *executor) resolveDropped(statement *pg.DropStmt, name *pg.Node) (catalo
 
 // dropObjects drops targets and everything that depends on them, if behavior allows that.
 func (e *executor) dropObjects(targets []catalog.Dependency, behavior pg.DropBehavior) error {
+	if len(targets) == 0 {
+		return nil
+	}
 	deletions, err := e.findDeletions(targets)
 	if err != nil {
 		return err
@@ -67,18 +67,21 @@ func (e *executor) dropObjects(targets []catalog.Dependency, behavior pg.DropBeh
 		}
 	}
 	for _, deleted := range deletions.ordered {
-		if deleted.object.ColumnID == 0 {
-			e.removeObject(deleted.object.OID)
+		if deleted.object.ColumnID != 0 {
+			continue
+		}
+		if err := e.removeObject(deleted.object.OID); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // removeObject removes a top-level object with its storage. It ignores the OID of a table's part.
-func (e *executor) removeObject(oid catalog.OID) {
+func (e *executor) removeObject(oid catalog.OID) error {
 	switch object := e.Catalog.GetObject(oid).(type) {
 	case nil:
-		return
+		return nil
 	case *catalog.Table:
 		e.dropStorage(object)
 	case *catalog.Sequence:
@@ -86,6 +89,7 @@ func (e *executor) removeObject(oid catalog.OID) {
 	}
 	e.editor.Remove(oid)
 	e.Catalog = e.editor.GetCatalog()
+	return e.prepareChange(oid)
 }
 
 // removeParts removes the deleted columns, defaults, indexes, constraints, triggers and policies of the table.
@@ -95,6 +99,11 @@ func (t *tableEditor) removeParts(deletions *deletionSet) error {
 	table.Columns = slices.DeleteFunc(table.Columns, func(column catalog.Column) bool {
 		return deletions.contains(catalog.Dependency{OID: table.OID, ColumnID: column.ID})
 	})
+	if len(table.Columns) < len(old.Columns) {
+		if err := t.checkRowTypeNotStored("drop a column of", deletions); err != nil {
+			return err
+		}
+	}
 	for i := range table.Columns {
 		if column := &table.Columns[i]; isDeleted(column.DefaultOID) {
 			column.Default, column.Dependencies, column.DefaultOID = "", nil, 0

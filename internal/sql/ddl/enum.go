@@ -11,18 +11,15 @@ import (
 )
 
 func (e *executor) createEnum(statement *pg.CreateEnumStmt) error {
-	schemaName, name, err := catalog.SplitName(statement.TypeName)
+	header, err := e.resolveNewName(statement.TypeName)
 	if err != nil {
 		return err
 	}
-	schema, err := e.resolveCreationSchema(schemaName)
-	if err != nil {
+	if err := e.checkTypeNameUnused(header.SchemaOID, header.Name); err != nil {
 		return err
 	}
-	if err := e.checkTypeNameUnused(schema.OID, name); err != nil {
-		return err
-	}
-	enum := &catalog.Enum{Header: catalog.Header{OID: e.editor.AllocateOIDs(catalog.TypeOIDCount), SchemaOID: schema.OID, Name: name}}
+	header.OID = e.editor.AllocateOIDs(header.SchemaOID, catalog.TypeOIDCount)
+	enum := &catalog.Enum{Header: header}
 	isUsed := map[string]bool{}
 	for position, label := range catalog.GetStrings(statement.Vals) {
 		if err := checkLabelLength(label); err != nil {
@@ -32,7 +29,7 @@ func (e *executor) createEnum(statement *pg.CreateEnumStmt) error {
 			return sqlstate.Errorf(sqlstate.UniqueViolation, `duplicate key value violates unique constraint "pg_enum_typid_label_index"`)
 		}
 		isUsed[label] = true
-		enum.Labels = append(enum.Labels, types.EnumLabel{OID: e.editor.AllocateOIDs(1), Name: label, SortOrder: float64(position + 1)})
+		enum.Labels = append(enum.Labels, types.EnumLabel{OID: e.editor.AllocateOIDs(enum.SchemaOID, 1), Name: label, SortOrder: float64(position + 1)})
 	}
 	return e.put(enum)
 }
@@ -45,28 +42,14 @@ func checkLabelLength(label string) error {
 	return nil
 }
 
-// resolveEnum returns the enum that a TypeName or a list of names denotes.
-func (e *executor) resolveEnum(name *pg.Node) (*catalog.Enum, error) {
-	typeName := name.GetTypeName()
-	if typeName == nil {
-		typeName = &pg.TypeName{Names: name.GetList().GetItems()}
-	}
-	resolved, err := e.Catalog.ResolveType(e.SearchPath, typeName)
-	switch {
-	case err != nil:
-		return nil, err
-	case resolved.OID < catalog.FirstUserOID:
-		return nil, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "must be owner of type %s", resolved)
-	case resolved.Family != types.FamilyEnum:
-		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, "%s is not an enum", resolved)
-	}
-	return e.Catalog.GetEnum(resolved.OID), nil
-}
-
 func (e *executor) alterEnum(statement *pg.AlterEnumStmt) error {
-	enum, err := e.resolveEnum(pg.MakeListNode(statement.TypeName))
+	definer, err := e.resolveTypeDefiner(pg.ObjectType_OBJECT_TYPE, pg.MakeListNode(statement.TypeName))
 	if err != nil {
 		return err
+	}
+	enum, isEnum := definer.(*catalog.Enum)
+	if !isEnum {
+		return sqlstate.Errorf(sqlstate.WrongObjectType, "%s is not an enum", catalog.GetDefinedType(definer))
 	}
 	if err := checkLabelLength(statement.NewVal); err != nil {
 		return err
@@ -108,7 +91,7 @@ func (e *executor) addLabel(enum *catalog.Enum, statement *pg.AlterEnumStmt) (er
 			position++
 		}
 	}
-	label := types.EnumLabel{OID: e.editor.AllocateOIDs(1), Name: statement.NewVal, SortOrder: 1}
+	label := types.EnumLabel{OID: e.editor.AllocateOIDs(enum.SchemaOID, 1), Name: statement.NewVal, SortOrder: 1}
 	switch {
 	case len(enum.Labels) == 0:
 	case position == 0:

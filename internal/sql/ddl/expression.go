@@ -39,10 +39,6 @@ func getGeneratedSite(definition *catalog.Table, column *catalog.Column) plan.Ex
 	return plan.ExpressionSite{Clause: "column generation expressions", Table: definition, Type: column.Type.Base()}
 }
 
-func getCheckSite(definition *catalog.Table) plan.ExpressionSite {
-	return plan.ExpressionSite{Clause: "check constraints", Table: definition}
-}
-
 // mergeDependencies returns the union of two lists.
 func mergeDependencies(first, second []catalog.Dependency) []catalog.Dependency {
 	for _, dependency := range second {
@@ -71,7 +67,16 @@ func (v *evaluators) compileNode(options plan.Options, node *pg.Node, resultType
 	}
 	evaluator := exec.NewEvaluator(v.executor.Environment, expression)
 	v.open, v.volatility = append(v.open, evaluator), max(v.volatility, expression.Volatility)
-	return evaluator.Evaluate, nil
+	if resultType == nil || !resultType.ContainsDomain {
+		return evaluator.Evaluate, nil
+	}
+	return func(row []types.Datum) (types.Datum, error) {
+		value, err := evaluator.Evaluate(row)
+		if err != nil {
+			return value, err
+		}
+		return value, exec.CheckDomains(v.executor.Environment, resultType, value)
+	}, nil
 }
 
 // compileText is a table.Compiler.

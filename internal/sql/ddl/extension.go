@@ -30,7 +30,7 @@ func (e *executor) createExtension(statement *pg.CreateExtensionStmt) error {
 		return err
 	}
 	extension := *available
-	extension.OID, extension.SchemaOID = e.editor.AllocateOIDs(1), schema.OID
+	extension.OID, extension.SchemaOID = e.editor.AllocateOIDs(schema.OID, 1), schema.OID
 	return e.put(&extension)
 }
 

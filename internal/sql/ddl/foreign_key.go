@@ -25,6 +25,10 @@ func (t *tableEditor) addForeignKey(constraint *pg.Constraint) error {
 	if checkRelationKind(referenced, pg.ObjectType_OBJECT_TABLE) != nil {
 		return sqlstate.Errorf(sqlstate.WrongObjectType, `referenced relation "%s" is not a table`, constraint.Pktable.Relname)
 	}
+	if isTemporary := catalog.IsTemporary(t.table.OID); isTemporary != catalog.IsTemporary(referenced.Table.OID) {
+		persistence := map[bool]string{true: "temporary", false: "permanent"}[isTemporary]
+		return sqlstate.Errorf(sqlstate.InvalidTableDefinition, "constraints on %[1]s tables may reference only %[1]s tables", persistence)
+	}
 	foreignKey := &catalog.ForeignKey{
 		ReferencedTableOID: referenced.Table.OID, MatchFull: constraint.FkMatchtype == "f",
 		OnUpdate: catalog.ReferentialAction(constraint.FkUpdAction[0]), OnDelete: catalog.ReferentialAction(constraint.FkDelAction[0]),
@@ -42,7 +46,7 @@ func (t *tableEditor) addForeignKey(constraint *pg.Constraint) error {
 	if err := checkForeignKeyTypes(foreignKey, t.table, referenced.Table); err != nil {
 		return err
 	}
-	foreignKey.OID = t.editor.AllocateOIDs(1)
+	foreignKey.OID = t.allocateOID()
 	t.table.ForeignKeys = append(t.table.ForeignKeys, foreignKey)
 	if t.isNew || foreignKey.NotValid {
 		return nil

@@ -23,23 +23,12 @@ func newFunctionDefinitionError(format string, args ...any) *sqlstate.Error {
 }
 
 func (e *executor) createFunction(statement *pg.CreateFunctionStmt) error {
-	if statement.SqlBody != nil {
-		return sqlstate.Unsupportedf("a function body written with RETURN or BEGIN ATOMIC")
-	}
-	schemaName, name, err := catalog.SplitName(statement.Funcname)
+	header, err := e.resolveNewName(statement.Funcname)
 	if err != nil {
 		return err
 	}
-	schema := e.Catalog.GetSchema(catalog.TemporarySchemaOID)
-	if schemaName != schema.Name {
-		if schema, err = e.resolveCreationSchema(schemaName); err != nil {
-			return err
-		}
-	}
-	function := &catalog.Function{
-		Header: catalog.Header{SchemaOID: schema.OID, Name: name}, IsProcedure: statement.IsProcedure,
-		Volatility: catalog.Volatile, Parallel: 'u',
-	}
+	schema, name := e.Catalog.GetSchema(header.SchemaOID), header.Name
+	function := &catalog.Function{Header: header, IsProcedure: statement.IsProcedure, Volatility: catalog.Volatile, Parallel: 'u'}
 	for _, node := range statement.Parameters {
 		if err := e.appendParameter(function, node.GetFunctionParameter()); err != nil {
 			return err
@@ -48,14 +37,17 @@ func (e *executor) createFunction(statement *pg.CreateFunctionStmt) error {
 	if err := e.setReturnType(function, statement.ReturnType); err != nil {
 		return err
 	}
+	if statement.SqlBody != nil {
+		if err := e.setStandardBody(function, statement); err != nil {
+			return err
+		}
+	}
 	if err := e.applyFunctionOptions(function, statement.Options); err != nil {
 		return err
 	}
 	switch existing := e.Catalog.FindOverload(e.SearchPath, schema.Name, name, function.GetInputTypes()); {
-	case existing == nil && schema.OID == catalog.TemporarySchemaOID:
-		function.OID = e.editor.AllocateTemporaryOID()
 	case existing == nil:
-		function.OID = e.editor.AllocateOIDs(1)
+		function.OID = e.editor.AllocateOIDs(schema.OID, 1)
 	case !statement.Replace:
 		return sqlstate.Errorf(sqlstate.DuplicateFunction, `function "%s" already exists with same argument types`, name)
 	default:
@@ -70,12 +62,39 @@ func (e *executor) createFunction(statement *pg.CreateFunctionStmt) error {
 	return e.checkFunctionBody(e.Catalog.GetFunction(function.OID))
 }
 
+// setStandardBody stores a body that is written as RETURN or BEGIN ATOMIC.
+func (e *executor) setStandardBody(function *catalog.Function, statement *pg.CreateFunctionStmt) error {
+	for _, node := range statement.Options {
+		switch option := node.GetDefElem(); {
+		case option.Defname == "as":
+			return newFunctionDefinitionError("duplicate function body specified")
+		case option.Defname == "language" && getOptionText(option.Arg) != catalog.LanguageSQL:
+			return newFunctionDefinitionError("inline SQL function body only valid for language SQL")
+		}
+	}
+	if slices.ContainsFunc(function.GetInputTypes(), (*types.Type).IsPolymorphic) {
+		return newFunctionDefinitionError("SQL function with unquoted function body cannot have polymorphic arguments")
+	}
+	stored, err := e.getFormatter().FormatBody(statement.SqlBody)
+	function.Language, function.Body, function.HasStandardBody = catalog.LanguageSQL, stored.Text, true
+	function.Dependencies = mergeDependencies(function.Dependencies, stored.Dependencies)
+	return err
+}
+
+// stripModifier returns the type of a parameter or a result, which keeps only the modifier of a domain.
+func stripModifier(declared *types.Type) *types.Type {
+	if declared.IsNamedByDomain() {
+		return declared
+	}
+	return declared.Base()
+}
+
 func (e *executor) appendParameter(function *catalog.Function, node *pg.FunctionParameter) error {
 	parameterType, err := e.Catalog.ResolveType(e.SearchPath, node.ArgType)
 	if err != nil {
 		return err
 	}
-	parameter := catalog.Parameter{Name: node.Name, Mode: parameterModes[node.Mode], Type: parameterType.Base()}
+	parameter := catalog.Parameter{Name: node.Name, Mode: parameterModes[node.Mode], Type: stripModifier(parameterType)}
 	switch {
 	case node.ArgType.Setof:
 		return newFunctionDefinitionError("functions cannot accept set arguments")
@@ -132,7 +151,7 @@ func (e *executor) setReturnType(function *catalog.Function, declared *pg.TypeNa
 	if implied != nil && !implied.Is(resolved) {
 		return newFunctionDefinitionError("function result type must be %s because of OUT parameters", implied)
 	}
-	function.ReturnType, function.ReturnsSet = resolved.Base(), declared.Setof
+	function.ReturnType, function.ReturnsSet = stripModifier(resolved), declared.Setof
 	return nil
 }
 

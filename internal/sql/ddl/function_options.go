@@ -126,7 +126,7 @@ func (e *executor) checkFunctionBody(function *catalog.Function) error {
 				WithHint("The arguments of the trigger can be accessed through TG_NARGS and TG_ARGV instead.")
 		}
 	}
-	if setting, _ := e.Session.GetSetting("check_function_bodies"); setting == "off" {
+	if setting, _ := e.Session.GetSetting("check_function_bodies"); setting == "off" && !function.HasStandardBody {
 		return nil
 	}
 	return plpgsql.CheckFunction(e.getPlanOptions(), function)

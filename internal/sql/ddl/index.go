@@ -56,9 +56,9 @@ func (t *tableEditor) defineIndex(statement *pg.IndexStmt, constraint catalog.Co
 	if index.Name, err = t.chooseIndexName(statement, constraint); err != nil {
 		return err
 	}
-	index.OID = t.editor.AllocateOIDs(1)
+	index.OID = t.allocateOID()
 	if constraint != catalog.ConstraintNone {
-		index.ConstraintOID = t.editor.AllocateOIDs(1)
+		index.ConstraintOID = t.allocateOID()
 	}
 	if constraint == catalog.ConstraintPrimaryKey {
 		return t.setPrimaryIndex(index)
@@ -67,15 +67,19 @@ func (t *tableEditor) defineIndex(statement *pg.IndexStmt, constraint catalog.Co
 	if index.Method != catalog.MethodBTree {
 		return nil
 	}
-	index.ID = t.editor.AllocateIndexID()
-	return t.backfillIndex(index.OID)
+	index.ID = t.editor.AllocateIndexID(t.table.SchemaOID)
+	if err := t.backfillIndex(index.OID); err != nil {
+		return err
+	}
+	return t.validateDeferrableKey(index)
 }
 
 func (t *tableEditor) bindIndex(statement *pg.IndexStmt) (*catalog.Index, error) {
 	if err := checkIndexMethod(statement); err != nil {
 		return nil, err
 	}
-	index := &catalog.Index{Method: statement.AccessMethod, Unique: statement.Unique, NullsNotDistinct: statement.NullsNotDistinct}
+	index := &catalog.Index{Method: statement.AccessMethod, Unique: statement.Unique && !statement.Deferrable,
+		NullsNotDistinct: statement.NullsNotDistinct, Deferrable: statement.Deferrable, InitiallyDeferred: statement.Initdeferred}
 	for _, node := range statement.IndexParams {
 		if err := t.appendIndexKey(index, node.GetIndexElem()); err != nil {
 			return nil, err

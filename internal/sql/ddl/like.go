@@ -29,7 +29,7 @@ func (c *likeClause) includes(option uint32) bool { return c.options&option != 0
 
 // copyColumns adds the columns of a LIKE clause.
 func (t *tableEditor) copyColumns(node *pg.TableLikeClause) (*likeClause, error) {
-	source, err := t.Catalog.ResolveTable(t.SearchPath, node.Relation.Schemaname, node.Relation.Relname)
+	source, err := t.Catalog.ResolveRowDefinition(t.SearchPath, node.Relation.Schemaname, node.Relation.Relname)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func (t *tableEditor) copyColumns(node *pg.TableLikeClause) (*likeClause, error)
 			err = t.attachSequence(column, &sequence)
 		case original.Identity == catalog.IdentityNone && original.Default != "" && clause.includes(includeDefaults):
 			column.Default, column.Dependencies = original.Default, original.Dependencies
-			column.DefaultOID = t.editor.AllocateOIDs(1)
+			column.DefaultOID = t.allocateOID()
 		}
 		if err != nil {
 			return nil, err
@@ -106,6 +106,6 @@ func (t *tableEditor) copyIndex(source *catalog.Table, index *catalog.Index) err
 		return sqlstate.Errorf(sqlstate.InternalError, "cannot parse the definition of index %q: %v", index.Name, err)
 	}
 	statement := node.GetIndexStmt()
-	statement.Idxname = ""
+	statement.Idxname, statement.Deferrable, statement.Initdeferred = "", index.Deferrable, index.InitiallyDeferred
 	return t.defineIndex(statement, index.Constraint)
 }

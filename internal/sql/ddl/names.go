@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -99,7 +100,7 @@ func (e *executor) resolveCreationSchema(schemaName string) (*catalog.Schema, er
 	case err != nil:
 		return nil, err
 	case schema.OID == catalog.TemporarySchemaOID:
-		return nil, sqlstate.Unsupportedf("a temporary object other than a function")
+		e.host.EnableTemporaryStorage()
 	case isSystemSchema(schema.OID):
 		return nil, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied for schema %s", schemaName)
 	}
@@ -118,17 +119,29 @@ const (
 
 // resolveNewRelation returns the schema and name of a relation to be created.
 func (e *executor) resolveNewRelation(name *pg.RangeVar) (catalog.Header, error) {
-	if name.Relpersistence == persistenceTemporary {
-		return catalog.Header{}, sqlstate.Unsupportedf("a temporary relation")
-	}
 	if err := e.checkDatabaseName(name); err != nil {
 		return catalog.Header{}, err
 	}
-	schema, err := e.resolveCreationSchema(name.Schemaname)
+	schemaName := name.Schemaname
+	if name.Relpersistence == persistenceTemporary {
+		if schemaName = cmp.Or(schemaName, catalog.TemporarySchemaName); schemaName != catalog.TemporarySchemaName {
+			return catalog.Header{}, sqlstate.Errorf(sqlstate.InvalidTableDefinition, "cannot create temporary relation in non-temporary schema")
+		}
+	}
+	schema, err := e.resolveCreationSchema(schemaName)
 	if err != nil {
 		return catalog.Header{}, err
 	}
 	return catalog.Header{SchemaOID: schema.OID, Name: name.Relname}, nil
+}
+
+// resolveNewName returns the schema and name of a type or function to be created.
+func (e *executor) resolveNewName(names []*pg.Node) (catalog.Header, error) {
+	schemaName, name, err := catalog.SplitName(names)
+	if err != nil {
+		return catalog.Header{}, err
+	}
+	return e.resolveNewRelation(&pg.RangeVar{Schemaname: schemaName, Relname: name})
 }
 
 func (e *executor) checkDatabaseName(name *pg.RangeVar) error {
@@ -152,7 +165,7 @@ func newDuplicateRelationError(name string) error {
 
 // checkTypeNameUnused ignores array types, whose names are derived.
 func (e *executor) checkTypeNameUnused(schemaOID catalog.OID, name string) error {
-	if existing := e.Catalog.FindTypeInSchema(schemaOID, name); existing != nil && existing.Family != types.FamilyArray {
+	if existing := e.Catalog.FindTypeInSchema(schemaOID, name); existing != nil && (existing.Element == nil || existing.Domain != nil) {
 		return sqlstate.Errorf(sqlstate.DuplicateObject, `type "%s" already exists`, name)
 	}
 	return nil
@@ -221,10 +234,18 @@ func (e *executor) resolveRelationOfKind(name *pg.RangeVar, objectType pg.Object
 
 // resolveAlteredRelation is resolveRelationOfKind, except that ALTER TABLE accepts every kind of relation.
 func (e *executor) resolveAlteredRelation(name *pg.RangeVar, objectType pg.ObjectType) (catalog.Relation, error) {
-	if objectType == pg.ObjectType_OBJECT_TABLE {
-		return e.resolveRelation(name)
+	if objectType != pg.ObjectType_OBJECT_TABLE && objectType != pg.ObjectType_OBJECT_TYPE {
+		return e.resolveRelationOfKind(name, objectType)
 	}
-	return e.resolveRelationOfKind(name, objectType)
+	relation, err := e.resolveRelation(name)
+	switch isType := relation.Table != nil && relation.Table.IsType(); {
+	case err != nil:
+	case isType && objectType == pg.ObjectType_OBJECT_TABLE:
+		err = sqlstate.Errorf(sqlstate.WrongObjectType, `"%s" is a composite type`, name.Relname).WithHint("Use ALTER TYPE instead.")
+	case !isType && objectType == pg.ObjectType_OBJECT_TYPE:
+		err = sqlstate.Errorf(sqlstate.WrongObjectType, `"%s" is not a composite type`, name.Relname)
+	}
+	return relation, err
 }
 
 // makeRangeVar converts a dotted name of up to three parts.

@@ -29,10 +29,12 @@ func (e *executor) resolveObject(objectType pg.ObjectType, name *pg.Node) (catal
 		oid, err = e.resolveUserSchema(name.GetString_().GetSval())
 	case pg.ObjectType_OBJECT_EXTENSION:
 		oid, err = e.resolveExtension(name.GetString_().GetSval())
-	case pg.ObjectType_OBJECT_TYPE:
-		var enum *catalog.Enum
-		if enum, err = e.resolveEnum(name); err == nil {
-			oid = enum.OID
+	case pg.ObjectType_OBJECT_DOMCONSTRAINT:
+		return e.resolveDomainConstraint(name.GetList().GetItems()[0], name.GetList().GetItems()[1].GetString_().GetSval())
+	case pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_DOMAIN:
+		var definer catalog.Object
+		if definer, err = e.resolveTypeDefiner(objectType, name); err == nil {
+			oid = definer.GetHeader().OID
 		}
 	case pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE:
 		var function *catalog.Function
@@ -43,6 +45,14 @@ func (e *executor) resolveObject(objectType pg.ObjectType, name *pg.Node) (catal
 		oid, err = e.resolveRelationOID(objectType, name.GetList().GetItems())
 	}
 	return catalog.Dependency{OID: oid}, err
+}
+
+func (e *executor) resolveDomainConstraint(domainName *pg.Node, name string) (catalog.Dependency, error) {
+	domain, err := e.resolveDomain(domainName)
+	if err != nil {
+		return catalog.Dependency{}, err
+	}
+	return resolvePart(domain, pg.ObjectType_OBJECT_DOMCONSTRAINT, name)
 }
 
 func (e *executor) resolveRelationOID(objectType pg.ObjectType, names []*pg.Node) (catalog.OID, error) {
@@ -87,7 +97,7 @@ func (e *executor) resolveTable(name *pg.RangeVar) (*catalog.Table, error) {
 
 func resolvePart(table *catalog.Table, objectType pg.ObjectType, name string) (catalog.Dependency, error) {
 	switch objectType {
-	case pg.ObjectType_OBJECT_COLUMN:
+	case pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_ATTRIBUTE:
 		column, err := table.ResolveColumn(name)
 		if err != nil {
 			return catalog.Dependency{}, err

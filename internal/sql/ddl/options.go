@@ -43,10 +43,10 @@ func getOptionText(value *pg.Node) string {
 }
 
 // storageParameters are the accepted names of WITH (...), beside those that start with autovacuum_.
-// None of them affects results.
+// Only check_option affects results.
 var storageParameters = strings.Fields(`fillfactor toast_tuple_target parallel_workers vacuum_index_cleanup
 	vacuum_truncate log_autovacuum_min_duration user_catalog_table deduplicate_items fastupdate gin_pending_list_limit
-	buffering pages_per_range autosummarize security_barrier security_invoker`)
+	buffering pages_per_range autosummarize security_barrier security_invoker check_option`)
 
 // setStorageParameters returns parameters, a list of name=value, with the DefElem nodes applied.
 func setStorageParameters(parameters []string, nodes []*pg.Node) ([]string, error) {
@@ -57,8 +57,8 @@ func setStorageParameters(parameters []string, nodes []*pg.Node) ([]string, erro
 		case option.Defname == "oids" && (value == "false" || value == "0" || value == "off"), option.Defnamespace == "toast":
 		case option.Defname == "oids":
 			return nil, sqlstate.Errorf(sqlstate.FeatureNotSupported, "tables declared WITH OIDS are not supported")
-		case option.Defname == "check_option":
-			return nil, sqlstate.Unsupportedf("WITH CHECK OPTION")
+		case option.Defname == catalog.CheckOptionName && value != "local" && value != "cascaded":
+			return nil, sqlstate.Errorf(sqlstate.InvalidParameterValue, `invalid value for enum option "%s": %s`, option.Defname, value)
 		case slices.Contains(storageParameters, option.Defname) || strings.HasPrefix(option.Defname, "autovacuum_"):
 			parameters = append(removeAssignment(parameters, option.Defname), option.Defname+"="+value)
 		default:

@@ -19,7 +19,7 @@ func (e *executor) createPolicy(statement *pg.CreatePolicyStmt) error {
 			return newDuplicatePolicyError(t.table, statement.PolicyName)
 		}
 		policy := &catalog.Policy{
-			OID: e.editor.AllocateOIDs(1), Name: statement.PolicyName, Command: statement.CmdName, Restrictive: !statement.Permissive}
+			OID: t.allocateOID(), Name: statement.PolicyName, Command: statement.CmdName, Restrictive: !statement.Permissive}
 		t.table.Policies = append(t.table.Policies, policy)
 		return t.configurePolicy(policy, statement.Roles, statement.Qual, statement.WithCheck)
 	})

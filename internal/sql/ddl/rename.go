@@ -16,6 +16,10 @@ func getRenamedObjectType(statement *pg.RenameStmt) pg.ObjectType {
 		return statement.RelationType
 	case pg.ObjectType_OBJECT_TABCONSTRAINT:
 		return pg.ObjectType_OBJECT_TABLE
+	case pg.ObjectType_OBJECT_ATTRIBUTE:
+		return pg.ObjectType_OBJECT_TYPE
+	case pg.ObjectType_OBJECT_DOMCONSTRAINT:
+		return pg.ObjectType_OBJECT_DOMAIN
 	default:
 		return statement.RenameType
 	}
@@ -42,6 +46,8 @@ func (e *executor) resolveRenamed(statement *pg.RenameStmt) (catalog.Dependency,
 	switch {
 	case statement.RenameType == pg.ObjectType_OBJECT_SCHEMA:
 		return e.resolveObject(statement.RenameType, pg.MakeStrNode(statement.Subname))
+	case statement.RenameType == pg.ObjectType_OBJECT_DOMCONSTRAINT:
+		return e.resolveDomainConstraint(statement.Object, statement.Subname)
 	case statement.Relation == nil:
 		return e.resolveObject(statement.RenameType, statement.Object)
 	case isRelationType(statement.RenameType):
@@ -56,7 +62,7 @@ func (e *executor) resolveRenamed(statement *pg.RenameStmt) (catalog.Dependency,
 		return catalog.Dependency{}, e.skipMissing(statement.MissingOk, err)
 	}
 	switch statement.RenameType {
-	case pg.ObjectType_OBJECT_COLUMN:
+	case pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_ATTRIBUTE:
 		if _, err := resolveIndexColumn(table, statement.Subname); err != nil {
 			return catalog.Dependency{}, err
 		}
@@ -112,7 +118,7 @@ func (e *executor) checkObjectNameUnused(object catalog.Object, schemaOID catalo
 	case *catalog.Sequence:
 		return e.checkRelationNameUnused(schemaOID, name)
 	case *catalog.Table:
-		if err := e.checkRelationNameUnused(schemaOID, name); err != nil {
+		if err := e.checkRelationNameUnused(schemaOID, name); err != nil && object.Kind != catalog.KindDomain {
 			return err
 		}
 		return e.checkTypeNameUnused(schemaOID, name)
@@ -146,7 +152,7 @@ func (e *executor) setSchema(statement *pg.AlterObjectSchemaStmt) error {
 	if err != nil || schema.OID == object.GetHeader().SchemaOID {
 		return err
 	}
-	if object.GetHeader().SchemaOID == catalog.TemporarySchemaOID {
+	if object.GetHeader().SchemaOID == catalog.TemporarySchemaOID || schema.OID == catalog.TemporarySchemaOID {
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "cannot move objects into or out of temporary schemas")
 	}
 	return e.moveObject(object, schema)

@@ -6,19 +6,40 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/plpgsql"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // changeNames runs change, which renames or moves the object with the given OID or one of its columns or labels, and
 // then updates the stored text that mentions the object. It binds each text to the old catalog and prints it with
 // the names of the new one.
 func (e *executor) changeNames(oid catalog.OID, change func() error) error {
-	before, formatter := e.Catalog, e.getFormatter().ForStoredText()
+	before := e.Catalog
 	if err := change(); err != nil {
 		return err
 	}
-	formatter.Output.Catalog = e.Catalog
+	return e.rewriteDependents(before, oid, slices.Collect(catalog.All[catalog.Object](before)))
+}
+
+// rewriteRowTypeUsers follows a new column, which shifts the positions in stored text that uses the table's row type:
+// the column aliases of a function in FROM, and the fields of a row constructor.
+func (t *tableEditor) rewriteRowTypeUsers(before *catalog.Catalog) error {
+	if err := t.save(); err != nil {
+		return err
+	}
+	users := slices.DeleteFunc(slices.Collect(catalog.All[catalog.Object](before)), func(object catalog.Object) bool {
+		table, isTable := object.(*catalog.Table)
+		return isTable && (table.OID == t.table.OID || table.Query == "" && !t.table.IsType())
+	})
+	return t.rewriteDependents(before, t.table.OID, users)
+}
+
+// rewriteDependents updates those of candidates, which are objects of before, whose stored text mentions oid.
+func (e *executor) rewriteDependents(before *catalog.Catalog, oid catalog.OID, candidates []catalog.Object) error {
+	formatter := e.getFormatter().ForStoredText()
+	formatter.Input.Catalog = before
 	r := &rewriter{formatter: formatter, changedOID: oid}
-	for object := range catalog.All[catalog.Object](before) {
+	for _, object := range candidates {
 		if !slices.ContainsFunc(listStoredTexts(object, object), r.isAffected) {
 			continue
 		}
@@ -39,10 +60,10 @@ type rewriter struct {
 
 // storedText is one piece of SQL text in an object.
 type storedText struct {
-	text         *string
-	dependencies []catalog.Dependency
-	site         plan.ExpressionSite
-	isQuery      bool
+	text            *string
+	dependencies    []catalog.Dependency
+	site            plan.ExpressionSite
+	isQuery, isBody bool
 }
 
 func (r *rewriter) isAffected(stored storedText) bool {
@@ -62,9 +83,12 @@ func (r *rewriter) rewriteObject(old, clone catalog.Object) error {
 		}
 		var result deparse.Result
 		var err error
-		if stored.isQuery {
+		switch {
+		case stored.isQuery:
 			result, err = r.formatter.FormatView(stored.site.Table)
-		} else {
+		case stored.isBody:
+			result, err = r.rewriteBody(clone.(*catalog.Function))
+		default:
 			result, err = r.formatter.FormatText(stored.site, *stored.text)
 		}
 		if err != nil {
@@ -84,6 +108,9 @@ func listStoredTexts(old, object catalog.Object) []storedText {
 		}
 	}
 	if function, ok := object.(*catalog.Function); ok {
+		if function.HasStandardBody {
+			texts = append(texts, storedText{text: &function.Body, dependencies: function.Dependencies, isBody: true})
+		}
 		for i := range function.Parameters {
 			add(plan.ExpressionSite{}, function.Dependencies, &function.Parameters[i].Default)
 		}
@@ -114,4 +141,19 @@ func listStoredTexts(old, object catalog.Object) []storedText {
 		add(rowSite, policy.Dependencies, &policy.Using, &policy.WithCheck)
 	}
 	return texts
+}
+
+// rewriteBody follows the new names of objects in a standard body. It cannot follow those of columns and labels.
+func (r *rewriter) rewriteBody(function *catalog.Function) (deparse.Result, error) {
+	result, err := r.formatter.FormatStoredBody(function.Body)
+	if err != nil {
+		return result, err
+	}
+	options, rewritten := r.formatter.Input, *function
+	options.Catalog, rewritten.Body = r.formatter.Output.Catalog, result.Text
+	if err := plpgsql.CheckFunction(options, &rewritten); err != nil {
+		return result, sqlstate.Unsupportedf(`a change that invalidates the body of function "%s"`, function.Name).
+			WithDetail("%s.", sqlstate.Convert(err).Message).WithHint("Drop the function first, and create it again afterwards.")
+	}
+	return result, nil
 }

@@ -1,7 +1,9 @@
 package ddl
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -14,8 +16,8 @@ import (
 // An INSERT without a primary key locks only its unique keys. Storage that this transaction has allocated has no other
 // writers.
 func (e *executor) lockTable(definition *catalog.Table) error {
-	if definition.Primary == nil {
-		return nil
+	if err := e.prepareChange(definition.OID); err != nil || definition.Primary == nil {
+		return err
 	}
 	for _, index := range append([]*catalog.Index{definition.Primary}, definition.Indexes...) {
 		isLockedByWriters := index == definition.Primary || index.Unique && !definition.HasPrimaryKey()
@@ -32,7 +34,7 @@ func (e *executor) lockTable(definition *catalog.Table) error {
 
 // scanTable locks a table and visits its rows. It then verifies the uniqueness conditions that visit has added.
 func (e *executor) scanTable(definition *catalog.Table, visit func(rowKey []byte, row []types.Datum) error) error {
-	if err := e.lockTable(definition); err != nil {
+	if err := e.lockTable(definition); err != nil || definition.Primary == nil {
 		return err
 	}
 	if err := table.Scan(e.StatementContext, e.Txn, e.Meter, definition, visit); err != nil {
@@ -75,10 +77,7 @@ func (t *tableEditor) backfillIndex(oid catalog.OID) error {
 
 // dropStorage reclaims the rows and index entries of a table after the commit.
 func (e *executor) dropStorage(definition *catalog.Table) {
-	if definition.Primary != nil {
-		e.dropIndexStorage(definition.Primary)
-	}
-	for _, index := range definition.Indexes {
+	for _, index := range definition.ListStoredIndexes() {
 		e.dropIndexStorage(index)
 	}
 }
@@ -91,11 +90,8 @@ func (e *executor) dropIndexStorage(index *catalog.Index) {
 
 // replaceStorage empties the table by giving every stored index a new ID, and saves it. The caller drops the old spans.
 func (t *tableEditor) replaceStorage() error {
-	t.table.Primary.ID = t.editor.AllocateIndexID()
-	for _, index := range t.table.Indexes {
-		if index.IsStored() {
-			index.ID = t.editor.AllocateIndexID()
-		}
+	for _, index := range t.table.ListStoredIndexes() {
+		index.ID = t.editor.AllocateIndexID(t.table.SchemaOID)
 	}
 	for i := range t.table.Columns {
 		t.table.Columns[i].MissingValue = types.Null
@@ -106,13 +102,25 @@ func (t *tableEditor) replaceStorage() error {
 // rebuild streams the rows of old, an earlier definition of the table, into new storage for the edited definition.
 // transforms computes columns from an old row; every other column keeps its value.
 func (t *tableEditor) rebuild(old *catalog.Table, transforms map[catalog.ColumnID]table.Expression) error {
-	if t.isNew {
-		return nil
+	if t.isNew || old.Primary == nil {
+		return t.save()
 	}
-	if err := t.replaceStorage(); err != nil {
+	if err := t.copyRows(old, transforms); err != nil {
 		return err
 	}
 	t.dropStorage(old)
+	for _, index := range t.table.Indexes {
+		if err := t.validateDeferrableKey(index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *tableEditor) copyRows(old *catalog.Table, transforms map[catalog.ColumnID]table.Expression) error {
+	if err := t.replaceStorage(); err != nil {
+		return err
+	}
 	return t.writeRows(func(saved *catalog.Table, writer *table.Writer) error {
 		sources := listColumnSources(old, saved, transforms)
 		row := make([]types.Datum, len(saved.Columns))
@@ -174,6 +182,9 @@ func (t *tableEditor) validateCheck(check *catalog.Check) error {
 	if err != nil {
 		return err
 	}
+	if t.table.Kind == catalog.KindDomain {
+		return t.validateDomain(sqlstate.CheckViolation, "values that violate the new constraint", condition)
+	}
 	return t.scanTable(compiled.table, func(_ []byte, row []types.Datum) error {
 		result, err := condition(row)
 		if err != nil || result.IsNull() || result.Bool() {
@@ -183,5 +194,23 @@ func (t *tableEditor) validateCheck(check *catalog.Check) error {
 			`check constraint "%s" of relation "%s" is violated by some row`, check.Name, t.table.Name)
 		violation.Schema, violation.Table, violation.Constraint = t.Catalog.GetSchemaName(t.table), t.table.Name, check.Name
 		return violation
+	})
+}
+
+// validateDeferrableKey searches the saved table for duplicates, which the index of a deferrable constraint accepts.
+func (t *tableEditor) validateDeferrableKey(index *catalog.Index) error {
+	if t.isNew || !index.Deferrable {
+		return nil
+	}
+	saved := t.getSaved()
+	columns := saved.GetColumnNames(index.GetKeyColumnIDs())
+	for i, name := range columns {
+		columns[i] = types.QuoteIdentifier(name)
+	}
+	query := fmt.Sprintf("SELECT %[1]s FROM %[2]s WHERE %[3]t OR num_nulls(%[1]s) = 0 GROUP BY %[1]s HAVING count(*) > 1",
+		strings.Join(columns, ", "), t.quoteRelationName(saved), index.NullsNotDistinct)
+	return t.runText(query, func(values []types.Datum) error {
+		reporter := t.newReporter(saved)
+		return reporter.NewIndexBuildViolation(saved.GetIndex(index.OID), values)
 	})
 }

@@ -21,7 +21,7 @@ func (e *executor) createSchema(statement *pg.CreateSchemaStmt) error {
 	if err := e.checkNewSchemaName(name); err != nil {
 		return e.skipDuplicate(statement.IfNotExists && sqlstate.HasCode(err, sqlstate.DuplicateSchema), err)
 	}
-	if err := e.put(&catalog.Schema{Header: catalog.Header{OID: e.editor.AllocateOIDs(1), Name: name}}); err != nil {
+	if err := e.put(&catalog.Schema{Header: catalog.Header{OID: e.editor.AllocateOIDs(0, 1), Name: name}}); err != nil {
 		return err
 	}
 	// The statements inside CREATE SCHEMA create their objects in the new schema.

@@ -124,7 +124,7 @@ func (e *executor) restartSequence(sequence *catalog.Sequence, nextValue int64) 
 	if sequence.ID != 0 {
 		e.dropSequenceState(sequence)
 	}
-	sequence.ID = e.editor.AllocateIndexID()
+	sequence.ID = e.editor.AllocateIndexID(sequence.SchemaOID)
 	return e.Txn.CreateSequence(sequence.ID, kv.SequenceState{LastValue: nextValue})
 }
 
@@ -201,7 +201,7 @@ func (e *executor) createSequence(statement *pg.CreateSeqStmt) error {
 	}
 	sequence := newSequence(types.Int8)
 	sequence.Header = header
-	sequence.OID = e.editor.AllocateOIDs(1)
+	sequence.OID = e.editor.AllocateOIDs(header.SchemaOID, 1)
 	if err := e.configureSequence(sequence, options); err != nil {
 		return err
 	}
@@ -259,7 +259,7 @@ func (t *tableEditor) addIdentity(column *catalog.Column, constraint *pg.Constra
 // attachSequence creates sequence as the source of a serial or identity column, and names it if it has no name.
 func (t *tableEditor) attachSequence(column *catalog.Column, sequence *catalog.Sequence) error {
 	sequence.Name = cmp.Or(sequence.Name, chooseName(t.table.Name, []string{column.Name}, "seq", t.hasRelation))
-	sequence.OID, sequence.SchemaOID, sequence.ID = t.editor.AllocateOIDs(1), t.table.SchemaOID, 0
+	sequence.OID, sequence.SchemaOID, sequence.ID = t.allocateOID(), t.table.SchemaOID, 0
 	sequence.OwnerTableOID, sequence.OwnerColumnID = t.table.OID, column.ID
 	if err := t.restartSequence(sequence, sequence.Start); err != nil {
 		return err
@@ -268,7 +268,7 @@ func (t *tableEditor) attachSequence(column *catalog.Column, sequence *catalog.S
 	column.Default = "nextval(" + types.QuoteLiteral(t.quoteRelationName(sequence)) + "::regclass)"
 	column.Dependencies = []catalog.Dependency{{OID: sequence.OID}}
 	if column.Identity == catalog.IdentityNone {
-		column.DefaultOID = t.editor.AllocateOIDs(1)
+		column.DefaultOID = t.allocateOID()
 	}
 	if err := t.put(sequence); err != nil {
 		return err

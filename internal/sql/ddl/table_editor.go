@@ -22,10 +22,10 @@ func (e *executor) newTable(header catalog.Header, kind catalog.TableKind) (*tab
 		return nil, sqlstate.Convert(err).WithHint("A relation has an associated type of the same name, " +
 			"so you must use a name that doesn't conflict with any existing type.")
 	}
-	header.OID = e.editor.AllocateOIDs(catalog.TypeOIDCount)
+	header.OID = e.editor.AllocateOIDs(header.SchemaOID, catalog.TypeOIDCount)
 	definition := &catalog.Table{Header: header, Kind: kind}
-	if kind != catalog.KindView {
-		definition.Primary = newHiddenPrimaryIndex(e.editor.AllocateIndexID())
+	if kind == catalog.KindTable || kind == catalog.KindMaterializedView {
+		definition.Primary = newHiddenPrimaryIndex(e.editor.AllocateIndexID(header.SchemaOID))
 	}
 	return &tableEditor{executor: e, table: definition, isNew: true}, nil
 }
@@ -54,6 +54,9 @@ func (e *executor) editNamedTable(name *pg.RangeVar, change func(*tableEditor) e
 	}
 	return e.editTable(relation.Table, change)
 }
+
+// allocateOID returns an unused OID for a part of the table.
+func (t *tableEditor) allocateOID() catalog.OID { return t.editor.AllocateOIDs(t.table.SchemaOID, 1) }
 
 func (t *tableEditor) save() error { return t.put(t.table) }
 

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"cmp"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -19,7 +21,8 @@ func newDuplicateTriggerError(table *catalog.Table, name string) error {
 func (e *executor) createTrigger(statement *pg.CreateTrigStmt) error {
 	// The grammar encodes the timing and the events as pg_trigger.tgtype does.
 	trigger := &catalog.Trigger{
-		Name: statement.Trigname, Type: catalog.TriggerType(statement.Timing | statement.Events), Arguments: catalog.GetStrings(statement.Args)}
+		Name: statement.Trigname, Type: catalog.TriggerType(statement.Timing | statement.Events), Arguments: catalog.GetStrings(statement.Args),
+		IsConstraint: statement.Isconstraint, Deferrable: statement.Deferrable, InitiallyDeferred: statement.Initdeferred}
 	if statement.Row {
 		trigger.Type |= catalog.TriggerForEachRow
 	}
@@ -27,7 +30,7 @@ func (e *executor) createTrigger(statement *pg.CreateTrigStmt) error {
 	if err != nil {
 		return err
 	}
-	if err := checkTriggerClauses(statement, trigger.Type, table); err != nil {
+	if err := cmp.Or(checkTriggerClauses(statement, trigger.Type, table), setTransitionTables(trigger, statement, table)); err != nil {
 		return err
 	}
 	function, err := e.resolveFunction(pg.ObjectType_OBJECT_FUNCTION, &pg.ObjectWithArgs{Objname: statement.Funcname})
@@ -38,14 +41,14 @@ func (e *executor) createTrigger(statement *pg.CreateTrigStmt) error {
 		return sqlstate.Errorf(sqlstate.InvalidObjectDefinition,
 			"function %s must return type trigger", strings.Join(catalog.GetStrings(statement.Funcname), "."))
 	}
-	if function.SchemaOID == catalog.TemporarySchemaOID {
-		return sqlstate.Unsupportedf("a trigger that calls a temporary function")
-	}
 	trigger.FunctionOID = function.OID
 	for _, name := range catalog.GetStrings(statement.Columns) {
 		column, err := table.ResolveColumn(name)
 		if err != nil {
 			return err
+		}
+		if slices.Contains(trigger.UpdateColumns, column.ID) {
+			return sqlstate.Errorf(sqlstate.DuplicateColumn, `column "%s" specified more than once`, name)
 		}
 		trigger.UpdateColumns = append(trigger.UpdateColumns, column.ID)
 	}
@@ -58,17 +61,51 @@ func (e *executor) createTrigger(statement *pg.CreateTrigStmt) error {
 }
 
 func checkTriggerClauses(statement *pg.CreateTrigStmt, triggerType catalog.TriggerType, table *catalog.Table) error {
+	isView, isInsteadOf, isRow := table.Kind == catalog.KindView, triggerType.Has(catalog.TriggerInsteadOf), statement.Row
+	newViewError := func(detail string) error {
+		return sqlstate.Errorf(sqlstate.WrongObjectType, `"%s" is a view`, table.Name).WithDetail("%s", detail)
+	}
 	switch {
-	case statement.Isconstraint:
-		return sqlstate.Unsupportedf("CREATE CONSTRAINT TRIGGER")
-	case len(statement.TransitionRels) > 0:
-		return sqlstate.Unsupportedf("a trigger with transition tables")
-	case table.Kind != catalog.KindTable:
-		return sqlstate.Unsupportedf("a trigger on a view")
-	case triggerType.Has(catalog.TriggerInsteadOf):
+	case !isView && table.Kind != catalog.KindTable:
+		return newRelationKindError(catalog.Relation{Table: table}, `relation "%s" cannot have triggers`, table.Name)
+	case !isView && isInsteadOf:
 		return sqlstate.Errorf(sqlstate.WrongObjectType, `"%s" is a table`, table.Name).WithDetail("Tables cannot have INSTEAD OF triggers.")
-	case triggerType.Has(catalog.TriggerOnTruncate | catalog.TriggerForEachRow):
+	case isView && isRow && !isInsteadOf:
+		return newViewError("Views cannot have row-level BEFORE or AFTER triggers.")
+	case isView && triggerType.Has(catalog.TriggerOnTruncate):
+		return newViewError("Views cannot have TRUNCATE triggers.")
+	case isRow && triggerType.Has(catalog.TriggerOnTruncate):
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "TRUNCATE FOR EACH ROW triggers are not supported")
+	case isInsteadOf && (!isRow || statement.WhenClause != nil || len(statement.Columns) > 0):
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "INSTEAD OF triggers must be FOR EACH ROW, without a WHEN condition or a column list")
+	case statement.Constrrel != nil:
+		return sqlstate.Unsupportedf("the FROM clause of a constraint trigger")
+	}
+	return nil
+}
+
+// setTransitionTables applies the REFERENCING clause.
+func setTransitionTables(trigger *catalog.Trigger, statement *pg.CreateTrigStmt, table *catalog.Table) error {
+	const events = catalog.TriggerOnInsert | catalog.TriggerOnUpdate | catalog.TriggerOnDelete
+	for _, node := range statement.TransitionRels {
+		transition := node.GetTriggerTransition()
+		name, keyword, excludedEvent := &trigger.OldTableName, "OLD", catalog.TriggerOnInsert
+		if transition.IsNew {
+			name, keyword, excludedEvent = &trigger.NewTableName, "NEW", catalog.TriggerOnDelete
+		}
+		switch {
+		case table.Kind == catalog.KindView:
+			return sqlstate.Errorf(sqlstate.WrongObjectType, `"%s" is a view`, table.Name).WithDetail("Triggers on views cannot have transition tables.")
+		case trigger.Type.Has(catalog.TriggerBefore):
+			return sqlstate.Errorf(sqlstate.InvalidObjectDefinition, "transition table name can only be specified for an AFTER trigger")
+		case !transition.IsTable || bits.OnesCount8(uint8(trigger.Type&events)) != 1 || len(statement.Columns) > 0:
+			return sqlstate.Errorf(sqlstate.FeatureNotSupported, "transition tables need one event of INSERT, UPDATE or DELETE, without a column list")
+		case trigger.Type.Has(excludedEvent):
+			return sqlstate.Errorf(sqlstate.InvalidObjectDefinition, "%s TABLE cannot be specified for a trigger on this event", keyword)
+		case *name != "" || transition.Name == trigger.OldTableName || transition.Name == trigger.NewTableName:
+			return sqlstate.Errorf(sqlstate.InvalidObjectDefinition, "OLD TABLE and NEW TABLE must each have one name, and not the same")
+		}
+		*name = transition.Name
 	}
 	return nil
 }
@@ -96,7 +133,7 @@ func (e *executor) setTriggerCondition(trigger *catalog.Trigger, table *catalog.
 func (t *tableEditor) addTrigger(trigger *catalog.Trigger, canReplace bool) error {
 	switch existing := t.table.FindTrigger(trigger.Name); {
 	case existing == nil:
-		trigger.OID = t.editor.AllocateOIDs(1)
+		trigger.OID = t.allocateOID()
 		t.table.Triggers = append(t.table.Triggers, trigger)
 		sortParts(t.table)
 	case canReplace:

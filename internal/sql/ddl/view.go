@@ -1,7 +1,10 @@
 package ddl
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -10,9 +13,6 @@ import (
 )
 
 func (e *executor) createView(statement *pg.ViewStmt) error {
-	if statement.WithCheckOption > pg.ViewCheckOption_NO_CHECK_OPTION {
-		return sqlstate.Unsupportedf("WITH CHECK OPTION")
-	}
 	query, err := e.bindQuery(statement.Query)
 	if err != nil {
 		return err
@@ -21,7 +21,13 @@ func (e *executor) createView(statement *pg.ViewStmt) error {
 		return sqlstate.Errorf(sqlstate.SyntaxError, "CREATE VIEW specifies more column names than columns")
 	}
 	fields := listQueryFields(query, statement.Aliases)
-	header, err := e.resolveNewRelation(statement.View)
+	name := statement.View
+	if name.Relpersistence != persistenceTemporary && slices.ContainsFunc(query.Tables, func(used *catalog.Table) bool { return catalog.IsTemporary(used.OID) }) {
+		e.addNotice(sqlstate.SuccessfulCompletion, `view "%s" will be a temporary view`, name.Relname)
+		name = proto.CloneOf(name)
+		name.Relpersistence = persistenceTemporary
+	}
+	header, err := e.resolveNewRelation(name)
 	if err != nil {
 		return err
 	}
@@ -32,7 +38,13 @@ func (e *executor) createView(statement *pg.ViewStmt) error {
 		if err := t.setViewColumns(fields); err != nil {
 			return err
 		}
-		return t.setQuery(query)
+		if mode := checkOptionModes[statement.WithCheckOption]; mode != "" {
+			t.table.Options = append(removeAssignment(t.table.Options, catalog.CheckOptionName), catalog.CheckOptionName+"="+mode)
+		}
+		if err := t.setQuery(query); err != nil {
+			return err
+		}
+		return t.checkViewOptions()
 	}
 	existing := e.Catalog.FindRelationInSchema(header.SchemaOID, header.Name)
 	switch {
@@ -49,6 +61,24 @@ func (e *executor) createView(statement *pg.ViewStmt) error {
 		return mismatch
 	}
 	return e.editTable(existing.Table, define)
+}
+
+var checkOptionModes = map[pg.ViewCheckOption]string{
+	pg.ViewCheckOption_LOCAL_CHECK_OPTION: "local", pg.ViewCheckOption_CASCADED_CHECK_OPTION: "cascaded",
+}
+
+// checkViewOptions rejects a check option on anything but an automatically updatable view.
+func (t *tableEditor) checkViewOptions() error {
+	if t.table.GetOption(catalog.CheckOptionName) == "" {
+		return nil
+	}
+	if t.table.Kind != catalog.KindView {
+		return sqlstate.Errorf(sqlstate.InvalidParameterValue, `unrecognized parameter "%s"`, catalog.CheckOptionName)
+	}
+	if !slices.Contains(plan.ListUpdatableColumns(t.getPlanOptions(), t.getSaved()), true) {
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "WITH CHECK OPTION is supported only on automatically updatable views")
+	}
+	return nil
 }
 
 func (e *executor) bindQuery(node *pg.Node) (*plan.Statement, error) {
@@ -80,7 +110,7 @@ func (t *tableEditor) setViewColumns(fields []types.Field) error {
 		case field.Name != column.Name:
 			return sqlstate.Errorf(sqlstate.InvalidTableDefinition, `cannot change name of view column "%s" to "%s"`, column.Name, field.Name).
 				WithHint("Use ALTER VIEW ... RENAME COLUMN ... to change name of view column instead.")
-		case !field.Type.Is(column.Type) || field.Type.Typmod != column.Type.Typmod:
+		case field.Type.GetCatalogOID() != column.Type.GetCatalogOID() || field.Type.Typmod != column.Type.Typmod:
 			return sqlstate.Errorf(sqlstate.InvalidTableDefinition, `cannot change data type of view column "%s" from %s to %s`,
 				column.Name, column.Type.FormatName(), field.Type.FormatName())
 		}

@@ -6,7 +6,6 @@ package deparse
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -68,9 +67,6 @@ func (f *Formatter) newPrinter(registers []plan.Column) *printer {
 
 func (p *printer) finish(result Result) (Result, error) {
 	result.Dependencies, result.UsedAliases = p.Dependencies, p.UsedRelations
-	if p.ForStorage && slices.ContainsFunc(p.Dependencies, func(used catalog.Dependency) bool { return catalog.IsTemporary(used.OID) }) {
-		return result, sqlstate.Unsupportedf("a stored expression that calls a temporary function")
-	}
 	return result, p.err
 }
 

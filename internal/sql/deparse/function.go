@@ -73,6 +73,9 @@ func (f *Formatter) FormatFunction(function *catalog.Function) (string, error) {
 		name, value, _ := strings.Cut(setting, "=")
 		fmt.Fprintf(&text, " SET %s TO %s\n", types.QuoteIdentifier(name), formatSettingValue(name, value))
 	}
+	if function.HasStandardBody {
+		return text.String() + FormatStandardBody(function) + "\n", nil
+	}
 	delimiter := "$" + kind
 	for strings.Contains(function.Body, delimiter) {
 		delimiter += "x"

@@ -55,7 +55,7 @@ func (f *Formatter) FormatIndex(table *catalog.Table, index *catalog.Index) (str
 		keys[i] = text + prefixName(" COLLATE ", key.Collation) + f.formatOperatorClass(index, key) +
 			plan.FormatKeyOrder(types.KeyOrder{Descending: key.Descending, NullsFirst: key.NullsFirst})
 	}
-	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING %s (%s)%s%s", includeIf(index.Unique, "UNIQUE "),
+	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING %s (%s)%s%s", includeIf(index.Unique || index.Deferrable, "UNIQUE "),
 		types.QuoteIdentifier(index.Name), f.FormatTableName(table), index.Method, strings.Join(keys, ", "),
 		formatColumnClause(" INCLUDE ", table, index.IncludedColumns), includeIf(index.NullsNotDistinct, " NULLS NOT DISTINCT"))
 	if len(index.Options) > 0 {
@@ -112,7 +112,8 @@ func (f *Formatter) FormatConstraint(table *catalog.Table, constraint catalog.Co
 		if index.Constraint == catalog.ConstraintUnique {
 			keywords = "UNIQUE " + includeIf(index.NullsNotDistinct, "NULLS NOT DISTINCT ")
 		}
-		return formatColumnClause(keywords, table, index.GetKeyColumnIDs()) + formatColumnClause(" INCLUDE ", table, index.IncludedColumns), nil
+		return formatColumnClause(keywords, table, index.GetKeyColumnIDs()) + formatColumnClause(" INCLUDE ", table, index.IncludedColumns) +
+			formatDeferral(constraint), nil
 	}
 	if check := constraint.Check; check != nil {
 		text, err := f.FormatRowExpression(table, check.Expression)
@@ -125,8 +126,12 @@ func (f *Formatter) FormatConstraint(table *catalog.Table, constraint catalog.Co
 		includeIf(key.MatchFull, " MATCH FULL") +
 		includeIf(key.OnUpdate != catalog.ActionNoAction, " ON UPDATE "+FormatAction(key.OnUpdate)) +
 		includeIf(key.OnDelete != catalog.ActionNoAction, " ON DELETE "+FormatAction(key.OnDelete)) +
-		formatColumnClause(" ", table, key.OnDeleteColumns) + includeIf(key.Deferrable, " DEFERRABLE") +
-		includeIf(key.InitiallyDeferred, " INITIALLY DEFERRED") + includeIf(key.NotValid, " NOT VALID"), nil
+		formatColumnClause(" ", table, key.OnDeleteColumns) + formatDeferral(constraint) + includeIf(key.NotValid, " NOT VALID"), nil
+}
+
+func formatDeferral(constraint catalog.Constraint) string {
+	isDeferrable, isInitiallyDeferred := constraint.GetDeferral()
+	return includeIf(isDeferrable, " DEFERRABLE") + includeIf(isInitiallyDeferred, " INITIALLY DEFERRED")
 }
 
 var actionKeywords = map[catalog.ReferentialAction]string{
@@ -140,24 +145,12 @@ func FormatAction(action catalog.ReferentialAction) string { return actionKeywor
 // ListTriggerEvents returns the keywords of the events that fire a trigger.
 func ListTriggerEvents(trigger *catalog.Trigger) []string {
 	var events []string
-	for i, keyword := range []string{"INSERT", "DELETE", "UPDATE", "TRUNCATE"} {
-		if trigger.Type.Has(catalog.TriggerOnInsert << i) {
-			events = append(events, keyword)
+	for event := catalog.TriggerOnInsert; event <= catalog.TriggerOnTruncate; event <<= 1 {
+		if trigger.Type.Has(event) {
+			events = append(events, event.GetEventKeyword())
 		}
 	}
 	return events
-}
-
-// GetTriggerKeywords returns BEFORE or AFTER, and ROW or STATEMENT.
-func GetTriggerKeywords(trigger *catalog.Trigger) (timing, level string) {
-	timing, level = "AFTER", "STATEMENT"
-	if trigger.Type.Has(catalog.TriggerBefore) {
-		timing = "BEFORE"
-	}
-	if trigger.Type.Has(catalog.TriggerForEachRow) {
-		level = "ROW"
-	}
-	return timing, level
 }
 
 // FormatTriggerAction prints the EXECUTE FUNCTION clause of a trigger.
@@ -189,7 +182,16 @@ func (f *Formatter) FormatTrigger(table *catalog.Table, trigger *catalog.Trigger
 		}
 		condition = "WHEN (" + result.Text + ") "
 	}
-	timing, level := GetTriggerKeywords(trigger)
-	return fmt.Sprintf("CREATE TRIGGER %s %s %s ON %s FOR EACH %s %s%s", types.QuoteIdentifier(trigger.Name), timing,
-		strings.Join(events, " OR "), f.FormatTableName(table), level, condition, f.FormatTriggerAction(trigger)), nil
+	var clauses string
+	if trigger.IsConstraint {
+		clauses = includeIf(!trigger.Deferrable, " NOT") + " DEFERRABLE INITIALLY " +
+			includeIf(trigger.InitiallyDeferred, "DEFERRED") + includeIf(!trigger.InitiallyDeferred, "IMMEDIATE")
+	}
+	if tables := prefixName(" OLD TABLE AS ", trigger.OldTableName) + prefixName(" NEW TABLE AS ", trigger.NewTableName); tables != "" {
+		clauses = " REFERENCING" + tables
+	}
+	timing, level := trigger.Type.GetKeywords()
+	return fmt.Sprintf("CREATE %sTRIGGER %s %s %s ON %s%s FOR EACH %s %s%s", includeIf(trigger.IsConstraint, "CONSTRAINT "),
+		types.QuoteIdentifier(trigger.Name), timing, strings.Join(events, " OR "), f.FormatTableName(table), clauses, level, condition,
+		f.FormatTriggerAction(trigger)), nil
 }

@@ -84,7 +84,11 @@ func (c *copyInput) bind(options plan.Options, statement *pg.CopyStmt) (target *
 	if c.definition, c.positions, err = resolveCopyTarget(options, statement); err != nil {
 		return nil, err
 	}
-	if err := plan.CheckWritable(c.definition, "copying into"); err != nil {
+	if c.definition.Kind == catalog.KindView && !c.definition.HasInsteadOfTrigger(catalog.TriggerOnInsert) {
+		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, `cannot copy to view "%s"`, c.definition.Name).
+			WithHint("To enable copying to a view, provide an INSTEAD OF INSERT trigger.")
+	}
+	if err := plan.CheckWritable(c.definition); err != nil {
 		return nil, err
 	}
 	for _, position := range c.positions {

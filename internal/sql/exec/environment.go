@@ -32,6 +32,8 @@ type Environment struct {
 	CopyStream       CopyStream
 	// Notify sends a notice to the client.
 	Notify func(*sqlstate.Error)
+
+	domains domainCache
 }
 
 // GetEnvironment returns the environment of the execution that called a function.
@@ -45,6 +47,8 @@ type SystemTables interface {
 	// ScanSystemTable returns the rows of table, which the caller does not modify. equalities is empty or has one
 	// element per column; a row whose column differs from a non-NULL element may be omitted.
 	ScanSystemTable(environment *Environment, table *catalog.Table, equalities []types.Datum) ([][]types.Datum, error)
+	// LookupFunctions is plan.Options.LookupSystemFunctions.
+	LookupFunctions(name string) []*builtins.Function
 }
 
 // Routines runs user-defined functions. The function is the *catalog.Function in call.Function.Definition, and args

@@ -136,6 +136,8 @@ func (e *execution) compileOperation(expr *plan.Expr) evaluator {
 		return e.chargeResult(expr, e.compileCall(expr))
 	case plan.ExprCast:
 		return e.chargeResult(expr, e.compileUnary(expr.Cast.Eval, expr.Args[0], true))
+	case plan.ExprDomain:
+		return e.compileDomainCheck(expr)
 	case plan.ExprAnd, plan.ExprOr:
 		return e.compileLogical(expr)
 	case plan.ExprNot:

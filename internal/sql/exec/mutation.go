@@ -14,7 +14,8 @@ type mutationOperator struct {
 	input     operator
 	writer    *tableWriter // Set by start.
 	// events are the statement-level events, in the order of their BEFORE triggers.
-	events []triggerEvent
+	events     []triggerEvent
+	viewChecks []evaluator // Parallels base.ViewChecks.
 	// oldRow and newRow are reused for each row.
 	oldRow, newRow []types.Datum
 }
@@ -35,6 +36,22 @@ func (e *execution) initializeMutation(o *mutationOperator, base *plan.MutationB
 	}
 	width := len(base.Outputs)
 	*o = mutationOperator{execution: e, base: base, input: e.build(base.Input), oldRow: e.newScratch(width), newRow: e.newScratch(width)}
+	for _, check := range base.ViewChecks {
+		o.viewChecks = append(o.viewChecks, e.compile(check.Condition))
+	}
+}
+
+// outputNewRow stores an inserted or updated row in the output registers, and applies WITH CHECK OPTION to it.
+func (o *mutationOperator) outputNewRow(row []types.Datum) error {
+	o.execution.storeRegisters(o.base.Outputs, row)
+	for i, check := range o.viewChecks {
+		if isVisible, err := testCondition(check); err != nil {
+			return err
+		} else if !isVisible {
+			return o.writer.getReporter().NewViewCheckViolation(o.base.ViewChecks[i].ViewName, row)
+		}
+	}
+	return nil
 }
 
 func (o *mutationOperator) start() (err error) {
@@ -89,6 +106,10 @@ func (o *mutationOperator) updateStoredRow(old storedRow, changes *assignments) 
 	if err := changes.apply(o.newRow); err != nil {
 		return false, err
 	}
+	// A subquery of the assignments may have run a common table that changed the row first.
+	if e := o.execution; len(e.statement.Writers) > 0 && old.key != nil && e.environment.Txn.IsWrittenSince(old.key, old.readAt) {
+		return false, nil
+	}
 	return o.writer.updateRow(old, o.newRow, changes.positions)
 }
 
@@ -137,40 +158,44 @@ func (o *modifyOperator) next() (bool, error) {
 		if !hasRow {
 			return false, o.end()
 		}
-		row, err := o.modifyRow()
-		if row != nil || err != nil {
-			if err == nil {
-				o.execution.storeRegisters(o.base.Outputs, row)
-			}
+		if isAffected, err := o.modifyRow(); isAffected || err != nil {
 			return err == nil, err
 		}
 	}
 }
 
-// modifyRow returns the affected row, or nil if there is none.
-func (o *modifyOperator) modifyRow() ([]types.Datum, error) {
+// modifyRow takes the first applicable action, and reports whether that has affected a row.
+func (o *modifyOperator) modifyRow() (bool, error) {
 	for i := range o.actions {
 		action := &o.actions[i]
 		isChosen, err := testCondition(action.condition)
 		if err != nil || isChosen && action.Event == 0 {
-			return nil, err
+			return false, err
 		}
-		if !isChosen {
-			continue
+		if isChosen {
+			return o.takeAction(action)
 		}
-		row, apply := o.newRow, o.changeStoredRow
-		switch action.Event {
-		case catalog.TriggerOnInsert:
-			apply = o.insertRow
-		case catalog.TriggerOnDelete:
-			row = o.oldRow
-		}
-		if isAffected, err := apply(action); !isAffected {
-			return nil, err
-		}
-		return row, nil
 	}
-	return nil, nil
+	return false, nil
+}
+
+func (o *modifyOperator) takeAction(action *compiledAction) (isAffected bool, err error) {
+	if action.Event == catalog.TriggerOnInsert {
+		isAffected, err = o.insertRow(action)
+	} else {
+		isAffected, err = o.changeStoredRow(action)
+	}
+	if !isAffected {
+		return false, err
+	}
+	if o.node.ActionColumn != 0 {
+		o.execution.registers[o.node.ActionColumn] = types.NewText(action.Event.GetEventKeyword())
+	}
+	if action.Event == catalog.TriggerOnDelete {
+		o.execution.storeRegisters(o.base.Outputs, o.oldRow)
+		return true, nil
+	}
+	return true, o.outputNewRow(o.newRow)
 }
 
 func (o *modifyOperator) insertRow(action *compiledAction) (bool, error) {
@@ -187,6 +212,10 @@ func (o *modifyOperator) insertRow(action *compiledAction) (bool, error) {
 
 func (o *modifyOperator) changeStoredRow(action *compiledAction) (bool, error) {
 	e := o.execution
+	if o.node.KeyColumn == 0 {
+		e.loadRegisters(o.oldRow, o.node.ViewColumns)
+		return o.changeRow(action, storedRow{values: o.oldRow})
+	}
 	old := storedRow{key: e.registers[o.node.KeyColumn].Bytes(), values: o.oldRow, readAt: e.savepoint}
 	// As in PostgreSQL, only the first change of a row in one statement takes effect.
 	if canRepeat := o.node.IsJoined || len(e.statement.Writers) > 0; canRepeat && e.environment.Txn.IsWrittenSince(old.key, e.savepoint) {
@@ -199,6 +228,10 @@ func (o *modifyOperator) changeStoredRow(action *compiledAction) (bool, error) {
 	if err := o.base.Target.Decoder.Decode(e.registers[o.node.ValueColumn].Bytes(), o.oldRow); err != nil {
 		return false, err
 	}
+	return o.changeRow(action, old)
+}
+
+func (o *modifyOperator) changeRow(action *compiledAction, old storedRow) (bool, error) {
 	if action.Event == catalog.TriggerOnDelete {
 		return o.writer.deleteRow(old)
 	}

@@ -15,12 +15,14 @@ import (
 // allConstraints is the key of SET CONSTRAINTS ALL among constraint OIDs.
 const allConstraints catalog.OID = 0
 
-// DeferredChecks holds a transaction's deferred foreign key checks and its SET CONSTRAINTS modes. The zero value is
-// empty. Its memory stays charged to the meter until the transaction ends.
+// DeferredChecks holds a transaction's deferred checks and constraint triggers, and its SET CONSTRAINTS modes. The zero
+// value is empty. Its memory stays charged to the meter until the transaction ends.
 type DeferredChecks struct {
 	// Existing elements are never modified, so a copy of the struct is a snapshot.
-	checks []deferredCheck
-	modes  map[catalog.OID]bool // True for DEFERRED.
+	checks    []deferredCheck
+	keyChecks []keyCheck
+	calls     []TriggerCall
+	modes     map[catalog.OID]bool // True for DEFERRED.
 }
 
 // deferredCheck is a parentCheck or, with isRemoval, the NO ACTION check of a parent's former values.
@@ -44,24 +46,56 @@ func (d *DeferredChecks) Reset() { *d = DeferredChecks{} }
 
 // Flush runs the pending checks. Call it before every commit.
 func (d *DeferredChecks) Flush(environment *Environment) error {
-	if len(d.checks) == 0 {
-		return nil
+	// A trigger can defer further work.
+	for len(d.checks)+len(d.keyChecks)+len(d.calls) > 0 {
+		due := *d
+		d.checks, d.keyChecks, d.calls = nil, nil, nil
+		if err := due.run(environment); err != nil {
+			return err
+		}
 	}
-	checks := d.checks
-	d.checks = nil
-	return runDeferredChecks(environment, checks)
+	return nil
 }
 
-func (d *DeferredChecks) isDeferred(foreignKey *catalog.ForeignKey) bool {
-	if !foreignKey.Deferrable {
-		return false
+func (d *DeferredChecks) run(environment *Environment) error {
+	if err := verifyKeys(environment, d.keyChecks); err != nil {
+		return err
 	}
-	for _, oid := range [...]catalog.OID{foreignKey.OID, allConstraints} {
+	if err := runDeferredChecks(environment, d.checks); err != nil {
+		return err
+	}
+	for _, call := range d.calls {
+		current := environment.Catalog.GetTable(call.Table.OID)
+		if current == nil || current.GetTrigger(call.Trigger.OID) == nil {
+			continue
+		}
+		if _, err := environment.Triggers.CallTrigger(environment, call); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getMode reports whether the deferrable constraint with the given OID is deferred now.
+func (d *DeferredChecks) getMode(constraintOID catalog.OID, isInitiallyDeferred bool) bool {
+	for _, oid := range [...]catalog.OID{constraintOID, allConstraints} {
 		if isDeferred, isSet := d.modes[oid]; isSet {
 			return isDeferred
 		}
 	}
-	return foreignKey.InitiallyDeferred
+	return isInitiallyDeferred
+}
+
+func (d *DeferredChecks) isDeferred(foreignKey *catalog.ForeignKey) bool {
+	return foreignKey.Deferrable && d.getMode(foreignKey.OID, foreignKey.InitiallyDeferred)
+}
+
+func (d *DeferredChecks) isKeyDeferred(check keyCheck) bool {
+	return d.getMode(check.index.ConstraintOID, check.index.InitiallyDeferred)
+}
+
+func (d *DeferredChecks) isCallDeferred(call TriggerCall) bool {
+	return call.Trigger.Deferrable && d.getMode(call.Trigger.OID, call.Trigger.InitiallyDeferred)
 }
 
 func (d *DeferredChecks) add(environment *Environment, check deferredCheck) error {
@@ -140,52 +174,55 @@ func SetConstraints(environment *Environment, statement *pg.ConstraintsSetStmt) 
 		maps.Copy(modes, d.modes)
 	}
 	for _, node := range statement.Constraints {
-		foreignKeys, err := resolveDeferrable(environment, node.GetRangeVar(), statement.Deferred)
+		oids, err := resolveDeferrable(environment, node.GetRangeVar(), statement.Deferred)
 		if err != nil {
 			return err
 		}
-		for _, foreignKey := range foreignKeys {
-			modes[foreignKey.OID] = statement.Deferred
+		for _, oid := range oids {
+			modes[oid] = statement.Deferred
 		}
 	}
-	pending := d.checks
-	d.modes, d.checks = modes, nil
-	var due []deferredCheck
-	for _, check := range pending {
-		if d.isDeferred(check.reference.ForeignKey) {
-			d.checks = append(d.checks, check)
-		} else {
-			due = append(due, check)
-		}
-	}
-	return runDeferredChecks(environment, due)
+	var due DeferredChecks
+	d.modes = modes
+	d.checks, due.checks = splitBy(d.checks, func(check deferredCheck) bool { return d.isDeferred(check.reference.ForeignKey) })
+	d.keyChecks, due.keyChecks = splitBy(d.keyChecks, d.isKeyDeferred)
+	d.calls, due.calls = splitBy(d.calls, d.isCallDeferred)
+	return due.run(environment)
 }
 
-// resolveDeferrable returns the deferrable constraints with a name, in the first schema that has any constraint of
-// that name.
-func resolveDeferrable(environment *Environment, name *pg.RangeVar, mustBeDeferrable bool) ([]*catalog.ForeignKey, error) {
-	for _, schema := range environment.Catalog.GetSearchedSchemas(environment.SearchPath, name.Schemaname) {
-		var deferrable []*catalog.ForeignKey
-		hasImmediate := false
+// splitBy returns new slices of the elements that satisfy matches, and of the others.
+func splitBy[T any](elements []T, matches func(T) bool) (matching, others []T) {
+	for _, element := range elements {
+		if matches(element) {
+			matching = append(matching, element)
+		} else {
+			others = append(others, element)
+		}
+	}
+	return matching, others
+}
+
+// resolveDeferrable returns the OIDs of the deferrable constraints with a name, in the first schema that has any
+// constraint of that name.
+func resolveDeferrable(environment *Environment, name *pg.RangeVar, mustBeDeferrable bool) ([]catalog.OID, error) {
+	for _, schema := range environment.Catalog.GetRelationSchemas(environment.SearchPath, name.Schemaname) {
+		isDeferrable := map[catalog.OID]bool{}
 		for definition := range catalog.All[*catalog.Table](environment.Catalog) {
 			if definition.SchemaOID != schema.OID {
 				continue
 			}
-			index := definition.FindIndex(name.Relname)
-			hasImmediate = hasImmediate || index != nil && index.Constraint != catalog.ConstraintNone ||
-				slices.ContainsFunc(definition.Checks, func(check *catalog.Check) bool { return check.Name == name.Relname })
-			for _, foreignKey := range definition.ForeignKeys {
-				if foreignKey.Name == name.Relname && foreignKey.Deferrable {
-					deferrable = append(deferrable, foreignKey)
-				} else if foreignKey.Name == name.Relname {
-					hasImmediate = true
-				}
+			if constraint := definition.FindConstraint(name.Relname); constraint.Exists() {
+				isDeferrable[constraint.GetOID()], _ = constraint.GetDeferral()
+			}
+			if trigger := definition.FindTrigger(name.Relname); trigger != nil && trigger.IsConstraint {
+				isDeferrable[trigger.OID] = trigger.Deferrable
 			}
 		}
-		if hasImmediate && mustBeDeferrable {
+		deferrable, immediate := splitBy(slices.Collect(maps.Keys(isDeferrable)), func(oid catalog.OID) bool { return isDeferrable[oid] })
+		if len(immediate) > 0 && mustBeDeferrable {
 			return nil, sqlstate.Errorf(sqlstate.WrongObjectType, "constraint \"%s\" is not deferrable", name.Relname)
 		}
-		if hasImmediate || len(deferrable) > 0 {
+		if len(isDeferrable) > 0 {
 			return deferrable, nil
 		}
 	}

@@ -17,6 +17,13 @@ type TriggerCall struct {
 	Event catalog.TriggerType
 	// OldRow and NewRow are nil where the event has no such row. They are never modified, by either side.
 	OldRow, NewRow []types.Datum
+	// Transitions is set if the trigger has a REFERENCING clause.
+	Transitions *TransitionTables
+}
+
+// TransitionTables holds the rows that one event of a statement has affected, as records.
+type TransitionTables struct {
+	OldRows, NewRows []types.Datum
 }
 
 // TriggerRunner runs trigger functions.

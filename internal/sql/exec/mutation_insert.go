@@ -131,7 +131,9 @@ func (o *insertOperator) insertRow(ordinal int) (isAffected bool, err error) {
 	} else if isAffected, isUpdated, err = o.conflicts.upsertRow(ordinal, row); isUpdated {
 		row = o.newRow
 	}
-	o.execution.storeRegisters(o.base.Outputs, row)
+	if isAffected {
+		err = o.outputNewRow(row)
+	}
 	o.execution.registers[o.node.XmaxColumn] = types.NewBool(isUpdated)
 	return isAffected, err
 }

@@ -17,6 +17,7 @@ type mutationQueue struct {
 	writers      []*tableWriter
 	removals     []*removal
 	parentChecks []parentCheck
+	keyChecks    []keyCheck
 	events       []TriggerCall
 	chargedSize  int
 	// isHidingWrites is set while this statement has replaced the stable savepoint, which was outerSavepoint.
@@ -85,6 +86,11 @@ func (q *mutationQueue) finish() error {
 	}
 	if err := q.checkTablesUnchanged(); err != nil {
 		return err
+	}
+	if len(q.keyChecks) > 0 {
+		if err := verifyKeys(q.environment, q.keyChecks); err != nil {
+			return err
+		}
 	}
 	for i := range q.parentChecks {
 		if err := q.parentChecks[i].verify(q.environment); err != nil {

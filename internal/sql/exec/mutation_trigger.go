@@ -11,6 +11,7 @@ import (
 const (
 	beforeRow       = catalog.TriggerBefore | catalog.TriggerForEachRow
 	afterRow        = catalog.TriggerForEachRow
+	insteadOfRow    = catalog.TriggerInsteadOf | catalog.TriggerForEachRow
 	beforeStatement = catalog.TriggerBefore
 	afterStatement  = catalog.TriggerType(0)
 )
@@ -25,7 +26,7 @@ type triggerEvent struct {
 // isTriggered reports whether the trigger with the given ordinal fires for event.
 func (w *tableWriter) isTriggered(ordinal int, event *triggerEvent) (bool, error) {
 	trigger := w.target.Triggers[ordinal]
-	if trigger.Type&beforeRow != event.timing || !trigger.Type.Has(event.event) {
+	if trigger.Type&(beforeRow|insteadOfRow) != event.timing || !trigger.Type.Has(event.event) {
 		return false, nil
 	}
 	isAssigned := func(position int) bool { return slices.Contains(event.assignedPositions, position) }
@@ -58,15 +59,14 @@ func (w *tableWriter) fireTriggers(event triggerEvent) (bool, error) {
 			Trigger: trigger.Trigger, Function: trigger.Function, Table: w.target.Table, Event: event.event,
 			OldRow: slices.Clone(event.oldRow), NewRow: slices.Clone(event.newRow),
 		}
-		if !event.timing.Has(catalog.TriggerBefore) {
-			w.queue.events = append(w.queue.events, call)
-			if err := w.queue.chargeEntry(call.OldRow, call.NewRow); err != nil {
+		if event.timing == afterRow || event.timing == afterStatement {
+			if err := w.queueCall(call); err != nil {
 				return false, err
 			}
 			continue
 		}
 		result, err := w.environment.Triggers.CallTrigger(w.environment, call)
-		if err != nil || result == nil && event.timing == beforeRow {
+		if err != nil || result == nil && event.timing != beforeStatement {
 			return false, err
 		}
 		copy(event.newRow, result)
@@ -74,9 +74,64 @@ func (w *tableWriter) fireTriggers(event triggerEvent) (bool, error) {
 	return true, nil
 }
 
+// queueCall postpones an AFTER trigger to the end of the statement or, if it is deferred, of the transaction.
+func (w *tableWriter) queueCall(call TriggerCall) error {
+	if deferred := &w.environment.Deferred; deferred.isCallDeferred(call) {
+		deferred.calls = append(deferred.calls, call)
+		return w.environment.Meter.Grow(queueEntrySize + types.RowMemorySize(call.OldRow) + types.RowMemorySize(call.NewRow))
+	}
+	if hasTransitionTables(call.Trigger) {
+		call.Transitions = w.getTransitions(call.Event)
+	}
+	w.queue.events = append(w.queue.events, call)
+	return w.queue.chargeEntry(call.OldRow, call.NewRow)
+}
+
+func hasTransitionTables(trigger *catalog.Trigger) bool {
+	return trigger.OldTableName != "" || trigger.NewTableName != ""
+}
+
+func (w *tableWriter) getTransitions(event catalog.TriggerType) *TransitionTables {
+	if w.transitions == nil {
+		w.transitions = map[catalog.TriggerType]*TransitionTables{}
+	}
+	if w.transitions[event] == nil {
+		w.transitions[event] = new(TransitionTables)
+	}
+	return w.transitions[event]
+}
+
+// recordTransition keeps the rows of event if a trigger reads them as a table.
+func (w *tableWriter) recordTransition(event catalog.TriggerType, oldRow, newRow []types.Datum) error {
+	if !slices.ContainsFunc(w.target.Triggers, func(trigger *plan.Trigger) bool {
+		return trigger.Type.Has(event) && hasTransitionTables(trigger.Trigger)
+	}) {
+		return nil
+	}
+	tables, rowType := w.getTransitions(event), w.target.Table.RowType
+	if oldRow != nil {
+		tables.OldRows = append(tables.OldRows, types.NewRecord(rowType, slices.Clone(oldRow)))
+	}
+	if newRow != nil {
+		tables.NewRows = append(tables.NewRows, types.NewRecord(rowType, slices.Clone(newRow)))
+	}
+	return w.queue.chargeEntry(oldRow, newRow)
+}
+
+// fireInsteadOf changes a row of a view. It returns false if a trigger returns NULL.
+func (w *tableWriter) fireInsteadOf(event catalog.TriggerType, oldRow, newRow []types.Datum) (bool, error) {
+	return w.fireTriggers(triggerEvent{timing: insteadOfRow, event: event, oldRow: oldRow, newRow: newRow})
+}
+
 func (w *tableWriter) fireBeforeRow(event catalog.TriggerType, oldRow, newRow []types.Datum, assignedPositions []int) (bool, error) {
 	if len(w.target.Triggers) == 0 {
 		return true, nil
+	}
+	// As in PostgreSQL, a trigger sees NULL in a generated column, which is computed afterwards.
+	for position := range newRow {
+		if w.generated[position] != nil {
+			newRow[position] = types.Null
+		}
 	}
 	return w.fireTriggers(triggerEvent{beforeRow, event, oldRow, newRow, assignedPositions})
 }
@@ -84,6 +139,9 @@ func (w *tableWriter) fireBeforeRow(event catalog.TriggerType, oldRow, newRow []
 func (w *tableWriter) queueAfterRow(event catalog.TriggerType, oldRow, newRow []types.Datum, assignedPositions []int) error {
 	if len(w.target.Triggers) == 0 {
 		return nil
+	}
+	if err := w.recordTransition(event, oldRow, newRow); err != nil {
+		return err
 	}
 	_, err := w.fireTriggers(triggerEvent{afterRow, event, oldRow, newRow, assignedPositions})
 	return err

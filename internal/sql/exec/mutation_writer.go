@@ -2,6 +2,7 @@ package exec
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -18,8 +19,13 @@ const stepsPerWrittenKey = 4
 type tableWriter struct {
 	target      *plan.WritableTable
 	queue       *mutationQueue
-	environment *Environment // Nil between executions.
-	rows        *table.Writer
+	environment *Environment  // Nil between executions.
+	rows        *table.Writer // Nil for a view, whose INSTEAD OF triggers write the rows.
+	// domainPositions are the columns whose type contains a domain.
+	domainPositions   []int
+	deferrableIndexes []*catalog.Index
+	// transitions collects the rows of each event that has a trigger with transition tables.
+	transitions map[catalog.TriggerType]*TransitionTables
 	stepsPerRow int
 
 	// These parallel the fields of target, with nil where target has no expression.
@@ -56,12 +62,23 @@ func newTableWriter(queue *mutationQueue, target *plan.WritableTable) (*tableWri
 		}
 		w.defaults = append(w.defaults, w.addEvaluator(expression))
 		w.generated = append(w.generated, w.addEvaluator(target.Generated[position]))
+		if target.Table.Columns[position].Type.ContainsDomain {
+			w.domainPositions = append(w.domainPositions, position)
+		}
+	}
+	for _, index := range target.Table.Indexes {
+		if index.Deferrable {
+			w.deferrableIndexes = append(w.deferrableIndexes, index)
+		}
 	}
 	for _, check := range target.Checks {
 		w.checks = append(w.checks, w.addEvaluator(check))
 	}
 	for _, trigger := range target.Triggers {
 		w.triggerConditions = append(w.triggerConditions, w.addEvaluator(trigger.Condition))
+	}
+	if target.Table.Primary == nil {
+		return w, nil
 	}
 	var err error
 	w.rows, err = table.NewWriter(table.WriterOptions{
@@ -87,7 +104,9 @@ func (w *tableWriter) attach(environment *Environment) {
 		return
 	}
 	w.environment = environment
-	w.rows.SetSettings(&environment.Settings)
+	if w.rows != nil {
+		w.rows.SetSettings(&environment.Settings)
+	}
 	for _, evaluator := range w.evaluators {
 		evaluator.attach(environment)
 	}
@@ -103,7 +122,9 @@ func (w *tableWriter) detach() {
 	for i := range w.lastParentKeys {
 		w.lastParentKeys[i] = w.lastParentKeys[i][:0]
 	}
-	w.rows.SetSettings(nil)
+	if w.transitions = nil; w.rows != nil {
+		w.rows.SetSettings(nil)
+	}
 	w.environment, w.startedEvents, w.endedEvents, w.isIsolated = nil, 0, 0, false
 }
 
@@ -135,8 +156,22 @@ func (w *tableWriter) fillDefaults(rows []types.Datum, position int) (err error)
 	return err
 }
 
-// completeRow computes the generated columns of row, and checks its NOT NULL and CHECK constraints.
-func (w *tableWriter) completeRow(row []types.Datum) (err error) {
+// checkDomains checks the values of row that differ from those of oldRow, which is nil for a new row.
+func (w *tableWriter) checkDomains(oldRow, row []types.Datum) error {
+	for _, position := range w.domainPositions {
+		if oldRow != nil && types.Identical(oldRow[position], row[position]) {
+			continue
+		}
+		if err := CheckDomains(w.environment, w.target.Table.Columns[position].Type, row[position]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// completeRow computes the generated columns of row, and checks its domains and its NOT NULL and CHECK constraints.
+// oldRow is nil for a new row.
+func (w *tableWriter) completeRow(oldRow, row []types.Datum) (err error) {
 	definition := w.target.Table
 	for position, generated := range w.generated {
 		if generated == nil {
@@ -152,6 +187,9 @@ func (w *tableWriter) completeRow(row []types.Datum) (err error) {
 		return err
 	}
 	w.environment.Meter.Shrink(size)
+	if err := w.checkDomains(oldRow, row); err != nil {
+		return err
+	}
 	for position := range row {
 		if row[position].IsNull() && definition.Columns[position].NotNull {
 			return w.getReporter().NewNotNullViolation(position, row)
@@ -174,7 +212,7 @@ func (w *tableWriter) prepareInsert(row []types.Datum) (bool, error) {
 	if isKept, err := w.fireBeforeRow(catalog.TriggerOnInsert, nil, row, nil); !isKept {
 		return false, err
 	}
-	err := w.completeRow(row)
+	err := w.completeRow(nil, row)
 	return err == nil, err
 }
 
@@ -189,11 +227,17 @@ func (w *tableWriter) insertPreparedRow(row []types.Datum, verifiedIndexes []*ca
 			return err
 		}
 	}
+	if err := w.queueKeyChecks(nil, row); err != nil {
+		return err
+	}
 	return w.queueAfterRow(catalog.TriggerOnInsert, nil, row, nil)
 }
 
 // insertRow is prepareInsert followed by insertPreparedRow.
 func (w *tableWriter) insertRow(row []types.Datum) (bool, error) {
+	if w.rows == nil {
+		return w.fireInsteadOf(catalog.TriggerOnInsert, nil, row)
+	}
 	if isKept, err := w.prepareInsert(row); !isKept {
 		return false, err
 	}
@@ -204,10 +248,13 @@ func (w *tableWriter) insertRow(row []types.Datum) (bool, error) {
 // updateRow replaces old by row, in which the statement assigned the columns at assignedPositions. It leaves the
 // final values in row, and returns false if a trigger skips it.
 func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositions []int) (bool, error) {
+	if w.rows == nil {
+		return w.fireInsteadOf(catalog.TriggerOnUpdate, old.values, row)
+	}
 	if isKept, err := w.fireBeforeRow(catalog.TriggerOnUpdate, old.values, row, assignedPositions); !isKept {
 		return false, err
 	}
-	if err := w.completeRow(row); err != nil {
+	if err := w.completeRow(old.values, row); err != nil {
 		return false, err
 	}
 	if err := w.checkUnmodified(old, "updated"); err != nil {
@@ -217,7 +264,7 @@ func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositi
 	if err != nil {
 		return false, err
 	}
-	if err := w.queueRemovals(old.values, row); err != nil {
+	if err := cmp.Or(w.queueRemovals(old.values, row), w.queueKeyChecks(old.values, row)); err != nil {
 		return false, err
 	}
 	// A pending check finds its row by key, so it does not follow a row that moves.
@@ -235,6 +282,9 @@ func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositi
 
 // deleteRow returns false if a trigger skips the row.
 func (w *tableWriter) deleteRow(old storedRow) (bool, error) {
+	if w.rows == nil {
+		return w.fireInsteadOf(catalog.TriggerOnDelete, old.values, nil)
+	}
 	if isKept, err := w.fireBeforeRow(catalog.TriggerOnDelete, old.values, nil, nil); !isKept {
 		return false, err
 	}

@@ -74,12 +74,19 @@ func newEnvironment(t testing.TB) *exec.Environment {
 			runStatement(t, environment, compileStatement(t, environment, statement.Text))
 			continue
 		}
-		result, err := ddl.Execute(environment, environment.Catalog, statement.AST)
+		result, err := ddl.Execute(environment, soleHost{}, statement.AST)
 		require.NoError(t, err)
 		environment.Catalog = result.Catalog
 	}
 	return environment
 }
+
+// soleHost is the ddl.Host of a new database that has no other session and no temporary table.
+type soleHost struct{}
+
+func (soleHost) GetCommittedCatalog() *catalog.Catalog { return catalog.Empty }
+func (soleHost) LockSchema() error                     { return nil }
+func (soleHost) EnableTemporaryStorage()               {}
 
 func compileStatement(t testing.TB, environment *exec.Environment, text string) *exec.Statement {
 	node, err := parser.ParseStatement(text)

@@ -1,6 +1,8 @@
 package pgcatalog
 
 import (
+	"cmp"
+
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 )
@@ -32,16 +34,27 @@ func (s *scan) listDependencies() {
 		if edge.Class == catalog.ClassRule {
 			edge.Dependent.OID = s.Catalog.GetTable(edge.Dependent.OID).GetRuleOID()
 		}
-		s.addDependency(edge, 0)
+		var referencedClass catalog.Class
+		if edge.Class == catalog.ClassType {
+			edge.Dependent.OID = getVisibleOID(s.Catalog, edge.Dependent.OID)
+		}
+		if oid := getVisibleOID(s.Catalog, edge.Referenced.OID); oid != edge.Referenced.OID {
+			edge.Referenced, referencedClass = catalog.Dependency{OID: oid}, catalog.ClassType
+		}
+		s.addDependency(edge, referencedClass)
 	}
 	s.addWholeDependency(languageClass, plpgsqlLanguageOID, extensionMembership, catalog.ClassExtension, plpgsqlExtensionOID)
 	for object := range catalog.All[catalog.Object](s.Catalog) {
-		if defined := catalog.GetDefinedType(object); defined != nil {
-			s.addWholeDependency(catalog.ClassType, defined.ArrayType().OID, catalog.DependencyInternal, catalog.ClassType, defined.OID)
+		if defined := catalog.GetDefinedType(object); defined != nil && defined.ArrayType() != nil {
+			s.addWholeDependency(catalog.ClassType, defined.ArrayType().GetCatalogOID(), catalog.DependencyInternal, catalog.ClassType, defined.GetCatalogOID())
 		}
 		switch object := object.(type) {
 		case *catalog.Table:
-			s.addWholeDependency(catalog.ClassType, object.RowType.OID, catalog.DependencyInternal, catalog.ClassRelation, object.OID)
+			if object.Kind == catalog.KindCompositeType {
+				s.addWholeDependency(catalog.ClassRelation, object.OID, catalog.DependencyInternal, catalog.ClassType, object.RowType.OID)
+			} else if !object.IsType() {
+				s.addWholeDependency(catalog.ClassType, object.RowType.OID, catalog.DependencyInternal, catalog.ClassRelation, object.OID)
+			}
 			if object.Query != "" {
 				s.addWholeDependency(catalog.ClassRule, object.GetRuleOID(), catalog.DependencyInternal, catalog.ClassRelation, object.OID)
 			}
@@ -71,7 +84,7 @@ func listObjectDescriptions(c *catalog.Catalog, object catalog.Object) []descrip
 		}
 	}
 	header := object.GetHeader()
-	add(c.GetClass(header.OID), header.OID, 0, header.Comment)
+	add(c.GetClass(header.OID), getVisibleOID(c, header.OID), 0, header.Comment)
 	table, ok := object.(*catalog.Table)
 	if !ok {
 		return descriptions
@@ -107,7 +120,7 @@ func (s *scan) listDescriptions() {
 
 // findDescription returns the comment of an object or column, or an empty string. A class of 0 matches any.
 func findDescription(c *catalog.Catalog, class catalog.Class, oid catalog.OID, columnID catalog.ColumnID) string {
-	object := c.GetObject(oid)
+	object := cmp.Or(c.GetObject(oid), c.GetTypeDefiner(oid))
 	if object == nil {
 		table := c.GetOwningTable(oid)
 		if table == nil {

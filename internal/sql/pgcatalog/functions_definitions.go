@@ -2,12 +2,14 @@ package pgcatalog
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/parser"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -43,9 +45,22 @@ func (r *registry) defineDefinitionFunctions() {
 	})
 	r.define("pg_get_function_result", types.Text, printFunctionResult, types.Oid)
 
+	r.define("pg_get_function_sqlbody", types.Text, func(c call) (any, error) {
+		if function := c.Catalog.GetFunction(c.getOID(0)); function != nil && function.HasStandardBody {
+			return deparse.FormatStandardBody(function), nil
+		}
+		return nil, nil
+	}, types.Oid)
+	r.define("pg_relation_is_updatable", types.Int4, func(c call) (any, error) {
+		table := c.Catalog.GetTable(c.getOID(0))
+		if table == nil {
+			return 0, nil
+		}
+		return getUpdateMask(c.Environment, table, c.args[1].Bool()), nil
+	}, types.RegClass, types.Bool)
 	// These print definitions of kinds that cannot exist.
 	for _, name := range []string{
-		"pg_get_function_sqlbody", "pg_get_partkeydef", "pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
+		"pg_get_partkeydef", "pg_get_partition_constraintdef", "pg_get_statisticsobjdef",
 		"pg_get_statisticsobjdef_columns",
 	} {
 		r.define(name, types.Text, returnConstant(nil), types.Oid)
@@ -65,6 +80,32 @@ func (r *registry) defineFunctionPrinter(name string, format func(*deparse.Forma
 		}
 		return nil, nil
 	}, types.Oid)
+}
+
+// The bits of the result of pg_relation_is_updatable.
+const (
+	canUpdate = 4
+	canInsert = 8
+	canDelete = 16
+)
+
+// getUpdateMask returns the statements that can write a table or view, with or without its INSTEAD OF triggers.
+func getUpdateMask(environment *exec.Environment, table *catalog.Table, includesTriggers bool) (mask int) {
+	if columns := listUpdatableColumns(environment, table); slices.Contains(columns, true) || table.Kind == catalog.KindTable {
+		mask = canUpdate | canInsert | canDelete
+	} else if columns != nil {
+		mask = canDelete
+	}
+	for event, bit := range map[catalog.TriggerType]int{
+		catalog.TriggerOnUpdate: canUpdate, catalog.TriggerOnInsert: canInsert, catalog.TriggerOnDelete: canDelete,
+	} {
+		mask |= choose(includesTriggers && table.HasInsteadOfTrigger(event), bit, 0)
+	}
+	return mask
+}
+
+func listUpdatableColumns(environment *exec.Environment, table *catalog.Table) []bool {
+	return plan.ListUpdatableColumns(plan.Options{Catalog: environment.Catalog, LookupSystemFunctions: LookupFunctions}, table)
 }
 
 func printFunctionResult(c call) (any, error) {

@@ -19,6 +19,8 @@ func getRelationKind(table *catalog.Table) rune {
 		return 'v'
 	case table.Kind == catalog.KindMaterializedView:
 		return 'm'
+	case table.Kind == catalog.KindCompositeType:
+		return 'c'
 	default:
 		return 'r'
 	}
@@ -35,7 +37,7 @@ func (s *scan) addClass(header catalog.Header, kind rune) (row, bool) {
 		return row{}, false
 	}
 	return s.add("oid", header.OID, "relname", header.Name, "relnamespace", header.SchemaOID, "relowner", getOwner(header.OID),
-		"relkind", kind, "relpersistence", 'p', "relreplident", 'n', "relispopulated", true, "reltuples", -1.0,
+		"relkind", kind, "relpersistence", choose(catalog.IsTemporary(header.OID), 't', 'p'), "relreplident", 'n', "relispopulated", true, "reltuples", -1.0,
 		"relfilenode", choose(kind == 'v', 0, header.OID)), true
 }
 
@@ -46,7 +48,7 @@ func (s *scan) hasTriggers(table *catalog.Table) bool {
 
 func (s *scan) listClasses() {
 	for table := range s.allTables() {
-		kind, persistence := getRelationKind(table), choose(table.Unlogged, 'u', 'p')
+		kind, persistence := getRelationKind(table), choose(catalog.IsTemporary(table.OID), 't', choose(table.Unlogged, 'u', 'p'))
 		if class, ok := s.addClass(table.Header, kind); ok {
 			class.set("reltype", choose(table.Kind == catalog.KindSystem, 0, table.RowType.OID), "relam", choose(kind == 'v', 0, heapMethodOID),
 				"relhasindex", table.HasIndexes(), "relpersistence", persistence,
@@ -62,6 +64,11 @@ func (s *scan) listClasses() {
 			}
 		}
 	}
+	for composite := range s.allUserTypes(catalog.KindCompositeType) {
+		if class, ok := s.addClass(composite.Header, getRelationKind(composite)); ok {
+			class.set("reltype", composite.RowType.OID, "relnatts", composite.LastColumnID, "relfilenode", 0)
+		}
+	}
 	for sequence := range catalog.All[*catalog.Sequence](s.Catalog) {
 		if class, ok := s.addClass(sequence.Header, 'S'); ok {
 			class.set("relnatts", 3, "reltuples", 1.0, "relpages", 1)
@@ -70,13 +77,16 @@ func (s *scan) listClasses() {
 }
 
 func (s *scan) addAttribute(relationOID catalog.OID, number int, name string, valueType *types.Type, collation string) row {
-	return s.add("attrelid", relationOID, "attname", name, "atttypid", valueType.OID, "attlen", valueType.Length, "attnum", number,
-		"attcacheoff", -1, "atttypmod", int(valueType.Typmod), "attndims", choose(valueType.Element != nil && !valueType.IsVector(), 1, 0),
+	return s.add("attrelid", relationOID, "attname", name, "atttypid", valueType.GetCatalogOID(), "attlen", valueType.Length, "attnum", number,
+		"attcacheoff", -1, "atttypmod", int(valueType.GetCatalogTypmod()), "attndims", choose(valueType.Element != nil && !valueType.IsVector(), 1, 0),
 		"attbyval", isPassedByValue(valueType), "attalign", getAlignment(valueType), "attstorage", getStorage(valueType),
 		"attislocal", true, "attstattarget", nil, "attcollation", getCollationOID(valueType, collation))
 }
 
 func (s *scan) listAttributes() {
+	for composite := range s.allUserTypes(catalog.KindCompositeType) {
+		s.listTableAttributes(composite)
+	}
 	for table := range s.allTables() {
 		if s.accepts("attrelid", table.OID) {
 			s.listTableAttributes(table)
@@ -166,8 +176,8 @@ func (s *scan) addIndex(table *catalog.Table, index *catalog.Index) {
 		}
 	}
 	s.add("indexrelid", index.OID, "indrelid", table.OID, "indnatts", len(columns), "indnkeyatts", len(index.Keys),
-		"indisunique", index.Unique, "indnullsnotdistinct", index.NullsNotDistinct,
-		"indisprimary", index.Constraint == catalog.ConstraintPrimaryKey, "indimmediate", true,
+		"indisunique", index.Unique || index.Deferrable, "indnullsnotdistinct", index.NullsNotDistinct,
+		"indisprimary", index.Constraint == catalog.ConstraintPrimaryKey, "indimmediate", !index.Deferrable,
 		"indisvalid", true, "indisready", true, "indislive", true,
 		"indkey", toVector(slices.Concat(index.GetKeyColumnIDs(), index.IncludedColumns)),
 		"indcollation", toVector(collations), "indclass", toVector(classes), "indoption", toVector(options),
@@ -175,8 +185,9 @@ func (s *scan) addIndex(table *catalog.Table, index *catalog.Index) {
 }
 
 func (s *scan) listConstraints() {
-	for table := range s.allUserTables() {
-		if !s.accepts("conrelid", table.OID) {
+	for table := range s.allDefinitions() {
+		relationOID := choose(table.IsType(), 0, table.OID)
+		if !s.accepts("conrelid", relationOID) {
 			continue
 		}
 		for constraint := range table.AllConstraints() {
@@ -184,10 +195,14 @@ func (s *scan) listConstraints() {
 				continue
 			}
 			added := s.add("oid", constraint.GetOID(), "conname", constraint.GetName(), "connamespace", table.SchemaOID,
-				"contype", byte(constraint.GetKind()), "convalidated", true, "conrelid", table.OID, "conislocal", true, "connoinherit", true,
+				"contype", byte(constraint.GetKind()), "convalidated", true, "conrelid", relationOID, "conislocal", true, "connoinherit", true,
 				"confupdtype", ' ', "confdeltype", ' ', "confmatchtype", ' ', "conkey", constraint.GetColumnIDs(table))
+			isDeferrable, isInitiallyDeferred := constraint.GetDeferral()
+			if added.set("condeferrable", isDeferrable, "condeferred", isInitiallyDeferred); table.IsType() {
+				added.set("contypid", table.RowType.GetCatalogOID(), "conkey", nil)
+			}
 			if key := constraint.ForeignKey; key != nil {
-				added.set("condeferrable", key.Deferrable, "condeferred", key.InitiallyDeferred, "convalidated", !key.NotValid,
+				added.set("convalidated", !key.NotValid,
 					"conindid", key.ReferencedIndexOID, "confrelid", key.ReferencedTableOID, "confupdtype", byte(key.OnUpdate),
 					"confdeltype", byte(key.OnDelete), "confmatchtype", choose(key.MatchFull, 'f', 's'),
 					"confkey", key.ReferencedColumns, "confdelsetcols", key.OnDeleteColumns)
@@ -215,7 +230,8 @@ func (s *scan) listTriggers() {
 			s.add("oid", trigger.OID, "tgrelid", table.OID, "tgname", trigger.Name, "tgfoid", trigger.FunctionOID,
 				"tgtype", int(trigger.Type), "tgenabled", choose(trigger.Disabled, 'D', 'O'), "tgnargs", len(trigger.Arguments),
 				"tgattr", toVector(trigger.UpdateColumns), "tgargs", strings.Join(append(slices.Clone(trigger.Arguments), ""), "\x00"),
-				"tgqual", nullIfEmpty(trigger.When))
+				"tgqual", nullIfEmpty(trigger.When), "tgdeferrable", trigger.Deferrable, "tginitdeferred", trigger.InitiallyDeferred,
+				"tgoldtable", nullIfEmpty(trigger.OldTableName), "tgnewtable", nullIfEmpty(trigger.NewTableName))
 		}
 	}
 }

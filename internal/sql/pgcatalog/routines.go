@@ -66,7 +66,7 @@ func (s *scan) listProcedures() {
 	})
 }
 
-func getTypeOID(t *types.Type) catalog.OID { return t.OID }
+func getTypeOID(t *types.Type) catalog.OID { return t.GetCatalogOID() }
 
 func (s *scan) addProcedure(function *catalog.Function, kind rune) {
 	inputTypes := function.GetInputTypes()
@@ -74,12 +74,12 @@ func (s *scan) addProcedure(function *catalog.Function, kind rune) {
 		"prolang", catalog.FindOID(languages, function.Language), "procost", function.GetCost(), "prorows", function.GetRowEstimate(),
 		"prokind", kind, "prosecdef", function.SecurityDefiner, "proisstrict", function.Strict, "proretset", function.ReturnsSet,
 		"provolatile", byte(function.Volatility), "proparallel", function.Parallel, "pronargs", len(inputTypes),
-		"prorettype", function.ReturnType.OID, "proargtypes", toVector(mapSlice(inputTypes, getTypeOID)),
-		"prosrc", function.Body, "proconfig", function.Settings)
+		"prorettype", getTypeOID(function.ReturnType), "proargtypes", toVector(mapSlice(inputTypes, getTypeOID)),
+		"prosrc", includeIf(!function.HasStandardBody, function.Body), "prosqlbody", choose[any](function.HasStandardBody, function.Body, nil), "proconfig", function.Settings)
 	var names, modes, defaults []string
 	var typeOIDs []catalog.OID
 	for _, parameter := range function.Parameters {
-		names, modes, typeOIDs = append(names, parameter.Name), append(modes, string(rune(parameter.Mode))), append(typeOIDs, parameter.Type.OID)
+		names, modes, typeOIDs = append(names, parameter.Name), append(modes, string(rune(parameter.Mode))), append(typeOIDs, getTypeOID(parameter.Type))
 		if parameter.Default != "" {
 			defaults = append(defaults, parameter.Default)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
 	"github.com/baltra/baltradb/internal/sql/exec"
@@ -33,7 +34,9 @@ var generators = map[string]func(*scan){
 	"pg_stat_all_tables": (*scan).describeTableStatistics, "pg_stat_user_tables": (*scan).describeTableStatistics,
 	"pg_statio_all_tables": (*scan).describeTableStatistics, "pg_statio_user_tables": (*scan).describeTableStatistics,
 
-	"check_constraints": (*scan).listStandardChecks, "columns": (*scan).listStandardColumns,
+	"domains": (*scan).listStandardDomains, "attributes": (*scan).listStandardAttributes,
+	"domain_constraints": (*scan).listDomainConstraints,
+	"check_constraints":  (*scan).listStandardChecks, "columns": (*scan).listStandardColumns,
 	"constraint_column_usage": (*scan).listConstraintColumnUsage, "constraint_table_usage": (*scan).listConstraintTableUsage,
 	"key_column_usage": (*scan).listKeyColumnUsage, "parameters": (*scan).listStandardParameters,
 	"referential_constraints": (*scan).listReferentialConstraints, "routines": (*scan).listStandardRoutines,
@@ -73,6 +76,9 @@ var getLayouts = sync.OnceValue(func() map[catalog.OID]*layout {
 
 // SystemTables implements exec.SystemTables.
 type SystemTables struct{}
+
+// LookupFunctions implements exec.SystemTables.
+func (SystemTables) LookupFunctions(name string) []*builtins.Function { return LookupFunctions(name) }
 
 // ScanSystemTable implements exec.SystemTables. A sequence reads as one row of last_value, log_cnt and is_called.
 func (SystemTables) ScanSystemTable(environment *exec.Environment, table *catalog.Table, equalities []types.Datum) ([][]types.Datum, error) {
@@ -246,7 +252,7 @@ var locatingColumns = map[string][]string{
 // locateTable returns the only table that can have matching rows, which may be nil, or false if any table can.
 func (s *scan) locateTable() (*catalog.Table, bool) {
 	for _, name := range s.locatingColumns {
-		if expected := s.getExpected(name); !expected.IsNull() {
+		if expected := s.getExpected(name); !expected.IsNull() && expected.Int() != 0 {
 			oid := catalog.OID(expected.Int())
 			if table := s.Catalog.GetTable(oid); table != nil {
 				return choose(table.Kind == catalog.KindSystem, nil, table), true
@@ -259,6 +265,19 @@ func (s *scan) locateTable() (*catalog.Table, bool) {
 
 // allUserTables yields the user's tables and views, or only those that can have matching rows.
 func (s *scan) allUserTables() iter.Seq[*catalog.Table] {
+	return func(yield func(*catalog.Table) bool) {
+		s.allDefinitions()(func(table *catalog.Table) bool { return table.IsType() || yield(table) })
+	}
+}
+
+// allUserTypes yields the composite types or the domains, or only those that can have matching rows.
+func (s *scan) allUserTypes(kind catalog.TableKind) iter.Seq[*catalog.Table] {
+	return func(yield func(*catalog.Table) bool) {
+		s.allDefinitions()(func(table *catalog.Table) bool { return table.Kind != kind || yield(table) })
+	}
+}
+
+func (s *scan) allDefinitions() iter.Seq[*catalog.Table] {
 	if table, isLocated := s.locateTable(); isLocated {
 		return slices.Values(choose(table != nil, []*catalog.Table{table}, nil))
 	}

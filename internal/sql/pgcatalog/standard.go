@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -55,8 +56,9 @@ func (s *scan) listStandardSchemas() {
 func (s *scan) listStandardTables() {
 	for table := range s.allTables() {
 		if s.acceptsStandardTable(table) {
-			isTable := getRelationKind(table) == 'r'
-			s.setObjectName(s.add("table_type", choose(isTable, "BASE TABLE", "VIEW"), "is_insertable_into", formatYesOrNo(isTable),
+			tableType := choose(catalog.IsTemporary(table.OID), "LOCAL TEMPORARY", choose(getRelationKind(table) == 'r', "BASE TABLE", "VIEW"))
+			isInsertable := getRelationKind(table) == 'r' || getUpdateMask(s.Environment, table, false)&canInsert != 0
+			s.setObjectName(s.add("table_type", tableType, "is_insertable_into", formatYesOrNo(isInsertable),
 				"is_typed", "NO"), tableColumns, table)
 		}
 	}
@@ -65,8 +67,12 @@ func (s *scan) listStandardTables() {
 func (s *scan) listStandardViews() {
 	for view := range s.allTables() {
 		if getRelationKind(view) == 'v' && s.acceptsStandardTable(view) {
-			s.setObjectName(s.add("view_definition", s.formatView(view), "check_option", "NONE", "is_updatable", "NO", "is_insertable_into", "NO",
-				"is_trigger_updatable", "NO", "is_trigger_deletable", "NO", "is_trigger_insertable_into", "NO"), tableColumns, view)
+			isUpdatable := formatYesOrNo(getUpdateMask(s.Environment, view, false)&canUpdate != 0)
+			s.setObjectName(s.add("view_definition", s.formatView(view), "is_updatable", isUpdatable, "is_insertable_into", isUpdatable,
+				"check_option", strings.ToUpper(cmp.Or(view.GetOption(catalog.CheckOptionName), "none")),
+				"is_trigger_updatable", formatYesOrNo(view.HasInsteadOfTrigger(catalog.TriggerOnUpdate)),
+				"is_trigger_deletable", formatYesOrNo(view.HasInsteadOfTrigger(catalog.TriggerOnDelete)),
+				"is_trigger_insertable_into", formatYesOrNo(view.HasInsteadOfTrigger(catalog.TriggerOnInsert))), tableColumns, view)
 		}
 	}
 }
@@ -76,29 +82,35 @@ func (s *scan) listStandardColumns() {
 		if !s.acceptsStandardTable(table) {
 			continue
 		}
+		var isUpdatable []bool
+		if table.Kind == catalog.KindView {
+			isUpdatable = listUpdatableColumns(s.Environment, table)
+		}
 		for i := range table.Columns {
 			if s.accepts("column_name", table.Columns[i].Name) {
-				s.addStandardColumn(table, &table.Columns[i])
+				s.addStandardColumn(table, &table.Columns[i], getRelationKind(table) == 'r' || isUpdatable != nil && isUpdatable[i])
 			}
 		}
 	}
 }
 
-func (s *scan) addStandardColumn(table *catalog.Table, column *catalog.Column) {
-	facets := getTypeFacets(column.Type)
+func (s *scan) addStandardColumn(table *catalog.Table, column *catalog.Column, isUpdatable bool) {
 	added := s.add("column_name", column.Name, "ordinal_position", column.ID, "is_nullable", formatYesOrNo(!column.NotNull),
-		"data_type", getStandardTypeName(column.Type), "character_maximum_length", facets.characterLength,
-		"character_octet_length", facets.octetLength, "numeric_precision", facets.precision, "numeric_precision_radix", facets.radix,
-		"numeric_scale", facets.scale, "datetime_precision", facets.datetimePrecision, "dtd_identifier", strconv.Itoa(int(column.ID)),
+		"dtd_identifier", strconv.Itoa(int(column.ID)),
 		"is_self_referencing", "NO", "is_identity", formatYesOrNo(column.Identity != catalog.IdentityNone), "identity_cycle", "NO",
-		"is_generated", choose(column.Generated != "", "ALWAYS", "NEVER"), "is_updatable", formatYesOrNo(getRelationKind(table) == 'r'))
+		"is_generated", choose(column.Generated != "", "ALWAYS", "NEVER"), "is_updatable", formatYesOrNo(isUpdatable))
 	s.setObjectName(added, tableColumns, table)
-	s.setName(added, typeColumns, column.Type.Schema, column.Type.Name)
+	valueType := column.Type
+	if domain := valueType.Domain; domain != nil {
+		s.setTypeName(added, domainColumns, valueType)
+		if s.Catalog.GetTable(catalog.GetDefiningOID(valueType)).Columns[0].NotNull {
+			added.set("is_nullable", "NO")
+		}
+		valueType = domain.Base
+	}
+	s.setTypeName(setTypeFacets(added, valueType), typeColumns, valueType)
 	if column.Collation != "" {
 		s.setName(added, collationColumns, catalog.SystemSchemaName, column.Collation)
-	}
-	if fields, ok := strings.CutPrefix(column.Type.FormatName(), "interval "); ok && column.Type.Element == nil {
-		added.set("interval_type", strings.ToUpper(fields))
 	}
 	if column.DefaultOID != 0 {
 		added.set(choose(column.Generated != "", "generation_expression", "column_default"), s.check(s.formatter.FormatDefault(table, column)))
@@ -131,11 +143,12 @@ func (s *scan) listStandardTriggers() {
 	for table := range s.allUserTables() {
 		firingCounts := map[string]int{}
 		for _, trigger := range table.Triggers {
-			timing, level := deparse.GetTriggerKeywords(trigger)
+			timing, level := trigger.Type.GetKeywords()
 			for _, event := range deparse.ListTriggerEvents(trigger) {
 				firingCounts[event+timing+level]++
 				added := s.add("event_manipulation", event, "action_order", firingCounts[event+timing+level],
-					"action_statement", s.formatter.FormatTriggerAction(trigger), "action_orientation", level, "action_timing", timing)
+					"action_statement", s.formatter.FormatTriggerAction(trigger), "action_orientation", level, "action_timing", timing,
+					"action_reference_old_table", nullIfEmpty(trigger.OldTableName), "action_reference_new_table", nullIfEmpty(trigger.NewTableName))
 				s.setName(added, triggerColumns, s.Catalog.GetSchemaName(table), trigger.Name)
 				s.setObjectName(added, eventObjectColumns, table)
 				if trigger.When != "" {
@@ -162,7 +175,7 @@ func (s *scan) listStandardRoutines() {
 		s.setObjectName(s.setSpecificName(added, function), routineColumns, function)
 		if result := function.ReturnType; !function.IsProcedure {
 			added.set("data_type", getStandardTypeName(result), "dtd_identifier", "0", "is_null_call", formatYesOrNo(function.Strict))
-			s.setName(added, resultColumns, result.Schema, result.Name)
+			s.setTypeName(added, resultColumns, result)
 		}
 	}
 }
@@ -175,7 +188,7 @@ func (s *scan) listStandardParameters() {
 				"is_result", "NO", "as_locator", "NO", "parameter_name", nullIfEmpty(parameter.Name),
 				"data_type", getStandardTypeName(parameter.Type), "dtd_identifier", strconv.Itoa(i+1),
 				"parameter_default", s.formatRowExpression(nil, parameter.Default))
-			s.setName(s.setSpecificName(added, function), typeColumns, parameter.Type.Schema, parameter.Type.Name)
+			s.setTypeName(s.setSpecificName(added, function), typeColumns, parameter.Type)
 		}
 	}
 }

@@ -50,9 +50,9 @@ func (s *scan) listTableConstraints() {
 			return
 		}
 		added := add(table, constraint.GetName(), constraint.GetKind())
-		if key := constraint.ForeignKey; key != nil {
-			added.set("is_deferrable", formatYesOrNo(key.Deferrable), "initially_deferred", formatYesOrNo(key.InitiallyDeferred))
-		} else if constraint.GetKind() == catalog.ConstraintUnique {
+		isDeferrable, isInitiallyDeferred := constraint.GetDeferral()
+		added.set("is_deferrable", formatYesOrNo(isDeferrable), "initially_deferred", formatYesOrNo(isInitiallyDeferred))
+		if constraint.GetKind() == catalog.ConstraintUnique {
 			added.set("nulls_distinct", formatYesOrNo(!constraint.Index.NullsNotDistinct))
 		}
 	})
@@ -69,6 +69,11 @@ func (s *scan) listStandardChecks() {
 			s.addConstraintRow(table, check.Name, "check_clause", s.formatRowExpression(table, check.Expression))
 		}
 	})
+	for domain := range s.allUserTypes(catalog.KindDomain) {
+		for _, check := range domain.Checks {
+			s.addConstraintRow(domain, check.Name, "check_clause", s.formatRowExpression(domain, check.Expression))
+		}
+	}
 	s.visitNotNullConstraints(func(table *catalog.Table, column *catalog.Column, name string) {
 		s.addConstraintRow(table, name, "check_clause", column.Name+" IS NOT NULL")
 	})

@@ -66,25 +66,31 @@ func (s *scan) listTypes() {
 	for object := range objects {
 		if defined := catalog.GetDefinedType(object); defined != nil {
 			s.addType(defined, object.GetHeader().SchemaOID)
-			s.addType(defined.ArrayType(), object.GetHeader().SchemaOID)
+			if array := defined.ArrayType(); array != nil {
+				s.addType(array, object.GetHeader().SchemaOID)
+			}
 		}
 	}
 }
 
 func (s *scan) addType(t *types.Type, schemaOID catalog.OID) {
-	if !s.accepts("oid", t.OID) || !s.accepts("typname", t.Name) {
+	oid := t.GetCatalogOID()
+	_, name := t.GetCatalogName()
+	if !s.accepts("oid", oid) || !s.accepts("typname", name) {
 		return
 	}
-	added := s.add("oid", t.OID, "typname", t.Name, "typnamespace", schemaOID, "typowner", getOwner(t.OID), "typlen", t.Length,
+	added := s.add("oid", oid, "typname", name, "typnamespace", schemaOID, "typowner", getOwner(oid), "typlen", t.Length,
 		"typbyval", isPassedByValue(t), "typtype", 'b', "typcategory", byte(t.Category), "typispreferred", t.Preferred,
 		"typisdefined", true, "typdelim", ',', "typalign", getAlignment(t), "typstorage", getStorage(t), "typtypmod", -1,
 		"typcollation", getCollationOID(t, ""))
 	if array := t.ArrayType(); array != nil {
-		added.set("typarray", array.OID)
+		added.set("typarray", array.GetCatalogOID())
 	}
 	switch {
+	case t.Domain != nil:
+		s.describeDomain(added, t.Domain)
 	case t.Element != nil:
-		added.set("typelem", t.Element.OID, "typinput", choose(t.IsVector(), 0, arrayInputOID))
+		added.set("typelem", t.Element.GetCatalogOID(), "typinput", choose(t.IsVector(), 0, arrayInputOID))
 	case t.Category == types.CategoryEnum:
 		added.set("typtype", 'e', "typinput", enumInputOID)
 	case t.Category == types.CategoryComposite:
@@ -151,9 +157,9 @@ func getTypeFacets(t *types.Type) (facets typeFacets) {
 // getStandardTypeName returns the data_type column of information_schema.
 func getStandardTypeName(t *types.Type) string {
 	switch {
-	case t.Element != nil:
+	case t.Element != nil && t.Domain == nil:
 		return "ARRAY"
-	case t.OID >= catalog.FirstUserOID:
+	case t.GetCatalogOID() >= catalog.FirstUserOID:
 		return "USER-DEFINED"
 	default:
 		return t.String()

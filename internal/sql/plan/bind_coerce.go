@@ -124,7 +124,7 @@ func (b *binder) castExplicitly(expr *Expr, target *types.Type) *Expr {
 	switch {
 	case result == nil:
 		b.failf(sqlstate.CannotCoerce, "cannot cast type %s to %s", expr.Type, target)
-	case result.Type.Typmod != target.Typmod:
+	case result.Type.Typmod != target.Typmod || result.Type.IsNamedByDomain() && !target.IsNamedByDomain():
 		return &Expr{Kind: ExprCast, Type: target, Args: []*Expr{result}, Explicit: true}
 	case result != expr && result.Kind == ExprCast:
 		result.Explicit = true

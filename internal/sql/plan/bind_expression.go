@@ -112,6 +112,8 @@ func (b *binder) bindExprNode(s *scope, node *pg.Node) *Expr {
 		return b.bindKeywordFunction(s, n.SqlvalueFunction)
 	case *pg.Node_GroupingFunc:
 		return b.bindGrouping(s, n.GroupingFunc)
+	case *pg.Node_MergeSupportFunc:
+		return b.bindMergeActionCall(s)
 	case *pg.Node_SetToDefault:
 		b.failf(sqlstate.SyntaxError, "DEFAULT is not allowed in this context")
 	}
@@ -207,10 +209,14 @@ func (b *binder) bindCast(s *scope, node *pg.TypeCast) *Expr {
 	location := b.location
 	target := b.resolveType(node.TypeName)
 	b.location = location
-	if array := node.Arg.GetAArrayExpr(); array != nil && target.Element != nil {
-		return b.castExplicitly(b.bindArray(s, array, target.Element), target)
+	base := target.StripDomain()
+	var operand *Expr
+	if array := node.Arg.GetAArrayExpr(); array != nil && base.Element != nil {
+		operand = b.bindArray(s, array, base.Element)
+	} else {
+		operand = b.bindExpr(s, node.Arg)
 	}
-	return b.castExplicitly(b.bindExpr(s, node.Arg), target)
+	return constrainToDomains(b.castExplicitly(operand, base), target, target.IsNamedByDomain())
 }
 
 func (b *binder) bindCase(s *scope, node *pg.CaseExpr) *Expr {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -97,10 +98,23 @@ func (b *binder) bindNamedRelation(s *scope, name *pg.RangeVar) (*Source, *relat
 		source := b.bindCommonTableReference(s, entry)
 		return source, b.nameSource(source, name.Relname, name.Alias)
 	}
+	if rows, _ := b.findVariable([]string{TransitionTablePrefix + name.Relname}); rows != nil && name.Schemaname == "" {
+		return b.bindTransitionTable(s, name)
+	}
 	if sequence := b.options.Catalog.FindRelation(b.options.SearchPath, name.Schemaname, name.Relname).Sequence; sequence != nil {
 		return b.bindTable(describeSequence(sequence), name.Alias)
 	}
 	return b.bindTable(b.resolveTable(name), name.Alias)
+}
+
+// TransitionTablePrefix and the name of a trigger's transition table name the variable that is an array of its rows.
+const TransitionTablePrefix = "\x00transition table "
+
+func (b *binder) bindTransitionTable(s *scope, name *pg.RangeVar) (*Source, *relation) {
+	rows := pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(TransitionTablePrefix + name.Relname)}, -1)
+	call := pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode(types.CatalogSchema), pg.MakeStrNode("unnest")}, []*pg.Node{rows}, -1)
+	return b.bindFromFunctions(s, &pg.RangeFunction{
+		Functions: []*pg.Node{pg.MakeListNode([]*pg.Node{call, {}})}, Alias: cmp.Or(name.Alias, &pg.Alias{Aliasname: name.Relname})})
 }
 
 // describeSequence returns the one-row system relation that holds the state of a sequence.

@@ -132,6 +132,11 @@ func (b *binder) arrangeUserArguments(function *catalog.Function, call *builtins
 			arranged[i] = b.coerceArgument("DEFAULT", arranged[i], parameter.Type)
 		}
 	}
+	for i, parameter := range inputs {
+		if parameter.Type.ContainsDomain {
+			arranged[i] = constrainToDomains(b.coerceArgument("a function", arranged[i], parameter.Type), parameter.Type, false)
+		}
+	}
 	return arranged
 }
 
@@ -209,7 +214,7 @@ func (b *binder) bindFunctionStyleCast(schemaName, name string, args []*Expr, re
 		b.tryCoerce(args[0], target, builtins.Explicit) == nil {
 		b.fail(resolutionError)
 	}
-	return b.castExplicitly(args[0], target)
+	return constrainToDomains(b.castExplicitly(args[0], target.StripDomain()), target, target.IsNamedByDomain())
 }
 
 // checkCallDecorations fails if node has a clause that the resolved kind of function does not take.

@@ -51,6 +51,8 @@ func findColumnName(node *pg.Node) (name string, isStrong bool) {
 		name = "row"
 	case *pg.Node_CoalesceExpr:
 		name = "coalesce"
+	case *pg.Node_MergeSupportFunc:
+		name = mergeActionName
 	case *pg.Node_GroupingFunc:
 		name = "grouping"
 	case *pg.Node_MinMaxExpr:

@@ -28,6 +28,8 @@ func (d *Deparser) writeExpr(e *Expr, showImplicit bool) {
 		d.writeCall(e)
 	case ExprCast:
 		d.writeCast(e, showImplicit)
+	case ExprDomain:
+		d.writeDomainCheck(e, showImplicit)
 	case ExprNullIf:
 		d.writeForm("NULLIF", e.Args)
 	case ExprCoalesce:
@@ -178,6 +180,10 @@ func (d *Deparser) writeColumn(column printedColumn, isQualified bool) {
 		d.write(types.QuoteIdentifier(column.relation), ".*")
 		return
 	}
+	if table := d.Names.Catalog.GetTable(column.origin.OID); table != nil && table.Kind == catalog.KindDomain {
+		d.write(strings.ToUpper(column.name))
+		return
+	}
 	d.writeIf(isQualified && column.relation != "", types.QuoteIdentifier(column.relation), ".")
 	d.writeIdentifier(column.name)
 }
@@ -309,8 +315,15 @@ func (d *Deparser) writeRow(e *Expr) {
 		d.writeColumn(printedColumn{relation, WholeRowName, catalog.Dependency{OID: catalog.GetDefiningOID(e.Type)}}, true)
 		return
 	}
-	d.writeForm("ROW", e.Args)
-	d.writeTypeLabel(e.Type)
+	fields := slices.Clone(e.Args)
+	// The type may have gained attributes since the binding.
+	if current := d.Names.Catalog.GetType(e.Type.OID); current != nil {
+		for _, added := range current.Fields[min(len(fields), len(current.Fields)):] {
+			fields = append(fields, NewConstant(types.Null, added.Type))
+		}
+	}
+	d.writeForm("ROW", fields)
+	d.writeTypeLabel(e.Type.StripDomain())
 }
 
 // writeNamedRow prints the whole row of a join's alias as a subquery, because ROW would lose its field names.

@@ -55,6 +55,9 @@ func (d *Deparser) declareSources(from *Source) (count int) {
 			}
 			printed.columnNames = append(printed.columnNames, column.name)
 			d.declareColumn(id, column)
+			for _, added := range d.listAddedColumnsAfter(source, id) {
+				printed.columnNames = append(printed.columnNames, makeUnique(added.Name, slices.Concat(printed.columnNames, ownColumnNames)))
+			}
 		}
 		for _, computed := range source.Computed {
 			d.declareColumn(computed.Column, printedColumn{relation: printed.name, name: d.Registers[computed.Column].Name})
@@ -64,6 +67,18 @@ func (d *Deparser) declareSources(from *Source) (count int) {
 		d.sources[source] = printed
 	})
 	return count
+}
+
+// listAddedColumnsAfter returns the columns that a function's row type has gained since the binding, if id is the
+// last register of that function.
+func (d *Deparser) listAddedColumnsAfter(source *Source, id ColumnID) []catalog.Column {
+	for _, function := range source.Functions {
+		table := d.Names.Catalog.GetTable(catalog.GetDefiningOID(function.Expr.Type))
+		if count := len(function.Columns); function.ExpandsRecord && table != nil && count > 0 && function.Columns[count-1] == id {
+			return table.Columns[min(count, len(table.Columns)):]
+		}
+	}
+	return nil
 }
 
 // getOwnNames returns the name and the column names that a FROM item has without an alias.
@@ -153,7 +168,7 @@ func (d *Deparser) writeTableFunctions(source *Source) {
 			d.write(")")
 		}
 		// The column aliases of a function that returns a table's rows are positional.
-		if table := d.Names.Catalog.GetTable(catalog.GetDefiningOID(function.Expr.Type)); table != nil {
+		if table := d.Names.Catalog.GetTable(catalog.GetDefiningOID(function.Expr.Type)); table != nil && function.ExpandsRecord {
 			for i := range table.Columns {
 				d.AddDependency(catalog.Dependency{OID: table.OID, ColumnID: table.Columns[i].ID})
 			}

@@ -26,6 +26,8 @@ const (
 	// ExprCast converts Args[0] with Cast. Explicit is set if the statement spells it out. A positive
 	// Index is the position of a result column that is a grouping key apart from an equal one.
 	ExprCast
+	// ExprDomain is Args[0], which must satisfy the domains in Type. Explicit is set if it is a cast to a domain.
+	ExprDomain
 	// ExprAnd is the conjunction of Args.
 	ExprAnd
 	// ExprOr is the disjunction of Args.
@@ -306,7 +308,7 @@ func (e *Expr) hasSameOperation(other *Expr) bool {
 	if e.Call != nil && (e.Call.Function.OID != other.Call.Function.OID || e.Name != other.Name) {
 		return false
 	}
-	return e.Type.Is(other.Type) && e.Type.Typmod == other.Type.Typmod && types.Identical(e.Value, other.Value)
+	return e.Type.GetCatalogOID() == other.Type.GetCatalogOID() && e.Type.Typmod == other.Type.Typmod && types.Identical(e.Value, other.Value)
 }
 
 func equalExprs(a, b []*Expr) bool { return slices.EqualFunc(a, b, (*Expr).Equal) }

@@ -14,8 +14,13 @@ type mutationBinder struct {
 	*binder
 	scope  *scope
 	tables *tableBinder
-	table  *catalog.Table
-	base   MutationBase
+	// target is the relation that the statement names, and table is the one that it writes, through views.
+	target, table *catalog.Table
+	views         []viewLayer
+	// viewConditions select the stored rows that views show.
+	viewConditions []*Expr
+	action         string // Names the statement in errors, as in "insert into".
+	base           MutationBase
 	// output is the affected row, as RETURNING sees it.
 	output *relation
 }
@@ -30,16 +35,16 @@ func (b *binder) bindMutation(parent *scope, node *pg.Node) *Query {
 	m := &mutationBinder{binder: b, scope: newScope(parent), tables: newTableBinder(b.options)}
 	switch statement := node.Node.(type) {
 	case *pg.Node_InsertStmt:
-		m.bindTarget(statement.InsertStmt, "inserting into")
+		m.bindTarget(statement.InsertStmt, "insert into", catalog.TriggerOnInsert)
 		m.bindInsert(statement.InsertStmt)
 	case *pg.Node_UpdateStmt:
-		m.bindTarget(statement.UpdateStmt, "updating")
+		m.bindTarget(statement.UpdateStmt, "update", catalog.TriggerOnUpdate)
 		m.bindUpdate(statement.UpdateStmt)
 	case *pg.Node_DeleteStmt:
-		m.bindTarget(statement.DeleteStmt, "deleting from")
+		m.bindTarget(statement.DeleteStmt, "delete from", catalog.TriggerOnDelete)
 		m.bindDelete(statement.DeleteStmt)
 	case *pg.Node_MergeStmt:
-		m.bindTarget(statement.MergeStmt, "merging into")
+		m.bindTarget(statement.MergeStmt, "merge into", listMergeEvents(statement.MergeStmt)...)
 		m.bindMerge(statement.MergeStmt)
 	}
 	for _, target := range m.tables.tables {
@@ -53,31 +58,51 @@ func (b *binder) bindMutation(parent *scope, node *pg.Node) *Query {
 	return m.scope.query
 }
 
-func (m *mutationBinder) bindTarget(statement mutationStatement, action string) {
+func (m *mutationBinder) bindTarget(statement mutationStatement, action string, events ...catalog.TriggerType) {
 	m.bindWith(m.scope, statement.GetWithClause())
-	m.table = m.resolveTable(statement.GetRelation())
-	m.useTable(m.table)
+	m.target, m.action = m.resolveTable(statement.GetRelation()), action
+	m.useTable(m.target)
 	m.location = 0
-	m.check(CheckWritable(m.table, action))
+	m.resolveViews(events)
+	m.check(CheckWritable(m.table))
 	var err error
 	m.base.Target, err = m.tables.bindTable(m.table)
 	m.check(err)
-	m.base.Alias = m.table.Name
+	m.base.Alias = m.target.Name
 	if alias := statement.GetRelation().Alias; alias != nil {
 		m.base.Alias = alias.Aliasname
 	}
 	m.output, m.base.Outputs = m.newTableRelation(m.table, m.base.Alias)
+	m.output = m.exposeRow(m.output, func(layer viewLayer, condition *Expr) {
+		if layer.isChecked {
+			m.base.ViewChecks = append(m.base.ViewChecks, ViewCheck{layer.view.Name, condition})
+		}
+	})
 }
 
 // bindStoredRows returns a Modify without actions, with the locking source and the relation of the rows it changes.
 func (m *mutationBinder) bindStoredRows(command string, name *pg.RangeVar) (*Modify, *Source, *relation) {
 	source, stored := m.bindTable(m.table, name.Alias)
-	source.Lock = RowLock{Strength: LockUpdate}
-	source.KeyColumn = m.newRegister(Column{Name: "row key", Type: types.Bytea})
-	source.ValueColumn = m.newRegister(Column{Name: "row value", Type: types.Bytea})
-	node := &Modify{MutationBase: m.base, Command: command, KeyColumn: source.KeyColumn, ValueColumn: source.ValueColumn}
+	stored.name = m.base.Alias
+	node := &Modify{MutationBase: m.base, Command: command}
+	if m.table.Kind == catalog.KindView {
+		node.ViewColumns = source.Columns
+	} else {
+		source.Lock = RowLock{Strength: LockUpdate}
+		source.KeyColumn = m.newRegister(Column{Name: "row key", Type: types.Bytea})
+		source.ValueColumn = m.newRegister(Column{Name: "row value", Type: types.Bytea})
+		node.KeyColumn, node.ValueColumn = source.KeyColumn, source.ValueColumn
+	}
 	m.scope.query.Mutation = node
-	return node, source, stored
+	return node, source, m.exposeRow(stored, func(_ viewLayer, condition *Expr) { m.viewConditions = append(m.viewConditions, condition) })
+}
+
+// restrictToViews returns condition, which may be nil, for only those stored rows that the target shows.
+func (m *mutationBinder) restrictToViews(condition *Expr) *Expr {
+	if len(m.viewConditions) == 0 {
+		return condition
+	}
+	return newConjunction(slices.Concat(m.viewConditions, splitConjunction(condition)))
 }
 
 // bindFilteredRows binds the clauses that UPDATE and DELETE share. It returns the relation of the stored rows.
@@ -87,7 +112,7 @@ func (m *mutationBinder) bindFilteredRows(command string, name *pg.RangeVar, fro
 	s := m.scope
 	s.query.From, s.relations = source, []*relation{stored}
 	m.bindFrom(s, from)
-	s.query.Where = m.bindWhere(s, where)
+	s.query.Where = m.restrictToViews(m.bindWhere(s, where))
 	m.bindReturning(returning, append([]*relation{m.output}, s.relations[1:]...))
 	return node, stored
 }

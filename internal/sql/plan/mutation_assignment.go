@@ -13,15 +13,15 @@ import (
 
 func (m *mutationBinder) resolveTargetColumn(target *pg.ResTarget) int {
 	m.setLocation(target.Location)
-	position := m.table.FindColumn(target.Name)
+	position := m.target.FindColumn(target.Name)
 	if position < 0 {
-		err := sqlstate.Errorf(sqlstate.UndefinedColumn, `column "%s" of relation "%s" does not exist`, target.Name, m.table.Name)
+		err := sqlstate.Errorf(sqlstate.UndefinedColumn, `column "%s" of relation "%s" does not exist`, target.Name, m.target.Name)
 		if len(target.Indirection) > 0 && target.Name == m.base.Alias {
 			err.Hint = "SET target columns cannot be qualified with the relation name."
 		}
 		m.fail(err)
 	}
-	return position
+	return m.mapPosition(position)
 }
 
 // assignToColumn converts value to the type of the column at position.
@@ -43,11 +43,11 @@ func (m *mutationBinder) assignValue(format, name string, target *types.Type, va
 
 // bindDefaultValue binds the keyword DEFAULT for the column at position.
 func (m *mutationBinder) bindDefaultValue(position int) *Expr {
-	column := &m.table.Columns[position]
-	if column.Default == "" {
+	column := m.findDefaultSource(position)
+	if column.GetDefault() == "" {
 		return NewConstant(types.Null, column.Type)
 	}
-	return m.assignToColumn(position, m.bindStoredExpr(column.Default))
+	return m.assignToColumn(position, m.bindStoredExpr(column.GetDefault()))
 }
 
 // bindValueList is bindExprList that returns nil for the keyword DEFAULT.
@@ -75,7 +75,7 @@ func (m *mutationBinder) bindSetClause(s *scope, stored *relation, targets []*pg
 		slot := slices.Index(result.Positions, position)
 		if slot < 0 {
 			slot = len(result.Positions)
-			result.Positions, result.Values = append(result.Positions, position), append(result.Values, stored.columns[position].expr)
+			result.Positions, result.Values = append(result.Positions, position), append(result.Values, stored.getUnderlying().columns[position].expr)
 		} else if len(target.Indirection) == 0 || slices.Contains(wholePositions, position) {
 			m.location = 0
 			m.failf(sqlstate.SyntaxError, `multiple assignments to same column "%s"`, target.Name)
@@ -153,6 +153,9 @@ func (m *mutationBinder) bindMultipleValues(s *scope, source *pg.Node, columnCou
 func (m *mutationBinder) bindPartAssignment(s *scope, target *pg.ResTarget, container, value *Expr) *Expr {
 	if value == nil {
 		m.failf(sqlstate.FeatureNotSupported, "cannot set an array element to DEFAULT")
+	}
+	if slices.ContainsFunc(target.Indirection, func(step *pg.Node) bool { return step.GetString_() != nil }) {
+		return m.bindFieldAssignment(s, target, container, value)
 	}
 	var subscripts []*pg.A_Indices
 	for _, step := range target.Indirection {

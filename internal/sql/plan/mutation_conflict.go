@@ -18,12 +18,15 @@ func (m *mutationBinder) bindConflictAction(clause *pg.OnConflictClause) *Confli
 			WithHint("For example, ON CONFLICT (column_name)."))
 	}
 	action := &ConflictAction{Arbiters: m.inferArbiters(clause.Infer)}
+	if slices.ContainsFunc(action.Arbiters, func(index *catalog.Index) bool { return index.Deferrable }) {
+		m.failf(sqlstate.ObjectNotInPrerequisiteState, "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters")
+	}
 	if !isUpdate {
 		return action
 	}
 	var excluded *relation
 	excluded, action.Excluded = m.newTableRelation(m.table, "excluded")
-	s := m.scope.withRelations([]*relation{m.output, excluded}, nil)
+	s := m.scope.withRelations([]*relation{m.output, m.exposeRow(excluded, nil)}, nil)
 	assignments := m.bindSetClause(s, m.output, clause.TargetList)
 	action.Update, action.Condition = &assignments, m.bindWhere(s, clause.WhereClause)
 	return action
@@ -31,7 +34,7 @@ func (m *mutationBinder) bindConflictAction(clause *pg.OnConflictClause) *Confli
 
 // inferArbiters returns the unique indexes that clause selects, which are all of them if it is nil.
 func (m *mutationBinder) inferArbiters(clause *pg.InferClause) []*catalog.Index {
-	arbiters := slices.DeleteFunc(slices.Collect(m.table.AllIndexes()), func(index *catalog.Index) bool { return !index.Unique })
+	arbiters := slices.DeleteFunc(slices.Collect(m.table.AllIndexes()), func(index *catalog.Index) bool { return !index.Unique && !index.Deferrable })
 	if clause == nil {
 		return arbiters
 	}
@@ -83,18 +86,19 @@ func (m *mutationBinder) bindInferredKey(s *scope, element *pg.IndexElem, locati
 
 // isInferred reports whether index has exactly the given keys, in any order, and a predicate that conditions imply.
 func (m *mutationBinder) isInferred(index *catalog.Index, keys, conditions []*Expr) bool {
+	row := m.output.getUnderlying()
 	indexKeys := make([]*Expr, len(index.Keys))
 	for i, key := range index.Keys {
 		if key.Expression != "" {
-			indexKeys[i] = m.bindStoredExpr(key.Expression, m.output)
+			indexKeys[i] = m.bindStoredExpr(key.Expression, row)
 		} else {
-			indexKeys[i] = m.output.columns[m.table.FindColumnByID(key.ColumnID)].expr
+			indexKeys[i] = row.columns[m.table.FindColumnByID(key.ColumnID)].expr
 		}
 	}
 	if !containsAllExprs(keys, indexKeys) || !containsAllExprs(indexKeys, keys) {
 		return false
 	}
-	return index.Predicate == "" || containsAllExprs(conditions, listNormalizedTerms(m.bindStoredExpr(index.Predicate, m.output)))
+	return index.Predicate == "" || containsAllExprs(conditions, listNormalizedTerms(m.bindStoredExpr(index.Predicate, row)))
 }
 
 func containsAllExprs(set, subset []*Expr) bool {

@@ -12,9 +12,15 @@ import (
 
 // insertColumns is the column list of an INSERT.
 type insertColumns struct {
-	targets   []*pg.Node // Empty if the list is implicit.
+	// targets is empty if the list is implicit. positions is then set once the number of values is known.
+	targets   []*pg.Node
 	positions []int
 	override  pg.OverridingKind
+}
+
+// isPartial reports whether the item with the given index names a field or an element of its column.
+func (c *insertColumns) isPartial(index int) bool {
+	return index < len(c.targets) && len(c.targets[index].GetResTarget().Indirection) > 0
 }
 
 func (m *mutationBinder) bindInsert(statement *pg.InsertStmt) {
@@ -24,9 +30,9 @@ func (m *mutationBinder) bindInsert(statement *pg.InsertStmt) {
 	switch source := statement.SelectStmt.GetSelectStmt(); {
 	case source == nil:
 	case isPlainValues(source):
-		m.bindInsertValues(node, columns, source.ValuesLists)
+		m.bindInsertValues(node, &columns, source.ValuesLists)
 	default:
-		m.bindInsertQuery(node, columns, source)
+		m.bindInsertQuery(node, &columns, source)
 	}
 	node.DefaultPositions = m.bindOmittedColumns(node.Positions)
 	if statement.OnConflictClause != nil {
@@ -34,6 +40,9 @@ func (m *mutationBinder) bindInsert(statement *pg.InsertStmt) {
 	}
 	node.XmaxColumn = m.newRegister(Column{Name: "xmax", Type: types.XID})
 	m.output.systemColumns = []namedExpr{{"xmax", m.newColumnExpr(node.XmaxColumn)}}
+	if m.table.Kind == catalog.KindView {
+		node.Conflict = nil // DO NOTHING, which a trigger's rows never meet.
+	}
 	m.bindReturning(statement.ReturningList, []*relation{m.output})
 	node.CallsSequenceFunctions = slices.ContainsFunc(m.scope.query.listTargetExprs(), callsSequenceFunction)
 }
@@ -45,21 +54,26 @@ func isPlainValues(source *pg.SelectStmt) bool {
 
 func (m *mutationBinder) bindInsertColumns(targets []*pg.Node, override pg.OverridingKind) insertColumns {
 	columns := insertColumns{targets: targets, override: override}
-	if len(targets) == 0 {
-		columns.positions = ListOtherPositions(m.table, nil)
-	}
 	for _, node := range targets {
 		target := node.GetResTarget()
 		position := m.resolveTargetColumn(target)
-		if len(target.Indirection) > 0 {
-			m.failUnsupported("a subscript or field in the column list of INSERT")
-		}
-		if slices.Contains(columns.positions, position) {
+		if earlier := slices.Index(columns.positions, position); earlier >= 0 && (len(target.Indirection) == 0 || !columns.isPartial(earlier)) {
 			m.failf(sqlstate.DuplicateColumn, `column "%s" specified more than once`, target.Name)
 		}
 		columns.positions = append(columns.positions, position)
 	}
 	return columns
+}
+
+// fillImplicitColumns makes an implicit column list the first valueCount columns of the target.
+func (m *mutationBinder) fillImplicitColumns(columns *insertColumns, valueCount int) {
+	for len(columns.targets) == 0 && len(columns.positions) < min(valueCount, len(m.target.Columns)) {
+		position := m.mapPosition(len(columns.positions))
+		if slices.Contains(columns.positions, position) {
+			m.failf(sqlstate.SyntaxError, `multiple assignments to same column "%s"`, m.table.Columns[position].Name)
+		}
+		columns.positions = append(columns.positions, position)
+	}
 }
 
 // ListOtherPositions returns the positions of the columns of definition that are not in positions.
@@ -77,13 +91,16 @@ func ListOtherPositions(definition *catalog.Table, positions []int) []int {
 func (m *mutationBinder) bindOmittedColumns(positions []int) []int {
 	omitted := ListOtherPositions(m.table, positions)
 	m.location = 0
-	m.check(m.tables.bindDefaults(m.base.Target, omitted))
+	for _, position := range omitted {
+		m.check(m.tables.bindDefault(m.base.Target, position, m.findDefaultSource(position)))
+	}
 	return omitted
 }
 
 // assignRow converts one row of values, in place, to the types of columns. A nil value stands for DEFAULT, and a
 // value that OVERRIDING USER VALUE discards becomes nil.
-func (m *mutationBinder) assignRow(columns insertColumns, values []*Expr) {
+func (m *mutationBinder) assignRow(columns *insertColumns, values []*Expr) {
+	m.fillImplicitColumns(columns, len(values))
 	if count := len(columns.positions); len(values) > count {
 		if m.location = 0; values[count] != nil {
 			m.pointAt(values[count])
@@ -95,10 +112,13 @@ func (m *mutationBinder) assignRow(columns insertColumns, values []*Expr) {
 		m.failf(sqlstate.SyntaxError, "INSERT has more target columns than expressions")
 	}
 	for i, value := range values {
+		position := columns.positions[i]
+		if columns.isPartial(i) {
+			value = m.mergePart(columns, values, i)
+		}
 		if value == nil {
 			continue
 		}
-		position := columns.positions[i]
 		values[i] = m.assignToColumn(position, value)
 		switch isIdentity := m.table.Columns[position].Identity != catalog.IdentityNone; {
 		case isIdentity && columns.override == pg.OverridingKind_OVERRIDING_USER_VALUE:
@@ -109,8 +129,21 @@ func (m *mutationBinder) assignRow(columns insertColumns, values []*Expr) {
 	}
 }
 
+// mergePart returns the value of a column once values[index] is assigned to its part. It takes over, and clears, the
+// value of an earlier item for the same column.
+func (m *mutationBinder) mergePart(columns *insertColumns, values []*Expr, index int) *Expr {
+	position := columns.positions[index]
+	container := NewConstant(types.Null, m.table.Columns[position].Type)
+	for i, earlier := range values[:index] {
+		if earlier != nil && columns.positions[i] == position {
+			container, values[i] = earlier, nil
+		}
+	}
+	return m.bindPartAssignment(m.scope.forClause("VALUES", allowNone), columns.targets[index].GetResTarget(), container, values[index])
+}
+
 // bindInsertValues treats a column that is DEFAULT in every row as omitted, so that its sequence is advanced in batches.
-func (m *mutationBinder) bindInsertValues(node *Insert, columns insertColumns, lists []*pg.Node) {
+func (m *mutationBinder) bindInsertValues(node *Insert, columns *insertColumns, lists []*pg.Node) {
 	s := m.scope.forClause("VALUES", allowNone)
 	rows := make([][]*Expr, len(lists))
 	for i, list := range lists {
@@ -146,12 +179,13 @@ func (m *mutationBinder) bindInsertValues(node *Insert, columns insertColumns, l
 	m.scope.query.From, node.Columns = source, source.Columns
 }
 
-func (m *mutationBinder) bindInsertQuery(node *Insert, columns insertColumns, source *pg.SelectStmt) {
+func (m *mutationBinder) bindInsertQuery(node *Insert, columns *insertColumns, source *pg.SelectStmt) {
 	query := m.bindSelect(m.scope.forClause(fromSubqueryClause, allowNone), source)
+	m.fillImplicitColumns(columns, len(query.Targets))
 	// The conversions belong above the query, where they cannot change what DISTINCT or ORDER BY compares. Only an
 	// untyped literal or parameter takes its column's type inside it.
 	for i := range min(len(query.Targets), len(columns.positions)) {
-		if target := &query.Targets[i]; target.Expr.Type.Is(types.Unknown) {
+		if target := &query.Targets[i]; target.Expr.Type.Is(types.Unknown) && !columns.isPartial(i) {
 			m.setTargetExpr(target, m.assignToColumn(columns.positions[i], target.Expr))
 		}
 	}

@@ -27,10 +27,10 @@ func (m *mutationBinder) bindMerge(statement *pg.MergeStmt) {
 	m.checkAliasConflicts(storedRelations, sourceRelations)
 	s.relations = slices.Concat(sourceRelations, storedRelations)
 	join := &Source{Kind: SourceJoin, Left: source, Right: target, JoinKind: chooseMergeJoin(statement.MergeWhenClauses)}
-	join.Condition = m.bindCondition(s.forClause("JOIN conditions", allowNone), "JOIN/ON", statement.JoinCondition)
+	join.Condition = m.restrictToViews(m.bindCondition(s.forClause("JOIN conditions", allowNone), "JOIN/ON", statement.JoinCondition))
 	s.query.From = join
 
-	hasTarget := newBoolean(ExprIsNull, m.newColumnExpr(node.KeyColumn))
+	hasTarget := newBoolean(ExprIsNull, m.bindTargetMarker(node, stored))
 	hasTarget.Negated = true
 	cases := map[pg.MergeMatchKind]*mergeCase{
 		pg.MergeMatchKind_MERGE_WHEN_MATCHED:               {condition: hasTarget, scope: s},
@@ -43,14 +43,52 @@ func (m *mutationBinder) bindMerge(statement *pg.MergeStmt) {
 		hasSource := m.getComputedColumn(sourceRelations[0], "source exists", NewConstant(types.NewBool(true), types.Bool))
 		cases[pg.MergeMatchKind_MERGE_WHEN_MATCHED].condition = newBoolean(ExprAnd, hasTarget, hasSource)
 		cases[pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE] = &mergeCase{
-			condition: newBoolean(ExprIsNull, hasSource), scope: s.withRelations(storedRelations, sourceRelations),
+			condition: m.restrictToViews(newBoolean(ExprIsNull, hasSource)), scope: s.withRelations(storedRelations, sourceRelations),
 		}
 	}
 	for _, item := range statement.MergeWhenClauses {
 		clause := item.GetMergeWhenClause()
 		node.Actions = append(node.Actions, m.bindMergeAction(clause, cases[clause.MatchKind], stored))
 	}
+	node.ActionColumn = m.newRegister(Column{Name: mergeActionName, Type: types.Text})
+	m.output.systemColumns = []namedExpr{{mergeActionColumnName, m.newColumnExpr(node.ActionColumn)}}
 	m.bindReturning(statement.ReturningList, append(slices.Clip(sourceRelations), m.output))
+}
+
+const (
+	mergeActionName = "merge_action"
+	// mergeActionColumnName is the hidden column that merge_action() reads. No identifier can spell it.
+	mergeActionColumnName = "\x00" + mergeActionName
+)
+
+func (b *binder) bindMergeActionCall(s *scope) *Expr {
+	column := b.findUnqualifiedColumn(s, mergeActionColumnName)
+	if column == nil {
+		b.failf(sqlstate.SyntaxError, "MERGE_ACTION() can only be used in the RETURNING list of a MERGE command")
+	}
+	return column
+}
+
+// bindTargetMarker returns a column of the target that is NULL only where the join found no row of it.
+func (m *mutationBinder) bindTargetMarker(node *Modify, stored *relation) *Expr {
+	if node.KeyColumn != 0 {
+		return m.newColumnExpr(node.KeyColumn)
+	}
+	return m.getComputedColumn(stored.getUnderlying(), "target exists", NewConstant(types.NewBool(true), types.Bool))
+}
+
+var mergeEvents = map[pg.CmdType]catalog.TriggerType{
+	pg.CmdType_CMD_INSERT: catalog.TriggerOnInsert, pg.CmdType_CMD_UPDATE: catalog.TriggerOnUpdate, pg.CmdType_CMD_DELETE: catalog.TriggerOnDelete,
+}
+
+func listMergeEvents(statement *pg.MergeStmt) []catalog.TriggerType {
+	var events []catalog.TriggerType
+	for _, clause := range statement.MergeWhenClauses {
+		if event := mergeEvents[clause.GetMergeWhenClause().CommandType]; event != 0 {
+			events = append(events, event)
+		}
+	}
+	return events
 }
 
 func chooseMergeJoin(clauses []*pg.Node) JoinKind {
@@ -89,7 +127,7 @@ func (m *mutationBinder) bindMergeAction(clause *pg.MergeWhenClause, rows *merge
 		action.Event = catalog.TriggerOnInsert
 		columns := m.bindInsertColumns(clause.TargetList, clause.Override)
 		values := m.bindValueList(rows.scope.forClause("VALUES", allowNone), clause.Values)
-		m.assignRow(columns, values)
+		m.assignRow(&columns, values)
 		for i, value := range values {
 			if value != nil {
 				action.Positions, action.Values = append(action.Positions, columns.positions[i]), append(action.Values, value)

@@ -15,6 +15,16 @@ type MutationBase struct {
 	Alias  string
 	// Outputs receive the affected row: the new one, or the deleted one.
 	Outputs []ColumnID
+	// ViewChecks must hold for a new row, once that is in Outputs.
+	ViewChecks []ViewCheck
+}
+
+func (n *MutationBase) listCheckConditions() []*Expr {
+	var conditions []*Expr
+	for _, check := range n.ViewChecks {
+		conditions = append(conditions, check.Condition)
+	}
+	return conditions
 }
 
 // Assignments gives values to the columns at Positions.
@@ -52,7 +62,11 @@ type Modify struct {
 	Command string // Update, Delete or Merge.
 	// KeyColumn and ValueColumn hold the stored row. They are NULL for an unmatched source row of MERGE.
 	KeyColumn, ValueColumn ColumnID
-	Actions                []Action
+	// ViewColumns hold the row instead if the target is a view with INSTEAD OF triggers.
+	ViewColumns []ColumnID
+	// ActionColumn, which is set for MERGE, receives the keyword of the action taken.
+	ActionColumn ColumnID
+	Actions      []Action
 	// IsJoined is set if Input can yield a stored row more than once.
 	IsJoined bool
 }
@@ -87,15 +101,22 @@ func (n *Modify) planMutation(input Node) Node {
 
 func (n *Insert) getStructure() structure {
 	result := structure{inputs: []Node{n.Input}, reads: n.Columns, writes: append(slices.Clip(n.Outputs), n.XmaxColumn)}
+	result.expressions = n.listCheckConditions()
 	if n.Conflict != nil && n.Conflict.Update != nil {
-		result.expressions = append(slices.Clip(n.Conflict.Update.Values), n.Conflict.Condition)
+		result.expressions = append(append(result.expressions, n.Conflict.Update.Values...), n.Conflict.Condition)
 		result.writes = append(result.writes, n.Conflict.Excluded...)
 	}
 	return result
 }
 
 func (n *Modify) getStructure() structure {
-	result := structure{inputs: []Node{n.Input}, reads: []ColumnID{n.KeyColumn, n.ValueColumn}, writes: n.Outputs}
+	result := structure{inputs: []Node{n.Input}, reads: n.ViewColumns, writes: n.Outputs, expressions: n.listCheckConditions()}
+	if n.KeyColumn != 0 {
+		result.reads = []ColumnID{n.KeyColumn, n.ValueColumn}
+	}
+	if n.IsMerge() {
+		result.writes = append(slices.Clip(n.Outputs), n.ActionColumn)
+	}
 	for _, action := range n.Actions {
 		result.expressions = append(append(result.expressions, action.Condition), action.Values...)
 	}

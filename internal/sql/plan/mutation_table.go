@@ -26,7 +26,8 @@ type WritableTable struct {
 	Outbound         []*Reference
 	// Inbound has the foreign keys that reference the table, if the statement can delete or update its rows.
 	Inbound []*Reference
-	// CallsUserFunctions is set if one of the expressions does. BeforeEvents has the events with BEFORE triggers.
+	// CallsUserFunctions is set if one of the expressions does. BeforeEvents has the events with BEFORE or INSTEAD OF
+	// triggers.
 	CallsUserFunctions bool
 	BeforeEvents       catalog.TriggerType
 	// ObservesSequences is set if allocating the sequence values of several rows at once could change their values.
@@ -129,21 +130,28 @@ func (b *tableBinder) bindTable(definition *catalog.Table) (*WritableTable, erro
 
 func (b *tableBinder) bindDefaults(target *WritableTable, positions []int) error {
 	for _, position := range positions {
-		column := &target.Table.Columns[position]
-		if column.Default == "" || target.Defaults[position] != nil {
-			continue
-		}
-		expression, err := b.bindStoredText(target, column.Default, ExpressionSite{Clause: "DEFAULT expressions", Type: column.Type})
-		if err != nil {
+		if err := b.bindDefault(target, position, &target.Table.Columns[position]); err != nil {
 			return err
 		}
-		bound := b.newDefault(column, expression)
-		if bound.Sequence == nil && callsSequenceFunction(expression.Root) || bound.Sequence != nil &&
-			slices.ContainsFunc(target.Defaults, func(other *Default) bool { return other != nil && other.Sequence == bound.Sequence }) {
-			target.ObservesSequences = true
-		}
-		target.Defaults[position] = bound
 	}
+	return nil
+}
+
+// bindDefault gives the column at position the default of source, unless it has one already.
+func (b *tableBinder) bindDefault(target *WritableTable, position int, source *catalog.Column) error {
+	if source.GetDefault() == "" || target.Defaults[position] != nil {
+		return nil
+	}
+	expression, err := b.bindStoredText(target, source.GetDefault(), ExpressionSite{Clause: "DEFAULT expressions", Type: source.Type})
+	if err != nil {
+		return err
+	}
+	bound := b.newDefault(source, expression)
+	if bound.Sequence == nil && callsSequenceFunction(expression.Root) || bound.Sequence != nil &&
+		slices.ContainsFunc(target.Defaults, func(other *Default) bool { return other != nil && other.Sequence == bound.Sequence }) {
+		target.ObservesSequences = true
+	}
+	target.Defaults[position] = bound
 	return nil
 }
 
@@ -225,7 +233,7 @@ func (b *tableBinder) bindTriggers(target *WritableTable) (err error) {
 		trigger := &Trigger{
 			Trigger:         definition,
 			Function:        b.options.Catalog.GetFunction(definition.FunctionOID),
-			UpdatePositions: findPositions(target.Table, definition.UpdateColumns),
+			UpdatePositions: findUpdatePositions(target.Table, definition.UpdateColumns),
 		}
 		if definition.When != "" {
 			if trigger.Condition, err = b.bindStoredText(target, definition.When, site); err != nil {
@@ -233,11 +241,21 @@ func (b *tableBinder) bindTriggers(target *WritableTable) (err error) {
 			}
 		}
 		target.Triggers = append(target.Triggers, trigger)
-		if definition.Type.Has(catalog.TriggerBefore) {
+		if definition.Type&(catalog.TriggerBefore|catalog.TriggerInsteadOf) != 0 {
 			target.BeforeEvents |= definition.Type
 		}
 	}
 	return nil
+}
+
+// findUpdatePositions returns the columns whose assignment fires a trigger on UPDATE OF ids: those, and the inputs of
+// the generated ones among them.
+func findUpdatePositions(definition *catalog.Table, ids []catalog.ColumnID) []int {
+	positions := findPositions(definition, ids)
+	for _, id := range ids {
+		positions = append(positions, findPositions(definition, catalog.ListColumnIDs(definition.GetColumn(id).Dependencies, definition.OID))...)
+	}
+	return positions
 }
 
 func (b *tableBinder) bindOutbound(target *WritableTable) error {
@@ -303,11 +321,9 @@ func findPositions(definition *catalog.Table, ids []catalog.ColumnID) []int {
 	return positions
 }
 
-// CheckWritable returns an error unless definition is an ordinary table. action is a phrase such as "insert into".
-func CheckWritable(definition *catalog.Table, action string) error {
+// CheckWritable returns an error for a relation that neither holds writable rows nor can have triggers.
+func CheckWritable(definition *catalog.Table) error {
 	switch definition.Kind {
-	case catalog.KindView:
-		return sqlstate.Unsupportedf("%s view \"%s\"", action, definition.Name)
 	case catalog.KindMaterializedView:
 		return sqlstate.Errorf(sqlstate.WrongObjectType, "cannot change materialized view \"%s\"", definition.Name)
 	case catalog.KindSystem:

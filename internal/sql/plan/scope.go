@@ -54,6 +54,8 @@ type relation struct {
 	table *catalog.Table
 	// source, if set, computes the whole-row and tableoid columns, which an outer join can then set to NULL.
 	source *Source
+	// underlying is set for a view that a statement writes through.
+	underlying *relation
 	// isScalar is set for a function that returns a base type, whose whole row is its only column.
 	isScalar bool
 }

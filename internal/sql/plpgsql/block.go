@@ -124,11 +124,12 @@ func (p *bodyParser) parseDeclaration(outerNames *namespace) []statement {
 		p.expect(";")
 		return nil
 	}
-	if p.isAt("cursor", "scroll", "no", "refcursor") {
-		p.check(sqlstate.Unsupportedf("a PL/pgSQL cursor"))
+	if p.isAt("cursor", "scroll", "no") {
+		declared.declaredType, declared.cursor = types.RefCursor, p.parseCursorDeclaration(declared.name)
+	} else {
+		declared.isConstant = p.accept("constant")
+		declared.declaredType = p.parseType(";", "collate", "not", "default", ":=", "=")
 	}
-	declared.isConstant = p.accept("constant")
-	declared.declaredType = p.parseType()
 	if p.accept("collate") {
 		p.parseDottedName()
 	}
@@ -145,18 +146,19 @@ func (p *bodyParser) parseDeclaration(outerNames *namespace) []statement {
 	destination := &target{slot: p.declare(declared)}
 	return []statement{{line: line, name: "variable initialization", run: func(f *frame) (jump, error) {
 		if initialValue == nil {
-			return jump{}, f.setVariable(destination.slot, types.Null)
+			return jump{}, f.assign(destination, types.Null, types.Unknown)
 		}
 		return jump{}, f.assignExpression(destination, initialValue)
 	}}}
 }
 
-func (p *bodyParser) parseType() *types.Type {
+// parseType parses a type up to one of terminators.
+func (p *bodyParser) parseType(terminators ...string) *types.Type {
 	var names []string
 	if p.tryParse(func() bool { names = p.parseDottedName(); return p.accept("%") }) {
-		return p.parseCopiedType(names)
+		return p.parseCopiedType(names, terminators)
 	}
-	typeName, err := parser.ParseTypeName(p.readText(";", "collate", "not", "default", ":=", "="))
+	typeName, err := parser.ParseTypeName(p.readText(terminators...))
 	p.check(err)
 	resolved, err := p.options.Catalog.ResolveType(p.options.SearchPath, typeName)
 	p.check(err)
@@ -167,7 +169,7 @@ func (p *bodyParser) parseType() *types.Type {
 }
 
 // parseCopiedType parses what follows "names%".
-func (p *bodyParser) parseCopiedType(names []string) *types.Type {
+func (p *bodyParser) parseCopiedType(names, terminators []string) *types.Type {
 	var resolved *types.Type
 	if p.accept("rowtype") {
 		resolved = p.resolveTable(names).RowType
@@ -178,7 +180,7 @@ func (p *bodyParser) parseCopiedType(names []string) *types.Type {
 	if !p.isAt("[", "array") {
 		return resolved
 	}
-	p.readText(";", "collate", "not", "default", ":=", "=")
+	p.readText(terminators...)
 	if resolved.ArrayType() == nil {
 		p.failf(sqlstate.UndefinedObject, "could not find array type for data type %s", resolved)
 	}
@@ -207,7 +209,7 @@ func (p *bodyParser) resolveValueType(names []string) *types.Type {
 
 func (p *bodyParser) resolveTable(names []string) *catalog.Table {
 	last := len(names) - 1
-	table, err := p.options.Catalog.ResolveTable(p.options.SearchPath, strings.Join(names[:last], "."), names[last])
+	table, err := p.options.Catalog.ResolveRowDefinition(p.options.SearchPath, strings.Join(names[:last], "."), names[last])
 	p.check(err)
 	if table.RowType == nil {
 		p.check(sqlstate.Unsupportedf("the row type of %s", table.Name))
@@ -282,8 +284,12 @@ func (p *bodyParser) parseKeywordStatement(keyword string) (name string, run act
 		parse = p.parsePerform
 	case "EXECUTE":
 		parse = p.parseExecute
-	case "OPEN", "FETCH", "MOVE", "CLOSE":
-		p.check(sqlstate.Unsupportedf("a PL/pgSQL cursor"))
+	case "OPEN":
+		parse = p.parseOpen
+	case "FETCH", "MOVE":
+		parse = func() action { return p.parseFetch(keyword == "MOVE") }
+	case "CLOSE":
+		parse = p.parseClose
 	default:
 		return "SQL statement", p.parseSQLStatement()
 	}

@@ -173,6 +173,9 @@ func makeConditionIterator(condition *fragment) iterator {
 }
 
 func (p *bodyParser) parseForHeader() (name string, iterate iterator) {
+	if iterate := p.parseCursorLoop(); iterate != nil {
+		return "FOR over cursor", iterate
+	}
 	var counterName, lowerText string
 	var isReverse bool
 	if p.tryParse(func() bool {
@@ -246,6 +249,9 @@ func (p *bodyParser) parseForeachHeader() iterator {
 	isSliced := p.accept("slice")
 	if isSliced && !p.accept("1") {
 		p.check(sqlstate.Unsupportedf("a SLICE other than 1"))
+	}
+	if isSliced && p.program.variables[targets[0].slot].declaredType.Element == nil {
+		p.failf(sqlstate.DatatypeMismatch, "FOREACH ... SLICE loop variable must be of an array type")
 	}
 	p.expect("in", "array")
 	source := p.parseExpression("loop")

@@ -175,6 +175,10 @@ func (p *bodyParser) parseDiagnosticsItem(destination *target, isStacked bool) f
 		return func(f *frame) error { return f.assign(destination, types.NewText(getText(f.caught)), types.Text) }
 	case !isStacked && name == "row_count":
 		return func(f *frame) error { return f.assign(destination, types.NewInt(f.rowCount), types.Int8) }
+	case !isStacked && name == "pg_routine_oid":
+		return func(f *frame) error {
+			return f.assign(destination, types.NewInt(int64(f.program.function.OID)), types.Oid)
+		}
 	case !isStacked && name == "pg_context":
 		return func(f *frame) error { return f.assign(destination, types.NewText(f.describeCurrent()), types.Text) }
 	}

@@ -114,14 +114,18 @@ func compileQuery(options plan.Options, node *pg.Node) (*query, error) {
 	if err != nil {
 		return nil, clearPosition(err)
 	}
-	fields := make([]types.Field, len(statement.Columns))
-	for i, column := range statement.Columns {
-		fields[i] = types.Field{Name: column.Name, Type: column.Type}
-	}
 	return &query{
-		Statement: statement, scalar: exec.NewScalar(statement), rowType: types.NewRecordType(fields), memorySize: statement.GetMemorySize(),
+		Statement: statement, scalar: exec.NewScalar(statement), rowType: makeRowType(statement.Columns), memorySize: statement.GetMemorySize(),
 		catalogHash: options.Catalog.GetHash(), searchPath: slices.Clone(options.SearchPath), resultTypes: options.ResultTypes,
 	}, nil
+}
+
+func makeRowType(columns []plan.Column) *types.Type {
+	fields := make([]types.Field, len(columns))
+	for i, column := range columns {
+		fields[i] = types.Field{Name: column.Name, Type: column.Type}
+	}
+	return types.NewRecordType(fields)
 }
 
 // prepare returns the plan of source for the current catalog and variable types. Where a cast exists, its columns
@@ -133,7 +137,7 @@ func (f *frame) prepare(source *fragment, resultTypes ...*types.Type) (*query, e
 		!slices.ContainsFunc(cached.recordSlots, func(slot int) bool { return !isSameType(cached.ParameterTypes[slot], f.getType(slot)) }) {
 		return cached, nil
 	}
-	planned, err := f.planFragment(source, slices.Clone(resultTypes))
+	planned, err := f.planFragment(f.runtime.host.GetPlanOptions(), source, slices.Clone(resultTypes))
 	if err != nil {
 		return nil, err
 	}
@@ -141,12 +145,11 @@ func (f *frame) prepare(source *fragment, resultTypes ...*types.Type) (*query, e
 	return planned, nil
 }
 
-func (f *frame) planFragment(source *fragment, resultTypes []*types.Type) (*query, error) {
+func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes []*types.Type) (*query, error) {
 	// The slots after the parameters must not be reachable as $n, with a type that the binder infers.
 	if source.parameterCount > f.program.parameterCount {
 		return nil, sqlstate.Errorf(sqlstate.UndefinedParameter, "there is no parameter $%d", source.parameterCount)
 	}
-	options := f.runtime.host.GetPlanOptions()
 	options.ResultTypes, options.ParameterTypes = resultTypes, nil
 	for slot := range source.parameterCount {
 		options.ParameterTypes = append(options.ParameterTypes, f.getType(slot))

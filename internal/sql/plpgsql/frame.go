@@ -288,8 +288,17 @@ func (f *frame) assignRow(targets []*target, row []types.Datum, rowType *types.T
 	return nil
 }
 
-// convert applies the assignment cast, or else converts through text, as PL/pgSQL does.
+// convert is convertValue followed by the checks of the domains in target.
 func (f *frame) convert(value types.Datum, source, target *types.Type) (types.Datum, error) {
+	value, err := f.convertValue(value, source, target)
+	if err == nil && target.ContainsDomain {
+		err = exec.CheckDomains(f.environment, target, value)
+	}
+	return value, err
+}
+
+// convertValue applies the assignment cast, or else converts through text, as PL/pgSQL does.
+func (f *frame) convertValue(value types.Datum, source, target *types.Type) (types.Datum, error) {
 	switch isRecord := source.Family == types.FamilyRecord; {
 	case value.IsNull():
 		return value, nil

@@ -17,6 +17,8 @@ type signature struct {
 	parameterTypes []*types.Type // Parallels function.Parameters.
 	// resultType is the type of one result. For a trigger it is the table's row type.
 	resultType *types.Type
+	// transitionNames are the names of a trigger's old and new transition tables, or empty.
+	transitionNames [2]string
 }
 
 // newSignature leaves polymorphic types unresolved if call is nil.
@@ -52,7 +54,7 @@ func newSignature(function *catalog.Function, call *builtins.Call) signature {
 
 // eraseFields returns t without what its OID does not determine, because calls with equal OIDs share a program.
 func eraseFields(t *types.Type) *types.Type {
-	if builtin := types.LookupOID(t.OID); builtin != nil {
+	if builtin := types.LookupOID(t.OID); builtin != nil && !t.ContainsDomain {
 		return builtin
 	}
 	return t
@@ -80,6 +82,7 @@ type variable struct {
 	// declaredType is types.AnyRecord for a record variable, whose fields are those of its current value.
 	declaredType          *types.Type
 	isConstant, isNotNull bool
+	cursor                *boundCursor // Set if the variable is declared as CURSOR FOR a query.
 }
 
 // namespace is an immutable list of the names in scope, innermost first.
@@ -116,8 +119,12 @@ type program struct {
 	// triggerSlot is the first slot of triggerVariables, and usesTriggerDetails is set if the body may read a TG_ one.
 	triggerSlot        int
 	usesTriggerDetails bool
-	precedence         plan.VariablePrecedence
-	body               []statement
+	// transitionSlots parallels transitionNames.
+	transitionSlots [2]int
+	precedence      plan.VariablePrecedence
+	// sqlStatements are the statements of an SQL function.
+	sqlStatements []*fragment
+	body          []statement
 }
 
 func compileProgram(options plan.Options, called signature) (compiled *program, err error) {

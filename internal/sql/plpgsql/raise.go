@@ -2,6 +2,7 @@ package plpgsql
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -58,6 +59,10 @@ func (p *bodyParser) parseRaise() action {
 			p.failNear("unrecognized RAISE statement option")
 		}
 		name := p.parseIdentifier()
+		if name == "message" && raise.segments != nil || name == "errcode" && raise.code != "" ||
+			slices.ContainsFunc(raise.options, func(earlier raiseOption) bool { return earlier.name == name }) {
+			p.failf(sqlstate.SyntaxError, "RAISE option already specified: %s", strings.ToUpper(name))
+		}
 		if !p.accept("=", ":=") {
 			p.failNear(`syntax error, expected "="`)
 		}

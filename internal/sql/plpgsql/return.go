@@ -67,10 +67,10 @@ func (f *frame) collectOutputs() types.Datum {
 func (f *frame) evaluateResult(expression *fragment) (types.Datum, error) {
 	resultType := f.program.resultType
 	value, valueType, err := f.evaluate(expression, resultType)
-	if err != nil || value.IsNull() {
+	if err != nil {
 		return types.Null, err
 	}
-	if resultType.Family != types.FamilyRecord {
+	if resultType.Family != types.FamilyRecord || value.IsNull() {
 		return f.convert(value, valueType, resultType)
 	}
 	if valueType.Family != types.FamilyRecord {
@@ -85,7 +85,7 @@ func (f *frame) evaluateResult(expression *fragment) (types.Datum, error) {
 			return types.Null, err
 		}
 	}
-	return f.convertRecord(value, resultType)
+	return f.convert(value, valueType, resultType)
 }
 
 // checkStructure fails with message unless two rows have the same column types.

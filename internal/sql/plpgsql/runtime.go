@@ -41,6 +41,18 @@ type Host interface {
 	// Savepoint starts a subtransaction, and RollbackTo undoes its writes, schema changes, settings and deferred checks.
 	Savepoint() any
 	RollbackTo(savepoint any)
+	// OpenCursor creates a cursor of the session from the rows that fill adds, and returns its name, which it generates
+	// if name is empty.
+	OpenCursor(name string, columns []plan.Column, fill func(addRow func([]types.Datum) error) error) (string, error)
+	MoveCursor(request *pg.FetchStmt) (CursorPosition, error)
+	CloseCursor(name string) error
+}
+
+// CursorPosition is the outcome of moving a cursor.
+type CursorPosition struct {
+	Columns  []plan.Column
+	Row      []types.Datum // The last row that the cursor passed, or nil.
+	RowCount int64
 }
 
 // Runtime implements exec.Routines and exec.TriggerRunner for one session.
@@ -58,10 +70,14 @@ type Runtime struct {
 // NewRuntime returns the runtime of a session.
 func NewRuntime(host Host) *Runtime { return &Runtime{host: host} }
 
-// CheckFunction returns the first syntax error or undefined declared type in the body of function.
+// CheckFunction returns the first syntax error or undefined declared type in the body of function. In an SQL function
+// that is not polymorphic, it also checks the statements and the result type.
 func CheckFunction(options plan.Options, function *catalog.Function) error {
-	_, err := compileProgram(options, newSignature(function, nil))
-	return err
+	compiled, err := compileProgram(options, newSignature(function, nil))
+	if err != nil || compiled.checkResolved() != nil {
+		return err
+	}
+	return compiled.checkSQLStatements(options)
 }
 
 // ExecuteDo runs a DO block.
@@ -119,8 +135,15 @@ func (r *Runtime) callFunction(environment *exec.Environment, call *builtins.Cal
 func (r *Runtime) CallTrigger(environment *exec.Environment, call exec.TriggerCall) ([]types.Datum, error) {
 	r.triggerDepth++
 	defer func() { r.triggerDepth-- }()
-	f, err := r.runFunction(environment, call.Function, makeKey(call.Function, []*types.Type{call.Table.RowType}, []int{0}),
-		func() signature { return signature{function: call.Function, resultType: call.Table.RowType} },
+	transitionNames := [2]string{call.Trigger.OldTableName, call.Trigger.NewTableName}
+	key := makeKey(call.Function, []*types.Type{call.Table.RowType}, []int{0})
+	if call.Transitions != nil {
+		key += "\x00" + transitionNames[0] + "\x00" + transitionNames[1]
+	}
+	f, err := r.runFunction(environment, call.Function, key,
+		func() signature {
+			return signature{function: call.Function, resultType: call.Table.RowType, transitionNames: transitionNames}
+		},
 		func(f *frame) { f.setTriggerVariables(call) })
 	if err != nil || f.result.IsNull() {
 		return nil, err

@@ -1,6 +1,8 @@
 package plpgsql
 
 import (
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/parser"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -11,6 +13,9 @@ import (
 func (p *bodyParser) parseSQLBody() {
 	compiled := p.program
 	compiled.precedence = plan.ColumnWins
+	if compiled.function.HasStandardBody {
+		p.text, _ = catalog.ConvertReturnBody(p.text)
+	}
 	statements, err := parser.Parse(p.text)
 	p.check(err)
 	isVoid := compiled.resultType.Is(types.Void)
@@ -19,12 +24,51 @@ func (p *bodyParser) parseSQLBody() {
 	}
 	for i, parsed := range statements {
 		source := p.newFragment(parsed.Text, parsed.AST)
+		if compiled.function.HasStandardBody && !isPlannable(parsed.AST) {
+			p.failf(sqlstate.FeatureNotSupported, "a utility statement is not supported in an unquoted SQL function body")
+		}
+		compiled.sqlStatements = append(compiled.sqlStatements, source)
 		run := func(f *frame) (jump, error) { return jump{}, f.discardResults(source) }
 		if i == len(statements)-1 && !isVoid {
 			run = func(f *frame) (jump, error) { return returnJump, f.returnResults(source) }
 		}
 		compiled.body = append(compiled.body, statement{line: i + 1, run: run})
 	}
+}
+
+// checkSQLStatements plans the statements of an SQL function. An unsupported feature is reported only by a call.
+func (p *program) checkSQLStatements(options plan.Options) error {
+	f := &frame{program: p, values: make([]types.Datum, len(p.variables))}
+	for i, source := range p.sqlStatements {
+		var err error
+		if i == len(p.sqlStatements)-1 && !p.resultType.Is(types.Void) {
+			var planned *query
+			if planned, err = f.planFragment(options, source, p.listResultTypes()); err == nil {
+				err = p.checkFinalStatement(planned)
+			}
+		} else if isPlannable(source.node) {
+			_, err = f.planFragment(options, source, nil)
+		}
+		if err != nil && !sqlstate.HasCode(err, sqlstate.FeatureNotSupported) {
+			return exec.AddErrorContext(err, p.describe())
+		}
+	}
+	return nil
+}
+
+func (p *program) listResultTypes() []*types.Type {
+	var resultTypes []*types.Type
+	for _, field := range p.listResultFields() {
+		resultTypes = append(resultTypes, field.Type)
+	}
+	return resultTypes
+}
+
+// isWholeRow reports whether the final statement returns the function's result row as one column.
+func (p *program) isWholeRow(planned *query) bool {
+	expected := p.listResultFields()
+	return p.resultType.Family == types.FamilyRecord && len(planned.Columns) == 1 &&
+		planned.Columns[0].Type.Family == types.FamilyRecord && (len(expected) != 1 || expected[0].Type.Family != types.FamilyRecord)
 }
 
 func (p *program) newMismatchError() *sqlstate.Error {
@@ -48,21 +92,14 @@ func (f *frame) discardResults(source *fragment) error {
 
 func (f *frame) returnResults(source *fragment) error {
 	compiled := f.program
-	expected := compiled.listResultFields()
-	var resultTypes []*types.Type
-	for _, field := range expected {
-		resultTypes = append(resultTypes, field.Type)
-	}
-	planned, err := f.prepare(source, resultTypes...)
+	planned, err := f.prepare(source, compiled.listResultTypes()...)
 	if err != nil {
 		return err
 	}
-	// A row can also be returned as one column.
-	isWholeRow := compiled.resultType.Family == types.FamilyRecord && len(planned.Columns) == 1 &&
-		planned.Columns[0].Type.Family == types.FamilyRecord && (len(expected) != 1 || expected[0].Type.Family != types.FamilyRecord)
-	if err := compiled.checkFinalStatement(planned, expected, isWholeRow); err != nil {
+	if err := compiled.checkFinalStatement(planned); err != nil {
 		return err
 	}
+	isWholeRow := compiled.isWholeRow(planned)
 	_, err = f.runQuery(planned, f.values, func(row []types.Datum) (_ bool, err error) {
 		if isWholeRow {
 			f.result, err = f.convert(row[0], planned.Columns[0].Type, compiled.resultType)
@@ -77,11 +114,12 @@ func (f *frame) returnResults(source *fragment) error {
 	return err
 }
 
-func (p *program) checkFinalStatement(planned *query, expected []types.Field, isWholeRow bool) error {
+func (p *program) checkFinalStatement(planned *query) error {
+	expected := p.listResultFields()
 	switch isScalar := p.resultType.Family != types.FamilyRecord; {
 	case !planned.ReturnsRows:
 		return p.newFinalStatementError()
-	case isWholeRow || expected == nil:
+	case p.isWholeRow(planned) || expected == nil:
 		return nil
 	case isScalar && len(planned.Columns) != 1:
 		return p.newMismatchError().WithDetail("Final statement must return exactly one column.")

@@ -2,12 +2,14 @@ package plpgsql
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -184,6 +186,10 @@ func (f *frame) evaluateDynamic(source *dynamicSQL) (call dynamicCall, err error
 		}
 		call.parameters, call.parameterTypes = append(call.parameters, value), append(call.parameterTypes, getActualType(value, valueType))
 	}
+	// The transition tables follow the USING list.
+	for _, slot := range f.program.transitionSlots {
+		call.parameters = append(call.parameters, f.values[slot])
+	}
 	if err := f.environment.Meter.Step(len(text)); err != nil {
 		return call, err
 	}
@@ -196,6 +202,15 @@ func (f *frame) evaluateDynamic(source *dynamicSQL) (call dynamicCall, err error
 func (f *frame) planDynamic(call dynamicCall, node *pg.Node) (*query, error) {
 	options := f.runtime.host.GetPlanOptions()
 	options.ParameterTypes = call.parameterTypes
+	if f.program.transitionNames != [2]string{} {
+		options.ResolveVariable = func(names []string) (plan.Variable, bool) {
+			name, isTable := strings.CutPrefix(names[0], plan.TransitionTablePrefix)
+			if i := slices.Index(f.program.transitionNames[:], name); isTable && i >= 0 {
+				return plan.Variable{Index: len(call.parameterTypes) + i, Type: f.program.resultType.ArrayType(), NameCount: 1}, true
+			}
+			return plan.Variable{}, false
+		}
+	}
 	return compileQuery(options, node)
 }
 

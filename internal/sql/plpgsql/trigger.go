@@ -5,6 +5,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
@@ -22,13 +23,13 @@ var triggerDetails = []variable{
 	{name: "tg_argv", declaredType: types.TextArray},
 }
 
-var eventNames = map[catalog.TriggerType]string{
-	catalog.TriggerOnInsert: "INSERT", catalog.TriggerOnUpdate: "UPDATE",
-	catalog.TriggerOnDelete: "DELETE", catalog.TriggerOnTruncate: "TRUNCATE",
-}
-
 func (p *bodyParser) declareTriggerVariables() {
 	compiled := p.program
+	for i, name := range compiled.transitionNames {
+		if name != "" {
+			compiled.transitionSlots[i] = p.declare(variable{name: plan.TransitionTablePrefix + name, declaredType: compiled.resultType.ArrayType()})
+		}
+	}
 	compiled.triggerSlot = p.declare(variable{name: "new", declaredType: compiled.resultType})
 	p.declare(variable{name: "old", declaredType: compiled.resultType})
 	if compiled.usesTriggerDetails = strings.Contains(strings.ToLower(p.text), "tg_"); compiled.usesTriggerDetails {
@@ -45,19 +46,21 @@ func (f *frame) setTriggerVariables(call exec.TriggerCall) {
 			values[i] = types.NewRecord(f.program.resultType, row)
 		}
 	}
+	if tables := call.Transitions; tables != nil {
+		for i, rows := range [...][]types.Datum{tables.OldRows, tables.NewRows} {
+			if f.program.transitionNames[i] != "" {
+				f.values[f.program.transitionSlots[i]] = types.NewArray(rows)
+			}
+		}
+	}
 	if f.program.usesTriggerDetails {
 		copy(values[2:], listTriggerDetails(f.environment.Catalog, call))
 	}
 }
 
 func listTriggerDetails(schema *catalog.Catalog, call exec.TriggerCall) []types.Datum {
-	trigger, timing, level := call.Trigger, "AFTER", "STATEMENT"
-	if trigger.Type.Has(catalog.TriggerBefore) {
-		timing = "BEFORE"
-	}
-	if trigger.Type.Has(catalog.TriggerForEachRow) {
-		level = "ROW"
-	}
+	trigger := call.Trigger
+	timing, level := trigger.Type.GetKeywords()
 	arguments := types.Null
 	if len(trigger.Arguments) > 0 {
 		elements := make([]types.Datum, len(trigger.Arguments))
@@ -72,7 +75,7 @@ func listTriggerDetails(schema *catalog.Catalog, call exec.TriggerCall) []types.
 	}
 	tableName := types.NewText(call.Table.Name)
 	return []types.Datum{
-		types.NewText(trigger.Name), types.NewText(timing), types.NewText(level), types.NewText(eventNames[call.Event]),
+		types.NewText(trigger.Name), types.NewText(timing), types.NewText(level), types.NewText(call.Event.GetEventKeyword()),
 		types.NewInt(int64(call.Table.OID)), tableName, tableName, types.NewText(schemaName),
 		types.NewInt(int64(len(trigger.Arguments))), arguments,
 	}

@@ -42,6 +42,12 @@ func (r *Reporter) NewCheckViolation(name string, row []types.Datum) error {
 		WithDetail("Failing row contains (%s).", r.describeRow(row))
 }
 
+// NewViewCheckViolation reports that the named view, which has a check option, would not show row.
+func (r *Reporter) NewViewCheckViolation(viewName string, row []types.Datum) error {
+	return sqlstate.Errorf(sqlstate.WithCheckOptionViolation, `new row violates check option for view "%s"`, viewName).
+		WithDetail("Failing row contains (%s).", r.describeRow(row))
+}
+
 // NewUniqueViolation reports that index already has an entry with the key values.
 func (r *Reporter) NewUniqueViolation(index *catalog.Index, values []types.Datum) error {
 	violation := r.newViolation(sqlstate.UniqueViolation, index.Name,

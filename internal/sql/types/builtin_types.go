@@ -15,6 +15,7 @@ var (
 	XID         = define(28, 1011, "xid", "", FamilyOID, CategoryUser, 4)
 	OidVector   = define(30, 1013, "oidvector", "", FamilyArray, CategoryArray, -1).containing(Oid)
 	JSON        = define(114, 199, "json", "", FamilyJSON, CategoryUser, -1)
+	RefCursor   = define(1790, 2201, "refcursor", "", FamilyText, CategoryUser, -1)
 	NodeTree    = define(194, 0, "pg_node_tree", "", FamilyText, CategoryInternal, -1)
 	CIDR        = define(650, 651, "cidr", "", FamilyNetwork, CategoryNetwork, -1)
 	Float4      = define(700, 1021, "float4", "real", FamilyFloat, CategoryNumeric, 4)

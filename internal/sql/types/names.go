@@ -48,22 +48,31 @@ func QuoteLiteral(text string) string {
 // String returns t's name as error messages print it, without a modifier: "character varying".
 func (t *Type) String() string {
 	switch {
+	case t.Domain != nil:
+		return formatUserTypeName(t.Domain.Schema, t.Domain.Name)
 	case t.Element != nil && !t.IsVector():
 		return t.Element.String() + "[]"
 	case t.sqlName != "":
 		return t.sqlName
 	case t.Schema == CatalogSchema:
 		return t.Name
-	case t.Schema == "public":
-		return QuoteIdentifier(t.Name)
 	}
-	return QuoteIdentifier(t.Schema) + "." + QuoteIdentifier(t.Name)
+	return formatUserTypeName(t.Schema, t.Name)
+}
+
+func formatUserTypeName(schema, name string) string {
+	if schema == "public" || schema == "pg_temp" {
+		return QuoteIdentifier(name)
+	}
+	return QuoteIdentifier(schema) + "." + QuoteIdentifier(name)
 }
 
 // FormatName returns t's name as format_type prints it with a modifier: "character varying(10)[]".
 // A user-defined type is qualified unless its schema is public.
 func (t *Type) FormatName() string {
 	switch {
+	case t.Domain != nil:
+		return t.String()
 	case t.Element != nil && !t.IsVector():
 		return t.Element.FormatName() + "[]"
 	case t.Is(BPChar) && t.Typmod < 0:

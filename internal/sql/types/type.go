@@ -76,6 +76,10 @@ type Type struct {
 	Labels    []EnumLabel // Set for FamilyEnum, in ascending SortOrder.
 	Fields    []Field     // Set for FamilyRecord, except for the pseudo-type AnyRecord.
 
+	Domain *Domain // Set if the type is a domain.
+	// ContainsDomain is set for a domain, and for an array or row type that has one at any depth.
+	ContainsDomain bool
+
 	sqlName string // The name that format_type prints, if it differs from Name.
 	array   *Type  // Without a modifier; nil if the type has no array type.
 }
@@ -118,8 +122,9 @@ func NewRecordType(fields []Field) *Type {
 }
 
 func (t *Type) attachArray(arrayOID OID) *Type {
+	t.ContainsDomain = slices.ContainsFunc(t.Fields, func(field Field) bool { return field.Type.ContainsDomain })
 	t.array = &Type{OID: arrayOID, Schema: t.Schema, Name: "_" + t.Name, Family: FamilyArray,
-		Category: CategoryArray, Length: -1, Typmod: NoTypmod, Element: t}
+		Category: CategoryArray, Length: -1, Typmod: NoTypmod, Element: t, ContainsDomain: t.ContainsDomain}
 	return t
 }
 
@@ -147,8 +152,11 @@ func (t *Type) WithTypmod(typmod int32) *Type {
 	return &modified
 }
 
-// Base returns t without a modifier.
+// Base returns t without a modifier and without a domain.
 func (t *Type) Base() *Type {
+	if t.ContainsDomain {
+		t = t.StripDomain()
+	}
 	if t.Typmod == NoTypmod {
 		return t
 	}

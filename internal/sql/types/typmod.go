@@ -206,7 +206,7 @@ func (t *Type) fitLength(text string, explicit bool) (Datum, error) {
 	limit := int(t.Typmod - typmodOffset)
 	end := SkipCharacters(text, limit)
 	if !explicit && strings.TrimLeft(text[end:], " ") != "" {
-		return Null, sqlstate.Errorf(sqlstate.StringDataRightTruncation, "value too long for type %s", t.FormatName())
+		return Null, sqlstate.Errorf(sqlstate.StringDataRightTruncation, "value too long for type %s", t.StripDomain().FormatName())
 	}
 	if text = text[:end]; t.Family == FamilyBPChar {
 		text += strings.Repeat(" ", limit-utf8.RuneCountInString(text))

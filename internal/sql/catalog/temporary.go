@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// The objects of schema pg_temp belong to one session. They are part of that session's catalog, and are never stored.
+
+func (c *Catalog) getTemporaryEntries() []entry {
+	start, _ := c.findEntry(firstTemporaryOID)
+	return c.entries[start:]
+}
+
+// HasTemporaryObjects reports whether the catalog holds objects of schema pg_temp.
+func (c *Catalog) HasTemporaryObjects() bool {
+	return len(c.entries) > 0 && IsTemporary(c.entries[len(c.entries)-1].oid)
+}
+
+// ListTemporaryObjects returns the objects of schema pg_temp in creation order.
+func (c *Catalog) ListTemporaryObjects() []Object {
+	var objects []Object
+	for _, temporary := range c.getTemporaryEntries() {
+		objects = append(objects, temporary.object)
+	}
+	return objects
+}
+
+// computeTemporaryCounters returns counters that follow every OID and index ID of schema pg_temp.
+func (c *Catalog) computeTemporaryCounters() counters {
+	next := counters{nextOID: firstTemporaryOID, nextIndexID: keys.FirstTemporaryIndexID}
+	skip := func(oid OID, id IndexID) {
+		next.nextOID, next.nextIndexID = max(next.nextOID, oid+1), max(next.nextIndexID, id+1)
+	}
+	for _, temporary := range c.getTemporaryEntries() {
+		skip(temporary.oid+TypeOIDCount-1, 0)
+		switch object := temporary.object.(type) {
+		case *Sequence:
+			skip(0, object.ID)
+		case *Enum:
+			for _, label := range object.Labels {
+				skip(label.OID, 0)
+			}
+		case *Table:
+			for oid := range object.AllPartOIDs() {
+				skip(oid, 0)
+			}
+			for _, index := range object.ListStoredIndexes() {
+				skip(0, index.ID)
+			}
+		}
+	}
+	return next
+}
+
+// ListStoredIndexes returns the primary index, even one of hidden row IDs, and the secondary indexes that have entries.
+func (t *Table) ListStoredIndexes() []*Index {
+	return slices.DeleteFunc(append([]*Index{t.Primary}, t.Indexes...), func(index *Index) bool { return index == nil || !index.IsStored() })
+}
+
+// checkNoTemporaryDependency fails if object, which other sessions see, references an object of schema pg_temp.
+func (c *Catalog) checkNoTemporaryDependency(object Object) error {
+	if slices.ContainsFunc(c.appendEdges(nil, object), func(edge DependencyEdge) bool { return IsTemporary(edge.Referenced.OID) }) {
+		return sqlstate.Unsupportedf(`a dependency of permanent object "%s" on a temporary object`, object.GetHeader().Name)
+	}
+	return nil
+}
+
+// WithTemporaryObjects returns c, which has no temporary objects, together with those of source. It omits an object
+// that depends on one which another session has dropped.
+func (c *Catalog) WithTemporaryObjects(source *Catalog) *Catalog {
+	isOmitted := map[OID]bool{}
+	isMissing := func(edge DependencyEdge) bool {
+		if oid := edge.Referenced.OID; IsTemporary(oid) {
+			return isOmitted[oid]
+		}
+		return c.GetObject(edge.Referenced.OID) == nil && c.GetOwningTable(edge.Referenced.OID) == nil
+	}
+	for omittedCount := -1; omittedCount < len(isOmitted); {
+		omittedCount = len(isOmitted)
+		for _, temporary := range source.getTemporaryEntries() {
+			if slices.ContainsFunc(source.appendEdges(nil, temporary.object), isMissing) {
+				isOmitted[temporary.oid] = true
+			}
+		}
+	}
+	next := &Catalog{counters: c.counters, entries: slices.Clone(c.entries), names: slices.Clone(c.names)}
+	for _, temporary := range source.getTemporaryEntries() {
+		if !isOmitted[temporary.oid] {
+			next.insertEntry(temporary)
+		}
+	}
+	if err := next.decodeEntries(func(e *entry) bool { return IsTemporary(e.oid) && (e.usesEnums || e.usesRowTypes) }); err != nil {
+		return c
+	}
+	return next
+}
+
+// GetRelationSchemas is GetSearchedSchemas for a relation or a type, which pg_temp hides unless path lists it.
+func (c *Catalog) GetRelationSchemas(path SearchPath, schemaName string) []*Schema {
+	schemas := c.GetSearchedSchemas(path, schemaName)
+	if schemaName == "" && c.HasTemporaryObjects() && !slices.Contains(path, TemporarySchemaName) {
+		return slices.Insert(schemas, 0, c.GetSchema(TemporarySchemaOID))
+	}
+	return schemas
+}

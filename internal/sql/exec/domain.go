@@ -1,0 +1,86 @@
+package exec
+
+import (
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// domainCache holds a session's compiled domain checks for one catalog.
+type domainCache struct {
+	catalog *catalog.Catalog
+	// checks parallels the Checks of each domain. An entry is absent while it runs, because a check can recurse.
+	checks map[types.OID][]*Evaluator
+}
+
+// CheckDomains fails unless value satisfies every domain in valueType.
+func CheckDomains(environment *Environment, valueType *types.Type, value types.Datum) error {
+	return valueType.VisitDomainValues(value, environment.checkDomain)
+}
+
+func (e *Environment) checkDomain(declared *types.Type, domain *types.Domain, value types.Datum) error {
+	definition, isDefined := e.Catalog.GetTypeDefiner(domain.OID).(*catalog.Table)
+	if !isDefined {
+		return sqlstate.Errorf(sqlstate.UndefinedObject, `type "%s" does not exist`, domain.Name)
+	}
+	if value.IsNull() && definition.Columns[0].NotNull {
+		return newDomainViolation(sqlstate.NotNullViolation, declared.Domain, "", "domain %s does not allow null values", declared)
+	}
+	if e.domains.catalog != e.Catalog {
+		e.domains = domainCache{e.Catalog, map[types.OID][]*Evaluator{}}
+	}
+	cached := e.domains.checks
+	checks, isCompiled := cached[domain.OID]
+	if delete(cached, domain.OID); !isCompiled {
+		var err error
+		if checks, err = e.compileDomainChecks(definition); err != nil {
+			return err
+		}
+	}
+	defer func() { cached[domain.OID] = checks }()
+	for i, check := range checks {
+		check.attach(e)
+		result, err := check.Evaluate([]types.Datum{value})
+		if check.Close(); err != nil {
+			return err
+		}
+		if name := definition.Checks[i].Name; !result.IsNull() && !result.Bool() {
+			return newDomainViolation(sqlstate.CheckViolation, declared.Domain, name, `value for domain %s violates check constraint "%s"`, declared, name)
+		}
+	}
+	return e.Meter.Step(1 + len(checks))
+}
+
+func (e *Environment) compileDomainChecks(definition *catalog.Table) ([]*Evaluator, error) {
+	var checks []*Evaluator
+	options := plan.Options{Catalog: e.Catalog, LookupSystemFunctions: e.SystemTables.LookupFunctions}
+	for _, check := range definition.Checks {
+		node, err := parser.ParseExpression(check.Expression)
+		if err != nil {
+			return nil, err
+		}
+		expression, err := plan.BindExpression(options, plan.GetCheckSite(definition), node)
+		if err != nil {
+			return nil, err
+		}
+		evaluator := NewEvaluator(e, expression)
+		evaluator.Close()
+		checks = append(checks, evaluator)
+	}
+	return checks, nil
+}
+
+func newDomainViolation(code sqlstate.Code, domain *types.Domain, constraintName, format string, args ...any) error {
+	violation := sqlstate.Errorf(code, format, args...)
+	violation.Schema, violation.DataType, violation.Constraint = domain.Schema, domain.Name, constraintName
+	return violation
+}
+
+func (e *execution) compileDomainCheck(expr *plan.Expr) evaluator {
+	return e.compileUnary(func(_ *builtins.Context, value types.Datum) (types.Datum, error) {
+		return value, CheckDomains(e.environment, expr.Type, value)
+	}, expr.Args[0], false)
+}

@@ -1,0 +1,87 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/table"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// keyCheck is the pending check that at most one row has a key of a deferrable unique constraint.
+type keyCheck struct {
+	tableOID catalog.OID
+	index    *catalog.Index
+	values   []types.Datum
+}
+
+// queueKeyChecks queues a check, for the end of the statement or of the transaction, for each deferrable key of row
+// that differs in oldRow, which may be nil.
+func (w *tableWriter) queueKeyChecks(oldRow, row []types.Datum) error {
+	definition := w.target.Table
+	for _, index := range w.deferrableIndexes {
+		check, isChanged := keyCheck{tableOID: definition.OID, index: index}, oldRow == nil
+		for _, key := range index.Keys {
+			position := definition.FindColumnByID(key.ColumnID)
+			check.values, isChanged = append(check.values, row[position]), isChanged || !types.Identical(oldRow[position], row[position])
+		}
+		var err error
+		switch deferred := &w.environment.Deferred; {
+		case !isChanged || !index.NullsNotDistinct && slices.ContainsFunc(check.values, types.Datum.IsNull):
+		case deferred.isKeyDeferred(check):
+			deferred.keyChecks = append(deferred.keyChecks, check)
+			err = w.environment.Meter.Grow(queueEntrySize + types.RowMemorySize(check.values))
+		default:
+			w.queue.keyChecks = append(w.queue.keyChecks, check)
+			err = w.queue.chargeEntry(check.values)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyKeys runs checks in batches. It ignores an index that has since been dropped, or rebuilt and so validated.
+func verifyKeys(environment *Environment, checks []keyCheck) error {
+	checks = slices.DeleteFunc(slices.Clone(checks), func(check keyCheck) bool {
+		definition := environment.Catalog.GetTable(check.tableOID)
+		return definition == nil || !slices.ContainsFunc(definition.Indexes, func(index *catalog.Index) bool { return index.ID == check.index.ID })
+	})
+	for batch := range slices.Chunk(checks, maxReadsPerRequest) {
+		reads := make([]kv.Read, len(batch))
+		for i, check := range batch {
+			span := keys.MakePrefixSpan(table.AppendKeyPrefix(nil, check.index, check.values))
+			reads[i] = kv.Read{Start: span.Start, End: span.End, Limit: 2}
+		}
+		results, err := environment.Txn.Read(environment.StatementContext, reads, kv.ReadOptions{})
+		for i := 0; i < len(results) && err == nil; i++ {
+			err = batch[i].verify(environment, reads[i], results[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verify continues read, of which result is the first reply, until it has found two entries or none remain.
+func (c *keyCheck) verify(environment *Environment, read kv.Read, result kv.Result) error {
+	entryCount := len(result.Pairs)
+	for entryCount < 2 && read.Advance(result) {
+		results, err := environment.Txn.Read(environment.StatementContext, []kv.Read{read}, kv.ReadOptions{})
+		if err != nil {
+			return err
+		}
+		result = results[0]
+		entryCount += len(result.Pairs)
+	}
+	if entryCount < 2 {
+		return environment.Meter.Step(stepsPerWrittenKey)
+	}
+	definition := environment.Catalog.GetTable(c.tableOID)
+	reporter := table.Reporter{Table: definition, SchemaName: environment.Catalog.GetSchemaName(definition), Settings: &environment.Settings}
+	return reporter.NewUniqueViolation(c.index, c.values)
+}

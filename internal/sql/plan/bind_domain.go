@@ -1,0 +1,30 @@
+package plan
+
+import (
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// constrainToDomains returns expr, which has the representation of target, checked against the domains in target.
+func constrainToDomains(expr *Expr, target *types.Type, isExplicit bool) *Expr {
+	if !target.ContainsDomain {
+		return expr
+	}
+	return &Expr{Kind: ExprDomain, Type: target, Args: []*Expr{expr}, Explicit: isExplicit}
+}
+
+// GetCheckSite returns the site of a check constraint of a table or a domain.
+func GetCheckSite(definition *catalog.Table) ExpressionSite {
+	return ExpressionSite{Clause: "check constraints", Table: definition}
+}
+
+func (d *Deparser) writeDomainCheck(e *Expr, showImplicit bool) {
+	if !e.Explicit {
+		d.writeExpr(e.Args[0], showImplicit)
+		return
+	}
+	d.writeIf(!d.Pretty, "(")
+	d.writeOperand(e.Args[0], e, false)
+	d.writeIf(!d.Pretty, ")")
+	d.writeTypeLabel(e.Type)
+}
