@@ -32,7 +32,7 @@ func (n ObjectNames) ResolveObjectName(aliasType *types.Type, text string) (type
 		if err != nil {
 			return 0, err
 		}
-		return resolved.OID, nil
+		return resolved.GetCatalogOID(), nil
 	case types.RegNamespace.OID:
 		name, err := ParseSimpleName(text)
 		if err != nil {

@@ -105,7 +105,7 @@ func (o *insertOperator) next() (bool, error) {
 		if o.nextOrdinal < o.batch.rowCount {
 			o.nextOrdinal++
 			if isAffected, err := o.insertRow(o.nextOrdinal - 1); isAffected || err != nil {
-				return isAffected, err
+				return err == nil, err
 			}
 		} else if o.batch.isLast {
 			return false, o.end()
