@@ -16,6 +16,7 @@ import (
 
 type verifyCommand struct {
 	verify.Options
+	Rounds      int    `default:"3" help:"Most times to run for --duration. A further round follows only while a check is inconclusive."`
 	Keep        bool   `help:"Keep the databases. They are always kept if a check fails."`
 	SaveHistory string `type:"path" placeholder:"FILE" help:"Write the history to this file, as gzipped JSON lines."`
 	LoadHistory string `type:"existingfile" placeholder:"FILE" help:"Check a saved history, and use no cluster."`
@@ -38,7 +39,12 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		return err
 	}
 	recorded := run.Record(ctx)
-	if err := errors.Join(writeFile(c.SaveHistory, recorded.Write), c.checkHistory(recorded)); err != nil || c.Keep {
+	report := check.CheckHistory(recorded)
+	for round := 1; round < c.Rounds && report.IsInconclusive() && ctx.Err() == nil; round++ {
+		recorded = run.Record(ctx)
+		report = check.CheckHistory(recorded)
+	}
+	if err := errors.Join(writeFile(c.SaveHistory, recorded.Write), c.printReport(report)); err != nil || c.Keep {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Timeout)
@@ -56,12 +62,11 @@ func (c *verifyCommand) checkFile() error {
 	if err != nil {
 		return fmt.Errorf("reading %s: %w", c.LoadHistory, err)
 	}
-	return c.checkHistory(recorded)
+	return c.printReport(check.CheckHistory(recorded))
 }
 
-// checkHistory prints the report, and fails unless every check passes.
-func (c *verifyCommand) checkHistory(recorded *history.History) error {
-	report := check.CheckHistory(recorded)
+// printReport fails unless every check has passed.
+func (c *verifyCommand) printReport(report *check.Report) error {
 	writeJSON := func(output io.Writer) error { return json.NewEncoder(output).Encode(report) }
 	writeStandardOutput := report.WriteTable
 	if c.JSON {

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/devcluster"
+	"github.com/baltra/baltradb/internal/workload/verify/check"
 	"github.com/baltra/baltradb/internal/workload/verify/history"
 	"github.com/baltra/baltradb/test/harness"
 )
@@ -18,6 +20,13 @@ const (
 	faultDuration    = 2500 * time.Millisecond
 	recoveryDuration = 1500 * time.Millisecond
 )
+
+// coversEveryEvent reports whether a history has unknown outcomes, outages and each kind of placement change.
+func coversEveryEvent(report *check.Report) bool {
+	placement := report.Placement
+	return placement.MaxRangesPerDatabase > 2 && min(report.OutcomeCounts[history.Unknown], len(report.Outages),
+		placement.SplitCount, placement.MergeCount, placement.LeaderChangeCount, placement.ReplicaMoveCount) > 0
+}
 
 func TestGuaranteesHoldThroughFaults(t *testing.T) {
 	cluster := startCluster(t, "--hot-ru-per-second=500")
@@ -54,22 +63,22 @@ func TestGuaranteesHoldThroughFaults(t *testing.T) {
 			cluster.Restart(t, node)
 		},
 	}
-	report, table := runWorkload(t, cluster, cluster.GetManifest().SQLAddresses, func() {
+	runFaults := func() {
 		for _, fault := range faults {
 			time.Sleep(recoveryDuration)
 			fault()
 		}
 		time.Sleep(recoveryDuration)
-	})
-	t.Log("\n" + table)
+	}
+	workload := newRecorder(t, cluster, cluster.GetManifest().SQLAddresses)
+	report := workload.recordRound(runFaults)
+	// A violation stays in the history, so a further round can add evidence but cannot hide one.
+	for round := 1; round < maxRoundCount && (report.IsInconclusive() || report.GetError() == nil && !coversEveryEvent(report)); round++ {
+		report = workload.recordRound(runFaults)
+	}
+	t.Log("\n" + formatReport(t, report))
 	require.NoError(t, report.GetError())
-	require.Positive(t, report.OutcomeCounts[history.Unknown])
-	require.NotEmpty(t, report.Outages)
-	require.Positive(t, report.Placement.SplitCount)
-	require.Positive(t, report.Placement.MergeCount)
-	require.Positive(t, report.Placement.LeaderChangeCount)
-	require.Positive(t, report.Placement.ReplicaMoveCount)
-	require.Greater(t, report.Placement.MaxRangesPerDatabase, 2)
+	require.True(t, coversEveryEvent(report))
 	_, err := cluster.RunCommand(t, "range", "check")
 	require.NoError(t, err)
 }
@@ -78,7 +87,8 @@ func TestGuaranteesHoldThroughFaults(t *testing.T) {
 func TestCommandPassesWithoutFaults(t *testing.T) {
 	cluster := startCluster(t)
 	path := filepath.Join(t.TempDir(), "history.jsonl.gz")
-	table, err := cluster.RunCommand(t, "workload", "verify", "--duration=12s", "--packed-databases=1", "--split-databases=1", "--save-history", path)
+	table, err := cluster.RunCommand(t, "workload", "verify", "--duration=12s", fmt.Sprint("--rounds=", maxRoundCount),
+		"--packed-databases=1", "--split-databases=1", "--save-history", path)
 	require.NoError(t, err, table)
 	for _, unexpected := range []string{"unknown: ", "connection: ", "57P03: "} {
 		require.NotContains(t, table, unexpected)

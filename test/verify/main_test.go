@@ -17,6 +17,9 @@ import (
 	"github.com/baltra/baltradb/test/harness"
 )
 
+// maxRoundCount bounds the rounds in which a slow machine gathers the evidence that a test needs.
+const maxRoundCount = 10
+
 func TestMain(m *testing.M) { harness.Main(m) }
 
 // startCluster starts a cluster that splits, merges and moves ranges all the time.
@@ -27,8 +30,13 @@ func startCluster(t *testing.T, storageFlags ...string) *harness.Cluster {
 	})
 }
 
-// runWorkload records a history while act runs, through sqlAddresses, and checks it.
-func runWorkload(t *testing.T, cluster *harness.Cluster, sqlAddresses []string, act func()) (report *check.Report, table string) {
+// recorder runs the verify workload in rounds that continue one history.
+type recorder struct {
+	t   *testing.T
+	run *verify.Run
+}
+
+func newRecorder(t *testing.T, cluster *harness.Cluster, sqlAddresses []string) recorder {
 	target, err := client.NewCluster(cluster.Admin, sqlAddresses, nil)
 	require.NoError(t, err)
 	run, err := verify.Prepare(t.Context(), target, verify.Options{
@@ -36,14 +44,22 @@ func runWorkload(t *testing.T, cluster *harness.Cluster, sqlAddresses []string, 
 		PackedDatabases: 1, SplitDatabases: 1, IdleDatabases: 20, MoveInterval: 500 * time.Millisecond,
 	}, io.Discard)
 	require.NoError(t, err)
-	ctx, cancel := context.WithCancel(t.Context())
+	return recorder{t, run}
+}
+
+// recordRound runs the clients until act returns, and checks the history of all rounds.
+func (r recorder) recordRound(act func()) *check.Report {
+	ctx, cancel := context.WithCancel(r.t.Context())
 	defer cancel()
 	recorded := make(chan *history.History, 1)
-	go func() { recorded <- run.Record(ctx) }()
+	go func() { recorded <- r.run.Record(ctx) }()
 	act()
 	cancel()
-	report = check.CheckHistory(<-recorded)
+	return check.CheckHistory(<-recorded)
+}
+
+func formatReport(t *testing.T, report *check.Report) string {
 	var text strings.Builder
 	require.NoError(t, report.WriteTable(&text))
-	return report, text.String()
+	return text.String()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,16 +20,16 @@ const (
 	minHitCount    = 10
 )
 
-// plantedBug replaces text in the bytes that pass a proxy, in either direction, by text that is no longer.
-type plantedBug struct {
+// injectedBug replaces text in the bytes that pass a proxy, in either direction, by text that is no longer.
+type injectedBug struct {
 	name, original, replacement, expectedCheck string
 }
 
 // A proxy before each query node makes the real cluster look broken, so this tests the scenarios and the recorder
 // together with the checkers. The bugs of one run affect different checks.
-func TestPlantedBugsAreFound(t *testing.T) {
+func TestInjectedBugsAreFound(t *testing.T) {
 	cluster := startCluster(t)
-	for _, bugs := range [][]plantedBug{
+	for _, bugs := range [][]injectedBug{
 		{
 			{"apply appends that were rolled back", "ROLLBACK TO nested", "RELEASE nested", check.Durability},
 			{"lose an increment", "value = value + 1", "value = value + 0", check.Counters},
@@ -51,23 +52,30 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		for _, node := range cluster.QueryNodes {
 			addresses = append(addresses, proxy.start(t, node.Address))
 		}
-		report, table := runWorkload(t, cluster, addresses, func() {
+		injectBugs := func() {
 			proxy.isActive.Store(true)
 			time.Sleep(minBugDuration)
 			for index, bug := range bugs {
-				harness.WaitUntil(t, "the proxy has planted: "+bug.name, func() bool { return proxy.hitCounts[index].Load() >= minHitCount })
+				harness.WaitUntil(t, "the proxy has injected: "+bug.name, func() bool { return proxy.hitCounts[index].Load() >= minHitCount })
 			}
 			proxy.isActive.Store(false)
-		})
+		}
+		// Some bugs show only in a race between clients.
+		workload := newRecorder(t, cluster, addresses)
+		report := workload.recordRound(injectBugs)
+		isMissed := func(bug injectedBug) bool { return report.GetResult(bug.expectedCheck).ViolationCount == 0 }
+		for round := 1; round < maxRoundCount && slices.ContainsFunc(bugs, isMissed); round++ {
+			report = workload.recordRound(injectBugs)
+		}
 		for _, bug := range bugs {
-			require.Positive(t, report.GetResult(bug.expectedCheck).ViolationCount, "bug: %s\n%s", bug.name, table)
+			require.False(t, isMissed(bug), "bug: %s\n%s", bug.name, formatReport(t, report))
 		}
 	}
 }
 
-// faultyProxy plants bugs while it is active.
+// faultyProxy injects bugs while it is active.
 type faultyProxy struct {
-	bugs      []plantedBug
+	bugs      []injectedBug
 	hitCounts []atomic.Int64
 	isActive  atomic.Bool
 }

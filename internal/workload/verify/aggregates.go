@@ -60,7 +60,7 @@ func addEvent(s *session, id int64) {
 		}
 	default:
 		s.recordTransaction(func() {
-			count, _ := getSingleValue(s.query(readCounterStep, countEventsSQL))
+			count := getSingleValue(s.query(readCounterStep, countEventsSQL))
 			s.query(incrementStep, `INSERT INTO events VALUES ($1, 1, $2) RETURNING number`, id, count+1)
 			s.query(compareStep, `SELECT count(*), $1::bigint FROM events WHERE kind = 1`, count+1)
 		})
@@ -106,7 +106,7 @@ func compareBalances(s *session) {
 			(SELECT count(*) FROM accounts WHERE balance + 0 > $1 AND region + 0 = $2)`, initialBalance, region)
 	default:
 		s.recordTransaction(func() {
-			subtotal, _ := getSingleValue(s.query(history.Step{}, `SELECT coalesce(sum(balance), 0) FROM accounts WHERE region < $1`, region))
+			subtotal := getSingleValue(s.query(history.Step{}, `SELECT coalesce(sum(balance), 0) FROM accounts WHERE region < $1`, region))
 			s.query(compareStep, `SELECT coalesce(sum(balance), 0), $2::bigint FROM accounts WHERE region >= $1`, region, totalBalance-subtotal)
 		})
 	}

@@ -32,7 +32,7 @@ func runBulkOperation(s *session) {
 	}
 	rowCount := 1 + s.random.IntN(maxBulkRowCount)
 	s.recordTransaction(func() {
-		version, _ := getSingleValue(s.query(incrementStep,
+		version := getSingleValue(s.query(incrementStep,
 			`UPDATE bulk_state SET version = version + 1, row_count = $1 WHERE id = 1 RETURNING version`, rowCount))
 		s.query(history.Step{}, `DELETE FROM bulk WHERE id > $1`, rowCount)
 		s.query(history.Step{}, `INSERT INTO bulk (id, version) SELECT id, $2::bigint FROM generate_series(1, $1::int) AS id

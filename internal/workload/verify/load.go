@@ -50,7 +50,7 @@ func formatRows(prefix string, firstID, rowCount int, version int64) string {
 func (l loader) replaceRows(s *session) {
 	rowCount := 1 + s.random.IntN(l.maxRowCount)
 	s.recordTransaction(func() {
-		version, _ := getSingleValue(s.query(incrementStep,
+		version := getSingleValue(s.query(incrementStep,
 			`UPDATE load_state SET version = version + 1, row_count = $1 WHERE id = 1 RETURNING version`, rowCount))
 		rows := formatRows("", 1, rowCount, version)
 		switch s.random.IntN(4) {

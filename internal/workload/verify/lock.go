@@ -29,7 +29,7 @@ func runCriticalSection(s *session) {
 		if isHeld = acquireLock(s); !isHeld {
 			return
 		}
-		value, _ := getSingleValue(s.query(readCounterStep, readGuardedSQL))
+		value := getSingleValue(s.query(readCounterStep, readGuardedSQL))
 		time.Sleep(time.Duration(s.random.Int64N(int64(maxLockHoldTime))))
 		s.query(incrementStep, `UPDATE guarded SET value = $1 WHERE id = 1 RETURNING value`, value+1)
 	})
@@ -46,6 +46,6 @@ func acquireLock(s *session) bool {
 		s.execute(history.Step{}, `SELECT pg_advisory_lock(1)`)
 		return !s.hasFailed()
 	}
-	result, _ := getSingleValue(s.query(history.Step{}, `SELECT pg_try_advisory_lock(1)::int`))
+	result := getSingleValue(s.query(history.Step{}, `SELECT pg_try_advisory_lock(1)::int`))
 	return result == 1
 }

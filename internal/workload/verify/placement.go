@@ -16,12 +16,12 @@ const (
 )
 
 // watchPlacement counts the changes of ranges until ctx ends. A poll that fails is skipped.
-func (r *Run) watchPlacement(ctx context.Context) (placement history.Placement) {
+func (r *Run) watchPlacement(ctx context.Context, placement *history.Placement) {
 	var previous map[uint64]adminapi.Range
 	for pollCount := 0; sleep(ctx, placementPollInterval); pollCount++ {
 		callContext, cancel := context.WithTimeout(ctx, placementCallTimeout)
 		if ranges, err := adminapi.Collect(r.cluster.Admin.ListRanges(callContext)); err == nil {
-			previous = countChanges(&placement, previous, ranges)
+			previous = countChanges(placement, previous, ranges)
 		}
 		ranges, _ := r.cluster.Admin.ListDatabaseRanges(callContext, r.tenantNames[pollCount%len(r.tenantNames)])
 		cancel()
@@ -30,7 +30,6 @@ func (r *Run) watchPlacement(ctx context.Context) (placement history.Placement) 
 			placement.MaxDatabasesPerRange = max(placement.MaxDatabasesPerRange, current.DatabaseCount)
 		}
 	}
-	return placement
 }
 
 // countChanges compares ranges with the previous poll, if there was one, and returns them by ID.

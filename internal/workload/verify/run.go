@@ -28,7 +28,7 @@ type Run struct {
 	// tenantNames are the databases under full load.
 	tenantNames  []string
 	createdNames sync.Map
-	startTime    time.Time
+	header       history.Header
 	// randomCount numbers the random streams, in an order that depends only on the options.
 	randomCount uint64
 
@@ -37,14 +37,19 @@ type Run struct {
 }
 
 // Record runs the clients for Options.Duration or until ctx ends, and then reads the final state, for which it waits up
-// to Options.Timeout. It is called once.
+// to Options.Timeout. A further call continues the same history, and invalidates the previous result.
 func (r *Run) Record(ctx context.Context) *history.History {
-	r.startTime = time.Now()
-	header := history.Header{Seed: r.options.Seed, StartTime: r.startTime, NodeCount: r.cluster.GetNodeCount()}
+	header := &r.header
+	if header.StartTime.IsZero() {
+		*header = history.Header{Seed: r.options.Seed, StartTime: time.Now(), NodeCount: r.cluster.GetNodeCount()}
+	}
+	for _, operation := range r.operations {
+		operation.IsFinal = false
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.options.Duration)
 	defer cancel()
 	var group sync.WaitGroup
-	group.Go(func() { header.Placement = r.watchPlacement(ctx) })
+	group.Go(func() { r.watchPlacement(ctx, &header.Placement) })
 	placementRandom := r.makeRandom()
 	group.Go(func() { r.changePlacement(ctx, placementRandom) })
 	for _, database := range r.databases {
@@ -59,7 +64,7 @@ func (r *Run) Record(ctx context.Context) *history.History {
 	header.Duration = r.getElapsedTime()
 	group.Wait()
 	r.readFinalStates()
-	return &history.History{Header: header, Operations: r.operations}
+	return &history.History{Header: *header, Operations: r.operations}
 }
 
 func (r *Run) makeRandom() *rand.Rand {
@@ -117,7 +122,7 @@ func (r *Run) readFinalState(ctx context.Context, s *session, scenario scenario)
 	}
 }
 
-func (r *Run) getElapsedTime() time.Duration { return time.Since(r.startTime) }
+func (r *Run) getElapsedTime() time.Duration { return time.Since(r.header.StartTime) }
 
 func (r *Run) addOperation(operation *history.Operation) {
 	r.mutex.Lock()
@@ -127,7 +132,10 @@ func (r *Run) addOperation(operation *history.Operation) {
 
 // printProgress prints the outcomes of each second until ctx ends.
 func (r *Run) printProgress(ctx context.Context) {
-	for printedCount := 0; sleep(ctx, time.Second); {
+	r.mutex.Lock()
+	printedCount := len(r.operations)
+	r.mutex.Unlock()
+	for sleep(ctx, time.Second) {
 		r.mutex.Lock()
 		recent := r.operations[printedCount:]
 		r.mutex.Unlock()

@@ -64,7 +64,7 @@ func runSchemaOperation(s *session) {
 
 func migrateSchema(s *session) {
 	s.recordTransaction(func() {
-		version, _ := getSingleValue(s.query(incrementStep, `UPDATE schema_state SET version = version + 1 WHERE id = 1 RETURNING version`))
+		version := getSingleValue(s.query(incrementStep, `UPDATE schema_state SET version = version + 1 WHERE id = 1 RETURNING version`))
 		for _, index := range s.random.Perm(len(migrationTemplates)) {
 			s.execute(history.Step{}, fmt.Sprintf(migrationTemplates[index], version, version-1))
 		}
@@ -74,7 +74,7 @@ func migrateSchema(s *session) {
 // readVersionedObjects reads the version, then the objects that it names, and compares the index with the table.
 func readVersionedObjects(s *session) {
 	s.recordTransaction(func() {
-		version, _ := getSingleValue(s.query(readCounterStep, `SELECT version FROM schema_state`))
+		version := getSingleValue(s.query(readCounterStep, `SELECT version FROM schema_state`))
 		s.query(readCounterStep, fmt.Sprintf(`SELECT min(column_%[1]d), max(column_%[1]d), (SELECT version FROM table_%[1]d) FROM subjects`, version))
 		s.query(compareStep, `SELECT (SELECT coalesce(sum(id + 1), 0) FROM subjects WHERE tag = $1),
 			(SELECT coalesce(sum(id + 1), 0) FROM subjects WHERE tag + 0 = $1)`, s.random.IntN(tagCount))

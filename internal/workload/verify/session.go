@@ -202,10 +202,10 @@ func parseRows(rows client.Rows) ([][]int64, error) {
 	return integerRows, nil
 }
 
-// getSingleValue returns the value of a result that has exactly one.
-func getSingleValue(rows [][]int64) (value int64, ok bool) {
+// getSingleValue returns the value of a result that has exactly one, or else zero.
+func getSingleValue(rows [][]int64) int64 {
 	if len(rows) != 1 || len(rows[0]) != 1 {
-		return 0, false
+		return 0
 	}
-	return rows[0][0], true
+	return rows[0][0]
 }

@@ -41,6 +41,11 @@ func (r *Report) GetError() error {
 	return fmt.Errorf("verification failed (%s)", strings.Join(failures, "; "))
 }
 
+// IsInconclusive reports whether no check found a violation, but some could not conclude.
+func (r *Report) IsInconclusive() bool {
+	return r.GetError() != nil && !slices.ContainsFunc(r.Results, func(result *Result) bool { return result.ViolationCount > 0 })
+}
+
 const passVerdict = "pass"
 
 func (r *Result) getVerdict() string {
