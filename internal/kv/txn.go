@@ -78,6 +78,9 @@ type Txn interface {
 	// this transaction ends, and advances the snapshot. DDL calls it before it reads a table; so does a statement that
 	// keeps conflicting, with keys.RelativeSpan.
 	LockSpan(ctx context.Context, span keys.Span) error
+	// EnterLane precedes the first read. It waits for the earlier transactions of the same lane, on any query node, so
+	// that it cannot conflict with them. A transaction that runs for long stops holding up its lane.
+	EnterLane(ctx context.Context, lane uint64) error
 	// SetLockTimeout makes a wait for a statement lock fail with 55P03 after timeout. Zero, the default, waits forever.
 	SetLockTimeout(timeout time.Duration)
 	// MarkSchemaChanged makes the commit version the database's schema version.
@@ -151,10 +154,12 @@ type LockMode uint8
 
 // The lock modes.
 const (
-	LockNone       LockMode = iota
-	LockWait                // Wait for the holder; a deadlock is 40P01.
-	LockNoWait              // Fail with 55P03 if another transaction holds a lock.
-	LockSkipLocked          // Omit the rows that another transaction has locked.
+	LockNone        LockMode = iota
+	LockWait                 // Wait for the holder; a deadlock is 40P01.
+	LockNoWait               // Fail with 55P03 if another transaction holds a lock.
+	LockSkipLocked           // Omit the rows that another transaction has locked.
+	LockShareWait            // LockWait for a lock that excludes only the modes above.
+	LockShareNoWait          // LockNoWait for such a lock.
 )
 
 // Pair is a key with its value.

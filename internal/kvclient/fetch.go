@@ -146,6 +146,9 @@ func (t *txn) fetchFromRange(ctx context.Context, destination target, reads []kv
 		request := message.Request{
 			Type: message.TypeRead, Snapshot: t.snapshot, Lock: lock, Reads: remaining[:min(len(remaining), maxReadsPerRequest)],
 		}
+		if lock != kv.LockNone {
+			request.Flags |= t.lockFlags
+		}
 		if lock != kv.LockNone && t.database.isHome(destination.clusterKey) {
 			t.prepareLockingRead(&request, destination)
 		} else if t.hasConfirmedSnapshot() && destination.bounds.ContainsSpan(keys.RelativeSpan) {

@@ -22,6 +22,8 @@ type lease struct {
 	txnID    uint64
 	// spans are the granted span locks.
 	spans []keys.Span
+	// unlockFlags is message.FlagCanceled once a request has been canceled.
+	unlockFlags message.Flags
 
 	mutex sync.Mutex
 	// ranges are those that may hold locks, or the registration.
@@ -110,6 +112,6 @@ func (t *txn) endLease(isHomeReleased bool) {
 	held.timer = nil
 	ranges := slices.DeleteFunc(held.ranges, func(locked target) bool { return isHomeReleased && t.database.isHome(locked.clusterKey) })
 	if len(ranges) > 0 {
-		held.notifyRanges(message.Request{Type: message.TypeUnlock}, ranges)
+		held.notifyRanges(message.Request{Type: message.TypeUnlock, Flags: held.unlockFlags}, ranges)
 	}
 }

@@ -16,6 +16,7 @@ const maxBufferedScanSize = 512 << 10
 func (t *txn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) (results []kv.Result, err error) {
 	t.isReadingBlindly = options.IsBlind && options.Lock == kv.LockWait && len(reads) == 1 && reads[0].End == nil && !reads[0].Follow
 	t.hasVisibleRead = t.hasVisibleRead || !t.isReadingBlindly
+	options.Lock, t.lockFlags = splitLockMode(options.Lock)
 	if len(reads) > 0 && t.writes.isEmpty() && !slices.ContainsFunc(reads, isEmptyScan) {
 		results, err = t.fetch(ctx, reads, options.Lock)
 	} else {

@@ -3,6 +3,7 @@ package kvclient
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,12 +11,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
-
-// crossRangeDeadlockTimeout ends a lock wait of a transaction with locks in several ranges. Each node sees only its own
-// part of the wait-for graph.
-const crossRangeDeadlockTimeout = 5 * time.Second
 
 // txn implements kv.Txn.
 type txn struct {
@@ -34,7 +30,9 @@ type txn struct {
 	// isReadingBlindly is set during a read with kv.ReadOptions.IsBlind, and hasVisibleRead by any other read of the
 	// current statement.
 	isReadingBlindly, hasVisibleRead bool
-	reads                            readSet
+	// lockFlags is message.FlagShared during a read that takes shared locks.
+	lockFlags message.Flags
+	reads     readSet
 	// lastResume is where the last incomplete scan stopped.
 	lastResume []byte
 	readAhead  *readAhead
@@ -84,20 +82,10 @@ func (t *txn) ReportCost(ctx context.Context) error {
 
 // call sends one of the transaction's requests, and waits for what is in its way. It returns statuses unconverted.
 func (t *txn) call(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) error {
-	runtime := t.database.client.runtime
-	var waitingSince time.Duration
+	startTime := t.limitFirstLockWait(clusterKey, request)
 	return t.meterRequest(clusterKey, request, response, func() error {
 		return t.database.call(ctx, clusterKey, request, response, func() error {
-			if waitingSince == 0 {
-				waitingSince = runtime.Now() - message.WaitTimeout
-			}
-			switch elapsed := runtime.Now() - waitingSince; {
-			case t.lockTimeout > 0 && elapsed >= t.lockTimeout:
-				return sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to lock timeout")
-			case elapsed >= crossRangeDeadlockTimeout && t.lease != nil && t.lease.spansRanges():
-				return message.StatusDeadlock
-			}
-			return nil
+			return t.continueLockWait(ctx, clusterKey, request, response, startTime)
 		})
 	})
 }
@@ -116,6 +104,9 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	}
 	t.roundTripCount++
 	err := send()
+	if _, isStatus := errors.AsType[message.Status](err); err != nil && !isStatus && t.lease != nil {
+		t.lease.unlockFlags = message.FlagCanceled
+	}
 	t.recordCost(isHome, response.Cost)
 	t.hasContactedHome = t.hasContactedHome || (isHome && err == nil && request.Flags&message.FlagSkipConfirm == 0)
 	if hasStatus(err, message.StatusDeadlock) && !t.isInteractive {

@@ -184,6 +184,9 @@ func (s *Session) startQuery(p *portal, command string, compiled *exec.Statement
 			return s.checkWritable("SELECT FOR UPDATE")
 		}
 	}
+	if err := s.enterLane(p.statement); err != nil {
+		return err
+	}
 	s.recordTables(compiled.Tables...)
 	p.command, p.hasRowCount, p.compiled = command, compiled.Explain == nil && command != "CALL", compiled
 	p.result = Result{ReturnsRows: compiled.ReturnsRows, Columns: compiled.Columns}

@@ -9,11 +9,11 @@ import (
 
 // metrics has no per-database label.
 type metrics struct {
-	sessionCount                              prometheus.Gauge
-	statementDuration                         prometheus.Histogram
-	errorCount                                *prometheus.CounterVec
-	retryCount, replayCount, batchedCount     prometheus.Counter
-	parseCount, planCount, catalogReloadCount prometheus.Counter
+	sessionCount                                          prometheus.Gauge
+	statementDuration                                     prometheus.Histogram
+	errorCount                                            *prometheus.CounterVec
+	retryCount, replayCount, batchedCount, laneEntryCount prometheus.Counter
+	parseCount, planCount, catalogReloadCount             prometheus.Counter
 }
 
 // newMetrics registers nothing if registerer is nil.
@@ -38,6 +38,7 @@ func newMetrics(registerer prometheus.Registerer, memory *admission.MemoryAccoun
 		retryCount:         newCounter("retries_total", "Server-side re-executions after a conflict or a schema change."),
 		replayCount:        newCounter("replays_total", "Transaction blocks that a replay saved from a serialization failure."),
 		batchedCount:       newCounter("batched_statements_total", "Updates of a contended row that ran in a batch."),
+		laneEntryCount:     newCounter("lane_entries_total", "Transaction blocks that queued in a lane because of serialization failures."),
 		parseCount:         newCounter("parses_total", "Misses of the query cache."),
 		planCount:          newCounter("plans_total", "Misses of the plan cache."),
 		catalogReloadCount: newCounter("catalog_reloads_total", "Catalogs fetched after a schema change."),

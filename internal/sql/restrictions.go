@@ -10,7 +10,7 @@ import (
 )
 
 // sharedLockTimeout bounds a lock wait that other statements queue behind: that of a batch, whose statements cannot
-// be canceled, and that of an escalated unit, whose deadlock across ranges would take seconds to detect.
+// be canceled, and that of an escalated unit, which holds up every writer of its tables.
 const sharedLockTimeout = 100 * time.Millisecond
 
 // executorTxn is the transaction as the executor, functions and triggers see it. It enforces the read-only mode, and
@@ -42,19 +42,8 @@ func (s *Session) checkWritable(command string) error {
 }
 
 func (t *executorTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
-	if options.Lock == kv.LockWait && (t.session.unit.isEscalated || t.session.isBorrowing) {
-		var cancel context.CancelFunc
-		ctx, cancel = limitSharedWait(ctx)
-		defer cancel()
-	}
 	options.IsBlind = t.session.isUpdatingBlindly
 	return t.Txn.Read(ctx, reads, options)
-}
-
-// limitSharedWait applies sharedLockTimeout to ctx. Txn.SetLockTimeout, which also covers the commit, is checked
-// only once a second.
-func limitSharedWait(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, sharedLockTimeout, errLockTimeout)
 }
 
 func (t *executorTxn) Put(key, value []byte) error {

@@ -227,8 +227,7 @@ func (s *Session) retry(action func() error, err error) error {
 func (s *Session) escalateUnit(tableOIDs []catalog.OID) error {
 	s.unit.isEscalated = true
 	s.replaceStorageTransaction()
-	ctx, cancel := limitSharedWait(s.environment.StatementContext)
-	defer cancel()
+	ctx := s.environment.StatementContext
 	slices.Sort(tableOIDs)
 	for _, oid := range tableOIDs {
 		if table := s.environment.Catalog.GetTable(oid); table != nil && table.Primary != nil {

@@ -230,3 +230,25 @@ func TestBatchedUpdatesKeepTriggersAndSessionsApart(t *testing.T) {
 	require.Equal(t, "(480,1,480)", admin.Run("SELECT (count(*), min(total), max(total)) FROM history"))
 	require.Positive(t, getMetric(t, registry, "batched_statements_total"))
 }
+
+func TestRepeatedSerializationFailuresStartLanes(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	url := startNode(t, sql.Options{Registerer: registry}).CreateDatabase("shop")
+	app, other := sqltest.Connect(t, url), sqltest.Connect(t, url)
+	app.Run("CREATE TABLE counter (id int PRIMARY KEY, total int); INSERT INTO counter VALUES (1, 0), (2, 0)")
+	startTransaction := func() {
+		app.Run("BEGIN")
+		app.Run("SELECT sum(total) FROM counter")
+		app.Run("UPDATE counter SET total = total + 1 WHERE id = 1")
+	}
+	for range 8 {
+		startTransaction()
+		other.Run("UPDATE counter SET total = total + 1 WHERE id = 2")
+		require.Equal(t, "40001", app.TryRun("COMMIT"))
+	}
+	require.Zero(t, getMetric(t, registry, "lane_entries_total"))
+	startTransaction()
+	app.Run("COMMIT")
+	require.EqualValues(t, 1, getMetric(t, registry, "lane_entries_total"))
+	require.Equal(t, "9", app.Run("SELECT sum(total) FROM counter"))
+}

@@ -37,6 +37,7 @@ type tenantState struct {
 	shapeQuota, queryQuota, planQuota, catalogQuota cacheQuota
 	claims                                          rowClaims
 	usage                                           usageTable
+	lanes                                           laneTable
 }
 
 // tenantRegistry holds the state of the tenants that are or were recently in use.

@@ -35,6 +35,7 @@ type transaction struct {
 	// isLost is set once a replay has failed, and the effects of earlier statements are gone.
 	isLost  bool
 	history history
+	lane    laneChoice
 	// hasQueried is set once a statement that can use the database has run.
 	hasQueried bool
 	// txn is nil until a statement needs it.
@@ -155,6 +156,7 @@ func (s *Session) commit() error {
 			s.publishOwnCatalog(version)
 		}
 	}
+	s.recordLaneOutcome(false)
 	s.committedState = sessionState{settings: s.state.sessionSettings, sessionSettings: s.state.sessionSettings}
 	if edited := s.state.editedCatalog; edited != nil && edited.HasTemporaryObjects() {
 		s.committedState.editedCatalog = edited
@@ -218,6 +220,9 @@ func (s *Session) endTransaction() {
 func (s *Session) Fail(err error) error {
 	converted := convertError(err)
 	s.engine.metrics.recordError(string(converted.Code))
+	if converted.Code == sqlstate.SerializationFailure {
+		s.recordLaneOutcome(true)
+	}
 	s.startContext()
 	switch t := &s.transaction; {
 	case !t.isBlock || t.isEnding:

@@ -27,6 +27,10 @@ const (
 	TypeHeartbeat
 	// TypeUnlock releases the transaction's locks.
 	TypeUnlock
+	// TypeReportWait tells home that the transaction waits for AwaitedTxnID in another range.
+	TypeReportWait
+	// TypeEnterLane waits at home until the transaction has the lane Key to itself.
+	TypeEnterLane
 	// TypeCommit is the one-phase commit of Checks, Mutations and Drops.
 	TypeCommit
 
@@ -106,11 +110,15 @@ const (
 	FlagStaged
 	// FlagBlind marks a locking read that is kv.ReadOptions.IsBlind. It requires FlagAdvance.
 	FlagBlind
+	// FlagShared makes the locks of a read shared.
+	FlagShared
+	// FlagCanceled marks the TypeUnlock of a transaction that has stopped waiting for a request, which must take no lock.
+	FlagCanceled
 )
 
 // LockSoft is a lock mode for plain reads that are likely to be followed by a write. Neither its holder nor its
 // requester makes another transaction wait for long, or deadlock.
-const LockSoft = kv.LockSkipLocked + 1
+const LockSoft = kv.LockShareNoWait + 1
 
 // CommitID identifies one attempt to commit: a recent version and a random number. The version keeps a database's new
 // outcome records adjacent, which makes them cheap to insert.
@@ -154,6 +162,8 @@ type Request struct {
 	Dependency uint64
 	// TxnID owns statement locks.
 	TxnID uint64
+	// LockTimeout, if not zero, shortens the waits for statement locks.
+	LockTimeout time.Duration
 	// Cost is work done elsewhere, which home charges to the bucket.
 	Cost admission.Cost
 
@@ -171,6 +181,7 @@ type Request struct {
 	Version      kv.Version
 	SizeDelta    int64
 	Count        int
+	AwaitedTxnID uint64
 
 	Key, Task     []byte
 	Sequence      kv.Sequence
@@ -191,6 +202,7 @@ func (r *Request) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, r.Snapshot)
 	buffer = codec.AppendUint(buffer, r.Dependency)
 	buffer = codec.AppendUint(buffer, r.TxnID)
+	buffer = codec.AppendInt(buffer, int64(r.LockTimeout))
 	buffer = codec.AppendInt(buffer, int64(r.Cost))
 	buffer = appendList(buffer, r.Reads, appendRead)
 	buffer = appendList(buffer, r.IgnoredIntents, AppendCommitID)
@@ -208,6 +220,7 @@ func (r *Request) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, r.Version)
 	buffer = codec.AppendInt(buffer, r.SizeDelta)
 	buffer = codec.AppendUint(buffer, r.Count)
+	buffer = codec.AppendUint(buffer, r.AwaitedTxnID)
 	buffer = codec.AppendBytes(buffer, r.Key)
 	buffer = codec.AppendBytes(buffer, r.Task)
 	buffer = appendSequence(buffer, r.Sequence)
@@ -223,6 +236,7 @@ func (r *Request) Decode(data []byte) error {
 	r.SchemaVersion = kv.Version(decoder.ReadUint())
 	r.Snapshot = kv.Version(decoder.ReadUint())
 	r.Dependency, r.TxnID = decoder.ReadUint(), decoder.ReadUint()
+	r.LockTimeout = time.Duration(decoder.ReadInt())
 	r.Cost = admission.Cost(decoder.ReadInt())
 	r.Reads = makeList[kv.Read](&decoder)
 	for index := range r.Reads {
@@ -246,7 +260,7 @@ func (r *Request) Decode(data []byte) error {
 	r.Spans = readSpans(&decoder)
 	r.Version = kv.Version(decoder.ReadUint())
 	r.SizeDelta = decoder.ReadInt()
-	r.Count = int(decoder.ReadUint())
+	r.Count, r.AwaitedTxnID = int(decoder.ReadUint()), decoder.ReadUint()
 	r.Key, r.Task = decoder.ReadBytes(), decoder.ReadBytes()
 	r.Sequence = readSequence(&decoder)
 	r.SequenceState = ReadSequenceState(&decoder)

@@ -84,6 +84,8 @@ type Details struct {
 	SequenceState kv.SequenceState
 	Databases     []kv.DatabaseInfo
 	Message       string
+	// AwaitedTxnID is the end of the chain of lock holders that a request with StatusRetry has waited for, or zero.
+	AwaitedTxnID uint64
 }
 
 // Append appends the encoding of r.
@@ -101,6 +103,7 @@ func (r *Response) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, r.Details.Count)
 	buffer = codec.AppendInt(buffer, r.Details.Size)
 	buffer = codec.AppendInt(buffer, int64(r.Details.RetryDelay))
+	buffer = codec.AppendUint(buffer, r.Details.AwaitedTxnID)
 	buffer = AppendSequenceState(buffer, r.Details.SequenceState)
 	buffer = appendList(buffer, r.Details.Databases, appendDatabase)
 	return codec.AppendBytes(buffer, r.Details.Message)
@@ -126,6 +129,7 @@ func (r *Response) Decode(data []byte) error {
 			Count:         int(decoder.ReadUint()),
 			Size:          decoder.ReadInt(),
 			RetryDelay:    time.Duration(decoder.ReadInt()),
+			AwaitedTxnID:  decoder.ReadUint(),
 			SequenceState: ReadSequenceState(&decoder),
 			Databases:     makeList[kv.DatabaseInfo](&decoder),
 		}

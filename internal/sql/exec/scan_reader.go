@@ -21,9 +21,14 @@ const (
 
 var lockModes = [...]kv.LockMode{plan.WaitBlock: kv.LockWait, plan.WaitSkip: kv.LockSkipLocked, plan.WaitError: kv.LockNoWait}
 
+var shareLockModes = [...]kv.LockMode{plan.WaitBlock: kv.LockShareWait, plan.WaitSkip: kv.LockSkipLocked, plan.WaitError: kv.LockShareNoWait}
+
 func getLockMode(lock plan.RowLock) kv.LockMode {
 	if lock.Strength == plan.LockNone {
 		return kv.LockNone
+	}
+	if lock.Strength == plan.LockShare {
+		return shareLockModes[lock.Wait]
 	}
 	return lockModes[lock.Wait]
 }

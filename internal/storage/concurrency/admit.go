@@ -8,7 +8,7 @@ import (
 // admitLocked applies the header and the budget to a request at home.
 func (a *attempt) admitLocked() error {
 	request := &a.request
-	if a.isAbandoned {
+	if a.isAbandoned || (a.tenant.locks.hasEnded(request.TxnID) && !a.hasTrait(skipsHeader)) {
 		return message.StatusRetry
 	}
 	a.tenant.locks.extendLease(request, a.now)

@@ -27,6 +27,8 @@ const (
 type lockTable struct {
 	byKey  map[string]*keyLock
 	owners map[uint64]*lockOwner
+	// sharersByKey holds the owners of shared locks.
+	sharersByKey map[string][]*lockOwner
 	// spanOwners are the owners that hold or request spans, in arrival order.
 	spanOwners []*lockOwner
 }
@@ -41,8 +43,11 @@ type keyLock struct {
 type lockOwner struct {
 	txnID     uint64
 	expiresAt time.Duration
+	// isEnded marks an owner that holds nothing, and remains to refuse the transaction's requests that are still queued.
+	isEnded bool
 	// locks may include locks that another owner has taken over.
-	locks []*keyLock
+	locks      []*keyLock
+	sharedKeys []string
 	// spans[grantedCount:] are still being drained.
 	spans        []keys.Span
 	grantedCount int
@@ -61,6 +66,11 @@ func (t *lockTable) extendLease(request *message.Request, now time.Duration) {
 			owner.stopWaiting()
 		}
 	}
+}
+
+func (t *lockTable) hasEnded(txnID uint64) bool {
+	owner := t.owners[txnID]
+	return owner != nil && owner.isEnded
 }
 
 func (t *lockTable) getOwner(txnID uint64, now time.Duration) *lockOwner {
@@ -87,26 +97,38 @@ func (t *lockTable) release(txnID uint64, now time.Duration, granted []*operatio
 		t.spanOwners = slices.DeleteFunc(t.spanOwners, func(candidate *lockOwner) bool { return candidate == owner })
 	}
 	for _, lock := range owner.locks {
-		if lock.owner != owner {
-			continue
-		}
-		lock.owner = nil
-		for lock.owner == nil && len(lock.waiters) > 0 {
-			next := lock.waiters.popFirst()
-			granted = append(granted, next)
-			// A waiter whose transaction has ended takes nothing.
-			if nextOwner := t.owners[next.request.TxnID]; nextOwner != nil {
-				nextOwner.take(lock, next.request.Lock == message.LockSoft)
-				nextOwner.expiresAt = now + leaseDuration
-			} else {
-				next.isAbandoned = true
-			}
-		}
-		if lock.owner == nil {
-			delete(t.byKey, lock.key)
+		if lock.owner == owner {
+			granted = t.passLock(lock, now, granted)
 		}
 	}
+	t.releaseSharedKeys(owner)
 	return owner.waiters.drainInto(granted)
+}
+
+// passLock takes lock from its owner and gives it to its first waiter, which is appended to granted.
+func (t *lockTable) passLock(lock *keyLock, now time.Duration, granted []*operation) []*operation {
+	for lock.owner = nil; lock.owner == nil && len(lock.waiters) > 0; {
+		next := lock.waiters.popFirst()
+		granted = append(granted, next)
+		// A waiter whose transaction has ended takes nothing.
+		if nextOwner := t.owners[next.request.TxnID]; nextOwner != nil && !nextOwner.isEnded {
+			nextOwner.take(lock, next.request.Lock == message.LockSoft)
+			nextOwner.expiresAt = now + leaseDuration
+		} else {
+			next.isAbandoned = true
+		}
+	}
+	if lock.owner == nil {
+		delete(t.byKey, lock.key)
+	}
+	return granted
+}
+
+func (t *lockTable) addLock(key []byte, owner *lockOwner, isSoft bool) *keyLock {
+	lock := &keyLock{key: string(key)}
+	t.byKey[lock.key] = lock
+	owner.take(lock, isSoft)
+	return lock
 }
 
 func (o *lockOwner) take(lock *keyLock, isSoft bool) {
@@ -116,24 +138,6 @@ func (o *lockOwner) take(lock *keyLock, isSoft bool) {
 }
 
 func (o *lockOwner) stopWaiting() { o.awaitedLock, o.awaitedOwner = nil, nil }
-
-// waitsFor reports whether start waits for target, directly or through others.
-func (t *lockTable) waitsFor(start, target *lockOwner) bool {
-	current := start
-	for range len(t.owners) + 1 {
-		switch {
-		case current == nil:
-			return false
-		case current == target:
-			return true
-		case current.awaitedLock != nil:
-			current = current.awaitedLock.owner
-		default:
-			current = current.awaitedOwner
-		}
-	}
-	return false
-}
 
 func (o *lockOwner) holdsKeyIn(span keys.Span) bool {
 	return slices.ContainsFunc(o.locks, func(lock *keyLock) bool {
@@ -158,6 +162,9 @@ func (t *lockTable) findSpanOwner(txnID uint64, span keys.Span, ignoresDraining 
 
 // isLockedByOther reports whether LockSkipLocked omits key.
 func (t *lockTable) isLockedByOther(txnID uint64, key []byte, now time.Duration) bool {
+	if sharer := t.findOtherSharer(txnID, key); sharer != nil && sharer.expiresAt > now {
+		return true
+	}
 	lock := t.byKey[string(key)]
 	return lock != nil && lock.owner.txnID != txnID && !lock.isSoft && lock.owner.expiresAt > now
 }
@@ -201,10 +208,10 @@ func (a *attempt) waitForOwnerLocked(other *lockOwner, timeout time.Duration) er
 	case a.tenant.locks.waitsFor(other, self):
 		return message.StatusDeadlock
 	case a.hasTimedOut:
-		return message.StatusRetry
+		return a.reportTimeoutLocked(other)
 	}
 	self.awaitedOwner = other
-	return a.waitLocked(&other.waiters, timeout)
+	return a.waitForLockLocked(&other.waiters, timeout)
 }
 
 // waitForSpanLocksLocked waits for the span locks that exclude the transaction from span.
@@ -223,6 +230,9 @@ func (a *attempt) waitForSpanLocksLocked(span keys.Span) error {
 func (a *attempt) waitForKeyLockLocked(key []byte) error {
 	table, mode := &a.tenant.locks, a.request.Lock
 	if err := a.waitForSpanLocksLocked(keys.Span{Start: key}); err != nil {
+		return err
+	}
+	if err := a.waitForSharersLocked(key); err != nil {
 		return err
 	}
 	lock := table.byKey[string(key)]
@@ -248,19 +258,25 @@ func (a *attempt) waitForKeyLockLocked(key []byte) error {
 	case isDeadlock:
 		return message.StatusDeadlock
 	case a.hasTimedOut:
-		return message.StatusRetry
+		return a.reportTimeoutLocked(lock.owner)
 	}
 	self.awaitedLock = lock
 	if lock.isSoft || mode == message.LockSoft {
-		return a.waitLocked(&lock.waiters, softLockTimeout)
+		return a.waitForLockLocked(&lock.waiters, softLockTimeout)
 	}
-	return a.waitLocked(&lock.waiters, message.WaitTimeout)
+	return a.waitForLockLocked(&lock.waiters, message.WaitTimeout)
 }
 
 // lockKeyLocked takes the statement lock of key, and reports whether the transaction did not hold it before.
 func (a *attempt) lockKeyLocked(key []byte) (isNew bool, err error) {
 	table, isSoft := &a.tenant.locks, a.request.Lock == message.LockSoft
+	if a.hasFlag(message.FlagShared) {
+		return a.shareKeyLocked(key)
+	}
 	if lock := table.byKey[string(key)]; lock != nil && lock.owner.txnID == a.request.TxnID {
+		if err := a.waitForSharersLocked(key); err != nil {
+			return false, err
+		}
 		lock.isSoft = lock.isSoft && isSoft
 		return false, nil
 	}
@@ -271,9 +287,7 @@ func (a *attempt) lockKeyLocked(key []byte) (isNew bool, err error) {
 		if len(table.byKey) >= maxLockCount {
 			return false, nil
 		}
-		owner, lock := table.getOwner(a.request.TxnID, a.now), &keyLock{key: string(key)}
-		table.byKey[lock.key] = lock
-		owner.take(lock, isSoft)
+		table.addLock(key, table.getOwner(a.request.TxnID, a.now), isSoft)
 	}
 	return true, nil
 }
@@ -324,6 +338,9 @@ func (a *attempt) waitForAllSpanOwnersLocked(self *lockOwner, span keys.Span) er
 func (a *attempt) unlock() error {
 	return a.withLock(func() error {
 		a.granted = a.tenant.locks.release(a.request.TxnID, a.now, a.granted)
+		if a.hasFlag(message.FlagCanceled) {
+			a.tenant.locks.getOwner(a.request.TxnID, a.now).isEnded = true
+		}
 		return nil
 	})
 }

@@ -35,8 +35,10 @@ type operation struct {
 	isLarge     bool
 	isAdmitted  bool
 	hasTimedOut bool
-	// hasYielded is set once a bulk write has been delayed for congestion.
+	// hasYielded is set once the operation has made a wait that it makes only once.
 	hasYielded bool
+	// lockDeadline is the end of the request's LockTimeout, from its first wait for a lock.
+	lockDeadline time.Duration
 	// isAbandoned is set if the transaction ended while the operation waited for a lock.
 	isAbandoned bool
 }
@@ -66,12 +68,14 @@ var handlers [message.TypeCount]handler
 
 func init() {
 	handlers = [...]handler{
-		message.TypeRead:      {(*attempt).read, isThrottled},
-		message.TypeRefresh:   {(*attempt).refresh, isThrottled},
-		message.TypeLockSpan:  {(*attempt).lockSpan, isThrottled},
-		message.TypeHeartbeat: {(*attempt).extendLeases, skipsHeader | skipsConfirm},
-		message.TypeUnlock:    {(*attempt).unlock, skipsHeader | skipsConfirm},
-		message.TypeCommit:    {(*attempt).commit, isWrite | isThrottled},
+		message.TypeRead:       {(*attempt).read, isThrottled},
+		message.TypeRefresh:    {(*attempt).refresh, isThrottled},
+		message.TypeLockSpan:   {(*attempt).lockSpan, isThrottled},
+		message.TypeHeartbeat:  {(*attempt).extendLeases, skipsHeader | skipsConfirm},
+		message.TypeUnlock:     {(*attempt).unlock, skipsHeader | skipsConfirm},
+		message.TypeReportWait: {(*attempt).reportWait, skipsHeader | skipsConfirm},
+		message.TypeEnterLane:  {(*attempt).enterLane, isThrottled | skipsHeader | skipsConfirm},
+		message.TypeCommit:     {(*attempt).commit, isWrite | isThrottled},
 
 		message.TypeRegister:    {(*attempt).register, isWrite | isThrottled | skipsConfirm},
 		message.TypePrepare:     {(*attempt).prepare, isWrite | skipsHeader},

@@ -1,6 +1,7 @@
 package concurrency
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -70,4 +71,13 @@ func runAll(granted []*operation) {
 			op.server.config.Scheduler.Submit(&op.tenant.share, op.run)
 		}
 	}
+}
+
+// waitForLockLocked is waitLocked within the request's LockTimeout.
+func (a *attempt) waitForLockLocked(queue *waitQueue, timeout time.Duration) error {
+	if a.request.LockTimeout > 0 {
+		a.lockDeadline = cmp.Or(a.lockDeadline, a.now+a.request.LockTimeout)
+		timeout = min(timeout, a.lockDeadline-a.now)
+	}
+	return a.waitLocked(queue, timeout)
 }

@@ -126,6 +126,15 @@ func TestCrashAtEveryStepOfACommit(t *testing.T) {
 	}
 }
 
+// spreadDatabase gives a database the three ranges of the scenarios.
+func (c *transactionCluster) spreadDatabase(history *databaseHistory) {
+	for _, key := range [][]byte{lastRowKey, firstRowKey} {
+		c.completeOperation(history.dataPrefix, c.splitAt(slices.Concat(history.dataPrefix, key)))
+	}
+	c.completeOperation(slices.Concat(history.dataPrefix, firstRowKey), bindNode((*replica.Store).TransferLeadership, 2))
+	c.runFor(time.Second)
+}
+
 // coordinatorIndex stands for the query node in a list of victims.
 const coordinatorIndex = -1
 
@@ -134,11 +143,7 @@ func crashCommitAtStep(t *testing.T, scenario commitScenario, victims []int, ste
 	c := newTransactionCluster(t, clusterOptions{seed: 1, nodeCount: replicaCount, logSegmentBytes: transactionLogSegmentBytes})
 	c.runToCompletion("the databases exist", c.createDatabases)
 	history := &c.databases[0]
-	for _, key := range [][]byte{lastRowKey, firstRowKey} {
-		c.completeOperation(history.dataPrefix, c.splitAt(slices.Concat(history.dataPrefix, key)))
-	}
-	c.completeOperation(slices.Concat(history.dataPrefix, firstRowKey), bindNode((*replica.Store).TransferLeadership, 2))
-	c.runFor(time.Second)
+	c.spreadDatabase(history)
 
 	checker, checkerRuntime := c.newClient(&process{scheduler: &c.scheduler})
 	var oldHandle kv.Database

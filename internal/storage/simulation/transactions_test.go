@@ -223,6 +223,9 @@ func (c *transactionCluster) runTransaction(database kv.Database, history *datab
 	txn := beginTransaction(database, c.drawBool(0.5))
 	defer txn.Rollback()
 	txn.StartStatement()
+	if c.drawBool(0.1) {
+		c.checkExpectedError(txn.EnterLane(ctx, 0))
+	}
 	for attemptCount, startTime := 0, c.now; ; attemptCount++ {
 		attempt := &transactionAttempt{cluster: c, txn: txn, index: len(history.records), tokenCount: tokenCount}
 		attempt.outcome, attempt.startTime = outcomeAborted, startTime
@@ -262,7 +265,7 @@ func (a *transactionAttempt) run(ctx context.Context) error {
 		var err error
 		switch choice := c.random.IntN(10); {
 		case choice < 5:
-			err = a.appendToRow(ctx, row, drawElement(&c.scheduler, []kv.LockMode{kv.LockNone, kv.LockWait}))
+			err = a.appendToRow(ctx, row, drawElement(&c.scheduler, []kv.LockMode{kv.LockNone, kv.LockNone, kv.LockWait, kv.LockWait, kv.LockShareWait}))
 		case choice < 7:
 			_, err = a.readRows(ctx, kv.Read{Start: makeRelativeKey(rowIndexID, row)}, kv.LockNone)
 		case choice < 9:

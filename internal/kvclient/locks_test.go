@@ -1,0 +1,106 @@
+package kvclient_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+// tryLock returns the SQLSTATE of a locking read of key 1, or nothing if it succeeds.
+func tryLock(txn kv.Txn, mode kv.LockMode) sqlstate.Code {
+	if _, err := readNumber(txn, 1, mode); err != nil {
+		return sqlstate.Convert(err).Code
+	}
+	return ""
+}
+
+func TestSharedLocksExcludeOnlyWriters(t *testing.T) {
+	forEachLayout(t, func(t *testing.T, database kv.Database) {
+		first, second, writer := beginTxn(database, true), beginTxn(database, true), beginTxn(database, true)
+		require.Empty(t, tryLock(first, kv.LockShareWait))
+		require.Empty(t, tryLock(second, kv.LockShareNoWait))
+		require.Equal(t, sqlstate.LockNotAvailable, tryLock(writer, kv.LockNoWait))
+		require.Equal(t, sqlstate.LockNotAvailable, tryLock(first, kv.LockNoWait))
+		second.Rollback()
+		require.NoError(t, addToNumber(first, 1, 1, kv.LockWait))
+		require.Equal(t, sqlstate.LockNotAvailable, tryLock(writer, kv.LockShareNoWait))
+		requireCommit(t, first)
+		number, err := readNumber(writer, 1, kv.LockShareWait)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, number)
+	})
+}
+
+func TestConcurrentUpgradesOfASharedLockDeadlock(t *testing.T) {
+	database := storagetest.NewDatabase(t)
+	txns, outcomes := []kv.Txn{beginTxn(database, true), beginTxn(database, true)}, make(chan sqlstate.Code, 2)
+	for _, txn := range txns {
+		require.Empty(t, tryLock(txn, kv.LockShareWait))
+	}
+	for _, txn := range txns {
+		go func() {
+			defer txn.Rollback()
+			outcomes <- tryLock(txn, kv.LockWait)
+		}()
+	}
+	require.Equal(t, sqlstate.DeadlockDetected, <-outcomes)
+	require.Empty(t, <-outcomes)
+}
+
+func TestIdleTransactionDoesNotBlockItsLane(t *testing.T) {
+	database := storagetest.NewDatabase(t)
+	idle, next := beginTxn(database, true), beginTxn(database, true)
+	defer idle.Rollback()
+	require.NoError(t, idle.EnterLane(ctx, 7))
+	require.NoError(t, next.EnterLane(ctx, 7))
+	require.NoError(t, addToNumber(next, 1, 1, kv.LockWait))
+	requireCommit(t, next)
+}
+
+// overtakenSender holds back each locking read until the transaction's TypeUnlock has been answered.
+type overtakenSender struct {
+	*storagetest.Cluster
+	heldRequest []byte
+	delivered   chan error
+}
+
+func (s *overtakenSender) Send(ctx context.Context, clusterKey, encoded []byte) ([]byte, error) {
+	var request message.Request
+	if err := request.Decode(encoded); err != nil {
+		return nil, err
+	}
+	if request.Lock == kv.LockWait {
+		s.heldRequest = request.Append(nil)
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	reply, err := s.Cluster.Send(ctx, clusterKey, encoded)
+	if request.Type == message.TypeUnlock {
+		_, err := s.Cluster.Send(ctx, clusterKey, s.heldRequest)
+		s.delivered <- err
+	}
+	return reply, err
+}
+
+func TestCanceledRequestTakesNoLockAfterTheRollback(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	database := cluster.AddDatabase("test")
+	sender := &overtakenSender{Cluster: cluster, delivered: make(chan error)}
+	delayed, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender}).OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	canceledContext, cancel := context.WithCancel(ctx)
+	cancel()
+	canceled := beginTxn(delayed, true)
+	_, err = canceled.Read(canceledContext, []kv.Read{{Start: makeKey(1)}}, kv.ReadOptions{Lock: kv.LockWait})
+	require.ErrorIs(t, err, context.Canceled)
+	canceled.Rollback()
+	require.NoError(t, <-sender.delivered)
+	require.Empty(t, tryLock(beginTxn(database, true), kv.LockNoWait))
+}

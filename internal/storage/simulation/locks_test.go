@@ -1,0 +1,93 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// runLockScenario runs scenario on a database with one range, or with three on two nodes.
+func runLockScenario(t *testing.T, isSpread bool, scenario func(*transactionCluster, *clientRuntime, kv.Database)) {
+	c := newTransactionCluster(t, clusterOptions{seed: 1, nodeCount: replicaCount, logSegmentBytes: transactionLogSegmentBytes})
+	c.runToCompletion("the databases exist", c.createDatabases)
+	if isSpread {
+		c.spreadDatabase(&c.databases[0])
+	}
+	client, runtime := c.newClient(&process{scheduler: &c.scheduler})
+	c.runCoroutine(runtime, "the scenario ends", func() { scenario(c, runtime, c.openDatabase(client, &c.databases[0])) })
+}
+
+func lockKey(t *testing.T, txn kv.Txn, key []byte) error {
+	_, err := txn.Read(t.Context(), []kv.Read{{Start: key}}, kv.ReadOptions{Lock: kv.LockWait})
+	return err
+}
+
+func TestDeadlockAcrossNodesIsFound(t *testing.T) {
+	runLockScenario(t, true, func(c *transactionCluster, runtime *clientRuntime, database kv.Database) {
+		txns, rowKeys := []kv.Txn{beginTransaction(database, true), beginTransaction(database, true)}, [][]byte{firstRowKey, lastRowKey}
+		for index, txn := range txns {
+			require.NoError(t, lockKey(t, txn, rowKeys[index]))
+		}
+		var outcomes []error
+		for index, txn := range txns {
+			runtime.Go(func() {
+				defer txn.Rollback()
+				err := lockKey(t, txn, rowKeys[1-index])
+				outcomes = append(outcomes, err)
+			})
+		}
+		require.NoError(t, runtime.Sleep(t.Context(), 400*time.Millisecond))
+		require.Len(t, outcomes, 2, "at %v", c.now)
+		require.True(t, sqlstate.HasCode(outcomes[0], sqlstate.DeadlockDetected))
+		require.NoError(t, outcomes[1])
+	})
+}
+
+func TestLockWaitAcrossNodesEndsOnlyAtItsTimeout(t *testing.T) {
+	runLockScenario(t, true, func(c *transactionCluster, _ *clientRuntime, database kv.Database) {
+		holder, waiter := beginTransaction(database, true), beginTransaction(database, true)
+		require.NoError(t, lockKey(t, holder, firstRowKey))
+		require.NoError(t, lockKey(t, waiter, lastRowKey))
+		for _, timeout := range []time.Duration{30 * time.Millisecond, 8500 * time.Millisecond} {
+			startTime := c.now
+			waiter.SetLockTimeout(timeout)
+			require.True(t, sqlstate.HasCode(lockKey(t, waiter, firstRowKey), sqlstate.LockNotAvailable))
+			require.InDelta(t, timeout, c.now-startTime, float64(20*time.Millisecond))
+		}
+	})
+}
+
+// A blind read returns a write that its isolated leader never commits. Nothing else may reveal that write.
+func TestBlindReadOfALostWriteFailsItsTransaction(t *testing.T) {
+	runLockScenario(t, false, func(c *transactionCluster, runtime *clientRuntime, database kv.Database) {
+		require.NoError(t, insertKeys(t.Context(), beginTransaction(database, false), firstRowKey))
+		blind, reads := beginTransaction(database, true), []kv.Read{{Start: firstRowKey}}
+		require.NoError(t, lockKey(t, blind, lastRowKey))
+
+		c.isolate(c.nodes[0])
+		runtime.Go(func() {
+			txn := beginTransaction(database, false)
+			require.NoError(t, txn.Put(firstRowKey, []byte{2}))
+			_, _ = txn.Commit(t.Context())
+		})
+		require.NoError(t, runtime.Sleep(t.Context(), 50*time.Millisecond))
+
+		blind.StartStatement()
+		results, err := blind.Read(t.Context(), reads, kv.ReadOptions{Lock: kv.LockWait, IsBlind: true})
+		require.NoError(t, err)
+		require.Equal(t, []byte{2}, results[0].Pairs[0].Value)
+		require.NoError(t, blind.Put(firstRowKey, []byte{3}))
+		require.NoError(t, blind.CheckWrite(t.Context()))
+
+		blind.StartStatement()
+		_, err = blind.Read(t.Context(), reads, kv.ReadOptions{})
+		require.NoError(t, err)
+		require.ErrorIs(t, blind.CheckWrite(t.Context()), kv.ErrConflict)
+		_, err = blind.Commit(t.Context())
+		require.ErrorIs(t, err, kv.ErrConflict)
+	})
+}
