@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv/fields"
 )
 
 // GetRowKey returns the key whose value the pair holds.
@@ -16,6 +17,18 @@ func (p *Pair) GetRowKey() []byte {
 
 // GetRowCount returns the number of pairs or packed rows.
 func (r *Result) GetRowCount() int { return len(r.Pairs) + r.PackedCount }
+
+// TakeKeyedRow removes the first pair or packed row, whose projection must have the key.
+func (r *Result) TakeKeyedRow() (key, value []byte) {
+	if r.PackedCount == 0 {
+		key, value, r.Pairs = r.Pairs[0].Key, r.Pairs[0].Value, r.Pairs[1:]
+		return key, value
+	}
+	key, rest := fields.SplitPacked(r.Packed)
+	value, r.Packed = fields.SplitPacked(rest)
+	r.PackedCount--
+	return key, value
+}
 
 // CompareKeys compares two keys in the order of the scan.
 func (r *Read) CompareKeys(left, right []byte) int {

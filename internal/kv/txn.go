@@ -108,6 +108,8 @@ type Txn interface {
 
 	// GetRoundTripCount returns the number of storage requests so far.
 	GetRoundTripCount() int
+	// GetStorageCost returns the modelled cost of those requests.
+	GetStorageCost() admission.Cost
 }
 
 // Savepoint is a position in a transaction's write buffer. Txn.Savepoint never returns zero.
@@ -121,6 +123,8 @@ type Read struct {
 	Reverse bool
 	// Follow treats each value as a key and returns that key's value, in the same round trip.
 	Follow bool
+	// IsContinued is set by Advance. Without a Limit, the next part of such a scan is then read ahead.
+	IsContinued bool
 	// Selection, if set, allows storage to shorten a scan's result. The reads of one call have the same.
 	Selection *Selection
 }
@@ -185,7 +189,7 @@ func (r *Read) Advance(result Result) bool {
 	if result.Resume == nil {
 		return false
 	}
-	if r.Reverse {
+	if r.IsContinued = true; r.Reverse {
 		r.End = result.Resume
 	} else {
 		r.Start = result.Resume

@@ -218,9 +218,6 @@ func (t *txn) recordRead(read *kv.Read, result *kv.Result, lock kv.LockMode) {
 	if read.End != nil && result.Resume != nil && (bytes.Equal(result.Resume, read.End) || bytes.Equal(result.Resume, read.Start)) {
 		result.Resume = nil
 	}
-	if result.Resume != nil {
-		t.lastResume = result.Resume
-	}
 	if lock != kv.LockSkipLocked {
 		t.reads.add(read.GetCoveredSpan(result.Resume))
 	}

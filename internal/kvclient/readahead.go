@@ -3,10 +3,14 @@ package kvclient
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
+
+// maxReadAheadCount bounds the scans of one transaction that are read ahead, such as both sides of a join.
+const maxReadAheadCount = 4
 
 // readAhead is the next reply of a long scan, which storage produces while the executor consumes the current one.
 type readAhead struct {
@@ -16,13 +20,10 @@ type readAhead struct {
 	response message.Response
 }
 
-// isLongScan reports whether request is a plain scan that continues the transaction's last scan without a limit.
+// isLongScan reports whether request is a plain scan that continues without a limit.
 func (t *txn) isLongScan(request *message.Request) bool {
-	if len(request.Reads) != 1 || request.Lock != kv.LockNone || t.lastResume == nil || t.snapshot == 0 || t.dependency != 0 {
-		return false
-	}
-	read := &request.Reads[0]
-	return read.End != nil && read.Limit == 0 && (bytes.Equal(t.lastResume, read.Start) || bytes.Equal(t.lastResume, read.End))
+	return len(request.Reads) == 1 && request.Lock == kv.LockNone && t.snapshot != 0 && t.dependency == 0 &&
+		request.Reads[0].IsContinued && request.Reads[0].Limit == 0
 }
 
 // callLongScan is call for a request for which isLongScan holds.
@@ -45,7 +46,7 @@ func (t *txn) callLongScan(ctx context.Context, destination target, request *mes
 		},
 		isHome: t.database.isHome(destination.clusterKey), requests: t.newRequestGroup(),
 	}
-	t.readAhead = ahead
+	t.readAheads = append(t.readAheads[max(0, len(t.readAheads)+1-maxReadAheadCount):], ahead)
 	sent := ahead.request
 	return ahead.requests.start(func() error { return t.database.send(ctx, destination.clusterKey, &sent, &ahead.response) })
 }
@@ -61,10 +62,13 @@ func isSameScan(left, right *message.Request) bool {
 // takeReadAhead reports whether request has been answered already. Such a reply may precede the current statement, so
 // it does not count as contact with home.
 func (t *txn) takeReadAhead(request *message.Request, response *message.Response) bool {
-	ahead := t.readAhead
-	t.readAhead = nil
-	if ahead == nil || ahead.request.Snapshot != t.snapshot || ahead.request.SchemaVersion != t.schemaVersion ||
-		!isSameScan(&ahead.request, request) || ahead.requests.wait() != nil {
+	index := slices.IndexFunc(t.readAheads, func(ahead *readAhead) bool { return isSameScan(&ahead.request, request) })
+	if index < 0 {
+		return false
+	}
+	ahead := t.readAheads[index]
+	t.readAheads = slices.Delete(t.readAheads, index, index+1)
+	if ahead.request.Snapshot != t.snapshot || ahead.request.SchemaVersion != t.schemaVersion || ahead.requests.wait() != nil {
 		return false
 	}
 	*response = ahead.response

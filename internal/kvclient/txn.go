@@ -33,9 +33,8 @@ type txn struct {
 	// lockFlags is message.FlagShared during a read that takes shared locks.
 	lockFlags message.Flags
 	reads     readSet
-	// lastResume is where the last incomplete scan stopped.
-	lastResume []byte
-	readAhead  *readAhead
+	// readAheads has the scans that are being read ahead, oldest first.
+	readAheads []*readAhead
 
 	writes writeBuffer
 	// conditions are those that no request has verified yet, in call order.
@@ -55,6 +54,7 @@ type txn struct {
 	// upgradeCandidates are rows that were read plainly, for upgradePredictor.
 	upgradeCandidates []upgradeCandidate
 	roundTripCount    int
+	storageCost       admission.Cost
 }
 
 type droppedSpan struct {
@@ -119,7 +119,7 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 
 // recordCost accounts for storage work, which only home has already taken from the bucket.
 func (t *txn) recordCost(isHome bool, cost admission.Cost) {
-	if isHome {
+	if t.storageCost += cost; isHome {
 		t.meter.RecordStorageCost(cost)
 	} else {
 		t.meter.Charge(cost)
@@ -292,8 +292,11 @@ func (t *txn) Rollback() {
 	t.recordUpgrades()
 	t.releaseLocks()
 	t.writes.close()
-	t.reads, t.readAhead, t.conditions, t.drops, t.schemaChangedAt = readSet{}, nil, nil, nil, 0
+	t.reads, t.readAheads, t.conditions, t.drops, t.schemaChangedAt = readSet{}, nil, nil, nil, 0
 }
 
 // GetRoundTripCount implements kv.Txn.
 func (t *txn) GetRoundTripCount() int { return t.roundTripCount }
+
+// GetStorageCost implements kv.Txn.
+func (t *txn) GetStorageCost() admission.Cost { return t.storageCost }

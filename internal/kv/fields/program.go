@@ -34,15 +34,25 @@ type Test struct {
 	EndsClause bool
 }
 
-// AppendProgram appends the program that passes the rows that pass one test of every clause, and that keeps the
-// fields with the given ascending IDs.
-func AppendProgram(buffer []byte, tests []Test, projection []uint64) []byte {
-	buffer = codec.AppendUint(buffer, len(tests))
+// Projection is what a packed result keeps of each row.
+type Projection struct {
+	// FieldIDs is ascending.
+	FieldIDs []uint64
+	// HasKey puts the row's key, with its length, before the row.
+	HasKey bool
+}
+
+// IsEmpty reports whether nothing is kept, so that rows are only counted.
+func (p *Projection) IsEmpty() bool { return len(p.FieldIDs) == 0 && !p.HasKey }
+
+// AppendProgram appends the program that passes the rows that pass one test of every clause.
+func AppendProgram(buffer []byte, tests []Test, projection Projection) []byte {
+	buffer = codec.AppendUint(codec.AppendBool(buffer, projection.HasKey), len(tests))
 	for _, test := range tests {
 		buffer = codec.AppendBytes(codec.AppendUint(codec.AppendUint(buffer, test.FieldID), test.Passing), test.Operand)
 		buffer = codec.AppendBool(codec.AppendBool(buffer, test.IsSubstring), test.EndsClause)
 	}
-	for _, id := range projection {
+	for _, id := range projection.FieldIDs {
 		buffer = codec.AppendUint(buffer, id)
 	}
 	return buffer

@@ -10,10 +10,11 @@ import (
 
 // Selector runs a program. It is not safe for concurrent use.
 type Selector struct {
-	tests []loadedTest
-	// testedIDs and projection are ascending.
-	testedIDs, projection []uint64
-	locations             []Location
+	tests      []loadedTest
+	Projection Projection
+	// testedIDs is ascending.
+	testedIDs []uint64
+	locations []Location
 }
 
 // loadedTest is a test with its operand decoded.
@@ -31,7 +32,7 @@ type loadedTest struct {
 // Load replaces the selector's program, and reuses its buffers. The selector aliases program.
 func (s *Selector) Load(program []byte) error {
 	decoder := codec.NewDecoder(program)
-	s.tests, s.testedIDs, s.projection = s.tests[:0], s.testedIDs[:0], s.projection[:0]
+	s.tests, s.testedIDs, s.Projection = s.tests[:0], s.testedIDs[:0], Projection{s.Projection.FieldIDs[:0], decoder.ReadBool()}
 	for range decoder.ReadCount() {
 		test := readTest(&decoder)
 		if _, end := LocatePayload(test.Operand); end != len(test.Operand) || end > MaxOperandSize || len(s.tests) == MaxTestCount {
@@ -40,14 +41,14 @@ func (s *Selector) Load(program []byte) error {
 		s.tests, s.testedIDs = append(s.tests, loadTest(test)), append(s.testedIDs, test.FieldID)
 	}
 	for decoder.HasMore() {
-		s.projection = append(s.projection, decoder.ReadUint())
+		s.Projection.FieldIDs = append(s.Projection.FieldIDs, decoder.ReadUint())
 	}
 	slices.Sort(s.testedIDs)
 	s.testedIDs = slices.Compact(s.testedIDs)
 	for index := range s.tests {
 		s.tests[index].slot = slices.Index(s.testedIDs, s.tests[index].FieldID)
 	}
-	s.locations = append(s.locations[:0], make([]Location, max(len(s.testedIDs), len(s.projection)))...)
+	s.locations = append(s.locations[:0], make([]Location, max(len(s.testedIDs), len(s.Projection.FieldIDs)))...)
 	return decoder.Err()
 }
 
@@ -68,9 +69,6 @@ func loadTest(test Test) loadedTest {
 
 // GetTestCount returns the number of the program's tests.
 func (s *Selector) GetTestCount() int { return len(s.tests) }
-
-// GetProjectedCount returns the number of fields that the program keeps.
-func (s *Selector) GetProjectedCount() int { return len(s.projection) }
 
 // Passes reports whether row passes the program's filter. A malformed row passes, so that its reader reports it.
 func (s *Selector) Passes(row []byte) bool {
@@ -118,13 +116,18 @@ func (t *loadedTest) evaluate(value []byte) Outcomes {
 }
 
 // AppendProjection appends the length of row's projection as a varint, and the projection, which is a row. It appends
-// nothing if the program keeps no field. A malformed row is kept whole.
-func (s *Selector) AppendProjection(packed, row []byte) []byte {
-	if len(s.projection) == 0 {
-		return packed
+// nothing for an empty Projection. A malformed row is kept whole.
+func (s *Selector) AppendProjection(packed, key, row []byte) []byte {
+	if s.Projection.HasKey {
+		packed = codec.AppendBytes(packed, key)
 	}
-	locations := s.locations[:len(s.projection)]
-	if !Locate(row, s.projection, locations) {
+	if s.Projection.IsEmpty() {
+		return packed
+	} else if len(s.Projection.FieldIDs) == 0 {
+		return append(packed, 0)
+	}
+	locations := s.locations[:len(s.Projection.FieldIDs)]
+	if !Locate(row, s.Projection.FieldIDs, locations) {
 		return codec.AppendBytes(packed, row)
 	}
 	size := 1
@@ -152,6 +155,13 @@ func (s *Selector) AppendProjection(packed, row []byte) []byte {
 // SplitPacked returns the first row of a sequence that AppendProjection wrote, and the others. The row is empty if the
 // sequence is empty or truncated.
 func SplitPacked(packed []byte) (row, rest []byte) {
+	if len(packed) > 0 && int(packed[0]) < min(len(packed), 0x80) {
+		return packed[1 : 1+packed[0]], packed[1+packed[0]:]
+	}
+	return splitLongPacked(packed)
+}
+
+func splitLongPacked(packed []byte) (row, rest []byte) {
 	length, size := binary.Uvarint(packed)
 	if size <= 0 || length > uint64(len(packed)-size) {
 		return nil, nil

@@ -51,9 +51,9 @@ func registerAggregates(r *registry) {
 }
 
 func registerSums(r *registry) {
-	addInts := binary(getIntegerRange(types.Int8).add)
-	r.add("sum(int2) int8", fold(addInts))
-	r.add("sum(int4) int8", fold(addInts))
+	newIntegerSum := aggregate(func() Aggregator { return new(integerSum) })
+	r.add("sum(int2) int8", newIntegerSum)
+	r.add("sum(int4) int8", newIntegerSum)
 	r.add("sum(float4) float4", fold(fallible2(narrowResult(addFloats))))
 	r.add("sum(float8) float8", fold(fallible2(addFloats)))
 	r.add("sum(interval) interval", fold(fallible2(datetime.Interval.Add)))
@@ -108,17 +108,56 @@ func (r *reducer) Result(ctx *Context) (datum, error) {
 	return r.finish(ctx, r.state, types.NewInt(r.count))
 }
 
-// selectExtreme specializes min for direction -1 and max for 1. Of equal values, the last one wins.
+// selectExtreme specializes min for direction -1 and max for 1.
 func selectExtreme(direction int) func(call *Call) Implementation {
 	return func(call *Call) Implementation {
 		compare := call.ArgumentTypes[0].GetComparator()
-		return fold(binary(func(_ *Context, best, next datum) (datum, error) {
-			if order := compare(best, next); order == direction || order == 0 && types.Identical(best, next) {
-				return best, nil
-			}
-			return next.Clone(), nil
-		}))
+		return aggregate(func() Aggregator { return &extreme{compare: compare, direction: direction} })
 	}
+}
+
+// extreme is a minimum or maximum. Of equal values, the last one wins.
+type extreme struct {
+	best      datum
+	compare   func(a, b datum) int
+	direction int
+}
+
+func (e *extreme) Add(ctx *Context, args []datum) error {
+	if e.best.IsNull() {
+		e.best = args[0].Clone()
+		return ctx.Meter.Grow(e.best.GetShallowSize())
+	}
+	if order := e.compare(e.best, args[0]); order != e.direction && (order != 0 || !types.Identical(e.best, args[0])) {
+		e.best = args[0].Clone()
+	}
+	return nil
+}
+
+func (e *extreme) Result(*Context) (datum, error) { return e.best, nil }
+
+// integerSum is the sum of smallints or integers.
+type integerSum struct {
+	sum      int64
+	hasValue bool
+}
+
+func (s *integerSum) Add(ctx *Context, args []datum) error {
+	const safeMagnitude = 1 << 62
+	if s.hasValue = true; -safeMagnitude < s.sum && s.sum < safeMagnitude {
+		s.sum += args[0].Int()
+		return nil
+	}
+	sum, err := getIntegerRange(types.Int8).add(ctx, types.NewInt(s.sum), args[0])
+	s.sum = sum.Int()
+	return err
+}
+
+func (s *integerSum) Result(*Context) (datum, error) {
+	if !s.hasValue {
+		return types.Null, nil
+	}
+	return types.NewInt(s.sum), nil
 }
 
 // numericSum is the exact sum or average of integers or numerics.

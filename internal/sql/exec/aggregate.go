@@ -3,13 +3,9 @@ package exec
 import (
 	"slices"
 
-	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
-
-// aggregatorSize approximates the memory of an empty builtins.Aggregator.
-const aggregatorSize = 64
 
 // aggregate is a hash aggregation. It yields the groups in the order of their first rows.
 type aggregate struct {
@@ -20,12 +16,15 @@ type aggregate struct {
 	keyColumns []plan.ColumnID
 	// groups numbers the groups. With grouping sets, a group's key has NULL for each column outside its set, and ends
 	// with the index of the set.
-	groups    *keyTable
-	setKey    []types.Datum
-	carried   *rowBuffer // By group.
-	calls     []*aggregateCall
-	groupings []groupingCall
-	position  int
+	groups  *keyTable
+	setKey  []types.Datum
+	carried *rowBuffer // By group.
+	calls   []*aggregateCall
+	// directCalls are the calls that only read a register, and indirectCalls the others.
+	directCalls, indirectCalls []*aggregateCall
+	memory                     memoryCharge // Of the aggregators of directCalls.
+	groupings                  []groupingCall
+	position                   int
 }
 
 // groupingCall has the value of one GROUPING expression for each grouping set.
@@ -50,10 +49,25 @@ func (e *execution) buildAggregate(node *plan.Aggregate) operator {
 		if call.Kind == plan.ExprGrouping {
 			o.groupings = append(o.groupings, newGroupingCall(call, keys, node.Sets))
 		} else {
-			o.calls = append(o.calls, e.newAggregateCall(call))
+			o.addCall(e.newAggregateCall(call))
 		}
 	}
+	o.memory.execution = e
+	e.onClose(o.memory.clear)
 	return o
+}
+
+func (o *aggregate) addCall(call *aggregateCall) {
+	o.calls = append(o.calls, call)
+	args := call.expr.Args
+	if len(args) == 1 && args[0].StripRelabeling().IsRegister() {
+		call.registers = o.execution.registers[args[0].StripRelabeling().Column:][:1:1]
+	}
+	if len(call.registers) == len(args) && call.skipsNulls && call.filter == nil && call.row == nil {
+		o.directCalls = append(o.directCalls, call)
+	} else {
+		o.indirectCalls = append(o.indirectCalls, call)
+	}
 }
 
 func newGroupingCall(call *plan.Expr, keys []*plan.Expr, sets [][]int) groupingCall {
@@ -77,6 +91,7 @@ func (o *aggregate) open(int) error {
 	o.position = 0
 	o.groups.reset()
 	o.carried.reset()
+	o.memory.clear()
 	for _, call := range o.calls {
 		call.reset()
 	}
@@ -165,13 +180,25 @@ func (o *aggregate) consumeSets() error {
 	return o.execution.meter.Step(len(o.node.Sets))
 }
 
-func (o *aggregate) accumulate(group int) error {
-	for _, call := range o.calls {
+func (o *aggregate) accumulate(group int) (err error) {
+	for _, call := range o.indirectCalls {
 		if err := call.accumulate(group); err != nil {
 			return err
 		}
 	}
-	return nil
+	// Only aggregators run here, so all memory that is charged meanwhile is theirs.
+	ctx, usedSize := o.execution.context, o.execution.meter.GetUsedSize()
+	for _, call := range o.directCalls {
+		if len(call.registers) == 0 || !call.registers[0].IsNull() {
+			if err = call.aggregators[group].Add(ctx, call.registers); err != nil {
+				break
+			}
+		}
+	}
+	if growth := o.execution.meter.GetUsedSize() - usedSize; growth != 0 {
+		o.memory.adopt(growth)
+	}
+	return err
 }
 
 func (o *aggregate) next() (_ bool, err error) {
@@ -197,121 +224,4 @@ func (o *aggregate) next() (_ bool, err error) {
 		}
 	}
 	return e.step()
-}
-
-// aggregateCall holds the state of one aggregate function for all groups.
-type aggregateCall struct {
-	execution   *execution
-	expr        *plan.Expr
-	filter      evaluator
-	args        exprList
-	skipsNulls  bool
-	aggregators []builtins.Aggregator // By group.
-	// seen holds the group and the arguments of each row of a DISTINCT aggregate.
-	seen *keyTable
-	// sorter defers the rows of an ordered aggregate. Each has the group, the sort keys and then the arguments.
-	sorter   *sorter
-	sortKeys []operand
-	row      []types.Datum
-	memory   memoryCharge
-}
-
-func (e *execution) newAggregateCall(expr *plan.Expr) *aggregateCall {
-	options := expr.Aggregate
-	c := &aggregateCall{execution: e, expr: expr, filter: e.compile(options.Filter), args: e.compileList(expr.Args),
-		skipsNulls: !expr.Call.Function.AcceptsNull, memory: memoryCharge{execution: e}}
-	order := options.OrderBy
-	if options.Distinct {
-		c.seen = e.newKeyTable(append([]*types.Type{types.Int8}, plan.ListTypes(expr.Args)...))
-		// PostgreSQL removes duplicates by sorting, and applications rely on the order of array_agg(DISTINCT x).
-		for _, arg := range expr.Args {
-			if expr.Name != "count" {
-				order = append(slices.Clip(order), plan.SortKey{Expr: arg})
-			}
-		}
-	}
-	if len(order) > 0 {
-		c.sortKeys = e.compileOperands(plan.ListSortExprs(order))
-		c.sorter = e.newSorter(append([]plan.SortKey{{Expr: plan.NewConstant(types.Null, types.Int8)}}, order...), len(expr.Args))
-	}
-	if c.seen != nil || c.sorter != nil {
-		c.row = e.newScratch(1 + len(order) + len(expr.Args))
-	}
-	e.onClose(c.reset)
-	return c
-}
-
-func (c *aggregateCall) reset() {
-	c.aggregators = resetSlice(c.aggregators)
-	c.memory.clear()
-	if c.seen != nil {
-		c.seen.reset()
-	}
-	if c.sorter != nil {
-		c.sorter.reset(0)
-	}
-}
-
-func (c *aggregateCall) addGroup() error {
-	c.aggregators = append(c.aggregators, c.expr.Call.NewAggregator())
-	return c.memory.grow(aggregatorSize)
-}
-
-func (c *aggregateCall) accumulate(group int) error {
-	if c.filter != nil {
-		if passes, err := testCondition(c.filter); !passes {
-			return err
-		}
-	}
-	args, err := c.args.evaluate()
-	if err != nil || c.skipsNulls && hasNull(args) {
-		return err
-	}
-	if c.row == nil {
-		return c.memory.addToAggregator(c.aggregators[group], args)
-	}
-	c.row[0] = types.NewInt(int64(group))
-	if c.seen != nil {
-		copy(c.row[1:], args)
-		if _, isNew, err := c.seen.insert(c.row[:1+len(args)]); !isNew || err != nil {
-			return err
-		}
-	}
-	if c.sorter == nil {
-		return c.memory.addToAggregator(c.aggregators[group], args)
-	}
-	if err := evaluateInto(c.row[1:], c.sortKeys); err != nil {
-		return err
-	}
-	copy(c.row[1+len(c.sortKeys):], args)
-	return c.sorter.add(c.row)
-}
-
-// addToAggregator adds a row to aggregator, and takes over the memory that the aggregator charges for it.
-func (c *memoryCharge) addToAggregator(aggregator builtins.Aggregator, args []types.Datum) error {
-	e := c.execution
-	usedSize := e.meter.GetUsedSize()
-	err := aggregator.Add(e.context, args)
-	c.adopt(e.meter.GetUsedSize() - usedSize)
-	return err
-}
-
-// flush feeds the deferred rows to their aggregators, in order.
-func (c *aggregateCall) flush() error {
-	if c.sorter == nil {
-		return nil
-	}
-	err := c.sorter.sort()
-	for position := 0; position < len(c.sorter.entries) && err == nil; position++ {
-		row := c.sorter.getRow(position)
-		if err = c.memory.addToAggregator(c.aggregators[row[0].Int()], row[1+len(c.sortKeys):]); err == nil {
-			err = c.execution.meter.Step(1)
-		}
-	}
-	c.sorter.reset(0)
-	return err
-}
-
-func (c *aggregateCall) getResult(group int) (types.Datum, error) {
-	return c.aggregators[group].Result(c.execution.context)
 }

@@ -1,11 +1,14 @@
 package exec
 
 import (
+	"errors"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // operator yields rows by writing registers.
@@ -23,6 +26,7 @@ type operator interface {
 // execution is one instance of a plan. It is built once and then serves one execution at a time.
 type execution struct {
 	statement  *plan.Statement // Nil for a standalone expression.
+	binding    *plan.Binding
 	registers  []types.Datum
 	parameters []types.Datum
 
@@ -52,6 +56,7 @@ type execution struct {
 
 func (e *execution) initialize(binding *plan.Binding) {
 	values := make([]types.Datum, len(binding.Registers)+len(binding.ParameterTypes))
+	e.binding = binding
 	e.registers, e.parameters = values[:len(binding.Registers)], values[len(binding.Registers):]
 	e.onClose(func() { clear(values) })
 }
@@ -92,6 +97,12 @@ func (e *execution) release(size int) {
 		e.meter.Shrink(size)
 		e.reservedSize -= size
 	}
+}
+
+// isOutOfMemory reports whether err is the refusal of a reservation.
+func isOutOfMemory(err error) bool {
+	failure, ok := errors.AsType[*sqlstate.Error](err)
+	return ok && (failure.Code == sqlstate.OutOfMemory || failure.Code == sqlstate.InsufficientResources)
 }
 
 // memoryCharge is the part of an execution's memory that one buffer holds.
@@ -140,6 +151,14 @@ func (e *execution) newMemoryCharge() *memoryCharge {
 	memory := &memoryCharge{execution: e}
 	e.onClose(memory.clear)
 	return memory
+}
+
+func (e *execution) listRegisterTypes(columns []plan.ColumnID) []*types.Type {
+	registerTypes := make([]*types.Type, len(columns))
+	for i, id := range columns {
+		registerTypes[i] = e.binding.Registers[id].Type
+	}
+	return registerTypes
 }
 
 func (e *execution) loadRegisters(values []types.Datum, columns []plan.ColumnID) {

@@ -3,6 +3,7 @@ package exec
 import (
 	"math"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -52,8 +53,9 @@ func (e *execution) project(columns []plan.ColumnID, values []operand) (_ bool, 
 type project struct {
 	execution *execution
 	operator
-	columns []plan.ColumnID
-	values  []operand
+	columns    []plan.ColumnID
+	values     []operand
+	isVolatile bool
 }
 
 func (e *execution) buildProject(node *plan.Project) operator {
@@ -63,6 +65,7 @@ func (e *execution) buildProject(node *plan.Project) operator {
 	}
 	for _, projection := range node.Projections {
 		o.columns, o.values = append(o.columns, projection.Column), append(o.values, e.compileOperand(projection.Expr))
+		o.isVolatile = o.isVolatile || projection.Expr.GetVolatility() == builtins.Volatile
 	}
 	return o
 }

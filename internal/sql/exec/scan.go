@@ -22,8 +22,8 @@ type scan struct {
 func (e *execution) buildScan(node *plan.Scan) *scan {
 	o := &scan{execution: e, node: node, spans: e.newSpanBuilder(node), filter: e.compile(node.Filter),
 		reader: pairReader{execution: e, lock: getLockMode(node.Lock), cache: e.newIndexCache(node),
-			selections: e.newSelectionBuilder(node),
-			memory:     memoryCharge{execution: e}}}
+			selections: e.newSelectionBuilder(node), substitute: e.newTableSubstitute(node),
+			memory: memoryCharge{execution: e}}}
 	o.prefetcher = e.newPrefetcher(node)
 	filterColumns, otherColumns := node.SplitColumns()
 	o.filterDecoder, o.decoder = newDecoder(node, filterColumns), newDecoder(node, otherColumns)
@@ -90,22 +90,9 @@ func (o *scan) openAfter(offset, rowGoal int) (skippedCount int, err error) {
 		o.prefetcher != nil || o.reader.lock != kv.LockNone || len(o.reader.reads) != 1 || o.spans.isPointLookup {
 		return 0, err
 	}
-	read, state := &o.reader.reads[0], &o.reader.states[0]
-	for skippedCount < offset && !state.isComplete {
-		entries := *read
-		entries.Follow, entries.Limit, entries.Selection = false, offset-skippedCount, countSelection
-		results, err := o.execution.read([]kv.Read{entries}, kv.LockNone)
-		if err == nil {
-			err = o.execution.meter.Step(1 + len(results[0].Pairs))
-		}
-		if err != nil {
-			return 0, err
-		}
-		skippedCount += results[0].GetRowCount()
-		state.isComplete = !read.Advance(results[0])
-	}
+	skippedCount, o.reader.states[0].isComplete, err = o.execution.skipRows(&o.reader.reads[0], offset)
 	o.reader.batchSize = max(rowGoal-skippedCount, 0)
-	return skippedCount, nil
+	return skippedCount, err
 }
 
 // getPairGoal returns the number of pairs to request for rowGoal rows. Extra pairs cost less than another round trip.

@@ -1,10 +1,10 @@
 package exec
 
 import (
-	"bytes"
 	"slices"
-	"sort"
+	"time"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -12,180 +12,204 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
-// Approximate costs of storage work, in nanoseconds.
+// The approximate costs of reads beyond those that storage reports.
 const (
-	roundTripTime   = 60_000
-	seekTime        = 4_000
-	scannedPairTime = 500
-	// minLoadTime is the cost of lookups from which loading the index starts.
-	minLoadTime = 2_000_000
+	roundTripCost   = admission.Cost(100 * time.Microsecond)
+	lookupCost      = admission.Cost(500)
+	receivedRowCost = admission.Cost(100)
+	// minLoadCredit is the cost of lookups from which loading the index starts.
+	minLoadCredit = admission.Cost(1500 * time.Microsecond)
+	// loadBias is the cost of loading that one unit of lookups pays for. A join that has come so far usually goes on.
+	loadBias = 2
 	// maxIndexCacheSize is the size in bytes at which loading is abandoned.
-	maxIndexCacheSize = 64 << 20
+	maxIndexCacheSize = 128 << 20
 )
 
 // indexCache replaces the lookups of a join or a correlated subquery by one scan, when they turn out to be many.
 //
-// The planner has no statistics, so it always chooses the index. The cache spends as much on loading the whole index
-// as the lookups have cost so far. A query therefore costs at most about twice as much as the better strategy.
+// The planner has no statistics, so it always chooses the index. The cache spends loadBias times as much on loading
+// the whole index as the lookups have cost so far, which bounds the loss against the better strategy.
 type indexCache struct {
 	execution *execution
-	whole     kv.Read
-	remaining kv.Read
+	node      *plan.Scan
+	// selections is nil until the first load, which most executions never reach.
+	selections *selectionBuilder
 	// entryBuilder is set if the entries are derived from a scan of the table, which is far cheaper than following them.
 	entryBuilder *entryBuilder
-	// lookedUpPairTime and loadedPairTime are the costs of one pair of a lookup and of whole.
-	lookedUpPairTime, loadedPairTime int
+	// remaining is the part of the index or table that is not loaded, if its Start is not nil.
+	remaining kv.Read
 	// credit is the cost of the lookups that has not been matched by loading.
-	credit int
-	pairs  []kv.Pair
-	// positions finds a key in pairs. It is built by the first point read of the complete cache.
-	positions    map[string]int32
-	positionSize int // The memory of one element of positions, or 0 if there will be none.
-	isComplete   bool
-	isAbandoned  bool
-	memory       memoryCharge
+	credit                  admission.Cost
+	rows                    *packedRows
+	isComplete, isAbandoned bool
 }
 
-// newIndexCache returns nil where reading the whole index would widen a writer's read set, or cannot pay.
+// mayReadWholeTable reports whether a scan may read more than its spans. That would widen a writer's read set.
+func (e *execution) mayReadWholeTable(node *plan.Scan) bool {
+	return e.statement != nil && !e.statement.ModifiesData && !e.statement.LocksRows && node.KeyColumn == 0 && node.ValueColumn == 0
+}
+
+// newIndexCache returns nil where reading the whole index is not allowed, or cannot pay.
 func (e *execution) newIndexCache(node *plan.Scan) *indexCache {
-	if !node.IsCorrelated || e.statement == nil || e.statement.ModifiesData || e.statement.LocksRows {
+	if !node.IsCorrelated || !e.mayReadWholeTable(node) {
 		return nil
 	}
-	cache := &indexCache{execution: e, lookedUpPairTime: scannedPairTime, memory: memoryCharge{execution: e}}
-	if node.IsPointLookup() {
-		cache.positionSize = keyOverheadSize
-	}
-	indexID := node.Index.ID
-	if node.FollowsEntries() {
-		cache.lookedUpPairTime += seekTime
-		cache.entryBuilder = e.newEntryBuilder(node)
-	}
-	cache.loadedPairTime = cache.lookedUpPairTime
-	if cache.entryBuilder != nil {
-		indexID, cache.loadedPairTime = node.Table.Primary.ID, 2*scannedPairTime
-	}
-	span := keys.MakeIndexSpan(indexID)
-	cache.whole = kv.Read{Start: span.Start, End: span.End, Follow: node.FollowsEntries() && cache.entryBuilder == nil}
-	cache.remaining = cache.whole
-	e.onClose(cache.reset)
+	cache := &indexCache{execution: e, node: node, rows: e.newPackedRows()}
+	e.onClose(func() {
+		cache.remaining, cache.credit, cache.isComplete, cache.isAbandoned = kv.Read{}, 0, false, false
+	})
 	return cache
 }
 
-func (c *indexCache) reset() {
-	c.remaining, c.credit, c.pairs, c.isComplete, c.isAbandoned = c.whole, 0, nil, false, false
-	c.positions = nil
-	c.memory.clear()
+// readCosted is read without locks that also returns the approximate cost of the request.
+func (e *execution) readCosted(reads []kv.Read) ([]kv.Result, admission.Cost, error) {
+	startCost := e.environment.Txn.GetStorageCost()
+	results, err := e.read(reads, kv.LockNone)
+	cost := e.environment.Txn.GetStorageCost() - startCost + roundTripCost + lookupCost*admission.Cost(len(reads))
+	for i := range results {
+		cost += receivedRowCost * admission.Cost(results[i].GetRowCount())
+	}
+	return results, cost, err
 }
 
-// recordRequest accounts for one round trip of lookups, and loads more of the index if they have paid for it.
-func (c *indexCache) recordRequest(readCount, pairCount int) error {
-	c.credit += roundTripTime + readCount*seekTime + pairCount*c.lookedUpPairTime
-	for c.credit >= minLoadTime && !c.isComplete && !c.isAbandoned {
-		c.remaining.Limit = c.credit / c.loadedPairTime
-		results, err := c.execution.read([]kv.Read{c.remaining}, kv.LockNone)
-		if err != nil {
-			return err
-		}
-		loaded := results[0].Pairs
+// lookUp executes lookups in storage, and then loads more of the index if they have paid for it.
+func (c *indexCache) lookUp(reads []kv.Read) ([]kv.Result, error) {
+	results, cost, err := c.execution.readCosted(reads)
+	if c.credit += loadBias * cost; c.remaining.Start == nil && c.credit < loadBias*minLoadCredit {
+		return results, err
+	}
+	for err == nil && c.credit >= roundTripCost && !c.isComplete && !c.isAbandoned {
+		err = c.loadMore()
+	}
+	return results, err
+}
+
+func (c *indexCache) startLoading() {
+	if c.selections == nil {
+		c.entryBuilder = c.execution.newEntryBuilder(c.node)
+		c.selections = c.execution.newKeyedSelectionBuilder(c.node, c.entryBuilder != nil)
+	}
+	indexID := c.node.Index.ID
+	if c.entryBuilder != nil {
+		indexID = c.node.Table.Primary.ID
+	}
+	span := keys.MakeIndexSpan(indexID)
+	c.remaining = kv.Read{Start: span.Start, End: span.End, Follow: c.node.FollowsEntries() && c.entryBuilder == nil,
+		Selection: c.selections.getSelection()}
+}
+
+func (c *indexCache) loadMore() error {
+	if c.remaining.Start == nil {
+		c.startLoading()
+	}
+	results, cost, err := c.execution.readCosted([]kv.Read{c.remaining})
+	if err != nil {
+		return err
+	}
+	c.credit -= cost
+	isLast := !c.remaining.Advance(results[0])
+	if err = c.addRows(results[0]); err == nil && isLast {
+		err = c.finishLoading()
+	}
+	if isOutOfMemory(err) || c.rows.memory.size > maxIndexCacheSize {
+		c.rows.reset()
+		c.isAbandoned = true
+		return nil
+	}
+	c.isComplete = isLast && err == nil
+	return err
+}
+
+func (c *indexCache) addRows(result kv.Result) (err error) {
+	for result.GetRowCount() > 0 && err == nil {
+		key, value := result.TakeKeyedRow()
 		if c.entryBuilder != nil {
-			if loaded, err = c.entryBuilder.buildEntries(loaded); err != nil {
+			if key, err = c.entryBuilder.buildKey(key, value); err != nil {
 				return err
 			}
 		}
-		if size := measurePairs(loaded) + len(loaded)*c.positionSize; c.memory.size+size > maxIndexCacheSize || c.memory.grow(size) != nil {
-			c.reset()
-			c.isAbandoned = true
-			return nil
-		}
-		c.pairs = append(c.pairs, loaded...)
-		c.credit -= roundTripTime + len(loaded)*c.loadedPairTime
-		if c.isComplete = !c.remaining.Advance(results[0]); c.isComplete && c.entryBuilder != nil {
-			return sortMetered(c.execution.meter, c.pairs, func(a, b kv.Pair) int { return bytes.Compare(a.Key, b.Key) })
-		}
+		err = c.rows.add(key, value)
+	}
+	return err
+}
+
+func (c *indexCache) finishLoading() error {
+	switch {
+	case c.node.IsPointLookup():
+		return c.rows.hashKeys()
+	case c.entryBuilder != nil:
+		return c.rows.sort()
 	}
 	return nil
 }
 
-// find returns the result of read from the complete cache.
-func (c *indexCache) find(read kv.Read) []kv.Pair {
+// cachedRows is the part of a complete cache that answers one read.
+type cachedRows struct {
+	position, count int
+}
+
+// find returns the rows of read, from the complete cache.
+func (c *indexCache) find(read *kv.Read) cachedRows {
 	if read.End == nil {
-		return c.findKey(read.Start)
+		position := c.rows.findKey(read.Start)
+		return cachedRows{position, min(position+1, 1)}
 	}
-	pairs := c.pairs[searchPairs(c.pairs, read.Start):]
-	if pairs = pairs[:searchPairs(pairs, read.End)]; read.Reverse {
-		pairs = slices.Clone(pairs)
-		slices.Reverse(pairs)
+	first := c.rows.countBelow(read.Start, 0)
+	end := c.rows.countBelow(read.End, first)
+	if read.Reverse {
+		return cachedRows{end - 1, end - first}
 	}
-	return pairs
+	return cachedRows{first, end - first}
 }
 
-func (c *indexCache) findKey(key []byte) []kv.Pair {
-	if c.positions == nil {
-		c.positions = make(map[string]int32, len(c.pairs))
-		for position := range c.pairs {
-			c.positions[types.NewBytes(c.pairs[position].Key).Text()] = int32(position)
-		}
+// takeValue removes the first of rows, and returns its value.
+func (c *indexCache) takeValue(rows *cachedRows) []byte {
+	value := c.rows.getValue(rows.position)
+	if rows.count--; c.node.Reverse {
+		rows.position--
+	} else {
+		rows.position++
 	}
-	if position, ok := c.positions[string(key)]; ok {
-		return c.pairs[position : position+1]
-	}
-	return nil
+	return value
 }
 
-// searchPairs returns the number of pairs below key.
-func searchPairs(pairs []kv.Pair, key []byte) int {
-	return sort.Search(len(pairs), func(i int) bool { return bytes.Compare(pairs[i].Key, key) >= 0 })
-}
-
-// entryBuilder converts rows into the pairs that reading their entries in a secondary index would return, with only the
-// columns that the scan needs. The keys equal the stored ones, so a read that started in storage can continue here.
+// entryBuilder computes the keys that a secondary index stores for rows. A read that started in the index can therefore
+// continue on rows from a scan of the table.
 type entryBuilder struct {
-	execution *execution
-	node      *plan.Scan
-	decoder   *table.Decoder
-	encoder   *table.IndexEncoder
-	row       []types.Datum
+	decoder *table.Decoder
+	encoder *table.IndexEncoder
+	row     []types.Datum
+	key     []byte
 }
 
-// newEntryBuilder returns nil unless the index has an entry for every row, keyed by plain columns.
-func (e *execution) newEntryBuilder(node *plan.Scan) *entryBuilder {
+// canDeriveEntries reports whether node follows the entries of an index that has one for every row, keyed by plain columns.
+func canDeriveEntries(node *plan.Scan) bool {
 	index := node.Table.GetIndex(node.Index.OID)
-	keyColumnIDs := index.GetKeyColumnIDs()
-	if index.Predicate != "" || node.KeyColumn != 0 || slices.Contains(keyColumnIDs, 0) {
+	return node.FollowsEntries() && index.Predicate == "" && !slices.Contains(index.GetKeyColumnIDs(), 0)
+}
+
+// newEntryBuilder returns nil unless canDeriveEntries.
+func (e *execution) newEntryBuilder(node *plan.Scan) *entryBuilder {
+	if !canDeriveEntries(node) {
 		return nil
 	}
 	// The encoder can fail only to compile an expression.
-	encoder, _ := table.NewIndexEncoder(node.Table, index, nil)
-	b := &entryBuilder{execution: e, node: node, encoder: encoder, row: e.newScratch(len(node.Columns))}
-	slots := make([]int, len(node.Columns))
-	for position, id := range node.Columns {
-		if slots[position] = -1; id != 0 || slices.Contains(keyColumnIDs, node.Table.Columns[position].ID) {
-			slots[position] = position
-		}
+	encoder, _ := table.NewIndexEncoder(node.Table, node.Table.GetIndex(node.Index.OID), nil)
+	slots := slices.Repeat([]int{-1}, len(node.Columns))
+	for _, id := range encoder.Index.GetKeyColumnIDs() {
+		position := node.Table.FindColumnByID(id)
+		slots[position] = position
 	}
-	b.decoder = table.NewDecoder(node.Table, slots)
+	b := &entryBuilder{decoder: table.NewDecoder(node.Table, slots), encoder: encoder, row: e.newScratch(len(node.Columns))}
+	// The encoder keeps the last key values.
+	e.onClose(func() { _, _, _ = encoder.GetKeyValues(b.row) })
 	return b
 }
 
-func (b *entryBuilder) buildEntries(rows []kv.Pair) ([]kv.Pair, error) {
-	// The entries share one array, so it is sliced only after it has stopped growing.
-	var data []byte
-	ends := make([][2]int, len(rows))
-	for i, row := range rows {
-		err := b.decoder.Decode(row.Value, b.row)
-		if err == nil {
-			data, err = b.encoder.AppendEntryKey(data, row.Key, b.row)
-		}
-		if err != nil {
-			return nil, err
-		}
-		keyEnd := len(data)
-		data = table.AppendRow(data, b.node.Table, b.row)
-		ends[i] = [2]int{keyEnd, len(data)}
+// buildKey returns the key of a row's entry, which is valid until the next call.
+func (b *entryBuilder) buildKey(rowKey, value []byte) (_ []byte, err error) {
+	if err = b.decoder.Decode(value, b.row); err == nil {
+		b.key, err = b.encoder.AppendEntryKey(b.key[:0], rowKey, b.row)
 	}
-	entries, start := make([]kv.Pair, len(rows)), 0
-	for i, end := range ends {
-		entries[i], start = kv.Pair{Key: data[start:end[0]], Value: data[end[0]:end[1]]}, end[1]
-	}
-	return entries, b.execution.meter.Step(2 * len(rows))
+	return b.key, err
 }

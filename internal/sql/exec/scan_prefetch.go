@@ -107,19 +107,16 @@ func (p *prefetcher) fetch(reader *pairReader) error {
 		p.positions = append(p.positions, position)
 	}
 	e.storeRegisters(source.columns, p.savedRegisters)
-	results, err := e.read(p.reads, kv.LockNone)
+	results, err := reader.read(p.reads)
 	if err != nil {
 		return err
 	}
 	p.results = append(p.results, results...)
-	size, pairCount := 0, 0
-	for _, result := range results {
-		size, pairCount = size+measurePairs(result.Pairs), pairCount+len(result.Pairs)
+	size := 0
+	for i := range results {
+		size += measureResult(&results[i])
 	}
-	if err := p.memory.grow(size); err != nil || reader.cache == nil {
-		return err
-	}
-	return reader.cache.recordRequest(len(p.reads), pairCount)
+	return p.memory.grow(size)
 }
 
 // addRead returns the index of the read for the current registers, or -1 unless there is exactly one. The scan

@@ -39,10 +39,13 @@ type pairReader struct {
 	lock       kv.LockMode
 	cache      *indexCache       // Nil unless the scan is restarted with varying keys.
 	selections *selectionBuilder // May be nil.
-	reads      []kv.Read
-	states     []readState // Parallels reads.
-	current    int         // The read whose pairs are being returned.
-	batchSize  int         // The Limit of the next request's scans, or 0.
+	substitute *tableSubstitute  // May be nil.
+	// onFetch, if set, is called before each request.
+	onFetch   func()
+	reads     []kv.Read
+	states    []readState // Parallels reads.
+	current   int         // The read whose pairs are being returned.
+	batchSize int         // The Limit of the next request's scans, or 0.
 	// maxReadCount bounds the reads of the next request.
 	maxReadCount int
 	request      []kv.Read
@@ -56,6 +59,7 @@ type pairReader struct {
 type readState struct {
 	// Result holds the rows that are fetched and not yet returned.
 	kv.Result
+	cached     cachedRows
 	size       int // The memory of the reply that the rows are a part of.
 	isComplete bool
 }
@@ -63,7 +67,9 @@ type readState struct {
 // reset drops the reads and their results.
 func (r *pairReader) reset() {
 	r.reads, r.states, r.request = resetSlice(r.reads), resetSlice(r.states), resetSlice(r.request)
-	r.unpacked.Value = nil
+	if r.unpacked.Value = nil; r.substitute != nil {
+		r.substitute.reset()
+	}
 	r.memory.clear()
 }
 
@@ -78,6 +84,16 @@ func (r *pairReader) next(end int) (*kv.Pair, error) {
 	for r.current < end {
 		state := &r.states[r.current]
 		switch {
+		case state.cached.count > 0:
+			r.unpacked.Value = r.cache.takeValue(&state.cached)
+			return &r.unpacked, nil
+		case r.substitute.isActive() && state.GetRowCount() > 0:
+			var err error
+			if r.unpacked.Value, err = r.substitute.takeValue(&state.Result); err != nil {
+				return nil, err
+			} else if r.unpacked.Value != nil {
+				return &r.unpacked, nil
+			}
 		case state.PackedCount > 0:
 			state.PackedCount--
 			r.unpacked.Value, state.Packed = fields.SplitPacked(state.Packed)
@@ -105,15 +121,27 @@ func (r *pairReader) skipTo(end int) {
 }
 
 func (r *pairReader) discard(state *readState) {
-	r.memory.shrink(state.size)
-	state.Result, state.size = kv.Result{}, 0
+	if state.size > 0 {
+		r.memory.shrink(state.size)
+		state.Result, state.size = kv.Result{}, 0
+	}
 }
 
 // fetch continues the current read and the later ones that have nothing buffered.
 func (r *pairReader) fetch() error {
 	if r.cache != nil && r.cache.isComplete {
-		r.states[r.current] = readState{Result: kv.Result{Pairs: r.cache.find(r.reads[r.current])}, isComplete: true}
+		state := &r.states[r.current]
+		state.cached, state.isComplete = r.cache.find(&r.reads[r.current]), true
 		return r.execution.meter.Step(2)
+	}
+	if r.onFetch != nil {
+		r.onFetch()
+	}
+	if r.substitute != nil && !r.substitute.isDecided && r.fetchedCount >= minSubstitutedFollowCount && r.batchSize == 0 &&
+		len(r.reads) == 1 && r.reads[0].IsContinued {
+		if err := r.substitute.consider(&r.reads[0]); err != nil {
+			return err
+		}
 	}
 	window := r.states[r.current:min(r.current+r.maxReadCount, len(r.states))]
 	isPending := func(state *readState) bool { return !state.isComplete && state.GetRowCount() == 0 }
@@ -128,32 +156,38 @@ func (r *pairReader) fetch() error {
 			r.request = append(r.request, read)
 		}
 	}
-	results, err := r.execution.read(r.request, r.lock)
+	results, err := r.read(r.request)
 	if err != nil {
 		return err
 	}
-	pairCount := 0
 	for i := range window {
 		if state := &window[i]; isPending(state) {
 			r.discard(state)
 			result := results[0]
 			results = results[1:]
-			*state = readState{result, measurePairs(result.Pairs) + len(result.Packed), !r.reads[r.current+i].Advance(result)}
+			*state = readState{Result: result, size: measureResult(&result), isComplete: !r.reads[r.current+i].Advance(result)}
 			if err := r.memory.grow(state.size); err != nil {
 				return err
 			}
-			pairCount += result.GetRowCount()
+			r.fetchedCount += result.GetRowCount()
 		}
 	}
-	r.fetchedCount += pairCount
 	r.growBatch()
-	if r.cache != nil {
-		return r.cache.recordRequest(len(r.request), pairCount)
-	}
 	return nil
 }
 
+// read executes the scan's reads in storage.
+func (r *pairReader) read(reads []kv.Read) ([]kv.Result, error) {
+	if r.cache != nil {
+		return r.cache.lookUp(reads)
+	}
+	return r.execution.read(reads, r.lock)
+}
+
 func (r *pairReader) getSelection() *kv.Selection {
+	if r.substitute.isActive() {
+		return r.substitute.selections.getSelection()
+	}
 	if r.selections == nil || r.reads[r.current].Follow && r.fetchedCount < minSelectedFollowCount {
 		return nil
 	}
@@ -171,10 +205,10 @@ func (r *pairReader) growBatch() {
 	}
 }
 
-func measurePairs(pairs []kv.Pair) int {
-	size := len(pairs) * pairSize
-	for i := range pairs {
-		size += len(pairs[i].Key) + len(pairs[i].Value)
+func measureResult(result *kv.Result) int {
+	size := len(result.Packed) + len(result.Pairs)*pairSize
+	for i := range result.Pairs {
+		size += len(result.Pairs[i].Key) + len(result.Pairs[i].Value)
 	}
 	return size
 }

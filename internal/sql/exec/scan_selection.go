@@ -14,7 +14,7 @@ import (
 )
 
 // countSelection asks for the number of a scan's rows only.
-var countSelection = &kv.Selection{Program: fields.AppendProgram(nil, nil, nil), IsPacked: true}
+var countSelection = &kv.Selection{Program: fields.AppendProgram(nil, nil, fields.Projection{}), IsPacked: true}
 
 // selectionBuilder derives what storage may omit from a scan's result: the columns that nothing reads, and rows that
 // evidently fail the filter. The scan still applies its whole filter, so a test may pass any row that it cannot decide.
@@ -22,9 +22,11 @@ type selectionBuilder struct {
 	execution  *execution
 	node       *plan.Scan
 	clauses    []testAppender
-	projection []uint64
-	selection  kv.Selection
-	isBuilt    bool
+	projection fields.Projection
+	// bound, if set, is a clause that a consumer has added.
+	bound     testAppender
+	selection kv.Selection
+	isBuilt   bool
 }
 
 // testAppender appends alternative tests, of which each row that satisfies a condition passes one. It returns false if
@@ -36,20 +38,54 @@ func (e *execution) newSelectionBuilder(node *plan.Scan) *selectionBuilder {
 	if node.IsPointLookup() || node.Lock.Strength != plan.LockNone {
 		return nil
 	}
-	b := &selectionBuilder{execution: e, node: node}
-	b.addClauses(node.Filter)
-	b.selection.IsPacked = node.KeyColumn == 0 && node.ValueColumn == 0
-	if !b.selection.IsPacked && len(b.clauses) == 0 {
+	b := e.compileSelection(node, nil)
+	if b.selection.IsPacked = node.KeyColumn == 0 && node.ValueColumn == 0; !b.selection.IsPacked && len(b.clauses) == 0 {
 		return nil
 	}
-	for position, id := range node.Columns {
-		if id != 0 {
-			b.projection = append(b.projection, uint64(node.Table.Columns[position].ID))
+	return b
+}
+
+// newKeyedSelectionBuilder returns a builder whose packed rows have their keys, and optionally the columns of the
+// scan's index.
+func (e *execution) newKeyedSelectionBuilder(node *plan.Scan, hasIndexColumns bool) *selectionBuilder {
+	var index *catalog.Index
+	if hasIndexColumns {
+		index = node.Table.GetIndex(node.Index.OID)
+	}
+	b := e.compileSelection(node, index)
+	b.selection.IsPacked, b.projection.HasKey = true, true
+	return b
+}
+
+// compileSelection keeps the columns that the scan reads, and those of index unless that is nil.
+func (e *execution) compileSelection(node *plan.Scan, index *catalog.Index) *selectionBuilder {
+	b := &selectionBuilder{execution: e, node: node, selection: kv.Selection{RowSpan: keys.MakeIndexSpan(node.Table.Primary.ID)}}
+	b.addClauses(node.Filter)
+	for position, register := range node.Columns {
+		if id := node.Table.Columns[position].ID; register != 0 || index != nil && slices.Contains(index.GetKeyColumnIDs(), id) {
+			b.projection.FieldIDs = append(b.projection.FieldIDs, uint64(id))
 		}
 	}
-	b.selection.RowSpan = keys.MakeIndexSpan(node.Table.Primary.ID)
-	e.onClose(func() { b.isBuilt = false })
+	e.onClose(func() { b.isBuilt, b.bound = false, nil })
 	return b
+}
+
+// setBound lets storage omit the rows whose column key sorts after value. A NULL value removes the bound.
+func (b *selectionBuilder) setBound(key plan.SortKey, value types.Datum) {
+	column := b.findColumn(key.Expr)
+	if column == nil || !isOrderedAsStored(column.Type) || value.IsNull() && b.bound == nil {
+		return
+	}
+	passing := fields.Less | fields.Equal
+	if key.Descending {
+		passing = fields.Greater | fields.Equal
+	}
+	if key.NullsFirst {
+		passing |= fields.Null | fields.Absent
+	}
+	if b.isBuilt, b.bound = false, nil; !value.IsNull() {
+		b.bound = func(tests []fields.Test) ([]fields.Test, bool) { return appendTest(tests, column, passing, value) }
+	}
 }
 
 // getSelection returns the selection of the current execution.
@@ -58,7 +94,10 @@ func (b *selectionBuilder) getSelection() *kv.Selection {
 		return &b.selection
 	}
 	var tests []fields.Test
-	for _, appendClause := range b.clauses {
+	for _, appendClause := range append(slices.Clip(b.clauses), b.bound) {
+		if appendClause == nil {
+			break
+		}
 		if extended, ok := appendClause(tests); ok && len(extended) > len(tests) && len(extended) <= fields.MaxTestCount {
 			tests = extended
 			tests[len(tests)-1].EndsClause = true

@@ -128,3 +128,55 @@ func TestScansSeeConcurrentCommits(t *testing.T) {
 		require.NoError(t, group.Wait())
 	})
 }
+
+// A statement that modifies data keeps to its index, so it gives the expected rows of the adaptive strategies.
+func TestAdaptiveReadsAgreeWithIndexReads(t *testing.T) {
+	const schema = itemsSchema + `;
+		CREATE UNIQUE INDEX ON items (label, number, id);
+		CREATE INDEX ON items (day DESC, ratio);
+		CREATE INDEX ON items ((id % 900)) WHERE flag;
+		CREATE TABLE keyless AS SELECT id, bucket, label FROM items;
+		CREATE INDEX ON keyless (bucket);
+		CREATE TABLE empty (id int)`
+	startLayouts(t, schema, func(t *testing.T, url string) {
+		connection := sqltest.Connect(t, url)
+		requireSameRows := func() {
+			for _, query := range []string{
+				"SELECT a.id, b.label FROM items a JOIN items b ON b.id = a.bucket * 6 AND b.flag",
+				"SELECT a.id, b.amount FROM items a LEFT JOIN items b ON b.bucket = a.id AND b.number >= 0",
+				"SELECT a.id, b.label FROM items a JOIN keyless b ON b.bucket = a.id",
+				"SELECT a.id, b.label FROM items a JOIN items b ON b.id % 900 = a.id AND b.flag",
+				"SELECT a.id, b.amount FROM items a JOIN items b USING (label, number, id)",
+				"SELECT id FROM items a WHERE NOT EXISTS (SELECT FROM items b WHERE b.bucket = a.id AND b.level = 'low')",
+				"SELECT id, (SELECT count(*) FROM items b WHERE b.bucket = a.id) FROM items a",
+				"SELECT id, ARRAY(SELECT amount FROM items b WHERE b.bucket = a.id ORDER BY b.id DESC LIMIT 2) FROM items a",
+				"SELECT id, (SELECT b.id FROM items b WHERE b.day = a.day AND b.ratio > a.ratio ORDER BY b.ratio, b.id LIMIT 1) FROM items a",
+				"SELECT id, label FROM items WHERE bucket >= 10",
+				"SELECT id, label FROM items WHERE day < '2000-01-04' AND flag IS NOT NULL",
+				"SELECT id, label FROM keyless WHERE bucket < 990",
+			} {
+				summary := "SELECT count(*) || md5(string_agg(q::text, '' ORDER BY q::text)) FROM (" + query + ") q"
+				require.Equal(t, connection.Run("WITH unused AS (DELETE FROM empty) "+summary), connection.Run(summary), query)
+			}
+		}
+		requireSameRows()
+		connection.Run("BEGIN; UPDATE items SET bucket = bucket + 1, flag = true WHERE id % 37 = 0; DELETE FROM items WHERE id % 41 = 0")
+		requireSameRows()
+	})
+}
+
+// A row value makes the sort compare values, and neither encode them nor bound its scan.
+func TestEncodedAndBoundedSortsAgreeWithComparison(t *testing.T) {
+	startLayouts(t, itemsSchema, func(t *testing.T, url string) {
+		connection := sqltest.Connect(t, url)
+		for _, column := range []string{"number", "amount", "ratio", "label", "padded", "level", "data", "added", "ARRAY[day]", "bucket + 0"} {
+			for _, direction := range []string{"", "DESC", "NULLS FIRST", "DESC NULLS LAST"} {
+				const query = "SELECT md5(string_agg(concat(id, amount, data), '')) FROM (SELECT * FROM (SELECT * FROM items %s) i ORDER BY %s %s, %s LIMIT %s) s"
+				for _, limit := range []string{"ALL", "30"} {
+					expected := connection.Run(fmt.Sprintf(query, "OFFSET 0", column, direction, "ROW(flag)", limit))
+					require.Equal(t, expected, connection.Run(fmt.Sprintf(query, "", column, direction, "flag", limit)), "%s %s", column, direction)
+				}
+			}
+		}
+	})
+}

@@ -71,8 +71,10 @@ type Scan struct {
 	// LikePattern, if set, restricts the key column that follows the matched ones to the pattern's literal prefix.
 	LikePattern *Expr
 	Reverse     bool
-	Filter      *Expr
-	Lock        RowLock
+	// IsOrdered is set if the consumer may rely on the order of the index.
+	IsOrdered bool
+	Filter    *Expr
+	Lock      RowLock
 	// Lookahead, if set, buffers the next values of the registers that the key constraints read.
 	Lookahead *Lookahead
 

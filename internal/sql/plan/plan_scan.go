@@ -175,7 +175,7 @@ func (p *planner) planIndexScan(source *Source, index *boundIndex, r request) pa
 	result.runCost += m.entryCount * memoryRowCost * float64(len(m.filters)) / float64(len(r.filters)+1)
 	for _, isReverse := range []bool{false, true} {
 		if result.isOrdered = m.providesOrder(source, r, isReverse); result.isOrdered {
-			scan.Reverse = isReverse
+			scan.Reverse, scan.IsOrdered = isReverse, len(r.order) > 0
 			break
 		}
 	}

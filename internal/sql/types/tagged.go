@@ -18,7 +18,7 @@ type TaggedField struct {
 // DecodeTaggedValues writes the values of selected to output, where they alias data. Both selected and data are in
 // ascending ID order, and it reads no further than the last field.
 //
-// This is the inner loop of every scan, so it handles integers and short strings without a call.
+// This is the inner loop of every scan, so it handles integers, short strings and small numerics without a call.
 func DecodeTaggedValues(data []byte, selected []TaggedField, output []Datum) (err error) {
 	position := 0
 	for i := range selected {
@@ -41,8 +41,12 @@ func DecodeTaggedValues(data []byte, selected []TaggedField, output []Datum) (er
 			}
 			tag := data[start]
 			if position = start + int(fields.FixedSizes[tag]); position == start {
-				_, size := fields.LocatePayload(data[start:])
-				position += size
+				if start+1 < len(data) && data[start+1] < 0x80 {
+					position += 2 + int(data[start+1])
+				} else {
+					_, size := fields.LocatePayload(data[start:])
+					position += size
+				}
 			}
 			if position <= start || position > len(data) {
 				return newCorruptionError()
@@ -57,6 +61,9 @@ func DecodeTaggedValues(data []byte, selected []TaggedField, output []Datum) (er
 				*value = NewBytes(data[start+1 : position])
 			case tag < fields.TagFloat && tag != fields.TagNull:
 				*value = NewInt(fields.ReadBigEndian(data[start+1 : position]))
+			case tag == fields.TagDecimal && position-start > 3 && data[start+1]|data[start+2] < 0x80:
+				coefficient, _ := binary.Varint(data[start+3 : position])
+				*value = newSmallNumeric(int64(data[start+2]>>1), coefficient)
 			default:
 				if *value, _, err = field.Type.DecodeValue(data[start:position]); err != nil {
 					return err

@@ -147,8 +147,7 @@ func (r *payloadReader) decode(t *Type, tag byte) Datum {
 		copy(word[:], r.data)
 		return Datum{word: binary.BigEndian.Uint64(word[:]), tag: uint64(kindFloat)}
 	case fields.TagDecimal:
-		header := r.readVarint()
-		return NewNumeric(decimal.Decimal{Small: r.readVarint(), Scale: int32(header / 4), Form: decimal.Form(header%4 - 1)})
+		return newSmallNumeric(r.readVarint(), r.readVarint())
 	case valueBigNumeric:
 		header := r.readVarint()
 		coefficient := new(big.Int).SetBytes(r.data)
@@ -168,6 +167,11 @@ func (r *payloadReader) decode(t *Type, tag byte) Datum {
 		values[i] = r.readValue(t.Fields[i].Type)
 	}
 	return NewRecord(t, values)
+}
+
+// newSmallNumeric takes the two varints of a fields.TagDecimal payload.
+func newSmallNumeric(header, coefficient int64) Datum {
+	return NewNumeric(decimal.Decimal{Small: coefficient, Scale: int32(header >> 2), Form: decimal.Form(header&3 - 1)})
 }
 
 func (r *payloadReader) decodeArray(t *Type) Datum {

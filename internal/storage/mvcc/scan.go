@@ -180,7 +180,7 @@ func (s *scanner) getCachedRowCost() admission.Cost {
 	if !s.options.IsPacked || s.read.Follow {
 		return admission.CachedRowCost
 	}
-	if selector := s.options.Selector; selector.GetTestCount()+selector.GetProjectedCount() > 0 {
+	if selector := s.options.Selector; selector.GetTestCount() > 0 || !selector.Projection.IsEmpty() {
 		return admission.CachedRowCost
 	}
 	return 0
@@ -211,7 +211,7 @@ func (s *scanner) addRow(key, value []byte) (err error) {
 		}
 		if s.options.IsPacked {
 			size := len(s.packed)
-			s.packed = selector.AppendProjection(s.packed, value)
+			s.packed = selector.AppendProjection(s.packed, key, value)
 			s.rowCount, s.Cost = s.rowCount+1, s.Cost+admission.ReadByteCost*admission.Cost(len(s.packed)-size)
 			return nil
 		}

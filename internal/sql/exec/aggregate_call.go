@@ -1,0 +1,136 @@
+package exec
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// aggregatorSize approximates the memory of an empty builtins.Aggregator.
+const aggregatorSize = 64
+
+// aggregateCall holds the state of one aggregate function for all groups.
+type aggregateCall struct {
+	execution   *execution
+	expr        *plan.Expr
+	filter      evaluator
+	args        exprList
+	skipsNulls  bool
+	registers   []types.Datum         // The argument, if it is one register.
+	aggregators []builtins.Aggregator // By group.
+	// seen holds the group and the arguments of each row of a DISTINCT aggregate.
+	seen *keyTable
+	// sorter defers the rows of an ordered aggregate. Each has the group and the sort keys, and then the
+	// group and the arguments.
+	sorter   *sorter
+	sortKeys []operand
+	row      []types.Datum
+	memory   memoryCharge
+}
+
+func (e *execution) newAggregateCall(expr *plan.Expr) *aggregateCall {
+	options := expr.Aggregate
+	c := &aggregateCall{execution: e, expr: expr, filter: e.compile(options.Filter), args: e.compileList(expr.Args),
+		skipsNulls: !expr.Call.Function.AcceptsNull, memory: memoryCharge{execution: e}}
+	order := options.OrderBy
+	if options.Distinct {
+		c.seen = e.newKeyTable(append([]*types.Type{types.Int8}, plan.ListTypes(expr.Args)...))
+		// PostgreSQL removes duplicates by sorting, and applications rely on the order of array_agg(DISTINCT x).
+		for _, arg := range expr.Args {
+			if expr.Name != "count" {
+				order = append(slices.Clip(order), plan.SortKey{Expr: arg})
+			}
+		}
+	}
+	if len(order) > 0 {
+		c.sortKeys = e.compileOperands(plan.ListSortExprs(order))
+		c.sorter = e.newSorter(append([]plan.SortKey{{Expr: plan.NewConstant(types.Null, types.Int8)}}, order...),
+			append([]*types.Type{types.Int8}, plan.ListTypes(expr.Args)...))
+	}
+	if c.seen != nil || c.sorter != nil {
+		c.row = e.newScratch(2 + len(order) + len(expr.Args))
+	}
+	e.onClose(c.reset)
+	return c
+}
+
+func (c *aggregateCall) reset() {
+	c.aggregators = resetSlice(c.aggregators)
+	c.memory.clear()
+	if c.seen != nil {
+		c.seen.reset()
+	}
+	if c.sorter != nil {
+		c.sorter.reset(0)
+	}
+}
+
+func (c *aggregateCall) addGroup() error {
+	c.aggregators = append(c.aggregators, c.expr.Call.NewAggregator())
+	return c.memory.grow(aggregatorSize)
+}
+
+func (c *aggregateCall) accumulate(group int) error {
+	if c.filter != nil {
+		if passes, err := testCondition(c.filter); !passes {
+			return err
+		}
+	}
+	args, err := c.args.evaluate()
+	if err != nil || c.skipsNulls && hasNull(args) {
+		return err
+	}
+	if c.row == nil {
+		return c.memory.addToAggregator(c.aggregators[group], args)
+	}
+	c.row[0] = types.NewInt(int64(group))
+	if c.seen != nil {
+		copy(c.row[1:], args)
+		if _, isNew, err := c.seen.insert(c.row[:1+len(args)]); !isNew || err != nil {
+			return err
+		}
+	}
+	if c.sorter == nil {
+		return c.memory.addToAggregator(c.aggregators[group], args)
+	}
+	if err := evaluateInto(c.row[1:], c.sortKeys); err != nil {
+		return err
+	}
+	c.row[1+len(c.sortKeys)] = c.row[0]
+	copy(c.row[2+len(c.sortKeys):], args)
+	return c.sorter.add(c.row)
+}
+
+// addToAggregator adds a row to aggregator, and takes over the memory that the aggregator charges for it.
+func (c *memoryCharge) addToAggregator(aggregator builtins.Aggregator, args []types.Datum) error {
+	e := c.execution
+	usedSize := e.meter.GetUsedSize()
+	err := aggregator.Add(e.context, args)
+	c.adopt(e.meter.GetUsedSize() - usedSize)
+	return err
+}
+
+// flush feeds the deferred rows to their aggregators, in order.
+func (c *aggregateCall) flush() error {
+	if c.sorter == nil {
+		return nil
+	}
+	err := c.sorter.sort()
+	for err == nil {
+		row, hasRow, readError := c.sorter.next()
+		if err = readError; !hasRow {
+			break
+		}
+		if err = c.memory.addToAggregator(c.aggregators[row[0].Int()], row[1:]); err == nil {
+			err = c.execution.meter.Step(1)
+		}
+	}
+	c.sorter.reset(0)
+	return err
+}
+
+func (c *aggregateCall) getResult(group int) (types.Datum, error) {
+	return c.aggregators[group].Result(c.execution.context)
+}

@@ -1,0 +1,243 @@
+package exec
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"hash/maphash"
+	"math/bits"
+	"sort"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/kv/fields"
+)
+
+const (
+	minChunkSize, maxChunkSize = 4 << 10, 256 << 10
+	packedEntrySize            = 16
+	wordSize                   = 8
+	// maxInsertionSortCount is the largest bucket that the radix sort does not divide.
+	maxInsertionSortCount = 24
+	// maxRadixDepth is the length of a common prefix from which keys are sorted by comparison.
+	maxRadixDepth = 64
+)
+
+var packedHashSeed = maphash.MakeSeed()
+
+// packedRows is a list of encoded keys and values, which the garbage collector need not scan. No key may be a prefix of
+// another. The slices that it returns are never modified.
+type packedRows struct {
+	memory  memoryCharge
+	chunks  [][]byte
+	entries []packedEntry
+	// slots is a hash table of positions plus one, or nil.
+	slots []uint32
+}
+
+// packedEntry stands for a row. word holds 8 bytes of its key, which decide most comparisons without a cache miss.
+// Outside sort those are the first.
+type packedEntry struct {
+	word          uint64
+	chunk, offset uint32
+}
+
+func (e *execution) newPackedRows() *packedRows {
+	rows := &packedRows{memory: memoryCharge{execution: e}}
+	e.onClose(rows.reset)
+	return rows
+}
+
+func (r *packedRows) reset() {
+	r.chunks, r.entries, r.slots = nil, nil, nil
+	r.memory.clear()
+}
+
+func readWord(key []byte) uint64 {
+	if len(key) >= wordSize {
+		return binary.BigEndian.Uint64(key)
+	}
+	var word uint64
+	for _, next := range key {
+		word = word<<8 | uint64(next)
+	}
+	return word << (8 * (wordSize - len(key)))
+}
+
+func (r *packedRows) add(key, value []byte) error {
+	const bytesPerStep = 256
+	size, last := 2*binary.MaxVarintLen32+len(key)+len(value), len(r.chunks)-1
+	if last < 0 || cap(r.chunks[last])-len(r.chunks[last]) < size {
+		capacity := max(size, min(max(minChunkSize, r.memory.size/4), maxChunkSize))
+		if err := r.memory.grow(capacity); err != nil {
+			return err
+		}
+		r.chunks, last = append(r.chunks, make([]byte, 0, capacity)), last+1
+	}
+	if len(r.entries) == cap(r.entries) {
+		growth := max(len(r.entries)/2, minChunkSize/packedEntrySize)
+		if err := r.memory.grow(growth * packedEntrySize); err != nil {
+			return err
+		}
+		r.entries = append(make([]packedEntry, 0, len(r.entries)+growth), r.entries...)
+	}
+	r.entries = append(r.entries, packedEntry{readWord(key), uint32(last), uint32(len(r.chunks[last]))})
+	r.chunks[last] = codec.AppendBytes(codec.AppendBytes(r.chunks[last], key), value)
+	return r.memory.execution.meter.Step(1 + size/bytesPerStep)
+}
+
+func (r *packedRows) getKey(entry packedEntry) []byte {
+	key, _ := fields.SplitPacked(r.chunks[entry.chunk][entry.offset:])
+	return key
+}
+
+func (r *packedRows) getValue(position int) []byte {
+	entry := r.entries[position]
+	_, rest := fields.SplitPacked(r.chunks[entry.chunk][entry.offset:])
+	value, _ := fields.SplitPacked(rest)
+	return value
+}
+
+// sort orders the rows by key, stably.
+func (r *packedRows) sort() error {
+	scratchSize := len(r.entries) * packedEntrySize
+	if err := r.memory.grow(scratchSize); err != nil {
+		return err
+	}
+	defer r.memory.shrink(scratchSize)
+	return r.sortBucket(r.entries, make([]packedEntry, len(r.entries)), 0)
+}
+
+// sortBucket is a radix sort, most significant byte first, of entries whose keys share their first depth bytes and
+// whose words hold the next.
+func (r *packedRows) sortBucket(entries, scratch []packedEntry, depth int) error {
+	if err := r.memory.execution.meter.Step(1 + len(entries)/8); err != nil {
+		return err
+	}
+	if len(entries) <= maxInsertionSortCount {
+		r.sortByInsertion(entries)
+		return nil
+	}
+	var differentBits uint64
+	for i := range entries {
+		differentBits |= entries[i].word ^ entries[0].word
+	}
+	if differentBits == 0 {
+		return r.sortByNextWord(entries, scratch, depth+wordSize)
+	}
+	ends, err := r.distribute(entries, scratch, max(bits.Len64(differentBits)-8, 0))
+	for digit, start := 0, 0; digit < len(ends) && err == nil; digit, start = digit+1, int(ends[digit]) {
+		if end := int(ends[digit]); end-start > 1 {
+			err = r.sortBucket(entries[start:end], scratch[start:end], depth)
+		}
+	}
+	return err
+}
+
+// distribute orders entries by the 8 bits of their words above shift, and returns the end of each bucket.
+func (r *packedRows) distribute(entries, scratch []packedEntry, shift int) (ends [256]uint32, err error) {
+	const entriesPerCheck = 4096
+	for i := range entries {
+		ends[uint8(entries[i].word>>shift)]++
+	}
+	start := uint32(0)
+	for digit, count := range ends {
+		ends[digit], start = start, start+count
+	}
+	for i := range entries {
+		digit := uint8(entries[i].word >> shift)
+		scratch[ends[digit]] = entries[i]
+		if ends[digit]++; i%entriesPerCheck == entriesPerCheck-1 {
+			if err := r.memory.execution.meter.Step(entriesPerCheck / 16); err != nil {
+				return ends, err
+			}
+		}
+	}
+	copy(entries, scratch)
+	return ends, nil
+}
+
+// sortByNextWord sorts entries whose keys share their first depth bytes, and leaves their words unchanged.
+func (r *packedRows) sortByNextWord(entries, scratch []packedEntry, depth int) error {
+	meter, word := r.memory.execution.meter, entries[0].word
+	if len(r.getKey(entries[0])) <= depth {
+		return nil
+	}
+	if depth >= maxRadixDepth {
+		return sortMetered(meter, entries, func(a, b packedEntry) int {
+			return cmp.Or(bytes.Compare(r.getKey(a), r.getKey(b)), cmp.Compare(a.chunk, b.chunk), cmp.Compare(a.offset, b.offset))
+		})
+	}
+	for i := range entries {
+		entries[i].word = readWord(r.getKey(entries[i])[depth:])
+		if err := meter.Step(1); err != nil {
+			return err
+		}
+	}
+	err := r.sortBucket(entries, scratch, depth)
+	for i := range entries {
+		entries[i].word = word
+	}
+	return err
+}
+
+func (r *packedRows) sortByInsertion(entries []packedEntry) {
+	for next := 1; next < len(entries); next++ {
+		entry, position := entries[next], next
+		for ; position > 0; position-- {
+			previous := entries[position-1]
+			if previous.word < entry.word || previous.word == entry.word && bytes.Compare(r.getKey(previous), r.getKey(entry)) <= 0 {
+				break
+			}
+			entries[position] = previous
+		}
+		entries[position] = entry
+	}
+}
+
+// countBelow returns the first position from start on whose key is not below key. The rows must be sorted.
+func (r *packedRows) countBelow(key []byte, start int) int {
+	word := readWord(key)
+	isAtOrAbove := func(offset int) bool {
+		entry := r.entries[start+offset]
+		return entry.word > word || entry.word == word && bytes.Compare(r.getKey(entry), key) >= 0
+	}
+	// The end of a span is usually near its start.
+	const nearCount = 64
+	count := len(r.entries) - start
+	if count > nearCount && isAtOrAbove(nearCount) {
+		count = nearCount
+	}
+	return start + sort.Search(count, isAtOrAbove)
+}
+
+// hashKeys prepares findKey. The keys must be distinct.
+func (r *packedRows) hashKeys() error {
+	const slotSize = 4
+	slotCount := 2 << bits.Len(uint(len(r.entries)))
+	if err := r.memory.grow(slotCount * slotSize); err != nil {
+		return err
+	}
+	r.slots = make([]uint32, slotCount)
+	for position, entry := range r.entries {
+		r.slots[r.probe(r.getKey(entry))] = uint32(position + 1)
+		if err := r.memory.execution.meter.Step(1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// probe returns the slot that holds key or would.
+func (r *packedRows) probe(key []byte) int {
+	word, mask := readWord(key), len(r.slots)-1
+	slot := int(maphash.Bytes(packedHashSeed, key)) & mask
+	for ; r.slots[slot] != 0; slot = (slot + 1) & mask {
+		if entry := r.entries[r.slots[slot]-1]; entry.word == word && bytes.Equal(r.getKey(entry), key) {
+			break
+		}
+	}
+	return slot
+}
+
+// findKey returns the position of key, or -1.
+func (r *packedRows) findKey(key []byte) int { return int(r.slots[r.probe(key)]) - 1 }
