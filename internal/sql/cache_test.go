@@ -1,11 +1,13 @@
 package sql
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 )
 
 func TestTenantCannotFlushSharedCache(t *testing.T) {
@@ -36,6 +38,23 @@ func TestFilledCacheAdmitsOnlyRepeatedKeys(t *testing.T) {
 	cache.put(&quota, unfilteredEntryCount, 1, 1)
 	_, found := cache.get(unfilteredEntryCount)
 	require.True(t, found)
+}
+
+func TestIdleTenantKeepsCatalogFromItsSecondVisit(t *testing.T) {
+	registry := newTenantRegistry(1<<20, 1)
+	defer registry.close()
+	visit := func(name string) *committedCatalog {
+		state, err := registry.acquire(name, 1, nil)
+		require.NoError(t, err)
+		state.publishCatalog(&committedCatalog{1, catalog.Empty})
+		registry.release(state)
+		return registry.find(name).catalog.Load()
+	}
+	for index := range unfilteredEntryCount {
+		require.NotNil(t, visit(strconv.Itoa(index)))
+	}
+	require.Nil(t, visit("rare"))
+	require.NotNil(t, visit("rare"))
 }
 
 func TestUsageTableKeepsExpensiveStatement(t *testing.T) {

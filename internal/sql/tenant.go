@@ -26,8 +26,9 @@ type tenantState struct {
 	database    kv.Database
 	share       admission.Share
 	memory      *admission.MemoryAccount
-	// sessionCount is guarded by tenantRegistry.mutex.
+	// sessionCount and hasBeenIdle are guarded by tenantRegistry.mutex.
 	sessionCount int
+	hasBeenIdle  bool
 
 	// catalog is the newest that this node has seen. It is a hint: the home range verifies its version.
 	catalog atomic.Pointer[committedCatalog]
@@ -108,6 +109,11 @@ func (r *tenantRegistry) release(state *tenantState) {
 	defer r.mutex.Unlock()
 	if state.sessionCount--; state.sessionCount == 0 && r.active[state.name] == state {
 		delete(r.active, state.name)
+		// As in sharedCache, a catalog that was used once is not kept.
+		if !state.hasBeenIdle && r.idle.EstimatedSize() >= unfilteredEntryCount {
+			state.catalog.Store(nil)
+		}
+		state.hasBeenIdle = true
 		r.idle.Set(state.name, state)
 	}
 }

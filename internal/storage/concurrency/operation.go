@@ -18,8 +18,9 @@ import (
 const (
 	// maxInlineKeyCount is the most keys that a request may name and still run on the connection's goroutine.
 	maxInlineKeyCount = 48
-	// manyKeyCount is the number of point reads from which they share an iterator.
-	manyKeyCount = 64
+	// manyKeyCount is the number of point reads from which they share an iterator. It is lower in a schema change,
+	// whose keys tend to be in new, empty tables.
+	manyKeyCount, manySchemaChangeKeyCount = 64, 8
 )
 
 // operation is one request, from its arrival to its reply. One goroutine owns it at a time: an attempt must not touch
@@ -216,7 +217,8 @@ func (a *attempt) attach() (err error) {
 		a.selectIncarnation(a.request.Incarnation)
 		a.reader.IgnoredIntents = a.request.IgnoredIntents
 		a.reader.AssumesIntents = a.request.IsPlainRead()
-		if len(a.request.Reads)+len(a.request.Mutations) >= manyKeyCount {
+		if keyCount := len(a.request.Reads) + len(a.request.Mutations); keyCount >= manyKeyCount ||
+			keyCount >= manySchemaChangeKeyCount && a.hasFlag(message.FlagSchemaChange) {
 			a.reader.ExpectManyKeys(getKeyInterval(&a.request))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -27,7 +28,9 @@ type model struct {
 	// ranges is in key order.
 	ranges []*modelRange
 	// databases maps a prefix to the database's load.
-	databases    map[string]float64
+	databases map[string]float64
+	// loads follows the actions of the current interval.
+	loads        map[kv.NodeID]nodeLoad
 	lastRangeID  kv.RangeID
 	actionCounts map[actionKind]int
 }
@@ -41,7 +44,7 @@ type modelRange struct {
 func newModel(t *testing.T, config Config, domains ...string) *model {
 	m := &model{
 		t: t, config: config.applyDefaults(), random: rand.New(rand.NewPCG(1, 2)),
-		databases: map[string]float64{}, actionCounts: map[actionKind]int{},
+		databases: map[string]float64{}, loads: map[kv.NodeID]nodeLoad{}, actionCounts: map[actionKind]int{},
 	}
 	for _, domain := range domains {
 		m.addNode(domain)
@@ -86,7 +89,11 @@ func (m *model) addIdleDatabases(count int) {
 }
 
 func (m *model) findRange(key []byte) *modelRange {
-	return m.ranges[slices.IndexFunc(m.ranges, func(led *modelRange) bool { return led.descriptor.Span.Contains(key) })]
+	return m.ranges[m.findRangeIndex(key)]
+}
+
+func (m *model) findRangeIndex(key []byte) int {
+	return sort.Search(len(m.ranges), func(index int) bool { return bytes.Compare(m.ranges[index].descriptor.Span.End, key) > 0 })
 }
 
 func (m *model) listPrefixes(span keys.Span) [][]byte {
@@ -119,48 +126,59 @@ func (m *model) computeLoads() map[kv.NodeID]nodeLoad {
 		loads[member.NodeID] = nodeLoad{}
 	}
 	for _, led := range m.ranges {
-		for _, replica := range led.descriptor.Replicas {
-			load := loads[replica.NodeID]
-			if load.ReplicaCount++; replica.NodeID == led.leaderID {
-				load.LeaderCount, load.RUPerSecond = load.LeaderCount+1, load.RUPerSecond+led.ruPerSecond
-			}
-			loads[replica.NodeID] = load
-		}
+		addLoad(loads, led, 1)
 	}
 	return loads
+}
+
+// addLoad adds a range to the loads of its nodes, or with a sign of -1 subtracts it.
+func addLoad(loads map[kv.NodeID]nodeLoad, led *modelRange, sign int) {
+	for _, replica := range led.descriptor.Replicas {
+		load := loads[replica.NodeID]
+		if load.ReplicaCount += sign; replica.NodeID == led.leaderID {
+			load.LeaderCount, load.RUPerSecond = load.LeaderCount+sign, load.RUPerSecond+float64(sign)*led.ruPerSecond
+		}
+		loads[replica.NodeID] = load
+	}
 }
 
 // run advances the model, and returns the number of actions that took effect.
 func (m *model) run(duration time.Duration) (actionCount int) {
 	for end := m.now + duration; m.now < end; m.now += m.config.Interval {
+		ledRanges := map[kv.NodeID][]*modelRange{}
 		for _, led := range m.ranges {
 			m.measure(led)
+			ledRanges[led.leaderID] = append(ledRanges[led.leaderID], led)
 		}
-		known, staleLoads := newTopology(membership.NewView(slices.Clone(m.members))), m.computeLoads()
+		known := newTopology(membership.NewView(slices.Clone(m.members)))
+		staleLoads := m.computeLoads()
+		m.loads = maps.Clone(staleLoads)
 		for _, member := range m.members {
-			p := &planner{config: m.config, localID: member.NodeID, random: m.random, now: m.now, topology: known, loads: maps.Clone(staleLoads)}
-			p.loads[p.localID] = m.computeLoads()[p.localID]
+			p := &planner{config: m.config, localID: member.NodeID, random: m.random, now: m.now, topology: known, loads: staleLoads}
+			staleLoad := staleLoads[p.localID]
+			p.loads[p.localID] = m.loads[p.localID]
 			for range candidateCount {
 				p.candidates = append(p.candidates, known.available[m.random.IntN(len(known.available))].NodeID)
 			}
-			actionCount += m.runPlanner(p)
+			actionCount += m.runPlanner(p, ledRanges[p.localID])
+			staleLoads[p.localID] = staleLoad
 		}
 	}
 	return actionCount
 }
 
-func (m *model) runPlanner(p *planner) (actionCount int) {
+func (m *model) runPlanner(p *planner, ledRanges []*modelRange) (actionCount int) {
 	var ranges []*ledRange
 	byID := map[kv.RangeID]*modelRange{}
-	for _, led := range m.ranges {
-		if led.leaderID == p.localID {
+	for _, led := range ledRanges {
+		if m.findRange(led.descriptor.Span.Start) == led {
 			ranges, byID[led.descriptor.RangeID] = append(ranges, &led.ledRange), led
 		}
 	}
 	for _, planned := range p.planActions(ranges) {
 		led := byID[planned.descriptor.RangeID]
 		led.running = nil
-		if slices.Contains(m.ranges, led) && m.apply(p, led, planned) {
+		if m.findRange(led.descriptor.Span.Start) == led && m.apply(p, led, planned) {
 			actionCount++
 			m.actionCounts[planned.kind]++
 		}
@@ -170,11 +188,15 @@ func (m *model) runPlanner(p *planner) (actionCount int) {
 
 func (m *model) apply(p *planner, led *modelRange, planned *action) bool {
 	if planned.target != 0 {
-		if !m.config.isWorthwhile(p.makeOffer(&led.ledRange, planned), m.computeLoads()[planned.target]) {
+		if !m.config.isWorthwhile(p.makeOffer(&led.ledRange, planned), m.loads[planned.target]) {
 			led.balanceAt = m.now + 2*m.config.Interval
 			return false
 		}
 		require.True(m.t, isAvailable(m.members[planned.target-1]), "target of %+v", planned)
+	}
+	if planned.kind == actionTransfer || planned.kind == actionChangeReplicas {
+		addLoad(m.loads, led, -1)
+		defer addLoad(m.loads, led, 1)
 	}
 	switch planned.kind {
 	case actionIsolate:
@@ -217,8 +239,9 @@ func (m *model) resize(led *modelRange, end []byte) {
 func (m *model) split(key []byte) {
 	if left := m.findRange(key); !bytes.Equal(left.descriptor.Span.Start, key) {
 		right := m.makeRange(keys.Span{Start: key, End: left.descriptor.Span.End}, left.descriptor.Replicas, left.leaderID)
+		m.ranges = slices.Insert(m.ranges, m.findRangeIndex(key)+1, right)
 		m.resize(left, key)
-		m.ranges = slices.Insert(m.ranges, slices.Index(m.ranges, left)+1, right)
+		addLoad(m.loads, right, 1)
 	}
 }
 
@@ -233,6 +256,7 @@ func (m *model) merge(p *planner, left *modelRange) bool {
 	if right.leaderID != left.leaderID || !isColocated(left.descriptor, right.descriptor) {
 		return false
 	}
+	addLoad(m.loads, right, -1)
 	m.resize(left, right.descriptor.Span.End)
 	left.size.DatabaseCount += right.size.DatabaseCount
 	m.ranges = slices.DeleteFunc(m.ranges, func(led *modelRange) bool { return led == right })
