@@ -95,10 +95,10 @@ func haveSameTables(before, after *catalog.Catalog, oids []catalog.OID) bool {
 
 // publishOwnCatalog spares this node the reload after the session has committed a schema change.
 func (s *Session) publishOwnCatalog(version kv.Version) {
-	edited := s.state.editedCatalog
-	if version == 0 || edited.HasTemporaryObjects() {
+	if version == 0 {
 		return
 	}
+	edited := s.state.editedCatalog.WithoutTemporaryObjects()
 	shared, _ := s.internCatalog(edited.GetHash(), func() (*catalog.Catalog, error) { return edited, nil })
 	s.committed = s.tenant.publishCatalog(&committedCatalog{version, shared})
 }

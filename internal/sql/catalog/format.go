@@ -69,10 +69,11 @@ func (t *Table) code(c *coder) {
 	codeInteger(c, &t.Kind)
 	codeInteger(c, &t.LastColumnID)
 	hasPrimary := t.Primary != nil
-	hasCommitAction := t.OnCommit != CommitPreserveRows
-	c.codeFlags(&hasPrimary, &t.RowSecurity, &t.Unlogged, &t.Unpopulated, &hasCommitAction)
-	if hasCommitAction {
+	hasDetails := t.OnCommit != CommitPreserveRows || t.RowTypeComment != ""
+	c.codeFlags(&hasPrimary, &t.RowSecurity, &t.Unlogged, &t.Unpopulated, &hasDetails)
+	if hasDetails {
 		codeInteger(c, &t.OnCommit)
+		c.codeString(&t.RowTypeComment)
 	}
 	codeSlice(c, &t.Columns, (*Column).code)
 	if hasPrimary {

@@ -48,19 +48,20 @@ const (
 // pg_catalog with its schema, so it binds identically under every search path.
 type Table struct {
 	Header
-	Kind         TableKind
-	Columns      []Column // Live columns, in ascending ID order.
-	LastColumnID ColumnID // The highest ID ever assigned, including dropped columns.
-	Primary      *Index   // Stores the rows. It has no keys and no name if they are keyed by a hidden row ID.
-	Indexes      []*Index // Secondary indexes, in creation order.
-	Checks       []*Check // Sorted by name, which is the evaluation order.
-	ForeignKeys  []*ForeignKey
-	Triggers     []*Trigger // Sorted by name, which is the firing order.
-	Policies     []*Policy
-	RowSecurity  bool
-	OnCommit     CommitAction
-	Unlogged     bool     // Reported only: every table is durable.
-	Options      []string // Storage parameters as name=value; reported only.
+	Kind           TableKind
+	Columns        []Column // Live columns, in ascending ID order.
+	LastColumnID   ColumnID // The highest ID ever assigned, including dropped columns.
+	Primary        *Index   // Stores the rows. It has no keys and no name if they are keyed by a hidden row ID.
+	Indexes        []*Index // Secondary indexes, in creation order.
+	Checks         []*Check // Sorted by name, which is the evaluation order.
+	ForeignKeys    []*ForeignKey
+	Triggers       []*Trigger // Sorted by name, which is the firing order.
+	Policies       []*Policy
+	RowSecurity    bool
+	OnCommit       CommitAction
+	RowTypeComment string
+	Unlogged       bool     // Reported only: every table is durable.
+	Options        []string // Storage parameters as name=value; reported only.
 
 	Query        string       // The defining SELECT of a view or materialized view.
 	Dependencies []Dependency // The objects that Query references.

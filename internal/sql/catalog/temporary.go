@@ -68,6 +68,17 @@ func (c *Catalog) checkNoTemporaryDependency(object Object) error {
 	return nil
 }
 
+// WithoutTemporaryObjects returns the part of c that is stored.
+func (c *Catalog) WithoutTemporaryObjects() *Catalog {
+	if !c.HasTemporaryObjects() {
+		return c
+	}
+	return &Catalog{
+		counters: c.counters, entries: slices.Clone(c.entries[:len(c.entries)-len(c.getTemporaryEntries())]),
+		names: slices.DeleteFunc(slices.Clone(c.names), func(name nameEntry) bool { return IsTemporary(name.objectOID) }),
+	}
+}
+
 // WithTemporaryObjects returns c, which has no temporary objects, together with those of source. It omits an object
 // that depends on one which another session has dropped.
 func (c *Catalog) WithTemporaryObjects(source *Catalog) *Catalog {

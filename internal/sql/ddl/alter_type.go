@@ -39,6 +39,9 @@ func (t *tableEditor) alterColumnTypes(commands []*pg.AlterTableCmd) error {
 		if err != nil {
 			return err
 		}
+		if t.table.IsType() {
+			continue
+		}
 		if transforms[column.ID], err = compiled.compileNode(t.getPlanOptions(), source, column.Type); err != nil {
 			return err
 		}
@@ -65,9 +68,6 @@ func (t *tableEditor) alterColumnTypes(commands []*pg.AlterTableCmd) error {
 	if err != nil {
 		return err
 	}
-	if t.table.IsType() {
-		return nil
-	}
 	return t.revalidateConstraints(changedIDs, needsRebuild)
 }
 
@@ -88,9 +88,11 @@ func (t *tableEditor) changeColumnType(column *catalog.Column, definition *pg.Co
 		return false, sqlstate.Errorf(sqlstate.InvalidColumnDefinition, "cannot specify USING when altering type of generated column").
 			WithDetail(`Column "%s" is a generated column.`, column.Name)
 	}
-	formatter := t.getFormatter()
-
-	bound, err := formatter.FormatNode(plan.ExpressionSite{Clause: "transform expressions", Table: t.getSaved()}, source)
+	if t.table.IsType() {
+		column.Type = target
+		return true, t.checkTypeDependents(column)
+	}
+	bound, err := t.getFormatter().FormatNode(plan.ExpressionSite{Clause: "transform expressions", Table: t.getSaved()}, source)
 	if err != nil {
 		return false, err
 	}
@@ -144,6 +146,8 @@ func (t *tableEditor) checkTypeDependents(column *catalog.Column) error {
 			user, description = "by a view or rule", "rule _RETURN on "+description
 		case edge.Class == catalog.ClassTrigger:
 			user = "in a trigger definition"
+		case t.table.IsType():
+			user = "in a stored expression"
 		case edge.Class == catalog.ClassPolicy:
 			user = "in a policy definition"
 		case edge.Class == catalog.ClassDefault && edge.Kind == catalog.DependencyNormal:

@@ -25,6 +25,8 @@ func (e *executor) applyFunctionOptions(function *catalog.Function, nodes []*pg.
 	switch {
 	case function.Language == "":
 		return newFunctionDefinitionError("no language specified")
+	case function.IsProcedure && (function.Strict || function.Volatility != catalog.Volatile):
+		return newFunctionDefinitionError("invalid attribute in procedure definition")
 	case !hasBody:
 		return newFunctionDefinitionError("no function body specified")
 	case function.Language == "c" || function.Language == "internal":

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -198,6 +199,9 @@ func (t *tableEditor) setIndexPredicate(index *catalog.Index, node *pg.Node) err
 func (e *executor) normalizeOperatorClass(index *catalog.Index, key *catalog.IndexKey) error {
 	method := index.Method
 	defaultClass := catalog.FindDefaultOperatorClass(method, key.Type)
+	if cmp.Or(key.Type.Element, key.Type).Family == types.FamilyRecord {
+		return sqlstate.Unsupportedf("an index on composite type %s", key.Type)
+	}
 	if key.OperatorClass == "" {
 		if defaultClass == nil || method == catalog.MethodBTree && !key.Type.IsComparable() {
 			return sqlstate.Errorf(sqlstate.UndefinedObject,

@@ -164,6 +164,15 @@ func getPartLabels(table *catalog.Table, part catalog.Dependency) labels {
 }
 
 func (e *executor) setComment(statement *pg.CommentStmt) error {
+
+	if resolved, err := e.Catalog.ResolveType(e.SearchPath, statement.Object.GetTypeName()); err == nil && statement.Objtype == pg.ObjectType_OBJECT_TYPE {
+		if table := e.Catalog.GetTable(catalog.GetDefiningOID(resolved)); table != nil && !table.IsType() {
+			return edit(e, table, func(table *catalog.Table) error {
+				table.RowTypeComment = statement.Comment
+				return nil
+			})
+		}
+	}
 	target, err := e.resolveObject(statement.Objtype, statement.Object)
 	if err != nil {
 		return err

@@ -115,6 +115,10 @@ func (e *executor) setTriggerCondition(trigger *catalog.Trigger, table *catalog.
 	if err != nil {
 		return err
 	}
+	isGeneratedInNewRow := func(column catalog.Column) bool {
+		return column.Generated != "" && slices.Contains(stored.Dependencies, catalog.Dependency{OID: table.OID, ColumnID: column.ID}) &&
+			strings.Contains(stored.Text, "new."+types.QuoteIdentifier(column.Name))
+	}
 	var problem string
 	switch {
 	case !trigger.Type.Has(catalog.TriggerForEachRow) && len(stored.UsedAliases) > 0:
@@ -123,6 +127,8 @@ func (e *executor) setTriggerCondition(trigger *catalog.Trigger, table *catalog.
 		problem = "INSERT trigger's WHEN condition cannot reference OLD values"
 	case trigger.Type.Has(catalog.TriggerOnDelete) && slices.Contains(stored.UsedAliases, "new"):
 		problem = "DELETE trigger's WHEN condition cannot reference NEW values"
+	case trigger.Type.Has(catalog.TriggerBefore) && slices.ContainsFunc(table.Columns, isGeneratedInNewRow):
+		problem = "BEFORE trigger's WHEN condition cannot reference NEW generated columns"
 	default:
 		trigger.When, trigger.Dependencies = stored.Text, stored.Dependencies
 		return nil

@@ -75,7 +75,7 @@ func (t *tableEditor) checkViewOptions() error {
 	if t.table.Kind != catalog.KindView {
 		return sqlstate.Errorf(sqlstate.InvalidParameterValue, `unrecognized parameter "%s"`, catalog.CheckOptionName)
 	}
-	if !slices.Contains(plan.ListUpdatableColumns(t.getPlanOptions(), t.getSaved()), true) {
+	if !plan.CanHaveCheckOption(t.getPlanOptions(), t.getSaved()) {
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "WITH CHECK OPTION is supported only on automatically updatable views")
 	}
 	return nil

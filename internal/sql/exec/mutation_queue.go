@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"slices"
+
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -39,6 +41,8 @@ func (q *mutationQueue) getWriter(environment *Environment, target *plan.Writabl
 		return nil, err
 	}
 	q.writers = append(q.writers, writer)
+	first := slices.IndexFunc(q.writers, func(other *tableWriter) bool { return other.target.Table == target.Table })
+	writer.events = &q.writers[first].ownEvents
 	writer.attach(environment)
 	return writer, nil
 }

@@ -23,6 +23,14 @@ type triggerEvent struct {
 	assignedPositions []int
 }
 
+// tableEvents is what one statement has done to one table.
+type tableEvents struct {
+	// started and ended are the events whose BEFORE and AFTER statement triggers have been handled.
+	started, ended catalog.TriggerType
+	// transitions collects the rows of each event that has a trigger with transition tables.
+	transitions map[catalog.TriggerType]*TransitionTables
+}
+
 // isTriggered reports whether the trigger with the given ordinal fires for event.
 func (w *tableWriter) isTriggered(ordinal int, event *triggerEvent) (bool, error) {
 	trigger := w.target.Triggers[ordinal]
@@ -81,7 +89,7 @@ func (w *tableWriter) queueCall(call TriggerCall) error {
 		return w.environment.Meter.Grow(queueEntrySize + types.RowMemorySize(call.OldRow) + types.RowMemorySize(call.NewRow))
 	}
 	if hasTransitionTables(call.Trigger) {
-		call.Transitions = w.getTransitions(call.Event)
+		call.Transitions = w.events.getTransitions(call.Event)
 	}
 	w.queue.events = append(w.queue.events, call)
 	return w.queue.chargeEntry(call.OldRow, call.NewRow)
@@ -91,14 +99,14 @@ func hasTransitionTables(trigger *catalog.Trigger) bool {
 	return trigger.OldTableName != "" || trigger.NewTableName != ""
 }
 
-func (w *tableWriter) getTransitions(event catalog.TriggerType) *TransitionTables {
-	if w.transitions == nil {
-		w.transitions = map[catalog.TriggerType]*TransitionTables{}
+func (e *tableEvents) getTransitions(event catalog.TriggerType) *TransitionTables {
+	if e.transitions == nil {
+		e.transitions = map[catalog.TriggerType]*TransitionTables{}
 	}
-	if w.transitions[event] == nil {
-		w.transitions[event] = new(TransitionTables)
+	if e.transitions[event] == nil {
+		e.transitions[event] = new(TransitionTables)
 	}
-	return w.transitions[event]
+	return e.transitions[event]
 }
 
 // recordTransition keeps the rows of event if a trigger reads them as a table.
@@ -108,7 +116,7 @@ func (w *tableWriter) recordTransition(event catalog.TriggerType, oldRow, newRow
 	}) {
 		return nil
 	}
-	tables, rowType := w.getTransitions(event), w.target.Table.RowType
+	tables, rowType := w.events.getTransitions(event), w.target.Table.RowType
 	if oldRow != nil {
 		tables.OldRows = append(tables.OldRows, types.NewRecord(rowType, slices.Clone(oldRow)))
 	}
@@ -149,12 +157,12 @@ func (w *tableWriter) queueAfterRow(event catalog.TriggerType, oldRow, newRow []
 
 // startEvent fires the BEFORE statement triggers of event, once per statement.
 func (w *tableWriter) startEvent(event catalog.TriggerType, assignedPositions []int) error {
-	return w.fireStatementTriggers(&w.startedEvents, triggerEvent{timing: beforeStatement, event: event, assignedPositions: assignedPositions})
+	return w.fireStatementTriggers(&w.events.started, triggerEvent{timing: beforeStatement, event: event, assignedPositions: assignedPositions})
 }
 
 // endEvent queues the AFTER statement triggers of event, once per statement.
 func (w *tableWriter) endEvent(event catalog.TriggerType, assignedPositions []int) error {
-	return w.fireStatementTriggers(&w.endedEvents, triggerEvent{timing: afterStatement, event: event, assignedPositions: assignedPositions})
+	return w.fireStatementTriggers(&w.events.ended, triggerEvent{timing: afterStatement, event: event, assignedPositions: assignedPositions})
 }
 
 func (w *tableWriter) fireStatementTriggers(handledEvents *catalog.TriggerType, event triggerEvent) error {

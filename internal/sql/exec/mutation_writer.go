@@ -24,16 +24,16 @@ type tableWriter struct {
 	// domainPositions are the columns whose type contains a domain.
 	domainPositions   []int
 	deferrableIndexes []*catalog.Index
-	// transitions collects the rows of each event that has a trigger with transition tables.
-	transitions map[catalog.TriggerType]*TransitionTables
+
 	stepsPerRow int
 
 	// These parallel the fields of target, with nil where target has no expression.
 	defaults, generated, checks, triggerConditions []*Evaluator
 	evaluators                                     []*Evaluator // All of the above, and those of indexes.
 
-	// startedEvents and endedEvents are the events whose BEFORE and AFTER statement triggers this statement has handled.
-	startedEvents, endedEvents catalog.TriggerType
+	// events points to ownEvents of the statement's first writer of the table. Each common table has its own writer.
+	events    *tableEvents
+	ownEvents tableEvents
 	// isIsolated is set if nothing else in the statement writes before it ends, so that a row needs no second look.
 	isIsolated bool
 	// lastParentKeys has the key that each outbound reference required last.
@@ -113,6 +113,7 @@ func (w *tableWriter) attach(environment *Environment) {
 }
 
 func (w *tableWriter) detach() {
+	w.ownEvents = tableEvents{}
 	if w.environment == nil {
 		return
 	}
@@ -122,10 +123,10 @@ func (w *tableWriter) detach() {
 	for i := range w.lastParentKeys {
 		w.lastParentKeys[i] = w.lastParentKeys[i][:0]
 	}
-	if w.transitions = nil; w.rows != nil {
+	if w.rows != nil {
 		w.rows.SetSettings(nil)
 	}
-	w.environment, w.startedEvents, w.endedEvents, w.isIsolated = nil, 0, 0, false
+	w.environment, w.isIsolated = nil, false
 }
 
 func (w *tableWriter) getReporter() *table.Reporter {

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"slices"
 	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -136,7 +137,8 @@ func (c *Cursor) runToCompletion(keepsRows bool) error {
 	if err != nil {
 		return err
 	}
-	for _, writer := range c.statement.Writers {
+	// A writer follows those that it reads, whose unread rows exhaust would discard.
+	for _, writer := range slices.Backward(c.statement.Writers) {
 		if err := c.getCommonTable(writer).exhaust(); err != nil {
 			return err
 		}

@@ -89,6 +89,7 @@ func listObjectDescriptions(c *catalog.Catalog, object catalog.Object) []descrip
 	if !ok {
 		return descriptions
 	}
+	add(catalog.ClassType, table.RowType.OID, 0, table.RowTypeComment)
 	for i := range table.Columns {
 		add(catalog.ClassRelation, table.OID, table.Columns[i].ID, table.Columns[i].Comment)
 	}

@@ -20,6 +20,9 @@ type mergeCase struct {
 // bindMerge reads the join of the source, on the left, with the target. The join is outer on each side whose
 // unmatched rows a WHEN clause handles.
 func (m *mutationBinder) bindMerge(statement *pg.MergeStmt) {
+	if statement.WithClause.GetRecursive() {
+		m.failf(sqlstate.SyntaxError, "WITH RECURSIVE is not supported for MERGE statement")
+	}
 	node, target, stored := m.bindStoredRows("Merge", statement.Relation)
 	node.IsJoined = true
 	s, storedRelations := m.scope, []*relation{stored}

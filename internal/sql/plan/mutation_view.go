@@ -56,6 +56,16 @@ func analyzeView(options Options, view *catalog.Table) (layer viewLayer, reason 
 	return layer, ""
 }
 
+// CanHaveCheckOption reports whether new rows of view can be passed to the relation that it selects from.
+func CanHaveCheckOption(options Options, view *catalog.Table) bool {
+	layer, reason := analyzeView(options, view)
+	return reason == "" && layer.hasUpdatableColumn()
+}
+
+func (l *viewLayer) hasUpdatableColumn() bool {
+	return slices.ContainsFunc(l.positions, func(position int) bool { return position >= 0 })
+}
+
 // ListUpdatableColumns reports, for each column of a table or view, whether a statement can assign it without an
 // INSTEAD OF trigger. It returns nil if not even a deletion is possible.
 func ListUpdatableColumns(options Options, definition *catalog.Table) []bool {
@@ -69,11 +79,9 @@ func ListUpdatableColumns(options Options, definition *catalog.Table) []bool {
 	if reason != "" {
 		return nil
 	}
-	inBase := slices.Repeat([]bool{true}, len(layer.base.Columns))
-	if !layer.base.HasInsteadOfTrigger(0) {
-		if inBase = ListUpdatableColumns(options, layer.base); inBase == nil {
-			return nil
-		}
+	inBase := ListUpdatableColumns(options, layer.base)
+	if inBase == nil {
+		return nil
 	}
 	isUpdatable := make([]bool, len(layer.positions))
 	for i, position := range layer.positions {
@@ -96,7 +104,7 @@ func (m *mutationBinder) resolveViews(events []catalog.TriggerType) {
 		m.enter()
 		m.depth--
 		layer, reason := analyzeView(m.options, m.table)
-		if reason == "" && events[0] != catalog.TriggerOnDelete && slices.Max(append(layer.positions, -1)) < 0 {
+		if reason == "" && events[0] != catalog.TriggerOnDelete && !layer.hasUpdatableColumn() {
 			reason = "Views that have no updatable columns"
 		}
 		if reason != "" {

@@ -310,6 +310,9 @@ func (p *bodyParser) parseAssignment() action {
 		}
 		p.expect("]")
 	}
+	if p.isAt(".") {
+		p.check(sqlstate.Unsupportedf("assignment to a field of an array element in PL/pgSQL"))
+	}
 	if !p.accept(":=", "=") {
 		p.failNear("syntax error")
 	}

@@ -237,9 +237,20 @@ func (f *frame) replacePart(destination *target, fields []string, container type
 	if len(fields) == 0 && len(destination.subscripts) == 0 {
 		return f.convert(value, valueType, containerType)
 	}
+	var err error
 	if len(fields) == 0 {
-		return f.replaceElement(destination.subscripts, container, containerType, value, valueType)
+		container, err = f.replaceElement(destination.subscripts, container, containerType, value, valueType)
+	} else {
+		container, err = f.replaceField(destination, fields, container, containerType, value, valueType)
 	}
+	if err == nil && containerType.Domain != nil {
+		err = exec.CheckDomains(f.environment, containerType, container)
+	}
+	return container, err
+}
+
+func (f *frame) replaceField(destination *target, fields []string, container types.Datum, containerType *types.Type,
+	value types.Datum, valueType *types.Type) (types.Datum, error) {
 	rowType := getActualType(container, containerType)
 	index, err := f.resolveField(destination.slot, rowType, fields[0])
 	if err != nil {

@@ -78,6 +78,15 @@ func listProcedures(options plan.Options, schemaName, name string) []*builtins.F
 	return candidates
 }
 
+// clearOutputArguments sets the OUT parameters of procedure to NULL, whatever CALL has passed for them.
+func (f *frame) clearOutputArguments(procedure *catalog.Function) {
+	for i, parameter := range procedure.Parameters {
+		if parameter.Mode == catalog.ModeOut {
+			f.values[f.program.inputSlots[i]] = types.Null
+		}
+	}
+}
+
 // makeCallAction returns the action of CALL in a body, which assigns the output parameters to their arguments.
 func makeCallAction(source *fragment, statement *pg.CallStmt) action {
 	return func(f *frame) (jump, error) {

@@ -44,7 +44,9 @@ func (f *frame) returnImplicitly() error {
 		return sqlstate.Errorf(sqlstate.FunctionExecutedNoReturnStatement, "control reached end of trigger procedure without RETURN")
 	case !compiled.hasImplicitResult():
 		return sqlstate.Errorf(sqlstate.FunctionExecutedNoReturnStatement, "control reached end of function without RETURN")
-	case compiled.function.Language == catalog.LanguagePLpgSQL && len(compiled.outputSlots) > 0:
+	case compiled.function.Language == catalog.LanguageSQL:
+		f.result = types.Null
+	case len(compiled.outputSlots) > 0:
 		f.result = f.collectOutputs()
 	default:
 		f.result = types.VoidValue

@@ -128,6 +128,9 @@ func (r *Runtime) callFunction(environment *exec.Environment, call *builtins.Cal
 			for i, slot := range f.program.inputSlots {
 				f.values[slot] = args[i]
 			}
+			if declared := environment.Catalog.GetFunction(function.OID); declared != nil && declared.IsProcedure {
+				f.clearOutputArguments(declared)
+			}
 		})
 }
 
