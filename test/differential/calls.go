@@ -34,6 +34,8 @@ var samples = map[string]string{
 	"jsonb":    jsonSamples,
 	"jsonpath": jsonPathSamples,
 	"inet":     "10.1.2.3|10.1.2.3/8|10.0.0.0/8|255.255.255.255|0.0.0.0/0|::1|2001:db8::5/32|::ffff:1.2.3.4",
+	"tsvector": `|a|a:1 b:2A c:3,5B|cat:1,4 dog:2C run:3|'it''s':7 ab:9`, "regconfig": "simple|english",
+	"tsquery": `|a|a & b|!a|a <-> b|a:* & !c:B|cat <2> run|(a & b) <-> !c|dog:CD`, "_float4": "{0.1,0.3,0.5,0.9}|{-1,0,1,1}|{1}|{2,1,1,1}",
 	"cidr":     "10.0.0.0/8|10.1.2.3/32|2001:db8::/32",
 	"_int4":    "{}|{1}|{2,2}|{1,2,3}|{3,NULL,1}|{{1,2},{3,4}}|[0:1]={5,1}",
 	"_text":    `{}|{a}|{a,b}|{a,0}|{b,-1}|{1}|{a,1,b}|{"x y",NULL,"","null"}|{{a,b},{c,d}}`,
@@ -88,7 +90,7 @@ var knownDifferences = regexp.MustCompile(strings.Join([]string{
 	`"to_char"\('-?\d{10}.*('99V99'|rn'|'RN')|"make_interval".*1e308`, // Other symptoms of an overflow.
 	`"to_number".*'FM`,                                                // PostgreSQL spends an input character on FM.
 	`"trim_array".*NULL`,                                              // The binary format keeps a stale NULL flag.
-	`::text (%|<->) `,                                                 // PostgreSQL needs pg_trgm.
+	`"jsonb?_to_tsvector"\(.*'\[[\[{][^']*'::jsonb\)`,                 // PostgreSQL reports nested flags as an internal error.
 	`"right".*-2147483648`,                                            // PostgreSQL's negation overflows.
 	`(@\?|"jsonb_path_exists").*'-\$`,                                 // PostgreSQL skips items that are not numbers.
 	`percentile_\w+\('[^0{].*VALUES \([^(]*, NULL[^(]*\) v`,           // An invalid fraction of no rows.

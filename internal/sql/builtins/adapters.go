@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types/datetime"
 	"github.com/baltra/baltradb/internal/sql/types/decimal"
 	"github.com/baltra/baltradb/internal/sql/types/jsonb"
+	"github.com/baltra/baltradb/internal/sql/types/textsearch"
 )
 
 // This file turns ordinary Go functions into Implementations. The conversions are chosen at registration.
@@ -32,6 +33,8 @@ func getConversion[T any]() conversion[T] {
 		conversion[datetime.Interval]{datum.Interval, types.NewInterval},
 		conversion[jsonb.Value]{datum.JSONB, types.NewJSONB},
 		conversion[netip.Prefix]{datum.Network, types.NewNetwork},
+		conversion[textsearch.Vector]{datum.TSVector, types.NewTSVector},
+		conversion[*textsearch.Query]{datum.TSQuery, types.NewTSQuery},
 		conversion[*types.Array]{unwrap: datum.Array},
 	} {
 		if match, isMatch := candidate.(conversion[T]); isMatch {

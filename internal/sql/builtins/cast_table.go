@@ -122,6 +122,11 @@ func (c casts) addStringCasts() {
 		c.add(types.Name, t, context, passThrough)
 		c.add(t, types.Char, Assignment, Implementation{Unary: newTextConversion(t, types.Char).Eval})
 		c.add(types.Char, t, context, Implementation{Unary: newTextConversion(types.Char, t).Eval})
+		// Not relabelings, because citext compares differently.
+		c.add(types.CIText, t, map[bool]CastContext{true: Assignment, false: Implicit}[t == types.BPChar], passThrough)
+		c.add(t, types.CIText, Assignment, map[bool]Implementation{true: pure1(types.TrimPadding), false: passThrough}[t == types.BPChar])
+	}
+	for _, t := range []*sqlType{types.Text, types.Varchar, types.BPChar, types.CIText} {
 		c.add(types.Bool, t, Assignment, pure1(strconv.FormatBool))
 		c.add(types.Inet, t, Assignment, pure1(func(value datum) string { return types.CIDR.FormatText(nil, value) }))
 	}

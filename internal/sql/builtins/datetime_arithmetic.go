@@ -187,7 +187,7 @@ func registerOverlaps(r *registry) {
 }
 
 func specializeOverlaps(call *Call) Implementation {
-	addition, _ := ResolveOperator("+", call.ArgumentTypes[0], types.Interval) // Every period type has it.
+	addition, _ := ResolveOperator("+", call.ArgumentTypes[0], types.Interval, nil) // Every period type has it.
 	return scalar(func(ctx *Context, args []datum) (result datum, err error) {
 		var periods [2][2]datum
 		for i := range periods {

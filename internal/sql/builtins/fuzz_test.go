@@ -19,7 +19,14 @@ import (
 func newTestContext(parent context.Context) *Context {
 	meter := admission.NewMeter(admission.NewScheduler(clock.System, 1), new(admission.Share), admission.NewMemoryAccount(nil, 1<<20))
 	meter.Start(parent)
-	return &Context{Meter: meter}
+	return &Context{Meter: meter, Session: defaultSession{}}
+}
+
+// defaultSession has only the setting that scalar functions read.
+type defaultSession struct{ Session }
+
+func (defaultSession) GetSetting(name string) (string, bool) {
+	return "english", name == "default_text_search_config"
 }
 
 // evaluateOnText calls a scalar function with each argument parsed from the text of the same index, cyclically.
@@ -47,7 +54,7 @@ func evaluateOnText(ctx *Context, function *Function, texts []string) (*Call, da
 func FuzzScalarFunctions(f *testing.F) {
 	functions := slices.DeleteFunc(append(ListOperators(), ListFunctions()...), func(function *Function) bool {
 		return function.Kind != KindScalar || function.Volatility == Volatile || len(function.Parameters) == 0 ||
-			function.Name == "current_setting" || function.Name == "%" && function.Volatility == Stable ||
+			function.Name == "current_setting" ||
 			function.Result.Is(types.AnyRecord) ||
 			slices.ContainsFunc(function.Parameters, func(t *sqlType) bool { return t.Category == types.CategoryPseudo })
 	})

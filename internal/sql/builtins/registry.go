@@ -22,6 +22,7 @@ type registry struct {
 var (
 	catalogRegistry     *registry
 	extensionRegistries = map[string]*registry{}
+	extensionOperators  = map[string][]*Function{}
 )
 
 // Implementations refer back to the registry, so a variable initializer would be a cycle.
@@ -31,10 +32,24 @@ func init() {
 		registerAggregates, registerSession, registerRandom, registerDateTimeArithmetic,
 		registerDateTimeFields, registerDateTimeConstructors, registerJSON, registerArrays, registerSeries, registerFormat,
 		registerRegularExpressions, registerBytes, registerEnums, registerStatistics, registerOrderedSetAggregates,
-		registerTemplates, registerNetworks, registerTrigramOperators)
-	extensionRegistries["uuid-ossp"] = newRegistry(firstFunctionOID+2000, registerUUIDExtension)
-	extensionRegistries["pgcrypto"] = newRegistry(firstFunctionOID+2100, registerCryptoExtension)
-	extensionRegistries["pg_trgm"] = newRegistry(firstFunctionOID+2200, registerTrigramExtension)
+		registerTemplates, registerNetworks, registerTextSearch)
+	addExtension("uuid-ossp", registerUUIDExtension)
+	addExtension("pgcrypto", registerCryptoExtension)
+	addExtension("pg_trgm", registerTrigramExtension)
+	addExtension("citext", registerCITextExtension)
+	addExtension("unaccent", registerUnaccentExtension)
+}
+
+func addExtension(name string, register func(*registry)) {
+	const firstOID, oidCount = firstFunctionOID + 2000, 100
+	r := newRegistry(types.OID(firstOID+oidCount*len(extensionRegistries)), register)
+	extensionRegistries[name] = r
+	for symbol, operators := range r.operators {
+		for _, operator := range operators {
+			operator.Extension = name
+		}
+		extensionOperators[symbol] = append(extensionOperators[symbol], operators...)
+	}
 }
 
 func newRegistry(firstOID types.OID, registrations ...func(*registry)) *registry {
@@ -115,6 +130,9 @@ func (r *registry) insert(signature string, template Function) {
 func mustLookupType(name string) *sqlType {
 	if element, isArray := strings.CutSuffix(name, "[]"); isArray {
 		name = "_" + element
+	}
+	if name == types.CIText.Name {
+		return types.CIText
 	}
 	if t := types.LookupName(name); t != nil {
 		return t

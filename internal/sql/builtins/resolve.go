@@ -41,8 +41,9 @@ func ResolveFunction(site CallSite, candidates []*Function) (*Call, error) {
 		"Could not choose a best candidate function. You might need to add explicit type casts.")
 }
 
-// ResolveOperator chooses a built-in operator. left is nil for a prefix operator. LIKE is ~~, ILIKE is ~~*.
-func ResolveOperator(name string, left, right *types.Type) (*Call, error) {
+// ResolveOperator chooses among the built-in operators and those of the extensions that hasExtension accepts, unless it
+// is nil. left is nil for a prefix operator. LIKE is ~~, ILIKE is ~~*.
+func ResolveOperator(name string, left, right *types.Type, hasExtension func(name string) bool) (*Call, error) {
 	site := CallSite{Name: name, ArgumentTypes: []*sqlType{left, right}}
 	// An unknown operand is first assumed to have the other operand's type.
 	assumed := site.ArgumentTypes
@@ -55,13 +56,16 @@ func ResolveOperator(name string, left, right *types.Type) (*Call, error) {
 		assumed = []*sqlType{left, left}
 	}
 	matches := make([]candidate, 0, 48)
-	for _, function := range catalogRegistry.operators[name] {
-		match := candidate{function: function, declared: function.Parameters}
-		if hasSameTypes(assumed, match.declared) {
-			return bindCall(site, match)
-		}
-		if len(match.declared) == len(assumed) {
-			matches = append(matches, match)
+	for _, functions := range [][]*Function{catalogRegistry.operators[name], extensionOperators[name]} {
+		for _, function := range functions {
+			match := candidate{function: function, declared: function.Parameters}
+			switch {
+			case function.Extension != "" && (hasExtension == nil || !hasExtension(function.Extension)):
+			case hasSameTypes(assumed, match.declared):
+				return bindCall(site, match)
+			case len(match.declared) == len(assumed):
+				matches = append(matches, match)
+			}
 		}
 	}
 	if matches = selectCandidates(site.ArgumentTypes, matches); len(matches) == 1 {
@@ -74,9 +78,6 @@ func newOperatorError(name string, left, right *sqlType, isAmbiguous bool) error
 	description, subject, remedy := name+" "+right.String(), "type", "an explicit type cast"
 	if left != nil {
 		description, subject, remedy = left.String()+" "+description, "types", "explicit type casts"
-	}
-	if left != nil && left.Category == types.CategoryString && slices.Contains(unsupportedTextOperators, name) {
-		return sqlstate.Unsupportedf("operator %s", description)
 	}
 	if isAmbiguous {
 		return sqlstate.Errorf(sqlstate.AmbiguousFunction, "operator is not unique: %s", description).WithHint(

@@ -8,7 +8,7 @@ import (
 // unsupportedFunctions matches functions of PostgreSQL and its extensions that are not implemented. A call of one
 // is reported as unsupported, not as a mistake in the query.
 var unsupportedFunctions = regexp.MustCompile("^(" + strings.Join(strings.Fields(`
-	\w*_ts(vector|query) ts_\w+ ts(vector|query)\w* setweight numnode querytree get_current_ts_config
+	ts_(debug|lexize|parse|rewrite|stat|token_type) querytree
 	(int4|int8|num|ts|tstz|date)(multi)?range range_(agg|merge|intersect_agg) isempty (lower|upper)_(inc|inf)
 	point box circle line lseg path polygon xml\w+ xpath\w* \w+_to_xml\w* lo_(create|get|put|unlink|from_bytea)
 	pg_listening_channels txid_\w+ pg_current_(xact_id\w*|snapshot|wal_\w+) pg_postmaster_start_time
@@ -16,8 +16,5 @@ var unsupportedFunctions = regexp.MustCompile("^(" + strings.Join(strings.Fields
 	inet_(client|server)_(addr|port) inet_(merge|same_family) broadcast netmask hostmask
 	unistr to_ascii parse_ident convert setseed uuid_extract_timestamp
 	jsonb_path_\w+_tz jsonb?_object_agg_unique\w* jsonb_populate_record_valid
-	(strict_)?word_similarity set_limit show_limit pgp_\w+ (en|de)crypt(_iv)? (de)?armor
+	pgp_\w+ (en|de)crypt(_iv)? (de)?armor
 `), "|") + ")$")
-
-// unsupportedTextOperators are those of full-text search and of pg_trgm's word similarity.
-var unsupportedTextOperators = strings.Fields("@@ <% %> <<% %>> <<-> <->> <<<-> <->>>")

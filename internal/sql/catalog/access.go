@@ -48,7 +48,8 @@ type OperatorClass struct {
 
 // Accepts reports whether the class can index values of keyType.
 func (c *OperatorClass) Accepts(keyType *types.Type) bool {
-	return c.Input.Is(keyType) || c.Input.Is(getIndexedType(keyType))
+	return c.Input.Is(keyType) || c.Input.Is(getIndexedType(keyType)) ||
+		keyType.Family == types.FamilyCIText && c.Input.Is(types.Text) && c.Method != MethodBTree
 }
 
 // getIndexedType returns the type whose operator classes serve keyType.
@@ -154,6 +155,14 @@ var OperatorClasses = []*OperatorClass{
 	{10015, MethodBTree, "inet_ops", types.Inet, true, ""},
 	{10016, "hash", "inet_ops", types.Inet, true, ""},
 	{10017, "gist", "inet_ops", types.Inet, false, ""},
+	{10071, MethodBTree, "tsvector_ops", types.TSVector, true, ""},
+	{10072, "gist", "tsvector_ops", types.TSVector, true, ""},
+	{10073, "gin", "tsvector_ops", types.TSVector, true, ""},
+	{10074, MethodBTree, "tsquery_ops", types.TSQuery, true, ""},
+	{10075, "gist", "tsquery_ops", types.TSQuery, true, ""},
+	{14902, MethodBTree, "citext_ops", types.CIText, true, "citext"},
+	{14903, "hash", "citext_ops", types.CIText, true, "citext"},
+	{14904, MethodBTree, "citext_pattern_ops", types.CIText, false, "citext"},
 	{14900, "gin", "gin_trgm_ops", types.Text, false, "pg_trgm"},
 	{14901, "gist", "gist_trgm_ops", types.Text, false, "pg_trgm"},
 }

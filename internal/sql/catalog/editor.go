@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -55,8 +56,8 @@ func (e *Editor) IsUnchanged(object Object) bool {
 // Put adds object, or replaces the object with the same OID. The catalog holds a decoded copy with its derived
 // fields set, so the caller may continue to modify object.
 func (e *Editor) Put(object Object) error {
-	if e.counters.nextOID >= firstTemporaryOID || e.counters.nextIndexID >= keys.FirstTemporaryIndexID {
-		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "the database has used all %d object identifiers", firstTemporaryOID)
+	if e.counters.nextOID >= types.CITextOID || e.counters.nextIndexID >= keys.FirstTemporaryIndexID {
+		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "the database has used all %d object identifiers", types.CITextOID)
 	}
 	oid := object.GetHeader().OID
 	record := encodeObject(object)

@@ -192,16 +192,20 @@ func (f *Function) GetInputTypes() []*types.Type {
 type Extension struct {
 	Header
 	Version string
+	Type    *types.Type // The type that it defines, if any. The extension then has the same OID.
 }
 
 // GetRuleOID returns the OID of a view's pg_rewrite row.
 func (t *Table) GetRuleOID() OID { return t.OID + viewRuleOffset }
 
-// AvailableExtensions are the extensions that CREATE EXTENSION accepts, without an OID or a schema.
+// AvailableExtensions are the extensions that CREATE EXTENSION accepts, without a schema, and without an OID unless
+// it is fixed.
 var AvailableExtensions = []*Extension{
-	{Header{Name: "pg_trgm", Comment: "text similarity measurement and index searching based on trigrams"}, "1.6"},
-	{Header{Name: "pgcrypto", Comment: "cryptographic functions"}, "1.3"},
-	{Header{Name: "uuid-ossp", Comment: "generate universally unique identifiers (UUIDs)"}, "1.1"},
+	{Header{OID: types.CITextOID, Name: "citext", Comment: "data type for case-insensitive character strings"}, "1.6", nil},
+	{Header{Name: "pg_trgm", Comment: "text similarity measurement and index searching based on trigrams"}, "1.6", nil},
+	{Header{Name: "pgcrypto", Comment: "cryptographic functions"}, "1.3", nil},
+	{Header{Name: "unaccent", Comment: "text search dictionary that removes accents"}, "1.1", nil},
+	{Header{Name: "uuid-ossp", Comment: "generate universally unique identifiers (UUIDs)"}, "1.1", nil},
 }
 
 // FindAvailableExtension returns the named element of AvailableExtensions, or nil.

@@ -160,6 +160,10 @@ func (c *Catalog) deriveFields(object Object) error {
 	}
 	arrayOID := header.OID + arrayTypeOffset
 	switch object := object.(type) {
+	case *Extension:
+		if header.OID == types.CITextOID {
+			object.Type = types.NewCITextType(schema.Name)
+		}
 	case *Enum:
 		object.Type = types.NewEnumType(header.OID, arrayOID, schema.Name, header.Name, object.Labels)
 	case *Table:

@@ -39,6 +39,10 @@ const PublicSchemaComment = "standard public schema"
 
 var implicitPublicSchema = &Schema{Header{OID: PublicSchemaOID, Name: PublicSchemaName, Comment: PublicSchemaComment}}
 
+// TextSearchTrigger is the built-in trigger function tsvector_update_trigger, which the executor implements.
+var TextSearchTrigger = &Function{Header: Header{OID: 3752, SchemaOID: SystemSchemaOID, Name: "tsvector_update_trigger"},
+	ReturnType: types.Trigger, Language: "internal", Volatility: Volatile}
+
 type systemName struct {
 	schemaOID OID
 	name      string
@@ -51,7 +55,7 @@ type systemObjects struct {
 }
 
 var getSystemObjects = sync.OnceValue(func() *systemObjects {
-	objects := &systemObjects{byOID: map[OID]Object{}, byName: map[systemName]*Table{}}
+	objects := &systemObjects{byOID: map[OID]Object{TextSearchTrigger.OID: TextSearchTrigger}, byName: map[systemName]*Table{}}
 	for _, schema := range systemSchemas {
 		objects.byOID[schema.OID] = schema
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 // unsupportedTypeNames are PostgreSQL's built-in types that package types does not implement.
-var unsupportedTypeNames = strings.Fields(`bit varbit money macaddr macaddr8 xml tsvector tsquery
-	point line lseg box path polygon circle tid cid pg_lsn anyrange anycompatiblerange anymultirange anycompatiblemultirange regconfig cstring event_trigger
+var unsupportedTypeNames = strings.Fields(`bit varbit money macaddr macaddr8 xml
+	point line lseg box path polygon circle tid cid pg_lsn anyrange anycompatiblerange anymultirange anycompatiblemultirange cstring event_trigger
 	int4range int8range numrange tsrange tstzrange daterange
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange`)
 
@@ -34,10 +34,12 @@ func GetDefiningOID(t *types.Type) OID {
 	}
 }
 
-// GetDefinedType returns the type of an Enum or the row type of a Table, and nil for any other object.
+// GetDefinedType returns the type of an Enum or an Extension or the row type of a Table, and nil for any other object.
 func GetDefinedType(object Object) *types.Type {
 	switch object := object.(type) {
 	case *Enum:
+		return object.Type
+	case *Extension:
 		return object.Type
 	case *Table:
 		return object.RowType
@@ -82,6 +84,9 @@ func (c *Catalog) FindTypeInSchema(schemaOID OID, name string) *types.Type {
 	}
 	if table := findObject[*Table](c, relationNamespace, schemaOID, name); table != nil && table.Name == name {
 		return table.RowType
+	}
+	if extension := c.GetObject(types.CITextOID); extension != nil && name == types.CIText.Name && extension.GetHeader().SchemaOID == schemaOID {
+		return GetDefinedType(extension)
 	}
 	if elementName, isArray := strings.CutPrefix(name, "_"); isArray {
 		if element := c.FindTypeInSchema(schemaOID, elementName); element != nil {

@@ -30,7 +30,9 @@ func (e *executor) createExtension(statement *pg.CreateExtensionStmt) error {
 		return err
 	}
 	extension := *available
-	extension.OID, extension.SchemaOID = e.editor.AllocateOIDs(schema.OID, 1), schema.OID
+	if extension.SchemaOID = schema.OID; extension.OID == 0 {
+		extension.OID = e.editor.AllocateOIDs(schema.OID, 1)
+	}
 	return e.put(&extension)
 }
 

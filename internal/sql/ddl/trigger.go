@@ -33,7 +33,7 @@ func (e *executor) createTrigger(statement *pg.CreateTrigStmt) error {
 	if err := cmp.Or(checkTriggerClauses(statement, trigger.Type, table), setTransitionTables(trigger, statement, table)); err != nil {
 		return err
 	}
-	function, err := e.resolveFunction(pg.ObjectType_OBJECT_FUNCTION, &pg.ObjectWithArgs{Objname: statement.Funcname})
+	function, err := e.resolveTriggerFunction(statement.Funcname)
 	if err != nil {
 		return err
 	}
@@ -58,6 +58,13 @@ func (e *executor) createTrigger(statement *pg.CreateTrigStmt) error {
 		}
 	}
 	return e.editTable(table, func(t *tableEditor) error { return t.addTrigger(trigger, statement.Replace) })
+}
+
+func (e *executor) resolveTriggerFunction(names []*pg.Node) (*catalog.Function, error) {
+	if strings.TrimPrefix(strings.Join(catalog.GetStrings(names), "."), catalog.SystemSchemaName+".") == catalog.TextSearchTrigger.Name {
+		return catalog.TextSearchTrigger, nil
+	}
+	return e.resolveFunction(pg.ObjectType_OBJECT_FUNCTION, &pg.ObjectWithArgs{Objname: names})
 }
 
 func checkTriggerClauses(statement *pg.CreateTrigStmt, triggerType catalog.TriggerType, table *catalog.Table) error {

@@ -63,6 +63,12 @@ func (w *tableWriter) fireTriggers(event triggerEvent) (bool, error) {
 		if !isTriggered {
 			continue
 		}
+		if trigger.Function == catalog.TextSearchTrigger {
+			if err := w.updateSearchVector(trigger.Arguments, &event); err != nil {
+				return false, err
+			}
+			continue
+		}
 		call := TriggerCall{
 			Trigger: trigger.Trigger, Function: trigger.Function, Table: w.target.Table, Event: event.event,
 			OldRow: slices.Clone(event.oldRow), NewRow: slices.Clone(event.newRow),

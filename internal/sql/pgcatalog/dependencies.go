@@ -59,6 +59,10 @@ func (s *scan) listDependencies() {
 				s.addWholeDependency(catalog.ClassRule, object.GetRuleOID(), catalog.DependencyInternal, catalog.ClassRelation, object.OID)
 			}
 		case *catalog.Extension:
+			if object.Type != nil {
+				s.addWholeDependency(catalog.ClassType, object.Type.OID, extensionMembership, catalog.ClassExtension, object.OID)
+				s.addWholeDependency(catalog.ClassType, object.Type.ArrayType().OID, extensionMembership, catalog.ClassExtension, object.OID)
+			}
 			functions, _ := builtins.LookupExtensionFunctions(object.Name)
 			for _, function := range functions {
 				s.addWholeDependency(catalog.ClassFunction, function.OID, extensionMembership, catalog.ClassExtension, object.OID)

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
@@ -72,7 +73,7 @@ func (b *binder) parseLiteral(literal *Expr, target *types.Type) *Expr {
 		return literal
 	}
 	value := literal.Value
-	if cast.Eval != nil && !isOIDAlias(target) {
+	if cast.Eval != nil && !needsCatalog(target) {
 		var err error
 		if value, err = cast.Eval(newFoldingContext(), value); err != nil {
 			b.pointAt(literal)
@@ -85,8 +86,9 @@ func (b *binder) parseLiteral(literal *Expr, target *types.Type) *Expr {
 	return &Expr{Kind: ExprConstant, Type: target, Value: value, location: literal.location}
 }
 
-func isOIDAlias(t *types.Type) bool {
-	return t.IsOIDAlias() || t.Element != nil && t.Element.IsOIDAlias()
+// needsCatalog reports whether the input function of t looks up names.
+func needsCatalog(t *types.Type) bool {
+	return cmp.Or(t.Element, t).IsOIDAlias() && t.HasStableInput()
 }
 
 func (b *binder) coerceRow(row *Expr, target *types.Type, context builtins.CastContext) *Expr {

@@ -12,11 +12,19 @@ import (
 func (b *binder) getOperatorName(names []*pg.Node) string {
 	schemaName, name, err := catalog.SplitName(names)
 	b.check(err)
-	if schemaName != "" && schemaName != types.CatalogSchema {
-		b.failf(sqlstate.UndefinedFunction, "operator does not exist: %s.%s", schemaName, name)
+	if schemaName == "" || schemaName == types.CatalogSchema {
+		return name
 	}
-	return name
+	for extension := range catalog.All[*catalog.Extension](b.options.Catalog) {
+		if b.options.Catalog.GetSchemaName(extension) == schemaName {
+			return name
+		}
+	}
+	b.failf(sqlstate.UndefinedFunction, "operator does not exist: %s.%s", schemaName, name)
+	return ""
 }
+
+func (b *binder) hasExtension(name string) bool { return b.options.Catalog.FindExtension(name) != nil }
 
 func (b *binder) bindOperatorExpr(s *scope, node *pg.A_Expr) *Expr {
 	name := b.getOperatorName(node.Name)
@@ -64,7 +72,7 @@ func (b *binder) makeOperator(name string, left, right *Expr) *Expr {
 	if left != nil {
 		args, leftType = []*Expr{left, right}, left.Type
 	}
-	call, err := builtins.ResolveOperator(name, leftType, right.Type)
+	call, err := builtins.ResolveOperator(name, leftType, right.Type, b.hasExtension)
 	b.check(err)
 	for i, arg := range args {
 		args[i] = b.coerce(arg, call.ArgumentTypes[i])
@@ -154,7 +162,7 @@ func (b *binder) makeArrayComparison(kind ExprKind, name string, left, array *Ex
 	} else if element == nil {
 		b.failf(sqlstate.WrongObjectType, "op ANY/ALL (array) requires array on right side")
 	}
-	call, err := builtins.ResolveOperator(name, left.Type, element)
+	call, err := builtins.ResolveOperator(name, left.Type, element, b.hasExtension)
 	b.check(err)
 	if !call.Result.Is(types.Bool) {
 		b.failf(sqlstate.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")

@@ -77,7 +77,7 @@ func (d *Deparser) writeOperation(e *Expr, showImplicit bool) {
 			d.writeOperand(e.Args[0], e, true)
 			d.write(" ")
 		}
-		d.write(e.Name, " ")
+		d.write(d.formatOperator(e), " ")
 		d.writeOperand(e.Args[len(e.Args)-1], e, true)
 	case ExprAnd, ExprOr:
 		for i, arg := range e.Args {
@@ -106,7 +106,7 @@ func (d *Deparser) writeOperation(e *Expr, showImplicit bool) {
 		d.writeOperand(e.Args[1], e, true)
 	case ExprAny, ExprAll:
 		d.writeOperand(e.Args[0], e, true)
-		d.write(" ", e.Name, map[ExprKind]string{ExprAny: " ANY (", ExprAll: " ALL ("}[e.Kind])
+		d.write(" ", d.formatOperator(e), map[ExprKind]string{ExprAny: " ANY (", ExprAll: " ALL ("}[e.Kind])
 		d.writeOperand(e.Args[1], e, true)
 		// Without a cast, the grammar would read ANY ((SELECT ...)) as a comparison with the subquery's rows.
 		if array := stripImplicitCasts(e.Args[1]); array.Kind == ExprSubquery && array.Subquery.Kind == SubqueryScalar {
@@ -117,6 +117,19 @@ func (d *Deparser) writeOperation(e *Expr, showImplicit bool) {
 		d.writeOperand(e.Args[0], e, showImplicit)
 		d.write(" COLLATE ", types.QuoteIdentifier(e.Name))
 	}
+}
+
+// formatOperator returns the symbol of e.Call, qualified if it belongs to an extension outside the search path.
+func (d *Deparser) formatOperator(e *Expr) string {
+	if e.Call == nil || e.Call.Function.Extension == "" {
+		return e.Name
+	}
+	extension := d.Names.Catalog.FindExtension(e.Call.Function.Extension)
+	d.AddDependency(catalog.Dependency{OID: extension.OID})
+	if schemaName := d.Names.Catalog.GetSchemaName(extension); !slices.Contains(d.Names.SearchPath, schemaName) {
+		return "OPERATOR(" + types.QuoteIdentifier(schemaName) + "." + e.Name + ")"
+	}
+	return e.Name
 }
 
 func getTestKeyword(test *Expr) string {
@@ -410,11 +423,12 @@ func (d *Deparser) writeSubquery(e *Expr) {
 
 // writeQuantifier prints the left operand and the operator of an ANY or ALL subquery.
 func (d *Deparser) writeQuantifier(kind SubqueryKind, test *Expr) {
-	operator := test.Name
+	var operator string
 	if test.Kind == ExprOperator {
+		operator = d.formatOperator(test)
 		d.writeArgument(test.Args[0])
 	} else {
-		operator = test.Args[0].Name
+		operator = d.formatOperator(test.Args[0])
 		d.writeRowOperand(test.Args, 0)
 	}
 	switch {

@@ -106,7 +106,7 @@ func (p *planner) propagateEqualities(conditions []*Expr, outputs columnSet) []*
 					slices.ContainsFunc(keys, func(key *Expr) bool { return isSameKey(key, to) }) {
 					continue
 				}
-				if _, err := builtins.ResolveOperator("=", to.Type, values[i].Type); err == nil {
+				if _, err := builtins.ResolveOperator("=", to.Type, values[i].Type, p.hasExtension); err == nil {
 					conditions = append(conditions, p.makeOperator("=", to, values[i]))
 					keys, values = append(keys, to), append(values, values[i])
 				}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/textsearch"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -34,6 +35,7 @@ var definitions = []definition{
 	{"check_function_bodies", "on", assignBoolean},
 	{"client_min_messages", "notice", assignMessageLevel},
 	{"default_transaction_read_only", "off", assignReadOnlyDefault},
+	{"default_text_search_config", "pg_catalog.english", assignTextSearchConfiguration},
 	{"extra_float_digits", "1", assignFloatDigits},
 	{"idle_in_transaction_session_timeout", "5min", assignTimeout(func(v *Values) *time.Duration { return &v.IdleInTransactionTimeout })},
 	{"idle_session_timeout", "0", assignTimeout(func(v *Values) *time.Duration { return &v.IdleSessionTimeout })},
@@ -64,7 +66,6 @@ var definitions = []definition{
 	// Parameters that change no result: labels, and hints for PostgreSQL's planner and storage.
 	{"application_name", "", assignText},
 	{"default_statistics_target", "100", assignText},
-	{"default_text_search_config", "pg_catalog.english", assignText},
 	{"default_toast_compression", "pglz", assignEnum("pglz", "lz4")},
 	{"default_transaction_deferrable", "off", assignBoolean},
 	{"effective_cache_size", "4GB", assignText},
@@ -163,6 +164,16 @@ func assignIntervalStyle(values *Values, name, text string) (string, error) {
 func assignIsolation(values *Values, name, text string) (string, error) {
 	_, err := assignEnum("serializable", "repeatable read", "read committed", "read uncommitted")(values, name, text)
 	return "serializable", err
+}
+
+func assignTextSearchConfiguration(_ *Values, name, text string) (string, error) {
+	configuration, err := textsearch.ResolveConfiguration(text)
+	if sqlstate.HasCode(err, sqlstate.UndefinedObject) {
+		return "", sqlstate.Errorf(sqlstate.InvalidParameterValue, `invalid value for parameter "%s": "%s"`, name, text)
+	} else if err != nil {
+		return "", err
+	}
+	return types.CatalogSchema + "." + configuration.Name, nil
 }
 
 func assignTimeZone(values *Values, name, text string) (string, error) {

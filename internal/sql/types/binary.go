@@ -109,6 +109,8 @@ func (t *Type) ParseBinary(data []byte) (Datum, error) {
 	switch t.Family {
 	case FamilyNetwork:
 		return t.parseBinaryNetwork(data)
+	case FamilyTSVector, FamilyTSQuery:
+		return t.parseBinaryTextSearch(string(data))
 	case FamilyBytea:
 		return NewText(string(data)), nil
 	case FamilyNumeric:
@@ -124,7 +126,7 @@ func (t *Type) ParseBinary(data []byte) (Datum, error) {
 		}
 		data = data[1:]
 		fallthrough
-	case FamilyText, FamilyBPChar, FamilyJSON, FamilyEnum, FamilyPseudo:
+	case FamilyText, FamilyBPChar, FamilyCIText, FamilyJSON, FamilyEnum, FamilyPseudo:
 		text := string(data)
 		if err := CheckEncoding(text); err != nil {
 			return Null, err

@@ -34,21 +34,25 @@ var (
 	TimeTZ   = define(1266, 1270, "timetz", "time with time zone", FamilyTimeTZ, CategoryDateTime, 12)
 	Numeric  = define(1700, 1231, "numeric", "", FamilyNumeric, CategoryNumeric, -1)
 	UUID     = define(2950, 2951, "uuid", "", FamilyUUID, CategoryUser, 16)
+	TSVector = define(3614, 3643, "tsvector", "", FamilyTSVector, CategoryUser, -1)
+	TSQuery  = define(3615, 3645, "tsquery", "", FamilyTSQuery, CategoryUser, -1)
 	JSONB    = define(3802, 3807, "jsonb", "", FamilyJSONB, CategoryUser, -1)
 	JSONPath = define(4072, 4073, "jsonpath", "", FamilyJSONPath, CategoryUser, -1)
 )
 
 // The OID alias types. Settings.Names supplies their input and output.
 var (
-	RegProc      = defineAlias(24, 1008, "regproc")
-	RegProcedure = defineAlias(2202, 2207, "regprocedure")
-	RegOper      = defineAlias(2203, 2208, "regoper")
-	RegOperator  = defineAlias(2204, 2209, "regoperator")
-	RegClass     = defineAlias(2205, 2210, "regclass")
-	RegType      = defineAlias(2206, 2211, "regtype")
-	RegNamespace = defineAlias(4089, 4090, "regnamespace")
-	RegRole      = defineAlias(4096, 4097, "regrole")
-	RegCollation = defineAlias(4191, 4192, "regcollation")
+	RegProc       = defineAlias(24, 1008, "regproc")
+	RegProcedure  = defineAlias(2202, 2207, "regprocedure")
+	RegOper       = defineAlias(2203, 2208, "regoper")
+	RegOperator   = defineAlias(2204, 2209, "regoperator")
+	RegClass      = defineAlias(2205, 2210, "regclass")
+	RegType       = defineAlias(2206, 2211, "regtype")
+	RegConfig     = defineAlias(3734, 3735, "regconfig")
+	RegDictionary = defineAlias(3769, 3770, "regdictionary")
+	RegNamespace  = defineAlias(4089, 4090, "regnamespace")
+	RegRole       = defineAlias(4096, 4097, "regrole")
+	RegCollation  = defineAlias(4191, 4192, "regcollation")
 )
 
 // The pseudo-types.
@@ -65,6 +69,19 @@ var (
 	AnyCompatibleArray    = definePseudo(5078, "anycompatiblearray", -1)
 	AnyCompatibleNonArray = definePseudo(5079, "anycompatiblenonarray", 4)
 )
+
+// CIText is the type of the extension citext, as if it were installed in schema public. Its OID is fixed, so that
+// casts and operators can name it, and above those of built-in types, so that drivers treat it as user-defined.
+var CIText = NewCITextType("public")
+
+// CITextOID is the OID of CIText. That of its array type follows, and is the highest that a stored object can have.
+const CITextOID = 1_999_999_998
+
+// NewCITextType returns CIText in the given schema.
+func NewCITextType(schema string) *Type {
+	t := &Type{OID: CITextOID, Schema: schema, Name: "citext", Family: FamilyCIText, Category: CategoryString, Length: -1, Typmod: NoTypmod}
+	return t.attachArray(CITextOID + 1)
+}
 
 // TextArray is text[].
 var TextArray = Text.ArrayType()

@@ -42,6 +42,10 @@ func (t *Type) GetComparator() func(a, b Datum) int {
 		return func(a, b Datum) int { return jsonb.Compare(a.JSONB(), b.JSONB()) }
 	case FamilyNetwork:
 		return func(a, b Datum) int { return a.Network().Compare(b.Network()) }
+	case FamilyTSVector, FamilyTSQuery:
+		return t.compareTextSearch
+	case FamilyCIText:
+		return func(a, b Datum) int { return strings.Compare(strings.ToLower(a.Text()), strings.ToLower(b.Text())) }
 	case FamilyArray:
 		return t.compareArrays
 	case FamilyRecord:
@@ -100,7 +104,7 @@ func (t *Type) Hash(seed uint64, d Datum) uint64 {
 	switch kind := d.getKind(); {
 	case kind == kindNull:
 		word = math.MaxUint64 / 3
-	case kind == kindBytes && t.Family != FamilyBPChar && t.Family != FamilyJSONB:
+	case kind == kindBytes && t.Family != FamilyBPChar && t.Family != FamilyJSONB && t.Family != FamilyCIText && t.Family != FamilyTSQuery:
 		word = maphash.String(hashSeed, d.Text())
 	case kind != kindInt:
 		word = maphash.Bytes(hashSeed, t.AppendKey(make([]byte, 0, 32), d, KeyOrder{}))

@@ -46,7 +46,7 @@ const MaxValueSize = 256 << 20
 //	NewArray, Array        arrays, int2vector, oidvector
 //	NewRecord, Record      row types
 //
-// numeric, interval, timetz, jsonb and inet have accessors of their own.
+// numeric, interval, timetz, jsonb, inet, tsvector and tsquery have accessors of their own.
 // Compare Datums with Type.Compare or Identical, never with ==.
 type Datum struct {
 	pointer unsafe.Pointer

@@ -86,7 +86,11 @@ func (t *Type) appendAscendingKey(key []byte, d Datum) []byte {
 	case FamilyBPChar:
 		return appendTextKey(key, TrimPadding(d.Text()))
 	case FamilyBytea:
-		return append(appendTextKey(key, strings.ReplaceAll(d.Text(), "\x00", "\x00\xff")), keyTerminator)
+		return appendBytesKey(key, d.Text())
+	case FamilyTSVector, FamilyTSQuery:
+		return appendBytesKey(key, t.getTextSearchKey(d))
+	case FamilyCIText:
+		return appendTextKey(key, strings.ToLower(d.Text()))
 	case FamilyJSONB:
 		if d.JSONB().IsEmptyArray() {
 			return append(key, keyTerminator)
@@ -94,6 +98,10 @@ func (t *Type) appendAscendingKey(key []byte, d Datum) []byte {
 		return appendJSONBKey(key, d.JSONB())
 	}
 	return appendTextKey(key, d.Text())
+}
+
+func appendBytesKey(key []byte, data string) []byte {
+	return append(appendTextKey(key, strings.ReplaceAll(data, "\x00", "\x00\xff")), keyTerminator)
 }
 
 // appendTextKey relies on text containing no NUL.

@@ -27,7 +27,7 @@ const (
 // which must be valid UTF-8 without NUL (see CheckEncoding).
 func (t *Type) ParseText(settings *Settings, text string) (Datum, error) {
 	switch t.Family {
-	case FamilyText, FamilyBPChar:
+	case FamilyText, FamilyBPChar, FamilyCIText:
 		if t.Is(Name) {
 			text = TruncateName(text)
 		}
@@ -64,6 +64,8 @@ func (t *Type) ParseText(settings *Settings, text string) (Datum, error) {
 		return NewText(path.String()), nil
 	case FamilyNetwork:
 		return t.parseNetwork(text)
+	case FamilyTSVector, FamilyTSQuery:
+		return t.parseTextSearch(text)
 	case FamilyEnum:
 		return t.parseEnum(text)
 	case FamilyArray:
@@ -82,7 +84,7 @@ func (t *Type) HasStableInput() bool {
 	if t.Element != nil {
 		return t.Element.HasStableInput()
 	}
-	return t.Category == CategoryDateTime || t.Family == FamilyRecord || t.IsOIDAlias()
+	return t.Category == CategoryDateTime || t.Family == FamilyRecord || t.IsOIDAlias() && !t.Is(RegConfig)
 }
 
 // CheckEncoding returns PostgreSQL's error if text from a client is not valid UTF-8 or contains NUL.
@@ -154,8 +156,8 @@ func (t *Type) parseOID(settings *Settings, text string) (Datum, error) {
 		if text == "-" {
 			return NewInt(0), nil
 		}
-		if settings.Names != nil && (text == "" || strings.Trim(text, "0123456789") != "") {
-			oid, err := settings.Names.ResolveObjectName(t, text)
+		if names := t.getObjectNames(settings); names != nil && (text == "" || strings.Trim(text, "0123456789") != "") {
+			oid, err := names.ResolveObjectName(t, text)
 			return NewInt(int64(oid)), err
 		}
 		t = Oid

@@ -62,6 +62,10 @@ func (t *Type) AppendText(settings *Settings, output []byte, d Datum) []byte {
 		return append(output, t.getLabel(d)...)
 	case FamilyNetwork:
 		return t.appendNetwork(output, d.Network())
+	case FamilyTSVector:
+		return d.TSVector().AppendText(output)
+	case FamilyTSQuery:
+		return d.TSQuery().AppendText(output)
 	case FamilyArray:
 		return t.appendArray(settings, output, d.Array())
 	case FamilyRecord:
@@ -73,7 +77,7 @@ func (t *Type) AppendText(settings *Settings, output []byte, d Datum) []byte {
 // FormatText returns the text output of d, which must not be NULL.
 func (t *Type) FormatText(settings *Settings, d Datum) string {
 	switch t.Family {
-	case FamilyText, FamilyBPChar, FamilyJSON:
+	case FamilyText, FamilyBPChar, FamilyCIText, FamilyJSON:
 		return d.Text()
 	case FamilyEnum:
 		return t.getLabel(d)
@@ -100,8 +104,8 @@ func (t *Type) appendOID(settings *Settings, output []byte, oid OID) []byte {
 	if t.IsOIDAlias() && oid == 0 {
 		return append(output, '-')
 	}
-	if t.IsOIDAlias() && settings.Names != nil {
-		if name, exists := settings.Names.FormatObjectName(t, oid); exists {
+	if t.IsOIDAlias() && t.getObjectNames(settings) != nil {
+		if name, exists := t.getObjectNames(settings).FormatObjectName(t, oid); exists {
 			return append(output, name...)
 		}
 	}

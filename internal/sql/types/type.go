@@ -54,6 +54,9 @@ const (
 	FamilyJSONB
 	FamilyJSONPath
 	FamilyNetwork // inet, cidr.
+	FamilyTSVector
+	FamilyTSQuery
+	FamilyCIText
 	FamilyEnum
 	FamilyArray
 	FamilyRecord
@@ -171,7 +174,7 @@ func (t *Type) IsCollatable() bool {
 	if t.Element != nil {
 		return t.Element.IsCollatable()
 	}
-	return t.Family == FamilyBPChar || t.Family == FamilyText && !t.Is(Unknown)
+	return t.Family == FamilyBPChar || t.Family == FamilyCIText || t.Family == FamilyText && !t.Is(Unknown)
 }
 
 // IsComparable reports whether t has equality and an ordering, as GROUP BY, ORDER BY and indexes require.
