@@ -101,6 +101,7 @@ func (c *queryCommand) Run(ctx context.Context) error {
 		return err
 	}
 	process.ConfigureRuntime(c.CPUs, c.getMemorySize())
+	process.ReserveDescriptors()
 	return querynode.Run(ctx, querynode.Config{
 		SQLAddress:         c.SQLListen,
 		AdvertiseAddress:   c.Advertise,

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/workload"
 	"github.com/baltra/baltradb/internal/workload/client"
 	"github.com/baltra/baltradb/internal/workload/report"
@@ -120,6 +121,7 @@ func (f generatorFlags) runWorkload(run func(workload.Environment) (*report.Repo
 		return err
 	}
 	debug.SetGCPercent(generatorGCPercent)
+	process.ReserveDescriptors()
 	result, err := run(environment)
 	return errors.Join(f.publish(result), err)
 }

@@ -57,7 +57,7 @@ func NewScheduler(source clock.Clock, processorCount int) *Scheduler {
 // GetSlotCount returns how many of processorCount processors long work may use at a time.
 func GetSlotCount(processorCount int) int { return max(1, processorCount*3/4) }
 
-// Submit runs task in a slot. The task must not block, and should end within a few time slices.
+// Submit runs task in a slot. The task must not block, and should end within a few time slices or use a Pacer.
 func (s *Scheduler) Submit(share *Share, task func()) {
 	s.acquire(share, func() {
 		s.clock.AfterFunc(0, func() {

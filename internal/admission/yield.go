@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
 )
@@ -61,6 +62,29 @@ func Yield() {
 	case idleYielders <- current:
 	default: // The garbage collector closes the pipe.
 	}
+}
+
+// Pacer makes work that has no meter yield after each time slice. The zero value is ready for use, and a nil Pacer
+// does nothing. It is not safe for concurrent use.
+type Pacer struct{ sliceEnd time.Duration }
+
+// Pace yields if the time slice has ended. The first call starts it.
+func (p *Pacer) Pace() {
+	if p == nil || clock.System.Now() < p.sliceEnd {
+		return
+	}
+	if p.sliceEnd != 0 {
+		Yield()
+	}
+	p.sliceEnd = clock.System.Now() + TimeSlice
+}
+
+// NewPacer returns a pacer for one task of Submit. It is nil in a simulation.
+func (s *Scheduler) NewPacer() *Pacer {
+	if s.clock != clock.System {
+		return nil
+	}
+	return new(Pacer)
 }
 
 // yield does nothing in a simulation, where nothing may block.

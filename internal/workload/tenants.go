@@ -138,8 +138,12 @@ func (g *generator) addFirstQueries(idleCount int, getName func(int) string) {
 	visitCount.Store(g.newRandom().Int64N(int64(idleCount)))
 	g.addOneShotStream("first query", g.FirstQueryRate, func(ctx context.Context, random *rand.Rand) error {
 		name := getName(int(visitCount.Add(1) % int64(idleCount)))
-		return g.withConnection(ctx, name, func(connection *client.Connection) error {
-			return app.NewDataset(name).RunFirstQuery(connection, random)
-		})
+		connection, err := g.Target.Connect(ctx, name)
+		if err == nil {
+			err = app.NewDataset(name).RunFirstQuery(connection, random)
+			// The latency ends with the answer.
+			go connection.Close()
+		}
+		return addDatabaseName(name, err)
 	})
 }

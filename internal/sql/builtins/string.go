@@ -26,8 +26,8 @@ func registerStrings(r *registry) {
 		r.add("octet_length("+name+") int4", pure1(datum.GetShallowSize))
 	}
 	r.add("bit_length(text) int4", pure1(func(text string) int { return 8 * len(text) }))
-	r.add("lower(text) text", pure1(strings.ToLower))
-	r.add("upper(text) text", pure1(strings.ToUpper))
+	r.add("lower(text) text", mapCharacters(strings.ToLower))
+	r.add("upper(text) text", mapCharacters(strings.ToUpper))
 	r.add("initcap(text) text", pure1(capitalizeWords))
 	r.add("reverse(text) text", pure1(func(text string) string {
 		characters := []rune(text)
@@ -76,10 +76,12 @@ func registerStrings(r *registry) {
 }
 
 func concatenate(ctx *Context, a, b datum) (datum, error) {
-	if err := ctx.checkAllocation(len(a.Text()) + len(b.Text())); err != nil {
-		return types.Null, err
+	size := len(a.Text()) + len(b.Text())
+	if size <= pieceSize {
+		return types.NewText(a.Text() + b.Text()), ctx.checkAllocation(size)
 	}
-	return types.NewText(a.Text() + b.Text()), nil
+	joined, err := ctx.joinInPieces(size, nil, a.Text(), b.Text())
+	return types.NewText(joined), err
 }
 
 // concatenateAsText casts both operands to text. The call is as volatile as those casts.
@@ -175,14 +177,6 @@ func registerSubstrings(r *registry, typeName string, skip func(text string, ind
 	}))
 	add("overlay(T, T, int4) T", scalar(overlay))
 	add("overlay(T, T, int4, int4) T", scalar(overlay))
-}
-
-func repeatText(ctx *Context, text string, count int) (string, error) {
-	count = max(count, 0)
-	if err := ctx.checkAllocation(len(text) * count); err != nil {
-		return "", err
-	}
-	return strings.Repeat(text, count), ctx.Meter.Step(len(text) * count / bytesPerStep)
 }
 
 // computePadding returns text cut to length characters, and the repetitions of fill that extend it to length.

@@ -251,6 +251,9 @@ func (a *attempt) selectIncarnation(incarnation kv.Version) {
 	a.bounds = keys.MakeRelativeSpan(a.view.leader.span, a.dataPrefix)
 	a.reader.Reset(a.server.history, a.view, a.view.leader.getCache(), a.dataPrefix)
 	a.writer.Reset(a.dataPrefix)
+	if a.isLarge {
+		a.reader.Pacer = a.server.config.Scheduler.NewPacer()
+	}
 }
 
 func (a *attempt) dispatch() error {

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"time"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -25,16 +23,11 @@ func (fs yieldingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 // yieldingFile is written block by block, and its producer waits for each write.
 type yieldingFile struct {
 	vfs.File
-	sliceStart time.Time
+	pacer admission.Pacer
 }
 
 // Write implements io.Writer.
 func (f *yieldingFile) Write(data []byte) (int, error) {
-	if f.sliceStart.IsZero() {
-		f.sliceStart = time.Now()
-	} else if time.Since(f.sliceStart) >= admission.TimeSlice {
-		admission.Yield()
-		f.sliceStart = time.Now()
-	}
+	f.pacer.Pace()
 	return f.File.Write(data)
 }

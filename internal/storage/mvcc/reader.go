@@ -30,6 +30,8 @@ type Reader struct {
 	// AssumesIntents treats every key in the interval of a large chunk as an intent, which saves reading the chunk. It is
 	// for requests that can ignore an undecided commit.
 	AssumesIntents bool
+	// Pacer, if set, is called before each point read.
+	Pacer *admission.Pacer
 	// Cost is the work since Reset.
 	Cost admission.Cost
 	// NewestVersion is the highest version among the latest values that were read since Reset.
@@ -119,6 +121,7 @@ func (r *Reader) openIterator(space keys.Space, span keys.Span) (*pebble.Iterato
 
 // ReadRecord returns the stored record of key, whatever its version, and ignores intents.
 func (r *Reader) ReadRecord(key []byte) (record Record, err error) {
+	r.Pacer.Pace()
 	usesCursor := r.cursorBounds.Contains(key)
 	if usesCursor && r.cursor == nil {
 		if r.cursor, err = r.openIterator(keys.DataSpace, r.cursorBounds); err != nil {
