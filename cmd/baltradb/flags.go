@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net"
 	"os"
 	"time"
 
@@ -36,6 +37,15 @@ type joinFlags struct {
 	ClusterSecretFile string   `type:"existingfile" placeholder:"FILE" help:"File of at least 32 random bytes, the same on all nodes, by which they authenticate each other. Required off loopback."`
 }
 
+func (f joinFlags) Validate() error {
+	for _, address := range f.Join {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--join: %w", err)
+		}
+	}
+	return nil
+}
+
 func (f joinFlags) makeControlConfig(logger *slog.Logger) control.Config {
 	return control.Config{JoinAddresses: f.Join, SecretFile: f.ClusterSecretFile, Logger: logger}
 }
@@ -64,7 +74,7 @@ func (f nodeFlags) Validate() error {
 	if f.Memory != 0 && f.Memory < minMemorySize {
 		return fmt.Errorf("--memory is %d bytes, expected at least %s", f.Memory, humanize.IBytes(minMemorySize))
 	}
-	return nil
+	return f.joinFlags.Validate()
 }
 
 func (f nodeFlags) getMemorySize() int64 {

@@ -60,8 +60,12 @@ func createPostgresDatabase(t *testing.T) string {
 // runProgram runs a command in directory with DATABASE_URL set to uri, requires success, and returns its output.
 func runProgram(t *testing.T, directory, uri, name string, arguments ...string) string {
 	t.Helper()
+	// Some tools leave caches in TMPDIR, and bind Unix sockets there, for which the path of t.TempDir is too long.
+	temporaryDirectory, err := os.MkdirTemp("", "client-")
+	require.NoError(t, err)
+	defer os.RemoveAll(temporaryDirectory)
 	command := exec.CommandContext(t.Context(), name, arguments...)
-	command.Dir, command.Env = directory, append(os.Environ(), "DATABASE_URL="+uri)
+	command.Dir, command.Env = directory, append(os.Environ(), "DATABASE_URL="+uri, "TMPDIR="+temporaryDirectory)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s %s:\n%s", name, strings.Join(arguments, " "), output)
 	return string(output)

@@ -103,6 +103,13 @@ func TestDevCommand(t *testing.T) {
 	dev.stop(t)
 }
 
+func TestJoinAddressNeedsAPort(t *testing.T) {
+	for _, command := range []string{"query", "init"} {
+		_, err := harness.RunCommand(t, command, "--join", "127.0.0.1")
+		require.ErrorContains(t, err, "--join: address 127.0.0.1: missing port")
+	}
+}
+
 func TestClientCommands(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{})
 	output, err := cluster.RunCommand(t, "db", "create", "shop", "--storage-bytes", "5MiB", "--json")
