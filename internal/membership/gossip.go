@@ -62,6 +62,8 @@ type Gossip struct {
 	isolationWarning rate.Sometimes
 	// view is nil if members has changed since it was built.
 	view atomic.Pointer[View]
+	// discoveryCount is the number of members that were new since the last call of catchUp.
+	discoveryCount atomic.Int64
 
 	mutex   sync.Mutex
 	local   Member
@@ -99,6 +101,7 @@ func Start(config Config) (*Gossip, error) {
 	}
 	go g.joinSeeds(g.transport.ctx)
 	go g.runRejoins(g.transport.ctx)
+	go g.runCatchUps(g.transport.ctx)
 	return g, nil
 }
 
@@ -219,7 +222,10 @@ func (g *Gossip) observeNode(node *memberlist.Node, isLive bool) {
 	if g.isClosed {
 		return
 	}
-	previous := g.members[member.NodeID]
+	previous, isKnown := g.members[member.NodeID]
+	if !isKnown {
+		g.discoveryCount.Add(1)
+	}
 	if !isLive && previous.StartID != member.StartID {
 		return // The node has restarted at another address.
 	}

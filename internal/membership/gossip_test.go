@@ -61,6 +61,16 @@ func TestViewFollowsRestartsAndReplacements(t *testing.T) {
 	require.Equal(t, 2, first.GetView().CountLive())
 }
 
+func TestCatchUpFollowsBurstOrRequest(t *testing.T) {
+	gossip := &Gossip{}
+	gossip.view.Store(NewView([]Member{{NodeID: 1}}))
+	gossip.discoveryCount.Add(burstMemberCount - 1)
+	require.False(t, gossip.catchUp(), "a few joins spread by gossip")
+	gossip.RequestCatchUp()
+	require.True(t, gossip.catchUp())
+	require.False(t, gossip.catchUp(), "the exchange discovered nothing")
+}
+
 func TestListOldestPerDomain(t *testing.T) {
 	view := NewView([]Member{
 		{NodeID: 5, Address: "5", FailureDomain: "c", IsLive: true}, {NodeID: 4, Address: "4", FailureDomain: "b", IsLive: true},

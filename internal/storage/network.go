@@ -24,6 +24,9 @@ type raftTransport struct{ node *node }
 
 func (t raftTransport) Send(to kv.NodeID, class replica.MessageClass, message []byte) {
 	member, isKnown := t.node.gossip.GetView().FindMember(to)
+	if !isKnown {
+		t.node.gossip.RequestCatchUp()
+	}
 	if !isKnown || member.IsReplaced {
 		return
 	}
