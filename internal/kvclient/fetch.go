@@ -27,6 +27,9 @@ func (t *txn) fetch(ctx context.Context, reads []kv.Read, lock kv.LockMode) (res
 	if lock != kv.LockNone {
 		t.markUpgrades(reads)
 	}
+	if lock == kv.LockWait && t.isEscalationCandidate(reads) {
+		return t.fetchWithEscalation(ctx, reads)
+	}
 	if lock != kv.LockNone || !t.isUpgradeCandidate(reads) {
 		return t.fetchWithLock(ctx, reads, lock)
 	}

@@ -34,7 +34,8 @@ type txn struct {
 	lockFlags message.Flags
 	reads     readSet
 	// readAheads has the scans that are being read ahead, oldest first.
-	readAheads []*readAhead
+	readAheads  []*readAhead
+	lockingScan lockingScan
 
 	writes writeBuffer
 	// conditions are those that no request has verified yet, in call order.

@@ -17,6 +17,8 @@ type cursor struct {
 
 	arena     *arena
 	locations []location
+	// prefetchedBits keeps the compiler from removing the loads of prefetch.
+	prefetchedBits byte
 
 	// file is nil for a run in memory. Otherwise records is its block at blockIndex.
 	file       *file
@@ -72,8 +74,22 @@ func (c *cursor) advance() (err error) {
 			c.position = len(c.records) - 1
 		}
 	}
+	if c.position%prefetchCount == 0 && c.direction > 0 && c.file == nil {
+		c.prefetch()
+	}
 	c.record = c.getRecord(c.position)
 	return nil
+}
+
+// prefetchCount is the number of records whose cache misses overlap.
+const prefetchCount = 32
+
+// prefetch touches the next records, which lie anywhere in the arena.
+func (c *cursor) prefetch() {
+	for _, at := range c.locations[c.position:min(len(c.locations), c.position+prefetchCount)] {
+		record := c.arena.get(at)
+		c.prefetchedBits |= record[0] | record[min(len(record)-1, 63)]
+	}
 }
 
 func (c *cursor) precedes(other *cursor) bool {

@@ -17,8 +17,6 @@ func newFilter(keyCount int) filter { return make(filter, keyCount/keysPerFilter
 
 func hashKey(key []byte) uint64 { return maphash.Bytes(filterSeed, key) }
 
-func (f filter) getCapacity() int { return len(f) * keysPerFilterWord }
-
 func (f filter) locate(hash uint64) (word *uint64, mask uint64) {
 	index, _ := bits.Mul64(hash, uint64(len(f)))
 	return &f[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)

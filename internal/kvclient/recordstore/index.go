@@ -8,8 +8,8 @@ import (
 const (
 	// maxScannedTailLength is the most unsorted records that a lookup compares one by one.
 	maxScannedTailLength = 8
-	// minFilteredCount is the number of records from which a filter saves most lookups from sorting the tail.
-	minFilteredCount = 128
+	// minHashedCount is the number of records from which a hash table saves most lookups from sorting the tail.
+	minHashedCount = 128
 )
 
 // index holds the records in memory whose keys have one index ID. They are sorted only when something reads them, into
@@ -23,8 +23,8 @@ type index struct {
 	sortedCount int
 	// runStarts has the start of each run but the first.
 	runStarts []int
-	// filter is nil, or covers locations.
-	filter filter
+	// newest is nil, or covers locations.
+	newest hashTable
 }
 
 func (i *index) add(records *arena, at location) {
@@ -39,10 +39,10 @@ func (i *index) add(records *arena, at location) {
 		i.sortedCount++
 	}
 	i.locations = append(i.locations, at)
-	if count >= i.filter.getCapacity() {
-		i.filter = nil
+	if count >= i.newest.getCapacity() {
+		i.newest = nil
 	} else {
-		i.filter.add(hashKey(key))
+		i.newest.set(records, at)
 	}
 }
 
@@ -63,7 +63,7 @@ func (i *index) sortTail(records *sorter) {
 	if i.sortedCount == len(i.locations) {
 		return
 	}
-	records.sort(i.locations[i.sortedCount:])
+	records.sort(i.locations[i.sortedCount:], getCommonPrefixLength(i.lowestKey, i.highestKey))
 	i.runStarts, i.sortedCount = append(i.runStarts, i.sortedCount), len(i.locations)
 	for count := len(i.runStarts); count > 0; count-- {
 		older, newer := i.getRun(count-1), i.getRun(count)
@@ -75,23 +75,47 @@ func (i *index) sortTail(records *sorter) {
 	}
 }
 
-// prepareLookup reports false if key is certainly not in memory. Otherwise it leaves a short tail.
-func (i *index) prepareLookup(records *sorter, key []byte) bool {
-	hasLongTail := len(i.locations)-i.sortedCount > maxScannedTailLength
-	if i.filter == nil && hasLongTail && len(i.locations) >= minFilteredCount {
-		i.filter = newFilter(4 * len(i.locations))
-		for batch := range slices.Chunk(i.locations, stepBatchSize) {
-			for _, at := range batch {
-				i.filter.add(hashKey(records.arena.getKey(at)))
-			}
-			records.step(len(batch))
-		}
+func getCommonPrefixLength(left, right []byte) (length int) {
+	for length < min(len(left), len(right)) && left[length] == right[length] {
+		length++
 	}
-	if i.filter != nil && !i.filter.mayContain(hashKey(key)) {
-		return false
+	return length
+}
+
+// find returns the newest version of key whose tag isAccepted, or nil.
+func (i *index) find(records *sorter, key []byte, isAccepted func(Tag) bool) (Record, error) {
+	hasLongTail := len(i.locations)-i.sortedCount > maxScannedTailLength
+	if i.newest == nil && hasLongTail && len(i.locations) >= minHashedCount {
+		i.buildHashTable(records)
+	}
+	if i.newest != nil {
+		if record := i.newest.get(records.arena, key); record == nil || isAccepted(record.GetTag()) {
+			return record, records.err
+		}
 	}
 	if hasLongTail {
 		i.sortTail(records)
 	}
-	return true
+	for _, at := range slices.Backward(i.locations[i.sortedCount:]) {
+		if record := records.arena.get(at); bytes.Equal(record.GetKey(), key) && isAccepted(record.GetTag()) {
+			return record, records.err
+		}
+	}
+	for ordinal := len(i.runStarts); ordinal >= 0 && records.err == nil; ordinal-- {
+		if found, err := findInRun(cursor{arena: records.arena, locations: i.getRun(ordinal)}, key, isAccepted); found != nil || err != nil {
+			return found, err
+		}
+	}
+	return nil, records.err
+}
+
+// buildHashTable relies on each key's versions being in order of age, as they are within and across runs.
+func (i *index) buildHashTable(records *sorter) {
+	i.newest = newHashTable(2 * len(i.locations))
+	for batch := range slices.Chunk(i.locations, stepBatchSize) {
+		for _, at := range batch {
+			i.newest.set(records.arena, at)
+		}
+		records.step(4 * len(batch))
+	}
 }

@@ -41,8 +41,8 @@ func (s *sorter) compare(left, right location) int {
 	return cmp.Or(bytes.Compare(s.arena.getKey(left), s.arena.getKey(right)), cmp.Compare(left, right))
 }
 
-// sort orders locations, which are ascending, with a stable most-significant-digit radix sort.
-func (s *sorter) sort(locations []location) {
+// sort orders locations, which are ascending and whose keys are equal before offset, with a stable radix sort.
+func (s *sorter) sort(locations []location, offset int) {
 	if len(locations) <= maxComparedCount {
 		slices.SortFunc(locations, s.compare)
 		return
@@ -51,7 +51,7 @@ func (s *sorter) sort(locations []location) {
 	for index, at := range locations {
 		entries[index].location = at
 	}
-	s.sortFromOffset(entries[:len(locations)], entries[len(locations):], 0)
+	s.sortFromOffset(entries[:len(locations)], entries[len(locations):], offset)
 	for index := range locations {
 		locations[index] = entries[index].location
 	}

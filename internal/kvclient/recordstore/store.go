@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// recordOverhead is the memory of a record beyond its key and value: its header and location, its part of a filter,
-	// and its two entries during a sort.
-	recordOverhead = headerSize + 8 + 8 + 32
+	// recordOverhead is the memory of a record beyond its key and value: its header and location, its part of a hash
+	// table, and its two entries during a sort.
+	recordOverhead = headerSize + 8 + 24 + 32
 	// mergedFileCount is the number of files of one level that become one file, which bounds the cost of a lookup.
 	mergedFileCount = 16
 )
@@ -91,7 +91,7 @@ func (s *Store) Find(key []byte, fileFlags uint8, isAccepted func(Tag) bool) (Re
 	if !isFound || bytes.Compare(key, s.indexes[position].highestKey) > 0 {
 		return nil, nil
 	}
-	found, err := s.findInMemory(&s.indexes[position], key, isAccepted)
+	found, err := s.indexes[position].find(&sorter{arena: &s.arena, meter: s.Meter}, key, isAccepted)
 	if found != nil || err != nil || len(s.files) == 0 || s.indexes[position].flags&fileFlags == 0 {
 		return found, err
 	}
@@ -106,24 +106,6 @@ func (s *Store) Find(key []byte, fileFlags uint8, isAccepted func(Tag) bool) (Re
 			if found, err := findInRun(cursor{file: candidate}, key, isAccepted); found != nil || err != nil {
 				return found, err
 			}
-		}
-	}
-	return nil, nil
-}
-
-func (s *Store) findInMemory(searched *index, key []byte, isAccepted func(Tag) bool) (Record, error) {
-	records := sorter{arena: &s.arena, meter: s.Meter}
-	if !searched.prepareLookup(&records, key) || records.err != nil {
-		return nil, records.err
-	}
-	for _, at := range slices.Backward(searched.locations[searched.sortedCount:]) {
-		if record := s.arena.get(at); bytes.Equal(record.GetKey(), key) && isAccepted(record.GetTag()) {
-			return record, nil
-		}
-	}
-	for ordinal := len(searched.runStarts); ordinal >= 0; ordinal-- {
-		if found, err := findInRun(cursor{arena: &s.arena, locations: searched.getRun(ordinal)}, key, isAccepted); found != nil || err != nil {
-			return found, err
 		}
 	}
 	return nil, nil

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -98,7 +99,61 @@ func (q *mutationQueue) findChildren(searches ...*childSearch) error {
 	return q.readChildren(reads, kv.LockWait)
 }
 
+// minSortedChildCount is the number of rows after which unfinished index scans sort their row keys before they read the
+// rows, which in key order costs a fraction.
+const minSortedChildCount = 2048
+
 func (q *mutationQueue) readChildren(reads []childRead, lock kv.LockMode) error {
+	var entryReads []childRead
+	rowCount := 0
+	err := q.runChildReads(reads, lock, func(read childRead, pairs []kv.Pair, hasMore bool) (bool, error) {
+		if rowCount += len(pairs); hasMore && read.Follow && read.Limit == 0 && rowCount >= minSortedChildCount {
+			read.Follow, hasMore = false, false
+			entryReads = append(entryReads, read)
+		}
+		return hasMore && (read.Limit == 0 || len(pairs) == 0), q.collectChildren(read.search, pairs)
+	})
+	for len(entryReads) > 0 && err == nil {
+		var rowReads []childRead
+		if rowReads, entryReads, err = q.listRowReads(entryReads); err == nil {
+			err = q.readChildren(rowReads, lock)
+		}
+	}
+	return err
+}
+
+// maxSortedChildCount bounds the row keys that are sorted together.
+const maxSortedChildCount = 1 << 16
+
+// listRowReads returns sorted reads of the rows that the first index entries of entryReads refer to, and the rest of
+// entryReads.
+func (q *mutationQueue) listRowReads(entryReads []childRead) (rowReads, remaining []childRead, err error) {
+	for len(entryReads) > 0 && len(rowReads) < maxSortedChildCount {
+		read := &entryReads[0]
+		results, err := q.environment.Txn.Read(q.environment.StatementContext, []kv.Read{read.Read}, kv.ReadOptions{})
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, entry := range results[0].Pairs {
+			rowReads = append(rowReads, childRead{kv.Read{Start: entry.Value}, read.search})
+		}
+		if !read.Advance(results[0]) {
+			entryReads = entryReads[1:]
+		}
+	}
+	comparisonCount := 0
+	slices.SortFunc(rowReads, func(a, b childRead) int {
+		if comparisonCount++; err == nil && comparisonCount%4 == 0 {
+			err = q.environment.Meter.Step(1)
+		}
+		return bytes.Compare(a.Start, b.Start)
+	})
+	return rowReads, entryReads, err
+}
+
+// runChildReads executes reads in batches. visit gets each result with the rest of its read, and reports whether to
+// continue that.
+func (q *mutationQueue) runChildReads(reads []childRead, lock kv.LockMode, visit func(rest childRead, pairs []kv.Pair, hasMore bool) (bool, error)) error {
 	var batch []kv.Read
 	for len(reads) > 0 {
 		batch = batch[:0]
@@ -110,12 +165,12 @@ func (q *mutationQueue) readChildren(reads []childRead, lock kv.LockMode) error 
 			return err
 		}
 		for i, result := range results {
-			read := reads[i]
-			if err := q.collectChildren(read.search, result.Pairs); err != nil {
+			rest := reads[i]
+			hasMore := rest.Advance(result)
+			if isContinued, err := visit(rest, result.Pairs, hasMore); err != nil {
 				return err
-			}
-			if isAtLimit := read.Limit > 0 && len(result.Pairs) > 0; !isAtLimit && read.Advance(result) {
-				reads = append(reads, read)
+			} else if isContinued {
+				reads = append(reads, rest)
 			}
 		}
 		reads = reads[len(batch):]

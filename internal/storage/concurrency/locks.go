@@ -160,6 +160,11 @@ func (t *lockTable) findSpanOwner(txnID uint64, span keys.Span, ignoresDraining 
 	return nil, false
 }
 
+// isFilledBy reports whether the table is full, and txnID is its only owner.
+func (t *lockTable) isFilledBy(txnID uint64) bool {
+	return len(t.byKey) >= maxLockCount && len(t.owners) == 1 && t.owners[txnID] != nil
+}
+
 // isLockedByOther reports whether LockSkipLocked omits key.
 func (t *lockTable) isLockedByOther(txnID uint64, key []byte, now time.Duration) bool {
 	if sharer := t.findOtherSharer(txnID, key); sharer != nil && sharer.expiresAt > now {

@@ -69,11 +69,12 @@ func (a *attempt) checkHeaderUnchanged() error {
 	})
 }
 
+func (a *attempt) getSegmentScope() mvcc.SegmentScope {
+	return mvcc.SegmentScope{Set: a.view.segments, Bounds: a.bounds, Now: a.now}
+}
+
 func (a *attempt) executePlainReads() error {
-	options := mvcc.ReadOptions{
-		Snapshot: a.response.Version, IsLong: a.isLarge,
-		Segments: mvcc.SegmentScope{Set: a.view.segments, Bounds: a.bounds, Now: a.now},
-	}
+	options := mvcc.ReadOptions{Snapshot: a.response.Version, IsLong: a.isLarge, Segments: a.getSegmentScope()}
 	if a.request.Program != nil {
 		if err := a.selector.Load(a.request.Program); err != nil {
 			return err
@@ -142,6 +143,10 @@ func (a *attempt) readAndLock() error {
 	if a.isHome {
 		options.Snapshot = a.appliedVersion
 	}
+	if len(request.Reads) > maxInlineKeyCount {
+		// A bulk statement locks the rows that it has just scanned.
+		options.IsLong, options.Segments = true, a.getSegmentScope()
+	}
 	if request.Lock == kv.LockSkipLocked {
 		options.ShouldSkip = func(rowKey []byte) bool {
 			a.tenant.mutex.Lock()
@@ -167,6 +172,10 @@ func (a *attempt) waitForPendingWriteLocked(key []byte) error {
 
 // lockResultsLocked locks the rows that were found. They are read again if they can have changed before their locks.
 func (a *attempt) lockResultsLocked(writtenAt kv.Version) error {
+	// A bulk statement that has filled the lock table by itself has no more to lock, and no one to wait for.
+	if len(a.view.proposals) == 0 && a.tenant.locks.isFilledBy(a.request.TxnID) {
+		return nil
+	}
 	hasNewLock := false
 	for _, result := range a.response.Results {
 		for index := range result.Pairs {

@@ -19,6 +19,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/baltra/baltradb/internal/keys"
 )
 
 const (
@@ -87,7 +89,7 @@ func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 		CacheSize:                   cmp.Or(options.CacheBytes, defaultCacheBytes) + 2*int64(memTableBytes),
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
-		// Compacts at four sublevels. Every flush spans all spaces, so each compaction rewrites the whole base level.
+		// Compacts at four sublevels. A flush of small writes spans all rows, so each compaction rewrites the base level.
 		L0CompactionThreshold: 8,
 		// A write stall stops every tenant, so IsCongested slows bulk writers long before this.
 		L0StopWritesThreshold: 200,
@@ -111,8 +113,22 @@ func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// Without a write-ahead log, an ingestion that is queued behind the memtables would not be durable on return.
 	result.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	result.Experimental.SpanPolicyFunc = findTableBoundary
 	result.EnsureDefaults()
 	return result
+}
+
+// tableBoundaries are the first key bytes that no table file crosses. Every flush writes a few local, usage and outcome
+// keys, which would otherwise make the files of a bulk load overlap, and have its chunks compacted with its rows.
+var tableBoundaries = []byte{keys.DataSpace[0], keys.HeaderSpace[0], keys.ChunkSpace[0], keys.ChunkSpace[0] + 1, keys.CommitHistory}
+
+func findTableBoundary(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	for index := range tableBoundaries {
+		if boundary := tableBoundaries[index : index+1]; bytes.Compare(startKey, boundary) < 0 {
+			return pebble.SpanPolicy{}, boundary, nil
+		}
+	}
+	return pebble.SpanPolicy{}, nil, nil
 }
 
 func (e *Engine) checkFormatVersion() error {

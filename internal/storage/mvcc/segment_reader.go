@@ -82,6 +82,7 @@ func (r *Reader) getSegmentValue(source *segment, index int, snapshot kv.Version
 	if source.entries[index].version > snapshot {
 		return r.Get(source.getKey(index), snapshot)
 	}
+	r.NewestVersion = max(r.NewestVersion, source.entries[index].version)
 	return source.getValue(index), nil
 }
 

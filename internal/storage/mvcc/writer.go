@@ -1,7 +1,7 @@
 package mvcc
 
 import (
-	"bytes"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/codec"
@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
 const undoSpaceSize = 4 << 10
@@ -18,9 +19,10 @@ type Writer struct {
 	// Cost is the work of replicating and storing the batch.
 	Cost admission.Cost
 
-	dataPrefix       []byte
-	batch            pebble.Batch
-	storedKey, value []byte
+	dataPrefix []byte
+	// historyBatch follows batch, so that the memtable receives each space's keys as one ascending sequence.
+	batch, historyBatch pebble.Batch
+	storedKey, value    []byte
 	// undoSpace is the unused rest of an allocation for the results of Commit.
 	undoSpace []byte
 }
@@ -29,26 +31,31 @@ type Writer struct {
 func (w *Writer) Reset(dataPrefix []byte) {
 	w.Cost, w.dataPrefix = 0, dataPrefix
 	w.batch.Reset()
+	w.historyBatch.Reset()
 }
 
 // CopyBatch returns the representation of the batch.
-func (w *Writer) CopyBatch() []byte { return bytes.Clone(w.batch.Repr()) }
+func (w *Writer) CopyBatch() []byte {
+	batch := slices.Concat(w.batch.Repr(), w.historyBatch.Repr()[batchrepr.HeaderLen:])
+	batchrepr.SetCount(batch, w.batch.Count()+w.historyBatch.Count())
+	return batch
+}
 
 // GetBatchSize returns the size of the batch in bytes.
-func (w *Writer) GetBatchSize() int { return w.batch.Len() }
+func (w *Writer) GetBatchSize() int { return w.batch.Len() + w.historyBatch.Len() }
 
 // Set stores value under the cluster key prefix+suffix in space. An empty value deletes the key.
 func (w *Writer) Set(space keys.Space, prefix, suffix, value []byte) {
 	w.storedKey = append(space.AppendKey(w.storedKey[:0], prefix), suffix...)
-	w.setStoredKey(value)
+	w.setStoredKey(&w.batch, value)
 }
 
-func (w *Writer) setStoredKey(value []byte) {
+func (w *Writer) setStoredKey(batch *pebble.Batch, value []byte) {
 	w.Cost += admission.WrittenKeyCost + admission.WrittenByteCost*admission.Cost(len(value))
 	if len(value) == 0 {
-		_ = w.batch.Delete(w.storedKey, nil)
+		_ = batch.Delete(w.storedKey, nil)
 	} else {
-		_ = w.batch.Set(w.storedKey, value, nil)
+		_ = batch.Set(w.storedKey, value, nil)
 	}
 }
 
@@ -86,7 +93,7 @@ func (w *Writer) addHistory(key, value []byte, version kv.Version, previous *Rec
 	w.storedKey = keys.MakeHistorySpace(kind, getEpoch(version)).AppendKey(w.storedKey[:0], w.dataPrefix)
 	w.storedKey = appendVersion(append(w.storedKey, key...), version)
 	w.value = (&Record{Version: previous.Version, Value: previous.Value, Undo: previous.Undo}).append(w.value[:0])
-	w.setStoredKey(w.value)
+	w.setStoredKey(&w.historyBatch, w.value)
 }
 
 // DeleteSpan removes the records in span with one range tombstone, and without history.
@@ -103,5 +110,5 @@ func (w *Writer) SetOutcome(databasePrefix []byte, id message.CommitID, version 
 		version = 0
 	}
 	w.value = codec.AppendUint(w.value[:0], version)
-	w.setStoredKey(w.value)
+	w.setStoredKey(&w.historyBatch, w.value)
 }
