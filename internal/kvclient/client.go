@@ -3,6 +3,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,8 @@ type Config struct {
 	SpillDirectory string
 	// SpillSize is the size above which a write buffer moves to disk. It defaults to 16 MiB.
 	SpillSize int
+	// MaxOnePhaseSize bounds, in buffered bytes, the commit that is one log entry. It defaults to 1 MiB.
+	MaxOnePhaseSize int
 }
 
 // Client implements kv.Cluster.
@@ -78,9 +81,7 @@ func New(config Config) *Client {
 	if config.Runtime == nil {
 		config.Runtime = systemRuntime{clock.System}
 	}
-	if config.SpillSize == 0 {
-		config.SpillSize = 16 << 20
-	}
+	config.SpillSize, config.MaxOnePhaseSize = cmp.Or(config.SpillSize, 16<<20), cmp.Or(config.MaxOnePhaseSize, 1<<20)
 	return &Client{
 		config: config, runtime: config.Runtime,
 		databases: otter.Must(&otter.Options[string, *database]{MaximumSize: maxCachedDatabaseCount}),

@@ -11,13 +11,6 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-const (
-	// maxOnePhaseSize bounds, in buffered bytes, the commit that is one log entry.
-	maxOnePhaseSize = 1 << 20
-	// maxChunkSize bounds one request of a staged commit, in the same unit.
-	maxChunkSize = 192 << 10
-)
-
 // Commit implements kv.Txn.
 func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 	if t.writes.isEmpty() && t.schemaChangedAt == 0 {
@@ -59,6 +52,11 @@ func (t *txn) makeDecision(requestType message.Type) message.Request {
 	return request
 }
 
+func (t *txn) getMaxOnePhaseSize() int { return t.database.client.config.MaxOnePhaseSize }
+
+// getMaxChunkSize bounds one request of a staged commit.
+func (t *txn) getMaxChunkSize() int { return t.getMaxOnePhaseSize() * 3 / 16 }
+
 // getMutationSize returns what a mutation counts toward the size of a request.
 func getMutationSize(mutation *message.Mutation) int {
 	return versionOverhead + len(mutation.Key) + len(mutation.Value)
@@ -67,10 +65,10 @@ func getMutationSize(mutation *message.Mutation) int {
 // collectMutations returns all mutations if they are within bounds and fit in one log entry, and otherwise false.
 func (t *txn) collectMutations(bounds keys.Span, dropped []keys.Span) (mutations []message.Mutation, isComplete bool, err error) {
 	size, isComplete := 0, true
-	mutations = make([]message.Mutation, 0, min(t.writes.totalSize, maxOnePhaseSize)/versionOverhead)
+	mutations = make([]message.Mutation, 0, min(t.writes.totalSize, t.getMaxOnePhaseSize())/versionOverhead)
 	err = t.writes.iterateMutations(dropped, func(mutation message.Mutation) (bool, error) {
 		size += getMutationSize(&mutation)
-		isComplete = bytes.Compare(mutation.Key, bounds.End) < 0 && (size <= maxOnePhaseSize || len(mutations) == 0)
+		isComplete = bytes.Compare(mutation.Key, bounds.End) < 0 && (size <= t.getMaxOnePhaseSize() || len(mutations) == 0)
 		mutations = append(mutations, mutation)
 		return isComplete, nil
 	})

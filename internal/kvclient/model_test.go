@@ -84,6 +84,9 @@ func TestTransactionsMatchModel(t *testing.T) {
 			if seed%8 == 7 {
 				config.SpillSize = 1000
 			}
+			if seed%3 == 1 {
+				config.MaxOnePhaseSize = 1 << 10
+			}
 			database, _, _, err := cluster.NewClient(config).OpenDatabase(ctx, "test", 0)
 			require.NoError(t, err)
 			committed := model{}
@@ -122,6 +125,10 @@ func runRandomTransaction(t *testing.T, random *rand.Rand, database kv.Database,
 	savepoints, savedModels := []kv.Savepoint{txn.Savepoint()}, []model{committed}
 	for range random.IntN(30) {
 		key, value := makeKey(random.IntN(keyCount)), bytes.Repeat([]byte{byte('a' + random.IntN(26))}, 1+random.IntN(5))
+		if random.IntN(10) == 0 {
+			// Its chunk is too large to be stored in its descriptor.
+			value = bytes.Repeat(value, 5<<10)
+		}
 		_, exists := current[string(key)]
 		index := random.IntN(len(savepoints))
 		switch random.IntN(10) {

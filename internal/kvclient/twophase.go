@@ -85,7 +85,7 @@ func (c *twoPhaseCommit) listWrittenSpans() error {
 		}
 		return len(c.task.Spans) <= maxListedKeyCount, nil
 	})
-	c.isStaged = len(c.task.Spans) > maxListedKeyCount || c.writes.totalSize > maxOnePhaseSize
+	c.isStaged = len(c.task.Spans) > maxListedKeyCount || c.writes.totalSize > c.getMaxOnePhaseSize()
 	if len(c.task.Spans) > maxListedKeyCount {
 		c.task.Spans = c.writes.records.ListIndexSpans()
 	}
@@ -197,7 +197,7 @@ func (c *twoPhaseCommit) startMutations(ctx context.Context, requests *requestGr
 			return true, nil
 		}
 		isInNextRange := bytes.Compare(mutation.Key, destination.bounds.End) >= 0
-		if isInNextRange || size+getMutationSize(&mutation) > maxChunkSize {
+		if isInNextRange || size+getMutationSize(&mutation) > c.getMaxChunkSize() {
 			err = startChunk()
 		}
 		if isInNextRange && err == nil {

@@ -68,6 +68,22 @@ var commitScenarios = []commitScenario{
 		},
 	},
 	{
+		name: "staged commit",
+		change: func(ctx context.Context, _ *kvclient.Client, _ string, database kv.Database) error {
+			txn := beginTransaction(database, false)
+			if err := writeGeneration(txn, 1); err != nil {
+				return err
+			}
+			return insertKeys(ctx, txn, firstRowKey)
+		},
+		isApplied: func(t *testing.T, _ *kvclient.Client, _ string, database kv.Database) bool {
+			generation, err := readGeneration(t, beginTransaction(database, false), kv.LockNone, false)
+			require.NoError(t, err)
+			require.Equal(t, generation, countKeys(t, database, firstRowKey))
+			return generation > 0
+		},
+	},
+	{
 		name: "deletion",
 		change: func(ctx context.Context, client *kvclient.Client, name string, _ kv.Database) error {
 			return client.DeleteDatabase(ctx, name)

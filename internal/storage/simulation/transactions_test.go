@@ -50,12 +50,15 @@ type transactionCluster struct {
 	// rowLimit is the number of rows that transactions use, which sets their contention.
 	rowLimit   int
 	hotRowRate float64
+	// bulkRate is the share of the transactions that use the bulk index.
+	bulkRate float64
 }
 
 type databaseHistory struct {
 	name       string
 	dataPrefix []byte
 	records    []*transactionRecord
+	bulk       bulkHistory
 }
 
 type transactionApplication struct{ *concurrency.Server }
@@ -88,7 +91,7 @@ func newTransactionCluster(t *testing.T, options clusterOptions) *transactionClu
 
 func (c *transactionCluster) newClient(owner *process) (*kvclient.Client, *clientRuntime) {
 	runtime := &clientRuntime{process: owner, cluster: c, witnesses: map[kv.RangeID]kv.Witness{}}
-	return kvclient.New(kvclient.Config{Sender: runtime, Runtime: runtime, HashKey: hashKey}), runtime
+	return kvclient.New(kvclient.Config{Sender: runtime, Runtime: runtime, HashKey: hashKey, MaxOnePhaseSize: maxOnePhaseSize}), runtime
 }
 
 // runToCompletion runs task as the only client of a new query node.
@@ -144,6 +147,8 @@ func (c *transactionCluster) drawSplitKey(splitsDatabases bool) []byte {
 	switch {
 	case !splitsDatabases || c.drawBool(0.3):
 		return keys.GetDatabasePrefix(prefix)
+	case c.bulkRate > 0 && c.drawBool(0.7):
+		return slices.Concat(prefix, makeRelativeKey(bulkIndexID, c.random.IntN(bulkKeyCount)))
 	case c.drawBool(0.3):
 		return slices.Concat(prefix, makeRelativeKey(tokenIndexID, c.random.IntN(tokenSlotCount)))
 	}
@@ -156,6 +161,11 @@ func TestRandomTransactions(t *testing.T) {
 
 func runRandomTransactions(t *testing.T, seed uint64) *transactionCluster {
 	c := newTransactionCluster(t, makeRandomOptions(seed, transactionLogSegmentBytes))
+	c.runWithFaults()
+	return c
+}
+
+func (c *transactionCluster) runWithFaults() {
 	c.runToCompletion("the databases exist", c.createDatabases)
 	isRunning, splitsDatabases := true, c.drawBool(0.75)
 	c.runRandomOperations(func() []byte { return c.drawSplitKey(splitsDatabases) }, &isRunning)
@@ -183,7 +193,6 @@ func runRandomTransactions(t *testing.T, seed uint64) *transactionCluster {
 	}
 	c.runToCompletion("the final rows are read", c.checkDatabases)
 	c.checkConvergence()
-	return c
 }
 
 func (c *transactionCluster) startQueryNode(isRunning *bool) *process {
@@ -219,6 +228,10 @@ func (c *transactionCluster) checkExpectedError(err error) {
 
 // runTransaction runs a random transaction, and executes it again after a conflict, as a query node does.
 func (c *transactionCluster) runTransaction(database kv.Database, history *databaseHistory) {
+	if c.bulkRate > 0 && c.drawBool(c.bulkRate) {
+		c.checkExpectedError(c.runBulkTransaction(database, &history.bulk))
+		return
+	}
 	ctx := context.Background()
 	txn := beginTransaction(database, c.drawBool(0.5))
 	defer txn.Rollback()
