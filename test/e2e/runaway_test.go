@@ -2,8 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"regexp"
 	"strconv"
 	"strings"
@@ -100,14 +98,9 @@ func repeatPastSyntaxErrors(t *testing.T, connection *pgx.Conn, statement string
 
 // getRuntimeMemorySize returns what the query node's Go runtime has obtained from the system, which never decreases.
 func getRuntimeMemorySize(t *testing.T, cluster *harness.Cluster) float64 {
-	response, err := http.Get(cluster.QueryNodes[0].HTTPURL + "/metrics")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	match := regexp.MustCompile(`(?m)^go_memstats_sys_bytes (.*)$`).FindSubmatch(metrics)
+	match := regexp.MustCompile(`(?m)^go_memstats_sys_bytes (.*)$`).FindStringSubmatch(fetchMetrics(t, cluster.QueryNodes[0]))
 	require.NotNil(t, match)
-	size, err := strconv.ParseFloat(string(match[1]), 64)
+	size, err := strconv.ParseFloat(match[1], 64)
 	require.NoError(t, err)
 	return size
 }
