@@ -1,6 +1,9 @@
 package keys
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // Span is the half-open key interval [Start, End).
 type Span struct {
@@ -19,6 +22,17 @@ func MakePrefixEnd(prefix []byte) []byte {
 	end := bytes.Clone(prefix[:length])
 	end[length-1]++
 	return end
+}
+
+// ReadWord returns the first 8 bytes of key, padded with zeros. Keys with different words are ordered as those are.
+func ReadWord(key []byte) (word uint64) {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	for _, next := range key {
+		word = word<<8 | uint64(next)
+	}
+	return word << (8 * (8 - len(key)))
 }
 
 // MakeSuccessor returns the least key above key.

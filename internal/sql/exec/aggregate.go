@@ -49,7 +49,7 @@ func (e *execution) buildAggregate(node *plan.Aggregate) operator {
 		if call.Kind == plan.ExprGrouping {
 			o.groupings = append(o.groupings, newGroupingCall(call, keys, node.Sets))
 		} else {
-			o.addCall(e.newAggregateCall(call))
+			o.addCall(e.newAggregateCall(call, len(keyTypes) > 0))
 		}
 	}
 	o.memory.execution = e

@@ -22,6 +22,8 @@ type aggregateCall struct {
 	aggregators []builtins.Aggregator // By group.
 	// seen holds the group and the arguments of each row of a DISTINCT aggregate.
 	seen *keyTable
+	// seenStart is 1 if seen omits the group, because there is only one.
+	seenStart int
 	// sorter defers the rows of an ordered aggregate. Each has the group and the sort keys, and then the
 	// group and the arguments.
 	sorter   *sorter
@@ -30,13 +32,16 @@ type aggregateCall struct {
 	memory   memoryCharge
 }
 
-func (e *execution) newAggregateCall(expr *plan.Expr) *aggregateCall {
+func (e *execution) newAggregateCall(expr *plan.Expr, isGrouped bool) *aggregateCall {
 	options := expr.Aggregate
 	c := &aggregateCall{execution: e, expr: expr, filter: e.compile(options.Filter), args: e.compileList(expr.Args),
 		skipsNulls: !expr.Call.Function.AcceptsNull, memory: memoryCharge{execution: e}}
 	order := options.OrderBy
 	if options.Distinct {
-		c.seen = e.newKeyTable(append([]*types.Type{types.Int8}, plan.ListTypes(expr.Args)...))
+		if !isGrouped {
+			c.seenStart = 1
+		}
+		c.seen = e.newKeyTable(append([]*types.Type{types.Int8}, plan.ListTypes(expr.Args)...)[c.seenStart:])
 		// PostgreSQL removes duplicates by sorting, and applications rely on the order of array_agg(DISTINCT x).
 		for _, arg := range expr.Args {
 			if expr.Name != "count" {
@@ -88,7 +93,7 @@ func (c *aggregateCall) accumulate(group int) error {
 	c.row[0] = types.NewInt(int64(group))
 	if c.seen != nil {
 		copy(c.row[1:], args)
-		if _, isNew, err := c.seen.insert(c.row[:1+len(args)]); !isNew || err != nil {
+		if _, isNew, err := c.seen.insert(c.row[c.seenStart : 1+len(args)]); !isNew || err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -9,22 +10,43 @@ import (
 const (
 	initialSlotCount = 16
 	// keyOverheadSize covers the slots of one key at the lowest load factor.
-	keyOverheadSize = 32
+	keyOverheadSize = 40
 )
+
+var integerFamilies = []types.Family{
+	types.FamilyBool, types.FamilyInt, types.FamilyOID, types.FamilyDate, types.FamilyTime, types.FamilyTimestamp, types.FamilyTimestampTZ,
+}
 
 // keyTable numbers distinct keys in the order of their insertion. NULL equals NULL.
 //
-// It is an open-addressing table with linear probing. A slot holds the high half of the key's hash, which also
-// selects the slot, and the key's number plus one.
+// It is an open-addressing table with linear probing. The high bits of a key's hash select its slot.
 type keyTable struct {
 	keys        *rowBuffer
 	keyTypes    []*types.Type
 	comparators []func(a, b types.Datum) int
-	slots       []uint64
+	slots       []keySlot
+	// isInteger is set if a key is one integer. Its hash then identifies it, so a probe need not read the key.
+	isInteger bool
+}
+
+// keySlot is empty if number is 0.
+type keySlot struct {
+	hashHigh, hashLow uint32
+	number            uint32 // The key's number plus one.
+}
+
+// integerHashSeed is random, so that a tenant cannot choose colliding values.
+var integerHashSeed = rand.Uint64()
+
+// hashInteger is a bijection: each step can be undone.
+func hashInteger(value int64) uint64 {
+	hash := (uint64(value) ^ integerHashSeed) * 0x9e3779b97f4a7c15
+	return (hash ^ hash>>32) * 0xd6e8feb86659fd93
 }
 
 func (e *execution) newKeyTable(keyTypes []*types.Type) *keyTable {
 	table := &keyTable{keys: e.newRowBuffer(len(keyTypes)), keyTypes: keyTypes, comparators: listComparators(keyTypes)}
+	table.isInteger = len(keyTypes) == 1 && slices.Contains(integerFamilies, keyTypes[0].Family)
 	e.onClose(table.reset)
 	return table
 }
@@ -54,22 +76,29 @@ func (t *keyTable) reset() {
 	t.slots = resetSlice(t.slots)
 }
 
-// probe returns the slot that holds key or would, with the high half of its hash, and the key's number or -1.
-func (t *keyTable) probe(key []types.Datum) (slot int, tag uint64, number int) {
-	var hash uint64
-	for i, keyType := range t.keyTypes {
-		hash = keyType.Hash(hash, key[i])
+func (t *keyTable) getHomeSlot(hashHigh uint32) int {
+	return int(uint64(hashHigh) * uint64(len(t.slots)) >> 32)
+}
+
+// probe returns the slot that holds key or would, with the key's hash, and the key's number or -1.
+func (t *keyTable) probe(key []types.Datum) (slot int, hash uint64, number int) {
+	// NULL shares the hash of 0.
+	isExact := t.isInteger && key[0].Int() != 0
+	if t.isInteger {
+		hash = hashInteger(key[0].Int())
+	} else {
+		for i, keyType := range t.keyTypes {
+			hash = keyType.Hash(hash, key[i])
+		}
 	}
-	tag = hash >> 32
-	mask := len(t.slots) - 1
-	for slot = int(tag) & mask; t.slots[slot] != 0; slot = (slot + 1) & mask {
-		if entry := t.slots[slot]; entry>>32 == tag {
-			if number = int(uint32(entry)) - 1; equalKeys(t.comparators, t.keys.getRow(number), key) {
-				return slot, tag, number
+	for slot = t.getHomeSlot(uint32(hash >> 32)); t.slots[slot].number != 0; slot = (slot + 1) & (len(t.slots) - 1) {
+		if entry := &t.slots[slot]; entry.hashHigh == uint32(hash>>32) && entry.hashLow == uint32(hash) {
+			if number = int(entry.number) - 1; isExact || equalKeys(t.comparators, t.keys.getRow(number), key) {
+				return slot, hash, number
 			}
 		}
 	}
-	return slot, tag, -1
+	return slot, hash, -1
 }
 
 // find returns the number of key, or -1.
@@ -83,15 +112,15 @@ func (t *keyTable) find(key []types.Datum) int {
 
 // insert returns the number of key, and whether it had to be added. It does not retain the slice.
 func (t *keyTable) insert(key []types.Datum) (number int, isNew bool, err error) {
-	if 2*t.keys.rowCount >= len(t.slots) {
+	if 8*t.keys.rowCount >= 5*len(t.slots) {
 		t.grow()
 	}
-	slot, tag, number := t.probe(key)
+	slot, hash, number := t.probe(key)
 	if number >= 0 {
 		return number, false, nil
 	}
 	number = t.keys.rowCount
-	t.slots[slot] = tag<<32 | uint64(number+1)
+	t.slots[slot] = keySlot{uint32(hash >> 32), uint32(hash), uint32(number + 1)}
 	if err := t.keys.appendRow(key); err != nil {
 		return 0, false, err
 	}
@@ -101,17 +130,17 @@ func (t *keyTable) insert(key []types.Datum) (number int, isNew bool, err error)
 func (t *keyTable) grow() {
 	previous := t.slots
 	if len(previous) == 0 {
-		t.slots = append(previous, make([]uint64, initialSlotCount)...)
+		t.slots = append(previous, make([]keySlot, initialSlotCount)...)
 		return
 	}
-	t.slots = make([]uint64, 2*len(previous))
+	t.slots = make([]keySlot, 2*len(previous))
 	mask := len(t.slots) - 1
 	for _, entry := range previous {
-		if entry == 0 {
+		if entry.number == 0 {
 			continue
 		}
-		slot := int(entry>>32) & mask
-		for t.slots[slot] != 0 {
+		slot := t.getHomeSlot(entry.hashHigh)
+		for t.slots[slot].number != 0 {
 			slot = (slot + 1) & mask
 		}
 		t.slots[slot] = entry

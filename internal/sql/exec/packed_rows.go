@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/fields"
 )
 
@@ -30,8 +31,8 @@ type packedRows struct {
 	memory  memoryCharge
 	chunks  [][]byte
 	entries []packedEntry
-	// slots is a hash table of positions plus one, or nil.
-	slots []uint32
+	// touchedSum keeps the loads of touch from being optimized away.
+	touchedSum byte
 }
 
 // packedEntry stands for a row. word holds 8 bytes of its key, which decide most comparisons without a cache miss.
@@ -48,19 +49,8 @@ func (e *execution) newPackedRows() *packedRows {
 }
 
 func (r *packedRows) reset() {
-	r.chunks, r.entries, r.slots = nil, nil, nil
+	r.chunks, r.entries = nil, nil
 	r.memory.clear()
-}
-
-func readWord(key []byte) uint64 {
-	if len(key) >= wordSize {
-		return binary.BigEndian.Uint64(key)
-	}
-	var word uint64
-	for _, next := range key {
-		word = word<<8 | uint64(next)
-	}
-	return word << (8 * (wordSize - len(key)))
 }
 
 func (r *packedRows) add(key, value []byte) error {
@@ -80,7 +70,7 @@ func (r *packedRows) add(key, value []byte) error {
 		}
 		r.entries = append(make([]packedEntry, 0, len(r.entries)+growth), r.entries...)
 	}
-	r.entries = append(r.entries, packedEntry{readWord(key), uint32(last), uint32(len(r.chunks[last]))})
+	r.entries = append(r.entries, packedEntry{keys.ReadWord(key), uint32(last), uint32(len(r.chunks[last]))})
 	r.chunks[last] = codec.AppendBytes(codec.AppendBytes(r.chunks[last], key), value)
 	return r.memory.execution.meter.Step(1 + size/bytesPerStep)
 }
@@ -90,11 +80,17 @@ func (r *packedRows) getKey(entry packedEntry) []byte {
 	return key
 }
 
-func (r *packedRows) getValue(position int) []byte {
-	entry := r.entries[position]
+func (r *packedRows) getValue(entry packedEntry) []byte {
 	_, rest := fields.SplitPacked(r.chunks[entry.chunk][entry.offset:])
 	value, _ := fields.SplitPacked(rest)
 	return value
+}
+
+// touch loads the rows of entries into the processor's cache. In this loop the misses overlap.
+func (r *packedRows) touch(entries []packedEntry) {
+	for _, entry := range entries {
+		r.touchedSum += r.chunks[entry.chunk][entry.offset]
+	}
 }
 
 // sort orders the rows by key, stably.
@@ -168,7 +164,7 @@ func (r *packedRows) sortByNextWord(entries, scratch []packedEntry, depth int) e
 		})
 	}
 	for i := range entries {
-		entries[i].word = readWord(r.getKey(entries[i])[depth:])
+		entries[i].word = keys.ReadWord(r.getKey(entries[i])[depth:])
 		if err := meter.Step(1); err != nil {
 			return err
 		}
@@ -196,7 +192,7 @@ func (r *packedRows) sortByInsertion(entries []packedEntry) {
 
 // countBelow returns the first position from start on whose key is not below key. The rows must be sorted.
 func (r *packedRows) countBelow(key []byte, start int) int {
-	word := readWord(key)
+	word := keys.ReadWord(key)
 	isAtOrAbove := func(offset int) bool {
 		entry := r.entries[start+offset]
 		return entry.word > word || entry.word == word && bytes.Compare(r.getKey(entry), key) >= 0
@@ -210,34 +206,42 @@ func (r *packedRows) countBelow(key []byte, start int) int {
 	return start + sort.Search(count, isAtOrAbove)
 }
 
-// hashKeys prepares findKey. The keys must be distinct.
+// hashKeys turns entries into a hash table, for findKey. The keys must be distinct, and must not start with a zero byte.
 func (r *packedRows) hashKeys() error {
-	const slotSize = 4
-	slotCount := 2 << bits.Len(uint(len(r.entries)))
-	if err := r.memory.grow(slotCount * slotSize); err != nil {
+	entries, slotCount := r.entries, 2<<bits.Len(uint(len(r.entries)*3/4))
+	if err := r.memory.grow(slotCount * packedEntrySize); err != nil {
 		return err
 	}
-	r.slots = make([]uint32, slotCount)
-	for position, entry := range r.entries {
-		r.slots[r.probe(r.getKey(entry))] = uint32(position + 1)
+	r.entries = make([]packedEntry, slotCount)
+	for _, entry := range entries {
+		key := r.getKey(entry)
+		r.entries[r.probe(key, r.getHomeSlot(key))] = entry
 		if err := r.memory.execution.meter.Step(1); err != nil {
 			return err
 		}
 	}
+	r.memory.shrink(cap(entries) * packedEntrySize)
 	return nil
 }
 
-// probe returns the slot that holds key or would.
-func (r *packedRows) probe(key []byte) int {
-	word, mask := readWord(key), len(r.slots)-1
-	slot := int(maphash.Bytes(packedHashSeed, key)) & mask
-	for ; r.slots[slot] != 0; slot = (slot + 1) & mask {
-		if entry := r.entries[r.slots[slot]-1]; entry.word == word && bytes.Equal(r.getKey(entry), key) {
+func (r *packedRows) getHomeSlot(key []byte) int {
+	return int(maphash.Bytes(packedHashSeed, key)) & (len(r.entries) - 1)
+}
+
+// probe returns the slot that holds key or would. A word identifies a key that fits in it.
+func (r *packedRows) probe(key []byte, slot int) int {
+	for word := keys.ReadWord(key); r.entries[slot].word != 0; slot = (slot + 1) & (len(r.entries) - 1) {
+		if entry := r.entries[slot]; entry.word == word && (len(key) <= wordSize || bytes.Equal(r.getKey(entry), key)) {
 			break
 		}
 	}
 	return slot
 }
 
-// findKey returns the position of key, or -1.
-func (r *packedRows) findKey(key []byte) int { return int(r.slots[r.probe(key)]) - 1 }
+// findKey returns the entry of key, if there is one, given its home slot.
+func (r *packedRows) findKey(key []byte, homeSlot int) []packedEntry {
+	if slot := r.probe(key, homeSlot); r.entries[slot].word != 0 {
+		return r.entries[slot : slot+1]
+	}
+	return nil
+}

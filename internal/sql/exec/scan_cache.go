@@ -1,15 +1,13 @@
 package exec
 
 import (
-	"slices"
+	"errors"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/plan"
-	"github.com/baltra/baltradb/internal/sql/table"
-	"github.com/baltra/baltradb/internal/sql/types"
 )
 
 // The approximate costs of reads beyond those that storage reports.
@@ -17,18 +15,21 @@ const (
 	roundTripCost   = admission.Cost(100 * time.Microsecond)
 	lookupCost      = admission.Cost(500)
 	receivedRowCost = admission.Cost(100)
-	// minLoadCredit is the cost of lookups from which loading the index starts.
-	minLoadCredit = admission.Cost(1500 * time.Microsecond)
-	// loadBias is the cost of loading that one unit of lookups pays for. A join that has come so far usually goes on.
-	loadBias = 2
+	loadedRowCost   = admission.Cost(130)
+	// minCountingCost is the cost of lookups from which the index is counted.
+	minCountingCost = admission.Cost(1500 * time.Microsecond)
+	// loadBias is the cost of loading that one unit of lookups justifies. A join that has come so far usually goes on.
+	loadBias = 3
 	// maxIndexCacheSize is the size in bytes at which loading is abandoned.
 	maxIndexCacheSize = 128 << 20
 )
 
+var errCacheTooLarge = errors.New("index exceeds maxIndexCacheSize")
+
 // indexCache replaces the lookups of a join or a correlated subquery by one scan, when they turn out to be many.
 //
-// The planner has no statistics, so it always chooses the index. The cache spends loadBias times as much on loading
-// the whole index as the lookups have cost so far, which bounds the loss against the better strategy.
+// The planner has no statistics, so it always chooses the index. The cache spends as much on counting the index as the
+// lookups have cost so far, and loads it once they justify that. This bounds the loss against the better strategy.
 type indexCache struct {
 	execution *execution
 	node      *plan.Scan
@@ -36,12 +37,14 @@ type indexCache struct {
 	selections *selectionBuilder
 	// entryBuilder is set if the entries are derived from a scan of the table, which is far cheaper than following them.
 	entryBuilder *entryBuilder
-	// remaining is the part of the index or table that is not loaded, if its Start is not nil.
-	remaining kv.Read
-	// credit is the cost of the lookups that has not been matched by loading.
-	credit                  admission.Cost
-	rows                    *packedRows
-	isComplete, isAbandoned bool
+	// uncounted is the part of the index or table that rowCount does not include, if its Start is not nil.
+	uncounted                 kv.Read
+	rowCount                  int
+	isCounted                 bool
+	lookupsCost, countingCost admission.Cost
+	homeSlots                 []int
+	rows                      *packedRows
+	isComplete, isAbandoned   bool
 }
 
 // mayReadWholeTable reports whether a scan may read more than its spans. That would widen a writer's read set.
@@ -56,7 +59,8 @@ func (e *execution) newIndexCache(node *plan.Scan) *indexCache {
 	}
 	cache := &indexCache{execution: e, node: node, rows: e.newPackedRows()}
 	e.onClose(func() {
-		cache.remaining, cache.credit, cache.isComplete, cache.isAbandoned = kv.Read{}, 0, false, false
+		cache.uncounted, cache.rowCount, cache.lookupsCost, cache.countingCost = kv.Read{}, 0, 0, 0
+		cache.isCounted, cache.isComplete, cache.isAbandoned = false, false, false
 	})
 	return cache
 }
@@ -67,57 +71,84 @@ func (e *execution) readCosted(reads []kv.Read) ([]kv.Result, admission.Cost, er
 	results, err := e.read(reads, kv.LockNone)
 	cost := e.environment.Txn.GetStorageCost() - startCost + roundTripCost + lookupCost*admission.Cost(len(reads))
 	for i := range results {
-		cost += receivedRowCost * admission.Cost(results[i].GetRowCount())
+		if reads[i].Selection != countSelection {
+			cost += receivedRowCost * admission.Cost(results[i].GetRowCount())
+		}
 	}
 	return results, cost, err
 }
 
-// lookUp executes lookups in storage, and then loads more of the index if they have paid for it.
+// lookUp executes lookups in storage, and then counts or loads the index if they have paid for it.
 func (c *indexCache) lookUp(reads []kv.Read) ([]kv.Result, error) {
 	results, cost, err := c.execution.readCosted(reads)
-	if c.credit += loadBias * cost; c.remaining.Start == nil && c.credit < loadBias*minLoadCredit {
+	if c.lookupsCost += cost; c.lookupsCost < minCountingCost || c.isAbandoned {
 		return results, err
 	}
-	for err == nil && c.credit >= roundTripCost && !c.isComplete && !c.isAbandoned {
-		err = c.loadMore()
+	for err == nil && !c.isCounted && c.countingCost < c.lookupsCost {
+		err = c.countMore()
+	}
+	if err != nil || !c.isCounted || loadBias*c.lookupsCost < c.getLoadCost() {
+		return results, err
+	}
+	err = c.load()
+	if c.isComplete = err == nil; isOutOfMemory(err) || errors.Is(err, errCacheTooLarge) {
+		c.rows.reset()
+		c.isAbandoned, err = true, nil
 	}
 	return results, err
 }
 
-func (c *indexCache) startLoading() {
+// makeSourceRead returns the scan of the table if the entries can be derived from it, and otherwise that of the index.
+func (c *indexCache) makeSourceRead(selection *kv.Selection) kv.Read {
+	span := keys.MakeIndexSpan(c.node.Index.ID)
+	if canDeriveEntries(c.node) {
+		span = keys.MakeIndexSpan(c.node.Table.Primary.ID)
+	}
+	return kv.Read{Start: span.Start, End: span.End, Selection: selection}
+}
+
+func (c *indexCache) followsSource() bool {
+	return c.node.FollowsEntries() && !canDeriveEntries(c.node)
+}
+
+func (c *indexCache) getLoadCost() admission.Cost {
+	if c.followsSource() {
+		return followCostRatio * loadedRowCost * admission.Cost(c.rowCount)
+	}
+	return loadedRowCost * admission.Cost(c.rowCount)
+}
+
+func (c *indexCache) countMore() error {
+	if c.uncounted.Start == nil {
+		c.uncounted = c.makeSourceRead(countSelection)
+	}
+	results, cost, err := c.execution.readCosted([]kv.Read{c.uncounted})
+	if err == nil {
+		c.rowCount, c.countingCost, c.isCounted = c.rowCount+results[0].GetRowCount(), c.countingCost+cost, !c.uncounted.Advance(results[0])
+	}
+	return err
+}
+
+func (c *indexCache) load() error {
 	if c.selections == nil {
 		c.entryBuilder = c.execution.newEntryBuilder(c.node)
 		c.selections = c.execution.newKeyedSelectionBuilder(c.node, c.entryBuilder != nil)
 	}
-	indexID := c.node.Index.ID
-	if c.entryBuilder != nil {
-		indexID = c.node.Table.Primary.ID
+	read := c.makeSourceRead(c.selections.getSelection())
+	read.Follow = c.followsSource()
+	for hasMore := true; hasMore; {
+		results, err := c.execution.read([]kv.Read{read}, kv.LockNone)
+		if err != nil {
+			return err
+		}
+		if err := c.addRows(results[0]); err != nil {
+			return err
+		} else if c.rows.memory.size > maxIndexCacheSize {
+			return errCacheTooLarge
+		}
+		hasMore = read.Advance(results[0])
 	}
-	span := keys.MakeIndexSpan(indexID)
-	c.remaining = kv.Read{Start: span.Start, End: span.End, Follow: c.node.FollowsEntries() && c.entryBuilder == nil,
-		Selection: c.selections.getSelection()}
-}
-
-func (c *indexCache) loadMore() error {
-	if c.remaining.Start == nil {
-		c.startLoading()
-	}
-	results, cost, err := c.execution.readCosted([]kv.Read{c.remaining})
-	if err != nil {
-		return err
-	}
-	c.credit -= cost
-	isLast := !c.remaining.Advance(results[0])
-	if err = c.addRows(results[0]); err == nil && isLast {
-		err = c.finishLoading()
-	}
-	if isOutOfMemory(err) || c.rows.memory.size > maxIndexCacheSize {
-		c.rows.reset()
-		c.isAbandoned = true
-		return nil
-	}
-	c.isComplete = isLast && err == nil
-	return err
+	return c.finishLoading()
 }
 
 func (c *indexCache) addRows(result kv.Result) (err error) {
@@ -143,73 +174,41 @@ func (c *indexCache) finishLoading() error {
 	return nil
 }
 
-// cachedRows is the part of a complete cache that answers one read.
-type cachedRows struct {
-	position, count int
+// answer gives each pending state the rows of its read, from the complete cache. Each pass's cache misses overlap.
+func (c *indexCache) answer(reads []kv.Read, states []readState) {
+	rows, isPointLookup := c.rows, c.node.IsPointLookup()
+	if isPointLookup {
+		c.homeSlots = c.homeSlots[:0]
+		for i := range states {
+			c.homeSlots = append(c.homeSlots, rows.getHomeSlot(reads[i].Start))
+		}
+		for _, slot := range c.homeSlots {
+			rows.touchedSum += byte(rows.entries[slot].word)
+		}
+	}
+	for i := range states {
+		switch state := &states[i]; {
+		case !state.isPending():
+		case isPointLookup:
+			state.cached, state.isComplete = rows.findKey(reads[i].Start, c.homeSlots[i]), true
+		default:
+			first := rows.countBelow(reads[i].Start, 0)
+			state.cached, state.isComplete = rows.entries[first:rows.countBelow(reads[i].End, first)], true
+		}
+	}
+	const maxTouchedCount = 16
+	for i := range states {
+		rows.touch(states[i].cached[:min(len(states[i].cached), maxTouchedCount)])
+	}
 }
 
-// find returns the rows of read, from the complete cache.
-func (c *indexCache) find(read *kv.Read) cachedRows {
-	if read.End == nil {
-		position := c.rows.findKey(read.Start)
-		return cachedRows{position, min(position+1, 1)}
-	}
-	first := c.rows.countBelow(read.Start, 0)
-	end := c.rows.countBelow(read.End, first)
-	if read.Reverse {
-		return cachedRows{end - 1, end - first}
-	}
-	return cachedRows{first, end - first}
-}
-
-// takeValue removes the first of rows, and returns its value.
-func (c *indexCache) takeValue(rows *cachedRows) []byte {
-	value := c.rows.getValue(rows.position)
-	if rows.count--; c.node.Reverse {
-		rows.position--
+// takeValue removes the first of a state's cached rows in the direction of the scan, and returns its value.
+func (c *indexCache) takeValue(state *readState) []byte {
+	var entry packedEntry
+	if last := len(state.cached) - 1; c.node.Reverse {
+		entry, state.cached = state.cached[last], state.cached[:last]
 	} else {
-		rows.position++
+		entry, state.cached = state.cached[0], state.cached[1:]
 	}
-	return value
-}
-
-// entryBuilder computes the keys that a secondary index stores for rows. A read that started in the index can therefore
-// continue on rows from a scan of the table.
-type entryBuilder struct {
-	decoder *table.Decoder
-	encoder *table.IndexEncoder
-	row     []types.Datum
-	key     []byte
-}
-
-// canDeriveEntries reports whether node follows the entries of an index that has one for every row, keyed by plain columns.
-func canDeriveEntries(node *plan.Scan) bool {
-	index := node.Table.GetIndex(node.Index.OID)
-	return node.FollowsEntries() && index.Predicate == "" && !slices.Contains(index.GetKeyColumnIDs(), 0)
-}
-
-// newEntryBuilder returns nil unless canDeriveEntries.
-func (e *execution) newEntryBuilder(node *plan.Scan) *entryBuilder {
-	if !canDeriveEntries(node) {
-		return nil
-	}
-	// The encoder can fail only to compile an expression.
-	encoder, _ := table.NewIndexEncoder(node.Table, node.Table.GetIndex(node.Index.OID), nil)
-	slots := slices.Repeat([]int{-1}, len(node.Columns))
-	for _, id := range encoder.Index.GetKeyColumnIDs() {
-		position := node.Table.FindColumnByID(id)
-		slots[position] = position
-	}
-	b := &entryBuilder{decoder: table.NewDecoder(node.Table, slots), encoder: encoder, row: e.newScratch(len(node.Columns))}
-	// The encoder keeps the last key values.
-	e.onClose(func() { _, _, _ = encoder.GetKeyValues(b.row) })
-	return b
-}
-
-// buildKey returns the key of a row's entry, which is valid until the next call.
-func (b *entryBuilder) buildKey(rowKey, value []byte) (_ []byte, err error) {
-	if err = b.decoder.Decode(value, b.row); err == nil {
-		b.key, err = b.encoder.AppendEntryKey(b.key[:0], rowKey, b.row)
-	}
-	return b.key, err
+	return c.rows.getValue(entry)
 }

@@ -59,10 +59,12 @@ type pairReader struct {
 type readState struct {
 	// Result holds the rows that are fetched and not yet returned.
 	kv.Result
-	cached     cachedRows
-	size       int // The memory of the reply that the rows are a part of.
+	cached     []packedEntry // The same, from the index cache.
+	size       int           // The memory of the reply that the rows are a part of.
 	isComplete bool
 }
+
+func (s *readState) isPending() bool { return !s.isComplete && s.GetRowCount() == 0 }
 
 // reset drops the reads and their results.
 func (r *pairReader) reset() {
@@ -84,8 +86,8 @@ func (r *pairReader) next(end int) (*kv.Pair, error) {
 	for r.current < end {
 		state := &r.states[r.current]
 		switch {
-		case state.cached.count > 0:
-			r.unpacked.Value = r.cache.takeValue(&state.cached)
+		case len(state.cached) > 0:
+			r.unpacked.Value = r.cache.takeValue(state)
 			return &r.unpacked, nil
 		case r.substitute.isActive() && state.GetRowCount() > 0:
 			var err error
@@ -129,10 +131,10 @@ func (r *pairReader) discard(state *readState) {
 
 // fetch continues the current read and the later ones that have nothing buffered.
 func (r *pairReader) fetch() error {
+	window := r.states[r.current:min(r.current+r.maxReadCount, len(r.states))]
 	if r.cache != nil && r.cache.isComplete {
-		state := &r.states[r.current]
-		state.cached, state.isComplete = r.cache.find(&r.reads[r.current]), true
-		return r.execution.meter.Step(2)
+		r.cache.answer(r.reads[r.current:], window)
+		return r.execution.meter.Step(len(window))
 	}
 	if r.onFetch != nil {
 		r.onFetch()
@@ -143,12 +145,10 @@ func (r *pairReader) fetch() error {
 			return err
 		}
 	}
-	window := r.states[r.current:min(r.current+r.maxReadCount, len(r.states))]
-	isPending := func(state *readState) bool { return !state.isComplete && state.GetRowCount() == 0 }
 	r.request = r.request[:0]
 	selection := r.getSelection()
 	for i := range window {
-		if isPending(&window[i]) {
+		if window[i].isPending() {
 			read := r.reads[r.current+i]
 			if read.End != nil {
 				read.Limit, read.Selection = r.batchSize, selection
@@ -161,7 +161,7 @@ func (r *pairReader) fetch() error {
 		return err
 	}
 	for i := range window {
-		if state := &window[i]; isPending(state) {
+		if state := &window[i]; state.isPending() {
 			r.discard(state)
 			result := results[0]
 			results = results[1:]

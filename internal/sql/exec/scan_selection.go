@@ -249,12 +249,10 @@ func (b *selectionBuilder) compileOperator(condition *plan.Expr) testAppender {
 // isOrderedAsStored reports whether values of t compare as package fields compares their stored forms.
 func isOrderedAsStored(t *types.Type) bool {
 	switch t.Family {
-	case types.FamilyBool, types.FamilyInt, types.FamilyOID, types.FamilyDate, types.FamilyTime, types.FamilyTimestamp,
-		types.FamilyTimestampTZ, types.FamilyFloat, types.FamilyEnum, types.FamilyNumeric, types.FamilyText,
-		types.FamilyBytea, types.FamilyUUID:
+	case types.FamilyFloat, types.FamilyEnum, types.FamilyNumeric, types.FamilyText, types.FamilyBytea, types.FamilyUUID:
 		return true
 	}
-	return false
+	return slices.Contains(integerFamilies, t.Family)
 }
 
 func (b *selectionBuilder) compileComparison(column *catalog.Column, passing fields.Outcomes, operand *plan.Expr) testAppender {

@@ -191,7 +191,12 @@ func (s *sorter) next() (payload []types.Datum, hasRow bool, err error) {
 	if !s.isPacked() || s.position == len(s.packed.entries) {
 		return nil, false, nil
 	}
-	encoded := s.packed.getValue(s.position)
+	const touchedCount = 32
+	entries := s.packed.entries[s.position:]
+	if s.position%touchedCount == 0 {
+		s.packed.touch(entries[:min(len(entries), touchedCount)])
+	}
+	encoded := s.packed.getValue(entries[0])
 	s.position++
 	for i := 0; i < len(s.payload) && err == nil; i++ {
 		s.payload[i], encoded, err = s.payloadTypes[i].DecodeValue(encoded)

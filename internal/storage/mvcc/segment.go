@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"container/list"
+	"slices"
 	"sort"
 	"sync/atomic"
 
@@ -15,7 +16,7 @@ const (
 	maxSegmentDataSize   = 32 << 10
 	maxSegmentEntryCount = 512
 	segmentOverhead      = 256
-	segmentEntrySize     = 16
+	segmentEntrySize     = 20
 )
 
 // segment is an immutable copy of the latest values of all keys of a span, which lies within one index. It has no
@@ -25,8 +26,12 @@ type segment struct {
 	// data holds the key and then the value of each record.
 	data []byte
 	// entries has one more element than there are records, whose keyStart ends data.
-	entries    []segmentEntry
-	maxVersion kv.Version
+	entries []segmentEntry
+	// prefixLength is the length of the prefix that all keys share. firstWord and lastWord are those of entries.
+	prefixLength        int
+	firstWord, lastWord uint32
+	versions            []kv.Version
+	maxVersion          kv.Version
 
 	// usedAt is the time of the last hit.
 	usedAt atomic.Int64
@@ -37,7 +42,8 @@ type segment struct {
 
 type segmentEntry struct {
 	keyStart, valueStart uint32
-	version              kv.Version
+	// word holds the 4 bytes of the key that follow the shared prefix, so that a search rarely reads a key.
+	word uint32
 }
 
 func (s *segment) getCount() int { return len(s.entries) - 1 }
@@ -56,9 +62,35 @@ func (s *segment) getValue(index int) []byte {
 	return s.data[s.entries[index].valueStart:end:end]
 }
 
-// countBelow returns the number of records whose key is below key.
+func (s *segment) readWord(key []byte) uint32 {
+	return uint32(keys.ReadWord(key[s.prefixLength:]) >> 32)
+}
+
+// countBelow returns the number of records whose key is below key. A search is bound by cache misses, so it starts at
+// an interpolated position.
 func (s *segment) countBelow(key []byte) int {
-	return sort.Search(s.getCount(), func(index int) bool { return bytes.Compare(s.getKey(index), key) >= 0 })
+	count := s.getCount()
+	if order := bytes.Compare(key[:min(len(key), s.prefixLength)], s.data[:s.prefixLength]); order < 0 || count == 0 {
+		return 0
+	} else if order > 0 {
+		return count
+	}
+	word := s.readWord(key)
+	isAtOrAbove := func(index int) bool {
+		other := s.entries[index].word
+		return other > word || other == word && bytes.Compare(s.getKey(index), key) >= 0
+	}
+	offset := uint64(min(max(word, s.firstWord), s.lastWord) - s.firstWord)
+	guess := int(offset * uint64(count-1) / max(uint64(s.lastWord-s.firstWord), 1))
+	// The result is in [low, high].
+	low, high := guess, guess
+	for step := 1; low > 0 && isAtOrAbove(low-1); step *= 2 {
+		low, high = max(low-1-step, 0), low-1
+	}
+	for step := 1; high >= guess && high < count && !isAtOrAbove(high); step *= 2 {
+		low, high = high+1, min(high+1+step, count)
+	}
+	return low + sort.Search(high-low, func(index int) bool { return isAtOrAbove(low + index) })
 }
 
 // findRecords returns the interval of indexes whose keys are in span.
@@ -82,27 +114,39 @@ func (s *segment) findKey(key []byte) int {
 
 // segmentBuilder collects the records of a segment in reusable buffers.
 type segmentBuilder struct {
-	data       []byte
-	entries    []segmentEntry
-	maxVersion kv.Version
+	data     []byte
+	entries  []segmentEntry
+	versions []kv.Version
 }
 
-func (b *segmentBuilder) reset() { b.data, b.entries, b.maxVersion = b.data[:0], b.entries[:0], 0 }
+func (b *segmentBuilder) reset() {
+	b.data, b.entries, b.versions = b.data[:0], b.entries[:0], b.versions[:0]
+}
 
 // add reports whether the record fitted.
 func (b *segmentBuilder) add(key []byte, record *Record) bool {
 	if count := len(b.entries); count == maxSegmentEntryCount || count > 0 && len(b.data)+len(key)+len(record.Value) > maxSegmentDataSize {
 		return false
 	}
-	b.entries = append(b.entries, segmentEntry{uint32(len(b.data)), uint32(len(b.data) + len(key)), record.Version})
-	b.data, b.maxVersion = append(append(b.data, key...), record.Value...), max(b.maxVersion, record.Version)
+	b.entries = append(b.entries, segmentEntry{keyStart: uint32(len(b.data)), valueStart: uint32(len(b.data) + len(key))})
+	b.data, b.versions = append(append(b.data, key...), record.Value...), append(b.versions, record.Version)
 	return true
 }
 
 // build retains span.
 func (b *segmentBuilder) build(span keys.Span) *segment {
 	b.entries = append(b.entries, segmentEntry{keyStart: uint32(len(b.data))})
-	built := &segment{span: span, data: bytes.Clone(b.data), entries: append([]segmentEntry(nil), b.entries...), maxVersion: b.maxVersion}
+	built := &segment{span: span, data: bytes.Clone(b.data), entries: slices.Clone(b.entries), versions: slices.Clone(b.versions)}
+	if count := built.getCount(); count > 0 {
+		first, last := built.getKey(0), built.getKey(count-1)
+		for built.prefixLength < min(len(first), len(last)) && first[built.prefixLength] == last[built.prefixLength] {
+			built.prefixLength++
+		}
+		for index := range count {
+			built.entries[index].word = built.readWord(built.getKey(index))
+		}
+		built.firstWord, built.lastWord, built.maxVersion = built.readWord(first), built.readWord(last), slices.Max(b.versions)
+	}
 	if cap(b.data) > 2*maxSegmentDataSize {
 		b.data = nil
 	}

@@ -90,11 +90,11 @@ func (c *SegmentCache) removeLocked(removed *segment) {
 }
 
 // replace accounts for a change of set, whose mutex the caller holds. added may be nil.
-func (c *SegmentCache) replace(set *SegmentSet, removed []*segment, added *segment) {
+func (c *SegmentCache) replace(set *SegmentSet, removed []segmentReference, added *segment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, old := range removed {
-		c.removeLocked(old)
+		c.removeLocked(old.segment)
 	}
 	if added != nil {
 		c.size, added.element, c.sets[set.id] = c.size+added.getSize(), c.queue.PushBack(added), set
@@ -117,8 +117,14 @@ type SegmentSet struct {
 	// dataPrefix names the incarnation that the segments belong to.
 	dataPrefix []byte
 	// segments is sorted and disjoint.
-	segments []*segment
+	segments []segmentReference
 	fills    []*segmentFill
+}
+
+// segmentReference has the words of its segment's bounds, which decide most comparisons without a cache miss.
+type segmentReference struct {
+	startWord, endWord uint64
+	*segment
 }
 
 // segmentFill is a read of the engine for a new segment. The segment is discarded if one of its keys changed meanwhile.
@@ -146,7 +152,7 @@ func (s *SegmentSet) Invalidate(span keys.Span) {
 	s.replaceLocked(span, nil)
 }
 
-// replaceLocked removes the segments that overlap span, and inserts added unless it is nil.
+// replaceLocked removes the segments that overlap span, and inserts added, whose span that is, unless it is nil.
 func (s *SegmentSet) replaceLocked(span keys.Span, added *segment) {
 	first := s.countEndingAtOrBelow(span.Start)
 	end := first
@@ -160,18 +166,36 @@ func (s *SegmentSet) replaceLocked(span keys.Span, added *segment) {
 	if added == nil {
 		s.segments = slices.Delete(s.segments, first, end)
 	} else {
-		s.segments = slices.Replace(s.segments, first, end, added)
+		s.segments = slices.Replace(s.segments, first, end, segmentReference{keys.ReadWord(span.Start), keys.ReadWord(span.End), added})
 	}
 }
 
 func (s *SegmentSet) countEndingAtOrBelow(key []byte) int {
-	return sort.Search(len(s.segments), func(index int) bool { return bytes.Compare(s.segments[index].span.End, key) > 0 })
+	word := keys.ReadWord(key)
+	return sort.Search(len(s.segments), func(index int) bool {
+		reference := &s.segments[index]
+		return reference.endWord > word || reference.endWord == word && bytes.Compare(reference.span.End, key) > 0
+	})
+}
+
+// findHolder returns the segment whose span holds key, or nil.
+func (s *SegmentSet) findHolder(dataPrefix, key []byte) *segment {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	index := s.countEndingAtOrBelow(key)
+	if index == len(s.segments) || !bytes.Equal(s.dataPrefix, dataPrefix) {
+		return nil
+	}
+	if reference := &s.segments[index]; reference.startWord < keys.ReadWord(key) || bytes.Compare(reference.span.Start, key) <= 0 {
+		return reference.segment
+	}
+	return nil
 }
 
 func (s *SegmentSet) evict(victim *segment) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index := s.countEndingAtOrBelow(victim.span.Start); index < len(s.segments) && s.segments[index] == victim {
+	if index := s.countEndingAtOrBelow(victim.span.Start); index < len(s.segments) && s.segments[index].segment == victim {
 		s.replaceLocked(victim.span, nil)
 	}
 }
@@ -189,7 +213,7 @@ func (s *SegmentSet) findFirst(dataPrefix []byte, span keys.Span, isReverse bool
 	if index < 0 || index == len(s.segments) || !s.segments[index].span.Overlaps(span) || !bytes.Equal(s.dataPrefix, dataPrefix) {
 		return nil
 	}
-	return s.segments[index]
+	return s.segments[index].segment
 }
 
 // startFill precedes the read of the engine. It retains span.

@@ -39,6 +39,18 @@ func (r *Reader) findSegment(scope *SegmentScope, span keys.Span, isReverse bool
 	return found, keys.Span{}
 }
 
+// findHolder returns the segment whose span holds key, or nil.
+func (s *SegmentScope) findHolder(dataPrefix, key []byte) *segment {
+	if s.Set == nil {
+		return nil
+	}
+	found := s.Set.findHolder(dataPrefix, key)
+	if found != nil {
+		found.usedAt.Store(int64(s.Now))
+	}
+	return found
+}
+
 // fillSegment reads a segment that starts at start, which no segment holds. It returns nil if the cache has no room.
 func (r *Reader) fillSegment(scope *SegmentScope, start []byte) (filled *segment, err error) {
 	if scope.Set == nil || !scope.Set.cache.makeRoom(scope.Now) {
@@ -79,10 +91,10 @@ func (r *Reader) recordMiss(scope *SegmentScope, key []byte, cost admission.Cost
 
 // getSegmentValue returns the value at snapshot of a segment's record, or nil.
 func (r *Reader) getSegmentValue(source *segment, index int, snapshot kv.Version) ([]byte, error) {
-	if source.entries[index].version > snapshot {
+	if source.maxVersion > snapshot && source.versions[index] > snapshot {
 		return r.Get(source.getKey(index), snapshot)
 	}
-	r.NewestVersion = max(r.NewestVersion, source.entries[index].version)
+	r.NewestVersion = max(r.NewestVersion, source.versions[index])
 	return source.getValue(index), nil
 }
 
@@ -91,8 +103,7 @@ func (r *Reader) getThroughSegments(key []byte, options *ReadOptions) ([]byte, e
 	if err := r.CheckIntents(keys.Span{Start: key}); err != nil {
 		return nil, err
 	}
-	r.storedKey = append(append(r.storedKey[:0], key...), 0)
-	if found, _ := r.findSegment(&options.Segments, keys.Span{Start: key, End: r.storedKey}, false); found != nil {
+	if found := options.Segments.findHolder(r.dataPrefix, key); found != nil {
 		r.Cost += admission.CachedSeekCost
 		if index := found.findKey(key); index >= 0 {
 			return r.getSegmentValue(found, index, options.Snapshot)

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"sort"
 	"strings"
 	"unsafe"
 
@@ -149,6 +148,9 @@ func (v Value) Number() decimal.Decimal {
 // readOffset returns the entry count for slot 0, and the end offset of entry slot - 1 otherwise.
 func (v Value) readOffset(slot int) int {
 	width, offset := int(v[0]>>widthShift), 0
+	if width == 1 {
+		return int(v[1+slot])
+	}
 	for i := range width {
 		offset |= int(v[1+slot*width+i]) << (8 * i)
 	}
@@ -188,11 +190,24 @@ func (v Value) GetMember(key string) Value {
 	if v.Kind() != KindObject {
 		return ""
 	}
-	index, found := sort.Find(v.Len(), func(i int) int { return CompareKeys(key, string(v.getEntry(2*i))) })
-	if !found {
-		return ""
+	entryCount := v.readOffset(0)
+	entries := v[1+(entryCount+1)*int(v[0]>>widthShift):]
+	for low, high := 0, entryCount/2; low < high; {
+		middle, start := (low+high)/2, 0
+		if middle > 0 {
+			start = v.readOffset(2 * middle)
+		}
+		end := v.readOffset(2*middle + 1)
+		switch order := CompareKeys(key, string(entries[start:end])); {
+		case order == 0:
+			return entries[end:v.readOffset(2*middle+2)]
+		case order < 0:
+			high = middle
+		default:
+			low = middle + 1
+		}
 	}
-	return v.getEntry(2*index + 1)
+	return ""
 }
 
 // GetMemberAt returns an object's member by its position.
