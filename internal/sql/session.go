@@ -100,21 +100,17 @@ func (l *Login) OpenSession(options SessionOptions) (*Session, error) {
 	if l.database == nil {
 		return nil, tenant.NewLoginError(l.name)
 	}
-	initial := settings.Defaults
-	for _, parameter := range options.Parameters {
-		var err error
-		if initial, err = initial.With(parameter[0], parameter[1]); err != nil {
-			return nil, err
-		}
-	}
 	state, err := l.engine.tenants.acquire(l.name, l.header.Incarnation, l.database)
 	if err != nil {
 		return nil, err
 	}
-	s := newSession(l.engine, state, options, initial)
+	s := newSession(l.engine, state, options)
 	s.Resume()
 	defer s.Suspend()
-	if s.committed, err = s.installCatalog(l.stored, l.cached); err != nil {
+	if s.committed, err = s.installCatalog(l.stored, l.cached); err == nil {
+		err = s.initializeSettings()
+	}
+	if err != nil {
 		l.engine.tenants.release(state)
 		return nil, err
 	}
@@ -128,13 +124,22 @@ func (l *Login) OpenSession(options SessionOptions) (*Session, error) {
 	return s, nil
 }
 
-func newSession(engine *Engine, state *tenantState, options SessionOptions, initial *settings.Values) *Session {
-	s := &Session{
-		engine: engine, tenant: state, options: options, resetSettings: initial,
-		meter: admission.NewMeter(engine.scheduler, &state.share, state.memory),
-		state: sessionState{settings: initial, sessionSettings: initial},
+// initializeSettings applies the defaults of ALTER DATABASE, and then the client's startup parameters.
+func (s *Session) initializeSettings() error {
+	initial, err := settings.Defaults.WithAssignments(s.committed.catalog.GetDatabase().Settings)
+	for i := 0; i < len(s.options.Parameters) && err == nil; i++ {
+		initial, err = initial.With(s.options.Parameters[i][0], s.options.Parameters[i][1])
 	}
+	s.resetSettings, s.state = initial, sessionState{settings: initial, sessionSettings: initial}
 	s.committedState = s.state
+	return err
+}
+
+func newSession(engine *Engine, state *tenantState, options SessionOptions) *Session {
+	s := &Session{
+		engine: engine, tenant: state, options: options,
+		meter: admission.NewMeter(engine.scheduler, &state.share, state.memory),
+	}
 	s.routines = plpgsql.NewRuntime((*host)(s))
 	environment := &s.environment
 	environment.Meter, environment.Session, environment.Host = s.meter, (*host)(s), environment

@@ -99,7 +99,7 @@ func (s *Session) beginStorageTransaction() {
 	}
 	s.committed = s.tenant.catalog.Load()
 	t.txn = s.tenant.database.Begin(kv.TxnOptions{
-		SchemaVersion: s.committed.version, Meter: s.meter, Interactive: t.isBlock && !s.hasQueuedCommit,
+		SchemaVersion: s.committed.version, Meter: s.meter, Interactive: t.isBlock && !s.hasQueuedCommit || s.unit.isIrreversible,
 	})
 	if s.temporaryStore != nil {
 		t.txn = s.temporaryStore.Wrap(t.txn)
@@ -142,6 +142,15 @@ func (s *Session) Sync() error {
 
 // commit ends the transaction if it succeeds.
 func (s *Session) commit() error {
+	if err := s.commitEffects(); err != nil {
+		return err
+	}
+	s.endTransaction()
+	return nil
+}
+
+// commitEffects makes the transaction's writes durable, and its settings and temporary objects the session's.
+func (s *Session) commitEffects() error {
 	if t := &s.transaction; t.txn != nil && t.hasQueried {
 		s.openUnit()
 		err := s.verifyError(cmp.Or(s.checkNotLost(), s.environment.Deferred.Flush(&s.environment), s.applyCommitActions()))
@@ -161,7 +170,6 @@ func (s *Session) commit() error {
 	if edited := s.state.editedCatalog; edited != nil && edited.HasTemporaryObjects() {
 		s.committedState.editedCatalog = edited
 	}
-	s.endTransaction()
 	return nil
 }
 

@@ -93,7 +93,7 @@ func runScripts(t *testing.T, interpreter, pattern string) {
 			// `go test` caches a result until a file that the test has read changes.
 			_, err := os.ReadFile(path)
 			require.NoError(t, err)
-			runProgram(t, filepath.Dir(path), createDatabase(t), interpreter, filepath.Base(path))
+			runProgram(t, filepath.Dir(path), createDatabase(t), "env", "SHADOW_DATABASE_URL="+createDatabase(t), interpreter, filepath.Base(path))
 		})
 	}
 }

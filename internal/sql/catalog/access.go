@@ -31,7 +31,7 @@ var Collations = []NamedOID{{100, DefaultCollation}, {811, "pg_c_utf8"}, {950, "
 func FindCollation(name string) OID { return FindOID(Collations, name) }
 
 // AccessMethods are the accepted index methods.
-var AccessMethods = []NamedOID{{403, MethodBTree}, {405, "hash"}, {783, "gist"}, {2742, "gin"}, {3580, "brin"}}
+var AccessMethods = []NamedOID{{403, MethodBTree}, {405, "hash"}, {783, "gist"}, {2742, "gin"}, {3580, "brin"}, {4000, "spgist"}}
 
 // FindAccessMethod returns the OID of the named index method, or 0.
 func FindAccessMethod(name string) OID { return FindOID(AccessMethods, name) }
@@ -79,7 +79,24 @@ func FindDefaultOperatorClass(method string, keyType *types.Type) *OperatorClass
 }
 
 // OperatorClasses are PostgreSQL's classes for the supported types.
-var OperatorClasses = []*OperatorClass{
+var OperatorClasses = appendBTreeExtensionClasses(listedOperatorClasses)
+
+// appendBTreeExtensionClasses adds the classes of btree_gin and btree_gist, which mirror the default B-tree classes.
+func appendBTreeExtensionClasses(classes []*OperatorClass) []*OperatorClass {
+	const firstOID = 15000
+	for _, class := range slices.Clone(classes) {
+		if class.Method != MethodBTree || !class.IsDefault || class.Extension != "" || class.Input.Category == types.CategoryUser && !class.Input.Is(types.UUID) ||
+			class.Input.Is(types.AnyArray) {
+			continue
+		}
+		classes = append(classes,
+			&OperatorClass{OID(firstOID + len(classes)), "gin", class.Name, class.Input, true, "btree_gin"},
+			&OperatorClass{OID(firstOID + len(classes) + 1), "gist", "gist_" + class.Name, class.Input, true, "btree_gist"})
+	}
+	return classes
+}
+
+var listedOperatorClasses = []*OperatorClass{
 	{10000, MethodBTree, "array_ops", types.AnyArray, true, ""},
 	{10003, MethodBTree, "bool_ops", types.Bool, true, ""},
 	{10004, MethodBTree, "bpchar_ops", types.BPChar, true, ""},
@@ -163,6 +180,7 @@ var OperatorClasses = []*OperatorClass{
 	{14902, MethodBTree, "citext_ops", types.CIText, true, "citext"},
 	{14903, "hash", "citext_ops", types.CIText, true, "citext"},
 	{14904, MethodBTree, "citext_pattern_ops", types.CIText, false, "citext"},
+	{10074, "spgist", "text_ops", types.Text, true, ""},
 	{14900, "gin", "gin_trgm_ops", types.Text, false, "pg_trgm"},
 	{14901, "gist", "gist_trgm_ops", types.Text, false, "pg_trgm"},
 }

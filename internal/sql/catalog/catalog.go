@@ -79,6 +79,8 @@ func appendNames(names []nameEntry, object Object) []nameEntry {
 	header := object.GetHeader()
 	name := nameEntry{name: header.Name, schemaOID: header.SchemaOID, objectOID: header.OID, namespace: relationNamespace}
 	switch object := object.(type) {
+	case *Database:
+		return names
 	case *Schema:
 		name.namespace = schemaNamespace
 	case *Enum:

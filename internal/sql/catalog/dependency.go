@@ -14,6 +14,7 @@ const (
 	ClassType       Class = 1247
 	ClassFunction   Class = 1255
 	ClassRelation   Class = 1259
+	ClassDatabase   Class = 1262
 	ClassDefault    Class = 2604
 	ClassConstraint Class = 2606
 	ClassSchema     Class = 2615
@@ -67,6 +68,8 @@ func (c *Catalog) GetClass(oid OID) Class {
 		return ClassFunction
 	case *Extension:
 		return ClassExtension
+	case *Database:
+		return ClassDatabase
 	}
 	if c.GetRelation(oid).Exists() {
 		return ClassRelation

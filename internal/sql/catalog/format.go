@@ -15,6 +15,7 @@ const (
 	recordEnum
 	recordFunction
 	recordExtension
+	recordDatabase
 )
 
 func getRecordKind(object Object) byte {
@@ -29,6 +30,8 @@ func getRecordKind(object Object) byte {
 		return recordEnum
 	case *Function:
 		return recordFunction
+	case *Database:
+		return recordDatabase
 	default:
 		return recordExtension
 	}
@@ -49,6 +52,8 @@ func newObject(kind byte) Object {
 		return &Function{}
 	case recordExtension:
 		return &Extension{}
+	case recordDatabase:
+		return &Database{}
 	default:
 		return nil
 	}
@@ -223,4 +228,9 @@ func (f *Function) code(c *coder) {
 func (e *Extension) code(c *coder) {
 	e.Header.code(c)
 	c.codeString(&e.Version)
+}
+
+func (d *Database) code(c *coder) {
+	d.Header.code(c)
+	c.codeStrings(&d.Settings)
 }

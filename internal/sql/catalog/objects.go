@@ -44,7 +44,7 @@ type Header struct {
 // GetHeader implements Object.
 func (h *Header) GetHeader() *Header { return h }
 
-// Object is the unit of storage: a *Schema, *Table, *Sequence, *Enum, *Function or *Extension.
+// Object is the unit of storage: a *Schema, *Table, *Sequence, *Enum, *Function, *Extension or *Database.
 // An object that belongs to a Catalog must not be modified; see Clone.
 type Object interface {
 	GetHeader() *Header
@@ -195,12 +195,30 @@ type Extension struct {
 	Type    *types.Type // The type that it defines, if any. The extension then has the same OID.
 }
 
+// DatabaseOID is the OID of the Database record, which exists only once ALTER DATABASE or COMMENT has needed it.
+const DatabaseOID OID = 16001
+
+// Database holds the comment and the settings of the database itself. It has no name and no schema.
+type Database struct {
+	Header
+	Settings []string // The defaults of new sessions, as name=value.
+}
+
+// GetDatabase returns the database's record, which is empty if none is stored.
+func (c *Catalog) GetDatabase() *Database {
+	return cmp.Or(getObject[*Database](c, DatabaseOID), emptyDatabase)
+}
+
+var emptyDatabase = &Database{Header: Header{OID: DatabaseOID}}
+
 // GetRuleOID returns the OID of a view's pg_rewrite row.
 func (t *Table) GetRuleOID() OID { return t.OID + viewRuleOffset }
 
 // AvailableExtensions are the extensions that CREATE EXTENSION accepts, without a schema, and without an OID unless
 // it is fixed.
 var AvailableExtensions = []*Extension{
+	{Header{Name: "btree_gin", Comment: "support for indexing common datatypes in GIN"}, "1.3", nil},
+	{Header{Name: "btree_gist", Comment: "support for indexing common datatypes in GiST"}, "1.7", nil},
 	{Header{OID: types.CITextOID, Name: "citext", Comment: "data type for case-insensitive character strings"}, "1.6", nil},
 	{Header{Name: "pg_trgm", Comment: "text similarity measurement and index searching based on trigrams"}, "1.6", nil},
 	{Header{Name: "pgcrypto", Comment: "cryptographic functions"}, "1.3", nil},

@@ -151,7 +151,7 @@ func (c *Catalog) decodeEntry(oid OID, record string) (entry, error) {
 // deriveFields sets the fields of a decoded object that are not stored.
 func (c *Catalog) deriveFields(object Object) error {
 	header := object.GetHeader()
-	if _, isSchema := object.(*Schema); isSchema {
+	if kind := getRecordKind(object); kind == recordSchema || kind == recordDatabase {
 		return nil
 	}
 	schema := c.GetSchema(header.SchemaOID)

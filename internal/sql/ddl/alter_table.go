@@ -143,6 +143,8 @@ func (t *tableEditor) runCommand(command *pg.AlterTableCmd, relation catalog.Rel
 		return t.alterStorageParameters(command, relation.Index)
 	case pg.AlterTableType_AT_SetTableSpace:
 		return checkTablespace(command.Name)
+	case pg.AlterTableType_AT_ClusterOn:
+		return checkClusterIndex(t.table, command.Name)
 	case pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableAlwaysTrig, pg.AlterTableType_AT_EnableTrigAll,
 		pg.AlterTableType_AT_EnableTrigUser:
 		return t.setTriggersDisabled(command.Name, false)

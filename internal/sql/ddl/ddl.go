@@ -95,6 +95,13 @@ func handle[T any](method func(*executor, T) error, statement T) handler {
 
 // dispatch returns the command tag and the handler of a statement, or nil if it is not DDL.
 func dispatch(node *pg.Node) (string, handler) {
+	if tag, run := dispatchCreation(node); run != nil {
+		return tag, run
+	}
+	return dispatchChange(node)
+}
+
+func dispatchCreation(node *pg.Node) (string, handler) {
 	switch node := node.GetNode().(type) {
 	case *pg.Node_CreateStmt:
 		return "CREATE TABLE", handle((*executor).createTable, node.CreateStmt)
@@ -116,8 +123,7 @@ func dispatch(node *pg.Node) (string, handler) {
 		return "CREATE TYPE", handle((*executor).createCompositeType, node.CompositeTypeStmt)
 	case *pg.Node_CreateDomainStmt:
 		return "CREATE DOMAIN", handle((*executor).createDomain, node.CreateDomainStmt)
-	case *pg.Node_AlterDomainStmt:
-		return "ALTER DOMAIN", handle((*executor).alterDomain, node.AlterDomainStmt)
+
 	case *pg.Node_ViewStmt:
 		return "CREATE VIEW", handle((*executor).createView, node.ViewStmt)
 	case *pg.Node_CreateFunctionStmt:
@@ -131,6 +137,30 @@ func dispatch(node *pg.Node) (string, handler) {
 		return "CREATE POLICY", handle((*executor).createPolicy, node.CreatePolicyStmt)
 	case *pg.Node_CreateExtensionStmt:
 		return "CREATE EXTENSION", handle((*executor).createExtension, node.CreateExtensionStmt)
+	case *pg.Node_CreateStatsStmt:
+		return "CREATE STATISTICS", handle((*executor).createStatistics, node.CreateStatsStmt)
+	case *pg.Node_CreatedbStmt:
+		return "CREATE DATABASE", denyCreation("database", "The admin API creates databases.")
+	case *pg.Node_CreateRoleStmt:
+		return "CREATE ROLE", denyCreation("role", "A database has one role, its owner.")
+	}
+	return "", nil
+}
+
+func dispatchChange(node *pg.Node) (string, handler) {
+	switch node := node.GetNode().(type) {
+	case *pg.Node_AlterDomainStmt:
+		return "ALTER DOMAIN", handle((*executor).alterDomain, node.AlterDomainStmt)
+	case *pg.Node_AlterDatabaseSetStmt:
+		return "ALTER DATABASE", handle((*executor).alterDatabaseSetting, node.AlterDatabaseSetStmt)
+	case *pg.Node_AlterRoleSetStmt:
+		return "ALTER ROLE", handle((*executor).alterRoleSetting, node.AlterRoleSetStmt)
+	case *pg.Node_AlterExtensionStmt:
+		return "ALTER EXTENSION", handle((*executor).updateExtension, node.AlterExtensionStmt)
+	case *pg.Node_DropOwnedStmt:
+		return "DROP OWNED", handle((*executor).dropOwned, node.DropOwnedStmt)
+	case *pg.Node_ClusterStmt:
+		return "CLUSTER", handle((*executor).cluster, node.ClusterStmt)
 	case *pg.Node_AlterTableStmt:
 		return getTag("ALTER", node.AlterTableStmt.Objtype), handle((*executor).alterRelation, node.AlterTableStmt)
 	case *pg.Node_AlterSeqStmt:

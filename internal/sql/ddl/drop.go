@@ -11,6 +11,9 @@ import (
 )
 
 func (e *executor) drop(statement *pg.DropStmt) error {
+	if statement.RemoveType == pg.ObjectType_OBJECT_STATISTIC_EXT { // CREATE STATISTICS records nothing.
+		return nil
+	}
 	var targets []catalog.Dependency
 	for _, name := range statement.Objects {
 		target, err := e.resolveDropped(statement, name)

@@ -36,6 +36,12 @@ func (e *executor) createExtension(statement *pg.CreateExtensionStmt) error {
 	return e.put(&extension)
 }
 
+// updateExtension has nothing to do, because each extension has one version.
+func (e *executor) updateExtension(statement *pg.AlterExtensionStmt) error {
+	_, err := e.resolveExtension(statement.Extname)
+	return err
+}
+
 func (e *executor) resolveExtension(name string) (catalog.OID, error) {
 	if name == catalog.LanguagePLpgSQL {
 		return 0, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "must be owner of extension %s", name)

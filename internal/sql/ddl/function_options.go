@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plpgsql"
+	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -59,7 +60,7 @@ func (e *executor) applyFunctionOption(function *catalog.Function, option *pg.De
 	case "rows":
 		function.RowEstimate, err = parsePositiveOption(option)
 	case "set":
-		return e.applyFunctionSetting(function, option.Arg.GetVariableSetStmt())
+		function.Settings, err = e.applySettingClause(function.Settings, option.Arg.GetVariableSetStmt())
 	case "leakproof":
 		if text == "true" {
 			return sqlstate.Errorf(sqlstate.InsufficientPrivilege, "only superuser can define a leakproof function")
@@ -78,26 +79,24 @@ func parsePositiveOption(option *pg.DefElem) (float64, error) {
 	return value, nil
 }
 
-// applyFunctionSetting applies a SET or RESET clause.
-func (e *executor) applyFunctionSetting(function *catalog.Function, clause *pg.VariableSetStmt) error {
+// applySettingClause returns assignments, a list of name=value, after a SET or RESET clause.
+func (e *executor) applySettingClause(assignments []string, clause *pg.VariableSetStmt) ([]string, error) {
 	if clause.Kind == pg.VariableSetKind_VAR_RESET_ALL {
-		function.Settings = nil
-		return nil
+		return nil, nil
 	}
 	value, exists := e.Session.GetSetting(clause.Name)
 	if !exists && !strings.Contains(clause.Name, ".") {
-		return sqlstate.Errorf(sqlstate.UndefinedObject, `unrecognized configuration parameter "%s"`, clause.Name)
+		return nil, settings.NewUnknownError(clause.Name)
 	}
-	function.Settings = removeAssignment(function.Settings, clause.Name)
+	assignments = removeAssignment(assignments, clause.Name)
 	switch clause.Kind {
 	case pg.VariableSetKind_VAR_SET_VALUE:
 		value = formatSettingValue(clause)
 	case pg.VariableSetKind_VAR_SET_CURRENT:
 	default:
-		return nil
+		return assignments, nil
 	}
-	function.Settings = append(function.Settings, clause.Name+"="+value)
-	return nil
+	return append(assignments, clause.Name+"="+value), nil
 }
 
 func formatSettingValue(clause *pg.VariableSetStmt) string {

@@ -203,6 +203,9 @@ func (e *executor) normalizeOperatorClass(index *catalog.Index, key *catalog.Ind
 		return sqlstate.Unsupportedf("an index on composite type %s", key.Type)
 	}
 	if key.OperatorClass == "" {
+		if defaultClass != nil && defaultClass.Extension != "" && !e.addExtensionDependency(index, defaultClass) {
+			defaultClass = nil
+		}
 		if defaultClass == nil || method == catalog.MethodBTree && !key.Type.IsComparable() {
 			return sqlstate.Errorf(sqlstate.UndefinedObject,
 				`data type %s has no default operator class for access method "%s"`, key.Type, method).
@@ -211,17 +214,24 @@ func (e *executor) normalizeOperatorClass(index *catalog.Index, key *catalog.Ind
 		return nil
 	}
 	switch class := catalog.FindOperatorClass(method, key.OperatorClass); {
-	case class == nil || class.Extension != "" && e.Catalog.FindExtension(class.Extension) == nil:
+	case class == nil || class.Extension != "" && !e.addExtensionDependency(index, class):
 		return sqlstate.Errorf(sqlstate.UndefinedObject,
 			`operator class "%s" does not exist for access method "%s"`, key.OperatorClass, method)
 	case !class.Accepts(key.Type):
 		return sqlstate.Errorf(sqlstate.DatatypeMismatch, `operator class "%s" does not accept data type %s`, class.Name, key.Type)
 	case class == defaultClass:
 		key.OperatorClass = ""
-	case class.Extension != "":
-		index.Dependencies = mergeDependencies(index.Dependencies, []catalog.Dependency{{OID: e.Catalog.FindExtension(class.Extension).OID}})
 	}
 	return nil
+}
+
+// addExtensionDependency makes index depend on the extension of class, and reports whether that is installed.
+func (e *executor) addExtensionDependency(index *catalog.Index, class *catalog.OperatorClass) bool {
+	extension := e.Catalog.FindExtension(class.Extension)
+	if extension != nil {
+		index.Dependencies = mergeDependencies(index.Dependencies, []catalog.Dependency{{OID: extension.OID}})
+	}
+	return extension != nil
 }
 
 func (t *tableEditor) chooseIndexName(statement *pg.IndexStmt, constraint catalog.ConstraintKind) (string, error) {
@@ -262,17 +272,4 @@ func listIndexColumnNames(statement *pg.IndexStmt) []string {
 		names = append(names, name)
 	}
 	return names
-}
-
-// reindex only resolves its target, because indexes are written transactionally and never need repair.
-func (e *executor) reindex(statement *pg.ReindexStmt) (err error) {
-	switch statement.Kind {
-	case pg.ReindexObjectType_REINDEX_OBJECT_INDEX:
-		_, err = e.resolveRelationOfKind(statement.Relation, pg.ObjectType_OBJECT_INDEX)
-	case pg.ReindexObjectType_REINDEX_OBJECT_TABLE:
-		_, err = e.resolveRelation(statement.Relation)
-	case pg.ReindexObjectType_REINDEX_OBJECT_SCHEMA:
-		_, err = e.Catalog.ResolveSchema(statement.Name)
-	}
-	return err
 }

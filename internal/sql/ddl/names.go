@@ -173,8 +173,11 @@ func (e *executor) checkTypeNameUnused(schemaOID catalog.OID, name string) error
 
 // getObjectTypeName returns the SQL keywords of an object type in lower case.
 func getObjectTypeName(objectType pg.ObjectType) string {
-	if objectType == pg.ObjectType_OBJECT_MATVIEW {
+	switch objectType {
+	case pg.ObjectType_OBJECT_MATVIEW:
 		return "materialized view"
+	case pg.ObjectType_OBJECT_STATISTIC_EXT:
+		return "statistics"
 	}
 	return formatEnumName(objectType.String(), "OBJECT_")
 }

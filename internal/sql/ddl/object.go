@@ -164,6 +164,9 @@ func getPartLabels(table *catalog.Table, part catalog.Dependency) labels {
 }
 
 func (e *executor) setComment(statement *pg.CommentStmt) error {
+	if statement.Objtype == pg.ObjectType_OBJECT_DATABASE {
+		return e.setDatabaseComment(statement)
+	}
 
 	if resolved, err := e.Catalog.ResolveType(e.SearchPath, statement.Object.GetTypeName()); err == nil && statement.Objtype == pg.ObjectType_OBJECT_TYPE {
 		if table := e.Catalog.GetTable(catalog.GetDefiningOID(resolved)); table != nil && !table.IsType() {

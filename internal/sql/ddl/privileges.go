@@ -49,9 +49,7 @@ func (e *executor) checkGrantedObject(statement *pg.GrantStmt, object *pg.Node) 
 	case statement.Targtype == pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA || statement.Objtype == pg.ObjectType_OBJECT_SCHEMA:
 		_, err = e.Catalog.ResolveSchema(name)
 	case statement.Objtype == pg.ObjectType_OBJECT_DATABASE:
-		if name != e.Session.GetDatabaseName() {
-			err = sqlstate.Errorf(sqlstate.InvalidCatalogName, `database "%s" does not exist`, name)
-		}
+		err = e.checkOwnDatabase(name)
 	case object.GetRangeVar() != nil:
 		_, err = e.resolveAlteredRelation(object.GetRangeVar(), statement.Objtype)
 	default:

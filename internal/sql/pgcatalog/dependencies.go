@@ -116,7 +116,9 @@ func listObjectDescriptions(c *catalog.Catalog, object catalog.Object) []descrip
 func (s *scan) listDescriptions() {
 	descriptions := []description{{catalog.ClassExtension, plpgsqlExtensionOID, 0, plpgsqlExtension.Comment}}
 	for object := range catalog.All[catalog.Object](s.Catalog) {
-		descriptions = append(descriptions, listObjectDescriptions(s.Catalog, object)...)
+		if object.GetHeader().OID != catalog.DatabaseOID {
+			descriptions = append(descriptions, listObjectDescriptions(s.Catalog, object)...)
+		}
 	}
 	for _, found := range descriptions {
 		s.add("objoid", found.oid, "classoid", found.class, "objsubid", found.columnID, "description", found.text)

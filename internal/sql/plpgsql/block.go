@@ -284,6 +284,8 @@ func (p *bodyParser) parseKeywordStatement(keyword string) (name string, run act
 		parse = p.parsePerform
 	case "EXECUTE":
 		parse = p.parseExecute
+	case "COMMIT", "ROLLBACK":
+		parse = func() action { return p.parseTransactionEnd(keyword == "COMMIT") }
 	case "OPEN":
 		parse = p.parseOpen
 	case "FETCH", "MOVE":

@@ -198,15 +198,38 @@ func (p *bodyParser) parseForHeader() (name string, iterate iterator) {
 		if err != nil {
 			return err
 		}
-		// The body can assign to the variables that the query reads.
-		_, err = f.runQuery(planned, slices.Clone(parameters), func(row []types.Datum) (bool, error) {
+		visit := func(row []types.Datum) (bool, error) {
 			if err := f.assignRow(targets, row, planned.rowType); err != nil {
 				return false, err
 			}
 			return runBody()
-		})
+		}
+		if f.program.canEndTransaction && f.runtime.atomicDepth == 0 {
+			return f.visitBufferedRows(planned, parameters, visit)
+		}
+		// The body can assign to the variables that the query reads.
+		_, err = f.runQuery(planned, slices.Clone(parameters), visit)
 		return err
 	}
+}
+
+// visitBufferedRows completes a query before it visits the first row, so that visit may end the transaction.
+func (f *frame) visitBufferedRows(planned *query, parameters []types.Datum, visit func(row []types.Datum) (bool, error)) error {
+	var rows [][]types.Datum
+	size := 0
+	defer func() { f.environment.Meter.Shrink(size) }()
+	_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) {
+		rowSize := types.DatumSize + types.RowMemorySize(row)
+		if err := f.environment.Meter.Grow(rowSize); err != nil {
+			return false, err
+		}
+		rows, size = append(rows, slices.Clone(row)), size+rowSize
+		return true, nil
+	})
+	for isContinued := err == nil; isContinued && len(rows) > 0; rows = rows[1:] {
+		isContinued, err = visit(rows[0])
+	}
+	return err
 }
 
 func (p *bodyParser) parseIntegerRange(counterName string, first *fragment, isReverse bool) iterator {

@@ -122,6 +122,8 @@ type program struct {
 	// transitionSlots parallels transitionNames.
 	transitionSlots [2]int
 	precedence      plan.VariablePrecedence
+	// canEndTransaction is set if the body has COMMIT, ROLLBACK or CALL.
+	canEndTransaction bool
 	// sqlStatements are the statements of an SQL function.
 	sqlStatements []*fragment
 	body          []statement

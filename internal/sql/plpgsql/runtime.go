@@ -46,6 +46,8 @@ type Host interface {
 	OpenCursor(name string, columns []plan.Column, fill func(addRow func([]types.Datum) error) error) (string, error)
 	MoveCursor(request *pg.FetchStmt) (CursorPosition, error)
 	CloseCursor(name string) error
+	// EndTransaction commits or rolls back, and starts a new transaction.
+	EndTransaction(isCommit bool) error
 }
 
 // CursorPosition is the outcome of moving a cursor.
@@ -61,6 +63,8 @@ type Runtime struct {
 	callDepth, triggerDepth int
 	// protectedDepth counts the running blocks that have an EXCEPTION clause.
 	protectedDepth int
+	// atomicDepth counts the running routines within which the transaction cannot end.
+	atomicDepth int
 	// stableSavepoint, unless zero, precedes the writes that the running functions must not see.
 	stableSavepoint kv.Savepoint
 	// temporary is the last program of pg_temp. Such a function belongs to the session, so it is not shared.
@@ -213,6 +217,10 @@ func (r *Runtime) runFunction(environment *exec.Environment, function *catalog.F
 	loaded, err := r.loadProgram(key, function, makeSignature)
 	if err != nil {
 		return nil, err
+	}
+	if !function.IsProcedure || function.Language == catalog.LanguageSQL || function.SecurityDefiner || len(function.Settings) > 0 {
+		r.atomicDepth++
+		defer func() { r.atomicDepth-- }()
 	}
 	f := r.newFrame(environment, loaded)
 	initialize(f)

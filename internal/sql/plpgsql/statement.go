@@ -47,10 +47,26 @@ func (p *bodyParser) parseSQLStatement() action {
 	}
 	source := p.parseSQL(text + p.text[start:max(start, p.consumedEnd)])
 	if call := source.node.GetCallStmt(); call != nil {
+		p.program.canEndTransaction = true
 		return makeCallAction(source, call)
 	}
 	return func(f *frame) (jump, error) {
 		return jump{}, addStatementContext(f.runStatement(source, into), source.text)
+	}
+}
+
+// parseTransactionEnd parses what follows COMMIT or ROLLBACK. Every transaction has the same mode, so AND CHAIN is moot.
+func (p *bodyParser) parseTransactionEnd(isCommit bool) action {
+	if p.accept("and") {
+		p.accept("no")
+		p.expect("chain")
+	}
+	p.program.canEndTransaction = true
+	return func(f *frame) (jump, error) {
+		if f.runtime.atomicDepth > 0 || f.runtime.protectedDepth > 0 {
+			return jump{}, sqlstate.Errorf(sqlstate.InvalidTransactionTermination, "invalid transaction termination")
+		}
+		return jump{}, f.runtime.host.EndTransaction(isCommit)
 	}
 }
 
@@ -94,7 +110,7 @@ func (f *frame) runUtility(node *pg.Node, into *intoClause) error {
 	case into != nil:
 		return newIntoError()
 	case node.GetTransactionStmt() != nil:
-		return sqlstate.Unsupportedf("transaction control in a routine")
+		return sqlstate.Unsupportedf("this transaction command in a routine")
 	case node.GetCopyStmt() != nil:
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "cannot COPY to/from client in PL/pgSQL")
 	case f.program.function.Volatility != catalog.Volatile:

@@ -96,6 +96,15 @@ func (v *Values) With(name, text string) (*Values, error) {
 	return &updated, nil
 }
 
+// WithAssignments is With for each name=value of a list.
+func (v *Values) WithAssignments(assignments []string) (_ *Values, err error) {
+	for i := 0; i < len(assignments) && err == nil; i++ {
+		name, text, _ := strings.Cut(assignments[i], "=")
+		v, err = v.With(name, text)
+	}
+	return v, err
+}
+
 // NewUnknownError returns the error for a parameter that does not exist.
 func NewUnknownError(name string) error {
 	return sqlstate.Errorf(sqlstate.UndefinedObject, `unrecognized configuration parameter "%s"`, name)

@@ -31,6 +31,14 @@ test('deploys a migration, and then finds no change', async () => {
   assert.match(await pushSchema(schema), /already in sync/);
 });
 
+test('develops a migration in a shadow database', async () => {
+  await writeFile(`${directory}/migrations/migration_lock.toml`, 'provider = "postgresql"\n');
+  const extended = `${schema}\nmodel Note {\n  id Int @id @default(autoincrement())\n}\n`;
+  const developSchema = (text, name) => runEngine(text, 'migrate', 'dev', `--name=${name}`, '--skip-generate');
+  assert.match(await developSchema(extended, 'add_note'), /created and applied/);
+  assert.match(await developSchema(extended, 'unchanged'), /Already in sync/);
+});
+
 test('writes nested records and queries relations', async () => {
   const posts = [{ title: 'first', price: 2.5, keywords: ['a'], tags: { create: { name: 'math' } } }, { title: 'second' }];
   await prisma.user.create({ data: { email: 'ada@example.com', settings: { editor: { theme: 'dark' } }, posts: { create: posts } } });

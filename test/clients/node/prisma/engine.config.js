@@ -20,9 +20,19 @@ globalThis.setTimeout = (callback, delay, ...args) => {
   return delay >= 60_000 ? timer.unref() : timer;
 };
 
+const createAdapter = (connectionString) => new PrismaPg(new CatalogPool({ connectionString, allowExitOnIdle: true }));
+
+// `migrate dev` replays the history in a second database, which it cannot create itself. The native engine takes it from
+// shadowDatabaseUrl and empties it first.
+async function connectToShadowDb() {
+  const shadow = await createAdapter(process.env.SHADOW_DATABASE_URL).connect();
+  await shadow.executeScript('DROP SCHEMA public CASCADE; CREATE SCHEMA public');
+  return shadow;
+}
+
 export default {
   experimental: { adapter: true },
   engine: 'js',
   schema: process.env.SCHEMA_PATH,
-  adapter: async () => new PrismaPg(new CatalogPool({ connectionString: process.env.DATABASE_URL, allowExitOnIdle: true })),
+  adapter: async () => Object.assign(createAdapter(process.env.DATABASE_URL), { connectToShadowDb }),
 };
