@@ -1,4 +1,4 @@
-// Package rawio reads and writes TCP sockets without telling Go's scheduler about the system calls.
+// Package rawio reads and writes TCP sockets, and syncs files, without telling Go's scheduler about the system calls.
 //
 // The sockets are non-blocking, so the calls are short. An ordinary call wakes the runtime's monitor thread whenever
 // the process was idle, and that thread then polls every 20 µs; at low concurrency, this costs more than the request.

@@ -28,7 +28,7 @@ func Open(fs vfs.FS, directory string, segmentBytes int) (*Log, error) {
 	}
 	log.startSegment()
 	log.durablePosition, log.watermark = log.pendingPosition, log.nextSequence-1
-	return log, nil
+	return log, log.writer.startSyncWriter()
 }
 
 func (l *Log) recoverSegments() error {

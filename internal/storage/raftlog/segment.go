@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/baltra/baltradb/internal/rawio"
 )
 
 // A segment is named after its first sequence number, and holds frames followed by zeros. A frame is one group commit:
@@ -81,10 +83,34 @@ type Frame struct {
 
 // Write makes the frame durable. After an error the log must not be written again.
 func (f *Frame) Write() error {
+	f.fillHeader()
+	return f.wrapError(f.writer.write(f.path, f.data))
+}
+
+// StartWrite is Write without blocking: it calls done later, from another goroutine. It returns false, and does
+// nothing, if the frame needs Write because it extends a file or the filesystem is not the operating system's.
+func (f *Frame) StartWrite(done func(error)) bool {
+	w := f.writer
+	if w.syncWriter == nil || f.path != w.path || w.offset+int64(len(f.data)) > w.size {
+		return false
+	}
+	f.fillHeader()
+	offset := w.offset
+	w.offset += int64(len(f.data))
+	if err := w.syncWriter.Start(w.descriptor, f.data, offset, func(err error) { done(f.wrapError(err)) }); err != nil {
+		go done(f.wrapError(err))
+	}
+	return true
+}
+
+func (f *Frame) fillHeader() {
 	binary.LittleEndian.PutUint32(f.data[4:], uint32(len(f.data)-frameHeaderLength))
 	binary.LittleEndian.PutUint64(f.data[8:], f.sequence)
 	binary.LittleEndian.PutUint32(f.data, crc32.Checksum(f.data[4:], checksumTable))
-	if err := f.writer.write(f.path, f.data); err != nil {
+}
+
+func (f *Frame) wrapError(err error) error {
+	if err != nil {
 		return fmt.Errorf("write the Raft log %q: %w", f.path, err)
 	}
 	return nil
@@ -110,8 +136,13 @@ type segmentWriter struct {
 	// paddingBytes is at most len(padding).
 	paddingBytes int
 
+	// syncWriter is nil if the platform or the filesystem has none.
+	syncWriter *rawio.SyncWriter
+
 	path string
 	file vfs.File
+	// descriptor is that of file, if there is a syncWriter.
+	descriptor uintptr
 	// offset <= size.
 	offset, size int64
 }
@@ -140,7 +171,7 @@ func (w *segmentWriter) write(path string, data []byte) error {
 }
 
 func (w *segmentWriter) createSegment(path string) error {
-	if err := w.close(); err != nil {
+	if err := closeFile(&w.file); err != nil {
 		return err
 	}
 	file, err := w.fs.Create(path, vfs.WriteCategoryUnspecified)
@@ -148,10 +179,27 @@ func (w *segmentWriter) createSegment(path string) error {
 		return err
 	}
 	w.path, w.file, w.offset, w.size = path, file, 0, 0
+	if w.syncWriter != nil {
+		w.descriptor = file.Fd()
+	}
 	return syncDirectory(w.fs, w.directory)
 }
 
-func (w *segmentWriter) close() error { return closeFile(&w.file) }
+func (w *segmentWriter) startSyncWriter() (err error) {
+	if w.fs == vfs.Default {
+		if w.syncWriter, err = rawio.NewSyncWriter(); errors.Is(err, errors.ErrUnsupported) {
+			return nil
+		}
+	}
+	return err
+}
+
+func (w *segmentWriter) close() (err error) {
+	if w.syncWriter != nil {
+		err, w.syncWriter = w.syncWriter.Close(), nil
+	}
+	return errors.Join(err, closeFile(&w.file))
+}
 
 func syncDirectory(fs vfs.FS, path string) error {
 	directory, err := fs.OpenDir(path)

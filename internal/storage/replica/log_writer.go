@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -73,21 +75,34 @@ func (s *Store) startLogWrite() {
 	s.inbox.mutex.Lock()
 	s.inbox.isLogWriting = true
 	s.inbox.mutex.Unlock()
-	s.config.Execute(LogWriteTask, func() {
-		start := s.config.Clock.Now()
-		if !s.runGuarded(frame.Write) {
-			return
-		}
-		if s.config.OnLogWrite != nil {
-			s.config.OnLogWrite(s.config.Clock.Now() - start)
-		}
-		s.inbox.mutex.Lock()
-		s.inbox.writtenFrame, s.inbox.isLogWriting = frame, false
-		// Continuing as the loop saves a goroutine wake-up on every commit.
-		if s.inbox.claimLoopAndUnlock() {
-			s.runLoop()
+	startTime := s.config.Clock.Now()
+	// As for a background task, Close waits for the write.
+	s.backgroundMutex.RLock()
+	isStarted := frame.StartWrite(func(err error) {
+		s.backgroundMutex.RUnlock()
+		if s.checkError(err) {
+			s.reportLogWrite(frame, startTime)
 		}
 	})
+	if isStarted {
+		return
+	}
+	s.backgroundMutex.RUnlock()
+	s.config.Execute(LogWriteTask, func() {
+		if s.runGuarded(frame.Write) {
+			s.reportLogWrite(frame, startTime)
+		}
+	})
+}
+
+// reportLogWrite passes a durable frame to the loop.
+func (s *Store) reportLogWrite(frame *raftlog.Frame, startTime time.Duration) {
+	if s.config.OnLogWrite != nil {
+		s.config.OnLogWrite(s.config.Clock.Now() - startTime)
+	}
+	s.inbox.mutex.Lock()
+	s.inbox.writtenFrame, s.inbox.isLogWriting = frame, false
+	s.runLoopInlineAndUnlock()
 }
 
 func (s *Store) finishLogWrite(frame *raftlog.Frame) {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"sync"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -57,6 +56,22 @@ func (s *Store) wakeLoopAndUnlock() {
 	}
 }
 
+// runLoopInlineAndUnlock is wakeLoopAndUnlock for a caller that holds no other lock and can spare one iteration, which
+// saves a goroutine wake-up.
+func (s *Store) runLoopInlineAndUnlock() {
+	if !s.inbox.claimLoopAndUnlock() {
+		return
+	}
+	s.runIteration()
+	s.inbox.mutex.Lock()
+	hasEvents := s.inbox.hasEvents
+	s.inbox.isLoopRunning = hasEvents
+	s.inbox.mutex.Unlock()
+	if hasEvents {
+		s.config.Execute(LoopTask, s.runLoopTask)
+	}
+}
+
 // post runs task in the loop, even if the store has halted. Any goroutine may call it.
 func (s *Store) post(task func()) {
 	s.inbox.mutex.Lock()
@@ -72,7 +87,8 @@ func (s *Store) postUnlessHalted(task func()) {
 	})
 }
 
-// Receive handles a message of Transport.Send. It does not block and does not retain message.
+// Receive handles a message of Transport.Send, and takes ownership of it. For an append or its acknowledgement it runs
+// an iteration of the loop, which waits only if the engine stalls. It does not block otherwise.
 func (s *Store) Receive(from kv.NodeID, message []byte) {
 	if len(message) == 0 || s.isHalted.Load() {
 		return
@@ -82,8 +98,8 @@ func (s *Store) Receive(from kv.NodeID, message []byte) {
 		s.answerConfirmRequest(from, message[1:])
 	case confirmResponseMessage:
 		s.confirmer.handleResponse(from, message[1:])
-	case batchMessage, appendBatchMessage, heartbeatMessage:
-		data := bytes.Clone(message[1:])
+	case batchMessage, appendBatchMessage, acknowledgementBatchMessage, heartbeatMessage:
+		data := message[1:]
 		s.inbox.mutex.Lock()
 		if !s.inbox.isStarted || s.inbox.batchBytes > maxInboxBytes {
 			s.inbox.mutex.Unlock()
@@ -91,11 +107,14 @@ func (s *Store) Receive(from kv.NodeID, message []byte) {
 		}
 		s.inbox.batches = append(s.inbox.batches, receivedBatch{from: from, data: data})
 		s.inbox.batchBytes += len(data)
-		if message[0] == heartbeatMessage || message[0] == appendBatchMessage && s.inbox.isLogWriting {
+		switch {
+		case message[0] == heartbeatMessage, message[0] == appendBatchMessage && s.inbox.isLogWriting:
 			s.inbox.mutex.Unlock()
-			return
+		case message[0] == batchMessage:
+			s.wakeLoopAndUnlock()
+		default:
+			s.runLoopInlineAndUnlock()
 		}
-		s.wakeLoopAndUnlock()
 	}
 }
 

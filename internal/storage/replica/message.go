@@ -10,9 +10,10 @@ import (
 
 // The first byte of a transport message.
 const (
-	batchMessage       byte = iota + 1 // A batchHeader, then records.
-	appendBatchMessage                 // A batch of only appends, which can wait for the end of the receiver's log write.
-	heartbeatMessage                   // A periodic batch, which can wait for the receiver's next tick.
+	batchMessage                byte = iota + 1 // A batchHeader, then records.
+	appendBatchMessage                          // A batch of only appends, which can wait for the end of the receiver's log write.
+	acknowledgementBatchMessage                 // A batch of only appends and their acknowledgements.
+	heartbeatMessage                            // A periodic batch, which can wait for the receiver's next tick.
 	confirmRequestMessage
 	confirmResponseMessage
 )

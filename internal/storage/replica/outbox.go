@@ -1,38 +1,40 @@
 package replica
 
 import (
+	"math"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-const (
-	maxBatchBytes = 256 << 10
-	// spareAppendInterval is the least time between two batches to a peer that hold only appends that no commit waits
-	// for. It saves that peer most of its syncs, and it bounds the delay of a commit when a needed follower is slow.
-	spareAppendInterval = 2 * time.Millisecond
-)
+const maxBatchBytes = 256 << 10
 
 type urgency uint8
 
 const (
-	spareUrgency   urgency = iota // An append that no commit waits for.
-	appendUrgency                 // Any other append of commands.
-	controlUrgency                // Everything else.
+	spareUrgency           urgency = iota // An append that no commit waits for.
+	appendUrgency                         // Any other append of commands.
+	acknowledgementUrgency                // The answer to an append.
+	controlUrgency                        // Everything else.
 )
+
+var messageTypesByUrgency = [...]byte{
+	spareUrgency: appendBatchMessage, appendUrgency: appendBatchMessage,
+	acknowledgementUrgency: acknowledgementBatchMessage, controlUrgency: batchMessage,
+}
 
 // outbox collects the records of LogClass for one peer.
 type outbox struct {
 	// records is empty, or starts with space for the header.
 	records []byte
 	// urgency is the highest among the records.
-	urgency      urgency
-	lastSendTime time.Duration
+	urgency urgency
+	// openedAt is the time of the first record.
+	openedAt time.Duration
+	held     []heldAppend
 	// isListed means that peerTable.unsent holds the peer.
 	isListed bool
 }
@@ -41,14 +43,14 @@ type outbox struct {
 func (s *Store) openOutbox(nodeID kv.NodeID, recordUrgency urgency) *outbox {
 	to := s.getPeer(nodeID)
 	if len(to.records) >= maxBatchBytes {
-		s.sendBatch(to, s.config.Clock.Now())
+		s.sendBatch(to)
 	}
 	if !to.isListed {
 		to.isListed = true
 		s.peers.unsent = append(s.peers.unsent, to)
 	}
 	if len(to.records) == 0 {
-		to.records = append(to.records, make([]byte, maxBatchHeaderLength)...)
+		to.records, to.openedAt = append(to.records, make([]byte, maxBatchHeaderLength)...), s.config.Clock.Now()
 	}
 	to.urgency = max(to.urgency, recordUrgency)
 	return &to.outbox
@@ -66,73 +68,51 @@ func (s *Store) sendRaftMessage(r *replica, kind byte, message *raftpb.Message) 
 		return
 	}
 	recordUrgency := appendUrgency
-	if len(message.Entries) == 0 || r.isChangePending || r.isTransferring {
+	if message.GetType() == raftpb.MsgAppResp {
+		recordUrgency = acknowledgementUrgency
+	} else if len(message.Entries) == 0 || r.isChangePending || r.isTransferring {
 		recordUrgency = controlUrgency
 	} else if s.isSpareFollower(r, message.GetTo()) {
 		recordUrgency = spareUrgency
 	}
 	box := s.openOutbox(to, recordUrgency)
 	box.records = appendRaftMessage(codec.AppendUint(append(box.records, kind), r.rangeID), message)
-}
-
-// isSpareFollower reports whether the leader and the followers that are ahead of this one form a majority. A follower
-// that slows down is overtaken, and so becomes the spare one.
-func (s *Store) isSpareFollower(leader *replica, followerID uint64) bool {
-	follower, followerRank := leader.getProgress(kv.ReplicaID(followerID)), s.rankNode(leader.findNode(kv.ReplicaID(followerID)))
-	margin := 0
-	leader.rawNode.WithProgress(func(id uint64, _ raft.ProgressType, other tracker.Progress) {
-		isAhead := other.State == tracker.StateReplicate && (other.Match > follower.Match ||
-			other.Match == follower.Match && s.rankNode(leader.findNode(kv.ReplicaID(id))) < followerRank)
-		switch {
-		case other.IsLearner:
-		case id == uint64(leader.id) || isAhead:
-			margin++
-		default:
-			margin--
-		}
-	})
-	return margin > 0
-}
-
-// rankNode orders the peers for all ranges alike, so that their messages share batches. The order is random and differs
-// between nodes, so that they do not all prefer the same peer. Any goroutine may call it.
-func (s *Store) rankNode(nodeID kv.NodeID) uint64 {
-	return (uint64(nodeID) ^ s.bootID>>32) * (s.bootID | 1)
+	if recordUrgency == spareUrgency {
+		box.held = append(box.held, heldAppend{leader: r, lastIndex: message.GetIndex() + uint64(len(message.Entries)), heldAt: s.config.Clock.Now()})
+	}
 }
 
 func (s *Store) sendBatches() {
 	if len(s.peers.unsent) == 0 {
 		return
 	}
-	now, waiting := s.config.Clock.Now(), s.peers.unsent[:0]
+	now, waiting, earliestDeadline := s.config.Clock.Now(), s.peers.unsent[:0], time.Duration(math.MaxInt64)
 	for _, to := range s.peers.unsent {
-		if to.isListed = to.urgency == spareUrgency && now-to.lastSendTime < spareAppendInterval; to.isListed {
-			waiting = append(waiting, to)
+		deadline := now
+		if to.urgency == spareUrgency {
+			deadline = to.getDeadline()
+		}
+		if to.isListed = deadline > now; to.isListed {
+			waiting, earliestDeadline = append(waiting, to), min(earliestDeadline, deadline)
 		} else {
-			s.sendBatch(to, now)
+			s.sendBatch(to)
 		}
 	}
-	s.peers.unsent = waiting
-	if len(waiting) > 0 && !s.peers.isTimerArmed {
-		s.peers.isTimerArmed = true
-		s.config.Clock.AfterFunc(waiting[0].lastSendTime+spareAppendInterval-now, func() {
-			s.post(func() { s.peers.isTimerArmed = false })
-		})
+	if s.peers.unsent = waiting; len(waiting) > 0 {
+		s.runLoopAt(earliestDeadline, now)
 	}
 }
 
-func (s *Store) sendBatch(to *peer, now time.Duration) {
+func (s *Store) sendBatch(to *peer) {
 	var headerArray [maxBatchHeaderLength]byte
-	header := s.appendBatchHeader(append(headerArray[:0], batchMessage), to)
-	if to.urgency < controlUrgency {
-		header[0] = appendBatchMessage
-	}
+	header := s.appendBatchHeader(append(headerArray[:0], messageTypesByUrgency[to.urgency]), to)
 	batch := to.records[maxBatchHeaderLength-len(header):]
 	copy(batch, header)
 	if s.isServing.Load() {
 		s.config.Transport.Send(to.nodeID, LogClass, batch)
 	}
-	to.records, to.urgency, to.lastSendTime = to.records[:0], spareUrgency, now
+	clear(to.held)
+	to.records, to.urgency, to.held = to.records[:0], spareUrgency, to.held[:0]
 	if cap(to.records) > 2*maxBatchBytes {
 		to.records = nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
 )
@@ -44,8 +45,9 @@ type peer struct {
 type peerTable struct {
 	byID btree.Map[kv.NodeID, *peer]
 	// unsent holds the peers whose outbox is not empty. A timer runs the loop for those that wait.
-	unsent       []*peer
-	isTimerArmed bool
+	unsent        []*peer
+	timer         clock.Timer
+	timerDeadline time.Duration
 	// isMembershipStale means that a descriptor has changed since sharesRange was computed.
 	isMembershipStale bool
 	statuses          atomic.Pointer[[]PeerStatus]

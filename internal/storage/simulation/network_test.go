@@ -57,7 +57,7 @@ func (c *cluster) deliver(route link, message []byte) {
 	c.AfterFunc(c.drawLatency(), func() {
 		if receiver := c.findNode(route.to); receiver != nil && receiver.store != nil {
 			store := receiver.store
-			receiver.process.run(func() { store.Receive(route.from, message) })
+			receiver.process.run(func() { store.Receive(route.from, bytes.Clone(message)) })
 		}
 	})
 }

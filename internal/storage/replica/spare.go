@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// A follower that no commit waits for is spare. Its appends are held back, which saves it most of its syncs.
+const (
+	// maxSpareDelay bounds how long an append is held.
+	maxSpareDelay = 20 * time.Millisecond
+	// maxCommitDelay is how long an append is held while the other followers have not committed it. It bounds the delay
+	// of a commit when one of them is slow.
+	maxCommitDelay = 2 * time.Millisecond
+)
+
+// heldAppend is an append to a spare follower that may not be committed yet.
+type heldAppend struct {
+	leader    *replica
+	lastIndex uint64
+	heldAt    time.Duration
+}
+
+// getDeadline returns the time at which an outbox with only spare appends is due.
+func (o *outbox) getDeadline() time.Duration {
+	o.held = slices.DeleteFunc(o.held, func(held heldAppend) bool { return held.leader.log.GetHardState().Commit >= held.lastIndex })
+	if len(o.held) > 0 {
+		return min(o.held[0].heldAt+maxCommitDelay, o.openedAt+maxSpareDelay)
+	}
+	return o.openedAt + maxSpareDelay
+}
+
+// runLoopAt makes sure that the loop runs no later than deadline.
+func (s *Store) runLoopAt(deadline, now time.Duration) {
+	peers := &s.peers
+	if peers.timer != nil && peers.timerDeadline > now && peers.timerDeadline <= deadline {
+		return
+	} else if peers.timer != nil {
+		peers.timer.Stop()
+	}
+	peers.timerDeadline = deadline
+	peers.timer = s.config.Clock.AfterFunc(deadline-now, func() {
+		s.inbox.mutex.Lock()
+		s.runLoopInlineAndUnlock()
+	})
+}
+
+// isSpareFollower reports whether the leader and the followers that are ahead of this one form a majority. A follower
+// that slows down is overtaken, and so becomes the spare one.
+func (s *Store) isSpareFollower(leader *replica, followerID uint64) bool {
+	follower, followerRank := leader.getProgress(kv.ReplicaID(followerID)), s.rankNode(leader.findNode(kv.ReplicaID(followerID)))
+	margin := 0
+	leader.rawNode.WithProgress(func(id uint64, _ raft.ProgressType, other tracker.Progress) {
+		isAhead := other.State == tracker.StateReplicate && (other.Match > follower.Match ||
+			other.Match == follower.Match && s.rankNode(leader.findNode(kv.ReplicaID(id))) < followerRank)
+		switch {
+		case other.IsLearner:
+		case id == uint64(leader.id) || isAhead:
+			margin++
+		default:
+			margin--
+		}
+	})
+	return margin > 0
+}
+
+// rankNode orders the peers for all ranges alike, so that their messages share batches. The order is random and differs
+// between nodes, so that they do not all prefer the same peer. Any goroutine may call it.
+func (s *Store) rankNode(nodeID kv.NodeID) uint64 {
+	return (uint64(nodeID) ^ s.bootID>>32) * (s.bootID | 1)
+}
