@@ -58,7 +58,7 @@ func (r *registry) defineNameFunctions() {
 // getTransactionID derives a number that grows with the start time, because storage numbers only commits.
 func getTransactionID(c call) (any, error) {
 	const sessionBitCount = 12
-	return int64(c.TransactionTime)<<sessionBitCount | int64(c.Session.GetBackendPID())&(1<<sessionBitCount-1), nil
+	return c.TransactionTime<<sessionBitCount | int64(c.Session.GetBackendPID())&(1<<sessionBitCount-1), nil
 }
 
 // findObjectOID is the input function of a reg* type, except that a missing object is NULL.

@@ -145,6 +145,9 @@ func (m *mutationBinder) mergePart(columns *insertColumns, values []*Expr, index
 // bindInsertValues treats a column that is DEFAULT in every row as omitted, so that its sequence is advanced in batches.
 func (m *mutationBinder) bindInsertValues(node *Insert, columns *insertColumns, lists []*pg.Node) {
 	s := m.scope.forClause("VALUES", allowNone)
+	if len(lists) == 1 {
+		s.permissions = allowSetFunction
+	}
 	rows := make([][]*Expr, len(lists))
 	for i, list := range lists {
 		rows[i] = m.bindValueList(s, list.GetList().Items)
@@ -175,7 +178,17 @@ func (m *mutationBinder) bindInsertValues(node *Insert, columns *insertColumns, 
 	for i := range rows {
 		rows[i] = rows[i][:len(columnTypes)]
 	}
-	source := m.newValuesSource(rows, columnTypes)
+	var source *Source
+	if query := m.scope.query; len(query.SetFunctions) > 0 {
+		// As in PostgreSQL, a single row is a select list, which a set-returning function multiplies.
+		expanded := &Query{SetFunctions: query.SetFunctions, isVolatile: query.isVolatile}
+		for i, value := range rows[0] {
+			m.addTarget(expanded, m.table.Columns[node.Positions[i]].Name, value)
+		}
+		source, query.SetFunctions = newQuerySource(expanded), nil
+	} else {
+		source = m.newValuesSource(rows, columnTypes)
+	}
 	m.scope.query.From, node.Columns = source, source.Columns
 }
 

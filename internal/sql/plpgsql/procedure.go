@@ -78,6 +78,14 @@ func listProcedures(options plan.Options, schemaName, name string) []*builtins.F
 	return candidates
 }
 
+// findProcedure returns the procedure that listProcedures has described as function, or nil.
+func findProcedure(environment *exec.Environment, function *catalog.Function) *catalog.Function {
+	if declared := environment.Catalog.GetFunction(function.OID); declared != nil && declared.IsProcedure {
+		return declared
+	}
+	return nil
+}
+
 // clearOutputArguments sets the OUT parameters of procedure to NULL, whatever CALL has passed for them.
 func (f *frame) clearOutputArguments(procedure *catalog.Function) {
 	for i, parameter := range procedure.Parameters {

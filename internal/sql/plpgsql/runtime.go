@@ -132,8 +132,8 @@ func (r *Runtime) callFunction(environment *exec.Environment, call *builtins.Cal
 			for i, slot := range f.program.inputSlots {
 				f.values[slot] = args[i]
 			}
-			if declared := environment.Catalog.GetFunction(function.OID); declared != nil && declared.IsProcedure {
-				f.clearOutputArguments(declared)
+			if procedure := findProcedure(environment, function); procedure != nil {
+				f.clearOutputArguments(procedure)
 			}
 		})
 }
@@ -218,7 +218,7 @@ func (r *Runtime) runFunction(environment *exec.Environment, function *catalog.F
 	if err != nil {
 		return nil, err
 	}
-	if !function.IsProcedure || function.Language == catalog.LanguageSQL || function.SecurityDefiner || len(function.Settings) > 0 {
+	if findProcedure(environment, function) == nil || function.Language == catalog.LanguageSQL || function.SecurityDefiner || len(function.Settings) > 0 {
 		r.atomicDepth++
 		defer func() { r.atomicDepth-- }()
 	}
