@@ -178,19 +178,31 @@ func (c *twoPhaseCommit) attempt(ctx context.Context) error {
 	return err
 }
 
+var chunkPool = sync.Pool{New: func() any { return new([]message.Mutation) }}
+
+func releaseChunk(chunk *[]message.Mutation) {
+	clear(*chunk)
+	*chunk = (*chunk)[:0]
+	chunkPool.Put(chunk)
+}
+
 // startMutations sends, in chunks, the writes to prepare them, or else the conditions without a write.
 func (c *twoPhaseCommit) startMutations(ctx context.Context, requests *requestGroup, request message.Request) error {
 	areWrites := request.Type == message.TypePrepare
-	var chunk []message.Mutation
+	chunk := chunkPool.Get().(*[]message.Mutation)
 	var destination target
 	var size int
+	defer func() { releaseChunk(chunk) }()
 	startChunk := func() error {
-		if len(chunk) == 0 {
+		if len(*chunk) == 0 {
 			return nil
 		}
-		mutations := chunk
-		chunk, size = make([]message.Mutation, 0, len(chunk)+len(chunk)/8), 0
-		return requests.start(func() error { return c.sendMutations(ctx, request, mutations) })
+		sent := chunk
+		chunk, size = chunkPool.Get().(*[]message.Mutation), 0
+		return requests.start(func() error {
+			defer releaseChunk(sent)
+			return c.sendMutations(ctx, request, *sent)
+		})
 	}
 	err := c.writes.iterateMutations(c.decision.Drops, func(mutation message.Mutation) (_ bool, err error) {
 		if c.hasRequirements = c.hasRequirements || !mutation.IsWrite; mutation.IsWrite != areWrites {
@@ -203,7 +215,7 @@ func (c *twoPhaseCommit) startMutations(ctx context.Context, requests *requestGr
 		if isInNextRange && err == nil {
 			destination, err = c.database.locate(ctx, mutation.Key)
 		}
-		chunk, size = append(chunk, mutation), size+getMutationSize(&mutation)
+		*chunk, size = append(*chunk, mutation), size+getMutationSize(&mutation)
 		return true, err
 	})
 	if err != nil {

@@ -20,10 +20,10 @@ type cursor struct {
 	// prefetchedBits keeps the compiler from removing the loads of prefetch.
 	prefetchedBits byte
 
-	// file is nil for a run in memory. Otherwise records is its block at blockIndex.
+	// file is nil for a run in memory. Otherwise block is its block at blockIndex.
 	file       *file
 	blockIndex int
-	records    []Record
+	block      loadedBlock
 }
 
 // boundary lies just before a key's versions, or just after them.
@@ -37,11 +37,11 @@ func (b boundary) isAtOrBefore(key []byte) bool {
 	return order < 0 || (order == 0 && !b.isAfter)
 }
 
-func (c *cursor) getLength() int { return len(c.locations) + len(c.records) }
+func (c *cursor) getLength() int { return len(c.locations) + len(c.block.offsets) }
 
 func (c *cursor) getRecord(position int) Record {
 	if c.file != nil {
-		return c.records[position]
+		return c.block.data[c.block.offsets[position]:]
 	}
 	return c.arena.get(c.locations[position])
 }
@@ -50,7 +50,7 @@ func (c *cursor) getRecord(position int) Record {
 func (c *cursor) seek(start boundary) (err error) {
 	if c.file != nil {
 		c.blockIndex = c.file.findBlock(start)
-		if c.records, err = c.file.readBlock(c.blockIndex); err != nil {
+		if c.block, err = c.file.readBlock(c.blockIndex); err != nil {
 			return err
 		}
 	}
@@ -67,11 +67,11 @@ func (c *cursor) advance() (err error) {
 			c.record = nil
 			return nil
 		}
-		if c.records, err = c.file.readBlock(c.blockIndex); err != nil {
+		if c.block, err = c.file.readBlock(c.blockIndex); err != nil {
 			return err
 		}
 		if c.position = 0; c.direction < 0 {
-			c.position = len(c.records) - 1
+			c.position = c.getLength() - 1
 		}
 	}
 	if c.position%prefetchCount == 0 && c.direction > 0 && c.file == nil {

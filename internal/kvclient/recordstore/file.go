@@ -29,9 +29,14 @@ type file struct {
 	// level is the number of merges that its records have been through.
 	level int
 
-	// cachedRecords is the block at cachedIndex, or nil.
-	cachedRecords []Record
-	cachedIndex   int
+	// cached is the block at cachedIndex, unless it is empty.
+	cached      loadedBlock
+	cachedIndex int
+}
+
+type loadedBlock struct {
+	data    Record
+	offsets []uint32
 }
 
 type fileBlock struct {
@@ -86,15 +91,15 @@ func (f *file) indexRecord(record Record) {
 func (f *file) buildFilter(meter *admission.Meter) error {
 	built := newFilter(f.recordCount)
 	for index := range f.blocks {
-		records, err := f.readBlock(index)
+		block, err := f.readBlock(index)
 		if err == nil {
-			err = meter.Step(len(records))
+			err = meter.Step(len(block.offsets))
 		}
 		if err != nil {
 			return err
 		}
-		for _, record := range records {
-			built.add(hashKey(record.GetKey()))
+		for _, offset := range block.offsets {
+			built.add(hashKey(block.data[offset:].GetKey()))
 		}
 	}
 	f.filter = built
@@ -115,20 +120,22 @@ func (f *file) findBlock(at boundary) int {
 	return max(0, sort.Search(len(f.blocks), func(index int) bool { return at.isAtOrBefore(f.blocks[index].firstKey) })-1)
 }
 
-func (f *file) readBlock(index int) ([]Record, error) {
-	if f.cachedRecords != nil && f.cachedIndex == index {
-		return f.cachedRecords, nil
+func (f *file) readBlock(index int) (loadedBlock, error) {
+	if f.cached.data != nil && f.cachedIndex == index {
+		return f.cached, nil
 	}
 	block := &f.blocks[index]
-	data, records := make(Record, block.size), make([]Record, block.recordCount)
-	if _, err := f.handle.ReadAt(data, block.offset); err != nil {
-		return nil, fmt.Errorf("read the transaction's writes at offset %d: %w", block.offset, err)
+	loaded := loadedBlock{data: make(Record, block.size), offsets: make([]uint32, block.recordCount)}
+	if _, err := f.handle.ReadAt(loaded.data, block.offset); err != nil {
+		return loadedBlock{}, fmt.Errorf("read the transaction's writes at offset %d: %w", block.offset, err)
 	}
-	for position := range records {
-		records[position], data = data, data[data.getSize():]
+	offset := 0
+	for position := range loaded.offsets {
+		loaded.offsets[position] = uint32(offset)
+		offset += loaded.data[offset:].getSize()
 	}
-	f.cachedRecords, f.cachedIndex = records, index
-	return records, nil
+	f.cached, f.cachedIndex = loaded, index
+	return loaded, nil
 }
 
 // close does not wait, because freeing a large file takes long.

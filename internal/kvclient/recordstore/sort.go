@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/baltra/baltradb/internal/admission"
 )
@@ -22,6 +23,8 @@ type sortEntry struct {
 	word     uint64
 	location location
 }
+
+var entryPool = sync.Pool{New: func() any { return new([]sortEntry) }}
 
 // sorter orders records by key and then by age. It always finishes, and keeps the meter's first error.
 type sorter struct {
@@ -47,7 +50,10 @@ func (s *sorter) sort(locations []location, offset int) {
 		slices.SortFunc(locations, s.compare)
 		return
 	}
-	entries := make([]sortEntry, 2*len(locations))
+	pooled := entryPool.Get().(*[]sortEntry)
+	defer entryPool.Put(pooled)
+	*pooled = slices.Grow((*pooled)[:0], 2*len(locations))
+	entries := (*pooled)[:2*len(locations)]
 	for index, at := range locations {
 		entries[index].location = at
 	}

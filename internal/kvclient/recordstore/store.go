@@ -197,7 +197,10 @@ func (s *Store) spill() error {
 		return err
 	}
 	for position, old := range s.indexes {
-		s.indexes[position] = index{lowestKey: bytes.Clone(old.lowestKey), highestKey: bytes.Clone(old.highestKey), flags: old.flags}
+		s.indexes[position] = index{
+			lowestKey: bytes.Clone(old.lowestKey), highestKey: bytes.Clone(old.highestKey), flags: old.flags,
+			locations: make([]location, 0, len(old.locations)),
+		}
 	}
 	s.releaseMemory(s.memorySize)
 	s.arena, s.memorySize = arena{}, 0

@@ -2,6 +2,7 @@ package concurrency
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -96,8 +97,11 @@ func (a *attempt) resolveChunk(chunk *mvcc.Chunk) (err error) {
 
 // commitIntents writes the values of intents, which have kept their keys unchanged since they were prepared.
 func (a *attempt) commitIntents(intents []message.Mutation, version kv.Version) (sizeDelta int64, err error) {
-	if len(intents) >= manyKeyCount {
-		a.reader.ExpectManyKeys(keys.Span{Start: intents[0].Key, End: keys.MakePrefixEnd(intents[len(intents)-1].Key)})
+	span := keys.Span{Start: intents[0].Key, End: keys.MakePrefixEnd(intents[len(intents)-1].Key)}
+	if !a.bounds.Contains(intents[len(intents)-1].Key) {
+		return 0, fmt.Errorf("chunk %x extends past its range %x", span, a.bounds)
+	} else if len(intents) >= manyKeyCount {
+		a.reader.ExpectManyKeys(span)
 	}
 	for _, intent := range intents {
 		var previous mvcc.Record

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -106,7 +107,7 @@ func (c *transactionCluster) checkGenerations(client *kvclient.Client) {
 		history := &c.databases[index]
 		database := c.openDatabase(client, history)
 		attempt := &transactionAttempt{cluster: c, txn: beginTransaction(database, false)}
-		generation, err := readGeneration(c.t, attempt.txn, kv.LockNone, false)
+		generation, err := readGeneration(c.t, attempt.txn, kv.LockNone, true)
 		require.NoError(c.t, err)
 		require.GreaterOrEqual(c.t, generation, history.bulk.acknowledgedGeneration)
 		pairs, err := attempt.readAll(context.Background(), kv.Read{Start: makeRelativeKey(rowIndexID, 0), End: keys.RelativeSpan.End}, kv.LockNone)
@@ -119,4 +120,27 @@ func (c *transactionCluster) checkGenerations(client *kvclient.Client) {
 		require.NoError(c.t, err)
 		require.Equal(c.t, expectedSize, usage.StorageBytes)
 	}
+}
+
+func TestSplitsDivideUnresolvedChunks(t *testing.T) {
+	c := newTransactionCluster(t, clusterOptions{seed: 1, nodeCount: replicaCount, logSegmentBytes: transactionLogSegmentBytes})
+	c.runToCompletion("the databases exist", c.createDatabases)
+	history := &c.databases[0]
+	coordinator, runtime := c.newClient(&process{scheduler: &c.scheduler})
+	c.runCoroutine(runtime, "the commit is acknowledged", func() {
+		txn := beginTransaction(c.openDatabase(coordinator, history), false)
+		require.NoError(t, writeGeneration(txn, 1))
+		_, err := txn.Commit(context.Background())
+		require.NoError(t, err)
+		history.bulk.acknowledgedGeneration, runtime.isEnded = 1, true
+	})
+	for position := bulkKeyCount - 1; position > bulkKeyCount-12; position-- {
+		c.completeOperation(history.dataPrefix, c.splitAt(slices.Concat(history.dataPrefix, makeRelativeKey(bulkIndexID, position))))
+	}
+	for _, crashed := range c.nodes {
+		crashed.crash()
+	}
+	c.removeFaults()
+	c.runToCompletion("the generation is read", c.checkGenerations)
+	c.checkConvergence()
 }
