@@ -128,7 +128,7 @@ func (b *binder) castExplicitly(expr *Expr, target *types.Type) *Expr {
 		b.failf(sqlstate.CannotCoerce, "cannot cast type %s to %s", expr.Type, target)
 	case result.Type.Typmod != target.Typmod || result.Type.IsNamedByDomain() && !target.IsNamedByDomain():
 		return &Expr{Kind: ExprCast, Type: target, Args: []*Expr{result}, Explicit: true}
-	case result != expr && result.Kind == ExprCast:
+	case result != expr && (result.Kind == ExprCast || result.Kind == ExprConstant):
 		result.Explicit = true
 	}
 	return result

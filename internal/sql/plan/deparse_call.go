@@ -115,7 +115,12 @@ func (d *Deparser) writeArguments(call *Expr, args []*Expr) {
 		if isNamed = isNamed || indexes[i] != i && !isVariadic; isNamed {
 			d.write(types.QuoteIdentifier(function.ParameterNames[indexes[i]]), " => ")
 		}
-		d.writeArgument(arg)
+		// An untyped literal stays so as an argument of type "any".
+		if arg.Kind == ExprConstant && arg.Type.Is(types.Text) && !arg.Explicit && function.Parameters[indexes[i]].Is(types.Any) {
+			d.writeConstant(arg, labelNever)
+		} else {
+			d.writeArgument(arg)
+		}
 	}
 }
 

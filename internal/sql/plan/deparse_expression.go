@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -73,12 +74,15 @@ func (d *Deparser) writeForm(name string, args []*Expr) {
 func (d *Deparser) writeOperation(e *Expr, showImplicit bool) {
 	switch e.Kind {
 	case ExprOperator:
+		// PostgreSQL compares dates and timestamps with operators of mixed types, and so without a cast.
+		showsCasts := e.Call.Function.Comparison == builtins.NotComparison ||
+			slices.ContainsFunc(e.Args, func(arg *Expr) bool { return !isTemporal(stripImplicitCasts(arg).Type) })
 		if len(e.Args) == 2 {
-			d.writeOperand(e.Args[0], e, true)
+			d.writeOperand(e.Args[0], e, showsCasts)
 			d.write(" ")
 		}
 		d.write(d.formatOperator(e), " ")
-		d.writeOperand(e.Args[len(e.Args)-1], e, true)
+		d.writeOperand(e.Args[len(e.Args)-1], e, showsCasts)
 	case ExprAnd, ExprOr:
 		for i, arg := range e.Args {
 			d.writeIf(i > 0, map[ExprKind]string{ExprAnd: " AND ", ExprOr: " OR "}[e.Kind])
