@@ -77,6 +77,9 @@ func (m *Meter) Start(ctx context.Context) {
 	m.Resume()
 }
 
+// Restart begins a further statement with the same context.
+func (m *Meter) Restart() { m.Start(m.ctx) }
+
 // Stop ends a statement. It does nothing on a stopped meter.
 func (m *Meter) Stop() {
 	m.Pause()

@@ -218,7 +218,11 @@ func (s *Session) runBatch(key uint64, batch []*queuedStatement) {
 // executeBatch leaves out the statements that fail for a reason of their own.
 func (s *Session) executeBatch(txn kv.Txn, batch []*queuedStatement) error {
 	hasWrites := false
+	var pacer admission.Pacer
 	for _, queued := range batch {
+		// Each statement has its own first time slice. As one long statement, a batch would queue behind every runaway.
+		s.meter.Restart()
+		pacer.Pace()
 		member, start := queued.session, txn.Savepoint()
 		if queued.isExecuted = false; member.committed != s.committed {
 			continue
