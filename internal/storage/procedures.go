@@ -55,6 +55,7 @@ func describeMember(member membership.Member) control.Node {
 func (n *node) handleListMembers(context.Context, control.None) ([]control.Node, error) {
 	var nodes []control.Node
 	for _, member := range n.gossip.GetView().Members {
+		member.IsDraining = member.IsDraining || !member.IsLive && n.controller.IsRetired(member.NodeID)
 		nodes = append(nodes, describeMember(member))
 	}
 	return nodes, nil

@@ -279,6 +279,13 @@ func (c *Controller) Retire(nodeID kv.NodeID) {
 	c.Wake()
 }
 
+// IsRetired reports whether Retire has been called for a node.
+func (c *Controller) IsRetired(nodeID kv.NodeID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.planner.retired[nodeID]
+}
+
 // HasHandovers reports whether this node leads a range that a follower could take over.
 func (c *Controller) HasHandovers() (hasHandovers bool) {
 	c.withState(func() {

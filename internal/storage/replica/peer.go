@@ -144,7 +144,9 @@ func (s *Store) setPeerLiveness(changed *peer, isLive bool) {
 		return
 	}
 	changed.isLive, changed.downTick = isLive, s.tickCount
-	s.config.Logger.Info("peer liveness changed", "peer_node_id", changed.nodeID, "is_live", isLive)
+	if isLive || changed.sharesRange { // A former peer is expected to fall silent.
+		s.config.Logger.Info("peer liveness changed", "peer_node_id", changed.nodeID, "is_live", isLive)
+	}
 	s.confirmer.setPeer(changed.nodeID, changed.watermark.bootID, isLive)
 	for _, r := range s.directory.byStartKey.Values() {
 		if member, isMember := r.descriptor.FindReplica(changed.nodeID); isMember {
