@@ -1,97 +1,93 @@
 package rawio
 
-// #include "sync_writer_linux.h"
-import "C"
-
 import (
-	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 	"runtime"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-// SyncWriter writes and syncs files on a thread outside the Go runtime. A sync on one of the runtime's threads would hold
-// a processor, and make the monitor thread poll, for its whole duration. See journal/raft-log.md.
+// SyncWriter makes synced writes through io_uring. A sync on one of the Go runtime's threads would hold a processor,
+// and make the monitor thread poll, for its whole duration. See journal/raft-log.md.
 type SyncWriter struct {
-	requests int
-	results  *os.File
+	ring *uring
+	// file holds the ring's descriptor in the runtime's network poller.
+	file *os.File
 
 	// mutex guards the write in progress.
 	mutex  sync.Mutex
 	pinner runtime.Pinner
+	size   int
 	done   func(error)
 }
 
-// NewSyncWriter starts the thread.
+// NewSyncWriter fails if the kernel, or a container's policy, does not offer io_uring.
 func NewSyncWriter() (*SyncWriter, error) {
-	var requests, results [2]int
-	if err := syscall.Pipe2(requests[:], syscall.O_CLOEXEC); err != nil {
-		return nil, os.NewSyscallError("pipe", err)
-	}
-	// The pipe holds at most one result, so the thread's write never fails for lack of space.
-	if err := syscall.Pipe2(results[:], syscall.O_CLOEXEC|syscall.O_NONBLOCK); err != nil {
-		return nil, errors.Join(os.NewSyscallError("pipe", err), syscall.Close(requests[0]), syscall.Close(requests[1]))
-	}
-	w := &SyncWriter{requests: requests[1], results: os.NewFile(uintptr(results[0]), "sync results")}
-	if errorNumber := C.start_sync_thread(C.int(requests[0]), C.int(results[1])); errorNumber != 0 {
-		err := os.NewSyscallError("pthread_create", syscall.Errno(errorNumber))
-		return nil, errors.Join(err, w.Close(), w.results.Close(), syscall.Close(requests[0]), syscall.Close(results[1]))
-	}
-	raw, err := w.results.SyscallConn()
+	ring, err := openUring()
 	if err != nil {
-		return nil, errors.Join(err, w.Close(), w.results.Close())
+		return nil, err
+	}
+	w := &SyncWriter{ring: ring, file: os.NewFile(uintptr(ring.descriptor), "io_uring")}
+	raw, err := w.file.SyscallConn()
+	// Only a file that the poller has accepted supports deadlines.
+	if err := errors.Join(err, w.file.SetReadDeadline(time.Time{})); err != nil {
+		return nil, errors.Join(err, w.Close())
 	}
 	go w.deliverResults(raw)
 	return w, nil
 }
 
-// Start begins to write data, which is not empty, at offset of a file and to sync that file. It does not block. Unless
-// it fails, done is called once, from another goroutine. The next Start must not precede that call.
+// Start begins a write of data, which is not empty, at offset of a file, as if that were opened with O_DSYNC. It does
+// not block. Unless it fails, done is called once, from another goroutine. The next Start must not precede that call.
 func (w *SyncWriter) Start(descriptor uintptr, data []byte, offset int64, done func(error)) error {
 	w.mutex.Lock()
 	w.pinner.Pin(&data[0])
-	w.done = done
+	w.size, w.done = len(data), done
 	w.mutex.Unlock()
-	request := C.struct_sync_request{
-		address: C.uintptr_t(uintptr(unsafe.Pointer(&data[0]))), size: C.int64_t(len(data)),
-		offset: C.int64_t(offset), descriptor: C.int64_t(descriptor),
-	}
-	// The pipe is empty, so the write is atomic and does not wait.
-	_, _, errorNumber := syscall.RawSyscall(syscall.SYS_WRITE, uintptr(w.requests), uintptr(unsafe.Pointer(&request)), unsafe.Sizeof(request))
-	if errorNumber != 0 {
+	err := w.ring.submit(uringSubmission{
+		operation: uringOperationWrite, descriptor: int32(descriptor), offset: uint64(offset),
+		address: uint64(uintptr(unsafe.Pointer(&data[0]))), size: uint32(len(data)), writeFlags: unix.RWF_DSYNC,
+	})
+	if err != nil {
 		w.endWrite()
-		return os.NewSyscallError("write", errorNumber)
 	}
-	return nil
+	return err
 }
 
-func (w *SyncWriter) endWrite() (done func(error)) {
+func (w *SyncWriter) endWrite() (size int, done func(error)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.pinner.Unpin()
 	done, w.done = w.done, nil
-	return done
+	return w.size, done
 }
 
 func (w *SyncWriter) deliverResults(raw syscall.RawConn) {
-	defer w.results.Close()
-	read, result := &operation{number: syscall.SYS_READ}, make([]byte, 4)
-	read.run = read.callSystem
-	for {
-		read.prepare(result, true)
-		if size, _ := read.finish("read", raw.Read(read.run)); size != len(result) {
-			return
+	var result int32
+	takeResult := func(uintptr) (isComplete bool) {
+		result, isComplete = w.ring.takeResult()
+		return isComplete
+	}
+	for raw.Read(takeResult) == nil {
+		switch size, done := w.endWrite(); {
+		case result < 0:
+			done(syscall.Errno(-result))
+		case int(result) < size:
+			done(io.ErrShortWrite)
+		default:
+			done(nil)
 		}
-		var err error
-		if errorNumber := binary.NativeEndian.Uint32(result); errorNumber != 0 {
-			err = syscall.Errno(errorNumber)
-		}
-		w.endWrite()(err)
 	}
 }
 
-// Close ends the thread. No write may be in progress.
-func (w *SyncWriter) Close() error { return syscall.Close(w.requests) }
+// Close releases the ring. No write may be in progress.
+func (w *SyncWriter) Close() error {
+	// Closing the file waits for a running takeResult, and prevents later ones.
+	return errors.Join(w.file.Close(), w.ring.unmapQueues())
+}

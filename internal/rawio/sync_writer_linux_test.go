@@ -11,7 +11,10 @@ import (
 
 func TestSyncWriterWritesAndReportsErrors(t *testing.T) {
 	writer, err := NewSyncWriter()
-	require.NoError(t, err)
+	if err != nil {
+		require.ErrorContains(t, err, "io_uring", "only a system without io_uring may refuse")
+		return
+	}
 	defer writer.Close()
 	write := func(file *os.File, text string, offset int64) error {
 		result := make(chan error)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/rawio"
 )
 
 // Open recovers or creates the log in directory. New records go to a new segment, so a torn frame is never overwritten.
@@ -28,7 +29,11 @@ func Open(fs vfs.FS, directory string, segmentBytes int) (*Log, error) {
 	}
 	log.startSegment()
 	log.durablePosition, log.watermark = log.pendingPosition, log.nextSequence-1
-	return log, log.writer.startSyncWriter()
+	if fs == vfs.Default {
+		// Without one, every write blocks a thread, which only costs CPU time.
+		log.writer.syncWriter, _ = rawio.NewSyncWriter()
+	}
+	return log, nil
 }
 
 func (l *Log) recoverSegments() error {

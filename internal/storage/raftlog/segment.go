@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -88,7 +90,7 @@ func (f *Frame) Write() error {
 }
 
 // StartWrite is Write without blocking: it calls done later, from another goroutine. It returns false, and does
-// nothing, if the frame needs Write because it extends a file or the filesystem is not the operating system's.
+// nothing, if the frame needs Write because it extends a file or the system has no asynchronous writes.
 func (f *Frame) StartWrite(done func(error)) bool {
 	w := f.writer
 	if w.syncWriter == nil || f.path != w.path || w.offset+int64(len(f.data)) > w.size {
@@ -97,10 +99,18 @@ func (f *Frame) StartWrite(done func(error)) bool {
 	f.fillHeader()
 	offset := w.offset
 	w.offset += int64(len(f.data))
-	if err := w.syncWriter.Start(w.descriptor, f.data, offset, func(err error) { done(f.wrapError(err)) }); err != nil {
-		go done(f.wrapError(err))
+	err := w.syncWriter.Start(w.descriptor, f.data, offset, func(err error) {
+		if errors.Is(err, io.ErrShortWrite) || errors.Is(err, syscall.ECANCELED) {
+			// The kernel could not start a worker, or wrote a part. No sync has failed, so the write can be repeated.
+			w.offset = offset
+			err = w.write(f.path, f.data)
+		}
+		done(f.wrapError(err))
+	})
+	if err != nil {
+		w.offset = offset
 	}
-	return true
+	return err == nil
 }
 
 func (f *Frame) fillHeader() {
@@ -183,15 +193,6 @@ func (w *segmentWriter) createSegment(path string) error {
 		w.descriptor = file.Fd()
 	}
 	return syncDirectory(w.fs, w.directory)
-}
-
-func (w *segmentWriter) startSyncWriter() (err error) {
-	if w.fs == vfs.Default {
-		if w.syncWriter, err = rawio.NewSyncWriter(); errors.Is(err, errors.ErrUnsupported) {
-			return nil
-		}
-	}
-	return err
 }
 
 func (w *segmentWriter) close() (err error) {
