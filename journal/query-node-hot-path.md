@@ -47,3 +47,31 @@ allocations per query; reusing the unnamed portal and its parameters removes 2, 
 A round trip takes one write and two reads, because Go tries a read before it waits, and the first finds nothing. Waiting
 first would need the whole connection loop inside one `RawConn.Read` callback, since each call resets the readiness flag,
 and would miss an end of file that arrives with data. All reads together are 8%, so it was not built.
+
+## The profile is flat
+
+At saturation with 16 tenants and reads by key, the query node takes three quarters of the cluster's CPU time. Of that, the
+write to the client is 24%, writes to storage 10%, socket reads 8% and the scheduler 5%. No Go function has more than 1.3% of its
+own. A query makes 10 allocations of 1.1 KiB in total, and `mallocgc` is 3%. The same binary took 29 to 98 µs per read at 128
+clients, depending on the host's other load, and the profile had the same shape at both ends. So only ratios from alternating
+runs mean anything on this machine.
+
+What was tried, on four cores of a quiet machine; CPU µs per operation, medians of three or four alternating runs:
+
+| Variant | Read, 32 clients | Read, 128 | Update, 128 | App mix, closed loop | App mix p99 at 8,000/s |
+| --- | --- | --- | --- | --- | --- |
+| As built | 88 | 63 | 203 | 210 | 12.8 ms |
+| Profile-guided optimization, from the app mix and pgbench | 83 | 70 | 214 | 214 | 14.9 ms |
+| `MADV_HUGEPAGE` on the Go heap | 80 | 63 | 177 | 199 | 17.9 ms |
+| The same on Pebble's and the row cache's memory too | 78 | 68 | 176 | 190 | 14.1 ms |
+
+- **Profile-guided optimization** is within the noise, as a flat profile with 40% in the kernel predicts. It would make every build
+  compile all dependencies again, so no profile is committed.
+- **Huge pages** save about 5 to 10%. With the kernel's default `defrag=madvise`, a fault in an advised region compacts memory
+  synchronously, which can take milliseconds, and p99 matters more. The nodes do not ask for them. An operator can set
+  `transparent_hugepage=always`, under which faults do not wait.
+- **An event loop** that resumes sessions as coroutines would keep each on one core and wake no thread. Query nodes with one
+  processor each give an upper bound on its gain: two of them took 112 and 37 µs per read at 32 and 128 connections, against 130 and
+  47 for one node with four. For 15 to 20%, every wait in a session would have to leave the loop or stall its neighbors. Not built.
+- **A read cache on the query node** that home validates still needs the request and the confirmation. It would save storage's
+  reading, which was 9% of the app mix's CPU time before the span cache. Not built.

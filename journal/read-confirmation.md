@@ -67,8 +67,21 @@ machine, 2 s runs, three alternating runs each, lease of 200 ms:
 | 128 | Lease | 51,337–62,659 | 1,572–1,960 | 8–9 |
 
 The query node adds 29–51 µs per read at 32 and 128 clients in either mode. An earlier experiment that merely skipped the
-confirmation showed no gain in total CPU time at 32 clients; it ran under heavier outside load. The app mix and the noisy
-test were not run with leases.
+confirmation showed no gain in total CPU time at 32 clients; it ran under heavier outside load. 
+
+Against the witness, on four cores of a quiet machine; medians of three alternating runs of 1 or 2 s:
+
+| Load | Witness: per second, CPU µs | Lease: per second, CPU µs |
+| --- | --- | --- |
+| Prepared read, 1 client | 2,708, 371 | 4,116, 208 |
+| Prepared read, 32 clients | 29,939, 87 | 38,889, 68 |
+| Prepared read, 128 clients | 51,970, 63 | 62,862, 50 |
+| Update, 128 clients | 19,993, 157 | 20,393, 156 |
+| App mix, 128 connections, closed loop | 17,186, 198 | 18,826, 185 |
+| App mix at 8,000/s | 387 µs, p99 13.8 ms | 376 µs, p99 10.6 ms |
+
+A first comparison showed no difference at all, because `baltradb dev` does not pass `BALTRADB_READ_LEASE` to its nodes. It
+did show the noise of such runs on a busy machine: up to 8% in CPU time with 32 or more clients, and 23% with one.
 
 ## Choice
 

@@ -4,7 +4,7 @@
 
 A point read crosses the transport twice, so its cost is a large part of the floor. Inherited figures for one call,
 both ends, at 128 and at 1 in flight: unary gRPC 68 and 161 µs, a batched gRPC stream 9.3 and 132 µs, coalesced frames
-4.2 and 67 µs. Frames were chosen on those; gRPC was not measured again.
+4.2 and 67 µs. Frames were chosen on those, and the stream was built later (below).
 
 On the test machine (AMD EPYC, nested virtualization) one socket write costs about 10 µs and waking an idle processor 20
 to 50 µs. So the design minimizes those two, and copies and allocations hardly matter.
@@ -46,6 +46,35 @@ Cluster CPU per query, one run of 2 s each; the column for one client is noise.
 
 The yield matters most. Without it the flusher, which Go runs next, writes before the other runnable sessions have
 queued their requests.
+
+## Frames against a batched gRPC stream
+
+The commit "Carry the frames over a batched gRPC stream" sends each batch of frames as one message of a bidirectional stream,
+with a byte codec and windows too large to block, which is gRPC at its cheapest. The next commit removes it. Three storage
+nodes and one query node on four cores of a quiet machine; medians of three alternating runs of 1 or 2 s:
+
+| Load | Frames: per second, CPU µs | gRPC: per second, CPU µs |
+| --- | --- | --- |
+| Prepared read, 1 client | 2,708, 371 | 2,105, 604 |
+| Prepared read, 32 clients | 29,939, 87 | 25,044, 124 |
+| Prepared read, 128 clients | 51,970, 63 | 40,828, 84 |
+| Update, 32 clients | 9,757, 284 | 7,481, 396 |
+| Update, 128 clients | 19,993, 157 | 19,350, 174 |
+| App mix, 128 connections, closed loop | 17,186, 198 | 14,344, 228 |
+| App mix at 8,000/s | 387 µs, p99 13.8 ms | 396 µs, p99 23.3 ms |
+
+gRPC adds a reader and a writer goroutine to each direction, and each hand-off can wake a thread. Frames stay.
+
+## Larger batches
+
+With 32 clients, a query node made 0.94 writes to storage per point read, and with 128 clients 0.48. Two attempts to share more,
+each measured by alternating runs on a busy machine, gained nothing and were not kept:
+
+| Attempt | Writes per read, 32 and 128 clients | CPU µs per read at 32 and 128 clients, before and after |
+| --- | --- | --- |
+| One flusher for all connections, used when the process has 8 calls in flight | 0.74, 0.47 | 123 and 78; 126 and 86 |
+| The same, waiting 60 µs on a `timerfd` | Not counted | 122 and 98; 122 and 98 |
+| The same, waiting 200 µs | Not counted | 122 and 98; 132 and 91 |
 
 ## What remains
 
