@@ -18,16 +18,25 @@ func (p *Pair) GetRowKey() []byte {
 // GetRowCount returns the number of pairs or packed rows.
 func (r *Result) GetRowCount() int { return len(r.Pairs) + r.PackedCount }
 
-// TakeKeyedRow removes the first pair or packed row, whose projection must have the key.
+// TakeRow removes the first pair or packed row, and returns its value.
+func (r *Result) TakeRow() (value []byte) {
+	if r.PackedCount == 0 {
+		value, r.Pairs = r.Pairs[0].Value, r.Pairs[1:]
+		return value
+	}
+	value, r.Packed = fields.SplitPacked(r.Packed)
+	r.PackedCount--
+	return value
+}
+
+// TakeKeyedRow is TakeRow for a projection that has the key.
 func (r *Result) TakeKeyedRow() (key, value []byte) {
 	if r.PackedCount == 0 {
-		key, value, r.Pairs = r.Pairs[0].Key, r.Pairs[0].Value, r.Pairs[1:]
-		return key, value
+		key = r.Pairs[0].Key
+	} else {
+		key, r.Packed = fields.SplitPacked(r.Packed)
 	}
-	key, rest := fields.SplitPacked(r.Packed)
-	value, r.Packed = fields.SplitPacked(rest)
-	r.PackedCount--
-	return key, value
+	return key, r.TakeRow()
 }
 
 // CompareKeys compares two keys in the order of the scan.

@@ -144,7 +144,9 @@ type ReadOptions struct {
 	// Before hides the buffered writes made after this savepoint, so that a statement does not read its own output.
 	// Zero shows all.
 	Before Savepoint
-	Lock   LockMode
+	// Links, if set, is for plain reads.
+	Links *Links
+	Lock  LockMode
 	// IsBlind states of a locking read of one key that the client learns only whether the key exists, unless Check
 	// follows. An Interactive transaction then does not wait for the replication of the key's last update. If that is
 	// lost, the transaction's next request fails with ErrConflict.

@@ -160,6 +160,9 @@ func (t *txn) fetchFromRange(ctx context.Context, destination target, reads []kv
 		if lock == kv.LockNone && len(remaining) > 0 && remaining[0].Selection != nil {
 			request.Program, request.IsPacked = remaining[0].Selection.Program, remaining[0].Selection.IsPacked
 		}
+		if lock == kv.LockNone && t.links != nil && destination.bounds.ContainsSpan(keys.RelativeSpan) {
+			request.Links = t.links.Requested
+		}
 		var response message.Response
 		if t.isLongScan(&request) {
 			err = t.callLongScan(ctx, destination, &request, &response)
@@ -183,6 +186,9 @@ func (t *txn) fetchFromRange(ctx context.Context, destination target, reads []kv
 		}
 		for index := range response.Results {
 			t.recordRead(&remaining[index], &response.Results[index], lock)
+		}
+		for index := range response.Linked {
+			t.recordLinkedRead(&response.Linked[index])
 		}
 		if results == nil {
 			results = response.Results
@@ -215,6 +221,12 @@ func (t *txn) prepareLockingRead(request *message.Request, home target) {
 			request.Flags |= message.FlagSkipConfirm
 		}
 	}
+}
+
+func (t *txn) recordLinkedRead(linked *kv.LinkedResult) {
+	read := t.links.Requested[linked.LinkIndex].MakeRead(linked.Start)
+	t.recordRead(&read, &linked.Result, kv.LockNone)
+	t.links.Results = append(t.links.Results, *linked)
 }
 
 func (t *txn) recordRead(read *kv.Read, result *kv.Result, lock kv.LockMode) {

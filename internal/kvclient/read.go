@@ -18,7 +18,9 @@ func (t *txn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions)
 	t.hasVisibleRead = t.hasVisibleRead || !t.isReadingBlindly
 	options.Lock, t.lockFlags = splitLockMode(options.Lock)
 	if len(reads) > 0 && t.writes.isEmpty() && !slices.ContainsFunc(reads, isEmptyScan) {
+		t.links = options.Links
 		results, err = t.fetch(ctx, reads, options.Lock)
+		t.links = nil
 	} else {
 		results, err = t.readThroughBuffer(ctx, reads, options)
 	}

@@ -32,7 +32,9 @@ type txn struct {
 	isReadingBlindly, hasVisibleRead bool
 	// lockFlags is message.FlagShared during a read that takes shared locks.
 	lockFlags message.Flags
-	reads     readSet
+	// links is set during a read that may request them.
+	links *kv.Links
+	reads readSet
 	// readAheads has the scans that are being read ahead, oldest first.
 	readAheads  []*readAhead
 	lockingScan lockingScan

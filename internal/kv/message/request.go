@@ -171,6 +171,7 @@ type Request struct {
 	// Program and IsPacked are those of the kv.Selection of all Reads, if Program is not empty.
 	Program  []byte
 	IsPacked bool
+	Links    []kv.Link
 	// IgnoredIntents are commits known not to be visible at Snapshot.
 	IgnoredIntents []CommitID
 	Checks         []keys.Span
@@ -209,7 +210,7 @@ func (r *Request) Append(buffer []byte) []byte {
 	buffer = appendList(buffer, r.Checks, appendSpan)
 	buffer = AppendMutations(buffer, r.Mutations)
 	if r.Type == TypeRead {
-		return codec.AppendBool(codec.AppendBytes(buffer, r.Program), r.IsPacked)
+		return appendList(codec.AppendBool(codec.AppendBytes(buffer, r.Program), r.IsPacked), r.Links, appendLink)
 	}
 	buffer = AppendCommitID(buffer, r.CommitID)
 	buffer = appendList(buffer, r.Drops, appendSpan)
@@ -249,7 +250,7 @@ func (r *Request) Decode(data []byte) error {
 	r.Checks = readSpans(&decoder)
 	r.Mutations = ReadMutations(&decoder)
 	if r.Type == TypeRead {
-		r.Program, r.IsPacked = decoder.ReadBytes(), decoder.ReadBool()
+		r.Program, r.IsPacked, r.Links = decoder.ReadBytes(), decoder.ReadBool(), readLinks(&decoder)
 		return decoder.Err()
 	}
 	r.CommitID = ReadCommitID(&decoder)

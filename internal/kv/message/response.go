@@ -68,6 +68,7 @@ type Response struct {
 	Cost admission.Cost
 	// Results answers a non-empty prefix of the reads.
 	Results []kv.Result
+	Linked  []kv.LinkedResult
 
 	Details *Details
 }
@@ -95,6 +96,7 @@ func (r *Response) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, r.Dependency)
 	buffer = codec.AppendInt(buffer, int64(r.Cost))
 	buffer = appendList(buffer, r.Results, appendResult)
+	buffer = appendList(buffer, r.Linked, appendLinkedResult)
 	if r.Details == nil {
 		return buffer
 	}
@@ -122,6 +124,7 @@ func (r *Response) Decode(data []byte) error {
 	for index := range r.Results {
 		r.Results[index] = readResult(&decoder)
 	}
+	r.Linked = readLinkedResults(&decoder)
 	if decoder.HasMore() {
 		r.Details = &Details{
 			CommitID:      ReadCommitID(&decoder),

@@ -148,7 +148,7 @@ func (e *execution) buildLookupJoin(node *plan.LookupJoin) operator {
 }
 
 func (o *lookupJoin) open(rowGoal int) error {
-	o.matchState, o.innerRowGoal = matchState{}, o.inner.getPairGoal(getInnerRowGoal(o.kind, rowGoal))
+	o.matchState, o.innerRowGoal = matchState{}, getPairGoal(o.inner.node, getInnerRowGoal(o.kind, rowGoal))
 	return o.outer.open(rowGoal)
 }
 

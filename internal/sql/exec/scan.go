@@ -23,6 +23,7 @@ func (e *execution) buildScan(node *plan.Scan) *scan {
 	o := &scan{execution: e, node: node, spans: e.newSpanBuilder(node), filter: e.compile(node.Filter),
 		reader: pairReader{execution: e, lock: getLockMode(node.Lock), cache: e.newIndexCache(node),
 			selections: e.newSelectionBuilder(node), substitute: e.newTableSubstitute(node),
+			linker: e.newLinker(node), linked: e.getLinkedResults(node),
 			memory: memoryCharge{execution: e}}}
 	o.prefetcher = e.newPrefetcher(node)
 	filterColumns, otherColumns := node.SplitColumns()
@@ -71,7 +72,7 @@ func (o *scan) open(rowGoal int) error {
 		}
 		return nil
 	}
-	o.reader.start(o.getPairGoal(rowGoal))
+	o.reader.start(getPairGoal(o.node, rowGoal))
 	if o.prefetcher != nil {
 		return o.prefetcher.supply(&o.reader)
 	}
@@ -96,9 +97,9 @@ func (o *scan) openAfter(offset, rowGoal int) (skippedCount int, err error) {
 }
 
 // getPairGoal returns the number of pairs to request for rowGoal rows. Extra pairs cost less than another round trip.
-func (o *scan) getPairGoal(rowGoal int) int {
+func getPairGoal(node *plan.Scan, rowGoal int) int {
 	const minFilteredPairCount = 16
-	if o.filter == nil || rowGoal == 0 {
+	if node.Filter == nil || rowGoal == 0 {
 		return rowGoal
 	}
 	return max(2*rowGoal, minFilteredPairCount)

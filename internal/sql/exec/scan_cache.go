@@ -47,9 +47,13 @@ type indexCache struct {
 	isComplete, isAbandoned   bool
 }
 
-// mayReadWholeTable reports whether a scan may read more than its spans. That would widen a writer's read set.
+// isReadOnly reports whether the statement may read more than it needs. That would widen a writer's read set.
+func (e *execution) isReadOnly() bool {
+	return e.statement != nil && !e.statement.ModifiesData && !e.statement.LocksRows
+}
+
 func (e *execution) mayReadWholeTable(node *plan.Scan) bool {
-	return e.statement != nil && !e.statement.ModifiesData && !e.statement.LocksRows && node.KeyColumn == 0 && node.ValueColumn == 0
+	return e.isReadOnly() && node.KeyColumn == 0 && node.ValueColumn == 0
 }
 
 // newIndexCache returns nil where reading the whole index is not allowed, or cannot pay.
@@ -66,9 +70,9 @@ func (e *execution) newIndexCache(node *plan.Scan) *indexCache {
 }
 
 // readCosted is read without locks that also returns the approximate cost of the request.
-func (e *execution) readCosted(reads []kv.Read) ([]kv.Result, admission.Cost, error) {
+func (e *execution) readCosted(reads []kv.Read, links *kv.Links) ([]kv.Result, admission.Cost, error) {
 	startCost := e.environment.Txn.GetStorageCost()
-	results, err := e.read(reads, kv.LockNone)
+	results, err := e.readWithLinks(reads, kv.LockNone, links)
 	cost := e.environment.Txn.GetStorageCost() - startCost + roundTripCost + lookupCost*admission.Cost(len(reads))
 	for i := range results {
 		if reads[i].Selection != countSelection {
@@ -79,8 +83,8 @@ func (e *execution) readCosted(reads []kv.Read) ([]kv.Result, admission.Cost, er
 }
 
 // lookUp executes lookups in storage, and then counts or loads the index if they have paid for it.
-func (c *indexCache) lookUp(reads []kv.Read) ([]kv.Result, error) {
-	results, cost, err := c.execution.readCosted(reads)
+func (c *indexCache) lookUp(reads []kv.Read, links *kv.Links) ([]kv.Result, error) {
+	results, cost, err := c.execution.readCosted(reads, links)
 	if c.lookupsCost += cost; c.lookupsCost < minCountingCost || c.isAbandoned {
 		return results, err
 	}
@@ -122,7 +126,7 @@ func (c *indexCache) countMore() error {
 	if c.uncounted.Start == nil {
 		c.uncounted = c.makeSourceRead(countSelection)
 	}
-	results, cost, err := c.execution.readCosted([]kv.Read{c.uncounted})
+	results, cost, err := c.execution.readCosted([]kv.Read{c.uncounted}, nil)
 	if err == nil {
 		c.rowCount, c.countingCost, c.isCounted = c.rowCount+results[0].GetRowCount(), c.countingCost+cost, !c.uncounted.Advance(results[0])
 	}

@@ -2,7 +2,6 @@ package exec
 
 import (
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
 
@@ -40,6 +39,8 @@ type pairReader struct {
 	cache      *indexCache       // Nil unless the scan is restarted with varying keys.
 	selections *selectionBuilder // May be nil.
 	substitute *tableSubstitute  // May be nil.
+	linker     *linker           // May be nil.
+	linked     *linkedResults    // May be nil.
 	// onFetch, if set, is called before each request.
 	onFetch   func()
 	reads     []kv.Read
@@ -97,8 +98,7 @@ func (r *pairReader) next(end int) (*kv.Pair, error) {
 				return &r.unpacked, nil
 			}
 		case state.PackedCount > 0:
-			state.PackedCount--
-			r.unpacked.Value, state.Packed = fields.SplitPacked(state.Packed)
+			r.unpacked.Value = state.TakeRow()
 			return &r.unpacked, nil
 		case len(state.Pairs) > 0:
 			pair := &state.Pairs[0]
@@ -176,12 +176,29 @@ func (r *pairReader) fetch() error {
 	return nil
 }
 
-// read executes the scan's reads in storage.
+// read answers reads from the results of links, or else from storage.
 func (r *pairReader) read(reads []kv.Read) ([]kv.Result, error) {
-	if r.cache != nil {
-		return r.cache.lookUp(reads)
+	if r.linked != nil && len(r.linked.byStart) > 0 {
+		return r.linked.read(reads, r.readFromStorage)
 	}
-	return r.execution.read(reads, r.lock)
+	return r.readFromStorage(reads)
+}
+
+func (r *pairReader) readFromStorage(reads []kv.Read) (results []kv.Result, err error) {
+	var links *kv.Links
+	// A scan without a limit that needs several replies is too long for links to pay.
+	if r.linker != nil && len(reads) > 0 && (reads[0].Limit > 0 || !reads[0].IsContinued) && !r.substitute.isActive() {
+		links = r.linker.prepare(r.batchSize)
+	}
+	if r.cache != nil {
+		results, err = r.cache.lookUp(reads, links)
+	} else {
+		results, err = r.execution.readWithLinks(reads, r.lock, links)
+	}
+	if err == nil && links != nil {
+		err = r.linker.distribute()
+	}
+	return results, err
 }
 
 func (r *pairReader) getSelection() *kv.Selection {
@@ -215,6 +232,10 @@ func measureResult(result *kv.Result) int {
 
 // read executes reads as of the start of the statement.
 func (e *execution) read(reads []kv.Read, lock kv.LockMode) ([]kv.Result, error) {
+	return e.readWithLinks(reads, lock, nil)
+}
+
+func (e *execution) readWithLinks(reads []kv.Read, lock kv.LockMode, links *kv.Links) ([]kv.Result, error) {
 	environment := e.environment
-	return environment.Txn.Read(environment.StatementContext, reads, kv.ReadOptions{Before: e.savepoint, Lock: lock})
+	return environment.Txn.Read(environment.StatementContext, reads, kv.ReadOptions{Before: e.savepoint, Lock: lock, Links: links})
 }

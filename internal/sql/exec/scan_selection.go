@@ -203,7 +203,7 @@ func (b *selectionBuilder) compileFixedTest(expr *plan.Expr, passing fields.Outc
 // compileOperand returns the appender that passes the value of expr to appendTests, or nil unless expr has one value
 // per execution. If that value is an error, the scan's filter reports it.
 func (b *selectionBuilder) compileOperand(expr *plan.Expr, appendTests func([]fields.Test, types.Datum) ([]fields.Test, bool)) testAppender {
-	if !isInvariant(expr) || expr.Contains(func(node *plan.Expr) bool { return node.Call != nil && isUserFunction(node.Call) }) {
+	if !expr.IsRepeatable() {
 		return nil
 	}
 	operand := b.execution.compileOperand(expr)

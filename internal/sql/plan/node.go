@@ -77,6 +77,9 @@ type Scan struct {
 	Lock      RowLock
 	// Lookahead, if set, buffers the next values of the registers that the key constraints read.
 	Lookahead *Lookahead
+	// Links has the scans whose keys follow from this one's rows. IsLinked is set on their targets.
+	Links    []*Link
+	IsLinked bool
 
 	conditions   []*Expr // The conditions that the key constraints stand for.
 	IsCorrelated bool    // The key constraints read registers.

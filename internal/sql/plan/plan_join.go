@@ -277,13 +277,34 @@ func (j *joinPlanner) join(outer partialJoin, item *joinItem) path {
 	if isBuffered {
 		inner = candidates.buffered
 	}
-	result := joinByNestedLoop(outer.path, inner, item)
+	result := j.tryOrderedInner(outer, item, filters, joinByNestedLoop(outer.path, inner, item))
 	readsWholeTable := isBuffered && outer.rowCount < assumedTableRowCount ||
 		outer.rowCount == assumedTableRowCount && j.followsForeignKey(inner.node)
 	if readsWholeTable && !j.request.isRestarted {
 		result = j.tryRightHash(outer, item, filters, result)
 	}
 	result.addFilters(laterFilters)
+	return result
+}
+
+// tryOrderedInner returns the join of a single outer row that takes the requested order from item, if that is cheaper
+// than current.
+func (j *joinPlanner) tryOrderedInner(outer partialJoin, item *joinItem, filters []*Expr, current path) path {
+	if outer.rowCount > 1 || outer.isOrdered || item.source.Kind != SourceTable || item.kind != JoinInner && item.kind != JoinLeft ||
+		len(j.request.order) == 0 || j.isSearchExhausted() {
+		return current
+	}
+	orderColumns := collectAllColumns(ListSortExprs(j.request.order))
+	if slices.ContainsFunc(outer.remaining, func(other *joinItem) bool { return other != item && other.outputs.intersects(orderColumns) }) {
+		return current
+	}
+	r := j.request
+	r.filters = filters
+	inner := j.planInnerSource(item, r)
+	result := joinByNestedLoop(outer.path, inner, item)
+	if result.isOrdered = true; !inner.isOrdered || result.estimateCost(j.request, 1) > current.estimateCost(j.request, 1) {
+		return current
+	}
 	return result
 }
 

@@ -20,13 +20,6 @@ func appendInt32[T ~int | ~int32 | ~int64 | ~uint32](output []byte, value T) []b
 	return binary.BigEndian.AppendUint32(output, uint32(value))
 }
 
-func appendBigEndian(output []byte, value uint64, size int) []byte {
-	for shift := 8 * (size - 1); shift >= 0; shift -= 8 {
-		output = append(output, byte(value>>shift))
-	}
-	return output
-}
-
 // AppendBinary appends the binary wire format of d, which must not be NULL, without a length prefix.
 func (t *Type) AppendBinary(output []byte, d Datum) []byte {
 	switch t.Family {
@@ -39,16 +32,16 @@ func (t *Type) AppendBinary(output []byte, d Datum) []byte {
 		}
 		fallthrough
 	case FamilyBool, FamilyInt, FamilyOID, FamilyDate, FamilyTime, FamilyTimestamp, FamilyTimestampTZ:
-		return appendBigEndian(output, d.word, int(t.Length))
+		return fields.AppendBigEndian(output, d.word, int(t.Length))
 	case FamilyNumeric:
 		return d.Numeric().AppendBinary(output)
 	case FamilyChar:
 		return append(output, (d.Text() + "\x00")[0])
 	case FamilyTimeTZ:
-		return appendInt32(appendBigEndian(output, d.word, 8), -d.getExtra())
+		return appendInt32(fields.AppendBigEndian(output, d.word, 8), -d.getExtra())
 	case FamilyInterval:
 		interval := d.Interval()
-		output = appendBigEndian(output, uint64(interval.Microseconds), 8)
+		output = fields.AppendBigEndian(output, uint64(interval.Microseconds), 8)
 		return appendInt32(appendInt32(output, interval.Days), interval.Months)
 	case FamilyJSONB, FamilyJSONPath:
 		return t.AppendText(nil, append(output, jsonbWireVersion), d)

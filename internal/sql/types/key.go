@@ -2,9 +2,9 @@ package types
 
 import (
 	"math"
-	"math/bits"
 	"strings"
 
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/types/decimal"
 	"github.com/baltra/baltradb/internal/sql/types/jsonb"
 )
@@ -18,15 +18,11 @@ type KeyOrder struct {
 // The first byte of a key column. This is a stored format. A descending column is the complement of the
 // ascending one, so the markers of values lie strictly between those of NULL in both directions.
 const (
-	keyTerminator = 0x00 // Ends a string or a list; it sorts below anything that could continue one.
+	keyTerminator = fields.KeyTerminator // Also ends a list.
 	keyNullFirst  = 0x01
-	keyValue      = 0x10 // Starts a value that has no marker of its own.
+	keyValue      = fields.KeyValue
 	keyNumeric    = 0x20 // Numeric zero; the other classes are up to 3 above and 2 below it.
-	keyIntZero    = 0x30 // A negative integer of n bytes has keyIntZero - n.
-	keyIntLarge   = 0xf0 // An integer of n bytes above maxInlineInt has keyIntLarge + n.
-	keyNullLast   = 0xfe
-
-	maxInlineInt = keyIntLarge - keyIntZero
+	keyNullLast   = 0xfe // The markers of fields.AppendIntKey lie between keyNumeric's and this.
 )
 
 // AppendKey appends the order-preserving, prefix-free encoding of d, which may be NULL. Values of one family
@@ -58,16 +54,16 @@ func complementFrom(key []byte, start int, condition bool) []byte {
 func (t *Type) appendAscendingKey(key []byte, d Datum) []byte {
 	switch d.getKind() {
 	case kindInt:
-		return appendIntKey(key, d.Int())
+		return fields.AppendIntKey(key, d.Int())
 	case kindFloat:
 		return appendFloatKey(key, d.Float())
 	case kindNumeric:
 		return appendNumericKey(key, d.Numeric())
 	case kindTimeTZ:
-		return appendIntKey(appendIntKey(key, d.getUTCTime()), -d.getExtra())
+		return fields.AppendIntKey(fields.AppendIntKey(key, d.getUTCTime()), -d.getExtra())
 	case kindInterval:
 		days, microseconds := d.Interval().Normalize()
-		return appendIntKey(appendIntKey(key, days), microseconds)
+		return fields.AppendIntKey(fields.AppendIntKey(key, days), microseconds)
 	case kindArray:
 		return t.appendArrayKey(append(key, keyValue), d.Array())
 	case kindRecord:
@@ -109,18 +105,6 @@ func appendTextKey(key []byte, text string) []byte {
 	return append(append(key, text...), keyTerminator)
 }
 
-func appendIntKey(key []byte, value int64) []byte {
-	switch {
-	case value < 0:
-		size := max(1, (bits.Len64(uint64(^value))+7)/8)
-		return appendBigEndian(append(key, keyIntZero-byte(size)), uint64(value), size)
-	case value <= maxInlineInt:
-		return append(key, keyIntZero+byte(value))
-	}
-	size := (bits.Len64(uint64(value)) + 7) / 8
-	return appendBigEndian(append(key, keyIntLarge+byte(size)), uint64(value), size)
-}
-
 func appendFloatKey(key []byte, value float64) []byte {
 	ordered := math.Float64bits(value) | 1<<63 // This also maps -0 to 0.
 	if value < 0 {
@@ -128,7 +112,7 @@ func appendFloatKey(key []byte, value float64) []byte {
 	} else if math.IsNaN(value) {
 		ordered = math.MaxUint64
 	}
-	return appendBigEndian(append(key, keyValue), ordered, 8)
+	return fields.AppendBigEndian(append(key, keyValue), ordered, 8)
 }
 
 // appendNumericKey writes a class, and for a finite nonzero value the exponent and the digits in base 100.
@@ -140,7 +124,7 @@ func appendNumericKey(key []byte, value decimal.Decimal) []byte {
 	var scratch [24]byte
 	digits, exponent := value.AppendSignificand(scratch[:0])
 	start := len(key)
-	key = appendIntKey(key, int64(exponent))
+	key = fields.AppendIntKey(key, int64(exponent))
 	for i := 0; i < len(digits); i += 2 {
 		pair := 1 + 10*(digits[i]-'0')
 		if i+1 < len(digits) {
@@ -157,10 +141,10 @@ func (t *Type) appendArrayKey(key []byte, array *Array) []byte {
 	}
 	key = append(key, keyTerminator, byte(len(array.Dimensions)))
 	for _, dimension := range array.Dimensions {
-		key = appendIntKey(key, int64(dimension.Length))
+		key = fields.AppendIntKey(key, int64(dimension.Length))
 	}
 	for _, dimension := range array.Dimensions {
-		key = appendIntKey(key, int64(dimension.LowerBound))
+		key = fields.AppendIntKey(key, int64(dimension.LowerBound))
 	}
 	return key
 }
@@ -173,13 +157,13 @@ func appendJSONBKey(key []byte, value jsonb.Value) []byte {
 	case jsonb.KindNumber:
 		return appendNumericKey(key, value.Number())
 	case jsonb.KindArray:
-		key = appendIntKey(key, int64(value.Len()))
+		key = fields.AppendIntKey(key, int64(value.Len()))
 		for i := range value.Len() {
 			key = appendJSONBKey(key, value.GetElement(i))
 		}
 		return key
 	case jsonb.KindObject:
-		key = appendIntKey(key, int64(value.Len()))
+		key = fields.AppendIntKey(key, int64(value.Len()))
 		for i := range value.Len() {
 			member := value.GetMemberAt(i)
 			key = appendJSONBKey(appendTextKey(key, member.Key), member.Value)

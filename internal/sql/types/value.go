@@ -31,7 +31,7 @@ func AppendValue(output []byte, d Datum) []byte {
 			return append(output, fields.TagSmallInt+byte(d.word))
 		}
 		size := bits.Len64(uint64(d.Int()^d.Int()>>63))/8 + 1
-		return appendBigEndian(append(output, byte(size)), d.word, size)
+		return fields.AppendBigEndian(append(output, byte(size)), d.word, size)
 	case kindBytes:
 		if d.word < fields.TagSmallInt-fields.TagShortBytes {
 			return append(append(output, fields.TagShortBytes+byte(d.word)), d.Text()...)
@@ -62,7 +62,7 @@ func appendPayload(output []byte, d Datum) (result []byte, tag byte) {
 	switch d.getKind() {
 	case kindFloat:
 		zeroCount := bits.TrailingZeros64(d.word) / 8
-		return appendBigEndian(output, d.word>>(8*zeroCount), 8-zeroCount), fields.TagFloat
+		return fields.AppendBigEndian(output, d.word>>(8*zeroCount), 8-zeroCount), fields.TagFloat
 	case kindNumeric:
 		value := d.Numeric()
 		if value.Big == nil {

@@ -164,7 +164,7 @@ var attemptPool = sync.Pool{New: func() any { return new(attempt) }}
 func (o *operation) evaluate() {
 	a := attemptPool.Get().(*attempt)
 	a.operation, a.view, a.header = o, nil, nil
-	a.response = message.Response{Results: a.response.Results[:0]}
+	a.response = message.Response{Results: a.response.Results[:0], Linked: a.response.Linked[:0]}
 	err := errNotLeader
 	o.server.useEngine(func() { err = a.execute() })
 	granted := a.granted

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
@@ -73,7 +74,7 @@ func (a *attempt) getSegmentScope() mvcc.SegmentScope {
 	return mvcc.SegmentScope{Set: a.view.segments, Bounds: a.bounds, Now: a.now}
 }
 
-func (a *attempt) executePlainReads() error {
+func (a *attempt) executePlainReads() (err error) {
 	options := mvcc.ReadOptions{Snapshot: a.response.Version, IsLong: a.isLarge, Segments: a.getSegmentScope()}
 	if a.request.Program != nil {
 		if err := a.selector.Load(a.request.Program); err != nil {
@@ -81,15 +82,25 @@ func (a *attempt) executePlainReads() error {
 		}
 		options.Selector, options.IsPacked = &a.selector, a.request.IsPacked
 	}
-	return a.executeReads(options)
+	if err := a.executeReads(options); err != nil || len(a.request.Links) == 0 || !a.bounds.ContainsSpan(keys.RelativeSpan) {
+		return err
+	}
+	// Links have as much time again.
+	options.MaxCost = a.reader.Cost + a.getMaxReadCost()
+	a.response.Linked, err = a.reader.ReadLinks(a.response.Linked, a.request.Links, a.response.Results, options)
+	return err
+}
+
+func (a *attempt) getMaxReadCost() admission.Cost {
+	if a.isLarge {
+		return maxReplyCost
+	}
+	return maxInlineCost
 }
 
 // executeReads answers as many reads as fit in a reply.
 func (a *attempt) executeReads(options mvcc.ReadOptions) error {
-	options.MaxCost = maxInlineCost
-	if a.isLarge {
-		options.MaxCost = maxReplyCost
-	}
+	options.MaxCost = a.getMaxReadCost()
 	for _, read := range a.request.Reads {
 		if !a.isLarge && read.Limit > 1000 {
 			return errNeedsSlot
