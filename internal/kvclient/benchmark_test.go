@@ -59,3 +59,19 @@ func BenchmarkLoad(b *testing.B) {
 		require.NoError(b, runImplicit(storagetest.NewDatabase(b), func(txn kv.Txn) error { return loadRows(txn, 5*benchmarkRowCount) }))
 	}
 }
+
+// BenchmarkScanPastHotRow updates one of 100 rows, which has had 100,000 values, and then scans them all.
+func BenchmarkScanPastHotRow(b *testing.B) {
+	database := storagetest.NewDatabase(b)
+	update := func(txn kv.Txn) error { return addToNumber(txn, 50, 1, kv.LockWait) }
+	require.NoError(b, runImplicit(database, func(txn kv.Txn) error { return loadRows(txn, 100) }))
+	for range benchmarkRowCount {
+		require.NoError(b, runImplicit(database, update))
+	}
+	for b.Loop() {
+		require.NoError(b, runImplicit(database, update))
+		pairs, err := scanAll(beginTxn(database, false), kv.Read{Start: makeKey(0), End: makeKey(100)}, kv.ReadOptions{})
+		require.NoError(b, err)
+		require.Len(b, pairs, 100)
+	}
+}

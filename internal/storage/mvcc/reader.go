@@ -175,7 +175,7 @@ func (r *Reader) stepCursor() bool {
 			return false
 		}
 		r.Cost += admission.ScannedRowCost
-		r.cursor.Next()
+		r.cursor.NextPrefix()
 	}
 	return true
 }
@@ -230,7 +230,8 @@ func (r *Reader) iterateSpace(space keys.Space, span keys.Span, isReverse bool, 
 	if err != nil {
 		return err
 	}
-	start, step := (*pebble.Iterator).First, (*pebble.Iterator).Next
+	// Next would step over every overwritten value of a hot row that the memtable still holds.
+	start, step := (*pebble.Iterator).First, (*pebble.Iterator).NextPrefix
 	if isReverse {
 		start, step = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
 	}
