@@ -92,9 +92,8 @@ var knownDifferences = regexp.MustCompile(strings.Join([]string{
 	`"trim_array".*NULL`,                                              // The binary format keeps a stale NULL flag.
 	`"jsonb?_to_tsvector"\(.*'\[[\[{][^']*'::jsonb\)`,                 // PostgreSQL reports nested flags as an internal error.
 	`"right".*-2147483648`,                                            // PostgreSQL's negation overflows.
-	`(@\?|"jsonb_path_exists").*'-\$`,                                 // PostgreSQL skips items that are not numbers.
 	`percentile_\w+\('[^0{].*VALUES \([^(]*, NULL[^(]*\) v`,           // An invalid fraction of no rows.
-	`^SELECT '(12|1.5)'::[a-z ]*::cidr`,                               // Classful network numbers.
+	`"abbrev"\('[^']*:[^']*'::cidr`,                                   // It is refused.
 }, "|"))
 
 var polymorphicChoices = []*types.Type{types.Int4, types.Text, types.Numeric}

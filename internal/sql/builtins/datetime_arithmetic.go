@@ -20,6 +20,9 @@ func registerDateTimeArithmetic(r *registry) {
 		"clock_timestamp() timestamptz volatile",
 		nullary(func(*Context) (int64, error) { return datetime.FromTime(time.Now()), nil }),
 	)
+	r.add("timeofday() text volatile", nullary(func(ctx *Context) (datum, error) {
+		return formatMoment(ctx, types.TimestampTZ, types.NewInt(datetime.FromTime(time.Now())), "Dy Mon DD HH24:MI:SS.US YYYY TZ")
+	}))
 
 	r.addCommutative("date", "int4", "date", fallible2(addDays))
 	r.add("-(date, int4) date", fallible2(func(date, days int64) (int64, error) { return addDays(date, -days) }))

@@ -180,10 +180,20 @@ func computeCosOfDegrees(degrees float64) float64 {
 	return computeSinOfDegrees(90 - math.Abs(math.Remainder(degrees, 360)))
 }
 
+// findFloatBucket divides in floating point, as PostgreSQL does. The exact computation checks the arguments, and
+// decides what lies outside the bounds.
 func findFloatBucket(ctx *Context, args []datum) (datum, error) {
 	converted := []datum{3: args[3]}
 	for i := range 3 {
 		converted[i] = types.NewNumeric(decimal.FromFloat(args[i].Float(), -1))
 	}
-	return findBucket(ctx, converted)
+	bucket, err := findBucket(ctx, converted)
+	if err != nil || bucket.Int() < 1 || bucket.Int() > args[3].Int() {
+		return bucket, err
+	}
+	operand, first, last := args[0].Float(), args[1].Float(), args[2].Float()
+	if isInfinite(last - first) {
+		operand, first, last = operand/2, first/2, last/2
+	}
+	return types.NewInt(min(int64(float64(args[3].Int())*((operand-first)/(last-first)))+1, args[3].Int())), nil
 }

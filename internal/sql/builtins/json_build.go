@@ -167,45 +167,18 @@ func (f jsonFlavor) appendWithoutNulls(ctx *Context, output []byte, document str
 }
 
 func (f jsonFlavor) registerAggregates(r *registry) {
-	for _, suffix := range []string{"", "_strict"} {
-		add := func(signature string, builder jsonBuilder) {
-			r.addGenericAggregate(f.expand(signature+" JSON stable nullable"), func(call *Call) Aggregator {
-				return &jsonAggregator{builder: builder, argumentTypes: call.ArgumentTypes, skipsNull: suffix != ""}
-			})
-		}
-		add("JSON_agg"+suffix+"(anyelement)", jsonBuilder{flavor: f, breaksLines: true})
-		add("JSON_object_agg"+suffix+"(any, any)", jsonBuilder{flavor: f, isObject: true, padding: " "})
+	for _, signature := range []string{
+		"JSON_agg(anyelement)", "JSON_agg_strict(anyelement)", "JSON_object_agg(any, any)", "JSON_object_agg_strict(any, any)",
+		"JSON_object_agg_unique(any, any)", "JSON_object_agg_unique_strict(any, any)",
+	} {
+		r.insert(f.expand(signature+" JSON stable nullable"), Function{Kind: KindAggregate, Specialize: func(call *Call) (Implementation, error) {
+			constructor := JSONConstructor{Result: f.getType(), IsObject: len(call.ArgumentTypes) == 2,
+				SkipsNull: strings.Contains(signature, "_strict"), IsUnique: strings.Contains(signature, "_unique")}
+			for _, argumentType := range call.ArgumentTypes {
+				constructor.Arguments = append(constructor.Arguments, JSONArgument{Type: argumentType})
+			}
+			aggregateCall, err := constructor.NewCall(true)
+			return aggregateCall.Implementation, err
+		}})
 	}
-}
-
-type jsonAggregator struct {
-	builder           jsonBuilder
-	argumentTypes     []*sqlType
-	skipsNull, hasRow bool
-}
-
-func (a *jsonAggregator) Add(ctx *Context, args []datum) (err error) {
-	previousSize := a.builder.size
-	switch a.hasRow = true; {
-	case a.builder.isObject && a.builder.flavor.isBinary && args[0].IsNull():
-		return newJSONError("field name must not be null")
-	case a.builder.isObject && args[0].IsNull():
-		return newNullKeyError()
-	case a.skipsNull && args[len(args)-1].IsNull():
-	case a.builder.isObject:
-		err = a.builder.addMember(ctx, a.argumentTypes[0], args[0], a.argumentTypes[1], args[1])
-	default:
-		err = a.builder.add(ctx, "", a.argumentTypes[0], args[0])
-	}
-	if err != nil {
-		return err
-	}
-	return ctx.Meter.Grow(a.builder.size - previousSize)
-}
-
-func (a *jsonAggregator) Result(ctx *Context) (datum, error) {
-	if !a.hasRow {
-		return types.Null, nil
-	}
-	return a.builder.finish(ctx)
 }

@@ -16,21 +16,21 @@ func registerJSONPath(r *registry) {
 		}
 		return types.NewBool(len(items) > 0), nil
 	}
-	r.add("jsonb_path_exists"+parameters+"bool", queryPath(true, exists))
+	r.add("jsonb_path_exists jsonb_path_exists_tz"+parameters+"bool", queryPath(true, exists))
 	r.add("@?(jsonb, jsonpath) bool", queryPath(true, exists))
-	r.add("jsonb_path_match"+parameters+"bool", queryPath(false, getPredicateResult))
+	r.add("jsonb_path_match jsonb_path_match_tz"+parameters+"bool", queryPath(false, getPredicateResult))
 	r.add("@@(jsonb, jsonpath) bool", queryPath(false, getPredicateResult))
-	r.add("jsonb_path_query_array"+parameters+"jsonb", queryPath(false, func(items []jsonb.Value, _, _ bool) (datum, error) {
+	r.add("jsonb_path_query_array jsonb_path_query_array_tz"+parameters+"jsonb", queryPath(false, func(items []jsonb.Value, _, _ bool) (datum, error) {
 		array := jsonb.NewArray(items)
 		return types.NewJSONB(array), array.CheckDepth()
 	}))
-	r.add("jsonb_path_query_first"+parameters+"jsonb", queryPath(false, func(items []jsonb.Value, _, _ bool) (datum, error) {
+	r.add("jsonb_path_query_first jsonb_path_query_first_tz"+parameters+"jsonb", queryPath(false, func(items []jsonb.Value, _, _ bool) (datum, error) {
 		if len(items) == 0 {
 			return types.Null, nil
 		}
 		return types.NewJSONB(items[0]), nil
 	}))
-	r.add("jsonb_path_query"+parameters+"setof jsonb", rows(func(ctx *Context, args []datum) (RowIterator, error) {
+	r.add("jsonb_path_query jsonb_path_query_tz"+parameters+"setof jsonb", rows(func(ctx *Context, args []datum) (RowIterator, error) {
 		items, _, err := evaluatePath(ctx, args, false)
 		if err != nil {
 			return nil, err

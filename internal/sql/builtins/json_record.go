@@ -79,13 +79,14 @@ func (f jsonFlavor) populateRecord(ctx *Context, rowType *sqlType, base datum, d
 	for i := 0; i < len(entries) && err == nil; i++ {
 		index := slices.IndexFunc(rowType.Fields, func(field types.Field) bool { return field.Name == entries[i].key })
 		if index >= 0 {
-			values[index], err = f.populateValue(ctx, rowType.Fields[index].Type, entries[i].document)
+			values[index], err = f.populateValue(ctx, rowType.Fields[index].Type, values[index], entries[i].document)
 		}
 	}
 	return types.NewRecord(rowType, values), err
 }
 
-func (f jsonFlavor) populateValue(ctx *Context, target *sqlType, document string) (datum, error) {
+// populateValue converts a document. A row keeps the fields of base that the document lacks.
+func (f jsonFlavor) populateValue(ctx *Context, target *sqlType, base datum, document string) (datum, error) {
 	if err := ctx.Meter.Step(1 + len(document)/bytesPerStep); err != nil {
 		return types.Null, err
 	}
@@ -96,7 +97,7 @@ func (f jsonFlavor) populateValue(ctx *Context, target *sqlType, document string
 		return target.ParseText(nil, f.getType().FormatText(nil, types.NewText(document)))
 	case kind == jsonb.KindString:
 	case target.Family == types.FamilyRecord:
-		return f.populateRecord(ctx, target, types.Null, document)
+		return f.populateRecord(ctx, target, base, document)
 	case target.Family == types.FamilyArray && kind == jsonb.KindArray:
 		return f.populateArray(ctx, target, document)
 	case target.Family == types.FamilyArray:
@@ -116,7 +117,7 @@ func (f jsonFlavor) populateArray(ctx *Context, target *sqlType, document string
 		itemType = target
 	}
 	for i := 0; i < len(entries) && err == nil; i++ {
-		items[i], err = f.populateValue(ctx, itemType, entries[i].document)
+		items[i], err = f.populateValue(ctx, itemType, types.Null, entries[i].document)
 	}
 	if err == nil && itemType == target {
 		return types.StackArrays(items)

@@ -1,14 +1,27 @@
 package builtins
 
 import (
+	"fmt"
 	"net/netip"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 func registerNetworks(r *registry) {
-	r.add("host(inet) text", pure1(func(prefix netip.Prefix) string { return prefix.Addr().String() }))
+	r.add("host(inet) text", pure1(func(prefix netip.Prefix) []byte { return types.AppendAddress(nil, prefix.Addr()) }))
+	r.add("abbrev(cidr) text", fallible1(abbreviateNetwork))
+	r.add("broadcast(inet) inet", pure1(func(prefix netip.Prefix) netip.Prefix {
+		return netip.PrefixFrom(mapHostBits(prefix, func(address, hostMask byte) byte { return address | hostMask }).Addr(), prefix.Bits())
+	}))
+	r.add("netmask(inet) inet", pure1(func(prefix netip.Prefix) netip.Prefix {
+		return mapHostBits(prefix, func(_, hostMask byte) byte { return ^hostMask })
+	}))
+	r.add("hostmask(inet) inet", pure1(func(prefix netip.Prefix) netip.Prefix {
+		return mapHostBits(prefix, func(_, hostMask byte) byte { return hostMask })
+	}))
+	r.add("inet_same_family(inet, inet) bool", pure2(func(a, b netip.Prefix) bool { return a.Addr().Is4() == b.Addr().Is4() }))
 	r.add("abbrev(inet) text", pure1(func(value datum) string { return types.Inet.FormatText(nil, value) }))
 	r.add("masklen(inet) int4", pure1(netip.Prefix.Bits))
 	r.add("network(inet) cidr", pure1(netip.Prefix.Masked))
@@ -31,6 +44,24 @@ func registerNetworks(r *registry) {
 		r.add(">>"+suffix+"(inet, inet) bool", contains)
 		r.add("<<"+suffix+"(inet, inet) bool", swapArguments(contains))
 	}
+}
+
+// mapHostBits returns the single address whose bytes combine those of prefix with the mask of its host part.
+func mapHostBits(prefix netip.Prefix, combine func(address, hostMask byte) byte) netip.Prefix {
+	data := prefix.Addr().AsSlice()
+	for i := range data {
+		data[i] = combine(data[i], 0xff>>max(0, prefix.Bits()-8*i))
+	}
+	address, _ := netip.AddrFromSlice(data) // It has 4 or 16 bytes.
+	return netip.PrefixFrom(address, address.BitLen())
+}
+
+func abbreviateNetwork(prefix netip.Prefix) (string, error) {
+	if !prefix.Addr().Is4() {
+		return "", sqlstate.Unsupportedf("abbrev of an IPv6 cidr")
+	}
+	octets := strings.Split(prefix.Addr().String(), ".")[:max(1, (prefix.Bits()+7)/8)]
+	return fmt.Sprintf("%s/%d", strings.Join(octets, "."), prefix.Bits()), nil
 }
 
 func setPrefixLength(prefix netip.Prefix, length int) (netip.Prefix, error) {

@@ -5,7 +5,10 @@ import (
 	"math/big"
 	"math/rand/v2"
 
+	"github.com/google/uuid"
+
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/datetime"
 	"github.com/baltra/baltradb/internal/sql/types/decimal"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -24,6 +27,14 @@ func registerRandom(r *registry) {
 	r.add("random(min int4, max int4) int4 volatile", drawInteger)
 	r.add("random(min int8, max int8) int8 volatile", drawInteger)
 	r.add("random(min numeric, max numeric) numeric volatile", fallible2(drawNumeric))
+	r.add("uuid_extract_timestamp(uuid) timestamptz", pure1(func(value []byte) datum {
+		const ticksPerMicrosecond, gregorianEpoch = 10, -152_384 * datetime.Day // 1582-10-15.
+		parsed := uuid.UUID(value)
+		if parsed.Variant() != uuid.RFC4122 || parsed.Version() != 1 {
+			return types.Null
+		}
+		return types.NewInt(int64(parsed.Time())/ticksPerMicrosecond + gregorianEpoch)
+	}))
 	r.add("uuid_extract_version(uuid) int2", pure1(func(value string) datum {
 		if value[8]&0xc0 != 0x80 {
 			return types.Null

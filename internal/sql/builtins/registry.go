@@ -32,11 +32,12 @@ func init() {
 		registerAggregates, registerSession, registerRandom, registerDateTimeArithmetic,
 		registerDateTimeFields, registerDateTimeConstructors, registerJSON, registerArrays, registerSeries, registerFormat,
 		registerRegularExpressions, registerBytes, registerEnums, registerStatistics, registerOrderedSetAggregates,
-		registerTemplates, registerNetworks, registerTextSearch)
+		registerTemplates, registerNetworks, registerTextSearch, registerTextUtilities)
 	addExtension("uuid-ossp", registerUUIDExtension)
 	addExtension("pgcrypto", registerCryptoExtension)
 	addExtension("pg_trgm", registerTrigramExtension)
 	addExtension("citext", registerCITextExtension)
+	addExtension("fuzzystrmatch", registerFuzzyMatchExtension)
 	addExtension("unaccent", registerUnaccentExtension)
 }
 

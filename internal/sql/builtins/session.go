@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/datetime"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -34,14 +35,28 @@ func registerSession(r *registry) {
 	r.addGeneric("pg_typeof(any) regtype stable nullable", func(call *Call) Implementation {
 		return constant(types.NewInt(int64(call.writtenTypes[0].GetCatalogOID())))
 	})
-	r.add("pg_sleep(float8) void volatile", unary(func(ctx *Context, seconds float64) (datum, error) {
-		if seconds <= 0 || math.IsNaN(seconds) {
-			return types.VoidValue, nil
+	r.add("pg_sleep(float8) void volatile", unary(sleep))
+	r.add("pg_sleep_for(interval) void volatile", unary(func(ctx *Context, span interval) (datum, error) {
+		end, err := addInSessionZone(ctx, datetime.FromTime(time.Now()), span)
+		if err != nil {
+			return types.Null, err
 		}
-		return types.VoidValue, ctx.Session.Sleep(time.Duration(min(seconds, math.MaxInt32) * float64(time.Second)))
+		return sleepUntil(ctx, end)
 	}))
+	r.add("pg_sleep_until(timestamptz) void volatile", unary(sleepUntil))
 	registerSequences(r)
 	registerAdvisoryLocks(r)
+}
+
+func sleep(ctx *Context, seconds float64) (datum, error) {
+	if seconds <= 0 || math.IsNaN(seconds) {
+		return types.VoidValue, nil
+	}
+	return types.VoidValue, ctx.Session.Sleep(time.Duration(min(seconds, math.MaxInt32) * float64(time.Second)))
+}
+
+func sleepUntil(ctx *Context, end int64) (datum, error) {
+	return sleep(ctx, (float64(end)-float64(datetime.FromTime(time.Now())))/datetime.Second)
 }
 
 func getSetting(ctx *Context, name string, allowsMissing bool) (datum, error) {

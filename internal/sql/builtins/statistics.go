@@ -123,7 +123,7 @@ func (m *exactMoments) Add(_ *Context, args []datum) error {
 	var c calculator
 	value := getExactValue(args[0], m.isInteger)
 	m.count++
-	m.sum, m.squares = c.apply(decimal.Add, m.sum, value), c.apply(decimal.Add, m.squares, c.apply(decimal.Multiply, value, value))
+	m.sum, m.squares = c.apply(decimal.Add, m.sum, value), c.apply(decimal.Add, m.squares, c.apply(decimal.MultiplyExactly, value, value))
 	return c.err
 }
 
@@ -133,11 +133,11 @@ func (m *exactMoments) Result(*Context) (datum, error) {
 	}
 	var c calculator
 	count := decimal.FromInt(m.count)
-	numerator := c.apply(decimal.Subtract, c.apply(decimal.Multiply, count, m.squares), c.apply(decimal.Multiply, m.sum, m.sum))
+	numerator := c.apply(decimal.Subtract, c.apply(decimal.MultiplyExactly, count, m.squares), c.apply(decimal.MultiplyExactly, m.sum, m.sum))
 	if numerator.Sign() <= 0 {
 		return types.NewNumeric(decimal.FromInt(0)), c.err
 	}
-	result := c.apply(decimal.Divide, numerator, c.apply(decimal.Multiply, count, decimal.FromInt(m.count-m.correction)))
+	result := c.apply(decimal.Divide, numerator, c.apply(decimal.MultiplyExactly, count, decimal.FromInt(m.count-m.correction)))
 	if m.isRoot {
 		result = decimal.SqrtToScale(result, int(result.Scale))
 	}

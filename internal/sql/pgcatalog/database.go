@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/datetime"
 )
 
 // The OIDs of the objects that every database has. Built-in objects have PostgreSQL's.
@@ -131,6 +133,18 @@ func (s *scan) listExtensions() {
 	for _, extension := range slices.AppendSeq([]*catalog.Extension{plpgsqlExtension}, catalog.All[*catalog.Extension](s.Catalog)) {
 		s.add("oid", extension.OID, "extname", extension.Name, "extowner", getOwner(extension.OID), "extnamespace", extension.SchemaOID,
 			"extrelocatable", extension != plpgsqlExtension, "extversion", extension.Version)
+	}
+}
+
+func (s *scan) listTimeZones() {
+	for _, name := range datetime.ListZoneNames() {
+		if !s.accepts("name", name) {
+			continue
+		}
+		local := datetime.ToTime(s.TransactionTime, datetime.LoadZone(name))
+		abbreviation, offset := local.Zone()
+		s.add("name", name, "abbrev", abbreviation, "is_dst", local.IsDST(),
+			"utc_offset", types.NewInterval(datetime.Interval{Microseconds: int64(offset) * datetime.Second}))
 	}
 }
 

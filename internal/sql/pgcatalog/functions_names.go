@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -18,6 +19,7 @@ func (r *registry) defineNameFunctions() {
 		r.define("to_"+aliasType.Name, aliasType, func(c call) (any, error) { return findObjectOID(c, aliasType) }, types.Text)
 	}
 	r.define("format_type", types.Text, formatType, types.Oid, types.Int4).AcceptsNull = true
+	r.define("pg_input_is_valid", types.Bool, isValidInput, types.Text, types.Text)
 	r.define("current_schema", types.Name, getCurrentSchema)
 	r.define("current_schemas", types.Name.ArrayType(), listCurrentSchemas, types.Bool)
 	r.define("pg_trigger_depth", types.Int4, func(c call) (any, error) { return c.Triggers.GetTriggerDepth(), nil })
@@ -185,4 +187,20 @@ func expandArray(c call) (rows [][]any, _ error) {
 		rows = append(rows, []any{element, i + 1})
 	}
 	return rows, nil
+}
+
+func isValidInput(c call) (any, error) {
+	target, err := objectNames{c.Environment}.getSchemaObjectNames().ResolveTypeName(c.getText(1))
+	if err != nil {
+		return nil, err
+	}
+	value, err := target.ParseAndCoerce(&c.Settings, c.getText(0))
+	if err == nil {
+		err = exec.CheckDomains(c.Environment, target, value)
+	}
+	// Only these classes describe the input: a data exception, a violated constraint, and a syntax error or unknown name.
+	if err != nil && slices.Contains([]string{"22", "23", "42", "3F"}, string(sqlstate.Convert(err).Code[:2])) {
+		return false, nil
+	}
+	return true, err
 }

@@ -198,6 +198,9 @@ func (b *binder) bindSubscripts(s *scope, container *Expr, subscripts []*pg.A_In
 			container.Type)
 	}
 	result := &Expr{Kind: ExprSubscript, Type: element, Args: []*Expr{container}}
+	if len(subscripts) > types.MaxDimensions {
+		b.failf(sqlstate.ProgramLimitExceeded, "number of array dimensions (%d) exceeds the maximum allowed (%d)", len(subscripts), types.MaxDimensions)
+	}
 	if isSlice {
 		result.Kind, result.Type = ExprSlice, element.ArrayType()
 	}

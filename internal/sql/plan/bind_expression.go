@@ -117,6 +117,9 @@ func (b *binder) bindExprNode(s *scope, node *pg.Node) *Expr {
 	case *pg.Node_SetToDefault:
 		b.failf(sqlstate.SyntaxError, "DEFAULT is not allowed in this context")
 	}
+	if expr := b.bindJSONExpr(s, node); expr != nil {
+		return expr
+	}
 	b.failUnsupported("expression %s", getNodeName(node))
 	return nil
 }

@@ -63,6 +63,8 @@ func (b *binder) bindFromItem(s *scope, node *pg.Node) (*Source, []*relation) {
 		source, result = b.bindFromSubquery(s, n.RangeSubselect)
 	case *pg.Node_RangeFunction:
 		source, result = b.bindFromFunctions(s, n.RangeFunction)
+	case *pg.Node_JsonTable:
+		source, result = b.bindJSONTable(s, n.JsonTable)
 	default:
 		b.failUnsupported("FROM item %s", getNodeName(node))
 	}

@@ -144,15 +144,9 @@ func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) *Expr {
 	schemaName, name, err := catalog.SplitName(node.Funcname)
 	b.check(err)
 	candidates := b.listCandidates(schemaName, name)
-	isAggregate := node.Over == nil && slices.ContainsFunc(candidates,
+	isAggregate := slices.ContainsFunc(candidates,
 		func(candidate *builtins.Function) bool { return candidate.Kind == builtins.KindAggregate })
-	argumentScope, outerColumns := s, []columnSet(nil)
-	if isAggregate {
-		argumentScope, outerColumns = s.forClause(s.clause, s.permissions&forbidSubquery|insideAggregate), s.saveOuterColumns()
-	} else if node.Over != nil {
-		argumentScope = s.forClause(s.clause, s.permissions&(forbidSubquery|allowAggregate)|insideWindow)
-	}
-
+	argumentScope, outerColumns := s.forArguments(isAggregate, node.Over)
 	site, args := b.bindArguments(argumentScope, name, node)
 	options := b.bindAggregateOptions(argumentScope, node)
 	if node.AggWithinGroup {
@@ -160,7 +154,9 @@ func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) *Expr {
 	}
 	site.ArgumentTypes = ListTypes(args)
 	call, err := builtins.ResolveFunction(site, candidates)
-	if err != nil {
+	if node.AggWithinGroup && windowFunctions[name] != nil {
+		b.failUnsupported("the hypothetical-set aggregate %s", name)
+	} else if err != nil {
 		return b.bindFunctionStyleCast(schemaName, name, args, err)
 	}
 	if function, ok := call.Function.Definition.(*catalog.Function); ok && function.IsProcedure {
@@ -182,6 +178,17 @@ func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) *Expr {
 		return b.registerSetFunction(s, result)
 	}
 	return result
+}
+
+// forArguments returns the scope for the arguments of a call, and for an aggregate what registerAggregate needs.
+func (s *scope) forArguments(isAggregate bool, over *pg.WindowDef) (_ *scope, outerColumns []columnSet) {
+	switch {
+	case over != nil:
+		return s.forClause(s.clause, s.permissions&(forbidSubquery|allowAggregate)|insideWindow), nil
+	case isAggregate:
+		return s.forClause(s.clause, s.permissions&forbidSubquery|insideAggregate), s.saveOuterColumns()
+	}
+	return s, nil
 }
 
 func (b *binder) bindArguments(s *scope, name string, node *pg.FuncCall) (builtins.CallSite, []*Expr) {
@@ -276,7 +283,7 @@ func (b *binder) registerCall(calls *[]*Expr, call *Expr) *Expr {
 }
 
 func isSameCall(a, b *Expr) bool {
-	if a.Kind != b.Kind || a.Name != b.Name || !equalExprs(a.Args, b.Args) ||
+	if a.Kind != b.Kind || !a.hasSameName(b) || !equalExprs(a.Args, b.Args) ||
 		a.Call != nil && a.Call.Function.OID != b.Call.Function.OID {
 		return false
 	}

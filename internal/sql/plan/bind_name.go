@@ -60,6 +60,8 @@ func findColumnName(node *pg.Node) (name string, isStrong bool) {
 	case *pg.Node_SqlvalueFunction:
 		keyword, _ := getKeyword(n.SqlvalueFunction)
 		name = strings.ToLower(keyword)
+	default:
+		name = findJSONColumnName(node)
 	}
 	return name, name != ""
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,14 +29,25 @@ func (d *Deparser) writeCall(e *Expr) {
 		d.writeSpecialSyntax(e, syntax)
 		return
 	}
-	d.writeFunctionName(e.Call.Function)
-	d.write("(")
-	options := e.Aggregate
-	if options == nil {
-		d.writeArguments(e, e.Args)
-		d.write(")")
-		return
+	if e.syntax != nil {
+		d.writeSyntax(e)
+	} else {
+		d.writeFunctionName(e.Call.Function)
+		d.writeArgumentList(e)
 	}
+	if e.Aggregate != nil && e.Aggregate.Filter != nil {
+		d.write(" FILTER (WHERE ")
+		d.writeExpr(e.Aggregate.Filter, false)
+		d.write(")")
+	}
+	if e.Window != nil {
+		d.writeWindow(e.Window)
+	}
+}
+
+func (d *Deparser) writeArgumentList(e *Expr) {
+	d.write("(")
+	options := cmp.Or(e.Aggregate, &AggregateOptions{})
 	d.writeIf(options.Distinct, "DISTINCT ")
 	d.writeIf(len(e.Args) == 0 && e.Call.Function.Kind == builtins.KindAggregate, "*")
 	if options.WithinGroup {
@@ -46,13 +58,26 @@ func (d *Deparser) writeCall(e *Expr) {
 		d.writeIf(len(options.OrderBy) > 0, " ORDER BY ")
 	}
 	d.writeSortKeys(options.OrderBy, d.writeKeyExpr)
-	if options.Filter != nil {
-		d.write(") FILTER (WHERE ")
-		d.writeExpr(options.Filter, false)
-	}
 	d.write(")")
-	if e.Window != nil {
-		d.writeWindow(e.Window)
+}
+
+func (d *Deparser) writeSyntax(e *Expr) {
+	for _, part := range e.syntax {
+		switch part := part.(type) {
+		case string:
+			d.write(part)
+		case int:
+			if arg := e.Args[part]; arg.Kind == ExprConstant && arg.Type.Is(types.JSONPath) {
+				d.writeConstant(arg, labelNever)
+			} else {
+				d.writeArgument(arg)
+			}
+		case *types.Type:
+			d.writeTypeName(part)
+		case sortKeysPart:
+			d.writeIf(len(e.Aggregate.OrderBy) > 0, " ORDER BY ")
+			d.writeSortKeys(e.Aggregate.OrderBy, d.writeKeyExpr)
+		}
 	}
 }
 

@@ -103,6 +103,8 @@ type Expr struct {
 	Aggregate *AggregateOptions
 	Window    *WindowDefinition
 
+	// syntax, if set, is how a call is printed: text, the index of an argument, a *types.Type or a sortKeysPart each.
+	syntax   []any
 	location int32 // One-based byte offset in the statement; 0 if unknown.
 }
 
@@ -305,10 +307,19 @@ func (e *Expr) hasSameOperation(other *Expr) bool {
 	if e.Kind == ExprParameter || e.IsRegister() {
 		return true
 	}
-	if e.Call != nil && (e.Call.Function.OID != other.Call.Function.OID || e.Name != other.Name) {
+	if e.Call != nil && (e.Call.Function.OID != other.Call.Function.OID || !e.hasSameName(other)) {
 		return false
 	}
 	return e.Type.GetCatalogOID() == other.Type.GetCatalogOID() && e.Type.Typmod == other.Type.Typmod && types.Identical(e.Value, other.Value)
+}
+
+// hasSameName reports whether two calls have the same name and the same clauses.
+func (e *Expr) hasSameName(other *Expr) bool {
+	return e.Name == other.Name && slices.EqualFunc(e.syntax, other.syntax, func(a, b any) bool {
+		first, isType := a.(*types.Type)
+		second, _ := b.(*types.Type)
+		return a == b || isType && second != nil && first.Is(second) && first.Typmod == second.Typmod
+	})
 }
 
 func equalExprs(a, b []*Expr) bool { return slices.EqualFunc(a, b, (*Expr).Equal) }

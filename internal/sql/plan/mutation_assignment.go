@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/jsonb"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -159,60 +160,24 @@ func (m *mutationBinder) bindPartAssignment(s *scope, target *pg.ResTarget, cont
 	}
 	var subscripts []*pg.A_Indices
 	for _, step := range target.Indirection {
-		subscript := step.GetAIndices()
-		if subscript == nil || subscript.IsSlice {
-			m.failUnsupported("assignment to a field or an array slice")
+		if step.GetAIndices() == nil {
+			m.failf(sqlstate.FeatureNotSupported, `row expansion via "*" is not supported here`)
 		}
-		subscripts = append(subscripts, subscript)
+		subscripts = append(subscripts, step.GetAIndices())
 	}
 	const mismatchFormat = `subscripted assignment to "%s" requires type %s but expression is of type %s`
-	if container.Type.Is(types.JSONB) {
-		value = m.assignValue(mismatchFormat, target.Name, types.JSONB, value)
-		return m.replaceJSONMember(s, container, subscripts, m.coalesceJSON(value, "null"))
+	part := m.bindSubscripts(s, container, subscripts)
+	var call *builtins.Call
+	switch {
+	case part.Kind == ExprSubscript || part.Kind == ExprSlice:
+		call = builtins.NewArrayAssignmentCall(container.Type, part.Kind == ExprSlice)
+	case !container.Type.Is(types.JSONB):
+		m.failUnsupported("assignment to a subscript of type %s", container.Type)
+	case part.Args[1].Args[0].Kind == ExprCast && part.Args[1].Args[0].Args[0].Type.Family == types.FamilyInt:
+		call = builtins.NewJSONAssignmentCall(jsonb.NewArray(nil))
+	default:
+		call = builtins.NewJSONAssignmentCall(jsonb.NewObject(nil))
 	}
-	element := m.bindSubscripts(s, container, subscripts)
-	args := append(element.Args, m.assignValue(mismatchFormat, target.Name, element.Type, value))
-	call := &builtins.Call{Function: setElementFunction, Result: container.Type, Implementation: setElementFunction.Implementation}
-	return &Expr{Kind: ExprCall, Type: container.Type, Name: setElementFunction.Name, Call: call, Args: args}
-}
-
-func (m *mutationBinder) coalesceJSON(value *Expr, literal string) *Expr {
-	fallback := m.coerce(NewConstant(types.NewText(literal), types.Unknown), types.JSONB)
-	return &Expr{Kind: ExprCoalesce, Type: types.JSONB, Args: []*Expr{value, fallback}}
-}
-
-// replaceJSONMember creates the objects on the path that are missing, as a subscripted assignment does.
-func (m *mutationBinder) replaceJSONMember(s *scope, container *Expr, subscripts []*pg.A_Indices, value *Expr) *Expr {
-	if len(subscripts) == 0 {
-		return value
-	}
-	m.enter()
-	member := m.bindJSONSubscripts(s, container, subscripts[:1])
-	path := member.Args[1]
-	if path.Args[0].Kind == ExprCast && path.Args[0].Args[0].Type.Family == types.FamilyInt {
-		m.failUnsupported("assignment to an integer subscript of jsonb")
-	}
-	value = m.replaceJSONMember(s, member, subscripts[1:], value)
-	m.depth--
-	return m.makeSystemCall(s, "jsonb_set", m.coalesceJSON(container, "{}"), path, value)
-}
-
-// setElementFunction takes an array, its subscripts and the new element.
-var setElementFunction = &builtins.Function{
-	Name: "array_set_element", AcceptsNull: true,
-	Implementation: builtins.Implementation{Eval: func(_ *builtins.Context, args []types.Datum) (types.Datum, error) {
-		return SetArrayElement(args[0], args[1:len(args)-1], args[len(args)-1])
-	}},
-}
-
-// SetArrayElement returns array, which may be NULL, with the element at subscripts replaced.
-func SetArrayElement(array types.Datum, subscripts []types.Datum, element types.Datum) (types.Datum, error) {
-	indexes := make([]int, len(subscripts))
-	for i, subscript := range subscripts {
-		if subscript.IsNull() {
-			return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "array subscript in assignment must not be null")
-		}
-		indexes[i] = int(subscript.Int())
-	}
-	return array.Array().WithElement(indexes, element)
+	args := append(part.Args, m.assignValue(mismatchFormat, target.Name, part.Type, value))
+	return &Expr{Kind: ExprCall, Type: container.Type, Name: "set_part", Call: call, Args: args}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
-	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -277,7 +276,7 @@ func (f *frame) replaceElement(subscripts []*fragment, array types.Datum, arrayT
 	if err != nil {
 		return types.Null, err
 	}
-	return plan.SetArrayElement(array, indexes, value)
+	return builtins.SetArrayElement(array, indexes, value)
 }
 
 // assignRow stores a row in one row variable, or else column by column. A nil row stands for NULLs.

@@ -137,6 +137,76 @@ func (a *Array) WithElement(subscripts []int, value Datum) (Datum, error) {
 	return NewShapedArray(elements, dimensions), nil
 }
 
+// WithSlice returns a copy of a with a slice replaced by the first elements of source. bounds alternates lower and
+// upper bounds, as GetSlice takes them. A nil a is an empty array. A one-dimensional array grows to hold the slice.
+func (a *Array) WithSlice(bounds []int, source *Array) (Datum, error) {
+	if a == nil {
+		a = &Array{}
+	}
+	slice, dimensions, err := a.resolveSlice(bounds)
+	if err != nil {
+		return Null, err
+	}
+	count, err := CountElements(dimensions)
+	if err != nil {
+		return Null, err
+	}
+	sliceCount, _ := CountElements(slice) // It lies within dimensions.
+	if sliceCount > len(source.Elements) {
+		return Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "source array too small")
+	}
+	result := &Array{make([]Datum, count), dimensions}
+	if len(a.Elements) > 0 {
+		copy(result.Elements[a.Dimensions[0].LowerBound-dimensions[0].LowerBound:], a.Elements)
+	}
+	subscripts := make([]int, len(slice))
+	for ordinal, element := range source.Elements[:sliceCount] {
+		for i, dimension := range slices.Backward(slice) {
+			subscripts[i], ordinal = dimension.LowerBound+ordinal%dimension.Length, ordinal/dimension.Length
+		}
+		index, _ := result.findElement(subscripts)
+		result.Elements[index] = element
+	}
+	return NewShapedArray(result.Elements, dimensions), nil
+}
+
+// resolveSlice returns the extent of an assigned slice, and that of the array afterwards.
+func (a *Array) resolveSlice(bounds []int) (slice, dimensions []Dimension, err error) {
+	fail := func(problem string) (_, _ []Dimension, _ error) {
+		return nil, nil, sqlstate.Errorf(sqlstate.ArraySubscriptError, "%s", problem)
+	}
+	if len(a.Elements) == 0 {
+		if slices.Contains(bounds, math.MinInt) || slices.Contains(bounds, math.MaxInt) {
+			return fail("array slice subscript must provide both boundaries")
+		}
+		for pair := range slices.Chunk(bounds, 2) {
+			slice = append(slice, Dimension{pair[1] - pair[0] + 1, pair[0]})
+		}
+		return slice, slice, nil
+	}
+	if len(bounds) > 2*len(a.Dimensions) {
+		return fail("wrong number of array subscripts")
+	}
+	for i, old := range a.Dimensions {
+		first, last := old.LowerBound, old.GetUpperBound()
+		if 2*i < len(bounds) && bounds[2*i] != math.MinInt {
+			first = bounds[2*i]
+		}
+		if 2*i < len(bounds) && bounds[2*i+1] != math.MaxInt {
+			last = bounds[2*i+1]
+		}
+		lowerBound := min(first, old.LowerBound)
+		grown := Dimension{max(last, old.GetUpperBound()) - lowerBound + 1, lowerBound}
+		if first > last {
+			return fail("upper bound cannot be less than lower bound")
+		} else if grown != old && len(a.Dimensions) > 1 {
+			return fail("array subscript out of range")
+		}
+		slice, dimensions = append(slice, Dimension{last - first + 1, first}), append(dimensions, grown)
+	}
+	return slice, dimensions, nil
+}
+
 // StackArrays returns ARRAY[a, b, ...] of arrays with equal dimensions. A NULL counts as an empty array.
 func StackArrays(arrays []Datum) (Datum, error) {
 	var inner []Dimension

@@ -29,8 +29,10 @@ func (d Datum) Network() netip.Prefix {
 
 func (t *Type) parseNetwork(text string) (Datum, error) {
 	addressText, lengthText, hasLength := strings.Cut(text, "/")
-	if missingCount := 3 - strings.Count(addressText, "."); hasLength && missingCount > 0 && !strings.Contains(text, ":") {
-		addressText += strings.Repeat(".0", missingCount)
+	if missingCount := 3 - strings.Count(addressText, "."); (hasLength || t.Is(CIDR)) && missingCount > 0 && !strings.Contains(text, ":") {
+		if addressText += strings.Repeat(".0", missingCount); !hasLength {
+			lengthText, hasLength = strconv.Itoa(getClassfulLength(addressText, 32-8*missingCount)), true
+		}
 	}
 	address, err := netip.ParseAddr(addressText)
 	length := uint64(address.BitLen())
@@ -48,11 +50,35 @@ func (t *Type) parseNetwork(text string) (Datum, error) {
 	return NewNetwork(prefix), nil
 }
 
-func (t *Type) appendNetwork(output []byte, prefix netip.Prefix) []byte {
-	if prefix.IsSingleIP() && t.Is(Inet) {
-		return prefix.Addr().AppendTo(output)
+// getClassfulLength returns the prefix length of an IPv4 network of which writtenLength bits were given.
+func getClassfulLength(address string, writtenLength int) int {
+	firstText, _, _ := strings.Cut(address, ".")
+	switch first, _ := strconv.Atoi(firstText); { // The caller rejects an invalid address.
+	case first >= 240:
+		return 32
+	case first == 224 && writtenLength == 8:
+		return 4
+	case first >= 192 && first < 224:
+		return max(24, writtenLength)
+	case first >= 128 && first < 192:
+		return max(16, writtenLength)
 	}
-	return fmt.Appendf(prefix.Addr().AppendTo(output), "/%d", prefix.Bits())
+	return writtenLength
+}
+
+// AppendAddress appends an IP address. One that is compatible with IPv4 ends in dotted notation, as in PostgreSQL.
+func AppendAddress(output []byte, address netip.Addr) []byte {
+	if data := address.As16(); address.Is6() && [12]byte(data[:12]) == [12]byte{} && data[12]|data[13] != 0 {
+		return netip.AddrFrom4([4]byte(data[12:])).AppendTo(append(output, "::"...))
+	}
+	return address.AppendTo(output)
+}
+
+func (t *Type) appendNetwork(output []byte, prefix netip.Prefix) []byte {
+	if output = AppendAddress(output, prefix.Addr()); prefix.IsSingleIP() && t.Is(Inet) {
+		return output
+	}
+	return fmt.Appendf(output, "/%d", prefix.Bits())
 }
 
 func (t *Type) appendBinaryNetwork(output []byte, prefix netip.Prefix) []byte {

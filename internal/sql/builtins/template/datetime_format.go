@@ -288,7 +288,17 @@ func (m Moment) getName(keyword string, isFilled bool) (text string, width int, 
 	case "AM", "PM", "A.M.", "P.M.":
 		return spellWithPeriods(keyword, "AM", "PM", m.clock%datetime.Day >= 12*datetime.Hour), 0, false
 	case "RM":
-		return formatRoman((m.civil.Month+23)%12 + 1), 4, false
+		month := m.civil.Month
+		switch {
+		case month < 0: // A negative interval counts back from December.
+			month += 13
+		case month == 0 && m.civil.Year != 0:
+			month = map[bool]int{true: 12, false: 1}[m.civil.Year > 0]
+		}
+		if month == 0 {
+			return "", 0, false
+		}
+		return formatRoman(month), 4, false
 	case "AD", "BC", "A.D.", "B.C.":
 		text = spellWithPeriods(keyword, "AD", "BC", m.civil.Year <= 0)
 	case "MONTH":

@@ -98,7 +98,8 @@ func (f *NumberFormat) Format(value decimal.Decimal) ([]byte, error) {
 
 // FormatFloat is to_char for a float, whose fraction ends at significantDigits and is rounded in binary.
 func (f *NumberFormat) FormatFloat(value float64, significantDigits int) ([]byte, error) {
-	scale := max(0, min(f.fractionCount, significantDigits-len(strconv.FormatFloat(math.Abs(value), 'f', 0, 64))))
+	integerText := strings.Replace(strconv.FormatFloat(math.Abs(value), 'f', 0, 64), "+Inf", "Infinity", 1)
+	scale := max(0, min(f.fractionCount, significantDigits-len(integerText)))
 	if _, isScientific := f.keywords["EEEE"]; isScientific {
 		return f.formatScientific(decimal.FromFloat(value, f.fractionCount+1)), nil
 	}

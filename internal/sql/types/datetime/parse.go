@@ -109,6 +109,13 @@ func (p *parser) getOffset(date int64) int {
 }
 
 func (p *parser) parse(text string) error {
+	if !p.isTimeOnly && p.parseISO(text) {
+		return nil
+	}
+	return p.parseTokens(text)
+}
+
+func (p *parser) parseTokens(text string) error {
 	var storage [8]token
 	tokens, err := appendTokens(storage[:0], text)
 	if err != nil {
@@ -338,7 +345,7 @@ func (p *parser) addWord(word string) error {
 	if lookupName(DayNames, word) != 0 {
 		return p.mark(hasWeekday)
 	}
-	if p.location = loadNamedZone(cmp.Or(abbreviationZones[word], word)); p.location == nil {
+	if p.location = loadZoneWord(word); p.location == nil {
 		return errSyntax
 	}
 	return p.mark(hasZone)

@@ -81,7 +81,9 @@ func (b *intervalBuilder) addText(text string, unit Unit) error {
 	if err == nil && (expectsNumber || b.present == 0) {
 		return errSyntax
 	}
-	if isAgo {
+	if isAgo && b.microseconds == math.MinInt64 {
+		return errFieldRange
+	} else if isAgo {
 		b.months, b.days, b.microseconds = -b.months, -b.days, -b.microseconds
 	}
 	return err
@@ -153,7 +155,10 @@ func (b *intervalBuilder) addNumber(text string, unit Unit) error {
 	b.days += int64(days)
 	remainder := dayFraction*Day + fraction*float64(length.Microseconds)
 	rounded := math.Copysign(math.Ceil(math.Abs(remainder)-0.5), remainder) // Ties go toward zero.
-	return cmp.Or(b.mark(unit), b.addMicroseconds(count*length.Microseconds), b.addMicroseconds(int64(rounded)))
+	if unit == UnitSecond && fraction != 0 {
+		err = b.mark(UnitMillisecond, UnitMicrosecond)
+	}
+	return cmp.Or(err, b.mark(unit), b.addMicroseconds(count*length.Microseconds), b.addMicroseconds(int64(rounded)))
 }
 
 var (

@@ -2,8 +2,11 @@ package datetime
 
 import (
 	"cmp"
+	_ "embed"
+	"encoding/binary"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,49 +25,84 @@ var abbreviationOffsets = map[string]int{
 	"mst": -420, "pdt": -420, "pst": -480, "akdt": -480, "akst": -540, "hst": -600,
 }
 
-// abbreviationZones holds the abbreviations whose offset has changed over time.
+// abbreviationZones holds the abbreviations that stand for whichever offset their zone has.
 var abbreviationZones = map[string]string{
-	"msk": "Europe/Moscow", "sgt": "Asia/Singapore", "art": "America/Argentina/Buenos_Aires", "clt": "America/Santiago",
-	"vet": "America/Caracas",
+	"sgt": "Asia/Singapore", "art": "America/Argentina/Buenos_Aires", "clt": "America/Santiago", "vet": "America/Caracas",
 }
 
-// irregularZoneWords restores the words of IANA names that are not simply capitalized.
-var irregularZoneWords = strings.NewReplacer("Us/", "US/", "/Gmt", "/GMT", "/Utc", "/UTC", "/Uct", "/UCT", "-Au-", "-au-",
-	"_Es_", "_es_", "_Of_", "_of_", "Mcmurdo", "McMurdo", "Dumontdurville", "DumontDUrville", "/Nsw", "/NSW")
+// moscowStandardTime is MSK, which was four hours east of UTC from 2011 to 2014, and never daylight saving time.
+var moscowStandardTime = buildZone("MSK", "MSK-3", [][2]int64{{1301180400, 4 * 3600}, {1414274400, 3 * 3600}}, 3*3600)
+
+// buildZone returns a zone that starts at firstOffset, has transitions of a Unix time and an offset each, and then
+// follows a POSIX rule. Go builds such a zone only from the TZif format.
+func buildZone(name, rule string, transitions [][2]int64, firstOffset int) *time.Location {
+	const headerSize, countsStart = 44, 32
+	header := append([]byte("TZif2"), make([]byte, headerSize-len("TZif2"))...)
+	data := slices.Concat(header, header[:countsStart])
+	for _, count := range []int{len(transitions), len(transitions) + 1, len(name) + 1} {
+		data = binary.BigEndian.AppendUint32(data, uint32(count))
+	}
+	for _, transition := range transitions {
+		data = binary.BigEndian.AppendUint64(data, uint64(transition[0]))
+	}
+	for i := range transitions {
+		data = append(data, byte(i+1))
+	}
+	for _, transition := range append([][2]int64{{0, int64(firstOffset)}}, transitions...) {
+		data = append(binary.BigEndian.AppendUint32(data, uint32(transition[1])), 0, 0)
+	}
+	location, _ := time.LoadLocationFromTZData(name, fmt.Appendf(data, "%s\x00\n%s\n", name, rule)) // The format is valid.
+	return location
+}
+
+// zoneNamesText lists the names in package time/tzdata, which cannot enumerate them.
+//
+//go:embed zone_names.txt
+var zoneNamesText string
+
+// ListZoneNames returns the IANA names.
+func ListZoneNames() []string { return strings.Fields(zoneNamesText) }
+
+// getZoneLoaders maps lower-case names to functions that load their zone once.
+var getZoneLoaders = sync.OnceValue(func() map[string]func() (*time.Location, error) {
+	loaders := map[string]func() (*time.Location, error){}
+	for _, name := range ListZoneNames() {
+		loaders[strings.ToLower(name)] = sync.OnceValues(func() (*time.Location, error) { return time.LoadLocation(name) })
+	}
+	return loaders
+})
 
 var (
-	zoneNamePattern  = regexp.MustCompile(`^[a-z][a-z0-9_+/-]{0,63}$`)
-	zoneWordPattern  = regexp.MustCompile(`[a-z]+`)
 	posixZonePattern = regexp.MustCompile(`^(?:<([^>]*)>|([A-Za-z]*))([+-]?)(\d{1,3})(?::(\d\d?))?(?::(\d\d?))?$`)
-	// namedZones maps lower-case names to locations. It is bounded by the size of the zone database.
-	namedZones sync.Map
+	// posixRulePattern matches a zone with daylight saving time, and captures the two dates of the change.
+	posixRulePattern = regexp.MustCompile(`^[A-Z]{3,9}[+-]?1?\d(?::[0-5]\d)?[A-Z]{3,9}(?:[+-]?1?\d(?::[0-5]\d)?)?` +
+		`((?:,M(?:[1-9]|1[0-2])\.[1-5]\.[0-6](?:/-?\d\d?(?::[0-5]\d){0,2})?){2})?$`)
 )
 
 // loadNamedZone returns the IANA zone with the given name, in any letter case, or nil.
 func loadNamedZone(name string) *time.Location {
-	name = strings.ToLower(name)
-	if location, isCached := namedZones.Load(name); isCached {
-		return location.(*time.Location)
-	}
-	if !zoneNamePattern.MatchString(name) || name == "local" || strings.Contains(name, "//") {
-		return nil
-	}
-	capitalized := zoneWordPattern.ReplaceAllStringFunc(name, func(word string) string {
-		return strings.ToUpper(word[:1]) + word[1:]
-	})
-	for _, spelling := range []string{strings.ToUpper(name), irregularZoneWords.Replace(capitalized)} {
-		if location, err := time.LoadLocation(spelling); err == nil {
-			namedZones.Store(strings.Clone(name), location)
-			return location
-		}
+	if load := getZoneLoaders()[strings.ToLower(name)]; load != nil {
+		location, _ := load() // It is nil on failure.
+		return location
 	}
 	return nil
 }
 
-// LoadZone returns the zone with an IANA name or a POSIX offset such as UTC+3, which is west of UTC, or nil.
+// loadZoneWord returns the zone of a lower-case IANA name, or of an abbreviation whose offset varies, or nil.
+func loadZoneWord(word string) *time.Location {
+	if word == "msk" {
+		return moscowStandardTime
+	}
+	return loadNamedZone(cmp.Or(abbreviationZones[word], word))
+}
+
+// LoadZone returns the zone with an IANA name or a POSIX specification such as UTC+3, which is west of UTC, or nil.
 func LoadZone(name string) *time.Location {
 	if location := loadNamedZone(name); location != nil {
 		return location
+	}
+	if rule := strings.ToUpper(name); posixRulePattern.MatchString(rule) {
+		return buildZone(rule, rule, nil, 0)
 	}
 	match := posixZonePattern.FindStringSubmatch(name)
 	if match == nil {
@@ -92,7 +130,10 @@ func LoadZoneOrAbbreviation(name string) *time.Location {
 		}
 		return time.FixedZone(strings.ToUpper(name), minutes*60)
 	}
-	return LoadZone(cmp.Or(abbreviationZones[strings.ToLower(name)], name))
+	if location := loadZoneWord(strings.ToLower(name)); location != nil {
+		return location
+	}
+	return LoadZone(name)
 }
 
 // LoadZoneOrOffset is LoadZoneOrAbbreviation in which +05 is east of UTC, as in a timestamp.
@@ -116,7 +157,8 @@ func NewFixedZone(offsetSeconds int) *time.Location {
 	return time.FixedZone(fmt.Sprintf("<%s>%c%s", offset, posixSign, offset[1:]), offsetSeconds)
 }
 
-func toTime(timestamp int64, location *time.Location) time.Time {
+// ToTime returns a finite timestamptz in a location that is not nil.
+func ToTime(timestamp int64, location *time.Location) time.Time {
 	seconds, _ := FloorDivide(timestamp, Second)
 	return time.Unix(seconds-UnixEpoch/Second, 0).In(location)
 }
@@ -126,7 +168,7 @@ func GetOffset(timestamp int64, location *time.Location) int {
 	if location == nil || location == time.UTC {
 		return 0
 	}
-	_, offset := toTime(timestamp, location).Zone()
+	_, offset := ToTime(timestamp, location).Zone()
 	return offset
 }
 
@@ -135,7 +177,7 @@ func GetAbbreviation(timestamp int64, location *time.Location) string {
 	if location == nil {
 		return "UTC"
 	}
-	name, _ := toTime(timestamp, location).Zone()
+	name, _ := ToTime(timestamp, location).Zone()
 	if match := posixZonePattern.FindStringSubmatch(name); match != nil && name == location.String() {
 		return match[1] + match[2]
 	}
@@ -148,6 +190,9 @@ func GetLocalOffset(local int64, location *time.Location) int {
 	before, after := GetOffset(local-Day, location), GetOffset(local+Day, location)
 	if before == after || GetOffset(local-int64(after)*Second, location) == after {
 		return after
+	}
+	if location == moscowStandardTime { // An abbreviation has the offset of the instant that its zone gives.
+		return GetOffset(local-int64(before)*Second, location)
 	}
 	return before
 }

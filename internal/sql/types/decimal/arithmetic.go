@@ -49,6 +49,14 @@ func Multiply(a, b Decimal) (Decimal, error) {
 	return checkRange(product.Round(min(scale, MaxScale)))
 }
 
+// MultiplyExactly is Multiply without the limits on scale and magnitude, for an intermediate result.
+func MultiplyExactly(a, b Decimal) (Decimal, error) {
+	if a.Big == nil && b.Big == nil && a.Scale+b.Scale <= MaxScale || a.Form != Finite || b.Form != Finite {
+		return Multiply(a, b)
+	}
+	return FromBig(new(big.Int).Mul(a.getCoefficient(), b.getCoefficient()), int(a.Scale+b.Scale)), nil
+}
+
 // Divide returns a / b with at least 16 significant digits.
 func Divide(a, b Decimal) (Decimal, error) {
 	if result, isSpecial, err := divideSpecial(a, b); isSpecial {

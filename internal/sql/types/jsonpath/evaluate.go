@@ -2,6 +2,7 @@ package jsonpath
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/types/decimal"
@@ -46,6 +47,10 @@ type environment struct {
 // variables is an object, or absent.
 func (p *Path) Evaluate(host Host, target, variables jsonb.Value, needsOnlyOne bool) ([]jsonb.Value, error) {
 	e := evaluator{environment: &environment{host: host, root: target, variables: variables, isStrict: p.isStrict}}
+	if needsOnlyOne && !p.isStrict && p.root.kind == kindSign { // As in PostgreSQL, items that are not numbers are skipped.
+		items, err := e.collect(p.root.left, true, false)
+		return slices.DeleteFunc(items, func(item jsonb.Value) bool { return item.Kind() != jsonb.KindNumber }), err
+	}
 	return e.collect(p.root, false, needsOnlyOne)
 }
 

@@ -14,7 +14,8 @@ import (
 // maxTokenCount bounds the depth of a path, and so of every recursion over it.
 const maxTokenCount = 4000
 
-var tokenPattern = regexp.MustCompile(`(?s)^\s*(\$?"(?:[^"\\]|\\.)*"|(?:0\.\d*|0|[1-9]\d*\.?\d*|\.\d+)(?:[eE][+-]?\d+)?|` +
+var tokenPattern = regexp.MustCompile(`(?s)^\s*(\$?"(?:[^"\\]|\\.)*"|0[xob][[:xdigit:]](?:_?[[:xdigit:]])*|` +
+	`(?:(?:0|[1-9](?:_?\d)*)(?:\.(?:\d(?:_?\d)*)?)?|\.\d(?:_?\d)*)(?:[eE][+-]?\d(?:_?\d)*)?|` +
 	`\*\*|&&|\|\||[=!<>]=|<>|\$?[^\s?%$.[\]{}()|&!=<>@#,*:\-+/\\"]+|\S)`)
 
 // parser is a precedence-climbing parser. After its first error it sees only the end of the input.
@@ -124,10 +125,13 @@ func (p *parser) parseBinary(minPrecedence int) *node {
 func (p *parser) parsePattern(left *node) *node {
 	pattern := &node{kind: kindPattern, left: left, value: jsonb.NewString(p.parseString())}
 	if p.skip("flag") {
-		if pattern.name = p.parseString(); strings.Trim(pattern.name, "ismq") != "" {
+		if pattern.name = p.parseString(); strings.Trim(pattern.name, "ismxq") != "" {
 			p.fail(sqlstate.Errorf(sqlstate.SyntaxError, "invalid input syntax for type jsonpath").
 				WithDetail(`Unrecognized flag in "%s" in LIKE_REGEX predicate.`, pattern.name))
+		} else if strings.Contains(pattern.name, "x") && !strings.Contains(pattern.name, "q") {
+			p.fail(sqlstate.Unsupportedf(`the flag "x" of like_regex`))
 		}
+		pattern.name = string(slices.DeleteFunc([]rune("ismxq"), func(flag rune) bool { return !strings.ContainsRune(pattern.name, flag) }))
 	}
 	return pattern
 }

@@ -1,0 +1,222 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/jsonb"
+	"github.com/baltra/baltradb/internal/sql/types/jsonpath"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// This file binds JSON_EXISTS, JSON_VALUE, JSON_QUERY and JSON_TABLE.
+
+// jsonBehaviors lists what ON EMPTY and ON ERROR accept for each operation.
+var jsonBehaviors = [...][]string{
+	builtins.JSONExists:     {"ERROR", "TRUE", "FALSE", "UNKNOWN"},
+	builtins.JSONValue:      {"ERROR", "NULL", "DEFAULT"},
+	builtins.JSONQueryItems: {"ERROR", "NULL", "DEFAULT", "EMPTY", "EMPTY ARRAY", "EMPTY OBJECT"},
+}
+
+// bindJSONDocument adds the document, as jsonb, to e.
+func (b *binder) bindJSONDocument(s *scope, e *Expr, node *pg.JsonValueExpr) {
+	document := b.bindExpr(s, node.RawExpr)
+	if document.Type.Is(types.Bytea) && b.checkJSONFormat(node.Format, document.Type, sqlstate.DatatypeMismatch) {
+		document = b.makeSystemCall(s, "convert_from", document, NewConstant(types.NewText("UTF8"), types.Name))
+	}
+	e.spell(b.castExplicitly(document, types.JSONB), ", ")
+}
+
+func (b *binder) bindJSONVariables(s *scope, e *Expr, nodes []*pg.Node) (variables []builtins.JSONVariable) {
+	b.checkListLength(len(nodes))
+	for i, node := range nodes {
+		e.spell([]string{" PASSING ", ", "}[min(i, 1)])
+		variable := builtins.JSONVariable{Name: node.GetJsonArgument().Name, Index: len(e.Args)}
+		if variable.JSONArgument = b.bindJSONArgument(s, e, node.GetJsonArgument().Val); variable.Type.Category == types.CategoryDateTime {
+			b.failUnsupported("a jsonpath variable of type %s", variable.Type)
+		}
+		e.spell(" AS " + types.QuoteIdentifier(variable.Name))
+		variables = append(variables, variable)
+	}
+	return variables
+}
+
+func (b *binder) bindJSONQuery(s *scope, e *Expr, node *pg.JsonFuncExpr) *Expr {
+	b.bindJSONDocument(s, e, node.ContextItem)
+	written := b.bindExpr(s, node.Pathspec)
+	path := b.tryCoerce(written, types.JSONPath, builtins.Explicit)
+	if path == nil {
+		b.failf(sqlstate.DatatypeMismatch, "JSON path expression must be of type jsonpath, not of type %s", written.Type)
+	}
+	e.spell(path)
+	variables := b.bindJSONVariables(s, e, node.Passing)
+	query := builtins.JSONQuery{Operation: builtins.JSONExists, Result: types.Bool}
+	switch returning := b.resolveReturning(node.Output); node.Op {
+	case pg.JsonExprOp_JSON_QUERY_OP:
+		query = builtins.JSONQuery{Operation: builtins.JSONQueryItems, Result: cmp.Or(returning, types.JSONB)}
+	case pg.JsonExprOp_JSON_VALUE_OP:
+		if node.Output.GetReturning().GetFormat().GetFormatType() > pg.JsonFormatType_JS_FORMAT_DEFAULT {
+			b.failf(sqlstate.SyntaxError, "cannot specify FORMAT JSON in RETURNING clause of JSON_VALUE()")
+		}
+		query = builtins.JSONQuery{Operation: builtins.JSONValue, Result: cmp.Or(returning, types.Text)}
+	}
+	e.spellIf(query.Operation != builtins.JSONExists, " RETURNING ", query.Result)
+	b.bindJSONClauses(s, e, &query, node)
+	e.spell(")")
+	return b.finishSyntax(s, e, query.NewCall(variables))
+}
+
+// bindJSONClauses binds the wrapper, quotes, ON EMPTY and ON ERROR clauses of node.
+func (b *binder) bindJSONClauses(s *scope, e *Expr, query *builtins.JSONQuery, node *pg.JsonFuncExpr) {
+	query.MinWrappedCount = map[pg.JsonWrapper]int{pg.JsonWrapper_JSW_UNCONDITIONAL: 1, pg.JsonWrapper_JSW_CONDITIONAL: 2}[node.Wrapper]
+	if query.OmitsQuotes = node.Quotes == pg.JsonQuotes_JS_QUOTES_OMIT; query.OmitsQuotes && query.MinWrappedCount > 0 {
+		b.failf(sqlstate.SyntaxError, "SQL/JSON QUOTES behavior must not be specified when WITH WRAPPER is used")
+	}
+	if query.Operation == builtins.JSONQueryItems {
+		e.spell([]string{" WITHOUT", " WITH UNCONDITIONAL", " WITH CONDITIONAL"}[query.MinWrappedCount] + " WRAPPER")
+		e.spell(map[bool]string{false: " KEEP", true: " OMIT"}[query.OmitsQuotes] + " QUOTES")
+	}
+	query.OnEmpty, query.OnError = b.bindJSONFallback(s, e, query, node.OnEmpty, "EMPTY"), b.bindJSONFallback(s, e, query, node.OnError, "ERROR")
+	if query.Operation == builtins.JSONExists && node.OnError == nil {
+		query.OnError.Document = jsonb.False
+	}
+}
+
+func getBehaviorKeyword(node *pg.JsonBehavior) string {
+	return strings.ReplaceAll(strings.TrimPrefix(node.Btype.String(), "JSON_BEHAVIOR_"), "_", " ")
+}
+
+func (b *binder) bindJSONFallback(s *scope, e *Expr, query *builtins.JSONQuery, node *pg.JsonBehavior, event string) builtins.JSONFallback {
+	if node == nil {
+		return builtins.JSONFallback{}
+	}
+	keyword := getBehaviorKeyword(node)
+	if !slices.Contains(jsonBehaviors[query.Operation], keyword) {
+		b.failf(sqlstate.SyntaxError, "invalid ON %s behavior", event)
+	}
+	fallback := builtins.JSONFallback{Fails: keyword == "ERROR", Document: map[string]jsonb.Value{
+		"TRUE": jsonb.True, "FALSE": jsonb.False, "EMPTY": jsonb.NewArray(nil), "EMPTY ARRAY": jsonb.NewArray(nil), "EMPTY OBJECT": jsonb.NewObject(nil),
+	}[keyword]}
+	if e.spell(" " + keyword); keyword == "DEFAULT" {
+		value := b.bindExpr(s, node.Expr)
+		if value.Contains(func(part *Expr) bool { return part.IsRegister() || part.Kind == ExprSubquery }) {
+			b.failf(sqlstate.DatatypeMismatch, "can only specify a constant, non-aggregate function, or operator expression for DEFAULT")
+		}
+		if fallback.Argument = len(e.Args); query.Result.Category == types.CategoryString {
+			e.spell(" ", b.tryAssign(value, query.Result))
+		} else {
+			e.spell(" ", b.castExplicitly(value, query.Result))
+		}
+	}
+	e.spell(" ON " + event)
+	return fallback
+}
+
+// jsonTableBinder binds the levels of one JSON_TABLE.
+type jsonTableBinder struct {
+	*binder
+	scope   *scope
+	call    *Expr
+	columns []types.Field
+	names   []string // Of columns and paths.
+}
+
+func (b *binder) bindJSONTable(s *scope, node *pg.JsonTable) (*Source, *relation) {
+	t := jsonTableBinder{binder: b, scope: s.forClause("functions in FROM", allowNone), call: b.startSyntax("json_table")}
+	b.bindJSONDocument(t.scope, t.call, node.ContextItem)
+	path := t.bindPath(node.Pathspec)
+	variables := b.bindJSONVariables(t.scope, t.call, node.Passing)
+	table, failsOnError := t.bindLevel(path, node.Columns), node.OnError.GetBtype() == pg.JsonBehaviorType_JSON_BEHAVIOR_ERROR
+	if node.OnError != nil && !slices.Contains([]string{"ERROR", "EMPTY", "EMPTY ARRAY"}, getBehaviorKeyword(node.OnError)) {
+		b.failf(sqlstate.SyntaxError, "invalid ON ERROR behavior")
+	}
+	t.call.spellIf(failsOnError, " ERROR ON ERROR")
+	t.call.spell(")")
+	function := TableFunction{Expr: b.finishSyntax(s, t.call, table.NewCall(t.columns, variables, failsOnError))}
+	for _, column := range t.columns {
+		function.Columns = append(function.Columns, b.newRegister(Column{Name: column.Name, Type: column.Type}))
+	}
+	source := &Source{Kind: SourceFunction, Lateral: node.Lateral, Functions: []TableFunction{function},
+		Columns: function.Columns, outerColumns: function.Expr.collectColumns()}
+	return source, b.nameSource(source, "json_table", node.Alias)
+}
+
+func (t *jsonTableBinder) declareName(name string) {
+	if slices.Contains(t.names, name) {
+		t.failf(sqlstate.DuplicateAlias, "duplicate JSON_TABLE column or path name: %s", name)
+	}
+	t.names = append(t.names, name)
+	t.checkListLength(len(t.names))
+}
+
+func (t *jsonTableBinder) parsePath(text string) *jsonpath.Path {
+	path, err := jsonpath.Parse(text)
+	t.check(err)
+	t.call.spell("'" + strings.ReplaceAll(path.String(), "'", "''") + "'")
+	return path
+}
+
+func (t *jsonTableBinder) bindPath(node *pg.JsonTablePathSpec) *jsonpath.Path {
+	path := t.parsePath(node.String_.GetAConst().GetSval().GetSval())
+	if node.Name != "" {
+		t.declareName(node.Name)
+		t.call.spell(" AS " + types.QuoteIdentifier(node.Name))
+	}
+	return path
+}
+
+// bindLevel binds a COLUMNS clause. As in PostgreSQL, its own columns precede those of its nested paths.
+func (t *jsonTableBinder) bindLevel(path *jsonpath.Path, nodes []*pg.Node) builtins.JSONTable {
+	t.enter()
+	level := builtins.JSONTable{Path: path}
+	nested, own := partition(nodes, func(node *pg.Node) bool {
+		return node.GetJsonTableColumn().Coltype == pg.JsonTableColumnType_JTC_NESTED
+	})
+	for i, node := range slices.Concat(own, nested) {
+		t.call.spell([]string{" COLUMNS (", ", "}[min(i, 1)])
+		if column := node.GetJsonTableColumn(); i >= len(own) {
+			t.call.spell("NESTED PATH ")
+			level.Nested = append(level.Nested, t.bindLevel(t.bindPath(column.Pathspec), column.Columns))
+		} else {
+			level.Columns = append(level.Columns, t.bindColumn(column))
+		}
+	}
+	t.call.spell(")")
+	t.depth--
+	return level
+}
+
+func (t *jsonTableBinder) bindColumn(node *pg.JsonTableColumn) builtins.JSONColumn {
+	t.declareName(node.Name)
+	column := builtins.JSONColumn{Index: len(t.columns)}
+	column.Result = cmp.Or(t.resolveJSONOutput(node.TypeName, node.Format), types.Int4)
+	t.columns = append(t.columns, types.Field{Name: node.Name, Type: column.Result})
+	t.call.spell(types.QuoteIdentifier(node.Name) + " ")
+	switch result := column.Result; {
+	case node.Coltype == pg.JsonTableColumnType_JTC_FOR_ORDINALITY:
+		t.call.spell("FOR ORDINALITY")
+		return column
+	case node.Coltype == pg.JsonTableColumnType_JTC_EXISTS:
+		column.Operation = builtins.JSONExists
+	case node.Coltype == pg.JsonTableColumnType_JTC_FORMATTED || node.Wrapper > pg.JsonWrapper_JSW_UNSPEC ||
+		node.Quotes > pg.JsonQuotes_JS_QUOTES_UNSPEC || isJSON(result) || result.Element != nil || result.Family == types.FamilyRecord:
+		column.Operation = builtins.JSONQueryItems
+	default:
+		column.Operation = builtins.JSONValue
+	}
+	t.call.spell(column.Result)
+	t.call.spellIf(column.Operation == builtins.JSONExists, " EXISTS")
+	t.call.spell(" PATH ")
+	pathText := string(jsonb.AppendQuoted([]byte("$."), node.Name))
+	if node.Pathspec != nil {
+		pathText = node.Pathspec.String_.GetAConst().GetSval().GetSval()
+	}
+	column.Path = t.parsePath(pathText)
+	t.bindJSONClauses(t.scope, t.call, &column.JSONQuery, &pg.JsonFuncExpr{Wrapper: node.Wrapper, Quotes: node.Quotes, OnEmpty: node.OnEmpty, OnError: node.OnError})
+	return column
+}
