@@ -14,13 +14,6 @@ func aggregate(newAggregator func() Aggregator) Implementation {
 	return Implementation{NewAggregator: newAggregator}
 }
 
-// addGenericAggregate is addGeneric for an aggregate.
-func (r *registry) addGenericAggregate(signature string, newAggregator func(call *Call) Aggregator) {
-	r.insert(signature, Function{Kind: KindAggregate, Specialize: func(call *Call) (Implementation, error) {
-		return aggregate(func() Aggregator { return newAggregator(call) }), nil
-	}})
-}
-
 func registerAggregates(r *registry) {
 	newCounter := aggregate(func() Aggregator { return new(counter) })
 	r.add("count() int8", newCounter)

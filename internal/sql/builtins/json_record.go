@@ -16,7 +16,7 @@ func (f jsonFlavor) registerRecords(r *registry) {
 		"JSON_populate_record(anyelement, JSON) anyelement stable nullable",
 		"JSON_populate_recordset(anyelement, JSON) setof anyelement stable nullable",
 	} {
-		r.insert(f.expand(signature), Function{Specialize: f.specializePopulate})
+		r.insert(f.expand(signature), Function{Specialize: f.specializePopulate, BuildsValue: true})
 	}
 }
 

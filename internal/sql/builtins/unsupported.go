@@ -11,18 +11,10 @@ var unsupportedFunctions = regexp.MustCompile("^(" + strings.Join(strings.Fields
 	ts_(debug|lexize|parse|rewrite|stat|token_type) querytree
 	(int4|int8|num|ts|tstz|date)(multi)?range range_(agg|merge|intersect_agg) isempty (lower|upper)_(inc|inf)
 	point box circle line lseg path polygon xml\w+ xpath\w* \w+_to_xml\w* lo_(create|get|put|unlink|from_bytea)
-<<<<<<< HEAD
 	pg_listening_channels txid_(current_\w+|s\w+|visible\w+) pg_current_(xact_id\w*|snapshot|wal_\w+) pg_postmaster_start_time
-	pg_(cancel|terminate)_backend pg_blocking_pids pg_size_bytes pg_sleep_(for|until) pg_input_(is_valid|error_info)
-	inet_(client|server)_(addr|port) inet_(merge|same_family) broadcast netmask hostmask
-	unistr to_ascii parse_ident convert setseed uuid_extract_timestamp
-	jsonb_path_\w+_tz jsonb?_object_agg_unique\w* jsonb_populate_record_valid
-=======
-	pg_listening_channels txid_\w+ pg_current_(xact_id\w*|snapshot|wal_\w+) pg_postmaster_start_time
 	pg_(cancel|terminate)_backend pg_blocking_pids pg_size_bytes pg_input_error_info
 	inet_(client|server)_(addr|port) inet_merge
 	to_ascii convert setseed d?metaphone\w* levenshtein_less_equal daitch_mokotoff
 	jsonb_populate_record_valid
->>>>>>> 88343a5 (Add standard SQL/JSON, slice assignment and pg_timezone_names)
 	pgp_\w+ (en|de)crypt(_iv)? (de)?armor
 `), "|") + ")$")

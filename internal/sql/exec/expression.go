@@ -235,6 +235,14 @@ func (e *execution) compileCall(expr *plan.Expr) evaluator {
 		function = func(_ *builtins.Context, args []types.Datum) (types.Datum, error) {
 			return e.environment.Routines.CallFunction(e.environment, call, args)
 		}
+	case call.Function.BuildsValue && expr.Type.ContainsDomain:
+		function = func(ctx *builtins.Context, args []types.Datum) (types.Datum, error) {
+			value, err := call.Eval(ctx, args)
+			if err != nil {
+				return types.Null, err
+			}
+			return value, CheckDomains(e.environment, expr.Type, value)
+		}
 	case call.Unary != nil && len(expr.Args) == 1:
 		return e.compileUnary(call.Unary, expr.Args[0], isStrict)
 	case call.Binary != nil && len(expr.Args) == 2:

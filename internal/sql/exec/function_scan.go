@@ -118,6 +118,9 @@ func (f *tableFunction) next() (hasRow bool, err error) {
 	if f.iterator != nil {
 		hasRow, err = f.iterator(f.row)
 	}
+	if hasRow && err == nil && f.returnsSet && f.Expr.Call.Function.BuildsValue {
+		err = CheckDomains(f.execution.environment, f.Expr.Type, f.row[0])
+	}
 	switch {
 	case !hasRow || err != nil:
 		f.iterator = nil

@@ -168,7 +168,7 @@ func (b *binder) resolveJSONOutput(name *pg.TypeName, format *pg.JsonFormat) *ty
 		return nil
 	}
 	result := b.resolveType(name)
-	if name.Setof || result.Category == types.CategoryPseudo || result.IsNamedByDomain() {
+	if name.Setof || result.Category == types.CategoryPseudo || result.ContainsDomain {
 		b.failUnsupported("returning a set, a pseudo-type or a domain from an SQL/JSON function")
 	}
 	b.checkJSONFormat(format, result, sqlstate.FeatureNotSupported)

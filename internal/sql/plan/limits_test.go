@@ -76,7 +76,7 @@ func TestCompilationIsCancellable(t *testing.T) {
 func TestUnsupportedSyntaxIsRefused(t *testing.T) {
 	for _, text := range []string{
 		"SELECT FROM pg_class TABLESAMPLE SYSTEM (1)",
-		"SELECT JSON_OBJECT('a': 1)",
+		"SELECT XMLELEMENT(NAME a)",
 		"SELECT xmin FROM pg_class",
 		"WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n FROM r) CYCLE n SET is_cycle USING path TABLE r",
 		"EXPLAIN (FORMAT YAML) SELECT",

@@ -180,6 +180,8 @@ func (b *binder) getWholeRow(r *relation) *Expr {
 	}
 	if r.table != nil && r.table.RowType != nil {
 		row.Type = r.table.RowType
+	} else if source := r.source; source != nil && len(source.Functions) == 1 && !source.Ordinality && source.Functions[0].Expr.Type.Category == types.CategoryComposite {
+		row.Type = source.Functions[0].Expr.Type.StripDomain()
 	} else {
 		row.Type = types.NewRecordType(fields)
 	}
