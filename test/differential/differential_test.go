@@ -19,6 +19,7 @@ import (
 
 var (
 	postgresURL     = flag.String("postgres", "", "compare with the PostgreSQL 17 server that has this superuser URL")
+	usesCluster     = flag.Bool("cluster", false, "use replicated clusters of processes, not one node in this process")
 	firstSeed       = flag.Uint64("first-seed", 1, "the first seed")
 	seedCount       = flag.Uint64("seeds", 4, "the number of seeds, each of which has its own schema")
 	statementCount  = flag.Int("statements", 500, "the number of statements per seed")
@@ -27,7 +28,9 @@ var (
 )
 
 func connectToPostgres(t *testing.T) *pgconn.PgConn {
-	connection, err := pgconn.ConnectConfig(t.Context(), sqltest.CreatePostgresDatabase(t, *postgresURL))
+	config := sqltest.CreatePostgresDatabase(t, *postgresURL)
+	config.RuntimeParams["jit"] = "off"
+	connection, err := pgconn.ConnectConfig(t.Context(), config)
 	require.NoError(t, err)
 	return connection
 }
@@ -47,16 +50,14 @@ type comparison struct {
 	history     strings.Builder
 }
 
-func newComparison(t *testing.T) *comparison {
-	const splitIndexCount = 40
-	c, node := &comparison{t: t}, sqltest.StartNode(t)
+func newComparison(t *testing.T, createDatabases databaseFactory) *comparison {
+	c := &comparison{t: t}
 	if *postgresURL != "" {
 		c.names, c.connections = []string{"postgres"}, []*pgconn.PgConn{connectToPostgres(t)}
 	}
-	for _, name := range []string{"packed", "split"} {
-		c.names, c.connections = append(c.names, name), append(c.connections, sqltest.Connect(t, node.CreateDatabase(name)).PgConn)
-	}
-	node.Cluster.SplitByIndex("split", splitIndexCount)
+	packedURL, splitURL := createDatabases(t)
+	c.names = append(c.names, "packed", "split")
+	c.connections = append(c.connections, sqltest.Connect(t, packedURL).PgConn, sqltest.Connect(t, splitURL).PgConn)
 	c.compare(Statement{Text: "SET statement_timeout = '30s'"})
 	// Under load, a serializable PostgreSQL reports conflicts even between different databases.
 	c.compare(Statement{Text: "SET default_transaction_isolation = 'read committed'"})
@@ -104,10 +105,11 @@ func TestGeneratedStatements(t *testing.T) {
 		)
 		require.Less(t, 4*errorCount.Load(), totalCount.Load(), "most statements must be valid")
 	})
+	createDatabases := startFactory(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			c, generator := newComparison(t), NewGenerator(seed)
+			c, generator := newComparison(t, createDatabases), NewGenerator(seed)
 			for _, statement := range generator.GenerateSchema() {
 				c.compare(statement)
 			}
@@ -125,7 +127,7 @@ func TestGeneratedStatements(t *testing.T) {
 }
 
 func TestBuiltinCalls(t *testing.T) {
-	c := newComparison(t)
+	c := newComparison(t, startFactory(t))
 	c.compare(Statement{Text: "SET TIME ZONE 'America/New_York'"})
 	calls := GenerateCalls(*firstSeed, *callCount)
 	for _, statement := range calls {

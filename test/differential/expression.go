@@ -101,6 +101,7 @@ type Generator struct {
 	// exercises the plan cache.
 	shape, values *rand.Rand
 	tables        []*table
+	large         *largeTable
 	nameCount     int // Aliases are numbered within a statement.
 	indexCount    int
 	// parameters is nil unless the current statement may have parameters.
@@ -139,12 +140,12 @@ func (g *Generator) drawLiteral(t *valueType) string {
 	return types.QuoteLiteral(value)
 }
 
-func filterColumns(scope []column, t *valueType) []column {
+func selectColumns(scope []column, t *valueType) []column {
 	return slices.DeleteFunc(slices.Clone(scope), func(c column) bool { return c.valueType != t })
 }
 
 func (g *Generator) drawExpression(scope []column, t *valueType, depth int) string {
-	candidates := filterColumns(scope, t)
+	candidates := selectColumns(scope, t)
 	switch choice := g.shape.IntN(100); {
 	case depth > 0 && choice < 40 && t.templates != nil:
 		return g.expand(pick(g.shape, t.templates), scope, g.drawType(), depth-1)

@@ -132,7 +132,7 @@ func (g *Generator) drawSource(visible []column, depth int) (string, []column) {
 func (g *Generator) drawEquality(left, right []column) string {
 	for range 8 {
 		subject := pick(g.shape, right)
-		if matches := filterColumns(left, subject.valueType); len(matches) > 0 {
+		if matches := selectColumns(left, subject.valueType); len(matches) > 0 {
 			return subject.name + " = " + pick(g.shape, matches).name
 		}
 	}
@@ -248,8 +248,7 @@ func (g *Generator) drawWindowed(columns []column, t *valueType) string {
 }
 
 // drawPage returns a query of one table in an order that its key makes total, as an index might serve it.
-func (g *Generator) drawPage() string {
-	source := pick(g.shape, g.tables)
+func (g *Generator) drawPage(source *table) string {
 	var keys []column
 	if len(source.indexes) > 0 && g.hasChance(60) {
 		keys = pick(g.shape, source.indexes)
@@ -265,8 +264,10 @@ func (g *Generator) drawPage() string {
 	})
 	outputs, filtered := "*", slices.Concat(keys, keys, keys, source.key, source.columns)
 	if g.hasChance(25) {
-		outputs = fmt.Sprintf("*, row_number() OVER (ORDER BY %[1]s), lag(%s) OVER (ORDER BY %[1]s), "+
-			"sum(id) OVER (ORDER BY %[1]s ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING)", order, pick(g.shape, source.columns).name)
+		frame := pick(g.shape, split("2 PRECEDING AND 1 FOLLOWING; 3 PRECEDING AND 1 PRECEDING; 1 FOLLOWING AND 3 FOLLOWING; CURRENT ROW AND 2 FOLLOWING")) +
+			pick(g.shape, []string{"", " EXCLUDE CURRENT ROW", " EXCLUDE GROUP", " EXCLUDE TIES"})
+		outputs = fmt.Sprintf("*, row_number() OVER (ORDER BY %[1]s), lag(%s) OVER (ORDER BY %[1]s), %[3]s OVER (ORDER BY %[1]s ROWS BETWEEN %[4]s)",
+			order, pick(g.shape, source.columns).name, pick(g.shape, split("sum(id); first_value(id); last_value(id); nth_value(id, 2); array_agg(id)")), frame)
 	}
 	text := fmt.Sprintf("SELECT %s FROM %s%s ORDER BY %s", outputs, source.name, g.drawWhere(nil, filtered, 0), order)
 	if g.hasChance(70) {

@@ -46,6 +46,7 @@ func (g *Generator) GenerateSchema() []Statement {
 			texts = append(texts, g.drawIndex(created))
 		}
 	}
+	texts = append(texts, g.drawLargeTable()...)
 	statements := make([]Statement, len(texts))
 	for i, text := range texts {
 		statements[i] = Statement{Text: text, IsWrite: true}
@@ -202,8 +203,10 @@ func (g *Generator) drawMerge(t *table) string {
 }
 
 func (g *Generator) drawControl() string {
-	t := pick(g.shape, g.tables)
+	t := pick(g.shape, g.listTables())
 	switch choice := g.shape.IntN(100); {
+	case choice < 3:
+		return g.drawLargeIndex()
 	case choice < 10:
 		return g.drawIndex(t)
 	case choice < 18:
@@ -246,6 +249,9 @@ func (g *Generator) GenerateStatement(hasFailed bool) Statement {
 }
 
 func (g *Generator) drawStatement() Statement {
+	if g.hasChance(30) {
+		return g.drawScan()
+	}
 	switch t, choice := pick(g.shape, g.tables), g.shape.IntN(100); {
 	case choice < 25:
 		return Statement{Text: g.drawWrite(t) + pick(g.shape, []string{"", " RETURNING " + t.name + ".*"}), IsWrite: true}
@@ -256,7 +262,7 @@ func (g *Generator) drawStatement() Statement {
 	case choice < 32:
 		return Statement{Text: "TABLE " + t.name}
 	case choice < 50:
-		return Statement{Text: g.drawPage(), IsOrdered: true}
+		return Statement{Text: g.drawPage(t), IsOrdered: true}
 	}
 	return Statement{Text: g.drawQuery(nil, g.drawTypes(1+g.shape.IntN(3)), g.shape.IntN(3), false)}
 }
