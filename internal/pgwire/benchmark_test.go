@@ -25,6 +25,7 @@ func BenchmarkPointSelect(b *testing.B) {
 			connection.Run("CREATE TABLE account (id int PRIMARY KEY, balance int); INSERT INTO account VALUES (1234, 5)")
 			_, err := connection.Prepare(b.Context(), "s", text, nil)
 			require.NoError(b, err)
+			require.NoError(b, connection.SyncConn(b.Context()))
 			socket, request, response := connection.Conn(), encodeMessages(requests), make([]byte, 1<<10)
 			b.ReportAllocs()
 			for b.Loop() {

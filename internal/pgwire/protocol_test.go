@@ -30,7 +30,10 @@ type rawClient struct {
 }
 
 func connectRaw(t *testing.T, url string) *rawClient {
-	hijacked, err := sqltest.Connect(t, url).Hijack()
+	connection := sqltest.Connect(t, url)
+	// After a slow write, pgx has a background read in progress, which would consume the next response.
+	require.NoError(t, connection.SyncConn(t.Context()))
+	hijacked, err := connection.Hijack()
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = hijacked.Conn.Close() })
 	require.NoError(t, hijacked.Conn.SetDeadline(time.Now().Add(time.Minute)))

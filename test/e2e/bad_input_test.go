@@ -154,7 +154,10 @@ func testMalformedMessages(t *testing.T, cluster *harness.Cluster) {
 		{makeMessage('B', 8, "\x00\x00\xff\xff"), sqlstate.ProtocolViolation},
 		{makeMessage('Q', 1<<30, ""), sqlstate.ProgramLimitExceeded},
 	} {
-		reply := exchangeBytes(t, database.Connect(t, 0).PgConn().Conn(), test.message)
+		connection := database.Connect(t, 0).PgConn()
+		// After a slow write, pgx has a background read in progress, which would consume the reply.
+		require.NoError(t, connection.SyncConn(harness.NewContext(t)))
+		reply := exchangeBytes(t, connection.Conn(), test.message)
 		require.Contains(t, reply, "C"+string(test.expected), "message %q", test.message)
 	}
 	require.Equal(t, 1, harness.QueryValue[int](t, database.Connect(t, 0), "SELECT 1"))

@@ -10,7 +10,7 @@ import (
 
 // The counter is the number of events of kind 1, which no index covers. An increment adds one such event, numbered by
 // a filtered count, so two increments return the same number unless a scan conflicts with the rows that it rejected or
-// did not find. Transfers keep the sum of the balances constant.
+// did not find. Transfers keep the sum of the balances constant. An account is its partner's partner.
 const (
 	accountCount   = 200
 	initialBalance = 1_000_000
@@ -25,9 +25,10 @@ const (
 
 var aggregateSchema = fmt.Sprintf(`
 	CREATE TABLE events (id bigint PRIMARY KEY, kind int, number bigint);
-	CREATE TABLE accounts (id int PRIMARY KEY, region int, balance bigint, {padding});
+	CREATE TABLE accounts (id int PRIMARY KEY, partner_id int, region int, balance bigint, {padding});
 	CREATE INDEX accounts_balance ON accounts (balance);
-	INSERT INTO accounts (id, region, balance) SELECT id, 0, %d FROM generate_series(1, %d) AS id`, initialBalance, accountCount)
+	INSERT INTO accounts (id, partner_id, region, balance)
+		SELECT id, %[2]d + 1 - id, 0, %[1]d FROM generate_series(1, %[2]d) AS id`, initialBalance, accountCount)
 
 // makeAggregateScenario filters, aggregates and sorts whole tables while single rows change.
 func makeAggregateScenario() scenario {
@@ -92,7 +93,7 @@ func transferBalance(s *session) {
 
 func compareBalances(s *session) {
 	region := s.random.IntN(regionCount)
-	switch s.random.IntN(5) {
+	switch s.random.IntN(7) {
 	case 0:
 		s.recordStatement(compareStep, `SELECT sum(balance), $1::bigint FROM accounts`, totalBalance)
 	case 1:
@@ -104,6 +105,16 @@ func compareBalances(s *session) {
 	case 3:
 		s.recordStatement(compareStep, `SELECT (SELECT count(*) FROM accounts WHERE balance > $1 AND region = $2),
 			(SELECT count(*) FROM accounts WHERE balance + 0 > $1 AND region + 0 = $2)`, initialBalance, region)
+	case 4:
+		s.recordStatement(compareStep, `SELECT sum(partner.balance), $1::bigint
+			FROM accounts JOIN accounts AS partner ON partner.id = accounts.partner_id`, totalBalance)
+	case 5:
+		s.recordTransaction(func() {
+			id := 1 + s.random.IntN(accountCount)
+			balance := getSingleValue(s.query(history.Step{}, `SELECT partner.balance
+				FROM accounts JOIN accounts AS partner ON partner.id = accounts.partner_id WHERE accounts.id = $1`, id))
+			s.query(compareStep, `SELECT sum(balance), $2::bigint FROM accounts WHERE partner_id <> $1`, id, totalBalance-balance)
+		})
 	default:
 		s.recordTransaction(func() {
 			subtotal := getSingleValue(s.query(history.Step{}, `SELECT coalesce(sum(balance), 0) FROM accounts WHERE region < $1`, region))
