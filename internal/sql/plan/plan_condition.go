@@ -91,7 +91,7 @@ func factorDisjunction(disjunction *Expr) *Expr {
 	return newConjunction(append(shared, disjunction))
 }
 
-// propagateEqualities derives "b = value" from "a = b" and "a = value", where value reads none of outputs.
+// propagateEqualities replaces "a = b" by "b = value" if "a = value" holds, where value reads none of outputs.
 func (p *planner) propagateEqualities(conditions []*Expr, outputs columnSet) []*Expr {
 	keys, values, others := splitEqualities(conditions, outputs)
 	links := slices.DeleteFunc(others, func(condition *Expr) bool {
@@ -102,11 +102,12 @@ func (p *planner) propagateEqualities(conditions []*Expr, outputs columnSet) []*
 		for _, link := range links {
 			for side := range 2 {
 				from, to := link.Args[side], link.Args[1-side]
-				if !isSameKey(from, keys[i]) || values[i].containsKind(ExprSubquery) ||
+				if !isSameKey(from, keys[i]) || values[i].containsKind(ExprSubquery) || values[i].isVolatile() ||
 					slices.ContainsFunc(keys, func(key *Expr) bool { return isSameKey(key, to) }) {
 					continue
 				}
 				if _, err := builtins.ResolveOperator("=", to.Type, values[i].Type, p.hasExtension); err == nil {
+					conditions = slices.DeleteFunc(conditions, func(condition *Expr) bool { return condition == link })
 					conditions = append(conditions, p.makeOperator("=", to, values[i]))
 					keys, values = append(keys, to), append(values, values[i])
 				}
