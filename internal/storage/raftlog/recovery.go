@@ -24,9 +24,6 @@ func Open(fs vfs.FS, directory string, segmentBytes int) (*Log, error) {
 		nextSequence: 1,
 		writer:       segmentWriter{fs: fs, directory: directory, paddingBytes: min(paddingBytes, segmentBytes/8)},
 	}
-	if _, isEngine := fs.(engineFS); isEngine {
-		log.writer.paddingBytes = 0
-	}
 	if err := log.recoverSegments(); err != nil {
 		return nil, fmt.Errorf("open the Raft log in %q: %w", directory, err)
 	}

@@ -101,7 +101,7 @@ func Open(config Config) (*Store, error) {
 	store.confirmer.initialize(store)
 
 	fs := config.Engine.FS
-	log, err := raftlog.Open(raftlog.NewEngineFS(fs, config.Engine.DB), fs.PathJoin(config.Engine.Directory, "raftlog"), config.LogSegmentBytes)
+	log, err := raftlog.Open(fs, fs.PathJoin(config.Engine.Directory, "raftlog"), config.LogSegmentBytes)
 	if err != nil {
 		return nil, err
 	}
