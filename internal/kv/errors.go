@@ -6,6 +6,8 @@ import "errors"
 var (
 	// ErrConflict means that something the transaction read has changed. Call Txn.RestartStatement, or report 40001.
 	ErrConflict = errors.New("could not serialize access due to concurrent update")
+	// ErrNotPatched means that a patch does not apply to its key, or that the key is locked or not in the home range.
+	ErrNotPatched = errors.New("the patch was not applied")
 	// ErrSchemaChanged means that the transaction's schema version is outdated. Call Database.LoadCatalog,
 	// Txn.SetSchemaVersion and Txn.RestartStatement, and plan again.
 	ErrSchemaChanged = errors.New("could not serialize access due to concurrent schema change")

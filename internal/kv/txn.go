@@ -103,6 +103,10 @@ type Txn interface {
 	// Commit applies the buffered writes exactly once and returns the commit version. Without writes it returns zero,
 	// and is free unless conditions are pending or locks are held. After an error, call RestartStatement or Rollback.
 	Commit(ctx context.Context) (Version, error)
+	// CommitPatch takes the place of Commit in a transaction that has read and written nothing. In one round trip it
+	// replaces the value of key by the result of fields.ApplyPatch, which it returns if returnsValue is set. After
+	// ErrNotPatched the transaction is unchanged.
+	CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) ([]byte, error)
 	// Rollback ends the transaction without blocking. After a successful Commit it does nothing.
 	Rollback()
 

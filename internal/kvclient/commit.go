@@ -99,7 +99,9 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 		}
 		return 0, t.finishReadOnly(ctx)
 	case isComplete && !slices.ContainsFunc(t.reads.spans, func(span keys.Span) bool { return !span.IsWithin(home.bounds) }):
-		version, err = t.commitOnePhase(ctx, &request)
+		var response message.Response
+		err = t.commitOnePhase(ctx, &request, &response)
+		version = response.Version
 	default:
 		version, err = t.commitTwoPhase(ctx)
 	}
@@ -110,7 +112,7 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 	return version, err
 }
 
-func (t *txn) commitOnePhase(ctx context.Context, request *message.Request) (kv.Version, error) {
+func (t *txn) commitOnePhase(ctx context.Context, request *message.Request, response *message.Response) error {
 	client := t.database.client
 	request.Checks, request.Snapshot = t.reads.spans, t.snapshot
 	if t.lease == nil {
@@ -120,17 +122,16 @@ func (t *txn) commitOnePhase(ctx context.Context, request *message.Request) (kv.
 		request.Snapshot = kv.Version(t.database.knownVersion.Load())
 	}
 	for {
-		var response message.Response
 		request.CommitID = client.newCommitID(request.Snapshot)
-		err := t.call(ctx, t.database.prefix, request, &response)
+		err := t.call(ctx, t.database.prefix, request, response)
 		switch {
 		case err == nil:
 			t.endLease(true)
-			return response.Version, nil
+			return nil
 		case hasStatus(err, message.StatusTooOld) && len(request.Checks) == 0:
 			request.Snapshot = response.Version
 		case !hasStatus(err, message.StatusAborted):
-			return 0, err
+			return err
 		}
 	}
 }

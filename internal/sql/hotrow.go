@@ -107,13 +107,20 @@ type claimingTxn struct {
 
 func (t *claimingTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
 	if !t.hasRead && len(reads) == 1 && reads[0].End == nil && options.Lock == kv.LockWait {
-		t.key = maphash.Bytes(hashSeed, reads[0].Start)
-		if t.hasClaim = t.claims.claim(t.key, nil); !t.hasClaim {
-			return nil, errRowClaimed
+		if err := t.claimKey(reads[0].Start); err != nil {
+			return nil, err
 		}
 	}
 	t.hasRead = true
 	return t.Txn.Read(ctx, reads, options)
+}
+
+func (t *claimingTxn) claimKey(key []byte) error {
+	t.key, t.hasRead = maphash.Bytes(hashSeed, key), true
+	if t.hasClaim = t.claims.claim(t.key, nil); !t.hasClaim {
+		return errRowClaimed
+	}
+	return nil
 }
 
 // canBatch reports whether a started step is a whole transaction that writes.
@@ -139,13 +146,18 @@ func (s *Session) deliverClaimedResult(current step) error {
 		s.applyRestrictions()
 	}()
 	s.environment.Txn = claiming
-	err := s.deliverResult(p, current.ExecuteOptions)
-	if !errors.Is(err, errRowClaimed) {
-		return err
+	err := s.commitPatch(current)
+	if errors.Is(err, kv.ErrNotPatched) {
+		if err = s.deliverResult(p, current.ExecuteOptions); err == nil {
+			return nil
+		}
 	}
-	s.environment.Txn = claiming.Txn
-	p.rewind()
-	if err = s.runInBatch(current); errors.Is(err, errNotBatched) {
+	if errors.Is(err, errRowClaimed) {
+		s.environment.Txn = claiming.Txn
+		p.rewind()
+		err = s.runInBatch(current)
+	}
+	if errors.Is(err, errNotBatched) {
 		return kv.ErrConflict // A restarted unit runs alone.
 	} else if err != nil {
 		return err

@@ -69,7 +69,8 @@ func TestAutocommitStatementsTakeMinimalRoundTrips(t *testing.T) {
 		text                 string
 		expectedRequestCount int64
 	}{
-		{"INSERT INTO t VALUES ($1, 0)", 1}, {"SELECT total FROM t WHERE id = $1", 1}, {"UPDATE t SET total = total + 1 WHERE id = $1", 2},
+		{"INSERT INTO t VALUES ($1, 0)", 1}, {"SELECT total FROM t WHERE id = $1", 1}, {"UPDATE t SET total = total + 1 WHERE id = $1", 1},
+		{"UPDATE t SET total = total * 2 WHERE id = $1", 2},
 	} {
 		// A report of accumulated cost can add a request, so the test takes the least of several executions.
 		leastCount := int64(math.MaxInt64)

@@ -15,8 +15,9 @@ func (s *Session) deliverResult(p *portal, options ExecuteOptions) error {
 	return s.completeResult(p, options.IsLast)
 }
 
-func (s *Session) writeRows(p *portal, options ExecuteOptions) error {
-	result, client := &p.result, s.options.Client
+// prepareResult sets the formats of a started portal's result.
+func (s *Session) prepareResult(p *portal) error {
+	result := &p.result
 	result.Settings = &s.environment.Settings
 	if result.Formats == "" {
 		result.Formats = p.formats
@@ -24,6 +25,19 @@ func (s *Session) writeRows(p *portal, options ExecuteOptions) error {
 	if result.ReturnsRows && len(result.Formats) > 1 && len(result.Formats) != len(result.Columns) {
 		return sqlstate.Errorf(sqlstate.ProtocolViolation,
 			"bind message has %d result formats but query has %d columns", len(result.Formats), len(result.Columns))
+	}
+	return nil
+}
+
+func (s *Session) describeResult(p *portal, options ExecuteOptions) {
+	if options.Describe && (p.result.ReturnsRows || !options.isSimple) {
+		s.Output = s.options.Client.AppendDescription(s.Output, &p.result)
+	}
+}
+
+func (s *Session) writeRows(p *portal, options ExecuteOptions) error {
+	if err := s.prepareResult(p); err != nil {
+		return err
 	}
 	if p.cursor != nil && options.MaxRowCount > 0 {
 		p.cursor.SetRowGoal(options.MaxRowCount)
@@ -33,11 +47,9 @@ func (s *Session) writeRows(p *portal, options ExecuteOptions) error {
 	if err != nil {
 		return err
 	}
-	if options.Describe && (result.ReturnsRows || !options.isSimple) {
-		s.Output = client.AppendDescription(s.Output, result)
-	}
+	s.describeResult(p, options)
 	deliveredCount, err := s.deliverRows(p, row, options.MaxRowCount)
-	if result.ReturnsRows {
+	if p.result.ReturnsRows {
 		p.rowCount = int64(deliveredCount)
 	}
 	return err

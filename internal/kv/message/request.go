@@ -114,6 +114,8 @@ const (
 	FlagShared
 	// FlagCanceled marks the TypeUnlock of a transaction that has stopped waiting for a request, which must take no lock.
 	FlagCanceled
+	// FlagReturnsValue asks for the value that a Patch gives. The reply to a resent commit may lack it.
+	FlagReturnsValue
 )
 
 // LockSoft is a lock mode for plain reads that are likely to be followed by a write. Neither its holder nor its
@@ -177,7 +179,9 @@ type Request struct {
 	Checks         []keys.Span
 	Mutations      []Mutation
 
-	CommitID     CommitID
+	CommitID CommitID
+	// Patch, if not empty, computes the value of the only mutation of a TypeCommit, as in fields.ApplyPatch.
+	Patch        []byte
 	Spans, Drops []keys.Span
 	Version      kv.Version
 	SizeDelta    int64
@@ -215,7 +219,7 @@ func (r *Request) Append(buffer []byte) []byte {
 	buffer = AppendCommitID(buffer, r.CommitID)
 	buffer = appendList(buffer, r.Drops, appendSpan)
 	if r.Type == TypeCommit {
-		return buffer
+		return codec.AppendBytes(buffer, r.Patch)
 	}
 	buffer = appendList(buffer, r.Spans, appendSpan)
 	buffer = codec.AppendUint(buffer, r.Version)
@@ -256,6 +260,7 @@ func (r *Request) Decode(data []byte) error {
 	r.CommitID = ReadCommitID(&decoder)
 	r.Drops = readSpans(&decoder)
 	if r.Type == TypeCommit {
+		r.Patch = decoder.ReadBytes()
 		return decoder.Err()
 	}
 	r.Spans = readSpans(&decoder)

@@ -53,9 +53,11 @@ type Cursor struct {
 	row      []types.Datum
 	// rowMemory covers the client's encoding of row, whose columns may all refer to one large value.
 	rowMemory *memoryCharge
-	rowGoal   int
-	rowCount  int64
-	state     cursorState
+	// patchBuilder is nil unless the statement is a plan.Patch.
+	patchBuilder *patchBuilder
+	rowGoal      int
+	rowCount     int64
+	state        cursorState
 }
 
 type cursorState uint8
@@ -75,6 +77,9 @@ func (s *Statement) newCursor() *Cursor {
 		c.statistics = map[plan.Node]*plan.NodeStatistics{}
 	}
 	c.root = c.build(s.Root)
+	if patch := s.FindPatch(); patch != nil {
+		c.patchBuilder = c.newPatchBuilder(patch)
+	}
 	for _, writer := range s.Writers {
 		c.getCommonTable(writer)
 	}

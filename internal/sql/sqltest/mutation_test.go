@@ -89,6 +89,55 @@ func TestMutationRoundTrips(t *testing.T) {
 	}
 }
 
+// An update that storage applies by itself must give the outcome of the same update in a transaction block.
+func TestPatchMatchesOrdinaryUpdate(t *testing.T) {
+	connection, sender := connectWithRecorder(t)
+	connection.Run(`CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+		CREATE TABLE t (id int PRIMARY KEY, small smallint, big bigint NOT NULL, gone int, name varchar(3), code int UNIQUE,
+			parent int REFERENCES t, amount positive, details jsonb);
+		INSERT INTO t VALUES (1, 32766, 0, 5, 'a', 1), (2, NULL, 9223372036854775806, 5, NULL, 2);
+		ALTER TABLE t DROP gone, ADD added int DEFAULT 7`)
+	const listRows = "SELECT string_agg(t::text, ' ' ORDER BY id) FROM t"
+	describeUpdate := func(statement string) string {
+		results, err := connection.Exec(t.Context(), statement).ReadAll()
+		if err != nil {
+			return GetCode(err)
+		}
+		return fmt.Sprintf("%s %q", results[0].CommandTag, results[0].Rows)
+	}
+	for _, test := range []struct {
+		clauses      string
+		isOneRequest bool
+	}{
+		{"small = small + '1'::smallint WHERE id = 1 RETURNING small, id AS key, small", true}, {"small = small + '1'::smallint WHERE id = 1", false},
+		{"small = small - '3'::smallint WHERE id = 1 RETURNING *", true}, {"small = small + '1'::smallint WHERE id = 2", false},
+		{"details = '{\"a\": 1}', big = big - -1, name = NULL WHERE id = 2 RETURNING *", true}, {"big = big + 1 WHERE id = 2", false},
+		{"big = big - -9223372036854775808 WHERE id = 1", false}, {"big = big + NULL::int WHERE id = 1", false},
+		{"big = NULL WHERE id = 1", false}, {"big = NULL WHERE id = 3", false}, {"big = 1 WHERE id = 3", false},
+		{"big = 1 WHERE id = 5000000000", false}, {"big = 1 WHERE id = NULL", false}, {"big = small + 1 WHERE id = 1", false},
+		{"name = 'long' WHERE id = 1", false}, {"name = 'ab    ' WHERE id = 1 RETURNING name", true},
+		{"added = added + 1 WHERE id = 1 RETURNING added", false}, {"added = added + 1 WHERE id = 1 RETURNING added", true},
+		{"added = NULL WHERE id = 2 RETURNING added", true}, {"added = DEFAULT WHERE id = 2", true},
+		{"code = 2 WHERE id = 1", false}, {"id = 2 WHERE id = 1", false}, {"parent = 9 WHERE id = 1", false},
+		{"amount = 0 WHERE id = 1", false}, {"big = 4 WHERE id = 1 RETURNING big / 0", false}, {"big = 4 WHERE id = 1 AND big < 0", false},
+	} {
+		statement := "UPDATE t SET " + test.clauses
+		expectedRows := connection.Run(listRows)
+		connection.Run("BEGIN")
+		expected := describeUpdate(statement)
+		if connection.TxStatus() == 'T' {
+			expectedRows = connection.Run(listRows)
+		}
+		connection.Run("ROLLBACK")
+		// This waits until the rollback has released its locks.
+		connection.Run("UPDATE t SET big = big * 1")
+		before := sender.requestCount.Load()
+		assert.Equal(t, expected, describeUpdate(statement), statement)
+		assert.True(t, !test.isOneRequest || sender.requestCount.Load()-before == 1, "%s takes more than one request", statement)
+		assert.Equal(t, expectedRows, connection.Run(listRows), statement)
+	}
+}
+
 func TestUpdateRewritesOnlyChangedIndexEntries(t *testing.T) {
 	connection, sender := connectWithRecorder(t)
 	connection.Run(`

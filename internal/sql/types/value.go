@@ -27,11 +27,7 @@ func AppendValue(output []byte, d Datum) []byte {
 	case kindNull:
 		return append(output, fields.TagNull)
 	case kindInt:
-		if d.word < fields.TagSmallInt {
-			return append(output, fields.TagSmallInt+byte(d.word))
-		}
-		size := bits.Len64(uint64(d.Int()^d.Int()>>63))/8 + 1
-		return fields.AppendBigEndian(append(output, byte(size)), d.word, size)
+		return fields.AppendInteger(output, d.Int())
 	case kindBytes:
 		if d.word < fields.TagSmallInt-fields.TagShortBytes {
 			return append(append(output, fields.TagShortBytes+byte(d.word)), d.Text()...)

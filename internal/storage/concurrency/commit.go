@@ -69,12 +69,8 @@ func (a *attempt) findOutcome() (isFound bool, err error) {
 func (a *attempt) commit() error {
 	request := &a.request
 	err := a.withLock(func() error {
-		for index := 0; index < len(request.Mutations) && len(a.tenant.locks.owners) > 0; index++ {
-			if mutation := &request.Mutations[index]; mutation.IsWrite {
-				if err := a.waitForKeyLockLocked(mutation.Key); err != nil {
-					return err
-				}
-			}
+		if err := a.waitForWrittenKeyLocksLocked(); err != nil {
+			return err
 		}
 		if err := a.validateAgainstProposalsLocked(); err != nil {
 			return err
@@ -89,6 +85,11 @@ func (a *attempt) commit() error {
 	}
 	if err := a.loadRecords(request.Mutations); err != nil {
 		return err
+	}
+	if len(request.Patch) > 0 {
+		if err := a.applyPatch(); err != nil {
+			return err
+		}
 	}
 	sizeDelta := a.getSizeDelta()
 	if err := a.checkStorageBudget(sizeDelta); err != nil {
@@ -109,6 +110,20 @@ func (a *attempt) commit() error {
 		}
 		a.writeDecisionLocked(pending, version)
 	})
+}
+
+func (a *attempt) waitForWrittenKeyLocksLocked() error {
+	if len(a.request.Patch) > 0 {
+		return a.lockPatchedKeyLocked()
+	}
+	for index := 0; index < len(a.request.Mutations) && len(a.tenant.locks.owners) > 0; index++ {
+		if mutation := &a.request.Mutations[index]; mutation.IsWrite {
+			if err := a.waitForKeyLockLocked(mutation.Key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (a *attempt) waitUntilWritableLocked(mutations []message.Mutation) error {

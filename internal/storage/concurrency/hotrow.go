@@ -112,7 +112,8 @@ func (a *attempt) checkSnapshotLocked() error {
 	return nil
 }
 
-// isSeen reports whether a commit that may follow a proposal has that proposal in its snapshot.
+// isSeen reports whether a commit that may follow a proposal has that proposal in its snapshot, or patches it.
 func (a *attempt) isSeen(pending *proposal) bool {
-	return a.request.Dependency != 0 && pending.isOnePhase && pending.version <= a.request.Snapshot
+	request := &a.request
+	return pending.isOnePhase && (len(request.Patch) > 0 || request.Dependency != 0 && pending.version <= request.Snapshot)
 }

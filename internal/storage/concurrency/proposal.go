@@ -129,6 +129,9 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 	pending.response = message.Response{
 		Status: a.response.Status, Version: max(version, a.response.Version), Cost: a.reader.Cost, Details: a.response.Details,
 	}
+	if a.hasFlag(message.FlagReturnsValue) && pending.isOnePhase {
+		pending.response.Results = []kv.Result{{Pairs: []kv.Pair{{Value: pending.mutations[0].Value}}}}
+	}
 	current.addProposalLocked(pending)
 	if pending.releasesLocks {
 		// The next holder waits for this command, so it is already queued when the command is applied.

@@ -1,0 +1,52 @@
+package kvclient
+
+import (
+	"context"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// CommitPatch implements kv.Txn.
+func (t *txn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) (value []byte, err error) {
+	request := message.Request{Type: message.TypeCommit, Mutations: []message.Mutation{{Key: key, IsWrite: true}}, Patch: patch}
+	if returnsValue {
+		request.Flags = message.FlagReturnsValue
+	}
+	var response message.Response
+	err = t.retryRouting(ctx, func() error {
+		home, err := t.database.locate(ctx, nil)
+		if err != nil {
+			return err
+		} else if !home.bounds.Contains(key) {
+			return kv.ErrNotPatched
+		}
+		if err = t.commitOnePhase(ctx, &request, &response); hasStatus(err, message.StatusConditionFailed) {
+			return kv.ErrNotPatched
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	t.database.observeVersion(response.Version)
+	if !returnsValue {
+		return nil, nil
+	} else if len(response.Results) == 0 {
+		return t.readCommittedValue(ctx, key, response.Version)
+	}
+	return response.Results[0].Pairs[0].Value, nil
+}
+
+// readCommittedValue fetches the value that the reply to a resent commit lacks.
+func (t *txn) readCommittedValue(ctx context.Context, key []byte, version kv.Version) ([]byte, error) {
+	t.snapshot, t.schemaVersion = version, 0
+	results, err := t.fetchWithLock(context.WithoutCancel(ctx), []kv.Read{{Start: key}}, kv.LockNone)
+	if err == nil && len(results[0].Pairs) == 0 {
+		err = kv.ErrConflict
+	}
+	if err != nil {
+		return nil, newUnknownOutcomeError(err)
+	}
+	return results[0].Pairs[0].Value, nil
+}

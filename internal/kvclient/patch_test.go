@@ -1,0 +1,70 @@
+package kvclient_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/fields"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+var incrementPatch = fields.AppendAddition(nil, 1, 64, 1)
+
+func makeCounterRow(count int) []byte { return fields.AppendInteger([]byte{1, 1}, int64(count)) }
+
+// Each increment must return its own value, although replies are lost and leaderships end.
+func TestPatchesApplyExactlyOnce(t *testing.T) {
+	const workerCount, incrementCount = 6, 200
+	cluster := storagetest.NewCluster(t)
+	require.NoError(t, runImplicit(cluster.AddDatabase("test"), func(txn kv.Txn) error { return txn.Put(makeKey(0), makeCounterRow(0)) }))
+	sender := &lossySender{Sender: cluster}
+	defer sender.delayed.Wait()
+	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender}).OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	var returnedRows sync.Map
+	var workers errgroup.Group
+	for worker := range workerCount {
+		workers.Go(func() error {
+			for count := 0; count < incrementCount; {
+				if worker == 0 && count%10 == 0 {
+					cluster.MergeAll()
+				}
+				row, err := beginTxn(database, false).CommitPatch(ctx, makeKey(0), incrementPatch, true)
+				if err == nil {
+					returnedRows.Store(string(row), true)
+					count++
+				} else if !errors.Is(err, kv.ErrNotPatched) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, workers.Wait())
+	for count := 1; count <= workerCount*incrementCount; count++ {
+		_, isReturned := returnedRows.Load(string(makeCounterRow(count)))
+		require.True(t, isReturned, "count %d", count)
+	}
+}
+
+func TestPatchLeavesLockedAndAbsentRowsAlone(t *testing.T) {
+	database := storagetest.NewDatabase(t)
+	require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeKey(1), makeCounterRow(0)) }))
+	holder := beginTxn(database, true)
+	require.Empty(t, tryLock(holder, kv.LockWait))
+	for key := range 2 {
+		_, err := beginTxn(database, false).CommitPatch(ctx, makeKey(key), incrementPatch, false)
+		require.ErrorIs(t, err, kv.ErrNotPatched)
+	}
+	require.NoError(t, holder.Put(makeKey(1), makeCounterRow(5)))
+	requireCommit(t, holder)
+	row, err := beginTxn(database, false).CommitPatch(ctx, makeKey(1), incrementPatch, true)
+	require.NoError(t, err)
+	require.Equal(t, makeCounterRow(6), row)
+}

@@ -1,0 +1,42 @@
+package concurrency
+
+import (
+	"github.com/baltra/baltradb/internal/kv/fields"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// A commit with a Patch computes the value of its only mutation from the key's latest value, even a proposed one: its
+// command is applied only if that one is. Whatever is unusual gives StatusConditionFailed, and the coordinator then
+// reads and writes the row as for any other update.
+
+// maxPatchedSize bounds the value that a request patches on the connection's goroutine.
+const maxPatchedSize = 32 << 10
+
+// lockPatchedKeyLocked keeps a locking read from returning the value that the patch replaces. It does not wait.
+func (a *attempt) lockPatchedKeyLocked() error {
+	if len(a.request.Mutations) != 1 {
+		return message.StatusConditionFailed
+	}
+	table, key := &a.tenant.locks, a.request.Mutations[0].Key
+	switch lock := table.byKey[string(key)]; {
+	case len(table.spanOwners) > 0, len(table.sharersByKey[string(key)]) > 0, lock != nil && lock.owner.txnID != a.request.TxnID:
+		return message.StatusConditionFailed
+	case lock == nil:
+		table.addLock(key, table.getOwner(a.request.TxnID, a.now), false)
+	}
+	return nil
+}
+
+// applyPatch follows loadRecords.
+func (a *attempt) applyPatch() error {
+	row, patch := a.records[0].Value, a.request.Patch
+	if len(row)+len(patch) > maxPatchedSize {
+		return message.StatusConditionFailed
+	}
+	patched, isApplied := fields.ApplyPatch(make([]byte, 0, len(row)+len(patch)+8), row, patch)
+	if !isApplied {
+		return message.StatusConditionFailed
+	}
+	a.request.Mutations[0].Value = patched
+	return nil
+}
