@@ -97,7 +97,6 @@ func (a *attempt) charge(cost admission.Cost) {
 		return
 	}
 	a.response.Cost += cost
-	a.view.leader.addLoad(a.view, cost)
 	if a.isHome {
 		a.view.tenant.mutex.Lock()
 		a.view.chargeLocked(cost, a.now)

@@ -63,6 +63,9 @@ const (
 	skipsConfirm
 	// isBulk handlers always run in a scheduler slot.
 	isBulk
+	// defersLoad handlers are charged, but placement sees their load only when the commit is resolved. It would otherwise
+	// isolate the database in the middle of a large commit, and the new leadership would abort that.
+	defersLoad
 )
 
 var handlers [message.TypeCount]handler
@@ -79,7 +82,7 @@ func init() {
 		message.TypeCommit:     {(*attempt).commit, isWrite | isThrottled},
 
 		message.TypeRegister:    {(*attempt).register, isWrite | isThrottled | skipsConfirm},
-		message.TypePrepare:     {(*attempt).prepare, isWrite | skipsHeader},
+		message.TypePrepare:     {(*attempt).prepare, isWrite | skipsHeader | defersLoad},
 		message.TypeTakeVersion: {(*attempt).takeVersion, isWrite | skipsConfirm},
 		message.TypeValidate:    {(*attempt).validatePrepared, skipsHeader},
 		message.TypeDecide:      {(*attempt).decide, isWrite | skipsHeader},
@@ -194,11 +197,14 @@ func (a *attempt) execute() (err error) {
 	if err := a.attach(); err != nil {
 		return err
 	}
+	isLoadDeferred := a.hasTrait(defersLoad)
 	err = a.dispatch()
 	if closeError := a.reader.Close(); closeError != nil && !errors.Is(err, errHandedOver) {
 		err = closeError
 	}
-	a.charge(a.reader.Cost)
+	if a.charge(a.reader.Cost); !isLoadDeferred {
+		a.view.leader.addLoad(a.view, a.reader.Cost)
+	}
 	return err
 }
 

@@ -89,6 +89,7 @@ func (a *attempt) resolveChunk(chunk *mvcc.Chunk) (err error) {
 		}
 	}
 	a.writer.DeleteChunk(chunk)
+	current.leader.addLoad(current, a.reader.Cost+a.writer.Cost)
 	// The commit has paid for this work when it prepared the chunk.
 	a.reader.Cost, a.writer.Cost = 0, 0
 	chunk.IsResolving = true

@@ -112,7 +112,13 @@ func (a *attempt) extendLeases() error {
 // duplicate that arrives after the resolution finds its keys written above the registration, and fails.
 func (a *attempt) prepare() error {
 	request, current := &a.request, a.view
-	if err := a.withLock(func() error { return a.waitUntilWritableLocked(request.Mutations) }); err != nil {
+	err := a.withLock(func() error {
+		if a.isHome && current.findRegistrationLocked(request.CommitID) == nil {
+			return message.StatusAborted
+		}
+		return a.waitUntilWritableLocked(request.Mutations)
+	})
+	if err != nil {
 		return err
 	}
 	a.reader.IgnoredIntents = []message.CommitID{request.CommitID}
@@ -132,7 +138,7 @@ func (a *attempt) prepare() error {
 		}
 	}
 	chunk := a.writer.SetChunk(request.CommitID, request.Mutations)
-	err := a.withLock(func() error {
+	err = a.withLock(func() error {
 		intents, isAdded := current.GetIntents().Add(chunk)
 		if !isAdded {
 			return message.StatusAborted
