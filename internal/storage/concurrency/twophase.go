@@ -156,16 +156,10 @@ func (a *attempt) prepare() error {
 }
 
 // checkUnchangedSinceRegistration follows loadRecords, and closes the reader.
-func (a *attempt) checkUnchangedSinceRegistration() (err error) {
+func (a *attempt) checkUnchangedSinceRegistration() error {
 	request := &a.request
 	for index := range request.Mutations {
-		hasChanged := a.records[index].Version > request.Version
-		if !a.records[index].Exists() {
-			if hasChanged, err = a.reader.HasDeletions(keys.Span{Start: request.Mutations[index].Key}, request.Version); err != nil {
-				return err
-			}
-		}
-		if hasChanged {
+		if a.records[index].Version > request.Version {
 			return message.StatusAborted
 		}
 	}
