@@ -8,7 +8,6 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
@@ -86,7 +85,6 @@ func (s *Server) sampleDatabases(span keys.Span) (samples []sizeSample, err erro
 func (s *Server) sampleRows(span keys.Span) (samples []sizeSample, err error) {
 	var totalSize int64
 	err = mvcc.IterateSpace(s.config.Engine, keys.DataSpace, span, func(clusterKey, value []byte) (bool, error) {
-		clusterKey = clusterKey[:len(clusterKey)-engine.VersionSuffixLength]
 		relativeKey := clusterKey[len(keys.GetDatabasePrefix(clusterKey))+keys.IncarnationLength:]
 		isSplittable := relativeKey[0] >= keys.FirstUserIndexID
 		if len(samples) == 0 || (isSplittable && samples[len(samples)-1].size > totalSize/100) {

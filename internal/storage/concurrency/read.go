@@ -214,6 +214,9 @@ func (a *attempt) advanceSnapshotIfStale() (err error) {
 		return nil
 	}
 	isStale := a.reader.NewestVersion > request.Snapshot
+	for index := 0; index < len(a.response.Results) && !isStale && err == nil; index++ {
+		isStale, err = a.reader.HasDeletions(request.Reads[index].GetCoveredSpan(a.response.Results[index].Resume), request.Snapshot)
+	}
 	switch {
 	case err != nil || !isStale:
 		return err

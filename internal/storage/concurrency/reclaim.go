@@ -86,11 +86,17 @@ func (a *attempt) reclaim() error {
 		return err
 	}
 	details := a.getDetails()
-	chunk := request.Spans[0].Intersect(a.bounds)
-	if details.Span.Start != nil {
-		chunk.End = details.Span.Start
+	if len(firstKeys) > maxPointDeletionCount {
+		chunk := request.Spans[0]
+		if details.Span.Start != nil {
+			chunk.End = details.Span.Start
+		}
+		a.writer.DeleteSpan(chunk)
+	} else {
+		for _, key := range firstKeys {
+			a.writer.SetRecord(key, new(mvcc.Record))
+		}
 	}
-	a.writer.DeleteSpan(chunk)
 	a.writer.Cost = 0
 	return a.propose(&proposal{isReclaim: true, sizeDelta: -details.Size}, 0, func(kv.Version) {
 		// Home refuses older snapshots by their schema version, which other ranges do not know.

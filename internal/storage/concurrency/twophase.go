@@ -156,10 +156,16 @@ func (a *attempt) prepare() error {
 }
 
 // checkUnchangedSinceRegistration follows loadRecords, and closes the reader.
-func (a *attempt) checkUnchangedSinceRegistration() error {
+func (a *attempt) checkUnchangedSinceRegistration() (err error) {
 	request := &a.request
 	for index := range request.Mutations {
-		if a.records[index].Version > request.Version {
+		hasChanged := a.records[index].Version > request.Version
+		if !a.records[index].Exists() {
+			if hasChanged, err = a.reader.HasDeletions(keys.Span{Start: request.Mutations[index].Key}, request.Version); err != nil {
+				return err
+			}
+		}
+		if hasChanged {
 			return message.StatusAborted
 		}
 	}

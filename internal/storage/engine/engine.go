@@ -84,7 +84,6 @@ func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 	result := &pebble.Options{
 		FS:                 yieldingFS{options.FS},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Comparer:           Comparer,
 		DisableWAL:         true,
 		// Pebble charges memtables to the cache.
 		CacheSize:                   cmp.Or(options.CacheBytes, defaultCacheBytes) + 2*int64(memTableBytes),

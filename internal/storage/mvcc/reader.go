@@ -9,7 +9,6 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
-	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -56,12 +55,12 @@ type Reader struct {
 	cursorBounds keys.Span
 	gapStart     []byte
 
-	arena, storedKey, seekKey []byte
-	pairs                     []kv.Pair
-	packed                    []byte
-	followedCount             int
-	builder                   segmentBuilder
-	epochs                    []uint32
+	arena, storedKey []byte
+	pairs            []kv.Pair
+	packed           []byte
+	followedCount    int
+	builder          segmentBuilder
+	epochs           []uint32
 }
 
 // Reset prepares r for a request, and reuses its buffers.
@@ -69,7 +68,7 @@ func (r *Reader) Reset(history *History, changes Changes, cache CacheScope, data
 	clear(r.pairs)
 	*r = Reader{
 		history: history, changes: changes, cache: cache, dataPrefix: dataPrefix, lowestEpoch: math.MaxUint32,
-		arena: r.arena[:0], storedKey: r.storedKey, seekKey: r.seekKey, pairs: r.pairs[:0], epochs: r.epochs, packed: r.packed[:0], builder: r.builder,
+		arena: r.arena[:0], storedKey: r.storedKey, pairs: r.pairs[:0], epochs: r.epochs, packed: r.packed[:0], builder: r.builder,
 	}
 }
 
@@ -136,7 +135,7 @@ func (r *Reader) ReadRecord(key []byte) (record Record, err error) {
 	} else {
 		r.Cost += admission.SeekCost
 		r.arena, err = r.cache.appendRecord(r.arena, r.dataPrefix, key, func(buffer []byte) ([]byte, error) {
-			return r.appendVersion(buffer, key, math.MaxUint64)
+			return appendValue(buffer, r.history.engine, r.storedKey)
 		})
 	}
 	if err != nil || len(r.arena) == start {
@@ -156,14 +155,14 @@ func (r *Reader) appendFromCursor() error {
 		}
 		r.gapStart = append(r.gapStart[:0], r.storedKey...)
 	}
-	if r.cursor.Valid() && bytes.Equal(trimVersion(r.cursor.Key()), r.storedKey) {
+	if r.cursor.Valid() && bytes.Equal(r.cursor.Key(), r.storedKey) {
 		r.arena = append(r.arena, r.cursor.Value()...)
 	}
 	return r.cursor.Error()
 }
 
 func (r *Reader) isCursorBelowKey() bool {
-	return r.cursor.Valid() && bytes.Compare(trimVersion(r.cursor.Key()), r.storedKey) < 0
+	return r.cursor.Valid() && bytes.Compare(r.cursor.Key(), r.storedKey) < 0
 }
 
 // maxCursorStepCount is the number of steps that cost about as much as a seek.
@@ -201,41 +200,15 @@ func (r *Reader) Get(key []byte, snapshot kv.Version) ([]byte, error) {
 // getVisibleValue returns the value at snapshot of a key with the given latest record, or nil.
 func (r *Reader) getVisibleValue(key []byte, record *Record, snapshot kv.Version) ([]byte, error) {
 	r.NewestVersion = max(r.NewestVersion, record.Version)
-	if record.Version > snapshot {
-		return r.getReplacedValue(key, snapshot)
-	} else if record.Exists() {
+	switch {
+	case record.Exists() && record.Version <= snapshot:
 		return record.Value, nil
+	case record.Exists():
+		return r.getReplacedValue(key, record, snapshot)
+	case r.changes.MayHaveDeletions(keys.Span{Start: key}, snapshot):
+		return r.getFromHistory(key, snapshot)
 	}
 	return nil, nil
-}
-
-func trimVersion(storedKey []byte) []byte { return storedKey[:engine.SplitKey(storedKey)] }
-
-// appendVersion appends the newest encoded record of key at or below snapshot.
-func (r *Reader) appendVersion(buffer, key []byte, snapshot kv.Version) (_ []byte, err error) {
-	iterator, err := r.history.engine.NewIter(nil)
-	if err != nil {
-		return buffer, err
-	}
-	r.seekKey = engine.AppendVersionSuffix(r.appendStoredKey(r.seekKey[:0], keys.DataSpace, key), uint64(snapshot))
-	if iterator.SeekPrefixGE(r.seekKey) {
-		buffer = append(buffer, iterator.Value()...)
-	}
-	return buffer, iterator.Close()
-}
-
-// getReplacedValue returns the value at snapshot of a key whose latest record is above snapshot.
-func (r *Reader) getReplacedValue(key []byte, snapshot kv.Version) (_ []byte, err error) {
-	start := len(r.arena)
-	r.Cost += admission.SeekCost
-	if r.arena, err = r.appendVersion(r.arena, key, snapshot); err != nil || len(r.arena) == start {
-		return nil, err
-	}
-	var record Record
-	if err := record.decode(r.arena[start:len(r.arena):len(r.arena)]); err != nil || !record.Exists() {
-		return nil, err
-	}
-	return record.Value, nil
 }
 
 // Iterate calls visit for the records in span until it returns false. The arguments are valid during the call only.
@@ -260,13 +233,12 @@ func (r *Reader) iterateSpace(space keys.Space, span keys.Span, isReverse bool, 
 	// Next would step over every overwritten value of a hot row that the memtable still holds.
 	start, step := (*pebble.Iterator).First, (*pebble.Iterator).NextPrefix
 	if isReverse {
-		start, step = func(iterator *pebble.Iterator) bool { return iterator.Last() && r.moveToLatest(iterator) },
-			func(iterator *pebble.Iterator) bool { return iterator.Prev() && r.moveToLatest(iterator) }
+		start, step = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
 	}
 	for hasMore := start(iterator); hasMore; hasMore = hasMore && err == nil && step(iterator) {
 		value := iterator.Value()
 		r.Cost += admission.ScannedRowCost + admission.ReadByteCost*admission.Cost(len(value))
-		hasMore, err = visit(r.getRelativeKey(trimVersion(iterator.Key())), value)
+		hasMore, err = visit(r.getRelativeKey(iterator.Key()), value)
 	}
 	if closeError := iterator.Close(); closeError != nil {
 		return errors.Join(err, closeError)
@@ -274,20 +246,14 @@ func (r *Reader) iterateSpace(space keys.Space, span keys.Span, isReverse bool, 
 	return err
 }
 
-// moveToLatest moves back to the newest version of the current key.
-func (r *Reader) moveToLatest(iterator *pebble.Iterator) bool {
-	r.seekKey = append(r.seekKey[:0], trimVersion(iterator.Key())...)
-	if !iterator.Prev() || !bytes.Equal(trimVersion(iterator.Key()), r.seekKey) {
-		return iterator.Next()
-	}
-	return iterator.SeekGE(r.seekKey)
-}
-
 // HasChanged reports whether a key of span was written above version. It fails on an intent that is not ignored.
 func (r *Reader) HasChanged(span keys.Span, version kv.Version) (hasChanged bool, err error) {
 	if span.IsPoint() {
 		record, err := r.ReadLatest(span.Start)
-		return record.Version > version, err
+		if err != nil || record.Exists() {
+			return record.Version > version, err
+		}
+		return r.HasDeletions(span, version)
 	}
 	if err := r.CheckIntents(span); err != nil {
 		return false, err
@@ -296,5 +262,8 @@ func (r *Reader) HasChanged(span keys.Span, version kv.Version) (hasChanged bool
 		hasChanged = record.Version > version
 		return !hasChanged, nil
 	})
-	return hasChanged, err
+	if err != nil || hasChanged {
+		return hasChanged, err
+	}
+	return r.HasDeletions(span, version)
 }

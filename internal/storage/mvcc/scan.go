@@ -1,7 +1,9 @@
 package mvcc
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
@@ -10,6 +12,8 @@ import (
 )
 
 const (
+	// maxRestoredKeyCount bounds the deleted keys per epoch that one scan restores from history.
+	maxRestoredKeyCount = 256
 	// manyFollowedCount is the number of rows after which a request reads the rest through an iterator, past the cache.
 	manyFollowedCount = 64
 )
@@ -38,8 +42,19 @@ func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
 	if err := r.CheckIntents(keys.Span{Start: read.Start, End: read.End}); err != nil {
 		return kv.Result{}, err
 	}
-	err := s.scan()
-	return s.makeResult(), err
+	startCost := r.Cost
+	if err := s.scan(); err != nil {
+		return kv.Result{}, err
+	}
+	if options.Selector == nil {
+		return s.restoreDeletedPairs()
+	}
+	if hasDeletions, err := r.HasDeletions(read.GetCoveredSpan(s.resume), options.Snapshot); !hasDeletions {
+		return s.makeResult(), err
+	}
+	// Deleted rows are merged by key, so the scan is repeated for whole pairs.
+	options.MaxCost, options.Selector, options.IsPacked = options.MaxCost+r.Cost-startCost, nil, false
+	return r.Read(read, options)
 }
 
 // scanner is the state of one Read.
@@ -109,7 +124,7 @@ func (s *scanner) scanEngine(span keys.Span) error {
 			key, value = s.retain(key), s.retain(value)
 		}
 		if record.Version > s.options.Snapshot {
-			if value, err = s.getReplacedValue(key, s.options.Snapshot); err != nil {
+			if value, err = s.getReplacedValue(key, record, s.options.Snapshot); err != nil {
 				return false, err
 			}
 		}
@@ -221,4 +236,45 @@ func (s *scanner) followEntry(rowKey []byte) ([]byte, error) {
 		return nil, fmt.Errorf("index entry refers to a row that is absent at snapshot %d", s.options.Snapshot)
 	}
 	return value, err
+}
+
+// restoreDeletedPairs completes the result with the keys that were deleted above the snapshot.
+func (s *scanner) restoreDeletedPairs() (kv.Result, error) {
+	r, read, options, start, resume := s.Reader, &s.read, &s.options, s.pairStart, s.resume
+	var deletedKeys [][]byte
+	var currentEpoch uint32
+	var countInEpoch int
+	covered := read.GetCoveredSpan(resume)
+	err := r.iterateDeletions(covered, options.Snapshot, read.Reverse, func(key []byte, epoch uint32) bool {
+		if epoch != currentEpoch {
+			currentEpoch, countInEpoch = epoch, 0
+		}
+		if !covered.Contains(key) {
+			return false
+		}
+		key = r.retain(key)
+		deletedKeys = append(deletedKeys, key)
+		if countInEpoch++; countInEpoch < maxRestoredKeyCount {
+			return true
+		}
+		resume = read.MakeResumeAfter(key)
+		covered = read.GetCoveredSpan(resume)
+		return false
+	})
+	if err != nil || deletedKeys == nil {
+		return kv.Result{Pairs: r.pairs[start:], Resume: resume}, err
+	}
+	for _, key := range deletedKeys {
+		value, err := r.getFromHistory(key, options.Snapshot)
+		if err == nil {
+			err = s.addRow(key, value)
+		}
+		if err != nil {
+			return kv.Result{}, err
+		}
+	}
+	pairs := slices.DeleteFunc(r.pairs[start:], func(pair kv.Pair) bool { return !covered.Contains(pair.Key) })
+	slices.SortFunc(pairs, func(left, right kv.Pair) int { return read.CompareKeys(left.Key, right.Key) })
+	pairs = slices.CompactFunc(pairs, func(left, right kv.Pair) bool { return bytes.Equal(left.Key, right.Key) })
+	return read.ApplyLimit(kv.Result{Pairs: pairs, Resume: resume}), nil
 }

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"container/list"
-	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -128,10 +127,6 @@ func (b *segmentBuilder) reset() {
 func (b *segmentBuilder) add(key []byte, record *Record) bool {
 	if count := len(b.entries); count == maxSegmentEntryCount || count > 0 && len(b.data)+len(key)+len(record.Value) > maxSegmentDataSize {
 		return false
-	}
-	if !record.Exists() {
-		// A scan must not count a tombstone, and reads a key with this version from the engine.
-		record = &Record{Version: math.MaxUint64}
 	}
 	b.entries = append(b.entries, segmentEntry{keyStart: uint32(len(b.data)), valueStart: uint32(len(b.data) + len(key))})
 	b.data, b.versions = append(append(b.data, key...), record.Value...), append(b.versions, record.Version)

@@ -95,10 +95,7 @@ func (r *Reader) getSegmentValue(source *segment, index int, snapshot kv.Version
 		return r.Get(source.getKey(index), snapshot)
 	}
 	r.NewestVersion = max(r.NewestVersion, source.versions[index])
-	if value := source.getValue(index); len(value) > 0 {
-		return value, nil
-	}
-	return nil, nil
+	return source.getValue(index), nil
 }
 
 // getThroughSegments is Get for one of many keys.

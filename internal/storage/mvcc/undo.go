@@ -1,13 +1,104 @@
 package mvcc
 
 import (
+	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
+
+const versionLength = 8
+
+func appendVersion(key []byte, version kv.Version) []byte {
+	return binary.BigEndian.AppendUint64(key, uint64(version))
+}
+
+func splitHistoryKey(historyKey []byte) ([]byte, kv.Version) {
+	length := len(historyKey) - versionLength
+	return historyKey[:length], kv.Version(binary.BigEndian.Uint64(historyKey[length:]))
+}
+
+// listEpochs returns the epochs with history above version, valid until the next call.
+func (r *Reader) listEpochs(version kv.Version) (epochs []uint32, err error) {
+	r.epochs, err = r.changes.AppendEpochsAfter(r.epochs[:0], version)
+	if len(r.epochs) > 0 {
+		r.lowestEpoch = min(r.lowestEpoch, r.epochs[0])
+	}
+	return r.epochs, err
+}
+
+// getReplacedValue returns the value at snapshot of a key whose latest record is above snapshot.
+func (r *Reader) getReplacedValue(key []byte, latest *Record, snapshot kv.Version) ([]byte, error) {
+	if value, err := r.rewindRecord(latest, snapshot); value != nil || err != nil {
+		return value, err
+	}
+	return r.getFromHistory(key, snapshot)
+}
+
+// getFromHistory returns the value at snapshot of a key from the first record that moved to history above snapshot. An
+// insert replaces nothing and leaves no history.
+func (r *Reader) getFromHistory(key []byte, snapshot kv.Version) ([]byte, error) {
+	epochs, err := r.listEpochs(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	key = key[:len(key):len(key)]
+	span := keys.Span{Start: appendVersion(key, snapshot+1), End: appendVersion(key, math.MaxUint64)}
+	var replaced Record
+	for _, epoch := range epochs {
+		for _, kind := range [...]byte{keys.UpdateHistory, keys.DeleteHistory} {
+			err := r.iterateSpace(keys.MakeHistorySpace(kind, epoch), span, false, func(historyKey, value []byte) (bool, error) {
+				span.End = r.retain(historyKey)
+				return false, replaced.decode(r.retain(value))
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+		if replaced.Exists() {
+			break
+		}
+	}
+	return r.rewindRecord(&replaced, snapshot)
+}
+
+// iterateDeletions calls visit for each deletion above version in span, epoch by epoch, until it returns false for
+// that epoch.
+func (r *Reader) iterateDeletions(span keys.Span, version kv.Version, isReverse bool, visit func(key []byte, epoch uint32) bool) error {
+	if !r.changes.MayHaveDeletions(span, version) {
+		return nil
+	}
+	epochs, err := r.listEpochs(version)
+	if err != nil {
+		return err
+	}
+	span = span.Widen()
+	// An End of key+0x00 sorts below that key's history.
+	historySpan := keys.Span{Start: span.Start, End: append(span.End[:len(span.End):len(span.End)], 0xff)}
+	for _, epoch := range epochs {
+		err := r.iterateSpace(keys.MakeHistorySpace(keys.DeleteHistory, epoch), historySpan, isReverse, func(historyKey, _ []byte) (bool, error) {
+			key, deletedAt := splitHistoryKey(historyKey)
+			return deletedAt <= version || !span.Contains(key) || visit(key, epoch), nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// HasDeletions reports whether a key of span was deleted above version.
+func (r *Reader) HasDeletions(span keys.Span, version kv.Version) (isFound bool, err error) {
+	err = r.iterateDeletions(span, version, false, func([]byte, uint32) bool {
+		isFound = true
+		return false
+	})
+	return isFound, err
+}
 
 func appendOutcomeKey(buffer []byte, epoch uint32, databasePrefix []byte, id message.CommitID) []byte {
 	return message.AppendCommitID(keys.MakeHistorySpace(keys.CommitHistory, epoch).AppendKey(buffer, databasePrefix), id)

@@ -8,10 +8,11 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
-	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
+
+const undoSpaceSize = 4 << 10
 
 // Writer builds the Pebble batch of one command. The batch has no index and no engine, so its methods cannot fail.
 type Writer struct {
@@ -22,6 +23,8 @@ type Writer struct {
 	// historyBatch follows batch, so that the memtable receives each space's keys as one ascending sequence.
 	batch, historyBatch pebble.Batch
 	storedKey, value    []byte
+	// undoSpace is the unused rest of an allocation for the results of Commit.
+	undoSpace []byte
 }
 
 // Reset prepares w for a command on one incarnation of a database, and reuses its buffers.
@@ -56,18 +59,41 @@ func (w *Writer) setStoredKey(batch *pebble.Batch, value []byte) {
 	}
 }
 
-// SetRecord stores one version of key. A record without a value is a tombstone.
+// SetRecord stores record as it is, without history.
 func (w *Writer) SetRecord(key []byte, record *Record) {
-	w.value = record.append(w.value[:0])
-	w.storedKey = append(keys.DataSpace.AppendKey(w.storedKey[:0], w.dataPrefix), key...)
-	w.storedKey = engine.AppendVersionSuffix(w.storedKey, uint64(record.Version))
-	w.setStoredKey(&w.batch, w.value)
+	w.value = w.value[:0]
+	if record.Exists() {
+		w.value = record.append(w.value)
+	}
+	w.Set(keys.DataSpace, w.dataPrefix, key, w.value)
 }
 
-// Commit adds a version of key. Nothing collects the old ones yet.
-func (w *Writer) Commit(key, value []byte, version kv.Version, _ *Record) (undo []byte) {
-	w.SetRecord(key, &Record{Version: version, Value: value})
-	return nil
+// Commit replaces the record of key by value at version. An empty value deletes the key. It returns the new record's
+// Undo, which stays valid, or else moves the previous record to history.
+func (w *Writer) Commit(key, value []byte, version kv.Version, previous *Record) (undo []byte) {
+	if previous.Exists() && len(value) > 0 {
+		if cap(w.undoSpace) < 2*maxInlineUndoSize {
+			w.undoSpace = make([]byte, 0, undoSpaceSize)
+		}
+		undo = appendUndo(w.undoSpace, value, version, previous)
+		w.undoSpace = undo[len(undo):]
+	}
+	w.SetRecord(key, &Record{Version: version, Value: value, Undo: undo})
+	if previous.Exists() && len(undo) == 0 {
+		w.addHistory(key, value, version, previous)
+	}
+	return undo
+}
+
+func (w *Writer) addHistory(key, value []byte, version kv.Version, previous *Record) {
+	kind := byte(keys.UpdateHistory)
+	if len(value) == 0 {
+		kind = keys.DeleteHistory
+	}
+	w.storedKey = keys.MakeHistorySpace(kind, getEpoch(version)).AppendKey(w.storedKey[:0], w.dataPrefix)
+	w.storedKey = appendVersion(append(w.storedKey, key...), version)
+	w.value = (&Record{Version: previous.Version, Value: previous.Value, Undo: previous.Undo}).append(w.value[:0])
+	w.setStoredKey(&w.historyBatch, w.value)
 }
 
 // DeleteSpan removes the records in span with one range tombstone, and without history.

@@ -16,7 +16,6 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
-	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/replica"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,7 +51,7 @@ func NewCluster(t testing.TB) *Cluster { return NewClusterWithClock(t, clock.Sys
 
 // NewClusterWithClock is NewCluster with the clock of the storage side's timeouts, leases and budgets.
 func NewClusterWithClock(t testing.TB, source clock.Clock) *Cluster {
-	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Comparer: engine.Comparer, Logger: quietLogger{pebble.DefaultLogger}, DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20})
+	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quietLogger{pebble.DefaultLogger}, DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20})
 	require.NoError(t, err)
 	cluster := &Cluster{Engine: engine, t: t}
 	cluster.Client = cluster.NewClient(kvclient.Config{})
