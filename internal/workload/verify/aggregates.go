@@ -10,7 +10,8 @@ import (
 
 // The counter is the number of events of kind 1, which no index covers. An increment adds one such event, numbered by
 // a filtered count, so two increments return the same number unless a scan conflicts with the rows that it rejected or
-// did not find. Transfers keep the sum of the balances constant. An account is its partner's partner.
+// did not find. Transfers keep the sum of the balances constant. An account is its partner's partner. A
+// trigger logs the changes of every tenth balance.
 const (
 	accountCount   = 200
 	initialBalance = 1_000_000
@@ -27,6 +28,13 @@ var aggregateSchema = fmt.Sprintf(`
 	CREATE TABLE events (id bigint PRIMARY KEY, kind int, number bigint);
 	CREATE TABLE accounts (id int PRIMARY KEY, partner_id int, region int, balance bigint, {padding});
 	CREATE INDEX accounts_balance ON accounts (balance);
+	CREATE TABLE movements (id serial PRIMARY KEY, account_id int REFERENCES accounts, amount bigint);
+	CREATE INDEX ON movements (account_id);
+	CREATE FUNCTION log_movement() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		INSERT INTO movements (account_id, amount) VALUES (NEW.id, NEW.balance - OLD.balance);
+		RETURN NULL;
+	END $$;
+	CREATE TRIGGER log_movement AFTER UPDATE ON accounts FOR EACH ROW WHEN (NEW.id %% 10 = 0) EXECUTE FUNCTION log_movement();
 	INSERT INTO accounts (id, partner_id, region, balance)
 		SELECT id, %[2]d + 1 - id, 0, %[1]d FROM generate_series(1, %[2]d) AS id`, initialBalance, accountCount)
 
@@ -93,7 +101,7 @@ func transferBalance(s *session) {
 
 func compareBalances(s *session) {
 	region := s.random.IntN(regionCount)
-	switch s.random.IntN(7) {
+	switch s.random.IntN(8) {
 	case 0:
 		s.recordStatement(compareStep, `SELECT sum(balance), $1::bigint FROM accounts`, totalBalance)
 	case 1:
@@ -115,6 +123,9 @@ func compareBalances(s *session) {
 				FROM accounts JOIN accounts AS partner ON partner.id = accounts.partner_id WHERE accounts.id = $1`, id))
 			s.query(compareStep, `SELECT sum(balance), $2::bigint FROM accounts WHERE partner_id <> $1`, id, totalBalance-balance)
 		})
+	case 6:
+		s.recordStatement(compareStep, `SELECT balance, $2::bigint + (SELECT coalesce(sum(amount), 0) FROM movements WHERE account_id = accounts.id)
+			FROM accounts WHERE id = $1`, 10*(1+s.random.IntN(accountCount/10)), initialBalance)
 	default:
 		s.recordTransaction(func() {
 			subtotal := getSingleValue(s.query(history.Step{}, `SELECT coalesce(sum(balance), 0) FROM accounts WHERE region < $1`, region))

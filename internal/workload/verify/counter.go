@@ -8,10 +8,11 @@ import (
 
 const (
 	counterSchema = `
-		CREATE TABLE counters (id int PRIMARY KEY, value bigint NOT NULL, guard int CHECK (guard = 0));
+		CREATE TABLE counters (id int PRIMARY KEY, value bigint NOT NULL, guard int NOT NULL);
 		INSERT INTO counters VALUES (1, 0, 0)`
-	incrementSQL   = `UPDATE counters SET value = value + 1, guard = $2 WHERE id = $1`
-	readCounterSQL = `SELECT value FROM counters WHERE id = $1`
+	incrementSQL        = `UPDATE counters SET value = value + 1, guard = $2 WHERE id = $1`
+	invalidIncrementSQL = `UPDATE counters SET value = value + 1, guard = NULL WHERE id = $1 RETURNING value`
+	readCounterSQL      = `SELECT value FROM counters WHERE id = $1`
 )
 
 var (
@@ -31,8 +32,15 @@ func makeCounterScenario() scenario {
 // makeHotRowScenario has enough clients that updates queue on each query node, with failing ones among them.
 func makeHotRowScenario() scenario {
 	hotRow := makeCounterScenario()
-	hotRow.clientCount, hotRow.interval = 16, 10*time.Millisecond
+	hotRow.clientCount, hotRow.interval = 12, 15*time.Millisecond
 	return hotRow
+}
+
+// makeCheckedHotRowScenario adds a CHECK constraint, so that query nodes must compute and verify each new row.
+func makeCheckedHotRowScenario() scenario {
+	checked := makeHotRowScenario()
+	checked.schema += "; ALTER TABLE counters ADD CHECK (value >= 0)"
+	return checked
 }
 
 // makeThrottleScenario offers several times the work that throttledBudget admits.
@@ -59,7 +67,7 @@ func runCounterOperation(s *session) {
 	case choice < 5:
 		readCounter(s)
 	case choice == 5:
-		s.record(func() { s.query(history.Step{Action: history.Violate}, incrementSQL+" RETURNING value", 1, 1) })
+		s.record(func() { s.query(history.Step{Action: history.Violate}, invalidIncrementSQL, 1) })
 	case choice == 6:
 		s.recordTransaction(func() { s.query(incrementStep, incrementSQL+" RETURNING value", 1, 0) })
 	case choice == 7:

@@ -20,6 +20,7 @@ var deletionProbes = []struct{ before, after string }{
 	{`SELECT id FROM markers`, `INSERT INTO markers VALUES (0)`},
 	{`SELECT nextval('markers_id_seq')`, `SELECT nextval('markers_id_seq')`},
 	{`SELECT count(*) FROM pg_tables`, `SELECT count(*) FROM pg_tables`},
+	{`CREATE TEMPORARY TABLE copies AS TABLE markers`, `SELECT id FROM copies`},
 	{`BEGIN; SELECT id FROM markers WHERE id = 1`, `SELECT id FROM markers WHERE id = 1`},
 	{`BEGIN; SELECT count(*) FROM pg_tables`, `SELECT count(*) FROM pg_tables`},
 	{`BEGIN; INSERT INTO markers VALUES (-1)`, `COMMIT`},

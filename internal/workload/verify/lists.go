@@ -40,6 +40,8 @@ const (
 var (
 	appendSQL    = fmt.Sprintf(upsertTemplate, "$1", "$2", concatenation)
 	overwriteSQL = fmt.Sprintf(upsertTemplate, "$1", "$2", "excluded.elements")
+
+	lockingClauses = []string{"", "", "", " FOR UPDATE", " FOR UPDATE", " FOR SHARE"}
 )
 
 // listGenerator is shared by the clients of one database.
@@ -123,10 +125,7 @@ func (g *listGenerator) append(s *session) {
 // readAndOverwrite appends on the client, so that a lost update drops an element.
 func (g *listGenerator) readAndOverwrite(s *session) {
 	step := g.makeAppend(s, s.random.IntN(elementLane))
-	statement := selectLists + "id = $1"
-	if s.random.IntN(3) == 0 {
-		statement += " FOR UPDATE"
-	}
+	statement := selectLists + "id = $1" + lockingClauses[s.random.IntN(len(lockingClauses))]
 	var elements []int64
 	if rows := s.query(makeListRead(step.Key, step.Key), statement, step.Key); len(rows) > 0 {
 		elements = append(elements, rows[0][1:]...)

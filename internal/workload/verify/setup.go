@@ -112,6 +112,7 @@ func (r *Run) planDatabases(prefix string) {
 		idleNames = append(idleNames, add(fmt.Sprint("idle", index), nil, 0, idleCounter))
 	}
 	add("throttled", throttledBudget, 0, makeThrottleScenario())
+	add("checked", largeBudget, 0, makeCheckedHotRowScenario())
 	// The last two scenarios connect to databases of their own.
 	add("hot", largeBudget, 0, makeHotRowScenario(), makeIdleScenario(idleNames), makeDeletionScenario(prefix+"_reused"))
 }

@@ -188,7 +188,7 @@ func TestErrors(t *testing.T) {
 		{"hang", Errors, "no answer", failWith(history.Error{IsTimeout: true})},
 		{"undocumented", Errors, "XX000 is not documented", failWith(history.Error{SQLState: "XX000"})},
 		{"code of another scenario", Errors, "23505 is not documented", failWith(history.Error{SQLState: "23505"})},
-		{"neighbor's error in a batch", Errors, "valid row", failWith(history.Error{SQLState: "23514"})},
+		{"neighbor's error in a batch", Errors, "valid row", failWith(history.Error{SQLState: "23502"})},
 	})
 	runTestCases(t, history.Counter, []testCase{{"throttled under budget", Throttling, "under its budget", failWith(throttleError)}})
 }

@@ -21,8 +21,8 @@ const (
 var (
 	// scenarioCodes are those that a scenario provokes.
 	scenarioCodes = map[history.Scenario][]sqlstate.Code{
-		history.Counter:     {sqlstate.CheckViolation},
-		history.Throttle:    {sqlstate.CheckViolation},
+		history.Counter:     {sqlstate.NotNullViolation},
+		history.Throttle:    {sqlstate.NotNullViolation},
 		history.Load:        {sqlstate.UniqueViolation},
 		history.Constraints: {sqlstate.UniqueViolation, sqlstate.ForeignKeyViolation},
 		history.Deletion:    {sqlstate.DatabaseDropped, sqlstate.InvalidPassword},
