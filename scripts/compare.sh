@@ -26,7 +26,7 @@ set -euo pipefail
 : "${BALTRADB:=$(dirname "$0")/../bin/baltradb}"
 : "${POSTGRES_BIN:=$(pg_config --bindir 2>/dev/null || true)}"
 : "${POSTGRES_USER:=nobody}"                # runs PostgreSQL if this script runs as root
-: "${DEV_ARGUMENTS:=--query-nodes 1 --node-cpus 2}"
+: "${DEV_ARGUMENTS:=--query-nodes 1}"
 : "${FLEET_ARGUMENTS:=--databases 200 --active-percent 25 --connections 150 --rate 8000}"
 : "${APP_MIX_ARGUMENTS:=--databases 32 --active-percent 50 --first-query-rate 0 --warmup 2s}"
 : "${NOISY_ARGUMENTS:=}"

@@ -90,11 +90,7 @@ func (c *connection) reportFatalError(output []byte, cause *sqlstate.Error) {
 	if _, err := c.transport.Write(appendError(output, 'E', &fatal)); err != nil {
 		return
 	}
-	socket := c.socket
-	if wrapped, isWrapped := socket.(*rawio.Conn); isWrapped {
-		socket = wrapped.Conn
-	}
-	if tcp, isTCP := socket.(*net.TCPConn); isTCP && tcp.CloseWrite() == nil {
+	if tcp, isTCP := c.socket.(*rawio.Conn); isTCP && tcp.CloseWrite() == nil {
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
 }

@@ -66,10 +66,10 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
 	for !s.isDraining.Load() {
-		socket, err := listener.Accept()
+		socket, err := rawio.Listener{Listener: listener}.Accept()
 		switch {
 		case err == nil:
-			go s.serveConnection(&connection{socket: wrapSocket(socket)})
+			go s.serveConnection(&connection{socket: socket})
 		case s.isDraining.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -79,15 +79,6 @@ func (s *Server) Serve(listener net.Listener) error {
 		}
 	}
 	return nil
-}
-
-func wrapSocket(socket net.Conn) net.Conn {
-	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
-		if wrapped, err := rawio.NewConn(tcp); err == nil {
-			return wrapped
-		}
-	}
-	return socket
 }
 
 // ServeTunnel serves one connection whose transport the caller has secured, and returns after closing it. The client

@@ -146,10 +146,13 @@ func decodeStartup(version uint32, fields fieldReader) (parameters startupParame
 	return parameters, fields.finish()
 }
 
+// optionEscapes turns an escaped space into NUL, so that it separates no words.
+var optionEscapes = strings.NewReplacer(`\\`, `\`, `\ `, "\x00")
+
 // ParseOptions returns the settings in the options parameter of a connection: "-c name=value --name=value", where a
 // backslash escapes a space. It ignores other words, such as the routing hints of hosting services.
 func ParseOptions(options string) (settings [][2]string) {
-	words := strings.Fields(strings.NewReplacer(`\\`, `\`, `\ `, "\x00").Replace(options))
+	words := strings.Fields(optionEscapes.Replace(options))
 	for index, word := range words {
 		isOption := strings.HasPrefix(word, "-c") || strings.HasPrefix(word, "--")
 		if isOption {

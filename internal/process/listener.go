@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/baltra/baltradb/internal/rawio"
 )
 
 // ShutdownTimeout is how long a node waits for running requests when it stops.
@@ -30,7 +32,7 @@ func (s Security) CheckAddress(flag, address string) error {
 // ServeHTTP serves handler on listener, with TLS if s has a certificate, until ctx ends. It then waits up to
 // ShutdownTimeout for running requests.
 func (s Security) ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
-	if s.TLSConfig != nil {
+	if listener = (rawio.Listener{Listener: listener}); s.TLSConfig != nil {
 		listener = tls.NewListener(listener, s.TLSConfig)
 	}
 	server := &http.Server{

@@ -16,6 +16,7 @@ import (
 // Conn is a TCP connection with cheaper reads and writes. One goroutine at a time may read, and one may write.
 type Conn struct {
 	net.Conn
+	tcp         *net.TCPConn
 	raw         syscall.RawConn
 	read, write operation
 }
@@ -36,9 +37,24 @@ func NewConn(connection *net.TCPConn) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Conn: connection, raw: raw, read: operation{number: syscall.SYS_READ}, write: operation{number: syscall.SYS_WRITE}}
+	c := &Conn{Conn: connection, tcp: connection, raw: raw, read: operation{number: syscall.SYS_READ}, write: operation{number: syscall.SYS_WRITE}}
 	c.read.run, c.write.run = c.read.callSystem, c.write.callSystem
 	return c, nil
+}
+
+// CloseWrite shuts down the sending direction.
+func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }
+
+// Listener wraps the TCP connections that it accepts.
+type Listener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if tcp, isTCP := accepted.(*net.TCPConn); isTCP {
+		return NewConn(tcp)
+	}
+	return accepted, err
 }
 
 func (o *operation) callSystem(descriptor uintptr) bool {

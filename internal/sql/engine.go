@@ -7,8 +7,6 @@ package sql
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"log/slog"
 	"runtime"
 
@@ -84,45 +82,3 @@ func NewEngine(options Options) *Engine {
 
 // Close stops the engine's background work. Its sessions must have been closed.
 func (e *Engine) Close() { e.tenants.close() }
-
-// Login is a client's attempt to connect to a database, which may not exist.
-type Login struct {
-	engine *Engine
-	name   string
-	// database is nil if there is none with the name.
-	database kv.Database
-	header   kv.Header
-	stored   kv.Catalog
-	// cached is the node's catalog of the database when the login started, or nil.
-	cached *committedCatalog
-}
-
-// StartLogin reads a database's header and catalog. Only the password check reveals whether the database exists.
-func (e *Engine) StartLogin(ctx context.Context, userName, databaseName string) (*Login, error) {
-	login := &Login{engine: e, name: userName}
-	if userName != databaseName || !tenant.IsValidName(databaseName) {
-		return login, nil
-	}
-	var cachedVersion kv.Version
-	if state := e.tenants.find(databaseName); state != nil {
-		if login.cached = state.catalog.Load(); login.cached != nil {
-			cachedVersion = login.cached.version
-		}
-	}
-	database, header, stored, err := e.options.Cluster.OpenDatabase(ctx, databaseName, cachedVersion)
-	if errors.Is(err, kv.ErrDatabaseNotFound) {
-		return login, nil
-	}
-	login.database, login.header, login.stored = database, header, stored
-	return login, err
-}
-
-// StartConversation starts the SCRAM exchange; see tenant.Authenticator.
-func (l *Login) StartConversation(certificateHash []byte) (*tenant.Conversation, error) {
-	return l.engine.options.Authenticator.StartConversation(l.name, l.header.Verifier, certificateHash)
-}
-
-// CheckPassword returns SQLSTATE 28P01 unless password is the database's.
-func (l *Login) CheckPassword(ctx context.Context, password string) error {
-	return l.engine.options.Authenticator.CheckPassword(ctx, l.name, l.header.Verifier, password)
-}

@@ -14,7 +14,6 @@ import (
 	"github.com/baltra/baltradb/internal/sql/plpgsql"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/temporary"
-	"github.com/baltra/baltradb/internal/tenant"
 )
 
 // Session is one client's connection to a database. Only Interrupt is safe for concurrent use.
@@ -50,6 +49,8 @@ type Session struct {
 	unit        retryUnit
 	executorTxn executorTxn
 	claimingTxn claimingTxn
+	// isLoginUnverified is set from a reused login until the first commit.
+	isLoginUnverified bool
 	// isBorrowing is set while the session's statement runs in the transaction of a batch.
 	isBorrowing bool
 	// hasQueuedCommit is set during a simple query that ends with COMMIT.
@@ -93,35 +94,6 @@ type SessionOptions struct {
 	// IsSingleRequest is set for a session that serves one HTTP request. Its output is sent only by Flush, and it is
 	// not charged for a handshake.
 	IsSingleRequest bool
-}
-
-// OpenSession returns a suspended session. The client must have proven the password.
-func (l *Login) OpenSession(options SessionOptions) (*Session, error) {
-	if l.database == nil {
-		return nil, tenant.NewLoginError(l.name)
-	}
-	state, err := l.engine.tenants.acquire(l.name, l.header.Incarnation, l.database)
-	if err != nil {
-		return nil, err
-	}
-	s := newSession(l.engine, state, options)
-	s.Resume()
-	defer s.Suspend()
-	if s.committed, err = s.installCatalog(l.stored, l.cached); err == nil {
-		err = s.initializeSettings()
-	}
-	if err != nil {
-		l.engine.tenants.release(state)
-		return nil, err
-	}
-	l.engine.metrics.sessionCount.Inc()
-	if options.IsSingleRequest {
-		s.meter.Charge(admission.RequestUnit)
-	} else {
-		s.meter.Charge(admission.ConnectionCost)
-	}
-	s.applyState()
-	return s, nil
 }
 
 // initializeSettings applies the defaults of ALTER DATABASE, and then the client's startup parameters.

@@ -161,7 +161,7 @@ func (s *Session) commitEffects() error {
 		if err != nil {
 			return err
 		}
-		if s.state.hasSchemaChange {
+		if s.isLoginUnverified = false; s.state.hasSchemaChange {
 			s.publishOwnCatalog(version)
 		}
 	}

@@ -9,9 +9,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/url"
 	"strconv"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/coder/websocket"
@@ -74,57 +73,64 @@ func (h *handler) serveQuery(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (h *handler) runRequest(writer http.ResponseWriter, request *http.Request) error {
-	session, err := h.openSession(request, &encoder{
-		writer:      writer,
-		isRawText:   request.Header.Get("Neon-Raw-Text-Output") == "true",
-		isArrayMode: request.Header.Get("Neon-Array-Mode") == "true",
-	})
+	credentials, err := parseCredentials(request.Header.Get("Neon-Connection-String"))
 	if err != nil {
 		return err
 	}
-	defer session.Close()
-	defer context.AfterFunc(request.Context(), func() { session.Interrupt(errDisconnected) })()
-
-	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transferTimeout))
-	body := chargedReader{source: http.MaxBytesReader(writer, request.Body, maxRequestSize), account: session.GetMemoryAccount()}
-	defer body.release()
-	text, err := io.ReadAll(&body)
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "request body exceeds the limit of %d bytes", maxRequestSize)
-	} else if err != nil {
+	options := sql.SessionOptions{Parameters: credentials.parameters, IsSingleRequest: true, Client: &encoder{
+		writer:      writer,
+		isRawText:   request.Header.Get("Neon-Raw-Text-Output") == "true",
+		isArrayMode: request.Header.Get("Neon-Array-Mode") == "true",
+	}}
+	session, err := h.reuseOrOpenSession(request.Context(), credentials, options)
+	if err != nil {
 		return err
 	}
-	_ = http.NewResponseController(writer).SetReadDeadline(time.Time{})
+	closeSession := sync.OnceFunc(session.Close)
+	defer closeSession()
 
+	body := chargedReader{source: http.MaxBytesReader(writer, request.Body, maxRequestSize), account: session.GetMemoryAccount()}
+	defer body.release()
+	text, err := readBody(writer, &body)
+	if err != nil {
+		return err
+	}
+	if err := answerRequest(session, request, text); !session.IsLoginOutdated(err) {
+		return err
+	}
+	// The first session may hold advisory locks.
+	closeSession()
+	current, err := h.openSession(request.Context(), credentials, options)
+	if err != nil {
+		return err
+	}
+	defer current.Close()
+	return answerRequest(current, request, text)
+}
+
+func readBody(writer http.ResponseWriter, body io.Reader) ([]byte, error) {
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transferTimeout))
+	text, err := io.ReadAll(body)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "request body exceeds the limit of %d bytes", maxRequestSize)
+	} else if err != nil {
+		return nil, err
+	}
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Time{})
+	return text, nil
+}
+
+// answerRequest sends nothing if it fails.
+func answerRequest(session *sql.Session, request *http.Request, text []byte) error {
+	defer context.AfterFunc(request.Context(), func() { session.Interrupt(errDisconnected) })()
 	session.Resume()
+	defer session.Suspend()
 	if err := executeRequest(session, text, request.Header); err != nil {
 		return err
 	}
 	// The status has been sent, so a failure cannot be reported.
 	_ = session.Flush()
-	session.Suspend()
 	return nil
-}
-
-func (h *handler) openSession(request *http.Request, client sql.Client) (*sql.Session, error) {
-	// The error of url.Parse is not shown, because it quotes the password.
-	address, err := url.Parse(request.Header.Get("Neon-Connection-String"))
-	if err != nil || address.User == nil {
-		return nil, sqlstate.Errorf(sqlstate.InvalidAuthorizationSpecification,
-			"the header Neon-Connection-String must have the form postgres://NAME:PASSWORD@HOST/NAME")
-	}
-	userName := address.User.Username()
-	login, err := h.engine.StartLogin(request.Context(), userName, cmp.Or(strings.TrimPrefix(address.Path, "/"), userName))
-	if err != nil {
-		return nil, err
-	}
-	password, _ := address.User.Password()
-	if err := login.CheckPassword(request.Context(), password); err != nil {
-		return nil, err
-	}
-	return login.OpenSession(sql.SessionOptions{
-		Client: client, Parameters: pgwire.ParseOptions(address.Query().Get("options")), IsSingleRequest: true,
-	})
 }
 
 // chargedReader charges the tenant for a request as it arrives.

@@ -8,18 +8,24 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/tenant"
 )
 
 type testClient struct {
 	t                     *testing.T
 	endpoint, databaseURL string
 	driverHeaders         []string
+	node                  *sqltest.Node
 }
 
 func startEndpoint(t *testing.T) testClient {
@@ -28,7 +34,7 @@ func startEndpoint(t *testing.T) testClient {
 	t.Cleanup(server.Close)
 	url := node.CreateDatabase("shop")
 	sqltest.Connect(t, url).Run("CREATE TABLE t (id int PRIMARY KEY, name text)")
-	return testClient{t, server.URL, url, []string{"Neon-Raw-Text-Output", "Neon-Array-Mode"}}
+	return testClient{t, server.URL, url, []string{"Neon-Raw-Text-Output", "Neon-Array-Mode"}, node}
 }
 
 // post sends the driver's headers, sets each of flagHeaders to true, and returns the response's body.
@@ -97,6 +103,39 @@ func TestBadRequestsKeepSQLState(t *testing.T) {
 	}
 	client.databaseURL = strings.Replace(client.databaseURL, sqltest.Password, "wrong", 1)
 	require.Contains(t, client.post(http.StatusBadRequest, `{"query": "SELECT 1"}`), `"28P01"`)
+}
+
+// Each request follows a successful one at once, so it starts from a reused login.
+func TestReusedLoginSeesLifecycleChanges(t *testing.T) {
+	client := startEndpoint(t)
+	const selectOne = `{"query": "SELECT 1"}`
+	client.post(http.StatusOK, selectOne)
+	otherNode := sqltest.StartNodeWithOptions(t, client.node.Cluster, sql.Options{}, pgwire.Options{})
+	sqltest.Connect(t, otherNode.GetURL("shop")).Run("ALTER DATABASE shop SET timezone = 'Asia/Tokyo'")
+	require.Contains(t, client.post(http.StatusOK, `{"query": "INSERT INTO t VALUES (1, current_setting('timezone')) RETURNING name"}`), "Asia/Tokyo")
+
+	require.NoError(t, client.node.Cluster.DeleteDatabase(t.Context(), "shop"))
+	require.Contains(t, client.post(http.StatusBadRequest, selectOne), `"28P01"`)
+
+	client.node.CreateDatabase("shop")
+	client.post(http.StatusOK, `{"query": "CREATE TABLE t (id int)"}`)
+	require.NoError(t, client.node.Cluster.DeleteDatabase(t.Context(), "shop"))
+	client.node.CreateDatabase("shop")
+	require.Contains(t, client.post(http.StatusBadRequest, `{"query": "SELECT * FROM t"}`), `"42P01"`)
+}
+
+func TestReplacedPasswordExpires(t *testing.T) {
+	client := startEndpoint(t)
+	const selectOne = `{"query": "SELECT 1"}`
+	client.post(http.StatusOK, selectOne)
+	verifier, err := tenant.MakeVerifier("replacement", 1)
+	require.NoError(t, err)
+	_, err = client.node.Cluster.UpdateDatabase(t.Context(), "shop", kv.DatabaseUpdate{Verifier: verifier})
+	require.NoError(t, err)
+	time.Sleep(time.Second)
+	require.Contains(t, client.post(http.StatusBadRequest, selectOne), `"28P01"`)
+	client.databaseURL = "postgres://shop:replacement@host/shop"
+	client.post(http.StatusOK, selectOne)
 }
 
 func TestWebSocketTunnel(t *testing.T) {

@@ -1,0 +1,123 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/baltra/baltradb/internal/tenant"
+)
+
+// loginReuseTime is how long a replaced password can still authenticate an HTTP request.
+const loginReuseTime = 500 * time.Millisecond
+
+// errLoginOutdated reports a schema change, which may have changed the defaults that the session started with.
+var errLoginOutdated = sqlstate.Errorf(sqlstate.DatabaseDropped, "the schema has changed since the reused login")
+
+// Login is a client's attempt to connect to a database, which may not exist.
+type Login struct {
+	engine *Engine
+	name   string
+	// database is nil if there is none with the name.
+	database kv.Database
+	header   kv.Header
+	stored   kv.Catalog
+	// cached is the node's catalog of the database when the login started, or nil.
+	cached *committedCatalog
+	// startTime precedes the read of header. It is zero if the login is reused.
+	startTime time.Time
+}
+
+// recentLogin is a header and the time before it was read.
+type recentLogin struct {
+	header    kv.Header
+	startTime time.Time
+}
+
+// StartLogin reads a database's header and catalog. Only the password check reveals whether the database exists.
+func (e *Engine) StartLogin(ctx context.Context, userName, databaseName string) (*Login, error) {
+	login := &Login{engine: e, name: userName, startTime: time.Now()}
+	if userName != databaseName || !tenant.IsValidName(databaseName) {
+		return login, nil
+	}
+	var cachedVersion kv.Version
+	if state := e.tenants.find(databaseName); state != nil {
+		if login.cached = state.catalog.Load(); login.cached != nil {
+			cachedVersion = login.cached.version
+		}
+	}
+	database, header, stored, err := e.options.Cluster.OpenDatabase(ctx, databaseName, cachedVersion)
+	if errors.Is(err, kv.ErrDatabaseNotFound) {
+		return login, nil
+	}
+	login.database, login.header, login.stored = database, header, stored
+	return login, err
+}
+
+// ReuseLogin is StartLogin without a request to storage. It returns nil unless this node has just read the header. After
+// a wrong password, or an error for which Session.IsLoginOutdated holds, the caller starts over with StartLogin.
+func (e *Engine) ReuseLogin(userName, databaseName string) *Login {
+	state := e.tenants.find(databaseName)
+	if state == nil || userName != databaseName || state.database.CheckBudget() != nil {
+		return nil
+	}
+	recent, cached := state.recentLogin.Load(), state.catalog.Load()
+	if recent == nil || cached == nil || time.Since(recent.startTime) > loginReuseTime {
+		return nil
+	}
+	return &Login{
+		engine: e, name: userName, database: state.database, header: recent.header,
+		stored: kv.Catalog{Version: cached.version}, cached: cached,
+	}
+}
+
+// StartConversation starts the SCRAM exchange; see tenant.Authenticator.
+func (l *Login) StartConversation(certificateHash []byte) (*tenant.Conversation, error) {
+	return l.engine.options.Authenticator.StartConversation(l.name, l.header.Verifier, certificateHash)
+}
+
+// CheckPassword returns SQLSTATE 28P01 unless password is the database's.
+func (l *Login) CheckPassword(ctx context.Context, password string) error {
+	return l.engine.options.Authenticator.CheckPassword(ctx, l.name, l.header.Verifier, password)
+}
+
+// OpenSession returns a suspended session. The client must have proven the password.
+func (l *Login) OpenSession(options SessionOptions) (*Session, error) {
+	if l.database == nil {
+		return nil, tenant.NewLoginError(l.name)
+	}
+	state, err := l.engine.tenants.acquire(l.name, l.header.Incarnation, l.database)
+	if err != nil {
+		return nil, err
+	}
+	s := newSession(l.engine, state, options)
+	s.Resume()
+	defer s.Suspend()
+	if s.committed, err = s.installCatalog(l.stored, l.cached); err == nil {
+		err = s.initializeSettings()
+	}
+	if err != nil {
+		l.engine.tenants.release(state)
+		return nil, err
+	}
+	l.engine.metrics.sessionCount.Inc()
+	if s.isLoginUnverified = l.startTime.IsZero(); options.IsSingleRequest && !s.isLoginUnverified {
+		state.recentLogin.Store(&recentLogin{l.header, l.startTime})
+	}
+	if options.IsSingleRequest {
+		s.meter.Charge(admission.RequestUnit)
+	} else {
+		s.meter.Charge(admission.ConnectionCost)
+	}
+	s.applyState()
+	return s, nil
+}
+
+// IsLoginOutdated reports whether err comes from a reused login whose database has been deleted or altered. The session
+// has then committed nothing.
+func (s *Session) IsLoginOutdated(err error) bool {
+	return s.isLoginUnverified && sqlstate.HasCode(err, sqlstate.DatabaseDropped)
+}
