@@ -151,6 +151,13 @@ func (s *Server) maintain() {
 func (s *Server) maintainTenants(tenants []*tenant) {
 	now := s.config.Clock.Now()
 	turnLength := min(len(tenants), tenantsPerTurn)
+	// The next turn does not wait for this one. On a saturated node every contended mutex costs a scheduling delay, and
+	// eviction would fall behind the arrival of databases.
+	if turnLength == len(tenants) {
+		s.config.Clock.AfterFunc(maintenanceInterval, s.maintain)
+	} else {
+		s.config.Clock.AfterFunc(time.Millisecond, func() { s.maintainTenants(tenants[turnLength:]) })
+	}
 	for _, active := range tenants[:turnLength] {
 		active.releaseExpiredLocks(now)
 		// A stored bucket that is older than its eviction has refilled by as much as the evicted one.
@@ -158,9 +165,4 @@ func (s *Server) maintainTenants(tenants []*tenant) {
 			s.evictTenant(active, func() bool { return now-active.lastUsedAt >= maintenanceInterval })
 		}
 	}
-	if turnLength == len(tenants) {
-		s.config.Clock.AfterFunc(maintenanceInterval, s.maintain)
-		return
-	}
-	s.config.Clock.AfterFunc(time.Millisecond, func() { s.maintainTenants(tenants[turnLength:]) })
 }

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
 )
 
 // planIsolation gives the hot databases that share a range ranges of their own.
@@ -31,7 +32,7 @@ func (p *planner) planSplit(led *ledRange) *action {
 	}
 	// In a new cluster, a range moves away first. Splitting first would put every range on the same few nodes.
 	if p.getLoad(p.localID).LeaderCount < gridLeaderFactor*p.config.RangesPerNode {
-		if key := findGridKey(led.descriptor.Span, p.getGridSize()); key != nil {
+		if key := p.locateInGrid(led).splitKey; key != nil {
 			return &action{kind: actionSplit, keys: [][]byte{key}}
 		}
 	}
@@ -45,6 +46,21 @@ func (p *planner) planSplit(led *ledRange) *action {
 // a power of two, so that a growing cluster only adds boundaries and nodes with different views agree on them.
 func (p *planner) getGridSize() int {
 	return 1 << bits.Len(uint(max(1, p.config.RangesPerNode*len(p.topology.available))-1))
+}
+
+// gridLocation relates a descriptor's bounds to a grid. It is kept because an idle node plans for every range that it leads.
+type gridLocation struct {
+	descriptor     *kv.RangeDescriptor
+	gridSize       int
+	splitKey       []byte
+	isEndProtected bool
+}
+
+func (p *planner) locateInGrid(led *ledRange) gridLocation {
+	if span, gridSize := led.descriptor.Span, p.getGridSize(); led.grid.descriptor != led.descriptor || led.grid.gridSize != gridSize {
+		led.grid = gridLocation{led.descriptor, gridSize, findGridKey(span, gridSize), p.isProtectedBoundary(span.End)}
+	}
+	return led.grid
 }
 
 // findGridKey returns the middle one of the grid's boundaries strictly inside span, or nil.
@@ -79,7 +95,7 @@ func (p *planner) isMergeCandidate(led *ledRange, size rangeSize) bool {
 // planMerge proposes a merge to the right neighbor, whose leader decides with canMergeInto.
 func (p *planner) planMerge(led *ledRange) *action {
 	if p.now < led.mergeAt || led.getMergeTarget(p.now) != nil || !p.isMergeCandidate(led, led.size) || !p.isSettled(led) ||
-		p.isProtectedBoundary(led.descriptor.Span.End) {
+		p.locateInGrid(led).isEndProtected {
 		return nil
 	}
 	return &action{kind: actionMerge}

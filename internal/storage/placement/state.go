@@ -34,6 +34,7 @@ type databaseLoad struct {
 type ledRange struct {
 	descriptor *kv.RangeDescriptor
 	size       rangeSize
+	grid       gridLocation
 	// lagging holds the followers that are down or behind.
 	lagging []kv.NodeID
 	// ruPerSecond is smoothed. The hottest databases are those of the latest measurement, the hottest first.
