@@ -36,6 +36,9 @@ var samples = map[string]string{
 	"inet":     "10.1.2.3|10.1.2.3/8|10.0.0.0/8|255.255.255.255|0.0.0.0/0|::1|2001:db8::5/32|::ffff:1.2.3.4",
 	"tsvector": `|a|a:1 b:2A c:3,5B|cat:1,4 dog:2C run:3|'it''s':7 ab:9`, "regconfig": "simple|english",
 	"tsquery": `|a|a & b|!a|a <-> b|a:* & !c:B|cat <2> run|(a & b) <-> !c|dog:CD`, "_float4": "{0.1,0.3,0.5,0.9}|{-1,0,1,1}|{1}|{2,1,1,1}",
+	"int4range": "empty|[1,5)|(1,5]|[5,9)|[3,3]|(,4)|[2,)|(,)|[0,2147483647)", "int8range": "empty|[1,5)|(,5]|[5,9223372036854775807)",
+	"numrange": "empty|[1,2)|[1.0,2.0]|(2,3)|[2,2]|(,1.5]|(1,)|[0,NaN]", "daterange": "empty|[2024-01-01,2024-02-29]|[2024-03-01,infinity]|(-infinity,2024-02-29)",
+	"tsrange": "empty|[2023-01-31,2024-02-29 13:14:15.678901)|[2000-01-01,]", "tstzrange": "[2023-01-31,2024-11-03 05:30+00]|(2024-11-03 05:30+00,infinity)",
 	"cidr":     "10.0.0.0/8|10.1.2.3/32|2001:db8::/32",
 	"_int4":    "{}|{1}|{2,2}|{1,2,3}|{3,NULL,1}|{{1,2},{3,4}}|[0:1]={5,1}",
 	"_text":    `{}|{a}|{a,b}|{a,0}|{b,-1}|{1}|{a,1,b}|{"x y",NULL,"","null"}|{{a,b},{c,d}}`,
@@ -52,6 +55,7 @@ const (
 		"isodow|doy|isoyear|julian|timezone|timezone_hour|timezone_minute|YEARS|x"
 	zoneSamples    = "UTC|America/New_York|asia/kolkata|Australia/Lord_Howe|PST|UTC+3|+05:30|nowhere"
 	patternSamples = `a|b+|^a|c$|(a)(x)?|[[:upper:]]\w*|\s*|,|.|(.*?),|[^a-c]+|\d{1,2}|\mw|(|a{2,1}|x*`
+	bracketSamples = "[]|[)|(]|()|x"
 	flagSamples    = "|i|g|gi|n|x|z"
 	momentFormats  = `YYYY-MM-DD HH24:MI:SS.US|FMDay, FMMonth FMDDth YYYY|DAY Dy dy MONTH mon|HH12:MI am A.M. SSSS MS FF2|` +
 		`IYYY-IW-ID IDDD DDD D W WW Q CC J|Y,YYY YY Y BC RM rm|"Week" WW \"x\"|TZ tz OF TZH:TZM|HH24:MI:SS|DD "d" FMHH24 FMMI|`
@@ -67,6 +71,7 @@ var specialSamples = map[string]string{
 	"~ 1": patternSamples, "~* 1": patternSamples, "!~ 1": patternSamples, "!~* 1": patternSamples, "substring 1": patternSamples,
 	"regexp 1": patternSamples, "regexp 2": flagSamples, "regexp 3": flagSamples, "regexp 4": flagSamples, "regexp 5": flagSamples,
 	"regexp_replace 2": `|X|[\1]|\&\&|\\`, "format 0": "%s|%I=%L|%2$s %1$s|%5s;%-5s;|%*s|100%%|%|%d",
+	"int4range 2": bracketSamples, "numrange 2": bracketSamples, "daterange 2": bracketSamples,
 	"jsonb_set_lax 4": "use_json_null|delete_key|return_target|raise_exception|x",
 	"to_char 1":       numberFormats, "to_number 1": numberFormats, "to_number 0": "12|-12.5|1,234.56| 12-|<485>|$1,000.00|x",
 	"to_date 0": dateInputs, "to_date 1": dateFormats, "to_timestamp 0": dateInputs, "to_timestamp 1": dateFormats,
@@ -91,6 +96,7 @@ var knownDifferences = regexp.MustCompile(strings.Join([]string{
 	`"to_number".*'FM`,                                                // PostgreSQL spends an input character on FM.
 	`"trim_array".*NULL`,                                              // The binary format keeps a stale NULL flag.
 	`"jsonb?_to_tsvector"\(.*'\[[\[{][^']*'::jsonb\)`,                 // PostgreSQL reports nested flags as an internal error.
+	`"setweight".*'Z?'::"char"`,                                       // Likewise an invalid weight.
 	`"right".*-2147483648`,                                            // PostgreSQL's negation overflows.
 	`percentile_\w+\('[^0{].*VALUES \([^(]*, NULL[^(]*\) v`,           // An invalid fraction of no rows.
 	`"abbrev"\('[^']*:[^']*'::cidr`,                                   // It is refused.

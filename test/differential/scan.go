@@ -38,6 +38,7 @@ var filterColumns = []filterColumn{
 	{"span", "interval", split("0; 1 day; 24 hours; 1 mon; 30 days; -1 second"), nil, split("sum(#); extract(epoch FROM max(#))")},
 	{"moment", "timestamptz", split("2024-01-01 00:00+00; 2024-01-01 05:00+00; 1999-12-31 23:59:59.999999+00; infinity; -infinity"),
 		split("# >= date '2024-01-01'; # < timestamp '2024-01-01 01:00'; #::date = '2024-01-01'; # < now()"), split("min(#); max(#)")},
+	{"period", "numrange", split("empty; [1,2); [1.0,2.00); (1,2]; (,1]; [2,)"), split("# && ?; # @> 1.0; # -|- ?; upper(#) = 2"), split("sum(lower(#))")},
 	{"clock", "time", split("00:00; 12:00:00.5; 24:00"), nil, split("max(#)")},
 	{"bytes", "bytea", split(`; \x00; \x0000; \x00ff; \xff; a`), nil, split("sum(length(#))")},
 	{"address", "inet", split("10.0.0.1; 10.0.0.1/8; 9.9.9.9; ::1"), split("# << '10.0.0.0/7'"), split("max(#)")},

@@ -32,6 +32,9 @@ func registerComparisons(r *registry) {
 		"interval", "oid", "bpchar", "char", "bytea", "jsonb", "inet", "tsvector", "tsquery", "oidvector", "anyenum", "anyarray", "record"} {
 		groups = append(groups, []string{name})
 	}
+	for _, t := range types.RangeTypes {
+		groups = append(groups, []string{t.Name})
+	}
 	for _, operator := range comparisonOperators {
 		for _, group := range groups {
 			for _, left := range group {

@@ -63,6 +63,8 @@ func FuzzScalarFunctions(f *testing.F) {
 	f.Add("aé1", `(?<=a)(.)\1*[^\d]{1,2}`, `\1`)
 	f.Add(`{"a": [1]}`, "{a,-1}", "2")
 	f.Add(`{"a": [1]}`, "$.a[*] ? (@ > 0)", "{}")
+	f.Add("The <b>cats</b> ran to a@b.org", "cat <-> !run:*", "MaxWords=2, MinWords=1")
+	f.Add("[1,5)", "(,3]", "[]")
 	f.Add("1 day", "3", "2147483647")
 	f.Fuzz(func(t *testing.T, first, second, third string) {
 		texts := []string{first, second, third}

@@ -22,7 +22,7 @@ func TestOverloadsHaveDistinctParameters(t *testing.T) {
 
 func TestMissingPostgresFunctionsAreUnsupported(t *testing.T) {
 	for name, expected := range map[string]sqlstate.Code{
-		"ts_stat": sqlstate.FeatureNotSupported, "tstzrange": sqlstate.FeatureNotSupported, "points": sqlstate.UndefinedFunction,
+		"ts_stat": sqlstate.FeatureNotSupported, "range_agg": sqlstate.FeatureNotSupported, "points": sqlstate.UndefinedFunction,
 	} {
 		_, err := ResolveFunction(CallSite{Name: name}, LookupFunctions(name))
 		require.True(t, sqlstate.HasCode(err, expected), err)

@@ -9,7 +9,7 @@ import (
 // is reported as unsupported, not as a mistake in the query.
 var unsupportedFunctions = regexp.MustCompile("^(" + strings.Join(strings.Fields(`
 	ts_(debug|lexize|parse|rewrite|stat|token_type) querytree
-	(int4|int8|num|ts|tstz|date)(multi)?range range_(agg|merge|intersect_agg) isempty (lower|upper)_(inc|inf)
+	(int4|int8|num|ts|tstz|date)multirange multirange range_(intersect_)?agg
 	point box circle line lseg path polygon xml\w+ xpath\w* \w+_to_xml\w* lo_(create|get|put|unlink|from_bytea)
 	pg_listening_channels txid_(current_\w+|s\w+|visible\w+) pg_current_(xact_id\w*|snapshot|wal_\w+) pg_postmaster_start_time
 	pg_(cancel|terminate)_backend pg_blocking_pids pg_size_bytes pg_input_error_info

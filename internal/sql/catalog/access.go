@@ -56,7 +56,7 @@ func (c *OperatorClass) Accepts(keyType *types.Type) bool {
 func getIndexedType(keyType *types.Type) *types.Type {
 	return cmp.Or(map[types.Family]*types.Type{
 		types.FamilyText: types.Text, types.FamilyOID: types.Oid, types.FamilyEnum: types.AnyEnum, types.FamilyArray: types.AnyArray,
-		types.FamilyNetwork: types.Inet,
+		types.FamilyNetwork: types.Inet, types.FamilyRange: types.RangeTypes[0],
 	}[keyType.Family], keyType)
 }
 
@@ -177,6 +177,9 @@ var listedOperatorClasses = []*OperatorClass{
 	{10073, "gin", "tsvector_ops", types.TSVector, true, ""},
 	{10074, MethodBTree, "tsquery_ops", types.TSQuery, true, ""},
 	{10075, "gist", "tsquery_ops", types.TSQuery, true, ""},
+	{10076, MethodBTree, "range_ops", types.RangeTypes[0], true, ""},
+	{10077, "hash", "range_ops", types.RangeTypes[0], true, ""},
+	{10078, "gist", "range_ops", types.RangeTypes[0], true, ""},
 	{14902, MethodBTree, "citext_ops", types.CIText, true, "citext"},
 	{14903, "hash", "citext_ops", types.CIText, true, "citext"},
 	{14904, MethodBTree, "citext_pattern_ops", types.CIText, false, "citext"},

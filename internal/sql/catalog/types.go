@@ -14,7 +14,6 @@ import (
 // unsupportedTypeNames are PostgreSQL's built-in types that package types does not implement.
 var unsupportedTypeNames = strings.Fields(`bit varbit money macaddr macaddr8 xml
 	point line lseg box path polygon circle tid cid pg_lsn anyrange anycompatiblerange anymultirange anycompatiblemultirange cstring event_trigger
-	int4range int8range numrange tsrange tstzrange daterange
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange`)
 
 // GetDefiningOID returns the OID of the Enum or Table that defines t or its element type, or 0 for a built-in type.

@@ -25,8 +25,8 @@ var generators = map[string]func(*scan){
 	"pg_namespace": (*scan).listNamespaces, "pg_opclass": (*scan).listOperatorClasses, "pg_policy": (*scan).listPolicies,
 	"pg_proc": (*scan).listProcedures, "pg_rewrite": (*scan).listRules, "pg_roles": (*scan).listRoles,
 	"pg_sequence": (*scan).listSequences, "pg_settings": (*scan).listSettings, "pg_tablespace": (*scan).listTablespaces,
-	"pg_timezone_names": (*scan).listTimeZones,
-	"pg_trigger":        (*scan).listTriggers, "pg_type": (*scan).listTypes, "pg_user": (*scan).listUsers,
+	"pg_range": (*scan).listRanges, "pg_timezone_names": (*scan).listTimeZones,
+	"pg_trigger": (*scan).listTriggers, "pg_type": (*scan).listTypes, "pg_user": (*scan).listUsers,
 
 	"pg_indexes": (*scan).describeIndexes, "pg_matviews": (*scan).describeMaterializedViews,
 	"pg_policies": (*scan).describePolicies, "pg_sequences": (*scan).describeSequences,

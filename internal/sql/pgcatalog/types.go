@@ -91,12 +91,20 @@ func (s *scan) addType(t *types.Type, schemaOID catalog.OID) {
 		s.describeDomain(added, t.Domain)
 	case t.Element != nil:
 		added.set("typelem", t.Element.GetCatalogOID(), "typinput", choose(t.IsVector(), 0, arrayInputOID))
+	case t.Category == types.CategoryRange:
+		added.set("typtype", 'r')
 	case t.Category == types.CategoryEnum:
 		added.set("typtype", 'e', "typinput", enumInputOID)
 	case t.Category == types.CategoryComposite:
 		added.set("typtype", 'c', "typinput", recordInputOID, "typrelid", catalog.GetDefiningOID(t))
 	case t.Category == types.CategoryPseudo || t.Is(types.Unknown):
 		added.set("typtype", 'p')
+	}
+}
+
+func (s *scan) listRanges() {
+	for _, t := range types.RangeTypes {
+		s.add("rngtypid", t.OID, "rngsubtype", t.Subtype.OID, "rngsubopc", catalog.FindDefaultOperatorClass(catalog.MethodBTree, t.Subtype).OID)
 	}
 }
 

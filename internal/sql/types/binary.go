@@ -49,6 +49,8 @@ func (t *Type) AppendBinary(output []byte, d Datum) []byte {
 		return t.appendBinaryNetwork(output, d.Network())
 	case FamilyEnum:
 		return append(output, t.getLabel(d)...)
+	case FamilyRange:
+		return t.appendBinaryRange(output, t.GetRange(d))
 	case FamilyArray:
 		return t.appendBinaryArray(output, d.Array())
 	case FamilyRecord:
@@ -109,6 +111,8 @@ func (t *Type) ParseBinary(data []byte) (Datum, error) {
 	case FamilyNumeric:
 		value, err := decimal.ParseBinary(data)
 		return NewNumeric(value), err
+	case FamilyRange:
+		return t.parseBinaryRange(data)
 	case FamilyArray:
 		return t.parseBinaryArray(&binaryReader{data: data})
 	case FamilyRecord:

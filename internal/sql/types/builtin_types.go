@@ -40,6 +40,12 @@ var (
 	JSONPath = define(4072, 4073, "jsonpath", "", FamilyJSONPath, CategoryUser, -1)
 )
 
+// RangeTypes are the range types.
+var RangeTypes = []*Type{
+	defineRange(3904, "int4range", Int4), defineRange(3906, "numrange", Numeric), defineRange(3908, "tsrange", Timestamp),
+	defineRange(3910, "tstzrange", TimestampTZ), defineRange(3912, "daterange", Date), defineRange(3926, "int8range", Int8),
+}
+
 // The OID alias types. Settings.Names supplies their input and output.
 var (
 	RegProc       = defineAlias(24, 1008, "regproc")
@@ -110,6 +116,12 @@ func define(oid, arrayOID OID, name, sqlName string, family Family, category Cat
 
 func defineAlias(oid, arrayOID OID, name string) *Type {
 	return define(oid, arrayOID, name, "", FamilyOID, CategoryNumeric, 4)
+}
+
+func defineRange(oid OID, name string, subtype *Type) *Type {
+	t := define(oid, oid+1, name, "", FamilyRange, CategoryRange, -1)
+	t.Subtype = subtype
+	return t
 }
 
 func definePseudo(oid OID, name string, length int16) *Type {

@@ -44,6 +44,8 @@ func (t *Type) GetComparator() func(a, b Datum) int {
 		return func(a, b Datum) int { return a.Network().Compare(b.Network()) }
 	case FamilyTSVector, FamilyTSQuery:
 		return t.compareTextSearch
+	case FamilyRange:
+		return t.compareRanges
 	case FamilyCIText:
 		return func(a, b Datum) int { return strings.Compare(strings.ToLower(a.Text()), strings.ToLower(b.Text())) }
 	case FamilyArray:
@@ -85,8 +87,8 @@ func compareRecords(a, b Datum) int {
 		for xType.Element != nil && yType.Element != nil {
 			xType, yType = xType.Element, yType.Element
 		}
-		if xType.Family != yType.Family && !x.Values[i].IsNull() && !y.Values[i].IsNull() {
-			return cmp.Compare(xType.Family, yType.Family)
+		if (xType.Family != yType.Family || xType.Subtype != yType.Subtype) && !x.Values[i].IsNull() && !y.Values[i].IsNull() {
+			return cmp.Or(cmp.Compare(xType.Family, yType.Family), cmp.Compare(xType.OID, yType.OID))
 		}
 		if order := x.Type.Fields[i].Type.CompareNullable(x.Values[i], y.Values[i]); order != 0 {
 			return order
@@ -104,12 +106,17 @@ func (t *Type) Hash(seed uint64, d Datum) uint64 {
 	switch kind := d.getKind(); {
 	case kind == kindNull:
 		word = math.MaxUint64 / 3
-	case kind == kindBytes && t.Family != FamilyBPChar && t.Family != FamilyJSONB && t.Family != FamilyCIText && t.Family != FamilyTSQuery:
+	case kind == kindBytes && !t.hasEqualVariants():
 		word = maphash.String(hashSeed, d.Text())
 	case kind != kindInt:
 		word = maphash.Bytes(hashSeed, t.AppendKey(make([]byte, 0, 32), d, KeyOrder{}))
 	}
 	return maphash.Comparable(hashSeed, [2]uint64{seed, word})
+}
+
+// hasEqualVariants reports whether different byte strings can be equal values of t.
+func (t *Type) hasEqualVariants() bool {
+	return t.Family == FamilyBPChar || t.Family == FamilyJSONB || t.Family == FamilyCIText || t.Family == FamilyTSQuery || t.Family == FamilyRange
 }
 
 // Identical reports whether two values of one type have the same representation. NULL is identical to NULL;

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,7 +9,8 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-var fuzzedTypes = append([]*Type{JSON, JSONPath, Name, CIDR, RegClass, Int2Vector, JSONB.ArrayType()}, testTypes...)
+var fuzzedTypes = slices.Concat(testTypes, RangeTypes,
+	[]*Type{JSON, JSONPath, Name, CIDR, CIText, TSVector, TSQuery, RegClass, Int2Vector, JSONB.ArrayType()})
 
 // checkParsed requires a clean error, or a value whose output is a fixed point of input and output.
 func checkParsed(t *testing.T, valueType *Type, value Datum, err error) {
@@ -32,7 +34,8 @@ func checkParsed(t *testing.T, valueType *Type, value Datum, err error) {
 func FuzzParseText(f *testing.F) {
 	for _, text := range []string{"-1_000.5e3", "0x1F", `\x00ff`, "2024-02-29T10:00:00.5+05:30 BC", "Feb 3, 24 1:02 pm Europe/Paris",
 		"1 year -2.5 days 3:04 ago", "P1Y2MT3.5S", `[0:1]={"a\"",NULL}`, `("a,b",1.5,"{x}")`, `{"a": [1e2, "\ud83d\ude00"]}`,
-		`strict $.a[1 to last] ? (@.b like_regex "x" && -@ > $v).size()`, "10.0.0.0/8", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"} {
+		`strict $.a[1 to last] ? (@.b like_regex "x" && -@ > $v).size()`, "10.0.0.0/8", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
+		`'a b':1A,2 c`, `!a:*B <2> ('b' | c) & d`, `(1,"5"]`, "[2024-02-29,infinity)"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
@@ -48,7 +51,8 @@ func FuzzParseText(f *testing.F) {
 
 func FuzzParseBinary(f *testing.F) {
 	for valueType, text := range map[*Type]string{Numeric: "-12.5", TextArray: "{{a},{NULL}}", testComposite: "(a,1,{b})",
-		Interval: "1 day", TimeTZ: "10:00+02", Inet: "::1", JSONB: "[1]", Date: "2024-01-01", Timestamp: "2024-01-01"} {
+		Interval: "1 day", TimeTZ: "10:00+02", Inet: "::1", JSONB: "[1]", Date: "2024-01-01", Timestamp: "2024-01-01",
+		TSVector: "a:1A,2 b", TSQuery: "!a:* <2> (b | c)", RangeTypes[0]: "[1,5)"} {
 		value, err := valueType.ParseText(&Settings{}, text)
 		require.NoError(f, err)
 		f.Add(valueType.AppendBinary(nil, value))

@@ -85,6 +85,8 @@ func (t *Type) appendAscendingKey(key []byte, d Datum) []byte {
 		return appendBytesKey(key, d.Text())
 	case FamilyTSVector, FamilyTSQuery:
 		return appendBytesKey(key, t.getTextSearchKey(d))
+	case FamilyRange:
+		return t.appendRangeKey(key, t.GetRange(d))
 	case FamilyCIText:
 		return appendTextKey(key, strings.ToLower(d.Text()))
 	case FamilyJSONB:

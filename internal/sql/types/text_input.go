@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"math"
@@ -66,6 +67,8 @@ func (t *Type) ParseText(settings *Settings, text string) (Datum, error) {
 		return t.parseNetwork(text)
 	case FamilyTSVector, FamilyTSQuery:
 		return t.parseTextSearch(text)
+	case FamilyRange:
+		return t.parseRange(settings, text)
 	case FamilyEnum:
 		return t.parseEnum(text)
 	case FamilyArray:
@@ -81,8 +84,8 @@ func (t *Type) ParseText(settings *Settings, text string) (Datum, error) {
 
 // HasStableInput reports whether ParseText depends on Settings, so that its result must not enter a shared plan.
 func (t *Type) HasStableInput() bool {
-	if t.Element != nil {
-		return t.Element.HasStableInput()
+	if part := cmp.Or(t.Element, t.Subtype); part != nil {
+		return part.HasStableInput()
 	}
 	return t.Category == CategoryDateTime || t.Family == FamilyRecord || t.IsOIDAlias() && !t.Is(RegConfig)
 }

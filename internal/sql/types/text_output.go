@@ -66,6 +66,8 @@ func (t *Type) AppendText(settings *Settings, output []byte, d Datum) []byte {
 		return d.TSVector().AppendText(output)
 	case FamilyTSQuery:
 		return d.TSQuery().AppendText(output)
+	case FamilyRange:
+		return t.appendRange(settings, output, t.GetRange(d))
 	case FamilyArray:
 		return t.appendArray(settings, output, d.Array())
 	case FamilyRecord:

@@ -21,6 +21,7 @@ const (
 	CategoryNetwork   Category = 'I'
 	CategoryNumeric   Category = 'N'
 	CategoryPseudo    Category = 'P'
+	CategoryRange     Category = 'R'
 	CategoryString    Category = 'S'
 	CategoryTimespan  Category = 'T'
 	CategoryUser      Category = 'U'
@@ -57,6 +58,7 @@ const (
 	FamilyTSVector
 	FamilyTSQuery
 	FamilyCIText
+	FamilyRange
 	FamilyEnum
 	FamilyArray
 	FamilyRecord
@@ -76,6 +78,7 @@ type Type struct {
 	Length    int16       // pg_type.typlen: -1 for variable length.
 	Typmod    int32       // In PostgreSQL's encoding. An array's equals its element's.
 	Element   *Type       // Set for FamilyArray.
+	Subtype   *Type       // Set for FamilyRange.
 	Labels    []EnumLabel // Set for FamilyEnum, in ascending SortOrder.
 	Fields    []Field     // Set for FamilyRecord, except for the pseudo-type AnyRecord.
 

@@ -46,12 +46,12 @@ type Query struct {
 // Combine applies an operator, or returns the other operand if one is nil. Not takes only right.
 func Combine(operator Operator, left, right *Query, distance int) (*Query, error) {
 	switch {
+	case distance < 0 || distance > maxDistance:
+		return nil, newDistanceError()
 	case right == nil:
 		return left, nil
 	case left == nil && operator != Not:
 		return right, nil
-	case distance < 0 || distance > maxDistance:
-		return nil, newDistanceError()
 	}
 	combined := &Query{operator: operator, left: left, right: right, nodeCount: left.CountNodes() + right.nodeCount + 1}
 	if operator == FollowedBy {
