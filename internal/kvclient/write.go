@@ -10,8 +10,11 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// maxPendingConditionCount bounds the unverified conditions, each of which keeps what its error message needs.
-const maxPendingConditionCount = 4096
+const (
+	// maxPendingConditionCount bounds the unverified conditions, each of which keeps what its error message needs.
+	maxPendingConditionCount = 4096
+	minSortedConditionCount  = 64
+)
 
 type pendingCondition struct {
 	mutation  message.Mutation
@@ -170,7 +173,8 @@ func (t *txn) verifyConditions(ctx context.Context, lock kv.LockMode) error {
 		// Ranges are checked one after another, so a violation is the first only once all earlier conditions hold.
 		var violation *pendingCondition
 		for conditions := t.conditions; ; {
-			violatedKey, err := t.findViolatedKey(ctx, conditions, lock)
+			// Storage reads sorted keys much faster. In call order, each range names its first violation.
+			violatedKey, err := t.findViolatedKey(ctx, conditions, lock, violation == nil && len(conditions) >= minSortedConditionCount)
 			if err != nil {
 				return err
 			} else if violatedKey == nil {
@@ -204,7 +208,7 @@ func (t *txn) observeViolation(ctx context.Context, violation *pendingCondition)
 }
 
 // findViolatedKey returns the key of one violated condition, or nil.
-func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition, lock kv.LockMode) ([]byte, error) {
+func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition, lock kv.LockMode, sortsKeys bool) ([]byte, error) {
 	spans := make([]keys.Span, len(conditions))
 	for index := range conditions {
 		spans[index].Start = conditions[index].mutation.Key
@@ -222,6 +226,9 @@ func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition
 		}
 		if len(request.Mutations) == 0 {
 			continue
+		}
+		if sortsKeys {
+			slices.SortFunc(request.Mutations, func(left, right message.Mutation) int { return bytes.Compare(left.Key, right.Key) })
 		}
 		if request.Lock = lock; lock != kv.LockNone {
 			t.addLockedRange(group.target)
