@@ -15,6 +15,9 @@ func (p *Pair) GetRowKey() []byte {
 	return p.Key
 }
 
+// UsesRows reports whether the selection, which may be nil, applies to followed rows and not to their entries.
+func (s *Selection) UsesRows() bool { return s != nil && s.RowSpan.Start != nil }
+
 // GetRowCount returns the number of pairs or packed rows.
 func (r *Result) GetRowCount() int { return len(r.Pairs) + r.PackedCount }
 

@@ -139,7 +139,8 @@ type Selection struct {
 	Program []byte
 	// IsPacked allows Result.Packed in place of Result.Pairs.
 	IsPacked bool
-	// RowSpan holds every key that Read.Follow can reach. All of it counts as read.
+	// RowSpan holds every key that Read.Follow can reach. All of it counts as read. It is empty if the program
+	// builds rows from the keys of their entries; the caller then uses no other field of a row.
 	RowSpan keys.Span
 }
 

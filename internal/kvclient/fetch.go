@@ -126,8 +126,7 @@ func (t *txn) groupReads(ctx context.Context, home target, reads []kv.Read) ([]r
 			group = &groups[index]
 		}
 		group.locksLater = read.Follow && read.End != nil && (group.locksLater || len(group.reads) == 0)
-		if read.Follow {
-			// The selection is for the rows, not for their entries.
+		if read.Follow && read.Selection.UsesRows() {
 			read.Selection = nil
 		}
 		if read.Follow = false; read.End != nil {
@@ -236,7 +235,7 @@ func (t *txn) recordRead(read *kv.Read, result *kv.Result, lock kv.LockMode) {
 	if lock != kv.LockSkipLocked {
 		t.reads.add(read.GetCoveredSpan(result.Resume))
 	}
-	if read.Follow && read.Selection != nil {
+	if read.Follow && read.Selection.UsesRows() {
 		t.reads.add(read.Selection.RowSpan)
 	} else if lock == kv.LockSkipLocked || read.Follow {
 		for index := range result.Pairs {

@@ -7,6 +7,9 @@ package fields
 
 import "encoding/binary"
 
+// RowHeader is the version of the format. It also keeps a row without fields from being empty.
+const RowHeader = 1
+
 // The first byte of a value, from which its length follows.
 const (
 	TagNull = 0x00 // 0x01 to 0x08 start a big-endian integer of that many bytes.
@@ -34,6 +37,14 @@ var FixedSizes = func() (sizes [256]uint8) {
 	}
 	return sizes
 }()
+
+// AppendByteString appends a value that holds text.
+func AppendByteString[Text string | []byte](output []byte, text Text) []byte {
+	if len(text) < TagSmallInt-TagShortBytes {
+		return append(append(output, TagShortBytes+byte(len(text))), text...)
+	}
+	return append(binary.AppendUvarint(append(output, TagBytes), uint64(len(text))), text...)
+}
 
 // LocatePayload returns the bounds of the first value's payload. end is -1 if data is truncated.
 func LocatePayload(data []byte) (start, end int) {

@@ -2,9 +2,12 @@ package fields
 
 import "math/bits"
 
-// The order-preserving encoding of a field in a key. This is a stored format.
+// The order-preserving encoding of a field in a key. This is a stored format. In descending order, a value other than
+// NULL is complemented.
 const (
 	KeyTerminator = 0x00 // Ends a string; it sorts below anything that could continue one.
+	KeyNullFirst  = 0x01
+	KeyNullLast   = 0xfe
 	KeyValue      = 0x10 // Starts a value that has no marker of its own.
 	keyIntZero    = 0x30 // A negative integer of n bytes has keyIntZero - n.
 	keyIntLarge   = 0xf0 // An integer of n bytes above maxInlineInt has keyIntLarge + n.
@@ -19,7 +22,7 @@ type KeyFormat uint8
 const (
 	KeyNone KeyFormat = iota
 	KeyInteger
-	// KeyFixedBytes is for byte strings that all have one length.
+	// KeyFixedBytes is for strings of 16 bytes.
 	KeyFixedBytes
 	// KeyText is for byte strings without a zero byte.
 	KeyText

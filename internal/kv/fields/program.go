@@ -40,6 +40,8 @@ type Projection struct {
 	FieldIDs []uint64
 	// HasKey puts the row's key, with its length, before the row.
 	HasKey bool
+	// Layout, if it has columns, replaces the row of each index entry by one that is built from the key.
+	Layout KeyLayout
 }
 
 // IsEmpty reports whether nothing is kept, so that rows are only counted.
@@ -47,7 +49,8 @@ func (p *Projection) IsEmpty() bool { return len(p.FieldIDs) == 0 && !p.HasKey }
 
 // AppendProgram appends the program that passes the rows that pass one test of every clause.
 func AppendProgram(buffer []byte, tests []Test, projection Projection) []byte {
-	buffer = codec.AppendUint(codec.AppendBool(buffer, projection.HasKey), len(tests))
+	buffer = appendKeyLayout(codec.AppendBool(buffer, projection.HasKey), &projection.Layout)
+	buffer = codec.AppendUint(buffer, len(tests))
 	for _, test := range tests {
 		buffer = codec.AppendBytes(codec.AppendUint(codec.AppendUint(buffer, test.FieldID), test.Passing), test.Operand)
 		buffer = codec.AppendBool(codec.AppendBool(buffer, test.IsSubstring), test.EndsClause)

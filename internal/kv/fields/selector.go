@@ -15,6 +15,7 @@ type Selector struct {
 	// testedIDs is ascending.
 	testedIDs []uint64
 	locations []Location
+	builder   rowBuilder
 }
 
 // loadedTest is a test with its operand decoded.
@@ -32,7 +33,8 @@ type loadedTest struct {
 // Load replaces the selector's program, and reuses its buffers. The selector aliases program.
 func (s *Selector) Load(program []byte) error {
 	decoder := codec.NewDecoder(program)
-	s.tests, s.testedIDs, s.Projection = s.tests[:0], s.testedIDs[:0], Projection{s.Projection.FieldIDs[:0], decoder.ReadBool()}
+	s.tests, s.testedIDs, s.Projection = s.tests[:0], s.testedIDs[:0], Projection{FieldIDs: s.Projection.FieldIDs[:0], HasKey: decoder.ReadBool()}
+	s.builder.load(&decoder)
 	for range decoder.ReadCount() {
 		test := readTest(&decoder)
 		if _, end := LocatePayload(test.Operand); end != len(test.Operand) || end > MaxOperandSize || len(s.tests) == MaxTestCount {

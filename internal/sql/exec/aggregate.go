@@ -54,6 +54,9 @@ func (e *execution) buildAggregate(node *plan.Aggregate) operator {
 	}
 	o.memory.execution = e
 	e.onClose(o.memory.clear)
+	if node.RunKey != nil {
+		return e.newRunAggregate(o)
+	}
 	return o
 }
 
@@ -87,7 +90,7 @@ func newGroupingCall(call *plan.Expr, keys []*plan.Expr, sets [][]int) groupingC
 	return result
 }
 
-func (o *aggregate) open(int) error {
+func (o *aggregate) reset() {
 	o.position = 0
 	o.groups.reset()
 	o.carried.reset()
@@ -95,6 +98,10 @@ func (o *aggregate) open(int) error {
 	for _, call := range o.calls {
 		call.reset()
 	}
+}
+
+func (o *aggregate) open(int) error {
+	o.reset()
 	consume := o.consumeGrouped
 	switch {
 	case o.node.Sets != nil:

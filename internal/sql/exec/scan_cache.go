@@ -116,7 +116,7 @@ func (c *indexCache) followsSource() bool {
 }
 
 func (c *indexCache) getLoadCost() admission.Cost {
-	if c.followsSource() {
+	if c.followsSource() && c.node.KeyLayout == nil {
 		return followCostRatio * loadedRowCost * admission.Cost(c.rowCount)
 	}
 	return loadedRowCost * admission.Cost(c.rowCount)

@@ -205,7 +205,7 @@ func (r *pairReader) getSelection() *kv.Selection {
 	if r.substitute.isActive() {
 		return r.substitute.selections.getSelection()
 	}
-	if r.selections == nil || r.reads[r.current].Follow && r.fetchedCount < minSelectedFollowCount {
+	if r.selections == nil || r.reads[r.current].Follow && r.selections.selection.UsesRows() && r.fetchedCount < minSelectedFollowCount {
 		return nil
 	}
 	return r.selections.getSelection()

@@ -60,6 +60,9 @@ func (e *execution) newKeyedSelectionBuilder(node *plan.Scan, hasIndexColumns bo
 // compileSelection keeps the columns that the scan reads, and those of index unless that is nil.
 func (e *execution) compileSelection(node *plan.Scan, index *catalog.Index) *selectionBuilder {
 	b := &selectionBuilder{execution: e, node: node, selection: kv.Selection{RowSpan: keys.MakeIndexSpan(node.Table.Primary.ID)}}
+	if node.KeyLayout != nil {
+		b.projection.Layout, b.selection.RowSpan = *node.KeyLayout, keys.Span{}
+	}
 	b.addClauses(node.Filter)
 	for position, register := range node.Columns {
 		if id := node.Table.Columns[position].ID; register != 0 || index != nil && slices.Contains(index.GetKeyColumnIDs(), id) {

@@ -180,3 +180,34 @@ func TestEncodedAndBoundedSortsAgreeWithComparison(t *testing.T) {
 		}
 	})
 }
+
+// In the expected results, OFFSET 0 hides the table's indexes from the query.
+func TestIndexOrderAndKeysAgreeWithTable(t *testing.T) {
+	const schema = itemsSchema + `;
+		ALTER TABLE items ADD COLUMN token uuid;
+		UPDATE items SET token = md5((id % 20)::text)::uuid WHERE id % 9 > 0;
+		CREATE INDEX ON items (label DESC, number NULLS FIRST, flag);
+		CREATE INDEX ON items (token DESC, (id % 3), day DESC NULLS LAST)`
+	startLayouts(t, schema, func(t *testing.T, url string) {
+		connection := sqltest.Connect(t, url)
+		requireSameRows := func() {
+			for query, expectedNode := range map[string]string{
+				"SELECT id, flag, number, label FROM %s WHERE label > 'a' AND number <> 0":                             "Index Only Scan",
+				"SELECT day, id, token FROM %s WHERE token > '10000000-0000-0000-0000-000000000000'":                   "Index Only Scan",
+				"SELECT label, number FROM %s ORDER BY label, number DESC NULLS LAST LIMIT 700":                        "Index Only Scan",
+				"SELECT min(bucket), max(bucket), max(label), min(id) FROM %s WHERE added = 7":                         "Union All",
+				"SELECT bucket, count(*), array_agg(id ORDER BY id) FROM %s GROUP BY 1 ORDER BY 1 DESC LIMIT 9":        "GroupAggregate",
+				"SELECT label, level, sum(amount) FROM %s GROUP BY 1, 2 HAVING count(*) > 20 ORDER BY 1, 2 LIMIT 9":    "GroupAggregate",
+				"SELECT i.id, count(b.id) FROM %s LEFT JOIN items b ON b.bucket = i.id GROUP BY 1 ORDER BY 1 LIMIT 30": "GroupAggregate",
+			} {
+				const summary = "SELECT count(*) || md5(string_agg(q::text, '' ORDER BY q::text)) FROM (%s) q"
+				indexed, opaque := fmt.Sprintf(query, "items i"), fmt.Sprintf(query, "(SELECT * FROM items OFFSET 0) i")
+				require.Contains(t, connection.Run("EXPLAIN (FORMAT JSON) "+indexed), expectedNode, query)
+				require.Equal(t, connection.Run(fmt.Sprintf(summary, opaque)), connection.Run(fmt.Sprintf(summary, indexed)), query)
+			}
+		}
+		requireSameRows()
+		connection.Run("BEGIN; UPDATE items SET bucket = bucket + 1, flag = true WHERE id % 37 = 0; DELETE FROM items WHERE id % 41 = 0")
+		requireSameRows()
+	})
+}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// minPackedRowCount is the number of rows from which a sort encodes them.
-	minPackedRowCount = 128
+	minPackedRowCount = 64
 	// maxTruncatedBound is the largest bound for which discarding rows is cheaper than sorting all of them encoded.
 	maxTruncatedBound = 16384
 	// minTruncatedRowCount keeps a small bound from causing a sort every few rows.

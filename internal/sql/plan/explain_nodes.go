@@ -55,7 +55,7 @@ func (l RowLock) describe() []Property {
 
 func (n *Scan) explain(p *printer) (string, []Property) {
 	title := "Index Scan"
-	if n.Index.ID != n.Table.Primary.ID && !n.FollowsEntries() {
+	if n.Index.ID != n.Table.Primary.ID && (!n.FollowsEntries() || n.KeyLayout != nil) {
 		title = "Index Only Scan"
 	}
 	if n.Reverse {
@@ -137,7 +137,11 @@ func (n *Aggregate) explain(p *printer) (string, []Property) {
 	if len(n.Keys) == 0 {
 		return "Aggregate", nil
 	}
-	return "HashAggregate", p.describeExprs("Group Key", listProjectionExprs(n.Keys)...)
+	title := "HashAggregate"
+	if n.RunKey != nil {
+		title = "GroupAggregate"
+	}
+	return title, p.describeExprs("Group Key", listProjectionExprs(n.Keys)...)
 }
 
 func (n *Window) explain(*printer) (string, []Property) { return "WindowAgg", nil }

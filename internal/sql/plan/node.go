@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -80,6 +81,8 @@ type Scan struct {
 	// Links has the scans whose keys follow from this one's rows. IsLinked is set on their targets.
 	Links    []*Link
 	IsLinked bool
+	// KeyLayout is set if the keys of a secondary index hold every column that the scan reads.
+	KeyLayout *fields.KeyLayout
 
 	conditions   []*Expr // The conditions that the key constraints stand for.
 	IsCorrelated bool    // The key constraints read registers.
@@ -275,12 +278,16 @@ type Aggregate struct {
 	Calls []*Expr
 	// Carried registers keep their value in the first row of each group.
 	Carried []ColumnID
+	// RunKey, if set, orders Input and is the same within a group. The groups of each of its values are yielded before
+	// the next is read.
+	RunKey *Expr
 }
 
 func (n *Aggregate) getStructure() structure {
 	result := structure{inputs: []Node{n.Input}, expressions: listProjectionExprs(n.Keys), reads: n.Carried,
 		writes: listProjectionColumns(n.Keys)}
 	result.addCalls(n.Calls)
+	result.expressions = append(result.expressions, n.RunKey)
 	return result
 }
 

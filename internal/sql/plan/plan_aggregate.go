@@ -16,29 +16,67 @@ func (q *Query) canFilterBeforeGrouping(condition *Expr) bool {
 		!slices.ContainsFunc(q.GroupBy, (*Expr).isVolatile)
 }
 
-// planExtremum plans the input of a lone min or max as the first entry of an index, and reports whether it could.
-func (q *queryPlanner) planExtremum(input request) bool {
+// planExtremes plans the input of aggregates that are all min or max as the first entry of an index for each, and
+// reports whether it could. The other aggregates' rows cannot change a result.
+func (q *queryPlanner) planExtremes(input request) bool {
 	query := q.query
-	if len(query.Aggregates) != 1 || len(query.GroupBy) > 0 || query.From == nil || query.From.Kind != SourceTable {
+	if len(query.Aggregates) == 0 || len(query.Aggregates) > maxUnionBranchCount || len(query.GroupBy) > 0 || query.GroupingSets != nil ||
+		query.From == nil || query.From.Kind != SourceTable || len(query.Aggregates) > 1 && query.isVolatile {
 		return false
 	}
-	call := query.Aggregates[0]
-	if call.Name != "min" && call.Name != "max" || call.Aggregate.Filter != nil {
-		return false
+	var union path
+	for _, call := range query.Aggregates {
+		extreme := q.planExtreme(call, input)
+		if extreme.node == nil {
+			return false
+		}
+		if union.node != nil {
+			extreme.node = &SetOperation{Operator: Union, All: true, Inputs: [2]Node{union.node, extreme.node}}
+		}
+		union = path{node: extreme.node, rowCount: union.rowCount + 1, setupCost: union.setupCost + extreme.setupCost,
+			startupCost: union.startupCost + extreme.startupCost + extreme.runCost/max(extreme.rowCount, 1)}
+	}
+	q.path = union
+	return true
+}
+
+// planExtreme returns no plan unless call is a min or max whose row an index yields first.
+func (q *queryPlanner) planExtreme(call *Expr, input request) path {
+	if call.Name != "min" && call.Name != "max" || call.Aggregate.Filter != nil || call.Args[0].isVolatile() {
+		return path{}
 	}
 	isNotNull := newBoolean(ExprIsNull, call.Args[0])
 	isNotNull.Negated = true
 	input.filters = append(slices.Clip(input.filters), isNotNull)
 	input.order = []SortKey{{call.Args[0], types.KeyOrder{Descending: call.Name == "max"}}}
 	input.rowGoal = 1
-	candidate := q.planFrom(query.From, input)
-	if !candidate.isOrdered || call.Args[0].isVolatile() {
-		return false
+	result := q.planFrom(q.query.From, input)
+	if !result.isOrdered {
+		return path{}
 	}
-	q.path = candidate
-	q.node = &Limit{Input: q.node, Count: NewConstant(types.NewInt(1), types.Int8)}
-	q.runCost, q.rowCount = q.runCost/max(q.rowCount, 1), 1
-	return true
+	result.node = &Limit{Input: result.node, Count: NewConstant(types.NewInt(1), types.Int8)}
+	return result
+}
+
+// planGroupOrder replaces the input by one that is ordered by the first sort key, if the aggregate can then stop at
+// LIMIT and that is cheaper.
+func (q *queryPlanner) planGroupOrder(input request) {
+	query := q.query
+	if len(query.OrderBy) == 0 || !query.hasBoundedSort() || query.GroupingSets != nil || query.Distinct || len(query.Windows) > 0 ||
+		q.isSearchExhausted() {
+		return
+	}
+	key := query.OrderBy[0].Expr
+	isGrouped := slices.ContainsFunc(query.GroupBy, key.Equal) || key.Kind == ExprColumn && slices.Contains(query.carriedColumns, key.Column)
+	if !isGrouped || key.isVolatile() || key.Contains(func(node *Expr) bool { return node.Kind >= ExprSubquery }) {
+		return
+	}
+	ordered := input
+	ordered.order, ordered.rowGoal = query.OrderBy[:1], max(estimateCount(query.Limit)+estimateCount(query.Offset), 1)/groupSelectivity
+	candidate, startCount := q.planFrom(query.From, ordered), input.getStartCount()
+	if candidate.isOrdered && candidate.estimateCost(ordered, startCount) < q.estimateCost(input, startCount) {
+		q.path, q.sortedBy = candidate, ordered.order
+	}
 }
 
 // getGroupKeys returns the register of each grouping expression. A plain column keeps its own, so that the
@@ -80,9 +118,13 @@ func (q *queryPlanner) addAggregate(having []*Expr) {
 	query := q.query
 	q.addSetFunctions(query.findSetFunctions(query.GroupBy))
 	q.keys = q.getGroupKeys(query)
-	q.node = &Aggregate{Input: q.node, Keys: q.keys, Sets: query.GroupingSets, Calls: query.Aggregates,
+	aggregate := &Aggregate{Input: q.node, Keys: q.keys, Sets: query.GroupingSets, Calls: query.Aggregates,
 		Carried: query.carriedColumns}
-	q.block(memoryRowCost)
+	if q.node = aggregate; len(q.sortedBy) > 0 {
+		aggregate.RunKey = q.sortedBy[0].Expr
+	} else {
+		q.block(memoryRowCost)
+	}
 	switch {
 	case query.GroupingSets != nil:
 		q.rowCount = q.rowCount*groupSelectivity + float64(len(query.GroupingSets)) + 1
@@ -91,7 +133,6 @@ func (q *queryPlanner) addAggregate(having []*Expr) {
 	default:
 		q.rowCount = scaleRowCount(q.rowCount, groupSelectivity)
 	}
-	q.sortedBy = nil
 	q.addFilters(mapExprs(having, q.replaceKeys))
 }
 

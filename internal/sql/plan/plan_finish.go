@@ -29,6 +29,7 @@ func (p *planner) finishNode(node Node, needed *columnSet) {
 		n.Columns = maskColumns(n.Columns, *needed)
 		keys := maskColumns([]ColumnID{n.KeyColumn, n.ValueColumn}, *needed)
 		n.KeyColumn, n.ValueColumn = keys[0], keys[1]
+		n.KeyLayout = n.findKeyLayout()
 	case *SystemScan:
 		n.Columns = maskColumns(n.Columns, *needed)
 	case *CommonTableScan:

@@ -111,8 +111,8 @@ func linkFirstScan(input, repeated Node, limit *Limit) {
 		if scan == nil || source != nil && scan != source {
 			return
 		}
-		source, link.Fields[i] = scan, LinkField{uint64(column.ID), getKeyFormat(column.Type, &target.Index.Keys[i])}
-		if link.Fields[i].Format == fields.KeyNone {
+		source, link.Fields[i] = scan, LinkField{uint64(column.ID), getKeyFormat(column.Type)}
+		if key := &target.Index.Keys[i]; link.Fields[i].Format == fields.KeyNone || key.Descending || key.Type.Family != column.Type.Family {
 			return
 		}
 	}
@@ -167,20 +167,4 @@ func findColumnSource(node Node, value *Expr) (*Scan, *catalog.Column) {
 		}
 	}
 	return nil, nil
-}
-
-// getKeyFormat returns how storage can encode a value of valueType as key, or fields.KeyNone.
-func getKeyFormat(valueType *types.Type, key *catalog.IndexKey) fields.KeyFormat {
-	if key.Descending || valueType.Family != key.Type.Family {
-		return fields.KeyNone
-	}
-	switch valueType.Family {
-	case types.FamilyInt, types.FamilyDate, types.FamilyTimestamp, types.FamilyTimestampTZ:
-		return fields.KeyInteger
-	case types.FamilyUUID:
-		return fields.KeyFixedBytes
-	case types.FamilyText:
-		return fields.KeyText
-	}
-	return fields.KeyNone
 }

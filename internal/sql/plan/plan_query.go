@@ -240,14 +240,17 @@ func (q *queryPlanner) planInput(input request) {
 			q.getKeyColumn(source)
 		}
 	})
-	if q.planExtremum(input) {
+	if q.planExtremes(input) {
 		return
 	}
-	if q.path = q.planFrom(q.query.From, input); q.isOrdered {
+	switch q.path = q.planFrom(q.query.From, input); {
+	case q.query.isGrouped():
+		q.planGroupOrder(input)
+	case q.isOrdered:
 		q.sortedBy = input.order
-		return
+	default:
+		q.planPartialOrder(input)
 	}
-	q.planPartialOrder(input)
 }
 
 // planPartialOrder replaces the input by one that is ordered by the first sort key, if a top-N sort can then stop early

@@ -12,18 +12,16 @@ package table
 import (
 	"encoding/binary"
 
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// rowFormatVersion is the first byte of a row value. It also keeps the value of an all-NULL row from being empty.
-const rowFormatVersion = 1
-
 // AppendRow appends the stored value of row, in ascending column ID order. A column without an entry reads as its
 // MissingValue, so NULL is stored only where that is not NULL.
 func AppendRow(output []byte, definition *catalog.Table, row []types.Datum) []byte {
-	output = append(output, rowFormatVersion)
+	output = append(output, fields.RowHeader)
 	for position := range definition.Columns {
 		column := &definition.Columns[position]
 		if row[position].IsNull() && column.MissingValue.IsNull() {
@@ -68,8 +66,8 @@ func NewRowDecoder(definition *catalog.Table) *Decoder {
 // Decode writes the chosen columns of a row value to output, where they alias value. It reads no further than the
 // last chosen column.
 func (d *Decoder) Decode(value []byte, output []types.Datum) error {
-	if len(value) == 0 || value[0] != rowFormatVersion {
-		return sqlstate.Errorf(sqlstate.DataCorrupted, "a row of table \"%s\" is not in row format %d", d.tableName, rowFormatVersion)
+	if len(value) == 0 || value[0] != fields.RowHeader {
+		return sqlstate.Errorf(sqlstate.DataCorrupted, "a row of table \"%s\" is not in row format %d", d.tableName, fields.RowHeader)
 	}
 	return types.DecodeTaggedValues(value[1:], d.columns, output)
 }

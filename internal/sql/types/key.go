@@ -19,10 +19,10 @@ type KeyOrder struct {
 // ascending one, so the markers of values lie strictly between those of NULL in both directions.
 const (
 	keyTerminator = fields.KeyTerminator // Also ends a list.
-	keyNullFirst  = 0x01
+	keyNullFirst  = fields.KeyNullFirst
 	keyValue      = fields.KeyValue
-	keyNumeric    = 0x20 // Numeric zero; the other classes are up to 3 above and 2 below it.
-	keyNullLast   = 0xfe // The markers of fields.AppendIntKey lie between keyNumeric's and this.
+	keyNumeric    = 0x20               // Numeric zero; the other classes are up to 3 above and 2 below it.
+	keyNullLast   = fields.KeyNullLast // The markers of fields.AppendIntKey lie between keyNumeric's and this.
 )
 
 // AppendKey appends the order-preserving, prefix-free encoding of d, which may be NULL. Values of one family

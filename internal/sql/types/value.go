@@ -29,10 +29,7 @@ func AppendValue(output []byte, d Datum) []byte {
 	case kindInt:
 		return fields.AppendInteger(output, d.Int())
 	case kindBytes:
-		if d.word < fields.TagSmallInt-fields.TagShortBytes {
-			return append(append(output, fields.TagShortBytes+byte(d.word)), d.Text()...)
-		}
-		return append(binary.AppendUvarint(append(output, fields.TagBytes), d.word), d.Text()...)
+		return fields.AppendByteString(output, d.Text())
 	}
 	start := len(output)
 	output, tag := appendPayload(append(output, 0, 0), d)

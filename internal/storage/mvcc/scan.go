@@ -197,7 +197,12 @@ func (s *scanner) addRow(key, value []byte) (err error) {
 		return nil
 	}
 	var rowKey []byte
-	if s.read.Follow {
+	if selector := s.options.Selector; s.options.IsPacked && selector.HasKeyLayout() {
+		s.Cost += admission.CachedRowCost
+		if value, err = selector.BuildRow(key); err != nil {
+			return err
+		}
+	} else if s.read.Follow {
 		rowKey = value
 		if value, err = s.followEntry(rowKey); err != nil {
 			return err

@@ -1,0 +1,45 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv/fields"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// getKeyFormat returns the format in which storage can convert between values of t and keys, or fields.KeyNone.
+func getKeyFormat(t *types.Type) fields.KeyFormat {
+	switch t.Family {
+	case types.FamilyBool, types.FamilyInt, types.FamilyDate, types.FamilyTimestamp, types.FamilyTimestampTZ:
+		return fields.KeyInteger
+	case types.FamilyUUID:
+		return fields.KeyFixedBytes
+	case types.FamilyText:
+		return fields.KeyText
+	}
+	return fields.KeyNone
+}
+
+// findKeyLayout returns how the columns that a finished scan reads follow from the keys of its secondary index, or nil.
+func (n *Scan) findKeyLayout() *fields.KeyLayout {
+	if !n.FollowsEntries() || n.IsPointLookup() || n.KeyColumn != 0 || n.ValueColumn != 0 || n.Lock.Strength != LockNone {
+		return nil
+	}
+	layout, missing := &fields.KeyLayout{PrefixLength: len(keys.AppendIndexID(nil, n.Index.ID))}, slices.Clone(n.Columns)
+	for _, key := range n.Index.Keys {
+		column := fields.KeyColumn{Format: getKeyFormat(key.Type), IsDescending: key.Descending}
+		if column.Format == fields.KeyNone {
+			break
+		}
+		if key.ColumnID != 0 {
+			if position := n.Table.FindColumnByID(key.ColumnID); missing[position] != 0 {
+				column.FieldID, missing[position] = uint64(key.ColumnID), 0
+			}
+		}
+		if layout.Columns = append(layout.Columns, column); slices.Max(missing) == 0 {
+			return layout
+		}
+	}
+	return nil
+}
