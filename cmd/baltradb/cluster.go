@@ -10,6 +10,9 @@ import (
 	"github.com/baltra/baltradb/internal/admin/adminapi"
 )
 
+// drainHintPeriod is the number of progress lines between two hints about a drain that may be unable to finish.
+const drainHintPeriod = 30
+
 type statusCommand struct{ clientFlags }
 
 func (c *statusCommand) Run(ctx context.Context, client *adminapi.Client) error {
@@ -52,7 +55,7 @@ func (c *drainNodeCommand) Run(ctx context.Context, client *adminapi.Client) err
 	if err := client.DrainNode(ctx, c.NodeID); err != nil {
 		return err
 	}
-	for {
+	for pollCount := 1; ; pollCount++ {
 		nodes, err := client.ListNodes(ctx)
 		if err != nil {
 			return err
@@ -65,6 +68,9 @@ func (c *drainNodeCommand) Run(ctx context.Context, client *adminapi.Client) err
 			return c.printResult(node, tabulateNodes(node))
 		}
 		fmt.Fprintf(os.Stderr, "node %d still holds %d replicas\n", c.NodeID, nodes[index].ReplicaCount)
+		if pollCount%drainHintPeriod == 0 {
+			fmt.Fprintln(os.Stderr, "a replica moves only to a live node that is not draining and has no replica of that range; add one if there is none")
+		}
 		// The next request reports an interruption.
 		time.Sleep(time.Second)
 	}

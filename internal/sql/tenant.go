@@ -36,6 +36,8 @@ type tenantState struct {
 	recentLogin atomic.Pointer[recentLogin]
 	// reloadSemaphore has one slot, so that concurrent sessions fetch a new catalog once.
 	reloadSemaphore chan struct{}
+	// nextThrottleLogTime is a time of clock.System.
+	nextThrottleLogTime atomic.Int64
 
 	shapeQuota, queryQuota, planQuota, catalogQuota cacheQuota
 	claims                                          rowClaims

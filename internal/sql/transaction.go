@@ -245,6 +245,7 @@ func (s *Session) Fail(err error) error {
 		s.closeUnit()
 	}
 	if converted.Code == sqlstate.ConfigurationLimitExceeded {
+		s.logThrottle()
 		_ = s.sleep(throttleDelay) // A cancellation only ends the delay.
 	}
 	return converted

@@ -45,6 +45,7 @@ func testRequestUnitBudget(t *testing.T, cluster *harness.Cluster) {
 	throttle := harness.RequireSQLState(t, err, sqlstate.ConfigurationLimitExceeded)
 	require.Contains(t, throttle.Message, "request unit")
 	require.Regexp(t, `^retry after \d+ ms$`, throttle.Hint)
+	require.Contains(t, cluster.QueryNodes[0].ReadLogTail(10), `"database is over its budget" database=throttled`)
 	harness.Execute(t, neighbor.Connect(t, 0), "CREATE TABLE visits (id serial PRIMARY KEY)")
 	harness.WaitUntil(t, "the throttled request is counted", func() bool {
 		current, err := cluster.Admin.GetDatabase(ctx, database.Name)
