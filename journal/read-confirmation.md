@@ -47,6 +47,16 @@ The app mix at 8,000/s did not change in that run (392 and 395 µs), although it
 that confirmations would be nearly free there, because they share writes with the requests to the witness's own ranges. At
 that rate few frames share a write.
 
+Each read has its own confirmation. The commit "Share one confirmation among the reads of a range" bounds those in flight per
+range, and lets later reads share the next. It gained nothing, and on a slow network a read would wait for up to two round
+trips, so the next commit removes it. CPU µs per operation, medians of six or seven alternating runs on a busy machine:
+
+| In flight per range | Read, 8 clients | 32 | 128 | App mix, 128 connections |
+| --- | --- | --- | --- | --- |
+| One per read | 161 | 55 | 74 | 234 |
+| At most 1 | 158 | 53 | 85 | 243 |
+| At most 2 | 154 | 53 | 77 | 238 |
+
 ## Lease
 
 A confirming voter also promises not to vote for the lease's duration, and the leader skips confirmations for seven

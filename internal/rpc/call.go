@@ -5,66 +5,71 @@ import (
 	"sync"
 )
 
-// ResultHandler receives the result of a call, once. It runs on the connection's reader goroutine, so it must not block.
-type ResultHandler interface {
-	// HandleResult owns reply.
-	HandleResult(reply []byte, err error)
+// Call is a request in flight. It needs exactly one Wait or Cancel.
+type Call struct {
+	connection *connection
+	callID     uint64
+	results    chan callResult
 }
 
 type callResult struct {
-	reply []byte
-	err   error
+	payload []byte
+	err     error
 }
 
-// resultChannel is the ResultHandler of a blocking call.
-type resultChannel chan callResult
+var resultChannels = sync.Pool{New: func() any { return make(chan callResult, 1) }}
 
-func (c resultChannel) HandleResult(reply []byte, err error) { c <- callResult{reply, err} }
-
-var resultChannels = sync.Pool{New: func() any { return make(resultChannel, 1) }}
-
-func (c *connection) call(ctx context.Context, method Method, parts [][]byte) ([]byte, error) {
-	results := resultChannels.Get().(resultChannel)
-	defer resultChannels.Put(results)
-	callID := c.startCall(results, method, parts)
-	select {
-	case result := <-results:
-		return result.reply, result.err
-	case <-ctx.Done():
-		c.finishCall(callID, nil, context.Cause(ctx))
-		result := <-results
-		return result.reply, result.err
-	}
-}
-
-// startCall does not block. If the request cannot be sent, handler runs before it returns.
-func (c *connection) startCall(handler ResultHandler, method Method, parts [][]byte) (callID uint64) {
+func (c *connection) startCall(method Method, parts [][]byte) (Call, error) {
+	results := resultChannels.Get().(chan callResult)
 	c.mutex.Lock()
-	if err := c.closeError; err != nil {
+	if c.closeError != nil {
 		c.mutex.Unlock()
-		handler.HandleResult(nil, c.peer.wrapNotSent(err))
-		return 0
+		return Call{}, c.peer.wrapNotSent(c.closeError)
 	}
 	c.lastCallID++
 	header := frameHeader{kind: frameRequest, method: method, callID: c.lastCallID}
 	expectsMore := len(c.calls) >= batchingThreshold
-	c.calls[header.callID] = handler
+	c.calls[header.callID] = results
 	c.mutex.Unlock()
 
 	c.activity.recordUse()
 	if err := c.writeFrame(header, parts, expectsMore); err != nil {
-		c.finishCall(header.callID, nil, c.peer.wrapNotSent(err))
+		c.finishCall(header.callID, callResult{err: c.peer.wrapNotSent(err)})
 	}
-	return header.callID
+	return Call{connection: c, callID: header.callID, results: results}, nil
+}
+
+// Wait returns the reply, which the caller owns, or the cause of ctx if that is done first.
+func (c Call) Wait(ctx context.Context) ([]byte, error) {
+	if len(c.results) == 0 {
+		select {
+		case result := <-c.results:
+			return c.release(result)
+		case <-ctx.Done():
+			c.connection.finishCall(c.callID, callResult{err: context.Cause(ctx)})
+		}
+	}
+	return c.release(<-c.results)
+}
+
+// Cancel discards the reply.
+func (c Call) Cancel() {
+	c.connection.finishCall(c.callID, callResult{})
+	_, _ = c.release(<-c.results)
+}
+
+func (c Call) release(result callResult) ([]byte, error) {
+	resultChannels.Put(c.results)
+	return result.payload, result.err
 }
 
 // finishCall delivers a call's result, unless it already has one.
-func (c *connection) finishCall(callID uint64, reply []byte, err error) {
+func (c *connection) finishCall(callID uint64, result callResult) {
 	c.mutex.Lock()
-	handler := c.calls[callID]
+	results := c.calls[callID]
 	delete(c.calls, callID)
 	c.mutex.Unlock()
-	if handler != nil {
-		handler.HandleResult(reply, err)
+	if results != nil {
+		results <- result
 	}
 }

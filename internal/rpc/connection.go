@@ -67,11 +67,11 @@ type connection struct {
 	closeError error
 	lastCallID uint64
 	// calls holds the calls in flight. Whoever removes a call sends its one result, unless that is the caller.
-	calls map[uint64]ResultHandler
+	calls map[uint64]chan callResult
 }
 
 func newConnection(endpoint *Endpoint, peer *Peer) *connection {
-	c := &connection{endpoint: endpoint, peer: peer, closed: make(chan struct{}), calls: map[uint64]ResultHandler{}}
+	c := &connection{endpoint: endpoint, peer: peer, closed: make(chan struct{}), calls: map[uint64]chan callResult{}}
 	c.writer = newWriter(c.close)
 	return c
 }
@@ -181,9 +181,9 @@ func (c *connection) dispatchFrame(header frameHeader, payload []byte) error {
 	case frameMessage:
 		c.endpoint.handleRequest(header.method, Request{Payload: payload, connection: c})
 	case frameReply:
-		c.finishCall(header.callID, payload, nil)
+		c.finishCall(header.callID, callResult{payload: payload})
 	case frameFailure:
-		c.finishCall(header.callID, nil, &RemoteError{Message: string(payload)})
+		c.finishCall(header.callID, callResult{err: &RemoteError{Message: string(payload)}})
 	case framePing:
 		return c.writeFrame(frameHeader{kind: framePong}, nil, false)
 	case framePong:
@@ -217,7 +217,7 @@ func (c *connection) close(cause error) {
 	if socket != nil {
 		err = fmt.Errorf("connection to %s failed: %w", c.peer.target.Address, cause)
 	}
-	for _, handler := range calls {
-		handler.HandleResult(nil, err)
+	for _, results := range calls {
+		results <- callResult{err: err}
 	}
 }

@@ -42,32 +42,24 @@ func (p *Peer) GetTarget() Target { return p.target }
 // Call sends the concatenation of parts, which it does not retain, and returns the reply, which the caller owns. After
 // any error but ErrNotSent, the handler may have run.
 func (p *Peer) Call(ctx context.Context, method Method, parts ...[]byte) ([]byte, error) {
-	connection, err := p.getCallConnection()
+	call, err := p.StartCall(method, parts...)
 	if err != nil {
 		return nil, err
 	}
-	return connection.call(ctx, method, parts)
+	return call.Wait(ctx)
 }
 
-// StartCall is Call that does not block. If the request cannot be sent, handler runs before it returns.
-func (p *Peer) StartCall(handler ResultHandler, method Method, parts ...[]byte) {
-	if connection, err := p.getCallConnection(); err != nil {
-		handler.HandleResult(nil, err)
-	} else {
-		connection.startCall(handler, method, parts)
+// StartCall is the first half of Call. It does not block, and its only error is ErrNotSent.
+func (p *Peer) StartCall(method Method, parts ...[]byte) (Call, error) {
+	connection := p.established.Load()
+	if connection == nil {
+		var recentFailure error
+		// Callers try another node at once, in place of waiting for one more handshake timeout.
+		if connection, recentFailure = p.connect(); recentFailure != nil {
+			return Call{}, p.wrapNotSent(recentFailure)
+		}
 	}
-}
-
-func (p *Peer) getCallConnection() (*connection, error) {
-	if connection := p.established.Load(); connection != nil {
-		return connection, nil
-	}
-	// Callers try another node at once, in place of waiting for one more handshake timeout.
-	connection, recentFailure := p.connect()
-	if recentFailure != nil {
-		return nil, p.wrapNotSent(recentFailure)
-	}
-	return connection, nil
+	return connection.startCall(method, parts)
 }
 
 // Send queues the concatenation of parts as a one-way message, without blocking. Messages may be lost, and those that

@@ -70,29 +70,26 @@ func (r *Router) send(ctx context.Context, method rpc.Method, clusterKey, reques
 		r.recordFailure(cached, nodeID, clusterKey)
 		return nil, fmt.Errorf("%w: address of node %d is unknown", kv.ErrNotDelivered, nodeID)
 	}
-	var round *witnessRound
-	encodedWitness := noWitness
-	if queue := cached.witness.current.Load(); queue != nil && method == rpc.MethodKV && message.AcceptsWitness(request) {
-		round, encodedWitness = queue.joinRound(), queue.encoded
+	var confirmation witnessCall
+	if method == rpc.MethodKV && message.AcceptsWitness(request) {
+		confirmation = r.startWitnessCall(&cached.witness)
 	}
-	var keyLength [binary.MaxVarintLen64]byte
-	encoded, err := peer.Call(ctx, method, encodedWitness, codec.AppendUint(keyLength[:0], len(clusterKey)), clusterKey, request)
-	if err != nil {
-		return nil, r.translateFailure(ctx, cached, nodeID, clusterKey, err)
-	}
+	var buffer [witnessBufferSize + binary.MaxVarintLen64]byte
+	prefix := codec.AppendUint(confirmation.witness.Append(buffer[:0]), len(clusterKey))
+	encoded, err := peer.Call(ctx, method, prefix, clusterKey, request)
 	decoder := codec.NewDecoder(encoded)
 	flags := replyFlags(decoder.ReadUint())
-	if flags&needsWitness != 0 {
-		if err := cached.witness.waitForConfirmation(r.witnessDeadline.getContext(), round); err != nil {
-			return nil, err
-		}
+	if err := r.finishWitnessCall(&cached.witness, confirmation, flags&needsWitness != 0); err != nil {
+		return nil, err
+	}
+	if err != nil {
+		return nil, r.translateFailure(ctx, cached, nodeID, clusterKey, err)
 	}
 	if flags&isRedirect != 0 {
 		r.recordFailure(cached, nodeID, clusterKey)
 	}
 	if flags&hasWitness != 0 {
-		witness := kv.ReadWitness(&decoder)
-		cached.witness.setWitness(witness, r.findPeer(witness.NodeID))
+		cached.witness.setWitness(kv.ReadWitness(&decoder))
 	}
 	if flags&hasUpdate != 0 {
 		if err := r.applyUpdate(&decoder); err != nil {

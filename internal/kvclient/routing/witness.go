@@ -1,10 +1,8 @@
 package routing
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,102 +17,67 @@ const (
 	witnessTimeout = 5 * time.Millisecond
 	// witnessRetryDelay is how long a range's leader confirms reads itself after its witness has failed.
 	witnessRetryDelay = time.Second
-	// maxWitnessCallCount bounds the confirmations that a query node has in flight for one range.
-	maxWitnessCallCount = 2
 	// witnessBufferSize holds the encoding of a typical kv.Witness.
 	witnessBufferSize = 32
 )
 
-var (
-	errUnconfirmed = errors.New("the witness did not confirm the range's leader")
-	noWitness      = kv.Witness{}.Append(nil)
-)
+var errUnconfirmed = errors.New("the witness did not confirm the range's leader")
 
 // witnessCache holds the witness that a range's leader named last.
 type witnessCache struct {
-	current atomic.Pointer[witnessQueue]
+	current atomic.Pointer[kv.Witness]
 	// retryTime is the time of clock.System before which no witness is asked.
 	retryTime atomic.Int64
 }
 
-// setWitness forgets the current witness if peer is nil.
-func (c *witnessCache) setWitness(witness kv.Witness, peer *rpc.Peer) {
-	if peer == nil {
-		c.current.Store(nil)
-		return
-	}
-	// A request that accepts no witness is also told of the current one.
-	encoded, current := witness.Append(nil), c.current.Load()
-	if (current == nil || !bytes.Equal(current.encoded, encoded)) && int64(clock.System.Now()) >= c.retryTime.Load() {
-		c.current.Store(&witnessQueue{encoded: encoded, peer: peer})
-	}
+// witnessCall is a confirmation in flight. The zero value is none.
+type witnessCall struct {
+	witness kv.Witness
+	call    rpc.Call
 }
 
-// waitForConfirmation fails unless the witness confirms before ctx is done.
-func (c *witnessCache) waitForConfirmation(ctx context.Context, round *witnessRound) error {
-	if !round.isConfirmed.Load() {
-		select {
-		case <-round.done:
-		case <-ctx.Done():
+// startWitnessCall asks the cached witness of a range, if there is one.
+func (r *Router) startWitnessCall(cached *witnessCache) witnessCall {
+	witness := cached.current.Load()
+	if witness == nil {
+		return witnessCall{}
+	}
+	if peer := r.findPeer(witness.NodeID); peer != nil {
+		var buffer [witnessBufferSize]byte
+		if call, err := peer.StartCall(rpc.MethodConfirm, witness.Append(buffer[:0])); err == nil {
+			return witnessCall{*witness, call}
 		}
 	}
-	if round.isConfirmed.Load() {
+	cached.recordFailure()
+	return witnessCall{}
+}
+
+// finishWitnessCall ends a call. If the leader's reply depends on it, it fails unless the witness confirms in time.
+func (r *Router) finishWitnessCall(cached *witnessCache, pending witnessCall, isRequired bool) error {
+	if !isRequired {
+		if pending.witness.NodeID != 0 {
+			pending.call.Cancel()
+		}
 		return nil
 	}
-	c.retryTime.Store(int64(clock.System.Now() + witnessRetryDelay))
-	c.current.Store(nil)
+	reply, _ := pending.call.Wait(r.witnessDeadline.getContext())
+	if decoder := codec.NewDecoder(reply); decoder.ReadBool() {
+		return nil
+	}
+	cached.recordFailure()
 	return errUnconfirmed
 }
 
-// witnessQueue sends the confirmations of one witness. The reads that start while maxWitnessCallCount are in flight
-// share the next.
-type witnessQueue struct {
-	encoded []byte
-	peer    *rpc.Peer
-
-	mutex     sync.Mutex
-	callCount int
-	// unsent is nil unless callCount is at its limit.
-	unsent *witnessRound
+func (c *witnessCache) recordFailure() {
+	c.retryTime.Store(int64(clock.System.Now() + witnessRetryDelay))
+	c.current.Store(nil)
 }
 
-// witnessRound is one confirmation. It implements rpc.ResultHandler.
-type witnessRound struct {
-	queue       *witnessQueue
-	isConfirmed atomic.Bool
-	done        chan struct{}
-}
-
-// joinRound returns a round that is sent after the start of the call.
-func (q *witnessQueue) joinRound() *witnessRound {
-	q.mutex.Lock()
-	round := q.unsent
-	if round == nil {
-		round = &witnessRound{queue: q, done: make(chan struct{})}
-	}
-	if q.callCount == maxWitnessCallCount {
-		q.unsent = round
-		q.mutex.Unlock()
-		return round
-	}
-	q.callCount++
-	q.mutex.Unlock()
-	q.peer.StartCall(round, rpc.MethodConfirm, q.encoded)
-	return round
-}
-
-func (r *witnessRound) HandleResult(reply []byte, _ error) {
-	decoder, q := codec.NewDecoder(reply), r.queue
-	r.isConfirmed.Store(decoder.ReadBool())
-	close(r.done)
-	q.mutex.Lock()
-	next := q.unsent
-	if q.unsent = nil; next == nil {
-		q.callCount--
-	}
-	q.mutex.Unlock()
-	if next != nil {
-		q.peer.StartCall(next, rpc.MethodConfirm, q.encoded)
+func (c *witnessCache) setWitness(witness kv.Witness) {
+	if witness.NodeID == 0 {
+		c.current.Store(nil)
+	} else if int64(clock.System.Now()) >= c.retryTime.Load() {
+		c.current.Store(new(witness))
 	}
 }
 
