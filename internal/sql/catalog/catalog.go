@@ -25,6 +25,9 @@ type Catalog struct {
 	inboundOnce sync.Once
 	inbound     map[OID][]InboundForeignKey
 
+	edgesOnce sync.Once
+	edges     []DependencyEdge
+
 	owningTablesOnce sync.Once
 	owningTables     map[OID]*Table
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -47,16 +48,25 @@ func (t *Table) usesObject(matches func(OID) bool) bool {
 // ListChangedTables returns the tables of c for which HasSameTable(after) is false. changes is Diff(c, after).
 func (c *Catalog) ListChangedTables(after *Catalog, changes []Record) []*Table {
 	isChanged := map[OID]bool{}
+	changesOtherObject := false
 	for _, change := range changes {
 		isChanged[change.OID] = true
 		old, current := c.GetTable(change.OID), after.GetTable(change.OID)
 		for _, foreignKey := range slices.Concat(listOwnForeignKeys(old, current), listOwnForeignKeys(current, old)) {
 			isChanged[foreignKey.ReferencedTableOID] = true
 		}
+		changesOtherObject = changesOtherObject || old == nil && c.GetObject(change.OID) != nil
+	}
+	for i := range c.entries {
+		if e := &c.entries[i]; changesOtherObject || e.usesRowTypes {
+			if table, isTable := e.object.(*Table); isTable && table.usesObject(func(used OID) bool { return isChanged[used] }) {
+				isChanged[table.OID] = true
+			}
+		}
 	}
 	var tables []*Table
-	for table := range All[*Table](c) {
-		if isChanged[table.OID] || table.usesObject(func(used OID) bool { return isChanged[used] }) {
+	for _, oid := range slices.Sorted(maps.Keys(isChanged)) {
+		if table := c.GetTable(oid); table != nil {
 			tables = append(tables, table)
 		}
 	}

@@ -113,13 +113,15 @@ func (l *edgeList) addType(referenced *types.Type) {
 	}
 }
 
-// ListDependencyEdges returns every dependency between the user's objects.
+// ListDependencyEdges returns every dependency between the user's objects. The slice is read-only. The first call on
+// a catalog visits every object.
 func (c *Catalog) ListDependencyEdges() []DependencyEdge {
-	var edges []DependencyEdge
-	for object := range All[Object](c) {
-		edges = c.appendEdges(edges, object)
-	}
-	return edges
+	c.edgesOnce.Do(func() {
+		for object := range All[Object](c) {
+			c.edges = c.appendEdges(c.edges, object)
+		}
+	})
+	return slices.Clip(c.edges)
 }
 
 // appendEdges appends the dependencies of object and of its parts.

@@ -8,7 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// Editor derives new catalogs from an existing one. Every edit copies the two sorted directories and shares
+// Editor derives new catalogs from an existing one. Every edit copies the sorted directories that it changes and shares
 // all unchanged objects, so catalogs returned earlier stay valid.
 type Editor struct {
 	current  *Catalog
@@ -67,14 +67,12 @@ func (e *Editor) Put(object Object) error {
 	if err := e.current.checkGrowth(len(record) - len(e.current.getRecord(oid))); err != nil {
 		return err
 	}
-	isReplacement := e.current.GetObject(oid) != nil
-	next := e.copyWithout(oid)
-	added, err := next.decodeEntry(oid, record)
+	added, err := e.current.decodeEntry(oid, record)
 	if err != nil {
 		return err
 	}
-	next.insertEntry(added)
-	if isReplacement {
+	next := e.replaceEntry(oid, added)
+	if e.current.GetObject(oid) != nil {
 		if err := next.relinkTypes(added.object); err != nil {
 			return err
 		}
@@ -101,21 +99,44 @@ func (c *Catalog) checkGrowth(addedSize int) error {
 }
 
 // Remove deletes the object with the given OID. The caller also removes every reference to it.
-func (e *Editor) Remove(oid OID) { e.current = e.copyWithout(oid) }
+func (e *Editor) Remove(oid OID) { e.current = e.replaceEntry(oid) }
 
-func (e *Editor) copyWithout(oid OID) *Catalog {
+// replaceEntry returns a copy of the catalog in which replacement, which has at most one element, stands for oid.
+func (e *Editor) replaceEntry(oid OID, replacement ...entry) *Catalog {
 	e.counters.isPublicExplicit = e.counters.isPublicExplicit || oid == PublicSchemaOID
-	return &Catalog{
-		counters: e.counters,
-		entries:  slices.DeleteFunc(slices.Clone(e.current.entries), func(e entry) bool { return e.oid == oid }),
-		names:    slices.DeleteFunc(slices.Clone(e.current.names), func(n nameEntry) bool { return n.objectOID == oid }),
+	c := e.current
+	start, found := c.findEntry(oid)
+	end := start
+	var oldNames, newNames []nameEntry
+	if found {
+		oldNames, end = appendNames(nil, c.entries[start].object), start+1
 	}
+	for _, added := range replacement {
+		newNames = appendNames(nil, added.object)
+	}
+	next := &Catalog{counters: e.counters, entries: slices.Concat(c.entries[:start], replacement, c.entries[end:]), names: c.names}
+	if slices.Equal(oldNames, newNames) {
+		return next
+	}
+	next.names = append(make([]nameEntry, 0, len(c.names)+len(newNames)), c.names...)
+	for _, name := range oldNames {
+		if !slices.Contains(newNames, name) {
+			position, _ := slices.BinarySearchFunc(next.names, name, compareNames)
+			next.names = slices.Delete(next.names, position, position+1)
+		}
+	}
+	next.insertNames(slices.DeleteFunc(newNames, func(name nameEntry) bool { return slices.Contains(oldNames, name) }))
+	return next
 }
 
 func (c *Catalog) insertEntry(added entry) {
 	position, _ := c.findEntry(added.oid)
 	c.entries = slices.Insert(c.entries, position, added)
-	for _, name := range appendNames(nil, added.object) {
+	c.insertNames(appendNames(nil, added.object))
+}
+
+func (c *Catalog) insertNames(names []nameEntry) {
+	for _, name := range names {
 		position, _ := slices.BinarySearchFunc(c.names, name, compareNames)
 		c.names = slices.Insert(c.names, position, name)
 	}

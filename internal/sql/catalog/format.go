@@ -125,6 +125,9 @@ func (x *Index) code(c *coder) {
 	codeInteger(c, &x.ID)
 	codeInteger(c, &x.Constraint)
 	codeSlice(c, &x.Keys, (*IndexKey).code)
+	if x.Constraint == ConstraintExclusion {
+		c.codeStrings(&x.Operators)
+	}
 	hasDetails := x.Method != MethodBTree || x.Predicate != "" || x.Comment != "" || x.ConstraintComment != "" ||
 		len(x.IncludedColumns)+len(x.Dependencies)+len(x.Options) > 0
 	c.codeFlags(&x.Unique, &x.NullsNotDistinct, &hasDetails, &x.Deferrable, &x.InitiallyDeferred)

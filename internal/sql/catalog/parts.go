@@ -3,6 +3,7 @@ package catalog
 import (
 	"iter"
 	"slices"
+	"strings"
 )
 
 // AllPartOIDs yields the OIDs of the objects stored inside the table's record: defaults, indexes, constraints,
@@ -148,6 +149,15 @@ func (t *Table) FindConstraint(name string) Constraint {
 		}
 	}
 	return Constraint{}
+}
+
+// HasConstraint reports whether any table or domain of a schema has a constraint with the name.
+func (c *Catalog) HasConstraint(schemaOID OID, name string) bool {
+	return slices.ContainsFunc(c.entries, func(e entry) bool {
+		// A record holds its names verbatim, and is much faster to search than its object.
+		table, isTable := e.object.(*Table)
+		return isTable && strings.Contains(e.record, name) && table.SchemaOID == schemaOID && table.FindConstraint(name).Exists()
+	})
 }
 
 // GetConstraint returns the constraint with the given OID, or the zero value.

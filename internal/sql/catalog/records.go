@@ -60,10 +60,14 @@ func Load(records []Record) (*Catalog, error) {
 // decodeEntries sets the object of each selected entry from its record. Schemas come first, and the definition of a
 // type is decoded at its first use.
 func (c *Catalog) decodeEntries(isSelected func(*entry) bool) error {
+	hasPending := false
 	for i := range c.entries {
-		if e := &c.entries[i]; e.object != implicitPublicSchema && isSelected(e) {
-			e.object, e.isPending = nil, true
+		if e := &c.entries[i]; isSelected(e) && e.object != implicitPublicSchema {
+			e.object, e.isPending, hasPending = nil, true, true
 		}
+	}
+	if !hasPending {
+		return nil
 	}
 	for _, isSchemaPass := range [...]bool{true, false} {
 		for i := range c.entries {
@@ -227,22 +231,27 @@ func (c *Catalog) ListRecords() []Record {
 // Diff returns the writes that turn the stored records of before into those of after.
 func Diff(before, after *Catalog) []Record {
 	var changes []Record
-	old := before.ListRecords()
-	for _, record := range after.ListRecords() {
-		for ; len(old) > 0 && old[0].OID < record.OID; old = old[1:] {
-			changes = append(changes, Record{OID: old[0].OID})
-		}
-		if len(old) == 0 || old[0] != record {
-			changes = append(changes, record)
-		}
-		if len(old) > 0 && old[0].OID == record.OID {
+	if before.counters != after.counters {
+		changes = append(changes, Record{countersOID, encodeRecord(recordCounters, after.counters.code)})
+	}
+	old, current := before.getStoredEntries(), after.getStoredEntries()
+	for len(old)+len(current) > 0 {
+		switch {
+		case len(current) == 0 || len(old) > 0 && old[0].oid < current[0].oid:
+			if old[0].record != "" {
+				changes = append(changes, Record{OID: old[0].oid})
+			}
 			old = old[1:]
+		case len(old) == 0 || old[0].oid > current[0].oid:
+			changes, current = append(changes, Record{current[0].oid, current[0].record}), current[1:]
+		default:
+			if old[0].record != current[0].record {
+				changes = append(changes, Record{current[0].oid, current[0].record})
+			}
+			old, current = old[1:], current[1:]
 		}
 	}
-	for _, removed := range old {
-		changes = append(changes, Record{OID: removed.OID})
-	}
-	return slices.DeleteFunc(changes, func(change Record) bool { return IsTemporary(change.OID) })
+	return changes
 }
 
 // Hash is the SHA-256 digest of a catalog's records.

@@ -111,11 +111,12 @@ const (
 	ConstraintNone       ConstraintKind = 0
 	ConstraintPrimaryKey ConstraintKind = 'p'
 	ConstraintUnique     ConstraintKind = 'u'
+	ConstraintExclusion  ConstraintKind = 'x'
 	ConstraintCheck      ConstraintKind = 'c'
 	ConstraintForeignKey ConstraintKind = 'f'
 )
 
-// MethodBTree is the only access method whose indexes have stored entries.
+// MethodBTree is the only access method whose indexes have stored entries, apart from those of exclusion constraints.
 const MethodBTree = "btree"
 
 // Index is a primary or secondary index. A primary key or unique constraint has the name of its index.
@@ -129,15 +130,16 @@ type Index struct {
 	Keys            []IndexKey
 	IncludedColumns []ColumnID // The INCLUDE list; reported only.
 	Unique          bool
-	// Deferrable marks the index of a deferrable unique constraint. It is not Unique, because it can hold duplicates
-	// until the constraint is checked.
+	// Deferrable marks the index of a deferrable constraint. It is not Unique, because it can hold duplicates until the
+	// constraint is checked.
 	Deferrable, InitiallyDeferred bool
 	NullsNotDistinct              bool
 	Predicate                     string // The SQL text of a partial index's WHERE clause, or empty.
 	Dependencies                  []Dependency
 	Options                       []string
 	Comment                       string
-	Constraint                    ConstraintKind // ConstraintNone, ConstraintPrimaryKey or ConstraintUnique.
+	Constraint                    ConstraintKind // ConstraintNone, or the kind of a primary key, unique or exclusion constraint.
+	Operators                     []string       // The operator of each key of an exclusion constraint.
 	ConstraintOID                 OID
 	ConstraintComment             string
 }
@@ -368,6 +370,12 @@ func (t *Table) FindIndex(name string) *Index {
 
 // IsStored reports whether the index has entries.
 func (x *Index) IsStored() bool { return x.ID != 0 }
+
+// IsDeclaredUnique reports whether the index is unique, at once or by a deferrable constraint.
+func (x *Index) IsDeclaredUnique() bool { return x.Unique || x.Constraint == ConstraintUnique }
+
+// IsCheckedLater reports whether the index belongs to a constraint that is checked after a statement's writes.
+func (x *Index) IsCheckedLater() bool { return x.Deferrable || x.Constraint == ConstraintExclusion }
 
 // GetKeyColumnIDs returns the column of each key, with 0 for an expression.
 func (x *Index) GetKeyColumnIDs() []ColumnID {

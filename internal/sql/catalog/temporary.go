@@ -14,6 +14,10 @@ func (c *Catalog) getTemporaryEntries() []entry {
 	return c.entries[start:]
 }
 
+func (c *Catalog) getStoredEntries() []entry {
+	return c.entries[:len(c.entries)-len(c.getTemporaryEntries())]
+}
+
 // HasTemporaryObjects reports whether the catalog holds objects of schema pg_temp.
 func (c *Catalog) HasTemporaryObjects() bool {
 	return len(c.entries) > 0 && IsTemporary(c.entries[len(c.entries)-1].oid)
@@ -74,7 +78,7 @@ func (c *Catalog) WithoutTemporaryObjects() *Catalog {
 		return c
 	}
 	return &Catalog{
-		counters: c.counters, entries: slices.Clone(c.entries[:len(c.entries)-len(c.getTemporaryEntries())]),
+		counters: c.counters, entries: slices.Clone(c.getStoredEntries()),
 		names: slices.DeleteFunc(slices.Clone(c.names), func(name nameEntry) bool { return IsTemporary(name.objectOID) }),
 	}
 }

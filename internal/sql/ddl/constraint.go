@@ -28,6 +28,8 @@ func (t *tableEditor) addConstraint(constraint *pg.Constraint) error {
 		return t.addKey(constraint, catalog.ConstraintPrimaryKey)
 	case pg.ConstrType_CONSTR_UNIQUE:
 		return t.addKey(constraint, catalog.ConstraintUnique)
+	case pg.ConstrType_CONSTR_EXCLUSION:
+		return t.addExclusion(constraint)
 	case pg.ConstrType_CONSTR_FOREIGN:
 		return t.addForeignKey(constraint)
 	default:

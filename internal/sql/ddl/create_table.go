@@ -84,7 +84,7 @@ func checkCreateTableClauses(statement *pg.CreateStmt) error {
 // generated names and lets a foreign key reference a key that is declared after it.
 var constraintOrder = []pg.ConstrType{
 	pg.ConstrType_CONSTR_GENERATED, pg.ConstrType_CONSTR_CHECK, pg.ConstrType_CONSTR_PRIMARY,
-	pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_FOREIGN,
+	pg.ConstrType_CONSTR_UNIQUE, pg.ConstrType_CONSTR_EXCLUSION, pg.ConstrType_CONSTR_FOREIGN,
 }
 
 // addConstraints adds the constraints of a table or column definition. It may reorder constraints.

@@ -61,7 +61,6 @@ func TestUnsupportedClausesAreRejected(t *testing.T) {
 		"CREATE TABLE u (id int) PARTITION BY RANGE (id)",
 		"CREATE TABLE u () INHERITS (t)",
 		"CREATE TABLE u (id int PRIMARY KEY DEFERRABLE)",
-		"CREATE TABLE u (id int, EXCLUDE (id WITH =))",
 		"CREATE INDEX ON t ((t IS NULL))",
 		"CREATE VIEW w AS SELECT (1, 2) = (SELECT 1, 2)",
 		"CREATE EXTENSION postgis",

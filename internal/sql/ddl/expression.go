@@ -85,7 +85,7 @@ func (v *evaluators) compileText(text string) (table.Expression, error) {
 }
 
 func (v *evaluators) compileTypedText(text string, resultType *types.Type) (table.Expression, error) {
-	node, err := parser.ParseExpression(text)
+	node, err := parser.ParseStoredExpression(text)
 	if err != nil {
 		return nil, err
 	}

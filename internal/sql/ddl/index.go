@@ -53,7 +53,7 @@ func (t *tableEditor) defineIndex(statement *pg.IndexStmt, constraint catalog.Co
 	if err != nil {
 		return err
 	}
-	index.Constraint = constraint
+	index.Constraint, index.Operators = constraint, catalog.GetStrings(statement.ExcludeOpNames)
 	if index.Name, err = t.chooseIndexName(statement, constraint); err != nil {
 		return err
 	}
@@ -65,14 +65,14 @@ func (t *tableEditor) defineIndex(statement *pg.IndexStmt, constraint catalog.Co
 		return t.setPrimaryIndex(index)
 	}
 	t.table.Indexes = append(t.table.Indexes, index)
-	if index.Method != catalog.MethodBTree {
+	if index.Method != catalog.MethodBTree && constraint != catalog.ConstraintExclusion {
 		return nil
 	}
 	index.ID = t.editor.AllocateIndexID(t.table.SchemaOID)
 	if err := t.backfillIndex(index.OID); err != nil {
 		return err
 	}
-	return t.validateDeferrableKey(index)
+	return t.validateKeys(index)
 }
 
 func (t *tableEditor) bindIndex(statement *pg.IndexStmt) (*catalog.Index, error) {
@@ -250,6 +250,8 @@ func (t *tableEditor) chooseIndexName(statement *pg.IndexStmt, constraint catalo
 	switch constraint {
 	case catalog.ConstraintPrimaryKey:
 		return chooseName(t.table.Name, nil, "pkey", isTaken), nil
+	case catalog.ConstraintExclusion:
+		return chooseName(t.table.Name, listIndexColumnNames(statement), "excl", isTaken), nil
 	case catalog.ConstraintUnique:
 		return chooseName(t.table.Name, listIndexColumnNames(statement), "key", isTaken), nil
 	default:

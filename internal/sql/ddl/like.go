@@ -107,5 +107,8 @@ func (t *tableEditor) copyIndex(source *catalog.Table, index *catalog.Index) err
 	}
 	statement := node.GetIndexStmt()
 	statement.Idxname, statement.Deferrable, statement.Initdeferred = "", index.Deferrable, index.InitiallyDeferred
+	for _, operator := range index.Operators {
+		statement.ExcludeOpNames = append(statement.ExcludeOpNames, pg.MakeStrNode(operator))
+	}
 	return t.defineIndex(statement, index.Constraint)
 }

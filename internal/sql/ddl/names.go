@@ -63,12 +63,7 @@ func (t *tableEditor) hasRelation(name string) bool {
 
 // hasConstraintInSchema reports whether any table of the edited table's schema has a constraint with the name.
 func (t *tableEditor) hasConstraintInSchema(name string) bool {
-	for other := range catalog.All[*catalog.Table](t.Catalog) {
-		if other.SchemaOID == t.table.SchemaOID && other.FindConstraint(name).Exists() {
-			return true
-		}
-	}
-	return t.table.FindConstraint(name).Exists()
+	return t.table.FindConstraint(name).Exists() || t.Catalog.HasConstraint(t.table.SchemaOID, name)
 }
 
 // chooseConstraintName returns the declared name, if there is one and it is unused, or else a generated one.

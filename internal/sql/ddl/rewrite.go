@@ -27,10 +27,12 @@ func (t *tableEditor) rewriteRowTypeUsers(before *catalog.Catalog) error {
 	if err := t.save(); err != nil {
 		return err
 	}
-	users := slices.DeleteFunc(slices.Collect(catalog.All[catalog.Object](before)), func(object catalog.Object) bool {
-		table, isTable := object.(*catalog.Table)
-		return isTable && (table.OID == t.table.OID || table.Query == "" && !t.table.IsType())
-	})
+	var users []catalog.Object
+	for object := range catalog.All[catalog.Object](before) {
+		if table, isTable := object.(*catalog.Table); !isTable || table.OID != t.table.OID && (table.Query != "" || t.table.IsType()) {
+			users = append(users, object)
+		}
+	}
 	return t.rewriteDependents(before, t.table.OID, users)
 }
 

@@ -110,7 +110,7 @@ func (t *tableEditor) rebuild(old *catalog.Table, transforms map[catalog.ColumnI
 	}
 	t.dropStorage(old)
 	for _, index := range t.table.Indexes {
-		if err := t.validateDeferrableKey(index); err != nil {
+		if err := t.validateKeys(index); err != nil {
 			return err
 		}
 	}
@@ -197,8 +197,11 @@ func (t *tableEditor) validateCheck(check *catalog.Check) error {
 	})
 }
 
-// validateDeferrableKey searches the saved table for duplicates, which the index of a deferrable constraint accepts.
-func (t *tableEditor) validateDeferrableKey(index *catalog.Index) error {
+// validateKeys searches the saved table for the conflicts that the index of a deferrable or exclusion constraint accepts.
+func (t *tableEditor) validateKeys(index *catalog.Index) error {
+	if index.Constraint == catalog.ConstraintExclusion {
+		return t.validateExclusion(index)
+	}
 	if t.isNew || !index.Deferrable {
 		return nil
 	}

@@ -128,7 +128,7 @@ func getVolatility(expr *plan.Expr) builtins.Volatility {
 
 // FormatText binds and prints the stored text of an expression.
 func (f *Formatter) FormatText(site plan.ExpressionSite, text string) (Result, error) {
-	node, err := parser.ParseExpression(text)
+	node, err := parser.ParseStoredExpression(text)
 	if err != nil {
 		return Result{}, err
 	}

@@ -44,18 +44,40 @@ func (f *Formatter) FormatIndexColumn(table *catalog.Table, key catalog.IndexKey
 	}
 }
 
-// FormatIndex prints a CREATE INDEX statement, as pg_get_indexdef does.
-func (f *Formatter) FormatIndex(table *catalog.Table, index *catalog.Index) (string, error) {
+// formatKeys prints the keys of an index with their options.
+func (f *Formatter) formatKeys(table *catalog.Table, index *catalog.Index) ([]string, error) {
 	keys := make([]string, len(index.Keys))
 	for i, key := range index.Keys {
 		text, err := f.FormatIndexColumn(table, key)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		keys[i] = text + prefixName(" COLLATE ", key.Collation) + f.formatOperatorClass(index, key) +
 			plan.FormatKeyOrder(types.KeyOrder{Descending: key.Descending, NullsFirst: key.NullsFirst})
 	}
-	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING %s (%s)%s%s", includeIf(index.Unique || index.Deferrable, "UNIQUE "),
+	return keys, nil
+}
+
+func (f *Formatter) formatExclusion(table *catalog.Table, index *catalog.Index) (string, error) {
+	keys, err := f.formatKeys(table, index)
+	for i := range keys {
+		keys[i] += " WITH " + index.Operators[i]
+	}
+	text := "EXCLUDE USING " + index.Method + " (" + strings.Join(keys, ", ") + ")" + formatColumnClause(" INCLUDE ", table, index.IncludedColumns)
+	if err != nil || index.Predicate == "" {
+		return text, err
+	}
+	predicate, err := f.FormatRowExpression(table, index.Predicate)
+	return text + " WHERE (" + predicate + ")", err
+}
+
+// FormatIndex prints a CREATE INDEX statement, as pg_get_indexdef does.
+func (f *Formatter) FormatIndex(table *catalog.Table, index *catalog.Index) (string, error) {
+	keys, err := f.formatKeys(table, index)
+	if err != nil {
+		return "", err
+	}
+	text := fmt.Sprintf("CREATE %sINDEX %s ON %s USING %s (%s)%s%s", includeIf(index.IsDeclaredUnique(), "UNIQUE "),
 		types.QuoteIdentifier(index.Name), f.FormatTableName(table), index.Method, strings.Join(keys, ", "),
 		formatColumnClause(" INCLUDE ", table, index.IncludedColumns), includeIf(index.NullsNotDistinct, " NULLS NOT DISTINCT"))
 	if len(index.Options) > 0 {
@@ -107,6 +129,10 @@ func formatColumnClause(prefix string, table *catalog.Table, ids []catalog.Colum
 
 // FormatConstraint prints a constraint without its name, as pg_get_constraintdef does.
 func (f *Formatter) FormatConstraint(table *catalog.Table, constraint catalog.Constraint) (string, error) {
+	if constraint.GetKind() == catalog.ConstraintExclusion {
+		text, err := f.formatExclusion(table, constraint.Index)
+		return text + formatDeferral(constraint), err
+	}
 	if index := constraint.Index; index != nil {
 		keywords := "PRIMARY KEY "
 		if index.Constraint == catalog.ConstraintUnique {

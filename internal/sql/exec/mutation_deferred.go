@@ -91,7 +91,7 @@ func (d *DeferredChecks) isDeferred(foreignKey *catalog.ForeignKey) bool {
 }
 
 func (d *DeferredChecks) isKeyDeferred(check keyCheck) bool {
-	return d.getMode(check.index.ConstraintOID, check.index.InitiallyDeferred)
+	return check.index.Deferrable && d.getMode(check.index.ConstraintOID, check.index.InitiallyDeferred)
 }
 
 func (d *DeferredChecks) isCallDeferred(call TriggerCall) bool {

@@ -10,26 +10,22 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
-// keyCheck is the pending check that at most one row has a key of a deferrable unique constraint.
+// keyCheck is the pending check that no other row conflicts with a key of a deferrable unique constraint or of an
+// exclusion constraint.
 type keyCheck struct {
 	tableOID catalog.OID
 	index    *catalog.Index
 	values   []types.Datum
 }
 
-// queueKeyChecks queues a check, for the end of the statement or of the transaction, for each deferrable key of row
+// queueKeyChecks queues a check, for the end of the statement or of the transaction, for each such key of row
 // that differs in oldRow, which may be nil.
 func (w *tableWriter) queueKeyChecks(oldRow, row []types.Datum) error {
-	definition := w.target.Table
-	for _, index := range w.deferrableIndexes {
-		check, isChanged := keyCheck{tableOID: definition.OID, index: index}, oldRow == nil
-		for _, key := range index.Keys {
-			position := definition.FindColumnByID(key.ColumnID)
-			check.values, isChanged = append(check.values, row[position]), isChanged || !types.Identical(oldRow[position], row[position])
-		}
-		var err error
+	for _, index := range w.laterCheckedIndexes {
+		values, err := getChangedKey(w.rows.GetEncoder(index), oldRow, row)
+		check := keyCheck{w.target.Table.OID, index, values}
 		switch deferred := &w.environment.Deferred; {
-		case !isChanged || !index.NullsNotDistinct && slices.ContainsFunc(check.values, types.Datum.IsNull):
+		case values == nil || !index.NullsNotDistinct && slices.ContainsFunc(values, types.Datum.IsNull):
 		case deferred.isKeyDeferred(check):
 			deferred.keyChecks = append(deferred.keyChecks, check)
 			err = w.environment.Meter.Grow(queueEntrySize + types.RowMemorySize(check.values))
@@ -44,12 +40,30 @@ func (w *tableWriter) queueKeyChecks(oldRow, row []types.Datum) error {
 	return nil
 }
 
+// getChangedKey returns the key values of row, or nil if the index omits the row or has the same entry for oldRow.
+func getChangedKey(encoder *table.IndexEncoder, oldRow, row []types.Datum) ([]types.Datum, error) {
+	values, isIndexed, err := encoder.GetKeyValues(row)
+	if !isIndexed {
+		return nil, err
+	}
+	if values = slices.Clone(values); oldRow != nil {
+		if oldValues, _, err := encoder.GetKeyValues(oldRow); err != nil || slices.EqualFunc(oldValues, values, types.Identical) {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
 // verifyKeys runs checks in batches. It ignores an index that has since been dropped, or rebuilt and so validated.
 func verifyKeys(environment *Environment, checks []keyCheck) error {
 	checks = slices.DeleteFunc(slices.Clone(checks), func(check keyCheck) bool {
 		definition := environment.Catalog.GetTable(check.tableOID)
 		return definition == nil || !slices.ContainsFunc(definition.Indexes, func(index *catalog.Index) bool { return index.ID == check.index.ID })
 	})
+	exclusions, checks := splitBy(checks, func(check keyCheck) bool { return check.index.Constraint == catalog.ConstraintExclusion })
+	if err := verifyExclusions(environment, exclusions); err != nil {
+		return err
+	}
 	for batch := range slices.Chunk(checks, maxReadsPerRequest) {
 		reads := make([]kv.Read, len(batch))
 		for i, check := range batch {
@@ -81,7 +95,10 @@ func (c *keyCheck) verify(environment *Environment, read kv.Read, result kv.Resu
 	if entryCount < 2 {
 		return environment.Meter.Step(stepsPerWrittenKey)
 	}
+	return c.newReporter(environment).NewUniqueViolation(c.index, c.values)
+}
+
+func (c *keyCheck) newReporter(environment *Environment) *table.Reporter {
 	definition := environment.Catalog.GetTable(c.tableOID)
-	reporter := table.Reporter{Table: definition, SchemaName: environment.Catalog.GetSchemaName(definition), Settings: &environment.Settings}
-	return reporter.NewUniqueViolation(c.index, c.values)
+	return &table.Reporter{Table: definition, SchemaName: environment.Catalog.GetSchemaName(definition), Settings: &environment.Settings}
 }

@@ -22,8 +22,8 @@ type tableWriter struct {
 	environment *Environment  // Nil between executions.
 	rows        *table.Writer // Nil for a view, whose INSTEAD OF triggers write the rows.
 	// domainPositions are the columns whose type contains a domain.
-	domainPositions   []int
-	deferrableIndexes []*catalog.Index
+	domainPositions     []int
+	laterCheckedIndexes []*catalog.Index
 
 	stepsPerRow int
 
@@ -67,8 +67,8 @@ func newTableWriter(queue *mutationQueue, target *plan.WritableTable) (*tableWri
 		}
 	}
 	for _, index := range target.Table.Indexes {
-		if index.Deferrable {
-			w.deferrableIndexes = append(w.deferrableIndexes, index)
+		if index.IsCheckedLater() {
+			w.laterCheckedIndexes = append(w.laterCheckedIndexes, index)
 		}
 	}
 	for _, check := range target.Checks {

@@ -15,7 +15,8 @@ const (
 
 // addDependency derives the class of the referenced object if referencedClass is 0.
 func (s *scan) addDependency(edge catalog.DependencyEdge, referencedClass catalog.Class) {
-	if s.accepts("objid", edge.Dependent.OID) && s.accepts("refobjid", edge.Referenced.OID) && s.accepts("classid", edge.Class) {
+	if s.accepts("classid", edge.Class) && s.accepts("deptype", byte(edge.Kind)) &&
+		s.accepts("objid", edge.Dependent.OID) && s.accepts("refobjid", edge.Referenced.OID) {
 		if referencedClass == 0 {
 			referencedClass = s.Catalog.GetClass(edge.Referenced.OID)
 		}
@@ -29,8 +30,20 @@ func (s *scan) addWholeDependency(class catalog.Class, oid catalog.OID, kind cat
 		Class: class, Dependent: catalog.Dependency{OID: oid}, Referenced: catalog.Dependency{OID: referencedOID}, Kind: kind}, referencedClass)
 }
 
+// getExpectedTableOID returns the OID that the query requires of the named column if that is of a relation or of a part
+// of a table, and otherwise 0.
+func (s *scan) getExpectedTableOID(name string) catalog.OID {
+	oid := catalog.OID(s.getExpected(name).Int())
+	return choose(s.Catalog.GetRelation(oid).Exists() || s.Catalog.GetOwningTable(oid) != nil, oid, 0)
+}
+
 func (s *scan) listDependencies() {
+	// The OID of a table or of a part of one is the same in an edge and in pg_depend, so it filters before any lookup.
+	dependent, referenced := s.getExpectedTableOID("objid"), s.getExpectedTableOID("refobjid")
 	for _, edge := range s.Catalog.ListDependencyEdges() {
+		if dependent != 0 && edge.Dependent.OID != dependent || referenced != 0 && edge.Referenced.OID != referenced {
+			continue
+		}
 		if edge.Class == catalog.ClassRule {
 			edge.Dependent.OID = s.Catalog.GetTable(edge.Dependent.OID).GetRuleOID()
 		}

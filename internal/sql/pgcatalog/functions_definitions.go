@@ -124,7 +124,7 @@ func printExpression(c call, formatter *deparse.Formatter) (any, error) {
 	if column := findColumnByDefault(site.Table, c.getText(0)); column != nil {
 		return formatter.FormatDefault(site.Table, column)
 	}
-	node, err := parser.ParseExpression(c.getText(0))
+	node, err := parser.ParseStoredExpression(c.getText(0))
 	if err != nil {
 		return nil, err
 	}

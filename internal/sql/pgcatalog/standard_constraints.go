@@ -18,11 +18,11 @@ func (s *scan) addConstraintRow(table *catalog.Table, name string, pairs ...any)
 	return s.setName(s.add(pairs...), constraintColumns, s.Catalog.GetSchemaName(table), name)
 }
 
-// visitConstraints calls visit for each constraint whose name the query can use.
+// visitConstraints calls visit for each constraint of the standard whose name the query can use.
 func (s *scan) visitConstraints(visit func(*catalog.Table, catalog.Constraint)) {
 	for table := range s.allUserTables() {
 		for constraint := range table.AllConstraints() {
-			if s.accepts(constraintColumns.name, constraint.GetName()) {
+			if constraint.GetKind() != catalog.ConstraintExclusion && s.accepts(constraintColumns.name, constraint.GetName()) {
 				visit(table, constraint)
 			}
 		}

@@ -21,6 +21,9 @@ func (m *mutationBinder) bindConflictAction(clause *pg.OnConflictClause) *Confli
 	if slices.ContainsFunc(action.Arbiters, func(index *catalog.Index) bool { return index.Deferrable }) {
 		m.failf(sqlstate.ObjectNotInPrerequisiteState, "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters")
 	}
+	if slices.ContainsFunc(action.Arbiters, (*catalog.Index).IsCheckedLater) {
+		m.failUnsupported("ON CONFLICT with an exclusion constraint as an arbiter")
+	}
 	if !isUpdate {
 		return action
 	}
@@ -34,7 +37,7 @@ func (m *mutationBinder) bindConflictAction(clause *pg.OnConflictClause) *Confli
 
 // inferArbiters returns the unique indexes that clause selects, which are all of them if it is nil.
 func (m *mutationBinder) inferArbiters(clause *pg.InferClause) []*catalog.Index {
-	arbiters := slices.DeleteFunc(slices.Collect(m.table.AllIndexes()), func(index *catalog.Index) bool { return !index.Unique && !index.Deferrable })
+	arbiters := slices.DeleteFunc(slices.Collect(m.table.AllIndexes()), func(index *catalog.Index) bool { return !index.Unique && !index.IsCheckedLater() })
 	if clause == nil {
 		return arbiters
 	}
@@ -47,7 +50,9 @@ func (m *mutationBinder) inferArbiters(clause *pg.InferClause) []*catalog.Index 
 		keys[i] = m.bindInferredKey(s.forClause("index expressions", forbidSubquery), node.GetIndexElem(), clause.Location)
 	}
 	conditions := listNormalizedTerms(m.bindCondition(s.forClause("index predicates", forbidSubquery), "WHERE", clause.WhereClause))
-	arbiters = slices.DeleteFunc(arbiters, func(index *catalog.Index) bool { return !m.isInferred(index, keys, conditions) })
+	arbiters = slices.DeleteFunc(arbiters, func(index *catalog.Index) bool {
+		return !index.IsDeclaredUnique() || !m.isInferred(index, keys, conditions)
+	})
 	if len(arbiters) == 0 {
 		m.location = 0
 		m.failf(sqlstate.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")

@@ -56,6 +56,18 @@ func (r *Reporter) NewUniqueViolation(index *catalog.Index, values []types.Datum
 	return violation.WithDetail("Key %s already exists.", r.describeIndexKey(index, values))
 }
 
+// NewExclusionViolation reports that a new key of an exclusion constraint conflicts with an existing one.
+func (r *Reporter) NewExclusionViolation(index *catalog.Index, values, existing []types.Datum) error {
+	return r.newViolation(sqlstate.ExclusionViolation, index.Name, `conflicting key value violates exclusion constraint "%s"`, index.Name).
+		WithDetail("Key %s conflicts with existing key %s.", r.describeIndexKey(index, values), r.describeIndexKey(index, existing))
+}
+
+// NewExclusionBuildViolation reports that two existing rows conflict under a new exclusion constraint.
+func (r *Reporter) NewExclusionBuildViolation(index *catalog.Index, first, second []types.Datum) error {
+	return r.newViolation(sqlstate.ExclusionViolation, index.Name, `could not create exclusion constraint "%s"`, index.Name).
+		WithDetail("Key %s conflicts with key %s.", r.describeIndexKey(index, first), r.describeIndexKey(index, second))
+}
+
 // NewIndexBuildViolation reports that two existing rows have the key values of a new index.
 func (r *Reporter) NewIndexBuildViolation(index *catalog.Index, values []types.Datum) error {
 	return r.newViolation(sqlstate.UniqueViolation, index.Name, "could not create unique index \"%s\"", index.Name).

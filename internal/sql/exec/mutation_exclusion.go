@@ -1,0 +1,87 @@
+package exec
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// ConflictQuery finds two rows that violate an exclusion constraint. The constraint's index is stored as a B-tree,
+// so the leading keys that are compared with = narrow the query's reads.
+type ConflictQuery struct {
+	statement *Statement
+	keyCount  int
+}
+
+// CompileConflictQuery returns the query for the constraint of index. If isForKey is set, it takes the key values of one
+// of the two rows as parameters.
+func CompileConflictQuery(environment *Environment, definition *catalog.Table, index *catalog.Index, isForKey bool) (*ConflictQuery, error) {
+	options := plan.Options{Catalog: environment.Catalog, LookupSystemFunctions: environment.SystemTables.LookupFunctions}
+	columns, conditions := []string{"ctid AS id"}, []string{"a.id <> b.id"}
+	var firstKey, secondKey []string
+	for i, key := range index.Keys {
+		name, text := "k"+strconv.Itoa(i), key.Expression
+		if text == "" {
+			text = types.QuoteIdentifier(definition.GetColumn(key.ColumnID).Name)
+		}
+		columns, firstKey, secondKey = append(columns, text+" AS "+name), append(firstKey, "a."+name), append(secondKey, "b."+name)
+		operand := "a." + name
+		if isForKey {
+			operand, options.ParameterTypes = "$"+strconv.Itoa(i+1), append(options.ParameterTypes, key.Type)
+			conditions = append(conditions, "a."+name+" = "+operand)
+		}
+		conditions = append(conditions, "b."+name+" "+index.Operators[i]+" "+operand)
+	}
+	rows := fmt.Sprintf("SELECT %s FROM %s.%s WHERE %s", strings.Join(columns, ", "),
+		types.QuoteIdentifier(environment.Catalog.GetSchemaName(definition)), types.QuoteIdentifier(definition.Name), cmp.Or(index.Predicate, "true"))
+	node, err := parser.ParseStatement(fmt.Sprintf("SELECT %s FROM (%[2]s) a, (%[2]s) b WHERE %s LIMIT 1",
+		strings.Join(append(firstKey, secondKey...), ", "), rows, strings.Join(conditions, " AND ")))
+	if err != nil {
+		return nil, err
+	}
+	statement, err := Compile(options, node)
+	return &ConflictQuery{statement, len(index.Keys)}, err
+}
+
+// Find returns the key values of two conflicting rows, or nil.
+func (q *ConflictQuery) Find(environment *Environment, key []types.Datum) (first, second []types.Datum, err error) {
+	cursor, err := q.statement.Start(environment, key)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer cursor.Close()
+	row, err := cursor.Next()
+	if row == nil {
+		return nil, nil, err
+	}
+	return slices.Clone(row[:q.keyCount]), slices.Clone(row[q.keyCount:]), nil
+}
+
+// verifyExclusions runs the checks of exclusion constraints.
+func verifyExclusions(environment *Environment, checks []keyCheck) (err error) {
+	queries := map[catalog.OID]*ConflictQuery{}
+	for _, check := range checks {
+		definition := environment.Catalog.GetTable(check.tableOID)
+		index := definition.GetIndex(check.index.OID)
+		if queries[index.OID] == nil {
+			if queries[index.OID], err = CompileConflictQuery(environment, definition, index, true); err != nil {
+				return err
+			}
+		}
+		first, second, err := queries[index.OID].Find(environment, check.values)
+		if err != nil {
+			return err
+		}
+		if first != nil {
+			return check.newReporter(environment).NewExclusionViolation(index, first, second)
+		}
+	}
+	return nil
+}
