@@ -21,6 +21,17 @@ func TestIndexIDsAreOrderedAndPrefixFree(t *testing.T) {
 	})
 }
 
+func TestStrideCutsAnInitialPart(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		bounds := rapid.SliceOfNDistinct(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 1, 14), 3, 3, func(key []byte) string { return string(key) }).Draw(t, "bounds")
+		slices.SortFunc(bounds, bytes.Compare)
+		span := Span{Start: bounds[1], End: bounds[2]}
+		cut := MakeStride(Span{Start: bounds[0], End: bounds[1]}, rapid.Float64Range(0, 8).Draw(t, "factor")).Cut(span)
+		require.Equal(t, span.Start, cut.Start)
+		require.True(t, span.ContainsSpan(cut) && !cut.IsEmpty())
+	})
+}
+
 func TestDatabasePrefixIsRecoveredFromAnyKey(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		name := rapid.StringMatching(`[a-z0-9_][a-z0-9_-]{0,62}`).Draw(t, "name")

@@ -5,16 +5,39 @@ import (
 	"context"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// maxReadAheadCount bounds the scans of one transaction that are read ahead, such as both sides of a join.
-const maxReadAheadCount = 4
+const (
+	// maxReadAheadCount bounds the scans of one transaction that are read ahead, such as both sides of a join.
+	maxReadAheadCount = 4
+	// maxWindowSize is the number of consecutive pieces of one scan that storage works on at a time.
+	maxWindowSize = 4
+	// pieceCostShare is the part of a full reply that a piece is sized for, so that few need a second request.
+	pieceCostShare = 0.85
+	// maxPieceGrowth bounds the ratio of consecutive pieces. A sparser span may be the end of the keys.
+	maxPieceGrowth = 8
+)
 
-// readAhead is the next reply of a long scan, which storage produces while the executor consumes the current one.
+// readAhead holds the next replies of a long scan, which storage produces in parallel while the executor consumes the
+// current one. It divides the span by extrapolating the last reply's keys; a wrong guess only costs time.
 type readAhead struct {
-	request  message.Request
+	// request has the read that the executor will make next.
+	request message.Request
+	// pieces is sorted and disjoint.
+	pieces     []*scanPiece
+	windowSize int
+	// fullCost is that of the last reply that storage cut short.
+	fullCost admission.Cost
+	// stride is the width of the next pieces. Its zero value makes a piece reach as far as it can.
+	stride keys.Stride
+}
+
+type scanPiece struct {
+	span     keys.Span
 	isHome   bool
 	requests *requestGroup
 	response message.Response
@@ -26,53 +49,90 @@ func (t *txn) isLongScan(request *message.Request) bool {
 		request.Reads[0].IsContinued && request.Reads[0].Limit == 0
 }
 
-// callLongScan is call for a request for which isLongScan holds.
+// callLongScan is call for a request for which isLongScan holds. A reply that was read ahead may precede the current
+// statement, so it does not count as contact with home.
 func (t *txn) callLongScan(ctx context.Context, destination target, request *message.Request, response *message.Response) error {
 	request.Flags |= message.FlagLarge
-	if !t.takeReadAhead(request, response) {
-		if err := t.call(ctx, destination.clusterKey, request, response); err != nil {
-			return err
-		}
+	read, ahead := request.Reads[0], t.takeReadAhead(request)
+	pieceEnd := read.End
+	if piece := ahead.takePiece(); piece != nil {
+		*response, pieceEnd = piece.response, piece.span.End
+		t.roundTripCount++
+		t.recordCost(piece.isHome, response.Cost)
+	} else if err := t.call(ctx, destination.clusterKey, request, response); err != nil {
+		return err
 	}
-	next := request.Reads[0]
-	if !next.Advance(response.Results[0]) || isEmptyScan(next) {
+	result := &response.Results[0]
+	if result.Resume == nil && !bytes.Equal(pieceEnd, read.End) {
+		result.Resume = pieceEnd
+	} else {
+		ahead.fullCost = response.Cost
+	}
+	next := read
+	if !next.Advance(*result) || isEmptyScan(next) {
 		return nil
 	}
 	next.Start, next.End = bytes.Clone(next.Start), bytes.Clone(next.End)
-	ahead := &readAhead{
-		request: message.Request{
-			Type: message.TypeRead, Flags: request.Flags, Snapshot: t.snapshot, SchemaVersion: t.schemaVersion,
-			Reads: []kv.Read{next}, Program: bytes.Clone(request.Program), IsPacked: request.IsPacked,
-		},
-		isHome: t.database.isHome(destination.clusterKey), requests: t.newRequestGroup(),
+	ahead.request = message.Request{
+		Type: message.TypeRead, Flags: request.Flags, Snapshot: t.snapshot, SchemaVersion: t.schemaVersion,
+		Reads: []kv.Read{next}, Program: bytes.Clone(request.Program), IsPacked: request.IsPacked,
+	}
+	ahead.windowSize, ahead.stride = min(ahead.windowSize+1, maxWindowSize), keys.Stride{}
+	if growth := pieceCostShare * float64(ahead.fullCost) / float64(max(response.Cost, 1)); growth <= maxPieceGrowth && !read.Reverse && ahead.windowSize > 1 {
+		ahead.stride = keys.MakeStride(keys.Span{Start: read.Start, End: next.Start}, growth)
 	}
 	t.readAheads = append(t.readAheads[max(0, len(t.readAheads)+1-maxReadAheadCount):], ahead)
-	sent := ahead.request
-	return ahead.requests.start(func() error { return t.database.send(ctx, destination.clusterKey, &sent, &ahead.response) })
+	return t.fillWindow(ctx, destination, ahead)
 }
 
-// isSameScan reports whether two requests for one scan without a limit have the same reply at one snapshot.
-func isSameScan(left, right *message.Request) bool {
-	leftRead, rightRead := &left.Reads[0], &right.Reads[0]
-	return bytes.Equal(leftRead.Start, rightRead.Start) && bytes.Equal(leftRead.End, rightRead.End) &&
-		leftRead.Reverse == rightRead.Reverse && leftRead.Follow == rightRead.Follow &&
-		bytes.Equal(left.Program, right.Program) && left.IsPacked == right.IsPacked
+// takeReadAhead removes and returns the read-ahead that expects request, or else returns an empty one.
+func (t *txn) takeReadAhead(request *message.Request) *readAhead {
+	read := &request.Reads[0]
+	for index, ahead := range t.readAheads {
+		expected := &ahead.request.Reads[0]
+		if bytes.Equal(expected.Start, read.Start) && bytes.Equal(expected.End, read.End) && expected.Reverse == read.Reverse &&
+			expected.Follow == read.Follow && bytes.Equal(ahead.request.Program, request.Program) && ahead.request.IsPacked == request.IsPacked &&
+			ahead.request.Snapshot == t.snapshot && ahead.request.SchemaVersion == t.schemaVersion {
+			t.readAheads = slices.Delete(t.readAheads, index, index+1)
+			return ahead
+		}
+	}
+	return new(readAhead)
 }
 
-// takeReadAhead reports whether request has been answered already. Such a reply may precede the current statement, so
-// it does not count as contact with home.
-func (t *txn) takeReadAhead(request *message.Request, response *message.Response) bool {
-	index := slices.IndexFunc(t.readAheads, func(ahead *readAhead) bool { return isSameScan(&ahead.request, request) })
-	if index < 0 {
-		return false
+// takePiece waits for the first piece. It returns nil, and drops all pieces, unless that has succeeded.
+func (a *readAhead) takePiece() *scanPiece {
+	if len(a.pieces) == 0 || a.pieces[0].requests.wait() != nil {
+		a.pieces = nil
+		return nil
 	}
-	ahead := t.readAheads[index]
-	t.readAheads = slices.Delete(t.readAheads, index, index+1)
-	if ahead.request.Snapshot != t.snapshot || ahead.request.SchemaVersion != t.schemaVersion || ahead.requests.wait() != nil {
-		return false
+	first := a.pieces[0]
+	a.pieces = slices.Delete(a.pieces, 0, 1)
+	return first
+}
+
+// fillWindow requests the pieces that are missing at the start of the scan's remaining span. A piece that storage cut
+// short leaves such a gap.
+func (t *txn) fillWindow(ctx context.Context, destination target, ahead *readAhead) error {
+	read := ahead.request.Reads[0]
+	for index, start := 0, read.Start; index < ahead.windowSize && bytes.Compare(start, read.End) < 0; index++ {
+		gap := keys.Span{Start: start, End: read.End}
+		if index < len(ahead.pieces) {
+			gap.End = ahead.pieces[index].span.Start
+		}
+		if !gap.IsEmpty() {
+			if index > 0 && len(ahead.pieces) >= 2*maxWindowSize {
+				break
+			}
+			piece := &scanPiece{span: ahead.stride.Cut(gap), isHome: t.database.isHome(destination.clusterKey), requests: t.newRequestGroup()}
+			ahead.pieces = slices.Insert(ahead.pieces, index, piece)
+			request := ahead.request
+			request.Reads = []kv.Read{{Start: piece.span.Start, End: piece.span.End, Reverse: read.Reverse, Follow: read.Follow}}
+			if err := piece.requests.start(func() error { return t.database.send(ctx, destination.clusterKey, &request, &piece.response) }); err != nil {
+				return err
+			}
+		}
+		start = ahead.pieces[index].span.End
 	}
-	*response = ahead.response
-	t.roundTripCount++
-	t.recordCost(ahead.isHome, response.Cost)
-	return true
+	return nil
 }
