@@ -113,9 +113,14 @@ func TestReusedLoginSeesLifecycleChanges(t *testing.T) {
 	otherNode := sqltest.StartNodeWithOptions(t, client.node.Cluster, sql.Options{}, pgwire.Options{})
 	sqltest.Connect(t, otherNode.GetURL("shop")).Run("ALTER DATABASE shop SET timezone = 'Asia/Tokyo'")
 	require.Contains(t, client.post(http.StatusOK, `{"query": "INSERT INTO t VALUES (1, current_setting('timezone')) RETURNING name"}`), "Asia/Tokyo")
+	sqltest.Connect(t, otherNode.GetURL("shop")).Run("ALTER DATABASE shop SET timezone = 'Europe/Paris'")
+	const showTimeZone = `{"query": "SHOW timezone"}`
+	require.Contains(t, client.post(http.StatusOK, showTimeZone), "Europe/Paris")
 
 	require.NoError(t, client.node.Cluster.DeleteDatabase(t.Context(), "shop"))
-	require.Contains(t, client.post(http.StatusBadRequest, selectOne), `"28P01"`)
+	for _, body := range []string{showTimeZone, selectOne} {
+		require.Contains(t, client.post(http.StatusBadRequest, body), `"28P01"`)
+	}
 
 	client.node.CreateDatabase("shop")
 	client.post(http.StatusOK, `{"query": "CREATE TABLE t (id int)"}`)
