@@ -37,3 +37,12 @@ Hashing is 20 times cheaper than loading, so a query node hashes the records fir
 - Schema `public` has no record until it is changed, so creating a database writes no catalog.
 - An enum value is stored as its label's sort order, and a new label takes the midpoint of its neighbors. No row is
   rewritten, at the price of about 50 consecutive insertions into one gap.
+- A value of a domain has its base type's representation and OID, so no operator or function knows about domains. Casts and
+  assignments add the check. The price is that functions cannot be overloaded on a domain and its base type.
+
+## A migration of 500 tables
+
+The table above measures one edit, and hid that DDL also scanned the catalog several times per statement: to find changed
+tables, to pick constraint names, and to derive dependency edges. A migration was therefore quadratic. Comparing only
+replaced entries and caching the edges cut 2,001 statements in one transaction from 6.4 s to 3.1 s on a loaded machine.
+Copying the two slices, and hashing the records after each commit, remain linear in the number of objects.

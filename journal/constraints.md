@@ -16,6 +16,10 @@ everyone who inserts a row for that user.
 | Cascades | One read per level for all foreign keys, then the actions in creation order. A search repeats if an earlier action touched its rows. | Generated SQL per parent row, as in PostgreSQL: a round trip per row, and a table scan per row without an index. |
 | Deferred checks | Keep the child's key. At commit, look at the buffered row again only if it was rewritten. | Reading parents at commit: Django defers every foreign key, so it would have the conflicts above. |
 
+Deferrable unique and exclusion constraints use a non-unique index, and search it at the end of the statement or at commit.
+The search is an ordinary read, so serializability covers concurrent writers. A key condition cannot express them, because
+duplicates may exist until the check.
+
 The rejected options were reasoned about, not built. Deleting a user with 100 posts and 100 likes takes 4 round trips.
 
 ## Wrong guesses
@@ -42,4 +46,5 @@ Each statement ran on PostgreSQL 17 and on baltradb. None of it is in the reposi
 | Migrations of 23 public apps (Prisma, Drizzle, scripts, Supabase with a stub `auth` schema) | Of the 6,280 statements that PostgreSQL accepts, 9 failed, in 2 apps. The first run had 102 failures, mostly from the missing type `inet`. |
 | 1,454 generated inserts, updates, deletes and function calls on those schemas | 19 differed in SQLSTATE or row count, all after one of those failures. |
 | 15 regression files on DML, foreign keys, triggers and routines | 148 of the 5,382 statements that baltradb did not reject with `0A000` differ in SQLSTATE, rows or notices; 188 did in the first run, which found two of the bugs above. Nearly all of the rest need a missing type, role or function, print a plan, are invalid in a way that baltradb reports differently or accepts, or depend on heap order. |
-| 70 variants of a CSV file (separators, line endings, encodings, spellings) | The same rows or the same error in all. |
+| 46 regression files, after triage | Equal outcomes rose from 10,722 to 11,657 statements, and `0A000` fell from 1,039 to 460. The triage found lost rows: a data-modifying CTE that fed a second, unread one was exhausted first, so the second saw nothing. Writers now finish in reverse order. |
+| 73 variants of a CSV file and 24 of a psql script (separators, line endings, encodings, spellings) | The same rows or the same error in all. |

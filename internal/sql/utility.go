@@ -108,6 +108,16 @@ func (s *Session) executeUtility(node *pg.Node) (string, error) {
 
 // getStatementName returns a name such as "CREATE ROLE" for error messages.
 func getStatementName(node *pg.Node) string {
+	switch concrete := node.Node.(type) {
+	case *pg.Node_DefineStmt:
+		return "CREATE " + strings.TrimPrefix(concrete.DefineStmt.Kind.String(), "OBJECT_")
+	case *pg.Node_CreateEventTrigStmt:
+		return "CREATE EVENT TRIGGER"
+	case *pg.Node_CreateRangeStmt:
+		return "CREATE TYPE AS RANGE"
+	case *pg.Node_RuleStmt:
+		return "CREATE RULE"
+	}
 	message := node.ProtoReflect()
 	field := message.WhichOneof(message.Descriptor().Oneofs().Get(0))
 	return strings.ToUpper(strings.ReplaceAll(strings.TrimSuffix(string(field.Name()), "_stmt"), "_", " "))

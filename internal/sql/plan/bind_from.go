@@ -65,6 +65,8 @@ func (b *binder) bindFromItem(s *scope, node *pg.Node) (*Source, []*relation) {
 		source, result = b.bindFromFunctions(s, n.RangeFunction)
 	case *pg.Node_JsonTable:
 		source, result = b.bindJSONTable(s, n.JsonTable)
+	case *pg.Node_RangeTableSample:
+		b.failUnsupported("TABLESAMPLE")
 	default:
 		b.failUnsupported("FROM item %s", getNodeName(node))
 	}

@@ -185,6 +185,14 @@ func (t *Txn) Commit(ctx context.Context) (kv.Version, error) {
 	return commitVersion, err
 }
 
+// CommitPatch implements kv.Txn. Only storage applies patches, so the executor must update a temporary row.
+func (t *Txn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) ([]byte, error) {
+	if isTemporary(key) {
+		return nil, kv.ErrNotPatched
+	}
+	return t.Txn.CommitPatch(ctx, key, patch, returnsValue)
+}
+
 // Rollback implements kv.Txn.
 func (t *Txn) Rollback() {
 	t.store.rollBackTo(0)

@@ -13,3 +13,7 @@
 \sv revenue
 \dT "Role"
 \dx
+\d bookings
+\d+ paid
+\d address
+\dD

@@ -10,6 +10,8 @@ SET xmloption = content;
 SET client_min_messages = warning;
 SET row_security = off;
 CREATE SCHEMA drizzle;
+CREATE EXTENSION IF NOT EXISTS btree_gist WITH SCHEMA public;
+COMMENT ON EXTENSION btree_gist IS 'support for indexing common datatypes in GiST';
 CREATE EXTENSION IF NOT EXISTS pg_trgm WITH SCHEMA public;
 COMMENT ON EXTENSION pg_trgm IS 'text similarity measurement and index searching based on trigrams';
 CREATE EXTENSION IF NOT EXISTS "uuid-ossp" WITH SCHEMA public;
@@ -18,6 +20,15 @@ CREATE TYPE public."Role" AS ENUM (
     'USER',
     'ADMIN'
 );
+CREATE TYPE public.address AS (
+	street text,
+	zip character varying(5)
+);
+CREATE DOMAIN public.cents AS numeric(10,2)
+	CONSTRAINT positive CHECK ((VALUE > (0)::numeric));
+CREATE DOMAIN public.email AS text NOT NULL DEFAULT 'none@example.com'::text
+	CONSTRAINT email_check CHECK ((VALUE ~~ '%@%'::text));
+COMMENT ON DOMAIN public.email IS 'An address';
 SET default_tablespace = '';
 SET default_table_access_method = heap;
 CREATE TABLE public.orders (
@@ -63,6 +74,14 @@ CREATE TABLE public."User" (
     avatar bytea,
     "updatedAt" timestamp(3) without time zone DEFAULT CURRENT_TIMESTAMP NOT NULL
 );
+CREATE TABLE public.bookings (
+    room integer,
+    during tstzrange,
+    contact public.email,
+    fee public.cents,
+    billing public.address,
+    "position" integer
+);
 CREATE TABLE public.events (
     name text,
     duration interval,
@@ -89,18 +108,28 @@ ALTER TABLE public.orders ALTER COLUMN id ADD GENERATED ALWAYS AS IDENTITY (
     NO MAXVALUE
     CACHE 1
 );
+CREATE VIEW public.paid AS
+ SELECT room,
+    fee
+   FROM public.bookings
+  WHERE ((fee)::numeric > (0)::numeric)
+  WITH LOCAL CHECK OPTION;
 CREATE VIEW public.revenue AS
 SELECT
     NULL::character varying(80) AS email,
     NULL::bigint AS count,
     NULL::text AS size;
 ALTER TABLE ONLY drizzle.migrations ALTER COLUMN id SET DEFAULT nextval('drizzle.migrations_id_seq'::regclass);
+ALTER TABLE ONLY public.paid ALTER COLUMN room SET DEFAULT 1;
 COPY drizzle.migrations (id, hash, created_at) FROM stdin;
 1	abc	\N
 \.
 COPY public."User" (id, email, role, settings, tags, avatar, "updatedAt") FROM stdin;
 00000000-0000-0000-0000-000000000001	a@example.com	ADMIN	{"a": [1, null]}	{x,"y z"}	\\x00ff	2024-01-02 03:04:05.678
 00000000-0000-0000-0000-000000000002	b@example.com	USER	{"theme": "dark"}	{}	\N	2024-02-03 00:00:00
+\.
+COPY public.bookings (room, during, contact, fee, billing, "position") FROM stdin;
+1	["2024-01-01 00:00:00+00","2024-01-02 00:00:00+00")	none@example.com	3.00	("Main St",12345)	1
 \.
 COPY public.events (name, duration, day) FROM stdin;
 b	1 day 02:00:00	2024-01-01
@@ -119,6 +148,10 @@ ALTER TABLE ONLY public."User"
     ADD CONSTRAINT "User_email_key" UNIQUE (email);
 ALTER TABLE ONLY public."User"
     ADD CONSTRAINT "User_pkey" PRIMARY KEY (id);
+ALTER TABLE ONLY public.bookings
+    ADD CONSTRAINT bookings_position_key UNIQUE ("position") DEFERRABLE INITIALLY DEFERRED;
+ALTER TABLE ONLY public.bookings
+    ADD CONSTRAINT bookings_room_during_excl EXCLUDE USING gist (room WITH =, during WITH &&) WHERE ((room > 0));
 ALTER TABLE ONLY public.orders
     ADD CONSTRAINT orders_pkey PRIMARY KEY (id);
 CREATE INDEX "User_email_idx" ON public."User" USING btree (email varchar_pattern_ops);
@@ -136,7 +169,10 @@ CREATE OR REPLACE VIEW public.revenue AS
    FROM (public."User" u
      LEFT JOIN public.orders o ON ((o.user_id = u.id)))
   GROUP BY u.id;
+CREATE TRIGGER audit AFTER UPDATE ON public.bookings REFERENCING OLD TABLE AS before_rows NEW TABLE AS after_rows FOR EACH STATEMENT EXECUTE FUNCTION public.touch();
+CREATE TRIGGER redirect INSTEAD OF DELETE ON public.paid FOR EACH ROW EXECUTE FUNCTION public.touch();
 CREATE TRIGGER touch BEFORE UPDATE ON public."User" FOR EACH ROW WHEN ((old.* IS DISTINCT FROM new.*)) EXECUTE FUNCTION public.touch();
+CREATE CONSTRAINT TRIGGER verify AFTER DELETE ON public.bookings DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION public.touch();
 ALTER TABLE ONLY public.orders
     ADD CONSTRAINT orders_parent_id_fkey FOREIGN KEY (parent_id) REFERENCES public.orders(id) DEFERRABLE INITIALLY DEFERRED;
 ALTER TABLE ONLY public.orders
