@@ -1,4 +1,4 @@
-# Commit protocol: presumed abort, intents in place, write buffer on the query node
+# Commit protocol: presumed abort, write buffer on the query node
 
 ## Problem
 
@@ -11,7 +11,9 @@ writes.
 | Option | Finding (reasoning) |
 | --- | --- |
 | One staged record per chunk, and a lock table in memory | A new leader must rebuild the table, a split must cut chunks apart or wait for all prepared commits, and the table grows with the transaction. |
-| **An intent inside each key's record** | Nothing to rebuild, splits and merges need no code, and readers find it with the read they do anyway. Every key is written twice. |
+| An intent inside each key's record | Nothing to rebuild, splits and merges need no code, and readers find it with the read they do anyway. Every key is written twice. |
+
+The second option was built first, and measurements later reversed the choice: see [bulk-writes.md](bulk-writes.md).
 
 ## The transaction record
 
@@ -28,7 +30,7 @@ a reader had removed some of its intents.
 
 The starting design stages chunks in storage while the transaction runs. Then reads of own writes and savepoint rollbacks
 are distributed operations, and the commit locks are held for as long as the client takes to send its data. Instead the
-write buffer moves to a temporary Pebble instance on the query node beyond 16 MiB, and staging starts at COMMIT. The price
+write buffer moves to temporary files (at first a Pebble instance) on the query node beyond 16 MiB, and staging starts at COMMIT. The price
 is one more local write of the data, and disk space on query nodes.
 
 ## Locks

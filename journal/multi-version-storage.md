@@ -9,7 +9,7 @@ compaction (inherited figure), on each of three replicas, so every key written p
 
 ## Options
 
-These are counts on paper, not measurements; only the chosen layout was built.
+These are counts on paper. The first and the last layout were later [measured](#versions-in-the-key-measured).
 
 | Layout | Keys written for one updated row | Current read | Garbage collection |
 | --- | --- | --- | --- |
@@ -29,6 +29,36 @@ snapshot merges only deleted keys, and only if the index has had a deletion sinc
 What it costs: history is kept for 10 minutes whether or not anyone needs it, and is not charged to the storage budget
 (request units bound it). Replicas differ in their history spaces, so the consistency check leaves them out, and a range
 snapshot carries the sender's floor.
+
+## Versions in the key, measured
+
+"Store versions in the key" builds the usual layout, and "Return to the latest value in place" removes it. It appends the inverted
+version to each key, with a comparer that keeps Bloom filters and `NextPrefix` working, and uses the same row and scan caches. It has
+no garbage collection, which favors it: that would add a replicated deletion per update, and a durable queue. The in-place side
+includes the differences inside the record.
+
+Three storage nodes and one query node on four cores (six for the noisy test), on a busy machine. The layouts ran in pairs, in place
+first in the first three pairs and second in the last two. The columns list the runs in that order.
+
+| | In place | Versions in the key |
+| --- | --- | --- |
+| Update by key, CPU µs | 340, 371, 393, 300, 388 | 400, 394, 413, 234, 481 |
+| App mix at 8,000/s, CPU µs | 359, 342, 352, 349, 359 | 348, 366, 359, 347, 363 |
+| Noisy test, viral writes, CPU µs | 444, 432, 420, 393, 431 | 437, 437, 418, 390, 426 |
+| Noisy test, steady neighbors' p99 under viral writes, ms | 25, 29, 31, 39, 27 | 23, 31, 35, 39, 28 |
+| The same under viral reads | 26, 26, 20, 12, 13 | 16, 17, 22, 5, 22 |
+| Sum of 100 rows, one of them updated 3,000 times a second, ms | 0.91, 1.11, 0.79 | 0.79, 0.64, 0.81 |
+| First row after 50,000 deleted ones, ms | 0.98, 0.74, 0.91 | 2.14, 2.35, 1.63 |
+| `BenchmarkScanPastHotRow` (100,000 updates), with `Next`, ms | 15.3, 12.0, 11.7 | |
+| The same with `NextPrefix` | 0.12, 0.11, 0.12 | 0.12, 0.12, 0.13 |
+
+The app mix and the noisy test do not tell the layouts apart: the caches answer most reads, and the engine is a small part of a
+write. Updates cost 5 to 24% more with versions in the key in four pairs of five. A queue's head costs twice as much, and would keep
+doing so for the 10 minutes until its tombstones may go. So the layout stays, mainly because it needs no replicated collection.
+
+The wrong guess was the premise that a value in place is cheap to scan past. Pebble keeps every overwritten value until a flush, and
+`Next` steps over each. The other layout was 100 times faster there, only because it has to use `NextPrefix`; now both do. A reverse
+scan still steps over them, at most a memtable's worth.
 
 ## Versions without a ceiling
 

@@ -156,6 +156,9 @@ type ReadOptions struct {
 	// follows. An Interactive transaction then does not wait for the replication of the key's last update. If that is
 	// lost, the transaction's next request fails with ErrConflict.
 	IsBlind bool
+	// IsLockOnly states that each read is a key that the statement has just found, and that the values are not needed.
+	// A result's pair may then have no value.
+	IsLockOnly bool
 }
 
 // LockMode selects whether a read takes statement locks: on each returned row (the followed key under Follow), and on

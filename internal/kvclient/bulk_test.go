@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const bulkRowCount = 20_000
+const bulkRowCount = 24_000
 
 // gatedSender holds back the requests of one type until its gate opens.
 type gatedSender struct {
@@ -136,6 +136,32 @@ func TestLongLockingScanLocksTheRestOfItsSpan(t *testing.T) {
 	require.Equal(t, bulkRowCount, countRows(t, holder, kv.LockWait))
 	for _, key := range []int{0, bulkRowCount - 1, bulkRowCount + 1} {
 		_, err := readNumber(other, key, kv.LockNoWait)
+		require.True(t, sqlstate.HasCode(err, sqlstate.LockNotAvailable), "key %d: %v", key, err)
+	}
+}
+
+func TestLockingTheRowsOfALongScanNeedsFewRequests(t *testing.T) {
+	const rowCount = 4 * bulkRowCount
+	database := storagetest.NewClusterWithClock(t, storagetest.SlowClock).AddDatabase("test")
+	require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return loadRows(txn, rowCount) }))
+	holder := beginTxn(database, true)
+	defer holder.Rollback()
+	lockRequestCount := 0
+	for scan, hasMore := (kv.Read{Start: makeKey(0), End: makeKey(rowCount)}), true; hasMore; {
+		results, err := holder.Read(ctx, []kv.Read{scan}, kv.ReadOptions{})
+		require.NoError(t, err)
+		hasMore = scan.Advance(results[0])
+		for _, pair := range results[0].Pairs {
+			lockRequestCount -= holder.GetRoundTripCount()
+			locked, err := holder.Read(ctx, []kv.Read{{Start: pair.Key}}, kv.ReadOptions{Lock: kv.LockWait, IsLockOnly: true})
+			require.NoError(t, err)
+			require.Len(t, locked[0].Pairs, 1)
+			lockRequestCount += holder.GetRoundTripCount()
+		}
+	}
+	require.Less(t, lockRequestCount, rowCount/4)
+	for _, key := range []int{0, rowCount - 1} {
+		_, err := readNumber(beginTxn(database, true), key, kv.LockNoWait)
 		require.True(t, sqlstate.HasCode(err, sqlstate.LockNotAvailable), "key %d: %v", key, err)
 	}
 }

@@ -232,6 +232,9 @@ func (t *txn) recordRead(read *kv.Read, result *kv.Result, lock kv.LockMode) {
 	if read.End != nil && result.Resume != nil && (bytes.Equal(result.Resume, read.End) || bytes.Equal(result.Resume, read.Start)) {
 		result.Resume = nil
 	}
+	if read.IsContinued && read.Limit == 0 && !read.Follow {
+		t.escalation.lastLongScan = keys.Span{Start: bytes.Clone(read.Start), End: bytes.Clone(read.End)}
+	}
 	if lock != kv.LockSkipLocked {
 		t.reads.add(read.GetCoveredSpan(result.Resume))
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // maxParallelRequestCount bounds the requests that one transaction has in flight.
-const maxParallelRequestCount = 6
+const maxParallelRequestCount = 12
 
 // requestGroup is an errgroup that blocks only through the Runtime, and pauses the meter while it does.
 type requestGroup struct {

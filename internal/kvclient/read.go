@@ -17,6 +17,11 @@ func (t *txn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions)
 	t.isReadingBlindly = options.IsBlind && options.Lock == kv.LockWait && len(reads) == 1 && reads[0].End == nil && !reads[0].Follow
 	t.hasVisibleRead = t.hasVisibleRead || !t.isReadingBlindly
 	options.Lock, t.lockFlags = splitLockMode(options.Lock)
+	if options.IsLockOnly && options.Lock == kv.LockWait && t.lockFlags == 0 {
+		if results, err := t.lockThroughSpan(ctx, reads); results != nil || err != nil {
+			return results, err
+		}
+	}
 	if len(reads) > 0 && t.writes.isEmpty() && !slices.ContainsFunc(reads, isEmptyScan) {
 		t.links = options.Links
 		results, err = t.fetch(ctx, reads, options.Lock)

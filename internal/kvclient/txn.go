@@ -36,8 +36,8 @@ type txn struct {
 	links *kv.Links
 	reads readSet
 	// readAheads has the scans that are being read ahead, oldest first.
-	readAheads  []*readAhead
-	lockingScan lockingScan
+	readAheads []*readAhead
+	escalation escalation
 
 	writes writeBuffer
 	// conditions are those that no request has verified yet, in call order.
@@ -181,14 +181,14 @@ func (t *txn) RollbackTo(savepoint kv.Savepoint) {
 // StartStatement implements kv.Txn.
 func (t *txn) StartStatement() {
 	t.statementStart, t.hasContactedHome, t.hasVisibleRead = t.Savepoint(), false, false
-	t.emptySpans = nil
+	t.emptySpans, t.escalation = nil, escalation{}
 	t.reads.startStatement()
 }
 
 // RestartStatement implements kv.Txn.
 func (t *txn) RestartStatement(ctx context.Context) error {
 	t.RollbackTo(t.statementStart)
-	t.emptySpans = nil
+	t.emptySpans, t.escalation = nil, escalation{}
 	t.reads.discardStatement()
 	t.hasContactedHome = false
 	return t.retryRouting(ctx, func() error { return t.advanceSnapshot(ctx) })

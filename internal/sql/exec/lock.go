@@ -41,7 +41,9 @@ func (o *lockRows) lockBatch() (hasRows bool, err error) {
 	})
 	if hasRows && len(o.reads) > 0 {
 		var results []kv.Result
-		results, err = o.execution.read(o.reads, getLockMode(o.node.Lock))
+		environment := o.execution.environment
+		results, err = environment.Txn.Read(environment.StatementContext, o.reads,
+			kv.ReadOptions{Before: o.execution.savepoint, Lock: getLockMode(o.node.Lock), IsLockOnly: true})
 		o.results = append(o.results[:0], results...)
 	}
 	return hasRows && err == nil, err
