@@ -32,8 +32,9 @@ func registerBytes(r *registry) {
 	r.add("length(bytea) int4", pure1(datum.GetShallowSize))
 	r.add("bit_length(bytea) int4", pure1(func(data string) int { return 8 * len(data) }))
 	r.add("position(bytea, bytea) int4", pure2(func(data, part string) int { return strings.Index(data, part) + 1 }))
-	registerSubstrings(r, "bytea", func(data string, index int) int { return min(index, len(data)) },
-		func(data string) int { return len(data) })
+	for _, name := range []string{"bytea", "bit"} {
+		registerSubstrings(r, name, func(data string, index int) int { return min(index, len(data)) }, func(data string) int { return len(data) })
+	}
 	r.add("btrim(bytea, bytea) bytea", pure2(func(data, cut []byte) []byte { return trimBytes(data, cut, cut) }))
 	r.add("ltrim(bytea, bytea) bytea", pure2(func(data, cut []byte) []byte { return trimBytes(data, cut, nil) }))
 	r.add("rtrim(bytea, bytea) bytea", pure2(func(data, cut []byte) []byte { return trimBytes(data, nil, cut) }))

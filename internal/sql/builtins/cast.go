@@ -15,7 +15,7 @@ func FindCast(source, target *types.Type, context CastContext) (Cast, bool) {
 	convert := cast.apply
 	cast.Eval = func(ctx *Context, a datum) (datum, error) {
 		converted, err := convert(ctx, a)
-		if err == nil && target.Family == types.FamilyBPChar {
+		if err == nil && (target.Is(types.BPChar) || target.Is(types.Bit)) {
 			err = ctx.checkAllocation(int(target.Typmod))
 		}
 		if err != nil {
@@ -55,6 +55,8 @@ func findConversion(source, target *sqlType, context CastContext) (Cast, bool) {
 	switch {
 	case source.Is(target):
 		return Cast{}, true
+	case target.Is(types.Bit) && (source.Is(types.Int4) || source.Is(types.Int8)):
+		return newIntegerToBitCast(target), context == Explicit
 	case source.Element != nil && target.Element != nil && !target.IsVector():
 		return findArrayConversion(source, target, context)
 	case source.Family == types.FamilyRecord && target.Family == types.FamilyRecord:

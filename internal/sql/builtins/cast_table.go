@@ -27,6 +27,7 @@ var castTable = func() casts {
 	table.addStringCasts()
 	table.addDateTimeCasts()
 	table.addJSONCasts()
+	table.addBitStringCasts()
 	table.add(types.CIDR, types.Inet, Implicit, relabel)
 	table.add(types.Inet, types.CIDR, Assignment, pure1(netip.Prefix.Masked))
 	return table

@@ -29,7 +29,7 @@ func registerComparisons(r *registry) {
 	// of different types are compared through implicit casts.
 	groups := [][]string{{"int4", "int8", "int2"}, {"text", "name"}, {"float8", "float4"}}
 	for _, name := range []string{"uuid", "bool", "numeric", "timestamp", "timestamptz", "date", "time", "timetz",
-		"interval", "oid", "bpchar", "char", "bytea", "jsonb", "inet", "tsvector", "tsquery", "oidvector", "anyenum", "anyarray", "record"} {
+		"interval", "oid", "bpchar", "char", "bytea", "bit", "varbit", "jsonb", "inet", "tsvector", "tsquery", "oidvector", "anyenum", "anyarray", "record"} {
 		groups = append(groups, []string{name})
 	}
 	for _, t := range types.RangeTypes {

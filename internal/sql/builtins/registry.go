@@ -32,7 +32,7 @@ func init() {
 		registerAggregates, registerSession, registerRandom, registerDateTimeArithmetic,
 		registerDateTimeFields, registerDateTimeConstructors, registerJSON, registerArrays, registerSeries, registerFormat,
 		registerRegularExpressions, registerBytes, registerEnums, registerStatistics, registerOrderedSetAggregates,
-		registerTemplates, registerNetworks, registerTextSearch, registerTextUtilities, registerRanges)
+		registerTemplates, registerNetworks, registerTextSearch, registerTextUtilities, registerRanges, registerBitStrings)
 	addExtension("uuid-ossp", registerUUIDExtension)
 	addExtension("pgcrypto", registerCryptoExtension)
 	addExtension("pg_trgm", registerTrigramExtension)

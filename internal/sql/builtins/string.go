@@ -171,8 +171,12 @@ func registerSubstrings(r *registry, typeName string, skip func(text string, ind
 	add := func(signature string, implementation Implementation) {
 		r.add(strings.ReplaceAll(signature, "T", typeName), implementation)
 	}
-	add("substr substring(T, int4, int4) T", ternary(cut))
-	add("substr substring(T, int4) T", binary(func(ctx *Context, text string, start int) (string, error) {
+	names := "substr substring"
+	if typeName == "bit" {
+		names = "substring"
+	}
+	add(names+"(T, int4, int4) T", ternary(cut))
+	add(names+"(T, int4) T", binary(func(ctx *Context, text string, start int) (string, error) {
 		return cut(ctx, text, start, math.MaxInt64/2)
 	}))
 	add("overlay(T, T, int4) T", scalar(overlay))

@@ -98,6 +98,8 @@ func appendBTreeExtensionClasses(classes []*OperatorClass) []*OperatorClass {
 
 var listedOperatorClasses = []*OperatorClass{
 	{10000, MethodBTree, "array_ops", types.AnyArray, true, ""},
+	{10002, MethodBTree, "bit_ops", types.Bit, true, ""},
+	{10043, MethodBTree, "varbit_ops", types.VarBit, true, ""},
 	{10003, MethodBTree, "bool_ops", types.Bool, true, ""},
 	{10004, MethodBTree, "bpchar_ops", types.BPChar, true, ""},
 	{4219, MethodBTree, "bpchar_pattern_ops", types.BPChar, false, ""},

@@ -12,7 +12,7 @@ import (
 )
 
 // unsupportedTypeNames are PostgreSQL's built-in types that package types does not implement.
-var unsupportedTypeNames = strings.Fields(`bit varbit money macaddr macaddr8 xml
+var unsupportedTypeNames = strings.Fields(`money macaddr macaddr8 xml
 	point line lseg box path polygon circle tid cid pg_lsn anyrange anycompatiblerange anymultirange anycompatiblemultirange cstring event_trigger
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange`)
 

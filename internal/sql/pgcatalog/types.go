@@ -145,6 +145,10 @@ func getTypeFacets(t *types.Type) (facets typeFacets) {
 		} else if t.Category == types.CategoryString && !t.Is(types.Name) {
 			facets.octetLength = maxTextSize
 		}
+	case types.FamilyBitString:
+		if typmod > 0 {
+			facets.characterLength = typmod
+		}
 	case types.FamilyInt:
 		facets.precision, facets.radix, facets.scale = 8*t.Length, 2, 0
 	case types.FamilyFloat:

@@ -164,7 +164,7 @@ func (b *binder) bindConstant(constant *pg.A_Const) *Expr {
 	case *pg.A_Const_Sval:
 		return NewConstant(types.NewText(value.Sval.Sval), types.Unknown)
 	case *pg.A_Const_Bsval:
-		b.failUnsupported("a bit string literal")
+		return b.parseLiteral(NewConstant(types.NewText(value.Bsval.Bsval), types.Unknown), types.Bit)
 	}
 	return NewConstant(types.Null, types.Unknown)
 }

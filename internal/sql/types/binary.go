@@ -47,6 +47,8 @@ func (t *Type) AppendBinary(output []byte, d Datum) []byte {
 		return t.AppendText(nil, append(output, jsonbWireVersion), d)
 	case FamilyNetwork:
 		return t.appendBinaryNetwork(output, d.Network())
+	case FamilyBitString:
+		return appendBinaryBitString(output, d.Text())
 	case FamilyEnum:
 		return append(output, t.getLabel(d)...)
 	case FamilyRange:
@@ -106,6 +108,8 @@ func (t *Type) ParseBinary(data []byte) (Datum, error) {
 		return t.parseBinaryNetwork(data)
 	case FamilyTSVector, FamilyTSQuery:
 		return t.parseBinaryTextSearch(string(data))
+	case FamilyBitString:
+		return parseBinaryBitString(data)
 	case FamilyBytea:
 		return NewText(string(data)), nil
 	case FamilyNumeric:

@@ -32,6 +32,8 @@ var (
 		CategoryDateTime, 8).prefer()
 	Interval = define(1186, 1187, "interval", "", FamilyInterval, CategoryTimespan, 16).prefer()
 	TimeTZ   = define(1266, 1270, "timetz", "time with time zone", FamilyTimeTZ, CategoryDateTime, 12)
+	Bit      = define(1560, 1561, "bit", "", FamilyBitString, CategoryBitString, -1)
+	VarBit   = define(1562, 1563, "varbit", "bit varying", FamilyBitString, CategoryBitString, -1).prefer()
 	Numeric  = define(1700, 1231, "numeric", "", FamilyNumeric, CategoryNumeric, -1)
 	UUID     = define(2950, 2951, "uuid", "", FamilyUUID, CategoryUser, 16)
 	TSVector = define(3614, 3643, "tsvector", "", FamilyTSVector, CategoryUser, -1)

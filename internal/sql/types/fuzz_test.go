@@ -10,7 +10,7 @@ import (
 )
 
 var fuzzedTypes = slices.Concat(testTypes, RangeTypes,
-	[]*Type{JSON, JSONPath, Name, CIDR, CIText, TSVector, TSQuery, RegClass, Int2Vector, JSONB.ArrayType()})
+	[]*Type{JSON, JSONPath, Name, CIDR, VarBit, CIText, TSVector, TSQuery, RegClass, Int2Vector, JSONB.ArrayType()})
 
 // checkParsed requires a clean error, or a value whose output is a fixed point of input and output.
 func checkParsed(t *testing.T, valueType *Type, value Datum, err error) {
@@ -24,8 +24,9 @@ func checkParsed(t *testing.T, valueType *Type, value Datum, err error) {
 	decoded, _, err := valueType.DecodeValue(AppendValue(nil, value))
 	require.NoError(t, err)
 	require.True(t, Identical(value, decoded))
-	// The output of an extreme interval is not always valid input, as in PostgreSQL.
-	if reparsed, err := valueType.ParseText(settings, expected); err == nil || valueType != Interval {
+	// The output of an extreme interval or POSIX zone offset is not always valid input, as in PostgreSQL.
+	reparsed, err := valueType.ParseText(settings, expected)
+	if err == nil || valueType != Interval && sqlstate.Convert(err).Code != sqlstate.InvalidTimeZoneDisplacementValue {
 		require.NoError(t, err, expected)
 		require.Equal(t, expected, valueType.FormatText(settings, reparsed))
 	}

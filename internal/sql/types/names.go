@@ -77,6 +77,8 @@ func (t *Type) FormatName() string {
 		return t.Element.FormatName() + "[]"
 	case t.Is(BPChar) && t.Typmod < 0:
 		return t.Name // The name "character" would mean character(1).
+	case t.Is(Bit) && t.Typmod < 0:
+		return `"bit"` // Without quotes, it would mean bit(1).
 	case t.hasTimePrecision():
 		return strings.Replace(t.sqlName, " ", t.formatModifier()+" ", 1)
 	}

@@ -48,6 +48,8 @@ func (t *Type) ParseText(settings *Settings, text string) (Datum, error) {
 		return parseChar(text), nil
 	case FamilyBytea:
 		return parseBytea(text)
+	case FamilyBitString:
+		return parseBitString(text)
 	case FamilyUUID:
 		return parseUUID(text)
 	case FamilyDate, FamilyTime, FamilyTimeTZ, FamilyTimestamp, FamilyTimestampTZ, FamilyInterval:

@@ -25,6 +25,7 @@ const (
 	CategoryString    Category = 'S'
 	CategoryTimespan  Category = 'T'
 	CategoryUser      Category = 'U'
+	CategoryBitString Category = 'V'
 	CategoryUnknown   Category = 'X'
 	CategoryInternal  Category = 'Z'
 )
@@ -59,6 +60,7 @@ const (
 	FamilyTSQuery
 	FamilyCIText
 	FamilyRange
+	FamilyBitString // bit, varbit.
 	FamilyEnum
 	FamilyArray
 	FamilyRecord

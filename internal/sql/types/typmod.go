@@ -83,7 +83,7 @@ func (t *Type) encodeModifiers(modifiers []int32) (int32, error) {
 		return encodeNumericModifiers(modifiers)
 	case t.Is(Interval):
 		return encodeIntervalModifiers(modifiers)
-	case !t.hasCharacterLength() && !t.hasTimePrecision():
+	case !t.hasCharacterLength() && !t.hasTimePrecision() && t.Family != FamilyBitString:
 		return 0, sqlstate.Errorf(sqlstate.SyntaxError, `type modifier is not allowed for type "%s"`, t.Name)
 	case len(modifiers) > 1:
 		return 0, newModifierError("invalid type modifier")
@@ -95,6 +95,8 @@ func (t *Type) encodeModifiers(modifiers []int32) (int32, error) {
 		return 0, newModifierError("length for type %s must be at least 1", strings.TrimPrefix(t.Name, "bp"))
 	case first > maxCharacterLength:
 		return 0, newModifierError("length for type %s cannot exceed %d", strings.TrimPrefix(t.Name, "bp"), maxCharacterLength)
+	case t.Family == FamilyBitString:
+		return first, nil
 	default:
 		return first + typmodOffset, nil
 	}
@@ -170,6 +172,8 @@ func (t *Type) ApplyTypmod(d Datum, explicit bool) (Datum, error) {
 	switch t.Family {
 	case FamilyText, FamilyBPChar:
 		return t.fitLength(d.Text(), explicit)
+	case FamilyBitString:
+		return t.fitBitString(d.Text(), explicit)
 	case FamilyNumeric:
 		value, err := d.Numeric().Fit(t.GetNumericModifiers())
 		return NewNumeric(value), err
