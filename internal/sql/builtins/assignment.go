@@ -22,8 +22,8 @@ func readSubscripts(subscripts []datum) ([]int, error) {
 	return indexes, nil
 }
 
-// SetArrayElement returns array, which may be NULL, with the element at subscripts replaced.
-func SetArrayElement(array types.Datum, subscripts []types.Datum, element types.Datum) (types.Datum, error) {
+// setArrayElement returns array, which may be NULL, with the element at subscripts replaced.
+func setArrayElement(array types.Datum, subscripts []types.Datum, element types.Datum) (types.Datum, error) {
 	indexes, err := readSubscripts(subscripts)
 	if err != nil {
 		return types.Null, err
@@ -36,7 +36,7 @@ func NewArrayAssignmentCall(arrayType *types.Type, isSlice bool) *Call {
 	return newSyntaxCall(KindScalar, arrayType, Immutable, scalar(func(_ *Context, args []datum) (datum, error) {
 		array, subscripts, part := args[0], args[1:len(args)-1], args[len(args)-1]
 		if !isSlice {
-			return SetArrayElement(array, subscripts, part)
+			return setArrayElement(array, subscripts, part)
 		}
 		bounds, err := readSubscripts(subscripts)
 		if err != nil || part.IsNull() {

@@ -306,15 +306,7 @@ func (p *bodyParser) isAtAssignment() bool {
 
 func (p *bodyParser) parseAssignment() action {
 	destination := p.parseWritableTarget()
-	for p.accept("[") {
-		if destination.subscripts = append(destination.subscripts, p.parseExpression("]", ":")); p.isAt(":") {
-			p.check(sqlstate.Unsupportedf("assignment to an array slice"))
-		}
-		p.expect("]")
-	}
-	if p.isAt(".") {
-		p.check(sqlstate.Unsupportedf("assignment to a field of an array element in PL/pgSQL"))
-	}
+	p.parseSubscripts(destination)
 	if !p.accept(":=", "=") {
 		p.failNear("syntax error")
 	}

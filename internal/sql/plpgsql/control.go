@@ -2,6 +2,7 @@ package plpgsql
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/baltra/baltradb/internal/sql/parser"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -269,10 +270,15 @@ func (p *bodyParser) parseIntegerRange(counterName string, first *fragment, isRe
 
 func (p *bodyParser) parseForeachHeader() iterator {
 	targets := p.parseTargetList()
-	isSliced := p.accept("slice")
-	if isSliced && !p.accept("1") {
-		p.check(sqlstate.Unsupportedf("a SLICE other than 1"))
+	sliceDimensionCount := 0
+	if p.accept("slice") {
+		var err error
+		if sliceDimensionCount, err = strconv.Atoi(p.token.Text); err != nil {
+			p.failNear("syntax error")
+		}
+		p.advance()
 	}
+	isSliced := sliceDimensionCount > 0
 	if isSliced && p.program.variables[targets[0].slot].declaredType.Element == nil {
 		p.failf(sqlstate.DatatypeMismatch, "FOREACH ... SLICE loop variable must be of an array type")
 	}
@@ -289,11 +295,11 @@ func (p *bodyParser) parseForeachHeader() iterator {
 			return sqlstate.Errorf(sqlstate.DatatypeMismatch, "FOREACH expression must yield an array, not type %s", valueType)
 		}
 		items, itemType := value.Array().Elements, valueType.Element
-		if dimensions := value.Array().Dimensions; isSliced && len(items) > 0 {
-			items, itemType = nil, valueType
-			for elements := range slices.Chunk(value.Array().Elements, dimensions[len(dimensions)-1].Length) {
-				items = append(items, types.NewArray(elements))
+		if isSliced {
+			if items, err = splitArray(value.Array(), sliceDimensionCount); err != nil {
+				return err
 			}
+			itemType = valueType
 		}
 		for _, item := range items {
 			if err := f.assignItem(targets, item, itemType); err != nil {
@@ -305,6 +311,23 @@ func (p *bodyParser) parseForeachHeader() iterator {
 		}
 		return nil
 	}
+}
+
+// splitArray returns the subarrays that span the last dimensionCount dimensions of array.
+func splitArray(array *types.Array, dimensionCount int) (subarrays []types.Datum, err error) {
+	if dimensionCount > len(array.Dimensions) {
+		return nil, sqlstate.Errorf(sqlstate.ArraySubscriptError, "slice dimension (%d) is out of the valid range 0..%d",
+			dimensionCount, len(array.Dimensions))
+	}
+	dimensions := array.Dimensions[len(array.Dimensions)-dimensionCount:]
+	elementCount, err := types.CountElements(dimensions)
+	if err != nil {
+		return nil, err
+	}
+	for elements := range slices.Chunk(array.Elements, elementCount) {
+		subarrays = append(subarrays, types.NewShapedArray(elements, dimensions))
+	}
+	return subarrays, nil
 }
 
 // assignItem stores an array element in one variable, or its fields in several.

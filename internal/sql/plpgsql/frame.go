@@ -46,7 +46,10 @@ type statement struct {
 type target struct {
 	slot       int
 	fields     []string
-	subscripts []*fragment
+	subscripts []subscript
+	isSlice    bool
+	// elementPart selects a part of the element that subscripts select. It has fields, and the same slot.
+	elementPart *target
 }
 
 // frame is the state of one call.
@@ -190,21 +193,26 @@ func (f *frame) resolveField(slot int, rowType *types.Type, name string) (int, e
 	return index, nil
 }
 
-// resolveTargetType returns the type that destination accepts, or nil for a subscript of what is not an array.
+// resolveTargetType returns the type that destination accepts.
 func (f *frame) resolveTargetType(destination *target) (*types.Type, error) {
 	result := f.program.variables[destination.slot].declaredType
 	if len(destination.fields) > 0 {
 		result = f.getType(destination.slot)
 	}
-	for _, name := range destination.fields {
-		index, err := f.resolveField(destination.slot, result, name)
-		if err != nil {
-			return nil, err
+	for part := destination; part != nil; part = part.elementPart {
+		for _, name := range part.fields {
+			index, err := f.resolveField(part.slot, result, name)
+			if err != nil {
+				return nil, err
+			}
+			result = result.Fields[index].Type
 		}
-		result = result.Fields[index].Type
-	}
-	if len(destination.subscripts) > 0 {
-		return result.Element, nil
+		if len(part.subscripts) > 0 {
+			var err error
+			if result, err = getSubscriptedType(result, part.isSlice); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return result, nil
 }
@@ -238,7 +246,7 @@ func (f *frame) replacePart(destination *target, fields []string, container type
 	}
 	var err error
 	if len(fields) == 0 {
-		container, err = f.replaceElement(destination.subscripts, container, containerType, value, valueType)
+		container, err = f.replaceSubscripted(destination, container, containerType, value, valueType)
 	} else {
 		container, err = f.replaceField(destination, fields, container, containerType, value, valueType)
 	}
@@ -261,22 +269,6 @@ func (f *frame) replaceField(destination *target, fields []string, container typ
 	}
 	values[index], err = f.replacePart(destination, fields[1:], values[index], rowType.Fields[index].Type, value, valueType)
 	return types.NewRecord(rowType, values), err
-}
-
-func (f *frame) replaceElement(subscripts []*fragment, array types.Datum, arrayType *types.Type,
-	value types.Datum, valueType *types.Type) (types.Datum, error) {
-	if arrayType.Element == nil {
-		return types.Null, sqlstate.Unsupportedf("assignment to a subscript of a variable of type %s", arrayType)
-	}
-	value, err := f.convert(value, valueType, arrayType.Element)
-	indexes := make([]types.Datum, len(subscripts))
-	for i := 0; i < len(subscripts) && err == nil; i++ {
-		indexes[i], err = f.evaluateAs(subscripts[i], types.Int4)
-	}
-	if err != nil {
-		return types.Null, err
-	}
-	return builtins.SetArrayElement(array, indexes, value)
 }
 
 // assignRow stores a row in one row variable, or else column by column. A nil row stands for NULLs.
