@@ -21,7 +21,7 @@ const (
 	WrittenKeyCost   = RequestUnit * 4 / 10
 	WrittenByteCost  = Cost(15)
 	// The work on rows that the segment cache holds, and on a scan's result.
-	CachedSeekCost   = Cost(400)
+	CachedSeekCost   = Cost(800)
 	CachedRowCost    = Cost(20)
 	CountedRowCost   = Cost(4)
 	FieldTestCost    = Cost(10)

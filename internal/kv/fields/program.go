@@ -30,6 +30,8 @@ type Test struct {
 	Operand []byte
 	// IsSubstring makes the outcome for a byte string Equal if it contains the operand's bytes, and otherwise Less.
 	IsSubstring bool
+	// IgnoresCase searches for a substring in the lowercased field, which must be ASCII to be comparable.
+	IgnoresCase bool
 	// EndsClause is set on the last of a run of alternative tests.
 	EndsClause bool
 }
@@ -53,7 +55,7 @@ func AppendProgram(buffer []byte, tests []Test, projection Projection) []byte {
 	buffer = codec.AppendUint(buffer, len(tests))
 	for _, test := range tests {
 		buffer = codec.AppendBytes(codec.AppendUint(codec.AppendUint(buffer, test.FieldID), test.Passing), test.Operand)
-		buffer = codec.AppendBool(codec.AppendBool(buffer, test.IsSubstring), test.EndsClause)
+		buffer = codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, test.IsSubstring), test.IgnoresCase), test.EndsClause)
 	}
 	for _, id := range projection.FieldIDs {
 		buffer = codec.AppendUint(buffer, id)
@@ -64,6 +66,6 @@ func AppendProgram(buffer []byte, tests []Test, projection Projection) []byte {
 func readTest(decoder *codec.Decoder) Test {
 	return Test{
 		FieldID: decoder.ReadUint(), Passing: Outcomes(decoder.ReadUint()), Operand: decoder.ReadBytes(),
-		IsSubstring: decoder.ReadBool(), EndsClause: decoder.ReadBool(),
+		IsSubstring: decoder.ReadBool(), IgnoresCase: decoder.ReadBool(), EndsClause: decoder.ReadBool(),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/ascii"
 	"github.com/baltra/baltradb/internal/codec"
 )
 
@@ -28,6 +29,8 @@ type loadedTest struct {
 	float   float64
 	decimal decimal
 	bytes   []byte
+	// lowercased is a buffer for IgnoresCase.
+	lowercased []byte
 }
 
 // Load replaces the selector's program, and reuses its buffers. The selector aliases program.
@@ -111,7 +114,16 @@ func (t *loadedTest) evaluate(value []byte) Outcomes {
 		return compareNumbers(readFloat(value), t.float)
 	case !t.IsSubstring:
 		return compareNumbers(bytes.Compare(getPayload(value), t.bytes), 0)
-	case bytes.Contains(getPayload(value), t.bytes):
+	}
+	text := getPayload(value)
+	if t.IgnoresCase {
+		var isASCII bool
+		if t.lowercased, isASCII = ascii.AppendLower(t.lowercased[:0], text); !isASCII {
+			return NotNull
+		}
+		text = t.lowercased
+	}
+	if bytes.Contains(text, t.bytes) {
 		return Equal
 	}
 	return Less

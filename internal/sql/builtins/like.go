@@ -4,13 +4,14 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/baltra/baltradb/internal/ascii"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 func registerLike(r *registry) {
 	like := binary(func(ctx *Context, text, pattern string) (bool, error) { return matchLike(ctx, text, pattern, false) })
 	likeIgnoringCase := binary(func(ctx *Context, text, pattern string) (bool, error) {
-		return matchLike(ctx, strings.ToLower(text), strings.ToLower(pattern), false)
+		return matchLike(ctx, ascii.ToLower(text), ascii.ToLower(pattern), false)
 	})
 	for _, name := range []string{"text", "bpchar", "name"} {
 		signature := "(" + name + ", text) bool"

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/baltra/baltradb/internal/ascii"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -26,8 +27,8 @@ func registerStrings(r *registry) {
 		r.add("octet_length("+name+") int4", pure1(datum.GetShallowSize))
 	}
 	r.add("bit_length(text) int4", pure1(func(text string) int { return 8 * len(text) }))
-	r.add("lower(text) text", mapCharacters(strings.ToLower))
-	r.add("upper(text) text", mapCharacters(strings.ToUpper))
+	r.add("lower(text) text", mapCharacters(ascii.ToLower))
+	r.add("upper(text) text", mapCharacters(ascii.ToUpper))
 	r.add("initcap(text) text", pure1(capitalizeWords))
 	r.add("reverse(text) text", pure1(func(text string) string {
 		characters := []rune(text)

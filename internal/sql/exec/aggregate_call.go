@@ -8,8 +8,13 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
-// aggregatorSize approximates the memory of an empty builtins.Aggregator.
-const aggregatorSize = 64
+const (
+	// aggregatorSize approximates the memory of an empty builtins.Aggregator.
+	aggregatorSize = 64
+	// These bound aggregateCall.pending, which is not charged.
+	maxPendingValueCount = 64
+	maxPendingRowSize    = 256
+)
 
 // aggregateCall holds the state of one aggregate function for all groups.
 type aggregateCall struct {
@@ -24,6 +29,8 @@ type aggregateCall struct {
 	seen *keyTable
 	// seenStart is 1 if seen omits the group, because there is only one.
 	seenStart int
+	// pending batches the rows for seen if there is no sorter, so that their cache misses overlap.
+	pending []types.Datum
 	// sorter defers the rows of an ordered aggregate. Each has the group and the sort keys, and then the
 	// group and the arguments.
 	sorter   *sorter
@@ -62,7 +69,7 @@ func (e *execution) newAggregateCall(expr *plan.Expr, isGrouped bool) *aggregate
 }
 
 func (c *aggregateCall) reset() {
-	c.aggregators = resetSlice(c.aggregators)
+	c.aggregators, c.pending = resetSlice(c.aggregators), resetSlice(c.pending)
 	c.memory.clear()
 	if c.seen != nil {
 		c.seen.reset()
@@ -91,14 +98,17 @@ func (c *aggregateCall) accumulate(group int) error {
 		return c.memory.addToAggregator(c.aggregators[group], args)
 	}
 	c.row[0] = types.NewInt(int64(group))
+	if c.sorter == nil {
+		if c.pending = append(append(c.pending, c.row[0]), args...); len(c.pending) < maxPendingValueCount && types.RowMemorySize(args) < maxPendingRowSize {
+			return nil
+		}
+		return c.addPending()
+	}
 	if c.seen != nil {
 		copy(c.row[1:], args)
 		if _, isNew, err := c.seen.insert(c.row[c.seenStart : 1+len(args)]); !isNew || err != nil {
 			return err
 		}
-	}
-	if c.sorter == nil {
-		return c.memory.addToAggregator(c.aggregators[group], args)
 	}
 	if err := evaluateInto(c.row[1:], c.sortKeys); err != nil {
 		return err
@@ -106,6 +116,23 @@ func (c *aggregateCall) accumulate(group int) error {
 	c.row[1+len(c.sortKeys)] = c.row[0]
 	copy(c.row[2+len(c.sortKeys):], args)
 	return c.sorter.add(c.row)
+}
+
+// addPending adds the distinct rows of pending to their aggregators.
+func (c *aggregateCall) addPending() (err error) {
+	width := 1 + len(c.args.values)
+	for start := 0; start < len(c.pending); start += width {
+		c.seen.touch(c.pending[start+c.seenStart : start+width])
+	}
+	for start := 0; start < len(c.pending) && err == nil; start += width {
+		row := c.pending[start : start+width]
+		var isNew bool
+		if _, isNew, err = c.seen.insert(row[c.seenStart:]); isNew && err == nil {
+			err = c.memory.addToAggregator(c.aggregators[row[0].Int()], row[1:])
+		}
+	}
+	c.pending = resetSlice(c.pending)
+	return err
 }
 
 // addToAggregator adds a row to aggregator, and takes over the memory that the aggregator charges for it.
@@ -120,7 +147,7 @@ func (c *memoryCharge) addToAggregator(aggregator builtins.Aggregator, args []ty
 // flush feeds the deferred rows to their aggregators, in order.
 func (c *aggregateCall) flush() error {
 	if c.sorter == nil {
-		return nil
+		return c.addPending()
 	}
 	err := c.sorter.sort()
 	for err == nil {

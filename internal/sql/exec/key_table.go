@@ -27,6 +27,8 @@ type keyTable struct {
 	slots       []keySlot
 	// isInteger is set if a key is one integer. Its hash then identifies it, so a probe need not read the key.
 	isInteger bool
+	// touchedSum keeps the loads of touch from being optimized away.
+	touchedSum uint32
 }
 
 // keySlot is empty if number is 0.
@@ -80,17 +82,28 @@ func (t *keyTable) getHomeSlot(hashHigh uint32) int {
 	return int(uint64(hashHigh) * uint64(len(t.slots)) >> 32)
 }
 
+func (t *keyTable) hashKey(key []types.Datum) (hash uint64) {
+	if t.isInteger {
+		return hashInteger(key[0].Int())
+	}
+	for i, keyType := range t.keyTypes {
+		hash = keyType.Hash(hash, key[i])
+	}
+	return hash
+}
+
+// touch loads the slot of key into the processor's cache. The misses of consecutive calls overlap.
+func (t *keyTable) touch(key []types.Datum) {
+	if len(t.slots) > 0 {
+		t.touchedSum += t.slots[t.getHomeSlot(uint32(t.hashKey(key)>>32))].number
+	}
+}
+
 // probe returns the slot that holds key or would, with the key's hash, and the key's number or -1.
 func (t *keyTable) probe(key []types.Datum) (slot int, hash uint64, number int) {
 	// NULL shares the hash of 0.
 	isExact := t.isInteger && key[0].Int() != 0
-	if t.isInteger {
-		hash = hashInteger(key[0].Int())
-	} else {
-		for i, keyType := range t.keyTypes {
-			hash = keyType.Hash(hash, key[i])
-		}
-	}
+	hash = t.hashKey(key)
 	for slot = t.getHomeSlot(uint32(hash >> 32)); t.slots[slot].number != 0; slot = (slot + 1) & (len(t.slots) - 1) {
 		if entry := &t.slots[slot]; entry.hashHigh == uint32(hash>>32) && entry.hashLow == uint32(hash) {
 			if number = int(entry.number) - 1; isExact || equalKeys(t.comparators, t.keys.getRow(number), key) {

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -236,15 +237,19 @@ func (b *selectionBuilder) compileOperator(condition *plan.Expr) testAppender {
 	case condition.Kind == plan.ExprAny:
 		return b.compileArrayComparison(column, passingOutcomes[comparison][0], right)
 	case column != nil && condition.Name == "~~" && column.Type.Family == types.FamilyText:
-		return b.compileSubstringTest(column, right, func(pattern types.Datum) string { return builtins.ExtractLikeLiteral(pattern.Text()) })
+		return b.compileSubstringTest(column, right, false, func(pattern types.Datum) string { return builtins.ExtractLikeLiteral(pattern.Text()) })
+	case column != nil && condition.Name == "~~*" && column.Type.Family == types.FamilyText:
+		return b.compileSubstringTest(column, right, true, func(pattern types.Datum) string {
+			return builtins.ExtractLikeLiteral(strings.ToLower(pattern.Text()))
+		})
 	case column != nil && condition.Name == "@>" && column.Type.Family == types.FamilyJSONB && right.Type.Family == types.FamilyJSONB:
-		return b.compileSubstringTest(column, right, func(contained types.Datum) string { return findLongestString(contained.JSONB()) })
+		return b.compileSubstringTest(column, right, false, func(contained types.Datum) string { return findLongestString(contained.JSONB()) })
 	case comparison == builtins.NotComparison || left.Type.Family != right.Type.Family:
 		return nil
 	case column != nil:
 		return b.compileComparison(column, passingOutcomes[comparison][0], right)
 	case comparison == builtins.Equal && left.Kind == plan.ExprOperator && left.Name == "->>":
-		return b.compileSubstringTest(b.findDocument(left), right, getStoredJSONText)
+		return b.compileSubstringTest(b.findDocument(left), right, false, getStoredJSONText)
 	}
 	return b.compileComparison(b.findColumn(right), passingOutcomes[comparison][1], left)
 }
@@ -282,7 +287,7 @@ func (b *selectionBuilder) compileArrayComparison(column *catalog.Column, passin
 }
 
 // compileSubstringTest tests for the bytes that getSubstring derives from the value of operand, unless they are empty.
-func (b *selectionBuilder) compileSubstringTest(column *catalog.Column, operand *plan.Expr, getSubstring func(types.Datum) string) testAppender {
+func (b *selectionBuilder) compileSubstringTest(column *catalog.Column, operand *plan.Expr, ignoresCase bool, getSubstring func(types.Datum) string) testAppender {
 	const maxSubstringSize = 64
 	if column == nil {
 		return nil
@@ -290,7 +295,7 @@ func (b *selectionBuilder) compileSubstringTest(column *catalog.Column, operand 
 	return b.compileOperand(operand, func(tests []fields.Test, value types.Datum) ([]fields.Test, bool) {
 		substring := getSubstring(value)
 		tests, ok := appendTest(tests, column, fields.Equal, types.NewText(substring[:min(len(substring), maxSubstringSize)]))
-		tests[len(tests)-1].IsSubstring = true
+		tests[len(tests)-1].IsSubstring, tests[len(tests)-1].IgnoresCase = true, ignoresCase
 		return tests, ok && substring != ""
 	})
 }

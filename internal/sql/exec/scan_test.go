@@ -34,7 +34,7 @@ var itemConditions = []string{
 	"amount = 1.500", "amount > 0", "amount <= 0.00", "amount < 1e29", "amount = 'NaN'", "amount > 899999999999999999.99", "amount < 1e-49",
 	"ratio = 0", "ratio > 1", "ratio < 'NaN'", "ratio <> 'NaN'", "ratio >= 1.5::real",
 	"label = 'a_b%3'", "label > 'b'", "label = repeat('é', 80) || 'a_b%3'", `label LIKE '%a\_b\%1_'`, "label LIKE '_%éa%'", "label NOT LIKE '%b%1'",
-	"padded = 'a1'", "padded::text = 'a1'", "padded LIKE 'a1 %'", "flag", "NOT flag", "flag IS NOT TRUE", "level > 'low'", "day < '2000-01-01'",
+	"label ILIKE '%B_1%'", "label ILIKE '%ÉA%'", "padded = 'a1'", "padded::text = 'a1'", "padded LIKE 'a1 %'", "flag", "NOT flag", "flag IS NOT TRUE", "level > 'low'", "day < '2000-01-01'",
 	"day < timestamp '2000-01-01 12:00'", "added = 7", "added IS NULL", "added <> 7", "absent IS NULL", "absent = 1",
 	"data->>'k' = 'v1'", "data->>'k' = '1.0'", "data->>'k' = 'true'", `data->>'k' = '["v1"]'`, "data->'k'->>'k' = 'v1'",
 	`data @> '{"k": ["v1"]}'`, `data @> '{"k": 1}'`, `data @> '"v1"'`,

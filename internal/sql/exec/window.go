@@ -36,7 +36,7 @@ type partition struct {
 }
 
 func (e *execution) buildWindow(node *plan.Window) operator {
-	if !slices.ContainsFunc(node.Calls, func(call *plan.Expr) bool { return call.Name != "row_number" }) {
+	if node.OnlyNumbersRows() {
 		return e.buildRowNumbering(node)
 	}
 	orderKeys := plan.ListSortExprs(node.OrderBy)

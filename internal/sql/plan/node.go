@@ -310,6 +310,11 @@ type Window struct {
 	Columns     []ColumnID
 }
 
+// OnlyNumbersRows reports whether every call is row_number, which needs no later row.
+func (n *Window) OnlyNumbersRows() bool {
+	return !slices.ContainsFunc(n.Calls, func(call *Expr) bool { return call.Name != "row_number" })
+}
+
 func (n *Window) getStructure() structure {
 	result := structure{inputs: []Node{n.Input}, expressions: slices.Concat(n.PartitionBy, ListSortExprs(n.OrderBy))}
 	result.addCalls(n.Calls)

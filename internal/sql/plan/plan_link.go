@@ -83,7 +83,12 @@ func findFirstScan(node Node, limit *Limit) (*Scan, *Limit) {
 			limit = nil
 		}
 		return findFirstScan(n.Input, limit)
-	case *Aggregate, *Window, *HashLookup:
+	case *Window:
+		if !n.OnlyNumbersRows() {
+			limit = nil
+		}
+		return findFirstScan(n.Input, limit)
+	case *Aggregate, *HashLookup:
 		return findFirstScan(node.getStructure().inputs[0], nil)
 	case *Project, *Filter, *Lookahead, *Distinct, *NestedLoop, *LookupJoin:
 		return findFirstScan(node.getStructure().inputs[0], limit)

@@ -60,7 +60,9 @@ type Reader struct {
 	packed           []byte
 	followedCount    int
 	builder          segmentBuilder
-	epochs           []uint32
+	// fillCost is the work of the fills that misses have paid for. It joins Cost in Close, so that it shortens no reply.
+	fillCost admission.Cost
+	epochs   []uint32
 }
 
 // Reset prepares r for a request, and reuses its buffers.
@@ -74,6 +76,7 @@ func (r *Reader) Reset(history *History, changes Changes, cache CacheScope, data
 
 // Close ends a request. It returns StatusTooOld if consulted history has been dropped, which voids all results.
 func (r *Reader) Close() (err error) {
+	r.Cost, r.fillCost = r.Cost+r.fillCost, 0
 	if r.cursor != nil {
 		err = r.cursor.Close()
 		r.cursor = nil

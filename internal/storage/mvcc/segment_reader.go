@@ -85,7 +85,9 @@ func (r *Reader) recordMiss(scope *SegmentScope, key []byte, cost admission.Cost
 		return nil
 	}
 	scope.Set.credit.Store(0)
+	startCost := r.Cost
 	_, err := r.fillSegment(scope, key)
+	r.Cost, r.fillCost = startCost, r.fillCost+r.Cost-startCost
 	return err
 }
 
