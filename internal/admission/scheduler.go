@@ -69,6 +69,15 @@ func (s *Scheduler) Submit(share *Share, task func()) {
 	})
 }
 
+// ContinueShortWork runs task on another goroutine, after the requests that have arrived meanwhile. It takes no slot,
+// so task must be a bounded number of short requests, which would not have queued on arrival either.
+func (s *Scheduler) ContinueShortWork(task func()) {
+	s.clock.AfterFunc(0, func() {
+		s.yield()
+		task()
+	})
+}
+
 // takeCredit reports whether share may continue without a slot after running for elapsed.
 func (s *Scheduler) takeCredit(share *Share, elapsed time.Duration) bool {
 	now := s.clock.Now()

@@ -120,9 +120,11 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 	if writeLocked != nil {
 		writeLocked(version)
 	}
+	var usage kv.Pair
 	if pending.usageDelta != 0 {
 		current.usage.StorageBytes = max(0, current.usage.StorageBytes+pending.usageDelta)
-		current.writeUsageLocked(&a.writer)
+		usage = current.takeUsageLocked()
+		a.writer.Cost += admission.WrittenKeyCost
 	}
 	a.reader.Cost += admission.WriteRequestCost + a.writer.Cost
 	pending.op, pending.view, pending.version, pending.size = a.operation, current, version, a.writer.GetBatchSize()
@@ -138,7 +140,7 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 		a.granted = a.tenant.locks.release(a.request.TxnID, a.now, a.granted)
 	}
 	rangeLeader.proposeLocked(&replica.Command{
-		Batch: a.writer.CopyBatch(), SizeDelta: pending.sizeDelta, DatabaseCountDelta: pending.databaseCountDelta,
+		Batch: a.writer.CopyBatch(), Summary: usage, SizeDelta: pending.sizeDelta, DatabaseCountDelta: pending.databaseCountDelta,
 	}, version, pending.finish)
 	return errHandedOver
 }

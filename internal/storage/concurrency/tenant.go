@@ -104,11 +104,11 @@ func (t *tenant) enqueueWrite(op *operation) {
 	t.isWriting = true
 	t.mutex.Unlock()
 	if !wasWriting {
-		t.drainWrites(op.server.config.Scheduler, false)
+		t.drainWrites(op.server, false)
 	}
 }
 
-func (t *tenant) drainWrites(scheduler *admission.Scheduler, isInSlot bool) {
+func (t *tenant) drainWrites(server *Server, isInSlot bool) {
 	for writeCount := 0; ; writeCount++ {
 		t.mutex.Lock()
 		if len(t.writeQueue) == 0 {
@@ -117,9 +117,13 @@ func (t *tenant) drainWrites(scheduler *admission.Scheduler, isInSlot bool) {
 			return
 		}
 		next := t.writeQueue[0]
-		if writeCount == maxWritesPerTurn || (next.isLarge && (!isInSlot || writeCount > 0)) {
+		if next.isLarge && (!isInSlot || writeCount > 0) {
 			t.mutex.Unlock()
-			scheduler.Submit(&t.share, func() { t.drainWrites(scheduler, true) })
+			server.config.Scheduler.Submit(&t.share, func() { t.drainWrites(server, true) })
+			return
+		} else if writeCount == maxWritesPerTurn {
+			t.mutex.Unlock()
+			server.config.Scheduler.ContinueShortWork(func() { t.drainWrites(server, false) })
 			return
 		}
 		t.writeQueue = slices.Delete(t.writeQueue, 0, 1)

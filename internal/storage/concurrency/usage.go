@@ -51,11 +51,13 @@ func (v *view) getUsageLocked() kv.Usage {
 	return usage
 }
 
-func (v *view) writeUsageLocked(writer *mvcc.Writer) {
+// takeUsageLocked returns the stored key and value of the current usage, which the caller proposes.
+func (v *view) takeUsageLocked() kv.Pair {
 	v.usage = usageRecord{Usage: v.getUsageLocked(), deficit: v.tenant.bucket.Deficit, storedAt: v.leader.server.history.Now()}
 	v.tenant.unstoredUsage = kv.Usage{}
 	value := message.AppendUsage(make([]byte, 0, 48), v.usage.Usage)
-	writer.Set(keys.UsageSpace, v.tenant.prefix, nil, codec.AppendUint(codec.AppendInt(value, int64(v.usage.deficit)), v.usage.storedAt))
+	value = codec.AppendUint(codec.AppendInt(value, int64(v.usage.deficit)), v.usage.storedAt)
+	return kv.Pair{Key: slices.Concat(keys.UsageSpace[:], v.tenant.prefix), Value: value}
 }
 
 // restoreBucketLocked takes over the bucket that the previous leader stored, unless this node's is emptier.
@@ -86,12 +88,11 @@ func (t *tenant) storeUsage(now time.Duration, done func(replica.Outcome)) bool 
 	if home == nil || home.isDeleting || t.unstoredUsage == (kv.Usage{}) {
 		return false
 	}
-	var writer mvcc.Writer
 	home.chargeLocked(0, now)
-	home.writeUsageLocked(&writer)
+	usage := home.takeUsageLocked()
 	home.leader.mutex.Lock()
 	defer home.leader.mutex.Unlock()
-	home.leader.proposeLocked(&replica.Command{Batch: writer.CopyBatch()}, 0, done)
+	home.leader.proposeLocked(&replica.Command{Summary: usage}, 0, done)
 	return true
 }
 

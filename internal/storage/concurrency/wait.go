@@ -64,12 +64,12 @@ const maxInlineWakeCount = 4
 
 // runAll resumes woken operations. The caller holds no mutex.
 func runAll(granted []*operation) {
-	for index, op := range granted {
-		if index < maxInlineWakeCount {
-			op.run()
-		} else {
-			op.server.config.Scheduler.Submit(&op.tenant.share, op.run)
-		}
+	for _, op := range granted[:min(len(granted), maxInlineWakeCount)] {
+		op.run()
+	}
+	if len(granted) > maxInlineWakeCount {
+		remaining := granted[maxInlineWakeCount:]
+		remaining[0].server.config.Scheduler.ContinueShortWork(func() { runAll(remaining) })
 	}
 }
 

@@ -59,6 +59,9 @@ type Command struct {
 	// Batch is the representation of a Pebble batch. Its stored keys lie in the leadership's span, in any space of
 	// keys.ReplicatedSpaces. It is applied only if the range's bounds are still those of the leadership.
 	Batch []byte
+	// Summary, if it has a key, is one more write after those of Batch. It is for a stored key that consecutive commands
+	// overwrite, because a log entry keeps only the last of those writes.
+	Summary kv.Pair
 	// State replaces the range's application state, which is a few dozen bytes. A new cluster's state is empty.
 	State []byte
 	// SizeDelta and DatabaseCountDelta adjust the range's statistics.

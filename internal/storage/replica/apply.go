@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -30,6 +31,9 @@ type applier struct {
 	// isLive is clear during recovery, when there is no Raft group and nothing is sent.
 	isLive bool
 	queue  []applyTask
+	// deferred holds commands of followers, of deferredBytes in total, which follow those in queue.
+	deferred      []applyTask
+	deferredBytes int
 
 	// batch is empty outside applyQueue and recovery. It holds the commands of the replicas in written, and the
 	// callbacks wait for it.
@@ -49,6 +53,42 @@ type applyTask struct {
 	rawNode *raft.RawNode
 	// message is a MsgStorageApply.
 	message *raftpb.Message
+}
+
+// maxDeferredBytes is well below maxApplyBytes, at which Raft would stop committing a follower's entries.
+const maxDeferredBytes = 32 << 10
+
+// addTask queues committed entries. No request waits for a follower's commands, so they collect until the next tick:
+// one larger batch finds the memtable in the processor's cache, and writes the range's progress once.
+func (a *applier) addTask(task applyTask) {
+	r := task.replica
+	isUrgent := r.isLeader() || slices.ContainsFunc(task.message.Entries, func(entry *raftpb.Entry) bool { return !isCommand(entry) })
+	if isUrgent && !r.hasDeferredEntries {
+		a.queue = append(a.queue, task)
+		return
+	}
+	a.deferred, r.hasDeferredEntries = append(a.deferred, task), true
+	for _, entry := range task.message.Entries {
+		a.deferredBytes += len(entry.GetData())
+	}
+	if isUrgent || a.deferredBytes >= maxDeferredBytes {
+		a.queueDeferredTasks()
+	}
+}
+
+func (a *applier) queueDeferredTasks() {
+	for _, task := range a.deferred {
+		task.replica.hasDeferredEntries = false
+	}
+	a.queue = append(a.queue, a.deferred...)
+	clear(a.deferred)
+	a.deferred, a.deferredBytes = a.deferred[:0], 0
+}
+
+// isCommand reports whether entry holds commands, or is a new leader's empty entry.
+func isCommand(entry *raftpb.Entry) bool {
+	data := entry.GetData()
+	return entry.GetType() == raftpb.EntryNormal && (len(data) == 0 || data[0] == commandEntry)
 }
 
 func (s *Store) applyQueue() {
@@ -81,7 +121,7 @@ func (s *Store) applyEntries(r *replica, entries []*raftpb.Entry) error {
 			continue
 		}
 		var err error
-		if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && (len(data) == 0 || data[0] == commandEntry) {
+		if isCommand(entry) {
 			err = s.applyCommand(r, entry)
 		} else {
 			err = s.applyChange(r, entry)

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"github.com/baltra/baltradb/internal/codec"
@@ -112,14 +114,24 @@ func appendCommandEntry(buffer []byte, boundsVersion uint64, proposals []proposa
 	buffer = codec.AppendBytes(buffer, proposals[len(proposals)-1].command.State)
 	batchOffset, writeCount := len(buffer), uint32(0)
 	buffer = append(buffer, make([]byte, batchrepr.HeaderLen)...)
-	for _, proposal := range proposals {
+	for index, proposal := range proposals {
 		if header, hasHeader := batchrepr.ReadHeader(proposal.command.Batch); hasHeader {
 			writeCount += header.Count
 			buffer = append(buffer, proposal.command.Batch[batchrepr.HeaderLen:]...)
 		}
+		if summary := &proposal.command.Summary; summary.Key != nil && !startsWithSummary(proposals[index+1:], summary.Key) {
+			writeCount++
+			buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, byte(pebble.InternalKeyKindSet)), summary.Key), summary.Value)
+		}
 	}
 	batchrepr.SetCount(buffer[batchOffset:], writeCount)
 	return buffer
+}
+
+// startsWithSummary reports whether the first Summary in proposals has key.
+func startsWithSummary(proposals []proposal, key []byte) bool {
+	index := slices.IndexFunc(proposals, func(candidate proposal) bool { return candidate.command.Summary.Key != nil })
+	return index >= 0 && bytes.Equal(proposals[index].command.Summary.Key, key)
 }
 
 // completeEntry moves the callbacks of the oldest unapplied entry to callbacks.

@@ -107,7 +107,7 @@ func (s *Store) handleReady(r *replica) {
 				s.awaitSync(syncWaiter{replica: r, rawNode: r.rawNode, responses: message.Responses})
 			}
 		case messageType == raftpb.MsgStorageApply:
-			s.applier.queue = append(s.applier.queue, applyTask{replica: r, rawNode: r.rawNode, message: message})
+			s.applier.addTask(applyTask{replica: r, rawNode: r.rawNode, message: message})
 		case messageType == raftpb.MsgSnap:
 			s.queueSnapshot(r, kv.ReplicaID(message.GetTo()))
 		case messageType != raftpb.MsgApp || len(message.Entries) > 0 || sendsEmptyAppends:

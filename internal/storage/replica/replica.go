@@ -48,6 +48,8 @@ type replica struct {
 	isAwake, isListedAwake bool
 	// hasUnwrittenProgress means that the applier's batch holds entries of this replica.
 	hasUnwrittenProgress bool
+	// hasDeferredEntries means that the applier's deferred tasks include one of this replica.
+	hasDeferredEntries bool
 
 	electionState
 	leaderState

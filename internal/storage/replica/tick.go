@@ -45,6 +45,7 @@ func checkStall(component string, tickCount int) error {
 
 func (s *Store) handleTick() {
 	s.tickCount++
+	s.applier.queueDeferredTasks()
 	if s.logWriter.isWriting {
 		s.logWriter.writeTickCount++
 	}

@@ -248,7 +248,12 @@ func (l *leadership) apply(command *replica.Command) replica.Outcome {
 	}
 	batch := l.cluster.Engine.NewBatch()
 	defer batch.Close()
-	require.NoError(l.cluster.t, batch.SetRepr(command.Batch))
+	if len(command.Batch) > 0 {
+		require.NoError(l.cluster.t, batch.SetRepr(command.Batch))
+	}
+	if command.Summary.Key != nil {
+		require.NoError(l.cluster.t, batch.Set(command.Summary.Key, command.Summary.Value, nil))
+	}
 	require.NoError(l.cluster.t, batch.Commit(pebble.NoSync))
 	l.state = command.State
 	return replica.Applied
