@@ -27,7 +27,8 @@ the dependencies are exactly what the text mentions.
 
 ## Cost
 
-Introspection parses and binds each text that it prints. Filters on a table's name or OID are pushed into the
+Introspection binds each text that it prints, which was a third of the time to list the constraints of 500 tables. The
+immutable catalog therefore keeps each expression's last printed text, with the settings that produced it. Filters on a table's name or OID are pushed into the
 generators of the system relations, so a per-table query prints only that table's expressions.
 
 ## Wrong guesses

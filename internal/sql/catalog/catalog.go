@@ -30,6 +30,9 @@ type Catalog struct {
 
 	owningTablesOnce sync.Once
 	owningTables     map[OID]*Table
+
+	// PrintedExpressions belongs to package deparse. It has at most one entry for each stored expression.
+	PrintedExpressions sync.Map
 }
 
 // counters is the allocation state of a catalog. It is stored as the record with OID 0.

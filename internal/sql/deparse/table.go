@@ -11,14 +11,12 @@ import (
 
 // FormatRowExpression prints stored text that can reference the columns of table, which may be nil.
 func (f *Formatter) FormatRowExpression(table *catalog.Table, text string) (string, error) {
-	result, err := f.FormatText(plan.ExpressionSite{Table: table, AllowSubquery: true}, text)
-	return result.Text, err
+	return f.formatCached(plan.ExpressionSite{Table: table, AllowSubquery: true}, text)
 }
 
 // FormatDefault prints the default or generation expression of a column.
 func (f *Formatter) FormatDefault(table *catalog.Table, column *catalog.Column) (string, error) {
-	result, err := f.FormatText(plan.ExpressionSite{Table: table, Type: column.Type.Base()}, column.Default+column.Generated)
-	return result.Text, err
+	return f.formatCached(plan.ExpressionSite{Table: table, Type: column.Type.Base()}, column.Default+column.Generated)
 }
 
 // FormatTableName qualifies the name always, except in the pretty style.

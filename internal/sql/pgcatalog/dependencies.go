@@ -41,7 +41,8 @@ func (s *scan) listDependencies() {
 	// The OID of a table or of a part of one is the same in an edge and in pg_depend, so it filters before any lookup.
 	dependent, referenced := s.getExpectedTableOID("objid"), s.getExpectedTableOID("refobjid")
 	for _, edge := range s.Catalog.ListDependencyEdges() {
-		if dependent != 0 && edge.Dependent.OID != dependent || referenced != 0 && edge.Referenced.OID != referenced {
+		if dependent != 0 && edge.Dependent.OID != dependent || referenced != 0 && edge.Referenced.OID != referenced ||
+			!s.accepts("classid", edge.Class) {
 			continue
 		}
 		if edge.Class == catalog.ClassRule {
@@ -55,6 +56,9 @@ func (s *scan) listDependencies() {
 			edge.Referenced, referencedClass = catalog.Dependency{OID: oid}, catalog.ClassType
 		}
 		s.addDependency(edge, referencedClass)
+	}
+	if !s.accepts("deptype", byte(catalog.DependencyInternal)) && !s.accepts("deptype", byte(extensionMembership)) {
+		return
 	}
 	s.addWholeDependency(languageClass, plpgsqlLanguageOID, extensionMembership, catalog.ClassExtension, plpgsqlExtensionOID)
 	for object := range catalog.All[catalog.Object](s.Catalog) {

@@ -69,7 +69,7 @@ func (s *scan) listClasses() {
 			class.set("reltype", composite.RowType.OID, "relnatts", composite.LastColumnID, "relfilenode", 0)
 		}
 	}
-	for sequence := range catalog.All[*catalog.Sequence](s.Catalog) {
+	for sequence := range allWithExpectedOID[*catalog.Sequence](s, "oid") {
 		if class, ok := s.addClass(sequence.Header, 'S'); ok {
 			class.set("relnatts", 3, "reltuples", 1.0, "relpages", 1)
 		}
@@ -216,11 +216,9 @@ func (s *scan) listConstraints() {
 }
 
 func (s *scan) listSequences() {
-	for sequence := range catalog.All[*catalog.Sequence](s.Catalog) {
-		if s.accepts("seqrelid", sequence.OID) {
-			s.add("seqrelid", sequence.OID, "seqtypid", sequence.Type.OID, "seqstart", sequence.Start, "seqincrement", sequence.Increment,
-				"seqmax", sequence.Maximum, "seqmin", sequence.Minimum, "seqcache", sequence.Cache, "seqcycle", sequence.Cycle)
-		}
+	for sequence := range allWithExpectedOID[*catalog.Sequence](s, "seqrelid") {
+		s.add("seqrelid", sequence.OID, "seqtypid", sequence.Type.OID, "seqstart", sequence.Start, "seqincrement", sequence.Increment,
+			"seqmax", sequence.Maximum, "seqmin", sequence.Minimum, "seqcache", sequence.Cache, "seqcycle", sequence.Cycle)
 	}
 }
 

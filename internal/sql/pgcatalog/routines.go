@@ -54,10 +54,8 @@ func findFunction(c *catalog.Catalog, oid catalog.OID) *catalog.Function {
 }
 
 func (s *scan) listProcedures() {
-	for function := range catalog.All[*catalog.Function](s.Catalog) {
-		if s.accepts("oid", function.OID) {
-			s.addProcedure(function, choose(function.IsProcedure, 'p', 'f'))
-		}
+	for function := range allWithExpectedOID[*catalog.Function](s, "oid") {
+		s.addProcedure(function, choose(function.IsProcedure, 'p', 'f'))
 	}
 	visitBuiltins(s.Catalog, func(function *builtins.Function, schemaOID catalog.OID) {
 		if s.accepts("oid", function.OID) && s.accepts("proname", function.Name) && s.accepts("pronamespace", schemaOID) {

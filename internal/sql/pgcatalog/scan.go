@@ -309,3 +309,13 @@ func (s *scan) allTables() iter.Seq[*catalog.Table] {
 func (s *scan) acceptsTable(schemaColumn, nameColumn string, table *catalog.Table) bool {
 	return s.accepts(nameColumn, table.Name) && s.accepts(schemaColumn, s.Catalog.GetSchemaName(table))
 }
+
+// allWithExpectedOID iterates over the objects of type T, or looks one up if the scan expects an OID in the named column.
+func allWithExpectedOID[T catalog.Object](s *scan, name string) iter.Seq[T] {
+	expected := s.getExpected(name)
+	if expected.IsNull() {
+		return catalog.All[T](s.Catalog)
+	}
+	object, isFound := s.Catalog.GetObject(catalog.OID(expected.Int())).(T)
+	return slices.Values(choose(isFound, []T{object}, nil))
+}

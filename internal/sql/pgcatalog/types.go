@@ -110,10 +110,7 @@ func (s *scan) listRanges() {
 
 // listEnumLabels lists the labels in sort order, which is what tools that omit ORDER BY expect.
 func (s *scan) listEnumLabels() {
-	for enum := range catalog.All[*catalog.Enum](s.Catalog) {
-		if !s.accepts("enumtypid", enum.OID) {
-			continue
-		}
+	for enum := range allWithExpectedOID[*catalog.Enum](s, "enumtypid") {
 		// Like PostgreSQL, it renumbers the labels once the column's type, real, cannot tell them apart.
 		isRenumbered := slices.ContainsFunc(enum.Labels, func(label types.EnumLabel) bool { return float64(float32(label.SortOrder)) != label.SortOrder })
 		for i, label := range enum.Labels {
