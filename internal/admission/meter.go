@@ -224,5 +224,8 @@ func (m *Meter) Shrink(size int) {
 	}
 }
 
+// GetMemoryLimit returns the bytes that all of the tenant's meters can hold together.
+func (m *Meter) GetMemoryLimit() int { return int(m.memory.limit) }
+
 // GetUsedSize returns the bytes that are accounted for. Between transactions, a session shrinks the meter by it.
 func (m *Meter) GetUsedSize() int { return int(m.usedSize) }

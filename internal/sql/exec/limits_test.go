@@ -3,6 +3,7 @@ package exec_test
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -28,6 +29,30 @@ func runUntilError(environment *exec.Environment, statement *exec.Statement) err
 			return err
 		}
 	}
+}
+
+func TestSortBeyondMemoryLimitIsStable(t *testing.T) {
+	const memoryLimit, rowCount, keyCount = 4 << 20, 100_000, 1000
+	environment := newEnvironment(t)
+	environment.Meter = newLimitedMeter(memoryLimit)
+	environment.Meter.Start(t.Context())
+	defer environment.Meter.Stop()
+	cursor, err := compileStatement(t, environment,
+		"SELECT n, lpad(n::text, 80) FROM generate_series(0, 99999) n ORDER BY repeat('x', 70) || lpad((n % 1000)::text, 3)").Start(environment, nil)
+	require.NoError(t, err)
+	for position := range int64(rowCount) {
+		row, err := cursor.Next()
+		require.NoError(t, err)
+		expected := position%(rowCount/keyCount)*keyCount + position/(rowCount/keyCount)
+		if row[0].Int() != expected || strings.TrimSpace(row[1].Text()) != strconv.FormatInt(expected, 10) {
+			t.Fatalf("row %d is (%d, %q), expected %d", position, row[0].Int(), row[1].Text(), expected)
+		}
+	}
+	row, err := cursor.Next()
+	require.NoError(t, err)
+	require.Nil(t, row)
+	cursor.Close()
+	require.Zero(t, environment.Meter.GetUsedSize())
 }
 
 func TestEveryBufferIsCharged(t *testing.T) {

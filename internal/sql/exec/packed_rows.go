@@ -65,7 +65,8 @@ func (r *packedRows) add(key, value []byte) error {
 	}
 	if len(r.entries) == cap(r.entries) {
 		growth := max(len(r.entries)/2, minChunkSize/packedEntrySize)
-		if err := r.memory.grow(growth * packedEntrySize); err != nil {
+		// A sort needs as many entries again.
+		if err := r.memory.grow(2 * growth * packedEntrySize); err != nil {
 			return err
 		}
 		r.entries = append(make([]packedEntry, 0, len(r.entries)+growth), r.entries...)
@@ -86,6 +87,16 @@ func (r *packedRows) getValue(entry packedEntry) []byte {
 	return value
 }
 
+// getInOrder returns the row at a position, for a caller that reads consecutive ones.
+func (r *packedRows) getInOrder(position int) (key, value []byte) {
+	const touchedCount = 32
+	entries := r.entries[position:]
+	if position%touchedCount == 0 {
+		r.touch(entries[:min(len(entries), touchedCount)])
+	}
+	return r.getKey(entries[0]), r.getValue(entries[0])
+}
+
 // touch loads the rows of entries into the processor's cache. In this loop the misses overlap.
 func (r *packedRows) touch(entries []packedEntry) {
 	for _, entry := range entries {
@@ -95,11 +106,6 @@ func (r *packedRows) touch(entries []packedEntry) {
 
 // sort orders the rows by key, stably.
 func (r *packedRows) sort() error {
-	scratchSize := len(r.entries) * packedEntrySize
-	if err := r.memory.grow(scratchSize); err != nil {
-		return err
-	}
-	defer r.memory.shrink(scratchSize)
 	return r.sortBucket(r.entries, make([]packedEntry, len(r.entries)), 0)
 }
 
@@ -220,7 +226,7 @@ func (r *packedRows) hashKeys() error {
 			return err
 		}
 	}
-	r.memory.shrink(cap(entries) * packedEntrySize)
+	r.memory.shrink(2 * cap(entries) * packedEntrySize)
 	return nil
 }
 

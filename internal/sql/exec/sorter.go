@@ -54,7 +54,8 @@ func compareValues(compare func(a, b types.Datum) int, order types.KeyOrder, a, 
 
 // sorter buffers rows, each a sort key and then a payload, and returns the payloads in stable order.
 //
-// It compares a few rows as values. It encodes many, and sorts them by the bytes of their keys.
+// It compares a few rows as values. It encodes many, sorts them by the bytes of their keys, and spills them if
+// they are too large.
 type sorter struct {
 	keyComparator
 	rows  *rowBuffer
@@ -65,8 +66,10 @@ type sorter struct {
 	isTruncated bool
 	position    int
 
-	// packed is nil if the rows cannot be encoded. Once it has rows, it has all of them.
+	// packed is nil if the rows cannot be encoded. Once isPacked is set, it and spill have all rows.
 	packed       *packedRows
+	isPacked     bool
+	spill        sortSpill
 	payloadTypes []*types.Type
 	payload      []types.Datum
 	encoded      []byte
@@ -77,6 +80,7 @@ func (e *execution) newSorter(keys []plan.SortKey, payloadTypes []*types.Type) *
 	isOpaque := func(t *types.Type) bool { return !isEncodable(t) }
 	if !slices.ContainsFunc(payloadTypes, isOpaque) && !slices.ContainsFunc(plan.ListTypes(plan.ListSortExprs(keys)), isOpaque) {
 		s.packed, s.payload = e.newPackedRows(), e.newScratch(len(payloadTypes))
+		s.spill.memory.execution = e
 	}
 	e.onClose(func() { s.reset(0) })
 	return s
@@ -91,13 +95,13 @@ func isEncodable(t *types.Type) bool {
 }
 
 func (s *sorter) reset(bound int) {
-	if s.rows.reset(); s.isPacked() {
+	if s.rows.reset(); s.isPacked {
 		s.packed.reset()
+		s.spill.reset()
+		s.isPacked = false
 	}
 	s.order, s.encoded, s.bound, s.isTruncated, s.position = resetSlice(s.order), resetSlice(s.encoded), bound, false, 0
 }
-
-func (s *sorter) isPacked() bool { return s.packed != nil && len(s.packed.entries) > 0 }
 
 // getLastKey returns the first key of the last row within the bound so far, or NULL if that is not known.
 func (s *sorter) getLastKey() types.Datum {
@@ -110,7 +114,7 @@ func (s *sorter) getLastKey() types.Datum {
 // add copies row into the buffer, unless it is known to lie beyond the bound.
 func (s *sorter) add(row []types.Datum) error {
 	switch {
-	case s.isPacked():
+	case s.isPacked:
 		return s.addPacked(row)
 	case s.isTruncated && s.compareRows(row, s.rows.getRow(s.bound-1)) >= 0:
 		return nil
@@ -121,13 +125,14 @@ func (s *sorter) add(row []types.Datum) error {
 	if s.bound > 0 && s.rows.rowCount >= max(2*s.bound, minTruncatedRowCount) {
 		return s.truncate()
 	}
-	if s.packed != nil && s.rows.rowCount == minPackedRowCount && (s.bound == 0 || s.bound > maxTruncatedBound) {
+	if s.packed != nil && (s.rows.rowCount == minPackedRowCount || s.rows.memory.size >= minRunSize) && (s.bound == 0 || s.bound > maxTruncatedBound) {
 		return s.packRows()
 	}
 	return nil
 }
 
 func (s *sorter) packRows() error {
+	s.isPacked = true
 	for index := range s.rows.rowCount {
 		if err := s.addPacked(s.rows.getRow(index)); err != nil {
 			return err
@@ -147,6 +152,14 @@ func (s *sorter) addPacked(row []types.Datum) error {
 		encoded = types.AppendValue(encoded, value)
 	}
 	s.encoded = encoded
+	if s.packed.memory.size < s.spill.getRunSize() {
+		if err := s.packed.add(encoded[:keySize], encoded[keySize:]); err == nil || !isOutOfMemory(err) || s.packed.memory.size < minRunSize {
+			return err
+		}
+	}
+	if err := s.spill.writeRun(s.packed); err != nil {
+		return err
+	}
 	return s.packed.add(encoded[:keySize], encoded[keySize:])
 }
 
@@ -170,7 +183,12 @@ func (s *sorter) truncate() error {
 }
 
 func (s *sorter) sort() error {
-	if s.isPacked() {
+	if s.spill.isUsed() {
+		if err := s.spill.writeRun(s.packed); err != nil {
+			return err
+		}
+		return s.spill.startMerge()
+	} else if s.isPacked {
 		return s.packed.sort()
 	}
 	s.order = s.order[:0]
@@ -184,20 +202,19 @@ func (s *sorter) sort() error {
 
 // next returns the next payload after sort, which is valid until the next call.
 func (s *sorter) next() (payload []types.Datum, hasRow bool, err error) {
-	if s.position < len(s.order) {
-		s.position++
+	var encoded []byte
+	switch s.position++; {
+	case s.position <= len(s.order):
 		return s.rows.getRow(int(s.order[s.position-1]))[len(s.keys):], true, nil
-	}
-	if !s.isPacked() || s.position == len(s.packed.entries) {
+	case s.spill.isUsed():
+		if encoded, hasRow, err = s.spill.next(); !hasRow {
+			return nil, false, err
+		}
+	case s.isPacked && s.position <= len(s.packed.entries):
+		_, encoded = s.packed.getInOrder(s.position - 1)
+	default:
 		return nil, false, nil
 	}
-	const touchedCount = 32
-	entries := s.packed.entries[s.position:]
-	if s.position%touchedCount == 0 {
-		s.packed.touch(entries[:min(len(entries), touchedCount)])
-	}
-	encoded := s.packed.getValue(entries[0])
-	s.position++
 	for i := 0; i < len(s.payload) && err == nil; i++ {
 		s.payload[i], encoded, err = s.payloadTypes[i].DecodeValue(encoded)
 	}
