@@ -22,7 +22,7 @@ type devCommand struct {
 	StorageNodes int            `default:"3" help:"Number of storage nodes. Those of an earlier run always start."`
 	QueryNodes   int            `default:"2" help:"Number of query nodes."`
 	BasePort     int            `default:"5432" help:"First query node's SQL port. Each node uses ports from a block of 10 above it."`
-	NodeCPUs     uint16         `name:"node-cpus" placeholder:"N" help:"Each node's GOMAXPROCS. Default: all processors."`
+	NodeCPUs     uint16         `name:"node-cpus" placeholder:"N" help:"Most processors that each node uses. Default: all."`
 	NodeMemory   byteSize       `placeholder:"SIZE" help:"Each node's memory. Default: an equal share of half of the machine's."`
 	StorageFlag  []string       `sep:"none" placeholder:"--FLAG=VALUE" help:"Further flag for the storage nodes; repeatable."`
 	QueryFlag    []string       `sep:"none" placeholder:"--FLAG=VALUE" help:"Further flag for the query nodes; repeatable."`

@@ -55,7 +55,7 @@ type nodeFlags struct {
 	joinFlags
 	FailureDomain string `default:"${host_name}" placeholder:"NAME" help:"Machine, rack or zone of this node; no two replicas of a range share one. Default: the host name."`
 
-	CPUs   int      `name:"cpus" group:"Resources" placeholder:"N" help:"Processors to use. Default: all."`
+	CPUs   int      `name:"cpus" group:"Resources" placeholder:"N" help:"Most processors to use. Above 4, a node uses only as many as its load needs. Default: all."`
 	Memory byteSize `group:"Resources" placeholder:"SIZE" help:"Memory to use. Default: 3/4 of the machine's or control group's."`
 
 	TLSCertFile    string `group:"Security" name:"tls-cert-file" type:"existingfile" and:"tls" placeholder:"FILE" help:"PEM certificate chain for SQL and HTTP listeners; reloaded when it changes. Required off loopback."`

@@ -76,6 +76,30 @@ func TestSchedulerSharesTimeNotTaskCount(t *testing.T) {
 	require.InDelta(t, served[0], served[1], float64(10*time.Millisecond))
 }
 
+func TestSlotsFollowProcessorCount(t *testing.T) {
+	processorCount, grantCount := 4, 0
+	scheduler, share := NewScheduler(clock.System, processorCount), new(Share)
+	scheduler.getProcessorCount = func() int { return processorCount }
+	acquireSlots := func(count int) {
+		for range count {
+			scheduler.acquire(share, func() { grantCount++ })
+		}
+	}
+	acquireSlots(10)
+	require.Equal(t, 3, grantCount)
+	require.True(t, TakeSlotQueueFlag())
+	processorCount = 8
+	scheduler.release(share, 0)
+	require.Equal(t, 1+6, grantCount)
+
+	for range 9 {
+		scheduler.release(share, 0)
+	}
+	processorCount, grantCount = 4, 0
+	acquireSlots(10)
+	require.Equal(t, 3, grantCount)
+}
+
 func TestStalledSlotIsLentToOtherTenantsOnly(t *testing.T) {
 	source := new(manualClock)
 	scheduler := NewScheduler(source, 1)

@@ -1,8 +1,10 @@
 package admission
 
 import (
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
@@ -23,10 +25,12 @@ const (
 // first time slice runs through fewer slots than processors, least-served tenant first. Short requests never queue,
 // and always find a free processor.
 type Scheduler struct {
-	clock clock.Clock
+	clock             clock.Clock
+	getProcessorCount func() int
 
-	mutex         sync.Mutex
-	freeSlotCount int
+	mutex sync.Mutex
+	// slotCount does not include a loan.
+	slotCount, freeSlotCount int
 	// waiting holds the shares with waiters. It is empty whenever freeSlotCount > 0.
 	waiting []*Share
 	// virtualTime is the service of the share that was last given a slot. An idle tenant earns no credit below it.
@@ -51,11 +55,38 @@ type Share struct {
 
 // NewScheduler returns a scheduler for a process that has processorCount processors.
 func NewScheduler(source clock.Clock, processorCount int) *Scheduler {
-	return &Scheduler{clock: source, freeSlotCount: GetSlotCount(processorCount)}
+	scheduler := &Scheduler{clock: source, getProcessorCount: func() int { return processorCount }}
+	scheduler.resize()
+	return scheduler
 }
 
-// GetSlotCount returns how many of processorCount processors long work may use at a time.
-func GetSlotCount(processorCount int) int { return max(1, processorCount*3/4) }
+// NewProcessScheduler returns a scheduler that follows this process's GOMAXPROCS.
+func NewProcessScheduler() *Scheduler {
+	return &Scheduler{clock: clock.System, getProcessorCount: func() int { return runtime.GOMAXPROCS(0) }}
+}
+
+// hasSlotQueue is set when work waits for a slot of any scheduler.
+var hasSlotQueue atomic.Bool
+
+// TakeSlotQueueFlag reports whether work has waited for a slot since the last call.
+func TakeSlotQueueFlag() bool { return hasSlotQueue.Swap(false) }
+
+// resize adds slots, or removes free ones, until they match the processor count.
+func (s *Scheduler) resize() {
+	target := getSlotCount(s.getProcessorCount())
+	s.mutex.Lock()
+	for s.slotCount < target && !s.hasLoan {
+		s.slotCount++
+		s.grantNextAndUnlock()
+		s.mutex.Lock()
+	}
+	excessCount := min(max(s.slotCount-target, 0), s.freeSlotCount)
+	s.slotCount, s.freeSlotCount = s.slotCount-excessCount, s.freeSlotCount-excessCount
+	s.mutex.Unlock()
+}
+
+// getSlotCount returns how many of processorCount processors long work may use at a time.
+func getSlotCount(processorCount int) int { return max(1, processorCount*3/4) }
 
 // Submit runs task in a slot. The task must not block, and should end within a few time slices or use a Pacer.
 func (s *Scheduler) Submit(share *Share, task func()) {
@@ -92,6 +123,7 @@ func (s *Scheduler) takeCredit(share *Share, elapsed time.Duration) bool {
 
 // acquire calls grant, which must not block, once the caller owns a slot.
 func (s *Scheduler) acquire(share *Share, grant func()) {
+	s.resize()
 	s.mutex.Lock()
 	if s.freeSlotCount > 0 {
 		s.freeSlotCount--
@@ -103,6 +135,7 @@ func (s *Scheduler) acquire(share *Share, grant func()) {
 	}
 	s.enqueueLocked(share, grant)
 	s.mutex.Unlock()
+	hasSlotQueue.Store(true)
 }
 
 func (s *Scheduler) enqueueLocked(share *Share, grant func()) {
@@ -119,8 +152,12 @@ func (s *Scheduler) release(share *Share, elapsed time.Duration) { s.handOver(sh
 // handOver passes a slot that share used for elapsed to the least-served waiter. If regrant is not nil, it competes
 // for the slot as one more waiter of share.
 func (s *Scheduler) handOver(share *Share, elapsed time.Duration, regrant func()) {
+	s.resize()
 	s.mutex.Lock()
 	share.service += elapsed
+	if len(s.waiting) > 0 {
+		hasSlotQueue.Store(true)
+	}
 	if regrant != nil {
 		s.enqueueLocked(share, regrant)
 	}

@@ -39,6 +39,7 @@ func ConfigureRuntime(cpuCount int, heapLimit int64) {
 	if cpuCount > 0 {
 		runtime.GOMAXPROCS(cpuCount)
 	}
+	adaptProcessorCount()
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}

@@ -8,12 +8,10 @@ package sql
 import (
 	"cmp"
 	"log/slog"
-	"runtime"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/baltra/baltradb/internal/admission"
-	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/tenant"
@@ -69,7 +67,7 @@ func NewEngine(options Options) *Engine {
 	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, defaultMaxConnectionCount)
 	engine := &Engine{
 		options:   options,
-		scheduler: admission.NewScheduler(clock.System, runtime.GOMAXPROCS(0)),
+		scheduler: admission.NewProcessScheduler(),
 		tenants:   newTenantRegistry(options.MemoryLimit, options.MaxConnectionCount),
 		shapes:    newSharedCache[*queryShape](shapeCacheSize),
 		queries:   newSharedCache[*query](queryCacheSize),

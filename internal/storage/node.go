@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
@@ -194,7 +193,7 @@ func (n *node) openStore(identity control.Identity) (err error) {
 	client := kvclient.New(kvclient.Config{Sender: n.router, HashKey: identity.HashKey})
 	n.allocator = &allocator{system: client.OpenSystemDatabase()}
 	if n.server, err = concurrency.NewServer(concurrency.Config{
-		Engine: n.engine.DB, Clock: clock.System, Scheduler: admission.NewScheduler(clock.System, runtime.GOMAXPROCS(0)),
+		Engine: n.engine.DB, Clock: clock.System, Scheduler: admission.NewProcessScheduler(),
 		SegmentCacheSize: int(n.config.CacheSize / 2),
 		Client:           client, Logger: n.logger, IsCongested: func() bool { return n.store.IsCongested() },
 	}); err != nil {

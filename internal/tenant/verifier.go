@@ -4,8 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"runtime"
-	"sync"
 
 	"github.com/xdg-go/scram"
 
@@ -26,18 +24,25 @@ const (
 	verifierLength  = serverKeyOffset + sha256.Size
 )
 
-// getDerivationSlots returns a semaphore that leaves processors free for queries during a burst of creations or of
-// cleartext logins.
-var getDerivationSlots = sync.OnceValue(func() chan struct{} {
-	return make(chan struct{}, admission.GetSlotCount(runtime.GOMAXPROCS(0)))
-})
+// derivationScheduler leaves processors free for queries during a burst of creations or of cleartext logins.
+var (
+	derivationScheduler = admission.NewProcessScheduler()
+	derivationShare     admission.Share
+)
 
-// deriveCredentials runs PBKDF2. As in PostgreSQL, a password that SASLprep rejects is used as it is.
-func deriveCredentials(password string, factors scram.KeyFactors) (scram.StoredCredentials, error) {
-	slots := getDerivationSlots()
-	slots <- struct{}{}
-	defer func() { <-slots }()
-	admission.Yield()
+// deriveCredentials runs PBKDF2 in a slot.
+func deriveCredentials(password string, factors scram.KeyFactors) (credentials scram.StoredCredentials, err error) {
+	done := make(chan struct{})
+	derivationScheduler.Submit(&derivationShare, func() {
+		defer close(done)
+		credentials, err = computeCredentials(password, factors)
+	})
+	<-done
+	return credentials, err
+}
+
+// computeCredentials uses a password that SASLprep rejects as it is, as PostgreSQL does.
+func computeCredentials(password string, factors scram.KeyFactors) (scram.StoredCredentials, error) {
 	client, err := scram.SHA256.NewClient("", password, "")
 	if err != nil {
 		if client, err = scram.SHA256.NewClientUnprepped("", password, ""); err != nil {

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -57,7 +56,7 @@ func NewClusterWithClock(t testing.TB, source clock.Clock) *Cluster {
 	cluster.Client = cluster.NewClient(kvclient.Config{})
 	cluster.Server, err = concurrency.NewServer(concurrency.Config{
 		Engine: engine, Clock: source, Client: cluster.Client,
-		Scheduler: admission.NewScheduler(clock.System, runtime.GOMAXPROCS(0)),
+		Scheduler: admission.NewProcessScheduler(),
 	})
 	require.NoError(t, err)
 	cluster.ranges = []*leadership{cluster.startRange(keys.ClusterSpan, nil)}

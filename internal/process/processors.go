@@ -1,0 +1,78 @@
+package process
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+)
+
+// Go wakes an idle processor for almost every goroutine that becomes runnable, so a node with many of them spends up to
+// half of its CPU time on wake-ups and cache misses. A node therefore uses only as many as its load needs. See
+// journal/processor-count.md.
+const (
+	minProcessorCount = 4
+	sampleInterval    = 50 * time.Millisecond
+	// The count doubles from slotUtilization if long work has queued for a slot, and otherwise grows by half from
+	// growthUtilization in two consecutive samples. One would not do, because a garbage collection uses every processor.
+	slotUtilization   = 0.5
+	growthUtilization = 0.85
+	// After shrinkSampleCount samples without growth, the count falls to what keeps them below targetUtilization.
+	shrinkSampleCount = 40
+	targetUtilization = 0.75
+)
+
+// processorController chooses a processor count of at most limit. A load is CPU seconds per second.
+type processorController struct {
+	limit, count int
+	previousLoad float64
+	// peakLoad is the highest load that two consecutive samples of the last sampleCount have reached.
+	peakLoad    float64
+	sampleCount int
+}
+
+// addSample describes the last interval, and returns the count for the next.
+func (c *processorController) addSample(load float64, hasSlotQueue bool) int {
+	sustainedLoad := min(load, c.previousLoad)
+	c.previousLoad, c.peakLoad, c.sampleCount = load, max(c.peakLoad, sustainedLoad), c.sampleCount+1
+	switch {
+	case hasSlotQueue && load >= slotUtilization*float64(c.count):
+		c.count = min(2*c.count, c.limit)
+	case sustainedLoad >= growthUtilization*float64(c.count):
+		c.count = min(c.count+c.count/2, c.limit)
+	case c.sampleCount == shrinkSampleCount:
+		c.count = min(c.count, max(minProcessorCount, int(c.peakLoad/targetUtilization)+1))
+	default:
+		return c.count
+	}
+	c.peakLoad, c.sampleCount = 0, 0
+	return c.count
+}
+
+// adaptProcessorCount varies GOMAXPROCS up to its current value, for the rest of the process's life.
+func adaptProcessorCount() {
+	limit := runtime.GOMAXPROCS(0)
+	if limit <= minProcessorCount {
+		return
+	}
+	go func() {
+		// The first count is the limit, because libraries choose their shard counts from it at the start.
+		controller := processorController{limit: limit, count: limit}
+		previousTime, previousCPUTime := time.Now(), getCPUTime()
+		for range time.Tick(sampleInterval) {
+			now, cpuTime := time.Now(), getCPUTime()
+			if elapsed := now.Sub(previousTime); elapsed >= sampleInterval/2 {
+				runtime.GOMAXPROCS(controller.addSample(float64(cpuTime-previousCPUTime)/float64(elapsed), admission.TakeSlotQueueFlag()))
+				previousTime, previousCPUTime = now, cpuTime
+			}
+		}
+	}()
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	// It fails only for an invalid argument.
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
