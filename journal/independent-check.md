@@ -18,7 +18,7 @@ is a topological sort. Absent keys count as empty lists, so phantoms and write s
 of their own. Constraint errors do not fit that model. They go to porcupine, with a new key every 50 operations; that also
 finds an error without a cause, which a count of duplicates and orphans would miss.
 
-**Five scenarios share one checker.** A hot row, a bulk rewrite, a migration, a critical section and a throttled database
+**Seven scenarios share one checker.** A hot row, a bulk rewrite, a load, a filtered count, a migration, a critical section and a throttled database
 each increment one counter, and write its new value into everything else that they change. "Saw half of it" becomes "the
 numbers in one result differ".
 
@@ -29,10 +29,26 @@ and that simplest check found most of the bugs.
 **Mutual exclusion is judged by lost updates, not by overlapping intervals.** With a lease, two clients can both believe
 that they hold a lock; the promise is that only one of them commits.
 
-**Planted bugs come from a proxy, not from switches in the server.** It replaces bytes by as many others: `BEGIN` by spaces,
-`ROLLBACK TO` by `RELEASE`, one lock key by another. That tests the scenarios and the recorder too, on a real cluster. Ten
+**Injected bugs come from a proxy, not from switches in the server.** It replaces bytes by as many others: `BEGIN` by spaces,
+`ROLLBACK TO` by `RELEASE`, one lock key by another. That tests the scenarios and the recorder too, on a real cluster. Twelve
 checks have such a bug. `real time` and `deletion` have only corrupted histories, because a stateless proxy cannot serve an
 old answer.
+
+**A fast path is checked only if a scenario reaches it.** The counter table had a `CHECK` constraint, which excludes the
+one-request update, so that path had no coverage although every run passed. Each new path is now matched to a statement:
+
+| Path | Statement that reaches it |
+| --- | --- |
+| Filters, projections and joins in storage; the cache of scanned spans | Sums and joins over `accounts` |
+| The read set of a filtered scan | An insert numbered by `count(*) ... WHERE kind = 1`, and an update that makes a rejected row match |
+| Chunked intents, acknowledged before their resolution | `COPY`, followed at once by a read through another query node |
+| Index builds beside writers; index-only and parallel scans | `loaded`, with `--load-rows` in the tens of thousands |
+| One-request updates; batches on the query node | A counter without, and one with, a `CHECK` constraint |
+| Reads of an unreplicated write | A block that increments without `RETURNING`, and then reads |
+| Reads confirmed by a witness | Any read, while a leader and a query node are cut off together |
+
+**An inconclusive run continues.** With a fixed duration, a slow machine failed tests for lack of evidence. Further rounds
+now extend the same history, so they can add evidence but cannot remove a violation.
 
 ## What it found
 
@@ -49,22 +65,25 @@ It found these:
 | An upsert saw a concurrent insert in one unique index but not in the other | One `23505` that no serial order gives, in 174,000 operations |
 | Span locks deadlocked with row locks on other nodes | All writes of a multi-range database stopped for 2 to 7 s, without any fault; at most 0.23 s after the fix |
 | Time in which a query node was paused was charged as work | A pause of 5 s added 204,000 RU to a statement of 4,500, and locked its database out for 60 s. It adds nothing measurable after the fix. |
+| A canceled lock request, still queued on the leader, took its lock after the rollback | A counter stopped for 4 s, a lease plus one wait, without any fault. The log said `unresponsive transaction` three times in 25 s. |
 | Advisory lock leases depend on the query nodes' clocks | 161 `57P01` while a clock was an hour ahead for 15 s. Exclusion held; the manual now states it. |
 
-Four of these were no violation at all: they showed as too little evidence, a low count or a long unavailability. A check that
+Five of these were no violation at all: they showed as too little evidence, a low count or a long unavailability. A check that
 reported only pass or fail would have hidden them.
 
 ## Mistakes
 
 - The report first kept five examples per check, and 2,688 `42P05` hid six `25P02`. It now keeps examples of each kind.
-- A planted bug that skipped a `DELETE` mattered only if the table shrank through the proxied node, and was missed in one of
-  three runs. Each planted bug now has an effect every time, and the test waits for ten of each.
-- Final reads retried every error, also one from a schema that a planted bug had broken. They now retry only transient ones.
+- An injected bug that skipped a `DELETE` mattered only if the table shrank through the proxied node, and was missed in one of
+  three runs. Each injected bug now has an effect every time, and the test waits for ten of each.
+- Final reads retried every error, also one from a schema that an injected bug had broken. They now retry only transient ones.
 - After a power failure of the query nodes, two databases seemed unavailable for 15 s. That was the clients' own TCP
   keepalive: all their probes were waiting on dead connections. The unavailability figure includes such waits.
 
 ## Not covered
 
-Latency bounds, the HTTP and WebSocket endpoints, `COPY`, triggers and storage budgets. `--read-lease 200ms` passed one
+Latency bounds, storage budgets, and the HTTP and WebSocket endpoints. A separate probe of 13 statements over HTTP, each
+sent right after a deletion, found that `SHOW` returned a deleted database's stored default for as long as its login was
+reused (0.5 s); `TestReusedLoginSeesLifecycleChanges` now covers that. `--read-lease 200ms` passed one
 local run of 170 s with kills and pauses, which cannot stop a monotonic clock. The seed fixes each
 client's choices but not their interleaving, so a failure is reproduced from its saved history, not from its seed.

@@ -1,0 +1,35 @@
+# Tests that do not depend on timing
+
+## Problem
+
+All packages run in parallel on a loaded machine, and one test that fails once fails the whole run. Running the suite again
+finds such tests too slowly: it takes 8 minutes, and most of them fail in under 1% of the runs.
+
+## Ways to find them
+
+| Method | Runs | Found |
+| --- | --- | --- |
+| Eight copies of a test binary on two cores | 24 of each of 18 packages | An idle timeout that raced with the first call; `lock_timeout` applied to a free advisory lock |
+| Stopping the test process (`SIGSTOP`) for up to 50 to 400 ms, every 10 to 90 ms | 4 to 10 of each package | A lock test that failed after a stall of 200 ms, and then hung; a response consumed by pgx |
+| The race detector | 1 of 4 packages | Nothing |
+| Reading | The tests with sleeps, sockets or processes | Minimum counts of evidence within a fixed duration; a 20 ms `statement_timeout` left on for the next statement |
+
+Stalls found what contention did not, because contention rarely delays one particular step by a whole timeout. To repeat it:
+
+```sh
+go test -c -o package.test ./internal/kvclient && cd internal/kvclient
+../../package.test & while sleep 0.05 && kill -STOP $! 2>/dev/null; do sleep 0.2; kill -CONT $!; done
+```
+
+## Fixes
+
+| Cause | Fix |
+| --- | --- |
+| The product was wrong: `lock_timeout` covered the commit of a lock that nobody held | It starts after the first refusal |
+| A timeout of the product decides the outcome | `storagetest.SlowClock`, at a thousandth of the real rate |
+| A fixed duration must yield enough events | The history check runs further rounds |
+| pgx starts a background read after a write of 15 ms, and keeps it after `Hijack` | `SyncConn` first. Five of eight stalled loops hung within 50 s before, and none after. |
+
+The last one looked like a lost wake-up in the server. A goroutine dump showed the server idle, with its response sent.
+
+`testing/synctest` was not tried for the lock tests: Pebble's pools and the process's clock are shared between tests.
