@@ -40,6 +40,7 @@ so only the large gains are certain.
 | A cascade sorts its row keys, and locks them from the scan cache | Deleting 500,000 children | 10.2 s | 5.1 s |
 | A span lock in place of row locks, for a filtered scan | `DELETE` of every other row; `UPDATE` of every tenth | 2.4 s; 1.5 s | 1.4 s; 0.7 s |
 | 16 chunks in flight in place of 6 (12 was kept) | The commit's share of `COPY`; of `CREATE INDEX` | 47%; 45% | 42%; 36% |
+| 6 resolving requests in place of 3 (two runs each) | `count(*)` right after `COPY`; a neighbor's p99 meanwhile | 2.8–3.2 s; 34–41 ms | 2.3–2.6 s; 31–37 ms |
 | Conditions verified in key order | Second of two `COPY`s of 60,000 rows by each of three clients, into one table with UUID keys | 6.4 s | 3.7 s |
 
 Not timed separately: history keys after the data keys of a batch (the memtable remembers one insert position), stepping a cursor

@@ -11,7 +11,7 @@ const (
 	// maxBackgroundResolutionCount bounds a database's backlog of acknowledged commits, per query node.
 	maxBackgroundResolutionCount = 2
 	// stagedResolverCount is the number of requests that resolve a staged commit in one range at a time.
-	stagedResolverCount = 3
+	stagedResolverCount = 6
 )
 
 // resolution is a coordinator's last step. It refers to no transaction, and so can outlive one.
