@@ -1,8 +1,8 @@
 // Package differential generates seeded schemas, queries, writes and function calls, and requires that two
 // databases answer them identically. By default a packed database is compared with one that is split over many
-// ranges. With a PostgreSQL 17 server, both are compared with it:
+// ranges. With a PostgreSQL 17 server, both are compared with it, and with -cluster they run on replicated clusters:
 //
-//	go test ./test/differential -postgres postgres://postgres@localhost/postgres -seeds 100 -statements 1000
+//	go test ./test/differential -cluster -postgres postgres://postgres@localhost/postgres -seeds 100 -statements 1000
 package differential
 
 import (

@@ -25,8 +25,10 @@ func checkParsed(t *testing.T, valueType *Type, value Datum, err error) {
 	require.NoError(t, err)
 	require.True(t, Identical(value, decoded))
 	// The output of an extreme interval or POSIX zone offset is not always valid input, as in PostgreSQL.
-	reparsed, err := valueType.ParseText(settings, expected)
-	if err == nil || valueType != Interval && sqlstate.Convert(err).Code != sqlstate.InvalidTimeZoneDisplacementValue {
+	if valueType == TimeTZ && max(value.getExtra(), -value.getExtra()) >= 16*60*60 {
+		return
+	}
+	if reparsed, err := valueType.ParseText(settings, expected); err == nil || valueType != Interval {
 		require.NoError(t, err, expected)
 		require.Equal(t, expected, valueType.FormatText(settings, reparsed))
 	}
