@@ -225,3 +225,14 @@ func (c *Catalog) getStoredSize() (size int) {
 	}
 	return size
 }
+
+// AllRowTypeUsers iterates over the tables that refer to a domain or a row type, or to an array of one.
+func (c *Catalog) AllRowTypeUsers() iter.Seq[*Table] {
+	return func(yield func(*Table) bool) {
+		for i := range c.entries {
+			if table, isTable := c.entries[i].object.(*Table); isTable && c.entries[i].usesRowTypes && !yield(table) {
+				return
+			}
+		}
+	}
+}

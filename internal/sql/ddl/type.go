@@ -59,10 +59,11 @@ type storedColumn struct {
 	position int
 }
 
-// listColumnsContaining returns the stored columns whose values can hold one of the type that definerOID defines.
+// listColumnsContaining returns the stored columns whose values can hold one of the domain or row type that
+// definerOID defines.
 func (e *executor) listColumnsContaining(definerOID catalog.OID) []storedColumn {
 	var columns []storedColumn
-	for table := range catalog.All[*catalog.Table](e.Catalog) {
+	for table := range e.Catalog.AllRowTypeUsers() {
 		for position := range table.Columns {
 			if table.Primary != nil && catalog.ContainsType(table.Columns[position].Type, definerOID) {
 				columns = append(columns, storedColumn{table, position})
