@@ -46,3 +46,22 @@ The table above measures one edit, and hid that DDL also scanned the catalog sev
 tables, to pick constraint names, and to derive dependency edges. A migration was therefore quadratic. Comparing only
 replaced entries and caching the edges cut 2,001 statements in one transaction from 6.4 s to 3.1 s on a loaded machine.
 Copying the two slices, and hashing the records after each commit, remain linear in the number of objects.
+
+## Introspection
+
+Time relative to PostgreSQL 17, where both keep three copies on the same four cores of a shared AMD EPYC virtual machine.
+This is one run of `scripts/compare.sh wide`; between runs a ratio varies by about a fifth.
+
+| Operation | 5 tables | 500 tables |
+| --- | --- | --- |
+| List tables | 0.52 | 0.63 |
+| List columns | 0.27 | 0.53 |
+| List indexes | 0.55 | 0.33 |
+| List constraints | 0.93 | 1.80 |
+| Describe one table | 1.36 | 1.53 |
+| `pg_dump` | 1.08 | 2.08 |
+| `CREATE TABLE` | 0.54 | 0.94 |
+
+`ADD COLUMN` on 1,000,000 rows took 5.9 ms, against 3.7 ms. The profile of `pg_dump` is flat: each of its statements
+costs a round trip to storage, if only to verify the schema version. The migration of 500 tables took 2.3 s in one
+transaction, and 10 to 14 s in autocommit, where each statement waits for a replicated commit.
