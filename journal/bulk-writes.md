@@ -46,6 +46,32 @@ so only the large gains are certain.
 Not timed separately: history keys after the data keys of a batch (the memtable remembers one insert position), stepping a cursor
 before seeking, the span lock for unfiltered scans, and pooled buffers.
 
+## Result
+
+One statement by psql, started once the servers were idle, on four cores of a busy machine: two alternating runs at 1,000,000 rows,
+and the range of three at 1,000 rows (a few changes earlier). The last column is one run of the code before this work. The tables
+share one database, which grows past the size of a range during the run.
+
+| Statement, ms | PostgreSQL, 1,000 rows | baltradb | PostgreSQL, 1,000,000 rows | baltradb | Before |
+| --- | --- | --- | --- | --- | --- |
+| `COPY` into a table without keys | 7.1–7.5 | 7.2–8.0 | 1,209, 1,285 | 2,799, 2,631 | 8,041 |
+| `CREATE INDEX` on an integer | 6.6–8.0 | 7.0–7.9 | 637, 531 | 2,553, 2,556 | 7,233 |
+| `ADD PRIMARY KEY`, with that index | 6.7–8.2 | 8.9–11.0 | 467, 486 | 2,898, 2,902 | 15,556 |
+| `CREATE UNIQUE INDEX` on text | 6.9–8.0 | 8.9–9.5 | 1,231, 1,316 | 3,257, 2,487 | 22,077 |
+| `COPY` with a primary key | 8.5–10.7 | 6.8–9.0 | 1,797, 2,617 | 1,957, 1,714 | 8,358 |
+| `INSERT ... SELECT` | 8.2–8.5 | 6.5–9.3 | 1,835, 2,250 | 2,008, 1,732 | 6,829 |
+| `CREATE TABLE AS` | 11.5–11.9 | 5.9–8.5 | 712, 792 | 1,708, 1,344 | 6,919 |
+| `UPDATE` of all rows | 9.3–10.1 | 8.2–9.1 | 4,229, 5,112 | 1,601, 1,430 | 11,014 |
+| `UPDATE` of every tenth row | 4.7–5.3 | 5.5–7.8 | 667, 758 | 1,924, 1,609 | 3,230 |
+| `DELETE` of every other row | 4.2–4.6 | 6.5–8.9 | 334, 415 | 1,045, 1,152 | 6,391 |
+| `DELETE` of all rows | 3.6–4.7 | 7.8–9.2 | 570, 601 | 1,393, 1,649 | 7,711 |
+| `COPY` with a foreign key and its index | 19–40 | 11–16 | 9,619, 9,467 | 4,034, 2,862 | |
+| Cascade to half the rows | 6.7–21 | 12–15 | 1,215, 1,839 | 5,619, 5,023 | |
+
+A `COPY` of 1.07 GB in 2 million rows, with a `CREATE INDEX` right after it, took 19 s and 24 s, against 41 s and 17 s before. While one
+database without a budget saturated the four cores with such statements, a neighbor's p99 for an update and a read was 37 ms, against
+68 ms before and 10 ms on the quiet cluster (one run each).
+
 ## Wrong guesses and failures
 
 - A Bloom filter seemed enough for the uniqueness check against unsorted writes. Each false positive sorted and merged the tail, and
@@ -64,4 +90,5 @@ everything waits for it, so a chain of bulk statements gains less than each one'
 A chunk's bytes pass through the log twice, and are compressed when they are flushed although they are deleted seconds later. For
 rows of 530 bytes that compression was a fifth of the storage nodes' time; Pebble cannot turn it off for one key span.
 `CREATE INDEX` scans, sorts and sends one after the other, on one thread. `ADD PRIMARY KEY` rewrites the table and all its indexes,
-because rows are stored by their key, where PostgreSQL builds one index.
+because rows are stored by their key, where PostgreSQL builds one index. Only the home range has span locks, so a scan in any other
+range still locks its rows one by one.

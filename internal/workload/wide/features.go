@@ -24,11 +24,13 @@ type feature struct {
 }
 
 const (
-	dropScratch   = "DROP TABLE IF EXISTS scratch; "
+	dropScratch   = "DROP TABLE IF EXISTS scratch, scratch_parents; "
 	createScratch = dropScratch + "CREATE TABLE scratch (id bigint PRIMARY KEY, customer_id int, quantity int, note text); "
 	createKeyless = dropScratch + "CREATE TABLE scratch (id bigint, customer_id int, quantity int, note text); "
-	fillScratch   = "INSERT INTO scratch SELECT id, customer_id, quantity, note FROM orders"
-	checkScratch  = "SELECT count(*), sum(id), sum(customer_id), sum(quantity), max(note) FROM scratch"
+	createParents = "CREATE TABLE scratch_parents (id int PRIMARY KEY); INSERT INTO scratch_parents SELECT DISTINCT customer_id FROM orders; " +
+		"ALTER TABLE scratch ADD FOREIGN KEY (customer_id) REFERENCES scratch_parents ON DELETE CASCADE; CREATE INDEX ON scratch (customer_id); "
+	fillScratch  = "INSERT INTO scratch SELECT id, customer_id, quantity, note FROM orders"
+	checkScratch = "SELECT count(*), sum(id), sum(customer_id), sum(quantity), max(note) FROM scratch"
 )
 
 var features = map[dimension][]feature{dimensionRows: rowFeatures, dimensionTables: tableFeatures}
@@ -81,6 +83,10 @@ var rowFeatures = []feature{
 		check: "SELECT sum(added) FROM scratch"},
 	{name: "update-all", statement: "UPDATE scratch SET quantity = quantity + 1", setup: createScratch + fillScratch, check: checkScratch},
 	{name: "delete-half", statement: "DELETE FROM scratch WHERE id % 2 = 0", setup: createScratch + fillScratch, check: checkScratch},
+	{name: "upsert", statement: fillScratch + " ON CONFLICT (id) DO UPDATE SET quantity = scratch.quantity + excluded.quantity",
+		setup: createScratch + fillScratch + " WHERE id % 2 = 0", check: checkScratch},
+	{name: "delete-cascade", statement: "DELETE FROM scratch_parents WHERE id % 10 = 0",
+		setup: createScratch + createParents + fillScratch, check: checkScratch},
 }
 
 var tableFeatures = []feature{
