@@ -27,6 +27,10 @@ func TestPythonClients(t *testing.T) {
 	runScripts(t, interpreters[index], "python/test_*.py")
 }
 
+func TestRubyClients(t *testing.T) {
+	runScripts(t, "ruby", "ruby/test_*.rb")
+}
+
 func TestDrizzleExample(t *testing.T) {
 	const directory = "../../examples/drizzle-blog"
 	installPackages(t, directory)

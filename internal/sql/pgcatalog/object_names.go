@@ -93,6 +93,9 @@ func (n objectNames) resolveSignature(text string) (types.OID, error) {
 	if !hasList {
 		return 0, sqlstate.Errorf(sqlstate.InvalidTextRepresentation, "expected a left parenthesis")
 	}
+	if oid := catalog.FindOID(inputSignatures, strings.TrimPrefix(strings.ReplaceAll(text, " ", ""), "pg_catalog.")); oid != 0 {
+		return oid, nil
+	}
 	functions, err := n.listFunctions(name)
 	if err != nil {
 		return 0, err
@@ -123,7 +126,7 @@ func (n objectNames) FormatObjectName(aliasType *types.Type, oid types.OID) (nam
 	case types.RegClass.OID, types.RegType.OID, types.RegNamespace.OID:
 		return n.getSchemaObjectNames().FormatObjectName(aliasType, oid)
 	case types.RegProc.OID, types.RegProcedure.OID:
-		if name, ok := findName(inputFunctions, oid); ok {
+		if name, ok := findName(choose(aliasType.Is(types.RegProc), inputFunctions, inputSignatures), oid); ok {
 			return name, true
 		}
 		function := findFunction(n.environment.Catalog, oid)

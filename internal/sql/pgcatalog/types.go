@@ -17,6 +17,13 @@ const (
 
 var inputFunctions = []catalog.NamedOID{{OID: arrayInputOID, Name: "array_in"}, {OID: recordInputOID, Name: "record_in"}, {OID: enumInputOID, Name: "enum_in"}}
 
+// inputSignatures names inputFunctions as regprocedure does. They are matched as text, because the type cstring is absent.
+var inputSignatures = []catalog.NamedOID{
+	{OID: arrayInputOID, Name: "array_in(cstring,oid,integer)"},
+	{OID: recordInputOID, Name: "record_in(cstring,oid,integer)"},
+	{OID: enumInputOID, Name: "enum_in(cstring,oid)"},
+}
+
 func isPassedByValue(t *types.Type) bool { return t.Length > 0 && t.Length <= 8 }
 
 // getAlignment returns pg_type.typalign.
