@@ -145,19 +145,17 @@ func (b *writeBuffer) findWrite(key []byte, before kv.Savepoint) (*version, erro
 	return found, nil
 }
 
-// add returns the buffer's copy of key.
-func (b *writeBuffer) add(key []byte, added version) ([]byte, error) {
+func (b *writeBuffer) add(key []byte, added version) error {
 	size := versionOverhead + len(key) + len(added.value)
 	if err := checkWriteLimits(len(key), len(added.value), b.totalSize+size); err != nil {
-		return nil, err
+		return err
 	}
 	added.position = b.usePosition()
-	record, err := b.records.Add(key, added.value, added.makeTag())
-	if err != nil {
-		return nil, err
+	if err := b.records.Add(key, added.value, added.makeTag()); err != nil {
+		return err
 	}
 	b.totalSize += size
-	return record.GetKey(), nil
+	return nil
 }
 
 func checkWriteLimits(keySize, valueSize, transactionSize int) error {

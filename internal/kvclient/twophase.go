@@ -197,6 +197,12 @@ func (c *twoPhaseCommit) startMutations(ctx context.Context, requests *requestGr
 		if len(*chunk) == 0 {
 			return nil
 		}
+		// A chunk of one huge row must not be one of many in memory.
+		if size > c.getMaxOnePhaseSize() {
+			if err := requests.waitUntilAtMost(1); err != nil {
+				return err
+			}
+		}
 		sent := chunk
 		chunk, size = chunkPool.Get().(*[]message.Mutation), 0
 		return requests.start(func() error {

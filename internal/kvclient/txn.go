@@ -42,6 +42,8 @@ type txn struct {
 	writes writeBuffer
 	// conditions are those that no request has verified yet, in call order.
 	conditions []pendingCondition
+	// conditionArena holds their keys, which must not keep spilled rows in memory.
+	conditionArena []byte
 	// emptySpans had no stored key during the current statement, so inserts into them need no verification before the
 	// commit.
 	emptySpans []keys.Span

@@ -24,8 +24,7 @@ type pendingCondition struct {
 
 // Put implements kv.Txn.
 func (t *txn) Put(key, value []byte) error {
-	_, err := t.writes.add(key, version{value: value, isWrite: true})
-	return err
+	return t.writes.add(key, version{value: value, isWrite: true})
 }
 
 // Delete implements kv.Txn.
@@ -74,12 +73,12 @@ func (t *txn) reportViolation(ctx context.Context, makeError func() error) error
 }
 
 func (t *txn) addCondition(ctx context.Context, key []byte, added version, makeError func() error) error {
-	key, err := t.writes.add(key, added)
-	if err != nil || (added.condition == message.ConditionAbsent && t.isInEmptySpan(key)) {
+	if err := t.writes.add(key, added); err != nil || (added.condition == message.ConditionAbsent && t.isInEmptySpan(key)) {
 		return err
 	}
 	t.conditions = append(t.conditions, pendingCondition{
-		mutation: message.Mutation{Key: key, Condition: added.condition}, makeError: makeError, position: t.writes.position,
+		mutation:  message.Mutation{Key: retain(&t.conditionArena, key), Condition: added.condition},
+		makeError: makeError, position: t.writes.position,
 	})
 	if len(t.conditions) < maxPendingConditionCount {
 		return nil

@@ -54,26 +54,25 @@ func (s *Store) searchIndexes(key []byte) (int, bool) {
 }
 
 // Add stores the newest version of key.
-func (s *Store) Add(key, value []byte, tag Tag) (Record, error) {
+func (s *Store) Add(key, value []byte, tag Tag) error {
 	if s.memorySize > s.MaxMemorySize {
 		if err := s.spill(); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	size := recordOverhead + len(key) + len(value)
 	if err := s.Meter.Grow(size); err != nil {
-		return nil, err
+		return err
 	}
 	s.memorySize += size
 	at := s.arena.add(key, value, tag)
-	record := s.arena.get(at)
 	position, isFound := s.searchIndexes(key)
 	if !isFound {
-		s.indexes = slices.Insert(s.indexes, position, index{lowestKey: record.GetKey(), highestKey: record.GetKey()})
+		s.indexes = slices.Insert(s.indexes, position, index{lowestKey: s.arena.getKey(at), highestKey: s.arena.getKey(at)})
 	}
 	s.indexes[position].flags |= tag.Flags
 	s.indexes[position].add(&s.arena, at)
-	return record, nil
+	return nil
 }
 
 // ListIndexSpans returns one span per index that covers its keys.

@@ -35,8 +35,7 @@ func TestStoreMatchesSortedList(t *testing.T) {
 					value = make([]byte, 100_000)
 				}
 				tag := Tag{Position: uint32(position), Flags: uint8(random.IntN(3))}
-				_, err := store.Add(key, value, tag)
-				require.NoError(t, err)
+				require.NoError(t, store.Add(key, value, tag))
 				index, _ := slices.BinarySearchFunc(expected, keys.MakeSuccessor(key), func(record Record, key []byte) int { return bytes.Compare(record.GetKey(), key) })
 				expected = slices.Insert(expected, index, Record(appendRecord(nil, key, value, tag)))
 				if random.IntN(readInterval/10) == 0 {
@@ -106,7 +105,7 @@ func BenchmarkAddAndIterate(b *testing.B) {
 					if isUnique {
 						_, _ = store.Find(key, 0xff, func(Tag) bool { return true })
 					}
-					_, _ = store.Add(key, key[:9], Tag{Flags: 1})
+					_ = store.Add(key, key[:9], Tag{Flags: 1})
 				}
 				require.NoError(b, store.Iterate(keys.RelativeSpan, false, func(Record) (bool, error) { return true, nil }))
 				store.Clear()
