@@ -60,6 +60,18 @@ The wrong guess was the premise that a value in place is cheap to scan past. Peb
 `Next` steps over each. The other layout was 100 times faster there, only because it has to use `NextPrefix`; now both do. A reverse
 scan still steps over them, at most a memtable's worth.
 
+## Recent undo inside the record
+
+The history key of an update is a random insert like the row's, and compactions rewrite it until its epoch ends. Packing the undo
+of a log entry into one key would make it sequential, but an old read of a hot row would follow one link per update, and a split
+would have to cut the records apart. Instead a record keeps up to 64 bytes of differences to its earlier values, and moves to history
+as a whole when they no longer fit. A counter writes a history key about every seventh update, and a row that is updated a few times
+never does. A recent snapshot also reads the row without a seek. With the other changes of that time, an update at 256 clients went from
+278 and 240 µs to 187 and 171.
+
+The price: a row that was updated stays up to 65 bytes larger, uncharged, and those bytes of its old values stay on disk until the row
+is written again or deleted. A large change, such as a new JSON document, goes to history at once.
+
 ## Versions without a ceiling
 
 The starting design issues snapshots below a replicated ceiling. Raising that ceiling is a Raft write, which would wake an

@@ -9,7 +9,7 @@ virtual machine with other load, on which equal runs differed by up to 2x. Count
 
 A log inside Pebble costs one more memtable insert per entry and node, writes each payload to the write-ahead log and
 to a table, and needs deletions. An insert with its compaction measured 2.2 to 5 µs per key. The own file was chosen on
-that estimate; the other design was not built. Pebble's write-ahead log is off, so a payload reaches the disk twice: in
+that estimate, and the other design was built later; see below. Pebble's write-ahead log is off, so a payload reaches the disk twice: in
 the log and in a flush. The price is an ordering rule: the engine must be flushed before a segment is removed and before
 an ingestion, and an entry that changes a range's structure writes its commit index first.
 
@@ -64,8 +64,48 @@ and Raft itself under 5%. A benchmark of Pebble alone, with an update's three ke
 The guess that TLB misses explained the inserts was wrong. With the higher threshold an idle node could keep deleted keys
 in level 0 forever, so it compacts once it has been idle for 15 s and an eighth of its bytes may be garbage.
 
+## The log inside Pebble, measured
+
+The commit "Keep the Raft log inside Pebble" stores each frame under one key, which is fewer keys than the usual one per entry and
+hard state, and turns Pebble's write-ahead log on. "Return the Raft log to its own file" removes it. Three alternating rounds of
+`scripts/compare.sh update app-mix noisy`, with 128 clients for 4 s, and 6,000 viral writes/s beside a runaway, on four cores of a
+loaded host. The updates start right after the load, so they include its compactions.
+
+| | Own file | Inside Pebble |
+| --- | --- | --- |
+| Update, CPU µs | 249, 254, 248 | 379, 467, 737 |
+| Update, p99 ms | 78, 64, 49 | 126, 237, 329 |
+| App mix, CPU µs | 190, 198, 224 | 161, 233, 270 |
+| Noisy test, first query, p99 ms | 26, 26, 50 | 32, 36, 54 |
+| Noisy test, steady tenants, p99 ms | 16, 17, 33 | 28, 32, 47 |
+| Noisy test, viral tenant, p99 ms | 23, 27, 67 | 41, 43, 59 |
+
+The own file stays. Inside Pebble a payload is written to the write-ahead log twice, as an entry and as the applied batch, and the
+entries are flushed and compacted although nobody reads them. The app mix, with 15% writes, does not separate the two.
+
+## A blocking sync keeps Go's monitor thread awake
+
+Context switches per thread showed that the runtime's monitor thread made more than half of a follower's: a system call on an idle
+process wakes it, and it then polls every 20 µs until the process is idle again. Context switches per update at 500 updates/s, one
+run each:
+
+| Version | Leader | Followers | Finding |
+| --- | --- | --- | --- |
+| `fdatasync` on a goroutine | 11.1 | 8.3, 7.9 | |
+| The same with `GODEBUG=schedtrace`, under which the monitor never sleeps and so backs off | 6.0 | 3.9, 3.9 | Rejected: a sync then keeps its processor, and an idle node wakes 100 times a second. |
+| A C thread behind two pipes, and later spare appends | 9.7 | 4.7, 1.5 | The commit "Sync the Raft log outside the Go runtime, and hold spare appends longer". Removed, because the system is written in Go. |
+| **io_uring, and later spare appends** | 9.8 | 4.6, 2.2 | The same cost in Go. Its workers are threads of the process, so their time is counted. |
+
+The write is one request with `RWF_DSYNC`, and the ring's descriptor is in Go's network poller. It needs one operation with one
+slot, so it uses the system calls directly. Linux AIO was not tried: its kernel workers would hide their time from the
+measurement. The leader gains least, probably because the timer of the spare follower wakes it.
+
+The spare follower's appends now wait 20 ms instead of 2 ms, unless the other follower has not committed them within 2 ms. At 500
+updates/s a fixed 2 ms had saved nothing. An append, its acknowledgement and the end of a sync also run one iteration of the loop
+on the goroutine that received them. These three were measured only together; [single-row-update.md](single-row-update.md) has the CPU times.
+
 ## What remains
 
 With one busy range the floor is set by three nodes' inserts. With many ranges every write is its own entry, and etcd Raft
-v3.7's pointer fields cost about 150 allocations per entry over three replicas. Followers could also buffer 16 MiB and give
-Pebble one sorted batch, which bypasses the memtable; that needs a second apply thread, and was not tried.
+v3.7's pointer fields cost about 150 allocations per entry over three replicas. Followers apply 32 KiB at a time. They could also
+give Pebble one sorted batch of 16 MiB, which bypasses the memtable; that needs a second apply thread, and was not tried.

@@ -13,7 +13,7 @@ serializable, and every query node plans with a cached catalog that may be outda
 
 A unit lasts until output is flushed, and storage sees it as one statement. The row description is part of the step, so
 an unnamed statement with `Describe` needs no request of its own to verify the catalog: a point SELECT and an INSERT take 1
-request to storage, and an UPDATE 2 (`TestAutocommitStatementsTakeMinimalRoundTrips`).
+request to storage, and an UPDATE 2, or 1 as a [patch](single-row-update.md) (`TestAutocommitStatementsTakeMinimalRoundTrips`).
 
 Checking each write of a pipeline before the next cost one request per INSERT. The writes of an implicit batch now share
 the commit's check, and only a batch that fails runs again with a check per statement, to attribute the error. A batch of 100
