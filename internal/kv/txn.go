@@ -139,8 +139,8 @@ type Selection struct {
 	Program []byte
 	// IsPacked allows Result.Packed in place of Result.Pairs.
 	IsPacked bool
-	// RowSpan holds every key that Read.Follow can reach. All of it counts as read. It is empty if the program
-	// builds rows from the keys of their entries; the caller then uses no other field of a row.
+	// RowSpan holds every key that Read.Follow can reach. It is empty if the program builds rows from the keys of their
+	// entries; the caller then uses no other field of a row.
 	RowSpan keys.Span
 }
 
@@ -189,6 +189,8 @@ type Result struct {
 	// Packed holds the projections of PackedCount rows, for fields.SplitPacked. Pairs is then empty.
 	Packed      []byte
 	PackedCount int
+	// FollowedKeys holds, for fields.SplitPacked, the key of each row that a Selection was applied to under Read.Follow.
+	FollowedKeys []byte
 	// Resume is non-nil if a scan stopped early: at its limit, at the reply size limit or at a range boundary. Pairs
 	// may then be shorter than the limit, even empty. Continue with Read.Advance.
 	Resume []byte

@@ -238,8 +238,8 @@ func (t *txn) recordRead(read *kv.Read, result *kv.Result, lock kv.LockMode) {
 	if lock != kv.LockSkipLocked {
 		t.reads.add(read.GetCoveredSpan(result.Resume))
 	}
-	if read.Follow && read.Selection.UsesRows() {
-		t.reads.add(read.Selection.RowSpan)
+	if result.FollowedKeys != nil {
+		t.reads.addFollowed(result.FollowedKeys, read.Selection.RowSpan)
 	} else if lock == kv.LockSkipLocked || read.Follow {
 		for index := range result.Pairs {
 			t.reads.add(keys.Span{Start: result.Pairs[index].GetRowKey()})

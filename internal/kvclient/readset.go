@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv/fields"
 )
 
 // maxReadSpanCount bounds the spans of one statement, and those of all earlier statements. Beyond it they are replaced
@@ -16,7 +17,9 @@ type readSet struct {
 	spans []keys.Span
 	// statementStart is the index of the current statement's first span.
 	statementStart int
-	arena          []byte
+	// followedCount is the number of keys that addFollowed has added in the current statement.
+	followedCount int
+	arena         []byte
 }
 
 func (s *readSet) add(span keys.Span) {
@@ -37,14 +40,27 @@ func (s *readSet) add(span keys.Span) {
 	}
 }
 
+// addFollowed adds packed keys, or the span that holds them once the statement has followed too many to list.
+func (s *readSet) addFollowed(packed []byte, span keys.Span) {
+	if s.followedCount > maxReadSpanCount {
+		s.add(span)
+		return
+	}
+	for key, rest := fields.SplitPacked(packed); len(key) > 0; key, rest = fields.SplitPacked(rest) {
+		s.add(keys.Span{Start: key})
+		s.followedCount++
+	}
+}
+
 func (s *readSet) startStatement() {
+	s.followedCount = 0
 	if len(s.spans) > maxReadSpanCount {
 		s.spans = condenseSpans(s.spans)
 	}
 	s.statementStart = len(s.spans)
 }
 
-func (s *readSet) discardStatement() { s.spans = s.spans[:s.statementStart] }
+func (s *readSet) discardStatement() { s.spans, s.followedCount = s.spans[:s.statementStart], 0 }
 
 // discardStatementScans keeps only the current statement's single keys.
 func (s *readSet) discardStatementScans() {

@@ -67,7 +67,7 @@ func readRead(decoder *codec.Decoder) kv.Read {
 }
 
 func appendResult(buffer []byte, result kv.Result) []byte {
-	buffer = codec.AppendUint(codec.AppendBytes(buffer, result.Resume), result.PackedCount)
+	buffer = codec.AppendUint(codec.AppendBytes(codec.AppendBytes(buffer, result.Resume), result.FollowedKeys), result.PackedCount)
 	if result.PackedCount > 0 {
 		return codec.AppendBytes(buffer, result.Packed)
 	}
@@ -80,7 +80,7 @@ func appendResult(buffer []byte, result kv.Result) []byte {
 }
 
 func readResult(decoder *codec.Decoder) kv.Result {
-	result := kv.Result{Resume: decoder.ReadBytes(), PackedCount: int(decoder.ReadUint())}
+	result := kv.Result{Resume: decoder.ReadBytes(), FollowedKeys: decoder.ReadBytes(), PackedCount: int(decoder.ReadUint())}
 	if result.PackedCount > 0 {
 		result.Packed = decoder.ReadBytes()
 		return result

@@ -13,9 +13,6 @@ const (
 	batchGrowthFactor   = 4
 	maxLimitedBatchSize = 4096
 	pairSize            = 72
-	// minSelectedFollowCount is the number of rows after which a scan through a secondary index uses its selection,
-	// which makes the whole table count as read.
-	minSelectedFollowCount = 2048
 )
 
 var lockModes = [...]kv.LockMode{plan.WaitBlock: kv.LockWait, plan.WaitSkip: kv.LockSkipLocked, plan.WaitError: kv.LockNoWait}
@@ -205,7 +202,7 @@ func (r *pairReader) getSelection() *kv.Selection {
 	if r.substitute.isActive() {
 		return r.substitute.selections.getSelection()
 	}
-	if r.selections == nil || r.reads[r.current].Follow && r.selections.selection.UsesRows() && r.fetchedCount < minSelectedFollowCount {
+	if r.selections == nil {
 		return nil
 	}
 	return r.selections.getSelection()
@@ -223,7 +220,7 @@ func (r *pairReader) growBatch() {
 }
 
 func measureResult(result *kv.Result) int {
-	size := len(result.Packed) + len(result.Pairs)*pairSize
+	size := len(result.Packed) + len(result.FollowedKeys) + len(result.Pairs)*pairSize
 	for i := range result.Pairs {
 		size += len(result.Pairs[i].Key) + len(result.Pairs[i].Value)
 	}

@@ -85,13 +85,16 @@ func TestStorageOmitsNoMatchingRow(t *testing.T) {
 func TestOmittedRowsAreValidated(t *testing.T) {
 	startLayouts(t, itemsSchema, func(t *testing.T, url string) {
 		connection, writer := sqltest.Connect(t, url), sqltest.Connect(t, url)
-		for _, condition := range []string{"absent = 99", "absent = 99 AND bucket > 0"} {
+		for _, condition := range []string{"absent = 99", "absent = 99 AND bucket > 0", "absent = 99 AND bucket = 999"} {
 			require.Equal(t, "0", connection.Run("BEGIN; SELECT count(label) FROM items WHERE "+condition))
 			writer.Run("UPDATE items SET absent = 99 WHERE id = 4857")
 			require.Equal(t, "40001", connection.TryRun("INSERT INTO items (id) VALUES (-1); COMMIT"), condition)
 			connection.Run("ROLLBACK")
 			writer.Run("UPDATE items SET absent = 0 WHERE id = 4857")
 		}
+		connection.Run("BEGIN; SELECT count(label) FROM items WHERE absent = 99 AND bucket = 998")
+		writer.Run("UPDATE items SET absent = 99 WHERE id = 4857")
+		connection.Run("INSERT INTO items (id) VALUES (-1); COMMIT")
 	})
 }
 

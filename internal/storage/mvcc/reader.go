@@ -55,11 +55,11 @@ type Reader struct {
 	cursorBounds keys.Span
 	gapStart     []byte
 
-	arena, storedKey []byte
-	pairs            []kv.Pair
-	packed           []byte
-	followedCount    int
-	builder          segmentBuilder
+	arena, storedKey     []byte
+	pairs                []kv.Pair
+	packed, followedKeys []byte
+	followedCount        int
+	builder              segmentBuilder
 	// fillCost is the work of the fills that misses have paid for. It joins Cost in Close, so that it shortens no reply.
 	fillCost admission.Cost
 	epochs   []uint32
@@ -70,7 +70,7 @@ func (r *Reader) Reset(history *History, changes Changes, cache CacheScope, data
 	clear(r.pairs)
 	*r = Reader{
 		history: history, changes: changes, cache: cache, dataPrefix: dataPrefix, lowestEpoch: math.MaxUint32,
-		arena: r.arena[:0], storedKey: r.storedKey, pairs: r.pairs[:0], epochs: r.epochs, packed: r.packed[:0], builder: r.builder,
+		arena: r.arena[:0], storedKey: r.storedKey, pairs: r.pairs[:0], epochs: r.epochs, packed: r.packed[:0], followedKeys: r.followedKeys[:0], builder: r.builder,
 	}
 }
 
@@ -88,7 +88,7 @@ func (r *Reader) Close() (err error) {
 }
 
 // GetBufferedSize returns the bytes that r holds for its results.
-func (r *Reader) GetBufferedSize() int { return len(r.arena) + len(r.packed) }
+func (r *Reader) GetBufferedSize() int { return len(r.arena) + len(r.packed) + len(r.followedKeys) }
 
 // ExpectManyKeys makes the point reads within bounds share one iterator, so that the keys in a gap, as in a bulk load, cost
 // one seek together. They then all see the engine as it is at the first of them.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
@@ -37,7 +38,7 @@ type ReadOptions struct {
 
 // Read executes a point read or a scan.
 func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
-	s := scanner{Reader: r, read: read, options: options, pairStart: len(r.pairs), packedStart: len(r.packed)}
+	s := scanner{Reader: r, read: read, options: options, pairStart: len(r.pairs), packedStart: len(r.packed), followedStart: len(r.followedKeys)}
 	if read.End == nil {
 		return s.readPoint()
 	}
@@ -65,8 +66,8 @@ type scanner struct {
 	read    kv.Read
 	options ReadOptions
 	// The result is what follows these positions in the reader's buffers.
-	pairStart, packedStart int
-	rowCount               int
+	pairStart, packedStart, followedStart int
+	rowCount                              int
 	// resume is set once the scan must stop.
 	resume []byte
 	// paceCost is the Reader.Cost at which the scan next calls the pacer.
@@ -74,10 +75,11 @@ type scanner struct {
 }
 
 func (s *scanner) makeResult() kv.Result {
+	result := kv.Result{Pairs: s.pairs[s.pairStart:], FollowedKeys: s.followedKeys[s.followedStart:], Resume: s.resume}
 	if s.options.IsPacked {
-		return kv.Result{Packed: s.packed[s.packedStart:], PackedCount: s.rowCount, Resume: s.resume}
+		result.Packed, result.PackedCount = s.packed[s.packedStart:], s.rowCount
 	}
-	return kv.Result{Pairs: s.pairs[s.pairStart:], Resume: s.resume}
+	return result
 }
 
 func (s *scanner) readPoint() (_ kv.Result, err error) {
@@ -241,6 +243,9 @@ func (s *scanner) addPair(pair kv.Pair) {
 }
 
 func (s *scanner) followEntry(rowKey []byte) ([]byte, error) {
+	if s.options.Selector != nil {
+		s.followedKeys = codec.AppendBytes(s.followedKeys, rowKey)
+	}
 	if s.followedCount++; s.followedCount == manyFollowedCount {
 		s.ExpectManyKeys(keys.RelativeSpan)
 	}

@@ -15,7 +15,7 @@ const (
 	// A segment holds at least one record beyond these limits. They bound the work of filling it after a write.
 	maxSegmentDataSize   = 32 << 10
 	maxSegmentEntryCount = 512
-	segmentOverhead      = 256
+	segmentOverhead      = 512
 	segmentEntrySize     = 20
 )
 
