@@ -23,6 +23,7 @@ const (
 	MethodNodeControl
 	MethodRangeControl
 	MethodConfirm
+	MethodRelay
 )
 
 // Lane separates traffic that must not queue behind other traffic.

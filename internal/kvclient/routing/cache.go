@@ -172,6 +172,12 @@ func (c *cache) updateLeaderLocked(cached *entry, route Route) {
 	cached.target.Store(uint64(route.LeaderNodeID))
 }
 
+func (c *cache) getLeaderNodeID(cached *entry) kv.NodeID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return cached.leaderNodeID
+}
+
 // listRoutes returns, in key order, the routes for span that changed after afterSequence, and the current sequence.
 // An outdated route can appear more than once, around newer ones.
 func (c *cache) listRoutes(span keys.Span, afterSequence uint64) ([]Route, uint64) {

@@ -14,6 +14,7 @@ const (
 	hasUpdate                           // An update follows.
 	needsWitness                        // The reply is valid only if the request's witness confirms.
 	isRedirect                          // No handler has acted.
+	isLost                              // A relayed request has no reply, and the leader may have acted.
 )
 
 // update carries routes together with the addresses of their nodes, so that a router needs no membership list.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -30,6 +31,7 @@ type Router struct {
 	peers           sync.Map
 	seedAddresses   []string
 	witnessDeadline sharedDeadline
+	outages         outageTable
 
 	mutex              sync.Mutex
 	directoryAddresses []string
@@ -37,7 +39,7 @@ type Router struct {
 
 // NewRouter returns a router that finds the directories through the storage nodes at seedAddresses.
 func NewRouter(endpoint *rpc.Endpoint, seedAddresses []string) *Router {
-	return &Router{endpoint: endpoint, cache: newCache(), seedAddresses: seedAddresses}
+	return &Router{endpoint: endpoint, cache: newCache(), seedAddresses: seedAddresses, outages: outageTable{outages: map[kv.NodeID]outage{}}}
 }
 
 // Locate implements kv.Sender.
@@ -65,6 +67,18 @@ func (r *Router) send(ctx context.Context, method rpc.Method, clusterKey, reques
 		return nil, err
 	}
 	nodeID := kv.NodeID(cached.target.Load())
+	reply, err := r.call(ctx, cached, nodeID, method, clusterKey, request)
+	if err == nil || method != rpc.MethodKV || !errors.Is(err, rpc.ErrNotSent) {
+		return reply, err
+	}
+	if relayID := r.chooseRelay(cached, nodeID, clock.System.Now()); relayID != 0 {
+		return r.call(ctx, cached, relayID, rpc.MethodRelay, clusterKey, request)
+	}
+	return nil, err
+}
+
+// call sends a request for the range of cached to one node.
+func (r *Router) call(ctx context.Context, cached *entry, nodeID kv.NodeID, method rpc.Method, clusterKey, request []byte) ([]byte, error) {
 	peer := r.findPeer(nodeID)
 	if peer == nil {
 		r.recordFailure(cached, nodeID, clusterKey)
@@ -84,6 +98,9 @@ func (r *Router) send(ctx context.Context, method rpc.Method, clusterKey, reques
 	}
 	if err != nil {
 		return nil, r.translateFailure(ctx, cached, nodeID, clusterKey, err)
+	}
+	if flags&isLost != 0 {
+		return nil, errRelayFailed
 	}
 	if flags&isRedirect != 0 {
 		r.recordFailure(cached, nodeID, clusterKey)
@@ -130,16 +147,19 @@ func (r *Router) findPeer(nodeID kv.NodeID) *rpc.Peer {
 
 func (r *Router) applyUpdate(decoder *codec.Decoder) error {
 	received, err := readUpdate(decoder)
-	if err != nil {
-		return err
+	if err == nil {
+		r.insertUpdate(received)
 	}
+	return err
+}
+
+func (r *Router) insertUpdate(received update) {
 	for nodeID, address := range received.addresses {
 		if peer := r.findPeer(nodeID); peer == nil || peer.GetTarget().Address != address {
 			r.peers.Store(nodeID, r.endpoint.GetPeer(rpc.Target{Address: address, NodeID: nodeID, Lane: rpc.LaneRequest}))
 		}
 	}
 	r.cache.insertRoutes(received.routes)
-	return nil
 }
 
 // ListRoutes returns the cached routes that overlap span, in key order.

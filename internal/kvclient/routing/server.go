@@ -39,12 +39,13 @@ type Server struct {
 	node   Node
 }
 
-// NewServer starts answering lookups, publications and confirmations on the endpoint of the node's own router.
+// NewServer starts answering lookups, publications, confirmations and relays on the endpoint of the node's own router.
 func NewServer(router *Router, local membership.Member, node Node) *Server {
 	s := &Server{router: router, local: local, node: node}
 	router.endpoint.Handle(rpc.MethodLookupRoutes, func(request rpc.Request) { go s.handleLookup(request) })
 	router.endpoint.Handle(rpc.MethodPublishRoutes, func(request rpc.Request) { go s.handlePublication(request) })
 	router.endpoint.Handle(rpc.MethodConfirm, s.handleConfirmation)
+	s.Handle(rpc.MethodRelay, relayHandler{s})
 	return s
 }
 
