@@ -79,6 +79,8 @@ database without a budget saturated the four cores with such statements, a neigh
 - The 1 GB `COPY` took 34 s, and 13 of them were a first attempt. Its own chunks made the database hot, placement isolated it, and
   the new leadership aborted the commit. Placement now sees a commit's load only when it is resolved. Any other split or transfer of
   the home range still restarts a commit, from its next chunk on.
+- Keys that pointed into spilled blocks kept whole rows in memory: 150 rows of 4 MB took the query node to 1.4 GiB, and 0.5 GiB once
+  the commit copied the keys that it lists.
 - The simulation passed with the division of chunks turned off, because both sides of a split start on the same nodes and the left
   side resolved the right side's keys. A resolution now refuses a chunk that extends past its range, and that fails the tests.
 
@@ -91,4 +93,5 @@ A chunk's bytes pass through the log twice, and are compressed when they are flu
 rows of 530 bytes that compression was a fifth of the storage nodes' time; Pebble cannot turn it off for one key span.
 `CREATE INDEX` scans, sorts and sends one after the other, on one thread. `ADD PRIMARY KEY` rewrites the table and all its indexes,
 because rows are stored by their key, where PostgreSQL builds one index. Only the home range has span locks, so a scan in any other
-range still locks its rows one by one.
+range still locks its rows one by one. A split during a resolution divides the range's size by a measurement that is already
+outdated, so the two sides' sizes stay wrong by equal and opposite amounts (up to 20 MB were seen); a database's usage is exact.

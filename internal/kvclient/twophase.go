@@ -81,7 +81,7 @@ func (c *twoPhaseCommit) listWrittenSpans() error {
 	c.task = message.Task{Incarnation: c.database.incarnation}
 	err := c.writes.iterateMutations(c.decision.Drops, func(mutation message.Mutation) (bool, error) {
 		if mutation.IsWrite {
-			c.task.Spans = append(c.task.Spans, keys.Span{Start: mutation.Key})
+			c.task.Spans = append(c.task.Spans, keys.Span{Start: bytes.Clone(mutation.Key)})
 		}
 		return len(c.task.Spans) <= maxListedKeyCount, nil
 	})
