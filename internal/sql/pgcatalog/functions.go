@@ -34,6 +34,7 @@ func getRegistry() *registry {
 		functions.defineDefinitionFunctions()
 		functions.definePrivilegeFunctions()
 		functions.defineStorageFunctions()
+		functions.defineMetadataFunctions()
 	})
 	return &functions
 }
