@@ -14,9 +14,10 @@ import (
 const (
 	// maxLinkCount bounds the links of one request.
 	maxLinkCount = 16
-	// maxLinkedCount is the number of results after which an execution requests no more for a scan. A larger join is
-	// better served by its own batches and its index cache.
-	maxLinkedCount = 4096
+	// maxLinkedSize is the memory of a scan's results after which an execution keeps no more. A larger join is better
+	// served by its own batches and its index cache.
+	maxLinkedSize          = 1 << 20
+	minRememberedReadCount = 64
 	// unknownLinkLimit bounds a linked scan whose consumer may stop early.
 	unknownLinkLimit = 100
 )
@@ -58,13 +59,29 @@ func (l *linkedResults) reset() {
 	l.memory.clear()
 }
 
-func (l *linkedResults) add(linked *kv.LinkedResult) error {
+// add retains start.
+func (l *linkedResults) add(start []byte, result *kv.Result) error {
 	if l.byStart == nil {
 		l.byStart = map[string]kv.Result{}
 	}
-	l.byStart[types.NewBytes(linked.Start).Text()] = linked.Result
-	return l.memory.grow(readSize + measureResult(&linked.Result))
+	size, count := readSize+measureResult(result), len(l.byStart)
+	if l.byStart[types.NewBytes(start).Text()] = *result; len(l.byStart) == count {
+		return nil
+	}
+	return l.memory.grow(size)
 }
+
+// addPointResults keeps the rows of a large batch of point reads, because the next batch often repeats their keys.
+func (l *linkedResults) addPointResults(reads []kv.Read, results []kv.Result) (err error) {
+	for i := 0; i < len(reads) && len(reads) >= minRememberedReadCount && !l.isFull() && err == nil; i++ {
+		if reads[i].End == nil && len(results[i].Pairs) > 0 {
+			err = l.add(results[i].Pairs[0].Key, &results[i])
+		}
+	}
+	return err
+}
+
+func (l *linkedResults) isFull() bool { return l.memory.size >= maxLinkedSize }
 
 func (l *linkedResults) find(read *kv.Read) (kv.Result, bool) {
 	result, ok := l.byStart[string(read.Start)]
@@ -84,14 +101,14 @@ func (l *linkedResults) read(reads []kv.Read, readMissing func([]kv.Read) ([]kv.
 			return nil, err
 		}
 	}
-	for i := range reads {
+	for i, remaining := 0, fetched; i < len(reads); i++ {
 		result, ok := l.find(&reads[i])
 		if !ok {
-			result, fetched = fetched[0], fetched[1:]
+			result, remaining = remaining[0], remaining[1:]
 		}
 		l.results = append(l.results, result)
 	}
-	return l.results, nil
+	return l.results, l.addPointResults(l.missing, fetched)
 }
 
 // linker requests the links of one scan, and those of their targets in turn.
@@ -179,7 +196,8 @@ func (l *linker) prepare(rowGoal int) *kv.Links {
 // distribute passes the results of the last request to their scans.
 func (l *linker) distribute() error {
 	for i := range l.request.Results {
-		if err := l.targets[l.request.Results[i].LinkIndex].add(&l.request.Results[i]); err != nil {
+		linked := &l.request.Results[i]
+		if err := l.targets[linked.LinkIndex].add(linked.Start, &linked.Result); err != nil {
 			return err
 		}
 	}
@@ -187,8 +205,7 @@ func (l *linker) distribute() error {
 }
 
 func (c *compiledLink) isUseful() bool {
-	count := len(c.results.byStart)
-	return count == 0 || count < maxLinkedCount && slices.ContainsFunc(c.Fields, func(field plan.LinkField) bool { return field.Format != fields.KeyNone })
+	return len(c.results.byStart) == 0 || !c.results.isFull() && slices.ContainsFunc(c.Fields, func(field plan.LinkField) bool { return field.Format != fields.KeyNone })
 }
 
 // encodeParts returns false if the scan would read nothing, or fail.

@@ -175,7 +175,7 @@ func (r *pairReader) fetch() error {
 
 // read answers reads from the results of links, or else from storage.
 func (r *pairReader) read(reads []kv.Read) ([]kv.Result, error) {
-	if r.linked != nil && len(r.linked.byStart) > 0 {
+	if r.linked != nil && (len(r.linked.byStart) > 0 || len(reads) >= minRememberedReadCount) {
 		return r.linked.read(reads, r.readFromStorage)
 	}
 	return r.readFromStorage(reads)
