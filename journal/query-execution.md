@@ -35,7 +35,7 @@ One run on 2 cores of a shared AMD EPYC machine; a second run under more load wa
 
 On a three-node cluster on the same loaded machine, `count(*)` of 500,000 rows took 394 ms against PostgreSQL's 32 ms.
 Storage and transport cost about 0.7 µs per scanned row and 5 to 8 µs per row reached through a secondary index, so
-large scans miss the target of 2x, and a faster executor would not change that.
+large scans missed the target of 2x. [scan-pushdown.md](scan-pushdown.md) and [scan-cache.md](scan-cache.md) continue from there.
 
 ## Round trips
 
@@ -47,6 +47,7 @@ large scans miss the target of 2x, and a faster executor would not change that.
 
 A prefetched result is used only if the scan later builds the same read, so the optimization cannot change a result.
 Rewriting lateral subqueries into joins would batch deeper levels too, but needs a rule per operator; it was not built.
+[storage-joins.md](storage-joins.md) reaches those levels in another way.
 
 ## A wrong assumption
 
