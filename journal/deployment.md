@@ -3,8 +3,8 @@
 ## Problem
 
 The operations manual had never been followed. It was then run on six fresh virtual machines from the release archive, with
-the sample units under systemd, while pgbench sent 100 transactions/s: install, initialize, restart each storage node, add
-one, drain one, empty one's disk, destroy one, and back up and restore with `pg_dump` in both formats. None of 15,146
+the sample units under systemd: install, initialize, and back up and restore with `pg_dump` in both formats; then, while
+pgbench sent 100 transactions/s, restart each storage node, add one, drain one, empty a disk and destroy one. None of 15,146
 transactions failed, and the restored dumps were identical. The machines' first process was not systemd, so systemd ran in
 its own PID and mount namespaces, and starting at boot was not tested.
 

@@ -20,12 +20,15 @@ const (
 	// eventIDFactor is coprime to eventIDModulus, so it spreads consecutive numbers over distinct IDs.
 	eventIDFactor, eventIDModulus = 1_000_003, 1 << 30
 
-	countEventsSQL = `SELECT count(*) FROM events WHERE kind = 1`
-	depositSQL     = `UPDATE accounts SET balance = balance + $2, region = $3 WHERE id = $1`
+	depositSQL = `UPDATE accounts SET balance = balance + $2, region = $3 WHERE id = $1`
 )
 
+// eventSources select the counted events from the table, and from the rows behind an index that holds all events.
+var eventSources = []string{`events WHERE kind = 1`, `events WHERE kind = 1 AND category = 0`}
+
 var aggregateSchema = fmt.Sprintf(`
-	CREATE TABLE events (id bigint PRIMARY KEY, kind int, number bigint);
+	CREATE TABLE events (id bigint PRIMARY KEY, kind int, number bigint, category int DEFAULT 0);
+	CREATE INDEX events_category ON events (category);
 	CREATE TABLE accounts (id int PRIMARY KEY, partner_id int, region int, balance bigint, {padding});
 	CREATE INDEX accounts_balance ON accounts (balance);
 	CREATE TABLE movements (id serial PRIMARY KEY, account_id int REFERENCES accounts, amount bigint);
@@ -60,9 +63,11 @@ func makeAggregateScenario() scenario {
 }
 
 func addEvent(s *session, id int64) {
+	source := eventSources[s.random.IntN(len(eventSources))]
+	countEventsSQL := `SELECT count(*) FROM ` + source
 	switch s.random.IntN(3) {
 	case 0:
-		s.recordStatement(incrementStep, `INSERT INTO events SELECT $1::bigint, 1, count(*) + 1 FROM events WHERE kind = 1 RETURNING number`, id)
+		s.recordStatement(incrementStep, `INSERT INTO events SELECT $1::bigint, 1, count(*) + 1 FROM `+source+` RETURNING number`, id)
 	case 1:
 		if s.record(func() { s.query(history.Step{}, `INSERT INTO events VALUES ($1, 0, 0)`, id) }) {
 			s.recordStatement(incrementStep, `UPDATE events SET kind = 1, number = (`+countEventsSQL+`) + 1 WHERE id = $1 RETURNING number`, id)
@@ -71,7 +76,7 @@ func addEvent(s *session, id int64) {
 		s.recordTransaction(func() {
 			count := getSingleValue(s.query(readCounterStep, countEventsSQL))
 			s.query(incrementStep, `INSERT INTO events VALUES ($1, 1, $2) RETURNING number`, id, count+1)
-			s.query(compareStep, `SELECT count(*), $1::bigint FROM events WHERE kind = 1`, count+1)
+			s.query(compareStep, `SELECT count(*), $1::bigint FROM `+source, count+1)
 		})
 	}
 }
