@@ -28,6 +28,8 @@ func (h *host) GetUserName() string { return h.tenant.name }
 
 func (h *host) GetBackendPID() int32 { return int32(h.getSession().GetCancelKey().ProcessID) }
 
+func (h *host) GetClientAddress() string { return h.options.ClientAddress }
+
 func (h *host) GetSetting(name string) (string, bool) { return h.getSession().getSetting(name) }
 
 func (h *host) ListSettingNames() []string { return settings.ListNames() }

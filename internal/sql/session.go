@@ -89,6 +89,8 @@ type sessionState struct {
 // SessionOptions configures a session.
 type SessionOptions struct {
 	Client Client
+	// ClientAddress is the "host:port" of the connection's peer.
+	ClientAddress string
 	// Parameters are the initial run-time parameters, as name and value.
 	Parameters [][2]string
 	// IsSingleRequest is set for a session that serves one HTTP request. Its output is sent only by Flush, and it is

@@ -82,6 +82,7 @@ func (h *handler) runRequest(writer http.ResponseWriter, request *http.Request) 
 		isRawText:   request.Header.Get("Neon-Raw-Text-Output") == "true",
 		isArrayMode: request.Header.Get("Neon-Array-Mode") == "true",
 	}}
+	options.ClientAddress = request.RemoteAddr
 	session, err := h.reuseOrOpenSession(request.Context(), credentials, options)
 	if err != nil {
 		return err

@@ -70,6 +70,8 @@ type Session interface {
 	GetDatabaseName() string
 	GetUserName() string
 	GetBackendPID() int32
+	// GetClientAddress returns the client's "host:port", or other text if the connection is not TCP.
+	GetClientAddress() string
 	// GetSetting returns a run-time parameter as SHOW prints it, or false if there is none with that name.
 	GetSetting(name string) (string, bool)
 	// SetSetting is set_config: it returns the new value as SHOW prints it.

@@ -3,6 +3,7 @@ package builtins
 import (
 	"fmt"
 	"math"
+	"net/netip"
 	"runtime"
 	"time"
 
@@ -13,6 +14,16 @@ import (
 
 // utf8EncodingID is PostgreSQL's number for the only supported encoding.
 const utf8EncodingID = 6
+
+// describeClientAddress implements a function of the client's address, which is NULL unless the connection is TCP.
+func describeClientAddress(describe func(netip.AddrPort) datum) Implementation {
+	return scalar(func(ctx *Context, _ []datum) (datum, error) {
+		if client, err := netip.ParseAddrPort(ctx.Session.GetClientAddress()); err == nil {
+			return describe(client), nil
+		}
+		return types.Null, nil
+	})
+}
 
 func registerSession(r *registry) {
 	r.add("version() text stable", nullary(func(ctx *Context) (string, error) {
@@ -25,6 +36,11 @@ func registerSession(r *registry) {
 		return ctx.Session.GetUserName(), nil
 	}))
 	r.add("pg_backend_pid() int4 stable", nullary(func(ctx *Context) (int, error) { return int(ctx.Session.GetBackendPID()), nil }))
+	r.add("inet_client_addr() inet stable", describeClientAddress(func(client netip.AddrPort) datum {
+		address := client.Addr().WithZone("")
+		return types.NewNetwork(netip.PrefixFrom(address, address.BitLen()))
+	}))
+	r.add("inet_client_port() int4 stable", describeClientAddress(func(client netip.AddrPort) datum { return types.NewInt(int64(client.Port())) }))
 	r.add("current_setting(text, bool = false) text stable", binary(getSetting))
 	r.add("set_config(text, text, bool) text volatile nullable", scalar(setSetting))
 	r.add("pg_is_in_recovery() bool volatile", constant(types.NewBool(false)))
