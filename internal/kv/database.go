@@ -37,6 +37,9 @@ type Database interface {
 	Charge(cost admission.Cost)
 	// CheckBudget returns SQLSTATE 53400, without a round trip, while the retry delay of a recent throttle lasts.
 	CheckBudget() error
+	// ConfirmBudget is CheckBudget that asks home, with meter paused, if the last throttle is no longer recent but its
+	// debt may remain. A statement that needs no storage would otherwise run until its first report.
+	ConfirmBudget(ctx context.Context, meter *admission.Meter) error
 }
 
 // Catalog is the content of keys.CatalogSpan at one schema version.

@@ -157,6 +157,26 @@ func (d *database) CheckBudget() error {
 	return nil
 }
 
+// ConfirmBudget implements kv.Database.
+func (d *database) ConfirmBudget(ctx context.Context, meter *admission.Meter) error {
+	retryAt := d.retryAt.Load()
+	if retryAt == 0 {
+		return nil
+	}
+	if err := d.CheckBudget(); err != nil {
+		return err
+	}
+	if d.client.runtime.Now() < time.Duration(retryAt) {
+		meter.Pause()
+		defer meter.Resume()
+		if err := d.reportCost(ctx, 0); err != nil {
+			return err
+		}
+	}
+	d.retryAt.CompareAndSwap(retryAt, 0)
+	return nil
+}
+
 // Charge implements kv.Database.
 func (d *database) Charge(cost admission.Cost) {
 	total := admission.Cost(d.unreportedCost.Add(int64(cost)))

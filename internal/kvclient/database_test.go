@@ -293,6 +293,27 @@ func TestBudgetsThrottleExplicitly(t *testing.T) {
 	}, 10*time.Second, 10*time.Millisecond)
 }
 
+func TestDebtIsConfirmedAfterTheLocalThrottle(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	database, meter := cluster.AddDatabase("test"), admission.NewUnlimitedMeter()
+	setBudget := func(rate int64) {
+		_, err := cluster.UpdateDatabase(ctx, "test", kv.DatabaseUpdate{RUPerSecond: &rate, BurstRU: &rate})
+		require.NoError(t, err)
+	}
+	waitUntilLocalThrottleEnds := func() {
+		require.Eventually(t, func() bool { return database.CheckBudget() == nil }, time.Minute, 10*time.Millisecond)
+	}
+	setBudget(1)
+	meter.Charge(admission.ReportThreshold)
+	require.Error(t, database.Begin(kv.TxnOptions{Meter: meter}).(admission.Reporter).ReportCost(ctx), "the debt is now a minute of refill")
+
+	waitUntilLocalThrottleEnds()
+	require.ErrorContains(t, database.ConfirmBudget(ctx, meter), "SQLSTATE 53400")
+	setBudget(1e6)
+	waitUntilLocalThrottleEnds()
+	require.NoError(t, database.ConfirmBudget(ctx, meter))
+}
+
 func TestDroppedHistoryRejectsOldSnapshots(t *testing.T) {
 	cluster := storagetest.NewCluster(t)
 	database := cluster.AddDatabase("test")

@@ -24,7 +24,7 @@ func (s *Session) logThrottle() {
 // checkBudget repeats a recent throttle. A refused statement adds no debt, or a tenant that keeps asking would never
 // be admitted again.
 func (s *Session) checkBudget() error {
-	err := s.tenant.database.CheckBudget()
+	err := s.tenant.database.ConfirmBudget(s.environment.StatementContext, s.environment.Meter)
 	if err != nil {
 		s.meter.TakeUnreportedCost()
 	}

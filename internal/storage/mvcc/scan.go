@@ -17,8 +17,6 @@ const (
 	maxRestoredKeyCount = 256
 	// manyFollowedCount is the number of rows after which a request reads the rest through an iterator, past the cache.
 	manyFollowedCount = 64
-	// costPerPace spaces the pacer's clock readings.
-	costPerPace = admission.RequestUnit
 )
 
 // ReadOptions applies to one Read.
@@ -70,8 +68,6 @@ type scanner struct {
 	rowCount                              int
 	// resume is set once the scan must stop.
 	resume []byte
-	// paceCost is the Reader.Cost at which the scan next calls the pacer.
-	paceCost admission.Cost
 }
 
 func (s *scanner) makeResult() kv.Result {
@@ -193,10 +189,6 @@ func (s *scanner) getCachedRowCost() admission.Cost {
 }
 
 func (s *scanner) isFull() bool {
-	if s.Cost >= s.paceCost {
-		s.paceCost = s.Cost + costPerPace
-		s.Pacer.Pace()
-	}
 	return s.Cost > s.options.MaxCost || s.read.Limit > 0 && s.rowCount >= s.read.Limit
 }
 
