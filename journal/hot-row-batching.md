@@ -19,9 +19,14 @@ cores of a busy shared machine, alternating runs of 3 s. `--disable-row-batching
 | 128 | off | 3,363, 3,523, 2,971 | 681, 658, 773 |
 | 128 | on | 24,210, 28,971, 25,511 | 80, 65, 74 |
 
-Without batching, more clients lower the throughput. With it, one batch is in flight per row and node, so throughput grows
+Without batching, more clients lower the throughput. With it, one batch executes at a time per row and node, so throughput grows
 with the queue. An uncontended update pays for one map insertion and one deletion.
 
 **Wrong guess.** The first version batched only plans without volatile functions. The binder marks every mutation volatile,
 so nothing was batched (4,301/s), and the test, which checked only results, passed. Effects on the session are now refused
 at run time, which also admits `updated_at` triggers, and the test requires that batches occurred.
+
+**Passing the claim before the commit.** A batch used to keep its claim until its commit was durable, so a queued statement waited
+for two replications. It now passes the claim when it sends the commit, and the next batch waits in storage for the row's lock. At
+20,000 updates/s over two query nodes, on six cores of a heavily loaded host, three pairs of runs gave a p99 of 21 ms against 16 ms,
+15,526 timeouts against none, and 62,246 timeouts against 22,731. The first pair took 148 and 155 µs of CPU time per update.

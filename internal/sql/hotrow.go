@@ -14,7 +14,8 @@ import (
 
 // Autocommit statements that update the same row share commits. See journal/hot-row-batching.md.
 //
-//  1. A statement whose first read locks one key claims that key on this node until it has committed.
+//  1. A statement whose first read locks one key claims that key on this node until it has committed. A batch
+//     claims it until it sends its commit.
 //  2. A statement that finds its key claimed has done nothing yet, and queues.
 //  3. The claim passes to the first in the queue, which executes all queued statements, in order, in one transaction.
 //     Their sessions are blocked meanwhile, so it can use their state.
@@ -194,10 +195,10 @@ func (s *Session) runInBatch(current step) error {
 // runBatch sends each statement its outcome, and releases key.
 func (s *Session) runBatch(key uint64, batch []*queuedStatement) {
 	txn := s.tenant.database.Begin(kv.TxnOptions{SchemaVersion: s.committed.version, Meter: s.meter})
-	outcome := errNotBatched
+	outcome, releaseClaim := errNotBatched, sync.OnceFunc(func() { s.tenant.claims.release(key) })
 	defer func() {
 		txn.Rollback()
-		s.tenant.claims.release(key)
+		releaseClaim()
 		for _, queued := range batch {
 			if queued.isExecuted {
 				queued.outcome <- outcome
@@ -211,6 +212,8 @@ func (s *Session) runBatch(key uint64, batch []*queuedStatement) {
 	for range maxBatchAttemptCount {
 		err := s.executeBatch(txn, batch)
 		if err == nil {
+			// The next batch waits in storage for the row's lock, which passes to it before this commit is durable.
+			releaseClaim()
 			// If the commit panics, its outcome is unknown.
 			outcome = sqlstate.Errorf(sqlstate.StatementCompletionUnknown, "the outcome of the commit is unknown")
 			_, err = txn.Commit(context.Background())
