@@ -46,6 +46,6 @@ Each statement ran on PostgreSQL 17 and on baltradb. None of it is in the reposi
 | Migrations of 23 public apps (Prisma, Drizzle, scripts, Supabase with a stub `auth` schema) | Of the 6,280 statements that PostgreSQL accepts, 9 failed, in 2 apps. The first run had 102 failures, mostly from the missing type `inet`. |
 | 1,454 generated inserts, updates, deletes and function calls on those schemas | 19 differed in SQLSTATE or row count, all after one of those failures. |
 | 15 regression files on DML, foreign keys, triggers and routines | 148 of the 5,382 statements that baltradb did not reject with `0A000` differ in SQLSTATE, rows or notices; 188 did in the first run, which found two of the bugs above. Nearly all of the rest need a missing type, role or function, print a plan, are invalid in a way that baltradb reports differently or accepts, or depend on heap order. |
-| 46 regression files, after triage | Equal outcomes rose from 10,722 to 11,657 statements, and `0A000` fell from 1,039 to 460. The triage found lost rows: a data-modifying CTE that fed a second, unread one was exhausted first, so the second saw nothing. Writers now finish in reverse order. |
+| 46 regression files, after triage | Equal outcomes rose from 10,722 to 11,667 statements, and `0A000` fell from 1,039 to 454. The triage found lost rows: a data-modifying CTE that fed a second, unread one was exhausted first, so the second saw nothing. Writers now finish in reverse order. |
 | Introspection and type loading of 8 clients that had never been run: Active Record, JDBC, asyncpg, psycopg 3, peewee, Sequel, Doctrine DBAL, DBD::Pg | Rails could not connect (a `regprocedure` literal), JDBC lacked `pg_get_keywords`, and DBD::Pg `pg_index_column_has_property`. Now only `pg_locks`, statistics, OIDs and unspecified row order differ. |
 | 73 variants of a CSV file and 24 of a psql script (separators, line endings, encodings, spellings) | The same rows or the same error in all. |
