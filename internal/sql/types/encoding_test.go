@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/types/datetime"
 	"github.com/baltra/baltradb/internal/sql/types/decimal"
 	"github.com/baltra/baltradb/internal/sql/types/jsonb"
@@ -163,9 +164,8 @@ func TestStoredValuesRoundTrip(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, Identical(expected, actual.Clone()))
 		require.Equal(t, "rest", string(rest))
-		rest, err = SkipValue(encoded)
-		require.NoError(t, err)
-		require.Equal(t, "rest", string(rest))
+		_, end := fields.LocatePayload(encoded)
+		require.Equal(t, "rest", string(encoded[end:]))
 		_, _, err = valueType.DecodeValue(encoded[:len(encoded)-len("rest")-1])
 		require.Error(t, err)
 	})

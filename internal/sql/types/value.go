@@ -81,14 +81,6 @@ func newCorruptionError() error {
 	return sqlstate.Errorf(sqlstate.DataCorrupted, "a stored value is truncated or malformed")
 }
 
-// SkipValue returns the bytes after the value at the start of data.
-func SkipValue(data []byte) ([]byte, error) {
-	if _, end := fields.LocatePayload(data); end >= 0 {
-		return data[end:], nil
-	}
-	return nil, newCorruptionError()
-}
-
 // DecodeValue decodes the value at the start of data and returns the remaining bytes. The result aliases data,
 // which must never be modified afterwards.
 func (t *Type) DecodeValue(data []byte) (Datum, []byte, error) {
