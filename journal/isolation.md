@@ -1,0 +1,80 @@
+# Isolation: the causes of the tails, and what each mechanism gains
+
+## Problem
+
+With a 6 s ramp, the first query's p99 was 12 to 15 ms under writes, and the viral database's was 100 to 570 ms. Only one
+kind of runaway had been tried. The method here: a Go execution trace of every node, reduced to the intervals of over 1 ms in
+which a goroutine ran, was runnable or was in a system call, grouped by stack.
+
+Figures are p99 in ms. "Quiet" means a 32-core machine that ran nothing else, with five nodes of two processors on ten cores
+and the generator on six. "Busy" means six and two reserved cores of a machine that was running builds and tests, where the quiet
+phase alone varied between 8 and 15 ms.
+
+## Causes, in the order found
+
+| Cause | Evidence | Change | Gain |
+| --- | --- | --- | --- |
+| The generator's pool of 64 connections | 20,000/s × 3.5 ms needs 70 | A pool of 256 | Quiet, by itself, three runs each. Viral writes: 3,572, 1,704, 1,483 → 69, 19, 20. Hot row: 2,851, 856, 1,114 → 10, 8, 7. |
+| Garbage collections on query nodes | A mark phase of 566 ms (busy). Of 160 MB of live heap, 120 MB were plans and parse trees that had been used once. | Past 512 entries, a cache admits a key when it is offered again | With the next three, quiet. First query under writes: 24, 23, 20 → 11, 10, 8.6. Viral writes: 69, 19, 20 → 19, 15, 13. Not measured separately; other work on the read path landed in the same interval. |
+| Flushes held a processor for 10 ms | The flush goroutine and its writer wake each other, so Go never polls the network | Table writers yield every 200 µs | See above |
+| First queries queued for a slot | Decoding the catalog and planning take over 200 µs | A credit of 3 ms for a tenant that has not used a slot lately; it refills at 1% of a processor | See above |
+| A login waited for the header before its first reply | One round trip | The two overlap | See above |
+| Collections were frequent | One per 400 MB allocated | The ballast's limit rose from 256 MiB to 1 GiB, still at most an eighth of the memory | Quiet, by itself. First query under reads: p99 8.4, 7.5, 8.4 → 7.0, 6.8, 7.5; p99.9 19, 18, 19 → 10, 12, 11. Viral writes: 19, 15, 13 → 12, 14, 12. It costs 1 to 1.4 GB of resident memory. |
+| Huge strings stopped the node | One 256 MiB copy cannot be preempted, and the collector waited 270 ms for it. Meanwhile it held the only slot. | `\|\|`, `repeat`, `upper` and `lower` work in pieces of 32 KiB. After 3 ms without a hand-over, one more slot is lent to tenants that hold none. | First query: 2,000 (busy) → 408 and 897 with the loan and the credit (quiet) → 10.6 and 8.9 with the pieces |
+| `accept` blocked for 38 ms | Linux doubles the descriptor table on demand, and waits for a grace period | The table is grown at start | Quiet, connection storm: 30 and 36 → 11 and 9.3. The generator got the same change. |
+| A large commit was evaluated for 6 ms at a time | Its existence checks | It yields every 200 µs | Write flood: 15 and 21 → 17 and 16. Within the noise. |
+| 50 runaways starved a hot row | Its batch was one long statement, with a 51st of a slot | Each statement of a batch has its own first slice | Quiet: 4,686 and 4,325 before; see docs/benchmarks.md for after |
+| A runaway used five times its budget | A statement that needs no storage ran for 5 ms on each of 16 connections whenever the local throttle expired | A database in debt asks home before the statement | Busy: 4,500 to 5,700 RU/s → 1,053, of 1,000 |
+
+## Wrong guesses
+
+- **The split and the move cause the viral database's tail.** The seconds in which they happen do not stand out.
+- **A scan should yield within its 750 µs reply.** First query beside a scan loop, with and without: 11.8, 15.6, 14.0 against
+  12.1, 13.8, 12.4. "Yield within a scan's reply" built it, and "Ask home before a statement of a database in debt, and stop
+  yielding in scans" removed it. Yielding between iterations of the Raft loop showed no gain either, and was not committed.
+- **Cold reads block a connection's reader.** After a restart with an empty page cache, 4 of 294 block reads took over 1 ms.
+  The tail on separate machines followed that of a bare TCP connect, which was measured at the same time.
+- **A regular expression stalls the node.** It was the end of the preceding phase's huge string.
+
+## What each mechanism gains
+
+Busy, two runs each, 300 idle databases, a step of 9 s. A third round is omitted because the quiet phases of some of its runs
+reached 120 to 170 ms. A mechanism was removed by a flag or by changing one line. Only large differences mean anything here.
+
+| Load | Mechanisms | First query | Steady | Viral | Servers' cores |
+| --- | --- | --- | --- | --- | --- |
+| 16 endless PL/pgSQL loops, and 5,000 reads/s | Budgets and slots | 14, 17 | 9, 10 | 7, 9 | 2.6 |
+| | Slots only | 24, 22 | 19, 17 | 14, 12 | 3.5 |
+| | Budgets only | 21, 19 | 12, 11 | 14, 12 | 2.6 |
+| | Neither, but work still yields | 24, 27 | 23, 21 | 14, 14 | 4.5 |
+| A write flood on 64 connections | The write queue's limit of 1 MiB in flight | 15, 16 | 13, 14 | | 3.4 |
+| | No limit | 21, 22 | 15, 20 | | 3.5 |
+| 10,000 writes/s | Split and move | 14, 18 | 9, 11 | 16, 25 | 3.5 |
+| | Split only | 24, 14 | 17, 11 | 27, 18 | 3.6 |
+| | Neither | 23, 18 | 17, 14 | 48, 27 | 3.5 |
+
+- Budgets end the load, after a burst of 2.5 s of processor time. Slots bound it meanwhile: they halve the runaway's rate, and
+  the first query's median falls from 11 to 7 or 8 ms. Most of the protection is the yield; see [cpu-scheduling.md](cpu-scheduling.md).
+- With three storage nodes, every node applies every write wherever the leader is. So the split and the move gain little
+  here, and the move's own gain is within the noise. Clusters in which the replicas move too were not measured.
+
+## The two mechanisms for a hot row
+
+20,000 updates/s were offered through two query nodes, on 256 connections, with a timeout of 1 s. Busy, two runs each.
+
+| Batching on the query node | Reading a write that is still being replicated | Served | Viral p99 | First query's p99 |
+| --- | --- | --- | --- | --- |
+| On | On | All | 73, 105 | 36, 59 |
+| On | Off | All, and 70% | 934, over 1,000 | 37, 41 |
+| Off | On | 19%, 16% | Over 1,000 | 268, 256 |
+| Off | Off | 4%, 2% | Over 1,000 | 65, 46 |
+
+Batching is the larger gain. With two query nodes, their batches alternate, so each needs the other's write before it is
+durable; both are required. Without batching, hundreds of lock waiters also hurt the neighbors.
+
+## What remains
+
+- Applying a write flood's entry takes 2 to 10 ms in the node's one Raft loop, and neighbors' commits wait for it.
+- Short statements are served in Go's order, without regard to tenants. When viral databases together saturate the nodes,
+  neighbors queue with them: at 5 × 10,000 writes/s, the first query's p99 was 85.
+- Other functions of one huge value are preemptible but not sliced, and some copy it at once.
