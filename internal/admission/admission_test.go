@@ -126,6 +126,20 @@ func TestStalledSlotIsLentToOtherTenantsOnly(t *testing.T) {
 	require.False(t, scheduler.hasLoan)
 }
 
+func TestWatchContinuesUntilStalledSlotIsLent(t *testing.T) {
+	scheduler := NewScheduler(clock.System, 1)
+	var stalled, neighbor Share
+	granted := make(chan struct{})
+	scheduler.acquire(&stalled, func() {})
+	scheduler.acquire(&stalled, func() {})
+	scheduler.watchForStalls()
+	scheduler.acquire(&neighbor, func() { close(granted) })
+	<-granted
+	scheduler.release(&neighbor, 0)
+	scheduler.release(&stalled, 0)
+	scheduler.release(&stalled, 0)
+}
+
 func TestCreditCoversOnlyOccasionalLongWork(t *testing.T) {
 	source := new(manualClock)
 	scheduler := NewScheduler(source, 1)

@@ -153,13 +153,8 @@ func (m *Meter) waitForSlot() {
 }
 
 func (m *Meter) waitForGrant() {
-	for len(m.granted) == 0 {
-		select {
-		case <-m.granted:
-			return
-		case <-time.After(stallTimeout):
-			m.scheduler.lendSlotIfStalled()
-		}
+	if len(m.granted) == 0 {
+		m.scheduler.watchForStalls()
 	}
 	<-m.granted
 }

@@ -40,6 +40,8 @@ type Scheduler struct {
 	// hasLoan is set while there is one extra slot, which was lent at lentAt.
 	hasLoan bool
 	lentAt  time.Duration
+	// isWatching is set while the timer of watchForStalls is pending.
+	isWatching bool
 }
 
 // Share is one tenant's position in a Scheduler. The zero value is ready for use.
@@ -169,6 +171,24 @@ func (s *Scheduler) handOver(share *Share, elapsed time.Duration, regrant func()
 		return
 	}
 	s.grantNextAndUnlock()
+}
+
+// watchForStalls calls lendSlotIfStalled every stallTimeout while work waits. All waiters share one timer: thousands of
+// timers would take the processors that the waiters need.
+func (s *Scheduler) watchForStalls() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isWatching || len(s.waiting) == 0 {
+		return
+	}
+	s.isWatching = true
+	time.AfterFunc(stallTimeout, func() {
+		s.lendSlotIfStalled()
+		s.mutex.Lock()
+		s.isWatching = false
+		s.mutex.Unlock()
+		s.watchForStalls()
+	})
 }
 
 // lendSlotIfStalled adds one slot, for the tenants that hold none, if no slot has been given for stallTimeout.
