@@ -37,8 +37,8 @@ segments' memory. That run remains 8 to 20 times slower than a warm PostgreSQL.
 
 ## Wrong guesses
 
-- The segments first belonged to the database's in-memory state, which is evicted after 10 s without a request. A second `count`
-  a moment later took 531 ms. They now outlast it, and the next state adopts them.
+- The segments first belonged to the database's in-memory state, which is evicted after 10 s without a request. A later `count`
+  took 531 ms. They now outlast it, and the next state adopts them.
 - A lookup was assumed to cost 400 ns. Two binary searches through pointers took about 4 µs in cache misses. Both now compare
   integers that sit in the searched array, and the inner one starts at an interpolated position.
 - A fill first counted toward the reply that paid for it, which made a short query's number of round trips depend on the cache.

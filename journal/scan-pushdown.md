@@ -71,6 +71,12 @@ Later changes, each measured against the commit before it:
 - An extrapolated boundary between pieces can continue a stored key. With a zero byte there, it sorts below that key's history,
   and a row deleted since the snapshot would be lost. Boundaries therefore continue keys with nonzero bytes only.
 
+## Verification
+
+The generated and differential tests were also run with every threshold lowered: replies of a row or two, segments of three records,
+sorts that spill every few rows. All answers agreed with PostgreSQL's. That run found a scan that did not end: empty pieces cost
+nearly as much as those tiny full replies, so it kept extrapolating past the last key. A reply must now show 90 µs of work.
+
 ## What remains
 
 `count(DISTINCT)` over an indexed column takes 3 to 4 times PostgreSQL's time, which reads the index in order; here it is one hash

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
@@ -18,8 +19,9 @@ const (
 	maxWindowSize = 4
 	// pieceCostShare is the part of a full reply that a piece is sized for, so that few need a second request.
 	pieceCostShare = 0.85
-	// maxPieceGrowth bounds the ratio of consecutive pieces. A sparser span may be the end of the keys.
-	maxPieceGrowth = 8
+	// minExtrapolatedCost is the least work of a reply that the next pieces are sized by. After less, the keys may have
+	// ended, and pieces of any size would be empty.
+	minExtrapolatedCost = admission.Cost(90 * time.Microsecond)
 )
 
 // readAhead holds the next replies of a long scan, which storage produces in parallel while the executor consumes the
@@ -78,7 +80,8 @@ func (t *txn) callLongScan(ctx context.Context, destination target, request *mes
 		Reads: []kv.Read{next}, Program: bytes.Clone(request.Program), IsPacked: request.IsPacked,
 	}
 	ahead.windowSize, ahead.stride = min(ahead.windowSize+1, maxWindowSize), keys.Stride{}
-	if growth := pieceCostShare * float64(ahead.fullCost) / float64(max(response.Cost, 1)); growth <= maxPieceGrowth && !read.Reverse && ahead.windowSize > 1 {
+	if response.Cost >= minExtrapolatedCost && !read.Reverse && ahead.windowSize > 1 {
+		growth := pieceCostShare * float64(ahead.fullCost) / float64(response.Cost)
 		ahead.stride = keys.MakeStride(keys.Span{Start: read.Start, End: next.Start}, growth)
 	}
 	t.readAheads = append(t.readAheads[max(0, len(t.readAheads)+1-maxReadAheadCount):], ahead)
