@@ -22,10 +22,11 @@ import (
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
-// recordingSender counts the requests that a query node waits for, and the keys of its last commit.
+// recordingSender counts the requests that a query node waits for, the blind reads among them, and the keys of its
+// last commit.
 type recordingSender struct {
 	kv.Sender
-	requestCount, committedKeyCount atomic.Int64
+	requestCount, blindReadCount, committedKeyCount atomic.Int64
 }
 
 func (s *recordingSender) Send(ctx context.Context, clusterKey, encoded []byte) ([]byte, error) {
@@ -37,6 +38,9 @@ func (s *recordingSender) Send(ctx context.Context, clusterKey, encoded []byte) 
 	isCostReport := request.Type == message.TypeRead && request.SchemaVersion == 0
 	if !isCostReport && request.Type != message.TypeUnlock && request.Type != message.TypeHeartbeat {
 		s.requestCount.Add(1)
+	}
+	if request.Flags&message.FlagBlind != 0 {
+		s.blindReadCount.Add(1)
 	}
 	if request.Type == message.TypeCommit {
 		s.committedKeyCount.Store(int64(len(request.Mutations)))
@@ -135,6 +139,24 @@ func TestPatchMatchesOrdinaryUpdate(t *testing.T) {
 		assert.Equal(t, expected, describeUpdate(statement), statement)
 		assert.True(t, !test.isOneRequest || sender.requestCount.Load()-before == 1, "%s takes more than one request", statement)
 		assert.Equal(t, expectedRows, connection.Run(listRows), statement)
+	}
+}
+
+func TestOnlyUpdatesThatRevealNoValueReadBlindly(t *testing.T) {
+	connection, sender := connectWithRecorder(t)
+	connection.Run("CREATE TABLE t (id int PRIMARY KEY, total int); INSERT INTO t VALUES (1, 0)")
+	for statement, expectedCount := range map[string]int64{
+		"UPDATE t SET total = total * 2 WHERE id = 1":                 1,
+		"UPDATE t SET total = total * 2 WHERE id = 1 RETURNING total": 0,
+		"UPDATE t SET total = total * 2 WHERE id = 1 AND total > 0":   0,
+		"DELETE FROM t WHERE id = 1":                                  0,
+		"SELECT id FROM t WHERE id = 1 FOR UPDATE":                    0,
+	} {
+		before := sender.blindReadCount.Load()
+		connection.Run("BEGIN")
+		connection.Run(statement)
+		connection.Run("ROLLBACK")
+		assert.Equal(t, expectedCount, min(1, sender.blindReadCount.Load()-before), statement)
 	}
 }
 
