@@ -39,6 +39,21 @@ query node that could not reach it had no other way to the range. The run could 
 | A follower forwards every request that reaches it | It hides outdated routes, and during an ordinary failover it turns "not delivered" into "outcome unknown". |
 | The query node asks for a relay once the leader has been unreachable for 2.5 s | Chosen. By then an election has replaced a leader that is down, so failovers are unchanged. |
 
+## The second fleet run
+
+Setup should have taken under two minutes: a sixteenth of the fleet had created 1,075 databases per second. It reached
+3,500/s, and 39 query nodes were 29% busy. The generators are closed loops that take the query nodes in turn, so their 5,760
+workers collected on the slowest one, which had 8,500 sockets open and stayed saturated for two minutes after setup ended.
+Databases from the first seconds never got their schema, and the app mix refused to start on them.
+
+I first suspected the scheduler's linear search for the least-served database. The profile of a local reproduction (5,000
+scripts at once on four cores) showed something else: each waiter woke every 3 ms to check for a stalled slot, and those timers
+and wake-ups took over 60% of the CPU time. Now the scheduler has one such timer. With 4,000
+scripts of 240 rows at once, the old binary finished none in 45 s, and the new one all in 43 s.
+
+I had rehearsed with three query nodes and 384 workers, too few to queue. The setup was also cut off by a time limit, and I
+then assumed that its first 400,000 databases were complete.
+
 ## What remains
 
 - **One packet per message.** With 80 × 40 connections, coalescing has little to coalesce. The test network's tunnel is
