@@ -57,6 +57,13 @@ trips, so the next commit removes it. CPU µs per operation, medians of six or s
 | At most 1 | 158 | 53 | 85 | 243 |
 | At most 2 | 154 | 53 | 77 | 238 |
 
+At 128 and 256 clients the baseline, whose leader confirms, used 32 to 47 µs per read, and the witness 41 to 53. Letting the leader
+confirm beyond 24 reads in flight did not recover that: 149 and 132 µs at 32 and 128 clients became 166 and 133, and 183 and 129
+without any witness. It was not kept.
+
+A flaw of all the 1 s pgbench runs here, in transport.md, processor-count.md and query-node-hot-path.md: 128 clients spend about half
+a second connecting, and the logins' CPU time is included. That inflates the figures for 128 clients and dilutes their differences.
+
 ## Lease
 
 A confirming voter also promises not to vote for the lease's duration, and the leader skips confirmations for seven

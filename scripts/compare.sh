@@ -24,6 +24,7 @@ set -euo pipefail
 : "${SCALE:=5}"                             # pgbench scale; sysbench gets 20,000 rows per unit
 : "${BASE_PORT:=6400}"                      # uses the 100 ports from here
 : "${BALTRADB:=$(dirname "$0")/../bin/baltradb}"
+: "${GENERATOR:=$BALTRADB}"                 # runs the workloads; set it when BALTRADB is an older version
 : "${POSTGRES_BIN:=$(pg_config --bindir 2>/dev/null || true)}"
 : "${POSTGRES_USER:=nobody}"                # runs PostgreSQL if this script runs as root
 : "${DEV_ARGUMENTS:=--query-nodes 1}"
@@ -133,10 +134,20 @@ print_best_results() {
   ' "$RESULTS_DIRECTORY/summary.txt" | awk '{ printf "%-34s %-11s %10d %9.2f %10d %8d %8d\n", $1, $2, $3, $4, $5, $6, $7 }'
 }
 
-# Arguments: benchmark, system, CPU microseconds at the start, operation count, p99, failure count.
+# Waits, for at most 30 s, until a system has finished the background work that follows a load.
+wait_until_idle() {
+  local attempt start_cpu
+  for ((attempt = 0; attempt < 30; attempt++)); do
+    start_cpu=$(get_cpu_microseconds "$1")
+    sleep 1
+    if (($(get_cpu_microseconds "$1") - start_cpu < 200000)); then return; fi
+  done
+}
+
+# Arguments: benchmark, system, CPU microseconds at the start, operation count, throughput, p99, failure count.
 record_closed_loop() {
   local cpu_microseconds=$(($(get_cpu_microseconds "$2") - $3))
-  record_result "$1" "$2" $(($4 / DURATION)) "$5" $((cpu_microseconds / ($4 > 0 ? $4 : 1))) "$6"
+  record_result "$1" "$2" "${5%.*}" "$6" $((cpu_microseconds / ($4 > 0 ? $4 : 1))) "$7"
 }
 
 run_pgbench() {
@@ -146,14 +157,15 @@ run_pgbench() {
   if [[ ! -v loaded[pgbench-$system] ]]; then
     "${pgbench[@]}" --initialize --quiet --scale "$SCALE" > "$log" 2>&1 || fail "loading failed: $(tail -n 5 "$log")"
     loaded[pgbench-$system]=true
+    wait_until_idle "$system"
   fi
   start_cpu=$(get_cpu_microseconds "$system")
   "${pgbench[@]}" --no-vacuum --client "$client_count" --jobs "$CLIENT_THREADS" --time "$DURATION" --scale "$SCALE" \
     --log --log-prefix "$work_directory/latency" --sampling-rate 0.1 "$@" > "$log" 2>&1 || fail "pgbench failed: $(tail -n 5 "$log")"
   p99=$(cut -d ' ' -f 3 "$work_directory"/latency.* | sort -n | awk '{ values[NR] = $1 } END { printf "%.2f", values[int(NR * 0.99)] / 1000 }')
   rm "$work_directory"/latency.*
-  record_closed_loop "$benchmark" "$system" "$start_cpu" "$(awk '/actually processed/ { print $6 }' "$log")" "$p99" \
-    "$(awk '/^number of failed/ { print $5 }' "$log")"
+  record_closed_loop "$benchmark" "$system" "$start_cpu" "$(awk '/actually processed/ { print $6 }' "$log")" \
+    "$(awk '/^tps/ { print $3 }' "$log")" "$p99" "$(awk '/^number of failed/ { print $5 }' "$log")"
 }
 
 run_sysbench() {
@@ -163,11 +175,13 @@ run_sysbench() {
   if [[ ! -v loaded[sysbench-$system] ]]; then
     "${sysbench[@]}" prepare > "$log" 2>&1 || fail "loading failed: $(tail -n 5 "$log")"
     loaded[sysbench-$system]=true
+    wait_until_idle "$system"
   fi
   start_cpu=$(get_cpu_microseconds "$system")
   "${sysbench[@]}" --threads="$client_count" --time="$DURATION" --percentile=99 run > "$log" 2>&1 || fail "sysbench failed: $(tail -n 5 "$log")"
   record_closed_loop "$benchmark" "$system" "$start_cpu" "$(awk '/transactions:/ { print $2 }' "$log")" \
-    "$(awk '/99th percentile/ { print $3 }' "$log")" "$(awk '/ignored errors/ { print $3 }' "$log")"
+    "$(awk -F '[(]' '/transactions:/ { print $2 }' "$log" | cut -d ' ' -f 1)" "$(awk '/99th percentile/ { print $3 }' "$log")" \
+    "$(awk '/ignored errors/ { print $3 }' "$log")"
 }
 
 run_workload() {
@@ -182,7 +196,7 @@ run_workload() {
     for pid in ${server_pids[postgresql]}; do target+=(--postgres-pid "$pid"); done
     if [[ $benchmark == noisy ]]; then target+=(--idle "$POSTGRES_IDLE_DATABASES"); fi
   fi
-  run_client "$BALTRADB" workload "$workload" "$@" "${target[@]}" --output "${log%.log}.json" --plot "${log%.log}.svg" \
+  run_client "$GENERATOR" workload "$workload" "$@" "${target[@]}" --output "${log%.log}.json" --plot "${log%.log}.svg" \
     > "$log" 2> "${log%.log}.progress" || fail "$benchmark failed: $(tail -n 5 "$log" "${log%.log}.progress")"
   # The table's columns are separated by at least two spaces. A phase's CPU time is that of all its operations.
   awk -F '  +' -v benchmark="$benchmark" '
@@ -202,7 +216,7 @@ run_workload() {
 run_wide() {
   [[ -v server_pids[postgresql] && -v server_pids[baltradb] ]] || fail "wide needs both systems in SYSTEMS"
   # shellcheck disable=SC2086
-  run_client "$BALTRADB" workload wide --data-dir "$work_directory/baltradb" --repeats "$ROUNDS" --pg-dump "$POSTGRES_BIN/pg_dump" \
+  run_client "$GENERATOR" workload wide --data-dir "$work_directory/baltradb" --repeats "$ROUNDS" --pg-dump "$POSTGRES_BIN/pg_dump" \
     --peer-url "postgres://$PGUSER@$PGHOST:$POSTGRES_PORT/$PGDATABASE" $WIDE_ARGUMENTS 2> "$RESULTS_DIRECTORY/wide.progress" |
     tee "$RESULTS_DIRECTORY/wide.txt" || fail "wide failed: $(tail -n 5 "$RESULTS_DIRECTORY/wide.progress")"
 }
