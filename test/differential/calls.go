@@ -86,7 +86,7 @@ const (
 // uncomparedFunctions depend on the server, or their cost or precision depends on the platform.
 var uncomparedFunctions = strings.Fields(`version current_database current_user session_user getpgusername pg_backend_pid
 	now transaction_timestamp statement_timestamp current_setting pg_column_size pg_encoding_to_char generate_series array_fill
-	repeat lpad rpad factorial sind cosd tand cotd asind acosd atand atan2d any_value`)
+	inet_client_addr inet_client_port repeat lpad rpad factorial sind cosd tand cotd asind acosd atand atan2d any_value`)
 
 // knownDifferences matches calls that are known to differ from PostgreSQL, and are left out.
 var knownDifferences = regexp.MustCompile(strings.Join([]string{

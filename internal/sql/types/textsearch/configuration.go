@@ -45,7 +45,7 @@ func FindConfiguration(oid uint32) *Configuration {
 // ResolveConfiguration returns the configuration with a possibly qualified and quoted name.
 func ResolveConfiguration(text string) (*Configuration, error) {
 	name := strings.TrimSpace(text)
-	if name == "" {
+	if name == "" || strings.Contains(name, " ") && !strings.ContainsAny(name, `".`) {
 		return nil, sqlstate.Errorf(sqlstate.InvalidName, "invalid name syntax")
 	}
 	if !strings.Contains(name, `"`) {
