@@ -64,3 +64,9 @@ linters:
               desc: workloads see only what a client sees
             - pkg: github.com/baltra/baltradb/internal/sql/
               desc: workloads see only what a client sees
+
+formatters:
+  enable: [goimports]
+  settings:
+    goimports:
+      local-prefixes: [github.com/baltra/baltradb]

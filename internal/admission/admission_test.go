@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/sqlstate"
-	"github.com/stretchr/testify/require"
 )
 
 // manualClock runs callbacks when the test says so.
@@ -114,7 +115,7 @@ func TestStalledSlotIsLentToOtherTenantsOnly(t *testing.T) {
 
 	source.now += stallTimeout
 	scheduler.lendSlotIfStalled()
-	scheduler.handOver(&neighbor, TimeSlice, record("neighbor"))
+	scheduler.transferSlot(&neighbor, TimeSlice, record("neighbor"))
 	require.Equal(t, []string{"stalled", "neighbor", "neighbor"}, grants)
 
 	scheduler.release(&stalled, stallTimeout)

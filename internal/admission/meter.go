@@ -143,7 +143,7 @@ func (m *Meter) check() error {
 
 func (m *Meter) waitForSlot() {
 	if m.hasSlot {
-		m.scheduler.handOver(m.share, m.sliceTime, m.grant)
+		m.scheduler.transferSlot(m.share, m.sliceTime, m.grant)
 	} else {
 		m.scheduler.acquire(m.share, m.grant)
 	}

@@ -149,11 +149,11 @@ func (s *Scheduler) enqueueLocked(share *Share, grant func()) {
 }
 
 // release frees a slot that share used for elapsed.
-func (s *Scheduler) release(share *Share, elapsed time.Duration) { s.handOver(share, elapsed, nil) }
+func (s *Scheduler) release(share *Share, elapsed time.Duration) { s.transferSlot(share, elapsed, nil) }
 
-// handOver passes a slot that share used for elapsed to the least-served waiter. If regrant is not nil, it competes
+// transferSlot passes a slot that share used for elapsed to the least-served waiter. If regrant is not nil, it competes
 // for the slot as one more waiter of share.
-func (s *Scheduler) handOver(share *Share, elapsed time.Duration, regrant func()) {
+func (s *Scheduler) transferSlot(share *Share, elapsed time.Duration, regrant func()) {
 	s.resize()
 	s.mutex.Lock()
 	share.service += elapsed

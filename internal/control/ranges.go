@@ -61,14 +61,14 @@ func (c *Client) ListRanges(ctx context.Context, span keys.Span, limit int) (ran
 	_ = Retry(settleContext, func() error {
 		// Without a directory, the cached map still names the nodes to ask.
 		refreshError := c.router.Refresh(ctx, span)
-		ranges = c.surveyRanges(ctx, members, span, limit)
+		ranges = c.collectRanges(ctx, members, span, limit)
 		return errors.Join(refreshError, checkSettled(ranges, span, limit))
 	})
 	return ranges, context.Cause(ctx)
 }
 
-// surveyRanges asks the nodes that the range map names for span.
-func (c *Client) surveyRanges(ctx context.Context, members []Node, span keys.Span, limit int) []Range {
+// collectRanges asks the nodes that the range map names for span.
+func (c *Client) collectRanges(ctx context.Context, members []Node, span keys.Span, limit int) []Range {
 	routes := c.router.ListRoutes(span)
 	// Twice the limit leaves room for merges that the map does not show yet.
 	if limit > 0 && len(routes) > 2*limit {

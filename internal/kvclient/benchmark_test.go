@@ -3,10 +3,11 @@ package kvclient_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
-	"github.com/stretchr/testify/require"
 )
 
 // These benchmarks cover the coordinator, the leader and one engine, without sockets or replication.

@@ -120,15 +120,15 @@ func (b *writeBuffer) isInEffect(tag recordstore.Tag, before kv.Savepoint) bool 
 
 // findVersion returns the version of key that is in effect before a savepoint, or nil. The next call overwrites it.
 func (b *writeBuffer) findVersion(key []byte, before kv.Savepoint) (*version, error) {
-	return b.keepFound(b.records.Find(key, anyFlags, func(tag recordstore.Tag) bool { return b.isInEffect(tag, before) }))
+	return b.decodeFoundVersion(b.records.Find(key, anyFlags, func(tag recordstore.Tag) bool { return b.isInEffect(tag, before) }))
 }
 
 // findRequired is findVersion, but may miss a condition on disk: verifying it again costs less than reading it.
 func (b *writeBuffer) findRequired(key []byte) (*version, error) {
-	return b.keepFound(b.records.Find(key, writeFlag, func(tag recordstore.Tag) bool { return b.isInEffect(tag, 0) }))
+	return b.decodeFoundVersion(b.records.Find(key, writeFlag, func(tag recordstore.Tag) bool { return b.isInEffect(tag, 0) }))
 }
 
-func (b *writeBuffer) keepFound(record recordstore.Record, err error) (*version, error) {
+func (b *writeBuffer) decodeFoundVersion(record recordstore.Record, err error) (*version, error) {
 	if record == nil {
 		return nil, err
 	}

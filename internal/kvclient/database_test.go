@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -15,8 +18,6 @@ import (
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/stretchr/testify/require"
 )
 
 func countStoredKeys(t *testing.T, cluster *storagetest.Cluster, space keys.Space) (count int) {

@@ -7,10 +7,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
-	"github.com/stretchr/testify/require"
 )
 
 // The pieces of a long scan end between keys, beyond keys and inside gaps. Together they must give each key once, also

@@ -95,7 +95,7 @@ func (b *inputBuffer) readFrame(source io.Reader, kindSize int) ([]byte, error) 
 // fill reads until size bytes are unread.
 func (b *inputBuffer) fill(source io.Reader, size int) error {
 	for b.end-b.start < size {
-		if err := b.makeRoom(size); err != nil {
+		if err := b.reserveSpace(size); err != nil {
 			return err
 		}
 		count, err := source.Read(b.data[b.end:])
@@ -106,9 +106,9 @@ func (b *inputBuffer) fill(source io.Reader, size int) error {
 	return nil
 }
 
-// makeRoom moves the unread bytes to the front of a buffer that has space after them. The buffer doubles if the last
+// reserveSpace moves the unread bytes to the front of a buffer that has space after them. The buffer doubles if the last
 // read filled it, so that a pipeline or a COPY takes few reads.
-func (b *inputBuffer) makeRoom(requiredSize int) error {
+func (b *inputBuffer) reserveSpace(requiredSize int) error {
 	size, unread := len(b.data), b.data[b.start:b.end]
 	switch {
 	case size > maxRetainedBufferSize && requiredSize <= maxRetainedBufferSize:

@@ -54,7 +54,7 @@ func (*textCollector) AppendCompletion(output []byte, _ *sql.Result, _ []byte) [
 func (*textCollector) AppendNotice(output []byte, _ *sqlstate.Error) []byte { return output }
 
 func (*textCollector) AppendRow(output []byte, _ *sql.Result, row []types.Datum) []byte {
-	return append(append(output, row[0].Text()...), 0)
+	return append(append(output, row[0].GetText()...), 0)
 }
 
 func (c *textCollector) Send(output []byte) error {

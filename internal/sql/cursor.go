@@ -79,7 +79,7 @@ func (s *Session) declareCursor(declaration *portal, node *pg.DeclareCursorStmt)
 // addRow charges a row to the tenant directly, because it can outlive the transaction.
 func (c *scrollState) addRow(row []types.Datum) error {
 	const rowOverhead = 24
-	size := int64(rowOverhead + types.RowMemorySize(row))
+	size := int64(rowOverhead + types.GetRowMemorySize(row))
 	if err := c.account.Reserve(size); err != nil {
 		return err
 	}

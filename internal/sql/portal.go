@@ -274,7 +274,7 @@ func (s *Session) decodeArguments(p *portal, parameterTypes []*types.Type) ([]ty
 		case p.prepared.parameterTypes != nil && !p.prepared.parameterTypes[index].Is(expected):
 			return nil, ErrStaleStatement
 		default:
-			parameters[index], err = expected.ParseBinary(types.NewText(argument.Value).Bytes())
+			parameters[index], err = expected.ParseBinary(types.NewText(argument.Value).GetBytes())
 		}
 		if err != nil {
 			located := *sqlstate.Convert(err)

@@ -149,7 +149,7 @@ func (s *Session) formatZoneInterval(text string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	interval := value.Interval()
+	interval := value.GetInterval()
 	if interval.Months != 0 || interval.Days != 0 {
 		return "", sqlstate.Errorf(sqlstate.InvalidParameterValue, `invalid value for parameter "TimeZone": "INTERVAL '%s'"`, text).
 			WithDetail("Cannot specify months or days in time zone interval.")

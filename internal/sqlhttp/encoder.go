@@ -58,7 +58,7 @@ func (e *encoder) appendValue(output []byte, settings *types.Settings, valueType
 	switch family := valueType.Family; {
 	case e.isRawText:
 	case family == types.FamilyBool:
-		return strconv.AppendBool(output, value.Bool())
+		return strconv.AppendBool(output, value.GetBool())
 	case family == types.FamilyJSON, family == types.FamilyJSONB, family == types.FamilyInt && !valueType.Is(types.Int8),
 		family == types.FamilyFloat && json.Valid(e.text): // NaN and the infinities are not JSON numbers.
 		return append(output, e.text...)

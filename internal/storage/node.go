@@ -117,7 +117,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	}
 	select {
 	case <-ctx.Done():
-		n.handOver()
+		n.transferLeaderships()
 		return nil
 	case err := <-n.failures:
 		if errors.Is(err, replica.ErrStaleDisk) {
@@ -211,8 +211,8 @@ func (n *node) openStore(identity control.Identity) (err error) {
 	return err
 }
 
-// handOver lets placement move the leaderships away, as it does for any node that is not available.
-func (n *node) handOver() {
+// transferLeaderships lets placement move the leaderships away, as it does for any node that is not available.
+func (n *node) transferLeaderships() {
 	n.background.Go(func() { n.gossip.UpdateLocal(func(local *membership.Member) { local.IsStopping = true }) })
 	for deadline := time.Now().Add(handoverTimeout); n.controller.HasHandovers(); time.Sleep(handoverPollInterval) {
 		if time.Now().After(deadline) {

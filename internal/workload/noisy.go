@@ -111,7 +111,7 @@ func (n *noisy) measure(ctx context.Context) (*report.Report, error) {
 	if err := n.openTenants(ctx, tenants); err != nil {
 		return nil, err
 	}
-	rangeCount, err := n.notePacking(ctx)
+	rangeCount, err := n.recordPacking(ctx)
 	if err != nil {
 		return nil, err
 	}

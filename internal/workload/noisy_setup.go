@@ -115,8 +115,8 @@ func (n *noisy) readPacking(ctx context.Context) (neighborCount, rangeCount int,
 	return neighborCount, rangeCount, err
 }
 
-// notePacking reports whether the databases still share a range, which the cluster may have split during the setup.
-func (n *noisy) notePacking(ctx context.Context) (rangeCount int, err error) {
+// recordPacking reports whether the databases still share a range, which the cluster may have split during the setup.
+func (n *noisy) recordPacking(ctx context.Context) (rangeCount int, err error) {
 	if n.cluster == nil {
 		return 0, nil
 	}

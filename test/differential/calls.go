@@ -166,7 +166,7 @@ func (g callGenerator) drawArguments(function *builtins.Function, element *types
 				pick(g.Rand, strings.Fields("text int4 bool float8 numeric timestamptz date interval jsonb _int4 bytea")),
 			)
 		case parameter.IsPolymorphic():
-			parameter = element.ArrayType()
+			parameter = element.GetArrayType()
 		}
 		if samples[parameter.Name] == "" || function.Parameters[min(i, len(function.Parameters)-1)].Is(types.AnyEnum) {
 			return nil

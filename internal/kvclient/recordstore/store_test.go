@@ -9,9 +9,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
-	"github.com/stretchr/testify/require"
 )
 
 // makeKey returns keys of three indexes, whose common prefixes end inside and beyond a sort word.

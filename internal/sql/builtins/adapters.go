@@ -23,19 +23,19 @@ func getConversion[T any]() conversion[T] {
 	identity := func(d datum) datum { return d }
 	for _, candidate := range []any{
 		conversion[datum]{identity, identity},
-		conversion[bool]{datum.Bool, types.NewBool},
-		conversion[int64]{datum.Int, types.NewInt},
+		conversion[bool]{datum.GetBool, types.NewBool},
+		conversion[int64]{datum.GetInt, types.NewInt},
 		conversion[int]{getInt, newInt},
-		conversion[float64]{datum.Float, types.NewFloat},
-		conversion[string]{datum.Text, types.NewText},
-		conversion[[]byte]{datum.Bytes, types.NewBytes},
-		conversion[decimal.Decimal]{datum.Numeric, types.NewNumeric},
-		conversion[datetime.Interval]{datum.Interval, types.NewInterval},
-		conversion[jsonb.Value]{datum.JSONB, types.NewJSONB},
-		conversion[netip.Prefix]{datum.Network, types.NewNetwork},
-		conversion[textsearch.Vector]{datum.TSVector, types.NewTSVector},
-		conversion[*textsearch.Query]{datum.TSQuery, types.NewTSQuery},
-		conversion[*types.Array]{unwrap: datum.Array},
+		conversion[float64]{datum.GetFloat, types.NewFloat},
+		conversion[string]{datum.GetText, types.NewText},
+		conversion[[]byte]{datum.GetBytes, types.NewBytes},
+		conversion[decimal.Decimal]{datum.GetNumeric, types.NewNumeric},
+		conversion[datetime.Interval]{datum.GetInterval, types.NewInterval},
+		conversion[jsonb.Value]{datum.GetJSONB, types.NewJSONB},
+		conversion[netip.Prefix]{datum.GetNetwork, types.NewNetwork},
+		conversion[textsearch.Vector]{datum.GetTSVector, types.NewTSVector},
+		conversion[*textsearch.Query]{datum.GetTSQuery, types.NewTSQuery},
+		conversion[*types.Array]{unwrap: datum.GetArray},
 	} {
 		if match, isMatch := candidate.(conversion[T]); isMatch {
 			return match
@@ -44,28 +44,28 @@ func getConversion[T any]() conversion[T] {
 	panic(fmt.Sprintf("no Datum conversion for %T", *new(T)))
 }
 
-func getInt(d datum) int { return int(d.Int()) }
+func getInt(d datum) int { return int(d.GetInt()) }
 
 func newInt(value int) datum { return types.NewInt(int64(value)) }
 
-func constant(value datum) Implementation {
-	return scalar(func(*Context, []datum) (datum, error) { return value, nil })
+func adaptConstant(value datum) Implementation {
+	return adaptScalar(func(*Context, []datum) (datum, error) { return value, nil })
 }
 
-func scalar(eval ScalarFunc) Implementation { return Implementation{Eval: eval} }
+func adaptScalar(eval ScalarFunc) Implementation { return Implementation{Eval: eval} }
 
-func rows(start RowsFunc) Implementation { return Implementation{Rows: start} }
+func adaptRows(start RowsFunc) Implementation { return Implementation{Rows: start} }
 
-func nullary[R any](compute func(*Context) (R, error)) Implementation {
+func adaptNullary[R any](compute func(*Context) (R, error)) Implementation {
 	result := getConversion[R]()
-	return scalar(func(ctx *Context, _ []datum) (datum, error) {
+	return adaptScalar(func(ctx *Context, _ []datum) (datum, error) {
 		value, err := compute(ctx)
 		return result.wrap(value), err
 	})
 }
 
-// unary and binary adapt a function that needs the context.
-func unary[A, R any](compute func(*Context, A) (R, error)) Implementation {
+// adaptUnary and binary adapt a function that needs the context.
+func adaptUnary[A, R any](compute func(*Context, A) (R, error)) Implementation {
 	if direct, isDirect := any(compute).(func(*Context, datum) (datum, error)); isDirect {
 		return Implementation{Unary: direct}
 	}
@@ -76,7 +76,7 @@ func unary[A, R any](compute func(*Context, A) (R, error)) Implementation {
 	}}
 }
 
-func binary[A, B, R any](compute func(*Context, A, B) (R, error)) Implementation {
+func adaptBinary[A, B, R any](compute func(*Context, A, B) (R, error)) Implementation {
 	if direct, isDirect := any(compute).(func(*Context, datum, datum) (datum, error)); isDirect {
 		return Implementation{Binary: direct}
 	}
@@ -87,52 +87,52 @@ func binary[A, B, R any](compute func(*Context, A, B) (R, error)) Implementation
 	}}
 }
 
-func ternary[A, B, C, R any](compute func(*Context, A, B, C) (R, error)) Implementation {
+func adaptTernary[A, B, C, R any](compute func(*Context, A, B, C) (R, error)) Implementation {
 	first, second, third, result := getConversion[A](), getConversion[B](), getConversion[C](), getConversion[R]()
-	return scalar(func(ctx *Context, args []datum) (datum, error) {
+	return adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 		value, err := compute(ctx, first.unwrap(args[0]), second.unwrap(args[1]), third.unwrap(args[2]))
 		return result.wrap(value), err
 	})
 }
 
-// fallible1 and fallible2 adapt a function that can fail and needs no context.
-func fallible1[A, R any](compute func(A) (R, error)) Implementation {
-	return unary(func(_ *Context, a A) (R, error) { return compute(a) })
+// adaptFallibleUnary and adaptFallibleBinary adapt a function that can fail and needs no context.
+func adaptFallibleUnary[A, R any](compute func(A) (R, error)) Implementation {
+	return adaptUnary(func(_ *Context, a A) (R, error) { return compute(a) })
 }
 
-func fallible2[A, B, R any](compute func(A, B) (R, error)) Implementation {
-	return binary(func(_ *Context, a A, b B) (R, error) { return compute(a, b) })
+func adaptFallibleBinary[A, B, R any](compute func(A, B) (R, error)) Implementation {
+	return adaptBinary(func(_ *Context, a A, b B) (R, error) { return compute(a, b) })
 }
 
-// pure1 and pure2 adapt a function that cannot fail.
-func pure1[A, R any](compute func(A) R) Implementation {
-	return unary(func(_ *Context, a A) (R, error) { return compute(a), nil })
+// adaptPureUnary and adaptPureBinary adapt a function that cannot fail.
+func adaptPureUnary[A, R any](compute func(A) R) Implementation {
+	return adaptUnary(func(_ *Context, a A) (R, error) { return compute(a), nil })
 }
 
-func pure2[A, B, R any](compute func(A, B) R) Implementation {
-	return binary(func(_ *Context, a A, b B) (R, error) { return compute(a, b), nil })
+func adaptPureBinary[A, B, R any](compute func(A, B) R) Implementation {
+	return adaptBinary(func(_ *Context, a A, b B) (R, error) { return compute(a, b), nil })
 }
 
-var passThrough = pure1(func(d datum) datum { return d })
+var passThrough = adaptPureUnary(func(d datum) datum { return d })
 
 // swapArguments returns the commutator of a binary implementation.
 func swapArguments(implementation Implementation) Implementation {
-	return binary(func(ctx *Context, a, b datum) (datum, error) { return implementation.Binary(ctx, b, a) })
+	return adaptBinary(func(ctx *Context, a, b datum) (datum, error) { return implementation.Binary(ctx, b, a) })
 }
 
-// negate returns the negator of a binary predicate.
-func negate(implementation Implementation) Implementation {
-	return binary(func(ctx *Context, a, b datum) (datum, error) {
+// negatePredicate returns the negator of a binary predicate.
+func negatePredicate(implementation Implementation) Implementation {
+	return adaptBinary(func(ctx *Context, a, b datum) (datum, error) {
 		result, err := implementation.Binary(ctx, a, b)
-		return types.NewBool(!result.Bool()), err
+		return types.NewBool(!result.GetBool()), err
 	})
 }
 
 // typedFunc evaluates a function of types.Any parameters. getType returns the type of args[index].
 type typedFunc func(ctx *Context, args []datum, getType func(index int) *sqlType) (datum, error)
 
-// variadicAny specializes a function whose last parameter is "variadic any".
-func variadicAny(eval typedFunc) func(call *Call) Implementation {
+// adaptVariadic specializes a function whose last parameter is "variadic any".
+func adaptVariadic(eval typedFunc) func(call *Call) Implementation {
 	return func(call *Call) Implementation {
 		last := len(call.ArgumentTypes) - 1
 		getType := func(index int) *sqlType {
@@ -141,11 +141,11 @@ func variadicAny(eval typedFunc) func(call *Call) Implementation {
 			}
 			return call.ArgumentTypes[index]
 		}
-		return scalar(func(ctx *Context, args []datum) (datum, error) {
+		return adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 			if call.spreadsArray {
 				switch {
 				case !args[last].IsNull():
-					args = append(args[:last:last], args[last].Array().Elements...)
+					args = append(args[:last:last], args[last].GetArray().Elements...)
 				case call.Function.Name == "format": // It alone takes NULL for an empty list.
 					args = args[:last]
 				default:

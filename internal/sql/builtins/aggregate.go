@@ -10,12 +10,12 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-func aggregate(newAggregator func() Aggregator) Implementation {
+func adaptAggregate(newAggregator func() Aggregator) Implementation {
 	return Implementation{NewAggregator: newAggregator}
 }
 
 func registerAggregates(r *registry) {
-	newCounter := aggregate(func() Aggregator { return new(counter) })
+	newCounter := adaptAggregate(func() Aggregator { return new(counter) })
 	r.add("count() int8", newCounter)
 	r.add("count(any) int8", newCounter)
 	for _, name := range []string{"int2", "int4", "int8", "float4", "float8", "numeric", "text", "bpchar", "oid", "date",
@@ -24,17 +24,17 @@ func registerAggregates(r *registry) {
 		r.addComparing("min"+signature, Function{Kind: KindAggregate}, selectExtreme(-1))
 		r.addComparing("max"+signature, Function{Kind: KindAggregate}, selectExtreme(1))
 	}
-	r.add("any_value(anyelement) anyelement", fold(pure2(func(first, _ datum) datum { return first })))
-	r.add("bool_and every(bool) bool", fold(pure2(func(a, b bool) bool { return a && b })))
-	r.add("bool_or(bool) bool", fold(pure2(func(a, b bool) bool { return a || b })))
+	r.add("any_value(anyelement) anyelement", fold(adaptPureBinary(func(first, _ datum) datum { return first })))
+	r.add("bool_and every(bool) bool", fold(adaptPureBinary(func(a, b bool) bool { return a && b })))
+	r.add("bool_or(bool) bool", fold(adaptPureBinary(func(a, b bool) bool { return a || b })))
 	for _, t := range integerTypes {
 		signature := fmt.Sprintf("(%[1]s) %[1]s", t.Name)
-		r.add("bit_and"+signature, fold(pure2(func(a, b int64) int64 { return a & b })))
-		r.add("bit_or"+signature, fold(pure2(func(a, b int64) int64 { return a | b })))
-		r.add("bit_xor"+signature, fold(pure2(func(a, b int64) int64 { return a ^ b })))
+		r.add("bit_and"+signature, fold(adaptPureBinary(func(a, b int64) int64 { return a & b })))
+		r.add("bit_or"+signature, fold(adaptPureBinary(func(a, b int64) int64 { return a | b })))
+		r.add("bit_xor"+signature, fold(adaptPureBinary(func(a, b int64) int64 { return a ^ b })))
 	}
 	registerSums(r)
-	newJoiner := aggregate(func() Aggregator { return new(stringJoiner) })
+	newJoiner := adaptAggregate(func() Aggregator { return new(stringJoiner) })
 	r.add("string_agg(text, text) text nullable", newJoiner)
 	r.add("string_agg(bytea, bytea) bytea nullable", newJoiner)
 	r.add("array_agg(anynonarray) anyarray nullable", collect(func(_ *Context, values []datum) (datum, error) {
@@ -44,22 +44,22 @@ func registerAggregates(r *registry) {
 }
 
 func registerSums(r *registry) {
-	newIntegerSum := aggregate(func() Aggregator { return new(integerSum) })
+	newIntegerSum := adaptAggregate(func() Aggregator { return new(integerSum) })
 	r.add("sum(int2) int8", newIntegerSum)
 	r.add("sum(int4) int8", newIntegerSum)
-	r.add("sum(float4) float4", fold(fallible2(narrowResult(addFloats))))
-	r.add("sum(float8) float8", fold(fallible2(addFloats)))
-	r.add("sum(interval) interval", fold(fallible2(datetime.Interval.Add)))
+	r.add("sum(float4) float4", fold(adaptFallibleBinary(narrowResult(addFloats))))
+	r.add("sum(float8) float8", fold(adaptFallibleBinary(addFloats)))
+	r.add("sum(interval) interval", fold(adaptFallibleBinary(datetime.Interval.Add)))
 	for _, name := range []string{"int8", "numeric"} {
-		r.add("sum("+name+") numeric", aggregate(func() Aggregator { return &numericSum{isInteger: name != "numeric"} }))
+		r.add("sum("+name+") numeric", adaptAggregate(func() Aggregator { return &numericSum{isInteger: name != "numeric"} }))
 	}
 	for _, name := range []string{"int2", "int4", "int8", "numeric"} {
-		r.add("avg("+name+") numeric", aggregate(func() Aggregator {
+		r.add("avg("+name+") numeric", adaptAggregate(func() Aggregator {
 			return &numericSum{isInteger: name != "numeric", isAverage: true}
 		}))
 	}
-	r.add("avg(interval) interval", average(fallible2(datetime.Interval.Add),
-		fallible2(func(sum datetime.Interval, count int64) (datetime.Interval, error) { return sum.Divide(float64(count)) })))
+	r.add("avg(interval) interval", makeAverage(adaptFallibleBinary(datetime.Interval.Add),
+		adaptFallibleBinary(func(sum datetime.Interval, count int64) (datetime.Interval, error) { return sum.Divide(float64(count)) })))
 }
 
 type counter int64
@@ -69,7 +69,7 @@ func (c *counter) Add(*Context, []datum) error {
 	return nil
 }
 
-func (c *counter) Result(*Context) (datum, error) { return types.NewInt(int64(*c)), nil }
+func (c *counter) GetResult(*Context) (datum, error) { return types.NewInt(int64(*c)), nil }
 
 // reducer starts with the first value, and combines each further value with its state.
 type reducer struct {
@@ -79,10 +79,10 @@ type reducer struct {
 	finish  BinaryFunc // Receives the state and the count; nil returns the state.
 }
 
-func fold(combine Implementation) Implementation { return average(combine, Implementation{}) }
+func fold(combine Implementation) Implementation { return makeAverage(combine, Implementation{}) }
 
-func average(combine, divide Implementation) Implementation {
-	return aggregate(func() Aggregator { return &reducer{combine: combine.Binary, finish: divide.Binary} })
+func makeAverage(combine, divide Implementation) Implementation {
+	return adaptAggregate(func() Aggregator { return &reducer{combine: combine.Binary, finish: divide.Binary} })
 }
 
 func (r *reducer) Add(ctx *Context, args []datum) (err error) {
@@ -94,7 +94,7 @@ func (r *reducer) Add(ctx *Context, args []datum) (err error) {
 	return err
 }
 
-func (r *reducer) Result(ctx *Context) (datum, error) {
+func (r *reducer) GetResult(ctx *Context) (datum, error) {
 	if r.finish == nil || r.count == 0 {
 		return r.state, nil
 	}
@@ -105,7 +105,7 @@ func (r *reducer) Result(ctx *Context) (datum, error) {
 func selectExtreme(direction int) func(call *Call) Implementation {
 	return func(call *Call) Implementation {
 		compare := call.ArgumentTypes[0].GetComparator()
-		return aggregate(func() Aggregator { return &extreme{compare: compare, direction: direction} })
+		return adaptAggregate(func() Aggregator { return &extreme{compare: compare, direction: direction} })
 	}
 }
 
@@ -121,13 +121,13 @@ func (e *extreme) Add(ctx *Context, args []datum) error {
 		e.best = args[0].Clone()
 		return ctx.Meter.Grow(e.best.GetShallowSize())
 	}
-	if order := e.compare(e.best, args[0]); order != e.direction && (order != 0 || !types.Identical(e.best, args[0])) {
+	if order := e.compare(e.best, args[0]); order != e.direction && (order != 0 || !types.AreIdentical(e.best, args[0])) {
 		e.best = args[0].Clone()
 	}
 	return nil
 }
 
-func (e *extreme) Result(*Context) (datum, error) { return e.best, nil }
+func (e *extreme) GetResult(*Context) (datum, error) { return e.best, nil }
 
 // integerSum is the sum of smallints or integers.
 type integerSum struct {
@@ -138,15 +138,15 @@ type integerSum struct {
 func (s *integerSum) Add(ctx *Context, args []datum) error {
 	const safeMagnitude = 1 << 62
 	if s.hasValue = true; -safeMagnitude < s.sum && s.sum < safeMagnitude {
-		s.sum += args[0].Int()
+		s.sum += args[0].GetInt()
 		return nil
 	}
 	sum, err := getIntegerRange(types.Int8).add(ctx, types.NewInt(s.sum), args[0])
-	s.sum = sum.Int()
+	s.sum = sum.GetInt()
 	return err
 }
 
-func (s *integerSum) Result(*Context) (datum, error) {
+func (s *integerSum) GetResult(*Context) (datum, error) {
 	if !s.hasValue {
 		return types.Null, nil
 	}
@@ -162,9 +162,9 @@ type numericSum struct {
 
 func getExactValue(value datum, isInteger bool) decimal.Decimal {
 	if isInteger {
-		return decimal.FromInt(value.Int())
+		return decimal.FromInt(value.GetInt())
 	}
-	return value.Numeric()
+	return value.GetNumeric()
 }
 
 func (s *numericSum) Add(_ *Context, args []datum) (err error) {
@@ -173,7 +173,7 @@ func (s *numericSum) Add(_ *Context, args []datum) (err error) {
 	return err
 }
 
-func (s *numericSum) Result(*Context) (datum, error) {
+func (s *numericSum) GetResult(*Context) (datum, error) {
 	switch {
 	case s.count == 0:
 		return types.Null, nil
@@ -210,13 +210,13 @@ func (j *stringJoiner) Add(ctx *Context, args []datum) error {
 		return nil
 	}
 	if j.hasValue {
-		j.content = append(j.content, args[1].Text()...)
+		j.content = append(j.content, args[1].GetText()...)
 	}
-	j.content, j.hasValue = append(j.content, args[0].Text()...), true
+	j.content, j.hasValue = append(j.content, args[0].GetText()...), true
 	return j.charge(ctx)
 }
 
-func (j *stringJoiner) Result(*Context) (datum, error) {
+func (j *stringJoiner) GetResult(*Context) (datum, error) {
 	if !j.hasValue {
 		return types.Null, nil
 	}
@@ -230,17 +230,17 @@ type collector struct {
 }
 
 func collect(finish ScalarFunc) Implementation {
-	return aggregate(func() Aggregator { return &collector{finish: finish} })
+	return adaptAggregate(func() Aggregator { return &collector{finish: finish} })
 }
 
 func (c *collector) Add(ctx *Context, args []datum) error {
 	for _, value := range args {
 		c.values = append(c.values, value.Clone())
 	}
-	return ctx.Meter.Grow(types.RowMemorySize(args))
+	return ctx.Meter.Grow(types.GetRowMemorySize(args))
 }
 
-func (c *collector) Result(ctx *Context) (datum, error) {
+func (c *collector) GetResult(ctx *Context) (datum, error) {
 	if len(c.values) == 0 {
 		return types.Null, nil
 	}
@@ -254,7 +254,7 @@ func stackAccumulatedArrays(_ *Context, arrays []datum) (datum, error) {
 			return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "cannot accumulate null arrays")
 		case i == 0 && isEmptyArray(array):
 			return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot accumulate empty arrays")
-		case !slices.Equal(array.Array().Dimensions, arrays[0].Array().Dimensions):
+		case !slices.Equal(array.GetArray().Dimensions, arrays[0].GetArray().Dimensions):
 			return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot accumulate arrays of different dimensionality")
 		}
 	}

@@ -12,31 +12,31 @@ import (
 func registerArrays(r *registry) {
 	registerArrayShape(r)
 	registerArraySearch(r)
-	r.add("|| array_cat(anycompatiblearray, anycompatiblearray) anycompatiblearray nullable", binary(concatenateArrays))
+	r.add("|| array_cat(anycompatiblearray, anycompatiblearray) anycompatiblearray nullable", adaptBinary(concatenateArrays))
 	r.add("|| array_append(anycompatiblearray, anycompatible) anycompatiblearray nullable",
-		binary(func(ctx *Context, array, element datum) (datum, error) {
+		adaptBinary(func(ctx *Context, array, element datum) (datum, error) {
 			return insertElement(ctx, array, element, true)
 		}))
 	r.add("|| array_prepend(anycompatible, anycompatiblearray) anycompatiblearray nullable",
-		binary(func(ctx *Context, element, array datum) (datum, error) {
+		adaptBinary(func(ctx *Context, element, array datum) (datum, error) {
 			return insertElement(ctx, array, element, false)
 		}))
-	r.add("array_fill(anyelement, int4[]) anyarray nullable", scalar(fillArray))
-	r.add("array_fill(anyelement, int4[], int4[]) anyarray nullable", scalar(fillArray))
+	r.add("array_fill(anyelement, int4[]) anyarray nullable", adaptScalar(fillArray))
+	r.add("array_fill(anyelement, int4[], int4[]) anyarray nullable", adaptScalar(fillArray))
 	r.addGeneric("trim_array(anyarray, int4) anyarray", func(call *Call) Implementation {
-		return fallible2(func(array datum, count int) (datum, error) {
+		return adaptFallibleBinary(func(array datum, count int) (datum, error) {
 			length := countItems(call.ArgumentTypes[0], array)
 			if count < 0 || count > length {
 				return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError,
 					"number of elements to trim must be between 0 and %d", length)
 			}
-			return selectItems(array.Array(), length-count, false, func(index int) int { return index }), nil
+			return selectItems(array.GetArray(), length-count, false, func(index int) int { return index }), nil
 		})
 	})
 	r.addGeneric("array_shuffle(anyarray) anyarray volatile", specializeSample)
 	r.addGeneric("array_sample(anyarray, int4) anyarray volatile", specializeSample)
-	r.add("unnest(anyarray) setof anyelement", rows(func(_ *Context, args []datum) (RowIterator, error) {
-		return iterateValues(args[0].Array().Elements), nil
+	r.add("unnest(anyarray) setof anyelement", adaptRows(func(_ *Context, args []datum) (RowIterator, error) {
+		return iterateValues(args[0].GetArray().Elements), nil
 	}))
 	r.addGeneric("array_to_string(anyarray, text) text stable", specializeJoin)
 	r.addGeneric("array_to_string(anyarray, text, text) text stable nullable", specializeJoin)
@@ -47,14 +47,14 @@ func registerArrays(r *registry) {
 
 // addSplitter registers the functions prefix_array and prefix_table. split returns nil for a NULL array.
 func (r *registry) addSplitter(prefix, parameters, flags string, split func(ctx *Context, args []datum) ([]datum, error)) {
-	r.add(prefix+"_array"+parameters+" text[]"+flags, scalar(func(ctx *Context, args []datum) (datum, error) {
+	r.add(prefix+"_array"+parameters+" text[]"+flags, adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 		parts, err := split(ctx, args)
 		if parts == nil {
 			return types.Null, err
 		}
 		return types.NewArray(parts), err
 	}))
-	r.add(prefix+"_table"+parameters+" setof text"+flags, rows(func(ctx *Context, args []datum) (RowIterator, error) {
+	r.add(prefix+"_table"+parameters+" setof text"+flags, adaptRows(func(ctx *Context, args []datum) (RowIterator, error) {
 		parts, err := split(ctx, args)
 		if err != nil {
 			return nil, err
@@ -65,7 +65,7 @@ func (r *registry) addSplitter(prefix, parameters, flags string, split func(ctx 
 
 func registerArrayShape(r *registry) {
 	describe := func(get func(types.Dimension) int) Implementation {
-		return pure2(func(array *types.Array, dimension int) datum {
+		return adaptPureBinary(func(array *types.Array, dimension int) datum {
 			if dimension < 1 || dimension > len(array.Dimensions) {
 				return types.Null
 			}
@@ -75,25 +75,25 @@ func registerArrayShape(r *registry) {
 	r.add("array_length(anyarray, int4) int4", describe(func(dimension types.Dimension) int { return dimension.Length }))
 	r.add("array_lower(anyarray, int4) int4", describe(func(dimension types.Dimension) int { return dimension.LowerBound }))
 	r.add("array_upper(anyarray, int4) int4", describe(types.Dimension.GetUpperBound))
-	r.add("cardinality(anyarray) int4", pure1(func(array *types.Array) int { return len(array.Elements) }))
-	r.add("array_ndims(anyarray) int4", pure1(func(array *types.Array) datum {
+	r.add("cardinality(anyarray) int4", adaptPureUnary(func(array *types.Array) int { return len(array.Elements) }))
+	r.add("array_ndims(anyarray) int4", adaptPureUnary(func(array *types.Array) datum {
 		if len(array.Elements) == 0 {
 			return types.Null
 		}
 		return newInt(len(array.Dimensions))
 	}))
-	r.add("array_dims(anyarray) text", pure1(func(array *types.Array) datum {
+	r.add("array_dims(anyarray) text", adaptPureUnary(func(array *types.Array) datum {
 		if len(array.Elements) == 0 {
 			return types.Null
 		}
 		return types.NewBytes(array.AppendBounds(nil))
 	}))
-	r.add("generate_subscripts(anyarray, int4, bool = false) setof int4", rows(func(_ *Context, args []datum) (RowIterator, error) {
+	r.add("generate_subscripts(anyarray, int4, bool = false) setof int4", adaptRows(func(_ *Context, args []datum) (RowIterator, error) {
 		var dimension types.Dimension
-		if dimensions, number := args[0].Array().Dimensions, getInt(args[1]); number >= 1 && number <= len(dimensions) {
+		if dimensions, number := args[0].GetArray().Dimensions, getInt(args[1]); number >= 1 && number <= len(dimensions) {
 			dimension = dimensions[number-1]
 		}
-		isReversed := args[2].Bool()
+		isReversed := args[2].GetBool()
 		return iterateIndexes(dimension.Length, func(index int, row []datum) error {
 			if row[0] = newInt(dimension.LowerBound + index); isReversed {
 				row[0] = newInt(dimension.GetUpperBound() - index)
@@ -103,7 +103,7 @@ func registerArrayShape(r *registry) {
 	}))
 }
 
-func isEmptyArray(array datum) bool { return array.IsNull() || len(array.Array().Elements) == 0 }
+func isEmptyArray(array datum) bool { return array.IsNull() || len(array.GetArray().Elements) == 0 }
 
 // joinElements returns an array of the concatenated parts, in the given shape.
 func joinElements(ctx *Context, dimensions []types.Dimension, parts ...[]datum) (datum, error) {
@@ -121,7 +121,7 @@ func insertElement(ctx *Context, array, element datum, atEnd bool) (datum, error
 	if isEmptyArray(array) {
 		return types.NewArray([]datum{element}), nil
 	}
-	old := array.Array()
+	old := array.GetArray()
 	if len(old.Dimensions) > 1 {
 		return types.Null, sqlstate.Errorf(sqlstate.DataException, "argument must be empty or one-dimensional array")
 	}
@@ -139,7 +139,7 @@ func concatenateArrays(ctx *Context, a, b datum) (datum, error) {
 	case isEmptyArray(a):
 		return b, nil
 	}
-	outer, inner := a.Array().Dimensions, b.Array().Dimensions
+	outer, inner := a.GetArray().Dimensions, b.GetArray().Dimensions
 	if len(outer) < len(inner) {
 		outer, inner = inner, outer
 	}
@@ -151,7 +151,7 @@ func concatenateArrays(ctx *Context, a, b datum) (datum, error) {
 		return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot concatenate incompatible arrays").
 			WithDetail("Arrays with differing dimensions are not compatible for concatenation.")
 	}
-	return joinElements(ctx, dimensions, a.Array().Elements, b.Array().Elements)
+	return joinElements(ctx, dimensions, a.GetArray().Elements, b.GetArray().Elements)
 }
 
 func fillArray(ctx *Context, args []datum) (datum, error) {
@@ -159,21 +159,21 @@ func fillArray(ctx *Context, args []datum) (datum, error) {
 		switch {
 		case bounds.IsNull():
 			return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "dimension array or low bound array cannot be null")
-		case len(bounds.Array().Dimensions) > 1 || len(bounds.Array().Elements) != len(args[1].Array().Elements):
+		case len(bounds.GetArray().Dimensions) > 1 || len(bounds.GetArray().Elements) != len(args[1].GetArray().Elements):
 			return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "wrong number of array subscripts")
-		case bounds.Array().HasNull():
+		case bounds.GetArray().HasNull():
 			return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "dimension values cannot be null")
 		}
 	}
-	dimensions := make([]types.Dimension, len(args[1].Array().Elements))
-	for i, length := range args[1].Array().Elements {
+	dimensions := make([]types.Dimension, len(args[1].GetArray().Elements))
+	for i, length := range args[1].GetArray().Elements {
 		if dimensions[i] = (types.Dimension{Length: getInt(length), LowerBound: 1}); len(args) > 2 {
-			dimensions[i].LowerBound = getInt(args[2].Array().Elements[i])
+			dimensions[i].LowerBound = getInt(args[2].GetArray().Elements[i])
 		}
 	}
 	count, err := types.CountElements(dimensions)
 	if err == nil {
-		err = ctx.checkAllocation(count * args[0].MemorySize())
+		err = ctx.checkAllocation(count * args[0].GetMemorySize())
 	}
 	if err != nil {
 		return types.Null, err
@@ -198,7 +198,7 @@ func selectItems(array *types.Array, count int, keepsBound bool, getSource func(
 }
 
 func specializeSample(call *Call) Implementation {
-	return scalar(func(_ *Context, args []datum) (datum, error) {
+	return adaptScalar(func(_ *Context, args []datum) (datum, error) {
 		order := rand.Perm(countItems(call.ArgumentTypes[0], args[0]))
 		count := len(order)
 		if len(args) > 1 {
@@ -206,20 +206,20 @@ func specializeSample(call *Call) Implementation {
 				return types.Null, sqlstate.Errorf(sqlstate.InvalidParameterValue, "sample size must be between 0 and %d", len(order))
 			}
 		}
-		return selectItems(args[0].Array(), count, len(args) == 1, func(index int) int { return order[index] }), nil
+		return selectItems(args[0].GetArray(), count, len(args) == 1, func(index int) int { return order[index] }), nil
 	})
 }
 
 // specializeJoin is array_to_string(array, delimiter [, null_string]).
 func specializeJoin(call *Call) Implementation {
 	elementType := call.ArgumentTypes[0].Element
-	return scalar(func(ctx *Context, args []datum) (datum, error) {
+	return adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 		if args[0].IsNull() || args[1].IsNull() {
 			return types.Null, nil
 		}
-		elements := args[0].Array().Elements
+		elements := args[0].GetArray().Elements
 		if len(args) == 2 || args[2].IsNull() {
-			return joinValues(ctx, args[1].Text(), elements, func(int) *sqlType { return elementType })
+			return joinValues(ctx, args[1].GetText(), elements, func(int) *sqlType { return elementType })
 		}
 		texts := slices.Repeat(args[2:], len(elements))
 		for i, element := range elements {
@@ -227,13 +227,13 @@ func specializeJoin(call *Call) Implementation {
 				texts[i] = types.NewText(elementType.FormatText(&ctx.Settings, element))
 			}
 		}
-		return joinValues(ctx, args[1].Text(), texts, func(int) *sqlType { return types.Text })
+		return joinValues(ctx, args[1].GetText(), texts, func(int) *sqlType { return types.Text })
 	})
 }
 
 // splitString is string_to_array(text, delimiter [, null_string]). A NULL delimiter separates all characters.
 func splitString(ctx *Context, args []datum) ([]datum, error) {
-	text, delimiter := args[0].Text(), args[1].Text()
+	text, delimiter := args[0].GetText(), args[1].GetText()
 	if args[0].IsNull() {
 		return nil, nil
 	}
@@ -246,7 +246,7 @@ func splitString(ctx *Context, args []datum) ([]datum, error) {
 	}
 	parts := make([]datum, 0, count)
 	for part := range sequence {
-		if parts = append(parts, types.NewText(part)); len(args) > 2 && !args[2].IsNull() && part == args[2].Text() {
+		if parts = append(parts, types.NewText(part)); len(args) > 2 && !args[2].IsNull() && part == args[2].GetText() {
 			parts[len(parts)-1] = types.Null
 		}
 	}

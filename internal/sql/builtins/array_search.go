@@ -15,7 +15,7 @@ func registerArraySearch(r *registry) {
 	add := func(signature string, eval elementFunc) {
 		r.insert(signature, Function{Specialize: func(call *Call) (Implementation, error) {
 			elementType := call.ArgumentTypes[0].Element
-			return scalar(func(_ *Context, args []datum) (datum, error) {
+			return adaptScalar(func(_ *Context, args []datum) (datum, error) {
 				if args[0].IsNull() {
 					return types.Null, nil
 				}
@@ -24,27 +24,27 @@ func registerArraySearch(r *registry) {
 		}})
 	}
 	add("@>(anyarray, anyarray) bool", func(elementType *sqlType, args []datum) (datum, error) {
-		return types.NewBool(!findMembership(elementType, args[0].Array(), args[1].Array(), false)), nil
+		return types.NewBool(!findMembership(elementType, args[0].GetArray(), args[1].GetArray(), false)), nil
 	})
 	add("<@(anyarray, anyarray) bool", func(elementType *sqlType, args []datum) (datum, error) {
-		return types.NewBool(!findMembership(elementType, args[1].Array(), args[0].Array(), false)), nil
+		return types.NewBool(!findMembership(elementType, args[1].GetArray(), args[0].GetArray(), false)), nil
 	})
 	add("&&(anyarray, anyarray) bool", func(elementType *sqlType, args []datum) (datum, error) {
-		return types.NewBool(findMembership(elementType, args[0].Array(), args[1].Array(), true)), nil
+		return types.NewBool(findMembership(elementType, args[0].GetArray(), args[1].GetArray(), true)), nil
 	})
 	add("array_position(anycompatiblearray, anycompatible) int4 nullable", findFirstPosition)
 	add("array_position(anycompatiblearray, anycompatible, int4) int4 nullable", findFirstPosition)
 	add(
 		"array_positions(anycompatiblearray, anycompatible) int4[] nullable",
 		func(elementType *sqlType, args []datum) (datum, error) {
-			positions, err := findPositions(elementType, args[0].Array(), args[1])
+			positions, err := findPositions(elementType, args[0].GetArray(), args[1])
 			return types.NewArray(positions), err
 		},
 	)
 	add("array_remove(anycompatiblearray, anycompatible) anycompatiblearray nullable", removeElements)
 	add("array_replace(anycompatiblearray, anycompatible, anycompatible) anycompatiblearray nullable", replaceElements)
 	r.addGeneric("width_bucket(anycompatible, anycompatiblearray) int4", func(call *Call) Implementation {
-		return fallible2(func(operand datum, thresholds *types.Array) (int, error) {
+		return adaptFallibleBinary(func(operand datum, thresholds *types.Array) (int, error) {
 			if err := checkOneDimensional(thresholds); err != nil {
 				return 0, err
 			}
@@ -93,12 +93,12 @@ func findPositions(elementType *sqlType, array *types.Array, expected datum) (po
 }
 
 func findFirstPosition(elementType *sqlType, args []datum) (datum, error) {
-	if len(args) > 2 && args[2].IsNull() && len(args[0].Array().Dimensions) == 1 {
+	if len(args) > 2 && args[2].IsNull() && len(args[0].GetArray().Dimensions) == 1 {
 		return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "initial position must not be null")
 	}
-	positions, err := findPositions(elementType, args[0].Array(), args[1])
+	positions, err := findPositions(elementType, args[0].GetArray(), args[1])
 	for _, position := range positions {
-		if len(args) == 2 || position.Int() >= args[2].Int() {
+		if len(args) == 2 || position.GetInt() >= args[2].GetInt() {
 			return position, nil
 		}
 	}
@@ -106,7 +106,7 @@ func findFirstPosition(elementType *sqlType, args []datum) (datum, error) {
 }
 
 func removeElements(elementType *sqlType, args []datum) (datum, error) {
-	array := args[0].Array()
+	array := args[0].GetArray()
 	switch len(array.Dimensions) {
 	case 0:
 		return args[0], nil
@@ -118,7 +118,7 @@ func removeElements(elementType *sqlType, args []datum) (datum, error) {
 }
 
 func replaceElements(elementType *sqlType, args []datum) (datum, error) {
-	elements, size := slices.Clone(args[0].Array().Elements), 0
+	elements, size := slices.Clone(args[0].GetArray().Elements), 0
 	for i, element := range elements {
 		if elementType.CompareNullable(element, args[1]) == 0 {
 			elements[i], size = args[2], size+args[2].GetShallowSize()
@@ -127,5 +127,5 @@ func replaceElements(elementType *sqlType, args []datum) (datum, error) {
 	if size > types.MaxValueSize {
 		return types.Null, types.NewValueSizeError()
 	}
-	return types.NewShapedArray(elements, args[0].Array().Dimensions), nil
+	return types.NewShapedArray(elements, args[0].GetArray().Dimensions), nil
 }

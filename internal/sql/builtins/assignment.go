@@ -28,12 +28,12 @@ func setArrayElement(array types.Datum, subscripts []types.Datum, element types.
 	if err != nil {
 		return types.Null, err
 	}
-	return array.Array().WithElement(indexes, element)
+	return array.GetArray().WithElement(indexes, element)
 }
 
 // NewArrayAssignmentCall returns the call that takes an array and its subscripts, or the two bounds of each if isSlice.
 func NewArrayAssignmentCall(arrayType *types.Type, isSlice bool) *Call {
-	return newSyntaxCall(KindScalar, arrayType, Immutable, scalar(func(_ *Context, args []datum) (datum, error) {
+	return newSyntaxCall(KindScalar, arrayType, Immutable, adaptScalar(func(_ *Context, args []datum) (datum, error) {
 		array, subscripts, part := args[0], args[1:len(args)-1], args[len(args)-1]
 		if !isSlice {
 			return setArrayElement(array, subscripts, part)
@@ -42,13 +42,13 @@ func NewArrayAssignmentCall(arrayType *types.Type, isSlice bool) *Call {
 		if err != nil || part.IsNull() {
 			return array, err
 		}
-		return array.Array().WithSlice(bounds, part.Array())
+		return array.GetArray().WithSlice(bounds, part.GetArray())
 	}))
 }
 
 // NewJSONAssignmentCall returns the call that takes a document and a path. A NULL document starts as empty.
 func NewJSONAssignmentCall(empty jsonb.Value) *Call {
-	return newSyntaxCall(KindScalar, types.JSONB, Immutable, ternary(func(ctx *Context, document jsonb.Value, path *types.Array, part jsonb.Value) (jsonb.Value, error) {
+	return newSyntaxCall(KindScalar, types.JSONB, Immutable, adaptTernary(func(ctx *Context, document jsonb.Value, path *types.Array, part jsonb.Value) (jsonb.Value, error) {
 		if path.HasNull() {
 			return "", sqlstate.Errorf(sqlstate.NullValueNotAllowed, "jsonb subscript in assignment must not be null")
 		}
@@ -66,7 +66,7 @@ func assignJSONPart(ctx *Context, container jsonb.Value, path []datum, part json
 	if len(path) == 0 {
 		return part, nil
 	}
-	key := path[0].Text()
+	key := path[0].GetText()
 	index, isIndex := parsePathIndex(key)
 	switch {
 	case container == "":
@@ -74,7 +74,7 @@ func assignJSONPart(ctx *Context, container jsonb.Value, path []datum, part json
 	case container.IsScalar():
 		return "", newJSONError("cannot replace existing key").WithDetail("The path assumes key is a composite object, but it is a scalar value.")
 	}
-	isObject := container.Kind() == jsonb.KindObject
+	isObject := container.GetKind() == jsonb.KindObject
 	members := listJSONBMembers(container, isObject)
 	switch {
 	case isObject:

@@ -9,23 +9,23 @@ import (
 )
 
 func registerBitStrings(r *registry) {
-	r.add("||(varbit, varbit) varbit", binary(concatenate))
-	r.add("length bit_length(bit) int4", pure1(func(digits string) int { return len(digits) }))
-	r.add("octet_length(bit) int4", pure1(func(digits string) int { return (len(digits) + 7) / 8 }))
-	r.add("bit_count(bit) int8", pure1(func(digits string) int { return strings.Count(digits, "1") }))
-	r.add("position(bit, bit) int4", pure2(func(digits, part string) int { return min(strings.Index(digits, part)+1, len(digits)) }))
-	r.add("get_bit(bit, int4) int4", fallible2(func(digits string, index int) (int, error) {
+	r.add("||(varbit, varbit) varbit", adaptBinary(concatenate))
+	r.add("length bit_length(bit) int4", adaptPureUnary(func(digits string) int { return len(digits) }))
+	r.add("octet_length(bit) int4", adaptPureUnary(func(digits string) int { return (len(digits) + 7) / 8 }))
+	r.add("bit_count(bit) int8", adaptPureUnary(func(digits string) int { return strings.Count(digits, "1") }))
+	r.add("position(bit, bit) int4", adaptPureBinary(func(digits, part string) int { return min(strings.Index(digits, part)+1, len(digits)) }))
+	r.add("get_bit(bit, int4) int4", adaptFallibleBinary(func(digits string, index int) (int, error) {
 		if err := checkBitIndex(digits, index); err != nil {
 			return 0, err
 		}
 		return int(digits[index] - '0'), nil
 	}))
-	r.add("set_bit(bit, int4, int4) bit", ternary(setBit))
-	r.add("~(bit) bit", unary(func(ctx *Context, digits string) (string, error) {
+	r.add("set_bit(bit, int4, int4) bit", adaptTernary(setBit))
+	r.add("~(bit) bit", adaptUnary(func(ctx *Context, digits string) (string, error) {
 		return strings.Map(func(digit rune) rune { return digit ^ 1 }, digits), ctx.checkAllocation(len(digits))
 	}))
 	addOperator := func(name, operation string, combine func(a, b byte) byte) {
-		r.add(name+"(bit, bit) bit", binary(func(ctx *Context, a, b string) ([]byte, error) {
+		r.add(name+"(bit, bit) bit", adaptBinary(func(ctx *Context, a, b string) ([]byte, error) {
 			if len(a) != len(b) {
 				return nil, sqlstate.Errorf(sqlstate.StringDataLengthMismatch, "cannot %s bit strings of different sizes", operation)
 			}
@@ -39,8 +39,8 @@ func registerBitStrings(r *registry) {
 	addOperator("&", "AND", func(a, b byte) byte { return a & b })
 	addOperator("|", "OR", func(a, b byte) byte { return a | b })
 	addOperator("#", "XOR", func(a, b byte) byte { return a ^ b })
-	r.add("<<(bit, int4) bit", binary(shiftBitsLeft))
-	r.add(">>(bit, int4) bit", binary(func(ctx *Context, digits string, count int) (string, error) {
+	r.add("<<(bit, int4) bit", adaptBinary(shiftBitsLeft))
+	r.add(">>(bit, int4) bit", adaptBinary(func(ctx *Context, digits string, count int) (string, error) {
 		return shiftBitsLeft(ctx, digits, -count)
 	}))
 }
@@ -74,7 +74,7 @@ func (c casts) addBitStringCasts() {
 	c.add(types.VarBit, types.Bit, Implicit, relabel)
 	for _, integer := range []*sqlType{types.Int4, types.Int8} {
 		width := 8 * int(integer.Length)
-		c.add(types.Bit, integer, Explicit, fallible1(func(digits string) (int64, error) {
+		c.add(types.Bit, integer, Explicit, adaptFallibleUnary(func(digits string) (int64, error) {
 			if len(digits) > width {
 				return 0, sqlstate.Errorf(sqlstate.NumericValueOutOfRange, "%s out of range", integer)
 			}
@@ -88,6 +88,6 @@ func (c casts) addBitStringCasts() {
 func newIntegerToBitCast(target *sqlType) Cast {
 	length := max(int(target.Typmod), 1)
 	return Cast{Eval: func(ctx *Context, a datum) (datum, error) {
-		return types.NewBytes(types.AppendBits(nil, a.Int(), length)), ctx.checkAllocation(length)
+		return types.NewBytes(types.AppendBits(nil, a.GetInt(), length)), ctx.checkAllocation(length)
 	}}
 }

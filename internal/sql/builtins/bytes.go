@@ -28,17 +28,17 @@ func computeDigest(digest hash.Hash, data []byte) []byte {
 }
 
 func registerBytes(r *registry) {
-	r.add("||(bytea, bytea) bytea", binary(concatenate))
-	r.add("length(bytea) int4", pure1(datum.GetShallowSize))
-	r.add("bit_length(bytea) int4", pure1(func(data string) int { return 8 * len(data) }))
-	r.add("position(bytea, bytea) int4", pure2(func(data, part string) int { return strings.Index(data, part) + 1 }))
+	r.add("||(bytea, bytea) bytea", adaptBinary(concatenate))
+	r.add("length(bytea) int4", adaptPureUnary(datum.GetShallowSize))
+	r.add("bit_length(bytea) int4", adaptPureUnary(func(data string) int { return 8 * len(data) }))
+	r.add("position(bytea, bytea) int4", adaptPureBinary(func(data, part string) int { return strings.Index(data, part) + 1 }))
 	for _, name := range []string{"bytea", "bit"} {
 		registerSubstrings(r, name, func(data string, index int) int { return min(index, len(data)) }, func(data string) int { return len(data) })
 	}
-	r.add("btrim(bytea, bytea) bytea", pure2(func(data, cut []byte) []byte { return trimBytes(data, cut, cut) }))
-	r.add("ltrim(bytea, bytea) bytea", pure2(func(data, cut []byte) []byte { return trimBytes(data, cut, nil) }))
-	r.add("rtrim(bytea, bytea) bytea", pure2(func(data, cut []byte) []byte { return trimBytes(data, nil, cut) }))
-	r.add("bit_count(bytea) int8", pure1(func(data []byte) (count int) {
+	r.add("btrim(bytea, bytea) bytea", adaptPureBinary(func(data, cut []byte) []byte { return trimBytes(data, cut, cut) }))
+	r.add("ltrim(bytea, bytea) bytea", adaptPureBinary(func(data, cut []byte) []byte { return trimBytes(data, cut, nil) }))
+	r.add("rtrim(bytea, bytea) bytea", adaptPureBinary(func(data, cut []byte) []byte { return trimBytes(data, nil, cut) }))
+	r.add("bit_count(bytea) int8", adaptPureUnary(func(data []byte) (count int) {
 		for _, value := range data {
 			count += bits.OnesCount8(value)
 		}
@@ -46,20 +46,20 @@ func registerBytes(r *registry) {
 	}))
 	registerBitAccess(r, "byte", "int4", 8)
 	registerBitAccess(r, "bit", "int8", 1)
-	r.add("encode(bytea, text) text", binary(encodeBytes))
-	r.add("decode(text, text) bytea", fallible2(decodeBytes))
-	r.add("convert_to(text, name) bytea stable", fallible2(checkUTF8))
-	r.add("convert_from(bytea, name) text stable", fallible2(checkUTF8))
+	r.add("encode(bytea, text) text", adaptBinary(encodeBytes))
+	r.add("decode(text, text) bytea", adaptFallibleBinary(decodeBytes))
+	r.add("convert_to(text, name) bytea stable", adaptFallibleBinary(checkUTF8))
+	r.add("convert_from(bytea, name) text stable", adaptFallibleBinary(checkUTF8))
 	for _, name := range []string{"text", "bytea"} {
-		r.add("md5("+name+") text", pure1(func(data []byte) string { return hex.EncodeToString(computeDigest(md5.New(), data)) }))
+		r.add("md5("+name+") text", adaptPureUnary(func(data []byte) string { return hex.EncodeToString(computeDigest(md5.New(), data)) }))
 	}
 	for _, name := range []string{"sha224", "sha256", "sha384", "sha512"} {
-		r.add(name+"(bytea) bytea", pure1(func(data []byte) []byte { return computeDigest(hashAlgorithms[name](), data) }))
+		r.add(name+"(bytea) bytea", adaptPureUnary(func(data []byte) []byte { return computeDigest(hashAlgorithms[name](), data) }))
 	}
-	r.add("hashtext(text) int4", pure1(func(data []byte) int { return int(int32(hashBytes(data, 0))) }))
+	r.add("hashtext(text) int4", adaptPureUnary(func(data []byte) int { return int(int32(hashBytes(data, 0))) }))
 	r.add(
 		"hashtextextended(text, int8) int8",
-		pure2(func(data []byte, seed int64) int64 { return int64(hashBytes(data, uint64(seed))) }),
+		adaptPureBinary(func(data []byte, seed int64) int64 { return int64(hashBytes(data, uint64(seed))) }),
 	)
 }
 
@@ -89,14 +89,14 @@ func registerBitAccess(r *registry, unit, indexType string, width int) {
 		}
 		return nil
 	}
-	r.add(fmt.Sprintf("get_%s(bytea, %s) int4", unit, indexType), fallible2(func(data []byte, index int) (int, error) {
+	r.add(fmt.Sprintf("get_%s(bytea, %s) int4", unit, indexType), adaptFallibleBinary(func(data []byte, index int) (int, error) {
 		if err := check(data, index); err != nil {
 			return 0, err
 		}
 		return int(data[index*width/8] >> (index * width % 8) & mask), nil
 	}))
 	r.add(fmt.Sprintf("set_%s(bytea, %s, int4) bytea", unit, indexType),
-		ternary(func(_ *Context, data []byte, index, value int) ([]byte, error) {
+		adaptTernary(func(_ *Context, data []byte, index, value int) ([]byte, error) {
 			if err := check(data, index); err != nil {
 				return nil, err
 			}

@@ -90,7 +90,7 @@ func findArrayConversion(source, target *sqlType, context CastContext) (Cast, bo
 		return elementCast, exists
 	}
 	return Cast{Volatility: elementCast.Volatility, Eval: func(ctx *Context, a datum) (datum, error) {
-		return a.Array().MapElements(func(element datum) (datum, error) { return elementCast.Eval(ctx, element) })
+		return a.GetArray().MapElements(func(element datum) (datum, error) { return elementCast.Eval(ctx, element) })
 	}}, exists
 }
 
@@ -100,7 +100,7 @@ func findRecordConversion(source, target *sqlType, context CastContext) (Cast, b
 	}
 	// Only a record's value is sure to know its fields.
 	convert := func(ctx *Context, a datum) (datum, error) {
-		record := a.Record()
+		record := a.GetRecord()
 		casts, exist := findFieldCasts(record.Type, target, context)
 		if !exist {
 			return types.Null, sqlstate.Errorf(sqlstate.CannotCoerce, "cannot cast type record to %s", target)

@@ -29,7 +29,7 @@ var castTable = func() casts {
 	table.addJSONCasts()
 	table.addBitStringCasts()
 	table.add(types.CIDR, types.Inet, Implicit, relabel)
-	table.add(types.Inet, types.CIDR, Assignment, pure1(netip.Prefix.Masked))
+	table.add(types.Inet, types.CIDR, Assignment, adaptPureUnary(netip.Prefix.Masked))
 	return table
 }()
 
@@ -50,36 +50,36 @@ func (c casts) addNumberCasts() {
 		for _, other := range integerTypes {
 			if other.Length > integer.Length {
 				c.add(integer, other, Implicit, relabel)
-				c.add(other, integer, Assignment, fallible1(limits.check))
+				c.add(other, integer, Assignment, adaptFallibleUnary(limits.check))
 			}
 		}
-		c.add(integer, types.Float4, Implicit, pure1(func(value int64) float64 { return float64(float32(value)) }))
-		c.add(integer, types.Float8, Implicit, pure1(func(value int64) float64 { return float64(value) }))
-		c.add(integer, types.Numeric, Implicit, pure1(decimal.FromInt))
-		c.add(types.Float4, integer, Assignment, fallible1(limits.convertFloat))
-		c.add(types.Float8, integer, Assignment, fallible1(limits.convertFloat))
-		c.add(types.Numeric, integer, Assignment, fallible1(limits.convertNumeric))
+		c.add(integer, types.Float4, Implicit, adaptPureUnary(func(value int64) float64 { return float64(float32(value)) }))
+		c.add(integer, types.Float8, Implicit, adaptPureUnary(func(value int64) float64 { return float64(value) }))
+		c.add(integer, types.Numeric, Implicit, adaptPureUnary(decimal.FromInt))
+		c.add(types.Float4, integer, Assignment, adaptFallibleUnary(limits.convertFloat))
+		c.add(types.Float8, integer, Assignment, adaptFallibleUnary(limits.convertFloat))
+		c.add(types.Numeric, integer, Assignment, adaptFallibleUnary(limits.convertNumeric))
 	}
 	c.add(types.Float4, types.Float8, Implicit, relabel)
-	c.add(types.Float8, types.Float4, Assignment, fallible1(narrowFloat))
+	c.add(types.Float8, types.Float4, Assignment, adaptFallibleUnary(narrowFloat))
 	for float, digitCount := range map[*sqlType]int{types.Float4: types.Float4Digits, types.Float8: types.Float8Digits} {
-		c.add(float, types.Numeric, Assignment, pure1(func(value float64) decimal.Decimal {
+		c.add(float, types.Numeric, Assignment, adaptPureUnary(func(value float64) decimal.Decimal {
 			return decimal.FromFloat(value, digitCount)
 		}))
-		c.add(types.Numeric, float, Implicit, fallible1(func(value decimal.Decimal) (datum, error) {
+		c.add(types.Numeric, float, Implicit, adaptFallibleUnary(func(value decimal.Decimal) (datum, error) {
 			if value.Big == nil && value.Scale < types.Float8Digits && float == types.Float8 {
 				return types.NewFloat(value.Float64()), nil
 			}
 			return float.ParseText(nil, value.String())
 		}))
 	}
-	c.add(types.Int4, types.Bool, Explicit, pure1(func(value int64) bool { return value != 0 }))
+	c.add(types.Int4, types.Bool, Explicit, adaptPureUnary(func(value int64) bool { return value != 0 }))
 	c.add(types.Bool, types.Int4, Explicit, passThrough)
 }
 
 func (c casts) addOIDCasts() {
-	fromInt4 := pure1(func(value int64) int64 { return int64(uint32(value)) })
-	fromInt8 := fallible1(func(value int64) (int64, error) {
+	fromInt4 := adaptPureUnary(func(value int64) int64 { return int64(uint32(value)) })
+	fromInt8 := adaptFallibleUnary(func(value int64) (int64, error) {
 		if value < 0 || value > math.MaxUint32 {
 			return 0, sqlstate.Errorf(sqlstate.NumericValueOutOfRange, "OID out of range")
 		}
@@ -95,7 +95,7 @@ func (c casts) addOIDCasts() {
 		c.add(types.Int2, t, Implicit, fromInt4)
 		c.add(types.Int4, t, Implicit, fromInt4)
 		c.add(types.Int8, t, Implicit, fromInt8)
-		c.add(t, types.Int4, Assignment, pure1(func(value int64) int64 { return int64(int32(value)) }))
+		c.add(t, types.Int4, Assignment, adaptPureUnary(func(value int64) int64 { return int64(int32(value)) }))
 		c.add(t, types.Int8, Assignment, passThrough)
 	}
 	c.add(types.RegProc, types.RegProcedure, Implicit, relabel)
@@ -107,15 +107,15 @@ func (c casts) addOIDCasts() {
 
 func (c casts) addStringCasts() {
 	for _, t := range []*sqlType{types.Text, types.Varchar, types.BPChar} {
-		context, toName := Assignment, pure1(types.TruncateName)
+		context, toName := Assignment, adaptPureUnary(types.TruncateName)
 		if t == types.Text {
 			context = Implicit
 		}
 		if t == types.BPChar {
-			toName = pure1(func(text string) string { return types.TrimPadding(types.TruncateName(text)) })
+			toName = adaptPureUnary(func(text string) string { return types.TrimPadding(types.TruncateName(text)) })
 		} else {
 			c.add(types.Unknown, t, Implicit, relabel)
-			c.add(types.BPChar, t, Implicit, pure1(types.TrimPadding))
+			c.add(types.BPChar, t, Implicit, adaptPureUnary(types.TrimPadding))
 			// Not a relabeling, because char(n) compares differently.
 			c.add(t, types.BPChar, Implicit, passThrough)
 		}
@@ -125,18 +125,18 @@ func (c casts) addStringCasts() {
 		c.add(types.Char, t, context, Implementation{Unary: newTextConversion(types.Char, t).Eval})
 		// Not relabelings, because citext compares differently.
 		c.add(types.CIText, t, map[bool]CastContext{true: Assignment, false: Implicit}[t == types.BPChar], passThrough)
-		c.add(t, types.CIText, Assignment, map[bool]Implementation{true: pure1(types.TrimPadding), false: passThrough}[t == types.BPChar])
+		c.add(t, types.CIText, Assignment, map[bool]Implementation{true: adaptPureUnary(types.TrimPadding), false: passThrough}[t == types.BPChar])
 	}
 	for _, t := range []*sqlType{types.Text, types.Varchar, types.BPChar, types.CIText} {
-		c.add(types.Bool, t, Assignment, pure1(strconv.FormatBool))
-		c.add(types.Inet, t, Assignment, pure1(func(value datum) string { return types.CIDR.FormatText(nil, value) }))
+		c.add(types.Bool, t, Assignment, adaptPureUnary(strconv.FormatBool))
+		c.add(types.Inet, t, Assignment, adaptPureUnary(func(value datum) string { return types.CIDR.FormatText(nil, value) }))
 	}
 	for _, t := range []*sqlType{types.Varchar, types.Name, types.NodeTree} {
 		c.add(t, types.Text, Implicit, relabel)
 	}
 	c.add(types.Text, types.Varchar, Implicit, relabel)
-	c.add(types.Char, types.Int4, Explicit, pure1(func(text string) int { return int(int8((text + "\x00")[0])) }))
-	c.add(types.Int4, types.Char, Explicit, fallible1(func(value int64) (datum, error) {
+	c.add(types.Char, types.Int4, Explicit, adaptPureUnary(func(text string) int { return int(int8((text + "\x00")[0])) }))
+	c.add(types.Int4, types.Char, Explicit, adaptFallibleUnary(func(value int64) (datum, error) {
 		_, err := integerRange{types.Char, math.MinInt8, math.MaxInt8}.check(value)
 		return types.NewChar(byte(value)), err
 	}))
@@ -166,33 +166,33 @@ func (ctx *Context) convertDateToInstant(date int64) (int64, error) {
 }
 
 func (c casts) addDateTimeCasts() {
-	c.add(types.Date, types.Timestamp, Implicit, fallible1(datetime.DateToTimestamp))
-	c.addStable(types.Date, types.TimestampTZ, Implicit, unary((*Context).convertDateToInstant))
-	c.add(types.Timestamp, types.Date, Assignment, pure1(datetime.TimestampToDate))
-	c.add(types.Timestamp, types.Time, Assignment, pure1(getTimeOfDay))
-	c.addStable(types.Timestamp, types.TimestampTZ, Implicit, unary((*Context).fromLocal))
+	c.add(types.Date, types.Timestamp, Implicit, adaptFallibleUnary(datetime.DateToTimestamp))
+	c.addStable(types.Date, types.TimestampTZ, Implicit, adaptUnary((*Context).convertDateToInstant))
+	c.add(types.Timestamp, types.Date, Assignment, adaptPureUnary(datetime.TimestampToDate))
+	c.add(types.Timestamp, types.Time, Assignment, adaptPureUnary(getTimeOfDay))
+	c.addStable(types.Timestamp, types.TimestampTZ, Implicit, adaptUnary((*Context).fromLocal))
 	for target, convert := range map[*sqlType]Implementation{
-		types.Timestamp: passThrough, types.Date: pure1(datetime.TimestampToDate), types.Time: pure1(getTimeOfDay),
+		types.Timestamp: passThrough, types.Date: adaptPureUnary(datetime.TimestampToDate), types.Time: adaptPureUnary(getTimeOfDay),
 	} {
-		c.addStable(types.TimestampTZ, target, Assignment, unary(func(ctx *Context, a datum) (datum, error) {
-			return convert.Unary(ctx, types.NewInt(ctx.toLocal(a.Int())))
+		c.addStable(types.TimestampTZ, target, Assignment, adaptUnary(func(ctx *Context, a datum) (datum, error) {
+			return convert.Unary(ctx, types.NewInt(ctx.toLocal(a.GetInt())))
 		}))
 	}
-	c.addStable(types.TimestampTZ, types.TimeTZ, Assignment, unary(func(ctx *Context, timestamp int64) (datum, error) {
+	c.addStable(types.TimestampTZ, types.TimeTZ, Assignment, adaptUnary(func(ctx *Context, timestamp int64) (datum, error) {
 		if timeOfDay := getTimeOfDay(ctx.toLocal(timestamp)); !timeOfDay.IsNull() {
-			return types.NewTimeTZ(timeOfDay.Int(), datetime.GetOffset(timestamp, ctx.Location)), nil
+			return types.NewTimeTZ(timeOfDay.GetInt(), datetime.GetOffset(timestamp, ctx.Location)), nil
 		}
 		return types.Null, nil
 	}))
-	c.add(types.Time, types.Interval, Implicit, pure1(func(timeOfDay int64) datetime.Interval {
+	c.add(types.Time, types.Interval, Implicit, adaptPureUnary(func(timeOfDay int64) datetime.Interval {
 		return datetime.Interval{Microseconds: timeOfDay}
 	}))
-	c.addStable(types.Time, types.TimeTZ, Implicit, unary(func(ctx *Context, timeOfDay int64) (datum, error) {
+	c.addStable(types.Time, types.TimeTZ, Implicit, adaptUnary(func(ctx *Context, timeOfDay int64) (datum, error) {
 		today, _ := datetime.Split(ctx.toLocal(ctx.TransactionTime))
 		return types.NewTimeTZ(timeOfDay, datetime.GetLocalOffset(today*datetime.Day+timeOfDay, ctx.Location)), nil
 	}))
-	c.add(types.TimeTZ, types.Time, Assignment, pure1(datum.Int))
-	c.add(types.Interval, types.Time, Assignment, fallible1(func(interval datetime.Interval) (int64, error) {
+	c.add(types.TimeTZ, types.Time, Assignment, adaptPureUnary(datum.GetInt))
+	c.add(types.Interval, types.Time, Assignment, adaptFallibleUnary(func(interval datetime.Interval) (int64, error) {
 		if !interval.IsFinite() {
 			return 0, sqlstate.Errorf(sqlstate.DatetimeFieldOverflow, "cannot convert infinite interval to time")
 		}
@@ -202,28 +202,28 @@ func (c casts) addDateTimeCasts() {
 }
 
 func (c casts) addJSONCasts() {
-	c.add(types.JSON, types.JSONB, Assignment, fallible1(jsonb.Parse))
-	c.add(types.JSONB, types.JSON, Assignment, pure1(jsonb.Value.String))
+	c.add(types.JSON, types.JSONB, Assignment, adaptFallibleUnary(jsonb.Parse))
+	c.add(types.JSONB, types.JSON, Assignment, adaptPureUnary(jsonb.Value.String))
 	newError := func(value jsonb.Value, target *sqlType) error {
-		kind := value.Kind().String()
-		if value.Kind() == jsonb.KindNumber {
+		kind := value.GetKind().String()
+		if value.GetKind() == jsonb.KindNumber {
 			kind = "numeric"
 		}
 		return sqlstate.Errorf(sqlstate.InvalidParameterValue, "cannot cast jsonb %s to type %s", kind, target)
 	}
-	c.add(types.JSONB, types.Bool, Explicit, fallible1(func(value jsonb.Value) (bool, error) {
-		if value.Kind() != jsonb.KindBool {
+	c.add(types.JSONB, types.Bool, Explicit, adaptFallibleUnary(func(value jsonb.Value) (bool, error) {
+		if value.GetKind() != jsonb.KindBool {
 			return false, newError(value, types.Bool)
 		}
 		return value == jsonb.True, nil
 	}))
 	for _, target := range []*sqlType{types.Int2, types.Int4, types.Int8, types.Float4, types.Float8, types.Numeric} {
 		fromNumeric := c[[2]types.OID{types.Numeric.OID, target.OID}]
-		c.add(types.JSONB, target, Explicit, unary(func(ctx *Context, value jsonb.Value) (datum, error) {
-			if value.Kind() != jsonb.KindNumber {
+		c.add(types.JSONB, target, Explicit, adaptUnary(func(ctx *Context, value jsonb.Value) (datum, error) {
+			if value.GetKind() != jsonb.KindNumber {
 				return types.Null, newError(value, target)
 			}
-			return fromNumeric.apply(ctx, types.NewNumeric(value.Number()))
+			return fromNumeric.apply(ctx, types.NewNumeric(value.GetNumber()))
 		}))
 	}
 }

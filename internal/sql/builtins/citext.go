@@ -26,22 +26,22 @@ func registerCITextExtension(r *registry) {
 	r.addCaseless("regexp_split_to_table", "setof text", 2)
 	r.addCaseless("regexp_replace", "text", 3)
 	locate, translate := findTextImplementation(LookupFunctions("strpos"), 2), findTextImplementation(LookupFunctions("translate"), 3)
-	r.add("strpos(citext, citext) int4", binary(func(ctx *Context, text, part string) (datum, error) {
+	r.add("strpos(citext, citext) int4", adaptBinary(func(ctx *Context, text, part string) (datum, error) {
 		return locate.Binary(ctx, types.NewText(strings.ToLower(text)), types.NewText(strings.ToLower(part)))
 	}))
-	r.add("translate(citext, citext, text) text", ternary(func(ctx *Context, text datum, from string, to datum) (datum, error) {
+	r.add("translate(citext, citext, text) text", adaptTernary(func(ctx *Context, text datum, from string, to datum) (datum, error) {
 		text, err := translate.Eval(ctx, []datum{text, types.NewText(strings.ToLower(from)), to})
 		if err != nil {
 			return types.Null, err
 		}
 		return translate.Eval(ctx, []datum{text, types.NewText(strings.ToUpper(from)), to})
 	}))
-	r.add("replace(citext, citext, citext) text", ternary(func(ctx *Context, text datum, from string, to datum) (datum, error) {
+	r.add("replace(citext, citext, citext) text", adaptTernary(func(ctx *Context, text datum, from string, to datum) (datum, error) {
 		return replaceMatches(ctx, []datum{text, types.NewText(regexp.QuoteMeta(from)), to, newInt(1), types.Null, types.NewText("gi")})
 	}))
-	r.add("split_part(citext, citext, int4) text", ternary(func(ctx *Context, text datum, delimiter string, position int) (datum, error) {
+	r.add("split_part(citext, citext, int4) text", adaptTernary(func(ctx *Context, text datum, delimiter string, position int) (datum, error) {
 		parts, err := splitAtMatches(ctx, []datum{text, types.NewText(regexp.QuoteMeta(delimiter)), types.NewText("i")})
-		return types.NewArray(parts).Array().GetElement([]int{position}), err
+		return types.NewArray(parts).GetArray().GetElement([]int{position}), err
 	}))
 }
 
@@ -56,11 +56,11 @@ func findTextImplementation(overloads []*Function, parameterCount int) Implement
 func (r *registry) addCaseless(name, result string, flagsIndex int) {
 	base := findTextImplementation(LookupFunctions(name), flagsIndex+1)
 	addFlag := func(args []datum) []datum {
-		return append(slices.Clone(args[:flagsIndex]), types.NewText("i"+args[flagsIndex].Text()))
+		return append(slices.Clone(args[:flagsIndex]), types.NewText("i"+args[flagsIndex].GetText()))
 	}
-	implementation := scalar(func(ctx *Context, args []datum) (datum, error) { return base.Eval(ctx, addFlag(args)) })
+	implementation := adaptScalar(func(ctx *Context, args []datum) (datum, error) { return base.Eval(ctx, addFlag(args)) })
 	if base.Rows != nil {
-		implementation = rows(func(ctx *Context, args []datum) (RowIterator, error) { return base.Rows(ctx, addFlag(args)) })
+		implementation = adaptRows(func(ctx *Context, args []datum) (RowIterator, error) { return base.Rows(ctx, addFlag(args)) })
 	}
 	r.add(name+"(citext, citext, "+strings.Repeat("text, ", flagsIndex-2)+"text = '') "+result, implementation)
 }

@@ -57,18 +57,18 @@ func (o comparisonOperator) specialize(call *Call) Implementation {
 	results := [3]datum{types.NewBool(o.results[0]), types.NewBool(o.results[1]), types.NewBool(o.results[2])}
 	switch operandType := call.ArgumentTypes[0]; operandType.Family {
 	case types.FamilyInt, types.FamilyTimestamp, types.FamilyTimestampTZ, types.FamilyDate, types.FamilyBool:
-		return binary(func(_ *Context, a, b datum) (datum, error) {
-			if a.Int() == b.Int() {
+		return adaptBinary(func(_ *Context, a, b datum) (datum, error) {
+			if a.GetInt() == b.GetInt() {
 				return results[1], nil
 			}
-			if a.Int() < b.Int() {
+			if a.GetInt() < b.GetInt() {
 				return results[0], nil
 			}
 			return results[2], nil
 		})
 	default:
 		compare := operandType.GetComparator()
-		return binary(func(_ *Context, a, b datum) (datum, error) { return results[1+compare(a, b)], nil })
+		return adaptBinary(func(_ *Context, a, b datum) (datum, error) { return results[1+compare(a, b)], nil })
 	}
 }
 
@@ -101,7 +101,7 @@ func checkComparable(a, b *sqlType) error {
 }
 
 func countArguments(areNull bool) func(*Call) Implementation {
-	return variadicAny(func(_ *Context, args []datum, _ func(int) *sqlType) (datum, error) {
+	return adaptVariadic(func(_ *Context, args []datum, _ func(int) *sqlType) (datum, error) {
 		return newInt(len(slices.DeleteFunc(slices.Clone(args), func(d datum) bool { return d.IsNull() != areNull }))), nil
 	})
 }

@@ -13,38 +13,38 @@ type interval = datetime.Interval
 func registerDateTimeArithmetic(r *registry) {
 	r.add(
 		"now transaction_timestamp() timestamptz stable",
-		nullary(func(ctx *Context) (int64, error) { return ctx.TransactionTime, nil }),
+		adaptNullary(func(ctx *Context) (int64, error) { return ctx.TransactionTime, nil }),
 	)
-	r.add("statement_timestamp() timestamptz stable", nullary(func(ctx *Context) (int64, error) { return ctx.StatementTime, nil }))
+	r.add("statement_timestamp() timestamptz stable", adaptNullary(func(ctx *Context) (int64, error) { return ctx.StatementTime, nil }))
 	r.add(
 		"clock_timestamp() timestamptz volatile",
-		nullary(func(*Context) (int64, error) { return datetime.FromTime(time.Now()), nil }),
+		adaptNullary(func(*Context) (int64, error) { return datetime.FromTime(time.Now()), nil }),
 	)
-	r.add("timeofday() text volatile", nullary(func(ctx *Context) (datum, error) {
+	r.add("timeofday() text volatile", adaptNullary(func(ctx *Context) (datum, error) {
 		return formatMoment(ctx, types.TimestampTZ, types.NewInt(datetime.FromTime(time.Now())), "Dy Mon DD HH24:MI:SS.US YYYY TZ")
 	}))
 
-	r.addCommutative("date", "int4", "date", fallible2(addDays))
-	r.add("-(date, int4) date", fallible2(func(date, days int64) (int64, error) { return addDays(date, -days) }))
-	r.add("-(date, date) int4", fallible2(func(a, b int64) (int64, error) {
+	r.addCommutative("date", "int4", "date", adaptFallibleBinary(addDays))
+	r.add("-(date, int4) date", adaptFallibleBinary(func(date, days int64) (int64, error) { return addDays(date, -days) }))
+	r.add("-(date, date) int4", adaptFallibleBinary(func(a, b int64) (int64, error) {
 		if !datetime.IsFiniteDate(a) || !datetime.IsFiniteDate(b) {
 			return 0, sqlstate.Errorf(sqlstate.DatetimeFieldOverflow, "cannot subtract infinite dates")
 		}
 		return a - b, nil
 	}))
-	r.addCommutative("date", "time", "timestamp", fallible2(func(date, timeOfDay int64) (int64, error) {
+	r.addCommutative("date", "time", "timestamp", adaptFallibleBinary(func(date, timeOfDay int64) (int64, error) {
 		return addToDate(date, interval{Microseconds: timeOfDay})
 	}))
-	r.addCommutative("date", "timetz", "timestamptz", fallible2(func(date int64, timeTZ datum) (int64, error) {
-		timeOfDay, offset := timeTZ.TimeTZ()
+	r.addCommutative("date", "timetz", "timestamptz", adaptFallibleBinary(func(date int64, timeTZ datum) (int64, error) {
+		timeOfDay, offset := timeTZ.GetTimeTZ()
 		return addToDate(date, interval{Microseconds: timeOfDay - int64(offset)*datetime.Second})
 	}))
-	r.add("-(time, time) interval", pure2(func(a, b int64) interval { return interval{Microseconds: a - b} }))
+	r.add("-(time, time) interval", adaptPureBinary(func(a, b int64) interval { return interval{Microseconds: a - b} }))
 	for _, name := range []string{"timestamp", "timestamptz"} {
-		r.add("-("+name+", "+name+") interval", fallible2(datetime.SubtractTimestamps))
-		r.add("isfinite("+name+") bool", pure1(datetime.IsFinite))
+		r.add("-("+name+", "+name+") interval", adaptFallibleBinary(datetime.SubtractTimestamps))
+		r.add("isfinite("+name+") bool", adaptPureUnary(datetime.IsFinite))
 	}
-	r.add("isfinite(date) bool", pure1(datetime.IsFiniteDate))
+	r.add("isfinite(date) bool", adaptPureUnary(datetime.IsFiniteDate))
 	registerIntervalAddition(r)
 	registerIntervals(r)
 	registerAge(r)
@@ -62,14 +62,14 @@ func registerIntervalAddition(r *registry) {
 		operand, result string
 		add             Implementation
 	}{
-		{"date", "timestamp", fallible2(addToDate)},
-		{"timestamp", "timestamp", fallible2(func(timestamp int64, span interval) (int64, error) {
+		{"date", "timestamp", adaptFallibleBinary(addToDate)},
+		{"timestamp", "timestamp", adaptFallibleBinary(func(timestamp int64, span interval) (int64, error) {
 			return datetime.AddInterval(timestamp, span, nil)
 		})},
-		{"timestamptz", "timestamptz stable", binary(addInSessionZone)},
-		{"time", "time", fallible2(addToTime)},
-		{"timetz", "timetz", fallible2(func(timeTZ datum, span interval) (datum, error) {
-			timeOfDay, offset := timeTZ.TimeTZ()
+		{"timestamptz", "timestamptz stable", adaptBinary(addInSessionZone)},
+		{"time", "time", adaptFallibleBinary(addToTime)},
+		{"timetz", "timetz", adaptFallibleBinary(func(timeTZ datum, span interval) (datum, error) {
+			timeOfDay, offset := timeTZ.GetTimeTZ()
 			timeOfDay, err := addToTime(timeOfDay, span)
 			return types.NewTimeTZ(timeOfDay, offset), err
 		})},
@@ -81,7 +81,7 @@ func registerIntervalAddition(r *registry) {
 		}
 		r.add(
 			names+"("+operation.operand+", interval) "+operation.result,
-			binary(func(ctx *Context, a datum, span interval) (datum, error) {
+			adaptBinary(func(ctx *Context, a datum, span interval) (datum, error) {
 				negated, err := span.Negate()
 				if err != nil {
 					return types.Null, err
@@ -90,10 +90,10 @@ func registerIntervalAddition(r *registry) {
 			}),
 		)
 	}
-	r.add("date_add(timestamptz, interval) timestamptz stable", binary(addInSessionZone))
-	r.add("date_add(timestamptz, interval, text) timestamptz", ternary(addInZone))
+	r.add("date_add(timestamptz, interval) timestamptz stable", adaptBinary(addInSessionZone))
+	r.add("date_add(timestamptz, interval, text) timestamptz", adaptTernary(addInZone))
 	r.add("date_subtract(timestamptz, interval, text) timestamptz",
-		ternary(func(ctx *Context, timestamp int64, span interval, zone string) (int64, error) {
+		adaptTernary(func(ctx *Context, timestamp int64, span interval, zone string) (int64, error) {
 			negated, err := span.Negate()
 			if err != nil {
 				return 0, err
@@ -103,30 +103,30 @@ func registerIntervalAddition(r *registry) {
 }
 
 func registerIntervals(r *registry) {
-	r.add("+(interval, interval) interval", fallible2(interval.Add))
-	r.add("-(interval, interval) interval", fallible2(interval.Subtract))
-	r.add("-(interval) interval", fallible1(interval.Negate))
-	r.add("*(interval, float8) interval", fallible2(interval.Multiply))
-	r.add("*(float8, interval) interval", swapArguments(fallible2(interval.Multiply)))
-	r.add("/(interval, float8) interval", fallible2(interval.Divide))
-	r.add("justify_hours(interval) interval", fallible1(interval.JustifyHours))
-	r.add("justify_days(interval) interval", fallible1(interval.JustifyDays))
-	r.add("justify_interval(interval) interval", fallible1(interval.Justify))
-	r.add("isfinite(interval) bool", pure1(interval.IsFinite))
+	r.add("+(interval, interval) interval", adaptFallibleBinary(interval.Add))
+	r.add("-(interval, interval) interval", adaptFallibleBinary(interval.Subtract))
+	r.add("-(interval) interval", adaptFallibleUnary(interval.Negate))
+	r.add("*(interval, float8) interval", adaptFallibleBinary(interval.Multiply))
+	r.add("*(float8, interval) interval", swapArguments(adaptFallibleBinary(interval.Multiply)))
+	r.add("/(interval, float8) interval", adaptFallibleBinary(interval.Divide))
+	r.add("justify_hours(interval) interval", adaptFallibleUnary(interval.JustifyHours))
+	r.add("justify_days(interval) interval", adaptFallibleUnary(interval.JustifyDays))
+	r.add("justify_interval(interval) interval", adaptFallibleUnary(interval.Justify))
+	r.add("isfinite(interval) bool", adaptPureUnary(interval.IsFinite))
 }
 
 func registerAge(r *registry) {
 	getMidnight := func(ctx *Context) int64 {
 		return datetime.TimestampToDate(ctx.toLocal(ctx.TransactionTime)) * datetime.Day
 	}
-	r.add("age(timestamp, timestamp) interval", fallible2(datetime.ComputeAge))
-	r.add("age(timestamptz, timestamptz) interval stable", binary(func(ctx *Context, a, b int64) (interval, error) {
+	r.add("age(timestamp, timestamp) interval", adaptFallibleBinary(datetime.ComputeAge))
+	r.add("age(timestamptz, timestamptz) interval stable", adaptBinary(func(ctx *Context, a, b int64) (interval, error) {
 		return datetime.ComputeAge(ctx.toLocal(a), ctx.toLocal(b))
 	}))
-	r.add("age(timestamp) interval stable", unary(func(ctx *Context, timestamp int64) (interval, error) {
+	r.add("age(timestamp) interval stable", adaptUnary(func(ctx *Context, timestamp int64) (interval, error) {
 		return datetime.ComputeAge(getMidnight(ctx), timestamp)
 	}))
-	r.add("age(timestamptz) interval stable", unary(func(ctx *Context, timestamp int64) (interval, error) {
+	r.add("age(timestamptz) interval stable", adaptUnary(func(ctx *Context, timestamp int64) (interval, error) {
 		return datetime.ComputeAge(getMidnight(ctx), ctx.toLocal(timestamp))
 	}))
 }
@@ -191,7 +191,7 @@ func registerOverlaps(r *registry) {
 
 func specializeOverlaps(call *Call) Implementation {
 	addition, _ := ResolveOperator("+", call.ArgumentTypes[0], types.Interval, nil) // Every period type has it.
-	return scalar(func(ctx *Context, args []datum) (result datum, err error) {
+	return adaptScalar(func(ctx *Context, args []datum) (result datum, err error) {
 		var periods [2][2]datum
 		for i := range periods {
 			start, end := args[2*i], args[2*i+1]
@@ -213,16 +213,16 @@ func specializeOverlaps(call *Call) Implementation {
 
 // comparePeriods reports whether two half-open periods overlap. Only an end can be NULL, unless both bounds are.
 func comparePeriods(earlier, later [2]datum) datum {
-	if earlier[0].Int() > later[0].Int() {
+	if earlier[0].GetInt() > later[0].GetInt() {
 		earlier, later = later, earlier
 	}
 	switch {
 	case earlier[0].IsNull() || later[0].IsNull() || earlier[1].IsNull():
 		return types.Null
-	case earlier[0].Int() < later[0].Int() && later[0].Int() < earlier[1].Int():
+	case earlier[0].GetInt() < later[0].GetInt() && later[0].GetInt() < earlier[1].GetInt():
 		return types.NewBool(true)
 	case later[1].IsNull():
 		return types.Null
 	}
-	return types.NewBool(earlier[0].Int() == later[0].Int())
+	return types.NewBool(earlier[0].GetInt() == later[0].GetInt())
 }

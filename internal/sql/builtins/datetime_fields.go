@@ -18,32 +18,32 @@ func registerDateTimeFields(r *registry) {
 		if t == types.TimestampTZ {
 			flags = " stable"
 		}
-		r.add("extract(text, "+t.Name+") numeric"+flags, binary(func(ctx *Context, name string, value datum) (datum, error) {
+		r.add("extract(text, "+t.Name+") numeric"+flags, adaptBinary(func(ctx *Context, name string, value datum) (datum, error) {
 			return extractField(ctx, t, name, value)
 		}))
 		if t == types.Date {
 			partType = types.Timestamp
 		}
 		convert, _ := FindCast(t, partType, Implicit)
-		r.add("date_part(text, "+t.Name+") float8"+flags, binary(func(ctx *Context, name string, value datum) (_ datum, err error) {
+		r.add("date_part(text, "+t.Name+") float8"+flags, adaptBinary(func(ctx *Context, name string, value datum) (_ datum, err error) {
 			if value, err = convert.apply(ctx, value); err != nil {
 				return types.Null, err
 			}
 			if value, err = extractField(ctx, partType, name, value); value.IsNull() {
 				return types.Null, err
 			}
-			return types.NewFloat(value.Numeric().Float64()), err
+			return types.NewFloat(value.GetNumeric().Float64()), err
 		}))
 	}
-	r.add("date_trunc(text, timestamp) timestamp", fallible2(func(name string, timestamp int64) (int64, error) {
+	r.add("date_trunc(text, timestamp) timestamp", adaptFallibleBinary(func(name string, timestamp int64) (int64, error) {
 		return truncateTimestamp(types.Timestamp, name, timestamp, nil)
 	}))
-	r.add("date_trunc(text, timestamptz) timestamptz stable", binary(func(ctx *Context, name string, timestamp int64) (int64, error) {
+	r.add("date_trunc(text, timestamptz) timestamptz stable", adaptBinary(func(ctx *Context, name string, timestamp int64) (int64, error) {
 		return truncateTimestamp(types.TimestampTZ, name, timestamp, ctx.Location)
 	}))
 	r.add(
 		"date_trunc(text, timestamptz, text) timestamptz",
-		ternary(func(_ *Context, name string, timestamp int64, zone string) (int64, error) {
+		adaptTernary(func(_ *Context, name string, timestamp int64, zone string) (int64, error) {
 			location, err := loadZone(zone)
 			if err != nil {
 				return 0, err
@@ -51,15 +51,15 @@ func registerDateTimeFields(r *registry) {
 			return truncateTimestamp(types.TimestampTZ, name, timestamp, location)
 		}),
 	)
-	r.add("date_trunc(text, interval) interval", fallible2(func(name string, span interval) (interval, error) {
+	r.add("date_trunc(text, interval) interval", adaptFallibleBinary(func(name string, span interval) (interval, error) {
 		unit := datetime.LookupUnit(name)
 		if unit.IsSpan() && unit != datetime.UnitWeek {
 			return span.Truncate(unit), nil
 		}
 		return span, newUnitError(types.Interval, name, unit.IsSpan() || unit >= datetime.UnitZone)
 	}))
-	r.add("date_bin(interval, timestamp, timestamp) timestamp", ternary(findBin))
-	r.add("date_bin(interval, timestamptz, timestamptz) timestamptz", ternary(findBin))
+	r.add("date_bin(interval, timestamp, timestamp) timestamp", adaptTernary(findBin))
+	r.add("date_bin(interval, timestamptz, timestamptz) timestamptz", adaptTernary(findBin))
 }
 
 func newUnitError(t *sqlType, name string, isRecognized bool) error {
@@ -119,18 +119,18 @@ func extractField(ctx *Context, t *sqlType, name string, value datum) (datum, er
 	case types.FamilyInterval:
 		var span interval
 		if direction == 0 {
-			span = value.Interval()
+			span = value.GetInterval()
 		}
 		result, exists = extractFromInterval(unit, span)
 	case types.FamilyDate:
-		result, exists = extractFromDate(unit, value.Int())
+		result, exists = extractFromDate(unit, value.GetInt())
 	case types.FamilyTime, types.FamilyTimeTZ:
-		timeOfDay, offset := value.TimeTZ()
+		timeOfDay, offset := value.GetTimeTZ()
 		if result, exists = extractFromTime(unit, timeOfDay-int64(offset)*datetime.Second, timeOfDay, offset); t == types.Time {
 			exists = exists && unit < datetime.UnitZone
 		}
 	default:
-		result, exists = extractFromTimestamp(ctx, t, unit, value.Int())
+		result, exists = extractFromTimestamp(ctx, t, unit, value.GetInt())
 	}
 	switch {
 	case !exists:
@@ -147,10 +147,10 @@ func extractField(ctx *Context, t *sqlType, name string, value datum) (datum, er
 // getInfinityDirection returns the sign of an infinite value, and 0 for a finite one.
 func getInfinityDirection(t *sqlType, value datum) int {
 	switch {
-	case t == types.Interval && !value.Interval().IsFinite():
-		return value.Interval().Compare(interval{})
-	case t == types.Date && !datetime.IsFiniteDate(value.Int()), !datetime.IsFinite(value.Int()):
-		return int(max(-1, min(value.Int(), 1)))
+	case t == types.Interval && !value.GetInterval().IsFinite():
+		return value.GetInterval().Compare(interval{})
+	case t == types.Date && !datetime.IsFiniteDate(value.GetInt()), !datetime.IsFinite(value.GetInt()):
+		return int(max(-1, min(value.GetInt(), 1)))
 	}
 	return 0
 }

@@ -15,7 +15,7 @@ import (
 // registerUUIDExtension registers the functions of uuid-ossp.
 func registerUUIDExtension(r *registry) {
 	r.add("uuid_generate_v4() uuid volatile", randomUUID)
-	r.add("uuid_generate_v1 uuid_generate_v1mc() uuid volatile", nullary(func(ctx *Context) ([]byte, error) {
+	r.add("uuid_generate_v1 uuid_generate_v1mc() uuid volatile", adaptNullary(func(ctx *Context) ([]byte, error) {
 		const nodeOffset = 10
 		value, err := uuid.NewUUID()
 		// A random multicast address hides the host's.
@@ -27,14 +27,14 @@ func registerUUIDExtension(r *registry) {
 		if algorithm != "" {
 			r.add(
 				"uuid_generate_v"+string(rune('0'+version))+"(namespace uuid, name text) uuid",
-				pure2(func(namespace, name []byte) []byte {
+				adaptPureBinary(func(namespace, name []byte) []byte {
 					return setUUIDVersion(computeDigest(hashAlgorithms[algorithm](), slices.Concat(namespace, name))[:16], byte(version))
 				}),
 			)
 		}
 	}
 	for i, value := range []uuid.UUID{uuid.Nil, uuid.NameSpaceDNS, uuid.NameSpaceURL, uuid.NameSpaceOID, uuid.NameSpaceX500} {
-		r.add("uuid_"+[]string{"nil", "ns_dns", "ns_url", "ns_oid", "ns_x500"}[i]+"() uuid", constant(types.NewBytes(value[:])))
+		r.add("uuid_"+[]string{"nil", "ns_dns", "ns_url", "ns_oid", "ns_x500"}[i]+"() uuid", adaptConstant(types.NewBytes(value[:])))
 	}
 }
 
@@ -42,23 +42,23 @@ func registerUUIDExtension(r *registry) {
 func registerCryptoExtension(r *registry) {
 	const maxRandomSize = 1024
 	r.add("gen_random_uuid() uuid volatile", randomUUID)
-	r.add("gen_random_bytes(int4) bytea volatile", fallible1(func(size int) ([]byte, error) {
+	r.add("gen_random_bytes(int4) bytea volatile", adaptFallibleUnary(func(size int) ([]byte, error) {
 		if size < 1 || size > maxRandomSize {
 			return nil, sqlstate.Errorf(externalRoutineInvocationException, "Length not in range")
 		}
 		return drawBytes(size), nil
 	}))
-	r.add("gen_salt(text, int4 = 6) text volatile", fallible2(generateSalt))
-	r.add("crypt(text, text) text", binary(hashPassword))
+	r.add("gen_salt(text, int4 = 6) text volatile", adaptFallibleBinary(generateSalt))
+	r.add("crypt(text, text) text", adaptBinary(hashPassword))
 	for _, name := range []string{"text", "bytea"} {
-		r.add("digest("+name+", text) bytea", fallible2(func(data []byte, algorithm string) ([]byte, error) {
+		r.add("digest("+name+", text) bytea", adaptFallibleBinary(func(data []byte, algorithm string) ([]byte, error) {
 			newHash, err := lookupHash(algorithm)
 			if err != nil {
 				return nil, err
 			}
 			return computeDigest(newHash(), data), nil
 		}))
-		r.add("hmac("+name+", "+name+", text) bytea", ternary(func(_ *Context, data, key []byte, algorithm string) ([]byte, error) {
+		r.add("hmac("+name+", "+name+", text) bytea", adaptTernary(func(_ *Context, data, key []byte, algorithm string) ([]byte, error) {
 			newHash, err := lookupHash(algorithm)
 			if err != nil {
 				return nil, err

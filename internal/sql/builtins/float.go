@@ -86,50 +86,50 @@ func registerFloats(r *registry) {
 		compute func(a, b float64) (float64, error)
 	}{{"+", addFloats}, {"-", subtractFloats}, {"*", multiplyFloats}, {"/", divideFloats}} {
 		for _, operands := range []string{"float8, float8", "float4, float8", "float8, float4"} {
-			r.add(operator.name+"("+operands+") float8", fallible2(operator.compute))
+			r.add(operator.name+"("+operands+") float8", adaptFallibleBinary(operator.compute))
 		}
-		r.add(operator.name+"(float4, float4) float4", fallible2(narrowResult(operator.compute)))
+		r.add(operator.name+"(float4, float4) float4", adaptFallibleBinary(narrowResult(operator.compute)))
 	}
 	for _, name := range []string{"float8", "float4"} {
 		signature := fmt.Sprintf("(%[1]s) %[1]s", name)
 		r.add("+"+signature, passThrough)
-		r.add("-"+signature, pure1(func(value float64) float64 { return -value }))
-		r.add("@ abs"+signature, pure1(math.Abs))
+		r.add("-"+signature, adaptPureUnary(func(value float64) float64 { return -value }))
+		r.add("@ abs"+signature, adaptPureUnary(math.Abs))
 	}
 	const signature = "(float8) float8"
-	r.add("^ pow power(float8, float8) float8", fallible2(raiseFloat))
-	r.add("|/ sqrt"+signature, fallible1(computeSquareRoot))
-	r.add("||/ cbrt"+signature, pure1(computeCubeRoot))
-	r.add("round"+signature, pure1(math.RoundToEven))
-	r.add("trunc"+signature, pure1(math.Trunc))
-	r.add("ceil ceiling"+signature, pure1(math.Ceil))
-	r.add("floor"+signature, pure1(math.Floor))
-	r.add("sign"+signature, pure1(func(value float64) float64 {
+	r.add("^ pow power(float8, float8) float8", adaptFallibleBinary(raiseFloat))
+	r.add("|/ sqrt"+signature, adaptFallibleUnary(computeSquareRoot))
+	r.add("||/ cbrt"+signature, adaptPureUnary(computeCubeRoot))
+	r.add("round"+signature, adaptPureUnary(math.RoundToEven))
+	r.add("trunc"+signature, adaptPureUnary(math.Trunc))
+	r.add("ceil ceiling"+signature, adaptPureUnary(math.Ceil))
+	r.add("floor"+signature, adaptPureUnary(math.Floor))
+	r.add("sign"+signature, adaptPureUnary(func(value float64) float64 {
 		if math.IsNaN(value) {
 			return 0
 		}
 		return float64(getFloatSign(value))
 	}))
-	r.add("exp"+signature, fallible1(func(value float64) (float64, error) {
+	r.add("exp"+signature, adaptFallibleUnary(func(value float64) (float64, error) {
 		return checkFloat(computeExp(value), isInfinite(value), isInfinite(value))
 	}))
-	r.add("ln"+signature, fallible1(func(value float64) (float64, error) {
+	r.add("ln"+signature, adaptFallibleUnary(func(value float64) (float64, error) {
 		return computeLn(value), decimal.CheckLogarithmArgument(getFloatSign(value))
 	}))
-	r.add("log log10"+signature, fallible1(func(value float64) (float64, error) {
+	r.add("log log10"+signature, adaptFallibleUnary(func(value float64) (float64, error) {
 		return computeLog10(value), decimal.CheckLogarithmArgument(getFloatSign(value))
 	}))
-	r.add("width_bucket(float8, float8, float8, int4) int4", scalar(findFloatBucket))
+	r.add("width_bucket(float8, float8, float8, int4) int4", adaptScalar(findFloatBucket))
 	registerTrigonometry(r)
 }
 
 func registerTrigonometry(r *registry) {
 	const signature = "(float8) float8"
-	r.add("pi() float8", constant(types.NewFloat(math.Pi)))
-	r.add("radians"+signature, fallible1(func(value float64) (float64, error) { return multiplyFloats(value, radiansPerDegree) }))
-	r.add("degrees"+signature, fallible1(func(value float64) (float64, error) { return divideFloats(value, radiansPerDegree) }))
-	r.add("atan2(float8, float8) float8", pure2(computeAtan2))
-	r.add("atan2d(float8, float8) float8", pure2(func(y, x float64) float64 { return toDegrees(computeAtan2(y, x)) }))
+	r.add("pi() float8", adaptConstant(types.NewFloat(math.Pi)))
+	r.add("radians"+signature, adaptFallibleUnary(func(value float64) (float64, error) { return multiplyFloats(value, radiansPerDegree) }))
+	r.add("degrees"+signature, adaptFallibleUnary(func(value float64) (float64, error) { return divideFloats(value, radiansPerDegree) }))
+	r.add("atan2(float8, float8) float8", adaptPureBinary(computeAtan2))
+	r.add("atan2d(float8, float8) float8", adaptPureBinary(func(y, x float64) float64 { return toDegrees(computeAtan2(y, x)) }))
 	for _, function := range []struct {
 		name    string
 		compute func(float64) float64
@@ -145,7 +145,7 @@ func registerTrigonometry(r *registry) {
 		{"sinh", computeSinh}, {"cosh", computeCosh}, {"tanh", computeTanh}, {"asinh", computeAsinh}, {"acosh", computeAcosh},
 		{"atanh", computeAtanh}, {"erf", computeErf}, {"erfc", computeErfc},
 	} {
-		r.add(function.name+signature, fallible1(func(value float64) (float64, error) {
+		r.add(function.name+signature, adaptFallibleUnary(func(value float64) (float64, error) {
 			result := function.compute(value)
 			if math.IsNaN(result) && !math.IsNaN(value) {
 				return 0, sqlstate.Errorf(sqlstate.NumericValueOutOfRange, "input is out of range")
@@ -185,15 +185,15 @@ func computeCosOfDegrees(degrees float64) float64 {
 func findFloatBucket(ctx *Context, args []datum) (datum, error) {
 	converted := []datum{3: args[3]}
 	for i := range 3 {
-		converted[i] = types.NewNumeric(decimal.FromFloat(args[i].Float(), -1))
+		converted[i] = types.NewNumeric(decimal.FromFloat(args[i].GetFloat(), -1))
 	}
 	bucket, err := findBucket(ctx, converted)
-	if err != nil || bucket.Int() < 1 || bucket.Int() > args[3].Int() {
+	if err != nil || bucket.GetInt() < 1 || bucket.GetInt() > args[3].GetInt() {
 		return bucket, err
 	}
-	operand, first, last := args[0].Float(), args[1].Float(), args[2].Float()
+	operand, first, last := args[0].GetFloat(), args[1].GetFloat(), args[2].GetFloat()
 	if isInfinite(last - first) {
 		operand, first, last = operand/2, first/2, last/2
 	}
-	return types.NewInt(min(int64(float64(args[3].Int())*((operand-first)/(last-first)))+1, args[3].Int())), nil
+	return types.NewInt(min(int64(float64(args[3].GetInt())*((operand-first)/(last-first)))+1, args[3].GetInt())), nil
 }

@@ -14,27 +14,27 @@ import (
 )
 
 func registerFormat(r *registry) {
-	r.addGeneric("concat(variadic any) text stable nullable", variadicAny(
+	r.addGeneric("concat(variadic any) text stable nullable", adaptVariadic(
 		func(ctx *Context, args []datum, getType func(int) *sqlType) (datum, error) {
 			return joinValues(ctx, "", args, getType)
 		}))
-	r.addGeneric("concat_ws(text, variadic any) text stable nullable", variadicAny(
+	r.addGeneric("concat_ws(text, variadic any) text stable nullable", adaptVariadic(
 		func(ctx *Context, args []datum, getType func(int) *sqlType) (datum, error) {
 			if args[0].IsNull() {
 				return types.Null, nil
 			}
-			return joinValues(ctx, args[0].Text(), args[1:], func(index int) *sqlType { return getType(index + 1) })
+			return joinValues(ctx, args[0].GetText(), args[1:], func(index int) *sqlType { return getType(index + 1) })
 		}))
-	r.addGeneric("format(text) text stable nullable", variadicAny(formatArguments))
-	r.addGeneric("format(text, variadic any) text stable nullable", variadicAny(formatArguments))
+	r.addGeneric("format(text) text stable nullable", adaptVariadic(formatArguments))
+	r.addGeneric("format(text, variadic any) text stable nullable", adaptVariadic(formatArguments))
 	r.addGeneric("quote_literal(text) text", specializeQuote)
 	r.addGeneric("quote_literal(anyelement) text stable", specializeQuote)
 	r.addGeneric("quote_nullable(text) text nullable", specializeQuote)
 	r.addGeneric("quote_nullable(anyelement) text stable nullable", specializeQuote)
-	r.add("pg_size_pretty(int8) text", fallible1(func(size int64) (string, error) { return formatSize(decimal.FromInt(size)) }))
-	r.add("pg_size_pretty(numeric) text", fallible1(formatSize))
+	r.add("pg_size_pretty(int8) text", adaptFallibleUnary(func(size int64) (string, error) { return formatSize(decimal.FromInt(size)) }))
+	r.add("pg_size_pretty(numeric) text", adaptFallibleUnary(formatSize))
 	r.addGeneric("pg_column_size(any) int4 stable", func(call *Call) Implementation {
-		return pure1(func(value datum) int {
+		return adaptPureUnary(func(value datum) int {
 			if length := call.ArgumentTypes[0].Length; length > 0 {
 				return int(length)
 			}
@@ -66,12 +66,12 @@ func joinValues(ctx *Context, separator string, values []datum, getType func(int
 
 func specializeQuote(call *Call) Implementation {
 	toText, _ := FindCast(call.ArgumentTypes[0], types.Text, Explicit) // Every type has a cast to text.
-	return unary(func(ctx *Context, value datum) (string, error) {
+	return adaptUnary(func(ctx *Context, value datum) (string, error) {
 		text, err := toText.apply(ctx, value)
 		if text.IsNull() {
 			return "NULL", err
 		}
-		quoted := types.QuoteLiteral(text.Text())
+		quoted := types.QuoteLiteral(text.GetText())
 		return quoted, ctx.checkAllocation(len(quoted))
 	})
 }
@@ -97,7 +97,7 @@ func formatArguments(ctx *Context, args []datum, getType func(int) *sqlType) (da
 	}
 	f := formatter{ctx: ctx, args: args, getType: getType}
 	var output []byte
-	for template := args[0].Text(); ; {
+	for template := args[0].GetText(); ; {
 		literal, rest, found := strings.Cut(template, "%")
 		if output = append(output, literal...); !found {
 			return types.NewBytes(output), nil
@@ -144,7 +144,7 @@ func (f *formatter) getWidth(digits string, isArgument bool, position string) (_
 			return 0, err
 		}
 	}
-	width, err = types.Int4.ParseText(nil, width.Text())
+	width, err = types.Int4.ParseText(nil, width.GetText())
 	return getInt(width), err
 }
 
@@ -162,7 +162,7 @@ func (f *formatter) formatSpecifier(match []string) (string, error) {
 		return "", err
 	}
 	value, err := f.takeText(position)
-	text := value.Text()
+	text := value.GetText()
 	switch {
 	case err != nil:
 		return "", err

@@ -59,8 +59,8 @@ type RowIterator func(row []types.Datum) (bool, error)
 type Aggregator interface {
 	// Add accumulates one row. It does not retain the slice args.
 	Add(ctx *Context, args []types.Datum) error
-	// Result returns the aggregate of the rows so far. Add may follow it, as in a window frame.
-	Result(ctx *Context) (types.Datum, error)
+	// GetResult returns the aggregate of the rows so far. Add may follow it, as in a window frame.
+	GetResult(ctx *Context) (types.Datum, error)
 }
 
 // Implementation is the code of a function. It is immutable, and shared between sessions.

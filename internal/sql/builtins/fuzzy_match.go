@@ -11,12 +11,12 @@ import (
 // registerFuzzyMatchExtension registers the edit distance and Soundex functions of fuzzystrmatch.
 func registerFuzzyMatchExtension(r *registry) {
 	unitCosts := []datum{newInt(1), newInt(1), newInt(1)}
-	r.add("levenshtein(text, text) int4", scalar(func(ctx *Context, args []datum) (datum, error) {
+	r.add("levenshtein(text, text) int4", adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 		return computeEditDistance(ctx, slices.Concat(args, unitCosts))
 	}))
-	r.add("levenshtein(text, text, int4, int4, int4) int4", scalar(computeEditDistance))
-	r.add("soundex(text) text", pure1(computeSoundex))
-	r.add("difference(text, text) int4", pure2(func(a, b string) (count int) {
+	r.add("levenshtein(text, text, int4, int4, int4) int4", adaptScalar(computeEditDistance))
+	r.add("soundex(text) text", adaptPureUnary(computeSoundex))
+	r.add("difference(text, text) int4", adaptPureBinary(func(a, b string) (count int) {
 		first, second := computeSoundex(a)+"    ", computeSoundex(b)+"    "
 		for i := range soundexLength {
 			if first[i] == second[i] {
@@ -30,11 +30,11 @@ func registerFuzzyMatchExtension(r *registry) {
 // computeEditDistance takes the source, the target, and the costs of an insertion, a deletion and a substitution.
 func computeEditDistance(ctx *Context, args []datum) (datum, error) {
 	const maxLength = 255
-	if max(utf8.RuneCountInString(args[0].Text()), utf8.RuneCountInString(args[1].Text())) > maxLength {
+	if max(utf8.RuneCountInString(args[0].GetText()), utf8.RuneCountInString(args[1].GetText())) > maxLength {
 		return types.Null, sqlstate.Errorf(sqlstate.InvalidParameterValue, "levenshtein argument exceeds maximum length of %d characters", maxLength)
 	}
-	source, target := []rune(args[0].Text()), []rune(args[1].Text())
-	insertion, deletion, substitution := int32(args[2].Int()), int32(args[3].Int()), int32(args[4].Int())
+	source, target := []rune(args[0].GetText()), []rune(args[1].GetText())
+	insertion, deletion, substitution := int32(args[2].GetInt()), int32(args[3].GetInt()), int32(args[4].GetInt())
 	distances := make([]int32, len(source)+1)
 	for i := range distances {
 		distances[i] = int32(i) * deletion

@@ -59,29 +59,29 @@ func (r integerRange) convertNumeric(value decimal.Decimal) (datum, error) {
 }
 
 func (r integerRange) add(_ *Context, a, b datum) (datum, error) {
-	sum := a.Int() + b.Int()
-	return r.finish(sum, (sum > a.Int()) != (b.Int() > 0))
+	sum := a.GetInt() + b.GetInt()
+	return r.finish(sum, (sum > a.GetInt()) != (b.GetInt() > 0))
 }
 
 func (r integerRange) subtract(_ *Context, a, b datum) (datum, error) {
-	difference := a.Int() - b.Int()
-	return r.finish(difference, (difference < a.Int()) != (b.Int() > 0))
+	difference := a.GetInt() - b.GetInt()
+	return r.finish(difference, (difference < a.GetInt()) != (b.GetInt() > 0))
 }
 
 func (r integerRange) multiply(_ *Context, a, b datum) (datum, error) {
-	x, y := a.Int(), b.Int()
+	x, y := a.GetInt(), b.GetInt()
 	isSmall := x == int64(int32(x)) && y == int64(int32(y))
 	return r.finish(x*y, !isSmall && x != 0 && (x*y/x != y || x == -1 && y == math.MinInt64))
 }
 
 func (r integerRange) divide(_ *Context, a, b datum) (datum, error) {
-	if b.Int() == 0 {
+	if b.GetInt() == 0 {
 		return types.Null, decimal.NewDivisionByZeroError()
 	}
-	return r.finish(a.Int()/b.Int(), a.Int() == math.MinInt64 && b.Int() == -1)
+	return r.finish(a.GetInt()/b.GetInt(), a.GetInt() == math.MinInt64 && b.GetInt() == -1)
 }
 
-func (r integerRange) negate(value int64) (datum, error) {
+func (r integerRange) negatePredicate(value int64) (datum, error) {
 	return r.finish(-value, value == math.MinInt64)
 }
 
@@ -90,10 +90,10 @@ func (r integerRange) computeAbsolute(value int64) (datum, error) {
 }
 
 func computeRemainder(_ *Context, a, b datum) (datum, error) {
-	if b.Int() == 0 {
+	if b.GetInt() == 0 {
 		return types.Null, decimal.NewDivisionByZeroError()
 	}
-	return types.NewInt(a.Int() % b.Int()), nil
+	return types.NewInt(a.GetInt() % b.GetInt()), nil
 }
 
 // computeGCD returns the greatest common divisor, with either sign.
@@ -112,10 +112,10 @@ func registerIntegers(r *registry) {
 				result = right
 			}
 			limits, signature := getIntegerRange(result), fmt.Sprintf("(%s, %s) %s", left.Name, right.Name, result.Name)
-			r.add("+"+signature, binary(limits.add))
-			r.add("-"+signature, binary(limits.subtract))
-			r.add("*"+signature, binary(limits.multiply))
-			r.add("/"+signature, binary(limits.divide))
+			r.add("+"+signature, adaptBinary(limits.add))
+			r.add("-"+signature, adaptBinary(limits.subtract))
+			r.add("*"+signature, adaptBinary(limits.multiply))
+			r.add("/"+signature, adaptBinary(limits.divide))
 		}
 		registerIntegerType(r, left)
 	}
@@ -125,22 +125,22 @@ func registerIntegerType(r *registry, t *sqlType) {
 	limits := getIntegerRange(t)
 	oneOperand, twoOperands := fmt.Sprintf("(%[1]s) %[1]s", t.Name), fmt.Sprintf("(%[1]s, %[1]s) %[1]s", t.Name)
 	r.add("+"+oneOperand, passThrough)
-	r.add("-"+oneOperand, fallible1(limits.negate))
-	r.add("@ abs"+oneOperand, fallible1(limits.computeAbsolute))
-	r.add("~"+oneOperand, pure1(func(value int64) int64 { return ^value }))
-	r.add("% mod"+twoOperands, binary(computeRemainder))
-	r.add("&"+twoOperands, pure2(func(a, b int64) int64 { return a & b }))
-	r.add("|"+twoOperands, pure2(func(a, b int64) int64 { return a | b }))
-	r.add("#"+twoOperands, pure2(func(a, b int64) int64 { return a ^ b }))
+	r.add("-"+oneOperand, adaptFallibleUnary(limits.negatePredicate))
+	r.add("@ abs"+oneOperand, adaptFallibleUnary(limits.computeAbsolute))
+	r.add("~"+oneOperand, adaptPureUnary(func(value int64) int64 { return ^value }))
+	r.add("% mod"+twoOperands, adaptBinary(computeRemainder))
+	r.add("&"+twoOperands, adaptPureBinary(func(a, b int64) int64 { return a & b }))
+	r.add("|"+twoOperands, adaptPureBinary(func(a, b int64) int64 { return a | b }))
+	r.add("#"+twoOperands, adaptPureBinary(func(a, b int64) int64 { return a ^ b }))
 	// Shifts wrap, and take their count modulo the width of a machine register, as they do in PostgreSQL.
 	unusedBits, countMask, shift := 64-8*t.Length, int64(max(32, 8*t.Length)-1), fmt.Sprintf("(%[1]s, int4) %[1]s", t.Name)
-	r.add("<<"+shift, pure2(func(value, count int64) int64 { return value << (count & countMask) << unusedBits >> unusedBits }))
-	r.add(">>"+shift, pure2(func(value, count int64) int64 { return value >> (count & countMask) }))
+	r.add("<<"+shift, adaptPureBinary(func(value, count int64) int64 { return value << (count & countMask) << unusedBits >> unusedBits }))
+	r.add(">>"+shift, adaptPureBinary(func(value, count int64) int64 { return value >> (count & countMask) }))
 	if t == types.Int2 {
 		return
 	}
-	r.add("gcd"+twoOperands, fallible2(func(a, b int64) (datum, error) { return limits.computeAbsolute(computeGCD(a, b)) }))
-	r.add("lcm"+twoOperands, binary(func(ctx *Context, a, b int64) (datum, error) {
+	r.add("gcd"+twoOperands, adaptFallibleBinary(func(a, b int64) (datum, error) { return limits.computeAbsolute(computeGCD(a, b)) }))
+	r.add("lcm"+twoOperands, adaptBinary(func(ctx *Context, a, b int64) (datum, error) {
 		if a != 0 {
 			a /= computeGCD(a, b)
 		}
@@ -148,10 +148,10 @@ func registerIntegerType(r *registry, t *sqlType) {
 		if err != nil {
 			return types.Null, err
 		}
-		return limits.computeAbsolute(product.Int())
+		return limits.computeAbsolute(product.GetInt())
 	}))
 	for name, base := range map[string]int{"to_hex": 16, "to_oct": 8, "to_bin": 2} {
-		r.add(name+"("+t.Name+") text", pure1(func(value int64) string {
+		r.add(name+"("+t.Name+") text", adaptPureUnary(func(value int64) string {
 			return strconv.FormatUint(uint64(value)<<unusedBits>>unusedBits, base)
 		}))
 	}

@@ -37,7 +37,7 @@ func newJSONError(format string, args ...any) *sqlstate.Error {
 
 func (f jsonFlavor) getKind(document string) jsonb.Kind {
 	if f.isBinary {
-		return jsonb.Value(document).Kind()
+		return jsonb.Value(document).GetKind()
 	}
 	return jsonb.GetTextKind(document)
 }
@@ -61,7 +61,7 @@ func (f jsonFlavor) listEntries(ctx *Context, document string) (entries []jsonEn
 	}
 	entries = make([]jsonEntry, value.Len())
 	for i := range entries {
-		if value.Kind() == jsonb.KindObject {
+		if value.GetKind() == jsonb.KindObject {
 			member := value.GetMemberAt(i)
 			entries[i] = jsonEntry{member.Key, string(member.Value)}
 		} else {
@@ -117,8 +117,8 @@ func (f jsonFlavor) followPath(ctx *Context, document string, path *types.Array)
 			return "", err
 		}
 		if f.getKind(document) != jsonb.KindArray {
-			document, err = f.getMember(document, step.Text())
-		} else if index, isIndex := parsePathIndex(step.Text()); isIndex {
+			document, err = f.getMember(document, step.GetText())
+		} else if index, isIndex := parsePathIndex(step.GetText()); isIndex {
 			document, err = f.getElement(ctx, document, index)
 		} else {
 			return "", nil
@@ -138,7 +138,7 @@ func (f jsonFlavor) toText(document string) (datum, error) {
 	case document == "" || f.getKind(document) == jsonb.KindNull:
 		return types.Null, nil
 	case f.isBinary && (f.getKind(document) == jsonb.KindString || f.getKind(document) == jsonb.KindNumber):
-		return types.NewText(jsonb.Value(document).Text()), nil
+		return types.NewText(jsonb.Value(document).GetText()), nil
 	case f.isBinary:
 		return types.NewBytes(jsonb.Value(document).AppendText(nil)), nil
 	case f.getKind(document) != jsonb.KindString:
@@ -148,14 +148,14 @@ func (f jsonFlavor) toText(document string) (datum, error) {
 	if err != nil {
 		return types.Null, err
 	}
-	return types.NewText(value.Text()), nil
+	return types.NewText(value.GetText()), nil
 }
 
 func (f jsonFlavor) registerAccess(r *registry) {
 	f.registerExtraction(r, "", "", "JSON", f.toDatum)
 	f.registerExtraction(r, ">", "_text", "text", f.toText)
-	r.add(f.expand("JSON_typeof(JSON) text"), pure1(func(document string) string { return f.getKind(document).String() }))
-	r.add(f.expand("JSON_array_length(JSON) int4"), unary(func(ctx *Context, document string) (int, error) {
+	r.add(f.expand("JSON_typeof(JSON) text"), adaptPureUnary(func(document string) string { return f.getKind(document).String() }))
+	r.add(f.expand("JSON_array_length(JSON) int4"), adaptUnary(func(ctx *Context, document string) (int, error) {
 		switch kind := f.getKind(document); {
 		case kind == jsonb.KindObject:
 			return 0, newJSONError("cannot get array length of a non-array")
@@ -179,16 +179,16 @@ func (f jsonFlavor) registerExtraction(r *registry, operatorSuffix, suffix, resu
 		return convert(document)
 	}
 	add := func(signature string, implementation Implementation) { r.add(f.expand(signature), implementation) }
-	add("->"+operatorSuffix+"(JSON, text) "+result, binary(func(_ *Context, document, key datum) (datum, error) {
-		return finish(f.getMember(document.Text(), key.Text()))
+	add("->"+operatorSuffix+"(JSON, text) "+result, adaptBinary(func(_ *Context, document, key datum) (datum, error) {
+		return finish(f.getMember(document.GetText(), key.GetText()))
 	}))
-	add("->"+operatorSuffix+"(JSON, int4) "+result, binary(func(ctx *Context, document string, index int) (datum, error) {
+	add("->"+operatorSuffix+"(JSON, int4) "+result, adaptBinary(func(ctx *Context, document string, index int) (datum, error) {
 		if f.isBinary && jsonb.Value(document).IsScalar() && (index == 0 || index == -1) {
 			return convert(document) // PostgreSQL stores a scalar as an array of one element, and it shows here.
 		}
 		return finish(f.getElement(ctx, document, index))
 	}))
-	follow := binary(func(ctx *Context, document string, path *types.Array) (datum, error) {
+	follow := adaptBinary(func(ctx *Context, document string, path *types.Array) (datum, error) {
 		return finish(f.followPath(ctx, document, path))
 	})
 	add("#>"+operatorSuffix+"(JSON, text[]) "+result, follow)
@@ -200,11 +200,11 @@ func (f jsonFlavor) registerExtraction(r *registry, operatorSuffix, suffix, resu
 
 // iterateEntries returns rows of a key if expected is an object, and of a value if convert is set.
 func (f jsonFlavor) iterateEntries(nameSuffix string, expected jsonb.Kind, convert func(string) (datum, error)) Implementation {
-	return rows(func(ctx *Context, args []datum) (RowIterator, error) {
-		if actual := f.getKind(args[0].Text()); actual != expected {
+	return adaptRows(func(ctx *Context, args []datum) (RowIterator, error) {
+		if actual := f.getKind(args[0].GetText()); actual != expected {
 			return nil, f.newKindError(f.getType().Name+nameSuffix, expected, actual)
 		}
-		entries, err := f.listEntries(ctx, args[0].Text())
+		entries, err := f.listEntries(ctx, args[0].GetText())
 		if err != nil {
 			return nil, err
 		}
@@ -241,24 +241,24 @@ func (f jsonFlavor) newKindError(function string, expected, actual jsonb.Kind) e
 }
 
 func registerJSONPredicates(r *registry) {
-	contains := binary(func(ctx *Context, container, part jsonb.Value) (bool, error) {
+	contains := adaptBinary(func(ctx *Context, container, part jsonb.Value) (bool, error) {
 		return jsonb.Contains(container, part, func() error { return ctx.Meter.Step(1) })
 	})
 	r.add("@> jsonb_contains(jsonb, jsonb) bool", contains)
 	r.add("<@ jsonb_contained(jsonb, jsonb) bool", swapArguments(contains))
-	r.add("? jsonb_exists(jsonb, text) bool", pure2(jsonb.Value.HasKey))
+	r.add("? jsonb_exists(jsonb, text) bool", adaptPureBinary(jsonb.Value.HasKey))
 	// findKey reports whether the presence of any key that is not NULL equals isPresent.
 	findKey := func(isPresent bool) Implementation {
-		return binary(func(ctx *Context, value jsonb.Value, keys *types.Array) (found bool, err error) {
+		return adaptBinary(func(ctx *Context, value jsonb.Value, keys *types.Array) (found bool, err error) {
 			found = slices.ContainsFunc(keys.Elements, func(key datum) bool {
 				err = ctx.Meter.Step(len(value) / bytesPerStep)
-				return err != nil || !key.IsNull() && value.HasKey(key.Text()) == isPresent
+				return err != nil || !key.IsNull() && value.HasKey(key.GetText()) == isPresent
 			})
 			return found, err
 		})
 	}
 	r.add("?| jsonb_exists_any(jsonb, text[]) bool", findKey(true))
-	r.add("?& jsonb_exists_all(jsonb, text[]) bool", negate(findKey(false)))
+	r.add("?& jsonb_exists_all(jsonb, text[]) bool", negatePredicate(findKey(false)))
 }
 
 func registerJSON(r *registry) {

@@ -10,7 +10,7 @@ import (
 
 func (f jsonFlavor) registerConstructors(r *registry) {
 	r.addGeneric(f.expand("to_JSON(anyelement) JSON stable"), func(call *Call) Implementation {
-		return unary(func(ctx *Context, value datum) (datum, error) {
+		return adaptUnary(func(ctx *Context, value datum) (datum, error) {
 			if !f.isBinary {
 				return finishText(ctx, appendJSON(ctx, nil, call.ArgumentTypes[0], value))
 			}
@@ -19,11 +19,11 @@ func (f jsonFlavor) registerConstructors(r *registry) {
 		})
 	})
 	for _, parameters := range []string{"()", "(variadic any)"} {
-		r.addGeneric(f.expand("JSON_build_array"+parameters+" JSON stable nullable"), variadicAny(f.buildArray))
-		r.addGeneric(f.expand("JSON_build_object"+parameters+" JSON stable nullable"), variadicAny(f.buildObject))
+		r.addGeneric(f.expand("JSON_build_array"+parameters+" JSON stable nullable"), adaptVariadic(f.buildArray))
+		r.addGeneric(f.expand("JSON_build_object"+parameters+" JSON stable nullable"), adaptVariadic(f.buildObject))
 	}
-	r.add(f.expand("JSON_object(text[]) JSON"), unary(f.buildObjectOfPairs))
-	r.add(f.expand("JSON_object(text[], text[]) JSON"), binary(func(ctx *Context, keys, values *types.Array) (datum, error) {
+	r.add(f.expand("JSON_object(text[]) JSON"), adaptUnary(f.buildObjectOfPairs))
+	r.add(f.expand("JSON_object(text[], text[]) JSON"), adaptBinary(func(ctx *Context, keys, values *types.Array) (datum, error) {
 		if err := checkOneDimensional(keys, values); err != nil {
 			return types.Null, err
 		}
@@ -34,9 +34,9 @@ func (f jsonFlavor) registerConstructors(r *registry) {
 		for i, key := range keys.Elements {
 			pairs = append(pairs, key, values.Elements[i])
 		}
-		return f.buildObjectOfPairs(ctx, types.NewArray(pairs).Array())
+		return f.buildObjectOfPairs(ctx, types.NewArray(pairs).GetArray())
 	}))
-	r.add(f.expand("JSON_strip_nulls(JSON) JSON"), unary(func(ctx *Context, document string) (datum, error) {
+	r.add(f.expand("JSON_strip_nulls(JSON) JSON"), adaptUnary(func(ctx *Context, document string) (datum, error) {
 		stripped, err := f.appendWithoutNulls(ctx, nil, document)
 		if err != nil {
 			return types.Null, err
@@ -52,9 +52,9 @@ func finishText(ctx *Context, output []byte) (datum, error) {
 
 func registerRowToJSON(r *registry) {
 	specialize := func(call *Call) Implementation {
-		return scalar(func(ctx *Context, args []datum) (datum, error) {
+		return adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 			separator := ","
-			if len(args) > 1 && args[1].Bool() {
+			if len(args) > 1 && args[1].GetBool() {
 				separator = ",\n "
 			}
 			return finishText(ctx, appendJSONContainer(ctx, nil, call.ArgumentTypes[0], args[0], separator))
@@ -64,7 +64,7 @@ func registerRowToJSON(r *registry) {
 		r.addGeneric("row_to_json(record"+suffix, specialize)
 		r.addGeneric("array_to_json(anyarray"+suffix, specialize)
 	}
-	r.add("jsonb_pretty(jsonb) text", unary(func(ctx *Context, value jsonb.Value) (datum, error) {
+	r.add("jsonb_pretty(jsonb) text", adaptUnary(func(ctx *Context, value jsonb.Value) (datum, error) {
 		if err := ctx.checkAllocation(value.EstimatePrettySize(0)); err != nil {
 			return types.Null, err
 		}
@@ -140,7 +140,7 @@ func (f jsonFlavor) appendWithoutNulls(ctx *Context, output []byte, document str
 	kind := f.getKind(document)
 	if kind == jsonb.KindString {
 		text, err := f.toText(document)
-		return jsonb.AppendQuoted(output, text.Text()), err
+		return jsonb.AppendQuoted(output, text.GetText()), err
 	}
 	if kind < jsonb.KindArray {
 		return append(output, strings.TrimSpace(f.getType().FormatText(nil, types.NewText(document)))...), nil

@@ -14,9 +14,9 @@ import (
 func isJSONNumber(t *sqlType, value datum) bool {
 	switch t.Family {
 	case types.FamilyFloat:
-		return !math.IsNaN(value.Float()) && !isInfinite(value.Float())
+		return !math.IsNaN(value.GetFloat()) && !isInfinite(value.GetFloat())
 	case types.FamilyNumeric:
-		return value.Numeric().IsFinite()
+		return value.GetNumeric().IsFinite()
 	}
 	return t.Family == types.FamilyInt
 }
@@ -25,11 +25,11 @@ func isJSONNumber(t *sqlType, value datum) bool {
 func appendJSONScalar(ctx *Context, output []byte, t *sqlType, value datum) []byte {
 	switch t.Family {
 	case types.FamilyBool:
-		return jsonb.NewBool(value.Bool()).AppendText(output)
+		return jsonb.NewBool(value.GetBool()).AppendText(output)
 	case types.FamilyTimestamp:
-		return datetime.AppendTimestamp(output, value.Int(), datetime.StyleJSON)
+		return datetime.AppendTimestamp(output, value.GetInt(), datetime.StyleJSON)
 	case types.FamilyTimestampTZ:
-		return datetime.AppendTimestampTZ(output, value.Int(), ctx.Location, datetime.StyleJSON)
+		return datetime.AppendTimestampTZ(output, value.GetInt(), ctx.Location, datetime.StyleJSON)
 	}
 	return t.AppendText(&ctx.Settings, output, value)
 }
@@ -40,7 +40,7 @@ func appendJSON(ctx *Context, output []byte, t *sqlType, value datum) []byte {
 	case value.IsNull():
 		return append(output, "null"...)
 	case t.Family == types.FamilyText || t.Family == types.FamilyBPChar:
-		return jsonb.AppendQuoted(output, value.Text())
+		return jsonb.AppendQuoted(output, value.GetText())
 	case t.Family == types.FamilyArray || t.Family == types.FamilyRecord:
 		return appendJSONContainer(ctx, output, t, value, ",")
 	case t.Family == types.FamilyBool || t.Family == types.FamilyJSON || t.Family == types.FamilyJSONB || isJSONNumber(t, value):
@@ -50,7 +50,7 @@ func appendJSON(ctx *Context, output []byte, t *sqlType, value datum) []byte {
 	start := len(output)
 	output = appendJSONScalar(ctx, output, t, value)
 	end := len(output)
-	output = jsonb.AppendQuoted(output, types.NewBytes(output[start:]).Text())
+	output = jsonb.AppendQuoted(output, types.NewBytes(output[start:]).GetText())
 	return slices.Delete(output, start, end)
 }
 
@@ -79,19 +79,19 @@ func appendJSONContainer(ctx *Context, output []byte, t *sqlType, value datum, s
 func countItems(t *sqlType, container datum) int {
 	switch {
 	case t.Family == types.FamilyRecord:
-		return len(container.Record().Values)
-	case len(container.Array().Elements) == 0:
+		return len(container.GetRecord().Values)
+	case len(container.GetArray().Elements) == 0:
 		return 0
 	}
-	return container.Array().Dimensions[0].Length
+	return container.GetArray().Dimensions[0].Length
 }
 
 // getItem returns a record's field, an array's element, or a slice of a multidimensional array.
 func getItem(t *sqlType, container datum, index int) (types.Field, datum) {
 	if t.Family == types.FamilyRecord {
-		return container.Record().Type.Fields[index], container.Record().Values[index]
+		return container.GetRecord().Type.Fields[index], container.GetRecord().Values[index]
 	}
-	array := container.Array()
+	array := container.GetArray()
 	if len(array.Dimensions) == 1 {
 		return types.Field{Type: t.Element}, array.Elements[index]
 	}
@@ -105,11 +105,11 @@ func convertToJSONB(ctx *Context, t *sqlType, value datum) (jsonb.Value, error) 
 	case value.IsNull():
 		return jsonb.Null, nil
 	case t.Family == types.FamilyText || t.Family == types.FamilyBPChar:
-		return jsonb.NewString(value.Text()), nil
+		return jsonb.NewString(value.GetText()), nil
 	case t.Family == types.FamilyBool:
-		return jsonb.NewBool(value.Bool()), nil
+		return jsonb.NewBool(value.GetBool()), nil
 	case t.Family == types.FamilyJSONB:
-		return value.JSONB(), nil
+		return value.GetJSONB(), nil
 	case t.Family == types.FamilyArray || t.Family == types.FamilyRecord:
 		builder := jsonBuilder{flavor: binaryJSON, isObject: t.Family == types.FamilyRecord}
 		for i := range countItems(t, value) {
@@ -119,9 +119,9 @@ func convertToJSONB(ctx *Context, t *sqlType, value datum) (jsonb.Value, error) 
 			}
 		}
 		result, err := builder.finish(ctx)
-		return result.JSONB(), err
+		return result.GetJSONB(), err
 	}
-	text := types.NewBytes(appendJSONScalar(ctx, nil, t, value)).Text()
+	text := types.NewBytes(appendJSONScalar(ctx, nil, t, value)).GetText()
 	if t.Family == types.FamilyJSON || isJSONNumber(t, value) {
 		return jsonb.Parse(text)
 	}
@@ -132,7 +132,7 @@ func convertToJSONB(ctx *Context, t *sqlType, value datum) (jsonb.Value, error) 
 func formatJSONKey(ctx *Context, t *sqlType, key datum) (string, error) {
 	switch t.Family {
 	case types.FamilyText:
-		return key.Text(), nil
+		return key.GetText(), nil
 	case types.FamilyArray, types.FamilyRecord, types.FamilyJSON, types.FamilyJSONB:
 		return "", sqlstate.Errorf(sqlstate.InvalidParameterValue, "key value must be scalar, not array, composite, or json")
 	}

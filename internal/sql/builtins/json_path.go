@@ -30,7 +30,7 @@ func registerJSONPath(r *registry) {
 		}
 		return types.NewJSONB(items[0]), nil
 	}))
-	r.add("jsonb_path_query jsonb_path_query_tz"+parameters+"setof jsonb", rows(func(ctx *Context, args []datum) (RowIterator, error) {
+	r.add("jsonb_path_query jsonb_path_query_tz"+parameters+"setof jsonb", adaptRows(func(ctx *Context, args []datum) (RowIterator, error) {
 		items, _, err := evaluatePath(ctx, args, false)
 		if err != nil {
 			return nil, err
@@ -43,10 +43,10 @@ func registerJSONPath(r *registry) {
 }
 
 // isSilentPathCall reports whether the arguments are an operator's, or set silent.
-func isSilentPathCall(args []datum) bool { return len(args) == 2 || args[3].Bool() }
+func isSilentPathCall(args []datum) bool { return len(args) == 2 || args[3].GetBool() }
 
 func queryPath(needsOnlyOne bool, finish func(items []jsonb.Value, hasFailed, isSilent bool) (datum, error)) Implementation {
-	return scalar(func(ctx *Context, args []datum) (datum, error) {
+	return adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 		items, hasFailed, err := evaluatePath(ctx, args, needsOnlyOne)
 		if err != nil {
 			return types.Null, err
@@ -57,7 +57,7 @@ func queryPath(needsOnlyOne bool, finish func(items []jsonb.Value, hasFailed, is
 
 func getPredicateResult(items []jsonb.Value, _, isSilent bool) (datum, error) {
 	switch {
-	case len(items) == 1 && items[0].Kind() == jsonb.KindBool:
+	case len(items) == 1 && items[0].GetKind() == jsonb.KindBool:
 		return types.NewBool(items[0] == jsonb.True), nil
 	case isSilent || len(items) == 1 && items[0] == jsonb.Null:
 		return types.Null, nil
@@ -67,17 +67,17 @@ func getPredicateResult(items []jsonb.Value, _, isSilent bool) (datum, error) {
 
 // evaluatePath returns the items up to the first error. hasFailed reports an error that was suppressed.
 func evaluatePath(ctx *Context, args []datum, needsOnlyOne bool) (items []jsonb.Value, hasFailed bool, err error) {
-	path, err := ctx.paths.get(args[1].Text(), jsonpath.Parse)
+	path, err := ctx.paths.get(args[1].GetText(), jsonpath.Parse)
 	if err != nil {
 		return nil, false, err
 	}
 	var variables jsonb.Value
 	if len(args) > 2 {
-		if variables = args[2].JSONB(); variables.Kind() != jsonb.KindObject {
+		if variables = args[2].GetJSONB(); variables.GetKind() != jsonb.KindObject {
 			return nil, false, newJSONError(`"vars" argument is not an object`)
 		}
 	}
-	items, err = path.Evaluate(pathHost{ctx}, args[0].JSONB(), variables, needsOnlyOne)
+	items, err = path.Evaluate(pathHost{ctx}, args[0].GetJSONB(), variables, needsOnlyOne)
 	if jsonpath.IsSuppressible(err) && isSilentPathCall(args) {
 		return items, true, nil
 	}

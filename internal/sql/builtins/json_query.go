@@ -81,11 +81,11 @@ func (q JSONQuery) NewCall(variables []JSONVariable) *Call {
 	if q.Result.HasStableInput() {
 		volatility = Stable
 	}
-	return newSyntaxCall(KindScalar, q.Result, volatility, scalar(func(ctx *Context, args []datum) (datum, error) {
+	return newSyntaxCall(KindScalar, q.Result, volatility, adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 		if args[0].IsNull() || args[1].IsNull() {
 			return types.Null, nil
 		}
-		path, err := ctx.paths.get(args[1].Text(), jsonpath.Parse)
+		path, err := ctx.paths.get(args[1].GetText(), jsonpath.Parse)
 		if err != nil {
 			return types.Null, err
 		}
@@ -93,7 +93,7 @@ func (q JSONQuery) NewCall(variables []JSONVariable) *Call {
 		if err != nil {
 			return types.Null, err
 		}
-		return q.evaluate(scope, path, args[0].JSONB())
+		return q.evaluate(scope, path, args[0].GetJSONB())
 	}))
 }
 
@@ -145,9 +145,9 @@ func (q JSONQuery) convertItems(ctx *Context, items []jsonb.Value) (datum, error
 		return q.convertDocument(ctx, items[0])
 	case !items[0].IsScalar():
 		return types.Null, sqlstate.Errorf(jsonScalarRequired, "JSON path expression in JSON_VALUE must return single scalar item")
-	case items[0].Kind() == jsonb.KindBool && !q.Result.Is(types.JSON) && !q.Result.Is(types.JSONB):
+	case items[0].GetKind() == jsonb.KindBool && !q.Result.Is(types.JSON) && !q.Result.Is(types.JSONB):
 		return q.Result.ParseAndCoerce(&ctx.Settings, strconv.FormatBool(items[0] == jsonb.True)[:1])
-	case items[0].Kind() == jsonb.KindNumber && !q.Result.Is(types.JSONB):
+	case items[0].GetKind() == jsonb.KindNumber && !q.Result.Is(types.JSONB):
 		return q.Result.ParseAndCoerce(&ctx.Settings, items[0].String())
 	}
 	return binaryJSON.populateValue(ctx, q.Result, types.Null, string(items[0]))
@@ -157,15 +157,15 @@ func (q JSONQuery) convertDocument(ctx *Context, document jsonb.Value) (datum, e
 	switch {
 	case q.Operation == JSONExists && q.Result.Is(types.Int4):
 		return types.NewBool(document == jsonb.True), nil
-	case q.OmitsQuotes && document.Kind() == jsonb.KindString:
-		return q.Result.ParseAndCoerce(&ctx.Settings, document.Text())
+	case q.OmitsQuotes && document.GetKind() == jsonb.KindString:
+		return q.Result.ParseAndCoerce(&ctx.Settings, document.GetText())
 	case q.Result.Is(types.JSONB):
 		return types.NewJSONB(document), nil
 	case q.Result.Family == types.FamilyRecord:
 		return binaryJSON.populateRecord(ctx, q.Result, types.Null, string(document))
 	case q.Result.Family != types.FamilyArray:
 		return q.Result.ParseAndCoerce(&ctx.Settings, document.String())
-	case document.Kind() != jsonb.KindArray:
+	case document.GetKind() != jsonb.KindArray:
 		return types.Null, sqlstate.Errorf(sqlstate.InvalidTextRepresentation, "expected JSON array")
 	}
 	return binaryJSON.populateArray(ctx, q.Result, string(document))
@@ -194,11 +194,11 @@ type jsonTableScan struct {
 
 // NewCall returns the call of the set-returning function.
 func (t JSONTable) NewCall(columns []types.Field, variables []JSONVariable, failsOnError bool) *Call {
-	call := newSyntaxCall(KindSetReturning, types.NewRecordType(columns), Stable, rows(func(ctx *Context, args []datum) (RowIterator, error) {
+	call := newSyntaxCall(KindSetReturning, types.NewRecordType(columns), Stable, adaptRows(func(ctx *Context, args []datum) (RowIterator, error) {
 		scope, err := newJSONScope(ctx, args, variables)
 		scan := jsonTableScan{jsonScope: scope, failsOnError: failsOnError, row: make([]datum, len(columns))}
 		if err == nil && !args[0].IsNull() {
-			err = scan.addRows(t, args[0].JSONB())
+			err = scan.addRows(t, args[0].GetJSONB())
 		}
 		return iterateIndexes(len(scan.rows)/len(columns), func(index int, row []datum) error {
 			copy(row, scan.rows[index*len(columns):])
@@ -242,5 +242,5 @@ func (s *jsonTableScan) addItem(level JSONTable, item jsonb.Value, ordinality in
 		return nil
 	}
 	s.rows = append(s.rows, s.row...)
-	return s.ctx.Meter.Grow(types.RowMemorySize(s.row))
+	return s.ctx.Meter.Grow(types.GetRowMemorySize(s.row))
 }

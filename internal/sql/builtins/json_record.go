@@ -33,10 +33,10 @@ func (f jsonFlavor) specializePopulate(call *Call) (Implementation, error) {
 		if len(args) == 2 {
 			base = args[0]
 		}
-		return base, args[len(args)-1].Text()
+		return base, args[len(args)-1].GetText()
 	}
 	if call.Function.Kind == KindScalar {
-		return scalar(func(ctx *Context, args []datum) (datum, error) {
+		return adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 			base, document := split(args)
 			if document == "" {
 				return base, nil
@@ -44,7 +44,7 @@ func (f jsonFlavor) specializePopulate(call *Call) (Implementation, error) {
 			return f.populateRecord(ctx, rowType, base, document)
 		}), nil
 	}
-	return rows(func(ctx *Context, args []datum) (RowIterator, error) {
+	return adaptRows(func(ctx *Context, args []datum) (RowIterator, error) {
 		base, document := split(args)
 		if document == "" {
 			return iterateValues(nil), nil
@@ -73,7 +73,7 @@ func (f jsonFlavor) populateRecord(ctx *Context, rowType *sqlType, base datum, d
 	}
 	values := make([]datum, len(rowType.Fields))
 	if !base.IsNull() {
-		copy(values, base.Record().Values)
+		copy(values, base.GetRecord().Values)
 	}
 	entries, err := f.listEntries(ctx, document)
 	for i := 0; i < len(entries) && err == nil; i++ {
@@ -107,7 +107,7 @@ func (f jsonFlavor) populateValue(ctx *Context, target *sqlType, base datum, doc
 	if err != nil {
 		return types.Null, err
 	}
-	return target.ParseAndCoerce(&ctx.Settings, text.Text())
+	return target.ParseAndCoerce(&ctx.Settings, text.GetText())
 }
 
 func (f jsonFlavor) populateArray(ctx *Context, target *sqlType, document string) (datum, error) {

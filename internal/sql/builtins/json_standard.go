@@ -32,7 +32,7 @@ func (a JSONArgument) read(value datum) (*sqlType, datum, error) {
 	if !a.IsFormatted || value.IsNull() || a.Type.Is(types.JSON) || a.Type.Is(types.JSONB) {
 		return a.Type, value, nil
 	}
-	document, err := types.JSON.ParseBinary(value.Bytes())
+	document, err := types.JSON.ParseBinary(value.GetBytes())
 	return types.JSON, document, err
 }
 
@@ -76,14 +76,14 @@ func (c JSONConstructor) NewCall(isAggregate bool) (*Call, error) {
 		return &jsonAggregator{JSONConstructor: c, builder: builder, cast: cast}
 	}
 	if isAggregate {
-		return newSyntaxCall(KindAggregate, c.Result, volatility, aggregate(newAggregator)), err
+		return newSyntaxCall(KindAggregate, c.Result, volatility, adaptAggregate(newAggregator)), err
 	}
-	return newSyntaxCall(KindScalar, c.Result, volatility, scalar(func(ctx *Context, args []datum) (datum, error) {
+	return newSyntaxCall(KindScalar, c.Result, volatility, adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 		aggregator := newAggregator().(*jsonAggregator)
 		if err := aggregator.addEntries(ctx, args); err != nil {
 			return types.Null, err
 		}
-		return aggregator.Result(ctx)
+		return aggregator.GetResult(ctx)
 	})), err
 }
 
@@ -147,7 +147,7 @@ func (a *jsonAggregator) readKey(ctx *Context, keyType *sqlType, key datum) (str
 	return text, nil
 }
 
-func (a *jsonAggregator) Result(ctx *Context) (datum, error) {
+func (a *jsonAggregator) GetResult(ctx *Context) (datum, error) {
 	if !a.hasRow {
 		return types.Null, nil
 	}
@@ -230,16 +230,16 @@ func NewJSONSerializeCall(argumentType, result *types.Type) (*Call, error) {
 func NewJSONTestCall(argumentType *types.Type, accepts func(jsonb.Kind) bool, isUnique bool) *Call {
 	return newStrictCall(types.Bool, Immutable, func(ctx *Context, value datum) (datum, error) {
 		if argumentType.Is(types.JSONB) {
-			return types.NewBool(accepts(value.JSONB().Kind())), nil
+			return types.NewBool(accepts(value.GetJSONB().GetKind())), nil
 		}
-		if err := types.CheckEncoding(value.Text()); err != nil {
+		if err := types.CheckEncoding(value.GetText()); err != nil {
 			return types.Null, err
 		}
-		isAccepted := jsonb.Validate(value.Text()) == nil && accepts(textJSON.getKind(value.Text()))
+		isAccepted := jsonb.Validate(value.GetText()) == nil && accepts(textJSON.getKind(value.GetText()))
 		if !isAccepted || !isUnique {
 			return types.NewBool(isAccepted), nil
 		}
-		hasUnique, err := hasUniqueKeys(ctx, value.Text())
+		hasUnique, err := hasUniqueKeys(ctx, value.GetText())
 		return types.NewBool(hasUnique), err
 	})
 }

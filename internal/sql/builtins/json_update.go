@@ -9,27 +9,27 @@ import (
 )
 
 func registerJSONUpdates(r *registry) {
-	r.add("|| jsonb_concat(jsonb, jsonb) jsonb", binary(concatenateJSONB))
-	r.add("- jsonb_delete(jsonb, text) jsonb", fallible2(func(value jsonb.Value, key datum) (jsonb.Value, error) {
-		return deleteKeys(value, types.NewArray([]datum{key}).Array())
+	r.add("|| jsonb_concat(jsonb, jsonb) jsonb", adaptBinary(concatenateJSONB))
+	r.add("- jsonb_delete(jsonb, text) jsonb", adaptFallibleBinary(func(value jsonb.Value, key datum) (jsonb.Value, error) {
+		return deleteKeys(value, types.NewArray([]datum{key}).GetArray())
 	}))
-	r.add("-(jsonb, text[]) jsonb", fallible2(deleteKeys))
-	r.add("- jsonb_delete(jsonb, int4) jsonb", fallible2(func(value jsonb.Value, index int) (jsonb.Value, error) {
+	r.add("-(jsonb, text[]) jsonb", adaptFallibleBinary(deleteKeys))
+	r.add("- jsonb_delete(jsonb, int4) jsonb", adaptFallibleBinary(func(value jsonb.Value, index int) (jsonb.Value, error) {
 		switch {
 		case value.IsScalar():
 			return "", newJSONError("cannot delete from scalar")
-		case value.Kind() == jsonb.KindObject:
+		case value.GetKind() == jsonb.KindObject:
 			return "", newJSONError("cannot delete from object using integer index")
 		}
 		return pathUpdate{}.updateArray(value, index, 0)
 	}))
-	r.add("#- jsonb_delete_path(jsonb, text[]) jsonb", fallible2(deletePath))
-	r.add("jsonb_set(jsonb_in jsonb, path text[], replacement jsonb, create_if_missing bool = true) jsonb", scalar(setPath))
+	r.add("#- jsonb_delete_path(jsonb, text[]) jsonb", adaptFallibleBinary(deletePath))
+	r.add("jsonb_set(jsonb_in jsonb, path text[], replacement jsonb, create_if_missing bool = true) jsonb", adaptScalar(setPath))
 	r.add("jsonb_set_lax(jsonb_in jsonb, path text[], replacement jsonb, create_if_missing bool = true, "+
-		"null_value_treatment text = use_json_null) jsonb nullable", scalar(setPathOrNull))
+		"null_value_treatment text = use_json_null) jsonb nullable", adaptScalar(setPathOrNull))
 	r.add("jsonb_insert(jsonb_in jsonb, path text[], replacement jsonb, insert_after bool = false) jsonb",
-		scalar(func(ctx *Context, args []datum) (datum, error) {
-			return pathUpdate{creates: true, inserts: true, isAfter: args[3].Bool()}.store(ctx, args)
+		adaptScalar(func(ctx *Context, args []datum) (datum, error) {
+			return pathUpdate{creates: true, inserts: true, isAfter: args[3].GetBool()}.store(ctx, args)
 		}))
 }
 
@@ -37,8 +37,8 @@ func registerJSONUpdates(r *registry) {
 func listJSONBMembers(value jsonb.Value, asObject bool) []jsonb.Member {
 	switch {
 	case asObject:
-		return slices.AppendSeq(make([]jsonb.Member, 0, value.Len()+1), value.Members())
-	case value.Kind() != jsonb.KindArray:
+		return slices.AppendSeq(make([]jsonb.Member, 0, value.Len()+1), value.IterateMembers())
+	case value.GetKind() != jsonb.KindArray:
 		return []jsonb.Member{{Value: value}}
 	}
 	members := make([]jsonb.Member, value.Len(), value.Len()+1)
@@ -60,7 +60,7 @@ func concatenateJSONB(ctx *Context, a, b jsonb.Value) (jsonb.Value, error) {
 	if err := ctx.checkAllocation(len(a) + len(b) + memberSize*(a.Len()+b.Len())); err != nil {
 		return "", err
 	}
-	areObjects := a.Kind() == jsonb.KindObject && b.Kind() == jsonb.KindObject
+	areObjects := a.GetKind() == jsonb.KindObject && b.GetKind() == jsonb.KindObject
 	return newJSONBContainer(append(listJSONBMembers(a, areObjects), listJSONBMembers(b, areObjects)...), areObjects), nil
 }
 
@@ -74,14 +74,14 @@ func deleteKeys(value jsonb.Value, keys *types.Array) (jsonb.Value, error) {
 	}
 	isDeleted := make(map[string]bool, len(keys.Elements))
 	for _, key := range keys.Elements {
-		isDeleted[key.Text()] = isDeleted[key.Text()] || !key.IsNull()
+		isDeleted[key.GetText()] = isDeleted[key.GetText()] || !key.IsNull()
 	}
-	isObject := value.Kind() == jsonb.KindObject
+	isObject := value.GetKind() == jsonb.KindObject
 	return newJSONBContainer(slices.DeleteFunc(listJSONBMembers(value, isObject), func(member jsonb.Member) bool {
 		if isObject {
 			return isDeleted[member.Key]
 		}
-		return member.Value.Kind() == jsonb.KindString && isDeleted[member.Value.Text()]
+		return member.Value.GetKind() == jsonb.KindString && isDeleted[member.Value.GetText()]
 	}), isObject), nil
 }
 
@@ -96,11 +96,11 @@ func deletePath(value jsonb.Value, path *types.Array) (jsonb.Value, error) {
 }
 
 func setPath(ctx *Context, args []datum) (datum, error) {
-	return pathUpdate{creates: args[3].Bool()}.store(ctx, args)
+	return pathUpdate{creates: args[3].GetBool()}.store(ctx, args)
 }
 
 func setPathOrNull(ctx *Context, args []datum) (datum, error) {
-	switch treatment := args[4].Text(); {
+	switch treatment := args[4].GetText(); {
 	case args[0].IsNull() || args[1].IsNull() || args[3].IsNull():
 		return types.Null, nil
 	case !args[2].IsNull() && !args[4].IsNull():
@@ -110,7 +110,7 @@ func setPathOrNull(ctx *Context, args []datum) (datum, error) {
 	case treatment == "return_target":
 		return args[0], nil
 	case treatment == "delete_key":
-		value, err := deletePath(args[0].JSONB(), args[1].Array())
+		value, err := deletePath(args[0].GetJSONB(), args[1].GetArray())
 		return types.NewJSONB(value), err
 	case treatment == "raise_exception":
 		return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "JSON value must not be null")
@@ -130,17 +130,17 @@ type pathUpdate struct {
 
 // store applies the update to the arguments target, path and replacement.
 func (u pathUpdate) store(ctx *Context, args []datum) (datum, error) {
-	if err := checkOneDimensional(args[1].Array()); err != nil {
+	if err := checkOneDimensional(args[1].GetArray()); err != nil {
 		return types.Null, err
 	}
-	if args[0].JSONB().IsScalar() {
+	if args[0].GetJSONB().IsScalar() {
 		return types.Null, newJSONError("cannot set path in scalar")
 	}
-	u.path, u.replacement = args[1].Array().Elements, args[2].JSONB()
-	if err := ctx.checkAllocation(len(args[0].Text()) + len(u.replacement)); err != nil {
+	u.path, u.replacement = args[1].GetArray().Elements, args[2].GetJSONB()
+	if err := ctx.checkAllocation(len(args[0].GetText()) + len(u.replacement)); err != nil {
 		return types.Null, err
 	}
-	value, err := u.apply(args[0].JSONB(), 0)
+	value, err := u.apply(args[0].GetJSONB(), 0)
 	if err != nil {
 		return types.Null, err
 	}
@@ -155,13 +155,13 @@ func (u pathUpdate) apply(value jsonb.Value, level int) (jsonb.Value, error) {
 		return "", sqlstate.Errorf(sqlstate.NullValueNotAllowed, "path element at position %d is null", level+1)
 	case value.IsScalar():
 		return value, nil
-	case value.Kind() == jsonb.KindObject:
-		return u.updateObject(value, u.path[level].Text(), level)
+	case value.GetKind() == jsonb.KindObject:
+		return u.updateObject(value, u.path[level].GetText(), level)
 	}
-	index, isIndex := parsePathIndex(u.path[level].Text())
+	index, isIndex := parsePathIndex(u.path[level].GetText())
 	if !isIndex {
 		return "", sqlstate.Errorf(sqlstate.InvalidTextRepresentation, `path element at position %d is not an integer: "%s"`,
-			level+1, u.path[level].Text())
+			level+1, u.path[level].GetText())
 	}
 	return u.updateArray(value, index, level)
 }

@@ -9,21 +9,21 @@ import (
 )
 
 func registerLike(r *registry) {
-	like := binary(func(ctx *Context, text, pattern string) (bool, error) { return matchLike(ctx, text, pattern, false) })
-	likeIgnoringCase := binary(func(ctx *Context, text, pattern string) (bool, error) {
+	like := adaptBinary(func(ctx *Context, text, pattern string) (bool, error) { return matchLike(ctx, text, pattern, false) })
+	likeIgnoringCase := adaptBinary(func(ctx *Context, text, pattern string) (bool, error) {
 		return matchLike(ctx, ascii.ToLower(text), ascii.ToLower(pattern), false)
 	})
 	for _, name := range []string{"text", "bpchar", "name"} {
 		signature := "(" + name + ", text) bool"
 		r.add("~~"+signature, like)
-		r.add("!~~"+signature, negate(like))
+		r.add("!~~"+signature, negatePredicate(like))
 		r.add("~~*"+signature, likeIgnoringCase)
-		r.add("!~~*"+signature, negate(likeIgnoringCase))
+		r.add("!~~*"+signature, negatePredicate(likeIgnoringCase))
 	}
-	likeBytes := binary(func(ctx *Context, text, pattern string) (bool, error) { return matchLike(ctx, text, pattern, true) })
+	likeBytes := adaptBinary(func(ctx *Context, text, pattern string) (bool, error) { return matchLike(ctx, text, pattern, true) })
 	r.add("~~(bytea, bytea) bool", likeBytes)
-	r.add("!~~(bytea, bytea) bool", negate(likeBytes))
-	r.add("like_escape(text, text) text", fallible2(convertLikeEscape))
+	r.add("!~~(bytea, bytea) bool", negatePredicate(likeBytes))
+	r.add("like_escape(text, text) text", adaptFallibleBinary(convertLikeEscape))
 }
 
 // ExtractLikePrefix returns the literal text that starts every match of a LIKE pattern.

@@ -10,35 +10,35 @@ import (
 )
 
 func registerNetworks(r *registry) {
-	r.add("host(inet) text", pure1(func(prefix netip.Prefix) []byte { return types.AppendAddress(nil, prefix.Addr()) }))
-	r.add("abbrev(cidr) text", fallible1(abbreviateNetwork))
-	r.add("broadcast(inet) inet", pure1(func(prefix netip.Prefix) netip.Prefix {
+	r.add("host(inet) text", adaptPureUnary(func(prefix netip.Prefix) []byte { return types.AppendAddress(nil, prefix.Addr()) }))
+	r.add("abbrev(cidr) text", adaptFallibleUnary(abbreviateNetwork))
+	r.add("broadcast(inet) inet", adaptPureUnary(func(prefix netip.Prefix) netip.Prefix {
 		return netip.PrefixFrom(mapHostBits(prefix, func(address, hostMask byte) byte { return address | hostMask }).Addr(), prefix.Bits())
 	}))
-	r.add("netmask(inet) inet", pure1(func(prefix netip.Prefix) netip.Prefix {
+	r.add("netmask(inet) inet", adaptPureUnary(func(prefix netip.Prefix) netip.Prefix {
 		return mapHostBits(prefix, func(_, hostMask byte) byte { return ^hostMask })
 	}))
-	r.add("hostmask(inet) inet", pure1(func(prefix netip.Prefix) netip.Prefix {
+	r.add("hostmask(inet) inet", adaptPureUnary(func(prefix netip.Prefix) netip.Prefix {
 		return mapHostBits(prefix, func(_, hostMask byte) byte { return hostMask })
 	}))
-	r.add("inet_same_family(inet, inet) bool", pure2(func(a, b netip.Prefix) bool { return a.Addr().Is4() == b.Addr().Is4() }))
-	r.add("abbrev(inet) text", pure1(func(value datum) string { return types.Inet.FormatText(nil, value) }))
-	r.add("masklen(inet) int4", pure1(netip.Prefix.Bits))
-	r.add("network(inet) cidr", pure1(netip.Prefix.Masked))
-	r.add("family(inet) int4", pure1(func(prefix netip.Prefix) int {
+	r.add("inet_same_family(inet, inet) bool", adaptPureBinary(func(a, b netip.Prefix) bool { return a.Addr().Is4() == b.Addr().Is4() }))
+	r.add("abbrev(inet) text", adaptPureUnary(func(value datum) string { return types.Inet.FormatText(nil, value) }))
+	r.add("masklen(inet) int4", adaptPureUnary(netip.Prefix.Bits))
+	r.add("network(inet) cidr", adaptPureUnary(netip.Prefix.Masked))
+	r.add("family(inet) int4", adaptPureUnary(func(prefix netip.Prefix) int {
 		if prefix.Addr().Is4() {
 			return 4
 		}
 		return 6
 	}))
-	r.add("set_masklen(inet, int4) inet", fallible2(setPrefixLength))
-	r.add("set_masklen(cidr, int4) cidr", fallible2(func(prefix netip.Prefix, length int) (netip.Prefix, error) {
+	r.add("set_masklen(inet, int4) inet", adaptFallibleBinary(setPrefixLength))
+	r.add("set_masklen(cidr, int4) cidr", adaptFallibleBinary(func(prefix netip.Prefix, length int) (netip.Prefix, error) {
 		prefix, err := setPrefixLength(prefix, length)
 		return prefix.Masked(), err
 	}))
-	r.add("&&(inet, inet) bool", pure2(netip.Prefix.Overlaps))
+	r.add("&&(inet, inet) bool", adaptPureBinary(netip.Prefix.Overlaps))
 	for suffix, minDifference := range map[string]int{"=": 0, "": 1} {
-		contains := pure2(func(outer, inner netip.Prefix) bool {
+		contains := adaptPureBinary(func(outer, inner netip.Prefix) bool {
 			return inner.Bits()-outer.Bits() >= minDifference && outer.Contains(inner.Addr())
 		})
 		r.add(">>"+suffix+"(inet, inet) bool", contains)

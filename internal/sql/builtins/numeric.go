@@ -13,54 +13,54 @@ const transcendentalSteps = 1000
 
 func registerNumerics(r *registry) {
 	const oneOperand, twoOperands = "(numeric) numeric", "(numeric, numeric) numeric"
-	r.add("+"+twoOperands, numericOperator(decimal.Add))
-	r.add("-"+twoOperands, numericOperator(decimal.Subtract))
-	r.add("*"+twoOperands, numericOperator(decimal.Multiply))
-	r.add("/"+twoOperands, numericOperator(decimal.Divide))
-	r.add("% mod"+twoOperands, numericOperator(decimal.Modulo))
-	r.add("div"+twoOperands, numericOperator(decimal.DivideToInteger))
-	r.add("gcd"+twoOperands, pure2(decimal.GCD))
-	r.add("lcm"+twoOperands, fallible2(computeNumericLCM))
+	r.add("+"+twoOperands, adaptNumericOperator(decimal.Add))
+	r.add("-"+twoOperands, adaptNumericOperator(decimal.Subtract))
+	r.add("*"+twoOperands, adaptNumericOperator(decimal.Multiply))
+	r.add("/"+twoOperands, adaptNumericOperator(decimal.Divide))
+	r.add("% mod"+twoOperands, adaptNumericOperator(decimal.Modulo))
+	r.add("div"+twoOperands, adaptNumericOperator(decimal.DivideToInteger))
+	r.add("gcd"+twoOperands, adaptPureBinary(decimal.GCD))
+	r.add("lcm"+twoOperands, adaptFallibleBinary(computeNumericLCM))
 	r.add("+"+oneOperand, passThrough)
-	r.add("-"+oneOperand, pure1(decimal.Decimal.Negate))
-	r.add("@ abs"+oneOperand, pure1(decimal.Decimal.Abs))
-	r.add("ceil ceiling"+oneOperand, fallible1(decimal.Decimal.Ceil))
-	r.add("floor"+oneOperand, fallible1(decimal.Decimal.Floor))
-	r.add("round"+oneOperand, pure1(func(value decimal.Decimal) decimal.Decimal { return value.Round(0) }))
-	r.add("trunc"+oneOperand, pure1(func(value decimal.Decimal) decimal.Decimal { return value.Truncate(0) }))
-	r.add("round(numeric, int4) numeric", pure2(decimal.Decimal.Round))
-	r.add("trunc(numeric, int4) numeric", pure2(decimal.Decimal.Truncate))
-	r.add("trim_scale"+oneOperand, pure1(decimal.Decimal.TrimScale))
-	r.add("scale(numeric) int4", pure1(getScale))
-	r.add("min_scale(numeric) int4", pure1(func(value decimal.Decimal) datum { return getScale(value.TrimScale()) }))
-	r.add("sign"+oneOperand, pure1(func(value decimal.Decimal) decimal.Decimal {
+	r.add("-"+oneOperand, adaptPureUnary(decimal.Decimal.Negate))
+	r.add("@ abs"+oneOperand, adaptPureUnary(decimal.Decimal.Abs))
+	r.add("ceil ceiling"+oneOperand, adaptFallibleUnary(decimal.Decimal.Ceil))
+	r.add("floor"+oneOperand, adaptFallibleUnary(decimal.Decimal.Floor))
+	r.add("round"+oneOperand, adaptPureUnary(func(value decimal.Decimal) decimal.Decimal { return value.Round(0) }))
+	r.add("trunc"+oneOperand, adaptPureUnary(func(value decimal.Decimal) decimal.Decimal { return value.Truncate(0) }))
+	r.add("round(numeric, int4) numeric", adaptPureBinary(decimal.Decimal.Round))
+	r.add("trunc(numeric, int4) numeric", adaptPureBinary(decimal.Decimal.Truncate))
+	r.add("trim_scale"+oneOperand, adaptPureUnary(decimal.Decimal.TrimScale))
+	r.add("scale(numeric) int4", adaptPureUnary(getScale))
+	r.add("min_scale(numeric) int4", adaptPureUnary(func(value decimal.Decimal) datum { return getScale(value.TrimScale()) }))
+	r.add("sign"+oneOperand, adaptPureUnary(func(value decimal.Decimal) decimal.Decimal {
 		if value.Form == decimal.NaN {
 			return value
 		}
 		return decimal.FromInt(int64(value.Sign()))
 	}))
-	r.add("sqrt"+oneOperand, fallible1(decimal.Sqrt))
-	r.add("exp"+oneOperand, transcendental(fallible1(decimal.Exp)))
-	r.add("ln"+oneOperand, transcendental(fallible1(decimal.Ln)))
-	r.add("log log10"+oneOperand, transcendental(fallible1(func(value decimal.Decimal) (decimal.Decimal, error) {
+	r.add("sqrt"+oneOperand, adaptFallibleUnary(decimal.Sqrt))
+	r.add("exp"+oneOperand, adaptTranscendental(adaptFallibleUnary(decimal.Exp)))
+	r.add("ln"+oneOperand, adaptTranscendental(adaptFallibleUnary(decimal.Ln)))
+	r.add("log log10"+oneOperand, adaptTranscendental(adaptFallibleUnary(func(value decimal.Decimal) (decimal.Decimal, error) {
 		return decimal.Log(decimal.FromInt(10), value)
 	})))
-	r.add("log"+twoOperands, transcendental(fallible2(decimal.Log)))
-	r.add("^ pow power"+twoOperands, transcendental(fallible2(decimal.Power)))
-	r.add("factorial(int8) numeric", transcendental(fallible1(computeFactorial)))
-	r.add("width_bucket(numeric, numeric, numeric, int4) int4", scalar(findBucket))
+	r.add("log"+twoOperands, adaptTranscendental(adaptFallibleBinary(decimal.Log)))
+	r.add("^ pow power"+twoOperands, adaptTranscendental(adaptFallibleBinary(decimal.Power)))
+	r.add("factorial(int8) numeric", adaptTranscendental(adaptFallibleUnary(computeFactorial)))
+	r.add("width_bucket(numeric, numeric, numeric, int4) int4", adaptScalar(findBucket))
 }
 
-func numericOperator(compute func(a, b decimal.Decimal) (decimal.Decimal, error)) Implementation {
-	return binary(func(_ *Context, a, b datum) (datum, error) {
-		result, err := compute(a.Numeric(), b.Numeric())
+func adaptNumericOperator(compute func(a, b decimal.Decimal) (decimal.Decimal, error)) Implementation {
+	return adaptBinary(func(_ *Context, a, b datum) (datum, error) {
+		result, err := compute(a.GetNumeric(), b.GetNumeric())
 		return types.NewNumeric(result), err
 	})
 }
 
-func transcendental(implementation Implementation) Implementation {
+func adaptTranscendental(implementation Implementation) Implementation {
 	implementation.deriveEval()
-	return scalar(func(ctx *Context, args []datum) (datum, error) {
+	return adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 		if err := ctx.Meter.Step(transcendentalSteps); err != nil {
 			return types.Null, err
 		}
@@ -111,7 +111,7 @@ func computeFactorial(value int64) (decimal.Decimal, error) {
 
 // findBucket is width_bucket(operand, low, high, count).
 func findBucket(_ *Context, args []datum) (datum, error) {
-	operand, low, high, count := args[0].Numeric(), args[1].Numeric(), args[2].Numeric(), args[3].Int()
+	operand, low, high, count := args[0].GetNumeric(), args[1].GetNumeric(), args[2].GetNumeric(), args[3].GetInt()
 	direction, problem := decimal.Compare(high, low), ""
 	switch {
 	case count <= 0:

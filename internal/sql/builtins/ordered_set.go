@@ -15,7 +15,7 @@ func registerOrderedSetAggregates(r *registry) {
 		for fraction, result := range [...]string{operand, arrayResult} {
 			r.insert(name+"("+[...]string{"float8", "float8[]"}[fraction]+", "+operand+") "+result, Function{
 				IsOrderedSet: true, DirectCount: 1,
-				Implementation: aggregate(func() Aggregator { return &percentile{compute: compute, isArray: fraction == 1} }),
+				Implementation: adaptAggregate(func() Aggregator { return &percentile{compute: compute, isArray: fraction == 1} }),
 			})
 		}
 	}
@@ -23,11 +23,11 @@ func registerOrderedSetAggregates(r *registry) {
 		return values[max(int(math.Ceil(fraction*float64(len(values))))-1, 0)], nil
 	})
 	add("percentile_cont", "float8", "float8[]", interpolate(func(low, high datum, weight float64) (datum, error) {
-		return types.NewFloat(low.Float() + float64(weight*(high.Float()-low.Float()))), nil
+		return types.NewFloat(low.GetFloat() + float64(weight*(high.GetFloat()-low.GetFloat()))), nil
 	}))
 	add("percentile_cont", "interval", "interval[]", interpolate(interpolateIntervals))
 	r.addComparing("mode(anyelement) anyelement", Function{Kind: KindAggregate, IsOrderedSet: true}, func(call *Call) Implementation {
-		return aggregate(func() Aggregator { return &modeFinder{valueType: call.ArgumentTypes[0]} })
+		return adaptAggregate(func() Aggregator { return &modeFinder{valueType: call.ArgumentTypes[0]} })
 	})
 }
 
@@ -42,12 +42,12 @@ func interpolate(blend func(low, high datum, weight float64) (datum, error)) per
 }
 
 func interpolateIntervals(low, high datum, weight float64) (datum, error) {
-	result, err := high.Interval().Subtract(low.Interval())
+	result, err := high.GetInterval().Subtract(low.GetInterval())
 	if err == nil {
 		result, err = result.Multiply(weight)
 	}
 	if err == nil {
-		result, err = result.Add(low.Interval())
+		result, err = result.Add(low.GetInterval())
 	}
 	return types.NewInterval(result), err
 }
@@ -65,18 +65,18 @@ func (p *percentile) Add(ctx *Context, args []datum) error {
 	return p.collector.Add(ctx, args[1:])
 }
 
-func (p *percentile) Result(*Context) (datum, error) {
+func (p *percentile) GetResult(*Context) (datum, error) {
 	compute := func(fraction datum) (datum, error) {
-		if value := fraction.Float(); value < 0 || value > 1 || math.IsNaN(value) {
+		if value := fraction.GetFloat(); value < 0 || value > 1 || math.IsNaN(value) {
 			return types.Null, sqlstate.Errorf(sqlstate.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", value)
 		}
-		return p.compute(p.values, fraction.Float())
+		return p.compute(p.values, fraction.GetFloat())
 	}
 	switch {
 	case len(p.values) == 0:
 		return types.Null, nil
 	case p.isArray:
-		return p.fraction.Array().MapElements(compute)
+		return p.fraction.GetArray().MapElements(compute)
 	}
 	return compute(p.fraction)
 }
@@ -98,4 +98,4 @@ func (m *modeFinder) Add(_ *Context, args []datum) error {
 	return nil
 }
 
-func (m *modeFinder) Result(*Context) (datum, error) { return m.best, nil }
+func (m *modeFinder) GetResult(*Context) (datum, error) { return m.best, nil }

@@ -33,14 +33,14 @@ func bindPolymorphicTypes(actual, declared []*sqlType) (binding typeBinding, isC
 			if binding.element != nil && !binding.element.Is(argument) {
 				return binding, false
 			}
-			binding.element = argument.Base()
+			binding.element = argument.GetBaseType()
 		}
 	}
 	compatible, err := ResolveCommonType("argument", compatibles)
 	if err != nil {
 		return binding, false
 	}
-	binding.compatible = compatible.Base()
+	binding.compatible = compatible.GetBaseType()
 	declares := func(parameter *sqlType) bool { return slices.ContainsFunc(declared, parameter.Is) }
 	element := binding.element
 	switch {
@@ -67,7 +67,7 @@ func (b typeBinding) substitute(declared *sqlType) (*sqlType, error) {
 	if !declared.Is(types.AnyArray) && !declared.Is(types.AnyCompatibleArray) {
 		return concrete, nil
 	}
-	if array := concrete.ArrayType(); array != nil {
+	if array := concrete.GetArrayType(); array != nil {
 		return array, nil
 	}
 	return nil, sqlstate.Errorf(sqlstate.UndefinedObject, "could not find array type for data type %s", concrete)
@@ -96,7 +96,7 @@ func ResolveCommonType(construct string, inputs []*types.Type) (*types.Type, err
 			return nil, sqlstate.Errorf(sqlstate.CannotCoerce, "%s could not convert type %s to %s", construct, input, common)
 		}
 		if !input.Is(common) || input.Typmod != common.Typmod || input.GetCatalogOID() != common.GetCatalogOID() {
-			common = common.Base()
+			common = common.GetBaseType()
 		}
 	}
 	return common, nil

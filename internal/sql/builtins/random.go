@@ -15,19 +15,19 @@ import (
 
 func registerRandom(r *registry) {
 	r.add("gen_random_uuid() uuid volatile", randomUUID)
-	r.add("random() float8 volatile", nullary(func(*Context) (float64, error) { return rand.Float64(), nil }))
-	r.add("random_normal(mean float8 = 0, stddev float8 = 1) float8 volatile", pure2(func(mean, deviation float64) float64 {
+	r.add("random() float8 volatile", adaptNullary(func(*Context) (float64, error) { return rand.Float64(), nil }))
+	r.add("random_normal(mean float8 = 0, stddev float8 = 1) float8 volatile", adaptPureBinary(func(mean, deviation float64) float64 {
 		return mean + deviation*rand.NormFloat64()
 	}))
-	drawInteger := fallible2(func(low, high int64) (int64, error) {
+	drawInteger := adaptFallibleBinary(func(low, high int64) (int64, error) {
 		value, err := drawNumeric(decimal.FromInt(low), decimal.FromInt(high))
 		integer, _ := value.Int64() // It lies between two integers.
 		return integer, err
 	})
 	r.add("random(min int4, max int4) int4 volatile", drawInteger)
 	r.add("random(min int8, max int8) int8 volatile", drawInteger)
-	r.add("random(min numeric, max numeric) numeric volatile", fallible2(drawNumeric))
-	r.add("uuid_extract_timestamp(uuid) timestamptz", pure1(func(value []byte) datum {
+	r.add("random(min numeric, max numeric) numeric volatile", adaptFallibleBinary(drawNumeric))
+	r.add("uuid_extract_timestamp(uuid) timestamptz", adaptPureUnary(func(value []byte) datum {
 		const ticksPerMicrosecond, gregorianEpoch = 10, -152_384 * datetime.Day // 1582-10-15.
 		parsed := uuid.UUID(value)
 		if parsed.Variant() != uuid.RFC4122 || parsed.Version() != 1 {
@@ -35,7 +35,7 @@ func registerRandom(r *registry) {
 		}
 		return types.NewInt(int64(parsed.Time())/ticksPerMicrosecond + gregorianEpoch)
 	}))
-	r.add("uuid_extract_version(uuid) int2", pure1(func(value string) datum {
+	r.add("uuid_extract_version(uuid) int2", adaptPureUnary(func(value string) datum {
 		if value[8]&0xc0 != 0x80 {
 			return types.Null
 		}
@@ -43,7 +43,7 @@ func registerRandom(r *registry) {
 	}))
 }
 
-var randomUUID = nullary(func(ctx *Context) ([]byte, error) { return ctx.chooseUUID(setUUIDVersion(drawBytes(16), 4)), nil })
+var randomUUID = adaptNullary(func(ctx *Context) ([]byte, error) { return ctx.chooseUUID(setUUIDVersion(drawBytes(16), 4)), nil })
 
 func (ctx *Context) chooseUUID(generated []byte) []byte {
 	if ctx.ChooseUUID == nil {

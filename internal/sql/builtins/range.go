@@ -17,7 +17,7 @@ type rangeFunctions struct {
 func registerRanges(r *registry) {
 	for _, t := range types.RangeTypes {
 		f := rangeFunctions{t, r}
-		f.add("RANGE(ELEMENT, ELEMENT, text = [)) RANGE nullable", ternary(f.construct))
+		f.add("RANGE(ELEMENT, ELEMENT, text = [)) RANGE nullable", adaptTernary(f.construct))
 		f.registerAccessors()
 		f.registerPredicates()
 		f.addCombination("+", func(a, b types.Range) (types.Range, error) {
@@ -37,7 +37,7 @@ func (f rangeFunctions) add(signature string, implementation Implementation) {
 }
 
 func (f rangeFunctions) construct(_ *Context, lower, upper, brackets datum) (datum, error) {
-	switch text := brackets.Text(); {
+	switch text := brackets.GetText(); {
 	case brackets.IsNull():
 		return types.Null, sqlstate.Errorf(sqlstate.DataException, "range constructor flags argument must not be null")
 	case !slices.Contains([]string{"[]", "[)", "(]", "()"}, text):
@@ -48,10 +48,10 @@ func (f rangeFunctions) construct(_ *Context, lower, upper, brackets datum) (dat
 }
 
 func (f rangeFunctions) registerAccessors() {
-	f.add("lower(RANGE) ELEMENT", pure1(func(d datum) datum { return f.GetRange(d).Lower.Value }))
-	f.add("upper(RANGE) ELEMENT", pure1(func(d datum) datum { return f.GetRange(d).Upper.Value }))
+	f.add("lower(RANGE) ELEMENT", adaptPureUnary(func(d datum) datum { return f.GetRange(d).Lower.Value }))
+	f.add("upper(RANGE) ELEMENT", adaptPureUnary(func(d datum) datum { return f.GetRange(d).Upper.Value }))
 	addTest := func(name string, test func(types.Range) bool) {
-		f.add(name+"(RANGE) bool", pure1(func(d datum) bool { return test(f.GetRange(d)) }))
+		f.add(name+"(RANGE) bool", adaptPureUnary(func(d datum) bool { return test(f.GetRange(d)) }))
 	}
 	addTest("isempty", types.Range.IsEmpty)
 	addTest("lower_inc", types.Range.IncludesLower)
@@ -71,8 +71,8 @@ func (f rangeFunctions) overlaps(a, b types.Range) bool {
 }
 
 func (f rangeFunctions) registerPredicates() {
-	containsRange := pure2(func(outer, inner datum) bool { return f.contains(f.GetRange(outer), f.GetRange(inner)) })
-	containsElement := pure2(func(outer, element datum) bool {
+	containsRange := adaptPureBinary(func(outer, inner datum) bool { return f.contains(f.GetRange(outer), f.GetRange(inner)) })
+	containsElement := adaptPureBinary(func(outer, element datum) bool {
 		return f.contains(f.GetRange(outer), types.MakeRange(element, element, true, true))
 	})
 	f.add("@>(RANGE, RANGE) bool", containsRange)
@@ -81,7 +81,7 @@ func (f rangeFunctions) registerPredicates() {
 	f.add("<@(ELEMENT, RANGE) bool", swapArguments(containsElement))
 	// These are false if a range is empty.
 	addRelation := func(name string, holds func(a, b types.Range) bool) {
-		f.add(name+"(RANGE, RANGE) bool", pure2(func(left, right datum) bool {
+		f.add(name+"(RANGE, RANGE) bool", adaptPureBinary(func(left, right datum) bool {
 			a, b := f.GetRange(left), f.GetRange(right)
 			return !a.IsEmpty() && !b.IsEmpty() && holds(a, b)
 		}))
@@ -97,7 +97,7 @@ func (f rangeFunctions) registerPredicates() {
 }
 
 func (f rangeFunctions) addCombination(name string, combine func(a, b types.Range) (types.Range, error)) {
-	f.add(name+"(RANGE, RANGE) RANGE", fallible2(func(a, b datum) (datum, error) {
+	f.add(name+"(RANGE, RANGE) RANGE", adaptFallibleBinary(func(a, b datum) (datum, error) {
 		result, err := combine(f.GetRange(a), f.GetRange(b))
 		if err != nil {
 			return types.Null, err

@@ -11,22 +11,22 @@ import (
 
 func registerRegularExpressions(r *registry) {
 	for operator, flags := range map[string]string{"~": "", "~*": "i"} {
-		matches := binary(func(ctx *Context, text, pattern string) (bool, error) { return hasMatch(ctx, text, pattern, flags) })
+		matches := adaptBinary(func(ctx *Context, text, pattern string) (bool, error) { return hasMatch(ctx, text, pattern, flags) })
 		for _, name := range []string{"text", "bpchar", "name"} {
 			r.add(operator+"("+name+", text) bool", matches)
-			r.add("!"+operator+"("+name+", text) bool", negate(matches))
+			r.add("!"+operator+"("+name+", text) bool", negatePredicate(matches))
 		}
 	}
-	r.add("regexp_like(text, text, text = '') bool", ternary(hasMatch))
-	r.add("regexp_match(text, text, text = '') text[]", ternary(func(ctx *Context, text, pattern, flags string) (datum, error) {
+	r.add("regexp_like(text, text, text = '') bool", adaptTernary(hasMatch))
+	r.add("regexp_match(text, text, text = '') text[]", adaptTernary(func(ctx *Context, text, pattern, flags string) (datum, error) {
 		m := newSingleMatcher(ctx, "regexp_match", text, pattern, flags)
 		if !m.advance() {
 			return types.Null, m.err
 		}
 		return m.getGroups(), nil
 	}))
-	r.add("regexp_matches(text, text, text = '') setof text[]", rows(func(ctx *Context, args []datum) (RowIterator, error) {
-		m := newMatcher(ctx, args[0].Text(), args[1].Text(), args[2].Text())
+	r.add("regexp_matches(text, text, text = '') setof text[]", adaptRows(func(ctx *Context, args []datum) (RowIterator, error) {
+		m := newMatcher(ctx, args[0].GetText(), args[1].GetText(), args[2].GetText())
 		return func(row []datum) (bool, error) {
 			if m.offsets != nil && !m.isGlobal || !m.advance() {
 				return false, m.err
@@ -35,24 +35,24 @@ func registerRegularExpressions(r *registry) {
 			return true, nil
 		}, m.err
 	}))
-	r.add("substring(text, text) text", binary(extractSubstring))
-	r.add("regexp_replace(text, text, text, text = '') text", scalar(func(ctx *Context, args []datum) (datum, error) {
+	r.add("substring(text, text) text", adaptBinary(extractSubstring))
+	r.add("regexp_replace(text, text, text, text = '') text", adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 		return replaceMatches(ctx, []datum{args[0], args[1], args[2], newInt(1), types.Null, args[3]})
 	}))
-	r.add("regexp_replace(text, text, text, int4, int4 = 1, text = '') text", scalar(replaceMatches))
-	r.add("regexp_count(text, text, int4 = 1, text = '') int4", scalar(countMatches))
-	r.add("regexp_instr(text, text, int4 = 1, int4 = 1, int4 = 0, text = '', int4 = 0) int4", scalar(locateMatch))
+	r.add("regexp_replace(text, text, text, int4, int4 = 1, text = '') text", adaptScalar(replaceMatches))
+	r.add("regexp_count(text, text, int4 = 1, text = '') int4", adaptScalar(countMatches))
+	r.add("regexp_instr(text, text, int4 = 1, int4 = 1, int4 = 0, text = '', int4 = 0) int4", adaptScalar(locateMatch))
 	r.add(
 		"regexp_substr(text, text, int4 = 1, int4 = 1, text = '', int4 = 0) text",
-		scalar(func(ctx *Context, args []datum) (datum, error) {
-			m := newSingleMatcher(ctx, "regexp_substr", args[0].Text(), args[1].Text(), args[4].Text())
+		adaptScalar(func(ctx *Context, args []datum) (datum, error) {
+			m := newSingleMatcher(ctx, "regexp_substr", args[0].GetText(), args[1].GetText(), args[4].GetText())
 			group := m.seekGroup(getInt(args[2]), getInt(args[3]), getInt(args[5]))
 			return m.getGroup(group), m.err
 		}),
 	)
 	r.addSplitter("regexp_split_to", "(text, text, text = '')", "", splitAtMatches)
-	r.add(`similar_to_escape(text, text = \) text`, fallible2(convertSimilarPattern))
-	r.add("substring(text, text, text) text", ternary(func(ctx *Context, text, pattern, escape string) (datum, error) {
+	r.add(`similar_to_escape(text, text = \) text`, adaptFallibleBinary(convertSimilarPattern))
+	r.add("substring(text, text, text) text", adaptTernary(func(ctx *Context, text, pattern, escape string) (datum, error) {
 		converted, err := convertSimilarPattern(pattern, escape)
 		if err != nil {
 			return types.Null, err
@@ -168,7 +168,7 @@ func extractSubstring(ctx *Context, text, pattern string) (datum, error) {
 
 // countMatches is regexp_count(text, pattern, start, flags).
 func countMatches(ctx *Context, args []datum) (datum, error) {
-	m, count := newSingleMatcher(ctx, "regexp_count", args[0].Text(), args[1].Text(), args[3].Text()), 0
+	m, count := newSingleMatcher(ctx, "regexp_count", args[0].GetText(), args[1].GetText(), args[3].GetText()), 0
 	for m.setStart(getInt(args[2])); m.advance(); {
 		count++
 	}
@@ -177,7 +177,7 @@ func countMatches(ctx *Context, args []datum) (datum, error) {
 
 // locateMatch is regexp_instr(text, pattern, start, n, endoption, flags, subexpr).
 func locateMatch(ctx *Context, args []datum) (datum, error) {
-	m, side := newSingleMatcher(ctx, "regexp_instr", args[0].Text(), args[1].Text(), args[5].Text()), getInt(args[4])
+	m, side := newSingleMatcher(ctx, "regexp_instr", args[0].GetText(), args[1].GetText(), args[5].GetText()), getInt(args[4])
 	m.checkParameter("endoption", side, side == 0 || side == 1)
 	if group := m.seekGroup(getInt(args[2]), getInt(args[3]), getInt(args[6])); group >= 0 {
 		return newInt(utf8.RuneCountInString(m.text[:m.offsets[2*group+side]]) + 1), nil
@@ -187,7 +187,7 @@ func locateMatch(ctx *Context, args []datum) (datum, error) {
 
 // replaceMatches is regexp_replace(text, pattern, replacement, start, n, flags). If n is NULL, the flags decide.
 func replaceMatches(ctx *Context, args []datum) (datum, error) {
-	m, occurrence := newMatcher(ctx, args[0].Text(), args[1].Text(), args[5].Text()), getInt(args[4])
+	m, occurrence := newMatcher(ctx, args[0].GetText(), args[1].GetText(), args[5].GetText()), getInt(args[4])
 	if args[4].IsNull() && !m.isGlobal {
 		occurrence = 1
 	}
@@ -197,7 +197,7 @@ func replaceMatches(ctx *Context, args []datum) (datum, error) {
 	copied := 0
 	for count := 1; (occurrence == 0 || count <= occurrence) && m.advance(); count++ {
 		if count >= occurrence {
-			output, copied = m.appendReplacement(append(output, m.text[copied:m.offsets[0]]...), args[2].Text()), m.offsets[1]
+			output, copied = m.appendReplacement(append(output, m.text[copied:m.offsets[0]]...), args[2].GetText()), m.offsets[1]
 		}
 	}
 	return types.NewBytes(append(output, m.text[copied:]...)), m.err
@@ -211,7 +211,7 @@ func (m *matcher) appendReplacement(output []byte, replacement string) []byte {
 		switch {
 		case !found:
 		case rest != "" && strings.Contains("&123456789", rest[:1]):
-			output, replacement = append(output, m.getGroup(strings.Index("&123456789", rest[:1])).Text()...), rest[1:]
+			output, replacement = append(output, m.getGroup(strings.Index("&123456789", rest[:1])).GetText()...), rest[1:]
 		default:
 			output, replacement = append(output, '\\'), strings.TrimPrefix(rest, `\`)
 		}
@@ -222,7 +222,7 @@ func (m *matcher) appendReplacement(output []byte, replacement string) []byte {
 
 // splitAtMatches ignores an empty match at either end of the text or directly after another match.
 func splitAtMatches(ctx *Context, args []datum) (parts []datum, err error) {
-	m, copied := newSingleMatcher(ctx, "regexp_split_to_array", args[0].Text(), args[1].Text(), args[2].Text()), 0
+	m, copied := newSingleMatcher(ctx, "regexp_split_to_array", args[0].GetText(), args[1].GetText(), args[2].GetText()), 0
 	for m.advance() {
 		if m.offsets[0] < len(m.text) && m.offsets[1] > copied {
 			parts, copied = append(parts, types.NewText(m.text[copied:m.offsets[0]])), m.offsets[1]

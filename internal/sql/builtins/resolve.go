@@ -168,8 +168,8 @@ func addCandidate(matches []candidate, match candidate) []candidate {
 // selectCandidates narrows matches by PostgreSQL's rules of function type resolution. It modifies matches.
 func selectCandidates(actual []*sqlType, matches []candidate) []candidate {
 	matches = slices.DeleteFunc(matches, func(match candidate) bool { return !canCoerceAll(actual, match.declared) })
-	matches = keepBest(actual, matches, (*sqlType).Is)
-	matches = keepBest(actual, matches, func(argument, declared *sqlType) bool {
+	matches = filterBestMatches(actual, matches, (*sqlType).Is)
+	matches = filterBestMatches(actual, matches, func(argument, declared *sqlType) bool {
 		return argument.Is(declared) || declared.Preferred && declared.Category == argument.Category
 	})
 	if len(matches) <= 1 || !slices.ContainsFunc(actual, isUnknown) {
@@ -192,8 +192,8 @@ func selectCandidates(actual []*sqlType, matches []candidate) []candidate {
 	return matches
 }
 
-// keepBest keeps the candidates with the most known arguments that satisfy isGood.
-func keepBest(actual []*sqlType, matches []candidate, isGood func(argument, declared *sqlType) bool) []candidate {
+// filterBestMatches keeps the candidates with the most known arguments that satisfy isGood.
+func filterBestMatches(actual []*sqlType, matches []candidate, isGood func(argument, declared *sqlType) bool) []candidate {
 	best, bestScore := matches[:0], 0
 	for _, match := range matches {
 		score := 0

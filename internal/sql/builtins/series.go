@@ -12,22 +12,22 @@ import (
 
 func registerSeries(r *registry) {
 	for _, name := range []string{"int4", "int8"} {
-		r.add(fmt.Sprintf("generate_series(%[1]s, %[1]s, %[1]s = 1) setof %[1]s", name), rows(generateIntegers))
+		r.add(fmt.Sprintf("generate_series(%[1]s, %[1]s, %[1]s = 1) setof %[1]s", name), adaptRows(generateIntegers))
 	}
-	r.add("generate_series(numeric, numeric, numeric = 1) setof numeric", rows(generateNumerics))
+	r.add("generate_series(numeric, numeric, numeric = 1) setof numeric", adaptRows(generateNumerics))
 	r.add(
 		"generate_series(timestamp, timestamp, interval) setof timestamp",
-		rows(func(ctx *Context, args []datum) (RowIterator, error) {
+		adaptRows(func(ctx *Context, args []datum) (RowIterator, error) {
 			return generateTimestamps(ctx, args, nil)
 		}),
 	)
 	r.add("generate_series(timestamptz, timestamptz, interval) setof timestamptz stable",
-		rows(func(ctx *Context, args []datum) (RowIterator, error) {
+		adaptRows(func(ctx *Context, args []datum) (RowIterator, error) {
 			return generateTimestamps(ctx, args, ctx.Location)
 		}))
 	r.add("generate_series(timestamptz, timestamptz, interval, text) setof timestamptz",
-		rows(func(ctx *Context, args []datum) (RowIterator, error) {
-			location, err := loadZone(args[3].Text())
+		adaptRows(func(ctx *Context, args []datum) (RowIterator, error) {
+			location, err := loadZone(args[3].GetText())
 			if err != nil {
 				return nil, err
 			}
@@ -60,9 +60,9 @@ func generateSeries(
 }
 
 func generateIntegers(ctx *Context, args []datum) (RowIterator, error) {
-	step := args[2].Int()
+	step := args[2].GetInt()
 	return generateSeries(ctx, types.Int8, args[0], args[1], int(max(-1, min(step, 1))), func(value datum) (datum, error) {
-		if next := value.Int() + step; (next > value.Int()) == (step > 0) {
+		if next := value.GetInt() + step; (next > value.GetInt()) == (step > 0) {
 			return types.NewInt(next), nil
 		}
 		return types.Null, nil
@@ -71,26 +71,26 @@ func generateIntegers(ctx *Context, args []datum) (RowIterator, error) {
 
 func generateNumerics(ctx *Context, args []datum) (RowIterator, error) {
 	for i, subject := range []string{"start value", "stop value", "step size"} {
-		if value := args[i].Numeric(); value.Form == decimal.NaN {
+		if value := args[i].GetNumeric(); value.Form == decimal.NaN {
 			return nil, sqlstate.Errorf(sqlstate.InvalidParameterValue, "%s cannot be NaN", subject)
 		} else if !value.IsFinite() {
 			return nil, sqlstate.Errorf(sqlstate.InvalidParameterValue, "%s cannot be infinity", subject)
 		}
 	}
-	step := args[2].Numeric()
+	step := args[2].GetNumeric()
 	return generateSeries(ctx, types.Numeric, args[0], args[1], step.Sign(), func(value datum) (datum, error) {
-		next, err := decimal.Add(value.Numeric(), step)
+		next, err := decimal.Add(value.GetNumeric(), step)
 		return types.NewNumeric(next), err
 	})
 }
 
 func generateTimestamps(ctx *Context, args []datum, location *time.Location) (RowIterator, error) {
-	step := args[2].Interval()
+	step := args[2].GetInterval()
 	if !step.IsFinite() {
 		return nil, sqlstate.Errorf(sqlstate.InvalidParameterValue, "step size cannot be infinite")
 	}
 	return generateSeries(ctx, types.Timestamp, args[0], args[1], step.Compare(interval{}), func(value datum) (datum, error) {
-		next, err := datetime.AddInterval(value.Int(), step, location)
+		next, err := datetime.AddInterval(value.GetInt(), step, location)
 		return types.NewInt(next), err
 	})
 }

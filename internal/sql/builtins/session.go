@@ -17,7 +17,7 @@ const utf8EncodingID = 6
 
 // describeClientAddress implements a function of the client's address, which is NULL unless the connection is TCP.
 func describeClientAddress(describe func(netip.AddrPort) datum) Implementation {
-	return scalar(func(ctx *Context, _ []datum) (datum, error) {
+	return adaptScalar(func(ctx *Context, _ []datum) (datum, error) {
 		if client, err := netip.ParseAddrPort(ctx.Session.GetClientAddress()); err == nil {
 			return describe(client), nil
 		}
@@ -26,40 +26,40 @@ func describeClientAddress(describe func(netip.AddrPort) datum) Implementation {
 }
 
 func registerSession(r *registry) {
-	r.add("version() text stable", nullary(func(ctx *Context) (string, error) {
+	r.add("version() text stable", adaptNullary(func(ctx *Context) (string, error) {
 		version, _ := ctx.Session.GetSetting("server_version")
 		return fmt.Sprintf("PostgreSQL %s on %s-%s, compiled by %s, 64-bit", version, runtime.GOARCH, runtime.GOOS,
 			runtime.Version()), nil
 	}))
-	r.add("current_database() name stable", nullary(func(ctx *Context) (string, error) { return ctx.Session.GetDatabaseName(), nil }))
-	r.add("current_user session_user getpgusername() name stable", nullary(func(ctx *Context) (string, error) {
+	r.add("current_database() name stable", adaptNullary(func(ctx *Context) (string, error) { return ctx.Session.GetDatabaseName(), nil }))
+	r.add("current_user session_user getpgusername() name stable", adaptNullary(func(ctx *Context) (string, error) {
 		return ctx.Session.GetUserName(), nil
 	}))
-	r.add("pg_backend_pid() int4 stable", nullary(func(ctx *Context) (int, error) { return int(ctx.Session.GetBackendPID()), nil }))
+	r.add("pg_backend_pid() int4 stable", adaptNullary(func(ctx *Context) (int, error) { return int(ctx.Session.GetBackendPID()), nil }))
 	r.add("inet_client_addr() inet stable", describeClientAddress(func(client netip.AddrPort) datum {
 		address := client.Addr().WithZone("")
 		return types.NewNetwork(netip.PrefixFrom(address, address.BitLen()))
 	}))
 	r.add("inet_client_port() int4 stable", describeClientAddress(func(client netip.AddrPort) datum { return types.NewInt(int64(client.Port())) }))
-	r.add("current_setting(text, bool = false) text stable", binary(getSetting))
-	r.add("set_config(text, text, bool) text volatile nullable", scalar(setSetting))
-	r.add("pg_is_in_recovery() bool volatile", constant(types.NewBool(false)))
-	r.add("pg_client_encoding getdatabaseencoding() name stable", constant(types.NewText("UTF8")))
-	r.add("pg_encoding_to_char(int4) name stable", pure1(func(id int) string {
+	r.add("current_setting(text, bool = false) text stable", adaptBinary(getSetting))
+	r.add("set_config(text, text, bool) text volatile nullable", adaptScalar(setSetting))
+	r.add("pg_is_in_recovery() bool volatile", adaptConstant(types.NewBool(false)))
+	r.add("pg_client_encoding getdatabaseencoding() name stable", adaptConstant(types.NewText("UTF8")))
+	r.add("pg_encoding_to_char(int4) name stable", adaptPureUnary(func(id int) string {
 		return map[int]string{0: "SQL_ASCII", utf8EncodingID: "UTF8"}[id]
 	}))
 	r.addGeneric("pg_typeof(any) regtype stable nullable", func(call *Call) Implementation {
-		return constant(types.NewInt(int64(call.writtenTypes[0].GetCatalogOID())))
+		return adaptConstant(types.NewInt(int64(call.writtenTypes[0].GetCatalogOID())))
 	})
-	r.add("pg_sleep(float8) void volatile", unary(sleep))
-	r.add("pg_sleep_for(interval) void volatile", unary(func(ctx *Context, span interval) (datum, error) {
+	r.add("pg_sleep(float8) void volatile", adaptUnary(sleep))
+	r.add("pg_sleep_for(interval) void volatile", adaptUnary(func(ctx *Context, span interval) (datum, error) {
 		end, err := addInSessionZone(ctx, datetime.FromTime(time.Now()), span)
 		if err != nil {
 			return types.Null, err
 		}
 		return sleepUntil(ctx, end)
 	}))
-	r.add("pg_sleep_until(timestamptz) void volatile", unary(sleepUntil))
+	r.add("pg_sleep_until(timestamptz) void volatile", adaptUnary(sleepUntil))
 	registerSequences(r)
 	registerAdvisoryLocks(r)
 }
@@ -89,20 +89,20 @@ func setSetting(ctx *Context, args []datum) (datum, error) {
 	if args[0].IsNull() {
 		return types.Null, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "SET requires parameter name")
 	}
-	value, err := ctx.Session.SetSetting(args[0].Clone().Text(), args[1].Clone().Text(), args[2].Bool())
+	value, err := ctx.Session.SetSetting(args[0].Clone().GetText(), args[1].Clone().GetText(), args[2].GetBool())
 	return types.NewText(value), err
 }
 
 func registerSequences(r *registry) {
-	r.add("nextval(regclass) int8 volatile", unary(func(ctx *Context, sequence int64) (int64, error) {
+	r.add("nextval(regclass) int8 volatile", adaptUnary(func(ctx *Context, sequence int64) (int64, error) {
 		return ctx.Sequences.NextValue(types.OID(sequence))
 	}))
-	r.add("currval(regclass) int8 volatile", unary(func(ctx *Context, sequence int64) (int64, error) {
+	r.add("currval(regclass) int8 volatile", adaptUnary(func(ctx *Context, sequence int64) (int64, error) {
 		return ctx.Sequences.GetCurrentValue(types.OID(sequence))
 	}))
-	r.add("lastval() int8 volatile", nullary(func(ctx *Context) (int64, error) { return ctx.Sequences.GetLastValue() }))
+	r.add("lastval() int8 volatile", adaptNullary(func(ctx *Context) (int64, error) { return ctx.Sequences.GetLastValue() }))
 	r.add("setval(regclass, int8, bool = true) int8 volatile",
-		ternary(func(ctx *Context, sequence, value int64, isCalled bool) (int64, error) {
+		adaptTernary(func(ctx *Context, sequence, value int64, isCalled bool) (int64, error) {
 			return value, ctx.Sequences.SetValue(types.OID(sequence), value, isCalled)
 		}))
 }
@@ -122,10 +122,10 @@ func registerAdvisoryLocks(r *registry) {
 	}
 	add := func(name, result string, isTransaction bool, perform func(*Context, AdvisoryLock) (datum, error)) {
 		for _, suffix := range []string{"", "_shared"} {
-			implementation := scalar(func(ctx *Context, args []datum) (datum, error) {
-				lock := AdvisoryLock{Key: args[0].Int(), IsPair: len(args) == 2, IsShared: suffix != "", IsTransaction: isTransaction}
+			implementation := adaptScalar(func(ctx *Context, args []datum) (datum, error) {
+				lock := AdvisoryLock{Key: args[0].GetInt(), IsPair: len(args) == 2, IsShared: suffix != "", IsTransaction: isTransaction}
 				if lock.IsPair {
-					lock.Key = lock.Key<<32 | int64(uint32(args[1].Int()))
+					lock.Key = lock.Key<<32 | int64(uint32(args[1].GetInt()))
 				}
 				return perform(ctx, lock)
 			})
@@ -138,7 +138,7 @@ func registerAdvisoryLocks(r *registry) {
 	add("pg_try_advisory_lock", "bool", false, tryToAcquire)
 	add("pg_try_advisory_xact_lock", "bool", true, tryToAcquire)
 	add("pg_advisory_unlock", "bool", false, release)
-	r.add("pg_advisory_unlock_all() void volatile", nullary(func(ctx *Context) (datum, error) {
+	r.add("pg_advisory_unlock_all() void volatile", adaptNullary(func(ctx *Context) (datum, error) {
 		return types.VoidValue, ctx.Session.ReleaseAllAdvisoryLocks()
 	}))
 }

@@ -20,7 +20,7 @@ func registerStatistics(r *registry) {
 		{"var_pop", 0, false}, {"var_samp variance", 1, false}, {"stddev_pop", 0, true}, {"stddev_samp stddev", 1, true},
 	} {
 		for _, name := range []string{"int2", "int4", "int8", "numeric"} {
-			r.add(measure.names+"("+name+") numeric", aggregate(func() Aggregator {
+			r.add(measure.names+"("+name+") numeric", adaptAggregate(func() Aggregator {
 				return &exactMoments{dispersion: measure, isInteger: name != "numeric"}
 			}))
 		}
@@ -42,7 +42,7 @@ func registerStatistics(r *registry) {
 
 func registerRegression(r *registry) {
 	const signature = "(float8, float8) float8"
-	r.add("regr_count(float8, float8) int8", aggregate(func() Aggregator { return new(counter) }))
+	r.add("regr_count(float8, float8) int8", adaptAggregate(func() Aggregator { return new(counter) }))
 	r.addMoments("regr_sxx"+signature, func(m *moments) (float64, bool) { return m.squaresX, true })
 	r.addMoments("regr_syy"+signature, func(m *moments) (float64, bool) { return m.squaresY, true })
 	r.addMoments("regr_sxy"+signature, func(m *moments) (float64, bool) { return m.products, true })
@@ -74,11 +74,11 @@ type moments struct {
 }
 
 func (r *registry) addMoments(signature string, finish func(*moments) (float64, bool)) {
-	r.add(signature, aggregate(func() Aggregator { return &moments{finish: finish} }))
+	r.add(signature, adaptAggregate(func() Aggregator { return &moments{finish: finish} }))
 }
 
 func (m *moments) Add(_ *Context, args []datum) error {
-	x, y := args[len(args)-1].Float(), args[0].Float()
+	x, y := args[len(args)-1].GetFloat(), args[0].GetFloat()
 	previous := *m
 	m.count, m.sumX, m.sumY = m.count+1, m.sumX+x, m.sumY+y
 	deviationX, deviationY := float64(x*m.count)-m.sumX, float64(y*m.count)-m.sumY
@@ -104,7 +104,7 @@ func checkMoment(moment *float64, sum float64, hasInfiniteInput bool) error {
 	return err
 }
 
-func (m *moments) Result(*Context) (datum, error) {
+func (m *moments) GetResult(*Context) (datum, error) {
 	if result, isDefined := m.finish(m); isDefined && m.count > 0 {
 		return types.NewFloat(result), nil
 	}
@@ -127,7 +127,7 @@ func (m *exactMoments) Add(_ *Context, args []datum) error {
 	return c.err
 }
 
-func (m *exactMoments) Result(*Context) (datum, error) {
+func (m *exactMoments) GetResult(*Context) (datum, error) {
 	if m.count <= m.correction {
 		return types.Null, nil
 	}

@@ -16,21 +16,21 @@ import (
 )
 
 func registerStrings(r *registry) {
-	r.add("|| textcat(text, text) text", binary(concatenate))
+	r.add("|| textcat(text, text) text", adaptBinary(concatenate))
 	r.addGeneric("||(anynonarray, text) text", concatenateAsText)
 	r.addGeneric("||(text, anynonarray) text", concatenateAsText)
-	r.add("length char_length character_length(text) int4", pure1(utf8.RuneCountInString))
-	r.add("length char_length character_length(bpchar) int4", pure1(func(text string) int {
+	r.add("length char_length character_length(text) int4", adaptPureUnary(utf8.RuneCountInString))
+	r.add("length char_length character_length(bpchar) int4", adaptPureUnary(func(text string) int {
 		return utf8.RuneCountInString(types.TrimPadding(text))
 	}))
 	for _, name := range []string{"text", "bpchar", "bytea"} {
-		r.add("octet_length("+name+") int4", pure1(datum.GetShallowSize))
+		r.add("octet_length("+name+") int4", adaptPureUnary(datum.GetShallowSize))
 	}
-	r.add("bit_length(text) int4", pure1(func(text string) int { return 8 * len(text) }))
+	r.add("bit_length(text) int4", adaptPureUnary(func(text string) int { return 8 * len(text) }))
 	r.add("lower(text) text", mapCharacters(ascii.ToLower))
 	r.add("upper(text) text", mapCharacters(ascii.ToUpper))
-	r.add("initcap(text) text", pure1(capitalizeWords))
-	r.add("reverse(text) text", pure1(func(text string) string {
+	r.add("initcap(text) text", adaptPureUnary(capitalizeWords))
+	r.add("reverse(text) text", adaptPureUnary(func(text string) string {
 		characters := []rune(text)
 		slices.Reverse(characters)
 		return string(characters)
@@ -38,50 +38,50 @@ func registerStrings(r *registry) {
 	r.add("btrim(text, text = ' ') text", trimWith(strings.Trim, strings.TrimFunc))
 	r.add("ltrim(text, text = ' ') text", trimWith(strings.TrimLeft, strings.TrimLeftFunc))
 	r.add("rtrim(text, text = ' ') text", trimWith(strings.TrimRight, strings.TrimRightFunc))
-	r.add("^@ starts_with(text, text) bool", pure2(strings.HasPrefix))
-	r.add("strpos position(text, text) int4", pure2(findPosition))
-	r.add("left(text, int4) text", pure2(func(text string, count int) string { return text[:findSplit(text, count)] }))
-	r.add("right(text, int4) text", pure2(func(text string, count int) string {
+	r.add("^@ starts_with(text, text) bool", adaptPureBinary(strings.HasPrefix))
+	r.add("strpos position(text, text) int4", adaptPureBinary(findPosition))
+	r.add("left(text, int4) text", adaptPureBinary(func(text string, count int) string { return text[:findSplit(text, count)] }))
+	r.add("right(text, int4) text", adaptPureBinary(func(text string, count int) string {
 		if count == 0 {
 			return ""
 		}
 		return text[findSplit(text, -count):]
 	}))
 	registerSubstrings(r, "text", types.SkipCharacters, utf8.RuneCountInString)
-	r.add("repeat(text, int4) text", binary(repeatText))
-	r.add("lpad(text, int4, text = ' ') text", ternary(func(ctx *Context, text string, length int, fill string) (string, error) {
+	r.add("repeat(text, int4) text", adaptBinary(repeatText))
+	r.add("lpad(text, int4, text = ' ') text", adaptTernary(func(ctx *Context, text string, length int, fill string) (string, error) {
 		text, padding, err := computePadding(ctx, text, length, fill)
 		return padding + text, err
 	}))
-	r.add("rpad(text, int4, text = ' ') text", ternary(func(ctx *Context, text string, length int, fill string) (string, error) {
+	r.add("rpad(text, int4, text = ' ') text", adaptTernary(func(ctx *Context, text string, length int, fill string) (string, error) {
 		text, padding, err := computePadding(ctx, text, length, fill)
 		return text + padding, err
 	}))
-	r.add("replace(text, text, text) text", ternary(replaceText))
-	r.add("translate(text, text, text) text", ternary(translateText))
-	r.add("split_part(text, text, int4) text", ternary(getPart))
-	r.add("ascii(text) int4", pure1(func(text string) int {
+	r.add("replace(text, text, text) text", adaptTernary(replaceText))
+	r.add("translate(text, text, text) text", adaptTernary(translateText))
+	r.add("split_part(text, text, int4) text", adaptTernary(getPart))
+	r.add("ascii(text) int4", adaptPureUnary(func(text string) int {
 		character, _ := utf8.DecodeRuneInString(cmp.Or(text, "\x00"))
 		return int(character)
 	}))
-	r.add("chr(int4) text", fallible1(convertCodePoint))
-	r.add("normalize(text, text = NFC) text", fallible2(func(text, name string) (string, error) {
+	r.add("chr(int4) text", adaptFallibleUnary(convertCodePoint))
+	r.add("normalize(text, text = NFC) text", adaptFallibleBinary(func(text, name string) (string, error) {
 		form, err := lookupNormalForm(name)
 		return form.String(text), err
 	}))
-	r.add("is_normalized(text, text = NFC) bool", fallible2(func(text, name string) (bool, error) {
+	r.add("is_normalized(text, text = NFC) bool", adaptFallibleBinary(func(text, name string) (bool, error) {
 		form, err := lookupNormalForm(name)
 		return form.IsNormalString(text), err
 	}))
-	r.add("quote_ident(text) text", pure1(types.QuoteIdentifier))
+	r.add("quote_ident(text) text", adaptPureUnary(types.QuoteIdentifier))
 }
 
 func concatenate(ctx *Context, a, b datum) (datum, error) {
-	size := len(a.Text()) + len(b.Text())
+	size := len(a.GetText()) + len(b.GetText())
 	if size <= pieceSize {
-		return types.NewText(a.Text() + b.Text()), ctx.checkAllocation(size)
+		return types.NewText(a.GetText() + b.GetText()), ctx.checkAllocation(size)
 	}
-	joined, err := ctx.joinInPieces(size, nil, a.Text(), b.Text())
+	joined, err := ctx.joinInPieces(size, nil, a.GetText(), b.GetText())
 	return types.NewText(joined), err
 }
 
@@ -91,7 +91,7 @@ func concatenateAsText(call *Call) Implementation {
 	right, _ := FindCast(call.ArgumentTypes[1], types.Text, Explicit)
 	function := *call.Function
 	function.Volatility, call.Function = max(left.Volatility, right.Volatility), &function
-	return binary(func(ctx *Context, a, b datum) (result datum, err error) {
+	return adaptBinary(func(ctx *Context, a, b datum) (result datum, err error) {
 		if a, err = left.apply(ctx, a); err != nil {
 			return types.Null, err
 		}
@@ -105,7 +105,7 @@ func concatenateAsText(call *Call) Implementation {
 // trimWith uses a set for many characters, because trim scans them for every character that it removes.
 func trimWith(trim func(text, characters string) string, trimFunc func(string, func(rune) bool) string) Implementation {
 	const maxScannedLength = 64
-	return pure2(func(text, characters string) string {
+	return adaptPureBinary(func(text, characters string) string {
 		if len(characters) <= maxScannedLength {
 			return trim(text, characters)
 		}
@@ -156,7 +156,7 @@ func registerSubstrings(r *registry, typeName string, skip func(text string, ind
 		return text[:skip(text, max(length+min(start-1, 0), 0))], nil
 	}
 	overlay := func(ctx *Context, args []datum) (datum, error) {
-		text, start, length := args[0].Text(), getInt(args[2]), count(args[1].Text())
+		text, start, length := args[0].GetText(), getInt(args[2]), count(args[1].GetText())
 		if len(args) > 3 {
 			length = getInt(args[3])
 		}
@@ -166,7 +166,7 @@ func registerSubstrings(r *registry, typeName string, skip func(text string, ind
 		if _, err := getIntegerRange(types.Int4).check(int64(start + length)); err != nil {
 			return types.Null, err
 		}
-		return concatenate(ctx, types.NewText(text[:skip(text, start-1)]+args[1].Text()),
+		return concatenate(ctx, types.NewText(text[:skip(text, start-1)]+args[1].GetText()),
 			types.NewText(text[skip(text, max(start+length-1, 0)):]))
 	}
 	add := func(signature string, implementation Implementation) {
@@ -176,12 +176,12 @@ func registerSubstrings(r *registry, typeName string, skip func(text string, ind
 	if typeName == "bit" {
 		names = "substring"
 	}
-	add(names+"(T, int4, int4) T", ternary(cut))
-	add(names+"(T, int4) T", binary(func(ctx *Context, text string, start int) (string, error) {
+	add(names+"(T, int4, int4) T", adaptTernary(cut))
+	add(names+"(T, int4) T", adaptBinary(func(ctx *Context, text string, start int) (string, error) {
 		return cut(ctx, text, start, math.MaxInt64/2)
 	}))
-	add("overlay(T, T, int4) T", scalar(overlay))
-	add("overlay(T, T, int4, int4) T", scalar(overlay))
+	add("overlay(T, T, int4) T", adaptScalar(overlay))
+	add("overlay(T, T, int4, int4) T", adaptScalar(overlay))
 }
 
 // computePadding returns text cut to length characters, and the repetitions of fill that extend it to length.

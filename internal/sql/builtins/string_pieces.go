@@ -45,7 +45,7 @@ func (ctx *Context) joinInPieces(size int, convert func(string) string, texts ..
 
 // mapCharacters returns the implementation of convert, which treats characters separately.
 func mapCharacters(convert func(string) string) Implementation {
-	return unary(func(ctx *Context, text string) (string, error) {
+	return adaptUnary(func(ctx *Context, text string) (string, error) {
 		if len(text) <= pieceSize {
 			return convert(text), nil
 		}

@@ -11,7 +11,7 @@ const maxTemplateLength = 16 << 10
 
 func registerTemplates(r *registry) {
 	add := func(signature string, eval func(ctx *Context, value datum, pattern string) (datum, error)) {
-		r.add(signature+" stable", binary(func(ctx *Context, value datum, pattern string) (datum, error) {
+		r.add(signature+" stable", adaptBinary(func(ctx *Context, value datum, pattern string) (datum, error) {
 			if len(pattern) > maxTemplateLength {
 				return types.Null, sqlstate.Errorf(sqlstate.ProgramLimitExceeded,
 					"a format template can hold at most %d bytes", maxTemplateLength)
@@ -30,11 +30,11 @@ func registerTemplates(r *registry) {
 		})
 	}
 	add("to_date(text, text) date", func(_ *Context, input datum, pattern string) (datum, error) {
-		date, err := template.ParseDate(input.Text(), pattern)
+		date, err := template.ParseDate(input.GetText(), pattern)
 		return types.NewInt(date), err
 	})
 	add("to_timestamp(text, text) timestamptz", func(ctx *Context, input datum, pattern string) (datum, error) {
-		timestamp, err := template.ParseTimestamp(input.Text(), pattern, ctx.Location)
+		timestamp, err := template.ParseTimestamp(input.GetText(), pattern, ctx.Location)
 		return types.NewInt(timestamp), err
 	})
 	add("to_number(text, text) numeric", func(ctx *Context, input datum, pattern string) (datum, error) {
@@ -42,7 +42,7 @@ func registerTemplates(r *registry) {
 		if err != nil || pattern == "" {
 			return types.Null, err
 		}
-		value, err := format.Parse(input.Text())
+		value, err := format.Parse(input.GetText())
 		return types.NewNumeric(value), err
 	})
 }
@@ -53,9 +53,9 @@ func formatMoment(ctx *Context, t *sqlType, value datum, pattern string) (datum,
 	case pattern == "" || getInfinityDirection(t, value) != 0:
 		return types.Null, nil
 	case t == types.Interval:
-		moment = template.NewIntervalMoment(value.Interval())
+		moment = template.NewIntervalMoment(value.GetInterval())
 	default:
-		moment = template.NewMoment(value.Int(), t == types.TimestampTZ, ctx.Location)
+		moment = template.NewMoment(value.GetInt(), t == types.TimestampTZ, ctx.Location)
 	}
 	output, err := moment.Format(pattern)
 	return types.NewBytes(output), err
@@ -69,9 +69,9 @@ func formatNumber(ctx *Context, t *sqlType, value datum, pattern string) (datum,
 	var output []byte
 	switch t {
 	case types.Float4:
-		output, err = format.FormatFloat(value.Float(), types.Float4Digits)
+		output, err = format.FormatFloat(value.GetFloat(), types.Float4Digits)
 	case types.Float8:
-		output, err = format.FormatFloat(value.Float(), types.Float8Digits)
+		output, err = format.FormatFloat(value.GetFloat(), types.Float8Digits)
 	default:
 		output, err = format.Format(getExactValue(value, t != types.Numeric))
 	}

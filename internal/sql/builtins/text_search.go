@@ -13,13 +13,13 @@ import (
 func registerTextSearch(r *registry) {
 	registerTextSearchParsing(r)
 	registerTSVectorEditing(r)
-	matches := binary(func(ctx *Context, vector textsearch.Vector, query *textsearch.Query) (bool, error) {
+	matches := adaptBinary(func(ctx *Context, vector textsearch.Vector, query *textsearch.Query) (bool, error) {
 		return vector.Matches(ctx.Meter, query)
 	})
 	r.add("@@ @@@ ts_match_vq(tsvector, tsquery) bool", matches)
 	r.add("@@ @@@ ts_match_qv(tsquery, tsvector) bool", swapArguments(matches))
-	r.add("@@(text, tsquery) bool stable", binary(matchText))
-	r.add("@@(text, text) bool stable", binary(func(ctx *Context, text, words string) (bool, error) {
+	r.add("@@(text, tsquery) bool stable", adaptBinary(matchText))
+	r.add("@@(text, text) bool stable", adaptBinary(func(ctx *Context, text, words string) (bool, error) {
 		configuration, err := ctx.getDefaultConfiguration()
 		if err != nil {
 			return false, err
@@ -36,7 +36,7 @@ func registerTextSearch(r *registry) {
 		r.add("ts_rank_cd"+parameters, rankWith(textsearch.Ranking.RankByCoverDensity))
 	}
 	combine := func(operator textsearch.Operator) Implementation {
-		return fallible2(func(left, right *textsearch.Query) (*textsearch.Query, error) {
+		return adaptFallibleBinary(func(left, right *textsearch.Query) (*textsearch.Query, error) {
 			return textsearch.Combine(operator, left, right, 1)
 		})
 	}
@@ -44,14 +44,14 @@ func registerTextSearch(r *registry) {
 	r.add("|| tsquery_or(tsquery, tsquery) tsquery", combine(textsearch.Or))
 	r.add("<-> tsquery_phrase(tsquery, tsquery) tsquery", combine(textsearch.FollowedBy))
 	r.add("tsquery_phrase(tsquery, tsquery, int4) tsquery",
-		ternary(func(_ *Context, left, right *textsearch.Query, distance int) (*textsearch.Query, error) {
+		adaptTernary(func(_ *Context, left, right *textsearch.Query, distance int) (*textsearch.Query, error) {
 			return textsearch.Combine(textsearch.FollowedBy, left, right, distance)
 		}))
-	r.add("!! tsquery_not(tsquery) tsquery", fallible1(func(query *textsearch.Query) (*textsearch.Query, error) {
+	r.add("!! tsquery_not(tsquery) tsquery", adaptFallibleUnary(func(query *textsearch.Query) (*textsearch.Query, error) {
 		return textsearch.Combine(textsearch.Not, nil, query, 0)
 	}))
-	r.add("numnode(tsquery) int4", pure1((*textsearch.Query).CountNodes))
-	contains := pure2(func(outer, inner *textsearch.Query) bool {
+	r.add("numnode(tsquery) int4", adaptPureUnary((*textsearch.Query).CountNodes))
+	contains := adaptPureBinary(func(outer, inner *textsearch.Query) bool {
 		lexemes := slices.Sorted(slices.Values(outer.ListLexemes()))
 		return !slices.ContainsFunc(inner.ListLexemes(), func(lexeme string) bool {
 			_, exists := slices.BinarySearch(lexemes, lexeme)
@@ -72,14 +72,14 @@ type configuredFunc func(ctx *Context, configuration *textsearch.Configuration, 
 
 // addConfigured registers a function with a leading regconfig parameter, and one that uses the session's default.
 func (r *registry) addConfigured(name, rest string, eval configuredFunc) {
-	r.add(name+"(regconfig, "+rest, scalar(func(ctx *Context, args []datum) (datum, error) {
-		configuration := textsearch.FindConfiguration(types.OID(args[0].Int()))
+	r.add(name+"(regconfig, "+rest, adaptScalar(func(ctx *Context, args []datum) (datum, error) {
+		configuration := textsearch.FindConfiguration(types.OID(args[0].GetInt()))
 		if configuration == nil {
-			return types.Null, sqlstate.Errorf(sqlstate.UndefinedObject, "text search configuration %d does not exist", args[0].Int())
+			return types.Null, sqlstate.Errorf(sqlstate.UndefinedObject, "text search configuration %d does not exist", args[0].GetInt())
 		}
 		return eval(ctx, configuration, args[1:])
 	}))
-	r.add(name+"("+rest+" stable", scalar(func(ctx *Context, args []datum) (datum, error) {
+	r.add(name+"("+rest+" stable", adaptScalar(func(ctx *Context, args []datum) (datum, error) {
 		configuration, err := ctx.getDefaultConfiguration()
 		if err != nil {
 			return types.Null, err
@@ -89,7 +89,7 @@ func (r *registry) addConfigured(name, rest string, eval configuredFunc) {
 }
 
 func registerTextSearchParsing(r *registry) {
-	r.add("get_current_ts_config() regconfig stable", nullary(func(ctx *Context) (int64, error) {
+	r.add("get_current_ts_config() regconfig stable", adaptNullary(func(ctx *Context) (int64, error) {
 		configuration, err := ctx.getDefaultConfiguration()
 		if err != nil {
 			return 0, err
@@ -97,7 +97,7 @@ func registerTextSearchParsing(r *registry) {
 		return int64(configuration.OID), nil
 	}))
 	r.addConfigured("to_tsvector", "text) tsvector", func(ctx *Context, configuration *textsearch.Configuration, args []datum) (datum, error) {
-		vector, err := configuration.MakeVector(ctx.Meter, 0, args[0].Text())
+		vector, err := configuration.MakeVector(ctx.Meter, 0, args[0].GetText())
 		return types.NewTSVector(vector), err
 	})
 	for _, flavor := range []jsonFlavor{{}, binaryJSON} {
@@ -107,7 +107,7 @@ func registerTextSearchParsing(r *registry) {
 	type parseFunc = func(*textsearch.Configuration, textsearch.Meter, string) (*textsearch.Query, error)
 	addParser := func(name string, parse parseFunc) {
 		r.addConfigured(name, "text) tsquery", func(ctx *Context, configuration *textsearch.Configuration, args []datum) (datum, error) {
-			query, err := parse(configuration, ctx.Meter, args[0].Text())
+			query, err := parse(configuration, ctx.Meter, args[0].GetText())
 			return types.NewTSQuery(query), err
 		})
 	}
@@ -137,16 +137,16 @@ func matchText(ctx *Context, text string, query *textsearch.Query) (bool, error)
 }
 
 func rankWith(rank func(textsearch.Ranking) (float32, error)) Implementation {
-	return scalar(func(ctx *Context, args []datum) (_ datum, err error) {
+	return adaptScalar(func(ctx *Context, args []datum) (_ datum, err error) {
 		weights := textsearch.DefaultWeights
 		if len(args) == 4 {
-			if weights, err = readWeights(args[0].Array()); err != nil {
+			if weights, err = readWeights(args[0].GetArray()); err != nil {
 				return types.Null, err
 			}
 			args = args[1:]
 		}
 		result, err := rank(textsearch.Ranking{
-			Meter: ctx.Meter, Weights: weights, Vector: args[0].TSVector(), Query: args[1].TSQuery(), Normalization: getInt(args[2]),
+			Meter: ctx.Meter, Weights: weights, Vector: args[0].GetTSVector(), Query: args[1].GetTSQuery(), Normalization: getInt(args[2]),
 		})
 		return types.NewFloat(float64(result)), err
 	})
@@ -163,7 +163,7 @@ func readWeights(array *types.Array) (textsearch.Weights, error) {
 		return weights, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "array of weight must not contain nulls")
 	}
 	for i := range weights {
-		if value := array.Elements[i].Float(); value > 1 {
+		if value := array.Elements[i].GetFloat(); value > 1 {
 			return weights, sqlstate.Errorf(sqlstate.InvalidParameterValue, "weight out of range")
 		} else if value >= 0 {
 			weights[i] = float32(value)
@@ -176,17 +176,17 @@ func readWeights(array *types.Array) (textsearch.Weights, error) {
 func makeHeadline(ctx *Context, configuration *textsearch.Configuration, args []datum) (datum, error) {
 	optionText := ""
 	if len(args) > 2 {
-		optionText = args[2].Text()
+		optionText = args[2].GetText()
 	}
 	options, err := textsearch.ParseHeadlineOptions(optionText)
 	if err == nil {
-		err = ctx.checkAllocation(textsearch.HeadlineTokenSize * len(args[0].Text()))
+		err = ctx.checkAllocation(textsearch.HeadlineTokenSize * len(args[0].GetText()))
 	}
 	if err != nil {
 		return types.Null, err
 	}
 	var output []byte
-	err = configuration.MakeHeadline(ctx.Meter, args[0].Text(), args[1].TSQuery(), options, func(part string) error {
+	err = configuration.MakeHeadline(ctx.Meter, args[0].GetText(), args[1].GetTSQuery(), options, func(part string) error {
 		output = append(output, part...)
 		return ctx.checkAllocation(len(output))
 	})
@@ -197,11 +197,11 @@ func makeHeadline(ctx *Context, configuration *textsearch.Configuration, args []
 func (f jsonFlavor) makeTSVector(ctx *Context, configuration *textsearch.Configuration, args []datum) (_ datum, err error) {
 	kinds := []string{"string"}
 	if len(args) > 1 {
-		if kinds, err = readIndexedKinds(args[1].JSONB()); err != nil {
+		if kinds, err = readIndexedKinds(args[1].GetJSONB()); err != nil {
 			return types.Null, err
 		}
 	}
-	texts, err := f.appendIndexedTexts(ctx, nil, args[0].Text(), kinds)
+	texts, err := f.appendIndexedTexts(ctx, nil, args[0].GetText(), kinds)
 	if err != nil {
 		return types.Null, err
 	}
@@ -211,19 +211,19 @@ func (f jsonFlavor) makeTSVector(ctx *Context, configuration *textsearch.Configu
 
 func readIndexedKinds(flags jsonb.Value) (kinds []string, err error) {
 	allKinds := []string{"string", "numeric", "boolean", "key"}
-	if flags.Kind() == jsonb.KindObject {
+	if flags.GetKind() == jsonb.KindObject {
 		return nil, newJSONError("wrong flag type, only arrays and scalars are allowed")
 	} else if flags.IsScalar() {
 		flags = jsonb.NewArray([]jsonb.Value{flags})
 	}
-	for flag := range flags.Elements() {
-		switch kind := strings.ToLower(flag.Text()); {
-		case flag.Kind() != jsonb.KindString:
+	for flag := range flags.IterateElements() {
+		switch kind := strings.ToLower(flag.GetText()); {
+		case flag.GetKind() != jsonb.KindString:
 			return nil, newJSONError("flag array element is not a string")
 		case kind == "all":
 			kinds = allKinds
 		case !slices.Contains(allKinds, kind):
-			return nil, newJSONError(`wrong flag in flag array: "%s"`, flag.Text())
+			return nil, newJSONError(`wrong flag in flag array: "%s"`, flag.GetText())
 		case !slices.Contains(kinds, kind):
 			kinds = append(kinds, kind)
 		}
@@ -238,7 +238,7 @@ func (f jsonFlavor) appendIndexedTexts(ctx *Context, texts []string, document st
 			return texts, nil
 		}
 		text, err := f.toText(document)
-		return append(texts, text.Text()), err
+		return append(texts, text.GetText()), err
 	}
 	entries, err := f.listEntries(ctx, document)
 	if err == nil {

@@ -11,34 +11,34 @@ import (
 const zeroLengthCharacterString sqlstate.Code = "2200F"
 
 func registerTSVectorEditing(r *registry) {
-	r.add("|| tsvector_concat(tsvector, tsvector) tsvector", fallible2(textsearch.Vector.Concatenate))
-	r.add("length(tsvector) int4", pure1(func(vector textsearch.Vector) int { return len(vector) }))
-	r.add("strip(tsvector) tsvector", pure1(func(vector textsearch.Vector) textsearch.Vector {
+	r.add("|| tsvector_concat(tsvector, tsvector) tsvector", adaptFallibleBinary(textsearch.Vector.Concatenate))
+	r.add("length(tsvector) int4", adaptPureUnary(func(vector textsearch.Vector) int { return len(vector) }))
+	r.add("strip(tsvector) tsvector", adaptPureUnary(func(vector textsearch.Vector) textsearch.Vector {
 		for i := range vector {
 			vector[i].Occurrences = nil
 		}
 		return vector
 	}))
-	r.add("setweight(tsvector, char) tsvector", fallible2(func(vector textsearch.Vector, letter string) (textsearch.Vector, error) {
+	r.add("setweight(tsvector, char) tsvector", adaptFallibleBinary(func(vector textsearch.Vector, letter string) (textsearch.Vector, error) {
 		return setWeight(vector, letter, func(textsearch.Entry) bool { return true })
 	}))
 	r.add("setweight(tsvector, char, text[]) tsvector",
-		ternary(func(_ *Context, vector textsearch.Vector, letter string, lexemes *types.Array) (textsearch.Vector, error) {
+		adaptTernary(func(_ *Context, vector textsearch.Vector, letter string, lexemes *types.Array) (textsearch.Vector, error) {
 			return setWeight(vector, letter, selectLexemes(lexemes.Elements...))
 		}))
-	r.add("ts_delete(tsvector, text) tsvector", pure2(func(vector textsearch.Vector, lexeme datum) textsearch.Vector {
+	r.add("ts_delete(tsvector, text) tsvector", adaptPureBinary(func(vector textsearch.Vector, lexeme datum) textsearch.Vector {
 		return slices.DeleteFunc(vector, selectLexemes(lexeme))
 	}))
-	r.add("ts_delete(tsvector, text[]) tsvector", pure2(func(vector textsearch.Vector, lexemes *types.Array) textsearch.Vector {
+	r.add("ts_delete(tsvector, text[]) tsvector", adaptPureBinary(func(vector textsearch.Vector, lexemes *types.Array) textsearch.Vector {
 		return slices.DeleteFunc(vector, selectLexemes(lexemes.Elements...))
 	}))
-	r.add("ts_filter(tsvector, char[]) tsvector", fallible2(filterByWeight))
-	r.add("tsvector_to_array(tsvector) text[]", pure1(func(vector textsearch.Vector) datum {
+	r.add("ts_filter(tsvector, char[]) tsvector", adaptFallibleBinary(filterByWeight))
+	r.add("tsvector_to_array(tsvector) text[]", adaptPureUnary(func(vector textsearch.Vector) datum {
 		return mapToArray(vector, func(entry textsearch.Entry) datum { return types.NewText(entry.Lexeme) })
 	}))
-	r.add("array_to_tsvector(text[]) tsvector", fallible1(convertArrayToVector))
-	r.add("unnest(tsvector) table(lexeme text, positions int2[], weights text[])", rows(func(ctx *Context, args []datum) (RowIterator, error) {
-		vector := args[0].TSVector()
+	r.add("array_to_tsvector(text[]) tsvector", adaptFallibleUnary(convertArrayToVector))
+	r.add("unnest(tsvector) table(lexeme text, positions int2[], weights text[])", adaptRows(func(ctx *Context, args []datum) (RowIterator, error) {
+		vector := args[0].GetTSVector()
 		return iterateList(ctx, len(vector), func(index int, row []datum) error {
 			row[0], row[1], row[2] = types.NewText(vector[index].Lexeme), types.Null, types.Null
 			if occurrences := vector[index].Occurrences; len(occurrences) > 0 {
@@ -62,7 +62,7 @@ func mapToArray[T any](items []T, convert func(T) datum) datum {
 func selectLexemes(lexemes ...datum) func(textsearch.Entry) bool {
 	isListed := map[string]bool{}
 	for _, lexeme := range lexemes {
-		isListed[lexeme.Text()] = true
+		isListed[lexeme.GetText()] = true
 	}
 	return func(entry textsearch.Entry) bool { return isListed[entry.Lexeme] }
 }
@@ -93,7 +93,7 @@ func filterByWeight(vector textsearch.Vector, letters *types.Array) (textsearch.
 		if letter.IsNull() {
 			return nil, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "weight array may not contain nulls")
 		}
-		weight, err := parseWeight(letter.Text())
+		weight, err := parseWeight(letter.GetText())
 		if err != nil {
 			return nil, err
 		}
@@ -110,10 +110,10 @@ func convertArrayToVector(lexemes *types.Array) (textsearch.Vector, error) {
 	for _, lexeme := range lexemes.Elements {
 		if lexeme.IsNull() {
 			return nil, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "lexeme array may not contain nulls")
-		} else if lexeme.Text() == "" {
+		} else if lexeme.GetText() == "" {
 			return nil, sqlstate.Errorf(zeroLengthCharacterString, "lexeme array may not contain empty strings")
 		}
-		if err := builder.Add(lexeme.Text()); err != nil {
+		if err := builder.Add(lexeme.GetText()); err != nil {
 			return nil, err
 		}
 	}

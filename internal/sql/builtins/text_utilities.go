@@ -13,8 +13,8 @@ import (
 )
 
 func registerTextUtilities(r *registry) {
-	r.add("unistr(text) text", fallible1(decodeUnicodeEscapes))
-	r.add("parse_ident(str text, strict bool = true) text[]", binary(parseIdentifiers))
+	r.add("unistr(text) text", adaptFallibleUnary(decodeUnicodeEscapes))
+	r.add("parse_ident(str text, strict bool = true) text[]", adaptBinary(parseIdentifiers))
 }
 
 var unicodeEscapePattern = regexp.MustCompile(`^(?:u?([[:xdigit:]]{4})|\+([[:xdigit:]]{6})|U([[:xdigit:]]{8}))`)

@@ -25,27 +25,27 @@ func registerTrigramExtension(r *registry) {
 	wholeSimilarity.register(r)
 	trigramMeasure{"word_similarity", "<%", "<<->", "0.6", computePartSimilarity(false)}.register(r)
 	trigramMeasure{"strict_word_similarity", "<<%", "<<<->", "0.5", computePartSimilarity(true)}.register(r)
-	r.add("show_limit() float4 stable", nullary(func(ctx *Context) (float64, error) {
+	r.add("show_limit() float4 stable", adaptNullary(func(ctx *Context) (float64, error) {
 		threshold, err := wholeSimilarity.getThreshold(ctx)
 		return float64(float32(threshold)), err
 	}))
-	r.add("set_limit(float4) float4 volatile", unary(func(ctx *Context, threshold float64) (float64, error) {
+	r.add("set_limit(float4) float4 volatile", adaptUnary(func(ctx *Context, threshold float64) (float64, error) {
 		_, err := ctx.Session.SetSetting("pg_trgm.similarity_threshold", strconv.FormatFloat(threshold, 'g', -1, 32), false)
 		return threshold, err
 	}))
-	r.add("show_trgm(text) text[]", unary(func(ctx *Context, text string) (datum, error) {
+	r.add("show_trgm(text) text[]", adaptUnary(func(ctx *Context, text string) (datum, error) {
 		occurrences, err := listTrigrams(ctx, text)
 		return mapToArray(listDistinctTrigrams(occurrences), trigram.format), err
 	}))
 }
 
 func (m trigramMeasure) register(r *registry) {
-	r.add(m.name+"(text, text) float4", binary(m.evaluate))
-	distance := binary(func(ctx *Context, pattern, text string) (float64, error) {
+	r.add(m.name+"(text, text) float4", adaptBinary(m.evaluate))
+	distance := adaptBinary(func(ctx *Context, pattern, text string) (float64, error) {
 		similarity, err := m.evaluate(ctx, pattern, text)
 		return float64(float32(1 - similarity)), err
 	})
-	isSimilar := binary(func(ctx *Context, pattern, text string) (bool, error) {
+	isSimilar := adaptBinary(func(ctx *Context, pattern, text string) (bool, error) {
 		threshold, err := m.getThreshold(ctx)
 		if err != nil {
 			return false, err
@@ -64,7 +64,7 @@ func (m trigramMeasure) register(r *registry) {
 func (m trigramMeasure) getThreshold(ctx *Context) (float64, error) {
 	setting, _ := ctx.Session.GetSetting("pg_trgm." + m.name + "_threshold")
 	threshold, err := types.Float8.ParseText(nil, cmp.Or(setting, m.defaultThreshold))
-	return threshold.Float(), err
+	return threshold.GetFloat(), err
 }
 
 func (m trigramMeasure) evaluate(ctx *Context, pattern, text string) (float64, error) {

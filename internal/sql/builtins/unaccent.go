@@ -67,8 +67,8 @@ var getUnaccentedForms = sync.OnceValue(func() map[rune]string {
 })
 
 func registerUnaccentExtension(r *registry) {
-	r.add("unaccent(text) text stable", unary(removeAccents))
-	r.add("unaccent(regdictionary, text) text stable", binary(func(ctx *Context, _ datum, text string) (datum, error) { return removeAccents(ctx, text) }))
+	r.add("unaccent(text) text stable", adaptUnary(removeAccents))
+	r.add("unaccent(regdictionary, text) text stable", adaptBinary(func(ctx *Context, _ datum, text string) (datum, error) { return removeAccents(ctx, text) }))
 }
 
 func removeAccents(ctx *Context, text string) (datum, error) {

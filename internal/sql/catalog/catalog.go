@@ -99,7 +99,7 @@ func appendNames(names []nameEntry, object Object) []nameEntry {
 		if object.Kind == KindDomain {
 			name.namespace = typeNamespace
 		}
-		for index := range object.AllIndexes() {
+		for index := range object.IterateIndexes() {
 			indexName := name
 			indexName.name = index.Name
 			names = append(names, indexName)
@@ -165,8 +165,8 @@ func (c *Catalog) GetSchemaName(object Object) string {
 	return c.GetSchema(object.GetHeader().SchemaOID).Name
 }
 
-// All yields the user objects of type T in OID order, which is creation order. T may be Object.
-func All[T Object](c *Catalog) iter.Seq[T] {
+// IterateObjects yields the user objects of type T in OID order, which is creation order. T may be Object.
+func IterateObjects[T Object](c *Catalog) iter.Seq[T] {
 	return func(yield func(T) bool) {
 		for i := range c.entries {
 			if object, ok := c.entries[i].object.(T); ok && !yield(object) {
@@ -187,7 +187,7 @@ type InboundForeignKey struct {
 func (c *Catalog) GetInboundForeignKeys(table *Table) []InboundForeignKey {
 	c.inboundOnce.Do(func() {
 		c.inbound = map[OID][]InboundForeignKey{}
-		for referencing := range All[*Table](c) {
+		for referencing := range IterateObjects[*Table](c) {
 			for _, key := range referencing.ForeignKeys {
 				c.inbound[key.ReferencedTableOID] = append(c.inbound[key.ReferencedTableOID], InboundForeignKey{referencing, key})
 			}
@@ -202,7 +202,7 @@ func (c *Catalog) GetInboundForeignKeys(table *Table) []InboundForeignKey {
 // GetOwnedSequences returns the sequences of the serial, identity and OWNED BY columns of table.
 func (c *Catalog) GetOwnedSequences(table *Table) []*Sequence {
 	var owned []*Sequence
-	for sequence := range All[*Sequence](c) {
+	for sequence := range IterateObjects[*Sequence](c) {
 		if sequence.OwnerTableOID == table.OID {
 			owned = append(owned, sequence)
 		}
@@ -226,8 +226,8 @@ func (c *Catalog) getStoredSize() (size int) {
 	return size
 }
 
-// AllRowTypeUsers iterates over the tables that refer to a domain or a row type, or to an array of one.
-func (c *Catalog) AllRowTypeUsers() iter.Seq[*Table] {
+// IterateRowTypeUsers iterates over the tables that refer to a domain or a row type, or to an array of one.
+func (c *Catalog) IterateRowTypeUsers() iter.Seq[*Table] {
 	return func(yield func(*Table) bool) {
 		for i := range c.entries {
 			if table, isTable := c.entries[i].object.(*Table); isTable && c.entries[i].usesRowTypes && !yield(table) {

@@ -117,7 +117,7 @@ func (l *edgeList) addType(referenced *types.Type) {
 // a catalog visits every object.
 func (c *Catalog) ListDependencyEdges() []DependencyEdge {
 	c.edgesOnce.Do(func() {
-		for object := range All[Object](c) {
+		for object := range IterateObjects[Object](c) {
 			c.edges = c.appendEdges(c.edges, object)
 		}
 	})
@@ -194,7 +194,7 @@ func (l *edgeList) addColumnEdges(table *Table) {
 }
 
 func (l *edgeList) addConstraintEdges(table *Table) {
-	for index := range table.AllIndexes() {
+	for index := range table.IterateIndexes() {
 		l.start(ClassRelation, index.OID, 0)
 		if index.Constraint != ConstraintNone {
 			l.add(DependencyInternal, Dependency{OID: index.ConstraintOID})

@@ -6,15 +6,15 @@ import (
 	"strings"
 )
 
-// AllPartOIDs yields the OIDs of the objects stored inside the table's record: defaults, indexes, constraints,
+// IteratePartOIDs yields the OIDs of the objects stored inside the table's record: defaults, indexes, constraints,
 // triggers and policies.
-func (t *Table) AllPartOIDs() iter.Seq[OID] {
+func (t *Table) IteratePartOIDs() iter.Seq[OID] {
 	return func(yield func(OID) bool) {
 		var oids []OID
 		for i := range t.Columns {
 			oids = append(oids, t.Columns[i].DefaultOID)
 		}
-		for index := range t.AllIndexes() {
+		for index := range t.IterateIndexes() {
 			oids = append(oids, index.OID, index.ConstraintOID)
 		}
 		for _, check := range t.Checks {
@@ -42,8 +42,8 @@ func (t *Table) AllPartOIDs() iter.Seq[OID] {
 func (c *Catalog) GetOwningTable(partOID OID) *Table {
 	c.owningTablesOnce.Do(func() {
 		c.owningTables = map[OID]*Table{}
-		for table := range All[*Table](c) {
-			for oid := range table.AllPartOIDs() {
+		for table := range IterateObjects[*Table](c) {
+			for oid := range table.IteratePartOIDs() {
 				c.owningTables[oid] = table
 			}
 		}
@@ -120,15 +120,15 @@ func (c Constraint) GetColumnIDs(table *Table) []ColumnID {
 	}
 }
 
-// AllConstraints yields the table's checks, keys and foreign keys.
-func (t *Table) AllConstraints() iter.Seq[Constraint] {
+// IterateConstraints yields the table's checks, keys and foreign keys.
+func (t *Table) IterateConstraints() iter.Seq[Constraint] {
 	return func(yield func(Constraint) bool) {
 		for _, check := range t.Checks {
 			if !yield(Constraint{Check: check}) {
 				return
 			}
 		}
-		for index := range t.AllIndexes() {
+		for index := range t.IterateIndexes() {
 			if index.Constraint != ConstraintNone && !yield(Constraint{Index: index}) {
 				return
 			}
@@ -143,7 +143,7 @@ func (t *Table) AllConstraints() iter.Seq[Constraint] {
 
 // FindConstraint returns the named constraint, or the zero value.
 func (t *Table) FindConstraint(name string) Constraint {
-	for constraint := range t.AllConstraints() {
+	for constraint := range t.IterateConstraints() {
 		if constraint.GetName() == name {
 			return constraint
 		}
@@ -162,7 +162,7 @@ func (c *Catalog) HasConstraint(schemaOID OID, name string) bool {
 
 // GetConstraint returns the constraint with the given OID, or the zero value.
 func (t *Table) GetConstraint(oid OID) Constraint {
-	for constraint := range t.AllConstraints() {
+	for constraint := range t.IterateConstraints() {
 		if constraint.GetOID() == oid {
 			return constraint
 		}

@@ -192,7 +192,7 @@ func (t *Table) deriveDomainType(schema *Schema) error {
 }
 
 func (t *Table) deriveKeyTypes() error {
-	for index := range t.AllIndexes() {
+	for index := range t.IterateIndexes() {
 		for i := range index.Keys {
 			if key := &index.Keys[i]; key.ColumnID != 0 {
 				column := t.GetColumn(key.ColumnID)

@@ -298,7 +298,7 @@ func (column *Column) GetDefault() string {
 // HasPrimaryKey reports whether rows are keyed by declared columns rather than by a hidden row ID.
 func (t *Table) HasPrimaryKey() bool { return t.Primary != nil && len(t.Primary.Keys) > 0 }
 
-// HasIndexes reports whether AllIndexes yields any.
+// HasIndexes reports whether IterateIndexes yields any.
 func (t *Table) HasIndexes() bool { return t.HasPrimaryKey() || len(t.Indexes) > 0 }
 
 // FindColumn returns the position in Columns of the named column, or -1.
@@ -338,8 +338,8 @@ func (t *Table) GetColumnNames(ids []ColumnID) []string {
 	return names
 }
 
-// AllIndexes yields the indexes that are visible in SQL: the primary key, if any, then the secondary indexes.
-func (t *Table) AllIndexes() iter.Seq[*Index] {
+// IterateIndexes yields the indexes that are visible in SQL: the primary key, if any, then the secondary indexes.
+func (t *Table) IterateIndexes() iter.Seq[*Index] {
 	return func(yield func(*Index) bool) {
 		if t.HasPrimaryKey() && !yield(t.Primary) {
 			return
@@ -350,7 +350,7 @@ func (t *Table) AllIndexes() iter.Seq[*Index] {
 
 // GetIndex returns the primary or secondary index with the given OID, or nil.
 func (t *Table) GetIndex(oid OID) *Index {
-	for index := range t.AllIndexes() {
+	for index := range t.IterateIndexes() {
 		if index.OID == oid {
 			return index
 		}
@@ -360,7 +360,7 @@ func (t *Table) GetIndex(oid OID) *Index {
 
 // FindIndex returns the primary or secondary index with the given name, or nil.
 func (t *Table) FindIndex(name string) *Index {
-	for index := range t.AllIndexes() {
+	for index := range t.IterateIndexes() {
 		if index.Name == name {
 			return index
 		}

@@ -48,7 +48,7 @@ func (c *Catalog) computeTemporaryCounters() counters {
 				skip(label.OID, 0)
 			}
 		case *Table:
-			for oid := range object.AllPartOIDs() {
+			for oid := range object.IteratePartOIDs() {
 				skip(oid, 0)
 			}
 			for _, index := range object.ListStoredIndexes() {

@@ -58,8 +58,8 @@ func (c *Catalog) GetType(oid OID) *types.Type {
 		case defined == nil:
 		case defined.GetCatalogOID() == oid:
 			return defined
-		case defined.ArrayType() != nil && defined.ArrayType().GetCatalogOID() == oid:
-			return defined.ArrayType()
+		case defined.GetArrayType() != nil && defined.GetArrayType().GetCatalogOID() == oid:
+			return defined.GetArrayType()
 		}
 	}
 	return nil
@@ -89,7 +89,7 @@ func (c *Catalog) FindTypeInSchema(schemaOID OID, name string) *types.Type {
 	}
 	if elementName, isArray := strings.CutPrefix(name, "_"); isArray {
 		if element := c.FindTypeInSchema(schemaOID, elementName); element != nil {
-			return element.ArrayType()
+			return element.GetArrayType()
 		}
 	}
 	return nil
@@ -126,10 +126,10 @@ func (c *Catalog) ResolveType(path SearchPath, typeName *pg_query.TypeName) (*ty
 	if len(typeName.GetArrayBounds()) == 0 {
 		return resolved, nil
 	}
-	if resolved.ArrayType() == nil {
+	if resolved.GetArrayType() == nil {
 		return nil, c.newUndefinedTypeError(schemaName, name, true)
 	}
-	return resolved.ArrayType(), nil
+	return resolved.GetArrayType(), nil
 }
 
 func (c *Catalog) newUndefinedTypeError(schemaName, name string, isArray bool) error {

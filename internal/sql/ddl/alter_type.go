@@ -218,7 +218,7 @@ func (t *tableEditor) rebindExpressions(oldFormatter *deparse.Formatter, old *ca
 		check.Expression, check.Dependencies = stored.Text, stored.Dependencies
 	}
 	hasChangedExpression := false
-	for index := range t.table.AllIndexes() {
+	for index := range t.table.IterateIndexes() {
 		if referencesAny(catalog.ListColumnIDs(index.Dependencies, old.OID), changedIDs) {
 			hasChangedExpression = true
 			if err := t.rebindIndex(index, reparse); err != nil {

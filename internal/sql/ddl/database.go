@@ -64,7 +64,7 @@ func (e *executor) dropOwned(statement *pg.DropOwnedStmt) error {
 		}
 	}
 	var targets []catalog.Dependency
-	for object := range catalog.All[catalog.Object](e.Catalog) {
+	for object := range catalog.IterateObjects[catalog.Object](e.Catalog) {
 		sequence, isSequence := object.(*catalog.Sequence)
 		if oid := object.GetHeader().OID; oid >= catalog.FirstUserOID && (!isSequence || sequence.OwnerTableOID == 0) {
 			targets = append(targets, catalog.Dependency{OID: oid})

@@ -160,7 +160,7 @@ func dispatchChange(node *pg.Node) (string, handler) {
 	case *pg.Node_DropOwnedStmt:
 		return "DROP OWNED", handle((*executor).dropOwned, node.DropOwnedStmt)
 	case *pg.Node_ClusterStmt:
-		return "CLUSTER", handle((*executor).cluster, node.ClusterStmt)
+		return "CLUSTER", handle((*executor).executeCluster, node.ClusterStmt)
 	case *pg.Node_AlterTableStmt:
 		return getTag("ALTER", node.AlterTableStmt.Objtype), handle((*executor).alterRelation, node.AlterTableStmt)
 	case *pg.Node_AlterSeqStmt:

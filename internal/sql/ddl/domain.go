@@ -105,7 +105,7 @@ func (t *tableEditor) validateDomain(code sqlstate.Code, problem string, conditi
 			if domain.OID != t.getSaved().RowType.Domain.OID {
 				return nil
 			}
-			if result, err := condition([]types.Datum{value}); err != nil || result.IsNull() || result.Bool() {
+			if result, err := condition([]types.Datum{value}); err != nil || result.IsNull() || result.GetBool() {
 				return err
 			}
 			violation := sqlstate.Errorf(code, `column "%s" of table "%s" contains %s`, column.Name, user.table.Name, problem)

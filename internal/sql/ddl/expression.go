@@ -32,11 +32,11 @@ func (e *executor) getNames() catalog.Names {
 
 // getDefaultSite omits the type modifier, which applies when a row is written.
 func getDefaultSite(column *catalog.Column) plan.ExpressionSite {
-	return plan.ExpressionSite{Clause: "DEFAULT expressions", Type: column.Type.Base()}
+	return plan.ExpressionSite{Clause: "DEFAULT expressions", Type: column.Type.GetBaseType()}
 }
 
 func getGeneratedSite(definition *catalog.Table, column *catalog.Column) plan.ExpressionSite {
-	return plan.ExpressionSite{Clause: "column generation expressions", Table: definition, Type: column.Type.Base()}
+	return plan.ExpressionSite{Clause: "column generation expressions", Table: definition, Type: column.Type.GetBaseType()}
 }
 
 // mergeDependencies returns the union of two lists.

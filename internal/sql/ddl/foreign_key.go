@@ -109,7 +109,7 @@ func resolveReferencedKey(foreignKey *catalog.ForeignKey, referenced *catalog.Ta
 		return sqlstate.Errorf(sqlstate.InvalidForeignKey, "foreign key referenced-columns list must not contain duplicates")
 	}
 	// Of several matching indexes, PostgreSQL depends on the oldest.
-	indexes := slices.SortedFunc(referenced.AllIndexes(), func(a, b *catalog.Index) int { return cmp.Compare(a.OID, b.OID) })
+	indexes := slices.SortedFunc(referenced.IterateIndexes(), func(a, b *catalog.Index) int { return cmp.Compare(a.OID, b.OID) })
 	if len(names) == 0 {
 		indexes = []*catalog.Index{referenced.Primary}
 	}
@@ -142,7 +142,7 @@ func canReference(source, target *types.Type) bool {
 	if source.Family == target.Family && (source.Family == types.FamilyInt || source.Family == types.FamilyFloat) {
 		return true
 	}
-	_, isCoercible := builtins.FindCast(source.Base(), target.Base(), builtins.Implicit)
+	_, isCoercible := builtins.FindCast(source.GetBaseType(), target.GetBaseType(), builtins.Implicit)
 	return isCoercible
 }
 

@@ -86,7 +86,7 @@ func stripModifier(declared *types.Type) *types.Type {
 	if declared.IsNamedByDomain() {
 		return declared
 	}
-	return declared.Base()
+	return declared.GetBaseType()
 }
 
 func (e *executor) appendParameter(function *catalog.Function, node *pg.FunctionParameter) error {

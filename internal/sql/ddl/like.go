@@ -86,7 +86,7 @@ func (t *tableEditor) copyConstraints(clause *likeClause) error {
 	if err := t.addConstraints(constraints); err != nil || !clause.includes(includeIndexes) {
 		return err
 	}
-	for index := range clause.source.AllIndexes() {
+	for index := range clause.source.IterateIndexes() {
 		if err := t.copyIndex(clause.source, index); err != nil {
 			return err
 		}

@@ -22,7 +22,7 @@ func (e *executor) createStatistics(statement *pg.CreateStatsStmt) error {
 	return nil
 }
 
-func (e *executor) cluster(statement *pg.ClusterStmt) error {
+func (e *executor) executeCluster(statement *pg.ClusterStmt) error {
 	if statement.Relation == nil {
 		return nil
 	}

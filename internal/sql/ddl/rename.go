@@ -164,7 +164,7 @@ func (e *executor) moveObject(object catalog.Object, schema *catalog.Schema) err
 	err := e.checkObjectNameUnused(object, schema.OID, header.Name)
 	table, isTable := object.(*catalog.Table)
 	if isTable {
-		for index := range table.AllIndexes() {
+		for index := range table.IterateIndexes() {
 			err = cmp.Or(err, e.checkRelationNameUnused(schema.OID, index.Name))
 		}
 	}

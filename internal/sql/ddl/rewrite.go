@@ -18,7 +18,7 @@ func (e *executor) changeNames(oid catalog.OID, change func() error) error {
 	if err := change(); err != nil {
 		return err
 	}
-	return e.rewriteDependents(before, oid, slices.Collect(catalog.All[catalog.Object](before)))
+	return e.rewriteDependents(before, oid, slices.Collect(catalog.IterateObjects[catalog.Object](before)))
 }
 
 // rewriteRowTypeUsers follows a new column, which shifts the positions in stored text that uses the table's row type:
@@ -28,7 +28,7 @@ func (t *tableEditor) rewriteRowTypeUsers(before *catalog.Catalog) error {
 		return err
 	}
 	var users []catalog.Object
-	for object := range catalog.All[catalog.Object](before) {
+	for object := range catalog.IterateObjects[catalog.Object](before) {
 		if table, isTable := object.(*catalog.Table); !isTable || table.OID != t.table.OID && (table.Query != "" || t.table.IsType()) {
 			users = append(users, object)
 		}

@@ -187,7 +187,7 @@ func (t *tableEditor) validateCheck(check *catalog.Check) error {
 	}
 	return t.scanTable(compiled.table, func(_ []byte, row []types.Datum) error {
 		result, err := condition(row)
-		if err != nil || result.IsNull() || result.Bool() {
+		if err != nil || result.IsNull() || result.GetBool() {
 			return err
 		}
 		violation := sqlstate.Errorf(sqlstate.CheckViolation,

@@ -45,7 +45,7 @@ func parseIntegerOption(option *pg.DefElem) (int64, error) {
 		return value, nil
 	}
 	value, err := types.Int8.ParseText(&types.Settings{}, text)
-	return value.Int(), err
+	return value.GetInt(), err
 }
 
 // applySequenceOptions applies every option except RESTART and OWNED BY.

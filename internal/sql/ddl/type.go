@@ -63,7 +63,7 @@ type storedColumn struct {
 // definerOID defines.
 func (e *executor) listColumnsContaining(definerOID catalog.OID) []storedColumn {
 	var columns []storedColumn
-	for table := range e.Catalog.AllRowTypeUsers() {
+	for table := range e.Catalog.IterateRowTypeUsers() {
 		for position := range table.Columns {
 			if table.Primary != nil && catalog.ContainsType(table.Columns[position].Type, definerOID) {
 				columns = append(columns, storedColumn{table, position})

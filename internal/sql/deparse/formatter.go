@@ -85,7 +85,7 @@ func (p *printer) normalizeLiteral(text string, literalType *types.Type) string 
 		p.err = err
 		return text
 	}
-	switch oid := catalog.OID(value.Int()); {
+	switch oid := catalog.OID(value.GetInt()); {
 	case literalType.Is(types.RegClass) && f.Output.Catalog.GetRelation(oid).Exists():
 		p.AddDependency(catalog.Dependency{OID: oid})
 	case literalType.Is(types.RegType) && f.Output.Catalog.GetType(oid) != nil:

@@ -16,7 +16,7 @@ func (f *Formatter) FormatRowExpression(table *catalog.Table, text string) (stri
 
 // FormatDefault prints the default or generation expression of a column.
 func (f *Formatter) FormatDefault(table *catalog.Table, column *catalog.Column) (string, error) {
-	return f.formatCached(plan.ExpressionSite{Table: table, Type: column.Type.Base()}, column.Default+column.Generated)
+	return f.formatCached(plan.ExpressionSite{Table: table, Type: column.Type.GetBaseType()}, column.Default+column.Generated)
 }
 
 // FormatTableName qualifies the name always, except in the pretty style.

@@ -53,7 +53,7 @@ func (e *execution) buildAggregate(node *plan.Aggregate) operator {
 		}
 	}
 	o.memory.execution = e
-	e.onClose(o.memory.clear)
+	e.addCloser(o.memory.clear)
 	if node.RunKey != nil {
 		return e.newRunAggregate(o)
 	}
@@ -219,7 +219,7 @@ func (o *aggregate) next() (_ bool, err error) {
 	if o.groups.keys.rowCount > 0 {
 		key := o.groups.keys.getRow(group)
 		if e.storeRegisters(o.keyColumns, key); o.node.Sets != nil {
-			setIndex = int(key[len(key)-1].Int())
+			setIndex = int(key[len(key)-1].GetInt())
 		}
 	}
 	for _, grouping := range o.groupings {

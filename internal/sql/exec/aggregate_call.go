@@ -64,7 +64,7 @@ func (e *execution) newAggregateCall(expr *plan.Expr, isGrouped bool) *aggregate
 	if c.seen != nil || c.sorter != nil {
 		c.row = e.newScratch(2 + len(order) + len(expr.Args))
 	}
-	e.onClose(c.reset)
+	e.addCloser(c.reset)
 	return c
 }
 
@@ -99,7 +99,7 @@ func (c *aggregateCall) accumulate(group int) error {
 	}
 	c.row[0] = types.NewInt(int64(group))
 	if c.sorter == nil {
-		if c.pending = append(append(c.pending, c.row[0]), args...); len(c.pending) < maxPendingValueCount && types.RowMemorySize(args) < maxPendingRowSize {
+		if c.pending = append(append(c.pending, c.row[0]), args...); len(c.pending) < maxPendingValueCount && types.GetRowMemorySize(args) < maxPendingRowSize {
 			return nil
 		}
 		return c.addPending()
@@ -122,13 +122,13 @@ func (c *aggregateCall) accumulate(group int) error {
 func (c *aggregateCall) addPending() (err error) {
 	width := 1 + len(c.args.values)
 	for start := 0; start < len(c.pending); start += width {
-		c.seen.touch(c.pending[start+c.seenStart : start+width])
+		c.seen.prefetchSlot(c.pending[start+c.seenStart : start+width])
 	}
 	for start := 0; start < len(c.pending) && err == nil; start += width {
 		row := c.pending[start : start+width]
 		var isNew bool
 		if _, isNew, err = c.seen.insert(row[c.seenStart:]); isNew && err == nil {
-			err = c.memory.addToAggregator(c.aggregators[row[0].Int()], row[1:])
+			err = c.memory.addToAggregator(c.aggregators[row[0].GetInt()], row[1:])
 		}
 	}
 	c.pending = resetSlice(c.pending)
@@ -155,7 +155,7 @@ func (c *aggregateCall) flush() error {
 		if err = readError; !hasRow {
 			break
 		}
-		if err = c.memory.addToAggregator(c.aggregators[row[0].Int()], row[1:]); err == nil {
+		if err = c.memory.addToAggregator(c.aggregators[row[0].GetInt()], row[1:]); err == nil {
 			err = c.execution.meter.Step(1)
 		}
 	}
@@ -164,5 +164,5 @@ func (c *aggregateCall) flush() error {
 }
 
 func (c *aggregateCall) getResult(group int) (types.Datum, error) {
-	return c.aggregators[group].Result(c.execution.context)
+	return c.aggregators[group].GetResult(c.execution.context)
 }

@@ -36,7 +36,7 @@ type rowBuffer struct {
 
 func (e *execution) newRowBuffer(width int) *rowBuffer {
 	buffer := &rowBuffer{memory: memoryCharge{execution: e}, width: width}
-	e.onClose(buffer.reset)
+	e.addCloser(buffer.reset)
 	return buffer
 }
 
@@ -76,7 +76,7 @@ func (b *rowBuffer) retain(row []types.Datum) error {
 	const bytesPerStep = 256
 	size := rowOverheadSize
 	for i, value := range row {
-		valueSize := value.MemorySize()
+		valueSize := value.GetMemorySize()
 		if size += valueSize; valueSize > types.DatumSize && !b.isTransient {
 			row[i] = value.Clone()
 		}

@@ -140,7 +140,7 @@ func (c *copyInput) insertRows() (rowCount int64, err error) {
 
 func (c *copyInput) insertRow(row []types.Datum) (bool, error) {
 	if c.filter != nil {
-		if isSelected, err := c.filter.Evaluate(row); err != nil || !isSelected.Bool() {
+		if isSelected, err := c.filter.Evaluate(row); err != nil || !isSelected.GetBool() {
 			return false, err
 		}
 	}
@@ -227,7 +227,7 @@ func (c *copyInput) convertFields(fields []copyformat.Field, row []types.Datum) 
 }
 
 func (c *copyInput) parseValue(columnType *types.Type, data []byte) (value types.Datum, err error) {
-	if text := types.NewBytes(data).Text(); c.format.Format == copyformat.Binary {
+	if text := types.NewBytes(data).GetText(); c.format.Format == copyformat.Binary {
 		value, err = columnType.ParseBinary(data)
 	} else if err = types.CheckEncoding(text); err == nil {
 		value, err = columnType.ParseText(&c.environment.Settings, text)
@@ -280,7 +280,7 @@ func (c *copyInput) addLocation(err error, location string, data []byte) error {
 }
 
 func abbreviateInput(data []byte) string {
-	text := table.AbbreviateText(types.NewBytes(data).Text(), maxContextLength)
+	text := table.AbbreviateText(types.NewBytes(data).GetText(), maxContextLength)
 	return strings.ReplaceAll(strings.ToValidUTF8(text, "?"), "\x00", "?")
 }
 

@@ -47,7 +47,7 @@ func (e *Environment) checkDomain(declared *types.Type, domain *types.Domain, va
 		if check.Close(); err != nil {
 			return err
 		}
-		if name := definition.Checks[i].Name; !result.IsNull() && !result.Bool() {
+		if name := definition.Checks[i].Name; !result.IsNull() && !result.GetBool() {
 			return newDomainViolation(sqlstate.CheckViolation, declared.Domain, name, `value for domain %s violates check constraint "%s"`, declared, name)
 		}
 	}

@@ -59,7 +59,7 @@ func (e *execution) initialize(binding *plan.Binding) {
 	values := make([]types.Datum, len(binding.Registers)+len(binding.ParameterTypes))
 	e.binding = binding
 	e.registers, e.parameters = values[:len(binding.Registers)], values[len(binding.Registers):]
-	e.onClose(func() { clear(values) })
+	e.addCloser(func() { clear(values) })
 }
 
 func (e *execution) attach(environment *Environment, binding *plan.Binding) {
@@ -78,11 +78,11 @@ func (e *execution) detach() {
 	e.environment, e.context, e.meter, e.savepoint = nil, nil, nil, 0
 }
 
-// onClose registers a function that clears an operator's state at the end of every execution.
-func (e *execution) onClose(closer func()) { e.closers = append(e.closers, closer) }
+// addCloser registers a function that clears an operator's state at the end of every execution.
+func (e *execution) addCloser(closer func()) { e.closers = append(e.closers, closer) }
 
-// onFinish registers a function that runs once every operator of a data-modifying statement is exhausted.
-func (e *execution) onFinish(finisher func() error) { e.finishers = append(e.finishers, finisher) }
+// addFinisher registers a function that runs once every operator of a data-modifying statement is exhausted.
+func (e *execution) addFinisher(finisher func() error) { e.finishers = append(e.finishers, finisher) }
 
 // reserve charges size bytes to the meter until they are released or the execution ends.
 func (e *execution) reserve(size int) error {
@@ -133,8 +133,8 @@ func (c *memoryCharge) shrink(size int) {
 
 func (c *memoryCharge) clear() { c.shrink(c.size) }
 
-// hold replaces the charge by that of the one value or row, of size bytes, that its owner now refers to.
-func (c *memoryCharge) hold(size int) error {
+// holdMemory replaces the charge by that of the one value or row, of size bytes, that its owner now refers to.
+func (c *memoryCharge) holdMemory(size int) error {
 	const minChargedSize = 1024
 	if c.size > 0 {
 		c.clear()
@@ -150,7 +150,7 @@ func (c *memoryCharge) hold(size int) error {
 
 func (e *execution) newMemoryCharge() *memoryCharge {
 	memory := &memoryCharge{execution: e}
-	e.onClose(memory.clear)
+	e.addCloser(memory.clear)
 	return memory
 }
 
@@ -184,7 +184,7 @@ func (e *execution) clearRegisters(columns []plan.ColumnID) {
 func (e *execution) newScratch(length int) []types.Datum {
 	values := make([]types.Datum, length)
 	if length > 0 {
-		e.onClose(func() { clear(values) })
+		e.addCloser(func() { clear(values) })
 	}
 	return values
 }
@@ -269,14 +269,14 @@ type dependencyTracker struct {
 
 func (e *execution) newDependencyTracker(columns []plan.ColumnID) *dependencyTracker {
 	tracker := &dependencyTracker{execution: e, columns: columns, values: e.newScratch(len(columns))}
-	e.onClose(func() { tracker.isValid = false })
+	e.addCloser(func() { tracker.isValid = false })
 	return tracker
 }
 
 // refresh reports whether the result must be computed again, and assumes that it then is.
 func (t *dependencyTracker) refresh() bool {
 	for i := 0; t.isValid && i < len(t.columns); i++ {
-		t.isValid = types.Identical(t.values[i], t.execution.registers[t.columns[i]])
+		t.isValid = types.AreIdentical(t.values[i], t.execution.registers[t.columns[i]])
 	}
 	if t.isValid {
 		return false

@@ -33,7 +33,7 @@ func (e *execution) getStatistics(node plan.Node) *plan.NodeStatistics {
 	if e.statistics[node] == nil {
 		statistics := &plan.NodeStatistics{}
 		e.statistics[node] = statistics
-		e.onClose(func() { *statistics = plan.NodeStatistics{} })
+		e.addCloser(func() { *statistics = plan.NodeStatistics{} })
 	}
 	return e.statistics[node]
 }

@@ -70,7 +70,7 @@ func (e *execution) compileInvariant(expr *plan.Expr) evaluator {
 	e.skipsCaching = false
 	var value types.Datum
 	isKnown := false
-	e.onClose(func() { value, isKnown = types.Null, false })
+	e.addCloser(func() { value, isKnown = types.Null, false })
 	return func() (_ types.Datum, err error) {
 		if !isKnown {
 			value, err = evaluate()
@@ -111,7 +111,7 @@ func testCondition(condition evaluator) (bool, error) {
 		return true, nil
 	}
 	value, err := condition()
-	return err == nil && value.Bool(), err
+	return err == nil && value.GetBool(), err
 }
 
 // chargeResult charges the latest result of an expression that allocates, which a register or an argument list may
@@ -124,7 +124,7 @@ func (e *execution) chargeResult(expr *plan.Expr, evaluate evaluator) evaluator 
 	return func() (types.Datum, error) {
 		value, err := evaluate()
 		if err == nil && !value.IsInline() {
-			err = memory.hold(value.MemorySize())
+			err = memory.holdMemory(value.GetMemorySize())
 		}
 		return value, err
 	}
@@ -146,7 +146,7 @@ func (e *execution) compileOperation(expr *plan.Expr) evaluator {
 		return e.compileNullTest(expr)
 	case plan.ExprBooleanTest:
 		return e.compileUnary(func(_ *builtins.Context, value types.Datum) (types.Datum, error) {
-			return types.NewBool(types.Identical(value, expr.Value) != expr.Negated), nil
+			return types.NewBool(types.AreIdentical(value, expr.Value) != expr.Negated), nil
 		}, expr.Args[0], false)
 	case plan.ExprDistinct:
 		return e.compileDistinct(expr)
@@ -175,7 +175,7 @@ func (e *execution) compileOperation(expr *plan.Expr) evaluator {
 }
 
 func negate(_ *builtins.Context, value types.Datum) (types.Datum, error) {
-	return types.NewBool(!value.Bool()), nil
+	return types.NewBool(!value.GetBool()), nil
 }
 
 func (e *execution) compileUnary(function builtins.UnaryFunc, arg *plan.Expr, isStrict bool) evaluator {

@@ -43,7 +43,7 @@ func (e *execution) compileLogical(expr *plan.Expr) evaluator {
 				return types.Null, err
 			case value.IsNull():
 				result = types.Null
-			case value.Bool() == decisive:
+			case value.GetBool() == decisive:
 				return value, nil
 			}
 		}
@@ -59,7 +59,7 @@ func (e *execution) compileNullTest(expr *plan.Expr) evaluator {
 		}
 		// A row passes only if all its fields do.
 		fails := func(field types.Datum) bool { return field.IsNull() == isNegated }
-		return types.NewBool(!slices.ContainsFunc(value.Record().Values, fails)), nil
+		return types.NewBool(!slices.ContainsFunc(value.GetRecord().Values, fails)), nil
 	}, expr.Args[0], false)
 }
 
@@ -70,7 +70,7 @@ func (e *execution) compileDistinct(expr *plan.Expr) evaluator {
 			return types.NewBool((a.IsNull() == b.IsNull()) == expr.Negated), nil
 		}
 		isEqual, err := equal(ctx, a, b)
-		return types.NewBool(isEqual.Bool() == expr.Negated), err
+		return types.NewBool(isEqual.GetBool() == expr.Negated), err
 	}, expr.Args, false)
 }
 
@@ -80,7 +80,7 @@ func (e *execution) compileNullIf(expr *plan.Expr) evaluator {
 		if a.IsNull() || b.IsNull() {
 			return a, nil
 		}
-		if isEqual, err := equal(ctx, a, b); err != nil || isEqual.Bool() {
+		if isEqual, err := equal(ctx, a, b); err != nil || isEqual.GetBool() {
 			return types.Null, err
 		}
 		return a, nil
@@ -137,7 +137,7 @@ func (e *execution) compileCase(expr *plan.Expr) evaluator {
 			if err != nil {
 				return types.Null, err
 			}
-			if isChosen.Bool() {
+			if isChosen.GetBool() {
 				return args[i+1]()
 			}
 		}
@@ -160,8 +160,8 @@ func (e *execution) compileRowComparison(expr *plan.Expr) evaluator {
 			if err != nil || order.IsNull() {
 				return types.Null, err
 			}
-			if order.Int() != 0 {
-				return types.NewBool(order.Int() < 0 == acceptsLess), nil
+			if order.GetInt() != 0 {
+				return types.NewBool(order.GetInt() < 0 == acceptsLess), nil
 			}
 		}
 		return types.NewBool(acceptsEqual), nil

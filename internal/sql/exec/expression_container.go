@@ -29,7 +29,7 @@ func (e *execution) compileConstructor(expr *plan.Expr) evaluator {
 
 // stackArrays returns the array whose elements are arrays, if the tenant's memory limit allows for it.
 func (e *execution) stackArrays(arrays []types.Datum) (types.Datum, error) {
-	size := types.RowMemorySize(arrays)
+	size := types.GetRowMemorySize(arrays)
 	if err := e.reserve(size); err != nil {
 		return types.Null, err
 	}
@@ -39,7 +39,7 @@ func (e *execution) stackArrays(arrays []types.Datum) (types.Datum, error) {
 
 func (e *execution) compileField(expr *plan.Expr) evaluator {
 	return e.compileUnary(func(_ *builtins.Context, value types.Datum) (types.Datum, error) {
-		record := value.Record()
+		record := value.GetRecord()
 		if expr.Index >= len(record.Values) || !isReadableAs(record.Type.Fields[expr.Index].Type, expr.Type) {
 			return types.Null, sqlstate.Errorf(sqlstate.DatatypeMismatch, `record has no field "%s" of type %s`,
 				expr.Name, expr.Type)
@@ -65,15 +65,15 @@ func (e *execution) compileSubscript(expr *plan.Expr) evaluator {
 		lower, upper = lower[:0], upper[:0]
 		for i, subscript := range values[1:] {
 			if expr.Kind == plan.ExprSlice && i%2 == 0 {
-				lower = append(lower, int(subscript.Int()))
+				lower = append(lower, int(subscript.GetInt()))
 			} else {
-				upper = append(upper, int(subscript.Int()))
+				upper = append(upper, int(subscript.GetInt()))
 			}
 		}
 		if expr.Kind == plan.ExprSlice {
-			return values[0].Array().GetSlice(lower, upper), nil
+			return values[0].GetArray().GetSlice(lower, upper), nil
 		}
-		return values[0].Array().GetElement(upper), nil
+		return values[0].GetArray().GetElement(upper), nil
 	}
 }
 
@@ -98,7 +98,7 @@ func (e *execution) compileArrayComparison(expr *plan.Expr) evaluator {
 		operandType.Family == expr.Args[1].Type.Element.Family && operandType.Family != types.FamilyRecord &&
 		operandType.IsComparable() {
 		c.elements, c.key = e.newKeyTable([]*types.Type{operandType}), e.newScratch(1)
-		e.onClose(func() { c.lastArray, c.isHashed = nil, false })
+		e.addCloser(func() { c.lastArray, c.isHashed = nil, false })
 	}
 	return e.compileBinary(c.evaluate, expr.Args, false)
 }
@@ -107,15 +107,15 @@ func (c *arrayComparison) evaluate(ctx *builtins.Context, value, array types.Dat
 	if array.IsNull() {
 		return types.Null, nil
 	}
-	elements := array.Array().Elements
+	elements := array.GetArray().Elements
 	if value.IsNull() && len(elements) > 0 {
 		return types.Null, nil
 	}
 	if c.elements != nil && len(elements) >= minHashedArrayLength {
-		if array.Array() == c.lastArray {
+		if array.GetArray() == c.lastArray {
 			return c.findElement(value)
 		}
-		c.lastArray, c.isHashed = array.Array(), false
+		c.lastArray, c.isHashed = array.GetArray(), false
 	}
 	result := types.NewBool(!c.decisive)
 	for _, element := range elements {
@@ -123,7 +123,7 @@ func (c *arrayComparison) evaluate(ctx *builtins.Context, value, array types.Dat
 			result = types.Null
 			continue
 		}
-		if outcome, err := c.compare(ctx, value, element); err != nil || outcome.Bool() == c.decisive {
+		if outcome, err := c.compare(ctx, value, element); err != nil || outcome.GetBool() == c.decisive {
 			return outcome, err
 		}
 	}

@@ -42,7 +42,7 @@ func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
 			}
 		}
 		function.args, function.row = e.compileList(args), e.newScratch(width)
-		e.onClose(function.reset)
+		e.addCloser(function.reset)
 		o.functions = append(o.functions, function)
 	}
 	return o
@@ -102,7 +102,7 @@ func (f *tableFunction) open() error {
 		return err
 	}
 	f.iterator = f.readBufferedRow
-	return f.memory.grow(types.RowMemorySize(f.bufferedRows))
+	return f.memory.grow(types.GetRowMemorySize(f.bufferedRows))
 }
 
 func (f *tableFunction) readBufferedRow(row []types.Datum) (bool, error) {
@@ -141,7 +141,7 @@ func (f *tableFunction) expandRecord(value types.Datum) error {
 		f.execution.clearRegisters(f.Columns)
 		return nil
 	}
-	record := value.Record()
+	record := value.GetRecord()
 	if record.Type != f.Expr.Type && !slices.EqualFunc(record.Type.Fields, f.Expr.Type.Fields,
 		func(actual, expected types.Field) bool { return isReadableAs(actual.Type, expected.Type) }) {
 		return sqlstate.Errorf(sqlstate.DatatypeMismatch, "function return row and query-specified return row do not match")

@@ -49,7 +49,7 @@ func hashInteger(value int64) uint64 {
 func (e *execution) newKeyTable(keyTypes []*types.Type) *keyTable {
 	table := &keyTable{keys: e.newRowBuffer(len(keyTypes)), keyTypes: keyTypes, comparators: listComparators(keyTypes)}
 	table.isInteger = len(keyTypes) == 1 && slices.Contains(integerFamilies, keyTypes[0].Family)
-	e.onClose(table.reset)
+	e.addCloser(table.reset)
 	return table
 }
 
@@ -84,7 +84,7 @@ func (t *keyTable) getHomeSlot(hashHigh uint32) int {
 
 func (t *keyTable) hashKey(key []types.Datum) (hash uint64) {
 	if t.isInteger {
-		return hashInteger(key[0].Int())
+		return hashInteger(key[0].GetInt())
 	}
 	for i, keyType := range t.keyTypes {
 		hash = keyType.Hash(hash, key[i])
@@ -92,8 +92,8 @@ func (t *keyTable) hashKey(key []types.Datum) (hash uint64) {
 	return hash
 }
 
-// touch loads the slot of key into the processor's cache. The misses of consecutive calls overlap.
-func (t *keyTable) touch(key []types.Datum) {
+// prefetchSlot loads the slot of key into the processor's cache. The misses of consecutive calls overlap.
+func (t *keyTable) prefetchSlot(key []types.Datum) {
 	if len(t.slots) > 0 {
 		t.touchedSum += t.slots[t.getHomeSlot(uint32(t.hashKey(key)>>32))].number
 	}
@@ -102,7 +102,7 @@ func (t *keyTable) touch(key []types.Datum) {
 // probe returns the slot that holds key or would, with the key's hash, and the key's number or -1.
 func (t *keyTable) probe(key []types.Datum) (slot int, hash uint64, number int) {
 	// NULL shares the hash of 0.
-	isExact := t.isInteger && key[0].Int() != 0
+	isExact := t.isInteger && key[0].GetInt() != 0
 	hash = t.hashKey(key)
 	for slot = t.getHomeSlot(uint32(hash >> 32)); t.slots[slot].number != 0; slot = (slot + 1) & (len(t.slots) - 1) {
 		if entry := &t.slots[slot]; entry.hashHigh == uint32(hash>>32) && entry.hashLow == uint32(hash) {
@@ -175,7 +175,7 @@ type rowChain struct{ first, last int32 }
 
 func (e *execution) newRowIndex(keyTypes []*types.Type, width int) *rowIndex {
 	index := &rowIndex{keys: e.newKeyTable(keyTypes), rows: e.newRowBuffer(width)}
-	e.onClose(index.reset)
+	e.addCloser(index.reset)
 	return index
 }
 

@@ -44,8 +44,8 @@ func TestSortBeyondMemoryLimitIsStable(t *testing.T) {
 		row, err := cursor.Next()
 		require.NoError(t, err)
 		expected := position%(rowCount/keyCount)*keyCount + position/(rowCount/keyCount)
-		if row[0].Int() != expected || strings.TrimSpace(row[1].Text()) != strconv.FormatInt(expected, 10) {
-			t.Fatalf("row %d is (%d, %q), expected %d", position, row[0].Int(), row[1].Text(), expected)
+		if row[0].GetInt() != expected || strings.TrimSpace(row[1].GetText()) != strconv.FormatInt(expected, 10) {
+			t.Fatalf("row %d is (%d, %q), expected %d", position, row[0].GetInt(), row[1].GetText(), expected)
 		}
 	}
 	row, err := cursor.Next()

@@ -19,7 +19,7 @@ type lockRows struct {
 
 func (e *execution) buildLockRows(node *plan.LockRows) operator {
 	o := &lockRows{execution: e, node: node, input: e.newRowBatcher(node.Input, node.Columns)}
-	e.onClose(func() { o.reads, o.results = resetSlice(o.reads), nil })
+	e.addCloser(func() { o.reads, o.results = resetSlice(o.reads), nil })
 	return o
 }
 
@@ -35,7 +35,7 @@ func (o *lockRows) lockBatch() (hasRows bool, err error) {
 	o.reads = resetSlice(o.reads)
 	hasRows, err = o.input.fill(func() error {
 		if key := o.execution.registers[o.node.KeyColumn]; !key.IsNull() {
-			o.reads = append(o.reads, kv.Read{Start: key.Bytes()})
+			o.reads = append(o.reads, kv.Read{Start: key.GetBytes()})
 		}
 		return nil
 	})

@@ -31,8 +31,8 @@ func (e *execution) buildMutation(node plan.Node) operator {
 func (e *execution) initializeMutation(o *mutationOperator, base *plan.MutationBase) {
 	if e.mutations == nil {
 		e.mutations = new(mutationQueue)
-		e.onFinish(e.mutations.finish)
-		e.onClose(e.mutations.reset)
+		e.addFinisher(e.mutations.finish)
+		e.addCloser(e.mutations.reset)
 	}
 	width := len(base.Outputs)
 	*o = mutationOperator{execution: e, base: base, input: e.build(base.Input), oldRow: e.newScratch(width), newRow: e.newScratch(width)}
@@ -216,7 +216,7 @@ func (o *modifyOperator) changeStoredRow(action *compiledAction) (bool, error) {
 		e.loadRegisters(o.oldRow, o.node.ViewColumns)
 		return o.changeRow(action, storedRow{values: o.oldRow})
 	}
-	old := storedRow{key: e.registers[o.node.KeyColumn].Bytes(), values: o.oldRow, readAt: e.savepoint}
+	old := storedRow{key: e.registers[o.node.KeyColumn].GetBytes(), values: o.oldRow, readAt: e.savepoint}
 	// As in PostgreSQL, only the first change of a row in one statement takes effect.
 	if canRepeat := o.node.IsJoined || len(e.statement.Writers) > 0; canRepeat && e.environment.Txn.IsWrittenSince(old.key, e.savepoint) {
 		if o.node.IsMerge() {
@@ -225,7 +225,7 @@ func (o *modifyOperator) changeStoredRow(action *compiledAction) (bool, error) {
 		}
 		return false, nil
 	}
-	if err := o.base.Target.Decoder.Decode(e.registers[o.node.ValueColumn].Bytes(), o.oldRow); err != nil {
+	if err := o.base.Target.Decoder.Decode(e.registers[o.node.ValueColumn].GetBytes(), o.oldRow); err != nil {
 		return false, err
 	}
 	return o.changeRow(action, old)

@@ -32,7 +32,7 @@ func newConflictResolver(operator *mutationOperator, action *plan.ConflictAction
 		r.condition, r.changes = e.compile(action.Condition), e.compileAssignments(action.Update)
 		r.events = append(r.events, triggerEvent{event: catalog.TriggerOnUpdate, assignedPositions: action.Update.Positions})
 	}
-	e.onClose(func() {
+	e.addCloser(func() {
 		clear(r.reads)
 		r.results = nil
 	})

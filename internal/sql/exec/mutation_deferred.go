@@ -101,7 +101,7 @@ func (d *DeferredChecks) isCallDeferred(call TriggerCall) bool {
 func (d *DeferredChecks) add(environment *Environment, check deferredCheck) error {
 	check.plannedBy = environment.Catalog
 	d.checks = append(d.checks, check)
-	return environment.Meter.Grow(queueEntrySize + len(check.rowKey) + types.RowMemorySize(check.values))
+	return environment.Meter.Grow(queueEntrySize + len(check.rowKey) + types.GetRowMemorySize(check.values))
 }
 
 func runDeferredChecks(environment *Environment, checks []deferredCheck) error {
@@ -207,7 +207,7 @@ func splitBy[T any](elements []T, matches func(T) bool) (matching, others []T) {
 func resolveDeferrable(environment *Environment, name *pg.RangeVar, mustBeDeferrable bool) ([]catalog.OID, error) {
 	for _, schema := range environment.Catalog.GetRelationSchemas(environment.SearchPath, name.Schemaname) {
 		isDeferrable := map[catalog.OID]bool{}
-		for definition := range catalog.All[*catalog.Table](environment.Catalog) {
+		for definition := range catalog.IterateObjects[*catalog.Table](environment.Catalog) {
 			if definition.SchemaOID != schema.OID {
 				continue
 			}

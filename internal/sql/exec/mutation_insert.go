@@ -42,7 +42,7 @@ func (b *insertBatch) fill(writer *tableWriter, defaultPositions []int, isSingle
 			break
 		}
 		b.values = b.values[:len(b.values)+b.width]
-		size += types.DatumSize + types.RowMemorySize(row)
+		size += types.DatumSize + types.GetRowMemorySize(row)
 	}
 	for _, position := range defaultPositions {
 		if err := writer.fillDefaults(b.values, position); err != nil {
@@ -77,7 +77,7 @@ func (e *execution) buildInsert(node *plan.Insert) operator {
 	o := &insertOperator{node: node}
 	e.initializeMutation(&o.mutationOperator, &node.MutationBase)
 	o.readRow, o.events = o.readInputRow, []triggerEvent{{event: catalog.TriggerOnInsert}}
-	e.onClose(o.batch.reset)
+	e.addCloser(o.batch.reset)
 	if node.Conflict != nil {
 		o.conflicts = newConflictResolver(&o.mutationOperator, node.Conflict)
 	}

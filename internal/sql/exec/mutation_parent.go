@@ -69,7 +69,7 @@ func (c *parentCheck) verify(environment *Environment) error {
 			return err
 		}
 		current := make([]types.Datum, len(c.values))
-		if err := c.reference.ChildDecoder.Decode(pair.Value, current); err != nil || !slices.EqualFunc(current, c.values, types.Identical) {
+		if err := c.reference.ChildDecoder.Decode(pair.Value, current); err != nil || !slices.EqualFunc(current, c.values, types.AreIdentical) {
 			return err
 		}
 	}

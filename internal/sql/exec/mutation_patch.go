@@ -28,7 +28,7 @@ func (e *execution) newPatchBuilder(source *plan.Patch) *patchBuilder {
 	for _, change := range source.Changes {
 		b.operands = append(b.operands, e.compile(change.Operand))
 	}
-	e.onClose(b.spans.reset)
+	e.addCloser(b.spans.reset)
 	return b
 }
 
@@ -55,15 +55,15 @@ func (c *Cursor) MakePatch() (key, patch []byte) {
 func (b *patchBuilder) appendChange(change plan.ColumnChange, operand types.Datum) bool {
 	column := &b.Target.Table.Columns[change.Position]
 	switch {
-	case operand.IsNull() && (column.NotNull || change.Sign != 0), operand.MemorySize() > maxOperandSize:
+	case operand.IsNull() && (column.NotNull || change.Sign != 0), operand.GetMemorySize() > maxOperandSize:
 		return false
 	case change.Sign == 0:
 		b.value = types.AppendValue(b.value[:0], operand)
 		b.patch = fields.AppendReplacement(b.patch, uint64(column.ID), b.value)
-	case operand.Int() == math.MinInt64:
+	case operand.GetInt() == math.MinInt64:
 		return false
 	default:
-		b.patch = fields.AppendAddition(b.patch, uint64(column.ID), 8*int(column.Type.Length), change.Sign*operand.Int())
+		b.patch = fields.AppendAddition(b.patch, uint64(column.ID), 8*int(column.Type.Length), change.Sign*operand.GetInt())
 	}
 	return true
 }

@@ -54,7 +54,7 @@ func (q *mutationQueue) hideWrites(savepoint kv.Savepoint) {
 	}
 }
 
-func (q *mutationQueue) revealWrites() {
+func (q *mutationQueue) restoreWriteVisibility() {
 	if q.isHidingWrites {
 		q.isHidingWrites = false
 		q.environment.Triggers.SwapStableSavepoint(q.outerSavepoint)
@@ -65,7 +65,7 @@ func (q *mutationQueue) revealWrites() {
 func (q *mutationQueue) chargeEntry(rows ...[]types.Datum) error {
 	size := queueEntrySize
 	for _, row := range rows {
-		size += types.RowMemorySize(row)
+		size += types.GetRowMemorySize(row)
 	}
 	return q.charge(size)
 }
@@ -80,7 +80,7 @@ func (q *mutationQueue) charge(size int) error {
 
 // finish runs the queued work. A referential action can queue more.
 func (q *mutationQueue) finish() error {
-	defer q.revealWrites()
+	defer q.restoreWriteVisibility()
 	for len(q.removals) > 0 {
 		removals := q.removals
 		q.removals = nil
@@ -127,7 +127,7 @@ func (q *mutationQueue) reset() {
 	if q.environment == nil {
 		return
 	}
-	q.revealWrites()
+	q.restoreWriteVisibility()
 	q.environment.Meter.Shrink(q.chargedSize)
 	for _, writer := range q.writers {
 		writer.detach()

@@ -35,7 +35,7 @@ func (w *tableWriter) updateSearchVector(arguments []string, event *triggerEvent
 		if err != nil {
 			return err
 		}
-		texts, isStale = append(texts, event.newRow[position].Text()), isStale || slices.Contains(event.assignedPositions, position)
+		texts, isStale = append(texts, event.newRow[position].GetText()), isStale || slices.Contains(event.assignedPositions, position)
 	}
 	if !isStale {
 		return nil

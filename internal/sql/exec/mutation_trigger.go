@@ -49,7 +49,7 @@ func (w *tableWriter) isTriggered(ordinal int, event *triggerEvent) (bool, error
 	copy(rows, event.oldRow)
 	copy(rows[width:], event.newRow)
 	result, err := w.triggerConditions[ordinal].Evaluate(rows)
-	return result.Bool(), err
+	return result.GetBool(), err
 }
 
 // fireTriggers calls the BEFORE triggers of event, or queues its AFTER triggers. It returns false if a BEFORE row
@@ -92,7 +92,7 @@ func (w *tableWriter) fireTriggers(event triggerEvent) (bool, error) {
 func (w *tableWriter) queueCall(call TriggerCall) error {
 	if deferred := &w.environment.Deferred; deferred.isCallDeferred(call) {
 		deferred.calls = append(deferred.calls, call)
-		return w.environment.Meter.Grow(queueEntrySize + types.RowMemorySize(call.OldRow) + types.RowMemorySize(call.NewRow))
+		return w.environment.Meter.Grow(queueEntrySize + types.GetRowMemorySize(call.OldRow) + types.GetRowMemorySize(call.NewRow))
 	}
 	if hasTransitionTables(call.Trigger) {
 		call.Transitions = w.events.getTransitions(call.Event)

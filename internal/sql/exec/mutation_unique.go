@@ -28,7 +28,7 @@ func (w *tableWriter) queueKeyChecks(oldRow, row []types.Datum) error {
 		case values == nil || !index.NullsNotDistinct && slices.ContainsFunc(values, types.Datum.IsNull):
 		case deferred.isKeyDeferred(check):
 			deferred.keyChecks = append(deferred.keyChecks, check)
-			err = w.environment.Meter.Grow(queueEntrySize + types.RowMemorySize(check.values))
+			err = w.environment.Meter.Grow(queueEntrySize + types.GetRowMemorySize(check.values))
 		default:
 			w.queue.keyChecks = append(w.queue.keyChecks, check)
 			err = w.queue.chargeEntry(check.values)
@@ -47,7 +47,7 @@ func getChangedKey(encoder *table.IndexEncoder, oldRow, row []types.Datum) ([]ty
 		return nil, err
 	}
 	if values = slices.Clone(values); oldRow != nil {
-		if oldValues, _, err := encoder.GetKeyValues(oldRow); err != nil || slices.EqualFunc(oldValues, values, types.Identical) {
+		if oldValues, _, err := encoder.GetKeyValues(oldRow); err != nil || slices.EqualFunc(oldValues, values, types.AreIdentical) {
 			return nil, err
 		}
 	}

@@ -160,7 +160,7 @@ func (w *tableWriter) fillDefaults(rows []types.Datum, position int) (err error)
 // checkDomains checks the values of row that differ from those of oldRow, which is nil for a new row.
 func (w *tableWriter) checkDomains(oldRow, row []types.Datum) error {
 	for _, position := range w.domainPositions {
-		if oldRow != nil && types.Identical(oldRow[position], row[position]) {
+		if oldRow != nil && types.AreIdentical(oldRow[position], row[position]) {
 			continue
 		}
 		if err := CheckDomains(w.environment, w.target.Table.Columns[position].Type, row[position]); err != nil {
@@ -183,7 +183,7 @@ func (w *tableWriter) completeRow(oldRow, row []types.Datum) (err error) {
 		}
 	}
 	// Many columns can refer to one large value, which the row's encoding repeats.
-	size := types.RowMemorySize(row)
+	size := types.GetRowMemorySize(row)
 	if err := w.environment.Meter.Grow(size); err != nil {
 		return err
 	}
@@ -201,7 +201,7 @@ func (w *tableWriter) completeRow(oldRow, row []types.Datum) (err error) {
 		if err != nil {
 			return err
 		}
-		if !result.IsNull() && !result.Bool() {
+		if !result.IsNull() && !result.GetBool() {
 			return w.getReporter().NewCheckViolation(definition.Checks[i].Name, row)
 		}
 	}
@@ -318,7 +318,7 @@ func (w *tableWriter) checkUnmodified(old storedRow, action string) error {
 
 func hasIdenticalValues(a, b []types.Datum, positions []int) bool {
 	for _, position := range positions {
-		if !types.Identical(a[position], b[position]) {
+		if !types.AreIdentical(a[position], b[position]) {
 			return false
 		}
 	}

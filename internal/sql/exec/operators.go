@@ -172,10 +172,10 @@ func evaluateCount(count evaluator, nullValue int64, clause string, code sqlstat
 	switch {
 	case err != nil || value.IsNull():
 		return nullValue, err
-	case value.Int() < 0:
+	case value.GetInt() < 0:
 		return 0, sqlstate.Errorf(code, "%s must not be negative", clause)
 	}
-	return value.Int(), nil
+	return value.GetInt(), nil
 }
 
 func (o *limit) open(int) (err error) {

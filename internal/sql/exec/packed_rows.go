@@ -44,7 +44,7 @@ type packedEntry struct {
 
 func (e *execution) newPackedRows() *packedRows {
 	rows := &packedRows{memory: memoryCharge{execution: e}}
-	e.onClose(rows.reset)
+	e.addCloser(rows.reset)
 	return rows
 }
 
@@ -92,13 +92,13 @@ func (r *packedRows) getInOrder(position int) (key, value []byte) {
 	const touchedCount = 32
 	entries := r.entries[position:]
 	if position%touchedCount == 0 {
-		r.touch(entries[:min(len(entries), touchedCount)])
+		r.prefetchEntries(entries[:min(len(entries), touchedCount)])
 	}
 	return r.getKey(entries[0]), r.getValue(entries[0])
 }
 
-// touch loads the rows of entries into the processor's cache. In this loop the misses overlap.
-func (r *packedRows) touch(entries []packedEntry) {
+// prefetchEntries loads the rows of entries into the processor's cache. In this loop the misses overlap.
+func (r *packedRows) prefetchEntries(entries []packedEntry) {
 	for _, entry := range entries {
 		r.touchedSum += r.chunks[entry.chunk][entry.offset]
 	}

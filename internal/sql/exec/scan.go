@@ -28,7 +28,7 @@ func (e *execution) buildScan(node *plan.Scan) *scan {
 	o.prefetcher = e.newPrefetcher(node)
 	filterColumns, otherColumns := node.SplitColumns()
 	o.filterDecoder, o.decoder = newDecoder(node, filterColumns), newDecoder(node, otherColumns)
-	e.onClose(func() {
+	e.addCloser(func() {
 		o.reset()
 		o.reader.fetchedCount = 0
 	})
@@ -142,7 +142,7 @@ func (o *scan) applyFilter(pair *kv.Pair) (bool, error) {
 		}
 	}
 	passes, err := o.filter()
-	return passes.Bool(), err
+	return passes.GetBool(), err
 }
 
 // storePair writes the stored row. Register 0, which nothing reads, takes the part that is not needed.
@@ -172,7 +172,7 @@ func (e *execution) buildSystemScan(node *plan.SystemScan) operator {
 		}
 	}
 	o := &systemScan{execution: e, node: node, equalities: e.compileList(equalities), memory: memoryCharge{execution: e}}
-	e.onClose(o.reset)
+	e.addCloser(o.reset)
 	return o
 }
 

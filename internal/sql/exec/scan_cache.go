@@ -62,7 +62,7 @@ func (e *execution) newIndexCache(node *plan.Scan) *indexCache {
 		return nil
 	}
 	cache := &indexCache{execution: e, node: node, rows: e.newPackedRows()}
-	e.onClose(func() {
+	e.addCloser(func() {
 		cache.uncounted, cache.rowCount, cache.lookupsCost, cache.countingCost = kv.Read{}, 0, 0, 0
 		cache.isCounted, cache.isComplete, cache.isAbandoned = false, false, false
 	})
@@ -202,7 +202,7 @@ func (c *indexCache) answer(reads []kv.Read, states []readState) {
 	}
 	const maxTouchedCount = 16
 	for i := range states {
-		rows.touch(states[i].cached[:min(len(states[i].cached), maxTouchedCount)])
+		rows.prefetchEntries(states[i].cached[:min(len(states[i].cached), maxTouchedCount)])
 	}
 }
 

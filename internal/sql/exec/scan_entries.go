@@ -37,7 +37,7 @@ func (e *execution) newEntryBuilder(node *plan.Scan) *entryBuilder {
 	}
 	b := &entryBuilder{decoder: table.NewDecoder(node.Table, slots), encoder: encoder, row: e.newScratch(len(node.Columns))}
 	// The encoder keeps the last key values.
-	e.onClose(func() { _, _, _ = encoder.GetKeyValues(b.row) })
+	e.addCloser(func() { _, _, _ = encoder.GetKeyValues(b.row) })
 	return b
 }
 

@@ -44,7 +44,7 @@ func (e *execution) getLinkedResults(node *plan.Scan) *linkedResults {
 		}
 		linked := &linkedResults{memory: memoryCharge{execution: e}}
 		e.linkedResults[node] = linked
-		e.onClose(linked.reset)
+		e.addCloser(linked.reset)
 	}
 	return e.linkedResults[node]
 }
@@ -65,7 +65,7 @@ func (l *linkedResults) add(start []byte, result *kv.Result) error {
 		l.byStart = map[string]kv.Result{}
 	}
 	size, count := readSize+measureResult(result), len(l.byStart)
-	if l.byStart[types.NewBytes(start).Text()] = *result; len(l.byStart) == count {
+	if l.byStart[types.NewBytes(start).GetText()] = *result; len(l.byStart) == count {
 		return nil
 	}
 	return l.memory.grow(size)
@@ -140,7 +140,7 @@ func (e *execution) newLinker(node *plan.Scan) *linker {
 	}
 	l := &linker{}
 	l.addLinks(e, node, nil)
-	e.onClose(func() {
+	e.addCloser(func() {
 		l.request.Results = resetSlice(l.request.Results)
 		for _, link := range l.links {
 			for i := range link.parts {

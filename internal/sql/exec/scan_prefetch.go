@@ -62,7 +62,7 @@ func (e *execution) newPrefetcher(node *plan.Scan) *prefetcher {
 	}
 	p := &prefetcher{source: e.getLookahead(node.Lookahead), spans: e.newSpanBuilder(node), memory: memoryCharge{execution: e},
 		savedRegisters: e.newScratch(len(node.Lookahead.Columns))}
-	e.onClose(p.reset)
+	e.addCloser(p.reset)
 	return p
 }
 

@@ -138,7 +138,7 @@ func (r *pairReader) fetch() error {
 	}
 	if r.substitute != nil && !r.substitute.isDecided && r.fetchedCount >= minSubstitutedFollowCount && r.batchSize == 0 &&
 		len(r.reads) == 1 && r.reads[0].IsContinued {
-		if err := r.substitute.consider(&r.reads[0]); err != nil {
+		if err := r.substitute.substituteIfCheaper(&r.reads[0]); err != nil {
 			return err
 		}
 	}

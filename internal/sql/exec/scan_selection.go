@@ -70,7 +70,7 @@ func (e *execution) compileSelection(node *plan.Scan, index *catalog.Index) *sel
 			b.projection.FieldIDs = append(b.projection.FieldIDs, uint64(id))
 		}
 	}
-	e.onClose(func() { b.isBuilt, b.bound = false, nil })
+	e.addCloser(func() { b.isBuilt, b.bound = false, nil })
 	return b
 }
 
@@ -237,13 +237,13 @@ func (b *selectionBuilder) compileOperator(condition *plan.Expr) testAppender {
 	case condition.Kind == plan.ExprAny:
 		return b.compileArrayComparison(column, passingOutcomes[comparison][0], right)
 	case column != nil && condition.Name == "~~" && column.Type.Family == types.FamilyText:
-		return b.compileSubstringTest(column, right, false, func(pattern types.Datum) string { return builtins.ExtractLikeLiteral(pattern.Text()) })
+		return b.compileSubstringTest(column, right, false, func(pattern types.Datum) string { return builtins.ExtractLikeLiteral(pattern.GetText()) })
 	case column != nil && condition.Name == "~~*" && column.Type.Family == types.FamilyText:
 		return b.compileSubstringTest(column, right, true, func(pattern types.Datum) string {
-			return builtins.ExtractLikeLiteral(strings.ToLower(pattern.Text()))
+			return builtins.ExtractLikeLiteral(strings.ToLower(pattern.GetText()))
 		})
 	case column != nil && condition.Name == "@>" && column.Type.Family == types.FamilyJSONB && right.Type.Family == types.FamilyJSONB:
-		return b.compileSubstringTest(column, right, false, func(contained types.Datum) string { return findLongestString(contained.JSONB()) })
+		return b.compileSubstringTest(column, right, false, func(contained types.Datum) string { return findLongestString(contained.GetJSONB()) })
 	case comparison == builtins.NotComparison || left.Type.Family != right.Type.Family:
 		return nil
 	case column != nil:
@@ -277,7 +277,7 @@ func (b *selectionBuilder) compileArrayComparison(column *catalog.Column, passin
 		return nil
 	}
 	return b.compileOperand(array, func(tests []fields.Test, value types.Datum) ([]fields.Test, bool) {
-		elements := value.Array().Elements
+		elements := value.GetArray().Elements
 		ok := len(elements) <= fields.MaxTestCount
 		for i := 0; i < len(elements) && ok; i++ {
 			tests, ok = appendTest(tests, column, passing, elements[i])
@@ -316,7 +316,7 @@ func (b *selectionBuilder) findDocument(expr *plan.Expr) *catalog.Column {
 // getStoredJSONText returns text if a jsonb value for which ->> gives text must hold those bytes, as a string and a
 // number do.
 func getStoredJSONText(value types.Datum) string {
-	if text := value.Text(); text != "" && text != "true" && text != "false" && text[0] != '[' && text[0] != '{' {
+	if text := value.GetText(); text != "" && text != "true" && text != "false" && text[0] != '[' && text[0] != '{' {
 		return text
 	}
 	return ""
@@ -327,10 +327,10 @@ func findLongestString(document jsonb.Value) (longest string) {
 	const maxVisitedCount = 64
 	pending := []jsonb.Value{document}
 	for i := 0; i < len(pending); i++ {
-		switch value := pending[i]; value.Kind() {
+		switch value := pending[i]; value.GetKind() {
 		case jsonb.KindString:
-			if len(value.Text()) > len(longest) {
-				longest = value.Text()
+			if len(value.GetText()) > len(longest) {
+				longest = value.GetText()
 			}
 		case jsonb.KindArray:
 			for index := range min(value.Len(), maxVisitedCount-len(pending)) {

@@ -44,7 +44,7 @@ func (e *execution) newSpanBuilder(node *plan.Scan) spanBuilder {
 		b.upper = e.compileList(node.Upper.Values)
 	}
 	if node.LikePattern != nil {
-		b.likePrefix = builtins.ExtractLikePrefix(node.LikePattern.StripRelabeling().Value.Text())
+		b.likePrefix = builtins.ExtractLikePrefix(node.LikePattern.StripRelabeling().Value.GetText())
 	}
 	return b
 }
@@ -79,11 +79,11 @@ func (b *spanBuilder) appendReads(reads []kv.Read) ([]kv.Read, error) {
 
 func (b *spanBuilder) appendArrayReads(reads []kv.Read, values []types.Datum) ([]kv.Read, error) {
 	first := len(reads)
-	for _, element := range values[b.arrayPosition].Array().Elements {
+	for _, element := range values[b.arrayPosition].GetArray().Elements {
 		if element.IsNull() {
 			continue
 		}
-		if err := b.memory.grow(readSize + 2*element.MemorySize()); err != nil {
+		if err := b.memory.grow(readSize + 2*element.GetMemorySize()); err != nil {
 			return reads, err
 		}
 		if err := b.memory.execution.meter.Step(4); err != nil {

@@ -38,8 +38,8 @@ func (s *tableSubstitute) reset() { s.isDecided, s.unread = false, keys.Span{} }
 
 func (s *tableSubstitute) isActive() bool { return s != nil && s.unread.End != nil }
 
-// consider replaces read by a read of the table if that is cheaper. Counting costs far less than either.
-func (s *tableSubstitute) consider(read *kv.Read) error {
+// substituteIfCheaper replaces read by a read of the table if that is cheaper. Counting costs far less than either.
+func (s *tableSubstitute) substituteIfCheaper(read *kv.Read) error {
 	s.isDecided = true
 	e, span := s.execution, keys.MakeIndexSpan(s.node.Table.Primary.ID)
 	entries, rows := kv.Read{Start: read.Start, End: read.End}, kv.Read{Start: span.Start, End: span.End}

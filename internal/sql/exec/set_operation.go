@@ -24,7 +24,7 @@ func (s *rowSet) insertRegisters() (number int, isNew bool, err error) {
 func (e *execution) buildSetOperation(node *plan.SetOperation) operator {
 	if node.Operator != plan.Union {
 		o := &setDifference{node: node, left: e.build(node.Inputs[0]), right: e.build(node.Inputs[1]), rows: e.newRowSet(node)}
-		e.onClose(func() { o.counts = resetSlice(o.counts) })
+		e.addCloser(func() { o.counts = resetSlice(o.counts) })
 		return o
 	}
 	o := &union{execution: e, node: node}

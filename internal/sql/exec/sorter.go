@@ -82,7 +82,7 @@ func (e *execution) newSorter(keys []plan.SortKey, payloadTypes []*types.Type) *
 		s.packed, s.payload = e.newPackedRows(), e.newScratch(len(payloadTypes))
 		s.spill.memory.execution = e
 	}
-	e.onClose(func() { s.reset(0) })
+	e.addCloser(func() { s.reset(0) })
 	return s
 }
 

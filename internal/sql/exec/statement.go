@@ -110,7 +110,7 @@ func (c *Cursor) Next() ([]types.Datum, error) {
 		}
 		c.rowCount++
 		c.loadRegisters(c.row, c.statement.Results)
-		return c.row, c.rowMemory.hold(types.RowMemorySize(c.row))
+		return c.row, c.rowMemory.holdMemory(types.GetRowMemorySize(c.row))
 	case c.state == cursorBuffered && c.position < c.buffered.rowCount:
 		c.position++
 		return c.buffered.getRow(c.position - 1), c.meter.Step(1)

@@ -98,7 +98,7 @@ func (r *subqueryRunner) newArrayReader() evaluator {
 		err := drain(r.input, func() error {
 			element := e.registers[r.columns[0]]
 			elements = append(elements, element.Clone())
-			return memory.grow(element.MemorySize())
+			return memory.grow(element.GetMemorySize())
 		})
 		switch {
 		case err != nil:
@@ -190,7 +190,7 @@ func (q *quantifiedSubquery) compareRows() (types.Datum, error) {
 		}
 		q.rows.restore(index, q.columns)
 		outcome, err := q.comparison()
-		if err != nil || !outcome.IsNull() && outcome.Bool() == decisive {
+		if err != nil || !outcome.IsNull() && outcome.GetBool() == decisive {
 			return outcome, err
 		}
 		if outcome.IsNull() {

@@ -29,7 +29,7 @@ func (e *execution) buildAdaptiveLookup(node *plan.HashLookup) operator {
 		return whole
 	}
 	o := &systemLookup{whole: whole, narrowed: &hashLookup{hashedInput: e.newHashedInput(input, node.Columns, node.Keys, node.Probes)}}
-	e.onClose(func() { o.probeCount, o.rowCount = 0, 0 })
+	e.addCloser(func() { o.probeCount, o.rowCount = 0, 0 })
 	return o
 }
 

@@ -36,7 +36,7 @@ type partition struct {
 }
 
 func (e *execution) buildWindow(node *plan.Window) operator {
-	if node.OnlyNumbersRows() {
+	if node.IsRowNumberOnly() {
 		return e.buildRowNumbering(node)
 	}
 	orderKeys := plan.ListSortExprs(node.OrderBy)
@@ -52,7 +52,7 @@ func (e *execution) buildWindow(node *plan.Window) operator {
 	}
 	width := len(node.Columns) + len(values)
 	o.values, o.nextRow, o.partition.rows = e.compileOperands(values), e.newScratch(width), e.newRowBuffer(width)
-	e.onClose(func() { o.partition.groupStarts = resetSlice(o.partition.groupStarts) })
+	e.addCloser(func() { o.partition.groupStarts = resetSlice(o.partition.groupStarts) })
 	return o
 }
 

@@ -58,10 +58,10 @@ func (b *frameBound) prepare(side string) error {
 		return sqlstate.Errorf(sqlstate.NullValueNotAllowed, "frame %s offset must not be null", side)
 	case b.Boundary != nil:
 		return checkRangeOffset(b.Offset.Type, value)
-	case value.Int() < 0:
+	case value.GetInt() < 0:
 		return sqlstate.Errorf(sqlstate.InvalidPrecedingOrFollowingSize, "frame %s offset must not be negative", side)
 	}
-	if b.offset = int(min(value.Int(), maxOffset)); b.Kind == plan.OffsetPreceding {
+	if b.offset = int(min(value.GetInt(), maxOffset)); b.Kind == plan.OffsetPreceding {
 		b.offset = -b.offset
 	}
 	return nil

@@ -32,7 +32,7 @@ func (e *execution) newWindowCall(expr *plan.Expr, rows *partition, addValue fun
 	if expr.Aggregate.Filter != nil {
 		c.filterPosition = addValue(expr.Aggregate.Filter)
 	}
-	e.onClose(func() {
+	e.addCloser(func() {
 		c.aggregator, c.result = nil, types.Null
 		c.memory.clear()
 	})
@@ -74,11 +74,11 @@ func (c *windowCall) evaluate() (types.Datum, error) {
 	if number.IsNull() {
 		return types.Null, nil
 	}
-	if number.Int() <= 0 {
+	if number.GetInt() <= 0 {
 		return types.Null, sqlstate.Errorf(sqlstate.InvalidArgumentForNthValueFunction,
 			"argument of nth_value must be greater than zero")
 	}
-	return c.getFrameValue(int(number.Int()), 1)
+	return c.getFrameValue(int(number.GetInt()), 1)
 }
 
 func (c *windowCall) evaluateTile() (types.Datum, error) {
@@ -86,7 +86,7 @@ func (c *windowCall) evaluateTile() (types.Datum, error) {
 	if argument.IsNull() {
 		return types.Null, nil
 	}
-	tileCount, row, rowCount := int(argument.Int()), c.partition.row, c.partition.rows.rowCount
+	tileCount, row, rowCount := int(argument.GetInt()), c.partition.row, c.partition.rows.rowCount
 	if tileCount <= 0 {
 		return types.Null, sqlstate.Errorf(sqlstate.InvalidArgumentForNtileFunction, "argument of ntile must be greater than zero")
 	}
@@ -104,7 +104,7 @@ func (c *windowCall) getNeighbor(direction int) types.Datum {
 		if args[1].IsNull() {
 			return types.Null
 		}
-		distance = int(args[1].Int())
+		distance = int(args[1].GetInt())
 	}
 	if row := c.partition.row + direction*distance; row >= 0 && row < c.partition.rows.rowCount {
 		return c.getArgs(row)[0]
@@ -152,7 +152,7 @@ func (c *windowCall) evaluateAggregate() (_ types.Datum, err error) {
 		err = c.accumulate(c.aggregatedEnd)
 	}
 	if err == nil {
-		c.result, err = c.aggregator.Result(c.execution.context)
+		c.result, err = c.aggregator.GetResult(c.execution.context)
 	}
 	return c.result, err
 }
@@ -160,7 +160,7 @@ func (c *windowCall) evaluateAggregate() (_ types.Datum, err error) {
 func (c *windowCall) accumulate(row int) error {
 	args := c.getArgs(row)
 	isSkipped := c.frame.excludes(row) || !c.expr.Call.Function.AcceptsNull && hasNull(args) ||
-		c.filterPosition >= 0 && !c.partition.rows.getRow(row)[c.filterPosition].Bool()
+		c.filterPosition >= 0 && !c.partition.rows.getRow(row)[c.filterPosition].GetBool()
 	if err := c.execution.meter.Step(1); isSkipped || err != nil {
 		return err
 	}

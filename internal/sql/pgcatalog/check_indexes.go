@@ -41,7 +41,7 @@ func (d *entryDigest) Insert(_ context.Context, key, value []byte, _ func() erro
 // checkIndexes implements baltradb_check_indexes. It returns one row for each index that disagrees with its table at
 // the transaction's snapshot.
 func checkIndexes(c call) (rows [][]any, err error) {
-	for definition := range catalog.All[*catalog.Table](c.Catalog) {
+	for definition := range catalog.IterateObjects[*catalog.Table](c.Catalog) {
 		if definition.Primary == nil || !definition.HasIndexes() {
 			continue
 		}

@@ -76,7 +76,7 @@ func listSchemas(c *catalog.Catalog) []*catalog.Schema {
 			schemas = append(schemas, schema)
 		}
 	}
-	return slices.AppendSeq(schemas, catalog.All[*catalog.Schema](c))
+	return slices.AppendSeq(schemas, catalog.IterateObjects[*catalog.Schema](c))
 }
 
 func getSchemaOwner(schema *catalog.Schema) catalog.OID {
@@ -130,7 +130,7 @@ var plpgsqlExtension = &catalog.Extension{Version: "1.0", Header: catalog.Header
 	OID: plpgsqlExtensionOID, SchemaOID: catalog.SystemSchemaOID, Name: catalog.LanguagePLpgSQL, Comment: "PL/pgSQL procedural language"}}
 
 func (s *scan) listExtensions() {
-	for _, extension := range slices.AppendSeq([]*catalog.Extension{plpgsqlExtension}, catalog.All[*catalog.Extension](s.Catalog)) {
+	for _, extension := range slices.AppendSeq([]*catalog.Extension{plpgsqlExtension}, catalog.IterateObjects[*catalog.Extension](s.Catalog)) {
 		s.add("oid", extension.OID, "extname", extension.Name, "extowner", getOwner(extension.OID), "extnamespace", extension.SchemaOID,
 			"extrelocatable", extension != plpgsqlExtension, "extversion", extension.Version)
 	}
@@ -152,7 +152,7 @@ func (s *scan) listAvailableExtensions() {
 	for _, extension := range append([]*catalog.Extension{plpgsqlExtension}, catalog.AvailableExtensions...) {
 		isInstalled := extension == plpgsqlExtension || s.Catalog.FindExtension(extension.Name) != nil
 		s.add("name", extension.Name, "default_version", extension.Version,
-			"installed_version", nullIfEmpty(includeIf(isInstalled, extension.Version)), "comment", extension.Comment)
+			"installed_version", convertEmptyToNull(includeIf(isInstalled, extension.Version)), "comment", extension.Comment)
 	}
 }
 

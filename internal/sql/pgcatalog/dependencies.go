@@ -33,7 +33,7 @@ func (s *scan) addWholeDependency(class catalog.Class, oid catalog.OID, kind cat
 // getExpectedTableOID returns the OID that the query requires of the named column if that is of a relation or of a part
 // of a table, and otherwise 0.
 func (s *scan) getExpectedTableOID(name string) catalog.OID {
-	oid := catalog.OID(s.getExpected(name).Int())
+	oid := catalog.OID(s.getExpected(name).GetInt())
 	return choose(s.Catalog.GetRelation(oid).Exists() || s.Catalog.GetOwningTable(oid) != nil, oid, 0)
 }
 
@@ -61,9 +61,9 @@ func (s *scan) listDependencies() {
 		return
 	}
 	s.addWholeDependency(languageClass, plpgsqlLanguageOID, extensionMembership, catalog.ClassExtension, plpgsqlExtensionOID)
-	for object := range catalog.All[catalog.Object](s.Catalog) {
-		if defined := catalog.GetDefinedType(object); defined != nil && defined.ArrayType() != nil {
-			s.addWholeDependency(catalog.ClassType, defined.ArrayType().GetCatalogOID(), catalog.DependencyInternal, catalog.ClassType, defined.GetCatalogOID())
+	for object := range catalog.IterateObjects[catalog.Object](s.Catalog) {
+		if defined := catalog.GetDefinedType(object); defined != nil && defined.GetArrayType() != nil {
+			s.addWholeDependency(catalog.ClassType, defined.GetArrayType().GetCatalogOID(), catalog.DependencyInternal, catalog.ClassType, defined.GetCatalogOID())
 		}
 		switch object := object.(type) {
 		case *catalog.Table:
@@ -78,7 +78,7 @@ func (s *scan) listDependencies() {
 		case *catalog.Extension:
 			if object.Type != nil {
 				s.addWholeDependency(catalog.ClassType, object.Type.OID, extensionMembership, catalog.ClassExtension, object.OID)
-				s.addWholeDependency(catalog.ClassType, object.Type.ArrayType().OID, extensionMembership, catalog.ClassExtension, object.OID)
+				s.addWholeDependency(catalog.ClassType, object.Type.GetArrayType().OID, extensionMembership, catalog.ClassExtension, object.OID)
 			}
 			functions, _ := builtins.LookupExtensionFunctions(object.Name)
 			for _, function := range functions {
@@ -114,10 +114,10 @@ func listObjectDescriptions(c *catalog.Catalog, object catalog.Object) []descrip
 	for i := range table.Columns {
 		add(catalog.ClassRelation, table.OID, table.Columns[i].ID, table.Columns[i].Comment)
 	}
-	for index := range table.AllIndexes() {
+	for index := range table.IterateIndexes() {
 		add(catalog.ClassRelation, index.OID, 0, index.Comment)
 	}
-	for constraint := range table.AllConstraints() {
+	for constraint := range table.IterateConstraints() {
 		oid, _, comment := constraint.GetFields()
 		add(catalog.ClassConstraint, oid, 0, *comment)
 	}
@@ -132,7 +132,7 @@ func listObjectDescriptions(c *catalog.Catalog, object catalog.Object) []descrip
 
 func (s *scan) listDescriptions() {
 	descriptions := []description{{catalog.ClassExtension, plpgsqlExtensionOID, 0, plpgsqlExtension.Comment}}
-	for object := range catalog.All[catalog.Object](s.Catalog) {
+	for object := range catalog.IterateObjects[catalog.Object](s.Catalog) {
 		if object.GetHeader().OID != catalog.DatabaseOID {
 			descriptions = append(descriptions, listObjectDescriptions(s.Catalog, object)...)
 		}

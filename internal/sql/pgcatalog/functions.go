@@ -50,9 +50,9 @@ type call struct {
 	args []types.Datum
 }
 
-func (c call) getOID(index int) catalog.OID { return catalog.OID(c.args[index].Int()) }
+func (c call) getOID(index int) catalog.OID { return catalog.OID(c.args[index].GetInt()) }
 
-func (c call) getText(index int) string { return c.args[index].Text() }
+func (c call) getText(index int) string { return c.args[index].GetText() }
 
 // implementation returns a value that toDatum accepts.
 type implementation func(call) (any, error)

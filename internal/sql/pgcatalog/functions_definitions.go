@@ -21,7 +21,7 @@ type printFunction func(call, *deparse.Formatter) (any, error)
 // definePrinter adds a function that prints a definition, with and without a trailing parameter "pretty".
 func (r *registry) definePrinter(name string, format printFunction, parameters ...*types.Type) {
 	run := func(c call) (any, error) {
-		isPretty := len(c.args) > len(parameters) && c.args[len(parameters)].Bool()
+		isPretty := len(c.args) > len(parameters) && c.args[len(parameters)].GetBool()
 		return format(c, NewFormatter(c.Environment, choose(isPretty, deparse.StylePretty, deparse.StylePlain)))
 	}
 	r.define(name, types.Text, run, parameters...)
@@ -56,7 +56,7 @@ func (r *registry) defineDefinitionFunctions() {
 		if table == nil {
 			return 0, nil
 		}
-		return getUpdateMask(c.Environment, table, c.args[1].Bool()), nil
+		return getUpdateMask(c.Environment, table, c.args[1].GetBool()), nil
 	}, types.RegClass, types.Bool)
 	// These print definitions of kinds that cannot exist.
 	for _, name := range []string{
@@ -194,7 +194,7 @@ func formatViewDefinition(formatter *deparse.Formatter, view *catalog.Table) (an
 
 // printRule prints the rule that defines a view, which is the only kind.
 func printRule(c call, formatter *deparse.Formatter) (any, error) {
-	for view := range catalog.All[*catalog.Table](c.Catalog) {
+	for view := range catalog.IterateObjects[*catalog.Table](c.Catalog) {
 		if view.Query != "" && view.GetRuleOID() == c.getOID(0) {
 			result, err := formatter.FormatView(view)
 			return `CREATE RULE "_RETURN" AS` + "\n    ON SELECT TO " + formatter.FormatTableName(view) + " DO INSTEAD " + result.Text + ";", err
@@ -210,11 +210,11 @@ func printIndex(c call) (any, error) {
 		return nil, nil
 	}
 	hasOptions := len(c.args) > 1
-	formatter := NewFormatter(c.Environment, choose(hasOptions && c.args[2].Bool(), deparse.StylePretty, deparse.StylePlain))
-	if !hasOptions || c.args[1].Int() == 0 {
+	formatter := NewFormatter(c.Environment, choose(hasOptions && c.args[2].GetBool(), deparse.StylePretty, deparse.StylePlain))
+	if !hasOptions || c.args[1].GetInt() == 0 {
 		return formatter.FormatIndex(relation.Table, relation.Index)
 	}
-	columns, position := listIndexColumns(relation.Table, relation.Index), int(c.args[1].Int())-1
+	columns, position := listIndexColumns(relation.Table, relation.Index), int(c.args[1].GetInt())-1
 	if position < 0 || position >= len(columns) {
 		return "", nil
 	}

@@ -38,7 +38,7 @@ func listKeywords(c call) (rows [][]any, err error) {
 // getIndexColumnProperty implements pg_index_column_has_property for the properties that concern order. It returns
 // NULL for any other.
 func getIndexColumnProperty(c call) (any, error) {
-	index, position := c.Catalog.GetRelation(c.getOID(0)).Index, int(c.args[1].Int())-1
+	index, position := c.Catalog.GetRelation(c.getOID(0)).Index, int(c.args[1].GetInt())-1
 	if index == nil || position < 0 || position >= len(index.Keys) {
 		return nil, nil
 	}

@@ -21,7 +21,7 @@ func (r *registry) defineNameFunctions() {
 	r.define("format_type", types.Text, formatType, types.Oid, types.Int4).AcceptsNull = true
 	r.define("pg_input_is_valid", types.Bool, isValidInput, types.Text, types.Text)
 	r.define("current_schema", types.Name, getCurrentSchema)
-	r.define("current_schemas", types.Name.ArrayType(), listCurrentSchemas, types.Bool)
+	r.define("current_schemas", types.Name.GetArrayType(), listCurrentSchemas, types.Bool)
 	r.define("pg_trigger_depth", types.Int4, func(c call) (any, error) { return c.Triggers.GetTriggerDepth(), nil })
 	r.define("pg_notify", types.Void, func(c call) (any, error) {
 		return types.VoidValue, builtins.CheckNotification(c.getText(0), c.getText(1))
@@ -41,14 +41,14 @@ func (r *registry) defineNameFunctions() {
 	r.define("obj_description", types.Text, getObjectComment, types.Oid)
 	r.define("obj_description", types.Text, getObjectComment, types.Oid, types.Name)
 	r.define("col_description", types.Text, func(c call) (any, error) {
-		return nullIfEmpty(findDescription(c.Catalog, catalog.ClassRelation, c.getOID(0), catalog.ColumnID(c.args[1].Int()))), nil
+		return convertEmptyToNull(findDescription(c.Catalog, catalog.ClassRelation, c.getOID(0), catalog.ColumnID(c.args[1].GetInt()))), nil
 	}, types.Oid, types.Int4)
 	r.define("pg_describe_object", types.Text, identifyObject, types.Oid, types.Oid, types.Int4)
 	r.define("pg_char_to_encoding", types.Int4, func(c call) (any, error) {
 		return choose(slices.Contains([]string{"UTF8", "UTF-8", "UNICODE"}, strings.ToUpper(c.getText(0))), utf8Encoding, -1), nil
 	}, types.Name)
 	r.define("shobj_description", types.Text, func(c call) (any, error) {
-		return nullIfEmpty(includeIf(c.getText(1) == "pg_database", c.Catalog.GetDatabase().Comment)), nil
+		return convertEmptyToNull(includeIf(c.getText(1) == "pg_database", c.Catalog.GetDatabase().Comment)), nil
 	}, types.Oid, types.Name)
 	r.define("txid_current", types.Int8, getTransactionID)
 	r.defineSet("pg_options_to_table", []types.Field{{Name: "option_name", Type: types.Text}, {Name: "option_value", Type: types.Text}},
@@ -82,7 +82,7 @@ func formatType(c call) (any, error) {
 	case c.args[1].IsNull():
 		return getNames(c.Environment).FormatBaseType(found), nil
 	default:
-		return getNames(c.Environment).FormatType(found.WithTypmod(int32(max(c.args[1].Int(), types.NoTypmod)))), nil
+		return getNames(c.Environment).FormatType(found.WithTypmod(int32(max(c.args[1].GetInt(), types.NoTypmod)))), nil
 	}
 }
 
@@ -100,7 +100,7 @@ func getCurrentSchema(c call) (any, error) {
 }
 
 func listCurrentSchemas(c call) (any, error) {
-	return types.NewArray(toDatums(listPathSchemas(c, c.args[0].Bool()))), nil
+	return types.NewArray(toDatums(listPathSchemas(c, c.args[0].GetBool()))), nil
 }
 
 func getUserByID(c call) (any, error) {
@@ -158,7 +158,7 @@ func getObjectComment(c call) (any, error) {
 		}
 		class = relation.Table.OID
 	}
-	return nullIfEmpty(findDescription(c.Catalog, class, c.getOID(0), 0)), nil
+	return convertEmptyToNull(findDescription(c.Catalog, class, c.getOID(0), 0)), nil
 }
 
 func identifyObject(c call) (any, error) {
@@ -172,18 +172,18 @@ func identifyObject(c call) (any, error) {
 	if found := c.Catalog.GetType(oid); found != nil && c.getOID(0) == catalog.ClassType {
 		return "type " + names.FormatBaseType(found), nil
 	}
-	return nullIfEmpty(names.DescribeObject(catalog.Dependency{OID: oid, ColumnID: catalog.ColumnID(max(c.args[2].Int(), 0))})), nil
+	return convertEmptyToNull(names.DescribeObject(catalog.Dependency{OID: oid, ColumnID: catalog.ColumnID(max(c.args[2].GetInt(), 0))})), nil
 }
 
 func listOptions(c call) ([][]any, error) {
-	return mapSlice(c.args[0].Array().Elements, func(option types.Datum) []any {
-		name, value, hasValue := strings.Cut(option.Text(), "=")
+	return mapSlice(c.args[0].GetArray().Elements, func(option types.Datum) []any {
+		name, value, hasValue := strings.Cut(option.GetText(), "=")
 		return []any{name, choose[any](hasValue, value, nil)}
 	}), nil
 }
 
 func expandArray(c call) (rows [][]any, _ error) {
-	for i, element := range c.args[0].Array().Elements {
+	for i, element := range c.args[0].GetArray().Elements {
 		rows = append(rows, []any{element, i + 1})
 	}
 	return rows, nil

@@ -33,7 +33,7 @@ func (r *registry) definePrivilegeFunctions() {
 		return oid != systemRoleOID, err
 	}, types.Name, types.Text)
 	r.define("row_security_active", types.Bool, returnConstant(false), types.Oid)
-	r.define("acldefault", types.ACLItem.ArrayType(), getDefaultPrivileges, types.Char, types.Oid)
+	r.define("acldefault", types.ACLItem.GetArrayType(), getDefaultPrivileges, types.Char, types.Oid)
 }
 
 // definePrivilegeTest adds the overloads of ([role,] object by name or OID, [column,] privilege).

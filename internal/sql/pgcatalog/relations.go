@@ -47,7 +47,7 @@ func (s *scan) hasTriggers(table *catalog.Table) bool {
 }
 
 func (s *scan) listClasses() {
-	for table := range s.allTables() {
+	for table := range s.iterateTables() {
 		kind, persistence := getRelationKind(table), choose(catalog.IsTemporary(table.OID), 't', choose(table.Unlogged, 'u', 'p'))
 		if class, ok := s.addClass(table.Header, kind); ok {
 			class.set("reltype", choose(table.Kind == catalog.KindSystem, 0, table.RowType.OID), "relam", choose(kind == 'v', 0, heapMethodOID),
@@ -57,19 +57,19 @@ func (s *scan) listClasses() {
 				"relrowsecurity", table.RowSecurity, "relispopulated", !table.Unpopulated,
 				"relreplident", choose(kind == 'v', 'n', 'd'), "reloptions", table.Options)
 		}
-		for index := range table.AllIndexes() {
+		for index := range table.IterateIndexes() {
 			if class, ok := s.addClass(catalog.Relation{Table: table, Index: index}.GetHeader(), 'i'); ok {
 				class.set("relam", catalog.FindAccessMethod(index.Method), "relnatts", len(index.Keys)+len(index.IncludedColumns),
 					"relpersistence", persistence, "reloptions", index.Options)
 			}
 		}
 	}
-	for composite := range s.allUserTypes(catalog.KindCompositeType) {
+	for composite := range s.iterateUserTypes(catalog.KindCompositeType) {
 		if class, ok := s.addClass(composite.Header, getRelationKind(composite)); ok {
 			class.set("reltype", composite.RowType.OID, "relnatts", composite.LastColumnID, "relfilenode", 0)
 		}
 	}
-	for sequence := range allWithExpectedOID[*catalog.Sequence](s, "oid") {
+	for sequence := range iterateWithExpectedOID[*catalog.Sequence](s, "oid") {
 		if class, ok := s.addClass(sequence.Header, 'S'); ok {
 			class.set("relnatts", 3, "reltuples", 1.0, "relpages", 1)
 		}
@@ -84,14 +84,14 @@ func (s *scan) addAttribute(relationOID catalog.OID, number int, name string, va
 }
 
 func (s *scan) listAttributes() {
-	for composite := range s.allUserTypes(catalog.KindCompositeType) {
+	for composite := range s.iterateUserTypes(catalog.KindCompositeType) {
 		s.listTableAttributes(composite)
 	}
-	for table := range s.allTables() {
+	for table := range s.iterateTables() {
 		if s.accepts("attrelid", table.OID) {
 			s.listTableAttributes(table)
 		}
-		for index := range table.AllIndexes() {
+		for index := range table.IterateIndexes() {
 			if s.accepts("attrelid", index.OID) {
 				s.listIndexAttributes(table, index)
 			}
@@ -140,7 +140,7 @@ func listIndexColumns(table *catalog.Table, index *catalog.Index) []catalog.Inde
 
 // listDefaults lists pg_attrdef. Every column of type pg_node_tree holds stored SQL text, which pg_get_expr prints.
 func (s *scan) listDefaults() {
-	for table := range s.allUserTables() {
+	for table := range s.iterateUserTables() {
 		for i := range table.Columns {
 			if column := &table.Columns[i]; column.DefaultOID != 0 && s.accepts("adrelid", table.OID) {
 				s.add("oid", column.DefaultOID, "adrelid", table.OID, "adnum", column.ID, "adbin", column.Default+column.Generated)
@@ -150,8 +150,8 @@ func (s *scan) listDefaults() {
 }
 
 func (s *scan) listIndexes() {
-	for table := range s.allUserTables() {
-		for index := range table.AllIndexes() {
+	for table := range s.iterateUserTables() {
+		for index := range table.IterateIndexes() {
 			if s.accepts("indrelid", table.OID) && s.accepts("indexrelid", index.OID) {
 				s.addIndex(table, index)
 			}
@@ -181,16 +181,16 @@ func (s *scan) addIndex(table *catalog.Table, index *catalog.Index) {
 		"indisvalid", true, "indisready", true, "indislive", true,
 		"indkey", toVector(slices.Concat(index.GetKeyColumnIDs(), index.IncludedColumns)),
 		"indcollation", toVector(collations), "indclass", toVector(classes), "indoption", toVector(options),
-		"indexprs", nullIfEmpty(strings.Join(expressions, ", ")), "indpred", nullIfEmpty(index.Predicate))
+		"indexprs", convertEmptyToNull(strings.Join(expressions, ", ")), "indpred", convertEmptyToNull(index.Predicate))
 }
 
 func (s *scan) listConstraints() {
-	for table := range s.allDefinitions() {
+	for table := range s.iterateDefinitions() {
 		relationOID := choose(table.IsType(), 0, table.OID)
 		if !s.accepts("conrelid", relationOID) {
 			continue
 		}
-		for constraint := range table.AllConstraints() {
+		for constraint := range table.IterateConstraints() {
 			if !s.accepts("conname", constraint.GetName()) || !s.accepts("contype", byte(constraint.GetKind())) {
 				continue
 			}
@@ -216,20 +216,20 @@ func (s *scan) listConstraints() {
 }
 
 func (s *scan) listSequences() {
-	for sequence := range allWithExpectedOID[*catalog.Sequence](s, "seqrelid") {
+	for sequence := range iterateWithExpectedOID[*catalog.Sequence](s, "seqrelid") {
 		s.add("seqrelid", sequence.OID, "seqtypid", sequence.Type.OID, "seqstart", sequence.Start, "seqincrement", sequence.Increment,
 			"seqmax", sequence.Maximum, "seqmin", sequence.Minimum, "seqcache", sequence.Cache, "seqcycle", sequence.Cycle)
 	}
 }
 
 func (s *scan) listTriggers() {
-	for table := range s.allUserTables() {
+	for table := range s.iterateUserTables() {
 		for _, trigger := range table.Triggers {
 			s.add("oid", trigger.OID, "tgrelid", table.OID, "tgname", trigger.Name, "tgfoid", trigger.FunctionOID,
 				"tgtype", int(trigger.Type), "tgenabled", choose(trigger.Disabled, 'D', 'O'), "tgnargs", len(trigger.Arguments),
 				"tgattr", toVector(trigger.UpdateColumns), "tgargs", strings.Join(append(slices.Clone(trigger.Arguments), ""), "\x00"),
-				"tgqual", nullIfEmpty(trigger.When), "tgdeferrable", trigger.Deferrable, "tginitdeferred", trigger.InitiallyDeferred,
-				"tgoldtable", nullIfEmpty(trigger.OldTableName), "tgnewtable", nullIfEmpty(trigger.NewTableName))
+				"tgqual", convertEmptyToNull(trigger.When), "tgdeferrable", trigger.Deferrable, "tginitdeferred", trigger.InitiallyDeferred,
+				"tgoldtable", convertEmptyToNull(trigger.OldTableName), "tgnewtable", convertEmptyToNull(trigger.NewTableName))
 		}
 	}
 }
@@ -237,17 +237,17 @@ func (s *scan) listTriggers() {
 var policyCommands = map[string]rune{"all": '*', "select": 'r', "insert": 'a', "update": 'w', "delete": 'd'}
 
 func (s *scan) listPolicies() {
-	for table := range s.allUserTables() {
+	for table := range s.iterateUserTables() {
 		for _, policy := range table.Policies {
 			s.add("oid", policy.OID, "polname", policy.Name, "polrelid", table.OID, "polcmd", policyCommands[policy.Command],
 				"polpermissive", !policy.Restrictive, "polroles", []catalog.OID{choose(policy.IsOwnerOnly, userRoleOID, 0)},
-				"polqual", nullIfEmpty(policy.Using), "polwithcheck", nullIfEmpty(policy.WithCheck))
+				"polqual", convertEmptyToNull(policy.Using), "polwithcheck", convertEmptyToNull(policy.WithCheck))
 		}
 	}
 }
 
 func (s *scan) listRules() {
-	for table := range s.allUserTables() {
+	for table := range s.iterateUserTables() {
 		if table.Query != "" {
 			s.add("oid", table.GetRuleOID(), "rulename", "_RETURN", "ev_class", table.OID, "ev_type", '1', "ev_enabled", 'O',
 				"is_instead", true, "ev_qual", "<>", "ev_action", table.Query)

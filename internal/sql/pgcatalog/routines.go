@@ -32,7 +32,7 @@ func visitBuiltins(c *catalog.Catalog, visit func(function *builtins.Function, s
 			visit(function, catalog.SystemSchemaOID)
 		}
 	}
-	for extension := range catalog.All[*catalog.Extension](c) {
+	for extension := range catalog.IterateObjects[*catalog.Extension](c) {
 		functions, _ := builtins.LookupExtensionFunctions(extension.Name)
 		for _, function := range functions {
 			visit(function, extension.SchemaOID)
@@ -54,7 +54,7 @@ func findFunction(c *catalog.Catalog, oid catalog.OID) *catalog.Function {
 }
 
 func (s *scan) listProcedures() {
-	for function := range allWithExpectedOID[*catalog.Function](s, "oid") {
+	for function := range iterateWithExpectedOID[*catalog.Function](s, "oid") {
 		s.addProcedure(function, choose(function.IsProcedure, 'p', 'f'))
 	}
 	visitBuiltins(s.Catalog, func(function *builtins.Function, schemaOID catalog.OID) {
@@ -85,7 +85,7 @@ func (s *scan) addProcedure(function *catalog.Function, kind rune) {
 			added.set("provariadic", cmp.Or(parameter.Type.Element, parameter.Type).OID)
 		}
 	}
-	added.set("pronargdefaults", len(defaults), "proargdefaults", nullIfEmpty(strings.Join(defaults, ", ")))
+	added.set("pronargdefaults", len(defaults), "proargdefaults", convertEmptyToNull(strings.Join(defaults, ", ")))
 	if strings.Join(names, "") != "" {
 		added.set("proargnames", names)
 	}

@@ -153,7 +153,7 @@ func (r row) set(pairs ...any) row {
 // accepts reports whether the query can use a row whose named column has value. Generators test it before costly work.
 func (s *scan) accepts(name string, value any) bool {
 	expected := s.getExpected(name)
-	return s.err == nil && (expected.IsNull() || types.Identical(expected, toDatum(value)))
+	return s.err == nil && (expected.IsNull() || types.AreIdentical(expected, toDatum(value)))
 }
 
 // getExpected returns the value that the query requires of the named column, or NULL.
@@ -238,7 +238,7 @@ func choose[T any](condition bool, first, second T) T {
 
 func includeIf(condition bool, text string) string { return choose(condition, text, "") }
 
-func nullIfEmpty(text string) any { return choose[any](text == "", nil, text) }
+func convertEmptyToNull(text string) any { return choose[any](text == "", nil, text) }
 
 func mapSlice[T, R any](values []T, convert func(T) R) []R {
 	converted := make([]R, len(values))
@@ -257,8 +257,8 @@ var locatingColumns = map[string][]string{
 // locateTable returns the only table that can have matching rows, which may be nil, or false if any table can.
 func (s *scan) locateTable() (*catalog.Table, bool) {
 	for _, name := range s.locatingColumns {
-		if expected := s.getExpected(name); !expected.IsNull() && expected.Int() != 0 {
-			oid := catalog.OID(expected.Int())
+		if expected := s.getExpected(name); !expected.IsNull() && expected.GetInt() != 0 {
+			oid := catalog.OID(expected.GetInt())
 			if table := s.Catalog.GetTable(oid); table != nil {
 				return choose(table.Kind == catalog.KindSystem, nil, table), true
 			}
@@ -268,31 +268,31 @@ func (s *scan) locateTable() (*catalog.Table, bool) {
 	return nil, false
 }
 
-// allUserTables yields the user's tables and views, or only those that can have matching rows.
-func (s *scan) allUserTables() iter.Seq[*catalog.Table] {
+// iterateUserTables yields the user's tables and views, or only those that can have matching rows.
+func (s *scan) iterateUserTables() iter.Seq[*catalog.Table] {
 	return func(yield func(*catalog.Table) bool) {
-		s.allDefinitions()(func(table *catalog.Table) bool { return table.IsType() || yield(table) })
+		s.iterateDefinitions()(func(table *catalog.Table) bool { return table.IsType() || yield(table) })
 	}
 }
 
-// allUserTypes yields the composite types or the domains, or only those that can have matching rows.
-func (s *scan) allUserTypes(kind catalog.TableKind) iter.Seq[*catalog.Table] {
+// iterateUserTypes yields the composite types or the domains, or only those that can have matching rows.
+func (s *scan) iterateUserTypes(kind catalog.TableKind) iter.Seq[*catalog.Table] {
 	return func(yield func(*catalog.Table) bool) {
-		s.allDefinitions()(func(table *catalog.Table) bool { return table.Kind != kind || yield(table) })
+		s.iterateDefinitions()(func(table *catalog.Table) bool { return table.Kind != kind || yield(table) })
 	}
 }
 
-func (s *scan) allDefinitions() iter.Seq[*catalog.Table] {
+func (s *scan) iterateDefinitions() iter.Seq[*catalog.Table] {
 	if table, isLocated := s.locateTable(); isLocated {
 		return slices.Values(choose(table != nil, []*catalog.Table{table}, nil))
 	}
-	return catalog.All[*catalog.Table](s.Catalog)
+	return catalog.IterateObjects[*catalog.Table](s.Catalog)
 }
 
-// allTables yields the user's tables and views, then the system relations.
-func (s *scan) allTables() iter.Seq[*catalog.Table] {
+// iterateTables yields the user's tables and views, then the system relations.
+func (s *scan) iterateTables() iter.Seq[*catalog.Table] {
 	return func(yield func(*catalog.Table) bool) {
-		for table := range s.allUserTables() {
+		for table := range s.iterateUserTables() {
 			if !yield(table) {
 				return
 			}
@@ -310,12 +310,12 @@ func (s *scan) acceptsTable(schemaColumn, nameColumn string, table *catalog.Tabl
 	return s.accepts(nameColumn, table.Name) && s.accepts(schemaColumn, s.Catalog.GetSchemaName(table))
 }
 
-// allWithExpectedOID iterates over the objects of type T, or looks one up if the scan expects an OID in the named column.
-func allWithExpectedOID[T catalog.Object](s *scan, name string) iter.Seq[T] {
+// iterateWithExpectedOID iterates over the objects of type T, or looks one up if the scan expects an OID in the named column.
+func iterateWithExpectedOID[T catalog.Object](s *scan, name string) iter.Seq[T] {
 	expected := s.getExpected(name)
 	if expected.IsNull() {
-		return catalog.All[T](s.Catalog)
+		return catalog.IterateObjects[T](s.Catalog)
 	}
-	object, isFound := s.Catalog.GetObject(catalog.OID(expected.Int())).(T)
+	object, isFound := s.Catalog.GetObject(catalog.OID(expected.GetInt())).(T)
 	return slices.Values(choose(isFound, []T{object}, nil))
 }

@@ -54,7 +54,7 @@ func (s *scan) listStandardSchemas() {
 }
 
 func (s *scan) listStandardTables() {
-	for table := range s.allTables() {
+	for table := range s.iterateTables() {
 		if s.acceptsStandardTable(table) {
 			tableType := choose(catalog.IsTemporary(table.OID), "LOCAL TEMPORARY", choose(getRelationKind(table) == 'r', "BASE TABLE", "VIEW"))
 			isInsertable := getRelationKind(table) == 'r' || getUpdateMask(s.Environment, table, false)&canInsert != 0
@@ -65,7 +65,7 @@ func (s *scan) listStandardTables() {
 }
 
 func (s *scan) listStandardViews() {
-	for view := range s.allTables() {
+	for view := range s.iterateTables() {
 		if getRelationKind(view) == 'v' && s.acceptsStandardTable(view) {
 			isUpdatable := formatYesOrNo(getUpdateMask(s.Environment, view, false)&canUpdate != 0)
 			s.setObjectName(s.add("view_definition", s.formatView(view), "is_updatable", isUpdatable, "is_insertable_into", isUpdatable,
@@ -78,7 +78,7 @@ func (s *scan) listStandardViews() {
 }
 
 func (s *scan) listStandardColumns() {
-	for table := range s.allTables() {
+	for table := range s.iterateTables() {
 		if !s.acceptsStandardTable(table) {
 			continue
 		}
@@ -127,7 +127,7 @@ func (s *scan) addStandardColumn(table *catalog.Table, column *catalog.Column, i
 func formatInteger(value int64) string { return strconv.FormatInt(value, 10) }
 
 func (s *scan) listStandardSequences() {
-	for sequence := range catalog.All[*catalog.Sequence](s.Catalog) {
+	for sequence := range catalog.IterateObjects[*catalog.Sequence](s.Catalog) {
 		if s.Catalog.IsIdentitySequence(sequence) {
 			continue
 		}
@@ -140,7 +140,7 @@ func (s *scan) listStandardSequences() {
 }
 
 func (s *scan) listStandardTriggers() {
-	for table := range s.allUserTables() {
+	for table := range s.iterateUserTables() {
 		firingCounts := map[string]int{}
 		for _, trigger := range table.Triggers {
 			timing, level := trigger.Type.GetKeywords()
@@ -148,7 +148,7 @@ func (s *scan) listStandardTriggers() {
 				firingCounts[event+timing+level]++
 				added := s.add("event_manipulation", event, "action_order", firingCounts[event+timing+level],
 					"action_statement", s.formatter.FormatTriggerAction(trigger), "action_orientation", level, "action_timing", timing,
-					"action_reference_old_table", nullIfEmpty(trigger.OldTableName), "action_reference_new_table", nullIfEmpty(trigger.NewTableName))
+					"action_reference_old_table", convertEmptyToNull(trigger.OldTableName), "action_reference_new_table", convertEmptyToNull(trigger.NewTableName))
 				s.setName(added, triggerColumns, s.Catalog.GetSchemaName(table), trigger.Name)
 				s.setObjectName(added, eventObjectColumns, table)
 				if trigger.When != "" {
@@ -165,7 +165,7 @@ func (s *scan) setSpecificName(target row, function *catalog.Function) row {
 }
 
 func (s *scan) listStandardRoutines() {
-	for function := range catalog.All[*catalog.Function](s.Catalog) {
+	for function := range catalog.IterateObjects[*catalog.Function](s.Catalog) {
 		added := s.add("routine_type", choose(function.IsProcedure, "PROCEDURE", "FUNCTION"),
 			"routine_body", choose(function.Language == catalog.LanguageSQL, "SQL", "EXTERNAL"), "routine_definition", function.Body,
 			"external_language", strings.ToUpper(function.Language), "parameter_style", "GENERAL",
@@ -181,11 +181,11 @@ func (s *scan) listStandardRoutines() {
 }
 
 func (s *scan) listStandardParameters() {
-	for function := range catalog.All[*catalog.Function](s.Catalog) {
+	for function := range catalog.IterateObjects[*catalog.Function](s.Catalog) {
 		for i, parameter := range function.Parameters {
 			added := s.add("ordinal_position", i+1,
 				"parameter_mode", includeIf(parameter.Mode.IsInput(), "IN")+includeIf(parameter.Mode.IsOutput(), "OUT"),
-				"is_result", "NO", "as_locator", "NO", "parameter_name", nullIfEmpty(parameter.Name),
+				"is_result", "NO", "as_locator", "NO", "parameter_name", convertEmptyToNull(parameter.Name),
 				"data_type", getStandardTypeName(parameter.Type), "dtd_identifier", strconv.Itoa(i+1),
 				"parameter_default", s.formatRowExpression(nil, parameter.Default))
 			s.setTypeName(s.setSpecificName(added, function), typeColumns, parameter.Type)

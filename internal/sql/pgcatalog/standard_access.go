@@ -7,7 +7,7 @@ var viewColumns = makeNameColumns("view")
 // listTablePrivileges lists the owner's privileges, which are all that exist.
 func (s *scan) listTablePrivileges() {
 	owner := s.Session.GetUserName()
-	for table := range s.allUserTables() {
+	for table := range s.iterateUserTables() {
 		if !s.acceptsStandardTable(table) {
 			continue
 		}
@@ -25,7 +25,7 @@ func (s *scan) listEnabledRoles() {
 
 // visitViewUsage calls visit for each table, and each column of one, that a view references.
 func (s *scan) visitViewUsage(visit func(view, used *catalog.Table, column *catalog.Column)) {
-	for view := range s.allUserTables() {
+	for view := range s.iterateUserTables() {
 		for _, dependency := range view.Dependencies {
 			if used := s.Catalog.GetTable(dependency.OID); used != nil && !used.IsType() && view.Kind == catalog.KindView {
 				visit(view, used, used.GetColumn(dependency.ColumnID))

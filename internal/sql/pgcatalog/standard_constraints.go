@@ -20,8 +20,8 @@ func (s *scan) addConstraintRow(table *catalog.Table, name string, pairs ...any)
 
 // visitConstraints calls visit for each constraint of the standard whose name the query can use.
 func (s *scan) visitConstraints(visit func(*catalog.Table, catalog.Constraint)) {
-	for table := range s.allUserTables() {
-		for constraint := range table.AllConstraints() {
+	for table := range s.iterateUserTables() {
+		for constraint := range table.IterateConstraints() {
 			if constraint.GetKind() != catalog.ConstraintExclusion && s.accepts(constraintColumns.name, constraint.GetName()) {
 				visit(table, constraint)
 			}
@@ -31,7 +31,7 @@ func (s *scan) visitConstraints(visit func(*catalog.Table, catalog.Constraint)) 
 
 // visitNotNullConstraints calls visit for each NOT NULL column, which the standard describes as a check constraint.
 func (s *scan) visitNotNullConstraints(visit func(table *catalog.Table, column *catalog.Column, name string)) {
-	for table := range s.allUserTables() {
+	for table := range s.iterateUserTables() {
 		for i := range table.Columns {
 			if column := &table.Columns[i]; column.NotNull {
 				visit(table, column, fmt.Sprintf("%d_%d_%d_not_null", table.SchemaOID, table.OID, column.ID))
@@ -69,7 +69,7 @@ func (s *scan) listStandardChecks() {
 			s.addConstraintRow(table, check.Name, "check_clause", s.formatRowExpression(table, check.Expression))
 		}
 	})
-	for domain := range s.allUserTypes(catalog.KindDomain) {
+	for domain := range s.iterateUserTypes(catalog.KindDomain) {
 		for _, check := range domain.Checks {
 			s.addConstraintRow(domain, check.Name, "check_clause", s.formatRowExpression(domain, check.Expression))
 		}

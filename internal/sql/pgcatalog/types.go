@@ -66,14 +66,14 @@ func (s *scan) listTypes() {
 	for _, builtin := range types.ListBuiltins() {
 		s.addType(builtin, catalog.SystemSchemaOID)
 	}
-	objects := catalog.All[catalog.Object](s.Catalog)
+	objects := catalog.IterateObjects[catalog.Object](s.Catalog)
 	if expected := s.getExpected("oid"); !expected.IsNull() {
-		objects = slices.Values([]catalog.Object{s.Catalog.GetTypeDefiner(catalog.OID(expected.Int()))})
+		objects = slices.Values([]catalog.Object{s.Catalog.GetTypeDefiner(catalog.OID(expected.GetInt()))})
 	}
 	for object := range objects {
 		if defined := catalog.GetDefinedType(object); defined != nil {
 			s.addType(defined, object.GetHeader().SchemaOID)
-			if array := defined.ArrayType(); array != nil {
+			if array := defined.GetArrayType(); array != nil {
 				s.addType(array, object.GetHeader().SchemaOID)
 			}
 		}
@@ -90,7 +90,7 @@ func (s *scan) addType(t *types.Type, schemaOID catalog.OID) {
 		"typbyval", isPassedByValue(t), "typtype", 'b', "typcategory", byte(t.Category), "typispreferred", t.Preferred,
 		"typisdefined", true, "typdelim", ',', "typalign", getAlignment(t), "typstorage", getStorage(t), "typtypmod", -1,
 		"typcollation", getCollationOID(t, ""))
-	if array := t.ArrayType(); array != nil {
+	if array := t.GetArrayType(); array != nil {
 		added.set("typarray", array.GetCatalogOID())
 	}
 	switch {
@@ -117,7 +117,7 @@ func (s *scan) listRanges() {
 
 // listEnumLabels lists the labels in sort order, which is what tools that omit ORDER BY expect.
 func (s *scan) listEnumLabels() {
-	for enum := range allWithExpectedOID[*catalog.Enum](s, "enumtypid") {
+	for enum := range iterateWithExpectedOID[*catalog.Enum](s, "enumtypid") {
 		// Like PostgreSQL, it renumbers the labels once the column's type, real, cannot tell them apart.
 		isRenumbered := slices.ContainsFunc(enum.Labels, func(label types.EnumLabel) bool { return float64(float32(label.SortOrder)) != label.SortOrder })
 		for i, label := range enum.Labels {

@@ -19,7 +19,7 @@ func (s *scan) describeDomain(added row, domain *types.Domain) {
 	added.set("typtype", 'd', "typbasetype", domain.Base.GetCatalogOID(), "typtypmod", int(domain.Base.GetCatalogTypmod()),
 		"typnotnull", value.NotNull, "typndims", choose(domain.Base.Element != nil, 1, 0), "typispreferred", false,
 		"typcollation", getCollationOID(domain.Base, value.Collation),
-		"typdefaultbin", nullIfEmpty(domain.Default), "typdefault", s.formatRowExpression(nil, domain.Default))
+		"typdefaultbin", convertEmptyToNull(domain.Default), "typdefault", s.formatRowExpression(nil, domain.Default))
 }
 
 // setTypeFacets assigns the columns by which information_schema describes the type of a column or a domain.
@@ -39,7 +39,7 @@ func (s *scan) setTypeName(target row, columns nameColumns, named *types.Type) r
 }
 
 func (s *scan) listStandardDomains() {
-	for domain := range s.allUserTypes(catalog.KindDomain) {
+	for domain := range s.iterateUserTypes(catalog.KindDomain) {
 		value := &domain.Columns[0]
 		added := s.add("domain_default", s.formatRowExpression(nil, value.GetDefault()), "dtd_identifier", "1")
 		s.setObjectName(s.setTypeName(setTypeFacets(added, value.Type), typeColumns, value.Type), domainColumns, domain)
@@ -47,7 +47,7 @@ func (s *scan) listStandardDomains() {
 }
 
 func (s *scan) listDomainConstraints() {
-	for domain := range s.allUserTypes(catalog.KindDomain) {
+	for domain := range s.iterateUserTypes(catalog.KindDomain) {
 		for _, check := range domain.Checks {
 			s.setObjectName(s.addConstraintRow(domain, check.Name, "is_deferrable", "NO", "initially_deferred", "NO"), domainColumns, domain)
 		}
@@ -55,7 +55,7 @@ func (s *scan) listDomainConstraints() {
 }
 
 func (s *scan) listStandardAttributes() {
-	for composite := range s.allUserTypes(catalog.KindCompositeType) {
+	for composite := range s.iterateUserTypes(catalog.KindCompositeType) {
 		for _, column := range composite.Columns {
 			added := s.add("attribute_name", column.Name, "ordinal_position", column.ID, "is_nullable", "YES",
 				"dtd_identifier", strconv.Itoa(int(column.ID)), "is_derived_reference_attribute", "NO")

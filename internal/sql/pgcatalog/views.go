@@ -7,7 +7,7 @@ import (
 )
 
 func (s *scan) describeTables() {
-	for table := range s.allTables() {
+	for table := range s.iterateTables() {
 		if getRelationKind(table) == 'r' && s.acceptsTable("schemaname", "tablename", table) {
 			s.add("schemaname", s.Catalog.GetSchemaName(table), "tablename", table.Name, "tableowner", s.getRoleName(getOwner(table.OID)),
 				"hasindexes", table.HasIndexes(), "hasrules", false, "hastriggers", s.hasTriggers(table), "rowsecurity", table.RowSecurity)
@@ -23,7 +23,7 @@ func (s *scan) formatView(view *catalog.Table) any {
 }
 
 func (s *scan) describeViews() {
-	for view := range s.allTables() {
+	for view := range s.iterateTables() {
 		if getRelationKind(view) == 'v' && s.acceptsTable("schemaname", "viewname", view) {
 			s.add("schemaname", s.Catalog.GetSchemaName(view), "viewname", view.Name, "viewowner", s.getRoleName(getOwner(view.OID)),
 				"definition", s.formatView(view))
@@ -32,7 +32,7 @@ func (s *scan) describeViews() {
 }
 
 func (s *scan) describeMaterializedViews() {
-	for view := range s.allUserTables() {
+	for view := range s.iterateUserTables() {
 		if view.Kind == catalog.KindMaterializedView && s.acceptsTable("schemaname", "matviewname", view) {
 			s.add("schemaname", s.Catalog.GetSchemaName(view), "matviewname", view.Name, "matviewowner", s.Session.GetUserName(),
 				"hasindexes", view.HasIndexes(), "ispopulated", !view.Unpopulated, "definition", s.formatView(view))
@@ -41,8 +41,8 @@ func (s *scan) describeMaterializedViews() {
 }
 
 func (s *scan) describeIndexes() {
-	for table := range s.allUserTables() {
-		for index := range table.AllIndexes() {
+	for table := range s.iterateUserTables() {
+		for index := range table.IterateIndexes() {
 			if s.acceptsTable("schemaname", "tablename", table) && s.accepts("indexname", index.Name) {
 				s.add("schemaname", s.Catalog.GetSchemaName(table), "tablename", table.Name, "indexname", index.Name,
 					"indexdef", s.check(s.formatter.FormatIndex(table, index)))
@@ -60,7 +60,7 @@ func (s *scan) formatRowExpression(table *catalog.Table, text string) any {
 }
 
 func (s *scan) describePolicies() {
-	for table := range s.allUserTables() {
+	for table := range s.iterateUserTables() {
 		for _, policy := range table.Policies {
 			if s.acceptsTable("schemaname", "tablename", table) {
 				s.add("schemaname", s.Catalog.GetSchemaName(table), "tablename", table.Name, "policyname", policy.Name,
@@ -73,7 +73,7 @@ func (s *scan) describePolicies() {
 }
 
 func (s *scan) describeSequences() {
-	for sequence := range catalog.All[*catalog.Sequence](s.Catalog) {
+	for sequence := range catalog.IterateObjects[*catalog.Sequence](s.Catalog) {
 		schemaName := s.Catalog.GetSchemaName(sequence)
 		if !s.accepts("schemaname", schemaName) || !s.accepts("sequencename", sequence.Name) {
 			continue
@@ -89,7 +89,7 @@ func (s *scan) describeSequences() {
 
 // describeTableStatistics lists the tables. Their counters are NULL, because no statistics are collected.
 func (s *scan) describeTableStatistics() {
-	for table := range s.allUserTables() {
+	for table := range s.iterateUserTables() {
 		if table.Primary != nil {
 			s.add("relid", table.OID, "schemaname", s.Catalog.GetSchemaName(table), "relname", table.Name)
 		}
@@ -98,8 +98,8 @@ func (s *scan) describeTableStatistics() {
 
 // describeIndexStatistics lists the indexes. Their counters are NULL, because no statistics are collected.
 func (s *scan) describeIndexStatistics() {
-	for table := range s.allUserTables() {
-		for index := range table.AllIndexes() {
+	for table := range s.iterateUserTables() {
+		for index := range table.IterateIndexes() {
 			s.add("relid", table.OID, "indexrelid", index.OID, "schemaname", s.Catalog.GetSchemaName(table),
 				"relname", table.Name, "indexrelname", index.Name)
 		}

@@ -36,7 +36,7 @@ func (b *binder) checkDistinctAggregate(call *Expr) {
 	for _, key := range call.Aggregate.OrderBy {
 		isKey := func(arg *Expr) bool { return arg.StripRelabeling().Equal(key.Expr.StripRelabeling()) }
 		if !slices.ContainsFunc(call.Args, isKey) {
-			b.pointAt(key.Expr)
+			b.setErrorPosition(key.Expr)
 			b.failf(sqlstate.InvalidColumnReference,
 				"in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
@@ -75,7 +75,7 @@ func (b *binder) registerAggregate(s *scope, call *Expr, savedOuterColumns []col
 		b.failf(sqlstate.GroupingError, "%s are not allowed in %s", subject, owner.clause)
 	}
 	call = b.registerCall(&owner.query.Aggregates, call)
-	s.noteOuterColumns(owner, newColumnSet(call.Column))
+	s.recordOuterColumns(owner, newColumnSet(call.Column))
 	return call
 }
 
@@ -175,7 +175,7 @@ func (b *binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 		return indexes
 	}
 	key, targetIndex := b.bindTargetReference(s, node, true)
-	b.pointAt(key)
+	b.setErrorPosition(key)
 	if key.containsKind(ExprAggregate) {
 		b.failf(sqlstate.GroupingError, "aggregate functions are not allowed in GROUP BY")
 	} else if key.containsKind(ExprWindow) {
@@ -238,7 +238,7 @@ func (b *binder) checkGrouping(query *Query) {
 	for _, call := range query.Aggregates {
 		isUngrouped := func(arg *Expr) bool { return !slices.ContainsFunc(query.GroupBy, arg.Equal) }
 		if call.Kind == ExprGrouping && slices.ContainsFunc(call.Args, isUngrouped) {
-			b.pointAt(call.Args[0])
+			b.setErrorPosition(call.Args[0])
 			b.failf(sqlstate.GroupingError, "arguments to GROUPING must be grouping expressions of the associated query level")
 		}
 	}
@@ -259,7 +259,7 @@ func (b *binder) checkGrouping(query *Query) {
 			return nil
 		})
 		columns := expr.collectColumns().intersect(ungrouped)
-		for id := range columns.subtract(determined).all() {
+		for id := range columns.subtract(determined).iterateIDs() {
 			b.failUngrouped(expr, id)
 		}
 		carried.addSet(columns)

@@ -39,7 +39,7 @@ func (b *binder) tryCoerce(expr *Expr, target *types.Type, context builtins.Cast
 func (b *binder) assignType(expr *Expr, target *types.Type) *Expr {
 	// The modifier of an interval changes how its input is read.
 	if target.Family != types.FamilyInterval || expr.Kind != ExprConstant {
-		target = target.Base()
+		target = target.GetBaseType()
 	}
 	typed := *expr
 	typed.Type = target
@@ -59,7 +59,7 @@ func (b *binder) assignType(expr *Expr, target *types.Type) *Expr {
 func (b *binder) inferParameterType(parameter *Expr, target *types.Type) {
 	previous := b.ParameterTypes[parameter.Index]
 	if previous != nil && !previous.Is(types.Unknown) && !previous.Is(target) {
-		b.pointAt(parameter)
+		b.setErrorPosition(parameter)
 		b.fail(sqlstate.Errorf(sqlstate.AmbiguousParameter, "inconsistent types deduced for parameter $%d",
 			parameter.Index+1).WithDetail("%s versus %s", previous, target))
 	}
@@ -76,7 +76,7 @@ func (b *binder) parseLiteral(literal *Expr, target *types.Type) *Expr {
 	if cast.Eval != nil && !needsCatalog(target) {
 		var err error
 		if value, err = cast.Eval(newFoldingContext(), value); err != nil {
-			b.pointAt(literal)
+			b.setErrorPosition(literal)
 			b.fail(err)
 		}
 	}
@@ -150,7 +150,7 @@ func (b *binder) resolveUnknown(expr *Expr) *Expr {
 func (b *binder) coerceArgument(construct string, expr *Expr, target *types.Type) *Expr {
 	result := b.tryAssign(expr, target)
 	if result == nil {
-		b.pointAt(expr)
+		b.setErrorPosition(expr)
 		b.failf(sqlstate.DatatypeMismatch, "argument of %s must be type %s, not type %s", construct, target, expr.Type)
 	}
 	return result
@@ -160,31 +160,31 @@ func (b *binder) coerceArgument(construct string, expr *Expr, target *types.Type
 func (b *binder) unifyTypes(construct string, exprs []*Expr) *types.Type {
 	common, err := builtins.ResolveCommonType(construct, ListTypes(exprs))
 	if err != nil {
-		b.pointAtMismatch(exprs)
+		b.setMismatchPosition(exprs)
 		b.fail(err)
 	}
 	for i, expr := range exprs {
 		if exprs[i] = b.tryCoerce(expr, common, builtins.Implicit); exprs[i] == nil {
-			b.pointAt(expr)
+			b.setErrorPosition(expr)
 			b.failf(sqlstate.CannotCoerce, "%s could not convert type %s to %s", construct, expr.Type, common)
 		}
 	}
 	return common
 }
 
-// pointAtMismatch positions later errors at the first expression whose category differs from an earlier one's.
-func (b *binder) pointAtMismatch(exprs []*Expr) {
+// setMismatchPosition positions later errors at the first expression whose category differs from an earlier one's.
+func (b *binder) setMismatchPosition(exprs []*Expr) {
 	typed := slices.DeleteFunc(slices.Clone(exprs), func(expr *Expr) bool { return expr.Type.Is(types.Unknown) })
 	for _, expr := range typed {
 		if expr.Type.Category != typed[0].Type.Category {
-			b.pointAt(expr)
+			b.setErrorPosition(expr)
 			return
 		}
 	}
 }
 
 func (b *binder) getArrayType(element *types.Type) *types.Type {
-	arrayType := element.ArrayType()
+	arrayType := element.GetArrayType()
 	if arrayType == nil {
 		b.failf(sqlstate.UndefinedObject, "could not find array type for data type %s", element)
 	}
@@ -194,7 +194,7 @@ func (b *binder) getArrayType(element *types.Type) *types.Type {
 // requireEquality fails unless the values of expr can be grouped.
 func (b *binder) requireEquality(expr *Expr) {
 	if !expr.Type.IsComparable() {
-		b.pointAt(expr)
+		b.setErrorPosition(expr)
 		b.failf(sqlstate.UndefinedFunction, "could not identify an equality operator for type %s", expr.Type)
 	}
 }

@@ -193,7 +193,7 @@ func (b *binder) bindSubscripts(s *scope, container *Expr, subscripts []*pg.A_In
 	}
 	element := container.Type.Element
 	if element == nil {
-		b.pointAt(container)
+		b.setErrorPosition(container)
 		b.failf(sqlstate.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting",
 			container.Type)
 	}
@@ -202,7 +202,7 @@ func (b *binder) bindSubscripts(s *scope, container *Expr, subscripts []*pg.A_In
 		b.failf(sqlstate.ProgramLimitExceeded, "number of array dimensions (%d) exceeds the maximum allowed (%d)", len(subscripts), types.MaxDimensions)
 	}
 	if isSlice {
-		result.Kind, result.Type = ExprSlice, element.ArrayType()
+		result.Kind, result.Type = ExprSlice, element.GetArrayType()
 	}
 	for _, subscript := range subscripts {
 		if subscript.IsSlice {

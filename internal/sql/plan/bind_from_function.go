@@ -81,7 +81,7 @@ func (b *binder) bindTableFunction(s *scope, node *pg.Node, definitions []types.
 	calls := s.query.SetFunctions
 	s.query.SetFunctions = existing
 	if len(calls) > 0 && calls[0] != expr {
-		b.pointAt(calls[0])
+		b.setErrorPosition(calls[0])
 		b.failf(sqlstate.FeatureNotSupported, "set-returning functions must appear at top level of FROM")
 	}
 	if expr.Kind == ExprSetFunction {

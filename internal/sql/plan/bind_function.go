@@ -32,7 +32,7 @@ func (b *binder) listCandidates(schemaName, name string) []*builtins.Function {
 	for _, function := range b.options.Catalog.FindFunctions(b.options.SearchPath, schemaName, name) {
 		candidates = append(candidates, DescribeUserFunction(function))
 	}
-	for extension := range catalog.All[*catalog.Extension](b.options.Catalog) {
+	for extension := range catalog.IterateObjects[*catalog.Extension](b.options.Catalog) {
 		functions, _ := builtins.LookupExtensionFunctions(extension.Name)
 		for _, function := range functions {
 			if function.Name == name && (schemaName == "" || schemaName == b.options.Catalog.GetSchemaName(extension)) {
@@ -86,7 +86,7 @@ func (b *binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 	for i, arg := range args {
 		args[i] = b.coerce(arg, call.ArgumentTypes[i])
 	}
-	b.noteVolatility(s, call.Function.Volatility)
+	b.recordVolatility(s, call.Function.Volatility)
 	if function, ok := call.Function.Definition.(*catalog.Function); ok {
 		b.CallsUserFunctions = true
 		args = b.arrangeUserArguments(function, call, site, args)
@@ -146,7 +146,7 @@ func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) *Expr {
 	candidates := b.listCandidates(schemaName, name)
 	isAggregate := slices.ContainsFunc(candidates,
 		func(candidate *builtins.Function) bool { return candidate.Kind == builtins.KindAggregate })
-	argumentScope, outerColumns := s.forArguments(isAggregate, node.Over)
+	argumentScope, outerColumns := s.makeArgumentScope(isAggregate, node.Over)
 	site, args := b.bindArguments(argumentScope, name, node)
 	options := b.bindAggregateOptions(argumentScope, node)
 	if node.AggWithinGroup {
@@ -180,8 +180,8 @@ func (b *binder) bindFunctionCall(s *scope, node *pg.FuncCall) *Expr {
 	return result
 }
 
-// forArguments returns the scope for the arguments of a call, and for an aggregate what registerAggregate needs.
-func (s *scope) forArguments(isAggregate bool, over *pg.WindowDef) (_ *scope, outerColumns []columnSet) {
+// makeArgumentScope returns the scope for the arguments of a call, and for an aggregate what registerAggregate needs.
+func (s *scope) makeArgumentScope(isAggregate bool, over *pg.WindowDef) (_ *scope, outerColumns []columnSet) {
 	switch {
 	case over != nil:
 		return s.forClause(s.clause, s.permissions&(forbidSubquery|allowAggregate)|insideWindow), nil

@@ -23,8 +23,8 @@ func (b *binder) startSyntax(name string) *Expr {
 	return &Expr{Kind: ExprCall, Name: name, syntax: []any{strings.ToUpper(name) + "("}, location: b.location}
 }
 
-// spell appends to the syntax of e. A part that is an *Expr becomes its next argument.
-func (e *Expr) spell(parts ...any) {
+// appendSyntax appends to the syntax of e. A part that is an *Expr becomes its next argument.
+func (e *Expr) appendSyntax(parts ...any) {
 	for _, part := range parts {
 		if arg, isArgument := part.(*Expr); isArgument {
 			part, e.Args = len(e.Args), append(e.Args, arg)
@@ -33,15 +33,15 @@ func (e *Expr) spell(parts ...any) {
 	}
 }
 
-func (e *Expr) spellIf(condition bool, parts ...any) {
+func (e *Expr) appendSyntaxIf(condition bool, parts ...any) {
 	if condition {
-		e.spell(parts...)
+		e.appendSyntax(parts...)
 	}
 }
 
 func (b *binder) finishSyntax(s *scope, e *Expr, call *builtins.Call) *Expr {
 	e.Call, e.Type = call, call.Result
-	b.noteVolatility(s, call.Function.Volatility)
+	b.recordVolatility(s, call.Function.Volatility)
 	return e
 }
 
@@ -96,11 +96,11 @@ func (b *binder) bindJSONExpr(s *scope, node *pg.Node) *Expr {
 		return b.bindJSONAggregate(s, e, builtins.JSONConstructor{SkipsNull: array.AbsentOnNull}, array.Constructor, &pg.JsonKeyValue{Value: array.Arg})
 	case *pg.Node_JsonParseExpr:
 		argumentType := b.bindJSONText(s, e, n.JsonParseExpr.Expr)
-		e.spellIf(n.JsonParseExpr.UniqueKeys, " WITH UNIQUE KEYS")
-		e.spell(")")
+		e.appendSyntaxIf(n.JsonParseExpr.UniqueKeys, " WITH UNIQUE KEYS")
+		e.appendSyntax(")")
 		return b.finishSyntax(s, e, builtins.NewJSONParseCall(argumentType, n.JsonParseExpr.UniqueKeys))
 	case *pg.Node_JsonScalarExpr:
-		e.spell(b.resolveUnknown(b.bindExpr(s, n.JsonScalarExpr.Expr)), ")")
+		e.appendSyntax(b.resolveUnknown(b.bindExpr(s, n.JsonScalarExpr.Expr)), ")")
 		return b.finishSyntax(s, e, builtins.NewJSONScalarCall(e.Args[0].Type))
 	case *pg.Node_JsonSerializeExpr:
 		return b.bindJSONSerialize(s, e, n.JsonSerializeExpr)
@@ -137,8 +137,8 @@ func (b *binder) checkJSONFormat(format *pg.JsonFormat, t *types.Type, code sqls
 func (b *binder) bindJSONArgument(s *scope, e *Expr, node *pg.JsonValueExpr) builtins.JSONArgument {
 	value := b.resolveUnknown(b.bindExpr(s, node.RawExpr))
 	isFormatted := b.checkJSONFormat(node.Format, value.Type, sqlstate.DatatypeMismatch)
-	e.spell(value)
-	e.spellIf(isFormatted, " FORMAT JSON")
+	e.appendSyntax(value)
+	e.appendSyntaxIf(isFormatted, " FORMAT JSON")
 	return builtins.JSONArgument{Type: value.Type, IsFormatted: isFormatted}
 }
 
@@ -153,10 +153,10 @@ func (b *binder) bindJSONText(s *scope, e *Expr, node *pg.JsonValueExpr) *types.
 
 // bindJSONEntry adds an element, or a member if key is set.
 func (b *binder) bindJSONEntry(s *scope, e *Expr, constructor *builtins.JSONConstructor, key *pg.Node, value *pg.JsonValueExpr) {
-	e.spellIf(len(e.Args) > 0, ", ")
+	e.appendSyntaxIf(len(e.Args) > 0, ", ")
 	if key != nil {
 		bound := b.resolveUnknown(b.bindExpr(s, key))
-		e.spell(bound, " : ")
+		e.appendSyntax(bound, " : ")
 		constructor.Arguments = append(constructor.Arguments, builtins.JSONArgument{Type: bound.Type})
 	}
 	constructor.Arguments = append(constructor.Arguments, b.bindJSONArgument(s, e, value))
@@ -186,20 +186,20 @@ func (b *binder) finishJSONConstructor(s *scope, e *Expr, constructor builtins.J
 			constructor.Result = types.JSONB
 		}
 	}
-	e.spellIf(len(e.Args) > 0 && constructor.IsObject && constructor.SkipsNull, " ABSENT ON NULL")
-	e.spellIf(len(e.Args) > 0 && !constructor.IsObject && !constructor.SkipsNull, " NULL ON NULL")
-	e.spellIf(constructor.IsUnique, " WITH UNIQUE KEYS")
-	e.spell(" RETURNING ", constructor.Result, ")")
+	e.appendSyntaxIf(len(e.Args) > 0 && constructor.IsObject && constructor.SkipsNull, " ABSENT ON NULL")
+	e.appendSyntaxIf(len(e.Args) > 0 && !constructor.IsObject && !constructor.SkipsNull, " NULL ON NULL")
+	e.appendSyntaxIf(constructor.IsUnique, " WITH UNIQUE KEYS")
+	e.appendSyntax(" RETURNING ", constructor.Result, ")")
 	call, err := constructor.NewCall(e.Aggregate != nil)
 	b.check(err)
 	return b.finishSyntax(s, e, call)
 }
 
 func (b *binder) bindJSONAggregate(s *scope, e *Expr, constructor builtins.JSONConstructor, node *pg.JsonAggConstructor, entry *pg.JsonKeyValue) *Expr {
-	argumentScope, outerColumns := s.forArguments(true, node.Over)
+	argumentScope, outerColumns := s.makeArgumentScope(true, node.Over)
 	b.bindJSONEntry(argumentScope, e, &constructor, entry.Key, entry.Value)
 	e.Aggregate = b.bindAggregateOptions(argumentScope, &pg.FuncCall{AggFilter: node.AggFilter, AggOrder: node.AggOrder})
-	e.spell(sortKeysPart{})
+	e.appendSyntax(sortKeysPart{})
 	if b.finishJSONConstructor(s, e, constructor, node.Output); node.Over != nil {
 		return b.registerWindowCall(s, e, node.Over)
 	}
@@ -228,7 +228,7 @@ func (b *binder) bindJSONSerialize(s *scope, e *Expr, node *pg.JsonSerializeExpr
 	if isJSON(result) || !canHoldJSONText(result) {
 		b.failf(sqlstate.DatatypeMismatch, "cannot use type %s in RETURNING clause of JSON_SERIALIZE()", result)
 	}
-	e.spell(" RETURNING ", result, ")")
+	e.appendSyntax(" RETURNING ", result, ")")
 	call, err := builtins.NewJSONSerializeCall(argumentType, result)
 	b.check(err)
 	return b.finishSyntax(s, e, call)
@@ -240,10 +240,10 @@ func (b *binder) bindJSONTest(s *scope, node *pg.JsonIsPredicate) *Expr {
 		b.failf(sqlstate.DatatypeMismatch, "cannot use type %s in IS JSON predicate", operand.Type)
 	}
 	e := &Expr{Kind: ExprCall, Name: "is_json"}
-	e.spell("(", operand, " IS JSON")
-	e.spellIf(node.ItemType > pg.JsonValueType_JS_TYPE_ANY, " "+strings.TrimPrefix(node.ItemType.String(), "JS_TYPE_"))
-	e.spellIf(node.UniqueKeys, " WITH UNIQUE KEYS")
-	e.spell(")")
+	e.appendSyntax("(", operand, " IS JSON")
+	e.appendSyntaxIf(node.ItemType > pg.JsonValueType_JS_TYPE_ANY, " "+strings.TrimPrefix(node.ItemType.String(), "JS_TYPE_"))
+	e.appendSyntaxIf(node.UniqueKeys, " WITH UNIQUE KEYS")
+	e.appendSyntax(")")
 	itemType := node.ItemType
 	return b.finishSyntax(s, e, builtins.NewJSONTestCall(operand.Type, func(kind jsonb.Kind) bool {
 		actual := map[jsonb.Kind]pg.JsonValueType{jsonb.KindObject: pg.JsonValueType_JS_TYPE_OBJECT, jsonb.KindArray: pg.JsonValueType_JS_TYPE_ARRAY}[kind]

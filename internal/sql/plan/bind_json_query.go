@@ -29,18 +29,18 @@ func (b *binder) bindJSONDocument(s *scope, e *Expr, node *pg.JsonValueExpr) {
 	if document.Type.Is(types.Bytea) && b.checkJSONFormat(node.Format, document.Type, sqlstate.DatatypeMismatch) {
 		document = b.makeSystemCall(s, "convert_from", document, NewConstant(types.NewText("UTF8"), types.Name))
 	}
-	e.spell(b.castExplicitly(document, types.JSONB), ", ")
+	e.appendSyntax(b.castExplicitly(document, types.JSONB), ", ")
 }
 
 func (b *binder) bindJSONVariables(s *scope, e *Expr, nodes []*pg.Node) (variables []builtins.JSONVariable) {
 	b.checkListLength(len(nodes))
 	for i, node := range nodes {
-		e.spell([]string{" PASSING ", ", "}[min(i, 1)])
+		e.appendSyntax([]string{" PASSING ", ", "}[min(i, 1)])
 		variable := builtins.JSONVariable{Name: node.GetJsonArgument().Name, Index: len(e.Args)}
 		if variable.JSONArgument = b.bindJSONArgument(s, e, node.GetJsonArgument().Val); variable.Type.Category == types.CategoryDateTime {
 			b.failUnsupported("a jsonpath variable of type %s", variable.Type)
 		}
-		e.spell(" AS " + types.QuoteIdentifier(variable.Name))
+		e.appendSyntax(" AS " + types.QuoteIdentifier(variable.Name))
 		variables = append(variables, variable)
 	}
 	return variables
@@ -53,7 +53,7 @@ func (b *binder) bindJSONQuery(s *scope, e *Expr, node *pg.JsonFuncExpr) *Expr {
 	if path == nil {
 		b.failf(sqlstate.DatatypeMismatch, "JSON path expression must be of type jsonpath, not of type %s", written.Type)
 	}
-	e.spell(path)
+	e.appendSyntax(path)
 	variables := b.bindJSONVariables(s, e, node.Passing)
 	query := builtins.JSONQuery{Operation: builtins.JSONExists, Result: types.Bool}
 	switch returning := b.resolveReturning(node.Output); node.Op {
@@ -65,9 +65,9 @@ func (b *binder) bindJSONQuery(s *scope, e *Expr, node *pg.JsonFuncExpr) *Expr {
 		}
 		query = builtins.JSONQuery{Operation: builtins.JSONValue, Result: cmp.Or(returning, types.Text)}
 	}
-	e.spellIf(query.Operation != builtins.JSONExists, " RETURNING ", query.Result)
+	e.appendSyntaxIf(query.Operation != builtins.JSONExists, " RETURNING ", query.Result)
 	b.bindJSONClauses(s, e, &query, node)
-	e.spell(")")
+	e.appendSyntax(")")
 	return b.finishSyntax(s, e, query.NewCall(variables))
 }
 
@@ -78,8 +78,8 @@ func (b *binder) bindJSONClauses(s *scope, e *Expr, query *builtins.JSONQuery, n
 		b.failf(sqlstate.SyntaxError, "SQL/JSON QUOTES behavior must not be specified when WITH WRAPPER is used")
 	}
 	if query.Operation == builtins.JSONQueryItems {
-		e.spell([]string{" WITHOUT", " WITH UNCONDITIONAL", " WITH CONDITIONAL"}[query.MinWrappedCount] + " WRAPPER")
-		e.spell(map[bool]string{false: " KEEP", true: " OMIT"}[query.OmitsQuotes] + " QUOTES")
+		e.appendSyntax([]string{" WITHOUT", " WITH UNCONDITIONAL", " WITH CONDITIONAL"}[query.MinWrappedCount] + " WRAPPER")
+		e.appendSyntax(map[bool]string{false: " KEEP", true: " OMIT"}[query.OmitsQuotes] + " QUOTES")
 	}
 	query.OnEmpty, query.OnError = b.bindJSONFallback(s, e, query, node.OnEmpty, "EMPTY"), b.bindJSONFallback(s, e, query, node.OnError, "ERROR")
 	if query.Operation == builtins.JSONExists && node.OnError == nil {
@@ -102,18 +102,18 @@ func (b *binder) bindJSONFallback(s *scope, e *Expr, query *builtins.JSONQuery, 
 	fallback := builtins.JSONFallback{Fails: keyword == "ERROR", Document: map[string]jsonb.Value{
 		"TRUE": jsonb.True, "FALSE": jsonb.False, "EMPTY": jsonb.NewArray(nil), "EMPTY ARRAY": jsonb.NewArray(nil), "EMPTY OBJECT": jsonb.NewObject(nil),
 	}[keyword]}
-	if e.spell(" " + keyword); keyword == "DEFAULT" {
+	if e.appendSyntax(" " + keyword); keyword == "DEFAULT" {
 		value := b.bindExpr(s, node.Expr)
 		if value.Contains(func(part *Expr) bool { return part.IsRegister() || part.Kind == ExprSubquery }) {
 			b.failf(sqlstate.DatatypeMismatch, "can only specify a constant, non-aggregate function, or operator expression for DEFAULT")
 		}
 		if fallback.Argument = len(e.Args); query.Result.Category == types.CategoryString {
-			e.spell(" ", b.tryAssign(value, query.Result))
+			e.appendSyntax(" ", b.tryAssign(value, query.Result))
 		} else {
-			e.spell(" ", b.castExplicitly(value, query.Result))
+			e.appendSyntax(" ", b.castExplicitly(value, query.Result))
 		}
 	}
-	e.spell(" ON " + event)
+	e.appendSyntax(" ON " + event)
 	return fallback
 }
 
@@ -135,8 +135,8 @@ func (b *binder) bindJSONTable(s *scope, node *pg.JsonTable) (*Source, *relation
 	if node.OnError != nil && !slices.Contains([]string{"ERROR", "EMPTY", "EMPTY ARRAY"}, getBehaviorKeyword(node.OnError)) {
 		b.failf(sqlstate.SyntaxError, "invalid ON ERROR behavior")
 	}
-	t.call.spellIf(failsOnError, " ERROR ON ERROR")
-	t.call.spell(")")
+	t.call.appendSyntaxIf(failsOnError, " ERROR ON ERROR")
+	t.call.appendSyntax(")")
 	function := TableFunction{Expr: b.finishSyntax(s, t.call, table.NewCall(t.columns, variables, failsOnError))}
 	for _, column := range t.columns {
 		function.Columns = append(function.Columns, b.newRegister(Column{Name: column.Name, Type: column.Type}))
@@ -157,7 +157,7 @@ func (t *jsonTableBinder) declareName(name string) {
 func (t *jsonTableBinder) parsePath(text string) *jsonpath.Path {
 	path, err := jsonpath.Parse(text)
 	t.check(err)
-	t.call.spell("'" + strings.ReplaceAll(path.String(), "'", "''") + "'")
+	t.call.appendSyntax("'" + strings.ReplaceAll(path.String(), "'", "''") + "'")
 	return path
 }
 
@@ -165,7 +165,7 @@ func (t *jsonTableBinder) bindPath(node *pg.JsonTablePathSpec) *jsonpath.Path {
 	path := t.parsePath(node.String_.GetAConst().GetSval().GetSval())
 	if node.Name != "" {
 		t.declareName(node.Name)
-		t.call.spell(" AS " + types.QuoteIdentifier(node.Name))
+		t.call.appendSyntax(" AS " + types.QuoteIdentifier(node.Name))
 	}
 	return path
 }
@@ -178,15 +178,15 @@ func (t *jsonTableBinder) bindLevel(path *jsonpath.Path, nodes []*pg.Node) built
 		return node.GetJsonTableColumn().Coltype == pg.JsonTableColumnType_JTC_NESTED
 	})
 	for i, node := range slices.Concat(own, nested) {
-		t.call.spell([]string{" COLUMNS (", ", "}[min(i, 1)])
+		t.call.appendSyntax([]string{" COLUMNS (", ", "}[min(i, 1)])
 		if column := node.GetJsonTableColumn(); i >= len(own) {
-			t.call.spell("NESTED PATH ")
+			t.call.appendSyntax("NESTED PATH ")
 			level.Nested = append(level.Nested, t.bindLevel(t.bindPath(column.Pathspec), column.Columns))
 		} else {
 			level.Columns = append(level.Columns, t.bindColumn(column))
 		}
 	}
-	t.call.spell(")")
+	t.call.appendSyntax(")")
 	t.depth--
 	return level
 }
@@ -196,10 +196,10 @@ func (t *jsonTableBinder) bindColumn(node *pg.JsonTableColumn) builtins.JSONColu
 	column := builtins.JSONColumn{Index: len(t.columns)}
 	column.Result = cmp.Or(t.resolveJSONOutput(node.TypeName, node.Format), types.Int4)
 	t.columns = append(t.columns, types.Field{Name: node.Name, Type: column.Result})
-	t.call.spell(types.QuoteIdentifier(node.Name) + " ")
+	t.call.appendSyntax(types.QuoteIdentifier(node.Name) + " ")
 	switch result := column.Result; {
 	case node.Coltype == pg.JsonTableColumnType_JTC_FOR_ORDINALITY:
-		t.call.spell("FOR ORDINALITY")
+		t.call.appendSyntax("FOR ORDINALITY")
 		return column
 	case node.Coltype == pg.JsonTableColumnType_JTC_EXISTS:
 		column.Operation = builtins.JSONExists
@@ -209,9 +209,9 @@ func (t *jsonTableBinder) bindColumn(node *pg.JsonTableColumn) builtins.JSONColu
 	default:
 		column.Operation = builtins.JSONValue
 	}
-	t.call.spell(column.Result)
-	t.call.spellIf(column.Operation == builtins.JSONExists, " EXISTS")
-	t.call.spell(" PATH ")
+	t.call.appendSyntax(column.Result)
+	t.call.appendSyntaxIf(column.Operation == builtins.JSONExists, " EXISTS")
+	t.call.appendSyntax(" PATH ")
 	pathText := string(jsonb.AppendQuoted([]byte("$."), node.Name))
 	if node.Pathspec != nil {
 		pathText = node.Pathspec.String_.GetAConst().GetSval().GetSval()

@@ -15,7 +15,7 @@ func (b *binder) getOperatorName(names []*pg.Node) string {
 	if schemaName == "" || schemaName == types.CatalogSchema {
 		return name
 	}
-	for extension := range catalog.All[*catalog.Extension](b.options.Catalog) {
+	for extension := range catalog.IterateObjects[*catalog.Extension](b.options.Catalog) {
 		if b.options.Catalog.GetSchemaName(extension) == schemaName {
 			return name
 		}
@@ -168,7 +168,7 @@ func (b *binder) makeArrayComparison(kind ExprKind, name string, left, array *Ex
 		b.failf(sqlstate.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
 	}
 	if array.Type.IsVector() {
-		array = &Expr{Kind: ExprCast, Type: element.ArrayType(), Args: []*Expr{array}}
+		array = &Expr{Kind: ExprCast, Type: element.GetArrayType(), Args: []*Expr{array}}
 	}
 	if element.Family != types.FamilyRecord {
 		array = b.coerce(array, b.getArrayType(call.ArgumentTypes[1]))
@@ -227,11 +227,11 @@ func (b *binder) tryMakeInArray(left *Expr, items []*Expr) *Expr {
 		return nil
 	}
 	common, err := builtins.ResolveCommonType("IN", append([]*types.Type{left.Type}, ListTypes(items)...))
-	if err != nil || common.Family == types.FamilyRecord || common.ArrayType() == nil {
+	if err != nil || common.Family == types.FamilyRecord || common.GetArrayType() == nil {
 		return nil
 	}
-	common = common.Base()
-	array := &Expr{Kind: ExprArray, Type: common.ArrayType(), Args: make([]*Expr, len(items))}
+	common = common.GetBaseType()
+	array := &Expr{Kind: ExprArray, Type: common.GetArrayType(), Args: make([]*Expr, len(items))}
 	for i, item := range items {
 		if array.Args[i] = b.tryCoerce(item, common, builtins.Implicit); array.Args[i] == nil {
 			return nil

@@ -150,7 +150,7 @@ func (b *binder) findTarget(s *scope, name string) int {
 func (b *binder) makeSortKey(expr *Expr, node *pg.SortBy) SortKey {
 	key := SortKey{Expr: b.resolveUnknown(expr)}
 	if !key.Expr.Type.IsComparable() {
-		b.pointAt(expr)
+		b.setErrorPosition(expr)
 		b.fail(sqlstate.Errorf(sqlstate.UndefinedFunction, "could not identify an ordering operator for type %s", expr.Type).
 			WithHint("Use an explicit ordering operator or modify the query."))
 	}
@@ -175,7 +175,7 @@ func (b *binder) bindOrderBy(s *scope, items []*pg.Node) {
 		expr, _ := b.bindTargetReference(s, item.GetSortBy().Node, false)
 		key := b.makeSortKey(expr, item.GetSortBy())
 		if query.From != nil && query.From.Kind == SourceSetOperation && key.Expr.Kind != ExprColumn {
-			b.pointAt(key.Expr)
+			b.setErrorPosition(key.Expr)
 			b.fail(sqlstate.Errorf(sqlstate.FeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause").
 				WithDetail("Only result column names can be used, not expressions or functions.").
 				WithHint("Add the expression/function to every SELECT, or move the UNION into a FROM clause."))
@@ -197,7 +197,7 @@ func (b *binder) bindDistinct(s *scope, items []*pg.Node) {
 		targets := query.listTargetExprs()
 		for _, key := range query.OrderBy {
 			if !slices.ContainsFunc(targets, key.Expr.Equal) {
-				b.pointAt(key.Expr)
+				b.setErrorPosition(key.Expr)
 				b.failf(sqlstate.InvalidColumnReference, "for SELECT DISTINCT, ORDER BY expressions must appear in select list")
 			}
 		}
@@ -216,7 +216,7 @@ func (b *binder) bindDistinct(s *scope, items []*pg.Node) {
 	}
 	for _, key := range query.OrderBy[:min(len(query.OrderBy), len(query.DistinctOn))] {
 		if !slices.ContainsFunc(query.DistinctOn, key.Expr.Equal) {
-			b.pointAt(query.DistinctOn[0])
+			b.setErrorPosition(query.DistinctOn[0])
 			b.failf(sqlstate.InvalidColumnReference, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions")
 		}
 	}
@@ -239,7 +239,7 @@ func (b *binder) bindLimit(s *scope, statement *pg.SelectStmt) {
 // checkVariableFree fails if expr reads a column of the query level of s.
 func (b *binder) checkVariableFree(s *scope, construct string, expr *Expr) {
 	if !expr.collectColumns().isSubsetOf(s.query.outerColumns) {
-		b.pointAt(expr)
+		b.setErrorPosition(expr)
 		b.failf(sqlstate.InvalidColumnReference, "argument of %s must not contain variables", construct)
 	}
 }
@@ -262,7 +262,7 @@ func (b *binder) bindLockingClause(s *scope, clause *pg.LockingClause) {
 		lock.Wait = WaitError
 	}
 	b.LocksRows, b.location = true, 0
-	b.noteVolatility(s, builtins.Volatile)
+	b.recordVolatility(s, builtins.Volatile)
 	b.checkLockable(s.query, name)
 	if len(clause.LockedRels) == 0 {
 		b.lockSource(s.query.From, lock, name)

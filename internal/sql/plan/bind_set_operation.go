@@ -35,7 +35,7 @@ func (b *binder) bindSetOperation(s *scope, statement *pg.SelectStmt, entry *com
 	}
 	if len(left.Targets) != len(right.Targets) {
 		if len(right.Targets) > 0 {
-			b.pointAt(right.Targets[0].Expr)
+			b.setErrorPosition(right.Targets[0].Expr)
 		}
 		b.failf(sqlstate.SyntaxError, "each %s query must have the same number of columns", source.SetOperator)
 	}
@@ -44,7 +44,7 @@ func (b *binder) bindSetOperation(s *scope, statement *pg.SelectStmt, entry *com
 		initialType := exprs[0].Type
 		common := b.unifyTypes(source.SetOperator.String(), exprs)
 		if source.Iteration != 0 && (!initialType.Is(common) || initialType.Typmod != common.Typmod) {
-			b.pointAt(exprs[0])
+			b.setErrorPosition(exprs[0])
 			b.fail(sqlstate.Errorf(sqlstate.DatatypeMismatch,
 				`recursive query "%s" column %d has type %s in non-recursive term but type %s overall`,
 				entry.table.Name, i+1, initialType.FormatName(), common.FormatName()).

@@ -110,7 +110,7 @@ func (b *binder) bindCommonTableReference(s *scope, entry *commonTableEntry) *So
 		b.failf(sqlstate.FeatureNotSupported, `WITH query "%s" does not have a RETURNING clause`, table.Name)
 	}
 	table.referenceCount++
-	s.noteOuterColumns(entry.scope, table.Query.outerColumns)
+	s.recordOuterColumns(entry.scope, table.Query.outerColumns)
 	return &Source{Kind: SourceCommonTable, CommonTable: table, Columns: b.copyTargetRegisters(table, table.Query),
 		outerColumns: table.Query.outerColumns}
 }
@@ -153,7 +153,7 @@ func (b *binder) bindSelfReference(s *scope, entry *commonTableEntry) *Source {
 	b.checkColumnNameCount(entry, entry.initialTerm)
 	entry.iteration = b.newRegister(Column{Name: name})
 	dependencies := newColumnSet(entry.iteration)
-	s.noteOuterColumns(entry.recursionScope, dependencies)
+	s.recordOuterColumns(entry.recursionScope, dependencies)
 	return &Source{Kind: SourceWorkTable, CommonTable: entry.table, Iteration: entry.iteration,
 		Columns: b.copyTargetRegisters(entry.table, entry.initialTerm), outerColumns: dependencies}
 }
@@ -183,7 +183,7 @@ func (b *binder) checkSelfReferenceSite(query *Query, source *Source, isNullable
 		b.failf(sqlstate.InvalidRecursion, `recursive reference to query "%s" must not appear within an outer join`,
 			source.CommonTable.Name)
 	case len(query.Aggregates) > 0:
-		b.pointAt(query.Aggregates[0])
+		b.setErrorPosition(query.Aggregates[0])
 		b.failf(sqlstate.InvalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term")
 	}
 }

@@ -96,8 +96,8 @@ func (b *binder) check(err error) {
 // setLocation positions later errors at a zero-based byte offset, which is -1 if unknown.
 func (b *binder) setLocation(offset int32) { b.location = offset + 1 }
 
-// pointAt positions later errors at the leftmost token of expr.
-func (b *binder) pointAt(expr *Expr) {
+// setErrorPosition positions later errors at the leftmost token of expr.
+func (b *binder) setErrorPosition(expr *Expr) {
 	b.location = expr.location
 	for len(expr.Args) > 0 {
 		if expr = expr.Args[0]; expr.location > 0 && (b.location == 0 || expr.location < b.location) {
@@ -169,8 +169,8 @@ func (b *binder) resolveType(name *pg.TypeName) *types.Type {
 	return resolved
 }
 
-// noteVolatility records a function or an effect of the given volatility in s and the scopes that enclose it.
-func (b *binder) noteVolatility(s *scope, volatility builtins.Volatility) {
+// recordVolatility records a function or an effect of the given volatility in s and the scopes that enclose it.
+func (b *binder) recordVolatility(s *scope, volatility builtins.Volatility) {
 	b.Volatility = max(b.Volatility, volatility)
 	for ; s != nil && volatility == builtins.Volatile; s = s.parent {
 		s.query.isVolatile = true
@@ -204,7 +204,7 @@ func (b *binder) bindUnresolvedStatement(parent *scope, node *pg.Node) *Query {
 		b.ModifiesData = true
 		query := b.bindMutation(parent, node)
 		query.isVolatile = true
-		b.noteVolatility(parent, builtins.Volatile)
+		b.recordVolatility(parent, builtins.Volatile)
 		return query
 	}
 	b.failUnsupported("%s in this context", getNodeName(node))

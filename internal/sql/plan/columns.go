@@ -102,7 +102,7 @@ func (s columnSet) subtract(other columnSet) columnSet {
 	return result
 }
 
-func (s columnSet) all() iter.Seq[ColumnID] {
+func (s columnSet) iterateIDs() iter.Seq[ColumnID] {
 	return func(yield func(ColumnID) bool) {
 		for i, word := range s {
 			for ; word != 0; word &= word - 1 {
@@ -114,4 +114,4 @@ func (s columnSet) all() iter.Seq[ColumnID] {
 	}
 }
 
-func (s columnSet) toSlice() []ColumnID { return slices.Collect(s.all()) }
+func (s columnSet) toSlice() []ColumnID { return slices.Collect(s.iterateIDs()) }

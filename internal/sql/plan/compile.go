@@ -105,7 +105,7 @@ func (b *binder) parseExplainFlag(option *pg.DefElem) bool {
 	if err != nil {
 		b.failf(sqlstate.SyntaxError, "%s requires a Boolean value", option.Defname)
 	}
-	return value.Bool()
+	return value.GetBool()
 }
 
 // BindExpression binds a scalar expression, such as a default, a check or an index key. It does not modify node.

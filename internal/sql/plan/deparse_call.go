@@ -86,8 +86,8 @@ func (d *Deparser) writeSpecialSyntax(e *Expr, syntax string) {
 	d.write(parts[0])
 	for _, part := range parts[1:] {
 		switch arg := e.Args[part[0]-'1']; {
-		case e.Name == "extract" && arg == e.Args[0] && isPlainWord(arg.Value.Text()):
-			d.write(arg.Value.Text())
+		case e.Name == "extract" && arg == e.Args[0] && isPlainWord(arg.Value.GetText()):
+			d.write(arg.Value.GetText())
 		case e.Name == "extract" && arg == e.Args[0]:
 			d.writeConstant(arg, labelNever)
 		case e.Name == "timezone":
@@ -111,7 +111,7 @@ func (d *Deparser) writeFunctionName(function *builtins.Function) {
 		d.write(d.Names.FormatFunction(d.Names.Catalog.GetFunction(function.OID)))
 		return
 	}
-	for extension := range catalog.All[*catalog.Extension](d.Names.Catalog) {
+	for extension := range catalog.IterateObjects[*catalog.Extension](d.Names.Catalog) {
 		if functions, _ := builtins.LookupExtensionFunctions(extension.Name); slices.Contains(functions, function) {
 			d.AddDependency(catalog.Dependency{OID: extension.OID})
 			d.write(d.Names.FormatExtensionMember(extension, function.Name))

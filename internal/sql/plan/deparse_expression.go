@@ -143,7 +143,7 @@ func getTestKeyword(test *Expr) string {
 	case test.Value.IsNull():
 		return "UNKNOWN"
 	default:
-		return strings.ToUpper(strconv.FormatBool(test.Value.Bool()))
+		return strings.ToUpper(strconv.FormatBool(test.Value.GetBool()))
 	}
 }
 
@@ -225,7 +225,7 @@ func (d *Deparser) writeConstant(e *Expr, mode labelMode) {
 	case isNull:
 		d.write("NULL")
 	case e.Type.Is(types.Bool):
-		d.write(strconv.FormatBool(e.Value.Bool()))
+		d.write(strconv.FormatBool(e.Value.GetBool()))
 		needsLabel = false
 	case e.Type.Is(types.Int4) && text[0] != '-',
 		e.Type.Is(types.Numeric) && text[0] >= '0' && text[0] <= '9' && strings.Contains(text, "."):
@@ -241,7 +241,7 @@ func (d *Deparser) writeConstant(e *Expr, mode labelMode) {
 
 func (d *Deparser) getConstantText(e *Expr) (text string, isNull bool) {
 	if e.Kind == ExprCast {
-		if text = e.Args[0].Value.Text(); d.NormalizeLiteral != nil {
+		if text = e.Args[0].Value.GetText(); d.NormalizeLiteral != nil {
 			text = d.NormalizeLiteral(text, e.Type)
 		}
 		return text, e.Args[0].Value.IsNull()
@@ -381,7 +381,7 @@ func (d *Deparser) writeIndirection(e *Expr) {
 	for i, subscript := range e.Args[1:] {
 		isLower, isUpper := e.Kind == ExprSlice && i%2 == 0, e.Kind == ExprSlice && i%2 == 1
 		d.writeIf(!isUpper, "[")
-		if value := subscript.Value.Int(); subscript.Kind != ExprConstant || value != math.MinInt && value != math.MaxInt {
+		if value := subscript.Value.GetInt(); subscript.Kind != ExprConstant || value != math.MinInt && value != math.MaxInt {
 			d.writeExpr(subscript, false)
 		}
 		d.write(map[bool]string{true: ":", false: "]"}[isLower])

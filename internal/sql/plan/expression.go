@@ -170,7 +170,7 @@ func newConjunction(conditions []*Expr) *Expr {
 
 // splitConjunction returns the terms of nested ANDs. A nil or constant true condition has none.
 func splitConjunction(condition *Expr) []*Expr {
-	if condition == nil || condition.Kind == ExprConstant && condition.Value.Bool() {
+	if condition == nil || condition.Kind == ExprConstant && condition.Value.GetBool() {
 		return nil
 	}
 	if condition.Kind != ExprAnd {
@@ -310,7 +310,7 @@ func (e *Expr) hasSameOperation(other *Expr) bool {
 	if e.Call != nil && (e.Call.Function.OID != other.Call.Function.OID || !e.hasSameName(other)) {
 		return false
 	}
-	return e.Type.GetCatalogOID() == other.Type.GetCatalogOID() && e.Type.Typmod == other.Type.Typmod && types.Identical(e.Value, other.Value)
+	return e.Type.GetCatalogOID() == other.Type.GetCatalogOID() && e.Type.Typmod == other.Type.Typmod && types.AreIdentical(e.Value, other.Value)
 }
 
 // hasSameName reports whether two calls have the same name and the same clauses.

@@ -140,7 +140,7 @@ func (m *mutationBinder) bindInbound() {
 // canChangeReferencedKey reports whether an update that assigns positions can change a column of a unique index,
 // which is all that a foreign key can reference.
 func (m *mutationBinder) canChangeReferencedKey(positions []int) bool {
-	for index := range m.table.AllIndexes() {
+	for index := range m.table.IterateIndexes() {
 		for _, position := range findPositions(m.table, index.GetKeyColumnIDs()) {
 			if index.Unique && position >= 0 && (slices.Contains(positions, position) || m.table.Columns[position].Generated != "") {
 				return true

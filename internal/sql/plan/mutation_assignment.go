@@ -35,7 +35,7 @@ func (m *mutationBinder) assignToColumn(position int, value *Expr) *Expr {
 func (m *mutationBinder) assignValue(format, name string, target *types.Type, value *Expr) *Expr {
 	result := m.tryAssign(value, target)
 	if result == nil {
-		m.pointAt(value)
+		m.setErrorPosition(value)
 		m.fail(sqlstate.Errorf(sqlstate.DatatypeMismatch, format, name, target, value.Type).
 			WithHint("You will need to rewrite or cast the expression."))
 	}

@@ -37,7 +37,7 @@ func (m *mutationBinder) bindConflictAction(clause *pg.OnConflictClause) *Confli
 
 // inferArbiters returns the unique indexes that clause selects, which are all of them if it is nil.
 func (m *mutationBinder) inferArbiters(clause *pg.InferClause) []*catalog.Index {
-	arbiters := slices.DeleteFunc(slices.Collect(m.table.AllIndexes()), func(index *catalog.Index) bool { return !index.Unique && !index.IsCheckedLater() })
+	arbiters := slices.DeleteFunc(slices.Collect(m.table.IterateIndexes()), func(index *catalog.Index) bool { return !index.Unique && !index.IsCheckedLater() })
 	if clause == nil {
 		return arbiters
 	}
@@ -118,7 +118,7 @@ func listNormalizedTerms(condition *Expr) []*Expr {
 			continue
 		}
 		if constant := term.Args[1]; constant.Kind == ExprConstant && constant.Type.Is(types.Bool) && !constant.Value.IsNull() {
-			if terms[i] = term.Args[0]; !constant.Value.Bool() {
+			if terms[i] = term.Args[0]; !constant.Value.GetBool() {
 				terms[i] = newBoolean(ExprNot, term.Args[0])
 			}
 		}

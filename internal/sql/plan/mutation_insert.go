@@ -103,7 +103,7 @@ func (m *mutationBinder) assignRow(columns *insertColumns, values []*Expr) {
 	m.fillImplicitColumns(columns, len(values))
 	if count := len(columns.positions); len(values) > count {
 		if m.location = 0; values[count] != nil {
-			m.pointAt(values[count])
+			m.setErrorPosition(values[count])
 		}
 		m.failf(sqlstate.SyntaxError, "INSERT has more expressions than target columns")
 	}
@@ -153,7 +153,7 @@ func (m *mutationBinder) bindInsertValues(node *Insert, columns *insertColumns, 
 		rows[i] = m.bindValueList(s, list.GetList().Items)
 		if len(rows[i]) != len(rows[0]) {
 			if m.location = 0; len(rows[i]) > 0 && rows[i][0] != nil {
-				m.pointAt(rows[i][0])
+				m.setErrorPosition(rows[i][0])
 			}
 			m.failf(sqlstate.SyntaxError, "VALUES lists must all be the same length")
 		}
@@ -204,7 +204,7 @@ func (m *mutationBinder) bindInsertQuery(node *Insert, columns *insertColumns, s
 	}
 	values := m.newColumnExprs(query.ListTargetColumns())
 	for i, value := range values {
-		m.pointAt(query.Targets[i].Expr)
+		m.setErrorPosition(query.Targets[i].Expr)
 		value.location = m.location
 	}
 	m.assignRow(columns, values)

@@ -70,7 +70,7 @@ func NewReference(schema *catalog.Catalog, child *catalog.Table, foreignKey *cat
 		}
 	}
 	reference.ChildDecoder = table.NewDecoder(child, slots)
-	for index := range child.AllIndexes() {
+	for index := range child.IterateIndexes() {
 		path := newKeyPath(index, searchableColumns)
 		if index.IsStored() && index.Predicate == "" && len(path.Ordinals) > len(reference.ChildPath.Ordinals) {
 			reference.ChildPath = path
@@ -82,7 +82,7 @@ func NewReference(schema *catalog.Catalog, child *catalog.Table, foreignKey *cat
 func (r *Reference) addCasts(childType, parentType *types.Type) error {
 	toParent, hasParentCast := builtins.Cast{}, true
 	if childType.Family != parentType.Family {
-		toParent, hasParentCast = builtins.FindCast(childType, parentType.Base(), builtins.Assignment)
+		toParent, hasParentCast = builtins.FindCast(childType, parentType.GetBaseType(), builtins.Assignment)
 	}
 	toChild, hasChildCast := builtins.FindCast(parentType, childType, builtins.Assignment)
 	if !hasParentCast || !hasChildCast {

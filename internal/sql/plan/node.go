@@ -310,8 +310,8 @@ type Window struct {
 	Columns     []ColumnID
 }
 
-// OnlyNumbersRows reports whether every call is row_number, which needs no later row.
-func (n *Window) OnlyNumbersRows() bool {
+// IsRowNumberOnly reports whether every call is row_number, which needs no later row.
+func (n *Window) IsRowNumberOnly() bool {
 	return !slices.ContainsFunc(n.Calls, func(call *Expr) bool { return call.Name != "row_number" })
 }
 

@@ -123,7 +123,7 @@ func (q *queryPlanner) addAggregate(having []*Expr) {
 	if q.node = aggregate; len(q.sortedBy) > 0 {
 		aggregate.RunKey = q.sortedBy[0].Expr
 	} else {
-		q.block(memoryRowCost)
+		q.addBlockingCost(memoryRowCost)
 	}
 	switch {
 	case query.GroupingSets != nil:

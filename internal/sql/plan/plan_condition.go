@@ -72,7 +72,7 @@ func normalizeCondition(condition *Expr) *Expr {
 }
 
 func testBoolean(expr *Expr, expected types.Datum) *Expr {
-	if expected.Bool() {
+	if expected.GetBool() {
 		return expr
 	}
 	return newBoolean(ExprNot, expr)

@@ -73,8 +73,8 @@ func (p path) estimateCost(r request, startCount float64) float64 {
 	return p.setupCost + startCount*(p.startupCost+runCost)
 }
 
-// block accounts for an operator that consumes all of p, at rowCost per row, before it yields a row.
-func (p *path) block(rowCost float64) {
+// addBlockingCost accounts for an operator that consumes all of p, at rowCost per row, before it yields a row.
+func (p *path) addBlockingCost(rowCost float64) {
 	p.startupCost += p.runCost + p.rowCount*rowCost
 	p.runCost = 0
 }

@@ -51,8 +51,8 @@ func (m *indexMatcher) isBound(value *Expr) bool {
 	return !value.collectColumns().intersects(m.outputs) && !value.isVolatile()
 }
 
-// orient returns the comparison of key with a value that condition makes, or NotComparison.
-func (m *indexMatcher) orient(condition, key *Expr, isKey func(a, b *Expr) bool) (builtins.Comparison, *Expr) {
+// orientComparison returns the comparison of key with a value that condition makes, or NotComparison.
+func (m *indexMatcher) orientComparison(condition, key *Expr, isKey func(a, b *Expr) bool) (builtins.Comparison, *Expr) {
 	if condition.Kind != ExprOperator || condition.Call.Function.Comparison == builtins.NotComparison {
 		return builtins.NotComparison, nil
 	}
@@ -82,7 +82,7 @@ func commute(comparison builtins.Comparison) builtins.Comparison {
 
 // findValue returns the only value that condition allows for key, or nil.
 func (m *indexMatcher) findValue(condition, key *Expr) *Expr {
-	if comparison, value := m.orient(condition, key, isSameKey); comparison == builtins.Equal &&
+	if comparison, value := m.orientComparison(condition, key, isSameKey); comparison == builtins.Equal &&
 		value.Type.Family == key.Type.Family {
 		return value
 	}
@@ -112,7 +112,7 @@ func (m *indexMatcher) matchEquality(key *Expr) bool {
 			return accept(filter, match, true, lowCardinalitySelectivity)
 		}
 		// One array per scan keeps the number of spans linear in the input.
-		if m.hasArray || key.Type.ArrayType() == nil {
+		if m.hasArray || key.Type.GetArrayType() == nil {
 			continue
 		}
 		if array, isExact := m.findArray(filter, key); array != nil {
@@ -133,7 +133,7 @@ func (m *indexMatcher) findArray(condition, key *Expr) (array *Expr, isExact boo
 			return array, true
 		}
 	case ExprOr:
-		array = &Expr{Kind: ExprArray, Type: key.Type.ArrayType()}
+		array = &Expr{Kind: ExprArray, Type: key.Type.GetArrayType()}
 		for _, branch := range condition.Args {
 			terms := splitConjunction(branch)
 			index := slices.IndexFunc(terms, func(term *Expr) bool { return m.findValue(term, key) != nil })
@@ -159,7 +159,7 @@ func (m *indexMatcher) convertInSubquery(condition, key *Expr) *Expr {
 	if !isSameKey(left, key) || right.StripRelabeling().Kind != ExprColumn {
 		return nil
 	}
-	array := &Expr{Kind: ExprSubquery, Type: key.Type.ArrayType(),
+	array := &Expr{Kind: ExprSubquery, Type: key.Type.GetArrayType(),
 		Subquery: &Subquery{Kind: SubqueryArray, Query: subquery.Query, Dependencies: subquery.Dependencies}}
 	if !m.isBound(array) {
 		return nil
@@ -175,7 +175,7 @@ func (m *indexMatcher) matchRange(position int) {
 		}
 	}
 	for _, filter := range m.filters {
-		comparison, value := m.orient(filter, key, isSameKey)
+		comparison, value := m.orientComparison(filter, key, isSameKey)
 		if value != nil && value.Type.Family == key.Type.Family {
 			if m.setBound(comparison, value) {
 				m.use(filter, true, rangeSelectivity)
@@ -207,7 +207,7 @@ func (m *indexMatcher) isPrefixMatch(filter, key *Expr) bool {
 		return false
 	}
 	pattern := filter.Args[1].StripRelabeling()
-	return pattern.Kind == ExprConstant && builtins.ExtractLikePrefix(pattern.Value.Text()) != ""
+	return pattern.Kind == ExprConstant && builtins.ExtractLikePrefix(pattern.Value.GetText()) != ""
 }
 
 // setBound sets the end of the range that comparison limits, and reports whether that end was still open.
@@ -236,7 +236,7 @@ func (m *indexMatcher) matchRowComparison(filter *Expr, position int) {
 		if position+i == len(definitions) || definitions[position+i].Descending != definitions[position].Descending {
 			break
 		}
-		pairComparison, value := m.orient(pair, m.index.keys[position+i], isSameKey)
+		pairComparison, value := m.orientComparison(pair, m.index.keys[position+i], isSameKey)
 		if value == nil || i > 0 && pairComparison != comparison {
 			break
 		}
@@ -255,7 +255,7 @@ func (m *indexMatcher) matchRowComparison(filter *Expr, position int) {
 // matchTemporalRange bounds a date or timestamp key that filter compares with another temporal type. Converting the
 // value depends on the time zone and is not monotonic across a transition, so the bound is one day wider.
 func (m *indexMatcher) matchTemporalRange(filter, key *Expr) {
-	comparison, value := m.orient(filter, key, func(operand, key *Expr) bool {
+	comparison, value := m.orientComparison(filter, key, func(operand, key *Expr) bool {
 		return operand.Equal(key) || operand.Kind == ExprCast && !operand.Explicit && operand.Args[0].Equal(key)
 	})
 	if value == nil || !isTemporal(value.Type) {
@@ -263,7 +263,7 @@ func (m *indexMatcher) matchTemporalRange(filter, key *Expr) {
 	}
 	widen := func(operator string) *Expr {
 		day := m.coerce(NewConstant(types.NewText("1 day"), types.Unknown), types.Interval)
-		return m.castExplicitly(m.makeOperator(operator, m.castExplicitly(value, key.Type.Base()), day), key.Type.Base())
+		return m.castExplicitly(m.makeOperator(operator, m.castExplicitly(value, key.Type.GetBaseType()), day), key.Type.GetBaseType())
 	}
 	isLower := comparison == builtins.Greater || comparison == builtins.GreaterOrEqual || comparison == builtins.Equal
 	isUpper := comparison == builtins.Less || comparison == builtins.LessOrEqual || comparison == builtins.Equal

@@ -411,7 +411,7 @@ func (j *joinPlanner) planBuffered(item *joinItem, r request, streamed path) pat
 	lookup := &HashLookup{Input: input.node, Dependencies: item.source.collectOuterColumns().toSlice()}
 	var others []*Expr
 	lookup.Keys, lookup.Probes, others = splitEqualities(correlated, item.outputs)
-	input.block(bufferedRowCost)
+	input.addBlockingCost(bufferedRowCost)
 	result := path{node: lookup, rowCount: input.rowCount, setupCost: input.setupCost + input.startupCost,
 		isOrdered: input.isOrdered}
 	for _, key := range lookup.Keys {

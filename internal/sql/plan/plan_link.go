@@ -84,7 +84,7 @@ func findFirstScan(node Node, limit *Limit) (*Scan, *Limit) {
 		}
 		return findFirstScan(n.Input, limit)
 	case *Window:
-		if !n.OnlyNumbersRows() {
+		if !n.IsRowNumberOnly() {
 			limit = nil
 		}
 		return findFirstScan(n.Input, limit)

@@ -210,7 +210,7 @@ func estimateCount(count *Expr) float64 {
 	}
 	if count = count.StripRelabeling(); count.Kind == ExprConstant && count.Type.Family == types.FamilyInt &&
 		!count.Value.IsNull() {
-		return max(float64(count.Value.Int()), 0)
+		return max(float64(count.Value.GetInt()), 0)
 	}
 	return assumedRowLimit
 }
@@ -338,7 +338,7 @@ func (q *queryPlanner) addSort(order []SortKey, resolve func(*Expr) *Expr, isBou
 	q.node = &Sort{Input: q.node, Keys: mapSortKeys(order, resolve), Bounded: isBounded,
 		IsPresorted: isBounded && q.isSortedBy(order[:1])}
 	q.sortedBy = order
-	q.block(sortedRowCost)
+	q.addBlockingCost(sortedRowCost)
 }
 
 func (q *Query) skipsLockedRows() bool {

@@ -124,7 +124,7 @@ func joinByRightHash(kind JoinKind, build, probe path, conditions []*Expr, build
 	keys, probes, others := splitEqualities(conditions, buildOutputs)
 	join := &HashRightJoin{Kind: kind, Build: build.node, Probe: probe.node, Keys: keys, Probes: probes,
 		Condition: newFilterCondition(others)}
-	build.block(bufferedRowCost)
+	build.addBlockingCost(bufferedRowCost)
 	return path{node: join, setupCost: build.setupCost + probe.setupCost,
 		startupCost: build.startupCost + probe.startupCost, runCost: probe.runCost + probe.rowCount*memoryRowCost}
 }

@@ -82,8 +82,8 @@ func (s *scope) withRelations(relations, hidden []*relation) *scope {
 	return &result
 }
 
-// noteOuterColumns records that s reads columns which the query of the enclosing scope owner writes.
-func (s *scope) noteOuterColumns(owner *scope, columns columnSet) {
+// recordOuterColumns records that s reads columns which the query of the enclosing scope owner writes.
+func (s *scope) recordOuterColumns(owner *scope, columns columnSet) {
 	for ; s.query != owner.query; s = s.parent {
 		s.query.outerColumns.addSet(columns)
 	}
@@ -217,7 +217,7 @@ func (b *binder) findLocalColumn(s *scope, name string) *Expr {
 // useColumn records that s references column, which is visible in owner, and returns it with the current location.
 func (b *binder) useColumn(s, owner *scope, column *Expr) *Expr {
 	if s.query != owner.query {
-		s.noteOuterColumns(owner, column.collectColumns())
+		s.recordOuterColumns(owner, column.collectColumns())
 	}
 	located := *column
 	located.location = b.location

@@ -181,10 +181,10 @@ func (p *bodyParser) parseCopiedType(names, terminators []string) *types.Type {
 		return resolved
 	}
 	p.readText(terminators...)
-	if resolved.ArrayType() == nil {
+	if resolved.GetArrayType() == nil {
 		p.failf(sqlstate.UndefinedObject, "could not find array type for data type %s", resolved)
 	}
-	return resolved.ArrayType()
+	return resolved.GetArrayType()
 }
 
 func (p *bodyParser) resolveValueType(names []string) *types.Type {

@@ -220,7 +220,7 @@ func (f *frame) visitBufferedRows(planned *query, parameters []types.Datum, visi
 	size := 0
 	defer func() { f.environment.Meter.Shrink(size) }()
 	_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) {
-		rowSize := types.DatumSize + types.RowMemorySize(row)
+		rowSize := types.DatumSize + types.GetRowMemorySize(row)
 		if err := f.environment.Meter.Grow(rowSize); err != nil {
 			return false, err
 		}
@@ -249,7 +249,7 @@ func (p *bodyParser) parseIntegerRange(counterName string, first *fragment, isRe
 			if value.IsNull() {
 				return sqlstate.Errorf(sqlstate.NullValueNotAllowed, "%s of FOR loop cannot be null", [...]string{"lower bound", "upper bound", "BY value"}[i])
 			}
-			values[i] = value.Int()
+			values[i] = value.GetInt()
 		}
 		counter, last, step := values[0], values[1], values[2]
 		if step <= 0 {
@@ -294,9 +294,9 @@ func (p *bodyParser) parseForeachHeader() iterator {
 		case valueType.Element == nil:
 			return sqlstate.Errorf(sqlstate.DatatypeMismatch, "FOREACH expression must yield an array, not type %s", valueType)
 		}
-		items, itemType := value.Array().Elements, valueType.Element
+		items, itemType := value.GetArray().Elements, valueType.Element
 		if isSliced {
-			if items, err = splitArray(value.Array(), sliceDimensionCount); err != nil {
+			if items, err = splitArray(value.GetArray(), sliceDimensionCount); err != nil {
 				return err
 			}
 			itemType = valueType
@@ -340,5 +340,5 @@ func (f *frame) assignItem(targets []*target, item types.Datum, itemType *types.
 	case item.IsNull():
 		return f.assignRow(targets, nil, itemType)
 	}
-	return f.assignRow(targets, item.Record().Values, item.Record().Type)
+	return f.assignRow(targets, item.GetRecord().Values, item.GetRecord().Type)
 }

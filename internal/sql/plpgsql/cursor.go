@@ -113,7 +113,7 @@ func (f *frame) openCursor(slot int, open rowSource) error {
 	if err != nil {
 		return err
 	}
-	name, err := f.runtime.host.OpenCursor(f.values[slot].Text(), planned.Columns, func(addRow func([]types.Datum) error) error {
+	name, err := f.runtime.host.OpenCursor(f.values[slot].GetText(), planned.Columns, func(addRow func([]types.Datum) error) error {
 		_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) { return true, addRow(row) })
 		return err
 	})
@@ -127,7 +127,7 @@ func (f *frame) getCursorName(slot int) (string, error) {
 	if f.values[slot].IsNull() {
 		return "", sqlstate.Errorf(sqlstate.NullValueNotAllowed, `cursor variable "%s" is null`, f.program.variables[slot].name)
 	}
-	return f.values[slot].Text(), nil
+	return f.values[slot].GetText(), nil
 }
 
 func (p *bodyParser) parseClose() action {
@@ -216,7 +216,7 @@ func (f *frame) moveCursor(slot int, motion cursorMotion, targets []*target) (in
 		if count.IsNull() {
 			return 0, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "relative or absolute cursor position is null")
 		}
-		request.HowMany = count.Int()
+		request.HowMany = count.GetInt()
 	}
 	reached, err := f.runtime.host.MoveCursor(request)
 	if err != nil || targets == nil {

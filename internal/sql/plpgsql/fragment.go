@@ -269,7 +269,7 @@ func (f *frame) isTrue(condition *fragment) (bool, error) {
 		return true, nil
 	}
 	value, err := f.evaluateAs(condition, types.Bool)
-	return err == nil && value.Bool(), err
+	return err == nil && value.GetBool(), err
 }
 
 // evaluateText returns the text output of expression.

@@ -159,7 +159,7 @@ func (f *frame) getType(slot int) *types.Type {
 // getActualType returns the type that a record carries, and staticType for any other value.
 func getActualType(value types.Datum, staticType *types.Type) *types.Type {
 	if staticType.Family == types.FamilyRecord && !value.IsNull() {
-		return value.Record().Type
+		return value.GetRecord().Type
 	}
 	return staticType
 }
@@ -169,7 +169,7 @@ func (f *frame) setVariable(slot int, value types.Datum) error {
 	if declared := &f.program.variables[slot]; declared.isNotNull && value.IsNull() {
 		return sqlstate.Errorf(sqlstate.NullValueNotAllowed, `null value cannot be assigned to variable "%s" declared NOT NULL`, declared.name)
 	}
-	size := value.MemorySize() - types.DatumSize
+	size := value.GetMemorySize() - types.DatumSize
 	if size > 0 || f.sizes[slot] > 0 {
 		if err := f.charge(size - f.sizes[slot]); err != nil {
 			return err
@@ -265,7 +265,7 @@ func (f *frame) replaceField(destination *target, fields []string, container typ
 	}
 	values := make([]types.Datum, len(rowType.Fields))
 	if !container.IsNull() {
-		copy(values, container.Record().Values)
+		copy(values, container.GetRecord().Values)
 	}
 	values[index], err = f.replacePart(destination, fields[1:], values[index], rowType.Fields[index].Type, value, valueType)
 	return types.NewRecord(rowType, values), err
@@ -325,7 +325,7 @@ func (f *frame) convertValue(value types.Datum, source, target *types.Type) (typ
 
 // convertRecord converts by position. It drops surplus fields, and sets missing ones to NULL.
 func (f *frame) convertRecord(value types.Datum, target *types.Type) (_ types.Datum, err error) {
-	record := value.Record()
+	record := value.GetRecord()
 	if record.Type == target || target == types.AnyRecord {
 		return value, nil
 	}

@@ -70,7 +70,7 @@ func resolveParameterType(call *builtins.Call, parameter catalog.Parameter, inpu
 	case !parameter.Mode.IsInput() || argument < 0:
 		return parameter.Type
 	case parameter.Mode == catalog.ModeVariadic && call.ArgumentTypes[argument].Element == nil:
-		return call.ArgumentTypes[argument].ArrayType()
+		return call.ArgumentTypes[argument].GetArrayType()
 	default:
 		return call.ArgumentTypes[argument]
 	}

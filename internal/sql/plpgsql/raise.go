@@ -182,6 +182,6 @@ func (p *bodyParser) parseAssert() action {
 				return jump{}, err
 			}
 		}
-		return jump{}, sqlstate.Errorf(sqlstate.AssertFailure, "%s", cmp.Or(text.Text(), "assertion failed"))
+		return jump{}, sqlstate.Errorf(sqlstate.AssertFailure, "%s", cmp.Or(text.GetText(), "assertion failed"))
 	}
 }

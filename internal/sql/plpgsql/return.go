@@ -78,7 +78,7 @@ func (f *frame) evaluateResult(expression *fragment) (types.Datum, error) {
 	if valueType.Family != types.FamilyRecord {
 		return types.Null, sqlstate.Errorf(sqlstate.DatatypeMismatch, "cannot return non-composite value from function returning composite type")
 	}
-	if rowType := value.Record().Type; rowType != resultType && resultType != types.AnyRecord {
+	if rowType := value.GetRecord().Type; rowType != resultType && resultType != types.AnyRecord {
 		message := "returned record type does not match expected record type"
 		if f.program.isTrigger() {
 			message = "returned row structure does not match the structure of the triggering table"
@@ -136,7 +136,7 @@ func (p *bodyParser) parseSetReturn() action {
 
 func (f *frame) addResult(value types.Datum) error {
 	f.resultSet = append(f.resultSet, value)
-	return f.charge(value.MemorySize())
+	return f.charge(value.GetMemorySize())
 }
 
 // listResultFields returns the columns that a query must have to yield the routine's results, or nil if any will do.

@@ -155,7 +155,7 @@ func (r *Runtime) CallTrigger(environment *exec.Environment, call exec.TriggerCa
 	if err != nil || f.result.IsNull() {
 		return nil, err
 	}
-	return f.result.Record().Values, nil
+	return f.result.GetRecord().Values, nil
 }
 
 // GetTriggerDepth implements exec.TriggerRunner.

@@ -222,7 +222,7 @@ func (f *frame) planDynamic(call dynamicCall, node *pg.Node) (*query, error) {
 		options.ResolveVariable = func(names []string) (plan.Variable, bool) {
 			name, isTable := strings.CutPrefix(names[0], plan.TransitionTablePrefix)
 			if i := slices.Index(f.program.transitionNames[:], name); isTable && i >= 0 {
-				return plan.Variable{Index: len(call.parameterTypes) + i, Type: f.program.resultType.ArrayType(), NameCount: 1}, true
+				return plan.Variable{Index: len(call.parameterTypes) + i, Type: f.program.resultType.GetArrayType(), NameCount: 1}, true
 			}
 			return plan.Variable{}, false
 		}

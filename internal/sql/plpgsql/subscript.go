@@ -50,7 +50,7 @@ func getSubscriptedType(containerType *types.Type, isSlice bool) (*types.Type, e
 	case containerType.Element == nil:
 		return nil, sqlstate.Errorf(sqlstate.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", containerType)
 	case isSlice:
-		return containerType.Element.ArrayType(), nil
+		return containerType.Element.GetArrayType(), nil
 	}
 	return containerType.Element, nil
 }
@@ -81,11 +81,11 @@ func (f *frame) replaceSubscripted(destination *target, container types.Datum, c
 	case err != nil:
 		return types.Null, err
 	case !destination.isSlice:
-		return container.Array().WithElement(indexes, value)
+		return container.GetArray().WithElement(indexes, value)
 	case value.IsNull():
 		return container, nil
 	}
-	return container.Array().WithSlice(indexes, value.Array())
+	return container.GetArray().WithSlice(indexes, value.GetArray())
 }
 
 // evaluateArraySubscripts returns one index for each subscript, or its two bounds if destination is a slice.
@@ -99,7 +99,7 @@ func (f *frame) evaluateArraySubscripts(destination *target) (indexes []int, err
 			err = sqlstate.Errorf(sqlstate.NullValueNotAllowed, "array subscript in assignment must not be null")
 		}
 		if err == nil {
-			indexes = append(indexes, int(value.Int()))
+			indexes = append(indexes, int(value.GetInt()))
 		}
 	}
 	for _, current := range destination.subscripts {
@@ -117,7 +117,7 @@ func getArrayElement(array types.Datum, indexes []int) types.Datum {
 	if array.IsNull() {
 		return types.Null
 	}
-	return array.Array().GetElement(indexes)
+	return array.GetArray().GetElement(indexes)
 }
 
 // replaceJSONPart returns document with value at the path of subscripts. A NULL document starts as an empty array if

@@ -27,7 +27,7 @@ func (p *bodyParser) declareTriggerVariables() {
 	compiled := p.program
 	for i, name := range compiled.transitionNames {
 		if name != "" {
-			compiled.transitionSlots[i] = p.declare(variable{name: plan.TransitionTablePrefix + name, declaredType: compiled.resultType.ArrayType()})
+			compiled.transitionSlots[i] = p.declare(variable{name: plan.TransitionTablePrefix + name, declaredType: compiled.resultType.GetArrayType()})
 		}
 	}
 	compiled.triggerSlot = p.declare(variable{name: "new", declaredType: compiled.resultType})

@@ -58,7 +58,7 @@ func NewIndexEncoder(definition *catalog.Table, index *catalog.Index, compile Co
 // index omits the row.
 func (e *IndexEncoder) GetKeyValues(row []types.Datum) (values []types.Datum, isIndexed bool, err error) {
 	if e.predicate != nil {
-		if result, err := e.predicate(row); err != nil || !result.Bool() {
+		if result, err := e.predicate(row); err != nil || !result.GetBool() {
 			return nil, false, err
 		}
 	}
@@ -103,7 +103,7 @@ func (e *IndexEncoder) encodeEntryKey(key, rowKey []byte, row []types.Datum) ([]
 // isUnaffected reports whether two rows certainly have equal key values, without evaluating an expression.
 func (e *IndexEncoder) isUnaffected(oldRow, newRow []types.Datum) bool {
 	for _, source := range e.sources {
-		if source.expression != nil || !types.Identical(oldRow[source.position], newRow[source.position]) {
+		if source.expression != nil || !types.AreIdentical(oldRow[source.position], newRow[source.position]) {
 			return false
 		}
 	}

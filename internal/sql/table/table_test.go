@@ -26,11 +26,11 @@ func TestRowSurvivesAddedAndDroppedColumns(t *testing.T) {
 
 	oldValue := table.AppendRow(nil, before, []types.Datum{types.Null, types.NewText("gone"), types.NewText("wide")})
 	require.NoError(t, table.NewRowDecoder(after).Decode(oldValue, row))
-	require.True(t, slices.EqualFunc([]types.Datum{types.Null, types.NewText("wide"), types.NewInt(7)}, row, types.Identical))
+	require.True(t, slices.EqualFunc([]types.Datum{types.Null, types.NewText("wide"), types.NewInt(7)}, row, types.AreIdentical))
 
 	newValue := table.AppendRow(nil, after, []types.Datum{types.NewInt(1), types.Null, types.Null})
 	require.NoError(t, table.NewDecoder(after, []int{2, -1, 0}).Decode(newValue, row))
-	require.True(t, slices.EqualFunc([]types.Datum{types.Null, types.NewText("wide"), types.NewInt(1)}, row, types.Identical))
+	require.True(t, slices.EqualFunc([]types.Datum{types.Null, types.NewText("wide"), types.NewInt(1)}, row, types.AreIdentical))
 }
 
 func TestDecodeRejectsUnknownFormat(t *testing.T) {
@@ -48,8 +48,8 @@ func TestRangeSpanHoldsExactlyTheValuesInRange(t *testing.T) {
 		upper := table.Bound{Value: values.Draw(t, "upper"), Inclusive: rapid.Bool().Draw(t, "upperInclusive")}
 		value := values.Draw(t, "value")
 		expected := !value.IsNull() &&
-			(lower.Value.IsNull() || value.Int() > lower.Value.Int() || lower.Inclusive && value.Int() == lower.Value.Int()) &&
-			(upper.Value.IsNull() || value.Int() < upper.Value.Int() || upper.Inclusive && value.Int() == upper.Value.Int())
+			(lower.Value.IsNull() || value.GetInt() > lower.Value.GetInt() || lower.Inclusive && value.GetInt() == lower.Value.GetInt()) &&
+			(upper.Value.IsNull() || value.GetInt() < upper.Value.GetInt() || upper.Inclusive && value.GetInt() == upper.Value.GetInt())
 		key := append(table.AppendKeyValue([]byte{8}, column, value), "row key"...)
 		require.Equal(t, expected, table.MakeRangeSpan([]byte{8}, column, lower, upper).Contains(key))
 	})

@@ -213,7 +213,7 @@ func StackArrays(arrays []Datum) (Datum, error) {
 	for i, item := range arrays {
 		var dimensions []Dimension
 		if !item.IsNull() {
-			dimensions = item.Array().Dimensions
+			dimensions = item.GetArray().Dimensions
 		}
 		if i > 0 && !slices.Equal(inner, dimensions) {
 			return Null, sqlstate.Errorf(sqlstate.ArraySubscriptError,
@@ -231,7 +231,7 @@ func StackArrays(arrays []Datum) (Datum, error) {
 	}
 	elements := make([]Datum, 0, count)
 	for _, item := range arrays {
-		elements = append(elements, item.Array().Elements...)
+		elements = append(elements, item.GetArray().Elements...)
 	}
 	return NewShapedArray(elements, dimensions), nil
 }

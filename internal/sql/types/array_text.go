@@ -25,7 +25,7 @@ func (t *Type) appendArray(settings *Settings, output []byte, array *Array) []by
 			if i > 0 {
 				output = append(output, ' ')
 			}
-			output = strconv.AppendInt(output, element.Int(), 10)
+			output = strconv.AppendInt(output, element.GetInt(), 10)
 		}
 		return output
 	}
@@ -103,7 +103,7 @@ func (t *Type) parseArray(settings *Settings, text string) (Datum, error) {
 		if err != nil {
 			return Null, err
 		}
-		return NewVector(vector.Array().Elements), nil
+		return NewVector(vector.GetArray().Elements), nil
 	}
 	p := arrayParser{settings: settings, elementType: t.Element, text: text, rest: text}
 	bounds, err := p.parseBounds()
@@ -226,7 +226,7 @@ func (p *arrayParser) parseItem(depth int) error {
 		element, err = p.elementType.ParseText(p.settings, text)
 	}
 	p.elements = append(p.elements, element)
-	if p.memorySize += element.MemorySize(); p.memorySize > maxInputArraySize {
+	if p.memorySize += element.GetMemorySize(); p.memorySize > maxInputArraySize {
 		return newArraySizeError()
 	}
 	return err

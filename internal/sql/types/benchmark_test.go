@@ -35,8 +35,8 @@ func BenchmarkMultiplyAdd(b *testing.B) {
 	price, quantity := NewNumeric(decimal.New(1999, 2)), NewNumeric(decimal.New(3, 0))
 	sum := NewNumeric(decimal.Decimal{})
 	for b.Loop() {
-		product, _ := decimal.Multiply(price.Numeric(), quantity.Numeric())
-		total, _ := decimal.Add(sum.Numeric(), product)
+		product, _ := decimal.Multiply(price.GetNumeric(), quantity.GetNumeric())
+		total, _ := decimal.Add(sum.GetNumeric(), product)
 		sum = NewNumeric(total)
 	}
 }

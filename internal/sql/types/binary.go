@@ -24,46 +24,46 @@ func appendInt32[T ~int | ~int32 | ~int64 | ~uint32](output []byte, value T) []b
 func (t *Type) AppendBinary(output []byte, d Datum) []byte {
 	switch t.Family {
 	case FamilyFloat:
-		if math.IsNaN(d.Float()) {
+		if math.IsNaN(d.GetFloat()) {
 			d.word = canonicalNaN
 		}
 		if t.Is(Float4) {
-			return appendInt32(output, math.Float32bits(float32(d.Float())))
+			return appendInt32(output, math.Float32bits(float32(d.GetFloat())))
 		}
 		fallthrough
 	case FamilyBool, FamilyInt, FamilyOID, FamilyDate, FamilyTime, FamilyTimestamp, FamilyTimestampTZ:
 		return fields.AppendBigEndian(output, d.word, int(t.Length))
 	case FamilyNumeric:
-		return d.Numeric().AppendBinary(output)
+		return d.GetNumeric().AppendBinary(output)
 	case FamilyChar:
-		return append(output, (d.Text() + "\x00")[0])
+		return append(output, (d.GetText() + "\x00")[0])
 	case FamilyTimeTZ:
 		return appendInt32(fields.AppendBigEndian(output, d.word, 8), -d.getExtra())
 	case FamilyInterval:
-		interval := d.Interval()
+		interval := d.GetInterval()
 		output = fields.AppendBigEndian(output, uint64(interval.Microseconds), 8)
 		return appendInt32(appendInt32(output, interval.Days), interval.Months)
 	case FamilyJSONB, FamilyJSONPath:
 		return t.AppendText(nil, append(output, jsonbWireVersion), d)
 	case FamilyNetwork:
-		return t.appendBinaryNetwork(output, d.Network())
+		return t.appendBinaryNetwork(output, d.GetNetwork())
 	case FamilyBitString:
-		return appendBinaryBitString(output, d.Text())
+		return appendBinaryBitString(output, d.GetText())
 	case FamilyEnum:
 		return append(output, t.getLabel(d)...)
 	case FamilyRange:
 		return t.appendBinaryRange(output, t.GetRange(d))
 	case FamilyArray:
-		return t.appendBinaryArray(output, d.Array())
+		return t.appendBinaryArray(output, d.GetArray())
 	case FamilyRecord:
-		record := d.Record()
+		record := d.GetRecord()
 		output = appendInt32(output, len(record.Values))
 		for i, field := range record.Type.Fields {
 			output = field.Type.appendBinaryItem(appendInt32(output, field.Type.OID), record.Values[i])
 		}
 		return output
 	}
-	return append(output, d.Text()...)
+	return append(output, d.GetText()...)
 }
 
 // appendBinaryItem appends an element or field with its length, which is -1 for NULL.
@@ -245,7 +245,7 @@ func (t *Type) parseBinaryArray(reader *binaryReader) (Datum, error) {
 	var elements []Datum
 	for size := 0; len(elements) < elementCount && reader.err == nil; {
 		elements = append(elements, reader.readItem(t.Element))
-		if size += elements[len(elements)-1].MemorySize(); size > maxInputArraySize {
+		if size += elements[len(elements)-1].GetMemorySize(); size > maxInputArraySize {
 			return Null, newArraySizeError()
 		}
 	}

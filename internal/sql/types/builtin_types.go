@@ -8,12 +8,12 @@ var (
 	Name        = define(19, 1003, "name", "", FamilyText, CategoryString, 64)
 	Int8        = define(20, 1016, "int8", "bigint", FamilyInt, CategoryNumeric, 8)
 	Int2        = define(21, 1005, "int2", "smallint", FamilyInt, CategoryNumeric, 2)
-	Int2Vector  = define(22, 1006, "int2vector", "", FamilyArray, CategoryArray, -1).containing(Int2)
+	Int2Vector  = define(22, 1006, "int2vector", "", FamilyArray, CategoryArray, -1).withElementType(Int2)
 	Int4        = define(23, 1007, "int4", "integer", FamilyInt, CategoryNumeric, 4)
 	Text        = define(25, 1009, "text", "", FamilyText, CategoryString, -1).prefer()
 	Oid         = define(26, 1028, "oid", "", FamilyOID, CategoryNumeric, 4).prefer()
 	XID         = define(28, 1011, "xid", "", FamilyOID, CategoryUser, 4)
-	OidVector   = define(30, 1013, "oidvector", "", FamilyArray, CategoryArray, -1).containing(Oid)
+	OidVector   = define(30, 1013, "oidvector", "", FamilyArray, CategoryArray, -1).withElementType(Oid)
 	JSON        = define(114, 199, "json", "", FamilyJSON, CategoryUser, -1)
 	RefCursor   = define(1790, 2201, "refcursor", "", FamilyText, CategoryUser, -1)
 	NodeTree    = define(194, 0, "pg_node_tree", "", FamilyText, CategoryInternal, -1)
@@ -92,7 +92,7 @@ func NewCITextType(schema string) *Type {
 }
 
 // TextArray is text[].
-var TextArray = Text.ArrayType()
+var TextArray = Text.GetArrayType()
 
 // VoidValue is the result of a function that returns void.
 var VoidValue = NewText("")
@@ -141,7 +141,7 @@ func (t *Type) prefer() *Type {
 	return t
 }
 
-func (t *Type) containing(element *Type) *Type {
+func (t *Type) withElementType(element *Type) *Type {
 	t.Element = element
 	return t
 }

@@ -24,42 +24,44 @@ func (t *Type) Compare(a, b Datum) int {
 func (t *Type) GetComparator() func(a, b Datum) int {
 	switch t.Family {
 	case FamilyBool, FamilyInt, FamilyOID, FamilyDate, FamilyTime, FamilyTimestamp, FamilyTimestampTZ:
-		return func(a, b Datum) int { return cmp.Compare(a.Int(), b.Int()) }
+		return func(a, b Datum) int { return cmp.Compare(a.GetInt(), b.GetInt()) }
 	case FamilyFloat, FamilyEnum:
 		// cmp.Compare sorts NaN first, and SQL sorts it last.
-		return func(a, b Datum) int { return cmp.Compare(-b.Float(), -a.Float()) }
+		return func(a, b Datum) int { return cmp.Compare(-b.GetFloat(), -a.GetFloat()) }
 	case FamilyNumeric:
-		return func(a, b Datum) int { return decimal.Compare(a.Numeric(), b.Numeric()) }
+		return func(a, b Datum) int { return decimal.Compare(a.GetNumeric(), b.GetNumeric()) }
 	case FamilyBPChar:
-		return func(a, b Datum) int { return strings.Compare(TrimPadding(a.Text()), TrimPadding(b.Text())) }
+		return func(a, b Datum) int { return strings.Compare(TrimPadding(a.GetText()), TrimPadding(b.GetText())) }
 	case FamilyTimeTZ:
 		return func(a, b Datum) int {
 			return cmp.Or(cmp.Compare(a.getUTCTime(), b.getUTCTime()), cmp.Compare(b.getExtra(), a.getExtra()))
 		}
 	case FamilyInterval:
-		return func(a, b Datum) int { return a.Interval().Compare(b.Interval()) }
+		return func(a, b Datum) int { return a.GetInterval().Compare(b.GetInterval()) }
 	case FamilyJSONB:
-		return func(a, b Datum) int { return jsonb.Compare(a.JSONB(), b.JSONB()) }
+		return func(a, b Datum) int { return jsonb.Compare(a.GetJSONB(), b.GetJSONB()) }
 	case FamilyNetwork:
-		return func(a, b Datum) int { return a.Network().Compare(b.Network()) }
+		return func(a, b Datum) int { return a.GetNetwork().Compare(b.GetNetwork()) }
 	case FamilyTSVector, FamilyTSQuery:
 		return t.compareTextSearch
 	case FamilyRange:
 		return t.compareRanges
 	case FamilyCIText:
-		return func(a, b Datum) int { return strings.Compare(strings.ToLower(a.Text()), strings.ToLower(b.Text())) }
+		return func(a, b Datum) int {
+			return strings.Compare(strings.ToLower(a.GetText()), strings.ToLower(b.GetText()))
+		}
 	case FamilyArray:
 		return t.compareArrays
 	case FamilyRecord:
 		return compareRecords
 	}
-	return func(a, b Datum) int { return strings.Compare(a.Text(), b.Text()) }
+	return func(a, b Datum) int { return strings.Compare(a.GetText(), b.GetText()) }
 }
 
 // TrimPadding removes the trailing spaces of a char(n) value, which are not significant.
 func TrimPadding(text string) string { return strings.TrimRight(text, " ") }
 
-func (d Datum) getUTCTime() int64 { return d.Int() - d.getExtra()*datetime.Second }
+func (d Datum) getUTCTime() int64 { return d.GetInt() - d.getExtra()*datetime.Second }
 
 // CompareNullable is Compare in which NULL equals NULL and is above every value, as inside arrays and records.
 func (t *Type) CompareNullable(a, b Datum) int {
@@ -70,7 +72,7 @@ func (t *Type) CompareNullable(a, b Datum) int {
 }
 
 func (t *Type) compareArrays(a, b Datum) int {
-	x, y := a.Array(), b.Array()
+	x, y := a.GetArray(), b.GetArray()
 	if order := slices.CompareFunc(x.Elements, y.Elements, t.Element.CompareNullable); order != 0 {
 		return order
 	}
@@ -81,7 +83,7 @@ func (t *Type) compareArrays(a, b Datum) int {
 
 // compareRecords orders fields of different families by family, since anonymous records can differ in type.
 func compareRecords(a, b Datum) int {
-	x, y := a.Record(), b.Record()
+	x, y := a.GetRecord(), b.GetRecord()
 	for i := range min(len(x.Values), len(y.Values)) {
 		xType, yType := x.Type.Fields[i].Type, y.Type.Fields[i].Type
 		for xType.Element != nil && yType.Element != nil {
@@ -107,7 +109,7 @@ func (t *Type) Hash(seed uint64, d Datum) uint64 {
 	case kind == kindNull:
 		word = math.MaxUint64 / 3
 	case kind == kindBytes && !t.hasEqualVariants():
-		word = maphash.String(hashSeed, d.Text())
+		word = maphash.String(hashSeed, d.GetText())
 	case kind != kindInt:
 		word = maphash.Bytes(hashSeed, t.AppendKey(make([]byte, 0, 32), d, KeyOrder{}))
 	}
@@ -119,9 +121,9 @@ func (t *Type) hasEqualVariants() bool {
 	return t.Family == FamilyBPChar || t.Family == FamilyJSONB || t.Family == FamilyCIText || t.Family == FamilyTSQuery || t.Family == FamilyRange
 }
 
-// Identical reports whether two values of one type have the same representation. NULL is identical to NULL;
+// AreIdentical reports whether two values of one type have the same representation. NULL is identical to NULL;
 // 1.0 is not identical to 1.00.
-func Identical(a, b Datum) bool {
+func AreIdentical(a, b Datum) bool {
 	switch {
 	case a.tag != b.tag || a.word != b.word:
 		return false
@@ -130,14 +132,14 @@ func Identical(a, b Datum) bool {
 	}
 	switch a.getKind() {
 	case kindNumeric:
-		return decimal.Compare(a.Numeric(), b.Numeric()) == 0
+		return decimal.Compare(a.GetNumeric(), b.GetNumeric()) == 0
 	case kindInterval:
-		return a.Interval() == b.Interval()
+		return a.GetInterval() == b.GetInterval()
 	case kindArray:
-		x, y := a.Array(), b.Array()
-		return slices.Equal(x.Dimensions, y.Dimensions) && slices.EqualFunc(x.Elements, y.Elements, Identical)
+		x, y := a.GetArray(), b.GetArray()
+		return slices.Equal(x.Dimensions, y.Dimensions) && slices.EqualFunc(x.Elements, y.Elements, AreIdentical)
 	case kindRecord:
-		return slices.EqualFunc(a.Record().Values, b.Record().Values, Identical)
+		return slices.EqualFunc(a.GetRecord().Values, b.GetRecord().Values, AreIdentical)
 	}
-	return a.Text() == b.Text()
+	return a.GetText() == b.GetText()
 }

@@ -82,22 +82,22 @@ func NewBool(value bool) Datum {
 	return NewInt(0)
 }
 
-// Bool returns a boolean's value, and false for NULL.
-func (d Datum) Bool() bool { return d.word != 0 }
+// GetBool returns a boolean's value, and false for NULL.
+func (d Datum) GetBool() bool { return d.word != 0 }
 
 // NewInt returns a value of any type that is represented by an integer.
 func NewInt(value int64) Datum { return Datum{word: uint64(value), tag: uint64(kindInt)} }
 
-// Int returns the value passed to NewInt.
-func (d Datum) Int() int64 { return int64(d.word) }
+// GetInt returns the value passed to NewInt.
+func (d Datum) GetInt() int64 { return int64(d.word) }
 
 // NewFloat returns a float. A value of type real must be representable as a float32.
 func NewFloat(value float64) Datum {
 	return Datum{word: math.Float64bits(value), tag: uint64(kindFloat)}
 }
 
-// Float returns the value passed to NewFloat.
-func (d Datum) Float() float64 { return math.Float64frombits(d.word) }
+// GetFloat returns the value passed to NewFloat.
+func (d Datum) GetFloat() float64 { return math.Float64frombits(d.word) }
 
 // NewText returns a value of any type that is represented by a byte string.
 func NewText(value string) Datum {
@@ -112,11 +112,11 @@ func NewBytes(value []byte) Datum {
 	return NewText(unsafe.String(unsafe.SliceData(value), len(value)))
 }
 
-// Text returns the value passed to NewText or NewBytes.
-func (d Datum) Text() string { return unsafe.String((*byte)(d.pointer), d.word) }
+// GetText returns the value passed to NewText or NewBytes.
+func (d Datum) GetText() string { return unsafe.String((*byte)(d.pointer), d.word) }
 
-// Bytes is Text as a read-only slice.
-func (d Datum) Bytes() []byte { return unsafe.Slice((*byte)(d.pointer), d.word) }
+// GetBytes is Text as a read-only slice.
+func (d Datum) GetBytes() []byte { return unsafe.Slice((*byte)(d.pointer), d.word) }
 
 // NewNumeric returns a numeric.
 func NewNumeric(value decimal.Decimal) Datum {
@@ -124,8 +124,8 @@ func NewNumeric(value decimal.Decimal) Datum {
 	return Datum{pointer: unsafe.Pointer(value.Big), word: uint64(value.Small), tag: makeTag(kindNumeric, extra)}
 }
 
-// Numeric returns the value passed to NewNumeric.
-func (d Datum) Numeric() decimal.Decimal {
+// GetNumeric returns the value passed to NewNumeric.
+func (d Datum) GetNumeric() decimal.Decimal {
 	extra := d.getExtra()
 	return decimal.Decimal{Small: int64(d.word), Big: (*big.Int)(d.getPointer(kindNumeric)), Scale: int32(extra >> 8),
 		Form: decimal.Form(extra)}
@@ -136,16 +136,18 @@ func NewInterval(value datetime.Interval) Datum {
 	return Datum{pointer: unsafe.Pointer(&value), tag: uint64(kindInterval)}
 }
 
-// Interval returns the value passed to NewInterval. d must not be NULL.
-func (d Datum) Interval() datetime.Interval { return *(*datetime.Interval)(d.getPointer(kindInterval)) }
+// GetInterval returns the value passed to NewInterval. d must not be NULL.
+func (d Datum) GetInterval() datetime.Interval {
+	return *(*datetime.Interval)(d.getPointer(kindInterval))
+}
 
 // NewTimeTZ returns a time with time zone. offset is in seconds east of UTC.
 func NewTimeTZ(timeOfDay int64, offset int) Datum {
 	return Datum{word: uint64(timeOfDay), tag: makeTag(kindTimeTZ, int64(offset))}
 }
 
-// TimeTZ returns the values passed to NewTimeTZ.
-func (d Datum) TimeTZ() (timeOfDay int64, offset int) { return d.Int(), int(d.getExtra()) }
+// GetTimeTZ returns the values passed to NewTimeTZ.
+func (d Datum) GetTimeTZ() (timeOfDay int64, offset int) { return d.GetInt(), int(d.getExtra()) }
 
 // NewJSONB returns a jsonb value, or NULL for an absent one.
 func NewJSONB(value jsonb.Value) Datum {
@@ -155,8 +157,8 @@ func NewJSONB(value jsonb.Value) Datum {
 	return NewText(string(value))
 }
 
-// JSONB returns the value passed to NewJSONB.
-func (d Datum) JSONB() jsonb.Value { return jsonb.Value(d.Text()) }
+// GetJSONB returns the value passed to NewJSONB.
+func (d Datum) GetJSONB() jsonb.Value { return jsonb.Value(d.GetText()) }
 
 // Dimension is the extent of one dimension of an array.
 type Dimension struct {
@@ -195,8 +197,8 @@ func NewShapedArray(elements []Datum, dimensions []Dimension) Datum {
 	return Datum{pointer: unsafe.Pointer(&Array{elements, dimensions}), tag: uint64(kindArray)}
 }
 
-// Array returns the read-only content of an array, and nil for NULL.
-func (d Datum) Array() *Array { return (*Array)(d.getPointer(kindArray)) }
+// GetArray returns the read-only content of an array, and nil for NULL.
+func (d Datum) GetArray() *Array { return (*Array)(d.getPointer(kindArray)) }
 
 // Record is the content of a row value. It carries its type, because the pseudo-type record has no fields.
 type Record struct {
@@ -214,9 +216,9 @@ func getRecordDepth(values []Datum) (depth int) {
 	for _, value := range values {
 		switch value.getKind() {
 		case kindRecord:
-			depth = max(depth, value.Record().depth)
+			depth = max(depth, value.GetRecord().depth)
 		case kindArray:
-			depth = max(depth, getRecordDepth(value.Array().Elements))
+			depth = max(depth, getRecordDepth(value.GetArray().Elements))
 		}
 	}
 	return depth
@@ -225,7 +227,7 @@ func getRecordDepth(values []Datum) (depth int) {
 // NewRecord returns a row value. It retains values, which must be complete. A loop can nest rows without bound, so
 // it panics with an SQL error, which fails the statement, if the row is too deep or too large.
 func NewRecord(rowType *Type, values []Datum) Datum {
-	record := &Record{rowType, values, RowMemorySize(values), getRecordDepth(values) + 1}
+	record := &Record{rowType, values, GetRowMemorySize(values), getRecordDepth(values) + 1}
 	if record.depth > maxRecordDepth {
 		panic(sqlstate.Errorf(sqlstate.StatementTooComplex, "stack depth limit exceeded").
 			WithDetail("Row values can be nested %d levels deep.", maxRecordDepth))
@@ -234,26 +236,26 @@ func NewRecord(rowType *Type, values []Datum) Datum {
 	return Datum{pointer: unsafe.Pointer(record), tag: uint64(kindRecord)}
 }
 
-// Record returns the read-only content of a row value, and nil for NULL.
-func (d Datum) Record() *Record { return (*Record)(d.getPointer(kindRecord)) }
+// GetRecord returns the read-only content of a row value, and nil for NULL.
+func (d Datum) GetRecord() *Record { return (*Record)(d.getPointer(kindRecord)) }
 
 // IsInline reports whether d refers to no memory.
 func (d Datum) IsInline() bool { return d.pointer == nil }
 
-// MemorySize estimates the bytes that d occupies, including DatumSize.
-func (d Datum) MemorySize() int {
+// GetMemorySize estimates the bytes that d occupies, including DatumSize.
+func (d Datum) GetMemorySize() int {
 	const headerSize = 64
 	switch d.getKind() {
 	case kindBytes:
 		return DatumSize + int(d.word)
 	case kindNumeric, kindInterval:
 		if d.pointer != nil {
-			return DatumSize + headerSize + d.Numeric().EstimateSize()/2
+			return DatumSize + headerSize + d.GetNumeric().EstimateSize()/2
 		}
 	case kindArray:
-		return DatumSize + headerSize + RowMemorySize(d.Array().Elements)
+		return DatumSize + headerSize + GetRowMemorySize(d.GetArray().Elements)
 	case kindRecord:
-		return DatumSize + headerSize + d.Record().memorySize
+		return DatumSize + headerSize + d.GetRecord().memorySize
 	}
 	return DatumSize
 }
@@ -264,20 +266,20 @@ func (d Datum) GetShallowSize() int {
 	case kindBytes:
 		return int(d.word)
 	case kindNumeric:
-		return d.Numeric().EstimateSize()
+		return d.GetNumeric().EstimateSize()
 	case kindArray:
-		return DatumSize * len(d.Array().Elements)
+		return DatumSize * len(d.GetArray().Elements)
 	case kindRecord:
-		return d.Record().memorySize
+		return d.GetRecord().memorySize
 	}
 	return 0
 }
 
-// RowMemorySize returns the sum of the values' MemorySize.
-func RowMemorySize(values []Datum) int {
+// GetRowMemorySize returns the sum of the values' GetMemorySize.
+func GetRowMemorySize(values []Datum) int {
 	size := 0
 	for _, value := range values {
-		size += value.MemorySize()
+		size += value.GetMemorySize()
 	}
 	return size
 }
@@ -286,11 +288,11 @@ func RowMemorySize(values []Datum) int {
 func (d Datum) Clone() Datum {
 	switch d.getKind() {
 	case kindBytes:
-		return NewText(strings.Clone(d.Text()))
+		return NewText(strings.Clone(d.GetText()))
 	case kindArray:
-		return NewShapedArray(cloneValues(d.Array().Elements), d.Array().Dimensions)
+		return NewShapedArray(cloneValues(d.GetArray().Elements), d.GetArray().Dimensions)
 	case kindRecord:
-		return NewRecord(d.Record().Type, cloneValues(d.Record().Values))
+		return NewRecord(d.GetRecord().Type, cloneValues(d.GetRecord().Values))
 	}
 	return d
 }

@@ -15,7 +15,7 @@ type Domain struct {
 func NewDomainType(domain Domain) *Type {
 	constrained := *domain.Base
 	constrained.Domain, constrained.ContainsDomain = &domain, true
-	if array := domain.Base.ArrayType(); array != nil {
+	if array := domain.Base.GetArrayType(); array != nil {
 		constrainedArray := *array
 		constrainedArray.Element, constrainedArray.ContainsDomain = &constrained, true
 		constrained.array = &constrainedArray
@@ -34,7 +34,7 @@ func (t *Type) StripDomain() *Type {
 	case t.Domain != nil:
 		return t.Domain.Base.StripDomain()
 	case t.IsNamedByDomain():
-		return t.Element.StripDomain().ArrayType()
+		return t.Element.StripDomain().GetArrayType()
 	}
 	return t
 }
@@ -86,11 +86,11 @@ func (t *Type) visitDomainValues(declared *Type, value Datum, visit DomainVisito
 		}
 	case value.IsNull():
 	case t.Element != nil:
-		for i, elements := 0, value.Array().Elements; i < len(elements) && err == nil; i++ {
+		for i, elements := 0, value.GetArray().Elements; i < len(elements) && err == nil; i++ {
 			err = t.Element.VisitDomainValues(elements[i], visit)
 		}
 	default:
-		for i, values := 0, value.Record().Values; i < min(len(values), len(t.Fields)) && err == nil; i++ {
+		for i, values := 0, value.GetRecord().Values; i < min(len(values), len(t.Fields)) && err == nil; i++ {
 			err = t.Fields[i].Type.VisitDomainValues(values[i], visit)
 		}
 	}

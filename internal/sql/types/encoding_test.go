@@ -24,8 +24,8 @@ var (
 	testComposite = NewCompositeType(20002, 20003, "public", "item",
 		[]Field{{"name", Text}, {"price", Numeric}, {"tags", TextArray}})
 	testTypes = []*Type{Bool, Int2, Int4, Int8, Oid, Float4, Float8, Numeric, Text, BPChar, Char, Bytea, UUID, Date, Time,
-		TimeTZ, Timestamp, TimestampTZ, Interval, JSONB, Inet, testEnum, testComposite, TextArray, Numeric.ArrayType(),
-		Bytea.ArrayType(), testEnum.ArrayType(), testComposite.ArrayType()}
+		TimeTZ, Timestamp, TimestampTZ, Interval, JSONB, Inet, testEnum, testComposite, TextArray, Numeric.GetArrayType(),
+		Bytea.GetArrayType(), testEnum.GetArrayType(), testComposite.GetArrayType()}
 )
 
 func drawString(t *rapid.T) string {
@@ -104,7 +104,7 @@ func drawValue(t *rapid.T, valueType *Type) Datum {
 	case FamilyJSONB:
 		return NewJSONB(drawJSONB(t, 2))
 	case FamilyNetwork:
-		address, _ := netip.AddrFromSlice(drawValue(t, UUID).Bytes()[:4+12*drawInt(0, 1)])
+		address, _ := netip.AddrFromSlice(drawValue(t, UUID).GetBytes()[:4+12*drawInt(0, 1)])
 		return NewNetwork(netip.PrefixFrom(address, int(drawInt(0, 32))))
 	case FamilyEnum:
 		return NewFloat(rapid.SampledFrom(valueType.Labels).Draw(t, "label").SortOrder)
@@ -162,7 +162,7 @@ func TestStoredValuesRoundTrip(t *testing.T) {
 		encoded := append(AppendValue(nil, expected), "rest"...)
 		actual, rest, err := valueType.DecodeValue(encoded)
 		require.NoError(t, err)
-		require.True(t, Identical(expected, actual.Clone()))
+		require.True(t, AreIdentical(expected, actual.Clone()))
 		require.Equal(t, "rest", string(rest))
 		_, end := fields.LocatePayload(encoded)
 		require.Equal(t, "rest", string(encoded[end:]))

@@ -10,7 +10,7 @@ import (
 )
 
 var fuzzedTypes = slices.Concat(testTypes, RangeTypes,
-	[]*Type{JSON, JSONPath, Name, CIDR, VarBit, CIText, TSVector, TSQuery, RegClass, Int2Vector, JSONB.ArrayType()})
+	[]*Type{JSON, JSONPath, Name, CIDR, VarBit, CIText, TSVector, TSQuery, RegClass, Int2Vector, JSONB.GetArrayType()})
 
 // checkParsed requires a clean error, or a value whose output is a fixed point of input and output.
 func checkParsed(t *testing.T, valueType *Type, value Datum, err error) {
@@ -23,7 +23,7 @@ func checkParsed(t *testing.T, valueType *Type, value Datum, err error) {
 	require.NoError(t, CheckEncoding(expected))
 	decoded, _, err := valueType.DecodeValue(AppendValue(nil, value))
 	require.NoError(t, err)
-	require.True(t, Identical(value, decoded))
+	require.True(t, AreIdentical(value, decoded))
 	// The output of an extreme interval or POSIX zone offset is not always valid input, as in PostgreSQL.
 	if valueType == TimeTZ && max(value.getExtra(), -value.getExtra()) >= 16*60*60 {
 		return

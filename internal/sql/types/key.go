@@ -54,48 +54,48 @@ func complementFrom(key []byte, start int, condition bool) []byte {
 func (t *Type) appendAscendingKey(key []byte, d Datum) []byte {
 	switch d.getKind() {
 	case kindInt:
-		return fields.AppendIntKey(key, d.Int())
+		return fields.AppendIntKey(key, d.GetInt())
 	case kindFloat:
-		return appendFloatKey(key, d.Float())
+		return appendFloatKey(key, d.GetFloat())
 	case kindNumeric:
-		return appendNumericKey(key, d.Numeric())
+		return appendNumericKey(key, d.GetNumeric())
 	case kindTimeTZ:
 		return fields.AppendIntKey(fields.AppendIntKey(key, d.getUTCTime()), -d.getExtra())
 	case kindInterval:
-		days, microseconds := d.Interval().Normalize()
+		days, microseconds := d.GetInterval().Normalize()
 		return fields.AppendIntKey(fields.AppendIntKey(key, days), microseconds)
 	case kindArray:
-		return t.appendArrayKey(append(key, keyValue), d.Array())
+		return t.appendArrayKey(append(key, keyValue), d.GetArray())
 	case kindRecord:
 		key = append(key, keyValue)
-		for i, field := range d.Record().Type.Fields {
-			key = field.Type.AppendKey(key, d.Record().Values[i], KeyOrder{})
+		for i, field := range d.GetRecord().Type.Fields {
+			key = field.Type.AppendKey(key, d.GetRecord().Values[i], KeyOrder{})
 		}
 		return append(key, keyTerminator)
 	}
 	key = append(key, keyValue)
 	switch t.Family {
 	case FamilyUUID:
-		return append(key, d.Text()...)
+		return append(key, d.GetText()...)
 	case FamilyNetwork:
-		return appendNetworkKey(key, d.Network())
+		return appendNetworkKey(key, d.GetNetwork())
 	case FamilyBPChar:
-		return appendTextKey(key, TrimPadding(d.Text()))
+		return appendTextKey(key, TrimPadding(d.GetText()))
 	case FamilyBytea:
-		return appendBytesKey(key, d.Text())
+		return appendBytesKey(key, d.GetText())
 	case FamilyTSVector, FamilyTSQuery:
 		return appendBytesKey(key, t.getTextSearchKey(d))
 	case FamilyRange:
 		return t.appendRangeKey(key, t.GetRange(d))
 	case FamilyCIText:
-		return appendTextKey(key, strings.ToLower(d.Text()))
+		return appendTextKey(key, strings.ToLower(d.GetText()))
 	case FamilyJSONB:
-		if d.JSONB().IsEmptyArray() {
+		if d.GetJSONB().IsEmptyArray() {
 			return append(key, keyTerminator)
 		}
-		return appendJSONBKey(key, d.JSONB())
+		return appendJSONBKey(key, d.GetJSONB())
 	}
-	return appendTextKey(key, d.Text())
+	return appendTextKey(key, d.GetText())
 }
 
 func appendBytesKey(key []byte, data string) []byte {
@@ -152,12 +152,12 @@ func (t *Type) appendArrayKey(key []byte, array *Array) []byte {
 }
 
 func appendJSONBKey(key []byte, value jsonb.Value) []byte {
-	key = append(key, 1+byte(value.Kind()))
-	switch value.Kind() {
+	key = append(key, 1+byte(value.GetKind()))
+	switch value.GetKind() {
 	case jsonb.KindString:
-		return appendTextKey(key, value.Text())
+		return appendTextKey(key, value.GetText())
 	case jsonb.KindNumber:
-		return appendNumericKey(key, value.Number())
+		return appendNumericKey(key, value.GetNumber())
 	case jsonb.KindArray:
 		key = fields.AppendIntKey(key, int64(value.Len()))
 		for i := range value.Len() {
@@ -172,5 +172,5 @@ func appendJSONBKey(key []byte, value jsonb.Value) []byte {
 		}
 		return key
 	}
-	return append(key, value.Text()...)
+	return append(key, value.GetText()...)
 }

@@ -20,9 +20,9 @@ func NewNetwork(prefix netip.Prefix) Datum {
 	return NewBytes(append(prefix.Addr().AsSlice(), byte(prefix.Bits())))
 }
 
-// Network returns the value passed to NewNetwork. d must not be NULL.
-func (d Datum) Network() netip.Prefix {
-	data := d.Bytes()
+// GetNetwork returns the value passed to NewNetwork. d must not be NULL.
+func (d Datum) GetNetwork() netip.Prefix {
+	data := d.GetBytes()
 	address, _ := netip.AddrFromSlice(data[:len(data)-1]) // It has 4 or 16 bytes.
 	return netip.PrefixFrom(address, int(data[len(data)-1]))
 }

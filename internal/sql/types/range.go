@@ -89,7 +89,7 @@ func (t *Type) NewRange(r Range) (_ Datum, err error) {
 
 // moveBeforeNext turns a bound after a value of a discrete type into the equal one before the next value.
 func (t *Type) moveBeforeNext(bound *Bound) error {
-	value, isDate := bound.Value.Int(), t.Subtype.Is(Date)
+	value, isDate := bound.Value.GetInt(), t.Subtype.Is(Date)
 	switch {
 	case !bound.IsAfter || bound.Value.IsNull() || t.Subtype.Family != FamilyInt && (!isDate || !datetime.IsFiniteDate(value)):
 		return nil
@@ -104,7 +104,7 @@ func (t *Type) moveBeforeNext(bound *Bound) error {
 
 // GetRange returns the content of a value of the range type t.
 func (t *Type) GetRange(d Datum) Range {
-	data := d.Bytes()
+	data := d.GetBytes()
 	if data[0]&rangeEmpty != 0 {
 		return Range{}
 	}

@@ -231,7 +231,7 @@ func DecodeHex(digits string) (Datum, error) {
 	output := make([]byte, 0, len(digits)/2)
 	for run := range strings.FieldsSeq(digits) {
 		var err error
-		if output, err = hex.AppendDecode(output, NewText(run).Bytes()); errors.Is(err, hex.ErrLength) {
+		if output, err = hex.AppendDecode(output, NewText(run).GetBytes()); errors.Is(err, hex.ErrLength) {
 			return Null, sqlstate.Errorf(sqlstate.InvalidParameterValue, "invalid hexadecimal data: odd number of digits")
 		} else if err != nil {
 			character, _ := utf8.DecodeRuneInString(strings.TrimLeft(run, "0123456789abcdefABCDEF"))
@@ -269,7 +269,7 @@ func parseUUID(text string) (Datum, error) {
 		if i > 0 {
 			rest = strings.TrimPrefix(rest, "-")
 		}
-		if count, _ := hex.Decode(value[i:], NewText(rest[:min(4, len(rest))]).Bytes()); count != 2 {
+		if count, _ := hex.Decode(value[i:], NewText(rest[:min(4, len(rest))]).GetBytes()); count != 2 {
 			return Null, UUID.newInputError(text)
 		}
 		rest = rest[4:]

@@ -25,66 +25,66 @@ func (t *Type) AppendText(settings *Settings, output []byte, d Datum) []byte {
 	case FamilyBool:
 		return append(output, "ft"[d.word])
 	case FamilyInt:
-		return strconv.AppendInt(output, d.Int(), 10)
+		return strconv.AppendInt(output, d.GetInt(), 10)
 	case FamilyOID:
-		return t.appendOID(settings, output, OID(d.Int()))
+		return t.appendOID(settings, output, OID(d.GetInt()))
 	case FamilyFloat:
-		return t.appendFloat(settings, output, d.Float())
+		return t.appendFloat(settings, output, d.GetFloat())
 	case FamilyNumeric:
-		return d.Numeric().AppendText(output)
+		return d.GetNumeric().AppendText(output)
 	case FamilyChar:
-		if d.word == 1 && d.Text()[0] >= 0x80 {
-			return fmt.Appendf(output, `\%03o`, d.Text()[0])
+		if d.word == 1 && d.GetText()[0] >= 0x80 {
+			return fmt.Appendf(output, `\%03o`, d.GetText()[0])
 		}
 	case FamilyBytea:
-		return hex.AppendEncode(append(output, `\x`...), d.Bytes())
+		return hex.AppendEncode(append(output, `\x`...), d.GetBytes())
 	case FamilyUUID:
-		return appendUUID(output, d.Bytes())
+		return appendUUID(output, d.GetBytes())
 	case FamilyDate:
-		return datetime.AppendDate(output, d.Int())
+		return datetime.AppendDate(output, d.GetInt())
 	case FamilyTime:
-		return datetime.AppendTime(output, d.Int())
+		return datetime.AppendTime(output, d.GetInt())
 	case FamilyTimeTZ:
-		timeOfDay, offset := d.TimeTZ()
+		timeOfDay, offset := d.GetTimeTZ()
 		return datetime.AppendOffset(datetime.AppendTime(output, timeOfDay), offset)
 	case FamilyTimestamp:
-		return datetime.AppendTimestamp(output, d.Int(), datetime.StyleSQL)
+		return datetime.AppendTimestamp(output, d.GetInt(), datetime.StyleSQL)
 	case FamilyTimestampTZ:
-		return datetime.AppendTimestampTZ(output, d.Int(), settings.Location, datetime.StyleSQL)
+		return datetime.AppendTimestampTZ(output, d.GetInt(), settings.Location, datetime.StyleSQL)
 	case FamilyInterval:
 		if settings.IntervalStyle == IntervalStyleISO8601 {
-			return d.Interval().AppendISO8601(output)
+			return d.GetInterval().AppendISO8601(output)
 		}
-		return d.Interval().AppendText(output)
+		return d.GetInterval().AppendText(output)
 	case FamilyJSONB:
-		return d.JSONB().AppendText(output)
+		return d.GetJSONB().AppendText(output)
 	case FamilyEnum:
 		return append(output, t.getLabel(d)...)
 	case FamilyNetwork:
-		return t.appendNetwork(output, d.Network())
+		return t.appendNetwork(output, d.GetNetwork())
 	case FamilyTSVector:
-		return d.TSVector().AppendText(output)
+		return d.GetTSVector().AppendText(output)
 	case FamilyTSQuery:
-		return d.TSQuery().AppendText(output)
+		return d.GetTSQuery().AppendText(output)
 	case FamilyRange:
 		return t.appendRange(settings, output, t.GetRange(d))
 	case FamilyArray:
-		return t.appendArray(settings, output, d.Array())
+		return t.appendArray(settings, output, d.GetArray())
 	case FamilyRecord:
-		return appendRecord(settings, output, d.Record())
+		return appendRecord(settings, output, d.GetRecord())
 	}
-	return append(output, d.Text()...)
+	return append(output, d.GetText()...)
 }
 
 // FormatText returns the text output of d, which must not be NULL.
 func (t *Type) FormatText(settings *Settings, d Datum) string {
 	switch t.Family {
 	case FamilyText, FamilyBPChar, FamilyCIText, FamilyJSON:
-		return d.Text()
+		return d.GetText()
 	case FamilyEnum:
 		return t.getLabel(d)
 	}
-	return NewBytes(t.AppendText(settings, make([]byte, 0, 40), d)).Text()
+	return NewBytes(t.AppendText(settings, make([]byte, 0, 40), d)).GetText()
 }
 
 // HasStableOutput reports whether AppendText depends on Settings.
@@ -96,7 +96,7 @@ func (t *Type) HasStableOutput() bool {
 }
 
 func (t *Type) getLabel(d Datum) string {
-	index, _ := slices.BinarySearchFunc(t.Labels, d.Float(), func(label EnumLabel, sortOrder float64) int {
+	index, _ := slices.BinarySearchFunc(t.Labels, d.GetFloat(), func(label EnumLabel, sortOrder float64) int {
 		return cmp.Compare(label.SortOrder, sortOrder)
 	})
 	return t.Labels[index].Name

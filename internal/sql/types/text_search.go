@@ -10,15 +10,15 @@ import (
 // NewTSVector returns a tsvector.
 func NewTSVector(vector textsearch.Vector) Datum { return NewBytes(vector.Encode()) }
 
-// TSVector returns a copy of the value passed to NewTSVector.
-func (d Datum) TSVector() textsearch.Vector { return textsearch.DecodeVector(d.Text()) }
+// GetTSVector returns a copy of the value passed to NewTSVector.
+func (d Datum) GetTSVector() textsearch.Vector { return textsearch.DecodeVector(d.GetText()) }
 
 // NewTSQuery returns a tsquery.
 func NewTSQuery(query *textsearch.Query) Datum { return NewBytes(query.Encode()) }
 
-// TSQuery returns the value passed to NewTSQuery.
-func (d Datum) TSQuery() *textsearch.Query {
-	query, _ := textsearch.DecodeQuery(d.Text()) // NewTSQuery has encoded it.
+// GetTSQuery returns the value passed to NewTSQuery.
+func (d Datum) GetTSQuery() *textsearch.Query {
+	query, _ := textsearch.DecodeQuery(d.GetText()) // NewTSQuery has encoded it.
 	return query
 }
 
@@ -51,9 +51,9 @@ func (t *Type) parseBinaryTextSearch(data string) (result Datum, err error) {
 // getTextSearchKey returns bytes that order as the value does.
 func (t *Type) getTextSearchKey(d Datum) string {
 	if t.Family == FamilyTSVector {
-		return NewBytes(d.TSVector().GetSortKey()).Text()
+		return NewBytes(d.GetTSVector().GetSortKey()).GetText()
 	}
-	return NewBytes(d.TSQuery().GetSortKey()).Text()
+	return NewBytes(d.GetTSQuery().GetSortKey()).GetText()
 }
 
 func (t *Type) compareTextSearch(a, b Datum) int {

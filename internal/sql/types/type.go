@@ -139,8 +139,8 @@ func (t *Type) attachArray(arrayOID OID) *Type {
 // Is reports whether t and other are the same type, ignoring modifiers.
 func (t *Type) Is(other *Type) bool { return t.OID == other.OID }
 
-// ArrayType returns the type of arrays of t, with t's modifier, or nil if there is none.
-func (t *Type) ArrayType() *Type {
+// GetArrayType returns the type of arrays of t, with t's modifier, or nil if there is none.
+func (t *Type) GetArrayType() *Type {
 	if t.array == nil {
 		return nil
 	}
@@ -160,8 +160,8 @@ func (t *Type) WithTypmod(typmod int32) *Type {
 	return &modified
 }
 
-// Base returns t without a modifier and without a domain.
-func (t *Type) Base() *Type {
+// GetBaseType returns t without a modifier and without a domain.
+func (t *Type) GetBaseType() *Type {
 	if t.ContainsDomain {
 		t = t.StripDomain()
 	}

@@ -171,16 +171,16 @@ func (t *Type) ApplyTypmod(d Datum, explicit bool) (Datum, error) {
 	}
 	switch t.Family {
 	case FamilyText, FamilyBPChar:
-		return t.fitLength(d.Text(), explicit)
+		return t.fitLength(d.GetText(), explicit)
 	case FamilyBitString:
-		return t.fitBitString(d.Text(), explicit)
+		return t.fitBitString(d.GetText(), explicit)
 	case FamilyNumeric:
-		value, err := d.Numeric().Fit(t.GetNumericModifiers())
+		value, err := d.GetNumeric().Fit(t.GetNumericModifiers())
 		return NewNumeric(value), err
 	case FamilyTime, FamilyTimeTZ, FamilyTimestamp, FamilyTimestampTZ:
-		d.word = uint64(datetime.RoundToPrecision(d.Int(), int(t.Typmod)))
+		d.word = uint64(datetime.RoundToPrecision(d.GetInt(), int(t.Typmod)))
 	case FamilyInterval:
-		interval := d.Interval()
+		interval := d.GetInterval()
 		if unit := getIntervalRange(t.Typmod).lastUnit; unit != datetime.UnitSecond {
 			interval = interval.Truncate(unit)
 		} else if precision := t.Typmod & intervalFullPrecision; precision != intervalFullPrecision {
@@ -188,7 +188,7 @@ func (t *Type) ApplyTypmod(d Datum, explicit bool) (Datum, error) {
 		}
 		return NewInterval(interval), nil
 	case FamilyArray:
-		return d.Array().MapElements(func(element Datum) (Datum, error) { return t.Element.ApplyTypmod(element, explicit) })
+		return d.GetArray().MapElements(func(element Datum) (Datum, error) { return t.Element.ApplyTypmod(element, explicit) })
 	}
 	return d, nil
 }

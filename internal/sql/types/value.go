@@ -27,9 +27,9 @@ func AppendValue(output []byte, d Datum) []byte {
 	case kindNull:
 		return append(output, fields.TagNull)
 	case kindInt:
-		return fields.AppendInteger(output, d.Int())
+		return fields.AppendInteger(output, d.GetInt())
 	case kindBytes:
-		return fields.AppendByteString(output, d.Text())
+		return fields.AppendByteString(output, d.GetText())
 	}
 	start := len(output)
 	output, tag := appendPayload(append(output, 0, 0), d)
@@ -57,24 +57,24 @@ func appendPayload(output []byte, d Datum) (result []byte, tag byte) {
 		zeroCount := bits.TrailingZeros64(d.word) / 8
 		return fields.AppendBigEndian(output, d.word>>(8*zeroCount), 8-zeroCount), fields.TagFloat
 	case kindNumeric:
-		value := d.Numeric()
+		value := d.GetNumeric()
 		if value.Big == nil {
 			return appendVarints(output, 4*int64(value.Scale)+int64(value.Form)+1, value.Small), fields.TagDecimal
 		}
 		return append(appendVarints(output, 2*int64(value.Scale)+int64(1-value.Sign())/2), value.Big.Bytes()...), valueBigNumeric
 	case kindInterval:
-		value := d.Interval()
+		value := d.GetInterval()
 		return appendVarints(output, int64(value.Months), int64(value.Days), value.Microseconds), valueInterval
 	case kindTimeTZ:
-		return appendVarints(output, d.Int(), d.getExtra()), valueTimeTZ
+		return appendVarints(output, d.GetInt(), d.getExtra()), valueTimeTZ
 	case kindArray:
-		output = appendVarints(output, int64(len(d.Array().Dimensions)))
-		for _, dimension := range d.Array().Dimensions {
+		output = appendVarints(output, int64(len(d.GetArray().Dimensions)))
+		for _, dimension := range d.GetArray().Dimensions {
 			output = appendVarints(output, int64(dimension.Length), int64(dimension.LowerBound))
 		}
-		return appendValues(output, d.Array().Elements), valueArray
+		return appendValues(output, d.GetArray().Elements), valueArray
 	}
-	return appendValues(output, d.Record().Values), valueRecord
+	return appendValues(output, d.GetRecord().Values), valueRecord
 }
 
 func newCorruptionError() error {

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
@@ -22,7 +24,6 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 	"github.com/baltra/baltradb/internal/storage/replica"
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // DefaultHistoryRetention is the least time for which a snapshot of a changing database stays readable.

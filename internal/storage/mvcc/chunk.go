@@ -7,10 +7,11 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // maxInlineChunkSize is the largest encoded chunk that is stored in its descriptor, and kept in a leader's memory.

@@ -6,10 +6,11 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // Intents is an immutable directory of one database's chunks in one range. It has an element for each commit.

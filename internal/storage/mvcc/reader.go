@@ -5,11 +5,12 @@ import (
 	"errors"
 	"math"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // Changes is what a range's leader knows about writes. It covers a write before the engine shows it, so a Reader asks

@@ -54,8 +54,8 @@ func (c *SegmentCache) OpenSet(nonce uint64, databasePrefix []byte) *SegmentSet 
 	return &SegmentSet{cache: c, id: id}
 }
 
-// makeRoom evicts segments until the cache is below its capacity, and reports whether it is.
-func (c *SegmentCache) makeRoom(now time.Duration) bool {
+// evictUntilBelowCapacity evicts segments until the cache is below its capacity, and reports whether it is.
+func (c *SegmentCache) evictUntilBelowCapacity(now time.Duration) bool {
 	for {
 		victim, hasRoom := c.takeVictim(now)
 		if victim == nil {

@@ -3,8 +3,9 @@ package mvcc
 import (
 	"testing"
 
-	"github.com/baltra/baltradb/internal/keys"
 	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/keys"
 )
 
 var testPrefix = []byte("prefix")
@@ -45,10 +46,10 @@ func TestFullCacheEvictsOnlyUnusedSegments(t *testing.T) {
 	set := cache.OpenSet(1, testPrefix)
 	fillSpan(set, makeSpan("a", "b"), func() {})
 	fillSpan(set, makeSpan("b", "c"), func() {})
-	require.False(t, cache.makeRoom(minSegmentResidence-1))
+	require.False(t, cache.evictUntilBelowCapacity(minSegmentResidence-1))
 
 	set.segments[0].usedAt.Store(1)
-	require.True(t, cache.makeRoom(minSegmentResidence))
+	require.True(t, cache.evictUntilBelowCapacity(minSegmentResidence))
 	require.Len(t, set.segments, 1)
 	require.Equal(t, makeSpan("a", "b"), set.segments[0].span)
 }

@@ -53,7 +53,7 @@ func (s *SegmentScope) findHolder(dataPrefix, key []byte) *segment {
 
 // fillSegment reads a segment that starts at start, which no segment holds. It returns nil if the cache has no room.
 func (r *Reader) fillSegment(scope *SegmentScope, start []byte) (filled *segment, err error) {
-	if scope.Set == nil || !scope.Set.cache.makeRoom(scope.Now) {
+	if scope.Set == nil || !scope.Set.cache.evictUntilBelowCapacity(scope.Now) {
 		return nil, nil
 	}
 	span := keys.Span{Start: bytes.Clone(start), End: keys.MakeIndexEnd(start)}.Intersect(scope.Bounds)

@@ -5,9 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/baltra/baltradb/internal/keys"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/baltra/baltradb/internal/keys"
 )
 
 func TestSegmentSearchAgreesWithBinarySearch(t *testing.T) {

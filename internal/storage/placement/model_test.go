@@ -263,8 +263,8 @@ func (m *model) merge(p *planner, left *modelRange) bool {
 	return true
 }
 
-// settle runs until placement is quiet, and checks that it stays so.
-func (m *model) settle() {
+// runUntilStable runs until placement is quiet, and checks that it stays so.
+func (m *model) runUntilStable() {
 	m.t.Helper()
 	for round := 0; m.run(30*time.Second) > 0; round++ {
 		require.Less(m.t, round, 20, "placement does not converge: %v", m.actionCounts)

@@ -25,7 +25,7 @@ func TestNewClusterSpreadsReplicasAndLeaders(t *testing.T) {
 			for index := range testCase.nodeCount {
 				m.addNode(fmt.Sprint(index % testCase.domainCount))
 			}
-			m.settle()
+			m.runUntilStable()
 			require.Len(t, m.ranges, 1+testCase.expectedRanges)
 			require.Len(t, m.ranges[0].descriptor.Replicas, testCase.expectedSystemCount)
 			m.requireReplicas(testCase.expectedReplicaCount, min(testCase.expectedReplicaCount, testCase.domainCount))
@@ -40,64 +40,64 @@ func TestNewClusterSpreadsReplicasAndLeaders(t *testing.T) {
 
 func TestDeadNodeIsReplacedOnlyAfterTimeout(t *testing.T) {
 	m := newModel(t, Config{DeadNodeTimeout: 2 * time.Minute}, "a", "b", "c", "d")
-	m.settle()
+	m.runUntilStable()
 	expected := m.computeLoads()[2].ReplicaCount
 	m.stopNode(2)
 	m.run(time.Minute)
 	require.Equal(t, expected, m.computeLoads()[2].ReplicaCount)
 	m.run(time.Minute)
-	m.settle()
+	m.runUntilStable()
 	require.Zero(t, m.computeLoads()[2].ReplicaCount)
 	m.requireReplicas(3, 3)
 }
 
 func TestDeadDomainDoesNotPutTwoReplicasInAnother(t *testing.T) {
 	m := newModel(t, Config{DeadNodeTimeout: time.Second}, "a", "a", "b", "b", "c")
-	m.settle()
+	m.runUntilStable()
 	m.stopNode(5)
-	m.settle()
+	m.runUntilStable()
 	m.requireReplicas(3, 3)
 }
 
 func TestNodeAtSameAddressReplacesOldOneAtOnce(t *testing.T) {
 	m := newModel(t, Config{DeadNodeTimeout: time.Hour}, "a", "b", "c")
-	m.settle()
+	m.runUntilStable()
 	m.stopNode(1)
 	m.members[m.addNode("a")-1].Address = m.members[0].Address
-	m.settle()
+	m.runUntilStable()
 	require.Zero(t, m.computeLoads()[1].ReplicaCount)
 	m.requireReplicas(3, 3)
 }
 
 func TestDrainWaitsForReplacementNode(t *testing.T) {
 	m := newModel(t, Config{}, "a", "b", "c")
-	m.settle()
+	m.runUntilStable()
 	m.members[0].IsDraining = true
-	m.settle()
+	m.runUntilStable()
 	require.Equal(t, nodeLoad{ReplicaCount: len(m.ranges)}, m.computeLoads()[1])
 	m.addNode("d")
-	m.settle()
+	m.runUntilStable()
 	require.Zero(t, m.computeLoads()[1])
 	m.requireReplicas(3, 3)
 }
 
 func TestNewDomainsRestoreDiversity(t *testing.T) {
 	m := newModel(t, Config{}, "a", "a", "a")
-	m.settle()
+	m.runUntilStable()
 	m.addNode("b")
 	m.addNode("c")
-	m.settle()
+	m.runUntilStable()
 	m.requireReplicas(3, 3)
 }
 
 func TestRangesSplitByDatabaseCountAndMergeAfterDeletions(t *testing.T) {
 	m := newModel(t, Config{RangesPerNode: -1, MaxRangeDatabases: 20, MergeDelay: 5 * time.Second}, "a", "b", "c", "d", "e", "f")
 	m.addIdleDatabases(200)
-	m.settle()
+	m.runUntilStable()
 	require.Len(t, m.ranges, 1+16)
 	require.Zero(t, m.actionCounts[actionMerge])
 	clear(m.databases)
-	m.settle()
+	m.runUntilStable()
 	require.Len(t, m.ranges, 2)
 	m.requireReplicas(3, 3)
 }
@@ -107,7 +107,7 @@ func TestHotDatabasesAreIsolatedMovedAndPackedAgain(t *testing.T) {
 		t.Run(fmt.Sprint(hotCount), func(t *testing.T) {
 			m := newModel(t, Config{RangesPerNode: -1, MergeDelay: 10 * time.Second}, "a", "b", "c", "d", "e", "f")
 			m.addIdleDatabases(100)
-			m.settle()
+			m.runUntilStable()
 			formerLeaderID := m.ranges[1].leaderID
 			var prefixes [][]byte
 			for index := range hotCount {
@@ -117,7 +117,7 @@ func TestHotDatabasesAreIsolatedMovedAndPackedAgain(t *testing.T) {
 			for _, prefix := range prefixes {
 				require.Equal(t, keys.MakePrefixSpan(prefix), m.findRange(prefix).descriptor.Span)
 			}
-			m.settle()
+			m.runUntilStable()
 			leaderIDs := map[kv.NodeID]bool{}
 			for _, prefix := range prefixes {
 				leaderIDs[m.findRange(prefix).leaderID] = true
@@ -131,12 +131,12 @@ func TestHotDatabasesAreIsolatedMovedAndPackedAgain(t *testing.T) {
 			for _, prefix := range prefixes {
 				m.databases[string(prefix)] = 0.6 * float64(m.config.HotRUPerSecond)
 			}
-			m.settle()
+			m.runUntilStable()
 			require.Len(t, m.ranges, 2+2*hotCount, "a database that is not hot but not cool either stays isolated")
 			for _, prefix := range prefixes {
 				m.databases[string(prefix)] = 0
 			}
-			m.settle()
+			m.runUntilStable()
 			require.Len(t, m.ranges, 2)
 		})
 	}
@@ -146,14 +146,14 @@ func TestLoadThatIsBriefSmallOrEvenIsolatesNothing(t *testing.T) {
 	m := newModel(t, Config{RangesPerNode: -1}, "a", "b", "c")
 	m.addIdleDatabases(10)
 	m.setLoad("small", 900)
-	m.settle()
+	m.runUntilStable()
 	m.setLoad("brief", 50_000)
 	m.run(m.config.Interval)
 	m.setLoad("brief", 0)
 	for index := range 20 {
 		m.setLoad(fmt.Sprint("even", index), 2000)
 	}
-	m.settle()
+	m.runUntilStable()
 	require.Len(t, m.ranges, 2)
 }
 

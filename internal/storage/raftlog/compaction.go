@@ -57,7 +57,7 @@ func (c *Compaction) TruncateGroups() error {
 	for _, progress := range c.groups {
 		if progress.isDropped {
 			delete(log.groups, progress.group.id)
-		} else if err := progress.group.leaveSegments(c.boundary, progress.appliedIndex); err != nil {
+		} else if err := progress.group.releaseSegments(c.boundary, progress.appliedIndex); err != nil {
 			return err
 		}
 	}
@@ -72,8 +72,8 @@ func (c *Compaction) TruncateGroups() error {
 	return nil
 }
 
-// leaveSegments makes the group independent of the records before boundary.
-func (g *Group) leaveSegments(boundary position, flushedIndex uint64) error {
+// releaseSegments makes the group independent of the records before boundary.
+func (g *Group) releaseSegments(boundary position, flushedIndex uint64) error {
 	oldCount := sort.Search(len(g.locations), func(index int) bool { return g.locations[index].position >= boundary })
 	lastOldIndex := g.baseIndex + uint64(oldCount)
 	if index := min(lastOldIndex, flushedIndex); index > g.baseIndex {

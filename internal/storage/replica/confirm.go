@@ -325,7 +325,7 @@ func (c *confirmer) seal(l *leadership) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	l.confirmation.isSealed = true
-	l.forfeitLeaseLocked()
+	l.revokeLeaseLocked()
 }
 
 // stop fails all of a leadership's callers.
@@ -339,7 +339,7 @@ func (c *confirmer) stop(l *leadership) {
 	}
 	failed = append(failed, l.confirmation.parked...)
 	l.confirmation = confirmationState{isStopped: true}
-	l.forfeitLeaseLocked()
+	l.revokeLeaseLocked()
 	c.mutex.Unlock()
 	runCallbacks(failed, false)
 }

@@ -49,16 +49,16 @@ func (r *confirmRound) extendLease() {
 	}
 }
 
-func (l *leadership) forfeitLeaseLocked() {
+func (l *leadership) revokeLeaseLocked() {
 	l.confirmation.isLeaseForfeited = true
 	l.lease.Store(nil)
 }
 
-// forfeitLease ends the lease of r's leadership for good.
-func (s *Store) forfeitLease(r *replica) {
+// revokeLease ends the lease of r's leadership for good.
+func (s *Store) revokeLease(r *replica) {
 	s.confirmer.mutex.Lock()
 	defer s.confirmer.mutex.Unlock()
-	r.leadership.forfeitLeaseLocked()
+	r.leadership.revokeLeaseLocked()
 }
 
 // confirmTerm reports whether a voter has voted in no term above term. It runs on the transport's goroutine.

@@ -72,15 +72,15 @@ func (s *Store) runLoopInlineAndUnlock() {
 	}
 }
 
-// post runs task in the loop, even if the store has halted. Any goroutine may call it.
-func (s *Store) post(task func()) {
+// postTask runs task in the loop, even if the store has halted. Any goroutine may call it.
+func (s *Store) postTask(task func()) {
 	s.inbox.mutex.Lock()
 	s.inbox.tasks = append(s.inbox.tasks, task)
 	s.wakeLoopAndUnlock()
 }
 
 func (s *Store) postUnlessHalted(task func()) {
-	s.post(func() {
+	s.postTask(func() {
 		if !s.isHalted.Load() {
 			task()
 		}
@@ -156,7 +156,7 @@ func (s *Store) runIteration() bool {
 	}
 	// A range with a backlog continues in the next iteration, so the other ranges wait for maxApplyBytes at most.
 	if len(s.applier.queue) > 0 {
-		s.post(func() {})
+		s.postTask(func() {})
 	}
 	return true
 }

@@ -117,7 +117,7 @@ func (s *Store) TransferLeadership(rangeID kv.RangeID, nodeID kv.NodeID, done fu
 		r.isTransferring = true
 		if r.leadership.proposedCount == 0 && r.getProgress(member.ReplicaID).Match == r.appliedIndex {
 			r.operation.endsWithLeadership, r.hasSentTransfer = true, true
-			s.forfeitLease(r)
+			s.revokeLease(r)
 			s.sendRaftMessage(r, raftRecord, makeRaftMessage(raftpb.MsgTimeoutNow, r.id, member.ReplicaID, r.term.Load()))
 		}
 		return false, nil

@@ -18,7 +18,7 @@ type operation struct {
 
 // startOperation may be called by any goroutine.
 func (s *Store) startOperation(rangeID kv.RangeID, done func(error), advance func(r *replica) (bool, error)) {
-	s.post(func() {
+	s.postTask(func() {
 		r := s.directory.byID[rangeID]
 		if err := s.checkIdleLeader(r); err != nil {
 			done(fmt.Errorf("range %d: %w", rangeID, err))

@@ -135,7 +135,7 @@ func (s *Store) Close() error {
 	s.isClosed = true
 	s.abandonWork()
 	// The loop rejects the commands that were waiting for a log write.
-	s.post(func() {})
+	s.postTask(func() {})
 	var err error
 	for snapshot := range s.engineSnapshots {
 		err = errors.Join(err, snapshot.Close())
@@ -161,7 +161,7 @@ func (s *Store) checkError(err error) bool {
 	s.isServing.Store(false)
 	s.config.Logger.Error("this storage node is out of service", "node_id", s.config.NodeID,
 		"data_directory", s.config.Engine.Directory, "error", err)
-	s.post(s.abandonWork)
+	s.postTask(s.abandonWork)
 	if s.config.OnFailure != nil {
 		s.config.OnFailure(err)
 	}

@@ -124,7 +124,7 @@ func TestFailoverWhenOnlyTheLastFollowerIsCurrent(t *testing.T) {
 	c.completeIncrement(0)
 	c.runFor(5 * time.Second)
 	c.nodes[0].crash()
-	c.heal()
+	c.healPartitions()
 	c.waitUntil(failoverLimit, "node 3 leads", func() bool { return c.nodes[2].findLeadership(0) != nil })
 }
 

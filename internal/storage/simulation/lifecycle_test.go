@@ -50,12 +50,12 @@ func TestSplitKeepsTheTermOfAnEarlyVoter(t *testing.T) {
 	require.Equal(t, 1, late.countRanges())
 
 	_, right := c.findLeader(rightKey)
-	c.heal()
+	c.healPartitions()
 	c.blocked[link{2, late.id}] = true
 	c.waitUntil(settleTimeout, "node 3 applies the split", func() bool { return late.countRanges() == 2 })
 	status, _ := late.store.FindRange(rightKey)
 	require.Equal(t, right.Term, status.Term)
-	c.heal()
+	c.healPartitions()
 	c.checkCounters()
 }
 

@@ -77,4 +77,4 @@ func (c *cluster) isolate(isolated *node) {
 	}
 }
 
-func (c *cluster) heal() { clear(c.blocked) }
+func (c *cluster) healPartitions() { clear(c.blocked) }

@@ -132,7 +132,7 @@ func (c *cluster) hasConverged() bool {
 func (c *cluster) removeFaults() {
 	c.trace("remove all faults")
 	c.lossRate, c.duplicationRate, c.delayRate, c.slowTaskRate, c.filter = 0, 0, 0, 0, nil
-	c.heal()
+	c.healPartitions()
 	c.runFor(0)
 	for _, n := range c.nodes {
 		n.disk.beforeLogSync = nil

@@ -118,14 +118,14 @@ func (c *cluster) injectFault(n *node, duration time.Duration) {
 	case 9, 10:
 		c.trace("isolate node %d for %v", n.id, duration)
 		c.isolate(n)
-		c.AfterFunc(duration, c.heal)
+		c.AfterFunc(duration, c.healPartitions)
 	case 11, 12, 13:
 		for range 1 + c.random.IntN(6) {
 			route := link{drawElement(&c.scheduler, c.nodes).id, drawElement(&c.scheduler, c.nodes).id}
 			c.trace("block %v for %v", route, duration)
 			c.blocked[route] = true
 		}
-		c.AfterFunc(duration, c.heal)
+		c.AfterFunc(duration, c.healPartitions)
 	default:
 		// Pebble flushes whenever a memtable fills.
 		require.NoError(c.t, n.engine.Flush())

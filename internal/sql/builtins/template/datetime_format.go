@@ -267,8 +267,8 @@ func (m Moment) getYearDay() int {
 	return datetime.GetYearDay(m.date)
 }
 
-// spellWithPeriods writes an abbreviation with periods if the keyword has them.
-func spellWithPeriods(keyword, first, second string, isSecond bool) string {
+// formatWithPeriods writes an abbreviation with periods if the keyword has them.
+func formatWithPeriods(keyword, first, second string, isSecond bool) string {
 	if isSecond {
 		first = second
 	}
@@ -286,7 +286,7 @@ func (m Moment) getName(keyword string, isFilled bool) (text string, width int, 
 	case "FX":
 		return "", 0, false
 	case "AM", "PM", "A.M.", "P.M.":
-		return spellWithPeriods(keyword, "AM", "PM", m.clock%datetime.Day >= 12*datetime.Hour), 0, false
+		return formatWithPeriods(keyword, "AM", "PM", m.clock%datetime.Day >= 12*datetime.Hour), 0, false
 	case "RM":
 		month := m.civil.Month
 		switch {
@@ -300,7 +300,7 @@ func (m Moment) getName(keyword string, isFilled bool) (text string, width int, 
 		}
 		return formatRoman(month), 4, false
 	case "AD", "BC", "A.D.", "B.C.":
-		text = spellWithPeriods(keyword, "AD", "BC", m.civil.Year <= 0)
+		text = formatWithPeriods(keyword, "AD", "BC", m.civil.Year <= 0)
 	case "MONTH":
 		text, width = month, longestName
 	case "MON":

@@ -263,7 +263,7 @@ func (p *dateTimeParser) readName(keyword string, names []string, length int) (i
 func (p *dateTimeParser) readNamedKeyword(written string) error {
 	keyword, length, target, base := strings.ToUpper(written), len("September"), fieldMonth, 1
 	spellBoth := func(first, second string) []string {
-		return []string{spellWithPeriods(keyword, first, second, false), spellWithPeriods(keyword, first, second, true)}
+		return []string{formatWithPeriods(keyword, first, second, false), formatWithPeriods(keyword, first, second, true)}
 	}
 	names := datetime.MonthNames
 	switch keyword {

@@ -130,8 +130,8 @@ func (v Interval) scale(apply func(float64) float64) (Interval, error) {
 
 func fitsInt64(value float64) bool { return value >= math.MinInt64 && value < math.MaxInt64 }
 
-// carry moves whole multiples of ratio from low to high, and gives both the same sign.
-func carry(high, low, ratio int64) (int64, int64) {
+// propagateCarry moves whole multiples of ratio from low to high, and gives both the same sign.
+func propagateCarry(high, low, ratio int64) (int64, int64) {
 	high, low = high+low/ratio, low%ratio
 	switch {
 	case high > 0 && low < 0:
@@ -147,7 +147,7 @@ func (v Interval) JustifyHours() (Interval, error) {
 	if !v.IsFinite() {
 		return v, nil
 	}
-	days, microseconds := carry(int64(v.Days), v.Microseconds, Day)
+	days, microseconds := propagateCarry(int64(v.Days), v.Microseconds, Day)
 	return NewInterval(int64(v.Months), days, microseconds)
 }
 
@@ -156,7 +156,7 @@ func (v Interval) JustifyDays() (Interval, error) {
 	if !v.IsFinite() {
 		return v, nil
 	}
-	months, days := carry(int64(v.Months), int64(v.Days), daysPerMonth)
+	months, days := propagateCarry(int64(v.Months), int64(v.Days), daysPerMonth)
 	return NewInterval(months, days, v.Microseconds)
 }
 
@@ -165,7 +165,7 @@ func (v Interval) Justify() (Interval, error) {
 	if !v.IsFinite() {
 		return v, nil
 	}
-	days, microseconds := carry(int64(v.Months)*daysPerMonth+int64(v.Days), v.Microseconds, Day)
+	days, microseconds := propagateCarry(int64(v.Months)*daysPerMonth+int64(v.Days), v.Microseconds, Day)
 	return NewInterval(days/daysPerMonth, days%daysPerMonth, microseconds)
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // IsEmptyArray reports whether v is []. As a whole jsonb value, PostgreSQL sorts it below every scalar.
-func (v Value) IsEmptyArray() bool { return v.Kind() == KindArray && v.Len() == 0 }
+func (v Value) IsEmptyArray() bool { return v.GetKind() == KindArray && v.Len() == 0 }
 
 // Compare orders two jsonb values.
 func Compare(a, b Value) int {
@@ -22,19 +22,19 @@ func Compare(a, b Value) int {
 }
 
 func compareNested(a, b Value) int {
-	switch kind := a.Kind(); {
-	case kind != b.Kind():
-		return cmp.Compare(kind, b.Kind())
+	switch kind := a.GetKind(); {
+	case kind != b.GetKind():
+		return cmp.Compare(kind, b.GetKind())
 	case a == b:
 		return 0
 	case kind == KindNumber:
-		return decimal.Compare(a.Number(), b.Number())
+		return decimal.Compare(a.GetNumber(), b.GetNumber())
 	case a.IsScalar():
-		return strings.Compare(a.Text(), b.Text())
+		return strings.Compare(a.GetText(), b.GetText())
 	}
 	order := cmp.Compare(a.Len(), b.Len())
 	for i := 0; order == 0 && i < a.readOffset(0); i++ {
-		if a.Kind() == KindObject && i%2 == 0 {
+		if a.GetKind() == KindObject && i%2 == 0 {
 			order = cmp.Compare(a.getEntry(i), b.getEntry(i))
 		} else {
 			order = compareNested(a.getEntry(i), b.getEntry(i))
@@ -46,14 +46,14 @@ func compareNested(a, b Value) int {
 // Contains is the operator @>. Matching two arrays is quadratic, so it calls step for every comparison, and
 // stops with step's error.
 func Contains(container, part Value, step func() error) (bool, error) {
-	if container.Kind() == KindArray && part.IsScalar() {
+	if container.GetKind() == KindArray && part.IsScalar() {
 		return containsElement(container, part, step)
 	}
 	return containsNested(container, part, step)
 }
 
 func containsNested(container, part Value, step func() error) (bool, error) {
-	if err := step(); err != nil || container == "" || container.Kind() != part.Kind() {
+	if err := step(); err != nil || container == "" || container.GetKind() != part.GetKind() {
 		return false, err
 	}
 	if part.IsScalar() {
@@ -61,7 +61,7 @@ func containsNested(container, part Value, step func() error) (bool, error) {
 	}
 	found, err := true, error(nil)
 	for i := 0; found && i < part.Len(); i++ {
-		if part.Kind() == KindArray {
+		if part.GetKind() == KindArray {
 			found, err = containsElement(container, part.getEntry(i), step)
 		} else {
 			member := part.GetMemberAt(i)
@@ -82,15 +82,15 @@ func containsElement(array, part Value, step func() error) (bool, error) {
 
 // HasKey is the operator ?: whether key is one of an object's keys, an array's strings, or the string itself.
 func (v Value) HasKey(key string) bool {
-	switch v.Kind() {
+	switch v.GetKind() {
 	case KindObject:
 		return v.GetMember(key) != ""
 	case KindArray:
-		for element := range v.Elements() {
-			if element.Kind() == KindString && element.Text() == key {
+		for element := range v.IterateElements() {
+			if element.GetKind() == KindString && element.GetText() == key {
 				return true
 			}
 		}
 	}
-	return v.Kind() == KindString && v.Text() == key
+	return v.GetKind() == KindString && v.GetText() == key
 }

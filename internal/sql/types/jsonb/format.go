@@ -10,11 +10,11 @@ func (v Value) String() string { return string(v.AppendText(nil)) }
 
 // appendIndented writes one line if level is negative.
 func (v Value) appendIndented(output []byte, level int) []byte {
-	switch kind := v.Kind(); {
+	switch kind := v.GetKind(); {
 	case kind == KindString:
-		return AppendQuoted(output, v.Text())
+		return AppendQuoted(output, v.GetText())
 	case kind == KindNumber:
-		return append(output, v.Text()...)
+		return append(output, v.GetText()...)
 	case v == Null:
 		return append(output, "null"...)
 	case v == True:
@@ -23,7 +23,7 @@ func (v Value) appendIndented(output []byte, level int) []byte {
 		return append(output, "false"...)
 	}
 	brackets, innerLevel := "[]", level
-	if v.Kind() == KindObject {
+	if v.GetKind() == KindObject {
 		brackets = "{}"
 	}
 	if level >= 0 {
@@ -37,7 +37,7 @@ func (v Value) appendIndented(output []byte, level int) []byte {
 			}
 		}
 		output = appendLineBreak(output, innerLevel)
-		if v.Kind() == KindArray {
+		if v.GetKind() == KindArray {
 			output = v.getEntry(i).appendIndented(output, innerLevel)
 			continue
 		}
@@ -85,7 +85,7 @@ func (v Value) EstimatePrettySize(level int) int {
 		return len(v) + 4*level
 	}
 	size := 8 * level
-	for element := range v.Elements() {
+	for element := range v.IterateElements() {
 		size += element.EstimatePrettySize(level + 1)
 	}
 	return size

@@ -113,7 +113,7 @@ func (p *parser) parseNumber() (Value, error) {
 		return "", err
 	}
 	value := NewNumber(number)
-	if p.numberGrowth += len(value.Text()) - len(p.getToken()); p.numberGrowth > maxNumberGrowth {
+	if p.numberGrowth += len(value.GetText()) - len(p.getToken()); p.numberGrowth > maxNumberGrowth {
 		return "", sqlstate.Errorf(sqlstate.ProgramLimitExceeded,
 			"exponents expand the numbers of a jsonb value by more than %d digits", maxNumberGrowth)
 	}

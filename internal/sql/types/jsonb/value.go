@@ -130,18 +130,18 @@ func CompareKeys(a, b string) int {
 	return strings.Compare(a, b)
 }
 
-// Kind returns the JSON type of a present value.
-func (v Value) Kind() Kind { return Kind(v[0] & kindMask) }
+// GetKind returns the JSON type of a present value.
+func (v Value) GetKind() Kind { return Kind(v[0] & kindMask) }
 
 // IsScalar reports whether v is neither an array nor an object.
-func (v Value) IsScalar() bool { return v.Kind() < KindArray }
+func (v Value) IsScalar() bool { return v.GetKind() < KindArray }
 
-// Text returns the content of a string, or the text of a number.
-func (v Value) Text() string { return string(v[1:]) }
+// GetText returns the content of a string, or the text of a number.
+func (v Value) GetText() string { return string(v[1:]) }
 
-// Number returns the value of a number.
-func (v Value) Number() decimal.Decimal {
-	number, _ := decimal.Parse(v.Text()) // The text was printed from a Decimal.
+// GetNumber returns the value of a number.
+func (v Value) GetNumber() decimal.Decimal {
+	number, _ := decimal.Parse(v.GetText()) // The text was printed from a Decimal.
 	return number
 }
 
@@ -167,7 +167,7 @@ func (v Value) getEntry(index int) Value {
 
 // Len returns the number of elements or members of a container, and 0 for a scalar.
 func (v Value) Len() int {
-	if v.Kind() == KindObject {
+	if v.GetKind() == KindObject {
 		return v.readOffset(0) / 2
 	}
 	return v.readOffset(0)
@@ -179,7 +179,7 @@ func (v Value) GetElement(index int) Value {
 	if index < 0 {
 		index += v.Len()
 	}
-	if v.Kind() != KindArray || index < 0 || index >= v.Len() {
+	if v.GetKind() != KindArray || index < 0 || index >= v.Len() {
 		return ""
 	}
 	return v.getEntry(index)
@@ -187,7 +187,7 @@ func (v Value) GetElement(index int) Value {
 
 // GetMember returns the value of an object's key. It is absent if v is not an object or lacks the key.
 func (v Value) GetMember(key string) Value {
-	if v.Kind() != KindObject {
+	if v.GetKind() != KindObject {
 		return ""
 	}
 	entryCount := v.readOffset(0)
@@ -215,10 +215,10 @@ func (v Value) GetMemberAt(index int) Member {
 	return Member{string(v.getEntry(2 * index)), v.getEntry(2*index + 1)}
 }
 
-// Elements iterates over an array's elements or an object's values.
-func (v Value) Elements() iter.Seq[Value] {
+// IterateElements iterates over an array's elements or an object's values.
+func (v Value) IterateElements() iter.Seq[Value] {
 	return func(yield func(Value) bool) {
-		step := 1 + int(v.Kind()-KindArray)
+		step := 1 + int(v.GetKind()-KindArray)
 		for i := range v.Len() {
 			if !yield(v.getEntry((i+1)*step - 1)) {
 				return
@@ -227,8 +227,8 @@ func (v Value) Elements() iter.Seq[Value] {
 	}
 }
 
-// Members iterates over an object's members.
-func (v Value) Members() iter.Seq[Member] {
+// IterateMembers iterates over an object's members.
+func (v Value) IterateMembers() iter.Seq[Member] {
 	return func(yield func(Member) bool) {
 		for i := range v.Len() {
 			if !yield(v.GetMemberAt(i)) {
@@ -251,7 +251,7 @@ func (v Value) exceedsDepth(limit int) bool {
 	if v.IsScalar() || len(v) <= limit {
 		return false
 	}
-	for element := range v.Elements() {
+	for element := range v.IterateElements() {
 		if limit <= 0 || element.exceedsDepth(limit-1) {
 			return true
 		}

@@ -49,7 +49,7 @@ func (p *Path) Evaluate(host Host, target, variables jsonb.Value, needsOnlyOne b
 	e := evaluator{environment: &environment{host: host, root: target, variables: variables, isStrict: p.isStrict}}
 	if needsOnlyOne && !p.isStrict && p.root.kind == kindSign { // As in PostgreSQL, items that are not numbers are skipped.
 		items, err := e.collect(p.root.left, true, false)
-		return slices.DeleteFunc(items, func(item jsonb.Value) bool { return item.Kind() != jsonb.KindNumber }), err
+		return slices.DeleteFunc(items, func(item jsonb.Value) bool { return item.GetKind() != jsonb.KindNumber }), err
 	}
 	return e.collect(p.root, false, needsOnlyOne)
 }
@@ -75,7 +75,7 @@ func (e evaluator) collect(n *node, unwraps, needsOnlyOne bool) (items []jsonb.V
 
 func (e evaluator) unwrap(receive receiver) receiver {
 	return func(item jsonb.Value) error {
-		if e.isStrict || item.Kind() != jsonb.KindArray {
+		if e.isStrict || item.GetKind() != jsonb.KindArray {
 			return receive(item)
 		}
 		return e.sendElements(item, receive)
@@ -83,7 +83,7 @@ func (e evaluator) unwrap(receive receiver) receiver {
 }
 
 func (e evaluator) sendElements(container jsonb.Value, receive receiver) error {
-	for element := range container.Elements() {
+	for element := range container.IterateElements() {
 		if err := e.host.Step(); err != nil {
 			return err
 		}
@@ -130,7 +130,7 @@ func (e evaluator) evaluate(n *node, receive receiver) error {
 		}
 		return receive(truth)
 	}
-	apply := func(item jsonb.Value) error { return e.access(n, item, receive) }
+	apply := func(item jsonb.Value) error { return e.applyAccessor(n, item, receive) }
 	if n.kind == kindElements || n.kind == kindIndexes || n.kind == kindDescend ||
 		n.kind == kindMethod && (n.name == "type" || n.name == "size") {
 		return e.evaluate(n.left, apply)
@@ -138,9 +138,9 @@ func (e evaluator) evaluate(n *node, receive receiver) error {
 	return e.evaluate(n.left, e.unwrap(apply))
 }
 
-// access applies an accessor or a sign to one item.
-func (e evaluator) access(n *node, item jsonb.Value, receive receiver) error {
-	switch kind := item.Kind(); {
+// applyAccessor applies an accessor or a sign to one item.
+func (e evaluator) applyAccessor(n *node, item jsonb.Value, receive receiver) error {
+	switch kind := item.GetKind(); {
 	case n.kind == kindMember && kind != jsonb.KindObject:
 		return e.reportStructuralError(sqlstate.SQLJSONMemberNotFound, "jsonpath member accessor can only be applied to an object")
 	case n.kind == kindMember:
@@ -173,7 +173,7 @@ func (e evaluator) access(n *node, item jsonb.Value, receive receiver) error {
 	case n.kind == kindSign && kind != jsonb.KindNumber:
 		return sqlstate.Errorf(sqlstate.SQLJSONNumberNotFound, "operand of unary jsonpath operator %s is not a numeric value", n.name)
 	case n.kind == kindSign:
-		return sendNumber(receive)(operators[n.name](decimal.Decimal{}, item.Number()))
+		return sendNumber(receive)(operators[n.name](decimal.Decimal{}, item.GetNumber()))
 	}
 	e.current = item
 	if truth, err := e.test(n.right); truth != jsonb.True {
@@ -195,7 +195,7 @@ func (e evaluator) descend(item jsonb.Value, level int, levels [2]int, receive r
 }
 
 func (e evaluator) selectElements(n *node, array jsonb.Value, receive receiver) error {
-	if array.Kind() != jsonb.KindArray {
+	if array.GetKind() != jsonb.KindArray {
 		if e.isStrict {
 			return e.reportStructuralError(sqlstate.SQLJSONArrayNotFound, "jsonpath array accessor can only be applied to an array")
 		}
@@ -229,10 +229,10 @@ func (e evaluator) evaluateNumber(n *node, unwraps bool, mismatch func() error) 
 	if err != nil {
 		return decimal.Decimal{}, err
 	}
-	if len(items) != 1 || items[0].Kind() != jsonb.KindNumber {
+	if len(items) != 1 || items[0].GetKind() != jsonb.KindNumber {
 		return decimal.Decimal{}, mismatch()
 	}
-	return items[0].Number(), nil
+	return items[0].GetNumber(), nil
 }
 
 func (e evaluator) evaluateIndex(n *node) (int, error) {

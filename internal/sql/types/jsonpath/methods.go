@@ -15,7 +15,7 @@ type method func(e evaluator, name string, item jsonb.Value, receive receiver) e
 
 var methods = map[string]method{
 	"type": func(_ evaluator, _ string, item jsonb.Value, receive receiver) error {
-		return receive(jsonb.NewString(item.Kind().String()))
+		return receive(jsonb.NewString(item.GetKind().String()))
 	},
 	"size":     sendSize,
 	"keyvalue": sendMembers,
@@ -43,12 +43,12 @@ func newOperandError(code sqlstate.Code, name, expected string) error {
 
 func newConversionError(name string, item jsonb.Value, typeName string) error {
 	return sqlstate.Errorf(sqlstate.NonNumericSQLJSONItem, `argument "%s" of jsonpath item method .%s() is invalid for type %s`,
-		item.Text(), name, typeName)
+		item.GetText(), name, typeName)
 }
 
 func sendSize(e evaluator, _ string, item jsonb.Value, receive receiver) error {
 	switch {
-	case item.Kind() == jsonb.KindArray:
+	case item.GetKind() == jsonb.KindArray:
 		return receive(jsonb.NewNumber(decimal.FromInt(int64(item.Len()))))
 	case e.isStrict:
 		return e.reportStructuralError(sqlstate.SQLJSONArrayNotFound, "jsonpath item method .size() can only be applied to an array")
@@ -58,10 +58,10 @@ func sendSize(e evaluator, _ string, item jsonb.Value, receive receiver) error {
 
 // sendMembers is .keyvalue(). The id of an object is implementation-defined; here it is always 0.
 func sendMembers(_ evaluator, name string, item jsonb.Value, receive receiver) error {
-	if item.Kind() != jsonb.KindObject {
+	if item.GetKind() != jsonb.KindObject {
 		return newOperandError(sqlstate.SQLJSONObjectNotFound, name, "an object")
 	}
-	for member := range item.Members() {
+	for member := range item.IterateMembers() {
 		if err := receive(jsonb.NewObject([]jsonb.Member{{Key: "id", Value: jsonb.NewNumber(decimal.Decimal{})},
 			{Key: "key", Value: jsonb.NewString(member.Key)}, {Key: "value", Value: member.Value}})); err != nil {
 			return err
@@ -71,7 +71,7 @@ func sendMembers(_ evaluator, name string, item jsonb.Value, receive receiver) e
 }
 
 func convertToString(_ evaluator, name string, item jsonb.Value, receive receiver) error {
-	switch item.Kind() {
+	switch item.GetKind() {
 	case jsonb.KindString:
 		return receive(item)
 	case jsonb.KindNumber, jsonb.KindBool:
@@ -81,15 +81,15 @@ func convertToString(_ evaluator, name string, item jsonb.Value, receive receive
 }
 
 func convertToBoolean(_ evaluator, name string, item jsonb.Value, receive receiver) error {
-	switch item.Kind() {
+	switch item.GetKind() {
 	case jsonb.KindBool:
 		return receive(item)
 	case jsonb.KindNumber:
-		if value, err := strconv.ParseInt(item.Text(), 10, 32); err == nil {
+		if value, err := strconv.ParseInt(item.GetText(), 10, 32); err == nil {
 			return receive(jsonb.NewBool(value != 0))
 		}
 	case jsonb.KindString:
-		if value, isValid := ParseBool(item.Text()); isValid {
+		if value, isValid := ParseBool(item.GetText()); isValid {
 			return receive(jsonb.NewBool(value))
 		}
 	default:
@@ -111,10 +111,10 @@ func ParseBool(text string) (value, isValid bool) {
 
 func applyToNumber(compute func(decimal.Decimal) (decimal.Decimal, error)) method {
 	return func(_ evaluator, name string, item jsonb.Value, receive receiver) error {
-		if item.Kind() != jsonb.KindNumber {
+		if item.GetKind() != jsonb.KindNumber {
 			return newOperandError(sqlstate.NonNumericSQLJSONItem, name, "a numeric value")
 		}
-		return sendNumber(receive)(compute(item.Number()))
+		return sendNumber(receive)(compute(item.GetNumber()))
 	}
 }
 
@@ -123,11 +123,11 @@ type numberConversion func(number decimal.Decimal, isString bool) (decimal.Decim
 
 func convertToNumber(typeName string, convert numberConversion) method {
 	return func(_ evaluator, name string, item jsonb.Value, receive receiver) error {
-		if item.Kind() != jsonb.KindNumber && item.Kind() != jsonb.KindString {
+		if item.GetKind() != jsonb.KindNumber && item.GetKind() != jsonb.KindString {
 			return newOperandError(sqlstate.NonNumericSQLJSONItem, name, "a string or numeric value")
 		}
-		if number, err := decimal.Parse(item.Text()); err == nil && number.IsFinite() {
-			if converted, isValid := convert(number, item.Kind() == jsonb.KindString); isValid {
+		if number, err := decimal.Parse(item.GetText()); err == nil && number.IsFinite() {
+			if converted, isValid := convert(number, item.GetKind() == jsonb.KindString); isValid {
 				return receive(jsonb.NewNumber(converted))
 			}
 		}

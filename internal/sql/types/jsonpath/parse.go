@@ -151,7 +151,7 @@ func (p *parser) unquote(token string) string {
 		p.fail(sqlstate.Errorf(sqlstate.SyntaxError, "invalid string %s in jsonpath input", token))
 		return ""
 	}
-	return value.Text()
+	return value.GetText()
 }
 
 // escapePattern matches the escapes and control characters that a path allows and JSON does not.
@@ -173,9 +173,9 @@ func (p *parser) parseUnary() *node {
 	case p.token == "+" || p.token == "-":
 		signed := &node{kind: kindSign, name: p.advance(), left: p.parseUnary()}
 		p.require(!signed.left.isPredicate())
-		if operand := signed.left; operand.kind == kindLiteral && operand.value.Kind() == jsonb.KindNumber {
+		if operand := signed.left; operand.kind == kindLiteral && operand.value.GetKind() == jsonb.KindNumber {
 			if signed.name == "-" {
-				operand.value = jsonb.NewNumber(operand.value.Number().Negate())
+				operand.value = jsonb.NewNumber(operand.value.GetNumber().Negate())
 			}
 			return operand
 		}

@@ -131,7 +131,7 @@ func (n *node) appendText(output []byte) []byte {
 		}
 		return output
 	}
-	if n.left.isPredicate() || n.left.kind == kindLiteral && n.left.value.Kind() == jsonb.KindNumber {
+	if n.left.isPredicate() || n.left.kind == kindLiteral && n.left.value.GetKind() == jsonb.KindNumber {
 		return n.appendAccessor(n.left.appendEnclosed(output, "(", ")"))
 	}
 	return n.appendAccessor(n.left.appendOperand(output, precedenceSign))

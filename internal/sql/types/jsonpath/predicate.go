@@ -66,18 +66,18 @@ func (e evaluator) testPairs(n *node) (jsonb.Value, error) {
 }
 
 func (e evaluator) testPair(n *node, left, right jsonb.Value) (jsonb.Value, error) {
-	areStrings := left.Kind() == jsonb.KindString && right.Kind() == jsonb.KindString
+	areStrings := left.GetKind() == jsonb.KindString && right.GetKind() == jsonb.KindString
 	switch err := e.host.Step(); {
 	case err != nil || !areStrings && (n.kind == kindPattern || n.name == "starts with"):
 		return unknown, err
 	case n.kind == kindPattern:
-		isMatch, err := e.host.MatchPattern(left.Text(), right.Text(), n.name)
+		isMatch, err := e.host.MatchPattern(left.GetText(), right.GetText(), n.name)
 		return jsonb.NewBool(isMatch), err
 	case n.name == "starts with":
-		return jsonb.NewBool(strings.HasPrefix(left.Text(), right.Text())), nil
-	case left.Kind() != right.Kind() && (left == jsonb.Null || right == jsonb.Null):
+		return jsonb.NewBool(strings.HasPrefix(left.GetText(), right.GetText())), nil
+	case left.GetKind() != right.GetKind() && (left == jsonb.Null || right == jsonb.Null):
 		return jsonb.NewBool(n.name == "!="), nil
-	case left.Kind() != right.Kind() || !left.IsScalar():
+	case left.GetKind() != right.GetKind() || !left.IsScalar():
 		return unknown, nil
 	}
 	order := jsonb.Compare(left, right)

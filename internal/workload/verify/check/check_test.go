@@ -51,7 +51,7 @@ func readLists(rows ...[]int64) history.Step {
 	return history.Step{Action: history.ReadLists, LastKey: 9, IsAnswered: true, Rows: rows}
 }
 
-func row(values ...int64) []int64 { return values }
+func makeRow(values ...int64) []int64 { return values }
 
 func checkOperations(scenario history.Scenario, recorded operations) *Report {
 	for _, operation := range recorded {
@@ -88,44 +88,44 @@ func runTestCases(t *testing.T, scenario history.Scenario, testCases []testCase)
 func TestLists(t *testing.T) {
 	savepoint, rollback := makeStep(history.Savepoint), makeStep(history.RollbackToSavepoint)
 	runTestCases(t, history.Lists, []testCase{
-		{"concurrent read misses a write", "", "", operations{commit(1, 3, appendTo(0, 1)), commit(2, 4, readLists()), finish(readLists(row(0, 1)))}},
+		{"concurrent read misses a write", "", "", operations{commit(1, 3, appendTo(0, 1)), commit(2, 4, readLists()), finish(readLists(makeRow(0, 1)))}},
 		{"ambiguous commit has no effect", "", "", operations{fail("40003", 1, 2, appendTo(0, 1), appendTo(1, 2)), finish(readLists())}},
-		{"ambiguous commit applies late", "", "", operations{fail("40003", 1, 2, appendTo(0, 1)), commit(3, 4, readLists()), finish(readLists(row(0, 1)))}},
+		{"ambiguous commit applies late", "", "", operations{fail("40003", 1, 2, appendTo(0, 1)), commit(3, 4, readLists()), finish(readLists(makeRow(0, 1)))}},
 		{"savepoint", "", "", operations{
-			commit(1, 2, appendTo(0, 1), savepoint, appendTo(0, 2), readLists(row(0, 1, 2)), rollback, appendTo(0, 3), readLists(row(0, 1, 3))),
-			finish(readLists(row(0, 1, 3))),
+			commit(1, 2, appendTo(0, 1), savepoint, appendTo(0, 2), readLists(makeRow(0, 1, 2)), rollback, appendTo(0, 3), readLists(makeRow(0, 1, 3))),
+			finish(readLists(makeRow(0, 1, 3))),
 		}},
 		{"lost write", Durability, "1 of 1 appends are lost", operations{commit(1, 2, appendTo(0, 1)), finish(readLists())}},
-		{"failed write applied", Durability, "discarded element", operations{fail("57P03", 1, 2, appendTo(0, 1)), finish(readLists(row(0, 1)))}},
-		{"rollback to savepoint ignored", Durability, "discarded element", operations{commit(1, 2, savepoint, appendTo(0, 1), rollback), finish(readLists(row(0, 1)))}},
-		{"ambiguous commit half applied", Durability, "1 of 2 appends", operations{fail("40003", 1, 2, appendTo(0, 1), appendTo(1, 2)), finish(readLists(row(0, 1)))}},
-		{"ambiguous commit applied twice", Durability, "applied twice", operations{fail("40003", 1, 2, appendTo(0, 1)), finish(readLists(row(0, 1, 1)))}},
-		{"foreign element", Durability, "nobody appended", operations{commit(1, 2, appendTo(0, 1)), finish(readLists(row(0, 1, 7)))}},
-		{"dirty read", Serializability, "no prefix", operations{fail("40001", 1, 4, appendTo(0, 1)), commit(2, 3, readLists(row(0, 1))), finish(readLists())}},
-		{"own write missed", Serializability, "own appends", operations{commit(1, 2, appendTo(0, 1), readLists()), finish(readLists(row(0, 1)))}},
+		{"failed write applied", Durability, "discarded element", operations{fail("57P03", 1, 2, appendTo(0, 1)), finish(readLists(makeRow(0, 1)))}},
+		{"rollback to savepoint ignored", Durability, "discarded element", operations{commit(1, 2, savepoint, appendTo(0, 1), rollback), finish(readLists(makeRow(0, 1)))}},
+		{"ambiguous commit half applied", Durability, "1 of 2 appends", operations{fail("40003", 1, 2, appendTo(0, 1), appendTo(1, 2)), finish(readLists(makeRow(0, 1)))}},
+		{"ambiguous commit applied twice", Durability, "applied twice", operations{fail("40003", 1, 2, appendTo(0, 1)), finish(readLists(makeRow(0, 1, 1)))}},
+		{"foreign element", Durability, "nobody appended", operations{commit(1, 2, appendTo(0, 1)), finish(readLists(makeRow(0, 1, 7)))}},
+		{"dirty read", Serializability, "no prefix", operations{fail("40001", 1, 4, appendTo(0, 1)), commit(2, 3, readLists(makeRow(0, 1))), finish(readLists())}},
+		{"own write missed", Serializability, "own appends", operations{commit(1, 2, appendTo(0, 1), readLists()), finish(readLists(makeRow(0, 1)))}},
 		{"write cycle", Serializability, "2 transactions form a cycle", operations{
-			commit(1, 2, appendTo(0, 1), appendTo(1, 2)), commit(1, 2, appendTo(0, 3), appendTo(1, 4)), finish(readLists(row(0, 1, 3), row(1, 4, 2))),
+			commit(1, 2, appendTo(0, 1), appendTo(1, 2)), commit(1, 2, appendTo(0, 3), appendTo(1, 4)), finish(readLists(makeRow(0, 1, 3), makeRow(1, 4, 2))),
 		}},
 		{"write skew on absent rows", Serializability, "2 transactions form a cycle", operations{
-			commit(1, 2, readLists(), appendTo(0, 1)), commit(1, 2, readLists(), appendTo(1, 2)), finish(readLists(row(0, 1), row(1, 2))),
+			commit(1, 2, readLists(), appendTo(0, 1)), commit(1, 2, readLists(), appendTo(1, 2)), finish(readLists(makeRow(0, 1), makeRow(1, 2))),
 		}},
 		{"read skew in a failed transaction", Serializability, "2 transactions form a cycle", operations{
-			commit(1, 2, appendTo(0, 1), appendTo(1, 2)), fail("40001", 1, 2, readLists(row(0, 1)), history.Step{}), finish(readLists(row(0, 1), row(1, 2))),
+			commit(1, 2, appendTo(0, 1), appendTo(1, 2)), fail("40001", 1, 2, readLists(makeRow(0, 1)), history.Step{}), finish(readLists(makeRow(0, 1), makeRow(1, 2))),
 		}},
 		{"long fork", Serializability, "4 transactions form a cycle", operations{
-			commit(1, 2, appendTo(0, 1)), commit(1, 2, appendTo(1, 2)), commit(1, 2, readLists(row(0, 1))), commit(1, 2, readLists(row(1, 2))),
-			finish(readLists(row(0, 1), row(1, 2))),
+			commit(1, 2, appendTo(0, 1)), commit(1, 2, appendTo(1, 2)), commit(1, 2, readLists(makeRow(0, 1))), commit(1, 2, readLists(makeRow(1, 2))),
+			finish(readLists(makeRow(0, 1), makeRow(1, 2))),
 		}},
 		{"phantom gives two elements one position", Serializability, "out of sequence", operations{
-			commit(1, 2, appendTo(0, 1)), commit(1, 2, appendTo(0, 2)), finish(makeStep(history.ReadElements, row(0, 0, 1), row(0, 0, 2))),
+			commit(1, 2, appendTo(0, 1)), commit(1, 2, appendTo(0, 2)), finish(makeStep(history.ReadElements, makeRow(0, 0, 1), makeRow(0, 0, 2))),
 		}},
-		{"index differs from table", Serializability, "cycle", operations{commit(1, 2, appendTo(0, 1)), finish(readLists(), readLists(row(0, 1)))}},
-		{"stale read", RealTime, "ended before the start", operations{commit(1, 2, appendTo(0, 1)), commit(3, 4, readLists()), finish(readLists(row(0, 1)))}},
+		{"index differs from table", Serializability, "cycle", operations{commit(1, 2, appendTo(0, 1)), finish(readLists(), readLists(makeRow(0, 1)))}},
+		{"stale read", RealTime, "ended before the start", operations{commit(1, 2, appendTo(0, 1)), commit(3, 4, readLists()), finish(readLists(makeRow(0, 1)))}},
 	})
 }
 
 func TestCounter(t *testing.T) {
-	increment := func(value int64) history.Step { return makeStep(history.Increment, row(value)) }
+	increment := func(value int64) history.Step { return makeStep(history.Increment, makeRow(value)) }
 	read := func(values ...int64) history.Step { return makeStep(history.ReadCounter, values) }
 	for scenario, name := range counterChecks {
 		runTestCases(t, scenario, []testCase{
@@ -136,19 +136,19 @@ func TestCounter(t *testing.T) {
 			{"failed increment applied", name, "expected 0 to 0", operations{fail("40001", 1, 2, increment(0)), finish(read(1))}},
 			{"read goes back", name, "went back", operations{fail("40003", 1, 2, increment(0)), commit(3, 4, read(1)), finish(read(0))}},
 			{"half of a change", name, "several versions", operations{commit(1, 4, increment(1)), commit(2, 3, read(0, 1))}},
-			{"index differs from table", name, "part of a transaction", operations{commit(1, 2, makeStep(history.Compare, row(5, 6)))}},
+			{"index differs from table", name, "part of a transaction", operations{commit(1, 2, makeStep(history.Compare, makeRow(5, 6)))}},
 			{"check constraint ignored", name, "not enforced", operations{commit(1, 2, makeStep(history.Violate))}},
 		})
 	}
 }
 
 func TestConstraints(t *testing.T) {
-	parent, child, deletion := makeStep(history.InsertParent), makeStep(history.InsertChild), makeStep(history.DeleteParent, row(1))
+	parent, child, deletion := makeStep(history.InsertParent), makeStep(history.InsertChild), makeStep(history.DeleteParent, makeRow(1))
 	const illegal = "no serial order"
 	runTestCases(t, history.Constraints, []testCase{
 		{"valid", "", "", operations{
 			fail("23503", 1, 2, child), fail("40003", 3, 4, parent), fail("23505", 5, 6, parent), commit(7, 9, child), fail("23503", 8, 9, deletion),
-			finish(makeStep(history.CountFamily, row(1, 1))),
+			finish(makeStep(history.CountFamily, makeRow(1, 1))),
 		}},
 		{"duplicate", Constraints, illegal, operations{commit(1, 2, parent), commit(1, 2, parent)}},
 		{"orphan", Constraints, illegal, operations{commit(1, 2, parent), commit(3, 4, child), commit(3, 4, deletion)}},
@@ -157,7 +157,7 @@ func TestConstraints(t *testing.T) {
 }
 
 func TestSequence(t *testing.T) {
-	allocate := func(value int64) history.Step { return makeStep(history.Allocate, row(value)) }
+	allocate := func(value int64) history.Step { return makeStep(history.Allocate, makeRow(value)) }
 	runTestCases(t, history.Sequence, []testCase{
 		{"gaps and concurrency", "", "", operations{commit(1, 3, allocate(2)), commit(2, 4, allocate(1)), commit(5, 6, allocate(9))}},
 		{"reused after a rollback", Sequences, "returned twice", operations{fail("40001", 1, 2, allocate(1), history.Step{}), commit(3, 4, allocate(1))}},
@@ -171,7 +171,7 @@ func TestDeletion(t *testing.T) {
 		{"valid", "", "", operations{commit(1, 4, deletion), commit(2, 3, access), fail("57P04", 2, 3, access), fail("28P01", 5, 6, access)}},
 		{"answer after deletion", Deletion, "deleted database answered", operations{commit(1, 2, deletion), commit(3, 4, access)}},
 		{"lost database", Deletion, "missing before", operations{fail("28P01", 1, 2, access), commit(3, 4, deletion)}},
-		{"old tables under a reused name", Deletion, "not empty", operations{commit(1, 2, makeStep(history.CountTables, row(1)))}},
+		{"old tables under a reused name", Deletion, "not empty", operations{commit(1, 2, makeStep(history.CountTables, makeRow(1)))}},
 	})
 }
 
@@ -214,7 +214,7 @@ func TestOutages(t *testing.T) {
 }
 
 func TestSavedHistory(t *testing.T) {
-	expected := &history.History{Header: history.Header{Seed: 7}, Operations: operations{fail("40003", 1, 2, appendTo(0, 1)), finish(readLists(row(0, 1)))}}
+	expected := &history.History{Header: history.Header{Seed: 7}, Operations: operations{fail("40003", 1, 2, appendTo(0, 1)), finish(readLists(makeRow(0, 1)))}}
 	var file bytes.Buffer
 	require.NoError(t, expected.Write(&file))
 	loaded, err := history.Read(bytes.NewReader(file.Bytes()))
