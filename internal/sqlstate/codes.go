@@ -114,6 +114,7 @@ const (
 	ProhibitedSQLStatementAttempted                 Code = "2F003"
 	ReadingSQLDataNotPermitted                      Code = "2F004"
 	InvalidCursorName                               Code = "34000"
+	TriggerProtocolViolated                         Code = "39P01"
 	SavepointException                              Code = "3B000"
 	InvalidSavepointSpecification                   Code = "3B001"
 	InvalidCatalogName                              Code = "3D000"

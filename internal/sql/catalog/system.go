@@ -39,9 +39,16 @@ const PublicSchemaComment = "standard public schema"
 
 var implicitPublicSchema = &Schema{Header{OID: PublicSchemaOID, Name: PublicSchemaName, Comment: PublicSchemaComment}}
 
-// TextSearchTrigger is the built-in trigger function tsvector_update_trigger, which the executor implements.
-var TextSearchTrigger = &Function{Header: Header{OID: 3752, SchemaOID: SystemSchemaOID, Name: "tsvector_update_trigger"},
-	ReturnType: types.Trigger, Language: "internal", Volatility: Volatile}
+// The built-in trigger functions, which the executor implements.
+var (
+	TextSearchTrigger      = newBuiltinTrigger(3752, "tsvector_update_trigger")
+	RedundantUpdateTrigger = newBuiltinTrigger(1291, "suppress_redundant_updates_trigger")
+	BuiltinTriggers        = []*Function{TextSearchTrigger, RedundantUpdateTrigger}
+)
+
+func newBuiltinTrigger(oid OID, name string) *Function {
+	return &Function{Header: Header{OID: oid, SchemaOID: SystemSchemaOID, Name: name}, ReturnType: types.Trigger, Language: "internal", Volatility: Volatile}
+}
 
 type systemName struct {
 	schemaOID OID
@@ -55,7 +62,10 @@ type systemObjects struct {
 }
 
 var getSystemObjects = sync.OnceValue(func() *systemObjects {
-	objects := &systemObjects{byOID: map[OID]Object{TextSearchTrigger.OID: TextSearchTrigger}, byName: map[systemName]*Table{}}
+	objects := &systemObjects{byOID: map[OID]Object{}, byName: map[systemName]*Table{}}
+	for _, function := range BuiltinTriggers {
+		objects.byOID[function.OID] = function
+	}
 	for _, schema := range systemSchemas {
 		objects.byOID[schema.OID] = schema
 	}

@@ -61,8 +61,11 @@ func (e *executor) createTrigger(statement *pg.CreateTrigStmt) error {
 }
 
 func (e *executor) resolveTriggerFunction(names []*pg.Node) (*catalog.Function, error) {
-	if strings.TrimPrefix(strings.Join(catalog.GetStrings(names), "."), catalog.SystemSchemaName+".") == catalog.TextSearchTrigger.Name {
-		return catalog.TextSearchTrigger, nil
+	name := strings.TrimPrefix(strings.Join(catalog.GetStrings(names), "."), catalog.SystemSchemaName+".")
+	for _, function := range catalog.BuiltinTriggers {
+		if function.Name == name {
+			return function, nil
+		}
 	}
 	return e.resolveFunction(pg.ObjectType_OBJECT_FUNCTION, &pg.ObjectWithArgs{Objname: names})
 }

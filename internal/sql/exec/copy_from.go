@@ -144,7 +144,9 @@ func (c *copyInput) insertRow(row []types.Datum) (bool, error) {
 			return false, err
 		}
 	}
-	return c.writer.insertRow(row)
+	// Unlike INSERT, COPY counts a row for which an INSTEAD OF trigger returns NULL.
+	isInserted, err := c.writer.insertRow(row)
+	return isInserted || c.definition.Kind == catalog.KindView, err
 }
 
 func (c *copyInput) notify(format string, args ...any) {

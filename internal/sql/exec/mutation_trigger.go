@@ -6,6 +6,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 const (
@@ -63,8 +64,8 @@ func (w *tableWriter) fireTriggers(event triggerEvent) (bool, error) {
 		if !isTriggered {
 			continue
 		}
-		if trigger.Function == catalog.TextSearchTrigger {
-			if err := w.updateSearchVector(trigger.Arguments, &event); err != nil {
+		if slices.Contains(catalog.BuiltinTriggers, trigger.Function) {
+			if isKept, err := w.callBuiltinTrigger(trigger, &event); !isKept || err != nil {
 				return false, err
 			}
 			continue
@@ -86,6 +87,23 @@ func (w *tableWriter) fireTriggers(event triggerEvent) (bool, error) {
 		copy(event.newRow, result)
 	}
 	return true, nil
+}
+
+// callBuiltinTrigger returns false if the function of trigger suppresses the change.
+func (w *tableWriter) callBuiltinTrigger(trigger *plan.Trigger, event *triggerEvent) (bool, error) {
+	if trigger.Function == catalog.TextSearchTrigger {
+		return true, w.updateSearchVector(trigger.Arguments, event)
+	}
+	if event.timing != beforeRow || event.event != catalog.TriggerOnUpdate {
+		return false, sqlstate.Errorf(sqlstate.TriggerProtocolViolated, "%s: must be called before update for each row", trigger.Function.Name)
+	}
+	for position, column := range w.target.Table.Columns {
+		// Generated columns are computed after the BEFORE triggers.
+		if column.Generated == "" && !types.Identical(event.oldRow[position], event.newRow[position]) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // queueCall postpones an AFTER trigger to the end of the statement or, if it is deferred, of the transaction.

@@ -64,7 +64,7 @@ func (n objectNames) listFunctions(text string) ([]*catalog.Function, error) {
 			functions = append(functions, describeBuiltin(function, schemaOID))
 		}
 	})
-	if oid := catalog.FindOID(inputFunctions, name); oid != 0 {
+	if oid := catalog.FindOID(getTypeFunctions().names, name); oid != 0 {
 		functions = append(functions, &catalog.Function{Header: catalog.Header{OID: oid}})
 	}
 	return append(functions, c.FindFunctions(path, schemaName, name)...), nil
@@ -93,7 +93,7 @@ func (n objectNames) resolveSignature(text string) (types.OID, error) {
 	if !hasList {
 		return 0, sqlstate.Errorf(sqlstate.InvalidTextRepresentation, "expected a left parenthesis")
 	}
-	if oid := catalog.FindOID(inputSignatures, strings.TrimPrefix(strings.ReplaceAll(text, " ", ""), "pg_catalog.")); oid != 0 {
+	if oid := catalog.FindOID(getTypeFunctions().signatures, strings.TrimPrefix(strings.ReplaceAll(text, " ", ""), "pg_catalog.")); oid != 0 {
 		return oid, nil
 	}
 	functions, err := n.listFunctions(name)
@@ -126,7 +126,7 @@ func (n objectNames) FormatObjectName(aliasType *types.Type, oid types.OID) (nam
 	case types.RegClass.OID, types.RegType.OID, types.RegNamespace.OID:
 		return n.getSchemaObjectNames().FormatObjectName(aliasType, oid)
 	case types.RegProc.OID, types.RegProcedure.OID:
-		if name, ok := findName(choose(aliasType.Is(types.RegProc), inputFunctions, inputSignatures), oid); ok {
+		if name, ok := findName(choose(aliasType.Is(types.RegProc), getTypeFunctions().names, getTypeFunctions().signatures), oid); ok {
 			return name, true
 		}
 		function := findFunction(n.environment.Catalog, oid)

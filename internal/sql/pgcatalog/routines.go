@@ -62,6 +62,7 @@ func (s *scan) listProcedures() {
 			s.addProcedure(describeBuiltin(function, schemaOID), choose(function.Kind == builtins.KindAggregate, 'a', 'f'))
 		}
 	})
+	s.listTypeFunctions()
 }
 
 func getTypeOID(t *types.Type) catalog.OID { return t.GetCatalogOID() }

@@ -8,22 +8,6 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
-// The input functions by which drivers recognize arrays, enums and row types.
-const (
-	arrayInputOID  catalog.OID = 750
-	recordInputOID catalog.OID = 2290
-	enumInputOID   catalog.OID = 3506
-)
-
-var inputFunctions = []catalog.NamedOID{{OID: arrayInputOID, Name: "array_in"}, {OID: recordInputOID, Name: "record_in"}, {OID: enumInputOID, Name: "enum_in"}}
-
-// inputSignatures names inputFunctions as regprocedure does. They are matched as text, because the type cstring is absent.
-var inputSignatures = []catalog.NamedOID{
-	{OID: arrayInputOID, Name: "array_in(cstring,oid,integer)"},
-	{OID: recordInputOID, Name: "record_in(cstring,oid,integer)"},
-	{OID: enumInputOID, Name: "enum_in(cstring,oid)"},
-}
-
 func isPassedByValue(t *types.Type) bool { return t.Length > 0 && t.Length <= 8 }
 
 // getAlignment returns pg_type.typalign.
@@ -89,7 +73,8 @@ func (s *scan) addType(t *types.Type, schemaOID catalog.OID) {
 	added := s.add("oid", oid, "typname", name, "typnamespace", schemaOID, "typowner", getOwner(oid), "typlen", t.Length,
 		"typbyval", isPassedByValue(t), "typtype", 'b', "typcategory", byte(t.Category), "typispreferred", t.Preferred,
 		"typisdefined", true, "typdelim", ',', "typalign", getAlignment(t), "typstorage", getStorage(t), "typtypmod", -1,
-		"typcollation", getCollationOID(t, ""))
+		"typcollation", getCollationOID(t, ""), "typinput", findTypeFunction(t, "in"), "typoutput", findTypeFunction(t, "out"),
+		"typreceive", findTypeFunction(t, "recv"), "typsend", findTypeFunction(t, "send"))
 	if array := t.GetArrayType(); array != nil {
 		added.set("typarray", array.GetCatalogOID())
 	}
@@ -97,13 +82,13 @@ func (s *scan) addType(t *types.Type, schemaOID catalog.OID) {
 	case t.Domain != nil:
 		s.describeDomain(added, t.Domain)
 	case t.Element != nil:
-		added.set("typelem", t.Element.GetCatalogOID(), "typinput", choose(t.IsVector(), 0, arrayInputOID))
+		added.set("typelem", t.Element.GetCatalogOID())
 	case t.Category == types.CategoryRange:
 		added.set("typtype", 'r')
 	case t.Category == types.CategoryEnum:
-		added.set("typtype", 'e', "typinput", enumInputOID)
+		added.set("typtype", 'e')
 	case t.Category == types.CategoryComposite:
-		added.set("typtype", 'c', "typinput", recordInputOID, "typrelid", catalog.GetDefiningOID(t))
+		added.set("typtype", 'c', "typrelid", catalog.GetDefiningOID(t))
 	case t.Category == types.CategoryPseudo || t.Is(types.Unknown):
 		added.set("typtype", 'p')
 	}

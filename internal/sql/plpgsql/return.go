@@ -130,6 +130,10 @@ func (p *bodyParser) parseSetReturn() action {
 		if err != nil {
 			return jump{}, err
 		}
+		// RETURN NEXT turns a null composite value into a row of NULLs.
+		if resultType := f.program.resultType; value.IsNull() && resultType.Fields != nil {
+			value = types.NewRecord(resultType, make([]types.Datum, len(resultType.Fields)))
+		}
 		return jump{}, f.addResult(value)
 	}
 }
