@@ -99,7 +99,7 @@ func (w *tableWriter) callBuiltinTrigger(trigger *plan.Trigger, event *triggerEv
 	}
 	for position, column := range w.target.Table.Columns {
 		// Generated columns are computed after the BEFORE triggers.
-		if column.Generated == "" && !types.Identical(event.oldRow[position], event.newRow[position]) {
+		if column.Generated == "" && !types.AreIdentical(event.oldRow[position], event.newRow[position]) {
 			return true, nil
 		}
 	}

@@ -38,7 +38,7 @@ func (b *binder) bindOperatorExpr(s *scope, node *pg.A_Expr) *Expr {
 		return b.makeDistinct(b.bindExpr(s, node.Lexpr), b.bindExpr(s, node.Rexpr), isNegated)
 	case pg.A_Expr_Kind_AEXPR_NULLIF:
 		result := b.makeComparison("NULLIF", "=", b.bindExpr(s, node.Lexpr), b.bindExpr(s, node.Rexpr))
-		result.Kind, result.Type = ExprNullIf, result.Args[0].Type
+		result.Kind, result.Type = ExprNullIf, result.Args[0].Type.StripDomain()
 		return result
 	case pg.A_Expr_Kind_AEXPR_IN:
 		return b.bindInList(s, name, node.Lexpr, node.Rexpr.GetList().GetItems())

@@ -276,6 +276,10 @@ func (f *frame) assignRow(targets []*target, row []types.Datum, rowType *types.T
 	values := make([]types.Datum, len(rowType.Fields))
 	copy(values, row)
 	if first := targets[0]; len(targets) == 1 && len(first.fields) == 0 && f.program.variables[first.slot].declaredType.Family == types.FamilyRecord {
+		if declared := f.program.variables[first.slot].declaredType; row == nil && declared.Fields != nil && len(first.subscripts) == 0 {
+			// The NULLs of a missing row need not satisfy the domains of the variable's fields.
+			rowType, values = declared, make([]types.Datum, len(declared.Fields))
+		}
 		return f.assign(first, types.NewRecord(rowType, values), rowType)
 	}
 	for i, destination := range targets {
@@ -290,10 +294,11 @@ func (f *frame) assignRow(targets []*target, row []types.Datum, rowType *types.T
 	return nil
 }
 
-// convert is convertValue followed by the checks of the domains in target.
+// convert is convertValue followed by the checks of the domains in target. The fields of a record are checked only
+// by convertRecord, when the record changes its type.
 func (f *frame) convert(value types.Datum, source, target *types.Type) (types.Datum, error) {
 	value, err := f.convertValue(value, source, target)
-	if err == nil && target.ContainsDomain {
+	if err == nil && target.ContainsDomain && (target.Domain != nil || source.Family != types.FamilyRecord) {
 		err = exec.CheckDomains(f.environment, target, value)
 	}
 	return value, err
@@ -330,8 +335,16 @@ func (f *frame) convertRecord(value types.Datum, target *types.Type) (_ types.Da
 		return value, nil
 	}
 	values := make([]types.Datum, len(target.Fields))
-	for i := range min(len(values), len(record.Values)) {
-		if values[i], err = f.convert(record.Values[i], record.Type.Fields[i].Type, target.Fields[i].Type); err != nil {
+	for i, field := range target.Fields {
+		fieldType := field.Type
+		if i < len(record.Values) {
+			values[i], fieldType = record.Values[i], record.Type.Fields[i].Type
+			// A value that has the field's domain stays unchecked, such as a NULL from an outer join.
+			if fieldType.Domain != nil && field.Type.Domain != nil && fieldType.Domain.OID == field.Type.Domain.OID {
+				continue
+			}
+		}
+		if values[i], err = f.convert(values[i], fieldType, field.Type); err != nil {
 			return types.Null, err
 		}
 	}
