@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -325,7 +326,7 @@ func (d *Deparser) writeRow(e *Expr) {
 		return
 	}
 	if e.Type.Is(types.AnyRecord) {
-		d.writeForm("ROW", e.Args)
+		d.writeRowConstructor(e.Args)
 		return
 	}
 	if relation, ok := d.findWholeRow(e); ok {
@@ -339,8 +340,22 @@ func (d *Deparser) writeRow(e *Expr) {
 			fields = append(fields, NewConstant(types.Null, added.Type))
 		}
 	}
-	d.writeForm("ROW", fields)
+	d.writeRowConstructor(fields)
 	d.writeTypeLabel(e.Type.StripDomain())
+}
+
+func (d *Deparser) writeRowConstructor(fields []*Expr) {
+	d.write("ROW(")
+	writeList(d, fields, func(field *Expr) { d.writeListItem(field, true) })
+	d.write(")")
+}
+
+// writeListItem prints an item of a select list, ROW or VALUES, where a whole row without a cast would expand to its columns.
+func (d *Deparser) writeListItem(e *Expr, showImplicit bool) {
+	d.writeExpr(e, showImplicit)
+	if bytes.HasSuffix(d.output, []byte(".*")) {
+		d.writeTypeLabel(e.Type)
+	}
 }
 
 // writeNamedRow prints the whole row of a join's alias as a subquery, because ROW would lose its field names.

@@ -113,12 +113,10 @@ func (d *Deparser) writeSelect(query *Query, names resultNames) {
 func (d *Deparser) writeTarget(expr *Expr, name string, isNameVisible bool) {
 	// Only a set operation converts a target implicitly, and it does so again when the text is bound.
 	expr = stripImplicitCasts(expr)
-	d.writeArgument(expr)
+	d.writeListItem(expr, true)
 	derivedName := ""
 	if expr.Kind == ExprColumn {
-		if derivedName = d.getColumn(expr.Column).name; derivedName == WholeRowName {
-			d.writeTypeLabel(expr.Type)
-		}
+		derivedName = d.getColumn(expr.Column).name
 	} else if !isNameVisible {
 		derivedName = "?column?"
 	}
@@ -206,7 +204,7 @@ func (d *Deparser) writeValues(query *Query, names resultNames) {
 		d.write("(")
 		for i, value := range row {
 			d.writeIf(i > 0, ",")
-			d.writeExpr(value, false)
+			d.writeListItem(value, false)
 		}
 		d.write(")")
 	})
