@@ -18,7 +18,28 @@ func (e *executor) changeNames(oid catalog.OID, change func() error) error {
 	if err := change(); err != nil {
 		return err
 	}
-	return e.rewriteDependents(before, oid, slices.Collect(catalog.IterateObjects[catalog.Object](before)))
+	err := e.rewriteDependents(before, oid, slices.Collect(catalog.IterateObjects[catalog.Object](before)))
+	if err != nil || before.GetTable(oid) == nil {
+		return err
+	}
+	return e.checkStandardBodies(before)
+}
+
+// checkStandardBodies fails if a standard body that was valid in before no longer is. A body records no dependency on
+// the fields of composite values.
+func (e *executor) checkStandardBodies(before *catalog.Catalog) error {
+	options := e.getFormatter().ForStoredText().Input
+	oldOptions := options
+	oldOptions.Catalog = before
+	for old := range catalog.IterateObjects[*catalog.Function](before) {
+		if !old.HasStandardBody {
+			continue
+		}
+		if err := checkChangedBody(options, e.Catalog.GetFunction(old.OID)); err != nil && plpgsql.CheckFunction(oldOptions, old) == nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // rewriteRowTypeUsers follows a new column, which shifts the positions in stored text that uses the table's row type:
@@ -153,9 +174,13 @@ func (r *rewriter) rewriteBody(function *catalog.Function) (deparse.Result, erro
 	}
 	options, rewritten := r.formatter.Input, *function
 	options.Catalog, rewritten.Body = r.formatter.Output.Catalog, result.Text
-	if err := plpgsql.CheckFunction(options, &rewritten); err != nil {
-		return result, sqlstate.Unsupportedf(`a change that invalidates the body of function "%s"`, function.Name).
+	return result, checkChangedBody(options, &rewritten)
+}
+
+func checkChangedBody(options plan.Options, function *catalog.Function) error {
+	if err := plpgsql.CheckFunction(options, function); err != nil {
+		return sqlstate.Unsupportedf(`a change that invalidates the body of function "%s"`, function.Name).
 			WithDetail("%s.", sqlstate.Convert(err).Message).WithHint("Drop the function first, and create it again afterwards.")
 	}
-	return result, nil
+	return nil
 }
