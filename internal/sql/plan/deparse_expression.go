@@ -2,7 +2,6 @@ package plan
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -238,23 +237,6 @@ func (d *Deparser) writeConstant(e *Expr, mode labelMode) {
 	if mode == labelAlways || mode == labelIfNeeded && needsLabel {
 		d.writeTypeLabel(e.Type)
 	}
-}
-
-func (d *Deparser) getConstantText(e *Expr) (text string, isNull bool) {
-	if e.Kind == ExprCast {
-		if text = e.Args[0].Value.GetText(); d.NormalizeLiteral != nil {
-			text = d.NormalizeLiteral(text, e.Type)
-		}
-		return text, e.Args[0].Value.IsNull()
-	}
-	if e.Value.IsNull() {
-		return "", true
-	}
-	currentType := e.Type
-	if catalog.GetDefiningOID(e.Type) != 0 {
-		currentType = cmp.Or(d.Names.Catalog.GetType(e.Type.OID), e.Type)
-	}
-	return currentType.FormatText(cmp.Or(d.Settings, &types.Settings{}), e.Value), false
 }
 
 func isImplicitCast(e *Expr) bool {
