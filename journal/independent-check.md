@@ -71,6 +71,10 @@ It found these:
 Five of these were no violation at all: they showed as too little evidence, a low count or a long unavailability. A check that
 reported only pass or fail would have hidden them.
 
+Two findings are not fixed. A disk at 20 operations/s, or about 0.5 s per sync, is below the threshold at which a node gives
+up its leaderships, and stopped the writes of one multi-range database for 10 s. And one range's size, which is estimated
+at a split, was logged as negative; sizes only guide placement.
+
 ## Mistakes
 
 - The report first kept five examples per check, and 2,688 `42P05` hid six `25P02`. It now keeps examples of each kind.
