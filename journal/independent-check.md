@@ -72,8 +72,8 @@ Five of these were no violation at all: they showed as too little evidence, a lo
 reported only pass or fail would have hidden them.
 
 Two findings are not fixed. A disk at 20 operations/s, or about 0.5 s per sync, is below the threshold at which a node gives
-up its leaderships, and stopped the writes of one multi-range database for 10 s. And one range's size, which is estimated
-at a split, was logged as negative; sizes only guide placement.
+up its leaderships, and stopped the writes of one multi-range database for 10 s. And one range's size, which is measured
+before a split while writes continue, was logged as negative; range sizes only guide placement.
 
 ## Mistakes
 
