@@ -78,7 +78,8 @@ func (t *tableEditor) changeColumnType(column *catalog.Column, definition *pg.Co
 	if err != nil {
 		return false, err
 	}
-	if err := cmp.Or(t.checkColumnType(column.Name, target), t.checkRowTypeNotStored("alter the type of a column of", nil)); err != nil {
+	const action = "alter the type of a column of"
+	if err := cmp.Or(t.checkColumnType(column.Name, target), t.checkRowTypeNotStored(action, nil), t.checkTypeNotInStoredText(action, nil)); err != nil {
 		return false, err
 	}
 	if column.Collation, err = resolveCollation(definition.CollClause.GetCollname(), target); err != nil {

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -103,7 +104,7 @@ func (t *tableEditor) removeParts(deletions *deletionSet) error {
 		return deletions.contains(catalog.Dependency{OID: table.OID, ColumnID: column.ID})
 	})
 	if len(table.Columns) < len(old.Columns) {
-		if err := t.checkRowTypeNotStored("drop a column of", deletions); err != nil {
+		if err := cmp.Or(t.checkRowTypeNotStored("drop a column of", deletions), t.checkTypeNotInStoredText("drop a column of", deletions)); err != nil {
 			return err
 		}
 	}

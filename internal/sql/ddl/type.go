@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cmp"
@@ -81,6 +83,30 @@ func (t *tableEditor) checkRowTypeNotStored(action string, deletions *deletionSe
 		if deletions == nil || !deletions.includes(catalog.Dependency{OID: user.table.OID, ColumnID: column.ID}) {
 			return sqlstate.Errorf(sqlstate.FeatureNotSupported, `cannot %s "%s" because column "%s.%s" uses its row type`,
 				action, t.table.Name, user.table.Name, column.Name)
+		}
+	}
+	return nil
+}
+
+// checkTypeNotInStoredText rejects dropping or retyping an attribute of a composite type while stored text depends
+// on its layout: through a literal, a cast, or a parameter of a standard body.
+func (t *tableEditor) checkTypeNotInStoredText(action string, deletions *deletionSet) error {
+	if !t.table.IsType() {
+		return nil
+	}
+	mentionsType := func(stored storedText) bool {
+		return *stored.text != "" && slices.Contains(stored.dependencies, catalog.Dependency{OID: t.table.OID})
+	}
+	containsType := func(parameter catalog.Parameter) bool { return catalog.ContainsType(parameter.Type, t.table.OID) }
+	for object := range catalog.IterateObjects[catalog.Object](t.Catalog) {
+		header := object.GetHeader()
+		if deletions != nil && deletions.includes(catalog.Dependency{OID: header.OID}) {
+			continue
+		}
+		function, isFunction := object.(*catalog.Function)
+		if isFunction && function.HasStandardBody && slices.ContainsFunc(function.Parameters, containsType) ||
+			slices.ContainsFunc(listStoredTexts(object, object), mentionsType) {
+			return sqlstate.Errorf(sqlstate.FeatureNotSupported, `cannot %s "%s" because the definition of "%s" uses it`, action, t.table.Name, header.Name)
 		}
 	}
 	return nil
