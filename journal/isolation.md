@@ -23,7 +23,7 @@ phase alone varied between 8 and 15 ms.
 | Huge strings stopped the node | One 256 MiB copy cannot be preempted, and the collector waited 270 ms for it. Meanwhile it held the only slot. | `\|\|`, `repeat`, `upper` and `lower` work in pieces of 32 KiB. After 3 ms without a hand-over, one more slot is lent to tenants that hold none. | First query: 2,000 (busy) → 408 and 897 with the loan and the credit (quiet) → 10.6 and 8.9 with the pieces |
 | `accept` blocked for 38 ms | Linux doubles the descriptor table on demand, and waits for a grace period | The table is grown at start | Quiet, connection storm: 30 and 36 → 11 and 9.3. The generator got the same change. |
 | A large commit was evaluated for 6 ms at a time | Its existence checks | It yields every 200 µs | Write flood: 15 and 21 → 17 and 16. Within the noise. |
-| 50 runaways starved a hot row | Its batch was one long statement, with a 51st of a slot | Each statement of a batch has its own first slice | Quiet: 4,686 and 4,325 before; see docs/benchmarks.md for after |
+| 50 runaways starved a hot row | Its batch was one long statement, with a 51st of a slot | Each statement of a batch has its own first slice | Quiet, the hot row: 4,686 and 4,325 → 9.2, 8.6, 14 |
 | A runaway used five times its budget | A statement that needs no storage ran for 5 ms on each of 16 connections whenever the local throttle expired | A database in debt asks home before the statement | Busy: 4,500 to 5,700 RU/s → 1,053, of 1,000 |
 
 ## Wrong guesses
