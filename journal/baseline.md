@@ -50,13 +50,33 @@ stop that planner loop; an address-space limit on the reference server does.
 
 ## Baseline against `cc3c4a1`
 
-docs/benchmarks.md has the tables. CPU per operation did not change beyond the noise. The one clear gain is the neighbors' p99
+At `cc3c4a1`, docs/benchmarks.md had the tables. CPU per operation did not change beyond the noise. The one clear gain is the neighbors' p99
 while a viral database reads beside a runaway's burst: first queries 15–25 ms before and 7–9 ms after, steady databases 8.5–11 ms
 before and 4.3–4.8 ms after. The yield through the network poller is the likely cause, but other changes lie between the commits.
 
 `GOMAXPROCS` matters when nodes share cores. With four nodes on four cores, one run each, a prepared read cost 65, 58 and 44 µs
-at 4, 2 and 1 processors per node, at 33,000, 36,000 and 28,000 reads/s. The comparison script uses 2.
+at 4, 2 and 1 processors per node, at 33,000, 36,000 and 28,000 reads/s. The comparison script used 2, which
+held the query node to half of the cores; it now leaves the default.
 
 The first suspect for sysbench's read-write collapse was the soft locks: any conflict raised the score of all of a transaction's
 reads, so they all kept locking. Fixing that did not rescue it. Its range scans cover rows that others update, so validation must
 fail, and the replay sees different results.
+
+## Baseline against `3c729b7` and `9327a1c`
+
+docs/benchmarks.md has the later run. The first comparison used only 32 clients, which saturate neither reads nor updates: the
+baseline's prepared read costs 71 to 84 µs there and 43 to 57 with 256 clients. So most of the better ratios for reads come from
+measuring at saturation, not from a change of the code. Updates, transaction blocks and the app mix did get cheaper.
+
+An earlier run, at `3c729b7`, had 4 s runs that began right after the load. CPU µs at the best connection count, three runs each:
+
+| | PostgreSQL, six runs | Baseline | `3c729b7` |
+| --- | --- | --- | --- |
+| Read, unnamed | 113–130 | 52, 44, 42 | 50, 61, 48 |
+| Read, prepared | 47–56 | 47, 38, 32 | 44, 41, 41 |
+| Update | 258–305 | 141, 186, 137 | 119, 120, 111 |
+| App mix | 210–260 | 188, 159, 183 | 126, 126, 123 |
+| TPC-B, per second | 2,066–2,397 | 1,620, 1,866, 2,115 | 3,614, 3,857, 3,057 |
+
+In that run the first benchmark paid for the load's background work, and the throughput included the time to connect. The script
+now waits until the servers are idle, and takes the generators' own rates.

@@ -97,10 +97,20 @@ Against the witness, on four cores of a quiet machine; medians of three alternat
 | App mix, 128 connections, closed loop | 17,186, 198 | 18,826, 185 |
 | App mix at 8,000/s | 387 µs, p99 13.8 ms | 376 µs, p99 10.6 ms |
 
+The noisy test, shortened (`--idle 1000 --quiet 4s --ramp 5s --hold 5s --viral-rate 10000`), with five nodes of two processors on seven
+cores. The variants ran at the same time on different cores, three times; p99 in ms:
+
+| | Witness | Lease |
+| --- | --- | --- |
+| First query, quiet | 7.8, 6.4, 8.2 | 7.9, 7.8, 6.3 |
+| First query, beside viral reads | 14.8, 6.7, 7.9 | 11.3, 6.9, 7.4 |
+| First query, beside viral writes | 13.4, 9.7, 12.0 | 15.6, 10.1, 10.6 |
+| Viral reads, and their CPU µs | 5.9, 2.9, 3.6; 309–331 | 4.7, 3.2, 3.3; 252–275 |
+
 A first comparison showed no difference at all, because `baltradb dev` does not pass `BALTRADB_READ_LEASE` to its nodes. It
 did show the noise of such runs on a busy machine: up to 8% in CPU time with 32 or more clients, and 23% with one.
 
 ## Choice
 
-Confirmation is the default. The lease is faster, but a read can be stale if a leader's monotonic clock stops while its
+Confirmation is the default. The lease saves a fifth of a read's CPU time and nothing at p99, and a read can be stale if a leader's monotonic clock stops while its
 peers' clocks run, and no guarantee may depend on a clock. It is available as `--read-lease`.

@@ -63,6 +63,16 @@ nodes and one query node on four cores of a quiet machine; medians of three alte
 | App mix, 128 connections, closed loop | 17,186, 198 | 14,344, 228 |
 | App mix at 8,000/s | 387 µs, p99 13.8 ms | 396 µs, p99 23.3 ms |
 
+The noisy test, shortened (`--idle 1000 --quiet 4s --ramp 5s --hold 5s --viral-rate 10000`), with five nodes of two processors on seven
+cores. The variants ran at the same time on different cores, three times; p99 in ms:
+
+| | Frames | gRPC |
+| --- | --- | --- |
+| First query, beside viral reads | 14.8, 6.7, 7.9 | 14.7, 7.6, 7.7 |
+| First query, beside viral writes | 13.4, 9.7, 12.0 | 16.5, 12.9, 14.9 |
+| Viral reads | 5.9, 2.9, 3.6 | 6.7, 3.2, 3.7 |
+| Viral writes | 13.9, 15.0, 14.0 | 18.7, 17.2, 17.7 |
+
 gRPC adds a reader and a writer goroutine to each direction, and each hand-off can wake a thread. Frames stay.
 
 ## Larger batches
