@@ -112,5 +112,5 @@ did show the noise of such runs on a busy machine: up to 8% in CPU time with 32 
 
 ## Choice
 
-Confirmation is the default. The lease saves a fifth of a read's CPU time and nothing at p99, and a read can be stale if a leader's monotonic clock stops while its
-peers' clocks run, and no guarantee may depend on a clock. It is available as `--read-lease`.
+Confirmation is the default. The lease saves a fifth of a read's CPU time and nothing at p99. Under it a read can be stale
+if a leader's monotonic clock stops while its peers' clocks run, and no guarantee may depend on a clock. It is available as `--read-lease`.
