@@ -13,6 +13,7 @@
 #   fleet-shape                                     the same in baltradb testbed, beside PostgreSQL at one query node's rate;
 #                                                   not among the defaults, because it needs root and about 12 server cores
 #   wide                                            baltradb workload; one statement at a time, with its own table
+#   cold                                            some of its reads, as the first after a restart with the files out of the page cache
 #
 # The variables below are the settings; the environment overrides them.
 set -euo pipefail
@@ -37,11 +38,13 @@ set -euo pipefail
 : "${SHAPE_QUERY_NODES:=2}"                 # each has 10,000 operations/s, 500 connections and two storage nodes
 : "${NOISY_ARGUMENTS:=}"
 : "${WIDE_ARGUMENTS:=}"
+: "${COLD_FEATURES:=count aggregate index-range}"
+: "${COLD_TRANSPORTS:=tcp http websocket}"
 : "${POSTGRES_IDLE_DATABASES:=100}"         # noisy's --idle for PostgreSQL, where each takes 3 x 7.6 MB
 : "${RESULTS_DIRECTORY:=$(mktemp -d -t baltradb-results-XXXXXX)}"
 
 readonly CLOSED_LOOP_BENCHMARKS="select-unnamed select-prepared update tpcb point-select read-only read-write app-mix many-tenants"
-readonly DEFAULT_BENCHMARKS="$CLOSED_LOOP_BENCHMARKS fleet noisy wide"
+readonly DEFAULT_BENCHMARKS="$CLOSED_LOOP_BENCHMARKS fleet noisy wide cold"
 readonly ALL_BENCHMARKS="$DEFAULT_BENCHMARKS fleet-shape"
 readonly POSTGRES_PORT=$((BASE_PORT + 90))
 readonly CLIENT_THREADS=4
@@ -92,8 +95,9 @@ SETTINGS
   "$POSTGRES_BIN/createdb" -p "$POSTGRES_PORT" "$PGDATABASE"
 }
 
-start_baltradb() {
+start_baltradb_nodes() {
   local directory=$work_directory/baltradb
+  rm -f "$directory/cluster.json"
   # shellcheck disable=SC2086
   taskset -c "$SERVER_CPUS" "$BALTRADB" dev --data-dir "$directory" --base-port "$BASE_PORT" $DEV_ARGUMENTS > /dev/null &
   server_pids[baltradb]=$!
@@ -101,7 +105,11 @@ start_baltradb() {
     [[ -d /proc/${server_pids[baltradb]} ]] || fail "baltradb did not start"
     sleep 0.1
   done
-  BALTRADB_PASSWORD=$PGPASSWORD "$BALTRADB" db create "$PGDATABASE" --data-dir "$directory" \
+}
+
+start_baltradb() {
+  start_baltradb_nodes
+  BALTRADB_PASSWORD=$PGPASSWORD "$BALTRADB" db create "$PGDATABASE" --data-dir "$work_directory/baltradb" \
     --ru-per-second 100000000 --burst-ru 1000000000 --storage-bytes 100GiB > /dev/null
 }
 
@@ -224,13 +232,39 @@ run_workload() {
   if ((${#testbed[@]} > 0)); then grep 'server write calls' "$log" | tail -n 1 || true; fi
 }
 
-# Runs both systems, because PostgreSQL's answers are the expected ones.
+# Runs both systems, because PostgreSQL's answers are the expected ones. Arguments: further flags of the workload.
 run_wide() {
   [[ -v server_pids[postgresql] && -v server_pids[baltradb] ]] || fail "wide needs both systems in SYSTEMS"
   # shellcheck disable=SC2086
   run_client "$GENERATOR" workload wide --data-dir "$work_directory/baltradb" --repeats "$ROUNDS" --pg-dump "$POSTGRES_BIN/pg_dump" \
-    --peer-url "postgres://$PGUSER@$PGHOST:$POSTGRES_PORT/$PGDATABASE" $WIDE_ARGUMENTS 2> "$RESULTS_DIRECTORY/wide.progress" |
-    tee "$RESULTS_DIRECTORY/wide.txt" || fail "wide failed: $(tail -n 5 "$RESULTS_DIRECTORY/wide.progress")"
+    --peer-url "postgres://$PGUSER@$PGHOST:$POSTGRES_PORT/$PGDATABASE" $WIDE_ARGUMENTS "$@" 2>> "$RESULTS_DIRECTORY/wide.progress" |
+    tee -a "$RESULTS_DIRECTORY/wide.txt" || fail "wide failed: $(tail -n 5 "$RESULTS_DIRECTORY/wide.progress")"
+}
+
+restart_with_empty_caches() {
+  local primary=$work_directory/postgresql/primary pid
+  pid=$(head -n 1 "$primary/postmaster.pid")
+  server_pids[postgresql]=$(tr ' ' '\n' <<< "${server_pids[postgresql]}" | grep -vx "$pid" | xargs)
+  run_as_postgres "$POSTGRES_BIN/pg_ctl" stop --silent -m fast -D "$primary"
+  kill "${server_pids[baltradb]}" && wait "${server_pids[baltradb]}" || true
+  find "$primary/base" "$work_directory/baltradb" -type f -size +32k \
+    -exec dd of={} oflag=nocache conv=notrunc,fdatasync count=0 status=none \;
+  start_postgres_server primary "$POSTGRES_PORT"
+  start_baltradb_nodes
+  wait_until_idle baltradb
+}
+
+run_cold() {
+  local feature transport round flags=(--prefix cold --keep --repeats 1 --min-time 0s)
+  run_wide "${flags[@]}" --features '^count$' --transports tcp > /dev/null
+  for ((round = 1; round <= ROUNDS; round++)); do
+    for feature in $COLD_FEATURES; do
+      for transport in $COLD_TRANSPORTS; do
+        restart_with_empty_caches
+        run_wide "${flags[@]}" --features "^$feature\$" --transports "$transport"
+      done
+    done
+  done
 }
 
 run_fleet_shape() {
@@ -279,7 +313,7 @@ echo "$("$BALTRADB" --version), $("$POSTGRES_BIN/postgres" --version)"
 echo "servers on CPUs $SERVER_CPUS, clients on CPUs $CLIENT_CPUS; full output in $RESULTS_DIRECTORY"
 client_count=CLIENTS record_result BENCHMARK SYSTEM OPS/S "P99 MS" "CPU US/OP" FAILED
 for benchmark in $benchmarks; do
-  if [[ $benchmark == wide ]]; then run_wide; continue; fi
+  if [[ $benchmark == wide || $benchmark == cold ]]; then "run_$benchmark"; continue; fi
   for client_count in $([[ " $CLOSED_LOOP_BENCHMARKS " == *" $benchmark "* ]] && echo "$CLIENTS" || echo -); do
     for ((round = 1; round <= ROUNDS; round++)); do
       for system in $SYSTEMS; do run_benchmark "$benchmark" "$system" "$round"; done

@@ -19,8 +19,10 @@ type feature struct {
 	statement string
 	// isOrdered makes the order of the rows part of the answer.
 	isOrdered bool
-	// setup runs before each timed run, and check after it. The rows of check are part of the answer.
-	setup, check string
+	// setup runs before each timed run, one transaction per script.
+	setup []string
+	// check runs after each timed run. Its rows are part of the answer.
+	check string
 	// forcedPlan, if set, has the same answer as statement, and is written so that it gets the best known plan.
 	forcedPlan string
 }
@@ -33,6 +35,10 @@ const (
 		"ALTER TABLE scratch ADD FOREIGN KEY (customer_id) REFERENCES scratch_parents ON DELETE CASCADE; CREATE INDEX ON scratch (customer_id); "
 	fillScratch  = "INSERT INTO scratch SELECT id, customer_id, quantity, note FROM orders"
 	checkScratch = "SELECT count(*), sum(id), sum(customer_id), sum(quantity), max(note) FROM scratch"
+	// vacuumScratch finishes the work that either system defers after a bulk write.
+	vacuumScratch = "VACUUM scratch"
+	indexScratch  = "CREATE INDEX ON scratch (customer_id)"
+	searchScratch = "SELECT id FROM scratch WHERE customer_id = 7"
 )
 
 var features = map[dimension][]feature{
@@ -78,19 +84,20 @@ var rowFeatures = []feature{
 	{name: "json-nested", statement: `SELECT id, (SELECT json_agg(json_build_object('id', id, 'price', price) ORDER BY id)
 		FROM orders WHERE customer_id = customers.id) FROM customers WHERE id <= 1000`},
 	{name: "copy-out", action: actionCopyOut, statement: "COPY orders TO STDOUT"},
-	{name: "copy-in", action: actionCopyIn, statement: "COPY scratch FROM STDIN", setup: createScratch, check: checkScratch},
-	{name: "insert-select", statement: fillScratch, setup: createScratch, check: checkScratch},
-	{name: "create-index", statement: "CREATE INDEX ON scratch (customer_id)", setup: createScratch + fillScratch,
-		check: "SELECT id FROM scratch WHERE customer_id = 7"},
-	{name: "add-primary-key", statement: "ALTER TABLE scratch ADD PRIMARY KEY (id)", setup: createKeyless + fillScratch, check: checkScratch},
-	{name: "add-column", statement: "ALTER TABLE scratch ADD COLUMN added int NOT NULL DEFAULT 3", setup: createScratch + fillScratch,
+	{name: "copy-in", action: actionCopyIn, statement: "COPY scratch FROM STDIN", setup: []string{createScratch}, check: checkScratch},
+	{name: "insert-select", statement: fillScratch, setup: []string{createScratch}, check: checkScratch},
+	{name: "create-index", statement: indexScratch, setup: []string{createScratch + fillScratch, vacuumScratch}, check: searchScratch},
+	{name: "after-load-count", statement: "SELECT count(*) FROM scratch", setup: []string{createScratch + fillScratch}},
+	{name: "after-load-index", statement: indexScratch, setup: []string{createScratch + fillScratch}, check: searchScratch},
+	{name: "add-primary-key", statement: "ALTER TABLE scratch ADD PRIMARY KEY (id)", setup: []string{createKeyless + fillScratch, vacuumScratch}, check: checkScratch},
+	{name: "add-column", statement: "ALTER TABLE scratch ADD COLUMN added int NOT NULL DEFAULT 3", setup: []string{createScratch + fillScratch, vacuumScratch},
 		check: "SELECT sum(added) FROM scratch"},
-	{name: "update-all", statement: "UPDATE scratch SET quantity = quantity + 1", setup: createScratch + fillScratch, check: checkScratch},
-	{name: "delete-half", statement: "DELETE FROM scratch WHERE id % 2 = 0", setup: createScratch + fillScratch, check: checkScratch},
+	{name: "update-all", statement: "UPDATE scratch SET quantity = quantity + 1", setup: []string{createScratch + fillScratch, vacuumScratch}, check: checkScratch},
+	{name: "delete-half", statement: "DELETE FROM scratch WHERE id % 2 = 0", setup: []string{createScratch + fillScratch, vacuumScratch}, check: checkScratch},
 	{name: "upsert", statement: fillScratch + " ON CONFLICT (id) DO UPDATE SET quantity = scratch.quantity + excluded.quantity",
-		setup: createScratch + fillScratch + " WHERE id % 2 = 0", check: checkScratch},
+		setup: []string{createScratch + fillScratch + " WHERE id % 2 = 0", vacuumScratch}, check: checkScratch},
 	{name: "delete-cascade", statement: "DELETE FROM scratch_parents WHERE id % 10 = 0",
-		setup: createScratch + createParents + fillScratch, check: checkScratch},
+		setup: []string{createScratch + createParents + fillScratch, vacuumScratch}, check: checkScratch},
 }
 
 var tableFeatures = []feature{
@@ -104,7 +111,7 @@ var tableFeatures = []feature{
 	{name: "describe-table", statement: `SELECT attname, format_type(atttypid, atttypmod), attnotnull FROM pg_attribute
 		WHERE attrelid = 'table_0'::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum`, isOrdered: true},
 	{name: "pg-dump", action: actionDump},
-	{name: "create-table", statement: "CREATE TABLE scratch (id serial PRIMARY KEY, parent_id int REFERENCES table_0)", setup: dropScratch,
+	{name: "create-table", statement: "CREATE TABLE scratch (id serial PRIMARY KEY, parent_id int REFERENCES table_0)", setup: []string{dropScratch},
 		check: "SELECT count(*) FROM scratch"},
 }
 
@@ -135,6 +142,8 @@ var documentFeatures = []feature{
 	{name: "search-json-key", statement: "SELECT id, title FROM documents WHERE attributes ? 'option7'"},
 	{name: "search-page-rare", statement: "SELECT id, title FROM documents WHERE tags @> '{tag7}' ORDER BY rank LIMIT 20", isOrdered: true},
 	{name: "search-page-common", statement: "SELECT id, title FROM documents WHERE tags @> '{all}' ORDER BY rank LIMIT 20", isOrdered: true},
-	{name: "gin-create", statement: indexScratchBodies, setup: createScratchBodies + fillScratchBodies, check: searchScratchBodies},
-	{name: "gin-insert", statement: fillScratchBodies, setup: createScratchBodies + indexScratchBodies, check: searchScratchBodies},
+	{name: "gin-create", statement: indexScratchBodies, setup: []string{createScratchBodies + fillScratchBodies, vacuumScratch}, check: searchScratchBodies},
+	{name: "gin-first-search", statement: "SELECT id FROM scratch WHERE body ILIKE '%28dd2c79%'",
+		setup: []string{createScratchBodies + "INSERT INTO scratch SELECT id, title FROM documents", "CREATE INDEX ON scratch USING gin (body gin_trgm_ops)"}},
+	{name: "gin-insert", statement: fillScratchBodies, setup: []string{createScratchBodies + indexScratchBodies}, check: searchScratchBodies},
 }

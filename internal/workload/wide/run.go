@@ -18,24 +18,22 @@ import (
 	"github.com/baltra/baltradb/internal/workload/client"
 )
 
-// A query is repeated beyond Options.Repeats until its runs have taken minTotalTime or number maxRunCount.
-const (
-	minTotalTime = 100 * time.Millisecond
-	maxRunCount  = 100
-)
+// maxRunCount bounds the runs that Options.MinTime adds.
+const maxRunCount = 100
 
 // Options selects what to time. Its tags define the command-line flags.
 type Options struct {
-	Features   string   `default:"." placeholder:"REGEXP" help:"Time the features whose name matches. Default: all."`
-	Rows       []int    `default:"1000,1000000" help:"Sizes of the largest table, for the features on rows."`
-	Tables     []int    `default:"5,500" help:"Numbers of tables, for the features on the catalog."`
-	Documents  []int    `default:"1000,50000" help:"Numbers of rows, for the features on GIN indexes."`
-	Tickets    []int    `default:"1000,100000" help:"Numbers of rows, for the features on the choice of plans."`
-	Transports []string `default:"tcp,http,websocket" enum:"tcp,http,websocket" help:"Transports to baltradb. The peer always uses TCP."`
-	Repeats    int      `default:"3" help:"Minimum number of runs of each statement. The median is reported."`
-	PGDump     string   `name:"pg-dump" placeholder:"PROGRAM" help:"The pg_dump program. Without it, that feature is omitted."`
-	Prefix     string   `default:"wide" help:"Start of the databases' names."`
-	Keep       bool     `help:"Keep the databases, and use those that an earlier run kept."`
+	Features   string        `default:"." placeholder:"REGEXP" help:"Time the features whose name matches. Default: all."`
+	Rows       []int         `default:"1000,1000000" help:"Sizes of the largest table, for the features on rows."`
+	Tables     []int         `default:"5,500" help:"Numbers of tables, for the features on the catalog."`
+	Documents  []int         `default:"1000,50000" help:"Numbers of rows, for the features on GIN indexes."`
+	Tickets    []int         `default:"1000,100000" help:"Numbers of rows, for the features on the choice of plans."`
+	Transports []string      `default:"tcp,http,websocket" enum:"tcp,http,websocket" help:"Transports to baltradb. The peer always uses TCP."`
+	Repeats    int           `default:"3" help:"Minimum number of runs of each statement. The median is reported."`
+	MinTime    time.Duration `default:"100ms" help:"Repeat each statement until its runs have taken this long."`
+	PGDump     string        `name:"pg-dump" placeholder:"PROGRAM" help:"The pg_dump program. Without it, that feature is omitted."`
+	Prefix     string        `default:"wide" help:"Start of the databases' names."`
+	Keep       bool          `help:"Keep the databases, and use those that an earlier run kept."`
 }
 
 // System is a system under test.
@@ -166,7 +164,7 @@ func (r *runner) measureFeature(ctx context.Context, feature *feature, kind dime
 	var peerTimes []time.Duration
 	var expected answer
 	times, failures := make([][]time.Duration, len(sessions)), make([]error, len(sessions))
-	for startTime := time.Now(); len(peerTimes) < r.Repeats || len(peerTimes) < maxRunCount && time.Since(startTime) < minTotalTime; {
+	for startTime := time.Now(); len(peerTimes) < r.Repeats || len(peerTimes) < maxRunCount && time.Since(startTime) < r.MinTime; {
 		peerAnswer, peerTime, err := peer.runFeature(ctx, feature, size)
 		if err != nil {
 			return err
@@ -191,7 +189,7 @@ func (r *runner) measureFeature(ctx context.Context, feature *feature, kind dime
 		if failures[index] != nil {
 			measurement.Failure = failures[index].Error()
 		}
-		fmt.Fprintln(r.Progress, measurement.Feature, measurement.Size, measurement.Transport, measurement.Time, measurement.Failure)
+		fmt.Fprintln(r.Progress, measurement.Feature, measurement.Size, measurement.Transport, measurement.PeerTime, measurement.Time, measurement.Failure)
 		r.measurements = append(r.measurements, measurement)
 	}
 	return nil

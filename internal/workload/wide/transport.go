@@ -71,13 +71,17 @@ func (s *session) supportsAction(kind action) bool {
 // runFeature runs a feature once on a dataset of the given size, and returns the time of its statement.
 func (s *session) runFeature(ctx context.Context, feature *feature, size int) (result answer, elapsed time.Duration, err error) {
 	result.isOrdered = feature.isOrdered
-	if feature.setup != "" {
-		if err := s.execute(ctx, feature.setup); err != nil {
+	for _, script := range feature.setup {
+		if err := s.execute(ctx, script); err != nil {
 			return result, 0, fmt.Errorf("setup: %w", err)
 		}
 	}
 	if elapsed, err = s.timeStatement(ctx, feature, size, &result); err == nil && feature.check != "" {
 		err = readRows(ctx, s.connection, feature.check, &result)
+	}
+	if err == nil && feature.setup != nil {
+		// The other system's next run shares the cores.
+		err = s.execute(ctx, vacuumScratch)
 	}
 	return result, elapsed, err
 }
