@@ -92,7 +92,6 @@ func (p *printer) normalizeLiteral(text string, literalType *types.Type) string 
 
 // FormatNode binds and prints an expression.
 func (f *Formatter) FormatNode(site plan.ExpressionSite, node *pg.Node) (Result, error) {
-	site.SkipPlanning = true
 	expression, err := plan.BindExpression(f.Input, site, node)
 	if err != nil {
 		return Result{}, err

@@ -67,7 +67,7 @@ func (s *Statement) getVariant(environment *Environment, d *decision) (*Statemen
 	if variant, isCached := variants.GetIfPresent(key); isCached {
 		return variant, nil
 	}
-	planned, err := s.Recompile(environment.Catalog, environment.Meter, d.measurements)
+	planned, err := plan.Recompile(s, environment.Catalog, environment.Meter, d.measurements)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ const (
 	maxRegisterCount  = 1 << 15
 	maxParameterCount = 1<<16 - 1
 	maxTargetCount    = 1664
+	maxJoinItemCount  = 128
 )
 
 // stepsPerExpr is the approximate cost of binding or planning one expression, in steps of the meter.
@@ -217,6 +218,15 @@ func (b *binder) bindStoredExpr(text string, relations ...*relation) *Expr {
 	expr := b.bindExpr(s.forClause("stored expressions", allowNone), node)
 	b.storedTextDepth--
 	return expr
+}
+
+// bindIndexExpr binds a key or the predicate of an index. columns has the value of each column of table.
+func (b *binder) bindIndexExpr(text string, table *catalog.Table, columns []*Expr) *Expr {
+	row := &relation{name: table.Name}
+	for i, column := range columns {
+		row.columns = append(row.columns, namedExpr{table.Columns[i].Name, column})
+	}
+	return b.bindStoredExpr(text, row)
 }
 
 // bindStatement binds a SELECT, INSERT, UPDATE or DELETE, and resolves its untyped result columns to text.

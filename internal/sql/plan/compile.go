@@ -138,9 +138,6 @@ func BindExpression(options Options, site ExpressionSite, node *pg.Node) (expres
 	}
 	bound.Root = b.resolveUnknown(bound.Root)
 	b.checkParameterTypes()
-	if !site.SkipPlanning {
-		newPlanner(b).finishExpr(bound.Root)
-	}
 	bound.Binding = b.Binding
 	return bound, nil
 }

@@ -69,12 +69,12 @@ func newTableBinder(options Options) *tableBinder { return &tableBinder{options:
 
 // BindInsertTarget binds a table for insertions, with the defaults of the columns at defaultPositions.
 func BindInsertTarget(options Options, definition *catalog.Table, defaultPositions []int) (*WritableTable, error) {
-	binder := newTableBinder(options)
-	target, err := binder.bindTable(definition)
+	b := newTableBinder(options)
+	target, err := b.bindTable(definition)
 	if err != nil {
 		return nil, err
 	}
-	return target, binder.bindDefaults(target, defaultPositions)
+	return target, b.bindDefaults(target, defaultPositions)
 }
 
 // bindStoredText binds an expression of the catalog.

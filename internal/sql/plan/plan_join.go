@@ -7,11 +7,8 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 )
 
-const (
-	maxJoinItemCount = 128
-	// maxFirstItemCount bounds the items that are tried as the first of a join order.
-	maxFirstItemCount = 6
-)
+// maxFirstItemCount bounds the items that are tried as the first of a join order.
+const maxFirstItemCount = 6
 
 // joinItem is one input of a left-deep join order.
 type joinItem struct {

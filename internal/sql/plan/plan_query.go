@@ -23,7 +23,6 @@ type planner struct {
 }
 
 func newPlanner(b *binder) *planner {
-	b.location = 0
 	return &planner{binder: b, indexes: map[*Source][]*boundIndex{}, groupKeys: map[*Query][]Projection{}}
 }
 

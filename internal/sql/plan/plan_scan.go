@@ -26,10 +26,7 @@ func (p *planner) getIndexes(source *Source) []*boundIndex {
 		return indexes
 	}
 	table := source.Table
-	columns := &relation{name: table.Name}
-	for i, id := range source.Columns {
-		columns.columns = append(columns.columns, namedExpr{table.Columns[i].Name, p.newColumnExpr(id)})
-	}
+	columns := p.newColumnExprs(source.Columns)
 	var indexes []*boundIndex
 	for _, index := range slices.Concat([]*catalog.Index{table.Primary}, table.Indexes) {
 		if !index.IsStored() || index.IsInvalid {
@@ -43,13 +40,13 @@ func (p *planner) getIndexes(source *Source) []*boundIndex {
 		bound := &boundIndex{index: index}
 		for _, key := range index.Keys {
 			if key.ColumnID == 0 {
-				bound.keys = append(bound.keys, p.bindStoredExpr(key.Expression, columns))
+				bound.keys = append(bound.keys, p.bindIndexExpr(key.Expression, table, columns))
 			} else {
-				bound.keys = append(bound.keys, columns.columns[table.FindColumnByID(key.ColumnID)].expr)
+				bound.keys = append(bound.keys, columns[table.FindColumnByID(key.ColumnID)])
 			}
 		}
 		if index.Predicate != "" {
-			bound.predicate = normalizeConditions(SplitConjunction(p.bindStoredExpr(index.Predicate, columns)))
+			bound.predicate = normalizeConditions(SplitConjunction(p.bindIndexExpr(index.Predicate, table, columns)))
 		}
 		indexes = append(indexes, bound)
 	}

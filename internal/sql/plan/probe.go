@@ -114,8 +114,8 @@ func (s *Statement) CanRecompile(current *catalog.Catalog) bool {
 	return s.recompilation != nil && s.recompilation.catalogHash == current.GetHash()
 }
 
-// Recompile returns the plan that is best for measurements. CanRecompile must hold for current.
-func (s *Statement) Recompile(current *catalog.Catalog, meter *admission.Meter, measurements Measurements) (*Statement, error) {
+// Recompile returns the plan of s that is best for measurements. s.CanRecompile must hold for current.
+func Recompile(s *Statement, current *catalog.Catalog, meter *admission.Meter, measurements Measurements) (*Statement, error) {
 	options := s.recompilation.options
 	options.Catalog, options.Meter, options.measurements = current, meter, measurements
 	return Compile(options, s.recompilation.node)

@@ -139,12 +139,11 @@ type ExpressionSite struct {
 	Aliases []string
 	// Type, if set, is the type to which the result is coerced, as in an assignment.
 	Type          *types.Type
+	// AllowSubquery is for expressions that are only printed, because their subqueries are not planned.
 	AllowSubquery bool
-	// SkipPlanning leaves the subqueries unplanned, so the expression cannot be evaluated.
-	SkipPlanning bool
 }
 
-// Expression is a bound and planned standalone expression.
+// Expression is a bound standalone expression.
 type Expression struct {
 	Binding
 	Root *Expr
