@@ -22,7 +22,8 @@ var packageClasses = map[thread.Class][]string{
 	thread.Disposable: {
 		internalPath + "sql/builtins", internalPath + "sql/catalog", internalPath + "sql/ddl", internalPath + "sql/deparse",
 		internalPath + "sql/copyformat", internalPath + "sql/settings",
-		internalPath + "sql/parser", internalPath + "sql/pgcatalog", internalPath + "sql/plan", internalPath + "sql/types",
+		internalPath + "sql/parser", internalPath + "sql/pgcatalog", internalPath + "sql/plan", internalPath + "sql/planner",
+		internalPath + "sql/binder", internalPath + "sql/types",
 	},
 	thread.Library: {
 		"bytes", "cmp", "crypto/hmac", "crypto/internal/fips140/hmac", "crypto/internal/fips140/sha256", "crypto/internal/fips140/sha512",

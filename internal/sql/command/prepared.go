@@ -3,11 +3,11 @@ package command
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/parser"
-	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -273,7 +273,7 @@ func (e *Executor) evaluateArgument(source *compiler.Statement, node *pg.Node, e
 	if err != nil {
 		return types.Null, err
 	}
-	bound, err := plan.BindExpression(options, plan.ExpressionSite{Clause: "EXECUTE parameters", Type: expected}, node)
+	bound, err := binder.BindExpression(options, binder.ExpressionSite{Clause: "EXECUTE parameters", Type: expected}, node)
 	if err != nil {
 		return types.Null, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
@@ -99,7 +100,7 @@ func (t *tableEditor) changeColumnType(column *catalog.Column, definition *pg.Co
 		column.Type = target
 		return true, t.checkTypeDependents(column)
 	}
-	bound, err := t.getFormatter().FormatNode(plan.ExpressionSite{Clause: "transform expressions", Table: t.getSaved()}, source)
+	bound, err := t.getFormatter().FormatNode(binder.ExpressionSite{Clause: "transform expressions", Table: t.getSaved()}, source)
 	if err != nil {
 		return false, err
 	}
@@ -193,7 +194,7 @@ func (t *tableEditor) retypeDefault(column *catalog.Column) error {
 	if text == "" {
 		return nil
 	}
-	bound, err := t.getFormatter().FormatText(plan.ExpressionSite{Table: t.getSaved()}, text)
+	bound, err := t.getFormatter().FormatText(binder.ExpressionSite{Table: t.getSaved()}, text)
 	if err == nil && !isAssignable(bound.Root.Type, column.Type) {
 		return sqlstate.Errorf(sqlstate.DatatypeMismatch,
 			`%s for column "%s" cannot be cast automatically to type %s`, description, column.Name, column.Type)
@@ -211,7 +212,7 @@ func (t *tableEditor) rebindExpressions(oldFormatter *deparse.Formatter, old *ca
 	defer t.useStoredSearchPath()()
 	oldFormatter.Style = deparse.StylePlain
 	reparse := func(text string) (*pg.Node, error) {
-		printed, err := oldFormatter.FormatText(plan.ExpressionSite{Table: old}, text)
+		printed, err := oldFormatter.FormatText(binder.ExpressionSite{Table: old}, text)
 		if err != nil {
 			return nil, err
 		}
@@ -225,7 +226,7 @@ func (t *tableEditor) rebindExpressions(oldFormatter *deparse.Formatter, old *ca
 		if err != nil {
 			return false, err
 		}
-		stored, err := t.formatCondition("CHECK", plan.GetCheckSite(t.getSaved()), node)
+		stored, err := t.formatCondition("CHECK", binder.GetCheckSite(t.getSaved()), node)
 		if err != nil {
 			return false, err
 		}

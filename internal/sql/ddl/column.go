@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
@@ -245,7 +246,7 @@ func (t *tableEditor) setGenerated(column *catalog.Column, expression *pg.Node) 
 }
 
 // formatColumnExpression returns the stored form of a default or generation expression.
-func (t *tableEditor) formatColumnExpression(column *catalog.Column, site plan.ExpressionSite, node *pg.Node) (deparse.Result, error) {
+func (t *tableEditor) formatColumnExpression(column *catalog.Column, site binder.ExpressionSite, node *pg.Node) (deparse.Result, error) {
 	stored, err := t.getFormatter().FormatNode(site, node)
 	if err == nil {
 		return stored, nil

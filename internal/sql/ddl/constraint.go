@@ -6,9 +6,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
-	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -38,7 +38,7 @@ func (t *tableEditor) addConstraint(constraint *pg.Constraint) error {
 }
 
 // formatCondition returns the stored form of a boolean expression. construct names it in a type error.
-func (e *executor) formatCondition(construct string, site plan.ExpressionSite, node *pg.Node) (deparse.Result, error) {
+func (e *executor) formatCondition(construct string, site binder.ExpressionSite, node *pg.Node) (deparse.Result, error) {
 	site.Type = nil
 	stored, err := e.getFormatter().FormatNode(site, node)
 	switch {
@@ -56,7 +56,7 @@ func (t *tableEditor) addCheck(constraint *pg.Constraint) error {
 	if err := t.save(); err != nil {
 		return err
 	}
-	stored, err := t.formatCondition("CHECK", plan.GetCheckSite(t.getSaved()), constraint.RawExpr)
+	stored, err := t.formatCondition("CHECK", binder.GetCheckSite(t.getSaved()), constraint.RawExpr)
 	if err != nil {
 		return err
 	}

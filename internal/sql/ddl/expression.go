@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
@@ -38,12 +39,12 @@ func (e *executor) getNames() catalog.Names {
 }
 
 // getDefaultSite omits the type modifier, which applies when a row is written.
-func getDefaultSite(column *catalog.Column) plan.ExpressionSite {
-	return plan.ExpressionSite{Clause: "DEFAULT expressions", Type: column.Type.GetBaseType()}
+func getDefaultSite(column *catalog.Column) binder.ExpressionSite {
+	return binder.ExpressionSite{Clause: "DEFAULT expressions", Type: column.Type.GetBaseType()}
 }
 
-func getGeneratedSite(definition *catalog.Table, column *catalog.Column) plan.ExpressionSite {
-	return plan.ExpressionSite{Clause: "column generation expressions", Table: definition, Type: column.Type.GetBaseType()}
+func getGeneratedSite(definition *catalog.Table, column *catalog.Column) binder.ExpressionSite {
+	return binder.ExpressionSite{Clause: "column generation expressions", Table: definition, Type: column.Type.GetBaseType()}
 }
 
 // mergeDependencies returns the union of two lists.
@@ -67,8 +68,8 @@ type evaluators struct {
 
 // compileNode returns the evaluator of an expression over the table's rows. resultType may be nil.
 func (v *evaluators) compileNode(options plan.Options, node *pg.Node, resultType *types.Type) (table.Expression, error) {
-	site := plan.ExpressionSite{Clause: "transform expressions", Table: v.table, Type: resultType}
-	expression, err := plan.BindExpression(options, site, node)
+	site := binder.ExpressionSite{Clause: "transform expressions", Table: v.table, Type: resultType}
+	expression, err := binder.BindExpression(options, site, node)
 	if err != nil {
 		return nil, err
 	}

@@ -6,8 +6,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
-	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -122,7 +122,7 @@ func (e *executor) appendParameter(function *catalog.Function, node *pg.Function
 		}
 	}
 	if node.Defexpr != nil {
-		stored, err := e.getFormatter().FormatNode(plan.ExpressionSite{Clause: "DEFAULT expressions", Type: parameter.Type}, node.Defexpr)
+		stored, err := e.getFormatter().FormatNode(binder.ExpressionSite{Clause: "DEFAULT expressions", Type: parameter.Type}, node.Defexpr)
 		if err != nil {
 			return err
 		}

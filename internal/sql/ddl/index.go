@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
@@ -167,7 +168,7 @@ func (t *tableEditor) appendIndexKey(index *catalog.Index, element *pg.IndexElem
 
 // setKeyExpression binds a key expression. One that is only a column becomes a column key.
 func (t *tableEditor) setKeyExpression(index *catalog.Index, key *catalog.IndexKey, node *pg.Node) error {
-	stored, err := t.getFormatter().FormatNode(plan.ExpressionSite{Clause: "index expressions", Table: t.getSaved()}, node)
+	stored, err := t.getFormatter().FormatNode(binder.ExpressionSite{Clause: "index expressions", Table: t.getSaved()}, node)
 	if err != nil {
 		return err
 	}
@@ -187,7 +188,7 @@ func (t *tableEditor) setKeyExpression(index *catalog.Index, key *catalog.IndexK
 }
 
 func (t *tableEditor) setIndexPredicate(index *catalog.Index, node *pg.Node) error {
-	stored, err := t.formatCondition("WHERE", plan.ExpressionSite{Clause: "index predicates", Table: t.getSaved()}, node)
+	stored, err := t.formatCondition("WHERE", binder.ExpressionSite{Clause: "index predicates", Table: t.getSaved()}, node)
 	if err != nil {
 		return err
 	}

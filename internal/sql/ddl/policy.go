@@ -3,9 +3,9 @@ package ddl
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/parser"
-	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -68,7 +68,7 @@ func (t *tableEditor) setPolicyCondition(policy *catalog.Policy, text *string, n
 			return err
 		}
 	}
-	stored, err := t.formatCondition("POLICY", plan.ExpressionSite{Clause: "policy expressions", Table: t.getSaved(), AllowSubquery: true}, node)
+	stored, err := t.formatCondition("POLICY", binder.ExpressionSite{Clause: "policy expressions", Table: t.getSaved(), AllowSubquery: true}, node)
 	*text, policy.Dependencies = stored.Text, mergeDependencies(policy.Dependencies, stored.Dependencies)
 	return err
 }

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -57,7 +58,7 @@ func (e *executor) createStatistics(statement *pg.CreateStatsStmt) error {
 
 func (e *executor) addStatisticsKey(statistics *catalog.Statistics, table *catalog.Table, element *pg.StatsElem) error {
 	node := cmp.Or(element.Expr, pg.MakeColumnRefNode(makeNameList(element.Name), -1))
-	stored, err := e.getFormatter().FormatNode(plan.ExpressionSite{Clause: "statistics expressions", Table: table}, node)
+	stored, err := e.getFormatter().FormatNode(binder.ExpressionSite{Clause: "statistics expressions", Table: table}, node)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
 	"github.com/baltra/baltradb/internal/sql/exec"
@@ -15,7 +16,7 @@ type storedText struct {
 	text *string
 	// dependencies belongs to the index, policy or function, and so can cover several texts.
 	dependencies *[]catalog.Dependency
-	site         plan.ExpressionSite
+	site         binder.ExpressionSite
 	view         *catalog.Table
 	function     *catalog.Function
 	index        *catalog.Index // Set for a key expression or a predicate.
@@ -57,7 +58,7 @@ func listStoredTexts(old, object catalog.Object) []storedText {
 		return texts
 	}
 	oldTable := old.(*catalog.Table)
-	rowSite := plan.ExpressionSite{Table: oldTable, AllowSubquery: true}
+	rowSite := binder.ExpressionSite{Table: oldTable, AllowSubquery: true}
 	add(storedText{dependencies: &table.Dependencies, view: oldTable}, &table.Query)
 	for i := range table.Columns {
 		column := &table.Columns[i]

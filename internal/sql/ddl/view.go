@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -82,7 +83,7 @@ func (t *tableEditor) checkViewOptions() error {
 	if t.table.Kind != catalog.KindView {
 		return sqlstate.Errorf(sqlstate.InvalidParameterValue, `unrecognized parameter "%s"`, catalog.CheckOptionName)
 	}
-	if !plan.CanHaveCheckOption(t.getPlanOptions(), t.getSaved()) {
+	if !binder.CanHaveCheckOption(t.getPlanOptions(), t.getSaved()) {
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "WITH CHECK OPTION is supported only on automatically updatable views")
 	}
 	return nil
@@ -92,7 +93,7 @@ func (e *executor) bindQuery(node *pg.Node) (*plan.Statement, error) {
 	if node.GetSelectStmt() == nil {
 		return nil, sqlstate.Unsupportedf("creating a relation from a statement other than SELECT")
 	}
-	return plan.Bind(e.getPlanOptions(), node)
+	return binder.Bind(e.getPlanOptions(), node)
 }
 
 // listQueryFields returns the result columns of query, of which the first are renamed by aliases.

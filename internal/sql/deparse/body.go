@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/parser"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -42,7 +43,7 @@ func (f *Formatter) FormatBodyText(function *catalog.Function) (Result, error) {
 		statements[index] = parsed[index].AST
 	}
 	result, err := f.formatStatements(function, statements, isReturn)
-	return result, plan.ClearPosition(err)
+	return result, binder.ClearPosition(err)
 }
 
 func (f *Formatter) formatStatements(function *catalog.Function, statements []*pg.Node, isReturn bool) (result Result, err error) {
@@ -56,7 +57,7 @@ func (f *Formatter) formatStatements(function *catalog.Function, statements []*p
 		if index == len(statements)-1 {
 			options.ResultTypes = listLiteralTypes(function)
 		}
-		statement, err := plan.BindDefinition(options, node)
+		statement, err := binder.BindDefinition(options, node)
 		if err != nil {
 			return result, err
 		}

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
-	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
@@ -32,7 +32,7 @@ type printedExpression struct {
 }
 
 // formatCached prints an expression that is stored in site.Table, and reuses the last result if its options are equal.
-func (f *Formatter) formatCached(site plan.ExpressionSite, storedText string) (string, error) {
+func (f *Formatter) formatCached(site binder.ExpressionSite, storedText string) (string, error) {
 	current := f.Output.Catalog
 	if f.Input.Catalog != current || site.Table == nil || current.GetTable(site.Table.OID) != site.Table {
 		result, err := f.FormatText(site, storedText)

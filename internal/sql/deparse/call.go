@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -75,7 +76,7 @@ func (d *Deparser) writeSyntax(e *plan.Expr) {
 			}
 		case *types.Type:
 			d.writeTypeName(part)
-		case plan.SortKeysPart:
+		case binder.SortKeysPart:
 			d.writeIf(len(e.Aggregate.OrderBy) > 0, " ORDER BY ")
 			d.writeSortKeys(e.Aggregate.OrderBy, d.writeKeyExpr)
 		}
@@ -157,7 +158,7 @@ func (d *Deparser) isFunctionVisible(call *plan.Expr, name string, isBuiltIn boo
 			}
 		}
 	}
-	candidates := plan.ListFunctions(d.Names.Catalog, d.Names.SearchPath, "", name, nil)
+	candidates := binder.ListFunctions(d.Names.Catalog, d.Names.SearchPath, "", name, nil)
 	if len(candidates) == 1 {
 		return candidates[0].OID == function.OID
 	}

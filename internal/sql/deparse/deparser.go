@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -62,7 +63,7 @@ const (
 )
 
 // DeclareInputs names the Inputs of a standalone expression, which was bound at site.
-func (d *Deparser) DeclareInputs(site plan.ExpressionSite, inputs []plan.ColumnID) {
+func (d *Deparser) DeclareInputs(site binder.ExpressionSite, inputs []plan.ColumnID) {
 	if site.Table == nil {
 		return
 	}
@@ -195,6 +196,6 @@ func (d *Deparser) startClause(offset int, text string) {
 
 // SuggestColumnName returns the name that an expression gives to a column, or an empty string if it suggests none.
 func SuggestColumnName(node *pg.Node) string {
-	name, _ := plan.FindColumnName(node)
+	name, _ := binder.FindColumnName(node)
 	return name
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -204,7 +205,7 @@ func (d *Deparser) writeColumn(column printedColumn, isQualified bool) {
 	if !slices.Contains(d.UsedRelations, column.relation) {
 		d.UsedRelations = append(d.UsedRelations, column.relation)
 	}
-	if column.name == plan.WholeRowName {
+	if column.name == binder.WholeRowName {
 		d.write(types.QuoteIdentifier(column.relation), ".*")
 		return
 	}
@@ -324,7 +325,7 @@ func (d *Deparser) writeRow(e *plan.Expr) {
 		return
 	}
 	if relation, ok := d.findWholeRow(e); ok {
-		d.writeColumn(printedColumn{relation, plan.WholeRowName, catalog.Dependency{OID: catalog.GetDefiningOID(e.Type)}}, true)
+		d.writeColumn(printedColumn{relation, binder.WholeRowName, catalog.Dependency{OID: catalog.GetDefiningOID(e.Type)}}, true)
 		return
 	}
 	fields := slices.Clone(e.Args)

@@ -10,6 +10,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/parser"
@@ -91,8 +92,8 @@ func (p *printer) normalizeLiteral(text string, literalType *types.Type) string 
 }
 
 // FormatNode binds and prints an expression.
-func (f *Formatter) FormatNode(site plan.ExpressionSite, node *pg.Node) (Result, error) {
-	expression, err := plan.BindExpression(f.Input, site, node)
+func (f *Formatter) FormatNode(site binder.ExpressionSite, node *pg.Node) (Result, error) {
+	expression, err := binder.BindExpression(f.Input, site, node)
 	if err != nil {
 		return Result{}, err
 	}
@@ -122,13 +123,13 @@ func getVolatility(expr *plan.Expr) builtins.Volatility {
 }
 
 // FormatText binds and prints the stored text of an expression.
-func (f *Formatter) FormatText(site plan.ExpressionSite, text string) (Result, error) {
+func (f *Formatter) FormatText(site binder.ExpressionSite, text string) (Result, error) {
 	node, err := parser.ParseStoredExpression(text)
 	if err != nil {
 		return Result{}, err
 	}
 	result, err := f.ForStoredText().FormatNode(site, node)
-	return result, plan.ClearPosition(err)
+	return result, binder.ClearPosition(err)
 }
 
 // ForStoredText returns a copy of f that binds stored text.
@@ -152,10 +153,10 @@ func (f *Formatter) FormatQuery(query *plan.Statement, view *catalog.Table) (Res
 func (f *Formatter) BindQuery(text string) (*plan.Statement, error) {
 	node, err := parser.ParseStatement(text)
 	if err != nil {
-		return nil, plan.ClearPosition(err)
+		return nil, binder.ClearPosition(err)
 	}
-	query, err := plan.Bind(f.ForStoredText().Input, node)
-	return query, plan.ClearPosition(err)
+	query, err := binder.Bind(f.ForStoredText().Input, node)
+	return query, binder.ClearPosition(err)
 }
 
 // FormatView prints the query of a view or materialized view.
@@ -168,8 +169,8 @@ func (f *Formatter) FormatView(view *catalog.Table) (Result, error) {
 }
 
 // GetTriggerSite returns the site of the WHEN condition of a trigger on table.
-func GetTriggerSite(table *catalog.Table) plan.ExpressionSite {
-	return plan.ExpressionSite{Clause: "trigger WHEN conditions", Table: table, Aliases: []string{"old", "new"}}
+func GetTriggerSite(table *catalog.Table) binder.ExpressionSite {
+	return binder.ExpressionSite{Clause: "trigger WHEN conditions", Table: table, Aliases: []string{"old", "new"}}
 }
 
 // NameIndexExpression returns the column name that an index expression suggests.

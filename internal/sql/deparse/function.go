@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
-	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
@@ -27,7 +27,7 @@ func (f *Formatter) FormatParameters(function *catalog.Function, withDefaults bo
 		}
 		text := includeIf(function.IsProcedure && parameter.Mode == catalog.ModeIn, "IN ") + f.formatParameter(parameter)
 		if withDefaults && parameter.Default != "" {
-			result, err := f.FormatText(plan.ExpressionSite{}, parameter.Default)
+			result, err := f.FormatText(binder.ExpressionSite{}, parameter.Default)
 			if err != nil {
 				return "", err
 			}

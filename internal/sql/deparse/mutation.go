@@ -1,6 +1,7 @@
 package deparse
 
 import (
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
@@ -12,35 +13,35 @@ func (d *Deparser) FormatBodyStatement(query *plan.Query) string {
 }
 
 // declareMutationSources names the target and the proposed row of mutation, which may be nil, and returns their number.
-func (d *Deparser) declareMutationSources(mutation *plan.WrittenMutation) int {
+func (d *Deparser) declareMutationSources(mutation *binder.WrittenMutation) int {
 	if mutation == nil {
 		return 0
 	}
 	return d.declareSources(mutation.Target) + d.declareSources(mutation.Excluded)
 }
 
-func (d *Deparser) writeMutation(query *plan.Query, mutation *plan.WrittenMutation, names resultNames) {
+func (d *Deparser) writeMutation(query *plan.Query, mutation *binder.WrittenMutation, names resultNames) {
 	d.indentation += clauseIndentation
 	table := d.getCurrentTable(mutation.Target.Table)
 	for _, part := range mutation.Parts {
 		switch part := part.(type) {
 		case string:
 			d.write(part)
-		case plan.ClauseKeyword:
+		case binder.ClauseKeyword:
 			d.startClause(1, string(part))
-		case plan.TargetName:
+		case binder.TargetName:
 			d.writeRelationName(table.OID)
 			if printed := d.sources[mutation.Target]; printed.needsAlias {
 				d.write(" ")
 				d.writeIf(part.NeedsKeyword, "AS ")
 				d.writeIdentifier(printed.name)
 			}
-		case plan.TargetColumn:
+		case binder.TargetColumn:
 			d.AddDependency(catalog.Dependency{OID: table.OID, ColumnID: catalog.ColumnID(part)})
 			d.writeIdentifier(table.GetColumn(catalog.ColumnID(part)).Name)
-		case plan.TargetField:
+		case binder.TargetField:
 			d.writeFieldName(part.Field)
-		case plan.ArbiterConstraint:
+		case binder.ArbiterConstraint:
 			// Renaming the index renames the constraint too.
 			index := table.GetIndex(catalog.OID(part))
 			d.AddDependency(catalog.Dependency{OID: index.ConstraintOID})

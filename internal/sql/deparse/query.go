@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -38,7 +39,7 @@ func (d *Deparser) writeQuery(query *plan.Query, names resultNames) {
 	for _, table := range query.With {
 		d.commonTableNames = append(d.commonTableNames, table.Name)
 	}
-	mutation, _ := query.Mutation.(*plan.WrittenMutation)
+	mutation, _ := query.Mutation.(*binder.WrittenMutation)
 	leafCount := d.declareMutationSources(mutation) + d.declareSources(query.From)
 	d.QualifyColumns = d.ForStorage || isNested || leafCount != 1 || mutation != nil
 	d.writeWith(query)

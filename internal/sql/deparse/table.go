@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -11,12 +12,12 @@ import (
 
 // FormatRowExpression prints stored text that can reference the columns of table, which may be nil.
 func (f *Formatter) FormatRowExpression(table *catalog.Table, text string) (string, error) {
-	return f.formatCached(plan.ExpressionSite{Table: table, AllowSubquery: true}, text)
+	return f.formatCached(binder.ExpressionSite{Table: table, AllowSubquery: true}, text)
 }
 
 // FormatDefault prints the default or generation expression of a column.
 func (f *Formatter) FormatDefault(table *catalog.Table, column *catalog.Column) (string, error) {
-	return f.formatCached(plan.ExpressionSite{Table: table, Type: column.Type.GetBaseType()}, column.Default+column.Generated)
+	return f.formatCached(binder.ExpressionSite{Table: table, Type: column.Type.GetBaseType()}, column.Default+column.Generated)
 }
 
 // FormatTableName qualifies the name always, except in the pretty style.
@@ -30,7 +31,7 @@ func (f *Formatter) FormatIndexColumn(table *catalog.Table, key catalog.IndexKey
 	if key.ColumnID != 0 {
 		return types.QuoteIdentifier(table.GetColumn(key.ColumnID).Name), nil
 	}
-	result, err := f.FormatText(plan.ExpressionSite{Table: table}, key.Expression)
+	result, err := f.FormatText(binder.ExpressionSite{Table: table}, key.Expression)
 	if err != nil {
 		return "", err
 	}

@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/copyformat"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -43,7 +44,7 @@ func resolveCopyTarget(options plan.Options, statement *pg.CopyStmt) (*catalog.T
 	}
 	isGenerated := func(position int) bool { return definition.Columns[position].Generated != "" }
 	if len(statement.Attlist) == 0 {
-		return definition, slices.DeleteFunc(plan.ListOtherPositions(definition, nil), isGenerated), nil
+		return definition, slices.DeleteFunc(binder.ListOtherPositions(definition, nil), isGenerated), nil
 	}
 	var positions []int
 	for _, name := range catalog.GetStrings(statement.Attlist) {

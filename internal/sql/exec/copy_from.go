@@ -10,6 +10,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/copyformat"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -51,8 +52,8 @@ func copyFrom(environment *Environment, options plan.Options, statement *pg.Copy
 		return result, err
 	}
 	if statement.WhereClause != nil {
-		site := plan.ExpressionSite{Clause: "COPY FROM WHERE conditions", Table: input.definition, Type: types.Bool}
-		condition, err := plan.BindExpression(options, site, statement.WhereClause)
+		site := binder.ExpressionSite{Clause: "COPY FROM WHERE conditions", Table: input.definition, Type: types.Bool}
+		condition, err := binder.BindExpression(options, site, statement.WhereClause)
 		if err != nil {
 			return result, err
 		}
@@ -105,7 +106,7 @@ func (c *copyInput) bind(options plan.Options, statement *pg.CopyStmt) (target *
 		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, `cannot copy to view "%s"`, c.definition.Name).
 			WithHint("To enable copying to a view, provide an INSTEAD OF INSERT trigger.")
 	}
-	if err := plan.CheckWritable(c.definition); err != nil {
+	if err := binder.CheckWritable(c.definition); err != nil {
 		return nil, err
 	}
 	for _, position := range c.positions {
@@ -121,7 +122,7 @@ func (c *copyInput) bind(options plan.Options, statement *pg.CopyStmt) (target *
 	if c.format.Default != nil {
 		positionsWithoutDefault = nil
 	}
-	return plan.BindInsertTarget(options, c.definition, plan.ListOtherPositions(c.definition, positionsWithoutDefault))
+	return binder.BindInsertTarget(options, c.definition, binder.ListOtherPositions(c.definition, positionsWithoutDefault))
 }
 
 func (c *copyInput) insertRows() (rowCount int64, err error) {
@@ -132,7 +133,7 @@ func (c *copyInput) insertRows() (rowCount int64, err error) {
 		return 0, c.addContext(err, c.getCurrentLine())
 	}
 	var batch insertBatch
-	for defaultPositions := plan.ListOtherPositions(c.definition, c.positions); !batch.isLast; {
+	for defaultPositions := binder.ListOtherPositions(c.definition, c.positions); !batch.isLast; {
 		c.lines = c.lines[:0]
 		if err := batch.fill(c.writer, defaultPositions, false, c.readRow); err != nil {
 			return 0, err

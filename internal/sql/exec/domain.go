@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -67,7 +68,7 @@ func (e *Environment) compileDomainChecks(definition *catalog.Table) ([]*Evaluat
 	var checks []*Evaluator
 	options := plan.Options{Catalog: e.Catalog, Meter: e.Meter, LookupSystemFunctions: e.SystemTables.LookupFunctions}
 	for _, check := range definition.Checks {
-		expression, err := plan.BindStoredExpression(options, plan.GetCheckSite(definition), check.Expression)
+		expression, err := binder.BindStoredExpression(options, binder.GetCheckSite(definition), check.Expression)
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -232,7 +233,7 @@ func FireTruncateTriggers(environment *Environment, options plan.Options, defini
 	if len(definition.Triggers) == 0 {
 		return nil
 	}
-	target, err := plan.BindInsertTarget(options, definition, nil)
+	target, err := binder.BindInsertTarget(options, definition, nil)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/planner"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
@@ -67,7 +68,7 @@ func (s *Statement) getVariant(environment *Environment, d *decision) (*Statemen
 	if variant, isCached := variants.GetIfPresent(key); isCached {
 		return variant, nil
 	}
-	planned, err := plan.Recompile(s, environment.Catalog, environment.Meter, d.measurements)
+	planned, err := planner.Recompile(s.Statement, environment.Catalog, environment.Meter, d.measurements)
 	if err != nil {
 		return nil, err
 	}

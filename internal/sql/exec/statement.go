@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/explain"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/planner"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -27,7 +28,7 @@ var lastStatementID atomic.Uint64
 
 // Compile binds and plans a SELECT, INSERT, UPDATE, DELETE, MERGE or EXPLAIN statement.
 func Compile(options plan.Options, node *pg.Node) (*Statement, error) {
-	planned, err := plan.Compile(options, node)
+	planned, err := planner.Compile(options, node)
 	if err != nil {
 		return nil, err
 	}

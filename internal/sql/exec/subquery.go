@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/planner"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -128,7 +129,7 @@ func newQuantifiedSubquery(runner *subqueryRunner) *quantifiedSubquery {
 	e := runner.execution
 	q := &quantifiedSubquery{subqueryRunner: runner, comparison: e.compile(runner.expr.Args[0]),
 		rows: e.newRowBuffer(len(runner.columns))}
-	if keys, probes := plan.SplitSubqueryComparison(runner.expr); keys != nil {
+	if keys, probes := planner.SplitSubqueryComparison(runner.expr); keys != nil {
 		q.hashed, q.keys, q.probes = e.newKeyTable(plan.ListTypes(keys)), e.compileList(keys), e.compileList(probes)
 	}
 	return q

@@ -7,10 +7,10 @@ import (
 	"hash/maphash"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
 	"github.com/baltra/baltradb/internal/sql/exec"
-	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -70,7 +70,7 @@ func (k *indexChecker) addProblem(index *catalog.Index, format string, args ...a
 }
 
 func (k *indexChecker) compileText(text string) (table.Expression, error) {
-	expression, err := plan.BindStoredExpression(NewFormatter(k.Environment, deparse.StyleStored).Input, plan.ExpressionSite{Table: k.table}, text)
+	expression, err := binder.BindStoredExpression(NewFormatter(k.Environment, deparse.StyleStored).Input, binder.ExpressionSite{Table: k.table}, text)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
 	"github.com/baltra/baltradb/internal/sql/exec"
@@ -113,7 +114,7 @@ func getUpdateMask(environment *exec.Environment, table *catalog.Table, includes
 }
 
 func listUpdatableColumns(environment *exec.Environment, table *catalog.Table) []bool {
-	return plan.ListUpdatableColumns(plan.Options{Catalog: environment.Catalog, LookupSystemFunctions: LookupFunctions}, table)
+	return binder.ListUpdatableColumns(plan.Options{Catalog: environment.Catalog, LookupSystemFunctions: LookupFunctions}, table)
 }
 
 func printFunctionResult(c call) (any, error) {
@@ -125,7 +126,7 @@ func printFunctionResult(c call) (any, error) {
 
 // printExpression prints stored text, which is one expression or a comma-separated list.
 func printExpression(c call, formatter *deparse.Formatter) (any, error) {
-	site := plan.ExpressionSite{Table: c.Catalog.GetTable(c.getOID(1)), AllowSubquery: true}
+	site := binder.ExpressionSite{Table: c.Catalog.GetTable(c.getOID(1)), AllowSubquery: true}
 	if site.Table == nil && c.getOID(1) != 0 {
 		return nil, nil
 	}

@@ -22,47 +22,47 @@ type Column struct {
 	Number   int16
 }
 
-// columnSet is a bit set of column IDs. The zero value is empty.
-type columnSet []uint64
+// ColumnSet is a bit set of column IDs. The zero value is empty.
+type ColumnSet []uint64
 
-func NewColumnSet(ids ...ColumnID) columnSet {
-	var set columnSet
-	set.add(ids...)
+func NewColumnSet(ids ...ColumnID) ColumnSet {
+	var set ColumnSet
+	set.Add(ids...)
 	return set
 }
 
-func (s *columnSet) add(ids ...ColumnID) {
+func (s *ColumnSet) Add(ids ...ColumnID) {
 	for _, id := range ids {
 		s.grow(int(id)/64 + 1)
 		(*s)[id/64] |= 1 << (id % 64)
 	}
 }
 
-func (s *columnSet) grow(wordCount int) {
+func (s *ColumnSet) grow(wordCount int) {
 	if len(*s) < wordCount {
 		*s = append(*s, make([]uint64, wordCount-len(*s))...)
 	}
 }
 
-func (s *columnSet) addSet(other columnSet) {
+func (s *ColumnSet) AddSet(other ColumnSet) {
 	s.grow(len(other))
 	for i, word := range other {
 		(*s)[i] |= word
 	}
 }
 
-func (s columnSet) getWord(i int) uint64 {
+func (s ColumnSet) getWord(i int) uint64 {
 	if i < len(s) {
 		return s[i]
 	}
 	return 0
 }
 
-func (s columnSet) contains(id ColumnID) bool { return s.getWord(int(id)/64)&(1<<(id%64)) != 0 }
+func (s ColumnSet) Contains(id ColumnID) bool { return s.getWord(int(id)/64)&(1<<(id%64)) != 0 }
 
-func (s columnSet) IsEmpty() bool { return s.isSubsetOf(nil) }
+func (s ColumnSet) IsEmpty() bool { return s.IsSubsetOf(nil) }
 
-func (s columnSet) isSubsetOf(other columnSet) bool {
+func (s ColumnSet) IsSubsetOf(other ColumnSet) bool {
 	for i, word := range s {
 		if word&^other.getWord(i) != 0 {
 			return false
@@ -71,7 +71,7 @@ func (s columnSet) isSubsetOf(other columnSet) bool {
 	return true
 }
 
-func (s columnSet) Intersects(other columnSet) bool {
+func (s ColumnSet) Intersects(other ColumnSet) bool {
 	for i, word := range s {
 		if word&other.getWord(i) != 0 {
 			return true
@@ -80,13 +80,13 @@ func (s columnSet) Intersects(other columnSet) bool {
 	return false
 }
 
-func (s columnSet) union(other columnSet) columnSet {
+func (s ColumnSet) Union(other ColumnSet) ColumnSet {
 	result := slices.Clone(s)
-	result.addSet(other)
+	result.AddSet(other)
 	return result
 }
 
-func (s columnSet) intersect(other columnSet) columnSet {
+func (s ColumnSet) Intersect(other ColumnSet) ColumnSet {
 	result := slices.Clone(s)
 	for i := range result {
 		result[i] &= other.getWord(i)
@@ -94,7 +94,7 @@ func (s columnSet) intersect(other columnSet) columnSet {
 	return result
 }
 
-func (s columnSet) subtract(other columnSet) columnSet {
+func (s ColumnSet) Subtract(other ColumnSet) ColumnSet {
 	result := slices.Clone(s)
 	for i := range result {
 		result[i] &^= other.getWord(i)
@@ -102,7 +102,7 @@ func (s columnSet) subtract(other columnSet) columnSet {
 	return result
 }
 
-func (s columnSet) iterateIDs() iter.Seq[ColumnID] {
+func (s ColumnSet) IterateIDs() iter.Seq[ColumnID] {
 	return func(yield func(ColumnID) bool) {
 		for i, word := range s {
 			for ; word != 0; word &= word - 1 {
@@ -114,4 +114,23 @@ func (s columnSet) iterateIDs() iter.Seq[ColumnID] {
 	}
 }
 
-func (s columnSet) toSlice() []ColumnID { return slices.Collect(s.iterateIDs()) }
+func (s ColumnSet) ToSlice() []ColumnID { return slices.Collect(s.IterateIDs()) }
+
+func CollectAllColumns(exprs []*Expr) ColumnSet {
+	var columns ColumnSet
+	for _, expr := range exprs {
+		columns.AddSet(expr.CollectColumns())
+	}
+	return columns
+}
+
+// MaskColumns returns a copy of columns with 0 for each register that is not needed.
+func MaskColumns(columns []ColumnID, needed ColumnSet) []ColumnID {
+	masked := make([]ColumnID, len(columns))
+	for i, id := range columns {
+		if needed.Contains(id) {
+			masked[i] = id
+		}
+	}
+	return masked
+}

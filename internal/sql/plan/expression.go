@@ -5,6 +5,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 // ExprKind selects the meaning of an Expr's fields.
@@ -105,10 +106,10 @@ type Expr struct {
 
 	// syntax, if set, is how a call is printed: text, the index of an argument, a *types.Type or a sortKeysPart each.
 	Syntax   []any
-	location int32 // One-based byte offset in the statement; 0 if unknown.
-	// collation is valid if isCollationDerived is set.
-	collation          derivedCollation
-	isCollationDerived bool
+	Location int32 // One-based byte offset in the statement; 0 if unknown.
+	// Collation is valid if IsCollationDerived is set.
+	Collation          DerivedCollation
+	IsCollationDerived bool
 }
 
 // SubqueryKind says how the rows of a subquery become a value.
@@ -135,7 +136,7 @@ type Subquery struct {
 
 // IsVolatile reports whether the subquery must run on every evaluation. As in PostgreSQL, an uncorrelated one runs
 // once, whatever it calls.
-func (s *Subquery) IsVolatile() bool { return s.Query.isVolatile && len(s.Dependencies) > 0 }
+func (s *Subquery) IsVolatile() bool { return s.Query.IsVolatile && len(s.Dependencies) > 0 }
 
 // AggregateOptions holds the clauses of an aggregate call.
 type AggregateOptions struct {
@@ -209,7 +210,7 @@ func (e *Expr) Contains(matches func(*Expr) bool) bool {
 	return !e.IsRegister() && slices.ContainsFunc(e.Args, func(arg *Expr) bool { return arg.Contains(matches) })
 }
 
-func (e *Expr) containsKind(kind ExprKind) bool {
+func (e *Expr) ContainsKind(kind ExprKind) bool {
 	return e.Contains(func(node *Expr) bool { return node.Kind == kind })
 }
 
@@ -233,31 +234,31 @@ func (e *Expr) GetVolatility() builtins.Volatility {
 	return volatility
 }
 
-func (e *Expr) isVolatile() bool { return e.GetVolatility() == builtins.Volatile }
+func (e *Expr) IsVolatile() bool { return e.GetVolatility() == builtins.Volatile }
 
-// collectColumns returns the registers that e reads and does not write itself.
-func (e *Expr) collectColumns() columnSet {
-	var read, written columnSet
+// CollectColumns returns the registers that e reads and does not write itself.
+func (e *Expr) CollectColumns() ColumnSet {
+	var read, written ColumnSet
 	e.Contains(func(node *Expr) bool {
 		switch {
 		case node.IsRegister():
-			read.add(node.Column)
+			read.Add(node.Column)
 		case node.Kind == ExprCase && node.Column != 0:
-			written.add(node.Column)
+			written.Add(node.Column)
 		case node.Kind == ExprSubquery:
-			read.add(node.Subquery.Dependencies...)
-			written.add(node.Subquery.Query.ListTargetColumns()...)
+			read.Add(node.Subquery.Dependencies...)
+			written.Add(node.Subquery.Query.ListTargetColumns()...)
 		}
 		return false
 	})
 	if written == nil {
 		return read
 	}
-	return read.subtract(written)
+	return read.Subtract(written)
 }
 
-// rewrite returns e with every subtree for which replace returns non-nil replaced. It shares unchanged subtrees.
-func (e *Expr) rewrite(replace func(*Expr) *Expr) *Expr {
+// Rewrite returns e with every subtree for which replace returns non-nil replaced. It shares unchanged subtrees.
+func (e *Expr) Rewrite(replace func(*Expr) *Expr) *Expr {
 	if e == nil {
 		return nil
 	}
@@ -269,7 +270,7 @@ func (e *Expr) rewrite(replace func(*Expr) *Expr) *Expr {
 	}
 	result := e
 	for i, arg := range e.Args {
-		rewritten := arg.rewrite(replace)
+		rewritten := arg.Rewrite(replace)
 		if rewritten == arg {
 			continue
 		}
@@ -310,15 +311,15 @@ func (e *Expr) hasSameOperation(other *Expr) bool {
 	if e.Kind == ExprParameter || e.IsRegister() {
 		return true
 	}
-	if e.Call != nil && (e.Call.Function.OID != other.Call.Function.OID || !e.hasSameName(other)) ||
+	if e.Call != nil && (e.Call.Function.OID != other.Call.Function.OID || !e.HasSameName(other)) ||
 		e.Kind == ExprCollate && e.Name != other.Name {
 		return false
 	}
 	return e.Type.GetCatalogOID() == other.Type.GetCatalogOID() && e.Type.Typmod == other.Type.Typmod && types.AreIdentical(e.Value, other.Value)
 }
 
-// hasSameName reports whether two calls have the same name and the same clauses.
-func (e *Expr) hasSameName(other *Expr) bool {
+// HasSameName reports whether two calls have the same name and the same clauses.
+func (e *Expr) HasSameName(other *Expr) bool {
 	return e.Name == other.Name && slices.EqualFunc(e.Syntax, other.Syntax, func(a, b any) bool {
 		first, isType := a.(*types.Type)
 		second, _ := b.(*types.Type)
@@ -326,9 +327,9 @@ func (e *Expr) hasSameName(other *Expr) bool {
 	})
 }
 
-func equalExprs(a, b []*Expr) bool { return slices.EqualFunc(a, b, (*Expr).Equal) }
+func EqualExprs(a, b []*Expr) bool { return slices.EqualFunc(a, b, (*Expr).Equal) }
 
-func equalSortKeys(a, b []SortKey) bool {
+func EqualSortKeys(a, b []SortKey) bool {
 	return slices.EqualFunc(a, b, func(x, y SortKey) bool { return x.KeyOrder == y.KeyOrder && x.Expr.Equal(y.Expr) })
 }
 
@@ -348,4 +349,35 @@ func ListTypes(exprs []*Expr) []*types.Type {
 		result[i] = expr.Type
 	}
 	return result
+}
+
+// This file derives collations by PostgreSQL's rules. An expression's collation is a modifier of its Type, so that it
+// reaches the registers, row types and variables that take their types from the expression.
+
+// CollationStrength orders the sources of a collation. A stronger one overrides a weaker one.
+type CollationStrength uint8
+
+type DerivedCollation struct {
+	collation.Collation
+	Strength CollationStrength
+}
+
+// Partition splits items by predicate into new slices, in order.
+func Partition[T any](items []T, predicate func(T) bool) (matching, others []T) {
+	for _, item := range items {
+		if predicate(item) {
+			matching = append(matching, item)
+		} else {
+			others = append(others, item)
+		}
+	}
+	return matching, others
+}
+
+// IsRepeatable reports whether e has one value for a whole execution, and can be evaluated early without an effect.
+func (e *Expr) IsRepeatable() bool {
+	return e.GetVolatility() != builtins.Volatile && !e.Contains(func(node *Expr) bool {
+		return node.IsRegister() || node.Kind == ExprSubquery || node.Kind == ExprDomain ||
+			node.Call != nil && node.Call.Function.Definition != nil
+	})
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
-// getKeyFormat returns the format in which storage can convert between values of t and keys, or fields.KeyNone.
-func getKeyFormat(t *types.Type) fields.KeyFormat {
+// GetKeyFormat returns the format in which storage can convert between values of t and keys, or fields.KeyNone.
+func GetKeyFormat(t *types.Type) fields.KeyFormat {
 	switch t.Family {
 	case types.FamilyBool, types.FamilyInt, types.FamilyDate, types.FamilyTimestamp, types.FamilyTimestampTZ:
 		return fields.KeyInteger
@@ -21,14 +21,14 @@ func getKeyFormat(t *types.Type) fields.KeyFormat {
 	return fields.KeyNone
 }
 
-// findKeyLayout returns how the columns that a finished scan reads follow from the keys of its secondary index, or nil.
-func (n *Scan) findKeyLayout() *fields.KeyLayout {
+// FindKeyLayout returns how the columns that a finished scan reads follow from the keys of its secondary index, or nil.
+func (n *Scan) FindKeyLayout() *fields.KeyLayout {
 	if !n.NeedsIndexJoin() || n.IsPointLookup() || n.KeyColumn != 0 || n.ValueColumn != 0 || n.Lock.Strength != LockNone {
 		return nil
 	}
 	layout, missing := &fields.KeyLayout{PrefixLength: len(keys.AppendIndexID(nil, n.Index.ID))}, slices.Clone(n.Columns)
 	for _, key := range n.Index.Keys {
-		column := fields.KeyColumn{Format: getKeyFormat(key.Type), IsDescending: key.Descending}
+		column := fields.KeyColumn{Format: GetKeyFormat(key.Type), IsDescending: key.Descending}
 		if column.Format == fields.KeyNone {
 			break
 		}

@@ -82,7 +82,7 @@ type Action struct {
 // IsMerge reports whether affecting a row twice is an error.
 func (n *Modify) IsMerge() bool { return n.Command == "Merge" }
 
-func (n *Insert) planMutation(input Node) Node {
+func (n *Insert) PlanMutation(input Node) Node {
 	n.Input = input
 	n.CallsSequenceFunctions = n.CallsSequenceFunctions || hasSequenceCall(n)
 	return n
@@ -90,31 +90,31 @@ func (n *Insert) planMutation(input Node) Node {
 
 func hasSequenceCall(node Node) bool {
 	parts := node.GetStructure()
-	return slices.ContainsFunc(parts.Expressions, callsSequenceFunction) || slices.ContainsFunc(parts.Inputs, hasSequenceCall)
+	return slices.ContainsFunc(parts.Expressions, CallsSequenceFunction) || slices.ContainsFunc(parts.Inputs, hasSequenceCall)
 }
 
-func (n *Modify) planMutation(input Node) Node {
+func (n *Modify) PlanMutation(input Node) Node {
 	n.Input = input
 	return n
 }
 
 func (n *Insert) GetStructure() Structure {
-	result := Structure{Inputs: []Node{n.Input}, reads: n.Columns, writes: append(slices.Clip(n.Outputs), n.XmaxColumn)}
+	result := Structure{Inputs: []Node{n.Input}, Reads: n.Columns, Writes: append(slices.Clip(n.Outputs), n.XmaxColumn)}
 	result.Expressions = n.listCheckConditions()
 	if n.Conflict != nil && n.Conflict.Update != nil {
 		result.Expressions = append(append(result.Expressions, n.Conflict.Update.Values...), n.Conflict.Condition)
-		result.writes = append(result.writes, n.Conflict.Excluded...)
+		result.Writes = append(result.Writes, n.Conflict.Excluded...)
 	}
 	return result
 }
 
 func (n *Modify) GetStructure() Structure {
-	result := Structure{Inputs: []Node{n.Input}, reads: n.ViewColumns, writes: n.Outputs, Expressions: n.listCheckConditions()}
+	result := Structure{Inputs: []Node{n.Input}, Reads: n.ViewColumns, Writes: n.Outputs, Expressions: n.listCheckConditions()}
 	if n.KeyColumn != 0 {
-		result.reads = []ColumnID{n.KeyColumn, n.ValueColumn}
+		result.Reads = []ColumnID{n.KeyColumn, n.ValueColumn}
 	}
 	if n.IsMerge() {
-		result.writes = append(slices.Clip(n.Outputs), n.ActionColumn)
+		result.Writes = append(slices.Clip(n.Outputs), n.ActionColumn)
 	}
 	for _, action := range n.Actions {
 		result.Expressions = append(append(result.Expressions, action.Condition), action.Values...)

@@ -64,7 +64,7 @@ func (s *Statement) findKeyResult(update *Modify, scan *Scan, register ColumnID)
 	column := &scan.Table.Columns[position]
 	for index, match := range scan.Matches {
 		if scan.Index.Keys[index].ColumnID == column.ID && !match.IsArray && match.Value.Type.Family == column.Type.Family &&
-			getKeyFormat(column.Type) != fields.KeyNone {
+			GetKeyFormat(column.Type) != fields.KeyNone {
 			return match.Value
 		}
 	}
@@ -75,7 +75,7 @@ func (s *Statement) findKeyResult(update *Modify, scan *Scan, register ColumnID)
 func (s *Statement) FindPatch() *Patch {
 	update, scan := s.FindKeyUpdate()
 	if update == nil || update.KeyColumn == 0 || len(update.ViewChecks) > 0 || update.Actions[0].Condition != nil ||
-		!update.Target.isPatchable() || !scan.isPrefetchable() ||
+		!update.Target.isPatchable() || !scan.IsPrefetchable() ||
 		slices.ContainsFunc(scan.Matches, func(match KeyMatch) bool { return !match.Value.IsRepeatable() }) {
 		return nil
 	}

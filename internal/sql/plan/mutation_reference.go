@@ -50,9 +50,9 @@ func NewReference(schema *catalog.Catalog, child *catalog.Table, foreignKey *cat
 	parent := schema.GetTable(foreignKey.ReferencedTableOID)
 	reference := &Reference{
 		ForeignKey: foreignKey, Child: child, Parent: parent, ChildSchemaName: schema.GetSchemaName(child),
-		ChildPositions:  findPositions(child, foreignKey.Columns),
-		ParentPositions: findPositions(parent, foreignKey.ReferencedColumns),
-		DeletePositions: findPositions(child, foreignKey.OnDeleteColumns),
+		ChildPositions:  FindPositions(child, foreignKey.Columns),
+		ParentPositions: FindPositions(parent, foreignKey.ReferencedColumns),
+		DeletePositions: FindPositions(child, foreignKey.OnDeleteColumns),
 		ParentPath:      newKeyPath(parent.GetIndex(foreignKey.ReferencedIndexOID), foreignKey.ReferencedColumns),
 	}
 	if len(reference.DeletePositions) == 0 {

@@ -18,8 +18,8 @@ type Node interface {
 type Structure struct {
 	Inputs      []Node     // A later input may read the registers of an earlier one.
 	Expressions []*Expr    // Nil elements are allowed.
-	reads       []ColumnID // Registers that the node reads other than through expressions.
-	writes      []ColumnID
+	Reads       []ColumnID // Registers that the node reads other than through expressions.
+	Writes      []ColumnID
 }
 
 // Projection stores an expression's value in a register.
@@ -36,7 +36,7 @@ func ListProjectionExprs(projections []Projection) []*Expr {
 	return exprs
 }
 
-func listProjectionColumns(projections []Projection) []ColumnID {
+func ListProjectionColumns(projections []Projection) []ColumnID {
 	columns := make([]ColumnID, len(projections))
 	for i, projection := range projections {
 		columns[i] = projection.Column
@@ -94,8 +94,8 @@ func (n *Scan) IsPointLookup() bool {
 
 // SplitColumns divides Columns into those that Filter reads and the others. Both parallel Table.Columns.
 func (n *Scan) SplitColumns() (filterColumns, otherColumns []ColumnID) {
-	read := n.Filter.collectColumns()
-	return maskColumns(n.Columns, read), maskColumns(n.Columns, NewColumnSet(n.Columns...).subtract(read))
+	read := n.Filter.CollectColumns()
+	return MaskColumns(n.Columns, read), MaskColumns(n.Columns, NewColumnSet(n.Columns...).Subtract(read))
 }
 
 // NeedsIndexJoin reports whether the scan reads a secondary index and needs more than the existence of its entries.
@@ -110,10 +110,10 @@ func (n *Scan) NeedsRows() bool {
 // HasKeyConstraints reports whether the scan reads only a part of its index.
 func (n *Scan) HasKeyConstraints() bool { return len(n.Conditions) > 0 }
 
-// keepColumns drops the registers that are not in needed.
-func (n *Scan) keepColumns(needed columnSet) {
-	keys := maskColumns([]ColumnID{n.KeyColumn, n.ValueColumn}, needed)
-	n.Columns, n.KeyColumn, n.ValueColumn = maskColumns(n.Columns, needed), keys[0], keys[1]
+// KeepColumns drops the registers that are not in needed.
+func (n *Scan) KeepColumns(needed ColumnSet) {
+	keys := MaskColumns([]ColumnID{n.KeyColumn, n.ValueColumn}, needed)
+	n.Columns, n.KeyColumn, n.ValueColumn = MaskColumns(n.Columns, needed), keys[0], keys[1]
 }
 
 // FindArrayMatch returns the index of the match that is an array, or -1.
@@ -121,7 +121,7 @@ func (n *Scan) FindArrayMatch() int {
 	return slices.IndexFunc(n.Matches, func(match KeyMatch) bool { return match.IsArray })
 }
 
-func (n *Scan) listKeyExprs() []*Expr {
+func (n *Scan) ListKeyExprs() []*Expr {
 	expressions := []*Expr{n.LikePattern}
 	for _, match := range n.Matches {
 		expressions = append(expressions, match.Value)
@@ -135,8 +135,8 @@ func (n *Scan) listKeyExprs() []*Expr {
 }
 
 func (n *Scan) GetStructure() Structure {
-	return Structure{Expressions: append(n.listKeyExprs(), n.Filter),
-		writes: append(slices.Clip(n.Columns), n.KeyColumn, n.ValueColumn)}
+	return Structure{Expressions: append(n.ListKeyExprs(), n.Filter),
+		Writes: append(slices.Clip(n.Columns), n.KeyColumn, n.ValueColumn)}
 }
 
 // SystemScan reads a relation of pg_catalog or information_schema.
@@ -149,7 +149,7 @@ type SystemScan struct {
 }
 
 func (n *SystemScan) GetStructure() Structure {
-	return Structure{Expressions: n.Equalities, writes: n.Columns}
+	return Structure{Expressions: n.Equalities, Writes: n.Columns}
 }
 
 // Values yields a list of rows.
@@ -159,7 +159,7 @@ type Values struct {
 }
 
 func (n *Values) GetStructure() Structure {
-	return Structure{Expressions: slices.Concat(n.Rows...), writes: n.Columns}
+	return Structure{Expressions: slices.Concat(n.Rows...), Writes: n.Columns}
 }
 
 // FunctionScan zips the rows of functions, padding the shorter ones with NULL.
@@ -169,10 +169,10 @@ type FunctionScan struct {
 }
 
 func (n *FunctionScan) GetStructure() Structure {
-	result := Structure{writes: []ColumnID{n.Ordinality}}
+	result := Structure{Writes: []ColumnID{n.Ordinality}}
 	for _, function := range n.Functions {
 		result.Expressions = append(result.Expressions, function.Expr)
-		result.writes = append(result.writes, function.Columns...)
+		result.Writes = append(result.Writes, function.Columns...)
 	}
 	return result
 }
@@ -184,7 +184,7 @@ type CommonTableScan struct {
 }
 
 func (n *CommonTableScan) GetStructure() Structure {
-	return Structure{reads: n.Table.Dependencies, writes: n.Columns}
+	return Structure{Reads: n.Table.Dependencies, Writes: n.Columns}
 }
 
 // WorkTableScan reads the previous iteration's rows of the RecursiveUnion with the same Iteration.
@@ -195,7 +195,7 @@ type WorkTableScan struct {
 }
 
 func (n *WorkTableScan) GetStructure() Structure {
-	return Structure{reads: []ColumnID{n.Iteration}, writes: n.Columns}
+	return Structure{Reads: []ColumnID{n.Iteration}, Writes: n.Columns}
 }
 
 // Filter passes the rows for which Condition is true.
@@ -218,7 +218,7 @@ type Project struct {
 
 func (n *Project) GetStructure() Structure {
 	return Structure{Inputs: []Node{n.Input}, Expressions: ListProjectionExprs(n.Projections),
-		writes: listProjectionColumns(n.Projections)}
+		Writes: ListProjectionColumns(n.Projections)}
 }
 
 // NestedLoop restarts Inner, which holds the join condition, for each row of Outer. Kind is neither JoinRight nor
@@ -299,16 +299,16 @@ type Aggregate struct {
 }
 
 func (n *Aggregate) GetStructure() Structure {
-	result := Structure{Inputs: []Node{n.Input}, Expressions: ListProjectionExprs(n.Keys), reads: n.Carried,
-		writes: listProjectionColumns(n.Keys)}
-	result.addCalls(n.Calls)
+	result := Structure{Inputs: []Node{n.Input}, Expressions: ListProjectionExprs(n.Keys), Reads: n.Carried,
+		Writes: ListProjectionColumns(n.Keys)}
+	result.AddCalls(n.Calls)
 	result.Expressions = append(result.Expressions, n.RunKey)
 	return result
 }
 
-func (s *Structure) addCalls(calls []*Expr) {
+func (s *Structure) AddCalls(calls []*Expr) {
 	for _, call := range calls {
-		s.writes = append(s.writes, call.Column)
+		s.Writes = append(s.Writes, call.Column)
 		s.Expressions = append(s.Expressions, call.Args...)
 		if options := call.Aggregate; options != nil {
 			s.Expressions = append(append(s.Expressions, options.Filter), ListSortExprs(options.OrderBy)...)
@@ -332,7 +332,7 @@ func (n *Window) IsRowNumberOnly() bool {
 
 func (n *Window) GetStructure() Structure {
 	result := Structure{Inputs: []Node{n.Input}, Expressions: slices.Concat(n.PartitionBy, ListSortExprs(n.OrderBy))}
-	result.addCalls(n.Calls)
+	result.AddCalls(n.Calls)
 	for _, call := range n.Calls {
 		for _, bound := range []FrameBound{call.Window.Start, call.Window.End} {
 			result.Expressions = append(result.Expressions, bound.Offset, bound.Boundary, bound.Key)
@@ -386,7 +386,7 @@ type LockRows struct {
 }
 
 func (n *LockRows) GetStructure() Structure {
-	return Structure{Inputs: []Node{n.Input}, reads: []ColumnID{n.KeyColumn}}
+	return Structure{Inputs: []Node{n.Input}, Reads: []ColumnID{n.KeyColumn}}
 }
 
 // SetOperation combines two inputs. It is recursive if Iteration is set: the second operand then runs repeatedly,
@@ -401,9 +401,9 @@ type SetOperation struct {
 }
 
 func (n *SetOperation) GetStructure() Structure {
-	result := Structure{Inputs: n.Inputs[:], writes: []ColumnID{n.Iteration}}
+	result := Structure{Inputs: n.Inputs[:], Writes: []ColumnID{n.Iteration}}
 	if !n.IsConcatenation() {
-		result.reads = n.Columns
+		result.Reads = n.Columns
 	}
 	return result
 }
@@ -411,4 +411,55 @@ func (n *SetOperation) GetStructure() Structure {
 // IsConcatenation reports whether n only appends one input to the other.
 func (n *SetOperation) IsConcatenation() bool {
 	return n.Operator == Union && n.All && n.Iteration == 0
+}
+
+// PrefetchHint says that a scan's keys follow from the rows of an earlier scan, so that storage can read for both in one
+// round trip.
+type PrefetchHint struct {
+	Target *Scan
+	// Fields parallels Target.Matches.
+	Fields []PrefetchField
+	// Limit, if set, is what limits the rows that one start of Target yields.
+	Limit *Limit
+	// IsJoined is set if Target's rows stream to the consumer of the source's, and so share its row goal.
+	IsJoined bool
+}
+
+// PrefetchField is the source's column that a key column must equal. Its Format is fields.KeyNone if the value is the same
+// for a whole execution.
+type PrefetchField struct {
+	ColumnID uint64
+	Format   fields.KeyFormat
+}
+
+// IsPrefetchable reports whether each start of the scan reads one key or prefix of a table in storage.
+func (n *Scan) IsPrefetchable() bool {
+	return len(n.Matches) > 0 && n.Lower == nil && n.Upper == nil && n.LikePattern == nil && !catalog.IsTemporary(n.Table.OID) &&
+		!slices.ContainsFunc(n.Matches, func(match KeyMatch) bool { return match.IsArray || match.MatchesNull })
+}
+
+// MergeAppend interleaves two inputs that are sorted by Keys and write the same result registers.
+type MergeAppend struct {
+	Inputs [2]Node
+	Keys   []SortKey
+}
+
+func (n *MergeAppend) GetStructure() Structure {
+	return Structure{Inputs: n.Inputs[:], Expressions: ListSortExprs(n.Keys)}
+}
+
+// ListInputColumns returns every register that the input at index writes.
+func (n *MergeAppend) ListInputColumns(index int) []ColumnID {
+	var writes ColumnSet
+	CollectWrites(n.Inputs[index], &writes)
+	return writes.ToSlice()
+}
+
+// CollectWrites adds the registers that node and its inputs write to writes.
+func CollectWrites(node Node, writes *ColumnSet) {
+	description := node.GetStructure()
+	writes.Add(description.Writes...)
+	for _, input := range description.Inputs {
+		CollectWrites(input, writes)
+	}
 }

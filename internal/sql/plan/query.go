@@ -33,13 +33,13 @@ type Query struct {
 
 	// CarriedColumns are ungrouped columns that depend functionally on GroupBy.
 	CarriedColumns []ColumnID
-	// groupKeyTargets has the index of the target that each of GroupBy names, or -1. It is set while binding.
-	groupKeyTargets []int
-	hasGroupingSets bool
-	// outerColumns are the registers outside the query that it reads.
-	outerColumns columnSet
-	// isVolatile is set if the query calls a volatile function, locks rows or modifies data.
-	isVolatile bool
+	// GroupKeyTargets has the index of the target that each of GroupBy names, or -1. It is set while binding.
+	GroupKeyTargets []int
+	HasGroupingSets bool
+	// OuterColumns are the registers outside the query that it reads.
+	OuterColumns ColumnSet
+	// IsVolatile is set if the query calls a volatile function, locks rows or modifies data.
+	IsVolatile bool
 }
 
 // Target is one result column of a Query.
@@ -58,7 +58,7 @@ func (q *Query) ListTargetColumns() []ColumnID {
 	return columns
 }
 
-func (q *Query) listTargetExprs() []*Expr {
+func (q *Query) ListTargetExprs() []*Expr {
 	exprs := make([]*Expr, len(q.Targets))
 	for i, target := range q.Targets {
 		exprs[i] = target.Expr
@@ -66,15 +66,15 @@ func (q *Query) listTargetExprs() []*Expr {
 	return exprs
 }
 
-func (q *Query) isGrouped() bool {
+func (q *Query) IsGrouped() bool {
 	return len(q.GroupBy) > 0 || len(q.Aggregates) > 0 || q.Having != nil || q.GroupingSets != nil
 }
 
 // Mutation is the bound form of INSERT, UPDATE or DELETE.
 type Mutation interface {
-	// planMutation returns the node that applies the mutation to the rows of input. That node yields one row per
+	// PlanMutation returns the node that applies the mutation to the rows of input. That node yields one row per
 	// affected row, and writes the registers that RETURNING reads.
-	planMutation(input Node) Node
+	PlanMutation(input Node) Node
 }
 
 // CommonTable is one query of a WITH clause.
@@ -89,7 +89,7 @@ type CommonTable struct {
 	// Dependencies are the registers outside Query that it reads. Its rows are constant while they are.
 	Dependencies []ColumnID
 
-	referenceCount int
+	ReferenceCount int
 }
 
 // SourceKind selects the meaning of a Source's fields.
@@ -206,7 +206,7 @@ type Source struct {
 	Computed []Projection
 
 	// OuterColumns are the registers outside the source that it reads. It is not set for a join.
-	OuterColumns columnSet
+	OuterColumns ColumnSet
 }
 
 // TableFunction is one function call in FROM.

@@ -19,49 +19,49 @@ func (s *Source) VisitLeaves(visit func(*Source)) {
 }
 
 // CollectOutputs returns the registers that s, which may be nil, exposes.
-func (s *Source) CollectOutputs() columnSet {
-	var outputs columnSet
+func (s *Source) CollectOutputs() ColumnSet {
+	var outputs ColumnSet
 	s.VisitLeaves(func(leaf *Source) {
-		outputs.add(leaf.Columns...)
-		outputs.add(listProjectionColumns(leaf.Computed)...)
+		outputs.Add(leaf.Columns...)
+		outputs.Add(ListProjectionColumns(leaf.Computed)...)
 		for _, id := range []ColumnID{leaf.KeyColumn, leaf.ValueColumn} {
 			if id != 0 {
-				outputs.add(id)
+				outputs.Add(id)
 			}
 		}
 	})
 	return outputs
 }
 
-// collectOuterColumns returns the registers outside s that it reads.
-func (s *Source) collectOuterColumns() columnSet {
+// CollectOuterColumns returns the registers outside s that it reads.
+func (s *Source) CollectOuterColumns() ColumnSet {
 	if s.Kind != SourceJoin {
 		return s.OuterColumns
 	}
-	columns := s.Left.collectOuterColumns().union(s.Right.collectOuterColumns())
-	columns.addSet(s.Condition.collectColumns())
-	return columns.subtract(s.CollectOutputs())
+	columns := s.Left.CollectOuterColumns().Union(s.Right.CollectOuterColumns())
+	columns.AddSet(s.Condition.CollectColumns())
+	return columns.Subtract(s.CollectOutputs())
 }
 
-// isVolatile reports whether s can yield other rows when it is restarted with the same outer columns.
-func (s *Source) isVolatile() bool {
+// IsVolatile reports whether s can yield other rows when it is restarted with the same outer columns.
+func (s *Source) IsVolatile() bool {
 	switch s.Kind {
 	case SourceQuery:
-		return s.Query.isVolatile
+		return s.Query.IsVolatile
 	case SourceSetOperation:
-		return s.Operands[0].isVolatile || s.Operands[1].isVolatile
+		return s.Operands[0].IsVolatile || s.Operands[1].IsVolatile
 	case SourceJoin:
-		return s.Left.isVolatile() || s.Right.isVolatile() || s.Condition.isVolatile()
+		return s.Left.IsVolatile() || s.Right.IsVolatile() || s.Condition.IsVolatile()
 	}
-	return slices.ContainsFunc(s.Functions, func(function TableFunction) bool { return function.Expr.isVolatile() }) ||
-		slices.ContainsFunc(s.Rows, func(row []*Expr) bool { return slices.ContainsFunc(row, (*Expr).isVolatile) })
+	return slices.ContainsFunc(s.Functions, func(function TableFunction) bool { return function.Expr.IsVolatile() }) ||
+		slices.ContainsFunc(s.Rows, func(row []*Expr) bool { return slices.ContainsFunc(row, (*Expr).IsVolatile) })
 }
 
-// reduceJoinKind returns the kind of join s, without the NULL-extended rows that filters would reject anyway.
-func (s *Source) reduceJoinKind(filters []*Expr) JoinKind {
+// ReduceJoinKind returns the kind of join s, without the NULL-extended rows that filters would reject anyway.
+func (s *Source) ReduceJoinKind(filters []*Expr) JoinKind {
 	rejectsNullRow := func(side *Source) bool {
 		outputs := side.CollectOutputs()
-		return slices.ContainsFunc(filters, func(filter *Expr) bool { return filter.rejectsNulls(outputs) })
+		return slices.ContainsFunc(filters, func(filter *Expr) bool { return filter.RejectsNulls(outputs) })
 	}
 	keepsLeft := (s.JoinKind == JoinLeft || s.JoinKind == JoinFull) && !rejectsNullRow(s.Right)
 	keepsRight := (s.JoinKind == JoinRight || s.JoinKind == JoinFull) && !rejectsNullRow(s.Left)
@@ -76,13 +76,13 @@ func (s *Source) reduceJoinKind(filters []*Expr) JoinKind {
 	return JoinInner
 }
 
-// rejectsNulls reports whether the condition e cannot be true if all of columns are NULL.
-func (e *Expr) rejectsNulls(columns columnSet) bool {
+// RejectsNulls reports whether the condition e cannot be true if all of columns are NULL.
+func (e *Expr) RejectsNulls(columns ColumnSet) bool {
 	switch e.Kind {
 	case ExprAnd:
-		return slices.ContainsFunc(e.Args, func(arg *Expr) bool { return arg.rejectsNulls(columns) })
+		return slices.ContainsFunc(e.Args, func(arg *Expr) bool { return arg.RejectsNulls(columns) })
 	case ExprOr:
-		return len(e.Args) > 0 && !slices.ContainsFunc(e.Args, func(arg *Expr) bool { return !arg.rejectsNulls(columns) })
+		return len(e.Args) > 0 && !slices.ContainsFunc(e.Args, func(arg *Expr) bool { return !arg.RejectsNulls(columns) })
 	case ExprIsNull:
 		return e.Negated && e.Args[0].propagatesNulls(columns)
 	case ExprBooleanTest:
@@ -94,10 +94,10 @@ func (e *Expr) rejectsNulls(columns columnSet) bool {
 }
 
 // propagatesNulls reports whether e is NULL if all of columns are.
-func (e *Expr) propagatesNulls(columns columnSet) bool {
+func (e *Expr) propagatesNulls(columns ColumnSet) bool {
 	switch e.Kind {
 	case ExprColumn:
-		return columns.contains(e.Column)
+		return columns.Contains(e.Column)
 	case ExprCall, ExprOperator:
 		// A variadic argument becomes an element of an array that is not NULL.
 		if function := e.Call.Function; function.AcceptsNull || function.Variadic {

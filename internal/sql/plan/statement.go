@@ -1,10 +1,8 @@
-// Package plan binds a parsed statement to a catalog and chooses how to execute it.
+// Package plan holds the forms of a compiled statement: the Query that the binder makes, and the tree of Nodes that the
+// planner makes of it.
 //
-// The binder (bind_*.go) resolves names and types into a Query. The planner (plan_*.go) turns that into a tree of
-// Nodes by fixed guesses, so one plan serves every parameter value and every tenant with the same catalog. Where the
-// data could favor another plan, it lists probes, and Recompile plans with their results.
-// Every column of a statement has its own register (ColumnID), so an expression means the same
-// anywhere in the tree, and a correlated reference is an ordinary column.
+// Every column of a statement has its own register (ColumnID), so an expression means the same anywhere in the tree,
+// and a correlated reference is an ordinary column.
 package plan
 
 import (
@@ -37,7 +35,7 @@ type Options struct {
 	// prefers these functions and columns to those that were created after the text.
 	Format1Dependencies []catalog.Dependency
 
-	measurements Measurements // Set by Recompile.
+	Measurements Measurements // Set by Recompile.
 }
 
 // ForStoredText returns the options that bind stored text of o.Catalog.
@@ -107,16 +105,16 @@ type Statement struct {
 
 	Choice
 
-	exprCount     int
-	recompilation *recompilation // Nil unless measurements could give another plan.
+	ExprCount     int
+	Recompilation *Recompilation // Nil unless measurements could give another plan.
 }
 
 // GetMemorySize estimates the heap bytes that the statement retains, without the text of its literals.
 func (s *Statement) GetMemorySize() int {
 	const baseSize, exprSize, registerSize = 2048, 320, 320
-	size := baseSize + s.exprCount*exprSize + len(s.Registers)*registerSize + len(s.Probes)*exprSize
-	if s.recompilation != nil {
-		size += s.exprCount * exprSize // The syntax tree.
+	size := baseSize + s.ExprCount*exprSize + len(s.Registers)*registerSize + len(s.Probes)*exprSize
+	if s.Recompilation != nil {
+		size += s.ExprCount * exprSize // The syntax tree.
 	}
 	return size
 }
@@ -126,21 +124,6 @@ type ExplainOptions struct {
 	Analyze bool
 	Summary bool // Print the execution time, round trips and request units.
 	JSON    bool
-}
-
-// ExpressionSite describes where a standalone expression occurs. Such an expression has no aggregate, window
-// function or set-returning function.
-type ExpressionSite struct {
-	// Clause names the site in errors, as in "check constraints" or "DEFAULT expressions".
-	Clause string
-	// Table, if set, supplies the columns that the expression may reference.
-	Table *catalog.Table
-	// Aliases, if set, are the names under which rows of Table are visible, such as "old" and "new".
-	Aliases []string
-	// Type, if set, is the type to which the result is coerced, as in an assignment.
-	Type          *types.Type
-	// AllowSubquery is for expressions that are only printed, because their subqueries are not planned.
-	AllowSubquery bool
 }
 
 // Expression is a bound standalone expression.

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
@@ -96,7 +97,7 @@ func listProcedures(options plan.Options, schemaName, name string) []*builtins.F
 				function.ReturnType = types.AnyRecord
 			}
 		}
-		candidates = append(candidates, plan.DescribeUserFunction(&function))
+		candidates = append(candidates, binder.DescribeUserFunction(&function))
 	}
 	return candidates
 }

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/parser"
@@ -234,7 +235,7 @@ func (f *frame) planDynamic(call dynamicCall, node *pg.Node) (*query, error) {
 	options.ParameterTypes = call.parameterTypes
 	if f.program.transitionNames != [2]string{} {
 		options.ResolveVariable = func(names []string) (plan.Variable, bool) {
-			name, isTable := strings.CutPrefix(names[0], plan.TransitionTablePrefix)
+			name, isTable := strings.CutPrefix(names[0], binder.TransitionTablePrefix)
 			if i := slices.Index(f.program.transitionNames[:], name); isTable && i >= 0 {
 				return plan.Variable{Index: len(call.parameterTypes) + i, Type: f.program.resultType.GetArrayType(), NameCount: 1}, true
 			}

@@ -3,9 +3,9 @@ package plpgsql
 import (
 	"strings"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
-	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
@@ -27,7 +27,7 @@ func (p *bodyParser) declareTriggerVariables() {
 	compiled := p.program
 	for i, name := range compiled.transitionNames {
 		if name != "" {
-			compiled.transitionSlots[i] = p.declare(variable{name: plan.TransitionTablePrefix + name, declaredType: compiled.resultType.GetArrayType()})
+			compiled.transitionSlots[i] = p.declare(variable{name: binder.TransitionTablePrefix + name, declaredType: compiled.resultType.GetArrayType()})
 		}
 	}
 	compiled.triggerSlot = p.declare(variable{name: "new", declaredType: compiled.resultType})

@@ -1,0 +1,281 @@
+package binder
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// DescribeUserFunction returns a user-defined function as a candidate for overload resolution. Its defaults are
+// placeholders.
+func DescribeUserFunction(function *catalog.Function) *builtins.Function {
+	result := &builtins.Function{OID: function.OID, Name: function.Name, Result: function.ReturnType,
+		AcceptsNull: !function.Strict, Definition: function, Volatility: builtins.Volatile}
+	switch function.Volatility {
+	case catalog.Immutable:
+		result.Volatility = builtins.Immutable
+	case catalog.Stable:
+		result.Volatility = builtins.Stable
+	}
+	if function.ReturnsSet {
+		result.Kind = builtins.KindSetReturning
+	}
+	for _, parameter := range function.Parameters {
+		if parameter.Mode.IsOutput() {
+			result.Columns = append(result.Columns, types.Field{Name: parameter.Name, Type: parameter.Type})
+		}
+		if !parameter.Mode.IsInput() {
+			continue
+		}
+		result.Parameters = append(result.Parameters, parameter.Type)
+		result.ParameterNames = append(result.ParameterNames, parameter.Name)
+		result.Variadic = parameter.Mode == catalog.ModeVariadic
+		if parameter.Default != "" {
+			result.Defaults = append(result.Defaults, types.Null)
+		}
+	}
+	return result
+}
+
+// makeSystemCall returns a call of a scalar function of pg_catalog.
+func (b *Binder) makeSystemCall(s *scope, name string, args ...*plan.Expr) *plan.Expr {
+	site := builtins.CallSite{Name: name, ArgumentTypes: plan.ListTypes(args)}
+	call, err := builtins.ResolveFunction(site, b.listCandidates(types.CatalogSchema, name))
+	b.check(err)
+	return b.makeCall(s, call, site, args)
+}
+
+func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite, args []*plan.Expr) *plan.Expr {
+	for i, arg := range args {
+		args[i] = b.Coerce(arg, call.ArgumentTypes[i])
+	}
+	b.recordVolatility(s, call.Function.Volatility)
+	if function, ok := call.Function.Definition.(*catalog.Function); ok {
+		b.CallsUserFunctions = true
+		args = b.arrangeUserArguments(function, call, site, args)
+	}
+	result := &plan.Expr{Kind: plan.ExprCall, Type: call.Result, Name: site.Name, Call: call, Args: args,
+		Variadic: site.ExplicitVariadic}
+	if columns := listOutputColumns(call); len(columns) > 1 && result.Type.Fields == nil {
+		result.Type = types.NewRecordType(columns)
+	}
+	return result
+}
+
+func listOutputColumns(call *builtins.Call) []types.Field {
+	if call.Function.Kind == builtins.KindSetReturning {
+		return call.Columns
+	}
+	return call.Function.Columns
+}
+
+// arrangeUserArguments returns one expression per input parameter of a user-defined function.
+func (b *Binder) arrangeUserArguments(function *catalog.Function, call *builtins.Call, site builtins.CallSite,
+	args []*plan.Expr) []*plan.Expr {
+	arranged := make([]*plan.Expr, len(call.Function.Parameters))
+	for i, arg := range args {
+		index := call.ParameterIndexes[i]
+		if !call.Function.Variadic || site.ExplicitVariadic || index < len(arranged)-1 {
+			arranged[index] = arg
+			continue
+		}
+		if arranged[index] == nil {
+			arranged[index] = &plan.Expr{Kind: plan.ExprArray, Type: b.getArrayType(arg.Type)}
+		}
+		arranged[index].Args = append(arranged[index].Args, arg)
+	}
+	inputs := slices.DeleteFunc(slices.Clone(function.Parameters),
+		func(parameter catalog.Parameter) bool { return !parameter.Mode.IsInput() })
+	for i, parameter := range inputs {
+		if arranged[i] != nil {
+			continue
+		}
+		arranged[i] = b.bindStoredExpr(parameter.Default)
+		if !parameter.Type.IsPolymorphic() {
+			arranged[i] = b.coerceArgument("DEFAULT", arranged[i], parameter.Type)
+		}
+	}
+	for i, parameter := range inputs {
+		if parameter.Type.ContainsDomain && !isColumnOfDomain(arranged[i], parameter.Type) {
+			arranged[i] = constrainToDomains(b.coerceArgument("a function", arranged[i], parameter.Type), parameter.Type, false)
+		}
+	}
+	return arranged
+}
+
+func (b *Binder) bindFunctionCall(s *scope, node *pg.FuncCall) *plan.Expr {
+	schemaName, name, err := catalog.SplitName(node.Funcname)
+	b.check(err)
+	candidates := b.listCandidates(schemaName, name)
+	isAggregate := slices.ContainsFunc(candidates,
+		func(candidate *builtins.Function) bool { return candidate.Kind == builtins.KindAggregate })
+	argumentScope, outerColumns := s.makeArgumentScope(isAggregate, node.Over)
+	site, args := b.bindArguments(argumentScope, name, node)
+	options := b.bindAggregateOptions(argumentScope, node)
+	if node.AggWithinGroup {
+		args = append(args, plan.ListSortExprs(options.OrderBy)...)
+	}
+	site.ArgumentTypes = plan.ListTypes(args)
+	if _, isIdentity := catalog.ParseIdentity(schemaName); isIdentity && len(candidates) == 1 && candidates[0].Definition != nil {
+		// Stored text passes one array, and CREATE OR REPLACE can have made the parameter variadic since.
+		site.ExplicitVariadic = candidates[0].Variadic
+	}
+	call, err := builtins.ResolveFunction(site, candidates)
+	if node.AggWithinGroup && windowFunctions[name] != nil {
+		b.failUnsupported("the hypothetical-set aggregate %s", name)
+	} else if err != nil {
+		return b.bindFunctionStyleCast(schemaName, name, args, err)
+	}
+	if function, ok := call.Function.Definition.(*catalog.Function); ok && function.IsProcedure {
+		b.Fail(sqlstate.Errorf(sqlstate.WrongObjectType, "%s is a procedure", name).
+			WithHint("To call a procedure, use CALL."))
+	}
+	result := b.makeCall(s, call, site, args)
+	result.SQLSyntax, result.Location = node.Funcformat == pg.CoercionForm_COERCE_SQL_SYNTAX, b.location
+	b.checkCallDecorations(result, node)
+	switch {
+	case node.Over != nil:
+		result.Aggregate = options
+		return b.registerWindowCall(s, result, node.Over)
+	case call.Function.Kind == builtins.KindAggregate:
+		result.Kind, result.Aggregate = plan.ExprAggregate, options
+		b.checkDistinctAggregate(result)
+		return b.registerAggregate(s, result, outerColumns)
+	case call.Function.Kind == builtins.KindSetReturning:
+		return b.registerSetFunction(s, result)
+	}
+	return result
+}
+
+// makeArgumentScope returns the scope for the arguments of a call, and for an aggregate what registerAggregate needs.
+func (s *scope) makeArgumentScope(isAggregate bool, over *pg.WindowDef) (_ *scope, outerColumns []plan.ColumnSet) {
+	switch {
+	case over != nil:
+		return s.forClause(s.clause, s.permissions&(forbidSubquery|allowAggregate)|insideWindow), nil
+	case isAggregate:
+		return s.forClause(s.clause, s.permissions&forbidSubquery|insideAggregate), s.saveOuterColumns()
+	}
+	return s, nil
+}
+
+func (b *Binder) bindArguments(s *scope, name string, node *pg.FuncCall) (builtins.CallSite, []*plan.Expr) {
+	site := builtins.CallSite{Name: name, ExplicitVariadic: node.FuncVariadic}
+	if node == s.tableFunction {
+		site.ColumnDefinitions = s.columnDefinitions
+	}
+	args := make([]*plan.Expr, len(node.Args))
+	for i, arg := range node.Args {
+		if named := arg.GetNamedArgExpr(); named != nil {
+			if site.ArgumentNames == nil {
+				site.ArgumentNames = make([]string, len(args))
+			}
+			if slices.Contains(site.ArgumentNames, named.Name) {
+				b.failf(sqlstate.SyntaxError, `argument name "%s" used more than once`, named.Name)
+			}
+			site.ArgumentNames[i], arg = named.Name, named.Arg
+		} else if site.ArgumentNames != nil {
+			b.failf(sqlstate.SyntaxError, "positional argument cannot follow named argument")
+		}
+		args[i] = b.bindExpr(s, arg)
+	}
+	return site, args
+}
+
+// bindFunctionStyleCast binds a call such as text(x), which matches no function, or fails with resolutionError.
+func (b *Binder) bindFunctionStyleCast(schemaName, name string, args []*plan.Expr, resolutionError error) *plan.Expr {
+	target := b.Options.Catalog.FindType(b.getSearchPath(), schemaName, name)
+	if len(args) != 1 || target == nil || args[0].Type.Family == types.FamilyRecord ||
+		b.tryCoerce(args[0], target, builtins.Explicit) == nil {
+		b.Fail(resolutionError)
+	}
+	return constrainToDomains(b.CastExplicitly(args[0], target.StripDomain()), target, target.IsNamedByDomain())
+}
+
+// checkCallDecorations fails if node has a clause that the resolved kind of function does not take.
+func (b *Binder) checkCallDecorations(call *plan.Expr, node *pg.FuncCall) {
+	function, name := call.Call.Function, call.Name
+	fail := func(format string) { b.failf(sqlstate.WrongObjectType, format, name) }
+	switch function.Kind {
+	case builtins.KindWindow:
+		if node.Over == nil {
+			fail("window function %s requires an OVER clause")
+		}
+		if node.AggFilter != nil {
+			b.failf(sqlstate.FeatureNotSupported, "FILTER is not implemented for non-aggregate window functions")
+		}
+	case builtins.KindAggregate:
+		isOrderedSet := function.IsOrderedSet
+		switch {
+		case isOrderedSet && !node.AggWithinGroup:
+			fail("WITHIN GROUP is required for ordered-set aggregate %s")
+		case !isOrderedSet && node.AggWithinGroup:
+			fail("%s is not an ordered-set aggregate, so it cannot have WITHIN GROUP")
+		case isOrderedSet && node.Over != nil:
+			b.failf(sqlstate.FeatureNotSupported, "OVER is not supported for ordered-set aggregate %s", name)
+		case len(call.Args) == 0 && !node.AggStar:
+			fail("%s(*) must be used to call a parameterless aggregate function")
+		}
+	default:
+		switch {
+		case node.AggStar:
+			fail("%[1]s(*) specified, but %[1]s is not an aggregate function")
+		case node.AggDistinct:
+			fail("DISTINCT specified, but %s is not an aggregate function")
+		case node.AggWithinGroup:
+			fail("WITHIN GROUP specified, but %s is not an aggregate function")
+		case len(node.AggOrder) > 0:
+			fail("ORDER BY specified, but %s is not an aggregate function")
+		case node.AggFilter != nil:
+			fail("FILTER specified, but %s is not an aggregate function")
+		case node.Over != nil:
+			fail("OVER specified, but %s is not a window function nor an aggregate function")
+		}
+	}
+}
+
+// registerCall appends call to calls and gives it a register, unless an equal call is there already.
+func (b *Binder) registerCall(calls *[]*plan.Expr, call *plan.Expr) *plan.Expr {
+	if !slices.ContainsFunc(call.Args, (*plan.Expr).IsVolatile) {
+		for _, existing := range *calls {
+			if isSameCall(existing, call) {
+				return existing
+			}
+		}
+	}
+	call.Column = b.NewRegister(plan.Column{Name: call.Name, Type: call.Type})
+	*calls = append(*calls, call)
+	b.checkListLength(len(*calls))
+	b.Step(len(*calls))
+	return call
+}
+
+func isSameCall(a, b *plan.Expr) bool {
+	if a.Kind != b.Kind || !a.HasSameName(b) || !plan.EqualExprs(a.Args, b.Args) ||
+		a.Call != nil && a.Call.Function.OID != b.Call.Function.OID {
+		return false
+	}
+	if x, y := a.Aggregate, b.Aggregate; x != nil &&
+		(x.Distinct != y.Distinct || !x.Filter.Equal(y.Filter) || !plan.EqualSortKeys(x.OrderBy, y.OrderBy)) {
+		return false
+	}
+	return a.Window == nil || HasSameOrdering(a.Window, b.Window) && hasSameFrame(a.Window, b.Window)
+}
+
+func (b *Binder) registerSetFunction(s *scope, call *plan.Expr) *plan.Expr {
+	switch {
+	case s.permissions&insideAggregate != 0:
+		b.failf(sqlstate.FeatureNotSupported, "aggregate function calls cannot contain set-returning function calls")
+	case s.permissions&insideWindow != 0:
+		b.failf(sqlstate.FeatureNotSupported, "window function calls cannot contain set-returning function calls")
+	case s.permissions&allowSetFunction == 0:
+		b.failf(sqlstate.FeatureNotSupported, "set-returning functions are not allowed in %s", s.clause)
+	}
+	call.Kind = plan.ExprSetFunction
+	return b.registerCall(&s.query.SetFunctions, call)
+}

@@ -1,0 +1,426 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/binder"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+const (
+	// maxPlanAttemptCount bounds the search: after so many sources are planned, the first valid plan is taken.
+	maxPlanAttemptCount = 5000
+	// maxPushedFilterSize bounds the nodes of a filter that is rewritten for a subquery, where it can grow.
+	maxPushedFilterSize = 1000
+)
+
+// planner chooses the operators for bound queries. It may plan a query several times, for different requests.
+type planner struct {
+	*binder.Binder
+	attemptCount int
+	choice       plan.Choice
+	indexes      map[*plan.Source][]*boundIndex
+	groupKeys    map[*plan.Query][]plan.Projection
+}
+
+func newPlanner(b *binder.Binder) *planner {
+	return &planner{Binder: b, indexes: map[*plan.Source][]*boundIndex{}, groupKeys: map[*plan.Query][]plan.Projection{}}
+}
+
+// countAttempt accounts for planning one source, whose cost grows with its filters.
+func (p *planner) countAttempt(r request) {
+	const filtersPerAttempt = 16
+	p.attemptCount += 1 + len(r.filters)/filtersPerAttempt
+	p.Step(binder.StepsPerExpr * (filtersPerAttempt + len(r.filters)))
+}
+
+func (p *planner) isSearchExhausted() bool { return p.attemptCount > maxPlanAttemptCount }
+
+// queryPlanner builds the operators above the FROM clause of one query.
+type queryPlanner struct {
+	*planner
+	path
+	query *plan.Query
+	// keys are the grouping expressions that have been replaced by registers so far.
+	keys []plan.Projection
+	// sortedBy is the known order of the rows.
+	sortedBy []plan.SortKey
+	// plannedSetFunctions are the calls of query.SetFunctions that the path already evaluates.
+	plannedSetFunctions []*plan.Expr
+	// pendingTargets have not been evaluated yet.
+	pendingTargets []plan.Projection
+}
+
+// planQuery returns a plan that writes the targets of query to outputs, over which r is expressed.
+func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r request) path {
+	q := &queryPlanner{planner: p, query: query}
+	for i, target := range query.Targets {
+		q.pendingTargets = append(q.pendingTargets, plan.Projection{Column: outputs[i], Expr: target.Expr})
+	}
+	pushed, remaining := q.pushFilters(r.filters)
+	desiredOrder := q.translateOrder(r.order)
+	where, having := plan.SplitConjunction(query.Where), plan.SplitConjunction(query.Having)
+	if query.IsGrouped() {
+		var movable []*plan.Expr
+		movable, having = plan.Partition(append(having, pushed...), func(filter *plan.Expr) bool { return canFilterBeforeGrouping(query, filter) })
+		pushed = movable
+	}
+
+	input := q.describeInput(r, desiredOrder, len(remaining) > 0)
+	input.filters = append(where, pushed...)
+	q.planInput(input)
+	if query.Mutation != nil {
+		q.addLocks()
+		q.node = query.Mutation.PlanMutation(q.node)
+	}
+	if query.IsGrouped() {
+		q.addAggregate(having)
+	}
+	q.addWindows()
+	// As in PostgreSQL, set-returning functions run after ORDER BY and DISTINCT ON unless those need one of them.
+	if query.Distinct || len(query.OrderBy) == 0 || len(binder.FindSetFunctions(query, plan.ListSortExprs(getSortOrder(query)))) > 0 {
+		q.addSetFunctions(query.SetFunctions)
+	}
+	q.addDistinctAndSort()
+	q.addSetFunctions(query.SetFunctions)
+	if query.Mutation == nil {
+		q.addLocks()
+	}
+	if query.Offset != nil {
+		// As in PostgreSQL, the rows that OFFSET skips have their side effects.
+		q.projectTargets(func(target plan.Projection) bool { return target.Expr.IsVolatile() })
+	}
+	q.addLimit()
+	q.projectTargets(func(plan.Projection) bool { return true })
+	q.addFilters(remaining)
+	q.isOrdered = len(r.order) == 0 || desiredOrder != nil && q.isSortedBy(desiredOrder)
+	return q.path
+}
+
+// translate rewrites an expression over the outputs into one over the query's own columns, or returns nil if that
+// would evaluate a target again that is not cheap and repeatable.
+func (q *queryPlanner) translate(expr *plan.Expr) *plan.Expr {
+	outputs := plan.NewColumnSet(plan.ListProjectionColumns(q.pendingTargets)...)
+	translated := expr.Rewrite(func(node *plan.Expr) *plan.Expr {
+		for _, target := range q.pendingTargets {
+			if node.Kind == plan.ExprColumn && node.Column == target.Column && !target.Expr.ContainsKind(plan.ExprSubquery) {
+				return target.Expr
+			}
+		}
+		return nil
+	})
+	size := 0
+	isUnsuitable := translated.Contains(func(node *plan.Expr) bool {
+		if node.Kind != plan.ExprConstant && node.Kind != plan.ExprParameter {
+			size++
+		}
+		return size > maxPushedFilterSize || node.Kind == plan.ExprWindow || node.Kind == plan.ExprSetFunction
+	})
+	if isUnsuitable || translated.IsVolatile() || translated.CollectColumns().Intersects(outputs) {
+		return nil
+	}
+	return translated
+}
+
+// pushFilters returns the filters that may apply before the query's windows and DISTINCT, translated, and the others.
+func (q *queryPlanner) pushFilters(filters []*plan.Expr) (pushed, remaining []*plan.Expr) {
+	query := q.query
+	if query.Limit != nil || query.Offset != nil || query.Mutation != nil {
+		return nil, filters
+	}
+	// A filter commutes with an operator if it is constant within each group of rows that the operator relates.
+	var groupings [][]*plan.Expr
+	if len(query.DistinctOn) > 0 {
+		groupings = append(groupings, query.DistinctOn)
+	}
+	for _, call := range query.Windows {
+		groupings = append(groupings, call.Window.PartitionBy)
+	}
+	for _, filter := range filters {
+		translated := q.translate(filter)
+		dependsOnRow := func(keys []*plan.Expr) bool { return !isDeterminedBy(query, translated, keys) }
+		if translated == nil || slices.ContainsFunc(groupings, dependsOnRow) {
+			remaining = append(remaining, filter)
+		} else {
+			pushed = append(pushed, plan.SplitConjunction(translated)...)
+		}
+	}
+	return pushed, remaining
+}
+
+// isDeterminedBy reports whether expr reads the query's rows only through keys.
+func isDeterminedBy(q *plan.Query, expr *plan.Expr, keys []*plan.Expr) bool {
+	rest := expr.Rewrite(func(node *plan.Expr) *plan.Expr {
+		if slices.ContainsFunc(keys, node.Equal) {
+			return plan.NewConstant(types.Null, node.Type)
+		}
+		return nil
+	})
+	rowColumns := q.From.CollectOutputs()
+	for _, call := range slices.Concat(q.Aggregates, q.Windows, q.SetFunctions) {
+		rowColumns.Add(call.Column)
+	}
+	return !rest.CollectColumns().Intersects(rowColumns)
+}
+
+// translateOrder is translate for an ordering. It returns nil if any key cannot be translated.
+func (q *queryPlanner) translateOrder(order []plan.SortKey) []plan.SortKey {
+	var translated []plan.SortKey
+	for _, key := range order {
+		if key.Expr = q.translate(key.Expr); key.Expr == nil {
+			return nil
+		}
+		translated = append(translated, key)
+	}
+	return translated
+}
+
+// describeInput returns the order and the row goal that the query's own operators and its consumer pass to FROM.
+func (q *queryPlanner) describeInput(r request, desiredOrder []plan.SortKey, hasRemainingFilters bool) request {
+	query := q.query
+	input := request{isRestarted: r.isRestarted}
+	if query.IsGrouped() || query.Mutation != nil {
+		return input
+	}
+	input.order = getSortOrder(query)
+	switch {
+	case query.Limit != nil:
+		input.rowGoal = estimateCount(query.Limit) + estimateCount(query.Offset)
+	case len(input.order) == 0 && len(query.Windows) == 0 && query.Offset == nil:
+		input.order = desiredOrder
+		if len(desiredOrder) == len(r.order) && !hasRemainingFilters {
+			input.rowGoal = r.rowGoal
+		}
+	}
+	if len(query.Windows) > 0 {
+		windowOrder := getWindowSortOrder(query.Windows[0].Window)
+		isBlocking := func(call *plan.Expr) bool { return call.Name != "row_number" }
+		if slices.ContainsFunc(query.Windows, isBlocking) || !hasPrefix(windowOrder, input.order) {
+			input.rowGoal = 0
+		}
+		input.order = windowOrder
+	}
+	if slices.ContainsFunc(input.order, func(key plan.SortKey) bool {
+		return key.Expr.Contains(func(node *plan.Expr) bool { return node.Kind >= plan.ExprSubquery }) || key.Expr.IsVolatile()
+	}) {
+		input.order, input.rowGoal = nil, 0
+	}
+	return input
+}
+
+// estimateCount returns the value of a LIMIT or OFFSET expression, or a guess.
+func estimateCount(count *plan.Expr) float64 {
+	if count == nil {
+		return 0
+	}
+	if count = count.StripRelabeling(); count.Kind == plan.ExprConstant && count.Type.Family == types.FamilyInt &&
+		!count.Value.IsNull() {
+		return max(float64(count.Value.GetInt()), 0)
+	}
+	return assumedRowLimit
+}
+
+// getSortOrder returns ORDER BY, extended by the DISTINCT ON expressions that it omits.
+func getSortOrder(q *plan.Query) []plan.SortKey {
+	order := slices.Clip(q.OrderBy)
+	for _, expr := range q.DistinctOn {
+		if !slices.ContainsFunc(plan.ListSortExprs(order), expr.Equal) {
+			order = append(order, plan.SortKey{Expr: expr})
+		}
+	}
+	return order
+}
+
+func hasPrefix(order, prefix []plan.SortKey) bool {
+	return len(prefix) <= len(order) && plan.EqualSortKeys(order[:len(prefix)], prefix)
+}
+
+func (q *queryPlanner) isSortedBy(order []plan.SortKey) bool {
+	return q.rowCount <= 1 || hasPrefix(q.sortedBy, order)
+}
+
+func (q *queryPlanner) planInput(input request) {
+	q.query.From.VisitLeaves(func(source *plan.Source) {
+		if source.Lock.Strength != plan.LockNone {
+			q.GetKeyColumn(source)
+		}
+	})
+	if q.planExtremes(input) {
+		return
+	}
+	switch q.path = q.planFrom(q.query.From, input); {
+	case q.query.IsGrouped():
+		q.planGroupOrder(input)
+	case q.isOrdered:
+		q.sortedBy = input.order
+	default:
+		q.planPartialOrder(input)
+	}
+}
+
+// planPartialOrder replaces the input by one that is ordered by the first sort key, if a top-N sort can then stop early
+// and that is cheaper.
+func (q *queryPlanner) planPartialOrder(input request) {
+	if len(input.order) < 2 || input.rowGoal == 0 || !hasBoundedSort(q.query) || len(q.query.Windows) > 0 ||
+		q.isSearchExhausted() {
+		return
+	}
+	partial := input
+	partial.order, partial.rowGoal = input.order[:1], 2*input.rowGoal
+	candidate, startCount := q.planFrom(q.query.From, partial), input.getStartCount()
+	if candidate.isOrdered && candidate.estimateCost(partial, startCount) < q.estimateCost(input, startCount) {
+		q.path, q.sortedBy = candidate, partial.order
+		q.runCost *= min(1, partial.rowGoal/q.rowCount)
+	}
+}
+
+// hasBoundedSort reports whether every sorted row counts toward LIMIT.
+func hasBoundedSort(q *plan.Query) bool {
+	return q.Limit != nil && !q.WithTies && len(q.DistinctOn) == 0 && len(q.SetFunctions) == 0 && !skipsLockedRows(q)
+}
+
+// projectTargets evaluates the pending targets that satisfy isSelected, and returns them.
+func (q *queryPlanner) projectTargets(isSelected func(plan.Projection) bool) []plan.Projection {
+	var selected, projections []plan.Projection
+	selected, q.pendingTargets = plan.Partition(q.pendingTargets, isSelected)
+	for _, target := range selected {
+		if expr := q.replaceKeys(target.Expr); !expr.IsRegister() || expr.Column != target.Column {
+			projections = append(projections, plan.Projection{Column: target.Column, Expr: expr})
+		}
+	}
+	if len(projections) > 0 {
+		q.node = &plan.Project{Input: q.node, Projections: projections}
+	}
+	return selected
+}
+
+// addDistinctAndSort evaluates only the targets that DISTINCT and ORDER BY read, so that a LIMIT spares the others.
+func (q *queryPlanner) addDistinctAndSort() {
+	query := q.query
+	order := getSortOrder(query)
+	projected := q.projectTargets(func(target plan.Projection) bool {
+		return query.Distinct || !target.Expr.IsRegister() && slices.ContainsFunc(plan.ListSortExprs(order), target.Expr.Equal)
+	})
+	resolve := func(expr *plan.Expr) *plan.Expr {
+		for _, target := range projected {
+			if target.Expr.Equal(expr) {
+				return &plan.Expr{Kind: plan.ExprColumn, Type: expr.Type, Column: target.Column}
+			}
+		}
+		return q.replaceKeys(expr)
+	}
+	if query.Distinct {
+		q.node = &plan.Distinct{Input: q.node, Keys: q.NewColumnExprs(plan.ListProjectionColumns(projected))}
+		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
+	}
+	q.addSort(order, resolve, hasBoundedSort(query))
+	if len(query.DistinctOn) > 0 {
+		q.node = &plan.Distinct{Input: q.node, Keys: mapExprs(query.DistinctOn, resolve)}
+		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
+	}
+}
+
+func mapExprs(exprs []*plan.Expr, convert func(*plan.Expr) *plan.Expr) []*plan.Expr {
+	result := make([]*plan.Expr, len(exprs))
+	for i, expr := range exprs {
+		result[i] = convert(expr)
+	}
+	return result
+}
+
+func mapSortKeys(keys []plan.SortKey, convert func(*plan.Expr) *plan.Expr) []plan.SortKey {
+	result := slices.Clone(keys)
+	for i := range result {
+		result[i].Expr = convert(result[i].Expr)
+	}
+	return result
+}
+
+func (q *queryPlanner) addSort(order []plan.SortKey, resolve func(*plan.Expr) *plan.Expr, isBounded bool) {
+	if q.isSortedBy(order) {
+		return
+	}
+	q.node = &plan.Sort{Input: q.node, Keys: mapSortKeys(order, resolve), Bounded: isBounded,
+		IsPresorted: isBounded && q.isSortedBy(order[:1])}
+	q.sortedBy = order
+	q.addBlockingCost(sortedRowCost)
+}
+
+func skipsLockedRows(q *plan.Query) bool {
+	skips := false
+	q.From.VisitLeaves(func(source *plan.Source) { skips = skips || source.Lock.Wait == plan.WaitSkip })
+	return skips
+}
+
+// addLocks locks the rows that reach this point. A scan locks them itself, which saves a round trip and reads the
+// latest values, unless it would then lock rows that a later operator discards, or the lock does not protect the values.
+func (q *queryPlanner) addLocks() {
+	q.query.From.VisitLeaves(func(source *plan.Source) {
+		if source.Lock.Strength == plan.LockNone {
+			return
+		}
+		if scan := q.findLockableScan(); scan != nil && scan.KeyColumn == source.KeyColumn && source.Lock.Strength != plan.LockKeyShare {
+			scan.Lock = source.Lock
+			return
+		}
+		markLockCandidates(q.node, source)
+		q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, Lock: source.Lock}
+	})
+}
+
+// markLockCandidates gives the scans that find the rows of source its wait policy, so that they do not wait in its place.
+func markLockCandidates(node plan.Node, source *plan.Source) {
+	if scan, isScan := node.(*plan.Scan); isScan && scan.KeyColumn == source.KeyColumn {
+		scan.Lock.Wait = source.Lock.Wait
+	}
+	if search, isSearch := node.(*plan.SearchScan); isSearch {
+		markLockCandidates(search.Rows, source)
+		markLockCandidates(search.ExactRows, source)
+	}
+	for _, input := range node.GetStructure().Inputs {
+		markLockCandidates(input, source)
+	}
+}
+
+func (q *queryPlanner) findLockableScan() *plan.Scan {
+	for node := q.node; ; {
+		switch n := node.(type) {
+		case *plan.Project:
+			node = n.Input
+		case *plan.Filter:
+			node = n.Input
+			if !n.OneTime {
+				return nil
+			}
+		case *plan.Sort:
+			if q.query.Limit != nil {
+				return nil
+			}
+			node = n.Input
+		case *plan.Scan:
+			if n.Filter == nil || n.IsPointLookup() {
+				return n
+			}
+			return nil
+		default:
+			return nil
+		}
+	}
+}
+
+func (q *queryPlanner) addLimit() {
+	query := q.query
+	if query.Limit == nil && query.Offset == nil {
+		return
+	}
+	limit := &plan.Limit{Input: q.node, Offset: query.Offset, Count: query.Limit}
+	if query.WithTies {
+		limit.TieKeys = mapExprs(plan.ListSortExprs(query.OrderBy), q.replaceKeys)
+	}
+	q.node = limit
+	if count := max(estimateCount(query.Limit), 1); query.Limit != nil && !query.WithTies && count < q.rowCount {
+		q.runCost *= count / q.rowCount
+		q.rowCount = count
+	}
+}

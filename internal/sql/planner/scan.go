@@ -1,0 +1,249 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// boundIndex is an index whose keys and predicate are expressed over the registers of one source.
+type boundIndex struct {
+	// index is the definition. A non-unique one is extended by the primary key, as its entries are.
+	index     *catalog.Index
+	keys      []*plan.Expr
+	predicate []*plan.Expr
+}
+
+// isImpliedBy reports whether the index covers every row that satisfies filters.
+func (x *boundIndex) isImpliedBy(filters []*plan.Expr) bool {
+	return !slices.ContainsFunc(x.predicate, func(term *plan.Expr) bool { return !implies(filters, term) })
+}
+
+func (p *planner) getIndexes(source *plan.Source) []*boundIndex {
+	if indexes, ok := p.indexes[source]; ok {
+		return indexes
+	}
+	table := source.Table
+	columns := p.NewColumnExprs(source.Columns)
+	var indexes []*boundIndex
+	for _, index := range slices.Concat([]*catalog.Index{table.Primary}, table.Indexes) {
+		if !index.IsStored() || index.IsInvalid {
+			continue
+		}
+		if !index.Unique && index != table.Primary && !index.IsInverted() {
+			extended := *index
+			extended.Keys = slices.Concat(index.Keys, table.Primary.Keys)
+			index = &extended
+		}
+		bound := &boundIndex{index: index}
+		for _, key := range index.Keys {
+			if key.ColumnID == 0 {
+				bound.keys = append(bound.keys, p.BindIndexExpr(key.Expression, table, columns))
+			} else {
+				bound.keys = append(bound.keys, columns[table.FindColumnByID(key.ColumnID)])
+			}
+		}
+		if index.Predicate != "" {
+			bound.predicate = normalizeConditions(plan.SplitConjunction(p.BindIndexExpr(index.Predicate, table, columns)))
+		}
+		indexes = append(indexes, bound)
+	}
+	p.indexes[source] = indexes
+	return indexes
+}
+
+// maxUnionBranchCount bounds the branches of an OR that may each get a scan.
+const maxUnionBranchCount = 8
+
+// planTable returns the cheapest way to read a stored table.
+func (p *planner) planTable(source *plan.Source, r request) path {
+	if source.Table.Unpopulated {
+		p.Fail(sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `materialized view "%s" has not been populated`,
+			source.Table.Name).WithHint("Use the REFRESH MATERIALIZED VIEW command."))
+	}
+	best := p.planBestScan(source, r)
+	for i, filter := range r.filters {
+		if filter.Kind != plan.ExprOr || len(filter.Args) > maxUnionBranchCount || filter.ContainsKind(plan.ExprSubquery) ||
+			p.isSearchExhausted() {
+			continue
+		}
+		rest := r
+		rest.filters = slices.Delete(slices.Clone(r.filters), i, i+1)
+		if choice := p.planOptionalFilter(source, filter, rest, best); choice.node != nil {
+			return choice
+		}
+		unions := []path{p.planScanUnion(source, filter.Args, request{filters: rest.filters})}
+		unions[0].isOrdered = len(r.order) == 0
+		if unions[0].node != nil && r.needsFirstRows() {
+			unions = append(unions, p.planScanUnion(source, filter.Args, rest))
+		}
+		for _, union := range unions {
+			if union.node != nil && union.estimateCost(r, 1) < best.estimateCost(r, 1) {
+				best = union
+			}
+		}
+	}
+	return p.planSearch(source, r, best)
+}
+
+// planOptionalFilter plans a filter such as "$1 IS NULL OR column = $1" as a choice, on execution, between a plan
+// without the filter and a scan by the column. It returns no plan unless that scan is far cheaper than current.
+func (p *planner) planOptionalFilter(source *plan.Source, filter *plan.Expr, rest request, current path) path {
+	outputs := source.CollectOutputs()
+	conditions, switches := plan.Partition(filter.Args, func(branch *plan.Expr) bool { return branch.CollectColumns().Intersects(outputs) })
+	if len(conditions) != 1 || len(switches) == 0 {
+		return path{}
+	}
+	narrowed := rest
+	narrowed.filters = slices.Concat(normalizeConditions(conditions), rest.filters)
+	p.countAttempt(narrowed)
+	filtered := p.planSearch(source, narrowed, p.planBestScan(source, narrowed))
+	if filtered.estimateCost(rest, 1) > current.estimateCost(rest, 1)/2 {
+		return path{}
+	}
+	result, isDisabled := p.planTable(source, rest), plan.NewBoolean(plan.ExprOr, switches...)
+	result.addOneTimeFilters([]*plan.Expr{isDisabled})
+	if !filtered.isOrdered && result.isOrdered {
+		filtered.node, filtered.isOrdered = &plan.Sort{Input: filtered.node, Keys: rest.order}, true
+	}
+	filtered.addOneTimeFilters([]*plan.Expr{newIsNotTrue(isDisabled)})
+	result.node = &plan.SetOperation{Operator: plan.Union, All: true, Inputs: [2]plan.Node{result.node, filtered.node}}
+	result.rowCount = max(result.rowCount, filtered.rowCount)
+	return result
+}
+
+func newIsNotTrue(condition *plan.Expr) *plan.Expr {
+	return &plan.Expr{Kind: plan.ExprBooleanTest, Type: types.Bool, Args: []*plan.Expr{condition}, Value: types.NewBool(true), Negated: true}
+}
+
+// planScanUnion returns one scan per branch of an OR, each without the rows of the earlier ones. It returns no plan
+// unless an index narrows the rows of every branch, or if one search serves all of them.
+func (p *planner) planScanUnion(source *plan.Source, branches []*plan.Expr, rest request) path {
+	if p.matchSearch(source, []*plan.Expr{plan.NewBoolean(plan.ExprOr, branches...)}) != nil {
+		return path{}
+	}
+	var result path
+	for _, branch := range branches {
+		r, terms := rest, normalizeConditions([]*plan.Expr{branch})
+		r.filters = slices.Concat(terms, rest.filters)
+		p.countAttempt(r)
+		scan := p.planBestScan(source, r)
+		if p.matchSearch(source, terms) != nil {
+			scan = p.planSearch(source, r, scan)
+		} else if !getScan(scan).HasKeyConstraints() {
+			return path{}
+		}
+		switch {
+		case result.node == nil:
+			result = scan
+		case len(r.order) > 0:
+			result = mergePaths(result, scan, r.order)
+		default:
+			result = appendPaths(result, scan)
+		}
+		rest.filters = append(slices.Clip(rest.filters), newIsNotTrue(branch))
+	}
+	return result
+}
+
+func (p *planner) planBestScan(source *plan.Source, r request) path {
+	var best path
+	rowCount := applySelectivity(assumedTableRowCount, r.filters)
+	var candidates []path
+	for _, index := range p.getIndexes(source) {
+		if !index.index.IsInverted() && index.isImpliedBy(r.filters) {
+			candidate := p.planIndexScan(source, index, r)
+			rowCount = min(rowCount, candidate.rowCount)
+			candidates = append(candidates, candidate)
+		}
+	}
+	isMeasured := p.measureScans(source, candidates, r)
+	for _, candidate := range candidates {
+		if !isMeasured {
+			candidate.rowCount = rowCount
+			candidate.isOrdered = candidate.isOrdered || rowCount <= 1
+		}
+		if best.node == nil || candidate.estimateCost(r, 1) < best.estimateCost(r, 1) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+func (p *planner) planIndexScan(source *plan.Source, index *boundIndex, r request) path {
+	scan := &plan.Scan{Table: source.Table, Alias: source.Alias, Index: index.index, Columns: source.Columns,
+		KeyColumn: source.KeyColumn, ValueColumn: source.ValueColumn}
+	m := &indexMatcher{planner: p, scan: scan, index: index, outputs: source.CollectOutputs(), filters: r.filters,
+		entryCount: assumedTableRowCount}
+	if len(index.predicate) > 0 {
+		m.entryCount *= lowCardinalitySelectivity
+	}
+	m.matchKeys()
+	scan.Filter = newFilterCondition(m.filters)
+	scan.IsCorrelated = !plan.CollectAllColumns(scan.Conditions).IsSubsetOf(m.outputs)
+
+	rowCost := followedRowCost
+	if index.index == source.Table.Primary {
+		rowCost = scannedRowCost
+	}
+	result := path{node: scan, rowCount: applySelectivity(m.entryCount, m.filters), startupCost: roundTripCost,
+		runCost: m.entryCount * rowCost}
+	// Among indexes that seem equally selective, prefer the one that leaves fewer conditions to check.
+	result.runCost += m.entryCount * memoryRowCost * float64(len(m.filters)) / float64(len(r.filters)+1)
+	for _, isReverse := range []bool{false, true} {
+		if result.isOrdered = m.providesOrder(source, r, isReverse); result.isOrdered {
+			scan.Reverse, scan.IsOrdered = isReverse, len(r.order) > 0
+			break
+		}
+	}
+	return result
+}
+
+// providesOrder reports whether the scan, in the given direction, yields the rows in the order of r.
+func (m *indexMatcher) providesOrder(source *plan.Source, r request, isReverse bool) bool {
+	constants, _, _ := splitEqualities(r.filters, m.outputs)
+	isConstant := func(expr *plan.Expr) bool {
+		return slices.ContainsFunc(constants, func(constant *plan.Expr) bool { return isSameKey(constant, expr) })
+	}
+	position, hasNullKey := 0, false
+	for _, key := range r.order {
+		if isConstant(key.Expr) || !key.Expr.CollectColumns().Intersects(m.outputs) {
+			continue
+		}
+		for ; position < len(m.index.keys) && !isSameKey(m.index.keys[position], key.Expr); position++ {
+			isFixed := position < len(m.scan.Matches) && !m.scan.Matches[position].IsArray
+			if !isFixed && !isConstant(m.index.keys[position]) {
+				return false
+			}
+			hasNullKey = hasNullKey || m.isNullable(source, position)
+		}
+		if position == len(m.index.keys) {
+			// The preceding keys identify the row, so the later ones do not matter.
+			return position > 0 && (m.index.index.Unique && !hasNullKey || !m.index.index.Unique && source.Table.HasPrimaryKey())
+		}
+		definition, isNullable := m.index.index.Keys[position], m.isNullable(source, position)
+		if (definition.Descending != isReverse) != key.Descending ||
+			isNullable && (definition.NullsFirst != isReverse) != key.NullsFirst {
+			return false
+		}
+		hasNullKey = hasNullKey || isNullable
+		position++
+	}
+	return true
+}
+
+// isNullable reports whether the scan can reach entries whose key column at position is NULL.
+func (m *indexMatcher) isNullable(source *plan.Source, position int) bool {
+	scan := m.scan
+	if position < len(scan.Matches) {
+		return scan.Matches[position].MatchesNull
+	}
+	if position == len(scan.Matches) && (scan.Lower != nil || scan.Upper != nil) {
+		return false
+	}
+	column := source.Table.GetColumn(scan.Index.Keys[position].ColumnID)
+	return column == nil || !column.NotNull
+}
