@@ -141,7 +141,7 @@ func (r *Runner) FinishStatement(p *portal.Portal, isLast bool) (err error) {
 	case p.HasWrites() && commits: // The commit verifies everything.
 	case p.HasWrites() && !p.Result.ReturnsRows && r.canPostponeCheck(p):
 		r.unit.hasPostponedCheck = true
-	case p.HasWrites() && !p.Result.ReturnsRows && !r.unit.hasPostponedCheck:
+	case p.HasWrites() && !r.unit.hasPostponedCheck && (!p.Result.ReturnsRows || p.Compiled != nil && p.Compiled.IsBlindUpdate()):
 		err = r.storage.CheckWrite(r.environment.StatementContext)
 	default:
 		err = r.Check()
