@@ -34,7 +34,8 @@ type Responder interface {
 	// the node's descriptors for the database of the request's key are sent along.
 	Reply(reply []byte, attachRanges bool)
 	// DelegateConfirmation precedes Reply, and reports whether the sender has asked voter, and discards the reply
-	// unless that confirms. Otherwise the sender learns voter for its later reads.
+	// unless that confirms. It is called until it returns true or Reply follows, and the sender's later reads use
+	// the voter of the last call.
 	DelegateConfirmation(voter ConfirmingVoter) bool
 	// Redirect makes Send return ErrNotDelivered, after it has learned the descriptors and leader known to this node.
 	Redirect()

@@ -27,6 +27,8 @@ type TxnOptions struct {
 	IsReadOnly bool
 	// IsAdmitted is set if the transaction continues work that the budget has admitted, as a replay does.
 	IsAdmitted bool
+	// IsUrgent keeps reads from waiting to share packets and confirmations with others, which costs CPU time.
+	IsUrgent bool
 	// ReplayCount is the number of earlier attempts at the same work. A higher one is less often a deadlock's victim.
 	ReplayCount int
 	// SessionID identifies the transaction in Database.ListLocks.

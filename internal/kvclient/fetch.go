@@ -195,6 +195,9 @@ func (t *txn) readRange(ctx context.Context, destination target, reads []kv.Read
 	if t.hasConfirmedSnapshot() && isOneRange {
 		request.Flags |= message.FlagSkipConfirm
 	}
+	if t.locks.options.IsUrgent {
+		request.Flags |= message.FlagUrgent
+	}
 	if call.PrefetchHints != nil && isOneRange && !t.LocksReads() {
 		body.PrefetchHints = call.PrefetchHints.Requested
 	}

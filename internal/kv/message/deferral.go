@@ -1,12 +1,17 @@
 package message
 
-// flagDeferrable is set by MarkDeferrable, and means nothing to the receiver.
-const flagDeferrable Flags = 1 << 7
+// These flags mean nothing to the receiver.
+const (
+	// FlagUrgent keeps MarkDeferrable from marking a request.
+	FlagUrgent Flags = 1 << 6
+	// flagDeferrable is set by MarkDeferrable.
+	flagDeferrable Flags = 1 << 7
+)
 
 // MarkDeferrable marks the encoding of r if the transport may delay it briefly. No other transaction waits for a read that
 // neither takes nor holds a lock.
 func (r *Request) MarkDeferrable(encoded []byte) {
-	if r.IsPlainRead() && r.TxnID == 0 {
+	if r.IsPlainRead() && r.TxnID == 0 && r.Flags&FlagUrgent == 0 {
 		encoded[1] |= byte(flagDeferrable)
 	}
 }

@@ -92,7 +92,7 @@ func (c *voterCache) recordFailure(now time.Duration) {
 func (c *voterCache) setVoter(voter kv.ConfirmingVoter, now time.Duration) {
 	if voter.NodeID == 0 {
 		c.current.Store(nil)
-	} else if int64(now) >= c.retryTime.Load() {
+	} else if current := c.current.Load(); int64(now) >= c.retryTime.Load() && (current == nil || current.ConfirmingVoter != voter) {
 		c.current.Store(encodeVoter(voter))
 	}
 }

@@ -3,8 +3,6 @@ package routing
 import (
 	"sync"
 	"time"
-
-	"github.com/baltra/baltradb/internal/kv"
 )
 
 // A split or a leadership transfer leaves a range without a leader for two to four round trips. A redirect during that time
@@ -46,8 +44,7 @@ func (s *Server) retryHeldRequests() {
 	s.held.mutex.Unlock()
 	for _, r := range responders {
 		if routes := s.node.ListRoutes(makePointSpan(r.clusterKey)); len(routes) > 0 && routes[0].LeaderNodeID == s.local.NodeID {
-			// The last attempt may have replaced voter by one that the sender has not asked, so the leader confirms by itself.
-			r.voter, r.flags = kv.ConfirmingVoter{}, 0
+			r.flags = 0
 			r.handler.Handle(r.clusterKey, r.request, r)
 		} else {
 			r.Redirect()

@@ -63,7 +63,7 @@ func (s *Server) Handle(method rpc.Method, handler kv.Handler) {
 		if replier.MeasureGap() >= minIsolationGap {
 			s.batching.isolatedCount.Add(1)
 		}
-		sender := &responder{server: s, replier: replier, handler: handler, clusterKey: clusterKey, request: decoder.ReadRest(), voter: voter}
+		sender := &responder{server: s, replier: replier, handler: handler, clusterKey: clusterKey, request: decoder.ReadRest(), askedVoter: voter}
 		if method == rpc.MethodKV {
 			sender.holdDeadline = s.router.config.Runtime.Now() + maxHoldTime
 		}
@@ -79,29 +79,34 @@ type responder struct {
 	clusterKey, request []byte
 	// holdDeadline ends the time in which Redirect may hold the request.
 	holdDeadline time.Duration
-	// voter is the one that the sender has asked, and with hasVoter the one that it should ask.
-	voter        kv.ConfirmingVoter
-	flags        replyFlags
-	prefixBuffer [1 + voterBufferSize]byte
+	// askedVoter is the one that the sender has asked, and nextVoter, with hasVoter, the one that it should ask.
+	askedVoter, nextVoter kv.ConfirmingVoter
+	flags                 replyFlags
+	prefixBuffer          [1 + voterBufferSize]byte
 }
 
 func (r *responder) DelegateConfirmation(voter kv.ConfirmingVoter) bool {
-	if s := r.server; voter.NodeID != 0 {
-		voter.IsOnlyForUrgentReads = s.batching.isEnabledAt(s.router.config.Runtime.Now(), s.node)
+	voter.IsOnlyForUrgentReads = voter.NodeID != 0 && r.askedVoter.IsOnlyForUrgentReads
+	r.nextVoter, r.flags = voter, hasVoter
+	if voter.NodeID != 0 && voter == r.askedVoter {
+		r.flags |= needsConfirmation
 	}
-	if voter != r.voter {
-		r.voter, r.flags = voter, hasVoter
-	} else if voter.NodeID != 0 {
-		r.flags = needsConfirmation
+	return r.flags&needsConfirmation != 0
+}
+
+// makePrefix returns the reply's flags, and the next voter unless the sender has it.
+func (r *responder) makePrefix() []byte {
+	if s := r.server; r.flags&hasVoter != 0 && r.nextVoter.NodeID != 0 {
+		r.nextVoter.IsOnlyForUrgentReads = s.batching.isEnabledAt(s.router.config.Runtime.Now(), s.node)
 	}
-	return r.flags == needsConfirmation
+	if r.flags&hasVoter == 0 || r.nextVoter == r.askedVoter {
+		return append(r.prefixBuffer[:0], byte(r.flags&^hasVoter))
+	}
+	return r.nextVoter.Append(append(r.prefixBuffer[:0], byte(r.flags)))
 }
 
 func (r *responder) Reply(reply []byte, attachRanges bool) {
-	prefix := append(r.prefixBuffer[:0], byte(r.flags))
-	if r.flags == hasVoter {
-		prefix = r.voter.Append(prefix)
-	}
+	prefix := r.makePrefix()
 	if attachRanges {
 		prefix[0] |= byte(hasUpdate)
 		prefix = r.server.appendRoutes(prefix, makeDatabaseSpan(r.clusterKey))

@@ -127,6 +127,9 @@ type Runner struct {
 	// publishedLocks is advisoryLocks, for other goroutines.
 	publishedLocks atomic.Pointer[advisory.Holder]
 
+	// storageTxnCount is the number of storage transactions that the session has begun.
+	storageTxnCount int
+
 	transaction  transaction
 	storage      storageTxn
 	statement    kv.Statement

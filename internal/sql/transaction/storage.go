@@ -24,9 +24,15 @@ type storageTxn struct {
 	mayHaveWrites bool
 }
 
+// urgentTxnCount is the number of a session's first storage transactions that have kv.TxnOptions.IsUrgent. Their client has
+// already waited for a login, beside which their extra packets cost little.
+const urgentTxnCount = 4
+
+func (r *Runner) isUrgent() bool { return r.storageTxnCount <= urgentTxnCount }
+
 // beginProbe starts a transaction that reads only to estimate. It must not wait for a lock, which r's transaction may hold.
 func (r *Runner) beginProbe() kv.Txn {
-	txn := r.database.Storage.Begin(kv.TxnOptions{SchemaVersion: r.schema.Version, Meter: r.meter, IsAdmitted: r.transaction.hasQueried})
+	txn := r.database.Storage.Begin(kv.TxnOptions{SchemaVersion: r.schema.Version, Meter: r.meter, IsAdmitted: r.transaction.hasQueried, IsUrgent: r.isUrgent()})
 	txn.DescribeStatement(kv.Statement{IsReadOnly: true})
 	return txn
 }
@@ -37,9 +43,10 @@ func (r *Runner) beginStorageTransaction() {
 		r.startTransaction(time.Now())
 	}
 	r.schema, r.storage.isPinned, r.storage.mayHaveWrites = r.database.Schemas.GetLatest(), false, false
+	r.storageTxnCount++
 	r.storage.Txn = r.database.Storage.Begin(kv.TxnOptions{
 		ReplayCount: r.record.replayCount, Recycled: r.storage.ended, IsReadOnly: r.isSessionReadOnly,
-		IsAdmitted: t.hasQueried, SessionID: r.sessionID, Terminate: r.terminate,
+		IsAdmitted: t.hasQueried, IsUrgent: r.isUrgent(), SessionID: r.sessionID, Terminate: r.terminate,
 		SchemaVersion: r.schema.Version, Meter: r.meter, Interactive: t.isBlock && r.scope != ScopeCommittedScript || r.unit.isFinal,
 	})
 	r.storage.ended = nil

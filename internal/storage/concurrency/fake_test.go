@@ -69,7 +69,9 @@ type heldProposal struct {
 
 func (l *fakeLeadership) GetDescriptor() *kv.RangeDescriptor { return &l.descriptor }
 
-func (*fakeLeadership) GetConfirmingVoter() kv.ConfirmingVoter { return kv.ConfirmingVoter{} }
+func (*fakeLeadership) GetConfirmingVoters() (preferred, alternate kv.ConfirmingVoter) {
+	return preferred, alternate
+}
 
 func (l *fakeLeadership) Confirm(done func(bool)) {
 	l.script.clock.AfterFunc(0, func() { done(!l.isStopped) })

@@ -53,7 +53,7 @@ func (a *attempt) reply(err error) {
 	switch {
 	case a.view == nil, a.view.leader.hasLease(), status == message.StatusThrottled, status == message.StatusWrongRange,
 		status == message.StatusOK && (op.hasTrait(skipsConfirm) || op.hasFlag(message.FlagSkipConfirm)),
-		op.responder.DelegateConfirmation(a.view.leader.leadership.GetConfirmingVoter()):
+		a.delegateConfirmation():
 		op.send(buffer, attachRanges)
 	default:
 		a.view.leader.leadership.Confirm(func(isConfirmed bool) {
@@ -64,6 +64,12 @@ func (a *attempt) reply(err error) {
 			}
 		})
 	}
+}
+
+// delegateConfirmation accepts either voter, so that a change of the leader's preference delays no sender.
+func (a *attempt) delegateConfirmation() bool {
+	preferred, alternate := a.view.leader.leadership.GetConfirmingVoters()
+	return a.responder.DelegateConfirmation(alternate) || a.responder.DelegateConfirmation(preferred)
 }
 
 // send ends the operation, and takes ownership of buffer.

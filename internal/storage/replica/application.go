@@ -39,9 +39,9 @@ type Leadership interface {
 	// started, on any node. So whatever was read from the engine before this call was current. It does not wake the
 	// Raft group.
 	Confirm(done func(isConfirmed bool))
-	// GetConfirmingVoter returns a voter whose Store.ConfirmLeader can take the place of Confirm, or zero. If it returns true,
-	// no other leadership had started when the earlier of the two calls began.
-	GetConfirmingVoter() kv.ConfirmingVoter
+	// GetConfirmingVoters returns voters whose Store.ConfirmLeader can each take the place of Confirm. Either may be zero. If
+	// ConfirmLeader returns true, no other leadership had started when the earlier of the two calls began.
+	GetConfirmingVoters() (preferred, alternate kv.ConfirmingVoter)
 	// Propose replicates command and takes ownership of it. The commands of one leadership are applied in the order
 	// of the calls, and if one is applied then so are all earlier ones. The callbacks run in that order too.
 	Propose(command *Command, done func(Outcome))

@@ -144,7 +144,7 @@ func (c *confirmer) startRoundLocked(l *leadership, done func(bool)) {
 		round.startTime, round.promise = config.Clock.Now(), config.ReadLease
 	}
 	var storage [maxInlineVoterCount]*confirmPeer
-	peers := c.appendQuorumPeersLocked(storage[:0], round.descriptor)
+	peers := selectQuorum(c.appendVoterPeersLocked(storage[:0], round.descriptor))
 	round.missingCount = len(peers)
 	if round.missingCount == 0 {
 		c.store.config.Execute(LoopTask, func() { done(true) })
@@ -168,8 +168,8 @@ func (c *confirmer) armTimerLocked() {
 	c.store.config.Clock.AfterFunc(c.checkInterval, c.handleTimeout)
 }
 
-// appendQuorumPeersLocked appends to an empty slice the fewest voters that form a majority with this node.
-func (c *confirmer) appendQuorumPeersLocked(peers []*confirmPeer, descriptor *kv.RangeDescriptor) []*confirmPeer {
+// appendVoterPeersLocked appends the other voters to an empty slice, in order of preference.
+func (c *confirmer) appendVoterPeersLocked(peers []*confirmPeer, descriptor *kv.RangeDescriptor) []*confirmPeer {
 	for _, member := range descriptor.Replicas {
 		if !member.IsLearner && member.NodeID != c.store.config.NodeID {
 			peers = append(peers, c.getPeerLocked(member.NodeID))
@@ -177,8 +177,11 @@ func (c *confirmer) appendQuorumPeersLocked(peers []*confirmPeer, descriptor *kv
 	}
 	// The order is the same for all ranges, so that their confirmations share messages.
 	slices.SortFunc(peers, compareConfirmPeers)
-	return peers[:(len(peers)+1)/2]
+	return peers
 }
+
+// selectQuorum returns the shortest prefix of the other voters that forms a majority with this node.
+func selectQuorum(peers []*confirmPeer) []*confirmPeer { return peers[:(len(peers)+1)/2] }
 
 func compareConfirmPeers(a, b *confirmPeer) int {
 	switch {

@@ -6,23 +6,29 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// GetConfirmingVoter implements Leadership.
-func (l *leadership) GetConfirmingVoter() kv.ConfirmingVoter {
+// GetConfirmingVoters implements Leadership.
+func (l *leadership) GetConfirmingVoters() (preferred, alternate kv.ConfirmingVoter) {
 	c := &l.store.confirmer
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// A lease is cheaper than a voter, and only the leader's own confirmations extend it.
 	if l.confirmation.isSealed || l.confirmation.isStopped || l.store.config.ReadLease > 0 {
-		return kv.ConfirmingVoter{}
+		return preferred, alternate
 	}
 	descriptor := l.GetDescriptor()
 	var storage [maxInlineVoterCount]*confirmPeer
-	peers := c.appendQuorumPeersLocked(storage[:0], descriptor)
-	if len(peers) != 1 {
-		return kv.ConfirmingVoter{}
+	peers := c.appendVoterPeersLocked(storage[:0], descriptor)
+	if len(selectQuorum(peers)) != 1 {
+		return preferred, alternate
 	}
-	member, _ := descriptor.FindReplica(peers[0].nodeID)
-	return kv.ConfirmingVoter{NodeID: member.NodeID, BootID: peers[0].bootID, RangeID: descriptor.RangeID, ReplicaID: member.ReplicaID, Term: l.term}
+	describeVoter := func(peer *confirmPeer) kv.ConfirmingVoter {
+		member, _ := descriptor.FindReplica(peer.nodeID)
+		return kv.ConfirmingVoter{NodeID: member.NodeID, BootID: peer.bootID, RangeID: descriptor.RangeID, ReplicaID: member.ReplicaID, Term: l.term}
+	}
+	if len(peers) > 1 && peers[1].isLive {
+		alternate = describeVoter(peers[1])
+	}
+	return describeVoter(peers[0]), alternate
 }
 
 // ConfirmLeader reports whether this node is voter and has voted in no later term. It does not block.

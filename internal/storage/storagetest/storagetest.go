@@ -255,7 +255,9 @@ type leadership struct {
 
 func (l *leadership) GetDescriptor() *kv.RangeDescriptor { return l.descriptor }
 
-func (*leadership) GetConfirmingVoter() kv.ConfirmingVoter { return kv.ConfirmingVoter{} }
+func (*leadership) GetConfirmingVoters() (preferred, alternate kv.ConfirmingVoter) {
+	return preferred, alternate
+}
 
 func (l *leadership) Confirm(done func(bool)) {
 	l.cluster.enqueue(func() {

@@ -1,0 +1,34 @@
+package routing
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+func TestLeaderAcceptsEitherConfirmingVoter(t *testing.T) {
+	preferred, alternate := kv.ConfirmingVoter{NodeID: 2, Term: 5}, kv.ConfirmingVoter{NodeID: 3, Term: 5}
+	for name, test := range map[string]struct {
+		askedVoter kv.ConfirmingVoter
+		expected   replyFlags
+	}{
+		"preferred":         {preferred, needsConfirmation},
+		"alternate":         {alternate, needsConfirmation},
+		"outdated batching": {kv.ConfirmingVoter{NodeID: 3, Term: 5, IsOnlyForUrgentReads: true}, needsConfirmation | hasVoter},
+		"earlier term":      {kv.ConfirmingVoter{NodeID: 3, Term: 4}, hasVoter},
+		"another boot":      {kv.ConfirmingVoter{NodeID: 3, Term: 5, BootID: 1}, hasVoter},
+		"none":              {kv.ConfirmingVoter{}, hasVoter},
+	} {
+		t.Run(name, func(t *testing.T) {
+			replier := &flagRecorder{}
+			server := &Server{router: NewRouterWithConfig(Config{Runtime: &manualRuntime{}}), node: &fixedNode{}}
+			sender := &responder{server: server, replier: replier, askedVoter: test.askedVoter}
+			isDelegated := sender.DelegateConfirmation(alternate) || sender.DelegateConfirmation(preferred)
+			sender.Reply(nil, false)
+			require.Equal(t, []replyFlags{test.expected}, replier.flags)
+			require.Equal(t, test.expected&needsConfirmation != 0, isDelegated)
+		})
+	}
+}
