@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -10,12 +11,13 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/backup"
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/devcluster"
 	"github.com/baltra/baltradb/internal/kvclient"
 )
 
-const connectTimeout = time.Minute
+const connectTimeout, firstUploadTimeout = time.Minute, 20 * time.Second
 
 // backupFlags are the same on every node of a cluster.
 type backupFlags struct {
@@ -42,11 +44,13 @@ type restoreBackupCommand struct {
 	SourceCluster string    `placeholder:"ID" help:"The lost cluster's ID. Default: the only other cluster in the store."`
 	Database      string    `placeholder:"NAME" help:"Restore only this database."`
 	Timestamp     time.Time `placeholder:"RFC3339" help:"Restore the state of this time. Default: the latest."`
+	SkipSnapshots bool      `help:"Restore the databases without their snapshots."`
 	outputFlags
 
 	Join              []string `group:"New cluster" placeholder:"ADDR" help:"Addresses of some storage nodes. Default: those of the dev cluster in --data-dir."`
 	ClusterSecretFile string   `group:"New cluster" type:"existingfile" placeholder:"FILE" help:"The nodes' --cluster-secret-file."`
 	DataDir           string   `group:"New cluster" default:"${data_directory}" help:"Directory of a running dev cluster."`
+	TargetBackupURL   string   `group:"New cluster" name:"target-backup-url" placeholder:"URL" help:"The nodes' --backup-url, which gets the snapshots. Default: that of the dev cluster, or else --backup-url."`
 }
 
 func (c *restoreBackupCommand) connectToTarget(ctx context.Context) (*control.Client, error) {
@@ -58,7 +62,7 @@ func (c *restoreBackupCommand) connectToTarget(ctx context.Context) (*control.Cl
 		}
 		for _, node := range manifest.Nodes {
 			if address := node.GetFlagValue("--listen"); address != "" {
-				flags.Join = append(flags.Join, address)
+				flags.Join, c.TargetBackupURL = append(flags.Join, address), cmp.Or(c.TargetBackupURL, node.GetFlagValue("--backup-url"))
 			}
 		}
 	}
@@ -85,14 +89,36 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	report, err := backup.Recovery{
-		Source: store.SelectCluster(sourceID), Name: c.Database, Time: c.Timestamp,
-		Target: kvclient.New(kvclient.Config{Sender: target.GetSender(), HashKey: target.GetIdentity().HashKey}),
-	}.Run(ctx)
+	recovery := backup.Recovery{Source: store.SelectCluster(sourceID), Name: c.Database, Time: c.Timestamp}
+	recovery.Target.Client = kvclient.New(kvclient.Config{Sender: target.GetSender(), HashKey: target.GetIdentity().HashKey})
+	if !c.SkipSnapshots {
+		targetStore, err := backup.OpenStore(ctx, cmp.Or(c.TargetBackupURL, c.BackupURL))
+		if err != nil {
+			return err
+		}
+		defer targetStore.Close()
+		if err := waitForCluster(ctx, targetStore, target.GetIdentity().ClusterID); err != nil {
+			return err
+		}
+		recovery.Target.Store = targetStore.SelectCluster(target.GetIdentity().ClusterID)
+	}
+	report, err := recovery.Run(ctx)
 	if err != nil {
 		return err
 	}
 	return c.printReport(report, sourceID)
+}
+
+// waitForCluster checks that a cluster uses store, which a new one shows soon after its initialization.
+func waitForCluster(ctx context.Context, store *backup.Store, clusterID string) error {
+	for deadline := time.Now().Add(firstUploadTimeout); time.Now().Before(deadline); {
+		if clusterIDs, err := store.ListClusters(ctx); err != nil || slices.Contains(clusterIDs, clusterID) {
+			return err
+		} else if err := clock.SystemRuntime.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the new cluster %s has another backup store or none; pass its --backup-url as --target-backup-url, or pass --skip-snapshots", clusterID)
 }
 
 func (c *restoreBackupCommand) selectSourceCluster(ctx context.Context, store *backup.Store, targetID string) (string, error) {
@@ -111,7 +137,7 @@ func (c *restoreBackupCommand) selectSourceCluster(ctx context.Context, store *b
 }
 
 func (c *restoreBackupCommand) printReport(report backup.RecoveryReport, sourceID string) error {
-	if report.RestoredCount+report.ExistingCount+len(report.Failures) == 0 {
+	if report.RestoredCount+report.ExistingCount+len(report.Failures)+len(report.CorruptObjects) == 0 {
 		return fmt.Errorf("the backup of cluster %s holds no such database; a deleted one cannot be restored", sourceID)
 	} else if c.Database != "" && report.ExistingCount > 0 {
 		return fmt.Errorf("database %q exists; \"baltradb db restore\" restores it in place", c.Database)
@@ -120,8 +146,18 @@ func (c *restoreBackupCommand) printReport(report backup.RecoveryReport, sourceI
 	for _, name := range slices.Sorted(maps.Keys(report.Failures)) {
 		rows = append(rows, []any{"failed: " + name, report.Failures[name]})
 	}
-	if err := c.printResult(report, rows); err != nil || len(report.Failures) == 0 {
+	for _, name := range slices.Sorted(maps.Keys(report.LostSnapshots)) {
+		rows = append(rows, []any{"lost snapshots: " + name, report.LostSnapshots[name]})
+	}
+	for _, corruption := range report.CorruptObjects {
+		rows = append(rows, []any{"skipped", corruption})
+	}
+	switch err := c.printResult(report, rows); {
+	case len(report.Failures) > 0:
+		return fmt.Errorf("%d databases were not restored; the same command retries them", len(report.Failures))
+	case len(report.CorruptObjects) > 0:
+		return fmt.Errorf("%d objects are corrupt, so databases may be missing or lack their last changes", len(report.CorruptObjects))
+	default:
 		return err
 	}
-	return fmt.Errorf("%d databases were not restored; the same command retries them", len(report.Failures))
 }

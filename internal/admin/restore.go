@@ -41,7 +41,7 @@ func (s *server) registerRestoreOperations() {
 }
 
 func convertSnapshot(snapshot kv.Snapshot) adminapi.Snapshot {
-	return adminapi.Snapshot{ID: tenant.FormatSnapshotID(snapshot), Label: snapshot.Label, CreatedAt: time.UnixMicro(snapshot.CreatedAt).UTC()}
+	return adminapi.Snapshot{ID: snapshot.FormatID(), Label: snapshot.Label, CreatedAt: time.UnixMicro(snapshot.CreatedAt).UTC()}
 }
 
 func (s *server) createSnapshot(ctx context.Context, input *createSnapshotInput) (*body[adminapi.Snapshot], error) {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -72,13 +74,18 @@ func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 		}
 		objects, reviewKeys = slices.Concat(objects, expired, archives), append(reviewKeys, dueKeys...)
 	}
+	var corruptions []error
 	for err == nil && len(objects) > 0 {
-		objects, err = c.compactFirstObjects(ctx, objects)
+		objects, err = c.compactFirstObjects(ctx, objects, func(id message.ObjectID, corruption error) {
+			// An index may refer to the object, so it stays, and every collection reports it.
+			corruptions = append(corruptions, corruption)
+			reviewKeys = slices.DeleteFunc(reviewKeys, func(key string) bool { return strings.HasSuffix(key, formatObjectName(id)) })
+		})
 	}
 	for index := 0; err == nil && index < len(reviewKeys); index++ {
 		err = store.deleteKey(ctx, reviewKeys[index])
 	}
-	return err
+	return errors.Join(append(corruptions, err)...)
 }
 
 func (c *Collector) listDueReviews(ctx context.Context, shard uint32) (archives []storedObject, reviewKeys []string, err error) {
@@ -115,13 +122,15 @@ type examinedExtent struct {
 }
 
 // compactFirstObjects compacts as many objects as fit in one compaction, and returns the others.
-func (c *Collector) compactFirstObjects(ctx context.Context, objects []storedObject) (others []storedObject, err error) {
+func (c *Collector) compactFirstObjects(ctx context.Context, objects []storedObject, skipCorruptObject func(message.ObjectID, error)) (others []storedObject, err error) {
 	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
 	byObject, byDatabase := map[message.ObjectID][]*examinedExtent{}, map[databaseKey][]*examinedExtent{}
 	for size, extentCount := int64(0), 0; len(objects) > 0 && size < maxCompactedSize && extentCount < maxCompactedExtentCount; objects = objects[1:] {
 		entries, err := c.config.Store.readDirectory(ctx, objects[0])
-		if err != nil && !isMissingObject(err) {
+		if errors.Is(err, codec.ErrMalformed) {
+			skipCorruptObject(objects[0].id, err)
+		} else if err != nil && !isMissingObject(err) {
 			return nil, err
 		}
 		for _, listed := range entries {

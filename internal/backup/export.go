@@ -106,7 +106,7 @@ func (e *export) continueChain(ctx context.Context) error {
 	if len(changes) > 0 && changes[0].Kind.StartsIncarnation() {
 		first := changes[0]
 		extent := message.Extent{From: cursor, To: first.Version, FirstVersion: first.Version, FirstTime: first.Time, LastTime: first.Time}
-		if first.Kind == message.ChangeEmptyIncarnation {
+		if first.Kind == message.ChangeEmptyIncarnation && cursor == 0 {
 			e.startImage(extent)
 		} else if err := e.writeImage(ctx, extent, first.Incarnation, first.Version, false); err != nil {
 			return err
@@ -215,20 +215,29 @@ func (e *export) writeImage(ctx context.Context, extent message.Extent, incarnat
 	}
 	writer := e.startImage(extent)
 	defer writer.abort()
-	var part message.Change
-	for pairs, err := range e.log.ReadState(ctx, incarnation, version, drops) {
-		part.Writes = part.Writes[:0]
-		for _, pair := range pairs {
-			part.Writes = message.AppendWrite(part.Writes, pair.Key, pair.Value)
-		}
-		if err == nil && len(pairs) > 0 {
-			err = writer.addChange(ctx, &part)
-		}
-		if err != nil {
+	if isNewDatabase := extent.From == 0 && !mayHaveDrops; !isNewDatabase {
+		if writer.entry.snapshotChanges, err = e.encodeSnapshots(ctx, extent.To); err != nil {
 			return err
 		}
 	}
+	if err := writer.addState(ctx, e.log.ReadState(ctx, incarnation, version, drops)); err != nil {
+		return err
+	}
 	return writer.finish(ctx)
+}
+
+// encodeSnapshots returns the existing snapshots that the changes up to version have created.
+func (e *export) encodeSnapshots(ctx context.Context, version kv.Version) (encoded []byte, err error) {
+	header, snapshots, err := e.config.Client.ListSnapshots(ctx, e.database.name)
+	if errors.Is(err, kv.ErrDatabaseNotFound) || err == nil && header.GetCreationVersion() != e.database.id {
+		return nil, errSuperseded
+	}
+	for _, snapshot := range snapshots {
+		if snapshot.Version < version {
+			encoded = message.AppendSnapshotChange(encoded, snapshot, false)
+		}
+	}
+	return encoded, err
 }
 
 // writeChanges completes changes with what other ranges than home know.
@@ -247,12 +256,15 @@ func (e *export) writeChanges(ctx context.Context, cursor kv.Version, changes []
 	writer := e.startExtent(extent, hasKind(message.ChangeSettings))
 	defer writer.abort()
 	for _, change := range changes {
+		if change.Kind == message.ChangeSnapshot {
+			writer.entry.snapshotChanges, change.Writes = append(writer.entry.snapshotChanges, change.Writes...), nil
+		}
 		addPart := func(writes []byte) error {
 			change.Writes = remote.replaceSequences(writes)
 			e.advance.ReplayCost += int64(len(writes))
 			return writer.addChange(ctx, &change)
 		}
-		err := addPart(append(slices.Clip(change.Writes), remote.sequenceWrites[change.Version]...))
+		err := addPart(append(slices.Clip(change.Writes), remote.takeSequenceWrites(change.Version)...))
 		change.Drops = nil
 		for chunks := remote.chunks[change.Version]; err == nil && len(chunks) > 0; chunks = chunks[1:] {
 			var writes []byte
@@ -270,11 +282,11 @@ func (e *export) writeChanges(ctx context.Context, cursor kv.Version, changes []
 
 // remoteWrites holds the writes of an extent that are not in the home range's log.
 //
-// A sequence outside the home range has no order with the commits. So each state of the extent gets its current value,
-// which is beyond every value that those commits have used.
+// A nextval outside the home range has no order with the commits. So each state of the extent gets a sequence's last value
+// before the next setval, which is beyond every value that its commits have used.
 type remoteWrites struct {
 	chunks map[kv.Version][]kvclient.VersionedPair
-	// sequences holds the current values by key, and sequenceWrites by the first version that has the sequence.
+	// sequences holds those values by key for the change that is being written, and sequenceWrites by their first version.
 	sequences      map[string][]byte
 	sequenceWrites map[kv.Version][]byte
 }
@@ -288,7 +300,7 @@ func (r *remoteWrites) load(ctx context.Context, log kvclient.ChangeLog, first *
 	}
 	if err == nil && hasSequences {
 		if drops, err = log.FinishCommits(ctx, first.Incarnation, first.Version); err == nil {
-			sequences, err = log.ListSequences(ctx, first.Incarnation)
+			sequences, err = log.ListSequences(ctx, first.Incarnation, first.Version)
 		}
 	}
 	*r = remoteWrites{chunks: map[kv.Version][]kvclient.VersionedPair{}, sequences: map[string][]byte{}, sequenceWrites: map[kv.Version][]byte{}}
@@ -298,11 +310,19 @@ func (r *remoteWrites) load(ctx context.Context, log kvclient.ChangeLog, first *
 	for _, sequence := range sequences {
 		if !slices.ContainsFunc(drops, func(drop keys.Span) bool { return drop.Widen().Contains(sequence.Key) }) {
 			version := max(sequence.Version, first.Version)
-			r.sequences[string(sequence.Key)] = sequence.Value
 			r.sequenceWrites[version] = message.AppendWrite(r.sequenceWrites[version], sequence.Key, sequence.Value)
 		}
 	}
 	return err
+}
+
+// takeSequenceWrites returns the values that start at version, and makes them current.
+func (r *remoteWrites) takeSequenceWrites(version kv.Version) []byte {
+	_ = message.VisitWrites(r.sequenceWrites[version], func(key, value []byte) error {
+		r.sequences[string(key)] = value
+		return nil
+	})
+	return r.sequenceWrites[version]
 }
 
 // replaceSequences appends the current value of each sequence that writes has.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -33,6 +34,24 @@ func (w *extentWriter) addChange(ctx context.Context, change *message.Change) er
 	}
 	admission.Yield()
 	return w.endBlock(ctx)
+}
+
+// addState writes a base image.
+func (w *extentWriter) addState(ctx context.Context, state kv.State) error {
+	var part message.Change
+	for pairs, err := range state {
+		part.Writes = part.Writes[:0]
+		for _, pair := range pairs {
+			part.Writes = message.AppendWrite(part.Writes, pair.Key, pair.Value)
+		}
+		if err == nil && len(pairs) > 0 {
+			err = w.addChange(ctx, &part)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *extentWriter) endBlock(ctx context.Context) (err error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
+	"github.com/baltra/baltradb/internal/tenant"
 )
 
 // crashAtStep lets the backup's requests pass until step, counting their starts and their ends, and then calls onCrash and
@@ -80,6 +81,7 @@ func TestUnreachableStoreStopsNoCommit(t *testing.T) {
 	reconnect := f.disconnectStore()
 	require.NoError(t, f.reader.FlushIfBehind(t.Context(), "app"))
 	states = append(states, database.commitRows(makeRows(8, 3, 5, "during")))
+	require.ErrorIs(t, f.reader.FlushIfBehind(t.Context(), "app"), kv.ErrHistoryUnavailable)
 	f.timeOffset.Add(int64(time.Minute))
 	f.waitUntil("the uploader reports the lag", func(statistics Statistics) bool { return statistics.FailureCount > 0 && statistics.Lag >= time.Minute })
 	require.ErrorIs(t, f.reader.FlushIfBehind(t.Context(), "app"), kv.ErrHistoryUnavailable)
@@ -98,6 +100,7 @@ func TestExpiredChangesLeaveAGap(t *testing.T) {
 
 	reconnect := f.disconnectStore()
 	lost := database.commitRows(makeRows(8, 3, 5, "lost"))
+	lostID := kv.Snapshot{Version: database.createSnapshot().version}.FormatID()
 	last := database.commitRows(makeRows(8, 1, 3, ""))
 	f.Server.RaiseHistoryFloor(uint64(last.version)/uint64(mvcc.EpochDuration.Microseconds()) + 1)
 	reconnect()
@@ -108,7 +111,8 @@ func TestExpiredChangesLeaveAGap(t *testing.T) {
 	_, err = f.reader.ReadTime(t.Context(), "app", database.id, lost.time)
 	require.ErrorIs(t, err, kv.ErrHistoryGap)
 	database.requireStates(before, database.captureState(last.version), database.commitRows(makeRows(8, 9, 1, "after")))
-	recovered, _ := f.recoverFleet(Recovery{})
+	recovered, report := database.recoverWithSnapshots("second")
+	require.Equal(t, map[string][]string{"app": {lostID}}, report.LostSnapshots)
 	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 }
 
@@ -177,7 +181,7 @@ func TestCorruptObjectIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	_, err = f.CreateDatabaseFrom(t.Context(), "clone", kv.Header{Budget: storagetest.UnlimitedBudget}, replayed)
 	require.ErrorIs(t, err, kv.ErrHistoryUnavailable)
-	report, err := Recovery{Source: f.config.Store, Target: storagetest.NewCluster(t)}.Run(t.Context())
+	report, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{"app"}, slices.Collect(maps.Keys(report.Failures)))
 }
@@ -205,10 +209,10 @@ func TestRecoveryKeepsSettingsAndOmitsDeletedDatabases(t *testing.T) {
 	// The cluster is lost right after it has acknowledged a deletion.
 	f.stopUploader()
 	require.NoError(t, f.DeleteDatabase(ctx, "late"))
-	f.reader.RecordDeletion(ctx, "late", late.id)
+	require.NoError(t, f.reader.FlushDeletions(ctx, "late"))
 
 	second := newFixtureInStore(t, fastInterval, f.directory, "second")
-	recovery := Recovery{Source: f.config.Store, Target: second, Name: "clone"}
+	recovery := Recovery{Source: f.config.Store, Target: second.config, Name: "clone"}
 	report, err := recovery.Run(ctx)
 	require.NoError(t, err)
 	require.Equal(t, 1, report.RestoredCount)
@@ -241,4 +245,27 @@ func TestLagIncludesTheChangesOfAPreviousLeader(t *testing.T) {
 	f.timeOffset.Add(int64(time.Hour))
 	newLeader.ObserveLeadership(keys.ClusterSpan)
 	require.GreaterOrEqual(t, newLeader.GetStatistics().Lag, time.Hour)
+}
+
+func TestDeletionIsAcknowledgedOnlyWithItsTombstone(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, fastInterval)
+	f.createDatabase("app")
+	f.waitUntilUploaded()
+	service := tenant.NewService(f.Client, tenant.Options{History: f.reader})
+
+	f.disconnectStore()
+	f.stopUploader()
+	for range 2 {
+		require.ErrorIs(t, service.DeleteDatabase(ctx, "app"), kv.ErrHistoryUnavailable)
+	}
+	_, err := service.GetDatabase(ctx, "app")
+	require.ErrorIs(t, err, kv.ErrHistoryUnavailable)
+	_, _, _, err = f.OpenDatabase(ctx, "app", 0)
+	require.ErrorIs(t, err, kv.ErrDatabaseNotFound)
+
+	f.reconnectStore()
+	require.ErrorIs(t, service.DeleteDatabase(ctx, "app"), kv.ErrDatabaseNotFound)
+	_, report := f.recoverFleet(Recovery{})
+	require.Zero(t, report.RestoredCount)
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"gocloud.dev/blob"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clock"
@@ -140,24 +140,24 @@ func (f *fixture) disconnectStore() (reconnect func()) {
 	f.restartNode()
 	return func() {
 		f.stopUploader()
-		require.NoError(f.t, os.Remove(f.directory))
-		require.NoError(f.t, os.Rename(f.directory+".offline", f.directory))
+		f.reconnectStore()
 		f.restartNode()
 	}
 }
 
-// listObjects returns the size of each file of the store whose path contains part.
+func (f *fixture) reconnectStore() {
+	require.NoError(f.t, os.Remove(f.directory))
+	require.NoError(f.t, os.Rename(f.directory+".offline", f.directory))
+}
+
+// listObjects returns the size of each object whose key contains part.
 func (f *fixture) listObjects(part string) map[string]int64 {
 	sizes := map[string]int64{}
-	require.NoError(f.t, fs.WalkDir(os.DirFS(f.directory), ".", func(path string, file fs.DirEntry, err error) error {
-		if err != nil || file.IsDir() || !strings.Contains(path, part) {
-			return err
+	require.NoError(f.t, f.config.Store.visitKeys(f.t.Context(), blob.ListOptions{}, func(key string, size int64) bool {
+		if strings.Contains(key, part) {
+			sizes[key] = size
 		}
-		info, err := file.Info()
-		if err == nil {
-			sizes[path] = info.Size()
-		}
-		return err
+		return true
 	}))
 	return sizes
 }
@@ -165,11 +165,21 @@ func (f *fixture) listObjects(part string) map[string]int64 {
 // recoverFleet restores the store into a new cluster.
 func (f *fixture) recoverFleet(recovery Recovery) (*storagetest.Cluster, RecoveryReport) {
 	target := storagetest.NewCluster(f.t)
-	recovery.Source, recovery.Target = f.config.Store, target
+	recovery.Source, recovery.Target.Client = f.config.Store, target.Client
 	report, err := recovery.Run(f.t.Context())
 	require.NoError(f.t, err)
 	require.Empty(f.t, report.Failures)
 	return target, report
+}
+
+// recoverWithSnapshots restores the store into a new cluster that also uses it, and returns d there.
+func (d *testDatabase) recoverWithSnapshots(clusterID string) (*testDatabase, RecoveryReport) {
+	d.waitUntilUploaded()
+	target := newFixtureInStore(d.t, fastInterval, d.directory, clusterID)
+	report, err := Recovery{Source: d.config.Store, Target: target.config}.Run(d.t.Context())
+	require.NoError(d.t, err)
+	require.Empty(d.t, report.Failures)
+	return &testDatabase{fixture: target, name: d.name, id: d.id, expected: maps.Clone(d.expected)}, report
 }
 
 // rows is the content of a database.

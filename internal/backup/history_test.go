@@ -45,7 +45,7 @@ func TestEveryPastStateIsRebuilt(t *testing.T) {
 			}
 			database := newFixture(t, interval).createDatabase("app")
 			indexIDs, nextIndexID, epochCount := []uint32{8, 9, 10}, uint32(11), 0
-			states := []pastState{database.captureState(database.id)}
+			states, snapshots := []pastState{database.captureState(database.id)}, []pastState{}
 			for step := range 120 {
 				position, value := random.IntN(len(indexIDs)), fmt.Sprint("value ", step)
 				written := makeRows(indexIDs[position], random.IntN(300), 1+random.IntN(3), value)
@@ -65,6 +65,15 @@ func TestEveryPastStateIsRebuilt(t *testing.T) {
 					database.restartNode()
 				case 7:
 					states = append(states, database.restoreInPlace(states[random.IntN(len(states))]))
+					snapshots = append(snapshots, states[len(states)-1])
+				case 9, 10, 11, 12:
+					snapshots = append(snapshots, database.createSnapshot())
+				case 13:
+					if len(snapshots) > 0 {
+						index := random.IntN(len(snapshots))
+						require.NoError(t, database.DeleteSnapshot(t.Context(), "app", snapshots[index].version))
+						snapshots = slices.Delete(snapshots, index, index+1)
+					}
 				case 8:
 					// History outlasts four epochs.
 					if epochCount++; epochCount <= 3 {
@@ -76,8 +85,8 @@ func TestEveryPastStateIsRebuilt(t *testing.T) {
 			database.requireStates(states...)
 			require.Zero(t, database.uploader.Load().GetStatistics().GapCount)
 
-			database.waitUntilUploaded()
-			latest, _ := database.recoverFleet(Recovery{})
+			latest, _ := database.recoverWithSnapshots("second")
+			latest.requireSnapshots(snapshots)
 			require.Equal(t, database.expected, exportRows(t, latest, "app"))
 			earlier, _ := database.recoverFleet(Recovery{Time: states[60].time})
 			require.Equal(t, states[60].expected, exportRows(t, earlier, "app"))
@@ -228,8 +237,12 @@ func TestReplacedSequenceOutlastsTheUploadOfItsCommits(t *testing.T) {
 	database.commitRows(makeRows(8, 0, 1, "row"))
 	replaced, err := database.RestoreDatabase(ctx, "app", kv.Snapshot{Incarnation: database.id}, nil)
 	require.NoError(t, err)
+	// A new leader finds the task after most of the history retention.
+	database.Server.ObserveState(codec.AppendUint(nil, replaced.Version+kv.Version((7*time.Minute).Microseconds())))
+	database.createDatabase("other")
+	database.Restart()
 	for deadline := time.Now().Add(200 * time.Millisecond); time.Now().Before(deadline); {
-		sequences, err := database.OpenChangeLog("app").ListSequences(ctx, database.id)
+		sequences, err := database.OpenChangeLog("app").ListSequences(ctx, database.id, replaced.Version)
 		require.NoError(t, err)
 		require.Len(t, sequences, 1, "the replaced incarnation is reclaimed before the upload")
 	}
@@ -237,4 +250,37 @@ func TestReplacedSequenceOutlastsTheUploadOfItsCommits(t *testing.T) {
 	database.restartNode()
 	decoder := codec.NewDecoder([]byte(database.readVersion(replaced.Version)[string(key)]))
 	require.Equal(t, usedValue, message.ReadSequenceState(&decoder).LastValue)
+}
+
+func TestLoweredSequenceLeavesEarlierStatesUnchanged(t *testing.T) {
+	t.Parallel()
+	sequence := kv.Sequence{ID: 9, Increment: 1, Min: 1, Max: math.MaxInt64}
+	key := keys.AppendIndexID(nil, sequence.ID)
+	for layout, splitKey := range map[string][]byte{"one range": nil, "in another range": key, "in the home range": keys.AppendIndexID(nil, 10)} {
+		t.Run(layout, func(t *testing.T) {
+			ctx, database := t.Context(), newFixture(t, fastInterval).createDatabase("app")
+			created := database.commitRows(rows{string(key): string(message.AppendSequenceState(nil, kv.SequenceState{LastValue: 900}))})
+			state, err := database.reader.ReadVersion(ctx, "app", database.id, created.version)
+			require.NoError(t, err)
+			// The base image of the restored incarnation is read after the last setval, as are the changes.
+			database.stopUploader()
+			replaced, err := database.RestoreDatabase(ctx, "app", kv.Snapshot{Incarnation: database.id}, state)
+			require.NoError(t, err)
+			if splitKey != nil {
+				database.SplitDatabase("app", splitKey)
+			}
+			expected := map[kv.Version]int64{replaced.Version + 1: 900, aboveAllChanges: 1}
+			for _, lowered := range []int64{500, 700, 1} {
+				value, _, err := database.beginTransaction().AdvanceSequence(ctx, sequence, 1)
+				require.NoError(t, err)
+				expected[database.commitRows(makeRows(8, 0, 1, "row")).version] = value
+				require.NoError(t, database.beginTransaction().SetSequence(ctx, sequence.ID, kv.SequenceState{LastValue: lowered, IsCalled: true}))
+			}
+			database.restartNode()
+			for version, value := range expected {
+				decoder := codec.NewDecoder([]byte(database.readVersion(version)[string(key)]))
+				require.Equal(t, value, message.ReadSequenceState(&decoder).LastValue)
+			}
+		})
+	}
 }

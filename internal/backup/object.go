@@ -20,7 +20,7 @@ import (
 // An object is its extents, then its directory as one block, then that block's size and formatVersion, in four bytes each.
 // An extent is a sequence of blocks of encoded changes with their lengths.
 const (
-	formatVersion   = 1
+	formatVersion   = 2
 	trailerSize     = 8
 	blockHeaderSize = 8
 	// directoryReadSize is the end of an object that is read in the expectation that it holds the directory.
@@ -44,7 +44,7 @@ func readBlock(source *io.LimitedReader, scratch *[]byte) ([]byte, error) {
 		return nil, err
 	}
 	size := int(binary.BigEndian.Uint32(header[:]))
-	if int64(size) > source.N {
+	if size == 0 || int64(size) > source.N {
 		return nil, codec.ErrMalformed
 	}
 	*scratch = slices.Grow((*scratch)[:0], size)[:size]
@@ -52,7 +52,7 @@ func readBlock(source *io.LimitedReader, scratch *[]byte) ([]byte, error) {
 		return nil, err
 	}
 	if checksum, expected := crc32.Checksum(*scratch, checksumTable), binary.BigEndian.Uint32(header[4:]); checksum != expected {
-		return nil, fmt.Errorf("block has checksum %08x, expected %08x", checksum, expected)
+		return nil, fmt.Errorf("%w: block has checksum %08x, expected %08x", codec.ErrMalformed, checksum, expected)
 	}
 	return s2.Decode(nil, *scratch)
 }
@@ -62,6 +62,8 @@ type entry struct {
 	database databaseKey
 	// header is set for a base image, and for an extent in which the settings change. It is at least as new as To.
 	header []byte
+	// snapshotChanges are results of message.AppendSnapshotChange. Those of a base image create every snapshot.
+	snapshotChanges []byte
 	message.Extent
 }
 
@@ -87,7 +89,7 @@ func (w *objectWriter) addEntry(added *entry) {
 	added.Object, added.Offset = w.id, w.size
 	w.size += added.Size
 	w.directory = codec.AppendUint(codec.AppendBytes(w.directory, added.database.name), added.database.id)
-	w.directory = added.Append(codec.AppendBytes(w.directory, added.header))
+	w.directory = added.Append(codec.AppendBytes(codec.AppendBytes(w.directory, added.header), added.snapshotChanges))
 }
 
 func (w *objectWriter) commit() error {
@@ -116,12 +118,14 @@ func (s *Store) listObjects(ctx context.Context, prefix string, isArchive bool, 
 	return objects, err
 }
 
+// readDirectory returns codec.ErrMalformed if the directory is corrupt.
 func (s *Store) readDirectory(ctx context.Context, object storedObject) (entries []entry, err error) {
 	directory, err := s.readDirectoryBytes(ctx, object)
 	decoder := codec.NewDecoder(directory)
 	for err == nil && decoder.HasMore() {
 		database := databaseKey{name: string(decoder.ReadBytes()), id: kv.Version(decoder.ReadUint())}
-		entries = append(entries, entry{database: database, header: bytes.Clone(decoder.ReadBytes()), Extent: message.ReadExtent(&decoder)})
+		header, snapshotChanges := bytes.Clone(decoder.ReadBytes()), bytes.Clone(decoder.ReadBytes())
+		entries = append(entries, entry{database: database, header: header, snapshotChanges: snapshotChanges, Extent: message.ReadExtent(&decoder)})
 		err = decoder.Err()
 	}
 	if err != nil {
@@ -142,8 +146,8 @@ func (s *Store) readDirectoryBytes(ctx context.Context, object storedObject) ([]
 	trailer := tail[len(tail)-trailerSize:]
 	size := int64(binary.BigEndian.Uint32(trailer)) + trailerSize
 	if version := binary.BigEndian.Uint32(trailer[4:]); version != formatVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", version, formatVersion)
-	} else if size > object.size {
+		return nil, fmt.Errorf("%w: format version is %d, expected %d", codec.ErrMalformed, version, formatVersion)
+	} else if size < trailerSize+blockHeaderSize || size > object.size {
 		return nil, codec.ErrMalformed
 	} else if size > int64(len(tail)) {
 		if tail, err = readTail(size); err != nil {

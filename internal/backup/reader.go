@@ -16,7 +16,7 @@ const (
 	// maxLag is the age by which a change is uploaded if nothing fails.
 	maxLag = 10 * time.Second
 	// probeTimeout bounds a request to the store that an admin request waits for, and that transfers nothing.
-	probeTimeout = 2 * time.Second
+	probeTimeout = 10 * time.Second
 	// A flush polls the home range with a delay that grows to maxFlushPollDelay. It may need a large base image.
 	maxFlushPollDelay, flushTimeout = 20 * time.Millisecond, 5 * time.Minute
 	// pollsPerProbe is the period at which a flush checks that the store is reachable.
@@ -33,7 +33,7 @@ func NewReader(config Config) *Reader { return &Reader{config: config.applyDefau
 
 // ReadVersion returns a database's state at version, which is in the restore window or is that of a snapshot.
 func (r *Reader) ReadVersion(ctx context.Context, name string, databaseID, version kv.Version) (kv.State, error) {
-	return r.readState(ctx, databaseKey{name: name, id: databaseID}, position{version: version, time: latestPosition.time})
+	return r.readState(ctx, databaseKey{name: name, id: databaseID}, makeVersionPosition(version))
 }
 
 // ReadTime returns a database's state at a time in the restore window. A future time gives the current state.
@@ -50,7 +50,7 @@ func (r *Reader) Flush(ctx context.Context, name string, databaseID kv.Version) 
 	return err
 }
 
-// FlushIfBehind is Flush if the database's backup is more than maxLag behind, as in an outage of the store.
+// FlushIfBehind is Flush if the database's backup is more than maxLag behind. If it is less, the store must be reachable.
 func (r *Reader) FlushIfBehind(ctx context.Context, name string) error {
 	page, err := r.config.Client.OpenChangeLog(name).ReadChanges(ctx, aboveAllChanges)
 	if errors.Is(err, message.StatusNotFound) {
@@ -58,20 +58,25 @@ func (r *Reader) FlushIfBehind(ctx context.Context, name string) error {
 	} else if err != nil {
 		return err
 	}
-	isRecent := !page.State.HasGap && page.State.PendingTime > r.config.getTime()-maxLag.Microseconds()
-	if isRecent || page.State.Covers(aboveAllChanges) {
+	if page.State.Covers(aboveAllChanges) {
 		return nil
+	} else if !page.State.HasGap && page.State.PendingTime > r.config.getTime()-maxLag.Microseconds() {
+		return r.probeStore(ctx)
 	}
 	return r.Flush(ctx, name, page.Header.GetCreationVersion())
 }
 
-// RecordDeletion uploads the tombstone of a database that has been deleted. If that fails, its home range does so later.
-func (r *Reader) RecordDeletion(ctx context.Context, name string, databaseID kv.Version) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+// FlushDeletions returns once the store has the tombstone of every deleted database of a name.
+func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
+	databaseIDs, err := r.config.Client.OpenChangeLog(name).ListDeletions(ctx)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if err := r.config.Store.writeTombstone(ctx, databaseKey{name: name, id: databaseID}); err != nil {
-		r.config.Logger.Warn("the backup store does not have a deletion yet", "database", name, "error", err)
+	for _, id := range databaseIDs {
+		if err := r.config.Store.writeTombstone(ctx, databaseKey{name: name, id: id}); err != nil {
+			return fmt.Errorf("%w, so a restore of the fleet would undo the deletion of %q: %w", kv.ErrHistoryUnavailable, name, err)
+		}
 	}
+	return err
 }
 
 // listExtents returns the next page of list, and waits for its flush.
@@ -99,7 +104,7 @@ func (r *Reader) listExtents(ctx context.Context, name string, list *message.Lis
 }
 
 func (r *Reader) probeStore(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	if _, err := r.config.Store.loadStoreIDs(ctx); err != nil {
 		return fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
@@ -146,7 +151,7 @@ func findChain(index []message.Extent, target position) (start, end int, err err
 	for end > 0 && target.precedes(index[end-1].FirstVersion, index[end-1].FirstTime) {
 		end--
 	}
-	if end == 0 {
+	if end == 0 || index[end-1].IsImported() && target.version != index[end-1].To {
 		return 0, 0, kv.ErrBeforeHistory
 	}
 	last := index[end-1]

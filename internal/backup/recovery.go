@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -31,7 +30,8 @@ const (
 type Recovery struct {
 	// Source is the part of the store that belongs to that cluster.
 	Source *Store
-	Target kv.Cluster
+	// Target is the new cluster. Without its Store, databases are restored without their snapshots.
+	Target Config
 	// Name selects one database. Empty means all.
 	Name string
 	// Time, unless it is zero, selects an earlier state than the latest. The settings are always the latest.
@@ -45,6 +45,10 @@ type RecoveryReport struct {
 	ExistingCount int `json:"existing_count"`
 	// Failures holds the error of each that could not be restored, by name.
 	Failures map[string]string `json:"failures,omitempty"`
+	// LostSnapshots holds, by name, the IDs of the snapshots whose state the backup lacks.
+	LostSnapshots map[string][]string `json:"lost_snapshots,omitempty"`
+	// CorruptObjects holds the error of each object that was skipped. A database may lack the last changes if they were there.
+	CorruptObjects []string `json:"corrupt_objects,omitempty"`
 	// LastChangeTime is the time of the newest change in the backup.
 	LastChangeTime time.Time `json:"last_change_time"`
 }
@@ -61,80 +65,56 @@ func (s *Store) ListClusters(ctx context.Context) (clusterIDs []string, err erro
 // storedDatabase is what the directories say about one database.
 type storedDatabase struct {
 	key databaseKey
-	// lastVersion is the highest To.
-	lastVersion kv.Version
+	// lastVersion is the highest To, and lastImageVersion that of a base image.
+	lastVersion, lastImageVersion kv.Version
 	// settings is the newest entry with a header.
 	settings entry
-	// image is the newest base image before the target, if hasImage is set. changes holds at least the later extents.
-	image    message.Extent
-	hasImage bool
-	changes  []message.Extent
-	// next is the first extent after the target, or nil.
-	next *message.Extent
+	chainBuilder
+	// snapshotEntries are those with snapshot changes, from the newest base image on.
+	snapshotEntries []entry
+	snapshots       []storedSnapshot
 }
 
-func (d *storedDatabase) addEntry(added entry, target position) {
+func (d *storedDatabase) addEntry(added entry) {
 	d.lastVersion = max(d.lastVersion, added.To)
 	if added.header != nil && (d.settings.header == nil || added.To > d.settings.To) {
 		d.settings = added
 	}
-	switch {
-	case target.precedes(added.FirstVersion, added.FirstTime):
-		if d.next == nil || added.From < d.next.From {
-			d.next = new(added.Extent)
-		}
-	case d.hasImage && added.To <= d.image.To:
-	case added.IsBase && !target.precedes(added.To, added.LastTime):
-		d.image, d.hasImage = added.Extent, true
-	default:
-		d.changes = append(d.changes, added.Extent)
+	if added.IsBase && added.To > d.lastImageVersion {
+		d.lastImageVersion = added.To
+		d.snapshotEntries = slices.DeleteFunc(d.snapshotEntries, func(other entry) bool { return other.To < added.To })
 	}
+	if len(added.snapshotChanges) > 0 && added.To >= d.lastImageVersion {
+		d.snapshotEntries = append(d.snapshotEntries, added)
+	}
+	d.addExtent(added.Extent)
 }
 
-// buildChain allows for extents that overlap, because a leader was lost between an upload and its record.
-func (d *storedDatabase) buildChain(target position) ([]message.Extent, error) {
-	slices.SortFunc(d.changes, func(left, right message.Extent) int {
-		return cmp.Or(cmp.Compare(left.From, right.From), cmp.Compare(right.To, left.To))
-	})
-	chain := []message.Extent{d.image}
-	for _, extent := range d.changes {
-		if cursor := chain[len(chain)-1].To; !extent.IsBase && extent.From <= cursor && cursor < extent.To {
-			chain = append(chain, extent)
-		}
-	}
-	for _, extent := range d.changes {
-		if !d.hasImage || extent.FirstVersion > chain[len(chain)-1].To {
-			return nil, fmt.Errorf("%w: choose a time before %s", kv.ErrHistoryGap, formatTime(extent.FirstTime))
-		}
-	}
-	if last := chain[len(chain)-1]; d.next != nil && d.next.From > last.To && !target.precedes(last.To, last.LastTime) {
-		return nil, fmt.Errorf("%w: the backup lacks changes before %s", kv.ErrBeforeHistory, formatTime(d.next.FirstTime))
-	}
-	return chain, nil
-}
-
-// Run creates each selected database that has not been deleted, with its ID and settings. A database appears whole or not at
-// all, and an existing one is left as it is, so Run can be repeated after a failure.
+// Run creates each selected database that has not been deleted, with its ID, settings and snapshots. A database appears whole
+// or not at all, and an existing one is left as it is, so Run can be repeated after a failure.
 func (r Recovery) Run(ctx context.Context) (report RecoveryReport, err error) {
-	target := latestPosition
-	if !r.Time.IsZero() {
-		target.time = r.Time.UnixMicro()
-	}
-	databases, lastChangeTime, err := r.readDirectories(ctx, target)
+	objects, err := r.Source.listAllObjects(ctx)
 	if err != nil {
 		return report, err
 	}
-	if err := r.removeDeleted(ctx, databases); err != nil {
+	databases, err := r.findDatabases(ctx, objects, &report)
+	if err == nil {
+		err = r.removeDeleted(ctx, databases)
+	}
+	if err == nil && r.Target.Store != nil {
+		err = r.findSnapshots(ctx, objects, databases)
+	}
+	if err != nil {
 		return report, err
 	}
-	report.LastChangeTime, report.Failures = time.UnixMicro(lastChangeTime).UTC(), map[string]string{}
+	report.Failures, report.LostSnapshots = map[string]string{}, map[string][]string{}
 	var mutex sync.Mutex
 	var running sync.WaitGroup
 	slots := semaphore.NewWeighted(recoverySlotCount)
 	for name, database := range databases {
-		size := database.image.Size
-		for _, extent := range database.changes {
-			size += extent.Size
+		size := database.measureExtents()
+		for _, snapshot := range database.snapshots {
+			size += snapshot.measureExtents()
 		}
 		slotCount := min(1+size/recoverySlotSize, maxRecoverySlotCount)
 		if !database.hasImage && len(database.changes) == 0 && database.next.From == 0 {
@@ -145,12 +125,15 @@ func (r Recovery) Run(ctx context.Context) (report RecoveryReport, err error) {
 		}
 		running.Go(func() {
 			defer slots.Release(slotCount)
-			err := r.restoreDatabase(ctx, database, target)
+			lostIDs, err := r.restoreDatabase(ctx, database)
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
 			case err == nil:
 				report.RestoredCount++
+				if len(lostIDs) > 0 {
+					report.LostSnapshots[name] = lostIDs
+				}
 			case errors.Is(err, kv.ErrDatabaseExists):
 				report.ExistingCount++
 			default:
@@ -162,53 +145,70 @@ func (r Recovery) Run(ctx context.Context) (report RecoveryReport, err error) {
 	return report, context.Cause(ctx)
 }
 
-// readDirectories returns, for each name, the last database that has had it.
-func (r Recovery) readDirectories(ctx context.Context, target position) (databases map[string]*storedDatabase, lastChangeTime int64, err error) {
+// listAllObjects returns the newest first, so that the extents before a base image are discarded as they are read.
+func (s *Store) listAllObjects(ctx context.Context) (objects []storedObject, err error) {
 	// Archives are listed last, so that a running collector cannot hide an extent: it would make a listed object disappear.
-	var objects []storedObject
 	for shard := range uint32(shardCount + 1) {
-		prefix, isArchive := r.Source.makeShardPrefix("recent", shard), shard == shardCount
+		prefix, isArchive := s.makeShardPrefix("recent", shard), shard == shardCount
 		if isArchive {
-			prefix = r.Source.makeArchivePrefix()
+			prefix = s.makeArchivePrefix()
 		}
-		listed, err := r.Source.listObjects(ctx, prefix, isArchive, latestPosition.time)
+		listed, err := s.listObjects(ctx, prefix, isArchive, latestPosition.time)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		objects = append(objects, listed...)
 	}
-	// With the newest first, the extents before a base image are discarded as they are read.
 	slices.SortFunc(objects, func(left, right storedObject) int { return cmp.Compare(right.id.Time, left.id.Time) })
-	byKey := map[databaseKey]*storedDatabase{}
+	return objects, nil
+}
+
+// visitEntries calls visit for one entry of objects at a time. It skips the corrupt directories, and returns their errors.
+func (s *Store) visitEntries(ctx context.Context, objects []storedObject, visit func(entry)) (corruptions []string, err error) {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(directoryReaderCount)
 	for _, object := range objects {
 		group.Go(func() error {
-			entries, err := r.Source.readDirectory(ctx, object)
+			entries, err := s.readDirectory(ctx, object)
 			mutex.Lock()
 			defer mutex.Unlock()
+			if errors.Is(err, codec.ErrMalformed) {
+				corruptions, err = append(corruptions, err.Error()), nil
+			}
 			for _, listed := range entries {
-				if r.Name != "" && listed.database.name != r.Name {
-					continue
-				} else if byKey[listed.database] == nil {
-					byKey[listed.database] = &storedDatabase{key: listed.database}
-				}
-				byKey[listed.database].addEntry(listed, target)
-				lastChangeTime = max(lastChangeTime, listed.LastTime)
+				visit(listed)
 			}
 			return err
 		})
 	}
 	err = group.Wait()
-	databases = make(map[string]*storedDatabase, len(byKey))
+	return corruptions, err
+}
+
+// findDatabases returns, for each name, the last database that has had it.
+func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, report *RecoveryReport) (databases map[string]*storedDatabase, err error) {
+	target, byKey, lastChangeTime := latestPosition, map[databaseKey]*storedDatabase{}, int64(0)
+	if !r.Time.IsZero() {
+		target.time = r.Time.UnixMicro()
+	}
+	report.CorruptObjects, err = r.Source.visitEntries(ctx, objects, func(listed entry) {
+		if r.Name != "" && listed.database.name != r.Name || listed.IsImported() {
+			return
+		} else if byKey[listed.database] == nil {
+			byKey[listed.database] = &storedDatabase{key: listed.database, chainBuilder: chainBuilder{target: target}}
+		}
+		byKey[listed.database].addEntry(listed)
+		lastChangeTime = max(lastChangeTime, listed.LastTime)
+	})
+	report.LastChangeTime, databases = time.UnixMicro(lastChangeTime).UTC(), make(map[string]*storedDatabase, len(byKey))
 	for key, database := range byKey {
 		// A later database of the name proves a deletion, even without its tombstone.
 		if other := databases[key.name]; other == nil || other.lastVersion < database.lastVersion {
 			databases[key.name] = database
 		}
 	}
-	return databases, lastChangeTime, err
+	return databases, err
 }
 
 func (r Recovery) removeDeleted(ctx context.Context, databases map[string]*storedDatabase) error {
@@ -221,17 +221,22 @@ func (r Recovery) removeDeleted(ctx context.Context, databases map[string]*store
 	})
 }
 
-func (r Recovery) restoreDatabase(ctx context.Context, database *storedDatabase, target position) error {
-	chain, err := database.buildChain(target)
+func (r Recovery) restoreDatabase(ctx context.Context, database *storedDatabase) (lostSnapshotIDs []string, err error) {
+	chain, err := database.buildChain()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	decoder := codec.NewDecoder(database.settings.header)
-	header := message.ReadHeader(&decoder)
+	create := &message.Create{Header: message.ReadHeader(&decoder)}
 	if decoder.Err() != nil {
-		return decoder.Err()
+		return nil, decoder.Err()
 	}
-	header.CreationVersion = database.key.id
-	_, err = r.Target.CreateDatabaseFrom(ctx, database.key.name, header, r.Source.replayChain(ctx, chain, target))
-	return err
+	create.Header.CreationVersion, create.Header.FirstIncarnation = database.key.id, 0
+	if len(database.snapshots) > 0 {
+		if lostSnapshotIDs, err = r.importSnapshots(ctx, database, create); err != nil {
+			return nil, err
+		}
+	}
+	_, err = r.Target.Client.ImportDatabase(ctx, database.key.name, create, r.Source.replayChain(ctx, chain, database.target))
+	return lostSnapshotIDs, err
 }

@@ -35,6 +35,10 @@ type position struct {
 
 var latestPosition = position{version: aboveAllChanges, time: math.MaxInt64}
 
+func makeVersionPosition(version kv.Version) position {
+	return position{version: version, time: latestPosition.time}
+}
+
 func (p position) precedes(version kv.Version, time int64) bool {
 	return p.version < version || p.time < time
 }
@@ -107,24 +111,32 @@ func (r *replay) visitExtent(ctx context.Context, index int, visit func(*message
 	return visitChanges(reader, extent.Size, visit)
 }
 
-// loadChanges repeats the changes in an overlap, which ends in the same state.
-func (r *replay) loadChanges(ctx context.Context, target position) error {
-	var drops []keys.Span
+// visitChain visits the changes up to target, with the index of their extent. It repeats those in an overlap, which ends in the
+// same state.
+func (r *replay) visitChain(ctx context.Context, target position, visit func(index int, change *message.Change) error) error {
 	for index := 1; index < len(r.chain); index++ {
 		err := r.visitExtent(ctx, index, func(change *message.Change) error {
 			if index == len(r.chain)-1 && change.Version > r.chain[index-1].To && target.precedes(change.Version, change.Time) {
 				return errStopped
 			}
-			drops = append(drops, change.Drops...)
-			return message.VisitWrites(change.Writes, func(key, value []byte) error { return r.writes.Add(key, value, recordstore.Tag{}) })
+			return visit(index, change)
 		})
 		if err != nil && !errors.Is(err, errStopped) {
 			return err
 		}
 	}
+	return nil
+}
+
+func (r *replay) loadChanges(ctx context.Context, target position) error {
+	var drops []keys.Span
+	err := r.visitChain(ctx, target, func(_ int, change *message.Change) error {
+		drops = append(drops, change.Drops...)
+		return message.VisitWrites(change.Writes, func(key, value []byte) error { return r.writes.Add(key, value, recordstore.Tag{}) })
+	})
 	// A dropped span is never used again, so it does not matter when it was dropped.
 	r.liveSpans = keys.ListRemainingSpans(drops)
-	return nil
+	return err
 }
 
 // mergeImage emits the base image with the last write of each key.

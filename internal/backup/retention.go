@@ -18,7 +18,7 @@ const maxUpdatedExtentCount = 512
 func (c *Config) scheduleReview(ctx context.Context, archive message.ObjectID) error {
 	window := c.Window.Microseconds()
 	dueTime := archive.Time + (max(0, c.getTime()+jobTimeout.Microseconds()-archive.Time)/window+1)*window
-	name := fmt.Sprintf("%014x."+objectNameFormat, dueTime, archive.Time, archive.Nonce)
+	name := fmt.Sprintf("%014x.%s", dueTime, formatObjectName(archive))
 	return c.Store.writeMarker(ctx, c.Store.makeShardPrefix("reviews", archive.Nonce)+name)
 }
 
@@ -101,7 +101,7 @@ func (c *Config) pruneIndex(ctx context.Context, database databaseKey, maxFrom k
 	}
 	isPinned := make([]bool, oldCount)
 	for _, snapshot := range snapshots {
-		start, end, err := findChain(index, position{version: snapshot.Version, time: latestPosition.time})
+		start, end, err := findChain(index, makeVersionPosition(snapshot.Version))
 		for ordinal := start; err == nil && ordinal <= end && ordinal < oldCount; ordinal++ {
 			isPinned[ordinal] = true
 		}

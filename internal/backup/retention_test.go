@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
@@ -40,8 +43,11 @@ func (d *testDatabase) createSnapshot() pastState {
 
 func TestRetentionKeepsTheWindowAndTheSnapshots(t *testing.T) {
 	t.Parallel()
+	checkRetention(t, newFixture(t, fastInterval))
+}
+
+func checkRetention(t *testing.T, f *fixture) {
 	const rowCount, databaseSize = 4, 4 * 32 << 10
-	f := newFixture(t, fastInterval)
 	database, idle, deleted := f.createDatabase("app"), f.createDatabase("idle"), f.createDatabase("deleted")
 	idle.commitRows(makeRows(8, 0, 5, "idle"))
 	deleted.commitRows(makeRows(8, 0, 1, makeRandomValue(8*databaseSize)))
@@ -139,8 +145,26 @@ func TestRecoveryRefusesATimeThatRetentionHasRemoved(t *testing.T) {
 	}
 	f.collectAfterWindow()
 
-	report, err := Recovery{Source: f.config.Store, Target: storagetest.NewCluster(t), Time: removedTime}.Run(t.Context())
+	report, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}, Time: removedTime}.Run(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{"pinned", "unpinned"}, slices.Sorted(maps.Keys(report.Failures)))
 	require.Zero(t, report.RestoredCount)
+}
+
+func TestCorruptDirectoryAffectsOnlyItsObject(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	damaged := f.createDatabase("damaged")
+	f.waitUntilUploaded()
+	corruptKey := f.config.Store.makeObjectKey(damaged.listExtents()[0].Object)
+	require.NoError(t, os.WriteFile(filepath.Join(f.directory, corruptKey), make([]byte, 100), 0o600))
+	database := f.createDatabase("app")
+	database.commitRows(makeRows(8, 0, 5, "row"))
+	f.passWindow()
+
+	require.ErrorIs(t, NewCollector(f.config).CollectGarbage(t.Context(), f), codec.ErrMalformed)
+	require.Equal(t, map[string]int64{corruptKey: 100}, f.listObjects("recent/"))
+	recovered, report := f.recoverFleet(Recovery{})
+	require.Len(t, report.CorruptObjects, 1)
+	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 }

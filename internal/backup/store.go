@@ -112,23 +112,23 @@ func (s *Store) makeObjectKey(id message.ObjectID) string {
 	if id.IsArchive {
 		prefix = s.makeArchivePrefix()
 	}
-	return prefix + fmt.Sprintf(objectNameFormat, id.Time, id.Nonce)
+	return prefix + formatObjectName(id)
+}
+
+func formatObjectName(id message.ObjectID) string {
+	return fmt.Sprintf(objectNameFormat, id.Time, id.Nonce)
 }
 
 // parseObjectName reports false for any other name, such as that of a local store's temporary file.
 func parseObjectName(name string, isArchive bool) (id message.ObjectID, isValid bool) {
 	_, err := fmt.Sscanf(name, objectNameFormat, &id.Time, &id.Nonce)
 	id.IsArchive = isArchive
-	return id, err == nil && name == fmt.Sprintf(objectNameFormat, id.Time, id.Nonce)
+	return id, err == nil && name == formatObjectName(id)
 }
 
 // visitKeys calls visit, in order and until it returns false, with the rest of each key that has options.Prefix.
 func (s *Store) visitKeys(ctx context.Context, options blob.ListOptions, visit func(name string, size int64) bool) error {
 	pageSize := 1000
-	if s.directory != "" {
-		// Each page walks the whole directory.
-		pageSize = 1 << 20
-	}
 	for token := blob.FirstPageToken; len(token) > 0; {
 		pageContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		page, nextToken, err := s.bucket.ListPage(pageContext, token, pageSize, &options)
@@ -142,6 +142,10 @@ func (s *Store) visitKeys(ctx context.Context, options blob.ListOptions, visit f
 			}
 		}
 		token = nextToken
+		if s.directory != "" {
+			// Each page walks the whole directory, and allocates all of its elements.
+			pageSize = min(32*pageSize, 1<<20)
+		}
 	}
 	return nil
 }

@@ -93,8 +93,9 @@ type Header struct {
 	OperatorVerifier []byte
 	// ReadOnlyVerifier is that of the read-only password, or nil. It has the salt of Verifier.
 	ReadOnlyVerifier []byte
-	// CreationVersion is the first Incarnation, or zero until the first restore.
-	CreationVersion Version
+	// CreationVersion is the first Incarnation, possibly in a lost cluster, and FirstIncarnation is the first in this one. Each
+	// is zero while it equals Incarnation.
+	CreationVersion, FirstIncarnation Version
 	// IsSuspended refuses every transaction but the operator's.
 	IsSuspended, IsDeleteProtected bool
 }

@@ -155,9 +155,9 @@ func (l ChangeLog) ReadChunk(ctx context.Context, incarnation kv.Version, chunk 
 	return result.Pairs[0].Value, nil
 }
 
-// ListSequences returns the current record of each sequence, with the version that created it.
-func (l ChangeLog) ListSequences(ctx context.Context, incarnation kv.Version) ([]VersionedPair, error) {
-	return l.collectPages(ctx, incarnation, func(start []byte) message.Body { return &message.ReadSequences{Start: start} })
+// ListSequences returns the records of each sequence, from the newest back to that of minVersion.
+func (l ChangeLog) ListSequences(ctx context.Context, incarnation, minVersion kv.Version) ([]VersionedPair, error) {
+	return l.collectPages(ctx, incarnation, func(start []byte) message.Body { return &message.ReadSequences{Start: start, MinVersion: minVersion} })
 }
 
 // AdvanceBackup records an upload.
@@ -192,4 +192,17 @@ func (l ChangeLog) ListExtents(ctx context.Context, list *message.ListExtents) (
 	}
 	list.Resume, list.FlushVersion = response.Results[0].Resume, 0
 	return extents, nil
+}
+
+// ListDeletions returns the IDs of the name's deleted databases whose tombstone may not be uploaded.
+func (l ChangeLog) ListDeletions(ctx context.Context) (databaseIDs []kv.Version, err error) {
+	response, err := l.callHome(ctx, &message.ListDeletions{})
+	if err != nil {
+		return nil, err
+	}
+	for _, pair := range response.Results[0].Pairs {
+		decoder := codec.NewDecoder(pair.Value)
+		databaseIDs = append(databaseIDs, kv.Version(decoder.ReadUint()))
+	}
+	return databaseIDs, nil
 }

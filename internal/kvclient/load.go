@@ -19,7 +19,12 @@ const loadRenewalInterval = time.Second
 
 // CreateDatabaseFrom implements kv.Cluster.
 func (c *Client) CreateDatabaseFrom(ctx context.Context, name string, header kv.Header, state kv.State) (kv.Header, error) {
-	create := &message.Create{Header: header}
+	return c.ImportDatabase(ctx, name, &message.Create{Header: header}, state)
+}
+
+// ImportDatabase is CreateDatabaseFrom with the header and the snapshots of create.
+func (c *Client) ImportDatabase(ctx context.Context, name string, create *message.Create, state kv.State) (kv.Header, error) {
+	header := create.Header
 	version, err := c.loadState(ctx, name, &message.Request{Body: create}, &create.Content, state)
 	if err != nil {
 		return kv.Header{}, err

@@ -32,13 +32,28 @@ func (t *txn) callSequence(ctx context.Context, id uint32, body message.Body) (*
 		if err != nil {
 			return err
 		}
-		err = t.call(ctx, destination.clusterKey, &message.Request{Body: body}, &response)
-		if err == nil && body.GetType() == message.TypeSetSequence && !t.database.isHome(destination.clusterKey) {
-			err = t.call(ctx, t.database.prefix, &message.Request{Body: &message.LogEmptyChange{}}, &response)
+		if set, isSet := body.(*message.SetSequence); isSet && !t.database.isHome(destination.clusterKey) {
+			return t.setRemoteSequence(ctx, destination.clusterKey, set)
 		}
-		return err
+		return t.call(ctx, destination.clusterKey, &message.Request{Body: body}, &response)
 	})
 	return response.Details, err
+}
+
+// setRemoteSequence sends set between two changes at home. The first orders it among the commits, and the second causes an upload.
+func (t *txn) setRemoteSequence(ctx context.Context, clusterKey []byte, set *message.SetSequence) error {
+	var response message.Response
+	logChange := func() error {
+		return t.call(ctx, t.database.prefix, &message.Request{Body: &message.LogEmptyChange{}}, &response)
+	}
+	if err := logChange(); err != nil {
+		return err
+	}
+	set.Version = response.Version
+	if err := t.call(ctx, clusterKey, &message.Request{Body: set}, &response); err != nil {
+		return err
+	}
+	return logChange()
 }
 
 // AdvanceSequence implements kv.Txn.

@@ -16,7 +16,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, name string, snapshot kv.Sn
 	} else if err != nil {
 		return kv.Snapshot{}, err
 	}
-	snapshot.Version, snapshot.Incarnation = response.Version, request.Incarnation
+	snapshot.Version, snapshot.Incarnation = response.Version-1, request.Incarnation
 	return snapshot, nil
 }
 

@@ -36,8 +36,8 @@ type History interface {
 	Flush(ctx context.Context, name string, id kv.Version) error
 	// FlushIfBehind fails if the history lacks old changes and cannot get them. A snapshot might then never become readable.
 	FlushIfBehind(ctx context.Context, name string) error
-	// RecordDeletion keeps a restore of the fleet from bringing a deleted database back.
-	RecordDeletion(ctx context.Context, name string, id kv.Version)
+	// FlushDeletions returns once no restore of the fleet can recreate a deleted database of that name.
+	FlushDeletions(ctx context.Context, name string) error
 }
 
 // RestorePoint selects a state of a database by at most one of its fields. The zero value is the current state.
@@ -45,9 +45,6 @@ type RestorePoint struct {
 	SnapshotID *string
 	Timestamp  *time.Time
 }
-
-// FormatSnapshotID returns the ID by which users name a snapshot.
-func FormatSnapshotID(snapshot kv.Snapshot) string { return fmt.Sprintf("%016x", snapshot.Version) }
 
 // CreateSnapshot records the current state of a database.
 func (s *Service) CreateSnapshot(ctx context.Context, name, label string) (kv.Snapshot, error) {
@@ -78,7 +75,7 @@ func (s *Service) findSnapshot(ctx context.Context, name, id string) (kv.Header,
 	if err != nil {
 		return header, kv.Snapshot{}, err
 	}
-	index := slices.IndexFunc(snapshots, func(snapshot kv.Snapshot) bool { return FormatSnapshotID(snapshot) == id })
+	index := slices.IndexFunc(snapshots, func(snapshot kv.Snapshot) bool { return snapshot.FormatID() == id })
 	if index < 0 {
 		return header, kv.Snapshot{}, kv.ErrSnapshotNotFound
 	}

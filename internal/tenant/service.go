@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
@@ -121,16 +122,24 @@ func (s *Service) setOperatorVerifier(ctx context.Context, name string, verifier
 	return err
 }
 
-// DeleteDatabase deletes a database for good.
+// DeleteDatabase deletes a database for good. It takes effect in the cluster even if the backup is unavailable.
 func (s *Service) DeleteDatabase(ctx context.Context, name string) error {
-	database, err := s.GetDatabase(ctx, name)
-	if err == nil {
-		err = s.cluster.DeleteDatabase(ctx, name)
+	if !IsValidName(name) {
+		return kv.ErrDatabaseNotFound
 	}
-	if err == nil && s.options.History != nil {
-		s.options.History.RecordDeletion(ctx, name, database.Header.GetCreationVersion())
+	err := s.cluster.DeleteDatabase(ctx, name)
+	if err != nil && !errors.Is(err, kv.ErrDatabaseNotFound) {
+		return err
 	}
-	return err
+	return cmp.Or(s.flushDeletions(ctx, name), err)
+}
+
+// flushDeletions precedes each answer that tells the outcome of a deletion.
+func (s *Service) flushDeletions(ctx context.Context, name string) error {
+	if s.options.History == nil {
+		return nil
+	}
+	return s.options.History.FlushDeletions(ctx, name)
 }
 
 // GetDatabase returns a database's header and usage.
@@ -138,7 +147,11 @@ func (s *Service) GetDatabase(ctx context.Context, name string) (kv.DatabaseInfo
 	if !IsValidName(name) {
 		return kv.DatabaseInfo{}, kv.ErrDatabaseNotFound
 	}
-	return s.cluster.GetDatabase(ctx, name)
+	database, err := s.cluster.GetDatabase(ctx, name)
+	if errors.Is(err, kv.ErrDatabaseNotFound) {
+		err = cmp.Or(s.flushDeletions(ctx, name), err)
+	}
+	return database, err
 }
 
 // ListDatabases returns up to limit databases that follow the named one in key order; after may be empty.

@@ -67,6 +67,9 @@ type Extent struct {
 	Offset, Size int64
 }
 
+// IsImported reports whether e leads to a snapshot of a lost cluster. It has no wall time, and serves only that snapshot and later ones.
+func (e *Extent) IsImported() bool { return e.LastTime == 0 }
+
 // AppendKey appends what orders the extents of one database.
 func (e *Extent) AppendKey(buffer []byte) []byte {
 	return codec.AppendFixedUint(codec.AppendFixedUint(buffer, uint64(e.From)), uint64(e.To))
@@ -173,3 +176,9 @@ func (b *UpdateExtents) codeFields(c *coder) {
 	codeRecords(c, 5, &b.Copies, codeExtent)
 	codeBool(c, 6, &b.EndsDeletion)
 }
+
+// ListDeletions returns the IDs of the name's deleted databases whose tombstone may not be uploaded.
+type ListDeletions struct{ noFields }
+
+// GetType implements Body.
+func (*ListDeletions) GetType() Type { return TypeListDeletions }

@@ -21,6 +21,8 @@ const (
 	ChangeSettings
 	// ChangeEmptyIncarnation creates an empty database.
 	ChangeEmptyIncarnation
+	// ChangeSnapshot creates or deletes a snapshot. Its Writes are a result of AppendSnapshotChange.
+	ChangeSnapshot
 )
 
 // StartsIncarnation reports whether a change of kind k replaces the whole state.
@@ -114,15 +116,20 @@ func (b *ReadLoggedChunks) codeFields(c *coder) {
 	codeBool(c, 4, &b.IsPoint)
 }
 
-// ReadSequences returns a range's sequence records from Start on. A pair's key ends with the creating commit's version.
+// ReadSequences returns a range's sequence records from Start on, which are those of each sequence from the newest back to
+// that of MinVersion. A pair's key ends with the version of the creation or the setval.
 type ReadSequences struct {
-	Start []byte
+	Start      []byte
+	MinVersion kv.Version
 }
 
 // GetType implements Body.
 func (*ReadSequences) GetType() Type { return TypeReadSequences }
 
-func (b *ReadSequences) codeFields(c *coder) { codeBytes(c, 1, &b.Start) }
+func (b *ReadSequences) codeFields(c *coder) {
+	codeBytes(c, 1, &b.Start)
+	codeInteger(c, 2, &b.MinVersion)
+}
 
 // ListTasks returns the database's stored tasks.
 type ListTasks struct{ noFields }
@@ -130,7 +137,7 @@ type ListTasks struct{ noFields }
 // GetType implements Body.
 func (*ListTasks) GetType() Type { return TypeListTasks }
 
-// LogEmptyChange makes the backup notice a sequence that has been set in another range than home.
+// LogEmptyChange logs a change without writes and returns its version, for a sequence that is set in another range than home.
 type LogEmptyChange struct{ noFields }
 
 // GetType implements Body.

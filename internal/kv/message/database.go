@@ -33,6 +33,9 @@ func (b *List) codeFields(c *coder) { codeInteger(c, 1, &b.Limit) }
 type Create struct {
 	Header  kv.Header
 	Content Content
+	// Snapshots stem from a lost cluster, and have the versions from 1 on. Extents hold their states.
+	Snapshots []kv.Snapshot
+	Extents   []Extent
 }
 
 // GetType implements Body.
@@ -41,6 +44,8 @@ func (*Create) GetType() Type { return TypeCreate }
 func (b *Create) codeFields(c *coder) {
 	codeRecord(c, 1, &b.Header, codeHeader)
 	codeRecord(c, 2, &b.Content, codeContent)
+	codeRecords(c, 3, &b.Snapshots, codeSnapshot)
+	codeRecords(c, 4, &b.Extents, codeExtent)
 }
 
 // Update replaces the settings by those in Header. An empty verifier or a negative number is unchanged.

@@ -87,6 +87,7 @@ func codeHeader(c *coder, header *kv.Header) {
 	codeInteger(c, 9, &header.CreationVersion)
 	codeBool(c, 10, &header.IsSuspended)
 	codeBool(c, 11, &header.IsDeleteProtected)
+	codeInteger(c, 12, &header.FirstIncarnation)
 }
 
 func codeDatabase(c *coder, database *kv.DatabaseInfo) {

@@ -65,6 +65,7 @@ const (
 	TypeAdvanceBackup    Type = 55
 	TypeListExtents      Type = 56
 	TypeUpdateExtents    Type = 57
+	TypeListDeletions    Type = 58
 )
 
 var bodyConstructors = [...]func() Body{
@@ -116,6 +117,7 @@ var bodyConstructors = [...]func() Body{
 	TypeAdvanceBackup:    newBody[AdvanceBackup],
 	TypeListExtents:      newBody[ListExtents],
 	TypeUpdateExtents:    newBody[UpdateExtents],
+	TypeListDeletions:    newBody[ListDeletions],
 }
 
 // TypeCount is above every Type that this release knows.

@@ -22,6 +22,8 @@ func (b *AdvanceSequence) codeFields(c *coder) {
 type SetSequence struct {
 	ID    uint32
 	State kv.SequenceState
+	// Version is that of a preceding LogEmptyChange. The home range takes a new one.
+	Version kv.Version
 }
 
 // GetType implements Body.
@@ -30,6 +32,7 @@ func (*SetSequence) GetType() Type { return TypeSetSequence }
 func (b *SetSequence) codeFields(c *coder) {
 	codeInteger(c, 1, &b.ID)
 	codeRecord(c, 2, &b.State, codeSequenceState)
+	codeInteger(c, 3, &b.Version)
 }
 
 // GetSequence returns the state of the sequence ID.

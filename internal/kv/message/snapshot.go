@@ -1,6 +1,9 @@
 package message
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
 )
@@ -8,7 +11,11 @@ import (
 // AppendSnapshot appends the value of snapshot in keys.SnapshotSpace.
 func AppendSnapshot(buffer []byte, snapshot kv.Snapshot) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, snapshot.Version), snapshot.Incarnation)
-	return codec.AppendBytes(codec.AppendInt(buffer, snapshot.CreatedAt), snapshot.Label)
+	buffer = codec.AppendBytes(codec.AppendInt(buffer, snapshot.CreatedAt), snapshot.Label)
+	if snapshot.ImportedID == 0 {
+		return buffer
+	}
+	return codec.AppendUint(buffer, snapshot.ImportedID)
 }
 
 // DecodeSnapshot decodes a value of AppendSnapshot.
@@ -18,7 +25,33 @@ func DecodeSnapshot(data []byte) (kv.Snapshot, error) {
 		Version: kv.Version(decoder.ReadUint()), Incarnation: kv.Version(decoder.ReadUint()),
 		CreatedAt: decoder.ReadInt(), Label: string(decoder.ReadBytes()),
 	}
+	if decoder.HasMore() {
+		snapshot.ImportedID = kv.Version(decoder.ReadUint())
+	}
 	return snapshot, decoder.Err()
+}
+
+// AppendSnapshotChange appends the creation or the deletion of snapshot.
+func AppendSnapshotChange(buffer []byte, snapshot kv.Snapshot, isDeletion bool) []byte {
+	return codec.AppendBool(codec.AppendBytes(buffer, AppendSnapshot(nil, snapshot)), isDeletion)
+}
+
+// MergeSnapshotChanges returns the snapshots that changes create and do not delete, oldest first. changes holds results of
+// AppendSnapshotChange, in any order and with repetitions.
+func MergeSnapshotChanges(changes []byte) (snapshots []kv.Snapshot, err error) {
+	isDeleted := map[kv.Version]bool{}
+	for decoder := codec.NewDecoder(changes); decoder.HasMore(); {
+		snapshot, err := DecodeSnapshot(decoder.ReadBytes())
+		if err != nil {
+			return nil, err
+		} else if decoder.ReadBool() {
+			isDeleted[snapshot.Version] = true
+		}
+		snapshots = append(snapshots, snapshot)
+	}
+	snapshots = slices.DeleteFunc(snapshots, func(snapshot kv.Snapshot) bool { return isDeleted[snapshot.Version] })
+	slices.SortFunc(snapshots, func(left, right kv.Snapshot) int { return cmp.Compare(left.Version, right.Version) })
+	return slices.Compact(snapshots), nil
 }
 
 func codeSnapshot(c *coder, snapshot *kv.Snapshot) {
@@ -26,9 +59,10 @@ func codeSnapshot(c *coder, snapshot *kv.Snapshot) {
 	codeInteger(c, 2, &snapshot.Incarnation)
 	codeInteger(c, 3, &snapshot.CreatedAt)
 	codeString(c, 4, &snapshot.Label)
+	codeInteger(c, 5, &snapshot.ImportedID)
 }
 
-// CreateSnapshot stores Snapshot with a new version and the request's incarnation.
+// CreateSnapshot stores Snapshot with the request's incarnation and the version before its own.
 type CreateSnapshot struct {
 	Snapshot kv.Snapshot
 }

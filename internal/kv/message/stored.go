@@ -96,7 +96,11 @@ func AppendHeader(buffer []byte, header kv.Header) []byte {
 	buffer = codec.AppendInt(codec.AppendBytes(buffer, header.Verifier), header.Budget.RUPerSecond)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, header.Budget.BurstRU), header.Budget.MaxStorageSize)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, header.OperatorVerifier), header.ReadOnlyVerifier)
-	return codec.AppendBool(codec.AppendBool(codec.AppendUint(buffer, header.CreationVersion), header.IsSuspended), header.IsDeleteProtected)
+	buffer = codec.AppendBool(codec.AppendBool(codec.AppendUint(buffer, header.CreationVersion), header.IsSuspended), header.IsDeleteProtected)
+	if header.FirstIncarnation == 0 {
+		return buffer
+	}
+	return codec.AppendUint(buffer, header.FirstIncarnation)
 }
 
 // ReadHeader reads a value of AppendHeader.
@@ -113,6 +117,9 @@ func ReadHeader(decoder *codec.Decoder) kv.Header {
 	if decoder.HasMore() {
 		header.ReadOnlyVerifier, header.CreationVersion = decoder.ReadBytes(), kv.Version(decoder.ReadUint())
 		header.IsSuspended, header.IsDeleteProtected = decoder.ReadBool(), decoder.ReadBool()
+	}
+	if decoder.HasMore() {
+		header.FirstIncarnation = kv.Version(decoder.ReadUint())
 	}
 	return header
 }

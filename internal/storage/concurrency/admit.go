@@ -1,6 +1,8 @@
 package concurrency
 
 import (
+	"cmp"
+
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -53,7 +55,7 @@ func (a *attempt) checkIncarnationLocked() error {
 	switch header, requested := a.view.header, a.request.Incarnation; {
 	case requested == 0 || !a.view.isHome || header != nil && header.Incarnation == requested:
 		return nil
-	case header != nil && header.GetCreationVersion() <= requested:
+	case header != nil && cmp.Or(header.FirstIncarnation, header.Incarnation) <= requested:
 		return message.StatusReplaced
 	default:
 		return message.StatusNotFound

@@ -77,6 +77,8 @@ func (a *attempt) describeChange(pending *proposal, version kv.Version) message.
 		} else if a.header == nil || a.header.Incarnation != change.Incarnation {
 			change.Kind = message.ChangeIncarnation
 		}
+	} else {
+		a.describeSnapshotChange(&change)
 	}
 	return change
 }
@@ -201,13 +203,13 @@ func (a *attempt) readSequences(read *message.ReadSequences) error {
 	for start := read.Start; start != nil; {
 		span := keys.Span{Start: start, End: a.bounds.End}
 		start = nil
-		err := a.reader.Iterate(span, false, func(key []byte, record *mvcc.Record) (bool, error) {
+		err := a.reader.Iterate(span, false, func(key []byte, record *mvcc.Record) (_ bool, err error) {
 			index := keys.MakeEnclosingIndexSpan(key)
 			if key[0] >= keys.FirstUserIndexID && len(key) == len(index.Start) {
-				result.Pairs = append(result.Pairs, kv.Pair{Key: codec.AppendFixedUint(bytes.Clone(key), uint64(record.Version)), Value: bytes.Clone(record.Value)})
+				result.Pairs, err = a.reader.AppendSequenceRecords(result.Pairs, key, *record, read.MinVersion)
 			}
 			start = index.End
-			return false, nil
+			return false, err
 		})
 		if err != nil {
 			return err
@@ -218,9 +220,15 @@ func (a *attempt) readSequences(read *message.ReadSequences) error {
 	return nil
 }
 
-func (a *attempt) listTasks(*message.ListTasks) error {
+func (a *attempt) listTasks(*message.ListTasks) error { return a.listValues(keys.TaskSpace) }
+
+func (a *attempt) listDeletions(*message.ListDeletions) error {
+	return a.listValues(keys.DeletionSpace)
+}
+
+func (a *attempt) listValues(space keys.Space) error {
 	var result kv.Result
-	err := mvcc.IterateSpace(a.server.config.Engine, keys.TaskSpace, keys.MakePrefixSpan(a.tenant.prefix), func(_, value []byte) (bool, error) {
+	err := mvcc.IterateSpace(a.server.config.Engine, space, keys.MakePrefixSpan(a.tenant.prefix), func(_, value []byte) (bool, error) {
 		result.Pairs = append(result.Pairs, kv.Pair{Value: bytes.Clone(value)})
 		return true, nil
 	})

@@ -91,6 +91,7 @@ func init() {
 		message.TypeAdvanceBackup:    newHandler((*attempt).advanceBackup, isWrite),
 		message.TypeListExtents:      newHandler((*attempt).listExtents, isBulk),
 		message.TypeUpdateExtents:    newHandler((*attempt).updateExtents, isWrite),
+		message.TypeListDeletions:    newHandler((*attempt).listDeletions, isBulk),
 	}
 }
 
@@ -124,7 +125,7 @@ func getFootprint(body message.Body) footprint {
 	case *message.Validate:
 		return footprint{checks: body.Checks, mutations: body.Conditions}
 	case *message.Create:
-		return footprint{spanCount: len(body.Content.Pairs)}
+		return footprint{spanCount: len(body.Content.Pairs) + len(body.Snapshots)}
 	case *message.Restore:
 		return footprint{spanCount: len(body.Content.Pairs)}
 	case *message.Resolve:

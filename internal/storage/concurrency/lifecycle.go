@@ -59,10 +59,20 @@ func (a *attempt) createDatabase(create *message.Create) error {
 	} else if err := a.checkContent(&create.Content); err != nil {
 		return err
 	}
+	// The imported snapshots have the lowest versions.
+	lastImportedVersion, rangeLeader := kv.Version(len(create.Snapshots)), a.view.leader
+	rangeLeader.mutex.Lock()
+	rangeLeader.issuedVersion = max(rangeLeader.issuedVersion, lastImportedVersion)
+	rangeLeader.mutex.Unlock()
 	pending := &proposal{sizeDelta: headerSize, databaseCountDelta: 1}
 	return a.proposeHeader(pending, func(version kv.Version) *kv.Header {
 		header := create.Header
 		header.Incarnation, header.SchemaVersion = a.writeContentLocked(pending, &create.Content, version), version
+		for _, snapshot := range create.Snapshots {
+			a.writeSnapshot(pending, snapshot)
+		}
+		a.writeExtents(header.CreationVersion, create.Extents...)
+		a.view.backup.Cursor = lastImportedVersion
 		return &header
 	})
 }
@@ -71,16 +81,12 @@ func (a *attempt) restoreDatabase(restore *message.Restore) error {
 	if err := a.checkContent(&restore.Content); err != nil {
 		return err
 	}
-	// Skipping a version leaves the one before the restore's to the snapshot.
-	a.view.leader.mutex.Lock()
-	a.view.leader.issueVersionLocked()
-	a.view.leader.mutex.Unlock()
 	pending := new(proposal)
 	return a.proposeHeader(pending, func(version kv.Version) *kv.Header {
 		header := *a.header
-		header.CreationVersion = a.header.GetCreationVersion()
+		header.CreationVersion, header.FirstIncarnation = header.GetCreationVersion(), cmp.Or(header.FirstIncarnation, header.Incarnation)
 		header.Incarnation, header.SchemaVersion = a.writeContentLocked(pending, &restore.Content, version), version
-		a.writeSnapshot(pending, restore.Replaced, version-1)
+		a.writeSnapshot(pending, a.completeSnapshot(restore.Replaced, version))
 		a.reclaimIncarnation(pending, a.header.Incarnation, version)
 		a.tenant.sequences = nil
 		return &header

@@ -72,14 +72,19 @@ func (a *attempt) loadSequence(id uint32) (key []byte, stored mvcc.Record, cache
 	return key, stored, cache, decoder.Err()
 }
 
-// storeSequence proposes ceiling as the stored state. The cache becomes valid when that is applied.
-func (a *attempt) storeSequence(key []byte, stored mvcc.Record, cache *sequenceCache, ceiling kv.SequenceState) error {
+// storeSequence proposes ceiling as the stored state. The cache becomes valid when that is applied. Unless version is zero,
+// earlier snapshots keep the replaced state.
+func (a *attempt) storeSequence(key []byte, stored mvcc.Record, cache *sequenceCache, ceiling kv.SequenceState, version kv.Version) error {
 	// The nonce has a fixed length, so that the size of the database rarely changes.
 	cache.record = sequenceRecord{state: ceiling, nonce: a.server.config.Random() | 1<<63}
 	value := codec.AppendUint(message.AppendSequenceState(nil, ceiling), cache.record.nonce)
 	sizeDelta := int64(len(value) - len(stored.Value))
-	a.writer.SetRecord(key, &mvcc.Record{Version: stored.Version, Value: value})
-	return a.propose(&proposal{mutations: []message.Mutation{{Key: key, Value: value, IsWrite: true}}, sizeDelta: sizeDelta, usageDelta: sizeDelta, isLogged: true}, 0, nil)
+	pending := &proposal{mutations: []message.Mutation{{Key: key, Value: value, IsWrite: true}}, sizeDelta: sizeDelta, isLogged: true}
+	// Only the home range may write the usage record.
+	if a.view.isHome {
+		pending.usageDelta = sizeDelta
+	}
+	return a.propose(pending, version, func(version kv.Version) { a.writer.SetSequence(key, value, version, &stored) })
 }
 
 func (a *attempt) advanceSequence(advance *message.AdvanceSequence) error {
@@ -116,7 +121,7 @@ func (a *attempt) advanceSequence(advance *message.AdvanceSequence) error {
 	}
 	_, reservedCount, ceiling, _ := sequence.Advance(kv.SequenceState{LastValue: next.LastValue}, 1+extraCount)
 	cache.remainingCount, cache.increment, cache.reservedAt = reservedCount-1, sequence.Increment, a.now
-	return a.storeSequence(key, stored, cache, ceiling)
+	return a.storeSequence(key, stored, cache, ceiling, 0)
 }
 
 func (a *attempt) setSequence(set *message.SetSequence) error {
@@ -125,7 +130,11 @@ func (a *attempt) setSequence(set *message.SetSequence) error {
 		return err
 	}
 	cache.state, cache.remainingCount = set.State, 0
-	return a.storeSequence(key, stored, cache, cache.state)
+	version := set.Version
+	if a.view.isHome {
+		version = newVersion
+	}
+	return a.storeSequence(key, stored, cache, cache.state, version)
 }
 
 func (a *attempt) getSequence(get *message.GetSequence) error {

@@ -35,13 +35,29 @@ func (a *attempt) createSnapshot(create *message.CreateSnapshot) error {
 	} else if count == kv.MaxSnapshotCount {
 		return message.StatusTooLarge
 	}
-	pending := new(proposal)
-	return a.proposeForOperator(pending, func(version kv.Version) { a.writeSnapshot(pending, create.Snapshot, version) })
+	pending := &proposal{isLogged: true}
+	return a.proposeForOperator(pending, func(version kv.Version) { a.writeSnapshot(pending, a.completeSnapshot(create.Snapshot, version)) })
 }
 
-func (a *attempt) writeSnapshot(pending *proposal, snapshot kv.Snapshot, version kv.Version) {
-	snapshot.Version, snapshot.Incarnation, pending.writesSnapshot = version, a.header.Incarnation, true
-	a.writer.Set(keys.SnapshotSpace, a.tenant.prefix, makeSnapshotSuffix(version), message.AppendSnapshot(nil, snapshot))
+// completeSnapshot gives snapshot the state before the command of version, which is readable without an upload of that command.
+func (a *attempt) completeSnapshot(snapshot kv.Snapshot, version kv.Version) kv.Snapshot {
+	snapshot.Version, snapshot.Incarnation = version-1, a.header.Incarnation
+	return snapshot
+}
+
+func (a *attempt) writeSnapshot(pending *proposal, snapshot kv.Snapshot) {
+	pending.writesSnapshot = true
+	a.writer.Set(keys.SnapshotSpace, a.tenant.prefix, makeSnapshotSuffix(snapshot.Version), message.AppendSnapshot(nil, snapshot))
+}
+
+// describeSnapshotChange completes change if the request creates or deletes a snapshot.
+func (a *attempt) describeSnapshotChange(change *message.Change) {
+	switch body := a.request.Body.(type) {
+	case *message.CreateSnapshot:
+		change.Kind, change.Writes = message.ChangeSnapshot, message.AppendSnapshotChange(nil, a.completeSnapshot(body.Snapshot, change.Version), false)
+	case *message.DeleteSnapshot:
+		change.Kind, change.Writes = message.ChangeSnapshot, message.AppendSnapshotChange(nil, kv.Snapshot{Version: body.Version}, true)
+	}
 }
 
 func (a *attempt) listSnapshots(*message.ListSnapshots) error {
@@ -68,7 +84,7 @@ func (a *attempt) deleteSnapshot(deletion *message.DeleteSnapshot) error {
 	} else if stored == nil {
 		return message.StatusConditionFailed
 	}
-	// The logged change makes the backup release the snapshot's extents, even if the database stays idle.
+	// The logged change also makes the backup release the snapshot's extents, even if the database stays idle.
 	return a.proposeForOperator(&proposal{isLogged: true}, func(kv.Version) { a.writer.Set(keys.SnapshotSpace, a.tenant.prefix, suffix, nil) })
 }
 

@@ -95,7 +95,7 @@ func (s *Server) addTask(home *view, task message.Task) {
 	home.tenant.mutex.Lock()
 	backup := home.backup
 	home.tenant.mutex.Unlock()
-	if awaitsUpload(&task, backup) || !s.tasks.add(slices.Concat(home.tenant.prefix, makeTaskSuffix(task.MakeKey())), task) {
+	if s.awaitsUpload(&task, backup) || !s.tasks.add(slices.Concat(home.tenant.prefix, makeTaskSuffix(task.MakeKey())), task) {
 		s.scheduleSearch(home.leader, searchForRetries, taskRetryDelay)
 	}
 	s.startTasks()
@@ -119,9 +119,10 @@ func (q *taskQueue) add(clusterKey []byte, task message.Task) bool {
 }
 
 // awaitsUpload reports whether task reclaims an incarnation whose sequences the backup has yet to read. Those outside the
-// home range are in no change log.
-func awaitsUpload(task *message.Task, backup message.BackupState) bool {
-	return task.IsWholeIncarnation() && backup.WasSplit && !backup.HasGap && backup.PendingVersion != 0 && backup.PendingVersion < task.Version
+// home range are in no change log. A restore needs the store, so an outage retains only those that were replaced at its start.
+func (s *Server) awaitsUpload(task *message.Task, backup message.BackupState) bool {
+	return s.config.Backup != nil && task.IsWholeIncarnation() && backup.WasSplit && !backup.HasGap &&
+		backup.PendingVersion != 0 && backup.PendingVersion < task.Version
 }
 
 // getRemainingRetention returns how long the spans of task must stay readable before the next check. It is not positive if
@@ -130,15 +131,13 @@ func (s *Server) getRemainingRetention(databasePrefix []byte, task *message.Task
 	if task.Kind != message.TaskReclaim {
 		return 0, nil
 	}
-	remaining := s.config.HistoryRetention + time.Duration(int64(task.Version)-int64(s.history.Now()))*time.Microsecond
 	if !task.IsWholeIncarnation() {
-		return remaining, nil
+		return s.config.HistoryRetention + time.Duration(int64(task.Version)-int64(s.history.Now()))*time.Microsecond, nil
 	}
-	if _, backup, err := loadUsage(s.config.Engine, databasePrefix); err != nil || !awaitsUpload(task, backup) {
+	if _, backup, err := loadUsage(s.config.Engine, databasePrefix); err != nil || !s.awaitsUpload(task, backup) {
 		return 0, err
 	}
-	// An unreachable store delays the reclamation by half of the retention at most.
-	return min(remaining-s.config.HistoryRetention/2, taskRetryDelay), nil
+	return taskRetryDelay, nil
 }
 
 // scheduleSearch makes the node look for a range's tasks after delay.

@@ -25,6 +25,14 @@ func (backupListener) ObserveChange(string, int64, bool) {}
 
 func (backupListener) ObserveDeletion(string, kv.Version) {}
 
+func (c *transactionCluster) openBackupStore() (makeConfig func(*kvclient.Client) backup.Config) {
+	store, err := backup.OpenStore(context.Background(), c.t.TempDir())
+	require.NoError(c.t, err)
+	return func(client *kvclient.Client) backup.Config {
+		return backup.Config{Store: store.SelectCluster("simulation"), Client: client, GetWallTime: backupListener{c}.GetWallTime}
+	}
+}
+
 // observedState is what a snapshot read has returned.
 type observedState struct {
 	name        string
@@ -60,11 +68,7 @@ func TestBackupRebuildsEveryObservedState(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		ctx, c := context.Background(), newTransactionCluster(t, makeRandomOptions(seed, transactionLogSegmentBytes))
 		c.bulkRate = drawElement(&c.scheduler, []float64{0, 0.1})
-		store, err := backup.OpenStore(ctx, t.TempDir())
-		require.NoError(t, err)
-		makeConfig := func(client *kvclient.Client) backup.Config {
-			return backup.Config{Store: store.SelectCluster("simulation"), Client: client, GetWallTime: backupListener{c}.GetWallTime}
-		}
+		makeConfig := c.openBackupStore()
 		var states []observedState
 		owner := &process{scheduler: &c.scheduler}
 		for range 2 {

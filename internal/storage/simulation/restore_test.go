@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
@@ -129,6 +130,7 @@ func (c *transactionCluster) waitUntilReclaimed() {
 		require.NoError(c.t, err)
 		for _, database := range databases {
 			expectedSize += database.Usage.StorageBytes
+			c.uploadIfSplit(client, database.Name)
 		}
 	})
 	for deadline := c.now + settleTimeout; ; c.runFor(time.Second) {
@@ -146,6 +148,20 @@ func (c *transactionCluster) waitUntilReclaimed() {
 			return
 		}
 		require.Less(c.t, c.now, deadline, "%d bytes are stored, expected %d", storedSize, expectedSize)
+	}
+}
+
+// uploadIfSplit releases the replaced incarnations of a database that has been split, which await their upload.
+func (c *transactionCluster) uploadIfSplit(client *kvclient.Client, name string) {
+	uploader := backup.NewUploader(c.openBackupStore()(client), 0)
+	for {
+		page, err := client.OpenChangeLog(name).ReadChanges(context.Background(), 0)
+		require.NoError(c.t, err)
+		if !page.State.WasSplit || page.State.PendingVersion == 0 {
+			return
+		}
+		// runToCompletion bounds the attempts.
+		_ = uploader.UploadDatabase(context.Background(), name)
 	}
 }
 

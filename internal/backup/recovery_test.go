@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// requireSnapshots compares all snapshots with expected, whose versions are their IDs.
+func (d *testDatabase) requireSnapshots(expected []pastState) {
+	d.t.Helper()
+	_, snapshots, err := d.ListSnapshots(d.t.Context(), d.name)
+	require.NoError(d.t, err)
+	require.Len(d.t, snapshots, len(expected))
+	for index, snapshot := range snapshots {
+		require.Equal(d.t, expected[index].version, snapshot.GetID())
+		require.True(d.t, maps.Equal(expected[index].expected, d.readVersion(snapshot.Version)), "snapshot %d differs", index)
+	}
+}
+
+func TestSnapshotsSurviveRepeatedRecoveries(t *testing.T) {
+	t.Parallel()
+	const rowSize = 256 << 10
+	ctx, database := t.Context(), newFixture(t, fastInterval).createDatabase("app")
+	var snapshots []pastState
+	database.commitRows(makeRows(10, 0, 1, makeRandomValue(rowSize)))
+	for generation, clusterID := range []string{"second", "third"} {
+		for number := range 4 {
+			database.commitRows(makeRows(9, number, 2, clusterID))
+			snapshots = append(snapshots, database.createSnapshot())
+			database.flushChanges()
+		}
+		database.writeUntilNewImage(20)
+		database.collectAfterWindow()
+
+		lostAt := database.captureState(0).time.Add(-DefaultWindow - 2*collectionInterval)
+		database, _ = database.recoverWithSnapshots(clusterID)
+		database.requireSnapshots(snapshots)
+		require.Less(t, database.listExtents()[len(snapshots)-1].Size, int64(rowSize), "snapshots share their rows")
+		_, err := database.reader.ReadTime(ctx, "app", database.id, lostAt)
+		require.ErrorIs(t, err, kv.ErrBeforeHistory)
+		require.NoError(t, database.DeleteSnapshot(ctx, "app", kv.Version(generation+1)))
+		snapshots = append(snapshots[:generation], snapshots[generation+1:]...)
+	}
+	database.collectAfterWindow()
+	database.requireSnapshots(snapshots)
+
+	require.NoError(t, database.DeleteDatabase(ctx, "app"))
+	database.collectAfterWindow()
+	require.Empty(t, database.listObjects("third/archives/"))
+}
+
+func TestRecoveryStopsAtItsTimeInOverlappingExtents(t *testing.T) {
+	t.Parallel()
+	ctx, database := t.Context(), newFixture(t, fastInterval).createDatabase("app")
+	database.waitUntilUploaded()
+	database.stopUploader()
+	uploader := database.uploader.Load()
+	uploadWithoutRecord := func() exportedJob {
+		exported := exportedJob{export: uploader.config.newExport("app", *uploader.storeIDs.Load(), true)}
+		require.NoError(t, exported.export.exportChanges(ctx))
+		require.NoError(t, uploader.writeSharedObject(ctx, []exportedJob{exported}))
+		return exported
+	}
+	// The extents hold the commits 1, 1 to 3, and 2 to 4.
+	database.commitRows(makeRows(8, 1, 1, "row"))
+	first := uploadWithoutRecord()
+	target := database.commitRows(makeRows(8, 2, 1, "row"))
+	database.commitRows(makeRows(8, 3, 1, "row"))
+	uploadWithoutRecord()
+	require.NoError(t, uploader.recordUpload(ctx, first))
+	database.commitRows(makeRows(8, 4, 1, "row"))
+	uploadWithoutRecord()
+
+	recovered, _ := database.recoverFleet(Recovery{Time: target.time})
+	require.Equal(t, target.expected, exportRows(t, recovered, "app"))
+}
+
+func TestRestoreOfARecoveredDatabaseIsNoDeletion(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, fastInterval)
+	// The database's ID is above the versions of the new cluster.
+	f.startNextEpoch(f.createDatabase("other").id)
+	database, _ := f.createDatabase("app").recoverWithSnapshots("second")
+	session, header, _, err := database.OpenDatabase(ctx, "app", 0)
+	require.NoError(t, err)
+	require.Greater(t, database.id, header.Incarnation)
+
+	for _, expected := range []error{nil, kv.ErrLoadAborted} {
+		_, err = database.RestoreDatabase(ctx, "app", kv.Snapshot{Incarnation: header.Incarnation}, nil)
+		require.ErrorIs(t, err, expected)
+	}
+	_, err = session.LoadCatalog(ctx, 0)
+	require.True(t, sqlstate.HasCode(err, sqlstate.AdminShutdown), err)
+}

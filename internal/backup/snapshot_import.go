@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// The versions of two clusters have no order. A Recovery therefore numbers a database's snapshots from 1 on, and writes one
+// extent for each to the new cluster's store: the changes since the previous snapshot, or else a base image.
+
+// storedSnapshot gets the extents that follow the previous snapshot.
+type storedSnapshot struct {
+	kv.Snapshot
+	chainBuilder
+}
+
+// findSnapshots sets the snapshots of databases. It reads the directories again, since all extents would not fit in memory.
+func (r Recovery) findSnapshots(ctx context.Context, objects []storedObject, databases map[string]*storedDatabase) error {
+	byKey := map[databaseKey][]storedSnapshot{}
+	for _, database := range databases {
+		var changes []byte
+		for _, listed := range database.snapshotEntries {
+			changes = append(changes, listed.snapshotChanges...)
+		}
+		snapshots, err := message.MergeSnapshotChanges(changes)
+		if err != nil {
+			return err
+		}
+		for _, snapshot := range snapshots {
+			database.snapshots = append(database.snapshots, storedSnapshot{snapshot, chainBuilder{target: makeVersionPosition(snapshot.Version)}})
+			byKey[database.key] = database.snapshots
+		}
+	}
+	if len(byKey) == 0 {
+		return nil
+	}
+	_, err := r.Source.visitEntries(ctx, objects, func(listed entry) {
+		// The extent matters from the last snapshot before it up to the first that has all of its changes.
+		snapshots := byKey[listed.database]
+		earlierCount := sort.Search(len(snapshots), func(index int) bool { return snapshots[index].Version >= listed.FirstVersion })
+		for index := max(0, earlierCount-1); index < len(snapshots) && (index == 0 || snapshots[index-1].Version < listed.To); index++ {
+			snapshots[index].addExtent(listed.Extent)
+		}
+	})
+	return err
+}
+
+// importSnapshots writes the states of a database's snapshots to one archive, and adds them to create.
+func (r Recovery) importSnapshots(ctx context.Context, database *storedDatabase, create *message.Create) (lostIDs []string, err error) {
+	if _, err := r.Target.Client.GetDatabase(ctx, database.key.name); !errors.Is(err, kv.ErrDatabaseNotFound) {
+		return nil, cmp.Or(err, kv.ErrDatabaseExists)
+	}
+	archive, err := r.Target.applyDefaults().startArchive(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer archive.abort()
+	// copiedVersion is that of the previous snapshot, or zero if there is none or it is lost.
+	var copiedVersion kv.Version
+	for _, snapshot := range database.snapshots {
+		isBase := snapshot.hasImage || copiedVersion == 0
+		if !isBase {
+			snapshot.image, snapshot.hasImage = message.Extent{To: copiedVersion}, true
+		}
+		chain, err := snapshot.buildChain()
+		if err != nil {
+			lostIDs, copiedVersion = append(lostIDs, snapshot.FormatID()), 0
+			continue
+		}
+		version := kv.Version(len(create.Snapshots) + 1)
+		extent := message.Extent{IsBase: isBase, From: version - 1, To: version, FirstVersion: version}
+		writer := &extentWriter{archive: archive, entry: entry{database: database.key, Extent: extent}}
+		if err := r.copyChain(ctx, chain, snapshot.target, writer); err != nil {
+			return nil, fmt.Errorf("copy snapshot %s: %w", snapshot.FormatID(), err)
+		}
+		archive.addEntry(&writer.entry)
+		imported := kv.Snapshot{Version: version, ImportedID: snapshot.GetID(), CreatedAt: snapshot.CreatedAt, Label: snapshot.Label}
+		create.Snapshots, create.Extents, copiedVersion = append(create.Snapshots, imported), append(create.Extents, writer.entry.Extent), snapshot.Version
+	}
+	return lostIDs, archive.commit()
+}
+
+func (r Recovery) copyChain(ctx context.Context, chain []message.Extent, target position, writer *extentWriter) (err error) {
+	if writer.entry.IsBase {
+		err = writer.addState(ctx, r.Source.replayChain(ctx, chain, target))
+	} else {
+		err = (&replay{store: r.Source, chain: chain}).visitChain(ctx, target, func(index int, change *message.Change) error {
+			// The previous snapshot has the first changes of the extent in which it lies.
+			if index == 1 && change.Version <= chain[0].To {
+				return nil
+			}
+			change.Version = writer.entry.To
+			return writer.addChange(ctx, change)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return writer.endBlock(ctx)
+}
