@@ -107,6 +107,16 @@ func (t *txn) resolvePlaceholder(ctx context.Context, key, placeholder []byte) (
 
 // resolvePatches precedes a commit that cannot send patches.
 func (t *txn) resolvePatches(ctx context.Context) error {
+	// Two commits that locked one row at a time would each wait for the other's remaining patch locks.
+	if len(t.patchedKeys) > 1 {
+		locks := make([]message.Lock, len(t.patchedKeys))
+		for index, key := range t.patchedKeys {
+			locks[index] = message.Lock{Span: keys.Span{Start: key}, Mode: message.ModeRow, LockOrigin: t.makeLockOrigin()}
+		}
+		if _, err := t.acquire(ctx, &message.Acquire{}, locks, kv.LockWait); err != nil {
+			return err
+		}
+	}
 	for _, key := range t.patchedKeys {
 		write, err := t.writes.findWrite(key, 0)
 		if err != nil {

@@ -96,7 +96,7 @@ func TestCanceledRequestTakesNoLockAfterTheRollback(t *testing.T) {
 	require.Empty(t, tryLock(beginTxn(database, true), kv.LockNoWait))
 }
 
-// Home accepts any message.Request.Dependency of a planned predecessor in a request without a snapshot.
+// Home waits for the proposal of a message.Request.Dependency only if the request names its snapshot.
 func TestRegistrationNamesTheSnapshotOfItsReads(t *testing.T) {
 	var registeredSnapshot atomic.Uint64
 	cluster, database := openInterceptedDatabase(t, func(request *message.Request) *message.Response {

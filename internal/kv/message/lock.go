@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
@@ -67,6 +69,8 @@ type Lock struct {
 	Mode LockMode
 	// ExcludesKeyShare applies to ModeRow.
 	ExcludesKeyShare bool
+	// RepeatsPredicate stands for the Predicate of the preceding lock. Only a stored lock table uses it.
+	RepeatsPredicate bool
 	// Predicate is the fields.MakePredicate of a read.
 	Predicate []byte
 	// Before and After are the values, or their fields.Summarize, that a write replaces and stores. For a span, Before
@@ -106,6 +110,7 @@ func codeLock(c *coder, lock *Lock) {
 	codeInteger(c, 8, &lock.Position)
 	codeBool(c, 9, &lock.IsVisible)
 	codeBool(c, 10, &lock.ExcludesKeyShare)
+	codeBool(c, 11, &lock.RepeatsPredicate)
 }
 
 // Locker is the part of a request to home that concerns the lock table. Home applies it before the body.
@@ -217,6 +222,12 @@ type LockOwner struct {
 	Awaited []Lock
 	// Blockers have only a SessionID.
 	Blockers []Locker
+
+	// Only a stored lock table has the remaining fields.
+	RemainingLease, IdleTime time.Duration
+	// YieldedTo are the transactions whose reads have passed this one's write locks.
+	YieldedTo    []uint64
+	IsTerminated bool
 }
 
 func codeLockOwner(c *coder, owner *LockOwner) {
@@ -224,15 +235,8 @@ func codeLockOwner(c *coder, owner *LockOwner) {
 	codeRecord(c, 2, &owner.Locker, codeLocker)
 	codeRecords(c, 3, &owner.Awaited, codeLock)
 	codeRecords(c, 4, &owner.Blockers, codeLocker)
-}
-
-// LeadershipEnd states that the proposals of the leadership with a Request.Dependency are applied up to Version.
-type LeadershipEnd struct {
-	Dependency uint64
-	Version    kv.Version
-}
-
-func codeLeadershipEnd(c *coder, end *LeadershipEnd) {
-	codeInteger(c, 1, &end.Dependency)
-	codeInteger(c, 2, &end.Version)
+	codeInteger(c, 5, &owner.RemainingLease)
+	codeInteger(c, 6, &owner.IdleTime)
+	codeRecords(c, 7, &owner.YieldedTo, func(c *coder, txnID *uint64) { codeInteger(c, 1, txnID) })
+	codeBool(c, 8, &owner.IsTerminated)
 }

@@ -190,7 +190,7 @@ type Request struct {
 	// Snapshot is the version that the transaction reads at, or zero. For a commit it is also a lower bound on the
 	// version of every earlier delivery.
 	Snapshot kv.Version
-	// Dependency is not zero if Snapshot may not be durable yet. It names the only leadership that can serve it.
+	// Dependency is not zero if Snapshot may not be durable yet. It is the lock token under which it was read.
 	Dependency uint64
 	// TxnID owns locks.
 	TxnID uint64

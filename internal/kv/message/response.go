@@ -135,9 +135,9 @@ type Details struct {
 	// Skipped answers Acquire.Candidates or Decision.Delegations.
 	Skipped    []byte
 	LockOwners []LockOwner
-	// Predecessors are stored with a lock table.
-	Predecessors []LeadershipEnd
-	Snapshots    []kv.Snapshot
+	// LockStatistics is set in a stored lock table.
+	LockStatistics *LockStatistics
+	Snapshots      []kv.Snapshot
 	// DroppedSpans answers BeginExport.
 	DroppedSpans []keys.Span
 	// BackupState is a result of BackupState.Append.
@@ -173,7 +173,7 @@ func (d *Details) codeFields(c *coder) {
 	codeBool(c, 9, &d.IsAwaitingAdmission)
 	codeBytes(c, 10, &d.Skipped)
 	codeRecords(c, 11, &d.LockOwners, codeLockOwner)
-	codeRecords(c, 12, &d.Predecessors, codeLeadershipEnd)
+	codeOptionalRecord(c, 12, &d.LockStatistics, codeLockStatistics)
 	codeRecords(c, 13, &d.Snapshots, codeSnapshot)
 	codeSpans(c, 14, &d.DroppedSpans)
 	codeBytes(c, 20, &d.BackupState)

@@ -41,7 +41,9 @@ func (a *attempt) commitOnce() error {
 		return err
 	}
 	if commit, isOnePhase := a.request.Body.(*message.Commit); isFound || isOnePhase && commit.HasNoLease && !errors.Is(err, message.StatusRetry) {
-		a.releaseLocks()
+		if err := a.withLock(a.releaseLocksLocked); err != nil {
+			return err
+		}
 	}
 	if !isEvaluated || !a.hasFlag(message.FlagResend) {
 		return err

@@ -1,8 +1,6 @@
 package concurrency
 
 import (
-	"slices"
-
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -10,8 +8,9 @@ import (
 )
 
 // Updates of one row are pipelined: the next one reads the value that is still being replicated, and takes its version
-// as the snapshot. That is safe only under the same leadership, where a later command is applied only if all earlier
-// ones are. Every request but the commit and a blind read waits until that snapshot is durable.
+// as the snapshot. That is safe while the transaction keeps its lock token: a later command of the leadership, such as a
+// commit or a stored lock table, is applied only if all earlier ones are. Every request but the commit and a blind read
+// waits until that snapshot is durable.
 
 // readPipelined answers a read with IsBlind, whose row lock is in a.locks, and reports whether it did. No earlier read
 // needs validation. Unless the commit is all that the client will see, a proposed value is returned only for a key that
@@ -52,7 +51,7 @@ func (a *attempt) readPipelined(body *message.Read) (isAnswered bool, err error)
 		return false, errRepeat
 	}
 	if a.response.Version = max(a.request.Snapshot, record.Version, a.appliedVersion); a.response.Version > a.appliedVersion {
-		a.response.Dependency = a.view.leader.nonce
+		a.response.Dependency = a.lockToken
 	}
 	a.response.Results = append(a.response.Results, kv.Result{Pairs: []kv.Pair{{Key: key, Value: record.Value}}})
 	return true, a.withLock(func() error {
@@ -62,27 +61,11 @@ func (a *attempt) readPipelined(body *message.Read) (isAnswered bool, err error)
 	})
 }
 
-// maxPredecessorCount bounds tenant.predecessors.
-const maxPredecessorCount = 4
-
-// listPredecessorsWith returns t.predecessors and the end of one more leadership.
-func (t *tenant) listPredecessorsWith(ended *leader, version kv.Version) []message.LeadershipEnd {
-	kept := slices.Clip(t.predecessors[max(0, len(t.predecessors)+1-maxPredecessorCount):])
-	return append(kept, message.LeadershipEnd{Dependency: ended.nonce, Version: version})
-}
-
-// isDurable reports whether a request's snapshot precedes a planned change of the leader.
-func (a *attempt) isDurable() bool {
-	return slices.ContainsFunc(a.tenant.predecessors, func(end message.LeadershipEnd) bool {
-		return end.Dependency == a.request.Dependency && a.request.Snapshot <= end.Version
-	})
-}
-
 // checkSnapshotLocked admits a request at home only if this leadership has everything up to its snapshot.
 func (a *attempt) checkSnapshotLocked() error {
 	request := &a.request
-	if request.Dependency != 0 && !a.isDurable() {
-		if request.Dependency != a.view.leader.nonce {
+	if request.Dependency != 0 {
+		if request.Dependency != a.tenant.locks.Find(request.TxnID).GetToken() {
 			return message.StatusConflict
 		}
 		if a.allowsUndurableSnapshot() {

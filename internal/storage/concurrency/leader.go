@@ -21,7 +21,7 @@ type leader struct {
 	leadership replica.Leadership
 	rangeID    kv.RangeID
 	span       keys.Span
-	// nonce identifies the leadership to the cache, and to transactions that have read its proposals.
+	// nonce identifies the leadership to the caches.
 	nonce     uint64
 	isStopped atomic.Bool
 	startedAt time.Duration

@@ -1,7 +1,6 @@
 package concurrency
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -13,15 +12,17 @@ import (
 )
 
 // This file applies the lock table's timeouts, and carries it from one leadership to the next.
+//
+// A stored table keeps its tokens valid, because no lock is granted and no commit is proposed until its deletion is applied.
+// Only a leadership that is older than storedLocksLifetime does not look for one, and the version of its first command
+// makes its successors ignore the table too.
 
 const (
-	// maxFreezeDuration bounds the time for which the requests that would change a stored lock table wait for the next
-	// leadership, which they check for every frozenLocksDelay.
-	maxFreezeDuration, frozenLocksDelay = storedLocksLifetime, 2 * time.Millisecond
-	// storedLocksLifetime is the age from which a stored lock table is ignored.
-	storedLocksLifetime = 2 * time.Second
-	// maxStoredLocksSize bounds a stored lock table. The coordinators of a larger one request their locks again.
-	maxStoredLocksSize = 1 << 20
+	// storedLocksLifetime is the age, on the version clock, from which a stored lock table is ignored. It also bounds a
+	// freeze, whose operation normally has a much shorter timeout.
+	storedLocksLifetime = 10 * time.Second
+	// frozenLocksDelay is the interval at which a request checks for the end of a freeze.
+	frozenLocksDelay = 2 * time.Millisecond
 )
 
 func (s *Server) scheduleLockTickLocked(database *tenant) {
@@ -40,7 +41,9 @@ func (s *Server) tickLocks(database *tenant) {
 		granted = appendWoken(granted, database.locks.ListWaiters())
 	} else {
 		granted = home.expireRegistrationsLocked(now, granted)
-		database.locks.Tick(now)
+		if !home.leader.isHandingOver(now) {
+			database.locks.Tick(now)
+		}
 		granted = appendWoken(granted, database.locks.TakeWoken())
 		if len(database.locks.ListWaiters()) > 0 {
 			s.scheduleLockTickLocked(database)
@@ -56,45 +59,123 @@ func (t *tenant) releaseExpiredLocks(now time.Duration) {
 	t.mutex.Lock()
 	if t.locks != nil {
 		granted = t.lockView.expireRegistrationsLocked(now, granted)
-		t.locks.ReleaseExpired(now, t.lockView.leader.isStopped.Load())
+		if t.lockView.leader.isStopped.Load() {
+			t.locks.Close(now)
+		}
+		t.locks.ReleaseExpired(now)
 		granted = appendWoken(granted, t.locks.TakeWoken())
 	}
 	t.mutex.Unlock()
 	runAll(granted)
 }
 
-// adoptLocksLocked makes home the view that the lock table serves. No token stays valid, so whatever the table keeps or
-// receives only makes others wait until its coordinators have validated their reads.
+// adoptLocksLocked makes home the view that the lock table serves, with the stored owners or none.
 func (a *attempt) adoptLocksLocked(home *view) error {
-	t, previous := a.tenant, a.tenant.lockView
-	t.lockView = home
-	if t.locks != nil {
-		if previous.leader.getAppliedVersion() != home.leader.startVersion {
-			// Another node has led the range meanwhile, and has received the commits that end these locks.
-			t.locks.Close(a.now)
-		} else {
-			t.predecessors = t.listPredecessorsWith(previous.leader, home.leader.startVersion)
-		}
-		t.locks.Adopt(home.leader.nonce)
-		a.granted = appendWoken(appendWoken(a.granted, t.locks.TakeWoken()), t.locks.ListWaiters())
-	}
-	if !t.locks.IsEmpty() || home.header == nil || a.now-home.leader.startedAt > storedLocksLifetime {
-		return nil
-	}
-	startVersion := home.leader.startVersion
-	// A table that was stored before the database's creation belongs to a deleted one of the same name.
-	earliestVersion := max(home.header.Incarnation, startVersion-min(startVersion, kv.Version(storedLocksLifetime.Microseconds())))
-	stored, err := mvcc.LoadLocks(a.server.config.Engine, t.prefix, earliestVersion, startVersion)
-	if stored == nil {
+	stored, err := home.loadLocksLocked(a.now)
+	if err != nil {
 		return err
 	}
-	var decoded message.Response
-	if err := decoded.Decode(stored); err != nil {
-		return err
+	a.view, a.tenant.lockView = home, home
+	if stored.LockStatistics != nil {
+		a.getLocksLocked().ImportStatistics(stored.LockStatistics)
 	}
-	a.view, t.predecessors, t.hasStoredLocks = home, decoded.Details.Predecessors, true
-	a.getLocksLocked().Import(decoded.Details.LockOwners, a.now)
+	if a.tenant.locks != nil {
+		a.tenant.locks.Import(stored.LockOwners, home.leader.startedAt, a.now)
+		a.finishLockWorkLocked(0)
+	}
+	home.deleteStoredLocksLocked(a.now)
 	return nil
+}
+
+// loadLocksLocked returns the stored lock table, or an empty one.
+func (v *view) loadLocksLocked(now time.Duration) (message.Details, error) {
+	if v.header == nil || now-v.leader.startedAt > storedLocksLifetime+time.Millisecond {
+		return message.Details{}, nil
+	}
+	startVersion := v.leader.startVersion
+	// A table that was stored before the database's creation belongs to a deleted one of the same name.
+	earliestVersion := max(v.header.Incarnation, startVersion-min(startVersion, kv.Version(storedLocksLifetime.Microseconds())))
+	encoded, version, err := mvcc.LoadLocks(v.leader.server.config.Engine, v.tenant.prefix, earliestVersion, startVersion)
+	if encoded == nil {
+		return message.Details{}, err
+	}
+	var stored message.Response
+	if err := stored.Decode(encoded); err != nil {
+		return message.Details{}, err
+	}
+	v.locksStoredAt = version
+	return *stored.Details, nil
+}
+
+// deleteStoredLocksLocked does nothing during a handover.
+func (v *view) deleteStoredLocksLocked(now time.Duration) {
+	storedAt := v.locksStoredAt
+	if storedAt == 0 || storedAt == v.locksDeletedAt || v.leader.isHandingOver(now) {
+		return
+	}
+	var writer mvcc.Writer
+	writer.DeleteLocks(v.tenant.prefix, storedAt)
+	v.locksDeletedAt = storedAt
+	v.leader.mutex.Lock()
+	defer v.leader.mutex.Unlock()
+	v.leader.proposeLocked(&replica.Command{Batch: writer.CopyBatch()}, 0, func(outcome replica.Outcome) {
+		v.tenant.mutex.Lock()
+		defer v.tenant.mutex.Unlock()
+		if outcome == replica.Applied && v.locksStoredAt == storedAt {
+			v.locksStoredAt = 0
+		}
+	})
+}
+
+func (l *leader) isHandingOver(now time.Duration) bool {
+	return l.handoverCount.Load() > 0 && now < time.Duration(l.locksFrozenUntil.Load())
+}
+
+// areLocksFrozenLocked reports whether another leadership may continue with the stored lock table, or with an empty one.
+func (v *view) areLocksFrozenLocked(now time.Duration) bool {
+	return v.locksStoredAt != 0 || v.leader.isHandingOver(now)
+}
+
+// waitForHandoverLocked evaluates the operation again when the lock table may no longer be frozen.
+func (a *attempt) waitForHandoverLocked() error {
+	a.view.deleteStoredLocksLocked(a.now)
+	a.server.config.Clock.AfterFunc(frozenLocksDelay, a.run)
+	return errHandedOver
+}
+
+// HandOver runs an operation that ends the leaderships of ranges: a transfer, a split or a merge. It first stores their
+// state, and keeps their lock tables unchanged until it passes the operation's result to done.
+func (s *Server) HandOver(rangeIDs []kv.RangeID, start func(done func(error)), done func(error)) {
+	if len(rangeIDs) == 0 {
+		start(done)
+		return
+	}
+	rangeLeader := s.findLeaderByID(rangeIDs[0])
+	if rangeLeader == nil {
+		s.HandOver(rangeIDs[1:], start, done)
+		return
+	}
+	unfreeze, _ := s.StoreLocks(rangeLeader.rangeID)
+	finish := func(err error) {
+		unfreeze()
+		done(err)
+	}
+	for _, active := range s.listTenants() {
+		if rangeLeader.span.Contains(active.prefix) {
+			active.storeUsage(s.config.Clock.Now(), func(replica.Outcome) {})
+		}
+	}
+	// Commands are applied in order, so an empty one marks the end.
+	var empty mvcc.Writer
+	rangeLeader.mutex.Lock()
+	defer rangeLeader.mutex.Unlock()
+	rangeLeader.proposeLocked(&replica.Command{Batch: empty.CopyBatch()}, 0, func(replica.Outcome) {
+		if rangeLeader.isStopped.Load() {
+			finish(replica.ErrRangeBusy) // The state of the next leadership is not stored.
+		} else {
+			s.HandOver(rangeIDs[1:], start, finish)
+		}
+	})
 }
 
 // StoreLocks implements replica.LockHolder.
@@ -103,7 +184,7 @@ func (s *Server) StoreLocks(rangeID kv.RangeID) (unfreeze func(), isProposed boo
 	if rangeLeader == nil {
 		return func() {}, false
 	}
-	rangeLeader.locksFrozenUntil.Store(int64(s.config.Clock.Now() + maxFreezeDuration))
+	rangeLeader.locksFrozenUntil.Store(int64(s.config.Clock.Now() + storedLocksLifetime))
 	rangeLeader.handoverCount.Add(1)
 	for _, active := range s.listTenants() {
 		if rangeLeader.span.Contains(active.prefix) {
@@ -117,29 +198,27 @@ func (s *Server) StoreLocks(rangeID kv.RangeID) (unfreeze func(), isProposed boo
 func (t *tenant) storeLocks(rangeLeader *leader) (isProposed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.locks.IsEmpty() && (t.locks == nil || !t.hasStoredLocks) || t.lockView.leader != rangeLeader {
+	home, now := t.lockView, rangeLeader.server.config.Clock.Now()
+	if !t.locks.IsWorthStoring() || home.leader != rangeLeader {
 		return false
 	}
 	// A proposed decision precedes the table in the log, and nothing would release its locks afterwards.
 	isDecided := map[uint64]bool{}
-	for _, commit := range t.lockView.registrations {
-		if decision := t.lockView.proposalsByCommit[commit.id]; decision != nil && commit.isDeciding {
+	for _, commit := range home.registrations {
+		if decision := home.proposalsByCommit[commit.id]; decision != nil && commit.isDeciding {
 			isDecided[decision.op.request.TxnID] = true
 		}
 	}
-	owners := slices.DeleteFunc(t.locks.Export(math.MaxInt), func(owner message.LockOwner) bool { return isDecided[owner.TxnID] })
-	stored := message.Response{Details: &message.Details{LockOwners: owners}}
-	if len(stored.Append(nil)) > maxStoredLocksSize {
-		return false
+	owners := slices.DeleteFunc(t.locks.Export(now), func(owner message.LockOwner) bool { return isDecided[owner.TxnID] })
+	var writer mvcc.Writer
+	if home.locksStoredAt != 0 {
+		writer.DeleteLocks(t.prefix, home.locksStoredAt)
 	}
 	rangeLeader.mutex.Lock()
 	defer rangeLeader.mutex.Unlock()
-	var writer mvcc.Writer
-	writer.Reset(nil)
-	version := rangeLeader.issueVersionLocked()
-	t.hasStoredLocks = !t.locks.IsEmpty()
-	stored.Details.Predecessors = t.listPredecessorsWith(rangeLeader, version)
-	writer.SetLocks(t.prefix, version, stored.Append(nil))
-	rangeLeader.proposeLocked(&replica.Command{Batch: writer.CopyBatch()}, version, func(replica.Outcome) {})
+	home.locksStoredAt = rangeLeader.issueVersionLocked()
+	stored := message.Response{Details: &message.Details{LockOwners: owners, LockStatistics: t.locks.ExportStatistics()}}
+	writer.SetLocks(t.prefix, home.locksStoredAt, stored.Append(nil))
+	rangeLeader.proposeLocked(&replica.Command{Batch: writer.CopyBatch()}, home.locksStoredAt, func(replica.Outcome) {})
 	return true
 }

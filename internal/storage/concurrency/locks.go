@@ -33,7 +33,7 @@ type lockWaiter struct {
 // getLocksLocked returns the database's lock table, which it creates if necessary.
 func (a *attempt) getLocksLocked() *locktable.Table {
 	if a.tenant.locks == nil {
-		a.tenant.locks = locktable.New(a.view.leader.nonce, &a.server.lockSize)
+		a.tenant.locks = locktable.New(a.server.config.Random(), &a.server.lockSize)
 	}
 	return a.tenant.locks
 }
@@ -41,12 +41,21 @@ func (a *attempt) getLocksLocked() *locktable.Table {
 // enterLocksLocked applies the parts of the request's locker that precede any acquisition.
 func (a *attempt) enterLocksLocked() error {
 	locker, owner := a.request.Locker, a.tenant.locks.Find(a.request.TxnID)
-	switch {
-	case !a.isHome || locker == nil && owner == nil:
+	if !a.isHome || locker == nil && owner == nil {
 		return nil
-	case a.areLocksFrozen() && a.request.GetType() != message.TypeHeartbeat:
-		a.server.config.Clock.AfterFunc(frozenLocksDelay, a.run)
-		return errHandedOver
+	}
+	if heartbeat, isHeartbeat := a.request.Body.(*message.Heartbeat); isHeartbeat && owner != nil {
+		// During a handover, this table or the next one needs the heartbeat.
+		owner.ExtendLease(heartbeat.IsBusy, a.now)
+		a.tenant.locks.MarkUnused(owner, heartbeat.UnusedKeys)
+	}
+	if a.view.areLocksFrozenLocked(a.now) {
+		return a.waitForHandoverLocked()
+	}
+	if a.lockOwner != owner && a.lockToken == owner.GetToken() {
+		a.lockOwner = nil // The operation has waited through a handover on this node.
+	}
+	switch {
 	case owner != nil && owner.IsTerminated() && a.request.GetType() != message.TypeUnlock:
 		return message.StatusTerminated
 	case locker == nil || a.lockOwner != nil || a.isDeclined:
@@ -56,16 +65,11 @@ func (a *attempt) enterLocksLocked() error {
 	case locker.Token != 0 && owner == nil && locker.IsOptional:
 		a.isDeclined = true
 		return nil
-	case locker.Token != 0 && (owner == nil || a.tenant.locks.GetToken(owner) != locker.Token):
+	case locker.Token != 0 && locker.Token != owner.GetToken():
 		return message.StatusLocksLost
 	}
 	a.becomeOwnerLocked(locker)
 	return nil
-}
-
-// areLocksFrozen reports whether the table may have been stored for the next leadership.
-func (a *attempt) areLocksFrozen() bool {
-	return a.view.leader.handoverCount.Load() > 0 && a.now < time.Duration(a.view.leader.locksFrozenUntil.Load())
 }
 
 func (a *attempt) becomeOwnerLocked(locker *message.Locker) {
@@ -76,20 +80,19 @@ func (a *attempt) becomeOwnerLocked(locker *message.Locker) {
 		waiter = new(lockWaiter)
 		owner.Waiter = waiter
 	}
-	a.lockOwner, a.lockToken, waiter.current, a.granted = owner, table.GetToken(owner), a.operation, waiter.queue.drainInto(a.granted)
+	a.lockOwner, a.lockToken, waiter.current, a.granted = owner, owner.GetToken(), a.operation, waiter.queue.drainInto(a.granted)
 	table.RollBack(owner, locker, a.now)
 	a.finishLockWorkLocked(0)
 }
 
 // checkOwnerLocked verifies that the operation still speaks for its lock owner, under the same token.
 func (a *attempt) checkOwnerLocked() error {
-	table := a.tenant.locks
-	switch owner := table.Find(a.request.TxnID); {
+	switch owner := a.tenant.locks.Find(a.request.TxnID); {
 	case a.tenant.lockView != a.view:
 		return errNotLeader
-	case a.areLocksFrozen():
+	case a.view.areLocksFrozenLocked(a.now):
 		return errRepeat
-	case owner == a.lockOwner && owner.Waiter.(*lockWaiter).current == a.operation && table.GetToken(owner) == a.lockToken:
+	case owner == a.lockOwner && owner.Waiter.(*lockWaiter).current == a.operation:
 		return nil
 	case owner == nil && a.request.Locker != nil && a.request.Locker.IsOptional:
 		a.isDeclined = true
@@ -252,6 +255,9 @@ func (a *attempt) tryAcquireLocked(lock message.Lock) bool {
 // checkCommitLocksLocked lets a one-phase commit be proposed only while no other transaction's lock conflicts with it.
 // It follows loadRecords.
 func (a *attempt) checkCommitLocksLocked(commit *message.Commit) error {
+	if a.view.locksStoredAt != 0 {
+		return a.waitForHandoverLocked()
+	}
 	table := a.tenant.locks
 	if a.lockOwner != nil {
 		if err := a.checkOwnerLocked(); err != nil {
@@ -299,28 +305,31 @@ func (t *tenant) releaseCommittedLocked(txnID uint64, now time.Duration, granted
 
 func (a *attempt) unlock(*message.Unlock) error {
 	return a.withLock(func() error {
+		if a.view.locksStoredAt != 0 {
+			return a.waitForHandoverLocked()
+		}
 		a.getLocksLocked().Finish(a.request.TxnID, a.now)
 		a.finishLockWorkLocked(0)
 		return nil
 	})
 }
 
-// releaseLocks follows a commit that has ended without a proposal. Its transaction may request locks again.
-func (a *attempt) releaseLocks() {
-	a.tenant.mutex.Lock()
-	defer a.tenant.mutex.Unlock()
-	if owner := a.tenant.locks.Find(a.request.TxnID); owner != nil {
-		a.tenant.locks.Release(owner, a.now)
-		a.finishLockWorkLocked(0)
+// releaseLocksLocked follows a commit that has ended without a proposal. Its transaction may request locks again.
+func (a *attempt) releaseLocksLocked() error {
+	owner := a.tenant.locks.Find(a.request.TxnID)
+	if owner == nil {
+		return nil
+	} else if a.view.locksStoredAt != 0 {
+		return a.waitForHandoverLocked()
 	}
+	a.tenant.locks.Release(owner, a.now)
+	a.finishLockWorkLocked(0)
+	return nil
 }
 
-func (a *attempt) extendLeases(body *message.Heartbeat) error {
+// extendLeases follows enterLocksLocked, which extends the lease of the locks.
+func (a *attempt) extendLeases(*message.Heartbeat) error {
 	return a.withLock(func() error {
-		if owner := a.tenant.locks.Find(a.request.TxnID); owner != nil {
-			owner.ExtendLease(body.IsBusy, a.now)
-			a.tenant.locks.MarkUnused(owner, body.UnusedKeys)
-		}
 		if own := a.view.findRegistrationLocked(a.request.CommitID); own != nil {
 			own.expiresAt = a.now + own.leaseDuration
 		}
@@ -330,14 +339,9 @@ func (a *attempt) extendLeases(body *message.Heartbeat) error {
 
 func (a *attempt) listLocks(*message.ListLocks) error {
 	return a.withLock(func() error {
-		owners := a.getLocksLocked().Export(maxListedLockCount)
+		owners := a.getLocksLocked().ListLocks(maxListedLockCount)
 		for index := range owners {
-			for _, locks := range [...][]message.Lock{owners[index].Locker.Locks, owners[index].Awaited} {
-				for position, lock := range locks {
-					locks[position] = message.Lock{Span: lock.Span, Mode: lock.Mode}
-				}
-				a.finishLockWorkLocked(len(locks))
-			}
+			a.finishLockWorkLocked(len(owners[index].Locker.Locks) + len(owners[index].Awaited))
 		}
 		a.getDetails().LockOwners = owners
 		return nil

@@ -40,6 +40,7 @@ import (
 //	change-leader       Rejects the held proposals, and starts new leaderships.
 //	restart             Is change-leader that also discards the server's memory.
 //	store-locks         Prepares the transfer of home's leadership.
+//	fail-handover       Ends that transfer without a new leadership.
 //	split KEY           Starts a range at KEY.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -69,6 +70,8 @@ type script struct {
 
 	proposals []heldProposal
 	isHolding bool
+	// endHandover ends the operation of the last store-locks.
+	endHandover func(error)
 	// onEngineRead, if set, is called once from within the next read of the engine.
 	onEngineRead atomic.Pointer[func()]
 	// counter numbers commits and stands in for random numbers.
@@ -147,7 +150,9 @@ func (s *script) runCommand(command string, arguments []datadriven.CmdArg, input
 	case "change-leader", "restart":
 		s.replaceLeaderships(command == "restart", nil)
 	case "store-locks":
-		s.server.HandOver([]kv.RangeID{s.ranges[0].descriptor.RangeID}, func(func(error)) {}, nil)
+		s.server.HandOver([]kv.RangeID{s.ranges[0].descriptor.RangeID}, func(done func(error)) { s.endHandover = done }, func(error) {})
+	case "fail-handover":
+		s.endHandover(replica.ErrReplicaBehind)
 	case "split":
 		s.replaceLeaderships(false, append(scriptDataPrefix, parseKey(arguments[0].Key)...))
 	default:

@@ -75,6 +75,8 @@ func (s *script) parseValue(target reflect.Value, text string) {
 	case *message.CommitID:
 		s.commitIDs[text] = cmp.Or(s.commitIDs[text], message.CommitID{0, s.incrementCounter()})
 		*pointer = s.commitIDs[text]
+	case *kv.DelegationID:
+		s.parseInto((*message.CommitID)(pointer), text)
 	case *time.Duration:
 		*pointer, err = time.ParseDuration(text)
 	case *admission.Cost:

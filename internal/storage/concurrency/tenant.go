@@ -9,7 +9,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/locktable"
 )
 
@@ -38,12 +37,8 @@ type tenant struct {
 	reservedSizes map[uint64]int64
 
 	// locks is nil until a transaction needs it. It serves only lockView, the latest view of the home range.
-	locks    *locktable.Table
-	lockView *view
-	// hasStoredLocks is set if the stored lock table may have owners, so that even an empty table must replace it.
-	hasStoredLocks bool
-	// predecessors are the last leaderships of home that ended as planned.
-	predecessors        []message.LeadershipEnd
+	locks               *locktable.Table
+	lockView            *view
 	isLockTickScheduled bool
 
 	sequences map[uint32]*sequenceCache
@@ -85,7 +80,10 @@ func (s *Server) evictTenant(candidate *tenant, isEvictableLocked func() bool) {
 	}
 	candidate.mutex.Lock()
 	defer candidate.mutex.Unlock()
-	if isEvictableLocked() {
+	if home := candidate.lockView; home != nil && home.locksStoredAt != 0 && !home.leader.isStopped.Load() {
+		// A new view of the same leadership might not look for the stored lock table.
+		home.deleteStoredLocksLocked(s.config.Clock.Now())
+	} else if isEvictableLocked() {
 		delete(s.tenants, string(candidate.prefix))
 	}
 }

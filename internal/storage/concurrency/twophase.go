@@ -278,10 +278,9 @@ func (a *attempt) decide(decide *message.Decide) error {
 		return current.tenant.releaseCommittedLocked(request.TxnID, current.leader.server.config.Clock.Now(), granted)
 	}}
 	pending.checkLocked = func() error {
-		// A table that was stored since admission has this commit's locks, and no later leader would release them.
-		if a.areLocksFrozen() && a.tenant.locks.Find(request.TxnID) != nil {
+		if current.locksStoredAt != 0 {
 			own.isDeciding = false
-			return errRepeat
+			return a.waitForHandoverLocked()
 		}
 		return nil
 	}

@@ -156,41 +156,6 @@ func (s *Server) listTenants() []*tenant {
 	return tenants
 }
 
-// HandOver runs an operation that ends the leaderships of ranges: a transfer, a split or a merge. It first stores their
-// state, and keeps their lock tables unchanged until it passes the operation's result to done.
-func (s *Server) HandOver(rangeIDs []kv.RangeID, start func(done func(error)), done func(error)) {
-	if len(rangeIDs) == 0 {
-		start(done)
-		return
-	}
-	rangeLeader := s.findLeaderByID(rangeIDs[0])
-	if rangeLeader == nil {
-		s.HandOver(rangeIDs[1:], start, done)
-		return
-	}
-	unfreeze, _ := s.StoreLocks(rangeLeader.rangeID)
-	finish := func(err error) {
-		unfreeze()
-		done(err)
-	}
-	for _, active := range s.listTenants() {
-		if rangeLeader.span.Contains(active.prefix) {
-			active.storeUsage(s.config.Clock.Now(), func(replica.Outcome) {})
-		}
-	}
-	// Commands are applied in order, so an empty one marks the end.
-	var empty mvcc.Writer
-	rangeLeader.mutex.Lock()
-	defer rangeLeader.mutex.Unlock()
-	rangeLeader.proposeLocked(&replica.Command{Batch: empty.CopyBatch()}, 0, func(replica.Outcome) {
-		if rangeLeader.isStopped.Load() {
-			finish(replica.ErrRangeBusy) // The state of the next leadership is not stored.
-		} else {
-			s.HandOver(rangeIDs[1:], start, finish)
-		}
-	})
-}
-
 // tenantsPerTurn is the number of databases that maintenance handles in one scheduler slot.
 const tenantsPerTurn = 64
 

@@ -69,6 +69,9 @@ type view struct {
 	resolutionWaiters waitQueue
 	// registrations are the undecided two-phase commits.
 	registrations []*registration
+	// locksStoredAt is the version of the stored lock table, or zero once its deletion is applied. locksDeletedAt equals
+	// it once that deletion is proposed.
+	locksStoredAt, locksDeletedAt kv.Version
 }
 
 func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, error) {

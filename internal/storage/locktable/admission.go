@@ -9,7 +9,8 @@ import (
 )
 
 // Two blocks that each change what the other's client has seen cannot both commit, and locks find that out too late.
-// So blocks run one at a time, under the admission lock, until their class has shown that it has no such pairs.
+// So blocks run one at a time, under the admission lock, until their class has shown that it has no such pairs. Two classes
+// share that lock if neither has written an index that the other has used.
 
 // admissionSpan is a key that no row has.
 var admissionSpan = keys.Span{Start: keys.RelativeSpan.End}
@@ -19,7 +20,31 @@ const (
 	recentBlockCount = 32
 	// maxComparedLockCount bounds the reads, and the writes, of one block in that comparison.
 	maxComparedLockCount = 32
+	// minFootprintBlockCount is the number of blocks from which a class's footprint counts as known.
+	minFootprintBlockCount = 2
 )
+
+// addToFootprint leaves out the catalog, which every block reads.
+func addToFootprint(footprint *message.Footprint, held *lock) {
+	if held.Mode == message.ModeAdmission || held.Span.IsWithin(systemIndexSpan) {
+		return
+	}
+	indexes := message.MakeIndexSet(held.Span)
+	footprint.Used |= indexes
+	if held.Mode >= message.ModeRow {
+		footprint.Written |= indexes
+	}
+}
+
+var systemIndexSpan = keys.Span{Start: keys.RelativeSpan.Start, End: keys.MakeIndexSpan(keys.FirstUserIndexID).Start}
+
+// predictFootprint returns the indexes that the next block of a class is expected to use.
+func (s *statistics) predictFootprint(class uint32) message.Footprint {
+	if found := s.get(class); found.BlockCount >= minFootprintBlockCount {
+		return found.Footprint
+	}
+	return message.Footprint{Used: ^message.IndexSet(0), Written: ^message.IndexSet(0)}
+}
 
 // admit precedes an owner's first lock.
 func (t *Table) admit(owner *Owner, now time.Duration) Outcome {
@@ -40,6 +65,7 @@ func (t *Table) admit(owner *Owner, now time.Duration) Outcome {
 		owner.isAdmitted = true
 		return Granted
 	}
+	owner.footprint = t.statistics.predictFootprint(class)
 	outcome := t.submit(owner, []*lock{{Lock: message.Lock{Span: admissionSpan, Mode: message.ModeAdmission}, owner: owner}}, false, now)
 	owner.hasQueued = outcome == Waiting
 	return outcome

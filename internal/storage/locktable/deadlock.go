@@ -132,7 +132,7 @@ const (
 // takesUpdateMode reports whether a read of owner locks in message.ModeUpdate.
 func (t *Table) takesUpdateMode(owner *Owner, read *message.Lock) bool {
 	return owner.demotion != demotesAll && t.statistics.predictsWrite(read) &&
-		(owner.demotion == demotesNone || t.statistics.getRead(read).precedesWrite.isConfirmed)
+		(owner.demotion == demotesNone || t.statistics.getRead(read).PrecedesWrite.IsConfirmed)
 }
 
 // reviseUpdateLocks makes those of the owner's locks shared for which takesUpdateMode no longer holds.

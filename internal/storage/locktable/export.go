@@ -1,11 +1,13 @@
 package locktable
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -13,12 +15,12 @@ func (t *Table) listOwners() []*Owner {
 	return slices.SortedFunc(maps.Values(t.owners), func(left, right *Owner) int { return cmp.Compare(left.arrival, right.arrival) })
 }
 
-// Export returns the owners that hold or await locks, with at most maxLockCount of each kind. The result aliases the
-// table's immutable bytes.
-func (t *Table) Export(maxLockCount int) (exported []message.LockOwner) {
+// ListLocks returns the owners that hold or await locks, with the spans and modes of at most maxLockCount of each kind.
+// The result aliases the table's immutable bytes.
+func (t *Table) ListLocks(maxLockCount int) (listed []message.LockOwner) {
 	copyLocks := func(locks []*lock) (copied []message.Lock) {
 		for _, source := range locks[:min(len(locks), maxLockCount)] {
-			copied = append(copied, source.Lock)
+			copied = append(copied, message.Lock{Span: source.Span, Mode: source.Mode})
 		}
 		return copied
 	}
@@ -33,50 +35,93 @@ func (t *Table) Export(maxLockCount int) (exported []message.LockOwner) {
 			}
 		}
 		if owner.size > 0 {
-			exported = append(exported, entry)
+			listed = append(listed, entry)
 		}
+	}
+	return listed
+}
+
+// Export returns the owners with their granted locks, for Import. The result aliases the table's immutable bytes.
+func (t *Table) Export(now time.Duration) (exported []message.LockOwner) {
+	for _, owner := range t.listOwners() {
+		entry := message.LockOwner{
+			TxnID: owner.txnID, Locker: owner.locker, RemainingLease: owner.expiresAt - now, IdleTime: now - owner.busyAt,
+			IsTerminated: owner.isTerminated,
+		}
+		entry.Locker.Token, entry.Locker.Writes, entry.Locker.SkipsAdmission = owner.token, owner.hasWrites, owner.isAdmitted
+		for index, held := range owner.locks {
+			copied := held.Lock
+			if index > 0 && held.predicate != nil && held.predicate == owner.locks[index-1].predicate {
+				copied.Predicate, copied.RepeatsPredicate = nil, true
+			}
+			entry.Locker.Locks = append(entry.Locker.Locks, copied)
+		}
+		for _, reader := range owner.yieldedTo {
+			if !reader.isEnded {
+				entry.YieldedTo = append(entry.YieldedTo, reader.txnID)
+			}
+		}
+		exported = append(exported, entry)
 	}
 	return exported
 }
 
-// Import grants the locks that another table has exported, as far as they are compatible. Its tokens stay invalid, so
-// nothing relies on the result being complete.
-func (t *Table) Import(owners []message.LockOwner, now time.Duration) {
-	// Reads come first: a write lock that a reader has passed conflicts with it, and protects no result.
-	for _, isRead := range [...]bool{true, false} {
-		for index := range owners {
-			owner := t.Enter(owners[index].TxnID, &owners[index].Locker, now)
-			for _, imported := range owners[index].Locker.Locks {
-				if isRead == (imported.Mode.IsRead() || imported.Mode == message.ModeExists) {
-					t.TryAcquire(owner, imported, now)
-				}
-			}
-			for _, held := range owner.locks {
-				if held.isPatch() {
-					t.statistics.contention.add(held.Span.Start, minRowWaitCount)
-				}
+// Import replaces all owners by a result of Export, whose tokens stay valid. The time between the export and resumedAt
+// counts toward no timeout.
+func (t *Table) Import(owners []message.LockOwner, resumedAt, now time.Duration) {
+	t.Close(now)
+	for index := range owners {
+		entry := &owners[index]
+		owner := t.Enter(entry.TxnID, &entry.Locker, now)
+		owner.token, owner.isTerminated = entry.Locker.Token, entry.IsTerminated
+		owner.expiresAt, owner.busyAt = resumedAt+entry.RemainingLease, resumedAt-entry.IdleTime
+		owner.footprint, owner.admittedAt = t.statistics.predictFootprint(entry.Locker.Class), now
+		t.importLocks(owner, entry.Locker.Locks)
+	}
+	for index := range owners {
+		writer := t.owners[owners[index].TxnID]
+		for _, readerID := range owners[index].YieldedTo {
+			if reader := t.owners[readerID]; reader != nil {
+				writer.yieldedTo = append(writer.yieldedTo, reader)
 			}
 		}
 	}
-	t.exemptConcurrentClasses(owners)
-	t.woken = nil
 }
 
-// exemptConcurrentClasses spares a busy database the queue in which its blocks would prove again that they are safe.
-func (t *Table) exemptConcurrentClasses(owners []message.LockOwner) {
-	const minConcurrentCount = 4
-	isAdmission := func(listed message.Lock) bool { return listed.Mode == message.ModeAdmission }
-	ownerCounts := map[uint32]int{}
-	for index := range owners {
-		if owner := &owners[index]; slices.ContainsFunc(owner.Locker.Locks, isAdmission) || slices.ContainsFunc(owner.Awaited, isAdmission) {
-			ownerCounts[owner.Locker.Class] -= len(owners)
-		} else if !owner.Locker.SkipsAdmission {
-			ownerCounts[owner.Locker.Class]++
+func (t *Table) importLocks(owner *Owner, locks []message.Lock) {
+	var predicate *fields.Predicate
+	for _, imported := range locks {
+		if !imported.RepeatsPredicate {
+			predicate = fields.LoadPredicate(bytes.Clone(imported.Predicate))
 		}
+		held := &lock{Lock: imported, owner: owner, predicate: predicate, isGranted: true}
+		held.Predicate, held.RepeatsPredicate = predicate.GetEncoding(), false
+		t.add(held, predicateOverhead*len(imported.Predicate))
+		owner.locks, owner.hasPatches = append(owner.locks, held), owner.hasPatches || held.isPatch()
 	}
-	for class, ownerCount := range ownerCounts {
-		if ownerCount >= minConcurrentCount {
-			t.statistics.get(class).safeCount = minSafeCount
-		}
+}
+
+// ExportStatistics returns what the table has learned, apart from the older generation of shapes.
+func (t *Table) ExportStatistics() *message.LockStatistics {
+	exported := &message.LockStatistics{BlockCount: t.statistics.blockCount, ReadIndexes: t.statistics.readIndexes, ContendedIndexes: t.GetContendedIndexes()}
+	for _, id := range slices.Sorted(maps.Keys(t.statistics.shapes)) {
+		exported.Shapes = append(exported.Shapes, t.statistics.shapes[id].ShapeStatistics)
 	}
+	return exported
+}
+
+// ImportStatistics applies a result of ExportStatistics.
+func (t *Table) ImportStatistics(imported *message.LockStatistics) {
+	t.statistics.blockCount, t.statistics.readIndexes = imported.BlockCount, imported.ReadIndexes
+	for remaining := imported.ContendedIndexes; remaining != 0; remaining &= remaining - 1 {
+		t.statistics.contention.add(remaining&-remaining, minRowWaitCount)
+	}
+	for _, learned := range imported.Shapes {
+		t.statistics.get(learned.ID).ShapeStatistics = learned
+	}
+}
+
+// IsWorthStoring reports whether the table has a lock, or statistics of many blocks. The table may be nil.
+func (t *Table) IsWorthStoring() bool {
+	return t != nil && (t.size > 0 || t.statistics.blockCount >= minObservedBlockCount)
 }

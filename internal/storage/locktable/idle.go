@@ -18,6 +18,8 @@ const (
 	readerTimeout = 160 * time.Millisecond
 	// admissionTimeout is that time for the admission lock, which any owner loses.
 	admissionTimeout = 200 * time.Millisecond
+	// maxAdmissionDuration is the time after which even an active owner loses it.
+	maxAdmissionDuration = time.Second
 	// optionalWaitTimeout is the wait after which an owner that has only read continues without locks.
 	optionalWaitTimeout = time.Second
 	// IdleWaitTimeout is how long a serialization conflict makes a request wait for a holder whose client sends nothing.
@@ -50,7 +52,7 @@ func (t *Table) Tick(now time.Duration) {
 func (t *Table) getOptionalWaitTimeout(waiter *Owner, now time.Duration) time.Duration {
 	blocker := waiter.request.blocker
 	isBlockerIdle := blocker != nil && now-blocker.busyAt >= optionalWaitTimeout
-	if !isBlockerIdle && t.statistics.get(waiter.locker.Class).writes.isConfirmed {
+	if !isBlockerIdle && t.statistics.get(waiter.locker.Class).Writes.IsConfirmed {
 		return IdleWaitTimeout
 	}
 	return optionalWaitTimeout
@@ -75,6 +77,8 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 	case holder.expiresAt <= now:
 		t.end(holder)
 		return true
+	case waiter.request.isAdmission() && now-holder.admittedAt >= maxAdmissionDuration:
+		return t.forfeitAdmission(holder)
 	case now-holder.activeAt < readerTimeout, now-holder.activeAt < admissionTimeout && waiter.request.isAdmission():
 		return false
 	case holder.request != nil:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/invariants"
+	"github.com/baltra/baltradb/internal/kv/message"
 )
 
 // checkInvariants verifies that no deadlock remains, that granted locks are compatible, and that sizes add up.
@@ -15,7 +16,7 @@ func (t *Table) checkInvariants() {
 		for _, held := range owner.locks {
 			t.visitOverlapping(held.Span, func(other *lock) bool {
 				hasYielded := slices.Contains(owner.yieldedTo, other.owner) || slices.Contains(other.owner.yieldedTo, owner)
-				invariants.Assert(other.owner == owner || !other.isGranted || hasYielded || getConflict(held, other) <= predictedConflict,
+				invariants.Assert(other.owner == owner || !other.isGranted || hasYielded || held.Mode == message.ModeAdmission || getConflict(held, other) <= predictedConflict,
 					"transactions %d and %d hold conflicting locks in modes %v and %v", owner.txnID, other.owner.txnID, held.Mode, other.Mode)
 				return true
 			})

@@ -28,8 +28,7 @@ type contention struct {
 // GetContendedIndexes returns the indexes in which blocks should defer their patches.
 func (t *Table) GetContendedIndexes() message.IndexSet { return t.statistics.contention.indexes }
 
-func (c *contention) add(key []byte, delta int16) {
-	index := message.MakeIndexSet(keys.Span{Start: key})
+func (c *contention) add(index message.IndexSet, delta int16) {
 	count := &c.waitCounts[bits.TrailingZeros64(uint64(index))]
 	if *count = min(max(*count+delta, -revisitPenalty), minRowWaitCount); *count == minRowWaitCount {
 		c.indexes |= index
@@ -40,7 +39,7 @@ func (c *contention) add(key []byte, delta int16) {
 
 func (c *contention) recordWait(waiter *Owner) {
 	if first := waiter.request.locks[0]; waiter.locker.Class != 0 && first.Mode == message.ModeRow && first.Span.IsPoint() && !first.IsVisible {
-		c.add(first.Span.Start, 1)
+		c.add(message.MakeIndexSet(first.Span), 1)
 	}
 }
 
@@ -49,7 +48,7 @@ func (t *Table) releaseRevisitedPatches(owner *Owner, locks []message.Lock, now 
 	for index := 0; owner.hasPatches && index < len(locks); index++ {
 		if requested := &locks[index]; requested.Mode.IsRead() || requested.Mode == message.ModeRow {
 			if released := t.ReleasePatchLocks(owner, requested.Span, now); released != nil {
-				t.statistics.contention.add(released, -revisitPenalty)
+				t.statistics.contention.add(message.MakeIndexSet(keys.Span{Start: released}), -revisitPenalty)
 			}
 		}
 	}

@@ -270,7 +270,7 @@ func (t *Table) grant(owner *Owner, now time.Duration) {
 	for _, added := range granted {
 		switch {
 		case added.Mode == message.ModeAdmission:
-			owner.isAdmitted = true
+			owner.isAdmitted, owner.admittedAt = true, now
 			if !t.statistics.needsAdmission(owner.locker.Class) {
 				t.remove(added)
 				continue

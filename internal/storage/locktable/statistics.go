@@ -44,29 +44,17 @@ func (t *Table) GetUnreadIndexes() message.IndexSet {
 	return ^t.statistics.readIndexes
 }
 
-// shape describes the statements with one text, and the class of blocks that start with them.
 type shape struct {
-	// precedesWrite counts whether the block wrote into what the statement read, and writes whether the class wrote.
-	precedesWrite, writes prediction
-	// safeCount is the number of consecutive queued blocks without an unsafe pair.
-	safeCount, requiredSafeCount int
-	// blindCommitCount counts the commits without a visible read. It is -1 after any other commit, or a failure.
-	blindCommitCount int
-	// countedOwner is the arrival of the last owner that precedesWrite has counted.
+	message.ShapeStatistics
+	// countedOwner is the arrival of the last owner that PrecedesWrite has counted.
 	countedOwner uint64
 }
 
-// prediction holds until remainingCount executions have not confirmed it.
-type prediction struct {
-	remainingCount int
-	isConfirmed    bool
-}
+var confirmedPrediction = message.Prediction{RemainingCount: renewedTrustCount, IsConfirmed: true}
 
-func (p *prediction) confirm() { *p = prediction{remainingCount: renewedTrustCount, isConfirmed: true} }
-
-func (p *prediction) weaken(count int) {
-	if p.remainingCount -= count; p.remainingCount <= 0 {
-		*p = prediction{}
+func weakenPrediction(p *message.Prediction) {
+	if p.RemainingCount--; p.RemainingCount <= 0 {
+		*p = message.Prediction{}
 	}
 }
 
@@ -76,8 +64,8 @@ func (s *statistics) get(id uint32) *shape {
 		return found
 	}
 	if found = s.olderShapes[id]; found == nil {
-		initial := prediction{remainingCount: initialTrustCount}
-		found = &shape{precedesWrite: initial, writes: initial, requiredSafeCount: minSafeCount}
+		initial := message.Prediction{RemainingCount: initialTrustCount}
+		found = &shape{ShapeStatistics: message.ShapeStatistics{ID: id, PrecedesWrite: initial, Writes: initial, RequiredSafeCount: minSafeCount}}
 	}
 	if s.shapes == nil || len(s.shapes) >= maxShapeCount {
 		s.shapes, s.olderShapes = map[uint32]*shape{}, s.shapes
@@ -94,7 +82,7 @@ func (s *statistics) getRead(read *message.Lock) *shape {
 
 // predictsWrite reports whether a read takes message.ModeUpdate. The zero shape is never followed by a write.
 func (s *statistics) predictsWrite(read *message.Lock) bool {
-	return read.Shape != 0 && s.getRead(read).precedesWrite.remainingCount > 0
+	return read.Shape != 0 && s.getRead(read).PrecedesWrite.RemainingCount > 0
 }
 
 // expectsWrite reports whether owner holds or requests a read that has been seen to precede a write.
@@ -103,14 +91,14 @@ func (s *statistics) expectsWrite(owner *Owner) bool {
 }
 
 func (s *statistics) isConfirmed(read *lock) bool {
-	return read.Mode == message.ModeUpdate && s.getRead(&read.Lock).precedesWrite.isConfirmed
+	return read.Mode == message.ModeUpdate && s.getRead(&read.Lock).PrecedesWrite.IsConfirmed
 }
 
-func (s *statistics) isReadOnly(class uint32) bool { return s.get(class).writes.remainingCount == 0 }
+func (s *statistics) isReadOnly(class uint32) bool { return s.get(class).Writes.RemainingCount == 0 }
 
 func (s *statistics) needsAdmission(class uint32) bool {
 	found := s.get(class)
-	return found.writes.remainingCount > 0 && found.safeCount < found.requiredSafeCount && found.blindCommitCount < minBlindCommitCount
+	return found.Writes.RemainingCount > 0 && found.SafeCount < found.RequiredSafeCount && found.BlindCommitCount < minBlindCommitCount
 }
 
 // recordCommit follows a block that has written. One without a visible read is in no unsafe pair, because its replay
@@ -120,11 +108,11 @@ func (s *statistics) recordCommit(owner *Owner) {
 		return held.IsVisible && held.Mode <= message.ModeRow && held.Mode != message.ModeExists
 	}
 	switch class := s.get(owner.locker.Class); {
-	case class.blindCommitCount < 0:
+	case class.BlindCommitCount < 0:
 	case slices.ContainsFunc(owner.locks, isVisibleRead) || !owner.locker.IsReplayable:
-		class.blindCommitCount = -1
+		class.BlindCommitCount = -1
 	default:
-		class.blindCommitCount++
+		class.BlindCommitCount++
 	}
 }
 
@@ -139,8 +127,8 @@ func (s *statistics) recordOverlap(read, write *lock) {
 	// A row lock counts, because the write lock that follows may reach home only with the commit.
 	isWritten := write.Mode == message.ModeRow && read.Span.IsPoint() || write.Mode.IsWrite() && !write.isTentative() && getWriteConflict(read, write) != noConflict
 	if read.Mode.IsRead() && read.Shape != 0 && isWritten {
-		s.getRead(&read.Lock).precedesWrite.confirm()
-		s.getRead(&message.Lock{Span: queryLockSpan, LockOrigin: read.LockOrigin}).precedesWrite.confirm()
+		s.getRead(&read.Lock).PrecedesWrite = confirmedPrediction
+		s.getRead(&message.Lock{Span: queryLockSpan, LockOrigin: read.LockOrigin}).PrecedesWrite = confirmedPrediction
 	}
 }
 
@@ -148,7 +136,7 @@ func (s *statistics) recordOverlap(read, write *lock) {
 func (s *statistics) recordWrite(owner *Owner) {
 	owner.hasWrites = true
 	if owner.locker.Class != 0 {
-		s.get(owner.locker.Class).writes.confirm()
+		s.get(owner.locker.Class).Writes = confirmedPrediction
 	}
 }
 
@@ -158,17 +146,21 @@ func (s *statistics) recordEnd(owner *Owner) {
 	}
 	s.blockCount++
 	class := s.get(owner.locker.Class)
-	class.writes.weaken(1)
+	weakenPrediction(&class.Writes)
 	if owner.hasQueued {
-		class.safeCount++
+		class.SafeCount++
+	}
+	if len(owner.locks) > 0 {
+		class.BlockCount++
 	}
 	for _, held := range owner.locks {
+		addToFootprint(&class.Footprint, held)
 		if held.Mode != message.ModeUpdate {
 			continue
 		}
 		if read := s.getRead(&held.Lock); read.countedOwner != owner.arrival {
 			read.countedOwner = owner.arrival
-			read.precedesWrite.weaken(1)
+			weakenPrediction(&read.PrecedesWrite)
 		}
 	}
 }
@@ -176,34 +168,34 @@ func (s *statistics) recordEnd(owner *Owner) {
 // recordIdleReader drops the unconfirmed predictions about a block that idled after reading, so that the next such
 // blocks do not each wait for readerTimeout.
 func (s *statistics) recordIdleReader(owner *Owner) {
-	drop := func(unconfirmed *prediction) {
-		if !unconfirmed.isConfirmed {
-			*unconfirmed = prediction{}
+	drop := func(unconfirmed *message.Prediction) {
+		if !unconfirmed.IsConfirmed {
+			*unconfirmed = message.Prediction{}
 		}
 	}
 	s.recordIdleWriter(owner)
-	drop(&s.get(owner.locker.Class).writes)
+	drop(&s.get(owner.locker.Class).Writes)
 	for _, held := range owner.locks {
 		if held.Mode == message.ModeUpdate {
-			drop(&s.getRead(&held.Lock).precedesWrite)
+			drop(&s.getRead(&held.Lock).PrecedesWrite)
 		}
 	}
 }
 
 func (s *statistics) recordIdleWriter(owner *Owner) {
-	s.get(owner.locker.Class).safeCount += idleSafeCount
+	s.get(owner.locker.Class).SafeCount += idleSafeCount
 }
 
 // recordUnsafePair precedes the recordEnd that counts the same block.
 func (s *statistics) recordUnsafePair(class uint32) {
 	unsafe := s.get(class)
-	unsafe.safeCount, unsafe.requiredSafeCount = -1, max(unsafe.requiredSafeCount, renewedSafeCount)
+	unsafe.SafeCount, unsafe.RequiredSafeCount = -1, max(unsafe.RequiredSafeCount, renewedSafeCount)
 }
 
 func (s *statistics) recordFailure(class uint32) {
 	failed := s.get(class)
-	if failed.safeCount >= failed.requiredSafeCount {
-		failed.requiredSafeCount = min(failurePenalty*failed.requiredSafeCount, maxSafeCount)
+	if failed.SafeCount >= failed.RequiredSafeCount {
+		failed.RequiredSafeCount = min(failurePenalty*failed.RequiredSafeCount, maxSafeCount)
 	}
-	failed.safeCount, failed.blindCommitCount = 0, -1
+	failed.SafeCount, failed.BlindCommitCount = 0, -1
 }

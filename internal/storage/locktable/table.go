@@ -52,7 +52,7 @@ type Owner struct {
 	// Waiter belongs to the caller.
 	Waiter any
 
-	txnID uint64
+	txnID, token uint64
 	// locker is that of the last request, without its locks.
 	locker message.Locker
 	// arrival is the serial of the first request, and grantSerial that of the last grant of a new lock.
@@ -67,7 +67,10 @@ type Owner struct {
 	hasUnusedLocks bool
 	// isAdmitted is set once the owner needs no admission, hasQueued if it has waited for that.
 	isAdmitted, hasQueued bool
-	demotion              demotion
+	// footprint is the scope of the admission lock, and admittedAt the time of its grant.
+	footprint  message.Footprint
+	admittedAt time.Duration
+	demotion   demotion
 	// isPinned keeps the locks of a commit that has its version, whatever its coordinator does.
 	isPinned bool
 	// isTerminated marks an owner that holds nothing, and remains to refuse the transaction's requests.
@@ -105,7 +108,7 @@ func (t *Table) Enter(txnID uint64, locker *message.Locker, now time.Duration) *
 	owner := t.owners[txnID]
 	if owner == nil {
 		owner = &Owner{txnID: txnID, arrival: t.IssueSerial()}
-		t.owners[txnID] = owner
+		owner.token, t.owners[txnID] = t.tokenBase+owner.arrival<<1|1, owner
 	}
 	owner.locker, owner.locker.Locks = *locker, nil
 	owner.isAdmitted = owner.isAdmitted || locker.SkipsAdmission
@@ -124,8 +127,13 @@ func (o *Owner) ExtendLease(isBusy bool, now time.Duration) {
 	}
 }
 
-// GetToken returns the value of message.Locker.Token that is valid for owner.
-func (t *Table) GetToken(owner *Owner) uint64 { return t.tokenBase + owner.arrival<<1 | 1 }
+// GetToken returns the value of message.Locker.Token that is valid for the owner, or zero if that is nil.
+func (o *Owner) GetToken() uint64 {
+	if o == nil {
+		return 0
+	}
+	return o.token
+}
 
 // IsTerminated reports whether the transaction has lost its locks for idling.
 func (o *Owner) IsTerminated() bool { return o.isTerminated }
@@ -237,37 +245,22 @@ func (t *Table) Resume(txnID uint64) {
 	}
 }
 
-// Adopt prepares the table for another leadership, whose tokens differ. The commits with a version have ended.
-func (t *Table) Adopt(tokenBase uint64) {
-	t.tokenBase = tokenBase
-	for _, owner := range t.owners {
-		owner.isPinned = false
-	}
-}
-
-// releaseAll ends every owner for which shouldRelease holds.
-func (t *Table) releaseAll(now time.Duration, shouldRelease func(*Owner) bool) {
+// ReleaseExpired removes the locks of dead coordinators that no one has waited for.
+func (t *Table) ReleaseExpired(now time.Duration) {
 	for _, owner := range t.listOwners() {
-		if shouldRelease(owner) {
+		if owner.expiresAt <= now {
 			t.end(owner)
 		}
 	}
 	t.settle(now)
 }
 
-// ReleaseExpired removes the locks of dead coordinators that no one has waited for. Once the leadership has ended, so
-// have its commits, and no pin counts.
-func (t *Table) ReleaseExpired(now time.Duration, hasLeadershipEnded bool) {
-	t.releaseAll(now, func(owner *Owner) bool {
-		owner.isPinned = owner.isPinned && !hasLeadershipEnded
-		return owner.expiresAt <= now
-	})
-}
-
 // Close ends every owner, and so returns the table's memory to the node.
 func (t *Table) Close(now time.Duration) {
-	t.releaseAll(now, func(owner *Owner) bool {
-		owner.isPinned = false
-		return true
-	})
+	for _, owner := range t.listOwners() {
+		// The block has not ended, so it must not count in the statistics of its class.
+		owner.isPinned, owner.locker.Class = false, 0
+		t.end(owner)
+	}
+	t.settle(now)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -280,19 +281,91 @@ func TestRollbackKeepsOnlyTheProtectionOfReads(t *testing.T) {
 	require.Equal(t, Waiting, other.acquire(makeLock(message.ModeWrite, 2)))
 }
 
-func TestImportKeepsAnExemptionFromAdmission(t *testing.T) {
-	for _, holdsAdmission := range []bool{false, true} {
-		owners := make([]message.LockOwner, 5)
-		for index := range owners {
-			owners[index] = message.LockOwner{TxnID: uint64(100 + index), Locker: message.Locker{Class: 7, Locks: []message.Lock{makeLock(message.ModeRow, index)}}}
-		}
-		if holdsAdmission {
-			owners[0].Locker.Locks = []message.Lock{{Span: admissionSpan, Mode: message.ModeAdmission}}
-		}
+// handOver continues with a new table, which gets the encoding of the current one.
+func (f *fixture) handOver() (encodedSize int) {
+	stored := message.Response{Details: &message.Details{LockOwners: f.Export(f.now), LockStatistics: f.ExportStatistics()}}
+	encoded := stored.Append(nil)
+	var decoded message.Response
+	require.NoError(f.t, decoded.Decode(encoded))
+	f.Close(f.now)
+	f.Table = New(f.tokenBase+1<<32, &f.nodeSize)
+	f.ImportStatistics(decoded.Details.LockStatistics)
+	f.Import(decoded.Details.LockOwners, f.now, f.now)
+	return len(encoded)
+}
+
+func TestHandoverKeepsWhetherAClassNeedsAdmission(t *testing.T) {
+	for _, blockCount := range []int{minSafeCount - 1, minSafeCount + 3} {
 		f := newFixture(t)
-		f.Import(owners, f.now)
-		require.Equal(t, holdsAdmission, f.statistics.needsAdmission(7))
+		runQueuedBlocks(f, blockCount, func(int) []int { return []int{1, 2} })
+		expected := f.ExportStatistics()
+		f.handOver()
+		require.Equal(t, expected, f.ExportStatistics())
+		require.Equal(t, blockCount < minSafeCount, f.statistics.needsAdmission(7))
 	}
+}
+
+func TestHandoverKeepsAWriterBehindTheReaderThatPassedItsLock(t *testing.T) {
+	f := newFixture(t)
+	reader, writer := f.begin(), f.begin()
+	require.Equal(t, Granted, reader.acquire(makeLock(message.ModeWrite, 1)))
+	require.Equal(t, Granted, writer.acquire(makeLock(message.ModeWrite, 2)))
+	require.Equal(t, Waiting, reader.acquire(tableRead))
+	require.Equal(t, Waiting, writer.acquire(tableRead))
+	token := f.Find(reader.id).GetToken()
+	f.handOver()
+	require.Equal(t, token, f.Find(reader.id).GetToken())
+	require.Equal(t, Granted, reader.poll())
+	require.False(t, f.Find(writer.id).Pin())
+}
+
+func TestHandoverStoresASharedPredicateOnce(t *testing.T) {
+	const lockCount, operandSize = 1000, 100
+	f := newFixture(t)
+	operand := codec.AppendBytes([]byte{fields.TagOpaque}, make([]byte, operandSize))
+	program := fields.AppendProgram(nil, []fields.Test{{FieldID: 1, Passing: fields.Equal, Operand: operand, EndsClause: true}}, fields.Projection{})
+	locks := make([]message.Lock, lockCount)
+	for index := range locks {
+		locks[index] = message.Lock{Span: keys.Span{Start: makeKey(index)}, Predicate: fields.MakePredicate(program, false)}
+	}
+	require.Greater(t, len(locks[0].Predicate), operandSize)
+	reader := f.begin()
+	require.Equal(t, Granted, reader.acquire(locks...))
+	size := f.size
+	require.Less(t, f.handOver(), lockCount*operandSize/2)
+	require.Equal(t, size, f.size)
+	require.Equal(t, locks[0].Predicate, f.Find(reader.id).locks[lockCount-1].Predicate)
+}
+
+func TestAdmissionSeparatesOnlyClassesThatShareAnIndex(t *testing.T) {
+	f := newFixture(t)
+	startBlock := func(class, indexID uint32) (*transaction, Outcome) {
+		block, row := f.beginBlock(class), makeShownRead(class, 0)
+		row.Span.Start, row.Mode = append(keys.AppendIndexID(nil, indexID), byte(class)), message.ModeRow
+		return block, block.acquire(message.Lock{Span: keys.CatalogSpan}, row)
+	}
+	indexIDs := []uint32{1: keys.FirstUserIndexID, 2: keys.FirstUserIndexID + 1, 3: keys.FirstUserIndexID}
+	for index := range uint32(3 * minFootprintBlockCount) {
+		block, _ := startBlock(1+index%3, indexIDs[1+index%3])
+		block.commit()
+	}
+	for index, expected := range []Outcome{Granted, Granted, Waiting} {
+		_, outcome := startBlock(uint32(1+index), indexIDs[1+index])
+		require.Equal(t, expected, outcome, "class %d", 1+index)
+	}
+	_, outcome := startBlock(4, keys.FirstUserIndexID+2)
+	require.Equal(t, Waiting, outcome, "a new class may use any index")
+}
+
+func TestLongActiveBlockLosesTheAdmissionLock(t *testing.T) {
+	f := newFixture(t)
+	long, next := f.beginBlock(1), f.beginBlock(2)
+	for f.now < maxAdmissionDuration {
+		require.Equal(t, Granted, long.acquire(makeLock(message.ModeRow, 1)))
+		require.Equal(t, Waiting, next.acquire(makeLock(message.ModeRow, 2)))
+		f.advance(TickInterval)
+	}
+	require.Equal(t, Granted, next.poll())
 }
 
 func TestManyExclusiveSpansBecomeOne(t *testing.T) {

@@ -16,16 +16,23 @@ func (w *Writer) SetLocks(databasePrefix []byte, version kv.Version, encoded []b
 	w.setStoredKey(&w.historyBatch, codec.AppendBytes(codec.AppendUint(nil, version), encoded))
 }
 
-// LoadLocks returns the last lock table that was stored between two versions, or nil.
-func LoadLocks(engine *pebble.DB, databasePrefix []byte, earliest, latest kv.Version) ([]byte, error) {
+// DeleteLocks removes the lock table that was stored as of version.
+func (w *Writer) DeleteLocks(databasePrefix []byte, version kv.Version) {
+	w.storedKey = appendOutcomeKey(w.storedKey[:0], getEpoch(version), databasePrefix, message.CommitID{})
+	w.setStoredKey(&w.historyBatch, nil)
+}
+
+// LoadLocks returns the last lock table that was stored between two versions, with its version, or nil.
+func LoadLocks(engine *pebble.DB, databasePrefix []byte, earliest, latest kv.Version) ([]byte, kv.Version, error) {
 	for epoch := int64(getEpoch(latest)); epoch >= int64(getEpoch(earliest)); epoch-- {
 		value, err := GetCopy(engine, appendOutcomeKey(nil, uint32(epoch), databasePrefix, message.CommitID{}))
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		if decoder := codec.NewDecoder(value); value != nil && kv.Version(decoder.ReadUint()) >= earliest {
-			return decoder.ReadBytes(), decoder.Err()
+		decoder := codec.NewDecoder(value)
+		if version := kv.Version(decoder.ReadUint()); value != nil && version >= earliest {
+			return decoder.ReadBytes(), version, decoder.Err()
 		}
 	}
-	return nil, nil
+	return nil, 0, nil
 }

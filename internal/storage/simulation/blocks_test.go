@@ -90,7 +90,10 @@ type blockWorkload struct {
 	lastLogID    uint32
 }
 
-func TestRandomBlocks(t *testing.T) {
+func TestRandomBlocks(t *testing.T) { runRandomBlocks(t, (*blockWorkload).changeRanges, 400, 1500) }
+
+// runRandomBlocks calls changeRanges at one of the mean intervals.
+func runRandomBlocks(t *testing.T, changeRanges func(w *blockWorkload, splitsDatabase bool), intervalMilliseconds ...int) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newTransactionCluster(t, clusterOptions{seed: seed, nodeCount: replicaCount, logSegmentBytes: transactionLogSegmentBytes})
 		c.runToCompletion("the databases exist", c.createDatabases)
@@ -117,8 +120,8 @@ func TestRandomBlocks(t *testing.T) {
 			n.maxLogWriteDelay = c.drawMilliseconds(0, 5, 20)
 		}
 		splitsDatabase := c.drawBool(0.4)
-		c.repeat(c.drawMilliseconds(400, 1500), func() bool {
-			w.changeRanges(splitsDatabase)
+		c.repeat(c.drawMilliseconds(intervalMilliseconds...), func() bool {
+			changeRanges(w, splitsDatabase)
 			return isRunning
 		})
 		c.runFor(blockDuration)
