@@ -28,6 +28,26 @@ type Cache struct {
 type cacheStripe struct {
 	mutex       sync.Mutex
 	changeCount uint64
+	// fingerprints is a ring buffer that identifies the keys of the last changes.
+	fingerprints [8]uint16
+}
+
+func (s *cacheStripe) addChangeLocked(fingerprint uint16) {
+	s.fingerprints[s.changeCount%uint64(len(s.fingerprints))] = fingerprint
+	s.changeCount++
+}
+
+// mayHaveChanged is true if a key with fingerprint has changed since getChangeCount returned changeCount.
+func (s *cacheStripe) mayHaveChanged(fingerprint uint16, changeCount uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	const capacity = uint64(len(s.fingerprints))
+	for ; changeCount < s.changeCount; changeCount++ {
+		if s.changeCount-changeCount > capacity || s.fingerprints[changeCount%capacity] == fingerprint {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *cacheStripe) getChangeCount() uint64 {
@@ -52,8 +72,9 @@ func (s CacheScope) appendKey(buffer, dataPrefix, key []byte) []byte {
 	return append(append(binary.LittleEndian.AppendUint64(buffer, s.Nonce), dataPrefix...), key...)
 }
 
-func (c *Cache) getStripe(cacheKey []byte) *cacheStripe {
-	return &c.stripes[maphash.Bytes(c.seed, cacheKey)%uint64(len(c.stripes))]
+func (c *Cache) getStripe(cacheKey []byte) (_ *cacheStripe, fingerprint uint16) {
+	hash := maphash.Bytes(c.seed, cacheKey)
+	return &c.stripes[hash%uint64(len(c.stripes))], uint16(hash >> 48)
 }
 
 // appendRecord appends the encoded record of key to buffer: the cached one, or else the one that load appends.
@@ -62,7 +83,7 @@ func (s CacheScope) appendRecord(buffer, dataPrefix, key []byte, load func([]byt
 	if extended, isFound := s.Cache.entries.HasGet(buffer, cacheKey); isFound {
 		return extended, nil
 	}
-	stripe := s.Cache.getStripe(cacheKey)
+	stripe, _ := s.Cache.getStripe(cacheKey)
 	changeCount := stripe.getChangeCount()
 	extended, err := load(buffer)
 	if encoded := extended[len(buffer):]; err == nil && len(encoded) > 0 && len(encoded) <= maxCachedRecordSize {
@@ -79,13 +100,14 @@ func (s CacheScope) appendRecord(buffer, dataPrefix, key []byte, load func([]byt
 type Absence struct {
 	nonce       uint64
 	stripe      *cacheStripe
+	fingerprint uint16
 	changeCount uint64
 }
 
 // FindAbsence reads key from the engine, and returns the zero Absence if it has a record or the read fails.
 func (s CacheScope) FindAbsence(engine *pebble.DB, dataPrefix, key []byte) Absence {
-	stripe := s.Cache.getStripe(s.appendKey(make([]byte, 0, 128), dataPrefix, key))
-	absence := Absence{nonce: s.Nonce, stripe: stripe, changeCount: stripe.getChangeCount()}
+	stripe, fingerprint := s.Cache.getStripe(s.appendKey(make([]byte, 0, 128), dataPrefix, key))
+	absence := Absence{nonce: s.Nonce, stripe: stripe, fingerprint: fingerprint, changeCount: stripe.getChangeCount()}
 	_, closer, err := engine.Get(slices.Concat(keys.DataSpace[:], dataPrefix, key))
 	if err == nil {
 		closer.Close()
@@ -98,25 +120,25 @@ func (s CacheScope) FindAbsence(engine *pebble.DB, dataPrefix, key []byte) Absen
 
 // IsCurrent reports true only if no change of the absence's key has been recorded since it was read.
 func (s CacheScope) IsCurrent(absence Absence) bool {
-	return absence.nonce == s.Nonce && absence.stripe.getChangeCount() == absence.changeCount
+	return absence.nonce == s.Nonce && !absence.stripe.mayHaveChanged(absence.fingerprint, absence.changeCount)
 }
 
 // RecordInsert is Update for a key that had no record.
 func (s CacheScope) RecordInsert(dataPrefix, key []byte) {
-	stripe := s.Cache.getStripe(s.appendKey(make([]byte, 0, 128), dataPrefix, key))
+	stripe, fingerprint := s.Cache.getStripe(s.appendKey(make([]byte, 0, 128), dataPrefix, key))
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
-	stripe.changeCount++
+	stripe.addChangeLocked(fingerprint)
 }
 
 // Update must follow every applied change of key, before anything relies on that change. A version of zero means that
 // the new record is not known.
 func (s CacheScope) Update(dataPrefix, key []byte, record *Record) {
 	cacheKey := s.appendKey(make([]byte, 0, 128), dataPrefix, key)
-	stripe := s.Cache.getStripe(cacheKey)
+	stripe, fingerprint := s.Cache.getStripe(cacheKey)
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
-	stripe.changeCount++
+	stripe.addChangeLocked(fingerprint)
 	if record.Version == 0 || !record.Exists() || len(record.Value) > maxCachedRecordSize {
 		s.Cache.entries.Del(cacheKey)
 	} else {
