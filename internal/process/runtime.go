@@ -4,21 +4,12 @@ package process
 import (
 	"os"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-	"golang.org/x/sys/unix"
 )
 
-const (
-	maxBallastSize = 1 << 30
-	// fallbackMemorySize applies where the machine's memory cannot be determined.
-	fallbackMemorySize = 4 << 30
-)
-
-// ballast raises the heap size at which the collector runs. A node's live heap is small and its allocation rate high,
-// so without it the collector would run hundreds of times a second. Its pages are never touched, so never resident.
-var ballast []byte
+// fallbackMemorySize applies where the machine's memory cannot be determined.
+const fallbackMemorySize = 4 << 30
 
 // GetAvailableMemory returns the bytes that this process's control group, or else its machine, provides.
 func GetAvailableMemory() int64 {
@@ -43,11 +34,7 @@ func ConfigureRuntime(cpuCount int, minimizesProcessors bool, heapLimit int64) {
 		runtime.GOMAXPROCS(cpuCount)
 	}
 	adaptProcessorCount(minimizesProcessors)
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
-		return
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		configureCollector(heapLimit)
 	}
-	ballast = make([]byte, min(maxBallastSize, heapLimit/8))
-	// Go zeroes an allocation that starts on a used page, which makes all of it resident.
-	_ = unix.Madvise(ballast[:len(ballast)&^(os.Getpagesize()-1)], unix.MADV_DONTNEED)
-	debug.SetMemoryLimit(heapLimit + int64(len(ballast)))
 }
