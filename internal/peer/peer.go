@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/baltra/baltradb/internal/rpc"
+	"github.com/baltra/baltradb/internal/workerpool"
 )
 
 // RequestCode takes the place of the protocol version in a peer's startup packet.
@@ -36,11 +37,13 @@ type Config struct {
 
 // Network is one query node's connections to the others. It is safe for concurrent use.
 type Network struct {
-	config   Config
-	proof    []byte
-	endpoint *rpc.Endpoint
-	listing  atomic.Pointer[listing]
-	refresh  singleflight.Group
+	config       Config
+	proof        []byte
+	endpoint     *rpc.Endpoint
+	listing      atomic.Pointer[listing]
+	refresh      singleflight.Group
+	handlers     *workerpool.Pool
+	stopHandlers context.CancelFunc
 }
 
 type listing struct {
@@ -52,7 +55,8 @@ type listing struct {
 func NewNetwork(config Config) *Network {
 	signer := hmac.New(sha256.New, config.Secret)
 	signer.Write([]byte("baltradb query node"))
-	n := &Network{config: config, proof: signer.Sum(nil)}
+	lifetime, stop := context.WithCancel(context.Background())
+	n := &Network{config: config, proof: signer.Sum(nil), handlers: workerpool.New(lifetime.Done()), stopHandlers: stop}
 	const headerSize = 8
 	greeting := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(headerSize+len(n.proof))), RequestCode)
 	n.endpoint = rpc.NewEndpoint(rpc.Config{Credentials: config.Credentials, Logger: config.Logger, Greeting: append(greeting, n.proof...)})
@@ -61,7 +65,10 @@ func NewNetwork(config Config) *Network {
 }
 
 // Close fails every call.
-func (n *Network) Close() { n.endpoint.Close() }
+func (n *Network) Close() {
+	n.endpoint.Close()
+	n.stopHandlers()
+}
 
 // Accept reports whether proof, the body of a startup packet with RequestCode, is valid. It then owns connection.
 func (n *Network) Accept(connection *net.TCPConn, proof []byte) bool {
@@ -75,13 +82,13 @@ func (n *Network) Accept(connection *net.TCPConn, proof []byte) bool {
 // Handle makes handler answer the calls of method, each on its own goroutine.
 func (n *Network) Handle(method rpc.Method, handler func(request []byte) (reply []byte, err error)) {
 	n.endpoint.Handle(method, func(request rpc.Request) {
-		go func() {
+		n.handlers.StartTask(func() {
 			if reply, err := handler(request.Payload); err != nil {
 				request.Fail(err)
 			} else {
 				request.Reply(reply)
 			}
-		}()
+		})
 	})
 }
 

@@ -39,12 +39,34 @@ func (e *Engine) handleForwardedStatement(encoded []byte) ([]byte, error) {
 		return hotrow.EncodeReply(nil, refusal), nil
 	}
 	defer state.Memory.Release(size)
-	s := newSession(e, state, SessionOptions{Client: new(command.ForwardingClient), ClientAddress: request.ClientAddress, IsSingleRequest: true})
-	s.cancellation.key.ProcessID = uint32(request.ProcessID)
+	s, isReusable := e.openForwardedSession(state, request, values), false
+	defer func() {
+		s.releaseResources()
+		s.executor.Compiler.ReleaseLargeEntries()
+		s.executor.ReleaseActivity()
+		if isReusable {
+			state.forwardedSessions.Put(s)
+		}
+	}()
+	result, outcome := s.executor.ExecuteForwarded(request)
+	isReusable = outcome.Err == nil && cap(s.Output) < forwardedSessionSize
+	return hotrow.EncodeReply(result, outcome), nil
+}
+
+// openForwardedSession returns a started session with the identity of the request's client and the settings in values.
+func (e *Engine) openForwardedSession(state *tenantState, request *hotrow.Request, values *settings.Values) *Session {
+	s, isReused := state.forwardedSessions.Get().(*Session)
+	if !isReused {
+		s = newSession(e, state, SessionOptions{Client: new(command.ForwardingClient), IsSingleRequest: true})
+	}
+	s.options.ClientAddress, s.cancellation.key.ProcessID, s.Output = request.ClientAddress, uint32(request.ProcessID), s.Output[:0]
 	s.startContext()
-	s.initialize(state.Schemas.GetLatest(), values)
-	defer s.releaseResources()
-	return hotrow.EncodeReply(s.executor.ExecuteForwarded(request)), nil
+	if isReused {
+		s.executor.Reopen(values)
+	} else {
+		s.initialize(state.Schemas.GetLatest(), values)
+	}
+	return s
 }
 
 // acquireForwardingTenant returns the request's database with a catalog that is as new as the request's, or nil.

@@ -49,6 +49,8 @@ type tenantState struct {
 	hotRows           hotrow.Queues
 	usage             usageTable
 	forwardedSettings atomic.Pointer[decodedSettings]
+	// forwardedSessions holds the closed sessions of forwarded statements that have succeeded.
+	forwardedSessions sync.Pool
 }
 
 // tenantRegistry holds the state of the tenants that are or were recently in use.

@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/portal"
+	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/transaction"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -142,7 +143,13 @@ func (*ForwardingClient) AppendNotice(data []byte, notice *sqlstate.Error) []byt
 	return codec.AppendBytes(append(data, noticeRecord), encoded)
 }
 
-// ExecuteForwarded runs another node's statement in a batch, in a new session with a ForwardingClient.
+// Reopen gives the closed session of a forwarded statement to another client, whose settings are values.
+func (e *Executor) Reopen(values *settings.Values) {
+	e.resetSettings = values
+	e.Runner.Reopen(uint64(e.connection.GetBackendPID()), values)
+}
+
+// ExecuteForwarded runs another node's statement in a batch, in a new or reopened session with a ForwardingClient.
 func (e *Executor) ExecuteForwarded(request *hotrow.Request) (result []byte, outcome hotrow.Outcome) {
 	e.Runner.ChangeSequences().MissingValueError = transaction.ErrNotBatched
 	var p portal.Portal

@@ -123,6 +123,20 @@ func TestForwardedStatementKeepsItsSession(t *testing.T) {
 	require.Equal(t, fmt.Sprintf("(%d,%[1]d,%[1]d)", callCount), s.admin.Run("SELECT (count(*), max(total), (SELECT total FROM page)) FROM visit"))
 }
 
+func TestForwardedStatementGetsNoSequenceValueOfAnotherClient(t *testing.T) {
+	storage := storagetest.NewCluster(t)
+	s := startShop(t, storage, storage, `CREATE SEQUENCE ticket;
+		CREATE TABLE counter (id int PRIMARY KEY, total bigint CHECK (total >= 0)); INSERT INTO counter VALUES (1, 0)`)
+	s.runClients(selectNothing, func(index int, connection *sqltest.Connection) {
+		increment, expectedCode := "nextval('ticket')", ""
+		if index%2 == 0 {
+			increment, expectedCode = "1", "55000"
+		}
+		assert.Empty(t, connection.TryRun("UPDATE counter SET total = total + "+increment+" WHERE id = 1"))
+		assert.Equal(t, expectedCode, connection.TryRun("SELECT lastval()"))
+	})
+}
+
 func TestFailuresInBatchBelongToTheirStatements(t *testing.T) {
 	storage := storagetest.NewCluster(t)
 	s := startShop(t, storage, storage, `CREATE TABLE stock (id int PRIMARY KEY, sold int CHECK (sold >= 0)); INSERT INTO stock VALUES (1, 0);

@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/settings"
 )
 
 // CanDelegate reports whether the running statement, if it is the last, is all of a transaction whose commit needs
@@ -22,6 +23,14 @@ func (r *Runner) CanDelegate() bool {
 func (r *Runner) RequireOwnTransaction() error {
 	r.unit.mustRunAlone = true
 	return kv.ErrConflict
+}
+
+// Reopen makes a closed runner that of a new session. It must have run only in batches, in which a statement can change
+// nothing of its session but the values of currval.
+func (r *Runner) Reopen(sessionID uint64, values *settings.Values) {
+	r.sessionID, r.committedState = sessionID, sessionState{settings: values, sessionSettings: values}
+	r.ChangeSequences().Reset()
+	r.releaseTransactionState()
 }
 
 // IsBorrowed reports whether the statement runs in a batch.
