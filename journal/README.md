@@ -12,6 +12,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Server-side retry](server-side-retry.md)
 - [Constraints: conditions of the commit, and cascades level by level](constraints.md)
 - [One hot row through many query nodes](hot-row-forwarding.md)
+- [Heap headroom](heap-headroom.md)
 - [Batching updates of a hot row on the query node](hot-row-batching.md)
 - [The cost of a single-row update](single-row-update.md)
 - [One database's inserts on all of its leader's cores](parallel-inserts.md)
