@@ -12,7 +12,12 @@ const (
 	maxQueuedSize = 128 << 20
 	// maxRetainedBufferSize bounds the memory of an idle connection.
 	maxRetainedBufferSize = 128 << 10
+	// pooledBufferSize holds a full batch of Raft messages.
+	pooledBufferSize = 512 << 10
 )
+
+// bufferPool holds the buffers of queues that would outgrow maxRetainedBufferSize.
+var bufferPool = sync.Pool{New: func() any { return new([pooledBufferSize]byte) }}
 
 var errQueueFull = errors.New("send queue is full")
 
@@ -69,6 +74,7 @@ func (w *writer) queueFrame(header frameHeader, parts [][]byte, isDeferred bool)
 	if largeFrame != nil {
 		w.largeFrames, w.largeSize = append(w.largeFrames, largeFrame), w.largeSize+len(largeFrame)
 	} else {
+		w.growQueueLocked(headerSize + header.size)
 		w.queued = appendFrame(w.queued, header, parts...)
 	}
 	w.queuedCount++
@@ -77,6 +83,12 @@ func (w *writer) queueFrame(header frameHeader, parts [][]byte, isDeferred bool)
 	}
 	w.mutex.Unlock()
 	return mustFlush, nil
+}
+
+func (w *writer) growQueueLocked(addedSize int) {
+	if size := len(w.queued) + addedSize; size > max(cap(w.queued), maxRetainedBufferSize/2) && size <= pooledBufferSize {
+		w.queued = append(bufferPool.Get().(*[pooledBufferSize]byte)[:0], w.queued...)
+	}
 }
 
 // endWindow sends the deferred frames, unless another frame has taken them along.
@@ -125,6 +137,8 @@ func (w *writer) flushBatch() bool {
 	defer w.mutex.Unlock()
 	if cap(batch) <= maxRetainedBufferSize {
 		w.recycled = batch[:0]
+	} else if cap(batch) == pooledBufferSize {
+		bufferPool.Put((*[pooledBufferSize]byte)(batch[:pooledBufferSize]))
 	}
 	w.hasFlusher = hasOverflow || len(w.queued)+w.largeSize > 0
 	return w.hasFlusher
