@@ -78,6 +78,8 @@ func (a *attempt) executePlainReads(body *message.Read) error {
 	if err != nil {
 		return err
 	}
+	// Each of many short scans could decode a whole chunk.
+	options.MergesChunks = len(body.Reads) < manyKeyCount
 	if err := a.executeReads(body, options); err != nil || len(body.PrefetchHints) == 0 || !a.bounds.ContainsSpan(keys.RelativeSpan) {
 		return err
 	}

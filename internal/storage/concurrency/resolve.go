@@ -27,7 +27,11 @@ func (a *attempt) resolve(resolve *message.Resolve) error {
 			return a.waitLocked(&a.view.proposals[len(a.view.proposals)-1].waiters, message.WaitTimeout)
 		} else if chunk == nil {
 			return nil
-		} else if !chunk.IsInline() && !a.isLarge {
+		}
+		if resolve.Version != 0 {
+			a.view.GetIntents().MarkCommitted(chunk, resolve.Version)
+		}
+		if !chunk.IsInline() && !a.isLarge {
 			return errNeedsSlot
 		}
 		return a.waitForCapacityLocked()

@@ -29,6 +29,8 @@ type Chunk struct {
 
 	dataPrefix, firstKey, lastKey []byte
 	isInline                      bool
+	// committedAt is the commit's version once the leader has learned it, and otherwise zero.
+	committedAt atomic.Uint64
 	// intents is nil if they are only in the engine.
 	intents atomic.Pointer[[]message.Mutation]
 }

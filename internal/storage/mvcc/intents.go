@@ -111,11 +111,15 @@ func (*IntentError) Error() string { return "key holds an intent of another tran
 // A chunk leaves the directory after the engine shows its values. So the first call fixes the directory, before any
 // iterator opens. A commit that adds a chunk afterwards takes its version after the request's snapshot.
 func (r *Reader) CheckIntents(span keys.Span) error {
+	return r.checkOtherIntents(span, message.CommitID{})
+}
+
+func (r *Reader) checkOtherIntents(span keys.Span, excludedID message.CommitID) error {
 	if !r.hasIntents {
 		r.intents, r.hasIntents = r.changes.GetIntents(), true
 	}
 	for _, chunks := range r.intents {
-		if slices.Contains(r.IgnoredIntents, chunks[0].ID) {
+		if chunks[0].ID == excludedID || slices.Contains(r.IgnoredIntents, chunks[0].ID) {
 			continue
 		}
 		for _, chunk := range chunks.listOverlapping(span) {

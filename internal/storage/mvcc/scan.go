@@ -33,6 +33,8 @@ type ReadOptions struct {
 	Pages    PageScope
 	// IsLong is set if the request reads many keys.
 	IsLong bool
+	// MergesChunks lets a scan read the intents of a decided commit. Reader.NewestVersion does not cover those.
+	MergesChunks bool
 }
 
 // Read executes a point read or a scan.
@@ -41,11 +43,12 @@ func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
 	if read.End == nil {
 		return s.readPoint()
 	}
-	if err := r.CheckIntents(keys.Span{Start: read.Start, End: read.End}); err != nil {
+	span := keys.Span{Start: read.Start, End: read.End}
+	if err := r.CheckIntents(span); err != nil && !s.selectCommittedChunks(err) {
 		return r.readBeforeIntents(read, options, err)
 	}
 	startCost := r.Cost
-	if err := s.scan(); err != nil {
+	if err := s.scanWithChunks(span); err != nil {
 		return kv.Result{}, err
 	}
 	if options.Selector == nil {
@@ -105,6 +108,8 @@ type scanner struct {
 	// The result is what follows these positions in the reader's buffers.
 	pairStart, packedStart, followedStart int
 	rowCount                              int
+	// chunks hold intents that are visible at the snapshot.
+	chunks []*Chunk
 	// resume is set once the scan must stop.
 	resume []byte
 }
@@ -133,11 +138,11 @@ func (s *scanner) readPoint() (_ kv.Result, err error) {
 	return s.makeResult(), err
 }
 
-// scan reads each part of the span from a page if there is one, and otherwise from the engine.
-func (s *scanner) scan() (err error) {
+// scan reads each part of span from a page if there is one, and otherwise from the engine.
+func (s *scanner) scan(span keys.Span) (err error) {
 	scope, isReverse := &s.options.Pages, s.read.Reverse
 	fillsEagerly := s.options.IsLong && !isReverse && (s.read.Limit == 0 || s.read.Limit >= maxPageEntryCount)
-	for remaining := (keys.Span{Start: s.read.Start, End: s.read.End}); err == nil && s.resume == nil && !remaining.IsEmpty(); {
+	for remaining := span; err == nil && s.resume == nil && !remaining.IsEmpty(); {
 		found, part := s.findPage(scope, remaining, isReverse)
 		if found == nil && fillsEagerly {
 			if found, err = s.fillPage(scope, remaining.Start); err != nil {
@@ -160,22 +165,9 @@ func (s *scanner) scan() (err error) {
 
 func (s *scanner) scanEngine(span keys.Span) error {
 	startCost := s.Cost
-	err := s.Iterate(span, s.read.Reverse, func(key []byte, record *Record) (_ bool, err error) {
-		s.NewestVersion = max(s.NewestVersion, record.Version)
-		value := record.Value
-		if !s.options.IsPacked {
-			key, value = s.retain(key), s.retain(value)
-		}
-		if record.Version > s.options.Snapshot {
-			if value, err = s.getReplacedValue(key, record, s.options.Snapshot); err != nil {
-				return false, err
-			}
-		}
-		if err := s.addRow(key, value); err != nil || !s.isFull() {
-			return err == nil, err
-		}
-		s.resume = s.read.MakeResumeAfter(s.retain(key))
-		return false, nil
+	err := s.Iterate(span, s.read.Reverse, func(key []byte, record *Record) (bool, error) {
+		err := s.addRecord(key, record)
+		return s.resume == nil, err
 	})
 	if err != nil {
 		return err
@@ -184,6 +176,30 @@ func (s *scanner) scanEngine(span keys.Span) error {
 		span.Start = s.resume
 	}
 	return s.recordMiss(&s.options.Pages, span.Start, s.Cost-startCost)
+}
+
+// addRecord is addRowAndCheckLimits for a record of an iterator.
+func (s *scanner) addRecord(key []byte, record *Record) (err error) {
+	s.NewestVersion = max(s.NewestVersion, record.Version)
+	value := record.Value
+	if !s.options.IsPacked {
+		key, value = s.retain(key), s.retain(value)
+	}
+	if record.Version > s.options.Snapshot {
+		if value, err = s.getReplacedValue(key, record, s.options.Snapshot); err != nil {
+			return err
+		}
+	}
+	return s.addRowAndCheckLimits(key, value)
+}
+
+// addRowAndCheckLimits is addRow, and sets s.resume if the result is then full.
+func (s *scanner) addRowAndCheckLimits(key, value []byte) error {
+	err := s.addRow(key, value)
+	if err == nil && s.isFull() {
+		s.resume = s.read.MakeResumeAfter(s.retain(key))
+	}
+	return err
 }
 
 func (s *scanner) scanPage(source *page, span keys.Span) error {
