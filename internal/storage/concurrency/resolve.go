@@ -110,6 +110,7 @@ func (a *attempt) commitIntents(intents []message.Mutation, version kv.Version) 
 	} else if len(intents) >= manyKeyCount {
 		a.reader.ExpectManyKeys(span)
 	}
+	a.reader.RecordPages = a.getPageScope()
 	for _, intent := range intents {
 		var previous mvcc.Record
 		if intent.Condition != message.ConditionAbsent {

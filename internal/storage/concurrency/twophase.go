@@ -118,6 +118,8 @@ func (a *attempt) prepare(prepare *message.Prepare) error {
 		return err
 	}
 	a.reader.IgnoredIntents = []message.CommitID{request.CommitID}
+	// The statement has usually just scanned the rows that it replaces.
+	a.reader.RecordPages = a.getPageScope()
 	if err := a.loadRecords(prepare.Mutations); err != nil {
 		return err
 	}

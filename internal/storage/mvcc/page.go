@@ -34,6 +34,8 @@ type page struct {
 	maxVersion          kv.Version
 	// hasDeletedKeys is set if the engine steps over many deleted keys in span.
 	hasDeletedKeys bool
+	// omitsUndo is set if a record has an Undo, which a page does not hold.
+	omitsUndo bool
 
 	// usedAt is the time of the last hit.
 	usedAt atomic.Int64
@@ -116,13 +118,14 @@ func (s *page) findKey(key []byte) int {
 
 // pageBuilder collects the records of a page in reusable buffers.
 type pageBuilder struct {
-	data     []byte
-	entries  []pageEntry
-	versions []kv.Version
+	data      []byte
+	entries   []pageEntry
+	versions  []kv.Version
+	omitsUndo bool
 }
 
 func (b *pageBuilder) reset() {
-	b.data, b.entries, b.versions = b.data[:0], b.entries[:0], b.versions[:0]
+	*b = pageBuilder{data: b.data[:0], entries: b.entries[:0], versions: b.versions[:0]}
 }
 
 // add reports whether the record fitted.
@@ -132,13 +135,14 @@ func (b *pageBuilder) add(key []byte, record *Record) bool {
 	}
 	b.entries = append(b.entries, pageEntry{keyStart: uint32(len(b.data)), valueStart: uint32(len(b.data) + len(key))})
 	b.data, b.versions = append(append(b.data, key...), record.Value...), append(b.versions, record.Version)
+	b.omitsUndo = b.omitsUndo || len(record.Undo) > 0
 	return true
 }
 
 // build retains span.
 func (b *pageBuilder) build(span keys.Span) *page {
 	b.entries = append(b.entries, pageEntry{keyStart: uint32(len(b.data))})
-	built := &page{span: span, data: bytes.Clone(b.data), entries: slices.Clone(b.entries), versions: slices.Clone(b.versions)}
+	built := &page{span: span, data: bytes.Clone(b.data), entries: slices.Clone(b.entries), versions: slices.Clone(b.versions), omitsUndo: b.omitsUndo}
 	if count := built.getCount(); count > 0 {
 		first, last := built.getKey(0), built.getKey(count-1)
 		for built.prefixLength < min(len(first), len(last)) && first[built.prefixLength] == last[built.prefixLength] {

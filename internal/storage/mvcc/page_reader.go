@@ -51,6 +51,21 @@ func (s *PageScope) findHolder(dataPrefix, key []byte) *page {
 	return found
 }
 
+// findPageRecord returns the stored record of key, which may be the zero Record, if a page of r.RecordPages has all of it.
+func (r *Reader) findPageRecord(key []byte) (record Record, isFound bool) {
+	if r.recordPage == nil || !r.recordPage.span.Contains(key) {
+		r.recordPage = r.RecordPages.findHolder(r.dataPrefix, key)
+	}
+	if r.recordPage == nil || r.recordPage.omitsUndo {
+		return Record{}, false
+	}
+	if index := r.recordPage.findKey(key); index >= 0 {
+		record = Record{Version: r.recordPage.versions[index], Value: r.recordPage.getValue(index)}
+	}
+	r.Cost += admission.ScannedRowCost + admission.ReadByteCost*admission.Cost(len(record.Value))
+	return record, true
+}
+
 // fillPage reads a page that starts at start, which no page holds. It returns nil if the cache has no room.
 func (r *Reader) fillPage(scope *PageScope, start []byte) (filled *page, err error) {
 	if scope.Set == nil || !scope.Set.cache.evictUntilBelowCapacity(scope.Now) {

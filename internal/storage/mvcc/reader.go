@@ -33,6 +33,8 @@ type Reader struct {
 	// AssumesIntents treats every key in the interval of a large chunk as an intent, which saves reading the chunk. It is
 	// for requests that can ignore an undecided commit.
 	AssumesIntents bool
+	// RecordPages, if it has a Set, serves ReadRecord. No write of the keys that are read may be in flight.
+	RecordPages PageScope
 	// Pacer, if set, is called before each point read, and in a long iteration.
 	Pacer *admission.Pacer
 	// Cost is the work since Reset.
@@ -57,6 +59,10 @@ type Reader struct {
 	cursor       *pebble.Iterator
 	cursorBounds keys.Span
 	gapStart     []byte
+	// directSeekCount is the number of the cursor's next moves that do not try steps first.
+	directSeekCount int
+	// recordPage is the page of RecordPages that held the last key.
+	recordPage *page
 
 	arena, storedKey []byte
 	// recordStart is the offset in arena of the last result of ReadRecord.
@@ -132,6 +138,10 @@ func (r *Reader) openIterator(space keys.Space, span keys.Span) (*pebble.Iterato
 // ReadRecord returns the stored record of key, whatever its version, and ignores intents.
 func (r *Reader) ReadRecord(key []byte) (record Record, err error) {
 	r.Pacer.Pace()
+	if record, isFound := r.findPageRecord(key); isFound {
+		r.recordStart = len(r.arena)
+		return record, nil
+	}
 	usesCursor := r.cursorBounds.Contains(key)
 	if usesCursor && r.cursor == nil {
 		if r.cursor, err = r.openIterator(keys.DataSpace, r.cursorBounds); err != nil {
@@ -176,13 +186,22 @@ func (r *Reader) isCursorBelowKey() bool {
 	return r.cursor.Valid() && bytes.Compare(r.cursor.Key(), r.storedKey) < 0
 }
 
-// maxCursorStepCount is the number of steps that cost about as much as a seek.
-const maxCursorStepCount = 3
+const (
+	// maxCursorStepCount is the number of steps that cost about as much as a seek.
+	maxCursorStepCount = 3
+	// maxDirectSeekCount seeks follow steps that did not reach their key. Pebble shortens a seek that follows another.
+	maxDirectSeekCount = 8
+)
 
 // stepCursor moves the cursor forward to r.storedKey, and reports false if that takes more than maxCursorStepCount steps.
 func (r *Reader) stepCursor() bool {
+	if r.directSeekCount > 0 {
+		r.directSeekCount--
+		return false
+	}
 	for stepCount := 0; r.isCursorBelowKey(); stepCount++ {
 		if stepCount == maxCursorStepCount {
+			r.directSeekCount = maxDirectSeekCount
 			return false
 		}
 		r.Cost += admission.ScannedRowCost
