@@ -31,6 +31,7 @@ func connectToTickets(t *testing.T, node *sqltest.Node, databaseName, rowScript 
 	connection := sqltest.Connect(t, node.CreateDatabase(databaseName))
 	connection.Run(ticketSchema)
 	connection.Run(rowScript)
+	connection.Run("VACUUM")
 	return connection
 }
 

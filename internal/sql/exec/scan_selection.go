@@ -121,9 +121,17 @@ func (b *selectionBuilder) addClauses(condition *plan.Expr) {
 		for _, term := range condition.Args {
 			b.addClauses(term)
 		}
-	} else if clause := b.compileCondition(condition); clause != nil && len(b.clauses) < fields.MaxTestCount {
+	} else if clause := b.compileClauses(condition); clause != nil && len(b.clauses) < fields.MaxTestCount {
 		b.clauses = append(b.clauses, clause)
 	}
+}
+
+// compileClauses is compileCondition for a term of the filter, for which ALL has one clause per element.
+func (b *selectionBuilder) compileClauses(condition *plan.Expr) testAppender {
+	if condition.Kind == plan.ExprAll && !isUserFunction(condition.Call) {
+		return b.compileArrayComparison(condition)
+	}
+	return b.compileCondition(condition)
 }
 
 // compileCondition returns nil unless storage can test a consequence of condition.
@@ -237,7 +245,7 @@ func (b *selectionBuilder) compileOperator(condition *plan.Expr) testAppender {
 	column := b.findColumn(left)
 	switch {
 	case condition.Kind == plan.ExprAny:
-		return b.compileArrayComparison(column, passingOutcomes[comparison][0], right)
+		return b.compileArrayComparison(condition)
 	case column != nil && condition.Name == "~~" && column.Type.Family == types.FamilyText:
 		return b.compileSubstringTest(column, right, false, func(pattern types.Datum) string { return builtins.ExtractLikeLiteral(pattern.GetText()) })
 	case column != nil && condition.Name == "~~*" && column.Type.Family == types.FamilyText:
@@ -274,7 +282,8 @@ func (b *selectionBuilder) compileComparison(column *catalog.Column, passing fie
 	})
 }
 
-func (b *selectionBuilder) compileArrayComparison(column *catalog.Column, passing fields.Outcomes, array *plan.Expr) testAppender {
+func (b *selectionBuilder) compileArrayComparison(condition *plan.Expr) testAppender {
+	column, passing, array := b.findColumn(condition.Args[0]), passingOutcomes[condition.Call.Function.Comparison][0], condition.Args[1]
 	if column == nil || passing == 0 || !isOrderedAsStored(column.Type) || array.Type.Element == nil || array.Type.Element.Family != column.Type.Family {
 		return nil
 	}
@@ -282,7 +291,9 @@ func (b *selectionBuilder) compileArrayComparison(column *catalog.Column, passin
 		elements := value.GetArray().Elements
 		ok := len(elements) <= fields.MaxTestCount
 		for i := 0; i < len(elements) && ok; i++ {
-			tests, ok = appendTest(tests, column, passing, elements[i])
+			if tests, ok = appendTest(tests, column, passing, elements[i]); ok {
+				tests[len(tests)-1].EndsClause = condition.Kind == plan.ExprAll
+			}
 		}
 		return tests, ok
 	})

@@ -21,9 +21,10 @@ type spanBuilder struct {
 	matches, lower, upper exprList
 	likePattern           evaluator // May be nil.
 	likePrefix            string
-	arrayPosition         int // The index of the match that is an array, or -1.
-	isPointLookup         bool
-	followsEntries        bool
+	// combination holds one value for each match. It is nil unless a match is an array.
+	combination    []types.Datum
+	isPointLookup  bool
+	followsEntries bool
 	// keyBytes holds the keys of the reads since the last reset.
 	keyBytes []byte
 	memory   memoryCharge
@@ -31,8 +32,10 @@ type spanBuilder struct {
 
 func (e *execution) newSpanBuilder(node *plan.Scan) spanBuilder {
 	b := spanBuilder{node: node, isPointLookup: node.IsPointLookup(), followsEntries: node.NeedsIndexJoin(),
-		memory:        memoryCharge{execution: e},
-		arrayPosition: node.FindArrayMatch()}
+		memory: memoryCharge{execution: e}}
+	if node.HasArrayMatch() {
+		b.combination = e.newScratch(len(node.Matches))
+	}
 	values := make([]*plan.Expr, len(node.Matches))
 	for i, match := range node.Matches {
 		values[i] = match.Value
@@ -77,7 +80,7 @@ func (b *spanBuilder) appendReads(reads []kv.Read) ([]kv.Read, error) {
 		}
 		b.likePrefix = builtins.ExtractLikePrefix(pattern.GetText())
 	}
-	if b.arrayPosition < 0 {
+	if b.combination == nil {
 		return b.appendChargedRead(reads, values, 0)
 	}
 	return b.appendArrayReads(reads, values)
@@ -85,15 +88,9 @@ func (b *spanBuilder) appendReads(reads []kv.Read) ([]kv.Read, error) {
 
 func (b *spanBuilder) appendArrayReads(reads []kv.Read, values []types.Datum) ([]kv.Read, error) {
 	first := len(reads)
-	for _, element := range values[b.arrayPosition].GetArray().Elements {
-		if element.IsNull() {
-			continue
-		}
-		values[b.arrayPosition] = element
-		var err error
-		if reads, err = b.appendChargedRead(reads, values, readSize); err != nil {
-			return reads, err
-		}
+	reads, err := b.appendCombinations(reads, values, 0, 0)
+	if err != nil {
+		return reads, err
 	}
 	added := reads[first:]
 	compare := func(x, y kv.Read) int { return bytes.Compare(x.Start, y.Start) }
@@ -105,6 +102,29 @@ func (b *spanBuilder) appendArrayReads(reads []kv.Read, values []types.Datum) ([
 		slices.Reverse(added)
 	}
 	return reads[:first+len(added)], nil
+}
+
+// appendCombinations appends a read for each combination of the values from position on. elementIndex is that of the
+// previous array's current element.
+func (b *spanBuilder) appendCombinations(reads []kv.Read, values []types.Datum, position, elementIndex int) (_ []kv.Read, err error) {
+	for ; position < len(values) && !b.node.Matches[position].IsArray; position++ {
+		b.combination[position] = values[position]
+	}
+	if position == len(values) {
+		return b.appendChargedRead(reads, b.combination, readSize)
+	}
+	elements := values[position].GetArray().Elements
+	start, end := 0, len(elements)
+	if b.node.Matches[position].IsPaired {
+		start, end = elementIndex, elementIndex+1
+	}
+	for index := start; index < end && err == nil; index++ {
+		if !elements[index].IsNull() {
+			b.combination[position] = elements[index]
+			reads, err = b.appendCombinations(reads, values, position+1, index)
+		}
+	}
+	return reads, err
 }
 
 // appendChargedRead charges the keys of one read, and overheadSize more bytes. A key can be as large as any value.

@@ -46,8 +46,10 @@ func ListProjectionColumns(projections []Projection) []ColumnID {
 
 // KeyMatch constrains one key column of an index to a value, or to each element of an array.
 type KeyMatch struct {
-	Value       *Expr
-	IsArray     bool
+	Value   *Expr
+	IsArray bool
+	// IsPaired matches each element only with the one at the same index of the previous array, which has the same length.
+	IsPaired    bool
 	MatchesNull bool // A NULL Value selects the entries with NULL instead of none.
 }
 
@@ -116,9 +118,9 @@ func (n *Scan) KeepColumns(needed ColumnSet) {
 	n.Columns, n.KeyColumn, n.ValueColumn = MaskColumns(n.Columns, needed), keys[0], keys[1]
 }
 
-// FindArrayMatch returns the index of the match that is an array, or -1.
-func (n *Scan) FindArrayMatch() int {
-	return slices.IndexFunc(n.Matches, func(match KeyMatch) bool { return match.IsArray })
+// HasArrayMatch reports whether one of Matches is an array.
+func (n *Scan) HasArrayMatch() bool {
+	return slices.ContainsFunc(n.Matches, func(match KeyMatch) bool { return match.IsArray })
 }
 
 func (n *Scan) ListKeyExprs() []*Expr {

@@ -75,7 +75,7 @@ func (q *queryPlanner) planGroupOrder(input request) {
 	}
 	ordered := input
 	ordered.order, ordered.rowGoal = query.OrderBy[:1], max(estimateCount(query.Limit)+estimateCount(query.Offset), 1)/groupSelectivity
-	candidate, startCount := q.planFrom(query.From, ordered), input.getStartCount()
+	candidate, startCount := q.planFrom(q.from, ordered), input.getStartCount()
 	if candidate.isOrdered && candidate.estimateCost(ordered, startCount) < q.estimateCost(input, startCount) {
 		q.path, q.sortedBy = candidate, ordered.order
 	}

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
@@ -17,8 +18,13 @@ type indexMatcher struct {
 	// filters are the conditions that the key constraints do not imply.
 	filters    []*plan.Expr
 	entryCount float64
-	hasArray   bool
+	// arrayFilter is the condition of the last match that is an array.
+	arrayFilter *plan.Expr
 }
+
+// A further array multiplies the spans of a scan. It may follow maxMultipliedSpanCount spans, or lead to maxKnownSpanCount,
+// so the spans stay linear in the input.
+const maxMultipliedSpanCount, maxKnownSpanCount = 8, 256
 
 // matchKeys constrains the leading keys by equality, and the next one by a range.
 func (m *indexMatcher) matchKeys() {
@@ -30,7 +36,7 @@ func (m *indexMatcher) matchKeys() {
 	}
 	if m.scan.IsPointLookup() {
 		m.entryCount = 1
-		if m.hasArray {
+		if m.scan.HasArrayMatch() {
 			m.entryCount = assumedArrayLength
 		}
 	}
@@ -97,7 +103,6 @@ func (m *indexMatcher) matchEquality(key *plan.Expr) bool {
 	selectivity := estimateEqualitySelectivity(key.Type)
 	accept := func(filter *plan.Expr, match plan.KeyMatch, isExact bool, selectivity float64) bool {
 		m.scan.Matches = append(m.scan.Matches, match)
-		m.hasArray = m.hasArray || match.IsArray
 		m.use(filter, isExact, selectivity)
 		return true
 	}
@@ -112,16 +117,37 @@ func (m *indexMatcher) matchEquality(key *plan.Expr) bool {
 			match := plan.KeyMatch{Value: plan.NewConstant(types.Null, key.Type), MatchesNull: true}
 			return accept(filter, match, true, lowCardinalitySelectivity)
 		}
-		// One array per scan keeps the number of spans linear in the input.
-		if m.hasArray || key.Type.GetArrayType() == nil {
+		if key.Type.GetArrayType() == nil {
 			continue
 		}
-		if array, isExact := m.findArray(filter, key); array != nil {
-			selectivity = min(selectivity*assumedArrayLength, lowCardinalitySelectivity)
-			return accept(filter, plan.KeyMatch{Value: array, IsArray: true}, isExact, selectivity)
+		if array, isExact := m.findArray(filter, key); array != nil && (filter == m.arrayFilter || m.canMultiplySpans(array)) {
+			match := plan.KeyMatch{Value: array, IsArray: true, IsPaired: filter == m.arrayFilter}
+			m.arrayFilter = filter
+			return accept(filter, match, isExact, min(selectivity*assumedArrayLength, lowCardinalitySelectivity))
 		}
 	}
 	return false
+}
+
+func (m *indexMatcher) canMultiplySpans(array *plan.Expr) bool {
+	spanCount := 1.0
+	for _, match := range m.scan.Matches {
+		if match.IsArray && !match.IsPaired {
+			spanCount *= getMaxLength(match.Value)
+		}
+	}
+	return spanCount <= maxMultipliedSpanCount || spanCount*getMaxLength(array) <= maxKnownSpanCount
+}
+
+// getMaxLength returns the number of elements of array, or infinity if only the execution knows that.
+func getMaxLength(array *plan.Expr) float64 {
+	switch {
+	case array.Kind == plan.ExprConstant && !array.Value.IsNull():
+		return float64(len(array.Value.GetArray().Elements))
+	case array.Kind == plan.ExprArray && (len(array.Args) == 0 || array.Args[0].Type.Element == nil):
+		return float64(len(array.Args))
+	}
+	return math.Inf(1)
 }
 
 // findArray returns an array of the values that condition allows for key, and whether it allows all of them.

@@ -97,7 +97,7 @@ func hasKeysFrom(n *plan.Scan, columns plan.ColumnSet) bool {
 func yieldsOneRow(node plan.Node) bool {
 	switch n := node.(type) {
 	case *plan.Scan:
-		return n.IsPointLookup() && n.FindArrayMatch() < 0
+		return n.IsPointLookup() && !n.HasArrayMatch()
 	case *plan.Aggregate:
 		return len(n.Keys) == 0 && n.Sets == nil
 	case *plan.Limit:

@@ -179,7 +179,7 @@ func (m *scanMeasurer) estimateEntryCount(index int, scan *plan.Scan) float64 {
 		return m.getTableRowCount()
 	case count.EntryCount >= 0:
 		return min(estimateEntryCount(count, unfinishedSpanFactor), m.getTableRowCount())
-	case scan.IsPointLookup() && scan.FindArrayMatch() < 0:
+	case scan.IsPointLookup() && !scan.HasArrayMatch():
 		return 1
 	}
 	return max(m.getTableRowCount()*m.guessSelectivity(scan.Conditions), 1)
@@ -193,6 +193,9 @@ func (m *scanMeasurer) guessSelectivity(conditions []*plan.Expr) float64 {
 		switch {
 		case value != nil && value.StripRelabeling().Kind == plan.ExprColumn:
 			selectivity *= min(1, skewFactor/m.estimateTableSize(m.Registers[value.StripRelabeling().Column].TableOID))
+		case condition.ContainsKind(plan.ExprSubquery) && estimateSelectivity(condition) < minGuessedSelectivity:
+			// No probe can measure it, and its index has the smaller worst case at every table size.
+			selectivity *= estimateSelectivity(condition) * min(1, assumedTableRowCount/m.getTableRowCount())
 		case m.isLocal(condition):
 			selectivity *= max(estimateSelectivity(condition), minGuessedSelectivity)
 		default:

@@ -42,6 +42,8 @@ type queryPlanner struct {
 	*planner
 	path
 	query *plan.Query
+	// from is query.From without its unused joins.
+	from *plan.Source
 	// keys are the grouping expressions that have been replaced by registers so far.
 	keys []plan.Projection
 	// sortedBy is the known order of the rows.
@@ -249,7 +251,8 @@ func (q *queryPlanner) planInput(input request) {
 	if q.planExtremes(input) {
 		return
 	}
-	switch q.path = q.planFrom(q.query.From, input); {
+	q.from = q.removeUnusedJoins(q.query, input.filters)
+	switch q.path = q.planFrom(q.from, input); {
 	case q.query.IsGrouped():
 		q.planGroupOrder(input)
 	case q.isOrdered:
@@ -268,7 +271,7 @@ func (q *queryPlanner) planPartialOrder(input request) {
 	}
 	partial := input
 	partial.order, partial.rowGoal = input.order[:1], 2*input.rowGoal
-	candidate, startCount := q.planFrom(q.query.From, partial), input.getStartCount()
+	candidate, startCount := q.planFrom(q.from, partial), input.getStartCount()
 	if candidate.isOrdered && candidate.estimateCost(partial, startCount) < q.estimateCost(input, startCount) {
 		q.path, q.sortedBy = candidate, partial.order
 		q.runCost *= min(1, partial.rowGoal/q.rowCount)

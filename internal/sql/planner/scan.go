@@ -5,7 +5,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
-	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -55,9 +54,6 @@ func (p *planner) getIndexes(source *plan.Source) []*boundIndex {
 	return indexes
 }
 
-// maxUnionBranchCount bounds the branches of an OR that may each get a scan.
-const maxUnionBranchCount = 8
-
 // planTable returns the cheapest way to read a stored table.
 func (p *planner) planTable(source *plan.Source, r request) path {
 	if source.Table.Unpopulated {
@@ -65,100 +61,61 @@ func (p *planner) planTable(source *plan.Source, r request) path {
 			source.Table.Name).WithHint("Use the REFRESH MATERIALIZED VIEW command."))
 	}
 	best := p.planBestScan(source, r)
+	considerUnion := func(union path) {
+		if union.node != nil && union.estimateCost(r, 1) < best.estimateCost(r, 1) {
+			best = union
+		}
+	}
 	for i, filter := range r.filters {
-		if filter.Kind != plan.ExprOr || len(filter.Args) > maxUnionBranchCount || filter.ContainsKind(plan.ExprSubquery) ||
-			p.isSearchExhausted() {
+		if filter.Kind != plan.ExprOr && (filter.Kind != plan.ExprAny || !r.needsFirstRows()) || p.isSearchExhausted() {
 			continue
 		}
 		rest := r
 		rest.filters = slices.Delete(slices.Clone(r.filters), i, i+1)
+		considerUnion(p.planOrderedUnion(source, listArrayBranches(filter), rest))
+		branches := listUnionBranches(source, filter)
+		if branches == nil {
+			continue
+		}
 		if choice := p.planOptionalFilter(source, filter, rest, best); choice.node != nil {
 			return choice
 		}
-		unions := []path{p.planScanUnion(source, filter.Args, request{filters: rest.filters})}
-		unions[0].isOrdered = len(r.order) == 0
-		if unions[0].node != nil && r.needsFirstRows() {
-			unions = append(unions, p.planScanUnion(source, filter.Args, rest))
+		union := p.planScanUnion(source, branches, request{filters: rest.filters})
+		union.isOrdered = len(r.order) == 0
+		considerUnion(union)
+		if union.node != nil && r.needsFirstRows() {
+			considerUnion(p.planScanUnion(source, branches, rest))
 		}
-		for _, union := range unions {
-			if union.node != nil && union.estimateCost(r, 1) < best.estimateCost(r, 1) {
-				best = union
-			}
-		}
+	}
+	if r.needsFirstRows() && !best.isOrdered {
+		considerUnion(p.planOrderedUnion(source, listNullBranches(r.order[0].Expr), r))
 	}
 	return p.planSearch(source, r, best)
 }
 
-// planOptionalFilter plans a filter such as "$1 IS NULL OR column = $1" as a choice, on execution, between a plan
-// without the filter and a scan by the column. It returns no plan unless that scan is far cheaper than current.
-func (p *planner) planOptionalFilter(source *plan.Source, filter *plan.Expr, rest request, current path) path {
-	outputs := source.CollectOutputs()
-	conditions, switches := plan.Partition(filter.Args, func(branch *plan.Expr) bool { return branch.CollectColumns().Intersects(outputs) })
-	if len(conditions) != 1 || len(switches) == 0 {
-		return path{}
-	}
-	narrowed := rest
-	narrowed.filters = slices.Concat(normalizeConditions(conditions), rest.filters)
-	p.countAttempt(narrowed)
-	filtered := p.planSearch(source, narrowed, p.planBestScan(source, narrowed))
-	if filtered.estimateCost(rest, 1) > current.estimateCost(rest, 1)/2 {
-		return path{}
-	}
-	result, isDisabled := p.planTable(source, rest), plan.NewBoolean(plan.ExprOr, switches...)
-	result.addOneTimeFilters([]*plan.Expr{isDisabled})
-	if !filtered.isOrdered && result.isOrdered {
-		filtered.node, filtered.isOrdered = &plan.Sort{Input: filtered.node, Keys: rest.order}, true
-	}
-	filtered.addOneTimeFilters([]*plan.Expr{newIsNotTrue(isDisabled)})
-	result.node = &plan.SetOperation{Operator: plan.Union, All: true, Inputs: [2]plan.Node{result.node, filtered.node}}
-	result.rowCount = max(result.rowCount, filtered.rowCount)
-	return result
+// listUsableIndexes returns the B-tree indexes of source that have every row which satisfies filters.
+func (p *planner) listUsableIndexes(source *plan.Source, filters []*plan.Expr) []*boundIndex {
+	return slices.DeleteFunc(slices.Clone(p.getIndexes(source)), func(index *boundIndex) bool { return index.index.IsInverted() || !index.isImpliedBy(filters) })
 }
 
-func newIsNotTrue(condition *plan.Expr) *plan.Expr {
-	return &plan.Expr{Kind: plan.ExprBooleanTest, Type: types.Bool, Args: []*plan.Expr{condition}, Value: types.NewBool(true), Negated: true}
-}
-
-// planScanUnion returns one scan per branch of an OR, each without the rows of the earlier ones. It returns no plan
-// unless an index narrows the rows of every branch, or if one search serves all of them.
-func (p *planner) planScanUnion(source *plan.Source, branches []*plan.Expr, rest request) path {
-	if p.matchSearch(source, []*plan.Expr{plan.NewBoolean(plan.ExprOr, branches...)}) != nil {
-		return path{}
+// hasIndexScan reports whether source is a stored table with a scan for filters that isAccepted.
+func (p *planner) hasIndexScan(source *plan.Source, filters []*plan.Expr, isAccepted func(*plan.Scan) bool) bool {
+	if source.Kind != plan.SourceTable || source.Table.Primary == nil || p.isSearchExhausted() {
+		return false
 	}
-	var result path
-	for _, branch := range branches {
-		r, terms := rest, normalizeConditions([]*plan.Expr{branch})
-		r.filters = slices.Concat(terms, rest.filters)
-		p.countAttempt(r)
-		scan := p.planBestScan(source, r)
-		if p.matchSearch(source, terms) != nil {
-			scan = p.planSearch(source, r, scan)
-		} else if !getScan(scan).HasKeyConstraints() {
-			return path{}
-		}
-		switch {
-		case result.node == nil:
-			result = scan
-		case len(r.order) > 0:
-			result = mergePaths(result, scan, r.order)
-		default:
-			result = appendPaths(result, scan)
-		}
-		rest.filters = append(slices.Clip(rest.filters), newIsNotTrue(branch))
-	}
-	return result
+	r := request{filters: filters}
+	p.countAttempt(r)
+	return slices.ContainsFunc(p.listUsableIndexes(source, filters), func(index *boundIndex) bool { return isAccepted(getScan(p.planIndexScan(source, index, r))) })
 }
 
 func (p *planner) planBestScan(source *plan.Source, r request) path {
 	var best path
 	rowCount := applySelectivity(assumedTableRowCount, r.filters)
 	var candidates []path
-	for _, index := range p.getIndexes(source) {
-		if !index.index.IsInverted() && index.isImpliedBy(r.filters) {
-			candidate := p.planIndexScan(source, index, r)
-			rowCount = min(rowCount, candidate.rowCount)
-			candidates = append(candidates, candidate)
-		}
+	for _, index := range p.listUsableIndexes(source, r.filters) {
+		candidate := p.planIndexScan(source, index, r)
+		rowCount = min(rowCount, candidate.rowCount)
+		candidates = append(candidates, candidate)
 	}
 	isMeasured := p.measureScans(source, candidates, r)
 	for _, candidate := range candidates {
@@ -225,8 +182,9 @@ func (m *indexMatcher) providesOrder(source *plan.Source, r request, isReverse b
 			return position > 0 && (m.index.index.Unique && !hasNullKey || !m.index.index.Unique && source.Table.HasPrimaryKey())
 		}
 		definition, isNullable := m.index.index.Keys[position], m.isNullable(source, position)
-		if (definition.Descending != isReverse) != key.Descending ||
-			isNullable && (definition.NullsFirst != isReverse) != key.NullsFirst {
+		isAlwaysNull := position < len(m.scan.Matches) && m.scan.Matches[position].MatchesNull
+		if !isAlwaysNull && ((definition.Descending != isReverse) != key.Descending ||
+			isNullable && (definition.NullsFirst != isReverse) != key.NullsFirst) {
 			return false
 		}
 		hasNullKey = hasNullKey || isNullable

@@ -60,8 +60,11 @@ func hasOnlyStoredTables(s *plan.Source) bool {
 func (j *joinPlanner) listMembershipEqualities(membership *plan.Expr, kind plan.JoinKind, filters []*plan.Expr) []*plan.Expr {
 	query := membership.Subquery.Query
 	_, operands := SplitSubqueryComparison(membership)
-	// A writer keeps the subquery as a key constraint of its scan, which then locks the rows as it reads them.
-	if operands == nil || j.ModifiesData || j.LocksRows || !hasOnlyStoredTables(query.From) || query.Limit != nil || len(query.DistinctOn) > 0 ||
+	// Without an alternative, a writer keeps the subquery as a key constraint of its scan, which then locks the rows as it reads them.
+	if operands == nil || (j.ModifiesData || j.LocksRows) && !j.hasOtherKeyMatch(operands) {
+		return nil
+	}
+	if !hasOnlyStoredTables(query.From) || query.Limit != nil || len(query.DistinctOn) > 0 ||
 		hasSubqueryReading(query.Where, query.From.CollectOutputs()) {
 		return nil
 	}
@@ -82,6 +85,18 @@ func (j *joinPlanner) listMembershipEqualities(membership *plan.Expr, kind plan.
 		}
 		return nil
 	}))
+}
+
+// hasOtherKeyMatch reports whether conditions without a subquery select the rows of the table of operands through an index.
+func (j *joinPlanner) hasOtherKeyMatch(operands []*plan.Expr) bool {
+	return slices.ContainsFunc(j.items, func(item *joinItem) bool {
+		if !plan.CollectAllColumns(operands).Intersects(item.outputs) {
+			return false
+		}
+		filters, _ := splitLocalFilters(item, j.conditions)
+		filters = slices.DeleteFunc(filters, func(filter *plan.Expr) bool { return filter.ContainsKind(plan.ExprSubquery) })
+		return j.hasIndexScan(item.source, filters, func(scan *plan.Scan) bool { return len(scan.Matches) > 0 })
+	})
 }
 
 // hasSubqueryReading reports whether e, which may be nil, runs a subquery again for each value of columns.

@@ -20,6 +20,10 @@ func TestPlans(t *testing.T) {
 			prefix := map[string]string{"explain": "EXPLAIN ", "analyze": "EXPLAIN ANALYZE "}[directive.Cmd]
 			results, err := connection.Exec(t.Context(), prefix+directive.Input).ReadAll()
 			require.NoError(t, err)
+			if prefix == "" {
+				// A scan of unresolved intents can take more round trips.
+				require.NoError(t, connection.Exec(t.Context(), "VACUUM").Close())
+			}
 			var output strings.Builder
 			for _, row := range results[len(results)-1].Rows {
 				// The probes depend on what earlier statements have measured, and how recently.

@@ -122,7 +122,8 @@ func (c *transactionCluster) checkGenerations(client *kvclient.Client) {
 	}
 }
 
-func TestSplitsDivideUnresolvedChunks(t *testing.T) {
+// newClusterWithUnresolvedGeneration ends the coordinator of the first database's generation 1 before its resolution.
+func newClusterWithUnresolvedGeneration(t *testing.T) *transactionCluster {
 	c := newTransactionCluster(t, clusterOptions{seed: 1, nodeCount: replicaCount, logSegmentBytes: transactionLogSegmentBytes})
 	c.runToCompletion("the databases exist", c.createDatabases)
 	history := &c.databases[0]
@@ -134,6 +135,31 @@ func TestSplitsDivideUnresolvedChunks(t *testing.T) {
 		require.NoError(t, err)
 		history.bulk.acknowledgedGeneration, runtime.isEnded = 1, true
 	})
+	return c
+}
+
+func TestScansReadCommittedChunksWithoutResolvingThem(t *testing.T) {
+	c := newClusterWithUnresolvedGeneration(t)
+	c.runToCompletion("the generation is read", func(client *kvclient.Client) {
+		txn := beginTransaction(c.openDatabase(client, &c.databases[0]), false)
+		// This resolves one chunk, which tells the leader the commit's version.
+		_, err := txn.Read(context.Background(), []kv.Read{{Start: makeRelativeKey(bulkIndexID, bulkKeyCount/2)}}, kv.ReadOptions{})
+		require.NoError(t, err)
+		for _, isReverse := range []bool{false, true} {
+			generation, err := readGeneration(t, txn, kv.LockNone, isReverse)
+			require.NoError(t, err)
+			require.Equal(t, 1, generation)
+		}
+		leader, _ := c.findLeader(c.databases[0].dataPrefix)
+		intents, err := mvcc.LoadIntents(leader.engine.DB, keys.MakePrefixSpan(c.databases[0].dataPrefix))
+		require.NoError(t, err)
+		require.Len(t, intents, 1)
+	})
+}
+
+func TestSplitsDivideUnresolvedChunks(t *testing.T) {
+	c := newClusterWithUnresolvedGeneration(t)
+	history := &c.databases[0]
 	for position := bulkKeyCount - 1; position > bulkKeyCount-12; position-- {
 		c.completeOperation(history.dataPrefix, c.splitAt(slices.Concat(history.dataPrefix, makeRelativeKey(bulkIndexID, position))))
 	}
