@@ -20,3 +20,11 @@ or aggregates in storage, or commits in stages was barely reached. Larger tables
 
 A run on clusters of processes takes longer than one in process. The default test therefore runs in process, and
 `-cluster` is for a run on fresh seeds before a release.
+
+## Large transactions that also change the schema
+
+A throwaway generator mixed bulk writes, DDL and savepoints in blocks on 30,000 skewed rows, with foreign keys and GIN indexes. About
+13,000 statements gave no wrong row, but two `COMMIT`s never ended, and held back every request of their database. A schema change
+holds requests back from its version to its decision. In between, the commit iterates over its writes to validate foreign keys, and after
+5 ms of that its meter reports the cost to home. That report waited for its own commit. A report reads nothing, so it no longer
+waits. The simulation missed this because its meters have no budget, and so never report.

@@ -147,3 +147,15 @@ func TestBlockWithoutWritesCommitsAfterMigration(t *testing.T) {
 	migrator.Run("CREATE TABLE added ()")
 	app.Run("COMMIT")
 }
+
+// The commit reports the cost of iterating over its writes while its schema change holds back other requests.
+func TestMigrationWithManyRowsAndAForeignKeyCommits(t *testing.T) {
+	app, migrator := startMigration(t, "CREATE TABLE child (id int PRIMARY KEY, live_id int REFERENCES live)")
+	for _, text := range []string{
+		"SET statement_timeout = '60s'", "BEGIN", "CREATE INDEX ON child (live_id)",
+		"INSERT INTO child SELECT generate_series(1, 100000), 1", "COMMIT",
+	} {
+		migrator.Run(text)
+	}
+	require.Equal(t, "100000", app.Run("SELECT count(*) FROM child WHERE live_id = 1"))
+}

@@ -13,7 +13,7 @@ func (a *attempt) admitLocked() error {
 		return err
 	}
 	checksHeader := a.isHome && (!a.hasTrait(skipsHeader) || request.Locker != nil)
-	if checksHeader && a.view.headerBarrier != nil && !a.ownsHeaderBarrierLocked() {
+	if checksHeader && a.view.headerBarrier != nil && !a.ownsHeaderBarrierLocked() && !a.isCostReport() {
 		a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
 		if a.view.headerBarrier != nil {
 			return a.waitLocked(a.view.headerBarrier, message.WaitTimeout)
@@ -44,6 +44,12 @@ func (a *attempt) admitLocked() error {
 		return message.StatusReadersExcluded
 	}
 	return a.checkSnapshotLocked()
+}
+
+// isCostReport reports whether the request only applies the budget. It does not wait for a change of the header, because
+// the commit that makes the change may be its sender.
+func (a *attempt) isCostReport() bool {
+	return a.request.IsPlainRead() && a.hasFlag(message.FlagSkipConfirm) && a.request.SchemaVersion == 0 && len(a.footprint.reads) == 0
 }
 
 func (a *attempt) isSuspended() bool {
