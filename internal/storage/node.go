@@ -225,6 +225,7 @@ func (n *node) openStore(identity control.Identity) (err error) {
 		OnLogWrite:    n.metrics.recordLogWrite,
 		OnFailure:     func(err error) { n.failures <- err },
 
+		MaxBacklogBytes:     int(memory.requestMemorySize),
 		TryRunAfterHandlers: n.endpoint.TryRunAfterHandlers,
 	})
 	return err

@@ -129,6 +129,8 @@ type attempt struct {
 	// locks is a buffer for the locks to acquire, and lockCost the lock table's work.
 	locks    []message.Lock
 	lockCost admission.Cost
+	// reservedSize is what admitCommand has reserved.
+	reservedSize int64
 	// granted are the operations to run when the attempt ends.
 	granted []*operation
 }
@@ -149,8 +151,9 @@ func (o *operation) evaluate(pacer *admission.Pacer) {
 	a := attemptPool.Get().(*attempt)
 	a.operation, a.view, a.header, a.isCharged, a.pacer = o, nil, nil, false, pacer
 	a.response = message.Response{Results: a.response.Results[:0], Prefetched: a.response.Prefetched[:0]}
-	err := errNotLeader
-	o.server.useEngine(func() { err = a.execute() })
+	err, server := errNotLeader, o.server
+	server.useEngine(func() { err = a.execute() })
+	a.releaseCommand(server)
 	granted := a.granted
 	clear(a.locks[:cap(a.locks)])
 	a.granted, a.lockCost = nil, 0

@@ -73,14 +73,28 @@ func (a *attempt) isCongested() bool {
 		a.now-a.arrivedAt < maxCongestionWait && config.IsCongested != nil && config.IsCongested()
 }
 
-// admitCommand refuses the write of a huge row for as long as a replica is congested. Flow control lets each range send one
-// command of any size, so a slow follower would receive one from every range.
+// admitCommand reserves the memory of a command with large rows until the attempt ends, by when a proposal has taken it over.
+// Attempts run concurrently, so isCongested alone would admit one of each database. The write of a huge row is also refused for
+// as long as a replica is congested.
 func (a *attempt) admitCommand(replacedSize int) error {
-	const minHugeSize = 2 * maxReplacedSize
-	if isCongested := a.server.config.IsCongested; a.isLarge && a.memorySize+int64(replacedSize) >= minHugeSize && isCongested != nil && isCongested() {
+	const minReservedSize, minHugeSize = 2 << 20, 2 * maxReplacedSize
+	config, size := &a.server.config, a.memorySize+int64(replacedSize)
+	if !a.isLarge || size < minReservedSize {
+		return nil
+	}
+	a.reservedSize += size
+	if a.server.requestMemory.proposedSize.Add(size)-a.reservedSize >= config.RequestMemorySize/2 ||
+		size >= minHugeSize && config.IsCongested != nil && config.IsCongested() {
 		return message.StatusBusy
 	}
 	return nil
+}
+
+func (a *attempt) releaseCommand(server *Server) {
+	if a.reservedSize != 0 {
+		server.requestMemory.proposedSize.Add(-a.reservedSize)
+		a.reservedSize = 0
+	}
 }
 
 // canBeShed reports whether the operation's transaction has had no effect.

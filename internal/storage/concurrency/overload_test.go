@@ -115,3 +115,14 @@ func TestCongestionDelaysLargeWritesAndRefusesHugeRows(t *testing.T) {
 	require.Contains(t, s.output.String(), "huge: busy")
 	require.Contains(t, s.output.String(), "large: ok")
 }
+
+func TestConcurrentAttemptsReserveTheirLargeCommands(t *testing.T) {
+	server := newScript(t).server
+	server.config.RequestMemorySize = 8 << 20
+	first, second := &attempt{operation: &operation{server: server, isLarge: true}}, &attempt{operation: &operation{server: server, isLarge: true}}
+	require.NoError(t, first.admitCommand(5<<20))
+	require.ErrorIs(t, second.admitCommand(5<<20), message.StatusBusy)
+	second.releaseCommand(server)
+	first.releaseCommand(server)
+	require.NoError(t, second.admitCommand(5<<20))
+}

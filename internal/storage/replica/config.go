@@ -38,6 +38,9 @@ type Config struct {
 	// MinBulkBytes is the size from which a range's committed commands are written to the engine outside the loop. It
 	// defaults to 8 KiB.
 	MinBulkBytes int
+	// MaxBacklogBytes is the size of the unapplied and unacknowledged large entries from which the store is congested. Zero
+	// means no limit.
+	MaxBacklogBytes int
 	// SnapshotChunkBytes is the size of one snapshot message. It defaults to 256 KiB.
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond paces each outgoing snapshot. It defaults to 64 MiB.

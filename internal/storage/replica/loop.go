@@ -224,6 +224,7 @@ func (s *Store) drainGroups() {
 	}
 	clear(s.dirty)
 	s.dirty = s.dirty[:0]
+	s.updateBacklog()
 	s.sendBatches()
 	s.startLogWrite()
 }

@@ -71,7 +71,7 @@ type batchHeader struct {
 func (s *Store) appendBatchHeader(buffer []byte, to *peer) []byte {
 	buffer = to.diskVersion.append(s.getDiskVersion().append(buffer))
 	buffer = codec.AppendUint(buffer, s.getSilentTickCount(to))
-	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isEngineCongested.Load(), s.IsSlow()} {
+	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isLocallyCongested(), s.IsSlow()} {
 		buffer = codec.AppendBool(buffer, flag)
 	}
 	return buffer

@@ -95,6 +95,7 @@ func (s *Store) handleReady(r *replica) {
 		r.log.SetHardState(raftlog.HardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()})
 	}
 	r.log.Append(ready.Entries)
+	s.backlog.addEntries(r, ready.Entries)
 	if ready.SoftState != nil {
 		s.handleLeaderChange(r, kv.ReplicaID(ready.Lead))
 	} else if isNewTerm {

@@ -71,6 +71,7 @@ type Store struct {
 	dirty, active []*replica
 	// campaignBudget is the number of elections that may still start in this tick.
 	campaignBudget int
+	backlog        backlog
 	applier        applier
 
 	snapshotQueue     []snapshotTarget
@@ -152,9 +153,13 @@ func (s *Store) Close() error {
 	return errors.Join(err, s.log.Close())
 }
 
-// IsCongested reports whether the engine of this node or of a live peer is falling behind its writes. Bulk writers should
+// IsCongested reports whether this node or a live peer is falling behind its writes. Bulk writers should
 // then slow down, because a stalled engine stops every tenant.
-func (s *Store) IsCongested() bool { return s.isEngineCongested.Load() || s.isPeerCongested.Load() }
+func (s *Store) IsCongested() bool { return s.isLocallyCongested() || s.isPeerCongested.Load() }
+
+func (s *Store) isLocallyCongested() bool {
+	return s.isEngineCongested.Load() || s.backlog.isFull.Load()
+}
 
 // checkError takes the store out of service if err is not nil, and reports whether it is nil. Any goroutine may call it.
 func (s *Store) checkError(err error) bool {

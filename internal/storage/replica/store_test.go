@@ -47,6 +47,8 @@ type testNode struct {
 	endpoint *rpc.Endpoint
 	config   replica.Config
 	store    atomic.Pointer[replica.Store]
+	// losesLogMessages drops the messages of replica.LogClass to the node.
+	losesLogMessages atomic.Bool
 }
 
 func (c *testCluster) StartLeadership(leadership replica.Leadership, _ []byte) {
@@ -62,6 +64,9 @@ func (*testCluster) GetHistoryFloor() uint64           { return 0 }
 func (*testCluster) RaiseHistoryFloor(uint64)          {}
 
 func (n *testNode) Send(to kv.NodeID, class replica.MessageClass, message []byte) {
+	if class == replica.LogClass && n.cluster.nodes[to-1].losesLogMessages.Load() {
+		return
+	}
 	target := rpc.Target{Address: n.cluster.addresses[to-1], NodeID: to, Lane: lanesByClass[class]}
 	_ = n.endpoint.GetPeer(target).Send(rpc.MethodRaft, message)
 }
@@ -95,7 +100,7 @@ func startClusterOnDisks(t testing.TB, rangeCount, logSegmentBytes int, disks [n
 		n := &testNode{cluster: c, endpoint: rpc.NewEndpoint(rpc.Config{Logger: slog.New(slog.DiscardHandler)})}
 		n.endpoint.SetIdentity("test", id)
 		n.config = replica.Config{
-			NodeID: id, Engine: storageEngine, Application: c, Transport: n, LogSegmentBytes: logSegmentBytes,
+			NodeID: id, Engine: storageEngine, Application: c, Transport: n, LogSegmentBytes: logSegmentBytes, MaxBacklogBytes: maxBacklogBytes,
 			Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) },
 		}
 		n.openStore(t)
