@@ -23,12 +23,11 @@ const (
 	reopeningCredit = 2 * time.Second
 	// graceDebt is the debt that does not affect begun work at all.
 	graceDebt = time.Second
-	// maxOverdraft is the debt at which begun work is refused, unless the burst is less.
+	// maxOverdraft is the debt at which begun work is refused, unless the burst is less. A statement that fits in the burst may
+	// also owe all of its own cost, which was unknown when a hint told its client to retry.
 	maxOverdraft = 30 * time.Second
-	// maxDebt bounds the debt that is repaid.
+	// maxDebt bounds the debt that is repaid, unless the burst is more.
 	maxDebt = time.Minute
-	// costMargin allows for the variation of a statement's cost.
-	costMargin = 1.1
 )
 
 // MaxRefusalCost is the most that a query node spends on a statement that is refused at its start, which is free.
@@ -70,10 +69,6 @@ type Bucket struct {
 
 	// refusingUntil is when new work is admitted again.
 	refusingUntil time.Duration
-	// noOverdraftUntil follows an overdraft that was not enough, so that a repeated runaway causes one long debt only.
-	noOverdraftUntil time.Duration
-	// largestCost is that of the costliest statement since the bucket was full or a running statement was refused.
-	largestCost Cost
 	// pacedUntil holds the ends of the delays of new work, and shortageStart is the start of the current series of them.
 	pacedUntil    [maxPacedCount]time.Duration
 	shortageStart time.Duration
@@ -98,7 +93,7 @@ func (b Budget) getRefillTime(cost float64) time.Duration {
 // Charge refills the bucket until now and takes cost from it.
 func (b *Bucket) Charge(budget Budget, cost Cost, now time.Duration) {
 	deficit := max(0, float64(b.Deficit)-budget.getRate()*(now-b.refilledAt).Seconds()) + float64(cost)
-	b.Deficit, b.refilledAt = Cost(min(deficit, budget.getBurst()+budget.getRate()*maxDebt.Seconds())), now
+	b.Deficit, b.refilledAt = Cost(min(deficit, budget.getBurst()+max(budget.getBurst(), budget.getRate()*maxDebt.Seconds()))), now
 }
 
 // ChangeBudget keeps the tokens that fit in the new burst, adds those of a larger one, and cancels any debt.
@@ -112,19 +107,9 @@ func (b *Bucket) ChangeBudget(previous, next Budget, now time.Duration) {
 func (b *Bucket) Admit(budget Budget, stage Stage, statementCost Cost, now time.Duration) Verdict {
 	b.Charge(budget, 0, now)
 	debt, burst := budget.getRefillTime(float64(b.Deficit)-budget.getBurst()), budget.getRefillTime(budget.getBurst())
-	if b.Deficit == 0 {
-		b.largestCost = 0
-	}
-	b.largestCost = max(b.largestCost, statementCost)
 	switch {
 	case stage == StageNew:
-		verdict := b.admitNewWork(debt, burst, now)
-		if verdict.IsRefused {
-			// The refused statement may be the costliest one again, which must then fit with its overdraft.
-			neededCost := min(float64(b.largestCost)*costMargin, budget.getBurst())
-			verdict.Delay = max(verdict.Delay, budget.getRefillTime(float64(b.Deficit)+neededCost-budget.getBurst())-min(burst, maxOverdraft))
-		}
-		return verdict
+		return b.admitNewWork(debt, burst, now)
 	case stage == StageCommit, debt <= graceDebt:
 		return Verdict{}
 	case stage == StageLongCommit:
@@ -132,12 +117,10 @@ func (b *Bucket) Admit(budget Budget, stage Stage, statementCost Cost, now time.
 		return Verdict{Delay: delay, IsRefused: delay > 0, IsTooLarge: float64(statementCost) > budget.getBurst()}
 	case float64(statementCost) > budget.getBurst():
 		// No delay makes this statement fit.
-		b.largestCost = 0
 		return b.refuseNewWork(debt, burst, now)
-	case now < b.noOverdraftUntil, debt > graceDebt+min(burst, maxOverdraft):
+	case debt > graceDebt+max(min(burst, maxOverdraft), budget.getRefillTime(float64(statementCost))):
 		// The statement's total cost is unknown, so only a full bucket is certain to hold it.
 		b.refuseNewWork(debt, burst, now)
-		b.noOverdraftUntil, b.largestCost = now+debt+burst, 0
 		return Verdict{Delay: debt + burst, IsRefused: true}
 	case stage == StageNextStatement:
 		return Verdict{Delay: min(debt-graceDebt, graceDebt)}

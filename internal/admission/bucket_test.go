@@ -78,7 +78,7 @@ func runStatement(bucket *Bucket, budget Budget, totalCost Cost, now *time.Durat
 }
 
 func TestRetryAfterTheHintSucceeds(t *testing.T) {
-	for _, requestUnits := range []Cost{200, 5000, 30_000} {
+	for _, requestUnits := range []Cost{200, 5000, 30_000, 70_000, 99_000} {
 		var bucket Bucket
 		var now time.Duration
 		var completedCost Cost
@@ -87,34 +87,24 @@ func TestRetryAfterTheHintSucceeds(t *testing.T) {
 			require.False(t, wasRefused && verdict.IsRefused, "a statement of %d RU is refused again at %s", requestUnits, now)
 			wasRefused, now, completedCost = verdict.IsRefused, now+verdict.Delay, completedCost+cost
 		}
-		require.InEpsilon(t, 100_000+3600*1000, completedCost.ToRequestUnits(), 0.02)
+		require.InEpsilon(t, 100_000+now.Seconds()*1000, completedCost.ToRequestUnits(), 0.02)
 	}
 }
 
-func TestStatementBeyondTheOverdraftIsToldToWaitForAFullBucket(t *testing.T) {
-	bucket, now := RestoreBucket(100_000*RequestUnit, 0), time.Duration(0)
-	verdict, _ := runStatement(&bucket, DefaultBudget, 95_000*RequestUnit, &now)
-	require.True(t, verdict.IsRefused)
-	now += verdict.Delay
-	verdict, _ = runStatement(&bucket, DefaultBudget, 95_000*RequestUnit, &now)
-	require.False(t, verdict.IsRefused)
+func TestStatementThatOthersLeaveNoOverdraftIsToldToWaitForAFullBucket(t *testing.T) {
+	bucket := RestoreBucket(140_000*RequestUnit, 0)
+	require.Equal(t, Verdict{Delay: 140 * time.Second, IsRefused: true}, bucket.Admit(DefaultBudget, StageRunning, 10_000*RequestUnit, 0))
 }
 
-func TestRepeatedRunawayIsHeldToTheBudgetAndCausesOneLongDebt(t *testing.T) {
+func TestRepeatedRunawayIsHeldToTheBudget(t *testing.T) {
 	var bucket Bucket
 	var now time.Duration
 	var consumed Cost
-	var longRefusalCount int
 	for now < 10*time.Minute {
 		_, cost := runStatement(&bucket, DefaultBudget, 1e9*RequestUnit, &now)
-		delay := bucket.Admit(DefaultBudget, StageNew, 0, now).Delay
-		if delay > 5*time.Second {
-			longRefusalCount++
-		}
-		now, consumed = now+delay, consumed+cost
+		now, consumed = now+bucket.Admit(DefaultBudget, StageNew, 0, now).Delay, consumed+cost
 	}
-	require.Equal(t, 1, longRefusalCount)
-	require.InEpsilon(t, 100_000+600*1000, consumed.ToRequestUnits(), 0.02)
+	require.InEpsilon(t, 100_000+now.Seconds()*1000, consumed.ToRequestUnits(), 0.02)
 }
 
 func TestShortShortageIsPacedAndALongOneRefused(t *testing.T) {
@@ -153,24 +143,19 @@ func TestLongCommitWaitsUnlessItExceedsTheBurst(t *testing.T) {
 	require.True(t, bucket.Admit(budget, StageLongCommit, 1001*RequestUnit, verdict.Delay).IsTooLarge)
 }
 
-func TestHintCoversARepeatedStatementThatExceedsTheOverdraft(t *testing.T) {
-	for _, totalCost := range []Cost{40_000 * RequestUnit, 70_000 * RequestUnit, 99_000 * RequestUnit} {
-		var bucket Bucket
-		var now time.Duration
-		for range 20 {
-			verdict := bucket.Admit(DefaultBudget, StageNew, 0, now)
-			if verdict.IsRefused {
+func TestHintCoversTheFirstExecutionOfAStatementThatFitsInTheBurst(t *testing.T) {
+	for _, requestUnits := range []Cost{5000, 40_000, 100_000} {
+		for runawayCount := 1; runawayCount <= 3; runawayCount++ {
+			var bucket Bucket
+			var now time.Duration
+			for range runawayCount {
+				runStatement(&bucket, DefaultBudget, 1e9*RequestUnit, &now)
+				verdict := bucket.Admit(DefaultBudget, StageNew, 0, now)
+				require.True(t, verdict.IsRefused)
 				now += verdict.Delay
-				require.Zero(t, bucket.Admit(DefaultBudget, StageNew, 0, now))
 			}
-			for cost := ReportThreshold; cost <= totalCost; cost += ReportThreshold {
-				bucket.Charge(DefaultBudget, ReportThreshold, now)
-				if running := bucket.Admit(DefaultBudget, StageRunning, cost, now); running.IsRefused {
-					require.False(t, verdict.IsRefused, "the retry of a statement of cost %d is refused at %d", totalCost, cost)
-					now += running.Delay
-					break
-				}
-			}
+			verdict, _ := runStatement(&bucket, DefaultBudget, requestUnits*RequestUnit, &now)
+			require.Zero(t, verdict, "a statement of %d RU after %d runaways", requestUnits, runawayCount)
 		}
 	}
 }
