@@ -1,7 +1,10 @@
 package kvclient_test
 
 import (
+	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +14,8 @@ import (
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
@@ -201,6 +206,50 @@ func TestDropsMakeRoomOnlyForWhatTheyHeld(t *testing.T) {
 	}
 	require.ErrorContains(t, err, overStorageBudget)
 	require.LessOrEqual(t, getUsage(t, cluster).StorageBytes, int64(budgetSize+64<<10))
+}
+
+// delayedTaskRunner starts tasks once isReleased is closed.
+type delayedTaskRunner struct {
+	concurrency.TaskRunner
+	isReleased chan struct{}
+}
+
+func (r *delayedTaskRunner) StartTask(ctx context.Context, prefix []byte, task message.Task, done func(error)) {
+	go func() {
+		<-r.isReleased
+		r.TaskRunner.StartTask(ctx, prefix, task, done)
+	}()
+}
+
+func TestWriteWaitsForTheMeasurementOfAnEarlierDrop(t *testing.T) {
+	runner := &delayedTaskRunner{isReleased: make(chan struct{})}
+	release := sync.OnceFunc(func() { close(runner.isReleased) })
+	defer release()
+	cluster := storagetest.NewClusterWithConfig(t, concurrency.Config{Clock: clock.System, Client: runner})
+	runner.TaskRunner = cluster.Client
+	cluster.AddDatabase("test")
+	setBudget(t, cluster, 1e6, 1e6, 1<<20)
+	var commitCount atomic.Int32
+	sender := interceptingSender{cluster, func(request *message.Request) *message.Response {
+		// The fourth is the repetition of the third, after its wait has timed out.
+		if request.GetType() == message.TypeCommit && commitCount.Add(1) == 4 {
+			release()
+		}
+		return nil
+	}}
+	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender}).OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	fillIndex := func(indexID uint32) error {
+		return runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeIndexKey(indexID), make([]byte, 900<<10)) })
+	}
+	require.NoError(t, fillIndex(10))
+	require.NoError(t, runImplicit(database, func(txn kv.Txn) error {
+		txn.DropSpan(keys.MakeIndexSpan(10))
+		txn.MarkSchemaChanged()
+		return nil
+	}))
+	require.NoError(t, fillIndex(11))
+	require.ErrorContains(t, fillIndex(12), overStorageBudget)
 }
 
 func TestUncommittedWritesAreBoundedByTheStorageBudget(t *testing.T) {

@@ -1,12 +1,9 @@
 package concurrency
 
 import (
-	"bytes"
-
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
-	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
 func (a *attempt) beginExport(*message.BeginExport) error {
@@ -25,12 +22,10 @@ func (a *attempt) beginExport(*message.BeginExport) error {
 	}
 	a.tenant.mutex.Unlock()
 	a.response.Version, details.Databases = a.appliedVersion, []kv.DatabaseInfo{{Header: *a.header}}
-	err := mvcc.IterateSpace(a.server.config.Engine, keys.TaskSpace, makeHomeRecordSpan(a.tenant.prefix), func(_, value []byte) (bool, error) {
-		task, err := message.DecodeTask(bytes.Clone(value))
-		if task.Incarnation == a.header.Incarnation && task.Version <= a.appliedVersion && (task.Kind == message.TaskMeasure || task.Kind == message.TaskReclaim) {
+	err := a.iterateTasks(func(task *message.Task) {
+		if task.Version <= a.appliedVersion && (task.Kind == message.TaskMeasure || task.Kind == message.TaskReclaim) {
 			details.DroppedSpans = append(details.DroppedSpans, task.Spans...)
 		}
-		return true, err
 	})
 	if err != nil {
 		return err

@@ -105,3 +105,15 @@ func (a *attempt) reclaim(reclaim *message.Reclaim) error {
 		}
 	})
 }
+
+// iterateTasks visits the stored tasks of the database's current incarnation.
+func (a *attempt) iterateTasks(visit func(task *message.Task)) error {
+	return mvcc.IterateSpace(a.server.config.Engine, keys.TaskSpace, makeHomeRecordSpan(a.tenant.prefix), func(_, value []byte) (bool, error) {
+		a.reader.Cost += admission.ScannedRowCost
+		task, err := message.DecodeTask(bytes.Clone(value))
+		if err == nil && task.Incarnation == a.header.Incarnation {
+			visit(&task)
+		}
+		return true, err
+	})
+}

@@ -1,7 +1,9 @@
 package concurrency
 
 import (
+	"errors"
 	"maps"
+	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
@@ -10,6 +12,10 @@ import (
 
 // storageGraceSize is how far a commit that drops spans may exceed the storage budget, for its catalog entries.
 const storageGraceSize = 64 << 10
+
+const measurementPollInterval = 10 * time.Millisecond
+
+var errDatabaseFull = errors.New("write exceeds the storage budget")
 
 // checkGrowth answers a statement whose transaction is large, or close to a limit on storage. The commit of a block is
 // not checked again, so its growth stays reserved for as long as it holds locks.
@@ -49,9 +55,10 @@ func (a *attempt) checkStorageBudget(decision *message.Decision, sizeDelta int64
 	} else if len(decision.Drops) > 0 {
 		growth, hasGrace = growth-storageGraceSize, decision.WrittenSize <= storageGraceSize
 	}
-	return a.withLock(func() error {
-		if sizeDelta > decision.DroppedSize && a.view.usage.StorageBytes+growth > maxSize {
-			return a.refuseWriteLocked()
+	isFullLocked := func() bool { return sizeDelta > decision.DroppedSize && a.view.usage.StorageBytes+growth > maxSize }
+	err := a.withLock(func() error {
+		if isFullLocked() {
+			return errDatabaseFull
 		}
 		if delay := a.view.usage.volume.GetDelay(a.header.Budget, a.now); delay > 0 && a.isCharged && (!hasGrace || delay > admission.WriteVolumePeriod/2) {
 			a.getDetails().RetryDelay = delay
@@ -59,6 +66,38 @@ func (a *attempt) checkStorageBudget(decision *message.Decision, sizeDelta int64
 		}
 		return nil
 	})
+	if !errors.Is(err, errDatabaseFull) {
+		return err
+	}
+	if err := a.waitForDropMeasurement(); err != nil {
+		return err
+	}
+	// The last measurement may have ended since the size was read.
+	return a.withLock(func() error {
+		if isFullLocked() {
+			return a.refuseWriteLocked()
+		}
+		return errRepeat
+	})
+}
+
+// waitForDropMeasurement returns nil once the database's size excludes the spans that were dropped before the request.
+func (a *attempt) waitForDropMeasurement() error {
+	isPending, request := false, &a.request
+	err := a.iterateTasks(func(task *message.Task) {
+		isPending = isPending || task.Kind == message.TaskMeasure && task.Version <= max(request.SchemaVersion, request.Snapshot)
+	})
+	switch {
+	case err != nil || !isPending:
+		return err
+	case request.GetType() == message.TypeDecide:
+		// A decision cannot wait, so its coordinator repeats the commit.
+		return message.StatusAborted
+	case a.now-a.arrivedAt >= maxCongestionWait:
+		return message.StatusRetry
+	}
+	a.server.config.Clock.AfterFunc(measurementPollInterval, a.run)
+	return errHandedOver
 }
 
 func (a *attempt) refuseWriteLocked() error {

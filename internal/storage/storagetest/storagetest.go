@@ -3,6 +3,7 @@ package storagetest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -55,13 +56,14 @@ func NewClusterWithClock(t testing.TB, source clock.Clock) *Cluster {
 	return NewClusterWithConfig(t, concurrency.Config{Clock: source})
 }
 
-// NewClusterWithConfig is NewCluster with the storage side's settings, apart from its engine, client and scheduler.
+// NewClusterWithConfig is NewCluster with the storage side's settings, apart from its engine and scheduler.
 func NewClusterWithConfig(t testing.TB, config concurrency.Config) *Cluster {
 	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quietLogger{pebble.DefaultLogger}, DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20})
 	require.NoError(t, err)
 	cluster := &Cluster{Engine: engine, t: t}
 	cluster.Client = cluster.NewClient(kvclient.Config{})
-	config.Engine, config.Client, config.Scheduler = engine, cluster.Client, admission.NewProcessScheduler()
+	config.Client = cmp.Or[concurrency.TaskRunner](config.Client, cluster.Client)
+	config.Engine, config.Scheduler = engine, admission.NewProcessScheduler()
 	cluster.config = config
 	cluster.Server, err = concurrency.NewServer(config)
 	require.NoError(t, err)
