@@ -61,7 +61,9 @@ static _Atomic int request_state;
 static const CodeRange *request_ranges;
 static size_t request_range_count;
 
-const void *get_request_address(void) { return &request_state; }
+static __thread void (*volatile signal_hook)(uintptr_t pc);
+
+void set_signal_hook(void (*hook)(uintptr_t pc)) { signal_hook = hook; }
 
 static const CodeRange *find_range(uintptr_t pc) {
 	size_t low = 0, high = request_range_count;
@@ -103,6 +105,9 @@ static void handle_signal(int number, siginfo_t *info, void *context) {
 		inject_nil_call(registers, range->frame_size);
 	}
 	atomic_store(&request_state, is_interrupted ? INTERRUPTED : thread);
+	if (signal_hook != NULL) {
+		signal_hook(get_pc(registers));
+	}
 }
 
 static int64_t read_clock(void) {

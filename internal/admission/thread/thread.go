@@ -93,6 +93,6 @@ func (i *Interrupter) Interrupt(t Thread, timeout time.Duration) bool {
 	return bool(C.interrupt_thread(C.int(t), unsafe.SliceData(i.ranges), C.size_t(len(i.ranges)), C.int64_t(timeout)))
 }
 
-// GetRequestAddress returns the address of an atomic C int that equals a Thread while Interrupt tries to interrupt it. C code
-// cannot be unwound, so a long call polls it and returns early.
-func GetRequestAddress() unsafe.Pointer { return C.get_request_address() }
+// GetHookSetter returns the address of the C function void set_signal_hook(void (*hook)(uintptr_t pc)). C code cannot be
+// unwound, so a long call sets a hook, which the handler of each signal of Interrupt to its thread calls last.
+func GetHookSetter() unsafe.Pointer { return C.set_signal_hook }

@@ -17,4 +17,4 @@ typedef struct {
 // interrupt_thread takes ranges in ascending order. The first and the last one are CLASS_PROTECTED.
 bool interrupt_thread(int thread, const CodeRange *ranges, size_t range_count, int64_t timeout_ns);
 
-const void *get_request_address(void);
+void set_signal_hook(void (*hook)(uintptr_t pc));

@@ -184,6 +184,13 @@ func (l *Lexer) scanNumber() TokenKind {
 // scanString starts at the opening quote. A continuation keeps the escape mode of the first part.
 func (l *Lexer) scanString(kind TokenKind, hasEscapes bool) TokenKind {
 	for l.position++; l.position < len(l.text); l.position++ {
+		if !hasEscapes {
+			length := strings.IndexByte(l.text[l.position:], '\'')
+			if length < 0 {
+				break
+			}
+			l.position += length
+		}
 		switch character := l.text[l.position]; {
 		case character == '\\' && hasEscapes, character == '\'' && l.peek(1) == '\'':
 			l.position++

@@ -6,14 +6,14 @@
 //     __wrap_palloc, which leaves the conversion when it has used CONVERSION_STACK_SIZE.
 //  3. encode_message replaces the library's encoder, and enforces the exact depth limit.
 
+#include <pthread.h>
 #include <setjmp.h>
-#include <stdatomic.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <ucontext.h>
-#include <unistd.h>
+#include <unwind.h>
 
 #include "library.h"
 
@@ -41,7 +41,8 @@ void pg_query_exit_memory_context(void *context);
 RawParseResult pg_query_raw_parse(const char *text, int options);
 Protobuf pg_query_nodes_to_protobuf(const void *tree);
 void pg_query_free_error(LibraryError *error);
-void scanner_yyerror(const char *message, void *scanner);
+void FlushErrorState(void);
+extern __thread void *PG_exception_stack, *error_context_stack;
 int __real_core_yylex(void *value, void *location, void *scanner);
 void *__real_palloc(size_t size);
 size_t __real_pg_query__parse_result__get_packed_size(const void *message);
@@ -50,41 +51,58 @@ size_t __real_pg_query__parse_result__pack(const void *message, uint8_t *output)
 typedef struct {
 	const char *text;
 	int max_depth;
-	const _Atomic int *requested_thread;
-	int thread;
+	volatile sig_atomic_t is_interrupted;
 	CallResult result;
-	// stack_limit is set during the conversion, which jumps to conversion_exit when its stack has grown below it.
+	// stack_limit is set during the conversion, which jumps to early_exit when its stack has grown below it.
 	char *stack_limit;
-	jmp_buf conversion_exit;
+	// early_exit is valid once can_exit is set.
+	jmp_buf early_exit;
+	bool can_exit;
 } Call;
 
 // current_call is null while the library is called directly.
 static __thread Call *current_call;
 static __thread void *retained_stack;
 
+// scanner_end is at most the end of __real_core_yylex's instructions.
+static uintptr_t scanner_end;
+
+static void find_scanner_end(void) {
+	enum { STRIDE = 16 };
+	for (scanner_end = (uintptr_t)__real_core_yylex; _Unwind_FindEnclosingFunction((void *)(scanner_end + STRIDE)) == __real_core_yylex;) {
+		scanner_end += STRIDE;
+	}
+}
+
+// handle_interrupt runs in a signal handler. The scanner reads a token of any length without a call that could poll. Its own
+// instructions hold no lock and leave the allocator consistent, so they can be abandoned.
+static void handle_interrupt(uintptr_t pc) {
+	current_call->is_interrupted = true;
+	if ((uintptr_t)__real_core_yylex <= pc && pc < scanner_end) {
+		longjmp(current_call->early_exit, 1);
+	}
+}
+
 bool poll_interrupt(void) {
 	Call *call = current_call;
-	if (call == NULL || call->requested_thread == NULL) {
+	if (call == NULL || !call->is_interrupted) {
 		return false;
 	}
-	if (atomic_load_explicit(call->requested_thread, memory_order_relaxed) == call->thread) {
-		call->result.status = CALL_INTERRUPTED;
-	}
-	return call->result.status == CALL_INTERRUPTED;
+	call->result.status = CALL_INTERRUPTED;
+	return true;
 }
 
 int __wrap_core_yylex(void *value, void *location, void *scanner) {
-	int token = __real_core_yylex(value, location, scanner);
 	if (poll_interrupt()) {
-		scanner_yyerror("interrupted", scanner);
+		longjmp(current_call->early_exit, 1);
 	}
-	return token;
+	return __real_core_yylex(value, location, scanner);
 }
 
 void *__wrap_palloc(size_t size) {
 	Call *call = current_call;
-	if (call != NULL && call->stack_limit != NULL && ((char *)__builtin_frame_address(0) < call->stack_limit || poll_interrupt())) {
-		longjmp(call->conversion_exit, 1);
+	if (call != NULL && call->can_exit && ((char *)__builtin_frame_address(0) < call->stack_limit || call->is_interrupted)) {
+		longjmp(call->early_exit, 1);
 	}
 	return __real_palloc(size);
 }
@@ -104,14 +122,17 @@ size_t __wrap_pg_query__parse_result__pack(const void *message, uint8_t *output)
 static void run_parse(void) {
 	Call *call = current_call;
 	void *context = pg_query_enter_memory_context();
-	RawParseResult raw = pg_query_raw_parse(call->text, 0);
-	free(raw.log);
-	call->result.error = raw.error;
-	call->stack_limit = (char *)__builtin_frame_address(0) - CONVERSION_STACK_SIZE;
-	if (setjmp(call->conversion_exit) == 0) {
+	if (setjmp(call->early_exit) == 0) {
+		call->can_exit = true;
+		RawParseResult raw = pg_query_raw_parse(call->text, 0);
+		free(raw.log);
+		call->result.error = raw.error;
+		call->stack_limit = (char *)__builtin_frame_address(0) - CONVERSION_STACK_SIZE;
 		free((void *)pg_query_nodes_to_protobuf(raw.tree).data);
-	} else if (call->result.status == CALL_OK) {
-		call->result.status = CALL_TOO_DEEP;
+	} else {
+		call->result.status = call->is_interrupted ? CALL_INTERRUPTED : CALL_TOO_DEEP;
+		PG_exception_stack = error_context_stack = NULL;
+		FlushErrorState();
 	}
 	pg_query_exit_memory_context(context);
 }
@@ -126,11 +147,9 @@ static void *map_stack(size_t size) {
 }
 
 // parse_text stays on the calling thread, whose CPU time is charged to the tenant.
-CallResult parse_text(const char *text, size_t size, int max_depth, const void *request_address) {
-	Call call = {.text = text, .max_depth = max_depth, .requested_thread = request_address};
-	if (request_address != NULL) {
-		call.thread = syscall(SYS_gettid);
-	}
+CallResult parse_text(const char *text, size_t size, int max_depth, void *hook_setter) {
+	Call call = {.text = text, .max_depth = max_depth};
+	void (*set_signal_hook)(void (*)(uintptr_t)) = hook_setter;
 	size_t stack_size = size * STACK_SIZE_PER_TEXT_BYTE + CONVERSION_STACK_SIZE + 2 * GUARD_SIZE;
 	bool is_retained = stack_size <= RETAINED_STACK_SIZE;
 	if (is_retained && retained_stack == NULL) {
@@ -146,7 +165,16 @@ CallResult parse_text(const char *text, size_t size, int max_depth, const void *
 	callee.uc_link = &caller;
 	makecontext(&callee, run_parse, 0);
 	current_call = &call;
+	if (set_signal_hook != NULL) {
+		static pthread_once_t once = PTHREAD_ONCE_INIT;
+		pthread_once(&once, find_scanner_end);
+		set_signal_hook(handle_interrupt);
+	}
+	// The return to caller also restores the signal mask, which a jump out of the handler leaves full.
 	swapcontext(&caller, &callee);
+	if (set_signal_hook != NULL) {
+		set_signal_hook(NULL);
+	}
 	current_call = NULL;
 	if (!is_retained) {
 		munmap(stack, stack_size);

@@ -32,7 +32,7 @@ func runGrammar(text string) C.CallResult {
 	terminated := C.CString(text)
 	defer C.free(unsafe.Pointer(terminated))
 	if len(text) >= minInterruptibleSize {
-		result := C.parse_text(terminated, C.size_t(len(text)), MaxTreeDepth, thread.GetRequestAddress())
+		result := C.parse_text(terminated, C.size_t(len(text)), MaxTreeDepth, thread.GetHookSetter())
 		if result.status != C.CALL_INTERRUPTED {
 			return result
 		}

@@ -22,9 +22,9 @@ typedef struct {
 	size_t size, capacity;
 } CallResult;
 
-// parse_text returns the syntax tree of text as a protobuf message. If request_address is not null, it ends early when the
-// atomic int at that address is the caller's thread ID.
-CallResult parse_text(const char *text, size_t size, int max_depth, const void *request_address);
+// parse_text returns the syntax tree of text as a protobuf message. If hook_setter, the result of thread.GetHookSetter, is not
+// null, it ends early when the thread is interrupted.
+CallResult parse_text(const char *text, size_t size, int max_depth, void *hook_setter);
 
 // poll_interrupt reports whether the running parse_text has the status CALL_INTERRUPTED.
 bool poll_interrupt(void);
