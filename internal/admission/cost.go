@@ -19,7 +19,9 @@ const (
 	ReadByteCost     = Cost(1)
 	WriteRequestCost = RequestUnit * 2
 	WrittenKeyCost   = RequestUnit * 4 / 10
-	WrittenByteCost  = Cost(15)
+	WrittenByteCost  = Cost(22)
+	// RequestByteCost is for the keys and filters of a read, which both node kinds copy.
+	RequestByteCost = Cost(2)
 	// The work on rows that the page cache holds, and on a scan's result.
 	CachedSeekCost   = Cost(800)
 	CachedRowCost    = Cost(20)
@@ -42,15 +44,3 @@ type Budget struct {
 
 // DefaultBudget applies where the creator of a database sets none.
 var DefaultBudget = Budget{RUPerSecond: 1000, BurstRU: 100_000, MaxStorageSize: 1 << 30}
-
-// A statement that has made minLoopResumeCount requests is a loop of sequential ones. Each wakes sleeping threads on two nodes,
-// which the concurrent requests that define RequestUnit share.
-const loopRoundTripCost, minLoopResumeCount = Cost(150 * time.Microsecond), 2048
-
-// getRoundTripCost returns the cost of a statement's request beyond freeResumeCount.
-func getRoundTripCost(resumeCount int) Cost {
-	if resumeCount >= minLoopResumeCount {
-		return loopRoundTripCost
-	}
-	return roundTripCost
-}

@@ -14,15 +14,15 @@ const (
 	// stepsPerResume covers a message: its decoding, and the wake-up with cold caches.
 	stepsPerResume    = 100
 	stepsPerStatement = 100
-	// roundTripCost is the transport's work for one request, which other goroutines do. RequestUnit includes that of the
-	// few requests of an ordinary statement.
-	roundTripCost, freeResumeCount = Cost(40 * time.Microsecond), 16
 
 	// The charge is at least minChargePercent of the CPU time beyond toleratedTime, which covers cold caches. It is at most
 	// maxChargePercent of the CPU time, plus toleratedOvercharge.
 	minChargePercent, maxChargePercent = 85, 250
 	toleratedTime                      = 150 * time.Microsecond
 	toleratedOvercharge                = 2 * time.Millisecond
+
+	// A statement that has cost minCollectedCost pays more for each MiB that its tenant holds, up to maxCollectedMebibytes.
+	minCollectedCost, collectionPercentPerMebibyte, maxCollectedMebibytes = Cost(5 * time.Millisecond), 1, 64
 
 	// The CPU clock costs a system call, so a short statement does not read it. When a run has taken toleratedTime more than
 	// its steps explain, either its thread was descheduled or its work was unmetered. The tenant's next runs then read the
@@ -35,9 +35,8 @@ const (
 // cpuAccount is the work of one statement.
 type cpuAccount struct {
 	// stepCount is the steps since settledAt, without those that remainingSteps has counted since the last check.
-	stepCount   int
-	settledAt   time.Duration
-	resumeCount int
+	stepCount int
+	settledAt time.Duration
 	// threadTime is the thread's CPU time at settledAt. It is valid if hasThreadTime is set.
 	threadTime    time.Duration
 	hasThreadTime bool
@@ -47,12 +46,14 @@ type cpuAccount struct {
 	modelledCost, chargedCost Cost
 	// usedTime is CPU time, of which scheduledTime has been added to Meter.sliceTime.
 	usedTime, scheduledTime time.Duration
-	allocations             allocationCounter
+	// startCost is the meter's total cost before the statement. otherCost is what the statement has cost beside chargedCost,
+	// as of its last wait.
+	startCost, otherCost Cost
 }
 
 // takeCharge returns what the statement owes beyond its earlier charges.
 func (a *cpuAccount) takeCharge() Cost {
-	minCost := Cost(a.usedTime+a.allocations.getCollectionTime(a.usedTime)-toleratedTime) * minChargePercent / 100
+	minCost := Cost(a.usedTime-toleratedTime) * minChargePercent / 100
 	maxCost := Cost(a.usedTime)*maxChargePercent/100 + Cost(toleratedOvercharge)
 	charge := max(0, min(max(a.modelledCost, minCost), maxCost)-a.chargedCost)
 	a.chargedCost += charge
@@ -64,9 +65,6 @@ func (a *cpuAccount) takeCharge() Cost {
 func (m *Meter) measureRun() (usedTime time.Duration, isKnown bool) {
 	a, threadTime := &m.cpu, m.scheduler.clock.Now()
 	if m.watch.watchdog != nil {
-		if a.usedTime >= minAllocatingTime {
-			a.allocations.advance(threadTime, m.scheduler.getProcessorCount())
-		}
 		threadTime = m.watch.thread.GetCPUTime()
 	}
 	usedTime, isKnown = threadTime-a.threadTime, a.hasThreadTime
@@ -91,7 +89,7 @@ func (m *Meter) beginRun() {
 		m.recordThreadLock(true)
 		m.watch.thread = thread.GetCurrent()
 	}
-	m.cpu.hasThreadTime, m.cpu.allocations.readAt = false, 0
+	m.cpu.hasThreadTime = false
 	m.cpu.isRunMeasured = m.isMeasured() || m.share.measuredRunCount.Load() > 0 && m.share.measuredRunCount.Add(-1) >= 0
 	if m.cpu.isRunMeasured {
 		m.measureRun()
@@ -133,7 +131,18 @@ func (m *Meter) settleTime(now time.Duration) {
 	}
 	a.modelledCost, a.usedTime = a.modelledCost+Cost(modelledTime), a.usedTime+usedTime
 	m.sliceTime, a.scheduledTime = m.sliceTime+a.usedTime-a.scheduledTime, a.usedTime
-	m.Charge(a.takeCharge())
+	m.Charge(m.takeCharge())
+}
+
+// takeCharge adds the garbage collector's time, which other threads spend, and which grows with the live heap. Go measures it only
+// for the whole process, so a measured share would depend on other tenants.
+func (m *Meter) takeCharge() Cost {
+	charge := m.cpu.takeCharge()
+	if m.cpu.chargedCost < minCollectedCost {
+		return charge
+	}
+	heldMebibytes := Cost(min(m.memory.GetUsed()>>20, maxCollectedMebibytes))
+	return charge + charge*heldMebibytes*collectionPercentPerMebibyte/100
 }
 
 // requireMeasuredRuns follows a run that has taken excessTime more than its steps explain.

@@ -38,6 +38,7 @@ type Meter struct {
 	// pauseDepth is zero during a run. A stopped meter is paused.
 	pauseDepth int
 	cpu        cpuAccount
+	waits      waitCounts
 	watch      watchState
 
 	// sliceTime is the CPU time since Start or since the last scheduling decision, up to cpu.settledAt.
@@ -72,7 +73,8 @@ func NewUnlimitedMeter() *Meter {
 // Start begins a statement. Step fails with the cause of ctx once that is done.
 func (m *Meter) Start(ctx context.Context) {
 	m.Stop()
-	m.ctx, m.sliceTime, m.remainingSteps, m.cpu = ctx, 0, stepsPerCheck, cpuAccount{}
+	m.ctx, m.sliceTime, m.remainingSteps, m.waits = ctx, 0, stepsPerCheck, waitCounts{}
+	m.cpu = cpuAccount{startCost: m.GetTotalCost()}
 	m.isLong = m.share.stalledCount.Load() > 0
 	m.watch.startStatement(m)
 	m.Resume()
@@ -84,7 +86,7 @@ func (m *Meter) Start(ctx context.Context) {
 
 // StepStatement accounts for the start of one statement of a pipeline or a script.
 func (m *Meter) StepStatement() error {
-	m.cpu.resumeCount = 0
+	m.waits = waitCounts{}
 	return m.Step(stepsPerStatement)
 }
 
@@ -118,13 +120,20 @@ func (m *Meter) PauseForNetwork() {
 
 // Resume ends a Pause.
 func (m *Meter) Resume() {
-	if m.pauseDepth--; m.pauseDepth == 0 {
-		m.cpu.stepCount += stepsPerResume
-		if m.cpu.resumeCount++; m.cpu.resumeCount > freeResumeCount {
-			m.Charge(getRoundTripCost(m.cpu.resumeCount))
-		}
-		m.beginRun()
+	if m.endPause() {
+		m.ChargeWait()
 	}
+}
+
+// endPause reports whether a run has begun.
+func (m *Meter) endPause() bool {
+	if m.pauseDepth--; m.pauseDepth != 0 {
+		return false
+	}
+	m.cpu.stepCount += stepsPerResume
+	m.cpu.otherCost = m.totalCost + Cost(m.watch.reportedCost.Load()) - m.cpu.startCost - m.cpu.chargedCost
+	m.beginRun()
+	return true
 }
 
 // Step accounts for stepCount units of work of about stepCost each, such as one row through one operator or 64 processed
@@ -195,14 +204,18 @@ func (m *Meter) endSlice(now, announcedTime time.Duration) error {
 	} else {
 		m.scheduler.acquire(m.share, m.grant)
 	}
+	m.waitForGrant()
+	m.isLong, m.hasSlot, m.sliceTime = true, true, 0
+	m.beginRun()
+	return m.getFailure()
+}
+
+func (m *Meter) waitForGrant() {
 	if len(m.granted) == 0 {
 		m.scheduler.watchForStalls()
 	}
 	<-m.granted
 	m.scheduler.yield()
-	m.isLong, m.hasSlot, m.sliceTime = true, true, 0
-	m.beginRun()
-	return m.getFailure()
 }
 
 // getFailure returns why the statement must end, or nil.

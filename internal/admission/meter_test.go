@@ -94,3 +94,48 @@ func TestLargeValuesAreReservedUntilTheStatementEnds(t *testing.T) {
 	second.Stop()
 	require.Zero(t, node.GetUsed())
 }
+
+func TestOnlyLoopsPayForTheirWaits(t *testing.T) {
+	meter, _ := startTestMeter(t.Context())
+	require.NoError(t, meter.StepStatement())
+	measureCommits := func(count int) Cost {
+		startCost := meter.GetTotalCost()
+		for range count {
+			meter.ChargeWait()
+			meter.ChargeReplication()
+		}
+		return meter.GetTotalCost() - startCost
+	}
+	require.Zero(t, measureCommits(freeWaitCount))
+	require.Equal(t, waitCost+replicationCost, measureCommits(1))
+	measureCommits(maxOrdinaryWaitCount)
+	require.Equal(t, loopWaitCost+replicationCost, measureCommits(1))
+	require.NoError(t, meter.StepStatement())
+	require.Zero(t, measureCommits(freeWaitCount))
+}
+
+func TestLongStatementPaysForTheCollectionOfItsTenantsMemory(t *testing.T) {
+	measure := func(heldSize int64, duration time.Duration) Cost {
+		meter, _ := startTestMeter(t.Context())
+		meter.memory.used.Store(heldSize)
+		meter.cpu.modelledCost, meter.cpu.usedTime = Cost(duration), duration
+		return meter.takeCharge()
+	}
+	require.Equal(t, Cost(time.Millisecond), measure(1<<30, time.Millisecond))
+	require.Equal(t, Cost(time.Second), measure(0, time.Second))
+	require.Equal(t, Cost(1640*time.Millisecond), measure(1<<30, time.Second))
+}
+
+func TestLargeInputIsChargedAndWaitsForASlot(t *testing.T) {
+	holder, _ := startTestMeter(t.Context())
+	require.NoError(t, holder.StepValue(1, largeValueSize))
+	receiver, isPaced := NewMeter(holder.scheduler, new(Share), nil), make(chan struct{})
+	go func() {
+		receiver.PaceInput(1000)
+		close(isPaced)
+	}()
+	require.Eventually(t, receiver.share.isWaitingForSlot.Load, time.Minute, time.Millisecond)
+	holder.Stop()
+	<-isPaced
+	require.Equal(t, Cost(1000*inputByteTime), receiver.GetTotalCost())
+}

@@ -180,9 +180,9 @@ func (w *Watchdog) inspectRun(s *watchedStatement) {
 		return
 	}
 	if m.watch.isReporting.CompareAndSwap(false, true) {
-		cost := m.cpu.takeCharge()
+		cost := m.takeCharge()
 		m.watch.reportedCost.Add(int64(cost))
-		go reportStall(*s, cost, m.cpu.chargedCost)
+		go reportStall(*s, cost, m.cpu.chargedCost+m.cpu.otherCost)
 	}
 	if cause := m.getFailure(); cause != nil && w.config.Interrupter != nil && w.config.Interrupter.Interrupt(m.watch.thread, interruptTimeout) {
 		m.watch.interruptCause = cause

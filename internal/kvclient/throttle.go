@@ -178,3 +178,10 @@ func (t *txn) startStatementAdmission() {
 		t.stage = admission.StageNextStatement
 	}
 }
+
+// isReplicated reports whether a request of a transaction has waited for a command. Most changes of a sequence do not.
+func isReplicated(request *message.Request, response *message.Response) bool {
+	requestType := request.GetType()
+	return response.Cost >= admission.WriteRequestCost &&
+		(requestType.IsCommit() || requestType == message.TypeAdvanceSequence || requestType == message.TypeSetSequence)
+}

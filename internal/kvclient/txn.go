@@ -134,6 +134,9 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	t.roundTripCount++
 	err := send()
 	t.recordCost(isHome, response.Cost)
+	if isReplicated(request, response) {
+		t.meter.ChargeReplication()
+	}
 	if isHome && !hasStatus(err, message.StatusThrottled) {
 		t.markAdmitted()
 	}

@@ -100,7 +100,12 @@ func (c *connection) reportFatalError(output []byte, cause *sqlstate.Error) {
 		return
 	}
 	if tcp, isTCP := c.socket.(*rawio.Conn); isTCP && tcp.CloseWrite() == nil {
-		_, _ = io.Copy(io.Discard, c.socket)
+		// A client reads the error only after it has sent the rest of its message.
+		paceInput := c.server.options.Engine.NewInputPacer()
+		_, _ = io.CopyN(io.Discard, &pacedReader{source: c.socket, pace: func(size int) {
+			paceInput(size)
+			_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+		}}, 2*MaxMessageSize)
 	}
 }
 

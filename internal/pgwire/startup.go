@@ -263,6 +263,7 @@ func (c *connection) openSession(login *sql.Login, settings [][2]string, output 
 		return sqlstate.Convert(err)
 	}
 	c.session, c.input.account = session, session.GetMemoryAccount()
+	c.input.paceInput = session.PaceInput
 	c.publishedSession.Store(session)
 	session.Resume()
 	output, start := beginMessage(append(session.Output, output...), 'K')

@@ -3,6 +3,7 @@ package sql
 import (
 	"time"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clock"
 )
 
@@ -28,4 +29,12 @@ func (s *Session) checkBudget() error {
 		s.meter.TakeUnreportedCost()
 	}
 	return err
+}
+
+// PaceInput is admission.Meter.PaceInput, between statements or within Wait.
+func (s *Session) PaceInput(size int) { s.meter.PaceInput(size) }
+
+// NewInputPacer returns Session.PaceInput for a connection without a session. All of those count as one tenant.
+func (e *Engine) NewInputPacer() func(size int) {
+	return admission.NewMeter(e.scheduler, &e.sessionlessShare, nil).PaceInput
 }

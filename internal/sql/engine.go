@@ -70,8 +70,9 @@ type Engine struct {
 	tenants   *tenantRegistry
 	sessions  sessionRegistry
 
-	compilerCaches *compiler.Caches
-	catalogLoads   singleflight.Group
+	sessionlessShare admission.Share
+	compilerCaches   *compiler.Caches
+	catalogLoads     singleflight.Group
 }
 
 // NewEngine returns an engine for the databases of options.Cluster.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/activity"
 	"github.com/baltra/baltradb/internal/sql/builtins"
@@ -62,9 +63,9 @@ type lockState struct {
 }
 
 // NewHolder returns a holder without locks.
-func NewHolder(database kv.Database, leaseDuration time.Duration) *Holder {
+func NewHolder(database kv.Database, sessionMeter *admission.Meter, leaseDuration time.Duration) *Holder {
 	h := &Holder{
-		leaseDuration: leaseDuration, store: store{database},
+		leaseDuration: leaseDuration, store: store{database, sessionMeter},
 		records: map[lockID]struct{}{},
 	}
 	_, _ = rand.Read(h.id[:]) // It never fails.

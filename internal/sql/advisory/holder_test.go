@@ -17,7 +17,7 @@ import (
 var testLock = builtins.AdvisoryLock{Key: 7}
 
 func acquireTestLock(t *testing.T, database kv.Database) *Holder {
-	holder := NewHolder(database, time.Hour)
+	holder := NewHolder(database, admission.NewUnlimitedMeter(), time.Hour)
 	t.Cleanup(holder.Close)
 	isGranted, err := holder.TryAcquire(t.Context(), testLock)
 	require.NoError(t, err)
@@ -67,5 +67,26 @@ func TestReleaseCanBeUndoneUntilDeletion(t *testing.T) {
 	require.False(t, tryAcquireAt(t, holder, time.Now()))
 	holder.ReleaseSessionLocks()
 	holder.DeleteUnused()
+	require.True(t, tryAcquireAt(t, holder, time.Now()))
+}
+
+func TestThrottledDatabaseRenewsAndFreesItsLocks(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	database := cluster.AddDatabase("test")
+	holder := acquireTestLock(t, database)
+	setRate := func(rate int64) {
+		_, err := cluster.UpdateDatabase(t.Context(), "test", kv.DatabaseUpdate{RUPerSecond: &rate, BurstRU: &rate})
+		require.NoError(t, err)
+	}
+	runThrottled := func(action func()) {
+		setRate(1)
+		require.NoError(t, database.ReportRunningCost(t.Context(), admission.StageCommit, 1000*admission.RequestUnit, 0))
+		action()
+		setRate(1e6)
+	}
+	holder.leaseDuration = 3 * time.Hour
+	runThrottled(holder.renewLeases)
+	require.False(t, tryAcquireAt(t, holder, time.Now().Add(2*time.Hour)))
+	runThrottled(holder.Close)
 	require.True(t, tryAcquireAt(t, holder, time.Now()))
 }

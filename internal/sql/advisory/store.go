@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -61,18 +62,29 @@ func decodeExpiry(value []byte) (time.Time, error) {
 
 // store changes lock records, in transactions that are independent of the session's.
 type store struct {
-	database kv.Database
+	database     kv.Database
+	sessionMeter *admission.Meter
 }
 
 // runTransaction runs body until it commits. Lock records do not depend on the schema, so its version is not checked.
-func (s *store) runTransaction(ctx context.Context, body func(txn kv.Txn) error) error {
+// sessionMeter is paused, or nil outside the session's goroutine.
+func (s *store) runTransaction(ctx context.Context, stage admission.Stage, sessionMeter *admission.Meter, body func(txn kv.Txn) error) error {
 	meter := admission.NewUnlimitedMeter()
+	if stage == admission.StageCommit {
+		meter.StartCommit(math.MaxInt64)
+	}
 	for ctx.Err() == nil {
-		txn := s.database.Begin(kv.TxnOptions{Meter: meter})
+		txn := s.database.Begin(kv.TxnOptions{Meter: meter, IsAdmitted: true})
 		txn.StartStatement()
+		var version kv.Version
 		err := body(txn)
 		if err == nil {
-			_, err = txn.Commit(ctx)
+			version, err = txn.Commit(ctx)
+		}
+		if version != 0 && sessionMeter != nil {
+			sessionMeter.RecordStorageCost(txn.GetStorageCost())
+			sessionMeter.ChargeWait()
+			sessionMeter.ChargeReplication()
 		}
 		txn.Rollback()
 		if !errors.Is(err, kv.ErrConflict) {
@@ -85,7 +97,7 @@ func (s *store) runTransaction(ctx context.Context, body func(txn kv.Txn) error)
 // createRecord grants the lock to holder unless another has a conflicting lease at now. It deletes expired records.
 func (s *store) createRecord(ctx context.Context, id lockID, holder holderID, now time.Time, leaseDuration time.Duration) (bool, error) {
 	span, isGranted := keys.MakePrefixSpan(id.makePrefix()), false
-	err := s.runTransaction(ctx, func(txn kv.Txn) error {
+	err := s.runTransaction(ctx, admission.StageRunning, s.sessionMeter, func(txn kv.Txn) error {
 		isGranted = false
 		for reads := []kv.Read{{Start: span.Start, End: span.End}}; ; {
 			results, err := txn.Read(ctx, reads, kv.ReadOptions{})
@@ -117,20 +129,23 @@ func (s *store) createRecord(ctx context.Context, id lockID, holder holderID, no
 
 // renewRecords extends the leases that have not been revoked.
 func (s *store) renewRecords(ctx context.Context, ids []lockID, holder holderID, expiry time.Time) error {
-	return s.changeRecords(ctx, ids, holder, func(txn kv.Txn, key []byte) error { return txn.Put(key, encodeExpiry(expiry)) })
+	return s.changeRecords(ctx, nil, ids, holder, func(txn kv.Txn, key []byte) error { return txn.Put(key, encodeExpiry(expiry)) })
 }
 
 func (s *store) deleteRecords(ctx context.Context, ids []lockID, holder holderID) error {
-	return s.changeRecords(ctx, ids, holder, kv.Txn.Delete)
+	return s.changeRecords(ctx, s.sessionMeter, ids, holder, kv.Txn.Delete)
 }
 
-// changeRecords calls change for each of the holder's records that exists.
-func (s *store) changeRecords(ctx context.Context, ids []lockID, holder holderID, change func(kv.Txn, []byte) error) error {
+// changeRecords calls change for each of the holder's records that exists. It is never throttled, because a refused
+// renewal would end the session, and a refused deletion would leave the lock granted until its lease expires.
+func (s *store) changeRecords(
+	ctx context.Context, sessionMeter *admission.Meter, ids []lockID, holder holderID, change func(kv.Txn, []byte) error,
+) error {
 	reads := make([]kv.Read, len(ids))
 	for index, id := range ids {
 		reads[index].Start = id.makeRecordKey(holder)
 	}
-	return s.runTransaction(ctx, func(txn kv.Txn) error {
+	return s.runTransaction(ctx, admission.StageCommit, sessionMeter, func(txn kv.Txn) error {
 		results, err := txn.Read(ctx, reads, kv.ReadOptions{})
 		for index := 0; index < len(results) && err == nil; index++ {
 			if len(results[index].Pairs) > 0 {

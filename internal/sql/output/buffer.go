@@ -78,7 +78,7 @@ func (b *Buffer) Send() error {
 				Severity: SeverityFatal, Code: sqlstate.ConnectionFailure, Message: "could not send data to client: " + err.Error(),
 			}
 		}
-		b.meter.Resume()
+		b.meter.ResumeAfterOutput()
 	}
 	b.Replace((*b.Data)[:0])
 	b.ReleaseCharge()

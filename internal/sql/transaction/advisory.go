@@ -38,7 +38,7 @@ func (r *Runner) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, chec
 func (r *Runner) acquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, checkDeadlock advisory.DeadlockCheck) (isGranted bool, err error) {
 	err = r.Wait(func(ctx context.Context) error {
 		if r.advisoryLocks == nil {
-			r.advisoryLocks = advisory.NewHolder(r.database.Storage, advisory.DefaultLeaseDuration)
+			r.advisoryLocks = advisory.NewHolder(r.database.Storage, r.meter, advisory.DefaultLeaseDuration)
 			r.publishedLocks.Store(r.advisoryLocks)
 		}
 		// lock_timeout covers the wait for another holder, and not the commit of a free lock's record.

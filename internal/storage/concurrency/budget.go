@@ -55,6 +55,9 @@ func (a *attempt) applyBudgetLocked() error {
 	case needsAdmission:
 		a.isAdmitted = true
 		a.reader.Cost += admission.ReadRequestCost
+		if size := a.memorySize - operationSize; size > smallRequestSize && !a.hasTrait(isWrite) {
+			a.reader.Cost += admission.RequestByteCost * admission.Cost(size)
+		}
 	}
 	return nil
 }

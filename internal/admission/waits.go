@@ -1,0 +1,56 @@
+package admission
+
+import "time"
+
+// A statement's waits cost CPU time on other threads and nodes, which its own thread's clock does not show. RequestUnit includes
+// that of the few waits of an ordinary statement, on nodes where concurrent requests share their wake-ups. A loop of serial
+// requests shares none. See journal/containment.md.
+const (
+	// waitCost is the transport's work for each wait after the first freeWaitCount.
+	waitCost, freeWaitCount = Cost(40 * time.Microsecond), 16
+	// loopWaitCost replaces it after maxOrdinaryWaitCount, and adds the wake-ups of a query node, a leader and a follower.
+	loopWaitCost, maxOrdinaryWaitCount = Cost(200 * time.Microsecond), 256
+	// replicationCost is the log writes and messages of each command after the first freeWaitCount.
+	replicationCost = Cost(550 * time.Microsecond)
+)
+
+// waitCounts counts the waits of one statement.
+type waitCounts struct{ total, outputs, replications int }
+
+// ChargeWait accounts for a wait. Resume calls it, so others do only for further requests within one Pause.
+func (m *Meter) ChargeWait() {
+	switch m.waits.total++; {
+	case m.waits.total > maxOrdinaryWaitCount:
+		m.Charge(loopWaitCost)
+	case m.waits.total > freeWaitCount:
+		m.Charge(waitCost)
+	}
+}
+
+// ChargeReplication accounts for a wait that has included the replication of a command.
+func (m *Meter) ChargeReplication() {
+	if m.waits.replications++; m.waits.replications > freeWaitCount {
+		m.Charge(replicationCost)
+	}
+}
+
+// ResumeAfterOutput is Resume after a write to the client, which wakes no other node.
+func (m *Meter) ResumeAfterOutput() {
+	if m.waits.outputs++; m.endPause() && m.waits.outputs > freeWaitCount {
+		m.Charge(waitCost)
+	}
+}
+
+// inputByteTime is the kernel's time for one received byte, with the page faults of its buffer.
+const inputByteTime = time.Nanosecond
+
+// PaceInput follows the receipt of size bytes of a large message, while the meter is paused or stopped. It charges for them, and
+// passes through a slot, so that all large messages together advance by one read per slot at a time.
+func (m *Meter) PaceInput(size int) {
+	usedTime := time.Duration(size) * inputByteTime
+	m.Charge(Cost(usedTime))
+	m.detachCoroutine()
+	m.scheduler.acquire(m.share, m.grant)
+	m.waitForGrant()
+	m.scheduler.release(m.share, usedTime)
+}
