@@ -11,19 +11,22 @@ import (
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
-// readInsertedKeys moves the engine reads of a commit that must queue for the latch to its own goroutine, so that one
-// database's commits use several processors. Its other keys tend to be in the row cache.
-func (o *operation) readInsertedKeys() {
+// readConditionKeys reads the inserted and the referenced keys of a commit that must queue for the latch on its own goroutine, so
+// that one database's commits use several processors. Its other keys tend to be in the row cache.
+func (o *operation) readConditionKeys() {
 	rangeLeader := o.server.findLeader(o.clusterKey)
 	if rangeLeader == nil {
 		return
 	}
 	dataPrefix := keys.AppendIncarnation(slices.Clip(o.tenant.prefix), uint64(o.request.Incarnation))
-	o.absences = make([]mvcc.Absence, len(o.footprint.mutations))
+	o.existences = make([]mvcc.Existence, len(o.footprint.mutations))
 	o.server.useEngine(func() {
 		for index := range o.footprint.mutations {
-			if mutation := &o.footprint.mutations[index]; mutation.Condition == message.ConditionAbsent {
-				o.absences[index] = rangeLeader.getCache().FindAbsence(o.server.config.Engine, dataPrefix, mutation.Key)
+			switch mutation := &o.footprint.mutations[index]; {
+			case mutation.Condition == message.ConditionAbsent:
+				o.existences[index] = rangeLeader.getCache().FindAbsence(o.server.config.Engine, dataPrefix, mutation.Key)
+			case mutation.Condition == message.ConditionExists && !mutation.IsWrite:
+				o.existences[index] = rangeLeader.getCache().FindPresence(o.server.config.Engine, dataPrefix, mutation.Key)
 			}
 		}
 	})

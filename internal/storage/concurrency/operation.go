@@ -40,8 +40,8 @@ type operation struct {
 	arrivedAt  time.Duration
 	// memorySize counts in requestMemory, and replySize in replyMemory.
 	memorySize, replySize int64
-	// absences is nil, or has the result of readInsertedKeys for each mutation.
-	absences []mvcc.Absence
+	// existences is nil, or has the result of readConditionKeys for each mutation.
+	existences []mvcc.Existence
 
 	// isLarge operations run in a scheduler slot.
 	isLarge bool
@@ -76,7 +76,7 @@ func (o *operation) start() {
 		return
 	}
 	if o.request.GetType() == message.TypeCommit && !o.isLarge && o.tenant.isWriting.Load() {
-		o.readInsertedKeys()
+		o.readConditionKeys()
 	}
 	o.run()
 }

@@ -164,13 +164,19 @@ func (a *attempt) loadRecords(mutations []message.Mutation) (err error) {
 }
 
 // readRecord returns the latest record of the mutation's key, with its value only if the mutation replaces that.
-func (a *attempt) readRecord(mutation *message.Mutation, index int) (mvcc.Record, error) {
-	if mutation.Condition == message.ConditionImpliedAbsent && a.request.GetType() == message.TypeCommit ||
-		a.absences != nil && a.view.leader.getCache().IsCurrent(a.absences[index]) {
-		// Another commit may have an intent on the key all the same.
-		return mvcc.Record{}, a.reader.CheckIntents(keys.Span{Start: mutation.Key})
+func (a *attempt) readRecord(mutation *message.Mutation, index int) (record mvcc.Record, err error) {
+	isKnown := mutation.Condition == message.ConditionImpliedAbsent && a.request.GetType() == message.TypeCommit
+	if a.existences != nil && a.view.leader.getCache().IsCurrent(a.existences[index]) {
+		isKnown, a.reader.Cost = true, a.reader.Cost+a.existences[index].Cost
+		if a.existences[index].IsPresent {
+			record.Value = presentValue
+		}
 	}
-	record, err := a.reader.ReadLatest(mutation.Key)
+	if isKnown {
+		// Another commit may have an intent on the key all the same.
+		return record, a.reader.CheckIntents(keys.Span{Start: mutation.Key})
+	}
+	record, err = a.reader.ReadLatest(mutation.Key)
 	if !mutation.IsWrite && record.Exists() {
 		a.reader.ReleaseValue()
 		record = mvcc.Record{Version: record.Version, Value: presentValue}

@@ -2,15 +2,10 @@ package mvcc
 
 import (
 	"encoding/binary"
-	"errors"
 	"hash/maphash"
-	"slices"
 	"sync"
 
 	"github.com/VictoriaMetrics/fastcache"
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/baltra/baltradb/internal/keys"
 )
 
 // maxCachedRecordSize keeps a few large rows from evicting many small ones.
@@ -94,33 +89,6 @@ func (s CacheScope) appendRecord(buffer, dataPrefix, key []byte, load func([]byt
 		stripe.mutex.Unlock()
 	}
 	return extended, err
-}
-
-// Absence records that a key had no record. The zero value records nothing.
-type Absence struct {
-	nonce       uint64
-	stripe      *cacheStripe
-	fingerprint uint16
-	changeCount uint64
-}
-
-// FindAbsence reads key from the engine, and returns the zero Absence if it has a record or the read fails.
-func (s CacheScope) FindAbsence(engine *pebble.DB, dataPrefix, key []byte) Absence {
-	stripe, fingerprint := s.Cache.getStripe(s.appendKey(make([]byte, 0, 128), dataPrefix, key))
-	absence := Absence{nonce: s.Nonce, stripe: stripe, fingerprint: fingerprint, changeCount: stripe.getChangeCount()}
-	_, closer, err := engine.Get(slices.Concat(keys.DataSpace[:], dataPrefix, key))
-	if err == nil {
-		closer.Close()
-	}
-	if !errors.Is(err, pebble.ErrNotFound) {
-		return Absence{}
-	}
-	return absence
-}
-
-// IsCurrent reports true only if no change of the absence's key has been recorded since it was read.
-func (s CacheScope) IsCurrent(absence Absence) bool {
-	return absence.nonce == s.Nonce && !absence.stripe.mayHaveChanged(absence.fingerprint, absence.changeCount)
 }
 
 // RecordInsert is Update for a key that had no record.

@@ -17,7 +17,7 @@ func TestAbsenceOutlastsQueuedInsertsOfOtherKeys(t *testing.T) {
 	defer scope.Cache.Close()
 	makeKey := func(index int) []byte { return []byte(strconv.Itoa(index)) }
 
-	absences := make([]Absence, 10_000)
+	absences := make([]Existence, 10_000)
 	for index := range absences {
 		absences[index] = scope.FindAbsence(engine, nil, makeKey(index))
 	}
