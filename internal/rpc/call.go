@@ -29,7 +29,7 @@ func (c *connection) startCall(method Method, parts [][]byte, isDeferrable bool)
 	}
 	c.lastCallID++
 	header := frameHeader{kind: frameRequest, method: method, callID: c.lastCallID}
-	expectsMore := len(c.calls) >= batchingThreshold
+	callCount := len(c.calls)
 	call.connection, call.callID, c.calls[header.callID] = c, header.callID, call
 	c.mutex.Unlock()
 
@@ -38,10 +38,12 @@ func (c *connection) startCall(method Method, parts [][]byte, isDeferrable bool)
 	switch window := time.Duration(c.windowSizer.window.Load()); {
 	case eventloop.IsAttached():
 		err = c.writeInBatch(header, parts)
+	case isDeferrable && callCount >= minPingWindowCallCount && c.hasFastNetwork():
+		err = c.writeAfterPong(header, parts)
 	case isDeferrable && window > 0:
 		err = c.deferFrame(header, parts, window)
 	default:
-		err = c.writeFrame(header, parts, expectsMore)
+		err = c.writeFrame(header, parts, callCount >= batchingThreshold)
 	}
 	if err != nil {
 		c.finishCall(header.callID, nil, c.peer.wrapNotSent(err))

@@ -61,6 +61,7 @@ type connection struct {
 	closed       chan struct{}
 	activity     activity
 	windowSizer  windowSizer
+	pingWindow   pingWindow
 	// loopRoundTrip is the network's round trip if the event loop may read the connection, and otherwise zero.
 	loopRoundTrip atomic.Int64
 	// unansweredCount is the number of received calls without a reply.
@@ -213,6 +214,7 @@ func (c *connection) dispatchFrame(header frameHeader, payload []byte) error {
 		return c.writeFrame(frameHeader{kind: framePong}, nil, false)
 	case framePong:
 		c.windowSizer.recordPong()
+		c.updatePingWindow(-1, false)
 	default:
 		return fmt.Errorf("unknown frame kind %d", header.kind)
 	}

@@ -86,8 +86,7 @@ func (c *connection) checkActivity(maxIdleTickCount int) {
 		a.silentTickCount++
 	case hasCalls || (a.idleTickCount == 0 && a.unpingedTickCount >= messagePingTickCount):
 		a.silentTickCount, a.unpingedTickCount = 1, 0
-		// If the queue is full, the peer is not reading, and the timeout applies all the same.
-		_ = c.writeFrame(frameHeader{kind: framePing}, nil, false)
+		c.sendPing()
 	}
 }
 
@@ -97,8 +96,7 @@ func (c *connection) updateWindow(interval time.Duration) {
 	lastCallID := c.lastCallID
 	c.mutex.Unlock()
 	if c.windowSizer.update(lastCallID, interval) && c.windowSizer.pingTime.CompareAndSwap(0, int64(clock.System.Now())) {
-		// If the queue is full, the ping timeout closes the connection.
-		_ = c.writeFrame(frameHeader{kind: framePing}, nil, false)
+		c.sendPing()
 	}
 }
 
