@@ -20,7 +20,7 @@ import (
 
 func TestOnlyFlushedWritesSurviveACrash(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	engine, err := Open(Options{Directory: "/data", FS: fs})
+	engine, err := Open(Options{Directory: "/data", FS: fs, YieldsProcessor: true})
 	require.NoError(t, err)
 	require.NoError(t, engine.SetDurably([]byte("flushed"), []byte("1")))
 	require.NoError(t, engine.DB.Set([]byte("unflushed"), []byte("2"), pebble.NoSync))

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bufio"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +24,9 @@ func (fs yieldingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 	file, err := fs.FS.Create(path, category)
 	if err != nil {
 		return nil, err
+	}
+	if strings.HasSuffix(path, ".sst") {
+		file = &bufferedFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferSize)}
 	}
 	return &yieldingFile{File: file}, nil
 }

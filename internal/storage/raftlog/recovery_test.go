@@ -187,3 +187,28 @@ func TestFrameOfAFailedSyncIsDurableAfterARestart(t *testing.T) {
 	require.NoError(t, requireLastIndex(t, fs, 2).Sync())
 	requireLastIndex(t, fs.disk, 2)
 }
+
+func TestAsynchronousWritesExtendSegments(t *testing.T) {
+	const frameCount = 40
+	directory := t.TempDir()
+	log, err := Open(vfs.Default, directory, testSegmentBytes)
+	require.NoError(t, err)
+	for index := range frameCount {
+		// The frames are both below and above the size that gets padding.
+		appendEntry(log, bytes.Repeat([]byte{1}, index<<11))
+		frame, result := log.TakeFrame(), make(chan error, 1)
+		if !frame.StartWrite(func(err error) { result <- err }) {
+			result <- frame.Write()
+		}
+		require.NoError(t, <-result)
+		log.FinishFrame(frame)
+		info, err := vfs.Default.Stat(log.writer.path)
+		require.NoError(t, err)
+		require.Equal(t, log.writer.size, info.Size())
+	}
+	require.NoError(t, log.Close())
+	log, err = Open(vfs.Default, directory, testSegmentBytes)
+	require.NoError(t, err)
+	require.EqualValues(t, frameCount, log.GetGroup(testGroupID).GetLastIndex())
+	require.NoError(t, log.Close())
+}

@@ -93,25 +93,26 @@ func (f *Frame) Write() error {
 }
 
 // StartWrite is Write without blocking: it calls done later, from another goroutine. It returns false, and does
-// nothing, if the frame needs Write because it extends a file or the system has no asynchronous writes.
+// nothing, if the frame needs Write because it starts a file or the system has no asynchronous writes.
 func (f *Frame) StartWrite(done func(error)) bool {
 	w := f.writer
-	if w.syncWriter == nil || f.path != w.path || w.offset+int64(len(f.data)) > w.size {
+	if w.syncWriter == nil || f.path != w.path {
 		return false
 	}
 	f.fillHeader()
-	offset := w.offset
-	w.offset += int64(len(f.data))
-	err := w.syncWriter.Start(w.descriptor, f.data, offset, func(err error) {
+	offset, size := w.offset, w.size
+	padded := append(f.data, w.advanceOffset(len(f.data))...)
+	f.data = padded[:len(f.data)]
+	err := w.syncWriter.Start(w.descriptor, padded, offset, func(err error) {
 		if errors.Is(err, io.ErrShortWrite) || errors.Is(err, syscall.ECANCELED) {
 			// The kernel could not start a worker, or wrote a part. No sync has failed, so the write can be repeated.
-			w.offset = offset
+			w.offset, w.size = offset, size
 			err = w.write(f.path, f.data)
 		}
 		done(f.wrapError(err))
 	})
 	if err != nil {
-		w.offset = offset
+		w.offset, w.size = offset, size
 	}
 	return err == nil
 }
@@ -170,18 +171,23 @@ func (w *segmentWriter) write(path string, data []byte) error {
 	if _, err := w.file.WriteAt(data, w.offset); err != nil {
 		return err
 	}
-	w.offset += int64(len(data))
-	if w.offset > w.size {
-		w.size = w.offset
-		// Padding would double the bytes written for large frames, whose sync time is not the journal's anyway.
-		if len(data) < w.paddingBytes/4 {
-			if _, err := w.file.WriteAt(padding[:w.paddingBytes], w.offset); err != nil {
-				return err
-			}
-			w.size += int64(w.paddingBytes)
+	if zeros := w.advanceOffset(len(data)); len(zeros) > 0 {
+		if _, err := w.file.WriteAt(zeros, w.offset); err != nil {
+			return err
 		}
 	}
 	return w.file.SyncData()
+}
+
+// advanceOffset accounts for a frame of frameSize bytes, and returns the zeros that must follow it.
+func (w *segmentWriter) advanceOffset(frameSize int) (zeros []byte) {
+	w.offset += int64(frameSize)
+	// Padding would double the bytes written for large frames, whose sync time is not the journal's anyway.
+	if w.offset > w.size && frameSize < w.paddingBytes/4 {
+		zeros = padding[:w.paddingBytes]
+	}
+	w.size = max(w.size, w.offset+int64(len(zeros)))
+	return zeros
 }
 
 func (w *segmentWriter) createSegment(path string) error {
