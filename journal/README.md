@@ -58,6 +58,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 ## Cost per request
 
 - [The query node's cost per statement](query-node-hot-path.md)
+- [Cache misses of a statement](cache-misses.md)
 - [An event loop on the query node](event-loop.md)
 - [How many processors a node uses](processor-count.md)
 - [Send windows, and delays from the round trip](send-windows.md)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/prefetch"
 )
 
 const (
@@ -27,6 +28,9 @@ type Reporter interface {
 // storage, a lock, the client or a timer) must be paused, because a run may hold one of the scheduler's slots. A run of a
 // watched meter is locked to its thread, so it must end on the goroutine that began it.
 type Meter struct {
+	// Footprint has the objects that the session's runs use. Each Resume prefetches them.
+	Footprint prefetch.Footprint
+
 	scheduler *Scheduler
 	share     *Share
 	memory    *MemoryAccount

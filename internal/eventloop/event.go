@@ -3,6 +3,8 @@ package eventloop
 import (
 	"context"
 	"sync/atomic"
+
+	"github.com/baltra/baltradb/internal/prefetch"
 )
 
 // Event is a flag for which an attached task can wait without detaching. One goroutine at a time may wait.
@@ -67,6 +69,7 @@ func (e *Event) block(ctx context.Context) bool {
 	for !e.isSet.Swap(false) {
 		select {
 		case <-e.wakeUp:
+			prefetch.LoadStack()
 		case <-ctx.Done():
 			return false
 		}

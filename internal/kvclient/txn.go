@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/prefetch"
 )
 
 // txn implements kv.Txn.
@@ -88,6 +89,7 @@ func recycleTxn(ended kv.Txn) (*txn, readSet) {
 func (d *database) Begin(options kv.TxnOptions) kv.Txn {
 	started, reads := recycleTxn(options.Recycled)
 	options.Recycled = nil
+	prefetch.LoadObject(started)
 	*started = txn{
 		reads:    reads,
 		database: d, meter: options.Meter, schemaVersion: options.SchemaVersion, isInteractive: options.Interactive,
@@ -133,6 +135,7 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	}
 	t.roundTripCount++
 	err := send()
+	prefetch.LoadObject(t)
 	t.recordCost(isHome, response.Cost)
 	if isReplicated(request, response) {
 		t.meter.ChargeReplication()

@@ -100,6 +100,7 @@ func (s *Session) initialize(snapshot *schema.Snapshot, initial *settings.Values
 	}
 	s.executor = command.NewExecutor(config)
 	s.runner = s.executor.Runner
+	s.meter.Footprint.Add(s.meter, s, s.runner, s.executor, s.executor.Compiler, s.tenant, s.tenant.Storage, s.tenant.Memory, s.tenant.Schemas)
 }
 
 // connection implements command.Connection, whose methods are not part of Session's API.

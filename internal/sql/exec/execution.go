@@ -5,6 +5,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/prefetch"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/explain"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -30,6 +31,8 @@ type execution struct {
 	binding    *plan.Binding
 	registers  []types.Datum
 	parameters []types.Datum
+	// footprint has the objects that every execution uses.
+	footprint prefetch.Footprint
 
 	// These are set from attach until detach.
 	environment *Environment
@@ -62,10 +65,9 @@ type execution struct {
 }
 
 func (e *execution) initialize(binding *plan.Binding) {
-	values := make([]types.Datum, len(binding.Registers)+len(binding.ParameterTypes))
+	values := e.newScratch(len(binding.Registers) + len(binding.ParameterTypes))
 	e.binding = binding
 	e.registers, e.parameters = values[:len(binding.Registers)], values[len(binding.Registers):]
-	e.addCloser(func() { clear(values) })
 }
 
 func (e *execution) attach(environment *Environment, binding *plan.Binding) {
@@ -89,7 +91,10 @@ func (e *execution) detach() {
 }
 
 // addCloser registers a function that clears an operator's state at the end of every execution.
-func (e *execution) addCloser(closer func()) { e.closers = append(e.closers, closer) }
+func (e *execution) addCloser(closer func()) {
+	e.closers = append(e.closers, closer)
+	e.footprint.AddClosure(closer)
+}
 
 // addFinisher registers a function that runs once every operator of a data-modifying statement is exhausted.
 func (e *execution) addFinisher(finisher func() error) { e.finishers = append(e.finishers, finisher) }
@@ -161,6 +166,7 @@ func (c *memoryCharge) holdMemory(size int) error {
 func (e *execution) newMemoryCharge() *memoryCharge {
 	memory := &memoryCharge{execution: e}
 	e.addCloser(memory.clear)
+	e.footprint.Add(memory)
 	return memory
 }
 
@@ -195,6 +201,7 @@ func (e *execution) newScratch(length int) []types.Datum {
 	values := make([]types.Datum, length)
 	if length > 0 {
 		e.addCloser(func() { clear(values) })
+		e.footprint.Add(values)
 	}
 	return values
 }
@@ -202,6 +209,7 @@ func (e *execution) newScratch(length int) []types.Datum {
 // build instantiates a plan node.
 func (e *execution) build(node plan.Node) operator {
 	built := e.buildOperator(node)
+	e.footprint.Add(built, node)
 	if e.statistics == nil {
 		return built
 	}

@@ -1,67 +1,61 @@
 package exec
 
 import (
+	"runtime"
 	"sync"
-	"sync/atomic"
-	"time"
-	"weak"
-
-	"github.com/baltra/baltradb/internal/clock"
 )
 
-const (
-	maxIdleInstanceCount = 64
-	// retentionInterval is the least time between two additions of a list to retainedLists.
-	retentionInterval = 100 * time.Millisecond
-)
+const maxIdleInstanceCount = 64
 
-// retainedLists keeps the recently used lists alive through the next garbage collection. Nothing is taken from it.
-var retainedLists sync.Pool
-
-// instancePool holds the idle instances of one compiled statement or expression until two garbage collections have passed without a use. A sync.Pool for each
-// would take one global mutex at its first use after every collection, which stalls a node that has thousands of
+// instancePool holds the idle instances of one compiled statement or expression, until none is reused between two garbage collections. A sync.Pool
+// for each would take one global mutex at its first use after every collection, which stalls a node that has thousands of
 // active plans. See journal/fleet-timeouts.md. The zero value is ready for concurrent use.
 type instancePool[T any] struct {
-	list atomic.Pointer[weak.Pointer[idleList[T]]]
-}
-
-type idleList[T any] struct {
-	instances chan *T
-	// nextRetentionTime is a time of clock.System.
-	nextRetentionTime atomic.Int64
-}
-
-func (p *instancePool[T]) findList() *idleList[T] {
-	if reference := p.list.Load(); reference != nil {
-		return reference.Value()
-	}
-	return nil
+	mutex sync.Mutex
+	// newest is taken first, because it is the likeliest to be in the processor's cache.
+	newest *T
+	// isReused is set if an instance was taken since the last call of trimInstances.
+	isReused, isTrimScheduled bool
+	older                     []*T
 }
 
 // takeInstance returns nil if the pool is empty.
 func (p *instancePool[T]) takeInstance() (instance *T) {
-	if list := p.findList(); list != nil {
-		select {
-		case instance = <-list.instances:
-		default:
-		}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	instance, p.newest = p.newest, nil
+	if lastIndex := len(p.older) - 1; instance == nil && lastIndex >= 0 {
+		instance, p.older[lastIndex], p.older = p.older[lastIndex], nil, p.older[:lastIndex]
 	}
+	p.isReused = p.isReused || instance != nil
 	return instance
 }
 
 // addInstance may discard instance.
 func (p *instancePool[T]) addInstance(instance *T) {
-	list := p.findList()
-	if list == nil {
-		list = &idleList[T]{instances: make(chan *T, maxIdleInstanceCount)}
-		p.list.Store(new(weak.Make(list)))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.newest != nil && len(p.older) < maxIdleInstanceCount {
+		p.older = append(p.older, p.newest)
 	}
-	if now := clock.System.Now(); int64(now) >= list.nextRetentionTime.Load() {
-		list.nextRetentionTime.Store(int64(now + retentionInterval))
-		retainedLists.Put(list)
+	p.newest = instance
+	if !p.isTrimScheduled {
+		p.scheduleTrimLocked()
 	}
-	select {
-	case list.instances <- instance:
-	default:
+}
+
+// scheduleTrimLocked calls trimInstances after the next garbage collection.
+func (p *instancePool[T]) scheduleTrimLocked() {
+	p.isReused, p.isTrimScheduled = false, true
+	runtime.AddCleanup(new(*T), (*instancePool[T]).trimInstances, p)
+}
+
+func (p *instancePool[T]) trimInstances() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isReused {
+		p.scheduleTrimLocked()
+	} else {
+		p.newest, p.older, p.isTrimScheduled = nil, nil, false
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -17,8 +18,11 @@ func TestInstancePoolReusesInstancesAndFreesUnusedOnes(t *testing.T) {
 	require.Nil(t, pool.takeInstance())
 
 	pool.addInstance(instance)
-	for range 3 {
+	require.Eventually(t, func() bool {
 		runtime.GC()
-	}
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		return !pool.isTrimScheduled
+	}, time.Minute, time.Millisecond)
 	require.Nil(t, pool.takeInstance())
 }

@@ -18,6 +18,14 @@ type scan struct {
 	// filterDecoder decodes the columns that the filter reads, and decoder the others. Either may be nil.
 	filterDecoder, decoder *table.Decoder
 	stepsPerRow            int
+	first                  firstRead
+}
+
+// firstRead is the initial memory of a scan's lists, so that a scan with one read is one object.
+type firstRead struct {
+	read, request [1]kv.Read
+	state         [1]readState
+	keyBytes      [64]byte
 }
 
 func (e *execution) buildScan(node *plan.Scan) *scan {
@@ -29,6 +37,11 @@ func (e *execution) buildScan(node *plan.Scan) *scan {
 	o.prefetcher = e.newPrefetcher(node)
 	filterColumns, otherColumns := node.SplitColumns()
 	o.filterDecoder, o.decoder = newDecoder(node, filterColumns), newDecoder(node, otherColumns)
+	if o.decoder != nil {
+		o.decoder.AddToFootprint(&e.footprint)
+	}
+	o.reader.reads, o.reader.request, o.reader.states, o.spans.keyBytes = o.first.read[:0], o.first.request[:0], o.first.state[:0], o.first.keyBytes[:0]
+	e.footprint.Add(o, node, node.Index, node.Index.Keys, o.reader.hintBuilder, o.reader.prefetched, o.reader.selections)
 	o.stepsPerRow = 2
 	for _, id := range node.Columns {
 		o.stepsPerRow += min(int(id), 1)
@@ -36,6 +49,8 @@ func (e *execution) buildScan(node *plan.Scan) *scan {
 	e.addCloser(func() {
 		o.reset()
 		o.reader.fetchedCount = 0
+		// A list that has outgrown its first element has left a copy there.
+		o.first = firstRead{}
 	})
 	return o
 }

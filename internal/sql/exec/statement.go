@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/prefetch"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/explain"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -22,6 +23,8 @@ type Statement struct {
 	cursors instancePool[Cursor]
 	// id identifies a statement that has alternative plans in the process.
 	id uint64
+	// firstView is the first user-defined view among the tables, or nil.
+	firstView *catalog.Table
 }
 
 var lastStatementID atomic.Uint64
@@ -32,7 +35,15 @@ func Compile(options plan.Options, node *pg.Node) (*Statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Statement{Statement: planned, id: lastStatementID.Add(1)}, nil
+	compiled := &Statement{Statement: planned, id: lastStatementID.Add(1)}
+	if index := slices.IndexFunc(planned.Tables, isUserView); index >= 0 {
+		compiled.firstView = planned.Tables[index]
+	}
+	return compiled, nil
+}
+
+func isUserView(table *catalog.Table) bool {
+	return table.Kind == catalog.KindView && table.OID >= catalog.FirstUserOID
 }
 
 // Start begins an execution, which sees the transaction's writes so far and none made later. It reads no row until
@@ -52,6 +63,8 @@ func (s *Statement) Start(environment *Environment, parameters []types.Datum) (*
 	if cursor == nil {
 		cursor = chosen.newCursor()
 	}
+	prefetch.LoadObject(cursor)
+	cursor.footprint.Load()
 	cursor.attach(environment, &chosen.Binding)
 	cursor.feedback = token
 	copy(cursor.parameters, parameters)
@@ -60,13 +73,11 @@ func (s *Statement) Start(environment *Environment, parameters []types.Datum) (*
 
 // checkViewAccess enforces restrict_nonsystem_relation_kind, which pg_dump sets.
 func (s *Statement) checkViewAccess(environment *Environment) error {
-	for _, table := range s.Tables {
-		if table.Kind != catalog.KindView || table.OID < catalog.FirstUserOID {
-			continue
-		}
-		if kinds, _ := environment.Session.GetSetting("restrict_nonsystem_relation_kind"); strings.Contains(strings.ToLower(kinds), "view") {
-			return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `access to non-system view "%s" is restricted`, table.Name)
-		}
+	if s.firstView == nil {
+		return nil
+	}
+	if kinds, _ := environment.Session.GetSetting("restrict_nonsystem_relation_kind"); strings.Contains(strings.ToLower(kinds), "view") {
+		return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `access to non-system view "%s" is restricted`, s.firstView.Name)
 	}
 	return nil
 }
@@ -106,6 +117,7 @@ func (s *Statement) newCursor() *Cursor {
 	if s.Explain != nil && s.Explain.Analyze {
 		c.statistics = map[plan.Node]*explain.NodeStatistics{}
 	}
+	c.footprint.Add(s.Results, s.Columns, s.Tables)
 	c.root = c.build(s.Root)
 	if patch := s.FindPatch(); patch != nil {
 		c.patchBuilder = c.newPatchBuilder(patch)
@@ -117,6 +129,7 @@ func (s *Statement) newCursor() *Cursor {
 	if s.ModifiesData || s.Explain != nil {
 		c.buffered = c.newRowBuffer(len(s.Columns))
 	}
+	c.footprint.Add(c.closers, c.buffered)
 	return c
 }
 
