@@ -107,7 +107,7 @@ func registerArrayShape(r *registry) {
 func isEmptyArray(array datum) bool { return array.IsNull() || len(array.GetArray().Elements) == 0 }
 
 // joinElements returns an array of the concatenated parts, in the given shape.
-func joinElements(ctx *Context, dimensions []types.Dimension, parts ...[]datum) (datum, error) {
+func joinElements(ctx *Context, dimensions []types.Dimension, first *types.Array, rest []datum) (datum, error) {
 	count, err := types.CountElements(dimensions)
 	if err == nil {
 		err = ctx.checkAllocation(count * types.DatumSize)
@@ -115,7 +115,7 @@ func joinElements(ctx *Context, dimensions []types.Dimension, parts ...[]datum) 
 	if err != nil {
 		return types.Null, err
 	}
-	return types.NewShapedArray(slices.Concat(parts...), dimensions), nil
+	return first.Extend(rest, dimensions), nil
 }
 
 func insertElement(ctx *Context, array, element datum, atEnd bool) (datum, error) {
@@ -128,9 +128,9 @@ func insertElement(ctx *Context, array, element datum, atEnd bool) (datum, error
 	}
 	dimensions := []types.Dimension{{Length: len(old.Elements) + 1, LowerBound: old.Dimensions[0].LowerBound}}
 	if atEnd {
-		return joinElements(ctx, dimensions, old.Elements, []datum{element})
+		return joinElements(ctx, dimensions, old, []datum{element})
 	}
-	return joinElements(ctx, dimensions, []datum{element}, old.Elements)
+	return joinElements(ctx, dimensions, &types.Array{Elements: []datum{element}}, old.Elements)
 }
 
 func concatenateArrays(ctx *Context, a, b datum) (datum, error) {
@@ -153,7 +153,7 @@ func concatenateArrays(ctx *Context, a, b datum) (datum, error) {
 		return types.Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "cannot concatenate incompatible arrays").
 			WithDetail("Arrays with differing dimensions are not compatible for concatenation.")
 	}
-	return joinElements(ctx, dimensions, a.GetArray().Elements, b.GetArray().Elements)
+	return joinElements(ctx, dimensions, a.GetArray(), b.GetArray().Elements)
 }
 
 func fillArray(ctx *Context, args []datum) (datum, error) {

@@ -144,6 +144,15 @@ func (c *memoryCharge) addToAggregator(aggregator builtins.Aggregator, args []ty
 	return err
 }
 
+// mergeAggregators is addToAggregator for the rows of part.
+func (c *memoryCharge) mergeAggregators(aggregator builtins.MergingAggregator, part builtins.Aggregator) error {
+	e := c.execution
+	usedSize := e.meter.GetUsedSize()
+	err := aggregator.Merge(e.context, part)
+	c.adopt(e.meter.GetUsedSize() - usedSize)
+	return err
+}
+
 // flush feeds the deferred rows to their aggregators, in order.
 func (c *aggregateCall) flush() error {
 	if c.sorter == nil {

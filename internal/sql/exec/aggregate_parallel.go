@@ -210,11 +210,9 @@ func (o *aggregate) mergeGroup(part *aggregate, partGroup int) (err error) {
 			return err
 		}
 	}
-	usedSize := e.meter.GetUsedSize()
 	for index := 0; index < len(o.calls) && err == nil; index++ {
-		err = o.calls[index].aggregators[group].(builtins.MergingAggregator).Merge(e.context, part.calls[index].aggregators[partGroup])
+		err = o.memory.mergeAggregators(o.calls[index].aggregators[group].(builtins.MergingAggregator), part.calls[index].aggregators[partGroup])
 	}
-	o.memory.adopt(e.meter.GetUsedSize() - usedSize)
 	if err != nil {
 		return err
 	}

@@ -123,6 +123,8 @@ type quantifiedSubquery struct {
 	hashed       *keyTable
 	keys, probes exprList
 	hasNullKey   bool
+	// nullRows holds those of rows whose key has a NULL.
+	nullRows *rowBuffer
 }
 
 func newQuantifiedSubquery(runner *subqueryRunner) *quantifiedSubquery {
@@ -131,6 +133,7 @@ func newQuantifiedSubquery(runner *subqueryRunner) *quantifiedSubquery {
 		rows: e.newRowBuffer(len(runner.columns))}
 	if keys, probes := planner.SplitSubqueryComparison(runner.expr); keys != nil {
 		q.hashed, q.keys, q.probes = e.newKeyTable(plan.ListTypes(keys)), e.compileList(keys), e.compileList(probes)
+		q.nullRows = e.newRowBuffer(len(runner.columns))
 	}
 	return q
 }
@@ -141,6 +144,7 @@ func (q *quantifiedSubquery) load() error {
 		return drain(q.input, func() error { return q.rows.appendRegisters(q.columns) })
 	}
 	q.hashed.reset()
+	q.nullRows.reset()
 	q.hasNullKey = false
 	return drain(q.input, func() error {
 		key, err := q.keys.evaluate()
@@ -151,7 +155,10 @@ func (q *quantifiedSubquery) load() error {
 		if _, isNew, err := q.hashed.insert(key); !isNew || len(key) == 1 {
 			return err
 		}
-		return q.rows.appendRegisters(q.columns)
+		if err := q.rows.appendRegisters(q.columns); err != nil || !hasNull(key) {
+			return err
+		}
+		return q.nullRows.appendRegisters(q.columns)
 	})
 }
 
@@ -162,7 +169,7 @@ func (q *quantifiedSubquery) evaluate() (types.Datum, error) {
 		}
 	}
 	if q.hashed == nil {
-		return q.compareRows()
+		return q.compareRows(q.rows)
 	}
 	if q.hashed.keys.rowCount == 0 {
 		return types.NewBool(false), nil
@@ -179,17 +186,20 @@ func (q *quantifiedSubquery) evaluate() (types.Datum, error) {
 		return types.Null, nil
 	}
 	// Rows with a NULL compare as false or as unknown, depending on their other fields.
-	return q.compareRows()
+	if !hasNull(probe) {
+		return q.compareRows(q.nullRows)
+	}
+	return q.compareRows(q.rows)
 }
 
-func (q *quantifiedSubquery) compareRows() (types.Datum, error) {
+func (q *quantifiedSubquery) compareRows(rows *rowBuffer) (types.Datum, error) {
 	decisive := q.expr.Subquery.Kind == plan.SubqueryAny
 	result := types.NewBool(!decisive)
-	for index := range q.rows.rowCount {
+	for index := range rows.rowCount {
 		if err := q.execution.meter.Step(1); err != nil {
 			return types.Null, err
 		}
-		q.rows.restore(index, q.columns)
+		rows.restore(index, q.columns)
 		outcome, err := q.comparison()
 		if err != nil || !outcome.IsNull() && outcome.GetBool() == decisive {
 			return outcome, err

@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"cmp"
+
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -21,7 +23,12 @@ type windowCall struct {
 	aggregatedStart, aggregatedEnd int
 	result                         types.Datum
 	memory                         memoryCharge
+	// suffixes[i] has accumulated the i+1 rows before aggregatedStart. Only slideAggregate uses it.
+	suffixes []builtins.MergingAggregator
 }
+
+// minSlidingRowCount is the size of a frame from which slideAggregate is faster than starting over.
+const minSlidingRowCount = 16
 
 func (e *execution) newWindowCall(expr *plan.Expr, rows *partition, addValue func(*plan.Expr) int) *windowCall {
 	c := &windowCall{execution: e, expr: expr, partition: rows, frame: e.newFrame(expr.Window, rows, addValue),
@@ -33,7 +40,7 @@ func (e *execution) newWindowCall(expr *plan.Expr, rows *partition, addValue fun
 		c.filterPosition = addValue(expr.Aggregate.Filter)
 	}
 	e.addCloser(func() {
-		c.aggregator, c.result = nil, types.Null
+		c.aggregator, c.suffixes, c.result = nil, nil, types.Null
 		c.memory.clear()
 	})
 	return c
@@ -138,31 +145,77 @@ func (c *windowCall) getFrameValue(number, direction int) (types.Datum, error) {
 	return types.Null, nil
 }
 
-// evaluateAggregate extends the previous row's aggregate if the frame has only grown, and otherwise starts over.
+// evaluateAggregate extends the previous row's aggregate if the frame has only grown. Otherwise it slides or starts over.
 func (c *windowCall) evaluateAggregate() (_ types.Datum, err error) {
 	start, end := c.frame.getExtent()
-	if c.partition.row == 0 || start != c.aggregatedStart || end < c.aggregatedEnd ||
-		c.expr.Window.Exclusion != plan.ExcludeNone {
-		c.memory.clear()
-		c.aggregator, c.aggregatedStart, c.aggregatedEnd = c.expr.Call.NewAggregator(), start, start
-	} else if end == c.aggregatedEnd {
-		return c.result, nil
+	_, canMerge := c.aggregator.(builtins.MergingAggregator)
+	switch {
+	case c.partition.row == 0 || end < c.aggregatedEnd || c.expr.Window.Exclusion != plan.ExcludeNone:
+		c.restartAggregate(start)
+	case start == c.aggregatedStart && len(c.suffixes) == 0:
+		if end == c.aggregatedEnd {
+			return c.result, nil
+		}
+	case canMerge && end-start >= minSlidingRowCount:
+		return c.slideAggregate(start, end)
+	default:
+		c.restartAggregate(start)
 	}
-	for ; c.aggregatedEnd < end && err == nil; c.aggregatedEnd++ {
-		err = c.accumulate(c.aggregatedEnd)
-	}
-	if err == nil {
+	if err = c.extendAggregate(end); err == nil {
 		c.result, err = c.aggregator.GetResult(c.execution.context)
 	}
 	return c.result, err
 }
 
-func (c *windowCall) accumulate(row int) error {
+func (c *windowCall) restartAggregate(start int) {
+	c.memory.clear()
+	c.aggregator, c.suffixes, c.aggregatedStart, c.aggregatedEnd = c.expr.Call.NewAggregator(), resetSlice(c.suffixes), start, start
+}
+
+func (c *windowCall) extendAggregate(end int) (err error) {
+	for ; c.aggregatedEnd < end && err == nil; c.aggregatedEnd++ {
+		err = c.accumulate(c.aggregator, c.aggregatedEnd)
+	}
+	return err
+}
+
+// slideAggregate merges the suffix that begins at start with c.aggregator. It builds the suffixes again once the frame has left
+// them, so each row is accumulated at most twice.
+func (c *windowCall) slideAggregate(start, end int) (_ types.Datum, err error) {
+	if start >= c.aggregatedStart || start < c.aggregatedStart-len(c.suffixes) {
+		c.restartAggregate(end)
+		for row := end - 1; row >= start && err == nil; row-- {
+			err = c.addSuffix(row)
+		}
+	} else {
+		err = c.extendAggregate(end)
+	}
+	if err != nil {
+		return types.Null, err
+	}
+	total, memory := c.expr.Call.NewAggregator().(builtins.MergingAggregator), memoryCharge{execution: c.execution}
+	defer memory.clear()
+	if err := cmp.Or(memory.mergeAggregators(total, c.suffixes[c.aggregatedStart-start-1]), memory.mergeAggregators(total, c.aggregator)); err != nil {
+		return types.Null, err
+	}
+	return total.GetResult(c.execution.context)
+}
+
+func (c *windowCall) addSuffix(row int) error {
+	suffix := c.expr.Call.NewAggregator().(builtins.MergingAggregator)
+	c.suffixes = append(c.suffixes, suffix)
+	if err := cmp.Or(c.memory.grow(aggregatorSize), c.accumulate(suffix, row)); err != nil || len(c.suffixes) == 1 {
+		return err
+	}
+	return c.memory.mergeAggregators(suffix, c.suffixes[len(c.suffixes)-2])
+}
+
+func (c *windowCall) accumulate(aggregator builtins.Aggregator, row int) error {
 	args := c.getArgs(row)
 	isSkipped := c.frame.excludes(row) || !c.expr.Call.Function.AcceptsNull && hasNull(args) ||
 		c.filterPosition >= 0 && !c.partition.rows.getRow(row)[c.filterPosition].GetBool()
 	if err := c.execution.meter.Step(1); isSkipped || err != nil {
 		return err
 	}
-	return c.memory.addToAggregator(c.aggregator, args)
+	return c.memory.addToAggregator(aggregator, args)
 }

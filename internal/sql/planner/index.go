@@ -18,8 +18,9 @@ type indexMatcher struct {
 	// filters are the conditions that the key constraints do not imply.
 	filters    []*plan.Expr
 	entryCount float64
-	// arrayFilter is the condition of the last match that is an array.
+	// arrayFilter is the condition of the last match that is an array, and arrayKeys are the keys of the arrays that it pairs.
 	arrayFilter *plan.Expr
+	arrayKeys   []*plan.Expr
 }
 
 // A further array multiplies the spans of a scan. It may follow maxMultipliedSpanCount spans, or lead to maxKnownSpanCount,
@@ -122,7 +123,10 @@ func (m *indexMatcher) matchEquality(key *plan.Expr) bool {
 		}
 		if array, isExact := m.findArray(filter, key); array != nil && (filter == m.arrayFilter || m.canMultiplySpans(array)) {
 			match := plan.KeyMatch{Value: array, IsArray: true, IsPaired: filter == m.arrayFilter}
-			m.arrayFilter = filter
+			if !match.IsPaired {
+				m.arrayFilter, m.arrayKeys = filter, nil
+			}
+			m.arrayKeys = append(m.arrayKeys, key)
 			return accept(filter, match, isExact, min(selectivity*assumedArrayLength, lowCardinalitySelectivity))
 		}
 	}
@@ -163,17 +167,40 @@ func (m *indexMatcher) findArray(condition, key *plan.Expr) (array *plan.Expr, i
 		array = &plan.Expr{Kind: plan.ExprArray, Type: key.Type.GetArrayType()}
 		for _, branch := range condition.Args {
 			terms := plan.SplitConjunction(branch)
-			index := slices.IndexFunc(terms, func(term *plan.Expr) bool { return m.findValue(term, key) != nil })
+			index := m.findKeyTerm(terms, key)
 			if index < 0 {
 				return nil, false
 			}
 			array.Args = append(array.Args, m.findValue(terms[index], key))
 		}
-		return array, false
+		return array, m.coversDisjunction(condition)
 	case plan.ExprSubquery:
 		return m.convertInSubquery(condition, key), true
 	}
 	return nil, false
+}
+
+// findKeyTerm returns the index of the first of terms that allows only one value for key, or -1.
+func (m *indexMatcher) findKeyTerm(terms []*plan.Expr, key *plan.Expr) int {
+	return slices.IndexFunc(terms, func(term *plan.Expr) bool { return m.findValue(term, key) != nil })
+}
+
+// coversDisjunction reports whether an array for the next key, with the arrays that it is paired with, uses every term of
+// disjunction. Evaluating a long one for each row would take quadratic time.
+func (m *indexMatcher) coversDisjunction(disjunction *plan.Expr) bool {
+	keys := []*plan.Expr{m.index.keys[len(m.scan.Matches)]}
+	if disjunction == m.arrayFilter {
+		keys = append(keys, m.arrayKeys...)
+	}
+	for _, branch := range disjunction.Args {
+		terms := plan.SplitConjunction(branch)
+		for index := range terms {
+			if !slices.ContainsFunc(keys, func(key *plan.Expr) bool { return m.findKeyTerm(terms, key) == index }) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // convertInSubquery returns ARRAY(subquery) for the condition "key IN (subquery)", or nil for any other.

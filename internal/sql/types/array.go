@@ -131,6 +131,9 @@ func (a *Array) WithElement(subscripts []int, value Datum) (Datum, error) {
 	if err != nil {
 		return Null, err
 	}
+	if subscript == old.GetUpperBound()+1 {
+		return a.Extend([]Datum{value}, dimensions), nil
+	}
 	elements := make([]Datum, count)
 	copy(elements[old.LowerBound-first:], a.Elements)
 	elements[subscript-first] = value
@@ -155,7 +158,7 @@ func (a *Array) WithSlice(bounds []int, source *Array) (Datum, error) {
 	if sliceCount > len(source.Elements) {
 		return Null, sqlstate.Errorf(sqlstate.ArraySubscriptError, "source array too small")
 	}
-	result := &Array{make([]Datum, count), dimensions}
+	result := &Array{Elements: make([]Datum, count), Dimensions: dimensions}
 	if len(a.Elements) > 0 {
 		copy(result.Elements[a.Dimensions[0].LowerBound-dimensions[0].LowerBound:], a.Elements)
 	}

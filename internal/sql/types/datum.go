@@ -170,6 +170,10 @@ type Dimension struct {
 type Array struct {
 	Elements   []Datum     // In row-major order.
 	Dimensions []Dimension // Empty if and only if Elements is empty.
+
+	// buffer is set on a result of Extend, and elementsSize is then the memory size of Elements.
+	buffer       *arrayBuffer
+	elementsSize int
 }
 
 // NewArray returns a one-dimensional array with lower bound 1. It retains elements.
@@ -194,7 +198,7 @@ func NewShapedArray(elements []Datum, dimensions []Dimension) Datum {
 	if len(elements) == 0 {
 		dimensions = nil
 	}
-	return Datum{pointer: unsafe.Pointer(&Array{elements, dimensions}), tag: uint64(kindArray)}
+	return Datum{pointer: unsafe.Pointer(&Array{Elements: elements, Dimensions: dimensions}), tag: uint64(kindArray)}
 }
 
 // GetArray returns the read-only content of an array, and nil for NULL.
@@ -261,7 +265,7 @@ func (d Datum) GetMemorySize() int {
 			return DatumSize + headerSize + d.GetNumeric().EstimateSize()/2
 		}
 	case kindArray:
-		return DatumSize + headerSize + GetRowMemorySize(d.GetArray().Elements)
+		return DatumSize + headerSize + d.GetArray().getElementsSize()
 	case kindRecord:
 		return DatumSize + headerSize + d.GetRecord().memorySize
 	}
