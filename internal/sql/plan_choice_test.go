@@ -150,3 +150,12 @@ func TestProbeTakesNoLockAndWaitsForNone(t *testing.T) {
 	writer.Run("DELETE FROM tickets WHERE id = 6")
 	reader.Run("COMMIT")
 }
+
+func TestSemiJoinLooksUpFrequentKeyOnce(t *testing.T) {
+	connection := connectToTickets(t, sqltest.StartNode(t), "helpdesk", formatTicketRows("closed", "open"))
+	// A writer keeps its lookups. Each of user 1's tickets would read all 6,000.
+	executedPlan := explainAnalyze(t, connection, `DELETE FROM tickets t WHERE id <= 200 AND NOT EXISTS (
+		SELECT FROM tickets other WHERE other.user_id = t.user_id AND other.id % 4 = 1 AND other.title >= t.title)`)
+	require.Contains(t, executedPlan, "Lookup Anti Join (actual rows=150 ")
+	require.Regexp(t, `\[Round Trips: \d\d?\]`, executedPlan)
+}

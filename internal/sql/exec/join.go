@@ -147,14 +147,17 @@ type lookupJoin struct {
 	// readEnds has, for each row of the batch, the index after its last read.
 	readEnds   []int
 	statistics *explain.NodeStatistics // Of the inner scan, or nil.
+	memo       *matchMemo              // May be nil.
 	matchState
 }
 
 func (e *execution) buildLookupJoin(node *plan.LookupJoin) operator {
 	inner := node.Inner
-	return &lookupJoin{kind: node.Kind, outer: e.newRowBatcher(node.Outer, node.OuterColumns), inner: e.buildScan(inner),
+	o := &lookupJoin{kind: node.Kind, outer: e.newRowBatcher(node.Outer, node.OuterColumns), inner: e.buildScan(inner),
 		innerColumns: append(slices.Clip(inner.Columns), inner.KeyColumn, inner.ValueColumn),
 		statistics:   e.getStatistics(inner)}
+	o.memo = e.newMatchMemo(node, o.innerColumns)
+	return o
 }
 
 func (o *lookupJoin) open(rowGoal int) error {
@@ -165,8 +168,17 @@ func (o *lookupJoin) open(rowGoal int) error {
 func (o *lookupJoin) fillBatch() (bool, error) {
 	o.inner.reset()
 	o.readEnds = o.readEnds[:0]
-	hasRows, err := o.outer.fill(func() error {
-		err := o.inner.addReads()
+	if o.memo != nil {
+		o.memo.startBatch()
+	}
+	hasRows, err := o.outer.fill(func() (err error) {
+		needsLookup := true
+		if o.memo != nil {
+			needsLookup, err = o.memo.addRow()
+		}
+		if needsLookup && err == nil {
+			err = o.inner.addReads()
+		}
 		o.readEnds = append(o.readEnds, len(o.inner.reader.reads))
 		return err
 	})
@@ -188,6 +200,9 @@ func (o *lookupJoin) next() (bool, error) {
 		hasInnerRow, err := o.inner.nextBefore(end)
 		if err != nil {
 			return false, err
+		}
+		if o.memo != nil {
+			hasInnerRow = o.memo.recordMatch(o.outer.position-1, hasInnerRow)
 		}
 		o.statistics.AddRow(hasInnerRow)
 		yields, isPadded := o.advance(o.kind, hasInnerRow)

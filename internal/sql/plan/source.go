@@ -89,6 +89,11 @@ func (e *Expr) RejectsNulls(columns ColumnSet) bool {
 		return e.Negated == e.Value.IsNull() && e.Args[0].propagatesNulls(columns)
 	case ExprAny:
 		return !e.Call.Function.AcceptsNull && (e.Args[0].propagatesNulls(columns) || e.Args[1].propagatesNulls(columns))
+	case ExprSubquery:
+		if query := e.Subquery.Query; e.Subquery.Kind == SubqueryExists {
+			return !query.IsGrouped() && query.Where != nil && query.Where.RejectsNulls(columns)
+		}
+		return e.Subquery.Kind == SubqueryAny && e.Args[0].RejectsNulls(columns)
 	}
 	return e.propagatesNulls(columns)
 }
