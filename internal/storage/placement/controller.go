@@ -84,6 +84,7 @@ type Controller struct {
 
 	leadsSystemRange, isLayoutTaskRunning bool
 	layoutSchedule                        layoutSchedule
+	joins                                 joinHistory
 	// layoutSourceID has the layout of planner.latestLayoutVersion, and layoutFetchCount counts the attempts to fetch it.
 	layoutSourceID   kv.NodeID
 	layoutFetchCount int

@@ -44,7 +44,7 @@ type layoutSchedule struct {
 }
 
 // isDue records the current members, and reports whether to compute their layout now.
-func (s *layoutSchedule) isDue(config Config, members []membership.Member, now time.Duration) bool {
+func (s *layoutSchedule) isDue(config Config, joins *joinHistory, current *layout, members []membership.Member, now time.Duration) bool {
 	if !slices.Equal(members, s.members) {
 		if s.isApplied || s.members == nil {
 			s.pendingSince = now
@@ -57,7 +57,8 @@ func (s *layoutSchedule) isDue(config Config, members []membership.Member, now t
 	}
 	// Half an interval absorbs the jitter of the ticks.
 	now += config.Interval / 2
-	return !s.isApplied && len(members) > 0 && (now-s.changedAt >= delay || now-s.pendingSince >= maxLayoutDelay*config.Interval)
+	hasDelayEnded := now-s.changedAt >= delay || now-s.pendingSince >= maxLayoutDelay*config.Interval
+	return !s.isApplied && len(members) > 0 && hasDelayEnded && !joins.defersLayout(config, current, members, now)
 }
 
 // listLayoutMembers returns, sorted by ID, the nodes of current that will stay and the available others. Only their IDs
@@ -81,10 +82,11 @@ func (p *planner) listLayoutMembers(current *layout) []membership.Member {
 // chooseLayoutTaskLocked returns the update or fetch of the layout that is due, or nil. One runs at a time.
 func (c *Controller) chooseLayoutTaskLocked() (task func(context.Context) error) {
 	p := &c.planner
+	c.joins.recordNodeCount(c.config, p.topology.nodeCount, p.now)
 	switch {
 	case c.isLayoutTaskRunning:
 	case c.leadsSystemRange:
-		if c.layoutSchedule.isDue(c.config, p.listLayoutMembers(p.layout), p.now) {
+		if c.layoutSchedule.isDue(c.config, &c.joins, p.layout, p.listLayoutMembers(p.layout), p.now) {
 			task = c.updateLayout
 		}
 	case p.layout.Version < p.latestLayoutVersion:

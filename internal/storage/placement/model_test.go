@@ -35,6 +35,7 @@ type model struct {
 	actionCounts map[actionKind]int
 	layout       *layout
 	schedule     layoutSchedule
+	joins        joinHistory
 	// degraded is every planner's verdict.
 	degraded map[kv.NodeID]degradation
 	// addedReplicaCount counts the snapshots, and peakReplicaCount the most replicas that any node has had.
@@ -192,7 +193,8 @@ func (m *model) run(duration time.Duration) (actionCount int) {
 }
 
 func (m *model) updateLayout(p *planner) {
-	if members := p.listLayoutMembers(m.layout); m.schedule.isDue(m.config, members, m.now) {
+	m.joins.recordNodeCount(m.config, p.topology.nodeCount, m.now)
+	if members := p.listLayoutMembers(m.layout); m.schedule.isDue(m.config, &m.joins, m.layout, members, m.now) {
 		m.schedule.isApplied = true
 		if next := computeNextLayout(m.config, m.layout, members); !next.hasSameAssignments(m.layout) {
 			next.Version, m.layout = m.layout.Version+1, next

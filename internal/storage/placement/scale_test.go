@@ -97,33 +97,61 @@ func TestManyNodesFormAndRepair(t *testing.T) {
 
 func TestClusterFormsInAnyJoinOrder(t *testing.T) {
 	const nodeCount = 80
+	takeDomainsInTurn := func(domainCount int) func(int) int { return func(index int) int { return index % domainCount } }
+	fillDomains := func(domainSize int) func(int) int { return func(index int) int { return index / domainSize } }
 	for name, testCase := range map[string]struct {
 		getDomain func(index int) int
-		// batchSize nodes join together, with batchDelay between two batches.
-		batchSize  int
-		batchDelay time.Duration
-		maxMoves   float64
+		// batchSize nodes join together, with a mean of batchDelay between two batches.
+		batchSize      int
+		batchDelay     time.Duration
+		hasRandomDelay bool
+		maxMoves       float64
 	}{
-		"all at once":            {func(index int) int { return index % 5 }, nodeCount, 0, 0.75},
-		"one per second":         {func(index int) int { return index }, 1, time.Second, 1.5},
-		"domain by domain":       {func(index int) int { return index / 16 }, 16, 10 * time.Second, 1.5},
-		"three domains in turn":  {func(index int) int { return index / 27 }, 27, 10 * time.Second, 1.5},
-		"four domains":           {func(index int) int { return index % 4 }, 20, 5 * time.Second, 1.25},
-		"growth by single nodes": {func(index int) int { return index % 5 }, 1, 20 * time.Second, 3},
+		"all at once":           {takeDomainsInTurn(5), nodeCount, 0, false, 0.75},
+		"one per second":        {fillDomains(1), 1, time.Second, false, 1},
+		"one per 20 seconds":    {takeDomainsInTurn(5), 1, 20 * time.Second, false, 1},
+		"one at random times":   {takeDomainsInTurn(3), 1, 5 * time.Second, true, 1},
+		"machine by machine":    {fillDomains(3), 3, 10 * time.Second, true, 1.1},
+		"domain by domain":      {fillDomains(16), 16, 10 * time.Second, false, 1},
+		"three domains in turn": {fillDomains(27), 27, 10 * time.Second, false, 1},
+		"four domains":          {takeDomainsInTurn(4), 20, 5 * time.Second, false, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newModel(t, Config{}, "0", "1", "2")
 			m.runUntilStable()
-			for index := range nodeCount - 3 {
-				m.addNode(fmt.Sprint(testCase.getDomain(index + 3)))
-				if (index+4)%testCase.batchSize == 0 {
-					m.run(testCase.batchDelay)
+			for index := 3; index < nodeCount; index++ {
+				m.addNode(fmt.Sprint(testCase.getDomain(index)))
+				delay := testCase.batchDelay
+				if testCase.hasRandomDelay {
+					delay = time.Duration(m.random.ExpFloat64() * float64(delay))
+				}
+				if (index+1)%testCase.batchSize == 0 {
+					m.run(delay)
 				}
 			}
 			require.Less(t, m.requireGrouped("forming"), testCase.maxMoves)
 			require.LessOrEqual(t, m.peakReplicaCount, 80)
 		})
 	}
+}
+
+func TestNewNodeWaitsOnlyDuringSeriesOfJoins(t *testing.T) {
+	const joinGap = 20 * time.Second
+	m := newGroupedModel(t, Config{DeadNodeTimeout: time.Second})
+	isAssignedAfter := func(nodeID kv.NodeID, delay time.Duration) bool {
+		m.run(delay)
+		return m.layout.findGroup(nodeID) != noGroup
+	}
+	for range usualGapRank - 1 {
+		require.True(t, isAssignedAfter(m.addNode("0"), joinGap))
+	}
+	waitingID := m.addNode("1")
+	require.False(t, isAssignedAfter(waitingID, joinGap))
+	m.stopNode(7)
+	require.True(t, isAssignedAfter(waitingID, 10*time.Second), "the loss of a node ends the wait")
+	waitingID = m.addNode("2")
+	require.False(t, isAssignedAfter(waitingID, joinGap))
+	require.True(t, isAssignedAfter(waitingID, seriesEndGapCount*joinGap))
 }
 
 // TestRandomPlacementConvergesToGroups starts from what storage format 1 holds: random replicas, and no layout.
