@@ -25,6 +25,8 @@ const (
 	maxQueueTime, minShedRoundCount = 50 * time.Millisecond, 16
 	// Nothing is shed in the first minOverloadTime of saturation, which a burst or a garbage collection can cause.
 	minOverloadTime = 300 * time.Millisecond
+	// maxGrowthDelay bounds the wait for more processors. Go adds none until a running garbage collection has ended.
+	maxGrowthDelay = 2 * time.Second
 	// A tenant's service counts minGatedCost for each admission, and up to maxGatedCost once the statement has ended; slots
 	// share out the rest. It stays within maxServiceLag of that of the tenant who was admitted last.
 	minGatedCost, maxGatedCost, maxServiceLag = RequestUnit / 2, Cost(time.Millisecond), Cost(2 * time.Millisecond)
@@ -36,6 +38,14 @@ const (
 
 var errOverloaded = sqlstate.Errorf(sqlstate.InsufficientResources, "query node is overloaded").
 	WithHint("The statement has not run. Retry it after a short delay.")
+
+var hasSaturatedGate, hasUnusedProcessors atomic.Bool
+
+// TakeSaturationFlag reports whether a gate has stayed closed for maxQueueTime since the last call.
+func TakeSaturationFlag() bool { return hasSaturatedGate.Swap(false) }
+
+// SetUnusedProcessors tells the gates whether the process can raise its GOMAXPROCS in response to TakeSaturationFlag.
+func SetUnusedProcessors(hasUnused bool) { hasUnusedProcessors.Store(hasUnused) }
 
 // gate orders new statements by tenant while the processors are saturated. Otherwise they would wait in Go's run queues
 // and in socket buffers, in order of arrival and without bound. See journal/overload-gate.md.
@@ -58,6 +68,8 @@ type gate struct {
 	round, bypassRound int
 	// closedAt is the time of the first round since the gate closed, or zero.
 	closedAt time.Duration
+	// growableAt is the time of the last round in which the node could have added processors.
+	growableAt time.Duration
 }
 
 // gateState is the gate's part of a Share.
@@ -235,16 +247,29 @@ func (g *gate) dispatchRound(count int, now time.Duration) (isClosed bool) {
 			g.listLocked(state)
 		}
 	}
-	if !isClosed {
+	if isClosed {
+		g.handleSaturationLocked(now)
+	} else {
 		g.closedAt = 0
-	} else if now-g.closedAt > minOverloadTime {
-		g.shedLocked(now)
 	}
 	g.isClosed.Store(isClosed)
 	if !isClosed {
 		g.arrivals.admitAll()
 	}
 	return isClosed
+}
+
+// handleSaturationLocked asks for more processors, and sheds only once the node has used all of them for minOverloadTime.
+func (g *gate) handleSaturationLocked(now time.Duration) {
+	if now-g.closedAt > maxQueueTime {
+		hasSaturatedGate.Store(true)
+	}
+	if hasUnusedProcessors.Load() && now-g.closedAt < maxGrowthDelay {
+		g.growableAt = now
+	}
+	if now-max(g.closedAt, g.growableAt) > minOverloadTime {
+		g.shedLocked(now)
+	}
 }
 
 func (g *gate) shedLocked(now time.Duration) {

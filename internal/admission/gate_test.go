@@ -91,6 +91,22 @@ func TestGateShedsNothingInShortSaturation(t *testing.T) {
 	}
 }
 
+func TestGateAsksForUnusedProcessorsBeforeItSheds(t *testing.T) {
+	t.Cleanup(func() { SetUnusedProcessors(false) })
+	for _, growthDelay := range []time.Duration{time.Second, time.Hour} {
+		const startTime, roundTime = time.Hour, 10 * time.Millisecond
+		g := gateTest{now: startTime}
+		g.addStatements(new(Share), "burst", 1000)
+		TakeSaturationFlag()
+		for ; !slices.Contains(g.outcomes, "shed burst"); g.now += roundTime {
+			SetUnusedProcessors(g.now-startTime < growthDelay)
+			require.NotEmpty(t, g.dispatch(1))
+		}
+		require.True(t, TakeSaturationFlag())
+		require.InDelta(t, min(growthDelay, maxGrowthDelay)+minOverloadTime, g.now-startTime, float64(2*roundTime))
+	}
+}
+
 func TestFullSlotQueueShedsOnlyTenantsThatWaitInIt(t *testing.T) {
 	scheduler := NewScheduler(new(manualClock), 1)
 	shares := make([]Share, maxTenantsPerSlot+2)

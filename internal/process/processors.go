@@ -73,6 +73,11 @@ func (c *processorController) addSample(load float64, hasSlotQueue bool) int {
 	return c.count
 }
 
+// recordSaturation doubles the count. Requests can queue at any load, because threads that wait for a core use no CPU time.
+func (c *processorController) recordSaturation() {
+	c.count, c.peakLoad, c.sampleCount = min(2*c.count, c.limit), 0, 0
+}
+
 // adaptProcessorCount varies GOMAXPROCS up to its current value, for the rest of the process's life.
 func adaptProcessorCount(minimizesProcessors bool) {
 	limit := runtime.GOMAXPROCS(0)
@@ -101,6 +106,9 @@ func adaptProcessorCount(minimizesProcessors bool) {
 				detector.addSample(period.getLoad())
 				periodStart = current
 			}
+			if admission.TakeSaturationFlag() {
+				controller.recordSaturation()
+			}
 			count := controller.count
 			if minimizesProcessors && limiter.addSample(current.subtract(previous), queueDelay) < minProcessorCount {
 				count = min(limiter.count, limit)
@@ -109,6 +117,7 @@ func adaptProcessorCount(minimizesProcessors bool) {
 				count = 1
 			}
 			runtime.GOMAXPROCS(count)
+			admission.SetUnusedProcessors(count < limit)
 			previous = current
 		}
 	}()

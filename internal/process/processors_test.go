@@ -36,6 +36,15 @@ func TestBusySlotsRaiseProcessorCountToTheLimit(t *testing.T) {
 	}
 }
 
+func TestSaturationRaisesAndKeepsProcessorCountAtAnyLoad(t *testing.T) {
+	controller := &processorController{limit: 8, count: 4}
+	for range 2 * shrinkSampleCount {
+		controller.recordSaturation()
+		require.Equal(t, 8, controller.addSample(2, false))
+	}
+	require.Equal(t, 4, addSamples(controller, 2, shrinkSampleCount))
+}
+
 func TestNodeIsIdleAfterLowLoadUntilOneBusySample(t *testing.T) {
 	var detector idlenessDetector
 	for range 2 * idleSampleCount {
