@@ -12,9 +12,10 @@ import (
 const (
 	// quotaDivisor is a shared cache's size divided by what one tenant can insert into it.
 	quotaDivisor = 16
-	// UnfilteredEntryCount is the size up to which a cache admits a key at its first insertion.
-	UnfilteredEntryCount = 512
-	fingerprintCount     = 1 << 18
+	// UnfilteredEntryCount is the size up to which a cache admits a key at its first insertion, if its value has at most
+	// maxUnfilteredSize bytes.
+	UnfilteredEntryCount, maxUnfilteredSize = 512, 32 << 10
+	fingerprintCount                        = 1 << 18
 )
 
 // Seed keys the hashes of all caches, so that a client cannot construct collisions.
@@ -68,7 +69,7 @@ func (c *Shared[V]) Get(key uint64) (V, bool) {
 // Put inserts a value of size bytes, unless it would take more than a quarter of the quota, or its key is new.
 func (c *Shared[V]) Put(quota *Quota, key uint64, value V, size int) {
 	const entryOverhead = 256
-	if size += entryOverhead; size > c.quotaSize/4 || !c.admitKey(key) {
+	if size += entryOverhead; size > c.quotaSize/4 || !c.admitKey(key, size) {
 		return
 	}
 	quota.mutex.Lock()
@@ -81,9 +82,9 @@ func (c *Shared[V]) Put(quota *Quota, key uint64, value V, size int) {
 	c.entries.Set(key, sizedValue[V]{value, uint32(size)})
 }
 
-func (c *Shared[V]) admitKey(key uint64) bool {
+func (c *Shared[V]) admitKey(key uint64, size int) bool {
 	fingerprint := uint32(key>>32) | 1
-	return c.fingerprints[key%fingerprintCount].Swap(fingerprint) == fingerprint || c.entries.EstimatedSize() < UnfilteredEntryCount
+	return c.fingerprints[key%fingerprintCount].Swap(fingerprint) == fingerprint || size <= maxUnfilteredSize && c.entries.EstimatedSize() < UnfilteredEntryCount
 }
 
 // GetMemorySize returns the bytes that the list itself retains.

@@ -35,3 +35,12 @@ func TestFilledCacheAdmitsOnlyRepeatedKeys(t *testing.T) {
 	_, found := cache.Get(UnfilteredEntryCount)
 	require.True(t, found)
 }
+
+func TestEmptyCacheAdmitsLargeValueOnlyWhenItRepeats(t *testing.T) {
+	shared := NewShared[string](1 << 30)
+	for _, expected := range []bool{false, true} {
+		shared.Put(new(Quota), 1, "plan", maxUnfilteredSize)
+		_, found := shared.Get(1)
+		require.Equal(t, expected, found)
+	}
+}
