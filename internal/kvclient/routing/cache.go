@@ -29,9 +29,12 @@ type entry struct {
 	// outage is nil unless the last request failed.
 	outage atomic.Pointer[rangeOutage]
 
+	// term changes only under the cache's mutex.
+	term atomic.Uint64
+
 	// The cache's mutex guards these fields. The sequence orders changes.
-	leaderNodeID   kv.NodeID
-	term, sequence uint64
+	leaderNodeID kv.NodeID
+	sequence     uint64
 }
 
 // advanceTarget moves on from a node that did not serve a request, unless another request already has. The next one
@@ -162,14 +165,15 @@ func overlayEntry(intervals []interval, added *entry) []interval {
 }
 
 func (c *cache) updateLeaderLocked(cached *entry, route Route) {
-	if route.LeaderNodeID == 0 || route.Term < cached.term {
+	if route.LeaderNodeID == 0 || route.Term < cached.term.Load() {
 		return
 	}
-	if route.Term > cached.term || route.LeaderNodeID != cached.leaderNodeID {
+	if route.Term > cached.term.Load() || route.LeaderNodeID != cached.leaderNodeID {
 		c.sequence++
-		cached.leaderNodeID, cached.term, cached.sequence = route.LeaderNodeID, route.Term, c.sequence
+		cached.leaderNodeID, cached.sequence = route.LeaderNodeID, c.sequence
 	}
 	cached.target.Store(uint64(route.LeaderNodeID))
+	cached.term.Store(route.Term)
 }
 
 func (c *cache) getLeaderNodeID(cached *entry) kv.NodeID {
@@ -191,7 +195,7 @@ func (c *cache) listRoutes(span keys.Span, afterSequence uint64) ([]Route, uint6
 	var routes []Route
 	for _, interval := range intervals[first:end] {
 		if cached := interval.entry; cached != nil && cached.sequence > afterSequence {
-			routes = append(routes, Route{Descriptor: cached.descriptor, LeaderNodeID: cached.leaderNodeID, Term: cached.term})
+			routes = append(routes, Route{Descriptor: cached.descriptor, LeaderNodeID: cached.leaderNodeID, Term: cached.term.Load()})
 		}
 	}
 	return routes, c.sequence

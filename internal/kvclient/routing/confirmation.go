@@ -30,6 +30,8 @@ type voterCache struct {
 	current atomic.Pointer[encodedVoter]
 	// retryTime is the time before which no confirming voter is asked.
 	retryTime atomic.Int64
+	// predictedTerm is the last term for which predictVoter has run.
+	predictedTerm atomic.Uint64
 }
 
 type encodedVoter struct {
@@ -48,6 +50,31 @@ type confirmationCall struct {
 	voter     *encodedVoter
 	call      Call
 	startTime time.Duration
+}
+
+// predictVoter derives a range's voter from its route, once per term, so that the first read of a new range or leader needs
+// no confirmation by the leader. The leader ignores a wrong prediction.
+func (r *Router) predictVoter(cached *entry) {
+	term := cached.term.Load()
+	if cached.voter.predictedTerm.Load() == term {
+		return
+	}
+	cached.voter.predictedTerm.Store(term)
+	for _, replica := range cached.descriptor.Replicas {
+		if bootID, isKnown := r.voterBootIDs.Load(replica.NodeID); isKnown && !replica.IsLearner && uint64(replica.NodeID) != cached.target.Load() {
+			cached.voter.setVoter(kv.ConfirmingVoter{
+				NodeID: replica.NodeID, BootID: bootID.(uint64), RangeID: cached.descriptor.RangeID, ReplicaID: replica.ReplicaID, Term: term,
+			}, r.config.Runtime.Now())
+			return
+		}
+	}
+}
+
+// recordVoter stores the voter that the leader of clusterKey has named. It follows the reply's routes, which may replace the key's entry.
+func (r *Router) recordVoter(clusterKey []byte, voter kv.ConfirmingVoter) {
+	if r.cache.findEntry(clusterKey).voter.setVoter(voter, r.config.Runtime.Now()) {
+		r.voterBootIDs.Store(voter.NodeID, voter.BootID)
+	}
 }
 
 // startConfirmation asks the cached confirming voter of a range, if there is one.
@@ -89,12 +116,17 @@ func (c *voterCache) recordFailure(now time.Duration) {
 	c.current.Store(nil)
 }
 
-func (c *voterCache) setVoter(voter kv.ConfirmingVoter, now time.Duration) {
+// setVoter reports whether it has stored a new voter.
+func (c *voterCache) setVoter(voter kv.ConfirmingVoter, now time.Duration) bool {
 	if voter.NodeID == 0 {
 		c.current.Store(nil)
-	} else if current := c.current.Load(); int64(now) >= c.retryTime.Load() && (current == nil || current.ConfirmingVoter != voter) {
-		c.current.Store(encodeVoter(voter))
+		return false
 	}
+	if current := c.current.Load(); int64(now) < c.retryTime.Load() || current != nil && current.ConfirmingVoter == voter {
+		return false
+	}
+	c.current.Store(encodeVoter(voter))
+	return true
 }
 
 // sharedDeadline gives all waits that start within one timeout the same timer. A timer for each would wake another thread

@@ -43,7 +43,9 @@ type Router struct {
 	config Config
 	cache  *cache
 	// peers maps a kv.NodeID to its Peer in rpc.LaneRequest.
-	peers                sync.Map
+	peers sync.Map
+	// voterBootIDs maps a kv.NodeID to its boot ID in the last kv.ConfirmingVoter that named it.
+	voterBootIDs         sync.Map
 	confirmationDeadline sharedDeadline
 	outages              outageTable
 	warnings             warningLimiter
@@ -114,6 +116,7 @@ func (r *Router) call(ctx context.Context, cached *entry, nodeID kv.NodeID, meth
 	confirmation := noConfirmation
 	isDeferrable := method == rpc.MethodKV && message.IsDeferrable(request)
 	if method == rpc.MethodKV && message.AcceptsConfirmingVoter(request) {
+		r.predictVoter(cached)
 		confirmation = r.startConfirmation(&cached.voter, isDeferrable)
 	}
 	prefix := prefixPool.Get().(*[]byte)
@@ -144,13 +147,17 @@ func (r *Router) call(ctx context.Context, cached *entry, nodeID kv.NodeID, meth
 	} else if cached.outage.Load() != nil {
 		r.endRangeOutage(cached)
 	}
+	var voter kv.ConfirmingVoter
 	if flags&hasVoter != 0 {
-		cached.voter.setVoter(kv.ReadConfirmingVoter(&decoder), r.config.Runtime.Now())
+		voter = kv.ReadConfirmingVoter(&decoder)
 	}
 	if flags&hasUpdate != 0 {
 		if err := r.applyUpdate(&decoder); err != nil {
 			return nil, err
 		}
+	}
+	if flags&hasVoter != 0 {
+		r.recordVoter(clusterKey, voter)
 	}
 	if flags&isRedirect != 0 {
 		return nil, errRedirected

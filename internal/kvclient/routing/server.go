@@ -107,7 +107,8 @@ func (r *responder) makePrefix() []byte {
 
 func (r *responder) Reply(reply []byte, attachRanges bool) {
 	prefix := r.makePrefix()
-	if attachRanges {
+	// A voter of another range shows that the sender has missed a split or a merge.
+	if attachRanges || r.flags == hasVoter && r.askedVoter.NodeID != 0 && r.nextVoter.NodeID != 0 && r.askedVoter.RangeID != r.nextVoter.RangeID {
 		prefix[0] |= byte(hasUpdate)
 		prefix = r.server.appendRoutes(prefix, makeDatabaseSpan(r.clusterKey))
 	}
