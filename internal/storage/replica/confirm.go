@@ -17,6 +17,12 @@ const (
 	minConfirmCheckInterval, maxConfirmCheckInterval = 5 * time.Millisecond, 50 * time.Millisecond
 	confirmRetryInterval                             = 100 * time.Millisecond
 	confirmTimeout                                   = electionTimeoutTicks * tickInterval
+	// lateCheckCount is the number of checks after which a request or a round has survived a whole period.
+	lateCheckCount = 2
+	// A round of minPipelinedCallerCount callers does not wait for the request in flight, once that is minPipelineGap old,
+	// unless maxPipelinedRequestCount are unanswered.
+	minPipelinedCallerCount, maxPipelinedRequestCount = 8, 32
+	minPipelineGap                                    = 500 * time.Microsecond
 	// maxInlineVoterCount is the number of voters that are listed without an allocation.
 	maxInlineVoterCount = 8
 )
@@ -25,7 +31,7 @@ const (
 // leader's. If so, no later leader had been elected when the round was sent. A split, merge or freeze in the same term
 // needs no check by the voters, because the leader seals the leadership before it proposes one.
 //
-// Each peer has one request in flight, and the rounds of all ranges that arrive meanwhile share the next. Any goroutine
+// Each peer usually has one request in flight, and the rounds of all ranges that arrive meanwhile share the next. Any goroutine
 // may call the methods.
 type confirmer struct {
 	store         *Store
@@ -56,8 +62,9 @@ type confirmPeer struct {
 	// rank breaks ties.
 	rank uint64
 	// inflightID is the request that holds back the queued rounds, or zero.
-	inflightID uint64
-	queued     []*confirmRound
+	inflightID   uint64
+	lastSendTime time.Duration
+	queued       []*confirmRound
 }
 
 type confirmRequest struct {
@@ -133,8 +140,23 @@ func (c *confirmer) confirm(l *leadership, done func(bool)) {
 		state.parked = append(state.parked, done)
 	case state.openRound != nil:
 		state.openRound.callbacks = append(state.openRound.callbacks, done)
+		c.pipelineRoundLocked(state.openRound)
 	default:
 		c.startRoundLocked(l, done)
+	}
+}
+
+// pipelineRoundLocked sends an open round early if enough callers share its messages.
+func (c *confirmer) pipelineRoundLocked(round *confirmRound) {
+	if len(round.callbacks) < minPipelinedCallerCount || len(c.requests) >= maxPipelinedRequestCount {
+		return
+	}
+	now := c.store.config.Clock.Now()
+	for _, member := range round.descriptor.Replicas {
+		if peer := c.peers[member.NodeID]; peer != nil && len(peer.queued) > 0 && now-peer.lastSendTime >= minPipelineGap {
+			peer.inflightID = 0
+			c.sendRequestLocked(peer)
+		}
 	}
 }
 
@@ -205,7 +227,8 @@ func (c *confirmer) sendRequestLocked(peer *confirmPeer) {
 		return
 	}
 	c.nextRequestID++
-	c.requests = append(c.requests, confirmRequest{c.nextRequestID, peer, peer.queued, c.checkCount, c.store.config.Clock.Now()})
+	peer.lastSendTime = c.store.config.Clock.Now()
+	c.requests = append(c.requests, confirmRequest{c.nextRequestID, peer, peer.queued, c.checkCount, peer.lastSendTime})
 	c.buffer = codec.AppendUint(append(c.buffer[:0], confirmRequestMessage), c.nextRequestID)
 	for _, round := range peer.queued {
 		round.close()
@@ -299,8 +322,9 @@ func (c *confirmer) checkRounds() {
 	c.mutex.Lock()
 	c.checkCount, c.checkedTime = c.checkCount+1, c.checkedTime+c.checkInterval
 	c.requests = slices.DeleteFunc(c.requests, func(request confirmRequest) bool {
-		isLate := c.checkCount-request.startCheck > 1
-		if isLate && request.peer.inflightID == request.id {
+		age := c.checkCount - request.startCheck
+		isLate := age >= lateCheckCount
+		if age == lateCheckCount {
 			request.peer.inflightID, request.peer.lateCheck = 0, c.checkCount
 			asked = append(asked, request.peer)
 		}
@@ -310,7 +334,7 @@ func (c *confirmer) checkRounds() {
 	for _, round := range c.rounds {
 		if c.checkedTime > round.endTime {
 			failed = round.finish(failed)
-		} else if c.checkCount-round.startCheck > 1 && c.checkedTime >= round.retryTime {
+		} else if c.checkCount-round.startCheck >= lateCheckCount && c.checkedTime >= round.retryTime {
 			round.retryTime = c.checkedTime + confirmRetryInterval
 			asked = c.queueForAllVotersLocked(round, asked)
 		}

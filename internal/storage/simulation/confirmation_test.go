@@ -39,6 +39,24 @@ func TestConfirmationSharesMessagesAndWakesNoGroup(t *testing.T) {
 	require.Zero(t, counts[replica.LogClass])
 }
 
+func TestFullRoundDoesNotWaitForTheRequestInFlight(t *testing.T) {
+	const readCount = 10
+	c := newQuiescentCluster(t, 3, 1)
+	l := c.nodes[0].findLeadership(0)
+	c.nodes[1].process.isPaused, c.nodes[2].process.isPaused = true, true
+	c.read(l, 0, func(bool) {})
+	c.countMessages(time.Millisecond)
+	initialCount := c.messageCounts[replica.UrgentClass]
+	for range readCount {
+		c.read(l, 0, func(bool) {})
+	}
+	require.Equal(t, 1, c.messageCounts[replica.UrgentClass]-initialCount)
+	require.Zero(t, c.confirmedCount)
+	c.nodes[1].process.resume()
+	c.nodes[2].process.resume()
+	c.waitUntil(time.Second, "all reads are confirmed", func() bool { return c.confirmedCount == readCount+1 })
+}
+
 func TestConfirmationSurvivesEitherFollower(t *testing.T) {
 	for _, followerIndex := range []int{1, 2} {
 		c := newQuiescentCluster(t, 3, 1)
