@@ -25,7 +25,7 @@ scripts_directory=$(dirname "$0")
 : "${RESULTS_DIRECTORY:=$(mktemp -d -t baltradb-results-XXXXXX)}"
 export BALTRADB SERVER SERVER_CPUS CLIENT_CPUS
 
-readonly NEIGHBORS="--idle 1000 --first-query-rate 200 --runaway-rows 2000 --quiet 1s --ramp 2s --hold 3s"
+readonly NEIGHBORS="--idle 1000 --first-query-rate 200 --runaway-rows 2000 --warmup 2s --quiet 0s --ramp 2s --hold 3s"
 readonly KINDS="$NEIGHBORS --runaway-kinds all --viral 0 --modes reads --quiet 3s --ramp 0s --hold 2s"
 readonly VIRAL="--idle 20 --steady 2 --runaways 0 --quiet 0s --ramp 2s --hold 3s"
 readonly FAULT="$VIRAL --modes hot-upsert --hold 5s --timeout 4s"
@@ -76,7 +76,7 @@ run_benchmark() {
 print_report() {
   jq --raw-output --arg benchmark "$1" '
     def format_number: if . == null then "-" elif . < 10 then (. * 10 | round) / 10 else round end;
-    (.events // []) as $events | .phases[] | select(.end_second > .start_second) | . as $phase | (.rows | INDEX(.name)) as $rows |
+    (.events // []) as $events | .phases[] | select(.name != "warmup") | . as $phase | (.rows | INDEX(.name)) as $rows |
     [$benchmark, (.name | rtrimstr("/reads")), ($rows["first query", "steady"].p99_ms | format_number),
       ([$rows["first query", "steady"].error_count] | add),
       ($rows.viral | (.p50_ms, .p99_ms, .p999_ms, .max_ms | format_number), if . then (10000 - 10000 * .error_count / .count | floor) / 100 else "-" end),

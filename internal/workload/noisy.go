@@ -23,7 +23,8 @@ type NoisyOptions struct {
 	Prefix        string        `default:"noisy" json:"prefix" help:"Prefix of the databases' names."`
 	Keep          bool          `json:"-" help:"Keep the databases after the run."`
 	Idle          int           `default:"5000" json:"idle" help:"Number of idle databases."`
-	Quiet         time.Duration `default:"10s" json:"quiet_ns" help:"Length of the first phase, without viral or runaway traffic."`
+	Warmup        time.Duration `json:"warmup_ns" help:"Length of a phase before the quiet one, in which plans are compiled and the setup's background work ends."`
+	Quiet         time.Duration `default:"10s" json:"quiet_ns" help:"Length of the phase without viral or runaway traffic."`
 	RepackTimeout time.Duration `json:"-" help:"After the traffic, wait up to this long until the databases share one range again, and report how long that took."`
 
 	Steady     int     `default:"10" json:"steady" help:"Number of steady databases, on the default budget."`
@@ -83,6 +84,7 @@ func (o NoisyOptions) validate() error {
 	return cmp.Or(
 		o.Options.validate(o.Prefix),
 		checkRange("--idle", o.Idle, 0, maxDatabaseCount),
+		checkRange("--warmup", o.Warmup, 0, maxPhaseDuration),
 		checkRange("--quiet", o.Quiet, 0, maxPhaseDuration),
 		checkRange("--steady", o.Steady, 0, maxConnectionCount),
 		checkRange("--steady-rate", o.SteadyRate, 0, maxRate),
@@ -138,6 +140,7 @@ func (n *noisy) measure(ctx context.Context) (*report.Report, error) {
 // addPhases adds the quiet phase, and one for each runaway kind and mode. Of those, phase i runs in
 // [boundaries[i], boundaries[i+1]).
 func (n *noisy) addPhases() (boundaries []time.Duration) {
+	n.recorder.AddPhase("warmup", n.options.Warmup)
 	n.recorder.AddPhase("quiet", n.options.Quiet)
 	for _, kind := range n.kinds {
 		for _, name := range n.options.Modes {

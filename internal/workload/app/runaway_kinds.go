@@ -45,7 +45,7 @@ type RunawayLoop struct {
 	Connect func() (*client.Connection, error)
 }
 
-// RunawayKinds lists every kind.
+// RunawayKinds lists every kind. Those whose statements and compactions outlast their phase come last.
 var RunawayKinds = []RunawayKind{
 	{Name: "queries", Run: (*Runaway).runAnyQuery},
 	{Name: "scan", Run: (*Runaway).runScan},
@@ -61,15 +61,15 @@ var RunawayKinds = []RunawayKind{
 	{Name: "huge-plan", IsEndless: true, Run: makeEndlessRun("SELECT " + strings.Repeat("(", 40) + "1" + strings.Repeat(" BETWEEN SYMMETRIC 1 AND 2)::int", 40))},
 	{Name: "deep-recursion", IsEndless: true, Run: makeEndlessRun(
 		"CREATE FUNCTION pg_temp.f(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN pg_temp.f(n)" + strings.Repeat(" + n", 2000) + "; END'; SELECT pg_temp.f(1)")},
-	{Name: "write-flood", Run: makeInsertLoop(floodRowCount)},
-	{Name: "bulk-load", Run: makeInsertLoop(bulkLoadRowCount)},
-	{Name: "ddl-flood", Run: (*Runaway).createTable},
 	{Name: "connection-storm", IsEndless: true, Run: (*Runaway).leakConnections},
 	{Name: "prepared-statements", Run: (*Runaway).leakPreparedStatement},
 	{Name: "unread-results", ExtraLoopFactor: stalledLoopFactor - 1, IsEndless: true, Run: (*Runaway).leaveResultUnread},
 	{Name: "abandoned-transaction", ExtraLoopFactor: stalledLoopFactor - 1, IsEndless: true, Run: (*Runaway).abandonTransaction},
 	{Name: "retry-loop", ExtraLoopFactor: stalledLoopFactor - 1, RetriesAtOnce: true, Run: (*Runaway).runScan},
 	{Name: "full-storage", StorageLimit: storageLimit, Run: makeInsertLoop(floodRowCount)},
+	{Name: "ddl-flood", Run: (*Runaway).createTable},
+	{Name: "write-flood", Run: makeInsertLoop(floodRowCount)},
+	{Name: "bulk-load", Run: makeInsertLoop(bulkLoadRowCount)},
 }
 
 // FindRunawayKinds returns the kinds with the given names. The name "all" stands for every kind.
