@@ -47,10 +47,10 @@ type applier struct {
 
 	lastCommitTick int
 
-	// tasks, entryBatch and buffer are scratch space.
-	tasks      []applyTask
-	entryBatch pebble.Batch
-	buffer     []byte
+	// tasks, entryBatch and the buffers are scratch space.
+	tasks                     []applyTask
+	entryBatch                pebble.Batch
+	buffer, compressionBuffer []byte
 }
 
 type applyTask struct {
@@ -222,7 +222,9 @@ func (s *Store) addCommand(r *replica, progress *rangeProgress, entry *raftpb.En
 		return nil
 	}
 	entryBatch := &s.applier.entryBatch
-	if err := entryBatch.SetRepr(decoder.ReadRest()); err != nil {
+	if plain, err := s.applier.decompressBatch(decoder.ReadRest()); err != nil {
+		return err
+	} else if err := entryBatch.SetRepr(plain); err != nil {
 		return err
 	}
 	if invariants.Enabled {

@@ -111,7 +111,7 @@ func (s *Store) proposeCommands(r *replica) {
 		for ; count < len(waiting) && size < maxCoalescedBytes; count++ {
 			size += len(waiting[count].command.Batch)
 		}
-		s.applier.buffer = appendCommandEntry(s.applier.buffer[:0], r.boundsVersion, waiting[:count])
+		s.applier.buffer = s.applier.appendCommandEntry(s.applier.buffer[:0], r.boundsVersion, waiting[:count])
 		// Raft copies the data. It refuses only after stepping down, and the next Ready then ends the leadership.
 		if r.rawNode.Propose(s.applier.buffer) != nil {
 			return
@@ -125,7 +125,7 @@ func (s *Store) proposeCommands(r *replica) {
 }
 
 // appendCommandEntry encodes the combined effect of commands. It ends with one Pebble batch that holds all their writes.
-func appendCommandEntry(buffer []byte, boundsVersion uint64, proposals []proposal) []byte {
+func (a *applier) appendCommandEntry(buffer []byte, boundsVersion uint64, proposals []proposal) []byte {
 	var sizeDelta, databaseCountDelta int64
 	for _, proposal := range proposals {
 		sizeDelta += proposal.command.SizeDelta
@@ -147,7 +147,7 @@ func appendCommandEntry(buffer []byte, boundsVersion uint64, proposals []proposa
 		}
 	}
 	batchrepr.SetCount(buffer[batchOffset:], writeCount)
-	return buffer
+	return a.compressBatch(buffer, batchOffset)
 }
 
 // startsWithSummary reports whether the first Summary in proposals has key.

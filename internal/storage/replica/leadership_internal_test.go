@@ -18,8 +18,8 @@ func TestEntryKeepsTheLastOfConsecutiveSummaries(t *testing.T) {
 		}
 		proposals = append(proposals, proposal{command: command})
 	}
-	batchOffset := len(appendCommandEntry(nil, 1, proposals[1:2])) - batchrepr.HeaderLen
-	batch := appendCommandEntry(nil, 1, proposals)[batchOffset:]
+	batchOffset := len((&applier{minBulkBytes: defaultMinBulkBytes}).appendCommandEntry(nil, 1, proposals[1:2])) - batchrepr.HeaderLen
+	batch := (&applier{minBulkBytes: defaultMinBulkBytes}).appendCommandEntry(nil, 1, proposals)[batchOffset:]
 	var writes []string
 	for reader := batchrepr.Read(batch); len(reader) > 0; {
 		_, key, value, _, err := reader.Next()
