@@ -7,7 +7,9 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -24,6 +26,8 @@ const (
 	// A new base image is due when the replay cost exceeds half of the database's size by minReplayCost. Each extent adds
 	// extentReplayCost for its request to the store.
 	minReplayCost, extentReplayCost = 2 << 20, 16 << 10
+	// A paced image pauses pauseRatio times as long as it works. It stops pausing after maxPacingDuration, since its version expires.
+	pauseRatio, maxPacingDuration = 3, 2 * time.Minute
 	// aboveAllChanges makes ReadChanges return no change, and the highest resolved version.
 	aboveAllChanges = kv.Version(math.MaxInt64)
 )
@@ -42,6 +46,8 @@ type export struct {
 	database         databaseKey
 	storeIDs         []uint64
 	allowsLargeImage bool
+	// isPaced is set if nothing waits for the export.
+	isPaced bool
 
 	// page is the first, with the changes and the resolved version of all.
 	page    *kvclient.ChangePage
@@ -92,6 +98,7 @@ func (e *export) exportChanges(ctx context.Context) error {
 
 // exportImage adds a base image at the cursor, which shortens later replays. The chain may advance meanwhile.
 func (e *export) exportImage(ctx context.Context) error {
+	e.isPaced = true
 	if err := e.readFirstPage(ctx, 0); err != nil {
 		return err
 	}
@@ -220,10 +227,29 @@ func (e *export) writeImage(ctx context.Context, extent message.Extent, incarnat
 			return err
 		}
 	}
-	if err := writer.addState(ctx, e.log.ReadState(ctx, incarnation, version, drops)); err != nil {
+	state := e.log.ReadState(ctx, incarnation, version, drops)
+	if e.isPaced {
+		state = paceState(ctx, state)
+	}
+	if err := writer.addState(ctx, state); err != nil {
 		return err
 	}
 	return writer.finish(ctx)
+}
+
+func paceState(ctx context.Context, state kv.State) kv.State {
+	return func(yield func([]kv.Pair, error) bool) {
+		resumedAt := time.Now()
+		pacingEnd := resumedAt.Add(maxPacingDuration)
+		for pairs, err := range state {
+			if !yield(pairs, err) {
+				return
+			}
+			// After a cancellation, the next read fails.
+			_ = clock.SystemRuntime.Sleep(ctx, min(pauseRatio*time.Since(resumedAt), time.Until(pacingEnd)))
+			resumedAt = time.Now()
+		}
+	}
 }
 
 // encodeSnapshots returns the existing snapshots that the changes up to version have created.

@@ -31,6 +31,8 @@ type lane int
 const (
 	changeLane lane = iota
 	imageLane
+	// optionalImageLane runs jobImage.
+	optionalImageLane
 	deletionLane
 	laneCount
 )

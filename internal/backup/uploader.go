@@ -37,7 +37,7 @@ const (
 	maxConcurrentRequestCount = 64
 )
 
-var workerCounts = [laneCount]int{changeLane: 16, imageLane: 4, deletionLane: 8}
+var workerCounts = [laneCount]int{changeLane: 16, imageLane: 4, optionalImageLane: 1, deletionLane: 8}
 
 // Node is the storage node whose databases an Uploader or a Collector serves.
 type Node interface {
@@ -228,7 +228,7 @@ func (u *Uploader) runJobs(ctx context.Context, source lane) {
 
 // runJob returns nil if no upload follows.
 func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
-	exported := u.config.newExport(run.database.name, *u.storeIDs.Load(), run.lane == imageLane)
+	exported := u.config.newExport(run.database.name, *u.storeIDs.Load(), run.lane != changeLane)
 	if !u.node.IsLeader(exported.log.GetHomeKey()) && run.kind != jobImage {
 		// The next leader finds the work.
 		return nil, nil
@@ -388,7 +388,7 @@ func (u *Uploader) recordUpload(ctx context.Context, exported exportedJob) error
 	}
 	err := e.log.AdvanceBackup(ctx, &e.advance)
 	if err == nil && e.needsImageJob {
-		u.queue.addJob(jobKey{kind: jobImage, database: exported.database}, imageLane, u.config.getTime(), false)
+		u.queue.addJob(jobKey{kind: jobImage, database: exported.database}, optionalImageLane, u.config.getTime(), false)
 	}
 	if err == nil && e.advance.ClosesGap && e.page.State.StoreID != 0 {
 		u.gapCount.Add(1)
