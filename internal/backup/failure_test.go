@@ -269,3 +269,13 @@ func TestDeletionIsAcknowledgedOnlyWithItsTombstone(t *testing.T) {
 	_, report := f.recoverFleet(Recovery{})
 	require.Zero(t, report.RestoredCount)
 }
+
+func TestSnapshotStartsTheUploadOfItsCommits(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, idleInterval)
+	database := f.createDatabase("app")
+	database.flushChanges()
+	database.commitRows(makeRows(8, 0, 1, "row"))
+	require.NoError(t, f.reader.FlushIfBehind(t.Context(), "app"))
+	f.waitUntilUploaded()
+}

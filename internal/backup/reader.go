@@ -50,7 +50,8 @@ func (r *Reader) Flush(ctx context.Context, name string, databaseID kv.Version) 
 	return err
 }
 
-// FlushIfBehind is Flush if the database's backup is more than maxLag behind. If it is less, the store must be reachable.
+// FlushIfBehind is Flush if the database's backup is more than maxLag behind. If it is less, FlushIfBehind only starts
+// the upload, and checks that the store is reachable.
 func (r *Reader) FlushIfBehind(ctx context.Context, name string) error {
 	page, err := r.config.Client.OpenChangeLog(name).ReadChanges(ctx, aboveAllChanges)
 	if errors.Is(err, message.StatusNotFound) {
@@ -61,6 +62,9 @@ func (r *Reader) FlushIfBehind(ctx context.Context, name string) error {
 	if page.State.Covers(aboveAllChanges) {
 		return nil
 	} else if !page.State.HasGap && page.State.PendingTime > r.config.getTime()-maxLag.Microseconds() {
+		// The request starts an upload, which otherwise follows in the next round.
+		list := &message.ListExtents{DatabaseID: page.Header.GetCreationVersion(), FlushVersion: latestPosition.version}
+		_, _ = r.config.Client.OpenChangeLog(name).ListExtents(ctx, list)
 		return r.probeStore(ctx)
 	}
 	return r.Flush(ctx, name, page.Header.GetCreationVersion())

@@ -315,7 +315,7 @@ func (u *Uploader) collectBatch(ctx context.Context) (batch []exportedJob) {
 		case exported := <-u.exported:
 			batch = append(batch, exported)
 			if exported.isUrgent {
-				return batch
+				return u.appendWaitingJobs(batch)
 			} else if deadline == nil {
 				deadline = time.After(maxBatchDelay)
 			}
@@ -330,6 +330,19 @@ func (u *Uploader) collectBatch(ctx context.Context) (batch []exportedJob) {
 			return batch
 		case <-ctx.Done():
 			return nil
+		}
+	}
+	return batch
+}
+
+// appendWaitingJobs lets urgent jobs share an object, without delaying it.
+func (u *Uploader) appendWaitingJobs(batch []exportedJob) []exportedJob {
+	for range workerCounts[changeLane] {
+		select {
+		case exported := <-u.exported:
+			batch = append(batch, exported)
+		default:
+			return batch
 		}
 	}
 	return batch
