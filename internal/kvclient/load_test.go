@@ -234,6 +234,29 @@ func TestScanOfReplacedRowsFailsAfterASplit(t *testing.T) {
 	require.Equal(t, kv.NewRestoredError(), err)
 }
 
+// A coordinator with an outdated range cache does not ask home, and sends its read to the right side of the split.
+func TestRangeWithoutTheHeaderRefusesReclaimedRows(t *testing.T) {
+	for _, splitsReplacedRows := range []bool{false, true} {
+		cluster := storagetest.NewCluster(t)
+		header, err := cluster.CreateDatabaseFrom(ctx, "test", unlimitedHeader, makeState(makePairs(50, 'a'), nil))
+		require.NoError(t, err)
+		require.NoError(t, restoreDatabase(cluster, makeState(makePairs(smallPairCount, 'b'), nil)))
+		waitUntilKeyCount(t, cluster, keys.DataSpace, smallPairCount)
+		if splitsReplacedRows {
+			cluster.SplitIncarnation("test", header.Incarnation, makeKey(5))
+		} else {
+			cluster.SplitDatabase("test", makeKey(5))
+		}
+		request := message.Request{Incarnation: header.Incarnation, Snapshot: header.SchemaVersion, Body: &message.Read{Reads: []kv.Read{{Start: makeKey(40)}}}}
+		dataPrefix := keys.AppendIncarnation(cluster.OpenChangeLog("test").GetHomeKey(), uint64(header.Incarnation))
+		reply, err := cluster.Send(ctx, append(dataPrefix, makeKey(40)...), request.Append(nil))
+		require.NoError(t, err)
+		var response message.Response
+		require.NoError(t, response.Decode(reply))
+		require.Equal(t, message.StatusTooOld, response.Status)
+	}
+}
+
 func TestExportFollowsChangesAndOmitsDroppedSpans(t *testing.T) {
 	cluster := storagetest.NewCluster(t)
 	database := cluster.AddDatabase("test")

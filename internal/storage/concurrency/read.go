@@ -43,6 +43,8 @@ func (a *attempt) read(body *message.Read) (err error) {
 func (a *attempt) checkThreshold() error {
 	if a.request.Snapshot == 0 || a.header != nil && a.request.Snapshot >= a.header.SchemaVersion {
 		return nil
+	} else if a.isSeparatedFromHeader() {
+		return message.StatusTooOld
 	}
 	_, err := a.view.AppendEpochsAfter(nil, a.request.Snapshot)
 	return err

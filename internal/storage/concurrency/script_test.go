@@ -271,9 +271,11 @@ func (s *script) replaceLeaderships(replacesServer bool, splitKey []byte) {
 		span := old.descriptor.Span
 		if splitKey != nil && span.Contains(splitKey) {
 			left, batch := keys.Span{Start: span.Start, End: splitKey}, s.engine.NewBatch()
-			require.NoError(s.t, s.server.SplitData(left, batch))
+			rightState, err := s.server.SplitData(left, old.state, batch)
+			require.NoError(s.t, err)
 			require.NoError(s.t, batch.Commit(pebble.NoSync))
-			s.ranges, span.Start = append(s.ranges, s.startRange(left, old.state)), splitKey
+			s.ranges = append(s.ranges, s.startRange(left, old.state))
+			span.Start, old.state = splitKey, rightState
 		}
 		s.ranges = append(s.ranges, s.startRange(span, old.state))
 	}

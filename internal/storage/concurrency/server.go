@@ -227,11 +227,6 @@ func (*Server) MergeStates(left, right []byte) []byte {
 	return merged.Encode()
 }
 
-// SplitData implements replica.Application.
-func (s *Server) SplitData(leftSpan keys.Span, batch *pebble.Batch) error {
-	return cmp.Or(mvcc.SplitChunks(s.config.Engine, leftSpan, batch), markSplitDatabase(s.config.Engine, leftSpan, batch))
-}
-
 // GetHistoryFloor implements replica.Application.
 func (s *Server) GetHistoryFloor() uint64 { return uint64(s.history.GetFloor()) }
 

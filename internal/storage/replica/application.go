@@ -17,11 +17,11 @@ type Application interface {
 	StopLeadership(leadership Leadership)
 	// ObserveState is called on every replica with the latest state after it applies commands or a snapshot.
 	ObserveState(state []byte)
-	// MergeStates returns the state of a merged range. It is deterministic. A split copies the state to both sides.
+	// MergeStates returns the state of a merged range. It is deterministic.
 	MergeStates(left, right []byte) []byte
 	// SplitData adds to batch the writes that divide the values that straddle a split at leftSpan.End. It is
-	// deterministic and idempotent, and reads the engine, which holds every earlier entry.
-	SplitData(leftSpan keys.Span, batch *pebble.Batch) error
+	// deterministic and idempotent, and reads the engine, which holds every earlier entry. The left side keeps state.
+	SplitData(leftSpan keys.Span, state []byte, batch *pebble.Batch) (rightState []byte, err error)
 	// GetHistoryFloor returns a value that a snapshot's sender reads after it has opened the engine snapshot.
 	GetHistoryFloor() uint64
 	// RaiseHistoryFloor is called with the sender's value before a snapshot is applied. The application persists it

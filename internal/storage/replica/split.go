@@ -30,16 +30,17 @@ func (s *Store) Split(rangeID kv.RangeID, key []byte, rightID kv.RangeID, rightS
 func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 	key, rightID, rightSizeBytes := bytes.Clone(decoder.ReadBytes()), kv.RangeID(decoder.ReadUint()), decoder.ReadInt()
 	s.stopLeadership(left)
-	if err := s.config.Application.SplitData(keys.Span{Start: left.descriptor.Span.Start, End: key}, s.applier.batch); err != nil {
+	rightState, err := s.config.Application.SplitData(keys.Span{Start: left.descriptor.Span.Start, End: key}, left.applicationState, s.applier.batch)
+	if err != nil {
 		return err
 	}
 	// The right side may be cleared below, which needs its keys in the engine.
 	s.commitBatch()
 	right := makeInitialState(makeNextDescriptor(left.descriptor))
 	right.descriptor.RangeID, right.descriptor.Span.Start = rightID, key
-	right.applicationState = left.applicationState
+	right.applicationState = rightState
 	right.sizeBytes = max(0, min(rightSizeBytes, left.sizeBytes))
-	err := scanSpan(s.config.Engine.DB, keys.HeaderSpace.MakeSpan(right.descriptor.Span), func(_, _ []byte) bool {
+	err = scanSpan(s.config.Engine.DB, keys.HeaderSpace.MakeSpan(right.descriptor.Span), func(_, _ []byte) bool {
 		right.databaseCount++
 		return true
 	})

@@ -55,9 +55,11 @@ func (c *testCluster) StartLeadership(leadership replica.Leadership, _ []byte) {
 	c.leaderships[leadership.GetDescriptor().RangeID-1].Store(&leadership)
 }
 
-func (*testCluster) StopLeadership(replica.Leadership)        {}
-func (*testCluster) ObserveState([]byte)                      {}
-func (*testCluster) SplitData(keys.Span, *pebble.Batch) error { return nil }
+func (*testCluster) StopLeadership(replica.Leadership) {}
+func (*testCluster) ObserveState([]byte)               {}
+func (*testCluster) SplitData(_ keys.Span, state []byte, _ *pebble.Batch) ([]byte, error) {
+	return state, nil
+}
 
 func (*testCluster) MergeStates(left, _ []byte) []byte { return left }
 func (*testCluster) GetHistoryFloor() uint64           { return 0 }

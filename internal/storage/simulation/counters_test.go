@@ -140,7 +140,9 @@ func (a *counterApplication) RaiseHistoryFloor(floor uint64) {
 	require.NoError(a.cluster.t, a.node.engine.DB.Set(historyFloorKey, binary.AppendUvarint(nil, floor), pebble.NoSync))
 }
 
-func (*counterApplication) SplitData(keys.Span, *pebble.Batch) error { return nil }
+func (*counterApplication) SplitData(_ keys.Span, state []byte, _ *pebble.Batch) ([]byte, error) {
+	return state, nil
+}
 
 func (*counterApplication) MergeStates(left, right []byte) []byte {
 	return binary.AppendUvarint(nil, max(decodeNumber(left), decodeNumber(right)))

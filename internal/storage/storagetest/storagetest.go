@@ -137,10 +137,11 @@ func (c *Cluster) split(key []byte) {
 	if span := old.descriptor.Span; !bytes.Equal(span.Start, key) {
 		c.stopRange(old)
 		batch := c.Engine.NewBatch()
-		require.NoError(c.t, c.Server.SplitData(keys.Span{Start: span.Start, End: key}, batch))
+		rightState, err := c.Server.SplitData(keys.Span{Start: span.Start, End: key}, old.state, batch)
+		require.NoError(c.t, err)
 		require.NoError(c.t, batch.Commit(pebble.NoSync))
 		c.ranges = slices.Replace(c.ranges, index, index+1,
-			c.startRange(keys.Span{Start: span.Start, End: key}, old.state), c.startRange(keys.Span{Start: key, End: span.End}, old.state))
+			c.startRange(keys.Span{Start: span.Start, End: key}, old.state), c.startRange(keys.Span{Start: key, End: span.End}, rightState))
 	}
 }
 
