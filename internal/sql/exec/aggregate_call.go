@@ -14,6 +14,7 @@ const (
 	// These bound aggregateCall.pending, which is not charged.
 	maxPendingValueCount = 64
 	maxPendingRowSize    = 256
+	bitmapShift          = 6
 )
 
 // aggregateCall holds the state of one aggregate function for all groups.
@@ -31,6 +32,10 @@ type aggregateCall struct {
 	seenStart int
 	// pending batches the rows for seen if there is no sorter, so that their cache misses overlap.
 	pending []types.Datum
+	// usesBitmaps is set if pending has one integer argument. seen then holds it without its low bitmapShift bits, which
+	// select a bit of bitmaps[its number]. Identifiers are dense, so that table stays in the processor's cache.
+	usesBitmaps bool
+	bitmaps     []uint64
 	// sorter defers the rows of an ordered aggregate. Each has the group and the sort keys, and then the
 	// group and the arguments.
 	sorter   *sorter
@@ -61,6 +66,7 @@ func (e *execution) newAggregateCall(expr *plan.Expr, isGrouped bool) *aggregate
 		c.sorter = e.newSorter(append([]plan.SortKey{{Expr: plan.NewConstant(types.Null, types.Int8)}}, order...),
 			append([]*types.Type{types.Int8}, plan.ListTypes(expr.Args)...))
 	}
+	c.usesBitmaps = c.seen != nil && c.sorter == nil && c.skipsNulls && len(expr.Args) == 1 && expr.Args[0].Type.Family == types.FamilyInt
 	if c.seen != nil || c.sorter != nil {
 		c.row = e.newScratch(2 + len(order) + len(expr.Args))
 	}
@@ -69,7 +75,7 @@ func (e *execution) newAggregateCall(expr *plan.Expr, isGrouped bool) *aggregate
 }
 
 func (c *aggregateCall) reset() {
-	c.aggregators, c.pending = resetSlice(c.aggregators), resetSlice(c.pending)
+	c.aggregators, c.pending, c.bitmaps = resetSlice(c.aggregators), resetSlice(c.pending), resetSlice(c.bitmaps)
 	c.memory.clear()
 	if c.seen != nil {
 		c.seen.reset()
@@ -122,17 +128,38 @@ func (c *aggregateCall) accumulate(group int) error {
 func (c *aggregateCall) addPending() (err error) {
 	width := 1 + len(c.args.values)
 	for start := 0; start < len(c.pending); start += width {
-		c.seen.prefetchSlot(c.pending[start+c.seenStart : start+width])
+		c.seen.prefetchSlot(c.makeSeenKey(c.pending[start : start+width]))
 	}
 	for start := 0; start < len(c.pending) && err == nil; start += width {
 		row := c.pending[start : start+width]
 		var isNew bool
-		if _, isNew, err = c.seen.insert(row[c.seenStart:]); isNew && err == nil {
+		if isNew, err = c.markSeen(row); isNew && err == nil {
 			err = c.memory.addToAggregator(c.aggregators[row[0].GetInt()], row[1:])
 		}
 	}
 	c.pending = resetSlice(c.pending)
 	return err
+}
+
+// makeSeenKey returns the key in seen of a row of pending. It is valid until the next call.
+func (c *aggregateCall) makeSeenKey(row []types.Datum) []types.Datum {
+	if c.usesBitmaps {
+		row = append(c.row[:0], row[0], types.NewInt(row[1].GetInt()>>bitmapShift))
+	}
+	return row[c.seenStart:]
+}
+
+func (c *aggregateCall) markSeen(row []types.Datum) (isNew bool, _ error) {
+	number, isNew, err := c.seen.insert(c.makeSeenKey(row))
+	if !c.usesBitmaps || err != nil {
+		return isNew, err
+	}
+	if isNew {
+		c.bitmaps, err = append(c.bitmaps, 0), c.memory.grow(16)
+	}
+	previous := c.bitmaps[number]
+	c.bitmaps[number] |= 1 << (row[1].GetInt() & (1<<bitmapShift - 1))
+	return c.bitmaps[number] != previous, err
 }
 
 // addToAggregator adds a row to aggregator, and takes over the memory that the aggregator charges for it.
