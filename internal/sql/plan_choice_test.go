@@ -159,3 +159,10 @@ func TestSemiJoinLooksUpFrequentKeyOnce(t *testing.T) {
 	require.Contains(t, executedPlan, "Lookup Anti Join (actual rows=150 ")
 	require.Regexp(t, `\[Round Trips: \d\d?\]`, executedPlan)
 }
+
+func TestUnderestimatedSemiJoinDoesNotRescan(t *testing.T) {
+	connection := connectToTickets(t, sqltest.StartNode(t), "helpdesk", formatTicketRows("closed", "open"))
+	connection.Run("DROP INDEX tickets_user")
+	require.NotContains(t, explainAnalyze(t, connection, `SELECT id FROM users WHERE id IN (SELECT user_id FROM tickets WHERE id > 10)
+		ORDER BY country LIMIT 2`), "Nested Loop")
+}

@@ -149,6 +149,11 @@ func (b *selectionBuilder) compileCondition(condition *plan.Expr) testAppender {
 	case plan.ExprColumn:
 		return b.compileFixedTest(condition, fields.Equal, types.NewBool(true))
 	case plan.ExprNot:
+		if negated := args[0]; negated.Kind == plan.ExprOperator && negated.Call.Function.Comparison != builtins.NotComparison &&
+			negated.Args[0].Type.Family == negated.Args[1].Type.Family {
+			passing := (fields.Less | fields.Equal | fields.Greater) &^ passingOutcomes[negated.Call.Function.Comparison][0]
+			return b.compileComparison(b.findColumn(negated.Args[0]), passing, negated.Args[1])
+		}
 		return b.compileFixedTest(args[0], fields.Equal, types.NewBool(false))
 	case plan.ExprIsNull:
 		if args[0].Type.Family == types.FamilyRecord {

@@ -250,6 +250,9 @@ func (j *joinPlanner) rankItem(item *joinItem, outer partialJoin) int {
 	return 2
 }
 
+// rescanPenalty multiplies the cost of repeating a scan for each outer row, which is quadratic if those are underestimated.
+const rescanPenalty = 2
+
 func (j *joinPlanner) join(outer partialJoin, item *joinItem) path {
 	filters, laterFilters := j.listFilters(item, outer), []*plan.Expr(nil)
 	if item.kind != plan.JoinInner {
@@ -262,11 +265,15 @@ func (j *joinPlanner) join(outer partialJoin, item *joinItem) path {
 	startCount := outerRowCount * j.request.getStartCount()
 	candidates := j.getInnerPath(item, filters, startCount > 1)
 	inner := j.measureJoin(outer, candidates.streamed)
-	if item.needsOneMatch() {
+	scan, isScan := inner.node.(*plan.Scan)
+	isRescan := isScan && !scan.IsCorrelated && startCount > 1
+	if item.needsOneMatch() && !isRescan {
 		inner.runCost /= max(inner.estimate.matchCount, 1)
 	}
 	streamedCost := inner.estimateCost(request{}, startCount)
-	if scan, isScan := inner.node.(*plan.Scan); isScan && scan.IsCorrelated {
+	if isRescan {
+		streamedCost *= rescanPenalty
+	} else if isScan && scan.IsCorrelated {
 		streamedCost = roundTripCost + startCount*(measuredSeekCost+inner.runCost)
 	}
 	isBuffered := candidates.buffered.node != nil && (item.source.IsVolatile() || candidates.buffered.estimateCost(request{}, startCount) < streamedCost)
