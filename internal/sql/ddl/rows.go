@@ -42,10 +42,15 @@ func (e *executor) lockTables(definitions ...*catalog.Table) error {
 
 // scanTable locks a table and visits its rows. It then verifies the uniqueness conditions that visit has added.
 func (e *executor) scanTable(definition *catalog.Table, visit func(rowKey []byte, row []types.Datum) error) error {
+	return e.scanColumns(definition, nil, visit)
+}
+
+// scanColumns is scanTable with the positions of table.Scan.
+func (e *executor) scanColumns(definition *catalog.Table, positions []int, visit func(rowKey []byte, row []types.Datum) error) error {
 	if err := e.lockTables(definition); err != nil || definition.Primary == nil {
 		return err
 	}
-	if err := table.Scan(e.StatementContext, e.Txn, e.Meter, definition, visit); err != nil {
+	if err := table.Scan(e.StatementContext, e.Txn, e.Meter, definition, positions, visit); err != nil {
 		return err
 	}
 	return e.Txn.Check(e.StatementContext)
@@ -78,7 +83,7 @@ func (t *tableEditor) backfillIndex(oid catalog.OID) error {
 	}
 	return t.writeRows(func(saved *catalog.Table, writer *table.Writer) error {
 		encoder := writer.GetEncoder(saved.GetIndex(oid))
-		return t.scanTable(saved, func(rowKey []byte, row []types.Datum) error {
+		return t.scanColumns(saved, encoder.ListColumnPositions(), func(rowKey []byte, row []types.Datum) error {
 			return writer.InsertIndexEntry(t.StatementContext, t.Txn, encoder, rowKey, row)
 		})
 	})
@@ -182,7 +187,7 @@ func (t *tableEditor) validateNotNull(column *catalog.Column) error {
 		return err
 	}
 	position := t.table.FindColumnByID(column.ID)
-	return t.scanTable(t.getSaved(), func(_ []byte, row []types.Datum) error {
+	return t.scanColumns(t.getSaved(), []int{position}, func(_ []byte, row []types.Datum) error {
 		if row[position].IsNull() {
 			return t.newNullValuesError(column)
 		}

@@ -113,7 +113,7 @@ func (k *indexChecker) digestRows() ([]entryDigest, error) {
 	writer.SetSession(nil, k.Meter)
 	expected, misplacedCount := make([]entryDigest, len(k.table.Indexes)), 0
 	var primaryKey []byte
-	err = table.Scan(k.StatementContext, k.Txn, k.Meter, k.table, func(rowKey []byte, row []types.Datum) (err error) {
+	err = table.Scan(k.StatementContext, k.Txn, k.Meter, k.table, nil, func(rowKey []byte, row []types.Datum) (err error) {
 		if k.table.HasPrimaryKey() {
 			if primaryKey, err = writer.GetEncoder(k.table.Primary).AppendUniqueKey(primaryKey[:0], row); !bytes.Equal(primaryKey, rowKey) {
 				misplacedCount++

@@ -78,6 +78,17 @@ func (e *IndexEncoder) GetKeyValues(row []types.Datum) (values []types.Datum, is
 	return e.values, true, nil
 }
 
+// ListColumnPositions returns the positions of the columns that an entry depends on, or nil if an expression may read any.
+func (e *IndexEncoder) ListColumnPositions() (positions []int) {
+	for _, source := range e.sources {
+		if source.expression != nil || e.predicate != nil {
+			return nil
+		}
+		positions = append(positions, source.position)
+	}
+	return positions
+}
+
 // AppendUniqueKey appends the key that row must not share with another row. It appends nothing if the index does not
 // constrain the row.
 func (e *IndexEncoder) AppendUniqueKey(key []byte, row []types.Datum) ([]byte, error) {
