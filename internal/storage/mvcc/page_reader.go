@@ -53,8 +53,11 @@ func (s *PageScope) findHolder(dataPrefix, key []byte) *page {
 
 // findPageRecord returns the stored record of key, which may be the zero Record, if a page of r.RecordPages has all of it.
 func (r *Reader) findPageRecord(key []byte) (record Record, isFound bool) {
-	if r.recordPage == nil || !r.recordPage.span.Contains(key) {
-		r.recordPage = r.RecordPages.findHolder(r.dataPrefix, key)
+	if r.RecordPages.Set != nil && !r.recordSpan.Contains(key) {
+		r.recordPage, r.recordSpan = r.findPage(&r.RecordPages, keys.Span{Start: key, End: keys.RelativeSpan.End}, false)
+		if r.recordPage != nil {
+			r.recordSpan = r.recordPage.span
+		}
 	}
 	if r.recordPage == nil || r.recordPage.omitsUndo {
 		return Record{}, false

@@ -61,8 +61,9 @@ type Reader struct {
 	gapStart     []byte
 	// directSeekCount is the number of the cursor's next moves that do not try steps first.
 	directSeekCount int
-	// recordPage is the page of RecordPages that held the last key.
+	// recordPage is the page of RecordPages that holds recordSpan, or nil if none holds a key of it.
 	recordPage *page
+	recordSpan keys.Span
 
 	arena, storedKey []byte
 	// recordStart is the offset in arena of the last result of ReadRecord.
