@@ -144,7 +144,8 @@ type Txn interface {
 	SetDelegations(delegations []Delegation)
 	// HasMetWriter reports whether the last locking read returned a value whose commit was still in flight.
 	HasMetWriter() bool
-	// Rollback ends the transaction without blocking. After a successful Commit it does nothing.
+	// Rollback ends the transaction. It blocks only briefly, for the release of an interactive one's row, write and
+	// table locks. After a successful Commit it does nothing.
 	Rollback()
 
 	// GetRoundTripCount returns the number of storage requests so far.

@@ -24,8 +24,6 @@ type readCall struct {
 	deriver   message.ReadLocks
 	// waitsForResolution is that of message.Read.
 	waitsForResolution bool
-	// speculation, if set, has the reply to the next request.
-	speculation *speculativeRead
 }
 
 func (c *readCall) makeBody(reads []kv.Read) message.Read {
@@ -184,9 +182,6 @@ func (t *txn) groupReads(ctx context.Context, home target, reads []kv.Read) ([]r
 
 // readRange executes a prefix of plain reads in one request.
 func (t *txn) readRange(ctx context.Context, destination target, reads []kv.Read, call *readCall) (_ []kv.Result, err error) {
-	if results := call.takeSpeculativeResults(reads); results != nil {
-		return results, nil
-	}
 	t.readBody = call.makeBody(reads)
 	defer func() { t.readBody = message.Read{} }()
 	body, isOneRange := &t.readBody, destination.bounds.ContainsSpan(keys.RelativeSpan)

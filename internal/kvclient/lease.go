@@ -100,6 +100,19 @@ func (l *lease) stop() (wasRunning bool) {
 	return wasRunning
 }
 
+// tryUnlock reports whether home has released the locks within heartbeatInterval.
+func (t *txn) tryUnlock() bool {
+	if t.lease == nil {
+		return true
+	}
+	t.meter.PauseForNetwork()
+	defer t.meter.Resume()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer t.database.client.runtime.AfterFunc(heartbeatInterval, cancel).Stop()
+	return t.database.send(ctx, t.database.prefix, &message.Request{Body: &message.Unlock{}, TxnID: t.lease.txnID}, new(message.Response)) == nil
+}
+
 // endLease also releases the locks, unless home has. A later lock gets a new ID, which a release in flight cannot affect.
 func (t *txn) endLease(isReleased bool) {
 	ended := t.lease

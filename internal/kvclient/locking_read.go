@@ -65,13 +65,10 @@ func (t *txn) readAndLockAcrossRanges(ctx context.Context, home target, reads []
 	for index := range reads {
 		locks = call.deriver.AppendBefore(locks, &reads[index])
 	}
-	speculation := t.startSpeculativeRead(ctx, home, reads, len(locks), call)
 	grant, err := t.lockAndAdvance(ctx, &message.Acquire{AddsWriteLocks: true}, locks, call)
-	call.speculation = t.finishSpeculativeRead(speculation, err == nil && !grant.HasChanged)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { call.speculation = nil }()
 	lockedBefore := len(locks)
 	call.waitsForResolution = lockedBefore > 0 && !t.locks.isDeclined && (call.deriver.Predicate == nil || reads[0].End == nil)
 	for {

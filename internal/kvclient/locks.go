@@ -20,6 +20,12 @@ import (
 // maxOptimisticRestartCount is the number of restarts after which a transaction that is not interactive locks its reads.
 const maxOptimisticRestartCount = 2
 
+// Deadlock victims that restart together can deadlock again forever. From minSerializedRestartCount restarts on, a
+// transaction first takes restartLockSpan, which holds no key.
+const minSerializedRestartCount = 3
+
+var restartLockSpan = keys.Span{Start: []byte{keys.QueryLockIndexID}, End: []byte{keys.QueryLockIndexID, 0}}
+
 // lockState is what a transaction knows about its locks.
 //
 // A transaction is protected while home holds a lock for each of its reads. Its snapshot then advances without
@@ -42,8 +48,6 @@ type lockState struct {
 	isDeclined bool
 	// hasQueryLock is set once the statement has called DescribeQuery.
 	hasQueryLock bool
-	// hasFailedSpeculation is set once a speculativeRead has been discarded.
-	hasFailedSpeculation bool
 	// checksAccess is set once home has reported a lock that excludes readers.
 	checksAccess bool
 
@@ -54,6 +58,8 @@ type lockState struct {
 	heldSpans lockList
 	// releaseStart and releaseEnd are those of the next message.Locker. lastPosition is that of the last one.
 	releaseStart, releaseEnd, lastPosition kv.Savepoint
+	// spanLockPosition is that of the last LockSpans, whose locks may be all that protects the later reads.
+	spanLockPosition kv.Savepoint
 	// lockedRows has the rows that the statement has locked, as far as their write locks will need them.
 	lockedRows map[string]lockedRow
 	// unusedKeys is the next message.Heartbeat.UnusedKeys, and unusedRowKeys has the lockedRow.rowKey of each.
@@ -157,10 +163,7 @@ func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 		return nil
 	}
 	locker := t.makeLocker(kv.LockWait)
-	locker.SkipsAdmission, locker.Locks = true, slices.Concat(l.held.locks, l.deferred.locks)
-	for _, check := range t.reads.checks {
-		locker.Locks = append(locker.Locks, message.Lock{Span: check.Span, Predicate: check.Predicate, LockOrigin: message.LockOrigin{IsVisible: t.isInteractive}})
-	}
+	locker.SkipsAdmission, locker.Locks = true, t.appendReadLocks(slices.Concat(l.held.locks, l.deferred.locks))
 	var response message.Response
 	if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Acquire{}, Locker: locker, Snapshot: t.snapshot}, &response); err != nil {
 		return err
@@ -172,9 +175,21 @@ func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 	return nil
 }
 
+// appendReadLocks appends the locks of the read set.
+func (t *txn) appendReadLocks(locks []message.Lock) []message.Lock {
+	for _, check := range t.reads.checks {
+		locks = append(locks, message.Lock{Span: check.Span, Predicate: check.Predicate, LockOrigin: message.LockOrigin{IsVisible: t.isInteractive}})
+	}
+	return locks
+}
+
 // makeLocker returns the locker of a request, with the deferred locks. Unless mode locks rows, they may be optional.
 func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 	l := &t.locks
+	restartCount := l.options.ReplayCount + l.restartCount
+	if t.lease == nil && restartCount >= minSerializedRestartCount && !mode.IsNoWait() {
+		l.deferred.add(message.Lock{Span: restartLockSpan, Mode: message.ModeWrite, LockOrigin: t.makeLockOrigin()})
+	}
 	t.startLease(0)
 	if l.class == 0 && t.isInteractive {
 		l.class = cmp.Or(l.statement.Shape, 1)
@@ -185,7 +200,11 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 		LocksReads: t.LocksReads(), Class: l.class, Writes: l.statement.Writes || !t.isInteractive, IsOptional: !mode.LocksRows() && t.hasOnlyRead(),
 		IsNoWait: mode.IsNoWait(), SkipsAdmission: mode.IsNoWait() || !mode.IsValidated(),
 		IsCommitting: t.isInteractive && t.stage == admission.StageCommit,
-		IsReplayable: l.statement.IsReplayable || !t.isInteractive, ReplayCount: l.options.ReplayCount + l.restartCount, SessionID: l.options.SessionID,
+		IsReplayable: l.statement.IsReplayable || !t.isInteractive, ReplayCount: restartCount, SessionID: l.options.SessionID,
+	}
+	if l.releaseEnd != 0 && l.spanLockPosition >= l.releaseStart {
+		heldReads := slices.DeleteFunc(slices.Concat(l.held.locks, l.lockedScans), func(lock message.Lock) bool { return !lock.Mode.IsRead() })
+		locker.RetainedReads = t.appendReadLocks(heldReads)
 	}
 	l.lastPosition = locker.Position
 	if locker.LocksReads {
@@ -258,6 +277,7 @@ func (t *txn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.SpanLock
 	if len(spans)+len(t.locks.heldSpans.wide) > maxLockedSpanCount {
 		spans = []keys.Span{keys.RelativeSpan}
 	}
+	t.locks.spanLockPosition = t.writes.usePosition()
 	locks, waitMode := make([]message.Lock, len(spans)), kv.LockWait
 	if isNoWait {
 		waitMode = kv.LockNoWait

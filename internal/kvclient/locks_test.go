@@ -4,9 +4,11 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
@@ -110,4 +112,31 @@ func TestRegistrationNamesTheSnapshotOfItsReads(t *testing.T) {
 	cluster.SplitDatabase("test", makeKey(1))
 	requireCommit(t, txn)
 	require.NotZero(t, registeredSnapshot.Load())
+}
+
+func TestRollbackOfABlockWaitsForTheReleaseOfItsRowLocks(t *testing.T) {
+	var unlockCount atomic.Int32
+	_, database := openInterceptedDatabase(t, func(request *message.Request) *message.Response {
+		if request.GetType() == message.TypeUnlock {
+			unlockCount.Add(1)
+		}
+		return nil
+	})
+	for range 20 {
+		block, previousCount := beginTxn(database, true), unlockCount.Load()
+		require.Empty(t, tryLock(block, kv.LockWait))
+		block.Rollback()
+		require.Greater(t, unlockCount.Load(), previousCount)
+	}
+}
+
+func TestRepeatedDeadlockVictimsRunOneAtATime(t *testing.T) {
+	database := storagetest.NewDatabase(t)
+	for key, replayCount := range []int{3, 2, 3} {
+		txn := database.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter(), ReplayCount: replayCount})
+		t.Cleanup(txn.Rollback)
+		txn.SetLockTimeout(time.Millisecond)
+		_, err := readNumber(txn, key, kv.LockWait)
+		require.Equal(t, key == 2, sqlstate.HasCode(err, sqlstate.LockNotAvailable), "key %d: %v", key, err)
+	}
 }

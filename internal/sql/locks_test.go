@@ -227,6 +227,22 @@ func TestReadsBesideSkipLockedAndRollbacksStayValidated(t *testing.T) {
 	})
 }
 
+func TestRolledBackTableLockLeavesOnlyTheLocksOfItsReads(t *testing.T) {
+	forEachLayout(t, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0), (5, 0)", func(t *testing.T, block, other *sqltest.Connection) {
+		for _, statement := range []string{"LOCK TABLE t", "ALTER TABLE t ADD added int"} {
+			block.Run("BEGIN; INSERT INTO t VALUES (3, 0); SAVEPOINT s")
+			block.Run(statement)
+			block.Run("SELECT n FROM t WHERE id = 1; SELECT n FROM t WHERE id > 4")
+			block.Run("ROLLBACK TO s")
+			other.Run("SET lock_timeout = 20; UPDATE t SET n = n + 1 WHERE id = 2")
+			for _, conflicting := range []string{"UPDATE t SET n = n + 1 WHERE id = 1", "INSERT INTO t VALUES (6, 0)", "ALTER TABLE t ADD other int"} {
+				require.Equal(t, "55P03", other.TryRun(conflicting), "%s after %s", conflicting, statement)
+			}
+			block.Run("ROLLBACK")
+		}
+	})
+}
+
 func TestBlockThatOnlyReadsOutlivesAMigration(t *testing.T) {
 	forEachLayout(t, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 5)", func(t *testing.T, block, migrator *sqltest.Connection) {
 		block.Run("BEGIN")

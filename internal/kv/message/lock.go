@@ -122,6 +122,8 @@ type Locker struct {
 	Locks []Lock
 	// The locks with a position in [ReleaseStart, ReleaseEnd) are released first, apart from the protection of reads.
 	ReleaseStart, ReleaseEnd kv.Savepoint
+	// RetainedReads replace a released table lock, as far as it has protected them.
+	RetainedReads []Lock
 	// LockOrigin applies to the locks that the body implies.
 	LockOrigin
 	// LocksReads is set if the transaction locks whatever it reads.
@@ -160,6 +162,7 @@ func codeLocker(c *coder, locker *Locker) {
 	codeInteger(c, 15, &locker.SessionID)
 	codeBool(c, 16, &locker.SkipsAdmission)
 	codeBool(c, 17, &locker.IsCommitting)
+	codeRecords(c, 18, &locker.RetainedReads, codeLock)
 }
 
 // Acquire does nothing but apply Request.Locker. It returns a snapshot at which the locks were held, and in

@@ -18,7 +18,7 @@ const (
 	// commitWaitTimeout is short, because a coordinator cannot cancel a commit between its replies.
 	commitWaitTimeout = 100 * time.Millisecond
 	// The costs of requesting one lock, and of comparing two.
-	lockCost, lockComparisonCost = admission.Cost(600), admission.Cost(20)
+	lockCost, lockComparisonCost = admission.Cost(2000), admission.Cost(20)
 	// maxListedLockCount bounds the locks of one transaction in a message.ListLocks.
 	maxListedLockCount = 256
 )
@@ -331,7 +331,7 @@ func (a *attempt) releaseLocksLocked() error {
 func (a *attempt) extendLeases(*message.Heartbeat) error {
 	return a.withLock(func() error {
 		if own := a.view.findRegistrationLocked(a.request.CommitID); own != nil {
-			own.expiresAt = a.now + own.leaseDuration
+			own.expiresAt = a.now + locktable.LeaseDuration
 		}
 		return nil
 	})

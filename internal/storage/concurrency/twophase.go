@@ -15,16 +15,13 @@ import (
 // coordinatorGracePeriod is how long a coordinator has to resolve its intents before home does.
 const coordinatorGracePeriod = 5 * time.Second
 
-// stagedLeaseDuration is longer than that of locks, because the heartbeats of a large commit queue behind its chunks.
-const stagedLeaseDuration = 3 * time.Second
-
 // registration is an undecided two-phase commit. It exists only in the memory of the leadership that issued its ID, and
 // only that leadership can decide it. So an ID with neither a registration nor a decision record is aborted, and
 // neither starting nor aborting needs a write.
 type registration struct {
-	id                       message.CommitID
-	spans                    []keys.Span
-	leaseDuration, expiresAt time.Duration
+	id        message.CommitID
+	spans     []keys.Span
+	expiresAt time.Duration
 	// lockOwner has the write locks. It is set, and pinned, together with version.
 	lockOwner *locktable.Owner
 	// version is zero until all intents are in place.
@@ -76,12 +73,8 @@ func (a *attempt) ownsHeaderBarrierLocked() bool {
 func (a *attempt) register(register *message.Register) error {
 	request := &a.request
 	started := &registration{
-		id: message.CommitID{uint64(a.appliedVersion), a.server.config.Random()}, spans: register.Spans, leaseDuration: locktable.LeaseDuration,
+		id: message.CommitID{uint64(a.appliedVersion), a.server.config.Random()}, spans: register.Spans, expiresAt: a.now + locktable.LeaseDuration,
 	}
-	if register.IsStaged {
-		started.leaseDuration = stagedLeaseDuration
-	}
-	started.expiresAt = a.now + started.leaseDuration
 	err := a.withLock(func() error {
 		if !a.hasLocker() {
 			return message.StatusLocksLost
@@ -199,7 +192,7 @@ func (a *attempt) takeVersion(body *message.TakeVersion) error {
 				own.ownsHeaderBarrier, a.view.headerBarrier = true, new(waitQueue)
 			}
 		}
-		own.expiresAt, a.response.Version = a.now+own.leaseDuration, own.version
+		own.expiresAt, a.response.Version = a.now+locktable.LeaseDuration, own.version
 		return nil
 	})
 }

@@ -88,6 +88,7 @@ func (t *Table) Import(owners []message.LockOwner, resumedAt, now time.Duration)
 	}
 }
 
+// importLocks grants locks that are known to be compatible with all others.
 func (t *Table) importLocks(owner *Owner, locks []message.Lock) {
 	var predicate *fields.Predicate
 	for _, imported := range locks {

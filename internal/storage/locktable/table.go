@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -110,7 +111,8 @@ func (t *Table) Enter(txnID uint64, locker *message.Locker, now time.Duration) *
 		owner = &Owner{txnID: txnID, arrival: t.IssueSerial()}
 		owner.token, t.owners[txnID] = t.tokenBase+owner.arrival<<1|1, owner
 	}
-	owner.locker, owner.locker.Locks = *locker, nil
+	owner.locker = *locker
+	owner.locker.Locks, owner.locker.RetainedReads = nil, nil
 	owner.isAdmitted = owner.isAdmitted || locker.SkipsAdmission
 	if locker.Writes && !owner.hasWrites {
 		t.statistics.recordWrite(owner)
@@ -218,13 +220,17 @@ func (t *Table) RollBack(owner *Owner, locker *message.Locker, now time.Duration
 	if owner.request != nil && owner.request.locks[0].Position < locker.ReleaseEnd && owner.request.locks[0].Position >= locker.ReleaseStart {
 		t.finishRequest(owner, Granted)
 	}
+	var retained []message.Lock
 	owner.hasWrites = false
 	owner.locks = slices.DeleteFunc(owner.locks, func(held *lock) bool {
 		switch {
 		case held.Mode.IsRead() || held.Mode == message.ModeAdmission:
 		case held.Position < locker.ReleaseStart || held.Position >= locker.ReleaseEnd:
 			owner.hasWrites = true
-		case !owner.locker.LocksReads || held.isPatch() || held.Mode > message.ModeCommit && !held.Mode.ExcludesRowWriters():
+		case !owner.locker.LocksReads || held.isPatch() || held.Mode > message.ModeCommit:
+			if owner.locker.LocksReads && held.Mode.ExcludesRowWriters() {
+				retained = appendOverlaps(retained, locker.RetainedReads, held.Span)
+			}
 			t.remove(held)
 			return true
 		case held.Mode == message.ModeKeyShare:
@@ -234,8 +240,25 @@ func (t *Table) RollBack(owner *Owner, locker *message.Locker, now time.Duration
 		}
 		return false
 	})
+	t.importLocks(owner, retained)
 	t.unsettleDependents(owner)
 	t.settle(now)
+}
+
+// appendOverlaps appends the parts of locks that lie in span.
+func appendOverlaps(overlaps, locks []message.Lock, span keys.Span) []message.Lock {
+	for _, overlap := range locks {
+		switch {
+		case !areOverlapping(overlap.Span, span):
+			continue
+		case span.IsPoint():
+			overlap.Span = span
+		case !overlap.Span.IsPoint():
+			overlap.Span = overlap.Span.Intersect(span)
+		}
+		overlaps = append(overlaps, overlap)
+	}
+	return overlaps
 }
 
 // Resume undoes the mark of Finish, for a transaction whose commit has been rejected. The table may be nil.
