@@ -26,3 +26,25 @@ func TestInstancePoolReusesInstancesAndFreesUnusedOnes(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 	require.Nil(t, pool.takeInstance())
 }
+
+func TestInstancePoolKeepsAsManyInstancesAsRunAtOnce(t *testing.T) {
+	const peakCount, usedCount = 1000, 300
+	// No garbage collection trims this pool before the test does.
+	pool := instancePool[int]{isTrimScheduled: true}
+	for range peakCount {
+		pool.addInstance(new(int))
+	}
+	pool.unusedCount = peakCount
+	for range usedCount {
+		require.NotNil(t, pool.takeInstance())
+	}
+	for range usedCount {
+		pool.addInstance(new(int))
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	pool.trimInstances()
+	for range usedCount {
+		require.NotNil(t, pool.takeInstance())
+	}
+	require.Nil(t, pool.takeInstance())
+}
