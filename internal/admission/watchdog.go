@@ -100,7 +100,8 @@ func (w *Watchdog) run() {
 		time.Sleep(tickInterval)
 		w.mutex.Lock()
 		added, w.added = w.added, added[:0]
-		if len(added)+len(w.statements) > 0 {
+		sessionCount := len(added) + len(w.statements)
+		if sessionCount > 0 {
 			idleCount = 0
 		}
 		w.isRunning = idleCount < idleTickCount
@@ -115,7 +116,8 @@ func (w *Watchdog) run() {
 		}
 		clear(added)
 		w.tick(clock.System.Now())
-		if idleCount == 0 {
+		// The probe wakes several threads, and fewer sessions than processors cannot saturate them.
+		if sessionCount >= w.config.Scheduler.getProcessorCount() {
 			w.config.Scheduler.closeGateIfBusy(busyDelay)
 		}
 	}
