@@ -61,12 +61,6 @@ var nextTimerCheckTime atomic.Int64
 
 // Yield lets the goroutines whose network input has arrived run before the caller continues.
 func Yield() {
-	// The thread that waits for the timers of idle processors also waits for the network. If the eventfd gives it this
-	// goroutine, the runtime starts no successor. Gosched does.
-	if now := clock.System.Now(); int64(now) >= nextTimerCheckTime.Load() {
-		nextTimerCheckTime.Store(int64(now + timerCheckInterval))
-		runtime.Gosched()
-	}
 	var current *yielder
 	select {
 	case current = <-idleYielders:
@@ -82,6 +76,12 @@ func Yield() {
 	select {
 	case idleYielders <- current:
 	default: // The garbage collector closes the file.
+	}
+	// The thread that waits for the timers of idle processors also waits for the network. If the eventfd gives it this
+	// goroutine, the runtime starts no successor. Gosched does, which matters if the caller overruns its next slice.
+	if now := clock.System.Now(); int64(now) >= nextTimerCheckTime.Load() {
+		nextTimerCheckTime.Store(int64(now + timerCheckInterval))
+		runtime.Gosched()
 	}
 }
 
