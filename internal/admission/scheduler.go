@@ -13,10 +13,6 @@ import (
 const (
 	// TimeSlice is how long work runs before it must queue for a slot, and how long it then keeps one.
 	TimeSlice = 200 * time.Microsecond
-	// A tenant that has not needed a slot lately may run for maxCredit beyond its first slices without one, which covers
-	// compiling an idle database's first query. The credit refills at 1/creditDivisor of a processor.
-	maxCredit     = 3 * time.Millisecond
-	creditDivisor = 100
 	// stallTimeout is how long every slot may be held by work that cannot be interrupted, before one more is lent.
 	stallTimeout = 3 * time.Millisecond
 )
@@ -28,8 +24,9 @@ type Scheduler struct {
 	clock             clock.Clock
 	getProcessorCount func() int
 	// yield lets the requests that have arrived run first. In a simulation, where nothing may block, it does nothing.
-	yield func()
-	gate  gate
+	yield  func()
+	gate   gate
+	credit credit
 	// isSlotQueueFull is set while more than maxTenantsPerSlot tenants wait for each slot.
 	isSlotQueueFull atomic.Bool
 
@@ -58,8 +55,8 @@ type Share struct {
 	// slotCount is the number of slots that the tenant holds, and grantedAt is when it was last given one.
 	slotCount int
 	grantedAt time.Duration
-	// creditFullAt is when the credit will have refilled.
-	creditFullAt time.Duration
+
+	credit, inlineCredit credit
 
 	// isWaitingForSlot is set while waiters is not empty.
 	isWaitingForSlot atomic.Bool
@@ -145,18 +142,6 @@ func (s *Scheduler) ContinueShortWork(task func()) {
 		s.yield()
 		task()
 	})
-}
-
-// takeCredit reports whether share may continue without a slot after running for elapsed.
-func (s *Scheduler) takeCredit(share *Share, elapsed time.Duration) bool {
-	now := s.clock.Now()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if share.creditFullAt-now > (maxCredit-TimeSlice)*creditDivisor {
-		return false
-	}
-	share.creditFullAt = max(share.creditFullAt, now) + elapsed*creditDivisor
-	return true
 }
 
 // acquire calls grant, which must not block, once the caller owns a slot.
@@ -284,5 +269,6 @@ func (s *Scheduler) recordGrantLocked(share *Share) {
 	}
 	s.virtualTime, s.grantedAt = max(s.virtualTime, share.service), s.clock.Now()
 	share.slotCount++
-	share.grantedAt, share.creditFullAt = s.grantedAt, s.grantedAt+maxCredit*creditDivisor
+	share.grantedAt = s.grantedAt
+	share.credit.setEmpty(tenantCreditLimit, s.grantedAt)
 }

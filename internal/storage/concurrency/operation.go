@@ -71,7 +71,7 @@ func (o *operation) start() {
 		o.footprint.spanCount += len(o.request.Locker.Locks)
 	}
 	o.isLarge = o.hasTrait(isBulk) || o.hasFlag(message.FlagLarge) || o.footprint.getKeyCount() > maxInlineKeyCount ||
-		o.memorySize > maxInlineRequestSize
+		o.memorySize > maxInlineRequestSize || !o.tenant.share.HasInlineCredit(o.arrivedAt) && o.isMultiRowRead()
 	if o.queueIfSaturated() {
 		return
 	}
@@ -79,6 +79,22 @@ func (o *operation) start() {
 		o.readConditionKeys()
 	}
 	o.run()
+}
+
+func (o *operation) isMultiRowRead() bool {
+	reads := o.footprint.reads
+	return o.request.IsPlainRead() && (len(reads) > 1 || len(reads) == 1 && reads[0].End != nil)
+}
+
+// chargeInlineCredit follows an attempt that has not handed over its operation.
+func (a *attempt) chargeInlineCredit(err error) {
+	cost := a.reader.Cost
+	if errors.Is(err, errNeedsSlot) {
+		cost = maxInlineCost
+	}
+	if !a.isLarge && a.view != nil && cost > maxInlineCost/2 {
+		a.tenant.share.ChargeInlineCredit(a.now, cost)
+	}
 }
 
 // run evaluates o, now if that is quick, and otherwise in its tenant's turn.
@@ -166,8 +182,11 @@ func (o *operation) evaluate(pacer *admission.Pacer) {
 		}
 	}
 	isRepeated := errors.Is(err, errRepeat) || errors.Is(err, errNeedsSlot)
-	if !isRepeated && !errors.Is(err, errHandedOver) {
-		a.reply(err)
+	if !errors.Is(err, errHandedOver) {
+		a.chargeInlineCredit(err)
+		if !isRepeated {
+			a.reply(err)
+		}
 	}
 	if a.reader.GetBufferedSize() <= maxPooledSize && a.writer.GetBatchSize() <= maxPooledSize {
 		attemptPool.Put(a)
