@@ -27,11 +27,13 @@ func TestBackupInS3(t *testing.T) {
 	harness.Execute(t, connection, `CREATE TABLE notes (id serial PRIMARY KEY, body text);
 		INSERT INTO notes (body) SELECT string_agg(md5(n::text), '') FROM generate_series(1, 1200000) n GROUP BY n / 1000`)
 	loadedAt, loadedDigest := time.Now(), harness.QueryValue[string](t, connection, digestQuery)
+	snapshot, err := lost.Admin.CreateSnapshot(ctx, "app", "loaded")
+	require.NoError(t, err)
 	lost.WaitUntilBackedUp(t, loadedAt)
 
 	server.KillProcess()
 	harness.Execute(t, connection, "DELETE FROM notes WHERE id % 2 = 0")
-	err := lost.Admin.DeleteDatabase(ctx, deleted.Name)
+	err = lost.Admin.DeleteDatabase(ctx, deleted.Name)
 	require.True(t, adminapi.HasStatus(err, http.StatusServiceUnavailable), err)
 	changedAt, changedDigest := time.Now(), harness.QueryValue[string](t, connection, digestQuery)
 	_, err = lost.Admin.RestoreDatabase(ctx, "app", adminapi.RestorePoint{Timestamp: &loadedAt})
@@ -61,4 +63,7 @@ func TestBackupInS3(t *testing.T) {
 	connection = database.MoveTo(restored).Connect(t, 0)
 	require.Equal(t, changedDigest, harness.QueryValue[string](t, connection, digestQuery))
 	require.Greater(t, harness.QueryValue[int](t, connection, "INSERT INTO notes (body) VALUES ('') RETURNING id"), 1201)
+	_, err = restored.Admin.RestoreDatabase(harness.NewContext(t), "app", adminapi.RestorePoint{SnapshotID: &snapshot.ID})
+	require.NoError(t, err)
+	require.Equal(t, loadedDigest, harness.QueryValue[string](t, database.MoveTo(restored).Connect(t, 0), digestQuery))
 }
