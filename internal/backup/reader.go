@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
@@ -65,9 +64,11 @@ func (r *Reader) FlushIfBehind(ctx context.Context, name string) error {
 	} else if !page.State.HasGap && page.State.PendingTime > r.config.getTime()-maxLag.Microseconds() {
 		// The request starts an upload, which otherwise follows in the next round.
 		list := &message.ListExtents{DatabaseID: page.Header.GetCreationVersion(), FlushVersion: latestPosition.version}
-		var request sync.WaitGroup
-		defer request.Wait()
-		request.Go(func() { _, _ = r.config.Client.OpenChangeLog(name).ListExtents(ctx, list) })
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), DefaultInterval)
+			defer cancel()
+			_, _ = r.config.Client.OpenChangeLog(name).ListExtents(ctx, list)
+		}()
 		return r.probeStore(ctx)
 	}
 	return r.Flush(ctx, name, page.Header.GetCreationVersion())
