@@ -6,7 +6,7 @@ Snapshots, restores to any time of the last 7 days and the recovery of a lost fl
 them: it expires per node after 10 minutes, drops bypass it, and versions have no wall time. The limits were a lag of 10 s, 5% of the app
 mix's CPU time and p99, no work for an idle database, and no effect of an unreachable store on commits.
 
-Only the chosen options were built. The others were rejected by reasoning, and have no measurements.
+Options without figures were rejected by reasoning, and not built.
 
 ## Where the changes come from
 
@@ -29,7 +29,7 @@ itself marks the database.
 
 ## Copying against copy-on-write
 
-A clone or a restore gets a base image of its own. Sharing the source's extents would save that upload, but deleting the source would
+[restore.md](restore.md#copying-against-copy-on-write) measures both in the cluster. In the store, a clone or a restore gets a base image of its own. Sharing the source's extents would save that upload, but deleting the source would
 then need reference counts, and a tombstone would no longer cover exactly one database. A 5 MB clone of a snapshot took 119 to 195 ms in five runs on six cores, with the flush.
 
 ## Finding a database's extents
@@ -53,6 +53,35 @@ All are from reserved cores of a machine that was otherwise saturated, where ide
 | Spreading a round's exports over up to 1.3 s | | Not measured by itself |
 | Large images wait for 30 rounds, and do not read ahead | Four images after a series of bulk statements, on three of four cores for a minute. They took 12% of the leader of 40,000 inserts/s, which fell to 34,000/s. | Not measured again |
 
+At 15,000 operations/s on eight cores (`cea09aa`), the app mix's p99 was 109 to 565 ms without the backup and 31 to 440 ms with it, which showed only
+saturation. docs/benchmarks.md therefore measures half of that load.
+
+## Snapshots of a lost cluster
+
+A snapshot's creation and deletion are logged changes, which each object's directory repeats. The whole list in every entry would have grown with the square of
+the snapshot count, so only a base image has it. A snapshot's version precedes its own change, and is readable without that upload.
+
+Versions count from a cluster's start, so those of two clusters have no order.
+
+| Option | Finding |
+| --- | --- |
+| Raise the new cluster's versions above the old one's | The jump would expire all old versions and change logs of a cluster that already serves. |
+| Refer to the old cluster's objects | They could never be removed, and no collector would release them. |
+| One image per snapshot | A thousand snapshots of 5 MB would take 5 GB. |
+| **Renumber the snapshots from 1, and copy the changes between them** | Linear in the bytes that the snapshots retain. It reads the directories twice, and writes one archive per database that has snapshots. |
+
+## Wrong results that were fixed
+
+| Result | Cause | Fix |
+| --- | --- | --- |
+| A deleted database returned after an outage of the store | The deletion was acknowledged after 2 s without a tombstone. | 503 until the store has it. Refusing the deletion would have kept an abusive app online, and writing the tombstone first would lose a database whose deletion then fails. |
+| A restored sequence was behind its rows | Samples and base images read its current value, also after a `setval` had lowered it. One range was affected too, through a late image. | `setval` has a version and keeps history. Outside the home range that costs one more round trip. |
+| The same, after undoing a restore | The replaced rows were reclaimed after 5 minutes of an outage, before their sequences were sampled. | They stay until the upload. No further restore succeeds in the outage, which bounds the space. |
+| A split database's backup lost its cursor, and its usage was reset | A sequence in another range wrote the usage record when its value changed in size. The test of `setval` found it. | Only home writes that record. |
+| A fleet restore passed its timestamp | Only a chain's last extent was cut, but an overlapping one could follow the right one. | The chain ends with the first extent that passes the timestamp. |
+| `57P04` or 404 after restoring a recovered database | Its ID, a version of the lost cluster, was compared with incarnations. | The header stores the first local incarnation. |
+| One corrupt directory stopped a collection or a fleet restore | | Both skip and report it. |
+
 ## Wrong guesses
 
 - Base images seemed cheap because they are proportional to the changes. They are read at an old snapshot of a table that is being
@@ -64,8 +93,7 @@ All are from reserved cores of a machine that was otherwise saturated, where ide
 
 - A bulk load stores each row three times: as an intent, as a row and in the log. Logging only the key interval of a chunk of inserts, and
   reading the rows at that version, would remove the third.
-- The p99 needs a quiet machine, and a store on another disk. A local store's syncs share the disk with the Raft log.
 - Extents are not merged, so a database that changes in every round keeps 151,200 index entries.
-- A fleet restore does not carry snapshots or history over.
-- A snapshot from the first 10 s of an outage that lasts over 10 minutes is lost. Flushing before every snapshot would close that, at one object per snapshot and
-  a latency that depends on the backlog.
+- A fleet restore does not carry the restore window over.
+- A snapshot is lost if an outage of over 10 minutes starts between its check of the store and the end of the upload that it starts. Waiting for
+  that upload would close this, but its latency would depend on the backlog, against a target of 50 ms at any size.

@@ -4,13 +4,33 @@
 
 ## Options
 
-Only the last was built. The others were rejected from reading the code, without a measurement.
+The first was rejected from reading the code, without a measurement.
 
 | Option | Finding |
 | --- | --- |
 | One transaction that writes the difference | Sessions would survive. But a restored table has the index ID that a pending task is about to reclaim, the transaction must wait for idle writers, sequences are outside it, and it is limited to 8 GiB. |
-| Copy-on-write | A clone's name hashes to another range, so each read would go to two ranges, and a deleted source would have to keep its rows. Plain copying was measured first: 5 MB takes 85 to 120 ms against a target of 500. |
+| Copy-on-write | A clone's name hashes to another range, so each read would go to two ranges, and a deleted source would have to keep its rows. See the measurements below. |
 | Copy into a new incarnation, and switch the header | Chosen. Deletion had already made every cache and lock table safe against a change of incarnation. A restore is a deletion and a creation in one log entry. |
+
+## Copying against copy-on-write
+
+The prototype is commit `c9dd78d`, which a later commit removes. It was built after copying had been chosen, to test that choice. Its clone is an empty database over the source at one
+version; a read asks both at once and merges the results. It works below SQL, and neither stores the reference nor retains the source's old versions, which favors it.
+
+`go run ./cmd/overlay-benchmark` at that commit runs against `baltradb dev`. Each clone changes 1% of its 250-byte rows, and every answer is checked. Three runs on six
+reserved cores, with a disk that others shared:
+
+| | Copy, 5 MB | Copy-on-write, 5 MB | Copy, 100 MB | Copy-on-write, 100 MB |
+| --- | --- | --- | --- | --- |
+| Clone, ms | 48; 56; 64 | 1.8; 1.9; 3.4 | 934; 1,434; 1,273 | 7.1; 5.9; 4.9 |
+| Point reads of 64 clients, thousands/s | 78; 83; 83 | 49; 43; 49 | 67; 58; 73 | 57; 38; 48 |
+| Reads of 20 rows, thousands/s | 53; 55; 61 | 39; 32; 32 | 71; 42; 62 | 39; 39; 42 |
+| Whole scan, ms | 15; 17; 17 | 16; 16; 22 | 199; 312; 277 | 336; 248; 229 |
+| Deletion of the source until its rows can be reclaimed, ms | 1.9; 2.2; 3.4 | 60; 56; 45 | 3.6; 2.8; 7.2 | 1,032; 1,164; 1,008 |
+
+Copy-on-write saves a typical database about 55 ms once, against a target of 500, and then costs 30 to 40% of its read throughput for life. Deleting the source
+repeats the whole copy for each clone. All apps of one template would also read from one range, and a filter in storage would need the clone's keys. Copying stays.
+Copy-on-write would win for short-lived previews of databases above about 40 MB, where a copy takes over 0.5 s.
 
 ## What the new incarnation needed
 
@@ -21,7 +41,8 @@ Only the last was built. The others were rejected from reading the code, without
 - **Late chunks.** A delayed duplicate could overwrite a later commit, or leak after the reclamation. Home checks its task. Any other range
   refuses a chunk once it has seen a higher version than the loader has from home. No clock decides that; the 30 s lease only starts the cleanup.
 - **Scans of replaced rows.** A shared home range reclaims them without raising its threshold. If it then split, a running scan would have found
-  them absent. The coordinator now asks home when home no longer holds its incarnation.
+  them absent. The coordinator now asks home when home no longer holds its incarnation. That missed a coordinator with an outdated range cache, as a
+  simulation seed showed later with 12 of 18 rows. The right side of the split now refuses such a read by itself.
 - **Range sizes.** A split between databases took their sizes from the usage records, which omit staged and deleted rows. It now measures those.
 - **Templates.** Home gives an export a token that any proposal resets, so a query node revalidates its cached copy without reading a row. A version
   would not do, because `setval` takes none. The cache's own gain was not measured.
@@ -51,5 +72,39 @@ The first guess, the window, was wrong, and it stays at 1 MiB because it bounds 
 
 On six cores the loader waited for storage during 55 to 97% of a copy. A chunk took about 0.1 ms to evaluate and 8 ms to replicate, and each node's
 log writer was busy for 60% of the time. System calls had 41% of the storage nodes' CPU time; flushes had 22%, log writes 16% and the Raft loop
-14%. Each byte goes through the log, the memtable and a flush on three replicas. Ingesting sorted tables would skip two of those steps; it was not tried, nor
-was a run with a disk for each node.
+14%. Each byte goes through the log, the memtable and a flush on three replicas. Ingesting sorted tables would skip two of those steps; it was not tried.
+
+### Compressed log entries
+
+That disk wrote 245 MB/s with syncs, and three logs shared it. A batch repeats the database's prefix in every key. The leader therefore compresses entries of 32 KiB to 1 MiB with S2
+(`c571bb3`), which took 3% of the storage nodes' CPU time. It pads them to a quarter of their size, because Raft's limits count an entry's bytes.
+
+| 408 MB, 32 quiet cores, alternating | Before | After |
+| --- | --- | --- |
+| Clone, MB/s | 53; 73; 65 | 76; 75; 82 |
+| Clone of a snapshot, MB/s | 48; 58; 61 | 61; 67; 63 |
+| Restore, MB/s | 57; 64; 56 | 70; 60; 67 |
+| Neighbors' p99 during the clone, ms | 23; 21; 21 | 14; 22; 13 |
+
+On six cores and tmpfs, a clone of 204 MB then reached 102 to 113 MB/s. Flushes had 26% of the storage nodes' CPU time, reading the source and the base image 12%, the Raft loop 11%, the
+memtable 10% and log writes 3%.
+
+### Across a network
+
+Two runs each of 100 MB in `baltradb testbed --round-trip 5ms`, on six cores and tmpfs:
+
+| MB/s | Clone | Clone of a snapshot | Restore |
+| --- | --- | --- | --- |
+| As built | 41; 40 | 36; 52 | 56; 52 |
+| 24 chunks and 3 MiB in flight. Not kept, since neighbors would queue behind three times as much. | 45; 45 | 68; 67 | 63; 68 |
+
+One run used six storage VMs of four cores and five query VMs of eight, with TLS and one MinIO server. Their tunneled network gave the app mix a median of 9 to 13 ms. The medians for 5 MB
+were 57 ms for a snapshot, 0.38 s for a clone, 0.52 s for a clone of a snapshot and 0.84 s for a restore. Three clones of 204 MB with their checks did not end before
+the run's timeout, which left them less than 70 s. The logs had no warning, and no profile was taken.
+
+## The missed 20,000 creations per second
+
+Hashing the password had 83% of a query node's CPU time, about 0.7 ms per creation; [password-iterations.md](password-iterations.md) says why it stays. Copying the template had 3%, and
+the three storage nodes together used half as much time as the query node. So 20,000/s needs about 26 cores. One 32-core machine, which also ran the client, reached 10,400 to 11,300/s with 512 concurrent
+requests; an earlier commit reached 5,900 to 9,700/s with 128. Those VMs reached 9,400/s in one burst of 1.6 s, which included the TLS handshakes of up to 768 connections. A longer run there timed out
+while it checked and deleted its databases, and the MinIO machine's load average passed 500.
