@@ -10,6 +10,7 @@
 #   P50, P99, P99.9, MAX    Latency in ms of the viral databases, in which a failure counts as at least the timeout
 #   SERVED                  Percentage of the viral operations that succeeded
 #   SPLIT                   Seconds from the start of the phase until the last viral database had its own range
+#   CORES                   CPU seconds per second of all servers
 #   RUNAWAY                 The runaways' SQLSTATEs
 #
 # The variables below are the settings; the environment overrides them.
@@ -50,6 +51,7 @@ readonly ALL_BENCHMARKS="noisy step large-budget 50-runaways five-viral hot inse
 get_connection_count() {
   case $SERVER/$SHAPE/$1 in
     postgresql/*/hot | postgresql/*/overload) echo 32 ;;
+    postgresql/*/five-viral) echo 64 ;;
     postgresql/*) echo 128 ;;
     */loopback/*) echo 256 ;;
     */five-viral) echo 400 ;;
@@ -62,7 +64,7 @@ get_connection_count() {
 run_benchmark() {
   local fault=none
   if [[ ${ARGUMENTS[$1]} == "$FAULT" ]]; then fault=$1; fi
-  NOISY_ARGUMENTS="--keep --timeout 1s --viral-connections $(get_connection_count "$1") ${ARGUMENTS[$1]} $EXTRA_ARGUMENTS --output $2/report.json"
+  NOISY_ARGUMENTS="--keep --timeout 1s --viral-users 50 --viral-connections $(get_connection_count "$1") ${ARGUMENTS[$1]} $EXTRA_ARGUMENTS --output $2/report.json"
   export NOISY_ARGUMENTS FAULT_SECOND
   case $SERVER/$SHAPE/$fault in
     postgresql/*/none) SYSTEMS=postgresql ROUNDS=1 RESULTS_DIRECTORY=$2 "$scripts_directory/compare.sh" noisy && mv "$2"/noisy-*.json "$2/report.json" ;;
@@ -81,6 +83,7 @@ print_report() {
       ([$rows["first query", "steady"].error_count] | add),
       ($rows.viral | (.p50_ms, .p99_ms, .p999_ms, .max_ms | format_number), if . then (10000 - 10000 * .error_count / .count | floor) / 100 else "-" end),
       ([$events[] | select(.kind == "split" and .second < $phase.end_second) | .second - $phase.start_second | select(. > 0)] | max | format_number),
+      ((.cpu_seconds // 0) / (.end_second - .start_second) | format_number),
       ([$rows.runaway.errors // {} | keys[] | select(test("^[0-9]"))] | join(","))] | join(" ")' "$2"
 }
 
@@ -89,7 +92,7 @@ for benchmark in "$@"; do
   [[ -v ARGUMENTS[$benchmark] ]] || { echo "isolation.sh: unknown benchmark '$benchmark'; expected some of: $ALL_BENCHMARKS" >&2; exit 1; }
 done
 echo "full output in $RESULTS_DIRECTORY" >&2
-echo "BENCHMARK PHASE FIRST STEADY FAILED P50 P99 P99.9 MAX SERVED SPLIT RUNAWAY" >&2
+echo "BENCHMARK PHASE FIRST STEADY FAILED P50 P99 P99.9 MAX SERVED SPLIT CORES RUNAWAY" >&2
 for benchmark in ${*:-$ALL_BENCHMARKS}; do
   output_directory=$RESULTS_DIRECTORY/$benchmark
   mkdir -p "$output_directory"
