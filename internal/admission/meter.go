@@ -134,7 +134,7 @@ func (m *Meter) endPause() bool {
 	if m.pauseDepth--; m.pauseDepth != 0 {
 		return false
 	}
-	m.Footprint.Load()
+	m.Footprint.LoadObjects()
 	m.cpu.stepCount += stepsPerResume
 	m.cpu.otherCost = m.totalCost + Cost(m.watch.reportedCost.Load()) - m.cpu.startCost - m.cpu.chargedCost
 	m.beginRun()

@@ -1,20 +1,15 @@
 // Package prefetch asks the processor to load memory into its caches.
 //
-// With hundreds of sessions and thousands of plans, a statement finds almost none of its objects in a cache, and follows one pointer after
+// With hundreds of sessions, a statement finds almost none of its objects in a cache, and follows one pointer after
 // another. Prefetching lets those misses overlap. It never faults, so an outdated address is harmless. See journal/cache-misses.md.
 package prefetch
 
 import (
 	"reflect"
-	"slices"
 	"unsafe"
 )
 
-const (
-	lineSize = 64
-	// maxFootprintLength bounds the cost of a large plan, whose execution takes far longer than its cache misses.
-	maxFootprintLength = 64
-)
+const lineSize = 64
 
 // region is the address of a cache line plus a count of lines, which is positive and below lineSize.
 type region uintptr
@@ -42,29 +37,18 @@ func LoadStack() {
 	loadRegions(regions[:])
 }
 
-// Footprint lists the memory that a repeated task uses. It keeps no object alive.
+// Footprint lists the objects that a repeated task uses. It keeps none alive.
 type Footprint struct{ regions []region }
 
-// Add adds what each pointer or slice refers to, and ignores other values.
-func (f *Footprint) Add(references ...any) {
-	for _, reference := range references {
-		if value := reflect.ValueOf(reference); value.Kind() == reflect.Pointer {
-			f.addRegion(value.Pointer(), value.Type().Elem().Size())
-		} else if value.Kind() == reflect.Slice {
-			f.addRegion(value.Pointer(), value.Type().Elem().Size()*uintptr(value.Len()))
+// MakeFootprint returns the footprint of the objects that pointers refer to. It ignores other values.
+func MakeFootprint(pointers ...any) (footprint Footprint) {
+	for _, pointer := range pointers {
+		if value := reflect.ValueOf(pointer); value.Kind() == reflect.Pointer {
+			footprint.regions = append(footprint.regions, makeRegion(value.Pointer(), value.Type().Elem().Size()))
 		}
 	}
+	return footprint
 }
 
-// AddClosure adds the first variables that closure has captured.
-func (f *Footprint) AddClosure(closure func()) { f.addRegion(*(*uintptr)(unsafe.Pointer(&closure)), 1) }
-
-func (f *Footprint) addRegion(address, size uintptr) {
-	added := makeRegion(address, size)
-	if address != 0 && size != 0 && len(f.regions) < maxFootprintLength && !slices.Contains(f.regions, added) {
-		f.regions = append(f.regions, added)
-	}
-}
-
-// Load prefetches the footprint.
-func (f *Footprint) Load() { loadRegions(f.regions) }
+// LoadObjects prefetches the first 4 KiB of each object.
+func (f Footprint) LoadObjects() { loadRegions(f.regions) }

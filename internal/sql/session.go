@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/prefetch"
 	"github.com/baltra/baltradb/internal/sql/command"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/output"
@@ -100,7 +101,7 @@ func (s *Session) initialize(snapshot *schema.Snapshot, initial *settings.Values
 	}
 	s.executor = command.NewExecutor(config)
 	s.runner = s.executor.Runner
-	s.meter.Footprint.Add(s.meter, s, s.runner, s.executor, s.executor.Compiler, s.tenant, s.tenant.Storage, s.tenant.Memory, s.tenant.Schemas)
+	s.meter.Footprint = prefetch.MakeFootprint(s.meter, s, s.runner, s.executor, s.executor.Compiler, s.tenant, s.tenant.Storage, s.tenant.Memory, s.tenant.Schemas)
 }
 
 // connection implements command.Connection, whose methods are not part of Session's API.

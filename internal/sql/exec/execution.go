@@ -5,7 +5,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/prefetch"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/explain"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -31,8 +30,6 @@ type execution struct {
 	binding    *plan.Binding
 	registers  []types.Datum
 	parameters []types.Datum
-	// footprint has the objects that every execution uses.
-	footprint prefetch.Footprint
 
 	// These are set from attach until detach.
 	environment *Environment
@@ -91,10 +88,7 @@ func (e *execution) detach() {
 }
 
 // addCloser registers a function that clears an operator's state at the end of every execution.
-func (e *execution) addCloser(closer func()) {
-	e.closers = append(e.closers, closer)
-	e.footprint.AddClosure(closer)
-}
+func (e *execution) addCloser(closer func()) { e.closers = append(e.closers, closer) }
 
 // addFinisher registers a function that runs once every operator of a data-modifying statement is exhausted.
 func (e *execution) addFinisher(finisher func() error) { e.finishers = append(e.finishers, finisher) }
@@ -166,7 +160,6 @@ func (c *memoryCharge) holdMemory(size int) error {
 func (e *execution) newMemoryCharge() *memoryCharge {
 	memory := &memoryCharge{execution: e}
 	e.addCloser(memory.clear)
-	e.footprint.Add(memory)
 	return memory
 }
 
@@ -201,7 +194,6 @@ func (e *execution) newScratch(length int) []types.Datum {
 	values := make([]types.Datum, length)
 	if length > 0 {
 		e.addCloser(func() { clear(values) })
-		e.footprint.Add(values)
 	}
 	return values
 }
@@ -209,7 +201,6 @@ func (e *execution) newScratch(length int) []types.Datum {
 // build instantiates a plan node.
 func (e *execution) build(node plan.Node) operator {
 	built := e.buildOperator(node)
-	e.footprint.Add(built, node)
 	if e.statistics == nil {
 		return built
 	}

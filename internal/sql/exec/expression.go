@@ -42,7 +42,6 @@ func (e *execution) compileOperands(exprs []*plan.Expr) []operand {
 	for i, expr := range exprs {
 		operands[i] = e.compileOperand(expr)
 	}
-	e.footprint.Add(operands)
 	return operands
 }
 

@@ -37,11 +37,7 @@ func (e *execution) buildScan(node *plan.Scan) *scan {
 	o.prefetcher = e.newPrefetcher(node)
 	filterColumns, otherColumns := node.SplitColumns()
 	o.filterDecoder, o.decoder = newDecoder(node, filterColumns), newDecoder(node, otherColumns)
-	if o.decoder != nil {
-		o.decoder.AddToFootprint(&e.footprint)
-	}
 	o.reader.reads, o.reader.request, o.reader.states, o.spans.keyBytes = o.first.read[:0], o.first.request[:0], o.first.state[:0], o.first.keyBytes[:0]
-	e.footprint.Add(o, node, node.Index, node.Index.Keys, o.reader.hintBuilder, o.reader.prefetched, o.reader.selections)
 	o.stepsPerRow = 2
 	for _, id := range node.Columns {
 		o.stepsPerRow += min(int(id), 1)

@@ -7,7 +7,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/baltra/baltradb/internal/prefetch"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/explain"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -63,8 +62,6 @@ func (s *Statement) Start(environment *Environment, parameters []types.Datum) (*
 	if cursor == nil {
 		cursor = chosen.newCursor()
 	}
-	prefetch.LoadObject(cursor)
-	cursor.footprint.Load()
 	cursor.attach(environment, &chosen.Binding)
 	cursor.feedback = token
 	copy(cursor.parameters, parameters)
@@ -117,7 +114,6 @@ func (s *Statement) newCursor() *Cursor {
 	if s.Explain != nil && s.Explain.Analyze {
 		c.statistics = map[plan.Node]*explain.NodeStatistics{}
 	}
-	c.footprint.Add(s.Results, s.Columns, s.Tables)
 	c.root = c.build(s.Root)
 	if patch := s.FindPatch(); patch != nil {
 		c.patchBuilder = c.newPatchBuilder(patch)
@@ -129,7 +125,6 @@ func (s *Statement) newCursor() *Cursor {
 	if s.ModifiesData || s.Explain != nil {
 		c.buffered = c.newRowBuffer(len(s.Columns))
 	}
-	c.footprint.Add(c.closers, c.buffered)
 	return c
 }
 

@@ -13,7 +13,6 @@ import (
 	"encoding/binary"
 
 	"github.com/baltra/baltradb/internal/kv/fields"
-	"github.com/baltra/baltradb/internal/prefetch"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -63,9 +62,6 @@ func NewRowDecoder(definition *catalog.Table) *Decoder {
 	}
 	return NewDecoder(definition, slots)
 }
-
-// AddToFootprint adds the memory that Decode reads.
-func (d *Decoder) AddToFootprint(footprint *prefetch.Footprint) { footprint.Add(d, d.columns) }
 
 // Decode writes the chosen columns of a row value to output, where they alias value. It reads no further than the
 // last chosen column.
