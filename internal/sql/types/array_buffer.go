@@ -20,11 +20,15 @@ type arrayBuffer struct {
 	maxElementsSize int
 }
 
+// getElementsSize measures a long array once, because a join may buffer it with each of its rows.
 func (a *Array) getElementsSize() int {
-	if a.buffer != nil {
-		return a.elementsSize
+	if len(a.Elements) < minBufferedElementCount {
+		return GetRowMemorySize(a.Elements)
 	}
-	return GetRowMemorySize(a.Elements)
+	if a.elementsSize.Load() == 0 {
+		a.elementsSize.Store(int64(GetRowMemorySize(a.Elements)))
+	}
+	return int(a.elementsSize.Load())
 }
 
 // Extend returns an array with the elements of a, then added, and the given dimensions. A loop that extends its previous
@@ -42,6 +46,7 @@ func (a *Array) Extend(added []Datum, dimensions []Dimension) Datum {
 	}
 	copy(buffer.elements[oldCount:], added)
 	result := NewShapedArray(buffer.elements[:count:count], dimensions)
-	result.GetArray().buffer, result.GetArray().elementsSize = buffer, size
+	result.GetArray().buffer = buffer
+	result.GetArray().elementsSize.Store(int64(size))
 	return result
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"strings"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/baltra/baltradb/internal/sql/types/datetime"
@@ -171,9 +172,10 @@ type Array struct {
 	Elements   []Datum     // In row-major order.
 	Dimensions []Dimension // Empty if and only if Elements is empty.
 
-	// buffer is set on a result of Extend, and elementsSize is then the memory size of Elements.
-	buffer       *arrayBuffer
-	elementsSize int
+	// buffer is set on a long result of Extend.
+	buffer *arrayBuffer
+	// elementsSize is the memory size of Elements, or 0 until that is needed.
+	elementsSize atomic.Int64
 }
 
 // NewArray returns a one-dimensional array with lower bound 1. It retains elements.
