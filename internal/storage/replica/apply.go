@@ -120,6 +120,12 @@ func (s *Store) applyQueue() {
 		return
 	}
 	writtenCount := len(applier.bulk.tasks)
+	// Raft has withheld a backlog until now. Its write starts before the replies to these tasks, so that both overlap.
+	for _, task := range applier.bulk.tasks {
+		if !task.isObsolete() {
+			s.handleReady(task.replica)
+		}
+	}
 	applier.tasks, applier.bulk.tasks = applier.bulk.tasks, applier.tasks
 	applier.tasks = applier.takeInlineTasks(applier.tasks)
 	if !s.applyTasks(applier.tasks[writtenCount:], applier.batch) {
