@@ -17,11 +17,13 @@ import (
 	"github.com/baltra/baltradb/internal/eventloop"
 )
 
-// Conn is a TCP connection with cheaper reads and writes. One goroutine at a time may read, and one may write.
+// Conn is a TCP connection with cheaper reads and writes.
 type Conn struct {
 	net.Conn
 	tcp         *net.TCPConn
 	read, write operation
+	// readMutex guards read and isDrained.
+	readMutex sync.Mutex
 	// reader is nil unless the event loop may poll the connection. isDrained is set if the last read has left no input.
 	reader    *eventloop.Task
 	isDrained bool
@@ -105,6 +107,8 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
 	if c.reader != nil {
 		c.prepareTaskRead()
 	}

@@ -55,3 +55,31 @@ func TestDeadlineAndCloseEndRead(t *testing.T) {
 	_, err = client.Read(make([]byte, 1))
 	require.ErrorIs(t, err, net.ErrClosed)
 }
+
+func TestConcurrentReadsEachGetTheirOwnBytes(t *testing.T) {
+	client, server := connectPair(t)
+	const readerCount, byteCount = 4, 10_000
+	sums := make(chan int)
+	for range readerCount {
+		go func() {
+			sum := 0
+			for buffer := []byte{0}; ; buffer[0] = 0 {
+				if _, err := server.Read(buffer); err != nil {
+					break
+				}
+				sum += int(buffer[0])
+			}
+			sums <- sum
+		}()
+	}
+	for range byteCount {
+		_, err := client.Write([]byte{1})
+		require.NoError(t, err)
+	}
+	client.Close()
+	total := 0
+	for range readerCount {
+		total += <-sums
+	}
+	require.Equal(t, byteCount, total)
+}
