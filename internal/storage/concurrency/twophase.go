@@ -2,6 +2,7 @@ package concurrency
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -35,16 +36,20 @@ type registration struct {
 }
 
 func (v *view) findRegistrationLocked(id message.CommitID) *registration {
-	for _, candidate := range v.registrations {
-		if candidate.id == id {
-			return candidate
-		}
+	return v.registrationsByID[id]
+}
+
+func (v *view) addRegistrationLocked(started *registration) {
+	if v.registrationsByID == nil {
+		v.registrationsByID = map[message.CommitID]*registration{}
 	}
-	return nil
+	v.registrations, v.registrationsByID[started.id] = append(v.registrations, started), started
+	v.nextExpiry = min(v.nextExpiry, started.expiresAt)
 }
 
 func (v *view) removeRegistrationLocked(ended *registration, granted []*operation) []*operation {
 	v.registrations = slices.DeleteFunc(v.registrations, func(candidate *registration) bool { return candidate == ended })
+	delete(v.registrationsByID, ended.id)
 	if ended.lockOwner != nil {
 		ended.lockOwner.Unpin()
 	}
@@ -56,9 +61,15 @@ func (v *view) removeRegistrationLocked(ended *registration, granted []*operatio
 
 // expireRegistrationsLocked aborts the commits of dead coordinators.
 func (v *view) expireRegistrationsLocked(now time.Duration, granted []*operation) []*operation {
+	if now < v.nextExpiry {
+		return granted
+	}
+	v.nextExpiry = math.MaxInt64
 	for _, candidate := range slices.Clone(v.registrations) {
 		if !candidate.isDeciding && candidate.expiresAt <= now {
 			granted = v.removeRegistrationLocked(candidate, granted)
+		} else {
+			v.nextExpiry = min(v.nextExpiry, candidate.expiresAt)
 		}
 	}
 	return granted
@@ -82,7 +93,7 @@ func (a *attempt) register(register *message.Register) error {
 			return err
 		}
 		a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
-		a.view.registrations = append(a.view.registrations, started)
+		a.view.addRegistrationLocked(started)
 		return nil
 	})
 	if err != nil {

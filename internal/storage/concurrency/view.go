@@ -68,7 +68,10 @@ type view struct {
 	// resolutionWaiters are reads that wait for the removal of a chunk from intents.
 	resolutionWaiters waitQueue
 	// registrations are the undecided two-phase commits.
-	registrations []*registration
+	registrations     []*registration
+	registrationsByID map[message.CommitID]*registration
+	// nextExpiry is a lower bound on their expiresAt.
+	nextExpiry time.Duration
 	// locksStoredAt is the version of the stored lock table, or zero once its deletion is applied. locksDeletedAt equals
 	// it once that deletion is proposed.
 	locksStoredAt, locksDeletedAt kv.Version

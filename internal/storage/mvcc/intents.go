@@ -13,30 +13,72 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// Intents is an immutable directory of one database's chunks in one range. It has an element for each commit.
-type Intents []commitChunks
+// intentShardCount limits what a change of the directory copies while thousands of commits are in progress.
+const intentShardCount = 64
 
-// commitChunks is sorted, disjoint and not empty.
+// Intents is an immutable directory of one database's chunks in one range. The zero value is empty.
+type Intents struct {
+	// shards is nil if commitCount is zero.
+	shards      [][]commitIntents
+	commitCount int
+}
+
+type commitIntents struct {
+	id message.CommitID
+	// filter has every key that chunks has had.
+	filter keyFilter
+	chunks commitChunks
+}
+
+// commitChunks is sorted and disjoint.
 type commitChunks []*Chunk
 
 // LoadIntents reads the directory of the chunks in a span of cluster keys.
 func LoadIntents(engine *pebble.DB, clusterSpan keys.Span) (intents Intents, err error) {
 	chunks, err := listChunks(engine, clusterSpan)
 	if err != nil {
-		return nil, err
+		return Intents{}, err
 	}
 	for _, chunk := range chunks {
-		if index := intents.findCommit(chunk.ID); index >= 0 {
-			intents[index] = append(intents[index], chunk)
-		} else {
-			intents = append(intents, commitChunks{chunk})
-		}
+		commit := intents.findCommit(chunk.ID)
+		commit.chunks = append(commit.chunks, chunk)
+		commit.filter.addChunk(chunk)
+		intents = intents.replaceCommit(commit)
 	}
 	return intents, nil
 }
 
-func (i Intents) findCommit(id message.CommitID) int {
-	return slices.IndexFunc(i, func(chunks commitChunks) bool { return chunks[0].ID == id })
+// GetCommitCount returns the number of commits that have a chunk.
+func (i Intents) GetCommitCount() int { return i.commitCount }
+
+// getShardIndex uses the random half of id.
+func getShardIndex(id message.CommitID) uint64 { return id[1] % intentShardCount }
+
+// findCommit returns an element without chunks if the directory has none for id.
+func (i Intents) findCommit(id message.CommitID) commitIntents {
+	if i.commitCount > 0 {
+		shard := i.shards[getShardIndex(id)]
+		if index := slices.IndexFunc(shard, func(commit commitIntents) bool { return commit.id == id }); index >= 0 {
+			return shard[index]
+		}
+	}
+	return commitIntents{id: id}
+}
+
+// replaceCommit returns the directory with commit, or without it if it has no chunks.
+func (i Intents) replaceCommit(commit commitIntents) Intents {
+	shards := make([][]commitIntents, intentShardCount)
+	copy(shards, i.shards)
+	previous := shards[getShardIndex(commit.id)]
+	shard := slices.DeleteFunc(append(make([]commitIntents, 0, len(previous)+1), previous...), func(other commitIntents) bool { return other.id == commit.id })
+	if len(commit.chunks) > 0 {
+		shard = append(shard, commit)
+	}
+	shards[getShardIndex(commit.id)] = shard
+	if commitCount := i.commitCount + len(shard) - len(previous); commitCount > 0 {
+		return Intents{shards: shards, commitCount: commitCount}
+	}
+	return Intents{}
 }
 
 // search returns the index of the first chunk that ends at or after key.
@@ -52,50 +94,36 @@ func (c commitChunks) listOverlapping(span keys.Span) []*Chunk {
 
 // ListChunks returns the chunks of a commit whose key interval overlaps span.
 func (i Intents) ListChunks(id message.CommitID, span keys.Span) []*Chunk {
-	if index := i.findCommit(id); index >= 0 {
-		return i[index].listOverlapping(span)
-	}
-	return nil
+	return i.findCommit(id).chunks.listOverlapping(span)
 }
 
 // Add returns the directory with added, which replaces an earlier delivery of itself. It reports false if added overlaps
 // any other chunk of its commit.
 func (i Intents) Add(added *Chunk) (Intents, bool) {
-	index := i.findCommit(added.ID)
-	if index < 0 {
-		return append(slices.Clip(i), commitChunks{added}), true
-	}
-	chunks := i[index]
+	commit := i.findCommit(added.ID)
+	chunks := commit.chunks
 	start := chunks.search(added.firstKey)
 	end := start
 	if start < len(chunks) && bytes.Compare(chunks[start].firstKey, added.lastKey) <= 0 {
 		if !bytes.Equal(chunks[start].firstKey, added.firstKey) || !bytes.Equal(chunks[start].lastKey, added.lastKey) {
-			return nil, false
+			return Intents{}, false
 		}
 		end++
 	}
-	i = slices.Clone(i)
-	i[index] = slices.Concat(chunks[:start], commitChunks{added}, chunks[end:])
-	return i, true
+	commit.chunks = slices.Concat(chunks[:start], commitChunks{added}, chunks[end:])
+	commit.filter.addChunk(added)
+	return i.replaceCommit(commit), true
 }
 
 // Remove returns the directory without removed, unless a later delivery has replaced that.
 func (i Intents) Remove(removed *Chunk) Intents {
-	index := i.findCommit(removed.ID)
-	if index < 0 {
+	commit := i.findCommit(removed.ID)
+	position := commit.chunks.search(removed.firstKey)
+	if position == len(commit.chunks) || commit.chunks[position] != removed {
 		return i
 	}
-	chunks := i[index]
-	position := chunks.search(removed.firstKey)
-	switch {
-	case position == len(chunks) || chunks[position] != removed:
-		return i
-	case len(chunks) == 1:
-		return slices.Concat(i[:index], i[index+1:])
-	}
-	i = slices.Clone(i)
-	i[index] = slices.Concat(chunks[:position], chunks[position+1:])
-	return i
+	commit.chunks = slices.Concat(commit.chunks[:position], commit.chunks[position+1:])
+	return i.replaceCommit(commit)
 }
 
 // IntentError means that an intent in Span must be resolved or ignored first.
@@ -118,16 +146,30 @@ func (r *Reader) checkOtherIntents(span keys.Span, excludedID message.CommitID) 
 	if !r.hasIntents {
 		r.intents, r.hasIntents = r.changes.GetIntents(), true
 	}
-	for _, chunks := range r.intents {
-		if chunks[0].ID == excludedID || slices.Contains(r.IgnoredIntents, chunks[0].ID) {
-			continue
-		}
-		for _, chunk := range chunks.listOverlapping(span) {
-			if hasIntent, err := r.hasIntentIn(chunk, span); err != nil {
-				return err
-			} else if hasIntent {
-				return &IntentError{ID: chunk.ID, Span: span}
+	var required keyFilter
+	if span.IsPoint() && r.intents.commitCount > 0 {
+		required.addKey(span.Start)
+	}
+	for _, shard := range r.intents.shards {
+		for index := range shard {
+			commit := &shard[index]
+			if !commit.filter.mayContain(&required) || commit.id == excludedID || slices.Contains(r.IgnoredIntents, commit.id) {
+				continue
 			}
+			if err := r.checkChunks(commit.chunks, span); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Reader) checkChunks(chunks commitChunks, span keys.Span) error {
+	for _, chunk := range chunks.listOverlapping(span) {
+		if hasIntent, err := r.hasIntentIn(chunk, span); err != nil {
+			return err
+		} else if hasIntent {
+			return &IntentError{ID: chunk.ID, Span: span}
 		}
 	}
 	return nil

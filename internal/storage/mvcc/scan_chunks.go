@@ -16,7 +16,7 @@ import (
 // MarkCommitted records the version of the decided commit of chunk.
 func (i Intents) MarkCommitted(chunk *Chunk, version kv.Version) {
 	if chunk.committedAt.Load() == 0 {
-		for _, other := range i[i.findCommit(chunk.ID)] {
+		for _, other := range i.findCommit(chunk.ID).chunks {
 			other.committedAt.Store(uint64(version))
 		}
 	}

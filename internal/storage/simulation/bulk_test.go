@@ -153,7 +153,7 @@ func TestScansReadCommittedChunksWithoutResolvingThem(t *testing.T) {
 		leader, _ := c.findLeader(c.databases[0].dataPrefix)
 		intents, err := mvcc.LoadIntents(leader.engine.DB, keys.MakePrefixSpan(c.databases[0].dataPrefix))
 		require.NoError(t, err)
-		require.Len(t, intents, 1)
+		require.Equal(t, 1, intents.GetCommitCount())
 	})
 }
 
