@@ -44,6 +44,8 @@ type leader struct {
 	issuedVersion kv.Version
 	// loadedViews are the views with load since the last TakeLoad.
 	loadedViews []*view
+	// commitCount is the next RangeLoad.CommitCount.
+	commitCount int
 }
 
 func newLeader(server *Server, leadership replica.Leadership, watermarks mvcc.Watermarks) *leader {

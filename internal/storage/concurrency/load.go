@@ -19,6 +19,8 @@ const maxHotDatabaseCount = 8
 type RangeLoad struct {
 	RangeID kv.RangeID
 	Cost    admission.Cost
+	// CommitCount is the number of one-phase commits, in which a forwarded statement counts as one.
+	CommitCount int
 	// Hottest is ordered by descending cost.
 	Hottest []DatabaseLoad
 }
@@ -34,13 +36,13 @@ func (s *Server) TakeLoad() []RangeLoad {
 	var loads []RangeLoad
 	for _, rangeLeader := range s.listLeaders() {
 		rangeLeader.mutex.Lock()
-		views := rangeLeader.loadedViews
-		rangeLeader.loadedViews = nil
+		views, commitCount := rangeLeader.loadedViews, rangeLeader.commitCount
+		rangeLeader.loadedViews, rangeLeader.commitCount = nil, 0
 		rangeLeader.mutex.Unlock()
 		if len(views) == 0 {
 			continue
 		}
-		load := RangeLoad{RangeID: rangeLeader.rangeID}
+		load := RangeLoad{RangeID: rangeLeader.rangeID, CommitCount: commitCount}
 		for _, loaded := range views {
 			cost := admission.Cost(loaded.load.Swap(0))
 			load.Cost += cost

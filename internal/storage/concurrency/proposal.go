@@ -162,6 +162,9 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 		pending.response.Results = []kv.Result{{Pairs: []kv.Pair{{Value: pending.mutations[0].Value}}}}
 	}
 	current.addProposalLocked(pending)
+	if pending.isOnePhase {
+		rangeLeader.commitCount += max(1, len(pending.delegations))
+	}
 	if pending.isOnePhase && a.tenant.locks != nil {
 		// The next holder waits for this command, so it is already queued when the command is applied.
 		pending.lockSerial = a.tenant.locks.IssueSerial()

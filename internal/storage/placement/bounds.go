@@ -2,8 +2,19 @@ package placement
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/baltra/baltradb/internal/keys"
+)
+
+// A split inside a database turns its commits into two-phase commits, which cost several times as much. A database with
+// busyCommitRate commits per second therefore stays in one range up to busySizeFactor times Config.MaxRangeBytes. See
+// journal/parallel-inserts.md.
+const (
+	busyCommitRate = 1000
+	busySizeFactor = 16
+	// busySampleCount is the number of measurements for which a new leader assumes that rate, while clients find it.
+	busySampleCount = 3
 )
 
 // planIsolation gives the hot databases that share a range ranges of their own.
@@ -23,8 +34,24 @@ func (p *planner) planIsolation(led *ledRange) *action {
 	return &action{kind: actionIsolate, keys: prefixes}
 }
 
+func (r *ledRange) recordCommitRate(config Config, now time.Duration, commitsPerSecond float64) {
+	if commitsPerSecond >= busyCommitRate {
+		r.busyUntil = now + config.MergeDelay
+	}
+}
+
+// getSizeFactor returns the multiple of Config.MaxRangeBytes above which led splits.
+func (p *planner) getSizeFactor(led *ledRange) int64 {
+	span := led.descriptor.Span
+	isWholeDatabase := led.size.DatabaseCount == 1 && !keys.IsInsideDatabase(span.Start) && !keys.IsInsideDatabase(span.End)
+	if isWholeDatabase && (led.sampleCount < busySampleCount || p.now < led.busyUntil) {
+		return busySizeFactor
+	}
+	return 1
+}
+
 func (p *planner) planSizeSplit(led *ledRange) *action {
-	isTooLarge := led.size.Bytes > p.config.MaxRangeBytes || led.size.DatabaseCount > p.config.MaxRangeDatabases
+	isTooLarge := led.size.Bytes/p.getSizeFactor(led) > p.config.MaxRangeBytes || led.size.DatabaseCount > p.config.MaxRangeDatabases
 	if led.isSystem() || !isTooLarge || p.now < led.splitAt {
 		return nil
 	}

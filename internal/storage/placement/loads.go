@@ -111,6 +111,7 @@ func (c *Controller) measureLoadLocked() {
 			hottest = append(hottest, databaseLoad{prefix: database.Prefix, ruPerSecond: database.Cost.ToRequestUnits() / seconds})
 		}
 		led.recordLoad(c.config, now, measured[rangeID].Cost.ToRequestUnits()/seconds, hottest)
+		led.recordCommitRate(c.config, now, float64(measured[rangeID].CommitCount)/seconds)
 	}
 	c.updateLocalLoadLocked()
 }

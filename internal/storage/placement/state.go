@@ -45,6 +45,9 @@ type ledRange struct {
 	hottest     []databaseLoad
 	// coolSince is the last time at which a database was not cool, or the start of the statistics.
 	coolSince time.Duration
+	// sampleCount is the number of measurements. One of at least busyCommitRate sets busyUntil.
+	sampleCount int
+	busyUntil   time.Duration
 
 	// running is the action in progress.
 	running *action
@@ -83,6 +86,7 @@ func (r *ledRange) markIsolated(config Config, now time.Duration) {
 
 // recordLoad adds one measurement.
 func (r *ledRange) recordLoad(config Config, now time.Duration, ruPerSecond float64, hottest []databaseLoad) {
+	r.sampleCount++
 	if !r.isMeasured {
 		r.ruPerSecond, r.isMeasured = ruPerSecond, true
 	}
