@@ -37,6 +37,7 @@ type NoisyOptions struct {
 	Hold             time.Duration `group:"Viral tenants" default:"10s" json:"hold_ns" help:"Time at the peak rate."`
 	Overload         time.Duration `group:"Viral tenants" json:"overload_ns" help:"After --hold, offer --overload-rate for this long, and then the peak rate for --hold again."`
 	OverloadRate     float64       `group:"Viral tenants" default:"160000" json:"overload_rate" help:"Queries per second of each during --overload."`
+	ViralDatabase    string        `group:"Viral tenants" placeholder:"NAME" json:"viral_database,omitempty" help:"Use this viral database of an earlier run with --keep, in every phase. Several runs can read it at once."`
 	ViralUsers       int           `group:"Viral tenants" default:"200" json:"viral_users" help:"Users in each; each user has 10 posts."`
 	ViralConnections int           `group:"Viral tenants" default:"256" json:"viral_connections" help:"Pool size of each. It must exceed the rate times the latency, or the pool limits the rate."`
 

@@ -25,6 +25,9 @@ const (
 
 func (n *noisy) createDatabases(ctx context.Context) error {
 	viralCount := n.getOwnCount(n.options.Viral) * len(n.options.Modes) * len(n.kinds)
+	if n.options.ViralDatabase != "" {
+		n.viralNames, viralCount = slices.Repeat([]string{n.options.ViralDatabase}, viralCount), 0
+	}
 	steadyEnd := viralCount + n.getOwnCount(n.options.Steady)
 	idleEnd := steadyEnd + n.getOwnCount(n.options.Idle)
 	err := n.retry(ctx, func(ctx context.Context) (err error) {
@@ -38,7 +41,7 @@ func (n *noisy) createDatabases(ctx context.Context) error {
 		return err
 	}
 	// The noisy databases are first and last in key order, so isolating one leaves all the others together.
-	n.viralNames, n.steadyNames = n.names[:viralCount], n.names[viralCount:steadyEnd]
+	n.viralNames, n.steadyNames = append(n.viralNames, n.names[:viralCount]...), n.names[viralCount:steadyEnd]
 	n.idleNames, n.runawayNames = n.names[steadyEnd:idleEnd], n.names[idleEnd:]
 
 	viralBudget := makeBudget(max(int64(n.options.getHighestRate()*viralRUPerOperation), 10_000))

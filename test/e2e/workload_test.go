@@ -106,6 +106,24 @@ func TestViralWriteModes(t *testing.T) {
 	}
 }
 
+func TestNoisyWorkloadUsesKeptViralDatabase(t *testing.T) {
+	const arguments = "noisy --steady 0 --runaways 0 --quiet 0s --ramp 0s --hold 1s --viral-rate 50 --viral-users 2 --viral-connections 4 --modes hot-upsert"
+	cluster := harness.StartCluster(t, harness.Options{})
+	target, err := client.NewCluster(cluster.Admin, cluster.GetManifest().SQLAddresses, nil)
+	require.NoError(t, err)
+	ctx := harness.NewContext(t)
+	require.NoError(t, target.CreateDatabase(ctx, "kept", harness.LargeBudget))
+	connection, err := target.Connect(ctx, "kept")
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, connection.Execute(app.NewDataset("kept").MakeScripts(app.MinUserCount)[0]+";"+app.ViralSchema))
+
+	runWorkload(t, cluster, arguments+" --idle 5 --viral-database kept", io.Discard)
+	rows, err := connection.Query("SELECT page FROM upserted_totals WHERE total > 0")
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+}
+
 func TestWorkloadDetectsChangedData(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{})
 	target, err := client.NewCluster(cluster.Admin, cluster.GetManifest().SQLAddresses, nil)
