@@ -42,7 +42,7 @@ hundreds of objects, and each would need a review. Copying what outlives the win
 
 ## Measurements
 
-All are from reserved cores of a machine that was otherwise saturated, where identical runs differ by up to 13% in CPU time.
+Unless noted, these are from reserved cores of a machine that was otherwise saturated, where identical runs differ by up to 13% in CPU time.
 
 | Change | Before | After |
 | --- | --- | --- |
@@ -51,10 +51,13 @@ All are from reserved cores of a machine that was otherwise saturated, where ide
 | A table boundary around the large chunks' space | A load of 1.5 million rows: 11.1, 11.7, 12.1 s | 11.6, 11.9, 12.9 s. Not kept. |
 | Recording uploads in key order, so that they share Raft entries; the warm-up also grew from 5 to 10 s | App mix: +6.2, +10.9, +5.9% CPU; p99 +48, +72, +23% | +4.5, +3.1, +0.7%; p99 +10, +57, -4% |
 | Spreading a round's exports over up to 1.3 s | | Not measured by itself |
-| Large images wait for 30 rounds, and do not read ahead | Four images after a series of bulk statements, on three of four cores for a minute. They took 12% of the leader of 40,000 inserts/s, which fell to 34,000/s. | Not measured again |
+| Large images wait for 30 rounds, and do not read ahead | Four images after a series of bulk statements, on three of four cores for a minute. They took 12% of the leader of 40,000 inserts/s, which fell to 34,000/s. | The next row's first figure |
+| Such an image pauses for three quarters of the time, and a node reads one at a time | 0.45 cores for 7 s after a load of 300 MB, on shared cores | 0.13 cores for at least 19 s |
 
 At 15,000 operations/s on eight cores (`cea09aa`), the app mix's p99 was 109 to 565 ms without the backup and 31 to 440 ms with it, which showed only
 saturation. docs/benchmarks.md therefore measures half of that load.
+
+A fleet of 100,008 databases was restored in 16.7 s at `521c192`, on 20 shared cores.
 
 ## Snapshots of a lost cluster
 

@@ -97,6 +97,9 @@ Two runs each of 100 MB in `baltradb testbed --round-trip 5ms`, on six cores and
 | --- | --- | --- | --- |
 | As built | 41; 40 | 36; 52 | 56; 52 |
 | 24 chunks and 3 MiB in flight. Not kept, since neighbors would queue behind three times as much. | 45; 45 | 68; 67 | 63; 68 |
+| 12 pieces of the source read ahead, in place of 4, which gave 39; 41. Not kept. | 44; 42 | | |
+
+A snapshot took 36 to 42 ms there while it waited for the request that starts its upload, and 25 to 30 ms without that wait.
 
 One run used six storage VMs of four cores and five query VMs of eight, with TLS and one MinIO server. Their tunneled network gave the app mix a median of 9 to 13 ms. The medians for 5 MB
 were 57 ms for a snapshot, 0.38 s for a clone, 0.52 s for a clone of a snapshot and 0.84 s for a restore. Three clones of 204 MB with their checks did not end before
