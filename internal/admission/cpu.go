@@ -20,9 +20,11 @@ const (
 	minChargePercent, maxChargePercent = 85, 250
 	toleratedTime                      = 150 * time.Microsecond
 	toleratedOvercharge                = 2 * time.Millisecond
+	// The first maxColdCost of steps are tolerated a second time, because code that runs once, such as the planner, is all cold.
+	maxColdCost = Cost(500 * time.Microsecond)
 
-	// A statement that has cost minCollectedCost pays more for each MiB that its tenant holds, up to maxCollectedMebibytes.
-	minCollectedCost, collectionPercentPerMebibyte, maxCollectedMebibytes = Cost(5 * time.Millisecond), 1, 64
+	// A statement that has cost minCollectedCost pays 1% more for each collectedSizePerPercent that its tenant holds.
+	minCollectedCost, collectedSizePerPercent, maxCollectionPercent = Cost(5 * time.Millisecond), 2 << 20, 50
 
 	// The CPU clock costs a system call, so a short statement does not read it. When a run has taken toleratedTime more than
 	// its steps explain, either its thread was descheduled or its work was unmetered. The tenant's next runs then read the
@@ -53,7 +55,7 @@ type cpuAccount struct {
 
 // takeCharge returns what the statement owes beyond its earlier charges.
 func (a *cpuAccount) takeCharge() Cost {
-	minCost := Cost(a.usedTime-toleratedTime) * minChargePercent / 100
+	minCost := (Cost(a.usedTime-toleratedTime) - min(a.modelledCost, maxColdCost)) * minChargePercent / 100
 	maxCost := Cost(a.usedTime)*maxChargePercent/100 + Cost(toleratedOvercharge)
 	charge := max(0, min(max(a.modelledCost, minCost), maxCost)-a.chargedCost)
 	a.chargedCost += charge
@@ -141,8 +143,7 @@ func (m *Meter) takeCharge() Cost {
 	if m.cpu.chargedCost < minCollectedCost {
 		return charge
 	}
-	heldMebibytes := Cost(min(m.memory.GetUsed()>>20, maxCollectedMebibytes))
-	return charge + charge*heldMebibytes*collectionPercentPerMebibyte/100
+	return charge + charge*Cost(min(m.memory.GetUsed()/collectedSizePerPercent, maxCollectionPercent))/100
 }
 
 // requireMeasuredRuns follows a run that has taken excessTime more than its steps explain.

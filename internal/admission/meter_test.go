@@ -123,7 +123,7 @@ func TestLongStatementPaysForTheCollectionOfItsTenantsMemory(t *testing.T) {
 	}
 	require.Equal(t, Cost(time.Millisecond), measure(1<<30, time.Millisecond))
 	require.Equal(t, Cost(time.Second), measure(0, time.Second))
-	require.Equal(t, Cost(1640*time.Millisecond), measure(1<<30, time.Second))
+	require.Equal(t, Cost(1500*time.Millisecond), measure(1<<30, time.Second))
 }
 
 func TestLargeInputIsChargedAndWaitsForASlot(t *testing.T) {

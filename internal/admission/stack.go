@@ -16,6 +16,8 @@ func getStackSize() int
 
 // EnterCall counts one more nested call of the tenant's code, or returns SQLSTATE 54001. LeaveCall follows a success.
 func (m *Meter) EnterCall() error {
+	const stepsPerCall = 22
+	m.CountSteps(stepsPerCall)
 	if m.callDepth >= MaxCallDepth {
 		return sqlstate.Errorf(sqlstate.StatementTooComplex, "stack depth limit exceeded").
 			WithDetail("Functions, triggers and domain checks can be nested %d deep.", MaxCallDepth)

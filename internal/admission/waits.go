@@ -11,7 +11,7 @@ const (
 	// loopWaitCost replaces it after maxOrdinaryWaitCount, and adds the wake-ups of a query node, a leader and a follower.
 	loopWaitCost, maxOrdinaryWaitCount = Cost(200 * time.Microsecond), 256
 	// replicationCost is the log writes and messages of each command after the first freeWaitCount.
-	replicationCost = Cost(550 * time.Microsecond)
+	replicationCost = Cost(700 * time.Microsecond)
 )
 
 // waitCounts counts the waits of one statement.

@@ -2,7 +2,6 @@ package containment
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,52 +15,12 @@ import (
 	"github.com/baltra/baltradb/internal/admin/adminapi"
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
-	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/test/harness"
 )
 
 // Each benchmark is one measurement, so run it with -benchtime 1x.
 
 const createPosts = "CREATE TABLE posts (id int PRIMARY KEY, body text); INSERT INTO posts SELECT g, md5(g::text) FROM generate_series(1, 500) g"
-
-func getClusterCPUTime(b *testing.B, cluster *harness.Cluster) (total time.Duration) {
-	for _, node := range cluster.ListNodes() {
-		total += getCPUTime(b, node.ProcessID)
-	}
-	return total
-}
-
-// BenchmarkRunawayCharge reports the CPU time of all nodes, above their idle use, divided by an endless statement's charge.
-func BenchmarkRunawayCharge(b *testing.B) {
-	cluster := harness.StartCluster(b, harness.Options{QueryNodeCount: 1})
-	connection := cluster.CreateDatabase(b, "runaway", harness.LargeBudget).Connect(b, 0)
-	harness.Execute(b, connection, createPosts+"; CREATE TABLE emptied (id int PRIMARY KEY); INSERT INTO emptied SELECT generate_series(1, 30000)")
-	harness.Execute(b, connection, "DELETE FROM emptied; SET statement_timeout = '1s'")
-	measureStatement := func(b *testing.B, statement string) (cpuTime, chargedTime time.Duration) {
-		startCPUTime, startCharge := getClusterCPUTime(b, cluster), getChargedTime(b, cluster, "runaway")
-		harness.RequireSQLState(b, connection.PgConn().Exec(b.Context(), statement).Close(), sqlstate.QueryCanceled)
-		return getClusterCPUTime(b, cluster) - startCPUTime, getChargedTime(b, cluster, "runaway") - startCharge
-	}
-	// The first second includes the resolution of the setup's commits.
-	measureStatement(b, "SELECT pg_sleep(9)")
-	idleTime, _ := measureStatement(b, "SELECT pg_sleep(9)")
-	runaways := map[string]string{
-		"cross-join":     "SELECT count(*) FROM posts a, posts b, posts c, posts d WHERE a.id + b.id + c.id + d.id > 5",
-		"sort":           "SELECT FROM generate_series(1, 1000000000) g ORDER BY md5(g::text)",
-		"long-calls":     statements["large numbers"],
-		"parses":         formatLoop("EXECUTE 'SELECT ARRAY[' || repeat('1, ', 20000) || random() || ']'"),
-		"reads":          formatLoop("PERFORM FROM posts WHERE id = 7"),
-		"deleted-rows":   formatLoop("PERFORM min(id) FROM emptied"),
-		"commits":        formatLoop("UPDATE posts SET body = '' WHERE id = 1; COMMIT"),
-		"advisory-locks": formatLoop("PERFORM pg_advisory_lock(1), pg_advisory_unlock(1)"),
-	}
-	for _, name := range slices.Sorted(maps.Keys(runaways)) {
-		b.Run(name, func(b *testing.B) {
-			cpuTime, chargedTime := measureStatement(b, runaways[name])
-			b.ReportMetric(float64(cpuTime-idleTime)/float64(chargedTime), "cpu/charge")
-		})
-	}
-}
 
 // connectionPool holds the idle connections of one database.
 type connectionPool chan *pgconn.PgConn

@@ -36,7 +36,7 @@ func bindCall(site CallSite, match candidate) (*Call, error) {
 	}
 	hasVariableSize := func(t *sqlType) bool { return t.Length < 0 }
 	if function.Comparison == NotComparison && slices.ContainsFunc(call.ArgumentTypes, hasVariableSize) {
-		call.meterArguments(call.Result)
+		call.meterArguments(call.Result, extraStepCounts[function.Name])
 	}
 	call.deriveEval()
 	call.arrangeArguments(match.isExpanded)
@@ -85,15 +85,22 @@ func (call *Call) deriveColumns() {
 // The fixed work of a function of variable-size values, and of one that allocates its result.
 const stepsPerCall, stepsPerAllocatingCall = 1, 4
 
+// extraStepCounts is the further work of the functions that are slow even on small values.
+var extraStepCounts = map[string]int{
+	"to_char": 45, "to_date": 45, "to_timestamp": 45, "to_number": 45, "format": 8, "sqrt": 20, "sha256": 6, "sha512": 10, "digest": 10, "hmac": 30,
+	"regexp_replace": 50, "regexp_match": 30, "regexp_substr": 30, "regexp_split_to_array": 50, "to_jsonb": 30,
+	"jsonb_path_query_first": 10, "jsonb_path_query_array": 10, "jsonb_path_exists": 20, "jsonb_path_match": 20, "timezone": 5,
+}
+
 func (ctx *Context) stepArguments(fixedStepCount, size int) error {
 	return ctx.Meter.StepValue(fixedStepCount+size/bytesPerStep, size)
 }
 
 // meterArguments steps the meter in proportion to the arguments, so that large values reach its checks sooner.
-func (m *Implementation) meterArguments(result *sqlType) {
-	fixedStepCount := stepsPerCall
+func (m *Implementation) meterArguments(result *sqlType, extraStepCount int) {
+	fixedStepCount := stepsPerCall + extraStepCount
 	if result.Length < 0 {
-		fixedStepCount = stepsPerAllocatingCall
+		fixedStepCount = stepsPerAllocatingCall + extraStepCount
 	}
 	if eval := m.Unary; eval != nil {
 		m.Unary = func(ctx *Context, a datum) (datum, error) {

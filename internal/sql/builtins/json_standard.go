@@ -15,7 +15,7 @@ const duplicateJSONKey sqlstate.Code = "22030"
 
 // newSyntaxCall returns a call of a function that is not in the registry.
 func newSyntaxCall(kind Kind, result *sqlType, volatility Volatility, implementation Implementation) *Call {
-	implementation.meterArguments(result)
+	implementation.meterArguments(result, 0)
 	function := &Function{Kind: kind, Result: result, Volatility: volatility, AcceptsNull: true}
 	return &Call{Function: function, Result: result, Implementation: implementation}
 }

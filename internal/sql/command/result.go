@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/transaction"
@@ -60,7 +61,6 @@ func (e *Executor) writeRows(p *portal.Portal, options portal.Options) error {
 
 // deliverRows writes row and those that follow it, and returns their number.
 func (e *Executor) deliverRows(p *portal.Portal, row []types.Datum, maxRowCount int) (deliveredCount int, err error) {
-	const bytesPerStep = 64
 	// The rows of a write are not shown before it has been checked, or committed.
 	canStream, data := p.Compiled == nil || !p.Compiled.ModifiesData, e.output.Data
 	for ; row != nil && err == nil; row, err = p.NextRow() {
@@ -69,7 +69,7 @@ func (e *Executor) deliverRows(p *portal.Portal, row []types.Datum, maxRowCount 
 		}
 		previousSize := len(*data)
 		*data = e.output.Client.AppendRow(*data, &p.Result, row)
-		if err := e.environment.Meter.Step(1 + len(row) + (len(*data)-previousSize)/bytesPerStep); err != nil {
+		if err := e.environment.Meter.Step(exec.GetOutputStepCount(len(row), len(*data)-previousSize)); err != nil {
 			return 0, err
 		}
 		if err := e.limitOutput(canStream); err != nil {

@@ -23,6 +23,7 @@ type aggregate struct {
 	// directCalls are the calls that only read a register, and indirectCalls the others.
 	directCalls, indirectCalls []*aggregateCall
 	memory                     memoryCharge // Of the aggregators of directCalls.
+	argumentStepCount          int
 	groupings                  []groupingCall
 	position                   int
 	parallel                   *parallelAggregation // May be nil.
@@ -70,6 +71,7 @@ func (e *execution) newAggregate(node *plan.Aggregate, input operator) *aggregat
 func (o *aggregate) addCall(call *aggregateCall) {
 	o.calls = append(o.calls, call)
 	args := call.expr.Args
+	o.argumentStepCount += getRowStepCount(plan.ListTypes(args))
 	if len(args) == 1 && args[0].StripRelabeling().IsRegister() {
 		call.registers = o.execution.registers[args[0].StripRelabeling().Column:][:1:1]
 	}
@@ -209,7 +211,7 @@ func (o *aggregate) consumeSets() error {
 }
 
 func (o *aggregate) accumulate(group int) (err error) {
-	o.execution.meter.CountSteps(len(o.indirectCalls))
+	o.execution.meter.CountSteps(len(o.indirectCalls) + o.argumentStepCount)
 	for _, call := range o.indirectCalls {
 		if err := call.accumulate(group); err != nil {
 			return err

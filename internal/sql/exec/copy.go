@@ -170,6 +170,7 @@ func beginCopyOutput(environment *Environment, format *copyformat.Options, colum
 }
 
 func (o *copyOutput) writeRow(row []types.Datum) error {
+	size := 0
 	for i, value := range row {
 		switch columnType := o.columns[i].Type; {
 		case value.IsNull():
@@ -181,8 +182,10 @@ func (o *copyOutput) writeRow(row []types.Datum) error {
 			o.field = columnType.AppendText(&o.environment.Settings, o.field[:0], value)
 		}
 		o.writer.AddField(o.field, o.isQuoted[i])
+		size += len(o.field)
 	}
-	if err := o.environment.Meter.Step(len(row)); err != nil {
+	// Each field is also escaped.
+	if err := o.environment.Meter.Step(GetOutputStepCount(len(row), 2*size)); err != nil {
 		return err
 	}
 	return o.writer.EndRow()

@@ -117,15 +117,19 @@ func testCondition(condition evaluator) (bool, error) {
 // chargeResult charges the latest result of an expression that allocates, which a register or an argument list may
 // hold. Otherwise many expressions, each below the tenant's memory limit, could together exceed it.
 func (e *execution) chargeResult(expr *plan.Expr, evaluate evaluator) evaluator {
+	cost := getResultCost(expr)
 	if expr.Type.Length >= 0 {
-		return evaluate
+		return e.countSteps(cost.fixedStepCount, evaluate)
 	}
 	memory := e.newMemoryCharge()
 	return func() (types.Datum, error) {
 		value, err := evaluate()
+		size := 0
 		if err == nil && !value.IsInline() {
-			err = memory.holdMemory(value.GetMemorySize())
+			size = value.GetMemorySize()
+			err = memory.holdMemory(size)
 		}
+		e.meter.CountSteps(cost.getStepCount(size))
 		return value, err
 	}
 }

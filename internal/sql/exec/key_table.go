@@ -103,7 +103,7 @@ func (t *keyTable) getProbeStepCount() int {
 	if t.isInteger {
 		return 1
 	}
-	return 1 + 2*len(t.keyTypes)
+	return 3 + 3*len(t.keyTypes)
 }
 
 // probe returns the slot that holds key or would, with the key's hash, and the key's number or -1.

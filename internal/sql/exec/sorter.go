@@ -58,8 +58,9 @@ func compareValues(compare func(a, b types.Datum) int, order types.KeyOrder, a, 
 // they are too large.
 type sorter struct {
 	keyComparator
-	rows  *rowBuffer
-	order []int32 // Indexes of rows. Valid after sort.
+	stepsPerRow int
+	rows        *rowBuffer
+	order       []int32 // Indexes of rows. Valid after sort.
 	// bound, if positive, is the number of leading rows that will be read. Once more have been added, the buffer
 	// starts with the best bound rows in order, and the last of those rejects worse ones.
 	bound       int
@@ -77,6 +78,7 @@ type sorter struct {
 
 func (e *execution) newSorter(keys []plan.SortKey, payloadTypes []*types.Type) *sorter {
 	s := &sorter{keyComparator: newKeyComparator(keys), rows: e.newRowBuffer(len(keys) + len(payloadTypes)), payloadTypes: payloadTypes}
+	s.stepsPerRow = len(payloadTypes) + getRowStepCount(plan.ListTypes(plan.ListSortExprs(keys)))
 	isOpaque := func(t *types.Type) bool { return !isEncodable(t) }
 	if !slices.ContainsFunc(payloadTypes, isOpaque) && !slices.ContainsFunc(plan.ListTypes(plan.ListSortExprs(keys)), isOpaque) {
 		s.packed, s.payload = e.newPackedRows(), e.newScratch(len(payloadTypes))
@@ -114,6 +116,7 @@ func (s *sorter) getLastKey() types.Datum {
 
 // add copies row into the buffer, unless it is known to lie beyond the bound.
 func (s *sorter) add(row []types.Datum) error {
+	s.rows.memory.execution.meter.CountSteps(s.stepsPerRow)
 	switch {
 	case s.isPacked:
 		return s.addPacked(row)

@@ -222,7 +222,10 @@ func (f *frame) runQuery(planned *query, parameters []types.Datum, visit func(ro
 	return cursor.GetRowCount(), err
 }
 
+const stepsPerQuery, stepsPerExpression = 8, 4
+
 func (f *frame) startQuery(planned *query, parameters []types.Datum) (*exec.Cursor, error) {
+	f.environment.Meter.CountSteps(stepsPerQuery)
 	cursor, err := planned.Start(f.environment, parameters[:len(planned.ParameterTypes)])
 	if savepoint := f.runtime.stableSavepoint; err == nil && savepoint != 0 {
 		cursor.HideWritesSince(savepoint)
@@ -236,6 +239,7 @@ func (f *frame) checkTransaction() error {
 
 // evaluate returns the value of expression, converted to preferredType, which may be nil, if a cast exists.
 func (f *frame) evaluate(expression *fragment, preferredType *types.Type) (value types.Datum, valueType *types.Type, err error) {
+	f.environment.Meter.CountSteps(stepsPerExpression)
 	if slot := expression.variableSlot; slot >= 0 {
 		return f.values[slot], f.getType(slot), nil
 	}
