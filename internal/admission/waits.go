@@ -40,17 +40,3 @@ func (m *Meter) ResumeAfterOutput() {
 		m.Charge(waitCost)
 	}
 }
-
-// inputByteTime is the kernel's time for one received byte, with the page faults of its buffer.
-const inputByteTime = time.Nanosecond
-
-// PaceInput follows the receipt of size bytes of a large message, while the meter is paused or stopped. It charges for them, and
-// passes through a slot, so that all large messages together advance by one read per slot at a time.
-func (m *Meter) PaceInput(size int) {
-	usedTime := time.Duration(size) * inputByteTime
-	m.Charge(Cost(usedTime))
-	m.detachCoroutine()
-	m.scheduler.acquire(m.share, m.grant)
-	m.waitForGrant()
-	m.scheduler.release(m.share, usedTime)
-}

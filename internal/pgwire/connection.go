@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sql"
@@ -102,10 +103,10 @@ func (c *connection) reportFatalError(output []byte, cause *sqlstate.Error) {
 	if tcp, isTCP := c.socket.(*rawio.Conn); isTCP && tcp.CloseWrite() == nil {
 		// A client reads the error only after it has sent the rest of its message.
 		paceInput := c.server.options.Engine.NewInputPacer()
-		_, _ = io.CopyN(io.Discard, &pacedReader{source: c.socket, pace: func(size int) {
+		_, _ = io.CopyN(io.Discard, admission.NewPacedReader(c.socket, func(size int) {
 			paceInput(size)
 			_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		}}, 2*MaxMessageSize)
+		}), 2*MaxMessageSize)
 	}
 }
 

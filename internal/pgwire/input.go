@@ -88,8 +88,8 @@ func (b *inputBuffer) readFrame(source io.Reader, kindSize int) ([]byte, error) 
 		return nil, newFatalError(sqlstate.ProgramLimitExceeded,
 			"message of %d bytes exceeds the limit of %d bytes", length, MaxMessageSize)
 	}
-	if length > pacedReadSize {
-		source = &pacedReader{source: source, pace: b.paceInput}
+	if length > admission.PacedReadSize {
+		source = admission.NewPacedReader(source, b.paceInput)
 	}
 	if err := b.fill(source, kindSize+length); err != nil {
 		return nil, err
@@ -146,27 +146,6 @@ func (b *inputBuffer) release() {
 		b.account.Release(b.reservedSize)
 		b.reservedSize = 0
 	}
-}
-
-// pacedReadSize takes the kernel less than a time slice.
-const pacedReadSize = 128 << 10
-
-// pacedReader calls pace after every pacedReadSize bytes. The reads from a fast sender never block, and would otherwise keep a
-// processor.
-type pacedReader struct {
-	source      io.Reader
-	pace        func(size int)
-	unpacedSize int
-}
-
-func (r *pacedReader) Read(destination []byte) (int, error) {
-	if r.unpacedSize == pacedReadSize {
-		r.pace(pacedReadSize)
-		r.unpacedSize = 0
-	}
-	count, err := r.source.Read(destination[:min(len(destination), pacedReadSize-r.unpacedSize)])
-	r.unpacedSize += count
-	return count, err
 }
 
 // fieldReader decodes a message body in place. After the first failure every read returns a zero value.

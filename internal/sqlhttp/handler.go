@@ -98,7 +98,9 @@ func (h *handler) runRequest(writer http.ResponseWriter, request *http.Request, 
 				}
 			}()
 		}
-		body.account = cmp.Or(body.account, session.GetMemoryAccount())
+		if body.account == nil {
+			body.account, body.source = session.GetMemoryAccount(), admission.NewPacedReader(body.source, session.PaceInput)
+		}
 		text, err := getText()
 		if err != nil {
 			return err
