@@ -43,9 +43,9 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The caches are allocated outside the Go heap. An eighth is left for the program and the allocators' overhead.
+	// The caches are allocated outside the Go heap. A fifth is left for the program, compactions and the allocators' overhead.
 	cacheSize := c.getMemorySize() / 3
-	process.ConfigureRuntime(c.CPUs, c.MinimizeCPUs, c.getMemorySize()-cacheSize-c.getMemorySize()/8)
+	process.ConfigureRuntime(c.CPUs, c.MinimizeCPUs, c.getMemorySize()-cacheSize-c.getMemorySize()/5)
 
 	group, ctx := errgroup.WithContext(signalContext)
 	// identity is nil until the node serves.

@@ -10,6 +10,8 @@ import (
 const (
 	// maxQueuedSize is the queue size from which a connection refuses frames.
 	maxQueuedSize = 128 << 20
+	// maxQueuedMessageSize is the same for large one-way messages, whose senders tolerate a loss.
+	maxQueuedMessageSize = 32 << 20
 	// maxRetainedBufferSize bounds the memory of an idle connection.
 	maxRetainedBufferSize = 128 << 10
 	// pooledBufferSize holds a full batch of Raft messages.
@@ -67,7 +69,8 @@ func (w *writer) queueFrame(header frameHeader, parts [][]byte, isDeferred bool)
 	}
 	w.mutex.Lock()
 	// A refused reply closes the connection, so handlers bound their large replies by Request.GetBacklogSize instead.
-	if len(w.queued) >= maxQueuedSize || largeFrame != nil && header.kind == frameRequest && w.largeSize >= maxQueuedSize {
+	if len(w.queued) >= maxQueuedSize || header.kind == frameMessage && len(w.queued) >= maxQueuedMessageSize && header.size > fragmentSize ||
+		largeFrame != nil && header.kind == frameRequest && w.largeSize >= maxQueuedSize {
 		w.mutex.Unlock()
 		return false, errQueueFull
 	}

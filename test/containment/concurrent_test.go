@@ -26,6 +26,7 @@ var concurrentCases = []struct {
 	{"concurrent reads", 1, 60, createLargeRow, "SELECT md5(body) FROM t WHERE id = 1"},
 	{"concurrent readers", 12, 10, createLargeRow, "SELECT length(body || 'a') FROM t"},
 	{"concurrent updates", 12, 3, createLargeRow, "UPDATE t SET n = n + 1 WHERE id = 1"},
+	{"concurrent writers", 150, 8, strings.Replace(createLargeRow, "15000000", "900000", 1), "UPDATE t SET n = n + 1 WHERE id = 1"},
 	{"concurrent texts", 4, 60, "SELECT", "SELECT length('" + strings.Repeat("x", 15_000_000) + "')"},
 	{"concurrent values", 12, 4, "SELECT", "SELECT length(upper(repeat('a', 60000000) || random()))"},
 	{"concurrent buffers", 12, 4, "SELECT", "SELECT length(array_to_string(array_fill(NULL::int, ARRAY[100000]), ',', repeat('a', 1000000)))"},

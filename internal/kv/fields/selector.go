@@ -131,8 +131,8 @@ const (
 	searchedBytesPerNanosecond = 8
 	candidateTime              = 8
 	maxByteTime                = 2
-	// The cost of any test covers the search of maxShortTextSize bytes.
-	maxShortTextSize = 64
+	// shortSearchTime covers a search of up to maxShortTextSize bytes.
+	shortSearchTime, maxShortTextSize = 12, 64
 	// maxRowSearchTime bounds the work that cannot be interrupted. A row that needs more is left to the query node.
 	maxRowSearchTime = 250_000
 )
@@ -151,6 +151,8 @@ func (s *Selector) searchText(t *loadedTest, text []byte) Outcomes {
 	}
 	if len(t.bytes) > 0 && len(text) > maxShortTextSize {
 		s.rowSearchTime += min(len(text)/searchedBytesPerNanosecond+candidateTime*bytes.Count(text, t.bytes[:1]), maxByteTime*len(text))
+	} else {
+		s.rowSearchTime += shortSearchTime
 	}
 	if bytes.Contains(text, t.bytes) {
 		return Equal

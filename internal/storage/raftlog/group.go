@@ -216,6 +216,14 @@ func (g *Group) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	return entries, nil
 }
 
+// GetUncachedSize returns the size of the entry at index if Entries would read it from its segment, and otherwise zero.
+func (g *Group) GetUncachedSize(index uint64) int {
+	if index <= g.baseIndex || index+uint64(len(g.cached)) > g.GetLastIndex() {
+		return 0
+	}
+	return int(g.locations[index-g.baseIndex-1].length)
+}
+
 // MakeEntry returns an entry whose fields share one allocation.
 func MakeEntry(index, term uint64, entryType raftpb.EntryType, data []byte) *raftpb.Entry {
 	fields := &struct {

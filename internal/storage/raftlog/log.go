@@ -52,6 +52,7 @@ type Log struct {
 	durablePosition position
 	durableSequence uint64
 	writer          segmentWriter
+	readBytes       int
 }
 
 // GetGroup returns a replica's log, which is empty if it is new.
@@ -166,10 +167,14 @@ func (l *Log) appendUints(values ...uint64) {
 	}
 }
 
+// GetReadBytes returns the size of all entries that have been read from the segments.
+func (l *Log) GetReadBytes() int { return l.readBytes }
+
 // readPayload reads an entry's type and data from its segment.
 func (l *Log) readPayload(location entryLocation) ([]byte, error) {
 	segment := l.segments[location.position.getSegmentNumber()-l.segments[0].number]
 	payload := make([]byte, location.length)
+	l.readBytes += len(payload)
 	err := segment.readAt(l.fs, payload, location.position.getOffset())
 	if err == nil && crc32.Checksum(payload, checksumTable) != location.checksum {
 		err = ErrCorrupt

@@ -11,46 +11,81 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// minBacklogEntryBytes is above the size of an entry of ordinary rows.
-const minBacklogEntryBytes = 2 << 20
+const (
+	defaultMaxBacklogBytes = 256 << 20
+	// minUnacknowledgedBytes is above the size of an append of ordinary rows, so that a slow follower does not delay those.
+	minUnacknowledgedBytes = 2 << 20
+)
 
-// backlog counts the large entries of all ranges that this node has not applied, or that a follower has not acknowledged.
-// Raft's flow control is per range and passes one entry of any size, so it does not bound their memory.
+// backlog bounds the memory of the large entries of all ranges. Raft's flow control is per range, and passes one entry of any size.
+// A full backlog first slows the writers, and then drops appends, which Raft sends again. See journal/containment.md.
 type backlog struct {
-	entries []backlogEntry
-	isFull  atomic.Bool
+	appends []backlogAppend
+	// unappliedBytes is the size of the appends that this node has not applied.
+	unappliedBytes int
+	// isFull also counts those that a follower has not acknowledged.
+	isFull atomic.Bool
 }
 
-type backlogEntry struct {
+// backlogAppend is consecutive entries of size bytes, of which the last has this index and term.
+type backlogAppend struct {
 	replica     *replica
 	index, term uint64
 	size        int
 }
 
-func (b *backlog) addEntries(r *replica, entries []*raftpb.Entry) {
+func sumEntrySizes(entries []*raftpb.Entry) (size int) {
 	for _, entry := range entries {
-		if size := len(entry.GetData()); size >= minBacklogEntryBytes {
-			b.entries = append(b.entries, backlogEntry{replica: r, index: entry.GetIndex(), term: entry.GetTerm(), size: size})
-		}
+		size += len(entry.GetData())
+	}
+	return size
+}
+
+// isLargeAppend excludes the sizes for which Raft's flow control suffices.
+func (s *Store) isLargeAppend(size int) bool {
+	return size >= min(64<<10, s.config.MaxBacklogBytes/128)
+}
+
+func (s *Store) addToBacklog(r *replica, entries []*raftpb.Entry) {
+	if b, size := &s.backlog, sumEntrySizes(entries); s.isLargeAppend(size) {
+		last := entries[len(entries)-1]
+		b.appends = append(b.appends, backlogAppend{replica: r, index: last.GetIndex(), term: last.GetTerm(), size: size})
 	}
 }
 
 func (s *Store) updateBacklog() {
-	b, size := &s.backlog, 0
-	if len(b.entries) == 0 {
+	b, unacknowledgedBytes := &s.backlog, 0
+	b.unappliedBytes = 0
+	if len(b.appends) == 0 {
 		return
 	}
-	b.entries = slices.DeleteFunc(b.entries, func(entry backlogEntry) bool {
-		r := entry.replica
-		return r.isDestroyed || !r.log.HasEntry(entry.index, entry.term) || r.appliedIndex >= entry.index && !s.isSendingEntry(r, entry.index)
-	})
-	for _, entry := range b.entries {
-		// A range that has lost its majority must not hold up the writes of the others.
-		if entry.replica.leaderID != 0 {
-			size += entry.size
+	b.appends = slices.DeleteFunc(b.appends, func(appended backlogAppend) bool {
+		switch r := appended.replica; {
+		case r.isDestroyed || !r.log.HasEntry(appended.index, appended.term):
+			return true
+		case r.leaderID == 0: // A range that has lost its majority must not hold up the others.
+		case r.appliedIndex < appended.index:
+			b.unappliedBytes += appended.size
+		case appended.size >= minUnacknowledgedBytes && s.isSendingEntry(r, appended.index):
+			unacknowledgedBytes += appended.size
+		default:
+			return true
 		}
+		return false
+	})
+	b.isFull.Store(b.unappliedBytes+unacknowledgedBytes >= s.config.MaxBacklogBytes)
+}
+
+// admitAppend reports whether the node has memory for the entries of message.
+func (s *Store) admitAppend(message *raftpb.Message) bool {
+	b, size := &s.backlog, sumEntrySizes(message.Entries)
+	// An idle node's backlog is uncommitted, and may be waiting for this message.
+	isBusy := s.logWriter.isWriting || s.applier.bulk.commit != nil || len(s.applier.queue) > 0
+	if s.isLargeAppend(size) && isBusy && b.unappliedBytes >= 2*s.config.MaxBacklogBytes {
+		return false
 	}
-	b.isFull.Store(s.config.MaxBacklogBytes > 0 && size >= s.config.MaxBacklogBytes)
+	b.unappliedBytes += size
+	return true
 }
 
 // isSendingEntry reports whether r leads a live follower that receives the log and has not acknowledged index.

@@ -38,8 +38,8 @@ type Config struct {
 	// MinBulkBytes is the size from which a range's committed commands are written to the engine outside the loop. It
 	// defaults to 8 KiB.
 	MinBulkBytes int
-	// MaxBacklogBytes is the size of the unapplied and unacknowledged large entries from which the store is congested. Zero
-	// means no limit.
+	// MaxBacklogBytes is the size of the unapplied and unacknowledged large entries from which the store is congested. It
+	// defaults to 256 MiB.
 	MaxBacklogBytes int
 	// SnapshotChunkBytes is the size of one snapshot message. It defaults to 256 KiB.
 	SnapshotChunkBytes int

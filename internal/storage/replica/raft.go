@@ -13,7 +13,7 @@ import (
 
 func (s *Store) handleRaftMessage(from kv.NodeID, rangeID kv.RangeID, message *raftpb.Message, isQuiesce bool) {
 	r := s.getOrCreateReplica(rangeID, kv.ReplicaID(message.GetTo()))
-	if r == nil {
+	if r == nil || !s.admitAppend(message) || s.delayResponse(from, r, message) {
 		return
 	}
 	senderID, isCurrent := kv.ReplicaID(message.GetFrom()), message.GetTerm() >= r.term.Load()
@@ -95,7 +95,7 @@ func (s *Store) handleReady(r *replica) {
 		r.log.SetHardState(raftlog.HardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()})
 	}
 	r.log.Append(ready.Entries)
-	s.backlog.addEntries(r, ready.Entries)
+	s.addToBacklog(r, ready.Entries)
 	if ready.SoftState != nil {
 		s.handleLeaderChange(r, kv.ReplicaID(ready.Lead))
 	} else if isNewTerm {

@@ -72,6 +72,7 @@ type Store struct {
 	// campaignBudget is the number of elections that may still start in this tick.
 	campaignBudget int
 	backlog        backlog
+	catchUp        catchUpPacer
 	applier        applier
 
 	snapshotQueue     []snapshotTarget
@@ -90,6 +91,7 @@ func Open(config Config) (*Store, error) {
 	store := &Store{engineSnapshots: make(map[*pebble.Snapshot]struct{})}
 	store.lifetime, store.endLifetime = context.WithCancel(context.Background())
 	config.LogSegmentBytes = cmp.Or(config.LogSegmentBytes, defaultLogSegmentBytes)
+	config.MaxBacklogBytes = cmp.Or(config.MaxBacklogBytes, defaultMaxBacklogBytes)
 	config.SnapshotChunkBytes = cmp.Or(config.SnapshotChunkBytes, defaultSnapshotChunkBytes)
 	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
 	config.Logger = cmp.Or(config.Logger, slog.Default())

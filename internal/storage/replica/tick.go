@@ -65,6 +65,7 @@ func (s *Store) handleTick() {
 	}
 	s.saveCheckpoint()
 	s.tickSlowness()
+	s.tickCatchUp()
 	s.tickPeers()
 	s.updateServing()
 	if !s.bootRecords.isVerified {

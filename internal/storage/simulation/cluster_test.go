@@ -175,7 +175,9 @@ func (n *node) openStore() error {
 		Logger: n.getLogger(), Clock: current, TickPhase: -current.Now(), Seed: c.random.Uint64() | 1,
 		// Depending on the node and its start, all, some or few commands are written outside the loop.
 		MinBulkBytes: 1 << (4 * ((uint64(n.id) + n.startCount) % 4)),
-		Execute:      n.execute,
+		// One node drops messages as if its entries were large.
+		MaxBacklogBytes: map[kv.NodeID]int{2: 4 << 10}[n.id],
+		Execute:         n.execute,
 		OnFailure: func(err error) {
 			if !current.isEnded {
 				require.True(c.t, n.mayFail, "node %d failed at %v: %v", n.id, c.now, err)
