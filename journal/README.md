@@ -72,6 +72,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 
 - [Query planning without statistics](query-planning.md)
 - [Query execution: registers, closures and pooled instances](query-execution.md)
+- [Statements whose time grew faster than their input](superlinear-statements.md)
 - [Search indexes: one entry per term and row](search-indexes.md)
 - [The catalog: one compact record per object, in sorted slices](catalog-format.md)
 - [Stored expressions: canonical SQL text, printed by binding it again](stored-expressions.md)

@@ -113,3 +113,25 @@ built, because every read path, the scan cache and validation would have to merg
 
 A lookup in a spilled file allocated and decoded a block of 8 KiB. A million inserts whose parents the same transaction had written took 19.7 s of the
 query node's CPU time, and 10.2 s with a reused buffer and blocks of 128 records (one run each).
+
+## Scans read the chunks of a decided commit
+
+The merge that the previous section avoided needs only one read path. A leader learns a commit's version from its first resolution, and a plain scan
+then merges that commit's chunks with the engine's records. Point reads, locking reads, validation and writes still resolve, so the scan cache and
+validation are unchanged. A request with 64 or more reads resolves too, because each read could decode a whole chunk.
+
+1,000,000 rows of four columns, by psql, on four reserved cores of a busy machine. Each figure is one run.
+
+| Change | Measure | Before, s | After, s |
+| --- | --- | --- | --- |
+| Scans read chunks | `count(*)` right after the load | 2.78 | 0.43, 0.38, 0.29, 0.35 |
+| Prepare and resolve take replaced rows from the scan cache, and a cursor stops stepping once steps have failed (not separated) | `DELETE` of every other row; a cascade to a tenth of the rows | 1.05; 1.73 | 0.81; 1.45 |
+| An index build reads only its columns | The scan of `CREATE INDEX` | 0.77, 0.88, 0.79 | 0.73, 0.62, 0.57 |
+| 32 chunks in flight in place of 12 (not kept) | Its commit | 0.57, 0.59, 0.61 | 0.61, 0.50, 0.64 |
+
+The window was a wrong guess: the leader prepares one database's chunks one at a time, so more in flight only queue. A scan of chunks costs more
+than one of cached pages, so its number of round trips now depends on how far the resolution is. Tests that count them run `VACUUM` first.
+
+The benchmark used to start each large write right after its load, and the peer's run right after ours. So a statement's time included the previous
+one's resolution: `ADD COLUMN`, which writes no row, took 22 ms. Both systems now run `VACUUM` in between, and the `after-load-*` features keep the old sequence.
+That change of method is no gain.

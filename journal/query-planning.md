@@ -88,3 +88,33 @@ The first version costed a semi join's lookups by all their matches. One frequen
 About a third of the 98 still take more than twice PostgreSQL's time plus 0.5 ms on a busy machine. Among the largest ratios are 21 for a term
 prefix under a `LIMIT` (3.8 ms), 16 for an `EXISTS` whose first outer rows have thousands of children (7 ms), and 10 for a cascade through
 four GIN indexes (13 ms).
+
+## A second set of untuned queries
+
+79 more queries in the forms of ORMs ran on a skewed shop schema with 100,000 orders, beside one PostgreSQL 17 server on a busy machine. All answers agreed,
+and 17 took more than twice PostgreSQL's time plus 1 ms. Generated queries on a third schema added the last two rows. Times are the least of up to seven runs, in ms.
+
+| Query | Change | PostgreSQL | Before | After |
+| --- | --- | --- | --- | --- |
+| `type IN (...) AND id IN (...)` | Several lists in one scan | 0.1 | 12 | 0.6 |
+| `(org_id, sku) IN` 11 rows | Lists that advance together | 0.1 | 4.5 | 0.4 |
+| `kind IN (a, b) ORDER BY at DESC LIMIT 20` | One ordered scan per value, merged | 9.2 | 27 | 0.6 |
+| `ORDER BY shipped_at DESC NULLS LAST LIMIT 20` | The same for NULL and the other values | 14 | 74 | 0.6 |
+| A count with an unused `LEFT JOIN` | The join is removed | 4.6 | 14 | 0.8 |
+| `UPDATE ... WHERE org_id = $1 AND id IN (SELECT ...)` | A semi join in writers too | 0.3 | 10 | 1.8 |
+| `state NOT IN (...) ORDER BY created_at LIMIT 20` | Storage tests `NOT IN` | 6.0 | 31 | 23 |
+| `a = $1 OR a IN (SELECT ...)` with `ORDER BY ... LIMIT` | A scan per branch, and the estimate below | 19 | 65 | 1.4 |
+| A filtered semi join whose key has 15,000 rows on both sides | Each key is looked up once; then `IN` also reduces the outer join | Not recorded | Over 40,000 | 570; 21 |
+| A semi join without an index, whose outer rows were underestimated | A rescan is costed in full, and doubled | 33 | Over 1,000 | 63 |
+
+A later run on the busy machine again had 16 above that bound, half of them other queries. These are among the ones that remain:
+
+| Query | PostgreSQL | baltradb | Cause |
+| --- | --- | --- | --- |
+| An `OR` across two joined tables | 27 | 59 | Both systems join everything first. |
+| `EXISTS (...) OR coupon = $1` | 11 | 14 | Both systems scan the table, where two index scans would do. |
+| A condition on only the second key column | 0.4 | 6.8 | There is no skip scan. |
+| A page of a join in which one outer row in 120 matches | 0.7 | 4.8 | 13 round trips for 2,400 lookups |
+
+No probe evaluates a subquery. The planner took a condition with one to select a tenth of the table, and then preferred the ordering index, which read
+every row. It now assumes as few rows as without probes. A subquery that yields a frequent key then reads all rows of that key.

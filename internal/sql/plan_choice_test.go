@@ -158,6 +158,11 @@ func TestSemiJoinLooksUpFrequentKeyOnce(t *testing.T) {
 		SELECT FROM tickets other WHERE other.user_id = t.user_id AND other.id % 4 = 1 AND other.title >= t.title)`)
 	require.Contains(t, executedPlan, "Lookup Anti Join (actual rows=150 ")
 	require.Regexp(t, `\[Round Trips: \d\d?\]`, executedPlan)
+
+	executedPlan = explainAnalyze(t, connection, `DELETE FROM tickets t WHERE id BETWEEN 201 AND 400 AND (created = 0 OR EXISTS (
+		SELECT 1 FROM tickets other WHERE other.user_id = t.user_id AND other.id % 4 = 1 LIMIT 1))`)
+	require.Contains(t, executedPlan, "Delete on tickets t (actual rows=50 ")
+	require.Contains(t, executedPlan, "loops=101)")
 }
 
 func TestUnderestimatedSemiJoinDoesNotRescan(t *testing.T) {

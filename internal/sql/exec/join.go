@@ -156,7 +156,9 @@ func (e *execution) buildLookupJoin(node *plan.LookupJoin) operator {
 	o := &lookupJoin{kind: node.Kind, outer: e.newRowBatcher(node.Outer, node.OuterColumns), inner: e.buildScan(inner),
 		innerColumns: append(slices.Clip(inner.Columns), inner.KeyColumn, inner.ValueColumn),
 		statistics:   e.getStatistics(inner)}
-	o.memo = e.newMatchMemo(node, o.innerColumns)
+	if node.Kind == plan.JoinSemi || node.Kind == plan.JoinAnti {
+		o.memo = e.newMatchMemo(inner)
+	}
 	return o
 }
 

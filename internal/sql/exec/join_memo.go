@@ -13,7 +13,7 @@ const (
 	memoEntrySize    = 48
 )
 
-// matchMemo remembers whether the lookups of a semi or anti join had a match. A filtered lookup can read every entry of its
+// matchMemo remembers whether the lookups of EXISTS, or of a semi or anti join, had a match. A filtered lookup can read every entry of its
 // key, so a key that is frequent on both sides would take quadratic time.
 type matchMemo struct {
 	// columns are the registers that a lookup depends on.
@@ -28,12 +28,19 @@ type matchMemo struct {
 }
 
 // newMatchMemo returns nil if the lookups of node need no memo, or are not repeatable.
-func (e *execution) newMatchMemo(node *plan.LookupJoin, innerColumns []plan.ColumnID) *matchMemo {
-	inner := node.Inner
-	if node.Kind != plan.JoinSemi && node.Kind != plan.JoinAnti || inner.IsPointLookup() || inner.Filter == nil || inner.Filter.IsVolatile() {
+func (e *execution) newMatchMemo(node plan.Node) *matchMemo {
+	if project, isProject := node.(*plan.Project); isProject && len(project.Projections) == 0 {
+		node = project.Input
+	}
+	if limit, isLimit := node.(*plan.Limit); isLimit && limit.Offset == nil && isInvariant(limit.Count) {
+		node = limit.Input
+	}
+	inner, isScan := node.(*plan.Scan)
+	if !isScan || !inner.IsCorrelated || inner.IsPointLookup() || inner.Filter == nil || inner.Filter.IsVolatile() {
 		return nil
 	}
-	columns := plan.CollectAllColumns(inner.GetStructure().Expressions).Subtract(plan.NewColumnSet(innerColumns...))
+	structure := inner.GetStructure()
+	columns := plan.CollectAllColumns(structure.Expressions).Subtract(plan.NewColumnSet(structure.Writes...))
 	m := &matchMemo{columns: columns.ToSlice(), memory: memoryCharge{execution: e}}
 	e.addCloser(m.reset)
 	return m
@@ -78,4 +85,19 @@ func (m *matchMemo) recordMatch(index int, hasMatch bool) bool {
 	known := &m.hasMatch[m.batchNumbers[index]]
 	*known = *known || hasMatch
 	return *known
+}
+
+// memoizeExists returns exists for the outer values that m, which may be nil, does not know yet.
+func (m *matchMemo) memoizeExists(exists evaluator) evaluator {
+	if m == nil {
+		return exists
+	}
+	return func() (result types.Datum, _ error) {
+		m.startBatch()
+		isNew, err := m.addRow()
+		if isNew && err == nil {
+			result, err = exists()
+		}
+		return types.NewBool(m.recordMatch(0, result.GetBool())), err
+	}
 }

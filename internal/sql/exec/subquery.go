@@ -38,7 +38,7 @@ func (e *execution) compileSubquery(expr *plan.Expr) evaluator {
 	case plan.SubqueryScalar:
 		evaluate = runner.cacheValue(e.chargeResult(expr, runner.readScalar))
 	case plan.SubqueryExists:
-		evaluate = runner.cacheValue(runner.readExists)
+		evaluate = runner.cacheValue(e.newMatchMemo(subquery.Plan).memoizeExists(runner.readExists))
 	case plan.SubqueryArray:
 		evaluate = runner.cacheValue(runner.newArrayReader())
 	default:
