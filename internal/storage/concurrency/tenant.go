@@ -43,9 +43,11 @@ type tenant struct {
 
 	sequences map[uint32]*sequenceCache
 
+	// queueMutex guards the following fields, so that arriving writes do not contend with the one being evaluated.
+	queueMutex sync.Mutex
 	// writeQueue is the database's latch: writes are evaluated one at a time, by whoever set isWriting.
 	writeQueue []*operation
-	// isWriting changes only under mutex.
+	// isWriting changes only under queueMutex.
 	isWriting atomic.Bool
 	// hasContinuation is set while a later turn is scheduled.
 	hasContinuation bool
@@ -116,14 +118,14 @@ const maxWritesPerTurn = 16
 
 // enqueueWrite evaluates op once the writes before it have been evaluated.
 func (t *tenant) enqueueWrite(op *operation) {
-	t.mutex.Lock()
+	t.queueMutex.Lock()
 	t.writeQueue = append(t.writeQueue, op)
 	t.drainIfIdleAndUnlock(op.server)
 }
 
 func (t *tenant) drainIfIdleAndUnlock(server *Server) {
 	wasWriting := t.isWriting.Swap(true)
-	t.mutex.Unlock()
+	t.queueMutex.Unlock()
 	if !wasWriting {
 		t.drainWrites(server, nil)
 	}
@@ -132,15 +134,15 @@ func (t *tenant) drainIfIdleAndUnlock(server *Server) {
 // drainWrites holds the latch. pacer is nil outside a scheduler slot.
 func (t *tenant) drainWrites(server *Server, pacer *admission.Pacer) {
 	for writeCount := 0; ; writeCount++ {
-		t.mutex.Lock()
+		t.queueMutex.Lock()
 		switch {
 		case len(t.writeQueue) == 0:
 			t.writeQueue = nil
 			t.isWriting.Store(false)
-			t.mutex.Unlock()
+			t.queueMutex.Unlock()
 			return
 		case t.writeQueue[0].isLarge && (pacer == nil || writeCount > 0):
-			t.mutex.Unlock()
+			t.queueMutex.Unlock()
 			server.config.Scheduler.SubmitPaced(&t.share, func(pacer *admission.Pacer) { t.drainWrites(server, pacer) })
 			return
 		case writeCount == maxWritesPerTurn:
@@ -149,7 +151,7 @@ func (t *tenant) drainWrites(server *Server, pacer *admission.Pacer) {
 		}
 		next := t.writeQueue[0]
 		t.writeQueue[0], t.writeQueue = nil, t.writeQueue[1:]
-		t.mutex.Unlock()
+		t.queueMutex.Unlock()
 		next.evaluate(pacer)
 	}
 }
@@ -160,10 +162,10 @@ func (t *tenant) endTurnAndUnlock(server *Server) {
 	t.isWriting.Store(false)
 	hadContinuation := t.hasContinuation
 	t.hasContinuation = true
-	t.mutex.Unlock()
+	t.queueMutex.Unlock()
 	if !hadContinuation {
 		server.config.Scheduler.ContinueShortWork(func() {
-			t.mutex.Lock()
+			t.queueMutex.Lock()
 			t.hasContinuation = false
 			t.drainIfIdleAndUnlock(server)
 		})
