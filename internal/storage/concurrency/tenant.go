@@ -3,7 +3,6 @@ package concurrency
 import (
 	"bytes"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +22,7 @@ type tenant struct {
 	requestSize atomic.Int64
 	replies     tenantReplies
 
-	mutex      sync.Mutex
+	mutex      spinMutex
 	lastUsedAt time.Duration
 	// views has one element per led range that holds a part of the database.
 	views []*view
@@ -44,7 +43,7 @@ type tenant struct {
 	sequences map[uint32]*sequenceCache
 
 	// queueMutex guards the following fields, so that arriving writes do not contend with the one being evaluated.
-	queueMutex sync.Mutex
+	queueMutex spinMutex
 	// writeQueue is the database's latch: writes are evaluated one at a time, by whoever set isWriting.
 	writeQueue []*operation
 	// isWriting changes only under queueMutex.
