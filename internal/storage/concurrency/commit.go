@@ -11,9 +11,16 @@ import (
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
+func needsOnlyExistence(mutation message.Mutation) bool {
+	return mutation.Condition == message.ConditionAbsent || mutation.Condition == message.ConditionExists && !mutation.IsWrite
+}
+
 // readConditionKeys reads the inserted and the referenced keys of a commit that must queue for the latch on its own goroutine, so
 // that one database's commits use several processors. Its other keys tend to be in the row cache.
 func (o *operation) readConditionKeys() {
+	if !slices.ContainsFunc(o.footprint.mutations, needsOnlyExistence) {
+		return
+	}
 	rangeLeader := o.server.findLeader(o.clusterKey)
 	if rangeLeader == nil {
 		return
@@ -25,7 +32,7 @@ func (o *operation) readConditionKeys() {
 			switch mutation := &o.footprint.mutations[index]; {
 			case mutation.Condition == message.ConditionAbsent:
 				o.existences[index] = rangeLeader.getCache().FindAbsence(o.server.config.Engine, dataPrefix, mutation.Key)
-			case mutation.Condition == message.ConditionExists && !mutation.IsWrite:
+			case needsOnlyExistence(*mutation):
 				o.existences[index] = rangeLeader.getCache().FindPresence(o.server.config.Engine, dataPrefix, mutation.Key)
 			}
 		}

@@ -75,7 +75,7 @@ func (o *operation) start() {
 	if o.queueIfSaturated() {
 		return
 	}
-	if o.request.GetType() == message.TypeCommit && !o.isLarge && o.tenant.isWriting.Load() {
+	if o.request.GetType() == message.TypeCommit && !o.isLarge && o.tenant.isLatchContended() {
 		o.readConditionKeys()
 	}
 	o.run()

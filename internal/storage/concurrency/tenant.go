@@ -115,6 +115,11 @@ func (a *attempt) getViewLocked(owner *leader) (*view, error) {
 // maxWritesPerTurn bounds the queued writes that one goroutine evaluates before it yields to other tenants.
 const maxWritesPerTurn = 16
 
+// isLatchContended reports whether a new write is likely to wait for the latch, or to make another wait.
+func (t *tenant) isLatchContended() bool {
+	return t.isWriting.Load() || t.referenceCount.Load() > minBacklogCount
+}
+
 // enqueueWrite evaluates op once the writes before it have been evaluated.
 func (t *tenant) enqueueWrite(op *operation) {
 	t.queueMutex.Lock()
