@@ -34,6 +34,7 @@ func ConfigureRuntime(cpuCount int, minimizesProcessors bool, heapLimit int64) {
 		runtime.GOMAXPROCS(cpuCount)
 	}
 	adaptProcessorCount(minimizesProcessors)
+	go maintainHugePages()
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		configureCollector(heapLimit)
 	}
