@@ -33,10 +33,6 @@ other replicas. Hot databases and parts of large ones are not pinned to a slot: 
 | VMs with three nodes each: time to balance; replicas per node | 46 s; 9 to 23, on 259 VMs | 35 s; at most 18 with a median of 14, on 300 VMs with broken links |
 | The same: descriptors per idle node | 133 | 48 |
 
-**Growth by single nodes still costs 2.9 moves per replica.** A node that cannot complete a group is attached to an existing one, is
-filled, and later leaves for a new group, which takes its slots from all others. Attaching all such nodes to the same group gave 2.4, but
-groups of nine, so it was dropped. Leaving them empty would give about 1, but an operator who adds a node expects it to be used.
-
 **Wrong guesses.**
 
 - One pass over the groups seemed enough. A property test found layouts that changed again with the same members, because an attached
@@ -46,6 +42,29 @@ groups of nine, so it was dropped. Leaving them empty would give about 1, but an
 - A test once waited forever for the last range to leave the system range's nodes, after a first layout with 8 of 10 nodes. That looked like a
   failure to converge. But the system range follows its leader, which may be one of the three nodes that move to the second group. In 12 forced
   repetitions the cluster always converged, and six times the two ranges ended in one group. `TestClusterConvergesWhenNodesJoinAfterTheFirstLayout` keeps that case.
+
+## Nodes that join one at a time
+
+With a layout for each node, growth from 3 to 80 nodes cost 2.9 moves per replica. A node that cannot complete a group is attached to an existing one, is
+filled, and later leaves for a new group, which takes its slots from all others.
+
+**The lower bound.** If the cluster is balanced after each join, node n receives 1/n of the replicas that exist then. With the slot count doubling, the sum is 0.92
+moves per final replica at 80 nodes, and 1.4 at 64. In bytes it is ln(80/3) = 3.3 times the data. Fixed groups add to that, because a slot that changes its group moves three replicas, and
+at most one goes to the new node. So no rule that uses every node at once reaches one move per replica. If the layout changes only at each doubling, half of the replicas move each time, and the sum is below 1.
+
+| Rule, in the model with 80 nodes | Moves per replica |
+| --- | --- |
+| A layout for each node | 2.9 |
+| The same, attaching all surplus nodes to one group, which then has up to nine | 2.4 |
+| **During a series of joins, a layout at each doubling and at its end** | 0.68 |
+
+The end of a series is inferred from its own pace, so the first two separate joins are used at once, and nodes that start together wait no longer than before.
+Nodes that join more than 10 minutes apart are no series, and still cost 2.9.
+
+A sweep had 135 cases: nine sizes from 10 to 100 nodes, five orders of failure domains, and gaps of 2 s, 20 s and random lengths. It gave 0.5 to 1.3 moves per replica where the domains
+take turns among five or more, and 0.7 to 1.7 otherwise. The high figures are those of 16, 30 and 64 nodes, just before the slot count doubles, and of domains that join one after another at random times.
+
+**Wrong guess:** that the rest was due to surplus nodes. Counting only complete groups toward the doubling, so that layouts have 5, 10 and 20 nodes, was no better with five domains and up to 0.5 worse otherwise.
 
 ## Degraded nodes
 
@@ -77,6 +96,9 @@ five threads.
 
 The last two changes remove 9 and 10 of the 46 wake-ups, and were not timed by themselves. What remains is the Raft tick (10 per second),
 heartbeats (8) and gossip (8), and each of those sets a failure detection time.
+
+Starting memberlist's tickers in phase with the other timers took an empty node from 65 to 58 switches per second, and from 0.47 to 0.45% of a core, in one run. It needed a
+busy wait at the start, and was not kept.
 
 **One of 80 storage VMs used 37% of a core,** 35 s after a load. It sent no more packets than the others, and was not profiled. By its start time, its periodic
 `ReclaimSpaceIfQuiet` was due about 4 s before the measurement. On one machine at `cc5b68d`, five nodes with 15,000 databases and the backup showed such
