@@ -62,3 +62,19 @@ func waitForCollection() {
 	runtime.AddCleanup(new(*byte), func(channel chan struct{}) { close(channel) }, collected)
 	<-collected
 }
+
+// heapState holds sizes in bytes. A collection ends at about goalSize.
+type heapState struct{ liveSize, allocatedSize, goalSize uint64 }
+
+func readHeapState() heapState {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(samples)
+	return heapState{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()}
+}
+
+// isNearLongCollection reports whether a collection that marks for over 100 ms may start soon.
+func (h heapState) isNearLongCollection() bool {
+	// Go starts a collection after 70% or more of the growth to its goal. The live size includes the ballast.
+	const minLiveSize, minGrowthPercent = minHeadroom + 128<<20, 65
+	return h.liveSize >= minLiveSize && 100*h.allocatedSize >= (100-minGrowthPercent)*h.liveSize+minGrowthPercent*h.goalSize
+}

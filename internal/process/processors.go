@@ -23,6 +23,9 @@ const (
 	// After shrinkSampleCount samples without growth, the count falls to what keeps them below targetUtilization.
 	shrinkSampleCount = 40
 	targetUtilization = 0.75
+	// From minCollectionLoad, a long garbage collection gets twice the count. That must precede it, because Go changes the count
+	// only between collections.
+	minCollectionLoad = 0.75
 	// A node whose mean load stays below idleLoad for idleSampleCount samples uses one processor, and samples at half the
 	// rate, until one sample reaches activeLoad.
 	idleLoad, activeLoad = 0.04, 0.15
@@ -110,6 +113,9 @@ func adaptProcessorCount(minimizesProcessors bool) {
 				controller.recordSaturation()
 			}
 			count := controller.count
+			if controller.previousLoad >= minCollectionLoad && readHeapState().isNearLongCollection() {
+				count = min(2*count, limit)
+			}
 			if minimizesProcessors && limiter.addSample(current.subtract(previous), queueDelay) < minProcessorCount {
 				count = min(limiter.count, limit)
 			}
