@@ -13,6 +13,8 @@ import (
 const (
 	// The gate closes when the processors take longer than busyDelay to reach a request that has just arrived.
 	busyDelay = 500 * time.Microsecond
+	// A closed gate takes statements out of the event loop's batches, so a node that uses the loop tolerates eventLoopBusyDelay.
+	eventLoopBusyDelay = 3 * time.Millisecond
 	// A storage node's closed gate costs a goroutine per request, so it tolerates storageBusyDelay. Its requests measure that
 	// delay every probeInterval.
 	storageBusyDelay, probeInterval = 3 * time.Millisecond, 25 * time.Millisecond

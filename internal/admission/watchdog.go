@@ -30,6 +30,8 @@ type WatchdogConfig struct {
 	Memory *MemoryAccount
 	// Interrupter may be nil. A statement then ends at its next step.
 	Interrupter *thread.Interrupter
+	// UsesEventLoop reports whether sessions run on the event loop now. Nil means never.
+	UsesEventLoop func() bool
 	// CountInterrupt is called for each statement that had to be interrupted.
 	CountInterrupt func()
 	Logger         *slog.Logger
@@ -118,9 +120,16 @@ func (w *Watchdog) run() {
 		w.tick(clock.System.Now())
 		// The probe wakes several threads, and fewer sessions than processors cannot saturate them.
 		if sessionCount >= w.config.Scheduler.getProcessorCount() {
-			w.config.Scheduler.closeGateIfBusy(busyDelay)
+			w.config.Scheduler.closeGateIfBusy(w.getBusyDelay())
 		}
 	}
+}
+
+func (w *Watchdog) getBusyDelay() time.Duration {
+	if w.config.UsesEventLoop != nil && w.config.UsesEventLoop() {
+		return eventLoopBusyDelay
+	}
+	return busyDelay
 }
 
 // tryUnlist reports whether m is stopped, in which case its next statement adds it again.

@@ -16,11 +16,10 @@ import (
 
 const (
 	maxWorkerCount = 64
-	// A batch is sized for maxBatchTime, or for half of it while polls are paced. Another worker starts when a whole batch waits
-	// for each, and stops when less than half a batch waits.
-	maxBatchTime = time.Millisecond
-	// The loop is overloaded if every processor has a worker, and the ready tasks would take them overloadTime.
-	overloadTime = time.Millisecond
+	// A batch is sized for unpacedBatchTime, or for pacedBatchTime if the network is slow enough for paced polls. Another worker
+	// starts when a whole batch waits for each, and stops when less than half a batch waits. If no processor is left for it, the
+	// loop is overloaded.
+	unpacedBatchTime, pacedBatchTime = time.Millisecond, 2 * time.Millisecond
 	// minTaskTime is the least estimate of a task's turn, which follows about the last taskTimeSampleCount batches.
 	minTaskTime, taskTimeSampleCount = 5 * time.Microsecond, 16
 )
@@ -104,9 +103,9 @@ func (l *loop) assignBatch(w *worker) bool {
 		l.dispatchers.moveTo(&w.batch, l.dispatchers.getLength())
 		return true
 	}
-	batchTime := maxBatchTime
+	batchTime := unpacedBatchTime
 	if l.pacer.period > 0 {
-		batchTime /= 2
+		batchTime = pacedBatchTime
 	}
 	if l.workerCount > 1 && l.getBacklogLocked() < batchTime/2 {
 		l.stoppedWorkers, l.workerCount = append(l.stoppedWorkers, w), l.workerCount-1
@@ -115,10 +114,11 @@ func (l *loop) assignBatch(w *worker) bool {
 	w.sampledCount, w.batchStartTime = min(l.ready.getLength(), int(batchTime/l.taskTime)+1), w.now
 	l.ready.moveTo(&w.batch, w.sampledCount)
 	w.isSaturated = l.workerCount >= min(w.processorCount, maxWorkerCount)
-	if !w.isSaturated && l.getBacklogLocked() >= batchTime*time.Duration(l.workerCount) {
+	needsWorker := l.getBacklogLocked() >= batchTime*time.Duration(l.workerCount)
+	if needsWorker && !w.isSaturated {
 		l.addWorkerLocked()
 	}
-	if isOverloaded := w.isSaturated && l.getBacklogLocked() >= overloadTime*time.Duration(l.workerCount); isOverloaded != l.isOverloaded.Load() {
+	if isOverloaded := needsWorker && w.isSaturated; isOverloaded != l.isOverloaded.Load() {
 		l.isOverloaded.Store(isOverloaded)
 	}
 	return true

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/peer"
 	"github.com/baltra/baltradb/internal/rpc"
@@ -92,6 +93,7 @@ func NewEngine(options Options) *Engine {
 		options: options, scheduler: scheduler, metrics: metrics,
 		watchdog: admission.NewWatchdog(admission.WatchdogConfig{
 			Scheduler: scheduler, Memory: memory, Interrupter: interrupter, CountInterrupt: metrics.interruptCount.Inc, Logger: options.Logger,
+			UsesEventLoop: eventloop.IsEnabled,
 		}),
 		tenants:        newTenantRegistry(options, memory, metrics),
 		compilerCaches: compiler.NewCaches(options.getCacheSize()/2, metrics.parseCount, metrics.planCount),
