@@ -35,8 +35,6 @@ type outbox struct {
 	// openedAt is the time of the first record.
 	openedAt time.Duration
 	held     []heldAppend
-	// windowEnd is when the appends and acknowledgements are due, or zero.
-	windowEnd time.Duration
 	// isListed means that peerTable.unsent holds the peer.
 	isListed bool
 }
@@ -93,11 +91,6 @@ func (s *Store) sendBatches() {
 		deadline := now
 		if to.urgency == nonQuorumUrgency {
 			deadline = s.getDeadline(&to.outbox)
-		} else if window := min(s.peers.commitDelay.GetMean()/4, time.Millisecond); to.urgency < controlUrgency && window >= 250*time.Microsecond {
-			if to.windowEnd == 0 {
-				to.windowEnd = now + window - now%window
-			}
-			deadline = to.windowEnd
 		}
 		if to.isListed = deadline > now; to.isListed {
 			waiting, earliestDeadline = append(waiting, to), min(earliestDeadline, deadline)
@@ -120,7 +113,6 @@ func (s *Store) sendBatch(to *peer) {
 		s.config.Transport.Send(to.nodeID, LogClass, batch)
 	}
 	clear(to.held)
-	to.windowEnd = 0
 	to.records, to.urgency, to.held = to.records[:0], nonQuorumUrgency, to.held[:0]
 	if cap(to.records) > 2*maxBatchBytes {
 		to.records = nil
