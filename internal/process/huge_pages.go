@@ -87,7 +87,9 @@ func listAnonymousRegions() (addresses []uintptr) {
 	return addresses
 }
 
-func alignToHugePage(address uintptr) uintptr { return (address + hugePageSize - 1) &^ (hugePageSize - 1) }
+func alignToHugePage(address uintptr) uintptr {
+	return (address + hugePageSize - 1) &^ (hugePageSize - 1)
+}
 
 func isResident(address uintptr) bool {
 	var states [hugePageSize / smallPageSize]byte
