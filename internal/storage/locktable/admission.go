@@ -38,12 +38,14 @@ func addToFootprint(footprint *message.Footprint, held *lock) {
 
 var systemIndexSpan = keys.Span{Start: keys.RelativeSpan.Start, End: keys.MakeIndexSpan(keys.FirstUserIndexID).Start}
 
+var fullFootprint = message.Footprint{Used: ^message.IndexSet(0), Written: ^message.IndexSet(0)}
+
 // predictFootprint returns the indexes that the next block of a class is expected to use.
 func (s *statistics) predictFootprint(class uint32) message.Footprint {
 	if found := s.get(class); found.BlockCount >= minFootprintBlockCount {
 		return found.Footprint
 	}
-	return message.Footprint{Used: ^message.IndexSet(0), Written: ^message.IndexSet(0)}
+	return fullFootprint
 }
 
 // admit precedes an owner's first lock.

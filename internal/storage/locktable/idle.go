@@ -18,8 +18,8 @@ const (
 	readerTimeout = 160 * time.Millisecond
 	// admissionTimeout is that time for the admission lock, which any owner loses.
 	admissionTimeout = 200 * time.Millisecond
-	// maxAdmissionDuration is the time after which even an active owner loses it.
-	maxAdmissionDuration = time.Second
+	// Even an active owner loses it after maxAdmissionDuration, or after maxFullAdmissionDuration with fullFootprint.
+	maxAdmissionDuration, maxFullAdmissionDuration = IdleWaitTimeout, time.Second
 	// optionalWaitTimeout is the wait after which an owner that has only read continues without locks.
 	optionalWaitTimeout = time.Second
 	// IdleWaitTimeout is how long a serialization conflict makes a request wait for a holder whose client sends nothing.
@@ -77,7 +77,7 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 	case holder.expiresAt <= now:
 		t.end(holder)
 		return true
-	case waiter.request.isAdmission() && now-holder.admittedAt >= maxAdmissionDuration:
+	case waiter.request.isAdmission() && now-holder.admittedAt >= holder.getMaxAdmissionDuration():
 		return t.forfeitAdmission(holder)
 	case now-holder.activeAt < readerTimeout, now-holder.activeAt < admissionTimeout && waiter.request.isAdmission():
 		return false
@@ -108,6 +108,13 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 		t.finishRequest(waiter, IdleHolder)
 	}
 	return false
+}
+
+func (o *Owner) getMaxAdmissionDuration() time.Duration {
+	if o.footprint == fullFootprint {
+		return maxFullAdmissionDuration
+	}
+	return maxAdmissionDuration
 }
 
 func (t *Table) forfeitAdmission(holder *Owner) bool {

@@ -358,14 +358,17 @@ func TestAdmissionSeparatesOnlyClassesThatShareAnIndex(t *testing.T) {
 }
 
 func TestLongActiveBlockLosesTheAdmissionLock(t *testing.T) {
-	f := newFixture(t)
-	long, next := f.beginBlock(1), f.beginBlock(2)
-	for f.now < maxAdmissionDuration {
-		require.Equal(t, Granted, long.acquire(makeLock(message.ModeRow, 1)))
-		require.Equal(t, Waiting, next.acquire(makeLock(message.ModeRow, 2)))
-		f.advance(TickInterval)
+	for earlierCount, expectedDuration := range map[int]time.Duration{1: maxFullAdmissionDuration, minFootprintBlockCount: maxAdmissionDuration} {
+		f := newFixture(t)
+		runQueuedBlocks(f, earlierCount, func(int) []int { return []int{1} })
+		long, next := f.beginBlock(7), f.beginBlock(8)
+		for f.now < expectedDuration {
+			require.Equal(t, Granted, long.acquire(makeLock(message.ModeRow, 1)))
+			require.Equal(t, Waiting, next.acquire(makeLock(message.ModeRow, 2)))
+			f.advance(TickInterval)
+		}
+		require.Equal(t, Granted, next.poll())
 	}
-	require.Equal(t, Granted, next.poll())
 }
 
 func TestManyExclusiveSpansBecomeOne(t *testing.T) {
