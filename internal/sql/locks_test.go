@@ -243,6 +243,28 @@ func TestRolledBackTableLockLeavesOnlyTheLocksOfItsReads(t *testing.T) {
 	})
 }
 
+func TestReplacingAnUnusedTableFailsNoCommit(t *testing.T) {
+	forEachLayout(t, "CREATE TABLE t (n float8); CREATE TABLE unused (id int)", func(_ *testing.T, block, migrator *sqltest.Connection) {
+		for _, removal := range []string{"DROP TABLE unused", "ALTER TABLE unused RENAME TO previous"} {
+			block.Run("BEGIN; INSERT INTO t VALUES (random()) RETURNING n")
+			migrator.Run(removal + "; CREATE TABLE unused (id int)")
+			block.Run("COMMIT")
+		}
+	})
+}
+
+func TestForeignKeyChangeWaitsForBlocksThatReadItsParent(t *testing.T) {
+	const schema = "CREATE TABLE t (n int); CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent)"
+	forEachLayout(t, schema, func(t *testing.T, block, migrator *sqltest.Connection) {
+		block.Run("BEGIN; INSERT INTO t SELECT count(*) FROM parent RETURNING random()")
+		migrator.Run("SET lock_timeout = 20")
+		for _, statement := range []string{"CREATE TABLE added (id int REFERENCES parent)", "DROP TABLE child"} {
+			require.Equal(t, "55P03", migrator.TryRun(statement), statement)
+		}
+		block.Run("COMMIT")
+	})
+}
+
 func TestBlockThatOnlyReadsOutlivesAMigration(t *testing.T) {
 	forEachLayout(t, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 5)", func(t *testing.T, block, migrator *sqltest.Connection) {
 		block.Run("BEGIN")

@@ -7,6 +7,7 @@ package ddl
 
 import (
 	"fmt"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -91,17 +92,22 @@ func (e *executor) writeChanges(before *catalog.Catalog, changes []catalog.Recor
 	if len(changes) == 0 {
 		return nil
 	}
-	var committedOIDs []catalog.OID
+	var changedOIDs []catalog.OID
 	for _, change := range changes {
-		if e.committed.GetObject(change.OID) != nil {
-			committedOIDs = append(committedOIDs, change.OID)
-		}
+		changedOIDs = append(changedOIDs, change.OID)
 	}
+	// A foreign key also changes the table that it references.
+	changedTables := before.ListChangedTables(e.Catalog, changes)
+	for _, changed := range changedTables {
+		changedOIDs = append(changedOIDs, changed.OID)
+	}
+	slices.Sort(changedOIDs)
+	committedOIDs := slices.DeleteFunc(slices.Compact(changedOIDs), func(oid catalog.OID) bool { return e.committed.GetObject(oid) == nil })
 	if err := e.host.ExcludeReaders(committedOIDs, before, e.Catalog); err != nil {
 		return err
 	}
 	e.alteredTableOID = 0
-	if err := e.lockTables(before.ListChangedTables(e.Catalog, changes)...); err != nil {
+	if err := e.lockTables(changedTables...); err != nil {
 		return err
 	}
 	return catalog.WriteChanges(e.Txn, changes)

@@ -68,7 +68,7 @@ func (c *catalogReads) holdUnder(count int, before, after *catalog.Catalog) bool
 		if isRelation(old) && slices.Contains(used, allRowTypes) && !hasSameColumns(before.GetTable(change.OID), after.GetTable(change.OID)) {
 			return true
 		}
-		return old != nil && (!isRelation(old) || slices.Contains(used, change.OID)) || current != nil && hidesObject(before, current)
+		return old != nil && (!isRelation(old) || slices.Contains(used, change.OID)) || current != nil && hidesObject(before, after, current)
 	})
 }
 
@@ -86,13 +86,14 @@ func hasSameColumns(before, after *catalog.Table) bool {
 // RecordRoutineCall precedes the execution of a routine, whose signature and variables can have any row type.
 func (r *Runner) RecordRoutineCall() { r.catalogReads.add(allRowTypes) }
 
-// hidesObject reports whether a name that resolved in before could resolve to added instead.
-func hidesObject(before *catalog.Catalog, added catalog.Object) bool {
+// hidesObject reports whether a name that resolved in before could resolve to added instead. An object that has
+// lost the name counts as changed instead, so several changes hold together if each holds, as ExcludeReaders assumes.
+func hidesObject(before, after *catalog.Catalog, added catalog.Object) bool {
 	header := added.GetHeader()
 	if _, isFunction := added.(*catalog.Function); isFunction && len(builtins.LookupFunctions(header.Name)) > 0 {
 		return true
 	}
-	return before.HasOtherObjectNamed(header.Name, header.OID)
+	return before.HasOtherObjectNamed(header.Name, header.OID) && after.HasOtherObjectNamed(header.Name, header.OID)
 }
 
 // observedNames registers the objects that values of regclass and similar types name.
