@@ -98,5 +98,3 @@ Versions count from a cluster's start, so those of two clusters have no order.
   reading the rows at that version, would remove the third.
 - Extents are not merged, so a database that changes in every round keeps 151,200 index entries.
 - A fleet restore does not carry the restore window over.
-- A snapshot is lost if an outage of over 10 minutes starts between its check of the store and the end of the upload that it starts. Waiting for
-  that upload would close this, but its latency would depend on the backlog, against a target of 50 ms at any size.

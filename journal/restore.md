@@ -111,3 +111,23 @@ Hashing the password had 83% of a query node's CPU time, about 0.7 ms per creati
 the three storage nodes together used half as much time as the query node. So 20,000/s needs about 26 cores. One 32-core machine, which also ran the client, reached 10,400 to 11,300/s with 512 concurrent
 requests; an earlier commit reached 5,900 to 9,700/s with 128. Those VMs reached 9,400/s in one burst of 1.6 s, which included the TLS handshakes of up to 768 connections. A longer run there timed out
 while it checked and deleted its databases, and the MinIO machine's load average passed 500.
+
+## A snapshot waits for its upload
+
+At first a snapshot only started the upload of its commits. An outage of the store that began during that upload, and outlasted the change
+log's 10 minutes, then lost an acknowledged snapshot. The same held for the snapshot that undoes a restore.
+
+| Option | Result |
+| --- | --- |
+| Start the upload and return | Loses the snapshot in that case |
+| Keep history while the store is down | Not built. It only moves the limit to a full disk, which stops commits. |
+| **Wait for the upload** | No loss. A failed upload gives 503 and deletes the record. |
+
+One run each of `workload restore --megabytes 5,60 --repeats 3` on six cores. The worst of three is the snapshot that follows the load at once.
+
+| Snapshot, median and worst, ms | 5 MB | 61 MB |
+| --- | --- | --- |
+| Without the wait | 9, 11 | 4, 4 |
+| With it | 19, 105 | 13, 619 |
+
+So the target of 50 ms is now missed right after a bulk write, by the time of its upload at about 100 MB/s. Restores took the same time within the variation.

@@ -79,12 +79,20 @@ func TestUnreachableStoreStopsNoCommit(t *testing.T) {
 	f.waitUntilUploaded()
 
 	reconnect := f.disconnectStore()
-	require.NoError(t, f.reader.FlushIfBehind(t.Context(), "app"))
+	service := f.newService()
+	snapshot, err := service.CreateSnapshot(t.Context(), "app", "uploaded")
+	require.NoError(t, err)
 	states = append(states, database.commitRows(makeRows(8, 3, 5, "during")))
-	require.ErrorIs(t, f.reader.FlushIfBehind(t.Context(), "app"), kv.ErrHistoryUnavailable)
+	_, err = service.CreateSnapshot(t.Context(), "app", "refused")
+	require.ErrorIs(t, err, kv.ErrHistoryUnavailable)
 	f.timeOffset.Add(int64(time.Minute))
 	f.waitUntil("the uploader reports the lag", func(statistics Statistics) bool { return statistics.FailureCount > 0 && statistics.Lag >= time.Minute })
-	require.ErrorIs(t, f.reader.FlushIfBehind(t.Context(), "app"), kv.ErrHistoryUnavailable)
+	_, err = service.CreateSnapshot(t.Context(), "app", "refused")
+	require.ErrorIs(t, err, kv.ErrHistoryUnavailable)
+	_, snapshots, err := service.ListSnapshots(t.Context(), "app")
+	require.NoError(t, err)
+	require.Len(t, snapshots, 1)
+	require.Equal(t, snapshot.Version, snapshots[0].Version)
 
 	reconnect()
 	f.waitUntilUploaded()
@@ -252,7 +260,7 @@ func TestDeletionIsAcknowledgedOnlyWithItsTombstone(t *testing.T) {
 	ctx, f := t.Context(), newFixture(t, fastInterval)
 	f.createDatabase("app")
 	f.waitUntilUploaded()
-	service := tenant.NewService(f.Client, tenant.Options{History: f.reader})
+	service := f.newService()
 
 	f.disconnectStore()
 	f.stopUploader()
@@ -270,12 +278,23 @@ func TestDeletionIsAcknowledgedOnlyWithItsTombstone(t *testing.T) {
 	require.Zero(t, report.RestoredCount)
 }
 
-func TestSnapshotStartsTheUploadOfItsCommits(t *testing.T) {
+func TestSnapshotsAreAcknowledgedAfterTheirUpload(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, idleInterval)
-	database := f.createDatabase("app")
-	database.flushChanges()
+	database, service := f.createDatabase("app"), f.newService()
+	requireUploaded := func(snapshot kv.Snapshot, err error) kv.Snapshot {
+		require.NoError(t, err)
+		page, err := f.reader.config.Client.OpenChangeLog("app").ReadChanges(t.Context(), aboveAllChanges)
+		require.NoError(t, err)
+		require.True(t, page.State.Covers(snapshot.Version))
+		return snapshot
+	}
 	database.commitRows(makeRows(8, 0, 1, "row"))
-	require.NoError(t, f.reader.FlushIfBehind(t.Context(), "app"))
-	f.waitUntilUploaded()
+	snapshot := requireUploaded(service.CreateSnapshot(t.Context(), "app", ""))
+	database.commitRows(makeRows(8, 0, 1, "replaced"))
+	requireUploaded(service.RestoreDatabase(t.Context(), "app", tenant.RestorePoint{SnapshotID: new(snapshot.FormatID())}))
+}
+
+func (f *fixture) newService() *tenant.Service {
+	return tenant.NewService(f.Client, tenant.Options{History: f.reader})
 }

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxLag is the age by which a change is uploaded if nothing fails.
-	maxLag = 10 * time.Second
 	// probeTimeout bounds a request to the store that an admin request waits for, and that transfers nothing.
 	probeTimeout = 10 * time.Second
 	// A flush polls the home range with a delay that grows to maxFlushPollDelay. It may need a large base image.
@@ -46,32 +44,13 @@ func (r *Reader) ReadTime(ctx context.Context, name string, databaseID kv.Versio
 
 // Flush returns once the store has every commit of a database that was acknowledged before the call.
 func (r *Reader) Flush(ctx context.Context, name string, databaseID kv.Version) error {
-	_, err := r.listExtents(ctx, name, &message.ListExtents{DatabaseID: databaseID, FlushVersion: latestPosition.version})
-	return err
+	return r.FlushVersion(ctx, name, databaseID, latestPosition.version)
 }
 
-// FlushIfBehind is Flush if the database's backup is more than maxLag behind. If it is less, FlushIfBehind only starts
-// the upload, and checks that the store is reachable.
-func (r *Reader) FlushIfBehind(ctx context.Context, name string) error {
-	page, err := r.config.Client.OpenChangeLog(name).ReadChanges(ctx, aboveAllChanges)
-	if errors.Is(err, message.StatusNotFound) {
-		return kv.ErrDatabaseNotFound
-	} else if err != nil {
-		return err
-	}
-	if page.State.Covers(aboveAllChanges) {
-		return nil
-	} else if !page.State.HasGap && page.State.PendingTime > r.config.getTime()-maxLag.Microseconds() {
-		// The request starts an upload, which otherwise follows in the next round.
-		list := &message.ListExtents{DatabaseID: page.Header.GetCreationVersion(), FlushVersion: latestPosition.version}
-		go func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), DefaultInterval)
-			defer cancel()
-			_, _ = r.config.Client.OpenChangeLog(name).ListExtents(ctx, list)
-		}()
-		return r.probeStore(ctx)
-	}
-	return r.Flush(ctx, name, page.Header.GetCreationVersion())
+// FlushVersion returns once the store has every commit of a database up to version.
+func (r *Reader) FlushVersion(ctx context.Context, name string, databaseID, version kv.Version) error {
+	_, err := r.listExtents(ctx, name, &message.ListExtents{DatabaseID: databaseID, FlushVersion: version})
+	return err
 }
 
 // FlushDeletions returns once the store has the tombstone of every deleted database of a name.

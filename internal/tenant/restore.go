@@ -34,8 +34,8 @@ type History interface {
 	ReadTime(ctx context.Context, name string, id kv.Version, at time.Time) (kv.State, error)
 	// Flush returns once the history no longer depends on the rows of the current incarnation.
 	Flush(ctx context.Context, name string, id kv.Version) error
-	// FlushIfBehind fails if the history lacks old changes and cannot get them. A snapshot might then never become readable.
-	FlushIfBehind(ctx context.Context, name string) error
+	// FlushVersion returns once the state at version no longer depends on the cluster's expiring change log.
+	FlushVersion(ctx context.Context, name string, id, version kv.Version) error
 	// FlushDeletions returns once no restore of the fleet can recreate a deleted database of that name.
 	FlushDeletions(ctx context.Context, name string) error
 }
@@ -46,7 +46,7 @@ type RestorePoint struct {
 	Timestamp  *time.Time
 }
 
-// CreateSnapshot records the current state of a database.
+// CreateSnapshot records the current state of a database, and returns once the history holds that state.
 func (s *Service) CreateSnapshot(ctx context.Context, name, label string) (kv.Snapshot, error) {
 	switch {
 	case !IsValidName(name):
@@ -56,10 +56,20 @@ func (s *Service) CreateSnapshot(ctx context.Context, name, label string) (kv.Sn
 	case s.options.History == nil:
 		return kv.Snapshot{}, ErrNoHistory
 	}
-	if err := s.options.History.FlushIfBehind(ctx, name); err != nil {
+	database, err := s.cluster.GetDatabase(ctx, name)
+	if err != nil {
 		return kv.Snapshot{}, err
 	}
-	return s.cluster.CreateSnapshot(ctx, name, kv.Snapshot{CreatedAt: time.Now().UnixMicro(), Label: label})
+	snapshot, err := s.cluster.CreateSnapshot(ctx, name, kv.Snapshot{CreatedAt: time.Now().UnixMicro(), Label: label})
+	if err != nil {
+		return kv.Snapshot{}, err
+	}
+	if err := s.options.History.FlushVersion(ctx, name, database.Header.GetCreationVersion(), snapshot.Version); err != nil {
+		// If this fails too, an unacknowledged snapshot remains.
+		_ = s.cluster.DeleteSnapshot(context.WithoutCancel(ctx), name, snapshot.Version)
+		return kv.Snapshot{}, err
+	}
+	return snapshot, nil
 }
 
 // ListSnapshots returns a database's header and its snapshots, oldest first.
@@ -132,7 +142,10 @@ func (s *Service) RestoreDatabase(ctx context.Context, name string, point Restor
 		return kv.Snapshot{}, err
 	}
 	replaced := kv.Snapshot{Incarnation: header.Incarnation, CreatedAt: time.Now().UnixMicro(), Label: replacedStateLabel}
-	return s.cluster.RestoreDatabase(ctx, name, replaced, state)
+	if replaced, err = s.cluster.RestoreDatabase(ctx, name, replaced, state); err != nil {
+		return kv.Snapshot{}, err
+	}
+	return replaced, s.options.History.FlushVersion(ctx, name, header.GetCreationVersion(), replaced.Version)
 }
 
 // CloneDatabase is CreateDatabase with the schema and rows of sourceName at point.
