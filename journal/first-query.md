@@ -41,3 +41,38 @@ allocations waited up to 21 ms meanwhile.
 
 A new cluster splits its key space during its first seconds. `workload noisy` chose its names before that, so a run that started with the
 cluster had 70 of its 1,013 databases in the viral database's range, and printed only a warning. It now waits until the range count is stable.
+
+## The floor on one machine
+
+A Go program without a database made the same exchanges: a TCP connect, four round trips of one byte, PBKDF2, and in two of the round trips
+a call from the server to two further processes. At about 200 per second, its median was 2.2 ms and its p99 3.8 and 4.0 ms, on six reserved cores of a busy
+machine. On three 8-core VMs, its p99 was 3.0, 4.5 and 5.2 ms. So the target of 4 ms is about the cost of the wake-ups on these machines. baltradb adds 0.9 ms to the median.
+
+**Wrong guess:** that the quiet p99 had regressed since `540daa6`. In turn with that program, `70d0565` had 4.9 and 9.2 ms, and `540daa6` 5.6 and 9.4.
+
+## In the fleet shape
+
+With 40 query nodes 3 ms from storage, the quiet p99 had risen from 15–19 ms at `540daa6` to 23–27, and that of the steady databases from 22 to 31–37.
+A log of every storage request, with a round trip of 10 ms to separate round trips from noise, showed four causes.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The leader [batched confirmations](read-confirmation.md#batches-on-a-busy-leader) | The join took 32 ms, and 15 with a voter | A session's first four transactions are exempt, also from the send window. That includes every HTTP request. |
+| The leader changed its preferred voter after any late answer, and refused the other | 11% of logins named the other voter, and took 37 ms against 13 | The leader accepts both |
+| A block's second `UPDATE ... RETURNING id` skipped its confirmation, and then sent a request only to confirm | Six round trips in the app mix's transaction, which decides the steady p99 | It ends like a blind update without `RETURNING`: five round trips |
+| A new range or term had no cached voter. After a split, the two sides overwrote each other's for up to 1 s. | By reading the code | The query node derives the voter from the route and a known boot ID. A voter of the wrong range makes the leader attach its routes. |
+
+p99 in ms, in three alternating runs of `scripts/isolation.sh noisy` on a quiet machine, before it had a warm-up. The first two changes act on the first
+query, and the second and third on the steady databases. They were not timed separately. [The benchmarks](../docs/benchmarks.md#the-noisy-test) include the fourth.
+
+| Viral traffic | First query, `ca9083a` | With the first three | Steady, `ca9083a` | With the first three |
+| --- | --- | --- | --- | --- |
+| None | 25, 20, 23 | 16, 17, 22 | 33, 28, 29 | 25, 26, 27 |
+| Reads | 37, 35, 29 | 36, 28, 28 | 29, 29, 28 | 25, 24, 24 |
+| Inserts | 32, 28, 29 | 26, 22, 23 | 31, 29, 28 | 25, 26, 25 |
+| One hot row | 28, 29, 28 | 22, 22, 21 | 28, 28, 27 | 26, 24, 24 |
+
+Not built:
+
+- Exempting every light database from batches. By calculation, half of a Zipf fleet's reads would then cost two more packets.
+- Answering the first SCRAM message without storage, which would hide a round trip behind PBKDF2. Salts are random and stored in the header.

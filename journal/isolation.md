@@ -72,6 +72,33 @@ reached 120 to 170 ms. A mechanism was removed by a flag or by changing one line
 Batching is the larger gain. With two query nodes, their batches alternate, so each needs the other's write before it is
 durable; both are required. Without batching, hundreds of lock waiters also hurt the neighbors.
 
+## Work that bypassed the slots
+
+The same traces, of the kinds of runaway that were still slow. The figures are the first query's p99 on three 8-core VMs, one run each, with five nodes of two
+processors and the generator on the same cores. Each phase took 3 s, and the quiet p99 was 5 to 15 ms.
+
+| Runaway | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| `long-calls`, large budget | The thread that resumed a yielding goroutine had been the network poller. `Gosched` started a successor before that, not after it, so nothing polled during a slice that overran. | The order is reversed | 36, 18, 18 | 20, 14, 9.2 |
+| `retry-loop`, large budget | Each of 100 scans ran for 120 µs on the connection's reader before it asked for a slot. The reader was busy for up to 25 ms at a time. | A database has a credit of 0.8 ms for such attempts, which refills at a tenth of a processor. Without credit, its scans start in a slot. | 96, 70, 80 | 33, 12, 21 |
+| 50 runaways | Each ran for its credit of 3 ms without a slot, all at once | The credits of a node add up to 3 ms per slot, and refill at a quarter of the slots | 76, 68, 53 | 18, 8.2, 19 |
+
+The last two changes were in one binary. The second lowers that runaway's own rate by 28% on a node with one slot. In a test of the first alone, beside a goroutine
+that yielded every 8 ms, an echo's p90 fell from 6.6–7.1 to 1.3–2.1 ms.
+
+**Two spare processors** beyond `--cpus`, with the slots unchanged, were to keep the collector and blocked system calls from delaying short requests. Two
+runs each, on six cores of a busy machine, with the large budget:
+
+| | Quiet | `huge-parse` | `huge-output` | `connection-storm` | `ddl-flood` | `write-flood` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Without | 7.8, 5.3 | 17, 16 | 18, 18 | 15, 10 | 9.9, 8.5 | 21, 21 |
+| With | 7.9, 10 | 19, 15 | 14, 12 | 10, 12 | 11, 28 | 16, 21 |
+
+Only `huge-output` gained, and the quiet CPU time rose by 10 to 39%, so it was not committed.
+
+**An error of the method:** the tails of 25 to 50 ms beside `ddl-flood` and `connection-storm` were mostly those of `bulk-load`, whose statements and compactions
+continued for 8 s into their phases. It now runs last.
+
 ## What remains
 
 - A write flood's entry takes 2 to 10 ms in the memtable. That is now [outside the Raft loop](parallel-inserts.md#writing-outside-the-raft-loop), but a

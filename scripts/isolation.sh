@@ -22,12 +22,13 @@ scripts_directory=$(dirname "$0")
 : "${SHAPE:=fleet}"                         # fleet: "baltradb testbed"; loopback: five nodes of two processors. PostgreSQL has no delay.
 : "${SERVER_CPUS:=$(taskset -pc $$ | cut -d ' ' -f 6)}"
 : "${CLIENT_CPUS:=$SERVER_CPUS}"
+: "${RUNAWAY_KINDS:=all}"                   # PostgreSQL has no memory limit, so huge-plan can exhaust the machine's
 : "${EXTRA_ARGUMENTS:=}"                    # override the benchmarks' own, such as "--ramp 60s"
 : "${RESULTS_DIRECTORY:=$(mktemp -d -t baltradb-results-XXXXXX)}"
 export BALTRADB SERVER SERVER_CPUS CLIENT_CPUS
 
 readonly NEIGHBORS="--idle 1000 --first-query-rate 200 --runaway-rows 2000 --warmup 2s --quiet 0s --ramp 2s --hold 3s"
-readonly KINDS="$NEIGHBORS --runaway-kinds all --viral 0 --modes reads --quiet 3s --ramp 0s --hold 2s"
+readonly KINDS="$NEIGHBORS --runaway-kinds $RUNAWAY_KINDS --viral 0 --modes reads --quiet 3s --ramp 0s --hold 2s"
 readonly VIRAL="--idle 20 --steady 2 --runaways 0 --quiet 0s --ramp 2s --hold 3s"
 readonly FAULT="$VIRAL --modes hot-upsert --hold 5s --timeout 4s"
 readonly FAULT_SECOND=3
