@@ -160,6 +160,8 @@ wait_until_idle() {
 
 # Arguments: benchmark, system, CPU microseconds at the start, operation count, throughput, p99, failure count.
 record_closed_loop() {
+  # A PostgreSQL backend that is reaped during the reading counts neither by itself nor in its parent.
+  sleep 0.2
   local cpu_microseconds=$(($(get_cpu_microseconds "$2") - $3))
   record_result "$1" "$2" "${5%.*}" "$6" $((cpu_microseconds / ($4 > 0 ? $4 : 1))) "$7"
 }
