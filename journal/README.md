@@ -59,6 +59,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 
 ## Cost per request
 
+- [The cluster's CPU time: roofline, and the growth since `540daa6`](cpu-profile.md)
 - [The query node's cost per statement](query-node-hot-path.md)
 - [Cache misses of a statement](cache-misses.md)
 - [An event loop on the query node](event-loop.md)

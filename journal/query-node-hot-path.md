@@ -125,7 +125,7 @@ Attempts without a gain beyond the noise:
 
 ## The app mix at `8745bd8` and `9407d36`
 
-The [published comparison](../docs/benchmarks.md#efficiency) has the app mix 27 to 33% above `540daa6`, in runs of 5 s. Alternating runs of 15 s at 64 clients, on reserved cores of a busy
+The published comparison had the app mix 27 to 33% above `540daa6`, in runs of 5 s; [a later profile](cpu-profile.md) found the causes. Alternating runs of 15 s at 64 clients, on reserved cores of a busy
 machine, gave 10 to 20%:
 
 | `DURATION=15 CLIENTS=64 scripts/compare.sh many-tenants` | CPU per operation, µs |

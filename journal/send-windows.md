@@ -33,6 +33,19 @@ nodes' CPU time fell by 2%, which is within the noise there. The tunnels' own ti
 
 Not built: smaller or separately scheduled large entries in the Raft loop.
 
+## Fast networks
+
+Below a round trip of 1 ms there is no timed window. With 64 clients a query node then made 0.7 writes to storage per read, because an idle processor runs the flusher at once. Timers
+had [gained nothing](transport.md#larger-batches) there. So from eight calls in flight, a ping follows each write of reads, and the next reads wait for its pong. That needs no timer, and a reply that waits
+for a lock delays nothing. The pong shares a packet with the replies.
+
+| With the window, relative to without; [60 turns in one cluster](cpu-profile.md#method) | Query node's CPU time | Cluster's | Throughput |
+| --- | --- | --- | --- |
+| Read by key | 0.96 | 0.97 | 1.09 |
+| App mix | 0.97 | 0.99 | 0.98 |
+
+In separate runs, the writes to storage per read fell to 0.3 with 64 clients, and from 0.3 to 0.1 with 256.
+
 ## An event loop for the storage node
 
 A prototype ran the storage node's accepted connections as coroutines of one polling loop. Five storage VMs and 40 query VMs served
