@@ -31,8 +31,9 @@ func (a *attempt) read(body *message.Read) (err error) {
 		err = a.executePlainReads(body)
 	}
 	if intent, isBlocked := errors.AsType[*mvcc.IntentError](err); isBlocked {
-		return a.waitForResolution(intent, body.WaitsForResolution)
-	} else if err != nil {
+		err = a.waitForResolution(intent, body)
+	}
+	if err != nil {
 		return err
 	}
 	return a.checkHeaderUnchanged()

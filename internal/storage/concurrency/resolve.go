@@ -99,6 +99,10 @@ func (a *attempt) resolveChunk(chunk *mvcc.Chunk, version kv.Version) (err error
 	// The commit has paid for this work when it prepared the chunk.
 	a.reader.Cost, a.writer.Cost = 0, 0
 	chunk.IsResolving = true
+	pending.checkLocked = func() error {
+		a.granted = current.resolutionWaiters.drainInto(a.granted) // They run after the proposal.
+		return nil
+	}
 	return a.propose(pending, version, nil)
 }
 
@@ -128,8 +132,8 @@ func (a *attempt) commitIntents(intents []message.Mutation, version kv.Version) 
 const resolutionTimeout = 25 * time.Millisecond
 
 // waitForResolution spares a read the three round trips of resolving an intent, if that resolution is proposed or
-// isExpected is set. It otherwise returns the intent.
-func (a *attempt) waitForResolution(intent *mvcc.IntentError, isExpected bool) error {
+// expected. It returns nil if it has answered the read, and otherwise the intent.
+func (a *attempt) waitForResolution(intent *mvcc.IntentError, body *message.Read) error {
 	isResolution := func(pending *proposal) bool { return !pending.isOnePhase && pending.findWrite(intent.Span) != nil }
 	return a.withLock(func() error {
 		switch timeout := a.arrivedAt + resolutionTimeout - a.now; {
@@ -137,10 +141,31 @@ func (a *attempt) waitForResolution(intent *mvcc.IntentError, isExpected bool) e
 			return intent
 		case len(a.view.GetIntents().ListChunks(intent.ID, intent.Span)) == 0:
 			return errRepeat
-		case isExpected || intent.Span.IsPoint() && slices.ContainsFunc(a.view.proposals, isResolution):
+		case body.WaitsForResolution && a.tryReadResolutionLocked(body):
+			return nil
+		case body.WaitsForResolution || intent.Span.IsPoint() && slices.ContainsFunc(a.view.proposals, isResolution):
 			return a.waitLocked(&a.view.resolutionWaiters, timeout)
 		default:
 			return intent
 		}
 	})
+}
+
+// tryReadResolutionLocked answers a plain read of one key from a resolution that is still being replicated. The intent and
+// its decision are durable, and no later write of the key is applied before the resolution.
+func (a *attempt) tryReadResolutionLocked(body *message.Read) (isAnswered bool) {
+	if a.hasLocker() || len(body.Reads) != 1 || body.Reads[0].End != nil || body.Reads[0].IndexJoin || body.Program != nil || body.SeenAt != 0 {
+		return false
+	}
+	key := body.Reads[0].Start
+	pending := a.view.findPendingLocked(key)
+	if pending == nil || pending.isOnePhase || pending.version > a.response.Version {
+		return false
+	}
+	var result kv.Result
+	if value := pending.findWrite(keys.Span{Start: key}).Value; len(value) > 0 {
+		result.Pairs = []kv.Pair{{Key: key, Value: value}}
+	}
+	a.response.Results = append(a.response.Results[:0], result)
+	return true
 }
