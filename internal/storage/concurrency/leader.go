@@ -25,10 +25,7 @@ type leader struct {
 	nonce     uint64
 	isStopped atomic.Bool
 	startedAt time.Duration
-	// handoverCount is the number of unfinished operations for which the lock tables are stored. While there is one, the
-	// tables must not change before locksFrozenUntil.
-	handoverCount    atomic.Int32
-	locksFrozenUntil atomic.Int64
+	freeze    *lockFreeze
 	// startVersion is the first appliedVersion.
 	startVersion kv.Version
 	// appliedVersion is at or above every acknowledged commit, and below every one-phase commit that is not applied.

@@ -1,7 +1,9 @@
 package concurrency
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -127,8 +129,35 @@ func (v *view) deleteStoredLocksLocked(now time.Duration) {
 	})
 }
 
+// lockFreeze belongs to a range. An operation can also end a leadership that starts after the operation was requested.
+type lockFreeze struct {
+	// handoverCount is the number of unfinished operations. While there is one, the lock tables do not change before deadline.
+	handoverCount atomic.Int32
+	deadline      atomic.Int64
+}
+
 func (l *leader) isHandingOver(now time.Duration) bool {
-	return l.handoverCount.Load() > 0 && now < time.Duration(l.locksFrozenUntil.Load())
+	return l.freeze.handoverCount.Load() > 0 && now < time.Duration(l.freeze.deadline.Load())
+}
+
+// freezeLocks returns the current leadership of the range, which may be nil.
+func (s *Server) freezeLocks(rangeID kv.RangeID) (rangeLeader *leader, unfreeze func()) {
+	s.leadersMutex.Lock()
+	defer s.leadersMutex.Unlock()
+	freeze := cmp.Or(s.freezes[rangeID], new(lockFreeze))
+	if index := slices.IndexFunc(s.leaders, func(candidate *leader) bool { return candidate.rangeID == rangeID }); index >= 0 {
+		rangeLeader, freeze = s.leaders[index], s.leaders[index].freeze
+	}
+	s.freezes[rangeID] = freeze
+	freeze.deadline.Store(int64(s.config.Clock.Now() + storedLocksLifetime))
+	freeze.handoverCount.Add(1)
+	return rangeLeader, func() {
+		s.leadersMutex.Lock()
+		defer s.leadersMutex.Unlock()
+		if freeze.handoverCount.Add(-1) == 0 {
+			delete(s.freezes, rangeID)
+		}
+	}
 }
 
 // areLocksFrozenLocked reports whether another leadership may continue with the stored lock table, or with an empty one.
@@ -150,18 +179,18 @@ func (s *Server) HandOver(rangeIDs []kv.RangeID, start func(done func(error)), d
 		start(done)
 		return
 	}
-	rangeLeader := s.findLeaderByID(rangeIDs[0])
-	if rangeLeader == nil {
-		s.HandOver(rangeIDs[1:], start, done)
-		return
-	}
-	unfreeze, _ := s.StoreLocks(rangeLeader.rangeID)
+	rangeLeader, unfreeze := s.freezeLocks(rangeIDs[0])
 	finish := func(err error) {
 		unfreeze()
 		done(err)
 	}
+	if rangeLeader == nil {
+		s.HandOver(rangeIDs[1:], start, finish)
+		return
+	}
 	for _, active := range s.listTenants() {
 		if rangeLeader.span.Contains(active.prefix) {
+			active.storeLocks(rangeLeader)
 			active.storeUsage(s.config.Clock.Now(), func(replica.Outcome) {})
 		}
 	}
@@ -180,18 +209,13 @@ func (s *Server) HandOver(rangeIDs []kv.RangeID, start func(done func(error)), d
 
 // StoreLocks implements replica.LockHolder.
 func (s *Server) StoreLocks(rangeID kv.RangeID) (unfreeze func(), isProposed bool) {
-	rangeLeader := s.findLeaderByID(rangeID)
-	if rangeLeader == nil {
-		return func() {}, false
-	}
-	rangeLeader.locksFrozenUntil.Store(int64(s.config.Clock.Now() + storedLocksLifetime))
-	rangeLeader.handoverCount.Add(1)
+	rangeLeader, unfreeze := s.freezeLocks(rangeID)
 	for _, active := range s.listTenants() {
-		if rangeLeader.span.Contains(active.prefix) {
+		if rangeLeader != nil && rangeLeader.span.Contains(active.prefix) {
 			isProposed = active.storeLocks(rangeLeader) || isProposed
 		}
 	}
-	return func() { rangeLeader.handoverCount.Add(-1) }, isProposed
+	return unfreeze, isProposed
 }
 
 // storeLocks proposes the lock table of a database whose home rangeLeader is, for its successor.

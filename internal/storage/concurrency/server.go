@@ -78,6 +78,8 @@ type Server struct {
 	leadersMutex sync.RWMutex
 	// leaders is ordered by start key.
 	leaders []*leader
+	// freezes has the ranges with an unfinished handover.
+	freezes map[kv.RangeID]*lockFreeze
 
 	tenantsMutex sync.RWMutex
 	// tenants holds the recently used databases by prefix.
@@ -104,6 +106,7 @@ func NewServer(config Config) (*Server, error) {
 		return nil, err
 	}
 	server := &Server{config: config, history: history, cache: mvcc.NewCache(cmp.Or(config.RowCacheSize, 256<<20)), tenants: map[string]*tenant{}}
+	server.freezes = map[kv.RangeID]*lockFreeze{}
 	server.scanCache = mvcc.NewScanCache(cmp.Or(config.ScanCacheSize, 256<<20))
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	config.Clock.AfterFunc(maintenanceInterval, server.maintain)
@@ -197,6 +200,7 @@ func (s *Server) StartLeadership(leadership replica.Leadership, state []byte) {
 	s.ObserveState(state)
 	started := newLeader(s, leadership, mvcc.DecodeWatermarks(state))
 	s.leadersMutex.Lock()
+	started.freeze = cmp.Or(s.freezes[started.rangeID], new(lockFreeze))
 	index, _ := slices.BinarySearchFunc(s.leaders, started.span.Start, compareLeaderStart)
 	s.leaders = slices.Insert(s.leaders, index, started)
 	s.leadersMutex.Unlock()

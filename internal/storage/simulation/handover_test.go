@@ -95,6 +95,23 @@ func TestLargeBlockCommitsAcrossHandovers(t *testing.T) {
 	})
 }
 
+// A split replaces the leadership after the table is stored for a transfer, and before that transfer starts.
+func TestOverlappingHandoversKeepLocks(t *testing.T) {
+	runLockScenario(t, false, func(c *transactionCluster, runtime *clientRuntime, database kv.Database) {
+		holder, home := beginTransaction(database, true), keys.GetDatabasePrefix(c.databases[0].dataPrefix)
+		require.NoError(t, lockKey(t, holder, firstRowKey))
+		runtime.Go(func() { _ = insertKeys(t.Context(), beginTransaction(database, false), firstRowKey) })
+		c.awaitOperation(runtime, home, c.withHandover(func(store *replica.Store, descriptor *kv.RangeDescriptor, done func(error)) {
+			c.withHandover(c.splitAt(keys.MakePrefixEnd(home)))(store, descriptor, func(err error) {
+				require.NoError(t, err)
+				c.AfterFunc(500*time.Millisecond, func() { c.transferToNextNode(store, descriptor, done) })
+			})
+		}))
+		require.NoError(t, runtime.Sleep(t.Context(), time.Second))
+		require.NoError(t, insertKeys(t.Context(), holder, firstRowKey))
+	})
+}
+
 // After a split of their database, blocks lock the rows of their deferred patches at the commit.
 func TestDeferredPatchesCommitAfterASplit(t *testing.T) {
 	runLockScenario(t, false, func(c *transactionCluster, runtime *clientRuntime, database kv.Database) {
