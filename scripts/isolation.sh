@@ -11,6 +11,7 @@
 #   SERVED                  Percentage of the viral operations that succeeded
 #   SPLIT                   Seconds from the start of the phase until the last viral database had its own range
 #   CORES                   CPU seconds per second of all servers
+#   RU/S                    Consumption of one runaway, or of a viral database with a limited budget, in the second half of its traffic
 #   RUNAWAY                 The runaways' SQLSTATEs
 #
 # The variables below are the settings; the environment overrides them.
@@ -42,11 +43,14 @@ declare -rA ARGUMENTS=(
   [inserts]="$VIRAL --modes uuid-inserts --viral-rate 40000"
   [reads]="$VIRAL --modes reads --viral-rate 100000"
   [overload]="$VIRAL --modes hot-check --ramp 0s --hold 2s --viral-rate 30000 --overload 2s --overload-rate 120000"
+  [over-budget]="$VIRAL --modes pages --statements unnamed --viral-budget 3000 --ramp 0s --hold 8s --viral-rate 200 --overload 8s --overload-rate 2000"
+  [charge]="--idle 0 --steady 0 --viral 0 --modes reads --runaway-rows 2000 --warmup 1s --quiet 3s --ramp 0s --hold 4s --large-runaway-budget
+    --runaway-kinds queries,cross-join,huge-sort,long-calls"
   [kill]=$FAULT [pause]=$FAULT [kill-query]=$FAULT [pause-query]=$FAULT
   [kinds]=$KINDS
   [kinds-large-budget]="$KINDS --large-runaway-budget"
 )
-readonly ALL_BENCHMARKS="noisy step large-budget 50-runaways five-viral hot inserts reads overload kill pause kill-query pause-query kinds kinds-large-budget"
+readonly ALL_BENCHMARKS="noisy step large-budget 50-runaways five-viral hot inserts reads overload over-budget charge kill pause kill-query pause-query kinds kinds-large-budget"
 
 # Prints the pool size of a viral database, which must exceed its rate times its latency. PostgreSQL is fastest with few.
 get_connection_count() {
@@ -55,7 +59,7 @@ get_connection_count() {
     postgresql/*/five-viral) echo 64 ;;
     postgresql/*) echo 128 ;;
     */loopback/*) echo 256 ;;
-    */five-viral) echo 400 ;;
+    */five-viral | */over-budget) echo 400 ;;
     */inserts | */reads | */overload) echo 1600 ;;
     *) echo 1000 ;;
   esac
@@ -79,12 +83,14 @@ run_benchmark() {
 print_report() {
   jq --raw-output --arg benchmark "$1" '
     def format_number: if . == null then "-" elif . < 10 then (. * 10 | round) / 10 else round end;
-    (.events // []) as $events | .phases[] | select(.name != "warmup") | . as $phase | (.rows | INDEX(.name)) as $rows |
+    (.events // []) as $events | ([.notes[]? | capture("[(](?<name>.*)[)] used .* and (?<rate>[0-9]+) RU/s in")] | INDEX(.name)) as $rates |
+    .phases[] | select(.name != "warmup") | . as $phase | (.rows // [] | INDEX(.name)) as $rows |
     [$benchmark, (.name | rtrimstr("/reads")), ($rows["first query", "steady"].p99_ms | format_number),
       ([$rows["first query", "steady"].error_count] | add),
       ($rows.viral | (.p50_ms, .p99_ms, .p999_ms, .max_ms | format_number), if . then (10000 - 10000 * .error_count / .count | floor) / 100 else "-" end),
       ([$events[] | select(.kind == "split" and .second < $phase.end_second) | .second - $phase.start_second | select(. > 0)] | max | format_number),
       ((.cpu_seconds // 0) / (.end_second - .start_second) | format_number),
+      (($rates[.name | rtrimstr("/reads")] // (select($rows.runaway) | $rates.queries)).rate // "-"),
       ([$rows.runaway.errors // {} | keys[] | select(test("^[0-9]"))] | join(","))] | join(" ")' "$2"
 }
 
@@ -93,7 +99,7 @@ for benchmark in "$@"; do
   [[ -v ARGUMENTS[$benchmark] ]] || { echo "isolation.sh: unknown benchmark '$benchmark'; expected some of: $ALL_BENCHMARKS" >&2; exit 1; }
 done
 echo "full output in $RESULTS_DIRECTORY" >&2
-echo "BENCHMARK PHASE FIRST STEADY FAILED P50 P99 P99.9 MAX SERVED SPLIT CORES RUNAWAY" >&2
+echo "BENCHMARK PHASE FIRST STEADY FAILED P50 P99 P99.9 MAX SERVED SPLIT CORES RU/S RUNAWAY" >&2
 for benchmark in ${*:-$ALL_BENCHMARKS}; do
   output_directory=$RESULTS_DIRECTORY/$benchmark
   mkdir -p "$output_directory"

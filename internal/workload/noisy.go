@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ type NoisyOptions struct {
 	Steady     int     `default:"10" json:"steady" help:"Number of steady databases, on the default budget."`
 	SteadyRate float64 `default:"50" json:"steady_rate" help:"App-mix operations per second of each steady database."`
 
-	Modes            []string      `group:"Viral tenants" default:"reads,writes,hot-row" enum:"reads,writes,hot-row,serial-inserts,uuid-inserts,hot-upsert,hot-check,hot-trigger,hot-mixed,insert-counter,insert-blind-counter" json:"modes" help:"One phase for each, with its own viral databases: ${enum}."`
+	Modes            []string      `group:"Viral tenants" default:"reads,writes,hot-row" enum:"reads,pages,writes,hot-row,serial-inserts,uuid-inserts,hot-upsert,hot-check,hot-trigger,hot-mixed,insert-counter,insert-blind-counter" json:"modes" help:"One phase for each, with its own viral databases: ${enum}."`
 	Viral            int           `group:"Viral tenants" default:"1" json:"viral" help:"Number of viral databases in each phase."`
 	ViralRate        float64       `group:"Viral tenants" default:"20000" json:"viral_rate" help:"Peak queries per second of each."`
 	Ramp             time.Duration `group:"Viral tenants" default:"60s" json:"ramp_ns" help:"Time from zero to the peak rate; 0s is a step."`
@@ -38,6 +39,7 @@ type NoisyOptions struct {
 	Overload         time.Duration `group:"Viral tenants" json:"overload_ns" help:"After --hold, offer --overload-rate for this long, and then the peak rate for --hold again."`
 	OverloadRate     float64       `group:"Viral tenants" default:"160000" json:"overload_rate" help:"Queries per second of each during --overload."`
 	ViralDatabase    string        `group:"Viral tenants" placeholder:"NAME" json:"viral_database,omitempty" help:"Use this viral database of an earlier run with --keep, in every phase. Several runs can read it at once."`
+	ViralBudget      int64         `group:"Viral tenants" json:"viral_budget" placeholder:"RU" help:"RU per second of each, and its burst. The report then gives its consumption. Default: enough for its highest rate."`
 	ViralUsers       int           `group:"Viral tenants" default:"200" json:"viral_users" help:"Users in each; each user has 10 posts."`
 	ViralConnections int           `group:"Viral tenants" default:"256" json:"viral_connections" help:"Pool size of each. It must exceed the rate times the latency, or the pool limits the rate."`
 
@@ -96,6 +98,7 @@ func (o NoisyOptions) validate() error {
 		checkRange("--hold", o.Hold, max(0, time.Second-o.Ramp), maxPhaseDuration),
 		checkRange("--overload", o.Overload, 0, maxPhaseDuration),
 		checkRange("--overload-rate", o.getHighestRate(), o.ViralRate, maxRate),
+		checkRange("--viral-budget", o.ViralBudget, 0, maxRate*viralRUPerOperation),
 		checkRange("--viral-users", o.ViralUsers, app.MinUserCount, maxUserCount),
 		checkRange("--viral-connections", o.ViralConnections, 1, maxConnectionCount),
 		checkRange("--runaways", o.Runaways, 0, maxConnectionCount),
@@ -179,7 +182,11 @@ func (n *noisy) addViralTenants(boundaries []time.Duration) (tenants []*activeTe
 		arrivals.overloadStartTime = arrivals.startTime + n.options.Ramp + n.options.Hold
 		arrivals.overloadEndTime, arrivals.reservedShare = arrivals.overloadStartTime+n.options.Overload, 1-n.options.ViralRate/arrivals.peakRate
 		tenant := n.newActiveTenant(name, index, n.options.ViralConnections)
-		n.addTenantQueue(arrivals, 1, tenant, app.ViralMixes[n.options.Modes[phaseIndex%len(n.options.Modes)]], nil)
+		mode := n.options.Modes[phaseIndex%len(n.options.Modes)]
+		n.addTenantQueue(arrivals, 1, tenant, app.ViralMixes[mode], nil)
+		if n.options.ViralBudget > 0 {
+			n.addConsumptionWatch(name, fmt.Sprintf("viral %s (%s)", name, mode), arrivals.startTime, arrivals.overloadStartTime)
+		}
 		tenants = append(tenants, tenant)
 		if n.cluster != nil {
 			n.tasks = append(n.tasks, func(ctx context.Context) { n.watchPlacement(ctx, name, arrivals.startTime, arrivals.endTime) })

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -39,9 +40,7 @@ func (n *noisy) addRunaways(boundaries []time.Duration) {
 			random := n.newRandom()
 			n.tasks = append(n.tasks, func(ctx context.Context) { n.loopRunaway(ctx, tenant, series, random) })
 		}
-		if n.cluster != nil {
-			n.tasks = append(n.tasks, func(ctx context.Context) { n.watchConsumption(ctx, tenant) })
-		}
+		n.addConsumptionWatch(name, fmt.Sprintf("runaway %s (%s)", name, tenant.kind.Name), tenant.startTime, tenant.endTime)
 	}
 }
 

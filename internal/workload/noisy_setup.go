@@ -52,6 +52,9 @@ func (n *noisy) createDatabases(ctx context.Context) error {
 		switch dataset := app.NewDataset(definition.name); {
 		case index < viralCount:
 			definition.budget, definition.scripts, definition.scriptInterval = viralBudget, append(dataset.MakeScripts(n.options.ViralUsers), app.ViralSchema), loadInterval
+			if rate := n.options.ViralBudget; rate > 0 {
+				definition.budget = &adminapi.BudgetUpdate{RUPerSecond: &rate, BurstRU: &rate}
+			}
 		case index >= idleEnd:
 			definition.scripts, definition.scriptInterval = n.runaway.Scripts, loadInterval
 			definition.budget = &adminapi.BudgetUpdate{}

@@ -55,10 +55,15 @@ func (n *noisy) watchPlacement(ctx context.Context, name string, startTime, endT
 	}
 }
 
-// watchConsumption compares a runaway's usage with its budget. The sustained rate is that of the second half of its
+func (n *noisy) addConsumptionWatch(name, description string, startTime, endTime time.Duration) {
+	if n.cluster != nil {
+		n.tasks = append(n.tasks, func(ctx context.Context) { n.watchConsumption(ctx, name, description, startTime, endTime) })
+	}
+}
+
+// watchConsumption compares a database's usage with its budget. The sustained rate is that of the second half of its
 // time, by when the burst is spent.
-func (n *noisy) watchConsumption(ctx context.Context, tenant runawayTenant) {
-	name, startTime, endTime := tenant.name, tenant.startTime, tenant.endTime
+func (n *noisy) watchConsumption(ctx context.Context, name, description string, startTime, endTime time.Duration) {
 	var databases []adminapi.Database
 	var seconds []float64
 	for _, dueTime := range []time.Duration{startTime, (startTime + endTime) / 2, endTime} {
@@ -67,13 +72,13 @@ func (n *noisy) watchConsumption(ctx context.Context, tenant runawayTenant) {
 		database, err := n.cluster.Admin.GetDatabase(requestContext, name)
 		cancel()
 		if err != nil {
-			n.recorder.AddNote("the usage of runaway %s is unknown: %v", name, err)
+			n.recorder.AddNote("the usage of %s is unknown: %v", description, err)
 			return
 		}
 		databases, seconds = append(databases, database), append(seconds, n.getElapsed().Seconds())
 	}
 	budget, usage := databases[2].Budget, databases[2].Usage
-	n.recorder.AddNote("runaway %s (%s) used %d RU in %.0f s, and %.0f RU/s in the second half; its budget is %d RU/s with a burst of %d RU",
-		name, tenant.kind.Name, usage.RequestUnits-databases[0].Usage.RequestUnits, seconds[2]-seconds[0],
+	n.recorder.AddNote("%s used %d RU in %.0f s, and %.0f RU/s in the second half; its budget is %d RU/s with a burst of %d RU",
+		description, usage.RequestUnits-databases[0].Usage.RequestUnits, seconds[2]-seconds[0],
 		float64(usage.RequestUnits-databases[1].Usage.RequestUnits)/(seconds[2]-seconds[1]), budget.RUPerSecond, budget.BurstRU)
 }

@@ -96,8 +96,8 @@ func TestNoisyWorkload(t *testing.T) {
 	})
 }
 
-func TestViralWriteModes(t *testing.T) {
-	const modes = "serial-inserts,uuid-inserts,hot-upsert,hot-check,hot-trigger,hot-mixed,insert-counter"
+func TestViralModes(t *testing.T) {
+	const modes = "pages,serial-inserts,uuid-inserts,hot-upsert,hot-check,hot-trigger,hot-mixed,insert-counter"
 	result := runWorkload(t, harness.StartCluster(t, harness.Options{}),
 		"noisy --idle 5 --steady 0 --runaways 0 --quiet 0s --ramp 0s --hold 1s --viral-rate 100 --viral-users 2 --viral-connections 8 --modes "+modes, io.Discard)
 	require.Len(t, result.Phases, len(strings.Split(modes, ",")))

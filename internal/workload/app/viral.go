@@ -69,6 +69,7 @@ const (
 // ViralMixes are the kinds of traffic that a viral tenant can have, by name.
 var ViralMixes = map[string]Mix{
 	"reads":          ReadMix,
+	"pages":          {{"page", 1, (*Tenant).loadPage}},
 	"writes":         WriteMix,
 	"hot-row":        HotRowMix,
 	"serial-inserts": {makeEventInsert(serialEvents)},
@@ -150,4 +151,14 @@ func (t *Tenant) listViralCounterGroups() (groups []counterGroup) {
 		groups = append(groups, counterGroup{statement + viralTableNames[table], 1, strconv.Itoa, func(int) *counter { return &t.viralCounters[table] }})
 	}
 	return groups
+}
+
+// loadPage runs the three queries of one page, and stops at the first that fails.
+func (t *Tenant) loadPage(connection *client.Connection, random *rand.Rand) error {
+	for _, runQuery := range []func(*client.Connection, *rand.Rand) error{t.getUser, t.listPosts, t.getPostWithAuthor} {
+		if err := runQuery(connection, random); err != nil {
+			return err
+		}
+	}
+	return nil
 }
