@@ -56,6 +56,8 @@ type Binder struct {
 	openViews          []*catalog.Table // The views being expanded.
 	// location is the one-based byte offset of the innermost node being bound, or 0.
 	location int32
+	// foldingContext is nil before the first literal.
+	foldingContext *builtins.Context
 }
 
 type bindFailure struct{ err error }

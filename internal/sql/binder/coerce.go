@@ -76,7 +76,7 @@ func (b *Binder) parseLiteral(literal *plan.Expr, target *types.Type) *plan.Expr
 	value := literal.Value
 	if cast.Eval != nil && !needsCatalog(target) {
 		var err error
-		if value, err = cast.Eval(newFoldingContext(), value); err != nil {
+		if value, err = cast.Eval(b.getFoldingContext(), value); err != nil {
 			b.setErrorPosition(literal)
 			b.Fail(err)
 		}

@@ -15,9 +15,12 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// newFoldingContext returns the context in which literals are read at compile time.
-func newFoldingContext() *builtins.Context {
-	return &builtins.Context{Meter: admission.NewUnlimitedMeter()}
+// getFoldingContext returns the context in which literals are read at compile time.
+func (b *Binder) getFoldingContext() *builtins.Context {
+	if b.foldingContext == nil {
+		b.foldingContext = &builtins.Context{Meter: admission.NewUnlimitedMeter()}
+	}
+	return b.foldingContext
 }
 
 // bindExpr binds a scalar expression. Its type is unknown if it is an untyped literal or parameter.

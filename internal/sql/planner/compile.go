@@ -5,6 +5,7 @@
 package planner
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -35,6 +36,8 @@ func Compile(options plan.Options, node *pg.Node) (statement *plan.Statement, er
 		p.finishCommonTable(writer)
 	}
 	bound.Binding, bound.Writers, bound.ExprCount = b.Binding, b.Writers, b.ExprCount
+	// The binder's spare capacity would be a large part of a small cached plan.
+	bound.Registers = slices.Clone(bound.Registers)
 	if p.choice.Sensitivity != plan.NoAlternative && len(p.choice.Probes) > 0 || p.hasMeasurements() {
 		bound.Choice = p.choice
 	}
