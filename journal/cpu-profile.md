@@ -12,8 +12,6 @@ Figures are per SQL statement; an operation of the app mix has about 1.12.
 - **Two binaries** run as two clusters on the same cores, and `SIGSTOP` lets their clients take turns. `perf record -g` samples both, with the kernel.
 - **One change** is a switch in shared memory, which a single cluster flips every 50 to 80 ms, in random order. That removes the differences between clusters, such as the time of a flush.
 
-Go's own profiler had missed the io_uring workers, which are a seventh of storage's time.
-
 ## Where the growth was
 
 µs per app-mix statement, from 7 s of each binary. The later one is about `4666ac2`, so it has the first four changes [below](#changes).
@@ -60,6 +58,8 @@ Round trips did not grow: a statement makes 1.01 requests, against 1.00.
 | The log grows through io_uring too | Update 1%, which is within the noise. `fdatasync` and `pwrite` leave the profile. |
 | Table files are written 128 KiB at a time | Not measurable by switching. Storage's write calls per update fell from 0.40 to 0.23. |
 | The watchdog probes for saturation only with a session per processor | Not timed. The probe was 1% of the query node with one client. |
+| A statement's literals share one context, each of which had its own meter and scheduler | Planning 3,000 literals takes 3.8, 3.7 and 4.1 ms in place of 6.9, 5.3 and 5.6. |
+| A cached plan drops the binder's spare registers | Not timed. With 2,000 databases, the binders' allocations were 8% of the live heap. |
 | [Huge pages](huge-pages.md), on a quiet machine | App mix 9 to 14%. In their first 10 s a read costs 5% more and an update 7%, while the pages are collapsed. |
 
 ## Attempts that were not kept
@@ -119,3 +119,19 @@ On that busy host, the write to the client took 12 to 17 µs, a read call about 
 | **All samples** | **78** | **202** | **238** |
 
 The first two floors agree with the inherited 21 and 50 µs. The app mix's is above the 25 µs that its share of reads suggests, because its statements read and write several keys. A quiet host is about a quarter faster.
+
+## Few clients, and thousands of databases
+
+µs per statement on a quiet machine, in three alternating turns of 1 to 5 s. `1c0d50f` precedes the huge pages.
+
+| Load | Clients | `540daa6` | `1c0d50f` |
+| --- | --- | --- | --- |
+| Read by key | 1 | 366, 342, 342 | 427, 372, 386 |
+| | 8 | 132, 124, 135 | 143, 136, 157 |
+| Update by key | 1 | 974; 1,010; 1,039 | 1,004; 970; 968 |
+| | 8 | 329, 347, 315 | 377, 387, 345 |
+| App mix on 2,000 databases, with 4,000 connections | 64 | 168, 195, 151 | 196, 185, 181 |
+
+With one client, a read makes 7 context switches and an update 22. Socket writes, `epoll_wait` and futexes are two thirds of the query node's time for such a read.
+
+With 2,000 databases and cold caches, planning was 10% of the query node's profile and garbage collection 9%. The backup was 7% of storage's, against 2% with 200 databases, because each changed database costs a seek per upload.
