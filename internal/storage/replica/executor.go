@@ -1,28 +1,11 @@
 package replica
 
-// goroutinePool reuses goroutines, whose stacks have already grown. It has as many as tasks have ever run at once.
-type goroutinePool struct {
-	tasks  chan func()
-	closed <-chan struct{}
-}
+import "github.com/baltra/baltradb/internal/workerpool"
 
-func (p goroutinePool) execute(_ TaskKind, task func()) {
-	select {
-	case p.tasks <- task:
-	default:
-		go p.runTasks(task)
-	}
-}
-
-func (p goroutinePool) runTasks(task func()) {
-	for {
-		task()
-		select {
-		case task = <-p.tasks:
-		case <-p.closed:
-			return
-		}
-	}
+// newPoolExecutor returns the default of Config.Execute.
+func newPoolExecutor(closed <-chan struct{}) func(TaskKind, func()) {
+	pool := workerpool.New(closed)
+	return func(_ TaskKind, task func()) { pool.StartTask(task) }
 }
 
 func (s *Store) executeShortTask(task func()) {

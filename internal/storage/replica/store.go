@@ -97,7 +97,7 @@ func Open(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Clock = cmp.Or(config.Clock, clock.System)
 	if config.Execute == nil {
-		config.Execute = goroutinePool{tasks: make(chan func()), closed: store.lifetime.Done()}.execute
+		config.Execute = newPoolExecutor(store.lifetime.Done())
 	}
 	store.config, store.openTime = config, config.Clock.Now()
 	store.random = rand.New(rand.NewPCG(cmp.Or(config.Seed, rand.Uint64()), uint64(config.NodeID)))
