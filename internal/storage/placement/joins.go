@@ -16,7 +16,7 @@ const (
 	// The usual gap between joins is the one of usualGapRank, from the longest, among the last joinGapCount. Fewer separate joins
 	// than that rank are no series.
 	joinGapCount, usualGapRank = 10, 3
-	// A series has ended after seriesEndGapCount usual gaps without a join, and at the latest after maxJoinGap intervals.
+	// A series has ended after seriesEndGapCount usual gaps without a join, but within layoutDelay to maxJoinGap intervals.
 	seriesEndGapCount, maxJoinGap = 3, 1200
 )
 
@@ -42,7 +42,8 @@ func (h *joinHistory) recordNodeCount(config Config, nodeCount int, now time.Dur
 func (h *joinHistory) expectsJoin(config Config, now time.Duration) bool {
 	sortedGaps := h.gaps
 	slices.Sort(sortedGaps[:])
-	return now-h.lastJoinTime < min(seriesEndGapCount*sortedGaps[joinGapCount-usualGapRank], maxJoinGap*config.Interval)
+	usualGap := sortedGaps[joinGapCount-usualGapRank]
+	return usualGap > 0 && now-h.lastJoinTime < min(max(seriesEndGapCount*usualGap, layoutDelay*config.Interval), maxJoinGap*config.Interval)
 }
 
 // defersLayout reports whether the new nodes among members, which is sorted by ID, wait for further ones. They do not if a node

@@ -154,6 +154,15 @@ func TestNewNodeWaitsOnlyDuringSeriesOfJoins(t *testing.T) {
 	require.True(t, isAssignedAfter(waitingID, seriesEndGapCount*joinGap))
 }
 
+func TestShortPauseDoesNotEndFastSeriesOfJoins(t *testing.T) {
+	var joins joinHistory
+	for index := range joinGapCount {
+		joins.recordNodeCount(DefaultConfig, index+1, time.Duration(index)*DefaultConfig.Interval)
+	}
+	require.True(t, joins.expectsJoin(DefaultConfig, joins.lastJoinTime+(layoutDelay-1)*DefaultConfig.Interval))
+	require.False(t, joins.expectsJoin(DefaultConfig, joins.lastJoinTime+layoutDelay*DefaultConfig.Interval))
+}
+
 // TestRandomPlacementConvergesToGroups starts from what storage format 1 holds: random replicas, and no layout.
 func TestRandomPlacementConvergesToGroups(t *testing.T) {
 	const nodeCount, domainCount, rangeCount = 40, 5, 256
