@@ -7,6 +7,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 
 - [Commit protocol: presumed abort, write buffer on the query node](commit-protocol.md)
 - [Locks for transaction blocks](locking.md)
+- [Carrying the lock table through a leader change](lock-handover.md)
 - [The transaction runner](transaction-runner.md)
 - [Contention between transaction blocks](explicit-transactions.md)
 - [Server-side retry](server-side-retry.md)

@@ -219,7 +219,8 @@ of four runs, two statements waited for 12 s and got `57P03`. A lock owner witho
 | A decision that was admitted before the freeze could be proposed after the table was stored. The next leader imported its locks, and each further import renewed their lease. | The decision checks the freeze when it is proposed. |
 | The coordinator counted the time since its first lost lock table as an outage. | That reply restarts the count. |
 
-The fault was too rare to confirm either change by a run, and neither has a test.
+The fault was too rare to confirm either change by a run. The script `handover_decision` and `TestLongLockWaitOutlastsLostLockTables` fail without them.
+The handover was [redesigned later](lock-handover.md).
 
 ## A refusal that was taken for an outcome
 
@@ -238,3 +239,67 @@ the range has been reclaimed since, and replies with a current one. `findOutcome
 locks. The repeated commit then found them lost, and started over with the old version, until other DDL committed in a gap.
 
 The refusal now keeps the locks. The script `commit_too_old` fails without the change, and the test passed 48 of 48 runs with it.
+
+## Blocks against DDL, pair by pair
+
+The random DDL test had missed two causes, because its statements were too alike. A matrix of 26 open blocks that cannot be replayed and 31 migrations
+gave 72 `40001` at `COMMIT` in 806 pairs at `ca9083a`, and none at `be3b9de`.
+
+| Cause | Fix |
+| --- | --- |
+| Adding or dropping a foreign key changes the referenced table, but waited only for that table's writers. | It waits for its readers too. |
+| `DROP TABLE a; CREATE TABLE a` counted as hiding a name, although neither statement did, so nothing had waited. It also failed an unrelated `COPY`. | A name is hidden only if its other holder still has it. |
+
+An autocommit `COPY` that violates a unique key can still get `40001` in place of `23505`. From the code, that takes a concurrent update of the existing row.
+
+## Three more faults
+
+| Fault | Options | Choice |
+| --- | --- | --- |
+| Four bulk statements with cascades took turns as the deadlock's victim until their timeouts. | The oldest always wins; a repeated victim locks the whole database; repeated victims share one mutex | The mutex, from the third restart. Age would override the choice of a victim whose replay is invisible, and the database lock would queue everyone behind one idle writer. |
+| A rolled-back `LOCK TABLE` or DDL left a read lock on the whole table, because reads under it take no locks of their own. | | The release lists the block's reads, and only those stay locked. |
+| `SKIP LOCKED` skipped a row just after another session's `ROLLBACK` had returned, in 14 of 300 runs. | | A block with row, write or table locks waits up to 250 ms for their release. |
+
+## What each mechanism earns
+
+One binary at about `4495944` switched each off in turn: `workload contention --clients 32`, one query node, six cores, three alternating runs of 3 s (6 s in the first row).
+The cells are medians in commits per second. Runs of one variant differ by up to a third, and a few by more.
+
+| Without | Setting | With; without | Outcome |
+| --- | --- | --- | --- |
+| Readers that pass a write lock | No delay | `payload` 68; 27. `strapi` failed 0; 17 of about 1,000. | Kept |
+| Deferred patches | 1 ms | `tpcb` 1,851; 1,242. `insert-counter` 2,065; 1,218. | Kept |
+| Deferred locks of inserts | 1 ms | `tpcb` 1,851; 1,576 | Kept |
+| Tentative write locks | 1 ms | `tpcb` 1,851; 1,676 | Kept |
+| The early exemption of blocks without visible reads | 1 ms | `tpcb` 1,851; 1,715 | Kept |
+| Waiting for a resolution | Many ranges, 3 ms | `tpcb` 123; 93. `read-modify-write` 59; 39. | Kept |
+| The read beside its lock request | Many ranges, 3 ms | `tpcb` 123; 128. `checkout` 18; 15. `disjoint-rows` 228; 251. | Removed in `f4d40d9` |
+
+The longer lease of large commits went too, since their requests travel in fragments between the heartbeats.
+
+One mechanism was added. A locking read of a split database now takes its value from a resolution that is still being replicated, so a contended row passes on
+after two replications. `tpcb` rose from 82, 121 and 111 to 152, 153 and 133 at 3 ms, and from 222, 468 and 333 to 459, 571 and 493 without delay. One range
+stays several times faster, because there the increments take no row lock. That would need patches in intents, and is not built.
+
+sysbench's `oltp_read_write` ran 52 blocks per second with one client and 49 with 32: the dumps show every other block waiting for admission. Its profile has no hot spot
+beyond system calls, at 32% of the query node. In TPC-B the lock table has about 4% of the cluster's CPU time, and system calls 30% of the query node's. I changed nothing for either.
+
+`strapi` had no failure and no deadlock's victim in 3,332 blocks of 48 runs, so the cause of its one earlier failure remains unknown.
+
+## The size of the code
+
+The locks were meant to leave less code than the mechanisms that they replaced. **They left almost three times as much.** These are the lines outside tests of the Go files directly in
+`kvclient`, `kv/message`, `storage/concurrency`, `storage/locktable`, `sql`, and the packages that were split off from `sql`: `transaction`, `hotrow`, `command`, `portal`, `compiler`,
+`schema` and `output`. Each file counts under its main job.
+
+| Job | `540daa6` | `ca9083a` | `f4d40d9` |
+| --- | --- | --- | --- |
+| Conflicts: locks, lanes, escalations, leases, read sets, validation, retry and replay | 1,871 | 5,139 | 5,363 |
+| Backup, restore and snapshots | 0 | 1,668 | 1,755 |
+| Budgets and overload | 317 | 1,362 | 1,400 |
+| Hot rows | 410 | 1,435 | 1,447 |
+| The rest: sessions, commands, reads, commit protocols and their encoding | 10,674 | 14,174 | 14,429 |
+
+Lanes, soft locks, the separate shared locks, deadlock reports between nodes and the coordinator's escalation and upgrade are gone. `sql.Session` has 47 methods in 5 files, down from 195 in 29. Three
+bounds on size remain, for the lock table, the coordinator's list of locks and its read set. The lock table alone is as large as all conflict handling was, which was
+short because it returned `40001` wherever this code waits. Each rule that I switched off, apart from the one above, cost failures or throughput.
