@@ -108,10 +108,11 @@ func TestOnlyLoopsPayForTheirWaits(t *testing.T) {
 	}
 	require.Zero(t, measureCommits(freeWaitCount))
 	require.Equal(t, waitCost+replicationCost, measureCommits(1))
-	measureCommits(maxOrdinaryWaitCount)
 	require.Equal(t, loopWaitCost+replicationCost, measureCommits(1))
 	require.NoError(t, meter.StepStatement())
 	require.Zero(t, measureCommits(freeWaitCount))
+	meter.waits.total = maxOrdinaryWaitCount
+	require.Equal(t, loopWaitCost+replicationCost, measureCommits(1))
 }
 
 func TestLongStatementPaysForTheCollectionOfItsTenantsMemory(t *testing.T) {

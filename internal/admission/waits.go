@@ -8,10 +8,11 @@ import "time"
 const (
 	// waitCost is the transport's work for each wait after the first freeWaitCount.
 	waitCost, freeWaitCount = Cost(40 * time.Microsecond), 16
-	// loopWaitCost replaces it after maxOrdinaryWaitCount, and adds the wake-ups of a query node, a leader and a follower.
+	// loopWaitCost adds the wake-ups of a query node, a leader and a follower. It applies after maxOrdinaryWaitCount waits, or once
+	// the statement pays replicationCost.
 	loopWaitCost, maxOrdinaryWaitCount = Cost(200 * time.Microsecond), 256
 	// replicationCost is the log writes and messages of each command after the first freeWaitCount.
-	replicationCost = Cost(700 * time.Microsecond)
+	replicationCost = Cost(850 * time.Microsecond)
 )
 
 // waitCounts counts the waits of one statement.
@@ -20,7 +21,7 @@ type waitCounts struct{ total, outputs, replications int }
 // ChargeWait accounts for a wait. Resume calls it, so others do only for further requests within one Pause.
 func (m *Meter) ChargeWait() {
 	switch m.waits.total++; {
-	case m.waits.total > maxOrdinaryWaitCount:
+	case m.waits.total > maxOrdinaryWaitCount, m.waits.replications > freeWaitCount:
 		m.Charge(loopWaitCost)
 	case m.waits.total > freeWaitCount:
 		m.Charge(waitCost)

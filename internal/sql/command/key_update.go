@@ -64,6 +64,7 @@ func (e *Executor) deliverDelegatedResult(p *portal.Portal, options portal.Optio
 	} else if err != nil {
 		return err
 	}
+	e.environment.Meter.ChargeReplication()
 	e.Runner.FinishDelegated()
 	return e.completeResult(p, true)
 }
