@@ -22,6 +22,9 @@ const (
 	toleratedOvercharge                = 2 * time.Millisecond
 	// The first maxColdCost of steps are tolerated a second time, because code that runs once, such as the planner, is all cold.
 	maxColdCost = Cost(500 * time.Microsecond)
+	// Page faults and interrupts make single runs take many times their steps. A tenant has maxWaivedCost of that waived, and
+	// regains it with each measured run of a short statement, and with each use of cold code.
+	maxWaivedCost, waiverPerRun, waiverPerColdUse = Cost(5 * time.Millisecond), Cost(50 * time.Microsecond), Cost(500 * time.Microsecond)
 
 	// A statement that has cost minCollectedCost pays 1% more for each collectedSizePerPercent that its tenant holds.
 	minCollectedCost, collectedSizePerPercent, maxCollectionPercent = Cost(5 * time.Millisecond), 2 << 20, 50
@@ -45,7 +48,7 @@ type cpuAccount struct {
 	// isRunMeasured is set if the run has read the CPU clock at its start.
 	isRunMeasured bool
 
-	modelledCost, chargedCost Cost
+	modelledCost, chargedCost, waivedCost Cost
 	// usedTime is CPU time, of which scheduledTime has been added to Meter.sliceTime.
 	usedTime, scheduledTime time.Duration
 	// startCost is the meter's total cost before the statement. otherCost is what the statement has cost beside chargedCost,
@@ -53,11 +56,14 @@ type cpuAccount struct {
 	startCost, otherCost Cost
 }
 
+func (a *cpuAccount) getMinCost() Cost {
+	return (Cost(a.usedTime-toleratedTime)-min(a.modelledCost, maxColdCost))*minChargePercent/100 - a.waivedCost
+}
+
 // takeCharge returns what the statement owes beyond its earlier charges.
 func (a *cpuAccount) takeCharge() Cost {
-	minCost := (Cost(a.usedTime-toleratedTime) - min(a.modelledCost, maxColdCost)) * minChargePercent / 100
 	maxCost := Cost(a.usedTime)*maxChargePercent/100 + Cost(toleratedOvercharge)
-	charge := max(0, min(max(a.modelledCost, minCost), maxCost)-a.chargedCost)
+	charge := max(0, min(max(a.modelledCost, a.getMinCost()), maxCost)-a.chargedCost)
 	a.chargedCost += charge
 	return charge
 }
@@ -94,6 +100,7 @@ func (m *Meter) beginRun() {
 	m.cpu.hasThreadTime = false
 	m.cpu.isRunMeasured = m.isMeasured() || m.share.measuredRunCount.Load() > 0 && m.share.measuredRunCount.Add(-1) >= 0
 	if m.cpu.isRunMeasured {
+		m.restoreWaiver(waiverPerRun)
 		m.measureRun()
 	}
 	m.cpu.settledAt = m.scheduler.clock.Now()
@@ -139,11 +146,25 @@ func (m *Meter) settleTime(now time.Duration) {
 // takeCharge adds the garbage collector's time, which other threads spend, and which grows with the live heap. Go measures it only
 // for the whole process, so a measured share would depend on other tenants.
 func (m *Meter) takeCharge() Cost {
+	if excessCost := m.cpu.getMinCost() - max(m.cpu.modelledCost, m.cpu.chargedCost); excessCost > 0 {
+		waivedCost := max(0, min(excessCost, maxWaivedCost-Cost(m.share.waivedCost.Load())))
+		m.share.waivedCost.Add(int64(waivedCost))
+		m.cpu.waivedCost += waivedCost
+	}
 	charge := m.cpu.takeCharge()
 	if m.cpu.chargedCost < minCollectedCost {
 		return charge
 	}
 	return charge + charge*Cost(min(m.memory.GetUsed()/collectedSizePerPercent, maxCollectionPercent))/100
+}
+
+// ExpectColdCode precedes planning or DDL, whose CPU time depends much on the processor's caches.
+func (m *Meter) ExpectColdCode() { m.restoreWaiver(waiverPerColdUse) }
+
+func (m *Meter) restoreWaiver(cost Cost) {
+	if waivedCost := m.share.waivedCost.Load(); waivedCost > 0 && Cost(m.cpu.usedTime) < minMeasuredCost {
+		m.share.waivedCost.Add(-min(waivedCost, int64(cost)))
+	}
 }
 
 // requireMeasuredRuns follows a run that has taken excessTime more than its steps explain.

@@ -140,3 +140,19 @@ func TestLargeInputIsChargedAndWaitsForASlot(t *testing.T) {
 	<-isPaced
 	require.Equal(t, Cost(1000*inputByteTime), receiver.GetTotalCost())
 }
+
+func TestRareSlowRunsAreWaivedAndFrequentOnesCharged(t *testing.T) {
+	const statementCount, slowTime = 1000, 2 * time.Millisecond
+	measure := func(period int) Cost {
+		meter, source := startTestMeter(t.Context())
+		for index := 1; index <= statementCount; index++ {
+			if index%period == 0 {
+				source.now += slowTime
+			}
+			meter.Start(t.Context())
+		}
+		return meter.GetTotalCost()
+	}
+	require.Equal(t, measure(2*statementCount), measure(50))
+	require.Greater(t, measure(1), Cost(statementCount*slowTime*3/4))
+}

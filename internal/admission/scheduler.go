@@ -64,6 +64,8 @@ type Share struct {
 
 	// measuredRunCount is the number of the tenant's next runs whose CPU time is read from their start; see cpu.go.
 	measuredRunCount atomic.Int32
+	// waivedCost is the used part of maxWaivedCost.
+	waivedCost atomic.Int64
 	// stalledCount is the number of the tenant's statements that are running without stepping their meters.
 	stalledCount atomic.Int32
 }

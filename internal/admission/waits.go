@@ -12,7 +12,7 @@ const (
 	// the statement pays replicationCost.
 	loopWaitCost, maxOrdinaryWaitCount = Cost(200 * time.Microsecond), 256
 	// replicationCost is the log writes and messages of each command after the first freeWaitCount.
-	replicationCost = Cost(850 * time.Microsecond)
+	replicationCost = Cost(time.Millisecond)
 )
 
 // waitCounts counts the waits of one statement.

@@ -182,6 +182,7 @@ func (e *Executor) executeDDL(node *pg.Node) (string, error) {
 		return "", err
 	}
 	e.environment.CatalogObserver.ReadCatalog()
+	e.environment.Meter.ExpectColdCode()
 	result, err := e.Runner.ChangeSchema(func(host ddl.Host) (ddl.Result, error) { return ddl.Execute(e.environment, host, node) })
 	for _, notice := range result.Notices {
 		e.addNotice(notice)

@@ -81,6 +81,7 @@ func (c *Compiler) loadPlan(key planKey, textHash uint64, build func() (any, int
 			return nil, err
 		}
 		c.caches.planCount.Inc()
+		c.environment.Meter.ExpectColdCode()
 		value, size, err := build()
 		if err != nil {
 			return nil, err
