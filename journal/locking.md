@@ -250,7 +250,7 @@ gave 72 `40001` at `COMMIT` in 806 pairs at `ca9083a`, and none at `be3b9de`.
 | Adding or dropping a foreign key changes the referenced table, but waited only for that table's writers. | It waits for its readers too. |
 | `DROP TABLE a; CREATE TABLE a` counted as hiding a name, although neither statement did, so nothing had waited. It also failed an unrelated `COPY`. | A name is hidden only if its other holder still has it. |
 
-An autocommit `COPY` that violates a unique key can still get `40001` in place of `23505`. From the code, that takes a concurrent update of the existing row.
+An autocommit `COPY` that violates a unique key also got `40001` in place of `23505` if the existing row was updated meanwhile. A violation now reads only the key's existence.
 
 ## Three more faults
 

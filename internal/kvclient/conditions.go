@@ -76,7 +76,8 @@ func (t *txn) observeViolation(ctx context.Context, violation *pendingCondition)
 			return err
 		}
 	}
-	results, err := t.fetch(ctx, []kv.Read{{Start: violation.mutation.Key}}, kv.ReadOptions{})
+	call := &readCall{deriver: message.ReadLocks{Predicate: fields.ExistencePredicate}}
+	results, err := t.executeReadCall(ctx, []kv.Read{{Start: violation.mutation.Key}}, call)
 	if err != nil {
 		return err
 	} else if exists := len(results[0].Pairs) > 0; exists == (violation.mutation.Condition == message.ConditionExists) {

@@ -49,6 +49,10 @@ func (t *txn) fetch(ctx context.Context, reads []kv.Read, options kv.ReadOptions
 	} else if options.Lock.GetStrength() == kv.ForKeyShare {
 		call.deriver.Predicate = fields.ExistencePredicate
 	}
+	return t.executeReadCall(ctx, reads, call)
+}
+
+func (t *txn) executeReadCall(ctx context.Context, reads []kv.Read, call *readCall) (results []kv.Result, err error) {
 	err = t.retryRouting(ctx, func() error {
 		for len(results) < len(reads) {
 			fetched, err := t.fetchSome(ctx, reads[len(results):], call)
@@ -69,8 +73,8 @@ func (t *txn) fetch(ctx context.Context, reads []kv.Read, options kv.ReadOptions
 			t.readSetSize = size
 		}
 	}
-	if options.Lock == kv.LockCandidates && *options.SeenAt == 0 {
-		*options.SeenAt = t.snapshot
+	if call.Lock == kv.LockCandidates && *call.SeenAt == 0 {
+		*call.SeenAt = t.snapshot
 	}
 	return results, err
 }

@@ -2,6 +2,7 @@ package kvclient_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -139,4 +140,20 @@ func TestRepeatedDeadlockVictimsRunOneAtATime(t *testing.T) {
 		_, err := readNumber(txn, key, kv.LockWait)
 		require.Equal(t, key == 2, sqlstate.HasCode(err, sqlstate.LockNotAvailable), "key %d: %v", key, err)
 	}
+}
+
+// A session checks a statement again before it reports the error.
+func TestViolationSurvivesAnUpdateOfTheExistingRow(t *testing.T) {
+	forEachLayout(t, func(t *testing.T, database kv.Database) {
+		inserter, errDuplicate := beginTxn(database, false), errors.New("duplicate key")
+		require.NoError(t, inserter.Insert(ctx, makeKey(1), makeCounterRow(0), func() error { return errDuplicate }))
+		for count := range 2 {
+			require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeKey(1), makeCounterRow(count)) }))
+			require.ErrorIs(t, inserter.Check(ctx), errDuplicate)
+		}
+		require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Delete(makeKey(1)) }))
+		require.NoError(t, inserter.Put(makeKey(2), makeCounterRow(0)))
+		_, err := inserter.Commit(ctx)
+		require.ErrorIs(t, err, kv.ErrConflict)
+	})
 }
