@@ -72,6 +72,39 @@ by themselves and for 3 s beside 10,000 viral reads per second. The VMs became s
 
 [A controlled delay](query-node-affinity.md#round-trips) shows the round trip of direct TLS more clearly.
 
+## The fleet's connections on 15 VMs
+
+A patch let each query node choose at random among eight connections to each storage node. With 10 + 5 VMs at 50,000 operations/s, every node then has the load and the connections
+of the fleet of 80 + 40. That model took 425 µs and 3.9 write calls per operation at the start of this work, where the fleet had taken 442 µs and 4.3. Single runs:
+
+| Variant | CPU | Write calls | Read p50 of the faster generator | Outcome |
+| --- | --- | --- | --- | --- |
+| Two generators, at the start | 425, 422 | 3.9, 3.9 | 23, 31 | |
+| Eight processors per query node, two per storage node | 421 | 3.9 | 27 | The query nodes lose what storage gains |
+| [Huge pages](huge-pages.md), as in the rows below | 363 | 4.1 | 21 | Built |
+| No gate | 357 | 4.0 | 20 | It had been closed for 10 to 60% of the statements, so it now tolerates 3 ms |
+| And batches and polls of 3 ms, two processors per storage node | 316 | 3.7 | 26 | Batches of 2 ms were built |
+| No gate and no loop, one processor per storage node | 329 | 4.0 | 20 | Saves a quarter of storage's time, but [one compaction delays everybody](processor-count.md) |
+| Five generators, with the smaller [headroom](heap-headroom.md) | 348 | 4.0 | 17 | |
+| And batches of 2 ms | 327 | 4.0 | 20 | |
+| At 80,000/s: batches of 0.5 ms; of 2 ms with polls every 3 ms | 278; 288 | 3.7; 3.4 | 24; 30 | Longer polls were not built |
+
+Without the patch, `540daa6` took 323, 321 and 325 µs, alternating with 367, 319 and 325 for batches of 0.5 ms. The first of those followed an overload. Batches of 2 ms then took 294.
+
+**Wrong guess:** that the nodes' tunnels set the fleet's ceiling of 488,000/s. With one generator per query node, the model served the equivalent of a million.
+The fleet's 16 generators had 30,000 operations/s each, and in the model a TCP connect from a generator with 25,000/s took up to 17 ms, against 4 to 5 ms at 10,000/s. So the generators probably were the limit.
+
+## Shedding at a quarter of the capacity
+
+A log of the gate beside `GODEBUG=gctrace=1` showed the probable cause of the fleet's `53000`. A query node at two cores' load ran on four of its eight processors. A collection then marked for 1.3 s, and the
+gate stayed closed for 566 ms, beyond the 300 ms after which it sheds. The count could not grow, because `runtime.GOMAXPROCS` waits for the collection's end.
+
+| Change | Effect |
+| --- | --- |
+| A gate that stays closed doubles the processors, and sheds only once all are in use, or after 2.3 s | No `53000` in the model up to 100,000/s, although the gate stayed closed for up to 729 ms. With three processors forced, 0.16% were shed at 50,000/s. |
+| The processors double shortly before a large heap's collection | Marking took 220 to 350 ms in place of 480 to 710, in three alternating runs on one machine. A read's p99 was 42, 24 and 21 ms against 62, 37 and 22, on a host that was becoming quieter. Not run on VMs. |
+| An empty plan cache no longer admits large plans at their first use | After the creation of databases, their `INSERT`s and syntax trees had been about half of the live heap. The gain was not timed by itself. |
+
 ## Decisions
 
 The gains are those of the medians.

@@ -61,7 +61,7 @@ per operation in place of 4.3, and 2.3 cores per query node in place of 2.7.
 
 ## What remains
 
-Query nodes still shed 0.04% at that load, although most use only four or five of their eight processors.
+Query nodes still shed 0.04% at that load, although most used only four or five of their eight processors. [The cause](fleet-cost.md#shedding-at-a-quarter-of-the-capacity) was found later.
 
 A table counts as contended after 64 waits, so the first seconds still have blocks of up to 4 s. A block that returns the counter itself must
 hold the row's lock, as in PostgreSQL, and is limited to one per four round trips.

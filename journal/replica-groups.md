@@ -64,6 +64,8 @@ Nodes that join more than 10 minutes apart are no series, and still cost 2.9.
 A sweep had 135 cases: nine sizes from 10 to 100 nodes, five orders of failure domains, and gaps of 2 s, 20 s and random lengths. It gave 0.5 to 1.3 moves per replica where the domains
 take turns among five or more, and 0.7 to 1.7 otherwise. The high figures are those of 16, 30 and 64 nodes, just before the slot count doubles, and of domains that join one after another at random times.
 
+On 120 VMs that started within a minute, pauses of 1.5 s ended the series twice, and it cost 1.05 moves per replica. A series now survives any pause below 3 s; that run was not repeated.
+
 **Wrong guess:** that the rest was due to surplus nodes. Counting only complete groups toward the doubling, so that layouts have 5, 10 and 20 nodes, was no better with five domains and up to 0.5 worse otherwise.
 
 ## Degraded nodes

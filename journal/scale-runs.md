@@ -165,3 +165,56 @@ At commit `61ad02a`, with 150,000 databases and 7,000 connections:
 | 12,500 | 0 | 6, 36 | 28, 49 | 816 µs |
 | 25,000 | 0 | 9, 56 | 43, 187 | 542 µs |
 | 10,000 for 70 s, with a slow disk and broken links | 0.03% timed out | 6, 938 | 25, 77 | |
+
+## 80 storage and 40 query VMs
+
+The storage nodes have four cores and five failure domains. The query nodes and 16 generators have eight cores. The cluster was balanced within 25 s, at
+18 to 21 replicas per node. The commit is `86347a8`; in the rows marked with an asterisk, the query nodes also have the
+[fixes for two mutex queues](fleet-timeouts.md#mutex-queues-on-the-query-node). No answer was wrong.
+Each generator runs this, with the environment of [workloads.md](../docs/workloads.md#several-machines):
+
+```sh
+baltradb workload fleet --databases 1200000 --step setup --setup-concurrency 384
+baltradb workload fleet --databases 1200000 --step run --setup-concurrency 512 --first-query-rate 20 --probe-rate 50 \
+  --connections 8000 --rate 25000 --warmup 15s --duration 15s --start-at "$start" --output "$index.json"
+```
+
+The other rows ran for 10 to 20 s, after a warm-up of 5 to 12 s. A latency cell has p50 and p99 in ms.
+
+| Offered/s | Connections | Failed | Read by key | TCP connect | Transaction block | First query | Node CPU per operation | Write calls per operation |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | 80,000 | 0 | 11, 63 | 4, 45 | 62, 214 | 39, 137 | 958 µs | 6.5 |
+| 100,000, with `--rollout-rate 165` | 80,000 | 0 | 14, 52 | 5, 23 | 75, 252 | 48, 155 | 1,016 µs | 6.4 |
+| 250,000 | 160,000 | 0 | 32, 223 | 14, 45 | 157, 1,253 | 123, 375 | 613 µs | |
+| 400,000 | 80,000 | 89 timeouts in 8 million | 53, 1,573 | 25, 74 | 242, 2,089 | 209, 477 | 442 µs | 4.3 |
+| 400,000 * | 128,000 | 2,461 × `53000` in 6 million | 65, 391 | 32, 151 | 301, 1,565 | 272, 856 | 507 µs | 4.4 |
+| 400,000 *, after a restart of the query nodes | 240,000 | 1,390 timeouts and 136 × `53000` in 4 million | 89, 3,342 | 50, 358 | 467, 5,734 | 383, 4,588 | 545 µs | 4.7 |
+| 550,000 | 240,000 | 11% | 3,654, 6,128 | 40, 375 | Timeouts | 967, timeouts | | |
+
+- At 400,000/s the nodes use about 30% of their cores, but the tunnels are congested. A read then takes about two TCP connects.
+- With 80,000 connections most databases have one or two, so a read's p99 is its wait for a connection that a block holds.
+- A step to 400,000/s causes further timeouts in the warm-up: 9 with 128,000 connections, and 1,357 with 80,000.
+
+| Other measurement | Result |
+| --- | --- |
+| Creation of 1.2 million databases | 131 s. The slowest query node collected most of the 6,144 sessions, and 1,409 steps timed out there and were repeated. |
+| Of 400,000 more, with `--setup-concurrency 128` | 32 s |
+| Idle CPU per node, over 12 s from 35 s after a load | Storage: median 1.1% of a core, 1.5% at the 90th percentile, and 37% on one node. Query: median 0.6%. |
+| Resident memory of five nodes, with 128,000 connections | 1.6 to 1.8 GB per storage node, and 3.2 to 4.1 GB per query node |
+
+After a load, a storage node [compacts its engine](replica-groups.md#idle-cpu) to return deleted space, which probably explains the 37%.
+
+## 453 storage nodes on 158 VMs
+
+This run, at commit `8745bd8`, includes the detection of packet loss. 150 one-core VMs run three storage nodes each, and three four-core VMs one
+each. Four query nodes and one generator have eight cores. The commands are those of [the run on 300 VMs](../docs/scale.md#870-storage-nodes-on-300-vms), with 125,000 databases and no backup. Five one-core
+VMs cannot reach 72 of the others, nor one query node.
+
+| Measurement | Result |
+| --- | --- |
+| Time from `init` until no node has over 18 replicas | 45 s, for 2,049 ranges, with 0.63 moves per replica |
+| Creation of 125,000 databases | 56 s |
+| 7,500 operations/s and 200 first queries/s, for 30 s | 0 of 231,000 failed, and no answer was wrong |
+| p50, p99 in ms | App mix: 12, 76. First query: 44, 93. |
+| Nodes that were degraded and emptied within 20 minutes | 3, all on one of the five VMs |
+| Other nodes that were degraded | 3, briefly while the cluster formed, and one of them as slow. None was emptied. |
