@@ -43,7 +43,7 @@ declare -rA ARGUMENTS=(
   [inserts]="$VIRAL --modes uuid-inserts --viral-rate 40000"
   [reads]="$VIRAL --modes reads --viral-rate 100000"
   [overload]="$VIRAL --modes hot-check --ramp 0s --hold 2s --viral-rate 30000 --overload 2s --overload-rate 120000"
-  [over-budget]="$VIRAL --modes pages --statements unnamed --viral-budget 3000 --ramp 0s --hold 8s --viral-rate 200 --overload 8s --overload-rate 2000"
+  [over-budget]="$VIRAL --modes pages --statements unnamed --viral-budget 9000 --ramp 0s --hold 8s --viral-rate 300 --overload 8s --overload-rate 6000"
   [charge]="--idle 0 --steady 0 --viral 0 --modes reads --runaway-rows 2000 --warmup 1s --quiet 3s --ramp 0s --hold 4s --large-runaway-budget
     --runaway-kinds queries,cross-join,huge-sort,long-calls"
   [kill]=$FAULT [pause]=$FAULT [kill-query]=$FAULT [pause-query]=$FAULT
