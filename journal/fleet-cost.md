@@ -105,6 +105,9 @@ gate stayed closed for 566 ms, beyond the 300 ms after which it sheds. The count
 | The processors double shortly before a large heap's collection | Marking took 220 to 350 ms in place of 480 to 710, in three alternating runs on one machine. A read's p99 was 42, 24 and 21 ms against 62, 37 and 22, on a host that was becoming quieter. Not run on VMs. |
 | An empty plan cache no longer admits large plans at their first use | After the creation of databases, their `INSERT`s and syntax trees had been about half of the live heap. The gain was not timed by itself. |
 
+A query node that is really overloaded still sheds. With three processors on two cores and 45,000 operations/s offered, it completed 26,500, 31,100 and 36,000 per second with batches of 2 ms, alternating with 22,700, 28,700 and 32,100 at 0.5 ms.
+A first query's median was 51 to 60 ms against 51 to 77. The p99 of its join was 159 to 389 ms against 73 to 262.
+
 ## Decisions
 
 The gains are those of the medians.
