@@ -333,3 +333,27 @@ func TestBackgroundWorkIsChargedUnlessTheOperatorCausedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestShortIndexScanCostsTheSameFromTheScanCache(t *testing.T) {
+	database := storagetest.NewDatabase(t)
+	require.NoError(t, runImplicit(database, func(txn kv.Txn) (err error) {
+		for index := range byte(20) {
+			rowKey := append(makeIndexKey(10), index)
+			err = errors.Join(err, txn.Put(rowKey, make([]byte, 100)), txn.Put(append(makeIndexKey(11), index), rowKey))
+		}
+		return err
+	}))
+	measureScan := func() float64 {
+		txn, span := beginTxn(database, false), keys.MakeIndexSpan(11)
+		defer txn.Rollback()
+		pairs, err := scanAll(txn, kv.Read{Start: span.Start, End: span.End, IndexJoin: true}, kv.ReadOptions{})
+		require.NoError(t, err)
+		require.Len(t, pairs, 20)
+		return float64(txn.GetStorageCost())
+	}
+	uncachedCost := measureScan()
+	for range 20 {
+		measureScan()
+	}
+	require.InEpsilon(t, uncachedCost, measureScan(), 0.1)
+}

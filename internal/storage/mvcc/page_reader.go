@@ -107,7 +107,7 @@ func (r *Reader) recordMiss(scope *PageScope, key []byte, cost admission.Cost) e
 	scope.Set.credit.Store(0)
 	startCost := r.Cost
 	_, err := r.fillPage(scope, key)
-	r.Cost, r.fillCost = startCost, r.fillCost+r.Cost-startCost
+	r.Cost, r.deferredCost = startCost, r.deferredCost+r.Cost-startCost
 	return err
 }
 
@@ -127,6 +127,10 @@ func (r *Reader) getThroughPages(key []byte, options *ReadOptions) ([]byte, erro
 	}
 	if found := options.Pages.findHolder(r.dataPrefix, key); found != nil {
 		r.Cost += admission.CachedSeekCost
+		if r.followedCount > 0 && r.followedCount < manyFollowedCount {
+			// The price of a short index scan must not depend on the cache.
+			r.deferredCost += admission.SeekCost - admission.CachedSeekCost
+		}
 		if index := found.findKey(key); index >= 0 {
 			return r.getPageValue(found, index, options.Snapshot)
 		}

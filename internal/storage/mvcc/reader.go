@@ -72,8 +72,9 @@ type Reader struct {
 	packed, joinedKeys []byte
 	followedCount      int
 	builder            pageBuilder
-	// fillCost is the work of the fills that misses have paid for. It joins Cost in Close, so that it shortens no reply.
-	fillCost admission.Cost
+	// deferredCost is the work of the fills that misses have paid for, and what a hit is charged beyond its work. It joins
+	// Cost in Close, so that it shortens no reply.
+	deferredCost admission.Cost
 	// skippedKeyCount grows by the deleted keys that iterators step over.
 	skippedKeyCount int
 	epochs          []uint32
@@ -90,7 +91,7 @@ func (r *Reader) Reset(history *History, changes Changes, cache CacheScope, data
 
 // Close ends a request. It returns StatusTooOld if consulted history has been dropped, which voids all results.
 func (r *Reader) Close() (err error) {
-	r.Cost, r.fillCost = r.Cost+r.fillCost, 0
+	r.Cost, r.deferredCost = r.Cost+r.deferredCost, 0
 	if r.cursor != nil {
 		err = r.cursor.Close()
 		r.cursor = nil
