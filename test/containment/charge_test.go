@@ -88,7 +88,7 @@ var shapesText string
 // BenchmarkChargeUnderLoad prices statements on a quiet cluster, and then beside another tenant's runaway and two threads per core
 // that copy memory. It reports the number of shapes whose price stays within 10%, and logs the others.
 func BenchmarkChargeUnderLoad(b *testing.B) {
-	const warmUpCount, executionCount = 5, 20
+	const warmUpCount, executionCount = 20, 20
 	setup, lines, _ := strings.Cut(strings.TrimSpace(shapesText), "\n\n")
 	shapes, counter := strings.Split(lines, "\n"), 0
 	cluster := harness.StartCluster(b, harness.Options{QueryNodeCount: 1})
@@ -109,6 +109,10 @@ func BenchmarkChargeUnderLoad(b *testing.B) {
 			prices = append(prices, float64(executeShape(shape, executionCount)-startCharge))
 		}
 		return prices
+	}
+	// The first executions of any text, and so of that query, parse and plan it.
+	for range warmUpCount {
+		executeShape("", 0)
 	}
 	quietPrices := listPrices()
 

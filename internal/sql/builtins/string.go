@@ -3,7 +3,6 @@ package builtins
 import (
 	"cmp"
 	"math"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -31,9 +30,15 @@ func registerStrings(r *registry) {
 	r.add("upper(text) text", mapCharacters(collation.Collation.ToUpper))
 	r.add("initcap(text) text", adaptUnary(capitalizeWords))
 	r.add("reverse(text) text", adaptPureUnary(func(text string) string {
-		characters := []rune(text)
-		slices.Reverse(characters)
-		return string(characters)
+		// The runtime's conversions to and from []rune cannot be interrupted.
+		var reversed strings.Builder
+		reversed.Grow(len(text))
+		for text != "" {
+			_, size := utf8.DecodeLastRuneInString(text)
+			reversed.WriteString(text[len(text)-size:])
+			text = text[:len(text)-size]
+		}
+		return reversed.String()
 	}))
 	r.add("btrim(text, text = ' ') text", trimWith(strings.Trim, strings.TrimFunc))
 	r.add("ltrim(text, text = ' ') text", trimWith(strings.TrimLeft, strings.TrimLeftFunc))
@@ -278,5 +283,5 @@ func lookupNormalForm(name string) (norm.Form, error) {
 	if form, exists := forms[strings.ToUpper(name)]; exists {
 		return form, nil
 	}
-	return norm.NFC, sqlstate.Errorf(sqlstate.InvalidParameterValue, "invalid normalization form: %s", name)
+	return norm.NFC, sqlstate.Errorf(sqlstate.InvalidParameterValue, "invalid normalization form: %.1000s", name)
 }

@@ -18,7 +18,7 @@ const sessionAuthorization = "session_authorization"
 
 // getSetting returns a run-time parameter as SHOW prints it, or false if none has the name.
 func (e *Executor) getSetting(name string) (string, bool) {
-	switch strings.ToLower(name) {
+	switch settings.NormalizeName(name) {
 	case settings.TransactionReadOnly:
 		return settings.FormatBoolean(e.Runner.IsReadOnly()), true
 	case sessionAuthorization:
@@ -29,7 +29,7 @@ func (e *Executor) getSetting(name string) (string, bool) {
 
 // assignSetting is SET, or SET LOCAL if isLocal is set.
 func (e *Executor) assignSetting(name, text string, isLocal bool) error {
-	switch key := strings.ToLower(name); {
+	switch key := settings.NormalizeName(name); {
 	case key == settings.TransactionReadOnly:
 		return e.assignReadOnly(text)
 	case (key == sessionAuthorization || key == "role") && text == e.database.Name:

@@ -185,7 +185,11 @@ func (e *Executor) executeDDL(node *pg.Node) (string, error) {
 	e.environment.Meter.ExpectColdCode()
 	result, err := e.Runner.ChangeSchema(func(host ddl.Host) (ddl.Result, error) { return ddl.Execute(e.environment, host, node) })
 	for _, notice := range result.Notices {
+		const stepsPerNotice = 25
 		e.addNotice(notice)
+		if stepError := e.environment.Meter.Step(stepsPerNotice); stepError != nil {
+			return "", cmp.Or(err, stepError)
+		}
 	}
 	return result.Tag, err
 }

@@ -64,6 +64,10 @@ func (w *Writer) AddField(data []byte, forceQuote bool) {
 		return
 	}
 	hasSpecial := slices.ContainsFunc(data, func(character byte) bool { return w.isSpecial[character] })
+	if hasSpecial {
+		// Growing a large row by append would copy it many times.
+		w.row = slices.Grow(w.row, 2*len(data)+len(`""`+"\n"))
+	}
 	switch {
 	case w.options.Format == CSV && (hasSpecial || forceQuote || string(data) == w.options.Null || w.columnCount == 1 && string(data) == endMarker):
 		w.appendQuoted(data)

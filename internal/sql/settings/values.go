@@ -58,7 +58,7 @@ func makeDefaults() *Values {
 
 // Get returns a parameter as SHOW prints it, or false if none has the name.
 func (v *Values) Get(name string) (string, bool) {
-	name = strings.ToLower(name)
+	name = NormalizeName(name)
 	if text, ok := v.assigned[name]; ok {
 		return text, true
 	}
@@ -70,7 +70,7 @@ func (v *Values) Get(name string) (string, bool) {
 
 // With returns a copy of v in which the named parameter has the value text. A name with a dot creates a parameter.
 func (v *Values) With(name, text string) (*Values, error) {
-	updated, key := *v, strings.ToLower(name)
+	updated, key := *v, NormalizeName(name)
 	switch parameter := definitionsByName[key]; {
 	case parameter == nil && !strings.Contains(strings.Trim(name, "."), "."):
 		return nil, NewUnknownError(name)
@@ -156,7 +156,7 @@ func ListNames() []string {
 
 // GetCanonicalName returns a parameter's name in the case that SHOW prints.
 func GetCanonicalName(name string) string {
-	if parameter := definitionsByName[strings.ToLower(name)]; parameter != nil {
+	if parameter := definitionsByName[NormalizeName(name)]; parameter != nil {
 		return parameter.name
 	}
 	return name
@@ -179,3 +179,9 @@ func Decode(encoded string) (values *Values, err error) {
 	}
 	return values, err
 }
+
+// NormalizeName returns the form in which names of settings are compared. It keeps its frame, because the watchdog can interrupt
+// this package and not its callers.
+//
+//go:noinline
+func NormalizeName(name string) string { return strings.ToLower(name) }

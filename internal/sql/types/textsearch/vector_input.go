@@ -25,7 +25,12 @@ func (r *inputReader) fail(err error) {
 }
 
 func (r *inputReader) failAt(problem string) {
-	r.fail(sqlstate.Errorf(sqlstate.SyntaxError, `%s in %s: "%s"`, problem, r.typeName, r.text))
+	// Each enclosing parenthesis fails too, and must not copy the text again.
+	err := r.err
+	if err == nil {
+		err = sqlstate.Errorf(sqlstate.SyntaxError, `%s in %s: "%s"`, problem, r.typeName, r.text)
+	}
+	r.fail(err)
 }
 
 func (r *inputReader) failSyntax() { r.failAt("syntax error") }
