@@ -281,8 +281,19 @@ One mechanism was added. A locking read of a split database now takes its value 
 after two replications. `tpcb` rose from 82, 121 and 111 to 152, 153 and 133 at 3 ms, and from 222, 468 and 333 to 459, 571 and 493 without delay. One range
 stays several times faster, because there the increments take no row lock. That would need patches in intents, and is not built.
 
+The independent check found a wrong answer in that shortcut. Proposals are indexed by relative key, so a deleted database's resolution could answer a read of its successor.
+Such a resolution could also hide the successor's commit from a locking read, which was an older fault. The script `resolution_of_deleted_database` has both.
+
 sysbench's `oltp_read_write` ran 52 blocks per second with one client and 49 with 32: the dumps show every other block waiting for admission. Its profile has no hot spot
 beyond system calls, at 32% of the query node. In TPC-B the lock table has about 4% of the cluster's CPU time, and system calls 30% of the query node's. I changed nothing for either.
+
+The locks may cost TPC-B and the app mix 10%. These runs of `scripts/compare.sh tpcb many-tenants` alternated on six cores of a busy machine, with 32 clients for 5 s. **TPC-B's median
+lost 19%,** over all changes between the two commits. At `9407d36` a quiet machine had shown 2%.
+
+| Per second | `540daa6` | `870a386` |
+| --- | --- | --- |
+| TPC-B | 3,897, 3,888, 3,589 | 2,957, 3,133, 3,445 |
+| App mix | 12,499, 11,687, 13,796 | 11,834, 13,193, 15,189 |
 
 `strapi` had no failure and no deadlock's victim in 3,332 blocks of 48 runs, so the cause of its one earlier failure remains unknown.
 

@@ -76,6 +76,14 @@ type proposal struct {
 
 func (p *proposal) isLarge() bool { return len(p.mutations) > maxInlineKeyCount }
 
+// getIncarnation returns the incarnation that the keys of mutations belong to, or zero for a nil proposal.
+func (p *proposal) getIncarnation() kv.Version {
+	if p == nil {
+		return 0
+	}
+	return p.op.request.Incarnation
+}
+
 // findWrite returns the proposal's first write in span, or nil.
 func (p *proposal) findWrite(span keys.Span) *message.Mutation {
 	if index := p.findWriteIndex(span); index >= 0 {
@@ -198,7 +206,7 @@ func (v *view) addProposalLocked(pending *proposal) {
 		if !mutation.IsWrite {
 			continue
 		}
-		if !pending.isLarge() {
+		if !pending.isLarge() && (pending.isOnePhase || v.pendingKeys[string(mutation.Key)].getIncarnation() <= pending.getIncarnation()) {
 			v.pendingKeys[string(mutation.Key)] = pending
 		}
 		v.writtenAt.raise(mutation.Key, pending.version)

@@ -159,7 +159,7 @@ func (a *attempt) tryReadResolutionLocked(body *message.Read) (isAnswered bool) 
 	}
 	key := body.Reads[0].Start
 	pending := a.view.findPendingLocked(key)
-	if pending == nil || pending.isOnePhase || pending.version > a.response.Version {
+	if pending == nil || pending.isOnePhase || pending.getIncarnation() != a.request.Incarnation || pending.version > a.response.Version {
 		return false
 	}
 	var result kv.Result

@@ -134,7 +134,8 @@ func (v *view) GetIntents() mvcc.Intents { return *v.intents.Load() }
 
 func (v *view) setIntentsLocked(intents mvcc.Intents) { v.intents.Store(&intents) }
 
-// findPendingLocked returns the last proposal that writes key, or nil.
+// findPendingLocked returns the last proposal that writes key, or nil. A resolution can belong to an earlier incarnation, but
+// then hides no proposal of a later one.
 func (v *view) findPendingLocked(key []byte) *proposal {
 	last := v.pendingKeys[string(key)]
 	for _, candidate := range v.largeProposals {
