@@ -46,12 +46,15 @@ func generateSeries(
 	if direction == 0 {
 		return nil, sqlstate.Errorf(sqlstate.InvalidParameterValue, "step size cannot equal zero")
 	}
-	next, compare := start, t.GetComparator()
+	next, compare, stepsPerRow := start, t.GetComparator(), (start.GetShallowSize()+stop.GetShallowSize())/bytesPerStep
 	return func(row []datum) (_ bool, err error) {
 		if next.IsNull() || compare(next, stop) == direction {
 			return false, nil
 		}
 		row[0] = next
+		if stepsPerRow > 0 {
+			ctx.Meter.CountSteps(stepsPerRow)
+		}
 		if next, err = advance(next); err != nil {
 			return false, err
 		}
