@@ -295,6 +295,9 @@ lost 19%,** over all changes between the two commits. At `9407d36` a quiet machi
 | TPC-B | 3,897, 3,888, 3,589 | 2,957, 3,133, 3,445 |
 | App mix | 12,499, 11,687, 13,796 | 11,834, 13,193, 15,189 |
 
+In one pair of profiles, at `540daa6` and `3d1b0f5`, a TPC-B block's CPU time rose from 397 to 436 µs on the query node, from 211 to 241 µs on the busiest storage node, and from 92 to 193 µs on
+the other two. Most of the loss is thus outside the lock table, and I did not find its cause.
+
 `strapi` had no failure and no deadlock's victim in 3,332 blocks of 48 runs, so the cause of its one earlier failure remains unknown.
 
 ## The size of the code
