@@ -164,6 +164,9 @@ func (e *execution) buildLookupJoin(node *plan.LookupJoin) operator {
 
 func (o *lookupJoin) open(rowGoal int) error {
 	o.matchState, o.innerRowGoal = matchState{}, getPairGoal(o.inner.node, getInnerRowGoal(o.kind, rowGoal))
+	if o.memo != nil {
+		o.memo.reset() // An abandoned batch leaves entries whose lookups have not run.
+	}
 	return o.outer.open(rowGoal)
 }
 
