@@ -45,3 +45,9 @@ It saves time and no CPU. Float sums stay serial, because their result depends o
 
 20,000 generated statements agreed with PostgreSQL 17 with the thresholds of workers, prefetching and point selections at 1, replies of 25 µs,
 and probes of four entries.
+
+## Distinct integers
+
+Half of the query node's time for `count(DISTINCT x)` of 100,000 values in 1,000,000 rows was cache misses in its hash table. The table now holds one bitmap per 64
+consecutive integers. The statement went from 302 to 171 ms, in one run each on a busy machine. Workers were not used, because each would see nearly every value and
+the merge is serial.

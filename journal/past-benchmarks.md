@@ -409,3 +409,233 @@ DURATION=6 SERVER_CPUS=0-11 CLIENT_CPUS=12-15 scripts/compare.sh fleet-shape
 | CPU per operation, µs | 624, 584, 576 | 362, 357, 357 | 309, 292, 314 | 0.5 × PostgreSQL; **missed at 0.53** |
 | Write calls per operation | | Not exported | 2.7, 2.8, 2.7 | 3 |
 | p99, ms | 90, 8.4, 12 | 28, 27, 25 | 41, 39, 42 | |
+
+## Other features at `f0cab42`
+
+`scripts/compare.sh wide` runs one statement at a time on the same four cores, and compares each answer with PostgreSQL's. Small
+is 1,000 rows and large 1,000,000; from `connect` on, they are 5 and 500 tables. `f0cab42` and `b891bcc` ran alternately, with the
+features divided among seven groups of cores that ran at once on one disk. One of three runs of each timed out on a busy host.
+
+A time is the median in ms of the last run, and the ratios are those of TCP in both complete runs. Large writes used only TCP. They, `scan-all`,
+`sort-narrow`, `sort-all` and `copy-out` ran once a run, and the others at least three times. The target is a ratio of 2. Of 49 features,
+**the small input misses it for 1 in both runs and 3 in one; the large one for 6 in both runs and 5 in one**.
+
+| Feature | Small: PostgreSQL | TCP; HTTP; WebSocket | Ratios | Large: PostgreSQL | TCP; HTTP; WebSocket | Ratios | Ratios at `b891bcc` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `count` | 0.32 | 0.42; 0.72; 0.46 | 1.0, 1.3 | 68 | 75; 65; 66 | 1.9, 1.1 | 1.2, 1.2 |
+| `scan-all` | 2.1 | 2.6; 3.6; 3.0 | 1.1, 1.3 | 2,300 | 1,500; 3,400; 1,400 | 0.9, 0.7 | 1.1, 0.8 |
+| `scan-narrow` | 0.56 | 0.70; 1.1; 0.79 | 1.3, 1.3 | 270 | 290; 360; 230 | 0.9, 1.1 | 1.0, 0.9 |
+| `scan-offset` | 0.55 | 0.68; 1.1; 0.72 | 1.0, 1.2 | 130 | 6.7; 7.7; 11 | 0.09, 0.05 | 0.04, 0.04 |
+| `filter-equal` | 0.41 | 0.51; 0.95; 0.55 | 0.9, 1.2 | 69 | 68; 61; 55 | 1.0, 1.0 | 0.9, 0.7 |
+| `filter-range` | 0.55 | 0.76; 1.1; 0.72 | 0.9, 1.4 | 90 | 140; 130; 140 | 1.3, 1.5 | 1.2, 1.2 |
+| `filter-like` | 0.58 | 0.60; 1.1; 0.60 | 0.7, 1.0 | 110 | 65; 67; 61 | 0.7, 0.6 | 0.5, 0.5 |
+| `filter-expression` | 0.81 | 1.4; 1.7; 1.4 | 1.4, 1.7 | 580 | 490; 500; 550 | 1.2, 0.8 | 1.6, 1.1 |
+| `index-count` | 0.35 | 0.45; 0.86; 0.46 | 0.8, 1.3 | 73 | 49; 65; 56 | 0.8, 0.7 | 0.7, 0.6 |
+| `index-range` | 1.3 | 1.5; 1.8; 1.6 | 1.6, 1.2 | 11 | 18; 21; 19 | 2.5, 1.7 | 2.2, 1.5 |
+| `index-unselective` | 0.62 | 0.79; 1.4; 0.86 | 1.1, 1.3 | 65 | 130; 140; 130 | 2.3, 2.0 | 2.5, 2.6 |
+| `aggregate` | 0.82 | 1.2; 1.8; 1.3 | 1.5, 1.5 | 94 | 240; 210; 200 | 1.7, 2.6 | 2.7, 2.6 |
+| `aggregate-expression` | 0.77 | 1.0; 1.6; 1.00 | 1.1, 1.3 | 100 | 200; 170; 180 | 1.0, 2.0 | 2.8, 2.2 |
+| `aggregate-distinct` | 0.35 | 0.65; 1.1; 0.66 | 1.4, 1.9 | 98 | 260; 230; 230 | **3.1, 2.7** | 3.3, 2.8 |
+| `group-few` | 0.69 | 0.75; 1.1; 0.77 | 1.2, 1.1 | 100 | 140; 140; 130 | 1.4, 1.4 | 2.8, 2.0 |
+| `group-month` | 0.85 | 0.88; 1.2; 0.83 | 1.3, 1.0 | 350 | 230; 200; 240 | 0.5, 0.6 | 1.2, 1.0 |
+| `group-many` | 0.76 | 0.87; 1.2; 0.85 | 0.9, 1.1 | 610 | 370; 360; 400 | 0.7, 0.6 | 0.8, 0.7 |
+| `group-unique` | 0.95 | 1.2; 1.6; 1.2 | 1.3, 1.3 | 650 | 610; 580; 540 | 0.7, 1.0 | 0.8, 0.7 |
+| `sort-top` | 0.77 | 1.8; 2.2; 1.6 | **2.2, 2.4** | 76 | 60; 60; 57 | 0.8, 0.8 | 0.7, 0.9 |
+| `sort-narrow` | 1.2 | 1.8; 2.1; 1.9 | 1.5, 1.5 | 1,400 | 920; 910; 830 | 0.8, 0.7 | 0.7, 0.7 |
+| `sort-all` | 3.1 | 3.7; 5.2; 4.8 | 1.2, 1.2 | 2,300 | 2,700; 3,500; 2,200 | 1.1, 1.2 | 1.2, 1.1 |
+| `window` | 1.1 | 1.4; 2.1; 1.6 | 1.2, 1.3 | 2,000 | 820; 860; 850 | 0.4, 0.4 | 0.6, 0.5 |
+| `join-aggregate` | 1.2 | 1.3; 1.7; 1.3 | 1.3, 1.1 | 340 | 410; 320; 330 | 1.4, 1.2 | 4.1, 3.2 |
+| `join-filtered` | 0.61 | 0.53; 0.90; 0.56 | 0.8, 0.9 | 93 | 23; 27; 27 | 0.4, 0.2 | 0.3, 0.2 |
+| `join-left` | 1.0 | 1.6; 2.0; 1.5 | 1.5, 1.6 | 460 | 360; 400; 450 | 0.9, 0.8 | 0.8, 1.0 |
+| `join-unindexed` | 0.94 | 1.3; 1.8; 1.3 | 1.5, 1.4 | 190 | 250; 230; 190 | 1.1, 1.4 | 3.3, 2.8 |
+| `join-anti` | 0.60 | 0.71; 1.0; 0.77 | 1.1, 1.2 | 63 | 67; 62; 61 | 1.0, 1.1 | 1.5, 1.0 |
+| `json-filter` | 0.60 | 0.55; 0.92; 0.55 | 0.8, 0.9 | 110 | 65; 64; 61 | 0.7, 0.6 | 0.9, 0.8 |
+| `json-contains` | 1.0 | 0.58; 1.1; 0.65 | 0.7, 0.6 | 130 | 47; 46; 46 | 0.4, 0.4 | 0.4, 0.4 |
+| `json-group` | 1.3 | 1.2; 1.6; 1.2 | 1.2, 0.9 | 180 | 210; 200; 190 | 1.2, 1.2 | 3.4, 2.8 |
+| `json-nested` | 3.4 | 4.8; 5.1; 5.0 | 1.8, 1.4 | 29 | 42; 47; 43 | 1.5, 1.4 | 1.3, 1.4 |
+| `copy-out` | 2.7 | 3.3; –; 2.9 | 2.9, 1.2 | 1,400 | 1,500; –; 1,600 | 0.9, 1.1 | 1.1, 0.9 |
+| `copy-in` | 13 | 8.3; –; 10 | 1.3, 0.7 | 2,300 | 2,500 | 1.3, 1.1 | 1.2, 0.7 |
+| `insert-select` | 10 | 7.4; 7.9; 6.4 | 1.0, 0.7 | 2,600 | 2,400 | 1.0, 0.9 | 1.0, 1.0 |
+| `create-index` | 10 | 7.7; 10; 11 | 1.3, 0.8 | 460 | 4,300 | **6.9, 9.4** | 7.9, 7.6 |
+| `add-primary-key` | 8.1 | 9.3; 13; 10 | 1.7, 1.2 | 380 | 5,600 | **9.8, 14.6** | 6.7, 9.6 |
+| `add-column` | 7.1 | 3.2; 5.1; 5.6 | 0.8, 0.4 | 3.7 | 22 | **2.1, 6.0** | 3.8, 9.8 |
+| `update-all` | 8.3 | 10; 11; 13 | 1.2, 1.2 | 4,800 | 7,100 | 1.3, 1.5 | 0.8, 0.8 |
+| `delete-half` | 5.3 | 9.4; 11; 10 | 1.8, 1.8 | 360 | 4,300 | **4.7, 12.1** | 10.1, 7.8 |
+| `upsert` | 15 | 11; 13; 13 | 0.8, 0.8 | 6,200 | 7,700 | 1.1, 1.2 | 0.6, 0.9 |
+| `delete-cascade` | 3.9 | 8.2; 8.2; 7.1 | 1.1, 2.1 | 440 | 6,200 | **14.3, 13.9** | 9.8, 13.6 |
+| `connect` | 7.7 | 5.3; 1.2; 1.4 | 0.7, 0.7 | 8.8 | 5.6; 1.6; 1.7 | 0.8, 0.6 | 0.5, 0.5 |
+| `list-tables` | 1.1 | 0.39; 0.81; 0.39 | 0.4, 0.4 | 3.3 | 1.7; 1.9; 1.6 | 0.5, 0.5 | 0.6, 0.8 |
+| `list-columns` | 4.0 | 0.67; 0.94; 0.51 | 0.3, 0.2 | 22 | 13; 13; 13 | 0.6, 0.6 | 0.5, 0.9 |
+| `list-indexes` | 1.6 | 0.52; 1.0; 0.59 | 0.8, 0.3 | 27 | 8.5; 9.5; 9.4 | 0.3, 0.3 | 0.4, 0.3 |
+| `list-constraints` | 0.95 | 0.76; 1.2; 0.78 | 1.6, 0.8 | 15 | 28; 24; 28 | 2.2, 1.9 | 2.2, 2.2 |
+| `describe-table` | 0.37 | 0.51; 0.83; 0.51 | 2.2, 1.4 | 0.37 | 0.49; 0.88; 0.52 | 1.2, 1.3 | 0.9, 1.0 |
+| `pg-dump` | 100 | 81; –; – | 1.0, 0.8 | 710 | 1,400; –; – | 3.8, 1.9 | 1.4, 1.7 |
+| `create-table` | 6.0 | 4.0; 3.8; 2.8 | 0.4, 0.7 | 4.7 | 3.3; 3.7; 2.8 | 0.8, 0.7 | 0.4, 0.7 |
+
+`f0cab42` ran with its continuous backup, which `b891bcc` and the peer lack. After bulk writes, the backup's base images used up to three
+of the four cores. Without it, one run at `789a6dc` gave ratios of 4.0 for `create-index`, 7.1 for `add-primary-key`, 7.0 for `add-column`,
+1.2 for `update-all`, 5.8 for `delete-half`, 0.6 for `upsert` and 16.8 for `delete-cascade`. Two such runs gave 1.0 for `aggregate`,
+0.9 for `index-unselective` and 1.5 to 1.6 for `index-range`.
+
+| Miss | What remains, from single profiled runs on a busy machine |
+| --- | --- |
+| All large writes | Each follows a load at once. That load was acknowledged before its keys were stored in place, which takes another 1.1 to 2.4 s and 5 to 7 s of CPU time per million. The statement waits for that, or shares the cores with it. |
+| `create-index`, `add-primary-key` | Without that wait, 1.5 and 2.1 s. The scan, the sort and the commit run one after the other, and a new primary key rewrites the table. |
+| `delete-half`, `delete-cascade` | Without that wait, 1.5 and 2.0 s. The leader reads each row from the engine twice, and the commit removes the index entries that PostgreSQL leaves to `VACUUM`. |
+| `aggregate`, `index-unselective` | Storage projects each row, and the query node decodes it again. Together they take 300 to 450 ns of CPU time per row. |
+| `aggregate-distinct` | One hash probe per row, on one processor. PostgreSQL reads the index in order. |
+| `index-range` | Not profiled. Each entry costs a search of the scan cache. |
+| Small `sort-top` | All 1,000 rows travel whole, because the sort has no bound to send before the first reply. |
+
+The reads are warm. At `b891bcc`, the first `count` after the load took 360 to 600 ms, which is 11 times PostgreSQL's time.
+
+### Search
+
+The `search-*` features read 50,000 rows through GIN indexes. The target is twice PostgreSQL's time plus one round trip. These are three
+runs at `789a6dc`, on four reserved cores of a busy machine. The median ratio of 5 of the 17 exceeds 2, by at most 0.6 ms; a search for
+several terms takes at least two round trips.
+
+| Feature | PostgreSQL, ms | TCP, ms | Ratios |
+| --- | --- | --- | --- |
+| `search-word` | 0.76 | 0.61 | 0.7–0.9 |
+| `search-words` | 1.8 | 2.5 | 1.4–1.6 |
+| `search-prefix` | 1.6 | 3.8 | **2.4–3.1** |
+| `search-phrase` | 1.0 | 2.1 | **1.8–2.1** |
+| `search-count` | 5.4 | 1.1 | 0.2–0.2 |
+| `search-ranked` | 3.9 | 7.3 | 1.7–2.0 |
+| `search-like` | 0.86 | 2.0 | **2.4–3.0** |
+| `search-regex` | 1.3 | 3.3 | **2.0–2.8** |
+| `search-similar` | 9.2 | 12 | 1.3–1.4 |
+| `search-array` | 1.0 | 1.1 | 1.1–1.3 |
+| `search-array-overlap` | 1.0 | 2.0 | **1.9–2.1** |
+| `search-array-wide` | 5.1 | 7.6 | 1.4–1.6 |
+| `search-json` | 2.0 | 1.3 | 0.6–0.7 |
+| `search-json-nested` | 1.8 | 1.2 | 0.6–0.8 |
+| `search-json-key` | 0.90 | 1.5 | 1.5–1.6 |
+| `search-page-rare` | 1.0 | 1.4 | 1.2–1.6 |
+| `search-page-common` | 0.81 | 1.6 | 1.8–2.0 |
+
+- Building the full-text index takes 1.8 to 1.9 times PostgreSQL's time, and loading an indexed table 1.0 to 1.7 times.
+- Right after `CREATE INDEX` on trigrams, a `LIKE` search takes 0.4 to 0.5 s (2.9 to 3.5 s at `b891bcc`), and a following `%` search
+  0.7 to 0.9 s. `ANALYZE` waits until the index is stored in place, after which searches run at full speed.
+
+### Choice of plans
+
+The `plan-*` features are queries as ORMs write them, on 100,000 tickets with skewed keys. Each has a second form that forces the best known
+plan. The target is twice that plan's request units, and **all 15 meet it once the data is probed**. The first execution also pays for the
+[probes](../docs/queries.md#probes). Request units are from one run at `789a6dc`, and times from the run of the first table.
+
+| Feature | RU: best known | Chosen | First execution | Chosen at `b891bcc` | PostgreSQL, ms | TCP, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `plan-two-filters` | 4.3 | 3.9 | 7.1 | 5.9 | 0.52 | 0.64 |
+| `plan-page-common` | 9.6 | 10 | 28 | 10 | 0.52 | 1.7 |
+| `plan-page-rare` | 5.7 | 5.7 | 33 | 6.8 | 0.76 | 1.1 |
+| `plan-page-older` | 160 | 120 | 310 | 1,800 | 1.3 | 3.4 |
+| `plan-page-keyset` | 2.6 | 2.7 | 4.7 | 300 | 16 | 0.98 |
+| `plan-page-union` | 2.3 | 2.3 | 4.3 | 5,100 | 0.45 | 1.1 |
+| `plan-or-ranges` | 15 | 12 | 250 | 230 | 1.3 | 2.7 |
+| `plan-join-common` | 87 | 110 | 260 | 120 | 1.6 | 5.3 |
+| `plan-join-rare` | 12 | 12 | 47 | 4,000 | 1.2 | 1.2 |
+| `plan-join-search` | 1.6 | 1.6 | 37 | 1,300 | 0.60 | 0.62 |
+| `plan-exists-common` | 16 | 17 | 70 | 17 | 1.1 | 1.6 |
+| `plan-exists-rare` | 4.7 | 3.9 | 32 | 4,900 | 0.89 | 0.77 |
+| `plan-in-large` | 17 | 21 | 91 | 13,000 | 1.2 | 1.5 |
+| `plan-not-in` | 20 | 16 | 27 | 2,700 | 69 | 2.4 |
+| `plan-missing` | 280 | 280 | 280 | 1,600 | 17 | 12 |
+
+## Features of the first commits
+
+Ratios of TCP's time to the peer's, in three runs of `scripts/compare.sh wide cold` with `ROUNDS=1` and the generator of `87656dc`. Each run had five four-core
+AMD EPYC VMs, on which the client shared the servers' cores. With one round, the large `count` is the first scan after its load.
+
+| Feature | `db0e88d`: small | Large | `540daa6`: small | Large |
+| --- | --- | --- | --- | --- |
+| `count` | 3.6; 4.2; 3.8 | 25; 26; 29 | 1.2; 1.2; 1.3 | 10; 9.0; 8.9 |
+| `scan-all` | 1.2; 1.1; 1.1 | 1.1; 0.84; 0.93 | 1.4; 0.92; 1.0 | 0.71; 0.53; 0.61 |
+| `scan-narrow` | 2.4; 3.1; 3.0 | 2.1; 1.9; 1.8 | 1.3; 1.3; 1.4 | 0.54; 0.58; 0.51 |
+| `scan-offset` | 2.6; 2.9; 2.7 | 2.6; 3.6; 2.8 | 1.1; 1.4; 1.6 | 0.02; 0.03; 0.02 |
+| `filter-equal` | 3.8; 4.0; 3.8 | 6.6; 5.1; 7.0 | 1.4; 1.4; 1.3 | 0.79; 0.38; 0.42 |
+| `filter-range` | 3.2; 2.9; 2.5 | 8.1; 6.6; 7.8 | 1.1; 1.2; 1.3 | 0.69; 0.71; 0.80 |
+| `filter-like` | 2.8; 3.0; 2.9 | 6.4; 6.8; 7.6 | 1.1; 1.1; 1.1 | 0.50; 0.43; 0.47 |
+| `filter-expression` | 2.4; 2.5; 2.3 | 2.2; 3.5; 2.3 | 1.5; 1.3; 1.5 | 0.66; 0.62; 0.69 |
+| `index-count` | 2.2; 2.1; 2.0 | 9.6; 8.2; 8.0 | 1.4; 1.4; 1.4 | 4.1; 2.7; 3.0 |
+| `index-range` | 4.3; 4.6; 4.9 | 26; 13; 16 | 2.4; 2.1; 2.4 | 1.9; 1.5; 1.5 |
+| `index-unselective` | 4.3; 4.0; 3.3 | 140; 130; 160 | 1.3; 2.1; 2.0 | 2.1; 2.6; 2.6 |
+| `aggregate` | 2.5; 3.3; 2.2 | 8.3; 8.0; 7.8 | 1.7; 1.6; 1.5 | 1.9; 1.7; 1.8 |
+| `aggregate-expression` | 2.5; 2.3; 2.6 | 8.4; 5.7; 9.7 | 1.2; 1.2; 1.2 | 1.5; 1.5; 1.6 |
+| `aggregate-distinct` | 3.9; 3.2; 3.8 | 13; 14; 11 | 1.8; 1.7; 1.8 | 3.3; 2.7; 5.1 |
+| `group-few` | 2.6; 2.2; 2.3 | 6.7; 5.0; 6.3 | 1.2; 1.1; 1.1 | 1.4; 1.5; 1.7 |
+| `group-month` | 2.0; 2.0; 2.2 | 2.6; 3.0; 1.9 | 1.0; 1.2; 1.2 | 0.59; 0.64; 0.97 |
+| `group-many` | 2.4; 2.0; 2.3 | 1.7; 1.4; 1.5 | 1.2; 1.0; 1.2 | 0.60; 0.65; 0.52 |
+| `group-unique` | 2.1; 2.0; 2.4 | 1.4; 0.97; 1.2 | 1.4; 1.4; 1.7 | 0.44; 0.55; 0.55 |
+| `sort-top` | 2.3; 2.4; 2.8 | 11; 11; 10 | 3.1; 2.5; 2.9 | 0.88; 0.80; 0.65 |
+| `sort-narrow` | 1.9; 2.0; 2.0 | 1.4; 1.6; 1.2 | 1.6; 1.3; 1.6 | 0.56; 0.41; 0.75 |
+| `sort-all` | 1.3; 1.1; 1.1 | – | 2.1; 1.2; 1.0 | 0.84; 0.94; 0.84 |
+| `window` | 1.7; 1.6; 1.6 | 1.4; 0.89; 1.7 | 1.3; 1.1; 1.1 | 0.36; 0.37; 0.36 |
+| `join-aggregate` | 3.0; 3.5; 3.5 | 5.4; 4.3; 5.2 | 1.7; 1.6; 1.6 | 1.8; 1.5; 1.4 |
+| `join-filtered` | 1.4; 1.8; 1.5 | 4.6; 4.2; 3.9 | 0.94; 1.0; 0.91 | 3.3; 3.7; 3.3 |
+| `join-left` | 8.9; 6.4; 6.1 | 23; 16; 14 | 2.3; 1.8; 1.8 | 0.63; 0.58; 0.69 |
+| `join-unindexed` | 2.2; 2.3; 2.4 | 5.7; 5.4; 4.9 | 1.6; 1.3; 1.7 | 2.0; 2.0; 2.0 |
+| `join-anti` | 8.4; 9.4; 8.3 | 110; 91; 76 | 3.3; 2.4; 3.0 | 2.2; 1.7; 1.5 |
+| `json-filter` | 2.1; 2.5; 2.7 | 8.8; 7.8; 7.9 | 1.2; 1.2; 1.2 | 0.77; 0.72; 0.57 |
+| `json-contains` | 1.6; 1.9; 1.9 | 7.2; 6.5; 5.6 | 0.88; 0.84; 0.86 | 0.41; 0.33; 0.30 |
+| `json-group` | 1.7; 1.8; 1.9 | 7.0; 6.4; 7.0 | 1.7; 1.3; 1.6 | 3.2; 2.2; 2.3 |
+| `json-nested` | 3.5; 2.4; 2.6 | 5.4; 4.0; 3.6 | 3.4; 1.7; 1.7 | 1.5; 1.3; 1.4 |
+| `cold-count` | 1.2; 1.2; 1.1 | 10; 13; 11 | 0.48; 0.61; 0.74 | 3.2; 3.2; 3.3 |
+| `cold-aggregate` | 0.67; 0.67; 0.63 | 3.9; 5.6; 4.9 | 0.78; 0.77; 0.69 | 2.5; 1.6; 1.6 |
+| `cold-index-range` | 3.7; 3.1; 4.0 | 2.2; 2.9; 2.8 | 1.5; 1.6; 1.3 | 2.6; 3.0; 3.4 |
+| `copy-out` | 1.3; 1.6; 1.1 | 1.0; 1.3; 0.92 | 2.0; 1.3; 1.4 | 0.78; 0.95; 0.72 |
+| `copy-in` | 1.5; 1.3; 1.9 | 2.1; 2.7; 2.9 | 1.2; 1.7; 1.2 | 0.80; 0.75; 0.94 |
+| `insert-select` | 1.6; 1.1; 1.8 | 3.5; 3.5; 3.4 | 1.2; 2.4; 1.1 | 1.0; 1.1; 1.1 |
+| `create-index` | 2.4; 1.9; 1.3 | 11; 11; 10 | 2.4; 3.1; 2.4 | 3.7; 4.8; 4.2 |
+| `after-load-count` | 2.1; 1.6; 4.4 | 22; 20; 23 | 1.8; 2.0; 2.0 | 25; 32; 32 |
+| `after-load-index` | 2.7; 2.2; 2.5 | 16; 13; 15 | 2.3; 2.4; 3.0 | 8.6; 7.0; 6.7 |
+| `add-primary-key` | 2.4; 3.1; 5.6 | 12; 17; 12 | 2.7; 3.7; 2.5 | 6.9; 7.8; 8.8 |
+| `add-column` | 1.6; 1.4; 1.1 | 3.4; 3.0; 4.4 | 1.7; 2.1; 2.2 | 4.5; 4.7; 4.5 |
+| `update-all` | 1.2; 0.91; 1.2 | 1.7; 1.2; 1.3 | 1.4; 1.6; 0.99 | 0.76; 0.56; 0.65 |
+| `delete-half` | 3.3; 2.8; 3.4 | 14; 16; 16 | 2.9; 4.5; 2.6 | 4.8; 4.2; 5.7 |
+| `upsert` | 1.4; 1.1; 1.3 | 1.7; 1.6; 1.3 | 1.1; 1.4; 0.90 | 0.60; 0.72; 0.70 |
+| `delete-cascade` | 2.8; 3.0; 2.6 | 8.8; 11; 12 | 2.4; 3.0; 3.0 | 15; 14; 17 |
+| `connect` | 0.40; 0.51; 0.48 | 0.43; 0.42; 0.44 | 0.41; 0.38; 0.34 | 0.38; 0.36; 0.33 |
+| `list-tables` | 0.47; 0.69; 0.64 | 0.56; 0.71; 0.60 | 0.43; 0.42; 0.39 | 0.50; 0.53; 0.59 |
+| `list-columns` | 0.37; 0.51; 0.48 | 0.81; 1.0; 1.0 | 0.20; 0.21; 0.20 | 0.54; 0.50; 0.47 |
+| `list-indexes` | 0.47; 0.63; 0.58 | 0.28; 0.33; 0.21 | 0.53; 0.40; 0.42 | 0.18; 0.25; 0.18 |
+| `list-constraints` | 1.6; 1.3; 1.3 | 2.5; 3.0; 2.7 | 0.93; 0.97; 0.86 | 2.5; 1.3; 1.4 |
+| `describe-table` | 1.6; 1.5; 1.6 | 1.8; 1.6; 1.7 | 1.3; 1.4; 1.3 | 1.1; 1.4; 1.2 |
+| `pg-dump` | 1.2; 1.1; 1.0 | 2.3; 3.1; 3.2 | 1.2; 1.2; 0.97 | 3.1; 1.8; 1.7 |
+| `create-table` | 0.65; 0.63; 0.64 | 1.0; 0.81; 1.2 | 0.67; 0.63; 0.73 | 1.6; 0.78; 0.81 |
+| `search-word` | – | – | 20; 22; 22 | 380; 320; 300 |
+| `search-words` | – | – | 25; 27; 25 | 210; 250; 270 |
+| `search-prefix` | – | – | 23; 24; 25 | 450; 330; 310 |
+| `search-phrase` | – | – | 23; 24; 23 | 920; 750; 670 |
+| `search-count` | – | – | 18; 20; 17 | 110; 96; 78 |
+| `search-ranked` | – | – | 20; 20; 17 | 190; 140; 160 |
+| `search-like` | – | – | 0.83; 0.70; 0.80 | 14; 14; 12 |
+| `search-regex` | – | – | 1.5; 1.5; 1.8 | 98; 120; 99 |
+| `search-similar` | – | – | 1.8; 1.6; 2.9 | 55; 49; 64 |
+| `search-array` | – | – | 2.8; 4.3; 4.0 | 35; 27; 26 |
+| `search-array-overlap` | – | – | 3.0; 4.6; 4.3 | 36; 33; 32 |
+| `search-array-wide` | – | – | 1.3; 1.8; 2.1 | 6.7; 6.4; 6.6 |
+| `search-json` | – | – | 2.7; 4.2; 4.3 | 17; 14; 12 |
+| `search-json-nested` | – | – | 3.1; 4.5; 4.1 | 15; 18; 18 |
+| `search-json-key` | – | – | 3.1; 4.0; 4.0 | 15; 15; 15 |
+| `search-page-rare` | – | – | 4.6; 5.8; 5.3 | 19; 22; 24 |
+| `search-page-common` | – | – | 1.4; 1.3; 1.5 | 1.2; 1.3; 1.3 |
+| `gin-create` | – | – | 0.14; 0.12; 0.17 | 0.02; 0.04; 0.01 |
+| `gin-first-search` | – | – | 1.4; 1.3; 1.4 | 65; 110; 86 |
+| `gin-insert` | – | – | 0.33; 0.34; 1.0 | 0.14; 0.19; 0.13 |
+| `plan-two-filters` | 7.6; 6.2; 6.4 | 200; 270; 270 | 3.2; 3.8; 2.7 | 27; 25; 29 |
+| `plan-page-common` | 2.4; 2.5; 2.1 | 49; 51; 54 | 1.7; 1.6; 1.5 | 18; 22; 20 |
+| `plan-page-rare` | 1.9; 1.8; 1.5 | 2.0; 2.0; 1.5 | 1.4; 1.3; 1.3 | 1.3; 1.3; 1.3 |
+| `plan-page-older` | 8.1; 5.2; 6.9 | 280; 180; 160 | 4.4; 5.6; 3.5 | 41; 38; 51 |
+| `plan-page-keyset` | 4.9; 4.0; 4.2 | 15; 11; 11 | 1.6; 1.7; 1.6 | 2.8; 2.7; 3.1 |
+| `plan-page-union` | 9.6; 6.7; 5.9 | 140; 130; 150 | 4.5; 5.7; 3.2 | 52; 53; 68 |
+| `plan-or-ranges` | 3.7; 3.5; 2.2 | 29; 42; 34 | 1.5; 1.7; 1.5 | 8.7; 8.1; 13 |
+| `plan-join-common` | 6.2; 4.8; 6.6 | 6.7; 4.6; 4.9 | 2.5; 2.9; 2.9 | 2.6; 3.1; 4.3 |
+| `plan-join-rare` | 1.2; 1.1; 0.87 | 1.7; 1.5; 1.1 | 0.62; 0.58; 0.67 | 0.88; 0.87; 1.1 |
+| `plan-join-search` | 1.1; 1.1; 0.96 | 1.8; 1.9; 1.4 | 0.91; 0.91; 0.92 | 0.90; 0.92; 0.95 |
+| `plan-exists-common` | 4.1; 2.8; 3.0 | 3.8; 2.6; 3.0 | 1.8; 1.8; 1.4 | 1.4; 1.5; 2.3 |
+| `plan-exists-rare` | 31; 35; 40 | 3,300; 3,200; 3,400 | 13; 9.5; 10 | 74; 96; 110 |
+| `plan-in-large` | 16; 21; 18 | 240; 340; 750 | 9.9; 7.2; 6.9 | 94; 82; 240 |
+| `plan-not-in` | 1.6; 1.6; 1.2 | 4.2; 7.0; 8.1 | 1.2; 1.2; 1.2 | 0.71; 0.72; 1.2 |
+| `plan-missing` | 10; 12; 13 | 42; 31; 40 | 6.3; 4.1; 4.6 | 2.9; 3.1; 4.2 |

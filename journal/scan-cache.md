@@ -46,3 +46,8 @@ segments' memory. That run remains 8 to 20 times slower than a warm PostgreSQL.
 - A lookup was assumed to cost 400 ns. Two binary searches through pointers took about 4 µs in cache misses. Both now compare
   integers that sit in the searched array, and the inner one starts at an interpolated position.
 - A fill first counted toward the reply that paid for it, which made a short query's number of round trips depend on the cache.
+
+## Cold scans
+
+The ratio of `cold-aggregate` was higher on the 32-core machine than that of `540daa6` on VMs, so both commits ran on the same four reserved cores of a busy machine, one after
+the other. `540daa6` took 832, 562 and 618 ms, and the current code 661, 881 and 690 ms.

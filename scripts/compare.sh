@@ -39,7 +39,7 @@ set -euo pipefail
 : "${NOISY_ARGUMENTS:=}"
 : "${WIDE_ARGUMENTS:=}"
 : "${COLD_FEATURES:=count aggregate index-range}"
-: "${COLD_TRANSPORTS:=tcp http websocket}"
+: "${COLD_TRANSPORTS:=tcp http websocket}"  # for cold, in place of --transports in WIDE_ARGUMENTS
 : "${POSTGRES_IDLE_DATABASES:=100}"         # noisy's --idle for PostgreSQL, where each takes 3 x 7.6 MB
 : "${RESULTS_DIRECTORY:=$(mktemp -d -t baltradb-results-XXXXXX)}"
 
