@@ -14,7 +14,8 @@ Commits need only the followers' logs, so their backlog grew unnoticed. The righ
 applied the split. An election would have waited for the same backlog.
 
 A follower now defers entries only if no further one is committed. On the same busy machine, the flood's slowest statement then took 0.6 to 0.8 s
-in six runs, against a median of 60 to 90 ms. The rest is not explained: no range lacked a leader meanwhile, and the engine was not congested.
+in six runs, against a median of 60 to 90 ms. No range lacked a leader meanwhile, and the engine was not congested. On six reserved cores, `ca9083a` and `52bcaa6`
+did not show that stall: their slowest statements took 101 to 151 ms, in two runs each.
 
 ## Requests during the gap
 
@@ -35,6 +36,12 @@ The next table has the p99 in ms of the seconds of the split and of the move, fo
 
 **The gain is within the noise,** apart from one collapse of 2 s without holding, whose cause is not known. The backoff was therefore not the
 main cause. A batch also loses its lock with the leadership and runs again, and then has a backlog.
+
+## A crash after a transfer
+
+A killed leader stopped hot upserts for 1.3 to 1.8 s, and other writes for 0.2 s. The benchmark happened to kill it 1.5 s after the database's move. The next leader then
+loaded the lock table that the move had stored, and waited 1.25 s for the lease of a batch that had long committed. With the kill two seconds later, the longest
+wait was 173 and 103 ms. A leader now deletes the stored table before it grants a lock, and the early kill gave 141 and 104 ms, in place of 1,335 and 1,409.
 
 ## A dropped membership change
 

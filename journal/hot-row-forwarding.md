@@ -82,4 +82,7 @@ nodes there had about 4 GB resident, and an owner allocates about 6 KB per state
 With 0.8 GB of linked objects added to each query node's heap on a busy machine, 12,000 upserts/s fell behind at about the time of the owner's first
 collection, whose mark phase took 2.1 s. The guess was that Go starts too late after a quiet period, and then stalls allocations in mark assists. That
 was wrong: assists took only 0.26 s, and a trigger from the current allocation rate started at the same heap size and changed nothing. It was not
-committed. Not tried: reusing the session and the goroutine of a forwarded statement, whose stack growth alone is a fifth of its handler's time.
+committed. The cause was [page faults](heap-headroom.md).
+
+The owner now reuses the session and the goroutine of a forwarded statement. Sessions were three quarters of its handler's allocations, and stack growth a fifth of its
+CPU time on VMs. On one quiet machine with 8 query nodes, the capacity stayed at 53,000 to 58,000 upserts/s, and all nodes' CPU time per upsert fell from 99, 102 and 108 µs to 92, 100 and 94.

@@ -62,3 +62,59 @@ The guess above was only partly right. In the last three seconds of a run, the p
 At `2334df2`, with the continuous backup, the backlog grew throughout six runs, at a rate that gives a capacity of about 34,000/s. In the leader's profile
 on a busy machine, evaluation under the latch was 17%, flushes and compactions 12%, memtable inserts 14%, checking that keys are absent 13%, and the scan for the backup's base
 image 13%. The base image has been postponed since. Without the backup, `24e4a65` had a p50 of 49 ms in one run, so the backup is not the only cause.
+
+## The serial stages at 40,000/s
+
+The capacity was just below 40,000/s, so the backup's change log, a sixth key and a third more bytes per insert, sufficed to turn a p99 of 70 ms into
+timeouts. The commits were not bisected. Profiles, an execution trace and timers on a leader with eight cores, on 3 + 10 VMs, found these in turn.
+The figures are from single runs, and VMs differ by tens of percent.
+
+| Finding | Change | On VMs |
+| --- | --- | --- |
+| The latch was 78% busy, a third of that in reads that had been made before it. An insert of any key in the same one of 8,192 stripes discarded such a read, so a longer queue made each commit slower. | Stripes keep fingerprints of their last eight keys | With the next row, `loadRecords` fell from 0.41 to 0.16 cores |
+| Referenced keys were looked up under the latch, and `DB.Get` skips the last level's Bloom filters | Both kinds of key are read before it, absent ones with an iterator | 14.3 → 9.5 µs per absent key, in a microbenchmark |
+| Raft withholds committed entries until the previous ones are acknowledged, so a backlog's engine write and its replies alternated | The next entries are taken before the replies | 26 s at up to 40,000/s: 4% timeouts → none, p99 175 ms |
+| Ten connections enqueued under the mutex that the latch holder and the Raft loop share | The queue has its own | About 33,000 → 41,000/s |
+| Those two still blocked on it 10,000 times a second | They spin for up to 20 µs (30 in the experiment) | 400 times; about 41,000 → 45,000/s |
+| The inserts that found the latch free read their keys under it | With over 32 requests in progress, none does | Not measured alone |
+
+On one quiet machine, with four processors per node, each change is worth at most a tenth. These are three runs of `e07f6c7` with the yield below, each row with one change
+disabled. They had 8 query nodes 3 ms from storage on 16 cores, and 100,000 inserts/s were offered for 5 s through 2,000 connections.
+
+| Disabled | Served per second |
+| --- | --- |
+| Nothing | 37,402, 41,364, 39,514 |
+| The fingerprints | 36,443, 35,952, 35,410 |
+| Referenced keys and the last level's filters | 38,048, 38,607, 37,051 |
+| The queue's mutex, and spinning | 37,647, 33,957, 34,475 |
+| Early reads at a free latch | 39,378, 35,922, 34,961 |
+| The yield | 40,091, 39,293, 38,851 |
+| The yield, and taking the next entries early | 42,023, 39,852, 38,568 |
+| The backup | 41,050, 44,311, 43,023 |
+
+The backup still costs 8% of the capacity, and 10% more CPU time.
+
+| Tried without a gain | Why it seemed useful |
+| --- | --- |
+| A yield after starting the engine write | The gap between two writes tracked the time of the replies, as if the writer waited on the loop's processor |
+| Sorting a batch by key | It saved 14% in a microbenchmark |
+| 256 writes per turn at the latch, in place of 16 | Each turn ends with a wake-up |
+| No limit on a database's bytes in flight | 1 MiB is about 1,100 inserts. The queue only moved into the log. |
+
+What remains on such a leader at 40,000/s, in cores: reading absent keys 1.0, flushes and compactions 0.7, the latch 0.7, memtable inserts 0.5 and the Raft loop 0.4.
+The engine write takes 14 µs per insert and is busy for about 55% of the time, so its roofline is 70,000/s. The read of an absent key grew from 22 to over 50 µs within a minute.
+
+Skipping that read for a key from `gen_random_uuid()` gained about a tenth in an experiment. It was not built: a client can see the key before the commit, through
+`RETURNING` or a notice, and insert it from another session.
+
+## A split by size
+
+Runs of a few seconds had hidden a larger problem. An insert stores about 270 bytes, so the database reaches 256 MiB after 25 s at 40,000/s. It then split, and
+every insert became a two-phase commit, of at least six requests and four log entries. With `--max-range-bytes=8MiB` and 12,000 inserts/s on a busy machine, most timed out from the split on.
+
+- **Overload made those commits slower.** Each key was compared with the intents of all commits in progress, which was 36% of the leader's CPU time, and each step
+  searched all registrations. Each commit now has a Bloom filter of 256 bits, which brought that to 7%, and registrations are in a map. In one run each, 37,000 and 58,000 of 120,000 inserts were served.
+- **A whole database with 1,000 commits/s now splits at 16 times the size,** or once it has been below that rate for `--merge-delay`. A larger size for every database
+  would make all repairs and moves slower. At 4 GiB, a snapshot takes about a minute.
+
+A database that is already split when it goes viral still commits in two phases, and does not reach the target.
