@@ -19,3 +19,6 @@ first: `memmove`, `stackpoolalloc`, `heapSetTypeSmallHeader` and `memclrNoHeapPo
 | Touch the headroom at the start | Not built. An idle node would hold a gigabyte, which Go's scavenger returns anyway. |
 | A small, fixed headroom | With `GOGC=400` and no ballast, no upsert timed out, and the p99 was 55 ms in one run. A busy node then collects several times a second, which [neighbors notice](isolation.md). |
 | Start at 128 MiB, and add up to 32 MiB per collection while they are less than 10 s apart | Chosen. A node under lasting load still reaches 1 GiB, and no cycle touches much that the previous one has not. |
+
+With that and [reused sessions](hot-row-forwarding.md#on-separate-machines), no later run on VMs had a timeout at 20,000/s without a fault. One had a stall of 0.8 s,
+1.6 s after the database's move, which no log explains. The case of 1.2 million databases was not repeated.

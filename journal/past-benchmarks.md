@@ -639,3 +639,42 @@ AMD EPYC VMs, on which the client shared the servers' cores. With one round, the
 | `plan-in-large` | 16; 21; 18 | 240; 340; 750 | 9.9; 7.2; 6.9 | 94; 82; 240 |
 | `plan-not-in` | 1.6; 1.6; 1.2 | 4.2; 7.0; 8.1 | 1.2; 1.2; 1.2 | 0.71; 0.72; 1.2 |
 | `plan-missing` | 10; 12; 13 | 42; 31; 40 | 6.3; 4.1; 4.6 | 2.9; 3.1; 4.2 |
+
+## Faults under mixed writes
+
+A fault strikes the viral database's leader at 20,000 writes/s, on loopback with 32 cores. A cell is the viral database's longest
+wait in ms, in three alternating runs. No viral or steady client got an error.
+
+```sh
+NOISY_ARGUMENTS="--idle 1000 --modes writes --viral-rate 20000 --quiet 1s --ramp 4s --hold 6s" FAULT_SECOND=7 \
+  SERVER_CPUS=0-19 CLIENT_CPUS=20-31 DEV_ARGUMENTS="--node-cpus 4" scripts/failover.sh noisy kill pause
+```
+
+| Fault | `540daa6` | `00ad678` | Target |
+| --- | --- | --- | --- |
+| `kill` | 1,950, 1,737, 2,671 | 208, 109, 169 | 500 |
+| `pause` | 1,925, 1,696, 1,892 | 1,253, 1,278, 1,212 | 1,500 |
+
+A neighbor shares the failover time whenever the node also leads its range. On six storage and three query VMs,
+one storage node's disk was limited to 20 operations/s for 11 s, under 15,000 app-mix operations/s, in one run each. The app mix's p99 was above
+450 ms for one second, and no operation failed or took over 1.6 s. With `540daa6` it was above 450 ms for ten seconds, and 8 operations timed out.
+
+## One viral database on 120 VMs
+
+One run of `86347a8` on the [80 storage and 40 query VMs](../docs/scale.md), which held 1.2 million databases, with TLS and without a backup. One generator ramps for 6 s and holds
+for 8 s, with 1,600 or 2,400 connections. Without viral traffic, a first query's p99 was 75 to 92 ms there. Every count was exact.
+
+| Offered per second | Served | p50, ms | p99, ms | First query's p99, ms |
+| --- | --- | --- | --- | --- |
+| 20,000 updates of one row | All | 19 | 58 | 156 |
+| As upserts | **90%** | 41 | 2,687 | 148 |
+| With a trigger | All | 42 | 1,860 | 692 |
+| A mix of those | All | 37 | 848 | 162 |
+| 20,000 inserts | All | 15 | 50 | 170 |
+| 40,000 inserts | **54%** | Timeouts | Timeouts | 100 |
+| 50,000 reads | All | 844 | 999 | 502 |
+
+Every row misses the p99 of 30 ms. Upserts, triggers and the mix each stalled for one to three seconds, probably on the
+[page faults](heap-headroom.md) of the query node that executed them. During the reads, all of the generator's traffic was slow.
+The generator was the likely limit: on 3 + 10 VMs, 50,000 reads/s had a p50 of 10 ms, and 100,000/s had 494 ms while the tunnel of the one generator's VM
+used 98% of its one core. Three generators got 10 to 13 ms at that rate.
