@@ -33,11 +33,18 @@ A statement's cost is unknown until it ends, so no hint can be exact.
 | --- | --- |
 | Hint the time to a full bucket | True, but the 5,000 RU statement would run once in 100 s on the default budget, not once in 5 s. |
 | Slow a running statement to the rate | A repeated runaway would take 100 s to fail, and 50 of them over an hour. |
-| Let it borrow a whole burst | One runaway on an empty bucket would lock its app out for 100 s. |
-| **Let it borrow 30 s of the rate** | Chosen. A statement that needs more is told to wait for a full bucket, and nothing may borrow until then, so a repeated runaway causes one long debt. |
+| Let it borrow 30 s of the rate, and nothing after an overdraft that was not enough | Built first. A costlier statement needed two retries, and so did any statement above 3 s of the rate after a repeated runaway. |
+| The same, with a hint that allows for the costliest recent statement | Built second, and removed by `88643f3`. A statement's first execution still failed once. |
+| Remember refused statements by their hash | Not built. The retry can reach another query node, and parameters change the cost. |
+| **Let it borrow its own cost, up to a burst** | Chosen. A statement of 64,733 RU succeeded after a hint of 2.9 s. |
 
-A statement between 30 s of the rate and one burst then needed two retries. The hint now allows for the costliest statement since the
-bucket was full, which covers a repeated one. The miss that remains is such a statement's first execution.
+The price is a longer refusal after a runaway that starts on an empty bucket: 100 s on the default budget, where it was 33 s. The first runaway on a
+full bucket still causes 3 s, and many at once about 33 s, because debt that others have caused keeps the limit of 30 s.
+
+## Advisory locks
+
+A lock's record is written by a transaction of its own, which counted as new work. A throttled database could therefore not renew a lease, which would end the
+session, nor free a lock before its lease expired. Reading the code for its charges revealed that. Both now count as commits.
 
 ## `COMMIT`
 
@@ -71,6 +78,9 @@ A ceiling of four times the budget bounds what concurrent blocks add together. I
 therefore be refused. Reserving space at home had seemed to need a lease and a request per statement. It needs neither: a reservation
 counts while its transaction is in the lock table, and a block asks only when it has doubled, from 64 KiB on.
 
+A drop is measured after its commit, so an insert right after `TRUNCATE` could be refused. Measuring before the commit would make every drop as slow as a
+scan. Only a write that is about to be refused now looks for unmeasured drops, and waits for them.
+
 Two more holes had the same effect as the one for dropped spans. A sequence's record grew by nine bytes on first use without
 being counted, and its drop subtracted them. A span that was dropped twice would have been subtracted twice.
 
@@ -97,9 +107,8 @@ Storage CPU above the idle use, against the database's whole charge, in single r
 | `min` of a table of deleted rows | Not recorded | Steps over deleted keys are charged. | 2.2 s for 0.9 s |
 
 The last was not about deleted rows. Once their span is cached, each query is an ordinary read of 1.45 RU, which takes 110 µs of storage CPU on
-nodes that sleep between requests. The request unit is defined on busy nodes, so that stays. One statement that loops over such reads took 2.6 to 3.1
-times its charge. A higher charge for its round trips from the 2,048th on brought that to between 0.9 and 1.9, in three runs; idle cores cost the most. Loops of commits and advisory locks still miss: each
-iteration takes about 1 ms of CPU on three idle replicas, and a small write may cost only 10 RU.
+nodes that sleep between requests. The request unit is defined on busy nodes, so that stays. Loops within one statement
+[pay for their wake-ups](containment.md#loops-of-serial-requests).
 
 Deleting large rows was a hole in memory that no size limit saw: the request holds only keys, but the command moves every value to history. A
 command now stops at 4 MiB of replaced values, and the coordinator divides the commit. With `--memory 1GiB`, 150 writers of 900 kB rows, writers of 12 MB

@@ -62,17 +62,61 @@ divided by the first:
 Those two were a small DDL statement and a window function, whose first measurement was high. The steps of windows and sorts
 were raised afterwards. The price of a stable charge is that statements with cheap steps, such as scans, cost up to twice what they did.
 
-Garbage collection runs on other threads, and made allocating statements cost twice their charge. Go counts allocations only per
-process, so a long statement pays 1 ns for each byte beyond what the other processors ordinarily allocate. With many processors
-that threshold is high, and the collector's time is then mostly not charged.
+**Most steps were too few.** With the bounds removed, the steps of 71 shapes explained from a ninth to all of their CPU time: `j::text::jsonb` had 31 RU of steps
+and 274 RU of time, and a PL/pgSQL call 42 and 122. Such statements were charged by the lower bound, which follows the load. Results now count steps by their type and size, and so do
+aggregated, sorted and sent values. That alone kept 67 of the 71 within 10%.
 
-**The cost to the app mix** is below the noise. Cluster CPU per operation at saturation, with 64 databases and 64 connections,
-alternating on a quiet machine: 222, 192 and 178 µs before, and 183, 186 and 196 µs after. In a profile of an overloaded node,
-the meter, the gate and the watchdog together took about 10% of the CPU time.
+| Further cause | Change | Gain |
+| --- | --- | --- |
+| Planning and DDL run with cold caches; a page fault lands on a short run | The first 500 µs of steps count twice in the tolerance, and a tenant has a waiver of 5 ms that short statements refill. | A new text 1.53, then 1.23 to 1.45, then within 10%; DDL likewise from 1.47 |
+| A row found in the scan cache cost a third of a seek | The first 64 rows of an index scan cost a seek each. | 20 rows by index: from 0.70 to within 10% |
+
+**Wrong guess:** a read by key showed 0.39, which looked like noise. The benchmark's own reporting query was being planned for the second time.
+
+Long scans still cost less from the cache. One price for both would overcharge a cached `count(*)` 50 times, or undercharge a scan from the engine as much.
+
+Garbage collection runs on other threads, and made allocating statements cost up to 3.4 times their charge.
+
+| Option | Result |
+| --- | --- |
+| 1 ns for each byte that the process allocates beyond an ordinary rate | Removed by `8fdbe97`. Go counts only per process, so a statement paid for its neighbors, and with many processors for nothing. |
+| Nothing | 16 connections that filled their database's memory took 1.3 to 2.3 times their charge, over ten statements. |
+| **A surcharge by the memory that the database holds** | 0.44 to 1.33 at 1% per MiB, together with the new steps. It was then halved. |
+
+**The cost to the app mix** is 2.3 to 4.0% of all nodes' CPU time. That is the share of the samples in package `admission` and in the runtime below it, in profiles of 10 s at
+saturation, on three VMs of eight cores, shortly before `dacfc96`. The buckets' mutex and the bytes of the reports are not included.
+
+| CPU per operation, µs | Meter and buckets | Watchdog | Gate | Slots | All |
+| --- | --- | --- | --- | --- | --- |
+| 217 | 2.2% | 0.09% | 0.02% | 0.07% | 2.4% |
+| 275 | 2.0% | 0.26% | 0.05% | 0 | 2.3% |
+| 444 | 3.2% | 0.53% | 0.18% | 0.09% | 4.0% |
+
+Alternating runs around the watchdog's introduction could not resolve it: 222, 192 and 178 µs before, and 183, 186 and 196 µs after.
 
 ```sh
 bin/baltradb workload fleet --databases 64 --active-percent 100 --closed-loop --connections 64 --duration 7s --migration-rate 0 --churn-rate 0
 ```
+
+## Loops of serial requests
+
+A request unit is defined on busy nodes, where requests share wake-ups, messages and log writes. A loop in one statement shares none. Each wait beyond the first few
+therefore has a fixed price, which `Meter.Resume` charges whatever the wait was for. CPU time of all nodes divided by the charge, in single runs of 1.5 s:
+
+| Loop of | Before | With 240 µs per wait and 550 µs per commit |
+| --- | --- | --- |
+| Reads by key | 1.0; 2.2 on a busier machine | 0.62 |
+| Commits | 4.1; 8.3 | 0.88 |
+| Advisory locks | 8.1; 15 | 1.09 |
+| `setval`; `nextval` | 5.9; 2.3 | 0.99; 1.08 |
+| Creating and dropping a table | 3.4 | 1.36 |
+
+Later runs on a busier machine led to 200 µs and 1 ms. No fixed price fits every machine, because a wake-up's cost varies far more than a computation's. The same binary on three
+VMs at once gave 0.55, 0.91 and 2.3 for commits, and 0.67, 0.91 and 1.26 for a cross join. Minutes later the third VM, whose app mix ran at a quarter of the first one's rate, gave 7.7 and 1.9.
+Concurrent loops do share wake-ups, so 16 loops of reads pay seven times their CPU time. A measured price would need CPU time per request on storage nodes, and would follow the load.
+
+58 kinds of loop found further gaps, each about twofold: the bytes of large keys, row locks and searches of short texts now cost more. Loops that rewrite a row of 1 MB, or catch a
+unique violation, still took 1.4 to 2.5 times their charge.
 
 ## Neighbors
 
@@ -121,16 +165,34 @@ MiB of nodes of 1 GiB, in single runs. The runs of each column shared clusters, 
 | 240 query texts of 15 MB | Query 1,992 | The parser's copies were not charged, and input buffers doubled. | 797 |
 | `upper(repeat(...))` of 60 MB | Query 1,419 | A function checked that its result would fit, reserved nothing, and then held it while it waited for a slot. A statement now keeps its largest reservation. | 795 |
 
+The storage nodes needed four more bounds. These runs repeat each update two to eight times.
+
+| Load | Before | Cause and change | After |
+| --- | --- | --- | --- |
+| 12 databases, rows of 15 MB | 1,354 | The suspect was a follower, but the heap profile showed a leader with five commands of 29 MB, each in about ten copies. All had passed the congestion check before any was proposed. An attempt now reserves its size, and a command counts until every live follower has it. | 835, 868 |
+| 150 databases, rows of 900 kB | 1,113, 1,503 | A follower held 340 MB of unapplied entries. It now drops large appends beyond a limit, and a connection queues 32 MiB of them in place of 128. | 816 to 854 |
+| 15 MB, and one node stopped for 300 ms of every 400 | 1,053, 1,266 | Each queued response made the leader read an entry from its log again. Responses now wait for a budget of reads per tick. | 802, 832 |
+| 60 databases, rows of 3 MB | 1,032 | Over 400 MiB were outside the Go heap. The margin for that is now a fifth of the memory, not an eighth. | 884, 913; 1,055 once on a machine with six runnable threads per core |
+
+Dropping those responses, instead of queuing them, failed in the simulation: the same ranges got the budget at every tick, and others never caught up.
+
 **Wrong guess:** reserving only the arguments of calls. The last load then still reached 1,151 to 1,301.
 
 Lexing preceded the first step, so 24 connections that sent 900 kB each took both processors. A neighbor's p50 fell from 254 to 22 ms once a large
 text waits for a slot.
+
+Beside 240 connections that sent 15 MB each, a neighbor's p99 was still 827 ms. The reads from a fast sender never block, so they kept both processors; 55% of the time went to discarding
+the input of refused connections. Every 128 KiB now pass through a slot, which gave 23 ms. The senders then saw resets instead of their error, until each piece extended the second of lingering.
 
 ## Interrupting the C parser
 
 A signal cannot unwind C code. The parser polls the interrupt's target at every token, allocation and encoded node, returns, and spins in Go code until
 the signal arrives. Returning an error instead would have reached callers that share or cache it. If no panic comes within 50 ms, the caller holds a lock,
 and the text is parsed again.
+
+A literal of 15 MB took up to 180 ms to cancel, over 18 statement forms and up to nine delays. The watchdog asks for 2 ms in every 10, and a text of few tokens polled too rarely to see that. The signal's handler
+now sets a flag for the thread, and jumps out at once if it has interrupted the scanner's own instructions. The same runs then took at most 40 ms, apart from one of 81 ms. Passing a placeholder
+to the scanner was not built: it would cover plain strings only, and every location would need correcting.
 
 ## A queue in one transaction
 
@@ -146,8 +208,6 @@ Only a unit test covers that change.
 
 ## What remains
 
-- Runaways that allocate fast miss the target of 6 ms, because of the collector. A node whose heap is at its limit collects continuously, and that time is
-  mostly not charged: 16 connections that each built 30 MB of keys took 3.4 times their charge.
-- Receiving a large message takes no slot. Beside 240 connections that sent 15 MB each, a neighbor's p99 was 0.8 s.
-- One token cannot be interrupted. With a literal of 15 MB, six of 19 statement forms took 110 to 440 ms to cancel on an overloaded machine.
-- Concurrent updates of 15 MB rows in 12 databases can take a storage node of 1 GiB a sixth beyond its memory size.
+- Runaways that allocate fast delay their neighbors, because of the collector.
+- Fixed prices for wake-ups and for storage work miss the factor of 1.5 on very fast and on congested machines.
+- A command with a row of 15 MB holds up its nodes' logs. Beside 12 databases that update such rows, a neighbor's writes had a p99 of 0.6 to 1.1 s.

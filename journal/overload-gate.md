@@ -58,3 +58,16 @@ such a read, so the first 2 RU of a statement no longer count. That change was n
   showed only 25 reads in flight; the delay was four rounds of 2.3 ms.
 - **A wait of 50 ms means overload.** At 60% of the capacity, 0.3 to 3% of the statements were shed; one garbage collection
   marked for 34 ms. Nothing is now shed in the first 300 ms of saturation.
+
+## Throughput beyond saturation
+
+`BenchmarkOverload` once fell from 1,848 to 1,160 completed statements per second at six times the load, and from 10,000 to 6,488 on a storage node. The same gate later gave 1,781 and 1,908, and
+17,192 and 17,566. The fall follows the cost of a system call on the machine. Three VMs ran one binary at once:
+
+| Saturated node, and offered per second | Fastest VM | Second | Slowest |
+| --- | --- | --- | --- |
+| Query, 6,000 and 12,000 | 3,428; 3,386 | 2,149; 1,582 | 1,509; 1,045 |
+| Storage, 20,000 and 40,000 | 15,351; 19,732 | 11,800; 10,786 | 8,596; 7,252 |
+
+In a query node's profile at 12,000, socket calls took 27% and execution 43%. An explicit refusal needs one read and one write. Refusing more slowly was not built: the backlog would move
+into the clients' pools, where it has no bound.
