@@ -159,7 +159,12 @@ func (m *Meter) takeCharge() Cost {
 }
 
 // ExpectColdCode precedes planning or DDL, whose CPU time depends much on the processor's caches.
-func (m *Meter) ExpectColdCode() { m.restoreWaiver(waiverPerColdUse) }
+func (m *Meter) ExpectColdCode() {
+	// The watchdog changes m.cpu under this mutex.
+	m.watch.mutex.Lock()
+	defer m.watch.mutex.Unlock()
+	m.restoreWaiver(waiverPerColdUse)
+}
 
 func (m *Meter) restoreWaiver(cost Cost) {
 	if waivedCost := m.share.waivedCost.Load(); waivedCost > 0 && Cost(m.cpu.usedTime) < minMeasuredCost {
