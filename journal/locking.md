@@ -298,6 +298,17 @@ lost 19%,** over all changes between the two commits. At `9407d36` a quiet machi
 In one pair of profiles, at `540daa6` and `3d1b0f5`, a TPC-B block's CPU time rose from 397 to 436 µs on the query node, from 211 to 241 µs on the busiest storage node, and from 92 to 193 µs on
 the other two. Most of the loss is thus outside the lock table, and I did not find its cause.
 
+Three consecutive periods of 5 s after `pgbench -i` suggest it: the loss is confined to the first, which shares the cores with the load's resolution and
+its base image. These are three alternating runs on four reserved cores, in transactions per second.
+
+| Period | `540daa6` | `81333f7` |
+| --- | --- | --- |
+| First | 2,151, 1,767, 2,461 | 2,211, 1,546, 2,381 |
+| Second | 2,431, 2,420, 3,066 | 3,140, 2,680, 3,580 |
+| Third | 3,089, 2,330, 3,006 | 3,353, 3,093, 3,449 |
+
+Two earlier pairs had 3,805 and 2,567 against 2,033 and 1,974 in the first period, and 3,345 and 3,063 against 3,578 and 2,872 in the third.
+
 `strapi` had no failure and no deadlock's victim in 3,332 blocks of 48 runs, so the cause of its one earlier failure remains unknown.
 
 ## The size of the code
