@@ -115,4 +115,4 @@ command now stops at 4 MiB of replaced values, and the coordinator divides the c
 rows, scans and a `DELETE` of all of them peaked at 1,071 MiB resident. [containment.md](containment.md#many-large-values-at-once) continues that.
 
 Disk space after a drop, a database's deletion, a refused load and a `DELETE` of 200 MB each went from 398 MiB to 1 MiB within 14 minutes, beside
-an active neighbor.
+an active neighbor. At `ca9083a`, without the neighbor, it went from 981 MiB to 1 MiB within 13 minutes.

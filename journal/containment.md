@@ -45,6 +45,9 @@ in `memmove`, so no signal ever arrived at a safe point, and a node reached 1.7 
 `test/containment` has 18,665 cases. With the watchdog alone, most already passed. The rest were buffers that `append` doubled to
 300 MB, whose one copy also held up the collector, and the binder's memory. They now grow in pieces against the tenant's account.
 
+A later full run on VMs failed ten cases. An unclosed `tsquery` formatted its whole text once per parenthesis. `reverse` ran in the runtime's conversions, and `set_config` in a package that is
+not disposable. The notices of DDL and a series with a huge bound had no steps, and `COPY` grew its row by `append`. The run after those fixes failed one other case, whose error message repeats an input of 30 MB.
+
 ## What a statement costs
 
 Elapsed time varies twofold with the load. A thread's CPU time still varied by 35% on a shared virtual machine, and reading it
