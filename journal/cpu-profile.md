@@ -75,6 +75,7 @@ Round trips did not grow: a statement makes 1.01 requests, against 1.00.
 | Proposals wait for the acknowledgment of the previous ones | App mix 1.02, update 0.99 | |
 | A node proposes once per 2 ms | App mix 1.00, update 0.96 | Updates lost 12% of their throughput. |
 | Commits wait for the pong too | App mix 0.99, update 1.04 and 1.07 | |
+| The leader confirms all reads without locks, in batches | Read 1.05, and 0.99 with 256 clients; app mix 1.10 and 1.09 | The query node saves 7% of a read, and storage loses more. |
 | Applied batches are sorted by key | An update's memtable inserts 0.94 | The misses are those of the row's own key. |
 | The watchdog probes only if no processor is idle | 1.00 to 1.12 | The context switches did not change. |
 
