@@ -119,7 +119,7 @@ On that busy host, the write to the client took 12 to 17 µs, a read call about 
 | The rest: SQL, transactions, Raft, encoding and allocation | 36 | 65 | 116 |
 | **All samples** | **78** | **202** | **238** |
 
-The first two floors agree with the inherited 21 and 50 µs. The app mix's is above the 25 µs that its share of reads suggests, because its statements read and write several keys. A quiet host is about a quarter faster.
+The first two floors agree with the inherited 21 and 50 µs. The app mix's is above the 25 µs that its share of reads suggests, because its statements read and write several keys; per operation it is 47 µs. A quiet host is about a quarter faster.
 
 ## Few clients, and thousands of databases
 

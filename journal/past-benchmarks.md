@@ -678,3 +678,45 @@ Every row misses the p99 of 30 ms. Upserts, triggers and the mix each stalled fo
 [page faults](heap-headroom.md) of the query node that executed them. During the reads, all of the generator's traffic was slow.
 The generator was the likely limit: on 3 + 10 VMs, 50,000 reads/s had a p50 of 10 ms, and 100,000/s had 494 ms while the tunnel of the one generator's VM
 used 98% of its one core. Three generators got 10 to 13 ms at that rate.
+
+## Efficiency at `9407d36`
+
+The method is that of [the current table](../docs/benchmarks.md#efficiency), with runs of 5 s. The floors are inherited.
+
+| CPU per operation, µs | Clients | PostgreSQL | Baseline | `540daa6` | `9407d36` | Floor | Ratio | Target |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Read by key, unnamed statement | 64 | 128, 118, 129 | 57, 54, 62 | 64, 65, 62 | 70, 68, 74 | 21 | **0.55** | 0.4 |
+| | Best | 116, 114, 118 (16) | 47, 49, 50 (256) | 50, 59, 58 (256) | 74, 61, 74 (256) | 21 | **0.64** | 0.4 |
+| Read by key, prepared | 64 | 59, 60, 58 | 56, 57, 59 | 60, 63, 63 | 63, 64, 76 | 21 | **1.08** | 0.7 |
+| | Best | 53, 59, 58 (32) | 42, 41, 48 (256) | 50, 58, 59 (256) | 66, 58, 65 (256) | 21 | **1.12** | 0.7 |
+| Update by key | 64 | 258, 241, 283 | 235, 249, 244 | 184, 166, 161 | 163, 155, 180 | 50 | **0.63** | 0.25 |
+| | Best | 280, 289, 318 (256) | 157, 178, 181 (512) | 104, 106, 105 (512) | 137, 106, 149 (512) | 50 | **0.47** | 0.25 |
+| App mix, 200 databases | 64 | 208, 232, 212 | 209, 199, 219 | 139, 187, 139 | 175, 177, 199 | 25 | **0.83** | 0.5 |
+| | Best | 216, 193, 193 (256) | 128, 149, 155 (256) | 108, 108, 115 (256) | 134, 144, 191 (256) | 25 | **0.75** | 0.5 |
+| TPC-B-like | 32 | 1,415; 1,414; 1,532 | 1,593; 1,798; 1,716 | 972, 916, 995 | 1,018; 897; 986 | | 0.70 | |
+| | 64 | 1,526; 1,519; 1,687 | 1,670; 2,131; 2,140 | 1,111; 963; 973 | 789, 765, 805 | | 0.52 | |
+| sysbench `oltp_read_write` | 32 | 2,325; 2,467; 2,495 | 27,849; 29,367; 29,599 | 10,580; 11,663; 12,691 | 13,585; 11,733; 13,758 | | 5.51 | |
+| | 64 | 2,071; 2,451; 2,370 | 34,368; 34,059; 33,893 | 7,168; 8,470; 9,162 | 11,581; 9,419; 10,812 | | 4.56 | |
+
+| Per second | Clients | PostgreSQL | Baseline | `540daa6` | `9407d36` | Ratio | Target |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Read by key, unnamed statement | 64 | 31,852; 32,046; 31,411 | 47,164; 48,539; 42,683 | 47,339; 46,857; 48,790 | 42,863; 45,347; 40,881 | 1.35 | |
+| | Best | 34,382; 35,033; 33,953 (16) | 65,996; 62,220; 60,963 (256) | 67,307; 57,899; 58,168 (256) | 44,461; 56,119; 46,537 (256) | 1.35 | |
+| Read by key, prepared | 64 | 68,717; 68,079; 69,058 | 47,180; 46,012; 44,243 | 51,095; 48,053; 48,250 | 48,524; 47,781; 39,422 | 0.70 | |
+| | Best | 75,247; 67,770; 68,738 (32) | 71,776; 72,475; 63,129 (256) | 67,604; 58,191; 57,251 (256) | 51,606; 58,141; 53,369 (256) | 0.78 | |
+| Update by key | 64 | 12,228; 12,999; 11,071 | 12,896; 11,836; 12,326 | 13,935; 15,149; 15,347 | 15,785; 16,953; 14,033 | 1.29 | |
+| | Best | 12,978; 12,336; 11,534 (256) | 22,426; 19,785; 19,442 (512) | 32,339; 31,799; 30,609 (512) | 28,475; 32,061; 28,576 (512) | 2.32 | |
+| App mix, 200 databases | 64 | 18,535; 16,755; 17,756 | 15,445; 16,143; 14,676 | 23,396; 17,407; 23,202 | 19,853; 18,708; 16,847 | 1.05 | |
+| | Best | 17,822; 20,027; 19,925 (256) | 25,541; 22,443; 21,398 (256) | 33,027; 31,019; 29,999 (256) | 27,320; 25,081; 19,493 (256) | 1.26 | |
+| TPC-B-like | 32 | 2,108; 2,049; 1,914 | 1,880; 1,643; 1,738 | 3,275; 3,402; 3,092 | 3,129; 3,504; 3,201 | **1.56** | 2 |
+| | 64 | 1,971; 1,955; 1,711 | 1,819; 1,412; 1,412 | 2,923; 3,222; 3,189 | 4,202; 4,249; 3,927 | 2.15 | |
+| sysbench `oltp_read_write` | 32 | 1,673; 1,574; 1,564 | 101, 95, 94 | 117, 109, 91 | 96, 103, 86 | 0.06 | |
+| | 64 | 1,922; 1,619; 1,681 | 87, 85, 86 | 142, 124, 115 | 107, 121, 113 | 0.07 | |
+
+In the fleet shape:
+
+| | PostgreSQL | Baseline | `540daa6` | `9407d36` | Target |
+| --- | --- | --- | --- | --- | --- |
+| CPU per operation, µs | 602, 530, 573 | 357, 351, 356 | 346, 356, 350 | 267, 262, 313 | 0.5 × PostgreSQL; met at 0.47, but **missed at 0.55 in the third run** |
+| Write calls per operation | | Not exported | Not exported | 2.85, 2.87, 2.79 | 3; met |
+| p99, ms | 60, 7.2, 11 | 45, 45, 46 | 22, 27, 24 | 35, 35, 38 | |
