@@ -66,10 +66,6 @@ func (f rangeFunctions) contains(outer, inner types.Range) bool {
 	return inner.IsEmpty() || !f.isBefore(inner.Lower, outer.Lower) && !f.isBefore(outer.Upper, inner.Upper)
 }
 
-func (f rangeFunctions) overlaps(a, b types.Range) bool {
-	return f.isBefore(a.Lower, b.Upper) && f.isBefore(b.Lower, a.Upper)
-}
-
 func (f rangeFunctions) registerPredicates() {
 	containsRange := adaptPureBinary(func(outer, inner datum) bool { return f.contains(f.GetRange(outer), f.GetRange(inner)) })
 	containsElement := adaptPureBinary(func(outer, element datum) bool {
@@ -86,7 +82,7 @@ func (f rangeFunctions) registerPredicates() {
 			return !a.IsEmpty() && !b.IsEmpty() && holds(a, b)
 		}))
 	}
-	addRelation("&&", f.overlaps)
+	addRelation("&&", f.HasOverlap)
 	addRelation("<<", func(a, b types.Range) bool { return !f.isBefore(b.Lower, a.Upper) })
 	addRelation(">>", func(a, b types.Range) bool { return !f.isBefore(a.Lower, b.Upper) })
 	addRelation("&<", func(a, b types.Range) bool { return !f.isBefore(b.Upper, a.Upper) })
@@ -121,7 +117,7 @@ func (f rangeFunctions) merge(a, b types.Range) (types.Range, error) {
 }
 
 func (f rangeFunctions) intersect(a, b types.Range) (types.Range, error) {
-	if !f.overlaps(a, b) {
+	if !f.HasOverlap(a, b) {
 		return types.Range{}, nil
 	}
 	if f.isBefore(a.Lower, b.Lower) {
@@ -135,7 +131,7 @@ func (f rangeFunctions) intersect(a, b types.Range) (types.Range, error) {
 
 func (f rangeFunctions) subtract(a, b types.Range) (types.Range, error) {
 	switch hasLeftPart, hasRightPart := f.isBefore(a.Lower, b.Lower), f.isBefore(b.Upper, a.Upper); {
-	case !f.overlaps(a, b):
+	case !f.HasOverlap(a, b):
 		return a, nil
 	case hasLeftPart && hasRightPart:
 		return a, sqlstate.Errorf(sqlstate.DataException, "result of range difference would not be contiguous")

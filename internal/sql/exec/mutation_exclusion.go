@@ -18,6 +18,9 @@ import (
 type ConflictQuery struct {
 	statement *Statement
 	keyCount  int
+	scope     ConflictScope
+	// rangePosition is the result of findRangeKey. Unless it is -1, the statement is that of formatRangeQuery.
+	rangePosition int
 }
 
 // ConflictScope selects the first of the two rows of a ConflictQuery.
@@ -59,13 +62,17 @@ func CompileConflictQuery(environment *Environment, definition *catalog.Table, i
 	if scope != ConflictOfProposedRow {
 		from = "(" + rows + ") a, " + from
 	}
-	node, err := parser.ParseStatement(fmt.Sprintf("SELECT %s FROM %s WHERE %s LIMIT 1",
-		strings.Join(append(firstKey, secondKey...), ", "), from, strings.Join(conditions, " AND ")))
+	text := fmt.Sprintf("SELECT %s FROM %s WHERE %s LIMIT 1", strings.Join(append(firstKey, secondKey...), ", "), from, strings.Join(conditions, " AND "))
+	rangePosition := findRangeKey(index)
+	if rangePosition >= 0 {
+		text = formatRangeQuery(rows, len(index.Keys), rangePosition, scope)
+	}
+	node, err := parser.ParseStatement(text)
 	if err != nil {
 		return nil, err
 	}
 	statement, err := Compile(options, node)
-	return &ConflictQuery{statement, len(index.Keys)}, err
+	return &ConflictQuery{statement, len(index.Keys), scope, rangePosition}, err
 }
 
 // Find returns the key values of two conflicting rows, or nil.
@@ -75,6 +82,12 @@ func (q *ConflictQuery) Find(environment *Environment, key []types.Datum) (first
 		return nil, nil, err
 	}
 	defer cursor.Close()
+	if q.rangePosition >= 0 {
+		if q.scope == ConflictOfAnyRow {
+			return q.findAdjacentOverlap(cursor)
+		}
+		return q.findNeighborOverlap(cursor, key)
+	}
 	row, err := cursor.Next()
 	if row == nil {
 		return nil, nil, err

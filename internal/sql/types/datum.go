@@ -304,14 +304,15 @@ func (d Datum) Clone() Datum {
 	case kindBytes:
 		return NewText(strings.Clone(d.GetText()))
 	case kindArray:
-		return NewShapedArray(cloneValues(d.GetArray().Elements), d.GetArray().Dimensions)
+		return NewShapedArray(CloneValues(d.GetArray().Elements), d.GetArray().Dimensions)
 	case kindRecord:
-		return NewRecord(d.GetRecord().Type, cloneValues(d.GetRecord().Values))
+		return NewRecord(d.GetRecord().Type, CloneValues(d.GetRecord().Values))
 	}
 	return d
 }
 
-func cloneValues(values []Datum) []Datum {
+// CloneValues returns the Clone of each value.
+func CloneValues(values []Datum) []Datum {
 	clones := make([]Datum, len(values))
 	for i, value := range values {
 		clones[i] = value.Clone()

@@ -73,6 +73,11 @@ func (t *Type) CompareBounds(a, b Bound) int {
 	return cmp.Or(t.Subtype.Compare(a.Value, b.Value), Bool.Compare(NewBool(a.IsAfter), NewBool(b.IsAfter)))
 }
 
+// HasOverlap reports whether two ranges of the range type t have a value in common.
+func (t *Type) HasOverlap(a, b Range) bool {
+	return t.CompareBounds(a.Lower, b.Upper) < 0 && t.CompareBounds(b.Lower, a.Upper) < 0
+}
+
 // NewRange returns a value of the range type t in its canonical form.
 func (t *Type) NewRange(r Range) (_ Datum, err error) {
 	if lower, upper := r.Lower.Value, r.Upper.Value; !lower.IsNull() && !upper.IsNull() && t.Subtype.Compare(lower, upper) > 0 {
