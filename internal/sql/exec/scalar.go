@@ -17,13 +17,21 @@ type scalarInstance struct {
 	evaluate evaluator
 }
 
-// NewScalar returns nil unless statement is "SELECT expression", with no other clause, subquery or user function.
-func NewScalar(statement *Statement) *Scalar {
-	q := statement.Query
-	if statement.Explain != nil || statement.ModifiesData || statement.CallsUserFunctions || len(q.Targets) != 1 ||
+// GetSoleExpression returns the expression of "SELECT expression", or nil if s has another clause or a subquery.
+func (s *Statement) GetSoleExpression() *plan.Expr {
+	q := s.Query
+	if s.Explain != nil || s.ModifiesData || len(q.Targets) != 1 ||
 		q.From != nil || q.Where != nil || q.Having != nil || q.Limit != nil || q.Offset != nil || q.GroupingSets != nil ||
-		len(q.Aggregates)+len(q.Windows)+len(q.SetFunctions)+len(q.OrderBy)+len(q.GroupBy) > 0 ||
+		len(q.Aggregates)+len(q.Windows)+len(q.SetFunctions)+len(q.OrderBy)+len(q.GroupBy)+len(q.DistinctOn) > 0 ||
 		q.Targets[0].Expr.Contains(func(node *plan.Expr) bool { return node.Kind == plan.ExprSubquery }) {
+		return nil
+	}
+	return q.Targets[0].Expr
+}
+
+// NewScalar returns nil unless statement has a sole expression, which calls no user function.
+func NewScalar(statement *Statement) *Scalar {
+	if statement.CallsUserFunctions || statement.GetSoleExpression() == nil {
 		return nil
 	}
 	return &Scalar{statement: statement.Statement}

@@ -39,6 +39,8 @@ type query struct {
 	resultTypes []*types.Type
 	// recordSlots are the variables that the plan reads and whose type can change.
 	recordSlots []int
+	// arraySlots and retainedArraySlots are the results of listArraySlots.
+	arraySlots, retainedArraySlots []int
 }
 
 func (p *bodyParser) newFragment(text string, node *pg.Node) *fragment {
@@ -128,9 +130,18 @@ func makeRowType(columns []plan.Column) *types.Type {
 	return types.NewRecordType(fields)
 }
 
-// prepare returns the plan of source for the current catalog and variable types. Where a cast exists, its columns
-// have resultTypes.
+// prepare is getPlan for a caller that may retain every variable that source reads.
 func (f *frame) prepare(source *fragment, resultTypes ...*types.Type) (*query, error) {
+	planned, err := f.getPlan(source, resultTypes...)
+	if err == nil {
+		f.releaseArrays(planned.arraySlots...)
+	}
+	return planned, err
+}
+
+// getPlan returns the plan of source for the current catalog and variable types. Where a cast exists, its columns
+// have resultTypes.
+func (f *frame) getPlan(source *fragment, resultTypes ...*types.Type) (*query, error) {
 	cached := source.cached.Load()
 	if cached != nil && cached.catalogHash == f.environment.Catalog.GetHash() && slices.Equal(cached.searchPath, f.environment.SearchPath) &&
 		slices.EqualFunc(cached.resultTypes, resultTypes, isSameType) &&
@@ -180,6 +191,7 @@ func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes
 		return nil, err
 	}
 	planned.searchPath = slices.Clone(sessionPath)
+	planned.arraySlots, planned.retainedArraySlots = listArraySlots(planned.Statement)
 	for slot, parameterType := range planned.ParameterTypes {
 		if parameterType != nil && parameterType.Family == types.FamilyRecord {
 			planned.recordSlots = append(planned.recordSlots, slot)
@@ -241,15 +253,16 @@ func (f *frame) checkTransaction() error {
 func (f *frame) evaluate(expression *fragment, preferredType *types.Type) (value types.Datum, valueType *types.Type, err error) {
 	f.environment.Meter.CountSteps(stepsPerExpression)
 	if slot := expression.variableSlot; slot >= 0 {
-		return f.values[slot], f.getType(slot), nil
+		return f.shareVariable(slot), f.getType(slot), nil
 	}
 	if preferredType != nil && preferredType.Family == types.FamilyRecord {
 		preferredType = nil
 	}
-	planned, err := f.prepare(expression, preferredType)
+	planned, err := f.getPlan(expression, preferredType)
 	if err != nil {
 		return value, nil, err
 	}
+	f.releaseArrays(planned.retainedArraySlots...)
 	if count := len(planned.Columns); count != 1 {
 		return value, nil, sqlstate.Errorf(sqlstate.SyntaxError, "query returned %d columns", count)
 	}

@@ -60,6 +60,8 @@ type frame struct {
 	program     *program
 	caller      *frame        // The routine that runs this one, or nil.
 	values      []types.Datum // By slot.
+	// ownedArrays is nil, or has for each slot the array that nothing but the variable refers to, if any.
+	ownedArrays []*types.Array
 	// sizes has the bytes charged for each slot, and chargedSize is the total of the frame.
 	sizes       []int
 	chargedSize int
@@ -192,6 +194,7 @@ func (f *frame) setVariable(slot int, value types.Datum) error {
 			return err
 		}
 	}
+	f.releaseArrays(slot)
 	f.values[slot], f.sizes[slot] = value, size
 	return f.environment.Meter.Step(size / bytesPerStep)
 }
@@ -248,7 +251,11 @@ func (f *frame) assignExpression(destination *target, expression *fragment) erro
 
 func (f *frame) assign(destination *target, value types.Datum, valueType *types.Type) error {
 	slot := destination.slot
-	value, err := f.replacePart(destination, destination.fields, f.values[slot], f.program.variables[slot].declaredType, value, valueType)
+	declared := f.program.variables[slot].declaredType
+	if len(destination.subscripts) > 0 && len(destination.fields) == 0 && !destination.isSlice && declared.Element != nil && declared.Domain == nil {
+		return f.assignElement(destination, value, valueType)
+	}
+	value, err := f.replacePart(destination, destination.fields, f.values[slot], declared, value, valueType)
 	if err != nil {
 		return err
 	}

@@ -57,11 +57,11 @@ func (f *frame) returnImplicitly() error {
 func (f *frame) collectOutputs() types.Datum {
 	slots := f.program.outputSlots
 	if len(slots) == 1 {
-		return f.values[slots[0]]
+		return f.shareVariable(slots[0])
 	}
 	values := make([]types.Datum, len(slots))
 	for i, slot := range slots {
-		values[i] = f.values[slot]
+		values[i] = f.shareVariable(slot)
 	}
 	return types.NewRecord(f.program.resultType, values)
 }

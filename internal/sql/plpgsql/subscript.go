@@ -68,15 +68,7 @@ func (f *frame) replaceSubscripted(destination *target, container types.Datum, c
 		}
 		return f.replaceJSONPart(destination.subscripts, container, value)
 	}
-	indexes, err := f.evaluateArraySubscripts(destination)
-	if err != nil {
-		return types.Null, err
-	}
-	if part := destination.elementPart; part != nil {
-		value, err = f.replacePart(part, part.fields, getArrayElement(container, indexes), partType, value, valueType)
-	} else {
-		value, err = f.convert(value, valueType, partType)
-	}
+	indexes, value, err := f.evaluateReplacement(destination, container, partType, value, valueType)
 	switch {
 	case err != nil:
 		return types.Null, err
@@ -86,6 +78,21 @@ func (f *frame) replaceSubscripted(destination *target, container types.Datum, c
 		return container, nil
 	}
 	return container.GetArray().WithSlice(indexes, value.GetArray())
+}
+
+// evaluateReplacement returns destination's subscripts, and the new value of the element or slice of container that they select.
+func (f *frame) evaluateReplacement(destination *target, container types.Datum, partType *types.Type,
+	value types.Datum, valueType *types.Type) ([]int, types.Datum, error) {
+	indexes, err := f.evaluateArraySubscripts(destination)
+	if err != nil {
+		return nil, types.Null, err
+	}
+	if part := destination.elementPart; part != nil {
+		value, err = f.replacePart(part, part.fields, getArrayElement(container, indexes), partType, value, valueType)
+	} else {
+		value, err = f.convert(value, valueType, partType)
+	}
+	return indexes, value, err
 }
 
 // evaluateArraySubscripts returns one index for each subscript, or its two bounds if destination is a slice.

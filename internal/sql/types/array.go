@@ -71,6 +71,22 @@ func (a *Array) GetElement(subscripts []int) Datum {
 	return Null
 }
 
+// HasElement reports whether the subscripts are within bounds.
+func (a *Array) HasElement(subscripts []int) bool {
+	_, exists := a.findElement(subscripts)
+	return exists
+}
+
+// SetElement replaces an element in place. HasElement must hold, and the caller must have the only reference to a and
+// to its Elements.
+func (a *Array) SetElement(subscripts []int, value Datum) {
+	index, _ := a.findElement(subscripts)
+	if a.elementsSize.Load() != 0 {
+		a.elementsSize.Add(int64(value.GetMemorySize() - a.Elements[index].GetMemorySize()))
+	}
+	a.Elements[index] = value
+}
+
 // GetSlice returns a[lower:upper], with one bound of each kind per subscript. Bounds are clamped, so math.MinInt
 // and math.MaxInt stand for omitted ones.
 func (a *Array) GetSlice(lower, upper []int) Datum {
