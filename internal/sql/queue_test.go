@@ -25,7 +25,8 @@ func TestDrainingAQueueInOneTransactionIsLinear(t *testing.T) {
 			require.NoError(t, err)
 			return database.Usage.Cost / admission.Cost(jobCount)
 		}
-		require.Less(t, measureCostPerJob(800), 3*measureCostPerJob(20), clauses)
+		// Both loops are long enough for the highest price of a round trip.
+		require.Less(t, measureCostPerJob(2400), 2*measureCostPerJob(800), clauses)
 	}
 }
 
