@@ -62,6 +62,19 @@ Round trips did not grow: a statement makes 1.01 requests, against 1.00.
 | A cached plan drops the binder's spare registers | Not timed. With 2,000 databases, the binders' allocations were 8% of the live heap. |
 | [Huge pages](huge-pages.md), on a quiet machine | App mix 9 to 14%. In their first 10 s a read costs 5% more and an update 7%, while the pages are collapsed. |
 
+## Result
+
+In the [published comparison](../docs/benchmarks.md#efficiency), the app mix is 17% above `540daa6` in a cluster's first 20 s with 64 clients, and 2% below it in the next 20 s with 256. On reserved cores of a busy machine,
+`DURATION=20 ROUNDS=3 CLIENTS=64 scripts/compare.sh many-tenants` gave these µs per operation, with the commits in turn:
+
+| Three consecutive runs of | `540daa6` | `fd4a195` | Ratio of the sums |
+| --- | --- | --- | --- |
+| The first clusters | 236, 209, 237 | 217, 198, 204 | 0.91 |
+| The second | 230, 211, 224 | 242, 193, 195 | 0.95 |
+| The third | 184, 169, 180 | 214, 208, 200 | 1.17 |
+
+The medians of all nine are 211 and 204. So a warm cluster is about level with `540daa6`, and a new one is not shown to be within 10%.
+
 ## Attempts that were not kept
 
 | Attempt | Relative CPU time | Finding |
