@@ -292,11 +292,8 @@ func (e *export) writeChanges(ctx context.Context, cursor kv.Version, changes []
 		}
 		err := addPart(append(slices.Clip(change.Writes), remote.takeSequenceWrites(change.Version)...))
 		change.Drops = nil
-		for chunks := remote.chunks[change.Version]; err == nil && len(chunks) > 0; chunks = chunks[1:] {
-			var writes []byte
-			if writes, err = e.log.ReadChunk(ctx, change.Incarnation, chunks[0]); err == nil {
-				err = addPart(writes)
-			}
+		if err == nil {
+			err = e.visitChunks(ctx, change.Incarnation, remote.chunks[change.Version], addPart)
 		}
 		if err != nil {
 			return err
@@ -304,6 +301,25 @@ func (e *export) writeChanges(ctx context.Context, cursor kv.Version, changes []
 	}
 	e.advance.ReplayCost += extentReplayCost
 	return writer.finish(ctx)
+}
+
+// visitChunks passes the writes of each chunk to visit, in order. It reads several at once, unless they hold huge rows.
+func (e *export) visitChunks(ctx context.Context, incarnation kv.Version, chunks []kvclient.VersionedPair, visit func(writes []byte) error) error {
+	const maxBatchCount, maxBatchSize = 12, 4 << 20
+	for count := 1; len(chunks) > 0; {
+		batch, err := e.log.ReadChunks(ctx, incarnation, chunks[:min(count, len(chunks))])
+		if err != nil {
+			return err
+		}
+		chunks, count = chunks[len(batch):], min(2*count, maxBatchCount)
+		for _, writes := range batch {
+			count = min(count, 1+maxBatchSize/(1+len(writes)))
+			if err := visit(writes); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // remoteWrites holds the writes of an extent that are not in the home range's log.

@@ -1,9 +1,11 @@
 package kvclient
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -119,11 +121,37 @@ func (d *database) callRange(ctx context.Context, key []byte, body message.Body)
 	}
 }
 
+// callAllRanges sends a request to the first key of each known range in parallel, and returns the results by that key. After
+// a split or a merge, they may leave gaps or overlap.
+func (d *database) callAllRanges(ctx context.Context, makeBody func(start []byte) message.Body) (map[string]*kv.Result, error) {
+	results, requests := map[string]*kv.Result{}, newRequestGroup(d.client.runtime, admission.NewUnlimitedMeter())
+	var err error
+	for next := keys.RelativeSpan.Start; err == nil && keys.RelativeSpan.Contains(next); {
+		var destination target
+		if destination, err = d.locate(ctx, next); err != nil {
+			break
+		}
+		start, result := next, new(kv.Result)
+		results[string(start)], next = result, destination.bounds.End
+		err = requests.start(func() (err error) {
+			*result, err = d.callRange(ctx, start, makeBody(start))
+			return err
+		})
+	}
+	return results, cmp.Or(requests.wait(), err)
+}
+
 // collectPages sends a paged request through all of an incarnation's ranges. Each key in its results ends with a version.
 func (l ChangeLog) collectPages(ctx context.Context, incarnation kv.Version, makeBody func(start []byte) message.Body) (pairs []VersionedPair, err error) {
 	source := l.openIncarnation(incarnation)
+	firstPages, err := source.callAllRanges(ctx, makeBody)
+	if err != nil {
+		return nil, err
+	}
 	for page := (kv.Result{Resume: keys.RelativeSpan.Start}); page.Resume != nil; {
-		if page, err = source.callRange(ctx, page.Resume, makeBody(page.Resume)); err != nil {
+		if firstPage := firstPages[string(page.Resume)]; firstPage != nil {
+			page = *firstPage
+		} else if page, err = source.callRange(ctx, page.Resume, makeBody(page.Resume)); err != nil {
 			return nil, err
 		}
 		for _, pair := range page.Pairs {
@@ -142,11 +170,23 @@ func (l ChangeLog) ListChunks(ctx context.Context, incarnation, minVersion, maxV
 	})
 }
 
-// ReadChunk returns the writes of a result of ListChunks.
-func (l ChangeLog) ReadChunk(ctx context.Context, incarnation kv.Version, chunk VersionedPair) ([]byte, error) {
-	if chunk.Value != nil {
-		return chunk.Value, nil
+// ReadChunks returns the writes of some results of ListChunks, which it reads in parallel.
+func (l ChangeLog) ReadChunks(ctx context.Context, incarnation kv.Version, chunks []VersionedPair) ([][]byte, error) {
+	writes, requests := make([][]byte, len(chunks)), newRequestGroup(l.client.runtime, admission.NewUnlimitedMeter())
+	for index, chunk := range chunks {
+		writes[index] = chunk.Value
+		if chunk.Value == nil {
+			// wait returns the same error.
+			_ = requests.start(func() (err error) {
+				writes[index], err = l.readLargeChunk(ctx, incarnation, chunk)
+				return err
+			})
+		}
 	}
+	return writes, requests.wait()
+}
+
+func (l ChangeLog) readLargeChunk(ctx context.Context, incarnation kv.Version, chunk VersionedPair) ([]byte, error) {
 	key := codec.AppendFixedUint(chunk.Key, uint64(chunk.Version))
 	result, err := l.openIncarnation(incarnation).callRange(ctx, key, &message.ReadLoggedChunks{Start: key, MinVersion: chunk.Version, IsPoint: true})
 	if err != nil {
