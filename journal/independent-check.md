@@ -209,7 +209,7 @@ faults, and once for 1.55 s.
 
 ## Checks of the backup and the controls
 
-[Guarantees](../docs/guarantees.md#results-of-the-history-check) has the results at `7e72de9`. The nodes were installed from the release archive
+All 23 checks passed at `7e72de9` with seeds 52 and 53: 369,236 commits, and none of 30,881 acknowledged appends lost. The nodes were installed from the release archive
 as the manual says, and ran the units' command lines as the user `baltradb`, but not under systemd.
 
 | Path or promise | What reaches it |
@@ -233,3 +233,64 @@ kinds, so they now have a column each. The cause of the stalls between faults wa
 | --- | --- |
 | The S3 client printed a line for each ranged read: 3,219 in a minute of node logs | Fixed in `f1a07f8` |
 | The runs at `cc5b68d` missed that a prepared two-phase commit could follow a suspension, which `7e53707` fixed. The client had suspended only idle sessions of one range. | It then also suspended a split database during writes, and compared two later reads. That check was not run against the faulty code. |
+
+Failover times at `7e72de9`:
+
+| Fault | Two small databases | Two with up to 154 ranges |
+| --- | --- | --- |
+| Between faults | 0.54 s | 1.32 s |
+| A storage process is killed (misses the target of 0.5 s) | 0.65 s | 0.55 s |
+| The same, and it returns with an empty disk | 0.12 s | 1.39 s |
+| A storage node loses power; pauses | 0.42 s; 0.40 s | 1.00 s; 1.01 s |
+| A storage node cannot send; cannot receive | 1.19 s; 0.39 s | 1.14 s; 0.77 s |
+| A query node is cut off with one storage node; with two | 1.26 s; 0.87 s | 1.49 s; 1.22 s |
+| A query node is killed; pauses | 0.92 s; 0.27 s | 1.33 s; 1.56 s |
+| A disk is limited to 20 operations/s | 0.10 s | 0.89 s |
+| The object store is unreachable for 15 s | 0.57 s | 0.47 s |
+| All storage nodes lose power, and are started 2 s later | 4.64 s | 4.77 s |
+| All nodes lose power, and are started 4 s later | 15.35 s | 15.46 s |
+
+## The final check
+
+[Guarantees](../docs/guarantees.md#results-of-the-history-check) has the results. The nodes were again installed on fresh VMs from the release archive, and ran the
+units' command lines; those VMs have no systemd. The check ran at `fd4a195`, and after a change to SQL again at `d455f7c` on the same VMs with emptied disks. Both had
+the same seeds, faults and outcome. The fleet restore followed a kill of every node and the removal of all data directories.
+
+| Path or promise | What reaches it |
+| --- | --- |
+| Locks and tokens through handovers | `--no-faults` during a rolling restart, an added node and a drain |
+| Existence read before the latch | 36 clients that insert colliding keys and ranges at the same millisecond, beside a deletion of the parent row |
+| Scans of decided intents; replaced rows from the scan cache | An update of 8,000 rows that moves a seventh of their keys, followed at once by scans on random query nodes |
+| Compressed Raft entries | Those updates and `bulk writes` across power failures, and then `range check` |
+| Snapshots through a fleet restore | One every 3 s through all faults. Each must be a prefix of the commits, between its request and its reply. On one machine, 22 snapshots beside `TRUNCATE`, `setval` and restores also survived two fleet restores in a row. |
+
+Not covered: latency bounds, a store outage above 10 minutes, retention, an old copy of a disk, clock jumps, overlapping faults, systemd and the load balancer.
+
+| Finding | Outcome |
+| --- | --- |
+| From `796df43` on, a pending resolution in a deleted database could answer a read of its successor, because pending keys had no incarnation. A review found it, and a script reproduced it; no history showed it. | Fixed in `3d1b0f5`, with the sibling in which that resolution hid a commit |
+| **The backup of the `loaded` database fell behind** by 105 s at `fd4a195` and 132 s at `d455f7c`. The first fleet restore returned the state after 76 of its 107 loads. | Not fixed; see below |
+| Read blocks in that database took up to 23 s, and once a `COPY` and the DDL behind it 35 s. The likely cause is that an old snapshot restores only a few deleted rows per reply. | Not fixed |
+| An autocommit `COPY` beside DDL got `40001` five times in a local run with kills | A documented exception |
+| Of 88 upserts of 10 MB beside the memory test, one got `57P03`, while slow log writes degraded nodes | Not examined |
+| At `fd4a195`, cutting off two storage nodes for 12 s stopped a split database for 12.7 s | Documented: its ranges had majorities on both sides |
+| A drain under load took 75 and 66 s. In the first, the last three replicas took about 15 s. | Not examined |
+
+**The backup's lag.** Only the comparison of table digests showed it; the six logs that measure the loss write too little. Of 178 goroutine samples of exports on lagging
+nodes, 102 were in the optional base image of `continueChain`. Its size test uses the current usage, but it reads an old version across deleted rows, and the cursor
+waits for it. 38 were reading logged chunks, one per round trip, and 38 listing chunks and sequences, one range at a time. Each new leader of the home range also repeats the export that its
+predecessor has not finished. To see the lag grow on one machine, restart storage nodes during `workload verify --load-rows 20000` in
+`baltradb testbed --round-trip 8ms` with ranges of 1 MiB, and watch `baltradb_storage_backup_lag_seconds`.
+
+### Changed tests
+
+| Test | Judgment |
+| --- | --- |
+| `TestBackupInS3`, `TestUnreachableStoreStopsNoCommit`, `TestSnapshotsAreAcknowledgedAfterTheirUpload` | Stricter |
+| `TestClusterFormsInAnyJoinOrder` | Stricter: no limit rose, and five fell |
+| The simulation's blocks, bulk and backup tests; `lock_leases` | As strict, or stricter |
+| `waitUntilReclaimed` | The same assertion and deadline, after an upload. A split database's replaced rows now wait for that upload without a time limit. |
+| `lock_freeze` | It also covers commits. The product's bound on a freeze rose from 2 to 10 s. |
+| The token bucket's tests | Stricter on retries. They no longer require that a repeated runaway causes only one long refusal. |
+| `TestPlans` | The same plans. After its `VACUUM`, it no longer counts round trips over unresolved intents. |
+| `TestDrainingAQueueInOneTransactionIsLinear` | It tolerates half the quadratic term relative to a job's price, but that price has risen. Not run against quadratic code. |
