@@ -130,10 +130,11 @@ func (e *export) continueChain(ctx context.Context) error {
 	if err := e.writeChanges(ctx, cursor, changes); err != nil || e.advance.ReplayCost <= minReplayCost+e.page.Usage.StorageBytes/2 {
 		return err
 	}
-	// The chain is whole without this image, so its failure must not hold back the changes.
+	// The chain is whole without this image, so it must not hold back the changes. That of a split database can be slow
+	// at any current size, because it passes over many ranges and deleted rows.
 	last, extentCount := changes[len(changes)-1], len(e.extents)
 	e.allowsLargeImage, e.advance.ReplayCost = false, 0
-	if e.writeImage(ctx, makeImageExtent(last.Version, last.Time), last.Incarnation, last.Version, true) != nil {
+	if e.page.State.WasSplit || e.writeImage(ctx, makeImageExtent(last.Version, last.Time), last.Incarnation, last.Version, true) != nil {
 		e.extents, e.needsImageJob = e.extents[:extentCount], true
 	}
 	return nil
