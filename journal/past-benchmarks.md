@@ -720,3 +720,141 @@ In the fleet shape:
 | CPU per operation, µs | 602, 530, 573 | 357, 351, 356 | 346, 356, 350 | 267, 262, 313 | 0.5 × PostgreSQL; met at 0.47, but **missed at 0.55 in the third run** |
 | Write calls per operation | | Not exported | Not exported | 2.85, 2.87, 2.79 | 3; met |
 | p99, ms | 60, 7.2, 11 | 45, 45, 46 | 22, 27, 24 | 35, 35, 38 | |
+
+## The noisy test at `24e4a65`
+
+Idle and 10 steady databases share a range with a runaway on the default budget, and with a viral database that ramps to 20,000 operations/s
+in 2 s and holds that for 3 s. A first query connects, authenticates with SCRAM and runs a join, 200 times per second. `24e4a65` makes a
+continuous backup, which the older commits lack.
+
+**The host was congested during the runs marked †:** the machine's CPUs waited for it for 300 s and 1,675 s in all, against 8 to 99 s in the others.
+
+On loopback, there are 1,000 idle databases, and three storage and two query nodes with two processors each, on ten cores.
+
+```sh
+export NOISY_ARGUMENTS="--idle 1000 --first-query-rate 200 --runaway-rows 2000 --quiet 3s --ramp 2s --hold 3s"
+scripts/failover.sh noisy none    # SERVER names another commit's binary
+```
+
+| p99, ms | Viral traffic | `540daa6` | `24e4a65` | Target | Met without † |
+| --- | --- | --- | --- | --- | --- |
+| First query | None | 5.5, 17†, 4.8 | 51†, 8.8, 6.1 | 4 | No |
+| | Reads | 6.0, 34†, 5.6 | 91†, 6.5, 6.6 | 6 | No |
+| | Writes | 21, 20†, 6.3 | 80†, 8.8, 7.1 | 6 | No |
+| | One hot row | 5.8, 13†, 4.8 | 85†, 7.0, 7.5 | 6 | No |
+| Steady databases | None | 4.5, 15†, 4.1 | 43†, 5.1, 5.4 | | |
+| | Reads | 5.0, 23†, 4.8 | 82†, 5.7, 5.5 | 1.25 × quiet | Yes |
+| | Writes | 9.9, 19†, 5.0 | 76†, 7.9, 6.9 | 1.25 × quiet | No |
+| | One hot row | 4.5, 13†, 4.1 | 74†, 7.7, 7.7 | 1.25 × quiet | No |
+| Viral database | Reads | 3.0, 21†, 2.4 | 332†, 2.9, 3.0 | 10 | Yes |
+| | Writes | 50, 602†, 13 | 4,948†, 21, 8.7 | 10 | In one run |
+| | One hot row | 8.0, 34†, 5.5 | 2,195†, 11, 13 | 10 | No |
+
+A quiet first query's median is 3.1 ms, of which the client's PBKDF2 is about a third. [journal/first-query.md](first-query.md) has its steps,
+and [journal/isolation.md](isolation.md) the causes of the tails. The viral database's worst second is usually that of its move.
+
+In the fleet shape, there are 200 idle databases, and 40 query nodes 3 ms from storage. PostgreSQL has 20 idle databases, 128 viral connections, seven cores and no
+network delay.
+
+```sh
+baltradb testbed baltradb workload noisy --idle 200 --first-query-rate 200 --runaway-rows 2000 --quiet 2s --ramp 2s --hold 3s \
+  --timeout 1s --viral-connections 800 --modes writes
+```
+
+| p99, ms | PostgreSQL | `540daa6` | `24e4a65` |
+| --- | --- | --- | --- |
+| First query, quiet | 291, 14†, 14 | 15, 48†, 19 | 119†, 27, 23 |
+| First query, beside viral writes | 475, 45†, 59 | 32, 81†, 25 | 469†, 28, 26 |
+| Steady, quiet | 77, 7.0†, 8.4 | 22, 57†, 22 | 285†, 37, 31 |
+| Steady, beside viral writes | 208, 17†, 20 | 27, 120†, 26 | 1,163†, 35, 33 |
+| Viral writes | Timeouts | Timeouts | Timeouts†, 41, 36 |
+| Viral writes served | 28%, 40%†, 35% | 85%, 52%†, 92% | 49%†, all, all |
+
+A step, a large runaway budget and 50 runaways were [last measured at `7f2c086`](#variants), where each missed a target.
+
+## Kinds of runaway at `8745bd8`
+
+[Each kind](../docs/workloads.md#noisy) runs for 3 s, which includes its burst. These are two runs of `8745bd8` with all five nodes and the
+generator on six cores of a busy machine, so compare each row with the first. A cell is the p99 in ms, on the default budget / with
+`--large-runaway-budget`. No operation of a neighbor failed.
+
+```sh
+SERVER_CPUS=0-5 CLIENT_CPUS=0-5 NOISY_ARGUMENTS="--idle 1000 --first-query-rate 150 --runaway-rows 4000 --quiet 3s \
+  --runaway-kinds all --viral 0 --modes reads --ramp 0s --hold 3s" scripts/failover.sh noisy none
+```
+
+| Kind | First query | Steady | The runaway's errors within 3 s, on the default budget |
+| --- | --- | --- | --- |
+| None | 9.9, 10 / 11, 11 | 7.6, 8.4 / 8.6, 12 | |
+| `queries` | 12, 11 / 16, 12 | 8.4, 7.0 / 14, 9.5 | `53400` |
+| `scan` | 12, 12 / 12, 12 | 10, 11 / 10, 7.7 | |
+| `cross-join` | 10, 15 / 11, 14 | 7.6, 12 / 9.3, 11 | `53400` |
+| `recursive-cte` | 11, 11 / 15, 15 | 8.6, 10 / 13, 14 | `53400` |
+| `plpgsql-loop` | 6.8, 12 / 11, 15 | 6.1, 8.7 / 12, 15 | `53400` |
+| `huge-sort` | 14, 19 / 12, 16 | 9.1, 13 / 9.2, 16 | `53400` |
+| `huge-string` | 12, 14 / 16, 25 | 7.4, 12 / 11, 23 | `53400` |
+| `regex` | 7.7, 9.4 / 9.9, 12 | 6.6, 8.6 / 8.6, 13 | `53400` |
+| `long-calls` | 19, 17 / 13, 14 | 8.8, 10 / 9.5, 11 | `53400` |
+| `huge-output` | 42, 25 / 15, 56 | 14, 12 / 11, 34 | `53400`, `54000` |
+| `huge-parse` | 17, 20 / 30, 23 | 11, 16 / 19, 12 | |
+| `huge-plan` | 19, 14 / 17, 13 | 13, 12 / 12, 11 | `53400` |
+| `deep-recursion` | 24, 16 / 25, 53 | 14, 15 / 19, 38 | `53400` |
+| `write-flood` | 19, 27 / 19, 25 | 17, 27 / 22, 25 | `53400` |
+| `bulk-load` | 27, 32 / 25, 27 | 23, 24 / 33, 24 | `53400` |
+| `ddl-flood` | 31, 25 / 53, 35 | 35, 34 / 50, 42 | |
+| `connection-storm` | 30, 46 / 28, 36 | 30, 55 / 27, 48 | `53300` |
+| `prepared-statements` | 7.7, 22 / 34, 12 | 8.3, 17 / 30, 11 | |
+| `unread-results` | 15, 18 / 29, 14 | 8.0, 11 / 29, 8.8 | |
+| `abandoned-transaction` | 14, 25 / 23, 20 | 9.1, 13 / 14, 15 | |
+| `retry-loop` | 14, 20 / 20, 29 | 12, 16 / 20, 24 | `53400` |
+| `full-storage` | 16, 9.3 / 19, 13 | 12, 6.5 / 17, 12 | `53400` |
+
+No row meets the target of 6 ms on these cores. Beside the kinds that allocate fast, the garbage collector takes the second processor
+([journal](containment.md#neighbors)). The floods were not profiled. [Earlier runs](#kinds-of-runaway)
+had 16 quiet cores.
+
+## One viral database at `24e4a65`
+
+Its statements arrive through 40 query nodes that are 3 ms from storage. All nodes and the generator share one machine. Each run of `24e4a65` includes the split and
+the move of the database. † marks the congested runs of [the noisy test](#the-noisy-test-at-24e4a65). The third run of `24e4a65` did not reach these rows, and one
+hot-row run of `540daa6` gave no report.
+
+```sh
+ARGUMENTS="--idle 20 --steady 2 --runaways 0 --quiet 0s --ramp 2s --hold 4s --timeout 1s"
+baltradb testbed baltradb workload noisy $ARGUMENTS --viral-connections 1000 --modes hot-row,hot-upsert,hot-check,hot-trigger
+baltradb testbed baltradb workload noisy $ARGUMENTS --viral-connections 1200 --modes uuid-inserts --viral-rate 40000
+baltradb testbed baltradb workload noisy $ARGUMENTS --viral-connections 1600 --modes reads --viral-rate 100000
+```
+
+The other systems got a step of 2 s, and their cells give the operations served per second of it, including those that ended within the timeout after it.
+PostgreSQL had eight cores, no network delay, and 32 connections for a hot row or else 128. It was offered 100,000 inserts/s.
+
+| Offered per second | PostgreSQL | Baseline | `540daa6` | `24e4a65` | Its p50, ms | Its p99, ms (target 30) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20,000 updates of one row | 110, 1,213†, 940 | 4,577, 4,726†, 4,712 | 1,028, 578 | All†, all | 236†, 9.9 | 594†, 19 |
+| As upserts | 182, 1,026†, 750 | 5,032, 5,388†, 5,118 | 496, 536 | All†, all | 47†, 14 | 256†, 28 |
+| With a `CHECK` | 582, 1,093†, 921 | 4,674, 4,766†, 4,757 | 524, 587 | All†, all | 53†, 14 | 153†, **39** |
+| With a trigger | 1,008, 1,202†, 1,063 | 5,017, 5,096†, 5,048 | 509, 502 | All†, all | 126†, 15 | 733†, **32** |
+| 40,000 inserts with a UUID key, two foreign keys and three indexes | 7,253, 18,156†, 15,496 | 20,415, 23,154†, 20,210 | 16,444, 19,137†, 18,743 | 46%†, all | Timeouts†, 379 | Timeouts†, **561** |
+| The same without the backup | | | | 51%†, all | Timeouts†, 49 | Timeouts†, **161** |
+| 100,000 reads | 58,524, all†, all; p99 from 100 ms | All, 67,030†, all; p99 from 395 ms | All, 73,496†, all; p99 from 244 ms | 43%†, all | Timeouts†, 16 | Timeouts†, **31** |
+
+- Every count was exact. In three runs of `2334df2`, a hot row's p99 was 44, 30 and 24 ms for upserts, and 47, 35 and 30 ms with a trigger. After
+  [the split and the move](handovers.md), it was 18 to 27 ms in every second.
+- 40,000 inserts/s is about the capacity of a leader with four processors, and above it with the backup, so a longer run would have timeouts. See
+  [the profile](parallel-inserts.md#writing-outside-the-raft-loop).
+
+These rows ran without the backup:
+
+| Case | Flags | Result | On the congested host |
+| --- | --- | --- | --- |
+| Overload of a row with a `CHECK`, and recovery | `--ramp 0s --hold 3s --viral-rate 30000 --overload 3s --overload-rate 120000 --viral-connections 1600` | 66% served during the overload, and 99.9% after it | 21% and 89%; 86% before it |
+| Five databases that read at 20,000/s each | `--viral 5 --ramp 1s --hold 3s --viral-connections 400` | All served, p99 **287 ms**; first queries 72 ms | 36% served |
+| The query node that executes a row's upserts is killed | `IN_TESTBED=1 baltradb testbed scripts/failover.sh noisy kill-query` | p99 48 ms; 25 connections fail, which is that node's share | p99 811 ms |
+| That row's leader is killed | The same with `kill` | No error; the longest wait is **1.8 s** (target 0.5) | 61 timeouts of 2 s |
+
+## The noisy test with a ramp of 60 s
+
+One run of `EXTRA_ARGUMENTS="--ramp 60s --hold 10s" scripts/isolation.sh noisy` at `843f8c6`, on 20 cores of a busy machine, served every viral and steady operation.
+The first query's p99 was 17 ms when quiet and 42 to 47 otherwise, the steady databases' 23 and 52 to 58, and the viral ones' 44 to 63. Each viral database had its own range
+after 2.1 to 3.5 s, and the runaway used 1,014 RU/s.
