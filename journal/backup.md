@@ -85,6 +85,26 @@ Versions count from a cluster's start, so those of two clusters have no order.
 | `57P04` or 404 after restoring a recovered database | Its ID, a version of the lost cluster, was compared with incarnations. | The header stores the first local incarnation. |
 | One corrupt directory stopped a collection or a fleet restore | | Both skip and report it. |
 
+## Lag under bulk writes
+
+The [final check](independent-check.md#the-final-check) has a database that rewrites up to 20,000 rows about once a second, in ranges of 1 MiB. A fleet restore
+returned a state of it that was 105 s old. Only a comparison of table digests showed that; the databases that measure the loss write too little.
+
+Of 178 goroutine samples of exports on lagging nodes, 102 were in the optional base image of `continueChain`. Its size test used the current usage, but it read an old version
+across deleted rows, and the cursor waited for it. 38 were reading logged chunks, one per round trip, and 38 listing chunks and sequences, one range at a time.
+
+`350f442` reads chunks and ranges in parallel, and `96b8d43` leaves a split database's optional image to a separate job. They were measured only together. The table has the highest
+`lag_seconds` of any node, sampled every 2 s in one run per commit.
+
+| | `d455f7c` | `96b8d43` |
+| --- | --- | --- |
+| Faults of single nodes, in the first 90 s | 59 s, and growing | 8 s |
+| A partition of 12 s that divides the ranges' majorities | 77 s, and growing | 15 s |
+| An outage of the store for 15 s, and then a power loss of all storage nodes | 148 s | 34 s |
+| A rolling restart, an added node and a drain | 132 s, and growing | 7 s |
+
+The write rate at which one database's backup now falls behind was not measured. A new leader of the home range still repeats its predecessor's unfinished export.
+
 ## Wrong guesses
 
 - Base images seemed cheap because they are proportional to the changes. They are read at an old snapshot of a table that is being

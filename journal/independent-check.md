@@ -253,8 +253,8 @@ Failover times at `7e72de9`:
 ## The final check
 
 [Guarantees](../docs/guarantees.md#results-of-the-history-check) has the results. The nodes were again installed on fresh VMs from the release archive, and ran the
-units' command lines; those VMs have no systemd. The check ran at `fd4a195`, and after a change to SQL again at `d455f7c` on the same VMs with emptied disks. Both had
-the same seeds, faults and outcome. The fleet restore followed a kill of every node and the removal of all data directories.
+units' command lines; those VMs have no systemd. The check ran at `fd4a195`, at `d455f7c` after a change to SQL (on the same VMs, with emptied disks), and at
+`96b8d43` after a fix to the backup. All had the same seeds and faults, and passed the 23 checks; the first two broke the backup's bound of 10 s. The fleet restore followed a kill of every node and the removal of all data directories.
 
 | Path or promise | What reaches it |
 | --- | --- |
@@ -269,18 +269,14 @@ Not covered: latency bounds, a store outage above 10 minutes, retention, an old 
 | Finding | Outcome |
 | --- | --- |
 | From `796df43` on, a pending resolution in a deleted database could answer a read of its successor, because pending keys had no incarnation. A review found it, and a script reproduced it; no history showed it. | Fixed in `3d1b0f5`, with the sibling in which that resolution hid a commit |
-| **The backup of the `loaded` database fell behind** by 105 s at `fd4a195` and 132 s at `d455f7c`. The first fleet restore returned the state after 76 of its 107 loads. | Not fixed; see below |
-| Read blocks in that database took up to 23 s, and once a `COPY` and the DDL behind it 35 s. The likely cause is that an old snapshot restores only a few deleted rows per reply. | Not fixed |
+| **The backup of the `loaded` database fell behind** by 105 s at `fd4a195` and 132 s at `d455f7c`. The first fleet restore returned the state after 76 of its 107 loads. | [Fixed](backup.md#lag-under-bulk-writes) in `350f442` and `96b8d43` |
+| Read blocks in that database took up to 23 s, and once a `COPY` and the DDL behind it 35 s. The likely cause is that a scan examines only 256 keys per reply of those deleted after its snapshot, while writers add more. | Not fixed: 17 s and 12 s at `96b8d43`. There a query node's shutdown also waited its full 10 s for a connection that scanned such a table. |
 | An autocommit `COPY` beside DDL got `40001` five times in a local run with kills | A documented exception |
-| Of 88 upserts of 10 MB beside the memory test, one got `57P03`, while slow log writes degraded nodes | Not examined |
-| At `fd4a195`, cutting off two storage nodes for 12 s stopped a split database for 12.7 s | Documented: its ranges had majorities on both sides |
-| A drain under load took 75 and 66 s. In the first, the last three replicas took about 15 s. | Not examined |
+| Of 88 upserts of 10 MB in the memory test at `d455f7c`, one got `57P03`, while slow log writes degraded nodes | Not examined |
+| A drain under load took 75, 66 and 60 s. In the first, the last three replicas took about 15 s. | Not examined |
 
-**The backup's lag.** Only the comparison of table digests showed it; the six logs that measure the loss write too little. Of 178 goroutine samples of exports on lagging
-nodes, 102 were in the optional base image of `continueChain`. Its size test uses the current usage, but it reads an old version across deleted rows, and the cursor
-waits for it. 38 were reading logged chunks, one per round trip, and 38 listing chunks and sequences, one range at a time. Each new leader of the home range also repeats the export that its
-predecessor has not finished. To see the lag grow on one machine, restart storage nodes during `workload verify --load-rows 20000` in
-`baltradb testbed --round-trip 8ms` with ranges of 1 MiB, and watch `baltradb_storage_backup_lag_seconds`.
+The worst failover times of the two earlier checks, where they exceed the published ones: 0.83 s with an empty disk, 1.07 s after a power loss, 1.30 and 1.93 s
+for a node that cannot send or receive, 1.38 and 1.29 s for a killed or paused query node, and 6.39 s after all storage nodes lost power.
 
 ### Changed tests
 
