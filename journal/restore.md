@@ -131,3 +131,19 @@ One run each of `workload restore --megabytes 5,60 --repeats 3` on six cores. Th
 | With it | 19, 105 | 13, 619 |
 
 So the target of 50 ms is now missed right after a bulk write, by the time of its upload at about 100 MB/s. Restores took the same time within the variation.
+
+On a quiet machine, alternating with the runs in docs/restore.md, `ca9083a` took 2.3 to 10 ms for the snapshot after a load. It cloned 408 MB at 41, 66 and 61 MB/s, and restored it at 40, 60 and 53 MB/s.
+The figures just before the wait follow.
+
+Three runs of a draft of `0dbebe2` on a quiet 32-core AMD EPYC machine, with three query nodes and `--megabytes 5,400 --repeats 1`:
+
+| | Target | Runs |
+| --- | --- | --- |
+| Snapshot, either size | 50 ms | 2.6 to 5.6 ms |
+| Clone of 5 MB | 0.5 s | 0.07; 0.08; 0.07 s |
+| First clone of a new snapshot of 5 MB | 0.5 s | 0.18; 0.17; 0.17 s |
+| Restore of 5 MB | 0.5 s | 0.09; 0.10; 0.09 s |
+| Clone of 408 MB | 100 MB/s | 76; 75; 82 MB/s: **missed** |
+| First clone of a new snapshot of 408 MB | 100 MB/s | 61; 67; 63 MB/s: **missed** |
+| Restore of 408 MB | 100 MB/s | 70; 60; 67 MB/s: **missed** |
+| 10,000 creations from a template of 3 KB, with `--concurrency 512` | 20,000/s | 10,394; 11,291; 10,574/s: **missed** |
