@@ -858,3 +858,27 @@ These rows ran without the backup:
 One run of `EXTRA_ARGUMENTS="--ramp 60s --hold 10s" scripts/isolation.sh noisy` at `843f8c6`, on 20 cores of a busy machine, served every viral and steady operation.
 The first query's p99 was 17 ms when quiet and 42 to 47 otherwise, the steady databases' 23 and 52 to 58, and the viral ones' 44 to 63. Each viral database had its own range
 after 2.1 to 3.5 s, and the runaway used 1,014 RU/s.
+
+## 100,000 databases, and a killed node
+
+`scripts/failover.sh fleet none kill`: three storage and two query nodes with two processors each; 3,000 active databases;
+8,000 app-mix operations and 50 first queries per second, for 12 s. The fault is `SIGKILL` of a storage node, which leads
+about a third of the ranges. `0a78ad2` is the later commit here. No operation failed.
+
+| | Baseline | `0a78ad2` |
+| --- | --- | --- |
+| Creation, each with a schema and rows (32 cores, one run) | 96 s | 97 s |
+| Disk per storage node | 490 MB | 490 MB |
+| App mix, p50 | 1.1–1.2 ms | 1.2–1.5 ms |
+| App mix, p99 | 5.0, 5.7, 6.9 ms | 6.4, 5.5, 8.8 ms |
+| First query of an idle database, p99 | 8.9, 7.4, 10.7 ms | 11.1, 7.8, 15.7 ms |
+| CPU per operation | 489–527 µs | 524–613 µs |
+| With the kill: slowest operation | 1.95, 1.76, 1.84 s | 1.77, 1.78, 1.83 s |
+
+PostgreSQL was not run at this size: at about 7.6 MB per database and server, it needs 2.3 TB. The same workload on four cores, with
+`FLEET_ARGUMENTS="--databases 60 --active-percent 50 --connections 150 --rate 8000" scripts/compare.sh fleet`, gives:
+
+| p99, ms | PostgreSQL, six runs | Baseline | `cc3c4a1` |
+| --- | --- | --- | --- |
+| App mix | 6.7–8.8, and once 201 | 10.9, 8.2, 10.2 | 9.3, 14.9, 12.9 |
+| First query | 22–30, and once 78 | 15.2, 15.9, 15.4 | 14.7, 29.7, 22.1 |
