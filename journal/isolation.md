@@ -106,3 +106,31 @@ continued for 8 s into their phases. It now runs last.
   bulk loads. The trace of those shows log syncs of up to 63 ms, and a garbage collection of 192 ms on a storage node.
 - Short statements are ordered by tenant only while a query node is saturated; see [overload-gate.md](overload-gate.md).
 - Other functions of one huge value are preemptible but not sliced, and some copy it at once.
+
+## Two regressions, measured again on an otherwise idle machine
+
+The loopback runs of `fd4a195` shared their machine with other benchmarks. These three alternating runs of `scripts/isolation.sh noisy` did not.
+
+| p99, ms | Phase | `540daa6` | `96b8d43` |
+| --- | --- | --- | --- |
+| First query | Quiet | 5.1, 4.9, 5.1 | 10, 5.0, 5.1 |
+| | Viral reads | 6.5, 6.6, 6.0 | 7.7, 9.0, 6.0 |
+| | Viral inserts | 12, 14, 11 | 13, 12, 17 |
+| | One hot row | 5.4, 6.3, 5.2 | 13, 9.8, 10 |
+| Viral database | Viral inserts | 105, 147, 76 | 36, 20, 20 |
+| | One hot row | 5.8, 6.1, 6.9 | 15, 9.6, 8.7 |
+
+So the regression beside inserts was mostly the shared machine. The one beside a hot row is real: the nodes use 3.6 to 3.9 of their seven cores,
+against 3.0 to 3.1. Its cause is not known.
+
+100,000 reads/s in the fleet shape showed no clear difference. The worst p99 of the first two seconds at that rate was 207, 57 and 43 ms at `540daa6`, and 35, 94 and
+52 ms at `96b8d43`. Profiles of 3 s followed:
+
+| Share of CPU time | `540daa6` | `96b8d43` |
+| --- | --- | --- |
+| Storage nodes: evaluating requests | 25 to 27% | 33 to 37% |
+| Storage nodes: system calls; Go's scheduler | 26 to 32%; 17 to 21% | 21 to 25%; 11 to 12% |
+| Four query nodes: executing statements | 30 to 33% | 33 to 36% |
+| Four query nodes: system calls; Go's scheduler | 29 to 31%; 25 to 33% | 25 to 28%; 26% |
+
+Those query nodes used 3.4 to 3.6 s, against 2.7 to 3.0 s. At 2,500 reads/s each, half of their time is wake-ups and socket calls.
