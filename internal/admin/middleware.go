@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/baltra/baltradb/internal/admin/adminapi"
 )
 
 func writeProblem(writer http.ResponseWriter, status int, detail string) {
@@ -42,11 +44,14 @@ func assumeJSON(next http.Handler) http.Handler {
 	})
 }
 
-// ReportUnknownRoutes replaces the plain-text 404 and 405 responses of mux by problem documents.
+// ReportUnknownRoutes replaces the plain-text 404 and 405 responses of mux by problem documents. A path with an empty or a
+// dot segment gets 404 too, because mux would redirect the request, with its method, to another resource.
 func ReportUnknownRoutes(mux *http.ServeMux) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler, pattern := mux.Handler(request)
-		if pattern != "" {
+		if !adminapi.IsCleanPath(request.URL.EscapedPath()) {
+			handler = http.NotFoundHandler()
+		} else if pattern != "" {
 			mux.ServeHTTP(writer, request)
 			return
 		}

@@ -67,7 +67,9 @@ func NewClient(baseURLs []string, token string, tlsConfig *tls.Config) *Client {
 		MaxIdleConnsPerHost: idleConnectionLimit,
 		IdleConnTimeout:     time.Minute,
 	}
-	return &Client{baseURLs: baseURLs, token: token, httpClient: &http.Client{Transport: transport}}
+	// The API has no redirect, and following one would repeat the method on another resource.
+	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &Client{baseURLs: baseURLs, token: token, httpClient: &http.Client{Transport: transport, CheckRedirect: refuseRedirect}}
 }
 
 // CreateDatabase creates a database.
@@ -198,6 +200,12 @@ func Collect[Item any](items iter.Seq2[Item, error]) ([]Item, error) {
 
 func makeDatabasePath(name string) string { return "/v1/databases/" + url.PathEscape(name) }
 
+// IsCleanPath reports whether a URL's path has no segment that a server or a proxy may remove: ".", "..", or an empty one
+// before the last.
+func IsCleanPath(path string) bool {
+	return !strings.Contains(path, "//") && !strings.Contains(path+"/", "/./") && !strings.Contains(path+"/", "/../")
+}
+
 func listAll[Page, Item any](ctx context.Context, c *Client, path string, split func(Page) ([]Item, string)) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		for query := (url.Values{"limit": {listPageSize}}); ; {
@@ -221,6 +229,10 @@ func listAll[Page, Item any](ctx context.Context, c *Client, path string, split 
 }
 
 func call[Result any](ctx context.Context, c *Client, method, path string, body any) (result Result, err error) {
+	// A proxy may also remove a final slash.
+	if !IsCleanPath(path) || strings.HasSuffix(path, "/") {
+		return result, &Problem{Status: http.StatusNotFound, Detail: fmt.Sprintf(`not found: no name or ID is empty, "." or "..", as in %.200s`, path)}
+	}
 	var encodedBody []byte
 	if body != nil {
 		if encodedBody, err = json.Marshal(body); err != nil {
