@@ -61,15 +61,17 @@ func (d *database) isHome(clusterKey []byte) bool { return len(clusterKey) == le
 // locate returns the range that holds a relative key, according to the range cache. A nil key denotes home.
 func (d *database) locate(ctx context.Context, key []byte) (target, error) {
 	clusterKey := d.prefix
-	if key != nil {
-		clusterKey = append(d.dataPrefix, key...)
-	}
 	descriptor, err := d.client.locate(ctx, clusterKey)
+	// Only the descriptor of the prefix identifies home. That of another key may be from before a split, and the cache
+	// replaces it only after a request to that key.
+	if err == nil && key != nil && bytes.HasPrefix(descriptor.Span.End, d.prefix) {
+		if rowKey := append(d.dataPrefix, key...); !descriptor.Span.Contains(rowKey) {
+			clusterKey = rowKey
+			descriptor, err = d.client.locate(ctx, clusterKey)
+		}
+	}
 	if err != nil {
 		return target{}, err
-	}
-	if bytes.Compare(descriptor.Span.Start, d.prefix) <= 0 {
-		clusterKey = d.prefix
 	}
 	located := target{clusterKey: clusterKey, bounds: keys.MakeRelativeSpan(descriptor.Span, d.dataPrefix)}
 	if key == nil && located.bounds.IsEmpty() {
