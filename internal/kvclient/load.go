@@ -44,6 +44,8 @@ func (c *Client) RestoreDatabase(ctx context.Context, name string, replaced kv.S
 // loadState sets content, which is a part of request, to state, and then commits request.
 func (c *Client) loadState(ctx context.Context, name string, request *message.Request, content *message.Content, state kv.State) (kv.Version, error) {
 	l := &loader{client: c, prefix: c.makePrefix(name), replacedIncarnation: request.Incarnation, content: content}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	err := l.addState(ctx, state)
 	var response *message.Response
 	if err == nil {
@@ -127,6 +129,7 @@ func (l *loader) startChunk(ctx context.Context) error {
 		l.staged, l.requests = l.client.newDatabase(l.prefix, response.Version), newRequestGroup(l.client.runtime, admission.NewUnlimitedMeter())
 		l.staged.operatorFlag, l.content.StagedIncarnation = message.FlagOperator, response.Version
 		l.renewedAt.Store(int64(l.client.runtime.Now()))
+		l.client.runtime.Go(func() { l.keepLease(ctx) })
 	}
 	// A chunk of one huge row must not be one of many in memory.
 	if l.chunkSize > l.client.config.MaxOnePhaseSize {
@@ -166,6 +169,14 @@ func (l *loader) sendChunk(ctx context.Context, pairs []kv.Pair) error {
 		}
 	}
 	return nil
+}
+
+// keepLease renews the lease until ctx ends, because a state can yield no row for long, as while it passes a dropped table.
+func (l *loader) keepLease(ctx context.Context) {
+	for l.client.runtime.Sleep(ctx, loadRenewalInterval) == nil {
+		// If the load has ended, its next chunk or its commit fails.
+		_ = l.renewLease(ctx, false)
+	}
 }
 
 func (l *loader) renewLease(ctx context.Context, isRequired bool) error {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -331,4 +332,21 @@ func TestSuspensionEndsAPreparedTwoPhaseCommit(t *testing.T) {
 		require.Empty(t, exportPairs(t, cluster, "test"))
 		require.NoError(t, runImplicit(database.OpenForOperator(), writeRows))
 	}
+}
+
+func TestLoadKeepsItsLeaseWhileItsStateYieldsNoRow(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	var renewalCount atomic.Int64
+	client := cluster.NewClient(kvclient.Config{Sender: interceptingSender{cluster, func(request *message.Request) *message.Response {
+		if request.GetType() == message.TypeRenewLoad {
+			renewalCount.Add(1)
+		}
+		return nil
+	}}})
+	_, err := client.CreateDatabaseFrom(ctx, "test", unlimitedHeader, makeState(makePairs(largePairCount, 'a'), func() error {
+		expectedCount := renewalCount.Load() + 2
+		require.Eventually(t, func() bool { return renewalCount.Load() >= expectedCount }, 30*time.Second, 10*time.Millisecond)
+		return nil
+	}))
+	require.NoError(t, err)
 }
