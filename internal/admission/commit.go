@@ -10,6 +10,8 @@ type commitState struct {
 	allowance atomic.Int64
 	// startCost is the meter's total cost before the COMMIT, which may run until that reaches admittedCost.
 	startCost, admittedCost Cost
+	// isCommitted is the last argument of SetCommitted. The watchdog reads it.
+	isCommitted atomic.Bool
 }
 
 // StartCommit begins a COMMIT. allowance must be positive.
@@ -17,6 +19,17 @@ func (m *Meter) StartCommit(allowance Cost) {
 	m.commit.allowance.Store(int64(allowance))
 	m.commit.startCost, m.commit.admittedCost = m.totalCost, m.totalCost+allowance
 }
+
+// SetCommitted states whether the running statement has committed. While it has, no cancellation, budget or interrupt
+// ends it, because its client must learn the outcome. The memory limits still apply.
+func (m *Meter) SetCommitted(isCommitted bool) {
+	if m.IsCommitted() != isCommitted {
+		m.commit.isCommitted.Store(isCommitted)
+	}
+}
+
+// IsCommitted returns the last argument of SetCommitted.
+func (m *Meter) IsCommitted() bool { return m.commit.isCommitted.Load() }
 
 // EndCommit ends a COMMIT, if one is running.
 func (m *Meter) EndCommit() {

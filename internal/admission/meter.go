@@ -194,7 +194,7 @@ func (m *Meter) endSlice(now, announcedTime time.Duration) error {
 	m.settleTime(now)
 	m.watch.admitWatchdog()
 	m.detachCoroutine()
-	if (m.ShouldReport() || m.isCommitDue()) && m.reporter != nil {
+	if (m.ShouldReport() || m.isCommitDue()) && m.reporter != nil && !m.IsCommitted() {
 		if err := m.reporter.ReportCost(m.ctx); err != nil {
 			return err
 		}
@@ -225,7 +225,9 @@ func (m *Meter) waitForGrant() {
 
 // getFailure returns why the statement must end, or nil.
 func (m *Meter) getFailure() error {
-	if m.ctx.Err() != nil {
+	if m.IsCommitted() {
+		return nil
+	} else if m.ctx.Err() != nil {
 		return context.Cause(m.ctx)
 	}
 	return m.watch.getFailure()

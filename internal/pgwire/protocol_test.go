@@ -180,6 +180,8 @@ func TestCopyMessages(t *testing.T) {
 	client.exchange(makeQuery("COPY t FROM STDIN"), "G")
 	client.exchange(messages{data("4\n"), &pgproto3.CopyFail{Message: "aborted"}}, "E:57014 Z:I")
 	client.exchange(makeQuery("COPY t FROM STDIN"), "G")
+	client.exchange(messages{data("4\n\\.\nignored\n"), &pgproto3.CopyFail{Message: "aborted"}}, "E:57014 Z:I")
+	client.exchange(makeQuery("COPY t FROM STDIN"), "G")
 	client.exchange(messages{data("x\n"), data("5\n"), &pgproto3.CopyDone{}}, "E:22P02 Z:I")
 	client.exchange(makeQuery("COPY t TO STDOUT"), "H d d c C:COPY_2 Z:I")
 }

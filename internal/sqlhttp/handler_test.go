@@ -96,6 +96,10 @@ func TestBatchIsTransactionBlock(t *testing.T) {
 		"ROLLBACK TO a", "RELEASE a", "DECLARE c CURSOR FOR SELECT 'sum ' || sum(id) FROM t", "FETCH ALL FROM c"), "sum 1")
 	require.Contains(t, post(http.StatusBadRequest, "DO $$BEGIN INSERT INTO t VALUES (3); COMMIT; END$$", "SELECT 1"), `"2D000"`)
 	require.Contains(t, post(http.StatusBadRequest, "VACUUM"), `"25001"`)
+	require.Contains(t, post(http.StatusBadRequest, "INSERT INTO t VALUES (4)", "COMMIT", "SELECT 1 / 0"), `"2D000"`)
+	require.Contains(t, post(http.StatusBadRequest, "SELECT 1", "ROLLBACK", "INSERT INTO t VALUES (5)"), `"2D000"`)
+	require.Contains(t, post(http.StatusBadRequest, "BEGIN", "INSERT INTO t VALUES (6)", "COMMIT AND CHAIN"), `"2D000"`)
+	post(http.StatusOK, "BEGIN", "INSERT INTO t VALUES (0)", "COMMIT")
 	require.Equal(t, "1", sqltest.Connect(t, client.databaseURL).Run("SELECT sum(id) FROM t"))
 }
 

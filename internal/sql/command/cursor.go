@@ -25,7 +25,7 @@ const (
 	cursorHold     = 0x20
 )
 
-func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCursorStmt) (err error) {
+func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCursorStmt) error {
 	cursor := &portal.Portal{Binding: declaration.Binding, IsHoldable: node.Options&cursorHold != 0}
 	cursor.Formats = ""
 	if node.Options&cursorBinary != 0 {
@@ -35,11 +35,7 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 	if !cursor.IsHoldable && !e.Runner.IsInAnyBlock() {
 		return transaction.NewBlockRequiredError("DECLARE CURSOR")
 	}
-	defer func() {
-		if err != nil {
-			cursor.Rewind()
-		}
-	}()
+	defer e.discardUnregistered(node.Portalname, cursor)
 	if err := e.bindAndStartQuery(cursor, node.Query, "SELECT"); err != nil {
 		return err
 	}
@@ -56,6 +52,13 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 		return err
 	}
 	return e.Portals.AddPortal(node.Portalname, cursor)
+}
+
+// discardUnregistered releases the rows of a cursor that has failed to open. It is deferred, because limits can panic.
+func (e *Executor) discardUnregistered(name string, cursor *portal.Portal) {
+	if e.Portals.GetPortal(name) != cursor {
+		cursor.Rewind()
+	}
 }
 
 func (e *Executor) materializeCursor(cursor *portal.Portal) error {
@@ -90,7 +93,7 @@ func (e *Executor) startMotion(node *pg.FetchStmt, prepare func() error) (*porta
 			return nil, nil, err
 		}
 	}
-	if cursor.HasFailed {
+	if cursor.HasFailed || cursor.HasUndeliveredRows {
 		return nil, nil, portal.ErrNotRunnable
 	}
 	if err := prepare(); err != nil {
@@ -105,7 +108,7 @@ func (e *Executor) startFetch(p *portal.Portal, node *pg.FetchStmt) error {
 	if err != nil {
 		return err
 	}
-	p.HasRowCount = true
+	p.HasRowCount, p.FetchedCursor, cursor.HasUndeliveredRows = true, cursor, true
 	if !node.Ismove {
 		p.Command, p.Result, p.ProduceRow = "FETCH", cursor.Result, produceRow
 		return nil
@@ -150,6 +153,7 @@ func (h *host) addRoutineCursor(name string, columns []plan.Column, execution po
 	cursor := &portal.Portal{IsRoutineCursor: true, Execution: execution}
 	cursor.Statement, cursor.Result = compiler.EmptyStatement, output.Result{ReturnsRows: true, Columns: columns}
 	cursor.IsStarted, cursor.Command, cursor.HasRowCount = true, "SELECT", true
+	defer (*Executor)(h).discardUnregistered(name, cursor)
 	err := h.Runner.RecordEffect(transaction.EffectUnrepeatable)
 	if err == nil {
 		err = prepare(cursor)
@@ -158,7 +162,6 @@ func (h *host) addRoutineCursor(name string, columns []plan.Column, execution po
 		err = h.Portals.AddPortal(name, cursor)
 	}
 	if err != nil {
-		cursor.Rewind()
 		return "", err
 	}
 	return name, nil

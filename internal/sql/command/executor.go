@@ -123,6 +123,11 @@ func (e *Executor) ExecutePortal(p *portal.Portal, options portal.Options) error
 		startCost := meter.GetTotalCost()
 		defer func() { e.connection.RecordRepetition(p.Statement, meter.GetTotalCost()-startCost) }()
 	}
+	if p.Statement.EndsBlock() {
+		if err := e.Runner.CheckCanEndBlock(options.IsLast, p.Statement.Node.GetTransactionStmt().Chain); err != nil {
+			return err
+		}
+	}
 	switch err := e.startPortal(p); {
 	case err != nil:
 		return err
@@ -139,12 +144,13 @@ func (e *Executor) ResumePortal(p *portal.Portal, options portal.Options) error 
 	if err := e.checkNotFailed(p.Statement); err != nil {
 		return err
 	}
-	if !p.Result.ReturnsRows {
+	if !p.Result.ReturnsRows || p.HasUndeliveredRows {
 		return portal.ErrNotRunnable
 	}
 	if err := e.prepareFetch(); err != nil {
 		return err
 	}
+	p.HasUndeliveredRows = true
 	return e.deliverResult(p, options)
 }
 

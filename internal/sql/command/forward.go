@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -80,10 +81,11 @@ func (e *Executor) forwardStatement(ctx context.Context, p *portal.Portal, optio
 	if outcome.Err != nil {
 		return outcome.Err
 	}
+	e.Runner.FinishDelegated()
 	return e.writeForwardedResult(p, options, result)
 }
 
-// writeForwardedResult follows the commit, so it is not subject to cancellation, limits or a retry.
+// writeForwardedResult follows the commit.
 func (e *Executor) writeForwardedResult(p *portal.Portal, options portal.Options, result []byte) (err error) {
 	decoder := codec.NewDecoder(result)
 	p.RowCount, p.IsExhausted = decoder.ReadInt(), true
@@ -108,10 +110,7 @@ func (e *Executor) writeForwardedResult(p *portal.Portal, options portal.Options
 	if !isDescribed {
 		e.describeResult(p, options)
 	}
-	if err != nil || decoder.Err() != nil {
-		return sqlstate.Errorf(sqlstate.StatementCompletionUnknown, "the statement has committed, but its result is malformed")
-	}
-	return nil
+	return cmp.Or(err, decoder.Err())
 }
 
 // ForwardingClient is the client of a session that executes a forwarded statement.

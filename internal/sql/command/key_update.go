@@ -113,7 +113,6 @@ func (e *Executor) commitPatch(p *portal.Portal, options portal.Options) error {
 	if err != nil {
 		return err
 	}
-	// The statement has committed, so it is no longer subject to cancellation, limits or a retry.
 	return e.writePatchedRow(p, options, func() ([]types.Datum, error) { return p.Cursor.DecodePatchedRow(value) })
 }
 

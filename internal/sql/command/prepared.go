@@ -205,11 +205,15 @@ func (e *Executor) executePrepare(source *compiler.Statement, node *pg.PrepareSt
 		return err
 	}
 	e.Portals.GetPrepared(node.Name).DeclaredTypes = declaredTypes
+	isDescribed := false
+	defer func() {
+		if !isDescribed {
+			e.Portals.ClosePrepared(node.Name)
+		}
+	}()
 	// As in PostgreSQL, the result type is fixed from here on.
 	_, _, err := e.DescribePrepared(node.Name)
-	if err != nil {
-		e.Portals.ClosePrepared(node.Name)
-	}
+	isDescribed = err == nil
 	return err
 }
 

@@ -90,6 +90,7 @@ func (e *Executor) completeResult(p *portal.Portal, isLast bool) error {
 	if p.Prepared != nil && p.Prepared.IsNamed && p.Statement.Command != "" {
 		p.Prepared.RecordDescription(p.Compiled.ParameterTypes, p.Compiled.Columns)
 	}
+	p.MarkDelivered()
 	var tag []byte
 	if p.IsExhausted {
 		tag = p.AppendTag(e.tag[:0])

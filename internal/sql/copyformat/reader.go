@@ -88,7 +88,23 @@ func (r *Reader) ReadRow() ([]Field, error) {
 	} else {
 		err = r.readTextRow()
 	}
+	if errors.Is(err, io.EOF) {
+		err = r.discardInput()
+	}
 	return r.fields, err
+}
+
+// discardInput consumes what follows the end-of-data marker, because the client can still abort the COPY. It returns
+// io.EOF if the client does not.
+func (r *Reader) discardInput() error {
+	for !r.isExhausted {
+		r.pending = r.pending[len(r.pending):]
+		if _, err := r.ensure(1); err != nil {
+			return err
+		}
+	}
+	r.pending = nil
+	return io.EOF
 }
 
 // ensure reads until size bytes are pending, and reports whether the input has that many.

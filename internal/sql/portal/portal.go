@@ -59,7 +59,12 @@ type Portal struct {
 type Execution struct {
 	// HasFailed is also set while the portal produces a row.
 	IsStarted, IsExhausted, HasFailed bool
-	Result                            output.Result
+	// HasUndeliveredRows is set while the client fetches. It stays set after an error, which discards the rows that
+	// the portal has passed, so the portal cannot continue.
+	HasUndeliveredRows bool
+	// FetchedCursor is the cursor of a FETCH or a MOVE.
+	FetchedCursor *Portal
+	Result        output.Result
 	// Command is the tag, without the row count if HasRowCount is set.
 	Command     string
 	HasRowCount bool
@@ -95,6 +100,14 @@ func (e *Execution) NextRow() (row []types.Datum, err error) {
 	}
 	e.HasFailed = err != nil
 	return row, err
+}
+
+// MarkDelivered states that the output holds every row that the execution has passed.
+func (e *Execution) MarkDelivered() {
+	e.HasUndeliveredRows = false
+	if e.FetchedCursor != nil {
+		e.FetchedCursor.HasUndeliveredRows = false
+	}
 }
 
 // HasWrites reports whether a finished statement is known to have written a row.

@@ -43,7 +43,10 @@ func (r *Runner) RewindStatement() {
 }
 
 // FinishDelegated follows the commit of a delegated statement, and discards the session's own storage transaction.
-func (r *Runner) FinishDelegated() { r.transaction.hasQueried = false }
+func (r *Runner) FinishDelegated() {
+	r.transaction.hasQueried = false
+	r.meter.SetCommitted(true)
+}
 
 // CommitPatch is kv.Txn.CommitPatch for a statement for which CanDelegate holds.
 func (r *Runner) CommitPatch(key, patch []byte, returnsValue bool) ([]byte, error) {
@@ -53,6 +56,7 @@ func (r *Runner) CommitPatch(key, patch []byte, returnsValue bool) ([]byte, erro
 	}
 	value, err := r.storage.CommitPatch(ctx, key, patch, returnsValue)
 	r.transaction.isCommitting = !errors.Is(err, kv.ErrNotPatched)
+	r.meter.SetCommitted(err == nil)
 	return value, err
 }
 

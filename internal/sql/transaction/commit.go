@@ -20,6 +20,16 @@ func (r *Runner) Sync() error {
 	return r.Run(r.commit)
 }
 
+// CheckCanEndBlock rejects a COMMIT or ROLLBACK that would divide a batch into several transactions.
+func (r *Runner) CheckCanEndBlock(isLast, isChained bool) error {
+	if r.scope != ScopeBatch || isLast && !isChained {
+		return nil
+	}
+	return sqlstate.Errorf(sqlstate.InvalidTransactionTermination, "invalid transaction termination").
+		WithDetail("A batch is one transaction, so only its last statement can end it.").
+		WithHint("Send each transaction as a batch of its own.")
+}
+
 // exemptCommitFromBudget lets a COMMIT run its deferred triggers, and replay its block several times, without being
 // delayed. The allowance is finite, because both can run any code.
 func (r *Runner) exemptCommitFromBudget() {
@@ -38,9 +48,12 @@ func (r *Runner) commit() error {
 
 // commitEffects makes the transaction's writes durable, and its settings and temporary objects the session's.
 func (r *Runner) commitEffects() error {
+	if err := r.CheckUsable(); err != nil {
+		return err
+	}
 	if t := &r.transaction; r.storage.Txn != nil && t.hasQueried {
 		r.OpenUnit()
-		err := r.verifyError(cmp.Or(r.CheckUsable(), r.environment.Deferred.Flush(r.environment), r.applyCommitActions()))
+		err := r.verifyError(cmp.Or(r.environment.Deferred.Flush(r.environment), r.applyCommitActions()))
 		t.isCommitting = true
 		if err != nil {
 			return err
@@ -49,6 +62,7 @@ func (r *Runner) commitEffects() error {
 		if err != nil {
 			return err
 		}
+		r.meter.SetCommitted(true)
 		if r.state.hasSchemaChange && version != 0 {
 			r.schema = r.database.Schemas.InstallCommitted(version, r.state.editedCatalog.WithoutTemporaryObjects())
 		}
@@ -120,6 +134,7 @@ func (r *Runner) EndRoutineTransaction(isCommit bool) error {
 	r.unit.isFinal, r.transaction.isCommitting = true, false
 	r.environment.TransactionTime = types.TimestampFromTime(time.Now())
 	r.replaceStorageTransaction()
+	r.meter.SetCommitted(false)
 	return nil
 }
 

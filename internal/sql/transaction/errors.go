@@ -30,6 +30,12 @@ func ConvertError(err error) *sqlstate.Error {
 	return converted
 }
 
+// newUndeliveredResultError replaces an error that follows a commit, since any other code states that nothing was stored.
+func newUndeliveredResultError(cause error) error {
+	return sqlstate.Errorf(sqlstate.StatementCompletionUnknown, "the statement has committed, but its result could not be returned").
+		WithDetail("%s", sqlstate.Convert(cause).Message)
+}
+
 // dependsOnData reports whether an error follows from the catalog and the rows, rather than from the connection, the
 // transaction's state, a conflict, a limit, a timeout or a defect.
 func dependsOnData(err *sqlstate.Error) bool {

@@ -37,13 +37,18 @@ func (r *Runner) StartStatement(p *portal.Portal, now time.Time) {
 
 // executeStep runs a portal from its start. It may be called again for the same step.
 func (r *Runner) executeStep(current step) error {
-	wasReplayable := r.record.isReplayable
+	wasReplayable, isFinished := r.record.isReplayable, false
+	defer func() {
+		if !isFinished {
+			current.portal.Rewind()
+		}
+	}()
 	current.portal.Rewind()
 	r.record.running = stepEffects{}
 	if err := r.executor.ExecutePortal(current.portal, current.options); err != nil {
-		current.portal.Rewind()
 		return err
 	}
+	isFinished = true
 	r.recordStep(current, wasReplayable && !current.portal.Statement.EndsBlock(), nil)
 	return nil
 }
@@ -64,21 +69,32 @@ func (r *Runner) Run(action func() error) error {
 	return nil
 }
 
-// attempt runs action once. A panic fails only the action.
-func (r *Runner) attempt(action func() error) (err error) {
+// attempt runs action once.
+func (r *Runner) attempt(action func() error) error {
+	r.output.StartAction()
+	err := r.runRecovering(action)
+	hasCommitted := r.meter.IsCommitted()
+	r.meter.SetCommitted(false)
+	if err == nil {
+		return nil
+	} else if hasCommitted {
+		return newUndeliveredResultError(err)
+	}
+	err = r.runRecovering(func() error { return r.verifyError(err) })
+	if u := &r.unit; u.hasPostponedCheck && !u.isFinal && IsDataError(err) {
+		return kv.ErrConflict // A restarted unit checks each statement.
+	}
+	return err
+}
+
+// runRecovering returns a panic of action as its error.
+func (r *Runner) runRecovering(action func() error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = r.convertPanic(cause)
 		}
 	}()
-	r.output.StartAction()
-	if err = r.meter.RunInterruptible(action); err != nil {
-		err = r.verifyError(err)
-		if u := &r.unit; u.hasPostponedCheck && !u.isFinal && IsDataError(err) {
-			return kv.ErrConflict // A restarted unit checks each statement.
-		}
-	}
-	return err
+	return r.meter.RunInterruptible(action)
 }
 
 func (r *Runner) canRetry(err error) bool {
@@ -89,18 +105,22 @@ func (r *Runner) retry(action func() error, err error) error {
 	if !r.canRetry(err) {
 		return err
 	}
-	steps := slices.Clone(r.getUnitSteps())
+	steps, wasBlock := slices.Clone(r.getUnitSteps()), r.transaction.isBlock
 	// The caller's messages between the steps are kept.
 	original := slices.Clone((*r.output.Data)[:r.output.GetActionStart()])
 	for range maxAttemptCount {
 		r.database.Metrics.RetryCount.Inc()
 		if err = r.restartUnit(err); err != nil {
-			return err
+			break
 		}
 		if err = r.executeUnit(steps, original, action); !r.canRetry(err) {
 			return err
 		}
 		r.output.Replace(append((*r.output.Data)[:0], original...))
+	}
+	if t := &r.transaction; len(steps) > 0 {
+		// The client gets the results of steps that have been undone. Rolling back to a savepoint would hide that.
+		t.isLost, t.isBlock = true, wasBlock
 	}
 	return err
 }
@@ -142,8 +162,6 @@ func (r *Runner) restartUnit(cause error) error {
 		err = r.replayBlock(cause)
 	}
 	if err != nil {
-		// The unit's writes are gone. Rolling back to one of its own savepoints would hide that.
-		r.transaction.isLost = r.transaction.isLost || r.RetainsPortals()
 		return err
 	}
 	for _, previous := range r.getUnitSteps() {

@@ -1,0 +1,162 @@
+package sql_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+// scriptedCluster calls hooks in the methods of its transactions.
+type scriptedCluster struct {
+	kv.Cluster
+	mutex sync.Mutex
+	// hooks holds, by the name of a method, one hook for each of its next calls. An error replaces the call.
+	hooks map[string][]func(context.Context) error
+}
+
+func startScriptedNode(t *testing.T, options sql.Options) (*sqltest.Node, *scriptedCluster) {
+	cluster := storagetest.NewCluster(t)
+	scripted := &scriptedCluster{Cluster: cluster, hooks: map[string][]func(context.Context) error{}}
+	options.Cluster = scripted
+	return sqltest.StartNodeWithOptions(t, cluster, options, pgwire.Options{}), scripted
+}
+
+func (c *scriptedCluster) addHook(method string, hook func(context.Context) error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hooks[method] = append(c.hooks[method], hook)
+}
+
+func (c *scriptedCluster) addResults(method string, results ...error) {
+	for _, result := range results {
+		c.addHook(method, func(context.Context) error { return result })
+	}
+}
+
+func (c *scriptedCluster) runHook(ctx context.Context, method string) error {
+	c.mutex.Lock()
+	hooks := c.hooks[method]
+	c.hooks[method] = hooks[min(1, len(hooks)):]
+	c.mutex.Unlock()
+	if len(hooks) == 0 {
+		return nil
+	}
+	return hooks[0](ctx)
+}
+
+func (c *scriptedCluster) OpenDatabase(ctx context.Context, name string, cached kv.Version) (kv.Database, kv.Header, kv.Catalog, error) {
+	database, header, stored, err := c.Cluster.OpenDatabase(ctx, name, cached)
+	return scriptedDatabase{database, c}, header, stored, err
+}
+
+type scriptedDatabase struct {
+	kv.Database
+	cluster *scriptedCluster
+}
+
+func (d scriptedDatabase) Begin(options kv.TxnOptions) kv.Txn {
+	return scriptedTxn{d.Database.Begin(options), d.cluster}
+}
+
+type scriptedTxn struct {
+	kv.Txn
+	cluster *scriptedCluster
+}
+
+func (t scriptedTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
+	if err := t.cluster.runHook(ctx, "Read"); err != nil {
+		return nil, err
+	}
+	return t.Txn.Read(ctx, reads, options)
+}
+
+func (t scriptedTxn) RestartStatement(ctx context.Context) error {
+	if err := t.cluster.runHook(ctx, "RestartStatement"); err != nil {
+		return err
+	}
+	return t.Txn.RestartStatement(ctx)
+}
+
+// CommitPatch calls its hook after the commit.
+func (t scriptedTxn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) ([]byte, error) {
+	value, err := t.Txn.CommitPatch(ctx, key, patch, returnsValue)
+	_ = t.cluster.runHook(ctx, "CommitPatch")
+	return value, err
+}
+
+func TestFailedRetryPreventsCommit(t *testing.T) {
+	timeout := sqlstate.Errorf(sqlstate.QueryCanceled, "injected timeout")
+	for name, script := range map[string]func(*scriptedCluster){
+		"the first restart fails": func(cluster *scriptedCluster) {
+			cluster.addResults("Read", nil, kv.ErrConflict)
+			cluster.addResults("RestartStatement", timeout)
+		},
+		"the second restart fails": func(cluster *scriptedCluster) {
+			cluster.addResults("Read", nil, kv.ErrConflict, kv.ErrConflict)
+			cluster.addResults("RestartStatement", nil, timeout)
+		},
+		"every attempt conflicts": func(cluster *scriptedCluster) {
+			cluster.addResults("Read", nil)
+			for range 101 {
+				cluster.addResults("Read", kv.ErrConflict)
+			}
+		},
+	} {
+		node, cluster := startScriptedNode(t, sql.Options{})
+		app := sqltest.Connect(t, node.CreateDatabase("shop"))
+		app.Run("CREATE TABLE item (id int PRIMARY KEY)")
+		app.Run("BEGIN; SAVEPOINT step")
+		script(cluster)
+		results, err := app.Exec(t.Context(), "INSERT INTO item SELECT count(*) FROM item; RELEASE step; SAVEPOINT step; SELECT * FROM item").ReadAll()
+		require.Error(t, err, name)
+		require.Len(t, results, 3, name)
+		app.Run("ROLLBACK TO step")
+		require.Equal(t, "40001", app.TryRun("COMMIT"), name)
+	}
+}
+
+func TestCommittedStatementReportsItsCommit(t *testing.T) {
+	node, cluster := startScriptedNode(t, sql.Options{MemoryLimit: 32 << 20})
+	app := sqltest.Connect(t, node.CreateDatabase("shop"))
+	app.Run("CREATE TABLE page (id int PRIMARY KEY, n int, body text); INSERT INTO page VALUES (1, 0, repeat('x', 30000))")
+	cluster.addHook("CommitPatch", func(ctx context.Context) error {
+		_ = app.CancelRequest(t.Context())
+		<-ctx.Done()
+		return nil
+	})
+	const update = "UPDATE page SET n = n + 1 WHERE id = 1 RETURNING n"
+	require.Equal(t, "1", app.Run(update+strings.Repeat(", body", 10)))
+	require.Equal(t, "40003", app.TryRun(update+strings.Repeat(", body", 1000)))
+	require.Equal(t, "2", app.Run("SELECT n FROM page"))
+}
+
+func TestCursorThatFailsToOpenReleasesItsRows(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	app := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: 32 << 20, Registerer: registry}).CreateDatabase("shop"))
+	const query = `SELECT CASE WHEN g <= 70 THEN repeat('x', 100000 + g) ELSE ROW(ROW(ROW(repeat('"', 200000 + g))))::text END FROM generate_series(1, 71) g`
+	for _, text := range []string{"DECLARE c CURSOR WITH HOLD FOR " + query, "DO $$ DECLARE c CURSOR FOR " + query + "; BEGIN OPEN c; END $$"} {
+		require.Equal(t, "53200", app.TryRun(text))
+		require.Less(t, getMetric(t, registry, "memory_bytes"), float64(4<<20), text)
+	}
+}
+
+func TestCursorDoesNotSkipTheRowsOfAFailedFetch(t *testing.T) {
+	app := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: 32 << 20}).CreateDatabase("shop"))
+	app.Run("BEGIN")
+	app.Run(`DECLARE c CURSOR FOR SELECT g, ROW(ROW(ROW(ROW(ROW(repeat('"', CASE g WHEN 2 THEN 1000000 ELSE 1 END)))))) FROM generate_series(1, 3) g`)
+	app.Run("SAVEPOINT s")
+	require.Equal(t, "53200", app.TryRun("FETCH 2 FROM c"))
+	app.Run("ROLLBACK TO s")
+	require.Equal(t, "55000", app.TryRun("FETCH 2 FROM c"))
+}
