@@ -48,6 +48,8 @@ var formatVersionKey = []byte("aformat")
 type Options struct {
 	// Directory is the node's data directory.
 	Directory string
+	// MustExist makes a missing engine an error. A directory with tables always counts as an engine.
+	MustExist bool
 	// FS defaults to the operating system's filesystem.
 	FS vfs.FS
 	// CacheBytes is the block cache's capacity, in addition to the memtables. It is allocated on demand.
@@ -67,6 +69,7 @@ type Engine struct {
 
 	options *pebble.Options
 	failure *failureState
+	monitor *monitoredFS
 
 	// flushMutex is held during a flush, and guards finishedFlushCount.
 	flushMutex         sync.Mutex
@@ -79,17 +82,27 @@ type Engine struct {
 }
 
 // Open opens or creates the engine, and locks its directory. It refuses a format version that it does not know, and
-// raises an older one, so that an older binary refuses the directory from then on.
+// raises an older one, so that an older binary refuses the directory from then on. It removes no table before
+// EnableFileRemoval.
 func Open(options Options) (*Engine, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
 	engine := &Engine{FS: options.FS, Directory: options.Directory, failure: newFailureState()}
+	directory := options.FS.PathJoin(options.Directory, "engine")
+	if err := checkManifest(options.FS, directory, options.MustExist); err != nil {
+		return nil, fmt.Errorf("open the storage engine in %q: %w", options.Directory, err)
+	}
+	engine.monitor = &monitoredFS{FS: options.FS, failure: engine.failure}
+	options.FS = engine.monitor
 	engine.options = makePebbleOptions(options, engine.failure)
-	database, err := pebble.Open(options.FS.PathJoin(options.Directory, "engine"), engine.options)
+	scheduler := newCompactionScheduler()
+	engine.options.Experimental.CompactionScheduler = scheduler
+	database, err := pebble.Open(directory, engine.options)
 	if err != nil {
 		return nil, fmt.Errorf("open the storage engine in %q: %w", options.Directory, err)
 	}
+	scheduler.start()
 	engine.DB = database
 	if err := engine.upgradeFormatVersion(); err != nil {
 		return nil, errors.Join(err, database.Close())
@@ -134,7 +147,6 @@ func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// Without a write-ahead log, an ingestion that is queued behind the memtables would not be durable on return.
 	result.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	result.Experimental.CompactionScheduler = newCompactionScheduler()
 	result.Experimental.SpanPolicyFunc = findTableBoundary
 	result.EnsureDefaults()
 	return result

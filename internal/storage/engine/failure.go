@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// failureState holds the first error of Pebble's background work.
+// failureState holds the first error of Pebble's background work, or of a read of a table.
 type failureState struct {
 	once sync.Once
 	// err is set before reported is closed.

@@ -12,8 +12,8 @@ import (
 )
 
 // The checkpoint file holds the sequence number of a frame that was durable, and a checksum. Damage that reaches the end of
-// the log looks like a torn write, and only this file tells the two apart. It is a lower bound, so it is never synced, and
-// an absent or damaged one proves nothing.
+// the log looks like a torn write, and only this file tells the two apart. It is a lower bound, and an absent
+// or damaged one proves nothing.
 const (
 	checkpointName   = "checkpoint"
 	checkpointLength = 12
@@ -27,7 +27,10 @@ func (l *Log) SaveCheckpoint(sequence uint64) error {
 	file, err := l.fs.OpenReadWrite(l.fs.PathJoin(l.directory, checkpointName), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		_, err = file.WriteAt(data, 0)
-		err = errors.Join(err, file.Close())
+		err = errors.Join(err, file.SyncData(), file.Close())
+	}
+	if err == nil && !l.hasCheckpointEntry {
+		l.hasCheckpointEntry, err = true, syncDirectory(l.fs, l.directory)
 	}
 	if err != nil {
 		return fmt.Errorf("write the Raft log's checkpoint in %q: %w", l.directory, err)

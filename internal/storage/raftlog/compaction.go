@@ -69,6 +69,7 @@ func (c *Compaction) TruncateGroups() error {
 		c.paths = append(c.paths, log.segments[0].path)
 		log.segments = log.segments[1:]
 	}
+	log.recordOldestSegment()
 	return nil
 }
 

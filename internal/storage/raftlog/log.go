@@ -19,13 +19,14 @@ import (
 	"github.com/baltra/baltradb/internal/invariants"
 )
 
-// The kinds of record in a frame. All but metadataRecord continue with a GroupID.
+// The kinds of record in a frame. All but metadataRecord and oldestSegmentRecord continue with a GroupID.
 const (
-	metadataRecord uint8 = iota + 1 // The node's metadata.
-	stateRecord                     // Term, vote and commit index.
-	entriesRecord                   // Entries that replace the log from their first index on, and the commit index.
-	truncateRecord                  // The index and term up to which the log is discarded.
-	resetRecord                     // The index and term after which an empty log continues.
+	metadataRecord      uint8 = iota + 1 // The node's metadata.
+	stateRecord                          // Term, vote and commit index.
+	entriesRecord                        // Entries that replace the log from their first index on, and the commit index.
+	truncateRecord                       // The index and term up to which the log is discarded.
+	resetRecord                          // The index and term after which an empty log continues.
+	oldestSegmentRecord                  // The first sequence number of the oldest segment that the log needs. Formats 1 and 2 lack it.
 )
 
 // Log is a node's log.
@@ -36,6 +37,8 @@ type Log struct {
 
 	groups   map[GroupID]*Group
 	metadata []byte
+	// oldestSequence is the value of the last oldestSegmentRecord that Open found, or zero.
+	oldestSequence uint64
 
 	// segments is in order. Its last element receives the pending frame, and may have no file yet.
 	segments []*segment
@@ -53,6 +56,8 @@ type Log struct {
 	durableSequence uint64
 	writer          segmentWriter
 	readBytes       int
+	// hasCheckpointEntry means that the checkpoint's directory entry is durable. It belongs to SaveCheckpoint.
+	hasCheckpointEntry bool
 }
 
 // GetGroup returns a replica's log, which is empty if it is new.
@@ -90,6 +95,9 @@ func (l *Log) HasPendingRecords() bool { return len(l.pending) > frameHeaderLeng
 
 // TakeFrame returns the pending records. The caller writes the frame, and calls FinishFrame before it takes another.
 func (l *Log) TakeFrame() *Frame {
+	if l.pendingPosition.getOffset() == 0 {
+		l.recordOldestSegment()
+	}
 	frame := &Frame{
 		writer:          &l.writer,
 		path:            l.segments[len(l.segments)-1].path,
@@ -148,12 +156,18 @@ func (l *Log) startSegment() {
 }
 
 func (l *Log) addSegment(firstSequence uint64) *segment {
-	added := &segment{path: l.fs.PathJoin(l.directory, fmt.Sprintf(segmentNameFormat, firstSequence))}
+	added := &segment{firstSequence: firstSequence, path: l.fs.PathJoin(l.directory, fmt.Sprintf(segmentNameFormat, firstSequence))}
 	if len(l.segments) > 0 {
 		added.number = l.segments[len(l.segments)-1].number + 1
 	}
 	l.segments = append(l.segments, added)
 	return added
+}
+
+// recordOldestSegment runs for each compaction and for the first frame of each segment, so every segment exposes the loss
+// of the older ones.
+func (l *Log) recordOldestSegment() {
+	l.pending = codec.AppendUint(append(l.pending, oldestSegmentRecord), l.segments[0].firstSequence)
 }
 
 func (l *Log) startRecord(kind uint8, id GroupID) {

@@ -60,11 +60,26 @@ func (l *Log) recoverSegments() error {
 			return fmt.Errorf("segment %q: %w", l.fs.PathBase(segment.path), err)
 		}
 	}
+	if err := l.checkOldestSegment(firstSequences); err != nil {
+		return err
+	}
 	checkpoint, err := l.readCheckpoint()
 	if err == nil && checkpoint >= l.nextSequence {
 		return fmt.Errorf("%w: frames %d to %d were durable, but are damaged or missing", ErrCorrupt, l.nextSequence, checkpoint)
 	}
 	return err
+}
+
+// checkOldestSegment reports the loss of the log's first segments. A log without an oldestSegmentRecord starts at frame 1,
+// unless a compaction has left it with at least retainedSegmentCount segments.
+func (l *Log) checkOldestSegment(firstSequences []uint64) error {
+	if len(firstSequences) == 0 || l.oldestSequence == 0 && len(firstSequences) >= retainedSegmentCount {
+		return nil
+	}
+	if expected := max(1, l.oldestSequence); firstSequences[0] > expected {
+		return fmt.Errorf("%w: the segments before "+segmentNameFormat+" are missing, expected frames from %d on", ErrCorrupt, firstSequences[0], expected)
+	}
+	return nil
 }
 
 // listSegments returns the first sequence number of each segment, in order.
@@ -172,6 +187,10 @@ func (l *Log) recoverRecords(records []byte, end position) error {
 		kind := uint8(decoder.ReadUint())
 		if kind == metadataRecord {
 			l.metadata = slices.Clone(decoder.ReadBytes())
+			continue
+		}
+		if kind == oldestSegmentRecord {
+			l.oldestSequence = decoder.ReadUint()
 			continue
 		}
 		group := l.GetGroup(GroupID{kv.RangeID(decoder.ReadUint()), kv.ReplicaID(decoder.ReadUint())})

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"syscall"
 	"testing"
@@ -211,4 +212,45 @@ func TestAsynchronousWritesExtendSegments(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, frameCount, log.GetGroup(testGroupID).GetLastIndex())
 	require.NoError(t, log.Close())
+}
+
+func TestMissingOldestSegmentIsReported(t *testing.T) {
+	for name, frameCount := range map[string]int{"before a compaction": 3, "after a compaction": maxSegmentCount} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMem()
+			log, err := Open(fs, testDirectory, 1)
+			require.NoError(t, err)
+			for range frameCount {
+				require.NoError(t, log.Sync())
+			}
+			if compaction := log.StartCompaction(); compaction != nil {
+				require.NoError(t, errors.Join(compaction.TruncateGroups(), log.Sync(), compaction.RemoveSegments(), log.Sync()))
+			}
+			requireLastIndex(t, fs, 0)
+			require.NoError(t, fs.Remove(log.segments[0].path))
+			_, err = Open(fs, testDirectory, 1)
+			require.ErrorIs(t, err, ErrCorrupt)
+		})
+	}
+}
+
+// Formats 1 and 2 do not record the oldest segment.
+func TestOldestSegmentOfAnOlderFormatIsChecked(t *testing.T) {
+	require.NoError(t, new(Log).checkOldestSegment([]uint64{1, 7}))
+	require.NoError(t, new(Log).checkOldestSegment([]uint64{7, 8, 9, 10, 11}))
+	require.ErrorIs(t, new(Log).checkOldestSegment([]uint64{7, 8}), ErrCorrupt)
+}
+
+func TestCheckpointSurvivesAPowerFailure(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	log := requireLastIndex(t, fs, 0)
+	appendEntry(log, []byte("acknowledged"))
+	require.NoError(t, log.Sync())
+	require.NoError(t, log.SaveCheckpoint(log.GetDurableSequence()))
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	data, err := fs.UnsafeGetFileDataBuffer(log.segments[0].path)
+	require.NoError(t, err)
+	clear(data)
+	_, err = Open(fs, testDirectory, testSegmentBytes)
+	require.ErrorIs(t, err, ErrCorrupt)
 }

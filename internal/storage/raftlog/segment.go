@@ -47,8 +47,9 @@ func (p position) getSegmentNumber() int { return int(p >> 32) }
 func (p position) getOffset() int        { return int(uint32(p)) }
 
 type segment struct {
-	number int
-	path   string
+	number        int
+	firstSequence uint64
+	path          string
 	// reader is opened on first use.
 	reader vfs.File
 }

@@ -61,7 +61,14 @@ func (s *Store) recoverState() error {
 	for _, group := range s.log.ListGroups() {
 		if id := group.GetID(); s.isRemoved(id.RangeID, id.ReplicaID) {
 			group.Drop()
+		} else if r := s.directory.byID[id.RangeID]; group.GetLastIndex() > 0 && (r == nil || r.id != id.ReplicaID) {
+			// A replica's first state is durable in the engine, or follows from its parent's log, before its log has an index.
+			return fmt.Errorf("%w: it lacks replica %d of range %d, whose Raft log ends at index %d",
+				engine.ErrCorrupt, id.ReplicaID, id.RangeID, group.GetLastIndex())
 		}
+	}
+	if err := s.config.Engine.EnableFileRemoval(); err != nil {
+		return err
 	}
 	s.applier.isLive = true
 	for _, r := range s.directory.byStartKey.Values() {

@@ -25,6 +25,9 @@ const (
 	defaultSnapshotBytesPerSecond = 64 << 20
 )
 
+// LogDirectoryName is the subdirectory of the engine's Directory that Open creates for the Raft log.
+const LogDirectoryName = "raftlog"
+
 // Store holds one node's replicas. It is safe for concurrent use. The range operations do not block, run on the
 // range's leader, one at a time per range, and call done once, from the store's loop.
 type Store struct {
@@ -108,7 +111,7 @@ func Open(config Config) (*Store, error) {
 	store.confirmer.initialize(store)
 
 	fs := config.Engine.FS
-	log, err := raftlog.Open(fs, fs.PathJoin(config.Engine.Directory, "raftlog"), config.LogSegmentBytes)
+	log, err := raftlog.Open(fs, fs.PathJoin(config.Engine.Directory, LogDirectoryName), config.LogSegmentBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/raftlog"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
@@ -141,16 +143,38 @@ func TestCorruptLogRefusesToStart(t *testing.T) {
 			require.NoError(t, corrupt.engine.Flush())
 			c.completeIncrement(0)
 			c.runFor(time.Second)
-			// Only the process is killed, so the unsynced checkpoint survives.
-			memory := corrupt.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: c.random})
 			corrupt.crash()
-			corrupt.memory = memory
 			damageLog(corrupt)
 			corrupt.openEngine()
 			require.ErrorIs(t, corrupt.openStore(), raftlog.ErrCorrupt)
 			c.completeIncrement(0)
 		})
 	}
+}
+
+// Pebble takes a manifest without its last records for a torn one, and the snapshot's tables for garbage.
+func TestEngineWithoutItsReplicaRefusesToStart(t *testing.T) {
+	c := newQuiescentCluster(t, 4, 1)
+	damaged := c.nodes[3]
+	description, err := pebble.Peek("/engine", damaged.memory)
+	require.NoError(t, err)
+	earlier, err := damaged.memory.Stat(description.ManifestFilename)
+	require.NoError(t, err)
+	c.moveReplica(makeCounterKey(0), 3, damaged.id)
+	damaged.crash()
+	manifest, err := damaged.memory.UnsafeGetFileDataBuffer(description.ManifestFilename)
+	require.NoError(t, err)
+	clear(manifest[earlier.Size():])
+	names, err := damaged.memory.List("/engine")
+	require.NoError(t, err)
+
+	for range 2 {
+		damaged.openEngine()
+		require.ErrorIs(t, damaged.openStore(), engine.ErrCorrupt)
+	}
+	remaining, err := damaged.memory.List("/engine")
+	require.NoError(t, err)
+	require.Subset(t, remaining, slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") }))
 }
 
 // A restarted follower reads the entries that it has not applied from its log when it learns that they are committed.
