@@ -130,10 +130,11 @@ func (s *server) deleteDatabase(ctx context.Context, input *nameInput) (*struct{
 }
 
 func (s *server) listStatements(ctx context.Context, input *nameInput) (*body[adminapi.StatementList], error) {
-	if _, err := s.Tenants.GetDatabase(ctx, input.Name); err != nil {
+	info, err := s.Tenants.GetDatabase(ctx, input.Name)
+	if err != nil {
 		return nil, err
 	}
-	return &body[adminapi.StatementList]{adminapi.StatementList{Statements: s.ListStatements(input.Name)}}, nil
+	return &body[adminapi.StatementList]{adminapi.StatementList{Statements: s.ListStatements(input.Name, info.Header.Incarnation)}}, nil
 }
 
 func (s *server) checkIndexes(ctx context.Context, input *nameInput) (*body[adminapi.IndexReport], error) {

@@ -30,7 +30,7 @@ type Config struct {
 	// ListTokens returns the tokens that authorize requests.
 	ListTokens func() []string
 	// ListStatements returns a database's most expensive statements on this node.
-	ListStatements func(name string) []adminapi.Statement
+	ListStatements func(name string, incarnation kv.Version) []adminapi.Statement
 	// CheckIndexes describes each index of a database that differs from its table.
 	CheckIndexes func(ctx context.Context, name string) ([]string, error)
 	// EndSessions is sql.Engine.EndSessions.

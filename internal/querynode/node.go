@@ -169,9 +169,9 @@ func (n *node) makeMuxes() map[string]*http.ServeMux {
 	return map[string]*http.ServeMux{n.config.HTTPAddress: clientMux, adminAddress: adminMux}
 }
 
-func (n *node) listStatements(name string) []adminapi.Statement {
+func (n *node) listStatements(name string, incarnation kv.Version) []adminapi.Statement {
 	statements := []adminapi.Statement{}
-	for _, usage := range n.engine.ListExpensiveStatements(name) {
+	for _, usage := range n.engine.ListExpensiveStatements(name, incarnation) {
 		statements = append(statements, adminapi.Statement{Text: usage.Text, ExecutionCount: usage.ExecutionCount, RequestUnits: usage.RequestUnits})
 	}
 	return statements

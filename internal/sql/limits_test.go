@@ -118,7 +118,7 @@ func TestEqualSchemasSharePlansButNotData(t *testing.T) {
 		planCounts = append(planCounts, getMetric(t, registry, "plans_total"))
 	}
 	require.Equal(t, []float64{2, 2}, planCounts)
-	require.Contains(t, fmt.Sprint(node.Engine.ListExpensiveStatements("first")), "{INSERT INTO t VALUES ($1, $2) 3 ")
+	require.Contains(t, fmt.Sprint(node.ListExpensiveStatements("first")), "{INSERT INTO t VALUES ($1, $2) 3 ")
 }
 
 func TestDeletedDatabaseReturnsNothing(t *testing.T) {

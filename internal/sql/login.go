@@ -117,12 +117,10 @@ func (l *Login) OpenSession(options SessionOptions) (*Session, error) {
 	options.isReadOnly = l.isReadOnly
 	s, snapshot, err := l.openSession(options)
 	if err == nil && snapshot.Catalog.NeedsMigration() {
-		// Other logins wait too, because an invalid unique index can admit duplicates.
-		s.tenant.upgradeOnce.Do(func() {
-			if err := l.rebuildInvalidIndexes(snapshot.Catalog); err != nil {
-				s.tenant.Logger.Warn("rebuilding the invalid indexes of format 1 failed", "error", err)
-			}
-		})
+		if err := l.finishUpgrade(s.tenant, snapshot.Catalog); err != nil {
+			s.Close()
+			return nil, err
+		}
 	}
 	return s, err
 }

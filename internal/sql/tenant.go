@@ -44,7 +44,9 @@ type tenantState struct {
 	// nextThrottleLogTime is a time of clock.System.
 	nextThrottleLogTime atomic.Int64
 
-	upgradeOnce       sync.Once
+	// upgradeMutex guards isUpgraded.
+	upgradeMutex      sync.Mutex
+	isUpgraded        bool
 	quotas            compiler.Quotas
 	hotRows           hotrow.Queues
 	usage             usageTable

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 )
 
@@ -87,9 +88,9 @@ func (u *usageTable) getMemorySize() int {
 
 // ListExpensiveStatements returns the statements that have cost a database the most on this node since it came into
 // use, most expensive first.
-func (e *Engine) ListExpensiveStatements(databaseName string) []StatementUsage {
+func (e *Engine) ListExpensiveStatements(databaseName string, incarnation kv.Version) []StatementUsage {
 	state := e.tenants.find(databaseName)
-	if state == nil {
+	if state == nil || state.Incarnation != incarnation {
 		return nil
 	}
 	state.usage.mutex.Lock()

@@ -28,7 +28,7 @@ func TestRetryIsAttributedToRepeatedStatement(t *testing.T) {
 	require.NoError(t, app.ExecBatch(t.Context(), &batch).Close())
 
 	usages := map[string]sql.StatementUsage{}
-	for _, usage := range node.Engine.ListExpensiveStatements("shop") {
+	for _, usage := range node.ListExpensiveStatements("shop") {
 		usages[usage.Text] = usage
 	}
 	require.EqualValues(t, 1, usages[expensive].ExecutionCount)

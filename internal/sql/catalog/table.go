@@ -166,6 +166,9 @@ type Index struct {
 	ConstraintComment              string
 }
 
+// EnforcesConstraint reports whether the index rejects rows, as a unique, deferrable or exclusion index does.
+func (x *Index) EnforcesConstraint() bool { return x.Unique || x.IsCheckedLater() }
+
 // IndexKey is one key column or key expression of an Index.
 type IndexKey struct {
 	ColumnID      ColumnID    // 0 for an expression.
@@ -436,7 +439,7 @@ func (t *Table) ResolveColumn(name string) (*Column, error) {
 func (t *Table) getFields() []types.Field {
 	fields := make([]types.Field, len(t.Columns))
 	for i := range t.Columns {
-		fields[i] = types.Field{Name: t.Columns[i].Name, Type: t.Columns[i].GetCollatedType()}
+		fields[i] = types.Field{Name: t.Columns[i].Name, Type: t.Columns[i].GetCollatedType(), ColumnID: int(t.Columns[i].ID)}
 	}
 	return fields
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/transaction"
@@ -80,9 +81,24 @@ func (h *host) ExecuteUtility(node *pg.Node) (tag string, err error) {
 	return (*Executor)(h).executeUtility(node)
 }
 
-func (h *host) Savepoint() any { return new(h.Runner.MakeCheckpoint()) }
+// routineSavepoint is the start of a block with an EXCEPTION clause.
+type routineSavepoint struct {
+	checkpoint transaction.Checkpoint
+	catalog    *catalog.Catalog
+}
 
-func (h *host) RollbackTo(target any) { h.Runner.RollBackTo(target.(*transaction.Checkpoint)) }
+func (h *host) Savepoint() any {
+	return &routineSavepoint{h.Runner.MakeCheckpoint(), h.environment.Catalog}
+}
+
+func (h *host) RollbackTo(target any) {
+	savepoint := target.(*routineSavepoint)
+	h.Runner.RollBackTo(&savepoint.checkpoint)
+	if h.environment.IsChangingSchema {
+		// The runner does not know the unfinished catalog of the statement that has called the routine.
+		h.environment.Catalog = savepoint.catalog
+	}
+}
 
 func (h *host) EndTransaction(isCommit bool) error { return h.Runner.EndRoutineTransaction(isCommit) }
 

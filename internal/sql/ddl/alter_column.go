@@ -56,7 +56,7 @@ func (t *tableEditor) fillColumn(column *catalog.Column) error {
 			return err
 		}
 		if column.Generated != "" || compiled.volatility == builtins.Volatile {
-			return t.rebuild(compiled.table, map[catalog.ColumnID]table.Expression{column.ID: evaluate})
+			return t.rebuild(compiled.table, map[catalog.ColumnID]table.Expression{column.ID: t.pinCatalog(evaluate)})
 		}
 		if column.MissingValue, err = evaluate(make([]types.Datum, len(t.table.Columns))); err != nil {
 			return err

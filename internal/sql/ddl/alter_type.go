@@ -43,9 +43,11 @@ func (t *tableEditor) alterColumnTypes(commands []*pg.AlterTableCmd) error {
 		if t.table.IsType() {
 			continue
 		}
-		if transforms[column.ID], err = compiled.compileNode(t.getPlanOptions(), source, column.Type); err != nil {
+		transform, err := compiled.compileNode(t.getPlanOptions(), source, column.Type)
+		if err != nil {
 			return err
 		}
+		transforms[column.ID] = t.pinCatalog(transform)
 		changedIDs, needsRebuild = append(changedIDs, column.ID), needsRebuild || !isUnchanged
 	}
 	// Stored values that no longer decode must not reach the catalog; the rebuild reads them through old.

@@ -87,18 +87,26 @@ func (e *executor) createTableAs(statement *pg.CreateTableAsStmt) error {
 }
 
 // loadRows saves the table and inserts the rows of query. The query is bound first, so that the table cannot hide
-// a relation of the same name later in the search path.
+// a relation of the same name later in the search path. For an existing table, the query's functions see the catalog
+// of options, which has the former rows.
 func (t *tableEditor) loadRows(options plan.Options, query *pg.Node) (rowCount int, err error) {
 	statement, err := exec.Compile(options, query)
 	if err != nil {
 		return 0, err
 	}
-	err = t.writeRows(func(_ *catalog.Table, writer *table.Writer) error {
-		return t.runStatement(statement, func(row []types.Datum) error {
-			rowCount++
-			_, err := writer.InsertRow(t.StatementContext, t.Txn, row)
-			return err
-		})
+	err = t.writeRows(func(saved *catalog.Table, writer *table.Writer) error {
+		load := func() error {
+			return t.runStatement(statement, func(row []types.Datum) error {
+				rowCount++
+				_, err := writer.InsertRow(t.StatementContext, t.Txn, row)
+				return err
+			})
+		}
+		if t.isNew {
+			return t.runWithNestedChanges([]*catalog.Table{saved}, load)
+		}
+		defer t.useCatalog(options.Catalog)()
+		return load()
 	})
 	return rowCount, err
 }
@@ -122,15 +130,19 @@ func (e *executor) refreshView(statement *pg.RefreshMatViewStmt) error {
 	if err != nil {
 		return err
 	}
-	e.dropStorage(relation.Table)
-	return e.editTable(relation.Table, func(t *tableEditor) error {
+	options := e.getPlanOptions().ForStoredText()
+	err = e.editTable(relation.Table, func(t *tableEditor) error {
 		t.table.Unpopulated = statement.SkipData
 		if err := t.replaceStorage(); err != nil || statement.SkipData {
 			return err
 		}
-		_, err := t.loadRows(t.getPlanOptions().ForStoredText(), query)
+		_, err := t.loadRows(options, query)
 		return err
 	})
+	if err == nil {
+		e.dropStorage(relation.Table)
+	}
+	return err
 }
 
 // checkConcurrentRefresh enforces the conditions that PostgreSQL puts on REFRESH ... CONCURRENTLY.

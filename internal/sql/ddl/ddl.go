@@ -70,8 +70,14 @@ func Execute(environment *exec.Environment, host Host, node *pg.Node) (Result, e
 }
 
 func execute(environment *exec.Environment, host Host, tag string, run handler) (Result, error) {
-	before := environment.Catalog
-	defer func() { environment.Catalog = before }()
+	if environment.ForbidsSchemaChange {
+		return Result{}, sqlstate.Unsupportedf("%s in a function that another schema change calls", tag)
+	}
+	before, wasChangingSchema := environment.Catalog, environment.IsChangingSchema
+	environment.IsChangingSchema, environment.ForbidsSchemaChange = true, true
+	defer func() {
+		environment.Catalog, environment.IsChangingSchema, environment.ForbidsSchemaChange = before, wasChangingSchema, false
+	}()
 	e := &executor{Environment: environment, host: host, editor: catalog.NewEditor(before), committed: host.GetCommittedCatalog(), tag: tag,
 		lockedIndexes: map[catalog.IndexID]bool{}}
 	if err := run(e); err != nil || e.Catalog == before {
@@ -84,6 +90,31 @@ func execute(environment *exec.Environment, host Host, tag string, run handler) 
 		changes = catalog.Diff(before, e.Catalog)
 	}
 	return Result{Catalog: e.Catalog, Tag: e.tag, IsSchemaChanged: len(changes) > 0, Notices: e.notices}, e.writeChanges(before, changes)
+}
+
+// runWithNestedChanges calls run, whose functions may execute DDL, and continues from the catalog that they leave. It
+// fails if they have altered one of tables.
+func (e *executor) runWithNestedChanges(tables []*catalog.Table, run func() error) error {
+	e.ForbidsSchemaChange = false
+	err := run()
+	e.ForbidsSchemaChange = true
+	if err != nil || e.Catalog == e.editor.GetCatalog() {
+		return err
+	}
+	e.editor = catalog.NewEditor(e.Catalog)
+	for _, table := range tables {
+		if err := e.Catalog.CheckUnaltered(table); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// useCatalog makes functions see an earlier catalog of the statement, until the returned function is called.
+func (e *executor) useCatalog(earlier *catalog.Catalog) (restore func()) {
+	current := e.Catalog
+	e.Catalog = earlier
+	return func() { e.Catalog = current }
 }
 
 // writeChanges first waits for the transactions that use a changed object, and then for those that have written a changed

@@ -87,6 +87,16 @@ func (v *evaluators) compileNode(options plan.Options, node *pg.Node, resultType
 	}, nil
 }
 
+// pinCatalog returns transform, whose functions will see the present catalog even after a rewrite has replaced the
+// table's storage.
+func (e *executor) pinCatalog(transform table.Expression) table.Expression {
+	rowSource := e.Catalog
+	return func(row []types.Datum) (types.Datum, error) {
+		defer e.useCatalog(rowSource)()
+		return transform(row)
+	}
+}
+
 // compileText is a table.Compiler.
 func (v *evaluators) compileText(text string) (table.Expression, error) {
 	return v.compileTypedText(text, nil)

@@ -145,6 +145,8 @@ func (t *tableEditor) copyRows(old *catalog.Table, transforms map[catalog.Column
 	if err := t.replaceStorage(); err != nil {
 		return err
 	}
+	t.RewrittenTableOID = old.OID
+	defer func() { t.RewrittenTableOID = 0 }()
 	return t.writeRows(func(saved *catalog.Table, writer *table.Writer) error {
 		sources := listColumnSources(old, saved, transforms)
 		row := make([]types.Datum, len(saved.Columns))

@@ -36,8 +36,15 @@ func (e *executor) truncate(statement *pg.TruncateStmt) error {
 }
 
 func (e *executor) fireTruncateTriggers(tables []*catalog.Table, isBefore bool) error {
-	for _, table := range tables {
-		if err := exec.FireTruncateTriggers(e.Environment, e.getPlanOptions(), e.Catalog.GetTable(table.OID), isBefore); err != nil {
+	current := make([]*catalog.Table, len(tables))
+	for i, table := range tables {
+		current[i] = e.Catalog.GetTable(table.OID)
+	}
+	for _, table := range current {
+		err := e.runWithNestedChanges(current, func() error {
+			return exec.FireTruncateTriggers(e.Environment, e.getPlanOptions(), table, isBefore)
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -65,9 +65,8 @@ func copyFrom(environment *Environment, options plan.Options, statement *pg.Copy
 	if input.writer, err = queue.getWriter(environment, target); err != nil {
 		return result, err
 	}
-	if target.CallsUserFunctions || input.filter != nil {
-		queue.hideWrites(environment.Txn.Savepoint())
-	}
+	// STABLE functions and triggers do not see the copied rows.
+	defer environment.Triggers.SwapStableSavepoint(environment.Triggers.SwapStableSavepoint(environment.Txn.Savepoint()))
 	input.writer.isIsolated = !target.RunsUserCode(catalog.TriggerOnInsert) && input.filter == nil
 	if err := lockCopyTarget(environment, target); err != nil {
 		return result, err

@@ -49,7 +49,13 @@ func (e *Environment) checkDomain(declared *types.Type, domain *types.Domain, va
 			return err
 		}
 	}
-	defer func() { cached[domain.OID] = checks }()
+	// After a panic, the evaluators still hold the failed statement's values, so they do not return to the cache.
+	err := e.runDomainChecks(definition, checks, declared, value)
+	cached[domain.OID] = checks
+	return err
+}
+
+func (e *Environment) runDomainChecks(definition *catalog.Table, checks []*Evaluator, declared *types.Type, value types.Datum) error {
 	for i, check := range checks {
 		check.attach(e)
 		result, err := check.Evaluate([]types.Datum{value})

@@ -40,6 +40,12 @@ type Environment struct {
 	// Statistics, if set, chooses plans by probes, which read in a transaction of BeginProbe.
 	Statistics *Statistics
 	BeginProbe func() kv.Txn
+	// IsChangingSchema is set while DDL runs, and Catalog is then that statement's unfinished catalog.
+	IsChangingSchema bool
+	// ForbidsSchemaChange is set while that statement could not continue after DDL of a function that it calls.
+	ForbidsSchemaChange bool
+	// RewrittenTableOID, unless 0, is the table whose rows that statement is copying. A write to it would be lost.
+	RewrittenTableOID catalog.OID
 	// Notify sends a notice to the client.
 	Notify func(*sqlstate.Error)
 

@@ -59,9 +59,6 @@ func (o *mutationOperator) start() (err error) {
 	if o.writer, err = e.mutations.getWriter(e.environment, o.base.Target); err != nil {
 		return err
 	}
-	if e.statement.CallsUserFunctions || o.base.Target.CallsUserFunctions {
-		e.mutations.hideWrites(e.savepoint)
-	}
 	o.writer.isIsolated = len(e.statement.Writers) == 0 && !e.statement.CallsUserFunctions
 	for _, event := range o.events {
 		o.writer.isIsolated = o.writer.isIsolated && !o.base.Target.RunsUserCode(event.event)

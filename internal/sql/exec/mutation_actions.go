@@ -119,6 +119,10 @@ func (q *mutationQueue) modifyChildren(search *childSearch) error {
 	}
 	// The statement's own rows are written; from here on, actions can follow each other on one row.
 	writer.isIsolated = false
+	if triggers := q.environment.Triggers; writer.target.RunsUserCode(catalog.TriggerOnUpdate) || writer.target.RunsUserCode(catalog.TriggerOnDelete) {
+		// An action is a statement of its own, whose STABLE functions see the change of the parent.
+		defer triggers.SwapStableSavepoint(triggers.SwapStableSavepoint(q.environment.Txn.Savepoint()))
+	}
 	event, positions := catalog.TriggerOnUpdate, reference.ChildPositions
 	if search.isDelete {
 		positions = reference.DeletePositions

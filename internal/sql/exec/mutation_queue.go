@@ -3,10 +3,10 @@ package exec
 import (
 	"slices"
 
-	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // queueEntrySize approximates the fixed bytes of one queued check, removed key or trigger event.
@@ -38,13 +38,13 @@ type mutationQueue struct {
 	// constraintWork follows the last of calls.
 	constraintWork
 	chargedSize int
-	// isHidingWrites is set while this statement has replaced the stable savepoint, which was outerSavepoint.
-	isHidingWrites bool
-	outerSavepoint kv.Savepoint
 }
 
 // getWriter returns the statement's writer of target, attached to environment.
 func (q *mutationQueue) getWriter(environment *Environment, target *plan.WritableTable) (*tableWriter, error) {
+	if target.Table.OID == environment.RewrittenTableOID {
+		return nil, sqlstate.Errorf(sqlstate.ObjectInUse, `cannot write table "%s" while ALTER TABLE is rewriting it`, target.Table.Name)
+	}
 	q.environment = environment
 	for _, writer := range q.writers {
 		if writer.target == target {
@@ -61,20 +61,6 @@ func (q *mutationQueue) getWriter(environment *Environment, target *plan.Writabl
 	writer.events = &q.writers[first].ownEvents
 	writer.attach(environment)
 	return writer, nil
-}
-
-// hideWrites keeps the statement's writes, which follow savepoint, from the STABLE functions that it calls.
-func (q *mutationQueue) hideWrites(savepoint kv.Savepoint) {
-	if !q.isHidingWrites {
-		q.isHidingWrites, q.outerSavepoint = true, q.environment.Triggers.SwapStableSavepoint(savepoint)
-	}
-}
-
-func (q *mutationQueue) restoreWriteVisibility() {
-	if q.isHidingWrites {
-		q.isHidingWrites = false
-		q.environment.Triggers.SwapStableSavepoint(q.outerSavepoint)
-	}
 }
 
 // chargeEntry accounts for one queued entry that retains rows, until reset.
@@ -108,7 +94,6 @@ func (q *mutationQueue) takeWork() constraintWork {
 
 // finish runs the queued work. A referential action can queue more.
 func (q *mutationQueue) finish() error {
-	defer q.restoreWriteVisibility()
 	for index := 0; ; index++ {
 		// A statement trigger or a transition table reflects every level of a cascade.
 		if index == len(q.calls) || !q.calls[index].call.Trigger.Type.Has(catalog.TriggerForEachRow) || q.calls[index].call.Transitions != nil {
@@ -201,7 +186,6 @@ func (q *mutationQueue) reset() {
 	if q.environment == nil {
 		return
 	}
-	q.restoreWriteVisibility()
 	q.environment.Meter.Shrink(q.chargedSize)
 	for _, writer := range q.writers {
 		writer.detach()

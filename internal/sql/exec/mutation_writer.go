@@ -3,6 +3,7 @@ package exec
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -24,6 +25,8 @@ type tableWriter struct {
 	// domainPositions are the columns whose type contains a domain.
 	domainPositions     []int
 	laterCheckedIndexes []*catalog.Index
+	// invalidIndexes cannot enforce their constraints.
+	invalidIndexes []*catalog.Index
 
 	stepsPerRow int
 
@@ -70,6 +73,9 @@ func newTableWriter(queue *mutationQueue, target *plan.WritableTable) (*tableWri
 	for _, index := range target.Table.Indexes {
 		if index.IsCheckedLater() {
 			w.laterCheckedIndexes = append(w.laterCheckedIndexes, index)
+		}
+		if index.IsInvalid && index.EnforcesConstraint() {
+			w.invalidIndexes = append(w.invalidIndexes, index)
 		}
 	}
 	for _, check := range target.Checks {
@@ -172,6 +178,21 @@ func (w *tableWriter) checkDomains(oldRow, row []types.Datum) error {
 	return nil
 }
 
+// checkInvalidIndexes refuses a row that may get a new key in an index which cannot detect a duplicate. oldRow is nil for a new row.
+func (w *tableWriter) checkInvalidIndexes(oldRow, row []types.Datum) error {
+	definition := w.target.Table
+	for _, index := range w.invalidIndexes {
+		usesWholeRow := slices.Contains(index.Dependencies, catalog.Dependency{OID: definition.OID})
+		ids := slices.Concat(index.GetKeyColumnIDs(), catalog.ListColumnIDs(index.Dependencies, definition.OID))
+		positions := slices.DeleteFunc(plan.FindPositions(definition, ids), func(position int) bool { return position < 0 })
+		if oldRow == nil || usesWholeRow || !hasIdenticalValues(oldRow, row, positions) {
+			return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `index "%s" is invalid, so it cannot enforce its constraint`, index.Name).
+				WithHint("Run REINDEX INDEX. If that reports duplicates, delete them first, or drop the index.")
+		}
+	}
+	return nil
+}
+
 // completeRow computes the generated columns of row, and checks its domains and its NOT NULL and CHECK constraints.
 // oldRow is nil for a new row.
 func (w *tableWriter) completeRow(oldRow, row []types.Datum) (err error) {
@@ -190,7 +211,7 @@ func (w *tableWriter) completeRow(oldRow, row []types.Datum) (err error) {
 		return err
 	}
 	w.environment.Meter.Shrink(size)
-	if err := w.checkDomains(oldRow, row); err != nil {
+	if err := cmp.Or(w.checkInvalidIndexes(oldRow, row), w.checkDomains(oldRow, row)); err != nil {
 		return err
 	}
 	for position := range row {

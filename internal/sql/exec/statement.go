@@ -96,6 +96,8 @@ type Cursor struct {
 	rowGoal      int
 	rowCount     int64
 	state        cursorState
+	// isRunning stays set after a panic in Next. Close then keeps the instance out of the pool, which tenants share.
+	isRunning bool
 }
 
 type cursorState uint8
@@ -134,10 +136,17 @@ func (c *Cursor) SetRowGoal(rowCount int) { c.rowGoal = rowCount }
 // Next returns the next row, which is valid until the next call, or nil after the last. A statement that modifies
 // data has done all its work when the first call returns. After an error, only Close may be called.
 func (c *Cursor) Next() ([]types.Datum, error) {
-	if triggers := c.environment.Triggers; c.statement.CallsUserFunctions && !c.statement.ModifiesData {
-		// STABLE functions do not see what the query's VOLATILE functions write. A mutation has its own rule.
+	if triggers := c.environment.Triggers; triggers != nil && (c.statement.CallsUserFunctions || c.statement.ModifiesData) {
+		// STABLE functions and triggers see neither the statement's writes nor those of its VOLATILE functions.
 		defer triggers.SwapStableSavepoint(triggers.SwapStableSavepoint(c.savepoint))
 	}
+	c.isRunning = true
+	row, err := c.produceRow()
+	c.isRunning = false
+	return row, err
+}
+
+func (c *Cursor) produceRow() ([]types.Datum, error) {
 	if c.state == cursorNew {
 		if err := c.start(); err != nil {
 			return nil, err
@@ -209,7 +218,9 @@ func (c *Cursor) Close() {
 	c.feedback, c.storageCost = feedback{}, 0
 	c.detach()
 	c.state, c.position, c.rowGoal, c.rowCount = cursorNew, 0, 0, 0
-	c.pool.addInstance(c)
+	if !c.isRunning {
+		c.pool.addInstance(c)
+	}
 }
 
 // Evaluator evaluates a standalone expression. It is not safe for concurrent use.

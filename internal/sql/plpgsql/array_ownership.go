@@ -61,7 +61,7 @@ func (f *frame) shareVariable(slot int) types.Datum {
 func (f *frame) assignElement(destination *target, value types.Datum, valueType *types.Type) error {
 	slot := destination.slot
 	// The subscripts can release the array, so they are evaluated before the ownership test.
-	indexes, value, err := f.evaluateReplacement(destination, f.values[slot], f.program.variables[slot].declaredType.Element, value, valueType)
+	indexes, value, err := f.evaluateReplacement(destination, f.values[slot], f.variables[slot].declaredType.Element, value, valueType)
 	if err != nil {
 		return err
 	}

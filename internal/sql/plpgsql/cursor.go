@@ -107,7 +107,7 @@ func (p *bodyParser) parseOpen() action {
 
 // openCursor opens a cursor. If the variable in slot is NULL, it receives a generated name.
 func (f *frame) openCursor(slot int, open rowSource) error {
-	if declared := f.program.variables[slot]; declared.isConstant && f.values[slot].IsNull() {
+	if declared := f.variables[slot]; declared.isConstant && f.values[slot].IsNull() {
 		return sqlstate.Errorf(sqlstate.ErrorInAssignment, `variable "%s" is declared CONSTANT`, declared.name)
 	}
 	planned, parameters, err := open(f)
@@ -139,7 +139,7 @@ func (f *frame) createCursor(name string, planned *query, parameters []types.Dat
 
 func (f *frame) getCursorName(slot int) (string, error) {
 	if f.values[slot].IsNull() {
-		return "", sqlstate.Errorf(sqlstate.NullValueNotAllowed, `cursor variable "%s" is null`, f.program.variables[slot].name)
+		return "", sqlstate.Errorf(sqlstate.NullValueNotAllowed, `cursor variable "%s" is null`, f.variables[slot].name)
 	}
 	return f.values[slot].GetText(), nil
 }

@@ -142,6 +142,9 @@ func (f *frame) prepare(source *fragment, resultTypes ...*types.Type) (*query, e
 // getPlan returns the plan of source for the current catalog and variable types. Where a cast exists, its columns
 // have resultTypes.
 func (f *frame) getPlan(source *fragment, resultTypes ...*types.Type) (*query, error) {
+	if err := f.refreshVariables(); err != nil {
+		return nil, err
+	}
 	cached := source.cached.Load()
 	if cached != nil && cached.catalogHash == f.environment.Catalog.GetHash() && slices.Equal(cached.searchPath, f.environment.SearchPath) &&
 		slices.EqualFunc(cached.resultTypes, resultTypes, isSameType) &&
@@ -171,7 +174,7 @@ func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes
 	}
 	var fieldErr error
 	options.ResolveVariable = func(names []string) (plan.Variable, bool) {
-		slot, nameCount := source.names.resolve(names, f.program.variables)
+		slot, nameCount := source.names.resolve(names, f.variables)
 		if nameCount == 0 {
 			return plan.Variable{}, false
 		}

@@ -60,6 +60,9 @@ type frame struct {
 	program     *program
 	caller      *frame        // The routine that runs this one, or nil.
 	values      []types.Datum // By slot.
+	// variables are those of program, with the types that they have in catalog.
+	variables []variable
+	catalog   *catalog.Catalog
 	// ownedArrays is nil, or has for each slot the array that nothing but the variable refers to, if any.
 	ownedArrays []*types.Array
 	// sizes has the bytes charged for each slot, and chargedSize is the total of the frame.
@@ -78,7 +81,10 @@ type frame struct {
 
 func (r *Runtime) newFrame(environment *exec.Environment, called *program) *frame {
 	count := len(called.variables)
-	return &frame{runtime: r, environment: environment, program: called, values: make([]types.Datum, count), sizes: make([]int, count)}
+	return &frame{
+		runtime: r, environment: environment, program: called, variables: called.variables, catalog: environment.Catalog,
+		values: make([]types.Datum, count), sizes: make([]int, count),
+	}
 }
 
 func (f *frame) charge(size int) error {
@@ -157,6 +163,9 @@ func (f *frame) runStatements(statements []statement) (jump, error) {
 	}
 	for i := range statements {
 		f.current = &statements[i]
+		if err := f.refreshVariables(); err != nil {
+			return jump{}, err
+		}
 		if result, err := statements[i].run(f); err != nil {
 			return jump{}, err
 		} else if result.target != nil {
@@ -172,7 +181,7 @@ func (f *frame) setFound(isFound bool) { f.values[f.program.foundSlot] = types.N
 
 // getType returns the current type of a variable.
 func (f *frame) getType(slot int) *types.Type {
-	return getActualType(f.values[slot], f.program.variables[slot].declaredType)
+	return getActualType(f.values[slot], f.variables[slot].declaredType)
 }
 
 // getActualType returns the type that a record carries, and staticType for any other value.
@@ -185,7 +194,7 @@ func getActualType(value types.Datum, staticType *types.Type) *types.Type {
 
 // setVariable stores a value that has the variable's declared type.
 func (f *frame) setVariable(slot int, value types.Datum) error {
-	if declared := &f.program.variables[slot]; declared.isNotNull && value.IsNull() {
+	if declared := &f.variables[slot]; declared.isNotNull && value.IsNull() {
 		return sqlstate.Errorf(sqlstate.NullValueNotAllowed, `null value cannot be assigned to variable "%s" declared NOT NULL`, declared.name)
 	}
 	size := value.GetMemorySize() - types.DatumSize
@@ -201,7 +210,7 @@ func (f *frame) setVariable(slot int, value types.Datum) error {
 
 // resolveField returns the index of a field of a variable's record, which has the type rowType.
 func (f *frame) resolveField(slot int, rowType *types.Type, name string) (int, error) {
-	variableName := f.program.variables[slot].name
+	variableName := f.variables[slot].name
 	if rowType == types.AnyRecord {
 		return 0, sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `record "%s" is not assigned yet`, variableName).
 			WithDetail("The tuple structure of a not-yet-assigned record is indeterminate.")
@@ -215,7 +224,7 @@ func (f *frame) resolveField(slot int, rowType *types.Type, name string) (int, e
 
 // resolveTargetType returns the type that destination accepts.
 func (f *frame) resolveTargetType(destination *target) (*types.Type, error) {
-	result := f.program.variables[destination.slot].declaredType
+	result := f.variables[destination.slot].declaredType
 	if len(destination.fields) > 0 {
 		result = f.getType(destination.slot)
 	}
@@ -251,7 +260,7 @@ func (f *frame) assignExpression(destination *target, expression *fragment) erro
 
 func (f *frame) assign(destination *target, value types.Datum, valueType *types.Type) error {
 	slot := destination.slot
-	declared := f.program.variables[slot].declaredType
+	declared := f.variables[slot].declaredType
 	if len(destination.subscripts) > 0 && len(destination.fields) == 0 && !destination.isSlice && declared.Element != nil && declared.Domain == nil {
 		return f.assignElement(destination, value, valueType)
 	}
@@ -299,8 +308,8 @@ func (f *frame) replaceField(destination *target, fields []string, container typ
 func (f *frame) assignRow(targets []*target, row []types.Datum, rowType *types.Type) error {
 	values := make([]types.Datum, len(rowType.Fields))
 	copy(values, row)
-	if first := targets[0]; len(targets) == 1 && len(first.fields) == 0 && f.program.variables[first.slot].declaredType.Family == types.FamilyRecord {
-		if declared := f.program.variables[first.slot].declaredType; row == nil && declared.Fields != nil && len(first.subscripts) == 0 {
+	if first := targets[0]; len(targets) == 1 && len(first.fields) == 0 && f.variables[first.slot].declaredType.Family == types.FamilyRecord {
+		if declared := f.variables[first.slot].declaredType; row == nil && declared.Fields != nil && len(first.subscripts) == 0 {
 			// The NULLs of a missing row need not satisfy the domains of the variable's fields.
 			rowType, values = declared, make([]types.Datum, len(declared.Fields))
 		}
@@ -336,7 +345,7 @@ func (f *frame) convertValue(value types.Datum, source, target *types.Type) (typ
 	case isRecord && target.Family == types.FamilyRecord:
 		return f.convertRecord(value, target)
 	case source.Is(target) && (target.Typmod == types.NoTypmod || target.Typmod == source.Typmod):
-		return value, nil
+		return f.convertVersion(value, target)
 	case target.Is(types.AnyRecord):
 		return value, sqlstate.Errorf(sqlstate.DatatypeMismatch, "cannot assign non-composite value to a record variable")
 	}
@@ -357,6 +366,9 @@ func (f *frame) convertRecord(value types.Datum, target *types.Type) (_ types.Da
 	record := value.GetRecord()
 	if record.Type == target || target == types.AnyRecord {
 		return value, nil
+	}
+	if record.Type.Is(target) && isNamedRowType(target) {
+		return f.convertVersion(value, target)
 	}
 	values := make([]types.Datum, len(target.Fields))
 	for i, field := range target.Fields {
@@ -381,5 +393,7 @@ func isSameType(a, b *types.Type) bool {
 		return a == b
 	}
 	return a.Is(b) && a.Typmod == b.Typmod && a.GetCollation() == b.GetCollation() && isSameType(a.Element, b.Element) &&
-		slices.EqualFunc(a.Fields, b.Fields, func(x, y types.Field) bool { return x.Name == y.Name && isSameType(x.Type, y.Type) })
+		slices.Equal(a.Labels, b.Labels) && slices.EqualFunc(a.Fields, b.Fields, func(x, y types.Field) bool {
+		return x.Name == y.Name && x.ColumnID == y.ColumnID && isSameType(x.Type, y.Type)
+	})
 }

@@ -76,38 +76,36 @@ func compileCall(options plan.Options, statement *pg.CallStmt, makeQuery func(ca
 	return compiled, nil
 }
 
-// listProcedures describes procedures as functions. CALL passes an argument for an OUT parameter too.
 func listProcedures(options plan.Options, schemaName, name string) []*builtins.Function {
 	var candidates []*builtins.Function
 	for _, procedure := range options.Catalog.FindFunctions(options.SearchPath, schemaName, name) {
-		if !procedure.IsProcedure {
-			continue
+		if procedure.IsProcedure {
+			candidates = append(candidates, binder.DescribeUserFunction(describeRoutine(procedure)))
 		}
-		function := *procedure
-		function.IsProcedure, function.ReturnType, function.Parameters = false, types.Void, slices.Clone(procedure.Parameters)
-		for i := range function.Parameters {
-			parameter := &function.Parameters[i]
-			if !parameter.Mode.IsOutput() {
-				continue
-			}
-			parameter.Mode = catalog.ModeInOut
-			if function.ReturnType == types.Void {
-				function.ReturnType = parameter.Type
-			} else {
-				function.ReturnType = types.AnyRecord
-			}
-		}
-		candidates = append(candidates, binder.DescribeUserFunction(&function))
 	}
 	return candidates
 }
 
-// findProcedure returns the procedure that listProcedures has described as function, or nil.
-func findProcedure(environment *exec.Environment, function *catalog.Function) *catalog.Function {
-	if declared := environment.Catalog.GetFunction(function.OID); declared != nil && declared.IsProcedure {
-		return declared
+// describeRoutine describes a procedure as a function. CALL passes an argument for an OUT parameter too.
+func describeRoutine(routine *catalog.Function) *catalog.Function {
+	if !routine.IsProcedure {
+		return routine
 	}
-	return nil
+	function := *routine
+	function.IsProcedure, function.ReturnType, function.Parameters = false, types.Void, slices.Clone(routine.Parameters)
+	for i := range function.Parameters {
+		parameter := &function.Parameters[i]
+		if !parameter.Mode.IsOutput() {
+			continue
+		}
+		parameter.Mode = catalog.ModeInOut
+		if function.ReturnType == types.Void {
+			function.ReturnType = parameter.Type
+		} else {
+			function.ReturnType = types.AnyRecord
+		}
+	}
+	return &function
 }
 
 // clearOutputArguments sets the OUT parameters of procedure to NULL, whatever CALL has passed for them.
@@ -154,9 +152,9 @@ func (f *frame) findOutputArguments(source *fragment, statement *pg.CallStmt, ca
 		}
 		slot, nameCount := 0, 0
 		if len(names) > 0 {
-			slot, nameCount = source.names.resolve(names, f.program.variables)
+			slot, nameCount = source.names.resolve(names, f.variables)
 		}
-		if nameCount == 0 || f.program.variables[slot].isConstant {
+		if nameCount == 0 || f.variables[slot].isConstant {
 			return nil, sqlstate.Errorf(sqlstate.SyntaxError,
 				`procedure parameter "%s" is an output parameter but corresponding argument is not writable`, parameter.Name)
 		}

@@ -1,6 +1,7 @@
 package plpgsql
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -24,13 +25,14 @@ type signature struct {
 	transitionNames [2]string
 }
 
-// newSignature leaves polymorphic types unresolved if call is nil.
-func newSignature(function *catalog.Function, call *builtins.Call) signature {
+// newSignature leaves polymorphic types unresolved if call is nil. It takes only OIDs from the types of call, which may
+// belong to an earlier catalog than current.
+func newSignature(current *catalog.Catalog, function *catalog.Function, call *builtins.Call) signature {
 	result := signature{function: function, resultType: function.ReturnType}
 	if function.ReturnType.Is(types.Trigger) {
 		result.resultType = types.AnyRecord
 	} else if call != nil && function.ReturnType.IsPolymorphic() {
-		result.resultType = eraseFields(call.Result)
+		result.resultType = resolveCallType(current, call.Result)
 	}
 	if call != nil {
 		result.collation = call.Collation
@@ -40,14 +42,14 @@ func newSignature(function *catalog.Function, call *builtins.Call) signature {
 	for _, parameter := range function.Parameters {
 		parameterType := parameter.Type
 		if call != nil && parameterType.IsPolymorphic() {
-			parameterType = resolveParameterType(call, parameter, inputCount, len(outputs))
+			parameterType = resolveCallType(current, resolveParameterType(call, parameter, inputCount, len(outputs)))
 		}
-		result.parameterTypes = append(result.parameterTypes, eraseFields(parameterType).WithCollation(result.collation))
+		result.parameterTypes = append(result.parameterTypes, parameterType.WithCollation(result.collation))
 		if parameter.Mode.IsInput() {
 			inputCount++
 		}
 		if parameter.Mode.IsOutput() {
-			outputs = append(outputs, types.Field{Name: parameter.Name, Type: eraseFields(parameterType)})
+			outputs = append(outputs, types.Field{Name: parameter.Name, Type: parameterType})
 		}
 	}
 	if len(outputs) > 1 {
@@ -58,12 +60,10 @@ func newSignature(function *catalog.Function, call *builtins.Call) signature {
 	return result
 }
 
-// eraseFields returns t without what its OID does not determine, because calls with equal OIDs share a program.
-func eraseFields(t *types.Type) *types.Type {
-	if builtin := types.LookupOID(t.OID); builtin != nil && !t.ContainsDomain {
-		return builtin
-	}
-	return t
+// resolveCallType returns the type of current that has the OID of t. If that has been dropped, it returns a polymorphic
+// type, which checkResolved rejects.
+func resolveCallType(current *catalog.Catalog, t *types.Type) *types.Type {
+	return cmp.Or(current.GetType(t.GetCatalogOID()), types.AnyElement)
 }
 
 // resolveParameterType returns the type of a polymorphic parameter in call, or its declared type if call does not tell.
@@ -116,7 +116,6 @@ func (n *namespace) resolve(names []string, variables []variable) (slot, nameCou
 // program is a parsed body. It is immutable apart from the plans that its fragments cache.
 type program struct {
 	signature
-	key       string
 	variables []variable
 	// The parameters that $1, $2 and so on denote have the first parameterCount slots.
 	parameterCount          int

@@ -78,7 +78,7 @@ func (f *frame) evaluateResult(expression *fragment) (types.Datum, error) {
 	if valueType.Family != types.FamilyRecord {
 		return types.Null, sqlstate.Errorf(sqlstate.DatatypeMismatch, "cannot return non-composite value from function returning composite type")
 	}
-	if rowType := value.GetRecord().Type; rowType != resultType && resultType != types.AnyRecord {
+	if rowType := value.GetRecord().Type; resultType != types.AnyRecord && rowType != resultType && (!rowType.Is(resultType) || !isNamedRowType(resultType)) {
 		message := "returned record type does not match expected record type"
 		if f.program.isTrigger() {
 			message = "returned row structure does not match the structure of the triggering table"

@@ -30,7 +30,7 @@ type Host interface {
 	// GetPlanOptions returns the current catalog, search path and system functions.
 	GetPlanOptions() plan.Options
 	// LoadPlan returns the value cached under key for the current catalog and search path, or else caches what build
-	// returns. Values are safe for concurrent use.
+	// returns. Values are safe for concurrent use. Other databases receive them, so build may use only what key and that catalog determine.
 	LoadPlan(key string, size int, build func() (any, error)) (any, error)
 	// ExecuteUtility executes a statement that exec.Compile does not accept, within the current client statement.
 	ExecuteUtility(node *pg.Node) (tag string, err error)
@@ -71,8 +71,6 @@ type Runtime struct {
 	writingLoopDepth int
 	// stableSavepoint, unless zero, precedes the writes that the running functions must not see.
 	stableSavepoint kv.Savepoint
-	// temporary is the last program of pg_temp. Such a function belongs to the session, so it is not shared.
-	temporary *program
 }
 
 // NewRuntime returns the runtime of a session.
@@ -81,7 +79,7 @@ func NewRuntime(host Host) *Runtime { return &Runtime{host: host} }
 // CheckFunction returns the first syntax error or undefined declared type in the body of function. In an SQL function
 // that is not polymorphic, it also checks the statements and the result type.
 func CheckFunction(options plan.Options, function *catalog.Function) error {
-	compiled, err := compileProgram(options, newSignature(function, nil))
+	compiled, err := compileProgram(options, newSignature(options.Catalog, function, nil))
 	if err != nil || compiled.checkResolved() != nil {
 		return err
 	}
@@ -100,7 +98,7 @@ func (r *Runtime) ExecuteDo(environment *exec.Environment, statement *pg.DoStmt)
 			return sqlstate.Errorf(sqlstate.UndefinedObject, `language "%s" does not exist`, language)
 		}
 	}
-	loaded, err := r.loadProgram("plpgsql do "+function.Body, function, func() signature { return newSignature(function, nil) })
+	loaded, err := r.loadProgram("plpgsql do "+function.Body, function, func() signature { return newSignature(environment.Catalog, function, nil) })
 	if err != nil {
 		return err
 	}
@@ -113,7 +111,7 @@ func (r *Runtime) CallFunction(environment *exec.Environment, call *builtins.Cal
 	if err != nil {
 		return types.Null, err
 	}
-	return f.result, nil
+	return f.convertVersion(f.result, call.Result)
 }
 
 // CallSetFunction implements exec.Routines.
@@ -122,44 +120,72 @@ func (r *Runtime) CallSetFunction(environment *exec.Environment, call *builtins.
 	if err != nil {
 		return nil, err
 	}
-	return f.resultSet, nil
+	for i := 0; i < len(f.resultSet) && err == nil; i++ {
+		f.resultSet[i], err = f.convertVersion(f.resultSet[i], call.Result)
+	}
+	return f.resultSet, err
+}
+
+// findCurrentFunction returns the current definition of bound, which a plan may have bound before a schema change.
+func findCurrentFunction(environment *exec.Environment, bound *catalog.Function) (*catalog.Function, error) {
+	current := environment.Catalog.GetFunction(bound.OID)
+	if current == nil {
+		return nil, sqlstate.Errorf(sqlstate.UndefinedFunction, `function "%s" was dropped while a statement was using it`, bound.Name)
+	}
+	return current, nil
 }
 
 func (r *Runtime) callFunction(environment *exec.Environment, call *builtins.Call, args []types.Datum) (*frame, error) {
-	function, _ := call.Function.Definition.(*catalog.Function)
+	bound, _ := call.Function.Definition.(*catalog.Function)
+	function, err := findCurrentFunction(environment, bound)
+	if err != nil {
+		return nil, err
+	}
 	if function.ReturnType.Is(types.Trigger) {
 		return nil, sqlstate.Errorf(sqlstate.FeatureNotSupported, "trigger functions can only be called as triggers")
 	}
-	return r.runFunction(environment, function, makeKey(function, call.ArgumentTypes, call.ParameterIndexes)+call.Collation.String(),
-		func() signature { return newSignature(function, call) },
-		func(f *frame) {
+	return r.runFunction(environment, function, makeCallKey(function, call),
+		func() signature { return newSignature(environment.Catalog, describeRoutine(function), call) },
+		func(f *frame) (err error) {
 			for i, slot := range f.program.inputSlots {
-				f.values[slot] = args[i]
+				if f.values[slot], err = f.convertVersion(args[i], f.variables[slot].declaredType); err != nil {
+					return err
+				}
 			}
-			if procedure := findProcedure(environment, function); procedure != nil {
-				f.clearOutputArguments(procedure)
+			if function.IsProcedure {
+				f.clearOutputArguments(function)
 			}
+			return nil
 		})
 }
 
 // CallTrigger implements exec.TriggerRunner.
 func (r *Runtime) CallTrigger(environment *exec.Environment, call exec.TriggerCall) ([]types.Datum, error) {
+	function, err := findCurrentFunction(environment, call.Function)
+	if err != nil {
+		return nil, err
+	}
+	table := environment.Catalog.GetTable(call.Table.OID)
+	if table == nil {
+		return nil, environment.Catalog.CheckUnaltered(call.Table)
+	}
 	r.triggerDepth++
 	defer func() { r.triggerDepth-- }()
 	transitionNames := [2]string{call.Trigger.OldTableName, call.Trigger.NewTableName}
-	key := makeKey(call.Function, []*types.Type{call.Table.RowType}, []int{0})
-	if call.Transitions != nil {
-		key += "\x00" + transitionNames[0] + "\x00" + transitionNames[1]
-	}
-	f, err := r.runFunction(environment, call.Function, key,
+	key := string(appendTypeKey(startKey(function), table.RowType)) + "\x00" + transitionNames[0] + "\x00" + transitionNames[1]
+	f, err := r.runFunction(environment, function, key,
 		func() signature {
-			return signature{function: call.Function, resultType: call.Table.RowType, transitionNames: transitionNames}
+			return signature{function: function, resultType: table.RowType, transitionNames: transitionNames}
 		},
-		func(f *frame) { f.setTriggerVariables(call) })
+		func(f *frame) error { return f.setTriggerVariables(call) })
 	if err != nil || f.result.IsNull() {
 		return nil, err
 	}
-	return f.result.GetRecord().Values, nil
+	result, err := f.convertVersion(f.result, call.Table.RowType)
+	if err != nil {
+		return nil, err
+	}
+	return result.GetRecord().Values, nil
 }
 
 // GetTriggerDepth implements exec.TriggerRunner.
@@ -171,49 +197,42 @@ func (r *Runtime) SwapStableSavepoint(savepoint kv.Savepoint) (previous kv.Savep
 	return previous
 }
 
-// makeKey returns the cache key of a function's program, which depends on the types that it is called with.
-func makeKey(function *catalog.Function, argumentTypes []*types.Type, parameterIndexes []int) string {
-	key := strconv.AppendUint(append(make([]byte, 0, 64), "plpgsql "...), uint64(function.OID), 10)
-	for i, argumentType := range argumentTypes {
-		key = strconv.AppendInt(append(key, ' '), int64(parameterIndexes[i]), 10)
-		key = strconv.AppendUint(append(key, ':'), uint64(argumentType.GetCatalogOID()), 10)
+// startKey returns the start of the cache keys of a function's programs.
+func startKey(function *catalog.Function) []byte {
+	return strconv.AppendUint(append(make([]byte, 0, 64), "plpgsql "...), uint64(function.OID), 10)
+}
+
+func appendTypeKey(key []byte, t *types.Type) []byte {
+	return strconv.AppendUint(append(key, ':'), uint64(t.GetCatalogOID()), 10)
+}
+
+// makeCallKey returns the cache key of a function's program. It covers all that newSignature reads from call.
+func makeCallKey(function *catalog.Function, call *builtins.Call) string {
+	key := appendTypeKey(startKey(function), call.Result)
+	for _, column := range call.Columns {
+		key = appendTypeKey(key, column.Type)
 	}
-	return string(key)
+	for i, argumentType := range call.ArgumentTypes {
+		key = appendTypeKey(strconv.AppendInt(append(key, ' '), int64(call.ParameterIndexes[i]), 10), argumentType)
+	}
+	return string(append(key, call.Collation.String()...))
 }
 
 func (r *Runtime) loadProgram(key string, function *catalog.Function, makeSignature func() signature) (*program, error) {
-	build := func() (any, error) {
+	value, err := r.host.LoadPlan(key, len(function.Body)*programSizePerByte, func() (any, error) {
 		compiled, err := compileProgram(r.host.GetPlanOptions(), makeSignature())
 		if err != nil {
 			return nil, err
 		}
-		compiled.key = key
 		return compiled, compiled.checkResolved()
-	}
-	isTemporary := function.SchemaOID == catalog.TemporarySchemaOID
-	if isTemporary && r.temporary != nil && r.temporary.function == function && r.temporary.key == key {
-		return r.temporary, nil
-	}
-	var value any
-	var err error
-	if isTemporary {
-		value, err = build()
-	} else {
-		value, err = r.host.LoadPlan(key, len(function.Body)*programSizePerByte, build)
-	}
-	if err != nil {
-		return nil, err
-	}
+	})
 	loaded, _ := value.(*program)
-	if isTemporary {
-		r.temporary = loaded
-	}
-	return loaded, nil
+	return loaded, err
 }
 
 // runFunction runs function under its SET clauses, in a frame whose arguments initialize sets.
 func (r *Runtime) runFunction(environment *exec.Environment, function *catalog.Function, key string,
-	makeSignature func() signature, initialize func(*frame)) (*frame, error) {
+	makeSignature func() signature, initialize func(*frame) error) (*frame, error) {
 	previousSettings, err := r.applySettings(environment.Session, function.Settings)
 	if err != nil {
 		return nil, err
@@ -222,12 +241,14 @@ func (r *Runtime) runFunction(environment *exec.Environment, function *catalog.F
 	if err != nil {
 		return nil, err
 	}
-	if findProcedure(environment, function) == nil || function.Language == catalog.LanguageSQL || function.SecurityDefiner || len(function.Settings) > 0 {
+	if !function.IsProcedure || function.Language == catalog.LanguageSQL || function.SecurityDefiner || len(function.Settings) > 0 {
 		r.atomicDepth++
 		defer func() { r.atomicDepth-- }()
 	}
 	f := r.newFrame(environment, loaded)
-	initialize(f)
+	if err := initialize(f); err != nil {
+		return nil, err
+	}
 	// After an error, the rollback restores the settings.
 	if err := f.run(); err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func (p *bodyParser) parseSQLBody() {
 
 // checkSQLStatements plans the statements of an SQL function. An unsupported feature is reported only by a call.
 func (p *program) checkSQLStatements(options plan.Options) error {
-	f := &frame{program: p, values: make([]types.Datum, len(p.variables))}
+	f := &frame{program: p, variables: p.variables, values: make([]types.Datum, len(p.variables))}
 	for i, source := range p.sqlStatements {
 		var err error
 		if i == len(p.sqlStatements)-1 && !p.resultType.Is(types.Void) {

@@ -237,7 +237,7 @@ func (f *frame) planDynamic(call dynamicCall, node *pg.Node) (*query, error) {
 		options.ResolveVariable = func(names []string) (plan.Variable, bool) {
 			name, isTable := strings.CutPrefix(names[0], binder.TransitionTablePrefix)
 			if i := slices.Index(f.program.transitionNames[:], name); isTable && i >= 0 {
-				return plan.Variable{Index: len(call.parameterTypes) + i, Type: f.program.resultType.GetArrayType(), NameCount: 1}, true
+				return plan.Variable{Index: len(call.parameterTypes) + i, Type: f.getType(f.program.transitionSlots[i]), NameCount: 1}, true
 			}
 			return plan.Variable{}, false
 		}

@@ -39,23 +39,31 @@ func (p *bodyParser) declareTriggerVariables() {
 	}
 }
 
-func (f *frame) setTriggerVariables(call exec.TriggerCall) {
-	values := f.values[f.program.triggerSlot:]
+// setTriggerVariables converts the rows of call, which a deferred trigger may have received before an ALTER TABLE.
+func (f *frame) setTriggerVariables(call exec.TriggerCall) (err error) {
+	values, rowType := f.values[f.program.triggerSlot:], f.program.resultType
 	for i, row := range [...][]types.Datum{call.NewRow, call.OldRow} {
-		if row != nil {
-			values[i] = types.NewRecord(f.program.resultType, row)
+		if row == nil {
+			continue
+		}
+		if values[i], err = f.convertVersion(types.NewRecord(call.Table.RowType, row), rowType); err != nil {
+			return err
 		}
 	}
 	if tables := call.Transitions; tables != nil {
 		for i, rows := range [...][]types.Datum{tables.OldRows, tables.NewRows} {
-			if f.program.transitionNames[i] != "" {
-				f.values[f.program.transitionSlots[i]] = types.NewArray(rows)
+			if f.program.transitionNames[i] == "" {
+				continue
+			}
+			if f.values[f.program.transitionSlots[i]], err = f.convertArrayVersion(types.NewArray(rows), rowType); err != nil {
+				return err
 			}
 		}
 	}
 	if f.program.usesTriggerDetails {
 		copy(values[2:], listTriggerDetails(f.environment.Catalog, call))
 	}
+	return nil
 }
 
 func listTriggerDetails(schema *catalog.Catalog, call exec.TriggerCall) []types.Datum {

@@ -102,6 +102,13 @@ func (n *Node) CreateDatabaseWithBudget(name string, budget admission.Budget) st
 	return n.GetURL(name)
 }
 
+// ListExpensiveStatements returns the statements of the database that has the name now.
+func (n *Node) ListExpensiveStatements(name string) []sql.StatementUsage {
+	info, err := n.Cluster.GetDatabase(n.t.Context(), name)
+	require.NoError(n.t, err)
+	return n.Engine.ListExpensiveStatements(name, info.Header.Incarnation)
+}
+
 // GetURL returns the URL of a database on this node.
 func (n *Node) GetURL(name string) string {
 	return fmt.Sprintf("postgres://%s:%s@%s/%[1]s?sslmode=disable", name, Password, n.Address)

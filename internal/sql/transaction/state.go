@@ -82,6 +82,11 @@ func (r *Runner) applyState() {
 		r.applyLockTimeout()
 	}
 	switch edited := r.state.editedCatalog; {
+	case environment.IsChangingSchema:
+		// A function that DDL calls must not discard that statement's unfinished catalog. Its own DDL continues from it.
+		if edited != nil && edited != r.applied.state.editedCatalog {
+			environment.Catalog = edited
+		}
 	case r.state.hasSchemaChange:
 		environment.Catalog = edited
 	case edited != nil && edited.HasTemporaryObjects():

@@ -22,7 +22,7 @@ var (
 	testEnum = NewEnumType(20000, 20001, "public", "mood",
 		[]EnumLabel{{1, "sad", 1}, {2, "so so", 1.5}, {3, "null", 2}, {4, "", -1}})
 	testComposite = NewCompositeType(20002, 20003, "public", "item",
-		[]Field{{"name", Text}, {"price", Numeric}, {"tags", TextArray}})
+		[]Field{{Name: "name", Type: Text}, {Name: "price", Type: Numeric}, {Name: "tags", Type: TextArray}})
 	testTypes = []*Type{Bool, Int2, Int4, Int8, Oid, Float4, Float8, Numeric, Text, BPChar, Char, Bytea, UUID, Date, Time,
 		TimeTZ, Timestamp, TimestampTZ, Interval, JSONB, Inet, testEnum, testComposite, TextArray, Numeric.GetArrayType(),
 		Bytea.GetArrayType(), testEnum.GetArrayType(), testComposite.GetArrayType()}

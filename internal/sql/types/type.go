@@ -110,6 +110,8 @@ type EnumLabel struct {
 type Field struct {
 	Name string
 	Type *Type
+	// ColumnID identifies a field of a named row type across schema changes. It is 0 in an anonymous record.
+	ColumnID int
 }
 
 // NewEnumType returns a user-defined enum type. Its array type has arrayOID.
