@@ -54,6 +54,8 @@ type ReplicaReport struct {
 	AppliedIndex             uint64
 	// TargetReplicaCount is the number of voters that placement aims for.
 	TargetReplicaCount int
+	// LastLogTerm and LastLogIndex are set only by ListSurvivorsProcedure.
+	LastLogTerm, LastLogIndex uint64 `json:",omitzero"`
 }
 
 // HotDatabase is a database with its recent load.
@@ -93,6 +95,8 @@ var (
 	GetReportProcedure = Procedure[None, NodeReport]("GetReport")
 	// ListReplicasProcedure returns the node's replicas that overlap a span.
 	ListReplicasProcedure = Procedure[keys.Span, []ReplicaReport]("ListReplicas")
+	// ListSurvivorsProcedure is ListReplicasProcedure that also waits for the end of each replica's log.
+	ListSurvivorsProcedure = Procedure[keys.Span, []ReplicaReport]("ListSurvivors")
 	// AnnounceProcedure tells the node that a query node is live.
 	AnnounceProcedure = Procedure[Node, None]("Announce")
 	// DrainProcedure tells the node to drain, if the ID is its own, and otherwise that a node is not coming back.

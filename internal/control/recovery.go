@@ -18,6 +18,9 @@ var (
 	ErrRecoveryRefused = errors.New("range was not recovered")
 )
 
+// maxGenerationLag is far below what a forced recovery adds to a generation.
+const maxGenerationLag = 1 << 20
+
 // survivor is a replica that answered.
 type survivor struct {
 	node Node
@@ -56,7 +59,7 @@ func (c *Client) recoverRangeOfKey(ctx context.Context, listed []Range, key []by
 		return recovered, err
 	}
 	// The range map may name too few nodes, or only lost ones, so every node is asked.
-	replies := callNodes(ctx, c, members, ListReplicasProcedure, point)
+	replies := callNodes(ctx, c, members, ListSurvivorsProcedure, point)
 	var survivors []survivor
 	for _, member := range members {
 		for _, report := range replies[member.NodeID] {
@@ -89,11 +92,16 @@ func chooseSurvivor(listed []Range, survivors []survivor, key []byte) (survivor,
 	if len(survivors) == 0 {
 		return survivor{}, fmt.Errorf("no replica of key %x answers", key)
 	}
-	chosen := slices.MaxFunc(survivors, func(a, b survivor) int {
-		return cmp.Or(cmp.Compare(a.Descriptor.Generation, b.Descriptor.Generation), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
+	newest := slices.MaxFunc(survivors, func(a, b survivor) int { return cmp.Compare(a.Descriptor.Generation, b.Descriptor.Generation) }).Descriptor
+	// Only the logs of one Raft group are comparable. The recovery applies the whole log, whatever is applied so far.
+	members := slices.DeleteFunc(slices.Clone(survivors), func(other survivor) bool {
+		return other.Descriptor.RangeID != newest.RangeID || newest.Generation-other.Descriptor.Generation > maxGenerationLag
+	})
+	chosen := slices.MaxFunc(members, func(a, b survivor) int {
+		return cmp.Or(cmp.Compare(a.LastLogTerm, b.LastLogTerm), cmp.Compare(a.LastLogIndex, b.LastLogIndex), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
 	})
 	for _, other := range listed {
-		if other.Descriptor.Span.Overlaps(chosen.Descriptor.Span) && other.hasLiveMajority() {
+		if other.Descriptor.Span.Overlaps(newest.Span) && other.hasLiveMajority() {
 			return chosen, fmt.Errorf("a majority of the replicas of range %d answers", other.Descriptor.RangeID)
 		}
 	}

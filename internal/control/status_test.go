@@ -72,3 +72,24 @@ func TestRangeServesIfItsFollowersReachTheLeader(t *testing.T) {
 	require.True(t, combineReports(map[kv.NodeID][]ReplicaReport{2: {following}, 3: {following}})[0].isServing())
 	require.False(t, combineReports(map[kv.NodeID][]ReplicaReport{2: {following}, 3: {leaderless}, 4: {following}})[0].isServing())
 }
+
+func TestRecoveryChoosesTheLongestLogOfTheNewestGroup(t *testing.T) {
+	makeSurvivor := func(nodeID kv.NodeID, generation, lastTerm, lastIndex, appliedIndex uint64) survivor {
+		report := makeReport(generation, "a", "z", 0, 1)
+		report.LastLogTerm, report.LastLogIndex, report.AppliedIndex = lastTerm, lastIndex, appliedIndex
+		return survivor{Node{NodeID: nodeID}, report}
+	}
+	otherRange := makeSurvivor(1, 4, 9, 900, 900)
+	otherRange.Descriptor.RangeID++
+	for name, survivors := range map[string][]survivor{
+		"longer log":                  {makeSurvivor(1, 5, 3, 70, 70), makeSurvivor(2, 5, 3, 71, 69)},
+		"later term":                  {makeSurvivor(1, 5, 3, 80, 70), makeSurvivor(2, 5, 4, 71, 69)},
+		"unapplied membership change": {makeSurvivor(1, 6, 3, 70, 70), makeSurvivor(2, 5, 3, 71, 69)},
+		"left side of a split":        {otherRange, makeSurvivor(2, 5, 3, 12, 12)},
+		"earlier recovery":            {makeSurvivor(1, 5, 9, 900, 900), makeSurvivor(2, 5+1<<24, 3, 71, 71)},
+	} {
+		chosen, err := chooseSurvivor(nil, survivors, []byte("a"))
+		require.NoError(t, err)
+		require.EqualValues(t, 2, chosen.node.NodeID, name)
+	}
+}

@@ -5,6 +5,7 @@ package membership
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -56,6 +57,14 @@ type Config struct {
 	Credentials   *rpc.Credentials
 	JoinAddresses []string
 	Logger        *slog.Logger
+	// VersionClock, if set, is exchanged whenever two nodes exchange their members: at a join, and about every 30 s.
+	VersionClock VersionClock
+}
+
+// VersionClock is a clock that advances to the highest value in the cluster.
+type VersionClock interface {
+	GetVersionClock() kv.Version
+	ObserveVersionClock(version kv.Version)
 }
 
 // Gossip is a node's participation in the membership protocol. It is safe for concurrent use.
@@ -203,7 +212,7 @@ func (g *Gossip) runRejoins(ctx context.Context) {
 }
 
 // listMissingAddresses returns the addresses of the members that are down, and the join addresses. Those may be other
-// names of live members, so they are included only now and then once the view is large enough to hold them all.
+// names of live members, so they are included only now and then once the live members are enough to hold them all.
 func listMissingAddresses(view *View, joinAddresses []string) []string {
 	var addresses []string
 	for _, member := range view.Members {
@@ -211,7 +220,7 @@ func listMissingAddresses(view *View, joinAddresses []string) []string {
 			addresses = append(addresses, member.Address)
 		}
 	}
-	if len(view.Members) < max(2, len(joinAddresses)) || rand.IntN(seedRejoinPeriod) == 0 {
+	if view.CountLive() < max(2, len(joinAddresses)) || rand.IntN(seedRejoinPeriod) == 0 {
 		addresses = append(addresses, joinAddresses...)
 	}
 	return addresses
@@ -261,7 +270,7 @@ func (g *Gossip) selectInstanceLocked(observed Member, isLive bool) Member {
 	return instances[len(instances)-1]
 }
 
-// delegate implements memberlist's Delegate and EventDelegate. There is no state besides the metadata.
+// delegate implements memberlist's Delegate and EventDelegate.
 type delegate struct{ gossip *Gossip }
 
 func (d delegate) NodeMeta(int) []byte {
@@ -276,5 +285,16 @@ func (d delegate) NotifyUpdate(node *memberlist.Node) { d.gossip.observeNode(nod
 func (d delegate) NotifyLeave(node *memberlist.Node)  { d.gossip.observeNode(node, false) }
 func (delegate) NotifyMsg([]byte)                     {}
 func (delegate) GetBroadcasts(_, _ int) [][]byte      { return nil }
-func (delegate) LocalState(bool) []byte               { return nil }
-func (delegate) MergeRemoteState([]byte, bool)        {}
+
+func (d delegate) LocalState(bool) []byte {
+	if d.gossip.config.VersionClock == nil {
+		return nil
+	}
+	return binary.AppendUvarint(nil, uint64(d.gossip.config.VersionClock.GetVersionClock()))
+}
+
+func (d delegate) MergeRemoteState(state []byte, _ bool) {
+	if version, length := binary.Uvarint(state); length > 0 && d.gossip.config.VersionClock != nil {
+		d.gossip.config.VersionClock.ObserveVersionClock(kv.Version(version))
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,10 @@ import (
 )
 
 func startMember(t *testing.T, nodeID kv.NodeID, address string, joinAddresses ...string) (gossip *Gossip, stop func()) {
+	return startMemberWithClock(t, nodeID, address, nil, joinAddresses...)
+}
+
+func startMemberWithClock(t *testing.T, nodeID kv.NodeID, address string, versionClock VersionClock, joinAddresses ...string) (gossip *Gossip, stop func()) {
 	endpoint := rpc.NewEndpoint(rpc.Config{})
 	endpoint.SetIdentity("cluster", nodeID)
 	listenAddress, err := endpoint.Listen(address)
@@ -23,7 +28,7 @@ func startMember(t *testing.T, nodeID kv.NodeID, address string, joinAddresses .
 	gossip, err = Start(Config{
 		Local:     Member{NodeID: nodeID, Address: listenAddress.String(), StartID: rand.Uint64()},
 		ClusterID: "cluster", Endpoint: endpoint, ListenAddress: listenAddress, JoinAddresses: joinAddresses,
-		Logger: slog.New(slog.DiscardHandler),
+		Logger: slog.New(slog.DiscardHandler), VersionClock: versionClock,
 	})
 	require.NoError(t, err)
 	stop = sync.OnceFunc(func() {
@@ -123,4 +128,27 @@ func TestListOldestPerDomain(t *testing.T) {
 		{NodeID: 1, Address: "1", FailureDomain: "b"},
 	})
 	require.Equal(t, []Member{view.Members[1], view.Members[3]}, view.ListOldestPerDomain(2))
+}
+
+func TestJoinAddressesAreTriedWhileFewMembersAreLive(t *testing.T) {
+	view := &View{Members: []Member{{NodeID: 1, Address: "a"}, {NodeID: 2, Address: "b"}, {NodeID: 4, Address: "d", IsLive: true}}}
+	for range 10 {
+		require.Contains(t, listMissingAddresses(view, []string{"a", "b", "c"}), "c")
+	}
+}
+
+type fakeVersionClock struct{ version atomic.Uint64 }
+
+func (c *fakeVersionClock) GetVersionClock() kv.Version { return kv.Version(c.version.Load()) }
+
+func (c *fakeVersionClock) ObserveVersionClock(version kv.Version) {
+	c.version.Store(max(c.version.Load(), uint64(version)))
+}
+
+func TestJoiningNodeLearnsTheVersionClock(t *testing.T) {
+	var running, restarted fakeVersionClock
+	running.ObserveVersionClock(1 << 40)
+	first, _ := startMemberWithClock(t, 1, "127.0.0.1:0", &running)
+	startMemberWithClock(t, 2, "127.0.0.1:0", &restarted, first.config.Local.Address)
+	require.Eventually(t, func() bool { return restarted.GetVersionClock() == 1<<40 }, time.Minute, 10*time.Millisecond)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
@@ -33,6 +34,8 @@ type nodeRecord struct {
 	IsDraining     bool
 	// StartCount is membership.Member.StartCount.
 	StartCount uint64
+	// VersionClockOrigin is the earliest wall time at which the version clock seems to have been zero.
+	VersionClockOrigin time.Time `json:",omitzero"`
 }
 
 func (n *node) loadRecord() error {

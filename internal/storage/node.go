@@ -87,6 +87,7 @@ type node struct {
 	id          kv.NodeID
 	gossip      *membership.Gossip
 	router      *routing.Router
+	client      *kvclient.Client
 	allocator   *allocator
 	server      *concurrency.Server
 	store       *replica.Store
@@ -171,14 +172,17 @@ func (n *node) startServing(ctx context.Context) (err error) {
 		NodeID: n.id, Address: n.address, FailureDomain: n.config.FailureDomain, StartID: rand.Uint64(),
 		StartCount: record.StartCount, IsDraining: record.IsDraining,
 	}
+	n.router = routing.NewRouter(n.endpoint, []string{n.address})
+	if err := n.openServer(record.Identity); err != nil {
+		return err
+	}
 	if n.gossip, err = membership.Start(membership.Config{
 		Local: local, ClusterID: record.Identity.ClusterID, Endpoint: n.endpoint, ListenAddress: n.bound,
-		Credentials: n.credentials, JoinAddresses: n.config.JoinAddresses, Logger: n.logger,
+		Credentials: n.credentials, JoinAddresses: n.config.JoinAddresses, Logger: n.logger, VersionClock: n,
 	}); err != nil {
 		return err
 	}
-	n.router = routing.NewRouter(n.endpoint, []string{n.address})
-	if err := n.openStore(record.Identity); err != nil {
+	if err := n.openStore(); err != nil {
 		return err
 	}
 	n.routeServer = routing.NewServer(n.router, local, n)
@@ -206,17 +210,19 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	return nil
 }
 
-func (n *node) openStore(identity control.Identity) (err error) {
-	client := kvclient.New(kvclient.Config{Sender: n.router, HashKey: identity.HashKey})
-	n.allocator = &allocator{system: client.OpenSystemDatabase()}
+func (n *node) openServer(identity control.Identity) (err error) {
+	n.client = kvclient.New(kvclient.Config{Sender: n.router, HashKey: identity.HashKey})
+	n.allocator = &allocator{system: n.client.OpenSystemDatabase()}
 	memory := n.config.planMemory()
-	if n.server, err = concurrency.NewServer(concurrency.Config{
+	n.server, err = concurrency.NewServer(concurrency.Config{
 		Engine: n.engine.DB, Clock: clock.System, Scheduler: admission.NewProcessScheduler(),
 		RowCacheSize: int(memory.rowCacheSize), ScanCacheSize: int(memory.scanCacheSize), RequestMemorySize: memory.requestMemorySize,
-		Client: client, Backup: n.prepareBackup(identity), Logger: n.logger, IsCongested: func() bool { return n.store.IsCongested() },
-	}); err != nil {
-		return err
-	}
+		Client: n.client, Backup: n.prepareBackup(identity), Logger: n.logger, IsCongested: func() bool { return n.store.IsCongested() },
+	})
+	return err
+}
+
+func (n *node) openStore() (err error) {
 	n.store, err = replica.Open(replica.Config{
 		NodeID: n.id, Engine: n.engine, Application: n.server, Transport: raftTransport{n}, Logger: n.logger,
 		GetLoad:       func() []byte { return n.controller.GetEncodedLoad() },
@@ -225,7 +231,7 @@ func (n *node) openStore(identity control.Identity) (err error) {
 		OnLogWrite:    n.metrics.recordLogWrite,
 		OnFailure:     func(err error) { n.failures <- err },
 
-		MaxBacklogBytes:     int(memory.requestMemorySize),
+		MaxBacklogBytes:     int(n.config.planMemory().requestMemorySize),
 		TryRunAfterHandlers: n.endpoint.TryRunAfterHandlers,
 	})
 	return err

@@ -35,6 +35,7 @@ func (n *node) registerProcedures() {
 	control.ListReplicasProcedure.HandleNode(n.mux, n.handleListReplicas)
 	control.AnnounceProcedure.HandleNode(n.mux, n.queryNodes.handleAnnouncement)
 	control.DrainProcedure.HandleNode(n.mux, n.handleDrain)
+	control.ListSurvivorsProcedure.HandleNode(n.mux, n.handleListSurvivors)
 	control.RecoverProcedure.HandleNode(n.mux, n.handleRecover)
 	control.CheckProcedure.HandleRange(n.mux, n.handleCheck)
 }
@@ -103,17 +104,6 @@ func (n *node) handleDrain(_ context.Context, nodeID kv.NodeID) (control.None, e
 		n.gossip.UpdateLocal(func(local *membership.Member) { local.IsDraining = true })
 	}
 	return control.None{}, err
-}
-
-func (n *node) handleRecover(ctx context.Context, descriptor *kv.RangeDescriptor) (control.None, error) {
-	result := make(chan error, 1)
-	n.store.RecoverRange(descriptor.RangeID, descriptor.Generation, func(err error) { result <- err })
-	select {
-	case err := <-result:
-		return control.None{}, err
-	case <-ctx.Done():
-		return control.None{}, context.Cause(ctx)
-	}
 }
 
 func (n *node) handleCheck(ctx context.Context, key []byte, _ control.None) (result control.CheckResult, err error) {

@@ -66,6 +66,7 @@ const (
 	TypeListExtents      Type = 56
 	TypeUpdateExtents    Type = 57
 	TypeListDeletions    Type = 58
+	TypeMarkBackupGap    Type = 59
 )
 
 var bodyConstructors = [...]func() Body{
@@ -118,6 +119,7 @@ var bodyConstructors = [...]func() Body{
 	TypeListExtents:      newBody[ListExtents],
 	TypeUpdateExtents:    newBody[UpdateExtents],
 	TypeListDeletions:    newBody[ListDeletions],
+	TypeMarkBackupGap:    newBody[MarkBackupGap],
 }
 
 // TypeCount is above every Type that this release knows.

@@ -153,9 +153,13 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 
 	var result kv.Result
 	a.response.Version = resolved
-	if start := max(state.PendingVersion, read.After+1); state.PendingVersion != 0 && !state.HasGap && start <= resolved {
+	// A forced recovery makes the version clock skip many epochs.
+	a.view.leader.mutex.Lock()
+	firstVersion := a.view.leader.watermarks.SkipUnwrittenEpochs(state.PendingVersion)
+	a.view.leader.mutex.Unlock()
+	if start := max(firstVersion, read.After+1); state.PendingVersion != 0 && !state.HasGap && start <= resolved {
 		// A continued read stays in the epoch of its first page.
-		end := min(resolved, mvcc.GetEpochEnd(max(state.PendingVersion, read.After)))
+		end := min(resolved, mvcc.GetEpochEnd(max(firstVersion, read.After)))
 		changes, end, err := a.reader.ReadChanges(a.tenant.prefix, start, end)
 		if err != nil {
 			return err

@@ -92,6 +92,7 @@ func init() {
 		message.TypeListExtents:      newHandler((*attempt).listExtents, isBulk),
 		message.TypeUpdateExtents:    newHandler((*attempt).updateExtents, isWrite),
 		message.TypeListDeletions:    newHandler((*attempt).listDeletions, isBulk),
+		message.TypeMarkBackupGap:    newHandler((*attempt).markBackupGap, isWrite),
 	}
 }
 

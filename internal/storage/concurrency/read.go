@@ -47,8 +47,13 @@ func (a *attempt) checkThreshold() error {
 	} else if a.isSeparatedFromHeader() {
 		return message.StatusTooOld
 	}
-	_, err := a.view.AppendEpochsAfter(nil, a.request.Snapshot)
-	return err
+	rangeLeader := a.view.leader
+	rangeLeader.mutex.Lock()
+	defer rangeLeader.mutex.Unlock()
+	if a.request.Snapshot < rangeLeader.watermarks.GetThreshold(a.dataPrefix) {
+		return message.StatusTooOld
+	}
+	return nil
 }
 
 // checkHeaderUnchanged discards what was read while a dropped span may have been reclaimed.

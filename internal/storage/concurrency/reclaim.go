@@ -97,11 +97,16 @@ func (a *attempt) reclaim(reclaim *message.Reclaim) error {
 		return err
 	}
 	return a.propose(&proposal{isReclaim: true, sizeDelta: -a.getDetails().Size}, 0, func(kv.Version) {
-		// Older snapshots now fail instead of missing rows. A range that other databases share spares theirs, and
-		// refuses a deleted or replaced incarnation by its header.
-		isShared := keys.GetEnclosingDatabase(a.view.leader.span) == nil && a.view.isHome
-		if watermarks := &a.view.leader.watermarks; !isShared || a.header != nil && a.header.Incarnation == a.request.Incarnation {
-			watermarks.Threshold = max(watermarks.Threshold, reclaim.DroppedAt)
+		// Older snapshots now fail instead of missing rows.
+		switch watermarks, header := &a.view.leader.watermarks, a.view.header; {
+		case a.view.isHome && (header == nil || header.Incarnation != a.request.Incarnation):
+			// Home refuses a deleted, replaced or staged incarnation by its header.
+		case a.view.isHome:
+			// A dropped span has outlasted the retention, so the neighbors lose no history that they are owed.
+			watermarks.RaiseThreshold(reclaim.DroppedAt)
+		default:
+			// A merge can pass the threshold on to other databases.
+			watermarks.RaiseIncarnationThreshold(a.dataPrefix, reclaim.DroppedAt)
 		}
 	})
 }

@@ -224,6 +224,17 @@ func (s *Server) StopLeadership(leadership replica.Leadership) {
 // ObserveState implements replica.Application.
 func (s *Server) ObserveState(state []byte) { s.history.Observe(mvcc.DecodeMaxVersion(state)) }
 
+// GetVersionClock returns the version that a write would get now.
+func (s *Server) GetVersionClock() kv.Version { return s.history.Now() }
+
+// ObserveVersionClock advances the version clock to another node's. A node that lagged would write into epochs that the
+// others are about to drop.
+func (s *Server) ObserveVersionClock(version kv.Version) { s.history.Observe(version) }
+
+func (s *Server) getExpiredVersion() kv.Version {
+	return s.history.GetExpiredVersion(s.config.HistoryRetention)
+}
+
 // MergeStates implements replica.Application.
 func (*Server) MergeStates(left, right []byte) []byte {
 	merged := mvcc.DecodeWatermarks(left)

@@ -10,7 +10,7 @@ import (
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
-// A shared home range reclaims a replaced or deleted incarnation without raising its threshold, and refuses it by the header.
+// A home range reclaims a replaced or deleted incarnation without raising its threshold, and refuses it by the header.
 // After a split inside that database, the right side has no header. It still refuses the incarnation: by
 // attempt.isSeparatedFromHeader if it holds all of it, and otherwise by the threshold that SplitData raises.
 
@@ -19,7 +19,8 @@ func (s *Server) SplitData(leftSpan keys.Span, state []byte, batch *pebble.Batch
 	isUnnamed, err := s.splitsUnnamedIncarnation(leftSpan)
 	if isUnnamed {
 		watermarks := mvcc.DecodeWatermarks(state)
-		watermarks.Threshold = watermarks.GetMaxVersion()
+		dataPrefixLength := min(len(leftSpan.End), len(keys.GetDatabasePrefix(leftSpan.End))+keys.IncarnationLength)
+		watermarks.RaiseIncarnationThreshold(leftSpan.End[:dataPrefixLength], watermarks.GetMaxVersion())
 		state = watermarks.Encode()
 	}
 	return state, cmp.Or(err, mvcc.SplitChunks(s.config.Engine, leftSpan, batch), markSplitDatabase(s.config.Engine, leftSpan, batch))

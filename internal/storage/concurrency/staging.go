@@ -63,10 +63,14 @@ func (a *attempt) endLoad(pending *proposal, keptIncarnation, version kv.Version
 }
 
 func (a *attempt) reclaimIncarnation(pending *proposal, incarnation, version kv.Version) {
-	a.writeTask(pending, message.Task{
+	a.writeTask(pending, makeReclaimTask(incarnation, version))
+}
+
+func makeReclaimTask(incarnation, version kv.Version) message.Task {
+	return message.Task{
 		Kind: message.TaskReclaim, Incarnation: incarnation, CommitID: message.CommitID{uint64(incarnation)},
 		Version: version, Spans: []keys.Span{keys.RelativeSpan},
-	})
+	}
 }
 
 func (a *attempt) beginLoad(*message.BeginLoad) error {

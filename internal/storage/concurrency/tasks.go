@@ -132,7 +132,8 @@ func (s *Server) getRemainingRetention(databasePrefix []byte, task *message.Task
 		return 0, nil
 	}
 	if !task.IsWholeIncarnation() {
-		return s.config.HistoryRetention + time.Duration(int64(task.Version)-int64(s.history.Now()))*time.Microsecond, nil
+		// The expired version repeats each jump of the version clock after one retention period.
+		return min(s.config.HistoryRetention, time.Duration(int64(task.Version)-int64(s.getExpiredVersion()))*time.Microsecond), nil
 	}
 	if _, backup, err := loadUsage(s.config.Engine, databasePrefix); err != nil || !s.awaitsUpload(task, backup) {
 		return 0, err

@@ -23,6 +23,9 @@ const epochShift = 27
 // EpochDuration is how long a node's version clock stays in one epoch.
 const EpochDuration = time.Microsecond << epochShift
 
+// MaxVersion is the highest version whose epoch has a history space.
+const MaxVersion kv.Version = 1<<(24+epochShift) - 1
+
 func getEpoch(version kv.Version) uint32 { return uint32(version >> epochShift) }
 
 var floorKey = []byte("c/history-floor")
@@ -40,6 +43,16 @@ type History struct {
 	floor atomic.Uint32
 	// floorMutex orders the writes of floor.
 	floorMutex sync.Mutex
+
+	samplesMutex sync.Mutex
+	// samples holds the values of offset in the retention period, oldest first, after the last one before it.
+	samples []offsetSample
+}
+
+// offsetSample is a value that History.offset had reached by observedAt.
+type offsetSample struct {
+	observedAt time.Duration
+	offset     int64
 }
 
 // OpenHistory reads the floor from engine.
@@ -50,6 +63,7 @@ func OpenHistory(engine *pebble.DB, source clock.Clock) (*History, error) {
 		history.floor.Store(binary.BigEndian.Uint32(value))
 	}
 	history.observeFloor()
+	history.samples = []offsetSample{{offset: history.offset.Load()}}
 	return history, err
 }
 
@@ -85,10 +99,24 @@ func (h *History) observeFloor() { h.Observe(kv.Version(h.floor.Load())<<epochSh
 // GetFloor returns the lowest epoch whose history is complete.
 func (h *History) GetFloor() uint32 { return h.floor.Load() }
 
+// GetExpiredVersion returns a lower bound on what the version clock was retention ago. A jump of the clock therefore expires
+// nothing until retention has passed. Every call must pass the same retention.
+func (h *History) GetExpiredVersion(retention time.Duration) kv.Version {
+	h.samplesMutex.Lock()
+	defer h.samplesMutex.Unlock()
+	offset, now := h.offset.Load(), h.clock.Now()
+	if offset != h.samples[len(h.samples)-1].offset {
+		h.samples = append(h.samples, offsetSample{observedAt: now, offset: offset})
+	}
+	for len(h.samples) > 1 && h.samples[1].observedAt <= now-retention {
+		h.samples = h.samples[1:]
+	}
+	return kv.Version(max(0, h.samples[0].offset+(now-retention).Microseconds()))
+}
+
 // Expire drops the epochs that ended more than retention ago.
 func (h *History) Expire(retention time.Duration) error {
-	now := h.Now()
-	return h.RaiseFloor(getEpoch(now - min(now, kv.Version(retention.Microseconds()))))
+	return h.RaiseFloor(getEpoch(h.GetExpiredVersion(retention)))
 }
 
 // RaiseFloor drops the history below the epoch floor.

@@ -57,3 +57,38 @@ func TestWatermarksRejectSnapshotsBelowForgottenEpochs(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint32{maxWatermarkCount - 1, maxWatermarkCount}, epochs)
 }
+
+func TestClockJumpExpiresHistoryOnlyAfterRetention(t *testing.T) {
+	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer engine.Close()
+	source := new(advancingClock)
+	history, err := OpenHistory(engine, source)
+	require.NoError(t, err)
+	history.Observe(1000 << epochShift)
+	for _, source.now = range []time.Duration{time.Second, 4 * EpochDuration} {
+		require.NoError(t, history.Expire(4*EpochDuration))
+		require.Zero(t, history.GetFloor())
+	}
+	source.now = 4*EpochDuration + 2*time.Second
+	require.NoError(t, history.Expire(4*EpochDuration))
+	require.EqualValues(t, 1000, history.GetFloor())
+}
+
+func TestIncarnationThresholdsSpareOtherIncarnations(t *testing.T) {
+	var left, right Watermarks
+	left.Add(500)
+	right.RaiseIncarnationThreshold([]byte("deleted"), 400)
+	left.Merge(DecodeWatermarks(right.Encode()))
+	merged := DecodeWatermarks(left.Encode())
+	require.EqualValues(t, 400, merged.GetThreshold([]byte("deleted")))
+	require.Zero(t, merged.GetThreshold([]byte("neighbor")))
+	require.EqualValues(t, 500, DecodeMaxVersion(merged.Encode()))
+
+	for index := range maxIncarnationThresholdCount {
+		merged.RaiseIncarnationThreshold([]byte{byte(index)}, kv.Version(401+index))
+	}
+	require.EqualValues(t, 400, merged.GetThreshold([]byte("deleted")), "the lowest threshold outlasts the bound")
+	require.EqualValues(t, 401, merged.GetThreshold([]byte{0}))
+	require.Len(t, merged.incarnationThresholds, maxIncarnationThresholdCount)
+}

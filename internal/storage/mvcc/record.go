@@ -39,6 +39,14 @@ func (r *Record) decode(data []byte) error {
 	return decoder.Err()
 }
 
+// DecodeRecord returns the record of a stored value, which it aliases. A nil value gives an absent key.
+func DecodeRecord(storedValue []byte) (record Record, err error) {
+	if storedValue != nil {
+		err = record.decode(storedValue)
+	}
+	return record, err
+}
+
 // GetSize returns the bytes that a key with value counts against the storage budget; nothing if value is empty.
 func GetSize(key, value []byte) int64 {
 	if len(value) == 0 {

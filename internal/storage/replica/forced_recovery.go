@@ -1,12 +1,18 @@
 package replica
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -14,9 +20,83 @@ import (
 // the lost members made, or would make if they returned, so the recovered descriptor supersedes theirs everywhere.
 const recoveryGap = 1 << 24
 
+// MakeRecoveryCommand returns the command that a recovered range applies after its log, atomically with the recovery. The
+// engine holds every entry of the log, and state is the last Command.State.
+type MakeRecoveryCommand func(span keys.Span, state []byte) (*Command, error)
+
+// LogPosition orders the logs of one range as Raft's elections do.
+type LogPosition struct{ Term, Index uint64 }
+
+// GetLogEnd calls done with the position of the last entry of a local replica, or with the zero position if there is none.
+func (s *Store) GetLogEnd(rangeID kv.RangeID, done func(LogPosition)) {
+	s.postTask(func() {
+		var end LogPosition
+		if r := s.directory.byID[rangeID]; !s.isHalted.Load() && r != nil && r.isInitialized() {
+			end.Index = r.log.GetLastIndex()
+			end.Term, _ = r.log.Term(end.Index) // A log always knows the term of its last index.
+		}
+		done(end)
+	})
+}
+
+// VisitRecoverablePairs calls visit for every cluster key and value that a recovery of a range can leave in space, and for
+// some that it would replace. It then calls done. Both run on the store's loop.
+func (s *Store) VisitRecoverablePairs(rangeID kv.RangeID, space keys.Space, visit func(clusterKey, value []byte), done func(error)) {
+	visitStored := func(storedKey, value []byte) bool {
+		if clusterKey, isInSpace := bytes.CutPrefix(storedKey, space[:]); isInSpace {
+			visit(clusterKey, value)
+		}
+		return true
+	}
+	s.postTask(func() {
+		r := s.directory.byID[rangeID]
+		if s.isHalted.Load() || r == nil || !r.isInitialized() {
+			done(fmt.Errorf("node %d has no replica of range %d", s.config.NodeID, rangeID))
+			return
+		}
+		affected := []*replica{r, s.findAbsorber(r)}
+		if r.merge != nil {
+			affected = append(affected, s.directory.byID[r.merge.right.RangeID])
+		}
+		var err error
+		for _, other := range affected {
+			if other != nil && other.isInitialized() {
+				err = errors.Join(err, scanSpan(s.config.Engine.DB, space.MakeSpan(other.descriptor.Span), visitStored), s.scanUnappliedWrites(other, visitStored))
+			}
+		}
+		done(err)
+	})
+}
+
+// scanUnappliedWrites calls visit for each stored key that the commands after r.appliedIndex set.
+func (s *Store) scanUnappliedWrites(r *replica, visit func(storedKey, value []byte) bool) error {
+	for index := r.appliedIndex + 1; index <= r.log.GetLastIndex(); index++ {
+		entries, err := r.log.Entries(index, index+1, maxApplyBytes)
+		if err != nil {
+			return err
+		} else if !isCommand(entries[0]) || len(entries[0].GetData()) == 0 {
+			continue
+		}
+		// The bounds version, the two statistics and the state precede the batch, as in addCommand.
+		decoder := codec.NewDecoder(entries[0].GetData()[1:])
+		_, _, _, _ = decoder.ReadUint(), decoder.ReadInt(), decoder.ReadInt(), decoder.ReadBytes()
+		batch, err := s.applier.decompressBatch(decoder.ReadRest())
+		for reader := batchrepr.Read(batch); err == nil && len(reader) > 0; {
+			kind, key, value, _, readError := reader.Next()
+			if err = readError; err == nil && kind == pebble.InternalKeyKindSet {
+				visit(key, value)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // RecoverRange makes the local replica the only member of its range, without a quorum. Commits that its log lacks are
 // lost. It fails unless the replica has the given descriptor generation and no live majority.
-func (s *Store) RecoverRange(rangeID kv.RangeID, generation uint64, done func(error)) {
+func (s *Store) RecoverRange(rangeID kv.RangeID, generation uint64, makeCommand MakeRecoveryCommand, done func(error)) {
 	s.postTask(func() {
 		switch r := s.directory.byID[rangeID]; {
 		case s.isHalted.Load() || r == nil || !r.isInitialized() || r.descriptor.Generation != generation:
@@ -24,7 +104,7 @@ func (s *Store) RecoverRange(rangeID kv.RangeID, generation uint64, done func(er
 		case s.hasLiveQuorum(r.descriptor):
 			done(fmt.Errorf("node %d reaches a majority of the replicas of range %d", s.config.NodeID, rangeID))
 		default:
-			err := s.recoverReplica(r)
+			err := s.recoverReplica(r, makeCommand)
 			s.checkError(err)
 			done(err)
 		}
@@ -32,10 +112,10 @@ func (s *Store) RecoverRange(rangeID kv.RangeID, generation uint64, done func(er
 }
 
 // recoverReplica replaces r by a replica with the same data and a new ID, which ignores the messages of the lost members.
-func (s *Store) recoverReplica(r *replica) error {
+func (s *Store) recoverReplica(r *replica, makeCommand MakeRecoveryCommand) error {
 	// The left side's log decides an unfinished merge. Both sides are on the same nodes, so both have lost their majority.
 	if left := s.findAbsorber(r); left != nil {
-		if err := s.recoverReplica(left); err != nil || r.isDestroyed {
+		if err := s.recoverReplica(left, makeCommand); err != nil || r.isDestroyed {
 			return err
 		}
 	}
@@ -50,6 +130,20 @@ func (s *Store) recoverReplica(r *replica) error {
 	descriptor.Replicas, descriptor.NextReplicaID = []kv.ReplicaDescriptor{{NodeID: s.config.NodeID, ReplicaID: id}}, id+1
 	state.descriptor, state.merge, state.frozenBy = &descriptor, nil, mergeID{}
 
+	command, err := makeCommand(descriptor.Span, state.applicationState)
+	if err != nil {
+		return err
+	}
+	var commandBatch pebble.Batch
+	if err := commandBatch.SetRepr(command.Batch); err != nil {
+		return err
+	} else if err := s.applier.batch.Apply(&commandBatch, nil); err != nil {
+		return err
+	}
+	state.applicationState = command.State
+	state.sizeBytes += command.SizeDelta
+	state.databaseCount += command.DatabaseCountDelta
+
 	s.detachReplica(r)
 	if err := addWrites(s.applier.batch, slices.Concat(listTombstoneWrites(r.rangeID, id), listStateWrites(&state))); err != nil {
 		return err
@@ -60,7 +154,8 @@ func (s *Store) recoverReplica(r *replica) error {
 		return err
 	}
 	s.config.Logger.Warn("recovered a range from one replica", "range_id", r.rangeID, "index", state.appliedIndex)
-	_, err := s.initializeReplica(id, state)
+	s.config.Application.ObserveState(state.applicationState)
+	_, err = s.initializeReplica(id, state)
 	return err
 }
 

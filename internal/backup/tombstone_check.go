@@ -1,0 +1,14 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// HasTombstone reports whether the store records the deletion of the database with name and databaseID.
+func (s *Store) HasTombstone(ctx context.Context, name string, databaseID kv.Version) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return s.bucket.Exists(ctx, tombstonePrefix+databaseKey{name: name, id: databaseID}.formatTombstoneName())
+}

@@ -1,0 +1,7 @@
+package message
+
+// MarkBackupGap makes a database's backup continue with a new base image, because its rows change outside the change log.
+type MarkBackupGap struct{ noFields }
+
+// GetType implements Body.
+func (*MarkBackupGap) GetType() Type { return TypeMarkBackupGap }

@@ -1,0 +1,147 @@
+package concurrency
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+// A forced recovery discards commits that query nodes, other ranges and the backup store have seen. The recovered range
+// therefore issues none of their versions or IDs again, and invalidates what was derived from them.
+
+const (
+	// recoveryVersionGap, 4.8 hours of versions, covers the error of ForcedRecovery.EstimatedVersionClock.
+	recoveryVersionGap kv.Version = 1 << 34
+	// recoverySequenceGap exceeds the IDs that the lost replicas of the system range can have issued.
+	recoverySequenceGap = 1_000_000
+)
+
+// DatabaseKey identifies one of the databases that have had a name.
+type DatabaseKey struct {
+	Name string
+	ID   kv.Version
+}
+
+// DecodeDatabaseKey returns the key of the database with a pair of keys.HeaderSpace.
+func DecodeDatabaseKey(prefix, storedHeader []byte) (DatabaseKey, error) {
+	header, err := decodeHeader(storedHeader)
+	return DatabaseKey{Name: keys.GetDatabaseName(prefix), ID: header.GetCreationVersion()}, err
+}
+
+// ForcedRecovery is what a node knows about the lost replicas of a range.
+type ForcedRecovery struct {
+	// EstimatedVersionClock is the version clock that they would have now.
+	EstimatedVersionClock kv.Version
+	// IsDeleted is set for the databases whose deletion only they had.
+	IsDeleted map[DatabaseKey]bool
+	// SystemSequenceIDs are the sequences of the system database, which may not exist yet.
+	SystemSequenceIDs []uint32
+}
+
+// PrepareRecovery returns the argument of replica.Store.RecoverRange.
+func (s *Server) PrepareRecovery(recovery ForcedRecovery) (replica.MakeRecoveryCommand, error) {
+	version := max(s.history.Now(), recovery.EstimatedVersionClock) + recoveryVersionGap
+	if version > mvcc.MaxVersion/2 {
+		return nil, fmt.Errorf("the recovery would continue at version %d, above the limit of %d; check this node's wall clock", version, mvcc.MaxVersion/2)
+	}
+	return func(span keys.Span, state []byte) (*replica.Command, error) {
+		watermarks := mvcc.DecodeWatermarks(state)
+		rewriter := recoveryRewriter{ForcedRecovery: recovery, server: s, version: max(version, watermarks.GetMaxVersion()+recoveryVersionGap)}
+		// Only a home range issues versions.
+		if !keys.IsInsideDatabase(span.Start) {
+			watermarks.Add(rewriter.version)
+		}
+		err := rewriter.rewriteSpan(span)
+		rewriter.command.Batch, rewriter.command.State = rewriter.writer.CopyBatch(), watermarks.Encode()
+		return &rewriter.command, err
+	}, nil
+}
+
+// recoveryRewriter builds the command of one recovered range, which takes effect at version.
+type recoveryRewriter struct {
+	ForcedRecovery
+	server  *Server
+	version kv.Version
+	writer  mvcc.Writer
+	command replica.Command
+}
+
+func (r *recoveryRewriter) rewriteSpan(span keys.Span) error {
+	r.writer.Reset(keys.AppendIncarnation(bytes.Clone(keys.SystemPrefix), uint64(systemHeader.Incarnation)))
+	for index := 0; span.Contains(keys.SystemPrefix) && index < len(r.SystemSequenceIDs); index++ {
+		if err := r.advanceSystemSequence(r.SystemSequenceIDs[index]); err != nil {
+			return err
+		}
+	}
+	return mvcc.IterateSpace(r.server.config.Engine, keys.HeaderSpace, span, func(prefix, value []byte) (bool, error) {
+		header, err := decodeHeader(value)
+		if err != nil {
+			return false, err
+		} else if r.IsDeleted[DatabaseKey{Name: keys.GetDatabaseName(prefix), ID: header.GetCreationVersion()}] {
+			r.deleteDatabase(prefix, header)
+			return true, nil
+		}
+		return true, r.invalidateDatabase(prefix, header)
+	})
+}
+
+func (r *recoveryRewriter) advanceSystemSequence(id uint32) error {
+	key := keys.AppendIndexID(nil, id)
+	storedKey := keys.AppendIncarnation(keys.DataSpace.AppendKey(nil, keys.SystemPrefix), uint64(systemHeader.Incarnation))
+	stored, err := mvcc.GetCopy(r.server.config.Engine, append(storedKey, key...))
+	if err != nil {
+		return err
+	}
+	record, err := mvcc.DecodeRecord(stored)
+	state := kv.SequenceState{LastValue: recoverySequenceGap, IsCalled: true}
+	if decoder := codec.NewDecoder(record.Value); record.Exists() {
+		state.LastValue += message.ReadSequenceState(&decoder).LastValue
+	}
+	r.writer.SetRecord(key, &mvcc.Record{Version: r.version, Value: message.AppendSequenceState(nil, state)})
+	return err
+}
+
+// invalidateDatabase ends the database's transactions and cached catalogs by a new schema version, and its chain of extents
+// by a gap. The next base image then supersedes the extents of the lost commits.
+func (r *recoveryRewriter) invalidateDatabase(prefix []byte, header kv.Header) error {
+	usage, backup, err := loadUsage(r.server.config.Engine, prefix)
+	header.SchemaVersion, backup.HasGap = r.version, true
+	if backup.PendingVersion == 0 {
+		backup.PendingVersion, backup.PendingTime = r.version, time.Now().UnixMicro()
+	}
+	r.writer.Set(keys.HeaderSpace, prefix, nil, message.AppendHeader(nil, header))
+	r.writer.Set(keys.UsageSpace, prefix, nil, usage.encode(&backup))
+	return err
+}
+
+// deleteDatabase repeats a lost deletion. A load in progress ends with its lease.
+func (r *recoveryRewriter) deleteDatabase(prefix []byte, header kv.Header) {
+	task, databaseID := makeReclaimTask(header.Incarnation, r.version), header.GetCreationVersion()
+	r.writer.Set(keys.HeaderSpace, prefix, nil, nil)
+	r.writer.Set(keys.UsageSpace, prefix, nil, nil)
+	r.writer.DeleteSpaceSpan(keys.SnapshotSpace, makeHomeRecordSpan(prefix))
+	r.writer.Set(keys.TaskSpace, prefix, makeTaskSuffix(task.MakeKey()), task.Encode())
+	r.writer.Set(keys.DeletionSpace, prefix, makeBackupSuffix(databaseID), codec.AppendUint(nil, databaseID))
+	r.command.SizeDelta -= headerSize
+	r.command.DatabaseCountDelta--
+}
+
+// markBackupGap serves the home range of a database that is about to lose commits in another range.
+func (a *attempt) markBackupGap(*message.MarkBackupGap) error {
+	if a.header == nil {
+		return nil
+	}
+	pending := &proposal{isLogged: true}
+	return a.propose(pending, newVersion, func(kv.Version) {
+		state := a.view.backup
+		state.HasGap = true
+		a.setBackupStateLocked(pending, state)
+	})
+}

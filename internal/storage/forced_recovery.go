@@ -1,0 +1,134 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/concurrency"
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+const (
+	// tombstoneReaderCount bounds the concurrent requests to the backup store.
+	tombstoneReaderCount = 64
+	// maxClockOriginError bounds how far nodeRecord.VersionClockOrigin is late, and so how often it is written.
+	maxClockOriginError = 10 * time.Minute
+)
+
+// GetVersionClock implements membership.VersionClock.
+func (n *node) GetVersionClock() kv.Version { return n.server.GetVersionClock() }
+
+// ObserveVersionClock implements membership.VersionClock.
+func (n *node) ObserveVersionClock(version kv.Version) {
+	n.server.ObserveVersionClock(version)
+	origin := time.Now().Round(0).Add(-time.Duration(n.server.GetVersionClock()) * time.Microsecond)
+	if stored := n.getRecord().VersionClockOrigin; !stored.IsZero() && stored.Sub(origin) < maxClockOriginError {
+		return
+	}
+	if err := n.updateRecord(func(record *nodeRecord) error {
+		record.VersionClockOrigin = origin
+		return nil
+	}); err != nil {
+		n.logger.Error("cannot store the origin of the version clock", "error", err)
+	}
+}
+
+// estimateVersionClock includes the time for which the node was down, which no peer may be left to tell.
+func (n *node) estimateVersionClock() kv.Version {
+	if origin := n.getRecord().VersionClockOrigin; !origin.IsZero() {
+		return kv.Version(max(0, time.Since(origin).Microseconds()))
+	}
+	return 0
+}
+
+// awaitResult returns what start passes to its callback, unless ctx ends first.
+func awaitResult[T any](ctx context.Context, start func(done func(T))) (result T, err error) {
+	results := make(chan T, 1)
+	start(func(value T) { results <- value })
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+		return result, context.Cause(ctx)
+	}
+}
+
+func (n *node) handleListSurvivors(ctx context.Context, span keys.Span) ([]control.ReplicaReport, error) {
+	reports, err := n.handleListReplicas(ctx, span)
+	for index := 0; err == nil && index < len(reports); index++ {
+		var end replica.LogPosition
+		end, err = awaitResult(ctx, func(done func(replica.LogPosition)) { n.store.GetLogEnd(reports[index].Descriptor.RangeID, done) })
+		reports[index].LastLogTerm, reports[index].LastLogIndex = end.Term, end.Index
+	}
+	return reports, err
+}
+
+func (n *node) handleRecover(ctx context.Context, descriptor *kv.RangeDescriptor) (control.None, error) {
+	isDeleted, err := n.findDeletedDatabases(ctx, descriptor.RangeID)
+	if err != nil {
+		return control.None{}, err
+	}
+	if keys.IsInsideDatabase(descriptor.Span.Start) {
+		// No base image can be read until the recovery has ended. A home range without a majority marks the gap in its own recovery.
+		name := keys.GetDatabaseName(keys.GetDatabasePrefix(descriptor.Span.Start))
+		if err := n.client.OpenChangeLog(name).MarkGap(ctx); err != nil {
+			n.logger.Warn("cannot request a new base image of a recovered database", "database", name, "error", err)
+		}
+	}
+	makeCommand, err := n.server.PrepareRecovery(concurrency.ForcedRecovery{
+		EstimatedVersionClock: n.estimateVersionClock(), IsDeleted: isDeleted, SystemSequenceIDs: []uint32{nodeSequence.ID, rangeSequence.ID},
+	})
+	if err != nil {
+		return control.None{}, err
+	}
+	recoveryError, err := awaitResult(ctx, func(done func(error)) {
+		n.store.RecoverRange(descriptor.RangeID, descriptor.Generation, makeCommand, done)
+	})
+	return control.None{}, errors.Join(err, recoveryError)
+}
+
+// findDeletedDatabases returns the databases of a local replica that have a tombstone in the backup store.
+func (n *node) findDeletedDatabases(ctx context.Context, rangeID kv.RangeID) (map[concurrency.DatabaseKey]bool, error) {
+	store := n.config.Backup.Store
+	if store == nil {
+		return nil, nil
+	}
+	candidates := map[concurrency.DatabaseKey]bool{}
+	var decodeError error
+	scanError, err := awaitResult(ctx, func(done func(error)) {
+		n.store.VisitRecoverablePairs(rangeID, keys.HeaderSpace, func(prefix, storedHeader []byte) {
+			database, err := concurrency.DecodeDatabaseKey(prefix, storedHeader)
+			candidates[database], decodeError = true, errors.Join(decodeError, err)
+		}, done)
+	})
+	if err != nil {
+		return nil, err
+	} else if err := errors.Join(scanError, decodeError); err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	isDeleted := map[concurrency.DatabaseKey]bool{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(tombstoneReaderCount)
+	for database := range candidates {
+		group.Go(func() error {
+			hasTombstone, err := store.HasTombstone(ctx, database.Name, database.ID)
+			mutex.Lock()
+			defer mutex.Unlock()
+			isDeleted[database] = hasTombstone
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("node %d cannot read the tombstones of deleted databases; repair its access to the backup store, and repeat the command: %w", n.id, err)
+	}
+	return isDeleted, nil
+}
