@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"gocloud.dev/blob"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/baltradb/internal/clock"
@@ -23,6 +23,8 @@ import (
 const (
 	// collectionInterval is also how long an object outlasts the window, by when a busy database no longer needs it.
 	collectionInterval = time.Hour
+	// firstCollectionDelay lets a node gain its leaderships. A node that restarts often still collects.
+	firstCollectionDelay = time.Minute
 	// One compaction reads objects until they have maxCompactedSize bytes or maxCompactedExtentCount extents.
 	maxCompactedSize, maxCompactedExtentCount = 1 << 30, 200_000
 	// compactionRequestCount bounds a compaction's concurrent requests to storage.
@@ -47,7 +49,7 @@ func (c *Collector) GetFailureCount() int64 { return c.failureCount.Load() }
 
 // Run collects garbage periodically until ctx ends.
 func (c *Collector) Run(ctx context.Context, node Node) {
-	for clock.SystemRuntime.Sleep(ctx, collectionInterval) == nil {
+	for delay := firstCollectionDelay; clock.SystemRuntime.Sleep(ctx, delay) == nil; delay = collectionInterval {
 		if err := c.CollectGarbage(ctx, node); err != nil && ctx.Err() == nil {
 			c.failureCount.Add(1)
 			c.config.Logger.Error("cannot collect the backup's garbage", "error", err)
@@ -83,7 +85,13 @@ func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 		})
 	}
 	for index := 0; err == nil && index < len(reviewKeys); index++ {
-		err = store.deleteKey(ctx, reviewKeys[index])
+		err = ignoreMissingObject(store.deleteKey(ctx, reviewKeys[index]))
+	}
+	if err == nil && node.IsLeader(keys.MakeHashBoundary(0, shardCount)) {
+		err = store.deleteUnfinishedUploads(ctx, store.clusterPrefix, func(key string) bool {
+			id, isValid := parseObjectName(path.Base(key), false)
+			return isValid && id.Time <= maxTime
+		})
 	}
 	return errors.Join(append(corruptions, err)...)
 }
@@ -91,11 +99,11 @@ func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 func (c *Collector) listDueReviews(ctx context.Context, shard uint32) (archives []storedObject, reviewKeys []string, err error) {
 	store, now := c.config.Store, c.config.getTime()
 	prefix, isDue := store.makeShardPrefix("reviews", shard), map[message.ObjectID]bool{}
-	err = store.visitKeys(ctx, blob.ListOptions{Prefix: prefix}, func(name string, _ int64) bool {
-		dueText, objectName, _ := strings.Cut(name, ".")
+	err = store.visitNames(ctx, prefix, func(listed listedKey) bool {
+		dueText, objectName, _ := strings.Cut(listed.name, ".")
 		dueTime, _ := strconv.ParseInt(dueText, 16, 64)
 		if id, isValid := parseObjectName(objectName, true); isValid && dueTime <= now {
-			isDue[id], reviewKeys = true, append(reviewKeys, prefix+name)
+			isDue[id], reviewKeys = true, append(reviewKeys, prefix+listed.name)
 		}
 		return dueTime <= now
 	})
@@ -103,9 +111,9 @@ func (c *Collector) listDueReviews(ctx context.Context, shard uint32) (archives 
 		return nil, nil, err
 	}
 	for id := range isDue {
-		attributes, err := store.bucket.Attributes(ctx, store.makeObjectKey(id))
+		size, err := store.getSize(ctx, store.makeObjectKey(id))
 		if err == nil {
-			archives = append(archives, storedObject{id: id, size: attributes.Size})
+			archives = append(archives, storedObject{id: id, size: size})
 		} else if !isMissingObject(err) {
 			return nil, nil, err
 		}
@@ -154,7 +162,7 @@ func (c *Collector) compactFirstObjects(ctx context.Context, objects []storedObj
 		return nil, err
 	}
 	for id := range byObject {
-		if err := c.config.Store.deleteKey(ctx, c.config.Store.makeObjectKey(id)); err != nil {
+		if err := c.config.Store.deleteKey(ctx, c.config.Store.makeObjectKey(id)); ignoreMissingObject(err) != nil {
 			return nil, err
 		}
 	}
@@ -223,11 +231,8 @@ func (c *Collector) copyNeededExtents(ctx context.Context, byObject map[message.
 // copyExtents reads extents, which are in one object and in its order, with one request.
 func (c *Collector) copyExtents(ctx context.Context, extents []*examinedExtent, archive *objectWriter) error {
 	offset, last := extents[0].Offset, extents[len(extents)-1]
-	reader, err := c.config.Store.openRange(ctx, last.Object, offset, last.Offset+last.Size-offset)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
+	reader := c.config.Store.newRangeReader(ctx, last.Object, offset, last.Offset+last.Size-offset)
+	defer reader.close()
 	for _, extent := range extents {
 		if _, err := io.CopyN(io.Discard, reader, extent.Offset-offset); err != nil {
 			return err

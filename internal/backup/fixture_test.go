@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"gocloud.dev/blob"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clock"
@@ -153,9 +152,9 @@ func (f *fixture) reconnectStore() {
 // listObjects returns the size of each object whose key contains part.
 func (f *fixture) listObjects(part string) map[string]int64 {
 	sizes := map[string]int64{}
-	require.NoError(f.t, f.config.Store.visitKeys(f.t.Context(), blob.ListOptions{}, func(key string, size int64) bool {
-		if strings.Contains(key, part) {
-			sizes[key] = size
+	require.NoError(f.t, f.config.Store.visitNames(f.t.Context(), "", func(listed listedKey) bool {
+		if strings.Contains(listed.name, part) {
+			sizes[listed.name] = listed.size
 		}
 		return true
 	}))

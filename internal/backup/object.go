@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/klauspost/compress/s2"
-	"gocloud.dev/blob"
 
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
@@ -69,7 +68,7 @@ type entry struct {
 
 // objectWriter writes one object. The caller ends it with commit or abort.
 type objectWriter struct {
-	*upload
+	upload
 	id        message.ObjectID
 	size      int64
 	directory []byte
@@ -108,10 +107,10 @@ type storedObject struct {
 
 // listObjects returns the objects under prefix. Within one shard, it may stop at the first that is newer than maxTime.
 func (s *Store) listObjects(ctx context.Context, prefix string, isArchive bool, maxTime int64) (objects []storedObject, err error) {
-	err = s.visitKeys(ctx, blob.ListOptions{Prefix: prefix}, func(name string, size int64) bool {
-		id, isValid := parseObjectName(name, isArchive)
+	err = s.visitNames(ctx, prefix, func(listed listedKey) bool {
+		id, isValid := parseObjectName(listed.name, isArchive)
 		if isValid && id.Time <= maxTime {
-			objects = append(objects, storedObject{id: id, size: size})
+			objects = append(objects, storedObject{id: id, size: listed.size})
 		}
 		return !isValid || id.Time <= maxTime
 	})

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"gocloud.dev/blob"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -55,9 +54,9 @@ type RecoveryReport struct {
 
 // ListClusters returns the IDs of the clusters that have used the store.
 func (s *Store) ListClusters(ctx context.Context) (clusterIDs []string, err error) {
-	err = s.visitKeys(ctx, blob.ListOptions{Prefix: clustersPrefix, Delimiter: "/"}, func(name string, _ int64) bool {
-		clusterIDs = append(clusterIDs, strings.TrimSuffix(name, "/"))
-		return true
+	err = s.visitKeys(ctx, clustersPrefix, true, func(listed listedKey) error {
+		clusterIDs = append(clusterIDs, strings.TrimSuffix(listed.name[len(clustersPrefix):], "/"))
+		return nil
 	})
 	return clusterIDs, err
 }
@@ -212,7 +211,8 @@ func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, rep
 }
 
 func (r Recovery) removeDeleted(ctx context.Context, databases map[string]*storedDatabase) error {
-	return r.Source.visitKeys(ctx, blob.ListOptions{Prefix: tombstonePrefix + r.Name}, func(rest string, _ int64) bool {
+	return r.Source.visitNames(ctx, tombstonePrefix+r.Name, func(listed listedKey) bool {
+		rest := listed.name
 		name, _, _ := strings.Cut(r.Name+rest, ".")
 		if database := databases[name]; database != nil && database.key.formatTombstoneName() == r.Name+rest {
 			delete(databases, name)

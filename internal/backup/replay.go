@@ -103,11 +103,8 @@ func (r *replay) visitExtent(ctx context.Context, index int, visit func(*message
 		}
 		return visitChanges(bytes.NewReader(data), extent.Size, visit)
 	}
-	reader, err := r.store.openRange(ctx, extent.Object, extent.Offset, extent.Size)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
+	reader := r.store.newRangeReader(ctx, extent.Object, extent.Offset, extent.Size)
+	defer reader.close()
 	return visitChanges(reader, extent.Size, visit)
 }
 

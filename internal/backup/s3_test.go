@@ -11,10 +11,14 @@ import (
 	"github.com/baltra/baltradb/internal/backup/s3test"
 )
 
-func TestRetentionInS3(t *testing.T) {
+func newFixtureInS3(t *testing.T) *fixture {
 	// Outgoing loopback connections use 127.0.0.1, so none takes this address before MinIO does.
 	listener, err := net.Listen("tcp", "127.0.0.2:0")
 	require.NoError(t, err)
 	require.NoError(t, listener.Close())
-	checkRetention(t, newFixtureInStore(t, fastInterval, s3test.StartServer(t, listener.Addr().String()).BucketURL, "first"))
+	return newFixtureInStore(t, fastInterval, s3test.StartServer(t, listener.Addr().String()).BucketURL, "first")
 }
+
+func TestRetentionInS3(t *testing.T) { checkRetention(t, newFixtureInS3(t)) }
+
+func TestUnfinishedUploadsInS3(t *testing.T) { checkUnfinishedUploads(t, newFixtureInS3(t)) }

@@ -10,18 +10,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
-	"net/url"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 
-	"gocloud.dev/blob"
-	"gocloud.dev/blob/fileblob"
-	_ "gocloud.dev/blob/s3blob" // Registers s3:// URLs.
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"gocloud.dev/gcerrors"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -41,31 +39,62 @@ const (
 	objectNameFormat = "%014x-%08x"
 	// shardCount is the most nodes that share the collection of garbage.
 	shardCount = 64
-	// requestTimeout bounds a request to the store that transfers at most maxBatchSize bytes.
-	requestTimeout = 30 * time.Second
+	// progressTimeout is how long a request to the store may transfer nothing. The attempts of an S3 request share it.
+	progressTimeout = 30 * time.Second
+	// maxRequestedSize bounds the bytes that a process awaits in calls of readRange, so that each progresses on a slow link.
+	maxRequestedSize = 16 << 20
 )
+
+var errNoProgress = errors.New("the backup store does not answer")
+
+// bucket is an object store. Its methods fail after progressTimeout without progress, and have no other timeout.
+type bucket interface {
+	// visitKeys calls visit for each key with prefix, in order within a directory, until it fails. If isShallow is set, a
+	// directory takes the place of its keys.
+	visitKeys(ctx context.Context, prefix string, isShallow bool, visit func(listedKey) error) error
+	getSize(ctx context.Context, key string) (int64, error)
+	openRange(ctx context.Context, key string, offset, size int64) (io.ReadCloser, error)
+	startUpload(ctx context.Context, key string) (upload, error)
+	// writeMarker returns once the object of key is durable. It creates an empty one if there is none.
+	writeMarker(ctx context.Context, key string) error
+	deleteKey(ctx context.Context, key string) error
+	// deleteUnfinishedUploads deletes the bytes of the uploads to keys with prefix that have neither been committed nor removed.
+	deleteUnfinishedUploads(ctx context.Context, prefix string, isAbandoned func(key string) bool) error
+	close() error
+}
+
+type listedKey struct {
+	name      string
+	size      int64
+	writeTime time.Time
+}
+
+// upload is an object that is being written. It appears, whole and durable, in commit. abort does nothing after commit.
+type upload interface {
+	io.Writer
+	commit() error
+	abort()
+}
 
 // Store is the part of an object store that belongs to one cluster.
 type Store struct {
-	bucket *blob.Bucket
-	// directory is set if the store is in the local filesystem.
-	directory     string
-	clusterPrefix string
+	bucket
+	requestedSize            *semaphore.Weighted
+	clusterID, clusterPrefix string
 }
 
-// OpenStore opens an s3:// URL or a local directory, without a request.
+// OpenStore opens an s3:// URL or a local directory, without a request or an access to the directory.
 func OpenStore(ctx context.Context, location string) (_ *Store, err error) {
-	store := new(Store)
+	store := &Store{requestedSize: semaphore.NewWeighted(maxRequestedSize)}
 	switch scheme, _, isURL := strings.Cut(location, "://"); {
 	case isURL && scheme == "s3":
-		store.bucket, err = openS3Bucket(ctx, location)
+		store.bucket, err = openS3Bucket(ctx, location, progressTimeout/time.Duration(retry.DefaultMaxAttempts))
 	case isURL && scheme != "file":
 		err = fmt.Errorf("scheme is %q, expected s3 or file", scheme)
 	default:
-		if store.directory, err = filepath.Abs(strings.TrimPrefix(location, "file://")); err == nil {
-			options := &fileblob.Options{CreateDir: true, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite}
-			store.bucket, err = fileblob.OpenBucket(store.directory, options)
-		}
+		directory := &directoryBucket{slots: semaphore.NewWeighted(maxFilesystemCallCount)}
+		store.bucket = directory
+		directory.root, err = filepath.Abs(strings.TrimPrefix(location, "file://"))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the backup store: %w", err)
@@ -73,25 +102,13 @@ func OpenStore(ctx context.Context, location string) (_ *Store, err error) {
 	return store, nil
 }
 
-func openS3Bucket(ctx context.Context, location string) (*blob.Bucket, error) {
-	parsed, err := url.Parse(location)
-	if err != nil {
-		return nil, err
-	}
-	// Blocks have their own checksums. A ranged response has none, which the SDK would print for each request.
-	query := parsed.Query()
-	query.Set("response_checksum_validation", "when_required")
-	parsed.RawQuery = query.Encode()
-	return blob.OpenBucket(ctx, parsed.String())
-}
-
 // SelectCluster returns the part of the store that belongs to clusterID.
 func (s *Store) SelectCluster(clusterID string) *Store {
-	return &Store{bucket: s.bucket, directory: s.directory, clusterPrefix: clustersPrefix + clusterID + "/"}
+	return &Store{bucket: s.bucket, requestedSize: s.requestedSize, clusterID: clusterID, clusterPrefix: clustersPrefix + clusterID + "/"}
 }
 
 // Close also ends the results of SelectCluster.
-func (s *Store) Close() error { return s.bucket.Close() }
+func (s *Store) Close() error { return s.close() }
 
 // databaseKey identifies a database, across restores in place and across clusters.
 type databaseKey struct {
@@ -119,114 +136,33 @@ func formatObjectName(id message.ObjectID) string {
 	return fmt.Sprintf(objectNameFormat, id.Time, id.Nonce)
 }
 
-// parseObjectName reports false for any other name, such as that of a local store's temporary file.
+// parseObjectName reports false for any other name.
 func parseObjectName(name string, isArchive bool) (id message.ObjectID, isValid bool) {
 	_, err := fmt.Sscanf(name, objectNameFormat, &id.Time, &id.Nonce)
 	id.IsArchive = isArchive
 	return id, err == nil && name == formatObjectName(id)
 }
 
-// visitKeys calls visit, in order and until it returns false, with the rest of each key that has options.Prefix.
-func (s *Store) visitKeys(ctx context.Context, options blob.ListOptions, visit func(name string, size int64) bool) error {
-	pageSize := 1000
-	for token := blob.FirstPageToken; len(token) > 0; {
-		pageContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		page, nextToken, err := s.bucket.ListPage(pageContext, token, pageSize, &options)
-		cancel()
-		if err != nil {
-			return err
+// visitNames calls visit, until it returns false, for each key that has prefix. The name is the rest of the key.
+func (s *Store) visitNames(ctx context.Context, prefix string, visit func(listedKey) bool) error {
+	err := s.visitKeys(ctx, prefix, false, func(listed listedKey) error {
+		if listed.name = strings.TrimPrefix(listed.name, prefix); !visit(listed) {
+			return errStopped
 		}
-		for _, object := range page {
-			if !visit(strings.TrimPrefix(object.Key, options.Prefix), object.Size) {
-				return nil
-			}
-		}
-		token = nextToken
-		if s.directory != "" {
-			// Each page walks the whole directory, and allocates all of its elements.
-			pageSize = min(32*pageSize, 1<<20)
-		}
-	}
-	return nil
-}
-
-// upload is an object that is being written. It appears, whole and durable, in commit.
-type upload struct {
-	*blob.Writer
-	cancel context.CancelFunc
-	// file is the temporary file of a local store, which the library does not sync.
-	file *os.File
-	// changedDirectories are those that get an entry, from the file's own up to the first that exists.
-	changedDirectories []string
-}
-
-func (s *Store) startUpload(ctx context.Context, key string) (_ *upload, err error) {
-	started := new(upload)
-	for path := filepath.Dir(filepath.Join(s.directory, key)); s.directory != ""; path = filepath.Dir(path) {
-		started.changedDirectories = append(started.changedDirectories, path)
-		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-			break
-		}
-	}
-	ctx, started.cancel = context.WithCancel(ctx)
-	started.Writer, err = s.bucket.NewWriter(ctx, key, &blob.WriterOptions{
-		ContentType: "application/octet-stream", MaxConcurrency: 2,
-		BeforeWrite: func(convert func(any) bool) error {
-			convert(&started.file)
-			return nil
-		},
+		return nil
 	})
-	if err != nil {
-		started.cancel()
-		return nil, err
-	}
-	return started, nil
-}
-
-// abort does nothing after commit.
-func (u *upload) abort() {
-	u.cancel()
-	if u.Writer != nil {
-		_ = u.Close()
-		u.Writer = nil
-	}
-}
-
-func (u *upload) commit() error {
-	defer u.abort()
-	if u.file != nil {
-		if err := u.file.Sync(); err != nil {
-			return err
-		}
-	}
-	err := u.Close()
-	u.Writer = nil
-	for index := 0; err == nil && index < len(u.changedDirectories); index++ {
-		err = syncDirectory(u.changedDirectories[index])
+	if errors.Is(err, errStopped) {
+		return nil
 	}
 	return err
 }
 
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
+func writeEmptyObject(ctx context.Context, target bucket, key string) error {
+	object, err := target.startUpload(ctx, key)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// writeMarker writes an empty object.
-func (s *Store) writeMarker(ctx context.Context, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	if exists, err := s.bucket.Exists(ctx, key); exists || err != nil {
-		return err
-	}
-	marker, err := s.startUpload(ctx, key)
-	if err != nil {
-		return err
-	}
-	return marker.commit()
+	return object.commit()
 }
 
 func (s *Store) writeTombstone(ctx context.Context, database databaseKey) error {
@@ -239,8 +175,8 @@ func generateNonce() uint32 { return rand.Uint32() | 1<<31 }
 // loadStoreIDs returns the identities of the store, at least one. Nodes that find none at the same time each add one.
 func (s *Store) loadStoreIDs(ctx context.Context) (ids []uint64, err error) {
 	prefix := s.clusterPrefix + "identity/"
-	err = s.visitKeys(ctx, blob.ListOptions{Prefix: prefix}, func(name string, _ int64) bool {
-		if id, err := strconv.ParseUint(name, 10, 64); err == nil {
+	err = s.visitNames(ctx, prefix, func(listed listedKey) bool {
+		if id, err := strconv.ParseUint(listed.name, 10, 64); err == nil {
 			ids = append(ids, id)
 		}
 		return true
@@ -252,30 +188,64 @@ func (s *Store) loadStoreIDs(ctx context.Context) (ids []uint64, err error) {
 	return []uint64{id}, s.writeMarker(ctx, prefix+strconv.FormatUint(id, 10))
 }
 
-func (s *Store) openRange(ctx context.Context, id message.ObjectID, offset, size int64) (io.ReadCloser, error) {
-	return s.bucket.NewRangeReader(ctx, s.makeObjectKey(id), offset, size, nil)
+// rangeReader reads a part of an object. It continues with another request after one that has failed with some progress.
+type rangeReader struct {
+	ctx         context.Context
+	source      bucket
+	key         string
+	offset, end int64
+	// response is nil between requests. It has started at responseOffset.
+	response       io.ReadCloser
+	responseOffset int64
+}
+
+func (s *Store) newRangeReader(ctx context.Context, id message.ObjectID, offset, size int64) *rangeReader {
+	return &rangeReader{ctx: ctx, source: s.bucket, key: s.makeObjectKey(id), offset: offset, end: offset + size}
+}
+
+func (r *rangeReader) Read(buffer []byte) (count int, err error) {
+	if r.offset == r.end {
+		return 0, io.EOF
+	} else if r.response == nil {
+		response, err := r.source.openRange(r.ctx, r.key, r.offset, r.end-r.offset)
+		if err != nil {
+			return 0, err
+		}
+		r.response, r.responseOffset = response, r.offset
+	}
+	count, err = r.response.Read(buffer)
+	if r.offset += int64(count); err != nil && !errors.Is(err, io.EOF) && r.offset > r.responseOffset {
+		r.close()
+		return count, nil
+	}
+	return count, err
+}
+
+func (r *rangeReader) close() {
+	if r.response != nil {
+		_ = r.response.Close()
+		r.response = nil
+	}
 }
 
 func (s *Store) readRange(ctx context.Context, id message.ObjectID, offset, size int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	reader, err := s.openRange(ctx, id, offset, size)
-	if err != nil {
+	if err := s.requestedSize.Acquire(ctx, min(size, maxRequestedSize)); err != nil {
 		return nil, err
 	}
-	defer reader.Close()
-	data := make([]byte, size)
-	_, err = io.ReadFull(reader, data)
+	defer s.requestedSize.Release(min(size, maxRequestedSize))
+	reader, data := s.newRangeReader(ctx, id, offset, size), make([]byte, size)
+	defer reader.close()
+	_, err := io.ReadFull(reader, data)
 	return data, err
 }
 
-func isMissingObject(err error) bool { return gcerrors.Code(err) == gcerrors.NotFound }
+func isMissingObject(err error) bool {
+	return gcerrors.Code(err) == gcerrors.NotFound || errors.Is(err, fs.ErrNotExist)
+}
 
-func (s *Store) deleteKey(ctx context.Context, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	if err := s.bucket.Delete(ctx, key); !isMissingObject(err) {
-		return err
+func ignoreMissingObject(err error) error {
+	if isMissingObject(err) {
+		return nil
 	}
-	return nil
+	return err
 }

@@ -362,7 +362,7 @@ func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) e
 	if len(shared) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
 	object, err := u.config.Store.startObject(ctx, u.config.getTime(), false)
 	if err != nil {

@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"golang.org/x/sys/unix"
+)
+
+// maxUnsentSize bounds the bytes that the kernel accepts ahead of the link, so that the reads of a request's body follow its progress.
+const maxUnsentSize = 128 << 10
+
+func limitUnsentSize(dialer *net.Dialer) {
+	dialer.Control = func(_, _ string, connection syscall.RawConn) error {
+		return connection.Control(func(descriptor uintptr) {
+			// Without the option, only a very slow link is taken for a silent one.
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
+		})
+	}
+}
+
+// progressClient fails an HTTP request that transfers nothing for timeout. The time between the reads of a response does not count.
+type progressClient struct {
+	aws.HTTPClient
+	timeout time.Duration
+}
+
+// Do implements aws.HTTPClient.
+func (c progressClient) Do(request *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	// The transport may still read the request's body after the response has started.
+	var isAnswered atomic.Bool
+	requestTimer := time.AfterFunc(c.timeout, func() {
+		if !isAnswered.Load() {
+			cancel(errNoProgress)
+		}
+	})
+	request = request.WithContext(ctx)
+	if request.Body != nil && request.Body != http.NoBody {
+		request.Body = requestBody{ReadCloser: request.Body, recordProgress: func() { requestTimer.Reset(c.timeout) }}
+	}
+	response, err := c.HTTPClient.Do(request)
+	isAnswered.Store(true)
+	requestTimer.Stop()
+	if err != nil {
+		defer cancel(nil)
+		return nil, explainFailure(ctx, err)
+	}
+	response.Body = responseBody{body: response.Body, ctx: ctx, cancel: cancel, timeout: c.timeout}
+	return response, nil
+}
+
+// explainFailure hides the cancellation behind a timeout, which the SDK would not retry.
+func explainFailure(ctx context.Context, err error) error {
+	if err != nil && errors.Is(context.Cause(ctx), errNoProgress) {
+		return errNoProgress
+	}
+	return err
+}
+
+type requestBody struct {
+	io.ReadCloser
+	recordProgress func()
+}
+
+func (b requestBody) Read(buffer []byte) (int, error) {
+	b.recordProgress()
+	return b.ReadCloser.Read(buffer)
+}
+
+type responseBody struct {
+	body    io.ReadCloser
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	timeout time.Duration
+}
+
+func (b responseBody) Read(buffer []byte) (int, error) {
+	defer time.AfterFunc(b.timeout, func() { b.cancel(errNoProgress) }).Stop()
+	count, err := b.body.Read(buffer)
+	return count, explainFailure(b.ctx, err)
+}
+
+func (b responseBody) Close() error {
+	defer b.cancel(nil)
+	return b.body.Close()
+}

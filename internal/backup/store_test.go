@@ -1,0 +1,190 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+// openMockS3Store returns a store whose requests go to handler, with the number of the request from 1 on.
+func openMockS3Store(t *testing.T, handler func(number int64, writer http.ResponseWriter, request *http.Request)) *Store {
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
+	} {
+		t.Setenv(name, value)
+	}
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		handler(requestCount.Add(1), writer, request)
+	}))
+	t.Cleanup(server.Close)
+	location := "s3://backup?region=us-east-1&use_path_style=true&endpoint=" + server.URL
+	store, err := OpenStore(t.Context(), location)
+	require.NoError(t, err)
+	store.bucket, err = openS3Bucket(t.Context(), location, time.Second)
+	require.NoError(t, err)
+	return store
+}
+
+func TestUnansweredUploadIsRepeated(t *testing.T) {
+	store := openMockS3Store(t, func(number int64, _ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		if number == 1 {
+			<-request.Context().Done()
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	object, err := store.startObject(ctx, 1, true)
+	require.NoError(t, err)
+	require.NoError(t, object.commit())
+}
+
+func TestStalledResponseIsContinued(t *testing.T) {
+	content := []byte(makeRandomValue(1000))
+	store := openMockS3Store(t, func(number int64, writer http.ResponseWriter, request *http.Request) {
+		if number > 1 {
+			http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(content))
+			return
+		}
+		writer.Header().Set("Content-Length", fmt.Sprint(len(content)))
+		_, _ = writer.Write(content[:100])
+		writer.(http.Flusher).Flush()
+		<-request.Context().Done()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	actual, err := store.readRange(ctx, message.ObjectID{}, 0, int64(len(content)))
+	require.NoError(t, err)
+	require.Equal(t, content, actual)
+}
+
+// observedBucket calls beforeUpload for each upload, which it can fail.
+type observedBucket struct {
+	bucket
+	beforeUpload func(ctx context.Context, key string) error
+}
+
+func (b observedBucket) startUpload(ctx context.Context, key string) (upload, error) {
+	if err := b.beforeUpload(ctx, key); err != nil {
+		return nil, err
+	}
+	return b.bucket.startUpload(ctx, key)
+}
+
+func TestSharedObjectMayTakeAsLongAsItsJobs(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, idleInterval)
+	f.stopUploader()
+	f.createDatabase("app")
+	var remaining time.Duration
+	f.config.Store.bucket = observedBucket{f.config.Store.bucket, func(ctx context.Context, _ string) error {
+		deadline, _ := ctx.Deadline()
+		remaining = time.Until(deadline)
+		return nil
+	}}
+	require.NoError(t, NewUploader(f.config, idleInterval).UploadDatabase(t.Context(), "app"))
+	require.Greater(t, remaining, 10*time.Minute)
+}
+
+type httpClientFunc func(*http.Request) (*http.Response, error)
+
+func (f httpClientFunc) Do(request *http.Request) (*http.Response, error) { return f(request) }
+
+func TestSlowTransferOutlastsTheProgressTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size, timeout = 10, time.Second
+		readSlowly := func(ctx context.Context, body io.Reader, delay time.Duration) error {
+			for range size {
+				time.Sleep(delay)
+				_, _ = body.Read(make([]byte, 1))
+			}
+			return ctx.Err()
+		}
+		var requestContext context.Context
+		client := progressClient{timeout: timeout, HTTPClient: httpClientFunc(func(request *http.Request) (*http.Response, error) {
+			requestContext = request.Context()
+			return &http.Response{Body: io.NopCloser(bytes.NewReader(make([]byte, size)))}, readSlowly(requestContext, request.Body, timeout/2)
+		})}
+		response, err := client.Do(httptest.NewRequest(http.MethodPut, "/", bytes.NewReader(make([]byte, size))))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.NoError(t, readSlowly(requestContext, response.Body, 2*timeout))
+	})
+}
+
+func TestSilentDirectoryObeysTheContext(t *testing.T) {
+	t.Parallel()
+	// Opening a pipe without a writer blocks, as every call to a silent filesystem does.
+	path := filepath.Join(t.TempDir(), "store")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	store, err := OpenStore(t.Context(), path)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, store.visitNames(ctx, "", func(listedKey) bool { return true }), context.DeadlineExceeded)
+	writer, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+}
+
+func TestUnreadableDirectoryFailsARecovery(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	f.createDatabase("app")
+	f.waitUntilUploaded()
+	// A loop of links is unreadable for root too.
+	require.NoError(t, os.Symlink("deleted", filepath.Join(f.directory, "deleted")))
+	_, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
+	require.ErrorIs(t, err, syscall.ELOOP)
+}
+
+func TestUnfinishedUploadsAreCollected(t *testing.T) {
+	t.Parallel()
+	checkUnfinishedUploads(t, newFixture(t, fastInterval))
+}
+
+func checkUnfinishedUploads(t *testing.T, f *fixture) {
+	store := f.config.Store
+	listUnfinishedKeys := func() (unfinishedKeys []string) {
+		require.NoError(t, store.deleteUnfinishedUploads(t.Context(), "", func(key string) bool {
+			if strings.Contains(key, "/archives/") {
+				unfinishedKeys = append(unfinishedKeys, key)
+			}
+			return false
+		}))
+		return unfinishedKeys
+	}
+	startArchive := func() string {
+		archive, err := store.startObject(t.Context(), f.GetWallTime().UnixMicro(), true)
+		require.NoError(t, err)
+		t.Cleanup(archive.abort)
+		// This is above the size from which S3 gets an object in parts.
+		_, err = archive.Write(make([]byte, 33<<20))
+		require.NoError(t, err)
+		return store.makeObjectKey(archive.id)
+	}
+	abandonedKey := startArchive()
+	f.passWindow()
+	runningKey := startArchive()
+	require.ElementsMatch(t, []string{abandonedKey, runningKey}, listUnfinishedKeys())
+	require.NoError(t, NewCollector(f.config).CollectGarbage(t.Context(), f))
+	require.Equal(t, []string{runningKey}, listUnfinishedKeys())
+}
