@@ -8,7 +8,6 @@ import (
 
 // HasTombstone reports whether the store records the deletion of the database with name and databaseID.
 func (s *Store) HasTombstone(ctx context.Context, name string, databaseID kv.Version) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	return s.bucket.Exists(ctx, tombstonePrefix+databaseKey{name: name, id: databaseID}.formatTombstoneName())
+	_, err := s.getSize(ctx, tombstonePrefix+databaseKey{name: name, id: databaseID}.formatTombstoneName())
+	return err == nil, ignoreMissingObject(err)
 }
