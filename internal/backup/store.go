@@ -146,7 +146,8 @@ func parseObjectName(name string, isArchive bool) (id message.ObjectID, isValid 
 // visitNames calls visit, until it returns false, for each key that has prefix. The name is the rest of the key.
 func (s *Store) visitNames(ctx context.Context, prefix string, visit func(listedKey) bool) error {
 	err := s.visitKeys(ctx, prefix, false, func(listed listedKey) error {
-		if listed.name = strings.TrimPrefix(listed.name, prefix); !visit(listed) {
+		listed.name = strings.TrimPrefix(listed.name, prefix)
+		if !visit(listed) {
 			return errStopped
 		}
 		return nil
