@@ -71,8 +71,8 @@ type Txn interface {
 	// before the client sees an outcome that depends on the database and that Commit does not follow: rows, a command
 	// tag, or an execution error, since the locking reads of a transaction that is not Interactive are provisional.
 	Check(ctx context.Context) error
-	// CheckWrite is Check for a statement that returns no rows, which needs no round trip if it has left no condition
-	// and an earlier statement has reached the database.
+	// CheckWrite is Check for a statement that returns no rows, which needs no round trip if it has left no condition or
+	// lock, and one of its requests has reached the home range.
 	CheckWrite(ctx context.Context) error
 
 	// Savepoint returns a position in the write buffer: after every write so far and before every later one.
@@ -113,7 +113,7 @@ type Txn interface {
 	SetLockTimeout(timeout time.Duration)
 	// MarkSchemaChanged makes the commit version the database's schema version.
 	MarkSchemaChanged()
-	// DropSpan reclaims span after the commit. The transaction must also change the schema so that no later
+	// DropSpan reclaims span after the commit, which still verifies the conditions there. The transaction must also change the schema so that no later
 	// transaction uses a key in span.
 	DropSpan(span keys.Span)
 

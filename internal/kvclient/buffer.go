@@ -255,18 +255,22 @@ func (b *writeBuffer) addDeletedRun(span keys.Span, before kv.Savepoint) {
 	b.deletedRuns = append(b.deletedRuns, deletedRun{keys.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}, position})
 }
 
-// iterateMutations calls visit with the net effect on each key outside dropped, in order, until it returns false.
-// dropped is sorted and disjoint.
+// iterateMutations calls visit with the net effect on each key, in order, until it returns false. A key in dropped, which
+// is sorted and disjoint, keeps only its condition: its row may have been copied to another index.
 func (b *writeBuffer) iterateMutations(dropped []keys.Span, visit func(message.Mutation) (bool, error)) error {
 	var mutation message.Mutation
 	visitMutation := func() (bool, error) {
 		for len(dropped) > 0 && bytes.Compare(dropped[0].End, mutation.Key) <= 0 {
 			dropped = dropped[1:]
 		}
-		if mutation.Key == nil || len(dropped) > 0 && dropped[0].Contains(mutation.Key) {
-			return true, nil
+		switch {
+		case mutation.Key == nil:
+		case len(dropped) == 0 || !dropped[0].Contains(mutation.Key):
+			return visit(mutation)
+		case mutation.Condition == message.ConditionAbsent || mutation.Condition == message.ConditionExists:
+			return visit(message.Mutation{Key: mutation.Key, Condition: mutation.Condition})
 		}
-		return visit(mutation)
+		return true, nil
 	}
 	hasMore := true
 	err := b.records.Iterate(keys.RelativeSpan, false, func(record recordstore.Record) (_ bool, err error) {

@@ -101,12 +101,6 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 		return 0, err
 	}
 	commit := &message.Commit{Decision: decision}
-	if len(commit.Drops) > 0 {
-		// The commit omits the keys of dropped spans, with their conditions.
-		if err := t.checkConditions(ctx, false); err != nil {
-			return 0, err
-		}
-	}
 	var isComplete bool
 	if commit.Mutations, isComplete, err = t.collectMutations(home.bounds, commit.Drops); err != nil {
 		return 0, err
@@ -150,6 +144,14 @@ func (t *txn) commitOnePhase(ctx context.Context, commit *message.Commit, respon
 		request.Locker = t.makeEmptyLocker()
 	}
 	if len(t.reads.checks) == 0 {
+		if t.database.isKnownVersionExpired() {
+			t.meter.PauseForNetwork()
+			err := t.database.refreshKnownVersion(ctx)
+			t.meter.Resume()
+			if err != nil {
+				return err
+			}
+		}
 		request.Snapshot = kv.Version(t.database.knownVersion.Load())
 	}
 	for {

@@ -48,18 +48,10 @@ func (t *txn) checkConditions(ctx context.Context, isBlind bool) error {
 	})
 }
 
-// lockWrites takes the pending locks. A commit waits for any lock in its way, so deferring one only delays that wait.
+// lockWrites takes the pending locks.
 func (t *txn) lockWrites(ctx context.Context, isBlind bool) error {
 	if err := t.prepareLocks(ctx, true); err != nil || len(t.locks.pending.locks) == 0 {
 		return err
-	}
-	if l := &t.locks; isBlind && l.token != 0 && l.isKnownWriter() && !slices.ContainsFunc(l.pending.locks, l.mayConflict) {
-		if !t.hasUnsentShares() {
-			l.deferred.add(l.pending.locks...)
-			l.pending = lockList{}
-			return nil
-		}
-		t.predictUnsentShares()
 	}
 	_, err := t.acquire(ctx, &message.Acquire{IsBlind: isBlind}, t.locks.pending.locks, kv.LockWait)
 	if err == nil {
@@ -107,7 +99,8 @@ func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition
 			slices.SortFunc(check.Conditions, func(left, right message.Mutation) int { return bytes.Compare(left.Key, right.Key) })
 		}
 		request, response := message.Request{Body: check, Snapshot: t.snapshot}, message.Response{}
-		if isBlind {
+		// The lock token shows that home was deposed. Nothing would show it of another range.
+		if isBlind && index == 0 {
 			request.Flags |= message.FlagSkipConfirm
 		}
 		if index > 0 {
@@ -142,37 +135,6 @@ func (t *txn) checkAtHome(ctx context.Context, request *message.Request, respons
 func (t *txn) recordVerified(conditions []pendingCondition) {
 	t.verifiedAt = cmp.Or(t.verifiedAt, t.snapshot)
 	for _, condition := range conditions {
-		t.verified.add(message.Lock{
-			Span: keys.Span{Start: condition.mutation.Key}, Mode: message.ModeExists, LockOrigin: message.LockOrigin{Position: condition.position},
-		})
-	}
-}
-
-// appendVerifiedChecks appends the conditions that earlier statements have verified. Those of a bulk load are left to the
-// commit.
-func (t *txn) appendVerifiedChecks(checks []message.Check) []message.Check {
-	for _, condition := range t.verified.locks {
-		if condition.Span.IsPoint() {
-			checks = append(checks, message.Check{Span: condition.Span, Predicate: fields.ExistencePredicate})
-		}
-	}
-	return checks
-}
-
-// keepVerifiedConditions precedes a rollback. The client may have learned that the conditions since savepoint held, so
-// they become reads. Their locks, if any, keep protecting them.
-func (t *txn) keepVerifiedConditions(savepoint kv.Savepoint) {
-	for _, condition := range slices.Backward(t.verified.locks) {
-		if condition.Position < savepoint {
-			break
-		}
-		check := message.Check{Span: condition.Span, Predicate: fields.ExistencePredicate}
-		t.snapshot = cmp.Or(t.snapshot, t.verifiedAt)
-		if !t.wantsReadLocks() {
-			// The condition held at some time after verifiedAt, which need not be the snapshot's.
-			check.Predicate, check.Version, t.isProvisional = nil, t.verifiedAt, true
-		}
-		t.reads.add(check)
-		t.reads.isWidened = t.reads.isWidened || !condition.Span.IsPoint()
+		t.verified.add(keys.Span{Start: condition.mutation.Key}, condition.mutation.Condition, condition.position)
 	}
 }

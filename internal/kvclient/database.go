@@ -23,11 +23,11 @@ type database struct {
 
 	// knownVersion is a version that home has applied, and so is below that of any future commit.
 	knownVersion atomic.Uint64
+	// knownVersionExpiresAt is the time from which knownVersion is too old for a commit.
+	knownVersionExpiresAt atomic.Int64
 	// contendedIndexes is the last message.Response.ContendedIndexes.
 	contendedIndexes atomic.Uint64
-	// predictedShares is immutable, with the newest last.
-	predictedShares atomic.Pointer[[]predictedShare]
-	budget          budgetState
+	budget           budgetState
 	// operatorFlag is message.FlagOperator or zero.
 	operatorFlag message.Flags
 	// These count the acknowledged commits that this node is still resolving.
@@ -37,15 +37,8 @@ type database struct {
 func (c *Client) newDatabase(prefix []byte, incarnation kv.Version) *database {
 	dataPrefix := keys.AppendIncarnation(slices.Clip(prefix), uint64(incarnation))
 	opened := &database{client: c, incarnation: incarnation, prefix: prefix, dataPrefix: slices.Clip(dataPrefix)}
-	opened.ObserveVersion(incarnation)
+	opened.knownVersion.Store(uint64(incarnation))
 	return opened
-}
-
-// ObserveVersion tolerates a lost update, since any earlier value is valid too.
-func (d *database) ObserveVersion(version kv.Version) {
-	if uint64(version) > d.knownVersion.Load() {
-		d.knownVersion.Store(uint64(version))
-	}
 }
 
 // target is a range as seen from one database.
@@ -161,7 +154,6 @@ func (d *database) convertError(err error, response *message.Response) error {
 func (d *database) OpenForOperator() kv.Database {
 	opened := d.client.newDatabase(d.prefix, d.incarnation)
 	opened.operatorFlag = message.FlagOperator
-	opened.ObserveVersion(kv.Version(d.knownVersion.Load()))
 	return opened
 }
 

@@ -55,7 +55,7 @@ func (t *txn) DeferPatch(ctx context.Context, key, patch []byte) error {
 		return err
 	}
 	t.locks.hold(locks...)
-	t.recordVerified([]pendingCondition{{mutation: message.Mutation{Key: key}, position: origin.Position}})
+	t.recordVerified([]pendingCondition{{mutation: message.Mutation{Key: key, Condition: message.ConditionExists}, position: origin.Position}})
 	t.patchedKeys = append(t.patchedKeys, bytes.Clone(key))
 	return t.bufferWrite(key, version{value: placeholder, isWrite: true})
 }

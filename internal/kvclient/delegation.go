@@ -9,6 +9,14 @@ import (
 
 // NewDelegationID implements kv.Database.
 func (d *database) NewDelegationID() kv.DelegationID {
+	if d.isKnownVersionExpired() {
+		// After a failure the ID is still unique, and home refuses it if it is too old.
+		ctx, cancel := context.WithCancel(context.Background())
+		timer := d.client.runtime.AfterFunc(message.WaitTimeout, cancel)
+		_ = d.refreshKnownVersion(ctx)
+		timer.Stop()
+		cancel()
+	}
 	return kv.DelegationID(d.client.newCommitID(kv.Version(d.knownVersion.Load())))
 }
 

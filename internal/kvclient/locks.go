@@ -42,8 +42,6 @@ type lockState struct {
 	isPessimistic bool
 	// token is valid for every lock in held and, if the transaction locks its reads, for every read. It is zero otherwise.
 	token uint64
-	// unreadIndexes is the last message.Response.UnreadIndexes.
-	unreadIndexes message.IndexSet
 	// isDeclined is set while a transaction that has only read continues without locks.
 	isDeclined bool
 	// hasQueryLock is set once the statement has called DescribeQuery.
@@ -65,8 +63,6 @@ type lockState struct {
 	// unusedKeys is the next message.Heartbeat.UnusedKeys, and unusedRowKeys has the lockedRow.rowKey of each.
 	unusedKeys    []keys.Span
 	unusedRowKeys [][]byte
-	// predictedShares was the database's list when the transaction got its class.
-	predictedShares []predictedShare
 	// lockedScans are the last unlimited scans that home has locked whole.
 	lockedScans []message.Lock
 }
@@ -80,16 +76,6 @@ func (l *lockState) hold(locks ...message.Lock) {
 	}
 }
 
-// isKnownWriter reports whether home has granted a lock that it does not take from an idle transaction.
-func (l *lockState) isKnownWriter() bool {
-	return slices.ContainsFunc(l.held.locks, func(lock message.Lock) bool { return !lock.Mode.IsRead() })
-}
-
-// mayConflict is false for the lock of an insert into an index that transactions do not read.
-func (l *lockState) mayConflict(lock message.Lock) bool {
-	return lock.Mode != message.ModeWrite || !lock.Span.IsPoint() || lock.Before != nil || message.MakeIndexSet(lock.Span)&^l.unreadIndexes != 0
-}
-
 // holdAll empties granted.
 func (l *lockState) holdAll(granted *lockList) {
 	l.hold(granted.locks...)
@@ -99,7 +85,7 @@ func (l *lockState) holdAll(granted *lockList) {
 
 // DescribeStatement implements kv.Txn.
 func (t *txn) DescribeStatement(statement kv.Statement) {
-	t.locks.statement, t.locks.hasQueryLock = statement, false
+	t.locks.statement, t.locks.hasQueryLock, t.hasCheckedHeader = statement, false, false
 	t.lease.setIdle(false, nil)
 }
 
@@ -165,10 +151,13 @@ func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 	locker := t.makeLocker(kv.LockWait)
 	locker.SkipsAdmission, locker.Locks = true, t.appendReadLocks(slices.Concat(l.held.locks, l.deferred.locks))
 	var response message.Response
-	if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Acquire{}, Locker: locker, Snapshot: t.snapshot}, &response); err != nil {
+	if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Acquire{IsRecovery: true}, Locker: locker, Snapshot: t.snapshot}, &response); err != nil {
 		return err
 	}
-	if err := t.refreshWith(ctx, t.appendVerifiedChecks(slices.Clip(t.reads.checks))); err != nil {
+	if err := t.refresh(ctx); err != nil {
+		return err
+	}
+	if err := t.verifyConditionsAgain(ctx); err != nil {
 		return err
 	}
 	t.recordGrant(&response)
@@ -193,7 +182,6 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 	t.startLease(0)
 	if l.class == 0 && t.isInteractive {
 		l.class = cmp.Or(l.statement.Shape, 1)
-		t.addPredictedShares()
 	}
 	locker := &message.Locker{
 		Locks: slices.Clip(l.deferred.locks), ReleaseStart: l.releaseStart, ReleaseEnd: l.releaseEnd, LockOrigin: t.makeLockOrigin(),
@@ -238,7 +226,7 @@ func (t *txn) recordGrant(response *message.Response) {
 		l.isDeclined, l.lockedScans = true, nil
 		t.endLease(true)
 	case t.LocksReads():
-		l.token, l.unreadIndexes = response.Token, response.UnreadIndexes
+		l.token = response.Token
 		t.database.contendedIndexes.Store(uint64(response.ContendedIndexes))
 	}
 	if response.Details != nil && response.Details.Span.End != nil {

@@ -45,9 +45,10 @@ type txn struct {
 	hasFailedPatch bool
 	// conditions are those that no request has verified yet, in call order.
 	conditions []pendingCondition
-	// verified has the conditions that held at verifiedAt or later. If one is rolled back, it remains as a read.
-	verified   lockList
-	verifiedAt kv.Version
+	// verified has the conditions that held at verifiedAt or later. If one is rolled back, it remains as a read and, in a
+	// transaction that locks its reads, in undone.
+	verified, undone conditionList
+	verifiedAt       kv.Version
 	// conditionArena holds their keys, which must not keep spilled rows in memory.
 	conditionArena []byte
 	// emptySpans had no stored key during the current statement, so inserts into them need no verification before the
@@ -60,6 +61,8 @@ type txn struct {
 
 	statementStart   kv.Savepoint
 	hasContactedHome bool
+	// hasCheckedHeader is set once home has answered since DescribeStatement, even without confirming its leadership.
+	hasCheckedHeader bool
 
 	// lease is nil until the transaction may hold a lock or a registration.
 	lease          *lease
@@ -144,6 +147,7 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 		t.markAdmitted()
 	}
 	t.hasContactedHome = t.hasContactedHome || (isHome && err == nil && request.Flags&message.FlagSkipConfirm == 0)
+	t.hasCheckedHeader = t.hasCheckedHeader || isHome && err == nil
 	if hasStatus(err, message.StatusDeadlock) && !t.isInteractive {
 		t.releaseStatementLocks()
 		return message.StatusConflict
@@ -243,6 +247,7 @@ func (t *txn) RestartStatement(ctx context.Context) error {
 		return kv.ErrConflict
 	}
 	t.discardWrites(t.statementStart)
+	t.undone.rollBackTo(t.statementStart)
 	t.emptySpans, t.locks.lockedScans = nil, nil
 	t.locks.restartCount++
 	t.locks.isPessimistic = t.locks.isPessimistic || t.locks.restartCount >= maxOptimisticRestartCount && t.writes.isEmpty()
@@ -269,18 +274,15 @@ func (t *txn) advanceSnapshot(ctx context.Context) error {
 }
 
 // refresh takes a new snapshot from home, and verifies in every range that the reads hold until then.
-func (t *txn) refresh(ctx context.Context) error { return t.refreshWith(ctx, t.reads.checks) }
-
-// refreshWith is refresh for checks, which include the read set.
-func (t *txn) refreshWith(ctx context.Context, checks []message.Check) error {
-	groups, err := t.groupChecks(ctx, checks)
+func (t *txn) refresh(ctx context.Context) error {
+	groups, err := t.groupChecks(ctx, t.reads.checks)
 	if err != nil {
 		return err
 	}
 	var snapshot kv.Version
 	for _, group := range groups {
 		var response message.Response
-		request := message.Request{Body: &message.Refresh{Checks: group.checks}, Snapshot: t.snapshot}
+		request := message.Request{Body: &message.Refresh{Checks: group.checks, Version: snapshot}, Snapshot: t.snapshot}
 		if err := t.call(ctx, group.clusterKey, &request, &response); err != nil {
 			return err
 		}
@@ -366,7 +368,7 @@ func (t *txn) Rollback() {
 	t.endLease(t.isInteractive && t.locks.held.hasMoreThanReads && t.tryUnlock())
 	t.locks = lockState{options: t.locks.options}
 	t.meter.Shrink(t.readSetSize)
-	t.readSetSize, t.verified, t.patchedKeys, t.hasFailedPatch = 0, lockList{}, nil, false
+	t.readSetSize, t.verified, t.undone, t.patchedKeys, t.hasFailedPatch = 0, conditionList{}, conditionList{}, nil, false
 	t.writes.close()
 	t.releaseBufferedSize()
 	t.reads, t.readAheads, t.conditions, t.drops, t.schemaChangedAt = t.reads.recycle(), nil, nil, nil, 0

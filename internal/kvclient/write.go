@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -84,27 +85,33 @@ func (t *txn) reportViolation(ctx context.Context, makeError func() error) error
 }
 
 func (t *txn) addCondition(ctx context.Context, key []byte, added version, makeError func() error) error {
-	if err := t.addWrite(key, added, true); err != nil || (added.condition == message.ConditionAbsent && t.isInEmptySpan(key)) {
+	if err := t.addWrite(key, added, true); err != nil {
 		return err
 	}
-	t.conditions = append(t.conditions, pendingCondition{
-		mutation:  message.Mutation{Key: retain(&t.conditionArena, key), Condition: added.condition},
-		makeError: makeError, position: t.writes.position,
-	})
+	condition := pendingCondition{mutation: message.Mutation{Key: key, Condition: added.condition}, makeError: makeError, position: t.writes.position}
+	if t.verifyByEmptySpan(condition) {
+		return nil
+	}
+	condition.mutation.Key = retain(&t.conditionArena, key)
+	t.conditions = append(t.conditions, condition)
 	if len(t.conditions) < maxPendingConditionCount {
 		return nil
 	}
 	if err := t.retryRouting(ctx, func() error { return t.findEmptySpans(ctx) }); err != nil {
 		return err
 	}
-	t.conditions = slices.DeleteFunc(t.conditions, func(condition pendingCondition) bool {
-		return condition.mutation.Condition == message.ConditionAbsent && t.isInEmptySpan(condition.mutation.Key)
-	})
+	t.conditions = slices.DeleteFunc(t.conditions, t.verifyByEmptySpan)
 	return t.checkConditions(ctx, false)
 }
 
-func (t *txn) isInEmptySpan(key []byte) bool {
-	return slices.ContainsFunc(t.emptySpans, func(span keys.Span) bool { return span.Contains(key) })
+// verifyByEmptySpan reports whether condition is the absence of a key in t.emptySpans, and then records it as verified.
+func (t *txn) verifyByEmptySpan(condition pendingCondition) bool {
+	index := slices.IndexFunc(t.emptySpans, func(span keys.Span) bool { return span.Contains(condition.mutation.Key) })
+	if index < 0 || condition.mutation.Condition != message.ConditionAbsent {
+		return false
+	}
+	t.verified.add(t.emptySpans[index], message.ConditionAbsent, condition.position)
+	return true
 }
 
 // findEmptySpans finds the highest stored key of each index that the last pending conditions insert into, once per
@@ -128,10 +135,14 @@ func (t *txn) findEmptySpans(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		snapshot, err := t.chooseVerificationSnapshot(ctx)
+		if err != nil {
+			return err
+		}
 		span := keys.MakeEnclosingIndexSpan(key).Intersect(destination.bounds)
-		read := kv.Read{Start: span.Start, End: span.End, Reverse: true, Limit: 1}
+		body := &message.Read{Reads: []kv.Read{{Start: span.Start, End: span.End, Reverse: true, Limit: 1}}}
 		var response message.Response
-		if err := t.call(ctx, destination.clusterKey, &message.Request{Body: &message.Read{Reads: []kv.Read{read}}}, &response); err != nil {
+		if err := t.call(ctx, destination.clusterKey, &message.Request{Body: body, Snapshot: snapshot}, &response); err != nil {
 			return err
 		}
 		if result := response.Results[0]; len(result.Pairs) > 0 {
@@ -142,6 +153,17 @@ func (t *txn) findEmptySpans(ctx context.Context) error {
 		t.emptySpans = append(t.emptySpans, keys.Span{Start: bytes.Clone(span.Start), End: span.End})
 	}
 	return nil
+}
+
+// chooseVerificationSnapshot returns a version of home that has every acknowledged commit in the transaction's locked
+// spans. The applied version of another range lacks the commits whose intents it has not resolved.
+func (t *txn) chooseVerificationSnapshot(ctx context.Context) (snapshot kv.Version, err error) {
+	response := message.Response{Version: t.snapshot}
+	if !t.wantsReadLocks() || t.snapshot == 0 {
+		err = t.call(ctx, t.database.prefix, &message.Request{Body: &message.Read{}}, &response)
+	}
+	t.verifiedAt = cmp.Or(t.verifiedAt, t.snapshot, response.Version)
+	return response.Version, err
 }
 
 // Check implements kv.Txn.
@@ -184,7 +206,7 @@ func (t *txn) CheckWrite(ctx context.Context) error {
 	if t.snapshot != 0 && !t.isProvisional && (t.dependency == 0 || !t.hasVisibleRead) {
 		if err := t.checkConditions(ctx, true); err != nil {
 			return err
-		} else if !t.hasUnsentShares() {
+		} else if t.hasCheckedHeader && !t.hasUnsentShares() {
 			return t.checkStorageBudget(ctx)
 		}
 	}

@@ -155,9 +155,9 @@ func TestWaitThatPostgreSQLLacksEnds(t *testing.T) {
 	}
 }
 
-func TestInsertIntoAnUnreadTableIsLockedAtCommit(t *testing.T) {
+func TestInsertIntoAnUnreadTableIsLockedByItsStatement(t *testing.T) {
 	const schema = "CREATE TABLE account (id int PRIMARY KEY, total int); CREATE TABLE ledger (amount int); INSERT INTO account VALUES (1, 0), (2, 0)"
-	startDeferredInsert := func(writer *sqltest.Connection) {
+	forEachLayout(t, schema, func(t *testing.T, writer, reader *sqltest.Connection) {
 		for index := range 101 {
 			if index > 0 {
 				writer.Run("COMMIT")
@@ -166,26 +166,16 @@ func TestInsertIntoAnUnreadTableIsLockedAtCommit(t *testing.T) {
 			writer.Run("UPDATE account SET total = total + 1 WHERE id = 1")
 			writer.Run("INSERT INTO ledger VALUES (1)")
 		}
-	}
-	forEachLayout(t, schema, func(t *testing.T, writer, reader *sqltest.Connection) {
-		startDeferredInsert(writer)
 		reader.Run("SET lock_timeout = 50")
-		require.Equal(t, "55P03", reader.TryRun("ALTER TABLE ledger ADD CHECK (amount > 1) NOT VALID"))
+		for _, statement := range []string{
+			"ALTER TABLE ledger ADD CHECK (amount > 1) NOT VALID", "BEGIN; LOCK TABLE ledger IN SHARE MODE NOWAIT",
+			"BEGIN; UPDATE account SET total = 2 WHERE id = 2; SELECT count(*) FROM ledger",
+		} {
+			require.Equal(t, "55P03", reader.TryRun(statement), statement)
+			reader.Run("ROLLBACK")
+		}
 		writer.Run("COMMIT")
-	})
-	forEachLayout(t, schema, func(t *testing.T, writer, reader *sqltest.Connection) {
-		startDeferredInsert(writer)
-		writer.Run("SET LOCAL lock_timeout = 1")
-		reader.Run("SET lock_timeout = 50; BEGIN; UPDATE account SET total = 1 WHERE id = 2")
-		require.Equal(t, "100", reader.Run("SELECT count(*) FROM ledger"))
-		finish := startStatement(t, writer, "COMMIT")
-		require.Equal(t, "100", reader.Run("SELECT count(*) FROM ledger"))
-		reader.Run("COMMIT")
-		require.Empty(t, finish())
-
-		// The table has now been read.
-		writer.Run("BEGIN; UPDATE account SET total = total + 1 WHERE id = 1; INSERT INTO ledger VALUES (1)")
-		require.Equal(t, "55P03", reader.TryRun("BEGIN; UPDATE account SET total = 2 WHERE id = 2; SELECT count(*) FROM ledger"))
+		require.Equal(t, "101", reader.Run("SELECT count(*) FROM ledger"))
 	})
 }
 

@@ -177,6 +177,8 @@ type Acquire struct {
 	Patches []Patch
 	// AddsWriteLocks asks for Response.HasWriteLocks, as after a locking read.
 	AddsWriteLocks bool
+	// IsRecovery is set if the transaction has lost these locks. The reply then follows every earlier commit of their keys.
+	IsRecovery bool
 }
 
 // GetType implements Body.
@@ -187,6 +189,7 @@ func (b *Acquire) codeFields(c *coder) {
 	codeBool(c, 2, &b.IsBlind)
 	codeRecords(c, 3, &b.Patches, codePatch)
 	codeBool(c, 4, &b.AddsWriteLocks)
+	codeBool(c, 5, &b.IsRecovery)
 }
 
 // Heartbeat extends the lease of the transaction's locks and of the registration Request.CommitID.

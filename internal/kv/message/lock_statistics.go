@@ -2,14 +2,13 @@ package message
 
 // LockStatistics is what a lock table has learned about its database. It is stored for the next leader.
 type LockStatistics struct {
-	BlockCount                    int
-	ReadIndexes, ContendedIndexes IndexSet
-	Shapes                        []ShapeStatistics
+	BlockCount       int
+	ContendedIndexes IndexSet
+	Shapes           []ShapeStatistics
 }
 
 func codeLockStatistics(c *coder, statistics *LockStatistics) {
 	codeInteger(c, 1, &statistics.BlockCount)
-	codeInteger(c, 2, &statistics.ReadIndexes)
 	codeInteger(c, 3, &statistics.ContendedIndexes)
 	codeRecords(c, 4, &statistics.Shapes, codeShapeStatistics)
 }

@@ -63,9 +63,14 @@ func (b *CheckConditions) codeFields(c *coder) {
 // Refresh verifies that Checks are unchanged since the snapshot. At home it returns a newer snapshot.
 type Refresh struct {
 	Checks []Check
+	// Version is the new snapshot. It is zero in the request to home, which chooses it.
+	Version kv.Version
 }
 
 // GetType implements Body.
 func (*Refresh) GetType() Type { return TypeRefresh }
 
-func (b *Refresh) codeFields(c *coder) { codeRecords(c, 1, &b.Checks, codeCheck) }
+func (b *Refresh) codeFields(c *coder) {
+	codeRecords(c, 1, &b.Checks, codeCheck)
+	codeInteger(c, 2, &b.Version)
+}

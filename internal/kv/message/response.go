@@ -108,9 +108,7 @@ type Response struct {
 	IsOverWriteVolume bool
 	// Token is the next Locker.Token, or zero if home has declined optional locks.
 	Token uint64
-	// UnreadIndexes accompanies Token. An insert into one of them can leave its lock to the next request.
-	UnreadIndexes IndexSet
-	// ContendedIndexes accompanies Token too. Blocks defer their patches of these to the commit.
+	// ContendedIndexes accompanies Token. Blocks defer their patches of these to the commit.
 	ContendedIndexes IndexSet
 	// HasChanged answers Acquire. HasWriteLocks is set if a Read has taken a write lock with each row lock.
 	HasChanged, HasWriteLocks bool
@@ -156,7 +154,6 @@ func (r *Response) codeFields(c *coder) {
 	codeInteger(c, 9, &r.Token)
 	codeBool(c, 10, &r.HasChanged)
 	codeBool(c, 11, &r.HasWriteLocks)
-	codeInteger(c, 12, &r.UnreadIndexes)
 	codeInteger(c, 13, &r.ContendedIndexes)
 	codeBool(c, 20, &r.IsOverWriteVolume)
 }

@@ -90,6 +90,7 @@ func (r *Runner) DeferPatch(key, patch []byte) error {
 	}
 	err := r.storage.DeferPatch(r.environment.StatementContext, key, patch)
 	if err == nil {
+		r.storage.mayHaveWrites = true
 		r.recordRowChange(key)
 	}
 	return err

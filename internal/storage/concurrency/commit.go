@@ -108,7 +108,7 @@ func (a *attempt) commit(commit *message.Commit) error {
 	if err := a.checkDelegations(commit.Delegations); err != nil {
 		return err
 	}
-	if err := a.validateChecks(commit.Checks); err != nil {
+	if err := a.validateChecks(commit.Checks, newVersion); err != nil {
 		return err
 	}
 	if err := a.loadRecords(commit.Mutations); err != nil {

@@ -145,5 +145,5 @@ func (a *attempt) advanceSnapshot(body *message.Read) (err error) {
 		return message.StatusStale
 	}
 	a.response.Version = a.appliedVersion
-	return a.validateChecks(body.Checks)
+	return a.validateChecks(body.Checks, a.appliedVersion)
 }

@@ -172,8 +172,11 @@ func (a *attempt) waitForEarlierCommitsLocked(locks []message.Lock) error {
 		a.getDetails().Span = escalated
 		locks = append(locks[:len(locks):len(locks)], message.Lock{Span: escalated})
 	}
+	acquire, isAcquire := a.request.Body.(*message.Acquire)
+	isRecovery := isAcquire && acquire.IsRecovery
 	for index := 0; index < len(locks) && len(a.view.proposals) > 0; index++ {
-		if mode := locks[index].Mode; mode.IsWrite() || mode == message.ModeExists {
+		// The condition of a single key waits for that key's proposals by itself.
+		if lock := &locks[index]; !isRecovery && lock.Span.IsPoint() && (lock.Mode.IsWrite() || lock.Mode == message.ModeExists) {
 			continue
 		}
 		if pending := a.view.findCommitBeforeLocked(locks[index].Span, a.lockOwner.GetGrantSerial()); pending != nil {
@@ -190,7 +193,7 @@ func (a *attempt) takeSnapshotLocked() error {
 		return errRepeat
 	}
 	a.appliedVersion, a.response.Token = a.view.leader.getAppliedVersion(), a.lockToken
-	a.response.UnreadIndexes, a.response.ContendedIndexes = a.tenant.locks.GetUnreadIndexes(), a.tenant.locks.GetContendedIndexes()
+	a.response.ContendedIndexes = a.tenant.locks.GetContendedIndexes()
 	return nil
 }
 

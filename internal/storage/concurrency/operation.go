@@ -57,6 +57,8 @@ type operation struct {
 	lockToken uint64
 	// isDeclined is set once the lock table has ended the transaction's optional locks.
 	isDeclined bool
+	// awaitsRequiredKeys is set once a message.CheckConditions has found a key that is only proposed.
+	awaitsRequiredKeys bool
 }
 
 func (o *operation) hasTrait(trait traits) bool {

@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -52,7 +53,8 @@ func parseMutation(text string) message.Mutation {
 }
 
 // parseValue sets target from text. A commit ID is any name, such as that of the request that registered it. A cost is
-// in request units. A read is "SPAN" or "SPAN/LIMIT", and a lock "MODE:SPAN". A struct is its leading fields joined by "/".
+// in request units. A read is "SPAN" or "SPAN/LIMIT", and a lock "MODE:SPAN". A check with a leading "?" has read only
+// which keys exist. A struct is its leading fields joined by "/".
 func (s *script) parseValue(target reflect.Value, text string) {
 	var err error
 	switch pointer := target.Addr().Interface().(type) {
@@ -64,7 +66,11 @@ func (s *script) parseValue(target reflect.Value, text string) {
 		span, limit, _ := strings.Cut(text, "/")
 		*pointer = kv.Read{Start: parseSpan(span).Start, End: parseSpan(span).End, Limit: int(s.parseInteger(cmp.Or(limit, "0")))}
 	case *message.Check:
-		*pointer = message.Check{Span: parseSpan(text)}
+		span, isExistence := strings.CutPrefix(text, "?")
+		*pointer = message.Check{Span: parseSpan(span)}
+		if isExistence {
+			pointer.Predicate = fields.ExistencePredicate
+		}
 	case *message.Lock:
 		mode, span, _ := strings.Cut(text, ":")
 		for *pointer = (message.Lock{Span: parseSpan(span)}); !matchesName(pointer.Mode.String(), mode); pointer.Mode++ {

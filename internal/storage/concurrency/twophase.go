@@ -228,7 +228,7 @@ func (a *attempt) validatePrepared(validate *message.Validate) error {
 	if err != nil {
 		return err
 	}
-	if err := a.validateChecks(validate.Checks); err != nil {
+	if err := a.validateChecks(validate.Checks, validate.Version); err != nil {
 		return err
 	}
 	for index := range validate.Conditions {

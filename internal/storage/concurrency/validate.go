@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -17,8 +18,8 @@ import (
 
 // refresh verifies that a transaction's reads still hold at a newer snapshot.
 func (a *attempt) refresh(refresh *message.Refresh) error {
-	a.response.Version = a.appliedVersion
-	return a.validateChecks(refresh.Checks)
+	a.response.Version = cmp.Or(refresh.Version, a.appliedVersion)
+	return a.validateChecks(refresh.Checks, a.response.Version)
 }
 
 func (a *attempt) getCheckVersion(check *message.Check) kv.Version {
@@ -51,8 +52,8 @@ func (a *attempt) validateAgainstProposalsLocked(checks []message.Check) error {
 	return nil
 }
 
-// validateChecks fails if the engine shows a write that changes one of checks.
-func (a *attempt) validateChecks(checks []message.Check) error {
+// validateChecks fails if the engine shows that one of checks has another result at targetVersion.
+func (a *attempt) validateChecks(checks []message.Check, targetVersion kv.Version) error {
 	var predicate *fields.Predicate
 	for index := range checks {
 		check := &checks[index]
@@ -73,7 +74,7 @@ func (a *attempt) validateChecks(checks []message.Check) error {
 		if !bytes.Equal(predicate.GetEncoding(), check.Predicate) {
 			predicate = fields.LoadPredicate(check.Predicate)
 		}
-		switch hasChanged, err := a.reader.HasChanged(check.Span, predicate, a.getCheckVersion(check)); {
+		switch hasChanged, err := a.reader.HasChanged(check.Span, predicate, a.getCheckVersion(check), targetVersion); {
 		case errors.Is(err, message.StatusTooOld) && a.areChecksLocked():
 		case err != nil:
 			return err
@@ -111,7 +112,13 @@ func (a *attempt) checkConditions(check *message.CheckConditions) error {
 	if err != nil {
 		return err
 	}
-	if err := a.loadRecords(mutations); err != nil {
+	// The client sees the outcome, so a key that a proposal writes must also exist durably.
+	hasProposedKey := slices.ContainsFunc(a.records, func(record mvcc.Record) bool { return record.Exists() })
+	clear(a.records)
+	if err := a.loadRecords(mutations); errors.Is(err, message.StatusConditionFailed) && hasProposedKey {
+		a.awaitsRequiredKeys = true
+		return errRepeat
+	} else if err != nil {
 		return err
 	}
 	return a.checkHeaderUnchanged()
@@ -125,7 +132,7 @@ func (a *attempt) waitForPendingKeysLocked(mutations []message.Mutation) error {
 		mutation := &mutations[index]
 		switch pending := a.view.findPendingLocked(mutation.Key); {
 		case pending == nil:
-		case !mutation.IsWrite && mutation.Condition == message.ConditionExists && pending.isOnePhase &&
+		case !mutation.IsWrite && mutation.Condition == message.ConditionExists && pending.isOnePhase && !a.awaitsRequiredKeys &&
 			pending.findWrite(keys.Span{Start: mutation.Key}).Value != nil:
 			// A row that is updated all the time must not starve the rows that refer to it.
 			a.records[index].Value = presentValue

@@ -104,7 +104,7 @@ func (t *Table) importLocks(owner *Owner, locks []message.Lock) {
 
 // ExportStatistics returns what the table has learned, apart from the older generation of shapes.
 func (t *Table) ExportStatistics() *message.LockStatistics {
-	exported := &message.LockStatistics{BlockCount: t.statistics.blockCount, ReadIndexes: t.statistics.readIndexes, ContendedIndexes: t.GetContendedIndexes()}
+	exported := &message.LockStatistics{BlockCount: t.statistics.blockCount, ContendedIndexes: t.GetContendedIndexes()}
 	for _, id := range slices.Sorted(maps.Keys(t.statistics.shapes)) {
 		exported.Shapes = append(exported.Shapes, t.statistics.shapes[id].ShapeStatistics)
 	}
@@ -113,7 +113,7 @@ func (t *Table) ExportStatistics() *message.LockStatistics {
 
 // ImportStatistics applies a result of ExportStatistics.
 func (t *Table) ImportStatistics(imported *message.LockStatistics) {
-	t.statistics.blockCount, t.statistics.readIndexes = imported.BlockCount, imported.ReadIndexes
+	t.statistics.blockCount = imported.BlockCount
 	for remaining := imported.ContendedIndexes; remaining != 0; remaining &= remaining - 1 {
 		t.statistics.contention.add(remaining&-remaining, minRowWaitCount)
 	}

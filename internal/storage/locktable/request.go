@@ -107,9 +107,6 @@ func (t *Table) RecordCommittedWrites(owner *Owner, writes []message.Lock) {
 func (t *Table) prepare(owner *Owner, locks []message.Lock) (missing []*lock) {
 	var predicate *fields.Predicate
 	for _, requested := range t.escalate(owner, locks) {
-		if !requested.Mode.IsWrite() || !requested.Span.IsPoint() {
-			t.statistics.readIndexes |= message.MakeIndexSet(requested.Span)
-		}
 		if requested.Mode == message.ModeShared && t.takesUpdateMode(owner, &requested) {
 			requested.Mode = message.ModeUpdate
 		}

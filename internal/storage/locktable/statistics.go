@@ -21,7 +21,7 @@ const (
 	minBlindCommitCount = 2
 	// idleSafeCount is the credit for a block that idled, which admission cannot protect.
 	idleSafeCount = 8
-	// minObservedBlockCount is the number of blocks after which an index that none has read counts as unread.
+	// minObservedBlockCount is the number of blocks from which the statistics are stored for the next leader.
 	minObservedBlockCount = 64
 )
 
@@ -30,18 +30,8 @@ type statistics struct {
 	// A shape that is not used during one generation is forgotten.
 	shapes, olderShapes map[uint32]*shape
 	recentBlocks        []block
-	// readIndexes have had a request for a lock other than a key's write lock.
-	readIndexes message.IndexSet
-	blockCount  int
-	contention  contention
-}
-
-// GetUnreadIndexes returns the indexes in which no lock is expected to conflict with an insert, such as that of a log.
-func (t *Table) GetUnreadIndexes() message.IndexSet {
-	if t.statistics.blockCount < minObservedBlockCount {
-		return 0
-	}
-	return ^t.statistics.readIndexes
+	blockCount          int
+	contention          contention
 }
 
 type shape struct {

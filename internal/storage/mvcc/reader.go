@@ -297,20 +297,23 @@ func (r *Reader) iterateSpace(space keys.Space, span keys.Span, isReverse bool, 
 	return err
 }
 
-// HasChanged reports whether a write above version in span changes what predicate selects. It fails on an intent that
-// is not ignored.
-func (r *Reader) HasChanged(span keys.Span, predicate *fields.Predicate, version kv.Version) (hasChanged bool, err error) {
+// HasChanged reports whether what predicate selects in span differs between version and targetVersion. A later write may
+// have restored the earlier value, so the latest one does not tell. Without a predicate, every write above version counts.
+// It fails on an intent that is not ignored.
+func (r *Reader) HasChanged(span keys.Span, predicate *fields.Predicate, version, targetVersion kv.Version) (hasChanged bool, err error) {
 	compare := func(key []byte, record *Record) (isUnchanged bool, err error) {
 		if record.Exists() && record.Version <= version {
 			return true, nil
 		}
-		var before []byte
+		var before, after []byte
 		arenaSize := len(r.arena)
 		if predicate != nil {
 			r.Cost += admission.ScannedRowCost
-			before, err = r.getVisibleValue(key, record, version)
+			if before, err = r.getVisibleValue(key, record, version); err == nil {
+				after, err = r.getVisibleValue(key, record, max(version, targetVersion))
+			}
 		}
-		hasChanged, r.arena = predicate.Changes(before, record.Value), r.arena[:arenaSize]
+		hasChanged, r.arena = predicate.Changes(before, after), r.arena[:arenaSize]
 		return !hasChanged, err
 	}
 	if span.IsPoint() {

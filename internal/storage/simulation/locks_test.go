@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -111,5 +112,26 @@ func TestSlowLeaderHandsOverItsLocks(t *testing.T) {
 		slow.extraLogWriteDelay = 0
 		require.NoError(t, runtime.Sleep(t.Context(), time.Second))
 		require.NoError(t, insertKeys(t.Context(), holder, firstRowKey))
+	})
+}
+
+// An isolated leader has proposed the insert of a key, and the coordinator that would send it again has died.
+func TestLostInsertSatisfiesNoCondition(t *testing.T) {
+	runLockScenario(t, false, func(c *transactionCluster, runtime *clientRuntime, database kv.Database) {
+		child, errMissing := beginTransaction(database, true), errors.New("the required key is absent")
+		require.NoError(t, lockKey(t, child, lastRowKey))
+		inserter := &process{scheduler: &c.scheduler}
+		client, inserterRuntime := c.newClient(inserter)
+		inserterRuntime.Go(func() {
+			txn := beginTransaction(c.openDatabase(client, &c.databases[0]), false)
+			c.isolate(c.nodes[0])
+			_ = insertKeys(t.Context(), txn, firstRowKey)
+		})
+		require.NoError(t, runtime.Sleep(t.Context(), 50*time.Millisecond))
+		inserter.isEnded = true
+
+		child.StartStatement()
+		require.NoError(t, child.Require(t.Context(), firstRowKey, func() error { return errMissing }))
+		require.ErrorIs(t, child.CheckWrite(t.Context()), errMissing)
 	})
 }

@@ -1,0 +1,133 @@
+package kvclient_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+func putKey(t *testing.T, database kv.Database, key int, value []byte) {
+	require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeKey(key), value) }))
+}
+
+func TestCommitVerifiesConditionsInDroppedSpans(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		addConditions func(kv.Txn) error
+		before, after []byte
+	}{
+		"insert":    {func(txn kv.Txn) error { return loadRows(txn, 3) }, nil, encodeNumber(1)},
+		"bulk load": {func(txn kv.Txn) error { return loadRows(txn, 5000) }, nil, encodeNumber(1)},
+		"reference": {func(txn kv.Txn) error { return txn.Require(ctx, makeKey(2), makeViolation) }, encodeNumber(1), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachLayout(t, func(t *testing.T, database kv.Database) {
+				putKey(t, database, 2, testCase.before)
+				migration := beginTxn(database, false)
+				defer migration.Rollback()
+				require.NoError(t, testCase.addConditions(migration))
+				require.NoError(t, migration.Check(ctx))
+				putKey(t, database, 2, testCase.after)
+				migration.DropSpan(keys.MakeIndexSpan(keys.FirstUserIndexID))
+				migration.MarkSchemaChanged()
+				require.NoError(t, migration.Put(makeIndexKey(keys.CatalogIndexID), encodeNumber(1)))
+				_, err := migration.Commit(ctx)
+				require.ErrorIs(t, err, kv.ErrConflict)
+			})
+		})
+	}
+}
+
+// The success of a load shows that its keys were absent, even if a rollback then discards it.
+func TestRolledBackBulkLoadRemainsARead(t *testing.T) {
+	for _, keptCount := range []int{0, 5000} {
+		t.Run(fmt.Sprint(keptCount, " kept rows"), func(t *testing.T) {
+			forEachLayout(t, func(t *testing.T, database kv.Database) {
+				loader := beginTxn(database, false)
+				defer loader.Rollback()
+				require.NoError(t, loadRows(loader, keptCount))
+				savepoint := loader.Savepoint()
+				for key := keptCount; key < keptCount+5000; key++ {
+					require.NoError(t, loader.Insert(ctx, makeKey(key), encodeNumber(1), makeViolation))
+				}
+				require.NoError(t, loader.Check(ctx))
+				loader.RollbackTo(savepoint)
+				putKey(t, database, keptCount+7, encodeNumber(2))
+				require.NoError(t, loader.Put(makeKey(20_000), encodeNumber(1)))
+				_, err := loader.Commit(ctx)
+				require.ErrorIs(t, err, kv.ErrConflict)
+			})
+		})
+	}
+}
+
+func TestLostLocksVerifyAKeyThatIsNewerThanTheSnapshot(t *testing.T) {
+	const parent, child = 5, 6
+	for _, isRolledBack := range []bool{false, true} {
+		var insertParent func()
+		cluster, database := openInterceptedDatabase(t, func(request *message.Request) *message.Response {
+			if request.GetType() == message.TypeCheckConditions && request.Locker == nil && insertParent != nil {
+				insertParent()
+			}
+			return nil
+		})
+		cluster.SplitDatabase("test", makeKey(parent))
+		other, _, _, err := cluster.OpenDatabase(ctx, "test", 0)
+		require.NoError(t, err)
+		// The parent commits after home has chosen the snapshot, and before its own range checks it.
+		insertParent = func() { putKey(t, other, parent, makeCounterRow(1)) }
+		block := beginTxn(database, true)
+		require.NoError(t, block.Put(makeKey(child), makeCounterRow(1)))
+		savepoint := block.Savepoint()
+		require.NoError(t, block.Require(ctx, makeKey(parent), makeViolation))
+		require.NoError(t, block.Check(ctx))
+		if isRolledBack {
+			block.RollbackTo(savepoint)
+		}
+		insertParent = nil
+		cluster.Restart()
+		putKey(t, other, parent, nil)
+		_, err = block.Commit(ctx)
+		require.ErrorIs(t, err, kv.ErrConflict, "rolled back: %v", isRolledBack)
+		block.Rollback()
+	}
+}
+
+// A span lock covers the write, so nothing else would send a request.
+func TestWriteWithoutALockRequestNoticesADeletedDatabase(t *testing.T) {
+	cluster, database := openInterceptedDatabase(t, func(*message.Request) *message.Response { return nil })
+	block := beginTxn(database, true)
+	defer block.Rollback()
+	require.NoError(t, loadRows(block, 5000))
+	require.NoError(t, block.Check(ctx))
+	require.NoError(t, cluster.DeleteDatabase(ctx, "test"))
+	block.StartStatement()
+	block.DescribeStatement(kv.Statement{Writes: true})
+	require.NoError(t, block.Create(makeKey(6000), encodeNumber(1)))
+	require.True(t, sqlstate.HasCode(block.CheckWrite(ctx), sqlstate.DatabaseDropped))
+}
+
+// A deposed leader of the key's range could report a key that has been deleted, and the commit trusts the lock.
+func TestConditionOutsideHomeNeedsAConfirmedLeader(t *testing.T) {
+	var flags []message.Flags
+	cluster, database := openInterceptedDatabase(t, func(request *message.Request) *message.Response {
+		if request.GetType() == message.TypeCheckConditions && request.Locker == nil {
+			flags = append(flags, request.Flags&message.FlagSkipConfirm)
+		}
+		return nil
+	})
+	cluster.SplitDatabase("test", makeKey(5))
+	putKey(t, database, 5, encodeNumber(1))
+	block := beginTxn(database, true)
+	defer block.Rollback()
+	require.NoError(t, addToNumber(block, 1, 1, kv.LockWait))
+	require.NoError(t, block.Require(ctx, makeKey(5), makeViolation))
+	require.NoError(t, block.CheckWrite(ctx))
+	require.NotEmpty(t, flags)
+	require.NotContains(t, flags, message.FlagSkipConfirm)
+}
