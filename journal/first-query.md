@@ -29,7 +29,7 @@ machine. This is the middle one of three runs, in µs. The p99 of the whole was 
 | Change | Gain | Outcome |
 | --- | --- | --- |
 | The generator sleeps on a timerfd, which holds no processor, and starts another network poller before PBKDF2 | p99 9.7, 6.7, 6.1 → 6.1, 6.3, 6.0 ms | Kept; it applies to every system under test |
-| The catalog is decoded during the client's PBKDF2 | Login, p50: 0.97, 1.05, 1.11 → 1.11, 0.94, 1.09 ms, so none that shows with this small schema | Kept, since decoding grows with the schema; larger ones were not measured |
+| The catalog is decoded during the client's PBKDF2 | Login, p50: 0.97, 1.05, 1.11 → 1.11, 0.94, 1.09 ms, so none that shows with this small schema | Removed later, because a client without a password [held the result](bugs/login-holds-catalog-before-password.md) |
 | A kernel time slice of 100 µs (`sched_setattr`) in the generator, or in all processes | p99 6.6, 5.7, 5.9 → 10.2, 6.4, 5.3, and 6.7, 6.4, 8.2 ms | Not committed |
 | Huge pages for the heap | p99 12.2, 5.3, 5.6 ms; 6% less CPU under viral writes | Not committed |
 | The same, resident before their use | p99 6.4, 6.2, 5.0 ms; 5% less CPU | "Allocate from prefaulted huge pages", removed by "Remove the huge pages of the heap" |

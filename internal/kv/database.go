@@ -36,7 +36,7 @@ type Cluster interface {
 	// ListDatabases returns up to limit databases in key order, starting after the named one; after may be empty.
 	ListDatabases(ctx context.Context, after string, limit int) ([]DatabaseInfo, error)
 	// OpenDatabase reads a database's header and catalog in one round trip, free of charge, and pins the incarnation.
-	// The catalog is omitted if its version is cachedSchemaVersion.
+	// The catalog is omitted if it is large, or if its version is cachedSchemaVersion.
 	OpenDatabase(ctx context.Context, name string, cachedSchemaVersion Version) (Database, Header, Catalog, error)
 	// OpenSystemDatabase returns the database of the cluster's own records, which has no budget and no schema. Its
 	// transactions leave TxnOptions.SchemaVersion zero.
@@ -79,6 +79,8 @@ type Catalog struct {
 	// catalogs that ever had the same database name.
 	Version Version
 	Pairs   []Pair
+	// IsOmitted distinguishes missing Pairs from an empty catalog.
+	IsOmitted bool
 }
 
 // Header is the record that defines a database.

@@ -154,8 +154,8 @@ func (c *Client) OpenDatabase(ctx context.Context, name string, cachedSchemaVers
 }
 
 func getCatalog(response *message.Response) kv.Catalog {
-	catalog := kv.Catalog{Version: response.Details.Databases[0].Header.SchemaVersion}
-	if len(response.Results) > 0 {
+	catalog := kv.Catalog{Version: response.Details.Databases[0].Header.SchemaVersion, IsOmitted: len(response.Results) == 0}
+	if !catalog.IsOmitted {
 		catalog.Pairs = response.Results[0].Pairs
 	}
 	return catalog

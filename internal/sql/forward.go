@@ -88,7 +88,7 @@ func (e *Engine) acquireForwardingTenant(request *hotrow.Request) *tenantState {
 		}
 		loaded := e.tenants.acquireForwarded(request.Database, header.Incarnation, database)
 		defer e.tenants.releaseForwarded(loaded)
-		return loaded.Schemas.Install(stored, nil)
+		return loaded.Schemas.InstallOpened(ctx, stored, nil)
 	})
 	loaded := e.tenants.acquireForwarded(request.Database, request.Incarnation, nil)
 	if loaded == nil {

@@ -7,12 +7,14 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/schema"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/tenant"
 )
+
+// loginCatalogTimeout outlasts a failover, after which the request for a large catalog fails by itself.
+const loginCatalogTimeout = 30 * time.Second
 
 // Login is a client's attempt to connect to a database, which may not exist.
 type Login struct {
@@ -25,13 +27,11 @@ type Login struct {
 	stored   kv.Catalog
 	// cached is the node's catalog of the database when the login started, or nil.
 	cached *schema.Snapshot
-	// awaitCatalog, if set, returns stored, which is decoded while the client computes its proof.
-	awaitCatalog func() (*catalog.Catalog, error)
 	// isReadOnly is set once the client has proven the read-only password.
 	isReadOnly bool
 }
 
-// StartLogin reads a database's header and catalog. Only the password check reveals whether the database exists.
+// StartLogin reads a database's header, and its catalog if that is small. Only the password check reveals whether the database exists.
 func (e *Engine) StartLogin(ctx context.Context, userName, databaseName string) (*Login, error) {
 	login := &Login{engine: e, name: userName, databaseName: databaseName}
 	isOperator := userName == tenant.MakeOperatorName(databaseName)
@@ -62,7 +62,7 @@ type LoginRecord struct{ login Login }
 // MakeRecord returns the record of a login whose password was correct.
 func (l *Login) MakeRecord() *LoginRecord {
 	record := &LoginRecord{login: *l}
-	record.login.stored.Pairs, record.login.cached, record.login.awaitCatalog = nil, nil, nil
+	record.login.stored.Pairs, record.login.cached = nil, nil
 	return record
 }
 
@@ -90,7 +90,6 @@ func (l *Login) getVerifiers() tenant.Verifiers {
 
 // StartConversation starts the SCRAM exchange; see tenant.Authenticator.
 func (l *Login) StartConversation(certificateHash []byte) (*tenant.Conversation, error) {
-	l.awaitCatalog = schema.StartDecoding(l.engine.tenants.catalogs, l.stored)
 	return l.engine.options.Authenticator.StartConversation(l.name, l.getVerifiers(), certificateHash)
 }
 
@@ -126,14 +125,9 @@ func (l *Login) OpenSession(options SessionOptions) (*Session, error) {
 }
 
 func (l *Login) installCatalog(schemas *schema.Cache) (*schema.Snapshot, error) {
-	if l.awaitCatalog == nil {
-		return schemas.Install(l.stored, l.cached)
-	}
-	decoded, err := l.awaitCatalog()
-	if err != nil {
-		return nil, err
-	}
-	return schemas.InstallCommitted(l.stored.Version, decoded), nil
+	ctx, cancel := context.WithTimeout(context.Background(), loginCatalogTimeout)
+	defer cancel()
+	return schemas.InstallOpened(ctx, l.stored, l.cached)
 }
 
 func (l *Login) openSession(options SessionOptions) (*Session, *schema.Snapshot, error) {

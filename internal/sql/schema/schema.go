@@ -4,7 +4,6 @@ package schema
 import (
 	"context"
 	"hash/maphash"
-	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -67,6 +66,27 @@ func (c *Cache) Install(stored kv.Catalog, cached *Snapshot) (*Snapshot, error) 
 	return c.InstallCommitted(stored.Version, decoded), nil
 }
 
+// InstallOpened is Install for the result of kv.Cluster.OpenDatabase. Concurrent calls load an omitted catalog once.
+func (c *Cache) InstallOpened(ctx context.Context, stored kv.Catalog, cached *Snapshot) (*Snapshot, error) {
+	if !stored.IsOmitted || cached != nil && cached.Version == stored.Version {
+		return c.Install(stored, cached)
+	}
+	select {
+	case c.reloadSemaphore <- struct{}{}:
+		defer func() { <-c.reloadSemaphore }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	if latest := c.latest.Load(); latest != nil && latest.Version >= stored.Version {
+		return latest, nil
+	}
+	stored, err := c.database.LoadCatalog(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	return c.Install(stored, nil)
+}
+
 // decodeCatalog returns the catalog in catalogs that equals stored, or else a new one.
 func decodeCatalog(catalogs *cache.Shared[*catalog.Catalog], stored kv.Catalog) (*catalog.Catalog, error) {
 	records, err := catalog.ReadRecords(stored.Pairs)
@@ -76,28 +96,6 @@ func decodeCatalog(catalogs *cache.Shared[*catalog.Catalog], stored kv.Catalog) 
 		return shared, nil
 	}
 	return ddl.LoadCatalog(records)
-}
-
-// maxEarlyDecodingSize bounds the work that a client causes before it has proven a password, to about that of its PBKDF2.
-const maxEarlyDecodingSize = 64 << 10
-
-// StartDecoding decodes stored in the background, and returns a function that waits for the result. It returns nil if stored
-// is empty or large. It changes no cache, and a failed login does not wait for it.
-func StartDecoding(catalogs *cache.Shared[*catalog.Catalog], stored kv.Catalog) func() (*catalog.Catalog, error) {
-	size := 0
-	for _, pair := range stored.Pairs {
-		size += len(pair.Value)
-	}
-	if size == 0 || size > maxEarlyDecodingSize {
-		return nil
-	}
-	decode := sync.OnceValues(func() (*catalog.Catalog, error) { return decodeCatalog(catalogs, stored) })
-	go func() {
-		// A panic recurs in the session's call.
-		defer func() { _ = recover() }()
-		_, _ = decode()
-	}()
-	return decode
 }
 
 // InstallCommitted is Install for a catalog that is already decoded, such as one that a session of this node has committed.

@@ -15,7 +15,10 @@ import (
 // headerSize is what a database's header and usage record count toward its range's size.
 const headerSize = 200
 
-// openDatabase returns the header and, at the same snapshot, the catalog.
+// maxLoginCatalogSize bounds the catalog that is read for, sent to and held for a client that has not authenticated.
+const maxLoginCatalogSize = 64 << 10
+
+// openDatabase returns the header and, at the same snapshot, the catalog. A login, which names no incarnation, gets only a small one.
 func (a *attempt) openDatabase(open *message.Open) error {
 	if a.header == nil {
 		return message.StatusNotFound
@@ -30,7 +33,8 @@ func (a *attempt) openDatabase(open *message.Open) error {
 	a.selectIncarnation(a.header.Incarnation)
 	a.reader.IgnoredIntents = a.request.IgnoredIntents
 	options := mvcc.ReadOptions{Snapshot: a.appliedVersion, MaxCost: math.MaxInt64}
-	if !a.isLarge {
+	isLogin := a.request.Incarnation == 0
+	if !a.isLarge || isLogin {
 		options.MaxCost = maxInlineCost
 	}
 	var catalog kv.Result
@@ -40,13 +44,15 @@ func (a *attempt) openDatabase(open *message.Open) error {
 			return err
 		}
 		catalog.Pairs = append(catalog.Pairs, result.Pairs...)
-		if hasMore = read.Advance(result); hasMore && !a.isLarge {
+		if isLogin && a.reader.GetBufferedSize() > maxLoginCatalogSize {
+			a.reader.Cost = 0
+			return nil
+		} else if hasMore = read.Advance(result); hasMore && !a.isLarge {
 			a.reader.Cost = 0
 			return errNeedsSlot
 		}
 	}
-	if a.request.Incarnation == 0 {
-		// The client has not authenticated yet.
+	if isLogin {
 		a.reader.Cost = 0
 	}
 	a.response.Results = append(a.response.Results, catalog)
