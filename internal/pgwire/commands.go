@@ -41,10 +41,7 @@ func (c *connection) handleMessage(next message) error {
 		return c.finishCycle(c.session.Sync())
 	case messageFunctionCall:
 		return c.finishCycle(c.session.Fail(sqlstate.Unsupportedf("the function call message")))
-	case messageFlush:
-		if err = c.session.CheckPostponed(); err == nil {
-			return c.session.Flush()
-		}
+	case messageFlush: // It is handled below, unless Sync will send the output.
 	case messageTerminate:
 		return io.EOF
 	case messageCopyData, messageCopyDone, messageCopyFail: // The rest of a COPY that has failed.
@@ -62,7 +59,11 @@ func (c *connection) handleMessage(next message) error {
 		return newFatalError(sqlstate.ProtocolViolation, "invalid frontend message type %d", next.kind)
 	}
 	if err == nil {
-		return c.session.FlushIfFull()
+		if !c.session.IsOutputFull() && (next.kind != messageFlush || c.input.isSyncNext()) {
+			return nil
+		} else if err = c.session.PrepareFlush(); err == nil {
+			return c.session.Flush()
+		}
 	}
 	c.isSkipping = true
 	if err := c.reportError(err); err != nil {
@@ -154,9 +155,10 @@ func (c *connection) handleParse(fields fieldReader) error {
 	// storage, so its error undoes the Parse.
 	c.input.takeMessage()
 	err := c.describeStatement(name)
-	if err != nil {
+	// ParseComplete is already gone if the error belongs to an earlier statement.
+	if output, isParsed := bytes.CutSuffix(c.session.Output, appendEmptyMessage(nil, '1')); err != nil && isParsed {
 		c.session.ClosePrepared(name)
-		c.session.Output = bytes.TrimSuffix(c.session.Output, appendEmptyMessage(nil, '1'))
+		c.session.Output = output
 	}
 	return err
 }
@@ -245,9 +247,8 @@ func (c *connection) handleExecute(fields fieldReader, describe bool) error {
 	if err := fields.finish(); err != nil {
 		return c.session.Fail(err)
 	}
-	following, ok := c.input.peekMessage()
 	err := c.session.Execute(name, sql.ExecuteOptions{
-		MaxRowCount: max(0, int(maxRowCount)), Describe: describe, IsLast: ok && following.kind == messageSync,
+		MaxRowCount: max(0, int(maxRowCount)), Describe: describe, IsLast: c.input.isSyncNext(),
 	})
 	// PostgreSQL raises this error in Bind, and postgres.js prepares again only if it has not seen BindComplete.
 	if errors.Is(err, sql.ErrStaleStatement) {
@@ -262,9 +263,9 @@ func (c *connection) handleClose(fields fieldReader) error {
 	case err != nil:
 		return c.session.Fail(err)
 	case isPortal:
-		c.session.ClosePortal(name)
+		err = c.session.ClosePortal(name)
 	default:
 		c.session.ClosePrepared(name)
 	}
-	return c.acknowledge('3', nil)
+	return c.acknowledge('3', err)
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,8 @@ type connection struct {
 	isIdle atomic.Bool
 
 	hasReadDeadline, hasWriteDeadline bool
+	// hasFailedSend is set once the client may have been sent a part of a message, which nothing can follow.
+	hasFailedSend bool
 	// isHandedOver is set once the socket belongs to the network of query nodes.
 	isHandedOver bool
 	// isSkipping is set from an error in the extended protocol until Sync.
@@ -68,7 +71,7 @@ func (c *connection) serve() {
 		c.input.release()
 		c.session.Close()
 	}
-	if sqlError, ok := errors.AsType[*sqlstate.Error](err); ok {
+	if sqlError, ok := errors.AsType[*sqlstate.Error](err); ok && !c.hasFailedSend {
 		c.reportFatalError(output, sqlError)
 	}
 	if !c.isHandedOver {
@@ -133,7 +136,8 @@ func (c *connection) readCopyMessage() (next message, err error) {
 }
 
 func (c *connection) waitForMessage() (message, error) {
-	if timeout := c.session.GetIdleTimeout(); timeout > 0 || c.hasReadDeadline {
+	timeout, isInTransaction := c.session.GetIdleTimeout()
+	if timeout > 0 || c.hasReadDeadline {
 		c.hasReadDeadline = timeout > 0
 		_ = c.transport.SetReadDeadline(makeDeadline(timeout))
 	}
@@ -149,10 +153,16 @@ func (c *connection) waitForMessage() (message, error) {
 		return next, c.session.GetFatalCause()
 	case c.server.isDraining.Load():
 		return next, errShutdown
-	case c.session.IsInTransaction():
+	case isInTransaction:
 		return next, errIdleTransaction
 	}
 	return next, errIdleSession
+}
+
+// isClosedByPeer is sql.SessionOptions.IsDisconnected.
+func (c *connection) isClosedByPeer() bool {
+	tunnel, isTunnel := c.socket.(Tunnel)
+	return isTunnel && tunnel.IsClosedByPeer() || rawio.IsClosedByPeer(c.socket)
 }
 
 // abort ends a wait for the client.
@@ -168,13 +178,24 @@ func makeDeadline(timeout time.Duration) time.Time {
 	return time.Now().Add(timeout)
 }
 
-// Send implements sql.Client. A client that does not read cannot keep a transaction open past the idle timeout.
+// maxWriteSize is the output that a client must read within each send timeout.
+const maxWriteSize = 256 << 10
+
+// Send implements sql.Client. A client that does not read cannot hold a transaction or a result past the send timeout.
 func (c *connection) Send(output []byte) error {
 	c.task.YieldToBatch()
-	if timeout := c.session.GetIdleTimeout(); timeout > 0 || c.hasWriteDeadline {
-		c.hasWriteDeadline = timeout > 0
-		_ = c.transport.SetWriteDeadline(makeDeadline(timeout))
+	for piece := range slices.Chunk(output, maxWriteSize) {
+		if timeout := c.session.GetSendTimeout(); timeout > 0 || c.hasWriteDeadline {
+			c.hasWriteDeadline = timeout > 0
+			_ = c.transport.SetWriteDeadline(makeDeadline(timeout))
+			if c.session.GetFatalCause() != nil {
+				c.abort() // Its deadline has just been replaced.
+			}
+		}
+		if _, err := c.transport.Write(piece); err != nil {
+			c.hasFailedSend = true
+			return err
+		}
 	}
-	_, err := c.transport.Write(output)
-	return err
+	return nil
 }

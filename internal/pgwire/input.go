@@ -67,6 +67,18 @@ func (b *inputBuffer) takeMessage() (message, bool) {
 	return next, ok
 }
 
+// isSyncNext reports whether Sync has arrived, with at most a few Flush and Close messages before it.
+func (b *inputBuffer) isSyncNext() bool {
+	const maxMessageCount = 4
+	remaining := inputBuffer{data: b.data, start: b.start, end: b.end}
+	for range maxMessageCount {
+		if next, _ := remaining.takeMessage(); next.kind != messageFlush && next.kind != messageClose {
+			return next.kind == messageSync
+		}
+	}
+	return false
+}
+
 func (b *inputBuffer) readMessage(source io.Reader) (message, error) {
 	frame, err := b.readFrame(source, 1)
 	if err != nil {

@@ -81,9 +81,16 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
+// Tunnel is a connection inside another protocol, which the client can close without closing the transport.
+type Tunnel interface {
+	net.Conn
+	// IsClosedByPeer does not block, and is safe for concurrent use.
+	IsClosedByPeer() bool
+}
+
 // ServeTunnel serves one connection whose transport the caller has secured, and returns after closing it. The client
 // sends its password in cleartext, as Neon's driver does over a WebSocket.
-func (s *Server) ServeTunnel(socket net.Conn) {
+func (s *Server) ServeTunnel(socket Tunnel) {
 	s.serveConnection(&connection{socket: socket, task: new(eventloop.Task), isTunnel: true})
 }
 

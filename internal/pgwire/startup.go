@@ -256,7 +256,7 @@ func (c *connection) openSession(login *sql.Login, settings [][2]string, output 
 	}
 	session, err := login.OpenSession(sql.SessionOptions{
 		Client: c, ClientAddress: c.socket.RemoteAddr().String(), Parameters: settings, Abort: c.abort, Coroutine: c.task,
-		IsDisconnected: func() bool { return rawio.IsClosedByPeer(c.socket) },
+		IsDisconnected: c.isClosedByPeer,
 	})
 	if err != nil {
 		_, _ = c.transport.Write(output)

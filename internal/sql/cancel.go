@@ -148,9 +148,9 @@ func (s *Session) startContext() {
 	s.meter.Start(s.environment.StatementContext)
 }
 
-// startStatementTimer enforces statement_timeout until stopStatementTimer.
+// startStatementTimer enforces statement_timeout until stopStatementTimer, unless a timer is running.
 func (s *Session) startStatementTimer() {
-	if timeout := s.runner.GetSettings().StatementTimeout; timeout > 0 {
+	if timeout := s.runner.GetSettings().StatementTimeout; timeout > 0 && s.cancellation.timer == nil {
 		cancel := s.cancellation.cancel
 		s.cancellation.timer = time.AfterFunc(timeout, func() { cancel(errStatementTimeout) })
 	}

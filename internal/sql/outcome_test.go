@@ -160,3 +160,41 @@ func TestCursorDoesNotSkipTheRowsOfAFailedFetch(t *testing.T) {
 	app.Run("ROLLBACK TO s")
 	require.Equal(t, "55000", app.TryRun("FETCH 2 FROM c"))
 }
+
+func TestErrorComesFromTheCurrentSchema(t *testing.T) {
+	migratorURL, appURL := startTwoNodes(t)
+	migrator, app := sqltest.Connect(t, migratorURL), sqltest.Connect(t, appURL)
+	migrator.Run("CREATE TABLE item (id int)")
+	app.Run("SET default_transaction_read_only = on")
+	replaceFunction := func(body string) {
+		migrator.Run("CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE plpgsql AS $$ BEGIN " + body + "; RETURN 1; END $$")
+	}
+	for body, expectedCode := range map[string]string{
+		"RAISE SQLSTATE '40001'": "40001", "RAISE SQLSTATE '40P01'": "40P01", "RAISE SQLSTATE '57P04'": "57P04", "INSERT INTO item VALUES (1)": "25006",
+	} {
+		replaceFunction(body)
+		require.Equal(t, expectedCode, app.TryRun("SELECT f()"), body)
+		replaceFunction("NULL")
+		require.Equal(t, "1", app.Run("SELECT f()"), body)
+	}
+	replaceFunction("PERFORM pg_sleep(1e6)")
+	app.Run("SELECT FROM item; SET statement_timeout = '1s'")
+	replaceFunction("NULL")
+	// The first timeout shows that the function is outdated.
+	app.TryRun("SELECT f()")
+	require.Equal(t, "1", app.Run("SELECT f()"))
+}
+
+func TestDeadlockOfARestartIsReplayed(t *testing.T) {
+	node, cluster := startScriptedNode(t, sql.Options{})
+	app := sqltest.Connect(t, node.CreateDatabase("shop"))
+	app.Run("CREATE TABLE item (id int PRIMARY KEY)")
+	app.Run("BEGIN")
+	app.Run("INSERT INTO item SELECT count(*) FROM item")
+	// The second pair occurs during the replay.
+	deadlock := sqlstate.Errorf(sqlstate.DeadlockDetected, "injected deadlock")
+	cluster.addResults("Read", kv.ErrConflict, kv.ErrConflict)
+	cluster.addResults("RestartStatement", deadlock, deadlock)
+	require.Equal(t, "1", app.Run("SELECT count(*) FROM item"))
+	app.Run("COMMIT")
+}

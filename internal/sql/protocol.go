@@ -43,7 +43,11 @@ func (s *Session) failOnError(err error) error {
 	return nil
 }
 
-func (s *Session) runAction(action func() error) error { return s.failOnError(s.runner.Run(action)) }
+// runAction starts the statement's timer, which runs from its first message until it has been executed.
+func (s *Session) runAction(action func() error) error {
+	s.startStatementTimer()
+	return s.failOnError(s.runner.Run(action))
+}
 
 // Prepare creates a prepared statement. An empty name replaces the unnamed one. It retains no argument.
 func (s *Session) Prepare(name, text string, parameterOIDs []types.OID) error {
@@ -71,13 +75,23 @@ func (s *Session) DescribePortal(name string) (result Result, err error) {
 func (s *Session) ClosePrepared(name string) { s.executor.Portals.ClosePrepared(name) }
 
 // ClosePortal removes a portal, if it exists.
-func (s *Session) ClosePortal(name string) { s.executor.Portals.ClosePortal(name) }
+func (s *Session) ClosePortal(name string) error {
+	// This cursor would outlive an earlier statement's error, and its removal cannot be undone.
+	if closed := s.executor.Portals.GetPortal(name); closed != nil && closed.IsHoldable {
+		if err := s.runAction(s.runner.PrepareIrreversible); err != nil {
+			return err
+		}
+	}
+	s.executor.Portals.ClosePortal(name)
+	return nil
+}
 
-// CheckPostponed verifies the statements so far. Call it before a Flush that the client requests.
-func (s *Session) CheckPostponed() error {
+// PrepareFlush verifies the statements so far. Call it before a Flush that precedes Sync.
+func (s *Session) PrepareFlush() error {
 	if !s.runner.HasPostponedCheck() {
 		return nil
 	}
+	defer s.stopStatementTimer()
 	return s.runAction(s.runner.Check)
 }
 
@@ -85,7 +99,13 @@ func (s *Session) CheckPostponed() error {
 func (s *Session) StartBatch() { s.runner.SetScope(transaction.ScopeBatch) }
 
 // Sync commits the implicit transaction, if there is one.
-func (s *Session) Sync() error { return s.failOnError(s.runner.Sync()) }
+func (s *Session) Sync() error {
+	defer s.stopStatementTimer()
+	if !s.runner.IsStarted() || s.runner.IsBlock() {
+		return nil
+	}
+	return s.runAction(s.runner.Commit)
+}
 
 // Execute runs a portal.
 func (s *Session) Execute(portalName string, options ExecuteOptions) error {
@@ -97,6 +117,11 @@ func (s *Session) Execute(portalName string, options ExecuteOptions) error {
 }
 
 func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions) (err error) {
+	if bound := s.executor.TakeBoundQueries(p); len(bound) > 0 {
+		if err := s.runAction(func() error { return s.executor.StartBoundQueries(bound) }); err != nil {
+			return err
+		}
+	}
 	startTime, startCost := time.Now(), s.meter.GetTotalCost()-s.repeatedCost
 	s.executor.ClientPortal = p
 	s.runner.StartStatement(p, startTime)
@@ -118,7 +143,7 @@ func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions) (err e
 // ExecuteQuery runs the statements of a simple query, until one fails. It does not retain text.
 func (s *Session) ExecuteQuery(text string) error {
 	s.ClosePrepared("")
-	s.ClosePortal("")
+	s.executor.Portals.ClosePortal("")
 	if s.runner.IsReplayable() {
 		text = strings.Clone(text)
 	}
@@ -153,8 +178,12 @@ func (s *Session) executeScript(statements []compiler.ScriptStatement, options E
 	}
 	for index := range statements {
 		options.IsLast = index == len(statements)-1
-		if err := s.FlushIfFull(); err != nil {
-			return s.Fail(err)
+		if s.IsOutputFull() {
+			if err := s.PrepareFlush(); err != nil {
+				return err
+			} else if err := s.Flush(); err != nil {
+				return s.Fail(err)
+			}
 		}
 		next := s.executor.AllocatePortal("", portal.Binding{Binding: statements[index].Binding})
 		if err := s.executePortal(next, options); err != nil {

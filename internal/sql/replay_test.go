@@ -1,9 +1,11 @@
 package sql_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/sql/sqltest"
@@ -137,4 +139,45 @@ func TestReplayKeepsWrittenRows(t *testing.T) {
 		require.Equal(t, "40001", app.TryRun("COMMIT"), testCase.write)
 		require.Equal(t, "(1,) (2,) (3,)", app.Run("SELECT string_agg(draft::text, ' ' ORDER BY id) FROM draft"))
 	}
+}
+
+func TestReplayContinuesSuspendedPortal(t *testing.T) {
+	app, other := startShop(t)
+	app.Run("INSERT INTO product VALUES (2, 10, 0); INSERT INTO purchase (note) VALUES ('a'), ('b')")
+	fetchRow := func(requests ...pgproto3.FrontendMessage) (value string) {
+		for _, request := range append(requests, &pgproto3.Execute{Portal: "p", MaxRows: 1}, &pgproto3.Sync{}) {
+			app.Frontend().Send(request)
+		}
+		require.NoError(t, app.Frontend().Flush())
+		for {
+			response, err := app.ReceiveMessage(t.Context())
+			require.NoError(t, err)
+			switch response := response.(type) {
+			case *pgproto3.DataRow:
+				value = string(response.Values[0])
+			case *pgproto3.ReadyForQuery:
+				return value
+			}
+		}
+	}
+	app.Run("BEGIN")
+	app.Run("INSERT INTO purchase (note) VALUES ('c')")
+	require.Equal(t, "a", fetchRow(&pgproto3.Parse{Query: "SELECT note FROM purchase ORDER BY id"}, &pgproto3.Bind{DestinationPortal: "p"}))
+	app.Run("DELETE FROM purchase")
+	app.Run("UPDATE product SET sold = sold + 1 WHERE id = 1")
+	forceReplay(t, app, other)
+	require.Equal(t, []string{"b", "c", ""}, []string{fetchRow(), fetchRow(), fetchRow()})
+	app.Run("COMMIT")
+}
+
+func TestBlockOfManyStatementsIsReplayed(t *testing.T) {
+	app, other := startShop(t)
+	app.Run("INSERT INTO product VALUES (2, 10, 0)")
+	app.Run("BEGIN")
+	for index := range 300 {
+		app.Run(fmt.Sprintf("SELECT %s 0 AS column%d", strings.Repeat("null, ", 300), index))
+	}
+	app.Run("UPDATE product SET sold = sold + 1 WHERE id = 1")
+	forceReplay(t, app, other)
+	app.Run("COMMIT")
 }

@@ -117,6 +117,7 @@ func (c *connection) Interrupt(cause *sqlstate.Error) { (*Session)(c).Interrupt(
 
 // Close rolls back the transaction and releases everything that the session holds.
 func (s *Session) Close() {
+	s.stopStatementTimer()
 	s.releaseResources()
 	s.engine.sessions.remove(s)
 	s.activity.publishClosed()
@@ -141,6 +142,7 @@ func (s *Session) Resume() {
 
 // Suspend stops metering. Call it before waiting for the client's next statement.
 func (s *Session) Suspend() {
+	s.stopStatementTimer()
 	s.meter.Stop()
 	s.buffer.Release()
 	s.publishIdle()
@@ -163,11 +165,12 @@ func (s *Session) Wait(wait func(ctx context.Context) error) error { return s.ru
 // Fail fails the transaction because of err, and returns the error for the client. The caller uses it for an error
 // of its own, such as a malformed message.
 func (s *Session) Fail(err error) error {
-	converted := transaction.ConvertError(err)
-	s.engine.metrics.recordError(string(converted.Code))
+	s.stopStatementTimer()
 	s.startContext()
+	converted := s.runner.VerifyFailure(transaction.ConvertError(err))
+	s.engine.metrics.recordError(string(converted.Code))
 	s.runner.Fail()
-	if converted.Code == sqlstate.ConfigurationLimitExceeded {
+	if sqlstate.HasCode(converted, sqlstate.ConfigurationLimitExceeded) {
 		s.logThrottle()
 		_ = s.executor.Sleep(throttleDelay) // A cancellation only ends the delay.
 	}
@@ -186,13 +189,8 @@ func (s *Session) FlushLast() error {
 	return s.Flush()
 }
 
-// FlushIfFull bounds the output of a long pipeline. Call it between messages.
-func (s *Session) FlushIfFull() error {
-	if !s.buffer.IsFull() {
-		return nil
-	}
-	return s.Flush()
-}
+// IsOutputFull reports whether a long pipeline should be flushed before its next message.
+func (s *Session) IsOutputFull() bool { return s.buffer.IsFull() }
 
 // Stream sends the output so far in the middle of a statement, if the buffer is full or if isRequired is set. The
 // statement can then no longer be retried.
@@ -212,12 +210,22 @@ func (s *Session) IsInTransaction() bool { return s.runner.IsStarted() }
 // GetMemoryAccount returns the tenant's account, for the caller's large buffers.
 func (s *Session) GetMemoryAccount() *admission.MemoryAccount { return s.tenant.Memory }
 
-// GetIdleTimeout returns how long the client may now stay silent or leave its output unread, or zero for no limit.
-func (s *Session) GetIdleTimeout() time.Duration {
-	if s.IsInTransaction() {
-		return s.runner.GetSettings().IdleInTransactionTimeout
+// GetIdleTimeout returns how long the client may now stay silent, or zero for no limit. Messages that have only
+// prepared or described statements count as no transaction.
+func (s *Session) GetIdleTimeout() (timeout time.Duration, isInTransaction bool) {
+	if s.runner.IsBlock() || s.runner.HasStorageTransaction() {
+		return s.runner.GetSettings().IdleInTransactionTimeout, true
 	}
-	return s.runner.GetSettings().IdleSessionTimeout
+	return s.runner.GetSettings().IdleSessionTimeout, false
+}
+
+// GetSendTimeout returns how long the client may leave its output unread, or zero for no limit.
+func (s *Session) GetSendTimeout() time.Duration {
+	if timeout := s.runner.GetSettings().IdleInTransactionTimeout; timeout > 0 {
+		return timeout
+	}
+	timeout, _ := s.GetIdleTimeout()
+	return timeout
 }
 
 // TakeParameterChanges yields the reported run-time parameters that have changed since the last call, or is nil.

@@ -189,6 +189,17 @@ func TestWebSocketReportsWhyItCloses(t *testing.T) {
 	require.NoError(t, <-stopped)
 }
 
+func TestWebSocketCloseFrameCancelsStatement(t *testing.T) {
+	client := startEndpoint(t)
+	connection, err := pgconn.ConnectConfig(t.Context(), client.makeTunnelConfig())
+	require.NoError(t, err)
+	require.NoError(t, connection.Exec(t.Context(), "SELECT pg_advisory_lock(1)").Close())
+	connection.Exec(t.Context(), "SELECT pg_sleep(1e6)")
+	// Close succeeds only if the server answers its frame.
+	require.NoError(t, connection.Conn().Close())
+	sqltest.Connect(t, client.databaseURL).Run("SET lock_timeout = '1 min'; SELECT pg_advisory_lock(1)")
+}
+
 func TestWebSocketTunnel(t *testing.T) {
 	config := startEndpoint(t).makeTunnelConfig()
 	connection, err := pgconn.ConnectConfig(t.Context(), config)

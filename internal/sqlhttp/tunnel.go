@@ -2,9 +2,12 @@ package sqlhttp
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -14,7 +17,7 @@ func (h *handler) serveTunnel(writer http.ResponseWriter, request *http.Request)
 	recorder := &hijackRecorder{ResponseWriter: writer}
 	socket, err := websocket.Accept(recorder, request, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
 	if err == nil {
-		h.wire.ServeTunnel(tunnel{Conn: websocket.NetConn(context.Background(), socket, websocket.MessageBinary), transport: recorder.transport})
+		h.wire.ServeTunnel(startTunnel(websocket.NetConn(context.Background(), socket, websocket.MessageBinary), recorder.transport))
 	}
 }
 
@@ -30,20 +33,63 @@ func (r *hijackRecorder) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err er
 	return r.transport, buffers, err
 }
 
-// tunnel is a WebSocket's byte stream with the deadlines of its transport. A deadline of websocket.NetConn closes the
-// WebSocket, after which the reason for ending the session could not be sent.
+// A tunnel reads at most maxQueuedChunkCount chunks of chunkSize bytes ahead of its session.
+const chunkSize, maxQueuedChunkCount = 8 << 10, 8
+
+// tunnel is a WebSocket's byte stream. It reads ahead, because only a read notices a Close frame, which must cancel the
+// running statement. Its deadlines are those of pipe and transport: a deadline of websocket.NetConn closes the WebSocket,
+// after which the reason for ending the session could not be sent.
 type tunnel struct {
 	net.Conn
 	transport net.Conn
+	// pipe yields what has been read.
+	pipe     net.Conn
+	hasEnded atomic.Bool
 }
+
+func startTunnel(stream, transport net.Conn) *tunnel {
+	reader, writer := net.Pipe()
+	t, chunks := &tunnel{Conn: stream, transport: transport, pipe: reader}, make(chan []byte, maxQueuedChunkCount)
+	go t.receiveChunks(chunks)
+	go func() {
+		defer writer.Close()
+		for chunk := range chunks {
+			_, _ = writer.Write(chunk) // It fails only after Close, which also ends receiveChunks.
+		}
+	}()
+	return t
+}
+
+func (t *tunnel) receiveChunks(chunks chan<- []byte) {
+	defer close(chunks)
+	defer t.hasEnded.Store(true)
+	for buffer := make([]byte, chunkSize); ; {
+		size, err := t.Conn.Read(buffer)
+		if size > 0 {
+			chunks <- bytes.Clone(buffer[:size])
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// IsClosedByPeer implements pgwire.Tunnel.
+func (t *tunnel) IsClosedByPeer() bool { return t.hasEnded.Load() }
 
 // NetConn returns the transport, as that of tls.Conn does.
-func (t tunnel) NetConn() net.Conn { return t.transport }
+func (t *tunnel) NetConn() net.Conn { return t.transport }
 
-func (t tunnel) SetDeadline(deadline time.Time) error { return t.transport.SetDeadline(deadline) }
-func (t tunnel) SetReadDeadline(deadline time.Time) error {
-	return t.transport.SetReadDeadline(deadline)
+func (t *tunnel) Read(destination []byte) (int, error) { return t.pipe.Read(destination) }
+
+func (t *tunnel) Close() error { return errors.Join(t.pipe.Close(), t.Conn.Close()) }
+
+func (t *tunnel) SetDeadline(deadline time.Time) error {
+	return errors.Join(t.SetReadDeadline(deadline), t.SetWriteDeadline(deadline))
 }
-func (t tunnel) SetWriteDeadline(deadline time.Time) error {
+
+func (t *tunnel) SetReadDeadline(deadline time.Time) error { return t.pipe.SetReadDeadline(deadline) }
+
+func (t *tunnel) SetWriteDeadline(deadline time.Time) error {
 	return t.transport.SetWriteDeadline(deadline)
 }

@@ -28,6 +28,12 @@ type Error struct {
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (SQLSTATE %s)", e.Message, e.Code) }
 
+// RaiseRoutine is the Routine of an error from PL/pgSQL's RAISE, as in PostgreSQL.
+const RaiseRoutine = "exec_stmt_raise"
+
+// IsRaised reports whether a routine has chosen e's code, which then says nothing about the server's state.
+func (e *Error) IsRaised() bool { return e.Routine == RaiseRoutine }
+
 // Errorf returns an error with the given code and a formatted message.
 func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
@@ -58,8 +64,8 @@ func Convert(err error) *Error {
 	return &Error{Code: InternalError, Message: err.Error()}
 }
 
-// HasCode reports whether err's chain holds an *Error with the given code.
+// HasCode reports whether err's chain holds an *Error with the given code, other than one that a routine has raised.
 func HasCode(err error, code Code) bool {
 	sqlError, ok := errors.AsType[*Error](err)
-	return ok && sqlError.Code == code
+	return ok && sqlError.Code == code && !sqlError.IsRaised()
 }

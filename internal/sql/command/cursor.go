@@ -54,6 +54,36 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 	return e.Portals.AddPortal(node.Portalname, cursor)
 }
 
+// TakeBoundQueries returns the portals that must start before next runs, since a query sees its transaction as of Bind.
+func (e *Executor) TakeBoundQueries(next *portal.Portal) []*portal.Portal {
+	if next.Statement.CanEndFailure() || next.Statement.IsBegin() || e.Runner.CheckNotFailed() != nil {
+		return nil
+	}
+	return e.Portals.TakeUnstarted(next)
+}
+
+// StartBoundQueries makes cursors of the result of TakeBoundQueries.
+func (e *Executor) StartBoundQueries(bound []*portal.Portal) error {
+	isFinished := false
+	defer func() {
+		for _, p := range bound {
+			// As in PostgreSQL, a query that writes starts with its first Execute.
+			if !isFinished || p.Compiled.ModifiesData {
+				p.Rewind()
+			}
+		}
+	}()
+	for _, p := range bound {
+		if err := e.startPortal(p); err != nil {
+			return err
+		}
+		p.Result.Formats = p.Formats
+	}
+	err := e.prepareFetch()
+	isFinished = err == nil
+	return err
+}
+
 // discardUnregistered releases the rows of a cursor that has failed to open. It is deferred, because limits can panic.
 func (e *Executor) discardUnregistered(name string, cursor *portal.Portal) {
 	if e.Portals.GetPortal(name) != cursor {

@@ -141,7 +141,7 @@ func (e *Executor) ExecutePortal(p *portal.Portal, options portal.Options) error
 
 // ResumePortal continues a suspended portal, or a cursor.
 func (e *Executor) ResumePortal(p *portal.Portal, options portal.Options) error {
-	if err := e.checkNotFailed(p.Statement); err != nil {
+	if err := e.Runner.CheckUsable(); err != nil {
 		return err
 	}
 	if !p.Result.ReturnsRows || p.HasUndeliveredRows {
@@ -193,8 +193,8 @@ func (e *Executor) startPortal(p *portal.Portal) error {
 		return err
 	}
 	// Only a write or the commit can share the check of earlier writes. Other statements can have lasting effects.
-	if e.Runner.HasPostponedCheck() && !canShareCheck(p.Statement) {
-		if err := e.Runner.Check(); err != nil {
+	if !canShareCheck(p.Statement) {
+		if err := e.Runner.CheckPostponed(); err != nil {
 			return err
 		}
 	}

@@ -124,7 +124,7 @@ func (f *frame) runProtected(body []statement, handlers []handler) (jump, *handl
 
 func isCatchable(err error) bool {
 	sqlError, isSQLError := errors.AsType[*sqlstate.Error](err)
-	return isSQLError && (sqlError.Routine == raiseRoutine || !slices.Contains(fatalClasses, string(sqlError.Code[:2])))
+	return isSQLError && (sqlError.IsRaised() || !slices.Contains(fatalClasses, string(sqlError.Code[:2])))
 }
 
 // stackedItems are the items of GET STACKED DIAGNOSTICS.

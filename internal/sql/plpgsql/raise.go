@@ -9,9 +9,6 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// raiseRoutine is the Routine of an error from RAISE, as in PostgreSQL.
-const raiseRoutine = "exec_stmt_raise"
-
 // raiseFields maps the options of RAISE ... USING, apart from ERRCODE, to the fields that they set.
 var raiseFields = map[string]func(*sqlstate.Error) *string{
 	"message":    func(e *sqlstate.Error) *string { return &e.Message },
@@ -92,7 +89,7 @@ func reraise(f *frame) (jump, error) {
 }
 
 func (r *raiseStatement) run(f *frame) (_ jump, err error) {
-	report := &sqlstate.Error{Severity: r.severity, Code: r.code, Message: r.condition, Routine: raiseRoutine}
+	report := &sqlstate.Error{Severity: r.severity, Code: r.code, Message: r.condition, Routine: sqlstate.RaiseRoutine}
 	if r.segments != nil {
 		if report.Message, err = r.formatMessage(f); err != nil {
 			return jump{}, err

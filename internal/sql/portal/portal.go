@@ -145,6 +145,21 @@ func (p *Portal) Rewind() {
 // GetMemorySize returns the bytes that p retains before it starts.
 func (p *Portal) GetMemorySize() int { return portalOverhead + p.GetArgumentSize() }
 
+// GetInputSize returns the bytes of p's statement and arguments, as the client has sent them.
+func (p *Portal) GetInputSize() int {
+	if p.OriginalText != "" {
+		return len(p.OriginalText)
+	}
+	size := len(p.Statement.Text)
+	for index := range p.Arguments {
+		size += len(p.Arguments[index].Value)
+	}
+	return size
+}
+
+// GetSerial returns the serial of a registered portal, and otherwise zero.
+func (p *Portal) GetSerial() Serial { return p.serial }
+
 // DecodeArguments converts the portal's arguments to the types that its plan expects.
 func (p *Portal) DecodeArguments(settings *types.Settings, parameterTypes []*types.Type) ([]types.Datum, error) {
 	if len(p.Arguments) == 0 {

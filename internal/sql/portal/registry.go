@@ -1,6 +1,8 @@
 package portal
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -27,6 +29,18 @@ type Registry struct {
 	unnamedPortal   *Portal
 	reusedPortal    Portal
 	serial          Serial
+	// closed holds the statements up to keptSerial that have been closed since KeepClosedPrepared.
+	closed     []closedPrepared
+	keptSerial Serial
+	// mayHaveUnstarted is set if a portal has been bound since TakeUnstarted.
+	mayHaveUnstarted bool
+}
+
+// closedPrepared is a statement that is still charged, because its removal may be undone.
+type closedPrepared struct {
+	name     string
+	prepared *Prepared
+	closedAt Serial
 }
 
 // MakeRegistry returns an empty registry that charges its memory to account.
@@ -50,15 +64,19 @@ func (r *Registry) AddPrepared(name string, created *Prepared) error {
 		}
 		created.reservedSize = size
 	}
-	if !created.IsNamed {
-		r.unnamedPrepared = created
-		return nil
+	r.setPrepared(name, created)
+	return nil
+}
+
+func (r *Registry) setPrepared(name string, prepared *Prepared) {
+	if name == "" {
+		r.unnamedPrepared = prepared
+		return
 	}
 	if r.prepared == nil {
 		r.prepared = map[string]*Prepared{}
 	}
-	r.prepared[strings.Clone(name)] = created
-	return nil
+	r.prepared[strings.Clone(name)] = prepared
 }
 
 // GetPrepared returns a prepared statement, or nil.
@@ -87,9 +105,45 @@ func (r *Registry) ClosePrepared(name string) {
 	} else {
 		delete(r.prepared, name)
 	}
-	if closed != nil && closed.reservedSize > 0 {
+	if closed != nil && closed.serial <= r.keptSerial {
+		r.serial++
+		r.closed = append(r.closed, closedPrepared{strings.Clone(name), closed, r.serial})
+	} else if closed != nil {
+		r.releasePrepared(closed)
+	}
+}
+
+func (r *Registry) releasePrepared(closed *Prepared) {
+	if closed.reservedSize > 0 {
 		r.account.Release(closed.reservedSize)
 	}
+}
+
+// KeepClosedPrepared lets RestorePrepared return to the current serial, until ReleaseClosedPrepared.
+func (r *Registry) KeepClosedPrepared() { r.keptSerial = r.serial }
+
+// ReleaseClosedPrepared makes the removals of prepared statements final.
+func (r *Registry) ReleaseClosedPrepared() {
+	for _, entry := range r.closed {
+		r.releasePrepared(entry.prepared)
+	}
+	r.closed, r.keptSerial = nil, 0
+}
+
+// RestorePrepared undoes the creations and removals of prepared statements after serial.
+func (r *Registry) RestorePrepared(serial Serial) {
+	r.keptSerial = 0
+	r.DiscardPrepared(serial)
+	if r.unnamedPrepared != nil && r.unnamedPrepared.serial > serial {
+		r.ClosePrepared("")
+	}
+	r.closed = slices.DeleteFunc(r.closed, func(entry closedPrepared) bool {
+		existed := entry.prepared.serial <= serial && serial < entry.closedAt
+		if existed {
+			r.setPrepared(entry.name, entry.prepared)
+		}
+		return existed
+	})
 }
 
 // DiscardPrepared removes the named statements that were created after serial.
@@ -125,7 +179,7 @@ func (r *Registry) ReleaseReusedPortal() {
 // AddPortal registers a portal.
 func (r *Registry) AddPortal(name string, created *Portal) error {
 	r.serial++
-	created.serial = r.serial
+	created.serial, r.mayHaveUnstarted = r.serial, r.mayHaveUnstarted || !created.IsStarted
 	if name == "" {
 		r.unnamedPortal = created
 		return nil
@@ -161,6 +215,42 @@ func (r *Registry) FindPortal(name string) (*Portal, error) {
 		return found, nil
 	}
 	return nil, sqlstate.Errorf(sqlstate.InvalidCursorName, `cursor "%s" does not exist`, name)
+}
+
+// FindBySerial returns the registered portal that has serial, or nil.
+func (r *Registry) FindBySerial(serial Serial) *Portal {
+	if serial == 0 {
+		return nil
+	} else if found := r.listPortals(func(candidate *Portal) bool { return candidate.serial == serial }); len(found) > 0 {
+		return found[0]
+	}
+	return nil
+}
+
+// TakeUnstarted returns the portals other than excluded that have been bound to a SELECT and have not started. It returns
+// none until another portal is bound.
+func (r *Registry) TakeUnstarted(excluded *Portal) []*Portal {
+	if !r.mayHaveUnstarted {
+		return nil
+	}
+	r.mayHaveUnstarted = false
+	return r.listPortals(func(candidate *Portal) bool {
+		return candidate != excluded && !candidate.IsStarted && candidate.Statement.Command == "SELECT"
+	})
+}
+
+// listPortals returns the selected portals in the order of their creation.
+func (r *Registry) listPortals(isSelected func(*Portal) bool) (selected []*Portal) {
+	for _, candidate := range r.portals {
+		if isSelected(candidate) {
+			selected = append(selected, candidate)
+		}
+	}
+	if r.unnamedPortal != nil && isSelected(r.unnamedPortal) {
+		selected = append(selected, r.unnamedPortal)
+	}
+	slices.SortFunc(selected, func(left, right *Portal) int { return cmp.Compare(left.serial, right.serial) })
+	return selected
 }
 
 // ClosePortal removes a portal, if it exists.
@@ -212,6 +302,7 @@ func (r *Registry) DiscardTransactionPortals() {
 
 // Close removes everything.
 func (r *Registry) Close() {
+	r.ReleaseClosedPrepared()
 	r.DiscardPortals(0)
 	r.DiscardPrepared(0)
 	r.ClosePrepared("")

@@ -68,9 +68,8 @@ func (r *Runner) BeginBlock(setModes func() error) error {
 	t := &r.transaction
 	isFirst := !t.isBlock && !t.hasQueried && t.savepoints == nil
 	if isFirst {
-		// Only the planning of prepared statements can have opened these, and not as a block needs them.
 		r.closeUnit()
-		r.endStorageTransaction()
+		r.endPlanningTransaction()
 	}
 	if !t.isBlock {
 		t.isBlock, t.blockStartCost = true, r.meter.GetTotalCost()
@@ -86,7 +85,7 @@ func (r *Runner) BeginBlock(setModes func() error) error {
 func (r *Runner) EndBlock(isCommit, isChained bool) (isCommitted bool, err error) {
 	previous := r.transaction.mode
 	if isCommitted = isCommit && !r.transaction.isFailed; isCommitted {
-		err = r.commit()
+		err = r.Commit()
 	} else {
 		r.rollback()
 	}

@@ -12,14 +12,6 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// Sync commits the implicit transaction, if there is one. It is an action; see Run.
-func (r *Runner) Sync() error {
-	if t := &r.transaction; !t.isStarted || t.isBlock {
-		return nil
-	}
-	return r.Run(r.commit)
-}
-
 // CheckCanEndBlock rejects a COMMIT or ROLLBACK that would divide a batch into several transactions.
 func (r *Runner) CheckCanEndBlock(isLast, isChained bool) error {
 	if r.scope != ScopeBatch || isLast && !isChained {
@@ -37,8 +29,8 @@ func (r *Runner) exemptCommitFromBudget() {
 	r.meter.StartCommit(minAllowance + replayCount*(r.meter.GetTotalCost()-r.transaction.blockStartCost))
 }
 
-// commit ends the transaction if it succeeds.
-func (r *Runner) commit() error {
+// Commit ends the transaction if it succeeds. It runs within an action.
+func (r *Runner) Commit() error {
 	if err := r.commitEffects(); err != nil {
 		return err
 	}
@@ -152,7 +144,8 @@ func (r *Runner) endTransaction() {
 		r.temporaryStore.Close()
 		r.temporaryStore = nil
 	}
-	r.record.truncateSteps(0)
+	r.discardRecord()
+	r.portals.ReleaseClosedPrepared()
 	r.transaction, r.unit, r.record = transaction{}, unit{}, record{steps: r.record.steps}
 	r.meter.Shrink(r.meter.GetUsedSize())
 	r.meter.EndCommit()

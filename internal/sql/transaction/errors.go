@@ -22,7 +22,7 @@ func ConvertError(err error) *sqlstate.Error {
 			WithHint("The transaction might succeed if retried.")
 	}
 	converted := sqlstate.Convert(err)
-	if converted.Code == sqlstate.DatabaseDropped {
+	if sqlstate.HasCode(converted, sqlstate.DatabaseDropped) {
 		fatal := *converted
 		fatal.Severity = output.SeverityFatal
 		return &fatal
@@ -39,11 +39,19 @@ func newUndeliveredResultError(cause error) error {
 // dependsOnData reports whether an error follows from the catalog and the rows, rather than from the connection, the
 // transaction's state, a conflict, a limit, a timeout or a defect.
 func dependsOnData(err *sqlstate.Error) bool {
+	if err.IsRaised() {
+		return true
+	}
 	switch err.Code[:2] {
 	case "08", "25", "40", "53", "57", "XX":
 		return false
 	}
 	return err.Code != sqlstate.LockNotAvailable
+}
+
+// mayDependOnCatalog reports whether an error that dependsOnData rejects can come from an outdated routine or view.
+func mayDependOnCatalog(err *sqlstate.Error) bool {
+	return err.Code == sqlstate.ReadOnlySQLTransaction || err.Code == sqlstate.ActiveSQLTransaction || err.Code == sqlstate.OutOfMemory
 }
 
 // convertPanic passes on the limit error with which an output function, which cannot return one, panics.
@@ -64,8 +72,11 @@ func (r *Runner) verifyError(err error) error {
 		return err
 	}
 	if !dependsOnData(sqlError) {
-		// The error needs no verification, but the notices before it would.
+		// The error needs no verification of rows, but the notices before it would.
 		r.output.DiscardNotices()
+		if mayDependOnCatalog(sqlError) && !r.hasSentRequest() {
+			return cmp.Or(r.Check(), err)
+		}
 		return err
 	}
 	if r.transaction.savepoints != nil && sqlError.Code[:2] != "23" {

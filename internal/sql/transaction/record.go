@@ -5,15 +5,18 @@ import (
 	"hash/maphash"
 
 	"github.com/baltra/baltradb/internal/sql/cache"
+	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/portal"
 )
 
 const (
 	// maxUnitSize bounds the memory of a unit's steps.
 	maxUnitSize = 1 << 20
-	// maxReplaySize bounds the memory of a block's steps. A longer block is not replayed.
-	maxReplaySize     = 1 << 20
-	recordedValueSize = 96
+	// maxReplayInputSize bounds the texts and arguments of a transaction's steps. A longer one is not replayed.
+	maxReplayInputSize = 1 << 20
+	// minReplayMemorySize is the memory that those steps may take even if the database has little left.
+	minReplayMemorySize = 1 << 20
+	recordedValueSize   = 96
 )
 
 // Effect is a class of what a statement does beyond its checkpoint. Each class includes the consequences of the
@@ -69,10 +72,13 @@ type record struct {
 	running stepEffects
 
 	isReplayable bool
-	// blockStart is the state after BEGIN, and replaySize the memory of the steps since.
-	blockStart  Checkpoint
-	replaySize  int
-	replayCount int
+	// blockStart is the state after BEGIN.
+	blockStart Checkpoint
+	// inputSize covers the texts and arguments of the steps since, and memorySize is their charge. That has each of
+	// chargedQueries once.
+	inputSize, memorySize int
+	chargedQueries        map[*compiler.Query]struct{}
+	replayCount           int
 }
 
 // step is one execution of a portal.
@@ -84,6 +90,8 @@ type step struct {
 	statementTime int64
 	// portalSerial is that of the registry when the step ran.
 	portalSerial portal.Serial
+	// suspendedSerial is that of the portal if a row limit has suspended it, and otherwise zero.
+	suspendedSerial portal.Serial
 	// outputStart and outputEnd delimit the step's part of the unsent output.
 	outputStart, outputEnd int
 	// digest covers the output, or the error if hasFailed is set.
@@ -136,9 +144,35 @@ func (r *Runner) reserveForReplay(size int) bool {
 	if !r.record.isReplayable || r.execution != executingForClient {
 		return false
 	}
-	r.record.replaySize += size
-	r.record.isReplayable = r.record.replaySize <= maxReplaySize && r.meter.Grow(size) == nil
-	return r.record.isReplayable
+	c, limit := &r.record, r.meter.GetMemoryLimit()
+	// A large record leaves most of the database's memory to its queries.
+	hasSpace := c.memorySize+size <= minReplayMemorySize || c.memorySize+size <= limit/4 && int(r.database.Memory.GetUsed())+size <= limit/2
+	c.isReplayable = hasSpace && c.inputSize <= maxReplayInputSize && r.meter.Grow(size) == nil
+	if c.isReplayable {
+		c.memorySize += size
+	}
+	return c.isReplayable
+}
+
+// reserveStep is reserveForReplay for one execution of p.
+func (r *Runner) reserveStep(p *portal.Portal) bool {
+	c, size := &r.record, p.GetMemorySize()+len(p.OriginalText)
+	c.inputSize += p.GetInputSize()
+	if _, isCharged := c.chargedQueries[p.Statement.Query]; !isCharged {
+		if c.chargedQueries == nil {
+			c.chargedQueries = map[*compiler.Query]struct{}{}
+		}
+		c.chargedQueries[p.Statement.Query], size = struct{}{}, size+p.Statement.GetMemorySize()
+	}
+	return r.reserveForReplay(size)
+}
+
+// discardRecord releases the steps, none of which will be executed again.
+func (r *Runner) discardRecord() {
+	c := &r.record
+	c.truncateSteps(0)
+	r.meter.Shrink(c.memorySize)
+	c.inputSize, c.memorySize, c.chargedQueries = 0, 0, nil
 }
 
 func (r *Runner) recordValue(generated recordedValue) {
@@ -215,16 +249,20 @@ func (r *Runner) recordStep(finished step, wasReplayable bool, err error) {
 	if err != nil && !IsDataError(err) {
 		r.record.isReplayable = false
 	}
-	isReplayed := wasReplayable && r.reserveForReplay(p.GetMemorySize()+len(p.OriginalText)+p.Statement.GetMemorySize())
+	isReplayed := wasReplayable && r.record.isReplayable && r.reserveStep(p)
 	if isReplayed {
 		finished.binding, finished.statementTime, finished.stepEffects = p.Binding, r.environment.StatementTime, r.record.running
 		finished.digest, finished.hasFailed = r.digestOutcome(err), err != nil
+		if err == nil && !p.IsExhausted {
+			finished.suspendedSerial = p.GetSerial()
+		}
 	}
 	switch {
 	case u.isOpen && !u.isFinal && err == nil:
 		finished.outputStart, finished.outputEnd = r.output.GetActionStart(), r.output.GetSize()
 		u.retainedSize += p.GetMemorySize()
 		u.isFinal = u.retainedSize > maxUnitSize
+		r.portals.KeepClosedPrepared()
 	case isReplayed:
 		finished.portal = nil
 	default:

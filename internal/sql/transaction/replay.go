@@ -55,21 +55,32 @@ func (r *Runner) replayBlock(cause error) (err error) {
 func (r *Runner) replayUntilStable(steps []step) error {
 	start := &r.record.blockStart
 	for range maxAttemptCount {
-		switch err := r.replaySteps(steps); {
-		case IsRetryable(err):
-			if err = r.restartStorageStatement(err, start); err != nil {
-				return err
+		err := r.replaySteps(steps)
+		if IsRetryable(err) {
+			if err = r.restartStorageStatement(err, start); err == nil {
+				r.rewindTo(start)
+				continue
 			}
-			r.rewindTo(start)
-		case sqlstate.HasCode(err, sqlstate.DeadlockDetected):
-			r.record.replayCount++
-			r.rewindTo(start)
-			r.replaceStorageTransaction()
-		default:
+		}
+		if !sqlstate.HasCode(err, sqlstate.DeadlockDetected) {
 			return err
 		}
+		r.record.replayCount++
+		r.rewindTo(start)
+		r.replaceStorageTransaction()
 	}
 	return errDiverged
+}
+
+// replayStep uses the client's own portal if that is still suspended, so that it continues in the new transaction.
+func (r *Runner) replayStep(original *step) error {
+	replayed := r.portals.FindBySerial(original.suspendedSerial)
+	if replayed == nil {
+		replayed = &portal.Portal{Binding: original.binding}
+		defer replayed.Rewind()
+	}
+	replayed.Rewind()
+	return r.attempt(func() error { return r.executor.ExecutePortal(replayed, original.options) })
 }
 
 func (r *Runner) replaySteps(steps []step) error {
@@ -78,9 +89,7 @@ func (r *Runner) replaySteps(steps []step) error {
 		r.unit, r.environment.StatementTime = unit{isOpen: true, firstStepIndex: len(r.record.steps)}, original.statementTime
 		r.record.running = stepEffects{values: original.values}
 		*r.output.Data = (*r.output.Data)[:0]
-		replayed := &portal.Portal{Binding: original.binding}
-		err := r.attempt(func() error { return r.executor.ExecutePortal(replayed, original.options) })
-		replayed.Rewind()
+		err := r.replayStep(original)
 		if sqlError, isFinal := errors.AsType[*sqlstate.Error](err); err != nil && (!isFinal || !dependsOnData(sqlError)) {
 			return err
 		}

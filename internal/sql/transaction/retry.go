@@ -105,7 +105,7 @@ func (r *Runner) retry(action func() error, err error) error {
 	if !r.canRetry(err) {
 		return err
 	}
-	steps, wasBlock := slices.Clone(r.getUnitSteps()), r.transaction.isBlock
+	steps, interrupted, wasBlock := slices.Clone(r.getUnitSteps()), r.unit, r.transaction.isBlock
 	// The caller's messages between the steps are kept.
 	original := slices.Clone((*r.output.Data)[:r.output.GetActionStart()])
 	for range maxAttemptCount {
@@ -122,6 +122,10 @@ func (r *Runner) retry(action func() error, err error) error {
 		// The client gets the results of steps that have been undone. Rolling back to a savepoint would hide that.
 		t.isLost, t.isBlock = true, wasBlock
 	}
+	r.unit.hasPostponedCheck = false
+	if interrupted.hasPostponedCheck && interrupted.postponedIndex < len(steps) {
+		r.withdrawResults(steps[interrupted.postponedIndex])
+	}
 	return err
 }
 
@@ -134,9 +138,7 @@ func (r *Runner) executeUnit(steps []step, original []byte, action func() error)
 		copiedSize = previous.outputEnd
 		if err := r.attempt(func() error { return r.executeStep(previous) }); err != nil {
 			if !r.canRetry(err) {
-				// The client takes every later message as skipped.
-				r.portals.DiscardPrepared(previous.portalSerial)
-				r.transaction.isEnding, r.record.isReplayable = false, false
+				r.skipMessagesAfter(previous)
 			}
 			return err
 		}
@@ -152,7 +154,9 @@ func (r *Runner) restartUnit(cause error) error {
 	switch {
 	case IsRetryable(cause):
 		err = r.restartStorageStatement(cause, &u.start)
-		if err != nil && r.canReplay() && ConvertError(err).Code == sqlstate.SerializationFailure {
+		if r.needsNewTransaction(err) {
+			return r.restartUnit(err) // The restart's own locks have closed a cycle.
+		} else if err != nil && r.canReplay() && ConvertError(err).Code == sqlstate.SerializationFailure {
 			err = r.replayBlock(err)
 		}
 	case u.isWholeTransaction:
@@ -168,6 +172,7 @@ func (r *Runner) restartUnit(cause error) error {
 		previous.portal.Rewind()
 	}
 	r.record.truncateSteps(u.firstStepIndex)
+	r.record.inputSize = u.startInputSize
 	u.retainedSize, u.isRestarted, u.hasPostponedCheck = 0, true, false
 	r.rewindTo(&u.start)
 	return nil

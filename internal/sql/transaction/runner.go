@@ -270,6 +270,9 @@ func (r *Runner) Wait(wait func(ctx context.Context) error) error {
 	if err := r.RecordEffect(EffectSession); err != nil {
 		return err
 	}
+	if err := r.CheckPostponed(); err != nil {
+		return err
+	}
 	r.meter.Pause()
 	defer r.meter.Resume()
 	return wait(r.environment.StatementContext)

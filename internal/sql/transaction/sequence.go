@@ -96,6 +96,10 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 
 func (t *storageTxn) SetSequence(ctx context.Context, id uint32, state kv.SequenceState) error {
 	isRecorded, err := t.runner.prepareSequenceChange("setval()", id)
+	if err == nil && t.runner.execution == executingForClient {
+		// No rollback undoes the change, so it must follow neither a violation nor a provisional read.
+		err = t.runner.Check()
+	}
 	if err != nil {
 		return err
 	} else if !isRecorded {

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/portal"
 )
@@ -14,9 +15,12 @@ type unit struct {
 	isFinal bool
 	// isWholeTransaction is set if the transaction has had no earlier unit.
 	isWholeTransaction bool
-	// hasPostponedCheck is set while a finished step has not been verified.
-	hasPostponedCheck bool
-	isRestarted       bool
+	// hasPostponedCheck is set while the unit's steps from postponedIndex on have not been verified. Their writes precede
+	// postponedEnd. hasFailedCheck is set once a check has failed.
+	hasPostponedCheck, hasFailedCheck bool
+	postponedIndex                    int
+	postponedEnd                      kv.Savepoint
+	isRestarted                       bool
 	// mustRunAlone is set once a batch has refused the statement.
 	mustRunAlone bool
 	// hasNewInput is set if messages have arrived since a step contacted storage, which does so once per unit.
@@ -24,6 +28,8 @@ type unit struct {
 	start       Checkpoint
 	// firstStepIndex is the index in the record of the unit's first step, and retainedSize the memory of its portals.
 	firstStepIndex, retainedSize int
+	// startRoundTripCount and startInputSize are those of the storage transaction and the record when the unit opened.
+	startRoundTripCount, startInputSize int
 }
 
 // OpenUnit makes sure that a transaction and a unit are open. It precedes every use of the catalog.
@@ -37,7 +43,12 @@ func (r *Runner) OpenUnit() {
 		r.beginStorageTransaction()
 	}
 	r.storage.StartStatement()
-	u.start = r.MakeCheckpoint()
+	u.start, u.startRoundTripCount, u.startInputSize = r.MakeCheckpoint(), r.storage.GetRoundTripCount(), r.record.inputSize
+}
+
+// hasSentRequest reports whether the open unit has asked storage, which then has compared its schema version.
+func (r *Runner) hasSentRequest() bool {
+	return r.unit.isRestarted || r.storage.GetRoundTripCount() != r.unit.startRoundTripCount
 }
 
 // BeginQuery precedes every statement that can use the database.
@@ -55,9 +66,10 @@ func (r *Runner) closeUnit() {
 			r.getUnitSteps()[index].portal = nil
 		}
 	} else {
-		r.record.truncateSteps(0)
+		r.discardRecord()
 	}
 	r.unit = unit{}
+	r.portals.ReleaseClosedPrepared()
 	r.freeAdvisoryLocks()
 }
 
@@ -79,7 +91,19 @@ func (r *Runner) IsUnitCursor(cursor *portal.Portal) bool {
 // Flush sends the output. The statements that produced it can no longer be retried.
 func (r *Runner) Flush() error {
 	r.closeUnit()
+	if !r.transaction.isBlock {
+		r.endPlanningTransaction()
+	}
+	r.MarkIdle()
 	return r.output.Send()
+}
+
+// endPlanningTransaction ends a storage transaction that only the planning of prepared statements has used, so that the
+// first query starts its own.
+func (r *Runner) endPlanningTransaction() {
+	if t := &r.transaction; !t.hasQueried && t.savepoints == nil {
+		r.endStorageTransaction()
+	}
 }
 
 // CanStream reports whether Stream can succeed in the running statement.
@@ -89,6 +113,11 @@ func (r *Runner) CanStream() bool { return r.execution == executingForClient }
 func (r *Runner) Stream() error {
 	if err := r.PrepareIrreversible(); err != nil {
 		return err
+	}
+	if r.storage.Txn != nil {
+		// A client that stops reading is as idle as one that stops sending.
+		r.storage.MarkIdle()
+		defer r.storage.DescribeStatement(r.statement)
 	}
 	return r.output.Send()
 }
@@ -113,7 +142,7 @@ func (r *Runner) Check() error {
 	if err == nil && r.unit.hasNewInput {
 		err = r.confirmDatabase()
 	}
-	r.unit.hasPostponedCheck = r.unit.hasPostponedCheck && err != nil
+	r.unit.hasPostponedCheck, r.unit.hasFailedCheck = r.unit.hasPostponedCheck && err != nil, err != nil
 	return err
 }
 
@@ -140,27 +169,38 @@ func (r *Runner) FinishStatement(p *portal.Portal, isLast bool) (err error) {
 	case !t.hasQueried || !r.unit.isOpen || p.Statement.Node.GetTransactionStmt() != nil:
 	case p.HasWrites() && commits: // The commit verifies everything.
 	case p.HasWrites() && !p.Result.ReturnsRows && r.canPostponeCheck(p):
-		r.unit.hasPostponedCheck = true
+		r.postponeCheck()
 	case p.HasWrites() && !r.unit.hasPostponedCheck && (!p.Result.ReturnsRows || p.Compiled != nil && p.Compiled.IsBlindUpdate()):
 		err = r.storage.CheckWrite(r.environment.StatementContext)
 	default:
 		err = r.Check()
 	}
-	switch {
-	case err != nil:
-		return err
-	case commits:
-		return r.commit()
-	case !p.IsExhausted:
-		return r.RecordEffect(EffectIrreversible)
+	if err == nil && commits {
+		return r.Commit()
 	}
-	return nil
+	return err
+}
+
+func (r *Runner) postponeCheck() {
+	u := &r.unit
+	if !u.hasPostponedCheck {
+		u.hasPostponedCheck, u.postponedIndex = true, len(r.getUnitSteps())
+	}
+	u.postponedEnd = r.storage.Savepoint()
+}
+
+// CheckPostponed is Check if a finished write has not been verified. It precedes what a restart cannot undo.
+func (r *Runner) CheckPostponed() error {
+	if !r.unit.hasPostponedCheck {
+		return nil
+	}
+	return r.Check()
 }
 
 // canPostponeCheck lets the writes of an implicit batch share one check. It holds only while the unit is far from
 // its limits, and can therefore run again to find the statement that a violation belongs to.
 func (r *Runner) canPostponeCheck(p *portal.Portal) bool {
 	u := &r.unit
-	return !r.transaction.isBlock && !u.isRestarted && !u.isFinal &&
+	return r.execution == executingForClient && !r.transaction.isBlock && !u.isRestarted && !u.isFinal &&
 		u.retainedSize+p.GetMemorySize() < maxUnitSize/2 && r.output.GetSize() < output.StreamingThreshold/2
 }

@@ -1,0 +1,113 @@
+package pgwire_test
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+var (
+	syncRequest  = messages{&pgproto3.Sync{}}
+	flushRequest = messages{&pgproto3.Flush{}}
+)
+
+func makeStatement(text string) messages {
+	return messages{&pgproto3.Parse{Query: text}, &pgproto3.Bind{}, &pgproto3.Execute{}}
+}
+
+// openItems returns two connections to a database whose table item has the ID 1.
+func openItems(t *testing.T) (*rawClient, *sqltest.Connection) {
+	url := sqltest.StartNode(t).CreateDatabase("shop")
+	other := sqltest.Connect(t, url)
+	other.Run("CREATE TABLE item (id int PRIMARY KEY, n bigint DEFAULT 0); INSERT INTO item VALUES (1); CREATE SEQUENCE number")
+	return connectRaw(t, url), other
+}
+
+func TestViolationPrecedesEveryLaterError(t *testing.T) {
+	client, other := openItems(t)
+	client.exchange(makeQuery("BEGIN; SET statement_timeout = '1s'; COMMIT"), "C:BEGIN C:SET C:COMMIT Z:I")
+	for _, suffix := range []messages{
+		makeStatement("INSERT INTO item VALUES (3, setval('number', 100))"),
+		makeStatement("INSERT INTO item SELECT 3, count(*) FROM generate_series(1, 1e12::bigint)"),
+		{&pgproto3.Execute{Portal: "missing"}},
+		makeStatement("SAVEPOINT s"),
+	} {
+		client.exchange(slices.Concat(makeStatement("INSERT INTO item VALUES (2)"), makeStatement("INSERT INTO item VALUES (1)"), suffix, syncRequest),
+			"1 2 C:INSERT_0_1 1 2 E:23505 Z:I")
+	}
+	require.Equal(t, "1", other.Run("SELECT nextval('number')"))
+	client.exchange(slices.Concat(makeStatement("INSERT INTO item VALUES (2)"), messages{&pgproto3.Execute{Portal: "missing"}}, syncRequest),
+		"1 2 C:INSERT_0_1 E:34000 Z:I")
+}
+
+func TestSkippedMessagesHaveNoEffect(t *testing.T) {
+	client, _ := openItems(t)
+	client.exchange(makeQuery("DECLARE held CURSOR WITH HOLD FOR SELECT 8"), "C:DECLARE_CURSOR Z:I")
+	client.exchange(messages{&pgproto3.Parse{Name: "kept", Query: "SELECT 7"}, &pgproto3.Sync{}}, "1 Z:I")
+	client.exchange(slices.Concat(makeStatement("INSERT INTO item VALUES (1)"), messages{
+		&pgproto3.Close{ObjectType: 'S', Name: "kept"}, &pgproto3.Parse{Name: "kept", Query: "SELECT 0"}, &pgproto3.Parse{Query: "SELECT 0"},
+		&pgproto3.Close{ObjectType: 'P', Name: "held"},
+	}, syncRequest), "1 2 E:23505 Z:I")
+	client.exchange(messages{&pgproto3.Bind{PreparedStatement: "kept"}, &pgproto3.Execute{}, &pgproto3.Sync{}}, "2 D:7 C:SELECT_1 Z:I")
+	client.exchange(messages{&pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{}}, "2 E:23505 Z:I")
+	client.exchange(makeQuery("FETCH held"), "T D:8 C:FETCH_1 Z:I")
+}
+
+func TestPortalSeesItsTransactionAsOfBind(t *testing.T) {
+	client, _ := openItems(t)
+	client.exchange(makeQuery("BEGIN; INSERT INTO item VALUES (2)"), "C:BEGIN C:INSERT_0_1 Z:T")
+	client.exchange(messages{
+		&pgproto3.Parse{Query: "SELECT id FROM item ORDER BY id"}, &pgproto3.Bind{DestinationPortal: "read"},
+		&pgproto3.Parse{Query: "WITH d AS (DELETE FROM item RETURNING id) SELECT * FROM d"}, &pgproto3.Bind{DestinationPortal: "write"}, &pgproto3.Sync{},
+	}, "1 2 1 2 Z:T")
+	client.exchange(makeQuery("DELETE FROM item; INSERT INTO item VALUES (3)"), "C:DELETE_2 C:INSERT_0_1 Z:T")
+	client.exchange(messages{&pgproto3.Execute{Portal: "write"}, &pgproto3.Execute{Portal: "read"}, &pgproto3.Sync{}},
+		"D:3 C:SELECT_1 D:1 D:2 C:SELECT_2 Z:T")
+}
+
+func TestTimeoutsEndTheWaitOfAnInsert(t *testing.T) {
+	client, holder := openItems(t)
+	holder.Run("BEGIN")
+	holder.Run("INSERT INTO item VALUES (2)")
+	insert := makeStatement("INSERT INTO item VALUES (2)")
+	client.exchange(makeQuery("SET lock_timeout = 50"), "C:SET Z:I")
+	client.exchange(messages{insert[0], &pgproto3.Describe{ObjectType: 'S'}, &pgproto3.Flush{}}, "1 t n")
+	client.exchange(slices.Concat(insert[1:], syncRequest), "2 E:55P03 Z:I")
+	client.exchange(makeQuery("RESET lock_timeout; SET statement_timeout = '1s'"), "C:RESET C:SET Z:I")
+	client.exchange(slices.Concat(insert, flushRequest, syncRequest), "1 2 E:57014 Z:I")
+	client.exchange(slices.Concat(insert, messages{&pgproto3.Bind{}}, syncRequest), "1 2 E:57014 Z:I")
+}
+
+func TestDescribedProcedureCanCommit(t *testing.T) {
+	client, other := openItems(t)
+	other.Run("CREATE PROCEDURE add() LANGUAGE plpgsql AS $$ BEGIN INSERT INTO item VALUES (2); COMMIT; END $$")
+	call := makeStatement("CALL add()")
+	client.exchange(makeQuery("SET idle_in_transaction_session_timeout = 200"), "C:SET Z:I")
+	client.exchange(messages{call[0], &pgproto3.Describe{ObjectType: 'S'}, &pgproto3.Flush{}}, "1 t n")
+	time.Sleep(400 * time.Millisecond)
+	client.exchange(slices.Concat(call[1:], flushRequest, syncRequest), "2 C:CALL Z:I")
+}
+
+func TestRowLimitWritesEveryRow(t *testing.T) {
+	client, other := openItems(t)
+	insert := makeStatement("INSERT INTO item SELECT generate_series(2, 4) RETURNING id")
+	client.exchange(messages{insert[0], insert[1], &pgproto3.Execute{MaxRows: 1}, &pgproto3.Sync{}}, "1 2 D:2 s Z:I")
+	require.Equal(t, "4", other.Run("SELECT count(*) FROM item"))
+}
+
+func TestUnreadResultEndsWithoutAnotherMessage(t *testing.T) {
+	client, other := openItems(t)
+	client.exchange(makeQuery("SET idle_in_transaction_session_timeout = 100; SELECT pg_advisory_lock(1)"), "C:SET T D: C:SELECT_1 Z:I")
+	client.exchange(makeQuery("UPDATE item SET n = 1 RETURNING repeat('x', 60000000)"), "")
+	other.Run("SET lock_timeout = '1 min'; SELECT pg_advisory_lock(1)")
+	received, err := io.ReadAll(client.socket)
+	require.NoError(t, err)
+	require.True(t, strings.HasSuffix(string(received), "xxxx"), "an error follows an incomplete row")
+}

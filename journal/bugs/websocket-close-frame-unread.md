@@ -1,0 +1,11 @@
+# A WebSocket's Close frame canceled nothing
+
+**Found by** an independent tester (a model) of clients and protocols. After `Client.end()` of Neon's driver, a waiting `UPDATE` committed.
+
+**Cause.** Nothing read frames during a statement, and the client keeps TCP open until the server answers its Close.
+
+**Fix.** A goroutine reads up to 64 KiB ahead, and the session's check for a disconnection asks it.
+
+**Cost.** Two goroutines and 8 KiB per WebSocket. A Close behind more than eight unread messages is seen only when they have been read.
+
+**Tests.** `TestWebSocketCloseFrameCancelsStatement`, test/bugs/clients/websocket_close_does_not_cancel.
