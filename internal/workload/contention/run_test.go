@@ -3,6 +3,8 @@ package contention
 import (
 	"context"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +40,13 @@ func (n nodeTarget) Connect(ctx context.Context, name string) (*client.Connectio
 
 var testOptions = Options{Clients: []int{4}, Duration: 200 * time.Millisecond, Timeout: time.Minute}
 
+func isAutocommitRole(resultName string) bool {
+	patternName, roleName, _ := strings.Cut(resultName, "/")
+	return slices.ContainsFunc(patterns, func(candidate pattern) bool {
+		return candidate.name == patternName && slices.ContainsFunc(candidate.roles, func(r role) bool { return r.name == roleName && r.isAutocommit })
+	})
+}
+
 func TestPatternsKeepTheirInvariants(t *testing.T) {
 	results, err := Run(t.Context(), nodeTarget{node: sqltest.StartNode(t)}, testOptions, io.Discard)
 	require.NoError(t, err)
@@ -46,6 +55,10 @@ func TestPatternsKeepTheirInvariants(t *testing.T) {
 	for _, result := range results {
 		require.Positive(t, result.Count, result.Name)
 		require.Subset(t, map[string]int64{"40001": result.Errors["40001"], "40P01": result.Errors["40P01"]}, result.Errors, "%s: %v", result.Name, result.ErrorExamples)
+		require.Zero(t, result.CommitFailureCount, "%s: %v", result.Name, result.ErrorExamples)
+		if isAutocommitRole(result.Name) {
+			require.Empty(t, result.ErrorExamples, result.Name)
+		}
 	}
 }
 

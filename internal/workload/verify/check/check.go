@@ -129,7 +129,7 @@ func CheckHistory(recorded *history.History) *Report {
 		checkScenario(report, groups[key])
 	}
 	checkCommits(report.GetResult(Commits), recorded)
-	checkErrors(report, recorded.Operations)
+	checkErrors(report, recorded)
 	report.Outages = findOutages(recorded)
 	for index, requirement := range requirements {
 		result := report.Results[index]

@@ -254,3 +254,17 @@ func TestConflictAtCommitNeedsFault(t *testing.T) {
 	recorded.HasNoFaults = true
 	require.Equal(t, 1, CheckHistory(recorded).GetResult(Commits).ViolationCount)
 }
+
+func TestErrorsOfFailuresNeedFault(t *testing.T) {
+	begin, increment := history.Step{SQL: "BEGIN"}, makeStep(history.Increment)
+	for operation, expectedCount := range map[*history.Operation]int{
+		fail("40001", 1, 2, begin, increment): 0, fail("40P01", 1, 2, begin, increment): 0,
+		fail("40001", 1, 2, increment): 1, fail("40P01", 1, 2, increment): 1, fail("55P03", 1, 2, begin, increment): 1,
+		fail("40003", 1, 2, increment): 1, fail("57P01", 1, 2, increment): 1, fail("57P03", 1, 2, increment): 1, fail("", 1, 2, increment): 1,
+	} {
+		recorded := &history.History{Operations: operations{operation}}
+		require.Zero(t, CheckHistory(recorded).GetResult(Errors).ViolationCount, operation.GetSQLState())
+		recorded.HasNoFaults = true
+		require.Equal(t, expectedCount, CheckHistory(recorded).GetResult(Errors).ViolationCount, operation.GetSQLState())
+	}
+}

@@ -3,9 +3,11 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"net/http"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/workload/verify/history"
@@ -17,6 +19,8 @@ const (
 	recoveries     = "commits after a throttle error"
 
 	constraintViolationClass = "23"
+	// idleHolderTimeout is how long a statement waits for an idle block before it gets 55P03.
+	idleHolderTimeout = 5 * time.Second
 )
 
 var (
@@ -44,9 +48,9 @@ func isThrottled(operation *history.Operation) bool {
 
 // checkErrors checks that every statement got an answer or lost its connection, that every SQLSTATE is documented,
 // and that only the database above its budget was throttled.
-func checkErrors(report *Report, operations []*history.Operation) {
+func checkErrors(report *Report, recorded *history.History) {
 	result := report.GetResult(Errors)
-	for _, operation := range operations {
+	for _, operation := range recorded.Operations {
 		report.OutcomeCounts[operation.Outcome]++
 		if operation.Error == nil {
 			continue
@@ -69,7 +73,31 @@ func checkErrors(report *Report, operations []*history.Operation) {
 		case strings.HasPrefix(string(code), constraintViolationClass) && operation.Scenario != history.Constraints &&
 			operation.FindStep(history.Violate) == nil:
 			result.addViolation("a valid row was rejected:%v", operation)
+		case recorded.HasNoFaults && needsFault(operation):
+			result.addViolation("the error "+cmp.Or(string(code), "of a lost connection")+" needs a fault, but no node failed:%v", operation)
 		}
+	}
+}
+
+// needsFault reports whether the documents allow the operation's error only when a node fails.
+func needsFault(operation *history.Operation) bool {
+	endsSessions := operation.Scenario == history.Deletion || operation.Scenario == history.Restore
+	switch getSQLState(operation) {
+	case "":
+		return operation.Error.HTTPStatus == http.StatusServiceUnavailable || operation.Error.HTTPStatus == 0 && !endsSessions
+	case sqlstate.AdminShutdown:
+		return operation.Scenario != history.Restore
+	case sqlstate.StatementCompletionUnknown, sqlstate.CannotConnectNow:
+		return true
+	case sqlstate.LockNotAvailable:
+		return operation.End-operation.Start < idleHolderTimeout
+	case sqlstate.SerializationFailure, sqlstate.DeadlockDetected:
+		// The server executes an autocommit statement again.
+		return !slices.ContainsFunc(operation.Steps, func(step history.Step) bool {
+			return strings.HasPrefix(step.SQL, "BEGIN") || strings.HasPrefix(step.SQL, "COPY")
+		})
+	default:
+		return false
 	}
 }
 
