@@ -1,7 +1,7 @@
 VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
 ARCHIVE = baltradb-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build dev test test-invariants test-race test-fleet test-clients lint dist clean
+.PHONY: build dev test test-invariants test-race test-fleet test-clients test-bugs lint dist clean
 
 # Writes bin/baltradb.
 build:
@@ -35,9 +35,21 @@ test-clients:
 	go test -timeout 30m -tags clients ./test/clients
 	go test -timeout 30m -tags clients ./test/e2e -run 'SessionSurvivesCrash|BackupInS3'
 
-# Needs golangci-lint 2.
+# Runs the reproductions of bugs, as root. It needs what test-clients needs. Example: make test-bugs ARGS="--jobs 12 backup"
+# The upgrade cases are skipped in a checkout without the first release's commit.
+FIRST_RELEASE = 540daa6
+test-bugs: build
+	if git cat-file -e $(FIRST_RELEASE); then $(MAKE) bin/baltradb-$(FIRST_RELEASE); fi
+	test -d test/clients/node/node_modules || npm ci --prefix test/clients/node
+	test/bugs/run.py $(ARGS)
+
+bin/baltradb-$(FIRST_RELEASE):
+	source=$$(mktemp -d) && git archive $(FIRST_RELEASE) | tar -x -C $$source && go -C $$source build -o $(CURDIR)/$@ ./cmd/baltradb && rm -r $$source
+
+# Needs golangci-lint 2 and ruff.
 lint:
 	golangci-lint run --build-tags clients ./...
+	ruff check --no-cache test
 
 # Writes a release archive and its checksum to dist/.
 dist: build
