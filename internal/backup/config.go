@@ -2,9 +2,11 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"time"
 
+	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kvclient"
 )
 
@@ -24,12 +26,19 @@ type Config struct {
 	// GetWallTime defaults to time.Now.
 	GetWallTime func() time.Time
 	Logger      *slog.Logger
+	// AskWitnesses asks some other storage nodes about their store. By default there are none.
+	AskWitnesses func(context.Context, control.StoreQuery) []control.StoreReport
+	// ReportCutOff, if set, learns in each round of an Uploader whether other nodes can use the store and this one cannot.
+	ReportCutOff func(isCutOff bool)
 }
 
 func (c Config) applyDefaults() *Config {
 	c.Window, c.Logger = cmp.Or(c.Window, DefaultWindow), cmp.Or(c.Logger, slog.Default())
 	if c.GetWallTime == nil {
 		c.GetWallTime = time.Now
+	}
+	if c.AskWitnesses == nil {
+		c.AskWitnesses = func(context.Context, control.StoreQuery) []control.StoreReport { return nil }
 	}
 	return &c
 }

@@ -78,10 +78,12 @@ func TestUnreachableStoreStopsNoCommit(t *testing.T) {
 	states := []pastState{database.commitRows(makeRows(8, 0, 5, "before"))}
 	f.waitUntilUploaded()
 
-	reconnect := f.disconnectStore()
 	service := f.newService()
 	snapshot, err := service.CreateSnapshot(t.Context(), "app", "uploaded")
 	require.NoError(t, err)
+	reconnect := f.disconnectStore()
+	_, err = service.CreateSnapshot(t.Context(), "app", "refused")
+	require.ErrorIs(t, err, kv.ErrHistoryUnavailable)
 	states = append(states, database.commitRows(makeRows(8, 3, 5, "during")))
 	_, err = service.CreateSnapshot(t.Context(), "app", "refused")
 	require.ErrorIs(t, err, kv.ErrHistoryUnavailable)

@@ -64,8 +64,8 @@ type jobQueue struct {
 	// unsearchedSpans holds, by start key, the leaderships that have started since unsearchedTime.
 	unsearchedSpans map[string]keys.Span
 	unsearchedTime  int64
-	// roundRequests asks for a round after the interval, and earlyRoundRequests for one sooner.
-	roundRequests, earlyRoundRequests chan struct{}
+	// earlyRoundRequests asks for a round before the end of the interval.
+	earlyRoundRequests chan struct{}
 	// flushRequests reports that a running job has become urgent.
 	flushRequests chan struct{}
 }
@@ -73,7 +73,7 @@ type jobQueue struct {
 func newJobQueue() *jobQueue {
 	q := &jobQueue{
 		jobs: map[jobKey]*job{}, isPaused: true, unsearchedSpans: map[string]keys.Span{},
-		roundRequests: make(chan struct{}, 1), earlyRoundRequests: make(chan struct{}, 1), flushRequests: make(chan struct{}, 1),
+		earlyRoundRequests: make(chan struct{}, 1), flushRequests: make(chan struct{}, 1),
 	}
 	for index := range q.hasWork {
 		q.hasWork[index].L = &q.mutex
@@ -125,8 +125,6 @@ func (q *jobQueue) addJob(key jobKey, preferredLane lane, pendingTime int64, isU
 		q.enqueueLocked(added, changeLane)
 	case isUrgent:
 		sendSignal(q.earlyRoundRequests)
-	default:
-		sendSignal(q.roundRequests)
 	}
 }
 
@@ -156,7 +154,6 @@ func (q *jobQueue) startRound() int {
 		waiting.hasMissedRound = waiting.isRunning
 		if waiting.kind == jobImage && waiting.skippedRoundCount < imageDelayRoundCount {
 			waiting.skippedRoundCount++
-			sendSignal(q.roundRequests)
 		} else if !waiting.isRunning && waiting.element == nil {
 			q.enqueueLocked(waiting, waiting.lane)
 		}
@@ -174,7 +171,6 @@ func (q *jobQueue) pause() {
 			q.dequeueLocked(queue.Front().Value.(*job))
 		}
 	}
-	sendSignal(q.roundRequests)
 }
 
 // takeJob waits for a job and returns a copy. It reports false once the queue is closed.
@@ -228,9 +224,7 @@ func (q *jobQueue) finishJob(run job, outcome jobOutcome) {
 	} else if outcome != outcomeFailed && ended.kind == jobChanges {
 		ended.lane = changeLane
 	}
-	if q.isPaused || outcome == outcomeFailed || outcome == outcomeDone && !ended.isUrgent && !ended.hasMissedRound {
-		sendSignal(q.roundRequests)
-	} else {
+	if !q.isPaused && outcome != outcomeFailed && (outcome != outcomeDone || ended.isUrgent || ended.hasMissedRound) {
 		q.enqueueLocked(ended, ended.lane)
 	}
 }

@@ -23,11 +23,15 @@ const (
 
 // Reader returns past states of the databases of a running cluster. It is safe for concurrent use.
 type Reader struct {
-	config *Config
+	config   *Config
+	identity storeIdentity
 }
 
 // NewReader makes no request.
-func NewReader(config Config) *Reader { return &Reader{config: config.applyDefaults()} }
+func NewReader(config Config) *Reader {
+	completed := config.applyDefaults()
+	return &Reader{config: completed, identity: storeIdentity{config: completed}}
+}
 
 // ReadVersion returns a database's state at version, which is in the restore window or is that of a snapshot.
 func (r *Reader) ReadVersion(ctx context.Context, name string, databaseID, version kv.Version) (kv.State, error) {
@@ -47,23 +51,42 @@ func (r *Reader) Flush(ctx context.Context, name string, databaseID kv.Version) 
 	return r.FlushVersion(ctx, name, databaseID, latestPosition.version)
 }
 
-// FlushVersion returns once the store has every commit of a database up to version.
-func (r *Reader) FlushVersion(ctx context.Context, name string, databaseID, version kv.Version) error {
-	_, err := r.listExtents(ctx, name, &message.ListExtents{DatabaseID: databaseID, FlushVersion: version})
+// FlushVersion returns once the current store has every commit of a database up to version.
+func (r *Reader) FlushVersion(ctx context.Context, name string, databaseID, version kv.Version) (err error) {
+	list := &message.ListExtents{DatabaseID: databaseID, FlushVersion: version}
+	if list.StoreIDs, err = r.probeStore(ctx); err == nil {
+		_, err = r.listExtents(ctx, name, list)
+	}
+	return err
+}
+
+// FlushSnapshot returns once the store has the snapshot of version, with its state. It returns kv.ErrHistoryGap or
+// kv.ErrBeforeHistory if the store will never have that state.
+func (r *Reader) FlushSnapshot(ctx context.Context, name string, databaseID, version kv.Version) error {
+	// The change that records a snapshot follows its state.
+	err := r.FlushVersion(ctx, name, databaseID, version+1)
+	if err == nil {
+		_, err = r.ReadVersion(ctx, name, databaseID, version)
+	}
 	return err
 }
 
 // FlushDeletions returns once the store has the tombstone of every deleted database of a name.
 func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 	databaseIDs, err := r.config.Client.OpenChangeLog(name).ListDeletions(ctx)
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	for _, id := range databaseIDs {
-		if err := r.config.Store.writeTombstone(ctx, databaseKey{name: name, id: id}); err != nil {
-			return fmt.Errorf("%w, so a restore of the fleet would undo the deletion of %q: %w", kv.ErrHistoryUnavailable, name, err)
-		}
+	if err != nil || len(databaseIDs) == 0 {
+		return err
 	}
-	return err
+	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, errNoProgress)
+	defer cancel()
+	_, err = r.identity.loadIDs(ctx)
+	for index := 0; err == nil && index < len(databaseIDs); index++ {
+		err = r.config.Store.writeTombstone(ctx, databaseKey{name: name, id: databaseIDs[index]})
+	}
+	if err != nil {
+		return fmt.Errorf("%w, so a restore of the fleet would undo the deletion of %q: %w", kv.ErrHistoryUnavailable, name, err)
+	}
+	return nil
 }
 
 // listExtents returns the next page of list, and waits for its flush.
@@ -80,8 +103,11 @@ func (r *Reader) listExtents(ctx context.Context, name string, list *message.Lis
 		case !errors.Is(err, message.StatusUndecided):
 			return extents, err
 		case pollCount%pollsPerProbe == 0:
-			if err := r.probeStore(ctx); err != nil {
+			storeIDs, err := r.probeStore(ctx)
+			if err != nil {
 				return nil, err
+			} else if list.StoreIDs != nil {
+				list.StoreIDs = storeIDs
 			}
 		}
 		if clock.SystemRuntime.Sleep(ctx, min(time.Duration(pollCount)*time.Millisecond, maxFlushPollDelay)) != nil {
@@ -90,13 +116,11 @@ func (r *Reader) listExtents(ctx context.Context, name string, list *message.Lis
 	}
 }
 
-func (r *Reader) probeStore(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	if _, err := r.config.Store.loadStoreIDs(ctx); err != nil {
-		return fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
+func (r *Reader) probeStore(ctx context.Context) (storeIDs []uint64, err error) {
+	if storeIDs, err = r.identity.loadIDs(ctx); err != nil {
+		return nil, fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
 	}
-	return nil
+	return storeIDs, nil
 }
 
 func (r *Reader) readState(ctx context.Context, database databaseKey, target position) (kv.State, error) {

@@ -13,7 +13,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -29,6 +28,7 @@ import (
 //
 //	deleted/NAME.ID                           tombstone, for every cluster and forever
 //	clusters/CLUSTER/identity/STORE_ID        tells this store from another, or from itself before it was emptied
+//	clusters/CLUSTER/probe                    shows that a node can write
 //	clusters/CLUSTER/recent/SHARD/OBJECT      extents of the restore window
 //	clusters/CLUSTER/archives/OBJECT          older extents, and large ones
 //	clusters/CLUSTER/reviews/SHARD/DUE.OBJECT an archive that may have become garbage
@@ -172,22 +172,6 @@ func (s *Store) writeTombstone(ctx context.Context, database databaseKey) error 
 
 // generateNonce returns a number whose encoding has a fixed length, so that the sizes in a simulation depend only on its seed.
 func generateNonce() uint32 { return rand.Uint32() | 1<<31 }
-
-// loadStoreIDs returns the identities of the store, at least one. Nodes that find none at the same time each add one.
-func (s *Store) loadStoreIDs(ctx context.Context) (ids []uint64, err error) {
-	prefix := s.clusterPrefix + "identity/"
-	err = s.visitNames(ctx, prefix, func(listed listedKey) bool {
-		if id, err := strconv.ParseUint(listed.name, 10, 64); err == nil {
-			ids = append(ids, id)
-		}
-		return true
-	})
-	if err != nil || len(ids) > 0 {
-		return ids, err
-	}
-	id := uint64(generateNonce())
-	return []uint64{id}, s.writeMarker(ctx, prefix+strconv.FormatUint(id, 10))
-}
 
 // rangeReader reads a part of an object. It continues with another request after one that has failed with some progress.
 type rangeReader struct {

@@ -55,9 +55,13 @@ type Uploader struct {
 	interval time.Duration
 	node     Node
 	queue    *jobQueue
+	identity storeIdentity
+	// storeIDs are those of the last successful round.
 	storeIDs atomic.Pointer[[]uint64]
-	exported chan exportedJob
-	pacer    *rate.Limiter
+	// needsWriteProbe is set from a failure of the store until a round has written to it.
+	needsWriteProbe atomic.Bool
+	exported        chan exportedJob
+	pacer           *rate.Limiter
 	// searchMutex is held while spans have left the queue, and their jobs are not in it yet.
 	searchMutex sync.Mutex
 
@@ -73,10 +77,12 @@ type exportedJob struct {
 
 // NewUploader returns an uploader that collects notifications until Run. A change waits for about interval.
 func NewUploader(config Config, interval time.Duration) *Uploader {
-	return &Uploader{
+	u := &Uploader{
 		config: config.applyDefaults(), interval: interval, queue: newJobQueue(), exported: make(chan exportedJob),
 		pacer: rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute},
 	}
+	u.identity.config, u.identity.isStorageNode = u.config, true
+	return u
 }
 
 // GetWallTime dates a change.
@@ -120,7 +126,7 @@ func (u *Uploader) GetStatistics() Statistics {
 	}
 }
 
-// Run uploads until ctx ends. Without pending work it has no timer.
+// Run uploads until ctx ends. It has rounds without pending work too, to notice an emptied or unreachable store.
 func (u *Uploader) Run(ctx context.Context, node Node) {
 	u.node = node
 	var workers sync.WaitGroup
@@ -132,10 +138,19 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 		}
 	}
 	workers.Go(func() { u.writeBatches(ctx) })
+	// failingSince is the start of the first of the successive rounds that have failed.
+	var failingSince time.Time
 	for u.waitForRound(ctx) {
-		if err := u.startRound(ctx); err != nil {
+		startTime := time.Now()
+		if err := u.startRound(ctx); err == nil {
+			failingSince = time.Time{}
+		} else {
+			failingSince = cmp.Or(failingSince, startTime)
 			u.reportFailure(ctx, err)
-			u.queue.pause()
+			u.pauseJobs()
+		}
+		if u.config.ReportCutOff != nil {
+			u.config.ReportCutOff(!failingSince.IsZero() && time.Since(failingSince) > u.interval/2 && u.isStoreAvailableElsewhere(ctx))
 		}
 		select {
 		case <-time.After(u.interval / earlyRoundDivisor):
@@ -145,26 +160,26 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 }
 
 func (u *Uploader) waitForRound(ctx context.Context) bool {
-	var timeout <-chan time.Time
-	for {
-		select {
-		case <-u.queue.roundRequests:
-			if timeout == nil {
-				timeout = time.After(u.interval - u.interval/earlyRoundDivisor)
-			}
-		case <-timeout:
-			return true
-		case <-u.queue.earlyRoundRequests:
-			return true
-		case <-ctx.Done():
-			return false
-		}
+	select {
+	case <-time.After(u.interval - u.interval/earlyRoundDivisor):
+	case <-u.queue.earlyRoundRequests:
+	case <-ctx.Done():
 	}
+	return ctx.Err() == nil
+}
+
+// pauseJobs follows a failure of the store.
+func (u *Uploader) pauseJobs() {
+	u.needsWriteProbe.Store(true)
+	u.queue.pause()
 }
 
 // startRound first asks the store for its identity, so an unreachable one causes no export.
 func (u *Uploader) startRound(ctx context.Context) error {
-	storeIDs, err := u.config.Store.loadStoreIDs(ctx)
+	storeIDs, err := u.identity.loadIDs(ctx)
+	if err == nil && u.needsWriteProbe.Swap(false) {
+		err = u.config.Store.probeWrite(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -235,9 +250,13 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
+	// The round may have preceded the start of the other nodes.
+	if err := u.identity.confirmIDs(ctx, exported.storeIDs); err != nil {
+		return nil, err
+	}
 	switch run.kind {
 	case jobDeletion:
-		return nil, u.config.finishDeletion(ctx, run.database)
+		return nil, u.config.finishDeletion(ctx, run.database, exported.storeIDs[0])
 	case jobImage:
 		return exported, exported.exportImage(ctx)
 	default:
@@ -283,8 +302,11 @@ func (u *Uploader) writeBatches(ctx context.Context) {
 	requests.SetLimit(maxConcurrentRequestCount)
 	for batch := u.collectBatch(ctx); ctx.Err() == nil; batch = u.collectBatch(ctx) {
 		err := u.writeSharedObject(ctx, batch)
+		if err == nil {
+			err = u.checkStoreOfBatch(ctx, batch)
+		}
 		if err != nil {
-			u.queue.pause()
+			u.pauseJobs()
 		}
 		// The last job may be urgent. The others go in key order, so that the commands of a group share a Raft entry.
 		slices.Reverse(batch)
@@ -306,6 +328,20 @@ func (u *Uploader) writeBatches(ctx context.Context) {
 		}
 	}
 	_ = requests.Wait()
+}
+
+// checkStoreOfBatch keeps extents out of the index that have gone to another store than that of their chain.
+func (u *Uploader) checkStoreOfBatch(ctx context.Context, batch []exportedJob) error {
+	var checkedID uint64
+	for _, exported := range batch {
+		if id := exported.export.storeIDs[0]; id != checkedID && len(exported.export.extents) > 0 {
+			if err := u.config.Store.checkIdentity(ctx, id); err != nil {
+				return err
+			}
+			checkedID = id
+		}
+	}
+	return nil
 }
 
 func (u *Uploader) collectBatch(ctx context.Context) (batch []exportedJob) {

@@ -30,11 +30,31 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 	}
 	config.Store, config.Logger = config.Store.SelectCluster(identity.ClusterID), n.logger
 	config.Client = kvclient.New(kvclient.Config{Sender: localFirstSender{Sender: n.router, node: n}, HashKey: identity.HashKey})
+	config.AskWitnesses = n.askStoreWitnesses
+	config.ReportCutOff = func(isCutOff bool) { n.controller.ReportBackupCutOff(isCutOff) }
 	n.uploader, n.collector = backup.NewUploader(config, backup.DefaultInterval), backup.NewCollector(config)
 	return n.uploader
 }
 
+func (n *node) askStoreWitnesses(ctx context.Context, query control.StoreQuery) []control.StoreReport {
+	var others []control.Node
+	for _, member := range n.gossip.GetView().Members {
+		if member.NodeID != n.id {
+			others = append(others, describeMember(member))
+		}
+	}
+	return control.AskStoreWitnesses(ctx, n.endpoint, others, query)
+}
+
+func (n *node) handleInspectStore(ctx context.Context, query control.StoreQuery) (control.StoreReport, error) {
+	if n.uploader == nil {
+		return control.StoreReport{HasNoStore: true}, nil
+	}
+	return n.uploader.InspectStore(ctx, query), nil
+}
+
 func (n *node) startBackup(ctx context.Context) {
+	control.InspectStoreProcedure.HandleNode(n.mux, n.handleInspectStore)
 	if n.uploader == nil {
 		n.logger.Warn("this node makes no backup; set --backup-url on every node")
 		return

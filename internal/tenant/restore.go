@@ -15,6 +15,8 @@ const (
 	maxLabelLength = 256
 	// maxClockSkew is how far a timestamp may lie in the future, and then means now.
 	maxClockSkew = 10 * time.Second
+	// snapshotAttemptCount bounds the snapshots of one request that fall into a gap. The upload of each closes its gap.
+	snapshotAttemptCount = 3
 	// replacedStateLabel marks the snapshot that undoes a restore.
 	replacedStateLabel = "before restore"
 )
@@ -24,6 +26,8 @@ var (
 	ErrNoHistory = errors.New("snapshots and restores need a backup, and this node has no --backup-url")
 	// ErrSourceChanged means that a creation has had no effect.
 	ErrSourceChanged = errors.New("the source was restored, or its old versions expired, while it was being copied")
+
+	errSnapshotInGap = fmt.Errorf("%w: the snapshot's changes expired before their upload", kv.ErrHistoryUnavailable)
 )
 
 // History reads the past states of databases. id is the result of kv.Header.GetCreationVersion.
@@ -36,6 +40,8 @@ type History interface {
 	Flush(ctx context.Context, name string, id kv.Version) error
 	// FlushVersion returns once the state at version no longer depends on the cluster's expiring change log.
 	FlushVersion(ctx context.Context, name string, id, version kv.Version) error
+	// FlushSnapshot returns once the history has the snapshot of version, or kv.ErrHistoryGap if it will never have its state.
+	FlushSnapshot(ctx context.Context, name string, id, version kv.Version) error
 	// FlushDeletions returns once no restore of the fleet can recreate a deleted database of that name.
 	FlushDeletions(ctx context.Context, name string) error
 }
@@ -46,7 +52,7 @@ type RestorePoint struct {
 	Timestamp  *time.Time
 }
 
-// CreateSnapshot records the current state of a database, and returns once the history holds that state.
+// CreateSnapshot records the current state of a database, and returns once the history holds the snapshot.
 func (s *Service) CreateSnapshot(ctx context.Context, name, label string) (kv.Snapshot, error) {
 	switch {
 	case !IsValidName(name):
@@ -60,16 +66,33 @@ func (s *Service) CreateSnapshot(ctx context.Context, name, label string) (kv.Sn
 	if err != nil {
 		return kv.Snapshot{}, err
 	}
-	snapshot, err := s.cluster.CreateSnapshot(ctx, name, kv.Snapshot{CreatedAt: time.Now().UnixMicro(), Label: label})
-	if err != nil {
+	// A new or emptied store first needs a base image, which must precede the snapshot.
+	id := database.Header.GetCreationVersion()
+	if err := s.options.History.FlushVersion(ctx, name, id, 1); err != nil {
 		return kv.Snapshot{}, err
 	}
-	if err := s.options.History.FlushVersion(ctx, name, database.Header.GetCreationVersion(), snapshot.Version); err != nil {
+	for attempt := 1; ; attempt++ {
+		snapshot, err := s.cluster.CreateSnapshot(ctx, name, kv.Snapshot{CreatedAt: time.Now().UnixMicro(), Label: label})
+		if err != nil {
+			return kv.Snapshot{}, err
+		} else if err = s.flushSnapshot(ctx, name, id, snapshot); err == nil {
+			return snapshot, nil
+		}
 		// If this fails too, an unacknowledged snapshot remains.
 		_ = s.cluster.DeleteSnapshot(context.WithoutCancel(ctx), name, snapshot.Version)
-		return kv.Snapshot{}, err
+		if !errors.Is(err, errSnapshotInGap) || attempt == snapshotAttemptCount {
+			return kv.Snapshot{}, err
+		}
 	}
-	return snapshot, nil
+}
+
+// flushSnapshot does not pass on a gap, which would blame the request's arguments.
+func (s *Service) flushSnapshot(ctx context.Context, name string, id kv.Version, snapshot kv.Snapshot) error {
+	err := s.options.History.FlushSnapshot(ctx, name, id, snapshot.Version)
+	if errors.Is(err, kv.ErrHistoryGap) || errors.Is(err, kv.ErrBeforeHistory) {
+		return errSnapshotInGap
+	}
+	return err
 }
 
 // ListSnapshots returns a database's header and its snapshots, oldest first.
@@ -145,7 +168,7 @@ func (s *Service) RestoreDatabase(ctx context.Context, name string, point Restor
 	if replaced, err = s.cluster.RestoreDatabase(ctx, name, replaced, state); err != nil {
 		return kv.Snapshot{}, err
 	}
-	return replaced, s.options.History.FlushVersion(ctx, name, header.GetCreationVersion(), replaced.Version)
+	return replaced, s.flushSnapshot(ctx, name, header.GetCreationVersion(), replaced)
 }
 
 // CloneDatabase is CreateDatabase with the schema and rows of sourceName at point.

@@ -143,6 +143,8 @@ type ListExtents struct {
 	// FlushVersion, unless it is zero, gives StatusUndecided and starts an upload if the backup does not cover it, or
 	// the applied version if that is lower. The response has the lower one. A node without a store gives StatusAborted.
 	FlushVersion kv.Version
+	// StoreIDs, unless it is empty, makes a flush also wait for a base image in a store with one of these identities.
+	StoreIDs []uint64
 }
 
 // GetType implements Body.
@@ -153,6 +155,7 @@ func (b *ListExtents) codeFields(c *coder) {
 	codeBytes(c, 2, &b.Resume)
 	codeBool(c, 3, &b.IsReverse)
 	codeInteger(c, 4, &b.FlushVersion)
+	codeRecords(c, 5, &b.StoreIDs, func(c *coder, id *uint64) { codeInteger(c, 1, id) })
 }
 
 // UpdateExtents changes a database's extent index.

@@ -26,18 +26,19 @@ func (a *attempt) hasDatabaseID(databaseID kv.Version) bool {
 	return a.header != nil && a.header.GetCreationVersion() == databaseID
 }
 
-// getIndexedBackupState returns a state whose extents are all in the engine.
-func (a *attempt) getIndexedBackupState() (state message.BackupState, err error) {
+// getIndexedBackupState returns a state whose extents are all in the engine, and a version up to which it knows every change.
+func (a *attempt) getIndexedBackupState() (state message.BackupState, resolved kv.Version, err error) {
 	err = a.withLock(func() error {
 		for _, other := range slices.Backward(a.view.proposals) {
 			if other.changesExtents {
 				return a.waitLocked(&other.waiters, message.WaitTimeout)
 			}
 		}
-		state = a.view.backup
+		a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
+		state, resolved = a.view.backup, a.getResolvedVersionLocked()
 		return nil
 	})
-	return state, err
+	return state, resolved, err
 }
 
 func (a *attempt) writeExtents(databaseID kv.Version, extents ...message.Extent) {
@@ -81,14 +82,17 @@ func (v *view) getAdvancedStateLocked(advance *message.AdvanceBackup) message.Ba
 }
 
 func (a *attempt) listExtents(list *message.ListExtents) error {
-	state, err := a.getIndexedBackupState()
+	state, resolved, err := a.getIndexedBackupState()
 	if err != nil {
 		return err
 	}
 	if list.FlushVersion != 0 {
 		a.response.Version = min(list.FlushVersion, a.appliedVersion)
-		if err := a.checkFlushed(list.DatabaseID, state); err != nil {
+		if err := a.checkFlushed(list, state); err != nil {
 			return err
+		} else if resolved < a.response.Version {
+			// A two-phase commit with a lower version is logged only at its decision.
+			return message.StatusUndecided
 		}
 	}
 	prefix := append(keys.ExtentSpace.AppendKey(nil, a.tenant.prefix), makeBackupSuffix(list.DatabaseID)...)
@@ -120,10 +124,10 @@ func (a *attempt) listExtents(list *message.ListExtents) error {
 }
 
 // checkFlushed starts an upload unless the backup covers the response's version.
-func (a *attempt) checkFlushed(databaseID kv.Version, state message.BackupState) error {
-	if !a.hasDatabaseID(databaseID) {
+func (a *attempt) checkFlushed(list *message.ListExtents, state message.BackupState) error {
+	if !a.hasDatabaseID(list.DatabaseID) {
 		return message.StatusNotFound
-	} else if state.Covers(a.response.Version) {
+	} else if state.Covers(a.response.Version) && (len(list.StoreIDs) == 0 || slices.Contains(list.StoreIDs, state.StoreID)) {
 		return nil
 	}
 	listener := a.server.config.Backup
@@ -135,7 +139,7 @@ func (a *attempt) checkFlushed(databaseID kv.Version, state message.BackupState)
 }
 
 func (a *attempt) updateExtents(update *message.UpdateExtents) error {
-	if _, err := a.getIndexedBackupState(); err != nil {
+	if _, _, err := a.getIndexedBackupState(); err != nil {
 		return err
 	}
 	suffix := makeBackupSuffix(update.DatabaseID)

@@ -39,7 +39,7 @@ func (a *attempt) createSnapshot(create *message.CreateSnapshot) error {
 	return a.proposeForOperator(pending, func(version kv.Version) { a.writeSnapshot(pending, a.completeSnapshot(create.Snapshot, version)) })
 }
 
-// completeSnapshot gives snapshot the state before the command of version, which is readable without an upload of that command.
+// completeSnapshot gives snapshot the state before the command of version.
 func (a *attempt) completeSnapshot(snapshot kv.Snapshot, version kv.Version) kv.Snapshot {
 	snapshot.Version, snapshot.Incarnation = version-1, a.header.Incarnation
 	return snapshot

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -33,6 +34,8 @@ const (
 // healthReport is what a node tells its peers about failures that leave a node live.
 type healthReport struct {
 	IsSlow bool
+	// IsCutOffFromBackup is set if other nodes can use the backup store and this one cannot.
+	IsCutOffFromBackup bool
 	// BrokenLinks holds the nodes whose heartbeats keep stopping, are often late or lost, or have stopped although gossip reaches them.
 	BrokenLinks []kv.NodeID
 }
@@ -63,6 +66,8 @@ type healthMonitor struct {
 	degraded   map[kv.NodeID]degradation
 	// report is the local node's.
 	report healthReport
+	// isCutOffFromBackup is the input of the next report. It is the only field that is safe for concurrent use.
+	isCutOffFromBackup atomic.Bool
 }
 
 func newHealthMonitor(config Config, localID kv.NodeID, now time.Duration) *healthMonitor {
@@ -74,7 +79,7 @@ func newHealthMonitor(config Config, localID kv.NodeID, now time.Duration) *heal
 
 // observe adds one observation of all peers, and returns the nodes that have become degraded.
 func (m *healthMonitor) observe(now time.Duration, isSlow bool, peers map[kv.NodeID]peerObservation) (newlyDegraded []kv.NodeID) {
-	m.report = healthReport{IsSlow: isSlow, BrokenLinks: m.updateLinks(now-m.observedAt, peers)}
+	m.report = healthReport{IsSlow: isSlow, IsCutOffFromBackup: m.isCutOffFromBackup.Load(), BrokenLinks: m.updateLinks(now-m.observedAt, peers)}
 	m.observedAt = now
 	reports := map[kv.NodeID]healthReport{m.localID: m.report}
 	for nodeID, peer := range peers {
@@ -101,9 +106,26 @@ func (m *healthMonitor) observe(now time.Duration, isSlow bool, peers map[kv.Nod
 		}
 		m.degraded[nodeID] = current
 	}
+	m.degradeCutOffNodes(now, reports)
 	maps.DeleteFunc(m.degraded, func(_ kv.NodeID, current degradation) bool { return now > current.until })
 	return newlyDegraded
 }
+
+// degradeCutOffNodes takes the leaderships from a minority that cannot upload. Its period restarts each time, so it keeps its replicas.
+func (m *healthMonitor) degradeCutOffNodes(now time.Duration, reports map[kv.NodeID]healthReport) {
+	cutOffCount := 0
+	for _, report := range reports {
+		cutOffCount += countIf(report.IsCutOffFromBackup)
+	}
+	for nodeID, report := range reports {
+		if current, isKnown := m.degraded[nodeID]; report.IsCutOffFromBackup && 2*cutOffCount <= len(reports) && (!isKnown || current.until < now) {
+			m.degraded[nodeID] = degradation{since: now, until: now}
+		}
+	}
+}
+
+// ReportBackupCutOff makes this node hand over its leaderships, whose backup it cannot upload, or ends that.
+func (c *Controller) ReportBackupCutOff(isCutOff bool) { c.monitor.isCutOffFromBackup.Store(isCutOff) }
 
 // updateLinks returns the nodes whose links are broken.
 func (m *healthMonitor) updateLinks(elapsed time.Duration, peers map[kv.NodeID]peerObservation) (broken []kv.NodeID) {

@@ -91,3 +91,18 @@ func TestHeartbeatPayloadRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, decoded)
 }
+
+func TestNodeWithoutTheBackupStoreLosesOnlyItsLeaderships(t *testing.T) {
+	monitor, cutOff := newHealthMonitor(DefaultConfig, 1, 0), heartbeatPayload{health: healthReport{IsCutOffFromBackup: true}}
+	payload, err := decodeHeartbeatPayload(cutOff.encode())
+	require.NoError(t, err)
+	peers := map[kv.NodeID]peerObservation{2: {isReachable: true}, 3: {isReachable: true, report: payload.health}}
+	now := DefaultConfig.Interval
+	for ; now < 2*DefaultConfig.DegradedNodeTimeout; now += DefaultConfig.Interval {
+		monitor.observe(now, false, peers)
+		require.Equal(t, map[kv.NodeID]degradation{3: {since: now, until: now}}, monitor.degraded)
+	}
+	monitor.isCutOffFromBackup.Store(true)
+	monitor.observe(now, false, peers)
+	require.Empty(t, monitor.degraded, "a majority keeps its leaderships")
+}

@@ -22,7 +22,7 @@ func (h heartbeatPayload) encode() []byte {
 	for _, field := range [...]int{h.load.ReplicaCount, h.load.LeaderCount, int(h.load.RUPerSecond), h.load.GroupReplicaCount} {
 		encoded = codec.AppendUint(encoded, field)
 	}
-	encoded = codec.AppendBool(encoded, h.health.IsSlow)
+	encoded = codec.AppendBool(codec.AppendBool(encoded, h.health.IsSlow), h.health.IsCutOffFromBackup)
 	for _, nodeID := range h.health.BrokenLinks {
 		encoded = codec.AppendUint(encoded, nodeID)
 	}
@@ -35,7 +35,7 @@ func decodeHeartbeatPayload(encoded []byte) (heartbeatPayload, error) {
 		ReplicaCount: int(decoder.ReadUint()), LeaderCount: int(decoder.ReadUint()),
 		RUPerSecond: float64(decoder.ReadUint()), GroupReplicaCount: int(decoder.ReadUint()),
 	}}
-	payload.health.IsSlow = decoder.ReadBool()
+	payload.health.IsSlow, payload.health.IsCutOffFromBackup = decoder.ReadBool(), decoder.ReadBool()
 	for decoder.HasMore() && decoder.Err() == nil {
 		payload.health.BrokenLinks = append(payload.health.BrokenLinks, kv.NodeID(decoder.ReadUint()))
 	}

@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/baltra/baltradb/internal/control"
+)
+
+var errOtherStore = errors.New("the storage nodes do not confirm that this node has their backup store; check its --backup-url, and that a directory is mounted")
+
+func (s *Store) makeIdentityPrefix() string { return s.clusterPrefix + "identity/" }
+
+func (s *Store) listStoreIDs(ctx context.Context) (ids []uint64, err error) {
+	err = s.visitNames(ctx, s.makeIdentityPrefix(), func(listed listedKey) bool {
+		if id, err := strconv.ParseUint(listed.name, 10, 64); err == nil {
+			ids = append(ids, id)
+		}
+		return true
+	})
+	return ids, err
+}
+
+// loadStoreIDs returns the identities of the store, at least one. Nodes that find none at the same time each add one.
+func (s *Store) loadStoreIDs(ctx context.Context) ([]uint64, error) {
+	ids, err := s.listStoreIDs(ctx)
+	if err != nil || len(ids) > 0 {
+		return ids, err
+	}
+	id := uint64(generateNonce())
+	return []uint64{id}, s.writeMarker(ctx, s.makeIdentityPrefix()+strconv.FormatUint(id, 10))
+}
+
+// checkIdentity follows a write. It fails if the store has been emptied or unmounted since it had the identity id.
+func (s *Store) checkIdentity(ctx context.Context, id uint64) error {
+	if _, err := s.getSize(ctx, s.makeIdentityPrefix()+strconv.FormatUint(id, 10)); err != nil {
+		return fmt.Errorf("read the identity of the backup store: %w", err)
+	}
+	return nil
+}
+
+// storeIdentity keeps a node from using another store than the cluster's, such as an empty mount point. To one node, that
+// looks like a store that was emptied or replaced. So a new identity counts once most storage nodes see it too.
+type storeIdentity struct {
+	config *Config
+	// isStorageNode gives this node a vote.
+	isStorageNode bool
+	// lastIDs is the last result of the store, and confirmedIDs the last that another node has confirmed.
+	lastIDs, confirmedIDs atomic.Pointer[[]uint64]
+}
+
+func hasCommonID(left, right []uint64) bool {
+	return slices.ContainsFunc(left, func(id uint64) bool { return slices.Contains(right, id) })
+}
+
+// loadIDs returns the current identities of the cluster's store.
+func (i *storeIdentity) loadIDs(ctx context.Context) ([]uint64, error) {
+	storeContext, cancel := context.WithTimeoutCause(ctx, probeTimeout, errNoProgress)
+	defer cancel()
+	ids, err := i.config.Store.loadStoreIDs(storeContext)
+	if err != nil {
+		return nil, err
+	}
+	i.lastIDs.Store(&ids)
+	return ids, i.confirmIDs(ctx, ids)
+}
+
+// confirmIDs makes no request for an identity that is confirmed. Without another node it succeeds, and confirms nothing.
+func (i *storeIdentity) confirmIDs(ctx context.Context, ids []uint64) error {
+	if confirmed := i.confirmedIDs.Load(); confirmed != nil && hasCommonID(*confirmed, ids) {
+		return nil
+	}
+	reports := i.config.AskWitnesses(ctx, control.StoreQuery{})
+	if len(reports) == 0 {
+		return nil
+	}
+	agreeingCount, disagreeingCount := 0, 0
+	for _, report := range reports {
+		if hasCommonID(report.StoreIDs, ids) {
+			agreeingCount++
+		} else if report.IsReachable || len(report.StoreIDs) > 0 {
+			disagreeingCount++
+		}
+	}
+	if agreeingCount == 0 || agreeingCount < disagreeingCount || agreeingCount == disagreeingCount && !i.isStorageNode {
+		return errOtherStore
+	}
+	i.confirmedIDs.Store(&ids)
+	return nil
+}

@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"context"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/tenant"
+)
+
+// moveToStore returns the configuration of a node that sees directory, while two other storage nodes see the store of f.
+func (f *fixture) moveToStore(directory string) Config {
+	store, err := OpenStore(f.t.Context(), directory)
+	require.NoError(f.t, err)
+	config, witness := f.config, NewUploader(f.config, f.interval)
+	config.Store = store.SelectCluster(f.config.Store.clusterID)
+	config.AskWitnesses = func(ctx context.Context, query control.StoreQuery) []control.StoreReport {
+		return []control.StoreReport{witness.InspectStore(ctx, query), witness.InspectStore(ctx, query)}
+	}
+	return config
+}
+
+func TestNodeWithAnotherStoreUploadsAndConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, fastInterval)
+	database, _ := f.createDatabase("app"), f.createDatabase("deleted")
+	f.waitUntilUploaded()
+	f.stopUploader()
+	var isCutOff atomic.Bool
+	mounted, unmounted := f.moveToStore(f.directory), f.moveToStore(t.TempDir())
+	mounted.ReportCutOff, unmounted.ReportCutOff = isCutOff.Store, isCutOff.Store
+	f.config = unmounted
+	f.restartNode()
+
+	state := database.commitRows(makeRows(8, 0, 1, "row"))
+	service := tenant.NewService(f.Client, tenant.Options{History: NewReader(unmounted)})
+	require.ErrorIs(t, service.DeleteDatabase(ctx, "deleted"), kv.ErrHistoryUnavailable)
+	f.waitUntil("the node hands over its leaderships", func(Statistics) bool { return isCutOff.Load() })
+	require.Empty(t, f.listObjects("recent/"))
+	require.Empty(t, f.listObjects(tombstonePrefix))
+
+	f.config = mounted
+	f.restartNode()
+	f.waitUntil("the node takes leaderships again", func(Statistics) bool { return !isCutOff.Load() })
+	f.waitUntilUploaded()
+	database.requireStates(state)
+	require.Len(t, f.listObjects(tombstonePrefix), 1)
+}
+
+func TestStoreIdentityNeedsMostStorageNodes(t *testing.T) {
+	t.Parallel()
+	same, other := control.StoreReport{IsReachable: true, StoreIDs: []uint64{2, 1}}, control.StoreReport{IsReachable: true}
+	for name, testCase := range map[string]struct {
+		reports                            []control.StoreReport
+		isStorageNode, isExpectedToSucceed bool
+	}{
+		"single node":                   {nil, true, true},
+		"one other node is unmounted":   {[]control.StoreReport{same, other}, true, true},
+		"query node without a majority": {[]control.StoreReport{same, other}, false, false},
+		"minority":                      {[]control.StoreReport{same, other, other, other}, true, false},
+		"others know nothing":           {[]control.StoreReport{{}, {}}, true, false},
+		"others have lost their store":  {[]control.StoreReport{same, {StoreIDs: []uint64{3}}, {StoreIDs: []uint64{3}}}, true, false},
+	} {
+		config := &Config{AskWitnesses: func(context.Context, control.StoreQuery) []control.StoreReport { return testCase.reports }}
+		identity := storeIdentity{config: config, isStorageNode: testCase.isStorageNode}
+		require.Equal(t, testCase.isExpectedToSucceed, identity.confirmIDs(t.Context(), []uint64{1}) == nil, name)
+	}
+}
+
+func TestOutageOfTheStoreMovesNoLeadership(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	f.createDatabase("app")
+	f.waitUntilUploaded()
+	f.disconnectStore()
+	f.stopUploader()
+	var cutOffCount atomic.Int64
+	f.config = f.moveToStore(f.directory)
+	f.config.ReportCutOff = func(isCutOff bool) {
+		if isCutOff {
+			cutOffCount.Add(1)
+		}
+	}
+	f.restartNode()
+	f.waitUntil("many rounds have failed", func(statistics Statistics) bool { return statistics.FailureCount > 10 })
+	require.Zero(t, cutOffCount.Load())
+}
+
+func TestIdleNodeNoticesAnEmptiedStore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	database := f.createDatabase("app")
+	database.commitRows(makeRows(8, 0, 5, "idle"))
+	f.waitUntilUploaded()
+	// The rounds that the last upload has requested end.
+	time.Sleep(25 * fastInterval)
+
+	require.NoError(t, os.Rename(f.directory, f.directory+".emptied"))
+	f.waitUntil("the database is uploaded again", func(Statistics) bool { return len(f.listObjects("recent/")) > 0 })
+	recovered, _ := f.recoverFleet(Recovery{})
+	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
+}
+
+func TestUploadToAStoreThatWasJustUnmountedIsNotIndexed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, idleInterval)
+	database := f.createDatabase("app")
+	database.flushChanges()
+	extents := database.listExtents()
+
+	// No round notices this.
+	require.NoError(t, os.Rename(f.directory, f.directory+".unmounted"))
+	database.commitRows(makeRows(8, 0, 1, "row"))
+	f.ObserveChange("app", 0, true)
+	f.waitUntil("the upload ends", func(statistics Statistics) bool {
+		return statistics.FailureCount > 0 || statistics.PendingDatabaseCount == 0
+	})
+	require.Equal(t, extents, database.listExtents())
+}

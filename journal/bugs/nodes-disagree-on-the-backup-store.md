@@ -1,0 +1,21 @@
+# Each node judged the backup store alone
+
+**Found by** independent testers (models) of the backup. After the store was emptied, nodes with only idle databases uploaded nothing and reported no lag.
+A node that started without its mount wrote to the local disk, so an acknowledged snapshot and a tombstone were lost. A node that could not reach the store kept its
+leaderships, and their backup stopped.
+
+**Cause.** A node read the store's identity only when it had work, and took any empty store for an emptied one. Placement did not know the uploader's state.
+
+**Fix.**
+
+- Every storage node reads the identity every 4 s.
+- A node uses a new identity only once most of the four oldest other storage nodes see it too. It reads the identity again after each write, before it records that.
+- A node whose rounds have failed for 2 s asks the same nodes to write to their store. If they can, it counts as degraded and hands over its leaderships. It keeps its replicas,
+  so that a rolling change of `--backup-url` moves no data. A majority of such nodes keeps its leaderships, which would overload the others.
+
+An identity in the system range was rejected: it cannot tell a deliberate change of the store from one node's mistake, and uploads would depend on that range.
+
+**Cost.** One list request per node every 4 s while idle, and one more request per shared object and tombstone. A silent link takes 10 s to detect, which adds to the lag.
+
+**Tests.** internal/backup/store_identity_test.go and `TestNodeWithoutTheBackupStoreLosesOnlyItsLeaderships`. In test/bugs: backup/emptied_store_misses_idle_databases,
+backup-leads/unmounted_directory_loses_snapshot and backup-leads/one_node_without_store_stops_backup.

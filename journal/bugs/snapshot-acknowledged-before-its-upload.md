@@ -1,0 +1,18 @@
+# A snapshot was acknowledged without a readable state in the store
+
+**Found by** independent testers (models) of the backup. A snapshot got 201 and then was in a gap, was only in the former store, was missing after a fleet restore,
+or gained the rows of a two-phase commit.
+
+**Cause.** The request only waited until no *logged* change up to the snapshot's state was pending. That ignored the change that records the snapshot,
+undecided commits with a lower version, the store's identity, and whether a chain leads to that state.
+
+**Fix.** A flush waits for undecided commits, and for a base image in the current store. A snapshot's request flushes before its creation, then flushes the snapshot's own
+change, and then finds its chain. One that fell into a gap is deleted and taken again. The snapshot `before restore` has the same checks.
+
+A snapshot's deletion does not wait for the store. Like a commit, it can be missing from the last 10 s of a lost cluster, and that loses no data.
+
+**Cost.** Every snapshot needs the store: two list requests and one upload. `TestUnreachableStoreStopsNoCommit` expected a snapshot of an unchanged database to succeed in
+an outage, and now expects its refusal. A restore in place returns only after the upload of its base image.
+
+**Tests.** internal/backup/snapshot_test.go. In test/bugs: backup/snapshot_in_gap_is_acknowledged, backup-leads/snapshot_changes_after_acknowledgment,
+backup-leads/snapshot_trusts_former_store and backup-leads/acknowledged_snapshot_is_not_in_backup.
