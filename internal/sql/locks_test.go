@@ -132,7 +132,8 @@ func TestWaitThatPostgreSQLLacksEnds(t *testing.T) {
 	node := sqltest.StartNode(t)
 	testCases := []struct{ held, requested, expected string }{
 		{"SELECT 1 FROM member WHERE id = 9 FOR UPDATE", "INSERT INTO member VALUES (9)", "55P03"},
-		{"UPDATE member SET seen = 1 WHERE id = 1 AND seen = 5", "UPDATE member SET seen = 2 WHERE id = 1", "55P03"},
+		{"UPDATE member SET seen = 1 WHERE id = 1 AND seen = 5", "UPDATE member SET seen = 2 WHERE id = 1", ""},
+		{"INSERT INTO member VALUES (3); UPDATE member SET seen = 1 WHERE id = 1 AND seen = 5", "UPDATE member SET seen = 5 WHERE id = 1", "55P03"},
 		{"INSERT INTO member VALUES (1) ON CONFLICT DO NOTHING; SELECT 1", "DELETE FROM member WHERE id = 1", "55P03"},
 		{"CREATE TABLE first ()", "CREATE TABLE second ()", "55P03"},
 		{"UPDATE member SET seen = 1 WHERE id = 1", "UPDATE member SET seen = 2 WHERE id = 1", "57014"},

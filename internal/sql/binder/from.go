@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/parser"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -109,7 +110,12 @@ func (b *Binder) bindNamedRelation(s *scope, name *pg.RangeVar) (*plan.Source, *
 	if sequence := b.Options.Catalog.FindRelation(b.getSearchPath(), name.Schemaname, name.Relname).Sequence; sequence != nil {
 		return b.bindTable(describeSequence(sequence), name.Alias)
 	}
-	return b.bindTable(b.resolveTable(name), name.Alias)
+	source, result := b.bindTable(b.resolveTable(name), name.Alias)
+	// A view is bound outside of s.
+	if source.IsVolatile() {
+		b.recordVolatility(s, builtins.Volatile)
+	}
+	return source, result
 }
 
 // TransitionTablePrefix and the name of a trigger's transition table name the variable that is an array of its rows.

@@ -59,6 +59,10 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 	if function, ok := call.Function.Definition.(*catalog.Function); ok {
 		b.CallsUserFunctions = true
 		args = b.arrangeUserArguments(function, call, site, args)
+		// A default is bound outside of s.
+		if len(call.Function.Defaults) > 0 && slices.ContainsFunc(args, (*plan.Expr).IsVolatile) {
+			b.recordVolatility(s, builtins.Volatile)
+		}
 	}
 	result := &plan.Expr{Kind: plan.ExprCall, Type: call.Result, Name: site.Name, Call: call, Args: args,
 		Variadic: site.ExplicitVariadic}
@@ -241,7 +245,7 @@ func (b *Binder) checkCallDecorations(call *plan.Expr, node *pg.FuncCall) {
 
 // registerCall appends call to calls and gives it a register, unless an equal call is there already.
 func (b *Binder) registerCall(calls *[]*plan.Expr, call *plan.Expr) *plan.Expr {
-	if !slices.ContainsFunc(call.Args, (*plan.Expr).IsVolatile) {
+	if !hasVolatileInput(call) {
 		for _, existing := range *calls {
 			if isSameCall(existing, call) {
 				return existing
@@ -253,6 +257,16 @@ func (b *Binder) registerCall(calls *[]*plan.Expr, call *plan.Expr) *plan.Expr {
 	b.checkListLength(len(*calls))
 	b.Step(len(*calls))
 	return call
+}
+
+func hasVolatileInput(call *plan.Expr) bool {
+	inputs := call.Args
+	if options := call.Aggregate; options != nil {
+		inputs = slices.Concat(inputs, plan.ListSortExprs(options.OrderBy), []*plan.Expr{options.Filter})
+	}
+	return slices.ContainsFunc(inputs, func(input *plan.Expr) bool {
+		return input.IsVolatile() || input.Contains(func(node *plan.Expr) bool { return node.Subquery != nil && node.Subquery.Query.IsVolatile })
+	})
 }
 
 func isSameCall(a, b *plan.Expr) bool {

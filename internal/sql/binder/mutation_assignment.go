@@ -68,8 +68,8 @@ func (b *Binder) bindValueList(s *scope, nodes []*pg.Node) []*plan.Expr {
 // bindSetClause binds the SET list of an update, whose old row is the relation stored.
 func (m *mutationBinder) bindSetClause(s *scope, stored *relation, targets []*pg.Node) plan.Assignments {
 	s = s.forClause("UPDATE", allowNone)
-	values := m.bindSetValues(s, targets)
 	var result plan.Assignments
+	values := m.bindSetValues(s, targets, &result)
 	var wholePositions []int
 	for i, node := range targets {
 		target := node.GetResTarget()
@@ -96,6 +96,7 @@ func (m *mutationBinder) bindSetClause(s *scope, stored *relation, targets []*pg
 	if m.canChangeReferencedKey(result.Positions) {
 		m.bindInbound()
 	}
+	result.SortByPosition()
 	return result
 }
 
@@ -114,14 +115,14 @@ func (m *mutationBinder) checkAssignable(position int, format, identityHint stri
 	m.Fail(err.WithDetail(`Column "%s" is an identity column defined as GENERATED ALWAYS.`, column.Name))
 }
 
-// bindSetValues returns the value of each item of a SET list, or nil for DEFAULT.
-func (m *mutationBinder) bindSetValues(s *scope, targets []*pg.Node) []*plan.Expr {
+// bindSetValues returns the value of each item of a SET list, or nil for DEFAULT. It sets result.Rows.
+func (m *mutationBinder) bindSetValues(s *scope, targets []*pg.Node, result *plan.Assignments) []*plan.Expr {
 	var values []*plan.Expr
 	for len(values) < len(targets) {
 		node := targets[len(values)].GetResTarget().Val
 		switch multiple := node.GetMultiAssignRef(); {
 		case multiple != nil:
-			values = append(values, m.bindMultipleValues(s, multiple.Source, int(multiple.Ncolumns))...)
+			values = append(values, m.bindMultipleValues(s, multiple.Source, int(multiple.Ncolumns), result)...)
 		case node.GetSetToDefault() != nil:
 			values = append(values, nil)
 		default:
@@ -132,12 +133,14 @@ func (m *mutationBinder) bindSetValues(s *scope, targets []*pg.Node) []*plan.Exp
 }
 
 // bindMultipleValues binds the source of SET (a, b) = source.
-func (m *mutationBinder) bindMultipleValues(s *scope, source *pg.Node, columnCount int) []*plan.Expr {
+func (m *mutationBinder) bindMultipleValues(s *scope, source *pg.Node, columnCount int, result *plan.Assignments) []*plan.Expr {
 	if location, ok := getLocation(source); ok {
 		m.setLocation(location)
 	}
 	if link := source.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
-		return m.bindRowSubquery(s, link, columnCount)
+		columns, stored := m.bindRowSubquery(s, link, columnCount)
+		result.Rows = append(result.Rows, stored...)
+		return columns
 	}
 	row := source.GetRowExpr()
 	if row == nil {

@@ -144,7 +144,36 @@ func (m *mutationBinder) mergePart(columns *insertColumns, values []*plan.Expr, 
 	return m.bindPartAssignment(m.scope.forClause("VALUES", allowNone), columns.targets[index].GetResTarget(), container, values[index])
 }
 
-// bindInsertValues treats a column that is DEFAULT in every row as omitted, so that its sequence is advanced in batches.
+// interactsWithDefaults reports whether value, which may be nil, can read or change the state that a default uses.
+func interactsWithDefaults(value *plan.Expr) bool {
+	return plan.CallsSequenceFunction(value) || value.Contains(func(node *plan.Expr) bool {
+		return node.Kind == plan.ExprSubquery || node.Call != nil && (node.Call.Function.Definition != nil || node.Name == "set_config")
+	})
+}
+
+// orderRowValues returns the non-nil values of one row. If they interact with defaults, it adds those, and sorts all by
+// column, which is the order in which PostgreSQL evaluates them.
+func (m *mutationBinder) orderRowValues(positions []int, values []*plan.Expr) (row plan.Assignments) {
+	for i, value := range values {
+		if value != nil {
+			row.Positions, row.Values = append(row.Positions, positions[i]), append(row.Values, value)
+		}
+	}
+	if !slices.ContainsFunc(values, interactsWithDefaults) {
+		return row
+	}
+	m.location = 0
+	for _, position := range ListOtherPositions(m.table, row.Positions) {
+		if m.findDefaultSource(position).GetDefault() != "" {
+			row.Positions, row.Values = append(row.Positions, position), append(row.Values, m.bindDefaultValue(position))
+		}
+	}
+	row.SortByPosition()
+	return row
+}
+
+// bindInsertValues treats a column that is DEFAULT in every row as omitted, so that its sequence is advanced in batches,
+// unless a value can observe that.
 func (m *mutationBinder) bindInsertValues(node *plan.Insert, columns *insertColumns, lists []*pg.Node) {
 	s := m.scope.forClause("VALUES", allowNone)
 	if len(lists) == 1 {
@@ -162,9 +191,16 @@ func (m *mutationBinder) bindInsertValues(node *plan.Insert, columns *insertColu
 		}
 		m.assignRow(columns, rows[i])
 	}
+	if len(rows) == 1 {
+		ordered := m.orderRowValues(columns.positions, rows[0])
+		columns.positions, rows[0] = ordered.Positions, ordered.Values
+	}
+	keepsDefaults := slices.ContainsFunc(rows, func(row []*plan.Expr) bool { return slices.ContainsFunc(row, interactsWithDefaults) })
 	var columnTypes []*types.Type
 	for i, position := range columns.positions[:len(rows[0])] {
-		if !slices.ContainsFunc(rows, func(row []*plan.Expr) bool { return row[i] != nil }) {
+		isKept := keepsDefaults && !columns.isPartial(i) && m.table.Columns[position].Identity != catalog.IdentityAlways &&
+			columns.override != pg.OverridingKind_OVERRIDING_USER_VALUE
+		if !isKept && !slices.ContainsFunc(rows, func(row []*plan.Expr) bool { return row[i] != nil }) {
 			continue
 		}
 		var defaultValue *plan.Expr

@@ -132,11 +132,7 @@ func (m *mutationBinder) bindMergeAction(clause *pg.MergeWhenClause, rows *merge
 		columns := m.bindInsertColumns(clause.TargetList, clause.Override)
 		values := m.bindValueList(rows.scope.forClause("VALUES", allowNone), clause.Values)
 		m.assignRow(&columns, values)
-		for i, value := range values {
-			if value != nil {
-				action.Positions, action.Values = append(action.Positions, columns.positions[i]), append(action.Values, value)
-			}
-		}
+		action.Assignments = m.orderRowValues(columns.positions, values)
 		action.DefaultPositions = m.bindOmittedColumns(action.Positions)
 	}
 	return action

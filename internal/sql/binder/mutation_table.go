@@ -176,10 +176,17 @@ func (b *tableBinder) bindTriggers(target *plan.WritableTable) (err error) {
 }
 
 // findUpdatePositions returns the columns whose assignment fires a trigger on UPDATE OF ids: those, and the inputs of
-// the generated ones among them.
+// the generated ones among them. It returns nil, which stands for any column, if a BEFORE trigger can change such an input.
 func findUpdatePositions(definition *catalog.Table, ids []catalog.ColumnID) []int {
 	positions := plan.FindPositions(definition, ids)
+	hasBeforeTrigger := slices.ContainsFunc(definition.Triggers, func(trigger *catalog.Trigger) bool {
+		const beforeUpdate = catalog.TriggerBefore | catalog.TriggerForEachRow | catalog.TriggerOnUpdate
+		return trigger.Type&beforeUpdate == beforeUpdate
+	})
 	for _, id := range ids {
+		if hasBeforeTrigger && definition.GetColumn(id).Generated != "" {
+			return nil
+		}
 		positions = append(positions, plan.FindPositions(definition, catalog.ListColumnIDs(definition.GetColumn(id).Dependencies, definition.OID))...)
 	}
 	return positions

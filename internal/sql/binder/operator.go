@@ -77,7 +77,7 @@ func (b *Binder) bindOperatorExpr(s *scope, node *pg.A_Expr) *plan.Expr {
 func (b *Binder) bindBinaryOperator(s *scope, name string, leftNode, rightNode *pg.Node) *plan.Expr {
 	left := b.bindExpr(s, leftNode)
 	if leftNode.GetRowExpr() != nil && rightNode.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
-		return b.makeRowComparison(name, left.Args, b.bindRowSubquery(s, rightNode.GetSubLink(), len(left.Args)))
+		return b.bindRowSubqueryComparison(s, name, left.Args, rightNode.GetSubLink())
 	}
 	right := b.bindExpr(s, rightNode)
 	if leftNode.GetRowExpr() != nil && rightNode.GetRowExpr() != nil {

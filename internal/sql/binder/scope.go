@@ -41,6 +41,8 @@ type scope struct {
 	// columnDefinitions is the column definition list of tableFunction, the call in FROM that is being bound.
 	columnDefinitions []types.Field
 	tableFunction     *pg.FuncCall
+	// subqueries is nil unless the query level matches its subqueries with each other.
+	subqueries *[]boundSubquery
 }
 
 // relation is a FROM item as names see it.

@@ -46,6 +46,9 @@ func (b *Binder) bindRecursiveSelect(parent *scope, statement *pg.SelectStmt, en
 
 func (b *Binder) bindSelectCore(s *scope, statement *pg.SelectStmt) {
 	b.bindFrom(s, statement.FromClause)
+	if len(statement.GroupClause)+len(statement.DistinctClause) > 0 {
+		s.subqueries = new([]boundSubquery)
+	}
 	b.declareWindows(s, statement.WindowClause)
 	b.bindTargets(s.forClause("SELECT", allowAll), statement.TargetList)
 	s.query.Where = b.bindWhere(s, statement.WhereClause)
@@ -94,6 +97,16 @@ func (b *Binder) addTarget(query *plan.Query, name string, expr *plan.Expr) {
 func (b *Binder) setTargetExpr(target *plan.Target, expr *plan.Expr) {
 	target.Expr = expr
 	b.Registers[target.Column].Type = expr.Type
+}
+
+// convertTarget is setTargetExpr for a conversion that must not change what the query's own clauses compare.
+func (b *Binder) convertTarget(query *plan.Query, index int, converted *plan.Expr) {
+	target := &query.Targets[index]
+	if converted != target.Expr && (query.Distinct || len(query.OrderBy)+len(query.DistinctOn) > 0) &&
+		converted.Contains(func(node *plan.Expr) bool { return node == target.Expr }) {
+		target.Unconverted = plan.Projection{Column: b.NewRegister(plan.Column{Name: target.Name, Type: target.Expr.Type}), Expr: target.Expr}
+	}
+	b.setTargetExpr(target, converted)
 }
 
 func (b *Binder) resolveUnknownTargets(query *plan.Query) {

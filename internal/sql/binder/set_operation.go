@@ -54,8 +54,8 @@ func (b *Binder) bindSetOperation(s *scope, statement *pg.SelectStmt, entry *com
 		if !source.All || source.SetOperator != plan.Union {
 			b.requireEquality(exprs[0])
 		}
-		b.setTargetExpr(&left.Targets[i], exprs[0])
-		b.setTargetExpr(&right.Targets[i], exprs[1])
+		b.convertTarget(left, i, exprs[0])
+		b.convertTarget(right, i, exprs[1])
 		source.Columns = append(source.Columns, b.NewRegister(plan.Column{Name: left.Targets[i].Name, Type: common}))
 	}
 	return source

@@ -27,7 +27,7 @@ func (b *Binder) BindTopLevel(node *pg.Node) *plan.Statement {
 			continue
 		}
 		if coerced := b.tryAssign(query.Targets[i].Expr, resultType); coerced != nil {
-			b.setTargetExpr(&query.Targets[i], coerced)
+			b.convertTarget(query, i, coerced)
 		}
 	}
 	b.resolveUnknownTargets(query)

@@ -17,6 +17,7 @@ func (b *Binder) newSubqueryExpr(s *scope, kind plan.SubqueryKind, link *pg.SubL
 	query := b.bindStatement(s, link.Subselect)
 	b.location = location
 	subquery := &plan.Subquery{Kind: kind, Query: query, Dependencies: query.OuterColumns.ToSlice()}
+	b.matchSubquery(s, subquery, link)
 	return &plan.Expr{Kind: plan.ExprSubquery, Type: types.Bool, Subquery: subquery}
 }
 
@@ -52,21 +53,38 @@ func (b *Binder) bindSubquery(s *scope, link *pg.SubLink) *plan.Expr {
 }
 
 // bindRowSubquery binds a subquery that returns at most one row of columnCount columns, and returns those columns.
-// They share the subquery, which runs once for as long as its dependencies are unchanged.
-func (b *Binder) bindRowSubquery(s *scope, link *pg.SubLink, columnCount int) []*plan.Expr {
+// They share the subquery, which runs once for as long as its dependencies are unchanged. A volatile one would run for
+// each column, so the columns then read a register, which the caller must first set by the returned projection.
+func (b *Binder) bindRowSubquery(s *scope, link *pg.SubLink, columnCount int) ([]*plan.Expr, []plan.Projection) {
 	row := b.newSubqueryExpr(s, plan.SubqueryScalar, link)
 	targets := row.Subquery.Query.Targets
 	b.checkSubqueryWidth(len(targets), columnCount)
 	if columnCount == 1 {
 		row.Type = targets[0].Expr.Type
-		return []*plan.Expr{row}
+		return []*plan.Expr{row}, nil
 	}
 	row.Type = b.makeRow(row.Subquery.Query.ListTargetExprs()).Type
+	var stored []plan.Projection
+	if row.IsVolatile() {
+		stored = []plan.Projection{{Column: b.NewRegister(plan.Column{Type: row.Type}), Expr: row}}
+		row = b.NewColumnExpr(stored[0].Column)
+	}
 	columns := make([]*plan.Expr, columnCount)
 	for i := range columns {
 		columns[i] = newFieldExpr(row, i)
 	}
-	return columns
+	return columns, stored
+}
+
+// bindRowSubqueryComparison binds (left) name (SELECT ...).
+func (b *Binder) bindRowSubqueryComparison(s *scope, name string, left []*plan.Expr, link *pg.SubLink) *plan.Expr {
+	columns, stored := b.bindRowSubquery(s, link, len(left))
+	comparison := b.makeRowComparison(name, left, columns)
+	if stored == nil {
+		return comparison
+	}
+	// A CASE without conditions stores its operand, and yields its default.
+	return &plan.Expr{Kind: plan.ExprCase, Type: types.Bool, Column: stored[0].Column, Args: []*plan.Expr{stored[0].Expr, comparison}}
 }
 
 func (b *Binder) checkSubqueryWidth(actual, expected int) {

@@ -3,7 +3,9 @@
 package command
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -231,16 +233,30 @@ func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command st
 	if err != nil {
 		return err
 	}
-	if p.Prepared != nil && node == p.Statement.Node {
-		if err := p.Prepared.CheckColumns(compiled.Columns); err != nil {
-			return err
-		}
-	}
 	parameters, err := p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes)
+	if errors.Is(err, portal.ErrStaleStatement) {
+		// After DDL, a binary argument still has the type that the client has seen.
+		p.Signature = p.Prepared.GetDescribedSignature()
+		if compiled, err = e.planQuery(p.Statement, node, p.Signature); err != nil {
+			return convertReplanningError(err)
+		}
+		parameters, err = p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes)
+	}
+	if p.Prepared != nil && node == p.Statement.Node {
+		err = cmp.Or(p.Prepared.CheckColumns(compiled.Columns), err)
+	}
 	if err != nil {
 		return err
 	}
 	return e.startQuery(p, command, compiled, parameters)
+}
+
+// convertReplanningError makes the driver prepare a statement again if its described parameter types no longer fit.
+func convertReplanningError(err error) error {
+	if sqlstate.Convert(err).Code[:2] == "42" {
+		return portal.ErrStaleStatement
+	}
+	return err
 }
 
 func (e *Executor) planQuery(source *compiler.Statement, node *pg.Node, declared compiler.Signature) (*exec.Statement, error) {
@@ -268,5 +284,8 @@ func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.S
 	p.Command, p.HasRowCount, p.Compiled = command, compiled.Explain == nil && command != "CALL", compiled
 	p.Result = output.Result{ReturnsRows: compiled.ReturnsRows, Columns: compiled.Columns}
 	p.Cursor, err = compiled.Start(e.environment, parameters)
+	if prepared := cmp.Or(p.Executed, p.Prepared); prepared != nil && err == nil {
+		p.Cursor.SetLiteralLocation(prepared.Location)
+	}
 	return err
 }

@@ -38,7 +38,8 @@ func isDecodable(candidate *types.Type) bool {
 // makeRequest returns nil unless another node can execute the statement of a started portal.
 func (e *Executor) makeRequest(p *portal.Portal, row kv.Read) *hotrow.Request {
 	compiled := p.Compiled
-	if e.database.IsOperator || p.Statement.Command == "" || len(p.Statement.Query.Statements) > 1 ||
+	if e.database.IsOperator || p.Statement.Command == "" || p.Prepared != nil && p.Prepared.Location != e.environment.Location ||
+		len(p.Statement.Query.Statements) > 1 ||
 		slices.ContainsFunc(compiled.Columns, func(column plan.Column) bool { return !isDecodable(column.Type) }) ||
 		slices.ContainsFunc(compiled.ParameterTypes, func(parameter *types.Type) bool { return !isDecodable(parameter) }) {
 		return nil

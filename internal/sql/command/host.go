@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/transaction"
@@ -74,11 +75,11 @@ func (h *host) LoadPlan(key string, size int, build func() (any, error)) (any, e
 
 func (h *host) GetPlanOptions() plan.Options { return h.Compiler.GetPlanOptions() }
 
-func (h *host) ExecuteUtility(node *pg.Node) (tag string, err error) {
+func (h *host) ExecuteUtility(node *pg.Node, arguments exec.Arguments) (tag string, err error) {
 	if err := h.Runner.RecordEffect(transaction.EffectSession); err != nil {
 		return "", err
 	}
-	return (*Executor)(h).executeUtility(node)
+	return (*Executor)(h).executeUtility(node, arguments)
 }
 
 // routineSavepoint is the start of a block with an EXCEPTION clause.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/compiler"
+	"github.com/baltra/baltradb/internal/sql/ddl"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/parser"
@@ -33,7 +34,7 @@ func (e *Executor) Prepare(name, text string, declared compiler.Signature) error
 		return err
 	}
 	return e.Portals.AddPrepared(name, &portal.Prepared{
-		Text: parsed.Text, Hash: parsed.Hash, Signature: declared, ParameterCount: len(parameterTypes),
+		Text: parsed.Text, Hash: parsed.Hash, Signature: declared, ParameterCount: len(parameterTypes), Location: e.environment.Location,
 	})
 }
 
@@ -52,6 +53,17 @@ func (e *Executor) resolveParameterTypes(source *compiler.Statement, declared co
 	node := source.Node
 	if cursor := node.GetDeclareCursorStmt(); cursor != nil {
 		node = cursor.Query
+	} else if query := ddl.FindTableQuery(node); query != nil {
+		e.Runner.OpenUnit()
+		options, err := e.Compiler.MakePlanOptions(source, declared)
+		if err != nil {
+			return nil, err
+		}
+		bound, err := binder.Bind(options, query)
+		if err != nil {
+			return nil, err
+		}
+		return bound.ParameterTypes, nil
 	} else if source.Command == "" {
 		resolved, err := declared.ResolveTypes(e.environment.Catalog)
 		for index := range resolved {
@@ -67,6 +79,17 @@ func (e *Executor) resolveParameterTypes(source *compiler.Statement, declared co
 		return nil, err
 	}
 	return compiled.ParameterTypes, nil
+}
+
+// decodeUtilityArguments returns the arguments of a utility statement, which only the query of CREATE TABLE AS can read.
+func (e *Executor) decodeUtilityArguments(p *portal.Portal) (arguments exec.Arguments, err error) {
+	if len(p.Arguments) == 0 || ddl.FindTableQuery(p.Statement.Node) == nil {
+		return arguments, nil
+	}
+	if arguments.Types, err = e.resolveParameterTypes(p.Statement, p.Signature); err == nil {
+		arguments.Values, err = p.DecodeArguments(&e.environment.Settings, arguments.Types)
+	}
+	return arguments, err
 }
 
 // findPrepared returns a prepared statement with its parsed form.

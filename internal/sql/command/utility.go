@@ -49,15 +49,18 @@ func (e *Executor) startUtility(p *portal.Portal) (err error) {
 		if !e.Runner.IsInAnyBlock() {
 			return transaction.NewBlockRequiredError("LOCK TABLE")
 		}
-		p.Command, err = e.executeUtility(p.Statement.Node)
+		p.Command, err = e.executeUtility(p.Statement.Node, exec.Arguments{})
 	default:
-		p.Command, err = e.executeUtility(p.Statement.Node)
+		var arguments exec.Arguments
+		if arguments, err = e.decodeUtilityArguments(p); err == nil {
+			p.Command, err = e.executeUtility(p.Statement.Node, arguments)
+		}
 	}
 	return err
 }
 
 // executeUtility runs a statement that returns no rows and that a routine may also run, and returns its tag.
-func (e *Executor) executeUtility(node *pg.Node) (string, error) {
+func (e *Executor) executeUtility(node *pg.Node, arguments exec.Arguments) (string, error) {
 	if set := node.GetVariableSetStmt(); set != nil {
 		return e.executeSet(set)
 	}
@@ -77,7 +80,7 @@ func (e *Executor) executeUtility(node *pg.Node) (string, error) {
 		return "NOTIFY", builtins.CheckNotification(concrete.NotifyStmt.Conditionname, concrete.NotifyStmt.Payload)
 	}
 	if ddl.IsStatement(node) {
-		return e.executeDDL(node)
+		return e.executeDDL(node, arguments)
 	}
 	return "", sqlstate.Unsupportedf("%s", getStatementName(node))
 }
@@ -177,13 +180,15 @@ func (e *Executor) executeCopy(source *compiler.Statement, node *pg.CopyStmt) (i
 	return result.RowCount, err
 }
 
-func (e *Executor) executeDDL(node *pg.Node) (string, error) {
+func (e *Executor) executeDDL(node *pg.Node, arguments exec.Arguments) (string, error) {
 	if err := e.Runner.CheckWritable(getStatementName(node)); err != nil {
 		return "", err
 	}
 	e.environment.CatalogObserver.ReadCatalog()
 	e.environment.Meter.ExpectColdCode()
-	result, err := e.Runner.ChangeSchema(func(host ddl.Host) (ddl.Result, error) { return ddl.Execute(e.environment, host, node) })
+	result, err := e.Runner.ChangeSchema(func(host ddl.Host) (ddl.Result, error) {
+		return ddl.ExecuteWithArguments(e.environment, host, node, arguments)
+	})
 	for _, notice := range result.Notices {
 		const stepsPerNotice = 25
 		e.addNotice(notice)

@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/charmap"
 
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -47,18 +45,9 @@ type Options struct {
 	Default                             *string // The marker of a column's default, if there is one.
 	Header                              Header
 	ForceQuote, ForceNotNull, ForceNull ColumnSet
-	Encoding                            encoding.Encoding // Nil for UTF-8.
+	Encoding                            *Encoding // Nil for UTF-8.
 	// IgnoresErrors skips the rows that hold invalid values, and IsVerbose reports each of them.
 	IgnoresErrors, IsVerbose bool
-}
-
-var encodingsByName = map[string]encoding.Encoding{
-	"utf8": nil, "unicode": nil, "sqlascii": nil,
-	"latin1": charmap.ISO8859_1, "iso88591": charmap.ISO8859_1, "latin2": charmap.ISO8859_2, "iso88592": charmap.ISO8859_2,
-	"latin9": charmap.ISO8859_15, "iso885915": charmap.ISO8859_15,
-	"win1250": charmap.Windows1250, "windows1250": charmap.Windows1250,
-	"win1251": charmap.Windows1251, "windows1251": charmap.Windows1251,
-	"win1252": charmap.Windows1252, "windows1252": charmap.Windows1252,
 }
 
 // optionParser keeps the first error, so that the rules read as a list.

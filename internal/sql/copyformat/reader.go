@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 
+	"golang.org/x/text/transform"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -57,7 +59,7 @@ type Reader struct {
 // NewReader returns a reader of source. The caller closes it.
 func NewReader(options *Options, source io.Reader, meter *admission.Meter) *Reader {
 	if options.Encoding != nil {
-		source = options.Encoding.NewDecoder().Reader(source)
+		source = transform.NewReader(source, options.Encoding)
 	}
 	r := &Reader{options: options, source: source, meter: meter}
 	r.isSpecial['\n'], r.isSpecial['\r'] = true, true

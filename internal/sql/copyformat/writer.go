@@ -5,8 +5,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // Writer formats rows, and passes each to its destination in one Write.
@@ -124,8 +122,8 @@ func (w *Writer) flush() (err error) {
 	data := w.row
 	w.row, w.fieldCount = w.row[:0], 0
 	if w.options.Encoding != nil {
-		if data, err = w.options.Encoding.NewEncoder().Bytes(data); err != nil {
-			return sqlstate.Errorf(sqlstate.UntranslatableCharacter, "a character has no equivalent in encoding \"%s\"", w.options.Encoding)
+		if data, err = w.options.Encoding.encodeText(data); err != nil {
+			return err
 		}
 	}
 	_, err = w.destination.Write(data)

@@ -27,12 +27,41 @@ func findIntoClause(statement *pg.SelectStmt) *pg.SelectStmt {
 	return statement
 }
 
-func (e *executor) selectInto(statement *pg.SelectStmt) error {
+// convertSelectInto returns the CREATE TABLE AS that a SELECT with an INTO clause stands for.
+func convertSelectInto(statement *pg.SelectStmt) *pg.CreateTableAsStmt {
 	query := proto.CloneOf(statement)
 	leftmost := findIntoClause(query)
 	into := leftmost.IntoClause
 	leftmost.IntoClause = nil
-	return e.createTableAs(&pg.CreateTableAsStmt{Query: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}, Into: into})
+	return &pg.CreateTableAsStmt{Query: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}, Into: into}
+}
+
+// FindTableQuery returns the SELECT of CREATE TABLE AS, SELECT INTO or CREATE MATERIALIZED VIEW, and otherwise nil.
+func FindTableQuery(node *pg.Node) *pg.Node {
+	if statement := node.GetSelectStmt(); statement != nil && findIntoClause(statement) != nil {
+		return convertSelectInto(statement).Query
+	} else if query := node.GetCreateTableAsStmt().GetQuery(); query.GetSelectStmt() != nil {
+		return query
+	}
+	return nil
+}
+
+func (e *executor) selectInto(statement *pg.SelectStmt) error {
+	return e.createTableAs(convertSelectInto(statement))
+}
+
+// bindTableQuery binds the query of a new relation of the given kind with the statement's arguments, and returns its options.
+func (e *executor) bindTableQuery(node *pg.Node, kind catalog.TableKind) (*plan.Statement, plan.Options, error) {
+	options := e.getPlanOptions()
+	options.ForbidParameters, options.ResolveVariable = true, e.arguments.ResolveVariable
+	if kind == catalog.KindTable {
+		options.ParameterTypes = e.arguments.Types
+	}
+	query, err := e.bindQuery(options, node)
+	if kind != catalog.KindTable && (err == nil && len(query.ParameterTypes) > 0 || len(e.arguments.Types) > 0 && sqlstate.HasCode(err, sqlstate.UndefinedParameter)) {
+		err = sqlstate.Errorf(sqlstate.FeatureNotSupported, "materialized views may not be defined using bound parameters")
+	}
+	return query, options, err
 }
 
 // createTableAs executes CREATE TABLE AS and CREATE MATERIALIZED VIEW.
@@ -44,7 +73,7 @@ func (e *executor) createTableAs(statement *pg.CreateTableAsStmt) error {
 	if err := checkTableStorage(into.AccessMethod, into.TableSpaceName); err != nil {
 		return err
 	}
-	query, err := e.bindQuery(statement.Query)
+	query, options, err := e.bindTableQuery(statement.Query, kind)
 	if err != nil {
 		return err
 	}
@@ -81,7 +110,7 @@ func (e *executor) createTableAs(statement *pg.CreateTableAsStmt) error {
 	if into.SkipData {
 		return t.save()
 	}
-	rowCount, err := t.loadRows(t.getPlanOptions(), statement.Query)
+	rowCount, err := t.loadRows(options, statement.Query)
 	e.tag = "SELECT " + strconv.Itoa(rowCount)
 	return err
 }

@@ -49,6 +49,7 @@ type executor struct {
 	editor         *catalog.Editor
 	tag            string
 	notices        []*sqlstate.Error
+	arguments      exec.Arguments
 	// committed is the catalog that other transactions see.
 	committed *catalog.Catalog
 	// lockedIndexes are those whose spans the statement has locked.
@@ -65,8 +66,16 @@ func IsStatement(node *pg.Node) bool {
 
 // Execute runs a statement for which IsStatement holds. It modifies neither node nor, once it returns, environment.
 func Execute(environment *exec.Environment, host Host, node *pg.Node) (Result, error) {
+	return ExecuteWithArguments(environment, host, node, exec.Arguments{})
+}
+
+// ExecuteWithArguments is Execute with the arguments of the query of CREATE TABLE AS.
+func ExecuteWithArguments(environment *exec.Environment, host Host, node *pg.Node, arguments exec.Arguments) (Result, error) {
 	tag, run := dispatch(node)
-	return execute(environment, host, tag, run)
+	return execute(environment, host, tag, func(e *executor) error {
+		e.arguments = arguments
+		return run(e)
+	})
 }
 
 func execute(environment *exec.Environment, host Host, tag string, run handler) (Result, error) {

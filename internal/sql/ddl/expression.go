@@ -118,7 +118,7 @@ func (v *evaluators) close() {
 
 // runStatement calls visit for each row of a statement.
 func (e *executor) runStatement(statement *exec.Statement, visit func(row []types.Datum) error) error {
-	cursor, err := statement.Start(e.Environment, nil)
+	cursor, err := statement.Start(e.Environment, e.arguments.Values)
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 func (e *executor) createView(statement *pg.ViewStmt) error {
-	query, err := e.bindQuery(statement.Query)
+	query, err := e.bindQuery(e.getPlanOptions(), statement.Query)
 	if err != nil {
 		return err
 	}
@@ -89,11 +89,11 @@ func (t *tableEditor) checkViewOptions() error {
 	return nil
 }
 
-func (e *executor) bindQuery(node *pg.Node) (*plan.Statement, error) {
+func (e *executor) bindQuery(options plan.Options, node *pg.Node) (*plan.Statement, error) {
 	if node.GetSelectStmt() == nil {
 		return nil, sqlstate.Unsupportedf("creating a relation from a statement other than SELECT")
 	}
-	return binder.Bind(e.getPlanOptions(), node)
+	return binder.Bind(options, node)
 }
 
 // listQueryFields returns the result columns of query, of which the first are renamed by aliases.

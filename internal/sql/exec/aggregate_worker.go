@@ -47,6 +47,7 @@ func (p *parallelAggregation) newWorker() *aggregateWorker {
 	environment.Host, environment.Names, environment.BufferMeter = environment, absentSession{}, environment.Meter
 	environment.Meter.SetReporter(w)
 	w.attach(environment, &plan.Binding{})
+	w.literalLocation = parent.literalLocation
 	return w
 }
 

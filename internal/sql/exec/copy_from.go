@@ -229,6 +229,9 @@ func (c *copyInput) convertFields(fields []copyformat.Field, row []types.Datum) 
 			return false, c.newLineError(`missing data for column "%s"`, c.names[i])
 		}
 		switch field := fields[i]; {
+		case field.Kind == copyformat.FieldDefault && c.writer.target.Defaults[position] == nil:
+			return false, c.addContext(sqlstate.Errorf(sqlstate.BadCopyFileFormat, "unexpected default marker in COPY data").
+				WithDetail(`Column "%s" has no default value.`, c.names[i]), c.getCurrentLine())
 		case field.Kind == copyformat.FieldDefault:
 			if err := c.writer.fillDefaults(row, position); err != nil {
 				return false, err
@@ -239,6 +242,15 @@ func (c *copyInput) convertFields(fields []copyformat.Field, row []types.Datum) 
 		default:
 			if row[position], err = c.parseValue(c.definition.Columns[position].Type, field.Data); err != nil {
 				return false, c.handleInvalidValue(err, c.names[i], field.Data)
+			}
+		}
+		// A domain's constraints are part of its input function, so ON_ERROR applies to them.
+		if columnType := c.definition.Columns[position].Type; c.format.IgnoresErrors && columnType.ContainsDomain && fields[i].Kind != copyformat.FieldDefault {
+			err := CheckDomains(c.environment, columnType, row[position])
+			if sqlstate.HasCode(err, sqlstate.NotNullViolation) || sqlstate.HasCode(err, sqlstate.CheckViolation) {
+				return false, c.handleInvalidValue(err, c.names[i], fields[i].Data)
+			} else if err != nil {
+				return false, err
 			}
 		}
 	}

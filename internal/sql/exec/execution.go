@@ -2,6 +2,7 @@ package exec
 
 import (
 	"errors"
+	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
@@ -35,6 +36,8 @@ type execution struct {
 	environment *Environment
 	context     *builtins.Context
 	meter       *admission.Meter
+	// literalLocation is the time zone in which the statement was parsed.
+	literalLocation *time.Location
 	// savepoint hides the statement's own writes from its reads.
 	savepoint kv.Savepoint
 	// candidatesSeenAt is kv.ReadOptions.SeenAt.
@@ -69,6 +72,7 @@ func (e *execution) initialize(binding *plan.Binding) {
 
 func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 	e.environment, e.context, e.meter = environment, &environment.Context, environment.Meter
+	e.literalLocation = environment.Location
 	if (len(binding.Tables) > 0 || binding.CallsUserFunctions) && environment.Txn != nil {
 		e.savepoint = environment.Txn.Savepoint()
 	}

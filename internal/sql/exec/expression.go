@@ -63,18 +63,20 @@ func isInvariant(expr *plan.Expr) bool {
 		expr.GetVolatility() != builtins.Volatile
 }
 
-// compileInvariant evaluates expr on first use, so that an error is raised only if the expression is reached.
+// compileInvariant evaluates expr on first use, so that an error is raised only if the expression is reached. It
+// evaluates expr again after a setting has changed, on which a STABLE function can depend.
 func (e *execution) compileInvariant(expr *plan.Expr) evaluator {
 	e.skipsCaching = true
 	evaluate := e.compileOperation(expr)
 	e.skipsCaching = false
 	var value types.Datum
+	var settingsVersion uint64
 	isKnown := false
 	e.addCloser(func() { value, isKnown = types.Null, false })
 	return func() (_ types.Datum, err error) {
-		if !isKnown {
+		if !isKnown || settingsVersion != e.environment.SettingsVersion {
 			value, err = evaluate()
-			isKnown = err == nil
+			isKnown, settingsVersion = err == nil, e.environment.SettingsVersion
 		}
 		return value, err
 	}
@@ -139,7 +141,7 @@ func (e *execution) compileOperation(expr *plan.Expr) evaluator {
 	case plan.ExprCall, plan.ExprOperator:
 		return e.chargeResult(expr, e.compileCall(expr))
 	case plan.ExprCast:
-		return e.chargeResult(expr, e.compileUnary(expr.Cast.Eval, expr.Args[0], true))
+		return e.chargeResult(expr, e.compileUnary(e.getCastFunc(expr), expr.Args[0], true))
 	case plan.ExprDomain:
 		return e.compileDomainCheck(expr)
 	case plan.ExprAnd, plan.ExprOr:
@@ -176,6 +178,19 @@ func (e *execution) compileOperation(expr *plan.Expr) evaluator {
 		return e.chargeResult(expr, e.compileSubscript(expr))
 	}
 	return e.compileSubquery(expr)
+}
+
+// getCastFunc returns the implementation of a cast. One that reads a literal does so in the statement's time zone.
+func (e *execution) getCastFunc(expr *plan.Expr) builtins.UnaryFunc {
+	if literal := expr.Args[0]; literal.Kind != plan.ExprConstant || !literal.Type.Is(types.Unknown) {
+		return expr.Cast.Eval
+	}
+	return func(ctx *builtins.Context, text types.Datum) (types.Datum, error) {
+		sessionLocation := ctx.Location
+		ctx.Location = e.literalLocation
+		defer func() { ctx.Location = sessionLocation }()
+		return expr.Cast.Eval(ctx, text)
+	}
 }
 
 func negate(_ *builtins.Context, value types.Datum) (types.Datum, error) {

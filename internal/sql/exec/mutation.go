@@ -80,15 +80,27 @@ func (o *mutationOperator) end() error {
 
 // assignments is a compiled plan.Assignments.
 type assignments struct {
-	positions []int
-	values    []evaluator
+	// rows evaluate plan.Assignments.Rows into rowRegisters.
+	rows         []evaluator
+	rowRegisters []*types.Datum
+	positions    []int
+	values       []evaluator
 }
 
 func (e *execution) compileAssignments(source *plan.Assignments) assignments {
-	return assignments{source.Positions, e.compileAll(source.Values)}
+	compiled := assignments{positions: source.Positions, values: e.compileAll(source.Values)}
+	for _, row := range source.Rows {
+		compiled.rows, compiled.rowRegisters = append(compiled.rows, e.compile(row.Expr)), append(compiled.rowRegisters, &e.registers[row.Column])
+	}
+	return compiled
 }
 
 func (a *assignments) apply(row []types.Datum) (err error) {
+	for i, evaluate := range a.rows {
+		if *a.rowRegisters[i], err = evaluate(); err != nil {
+			return err
+		}
+	}
 	for i, value := range a.values {
 		if row[a.positions[i]], err = value(); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -20,6 +21,8 @@ type removal struct {
 // removedKey holds a parent's values of the referenced columns. newValues is nil if the row was deleted.
 type removedKey struct {
 	oldValues, newValues []types.Datum
+	// sequenceNumber orders the keys of all removals by parent row, and then by foreign key.
+	sequenceNumber int
 }
 
 // queueRemovals queues the referenced keys that oldRow has and newRow, which is nil for a deletion, has not.
@@ -57,6 +60,8 @@ func (q *mutationQueue) addRemovedKey(reference *plan.Reference, action catalog.
 		position = len(q.removals)
 		q.removals = append(q.removals, &removal{reference: reference, action: action, isDelete: isDelete})
 	}
+	q.removedKeyCount++
+	key.sequenceNumber = q.removedKeyCount
 	q.removals[position].keys = append(q.removals[position].keys, key)
 	return q.chargeEntry(key.oldValues, key.newValues)
 }
@@ -70,6 +75,12 @@ func (q *mutationQueue) enforceRemovals(removals []*removal) error {
 	}
 	if err := q.findChildren(searches...); err != nil {
 		return err
+	}
+	if dependsOnParentOrder(searches) {
+		var err error
+		if searches, err = q.splitByKey(searches); err != nil {
+			return err
+		}
 	}
 	for _, search := range searches {
 		// An earlier action may have changed, moved or deleted some of the children.
@@ -88,6 +99,46 @@ func (q *mutationQueue) enforceRemovals(removals []*removal) error {
 		}
 	}
 	return nil
+}
+
+// dependsOnParentOrder reports whether running one search after the other would apply different actions to one child in
+// another order than PostgreSQL, which handles one parent row after the other.
+func dependsOnParentOrder(searches []*childSearch) bool {
+	if !slices.ContainsFunc(searches, func(search *childSearch) bool { return search.action != searches[0].action }) {
+		return false
+	}
+	lastNumbers := map[string]int{}
+	for _, search := range searches {
+		for _, child := range search.children {
+			number := search.keys[child.keyOrdinal].sequenceNumber
+			if number < lastNumbers[string(child.key)] {
+				return true
+			}
+			lastNumbers[string(child.key)] = number
+		}
+	}
+	return false
+}
+
+// splitByKey returns one search for each key of searches, with the children that were found for it, in the order of the keys.
+func (q *mutationQueue) splitByKey(searches []*childSearch) ([]*childSearch, error) {
+	var split []*childSearch
+	for _, search := range searches {
+		start := len(split)
+		for i := range search.keys {
+			if err := cmp.Or(q.environment.Meter.Step(1), q.charge(2*queueEntrySize)); err != nil {
+				return nil, err
+			}
+			single := newChildSearch(&removal{search.reference, search.action, search.isDelete, search.keys[i : i+1]})
+			single.readAt, split = search.readAt, append(split, single)
+		}
+		for _, child := range search.children {
+			single := split[start+child.keyOrdinal]
+			single.children = append(single.children, childRow{key: child.key, value: child.value})
+		}
+	}
+	slices.SortFunc(split, func(a, b *childSearch) int { return a.keys[0].sequenceNumber - b.keys[0].sequenceNumber })
+	return split, nil
 }
 
 // rejectChildren enforces RESTRICT, and NO ACTION, which accepts another parent row that now has the key.

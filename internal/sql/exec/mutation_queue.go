@@ -37,7 +37,7 @@ type mutationQueue struct {
 	drainedCallCount int
 	// constraintWork follows the last of calls.
 	constraintWork
-	chargedSize int
+	chargedSize, removedKeyCount int
 }
 
 // getWriter returns the statement's writer of target, attached to environment.

@@ -286,6 +286,7 @@ func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositi
 		return false, err
 	}
 	w.recordRowChange(old.key)
+	mayHavePendingCheck := len(w.target.Outbound) > 0 && w.environment.Txn.IsWrittenSince(old.key, 1)
 	rowKey, err := w.rows.UpdateRow(w.environment.StatementContext, w.environment.Txn, old.key, old.values, row)
 	if err != nil {
 		return false, err
@@ -295,9 +296,9 @@ func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositi
 		return false, err
 	}
 	// A pending check finds its row by key, so it does not follow a row that moves.
-	isMoved := !bytes.Equal(rowKey, old.key)
+	losesPendingCheck := mayHavePendingCheck && !bytes.Equal(rowKey, old.key)
 	for i, reference := range w.target.Outbound {
-		if isMoved || !hasIdenticalValues(old.values, row, reference.ChildPositions) {
+		if losesPendingCheck || !hasIdenticalValues(old.values, row, reference.ChildPositions) {
 			if err := w.checkParent(i, rowKey, row); err != nil {
 				return false, err
 			}

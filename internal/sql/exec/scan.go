@@ -122,7 +122,24 @@ func getPairGoal(node *plan.Scan, rowGoal int) int {
 	return max(2*rowGoal, minFilteredPairCount)
 }
 
-func (o *scan) next() (bool, error) { return o.nextBefore(len(o.reader.reads)) }
+func (o *scan) next() (bool, error) {
+	if o.filter != nil && o.reader.lock.LocksRows() && o.execution.environment.Txn.LocksReads() {
+		return o.lockMatchingRow()
+	}
+	return o.nextBefore(len(o.reader.reads))
+}
+
+// lockMatchingRow is next for a scan that CanReleaseRejectedRow. A rejected row keeps only the lock of a read.
+func (o *scan) lockMatchingRow() (bool, error) {
+	environment, fetchedCount := o.execution.environment, o.reader.fetchedCount
+	savepoint := environment.Txn.Savepoint()
+	hasRow, err := o.nextBefore(len(o.reader.reads))
+	if !hasRow && err == nil && o.reader.fetchedCount > fetchedCount {
+		environment.Txn.RollbackTo(savepoint)
+		environment.Txn.ReleaseLocks(environment.StatementContext)
+	}
+	return hasRow, err
+}
 
 // nextBefore yields the next row of the reads before end that passes the filter.
 func (o *scan) nextBefore(end int) (bool, error) {

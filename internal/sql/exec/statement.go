@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -24,6 +25,14 @@ type Statement struct {
 	id uint64
 	// firstView is the first user-defined view among the tables, or nil.
 	firstView *catalog.Table
+}
+
+// Arguments are the parameters and variables of a query inside a utility statement.
+type Arguments struct {
+	// Types and ResolveVariable are plan.Options.ParameterTypes and plan.Options.ResolveVariable.
+	Types           []*types.Type
+	ResolveVariable func(names []string) (plan.Variable, bool)
+	Values          []types.Datum
 }
 
 var lastStatementID atomic.Uint64
@@ -129,6 +138,9 @@ func (s *Statement) newCursor() *Cursor {
 	}
 	return c
 }
+
+// SetLiteralLocation sets, before the first Next, the time zone in which a prepared statement was parsed.
+func (c *Cursor) SetLiteralLocation(location *time.Location) { c.literalLocation = location }
 
 // SetRowGoal announces, before the first Next, that the caller is likely to stop after rowCount rows.
 func (c *Cursor) SetRowGoal(rowCount int) { c.rowGoal = rowCount }

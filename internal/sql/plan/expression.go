@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
@@ -132,6 +133,12 @@ type Subquery struct {
 	Plan Node
 	// Dependencies are the registers outside Query that it reads. Its rows are constant while they are.
 	Dependencies []ColumnID
+	// Original, if set, is an earlier subquery of the same query with the same text and meaning.
+	Original *Subquery
+}
+
+func (s *Subquery) isEquivalent(other *Subquery) bool {
+	return s == other || s != nil && other != nil && cmp.Or(s.Original, s) == cmp.Or(other.Original, other)
 }
 
 // IsVolatile reports whether the subquery must run on every evaluation. As in PostgreSQL, an uncorrelated one runs
@@ -287,7 +294,7 @@ func (e *Expr) Rewrite(replace func(*Expr) *Expr) *Expr {
 // Equal reports whether two expressions of one statement are structurally identical.
 func (e *Expr) Equal(other *Expr) bool { return e.equalWithOperands(other, nil) }
 
-// equalWithOperands treats the registers of two corresponding CASE operands as equal.
+// equalWithOperands treats the registers of two corresponding CASE operands or subquery targets as equal.
 func (e *Expr) equalWithOperands(other *Expr, operands [][2]ColumnID) bool {
 	if e == other || e == nil || other == nil {
 		return e == other
@@ -301,11 +308,16 @@ func (e *Expr) equalWithOperands(other *Expr, operands [][2]ColumnID) bool {
 	if e.Column != other.Column {
 		operands = append(operands, [2]ColumnID{e.Column, other.Column})
 	}
+	if e.Subquery != other.Subquery {
+		for i, target := range e.Subquery.Query.Targets {
+			operands = append(operands, [2]ColumnID{target.Column, other.Subquery.Query.Targets[i].Column})
+		}
+	}
 	return slices.EqualFunc(e.Args, other.Args, func(a, b *Expr) bool { return a.equalWithOperands(b, operands) })
 }
 
 func (e *Expr) hasSameOperation(other *Expr) bool {
-	if e.Kind != other.Kind || e.Negated != other.Negated || e.Index != other.Index || e.Subquery != other.Subquery {
+	if e.Kind != other.Kind || e.Negated != other.Negated || e.Index != other.Index || !e.Subquery.isEquivalent(other.Subquery) {
 		return false
 	}
 	if e.Kind == ExprParameter || e.IsRegister() {
@@ -318,8 +330,13 @@ func (e *Expr) hasSameOperation(other *Expr) bool {
 	return e.Type.GetCatalogOID() == other.Type.GetCatalogOID() && e.Type.Typmod == other.Type.Typmod && types.AreIdentical(e.Value, other.Value)
 }
 
-// HasSameName reports whether two calls have the same name and the same clauses.
+// HasSameName reports whether two calls have the same name and the same clauses, and pass their arguments to the same parameters.
 func (e *Expr) HasSameName(other *Expr) bool {
+	// The arguments of a user-defined function are already in the order of its parameters.
+	if e.Call != nil && other.Call != nil && e.Call.Function.Definition == nil &&
+		(e.Variadic != other.Variadic || !slices.Equal(e.Call.ParameterIndexes, other.Call.ParameterIndexes)) {
+		return false
+	}
 	return e.Name == other.Name && slices.EqualFunc(e.Syntax, other.Syntax, func(a, b any) bool {
 		first, isType := a.(*types.Type)
 		second, _ := b.(*types.Type)

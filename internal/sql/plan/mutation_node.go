@@ -25,10 +25,28 @@ func (n *MutationBase) listCheckConditions() []*Expr {
 	return conditions
 }
 
-// Assignments gives values to the columns at Positions.
+// Assignments gives values to the columns at Positions, in that order.
 type Assignments struct {
+	// Rows are evaluated first, once for each changed row. They are the volatile subqueries whose fields Values read.
+	Rows      []Projection
 	Positions []int
 	Values    []*Expr
+}
+
+// SortByPosition makes the values be evaluated in the order of their columns, as in PostgreSQL.
+func (a *Assignments) SortByPosition() {
+	written, positions := slices.Clone(a.Values), slices.Sorted(slices.Values(a.Positions))
+	for i, position := range positions {
+		a.Values[i] = written[slices.Index(a.Positions, position)]
+	}
+	a.Positions = positions
+}
+
+func (a *Assignments) addTo(structure *Structure) {
+	for _, row := range a.Rows {
+		structure.Expressions, structure.Writes = append(structure.Expressions, row.Expr), append(slices.Clip(structure.Writes), row.Column)
+	}
+	structure.Expressions = append(structure.Expressions, a.Values...)
 }
 
 // Insert inserts one row for each row of Input.
@@ -102,7 +120,8 @@ func (n *Insert) GetStructure() Structure {
 	result := Structure{Inputs: []Node{n.Input}, Reads: n.Columns, Writes: append(slices.Clip(n.Outputs), n.XmaxColumn)}
 	result.Expressions = n.listCheckConditions()
 	if n.Conflict != nil && n.Conflict.Update != nil {
-		result.Expressions = append(append(result.Expressions, n.Conflict.Update.Values...), n.Conflict.Condition)
+		n.Conflict.Update.addTo(&result)
+		result.Expressions = append(result.Expressions, n.Conflict.Condition)
 		result.Writes = append(result.Writes, n.Conflict.Excluded...)
 	}
 	return result
@@ -117,7 +136,8 @@ func (n *Modify) GetStructure() Structure {
 		result.Writes = append(slices.Clip(n.Outputs), n.ActionColumn)
 	}
 	for _, action := range n.Actions {
-		result.Expressions = append(append(result.Expressions, action.Condition), action.Values...)
+		result.Expressions = append(result.Expressions, action.Condition)
+		action.addTo(&result)
 	}
 	return result
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/kv/fields"
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -92,6 +93,16 @@ type Scan struct {
 func (n *Scan) IsPointLookup() bool {
 	return n.Index.Unique && len(n.Matches) == len(n.Index.Keys) &&
 		!slices.ContainsFunc(n.Matches, func(match KeyMatch) bool { return match.MatchesNull })
+}
+
+// CanReleaseRejectedRow reports whether the scan reads one row and its Filter has no effect, so that it can give up the
+// row's lock by a rollback if Filter rejects the row.
+func (n *Scan) CanReleaseRejectedRow() bool {
+	return n.IsPointLookup() && !slices.ContainsFunc(n.Matches, func(match KeyMatch) bool { return match.IsArray }) &&
+		!n.Filter.Contains(func(node *Expr) bool {
+			return node.Kind == ExprSubquery || node.Kind == ExprDomain ||
+				node.Call != nil && (node.Call.Function.Definition != nil || node.Call.Function.Volatility == builtins.Volatile)
+		})
 }
 
 // SplitColumns divides Columns into those that Filter reads and the others. Both parallel Table.Columns.

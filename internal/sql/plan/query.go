@@ -47,6 +47,8 @@ type Target struct {
 	Name   string
 	Expr   *Expr
 	Column ColumnID // The register that receives the value.
+	// Unconverted is set if Expr converts it for the query's consumer. DISTINCT and ORDER BY use its value, in its register.
+	Unconverted Projection
 }
 
 // ListTargetColumns returns the register of each target.

@@ -14,8 +14,12 @@ const maxComparedConditionCount = 128
 // isEquality reports whether condition is true exactly if its two operands, which one hash function and one key
 // encoding cover, are equal.
 func isEquality(condition *plan.Expr) bool {
+	return isEqualityOperator(condition) && !condition.IsVolatile()
+}
+
+func isEqualityOperator(condition *plan.Expr) bool {
 	return condition.Kind == plan.ExprOperator && condition.Call.Function.Comparison == builtins.Equal &&
-		condition.Args[0].Type.Family == condition.Args[1].Type.Family && !condition.IsVolatile()
+		condition.Args[0].Type.Family == condition.Args[1].Type.Family
 }
 
 // splitEqualities finds the conditions key = probe where key reads only the given columns and probe reads none of

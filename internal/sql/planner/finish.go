@@ -134,10 +134,11 @@ func (p *planner) planSubquery(subquery *plan.Subquery) {
 // SplitSubqueryComparison returns the two sides of the comparison of a SubqueryAny expression if it is a conjunction
 // of equalities, so that the subquery's rows can be hashed by keys. Otherwise it returns nil.
 func SplitSubqueryComparison(expr *plan.Expr) (keys, probes []*plan.Expr) {
-	targets := plan.NewColumnSet(expr.Subquery.Query.ListTargetColumns()...)
-	keys, probes, others := splitEqualities(plan.SplitConjunction(expr.Args[0]), targets)
-	if expr.Subquery.Kind != plan.SubqueryAny || len(others) > 0 {
-		return nil, nil
+	for _, term := range plan.SplitConjunction(expr.Args[0]) {
+		if expr.Subquery.Kind != plan.SubqueryAny || !isEqualityOperator(term) || !term.Args[0].Type.IsComparable() {
+			return nil, nil
+		}
+		keys, probes = append(keys, term.Args[1]), append(probes, term.Args[0])
 	}
 	return keys, probes
 }

@@ -302,9 +302,12 @@ func (q *queryPlanner) projectTargets(isSelected func(plan.Projection) bool) []p
 func (q *queryPlanner) addDistinctAndSort() {
 	query := q.query
 	order := getSortOrder(query)
-	projected := q.projectTargets(func(target plan.Projection) bool {
+	isCompared := func(target plan.Projection) bool {
 		return query.Distinct || !target.Expr.IsRegister() && slices.ContainsFunc(plan.ListSortExprs(order), target.Expr.Equal)
-	})
+	}
+	conversions := q.postponeConversions(isCompared)
+	projected := q.projectTargets(isCompared)
+	q.pendingTargets = append(q.pendingTargets, conversions...)
 	resolve := func(expr *plan.Expr) *plan.Expr {
 		for _, target := range projected {
 			if target.Expr.Equal(expr) {
@@ -322,6 +325,24 @@ func (q *queryPlanner) addDistinctAndSort() {
 		q.node = &plan.Distinct{Input: q.node, Keys: mapExprs(query.DistinctOn, resolve)}
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
 	}
+}
+
+// postponeConversions replaces each pending target whose unconverted value isCompared by that value, and returns the conversions.
+func (q *queryPlanner) postponeConversions(isCompared func(plan.Projection) bool) (conversions []plan.Projection) {
+	for i, target := range q.query.Targets {
+		source := target.Unconverted
+		if source.Expr == nil || !isCompared(source) {
+			continue
+		}
+		conversions = append(conversions, plan.Projection{Column: q.pendingTargets[i].Column, Expr: target.Expr.Rewrite(func(node *plan.Expr) *plan.Expr {
+			if node == source.Expr {
+				return q.NewColumnExpr(source.Column)
+			}
+			return nil
+		})})
+		q.pendingTargets[i] = source
+	}
+	return conversions
 }
 
 func mapExprs(exprs []*plan.Expr, convert func(*plan.Expr) *plan.Expr) []*plan.Expr {
@@ -402,7 +423,7 @@ func (q *queryPlanner) findLockableScan() *plan.Scan {
 			}
 			node = n.Input
 		case *plan.Scan:
-			if n.Filter == nil || n.IsPointLookup() {
+			if n.Filter == nil || n.CanReleaseRejectedRow() {
 				return n
 			}
 			return nil

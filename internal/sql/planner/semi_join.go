@@ -61,7 +61,7 @@ func (j *joinPlanner) listMembershipEqualities(membership *plan.Expr, kind plan.
 	query := membership.Subquery.Query
 	_, operands := SplitSubqueryComparison(membership)
 	// Without an alternative, a writer keeps the subquery as a key constraint of its scan, which then locks the rows as it reads them.
-	if operands == nil || (j.ModifiesData || j.LocksRows) && !j.hasOtherKeyMatch(operands) {
+	if operands == nil || slices.ContainsFunc(operands, (*plan.Expr).IsVolatile) || (j.ModifiesData || j.LocksRows) && !j.hasOtherKeyMatch(operands) {
 		return nil
 	}
 	if !hasOnlyStoredTables(query.From) || query.Limit != nil || len(query.DistinctOn) > 0 ||

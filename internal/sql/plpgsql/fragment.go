@@ -159,33 +159,43 @@ func (f *frame) getPlan(source *fragment, resultTypes ...*types.Type) (*query, e
 	return planned, nil
 }
 
-func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes []*types.Type) (*query, error) {
+// getArguments returns the parameters and variables that source can read. A reference to a missing field sets fieldErr.
+func (f *frame) getArguments(source *fragment, fieldErr *error) (exec.Arguments, error) {
+	arguments := exec.Arguments{Values: f.values}
 	// The slots after the parameters must not be reachable as $n, with a type that the binder infers.
 	if source.parameterCount > f.program.parameterCount {
-		return nil, sqlstate.Errorf(sqlstate.UndefinedParameter, "there is no parameter $%d", source.parameterCount)
+		return arguments, sqlstate.Errorf(sqlstate.UndefinedParameter, "there is no parameter $%d", source.parameterCount)
 	}
-	sessionPath := options.SearchPath
-	if f.program.function.HasStandardBody {
-		options = options.ForStoredText()
-	}
-	options.ResultTypes, options.ParameterTypes = resultTypes, nil
 	for slot := range source.parameterCount {
-		options.ParameterTypes = append(options.ParameterTypes, f.getType(slot))
+		arguments.Types = append(arguments.Types, f.getType(slot))
 	}
-	var fieldErr error
-	options.ResolveVariable = func(names []string) (plan.Variable, bool) {
+	arguments.ResolveVariable = func(names []string) (plan.Variable, bool) {
 		slot, nameCount := source.names.resolve(names, f.variables)
 		if nameCount == 0 {
 			return plan.Variable{}, false
 		}
 		if variableType := f.getType(slot); nameCount < len(names) && variableType.Family == types.FamilyRecord {
 			if _, err := f.resolveField(slot, variableType, names[nameCount]); err != nil {
-				fieldErr = err
+				*fieldErr = err
 				return plan.Variable{}, false
 			}
 		}
 		return plan.Variable{Index: slot, Type: f.getType(slot), NameCount: nameCount, Precedence: f.program.precedence}, true
 	}
+	return arguments, nil
+}
+
+func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes []*types.Type) (*query, error) {
+	var fieldErr error
+	arguments, err := f.getArguments(source, &fieldErr)
+	if err != nil {
+		return nil, err
+	}
+	sessionPath := options.SearchPath
+	if f.program.function.HasStandardBody {
+		options = options.ForStoredText()
+	}
+	options.ResultTypes, options.ParameterTypes, options.ResolveVariable = resultTypes, arguments.Types, arguments.ResolveVariable
 	planned, err := compileQuery(options, source.node)
 	if fieldErr != nil && sqlstate.HasCode(err, sqlstate.UndefinedTable) {
 		return nil, fieldErr

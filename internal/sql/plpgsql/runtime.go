@@ -33,7 +33,7 @@ type Host interface {
 	// returns. Values are safe for concurrent use. Other databases receive them, so build may use only what key and that catalog determine.
 	LoadPlan(key string, size int, build func() (any, error)) (any, error)
 	// ExecuteUtility executes a statement that exec.Compile does not accept, within the current client statement.
-	ExecuteUtility(node *pg.Node) (tag string, err error)
+	ExecuteUtility(node *pg.Node, arguments exec.Arguments) (tag string, err error)
 	// Savepoint starts a subtransaction, and RollbackTo undoes its writes, schema changes, settings and deferred checks.
 	Savepoint() any
 	RollbackTo(savepoint any)

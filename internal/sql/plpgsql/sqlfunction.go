@@ -81,7 +81,7 @@ func (p *program) newFinalStatementError() error {
 
 func (f *frame) discardResults(source *fragment) error {
 	if !isPlannable(source.node) {
-		return f.runUtility(source.node, nil)
+		return f.runUtilityFragment(source, nil)
 	}
 	planned, err := f.prepare(source)
 	if err == nil {

@@ -91,7 +91,7 @@ func (f *frame) runInContext(text string, run func() error) error {
 
 func (f *frame) runStatement(source *fragment, into *intoClause) error {
 	if !isPlannable(source.node) {
-		return f.runUtility(source.node, into)
+		return f.runUtilityFragment(source, into)
 	}
 	planned, err := f.prepare(source)
 	if err != nil {
@@ -116,7 +116,19 @@ func newIntoError() error {
 	return sqlstate.Errorf(sqlstate.SyntaxError, "INTO used with a command that cannot return data")
 }
 
-func (f *frame) runUtility(node *pg.Node, into *intoClause) error {
+// runUtilityFragment is runUtility with the variables, which only the query of CREATE TABLE AS can read.
+func (f *frame) runUtilityFragment(source *fragment, into *intoClause) (err error) {
+	var arguments exec.Arguments
+	if source.node.GetCreateTableAsStmt() != nil || source.node.GetSelectStmt() != nil {
+		if arguments, err = f.getArguments(source, new(error)); err != nil {
+			return err
+		}
+		clear(f.ownedArrays)
+	}
+	return f.runUtility(source.node, arguments, into)
+}
+
+func (f *frame) runUtility(node *pg.Node, arguments exec.Arguments, into *intoClause) error {
 	switch {
 	case into != nil:
 		return newIntoError()
@@ -127,7 +139,7 @@ func (f *frame) runUtility(node *pg.Node, into *intoClause) error {
 	case f.program.function.Volatility != catalog.Volatile:
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "a utility statement is not allowed in a non-volatile function")
 	}
-	tag, err := f.runtime.host.ExecuteUtility(node)
+	tag, err := f.runtime.host.ExecuteUtility(node, arguments)
 	if err != nil {
 		return clearPosition(err)
 	}
@@ -230,11 +242,10 @@ func (f *frame) evaluateDynamic(source *dynamicSQL) (call dynamicCall, err error
 	return call, nil
 }
 
-func (f *frame) planDynamic(call dynamicCall, node *pg.Node) (*query, error) {
-	options := f.runtime.host.GetPlanOptions()
-	options.ParameterTypes = call.parameterTypes
+func (f *frame) getDynamicArguments(call dynamicCall) exec.Arguments {
+	arguments := exec.Arguments{Types: call.parameterTypes, Values: call.parameters}
 	if f.program.transitionNames != [2]string{} {
-		options.ResolveVariable = func(names []string) (plan.Variable, bool) {
+		arguments.ResolveVariable = func(names []string) (plan.Variable, bool) {
 			name, isTable := strings.CutPrefix(names[0], binder.TransitionTablePrefix)
 			if i := slices.Index(f.program.transitionNames[:], name); isTable && i >= 0 {
 				return plan.Variable{Index: len(call.parameterTypes) + i, Type: f.getType(f.program.transitionSlots[i]), NameCount: 1}, true
@@ -242,6 +253,12 @@ func (f *frame) planDynamic(call dynamicCall, node *pg.Node) (*query, error) {
 			return plan.Variable{}, false
 		}
 	}
+	return arguments
+}
+
+func (f *frame) planDynamic(call dynamicCall, node *pg.Node) (*query, error) {
+	options, arguments := f.runtime.host.GetPlanOptions(), f.getDynamicArguments(call)
+	options.ParameterTypes, options.ResolveVariable = arguments.Types, arguments.ResolveVariable
 	return compileQuery(options, node)
 }
 
@@ -273,7 +290,7 @@ func (p *bodyParser) parseExecute() action {
 
 func (f *frame) runDynamic(call dynamicCall, node *pg.Node, into *intoClause) error {
 	if !isPlannable(node) {
-		return f.runUtility(node, into)
+		return f.runUtility(node, f.getDynamicArguments(call), into)
 	}
 	planned, err := f.planDynamic(call, node)
 	if err == nil {

@@ -2,6 +2,7 @@ package portal
 
 import (
 	"slices"
+	"time"
 
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -22,6 +23,8 @@ type Prepared struct {
 	Signature      compiler.Signature
 	ParameterCount int
 	IsNamed        bool
+	// Location is the time zone of the literals, which is that of the session when it prepared the statement.
+	Location *time.Location
 	// DeclaredTypes are the parameter types of PREPARE, with the domains that Signature omits.
 	DeclaredTypes []*types.Type
 	serial        Serial
@@ -39,6 +42,15 @@ func (p *Prepared) RecordDescription(parameterTypes []*types.Type, columns []pla
 	if !p.isDescribed {
 		p.isDescribed, p.parameterTypes, p.columns = true, parameterTypes, columns
 	}
+}
+
+// GetDescribedSignature declares the parameter types that the client has seen.
+func (p *Prepared) GetDescribedSignature() compiler.Signature {
+	oids := make([]types.OID, len(p.parameterTypes))
+	for index, parameterType := range p.parameterTypes {
+		oids[index] = parameterType.OID
+	}
+	return compiler.MakeSignature(oids)
 }
 
 // CheckColumns fails if a schema change has altered the result that the client expects.

@@ -79,6 +79,7 @@ func (r *Runner) applyState() {
 	if values := r.state.settings; values != r.applied.state.settings {
 		environment.Location, environment.IntervalStyle = values.Location, values.IntervalStyle
 		environment.FloatDigitReduction = values.FloatDigitReduction
+		environment.SettingsVersion++
 		r.applyLockTimeout()
 	}
 	switch edited := r.state.editedCatalog; {
