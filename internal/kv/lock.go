@@ -70,10 +70,14 @@ const (
 	Share
 	ShareRowExclusive
 	Exclusive
-	// AccessExclusive does not exclude the reads of a read-only transaction, or those at an older snapshot.
+	// AccessExclusive does not exclude the reads of a read-only transaction, or those at an older snapshot. On the key of a
+	// sequence, it excludes changes of its state.
 	AccessExclusive
 	// AnnounceWrite is the lock of a write of every key. In a deadlock, a reader can pass it.
 	AnnounceWrite
+	// FreezeSequence is AccessExclusive on the key of a sequence whose state the transaction copies. No validation covers that
+	// read, so the transaction fails with ErrConflict if it loses the lock.
+	FreezeSequence
 )
 
 // Statement describes an SQL statement to the lock manager, which learns from it what to lock.

@@ -103,6 +103,9 @@ func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.R
 	if request.GetType().IsCommit() {
 		ctx = context.WithoutCancel(ctx)
 		request.Flags &^= message.FlagResend
+	} else if request.GetType() == message.TypeSetSequence {
+		// An abandoned request could move the sequence back after its statement has failed.
+		ctx = context.WithoutCancel(ctx)
 	}
 	var retry backoff
 	for {

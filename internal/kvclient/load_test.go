@@ -269,20 +269,17 @@ func TestExportFollowsChangesAndOmitsDroppedSpans(t *testing.T) {
 		return nil
 	}}})
 	const sequenceID = keys.FirstUserIndexID + 1
-	makeSequence := func(value int64) []kv.Pair {
-		return []kv.Pair{{Key: []byte{sequenceID}, Value: message.AppendSequenceState(nil, kv.SequenceState{LastValue: value})}}
-	}
 	require.NoError(t, runImplicit(database, func(txn kv.Txn) error {
 		return errors.Join(loadRows(txn, smallPairCount), txn.CreateSequence(sequenceID, kv.SequenceState{LastValue: 1}))
 	}))
-	expected := slices.Concat(makePairs(smallPairCount, 'x'), makeSequence(1))
+	expected := slices.Concat(makePairs(smallPairCount, 'x'), []kv.Pair{{Key: []byte{sequenceID}, Value: message.EncodeSequenceRecord(kv.SequenceState{LastValue: 1}, 0)}})
 	require.Equal(t, expected, exportPairs(t, client, "test"))
 	readCount.Store(0)
 	require.Equal(t, expected, exportPairs(t, client, "test"))
 	require.Zero(t, readCount.Load())
 
 	require.NoError(t, beginTxn(database, false).SetSequence(ctx, sequenceID, kv.SequenceState{LastValue: 9}))
-	require.True(t, bytes.HasPrefix(exportPairs(t, client, "test")[smallPairCount].Value, makeSequence(9)[0].Value))
+	require.True(t, bytes.HasPrefix(exportPairs(t, client, "test")[smallPairCount].Value, message.AppendSequenceState(nil, kv.SequenceState{LastValue: 9})))
 
 	_, _, earlier, err := cluster.ExportDatabase(ctx, "test")
 	require.NoError(t, err)

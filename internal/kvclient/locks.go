@@ -63,6 +63,12 @@ type lockState struct {
 	// unusedKeys is the next message.Heartbeat.UnusedKeys, and unusedRowKeys has the lockedRow.rowKey of each.
 	unusedKeys    []keys.Span
 	unusedRowKeys [][]byte
+	// insertedIndexID is the argument of the statement's last AnnounceInsert, or zero. sequenceUses have their locks.
+	insertedIndexID uint32
+	sequenceUses    []sequenceUse
+	// frozenToken is the token of the first kv.FreezeSequence, or zero, and frozenPosition is its position.
+	frozenToken    uint64
+	frozenPosition kv.Savepoint
 	// lockedScans are the last unlimited scans that home has locked whole.
 	lockedScans []message.Lock
 }
@@ -85,7 +91,7 @@ func (l *lockState) holdAll(granted *lockList) {
 
 // DescribeStatement implements kv.Txn.
 func (t *txn) DescribeStatement(statement kv.Statement) {
-	t.locks.statement, t.locks.hasQueryLock, t.hasCheckedHeader = statement, false, false
+	t.locks.statement, t.locks.hasQueryLock, t.hasCheckedHeader, t.locks.insertedIndexID = statement, false, false, 0
 	t.lease.setIdle(false, nil)
 }
 
@@ -198,6 +204,7 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 	if locker.LocksReads {
 		locker.Token = l.token
 	}
+	locker.Token = cmp.Or(l.frozenToken, locker.Token)
 	return locker
 }
 
@@ -262,7 +269,7 @@ const maxLockedSpanCount = 512
 
 // LockSpans implements kv.Txn.
 func (t *txn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.SpanLockMode, isNoWait bool) error {
-	if len(spans)+len(t.locks.heldSpans.wide) > maxLockedSpanCount {
+	if len(spans)+len(t.locks.heldSpans.wide) > maxLockedSpanCount && !spans[0].IsPoint() {
 		spans = []keys.Span{keys.RelativeSpan}
 	}
 	t.locks.spanLockPosition = t.writes.usePosition()
@@ -274,14 +281,19 @@ func (t *txn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.SpanLock
 		locks[index] = message.Lock{Span: span, Mode: message.ModeExcludeWriters + message.LockMode(mode), LockOrigin: t.makeLockOrigin()}
 		if mode == kv.AnnounceWrite {
 			locks[index].Mode, locks[index].Before = message.ModeWrite, fields.UnknownRow
+		} else if mode == kv.FreezeSequence {
+			locks[index].Mode = message.ModeExcludeAll
 		}
 	}
 	return t.retryRouting(ctx, func() error {
 		if err := t.prepareLocks(ctx, true); err != nil {
 			return err
 		}
-		if _, err := t.acquire(ctx, &message.Acquire{}, locks, waitMode); err != nil {
+		response, err := t.acquire(ctx, &message.Acquire{}, locks, waitMode)
+		if err != nil {
 			return err
+		} else if mode == kv.FreezeSequence && t.locks.frozenToken == 0 {
+			t.locks.frozenToken, t.locks.frozenPosition = response.Token, locks[0].Position
 		}
 		t.locks.hold(locks...)
 		if t.isProtected() || len(t.reads.checks) == 0 {
@@ -296,6 +308,7 @@ func (t *txn) rollBackLocks(savepoint kv.Savepoint) {
 	l := &t.locks
 	l.held.rollBackTo(savepoint)
 	l.heldSpans.rollBackTo(savepoint)
+	l.sequenceUses = nil
 	if t.lease != nil && l.lastPosition >= savepoint {
 		l.releaseStart, l.releaseEnd = min(cmp.Or(l.releaseStart, savepoint), savepoint), t.Savepoint()
 	}
@@ -318,7 +331,7 @@ func (t *txn) releaseStatementLocks() {
 	t.endLease(false)
 	l := &t.locks
 	l.held.rollBackTo(t.statementStart)
-	l.heldSpans, l.lockedScans, l.releaseStart, l.releaseEnd = lockList{}, nil, 0, 0
+	l.heldSpans, l.lockedScans, l.sequenceUses, l.releaseStart, l.releaseEnd = lockList{}, nil, nil, 0, 0
 }
 
 // isLocked reports whether the transaction holds span locks that make those of reads needless.

@@ -56,6 +56,8 @@ type txn struct {
 	emptySpans  []keys.Span
 	drops       []droppedSpan
 	delegations []kv.Delegation
+	// unfinishedSet is the request of a SetSequence that has failed, and may have had its effect. Its retry sends the same.
+	unfinishedSet *message.SetSequence
 	// schemaChangedAt is the position of the first MarkSchemaChanged, or zero.
 	schemaChangedAt kv.Savepoint
 
@@ -191,6 +193,9 @@ func (t *txn) retryRouting(ctx context.Context, action func() error) error {
 		}
 		if hasStatus(err, message.StatusLocksLost) {
 			t.locks.token, t.locks.lockedScans = 0, nil
+			if t.locks.frozenToken != 0 {
+				return kv.ErrConflict
+			}
 			// A leader has answered, so a long lock wait through several leaderships is no outage.
 			retry.startedAt = t.database.client.runtime.Now()
 		} else if !hasStatus(err, message.StatusWrongRange) {
@@ -229,6 +234,9 @@ func (t *txn) discardWrites(savepoint kv.Savepoint) {
 	t.drops = slices.DeleteFunc(t.drops, func(drop droppedSpan) bool { return drop.position >= savepoint })
 	if t.schemaChangedAt >= savepoint {
 		t.schemaChangedAt = 0
+	}
+	if t.locks.frozenPosition >= savepoint {
+		t.locks.frozenToken = 0
 	}
 }
 

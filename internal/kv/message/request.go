@@ -46,6 +46,7 @@ const (
 	TypeDelete          Type = 27
 	TypeGetUsage        Type = 28
 	TypeCheckGrowth     Type = 29
+	TypeCheckSequence   Type = 30
 	TypeFence           Type = 35
 	TypeRestore         Type = 40
 	TypeBeginLoad       Type = 41
@@ -93,6 +94,7 @@ var bodyConstructors = [...]func() Body{
 	TypeAdvanceSequence: newBody[AdvanceSequence],
 	TypeSetSequence:     newBody[SetSequence],
 	TypeGetSequence:     newBody[GetSequence],
+	TypeCheckSequence:   newBody[CheckSequence],
 	TypeOpen:            newBody[Open],
 	TypeList:            newBody[List],
 	TypeCreate:          newBody[Create],
@@ -235,7 +237,7 @@ func (r *Request) GetType() Type { return r.Body.GetType() }
 // WritesOrLocks reports whether r, a request of a transaction, starts a change of the database or can make one wait.
 func (r *Request) WritesOrLocks() bool {
 	t := r.GetType()
-	return r.Locker != nil || t == TypeCommit || t == TypeRegister || t == TypeAdvanceSequence || t == TypeSetSequence
+	return r.Locker != nil || t == TypeCommit || t == TypeRegister || t == TypeAdvanceSequence || t == TypeSetSequence || t == TypeCheckSequence
 }
 
 // IsPlainRead reports whether r only reads its snapshot, and so may pass the intents of an undecided commit.

@@ -126,8 +126,10 @@ type Details struct {
 	Size          int64
 	RetryDelay    time.Duration
 	SequenceState kv.SequenceState
-	Databases     []kv.DatabaseInfo
-	Message       string
+	// IsSequenceStored is set if an allocation has changed the stored record.
+	IsSequenceStored bool
+	Databases        []kv.DatabaseInfo
+	Message          string
 	// IsAwaitingAdmission is set if StatusRetry ends a wait for ModeAdmission.
 	IsAwaitingAdmission bool
 	// Skipped answers Acquire.Candidates or Decision.Delegations.
@@ -173,6 +175,7 @@ func (d *Details) codeFields(c *coder) {
 	codeOptionalRecord(c, 12, &d.LockStatistics, codeLockStatistics)
 	codeRecords(c, 13, &d.Snapshots, codeSnapshot)
 	codeSpans(c, 14, &d.DroppedSpans)
+	codeBool(c, 15, &d.IsSequenceStored)
 	codeBytes(c, 20, &d.BackupState)
 }
 

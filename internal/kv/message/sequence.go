@@ -22,7 +22,8 @@ func (b *AdvanceSequence) codeFields(c *coder) {
 type SetSequence struct {
 	ID    uint32
 	State kv.SequenceState
-	// Version is that of a preceding LogEmptyChange. The home range takes a new one.
+	// Version is that of a preceding CheckSequence. The request has no effect once the sequence has been set at or above
+	// it, so it can be sent again. The home range stores the state at a new version.
 	Version kv.Version
 }
 
@@ -33,6 +34,22 @@ func (b *SetSequence) codeFields(c *coder) {
 	codeInteger(c, 1, &b.ID)
 	codeRecord(c, 2, &b.State, codeSequenceState)
 	codeInteger(c, 3, &b.Version)
+}
+
+// CheckSequence is the part of a sequence's change that needs home. It fails with StatusReadersExcluded while DDL holds the
+// sequence ID.
+type CheckSequence struct {
+	ID uint32
+	// LogsChange adds a LogEmptyChange, which causes an upload and returns a new version.
+	LogsChange bool
+}
+
+// GetType implements Body.
+func (*CheckSequence) GetType() Type { return TypeCheckSequence }
+
+func (b *CheckSequence) codeFields(c *coder) {
+	codeInteger(c, 1, &b.ID)
+	codeBool(c, 2, &b.LogsChange)
 }
 
 // GetSequence returns the state of the sequence ID.

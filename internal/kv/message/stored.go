@@ -1,6 +1,8 @@
 package message
 
 import (
+	"encoding/binary"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
@@ -83,6 +85,17 @@ func ReadMutations(decoder *codec.Decoder) []Mutation {
 // AppendSequenceState appends the encoding of state.
 func AppendSequenceState(buffer []byte, state kv.SequenceState) []byte {
 	return codec.AppendBool(codec.AppendInt(buffer, state.LastValue), state.IsCalled)
+}
+
+// sequenceRecordSize holds the longest state and nonce. Only home accounts for a database's size, so the record of a
+// sequence in another range must not grow.
+const sequenceRecordSize = 2*binary.MaxVarintLen64 + 1
+
+// EncodeSequenceRecord returns the stored value of a sequence: its state, nonce and padding.
+func EncodeSequenceRecord(state kv.SequenceState, nonce uint64) []byte {
+	record := make([]byte, sequenceRecordSize)
+	codec.AppendUint(AppendSequenceState(record[:0], state), nonce)
+	return record
 }
 
 // ReadSequenceState reads a value of AppendSequenceState.

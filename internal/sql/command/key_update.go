@@ -73,6 +73,7 @@ func (e *Executor) deliverDelegatedResult(p *portal.Portal, options portal.Optio
 func (e *Executor) commitContended(p *portal.Portal, options portal.Options, row kv.Read) error {
 	p.HasFailed = false // The cursor has only been refused its first read, so it can be reused.
 	p.CloseCursor()
+	e.Runner.ReleaseOwnLocks()
 	ctx, cancel := e.Runner.LimitLockWait(e.environment.StatementContext)
 	defer cancel()
 	if err := e.forwardStatement(ctx, p, options, row); !errors.Is(err, hotrow.ErrNotForwarded) {

@@ -186,7 +186,11 @@ func (t *tableEditor) retypeDefault(column *catalog.Column) error {
 		}
 		return edit(t.executor, t.Catalog.GetIdentitySequence(column), func(sequence *catalog.Sequence) error {
 			setSequenceType(sequence, column.Type)
-			return checkSequence(sequence)
+			if err := checkSequence(sequence); err != nil {
+				return err
+			}
+			_, err := t.copySequenceState(sequence)
+			return err
 		})
 	}
 	text, description := column.Default, "default"

@@ -122,11 +122,44 @@ func (e *executor) restartSequence(sequence *catalog.Sequence, nextValue int64) 
 	if err := checkSequenceValue(sequence, "RESTART", nextValue); err != nil {
 		return err
 	}
-	if sequence.ID != 0 {
+	if err := e.replaceSequenceID(sequence, kv.AccessExclusive); err != nil {
+		return err
+	}
+	return e.Txn.CreateSequence(sequence.ID, kv.SequenceState{LastValue: nextValue})
+}
+
+// copySequenceState gives an altered sequence a copy of its state, so that a rollback also undoes the transaction's
+// nextval and setval, as in PostgreSQL.
+func (e *executor) copySequenceState(sequence *catalog.Sequence) (kv.SequenceState, error) {
+	oldID := sequence.ID
+	if err := e.replaceSequenceID(sequence, kv.FreezeSequence); err != nil {
+		return kv.SequenceState{}, err
+	}
+	state, err := e.Txn.GetSequence(e.StatementContext, oldID)
+	if err != nil {
+		return state, err
+	}
+	return state, e.Txn.CreateSequence(sequence.ID, state)
+}
+
+// replaceSequenceID drops the state of sequence, if it has one, and locks that in mode.
+func (e *executor) replaceSequenceID(sequence *catalog.Sequence, mode kv.SpanLockMode) error {
+	oldID, before := sequence.ID, e.Catalog
+	if oldID != 0 {
 		e.dropSequenceState(sequence)
 	}
 	sequence.ID = e.editor.AllocateIndexID(sequence.SchemaOID)
-	return e.Txn.CreateSequence(sequence.ID, kv.SequenceState{LastValue: nextValue})
+	if oldID == 0 || !e.committed.HasAllocatedIndexID(oldID) {
+		return nil
+	}
+	if err := e.put(sequence); err != nil {
+		return err
+	}
+	// The blocks that the change waits for may still need values.
+	if err := e.host.ExcludeReaders([]catalog.OID{sequence.OID}, before, e.Catalog); err != nil {
+		return err
+	}
+	return e.Txn.LockSpans(e.StatementContext, []keys.Span{{Start: keys.AppendIndexID(nil, oldID)}}, mode, false)
 }
 
 func (e *executor) dropSequenceState(sequence *catalog.Sequence) {
@@ -156,14 +189,14 @@ func (e *executor) configureSequence(sequence *catalog.Sequence, options map[str
 		return e.restartSequence(sequence, value)
 	case restart != nil || sequence.ID == 0:
 		return e.restartSequence(sequence, sequence.Start)
-	case sequence.Minimum > old.Minimum || sequence.Maximum < old.Maximum:
-		state, err := e.Txn.GetSequence(e.StatementContext, sequence.ID)
-		if err != nil {
-			return err
-		}
-		return checkSequenceValue(sequence, "RESTART", state.LastValue)
+	case len(options) == 0 || len(options) == 1 && options["owned_by"] != nil:
+		return nil
 	}
-	return nil
+	state, err := e.copySequenceState(sequence)
+	if err != nil || sequence.Minimum <= old.Minimum && sequence.Maximum >= old.Maximum {
+		return err
+	}
+	return checkSequenceValue(sequence, "RESTART", state.LastValue)
 }
 
 func (e *executor) setSequenceOwner(sequence *catalog.Sequence, names []*pg.Node) error {

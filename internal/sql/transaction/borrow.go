@@ -42,6 +42,13 @@ func (r *Runner) RewindStatement() {
 	r.rewindTo(&r.unit.start)
 }
 
+// ReleaseOwnLocks precedes the queueing of a statement for a batch. Its sequence values may have taken locks, and deadlock
+// detection does not see that queue.
+func (r *Runner) ReleaseOwnLocks() {
+	r.storage.RollbackTo(r.unit.start.storage)
+	r.storage.ReleaseLocks(r.environment.StatementContext)
+}
+
 // FinishDelegated follows the commit of a delegated statement, and discards the session's own storage transaction.
 func (r *Runner) FinishDelegated() {
 	r.transaction.hasQueried = false

@@ -67,45 +67,58 @@ func (t *storageTxn) CreateSequence(id uint32, state kv.SequenceState) error {
 	return t.Txn.CreateSequence(id, state)
 }
 
-// prepareSequenceChange reports whether the change is recorded, as opposed to being repeated by a replay.
-func (r *Runner) prepareSequenceChange(command string, id uint32) (isRecorded bool, err error) {
+// prepareSequenceChange reports whether the sequence is private. A re-execution then creates it again, and so repeats the
+// change.
+func (r *Runner) prepareSequenceChange(command string, id uint32) (isPrivate bool, err error) {
 	if id < keys.FirstTemporaryIndexID {
 		err = r.CheckWritable(command)
 	}
 	r.sequences.snapshot = nil
-	return r.record.isReplayable && !slices.Contains(r.sequences.createdIDs, id), err
+	return slices.Contains(r.sequences.createdIDs, id), err
 }
 
-func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count int) (int64, int, error) {
+func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count int) (_ int64, _ int, err error) {
 	r, request := t.runner, valueRequest{kind: sequenceValues, key: int64(sequence.ID), argument: int64(count)}
-	isRecorded, err := r.prepareSequenceChange("nextval()", sequence.ID)
-	if err != nil {
+	if isPrivate, err := r.prepareSequenceChange("nextval()", sequence.ID); err != nil {
 		return 0, 0, err
-	} else if !isRecorded {
+	} else if isPrivate {
 		return t.Txn.AdvanceSequence(ctx, sequence, count)
 	}
 	if repeated, found := r.repeatValue(request); found {
 		return repeated.first, repeated.allocatedCount, nil
 	}
-	first, allocatedCount, err := t.Txn.AdvanceSequence(ctx, sequence, count)
-	if err == nil {
-		r.recordValue(recordedValue{valueRequest: request, first: first, allocatedCount: allocatedCount})
+	change, found := r.unit.sequenceChanges.takeEarlier(request)
+	if !found {
+		if change.first, change.allocatedCount, err = t.Txn.AdvanceSequence(ctx, sequence, count); err != nil {
+			return 0, 0, err
+		}
 	}
-	return first, allocatedCount, err
+	r.unit.sequenceChanges.add(change)
+	r.recordValue(recordedValue{valueRequest: request, first: change.first, allocatedCount: change.allocatedCount})
+	return change.first, change.allocatedCount, nil
 }
 
 func (t *storageTxn) SetSequence(ctx context.Context, id uint32, state kv.SequenceState) error {
-	isRecorded, err := t.runner.prepareSequenceChange("setval()", id)
-	if err == nil && t.runner.execution == executingForClient {
-		// No rollback undoes the change, so it must follow neither a violation nor a provisional read.
-		err = t.runner.Check()
-	}
-	if err != nil {
+	r, request := t.runner, valueRequest{kind: sequenceAssignment, key: int64(id), argument: state.LastValue, flags: [2]bool{state.IsCalled}}
+	if isPrivate, err := r.prepareSequenceChange("setval()", id); err != nil {
 		return err
-	} else if !isRecorded {
+	} else if isPrivate {
 		return t.Txn.SetSequence(ctx, id, state)
 	}
-	request := valueRequest{kind: sequenceAssignment, key: int64(id), argument: state.LastValue, flags: [2]bool{state.IsCalled}}
-	_, err = t.runner.runRecorded(request, func() (bool, error) { return true, t.Txn.SetSequence(ctx, id, state) })
+	_, err := r.runRecorded(request, func() (bool, error) {
+		change, found := r.unit.sequenceChanges.takeEarlier(request)
+		if !found {
+			// No rollback undoes the change, so it must not follow from a violated condition or a provisional read.
+			if err := r.Check(); err != nil {
+				return false, err
+			} else if err := t.Txn.SetSequence(ctx, id, state); err != nil {
+				return false, err
+			}
+		}
+		if r.unit.sequenceChanges.add(change) {
+			return true, nil
+		}
+		return true, r.RecordEffect(EffectIrreversible)
+	})
 	return err
 }

@@ -26,6 +26,8 @@ type unit struct {
 	// hasNewInput is set if messages have arrived since a step contacted storage, which does so once per unit.
 	hasNewInput bool
 	start       Checkpoint
+	// sequenceChanges outlive a retry.
+	sequenceChanges sequenceChanges
 	// firstStepIndex is the index in the record of the unit's first step, and retainedSize the memory of its portals.
 	firstStepIndex, retainedSize int
 	// startRoundTripCount and startInputSize are those of the storage transaction and the record when the unit opened.

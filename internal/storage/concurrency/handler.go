@@ -65,6 +65,7 @@ func init() {
 		message.TypeAdvanceSequence: newHandler((*attempt).advanceSequence, isWrite|isThrottled),
 		message.TypeSetSequence:     newHandler((*attempt).setSequence, isWrite|isThrottled),
 		message.TypeGetSequence:     newHandler((*attempt).getSequence, isWrite|isThrottled),
+		message.TypeCheckSequence:   newHandler((*attempt).checkSequence, isWrite|isThrottled),
 
 		message.TypeOpen:     newHandler((*attempt).openDatabase, 0),
 		message.TypeGetUsage: newHandler((*attempt).getUsage, isWrite),

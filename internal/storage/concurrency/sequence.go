@@ -33,7 +33,7 @@ type sequenceCache struct {
 	streakCount int
 }
 
-// sequenceRecord is the value of a sequence's key. A record written by a transaction has no nonce.
+// sequenceRecord is the value of a sequence's key. The nonce is zero if a transaction has written it.
 type sequenceRecord struct {
 	state kv.SequenceState
 	nonce uint64
@@ -75,20 +75,46 @@ func (a *attempt) loadSequence(id uint32) (key []byte, stored mvcc.Record, cache
 // storeSequence proposes ceiling as the stored state. The cache becomes valid when that is applied. Unless version is zero,
 // earlier snapshots keep the replaced state.
 func (a *attempt) storeSequence(key []byte, stored mvcc.Record, cache *sequenceCache, ceiling kv.SequenceState, version kv.Version) error {
-	// The nonce has a fixed length, so that the size of the database rarely changes.
-	cache.record = sequenceRecord{state: ceiling, nonce: a.server.config.Random() | 1<<63}
-	value := codec.AppendUint(message.AppendSequenceState(nil, ceiling), cache.record.nonce)
+	cache.record = sequenceRecord{state: ceiling, nonce: a.server.config.Random() | 1}
+	value := message.EncodeSequenceRecord(ceiling, cache.record.nonce)
 	sizeDelta := int64(len(value) - len(stored.Value))
 	pending := &proposal{mutations: []message.Mutation{{Key: key, Value: value, IsWrite: true}}, sizeDelta: sizeDelta, isLogged: true}
-	// Only the home range may write the usage record.
+	// Only the home range may write the usage record. Only an unpadded record of an earlier release grows.
 	if a.view.isHome {
 		pending.usageDelta = sizeDelta
 	}
 	return a.propose(pending, version, func(version kv.Version) { a.writer.SetSequence(key, value, version, &stored) })
 }
 
+// lockSequence takes the request's locks, and fails while DDL holds the sequence. DDL reads the state under the latch
+// after its grant, and so sees every change that has passed here.
+func (a *attempt) lockSequence(id uint32) error {
+	return a.withLock(func() error {
+		if a.hasLocker() {
+			if err := a.acquireListedLocked(a.locks[:0]); err != nil {
+				return err
+			}
+		}
+		access := message.Lock{Span: keys.Span{Start: keys.AppendIndexID(nil, id)}, Mode: message.ModeAccess}
+		if a.view.isHome && !a.tenant.locks.IsEmpty() && a.tenant.locks.IsBlocked(a.request.TxnID, &access, true) {
+			return message.StatusReadersExcluded
+		}
+		return nil
+	})
+}
+
+func (a *attempt) checkSequence(check *message.CheckSequence) error {
+	if err := a.lockSequence(check.ID); err != nil || !check.LogsChange {
+		return err
+	}
+	return a.logEmptyChange(nil)
+}
+
 func (a *attempt) advanceSequence(advance *message.AdvanceSequence) error {
 	sequence := advance.Sequence
+	if err := a.lockSequence(sequence.ID); err != nil {
+		return err
+	}
 	key, stored, cache, err := a.loadSequence(sequence.ID)
 	if err != nil {
 		return err
@@ -121,12 +147,17 @@ func (a *attempt) advanceSequence(advance *message.AdvanceSequence) error {
 	}
 	_, reservedCount, ceiling, _ := sequence.Advance(kv.SequenceState{LastValue: next.LastValue}, 1+extraCount)
 	cache.remainingCount, cache.increment, cache.reservedAt = reservedCount-1, sequence.Increment, a.now
+	details.IsSequenceStored = true
 	return a.storeSequence(key, stored, cache, ceiling, 0)
 }
 
 func (a *attempt) setSequence(set *message.SetSequence) error {
+	if err := a.lockSequence(set.ID); err != nil {
+		return err
+	}
 	key, stored, cache, err := a.loadSequence(set.ID)
-	if err != nil {
+	// A record at or above set.Version is from an earlier delivery, or from a concurrent setval that is ordered after it.
+	if err != nil || stored.Version >= set.Version {
 		return err
 	}
 	cache.state, cache.remainingCount = set.State, 0

@@ -35,7 +35,7 @@ func (a *attempt) isUnchanged(check *message.Check) bool {
 // areChecksLocked reports whether locks protect the request's checks. Validation then only guards against a defect, and
 // omits what would be slow or imprecise.
 func (a *attempt) areChecksLocked() bool {
-	return a.hasLocker() && a.request.Locker != nil && a.request.Locker.Token != 0
+	return a.hasLocker() && a.request.Locker != nil && a.request.Locker.Token != 0 && a.request.Locker.LocksReads
 }
 
 // validateAgainstProposalsLocked fails if a proposed one-phase commit writes a key in checks.

@@ -1,0 +1,92 @@
+package kvclient_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+var testSequence = kv.Sequence{ID: keys.FirstUserIndexID + 1, Increment: 1, Min: 1, Max: 1 << 62}
+
+func forEachSequenceLayout(t *testing.T, test func(t *testing.T, cluster *storagetest.Cluster, database kv.Database)) {
+	for name, isSplit := range map[string]bool{"at home": false, "outside home": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := storagetest.NewCluster(t)
+			database := cluster.AddDatabase("test")
+			require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.CreateSequence(testSequence.ID, kv.SequenceState{LastValue: 1}) }))
+			if isSplit {
+				cluster.SplitDatabase("test", makeKey(1))
+			}
+			test(t, cluster, database)
+		})
+	}
+}
+
+func allocateValue(t *testing.T, database kv.Database) (value int64) {
+	require.NoError(t, runImplicit(database, func(txn kv.Txn) (err error) {
+		value, _, err = txn.AdvanceSequence(ctx, testSequence, 1)
+		return err
+	}))
+	return value
+}
+
+// replyLosingSender loses the reply to the first message.SetSequence, after it has called onLoss.
+type replyLosingSender struct {
+	kv.Sender
+	onLoss func()
+}
+
+func (s *replyLosingSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	reply, err := s.Sender.Send(ctx, clusterKey, request)
+	if onLoss := s.onLoss; onLoss != nil && message.Type(request[0]) == message.TypeSetSequence {
+		s.onLoss = nil
+		onLoss()
+		return nil, errors.New("the reply is lost")
+	}
+	return reply, err
+}
+
+func TestResentSetvalAppliesOnce(t *testing.T) {
+	forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
+		sender := &replyLosingSender{cluster, func() { require.EqualValues(t, 1001, allocateValue(t, database)) }}
+		setter, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender}).OpenDatabase(ctx, "test", 0)
+		require.NoError(t, err)
+		require.NoError(t, beginTxn(setter, false).SetSequence(ctx, testSequence.ID, kv.SequenceState{LastValue: 1000, IsCalled: true}))
+		require.EqualValues(t, 1002, allocateValue(t, database))
+	})
+}
+
+func TestSequenceKeepsItsSize(t *testing.T) {
+	forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
+		require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeIndexKey(keys.CatalogIndexID), []byte{1}) }))
+		require.NoError(t, beginTxn(database, false).SetSequence(ctx, testSequence.ID, kv.SequenceState{LastValue: 1 << 61}))
+		allocateValue(t, database)
+		require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Delete(keys.AppendIndexID(nil, testSequence.ID)) }))
+		require.EqualValues(t, 3, getUsage(t, cluster).StorageBytes)
+	})
+}
+
+func TestCopyOfASequenceFailsAfterALossOfItsLock(t *testing.T) {
+	forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
+		for _, isInteractive := range []bool{false, true} {
+			migration := beginTxn(database, isInteractive)
+			require.NoError(t, migration.LockSpans(ctx, []keys.Span{{Start: keys.AppendIndexID(nil, testSequence.ID)}}, kv.FreezeSequence, false))
+			state, err := migration.GetSequence(ctx, testSequence.ID)
+			require.NoError(t, err)
+			require.NoError(t, migration.CreateSequence(testSequence.ID+1, state))
+			cluster.Restart()
+			allocateValue(t, database)
+			_, err = migration.Commit(ctx)
+			require.ErrorIs(t, err, kv.ErrConflict)
+			migration.Rollback()
+		}
+	})
+}

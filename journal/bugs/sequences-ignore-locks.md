@@ -1,0 +1,24 @@
+# Sequences ignored table locks and DDL
+
+**Found by** two independent testers (models) of transactions.
+
+**How it showed.** A value was issued twice in three ways. An `INSERT` took its value and then waited for `LOCK TABLE`, under which `setval` went below it.
+`nextval` passed an open `ALTER SEQUENCE ... RESTART`. And a `setval` or `nextval` after any other `ALTER SEQUENCE` survived the rollback.
+
+**Cause.** An allocation took no lock and waited for none, and only `RESTART` gave the transaction a state of its own.
+
+**Fix.**
+
+- An insert takes `ROW EXCLUSIVE` on its table and on the sequence with its allocation, and holds them until it ends. Merely waiting would leave
+  the time between the allocation and the commit open.
+- DDL locks the sequence, and any other `nextval` or `setval` waits for it without holding a lock, which would make a block count as a writer.
+  Outside home, the allocation comes first and the check at home second, so DDL that is granted later sees the value.
+- Every option but `OWNED BY`, and a change of an identity column's type, copies the state to a new ID. No validation covers that read, so the
+  transaction conflicts if it loses the lock.
+
+**Cost.** An insert with a sequence value holds two entries in the lock table, and DDL on its table waits for it. If the sequence is outside the home range, an allocation
+needs one more round trip. A contended upsert needs one more to release those locks before it joins a batch.
+
+**Tests.** `TestSequenceChangesWaitForDDLOnTheSequence`, `TestTableLockWaitsForAnInsertThatHasItsSequenceValue`, `TestCopyOfASequenceFailsAfterALossOfItsLock`,
+test/bugs/transactions/insert_takes_sequence_value_under_table_lock and nextval_passes_open_sequence_restart, and
+test/bugs/transactions-leads/sequence_change_survives_rollback.

@@ -1,0 +1,17 @@
+# A setval took effect twice
+
+**Found by** an independent tester (a model) of transactions.
+
+**How it showed.** A sequence issued the same values twice after one `setval`: without a fault if its query was retried after a conflict, and after a
+leader's crash if its request was sent again.
+
+**Cause.** Only the replay of a block skipped a `setval`; the retry of a statement called it again. And the request had no ID.
+
+**Fix.** A retry repeats the results of every sequence that its first execution has set, those of `nextval` included, so the sequence ends where one execution
+would have left it. Each `setval` first takes a version at home, and storage ignores it once the record is at or above that version. An outcome record was
+rejected, because those lie in the home range. The request is not abandoned on a cancel, since it could then arrive after its statement had failed.
+
+**Cost.** `setval` takes two commits in place of one. A statement that calls it after 4,096 other changes of sequences is not retried.
+
+**Tests.** `TestResentSetvalAppliesOnce`, `TestRetryRepeatsTheResultsOfASequenceThatItHasSet`, and test/bugs/transactions-leads/retry_repeats_setval and
+resent_setval_applies_twice.
