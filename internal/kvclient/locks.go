@@ -279,9 +279,10 @@ func (t *txn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.SpanLock
 	}
 	for index, span := range spans {
 		locks[index] = message.Lock{Span: span, Mode: message.ModeExcludeWriters + message.LockMode(mode), LockOrigin: t.makeLockOrigin()}
-		if mode == kv.AnnounceWrite {
+		switch mode {
+		case kv.AnnounceWrite:
 			locks[index].Mode, locks[index].Before = message.ModeWrite, fields.UnknownRow
-		} else if mode == kv.FreezeSequence {
+		case kv.FreezeSequence:
 			locks[index].Mode = message.ModeExcludeAll
 		}
 	}
