@@ -29,6 +29,7 @@ type storageCommand struct {
 	Advertise     string        `placeholder:"ADDR" help:"Address at which other nodes reach this one. Default: --listen, with the address that routes to --join in place of a wildcard."`
 	MetricsListen string        `placeholder:"ADDR" help:"HTTP address for /metrics, /healthz and profiling. Default: none."`
 	ReadLease     time.Duration `help:"Lets one leadership confirmation cover the reads of this long, up to 500ms. Reads may then be stale if a clock stops. Set it on every storage node."`
+	AcceptOldDisk bool          `help:"For one start: serves from a copied or restored data directory without waiting for newer replicas. Commits that only those have are lost."`
 	nodeFlags
 	Placement placementFlags `embed:"" group:"Placement"`
 }
@@ -76,6 +77,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		FailureDomain:    c.FailureDomain,
 		SecretFile:       c.ClusterSecretFile,
 		ReadLease:        c.ReadLease,
+		AcceptsOldDisk:   c.AcceptOldDisk,
 		CacheSize:        cacheSize,
 		Backup:           backupConfig,
 		Placement:        c.Placement.makeConfig(),

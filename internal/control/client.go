@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -149,14 +150,15 @@ func (c *Client) AnnounceQueryNode(address, failureDomain string) {
 		ticker := time.NewTicker(AnnounceInterval)
 		defer ticker.Stop()
 		node := Node{Role: RoleQuery, Address: address, FailureDomain: failureDomain}
-		for {
+		for diskVersions := (DiskVersions{}); ; {
 			// Failures are retried at the next tick, and serving does not depend on either call.
 			if node.NodeID == 0 {
 				state, _ := callAnyNode(c.ctx, c, AllocateNodeIDProcedure, None{})
 				node.NodeID = state.NodeID
 			}
 			if node.NodeID != 0 {
-				_, _ = callAnyNode(c.ctx, c, AnnounceProcedure, node)
+				reply, _ := callAnyNode(c.ctx, c, AnnounceProcedure, Announcement{Node: node, DiskVersions: diskVersions})
+				maps.Copy(diskVersions, reply)
 			}
 			select {
 			case <-c.ctx.Done():

@@ -47,6 +47,16 @@ type Node struct {
 // GetLocation tells query nodes apart across restarts. Their addresses alone may be equal, as behind a load balancer.
 func (n Node) GetLocation() string { return n.FailureDomain + " " + n.Address }
 
+// DiskVersions holds, for storage nodes, the opaque value by which each recognizes an old copy of its disk.
+type DiskVersions map[kv.NodeID][]byte
+
+// Announcement describes a live query node.
+type Announcement struct {
+	Node Node
+	// DiskVersions combines the replies to its earlier announcements.
+	DiskVersions DiskVersions
+}
+
 // ReplicaReport is one node's knowledge of a range that it has a replica of.
 type ReplicaReport struct {
 	routing.Route
@@ -98,7 +108,7 @@ var (
 	// ListSurvivorsProcedure is ListReplicasProcedure that also waits for the end of each replica's log.
 	ListSurvivorsProcedure = Procedure[keys.Span, []ReplicaReport]("ListSurvivors")
 	// AnnounceProcedure tells the node that a query node is live.
-	AnnounceProcedure = Procedure[Node, None]("Announce")
+	AnnounceProcedure = Procedure[Announcement, DiskVersions]("Announce")
 	// DrainProcedure tells the node to drain, if the ID is its own, and otherwise that a node is not coming back.
 	DrainProcedure = Procedure[kv.NodeID, None]("Drain")
 	// RecoverProcedure makes the node's replica the only member of its range, if it has the given descriptor.

@@ -39,7 +39,9 @@ type Config struct {
 	CacheSize int64
 	// ReadLease is replica.Config.ReadLease.
 	ReadLease time.Duration
-	Placement placement.Config
+	// AcceptsOldDisk is replica.Config.AcceptsOldDisk.
+	AcceptsOldDisk bool
+	Placement      placement.Config
 	// Backup needs only its store and its window. Without a store, the node makes no backup.
 	Backup backup.Config
 

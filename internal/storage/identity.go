@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -150,5 +151,31 @@ func setStoreAside(dataDirectory string) (string, error) {
 		return "", err
 	}
 	path := filepath.Join(directory, storeDirectoryName)
-	return path, os.Rename(filepath.Join(dataDirectory, storeDirectoryName), path)
+	if err := os.Rename(filepath.Join(dataDirectory, storeDirectoryName), path); err != nil {
+		return "", err
+	}
+	return path, errors.Join(syncDirectory(directory), syncDirectory(dataDirectory))
+}
+
+// createDirectory durably creates path and its missing parents.
+func createDirectory(path string) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != path {
+		if err := createDirectory(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	// The entry of an existing directory is not durable either if its creator was killed at this point.
+	return syncDirectory(parent)
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }

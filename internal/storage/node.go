@@ -1,16 +1,18 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/backup"
@@ -24,6 +26,7 @@ import (
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/placement"
+	"github.com/baltra/baltradb/internal/storage/raftlog"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -54,6 +57,10 @@ func Run(ctx context.Context, config Config) error {
 	for {
 		current := &node{config: config, logger: config.Logger, credentials: credentials, metrics: metrics, failures: make(chan error, 1)}
 		err := current.run(ctx)
+		if errors.Is(err, engine.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt) {
+			return fmt.Errorf("%w; put the damaged or missing files back, or move %s away so that the node joins under a new ID",
+				err, filepath.Join(config.DataDirectory, storeDirectoryName))
+		}
 		if !errors.Is(err, replica.ErrStaleDisk) {
 			return err
 		}
@@ -94,10 +101,11 @@ type node struct {
 	controller  *placement.Controller
 	routeServer *routing.Server
 	// uploader and collector are nil without a backup store.
-	uploader   *backup.Uploader
-	collector  *backup.Collector
-	queryNodes queryNodeList
-	background sync.WaitGroup
+	uploader     *backup.Uploader
+	collector    *backup.Collector
+	queryNodes   queryNodeList
+	diskVersions *diskVersionTable
+	background   sync.WaitGroup
 }
 
 func (n *node) run(ctx context.Context) (err error) {
@@ -136,18 +144,24 @@ func (n *node) run(ctx context.Context) (err error) {
 func (n *node) open() (err error) {
 	// The directory holds the admin token.
 	directory := filepath.Join(n.config.DataDirectory, storeDirectoryName)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := createDirectory(directory); err != nil {
 		return err
 	}
+	// A node creates its Raft log only after its engine holds its identity.
+	_, err = cmp.Or(n.config.FS, vfs.Default).Stat(filepath.Join(directory, replica.LogDirectoryName))
+	hasLog := err == nil
 	memory := n.config.planMemory()
 	if n.engine, err = engine.Open(engine.Options{
-		Directory: directory, FS: n.config.FS, CacheBytes: memory.blockCacheSize, MemTableBytes: uint64(memory.memTableSize),
+		Directory: directory, MustExist: hasLog, FS: n.config.FS, CacheBytes: memory.blockCacheSize, MemTableBytes: uint64(memory.memTableSize),
 		YieldsProcessor: true, Logger: n.logger,
 	}); err != nil {
 		return err
 	}
 	if err := n.loadRecord(); err != nil {
 		return err
+	}
+	if hasLog && n.record.NodeID == 0 {
+		return fmt.Errorf("%w: %q has a Raft log, but no node ID", engine.ErrCorrupt, directory)
 	}
 	n.endpoint.SetIdentity(n.record.Identity.ClusterID, n.record.NodeID)
 	n.endpoint.Handle(rpc.MethodNodeControl, n.mux.HandleNodeRequest)
@@ -196,7 +210,9 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.store.Start()
 	n.routeServer.Handle(rpc.MethodKV, n.server)
 	n.routeServer.Handle(rpc.MethodRangeControl, n.mux)
+	n.diskVersions = newDiskVersionTable()
 	n.registerProcedures()
+	n.background.Go(func() { n.runWitnessExchanges(ctx) })
 	n.background.Go(func() { n.routeServer.PublishRoutes(ctx) })
 	n.background.Go(func() { n.controller.Run(ctx) })
 	n.background.Go(func() { n.removeObsoleteReplicas(ctx) })
@@ -231,6 +247,8 @@ func (n *node) openStore() (err error) {
 		OnLogWrite:    n.metrics.recordLogWrite,
 		OnFailure:     func(err error) { n.failures <- err },
 
+		AwaitsWitnesses:     true,
+		AcceptsOldDisk:      n.config.AcceptsOldDisk,
 		MaxBacklogBytes:     int(n.config.planMemory().requestMemorySize),
 		TryRunAfterHandlers: n.endpoint.TryRunAfterHandlers,
 	})

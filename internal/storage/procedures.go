@@ -33,7 +33,9 @@ func (n *node) registerProcedures() {
 	control.ListMembersProcedure.HandleNode(n.mux, n.handleListMembers)
 	control.GetReportProcedure.HandleNode(n.mux, n.handleGetReport)
 	control.ListReplicasProcedure.HandleNode(n.mux, n.handleListReplicas)
-	control.AnnounceProcedure.HandleNode(n.mux, n.queryNodes.handleAnnouncement)
+	control.AnnounceProcedure.HandleNode(n.mux, n.handleAnnouncement)
+	loadDiskVersionsProcedure.HandleNode(n.mux, n.diskVersions.handleLoad)
+	saveDiskVersionProcedure.HandleNode(n.mux, n.diskVersions.handleSave)
 	control.DrainProcedure.HandleNode(n.mux, n.handleDrain)
 	control.ListSurvivorsProcedure.HandleNode(n.mux, n.handleListSurvivors)
 	control.RecoverProcedure.HandleNode(n.mux, n.handleRecover)
@@ -179,7 +181,12 @@ type announcement struct {
 	receivedAt time.Time
 }
 
-func (l *queryNodeList) handleAnnouncement(_ context.Context, node control.Node) (control.None, error) {
+func (n *node) handleAnnouncement(_ context.Context, received control.Announcement) (control.DiskVersions, error) {
+	n.queryNodes.addNode(received.Node)
+	return n.diskVersions.exchangeWithQueryNode(received.DiskVersions, n.listWitnessNodes()), nil
+}
+
+func (l *queryNodeList) addNode(node control.Node) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.announcements == nil {
@@ -189,7 +196,6 @@ func (l *queryNodeList) handleAnnouncement(_ context.Context, node control.Node)
 		l.removeExpiredLocked()
 	}
 	l.announcements[node.GetLocation()] = announcement{node: node, receivedAt: time.Now()}
-	return control.None{}, nil
 }
 
 func (l *queryNodeList) removeExpiredLocked() {

@@ -9,45 +9,128 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
-// The checkpoint file holds the sequence number of a frame that was durable, and a checksum. Damage that reaches the end of
-// the log looks like a torn write, and only this file tells the two apart. It is a lower bound, and an absent
-// or damaged one proves nothing.
+// The checkpoint file holds a checkpoint and a checksum. In storage format 2 it has only the sequence, and format 1 lacks it.
+//
+// The sentinel file is written once, so its inode number and change time stay constant. No tool can copy either.
 const (
-	checkpointName   = "checkpoint"
-	checkpointLength = 12
+	checkpointName, sentinelName = "checkpoint", "sentinel"
+	checksumLength               = 4
+	format2CheckpointLength      = 12
+	sentinelContent              = "The inode of this file tells the Raft log from a copy of it.\n"
 )
+
+type checkpoint struct {
+	// Sequence is that of a frame that was durable. Damage that reaches the end of the log looks like a torn write, and only
+	// this lower bound tells the two apart.
+	Sequence uint64
+	Sentinel fileIdentity
+	IsCopy   bool
+}
+
+// fileIdentity is zero on a filesystem in memory.
+type fileIdentity struct {
+	Inode                        uint64
+	ChangeTime, ModificationTime int64
+}
+
+func readFileIdentity(file vfs.File) (fileIdentity, error) {
+	if file.Fd() == vfs.InvalidFd {
+		return fileIdentity{}, nil
+	}
+	var status unix.Stat_t
+	err := unix.Fstat(int(file.Fd()), &status)
+	return fileIdentity{Inode: status.Ino, ChangeTime: status.Ctim.Nano(), ModificationTime: status.Mtim.Nano()}, err
+}
+
+// IsCopy reports whether another program has copied or overwritten the log's files, or the checkpoint was lost, so that the
+// log may lack durable frames. It stays set, across restarts, until MarkCurrent. Any goroutine may call it.
+func (l *Log) IsCopy() bool { return l.isCopy.Load() }
+
+// MarkCurrent clears IsCopy. The next SaveCheckpoint makes that durable.
+func (l *Log) MarkCurrent() { l.isCopy.Store(false) }
 
 // SaveCheckpoint makes Open report the loss of any frame up to sequence, a result of GetDurableSequence. One call runs at
 // a time.
 func (l *Log) SaveCheckpoint(sequence uint64) error {
-	data := binary.LittleEndian.AppendUint64(nil, sequence)
+	data, _ := binary.Append(nil, binary.LittleEndian, checkpoint{Sequence: sequence, Sentinel: l.sentinel, IsCopy: l.IsCopy()}) // The size is fixed.
 	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
-	file, err := l.fs.OpenReadWrite(l.fs.PathJoin(l.directory, checkpointName), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		_, err = file.WriteAt(data, 0)
-		err = errors.Join(err, file.SyncData(), file.Close())
-	}
-	if err == nil && !l.hasCheckpointEntry {
-		l.hasCheckpointEntry, err = true, syncDirectory(l.fs, l.directory)
-	}
-	if err != nil {
+	if err := writeDurably(l.fs, l.fs.PathJoin(l.directory, checkpointName), data, 0); err != nil {
 		return fmt.Errorf("write the Raft log's checkpoint in %q: %w", l.directory, err)
 	}
 	return nil
 }
 
-// readCheckpoint returns zero if there is no intact checkpoint.
-func (l *Log) readCheckpoint() (uint64, error) {
-	data, err := readFile(l.fs, l.fs.PathJoin(l.directory, checkpointName))
+// recoverCheckpoint checks the recovered frames against the checkpoint, and makes one durable before any new frame.
+func (l *Log) recoverCheckpoint() error {
+	path := l.fs.PathJoin(l.directory, checkpointName)
+	data, err := readFile(l.fs, path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+		return err
 	}
-	if len(data) != checkpointLength || binary.LittleEndian.Uint32(data[8:]) != crc32.Checksum(data[:8], checksumTable) {
-		return 0, nil
+	var saved checkpoint
+	end := len(data) - checksumLength
+	isIntact := len(data) >= format2CheckpointLength && binary.LittleEndian.Uint32(data[end:]) == crc32.Checksum(data[:end], checksumTable)
+	if isIntact {
+		saved.Sequence = binary.LittleEndian.Uint64(data)
 	}
-	return binary.LittleEndian.Uint64(data), nil
+	if saved.Sequence >= l.nextSequence {
+		return fmt.Errorf("%w: frames %d to %d were durable, but are damaged or missing", ErrCorrupt, l.nextSequence, saved.Sequence)
+	}
+	if l.sentinel, err = l.openSentinel(); err != nil {
+		return err
+	}
+	if _, err := binary.Decode(data, binary.LittleEndian, &saved); err != nil || !isIntact {
+		// Only the frames of this storage format record the oldest segment, and each of those follows a whole checkpoint.
+		l.isCopy.Store(l.oldestSequence != 0)
+	} else {
+		identity, err := withFile(l.fs, path, readFileIdentity)
+		if err != nil {
+			return err
+		}
+		// A write sets both times. A tool that skips the unchanged sentinel compares modification times, so it also sets them.
+		l.isCopy.Store(saved.IsCopy || saved.Sentinel != l.sentinel || identity.ChangeTime != identity.ModificationTime)
+	}
+	if !isIntact && len(data) > 0 {
+		if err := l.fs.Remove(path); err != nil {
+			return err
+		}
+	}
+	return errors.Join(l.SaveCheckpoint(saved.Sequence), syncDirectory(l.fs, l.directory))
+}
+
+// openSentinel creates the sentinel if necessary, and returns its durable identity.
+func (l *Log) openSentinel() (fileIdentity, error) {
+	return withFile(l.fs, l.fs.PathJoin(l.directory, sentinelName), func(file vfs.File) (fileIdentity, error) {
+		info, err := file.Stat()
+		if err == nil && info.Size() == 0 {
+			_, err = file.WriteAt([]byte(sentinelContent), 0)
+		}
+		if err := errors.Join(err, file.Sync()); err != nil {
+			return fileIdentity{}, err
+		}
+		return readFileIdentity(file)
+	})
+}
+
+// withFile opens or creates path for reading and writing, and closes it after use.
+func withFile[Result any](fs vfs.FS, path string, use func(vfs.File) (Result, error)) (result Result, err error) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return result, err
+	}
+	result, err = use(file)
+	return result, errors.Join(err, file.Close())
+}
+
+func writeDurably(fs vfs.FS, path string, data []byte, offset int) error {
+	_, err := withFile(fs, path, func(file vfs.File) (int, error) {
+		length, err := file.WriteAt(data, int64(offset))
+		return length, errors.Join(err, file.SyncData())
+	})
+	return err
 }
 
 func readFile(fs vfs.FS, path string) (data []byte, err error) {

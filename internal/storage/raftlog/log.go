@@ -12,6 +12,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,8 +57,9 @@ type Log struct {
 	durableSequence uint64
 	writer          segmentWriter
 	readBytes       int
-	// hasCheckpointEntry means that the checkpoint's directory entry is durable. It belongs to SaveCheckpoint.
-	hasCheckpointEntry bool
+
+	sentinel fileIdentity
+	isCopy   atomic.Bool
 }
 
 // GetGroup returns a replica's log, which is empty if it is new.

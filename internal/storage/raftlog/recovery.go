@@ -63,11 +63,7 @@ func (l *Log) recoverSegments() error {
 	if err := l.checkOldestSegment(firstSequences); err != nil {
 		return err
 	}
-	checkpoint, err := l.readCheckpoint()
-	if err == nil && checkpoint >= l.nextSequence {
-		return fmt.Errorf("%w: frames %d to %d were durable, but are damaged or missing", ErrCorrupt, l.nextSequence, checkpoint)
-	}
-	return err
+	return l.recoverCheckpoint()
 }
 
 // checkOldestSegment reports the loss of the log's first segments. A log without an oldestSegmentRecord starts at frame 1,
@@ -129,7 +125,9 @@ func (l *Log) recoverNewestSegment(segment *segment) error {
 		l.segments = l.segments[:len(l.segments)-1]
 		return nil
 	}
-	return rewriteFrame(l.fs, segment.path, data[lastOffset:endOffset], lastOffset)
+	// The last frame may be only in the page cache. A sync alone is not enough: after a failed one, Linux keeps the unwritten
+	// pages and marks them clean.
+	return writeDurably(l.fs, segment.path, data[lastOffset:endOffset], lastOffset)
 }
 
 // recoverFrames replays the consecutive intact frames before endSequence, and returns the bounds of the last.
@@ -164,20 +162,6 @@ func (l *Log) findLaterFrame(data []byte, isSaltKnown bool) int {
 		}
 	}
 	return -1
-}
-
-// rewriteFrame makes durable a frame that may be only in the page cache. A sync alone is not enough: after a failed one,
-// Linux keeps the unwritten pages and marks them clean.
-func rewriteFrame(fs vfs.FS, path string, frame []byte, offset int) (err error) {
-	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	if _, err := file.WriteAt(frame, int64(offset)); err != nil {
-		return err
-	}
-	return file.SyncData()
 }
 
 // recoverRecords replays one frame's records, which end at the position end.

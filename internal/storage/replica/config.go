@@ -33,6 +33,11 @@ type Config struct {
 	// where that cannot happen. See journal/read-confirmation.md.
 	ReadLease time.Duration
 
+	// AwaitsWitnesses keeps a starting store out of replication until FinishWitnessCheck.
+	AwaitsWitnesses bool
+	// AcceptsOldDisk overrides the evidence of witnesses and of the log's files, but not that of peers.
+	AcceptsOldDisk bool
+
 	// LogSegmentBytes is the size of one log file. It defaults to 32 MiB.
 	LogSegmentBytes int
 	// MinBulkBytes is the size from which a range's committed commands are written to the engine outside the loop. It

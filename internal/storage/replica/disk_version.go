@@ -2,12 +2,15 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
 const (
+	// maxBootRecordCount applies once every peer has checked the disk. Until then, any record may be the one that exposes it.
 	maxBootRecordCount = 64
 	// verificationTimeoutTicks is how long a starting node waits for every peer's disk version.
 	verificationTimeoutTicks = 10
@@ -37,27 +40,39 @@ func readDiskVersion(decoder *codec.Decoder) diskVersion {
 type bootRecords struct {
 	// boots is consecutive and ends with the current start. Each earlier one has the sequence at which it ended.
 	boots []diskVersion
-	// isVerified means that every peer has been heard since the start, or that the wait has timed out.
-	isVerified bool
+	// isVerified means that verifyDisk has succeeded, and isOld that a witness remembers a point that the disk lacks.
+	isVerified, isOld                bool
+	hasAskedWitnesses, hasLoggedWait bool
+	hasHeardAllPeers                 atomic.Bool
+	// published is the disk version at the last tick of a verified node.
+	published atomic.Pointer[diskVersion]
 	// hasUnsavedDiskVersions refers to the peers' disk versions.
 	hasUnsavedDiskVersions bool
 }
 
 // verify checks a disk version that a peer remembers of this node.
 func (h *bootRecords) verify(remembered diskVersion, currentSequence uint64, reporter kv.NodeID) error {
+	if difference := h.describeDifference(remembered, currentSequence); difference != "" {
+		return fmt.Errorf("%w: node %d %s", ErrStaleDisk, reporter, difference)
+	}
+	return nil
+}
+
+// describeDifference returns an empty string if the disk contains the remembered point.
+func (h *bootRecords) describeDifference(remembered diskVersion, currentSequence uint64) string {
 	oldest, current := h.boots[0], h.boots[len(h.boots)-1]
 	if remembered.bootCount < oldest.bootCount {
-		return nil
+		return ""
 	}
 	boot := h.boots[min(remembered.bootCount, current.bootCount)-oldest.bootCount]
 	if boot.bootCount == current.bootCount {
 		boot.sequence = currentSequence
 	}
 	if remembered.bootID == boot.bootID && remembered.sequence <= boot.sequence {
-		return nil
+		return ""
 	}
-	return fmt.Errorf("%w: node %d saw log sequence %d in start %d (ID %x), but the disk has sequence %d in start %d (ID %x)",
-		ErrStaleDisk, reporter, remembered.sequence, remembered.bootCount, remembered.bootID,
+	return fmt.Sprintf("saw log sequence %d in start %d (ID %x), but the disk has sequence %d in start %d (ID %x)",
+		remembered.sequence, remembered.bootCount, remembered.bootID,
 		boot.sequence, boot.bootCount, boot.bootID)
 }
 
@@ -98,7 +113,11 @@ func (s *Store) recoverBootRecords() error {
 		previous := &boots[len(boots)-1]
 		previous.sequence, current.bootCount = s.log.GetDurableSequence(), previous.bootCount+1
 	}
-	s.bootRecords.boots = append(boots[max(0, len(boots)+1-maxBootRecordCount):], current)
+	s.bootRecords.boots = append(boots, current)
+	if s.config.AcceptsOldDisk {
+		s.config.Logger.Warn("this node trusts its data directory even if it is an old copy; remove --accept-old-disk before the next start")
+		s.log.MarkCurrent()
+	}
 	s.saveDiskVersions()
 	return nil
 }
@@ -115,12 +134,18 @@ func (s *Store) saveDiskVersions() {
 	s.bootRecords.hasUnsavedDiskVersions = false
 }
 
-// hasHeardAllPeers reports whether every node that shares a range has checked this disk.
-func (s *Store) hasHeardAllPeers() bool {
-	for _, other := range s.peers.byID.Values() {
-		if other.sharesRange && !other.hasVerifiedDisk {
-			return false
-		}
+// updateBootRecords advances the verification of the disk.
+func (s *Store) updateBootRecords() {
+	records := &s.bootRecords
+	isSilent := func(other *peer) bool { return other.sharesRange && !other.hasReportedLogs }
+	if !records.hasHeardAllPeers.Load() && !s.peers.isMembershipStale && !slices.ContainsFunc(s.peers.byID.Values(), isSilent) {
+		records.hasHeardAllPeers.Store(true)
 	}
-	return !s.peers.isMembershipStale
+	if records.isVerified = records.isVerified || s.verifyDisk(); !records.isVerified {
+		return
+	}
+	if records.hasHeardAllPeers.Load() {
+		records.boots = records.boots[max(0, len(records.boots)-maxBootRecordCount):]
+	}
+	records.published.Store(new(s.getDiskVersion()))
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,6 +25,8 @@ type electionState struct {
 	// campaignDelayTicks counts down while no leader is known.
 	campaignDelayTicks int
 	campaignCount      int
+	// minVoteTerm is above the terms in which the replica may have voted without remembering it.
+	minVoteTerm uint64
 	// hasYielded abandons the current pre-vote.
 	hasYielded bool
 	// isStaggered means that the delay only gives the other voters their turn.
@@ -61,7 +62,9 @@ func (s *Store) startCampaign(r *replica) {
 	}
 	r.campaignCount, r.hasYielded = r.campaignCount+1, false
 	s.backOffCampaign(r)
-	s.stepRaftLocally(r, r.rawNode.Campaign)
+	if s.isElectable(r, r.getLogPosition()) {
+		s.stepRaftLocally(r, r.rawNode.Campaign)
+	}
 }
 
 // checkLeader makes a quiescent follower that has received a request wait for a message from its leader. The node's
@@ -111,9 +114,7 @@ func (s *Store) backOffCampaign(r *replica) {
 // campaign, so a candidate that cannot hear the answers does not hold back the others. A candidate that
 // cannot win that vote has used its turn.
 func (s *Store) yieldToCandidate(r *replica, request *raftpb.Message) {
-	lastIndex := r.log.GetLastIndex()
-	lastTerm, _ := r.log.Term(lastIndex)
-	isBehind := cmp.Or(cmp.Compare(request.GetLogTerm(), lastTerm), cmp.Compare(request.GetIndex(), lastIndex)) < 0
+	isBehind := getCandidatePosition(request).isBehind(r.getLogPosition())
 	switch {
 	case r.leaderID == 0 && isBehind && r.isStaggered:
 		s.startCampaign(r)

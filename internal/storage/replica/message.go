@@ -33,17 +33,31 @@ const (
 	snapshotReplyRecord
 	checksumRecord
 	probeRecord // Empty: the batch is sent for its header.
+	// Each of these is alone in its batch, and is handled even if either node does not serve.
+	logQueryRecord
+	logReportRecord
 )
 
 func (s *Store) handleBatch(batch receivedBatch) {
 	from, decoder := batch.from, codec.NewDecoder(batch.data)
 	header := readBatchHeader(&decoder)
-	if decoder.Err() != nil || from == s.config.NodeID || !s.acceptHeader(s.getPeer(from), header) {
+	if decoder.Err() != nil || from == 0 || from == s.config.NodeID {
 		return
 	}
-	for decoder.HasMore() && s.isServing.Load() {
-		switch kind := byte(decoder.ReadUint()); kind {
-		case raftRecord, quiesceRecord:
+	sender := s.getPeer(from)
+	isAccepted, isLive := s.acceptHeader(sender, header)
+	for isAccepted && decoder.HasMore() {
+		switch kind := byte(decoder.ReadUint()); {
+		case kind == logQueryRecord:
+			s.answerLogQuery(sender)
+			return
+		case kind == logReportRecord:
+			if payload := codec.NewDecoder(decoder.ReadBytes()); decoder.Err() == nil {
+				s.handleLogReport(sender, &payload)
+			}
+		case !isLive || !s.isServing.Load():
+			return
+		case kind == raftRecord, kind == quiesceRecord:
 			rangeID := kv.RangeID(decoder.ReadUint())
 			if message := readRaftMessage(&decoder); decoder.Err() == nil {
 				s.handleRaftMessage(from, rangeID, message, kind == quiesceRecord)

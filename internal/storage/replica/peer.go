@@ -38,6 +38,7 @@ type peer struct {
 	diskVersion diskVersion
 	// hasVerifiedDisk means that this node has compared its own disk with the disk version that the peer remembers.
 	hasVerifiedDisk bool
+	logReport
 
 	outbox
 }
@@ -116,14 +117,15 @@ func (s *Store) sendHeartbeats(messageType byte) {
 	}
 }
 
-// acceptHeader updates a peer's liveness and disk version, and reports whether the batch's records may be handled.
-func (s *Store) acceptHeader(from *peer, header batchHeader) bool {
+// acceptHeader updates a peer's liveness and disk version, and reports whether the batch comes from its current start, and
+// whether that is live.
+func (s *Store) acceptHeader(from *peer, header batchHeader) (isAccepted, isLive bool) {
 	if !s.checkError(s.bootRecords.verify(header.receiver, s.log.GetDurableSequence(), from.nodeID)) {
-		return false
+		return false, false
 	}
 	isNewBoot := header.sender.bootID != from.diskVersion.bootID
 	if !isNewBoot && s.tickCount < from.ignoredUntilTick {
-		return false
+		return false, false
 	}
 	isFirstContact, wasSilent := !from.hasVerifiedDisk, s.getSilentTickCount(from) > livenessTimeoutTicks
 	from.hasVerifiedDisk, from.expectsHeartbeats = true, header.sharesRange
@@ -131,24 +133,23 @@ func (s *Store) acceptHeader(from *peer, header batchHeader) bool {
 		s.setPeerLiveness(from, false)
 		from.outageCount, from.ignoredUntilTick, from.link = 0, 0, linkQuality{}
 	}
-	isAccepted := s.updateDiskVersion(from, header)
+	isAccepted = s.updateDiskVersion(from, header)
 	if isAccepted {
 		from.lastHeardTick, from.isCongested, from.isSlow = s.tickCount, header.isCongested, header.isSlow
 	}
-	if isFirstContact || !header.hasVerifiedDisk || isAccepted && wasSilent {
+	if isFirstContact {
+		s.queryLogs(from)
+	} else if !header.hasVerifiedDisk || isAccepted && wasSilent {
 		s.sendAlone(from, batchMessage, UrgentClass, probeRecord, nil)
 	} else if isAccepted && header.silentTickCount >= probeTicks {
 		s.sendProbe(from)
 	}
-	if isFirstContact {
-		s.updateServing()
-	}
 	// A peer that does not hear this node cannot lead it, and its messages would only delay an election.
-	isLive := header.isServing && header.silentTickCount <= livenessTimeoutTicks
+	isLive = header.isServing && header.silentTickCount <= livenessTimeoutTicks
 	if isAccepted {
 		s.setPeerLiveness(from, isLive)
 	}
-	return isAccepted && isLive
+	return isAccepted, isLive
 }
 
 func (s *Store) tickPeers() {

@@ -28,6 +28,11 @@ func (s *Store) handleRaftMessage(from kv.NodeID, rangeID kv.RangeID, message *r
 		}
 		fallthrough
 	case raftpb.MsgApp:
+		if index := findDivergence(r, message); isCurrent && index != 0 {
+			s.checkError(fmt.Errorf("the leader of range %d, node %d, lacks the committed log index %d, because an old disk elected it; "+
+				"keep this data directory, which may be the only one with those commits", rangeID, from, index))
+			return
+		}
 		s.activateReplica(r)
 		if isCurrent {
 			r.silentTickCount = 0
@@ -51,6 +56,9 @@ func (s *Store) handleRaftMessage(from kv.NodeID, rangeID kv.RangeID, message *r
 		r.sendsEmptyAppends = true
 	case raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
 	default:
+		return
+	}
+	if !s.mayVote(r, message) {
 		return
 	}
 	s.stepUnlessPromised(r, message)

@@ -67,6 +67,7 @@ func (s *Store) handleTick() {
 	s.tickSlowness()
 	s.tickCatchUp()
 	s.tickPeers()
+	s.tickLogReports()
 	s.updateServing()
 	if !s.bootRecords.isVerified {
 		return
@@ -95,9 +96,8 @@ func (s *Store) maintainEngine() {
 
 // updateServing decides whether this node takes part in replication, and tells its peers of a change.
 func (s *Store) updateServing() {
-	records := &s.bootRecords
-	records.isVerified = records.isVerified || s.tickCount > verificationTimeoutTicks || s.hasHeardAllPeers()
-	isServing := records.isVerified && s.logWriter.writeTickCount <= stallTicks && !s.isHalted.Load()
+	s.updateBootRecords()
+	isServing := s.bootRecords.isVerified && s.logWriter.writeTickCount <= stallTicks && !s.isHalted.Load()
 	if s.isServing.Swap(isServing) == isServing {
 		return
 	}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/baltra/baltradb/internal/codec"
+)
+
+// A witness is a place other than a peer that remembers this node's disk version. Unlike a peer, it does not show that a newer
+// replica exists, as when every disk has been restored. So its evidence keeps the node out of service, and discards nothing.
+
+// oldDiskAdvice is the next step for a disk that may lack acknowledged writes.
+const oldDiskAdvice = "start this node's peers, or empty its data directory; if no newer replica will return, " +
+	"start it once with --accept-old-disk, which loses the commits that only those had"
+
+// GetDiskVersion returns what a witness should remember of this node, or nil until the node has verified its disk.
+func (s *Store) GetDiskVersion() []byte {
+	if published := s.bootRecords.published.Load(); published != nil {
+		return published.append(nil)
+	}
+	return nil
+}
+
+// HasHeardAllPeers reports whether every node that shares a range has checked the disk since the start.
+func (s *Store) HasHeardAllPeers() bool { return s.bootRecords.hasHeardAllPeers.Load() }
+
+// CheckDiskVersion compares the disk with an earlier result of GetDiskVersion, which witness has remembered. Unless the disk
+// is old or the store has halted, it then calls done(true), from the loop.
+func (s *Store) CheckDiskVersion(remembered []byte, witness string, done func(isCurrent bool)) {
+	s.postTask(func() {
+		records, decoder := &s.bootRecords, codec.NewDecoder(remembered)
+		version := readDiskVersion(&decoder)
+		// The first start of a disk has no past, whatever an earlier holder of its node ID reported.
+		if decoder.Err() == nil && !s.isHalted.Load() && !s.config.AcceptsOldDisk && !records.isOld && s.getDiskVersion().bootCount > 1 {
+			if difference := records.describeDifference(version, s.log.GetDurableSequence()); difference != "" {
+				s.handleOldDisk(fmt.Errorf("the data directory is an old copy: %s %s; %s", witness, difference, oldDiskAdvice))
+			}
+		}
+		done(!records.isOld && !s.isHalted.Load())
+	})
+}
+
+// handleOldDisk keeps a node that has not served yet running, so that a peer that returns can replace it.
+func (s *Store) handleOldDisk(err error) {
+	if s.bootRecords.isOld = true; s.bootRecords.isVerified {
+		s.checkError(err)
+	} else {
+		s.config.Logger.Error("this node neither votes nor answers", "error", err)
+	}
+}
+
+// FinishWitnessCheck ends the wait of Config.AwaitsWitnesses.
+func (s *Store) FinishWitnessCheck() {
+	s.postUnlessHalted(func() {
+		s.bootRecords.hasAskedWitnesses = true
+		s.updateServing()
+	})
+}
+
+// verifyDisk reports whether a starting node may now take part in replication.
+func (s *Store) verifyDisk() bool {
+	records := &s.bootRecords
+	if records.isOld || s.config.AwaitsWitnesses && !records.hasAskedWitnesses {
+		return false
+	}
+	if !records.hasHeardAllPeers.Load() && s.tickCount <= verificationTimeoutTicks {
+		return false
+	}
+	if !s.log.IsCopy() || s.hasHeardEveryMajority() {
+		return true
+	}
+	if !records.hasLoggedWait {
+		records.hasLoggedWait = true
+		s.config.Logger.Warn("the data directory was copied or restored, so this node waits for its peers before it votes or answers; " + oldDiskAdvice)
+	}
+	return false
+}

@@ -1,0 +1,163 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+// oldDiskCluster has commits that only its intact node has: the lagging node was down, and the restored one has an old disk.
+type oldDiskCluster struct {
+	*counterCluster
+	restored, lagging, intact *node
+	// lostVersion is the restored node's last disk version.
+	lostVersion []byte
+}
+
+// newOldDiskCluster stops the restored node lastWriteAge after the commits. It and the lagging node are then down.
+func newOldDiskCluster(t *testing.T, lastWriteAge time.Duration) oldDiskCluster {
+	quiescent := newQuiescentCluster(t, 3, 1)
+	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1], intact: quiescent.nodes[2]}
+	c.lagging.crash()
+	c.runFor(2 * time.Second)
+	oldDisk := c.restored.copyDisk()
+	// The second write makes the commit of the first durable.
+	for range 2 {
+		require.True(t, c.tryIncrement(c.restored, 0, time.Second))
+	}
+	c.runFor(lastWriteAge)
+	c.lostVersion = c.restored.store.GetDiskVersion()
+	c.restored.crash()
+	c.restored.memory, c.restored.mayFail = oldDisk, true
+	return c
+}
+
+// markAsCopy has the effect of a changed inode, which a filesystem in memory lacks.
+func markAsCopy(t *testing.T, disk *vfs.MemFS) {
+	require.NoError(t, disk.Remove("/raftlog/checkpoint"))
+}
+
+func (c oldDiskCluster) requireNoLeader() {
+	c.t.Helper()
+	require.False(c.t, c.runUntil(10*time.Second, func() bool { return c.restored.findLeadership(0) != nil || c.lagging.findLeadership(0) != nil }))
+}
+
+// requireCommitSurvives relies on increment, which fails if a counter takes one value twice.
+func (c oldDiskCluster) requireCommitSurvives() {
+	c.t.Helper()
+	c.intact.start()
+	acknowledged := c.counters[0].acknowledged
+	require.Greater(c.t, c.completeIncrement(0).readCounter(0), acknowledged)
+}
+
+func TestOldDiskDefersToALivePeerThatRemembersNothing(t *testing.T) {
+	c := newOldDiskCluster(t, 0)
+	c.intact.crash()
+	c.intact.start()
+	// The intact node is live, but its own campaigns are late.
+	c.filter = func(route link, class replica.MessageClass) bool {
+		return route.from != c.intact.id || class == replica.UrgentClass
+	}
+	c.restored.start()
+	c.lagging.start()
+	c.requireNoLeader()
+	require.NoError(t, c.restored.failure)
+	c.filter = nil
+	c.requireCommitSurvives()
+}
+
+func TestCopiedDiskWaitsForItsPeers(t *testing.T) {
+	c := newOldDiskCluster(t, time.Second)
+	c.intact.crash()
+	markAsCopy(t, c.restored.memory)
+	c.lagging.start()
+	// The suspicion outlasts a restart.
+	for range 2 {
+		c.restored.crash()
+		c.restored.start()
+		c.requireNoLeader()
+	}
+	c.requireCommitSurvives()
+}
+
+func TestCopiedDiskObeysAPeerThatFailsAgain(t *testing.T) {
+	c := newOldDiskCluster(t, 0)
+	c.intact.crash()
+	markAsCopy(t, c.restored.memory)
+	c.filter = func(_ link, class replica.MessageClass) bool { return class == replica.UrgentClass }
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.runFor(time.Second)
+	c.intact.crash()
+	c.filter = nil
+	c.requireNoLeader()
+	c.requireCommitSurvives()
+}
+
+func TestCurrentCopyIsTrustedOnceItsPeersHaveAnswered(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 2)
+	moved := c.nodes[1]
+	moved.crash()
+	markAsCopy(t, moved.memory)
+	c.completeIncrement(0)
+	moved.start()
+	c.runFor(2 * time.Second)
+	c.nodes[0].crash()
+	moved.crash()
+	moved.start()
+	c.completeIncrement(0)
+}
+
+func TestWitnessKeepsARestoredVolumeOutOfService(t *testing.T) {
+	c := newOldDiskCluster(t, time.Second)
+	c.intact.crash()
+	c.restored.awaitsWitnesses = true
+	c.lagging.start()
+	// More restarts than the boot history holds.
+	for range 70 {
+		c.restored.crash()
+		c.restored.start()
+	}
+	c.requireNoLeader()
+	c.restored.store.CheckDiskVersion(c.lostVersion, "the backup store", func(isCurrent bool) { require.False(t, isCurrent) })
+	c.restored.store.FinishWitnessCheck()
+	c.requireNoLeader()
+	c.intact.start()
+	c.waitUntil(time.Second, "the peer exposes the disk", func() bool { return c.restored.failure != nil })
+	require.ErrorIs(t, c.restored.failure, replica.ErrStaleDisk)
+	c.requireCommitSurvives()
+}
+
+// A resumed virtual machine serves before it asks any witness.
+func TestLateWitnessStopsAServingNode(t *testing.T) {
+	c := newOldDiskCluster(t, time.Second)
+	c.intact.crash()
+	c.restored.start()
+	c.runFor(2 * time.Second)
+	c.restored.store.CheckDiskVersion(c.lostVersion, "the backup store", func(bool) {})
+	c.runFor(time.Millisecond)
+	require.ErrorContains(t, c.restored.failure, "old copy: the backup store saw")
+}
+
+func TestIntactReplicaStopsAfterAnOldDiskWasAccepted(t *testing.T) {
+	c := newOldDiskCluster(t, time.Second)
+	c.intact.crash()
+	markAsCopy(t, c.restored.memory)
+	c.restored.acceptsOldDisk, c.intact.mayFail = true, true
+	c.restored.start()
+	c.lagging.start()
+	c.restored.store.CheckDiskVersion(c.lostVersion, "the backup store", func(isCurrent bool) { require.True(t, isCurrent) })
+	c.waitUntil(5*time.Second, "the old logs elect a leader", func() bool { return c.isServedWithout(c.intact) })
+	if c.restored.findLeadership(0) != nil {
+		c.completeOperation(leftKey, bindNode((*replica.Store).TransferLeadership, c.lagging.id))
+	}
+	c.runFor(time.Second)
+	c.intact.start()
+	c.waitUntil(5*time.Second, "the intact node stops", func() bool { return c.intact.failure != nil })
+	require.ErrorContains(t, c.intact.failure, "lacks the committed log index")
+}

@@ -1,0 +1,208 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/membership"
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+// A restored volume looks like a node's own disk, and the peers that know better may be down. So a node also leaves its disk
+// version with witnesses: the backup store, and the storage nodes that are routing directories. Query nodes remember the versions of
+// those storage nodes, which in a small cluster have no other witness. See journal/bugs/old-disk-votes.md.
+const (
+	witnessNodeCount = 3
+	witnessInterval  = time.Second
+	// witnessTimeout bounds the wait of a starting node for its peers and the backup store. It covers two announcements of a query node.
+	witnessTimeout = 2*control.AnnounceInterval + 500*time.Millisecond
+	// A starting node asks every startWitnessInterval, and looks every startPollInterval whether its wait is over.
+	startWitnessInterval, startPollInterval = 200 * time.Millisecond, 5 * time.Millisecond
+)
+
+var (
+	loadDiskVersionsProcedure = control.Procedure[kv.NodeID, [][]byte]("LoadDiskVersions")
+	saveDiskVersionProcedure  = control.Procedure[control.DiskVersions, control.None]("SaveDiskVersion")
+
+	errOldDisk = errors.New("the disk is old, or the node is out of service")
+)
+
+// witness is one place that remembers this node's disk version.
+type witness struct {
+	name string
+	load func(context.Context) ([][]byte, error)
+	save func(context.Context, []byte) error
+
+	// savedVersion belongs to the exchange that has set isExchanging.
+	savedVersion           []byte
+	isExchanging, wasAsked atomic.Bool
+}
+
+func (n *node) listWitnessNodes() []membership.Member {
+	return n.gossip.GetView().ListOldestPerDomain(witnessNodeCount)
+}
+
+func (n *node) newNodeWitness(member membership.Member) *witness {
+	return &witness{
+		name: fmt.Sprintf("node %d or a query node", member.NodeID),
+		load: func(ctx context.Context) ([][]byte, error) {
+			return loadDiskVersionsProcedure.CallNode(ctx, n.endpoint, member.Address, member.NodeID, n.id)
+		},
+		save: func(ctx context.Context, version []byte) error {
+			_, err := saveDiskVersionProcedure.CallNode(ctx, n.endpoint, member.Address, member.NodeID, control.DiskVersions{n.id: version})
+			return err
+		},
+	}
+}
+
+// newStoreWitness returns nil if the node has no backup store.
+func (n *node) newStoreWitness() *witness {
+	if n.config.Backup.Store == nil {
+		return nil
+	}
+	store := n.config.Backup.Store.SelectCluster(n.getRecord().Identity.ClusterID)
+	return &witness{
+		name: "the backup store",
+		load: func(ctx context.Context) ([][]byte, error) {
+			version, err := store.LoadDiskVersion(ctx, n.id)
+			return [][]byte{version}, err
+		},
+		save: func(ctx context.Context, version []byte) error { return store.SaveDiskVersion(ctx, n.id, version) },
+	}
+}
+
+// runWitnessExchanges ends the store's wait for the witnesses, and keeps them up to date until ctx is done.
+func (n *node) runWitnessExchanges(ctx context.Context) {
+	storeWitness, deadline := n.newStoreWitness(), time.Now().Add(witnessTimeout)
+	n.background.Go(func() {
+		for time.Now().Before(deadline) && ctx.Err() == nil && (!n.store.HasHeardAllPeers() || storeWitness != nil && !storeWitness.wasAsked.Load()) {
+			time.Sleep(startPollInterval)
+		}
+		n.store.FinishWitnessCheck()
+	})
+	// A witness that restarts has forgotten the version, so witnessesByStart is keyed by membership.Member.StartID.
+	for witnessesByStart := map[uint64]*witness{}; ; {
+		previous := witnessesByStart
+		witnessesByStart = map[uint64]*witness{}
+		for _, member := range n.listWitnessNodes() {
+			if witnessesByStart[member.StartID] = previous[member.StartID]; previous[member.StartID] == nil {
+				witnessesByStart[member.StartID] = n.newNodeWitness(member)
+			}
+		}
+		for _, current := range append(slices.Collect(maps.Values(witnessesByStart)), storeWitness) {
+			if current != nil {
+				n.startWitnessExchange(ctx, current)
+			}
+		}
+		interval := witnessInterval
+		if time.Now().Before(deadline) {
+			interval = startWitnessInterval
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-clock.AfterAligned(interval):
+		}
+	}
+}
+
+// startWitnessExchange does nothing while the witness is up to date and every peer can check the disk, as on an idle node.
+func (n *node) startWitnessExchange(ctx context.Context, asked *witness) {
+	if asked.isExchanging.Swap(true) {
+		return
+	}
+	version := n.store.GetDiskVersion()
+	isPeerDown := slices.ContainsFunc(n.store.ListPeers(), func(peer replica.PeerStatus) bool { return !peer.IsLive })
+	if version != nil && bytes.Equal(version, asked.savedVersion) && !isPeerDown {
+		asked.isExchanging.Store(false)
+		return
+	}
+	n.background.Go(func() {
+		defer asked.isExchanging.Store(false)
+		if err := n.exchangeDiskVersion(ctx, asked, version); err != nil {
+			n.logger.Debug("cannot exchange the disk version", "witness", asked.name, "error", err)
+		}
+	})
+}
+
+// exchangeDiskVersion checks before it saves, so that an old disk never erases the evidence against it.
+func (n *node) exchangeDiskVersion(ctx context.Context, asked *witness, version []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, control.CallTimeout)
+	defer cancel()
+	remembered, err := asked.load(ctx)
+	if err != nil {
+		return err
+	}
+	for _, earlier := range remembered {
+		result := make(chan bool, 1)
+		n.store.CheckDiskVersion(earlier, asked.name, func(isCurrent bool) { result <- isCurrent })
+		select {
+		case isCurrent := <-result:
+			if !isCurrent {
+				asked.wasAsked.Store(true)
+				return errOldDisk
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	if asked.wasAsked.Store(true); version == nil || bytes.Equal(version, asked.savedVersion) {
+		return nil
+	}
+	if err := asked.save(ctx, version); err != nil {
+		return err
+	}
+	asked.savedVersion = version
+	return nil
+}
+
+// diskVersionTable is this node's side as a witness.
+type diskVersionTable struct {
+	mutex sync.Mutex
+	// saved comes from the nodes themselves, and relayed from query nodes.
+	saved, relayed control.DiskVersions
+}
+
+func newDiskVersionTable() *diskVersionTable {
+	return &diskVersionTable{saved: control.DiskVersions{}, relayed: control.DiskVersions{}}
+}
+
+func (t *diskVersionTable) handleLoad(_ context.Context, nodeID kv.NodeID) ([][]byte, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return [][]byte{t.saved[nodeID], t.relayed[nodeID]}, nil
+}
+
+func (t *diskVersionTable) handleSave(_ context.Context, versions control.DiskVersions) (control.None, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for nodeID, version := range versions {
+		t.saved[nodeID] = version
+		delete(t.relayed, nodeID)
+	}
+	return control.None{}, nil
+}
+
+// exchangeWithQueryNode keeps what a query node remembers, and returns what it should remember of members.
+func (t *diskVersionTable) exchangeWithQueryNode(remembered control.DiskVersions, members []membership.Member) control.DiskVersions {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.Copy(t.relayed, remembered)
+	versions := control.DiskVersions{}
+	for _, member := range members {
+		if version := t.saved[member.NodeID]; version != nil {
+			versions[member.NodeID] = version
+		}
+	}
+	return versions
+}

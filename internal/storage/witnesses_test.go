@@ -1,0 +1,123 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/backup"
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/rpc"
+	"github.com/baltra/baltradb/internal/storage/engine"
+	"github.com/baltra/baltradb/internal/storage/placement"
+	"github.com/baltra/baltradb/test/harness"
+)
+
+type logBuffer struct {
+	mutex sync.Mutex
+	text  []byte
+}
+
+func (b *logBuffer) Write(line []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.text = append(b.text, line...)
+	return len(line), nil
+}
+
+func (b *logBuffer) containsText(expected string) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return bytes.Contains(b.text, []byte(expected))
+}
+
+// restoreVolume makes the first node of a running cluster start from an earlier state of a disk without inodes, after
+// waitForWitness has returned and all other nodes have stopped. It returns the node's log.
+func restoreVolume(t *testing.T, config Config, waitForWitness func(*testCluster, kv.NodeID)) (*testCluster, *logBuffer) {
+	c, disk, basePort := &testCluster{t: t, stops: make([]func(), 2)}, vfs.NewCrashableMem(), harness.ReservePorts(t)
+	c.control.JoinAddresses = []string{fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1)}
+	var restoredID atomic.Uint64
+	config.JoinAddresses, config.Logger = c.control.JoinAddresses, slog.New(slog.NewTextHandler(t.Output(), nil))
+	config.Placement = placement.Config{RangesPerNode: -1, Interval: 50 * time.Millisecond}
+	config.FS, config.OnServing = disk, func(nodeID kv.NodeID, _ control.Identity) { restoredID.Store(uint64(nodeID)) }
+	for index, address := range c.control.JoinAddresses {
+		config.DataDirectory, config.ListenAddress, config.FailureDomain = t.TempDir(), address, address
+		c.configs = append(c.configs, config)
+		c.startNode(index)
+		config.FS, config.OnServing = nil, nil
+	}
+	_, err := control.InitializeCluster(harness.NewContext(t), c.control)
+	require.NoError(t, err)
+	c.connect()
+	c.stops[0]()
+	oldDisk := disk.CrashClone(vfs.CrashCloneCfg{})
+	c.startNode(0)
+	c.createDatabase("acknowledged")
+	waitForWitness(c, kv.NodeID(restoredID.Load()))
+	c.stopAllNodes()
+	log := new(logBuffer)
+	c.configs[0].FS, c.configs[0].Logger = oldDisk, slog.New(slog.NewTextHandler(log, nil))
+	return c, log
+}
+
+// isSecondStart relies on a disk version starting with its boot count.
+func isSecondStart(version []byte) bool { return len(version) > 0 && version[0] == 2 }
+
+func TestBackupStoreExposesARestoredVolume(t *testing.T) {
+	store, err := backup.OpenStore(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	c, log := restoreVolume(t, Config{Backup: backup.Config{Store: store}}, func(c *testCluster, restoredID kv.NodeID) {
+		harness.WaitUntil(t, "the backup store has the disk version", func() bool {
+			version, _ := store.SelectCluster(c.client.GetIdentity().ClusterID).LoadDiskVersion(t.Context(), restoredID)
+			return isSecondStart(version)
+		})
+	})
+	c.startNode(0)
+	harness.WaitUntil(t, "the node refuses to vote", func() bool { return log.containsText("old copy: the backup store saw") })
+}
+
+func TestQueryNodeExposesARestoredVolume(t *testing.T) {
+	c, log := restoreVolume(t, Config{}, func(c *testCluster, restoredID kv.NodeID) {
+		c.client.AnnounceQueryNode("127.0.0.1:5432", "query")
+		endpoint := rpc.NewEndpoint(rpc.Config{})
+		defer endpoint.Close()
+		endpoint.SetIdentity(c.client.GetIdentity().ClusterID, 0)
+		// A save clears the relayed version, so this waits for an idle node.
+		harness.WaitUntil(t, "the query node relays the disk version", func() bool {
+			for _, address := range c.control.JoinAddresses {
+				if versions, err := loadDiskVersionsProcedure.CallNode(t.Context(), endpoint, address, 0, restoredID); err == nil && isSecondStart(versions[1]) {
+					return true
+				}
+			}
+			return false
+		})
+	})
+	// On a busy machine the evidence may arrive after the node's wait, and then stops it.
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	c.configs[0].Registerer = nil
+	running.Go(func() { _ = Run(ctx, c.configs[0]) })
+	harness.WaitUntil(t, "the node refuses to vote", func() bool { return log.containsText("or a query node saw") })
+}
+
+func TestLogWithoutAnEngineIsRefused(t *testing.T) {
+	c := startCluster(t, 1, "", placement.Config{RangesPerNode: -1})
+	c.stopAllNodes()
+	config := c.configs[0]
+	config.Registerer = nil
+	require.NoError(t, os.RemoveAll(filepath.Join(config.DataDirectory, storeDirectoryName, "engine")))
+	require.ErrorIs(t, Run(harness.NewContext(t), config), engine.ErrCorrupt)
+}
