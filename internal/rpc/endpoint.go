@@ -205,6 +205,15 @@ func (e *Endpoint) GetConnectionCount() int {
 	return len(e.connections)
 }
 
+// CloseAcceptedConnections fails the calls that other nodes have made to this one. They may connect again.
+func (e *Endpoint) CloseAcceptedConnections() {
+	for _, connection := range e.listConnections() {
+		if connection.peer == nil {
+			connection.close(errEndpointClosed)
+		}
+	}
+}
+
 // Close stops listening and fails every call. A handler that is running may finish later.
 func (e *Endpoint) Close() {
 	e.mutex.Lock()

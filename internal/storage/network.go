@@ -32,6 +32,19 @@ func (t raftTransport) Send(to kv.NodeID, class replica.MessageClass, message []
 	}
 }
 
+// stallGuard redirects requests while a read of the disk hangs. Those that it has passed on before lose their connection
+// when the stall is noticed, so that their senders ask another replica.
+type stallGuard struct{ node *node }
+
+// Handle implements kv.Handler.
+func (g stallGuard) Handle(clusterKey, request []byte, responder kv.Responder) {
+	if g.node.store.HasStalledRead() {
+		responder.Redirect()
+	} else {
+		g.node.server.Handle(clusterKey, request, responder)
+	}
+}
+
 // GetView implements routing.Node.
 func (n *node) GetView() *membership.View { return n.gossip.GetView() }
 

@@ -208,7 +208,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.endpoint.Handle(rpc.MethodRaft, func(request rpc.Request) { n.store.Receive(request.GetSourceNodeID(), request.Payload) })
 	n.endpoint.HandleExit(n.store.ReportExit)
 	n.store.Start()
-	n.routeServer.Handle(rpc.MethodKV, n.server)
+	n.routeServer.Handle(rpc.MethodKV, stallGuard{n})
 	n.routeServer.Handle(rpc.MethodRangeControl, n.mux)
 	n.diskVersions = newDiskVersionTable()
 	n.registerProcedures()
@@ -245,6 +245,8 @@ func (n *node) openStore() (err error) {
 		ReadLease:     n.config.ReadLease,
 		OnRangeChange: func(replica.RangeStatus) { n.routeServer.NotifyRouteChange() },
 		OnLogWrite:    n.metrics.recordLogWrite,
+		SampleReads:   n.engine.SampleReads,
+		OnReadStall:   func() { go n.endpoint.CloseAcceptedConnections() },
 		OnFailure:     func(err error) { n.failures <- err },
 
 		AwaitsWitnesses:     true,

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
@@ -38,7 +39,7 @@ func encodeFailure(err error) []byte {
 // the leadership is confirmed.
 func (a *attempt) reply(err error) {
 	op := a.operation
-	if errors.Is(err, errNotLeader) {
+	if errors.Is(err, errNotLeader) || err != nil && engine.IsDiskFailure(err) {
 		op.redirect()
 		return
 	}

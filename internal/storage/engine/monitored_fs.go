@@ -9,8 +9,11 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+var errUnreadableTable = errors.New("a table is unreadable")
 
 // monitoredFS is Pebble's filesystem. It observes the reads of tables, whose errors and delays Pebble shows only to the reader,
 // and postpones the removal of tables and manifests until the caller has verified the engine.
@@ -91,9 +94,20 @@ func (m *monitoredFS) Open(path string, options ...vfs.OpenOption) (vfs.File, er
 	}
 	// A shortage of file descriptors says nothing about the disk.
 	if !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
-		m.failure.report(err)
+		err = m.reportReadError(err)
 	}
 	return nil, err
+}
+
+func (m *monitoredFS) reportReadError(err error) error {
+	err = fmt.Errorf("%w: %w", errUnreadableTable, err)
+	m.failure.report(err)
+	return err
+}
+
+// IsDiskFailure reports whether the error of a read is also a failure of the engine, so that another replica must answer.
+func IsDiskFailure(err error) bool {
+	return errors.Is(err, errUnreadableTable) || pebble.IsCorruptionError(err)
 }
 
 type monitoredFile struct {
@@ -107,7 +121,7 @@ func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer f.monitor.reads.startRead().Add(-1)
 	length, err := f.File.ReadAt(buffer, offset)
 	if length < len(buffer) && err != nil {
-		f.monitor.failure.report(fmt.Errorf("read %d bytes at offset %d of %q: %w", len(buffer), offset, f.path, err))
+		err = f.monitor.reportReadError(fmt.Errorf("read %d bytes at offset %d of %q: %w", len(buffer), offset, f.path, err))
 	}
 	return length, err
 }

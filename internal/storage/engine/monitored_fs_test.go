@@ -30,7 +30,7 @@ func openWithReadHook(t *testing.T, beforeRead func() error) *Engine {
 func TestFailedReadIsAnEngineFailure(t *testing.T) {
 	engine := openWithReadHook(t, func() error { return syscall.EIO })
 	_, err := engine.Get([]byte("d1"))
-	require.ErrorIs(t, err, syscall.EIO)
+	require.True(t, IsDiskFailure(err), "error %v", err)
 	require.ErrorIs(t, engine.GetFailure(), syscall.EIO)
 }
 

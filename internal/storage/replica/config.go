@@ -23,6 +23,10 @@ type Config struct {
 	OnRangeChange func(status RangeStatus)
 	// OnLogWrite, if set, is called with the duration of each write and sync of the log.
 	OnLogWrite func(duration time.Duration)
+	// SampleReads, if set, is called once per tick. It returns the number of ticks for which a read of the disk has been running.
+	SampleReads func() (tickCount int)
+	// OnReadStall, if set, is called when HasStalledRead becomes true.
+	OnReadStall func()
 	// OnFailure is called once if the store takes itself out of service: its disk is full, stalled or corrupt, or it is
 	// an old copy (ErrStaleDisk). The store then sends and answers nothing.
 	OnFailure func(err error)

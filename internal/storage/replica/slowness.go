@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A tick is late if the log write or the tick itself is delayed by more than maxDelay.
+	// A tick is late if the log write, a read of the disk or the tick itself is delayed by more than maxDelay.
 	maxDelay = 150 * time.Millisecond
 	// A node is slow once it has had slowScore more late ticks than others, and for slowHoldTicks after that.
 	slowScore     = 10
@@ -47,6 +47,7 @@ func (s *Store) isNodeSlow(nodeID kv.NodeID) bool {
 func (s *Store) tickSlowness() {
 	monitor, now := &s.slowness, s.config.Clock.Now()
 	tickDelay, writeDelay := now-monitor.lastTickTime-tickInterval, monitor.getLastWriteDuration()
+	readDelay := time.Duration(s.readTickCount.Load()) * tickInterval
 	monitor.lastTickTime = now
 	if s.logWriter.isWriting {
 		writeDelay = max(writeDelay, now-s.logWriter.startTime)
@@ -56,7 +57,7 @@ func (s *Store) tickSlowness() {
 	switch {
 	case tickDelay > maxDelay:
 		monitor.score += min(1+int(tickDelay/tickInterval), maxScoreStep)
-	case writeDelay > maxDelay:
+	case max(writeDelay, readDelay) > maxDelay:
 		monitor.score++
 	default:
 		monitor.score = max(0, monitor.score-1)
@@ -67,7 +68,7 @@ func (s *Store) tickSlowness() {
 	isSlow := s.tickCount < monitor.slowUntilTick
 	if wasSlow := monitor.isSlow.Swap(isSlow); isSlow && !wasSlow {
 		s.config.Logger.Warn("this node is slow, and gives up its leaderships; check its disk and its CPU load",
-			"log_write_duration", writeDelay, "tick_delay", max(0, tickDelay))
+			"log_write_duration", writeDelay, "read_duration", readDelay, "tick_delay", max(0, tickDelay))
 	} else if wasSlow && !isSlow {
 		s.config.Logger.Info("this node is no longer slow")
 	}

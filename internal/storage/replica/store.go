@@ -41,6 +41,8 @@ type Store struct {
 	isHalted atomic.Bool
 	// isServing is clear until the peers have checked the disk, and while it stalls.
 	isServing atomic.Bool
+	// readTickCount is the last result of Config.SampleReads.
+	readTickCount atomic.Int64
 	// hasWritten means that the engine has been written since isEngineCongested was computed.
 	hasWritten, isEngineCongested, isPeerCongested atomic.Bool
 	congestionMutex                                sync.Mutex

@@ -11,7 +11,7 @@ import (
 
 const (
 	tickInterval = 100 * time.Millisecond
-	// A node whose log write takes stallTicks stops serving until it ends, and fails after stallFailureTicks.
+	// A node whose log write or read of a table takes stallTicks stops serving until it ends, and fails after stallFailureTicks.
 	stallTicks        = 15
 	stallFailureTicks = 300
 	// This long after its last write, a node flushes the engine and then returns deleted space.
@@ -27,6 +27,7 @@ func (s *Store) handleTimer() {
 		return
 	}
 	s.config.Clock.AfterFunc(clock.GetAlignedDelay(s.config.Clock.Now()+s.config.TickPhase, tickInterval), s.handleTimer)
+	s.sampleReads()
 	s.inbox.mutex.Lock()
 	s.inbox.hasTick = true
 	s.inbox.missedTickCount++
@@ -45,6 +46,20 @@ func (s *Store) handleTimer() {
 		})
 	}
 }
+
+func (s *Store) sampleReads() {
+	if s.config.SampleReads == nil {
+		return
+	}
+	tickCount := s.config.SampleReads()
+	if s.readTickCount.Swap(int64(tickCount)) <= stallTicks && tickCount > stallTicks && s.config.OnReadStall != nil {
+		s.config.OnReadStall()
+	}
+	s.checkError(checkStall("a read of the storage engine", tickCount))
+}
+
+// HasStalledRead reports whether a read of the disk hangs. Further requests would wait behind it, so other replicas should get them.
+func (s *Store) HasStalledRead() bool { return s.readTickCount.Load() > stallTicks }
 
 func checkStall(component string, tickCount int) error {
 	if tickCount <= stallFailureTicks {
@@ -97,13 +112,13 @@ func (s *Store) maintainEngine() {
 // updateServing decides whether this node takes part in replication, and tells its peers of a change.
 func (s *Store) updateServing() {
 	s.updateBootRecords()
-	isServing := s.bootRecords.isVerified && s.logWriter.writeTickCount <= stallTicks && !s.isHalted.Load()
+	isServing := s.bootRecords.isVerified && s.logWriter.writeTickCount <= stallTicks && !s.HasStalledRead() && !s.isHalted.Load()
 	if s.isServing.Swap(isServing) == isServing {
 		return
 	}
 	if !isServing {
-		s.config.Logger.Warn("the Raft log's disk is stalled, so this node stops serving until the write ends",
-			"stall_duration", stallTicks*tickInterval)
+		s.config.Logger.Warn("the disk is stalled, so this node stops serving until it answers",
+			"stall_duration", stallTicks*tickInterval, "is_read", s.HasStalledRead())
 	}
 	s.sendHeartbeats(batchMessage)
 }

@@ -83,6 +83,9 @@ type node struct {
 	notifyRouteChange func()
 	// taskCount is the number of the store's tasks that have run.
 	taskCount int
+	// readTickCount counts while isReadStalled is set.
+	isReadStalled bool
+	readTickCount int
 	// stalledWrites holds the log writes that wait while isLogStalled is set.
 	isLogStalled  bool
 	stalledWrites []func()
@@ -181,6 +184,7 @@ func (n *node) openStore() error {
 		MaxBacklogBytes: map[kv.NodeID]int{2: 4 << 10}[n.id],
 		Execute:         n.execute,
 		AwaitsWitnesses: n.awaitsWitnesses, AcceptsOldDisk: n.acceptsOldDisk,
+		SampleReads: n.sampleReads,
 		OnFailure: func(err error) {
 			if !current.isEnded {
 				require.True(c.t, n.mayFail, "node %d failed at %v: %v", n.id, c.now, err)
@@ -215,6 +219,13 @@ func (n *node) execute(kind replica.TaskKind, task func()) {
 		task()
 		n.taskCount++
 	})
+}
+
+func (n *node) sampleReads() int {
+	if n.readTickCount++; !n.isReadStalled {
+		n.readTickCount = 0
+	}
+	return n.readTickCount
 }
 
 // stallLog makes the node's log writes hang until resumeLog.

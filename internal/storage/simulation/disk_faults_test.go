@@ -105,6 +105,21 @@ func TestStalledDiskLosesItsLeaderships(t *testing.T) {
 	require.ErrorContains(t, stalled.failure, "the disk has stalled")
 }
 
+func TestStalledReadEndsLeadershipsAndThenTheNode(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 4)
+	stalled := c.nodes[0]
+	stalled.isReadStalled = true
+	c.waitUntil(failoverLimit, "every range is served elsewhere", func() bool { return c.isServedWithout(stalled) })
+	c.waitUntil(time.Second, "the node refuses requests", stalled.store.HasStalledRead)
+	stalled.isReadStalled = false
+	c.runFor(time.Second)
+	c.checkCounters()
+
+	stalled.isReadStalled, stalled.mayFail = true, true
+	c.waitUntil(time.Minute, "the node fails", func() bool { return stalled.failure != nil })
+	require.ErrorContains(t, stalled.failure, "the disk has stalled: a read")
+}
+
 func TestFullDiskTakesTheNodeOutOfService(t *testing.T) {
 	c := newQuiescentCluster(t, 3, 1)
 	full := c.nodes[0]
