@@ -1,0 +1,44 @@
+# An old disk voted
+
+**Found by** an independent tester (a model) of replication. Node R is restored from a copy, node L was down, and only node A has the last commits.
+R and L elected a leader, and acknowledged rows were lost. With A running, that happened in 3 of 8 attempts; with A down, always.
+
+**Cause.** The only evidence was the disk version that peers remember. It is up to 1.3 s old, the wait for it ended after 1 s, and a
+version from more than 64 starts ago was accepted unchecked.
+
+**Fix.** Each kind of evidence that exists is now used before the first vote.
+
+| Evidence | Covers | Effect |
+| --- | --- | --- |
+| Each live peer reports the term and the end of its logs | Every old disk whose intact peer is reachable, whatever that peer remembers | R helps to elect no log behind the report, and adopts the term. A can win instead, so no range becomes unavailable. |
+| The inode and change time of a file that is written once, and the checkpoint's two times | A copy in new files, files overwritten in place, and a tool that copies only changed files with their times | R waits until every majority that includes it has a peer that has reported. The mark survives restarts until R has caught up. |
+| The disk version, saved each second with three storage nodes and in the backup store, and relayed by query nodes | A restored volume, and a resumed virtual machine | R stays out of service until a peer replaces it, or stops if it already serves. |
+
+Boot records are now dropped only after every peer has checked the disk. A follower whose committed entry a leader contradicts stops, and keeps its
+data, where it used to diverge silently. Raft messages from node ID 0, by which a client made a node discard its store, are ignored.
+
+**Rejected.**
+- Every restarted node waits for all voters. That covers every case below, but a range would stay down whenever one node restarts while another
+  is down, as after a power failure from which one machine does not return.
+- Comparing the checkpoint's change time with a time in its content. A power failure can persist one without the other, and a node with its own
+  disk would then wait.
+- Setting the store aside on a witness's evidence. If all disks are restored, every node would do so and leave an empty cluster.
+
+**What remains, and why.** Take two runs. In the first, R's volume is saved at time t, R and A commit, and both fail; R starts from the saved volume.
+In the second, R and A lose power at t, and R starts with its own disk. A is unreachable in both. If no reachable witness has heard from R
+after t, then R's blocks, L's state and every message are identical in the two runs. R must serve in the second, because two of three nodes
+have their own disks. So it serves in the first. The gap is a block-level restore, with the intact peer down, that either lacks only about the last
+second (two through a query node) or has no reachable witness. Closing the first part means writing to the witness before each acknowledgment,
+which makes it another replica: commits would then stop whenever it and one node are down. Nothing closes the second part.
+
+A resumed virtual machine also restores its memory, so it cannot tell that it has started again. It is the same argument with "paused at t" as the second run:
+until a message arrives from something that heard it after t, the two are identical. It now asks the witnesses each second while it writes or
+misses a peer. Asking before each vote would not help, since a resumed leader needs no vote. A disk that ignores `fsync` is a volume restored to
+shortly before the power failure. None of this ran on a real virtual machine.
+
+**Cost.** A start takes 2.5 s in place of 1 s if a peer is down, and up to 2.5 s if the backup store does not answer. A node that writes makes one GET
+and one PUT per second, and six small calls. A directory that was copied, or whose owner or mode was changed, needs its peers once; if one never
+returns, the operator needs the new flag `--accept-old-disk`. A cluster restored from disk copies needs it too if the backup store has seen later writes.
+
+**Tests.** `internal/storage/simulation/old_disk_test.go`, `TestCopiedLogIsRecognized`, `TestBackupStoreExposesARestoredVolume`,
+`TestQueryNodeExposesARestoredVolume`; test/bugs/replication-leads/{old_copy_votes_with_all_peers,old_copy_votes_without_peer}.
