@@ -95,7 +95,8 @@ func (n *node) runWitnessExchanges(ctx context.Context) {
 		previous := witnessesByStart
 		witnessesByStart = map[uint64]*witness{}
 		for _, member := range n.listWitnessNodes() {
-			if witnessesByStart[member.StartID] = previous[member.StartID]; previous[member.StartID] == nil {
+			witnessesByStart[member.StartID] = previous[member.StartID]
+			if previous[member.StartID] == nil {
 				witnessesByStart[member.StartID] = n.newNodeWitness(member)
 			}
 		}
@@ -156,7 +157,8 @@ func (n *node) exchangeDiskVersion(ctx context.Context, asked *witness, version 
 			return context.Cause(ctx)
 		}
 	}
-	if asked.wasAsked.Store(true); version == nil || bytes.Equal(version, asked.savedVersion) {
+	asked.wasAsked.Store(true)
+	if version == nil || bytes.Equal(version, asked.savedVersion) {
 		return nil
 	}
 	if err := asked.save(ctx, version); err != nil {

@@ -16,7 +16,8 @@ import (
 func reopenLog(t *testing.T, directory string, marksCurrent bool) (isCopy bool) {
 	log, err := Open(vfs.Default, directory, testSegmentBytes)
 	require.NoError(t, err)
-	if isCopy = log.IsCopy(); marksCurrent {
+	isCopy = log.IsCopy()
+	if marksCurrent {
 		log.MarkCurrent()
 	}
 	appendEntry(log, []byte("entry"))

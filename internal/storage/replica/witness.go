@@ -42,7 +42,8 @@ func (s *Store) CheckDiskVersion(remembered []byte, witness string, done func(is
 
 // handleOldDisk keeps a node that has not served yet running, so that a peer that returns can replace it.
 func (s *Store) handleOldDisk(err error) {
-	if s.bootRecords.isOld = true; s.bootRecords.isVerified {
+	s.bootRecords.isOld = true
+	if s.bootRecords.isVerified {
 		s.checkError(err)
 	} else {
 		s.config.Logger.Error("this node neither votes nor answers", "error", err)

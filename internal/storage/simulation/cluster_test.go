@@ -222,7 +222,8 @@ func (n *node) execute(kind replica.TaskKind, task func()) {
 }
 
 func (n *node) sampleReads() int {
-	if n.readTickCount++; !n.isReadStalled {
+	n.readTickCount++
+	if !n.isReadStalled {
 		n.readTickCount = 0
 	}
 	return n.readTickCount
