@@ -29,6 +29,7 @@ const (
 
 // handleMessage returns an error only if the connection must close.
 func (c *connection) handleMessage(next message) error {
+	c.session.PaceMessage(next.kind == messageQuery || next.kind == messageSync || next.kind == messageFlush)
 	if c.isSkipping && next.kind != messageSync && next.kind != messageTerminate {
 		return nil
 	}

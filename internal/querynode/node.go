@@ -217,6 +217,12 @@ func (n *node) serve(ctx context.Context) error {
 	<-ctx.Done()
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), process.ShutdownTimeout)
 	defer cancel()
+	group.Go(func() error {
+		if err := n.engine.DrainForwarded(shutdownContext); err != nil {
+			config.Logger.Warn("abandoned statements of other query nodes that were still running", "error", err)
+		}
+		return nil
+	})
 	if err := n.sqlServer.Shutdown(shutdownContext); err != nil {
 		config.Logger.Warn("closed SQL connections that were still busy", "error", err)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // throttleDelay precedes the reply 53400, and so bounds a tight retry loop by its number of connections.
@@ -24,11 +25,49 @@ func (s *Session) logThrottle() {
 // checkBudget repeats a recent throttle. A refused statement adds no debt, or a tenant that keeps asking would never
 // be admitted again.
 func (s *Session) checkBudget() error {
-	err := s.tenant.Storage.AdmitStatement(s.environment.StatementContext, s.environment.Meter, s.executor.Runner.GetStage())
+	s.unadmittedStepCount = 0
+	return s.admitWork(s.executor.Runner.GetStage())
+}
+
+func (s *Session) admitWork(stage admission.Stage) error {
+	err := s.tenant.Storage.AdmitStatement(s.environment.StatementContext, s.environment.Meter, stage)
 	if err != nil {
 		s.meter.TakeUnreportedCost()
 	}
 	return err
+}
+
+// The approximate steps of work that no budget refuses, and their sum from which it is paced.
+const (
+	stepsPerMessage, stepsPerScriptStatement, stepsPerReply = 2, 32, 128
+	maxUnadmittedStepCount                                  = 1024
+)
+
+// PaceMessage precedes each of the client's messages. needsReply is set if the message ends with a flush.
+func (s *Session) PaceMessage(needsReply bool) {
+	if needsReply {
+		s.paceUnadmitted(stepsPerReply)
+	} else {
+		s.paceUnadmitted(stepsPerMessage)
+	}
+}
+
+// paceUnadmitted schedules a long run of work without an admitted statement, such as empty queries, Sync, or BEGIN and
+// ROLLBACK. That is never refused, so a database in debt is delayed instead.
+func (s *Session) paceUnadmitted(stepCount int) {
+	if s.unadmittedStepCount += stepCount; s.unadmittedStepCount < maxUnadmittedStepCount {
+		return
+	}
+	s.unadmittedStepCount = 0
+	_ = s.meter.Step(maxUnadmittedStepCount) // A cancellation recurs in the next statement.
+	if s.meter.ShouldReport() {
+		s.tenant.Storage.Charge(s.meter.TakeUnreportedCost())
+	}
+	if sqlstate.HasCode(s.admitWork(admission.StageNew), sqlstate.ConfigurationLimitExceeded) {
+		s.meter.Pause()
+		time.Sleep(throttleDelay)
+		s.meter.Resume()
+	}
 }
 
 // PaceInput is admission.Meter.PaceInput, between statements or within Wait.

@@ -1,11 +1,14 @@
 package sql_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/sql"
@@ -32,8 +35,27 @@ func TestCommitOverBudgetReplaysItsBlockAndRunsItsDeferredChecks(t *testing.T) {
 	setRate(1)
 	require.Equal(t, "53400", other.TryRun("SELECT count(*) FROM generate_series(1, 100000000)"))
 
-	block.Run("COMMIT")
+	block.Run("/* " + strings.Repeat("trace ", 1000) + "*/ COMMIT")
 	setRate(1e9)
 	require.Eventually(t, func() bool { return other.TryRun("SELECT 1") == "" }, time.Minute, 10*time.Millisecond)
 	require.Equal(t, "11", other.Run("SELECT n FROM counter, event"))
+}
+
+func TestWorkThatIsNeverRefusedIsDelayedInDebt(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabaseWithBudget("app", admission.Budget{RUPerSecond: 1, BurstRU: 1000, MaxStorageSize: 1 << 30})
+	connection := sqltest.Connect(t, url)
+	require.Equal(t, "53400", connection.TryRun("SELECT count(*) FROM generate_series(1, 100000000)"))
+	require.Equal(t, "53400", connection.TryRun("SELECT 1 FROM pg_class"))
+	const queryCount = 1600
+	startTime := time.Now()
+	for range queryCount {
+		connection.Frontend().Send(&pgproto3.Query{})
+	}
+	require.NoError(t, connection.Frontend().Flush())
+	for range 2 * queryCount {
+		_, err := connection.ReceiveMessage(t.Context())
+		require.NoError(t, err)
+	}
+	// Eight replies share one delay of 5 ms.
+	require.Greater(t, time.Since(startTime), 900*time.Millisecond)
 }

@@ -71,6 +71,7 @@ type Engine struct {
 	tenants   *tenantRegistry
 	sessions  sessionRegistry
 
+	forwarding       forwardingState
 	sessionlessShare admission.Share
 	compilerCaches   *compiler.Caches
 	catalogLoads     singleflight.Group

@@ -2,8 +2,10 @@ package sql
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/sql/command"
 	"github.com/baltra/baltradb/internal/sql/hotrow"
 	"github.com/baltra/baltradb/internal/sql/settings"
@@ -13,7 +15,46 @@ const (
 	// forwardedSessionSize approximates the memory of a forwarded statement's session and goroutine.
 	forwardedSessionSize = 16 << 10
 	catalogTimeout       = 10 * time.Second
+	// replyLingerTime lets the last replies leave a node that stops, which polls for them at drainPollInterval.
+	replyLingerTime, drainPollInterval = 500 * time.Millisecond, 10 * time.Millisecond
 )
+
+// forwardingState counts the statements that this node executes for others.
+type forwardingState struct {
+	runningCount atomic.Int64
+	// lingersUntil is a time of clock.System.
+	lingersUntil atomic.Int64
+	isDraining   atomic.Bool
+}
+
+// admit reports whether a statement may run, in which case finish follows it.
+func (f *forwardingState) admit() bool {
+	f.runningCount.Add(1)
+	if f.isDraining.Load() {
+		f.runningCount.Add(-1)
+		return false
+	}
+	return true
+}
+
+func (f *forwardingState) finish() {
+	f.lingersUntil.Store(int64(clock.System.Now() + replyLingerTime))
+	f.runningCount.Add(-1)
+}
+
+// DrainForwarded declines further statements of other nodes, and waits until the running ones have been answered or ctx
+// ends. Only their replies hold large results, so call it before closing Options.Peers.
+func (e *Engine) DrainForwarded(ctx context.Context) error {
+	f := &e.forwarding
+	f.isDraining.Store(true)
+	for f.runningCount.Load() > 0 || int64(clock.System.Now()) < f.lingersUntil.Load() {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		time.Sleep(drainPollInterval)
+	}
+	return nil
+}
 
 // handleForwardedStatement executes a statement on a row that this node owns; see package hotrow.
 func (e *Engine) handleForwardedStatement(encoded []byte) ([]byte, error) {
@@ -28,6 +69,10 @@ func (e *Engine) handleForwardedStatement(encoded []byte) ([]byte, error) {
 		return nil, nil
 	}
 	refusal := hotrow.Outcome{Err: hotrow.ErrNotForwarded}
+	if !e.forwarding.admit() {
+		return hotrow.EncodeReply(nil, refusal), nil
+	}
+	defer e.forwarding.finish()
 	state := e.acquireForwardingTenant(request)
 	if state == nil {
 		return hotrow.EncodeReply(nil, refusal), nil

@@ -178,6 +178,7 @@ func (s *Session) executeScript(statements []compiler.ScriptStatement, options E
 	}
 	for index := range statements {
 		options.IsLast = index == len(statements)-1
+		s.paceUnadmitted(stepsPerScriptStatement)
 		if s.IsOutputFull() {
 			if err := s.PrepareFlush(); err != nil {
 				return err

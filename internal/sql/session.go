@@ -37,6 +37,8 @@ type Session struct {
 	runner       *transaction.Runner
 	// repeatedCost is the part of the meter's total that RecordRepetition has attributed.
 	repeatedCost admission.Cost
+	// unadmittedStepCount is the work of the messages since the budget last admitted or delayed the session.
+	unadmittedStepCount int
 	// reportedSettings is what the client was last told.
 	reportedSettings *settings.Values
 }

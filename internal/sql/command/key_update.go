@@ -41,15 +41,15 @@ func (e *Executor) canDelegate(p *portal.Portal, options portal.Options) bool {
 }
 
 // deliverDelegatedResult is deliverResult for a statement that storage or a batch may commit.
-func (e *Executor) deliverDelegatedResult(p *portal.Portal, options portal.Options) error {
+func (e *Executor) deliverDelegatedResult(p *portal.Portal, options portal.Options) (err error) {
 	ownTxn := e.environment.Txn
 	e.claim = hotrow.Claim{Txn: ownTxn, Queues: e.hotRows}
 	e.environment.Txn = &e.claim
 	defer func() {
-		e.claim.Release()
+		e.claim.Release(err)
 		e.environment.Txn = ownTxn
 	}()
-	err := e.commitPatch(p, options)
+	err = e.commitPatch(p, options)
 	if errors.Is(err, kv.ErrNotPatched) {
 		if err = e.deliverResult(p, options); err == nil {
 			return nil

@@ -127,7 +127,7 @@ func (c *Compiler) Parse(text string) (*Query, error) {
 // admitText precedes the lexing and copying of text. A large one then waits for a slot.
 func (c *Compiler) admitText(text string) error {
 	const minSteppedSize, bytesPerStep, copyCount = 16 << 10, 64, 2
-	if len(text) < minSteppedSize {
+	if len(text) < minSteppedSize || isTransactionBoundary(text) {
 		return nil
 	}
 	return c.environment.Meter.StepValue(len(text)/bytesPerStep, copyCount*len(text))
@@ -188,10 +188,18 @@ func (c *Compiler) parseQuery(text string, hash uint64) (*Query, error) {
 	return parsed, nil
 }
 
-// isTransactionBoundary reports whether text is short and starts or ends a transaction, which is never throttled.
+// isTransactionBoundary reports whether text starts or ends a transaction, which is never throttled, and is cheap to parse.
+// Comments do not count as tokens.
 func isTransactionBoundary(text string) bool {
-	const maxLength = 256
+	const maxLength, maxTokenCount = 64 << 10, 128
 	lexer := parser.NewLexer(text)
-	first := lexer.Next()
-	return len(text) <= maxLength && slices.ContainsFunc([]string{"begin", "start", "commit", "end", "rollback", "abort"}, first.IsKeyword)
+	if len(text) > maxLength || !slices.ContainsFunc([]string{"begin", "start", "commit", "end", "rollback", "abort"}, lexer.Next().IsKeyword) {
+		return false
+	}
+	for range maxTokenCount {
+		if lexer.Next().Kind == parser.TokenEnd {
+			return true
+		}
+	}
+	return false
 }

@@ -23,10 +23,16 @@ const (
 	maxStatementTime = 100 * time.Microsecond
 	// lockTimeout bounds a statement's wait for the lock of another row, during which the batch holds its own.
 	lockTimeout = 100 * time.Millisecond
+	// maxInterruptionCount bounds the batches that other statements' cancellations take from one statement.
+	maxInterruptionCount = 3
 )
 
-// errExcluded asks for another execution of a batch that has lost a member.
-var errExcluded = errors.New("a statement has left the batch")
+var (
+	// errExcluded asks for another execution of a batch that has lost a member.
+	errExcluded = errors.New("a statement has left the batch")
+	// errInterrupted ends a batch without a commit, because a canceled member has waited for it.
+	errInterrupted = errors.New("the batch was interrupted")
+)
 
 // batch is one transaction of queued statements.
 type batch struct {
@@ -43,7 +49,8 @@ type batch struct {
 	fallback error
 }
 
-// runBatch holds the claim of row, whose key firstRead locks. ctx ends if no statement is waiting for the lock.
+// runBatch holds the claim of row, whose key firstRead locks. ctx ends if no statement is waiting for the lock, or
+// with errInterrupted.
 func (q *Queues) runBatch(ctx context.Context, row uint64, firstRead kv.Read, sessionID uint64) {
 	b := &batch{
 		queues: q, row: row, meter: q.NewMeter(), schemaVersion: q.Database.Schemas.GetLatest().Version, hasClaim: true,
@@ -52,7 +59,7 @@ func (q *Queues) runBatch(ctx context.Context, row uint64, firstRead kv.Read, se
 	b.meter.Start(context.Background())
 	b.txn = batchTxn{
 		Txn:      q.Database.Storage.Begin(kv.TxnOptions{SchemaVersion: b.schemaVersion, Meter: b.meter, SessionID: sessionID}),
-		database: q.Database.Storage, meter: b.meter,
+		database: q.Database.Storage, meter: b.meter, ctx: ctx,
 	}
 	defer b.close()
 	b.txn.StartStatement()
@@ -64,12 +71,44 @@ func (q *Queues) runBatch(ctx context.Context, row uint64, firstRead kv.Read, se
 	b.isContended = len(b.members) > 1 || b.txn.HasMetWriter()
 	var version kv.Version
 	if err == nil {
-		version, err = b.commitMembers(firstRead)
+		version, err = b.commitMembers(ctx, firstRead)
 	}
 	if b.isContended {
 		q.markHot(row)
 	}
+	switch {
+	case errors.Is(err, errInterrupted):
+		for _, interrupted := range slices.Clone(b.members) {
+			if interrupted.interruptionCount++; interrupted.interruptionCount > maxInterruptionCount {
+				b.exclude(interrupted, transaction.ErrNotBatched)
+			}
+		}
+		b.requeue(func(*member) bool { return true })
+	case err == nil && version == 0:
+		// Without writes the batch is ordered at its snapshot, which may precede the arrival of these statements.
+		b.requeue(func(candidate *member) bool { return candidate.isLate })
+	case b.hasClaim:
+		q.refuseIfUnavailable(row, err)
+	}
 	b.finish(version, err)
+}
+
+// requeue leaves the selected members to a later batch. Those that have been canceled get their outcome.
+func (b *batch) requeue(isSelected func(*member) bool) {
+	var selected []*member
+	b.members = slices.DeleteFunc(b.members, func(candidate *member) bool {
+		if !isSelected(candidate) {
+			return false
+		}
+		selected = append(selected, candidate)
+		return true
+	})
+	selected = slices.DeleteFunc(selected, (*member).finishIfCanceled)
+	if b.hasClaim {
+		b.releaseClaim(selected)
+	} else if len(selected) > 0 {
+		b.queues.prepend(b.row, selected)
+	}
 }
 
 func (b *batch) close() {
@@ -110,14 +149,15 @@ func (b *batch) finish(version kv.Version, err error) {
 // exclude gives one member an outcome. The transaction must hold none of its writes when it commits.
 func (b *batch) exclude(excluded *member, err error) {
 	b.members = slices.DeleteFunc(b.members, func(candidate *member) bool { return candidate == excluded })
-	excluded.outcome <- Outcome{Err: err, IsContended: b.isContended}
+	if !excluded.finishIfCanceled() {
+		excluded.outcome <- Outcome{Err: err, IsContended: b.isContended}
+	}
 }
 
 // commitMembers follows the lock of the row, and returns the outcome that all remaining members share.
-func (b *batch) commitMembers(firstRead kv.Read) (version kv.Version, err error) {
-	ctx := context.Background()
+func (b *batch) commitMembers(ctx context.Context, firstRead kv.Read) (version kv.Version, err error) {
 	for conflictCount := 0; ; {
-		if err = b.executeMembers(); err == nil {
+		if err = b.executeMembers(ctx); err == nil {
 			version, err = b.commit(ctx)
 		}
 		if violator := b.txn.violator; violator != nil && err != nil && slices.Contains(b.members, violator) {
@@ -125,7 +165,7 @@ func (b *batch) commitMembers(firstRead kv.Read) (version kv.Version, err error)
 			err = errExcluded
 		}
 		switch {
-		case err == nil, errors.Is(err, kv.ErrSchemaChanged), sqlstate.HasCode(err, sqlstate.StatementCompletionUnknown):
+		case err == nil, errors.Is(err, kv.ErrSchemaChanged), errors.Is(err, errInterrupted), isUnavailable(err):
 			return version, err
 		case errors.Is(err, errExcluded):
 		case errors.Is(err, kv.ErrConflict) && conflictCount < maxConflictCount:
@@ -146,7 +186,7 @@ func (b *batch) commitMembers(firstRead kv.Read) (version kv.Version, err error)
 }
 
 // executeMembers excludes the statements that must run alone.
-func (b *batch) executeMembers() error {
+func (b *batch) executeMembers(ctx context.Context) error {
 	b.txn.SetLockTimeout(lockTimeout)
 	b.meter.SetReporter(&b.txn)
 	defer func() {
@@ -154,8 +194,8 @@ func (b *batch) executeMembers() error {
 		b.txn.SetLockTimeout(0)
 	}()
 	deadline := clock.System.Now() + maxExecutionTime
-	for index := 0; index < len(b.members); {
-		if index > 0 && b.hasClaim && clock.System.Now() > deadline+time.Duration(index)*maxStatementTime {
+	for index, isFirst := 0, true; index < len(b.members); isFirst = false {
+		if !isFirst && b.hasClaim && clock.System.Now() > deadline+time.Duration(index)*maxStatementTime {
 			b.releaseClaim(b.members[index:])
 			b.members = b.members[:index:index]
 			break
@@ -164,6 +204,11 @@ func (b *batch) executeMembers() error {
 		b.txn.startMember(current, len(b.members)-index)
 		start, err := b.txn.Savepoint(), b.executeMember(current)
 		switch {
+		case err != nil && ctx.Err() != nil:
+			b.exclude(current, transaction.ErrNotBatched) // It has delayed the others.
+			return errInterrupted
+		case isUnavailable(err):
+			return err
 		case transaction.IsRetryable(err) && current.Runner.GetSchemaVersion() == b.schemaVersion:
 			return err
 		case b.txn.violator != nil && b.txn.violator != current:
@@ -185,7 +230,16 @@ func (b *batch) executeMembers() error {
 	return nil
 }
 
-func (b *batch) executeMember(current *member) error {
+// executeMember recovers the panic of a limit, which concerns only its own statement.
+func (b *batch) executeMember(current *member) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			if _, isLimit := cause.(*sqlstate.Error); !isLimit {
+				panic(cause)
+			}
+			err = transaction.ErrNotBatched
+		}
+	}()
 	if current.Runner.GetSchemaVersion() != b.schemaVersion {
 		return kv.ErrSchemaChanged
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/fnv"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -21,6 +22,8 @@ const (
 	maxForwardCount = 4
 	// withdrawalTimeout is how long a canceled statement waits for its owner before it asks storage.
 	withdrawalTimeout = 200 * time.Millisecond
+	// outageFenceTimeout bounds the fence of a commit for which the owner has already waited through an outage.
+	outageFenceTimeout = 2 * time.Second
 )
 
 // ErrNotForwarded means that a statement has had no effect, and must queue on its own node.
@@ -66,7 +69,8 @@ func (q *Queues) Forward(ctx context.Context, owner string, request *Request) (r
 	var failed []string
 	for ; owner != "" && len(failed) < maxForwardCount; owner = q.FindOwner(request.Row.Start, failed) {
 		request.ID = q.Database.Storage.NewDelegationID()
-		encoded, err := q.callOwner(ctx, owner, request)
+		fence := q.makeFence(ctx, request.ID)
+		encoded, err := q.callOwner(ctx, owner, request, fence)
 		if err == nil {
 			result, outcome, err = decodeReply(encoded)
 		}
@@ -76,18 +80,49 @@ func (q *Queues) Forward(ctx context.Context, owner string, request *Request) (r
 		failed = append(failed, owner)
 		if errors.Is(err, rpc.ErrNotSent) {
 			continue
+		} else if err == nil && !isFenceAnswered(fence) {
+			return nil, outcome
 		}
-		switch result, isCommitted, err := q.Database.Storage.FenceDelegation(ctx, request.ID); {
-		case isCommitted && len(result) == 0:
+		switch fenced := fence(); {
+		case fenced.isResultLost():
 			return nil, Outcome{Err: sqlstate.Errorf(sqlstate.StatementCompletionUnknown,
 				"the statement has committed, but its result was lost with the query node that executed it")}
-		case isCommitted || err != nil:
-			return result, Outcome{Err: err}
+		case fenced.isCommitted || fenced.err != nil:
+			return fenced.result, Outcome{Err: fenced.err}
 		case ctx.Err() != nil:
 			return nil, Outcome{Err: context.Cause(ctx)}
 		}
 	}
 	return nil, Outcome{Err: ErrNotForwarded}
+}
+
+// fenceOutcome is the result of kv.Database.FenceDelegation.
+type fenceOutcome struct {
+	result      []byte
+	isCommitted bool
+	err         error
+}
+
+func (o fenceOutcome) isResultLost() bool { return o.isCommitted && len(o.result) == 0 }
+
+// makeFence returns a function that fences id once, and that is safe for concurrent use.
+func (q *Queues) makeFence(ctx context.Context, id kv.DelegationID) func() fenceOutcome {
+	return sync.OnceValue(func() fenceOutcome {
+		result, isCommitted, err := q.Database.Storage.FenceDelegation(ctx, id)
+		return fenceOutcome{result, isCommitted, err}
+	})
+}
+
+// isFenceAnswered reports whether fence returns within outageFenceTimeout.
+func isFenceAnswered(fence func() fenceOutcome) bool {
+	answer := make(chan fenceOutcome, 1)
+	go func() { answer <- fence() }()
+	select {
+	case <-answer:
+		return true
+	case <-time.After(outageFenceTimeout):
+		return false
+	}
 }
 
 func (q *Queues) acceptOutcome(ctx context.Context, request *Request, outcome Outcome) Outcome {
@@ -103,13 +138,18 @@ func (q *Queues) acceptOutcome(ctx context.Context, request *Request, outcome Ou
 	return outcome
 }
 
-// callOwner asks the owner to withdraw the statement when ctx ends, which spares storage a fence.
-func (q *Queues) callOwner(ctx context.Context, owner string, request *Request) ([]byte, error) {
+// callOwner asks the owner to withdraw the statement when ctx ends, which spares storage a fence. It abandons the call only
+// if the fence has the whole outcome.
+func (q *Queues) callOwner(ctx context.Context, owner string, request *Request, fence func() fenceOutcome) ([]byte, error) {
 	callContext, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	withdrawal := Request{Database: request.Database, Incarnation: request.Incarnation, ID: request.ID}
 	defer context.AfterFunc(ctx, func() {
-		time.AfterFunc(withdrawalTimeout, cancel)
+		time.AfterFunc(withdrawalTimeout, func() {
+			if callContext.Err() == nil && !fence().isResultLost() {
+				cancel()
+			}
+		})
 		_, _ = q.Node.Peers.Call(callContext, owner, rpc.MethodForward, withdrawal.Append(nil))
 	})()
 	return q.Node.Peers.Call(callContext, owner, rpc.MethodForward, request.Append(nil))
@@ -128,7 +168,7 @@ func (q *Queues) RunForwarded(id kv.DelegationID, statement Statement) Outcome {
 	return q.RunInBatch(ctx, statement)
 }
 
-// Withdraw removes a forwarded statement from its queue, unless a batch has taken it.
+// Withdraw cancels a forwarded statement.
 func (q *Queues) Withdraw(id kv.DelegationID) {
 	q.mutex.Lock()
 	cancel := q.withdrawals[id]

@@ -33,6 +33,7 @@ const (
 type shop struct {
 	t          *testing.T
 	urls       []string
+	nodes      []*sqltest.Node
 	registries []*prometheus.Registry
 	admin      *sqltest.Connection
 }
@@ -42,7 +43,7 @@ func startShop(t *testing.T, storage *storagetest.Cluster, cluster kv.Cluster, s
 	for index := range nodeCount {
 		s.registries = append(s.registries, prometheus.NewRegistry())
 		node := sqltest.StartNodeWithOptions(t, storage, sql.Options{Cluster: cluster, Registerer: s.registries[index]}, pgwire.Options{})
-		s.urls = append(s.urls, node.GetURL("shop"))
+		s.urls, s.nodes = append(s.urls, node.GetURL("shop")), append(s.nodes, node)
 		if index == 0 {
 			s.admin = sqltest.Connect(t, node.CreateDatabase("shop"))
 		}

@@ -29,6 +29,7 @@ import (
 	"github.com/baltra/baltradb/internal/peer"
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/transaction"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 const (
@@ -36,6 +37,10 @@ const (
 	// hotDuration is how long a row's statements are forwarded after the last sign of contention.
 	hotDuration    = time.Second
 	maxHotRowCount = 256
+	// interruptionDelay is how long a canceled statement lets its batch continue. Most batches end sooner.
+	interruptionDelay = 100 * time.Millisecond
+	// minRefusedWait is the wait after which a queued statement shares the failure of the one before it in an outage.
+	minRefusedWait = 2 * time.Second
 )
 
 // ErrRowContended tells a statement to join a batch.
@@ -68,8 +73,8 @@ type Queues struct {
 // queue is the state of a claimed row.
 type queue struct {
 	waiting []*member
-	// cancelWait is set while a batch waits for the row's lock.
-	cancelWait context.CancelFunc
+	// cancelBatch is set while a batch waits for the row's lock.
+	cancelBatch context.CancelCauseFunc
 }
 
 // Statement is a session's statement that can run in a batch.
@@ -98,11 +103,33 @@ type Outcome struct {
 
 type member struct {
 	Statement
+	ctx context.Context
 	// outcome receives one value.
 	outcome chan Outcome
+	// queuedAt is a time of clock.System.
+	queuedAt time.Duration
+	// isLate is set if the statement has arrived since its batch asked for a snapshot.
+	isLate bool
+	// cancelBatch is that of the last batch that has taken the statement. Queues.mutex guards it.
+	cancelBatch       context.CancelCauseFunc
+	interruptionCount int
 	// hasWrites and failure are the result of the last execution.
 	hasWrites bool
 	failure   error
+}
+
+// finishIfCanceled reports whether a member that is in no batch has been canceled, and then gives it its outcome.
+func (m *member) finishIfCanceled() bool {
+	if m.ctx.Err() == nil {
+		return false
+	}
+	m.outcome <- Outcome{Err: context.Cause(m.ctx)}
+	return true
+}
+
+// isUnavailable reports whether err follows storage's timeout for a range without a leader.
+func isUnavailable(err error) bool {
+	return sqlstate.HasCode(err, sqlstate.CannotConnectNow) || sqlstate.HasCode(err, sqlstate.StatementCompletionUnknown)
 }
 
 func hashKey(key []byte) uint64 { return maphash.Bytes(cache.Seed, key) }
@@ -162,12 +189,50 @@ func (q *Queues) release(row uint64, unexecuted []*member) {
 	}
 }
 
+// prepend returns the members of a batch that no longer has the claim to the front of the queue.
+func (q *Queues) prepend(row uint64, members []*member) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if current, isClaimed := q.queues[row]; isClaimed {
+		current.waiting = append(members, current.waiting...)
+		q.queues[row] = current
+		for _, returned := range members {
+			returned.isLate = false // Any batch that has the claim has started since.
+		}
+	} else {
+		q.startBatchLocked(row, members)
+	}
+}
+
+// refuseIfUnavailable follows the failure of the claim's holder. The statements that have waited for it through an outage
+// would otherwise wait for storage's timeout again.
+func (q *Queues) refuseIfUnavailable(row uint64, cause error) {
+	if !isUnavailable(cause) {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	current, now := q.queues[row], clock.System.Now()
+	current.waiting = slices.DeleteFunc(current.waiting, func(queued *member) bool {
+		if now-queued.queuedAt < minRefusedWait {
+			return false
+		}
+		queued.outcome <- Outcome{Err: sqlstate.Errorf(sqlstate.CannotConnectNow, "no majority of the database's replicas is reachable").
+			WithDetail("An earlier update of the same row failed: %s.", sqlstate.Convert(cause).Message)}
+		return true
+	})
+	q.queues[row] = current
+}
+
 func (q *Queues) startBatchLocked(row uint64, waiting []*member) {
-	ctx, cancel := context.WithCancel(context.Background())
+	for _, queued := range waiting {
+		queued.isLate = false
+	}
+	ctx, cancel := context.WithCancelCause(context.Background())
 	q.setQueueLocked(row, queue{waiting, cancel})
 	first := waiting[0].Statement
 	go func() {
-		defer cancel()
+		defer cancel(nil)
 		q.runBatch(ctx, row, first.Row, first.SessionID)
 	}()
 }
@@ -176,10 +241,14 @@ func (q *Queues) startBatchLocked(row uint64, waiting []*member) {
 func (q *Queues) takeMembers(row uint64) []*member {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	waiting := q.queues[row].waiting
-	length := min(len(waiting), maxBatchLength)
-	q.queues[row] = queue{waiting: waiting[length:]}
-	return waiting[:length:length]
+	current := q.queues[row]
+	length := min(len(current.waiting), maxBatchLength)
+	q.queues[row] = queue{waiting: current.waiting[length:]}
+	members := slices.DeleteFunc(current.waiting[:length:length], (*member).finishIfCanceled)
+	for _, taken := range members {
+		taken.cancelBatch = current.cancelBatch
+	}
+	return members
 }
 
 // withdraw reports whether queued was still waiting, in which case it receives no outcome.
@@ -193,16 +262,26 @@ func (q *Queues) withdraw(row uint64, queued *member) bool {
 	}
 	current.waiting = slices.Delete(current.waiting, index, index+1)
 	q.queues[row] = current
-	if len(current.waiting) == 0 && current.cancelWait != nil {
-		current.cancelWait()
+	if len(current.waiting) == 0 && current.cancelBatch != nil {
+		current.cancelBatch(errInterrupted)
 	}
 	return true
+}
+
+// interruptBatch ends the waits of the batch that has taken a statement. A commit that has been sent still completes.
+func (q *Queues) interruptBatch(taken *member) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if taken.cancelBatch != nil {
+		taken.cancelBatch(errInterrupted)
+	}
 }
 
 // RunInBatch queues a statement on this node. Another goroutine uses its session until this returns, so the caller has
 // paused the session's meter.
 func (q *Queues) RunInBatch(ctx context.Context, statement Statement) Outcome {
-	row, queued := hashKey(statement.Row.Start), &member{Statement: statement, outcome: make(chan Outcome, 1)}
+	row := hashKey(statement.Row.Start)
+	queued := &member{Statement: statement, ctx: ctx, outcome: make(chan Outcome, 1), queuedAt: clock.System.Now(), isLate: true}
 	q.mutex.Lock()
 	if current, isClaimed := q.queues[row]; isClaimed {
 		current.waiting = append(current.waiting, queued)
@@ -215,11 +294,16 @@ func (q *Queues) RunInBatch(ctx context.Context, statement Statement) Outcome {
 	case outcome := <-queued.outcome:
 		return outcome
 	case <-ctx.Done():
-		if q.withdraw(row, queued) {
-			return Outcome{Err: context.Cause(ctx)}
-		}
-		return <-queued.outcome
 	}
+	for !q.withdraw(row, queued) {
+		select {
+		case outcome := <-queued.outcome:
+			return outcome
+		case <-time.After(interruptionDelay):
+			q.interruptBatch(queued)
+		}
+	}
+	return Outcome{Err: context.Cause(ctx)}
 }
 
 // Claim is a statement's transaction, which claims the key of its first read.
@@ -259,9 +343,10 @@ func (c *Claim) ClaimRow(read kv.Read) error {
 	return nil
 }
 
-// Release passes on the claim, if there is one.
-func (c *Claim) Release() {
+// Release passes on the claim, if there is one. failure is the statement's error, or nil.
+func (c *Claim) Release(failure error) {
 	if c.hasClaim {
+		c.Queues.refuseIfUnavailable(c.row, failure)
 		c.Queues.release(c.row, nil)
 	}
 	*c = Claim{}

@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/transaction"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 const (
@@ -22,6 +24,8 @@ type batchTxn struct {
 	kv.Txn
 	database kv.Database
 	meter    *admission.Meter
+	// ctx is the batch's. It replaces that of a statement, which must not cancel a request that others depend on.
+	ctx context.Context
 	// results holds the stored results of point reads. The commit validates them.
 	results map[pointRead][]kv.Pair
 	// sequenceValues holds allocated values that no statement has taken.
@@ -75,15 +79,15 @@ func (t *batchTxn) Commit(ctx context.Context) (kv.Version, error) {
 
 func (t *batchTxn) isWritten(key []byte) bool { return t.IsWrittenSince(key, 1) }
 
-func (t *batchTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
+func (t *batchTxn) Read(_ context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
 	if len(reads) != 1 || reads[0].End != nil || options.IsLockOnly || !options.Lock.IsValidated() || t.isWritten(reads[0].Start) {
-		return t.readLimited(ctx, reads, options)
+		return t.readLimited(reads, options)
 	}
 	read := pointRead{string(reads[0].Start), reads[0].IndexJoin, options.Lock}
 	pairs, isCached := t.results[read]
 	if !isCached {
 		// A selection would narrow what the commit validates to what this statement uses.
-		results, err := t.readLimited(ctx, []kv.Read{{Start: reads[0].Start, IndexJoin: read.isIndexJoin}}, kv.ReadOptions{Before: options.Before, Lock: read.lock})
+		results, err := t.readLimited([]kv.Read{{Start: reads[0].Start, IndexJoin: read.isIndexJoin}}, kv.ReadOptions{Before: options.Before, Lock: read.lock})
 		if err == nil && len(t.results) < maxCachedReadCount && !t.hasWrittenRow(results[0].Pairs) {
 			t.results[read] = slices.Clone(results[0].Pairs)
 		}
@@ -93,7 +97,8 @@ func (t *batchTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOpt
 		return []kv.Result{{Pairs: slices.Clone(pairs)}}, nil
 	}
 	// The index entry is unchanged, and its row is in the write buffer.
-	results, err := t.Txn.Read(ctx, []kv.Read{{Start: pairs[0].RowKey}}, options)
+	results, err := t.Txn.Read(t.ctx, []kv.Read{{Start: pairs[0].RowKey}}, options)
+	err = t.hideLockTimeout(err)
 	if err == nil && len(results[0].Pairs) > 0 {
 		results[0].Pairs[0].Key, results[0].Pairs[0].RowKey = pairs[0].Key, pairs[0].RowKey
 	}
@@ -104,11 +109,36 @@ func (t *batchTxn) hasWrittenRow(pairs []kv.Pair) bool {
 	return len(pairs) > 0 && pairs[0].RowKey != nil && t.isWritten(pairs[0].RowKey)
 }
 
-func (t *batchTxn) readLimited(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
+func (t *batchTxn) readLimited(reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
 	if t.current != nil && t.GetRoundTripCount()-t.startRoundTripCount >= maxRoundTripCount {
 		return nil, transaction.ErrNotBatched
 	}
-	return t.Txn.Read(ctx, reads, options)
+	results, err := t.Txn.Read(t.ctx, reads, options)
+	return results, t.hideLockTimeout(err)
+}
+
+// hideLockTimeout follows every call that can wait for a lock. The timeout is the batch's and not the statement's, so a
+// routine must not catch it.
+func (t *batchTxn) hideLockTimeout(err error) error {
+	if t.current != nil && sqlstate.HasCode(err, sqlstate.LockNotAvailable) {
+		return transaction.ErrNotBatched
+	}
+	return err
+}
+
+func (t *batchTxn) Check(context.Context) error { return t.hideLockTimeout(t.Txn.Check(t.ctx)) }
+
+func (t *batchTxn) CheckWrite(context.Context) error {
+	return t.hideLockTimeout(t.Txn.CheckWrite(t.ctx))
+}
+
+func (t *batchTxn) LockSpans(context.Context, []keys.Span, kv.SpanLockMode, bool) error {
+	return transaction.ErrNotBatched
+}
+
+func (t *batchTxn) GetSequence(_ context.Context, id uint32) (kv.SequenceState, error) {
+	state, err := t.Txn.GetSequence(t.ctx, id)
+	return state, t.hideLockTimeout(err)
 }
 
 // attribute makes a violation name its statement, since a later one or the commit may find it.
@@ -120,20 +150,20 @@ func (t *batchTxn) attribute(makeError func() error) func() error {
 	}
 }
 
-func (t *batchTxn) Insert(ctx context.Context, key, value []byte, makeError func() error) error {
-	return t.Txn.Insert(ctx, key, value, t.attribute(makeError))
+func (t *batchTxn) Insert(_ context.Context, key, value []byte, makeError func() error) error {
+	return t.hideLockTimeout(t.Txn.Insert(t.ctx, key, value, t.attribute(makeError)))
 }
 
-func (t *batchTxn) Require(ctx context.Context, key []byte, makeError func() error) error {
-	return t.Txn.Require(ctx, key, t.attribute(makeError))
+func (t *batchTxn) Require(_ context.Context, key []byte, makeError func() error) error {
+	return t.hideLockTimeout(t.Txn.Require(t.ctx, key, t.attribute(makeError)))
 }
 
 // AdvanceSequence allocates for the remaining statements too, which are likely to ask for the same.
-func (t *batchTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count int) (first int64, allocatedCount int, err error) {
+func (t *batchTxn) AdvanceSequence(_ context.Context, sequence kv.Sequence, count int) (first int64, allocatedCount int, err error) {
 	run := t.sequenceValues[sequence.ID]
 	if run == nil || run.count == 0 {
-		if first, allocatedCount, err = t.Txn.AdvanceSequence(ctx, sequence, count+t.remainingCount-1); err != nil {
-			return 0, 0, err
+		if first, allocatedCount, err = t.Txn.AdvanceSequence(t.ctx, sequence, count+t.remainingCount-1); err != nil {
+			return 0, 0, t.hideLockTimeout(err)
 		} else if t.sequenceValues == nil {
 			t.sequenceValues = map[uint32]*valueRun{}
 		}
