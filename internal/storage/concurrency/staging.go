@@ -114,7 +114,7 @@ func (a *attempt) checkLoadIsOpen() error {
 	rangeLeader := a.view.leader
 	rangeLeader.mutex.Lock()
 	defer rangeLeader.mutex.Unlock()
-	if rangeLeader.watermarks.GetMaxVersion() > a.request.Snapshot {
+	if max(rangeLeader.watermarks.GetMaxVersion(), rangeLeader.watermarks.GetThreshold(a.dataPrefix)) > a.request.Snapshot {
 		return message.StatusTooOld
 	}
 	return nil
