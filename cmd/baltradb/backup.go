@@ -40,11 +40,13 @@ type backupCommands struct {
 }
 
 type restoreBackupCommand struct {
-	BackupURL     string    `name:"backup-url" required:"" placeholder:"URL" help:"The lost cluster's --backup-url."`
-	SourceCluster string    `placeholder:"ID" help:"The lost cluster's ID. Default: the only other cluster in the store."`
-	Database      string    `placeholder:"NAME" help:"Restore only this database."`
-	Timestamp     time.Time `placeholder:"RFC3339" help:"Restore the state of this time. Default: the latest."`
-	SkipSnapshots bool      `help:"Restore the databases without their snapshots."`
+	BackupURL         string    `name:"backup-url" required:"" placeholder:"URL" help:"The lost cluster's --backup-url."`
+	SourceCluster     string    `placeholder:"ID" help:"The lost cluster's ID. Default: the only other cluster in the store."`
+	Database          string    `placeholder:"NAME" help:"Restore only this database."`
+	Timestamp         time.Time `placeholder:"RFC3339" help:"Restore the state of this time. Default: the latest."`
+	SkipSnapshots     bool      `help:"Restore the databases without their snapshots."`
+	Replace           bool      `help:"Restore the databases that an earlier attempt has created in place, to correct it. Each keeps its replaced state as a snapshot."`
+	IgnoreDeletionsIn []string  `placeholder:"ID" help:"Restore databases although this other cluster has deleted its copy, as after a drill."`
 	outputFlags
 
 	Join              []string `group:"New cluster" placeholder:"ADDR" help:"Addresses of some storage nodes. Default: those of the dev cluster in --data-dir."`
@@ -89,18 +91,26 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	recovery := backup.Recovery{Source: store.SelectCluster(sourceID), Name: c.Database, Time: c.Timestamp}
+	targetID := target.GetIdentity().ClusterID
+	recovery := backup.Recovery{
+		Source: store.SelectCluster(sourceID), Name: c.Database, Time: c.Timestamp, TargetClusterID: targetID,
+		SkipsSnapshots: c.SkipSnapshots, Replaces: c.Replace, IgnoredClusterIDs: c.IgnoreDeletionsIn,
+	}
 	recovery.Target.Client = kvclient.New(kvclient.Config{Sender: target.GetSender(), HashKey: target.GetIdentity().HashKey})
+	targetStore, err := backup.OpenStore(ctx, cmp.Or(c.TargetBackupURL, c.BackupURL))
+	if err != nil {
+		return err
+	}
+	defer targetStore.Close()
 	if !c.SkipSnapshots {
-		targetStore, err := backup.OpenStore(ctx, cmp.Or(c.TargetBackupURL, c.BackupURL))
-		if err != nil {
+		if err := waitForCluster(ctx, targetStore, targetID); err != nil {
 			return err
 		}
-		defer targetStore.Close()
-		if err := waitForCluster(ctx, targetStore, target.GetIdentity().ClusterID); err != nil {
-			return err
-		}
-		recovery.Target.Store = targetStore.SelectCluster(target.GetIdentity().ClusterID)
+	}
+	if clusterIDs, err := targetStore.ListClusters(ctx); err != nil {
+		return err
+	} else if slices.Contains(clusterIDs, targetID) {
+		recovery.Target.Store = targetStore.SelectCluster(targetID)
 	}
 	report, err := recovery.Run(ctx)
 	if err != nil {
@@ -137,10 +147,12 @@ func (c *restoreBackupCommand) selectSourceCluster(ctx context.Context, store *b
 }
 
 func (c *restoreBackupCommand) printReport(report backup.RecoveryReport, sourceID string) error {
-	if report.RestoredCount+report.ExistingCount+len(report.Failures)+len(report.CorruptObjects) == 0 {
+	if clusterID, isDeleted := report.DeletedElsewhere[c.Database]; isDeleted {
+		return fmt.Errorf("database %q was deleted in the cluster %s; if that was a drill or the name had no database, pass --ignore-deletions-in %[2]s", c.Database, clusterID)
+	} else if report.RestoredCount+report.ExistingCount+len(report.Failures)+len(report.CorruptObjects)+len(report.DeletedElsewhere) == 0 {
 		return fmt.Errorf("the backup of cluster %s holds no such database; a deleted one cannot be restored", sourceID)
-	} else if c.Database != "" && report.ExistingCount > 0 {
-		return fmt.Errorf("database %q exists; \"baltradb db restore\" restores it in place", c.Database)
+	} else if c.Database != "" && report.ExistingCount > len(report.NameConflicts) {
+		return fmt.Errorf("database %q exists; --replace restores it from this backup, and \"baltradb db restore\" from its own", c.Database)
 	}
 	rows := [][]any{{"restored", report.RestoredCount}, {"already present", report.ExistingCount}, {"last change in the backup", report.LastChangeTime.Format(time.RFC3339Nano)}}
 	for _, name := range slices.Sorted(maps.Keys(report.Failures)) {
@@ -149,6 +161,14 @@ func (c *restoreBackupCommand) printReport(report backup.RecoveryReport, sourceI
 	for _, name := range slices.Sorted(maps.Keys(report.LostSnapshots)) {
 		rows = append(rows, []any{"lost snapshots: " + name, report.LostSnapshots[name]})
 	}
+	for _, name := range slices.Sorted(maps.Keys(report.DeletedElsewhere)) {
+		rows = append(rows, []any{"omitted: " + name, "deleted in the cluster " + report.DeletedElsewhere[name]})
+	}
+	for _, name := range report.NameConflicts {
+		rows = append(rows, []any{"omitted: " + name, "another database has the name"})
+	}
+	// Every dev cluster starts with a sample of its own.
+	hasConflict := slices.ContainsFunc(report.NameConflicts, func(name string) bool { return name != sampleDatabaseName || name == c.Database })
 	for _, corruption := range report.CorruptObjects {
 		rows = append(rows, []any{"skipped", corruption})
 	}
@@ -157,6 +177,8 @@ func (c *restoreBackupCommand) printReport(report backup.RecoveryReport, sourceI
 		return fmt.Errorf("%d databases were not restored; the same command retries them", len(report.Failures))
 	case len(report.CorruptObjects) > 0:
 		return fmt.Errorf("%d objects are corrupt, so databases may be missing or lack their last changes", len(report.CorruptObjects))
+	case hasConflict:
+		return fmt.Errorf("%d databases were not restored, because other databases have their names; delete those, and repeat the command", len(report.NameConflicts))
 	default:
 		return err
 	}

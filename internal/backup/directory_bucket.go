@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -217,28 +218,55 @@ func (b *directoryBucket) makeDirectories(ctx context.Context, key string) ([]st
 			if len(directory) > len(b.root) {
 				continue
 			} else if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
-				return directories, os.MkdirAll(directories[0], 0o700)
+				return directories, makeMissingDirectories(directories)
 			}
 		}
 	})
 }
 
-func (b *directoryBucket) syncDirectories(ctx context.Context, directories []string) error {
-	for _, directory := range directories {
-		if err := b.syncFile(ctx, directory, os.O_RDONLY); err != nil {
+// makeMissingDirectories takes a directory and its ancestors, of which the last exists.
+func makeMissingDirectories(directories []string) error {
+	for _, directory := range slices.Backward(directories[:len(directories)-1]) {
+		if err := os.Mkdir(directory, 0o700); err == nil {
+			inheritOwner(directory)
+		} else if !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
 	return nil
 }
 
-func (b *directoryBucket) syncFile(ctx context.Context, filePath string, openFlags int) error {
-	return b.runCall(ctx, func() error {
-		file, err := os.OpenFile(filePath, openFlags, 0o666)
+// inheritOwner gives what root has created to the owner of its directory, so that nodes of that user can use it.
+func inheritOwner(createdPath string) {
+	var parent syscall.Stat_t
+	if os.Geteuid() == 0 && syscall.Stat(filepath.Dir(createdPath), &parent) == nil {
+		// This fails on a filesystem that maps root to another user.
+		_ = os.Lchown(createdPath, int(parent.Uid), int(parent.Gid))
+	}
+}
+
+func (b *directoryBucket) syncDirectories(ctx context.Context, directories []string) error {
+	for _, directory := range directories {
+		err := b.runCall(ctx, func() error {
+			file, err := os.Open(directory)
+			if err != nil {
+				return err
+			}
+			return syncAndClose(file)
+		})
 		if err != nil {
 			return err
 		}
-		return errors.Join(file.Sync(), file.Close())
+	}
+	return nil
+}
+
+func syncAndClose(file *os.File) error { return errors.Join(file.Sync(), file.Close()) }
+
+func (b *directoryBucket) createFile(ctx context.Context, filePath string, openFlags int) (*os.File, error) {
+	return callFilesystem(ctx, b, func() (*os.File, error) {
+		defer inheritOwner(filePath)
+		return os.OpenFile(filePath, openFlags|os.O_CREATE|syscall.O_NOFOLLOW, 0o666)
 	})
 }
 
@@ -247,7 +275,11 @@ func (b *directoryBucket) writeMarker(ctx context.Context, key string) error {
 	directories, err := b.makeDirectories(ctx, key)
 	if err != nil {
 		return err
-	} else if err := b.syncFile(ctx, b.makePath(key), os.O_RDONLY|os.O_CREATE); err != nil {
+	}
+	marker, err := b.createFile(ctx, b.makePath(key), os.O_RDONLY)
+	if err != nil {
+		return err
+	} else if err := b.runCall(ctx, func() error { return syncAndClose(marker) }); err != nil {
 		return err
 	}
 	return b.syncDirectories(ctx, directories)
@@ -258,9 +290,7 @@ func (b *directoryBucket) startUpload(ctx context.Context, key string) (upload, 
 	if err != nil {
 		return nil, err
 	}
-	file, err := callFilesystem(ctx, b, func() (*os.File, error) {
-		return os.OpenFile(fmt.Sprintf("%s.%x%s", b.makePath(key), generateNonce(), temporarySuffix), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	})
+	file, err := b.createFile(ctx, fmt.Sprintf("%s.%x%s", b.makePath(key), generateNonce(), temporarySuffix), os.O_WRONLY|os.O_EXCL)
 	if err != nil {
 		return nil, err
 	}
@@ -284,7 +314,7 @@ func (u *fileUpload) Write(data []byte) (writtenSize int, err error) {
 
 func (u *fileUpload) commit() error {
 	defer u.abort()
-	if err := u.bucket.runCall(u.ctx, func() error { return errors.Join(u.file.Sync(), u.file.Close()) }); err != nil {
+	if err := u.bucket.runCall(u.ctx, func() error { return syncAndClose(u.file) }); err != nil {
 		return err
 	} else if err := u.bucket.runCall(u.ctx, func() error { return os.Rename(u.file.Name(), u.path) }); err != nil {
 		return err

@@ -281,6 +281,9 @@ func (e *export) writeChanges(ctx context.Context, cursor kv.Version, changes []
 	}
 	extent := message.Extent{From: cursor, To: last.Version, FirstVersion: first.Version, FirstTime: first.Time, LastTime: last.Time}
 	writer := e.startExtent(extent, hasKind(message.ChangeSettings))
+	if len(e.extents) > 1 {
+		writer.base = e.extents[0]
+	}
 	defer writer.abort()
 	for _, change := range changes {
 		if change.Kind == message.ChangeSnapshot {

@@ -24,6 +24,8 @@ type extentWriter struct {
 	data           []byte
 	block, encoded []byte
 	archive        *objectWriter
+	// base is a finished image that this extent continues. It goes to the same archive, since a restore needs both or neither.
+	base *extentWriter
 }
 
 func (w *extentWriter) addChange(ctx context.Context, change *message.Change) error {
@@ -61,12 +63,22 @@ func (w *extentWriter) endBlock(ctx context.Context) (err error) {
 		w.entry.Size += int64(len(w.data) - start)
 	}
 	if w.archive == nil && len(w.data) > maxSharedExtentSize {
-		w.archive, err = w.config.startArchive(ctx)
+		err = w.startArchive(ctx)
 	}
-	if w.archive != nil {
+	if w.archive != nil && err == nil {
 		_, err = w.archive.Write(w.data)
 		w.data = w.data[:0]
 	}
+	return err
+}
+
+func (w *extentWriter) startArchive(ctx context.Context) (err error) {
+	if w.archive, err = w.config.startArchive(ctx); err != nil || w.base == nil || w.base.archive != nil {
+		return err
+	}
+	_, err = w.archive.Write(w.base.data)
+	w.base.archive, w.base.data = w.archive, nil
+	w.archive.addEntry(&w.base.entry)
 	return err
 }
 

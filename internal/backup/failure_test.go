@@ -300,3 +300,19 @@ func TestSnapshotsAreAcknowledgedAfterTheirUpload(t *testing.T) {
 func (f *fixture) newService() *tenant.Service {
 	return tenant.NewService(f.Client, tenant.Options{History: f.reader})
 }
+
+func TestChangesReachTheStoreOnlyWithTheirBaseImage(t *testing.T) {
+	t.Parallel()
+	ctx, database := t.Context(), newFixture(t, fastInterval).createDatabase("app")
+	database.waitUntilUploaded()
+	database.stopUploader()
+	_, err := database.RestoreDatabase(ctx, "app", kv.Snapshot{Incarnation: database.id}, nil)
+	require.NoError(t, err)
+	database.commitRows(makeRows(8, 0, 1, makeRandomValue(maxSharedExtentSize+1)))
+
+	// The cluster is lost before the export's shared object.
+	uploader := database.uploader.Load()
+	require.NoError(t, uploader.config.newExport("app", *uploader.storeIDs.Load(), true).exportChanges(ctx))
+	recovered, _ := database.recoverFleet(Recovery{})
+	require.True(t, maps.Equal(database.expected, exportRows(t, recovered, "app")))
+}

@@ -25,12 +25,20 @@ const (
 	directoryReaderCount = 64
 )
 
+var errNameConflict = errors.New("another database has the name")
+
 // Recovery restores databases from the store alone, without the cluster that has written it.
 type Recovery struct {
 	// Source is the part of the store that belongs to that cluster.
 	Source *Store
 	// Target is the new cluster. Without its Store, databases are restored without their snapshots.
-	Target Config
+	Target          Config
+	TargetClusterID string
+	SkipsSnapshots  bool
+	// Replaces restores a database in place if the target has it with the same ID.
+	Replaces bool
+	// IgnoredClusterIDs are clusters whose deletions do not count, apart from those of the source's and the target's own databases.
+	IgnoredClusterIDs []string
 	// Name selects one database. Empty means all.
 	Name string
 	// Time, unless it is zero, selects an earlier state than the latest. The settings are always the latest.
@@ -40,8 +48,12 @@ type Recovery struct {
 // RecoveryReport counts the databases of a Recovery.
 type RecoveryReport struct {
 	RestoredCount int `json:"restored_count"`
-	// ExistingCount is the number of those whose name the target already had.
-	ExistingCount int `json:"existing_count"`
+	// ExistingCount is the number of those whose name the target already had. NameConflicts holds the names among them that
+	// belong to another database there.
+	ExistingCount int      `json:"existing_count"`
+	NameConflicts []string `json:"name_conflicts,omitempty"`
+	// DeletedElsewhere holds, by name, the cluster that was restored from the source and has deleted the database.
+	DeletedElsewhere map[string]string `json:"deleted_elsewhere,omitempty"`
 	// Failures holds the error of each that could not be restored, by name.
 	Failures map[string]string `json:"failures,omitempty"`
 	// LostSnapshots holds, by name, the IDs of the snapshots whose state the backup lacks.
@@ -66,6 +78,8 @@ type storedDatabase struct {
 	key databaseKey
 	// lastVersion is the highest To, and lastImageVersion that of a base image.
 	lastVersion, lastImageVersion kv.Version
+	// lastTime is the highest LastTime.
+	lastTime int64
 	// settings is the newest entry with a header.
 	settings entry
 	chainBuilder
@@ -75,7 +89,7 @@ type storedDatabase struct {
 }
 
 func (d *storedDatabase) addEntry(added entry) {
-	d.lastVersion = max(d.lastVersion, added.To)
+	d.lastVersion, d.lastTime = max(d.lastVersion, added.To), max(d.lastTime, added.LastTime)
 	if added.header != nil && (d.settings.header == nil || added.To > d.settings.To) {
 		d.settings = added
 	}
@@ -96,17 +110,20 @@ func (r Recovery) Run(ctx context.Context) (report RecoveryReport, err error) {
 	if err != nil {
 		return report, err
 	}
+	report.Failures, report.LostSnapshots, report.DeletedElsewhere = map[string]string{}, map[string][]string{}, map[string]string{}
 	databases, err := r.findDatabases(ctx, objects, &report)
 	if err == nil {
-		err = r.removeDeleted(ctx, databases)
+		err = r.removeDeleted(ctx, databases, &report)
 	}
-	if err == nil && r.Target.Store != nil {
+	if err == nil && r.Target.Store != nil && len(databases) > 0 {
+		err = r.Target.Store.writeMarker(ctx, restorePrefix+r.Source.clusterID+"."+r.Target.Store.clusterID)
+	}
+	if err == nil && r.Target.Store != nil && !r.SkipsSnapshots {
 		err = r.findSnapshots(ctx, objects, databases)
 	}
 	if err != nil {
 		return report, err
 	}
-	report.Failures, report.LostSnapshots = map[string]string{}, map[string][]string{}
 	var mutex sync.Mutex
 	var running sync.WaitGroup
 	slots := semaphore.NewWeighted(recoverySlotCount)
@@ -125,6 +142,9 @@ func (r Recovery) Run(ctx context.Context) (report RecoveryReport, err error) {
 		running.Go(func() {
 			defer slots.Release(slotCount)
 			lostIDs, err := r.restoreDatabase(ctx, database)
+			if errors.Is(err, kv.ErrDatabaseExists) {
+				err = r.handleExisting(ctx, database)
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {
@@ -135,12 +155,17 @@ func (r Recovery) Run(ctx context.Context) (report RecoveryReport, err error) {
 				}
 			case errors.Is(err, kv.ErrDatabaseExists):
 				report.ExistingCount++
+			case errors.Is(err, errNameConflict):
+				report.ExistingCount, report.NameConflicts = report.ExistingCount+1, append(report.NameConflicts, name)
+			case errors.Is(err, kv.ErrDatabaseDeleted):
+				report.DeletedElsewhere[name] = r.TargetClusterID
 			default:
 				report.Failures[name] = err.Error()
 			}
 		})
 	}
 	running.Wait()
+	slices.Sort(report.NameConflicts)
 	return report, context.Cause(ctx)
 }
 
@@ -192,13 +217,13 @@ func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, rep
 		target.time = r.Time.UnixMicro()
 	}
 	report.CorruptObjects, err = r.Source.visitEntries(ctx, objects, func(listed entry) {
+		lastChangeTime = max(lastChangeTime, listed.LastTime)
 		if r.Name != "" && listed.database.name != r.Name || listed.IsImported() {
 			return
 		} else if byKey[listed.database] == nil {
 			byKey[listed.database] = &storedDatabase{key: listed.database, chainBuilder: chainBuilder{target: target}}
 		}
 		byKey[listed.database].addEntry(listed)
-		lastChangeTime = max(lastChangeTime, listed.LastTime)
 	})
 	report.LastChangeTime, databases = time.UnixMicro(lastChangeTime).UTC(), make(map[string]*storedDatabase, len(byKey))
 	for key, database := range byKey {
@@ -208,17 +233,6 @@ func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, rep
 		}
 	}
 	return databases, err
-}
-
-func (r Recovery) removeDeleted(ctx context.Context, databases map[string]*storedDatabase) error {
-	return r.Source.visitNames(ctx, tombstonePrefix+r.Name, func(listed listedKey) bool {
-		rest := listed.name
-		name, _, _ := strings.Cut(r.Name+rest, ".")
-		if database := databases[name]; database != nil && database.key.formatTombstoneName() == r.Name+rest {
-			delete(databases, name)
-		}
-		return true
-	})
 }
 
 func (r Recovery) restoreDatabase(ctx context.Context, database *storedDatabase) (lostSnapshotIDs []string, err error) {
@@ -232,6 +246,7 @@ func (r Recovery) restoreDatabase(ctx context.Context, database *storedDatabase)
 		return nil, decoder.Err()
 	}
 	create.Header.CreationVersion, create.Header.FirstIncarnation = database.key.id, 0
+	create.IgnoresDeletedName = r.TargetClusterID == r.Source.clusterID || slices.Contains(r.IgnoredClusterIDs, r.TargetClusterID)
 	if len(database.snapshots) > 0 {
 		if lostSnapshotIDs, err = r.importSnapshots(ctx, database, create); err != nil {
 			return nil, err
@@ -239,4 +254,37 @@ func (r Recovery) restoreDatabase(ctx context.Context, database *storedDatabase)
 	}
 	_, err = r.Target.Client.ImportDatabase(ctx, database.key.name, create, r.Source.replayChain(ctx, chain, database.target))
 	return lostSnapshotIDs, err
+}
+
+// handleExisting returns kv.ErrDatabaseExists if the target has the same database, and leaves it as it is.
+func (r Recovery) handleExisting(ctx context.Context, database *storedDatabase) error {
+	name, id := database.key.name, database.key.id
+	existing, err := r.Target.Client.GetDatabase(ctx, name)
+	switch {
+	case errors.Is(err, kv.ErrDatabaseNotFound):
+		// The next attempt finds the record of the deletion, unless that was of another database.
+		_, err = r.restoreDatabase(ctx, database)
+		return err
+	case err != nil:
+		return err
+	case existing.Header.GetCreationVersion() != id:
+		return errNameConflict
+	case !r.Replaces:
+		return kv.ErrDatabaseExists
+	case r.Target.Store == nil:
+		return errors.New("a replacement needs the new cluster's backup store, which keeps the replaced state")
+	}
+	chain, err := database.buildChain()
+	reader := NewReader(r.Target)
+	if err == nil {
+		err = reader.Flush(ctx, name, id)
+	}
+	replaced := kv.Snapshot{Incarnation: existing.Header.Incarnation, CreatedAt: time.Now().UnixMicro(), Label: kv.ReplacedStateLabel}
+	if err == nil {
+		replaced, err = r.Target.Client.RestoreDatabase(ctx, name, replaced, r.Source.replayChain(ctx, chain, database.target))
+	}
+	if err != nil {
+		return err
+	}
+	return reader.FlushSnapshot(ctx, name, id, replaced.Version)
 }

@@ -1,12 +1,17 @@
 package backup
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -96,4 +101,61 @@ func TestRestoreOfARecoveredDatabaseIsNoDeletion(t *testing.T) {
 	}
 	_, err = session.LoadCatalog(ctx, 0)
 	require.True(t, sqlstate.HasCode(err, sqlstate.AdminShutdown), err)
+}
+
+func TestInterruptedImportLeavesSnapshotsUnchanged(t *testing.T) {
+	t.Parallel()
+	ctx, first := t.Context(), newFixture(t, fastInterval).createDatabase("app")
+	first.commitRows(makeRows(8, 0, 1, "old"))
+	first.requestSnapshot()
+	second, _ := first.recoverWithSnapshots("second")
+	require.NoError(t, second.DeleteSnapshot(ctx, "app", 1))
+	second.commitRows(makeRows(8, 0, 1, "new"))
+	snapshot := second.requestSnapshot()
+
+	// The interrupted attempt has the later time.
+	third := &testDatabase{fixture: newFixtureInStore(t, fastInterval, first.directory, "third"), name: "app", id: first.id}
+	interrupted := Recovery{Source: first.config.Store, Target: third.config}
+	interrupted.Target.GetWallTime = func() time.Time { return time.Now().Add(time.Hour) }
+	interrupted.Target.Client = third.NewClient(kvclient.Config{Sender: failingCreationSender{third.Cluster}})
+	report, err := interrupted.Run(ctx)
+	require.NoError(t, err)
+	require.Len(t, report.Failures, 1)
+	_, err = Recovery{Source: second.config.Store, Target: third.config}.Run(ctx)
+	require.NoError(t, err)
+	for index := range 8 {
+		recovered, _ := third.recoverWithSnapshots(fmt.Sprint("fourth", index))
+		recovered.requireSnapshots([]pastState{snapshot})
+	}
+}
+
+type failingCreationSender struct{ kv.Sender }
+
+func (s failingCreationSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	if message.Type(request[0]) == message.TypeCreate {
+		return (&message.Response{Status: message.StatusUnsupported}).Append(nil), nil
+	}
+	return s.Sender.Send(ctx, clusterKey, request)
+}
+
+func TestRecoveryReplacesAWrongAttemptAndReportsConflicts(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, fastInterval)
+	database, _ := f.createDatabase("app"), f.createDatabase("taken")
+	early := database.commitRows(makeRows(8, 0, 1, "early"))
+	database.commitRows(makeRows(8, 0, 1, "latest"))
+	f.waitUntilUploaded()
+	target := &testDatabase{fixture: newFixtureInStore(t, fastInterval, f.directory, "second"), name: "app", id: database.id}
+	target.startNextEpoch(early.version)
+	target.createDatabase("taken")
+
+	_, err := Recovery{Source: f.config.Store, Target: target.config, Time: early.time}.Run(ctx)
+	require.NoError(t, err)
+	report, err := Recovery{Source: f.config.Store, Target: target.config, Replaces: true}.Run(ctx)
+	require.NoError(t, err)
+	require.Equal(t, []any{1, []string{"taken"}}, []any{report.RestoredCount, report.NameConflicts})
+	require.Equal(t, database.expected, exportRows(t, target, "app"))
+	_, snapshots, err := target.ListSnapshots(ctx, "app")
+	require.NoError(t, err)
+	require.Equal(t, early.expected, target.readVersion(snapshots[0].Version))
 }

@@ -40,15 +40,40 @@ func (r Recovery) findSnapshots(ctx context.Context, objects []storedObject, dat
 	if len(byKey) == 0 {
 		return nil
 	}
-	_, err := r.Source.visitEntries(ctx, objects, func(listed entry) {
+	addExtent := func(database databaseKey, extent message.Extent) {
 		// The extent matters from the last snapshot before it up to the first that has all of its changes.
-		snapshots := byKey[listed.database]
-		earlierCount := sort.Search(len(snapshots), func(index int) bool { return snapshots[index].Version >= listed.FirstVersion })
-		for index := max(0, earlierCount-1); index < len(snapshots) && (index == 0 || snapshots[index-1].Version < listed.To); index++ {
-			snapshots[index].addExtent(listed.Extent)
+		snapshots := byKey[database]
+		earlierCount := sort.Search(len(snapshots), func(index int) bool { return snapshots[index].Version >= extent.FirstVersion })
+		for index := max(0, earlierCount-1); index < len(snapshots) && (index == 0 || snapshots[index-1].Version < extent.To); index++ {
+			snapshots[index].addExtent(extent)
+		}
+	}
+	// An interrupted import leaves extents with the same versions. Without a nonce, the last attempt has succeeded.
+	type importedKey struct {
+		database databaseKey
+		version  kv.Version
+	}
+	imported := map[importedKey]message.Extent{}
+	_, err := r.Source.visitEntries(ctx, objects, func(listed entry) {
+		key, snapshots := importedKey{listed.database, listed.To}, byKey[listed.database]
+		if !listed.IsImported() {
+			addExtent(listed.database, listed.Extent)
+		} else if len(snapshots) > 0 && getImportNonce(listed) == snapshots[0].ImportNonce && listed.Object.Time > imported[key].Object.Time {
+			imported[key] = listed.Extent
 		}
 	})
+	for key, extent := range imported {
+		addExtent(key.database, extent)
+	}
 	return err
+}
+
+// getImportNonce returns zero for an imported extent of storage format 2.
+func getImportNonce(imported entry) uint32 {
+	if snapshots, _ := message.MergeSnapshotChanges(imported.snapshotChanges); len(snapshots) > 0 {
+		return snapshots[0].ImportNonce
+	}
+	return 0
 }
 
 // importSnapshots writes the states of a database's snapshots to one archive, and adds them to create.
@@ -79,8 +104,9 @@ func (r Recovery) importSnapshots(ctx context.Context, database *storedDatabase,
 		if err := r.copyChain(ctx, chain, snapshot.target, writer); err != nil {
 			return nil, fmt.Errorf("copy snapshot %s: %w", snapshot.FormatID(), err)
 		}
+		imported := kv.Snapshot{Version: version, ImportedID: snapshot.GetID(), ImportNonce: archive.id.Nonce, CreatedAt: snapshot.CreatedAt, Label: snapshot.Label}
+		writer.entry.snapshotChanges = message.AppendSnapshotChange(nil, imported, false)
 		archive.addEntry(&writer.entry)
-		imported := kv.Snapshot{Version: version, ImportedID: snapshot.GetID(), CreatedAt: snapshot.CreatedAt, Label: snapshot.Label}
 		create.Snapshots, create.Extents, copiedVersion = append(create.Snapshots, imported), append(create.Extents, writer.entry.Extent), snapshot.Version
 	}
 	return lostIDs, archive.commit()

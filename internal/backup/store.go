@@ -26,7 +26,8 @@ import (
 
 // The keys of a store:
 //
-//	deleted/NAME.ID                           tombstone, for every cluster and forever
+//	deleted/NAME.ID.CLUSTER                   tombstone, forever; storage format 2 has no CLUSTER
+//	restores/CLUSTER.TARGET_CLUSTER           a restore of the fleet has started
 //	clusters/CLUSTER/identity/STORE_ID        tells this store from another, or from itself before it was emptied
 //	clusters/CLUSTER/probe                    shows that a node can write
 //	clusters/CLUSTER/recent/SHARD/OBJECT      extents of the restore window
@@ -34,6 +35,7 @@ import (
 //	clusters/CLUSTER/reviews/SHARD/DUE.OBJECT an archive that may have become garbage
 const (
 	tombstonePrefix = "deleted/"
+	restorePrefix   = "restores/"
 	clustersPrefix  = "clusters/"
 	// objectNameFormat sorts by time.
 	objectNameFormat = "%014x-%08x"
@@ -116,8 +118,6 @@ type databaseKey struct {
 	id   kv.Version
 }
 
-func (k databaseKey) formatTombstoneName() string { return fmt.Sprintf("%s.%d", k.name, k.id) }
-
 func (s *Store) makeShardPrefix(kind string, shard uint32) string {
 	return fmt.Sprintf("%s%s/%02x/", s.clusterPrefix, kind, shard%shardCount)
 }
@@ -164,10 +164,6 @@ func writeEmptyObject(ctx context.Context, target bucket, key string) error {
 		return err
 	}
 	return object.commit()
-}
-
-func (s *Store) writeTombstone(ctx context.Context, database databaseKey) error {
-	return s.writeMarker(ctx, tombstonePrefix+database.formatTombstoneName())
 }
 
 // generateNonce returns a number whose encoding has a fixed length, so that the sizes in a simulation depend only on its seed.

@@ -390,7 +390,7 @@ func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) e
 		for _, extent := range exported.export.extents {
 			if extent.archive == nil {
 				shared = append(shared, extent)
-			} else {
+			} else if extent.base == nil || extent.base.archive != extent.archive {
 				u.countObject(extent.archive)
 			}
 		}

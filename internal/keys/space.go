@@ -27,6 +27,8 @@ var (
 	ExtentSpace = Space{'k'}
 	// DeletionSpace holds the deleted databases whose tombstones the backup store may lack.
 	DeletionSpace = Space{'l'}
+	// DeletedIDSpace holds the ID of every deleted database, for good.
+	DeletedIDSpace = Space{'l', 1}
 )
 
 // The kinds of history space. Each kind has one space per epoch, which a node drops as a whole.

@@ -22,6 +22,8 @@ var (
 	ErrDatabaseNotFound = errors.New("database does not exist")
 	// ErrDatabaseExists means that a database has the name.
 	ErrDatabaseExists = errors.New("database already exists")
+	// ErrDatabaseDeleted refuses the creation of a database from a backup after its deletion in this cluster.
+	ErrDatabaseDeleted = errors.New("database was deleted")
 	// ErrDeleteProtected refuses the deletion of a database with Header.IsDeleteProtected.
 	ErrDeleteProtected = errors.New("database has delete protection")
 	// ErrLoadAborted means that a creation or a restore has had no effect.

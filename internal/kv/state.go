@@ -19,10 +19,15 @@ type Snapshot struct {
 	Version, Incarnation Version
 	// ImportedID is the ID of a snapshot that stems from a lost cluster, or zero.
 	ImportedID Version
+	// ImportNonce tells the extents of an imported snapshot from those of an interrupted attempt. Storage format 2 has none.
+	ImportNonce uint32
 	// CreatedAt is in microseconds since the Unix epoch.
 	CreatedAt int64
 	Label     string
 }
+
+// ReplacedStateLabel marks the snapshot that undoes a restore.
+const ReplacedStateLabel = "before restore"
 
 // GetID identifies the snapshot within its database, also across a restore of the fleet.
 func (s Snapshot) GetID() Version { return cmp.Or(s.ImportedID, s.Version) }

@@ -2,7 +2,9 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
@@ -17,6 +19,10 @@ func (c *Client) makePrefix(name string) []byte {
 // sendLifecycle sends a request that concerns a database's header.
 func (c *Client) sendLifecycle(ctx context.Context, prefix []byte, request *message.Request) (*message.Response, error) {
 	response := new(message.Response)
+	fenced, isFenced := request.Body.(message.FencedBody)
+	if isFenced {
+		fenced.GetLifecycleFence().Token = message.UnknownLifecycleToken
+	}
 	for {
 		request.CommitID = c.newCommitID(request.Incarnation)
 		err := c.send(ctx, prefix, request, response)
@@ -25,6 +31,8 @@ func (c *Client) sendLifecycle(ctx context.Context, prefix []byte, request *mess
 			return nil, kv.ErrDatabaseNotFound
 		case hasStatus(err, message.StatusExists):
 			return nil, kv.ErrDatabaseExists
+		case hasStatus(err, message.StatusFenced) && isFenced:
+			fenced.GetLifecycleFence().Token = response.Token
 		case hasStatus(err, message.StatusBlocked):
 			// Only the catalog of the header in the response can hold an intent.
 			owner := c.newDatabase(prefix, response.Details.Databases[0].Header.Incarnation)
@@ -82,11 +90,19 @@ func assignIfSet[T any](field, value *T) bool {
 
 // DeleteDatabase implements kv.Cluster.
 func (c *Client) DeleteDatabase(ctx context.Context, name string) error {
-	_, err := c.changeDatabase(ctx, name, &message.Request{Body: &message.Delete{}})
-	if hasStatus(err, message.StatusDeleteProtected) {
-		return kv.ErrDeleteProtected
+	for {
+		_, err := c.changeDatabase(ctx, name, &message.Request{Body: &message.Delete{}})
+		if hasStatus(err, message.StatusDeleteProtected) {
+			return kv.ErrDeleteProtected
+		} else if !errors.Is(err, kv.ErrDatabaseNotFound) {
+			return err
+		}
+		// A restore of the fleet may be about to create it.
+		_, err = c.sendLifecycle(ctx, c.makePrefix(name), &message.Request{Body: &message.Delete{IsAbsent: true}})
+		if !errors.Is(err, kv.ErrDatabaseExists) {
+			return cmp.Or(err, kv.ErrDatabaseNotFound)
+		}
 	}
-	return err
 }
 
 // changeDatabase pins request to the current incarnation, so that a delayed delivery cannot affect a later one.

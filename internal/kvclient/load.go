@@ -26,7 +26,9 @@ func (c *Client) CreateDatabaseFrom(ctx context.Context, name string, header kv.
 func (c *Client) ImportDatabase(ctx context.Context, name string, create *message.Create, state kv.State) (kv.Header, error) {
 	header := create.Header
 	version, err := c.loadState(ctx, name, &message.Request{Body: create}, &create.Content, state)
-	if err != nil {
+	if hasStatus(err, message.StatusConditionFailed) {
+		return kv.Header{}, kv.ErrDatabaseDeleted
+	} else if err != nil {
 		return kv.Header{}, err
 	}
 	header.Incarnation, header.SchemaVersion = cmp.Or(create.Content.StagedIncarnation, version), version

@@ -101,6 +101,7 @@ func (n *node) findDeletedDatabases(ctx context.Context, rangeID kv.RangeID) (ma
 	if store == nil {
 		return nil, nil
 	}
+	store = store.SelectCluster(n.getRecord().Identity.ClusterID)
 	candidates := map[concurrency.DatabaseKey]bool{}
 	var decodeError error
 	scanError, err := awaitResult(ctx, func(done func(error)) {

@@ -17,8 +17,6 @@ const (
 	maxClockSkew = 10 * time.Second
 	// snapshotAttemptCount bounds the snapshots of one request that fall into a gap. The upload of each closes its gap.
 	snapshotAttemptCount = 3
-	// replacedStateLabel marks the snapshot that undoes a restore.
-	replacedStateLabel = "before restore"
 )
 
 var (
@@ -164,7 +162,7 @@ func (s *Service) RestoreDatabase(ctx context.Context, name string, point Restor
 	if err != nil {
 		return kv.Snapshot{}, err
 	}
-	replaced := kv.Snapshot{Incarnation: header.Incarnation, CreatedAt: time.Now().UnixMicro(), Label: replacedStateLabel}
+	replaced := kv.Snapshot{Incarnation: header.Incarnation, CreatedAt: time.Now().UnixMicro(), Label: kv.ReplacedStateLabel}
 	if replaced, err = s.cluster.RestoreDatabase(ctx, name, replaced, state); err != nil {
 		return kv.Snapshot{}, err
 	}

@@ -18,6 +18,7 @@ func codeContent(c *coder, content *Content) {
 
 // Restore replaces the request's incarnation by Content, and stores Replaced as a snapshot of the version before its own.
 type Restore struct {
+	LifecycleFence
 	Content  Content
 	Replaced kv.Snapshot
 }
@@ -28,6 +29,7 @@ func (*Restore) GetType() Type { return TypeRestore }
 func (b *Restore) codeFields(c *coder) {
 	codeRecord(c, 1, &b.Content, codeContent)
 	codeRecord(c, 2, &b.Replaced, codeSnapshot)
+	codeInteger(c, 3, &b.Token)
 }
 
 // BeginLoad returns a new incarnation to stage rows in, and aborts the name's previous load. The request's incarnation is

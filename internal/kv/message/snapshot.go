@@ -15,7 +15,7 @@ func AppendSnapshot(buffer []byte, snapshot kv.Snapshot) []byte {
 	if snapshot.ImportedID == 0 {
 		return buffer
 	}
-	return codec.AppendUint(buffer, snapshot.ImportedID)
+	return codec.AppendUint(codec.AppendUint(buffer, snapshot.ImportedID), snapshot.ImportNonce)
 }
 
 // DecodeSnapshot decodes a value of AppendSnapshot.
@@ -27,6 +27,9 @@ func DecodeSnapshot(data []byte) (kv.Snapshot, error) {
 	}
 	if decoder.HasMore() {
 		snapshot.ImportedID = kv.Version(decoder.ReadUint())
+	}
+	if decoder.HasMore() {
+		snapshot.ImportNonce = uint32(decoder.ReadUint())
 	}
 	return snapshot, decoder.Err()
 }
@@ -60,6 +63,7 @@ func codeSnapshot(c *coder, snapshot *kv.Snapshot) {
 	codeInteger(c, 3, &snapshot.CreatedAt)
 	codeString(c, 4, &snapshot.Label)
 	codeInteger(c, 5, &snapshot.ImportedID)
+	codeInteger(c, 6, &snapshot.ImportNonce)
 }
 
 // CreateSnapshot stores Snapshot with the request's incarnation and the version before its own.
@@ -80,10 +84,14 @@ func (*ListSnapshots) GetType() Type { return TypeListSnapshots }
 
 // DeleteSnapshot deletes the snapshot of Version, or answers StatusConditionFailed.
 type DeleteSnapshot struct {
+	LifecycleFence
 	Version kv.Version
 }
 
 // GetType implements Body.
 func (*DeleteSnapshot) GetType() Type { return TypeDeleteSnapshot }
 
-func (b *DeleteSnapshot) codeFields(c *coder) { codeInteger(c, 1, &b.Version) }
+func (b *DeleteSnapshot) codeFields(c *coder) {
+	codeInteger(c, 1, &b.Version)
+	codeInteger(c, 2, &b.Token)
+}

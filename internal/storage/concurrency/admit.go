@@ -11,6 +11,8 @@ func (a *attempt) admitLocked() error {
 	request := &a.request
 	if err := a.enterLocksLocked(); err != nil {
 		return err
+	} else if err := a.settleLifecycleLocked(); err != nil {
+		return err
 	}
 	checksHeader := a.isHome && (!a.hasTrait(skipsHeader) || request.Locker != nil)
 	if checksHeader && a.view.headerBarrier != nil && !a.ownsHeaderBarrierLocked() && !a.isCostReport() {

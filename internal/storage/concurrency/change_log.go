@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/baltra/baltradb/internal/admission"
-	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -86,9 +85,7 @@ func (a *attempt) describeChange(pending *proposal, version kv.Version) message.
 // logDeletionLocked stores the obligation to upload a tombstone, which does not expire.
 func (a *attempt) logDeletionLocked(pending *proposal) {
 	listener, name, databaseID := a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix), a.header.GetCreationVersion()
-	if listener != nil || a.view.backup.StoreID != 0 {
-		a.writer.Set(keys.DeletionSpace, a.tenant.prefix, makeBackupSuffix(databaseID), codec.AppendUint(nil, databaseID))
-	}
+	writeDeletion(&a.writer, a.tenant.prefix, databaseID, listener != nil || a.view.backup.StoreID != 0)
 	a.view.backup = message.BackupState{}
 	if listener != nil {
 		pending.reportToBackup = func() { listener.ObserveDeletion(name, databaseID) }

@@ -128,7 +128,7 @@ func (r *recoveryRewriter) deleteDatabase(prefix []byte, header kv.Header) {
 	r.writer.Set(keys.UsageSpace, prefix, nil, nil)
 	r.writer.DeleteSpaceSpan(keys.SnapshotSpace, makeHomeRecordSpan(prefix))
 	r.writer.Set(keys.TaskSpace, prefix, makeTaskSuffix(task.MakeKey()), task.Encode())
-	r.writer.Set(keys.DeletionSpace, prefix, makeBackupSuffix(databaseID), codec.AppendUint(nil, databaseID))
+	writeDeletion(&r.writer, prefix, databaseID, true)
 	r.command.SizeDelta -= headerSize
 	r.command.DatabaseCountDelta--
 }

@@ -62,6 +62,8 @@ func (a *attempt) openDatabase(open *message.Open) error {
 func (a *attempt) createDatabase(create *message.Create) error {
 	if a.header != nil {
 		return message.StatusExists
+	} else if err := a.checkNotDeleted(create); err != nil {
+		return err
 	} else if err := a.checkContent(&create.Content); err != nil {
 		return err
 	}
@@ -139,8 +141,10 @@ func replaceIfSet(field *int64, value int64) {
 	}
 }
 
-func (a *attempt) deleteDatabase(*message.Delete) error {
-	if a.header.IsDeleteProtected {
+func (a *attempt) deleteDatabase(deletion *message.Delete) error {
+	if deletion.IsAbsent {
+		return a.deleteAbsentDatabase()
+	} else if a.header.IsDeleteProtected {
 		return message.StatusDeleteProtected
 	} else if err := cmp.Or(a.findLoad(), a.deleteAllSnapshots()); err != nil {
 		return err
@@ -170,7 +174,7 @@ func (a *attempt) proposeHeader(pending *proposal, makeHeaderLocked func(kv.Vers
 
 // proposeForOperator commits what writeLocked writes. The operator's requests cost the database nothing.
 func (a *attempt) proposeForOperator(pending *proposal, writeLocked func(kv.Version)) error {
-	a.isCharged, pending.commitID = false, a.request.CommitID
+	a.isCharged, pending.commitID, pending.checkLocked = false, a.request.CommitID, a.useLifecycleTokenLocked
 	return a.propose(pending, newVersion, func(version kv.Version) {
 		writeLocked(version)
 		a.writer.SetOutcome(a.tenant.prefix, a.request.CommitID, version, true)

@@ -37,6 +37,9 @@ type view struct {
 	headerBarrier *waitQueue
 	// isDeleting is set from the proposal of a deletion until that of a creation.
 	isDeleting bool
+	// lifecycleToken is the current message.LifecycleFence.Token, or zero. tokenWaiters are the reads that let it be used.
+	lifecycleToken uint64
+	tokenWaiters   waitQueue
 	// stagedLoad is nil until findLoad.
 	stagedLoad *stagedLoad
 	// stateToken answers message.BeginExport. Every proposal resets it to zero.

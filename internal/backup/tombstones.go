@@ -1,0 +1,151 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// A restore of the fleet copies a database with its ID, so several clusters can have it. A deletion ends the copy of its own
+// cluster, and covers the backups from which that cluster was restored. It does not cover a copy that another cluster goes on serving.
+
+const (
+	// unknownClusterID stands for the writer of a tombstone of storage format 2.
+	unknownClusterID = "unknown"
+	// unknownClusterMargin is above the time between a tombstone and the last extent of the same cluster, and above a usual clock skew.
+	unknownClusterMargin = time.Hour
+)
+
+// tombstone records that a cluster has deleted a database. An ID of zero means that it had no database of that name.
+type tombstone struct {
+	database  databaseKey
+	clusterID string
+	writeTime time.Time
+}
+
+func (s *Store) makeTombstoneKey(database databaseKey) string {
+	return fmt.Sprintf("%s%s.%d.%s", tombstonePrefix, database.name, database.id, s.clusterID)
+}
+
+func (s *Store) writeTombstone(ctx context.Context, database databaseKey) error {
+	return s.writeMarker(ctx, s.makeTombstoneKey(database))
+}
+
+// HasTombstone reports whether the store records that its cluster has deleted the database with name and databaseID.
+func (s *Store) HasTombstone(ctx context.Context, name string, databaseID kv.Version) (bool, error) {
+	key := s.makeTombstoneKey(databaseKey{name: name, id: databaseID})
+	_, err := s.getSize(ctx, key)
+	if isMissingObject(err) {
+		_, err = s.getSize(ctx, strings.TrimSuffix(key, "."+s.clusterID))
+	}
+	return err == nil, ignoreMissingObject(err)
+}
+
+// visitTombstones visits those of every cluster for the names with namePrefix.
+func (s *Store) visitTombstones(ctx context.Context, namePrefix string, visit func(tombstone)) error {
+	return s.visitNames(ctx, tombstonePrefix+namePrefix, func(listed listedKey) bool {
+		parts := append(strings.SplitN(namePrefix+listed.name, ".", 3), unknownClusterID)
+		if id, err := strconv.ParseUint(parts[1], 10, 64); err == nil {
+			visit(tombstone{database: databaseKey{name: parts[0], id: kv.Version(id)}, clusterID: parts[2], writeTime: listed.writeTime})
+		}
+		return true
+	})
+}
+
+func (r Recovery) listStores() []*Store {
+	if r.Target.Store == nil {
+		return []*Store{r.Source}
+	}
+	return []*Store{r.Source, r.Target.Store}
+}
+
+// findDerivedClusters returns the target, and the clusters that were restored from the source or from one of them.
+func (r Recovery) findDerivedClusters(ctx context.Context) (map[string]bool, error) {
+	targetIDs := map[string][]string{}
+	for _, store := range r.listStores() {
+		err := store.visitNames(ctx, restorePrefix, func(listed listedKey) bool {
+			sourceID, targetID, _ := strings.Cut(listed.name, ".")
+			targetIDs[sourceID] = append(targetIDs[sourceID], targetID)
+			return true
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	isDerived := map[string]bool{}
+	for unvisited := slices.Clone(targetIDs[r.Source.clusterID]); len(unvisited) > 0; unvisited = unvisited[1:] {
+		if id := unvisited[0]; !isDerived[id] {
+			isDerived[id], unvisited = true, append(unvisited, targetIDs[id]...)
+		}
+	}
+	isDerived[r.TargetClusterID] = true
+	return isDerived, nil
+}
+
+// verdict is the effect of a tombstone on a Recovery. The highest one of a database counts.
+type verdict int
+
+const (
+	verdictUnaffected verdict = iota
+	// verdictContested means that the source may have gone on serving a copy. The operator decides.
+	verdictContested
+	verdictDeletedElsewhere
+	verdictDeleted
+)
+
+// judgeTombstone lets no clock decide alone that a database returns.
+func (r Recovery) judgeTombstone(found tombstone, database *storedDatabase, isDerived bool, lastChangeTime time.Time) verdict {
+	isOfName, hasOutlived := found.database.id == 0, lastChangeTime.After(found.writeTime)
+	switch {
+	case !isOfName && found.database.id != database.key.id, isOfName && (!isDerived || found.clusterID == r.Source.clusterID):
+		return verdictUnaffected
+	case !isOfName && (found.clusterID == r.Source.clusterID || found.clusterID == r.TargetClusterID):
+		return verdictDeleted
+	case found.clusterID == unknownClusterID && database.lastTime <= found.writeTime.Add(unknownClusterMargin).UnixMicro():
+		return verdictDeleted
+	case slices.Contains(r.IgnoredClusterIDs, found.clusterID):
+		return verdictUnaffected
+	case isDerived && !hasOutlived:
+		return verdictDeletedElsewhere
+	case !isDerived && hasOutlived && found.clusterID != unknownClusterID:
+		return verdictUnaffected
+	}
+	return verdictContested
+}
+
+// removeDeleted reports each database that it removes for another cluster's tombstone.
+func (r Recovery) removeDeleted(ctx context.Context, databases map[string]*storedDatabase, report *RecoveryReport) error {
+	isDerived, err := r.findDerivedClusters(ctx)
+	if err != nil {
+		return err
+	}
+	verdicts, clusterIDs := map[string]verdict{}, map[string]string{}
+	for _, store := range r.listStores() {
+		err := store.visitTombstones(ctx, r.Name, func(found tombstone) {
+			if name := found.database.name; databases[name] != nil {
+				if judged := r.judgeTombstone(found, databases[name], isDerived[found.clusterID], report.LastChangeTime); judged > verdicts[name] {
+					verdicts[name], clusterIDs[name] = judged, found.clusterID
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for name, judged := range verdicts {
+		delete(databases, name)
+		switch judged {
+		case verdictDeletedElsewhere:
+			report.DeletedElsewhere[name] = clusterIDs[name]
+		case verdictContested:
+			report.Failures[name] = fmt.Sprintf("the cluster %s has deleted a copy, and the source may have gone on serving its own; "+
+				"if that one is needed, repeat the command with --ignore-deletions-in %[1]s", clusterIDs[name])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+func TestDeletionDuringARecoveryIsFinal(t *testing.T) {
+	t.Parallel()
+	for name, expectedError := range map[string]error{"restored earlier": nil, "not restored yet": kv.ErrDatabaseNotFound} {
+		t.Run(name, func(t *testing.T) {
+			ctx, f, target := t.Context(), newFixture(t, fastInterval), storagetest.NewCluster(t)
+			f.createDatabase("app")
+			f.waitUntilUploaded()
+			recovery := Recovery{Source: f.config.Store, Target: Config{Client: target.Client}, TargetClusterID: "second"}
+			if expectedError == nil {
+				_, err := recovery.Run(ctx)
+				require.NoError(t, err)
+			}
+			deleteDatabase := sync.OnceFunc(func() { assert.ErrorIs(t, target.DeleteDatabase(ctx, "app"), expectedError) })
+			recovery.Target.Client = target.NewClient(kvclient.Config{Sender: pausingSender{target, message.TypeCreate, deleteDatabase}})
+			report, err := recovery.Run(ctx)
+			require.NoError(t, err)
+			require.Equal(t, map[string]string{"app": "second"}, report.DeletedElsewhere)
+
+			// The operator can withdraw only the deletion of a name.
+			recovery.IgnoredClusterIDs = []string{"second"}
+			report, err = recovery.Run(ctx)
+			require.NoError(t, err)
+			require.Equal(t, expectedError != nil, report.RestoredCount == 1)
+		})
+	}
+}
+
+func TestTombstoneCoversOnlyItsOwnCopy(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		// The lost cluster was restored into the clusters discarded and serving. That into later is from discarded.
+		deleter, source, ignored string
+		// sourceAge is the time from the source's last change to the tombstone.
+		sourceAge time.Duration
+		expected  string
+	}{
+		"own deletion":                  {deleter: "serving", source: "serving", ignored: "serving", sourceAge: -time.Hour, expected: "omitted"},
+		"deletion after a restore":      {deleter: "serving", source: "lost", sourceAge: time.Minute, expected: "listed"},
+		"deletion after two restores":   {deleter: "later", source: "lost", sourceAge: time.Minute, expected: "listed"},
+		"drill beside the source":       {deleter: "discarded", source: "lost", sourceAge: -time.Minute, expected: "failed"},
+		"ignored drill":                 {deleter: "discarded", source: "lost", ignored: "discarded", sourceAge: -time.Minute, expected: "restored"},
+		"discarded attempt":             {deleter: "discarded", source: "serving", sourceAge: -time.Minute, expected: "restored"},
+		"old cluster starts again":      {deleter: "lost", source: "serving", sourceAge: -time.Minute, expected: "restored"},
+		"source is the discarded one":   {deleter: "serving", source: "discarded", sourceAge: time.Minute, expected: "failed"},
+		"format 2":                      {source: "lost", sourceAge: -time.Minute, expected: "omitted"},
+		"format 2, and changes go on":   {source: "serving", sourceAge: -2 * time.Hour, expected: "failed"},
+		"format 2, which is overridden": {source: "serving", ignored: unknownClusterID, sourceAge: -2 * time.Hour, expected: "restored"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, directory := t.Context(), t.TempDir()
+			databases := map[string]*testDatabase{"lost": newFixtureInStore(t, fastInterval, directory, "lost").createDatabase("app")}
+			for _, restore := range [][2]string{{"lost", "discarded"}, {"lost", "serving"}, {"discarded", "later"}} {
+				databases[restore[1]], _ = databases[restore[0]].recoverWithSnapshots(restore[1])
+			}
+			source := databases[testCase.source]
+			source.waitUntilUploaded()
+			key := strings.TrimSuffix(source.config.Store.SelectCluster(testCase.deleter).makeTombstoneKey(databaseKey{name: "app", id: source.id}), ".")
+			require.NoError(t, source.config.Store.writeMarker(ctx, key))
+			require.NoError(t, os.Chtimes(filepath.Join(directory, key), time.Time{}, time.Now().Add(testCase.sourceAge)))
+
+			target := Config{Client: storagetest.NewCluster(t).Client}
+			report, err := Recovery{Source: source.config.Store, Target: target, TargetClusterID: "new", IgnoredClusterIDs: []string{testCase.ignored}}.Run(ctx)
+			require.NoError(t, err)
+			expectedCounts := map[string][]int{"omitted": {0, 0, 0}, "restored": {1, 0, 0}, "listed": {0, 1, 0}, "failed": {0, 0, 1}}[testCase.expected]
+			require.Equal(t, expectedCounts, []int{report.RestoredCount, len(report.DeletedElsewhere), len(report.Failures)})
+		})
+	}
+}
+
+func TestDeletionOfAMissingNameOutlastsItsCluster(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	f.createDatabase("app")
+	f.createDatabase("other")
+	f.waitUntilUploaded()
+	second := newFixtureInStore(t, fastInterval, f.directory, "second")
+	require.ErrorIs(t, second.newService().DeleteDatabase(t.Context(), "app"), kv.ErrDatabaseNotFound)
+	_, err := Recovery{Source: f.config.Store, Target: second.config, TargetClusterID: "second"}.Run(t.Context())
+	require.NoError(t, err)
+
+	_, report := f.recoverFleet(Recovery{})
+	require.Equal(t, []any{1, map[string]string{"app": "second"}}, []any{report.RestoredCount, report.DeletedElsewhere})
+}

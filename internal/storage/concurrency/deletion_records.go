@@ -1,0 +1,68 @@
+package concurrency
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+// absentDatabaseID stands for any database that a backup has under a name that was deleted while this cluster had none.
+const absentDatabaseID kv.Version = 0
+
+// writeDeletion records a deletion for good. If needsTombstone is set, it also stores the obligation to upload one.
+func writeDeletion(writer *mvcc.Writer, databasePrefix []byte, databaseID kv.Version, needsTombstone bool) {
+	suffix, value := makeBackupSuffix(databaseID), codec.AppendUint(nil, databaseID)
+	writer.Set(keys.DeletedIDSpace, databasePrefix, suffix, value)
+	if needsTombstone {
+		writer.Set(keys.DeletionSpace, databasePrefix, suffix, value)
+	}
+}
+
+// checkNotDeleted refuses the creation of a database from a backup if this cluster has deleted it.
+func (a *attempt) checkNotDeleted(create *message.Create) error {
+	if create.Header.CreationVersion == 0 {
+		return nil
+	} else if _, _, err := a.getIndexedBackupState(); err != nil {
+		return err
+	}
+	databaseIDs := []kv.Version{create.Header.CreationVersion}
+	if !create.IgnoresDeletedName {
+		databaseIDs = append(databaseIDs, absentDatabaseID)
+	}
+	for _, id := range databaseIDs {
+		if stored, err := mvcc.GetCopy(a.server.config.Engine, slices.Concat(keys.DeletedIDSpace[:], a.tenant.prefix, makeBackupSuffix(id))); err != nil {
+			return err
+		} else if stored != nil {
+			return message.StatusConditionFailed
+		}
+	}
+	return nil
+}
+
+// deleteAbsentDatabase keeps a restore of the fleet from creating a database whose deletion has reached this cluster first.
+// After any other deletion of the name, the request is a repetition of that one.
+func (a *attempt) deleteAbsentDatabase() error {
+	if a.header != nil {
+		return message.StatusExists
+	}
+	isRecorded := false
+	err := mvcc.IterateSpace(a.server.config.Engine, keys.DeletedIDSpace, makeHomeRecordSpan(a.tenant.prefix), func(_, _ []byte) (bool, error) {
+		isRecorded = true
+		return false, nil
+	})
+	if err != nil {
+		return err
+	} else if isRecorded {
+		// The answer settles a delayed creation too.
+		return a.withLock(a.useLifecycleTokenLocked)
+	}
+	listener, pending := a.server.config.Backup, &proposal{changesExtents: true}
+	if name := keys.GetDatabaseName(a.tenant.prefix); listener != nil {
+		pending.reportToBackup = func() { listener.ObserveDeletion(name, absentDatabaseID) }
+	}
+	return a.proposeForOperator(pending, func(kv.Version) { writeDeletion(&a.writer, a.tenant.prefix, absentDatabaseID, listener != nil) })
+}
