@@ -66,7 +66,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 			return err
 		}
 		mux := http.NewServeMux()
-		admin.RegisterMonitoring(mux, registry, listTokens)
+		admin.RegisterMonitoring(mux, registry, listTokens, nil)
 		group.Go(func() error { return security.ServeHTTP(ctx, listener, mux, logger) })
 	}
 	err = storage.Run(ctx, storage.Config{

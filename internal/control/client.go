@@ -8,8 +8,10 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
@@ -45,6 +47,8 @@ type Client struct {
 	// ctx is canceled by Close.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// lastAnswerTime is the time of clock.System at which a storage node last answered callAnyNode.
+	lastAnswerTime atomic.Int64
 }
 
 func openEndpoint(config Config) (*rpc.Endpoint, error) {
@@ -138,14 +142,21 @@ func callAnyNode[Request, Reply any](
 	defer cancel()
 	for _, address := range c.router.ListContactAddresses() {
 		if reply, err = procedure.CallNode(ctx, c.endpoint, address, 0, request); err == nil {
+			c.lastAnswerTime.Store(int64(clock.System.Now()))
 			return reply, nil
 		}
 	}
 	return reply, fmt.Errorf("no storage node answered: %w", err)
 }
 
+// GetSilenceDuration returns the time for which no storage node has answered. It requires AnnounceQueryNode.
+func (c *Client) GetSilenceDuration() time.Duration {
+	return clock.System.Now() - time.Duration(c.lastAnswerTime.Load())
+}
+
 // AnnounceQueryNode lists this process as a query node until Close. It does not block.
 func (c *Client) AnnounceQueryNode(address, failureDomain string) {
+	c.lastAnswerTime.Store(int64(clock.System.Now()))
 	go func() {
 		ticker := time.NewTicker(AnnounceInterval)
 		defer ticker.Stop()
@@ -159,6 +170,9 @@ func (c *Client) AnnounceQueryNode(address, failureDomain string) {
 			if node.NodeID != 0 {
 				reply, _ := callAnyNode(c.ctx, c, AnnounceProcedure, Announcement{Node: node, DiskVersions: diskVersions})
 				maps.Copy(diskVersions, reply)
+			} else {
+				// Only the system range may be down.
+				_, _ = callAnyNode(c.ctx, c, GetStateProcedure, None{})
 			}
 			select {
 			case <-c.ctx.Done():

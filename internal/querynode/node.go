@@ -102,6 +102,7 @@ type node struct {
 	peers     *peer.Network
 	engine    *sql.Engine
 	sqlServer *pgwire.Server
+	health    healthState
 }
 
 func newNode(config Config, controlClient *control.Client, credentials *rpc.Credentials) *node {
@@ -119,6 +120,7 @@ func newNode(config Config, controlClient *control.Client, credentials *rpc.Cred
 		control:  controlClient,
 		cluster:  client,
 		registry: registry,
+		health:   healthState{getSilenceDuration: controlClient.GetSilenceDuration},
 	}
 	n.peers = peer.NewNetwork(peer.Config{
 		ListAddresses: n.listPeers, Secret: []byte(identity.AdminToken), Credentials: credentials, Logger: config.Logger,
@@ -153,9 +155,9 @@ func (n *node) makeMuxes() map[string]*http.ServeMux {
 	adminAddress, adminMux := cmp.Or(n.config.AdminAddress, n.config.HTTPAddress), clientMux
 	if adminAddress != n.config.HTTPAddress {
 		adminMux = http.NewServeMux()
-		admin.RegisterHealthCheck(clientMux, listTokens)
+		admin.RegisterHealthCheck(clientMux, listTokens, n.health.checkHealth)
 	}
-	admin.RegisterMonitoring(adminMux, n.registry, listTokens)
+	admin.RegisterMonitoring(adminMux, n.registry, listTokens, n.health.checkHealth)
 	admin.RegisterAPI(adminMux, admin.Config{
 		Tenants:        tenant.NewService(n.cluster, n.config.Tenants),
 		Control:        n.control,
@@ -206,12 +208,18 @@ func (n *node) serve(ctx context.Context) error {
 		defer httpListener.Close()
 		handlers[httpListener] = admin.ReportUnknownRoutes(mux)
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	n.control.AnnounceQueryNode(config.AdvertiseAddress, config.FailureDomain)
+	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	defer context.AfterFunc(ctx, func() {
+		n.health.leaveBalancer()
+		stopServing()
+	})()
+	group, ctx := errgroup.WithContext(serveContext)
 	group.Go(func() error { return n.sqlServer.Serve(listener) })
 	for httpListener, handler := range handlers {
 		group.Go(func() error { return config.Security.ServeHTTP(ctx, httpListener, handler, config.Logger) })
 	}
-	n.control.AnnounceQueryNode(config.AdvertiseAddress, config.FailureDomain)
 	config.Logger.Info("serving", "sql_address", config.SQLAddress, "http_address", config.HTTPAddress)
 
 	<-ctx.Done()
