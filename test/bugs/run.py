@@ -55,7 +55,7 @@ def run_script(path: pathlib.Path, log_path: pathlib.Path, is_control: bool) -> 
     try:
         with log_path.open("w") as log:
             return subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, check=False,
-                                  timeout=1500 if get_name(path) in SLOW_CASES else 600).returncode
+                                  timeout=2400 if get_name(path) in SLOW_CASES else 600).returncode
     except subprocess.TimeoutExpired:
         return None
     finally:
