@@ -2,15 +2,16 @@ package admission
 
 import (
 	"runtime/metrics"
+	"slices"
 	"time"
 )
 
 const (
 	// Accounts hold estimates, and slices have spare capacity. accountedPercent of an account counts as explained.
 	accountedPercent = 150
-	// The heap is under pressure when its live part exceeds pressurePercent of the runtime's memory limit. It is critical
-	// when all of the runtime's memory exceeds criticalPercent of the limit.
-	pressurePercent, criticalPercent = 55, 108
+	// The heap is under pressure when its live part exceeds pressurePercent of the runtime's memory limit, and nearly full
+	// from nearlyFullPercent. It is critical when all of the runtime's memory exceeds criticalPercent of the limit.
+	pressurePercent, nearlyFullPercent, criticalPercent = 55, 85, 108
 	// maxInactiveTime separates the statements that may have allocated from those that wait.
 	maxInactiveTime = 200 * time.Millisecond
 )
@@ -21,8 +22,8 @@ type heapMonitor struct {
 	// cycleCount is the number of garbage collections, and peakAccountedSize the node's account since the last one.
 	cycleCount, peakAccountedSize int64
 	// unaccountedSize is the live heap at the last collection, less what the accounts explain.
-	unaccountedSize             int64
-	isUnderPressure, isCritical bool
+	unaccountedSize                           int64
+	isUnderPressure, isNearlyFull, isCritical bool
 	// nextCycleCount is the collection that first reflects the end of the last victim.
 	nextCycleCount int64
 }
@@ -38,6 +39,7 @@ func (h *heapMonitor) readMetrics(accountedSize int64) {
 	getValue := func(index int) int64 { return int64(h.samples[index].Value.Uint64()) }
 	cycleCount, liveSize, limit, usedSize := getValue(0), getValue(1), getValue(2), getValue(3)-getValue(4)-getValue(5)
 	h.isUnderPressure, h.isCritical = liveSize > limit/100*pressurePercent, usedSize/criticalPercent > limit/100
+	h.isNearlyFull = liveSize > limit/100*nearlyFullPercent
 	h.peakAccountedSize = max(h.peakAccountedSize, accountedSize)
 	if cycleCount != h.cycleCount {
 		h.unaccountedSize = max(0, liveSize-h.peakAccountedSize*accountedPercent/100)
@@ -49,20 +51,22 @@ func (h *heapMonitor) readMetrics(accountedSize int64) {
 //
 // Go does not attribute memory to goroutines. The suspects are the active statements during which the unaccounted heap has
 // grown by more than a tenant may use. Among them a stalled one is chosen, or else the youngest, since any older one has
-// run without causing growth.
+// run without causing growth. If other tenants have run beside a suspect that meters itself, the growth may be theirs. It is
+// then ended only to save the node, and its error does not blame its database.
 func (w *Watchdog) limitHeap(now time.Duration) {
 	h := &w.heap
-	h.readMetrics(w.config.Memory.GetUsed())
 	var victim *watchedStatement
+	isCauseKnown := false
 	for _, s := range w.statements {
 		if s.startedAt == now || h.unaccountedSize < s.minUnaccountedSize {
 			s.minUnaccountedSize = h.unaccountedSize
 		}
 		hasGrown := h.cycleCount >= h.nextCycleCount && h.unaccountedSize-s.minUnaccountedSize > s.meter.memory.limit*accountedPercent/100
-		isSuspect := s.isStalled() && (hasGrown || h.isCritical) || hasGrown && h.isUnderPressure && now-s.activeAt < maxInactiveTime
+		isAtRisk := h.isNearlyFull || h.isUnderPressure && !s.hasNeighbors
+		isSuspect := s.isStalled() && (hasGrown || h.isCritical) || hasGrown && isAtRisk && now-s.activeAt < maxInactiveTime
 		if isSuspect && s.meter.watch.getFailure() == nil && (victim == nil || s.isStalled() && !victim.isStalled() ||
 			s.isStalled() == victim.isStalled() && s.startedAt > victim.startedAt) {
-			victim = s
+			victim, isCauseKnown = s, hasGrown && (s.isStalled() || !s.hasNeighbors)
 		}
 	}
 	if victim == nil {
@@ -72,9 +76,28 @@ func (w *Watchdog) limitHeap(now time.Duration) {
 	h.nextCycleCount = h.cycleCount + 2
 	w.config.Logger.Warn("ending statements that use memory outside their account",
 		"database", victim.meter.watch.owner.GetDatabaseName(), "unaccounted_bytes", h.unaccountedSize)
+	cause := newMemoryLimitError(victim.meter.memory.limit)
+	if !isCauseKnown {
+		cause = NewNodeMemoryError(w.config.Memory.limit)
+	}
 	for _, s := range w.statements {
 		if s.meter.share == victim.meter.share && (s == victim || s.startedAt < now) {
-			s.fail(newMemoryLimitError(s.meter.memory.limit))
+			s.fail(cause)
+		}
+	}
+}
+
+// recordNeighbors sets hasNeighbors of the statements if they, and the meters that have started one since the last tick,
+// belong to several tenants.
+func (w *Watchdog) recordNeighbors(started []*Meter) {
+	if len(w.statements) == 0 {
+		return
+	}
+	share := w.statements[0].meter.share
+	if slices.ContainsFunc(started, func(m *Meter) bool { return m.share != share }) ||
+		slices.ContainsFunc(w.statements, func(s *watchedStatement) bool { return s.meter.share != share }) {
+		for _, s := range w.statements {
+			s.hasNeighbors = true
 		}
 	}
 }

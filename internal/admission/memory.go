@@ -1,16 +1,21 @@
 package admission
 
 import (
+	"math"
 	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// MemoryAccount bounds the memory of a node or of one tenant on it. It is safe for concurrent use.
+// MemoryAccount bounds the memory of a node or of one tenant on it, or counts a session's part of its tenant's. It is safe for
+// concurrent use.
 type MemoryAccount struct {
-	parent *MemoryAccount
-	limit  int64
-	used   atomic.Int64
+	parent    *MemoryAccount
+	limit     int64
+	used      atomic.Int64
+	isSession bool
+	// reclaim is that of SetReclaimer, or nil.
+	reclaim func()
 }
 
 // NewMemoryAccount returns an account of limit bytes. A tenant's account has the node's account as its parent; the
@@ -19,23 +24,68 @@ func NewMemoryAccount(parent *MemoryAccount, limit int64) *MemoryAccount {
 	return &MemoryAccount{parent: parent, limit: limit}
 }
 
-// smallTenantSize is what a tenant may use even if the node's account is full, so that the tenants that filled it
-// cannot fail their neighbors' small queries.
-const smallTenantSize = 4 << 20
+// NewSessionAccount returns an account that takes its bytes from the tenant's account a, and counts them.
+func (a *MemoryAccount) NewSessionAccount() *MemoryAccount {
+	return &MemoryAccount{parent: a, limit: a.limit, isSession: true}
+}
+
+// closedAccountSize is what a closed account holds. No sum of reservations makes it positive.
+const closedAccountSize = math.MinInt64 / 2
+
+// Close returns what a session's account still holds to its tenant. Later reservations and releases are not passed on.
+func (a *MemoryAccount) Close() {
+	if size := a.used.Swap(closedAccountSize); !isClosedSize(size) {
+		a.parent.Release(size)
+	}
+}
+
+func isClosedSize(size int64) bool { return size < closedAccountSize/2 }
+
+const (
+	// SmallTenantSize is what a tenant may use even if the node's account is full, so that the tenants that filled it
+	// cannot fail their neighbors' small queries.
+	SmallTenantSize = 4 << 20
+	// overdraftDivisor is the node's limit divided by how far it may be exceeded while memory is being reclaimed.
+	overdraftDivisor = 8
+)
+
+// SetReclaimer lets a tenant that holds at most half of its limit overdraw the node's account a. reclaim is then called, and
+// must have the largest holders release GetExcessSize bytes, without blocking. It precedes every reservation.
+func (a *MemoryAccount) SetReclaimer(reclaim func()) { a.reclaim = reclaim }
+
+// GetExcessSize returns the reserved bytes above the limit, which may be negative.
+func (a *MemoryAccount) GetExcessSize() int64 { return a.used.Load() - a.limit }
 
 // Reserve takes size bytes from a tenant's account, or returns SQLSTATE 53200 or 53000.
 func (a *MemoryAccount) Reserve(size int64) error {
-	used := a.used.Add(size)
-	isNodeFull := a.parent != nil && a.parent.used.Add(size) > a.parent.limit
+	if a.isSession {
+		err := a.parent.Reserve(size)
+		if err == nil && isClosedSize(a.used.Add(size)) {
+			a.parent.Release(size)
+		}
+		return err
+	}
+	used, excessSize := a.used.Add(size), int64(0)
+	if a.parent != nil {
+		excessSize = a.parent.used.Add(size) - a.parent.limit
+	}
 	switch {
 	case used > a.limit:
 		a.Release(size)
 		return newMemoryLimitError(a.limit)
-	case isNodeFull && used > smallTenantSize:
+	case excessSize <= 0 || used <= SmallTenantSize:
+	case a.parent.reclaim != nil && used <= a.limit/2 && excessSize <= a.parent.limit/overdraftDivisor:
+		a.parent.reclaim()
+	default:
 		a.Release(size)
-		return sqlstate.Errorf(sqlstate.InsufficientResources, "query node is out of query memory (%d bytes)", a.parent.limit)
+		return NewNodeMemoryError(a.parent.limit)
 	}
 	return nil
+}
+
+// NewNodeMemoryError returns the error of a statement that does not fit in a node's query memory of limit bytes.
+func NewNodeMemoryError(limit int64) *sqlstate.Error {
+	return sqlstate.Errorf(sqlstate.InsufficientResources, "query node is out of query memory (%d bytes)", limit)
 }
 
 func newMemoryLimitError(limit int64) error {
@@ -53,10 +103,13 @@ func (a *MemoryAccount) CheckAvailable(size int) error {
 
 // Release returns size bytes.
 func (a *MemoryAccount) Release(size int64) {
-	for account := a; account != nil; account = account.parent {
-		account.used.Add(-size)
+	for account := a; account != nil && !isClosedSize(account.used.Add(-size)); {
+		account = account.parent
 	}
 }
+
+// ReserveAllocated takes size bytes that are already in use, even beyond the limit, at which later reservations fail.
+func (a *MemoryAccount) ReserveAllocated(size int64) { a.Release(-size) }
 
 // GetUsed returns the reserved bytes.
 func (a *MemoryAccount) GetUsed() int64 { return a.used.Load() }
@@ -103,7 +156,11 @@ func (m *Meter) releaseWorkingMemory(maxSize int64) {
 // addWorkingSize counts working memory a second time in the node's account, for the results that are computed from it.
 func (m *Meter) addWorkingSize(size int64) {
 	m.workingSize += size
-	if node := m.memory.parent; node != nil {
+	node := m.memory.parent
+	if m.memory.isSession {
+		node = node.parent
+	}
+	if node != nil {
 		node.used.Add(size)
 	}
 }
@@ -117,7 +174,7 @@ func (m *Meter) Shrink(size int) {
 	}
 }
 
-// GetMemoryAccount returns the tenant's account.
+// GetMemoryAccount returns the account of the session, or of the tenant if the meter has no session.
 func (m *Meter) GetMemoryAccount() *MemoryAccount { return m.memory }
 
 // GetMemoryLimit returns the bytes that all of the tenant's meters can hold together.

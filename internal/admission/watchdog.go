@@ -64,6 +64,8 @@ type watchedStatement struct {
 	stallTime time.Duration
 	// minUnaccountedSize is the least heapMonitor.unaccountedSize during the statement.
 	minUnaccountedSize int64
+	// hasNeighbors is set once a statement of another tenant has run during this one.
+	hasNeighbors bool
 }
 
 func (s *watchedStatement) isStalled() bool { return s.stallTime >= minStallTime }
@@ -116,6 +118,7 @@ func (w *Watchdog) run() {
 				w.statements = append(w.statements, &watchedStatement{meter: m})
 			}
 		}
+		w.recordNeighbors(added)
 		clear(added)
 		w.tick(clock.System.Now())
 		// The probe wakes several threads, and fewer sessions than processors cannot saturate them.
@@ -152,6 +155,7 @@ func (w *Watchdog) tick(now time.Duration) {
 		return s.number%2 == 0 && tryUnlist(s.meter)
 	})
 	if len(w.statements) > 0 {
+		w.heap.readMetrics(w.config.Memory.GetUsed())
 		w.limitHeap(now)
 	}
 	clientCheckInterval := max(minClientCheckInterval, time.Duration(len(w.statements))*clientCheckIntervalPerStatement)

@@ -99,6 +99,7 @@ func NewEngine(options Options) *Engine {
 		tenants:        newTenantRegistry(options, memory, metrics),
 		compilerCaches: compiler.NewCaches(options.getCacheSize()/2, metrics.parseCount, metrics.planCount),
 	}
+	memory.SetReclaimer((&memoryReclaimer{engine: engine, node: memory}).startReclaiming)
 	engine.tenants.newBatchMeter = engine.newBatchMeter
 	if options.Peers != nil {
 		options.Peers.Handle(rpc.MethodForward, engine.handleForwardedStatement)

@@ -37,6 +37,8 @@ type Session struct {
 	runner       *transaction.Runner
 	// repeatedCost is the part of the meter's total that RecordRepetition has attributed.
 	repeatedCost admission.Cost
+	// idleSize is what chargeIdleMemory has reserved.
+	idleSize int64
 	// unadmittedStepCount is the work of the messages since the budget last admitted or delayed the session.
 	unadmittedStepCount int
 	// reportedSettings is what the client was last told.
@@ -68,14 +70,15 @@ type SessionOptions struct {
 
 // newSession returns a session that can be metered. It runs statements only after initialize.
 func newSession(engine *Engine, state *tenantState, options SessionOptions) *Session {
+	memory := state.Memory.NewSessionAccount()
 	s := &Session{
 		engine: engine, tenant: state, options: options,
-		meter: admission.NewMeter(engine.scheduler, &state.share, state.Memory),
+		meter: admission.NewMeter(engine.scheduler, &state.share, memory),
 	}
 	s.meter.SetWatchdog(engine.watchdog, (*meterOwner)(s))
 	s.meter.SetCoroutine(options.Coroutine)
 	s.environment.AwaitLogin = options.AwaitLogin
-	s.environment.Meter, s.buffer = s.meter, output.MakeBuffer(options.Client, &s.Output, state.Memory, s.meter)
+	s.environment.Meter, s.buffer = s.meter, output.MakeBuffer(options.Client, &s.Output, memory, s.meter)
 	return s
 }
 
@@ -121,6 +124,7 @@ func (c *connection) Interrupt(cause *sqlstate.Error) { (*Session)(c).Interrupt(
 func (s *Session) Close() {
 	s.stopStatementTimer()
 	s.releaseResources()
+	s.GetMemoryAccount().Close()
 	s.engine.sessions.remove(s)
 	s.activity.publishClosed()
 	s.engine.tenants.release(s.tenant, s.options.isReadOnly)
@@ -150,11 +154,11 @@ func (s *Session) Suspend() {
 	s.publishIdle()
 	s.executor.ReleaseActivity()
 	s.runner.MarkIdle()
+	defer s.chargeIdleMemory()
 	if s.runner.HasStorageTransaction() {
 		return
 	}
 	s.executor.Portals.ReleaseReusedPortal()
-	s.executor.Compiler.ReleaseLargeEntries()
 	// Work that fails, or needs no storage, would otherwise never reach the budget.
 	if s.meter.ShouldReport() {
 		s.tenant.Storage.Charge(s.meter.TakeUnreportedCost())
@@ -209,8 +213,8 @@ func (s *Session) GetStatus() transaction.Status { return s.runner.GetStatus() }
 // IsInTransaction reports whether a transaction, implicit or explicit, is open.
 func (s *Session) IsInTransaction() bool { return s.runner.IsStarted() }
 
-// GetMemoryAccount returns the tenant's account, for the caller's large buffers.
-func (s *Session) GetMemoryAccount() *admission.MemoryAccount { return s.tenant.Memory }
+// GetMemoryAccount returns the session's part of the tenant's account, for the caller's large buffers.
+func (s *Session) GetMemoryAccount() *admission.MemoryAccount { return s.meter.GetMemoryAccount() }
 
 // GetIdleTimeout returns how long the client may now stay silent, or zero for no limit. Messages that have only
 // prepared or described statements count as no transaction.

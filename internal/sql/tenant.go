@@ -115,10 +115,19 @@ func (r *tenantRegistry) newTenantState(userName, name string, incarnation kv.Ve
 	return state
 }
 
+// isSupersededLocked reports whether a later incarnation is in use, whose state holds the database's limits and must stay.
+func (r *tenantRegistry) isSupersededLocked(userName string, incarnation kv.Version) bool {
+	state := r.active[userName]
+	return state != nil && state.Incarnation > incarnation
+}
+
 // acquire counts one more session of a database. The sessions of a deleted incarnation keep their own state.
 func (r *tenantRegistry) acquire(userName, name string, incarnation kv.Version, database kv.Database, isReadOnly bool) (*tenantState, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.isSupersededLocked(userName, incarnation) {
+		return nil, sqlstate.Errorf(sqlstate.CannotConnectNow, `database "%s" was restored or replaced during the login`, name).WithHint("Connect again.")
+	}
 	state := r.findLocked(userName)
 	if state == nil || state.Incarnation != incarnation {
 		state = r.newTenantState(userName, name, incarnation, database)
@@ -149,12 +158,13 @@ func (r *tenantRegistry) release(state *tenantState, isReadOnly bool) {
 	r.deactivateIfUnusedLocked(state)
 }
 
-// acquireForwarded counts a forwarded statement. It returns nil if the node lacks the database and database is nil.
+// acquireForwarded counts a forwarded statement. It returns nil if the node lacks the database and database is nil, or
+// serves a later incarnation.
 func (r *tenantRegistry) acquireForwarded(name string, incarnation kv.Version, database kv.Database) *tenantState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	state := r.findLocked(name)
-	if isMissing := state == nil || state.Incarnation != incarnation; isMissing && database == nil {
+	if isMissing := state == nil || state.Incarnation != incarnation; isMissing && database == nil || r.isSupersededLocked(name, incarnation) {
 		return nil
 	} else if isMissing {
 		state = r.newTenantState(name, name, incarnation, database)

@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/schema"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 func TestIdleTenantKeepsCatalogFromItsSecondVisit(t *testing.T) {
@@ -43,4 +45,15 @@ func TestUsageTableKeepsExpensiveStatement(t *testing.T) {
 	require.Contains(t, usage.entries, usageEntry{
 		text: "expensive", executionCount: 100, cost: 5000 * admission.RequestUnit, weight: 5000 * admission.RequestUnit,
 	})
+}
+
+func TestEarlierIncarnationDoesNotReplaceActiveState(t *testing.T) {
+	registry := NewEngine(Options{}).tenants
+	defer registry.close()
+	current, err := registry.acquire("shop", "shop", 2, nil, false)
+	require.NoError(t, err)
+	_, err = registry.acquire("shop", "shop", 1, nil, false)
+	require.True(t, sqlstate.HasCode(err, sqlstate.CannotConnectNow))
+	require.Nil(t, registry.acquireForwarded("shop", 1, struct{ kv.Database }{}))
+	require.Same(t, current, registry.find("shop"))
 }

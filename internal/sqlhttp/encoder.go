@@ -62,9 +62,22 @@ func (e *encoder) appendValue(output []byte, settings *types.Settings, valueType
 		return strconv.AppendBool(output, value.GetBool())
 	case family == types.FamilyJSON, family == types.FamilyJSONB, family == types.FamilyInt && !valueType.Is(types.Int8),
 		family == types.FamilyFloat && json.Valid(e.text): // NaN and the infinities are not JSON numbers.
-		return append(output, e.text...)
+		return types.AppendInPieces(settings.ReserveSpace(output, len(e.text)), e.text)
 	}
-	return appendJSONString(output, e.text)
+	return appendJSONString(settings.ReserveSpace(output, getJSONStringSize(e.text)), e.text)
+}
+
+// getJSONStringSize returns the bytes that appendJSONString appends.
+func getJSONStringSize(text []byte) int {
+	size := len(text) + len(`""`)
+	for _, character := range text {
+		if character < ' ' {
+			size += len(`u0000`)
+		} else if character == '"' || character == '\\' {
+			size++
+		}
+	}
+	return size
 }
 
 func (e *encoder) AppendCompletion(output []byte, _ *sql.Result, tag []byte) []byte {

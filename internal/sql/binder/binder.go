@@ -127,8 +127,25 @@ func (b *Binder) enter() {
 	b.ExprCount++
 	b.Step(StepsPerExpr)
 	b.recordDepth(b.depth)
-	if meter := b.Options.Meter; meter != nil && b.ExprCount%exprsPerMemoryCheck == 0 {
-		b.check(meter.GetMemoryAccount().CheckAvailable(b.ExprCount * compiledExprSize))
+	if b.ExprCount%exprsPerMemoryCheck == 0 {
+		b.checkMemory()
+	}
+}
+
+// checkMemory fails if the tenant could not hold what has been bound so far.
+func (b *Binder) checkMemory() {
+	if meter := b.Options.Meter; meter != nil {
+		b.check(meter.GetMemoryAccount().CheckAvailable(b.ExprCount*compiledExprSize + b.ConstantSize))
+	}
+}
+
+// addConstantSize counts size more bytes of literals. Each use of a view has its own copies.
+func (b *Binder) addConstantSize(size int) {
+	const bytesPerMemoryCheck = 64 << 10
+	previousSize := b.ConstantSize
+	b.ConstantSize += size
+	if b.ConstantSize/bytesPerMemoryCheck != previousSize/bytesPerMemoryCheck {
+		b.checkMemory()
 	}
 }
 

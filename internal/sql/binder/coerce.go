@@ -80,6 +80,8 @@ func (b *Binder) parseLiteral(literal *plan.Expr, target *types.Type) *plan.Expr
 			b.setErrorPosition(literal)
 			b.Fail(err)
 		}
+		// The value replaces its text, which is counted already.
+		b.addConstantSize(max(0, value.GetMemorySize()-literal.Value.GetMemorySize()))
 	}
 	if cast.Volatility != builtins.Immutable {
 		return &plan.Expr{Kind: plan.ExprCast, Type: target, Args: []*plan.Expr{literal}, Cast: cast}

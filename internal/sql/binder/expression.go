@@ -167,6 +167,7 @@ func (b *Binder) bindConstant(constant *pg.A_Const) *plan.Expr {
 	case *pg.A_Const_Boolval:
 		return plan.NewConstant(types.NewBool(value.Boolval.Boolval), types.Bool)
 	case *pg.A_Const_Sval:
+		b.addConstantSize(len(value.Sval.Sval))
 		return plan.NewConstant(types.NewText(value.Sval.Sval), types.Unknown)
 	case *pg.A_Const_Bsval:
 		return b.parseLiteral(plan.NewConstant(types.NewText(value.Bsval.Bsval), types.Unknown), types.Bit)
@@ -185,6 +186,7 @@ func (b *Binder) bindLargeNumber(text string) *plan.Expr {
 	}
 	value, err := types.Numeric.ParseText(&types.Settings{}, text)
 	b.check(err)
+	b.addConstantSize(value.GetMemorySize())
 	return plan.NewConstant(value, types.Numeric)
 }
 

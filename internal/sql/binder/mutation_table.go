@@ -37,8 +37,8 @@ func (b *tableBinder) bindStoredText(target *plan.WritableTable, text string, si
 		return nil, err
 	}
 	target.CallsUserFunctions = target.CallsUserFunctions || expression.CallsUserFunctions
-	const bytesPerNode = 8
-	b.nodeCount += len(text)/bytesPerNode + len(expression.Registers)
+	const bytesPerNode, constantBytesPerNode = 8, 256
+	b.nodeCount += len(text)/bytesPerNode + len(expression.Registers) + expression.ConstantSize/constantBytesPerNode
 	return expression, nil
 }
 

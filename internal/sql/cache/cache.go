@@ -16,6 +16,7 @@ const (
 	// maxUnfilteredSize bytes.
 	UnfilteredEntryCount, maxUnfilteredSize = 512, 32 << 10
 	fingerprintCount                        = 1 << 18
+	entryOverhead                           = 256
 )
 
 // Seed keys the hashes of all caches, so that a client cannot construct collisions.
@@ -68,10 +69,23 @@ func (c *Shared[V]) Get(key uint64) (V, bool) {
 
 // Put inserts a value of size bytes, unless it would take more than a quarter of the quota, or its key is new.
 func (c *Shared[V]) Put(quota *Quota, key uint64, value V, size int) {
-	const entryOverhead = 256
-	if size += entryOverhead; size > c.quotaSize/4 || !c.admitKey(key, size) {
-		return
+	if size += entryOverhead; size <= c.getMaxEntrySize() && c.admitKey(key, size) {
+		c.insert(quota, key, value, size)
 	}
+}
+
+// Resize gives the cached value of key a new size. It evicts a value that Put would refuse.
+func (c *Shared[V]) Resize(quota *Quota, key uint64, value V, size int) {
+	if size += entryOverhead; size > c.getMaxEntrySize() {
+		c.entries.Invalidate(key)
+	} else {
+		c.insert(quota, key, value, size)
+	}
+}
+
+func (c *Shared[V]) getMaxEntrySize() int { return c.quotaSize / 4 }
+
+func (c *Shared[V]) insert(quota *Quota, key uint64, value V, size int) {
 	quota.mutex.Lock()
 	defer quota.mutex.Unlock()
 	quota.insertions = append(quota.insertions, insertion{key, size})

@@ -23,6 +23,8 @@ type Catalog struct {
 	entryCount, recordSize    int
 	storedHash, temporaryHash Hash
 	hash                      Hash
+	// temporarySize is the memory of the temporary objects, and editedSize that of all edits since the catalog was loaded.
+	temporarySize, editedSize int
 
 	names           directory[nameEntry]
 	constraintNames directory[constraintName]
@@ -82,7 +84,7 @@ func (c *Catalog) iterateEntries(firstOID OID) iter.Seq[*entry] {
 // withEntry returns a catalog with the given counters, in which added stands for removed. Either may be nil.
 func (c *Catalog) withEntry(counters counters, removed, added *entry) *Catalog {
 	next := &Catalog{counters: counters, entries: c.entries, entryCount: c.entryCount, recordSize: c.recordSize,
-		storedHash: c.storedHash, temporaryHash: c.temporaryHash}
+		storedHash: c.storedHash, temporaryHash: c.temporaryHash, temporarySize: c.temporarySize, editedSize: c.editedSize + editOverhead}
 	next.countEntry(removed, -1)
 	next.countEntry(added, 1)
 	if added != nil {
@@ -104,7 +106,10 @@ func (c *Catalog) countEntry(e *entry, sign int) {
 		return
 	}
 	c.entryCount, c.recordSize = c.entryCount+sign, c.recordSize+sign*len(e.record)
+	size := bytesPerObject + bytesPerRecordByte*len(e.record)
+	c.editedSize += max(0, sign*size)
 	if IsTemporary(e.oid) {
+		c.temporarySize += sign * size
 		c.temporaryHash.toggleRecord(Record{e.oid, e.record})
 	} else {
 		c.storedHash.toggleRecord(Record{e.oid, e.record})
@@ -265,8 +270,21 @@ func (c *Catalog) GetOwnedSequences(table *Table) []*Sequence {
 // HasAllocatedIndexID reports whether this catalog or an earlier version of it has used id.
 func (c *Catalog) HasAllocatedIndexID(id IndexID) bool { return id < c.counters.nextIndexID }
 
+// editOverhead is the memory of the list nodes that one edit copies.
+const bytesPerObject, bytesPerRecordByte, editOverhead = 256, 12, 4 << 10
+
 // GetMemorySize estimates the heap bytes that the catalog retains.
 func (c *Catalog) GetMemorySize() int {
-	const bytesPerObject, bytesPerRecordByte = 256, 12
 	return bytesPerObject*c.entryCount + bytesPerRecordByte*c.recordSize
+}
+
+// GetTemporarySize returns the temporary objects' part of GetMemorySize.
+func (c *Catalog) GetTemporarySize() int { return c.temporarySize }
+
+// GetUnsharedSize estimates the heap bytes that c retains besides those of base, from which it was normally derived.
+func (c *Catalog) GetUnsharedSize(base *Catalog) int {
+	if size := c.editedSize - base.editedSize; size >= 0 {
+		return min(size, c.GetMemorySize())
+	}
+	return c.temporarySize
 }

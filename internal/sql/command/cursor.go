@@ -92,7 +92,7 @@ func (e *Executor) discardUnregistered(name string, cursor *portal.Portal) {
 }
 
 func (e *Executor) materializeCursor(cursor *portal.Portal) error {
-	return cursor.Materialize(e.database.Memory, func(addRow func([]types.Datum) error) error {
+	return cursor.Materialize(e.environment.Meter.GetMemoryAccount(), func(addRow func([]types.Datum) error) error {
 		for {
 			row, err := cursor.NextRow()
 			if row == nil {
@@ -167,7 +167,7 @@ func (e *Executor) closeCursor(name string) (string, error) {
 
 func (h *host) OpenCursor(name string, columns []plan.Column, fill func(addRow func([]types.Datum) error) error) (string, error) {
 	return h.addRoutineCursor(name, columns, portal.Execution{}, func(cursor *portal.Portal) error {
-		return cursor.Materialize(h.database.Memory, fill)
+		return cursor.Materialize(h.environment.Meter.GetMemoryAccount(), fill)
 	})
 }
 

@@ -92,7 +92,7 @@ type Executor struct {
 func NewExecutor(config Config) *Executor {
 	environment := config.Environment
 	e := &Executor{
-		Portals: portal.MakeRegistry(config.Database.Memory), connection: config.Connection, database: config.Database,
+		Portals: portal.MakeRegistry(config.Environment.Meter.GetMemoryAccount()), connection: config.Connection, database: config.Database,
 		environment: environment, output: config.Output, isBuffered: config.IsBuffered, hotRows: config.HotRows,
 		resetSettings: config.Settings,
 	}
@@ -283,6 +283,9 @@ func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.S
 	e.Runner.DescribeStatement(p.Statement, compiled)
 	p.Command, p.HasRowCount, p.Compiled = command, compiled.Explain == nil && command != "CALL", compiled
 	p.Result = output.Result{ReturnsRows: compiled.ReturnsRows, Columns: compiled.Columns}
+	if err := e.Portals.ChargePlan(p); err != nil {
+		return err
+	}
 	p.Cursor, err = compiled.Start(e.environment, parameters)
 	if prepared := cmp.Or(p.Executed, p.Prepared); prepared != nil && err == nil {
 		p.Cursor.SetLiteralLocation(prepared.Location)

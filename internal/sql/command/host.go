@@ -68,10 +68,12 @@ func (h *host) GetStorageSize() (int64, error) {
 	return usage.StorageBytes, err
 }
 
-func (h *host) LoadPlan(key string, size int, build func() (any, error)) (any, error) {
+func (h *host) LoadPlan(key string, size int, build func(entry any) (any, error)) (any, error) {
 	h.Runner.RecordRoutineCall()
 	return h.Compiler.LoadRoutine(key, size, build)
 }
+
+func (h *host) GrowPlan(entry any, size int) { h.Compiler.GrowRoutine(entry, size) }
 
 func (h *host) GetPlanOptions() plan.Options { return h.Compiler.GetPlanOptions() }
 
@@ -88,8 +90,8 @@ type routineSavepoint struct {
 	catalog    *catalog.Catalog
 }
 
-func (h *host) Savepoint() any {
-	return &routineSavepoint{h.Runner.MakeCheckpoint(), h.environment.Catalog}
+func (h *host) Savepoint() (savepoint any, memorySize int) {
+	return &routineSavepoint{h.Runner.MakeCheckpoint(), h.environment.Catalog}, h.Runner.GetSettingsSize()
 }
 
 func (h *host) RollbackTo(target any) {

@@ -56,9 +56,8 @@ func New(caches *Caches, quotas *Quotas, environment *exec.Environment, getSearc
 
 // ReleaseLargeEntries keeps an idle session from retaining a large tree or plan.
 func (c *Compiler) ReleaseLargeEntries() {
-	const maxRetainedTextSize = 16 << 10
-	if c.lastQuery != nil && len(c.lastQuery.Text) > maxRetainedTextSize ||
-		c.lastPlan != nil && len(c.lastPlan.key.text) > maxRetainedTextSize {
+	const maxRetainedSize = 64 << 10
+	if c.lastQuery != nil && c.lastQuery.size > maxRetainedSize || c.lastPlan != nil && c.lastPlan.size.Load() > maxRetainedSize {
 		c.lastQuery, c.lastPlan = nil, nil
 	}
 }

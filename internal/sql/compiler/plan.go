@@ -3,6 +3,7 @@ package compiler
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -63,12 +64,15 @@ type planKey struct {
 // cachedPlan is an *exec.Statement, or a compiled routine.
 type cachedPlan struct {
 	key   planKey
+	hash  uint64
 	value any
+	// size grows while a routine's statements are planned.
+	size atomic.Int64
 }
 
 // loadPlan returns the cached value for key, in the session's catalog and search path, or builds it. textHash covers
 // the text and the statement index. build also returns the value's size.
-func (c *Compiler) loadPlan(key planKey, textHash uint64, build func() (any, int, error)) (any, error) {
+func (c *Compiler) loadPlan(key planKey, textHash uint64, build func(entry *cachedPlan) (any, int, error)) (any, error) {
 	key.catalogHash, key.searchPath = c.environment.Catalog.GetHash(), c.getSearchPathKey()
 	if c.lastPlan != nil && c.lastPlan.key == key {
 		return c.lastPlan.value, nil
@@ -82,12 +86,14 @@ func (c *Compiler) loadPlan(key planKey, textHash uint64, build func() (any, int
 		}
 		c.caches.planCount.Inc()
 		c.environment.Meter.ExpectColdCode()
-		value, size, err := build()
+		cached = &cachedPlan{key: key, hash: hash}
+		value, size, err := build(cached)
 		if err != nil {
 			return nil, err
 		}
-		cached = &cachedPlan{key, value}
-		c.caches.plans.Put(&c.quotas.plan, hash, cached, size+len(key.text)+len(key.searchPath)+len(key.signature))
+		cached.value = value
+		size += len(key.text) + len(key.searchPath) + len(key.signature)
+		c.caches.plans.Put(&c.quotas.plan, hash, cached, int(cached.size.Add(int64(size))))
 	}
 	c.lastPlan = cached
 	return cached.value, nil
@@ -96,7 +102,7 @@ func (c *Compiler) loadPlan(key planKey, textHash uint64, build func() (any, int
 // GetPlan returns the compiled form of node, which is source's own node or the query that it wraps.
 func (c *Compiler) GetPlan(source *Statement, node *pg.Node, declared Signature) (*exec.Statement, error) {
 	key := planKey{text: source.Query.Text, statementIndex: source.index, signature: declared}
-	value, err := c.loadPlan(key, source.Hash, func() (any, int, error) {
+	value, err := c.loadPlan(key, source.Hash, func(*cachedPlan) (any, int, error) {
 		options, err := c.MakePlanOptions(source, declared)
 		if err != nil {
 			return nil, 0, err
@@ -111,12 +117,22 @@ func (c *Compiler) GetPlan(source *Statement, node *pg.Node, declared Signature)
 	return compiled, err
 }
 
-// LoadRoutine returns the cached program of a routine with the given key, or caches the result of build.
-func (c *Compiler) LoadRoutine(key string, size int, build func() (any, error)) (any, error) {
-	return c.loadPlan(planKey{text: key, signature: routineSignature}, maphash.String(cache.Seed, key), func() (any, int, error) {
-		value, err := build()
+// LoadRoutine returns the cached program of a routine with the given key, or caches the result of build, which
+// receives the entry for GrowRoutine.
+func (c *Compiler) LoadRoutine(key string, size int, build func(entry any) (any, error)) (any, error) {
+	return c.loadPlan(planKey{text: key, signature: routineSignature}, maphash.String(cache.Seed, key), func(entry *cachedPlan) (any, int, error) {
+		value, err := build(entry)
 		return value, size, err
 	})
+}
+
+// GrowRoutine adds size bytes to the weight of an entry of LoadRoutine.
+func (c *Compiler) GrowRoutine(entry any, size int) {
+	grown := entry.(*cachedPlan)
+	totalSize := int(grown.size.Add(int64(size)))
+	if cached, _ := c.caches.plans.Get(grown.hash); cached == grown {
+		c.caches.plans.Resize(&c.quotas.plan, grown.hash, grown, totalSize)
+	}
 }
 
 func compileStatement(options plan.Options, node *pg.Node) (*exec.Statement, error) {

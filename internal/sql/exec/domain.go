@@ -14,6 +14,15 @@ type domainCache struct {
 	catalog *catalog.Catalog
 	// checks parallels the Checks of each domain. An entry is absent while it runs, because a check can recurse.
 	checks map[types.OID][]*Evaluator
+	// memorySize estimates the bytes of checks.
+	memorySize int
+}
+
+// ReleaseDomainChecks keeps an idle session from retaining more than maxSize bytes of compiled checks.
+func (e *Environment) ReleaseDomainChecks(maxSize int) {
+	if e.domains.memorySize > maxSize {
+		e.domains = domainCache{}
+	}
 }
 
 // CheckDomains fails unless value satisfies every domain in valueType.
@@ -38,7 +47,7 @@ func (e *Environment) checkDomain(declared *types.Type, domain *types.Domain, va
 	}
 	defer e.Meter.LeaveCall()
 	if e.domains.catalog != e.Catalog {
-		e.domains = domainCache{e.Catalog, map[types.OID][]*Evaluator{}}
+		e.domains = domainCache{catalog: e.Catalog, checks: map[types.OID][]*Evaluator{}}
 	}
 	cached := e.domains.checks
 	checks, isCompiled := cached[domain.OID]
@@ -78,6 +87,8 @@ func (e *Environment) compileDomainChecks(definition *catalog.Table) ([]*Evaluat
 		if err != nil {
 			return nil, err
 		}
+		const sizePerTextByte = 40
+		e.domains.memorySize += expression.ConstantSize + sizePerTextByte*len(check.Expression)
 		evaluator := NewEvaluator(e, expression)
 		evaluator.Close()
 		checks = append(checks, evaluator)

@@ -84,6 +84,8 @@ type Binding struct {
 	CallsUserFunctions bool
 	// Volatility is the highest of the functions that are called.
 	Volatility builtins.Volatility
+	// ConstantSize is the memory of the literals, including those of views and of the catalog's expressions.
+	ConstantSize int
 }
 
 // Statement is a compiled SELECT, INSERT, UPDATE, DELETE or EXPLAIN. It is immutable and holds no tenant or session
@@ -109,10 +111,10 @@ type Statement struct {
 	Recompilation *Recompilation // Nil unless measurements could give another plan.
 }
 
-// GetMemorySize estimates the heap bytes that the statement retains, without the text of its literals.
+// GetMemorySize estimates the heap bytes that the statement retains.
 func (s *Statement) GetMemorySize() int {
 	const baseSize, exprSize, registerSize = 2048, 320, 320
-	size := baseSize + s.ExprCount*exprSize + len(s.Registers)*registerSize + len(s.Probes)*exprSize
+	size := baseSize + s.ConstantSize + s.ExprCount*exprSize + len(s.Registers)*registerSize + len(s.Probes)*exprSize
 	if s.Recompilation != nil {
 		size += s.ExprCount * exprSize // The syntax tree.
 	}

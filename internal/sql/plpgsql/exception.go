@@ -96,7 +96,12 @@ func (f *frame) runProtected(body []statement, handlers []handler) (jump, *handl
 	if err := f.checkTransaction(); err != nil {
 		return jump{}, nil, err
 	}
-	block, savepoint := f.current, f.runtime.host.Savepoint()
+	block := f.current
+	savepoint, savepointSize := f.runtime.host.Savepoint()
+	if err := f.charge(savepointSize); err != nil {
+		return jump{}, nil, err
+	}
+	defer func() { _ = f.charge(-savepointSize) }() // A release cannot fail.
 	result, err := func() (jump, error) {
 		f.runtime.protectedDepth++
 		defer func() { f.runtime.protectedDepth-- }()

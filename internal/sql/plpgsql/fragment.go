@@ -155,8 +155,26 @@ func (f *frame) getPlan(source *fragment, resultTypes ...*types.Type) (*query, e
 	if err != nil {
 		return nil, err
 	}
-	source.cached.Store(planned)
-	return planned, nil
+	return planned, f.attachPlan(source, planned)
+}
+
+// attachPlan makes planned the plan of source. The program's cache entry weighs it, and the frame is charged for it, because
+// the program may be too large for the cache.
+func (f *frame) attachPlan(source *fragment, planned *query) error {
+	const minChargedSize, minGrowthSize = 64 << 10, 32 << 10
+	size := planned.memorySize
+	if replaced := source.cached.Swap(planned); replaced != nil {
+		size -= replaced.memorySize
+	}
+	if spareSize := f.program.spareSize.Add(int64(-size)); spareSize < 0 {
+		growthSize := int(-spareSize) + minGrowthSize
+		f.program.spareSize.Add(int64(growthSize))
+		f.runtime.host.GrowPlan(f.program.cacheEntry, growthSize)
+	}
+	if size < minChargedSize {
+		return nil
+	}
+	return f.charge(size)
 }
 
 // getArguments returns the parameters and variables that source can read. A reference to a missing field sets fieldErr.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -132,6 +133,9 @@ type program struct {
 	// sqlStatements are the statements of an SQL function.
 	sqlStatements []*fragment
 	body          []statement
+	// cacheEntry is that of Host.LoadPlan, and spareSize the part of its weight that no plan has taken.
+	cacheEntry any
+	spareSize  atomic.Int64
 }
 
 func compileProgram(options plan.Options, called signature) (compiled *program, err error) {

@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// programSizePerByte estimates the memory of a program and its plans from the length of its body.
-	programSizePerByte = 200
+	// programSizePerByte estimates the memory of a program and its plans from the length of its body. planSizePerByte is the
+	// plans' part of that.
+	programSizePerByte, planSizePerByte = 200, 150
 )
 
 // Host is what routines need from the session.
@@ -31,11 +32,13 @@ type Host interface {
 	GetPlanOptions() plan.Options
 	// LoadPlan returns the value cached under key for the current catalog and search path, or else caches what build
 	// returns. Values are safe for concurrent use. Other databases receive them, so build may use only what key and that catalog determine.
-	LoadPlan(key string, size int, build func() (any, error)) (any, error)
+	LoadPlan(key string, size int, build func(entry any) (any, error)) (any, error)
+	// GrowPlan adds size bytes to the weight of the cache entry that build has received.
+	GrowPlan(entry any, size int)
 	// ExecuteUtility executes a statement that exec.Compile does not accept, within the current client statement.
 	ExecuteUtility(node *pg.Node, arguments exec.Arguments) (tag string, err error)
 	// Savepoint starts a subtransaction, and RollbackTo undoes its writes, schema changes, settings and deferred checks.
-	Savepoint() any
+	Savepoint() (savepoint any, memorySize int)
 	RollbackTo(savepoint any)
 	// OpenCursor creates a cursor of the session from the rows that fill adds, and returns its name, which it generates
 	// if name is empty.
@@ -219,11 +222,13 @@ func makeCallKey(function *catalog.Function, call *builtins.Call) string {
 }
 
 func (r *Runtime) loadProgram(key string, function *catalog.Function, makeSignature func() signature) (*program, error) {
-	value, err := r.host.LoadPlan(key, len(function.Body)*programSizePerByte, func() (any, error) {
+	value, err := r.host.LoadPlan(key, len(function.Body)*programSizePerByte, func(entry any) (any, error) {
 		compiled, err := compileProgram(r.host.GetPlanOptions(), makeSignature())
 		if err != nil {
 			return nil, err
 		}
+		compiled.cacheEntry = entry
+		compiled.spareSize.Store(int64(len(function.Body) * planSizePerByte))
 		return compiled, compiled.checkResolved()
 	})
 	loaded, _ := value.(*program)

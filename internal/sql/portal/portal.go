@@ -50,8 +50,8 @@ type Portal struct {
 	// IsNoScroll is set for a cursor that was declared NO SCROLL.
 	IsNoScroll bool
 	serial     Serial
-	// reservedSize is what the tenant's memory account holds for a named portal.
-	reservedSize int64
+	// reservedSize is what the tenant's memory account holds for a named portal, and planSize is its plan's part of that.
+	reservedSize, planSize int64
 	Execution
 }
 
@@ -144,6 +144,15 @@ func (p *Portal) Rewind() {
 
 // GetMemorySize returns the bytes that p retains before it starts.
 func (p *Portal) GetMemorySize() int { return portalOverhead + p.GetArgumentSize() }
+
+// GetPlanSize returns the bytes that p retains through its plan. A small plan counts as none, since it is normally shared.
+func (p *Portal) GetPlanSize() int {
+	const minPlanSize = 32 << 10
+	if p.Compiled == nil || p.Compiled.GetMemorySize() < minPlanSize {
+		return 0
+	}
+	return p.Compiled.GetMemorySize()
+}
 
 // GetInputSize returns the bytes of p's statement and arguments, as the client has sent them.
 func (p *Portal) GetInputSize() int {

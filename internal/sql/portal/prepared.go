@@ -1,9 +1,10 @@
 package portal
 
 import (
-	"slices"
+	"hash/maphash"
 	"time"
 
+	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -31,16 +32,16 @@ type Prepared struct {
 	// reservedSize is what the tenant's memory account holds for the statement.
 	reservedSize int64
 
-	// isDescribed is set once the client may rely on parameterTypes and columns.
+	// isDescribed is set once the client may rely on parameterTypes and the columns, of which it keeps only hashColumns.
 	isDescribed    bool
 	parameterTypes []*types.Type
-	columns        []plan.Column
+	columnsHash    uint64
 }
 
 // RecordDescription notes the first description that was verified against the latest catalog.
 func (p *Prepared) RecordDescription(parameterTypes []*types.Type, columns []plan.Column) {
 	if !p.isDescribed {
-		p.isDescribed, p.parameterTypes, p.columns = true, parameterTypes, columns
+		p.isDescribed, p.parameterTypes, p.columnsHash = true, parameterTypes, hashColumns(columns)
 	}
 }
 
@@ -55,11 +56,23 @@ func (p *Prepared) GetDescribedSignature() compiler.Signature {
 
 // CheckColumns fails if a schema change has altered the result that the client expects.
 func (p *Prepared) CheckColumns(columns []plan.Column) error {
-	isSameSlice := len(columns) == len(p.columns) && (len(columns) == 0 || &columns[0] == &p.columns[0])
-	if !p.isDescribed || isSameSlice || slices.EqualFunc(columns, p.columns, func(a, b plan.Column) bool {
-		return a.Name == b.Name && a.Type.Is(b.Type) && a.Type.Typmod == b.Type.Typmod
-	}) {
-		return nil
+	if p.isDescribed && hashColumns(columns) != p.columnsHash {
+		return ErrStaleStatement
 	}
-	return ErrStaleStatement
+	return nil
+}
+
+// hashColumns covers the names and types of columns, with a seed that clients do not know.
+func hashColumns(columns []plan.Column) (hash uint64) {
+	type hashedColumn struct {
+		previousHash uint64
+		name         string
+		oid          types.OID
+		typmod       int32
+	}
+	for index := range columns {
+		column := &columns[index]
+		hash = maphash.Comparable(cache.Seed, hashedColumn{hash, column.Name, column.Type.OID, column.Type.Typmod})
+	}
+	return hash
 }

@@ -190,15 +190,40 @@ func (r *Registry) AddPortal(name string, created *Portal) error {
 	if len(r.portals) >= maxPortalCount {
 		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a session can have at most %d cursors", maxPortalCount)
 	}
-	created.reservedSize = int64(len(name) + created.GetMemorySize() + created.Statement.GetMemorySize())
-	if err := r.account.Reserve(created.reservedSize); err != nil {
+	planSize := int64(created.GetPlanSize())
+	size := planSize + int64(len(name)+created.GetMemorySize()+created.Statement.GetMemorySize())
+	if err := r.account.Reserve(size); err != nil {
 		return err
 	}
+	created.reservedSize, created.planSize = size, planSize
 	if r.portals == nil {
 		r.portals = map[string]*Portal{}
 	}
 	r.portals[strings.Clone(name)] = created
 	return nil
+}
+
+// ChargePlan follows the planning of p. It does nothing unless p is a registered, named portal.
+func (r *Registry) ChargePlan(p *Portal) error {
+	size := int64(p.GetPlanSize()) - p.planSize
+	if p.reservedSize == 0 || size <= 0 {
+		return nil
+	}
+	err := r.account.Reserve(size)
+	if err == nil {
+		p.reservedSize, p.planSize = p.reservedSize+size, p.planSize+size
+	}
+	return err
+}
+
+// GetUnnamedPortalSize returns the bytes that the unnamed portals retain, which the registry does not charge.
+func (r *Registry) GetUnnamedPortalSize() (size int) {
+	for index, p := range [...]*Portal{&r.reusedPortal, r.unnamedPortal} {
+		if p != nil && p.Statement != nil && (index == 0 || p != &r.reusedPortal) {
+			size += p.GetMemorySize() + p.Statement.GetMemorySize() + p.GetPlanSize()
+		}
+	}
+	return size
 }
 
 // GetPortal returns a portal, or nil.
@@ -264,6 +289,7 @@ func (r *Registry) ClosePortal(name string) {
 	} else {
 		delete(r.portals, name)
 		r.account.Release(closed.reservedSize)
+		closed.reservedSize = 0
 	}
 	closed.CloseCursor()
 	closed.scroll.release()

@@ -102,6 +102,12 @@ func (v *Values) With(name, text string) (*Values, error) {
 	return &updated, nil
 }
 
+// GetMemorySize estimates the heap bytes of the assignments.
+func (v *Values) GetMemorySize() int {
+	const mapEntrySize, pathItemSize = 48, 16
+	return v.totalSize + mapEntrySize*len(v.assigned) + pathItemSize*len(v.SearchPath)
+}
+
 // WithAssignments is With for each name=value of a list.
 func (v *Values) WithAssignments(assignments []string) (_ *Values, err error) {
 	for i := 0; i < len(assignments) && err == nil; i++ {

@@ -12,9 +12,18 @@ type savepoint struct {
 	start Checkpoint
 	// depth counts the savepoints up to this one. The one below it is start.savepoints.
 	depth int
+	// stackSize is the memory of the savepoints up to this one, with the versions of the session's state that they keep.
+	stackSize int
 }
 
 const savepointSize = 512
+
+func (s *savepoint) getStackSize() int {
+	if s == nil {
+		return 0
+	}
+	return s.stackSize
+}
 
 func (s *savepoint) getDepth() int {
 	if s == nil {
@@ -25,10 +34,10 @@ func (s *savepoint) getDepth() int {
 
 // setSavepoints replaces the stack with one of its earlier states, which has been charged for before.
 func (r *Runner) setSavepoints(top *savepoint) {
-	if removedCount := r.transaction.savepoints.getDepth() - top.getDepth(); removedCount > 0 {
-		r.meter.Shrink(savepointSize * removedCount)
-	} else if removedCount < 0 {
-		_ = r.meter.Grow(savepointSize * -removedCount) // At the limit, the statement's next reservation fails.
+	if removedSize := r.transaction.savepoints.getStackSize() - top.getStackSize(); removedSize > 0 {
+		r.meter.Shrink(removedSize)
+	} else if removedSize < 0 {
+		_ = r.meter.Grow(-removedSize) // At the limit, the statement's next reservation fails.
 	}
 	r.transaction.savepoints = top
 }
@@ -101,11 +110,16 @@ func (r *Runner) DefineSavepoint(name string) error {
 	if err := r.checkSavepointsAllowed("SAVEPOINT"); err != nil {
 		return err
 	}
-	if err := r.meter.Grow(savepointSize); err != nil {
+	below, previous := r.transaction.savepoints, &r.committedState
+	if below != nil {
+		previous = &below.start.state
+	}
+	size := savepointSize + r.getUnsharedStateSize(previous)
+	if err := r.meter.Grow(size); err != nil {
 		return err
 	}
 	r.OpenUnit()
-	r.transaction.savepoints = &savepoint{name, r.MakeCheckpoint(), r.transaction.savepoints.getDepth() + 1}
+	r.transaction.savepoints = &savepoint{name, r.MakeCheckpoint(), below.getDepth() + 1, below.getStackSize() + size}
 	return nil
 }
 

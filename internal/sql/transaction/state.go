@@ -40,6 +40,9 @@ func (r *Runner) GetSessionSettings() *settings.Values { return r.state.sessionS
 
 // SetSettings replaces the results of GetSettings and GetSessionSettings.
 func (r *Runner) SetSettings(current, session *settings.Values) error {
+	if err := r.checkStateGrowth(r.GetSettingsSize(), getSettingsSize(current, session)); err != nil {
+		return err
+	}
 	if err := r.RecordEffect(EffectSession); err != nil {
 		return err
 	}

@@ -79,18 +79,26 @@ func Compile(meter *admission.Meter, text string, options Options) (*Pattern, er
 	}
 	pattern.collation, pattern.ignoresCase, pattern.groupCount = p.Collation, p.IgnoresCase, len(p.groups)
 	pattern.memorySize = stateSize*len(pattern.automaton.edges) + rangeSize*p.rangeCount
-	pattern.compileForGo()
+	pattern.compileForGo(p.rangeCount)
 	cache.Set(cacheKey{strings.Clone(text), options}, pattern)
 	return pattern, nil
 }
 
 // compileForGo leaves the pattern to the automaton if it exceeds the syntax or the limits of Go's engine.
-func (p *Pattern) compileForGo() {
+func (p *Pattern) compileForGo(rangeCount int) {
 	var text strings.Builder
 	if !p.tree.writeGoSyntax(&text) {
 		return
 	}
-	fromStart, startError := regexp.Compile(text.String())
+	// Go's one-pass form of an anchored pattern can hold all ranges in every instruction. A leading group prevents that form.
+	const onePassRangeSize, maxOnePassSize = 16, 1 << 20
+	prefix := ""
+	if onePassSize := onePassRangeSize * rangeCount * len(p.automaton.edges); onePassSize > maxOnePassSize {
+		prefix = "()"
+	} else if strings.Contains(text.String(), `\A`) {
+		p.memorySize += onePassSize
+	}
+	fromStart, startError := regexp.Compile(prefix + text.String())
 	fromInside, insideError := regexp.Compile("(?s:.)" + text.String())
 	if startError == nil && insideError == nil {
 		if p.tree.preference != preferShortest {

@@ -1,0 +1,99 @@
+package sql
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/sql/activity"
+	"github.com/baltra/baltradb/internal/sql/transaction"
+)
+
+const (
+	// reclaimInterval is the time that a session gets to release its memory.
+	reclaimInterval = 50 * time.Millisecond
+	// minReclaimedSize is the memory below which a session is not worth ending.
+	minReclaimedSize = 64 << 10
+)
+
+// chargeIdleMemory drops what an idle session can build again, and charges the rest that has no charge of its own.
+func (s *Session) chargeIdleMemory() {
+	s.executor.Compiler.ReleaseLargeEntries()
+	s.environment.ReleaseDomainChecks(transaction.FreeStateSize)
+	size := int64(max(0, s.runner.GetStateSize()+s.executor.Portals.GetUnnamedPortalSize()-transaction.FreeStateSize))
+	if size != s.idleSize {
+		s.GetMemoryAccount().ReserveAllocated(size - s.idleSize)
+		s.idleSize = size
+	}
+}
+
+// memoryReclaimer takes memory from the tenant that holds the most, while smaller ones overdraw the node's account.
+type memoryReclaimer struct {
+	engine    *Engine
+	node      *admission.MemoryAccount
+	isRunning atomic.Bool
+}
+
+// startReclaiming is the argument of admission.MemoryAccount.SetReclaimer.
+func (r *memoryReclaimer) startReclaiming() {
+	if r.isRunning.CompareAndSwap(false, true) {
+		go func() {
+			defer r.isRunning.Store(false)
+			for r.interruptLargestHolder() {
+				time.Sleep(reclaimInterval)
+			}
+		}()
+	}
+}
+
+// heldMemory is the size of a session's account at one moment.
+type heldMemory struct {
+	session *Session
+	size    int64
+}
+
+// findLargestHolder returns the large sessions of the tenant whose large sessions hold the most, largest first, or nil if that
+// is within what every tenant may use.
+func (r *sessionRegistry) findLargestHolder() (largest []heldMemory) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	sessions, sizes, largestSize := map[*tenantState][]heldMemory{}, map[*tenantState]int64{}, int64(admission.SmallTenantSize)
+	for _, s := range r.sessions {
+		if s == nil {
+			continue
+		}
+		if size := s.GetMemoryAccount().GetUsed(); size >= minReclaimedSize {
+			sessions[s.tenant] = append(sessions[s.tenant], heldMemory{s, size})
+			if sizes[s.tenant] += size; sizes[s.tenant] > largestSize {
+				largest, largestSize = sessions[s.tenant], sizes[s.tenant]
+			}
+		}
+	}
+	slices.SortFunc(largest, func(left, right heldMemory) int { return cmp.Compare(right.size, left.size) })
+	return largest
+}
+
+// interruptLargestHolder fails running statements and closes idle sessions, until their memory covers the node's excess. It
+// reports whether there was any.
+func (r *memoryReclaimer) interruptLargestHolder() (isInterrupted bool) {
+	excessSize := r.node.GetExcessSize()
+	if excessSize <= 0 {
+		return false
+	}
+	for _, held := range r.engine.sessions.findLargestHolder() {
+		cause := admission.NewNodeMemoryError(r.engine.options.MemoryLimit).
+			WithDetail("This database holds the most, and this session %d bytes.", held.size).
+			WithHint("Close unused cursors and prepared statements, and drop unused temporary tables.")
+		if held.session.describe().State != activity.Active {
+			cause.Severity = SeverityFatal
+		}
+		r.engine.options.Logger.Warn("reclaiming query memory", "database", held.session.tenant.Name, "bytes", held.size)
+		held.session.Interrupt(cause)
+		if isInterrupted, excessSize = true, excessSize-held.size; excessSize <= 0 {
+			break
+		}
+	}
+	return isInterrupted
+}

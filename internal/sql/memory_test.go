@@ -1,0 +1,99 @@
+package sql_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+// smallNodeLimit gives each database 8 MiB.
+const smallNodeLimit = 32 << 20
+
+// requireMemoryRefusal calls run with increasing indexes until it returns a code, which must be 53200 within maxCount calls.
+func requireMemoryRefusal(t *testing.T, maxCount int, run func(index int) string) {
+	code := ""
+	for index := 0; index < maxCount && code == ""; index++ {
+		code = run(index)
+	}
+	require.Equal(t, "53200", code)
+}
+
+func TestWhatOneSessionRetainsIsCharged(t *testing.T) {
+	view := "CREATE VIEW terms AS SELECT text '" + strings.Repeat("x", 500_000) + "' AS body"
+	for name, testCase := range map[string]struct{ setup, repeated string }{
+		"settings of savepoints": {"", "SAVEPOINT s; SELECT set_config('app.state', repeat('x', 200000) || #, true) IS NULL"},
+		"catalogs of savepoints": {"", "SAVEPOINT s; CREATE OR REPLACE VIEW v AS SELECT '#" + strings.Repeat("x", 20_000) + "' AS body"},
+		"plans of cursors":       {view, "DECLARE c# CURSOR FOR SELECT length(body) + # FROM terms"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			connection := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: smallNodeLimit}).CreateDatabase("shop"))
+			connection.Run(testCase.setup)
+			connection.Run("BEGIN")
+			requireMemoryRefusal(t, 80, func(index int) string {
+				return connection.TryRun(strings.ReplaceAll(testCase.repeated, "#", fmt.Sprint(index)))
+			})
+		})
+	}
+}
+
+func TestWhatOneStatementRetainsIsCharged(t *testing.T) {
+	connection := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: smallNodeLimit}).CreateDatabase("shop"))
+	connection.Run("CREATE VIEW terms AS SELECT text '" + strings.Repeat("x", 500_000) + "' AS body")
+	connection.Run(`CREATE FUNCTION nest(depth int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+		PERFORM set_config('app.state', repeat('x', 200000) || depth, true);
+		IF depth > 0 THEN PERFORM nest(depth - 1); END IF;
+		EXCEPTION WHEN division_by_zero THEN NULL; END $$`)
+	for _, text := range []string{
+		"SELECT 0" + strings.Repeat(" + (SELECT length(body) FROM terms)", 30),
+		"DO $$ BEGIN " + strings.Repeat("PERFORM length(body) FROM terms; ", 30) + "END $$",
+		"SELECT nest(60)",
+	} {
+		require.Equal(t, "53200", connection.TryRun(text), text[:15])
+	}
+}
+
+func TestWhatIdleSessionsRetainIsCharged(t *testing.T) {
+	for name, text := range map[string]string{
+		"settings":          "SELECT set_config('app.state', repeat('x', 250000), false) IS NULL",
+		"temporary objects": "CREATE TEMPORARY VIEW v AS SELECT '" + strings.Repeat("x", 50_000) + "' AS body",
+	} {
+		t.Run(name, func(t *testing.T) {
+			registry := prometheus.NewRegistry()
+			url := startNode(t, sql.Options{MemoryLimit: smallNodeLimit, Registerer: registry}).CreateDatabase("shop")
+			var connections []*sqltest.Connection
+			requireMemoryRefusal(t, 60, func(index int) string {
+				connections = append(connections, sqltest.Connect(t, url))
+				return connections[index].TryRun(text)
+			})
+			for _, connection := range connections {
+				require.NoError(t, connection.Close(t.Context()))
+			}
+			require.Eventually(t, func() bool { return getMetric(t, registry, "memory_bytes") == 0 }, time.Minute, time.Millisecond)
+		})
+	}
+}
+
+func TestLargestHolderYieldsMemoryToNeighbor(t *testing.T) {
+	const nodeLimit = 128 << 20
+	registry := prometheus.NewRegistry()
+	node := startNode(t, sql.Options{MemoryLimit: nodeLimit, Registerer: registry})
+	hold := func(name string, mebibyteCount int) *sqltest.Connection {
+		connection := sqltest.Connect(t, node.CreateDatabase(name))
+		connection.Run(fmt.Sprintf("DECLARE c CURSOR WITH HOLD FOR SELECT repeat('x', 16384) || id FROM generate_series(1, %d) id", 64*mebibyteCount))
+		return connection
+	}
+	largest := hold("largest", 31)
+	others := []*sqltest.Connection{hold("first", 30), hold("second", 30), hold("third", 30), hold("neighbor", 14)}
+	require.Eventually(t, func() bool { return getMetric(t, registry, "memory_bytes") <= nodeLimit }, time.Minute, time.Millisecond)
+	require.Error(t, largest.Exec(t.Context(), "FETCH 1 FROM c").Close())
+	for _, connection := range others {
+		connection.Run("MOVE 1 FROM c")
+	}
+}

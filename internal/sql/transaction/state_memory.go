@@ -1,0 +1,54 @@
+package transaction
+
+import (
+	"cmp"
+
+	"github.com/baltra/baltradb/internal/sql/settings"
+)
+
+// FreeStateSize is the memory that an idle session may retain without a charge.
+const FreeStateSize = 32 << 10
+
+func getSettingsSize(current, session *settings.Values) int {
+	if current == session {
+		return current.GetMemorySize()
+	}
+	return current.GetMemorySize() + session.GetMemorySize()
+}
+
+// GetSettingsSize returns the memory of the run-time parameters, which a checkpoint retains.
+func (r *Runner) GetSettingsSize() int {
+	return getSettingsSize(r.state.settings, r.state.sessionSettings)
+}
+
+// getUnsharedStateSize returns the memory that r.state retains besides that of an earlier state.
+func (r *Runner) getUnsharedStateSize(earlier *sessionState) (size int) {
+	state := &r.state
+	if state.settings != earlier.settings {
+		size += state.settings.GetMemorySize()
+	}
+	if state.sessionSettings != earlier.sessionSettings && state.sessionSettings != state.settings {
+		size += state.sessionSettings.GetMemorySize()
+	}
+	if state.editedCatalog != nil {
+		size += state.editedCatalog.GetUnsharedSize(cmp.Or(earlier.editedCatalog, r.schema.Catalog))
+	}
+	return size
+}
+
+// GetStateSize returns the memory of the session's settings and temporary objects, with those that a rollback restores.
+func (r *Runner) GetStateSize() int {
+	size := r.GetSettingsSize() + r.environment.Catalog.GetTemporarySize()
+	if committed := &r.committedState; committed.sessionSettings != r.state.sessionSettings {
+		size += committed.sessionSettings.GetMemorySize()
+	}
+	return size
+}
+
+// checkStateGrowth precedes the growth of a part of GetStateSize. The session is charged once it idles, which cannot fail.
+func (r *Runner) checkStateGrowth(previousSize, size int) error {
+	if size <= max(previousSize, FreeStateSize) {
+		return nil
+	}
+	return r.meter.GetMemoryAccount().CheckAvailable(size)
+}
