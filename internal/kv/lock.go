@@ -92,8 +92,10 @@ type Statement struct {
 	IsReadOnly bool
 	// IsReplayable is set if the caller can execute the transaction again after 40P01.
 	IsReplayable bool
-	// AdoptSchema is nil unless the statement cannot be executed again, even in a transaction that is not Interactive.
-	// It is called in place of failing with ErrSchemaChanged, and returns the schema version to continue under.
+	// SharesCatalog makes Txn.ShareSpan lock even in a transaction that is not Interactive.
+	SharesCatalog bool
+	// AdoptSchema, if set, is called in place of failing with ErrSchemaChanged, and returns the schema version to continue
+	// under. It is for a statement that cannot be executed again, or that DDL keeps restarting.
 	AdoptSchema func() (Version, error)
 }
 

@@ -27,6 +27,8 @@ type TxnOptions struct {
 	IsReadOnly bool
 	// IsAdmitted is set if the transaction continues work that the budget has admitted, as a replay does.
 	IsAdmitted bool
+	// IgnoresStorageBudget is set for writes that the caller bounds, and that a full database needs.
+	IgnoresStorageBudget bool
 	// IsUrgent keeps reads from waiting to share packets and confirmations with others, which costs CPU time.
 	IsUrgent bool
 	// ReplayCount is the number of earlier attempts at the same work. A higher one is less often a deadlock's victim.
@@ -50,6 +52,10 @@ type Txn interface {
 	// Read executes all reads at the transaction's snapshot, normally in one round trip, and merges buffered writes.
 	// It returns one result per read.
 	Read(ctx context.Context, reads []Read, options ReadOptions) ([]Result, error)
+
+	// RejectRow states that a row of one locking Read has failed the caller's filter. Once that holds for every such Read of
+	// the statement, Check and CheckWrite leave it only a read lock.
+	RejectRow(key []byte)
 
 	// Put buffers a write. A key that may already exist must have been read, or its row must have been.
 	Put(key, value []byte) error

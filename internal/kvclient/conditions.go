@@ -18,8 +18,8 @@ const minSortedConditionCount = 64
 // checkConditions takes the locks of the writes so far, verifies the pending conditions, and returns the error of the
 // first that is violated. isBlind is set if the client learns nothing else.
 func (t *txn) checkConditions(ctx context.Context, isBlind bool) error {
-	if len(t.conditions) == 0 && len(t.locks.pending.locks) == 0 {
-		return nil
+	if err := t.releaseRejectedRows(ctx); err != nil || len(t.conditions) == 0 && len(t.locks.pending.locks) == 0 {
+		return err
 	}
 	return t.retryRouting(ctx, func() error {
 		if len(t.conditions) == 0 {

@@ -41,6 +41,7 @@ func (c *readCall) makeBody(reads []kv.Read) message.Read {
 // followed but has no RowKey is not followed yet.
 func (t *txn) fetch(ctx context.Context, reads []kv.Read, options kv.ReadOptions) (results []kv.Result, err error) {
 	call := &readCall{ReadOptions: options, deriver: message.ReadLocks{Mode: options.Lock}}
+	t.locks.hasTriedWrite = t.locks.hasTriedWrite || options.Lock.LocksRows()
 	if selection := reads[0].Selection; selection != nil && !options.Lock.LocksRows() {
 		call.selection = selection
 		if !t.locks.statement.IsReadOnly {
@@ -58,6 +59,9 @@ func (t *txn) executeReadCall(ctx context.Context, reads []kv.Read, call *readCa
 			fetched, err := t.fetchSome(ctx, reads[len(results):], call)
 			if hasStatus(err, message.StatusReadersExcluded) {
 				t.locks.checksAccess = true
+				if t.LocksReads() && t.hasOnlyRead() && !call.Lock.LocksRows() {
+					t.acceptDecline()
+				}
 			} else if err != nil {
 				return err
 			} else if results == nil {
@@ -98,6 +102,9 @@ func (t *txn) fetchSome(ctx context.Context, reads []kv.Read, call *readCall) (r
 		}
 		t.recordLockedScans(reads, results, &call.deriver)
 		return results, err
+	}
+	if !t.wantsReadLocks() {
+		t.locks.token = 0 // It would not cover these reads if a rollback ended the read-only mode.
 	}
 	if t.locks.checksAccess {
 		if err := t.waitForAccess(ctx, reads); err != nil {
@@ -190,7 +197,7 @@ func (t *txn) readRange(ctx context.Context, destination target, reads []kv.Read
 	defer func() { t.readBody = message.Read{} }()
 	body, isOneRange := &t.readBody, destination.bounds.ContainsSpan(keys.RelativeSpan)
 	request := message.Request{Body: body, Flags: t.getReadFlags(), Snapshot: t.snapshot}
-	body.WaitsForAccess = t.snapshot == 0 && !t.locks.statement.IsReadOnly && !t.locks.checksAccess
+	body.WaitsForAccess = (t.snapshot == 0 || t.locks.isDeclined) && !t.locks.statement.IsReadOnly && !t.locks.checksAccess
 	if t.hasConfirmedSnapshot() && isOneRange {
 		request.Flags |= message.FlagSkipConfirm
 	}

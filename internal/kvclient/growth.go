@@ -136,7 +136,7 @@ func (t *txn) admitGrowth(ctx context.Context) error {
 // getSizeLimit returns what the commit must still fit in.
 func (t *txn) getSizeLimit() message.SizeLimit {
 	switch isChecked := t.growth.checkedSize > 0 && t.growth.checkedSize == t.growth.bufferedSize; {
-	case isChecked && t.isInteractive:
+	case isChecked && t.isInteractive, t.locks.options.IgnoresStorageBudget:
 		return message.SizeLimitNone
 	case isChecked || t.meter.IsCommitting():
 		return message.SizeLimitCeiling

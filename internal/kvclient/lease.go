@@ -11,8 +11,12 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// heartbeatInterval is well below the time after which home presumes a coordinator dead.
-const heartbeatInterval = 250 * time.Millisecond
+const (
+	// heartbeatInterval is well below the time after which home presumes a coordinator dead.
+	heartbeatInterval = 250 * time.Millisecond
+	// A running statement sends busyHeartbeatCount heartbeats in that interval, or home would take it for an idle reader.
+	busyHeartbeatCount = 3
+)
 
 const maxPendingHeartbeatCount = 4
 
@@ -28,6 +32,8 @@ type lease struct {
 	mutex    sync.Mutex
 	commitID message.CommitID
 	isIdle   bool
+	// skippedCount is the number of timer events since the last heartbeat.
+	skippedCount int
 	// unusedKeys is message.Heartbeat.UnusedKeys, and immutable.
 	unusedKeys []keys.Span
 	// timer is nil once the lease has ended.
@@ -46,7 +52,7 @@ func (t *txn) startLease(txnID uint64) {
 	started := &lease{database: t.database, txnID: txnID, terminate: t.locks.options.Terminate}
 	started.mutex.Lock()
 	defer started.mutex.Unlock()
-	t.lease, started.timer = started, runtime.AfterFunc(heartbeatInterval, started.sendHeartbeat)
+	t.lease, started.timer = started, runtime.AfterFunc(heartbeatInterval/busyHeartbeatCount, started.sendHeartbeat)
 }
 
 func (l *lease) setCommitID(id message.CommitID) {
@@ -70,8 +76,11 @@ func (l *lease) sendHeartbeat() {
 		return
 	}
 	runtime, request := l.database.client.runtime, message.Request{Body: &message.Heartbeat{IsBusy: !l.isIdle, UnusedKeys: l.unusedKeys}, CommitID: l.commitID}
-	l.timer = runtime.AfterFunc(heartbeatInterval, l.sendHeartbeat)
-	if l.pendingCount.Load() < maxPendingHeartbeatCount {
+	l.timer = runtime.AfterFunc(heartbeatInterval/busyHeartbeatCount, l.sendHeartbeat)
+	l.skippedCount++
+	// The additional heartbeats leave the allowance of unanswered ones to the regular ones.
+	if pendingCount := l.pendingCount.Load(); !l.isIdle && pendingCount == 0 || l.skippedCount >= busyHeartbeatCount && pendingCount < maxPendingHeartbeatCount {
+		l.skippedCount = 0
 		l.notifyHome(request)
 	}
 }

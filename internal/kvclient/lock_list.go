@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -92,6 +93,9 @@ type lockedRow struct {
 	isForWrite bool
 	// rowKey is the key of the row, if the lock is that of its index entry.
 	rowKey []byte
+	// position is that of the first of readCount locking reads, of which the caller has rejected rejectedCount.
+	position                 kv.Savepoint
+	readCount, rejectedCount int
 }
 
 // maxLockedRowCount bounds lockState.lockedRows. The write lock of any other row conflicts with every read of its key.
@@ -107,11 +111,13 @@ func (t *txn) recordRowLocks(locks []message.Lock, results []kv.Result, hasWrite
 		if t.wantsReadLocks() {
 			l.held.add(lock)
 		}
-		if lock.Mode == message.ModeRow && len(l.lockedRows) < maxLockedRowCount {
+		if previous, isListed := l.lockedRows[string(lock.Span.Start)]; lock.Mode == message.ModeRow && (isListed || len(l.lockedRows) < maxLockedRowCount) {
 			if l.lockedRows == nil {
 				l.lockedRows = map[string]lockedRow{}
 			}
-			row := lockedRow{isForWrite: l.statement.Writes}
+			row := lockedRow{
+				isForWrite: l.statement.Writes, position: cmp.Or(previous.position, lock.Position), readCount: previous.readCount + 1, rejectedCount: previous.rejectedCount,
+			}
 			if hasWriteLocks {
 				row.tentativePosition = lock.Position
 			}
@@ -177,6 +183,7 @@ func (t *txn) makeWriteLock(key, value []byte, mode message.LockMode, isAbsent b
 // be granted before the statement ends.
 func (t *txn) trackWrite(key []byte, added *version, isAbsent bool) error {
 	l := &t.locks
+	l.hasTriedWrite = true
 	if !t.wantsReadLocks() {
 		return nil
 	}

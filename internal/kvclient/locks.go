@@ -38,10 +38,14 @@ type lockState struct {
 	class        uint32
 	timeout      time.Duration
 	restartCount int
+	// hasTriedWrite is set once the statement has written or locked a row, and repeatsWrite if it has restarted since.
+	hasTriedWrite, repeatsWrite bool
 	// isPessimistic is set once a transaction that is not interactive locks its reads. It had no write at that time.
 	isPessimistic bool
 	// token is valid for every lock in held and, if the transaction locks its reads, for every read. It is zero otherwise.
 	token uint64
+	// isDeadlockVictim is set from releaseStatementLocks until the statement restarts.
+	isDeadlockVictim bool
 	// isDeclined is set while a transaction that has only read continues without locks.
 	isDeclined bool
 	// hasQueryLock is set once the statement has called DescribeQuery.
@@ -60,6 +64,8 @@ type lockState struct {
 	spanLockPosition kv.Savepoint
 	// lockedRows has the rows that the statement has locked, as far as their write locks will need them.
 	lockedRows map[string]lockedRow
+	// hasRejectedRow is set if one of lockedRows may have had all of its reads rejected.
+	hasRejectedRow bool
 	// unusedKeys is the next message.Heartbeat.UnusedKeys, and unusedRowKeys has the lockedRow.rowKey of each.
 	unusedKeys    []keys.Span
 	unusedRowKeys [][]byte
@@ -129,12 +135,14 @@ func (t *txn) isProtected() bool {
 // hasOnlyRead reports whether the transaction could continue at its snapshot without any lock.
 func (t *txn) hasOnlyRead() bool {
 	l := &t.locks
-	return t.isInteractive && !l.statement.Writes && t.writes.isEmpty() && t.schemaChangedAt == 0 && !l.held.hasMoreThanReads && len(l.pending.locks) == 0
+	return t.isInteractive && !l.statement.Writes && !l.repeatsWrite && t.writes.isEmpty() && t.schemaChangedAt == 0 && !l.held.hasMoreThanReads && len(l.pending.locks) == 0
 }
 
-// getReadFlags lets a block that has only read, and holds no lock, outlive a schema change.
+// getReadFlags lets a block that has only read, and holds no lock, outlive a schema change. So does any other such
+// transaction, within a statement whose schema home has confirmed.
 func (t *txn) getReadFlags() message.Flags {
-	if t.hasOnlyRead() && len(t.reads.checks) > 0 {
+	isPlainQuery := !t.isInteractive && t.hasContactedHome && t.lease == nil && !t.locks.statement.Writes && t.writes.isEmpty()
+	if (isPlainQuery || t.hasOnlyRead()) && len(t.reads.checks) > 0 {
 		return message.FlagKeepsSchema
 	}
 	return 0
@@ -191,7 +199,7 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 	}
 	locker := &message.Locker{
 		Locks: slices.Clip(l.deferred.locks), ReleaseStart: l.releaseStart, ReleaseEnd: l.releaseEnd, LockOrigin: t.makeLockOrigin(),
-		LocksReads: t.LocksReads(), Class: l.class, Writes: l.statement.Writes || !t.isInteractive, IsOptional: !mode.LocksRows() && t.hasOnlyRead(),
+		LocksReads: t.LocksReads(), Class: l.class, Writes: l.statement.Writes || l.repeatsWrite || !t.isInteractive, IsOptional: !mode.LocksRows() && t.hasOnlyRead(),
 		IsNoWait: mode.IsNoWait(), SkipsAdmission: mode.IsNoWait() || !mode.IsValidated(),
 		IsCommitting: t.isInteractive && t.stage == admission.StageCommit,
 		IsReplayable: l.statement.IsReplayable || !t.isInteractive, ReplayCount: restartCount, SessionID: l.options.SessionID,
@@ -230,8 +238,7 @@ func (t *txn) recordGrant(response *message.Response) {
 	l.releaseStart, l.releaseEnd = 0, 0
 	switch {
 	case response.Token == 0:
-		l.isDeclined, l.lockedScans = true, nil
-		t.endLease(true)
+		t.acceptDecline()
 	case t.LocksReads():
 		l.token = response.Token
 		t.database.contendedIndexes.Store(uint64(response.ContendedIndexes))
@@ -241,6 +248,12 @@ func (t *txn) recordGrant(response *message.Response) {
 		escalated.Position = l.lastPosition
 		l.hold(escalated)
 	}
+}
+
+// acceptDecline follows a reply for which home has ended the transaction's optional locks.
+func (t *txn) acceptDecline() {
+	t.locks.isDeclined, t.locks.lockedScans = true, nil
+	t.endLease(true)
 }
 
 // acquire takes locks, with the deferred ones. If the transaction is protected, its snapshot advances. Unless home has
@@ -327,12 +340,11 @@ func (t *txn) ReleaseLocks(ctx context.Context) {
 }
 
 // releaseStatementLocks lets the other members of a deadlock proceed. The statement runs again, and then requests the
-// locks of the earlier ones too.
+// locks of the earlier ones too. If it continues, as after ReleaseLocks, it also requests its own.
 func (t *txn) releaseStatementLocks() {
 	t.endLease(false)
 	l := &t.locks
-	l.held.rollBackTo(t.statementStart)
-	l.heldSpans, l.lockedScans, l.sequenceUses, l.releaseStart, l.releaseEnd = lockList{}, nil, nil, 0, 0
+	l.heldSpans, l.lockedScans, l.sequenceUses, l.releaseStart, l.releaseEnd, l.isDeadlockVictim = lockList{}, nil, nil, 0, 0, true
 }
 
 // isLocked reports whether the transaction holds span locks that make those of reads needless.

@@ -1,8 +1,10 @@
 package kvclient_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -156,4 +158,42 @@ func TestViolationSurvivesAnUpdateOfTheExistingRow(t *testing.T) {
 		_, err := inserter.Commit(ctx)
 		require.ErrorIs(t, err, kv.ErrConflict)
 	})
+}
+
+// The retry of a block can repeat a read-only subtransaction while the block still holds the locks of its first execution.
+func TestReadWithoutALockIsValidatedBesideEarlierLocks(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	database := cluster.AddDatabase("test")
+	cluster.SplitDatabase("test", makeKey(1))
+	block := beginTxn(database, true)
+	defer block.Rollback()
+	require.NoError(t, addToNumber(block, 1, 1, kv.LockWait))
+	block.DescribeStatement(kv.Statement{IsReadOnly: true})
+	_, err := readNumber(block, 2, kv.LockNone)
+	require.NoError(t, err)
+	putKey(t, database, 2, encodeNumber(1))
+	block.DescribeStatement(kv.Statement{})
+	_, err = block.Commit(ctx)
+	require.ErrorIs(t, err, kv.ErrConflict)
+}
+
+func TestStatementThatContinuesAfterADeadlockLocksItsWritesAgain(t *testing.T) {
+	_, database := openInterceptedDatabase(t, func(request *message.Request) *message.Response {
+		if request.Locker != nil && request.Locker.ReleaseEnd != 0 {
+			return &message.Response{Status: message.StatusDeadlock}
+		}
+		return nil
+	})
+	txn := beginTxn(database, false)
+	defer txn.Rollback()
+	// After two restarts, the transaction locks its reads and writes.
+	require.NoError(t, errors.Join(txn.RestartStatement(ctx), txn.RestartStatement(ctx), addToNumber(txn, 1, 1, kv.LockWait), txn.Check(ctx)))
+	savepoint := txn.Savepoint()
+	require.NoError(t, addToNumber(txn, 2, 1, kv.LockWait))
+	txn.RollbackTo(savepoint)
+	txn.ReleaseLocks(ctx)
+	require.NoError(t, addToNumber(txn, 3, 1, kv.LockWait))
+	locks, err := database.ListLocks(ctx)
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(locks, func(lock kv.LockInfo) bool { return lock.Mode == "Write" && bytes.Equal(lock.Span.Start, makeKey(1)) }))
 }

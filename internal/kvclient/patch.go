@@ -3,6 +3,7 @@ package kvclient
 import (
 	"context"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -37,7 +38,8 @@ func (t *txn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue b
 
 // readCommittedValue fetches the value that the reply to a resent commit lacks.
 func (t *txn) readCommittedValue(ctx context.Context, key []byte, version kv.Version) ([]byte, error) {
-	t.snapshot, t.schemaVersion = version, 0
+	// The statement has committed, so the budget must not refuse its result.
+	t.snapshot, t.schemaVersion, t.stage = version, 0, admission.StageCommit
 	results, err := t.fetch(context.WithoutCancel(ctx), []kv.Read{{Start: key}}, kv.ReadOptions{})
 	if err == nil && len(results[0].Pairs) == 0 {
 		err = kv.ErrConflict

@@ -57,6 +57,10 @@ func (t *txn) readThroughBuffer(ctx context.Context, reads []kv.Read, options kv
 				return nil, err
 			}
 			if write != nil {
+				if options.Lock == kv.LockWait|kv.ForUpdate && t.wantsReadLocks() {
+					// The lock of the write does not exclude kv.ForKeyShare.
+					t.locks.pending.add((&message.ReadLocks{Mode: options.Lock, Origin: t.makeLockOrigin()}).MakeRowLock(read.Start))
+				}
 				if write.value != nil {
 					results[index].Pairs = []kv.Pair{{Key: slices.Clone(read.Start), Value: write.value}}
 				}

@@ -243,7 +243,7 @@ func (t *txn) discardWrites(savepoint kv.Savepoint) {
 // StartStatement implements kv.Txn.
 func (t *txn) StartStatement() {
 	t.statementStart, t.hasContactedHome, t.hasVisibleRead = t.Savepoint(), false, false
-	t.emptySpans, t.locks.lockedScans = nil, nil
+	t.emptySpans, t.locks.lockedScans, t.locks.hasTriedWrite, t.locks.repeatsWrite = nil, nil, false, false
 	clear(t.locks.lockedRows)
 	t.reads.startStatement()
 	t.startStatementAdmission()
@@ -256,8 +256,14 @@ func (t *txn) RestartStatement(ctx context.Context) error {
 	}
 	t.discardWrites(t.statementStart)
 	t.undone.rollBackTo(t.statementStart)
+	if t.locks.isDeadlockVictim {
+		t.locks.held.rollBackTo(t.statementStart)
+		t.locks.isDeadlockVictim = false
+	}
 	t.emptySpans, t.locks.lockedScans = nil, nil
 	t.locks.restartCount++
+	// The caller chooses the schema version. The statement sets AdoptSchema again when it runs.
+	t.locks.repeatsWrite, t.locks.statement.AdoptSchema = t.locks.hasTriedWrite, nil
 	t.locks.isPessimistic = t.locks.isPessimistic || t.locks.restartCount >= maxOptimisticRestartCount && t.writes.isEmpty()
 	t.reads.discardStatement()
 	t.hasContactedHome = false

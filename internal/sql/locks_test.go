@@ -307,12 +307,10 @@ func TestRoutinesThatCommitWaitForEachOther(t *testing.T) {
 			UPDATE counter SET total = total + 1 WHERE total >= 0;
 		END LOOP; END $$`
 	forEachLayout(t, schema, func(t *testing.T, first, second *sqltest.Connection) {
-		// The lock table learns here which reads precede a write.
-		first.Run("CALL append_cards()")
 		result := make(chan string, 1)
 		go func() { result <- second.TryRun("CALL append_cards()") }()
 		require.Equal(t, [2]string{}, [2]string{first.TryRun("CALL append_cards()"), <-result})
-		require.Equal(t, "150 150", first.Run("SELECT max(position) || ' ' || max(total) FROM card, counter"))
+		require.Equal(t, "100 100", first.Run("SELECT max(position) || ' ' || max(total) FROM card, counter"))
 	})
 }
 

@@ -81,7 +81,7 @@ func TestDivergedReplayCommitsNothing(t *testing.T) {
 func TestUnrepeatableStatementPreventsReplay(t *testing.T) {
 	for _, text := range []string{
 		"DECLARE c CURSOR FOR SELECT 1",
-		"SELECT generate_series(1, 100000)", "SELECT random()", "SELECT '" + strings.Repeat("x", 1<<20) + "' IS NULL",
+		"SELECT generate_series(1, 100000)", "SELECT clock_timestamp() FROM generate_series(1, 1100)", "SELECT '" + strings.Repeat("x", 1<<20) + "' IS NULL",
 	} {
 		app, other, loseLocks := startFailingShop(t)
 		app.Run("BEGIN")
@@ -91,6 +91,19 @@ func TestUnrepeatableStatementPreventsReplay(t *testing.T) {
 		other.Run("INSERT INTO product VALUES (2, 20, 0)")
 		require.Equal(t, "40001", app.TryRun("COMMIT"), "%.40s", text)
 	}
+}
+
+func TestReplayRepeatsRandomValuesAndClockReadings(t *testing.T) {
+	app, other, loseLocks := startFailingShop(t)
+	app.Run("CREATE EXTENSION pgcrypto")
+	app.Run("BEGIN")
+	note := app.Run(`INSERT INTO purchase (note) SELECT concat(random(), random(1, 1000000), random_normal(), gen_random_bytes(8), gen_salt('bf'),
+		array_shuffle('{1,2,3,4,5,6,7,8}'::int[]), clock_timestamp(), timeofday(), min(price)) FROM product RETURNING note`)
+	loseLocks()
+	other.Run("INSERT INTO product VALUES (2, 20, 0)")
+	app.Run("COMMIT")
+	require.Equal(t, note, app.Run("SELECT note FROM purchase"))
+	require.NotEqual(t, app.Run("SELECT random()"), app.Run("SELECT random()"))
 }
 
 // forceReplay makes the open block of app, which has written row 1 of product, the victim of a deadlock with other.

@@ -1,6 +1,6 @@
 # A commit omitted the conditions of dropped spans
 
-**Found by** two independent testers (models) of transactions.
+**Found by** independent testers (models) of transactions and of the history check.
 
 **How it showed.** A migration inserted a row and then rewrote or truncated the table. Another connection inserted the same key, or deleted the
 parent, in between. Both committed: the acknowledged row was replaced, or the child had no parent. An interactive bulk load lost a row in the
@@ -21,5 +21,6 @@ look uses a version of home. Empty spans are recorded as verified conditions, an
 request per index.
 
 **Tests.** `TestCommitVerifiesConditionsInDroppedSpans`, `TestRolledBackBulkLoadRemainsARead`, the script `conditions_and_proposals`, and
-test/bugs/transactions/migration_script_loses_committed_row, bulk_insert_and_rewrite_lose_committed_row, bulk_insert_misses_duplicate_until_commit and
+test/bugs/transactions/migration_script_loses_committed_row, bulk_insert_and_rewrite_lose_committed_row, bulk_insert_misses_duplicate_until_commit,
+test/bugs/round-two/split_bulk_insert_misses_committed_duplicate and
 test/bugs/transactions-leads/rewrite_after_lock_loss_loses_row.

@@ -179,6 +179,8 @@ type Acquire struct {
 	AddsWriteLocks bool
 	// IsRecovery is set if the transaction has lost these locks. The reply then follows every earlier commit of their keys.
 	IsRecovery bool
+	// ReleasedRows name row locks, by their key and their least position, that become read locks.
+	ReleasedRows []Lock
 }
 
 // GetType implements Body.
@@ -190,6 +192,7 @@ func (b *Acquire) codeFields(c *coder) {
 	codeRecords(c, 3, &b.Patches, codePatch)
 	codeBool(c, 4, &b.AddsWriteLocks)
 	codeBool(c, 5, &b.IsRecovery)
+	codeRecords(c, 6, &b.ReleasedRows, codeLock)
 }
 
 // Heartbeat extends the lease of the transaction's locks and of the registration Request.CommitID.

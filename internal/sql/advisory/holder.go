@@ -58,7 +58,8 @@ type Holder struct {
 
 // lockState is what other goroutines can see of a Holder.
 type lockState struct {
-	counts  Counts
+	// held has the locks with a record. A released one excludes other sessions until that is deleted.
+	held    []lockID
 	awaited *builtins.AdvisoryLock
 }
 
@@ -74,7 +75,7 @@ func NewHolder(database kv.Database, sessionMeter *admission.Meter, leaseDuratio
 
 // TryAcquire reports whether the lock was granted without a wait.
 func (h *Holder) TryAcquire(ctx context.Context, lock builtins.AdvisoryLock) (bool, error) {
-	if !h.isCounted(makeLockID(lock)) {
+	if !h.counts.has(makeLockID(lock)) {
 		if isGranted, err := h.createRecord(ctx, makeLockID(lock)); !isGranted {
 			return false, err
 		}
@@ -88,7 +89,7 @@ type DeadlockCheck func(ctx context.Context) error
 
 // Acquire waits for the lock, and calls checkDeadlock at growing intervals.
 func (h *Holder) Acquire(ctx context.Context, lock builtins.AdvisoryLock, checkDeadlock DeadlockCheck) error {
-	h.published.Store(&lockState{h.counts, &lock})
+	h.published.Store(&lockState{h.listRecords(), &lock})
 	defer func() { h.setCounts(h.counts) }()
 	checkInterval, lastCheckTime := minDeadlockCheckInterval, time.Now()
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
@@ -115,10 +116,8 @@ func (h *Holder) List() (locks []activity.AdvisoryLock) {
 	if state == nil {
 		return nil
 	}
-	for lock := range state.counts {
-		if sessionLock := builtins.AdvisoryLock(makeLockID(lock)); !lock.IsTransaction || state.counts[sessionLock] == 0 {
-			locks = append(locks, activity.AdvisoryLock{AdvisoryLock: sessionLock, IsGranted: true})
-		}
+	for _, id := range state.held {
+		locks = append(locks, activity.AdvisoryLock{AdvisoryLock: builtins.AdvisoryLock(id), IsGranted: true})
 	}
 	if state.awaited != nil {
 		locks = append(locks, activity.AdvisoryLock{AdvisoryLock: *state.awaited})
@@ -128,13 +127,16 @@ func (h *Holder) List() (locks []activity.AdvisoryLock) {
 
 func (h *Holder) setCounts(counts Counts) {
 	h.counts = counts
-	h.published.Store(&lockState{counts: counts})
+	h.published.Store(&lockState{held: h.listRecords()})
 }
+
+// listRecords needs no mutex on the session's goroutine, which alone changes h.records.
+func (h *Holder) listRecords() []lockID { return slices.Collect(maps.Keys(h.records)) }
 
 func (h *Holder) createRecord(ctx context.Context, id lockID) (bool, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(h.records) >= maxLockCount {
+	if _, exists := h.records[id]; !exists && len(h.records) >= maxLockCount {
 		return false, sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a session can hold at most %d advisory locks", maxLockCount)
 	}
 	isGranted, err := h.store.createRecord(ctx, id, h.id, time.Now(), h.leaseDuration)
@@ -158,16 +160,16 @@ func (h *Holder) renewLeases() {
 	ctx, cancel := context.WithTimeout(context.Background(), interval)
 	defer cancel()
 	// If renewals keep failing, the lease expires, and RequireLeases detects a revocation.
-	_ = h.store.renewRecords(ctx, slices.Collect(maps.Keys(h.records)), h.id, time.Now().Add(h.leaseDuration))
+	_ = h.store.renewRecords(ctx, h.listRecords(), h.id, time.Now().Add(h.leaseDuration))
 	h.renewal.Reset(interval)
 }
 
-// isCounted reports whether the session holds the lock, at either level.
-func (h *Holder) isCounted(id lockID) bool {
+// has reports whether the lock is held at either level.
+func (c Counts) has(id lockID) bool {
 	lock := builtins.AdvisoryLock(id)
-	sessionCount := h.counts[lock]
+	sessionCount := c[lock]
 	lock.IsTransaction = true
-	return sessionCount+h.counts[lock] > 0
+	return sessionCount+c[lock] > 0
 }
 
 func (h *Holder) setCount(lock builtins.AdvisoryLock, count int) {
@@ -192,7 +194,7 @@ func (h *Holder) Release(lock builtins.AdvisoryLock) bool {
 // GetCounts returns the current counts, for a later restore.
 func (h *Holder) GetCounts() Counts { return h.counts }
 
-// RestoreCounts undoes every change since GetCounts. DeleteUnused must not have been called in between.
+// RestoreCounts undoes every change since GetCounts. DeleteUnused must have kept the locks of counts.
 func (h *Holder) RestoreCounts(counts Counts) { h.setCounts(counts) }
 
 // RestoreTransactionCounts undoes the transaction-level acquisitions since GetCounts. Nil releases all of them.
@@ -220,13 +222,13 @@ func mergeCounts(sessionSource, transactionSource Counts) Counts {
 	return merged
 }
 
-// DeleteUnused frees the released locks for other sessions. If that fails, their leases expire.
-func (h *Holder) DeleteUnused() {
+// DeleteUnused frees the released locks for other sessions, apart from those of kept. If that fails, their leases expire.
+func (h *Holder) DeleteUnused(kept Counts) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var unused []lockID
 	for id := range h.records {
-		if !h.isCounted(id) {
+		if !h.counts.has(id) && !kept.has(id) {
 			unused = append(unused, id)
 			delete(h.records, id)
 		}
@@ -234,6 +236,7 @@ func (h *Holder) DeleteUnused() {
 	if len(unused) == 0 {
 		return
 	}
+	h.setCounts(h.counts)
 	if len(h.records) == 0 {
 		h.renewal.Stop()
 		h.renewal = nil
@@ -262,5 +265,5 @@ func (h *Holder) RequireLeases(ctx context.Context, txn kv.Txn) error {
 // Close releases and frees every lock.
 func (h *Holder) Close() {
 	h.setCounts(nil)
-	h.DeleteUnused()
+	h.DeleteUnused(nil)
 }

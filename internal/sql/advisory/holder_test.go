@@ -63,10 +63,10 @@ func TestReleaseCanBeUndoneUntilDeletion(t *testing.T) {
 	require.True(t, holder.Release(testLock))
 	require.False(t, holder.Release(testLock))
 	holder.RestoreCounts(counts)
-	holder.DeleteUnused()
+	holder.DeleteUnused(nil)
 	require.False(t, tryAcquireAt(t, holder, time.Now()))
 	holder.ReleaseSessionLocks()
-	holder.DeleteUnused()
+	holder.DeleteUnused(nil)
 	require.True(t, tryAcquireAt(t, holder, time.Now()))
 }
 

@@ -74,7 +74,7 @@ func (s *store) runTransaction(ctx context.Context, stage admission.Stage, sessi
 		meter.StartCommit(math.MaxInt64)
 	}
 	for ctx.Err() == nil {
-		txn := s.database.Begin(kv.TxnOptions{Meter: meter, IsAdmitted: true})
+		txn := s.database.Begin(kv.TxnOptions{Meter: meter, IsAdmitted: true, IgnoresStorageBudget: true})
 		txn.StartStatement()
 		var version kv.Version
 		err := body(txn)

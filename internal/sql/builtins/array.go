@@ -202,8 +202,8 @@ func selectItems(array *types.Array, count int, keepsBound bool, getSource func(
 }
 
 func specializeSample(call *Call) Implementation {
-	return adaptScalar(func(_ *Context, args []datum) (datum, error) {
-		order := rand.Perm(countItems(call.ArgumentTypes[0], args[0]))
+	return adaptScalar(func(ctx *Context, args []datum) (datum, error) {
+		order := rand.New(ctx.getRandomSource()).Perm(countItems(call.ArgumentTypes[0], args[0]))
 		count := len(order)
 		if len(args) > 1 {
 			if count = getInt(args[1]); count < 0 || count > len(order) {

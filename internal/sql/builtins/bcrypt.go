@@ -28,14 +28,14 @@ var (
 	bcryptSettingPattern = regexp.MustCompile(`^(\$2a\$(\d\d)\$)([./A-Za-z0-9]{22})`)
 )
 
-func generateSalt(algorithm string, cost int) (string, error) {
+func generateSalt(ctx *Context, algorithm string, cost int) (string, error) {
 	switch {
 	case algorithm != "bf":
 		return "", sqlstate.Unsupportedf(`gen_salt algorithm "%s"`, algorithm).WithHint(`Use "bf".`)
 	case cost < minBcryptCost || cost > maxBcryptCost:
 		return "", sqlstate.Errorf(sqlstate.InvalidParameterValue, "gen_salt: Incorrect number of rounds")
 	}
-	return fmt.Sprintf("$2a$%02d$%s", cost, bcryptEncoding.EncodeToString(drawBytes(bcryptSaltSize))), nil
+	return fmt.Sprintf("$2a$%02d$%s", cost, bcryptEncoding.EncodeToString(ctx.drawRepeatableBytes(bcryptSaltSize))), nil
 }
 
 // hashPassword is crypt. setting is a result of generateSalt or of an earlier call.

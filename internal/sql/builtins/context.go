@@ -1,6 +1,7 @@
 package builtins
 
 import (
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -21,6 +22,9 @@ type Context struct {
 	Sequences     Sequences
 	// ChooseUUID, if set, returns the result of a call that generated a random UUID, so that a replay can repeat it.
 	ChooseUUID func(generated []byte) []byte
+	// GetRandomSource and ChooseTime, if set, do the same for the other random functions and for the clock.
+	GetRandomSource func() *rand.ChaCha8
+	ChooseTime      func(now int64) int64
 	// EvaluateArgument is set just before a call of a function with a LazyArgumentStart.
 	EvaluateArgument func(index int) (types.Datum, error)
 	// Host is the executor's environment, for functions that other packages define. Built-ins never read it.

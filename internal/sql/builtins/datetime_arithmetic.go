@@ -18,10 +18,10 @@ func registerDateTimeArithmetic(r *registry) {
 	r.add("statement_timestamp() timestamptz stable", adaptNullary(func(ctx *Context) (int64, error) { return ctx.StatementTime, nil }))
 	r.add(
 		"clock_timestamp() timestamptz volatile",
-		adaptNullary(func(*Context) (int64, error) { return datetime.FromTime(time.Now()), nil }),
+		adaptNullary(func(ctx *Context) (int64, error) { return ctx.readClock(), nil }),
 	)
 	r.add("timeofday() text volatile", adaptNullary(func(ctx *Context) (datum, error) {
-		return formatMoment(ctx, types.TimestampTZ, types.NewInt(datetime.FromTime(time.Now())), "Dy Mon DD HH24:MI:SS.US YYYY TZ")
+		return formatMoment(ctx, types.TimestampTZ, types.NewInt(ctx.readClock()), "Dy Mon DD HH24:MI:SS.US YYYY TZ")
 	}))
 
 	r.addCommutative("date", "int4", "date", adaptFallibleBinary(addDays))
@@ -225,4 +225,12 @@ func comparePeriods(earlier, later [2]datum) datum {
 		return types.Null
 	}
 	return types.NewBool(earlier[0].GetInt() == later[0].GetInt())
+}
+
+func (ctx *Context) readClock() int64 {
+	now := datetime.FromTime(time.Now())
+	if ctx.ChooseTime == nil {
+		return now
+	}
+	return ctx.ChooseTime(now)
 }

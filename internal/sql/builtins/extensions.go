@@ -42,13 +42,13 @@ func registerUUIDExtension(r *registry) {
 func registerCryptoExtension(r *registry) {
 	const maxRandomSize = 1024
 	r.add("gen_random_uuid() uuid volatile", randomUUID)
-	r.add("gen_random_bytes(int4) bytea volatile", adaptFallibleUnary(func(size int) ([]byte, error) {
+	r.add("gen_random_bytes(int4) bytea volatile", adaptUnary(func(ctx *Context, size int) ([]byte, error) {
 		if size < 1 || size > maxRandomSize {
 			return nil, sqlstate.Errorf(externalRoutineInvocationException, "Length not in range")
 		}
-		return drawBytes(size), nil
+		return ctx.drawRepeatableBytes(size), nil
 	}))
-	r.add("gen_salt(text, int4 = 6) text volatile", adaptFallibleBinary(generateSalt))
+	r.add("gen_salt(text, int4 = 6) text volatile", adaptBinary(generateSalt))
 	r.add("crypt(text, text) text", adaptBinary(hashPassword))
 	for _, name := range []string{"text", "bytea"} {
 		r.add("digest("+name+", text) bytea", adaptFallibleBinary(func(data []byte, algorithm string) ([]byte, error) {

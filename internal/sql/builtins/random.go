@@ -15,18 +15,18 @@ import (
 
 func registerRandom(r *registry) {
 	r.add("gen_random_uuid() uuid volatile", randomUUID)
-	r.add("random() float8 volatile", adaptNullary(func(*Context) (float64, error) { return rand.Float64(), nil }))
-	r.add("random_normal(mean float8 = 0, stddev float8 = 1) float8 volatile", adaptPureBinary(func(mean, deviation float64) float64 {
-		return mean + deviation*rand.NormFloat64()
+	r.add("random() float8 volatile", adaptNullary(func(ctx *Context) (float64, error) { return rand.New(ctx.getRandomSource()).Float64(), nil }))
+	r.add("random_normal(mean float8 = 0, stddev float8 = 1) float8 volatile", adaptBinary(func(ctx *Context, mean, deviation float64) (float64, error) {
+		return mean + deviation*rand.New(ctx.getRandomSource()).NormFloat64(), nil
 	}))
-	drawInteger := adaptFallibleBinary(func(low, high int64) (int64, error) {
-		value, err := drawNumeric(decimal.FromInt(low), decimal.FromInt(high))
+	drawInteger := adaptBinary(func(ctx *Context, low, high int64) (int64, error) {
+		value, err := drawNumeric(ctx, decimal.FromInt(low), decimal.FromInt(high))
 		integer, _ := value.Int64() // It lies between two integers.
 		return integer, err
 	})
 	r.add("random(min int4, max int4) int4 volatile", drawInteger)
 	r.add("random(min int8, max int8) int8 volatile", drawInteger)
-	r.add("random(min numeric, max numeric) numeric volatile", adaptFallibleBinary(drawNumeric))
+	r.add("random(min numeric, max numeric) numeric volatile", adaptBinary(drawNumeric))
 	r.add("uuid_extract_timestamp(uuid) timestamptz", adaptPureUnary(func(value []byte) datum {
 		const ticksPerMicrosecond, gregorianEpoch = 10, -152_384 * datetime.Day // 1582-10-15.
 		parsed := uuid.UUID(value)
@@ -52,6 +52,24 @@ func (ctx *Context) chooseUUID(generated []byte) []byte {
 	return ctx.ChooseUUID(generated)
 }
 
+// DrawRandomSeed returns an unpredictable seed for Context.GetRandomSource.
+func DrawRandomSeed() []byte { return drawBytes(32) }
+
+// getRandomSource returns a cryptographically strong generator.
+func (ctx *Context) getRandomSource() *rand.ChaCha8 {
+	if ctx.GetRandomSource == nil {
+		return rand.NewChaCha8([32]byte(DrawRandomSeed()))
+	}
+	return ctx.GetRandomSource()
+}
+
+// drawRepeatableBytes is drawBytes with the same result in a replay.
+func (ctx *Context) drawRepeatableBytes(count int) []byte {
+	value := make([]byte, count)
+	_, _ = ctx.getRandomSource().Read(value) // It never fails.
+	return value
+}
+
 func drawBytes(count int) []byte {
 	value := make([]byte, count)
 	_, _ = cryptorand.Read(value) // It never fails.
@@ -64,7 +82,7 @@ func setUUIDVersion(value []byte, version byte) []byte {
 }
 
 // drawNumeric returns a uniformly distributed value from low to high, with the larger of their scales.
-func drawNumeric(low, high decimal.Decimal) (decimal.Decimal, error) {
+func drawNumeric(ctx *Context, low, high decimal.Decimal) (decimal.Decimal, error) {
 	span, err := decimal.Subtract(high, low)
 	switch {
 	case err != nil:
@@ -78,7 +96,7 @@ func drawNumeric(low, high decimal.Decimal) (decimal.Decimal, error) {
 	if span.Big != nil {
 		limit.Set(span.Big)
 	}
-	offset, err := cryptorand.Int(cryptorand.Reader, limit.Add(limit, big.NewInt(1)))
+	offset, err := cryptorand.Int(ctx.getRandomSource(), limit.Add(limit, big.NewInt(1)))
 	if err != nil {
 		return span, err
 	}

@@ -156,6 +156,9 @@ func (o *scan) nextBefore(end int) (bool, error) {
 			if passes, err := o.applyFilter(pair); err != nil {
 				return false, err
 			} else if !passes {
+				if o.reader.lock.LocksRows() {
+					e.environment.Txn.RejectRow(pair.GetRowKey())
+				}
 				continue
 			}
 		}

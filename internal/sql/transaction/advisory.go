@@ -61,6 +61,7 @@ func (r *Runner) acquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, chec
 // ReleaseAdvisoryLock undoes one acquisition of a session-level lock, and reports whether there was one.
 func (r *Runner) ReleaseAdvisoryLock(lock builtins.AdvisoryLock) (bool, error) {
 	return r.runRecorded(makeLockRequest(sessionLockRelease, lock), func() (bool, error) {
+		defer r.freeAdvisoryLocksOfUnit()
 		return r.advisoryLocks != nil && r.advisoryLocks.Release(lock), nil
 	})
 }
@@ -70,6 +71,7 @@ func (r *Runner) ReleaseAllAdvisoryLocks() error {
 	_, err := r.runRecorded(valueRequest{kind: allSessionLocksRelease}, func() (bool, error) {
 		if r.advisoryLocks != nil {
 			r.advisoryLocks.ReleaseSessionLocks()
+			r.freeAdvisoryLocksOfUnit()
 		}
 		return true, nil
 	})
@@ -85,10 +87,24 @@ func (r *Runner) ListAdvisoryLocks() []activity.AdvisoryLock {
 }
 
 // freeAdvisoryLocks gives up the advisory locks whose release can no longer be undone by a retry.
-func (r *Runner) freeAdvisoryLocks() {
+func (r *Runner) freeAdvisoryLocks() { r.deleteAdvisoryRecords(nil) }
+
+// freeAdvisoryLocksOfUnit follows a release within a statement. A retry acquires the unit's own locks again, but needs
+// those from before it without an interruption, as a replay needs all of its block's.
+func (r *Runner) freeAdvisoryLocksOfUnit() {
+	switch {
+	case r.execution != executingForClient:
+	case r.unit.isFinal:
+		r.freeAdvisoryLocks()
+	case r.unit.isOpen:
+		r.deleteAdvisoryRecords(r.unit.start.advisoryLocks)
+	}
+}
+
+func (r *Runner) deleteAdvisoryRecords(kept advisory.Counts) {
 	if r.advisoryLocks != nil {
 		r.meter.Pause()
-		r.advisoryLocks.DeleteUnused()
+		r.advisoryLocks.DeleteUnused(kept)
 		r.meter.Resume()
 	}
 }

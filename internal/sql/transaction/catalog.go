@@ -31,6 +31,8 @@ const (
 type catalogReads struct {
 	oids    []catalog.OID
 	storage *storageTxn
+	// isEditing is set during DDL, whose result would lack the changes of a catalog that was adopted meanwhile.
+	isEditing bool
 }
 
 func (c *catalogReads) add(oid catalog.OID) {
@@ -174,7 +176,7 @@ func (r *Runner) restartStorageStatement(cause error, start *Checkpoint) error {
 
 // adoptSchema is kv.Statement.AdoptSchema.
 func (r *Runner) adoptSchema() (kv.Version, error) {
-	if !r.unit.isFinal || r.state.hasSchemaChange {
+	if !r.unit.isFinal && !r.unit.isRestarted || r.state.hasSchemaChange || r.catalogReads.isEditing {
 		return 0, kv.ErrSchemaChanged
 	}
 	adopted, err := r.database.Schemas.FetchNewer(r.environment.StatementContext, r.meter, r.schema)
@@ -190,6 +192,8 @@ func (r *Runner) adoptSchema() (kv.Version, error) {
 
 // ChangeSchema runs a DDL statement, and makes its catalog the session's unless it fails.
 func (r *Runner) ChangeSchema(change func(ddl.Host) (ddl.Result, error)) (ddl.Result, error) {
+	defer func(wasEditing bool) { r.catalogReads.isEditing = wasEditing }(r.catalogReads.isEditing)
+	r.catalogReads.isEditing = true
 	result, err := change((*ddlHost)(r))
 	if err == nil && result.Catalog != r.environment.Catalog {
 		r.state.editedCatalog = result.Catalog

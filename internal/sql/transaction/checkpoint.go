@@ -60,6 +60,7 @@ func (r *Runner) abortSubtransaction(target *Checkpoint) {
 	r.portals.DiscardPortals(target.portalSerial)
 	if r.advisoryLocks != nil {
 		r.advisoryLocks.RestoreTransactionCounts(target.advisoryLocks)
+		r.freeAdvisoryLocksOfUnit()
 	}
 	r.restoreTransactionalState(target)
 }

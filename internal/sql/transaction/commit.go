@@ -125,6 +125,8 @@ func (r *Runner) EndRoutineTransaction(isCommit bool) error {
 	r.releaseTransactionState()
 	r.unit.isFinal, r.transaction.isCommitting = true, false
 	r.environment.TransactionTime = types.TimestampFromTime(time.Now())
+	// Nothing can be executed again, so the routine's reads must keep their locks until it writes.
+	r.statement.Writes = true
 	r.replaceStorageTransaction()
 	r.meter.SetCommitted(false)
 	return nil

@@ -26,6 +26,10 @@ func (r *Runner) DescribeStatement(source *compiler.Statement, compiled *exec.St
 		IsReadOnly:   r.isSessionReadOnly || t.isReadOnly && (!t.hasQueried || r.statement.IsReadOnly),
 		IsReplayable: r.canReplay() || r.storage.Txn == nil || r.unit.isWholeTransaction,
 	}
+	if r.unit.isRestarted && compiled != nil {
+		// Otherwise frequent DDL on other tables would restart a long statement without end.
+		r.statement.AdoptSchema = r.adoptSchema
+	}
 	if r.storage.Txn != nil && r.execution != executingBatch {
 		r.storage.DescribeStatement(r.statement)
 	}
@@ -33,7 +37,7 @@ func (r *Runner) DescribeStatement(source *compiler.Statement, compiled *exec.St
 
 // DescribeCopyFrom follows DescribeStatement for a statement that consumes the client's input.
 func (r *Runner) DescribeCopyFrom() {
-	r.statement.Writes, r.statement.AdoptSchema = true, r.adoptSchema
+	r.statement.Writes, r.statement.SharesCatalog, r.statement.AdoptSchema = true, true, r.adoptSchema
 	r.storage.DescribeStatement(r.statement)
 }
 

@@ -3,7 +3,9 @@ package transaction
 import (
 	"errors"
 	"hash/maphash"
+	"math/rand/v2"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/portal"
@@ -105,6 +107,9 @@ type stepEffects struct {
 	values []recordedValue
 	// rowDigest covers the keys of the rows that the step has written, in any order.
 	rowDigest uint64
+	// randomSource is nil until the step needs it. Only its seed is among values.
+	randomSource   *rand.ChaCha8
+	clockReadCount int
 }
 
 // recordedValue is the result of an operation that is not transactional. A replay takes it from the record.
@@ -112,7 +117,7 @@ type recordedValue struct {
 	valueRequest
 	first          int64
 	allocatedCount int
-	uuid           []byte
+	randomBytes    []byte
 	isSuccessful   bool
 	err            error
 }
@@ -128,6 +133,8 @@ type valueKind uint8
 
 const (
 	randomUUID valueKind = iota
+	randomSeed
+	clockReading
 	sequenceValues
 	sequenceAssignment
 	sessionLockAcquisition
@@ -192,11 +199,41 @@ func (r *Runner) repeatValue(request valueRequest) (repeated recordedValue, foun
 }
 
 func (r *Runner) chooseUUID(generated []byte) []byte {
-	if repeated, found := r.repeatValue(valueRequest{kind: randomUUID}); found {
-		return repeated.uuid
+	return r.chooseRandomBytes(randomUUID, generated)
+}
+
+func (r *Runner) chooseRandomBytes(kind valueKind, generated []byte) []byte {
+	if repeated, found := r.repeatValue(valueRequest{kind: kind}); found {
+		return repeated.randomBytes
 	}
-	r.recordValue(recordedValue{uuid: generated})
+	r.recordValue(recordedValue{valueRequest: valueRequest{kind: kind}, randomBytes: generated})
 	return generated
+}
+
+// randomSourceSize is the memory of a rand.ChaCha8.
+const randomSourceSize = 320
+
+func (r *Runner) getRandomSource() *rand.ChaCha8 {
+	running := &r.record.running
+	if running.randomSource == nil {
+		r.reserveForReplay(randomSourceSize)
+		running.randomSource = rand.NewChaCha8([32]byte(r.chooseRandomBytes(randomSeed, builtins.DrawRandomSeed())))
+	}
+	return running.randomSource
+}
+
+// maxClockReadCount bounds the readings that a step records, so that a loop on the clock leaves its block replayable.
+const maxClockReadCount = 1024
+
+func (r *Runner) chooseTime(now int64) int64 {
+	r.record.running.clockReadCount++
+	request := valueRequest{kind: clockReading}
+	if repeated, found := r.repeatValue(request); found {
+		return repeated.first
+	} else if r.record.running.clockReadCount <= maxClockReadCount {
+		r.recordValue(recordedValue{valueRequest: request, first: now})
+	}
+	return now
 }
 
 // runRecorded runs an operation that must happen only as the client has seen it. A replay repeats its result.

@@ -178,7 +178,7 @@ func NewRunner(config Config) *Runner {
 	}
 	r.committedState, r.storage.runner, r.sequences.current = r.state, r, exec.NewSequenceState(environment)
 	environment.Txn, environment.Sequences, environment.ChooseUUID = &r.storage, r.sequences.current, r.chooseUUID
-	environment.RecordRowChange = r.recordRowChange
+	environment.RecordRowChange, environment.GetRandomSource, environment.ChooseTime = r.recordRowChange, r.getRandomSource, r.chooseTime
 	environment.CatalogObserver, r.catalogReads.storage = &r.catalogReads, &r.storage
 	environment.Statistics, environment.BeginProbe = &r.database.Statistics, r.beginProbe
 	environment.Names = observedNames{environment.Names, &r.catalogReads}

@@ -117,6 +117,7 @@ func (r *Runner) Stream() error {
 		return err
 	}
 	if r.storage.Txn != nil {
+		r.statement.AdoptSchema = r.adoptSchema
 		// A client that stops reading is as idle as one that stops sending.
 		r.storage.MarkIdle()
 		defer r.storage.DescribeStatement(r.statement)

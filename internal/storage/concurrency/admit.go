@@ -42,10 +42,22 @@ func (a *attempt) admitLocked() error {
 			return err
 		}
 	}
-	if read, isRead := request.Body.(*message.Read); isRead && read.WaitsForAccess && a.isHome && a.tenant.locks.ExcludesReaders() {
+	if a.isHome && a.waitsForAccess() && a.tenant.locks.ExcludesReaders() {
 		return message.StatusReadersExcluded
 	}
 	return a.checkSnapshotLocked()
+}
+
+// waitsForAccess reports whether the request precedes a read that has no lock, and must not pass a table lock.
+func (a *attempt) waitsForAccess() bool {
+	switch body := a.request.Body.(type) {
+	case *message.Read:
+		return body.WaitsForAccess || a.isDeclined
+	case *message.Acquire:
+		return body.AddsWriteLocks && a.isDeclined
+	default:
+		return false
+	}
 }
 
 // isCostReport reports whether the request only applies the budget. It does not wait for a change of the header, because

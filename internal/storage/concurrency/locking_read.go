@@ -97,6 +97,10 @@ func (a *attempt) lockResultsLocked(added []message.Lock, state lockedSnapshot) 
 	if err := a.waitForEarlierCommitsLocked(added); err != nil {
 		return err
 	}
+	if escalated, isFound := a.lockOwner.GetEscalatedSpan(); isFound {
+		// The coordinator reads all of that span at this snapshot.
+		added = append(slices.Clip(added), message.Lock{Span: escalated})
+	}
 	if a.lockOwner.GetGrantSerial() != state.grantSerial && a.isAnyWrittenSince(added, a.appliedVersion) {
 		return errRepeat
 	}

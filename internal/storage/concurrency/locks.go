@@ -222,6 +222,9 @@ func (a *attempt) acquire(body *message.Acquire) error {
 		if err := a.acquireListedLocked(a.locks[:0]); err != nil {
 			return err
 		}
+		if len(body.ReleasedRows) > 0 {
+			a.tenant.locks.ReleaseRows(a.lockOwner, body.ReleasedRows, a.now)
+		}
 		if err := a.checkSchemaVersion(); err != nil {
 			return err
 		}

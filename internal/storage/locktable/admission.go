@@ -54,7 +54,7 @@ func (t *Table) admit(owner *Owner, now time.Duration) Outcome {
 	switch {
 	case class == 0:
 		return Granted
-	case owner.locker.IsOptional && !owner.hasWrites && t.statistics.isReadOnly(class) &&
+	case owner.locker.IsOptional && !owner.hasWrites && t.statistics.isIdleReader(class) &&
 		!slices.ContainsFunc(owner.locks, func(held *lock) bool { return held.Mode != message.ModeAdmission }):
 		t.decline(owner)
 		t.settle(now)

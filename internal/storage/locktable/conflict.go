@@ -21,8 +21,15 @@ const (
 	explicitConflict
 )
 
+// advisorySpan is exempt from a lock on the whole database, whose holder must still renew its advisory locks. Every commit
+// validates its use of those records.
+var advisorySpan = keys.MakeIndexSpan(keys.AdvisoryLockIndexID)
+
 // getConflict returns the conflict between two overlapping locks.
 func getConflict(left, right *lock) conflict {
+	if left.Span.IsWithin(advisorySpan) != right.Span.IsWithin(advisorySpan) {
+		return noConflict
+	}
 	reason := getModeConflict(left, right)
 	if reason == explicitConflict && (left.isImprecise() || right.isImprecise()) {
 		return serializationConflict
@@ -30,9 +37,10 @@ func getConflict(left, right *lock) conflict {
 	return reason
 }
 
-// isImprecise reports whether PostgreSQL would hold no such lock, or only one that excludes much less.
+// isImprecise reports whether PostgreSQL would hold no such lock, or only one that excludes much less. An escalated row
+// lock is not, because it may stand for the lock of any existing row.
 func (l *lock) isImprecise() bool {
-	return l.isUnused || !l.Span.IsPoint() && (l.Mode == message.ModeRow || keys.CatalogSpan.Contains(l.Span.Start))
+	return l.isUnused || !l.Span.IsPoint() && l.Mode != message.ModeRow && keys.CatalogSpan.Contains(l.Span.Start)
 }
 
 // tableConflicts is PostgreSQL's conflict table. Its rows and columns are the modes from message.ModeTableAccessShare on.
@@ -95,6 +103,8 @@ func getWriteConflict(other, write *lock) conflict {
 	case other.Mode.IsRead() && !other.predicate.Changes(write.Before, write.After),
 		(other.Mode == message.ModeExists || other.Mode == message.ModeKeyShare) && len(write.After) > 0, other.Mode == message.ModeCommit:
 		return noConflict
+	case other.Mode == message.ModeRow && len(write.Before) > 0 && write.Span.IsPoint():
+		return explicitConflict
 	case other.Mode.IsRead() || !other.Span.IsPoint() || !write.Span.IsPoint():
 		return serializationConflict
 	default:

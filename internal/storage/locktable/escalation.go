@@ -11,13 +11,23 @@ import (
 const (
 	// maxOwnerSize is the memory of one owner's locks above which its requests lock whole indexes.
 	maxOwnerSize = 4 << 20
-	// Above maxTableSize, or maxNodeSize for all tables, that limit is crowdedOwnerSize. Above twice the size, a request
-	// locks the whole database, which leaves each owner one lock per mode.
-	maxTableSize, maxNodeSize = 8 << 20, 64 << 20
-	crowdedOwnerSize          = 16 << 10
+	// Above the table's limit, that size is crowdedOwnerSize. Above twice maxTableSize, a request locks the whole database,
+	// which leaves each owner one lock per mode.
+	maxTableSize = 8 << 20
+	// Once all tables hold maxNodeSize, the limit of each is crowdedTableSize, and halves with every further nodeSizeStep.
+	maxNodeSize, crowdedTableSize, nodeSizeStep = 64 << 20, 1 << 20, 8 << 20
+	crowdedOwnerSize                            = 16 << 10
 	// An escalated request also locks the whole database after maxEscalatedCount locks, or beside maxSpanCount spans.
 	maxEscalatedCount, maxSpanCount = 256, 4096
 )
+
+// getSizeLimit falls as the node fills, so that the databases with the most locks are escalated first.
+func (t *Table) getSizeLimit() int {
+	if excess := t.nodeSize.Load() - maxNodeSize; excess >= 0 {
+		return crowdedTableSize >> (excess / nodeSizeStep)
+	}
+	return maxTableSize
+}
 
 // escalate returns locks, or fewer locks that cover them if they would take too much memory.
 func (t *Table) escalate(owner *Owner, locks []message.Lock) []message.Lock {
@@ -31,8 +41,7 @@ func (t *Table) escalate(owner *Owner, locks []message.Lock) []message.Lock {
 	for index := range locks {
 		size += measureLock(&locks[index])
 	}
-	fullness := max((t.size-owner.size+size)/maxTableSize, int(t.nodeSize.Load()/maxNodeSize))
-	if size <= crowdedOwnerSize && t.size < 2*maxTableSize || size <= maxOwnerSize && fullness == 0 {
+	if size <= crowdedOwnerSize && t.size < 2*maxTableSize || size <= maxOwnerSize && t.size-owner.size+size < t.getSizeLimit() {
 		return locks
 	}
 	var escalated []message.Lock

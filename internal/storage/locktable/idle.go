@@ -13,7 +13,7 @@ import (
 const (
 	// TickInterval is their resolution.
 	TickInterval = 20 * time.Millisecond
-	// readerTimeout is the time without a request after which an owner loses its locks, unless it has written or is
+	// readerTimeout is the idle time after which an owner loses its locks, unless it has written or is
 	// known to write after such reads.
 	readerTimeout = 160 * time.Millisecond
 	// admissionTimeout is that time for the admission lock, which any owner loses.
@@ -35,7 +35,8 @@ func (t *Table) Tick(now time.Duration) {
 		case pending == nil:
 		case waiter.expiresAt <= now:
 			t.end(waiter)
-		case waiter.locker.IsOptional && !pending.isAdmission() && now-pending.since >= t.getOptionalWaitTimeout(waiter, now) && !t.statistics.expectsWrite(waiter):
+		case waiter.locker.IsOptional && !pending.isAdmission() && now-pending.since >= t.getOptionalWaitTimeout(waiter, now) &&
+			!t.statistics.expectsWrite(waiter) && !t.hasExplicitBlocker(waiter):
 			t.decline(waiter)
 		case pending.blocker == nil || pending.blocker.request == nil || pending.isAdmission() && !pending.blocker.IsAwaitingAdmission():
 			t.evaluate(waiter, false, now)
@@ -45,6 +46,12 @@ func (t *Table) Tick(now time.Duration) {
 	if invariants.Enabled {
 		t.checkInvariants()
 	}
+}
+
+// hasExplicitBlocker reports whether PostgreSQL would make the waiter's request wait too.
+func (t *Table) hasExplicitBlocker(waiter *Owner) (isFound bool) {
+	t.visitBlockers(waiter, func(_, _ *lock, reason conflict) { isFound = isFound || reason == explicitConflict })
+	return isFound
 }
 
 // getOptionalWaitTimeout is longer for a class that has written, unless its blocker is idle: a write after reads without
@@ -86,8 +93,10 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 		return waiter.request.isAdmission() && t.forfeitAdmission(holder)
 	}
 	idleTime, expectsWrite := now-holder.busyAt, t.statistics.expectsWrite(holder)
+	// A running statement may still write, but is no reason to wait without end.
+	isRunning := idleTime < readerTimeout && now-holder.activeAt < IdleWaitTimeout
 	switch {
-	case !holder.hasWrites && (!expectsWrite || idleTime >= IdleWaitTimeout):
+	case !holder.hasWrites && !isRunning && (!expectsWrite || idleTime >= IdleWaitTimeout):
 		t.statistics.recordIdleReader(holder)
 		t.end(holder)
 		return true
@@ -102,6 +111,7 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 		t.Enter(holder.txnID, new(message.Locker), now).isTerminated = true
 		return true
 	case now-waiter.request.since < IdleWaitTimeout || waiter.locker.IsCommitting:
+	case waiter.locker.IsOptional && t.hasExplicitBlocker(waiter):
 	case waiter.locker.IsOptional:
 		t.decline(waiter)
 	default:

@@ -245,6 +245,20 @@ func (t *Table) RollBack(owner *Owner, locker *message.Locker, now time.Duration
 	t.settle(now)
 }
 
+// ReleaseRows applies message.Acquire.ReleasedRows.
+func (t *Table) ReleaseRows(owner *Owner, rows []message.Lock, now time.Duration) {
+	for _, row := range rows {
+		points, _ := t.index.points.Get(string(row.Span.Start))
+		for _, held := range points {
+			if held.owner == owner && held.isGranted && held.Position >= row.Position && (held.Mode == message.ModeRow || held.isTentative()) {
+				held.Mode, held.After = message.ModeShared, nil
+			}
+		}
+	}
+	t.unsettleDependents(owner)
+	t.settle(now)
+}
+
 // appendOverlaps appends the parts of locks that lie in span.
 func appendOverlaps(overlaps, locks []message.Lock, span keys.Span) []message.Lock {
 	for _, overlap := range locks {

@@ -254,19 +254,46 @@ func TestClassWithoutVisibleReadsNeedsNoAdmission(t *testing.T) {
 	require.True(t, f.statistics.needsAdmission(7))
 }
 
-func TestClassThatNeverWritesTakesNoLocks(t *testing.T) {
+func TestClassThatNeverWritesTakesLocksUntilItIdles(t *testing.T) {
 	f := newFixture(t)
-	for index := range initialTrustCount + 1 {
+	beginReader := func() *transaction {
 		block := f.beginBlock(7)
 		block.locker.IsOptional = true
-		if index == initialTrustCount {
-			require.Equal(t, Declined, block.acquire(tableRead))
-			break
-		}
+		return block
+	}
+	for range initialTrustCount + 1 {
+		block := beginReader()
 		require.Equal(t, Granted, block.acquire(tableRead))
 		block.commit()
 	}
+	require.Equal(t, Granted, beginReader().acquire(tableRead))
+	writer := f.begin()
+	require.Equal(t, Waiting, writer.acquire(makeLock(message.ModeWrite, 1)))
+	f.advance(readerTimeout)
+	require.Equal(t, Granted, writer.poll())
+	writer.commit()
+	require.Equal(t, Declined, beginReader().acquire(tableRead))
 	require.True(t, f.IsEmpty())
+}
+
+func TestRunningReaderKeepsItsLocksForALimitedTime(t *testing.T) {
+	f := newFixture(t)
+	reader, writer := f.begin(), f.begin()
+	require.Equal(t, Granted, reader.acquire(tableRead))
+	require.Equal(t, Waiting, writer.acquire(makeLock(message.ModeWrite, 1)))
+	for f.now < IdleWaitTimeout {
+		require.Equal(t, Waiting, writer.poll(), "at %v", f.now)
+		f.Find(reader.id).ExtendLease(true, f.now)
+		f.advance(4 * TickInterval)
+	}
+	require.Equal(t, Granted, writer.poll())
+}
+
+func TestLockOfTheDatabaseLeavesOutAdvisoryLocks(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, Granted, f.begin().acquire(message.Lock{Span: keys.RelativeSpan, Mode: message.ModeExcludeAll}))
+	require.Equal(t, Granted, f.begin().acquire(message.Lock{Span: keys.Span{Start: []byte{keys.AdvisoryLockIndexID, 1}}, Mode: message.ModeCommit}))
+	require.Equal(t, Waiting, f.begin().acquire(makeLock(message.ModeCommit, 1)))
 }
 
 func TestRollbackKeepsOnlyTheProtectionOfReads(t *testing.T) {

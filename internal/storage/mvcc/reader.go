@@ -335,7 +335,7 @@ func (r *Reader) HasChanged(span keys.Span, predicate *fields.Predicate, version
 		return hasChanged, err
 	}
 	var compareError error
-	err = r.iterateDeletions(span, version, false, func(key []byte, _ uint32) bool {
+	err = r.iterateDeletions(span, version, false, func(key, _ []byte, _ uint32) bool {
 		if !hasChanged && compareError == nil {
 			_, compareError = compare(key, new(Record))
 		}

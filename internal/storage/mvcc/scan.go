@@ -1,10 +1,8 @@
 package mvcc
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/codec"
@@ -14,8 +12,6 @@ import (
 )
 
 const (
-	// maxRestoredKeyCount bounds the deleted keys per epoch that one scan restores from history.
-	maxRestoredKeyCount = 256
 	// manyFollowedCount is the number of rows after which a request reads the rest through an iterator, past the cache.
 	manyFollowedCount = 64
 )
@@ -305,45 +301,4 @@ func (s *scanner) joinEntry(rowKey []byte) ([]byte, error) {
 		return nil, fmt.Errorf("index entry refers to a row that is absent at snapshot %d", s.options.Snapshot)
 	}
 	return value, err
-}
-
-// restoreDeletedPairs completes the result with the keys that were deleted above the snapshot.
-func (s *scanner) restoreDeletedPairs() (kv.Result, error) {
-	r, read, options, start, resume := s.Reader, &s.read, &s.options, s.pairStart, s.resume
-	var deletedKeys [][]byte
-	var currentEpoch uint32
-	var countInEpoch int
-	covered := read.GetCoveredSpan(resume)
-	err := r.iterateDeletions(covered, options.Snapshot, read.Reverse, func(key []byte, epoch uint32) bool {
-		if epoch != currentEpoch {
-			currentEpoch, countInEpoch = epoch, 0
-		}
-		if !covered.Contains(key) {
-			return false
-		}
-		key = r.retain(key)
-		deletedKeys = append(deletedKeys, key)
-		if countInEpoch++; countInEpoch < maxRestoredKeyCount {
-			return true
-		}
-		resume = read.MakeResumeAfter(key)
-		covered = read.GetCoveredSpan(resume)
-		return false
-	})
-	if err != nil || deletedKeys == nil {
-		return kv.Result{Pairs: r.pairs[start:], Resume: resume}, err
-	}
-	for _, key := range deletedKeys {
-		value, err := r.getFromHistory(key, options.Snapshot)
-		if err == nil {
-			err = s.addRow(key, value)
-		}
-		if err != nil {
-			return kv.Result{}, err
-		}
-	}
-	pairs := slices.DeleteFunc(r.pairs[start:], func(pair kv.Pair) bool { return !covered.Contains(pair.Key) })
-	slices.SortFunc(pairs, func(left, right kv.Pair) int { return read.CompareKeys(left.Key, right.Key) })
-	pairs = slices.CompactFunc(pairs, func(left, right kv.Pair) bool { return bytes.Equal(left.Key, right.Key) })
-	return read.ApplyLimit(kv.Result{Pairs: pairs, Resume: resume}), nil
 }

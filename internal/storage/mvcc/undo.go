@@ -67,9 +67,9 @@ func (r *Reader) getFromHistory(key []byte, snapshot kv.Version) ([]byte, error)
 	return r.rewindRecord(&replaced, snapshot)
 }
 
-// iterateDeletions calls visit for each deletion above version in span, epoch by epoch, until it returns false for
-// that epoch.
-func (r *Reader) iterateDeletions(span keys.Span, version kv.Version, isReverse bool, visit func(key []byte, epoch uint32) bool) error {
+// iterateDeletions calls visit with the key and the encoded record of each deletion above version in span, epoch by epoch,
+// until it returns false for that epoch.
+func (r *Reader) iterateDeletions(span keys.Span, version kv.Version, isReverse bool, visit func(key, record []byte, epoch uint32) bool) error {
 	if !r.changes.MayHaveDeletions(span, version) {
 		return nil
 	}
@@ -79,12 +79,10 @@ func (r *Reader) iterateDeletions(span keys.Span, version kv.Version, isReverse 
 	}
 	// visit may list epochs too.
 	span, epochs = span.Widen(), slices.Clone(epochs)
-	// An End of key+0x00 sorts below that key's history.
-	historySpan := keys.Span{Start: span.Start, End: append(span.End[:len(span.End):len(span.End)], 0xff)}
 	for _, epoch := range epochs {
-		err := r.iterateSpace(keys.MakeHistorySpace(keys.DeleteHistory, epoch), historySpan, isReverse, func(historyKey, _ []byte) (bool, error) {
+		err := r.iterateSpace(keys.MakeHistorySpace(keys.DeleteHistory, epoch), makeHistorySpan(span), isReverse, func(historyKey, record []byte) (bool, error) {
 			key, deletedAt := splitHistoryKey(historyKey)
-			return deletedAt <= version || !span.Contains(key) || visit(key, epoch), nil
+			return deletedAt <= version || !span.Contains(key) || visit(key, record, epoch), nil
 		})
 		if err != nil {
 			return err
@@ -93,9 +91,26 @@ func (r *Reader) iterateDeletions(span keys.Span, version kv.Version, isReverse 
 	return nil
 }
 
+// makeHistorySpan returns a span with the history of every key of span. An End of key+0x00 sorts below that key's history.
+func makeHistorySpan(span keys.Span) keys.Span {
+	return keys.Span{Start: span.Start, End: append(span.End[:len(span.End):len(span.End)], 0xff)}
+}
+
+// mayHaveUpdates reports false only if no update above version has moved a record of span to history.
+func (r *Reader) mayHaveUpdates(span keys.Span, version kv.Version) (isFound bool, err error) {
+	epochs, err := r.listEpochs(version)
+	for index := 0; index < len(epochs) && err == nil && !isFound; index++ {
+		err = r.iterateSpace(keys.MakeHistorySpace(keys.UpdateHistory, epochs[index]), makeHistorySpan(span), false, func(_, _ []byte) (bool, error) {
+			isFound = true
+			return false, nil
+		})
+	}
+	return isFound, err
+}
+
 // HasDeletions reports whether a key of span was deleted above version.
 func (r *Reader) HasDeletions(span keys.Span, version kv.Version) (isFound bool, err error) {
-	err = r.iterateDeletions(span, version, false, func([]byte, uint32) bool {
+	err = r.iterateDeletions(span, version, false, func(_, _ []byte, _ uint32) bool {
 		isFound = true
 		return false
 	})

@@ -1,0 +1,88 @@
+package sql_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+func TestBlockLocksOnlyTheRowsThatPassItsFilter(t *testing.T) {
+	const schema = "CREATE TABLE job (id int PRIMARY KEY, name text UNIQUE, state text); INSERT INTO job VALUES (1, 'a', 'new'), (2, 'b', 'running')"
+	forEachLayout(t, schema, func(t *testing.T, block, other *sqltest.Connection) {
+		for statement, expected := range map[string]string{
+			"UPDATE job SET state = 'done' WHERE id IN (1, 2) AND state = 'running'":                                    "{1}",
+			"DELETE FROM job WHERE name = 'a' AND state = 'running'":                                                    "{1,2}",
+			"SELECT 1 FROM job WHERE id = 1 AND state = 'running' FOR UPDATE":                                           "{1,2}",
+			"SELECT 1 FROM job WHERE id = 1 FOR UPDATE; DELETE FROM job WHERE id = 1 AND state = ''":                    "{2}",
+			"DO $$ BEGIN DELETE FROM job WHERE id = 1 AND state = ''; PERFORM FROM job WHERE id = 1 FOR UPDATE; END $$": "{2}",
+			"INSERT INTO job VALUES (1) ON CONFLICT (id) DO UPDATE SET state = '' WHERE job.state = 'running'":          "{2}",
+		} {
+			block.Run("BEGIN")
+			block.Run(statement)
+			require.Equal(t, expected, other.Run("SELECT array_agg(id ORDER BY id) FROM (SELECT id FROM job FOR UPDATE SKIP LOCKED) available"), statement)
+			block.Run("ROLLBACK")
+		}
+	})
+}
+
+func TestForUpdateOfAWrittenRowExcludesKeyShare(t *testing.T) {
+	forEachLayout(t, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)", func(t *testing.T, block, other *sqltest.Connection) {
+		block.Run("BEGIN; UPDATE t SET n = 1 WHERE id = 1")
+		block.Run("SELECT 1 FROM t WHERE id = 1 FOR UPDATE")
+		require.Equal(t, "55P03", other.TryRun("SELECT id FROM t WHERE id = 1 FOR KEY SHARE NOWAIT"))
+	})
+}
+
+func TestBlockWithoutReadLocksWaitsForAccessExclusive(t *testing.T) {
+	const schema = "CREATE TABLE visit (total int); CREATE TABLE report (id int); INSERT INTO visit VALUES (0)"
+	forEachLayout(t, schema, func(t *testing.T, reader, locker *sqltest.Connection) {
+		reader.Run("SET lock_timeout = 50")
+		// The first block loses its locks for idling, and the second takes none.
+		for range 2 {
+			reader.Run("BEGIN")
+			reader.Run("SELECT total FROM visit")
+			locker.Run("UPDATE visit SET total = total + 1")
+			locker.Run("BEGIN; LOCK TABLE report")
+			require.Equal(t, "55P03", reader.TryRun("SELECT id FROM report"))
+			reader.Run("ROLLBACK")
+			locker.Run("ROLLBACK")
+		}
+	})
+}
+
+// Each execution of the statement waits for another advisory lock, and DDL commits during each wait.
+func TestUnrelatedDDLRestartsAWriteAtMostOnce(t *testing.T) {
+	const schema = "CREATE TABLE item (n int); CREATE TABLE staging (); CREATE SEQUENCE execution; INSERT INTO item VALUES (0)"
+	forEachLayout(t, schema, func(t *testing.T, migrator, writer *sqltest.Connection) {
+		migrator.Run("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+		finish := startStatement(t, writer, "UPDATE item SET n = n + 1 WHERE (SELECT pg_advisory_xact_lock(nextval('execution'))::text) = ''")
+		for _, executionCount := range []string{"1", "2"} {
+			require.Eventually(t, func() bool {
+				return migrator.Run("SELECT count(*) FROM pg_locks WHERE NOT granted AND objid = "+executionCount) == "1"
+			}, 10*time.Second, time.Millisecond)
+			migrator.Run("TRUNCATE staging")
+			migrator.Run("SELECT pg_advisory_unlock(" + executionCount + ")")
+		}
+		require.Empty(t, finish())
+		require.Equal(t, "2 1", migrator.Run("SELECT last_value || ' ' || n FROM execution, item"))
+	})
+}
+
+func TestAdvisoryLockIsFreeOnceItsStatementReleasesIt(t *testing.T) {
+	forEachLayout(t, "SELECT 1", func(t *testing.T, routine, other *sqltest.Connection) {
+		other.Run("SELECT pg_advisory_lock(3)")
+		finish := startStatement(t, routine, `DO $$ BEGIN
+			PERFORM pg_advisory_lock(1), pg_advisory_unlock(1);
+			BEGIN PERFORM pg_advisory_xact_lock(2); RAISE 'undone'; EXCEPTION WHEN raise_exception THEN END;
+			PERFORM pg_advisory_xact_lock(3);
+		END $$`)
+		require.Eventually(t, func() bool { return other.Run("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1" }, 10*time.Second, time.Millisecond)
+		available := other.Run("SELECT pg_try_advisory_xact_lock(1)::int + pg_try_advisory_xact_lock(2)::int")
+		other.Run("SELECT pg_advisory_unlock(3)")
+		require.Empty(t, finish())
+		require.Equal(t, "2", available)
+	})
+}
