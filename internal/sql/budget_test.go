@@ -59,3 +59,20 @@ func TestWorkThatIsNeverRefusedIsDelayedInDebt(t *testing.T) {
 	// Eight replies share one delay of 5 ms.
 	require.Greater(t, time.Since(startTime), 900*time.Millisecond)
 }
+
+func TestSavepointsAreNeverThrottled(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabaseWithBudget("app", admission.Budget{RUPerSecond: 1, BurstRU: 5000, MaxStorageSize: 1 << 30})
+	block := sqltest.Connect(t, url)
+	block.Run("CREATE TABLE item (id int)")
+	block.Run("BEGIN")
+	block.Run("INSERT INTO item VALUES (1)")
+	for _, name := range []string{"a", "b", "c"} {
+		block.Run("SAVEPOINT " + name)
+		require.Equal(t, "53400", block.TryRun("SELECT count(*) FROM generate_series(1, 10000000000)"))
+		block.Run("ROLLBACK TO " + name)
+		block.Run("RELEASE " + name)
+	}
+	results, err := block.Exec(t.Context(), "COMMIT").ReadAll()
+	require.NoError(t, err)
+	require.Equal(t, "COMMIT", results[0].CommandTag.String())
+}

@@ -198,3 +198,23 @@ func TestDeadlockOfARestartIsReplayed(t *testing.T) {
 	require.Equal(t, "1", app.Run("SELECT count(*) FROM item"))
 	app.Run("COMMIT")
 }
+
+func TestLostBlockFailsItsCommitAfterANestedTransaction(t *testing.T) {
+	node, cluster := startScriptedNode(t, sql.Options{})
+	app := sqltest.Connect(t, node.CreateDatabase("shop"))
+	app.Run("CREATE TABLE item (id int PRIMARY KEY)")
+	for _, failsAgain := range []bool{false, true} {
+		app.Run("BEGIN")
+		app.Run("INSERT INTO item VALUES (1)")
+		cluster.addResults("Read", nil, kv.ErrConflict, kv.ErrConflict)
+		cluster.addResults("RestartStatement", nil, sqlstate.Errorf(sqlstate.QueryCanceled, "injected timeout"))
+		require.Equal(t, "57014", app.TryRun("INSERT INTO item SELECT 2 + count(*) FROM item; SAVEPOINT a; SELECT * FROM item"))
+		app.Run("ROLLBACK TO a")
+		app.Run("RELEASE a; SAVEPOINT b; RELEASE b")
+		if failsAgain {
+			require.Equal(t, "40001", app.TryRun("SELECT 1"))
+		}
+		require.Equal(t, "40001", app.TryRun("COMMIT"))
+		require.EqualValues(t, 'I', app.TxStatus())
+	}
+}

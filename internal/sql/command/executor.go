@@ -165,10 +165,13 @@ func (e *Executor) checkNotFailed(candidate *compiler.Statement) error {
 }
 
 // admitStatement checks the transaction's state and the budget, except for a statement that starts or ends a
-// transaction, or that has been admitted before it joined a batch.
+// transaction or a savepoint, or that has been admitted before it joined a batch.
 func (e *Executor) admitStatement(source *compiler.Statement) error {
 	if source == compiler.EmptyStatement || source.CanEndFailure() || e.Runner.IsBorrowed() {
 		return nil
+	} else if source.DefinesOrReleasesSavepoint() {
+		// After an error of these, libraries report the commit of a block that they have rolled back.
+		return e.Runner.CheckNotFailed()
 	}
 	// Pools leak the connection of a BEGIN that fails.
 	if err := e.Runner.CheckUsable(); err != nil || source.IsBegin() {

@@ -70,6 +70,12 @@ func (s *Statement) EndsBlock() bool {
 	return s.IsCommit() || s.Node.GetTransactionStmt().GetKind() == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK
 }
 
+// DefinesOrReleasesSavepoint reports whether s is SAVEPOINT or RELEASE.
+func (s *Statement) DefinesOrReleasesSavepoint() bool {
+	kind := s.Node.GetTransactionStmt().GetKind()
+	return kind == pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT || kind == pg.TransactionStmtKind_TRANS_STMT_RELEASE
+}
+
 // CanEndFailure reports whether a failed transaction block accepts the statement.
 func (s *Statement) CanEndFailure() bool {
 	return s.EndsBlock() || s.Node.GetTransactionStmt().GetKind() == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO
@@ -188,12 +194,12 @@ func (c *Compiler) parseQuery(text string, hash uint64) (*Query, error) {
 	return parsed, nil
 }
 
-// isTransactionBoundary reports whether text starts or ends a transaction, which is never throttled, and is cheap to parse.
-// Comments do not count as tokens.
+// isTransactionBoundary reports whether text starts or ends a transaction or a savepoint, which is never throttled, and is
+// cheap to parse. Comments do not count as tokens.
 func isTransactionBoundary(text string) bool {
 	const maxLength, maxTokenCount = 64 << 10, 128
 	lexer := parser.NewLexer(text)
-	if len(text) > maxLength || !slices.ContainsFunc([]string{"begin", "start", "commit", "end", "rollback", "abort"}, lexer.Next().IsKeyword) {
+	if len(text) > maxLength || !slices.ContainsFunc([]string{"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release"}, lexer.Next().IsKeyword) {
 		return false
 	}
 	for range maxTokenCount {

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -93,6 +94,9 @@ func (r *Runner) BeginBlock(setModes func() error) error {
 // EndBlock commits, or rolls back if isCommit is false or the block has failed. It reports whether it has committed.
 func (r *Runner) EndBlock(isCommit, isChained bool) (isCommitted bool, err error) {
 	previous := r.transaction.mode
+	if isCommit && r.transaction.commitError != nil {
+		return false, r.transaction.commitError
+	}
 	if isCommitted = isCommit && !r.transaction.isFailed; isCommitted {
 		err = r.Commit()
 	} else {
@@ -158,5 +162,6 @@ func (r *Runner) RollBackToSavepoint(name string) error {
 	r.setSavepoints(target)
 	r.abortSubtransaction(&target.start)
 	r.transaction.isFailed = false
+	r.transaction.commitError = cmp.Or(r.transaction.commitError, r.CheckUsable())
 	return nil
 }

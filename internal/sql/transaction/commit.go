@@ -174,9 +174,10 @@ func (r *Runner) Fail() {
 		r.rollback()
 	case t.savepoints == nil:
 		// Nothing can be saved, so the locks are released before the client's ROLLBACK.
-		failedMode := t.mode
+		failedMode, commitError := t.mode, t.commitError
 		r.rollback()
 		t.isStarted, t.mode, t.isFailed, t.startSerial = true, failedMode, true, r.portals.GetSerial()
+		t.commitError = commitError
 	default:
 		t.isFailed = true
 		r.closeUnit()

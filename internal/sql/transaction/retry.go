@@ -105,7 +105,7 @@ func (r *Runner) retry(action func() error, err error) error {
 	if !r.canRetry(err) {
 		return err
 	}
-	steps, interrupted, wasBlock := slices.Clone(r.getUnitSteps()), r.unit, r.transaction.isBlock
+	steps, interrupted, shown := slices.Clone(r.getUnitSteps()), r.unit, r.transaction
 	// The caller's messages between the steps are kept.
 	original := slices.Clone((*r.output.Data)[:r.output.GetActionStart()])
 	for range maxAttemptCount {
@@ -120,7 +120,8 @@ func (r *Runner) retry(action func() error, err error) error {
 	}
 	if t := &r.transaction; len(steps) > 0 {
 		// The client gets the results of steps that have been undone. Rolling back to a savepoint would hide that.
-		t.isLost, t.isBlock = true, wasBlock
+		t.isLost, t.isBlock = true, shown.isBlock
+		r.setSavepoints(shown.savepoints)
 	}
 	r.unit.hasPostponedCheck = false
 	if interrupted.hasPostponedCheck && interrupted.postponedIndex < len(steps) {

@@ -153,6 +153,9 @@ type transaction struct {
 	isCommitting bool
 	// isLost is set once a replay has failed, and the writes of earlier statements are gone.
 	isLost bool
+	// commitError, if set, is the answer to COMMIT even in a failed block. The client has been given reason to believe that
+	// the block has survived an error, so it would not notice a silent rollback.
+	commitError error
 	// hasQueried is set once a statement that can use the database has run.
 	hasQueried bool
 	// isSnapshotOnly is set if the transaction has been read-only since its first query, and stays so.

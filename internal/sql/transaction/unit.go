@@ -57,7 +57,7 @@ func (r *Runner) hasSentRequest() bool {
 func (r *Runner) BeginQuery() {
 	r.OpenUnit()
 	if t := &r.transaction; !t.hasQueried {
-		t.hasQueried, t.isSnapshotOnly = true, t.isBlock && t.isAlwaysReadOnly()
+		t.hasQueried, t.isSnapshotOnly = true, (t.isBlock || r.scope == ScopeBatch) && t.isAlwaysReadOnly()
 	}
 }
 

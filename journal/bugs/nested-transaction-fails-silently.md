@@ -1,0 +1,15 @@
+# Libraries reported the commit of a block that was rolled back
+
+**Found by** an independent tester (a model) of clients and connectors. An app caught the error of a nested transaction, and psycopg, Django or
+Active Record returned normally without the outer write.
+
+**Cause.** Libraries assume that `SAVEPOINT` and `RELEASE` fail only with the connection, and ignore the tag `ROLLBACK` of a `COMMIT`. Both statements could get
+`53400`, or `40001` in a block whose replay had failed.
+
+**Fix.** The budget and a lost block refuse neither. After `ROLLBACK TO` in a lost block, or a `SAVEPOINT` without memory, `COMMIT` gives an error even if the
+block has failed again. Keeping the outer write after such a deadlock is not serializable, because the client has seen the rows that changed.
+
+**Cost.** None.
+
+**Tests.** `TestLostBlockFailsItsCommitAfterANestedTransaction`, `TestSavepointsAreNeverThrottled`, test/bugs/round-two/caught_deadlock_loses_outer_write,
+throttled_savepoint_loses_outer_write and throttled_release_loses_outer_write.
