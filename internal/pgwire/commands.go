@@ -60,9 +60,10 @@ func (c *connection) handleMessage(next message) error {
 		return newFatalError(sqlstate.ProtocolViolation, "invalid frontend message type %d", next.kind)
 	}
 	if err == nil {
-		if !c.session.IsOutputFull() && (next.kind != messageFlush || c.input.isSyncNext()) {
+		isRequested := next.kind == messageFlush && !c.input.isSyncNext()
+		if !isRequested && !c.session.IsOutputFull() {
 			return nil
-		} else if err = c.session.PrepareFlush(); err == nil {
+		} else if err = c.session.PrepareFlush(isRequested); err == nil {
 			return c.session.Flush()
 		}
 	}
@@ -248,8 +249,10 @@ func (c *connection) handleExecute(fields fieldReader, describe bool) error {
 	if err := fields.finish(); err != nil {
 		return c.session.Fail(err)
 	}
+	following, _ := c.input.peekMessage()
+	isLast := c.input.isSyncNext()
 	err := c.session.Execute(name, sql.ExecuteOptions{
-		MaxRowCount: max(0, int(maxRowCount)), Describe: describe, IsLast: c.input.isSyncNext(),
+		MaxRowCount: max(0, int(maxRowCount)), Describe: describe, IsLast: isLast, IsFlushed: !isLast && following.kind == messageFlush,
 	})
 	// PostgreSQL raises this error in Bind, and postgres.js prepares again only if it has not seen BindComplete.
 	if errors.Is(err, sql.ErrStaleStatement) {

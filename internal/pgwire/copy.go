@@ -23,8 +23,10 @@ func (c *connection) queueCopyResponse(kind byte, isBinary bool, columnCount int
 
 // BeginCopyIn implements exec.CopyStream.
 func (c *connection) BeginCopyIn(isBinary bool, columnCount int) (io.Reader, error) {
-	c.queueCopyResponse('G', isBinary, columnCount)
-	return &copyReader{connection: c}, c.session.Stream(true)
+	return c.session.ReadInput(func() io.Reader {
+		c.queueCopyResponse('G', isBinary, columnCount)
+		return &copyReader{connection: c}
+	})
 }
 
 // BeginCopyOut implements exec.CopyStream.
@@ -78,5 +80,5 @@ type copyWriter struct{ session *sql.Session }
 func (w copyWriter) Write(data []byte) (int, error) {
 	output, start := beginMessage(w.session.Output, messageCopyData)
 	w.session.Output = endMessage(append(output, data...), start)
-	return len(data), w.session.Stream(false)
+	return len(data), w.session.Stream()
 }

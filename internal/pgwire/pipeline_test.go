@@ -82,6 +82,8 @@ func TestTimeoutsEndTheWaitOfAnInsert(t *testing.T) {
 	client.exchange(slices.Concat(insert[1:], syncRequest), "2 E:55P03 Z:I")
 	client.exchange(makeQuery("RESET lock_timeout; SET statement_timeout = '1s'"), "C:RESET C:SET Z:I")
 	client.exchange(slices.Concat(insert, flushRequest, syncRequest), "1 2 E:57014 Z:I")
+	client.exchange(slices.Concat(insert, flushRequest), "1 2 E:57014")
+	client.exchange(syncRequest, "Z:I")
 	client.exchange(slices.Concat(insert, messages{&pgproto3.Bind{}}, syncRequest), "1 2 E:57014 Z:I")
 }
 
@@ -110,4 +112,58 @@ func TestUnreadResultEndsWithoutAnotherMessage(t *testing.T) {
 	received, err := io.ReadAll(client.socket)
 	require.NoError(t, err)
 	require.True(t, strings.HasSuffix(string(received), "xxxx"), "an error follows an incomplete row")
+}
+
+func TestFlushedTransactionLocksAsABlockDoes(t *testing.T) {
+	const insert = "INSERT INTO item SELECT nextval('number') + 1, count(*) FROM item RETURNING id"
+	for name, testCase := range map[string]struct {
+		requests messages
+		expected string
+	}{
+		"the first statement is flushed": {makeStatement(insert), "1 2 D:2 C:INSERT_0_1"},
+		"a later statement is flushed":   {slices.Concat(makeStatement(insert), makeStatement("SELECT 1")), "1 2 D:2 C:INSERT_0_1 1 2 D:1 C:SELECT_1"},
+		"a long pipeline is not flushed": {
+			slices.Concat(makeStatement(insert), slices.Repeat(makeStatement(""), 5000)), "1 2 D:2 C:INSERT_0_1" + strings.Repeat(" 1 2 I", 5000),
+		},
+	} {
+		client, other := openItems(t)
+		for _, request := range slices.Concat(testCase.requests, flushRequest) {
+			client.frontend.Send(request)
+		}
+		require.NoError(t, client.frontend.Flush())
+		for _, expected := range strings.Fields(testCase.expected) {
+			client.exchange(nil, expected)
+		}
+		other.Run("SET lock_timeout = 20")
+		require.Equal(t, "55P03", other.TryRun("INSERT INTO item VALUES (9)"), name)
+		client.exchange(syncRequest, "Z:I")
+		require.Equal(t, "2", other.Run("SELECT count(*) FROM item"), name)
+	}
+}
+
+func TestFlushedTransactionIsReplayed(t *testing.T) {
+	node := sqltest.StartNode(t)
+	url := node.CreateDatabase("shop")
+	client, other := connectRaw(t, url), sqltest.Connect(t, url)
+	other.Run("CREATE TABLE item (id int PRIMARY KEY, n int); INSERT INTO item VALUES (1, 0)")
+	for _, prefix := range []string{"", "1 2 C:SET 1 2 D:1 C:SELECT_1 "} {
+		requests := slices.Concat(makeStatement("UPDATE item SET n = n * 2 + 1"), flushRequest)
+		if prefix != "" {
+			requests = slices.Concat(makeStatement("SET app.name = 'a'"), makeStatement("SELECT 1"), requests)
+		}
+		client.exchange(requests, prefix+"1 2 C:UPDATE_1")
+		node.Cluster.Restart()
+		other.Run("UPDATE item SET n = 10")
+		client.exchange(syncRequest, "Z:I")
+		require.Equal(t, "21", other.Run("SELECT n FROM item"))
+	}
+	client.exchange(makeQuery("SHOW app.name"), "T D:a C:SHOW Z:I")
+}
+
+func TestBlockThatBeginsAfterAQueryLocks(t *testing.T) {
+	client, other := openItems(t)
+	client.exchange(makeQuery("INSERT INTO item SELECT 2, count(*) FROM item; BEGIN"), "C:INSERT_0_1 C:BEGIN Z:T")
+	other.Run("SET lock_timeout = 20")
+	require.Equal(t, "55P03", other.TryRun("INSERT INTO item VALUES (9)"))
+	client.exchange(makeQuery("COMMIT"), "C:COMMIT Z:I")
 }

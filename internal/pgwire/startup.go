@@ -41,7 +41,7 @@ type startupParameters struct {
 
 // startSession negotiates TLS, authenticates the client, and leaves its session resumed.
 func (c *connection) startSession() error {
-	ctx, cancel := context.WithTimeout(context.Background(), startupTimeout)
+	ctx, cancel := context.WithTimeoutCause(context.Background(), startupTimeout, sql.ErrLoginTimeout)
 	defer cancel()
 	c.hasReadDeadline, c.hasWriteDeadline = true, true
 	_ = c.socket.SetDeadline(makeDeadline(startupTimeout))

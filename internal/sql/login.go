@@ -16,6 +16,9 @@ import (
 // loginCatalogTimeout outlasts a failover, after which the request for a large catalog fails by itself.
 const loginCatalogTimeout = 30 * time.Second
 
+// ErrLoginTimeout ends a login for which storage has not answered.
+var ErrLoginTimeout = sqlstate.Errorf(sqlstate.CannotConnectNow, "the database's replicas did not answer the login in time")
+
 // Login is a client's attempt to connect to a database, which may not exist.
 type Login struct {
 	engine *Engine
@@ -125,7 +128,7 @@ func (l *Login) OpenSession(options SessionOptions) (*Session, error) {
 }
 
 func (l *Login) installCatalog(schemas *schema.Cache) (*schema.Snapshot, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), loginCatalogTimeout)
+	ctx, cancel := context.WithTimeoutCause(context.Background(), loginCatalogTimeout, ErrLoginTimeout)
 	defer cancel()
 	return schemas.InstallOpened(ctx, l.stored, l.cached)
 }

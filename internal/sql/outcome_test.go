@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/sql"
@@ -86,6 +87,13 @@ func (t scriptedTxn) RestartStatement(ctx context.Context) error {
 		return err
 	}
 	return t.Txn.RestartStatement(ctx)
+}
+
+func (t scriptedTxn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.SpanLockMode, isNoWait bool) error {
+	if err := t.cluster.runHook(ctx, "LockSpans"); err != nil {
+		return err
+	}
+	return t.Txn.LockSpans(ctx, spans, mode, isNoWait)
 }
 
 // CommitPatch calls its hook after the commit.

@@ -86,13 +86,14 @@ func (s *Session) ClosePortal(name string) error {
 	return nil
 }
 
-// PrepareFlush verifies the statements so far. Call it before a Flush that precedes Sync.
-func (s *Session) PrepareFlush() error {
-	if !s.runner.HasPostponedCheck() {
+// PrepareFlush verifies and locks the statements so far. Call it before a Flush that precedes Sync. isRequested is set
+// unless only the size of the output causes that.
+func (s *Session) PrepareFlush(isRequested bool) error {
+	if !s.runner.RetainsPortals() {
 		return nil
 	}
 	defer s.stopStatementTimer()
-	return s.runAction(s.runner.Check)
+	return s.runAction(func() error { return s.runner.PrepareFlush(isRequested) })
 }
 
 // StartBatch makes the remaining statements of a single request behave as a transaction block, which the last commits.
@@ -125,6 +126,9 @@ func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions) (err e
 	startTime, startCost := time.Now(), s.meter.GetTotalCost()-s.repeatedCost
 	s.executor.ClientPortal = p
 	s.runner.StartStatement(p, startTime)
+	if options.IsFlushed {
+		s.runner.ExpectFlush(p, options)
+	}
 	s.publishStatement(cmp.Or(p.OriginalText, p.Statement.Text), startTime)
 	s.startStatementTimer()
 	if p.IsStarted {
@@ -180,7 +184,7 @@ func (s *Session) executeScript(statements []compiler.ScriptStatement, options E
 		options.IsLast = index == len(statements)-1
 		s.paceUnadmitted(stepsPerScriptStatement)
 		if s.IsOutputFull() {
-			if err := s.PrepareFlush(); err != nil {
+			if err := s.PrepareFlush(false); err != nil {
 				return err
 			} else if err := s.Flush(); err != nil {
 				return s.Fail(err)

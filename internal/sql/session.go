@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"io"
 	"iter"
 	"time"
 
@@ -198,10 +199,15 @@ func (s *Session) FlushLast() error {
 // IsOutputFull reports whether a long pipeline should be flushed before its next message.
 func (s *Session) IsOutputFull() bool { return s.buffer.IsFull() }
 
-// Stream sends the output so far in the middle of a statement, if the buffer is full or if isRequired is set. The
-// statement can then no longer be retried.
-func (s *Session) Stream(isRequired bool) error {
-	if !isRequired && !s.buffer.IsFull() {
+// ReadInput is transaction.Runner.ReadInput.
+func (s *Session) ReadInput(request func() io.Reader) (io.Reader, error) {
+	return s.runner.ReadInput(request)
+}
+
+// Stream sends the output so far in the middle of a statement, if the buffer is full. The statement can then no longer
+// be retried.
+func (s *Session) Stream() error {
+	if !s.buffer.IsFull() {
 		return nil
 	}
 	return s.runner.Stream()

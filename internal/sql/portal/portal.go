@@ -28,6 +28,8 @@ type Options struct {
 	// IsLast says that Sync follows. An implicit transaction then commits before the statement completes, with no
 	// separate round trip for the statement's checks.
 	IsLast bool
+	// IsFlushed says that Flush follows, and that Sync has not arrived.
+	IsFlushed bool
 	// IsSimple is set for a statement of a simple query, which describes only a result that has rows.
 	IsSimple bool
 }

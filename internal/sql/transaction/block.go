@@ -77,6 +77,9 @@ func (t *transaction) isAlwaysReadOnly() bool {
 func (r *Runner) BeginBlock(setModes func() error) error {
 	t := &r.transaction
 	isFirst := !t.isBlock && !t.hasQueried && t.savepoints == nil
+	if !t.isBlock && r.scope != ScopeCommittedScript && r.scope != ScopeBatch && r.needsLocks(true) {
+		return errNeedsLocks
+	}
 	if isFirst {
 		r.closeUnit()
 		r.endPlanningTransaction()
@@ -120,6 +123,7 @@ func (r *Runner) DefineSavepoint(name string) error {
 	}
 	size := savepointSize + r.getUnsharedStateSize(previous)
 	if err := r.meter.Grow(size); err != nil {
+		r.transaction.commitError = err
 		return err
 	}
 	r.OpenUnit()

@@ -86,7 +86,7 @@ func (r *Runner) commitStorageTransaction() (kv.Version, error) {
 			return 0, err
 		}
 	}
-	if !r.unit.isWholeTransaction {
+	if !r.unit.isWholeTransaction && r.storage.isInteractive {
 		// The statements whose locks the commit may wait for have been acknowledged.
 		txn.SetLockTimeout(0)
 	}
@@ -148,6 +148,7 @@ func (r *Runner) endTransaction() {
 	}
 	r.discardRecord()
 	r.portals.ReleaseClosedPrepared()
+	r.discardInput()
 	r.transaction, r.unit, r.record = transaction{}, unit{}, record{steps: r.record.steps}
 	r.meter.Shrink(r.meter.GetUsedSize())
 	r.meter.EndCommit()

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -17,7 +18,13 @@ const maxAttemptCount = 100
 func (r *Runner) RunPortal(p *portal.Portal, options portal.Options) error {
 	current := step{portal: p, options: options, portalSerial: r.portals.GetSerial()}
 	wasReplayable := r.record.isReplayable && !r.transaction.isFailed
-	err := r.Run(func() error { return r.executeStep(current) })
+	err := r.Run(func() error {
+		// The unit will end with this step.
+		if r.unit.retainedSize+p.GetMemorySize() > maxUnitSize && !options.IsLast && r.needsLocks(false) {
+			return errNeedsLocks
+		}
+		return r.executeStep(current)
+	})
 	if err != nil && wasReplayable {
 		r.recordStep(current, true, err)
 	}
@@ -98,7 +105,7 @@ func (r *Runner) runRecovering(action func() error) (err error) {
 }
 
 func (r *Runner) canRetry(err error) bool {
-	return r.unit.isOpen && !r.unit.isFinal && (IsRetryable(err) || r.needsNewTransaction(err))
+	return r.unit.isOpen && !r.unit.isFinal && (IsRetryable(err) || r.needsNewTransaction(err) || errors.Is(err, errNeedsLocks))
 }
 
 func (r *Runner) retry(action func() error, err error) error {
@@ -115,6 +122,9 @@ func (r *Runner) retry(action func() error, err error) error {
 		}
 		if err = r.executeUnit(steps, original, action); !r.canRetry(err) {
 			return err
+		}
+		if len(steps) == 0 && r.input != nil {
+			original = nil // It has been sent with the request for the input.
 		}
 		r.output.Replace(append((*r.output.Data)[:0], original...))
 	}
@@ -160,6 +170,12 @@ func (r *Runner) restartUnit(cause error) error {
 		} else if err != nil && r.canReplay() && ConvertError(err).Code == sqlstate.SerializationFailure {
 			err = r.replayBlock(err)
 		}
+	case errors.Is(cause, errNeedsLocks):
+		r.makeInteractive(u.start)
+		r.replaceStorageTransaction()
+		// Nothing has conflicted, so the client must see no gap in a sequence.
+		allocated := slices.Clone(u.sequenceChanges.current)
+		defer func() { u.sequenceChanges.earlier = allocated }()
 	case u.isWholeTransaction:
 		r.record.replayCount++
 		r.replaceStorageTransaction()

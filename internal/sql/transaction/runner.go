@@ -136,6 +136,7 @@ type Runner struct {
 	catalogReads catalogReads
 	record       record
 	unit         unit
+	input        *keptInput
 	execution    executionKind
 	scope        Scope
 }
@@ -158,6 +159,8 @@ type transaction struct {
 	commitError error
 	// hasQueried is set once a statement that can use the database has run.
 	hasQueried bool
+	// isInteractive is set once a transaction that BEGIN has not made interactive is known to outlast its first unit.
+	isInteractive bool
 	// isSnapshotOnly is set if the transaction has been read-only since its first query, and stays so.
 	isSnapshotOnly bool
 	savepoints     *savepoint

@@ -22,6 +22,8 @@ type storageTxn struct {
 	isPinned bool
 	// mayHaveWrites is set by the first write or row lock.
 	mayHaveWrites bool
+	// hasRead is set by the first read, and isInteractive is kv.TxnOptions.Interactive.
+	hasRead, isInteractive bool
 }
 
 // urgentTxnCount is the number of a session's first storage transactions that have kv.TxnOptions.IsUrgent. Their client has
@@ -43,11 +45,12 @@ func (r *Runner) beginStorageTransaction() {
 		r.startTransaction(time.Now())
 	}
 	r.schema, r.storage.isPinned, r.storage.mayHaveWrites = r.database.Schemas.GetLatest(), false, false
+	r.storage.hasRead, r.storage.isInteractive = false, t.isInteractive || t.isBlock && r.scope != ScopeCommittedScript || r.unit.isFinal
 	r.storageTxnCount++
 	r.storage.Txn = r.database.Storage.Begin(kv.TxnOptions{
 		ReplayCount: r.record.replayCount, Recycled: r.storage.ended, IsReadOnly: r.isSessionReadOnly,
 		IsAdmitted: t.hasQueried, IsUrgent: r.isUrgent(), SessionID: r.sessionID, Terminate: r.terminate,
-		SchemaVersion: r.schema.Version, Meter: r.meter, Interactive: t.isBlock && r.scope != ScopeCommittedScript || r.unit.isFinal,
+		SchemaVersion: r.schema.Version, Meter: r.meter, Interactive: r.storage.isInteractive,
 	})
 	r.storage.ended = nil
 	r.storage.DescribeStatement(r.statement)
@@ -102,7 +105,7 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 			return nil, err
 		}
 	}
-	options.IsBlind = t.isUpdatingBlindly
+	options.IsBlind, t.hasRead = t.isUpdatingBlindly, true
 	previousCount := t.GetRoundTripCount()
 	results, err := t.Txn.Read(ctx, reads, options)
 	if err == nil && t.runner.canPinSnapshot() && t.GetRoundTripCount() > previousCount {

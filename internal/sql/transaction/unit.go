@@ -72,6 +72,7 @@ func (r *Runner) closeUnit() {
 	}
 	r.unit = unit{}
 	r.portals.ReleaseClosedPrepared()
+	r.discardInput()
 	r.freeAdvisoryLocks()
 }
 
@@ -204,6 +205,6 @@ func (r *Runner) CheckPostponed() error {
 // its limits, and can therefore run again to find the statement that a violation belongs to.
 func (r *Runner) canPostponeCheck(p *portal.Portal) bool {
 	u := &r.unit
-	return r.execution == executingForClient && !r.transaction.isBlock && !u.isRestarted && !u.isFinal &&
+	return r.execution == executingForClient && !r.transaction.isBlock && !r.storage.isInteractive && !u.isRestarted && !u.isFinal &&
 		u.retainedSize+p.GetMemorySize() < maxUnitSize/2 && r.output.GetSize() < output.StreamingThreshold/2
 }
