@@ -43,6 +43,9 @@ func (c Config) applyDefaults() *Config {
 	return &c
 }
 
+// getUploadTimeout is far below the age at which the collector deletes an object that is unfinished or in no index.
+func (c *Config) getUploadTimeout() time.Duration { return c.Window / 2 }
+
 // getTime returns the wall time in Unix microseconds.
 func (c *Config) getTime() int64 { return c.GetWallTime().UnixMicro() }
 

@@ -88,12 +88,23 @@ func (e *export) exportChanges(ctx context.Context) error {
 		return err
 	}
 	state, version := e.page.State, e.page.ResolvedVersion
+	if state.PendingVersion == 0 {
+		// A gap needs a change. The database may be idle, and lack only an image whose version has expired.
+		_, err := e.log.LogEmptyChange(ctx, e.page.Header.Incarnation)
+		if err == nil {
+			err = e.readFirstPage(ctx, aboveAllChanges)
+		}
+		if err != nil {
+			return err
+		}
+		state, version = e.page.State, e.page.ResolvedVersion
+	}
 	if state.PendingVersion == 0 || version < max(state.PendingVersion, e.page.Header.SchemaVersion) {
 		return errSuperseded
 	}
 	e.advance.ClosesGap = true
 	extent := message.Extent{From: state.Cursor, To: version, FirstVersion: state.PendingVersion, FirstTime: state.PendingTime, LastTime: e.config.getTime()}
-	return e.writeImage(ctx, extent, e.page.Header.Incarnation, version, true)
+	return e.writeGapImage(ctx, extent)
 }
 
 // exportImage adds a base image at the cursor, which shortens later replays. The chain may advance meanwhile.
@@ -267,24 +278,33 @@ func (e *export) encodeSnapshots(ctx context.Context, version kv.Version) (encod
 	return encoded, err
 }
 
-// writeChanges completes changes with what other ranges than home know.
+func hasChangeKind(changes []message.Change, kind message.ChangeKind) bool {
+	return slices.ContainsFunc(changes, func(change message.Change) bool { return change.Kind == kind })
+}
+
 func (e *export) writeChanges(ctx context.Context, cursor kv.Version, changes []message.Change) error {
-	hasKind := func(kind message.ChangeKind) bool {
-		return slices.ContainsFunc(changes, func(change message.Change) bool { return change.Kind == kind })
-	}
 	first, last := &changes[0], &changes[len(changes)-1]
-	var remote remoteWrites
-	if hasChunks := hasKind(message.ChangeTwoPhase); hasChunks || e.page.State.WasSplit {
-		if err := remote.load(ctx, e.log, first, last.Version, hasChunks, e.page.State.WasSplit); err != nil {
-			return err
-		}
-	}
 	extent := message.Extent{From: cursor, To: last.Version, FirstVersion: first.Version, FirstTime: first.Time, LastTime: last.Time}
-	writer := e.startExtent(extent, hasKind(message.ChangeSettings))
+	writer := e.startExtent(extent, hasChangeKind(changes, message.ChangeSettings))
 	if len(e.extents) > 1 {
 		writer.base = e.extents[0]
 	}
 	defer writer.abort()
+	if err := e.addChanges(ctx, writer, changes); err != nil {
+		return err
+	}
+	e.advance.ReplayCost += extentReplayCost
+	return writer.finish(ctx)
+}
+
+// addChanges completes changes, which are in one epoch, with what other ranges than home know.
+func (e *export) addChanges(ctx context.Context, writer *extentWriter, changes []message.Change) error {
+	var remote remoteWrites
+	if hasChunks := hasChangeKind(changes, message.ChangeTwoPhase); hasChunks || e.page.State.WasSplit {
+		if err := remote.load(ctx, e.log, &changes[0], changes[len(changes)-1].Version, hasChunks, e.page.State.WasSplit); err != nil {
+			return err
+		}
+	}
 	for _, change := range changes {
 		if change.Kind == message.ChangeSnapshot {
 			writer.entry.snapshotChanges, change.Writes = append(writer.entry.snapshotChanges, change.Writes...), nil
@@ -303,8 +323,7 @@ func (e *export) writeChanges(ctx context.Context, cursor kv.Version, changes []
 			return err
 		}
 	}
-	e.advance.ReplayCost += extentReplayCost
-	return writer.finish(ctx)
+	return nil
 }
 
 // visitChunks passes the writes of each chunk to visit, in order. It reads several at once, unless they hold huge rows.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"io"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/codec"
@@ -26,6 +27,8 @@ type extentWriter struct {
 	archive        *objectWriter
 	// base is a finished image that this extent continues. It goes to the same archive, since a restore needs both or neither.
 	base *extentWriter
+	// spool, if set, gets the blocks in place of an object.
+	spool io.Writer
 }
 
 func (w *extentWriter) addChange(ctx context.Context, change *message.Change) error {
@@ -62,7 +65,10 @@ func (w *extentWriter) endBlock(ctx context.Context) (err error) {
 		w.data, w.block = appendBlock(w.data, w.block), w.block[:0]
 		w.entry.Size += int64(len(w.data) - start)
 	}
-	if w.archive == nil && len(w.data) > maxSharedExtentSize {
+	if w.spool != nil {
+		_, err = w.spool.Write(w.data)
+		w.data = w.data[:0]
+	} else if w.archive == nil && len(w.data) > maxSharedExtentSize {
 		err = w.startArchive(ctx)
 	}
 	if w.archive != nil && err == nil {

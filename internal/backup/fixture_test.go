@@ -92,6 +92,10 @@ func (f *fixture) ObserveChange(name string, pendingTime int64, isUrgent bool) {
 	f.uploader.Load().ObserveChange(name, pendingTime, isUrgent)
 }
 
+func (f *fixture) ExpediteUpload(name string, pendingTime int64) bool {
+	return f.uploader.Load().ExpediteUpload(name, pendingTime)
+}
+
 func (f *fixture) ObserveDeletion(name string, id kv.Version) {
 	f.uploader.Load().ObserveDeletion(name, id)
 }

@@ -43,7 +43,9 @@ type job struct {
 	lane lane
 	// pendingTime is when the work arose, and nextPendingTime, unless it is zero, when more arose during the run.
 	pendingTime, nextPendingTime int64
-	isRunning, isUrgent          bool
+	// failureTime is the end of the last run that has failed.
+	failureTime         int64
+	isRunning, isUrgent bool
 	// hasMissedRound is set if a round has started during the run.
 	hasMissedRound bool
 	// skippedRoundCount is the number of rounds for which a jobImage has waited.
@@ -128,6 +130,19 @@ func (q *jobQueue) addJob(key jobKey, preferredLane lane, pendingTime int64, isU
 	}
 }
 
+// expediteJob reports whether a job exists and has not failed since pendingTime. It does not end a batch, as an urgent job does.
+func (q *jobQueue) expediteJob(key jobKey, pendingTime int64) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	found := q.jobs[key]
+	if found == nil || q.isPaused || found.failureTime >= pendingTime {
+		return false
+	} else if found.element != nil {
+		q.lanes[found.lane].MoveToFront(found.element)
+	}
+	return true
+}
+
 func (q *jobQueue) dequeueLocked(queued *job) {
 	if queued.element != nil {
 		q.lanes[queued.lane].Remove(queued.element)
@@ -202,7 +217,7 @@ const (
 	outcomeFailed
 )
 
-func (q *jobQueue) finishJob(run job, outcome jobOutcome) {
+func (q *jobQueue) finishJob(run job, outcome jobOutcome, now int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	ended := q.jobs[run.jobKey]
@@ -219,9 +234,11 @@ func (q *jobQueue) finishJob(run job, outcome jobOutcome) {
 	}
 	ended.isRunning, ended.nextPendingTime, ended.skippedRoundCount = false, 0, 0
 	ended.isUrgent = outcome != outcomeFailed && (ended.isUrgent || run.isUrgent && outcome != outcomeDone)
-	if outcome == outcomeNeedsImageLane {
+	if outcome == outcomeFailed {
+		ended.failureTime = now
+	} else if outcome == outcomeNeedsImageLane {
 		ended.lane = imageLane
-	} else if outcome != outcomeFailed && ended.kind == jobChanges {
+	} else if ended.kind == jobChanges {
 		ended.lane = changeLane
 	}
 	if !q.isPaused && outcome != outcomeFailed && (outcome != outcomeDone || ended.isUrgent || ended.hasMissedRound) {

@@ -79,7 +79,10 @@ func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, errNoProgress)
 	defer cancel()
-	_, err = r.identity.loadIDs(ctx)
+	storeIDs, err := r.identity.loadIDs(ctx)
+	if err == nil {
+		err = r.identity.reconfirmIDs(ctx, storeIDs)
+	}
 	for index := 0; err == nil && index < len(databaseIDs); index++ {
 		err = r.config.Store.writeTombstone(ctx, databaseKey{name: name, id: databaseIDs[index]})
 	}

@@ -78,8 +78,9 @@ type storedDatabase struct {
 	key databaseKey
 	// lastVersion is the highest To, and lastImageVersion that of a base image.
 	lastVersion, lastImageVersion kv.Version
-	// lastTime is the highest LastTime.
-	lastTime int64
+	// lastTime is the highest LastTime. Extents with one below discardTime are from before a rollback of the cluster.
+	lastTime, discardTime int64
+	starts                chainStarts
 	// settings is the newest entry with a header.
 	settings entry
 	chainBuilder
@@ -89,6 +90,10 @@ type storedDatabase struct {
 }
 
 func (d *storedDatabase) addEntry(added entry) {
+	if added.LastTime < d.discardTime {
+		return
+	}
+	d.starts.addEntry(added)
 	d.lastVersion, d.lastTime = max(d.lastVersion, added.To), max(d.lastTime, added.LastTime)
 	if added.header != nil && (d.settings.header == nil || added.To > d.settings.To) {
 		d.settings = added
@@ -133,8 +138,8 @@ func (r Recovery) Run(ctx context.Context) (report RecoveryReport, err error) {
 			size += snapshot.measureExtents()
 		}
 		slotCount := min(1+size/recoverySlotSize, maxRecoverySlotCount)
-		if !database.hasImage && len(database.changes) == 0 && database.next.From == 0 {
-			// It was created after the target.
+		if !database.hasImage && len(database.changes) == 0 && database.next.From == 0 && database.starts.lastTime == 0 {
+			// It was created after the target, unless it is older than its backup.
 			continue
 		} else if slots.Acquire(ctx, slotCount) != nil {
 			break
@@ -225,6 +230,9 @@ func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, rep
 		}
 		byKey[listed.database].addEntry(listed)
 	})
+	if err == nil {
+		err = r.discardRolledBackExtents(ctx, objects, byKey)
+	}
 	report.LastChangeTime, databases = time.UnixMicro(lastChangeTime).UTC(), make(map[string]*storedDatabase, len(byKey))
 	for key, database := range byKey {
 		// A later database of the name proves a deletion, even without its tombstone.

@@ -56,9 +56,11 @@ func (r Recovery) findSnapshots(ctx context.Context, objects []storedObject, dat
 	imported := map[importedKey]message.Extent{}
 	_, err := r.Source.visitEntries(ctx, objects, func(listed entry) {
 		key, snapshots := importedKey{listed.database, listed.To}, byKey[listed.database]
-		if !listed.IsImported() {
+		if len(snapshots) == 0 || listed.LastTime < databases[listed.database.name].discardTime {
+			return
+		} else if !listed.IsImported() {
 			addExtent(listed.database, listed.Extent)
-		} else if len(snapshots) > 0 && getImportNonce(listed) == snapshots[0].ImportNonce && listed.Object.Time > imported[key].Object.Time {
+		} else if getImportNonce(listed) == snapshots[0].ImportNonce && listed.Object.Time > imported[key].Object.Time {
 			imported[key] = listed.Extent
 		}
 	})

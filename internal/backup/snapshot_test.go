@@ -125,3 +125,22 @@ func TestFlushWaitsForAnUndecidedCommitWithALowerVersion(t *testing.T) {
 	decide()
 	database.requireSnapshots([]pastState{snapshot})
 }
+
+func TestConcurrentSnapshotsStayWithinTheLimit(t *testing.T) {
+	t.Parallel()
+	f, create := newFixture(t, idleInterval), new(message.Create)
+	f.stopUploader()
+	for version := range kv.Version(kv.MaxSnapshotCount - 1) {
+		create.Snapshots = append(create.Snapshots, kv.Snapshot{Version: version + 1})
+	}
+	_, err := f.ImportDatabase(t.Context(), "app", create, nil)
+	require.NoError(t, err)
+	var requests sync.WaitGroup
+	for range 32 {
+		requests.Go(func() { _, _ = f.CreateSnapshot(t.Context(), "app", kv.Snapshot{}) })
+	}
+	requests.Wait()
+	_, snapshots, err := f.ListSnapshots(t.Context(), "app")
+	require.NoError(t, err)
+	require.Equal(t, kv.MaxSnapshotCount, len(snapshots))
+}

@@ -7,8 +7,19 @@ import (
 	"github.com/baltra/baltradb/internal/control"
 )
 
-// witnessTimeout bounds the requests to the store that another node waits for.
-const witnessTimeout = 2 * time.Second
+const (
+	// witnessTimeout bounds the requests to the store that another node waits for.
+	witnessTimeout = 2 * time.Second
+	// maxAnswerDelay is how long a round's request may take before the store counts as silent for waiting commits.
+	maxAnswerDelay = time.Second
+)
+
+// ExpediteUpload moves a database's upload to the front. No commit waits for a store that is silent, for an upload that has
+// failed, or for the backlog of either.
+func (u *Uploader) ExpediteUpload(name string, pendingTime int64) bool {
+	isSilent := u.config.getTime()-u.answerTime.Load() > (u.interval + maxAnswerDelay).Microseconds()
+	return !isSilent && pendingTime > u.outageTime.Load() && u.queue.expediteJob(jobKey{database: databaseKey{name: name}}, pendingTime)
+}
 
 func (s *Store) probeWrite(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, errNoProgress)

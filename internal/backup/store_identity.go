@@ -7,9 +7,13 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/baltra/baltradb/internal/control"
 )
+
+// maxConfirmationAge lets the deletions of a burst share one confirmation.
+const maxConfirmationAge = time.Second
 
 var errOtherStore = errors.New("the storage nodes do not confirm that this node has their backup store; check its --backup-url, and that a directory is mounted")
 
@@ -51,6 +55,8 @@ type storeIdentity struct {
 	isStorageNode bool
 	// lastIDs is the last result of the store, and confirmedIDs the last that another node has confirmed.
 	lastIDs, confirmedIDs atomic.Pointer[[]uint64]
+	// confirmationTime is that of confirmedIDs.
+	confirmationTime atomic.Int64
 }
 
 func hasCommonID(left, right []uint64) bool {
@@ -69,11 +75,24 @@ func (i *storeIdentity) loadIDs(ctx context.Context) ([]uint64, error) {
 	return ids, i.confirmIDs(ctx, ids)
 }
 
-// confirmIDs makes no request for an identity that is confirmed. Without another node it succeeds, and confirms nothing.
+// confirmIDs makes no request for an identity that is confirmed.
 func (i *storeIdentity) confirmIDs(ctx context.Context, ids []uint64) error {
 	if confirmed := i.confirmedIDs.Load(); confirmed != nil && hasCommonID(*confirmed, ids) {
 		return nil
 	}
+	return i.askWitnesses(ctx, ids)
+}
+
+// reconfirmIDs precedes a tombstone. During a rolling change of the store, the other nodes may have uploaded the database to the next one.
+func (i *storeIdentity) reconfirmIDs(ctx context.Context, ids []uint64) error {
+	if i.config.getTime()-i.confirmationTime.Load() < maxConfirmationAge.Microseconds() {
+		return i.confirmIDs(ctx, ids)
+	}
+	return i.askWitnesses(ctx, ids)
+}
+
+// askWitnesses succeeds without another node, and then confirms nothing.
+func (i *storeIdentity) askWitnesses(ctx context.Context, ids []uint64) error {
 	reports := i.config.AskWitnesses(ctx, control.StoreQuery{})
 	if len(reports) == 0 {
 		return nil
@@ -87,8 +106,12 @@ func (i *storeIdentity) confirmIDs(ctx context.Context, ids []uint64) error {
 		}
 	}
 	if agreeingCount == 0 || agreeingCount < disagreeingCount || agreeingCount == disagreeingCount && !i.isStorageNode {
+		if disagreeingCount > 0 {
+			i.confirmedIDs.Store(nil)
+		}
 		return errOtherStore
 	}
 	i.confirmedIDs.Store(&ids)
+	i.confirmationTime.Store(i.config.getTime())
 	return nil
 }

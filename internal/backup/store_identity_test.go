@@ -123,3 +123,29 @@ func TestUploadToAStoreThatWasJustUnmountedIsNotIndexed(t *testing.T) {
 	})
 	require.Equal(t, extents, database.listExtents())
 }
+
+func TestFormerStoreConfirmsNoDeletion(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	f.stopUploader()
+	var haveOthersMoved atomic.Bool
+	f.config = f.moveToStore(f.directory)
+	askWitnesses := f.config.AskWitnesses
+	f.config.AskWitnesses = func(ctx context.Context, query control.StoreQuery) []control.StoreReport {
+		if haveOthersMoved.Load() {
+			return []control.StoreReport{{IsReachable: true}, {IsReachable: true}}
+		}
+		return askWitnesses(ctx, query)
+	}
+	f.restartNode()
+	service := tenant.NewService(f.Client, tenant.Options{History: NewReader(f.config)})
+	f.createDatabase("app")
+	_, err := service.CreateSnapshot(t.Context(), "app", "")
+	require.NoError(t, err)
+
+	haveOthersMoved.Store(true)
+	f.timeOffset.Add(int64(maxConfirmationAge))
+	require.ErrorIs(t, service.DeleteDatabase(t.Context(), "app"), kv.ErrHistoryUnavailable)
+	f.waitUntil("the uploader refuses too", func(statistics Statistics) bool { return statistics.FailureCount > 0 })
+	require.Empty(t, f.listObjects(tombstonePrefix))
+}

@@ -104,6 +104,11 @@ func (r Recovery) judgeTombstone(found tombstone, database *storedDatabase, isDe
 	switch {
 	case !isOfName && found.database.id != database.key.id, isOfName && (!isDerived || found.clusterID == r.Source.clusterID):
 		return verdictUnaffected
+	case database.starts.lastTime > found.writeTime.UnixMicro() && found.clusterID != r.TargetClusterID:
+		// The chain has started again after the deletion, so the cluster was rolled back.
+		if slices.Contains(r.IgnoredClusterIDs, found.clusterID) {
+			return verdictUnaffected
+		}
 	case !isOfName && (found.clusterID == r.Source.clusterID || found.clusterID == r.TargetClusterID):
 		return verdictDeleted
 	case found.clusterID == unknownClusterID && database.lastTime <= found.writeTime.Add(unknownClusterMargin).UnixMicro():

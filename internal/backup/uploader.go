@@ -26,7 +26,7 @@ const (
 	// A round starts at least minJobRate exports per second, and all within 1/roundSpreadDivisor of the interval. A burst
 	// would delay the tenants' requests. Their results are recorded recordGroupSize at a time, at half that pace per group.
 	minJobRate, roundSpreadDivisor, recordGroupSize = 500, 3, 16
-	// jobTimeout is above the time for which storage keeps the history that an export reads.
+	// jobTimeout bounds a compaction.
 	jobTimeout = 15 * time.Minute
 
 	// A shared object is written when it has maxBatchSize bytes, has been open for maxBatchDelay, or has got no extent for
@@ -60,8 +60,10 @@ type Uploader struct {
 	storeIDs atomic.Pointer[[]uint64]
 	// needsWriteProbe is set from a failure of the store until a round has written to it.
 	needsWriteProbe atomic.Bool
-	exported        chan exportedJob
-	pacer           *rate.Limiter
+	// answerTime is the end of the last successful round, and outageTime the last time without a working store.
+	answerTime, outageTime atomic.Int64
+	exported               chan exportedJob
+	pacer                  *rate.Limiter
 	// searchMutex is held while spans have left the queue, and their jobs are not in it yet.
 	searchMutex sync.Mutex
 
@@ -171,6 +173,7 @@ func (u *Uploader) waitForRound(ctx context.Context) bool {
 // pauseJobs follows a failure of the store.
 func (u *Uploader) pauseJobs() {
 	u.needsWriteProbe.Store(true)
+	u.outageTime.Store(u.config.getTime())
 	u.queue.pause()
 }
 
@@ -183,6 +186,10 @@ func (u *Uploader) startRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if now := u.config.getTime(); u.storeIDs.Load() == nil || now-u.answerTime.Load() > (u.interval+probeTimeout).Microseconds() {
+		u.outageTime.Store(now)
+	}
+	u.answerTime.Store(u.config.getTime())
 	previous := u.storeIDs.Swap(&storeIDs)
 	isEmptied := previous != nil && !slices.Contains(storeIDs, (*previous)[0])
 	if isEmptied {
@@ -248,10 +255,14 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 		// The next leader finds the work.
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
+	ctx, cancel := context.WithTimeout(ctx, u.config.getUploadTimeout())
 	defer cancel()
 	// The round may have preceded the start of the other nodes.
-	if err := u.identity.confirmIDs(ctx, exported.storeIDs); err != nil {
+	confirmIDs := u.identity.confirmIDs
+	if run.kind == jobDeletion {
+		confirmIDs = u.identity.reconfirmIDs
+	}
+	if err := confirmIDs(ctx, exported.storeIDs); err != nil {
 		return nil, err
 	}
 	switch run.kind {
@@ -293,7 +304,7 @@ func (u *Uploader) finishJob(ctx context.Context, run job, hasMore bool, err err
 	case !errors.Is(err, errSuperseded):
 		u.reportFailure(ctx, err)
 	}
-	u.queue.finishJob(run, outcome)
+	u.queue.finishJob(run, outcome, u.config.getTime())
 }
 
 func (u *Uploader) writeBatches(ctx context.Context) {
@@ -398,7 +409,7 @@ func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) e
 	if len(shared) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
+	ctx, cancel := context.WithTimeout(ctx, u.config.getUploadTimeout())
 	defer cancel()
 	object, err := u.config.Store.startObject(ctx, u.config.getTime(), false)
 	if err != nil {

@@ -50,7 +50,23 @@ type ChangePage struct {
 
 // ReadChanges returns the first changes above after that the backup lacks.
 func (l ChangeLog) ReadChanges(ctx context.Context, after kv.Version) (*ChangePage, error) {
-	response, err := l.callHome(ctx, &message.ReadChanges{After: after})
+	return l.readPage(ctx, &message.ReadChanges{After: after})
+}
+
+// ReadLoggedChanges returns the first changes above after, whatever the state of the backup.
+func (l ChangeLog) ReadLoggedChanges(ctx context.Context, after kv.Version) (*ChangePage, error) {
+	return l.readPage(ctx, &message.ReadChanges{After: after, IgnoresState: true})
+}
+
+// LogEmptyChange returns the version of a new change without writes.
+func (l ChangeLog) LogEmptyChange(ctx context.Context, incarnation kv.Version) (kv.Version, error) {
+	var response message.Response
+	err := l.openIncarnation(incarnation).call(ctx, l.prefix, &message.Request{Body: &message.LogEmptyChange{}}, &response, nil)
+	return response.Version, err
+}
+
+func (l ChangeLog) readPage(ctx context.Context, read *message.ReadChanges) (*ChangePage, error) {
+	response, err := l.callHome(ctx, read)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ leaderships, and their backup stopped.
 
 - Every storage node reads the identity every 4 s.
 - A node uses a new identity only once most of the four oldest other storage nodes see it too. It reads the identity again after each write, before it records that.
+- A tombstone needs a confirmation of the last second, since the other nodes may have changed to another store.
 - A node whose rounds have failed for 2 s asks the same nodes to write to their store. If they can, it counts as degraded and hands over its leaderships. It keeps its replicas,
   so that a rolling change of `--backup-url` moves no data. A majority of such nodes keeps its leaderships, which would overload the others.
 

@@ -91,12 +91,17 @@ func VisitWrites(writes []byte, visit func(key, value []byte) error) error {
 // the result has a Resume if more are resolved.
 type ReadChanges struct {
 	After kv.Version
+	// IgnoresState also returns the changes that the backup has, and those after a gap. Missing ones give StatusTooOld.
+	IgnoresState bool
 }
 
 // GetType implements Body.
 func (*ReadChanges) GetType() Type { return TypeReadChanges }
 
-func (b *ReadChanges) codeFields(c *coder) { codeInteger(c, 1, &b.After) }
+func (b *ReadChanges) codeFields(c *coder) {
+	codeInteger(c, 1, &b.After)
+	codeBool(c, 2, &b.IgnoresState)
+}
 
 // ReadLoggedChunks returns, from Start on, the resolved chunks with a version in [MinVersion, MaxVersion], which is within one
 // epoch. A pair's key ends with the version. Its value is the writes, or empty if they take a request with IsPoint.

@@ -23,6 +23,8 @@ type BackupListener interface {
 	// ObserveChange reports a database whose backup lacks changes from pendingTime on. It is not called for later ones
 	// until a message.AdvanceBackup. If isUrgent is set, a reader waits.
 	ObserveChange(name string, pendingTime int64, isUrgent bool)
+	// ExpediteUpload reports whether a database's commits should wait for the upload of its changes from pendingTime on.
+	ExpediteUpload(name string, pendingTime int64) bool
 	// ObserveDeletion reports an applied deletion.
 	ObserveDeletion(name string, databaseID kv.Version)
 }
@@ -146,25 +148,37 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 	a.tenant.mutex.Lock()
 	a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
 	state, resolved, usage := a.view.backup, a.getResolvedVersionLocked(), a.view.getUsageLocked()
+	a.recordLogReadLocked()
 	a.tenant.mutex.Unlock()
 
 	var result kv.Result
 	a.response.Version = resolved
+	pendingVersion, isLogged := state.PendingVersion, state.PendingVersion != 0 && !state.HasGap
+	if read.IgnoresState {
+		// Only this leadership is known to have logged the changes of a gap.
+		if state.HasGap && (a.server.config.Backup == nil || read.After < a.view.leader.startVersion) {
+			return message.StatusTooOld
+		}
+		pendingVersion, isLogged = read.After+1, true
+	}
 	// A forced recovery makes the version clock skip many epochs.
 	a.view.leader.mutex.Lock()
-	firstVersion := a.view.leader.watermarks.SkipUnwrittenEpochs(state.PendingVersion)
+	firstVersion := a.view.leader.watermarks.SkipUnwrittenEpochs(pendingVersion)
 	a.view.leader.mutex.Unlock()
-	if start := max(firstVersion, read.After+1); state.PendingVersion != 0 && !state.HasGap && start <= resolved {
+	if start := max(firstVersion, read.After+1); isLogged && start <= resolved {
 		// A continued read stays in the epoch of its first page.
 		end := min(resolved, mvcc.GetEpochEnd(max(firstVersion, read.After)))
 		changes, end, err := a.reader.ReadChanges(a.tenant.prefix, start, end)
 		if err != nil {
 			return err
 		}
-		if state.HasGap = errors.Is(a.reader.Close(), message.StatusTooOld); state.HasGap {
-			a.selectIncarnation(a.header.Incarnation)
-		} else {
+		if !errors.Is(a.reader.Close(), message.StatusTooOld) {
 			result.Pairs, a.response.Version = changes, end
+		} else if read.IgnoresState {
+			return message.StatusTooOld
+		} else {
+			state.HasGap = true
+			a.selectIncarnation(a.header.Incarnation)
 		}
 	}
 	if a.view.leader.isStopped.Load() {

@@ -56,6 +56,7 @@ func (a *attempt) advanceBackup(advance *message.AdvanceBackup) error {
 		if home.backup.Cursor == advance.Cursor {
 			a.writeExtents(advance.DatabaseID, advance.Extents...)
 			a.setBackupStateLocked(pending, home.getAdvancedStateLocked(advance))
+			a.recordUploadLocked(advance.ResolvedVersion)
 		}
 		if home.backup.PendingVersion != 0 {
 			home.reportChangeWhenApplied(pending, home.backup.PendingTime)

@@ -290,7 +290,13 @@ func (a *attempt) admitAndEvaluate() error {
 	if err := a.checkBounds(); err != nil {
 		return err
 	}
-	if err := a.withLock(a.admitLocked); err != nil {
+	err := a.withLock(func() error {
+		if err := a.admitLocked(); err != nil {
+			return err
+		}
+		return a.waitForBackupLocked()
+	})
+	if err != nil {
 		return err
 	}
 	return handlers[a.request.GetType()].evaluate(a)

@@ -30,10 +30,21 @@ func (a *attempt) countSnapshots(limit int) (count int, err error) {
 }
 
 func (a *attempt) createSnapshot(create *message.CreateSnapshot) error {
+	// This comes first, since a proposed snapshot can be applied during the count.
+	a.tenant.mutex.Lock()
+	proposedCount := 0
+	for _, other := range a.view.proposals {
+		if other.writesSnapshot {
+			proposedCount++
+		}
+	}
+	a.tenant.mutex.Unlock()
 	if count, err := a.countSnapshots(kv.MaxSnapshotCount); err != nil {
 		return err
 	} else if count == kv.MaxSnapshotCount {
 		return message.StatusTooLarge
+	} else if count+proposedCount >= kv.MaxSnapshotCount {
+		return message.StatusRetry
 	}
 	pending := &proposal{isLogged: true}
 	return a.proposeForOperator(pending, func(version kv.Version) { a.writeSnapshot(pending, a.completeSnapshot(create.Snapshot, version)) })

@@ -23,6 +23,8 @@ func (backupListener) ObserveLeadership(keys.Span) {}
 
 func (backupListener) ObserveChange(string, int64, bool) {}
 
+func (backupListener) ExpediteUpload(string, int64) bool { return false }
+
 func (backupListener) ObserveDeletion(string, kv.Version) {}
 
 func (c *transactionCluster) openBackupStore() (makeConfig func(*kvclient.Client) backup.Config) {

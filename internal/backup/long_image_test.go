@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+// expireEpochsBefore drops the history below the epoch of version.
+func (f *fixture) expireEpochsBefore(version kv.Version) {
+	f.Server.RaiseHistoryFloor(uint64(version) / uint64(mvcc.EpochDuration.Microseconds()))
+}
+
+// uploadWithSender makes one upload of a database whose requests go through sender.
+func (d *testDatabase) uploadWithSender(sender kv.Sender) *Uploader {
+	config := d.config
+	config.Client = d.NewClient(kvclient.Config{Sender: sender})
+	uploader := NewUploader(config, idleInterval)
+	require.NoError(d.t, uploader.UploadDatabase(d.t.Context(), d.name))
+	return uploader
+}
+
+func TestImageOutlastsTheHistoryOfItsFirstVersion(t *testing.T) {
+	t.Parallel()
+	for _, rowSize := range []int{32 << 10, 128 << 10} {
+		t.Run(fmt.Sprint("rowSize=", rowSize), func(t *testing.T) {
+			t.Parallel()
+			const rowCount = 24
+			database := newFixture(t, idleInterval).createDatabase("app")
+			before := database.requestSnapshot()
+			database.stopUploader()
+			for indexID := uint32(8); indexID <= 11; indexID++ {
+				for number := range rowCount {
+					database.commitRows(makeRows(indexID, number, 1, makeRandomValue(rowSize)))
+				}
+			}
+			database.SplitDatabase("app", keys.AppendIndexID(nil, 9), keys.AppendIndexID(nil, 11))
+			latest := database.commitRows(makeRows(8, 0, 1, "in the gap"))
+			for range 2 {
+				database.startNextEpoch(latest.version)
+				latest = database.commitRows(makeRows(8, 1, 1, "in the gap"))
+			}
+			database.expireEpochsBefore(latest.version)
+
+			// Each segment has one page and an epoch of its own, and the epochs before it expire.
+			database.config.GetWallTime = func() time.Time {
+				database.timeOffset.Add(int64(segmentDuration + time.Second))
+				return database.GetWallTime()
+			}
+			segmentCount := 0
+			database.uploadWithSender(pausingSender{database.Cluster, message.TypeLogEmptyChange, func() {
+				segmentCount++
+				database.expireEpochsBefore(latest.version)
+				database.startNextEpoch(latest.version)
+				written := rows{makeKey(8, segmentCount): "behind", makeKey(8, segmentCount+10): "", makeKey(11, rowCount-segmentCount): "ahead"}
+				if segmentCount == 2 {
+					latest = database.commitRows(written, 10)
+				} else {
+					latest = database.commitRows(written)
+				}
+			}})
+			require.Greater(t, segmentCount, 2)
+
+			database.config.GetWallTime = database.GetWallTime
+			database.restartNode()
+			_, err := database.reader.ReadVersion(t.Context(), "app", database.id, latest.version)
+			require.ErrorIs(t, err, kv.ErrHistoryGap)
+			database.requireStates(before, database.captureState(aboveAllChanges))
+			after := database.requestSnapshot()
+			database.requireStates(database.commitRows(makeRows(8, 0, 1, "after")))
+			recovered, _ := database.recoverWithSnapshots("second")
+			require.True(t, maps.Equal(database.expected, exportRows(t, recovered, "app")))
+			recovered.requireSnapshots([]pastState{before, after})
+		})
+	}
+}
+
+func TestUploadMayTakeHalfOfTheWindow(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, idleInterval)
+	remainingTimes := make(chan time.Duration, 1)
+	f.interceptRequest.Store(new(func(ctx context.Context, requestType message.Type) error {
+		if deadline, _ := ctx.Deadline(); requestType == message.TypeReadChanges {
+			select {
+			case remainingTimes <- time.Until(deadline):
+			default:
+			}
+		}
+		return nil
+	}))
+	f.createDatabase("app").flushChanges()
+	require.Greater(t, <-remainingTimes, DefaultWindow/3)
+}

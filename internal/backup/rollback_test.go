@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+func TestRecoveryUsesOnlyTheChainOfTheLastUpgrade(t *testing.T) {
+	t.Parallel()
+	ctx, directory, database := t.Context(), t.TempDir(), databaseKey{name: "app", id: 5}
+	store, err := OpenStore(ctx, directory)
+	require.NoError(t, err)
+	store = store.SelectCluster("first")
+	startTime := time.Now().Add(-time.Hour)
+	getTime := func(seconds int) int64 { return startTime.UnixMicro() + int64(seconds)*1e6 }
+	writeExtent := func(from, to kv.Version, seconds int, key string) {
+		extent := message.Extent{IsBase: to == 0, From: from, To: to, FirstVersion: to, FirstTime: getTime(seconds), LastTime: getTime(seconds)}
+		writer := &extentWriter{entry: entry{database: database, Extent: extent, header: message.AppendHeader(nil, kv.Header{Budget: storagetest.UnlimitedBudget})}}
+		writer.archive, err = store.startObject(ctx, extent.LastTime, true)
+		require.NoError(t, err)
+		require.NoError(t, writer.addChange(ctx, &message.Change{Version: to, Time: extent.LastTime, Writes: message.AppendWrite(nil, []byte(key), []byte("row"))}))
+		require.NoError(t, writer.finish(ctx))
+	}
+	// The discarded upgrade has the higher versions.
+	writeExtent(0, 0, 1, makeKey(8, 1))
+	writeExtent(0, 900, 2, makeKey(8, 2))
+	writeExtent(0, 0, 4, makeKey(8, 3))
+	writeExtent(0, 100, 5, makeKey(8, 4))
+	runRecovery := func(recovery Recovery) (*storagetest.Cluster, RecoveryReport) {
+		target := storagetest.NewCluster(t)
+		recovery.Source, recovery.Target.Client = store, target.Client
+		report, err := recovery.Run(ctx)
+		require.NoError(t, err)
+		return target, report
+	}
+	target, _ := runRecovery(Recovery{})
+	require.Equal(t, makeRows(8, 3, 2, "row"), exportRows(t, target, "app"))
+
+	_, report := runRecovery(Recovery{Time: startTime})
+	require.Contains(t, report.Failures, "app", "the database is older than its backup")
+
+	require.NoError(t, store.writeTombstone(ctx, database))
+	require.NoError(t, os.Chtimes(filepath.Join(directory, store.makeTombstoneKey(database)), time.Time{}, time.UnixMicro(getTime(3))))
+	_, report = runRecovery(Recovery{})
+	require.Contains(t, report.Failures, "app", "only the discarded upgrade has deleted it")
+	_, report = runRecovery(Recovery{IgnoredClusterIDs: []string{"first"}})
+	require.Equal(t, 1, report.RestoredCount)
+}

@@ -1,0 +1,63 @@
+package concurrency
+
+import (
+	"time"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// A database's commits wait while its backup is behind by more than maxBackupLag, so that the store lacks those of less than
+// 10 s. Beyond maxHeldBackupLag the backup is failing, and must not stop the database.
+const maxBackupLag, maxHeldBackupLag = 9 * time.Second, 2 * time.Minute
+
+// backupProgress is what a leadership knows beyond message.BackupState.PendingTime, which can be a whole round too early.
+// Times are Unix microseconds.
+type backupProgress struct {
+	// readVersion was the applied version at readTime, the last read of the change log.
+	readVersion kv.Version
+	readTime    int64
+	// The store has every commit that was acknowledged before uploadedTime.
+	uploadedTime int64
+	waiters      waitQueue
+}
+
+func (a *attempt) recordLogReadLocked() {
+	if listener := a.server.config.Backup; listener != nil {
+		a.view.backupProgress.readVersion, a.view.backupProgress.readTime = a.appliedVersion, listener.GetWallTime().UnixMicro()
+	}
+}
+
+func (a *attempt) recordUploadLocked(resolvedVersion kv.Version) {
+	progress := &a.view.backupProgress
+	if resolvedVersion >= progress.readVersion {
+		progress.uploadedTime = progress.readTime
+	}
+	a.granted = progress.waiters.drainInto(a.granted)
+}
+
+// waitForBackupLocked holds back a commit that has no version yet. The backup waits for one that has.
+func (a *attempt) waitForBackupLocked() error {
+	state, listener := &a.view.backup, a.server.config.Backup
+	if state.PendingVersion == 0 || state.HasGap || listener == nil {
+		return nil
+	}
+	switch a.request.GetType() {
+	case message.TypeCommit:
+	case message.TypeTakeVersion, message.TypeDecide:
+		if own := a.view.findRegistrationLocked(a.request.CommitID); own == nil || own.version != 0 {
+			return nil
+		}
+	default:
+		return nil
+	}
+	pendingTime := max(state.PendingTime, a.view.backupProgress.uploadedTime)
+	lag := listener.GetWallTime().Sub(time.UnixMicro(pendingTime))
+	if lag <= maxBackupLag || lag > maxHeldBackupLag || !listener.ExpediteUpload(keys.GetDatabaseName(a.tenant.prefix), pendingTime) {
+		return nil
+	}
+	// The wait does not count toward lock_timeout.
+	a.getDetails().IsAwaitingAdmission = true
+	return a.waitLocked(&a.view.backupProgress.waiters, message.WaitTimeout/2)
+}
