@@ -52,6 +52,8 @@ func TestCommitsWaitWhileTheBackupIsBehind(t *testing.T) {
 		hasOutage, expectedWait bool
 	}{
 		"usual lag":            {lag: 0, valueSize: 1},
+		"small commit":         {lag: 6 * time.Second, valueSize: 1},
+		"large commit":         {lag: 6 * time.Second, valueSize: 2 << 20, expectedWait: true},
 		"one phase":            {lag: 10 * time.Second, valueSize: 1, expectedWait: true},
 		"two phases":           {lag: 10 * time.Second, valueSize: 128 << 10, expectedWait: true},
 		"backlog of an outage": {lag: 10 * time.Second, valueSize: 1, hasOutage: true},

@@ -67,7 +67,7 @@ func TestStoreIdentityNeedsMostStorageNodes(t *testing.T) {
 		"others know nothing":           {[]control.StoreReport{{}, {}}, true, false},
 		"others have lost their store":  {[]control.StoreReport{same, {StoreIDs: []uint64{3}}, {StoreIDs: []uint64{3}}}, true, false},
 	} {
-		config := &Config{AskWitnesses: func(context.Context, control.StoreQuery) []control.StoreReport { return testCase.reports }}
+		config := &Config{GetWallTime: time.Now, AskWitnesses: func(context.Context, control.StoreQuery) []control.StoreReport { return testCase.reports }}
 		identity := storeIdentity{config: config, isStorageNode: testCase.isStorageNode}
 		require.Equal(t, testCase.isExpectedToSucceed, identity.confirmIDs(t.Context(), []uint64{1}) == nil, name)
 	}

@@ -5,12 +5,12 @@ of a large clone held them back too, which the manual admitted.
 
 **Cause.** The backup is a prefix of the commits, so one slow step delays all later ones, and nothing slowed their writers.
 
-**Fix.** A commit without a version waits while its database's oldest unsaved commit is older than 9 s, and its upload goes to the front. The leader measures that from its last read of the
+**Fix.** A commit without a version waits while its database's oldest unsaved commit is older than 8.5 s, and its upload goes to the front. A large one waits from 5 s on: with one limit, bulk updates kept every writer waiting, and one run lost 10.3 s. The leader measures that from its last read of the
 log, because the stored time can be a round too early. No commit waits for a store that is silent, for a failed upload, for the backlog of either, or beyond a lag of 2 minutes: the backup must not stop a database.
 
 Uploading a large commit's chunks before its decision was rejected, since it does not help a validation or an image. Marking every late database as urgent was rejected, because urgent
 uploads end their shared object, which lowers the throughput when it is needed most.
 
-**Cost.** The writers of such a database stall until the upload ends. Reads continue. The slow commit itself, and those of the next 9 s, still reach the store later than 10 s after their acknowledgment.
+**Cost.** The writers of such a database stall until the upload ends. Reads continue. The slow commit itself, and those of the next 8.5 s, still reach the store later than 10 s after their acknowledgment.
 
 **Tests.** internal/backup/lag_test.go. In test/bugs/backup-leads: long_validation_holds_back_backup, large_commit_holds_back_backup and bulk_updates_exceed_backup_lag.

@@ -8,9 +8,13 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// A database's commits wait while its backup is behind by more than maxBackupLag, so that the store lacks those of less than
-// 10 s. Beyond maxHeldBackupLag the backup is failing, and must not stop the database.
-const maxBackupLag, maxHeldBackupLag = 9 * time.Second, 2 * time.Minute
+const (
+	// A database's commits wait while its backup is behind by more than maxBackupLag, so that the store lacks those of less
+	// than 10 s. Large ones wait from maxBulkBackupLag on, which usually spares the others.
+	maxBackupLag, maxBulkBackupLag = 8500 * time.Millisecond, 5 * time.Second
+	// Beyond maxHeldBackupLag the backup is failing, and must not stop the database.
+	maxHeldBackupLag = 2 * time.Minute
+)
 
 // backupProgress is what a leadership knows beyond message.BackupState.PendingTime, which can be a whole round too early.
 // Times are Unix microseconds.
@@ -43,9 +47,18 @@ func (a *attempt) waitForBackupLocked() error {
 	if state.PendingVersion == 0 || state.HasGap || listener == nil {
 		return nil
 	}
-	switch a.request.GetType() {
-	case message.TypeCommit:
-	case message.TypeTakeVersion, message.TypeDecide:
+	maxLag := maxBackupLag
+	switch body := a.request.Body.(type) {
+	case *message.Commit:
+		if a.memorySize > maxProposedSize/4 {
+			maxLag = maxBulkBackupLag
+		}
+	case *message.Register:
+		if !body.IsStaged {
+			return nil
+		}
+		maxLag = maxBulkBackupLag
+	case *message.TakeVersion, *message.Decide:
 		if own := a.view.findRegistrationLocked(a.request.CommitID); own == nil || own.version != 0 {
 			return nil
 		}
@@ -54,7 +67,7 @@ func (a *attempt) waitForBackupLocked() error {
 	}
 	pendingTime := max(state.PendingTime, a.view.backupProgress.uploadedTime)
 	lag := listener.GetWallTime().Sub(time.UnixMicro(pendingTime))
-	if lag <= maxBackupLag || lag > maxHeldBackupLag || !listener.ExpediteUpload(keys.GetDatabaseName(a.tenant.prefix), pendingTime) {
+	if lag <= maxLag || lag > maxHeldBackupLag || !listener.ExpediteUpload(keys.GetDatabaseName(a.tenant.prefix), pendingTime) {
 		return nil
 	}
 	// The wait does not count toward lock_timeout.
