@@ -14,8 +14,8 @@ import (
 
 // rebuildScript rebuilds the index with an OID, unless another query node has done so.
 const rebuildScript = `SAVEPOINT rebuild; DO $$ BEGIN
-	IF EXISTS (SELECT FROM pg_index WHERE indexrelid = %[1]d AND NOT indisvalid) THEN
-		EXECUTE 'REINDEX INDEX ' || %[1]d::oid::regclass::text;
+	IF EXISTS (SELECT FROM pg_catalog.pg_index WHERE indexrelid = %[1]d AND NOT indisvalid) THEN
+		EXECUTE 'REINDEX INDEX ' || %[1]d::pg_catalog.regclass::pg_catalog.text;
 	END IF;
 END $$`
 
@@ -68,8 +68,9 @@ func (l *Login) rebuildInvalidIndexes(current *catalog.Catalog) error {
 	if operator.name == operator.databaseName {
 		operator.name, operator.database = tenant.MakeOperatorName(l.databaseName), l.database.OpenForOperator()
 	}
+	// The session keeps the database's search_path, under which the quoted bodies of an index's functions are bound.
 	s, _, err := operator.openSession(SessionOptions{Client: discardingClient{}, IsSingleRequest: true, Parameters: [][2]string{
-		{"search_path", "public"}, {"statement_timeout", "0"}, {"lock_timeout", "0"}, {"default_transaction_read_only", "off"},
+		{"statement_timeout", "0"}, {"lock_timeout", "0"}, {"default_transaction_read_only", "off"},
 	}})
 	if err != nil {
 		return err

@@ -96,7 +96,6 @@ var knownDifferences = regexp.MustCompile(strings.Join([]string{
 	`"trim_array".*NULL`,                                    // The binary format keeps a stale NULL flag.
 	`"jsonb?_to_tsvector"\(.*'\[[\[{][^']*'::jsonb\)`,       // PostgreSQL reports nested flags as an internal error.
 	`"setweight".*'Z?'::"char"`,                             // Likewise an invalid weight.
-	`"right".*-2147483648`,                                  // PostgreSQL's negation overflows.
 	`percentile_\w+\('[^0{].*VALUES \([^(]*, NULL[^(]*\) v`, // An invalid fraction of no rows.
 	`"abbrev"\('[^']*:[^']*'::cidr`,                         // It is refused.
 }, "|"))

@@ -179,6 +179,10 @@ func (b *Binder) bindView(source *plan.Source) {
 	}
 	source.Columns = source.Query.ListTargetColumns()
 	for i, id := range source.Columns {
+		// The text that an earlier version has stored lacks the cast of a column of JOIN ... USING.
+		if expr, declared := source.Query.Targets[i].Expr, view.Columns[i].Type; !expr.Type.Is(declared) {
+			b.convertTarget(source.Query, i, cmp.Or(b.tryCoerce(expr, declared.StripDomain(), builtins.Implicit), expr))
+		}
 		register := &b.Registers[id]
 		register.Name, register.TableOID, register.Number = view.Columns[i].Name, view.OID, view.Columns[i].ID
 	}
@@ -233,6 +237,11 @@ func (b *Binder) bindJoin(s *scope, node *pg.JoinExpr) (*plan.Source, []*relatio
 		conditionScope := s.withRelations(relations, slices.Concat(s.hiddenRelations, s.relations))
 		source.Condition = b.bindCondition(conditionScope.forClause("JOIN conditions", allowNone), "JOIN/ON", node.Quals)
 	}
+	for side, isExtended := range [...]bool{source.JoinKind == plan.JoinRight, source.JoinKind == plan.JoinLeft} {
+		for _, r := range [...][]*relation{leftRelations, rightRelations}[side] {
+			r.isNullExtended = r.isNullExtended || isExtended || source.JoinKind == plan.JoinFull
+		}
+	}
 	if node.Alias != nil {
 		source.Alias, source.ColumnAliases = node.Alias.Aliasname, catalog.GetStrings(node.Alias.Colnames)
 		b.checkAliasCount(source.Alias, len(joined.columns), len(source.ColumnAliases))
@@ -278,11 +287,15 @@ func (b *Binder) bindUsing(join *plan.Source, left, right *relation) []namedExpr
 		leftColumn, rightColumn := pair[0], pair[1]
 		common := b.unifyTypes("JOIN/USING", pair)
 		conditions = append(conditions, b.makeComparison("JOIN/USING", "=", leftColumn, rightColumn))
+		// Stored text prints the merged column as its expression, and omits an implicit cast.
+		for side, column := range [...]*plan.Expr{leftColumn, rightColumn} {
+			pair[side].Explicit = pair[side].Explicit || pair[side] != column
+		}
 		merged := pair[0]
-		switch join.JoinKind {
-		case plan.JoinRight:
+		switch {
+		case join.JoinKind == plan.JoinRight, join.JoinKind == plan.JoinInner && pair[0] != leftColumn && pair[1] == rightColumn:
 			merged = pair[1]
-		case plan.JoinFull:
+		case join.JoinKind == plan.JoinFull:
 			merged = &plan.Expr{Kind: plan.ExprCoalesce, Type: common, Args: pair}
 		}
 		columns = append(columns, namedExpr{name, merged})

@@ -56,6 +56,9 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 		args[i] = b.Coerce(arg, call.ArgumentTypes[i])
 	}
 	b.recordVolatility(s, call.Function.Volatility)
+	if site.Name == "currval" || site.Name == "lastval" {
+		b.observeWriterSequences()
+	}
 	if function, ok := call.Function.Definition.(*catalog.Function); ok {
 		b.CallsUserFunctions = true
 		args = b.arrangeUserArguments(function, call, site, args)

@@ -48,6 +48,15 @@ func (m *mutationBinder) bindInsert(statement *pg.InsertStmt) {
 	node.CallsSequenceFunctions = slices.ContainsFunc(m.scope.query.ListTargetExprs(), plan.CallsSequenceFunction)
 }
 
+// observeWriterSequences makes the common tables that insert rows take each sequence value when its row is read.
+func (b *Binder) observeWriterSequences() {
+	for _, writer := range b.Writers {
+		if insert, isInsert := writer.Query.Mutation.(*plan.Insert); isInsert {
+			insert.CallsSequenceFunctions = true
+		}
+	}
+}
+
 func isPlainValues(source *pg.SelectStmt) bool {
 	return len(source.ValuesLists) > 0 && len(source.SortClause) == 0 && len(source.LockingClause) == 0 &&
 		source.LimitCount == nil && source.LimitOffset == nil && source.WithClause == nil
@@ -93,6 +102,9 @@ func (m *mutationBinder) bindOmittedColumns(positions []int) []int {
 	omitted := ListOtherPositions(m.table, positions)
 	m.location = 0
 	for _, position := range omitted {
+		if column := &m.table.Columns[position]; column.Generated != "" && m.findDefaultSource(position) != column {
+			m.checkAssignable(position, `cannot insert a non-DEFAULT value into column "%s"`, "")
+		}
 		m.check(m.tables.bindDefault(m.base.Target, position, m.findDefaultSource(position)))
 	}
 	return omitted
@@ -164,7 +176,7 @@ func (m *mutationBinder) orderRowValues(positions []int, values []*plan.Expr) (r
 	}
 	m.location = 0
 	for _, position := range ListOtherPositions(m.table, row.Positions) {
-		if m.findDefaultSource(position).GetDefault() != "" {
+		if m.table.Columns[position].Generated == "" && m.findDefaultSource(position).GetDefault() != "" {
 			row.Positions, row.Values = append(row.Positions, position), append(row.Values, m.bindDefaultValue(position))
 		}
 	}

@@ -61,6 +61,8 @@ type relation struct {
 	underlying *relation
 	// isScalar is set for a function that returns a base type, whose whole row is its only column.
 	isScalar bool
+	// isNullExtended is set on the nullable side of an outer join.
+	isNullExtended bool
 }
 
 type namedExpr struct {
@@ -138,11 +140,19 @@ func (b *Binder) findColumn(r *relation, name string) *plan.Expr {
 		return b.getComputedColumn(r, name, plan.NewConstant(types.NewInt(int64(r.table.OID)), types.Oid))
 	}
 	if name == "ctid" && r.source != nil && r.source.Kind == plan.SourceTable && r.table.Primary != nil {
-		// The row's key stands in for its address: it is unique and ordered, which is all that statements rely on.
-		key := b.NewColumnExpr(b.GetKeyColumn(r.source))
-		return b.getComputedColumn(r, name, b.CastExplicitly(key, types.Text))
+		return b.getComputedColumn(r, name, b.makeRowAddress(r.source))
 	}
 	return nil
+}
+
+// makeRowAddress returns the value of ctid. The row's key makes it unique and ordered, and a digest of the row's
+// value makes it change with an update.
+func (b *Binder) makeRowAddress(source *plan.Source) *plan.Expr {
+	if source.ValueColumn == 0 {
+		source.ValueColumn = b.NewRegister(plan.Column{Name: "value", Type: types.Bytea})
+	}
+	key := b.CastExplicitly(b.NewColumnExpr(b.GetKeyColumn(source)), types.Text)
+	return b.MakeOperator("||", key, b.makeSystemCall(nil, "md5", b.NewColumnExpr(source.ValueColumn)))
 }
 
 // GetKeyColumn returns the register that receives the keys of a stored table's rows.
@@ -174,6 +184,9 @@ const WholeRowName = "*"
 func (b *Binder) getWholeRow(r *relation) *plan.Expr {
 	if r.isScalar {
 		return r.columns[0].expr
+	}
+	if r.source == nil && r.isNullExtended {
+		b.failUnsupported("a whole-row reference to the join %s on the nullable side of an outer join", r.name)
 	}
 	row := &plan.Expr{Kind: plan.ExprRow}
 	fields := make([]types.Field, len(r.columns))

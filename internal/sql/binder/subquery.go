@@ -78,6 +78,9 @@ func (b *Binder) bindRowSubquery(s *scope, link *pg.SubLink, columnCount int) ([
 
 // bindRowSubqueryComparison binds (left) name (SELECT ...).
 func (b *Binder) bindRowSubqueryComparison(s *scope, name string, left []*plan.Expr, link *pg.SubLink) *plan.Expr {
+	if b.isDefinition && len(left) > 1 {
+		b.failUnsupported("a comparison of a row with a subquery in an unquoted SQL function body")
+	}
 	columns, stored := b.bindRowSubquery(s, link, len(left))
 	comparison := b.makeRowComparison(name, left, columns)
 	if stored == nil {

@@ -49,6 +49,8 @@ func registerStrings(r *registry) {
 	r.add("right(text, int4) text", adaptPureBinary(func(text string, count int) string {
 		if count == 0 {
 			return ""
+		} else if count == math.MinInt32 {
+			return text // PostgreSQL's negation overflows.
 		}
 		return text[findSplit(text, -count):]
 	}))

@@ -3,6 +3,7 @@ package builtins
 import (
 	"github.com/baltra/baltradb/internal/sql/builtins/template"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/decimal"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -61,6 +62,24 @@ func formatMoment(ctx *Context, t *sqlType, value datum, pattern string) (datum,
 	return types.NewBytes(output), err
 }
 
+// checkIntegerFormat fails if format scales an integer beyond its type. PostgreSQL 17 then wraps an integer around.
+func checkIntegerFormat(format *template.NumberFormat, t *sqlType, value datum) error {
+	if t == types.Numeric {
+		return nil
+	}
+	scaled, err := format.Scale(decimal.New(value.GetInt(), 0))
+	result, fitsBigint := scaled.Int64()
+	switch {
+	case err != nil:
+		return err
+	case t == types.Int8 && !fitsBigint:
+		return sqlstate.Errorf(sqlstate.NumericValueOutOfRange, "bigint out of range")
+	case t != types.Int8 && (!fitsBigint || result != int64(int32(result))):
+		return sqlstate.Unsupportedf("to_char of an integer that overflows under V").WithHint("Cast the value to numeric.")
+	}
+	return nil
+}
+
 func formatNumber(ctx *Context, t *sqlType, value datum, pattern string) (datum, error) {
 	format, err := ctx.numberFormats.get(pattern, template.ParseNumberFormat)
 	if err != nil {
@@ -73,6 +92,9 @@ func formatNumber(ctx *Context, t *sqlType, value datum, pattern string) (datum,
 	case types.Float8:
 		output, err = format.FormatFloat(value.GetFloat(), types.Float8Digits)
 	default:
+		if err := checkIntegerFormat(format, t, value); err != nil {
+			return types.Null, err
+		}
 		output, err = format.Format(getExactValue(value, t != types.Numeric))
 	}
 	return types.NewBytes(output), err

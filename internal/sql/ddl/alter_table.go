@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 
@@ -74,11 +75,22 @@ func (e *executor) alterRelation(statement *pg.AlterTableStmt) error {
 	return e.editTable(relation.Table, func(t *tableEditor) error {
 		for pass, commands := range passes {
 			if err := t.runPass(pass, commands, relation); err != nil {
-				return err
+				return explainDroppedInput(err, pass, passes[passDrop])
 			}
 		}
 		return nil
 	})
+}
+
+// explainDroppedInput replaces the error of a type change whose USING expression reads a column that one of drops has removed.
+func explainDroppedInput(err error, pass int, drops []*pg.AlterTableCmd) error {
+	for _, drop := range drops {
+		if pass == passAlterType && drop.Subtype == pg.AlterTableType_AT_DropColumn &&
+			sqlstate.Convert(err).Message == fmt.Sprintf(`column "%s" does not exist`, drop.Name) {
+			return sqlstate.Unsupportedf("USING a column that the same statement drops").WithHint("Drop the column in a later statement.")
+		}
+	}
+	return err
 }
 
 func isApplicable(command *pg.AlterTableCmd, relation catalog.Relation) bool {

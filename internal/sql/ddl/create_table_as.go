@@ -160,6 +160,10 @@ func (e *executor) refreshView(statement *pg.RefreshMatViewStmt) error {
 		return err
 	}
 	options := e.getPlanOptions().ForStoredText()
+	// The text that an earlier version has stored lacks the cast of a column of JOIN ... USING.
+	for _, column := range relation.Table.Columns {
+		options.ResultTypes = append(options.ResultTypes, column.Type.GetBaseType())
+	}
 	err = e.editTable(relation.Table, func(t *tableEditor) error {
 		t.table.Unpopulated = statement.SkipData
 		if err := t.replaceStorage(); err != nil || statement.SkipData {

@@ -113,8 +113,11 @@ func resolveReferencedKey(foreignKey *catalog.ForeignKey, referenced *catalog.Ta
 	if len(names) == 0 {
 		indexes = []*catalog.Index{referenced.Primary}
 	}
+	hasDeferrableKey := false
 	for _, index := range indexes {
-		if !index.Unique || index.Predicate != "" || !slices.Equal(slices.Sorted(slices.Values(index.GetKeyColumnIDs())), sortedIDs) {
+		isMatch := index.Predicate == "" && slices.Equal(slices.Sorted(slices.Values(index.GetKeyColumnIDs())), sortedIDs)
+		hasDeferrableKey = hasDeferrableKey || isMatch && index.IsDeclaredUnique()
+		if !isMatch || !index.Unique {
 			continue
 		}
 		if len(ids) != len(foreignKey.Columns) {
@@ -122,6 +125,9 @@ func resolveReferencedKey(foreignKey *catalog.ForeignKey, referenced *catalog.Ta
 		}
 		foreignKey.ReferencedColumns, foreignKey.ReferencedIndexOID = ids, index.OID
 		return nil
+	}
+	if hasDeferrableKey {
+		return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `cannot use a deferrable unique constraint for referenced table "%s"`, referenced.Name)
 	}
 	return sqlstate.Errorf(sqlstate.InvalidForeignKey,
 		`there is no unique constraint matching given keys for referenced table "%s"`, referenced.Name)

@@ -123,7 +123,9 @@ func (e *executor) appendParameter(function *catalog.Function, node *pg.Function
 	}
 	if node.Defexpr != nil {
 		stored, err := e.getFormatter().FormatNode(binder.ExpressionSite{Clause: "DEFAULT expressions", Type: parameter.Type}, node.Defexpr)
-		if err != nil {
+		if parameter.Type.IsPolymorphic() && sqlstate.HasCode(err, sqlstate.DatatypeMismatch) {
+			return sqlstate.Unsupportedf("a typed default of a polymorphic parameter")
+		} else if err != nil {
 			return err
 		}
 		parameter.Default, function.Dependencies = stored.Text, mergeDependencies(function.Dependencies, stored.Dependencies)

@@ -42,7 +42,7 @@ func needsMigration(stored *catalog.Catalog, text storedText) bool {
 	}
 	// The default of a serial column has always had its dependency, and is the most common text.
 	hasObjectLiteral := strings.Contains(*text.text, "::reg") && !strings.HasPrefix(*text.text, "nextval(")
-	return text.function != nil || hasObjectLiteral || slices.ContainsFunc(*text.dependencies, isFunction) || hasChangedResult(stored, text)
+	return text.function != nil || hasObjectLiteral || slices.ContainsFunc(*text.dependencies, isFunction) || hasChangedResult(text)
 }
 
 // migrateObject returns the object of current with the given OID, with its stored text bound by identity. A text that
@@ -59,7 +59,7 @@ func migrateObject(current *catalog.Catalog, oid catalog.OID) (catalog.Object, e
 		if text.function == nil && !needsMigration(current, oldTexts[index]) {
 			continue
 		}
-		if hasChangedResult(current, oldTexts[index]) {
+		if hasChangedResult(oldTexts[index]) {
 			text.index.IsInvalid = true
 		}
 		result, err := text.format(newFormat1Formatter(current, text, recorded))
@@ -78,10 +78,9 @@ func migrateObject(current *catalog.Catalog, oid catalog.OID) (catalog.Object, e
 				defaultResult, _ := other.format(newFormat1Formatter(current, other, recorded))
 				function.Dependencies = mergeDependencies(function.Dependencies, defaultResult.Dependencies)
 			}
-		case text.index != nil && text.index.IsStored():
-			// If the names denote other functions now, those have computed some of the index's entries.
-			captured, err := text.format(newDetachedFormatter(current, current))
-			text.index.IsInvalid = text.index.IsInvalid || err == nil && captured.Text != result.Text
+		case text.view != nil:
+			// Format 1 made a view depend on every column of a function's row type.
+			*text.dependencies = nil
 		}
 		*text.text, *text.dependencies = result.Text, mergeDependencies(*text.dependencies, result.Dependencies)
 	}

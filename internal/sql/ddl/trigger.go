@@ -126,8 +126,9 @@ func (e *executor) setTriggerCondition(trigger *catalog.Trigger, table *catalog.
 		return err
 	}
 	isGeneratedInNewRow := func(column catalog.Column) bool {
-		return column.Generated != "" && slices.Contains(stored.Dependencies, catalog.Dependency{OID: table.OID, ColumnID: column.ID}) &&
+		isRead := slices.Contains(stored.Dependencies, catalog.Dependency{OID: table.OID, ColumnID: column.ID}) &&
 			strings.Contains(stored.Text, "new."+types.QuoteIdentifier(column.Name))
+		return column.Generated != "" && (isRead || strings.Contains(stored.Text, "new.*"))
 	}
 	var problem string
 	switch {

@@ -153,8 +153,12 @@ func (t *tableEditor) setQuery(query *plan.Statement) error {
 	if err != nil {
 		return err
 	}
-	if _, err := t.getFormatter().BindQuery(stored.Text); err != nil {
+	rebound, err := t.getFormatter().BindQuery(stored.Text)
+	if err != nil {
 		return sqlstate.Unsupportedf("a view with this query").WithDetail("Its stored form is invalid: %s.", sqlstate.Convert(err).Message)
+	}
+	if !slices.EqualFunc(query.Columns, rebound.Columns, func(a, b plan.Column) bool { return a.Type.Is(b.Type) }) {
+		return sqlstate.Unsupportedf("a view with this query").WithDetail("Its stored form has other column types.")
 	}
 	t.table.Query, t.table.Dependencies = stored.Text, stored.Dependencies
 	return t.save()

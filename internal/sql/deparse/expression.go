@@ -163,8 +163,16 @@ func getTestKeyword(test *plan.Expr) string {
 func (d *Deparser) writeOperand(e, parent *plan.Expr, showImplicit bool) {
 	needsParentheses := d.Pretty && !isSelfDelimiting(e, parent)
 	d.writeIf(needsParentheses, "(")
+	if showImplicit && !d.ForStorage && parent.Kind == plan.ExprOperator && isColumnOfScalarDomain(e) {
+		// The cast keeps the operator when the column changes its type.
+		e = &plan.Expr{Kind: plan.ExprCast, Type: e.Type.GetBaseType(), Args: []*plan.Expr{e}}
+	}
 	d.writeExpr(e, showImplicit)
 	d.writeIf(needsParentheses, ")")
+}
+
+func isColumnOfScalarDomain(e *plan.Expr) bool {
+	return e.Kind == plan.ExprColumn && e.Type.Domain != nil && e.Type.OID < catalog.FirstUserOID && e.Type.Element == nil && e.Type.Subtype == nil
 }
 
 // isSelfDelimiting reports whether PostgreSQL's pretty printer omits the parentheses around e in parent.

@@ -57,6 +57,12 @@ func copyFrom(environment *Environment, options plan.Options, statement *pg.Copy
 		if err != nil {
 			return result, err
 		}
+		for position, column := range input.definition.Columns {
+			if column.Generated != "" && condition.Root.CollectColumns().Contains(condition.Inputs[position]) {
+				return result, sqlstate.Errorf(sqlstate.InvalidColumnReference, "generated columns are not supported in COPY FROM WHERE conditions").
+					WithDetail(`Column "%s" is a generated column.`, column.Name)
+			}
+		}
 		input.filter = NewEvaluator(environment, condition)
 		defer input.filter.Close()
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -139,12 +140,39 @@ func (f *tableFunction) next() (hasRow bool, err error) {
 	return true, nil
 }
 
+// convertSQLResult applies assignment casts to the result of an SQL function with a column definition list. It returns
+// any other record, and one without such casts, unchanged.
+func (f *tableFunction) convertSQLResult(record *types.Record) (*types.Record, error) {
+	fields := f.Expr.Type.Fields
+	if record.Type == f.Expr.Type || f.Expr.Call == nil || !f.Expr.Type.Is(types.AnyRecord) || len(record.Values) != len(fields) {
+		return record, nil
+	}
+	if function, _ := f.Expr.Call.Function.Definition.(*catalog.Function); function == nil || function.Language != catalog.LanguageSQL {
+		return record, nil
+	}
+	values := make([]types.Datum, len(fields))
+	for i, field := range fields {
+		cast, isFound := builtins.FindCast(record.Type.Fields[i].Type, field.Type, builtins.Assignment)
+		if !isFound {
+			return record, nil
+		}
+		var err error
+		if values[i], err = applyCast(f.execution.environment, cast, record.Values[i]); err != nil {
+			return nil, err
+		}
+	}
+	return types.NewRecord(f.Expr.Type, values).GetRecord(), nil
+}
+
 func (f *tableFunction) expandRecord(value types.Datum) (err error) {
 	if value.IsNull() {
 		f.execution.clearRegisters(f.Columns)
 		return nil
 	}
 	record := value.GetRecord()
+	if record, err = f.convertSQLResult(record); err != nil {
+		return err
+	}
 	if record.Type != f.Expr.Type && !slices.EqualFunc(record.Type.Fields, f.Expr.Type.Fields,
 		func(actual, expected types.Field) bool { return isReadableAs(actual.Type, expected.Type) }) {
 		return sqlstate.Errorf(sqlstate.DatatypeMismatch, "function return row and query-specified return row do not match")

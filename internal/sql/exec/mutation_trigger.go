@@ -97,6 +97,9 @@ func (w *tableWriter) fireTriggers(event triggerEvent) (bool, error) {
 			return false, err
 		}
 		copy(event.newRow, result)
+		if event.event == catalog.TriggerOnUpdate {
+			w.clearGeneratedColumns(event.newRow)
+		}
 	}
 	return true, nil
 }
@@ -174,13 +177,17 @@ func (w *tableWriter) fireBeforeRow(event catalog.TriggerType, oldRow, newRow []
 	if len(w.target.Triggers) == 0 {
 		return true, nil
 	}
-	// As in PostgreSQL, a trigger sees NULL in a generated column, which is computed afterwards.
-	for position := range newRow {
+	w.clearGeneratedColumns(newRow)
+	return w.fireTriggers(triggerEvent{beforeRow, event, oldRow, newRow, assignedPositions, false})
+}
+
+// clearGeneratedColumns lets a BEFORE trigger see NULL in the columns that are computed afterwards, as in PostgreSQL.
+func (w *tableWriter) clearGeneratedColumns(row []types.Datum) {
+	for position := range row {
 		if w.generated[position] != nil {
-			newRow[position] = types.Null
+			row[position] = types.Null
 		}
 	}
-	return w.fireTriggers(triggerEvent{beforeRow, event, oldRow, newRow, assignedPositions, false})
 }
 
 // queueBeforeForeignKeys queues the AFTER row triggers that precede the row's foreign keys, and queueAfterRow the others.

@@ -58,7 +58,7 @@ type Insert struct {
 	Conflict                    *ConflictAction
 	// XmaxColumn receives 0 for an inserted row and 1 for an updated one, which applications read as xmax.
 	XmaxColumn ColumnID
-	// CallsSequenceFunctions is set if Input, Conflict or RETURNING does.
+	// CallsSequenceFunctions is set if Input, Conflict or RETURNING does, or the consumer of its rows can read their sequence values.
 	CallsSequenceFunctions bool
 }
 

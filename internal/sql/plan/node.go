@@ -396,10 +396,12 @@ type LockRows struct {
 	KeyColumn ColumnID
 	Lock      RowLock
 	Columns   []ColumnID
+	// ProtectedColumns are read only so that the read's lock blocks their update.
+	ProtectedColumns []ColumnID
 }
 
 func (n *LockRows) GetStructure() Structure {
-	return Structure{Inputs: []Node{n.Input}, Reads: []ColumnID{n.KeyColumn}}
+	return Structure{Inputs: []Node{n.Input}, Reads: append([]ColumnID{n.KeyColumn}, n.ProtectedColumns...)}
 }
 
 // SetOperation combines two inputs. It is recursive if Iteration is set: the second operand then runs repeatedly,

@@ -389,8 +389,21 @@ func (q *queryPlanner) addLocks() {
 			return
 		}
 		markLockCandidates(q.node, source)
-		q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, Lock: source.Lock}
+		q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, Lock: source.Lock, ProtectedColumns: listKeyShareColumns(source)}
 	})
+}
+
+// listKeyShareColumns returns the columns that FOR KEY SHARE protects besides the row's key: those that a foreign key can reference.
+func listKeyShareColumns(source *plan.Source) (columns []plan.ColumnID) {
+	for _, index := range source.Table.Indexes {
+		positions := plan.FindPositions(source.Table, index.GetKeyColumnIDs())
+		if source.Lock.Strength == plan.LockKeyShare && index.Unique && index.Predicate == "" && !slices.Contains(positions, -1) {
+			for _, position := range positions {
+				columns = append(columns, source.Columns[position])
+			}
+		}
+	}
+	return columns
 }
 
 // markLockCandidates gives the scans that find the rows of source its wait policy, so that they do not wait in its place.

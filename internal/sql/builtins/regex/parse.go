@@ -1,10 +1,13 @@
 package regex
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 const (
@@ -21,12 +24,22 @@ type parser struct {
 	groups          []*node // By number - 1; nil while the group is open.
 	lookaroundDepth int
 	rangeCount      int
-	err             error
+	// otherBranchGroups has the first and last number of the groups in the earlier branches of each open alternation.
+	otherBranchGroups [][2]int
+	err               error
 }
 
 func (p *parser) fail(problem string) *node {
 	if p.err == nil {
 		p.err = newSyntaxError(problem)
+	}
+	return &node{}
+}
+
+// refuse rejects a construct for which PostgreSQL's matcher misses matches, so that no result can agree with both it and the standard.
+func (p *parser) refuse(construct string) *node {
+	if p.err == nil {
+		p.err = sqlstate.Unsupportedf("%s in a regular expression", construct)
 	}
 	return &node{}
 }
@@ -95,7 +108,11 @@ func (p *parser) skipIgnored() {
 
 func (p *parser) parseAlternation() *node {
 	var branches []*node
+	depth := len(p.otherBranchGroups)
+	p.otherBranchGroups = append(p.otherBranchGroups, [2]int{len(p.groups) + 1})
+	defer func() { p.otherBranchGroups = p.otherBranchGroups[:depth] }()
 	for branches == nil || p.skip("|") {
+		p.otherBranchGroups[depth][1] = len(p.groups)
 		var atoms []*node
 		for p.skipIgnored(); p.err == nil && p.rest != "" && p.rest[0] != '|' && p.rest[0] != ')'; p.skipIgnored() {
 			atoms = append(atoms, p.parseItem())
@@ -133,6 +150,8 @@ func (p *parser) parseItem() *node {
 	case reference != nil && maxCount != 0:
 		reference.minCount, reference.maxCount, reference.preference, reference.contained = minCount, maxCount, own, own
 		return reference
+	case atom.hasReference && minCount > 1:
+		return p.refuse("a back reference inside a group that must repeat")
 	}
 	return newRepetition(atom, minCount, maxCount, own)
 }
@@ -165,6 +184,9 @@ func (p *parser) parseReference() *node {
 	p.rest = rest
 	if p.lookaroundDepth > 0 || group > len(p.groups) || p.groups[group-1] == nil {
 		return p.fail("invalid backreference number")
+	}
+	if slices.ContainsFunc(p.otherBranchGroups, func(numbers [2]int) bool { return numbers[0] <= group && group <= numbers[1] }) {
+		return p.refuse("a back reference to another alternative")
 	}
 	return &node{kind: kindReference, children: []*node{p.groups[group-1]}, group: group, minCount: 1, maxCount: 1,
 		hasGroups: true, hasReference: true}

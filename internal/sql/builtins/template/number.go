@@ -115,6 +115,11 @@ func (f *NumberFormat) FormatFloat(value float64, significantDigits int) ([]byte
 	return f.format(rounded, scale)
 }
 
+// Scale multiplies value by ten for each digit that follows V.
+func (f *NumberFormat) Scale(value decimal.Decimal) (decimal.Decimal, error) {
+	return decimal.Multiply(value, decimal.NewPowerOfTen(f.shiftCount))
+}
+
 func (f *NumberFormat) format(value decimal.Decimal, scale int) ([]byte, error) {
 	_, isFilled := f.keywords["FM"]
 	if roman, isRoman := f.keywords["RN"]; isRoman {
@@ -123,7 +128,7 @@ func (f *NumberFormat) format(value decimal.Decimal, scale int) ([]byte, error) 
 	if _, isScientific := f.keywords["EEEE"]; isScientific {
 		return f.formatScientific(value), nil
 	}
-	value, err := decimal.Multiply(value, decimal.NewPowerOfTen(f.shiftCount))
+	value, err := f.Scale(value)
 	if err != nil {
 		return nil, err
 	}
