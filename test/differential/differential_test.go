@@ -113,6 +113,8 @@ func TestGeneratedStatements(t *testing.T) {
 			for _, statement := range generator.GenerateSchema() {
 				c.compare(statement)
 			}
+			// Without statistics, PostgreSQL chooses plans that can outlast the timeout.
+			c.compare(Statement{Text: "ANALYZE"})
 			var outcome Outcome
 			for range *statementCount {
 				outcome = c.compare(generator.GenerateStatement(outcome.Code != ""))

@@ -47,9 +47,10 @@ func registerStrings(r *registry) {
 	r.add("strpos position(text, text) int4", adaptPureBinary(findPosition))
 	r.add("left(text, int4) text", adaptPureBinary(func(text string, count int) string { return text[:findSplit(text, count)] }))
 	r.add("right(text, int4) text", adaptPureBinary(func(text string, count int) string {
-		if count == 0 {
+		switch count {
+		case 0:
 			return ""
-		} else if count == math.MinInt32 {
+		case math.MinInt32:
 			return text // PostgreSQL's negation overflows.
 		}
 		return text[findSplit(text, -count):]

@@ -98,6 +98,9 @@ type numberWriter struct {
 
 // Format is to_char.
 func (f *NumberFormat) Format(value decimal.Decimal) ([]byte, error) {
+	if _, isRoman := f.keywords["RN"]; isRoman && !value.IsFinite() {
+		return nil, sqlstate.Errorf(sqlstate.FeatureNotSupported, "cannot convert %s to integer", value)
+	}
 	return f.format(value, f.fractionCount)
 }
 
