@@ -116,7 +116,9 @@ func (c *Client) DrainNode(ctx context.Context, nodeID kv.NodeID) error {
 		_, err := DrainProcedure.CallNode(ctx, c.endpoint, drained.Address, nodeID, nodeID)
 		return err
 	}
-	callNodes(ctx, c, nodes, DrainProcedure, nodeID)
+	if len(callNodes(ctx, c, nodes, DrainProcedure, nodeID)) == 0 {
+		return cmp.Or(context.Cause(ctx), fmt.Errorf("no storage node has recorded the drain of node %d", nodeID))
+	}
 	return context.Cause(ctx)
 }
 

@@ -64,6 +64,8 @@ type ReplicaReport struct {
 	AppliedIndex             uint64
 	// TargetReplicaCount is the number of voters that placement aims for.
 	TargetReplicaCount int
+	// LaggingNodeIDs is set by a leader. It holds the followers that it does not hear, or that are behind.
+	LaggingNodeIDs []kv.NodeID `json:",omitempty"`
 	// LastLogTerm and LastLogIndex are set only by ListSurvivorsProcedure.
 	LastLogTerm, LastLogIndex uint64 `json:",omitzero"`
 }

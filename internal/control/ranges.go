@@ -37,6 +37,8 @@ type Range struct {
 	voterCount int
 	// followerCount is the number of voters that answered and follow a leader.
 	followerCount int
+	// laggingCount is the number of voters that answered, but that a commit cannot rely on yet.
+	laggingCount int
 }
 
 // isServing includes a range whose leader reaches its followers but not this client, because they relay requests.
@@ -142,6 +144,9 @@ func makeRange(report ReplicaReport, isFromLeader bool, replies map[kv.NodeID][]
 			reply, hasAnswered := replies[replica.NodeID]
 			if hasAnswered {
 				result.LiveReplicaCount++
+				if slices.Contains(report.LaggingNodeIDs, replica.NodeID) {
+					result.laggingCount++
+				}
 			}
 			if !isFromLeader && slices.ContainsFunc(reply, func(own ReplicaReport) bool {
 				return own.Descriptor.RangeID == report.Descriptor.RangeID && own.LeaderNodeID != 0

@@ -41,6 +41,15 @@ func TestLeaderWithoutMajorityIsUnavailable(t *testing.T) {
 	require.Equal(t, []Range{{Descriptor: ranges[0].Descriptor, LiveReplicaCount: 1, TargetReplicaCount: 3, voterCount: 3}}, ranges)
 }
 
+func TestVoterThatIsBehindCountsAsMissing(t *testing.T) {
+	for laggingID, expectedCount := range map[kv.NodeID]int{3: 1, 4: 0} {
+		report := makeReport(1, "a", "z", 1, 5)
+		report.LaggingNodeIDs = []kv.NodeID{laggingID}
+		ranges := combineReports(map[kv.NodeID][]ReplicaReport{1: {report}, 2: nil, 3: nil, 4: nil})
+		require.Equal(t, expectedCount, summarizeRanges(ranges).UnderReplicatedRangeCount)
+	}
+}
+
 func TestProcedureCarriesRepliesAndFailures(t *testing.T) {
 	endpoint, mux := rpc.NewEndpoint(rpc.Config{}), NewMux(t.Context())
 	defer endpoint.Close()

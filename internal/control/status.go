@@ -31,7 +31,7 @@ func summarizeRanges(ranges []Range) Status {
 		if listed.Descriptor.Span.Overlaps(keys.DatabasesSpan) {
 			status.DatabaseCount += listed.DatabaseCount
 		}
-		if listed.LiveReplicaCount < listed.TargetReplicaCount {
+		if listed.LiveReplicaCount-listed.laggingCount < listed.TargetReplicaCount {
 			status.UnderReplicatedRangeCount++
 		}
 		if listed.LeaderNodeID == 0 {

@@ -19,7 +19,21 @@ type ReplicaDescriptor struct {
 	NodeID    NodeID
 	ReplicaID ReplicaID
 	IsLearner bool
+	// SwapRole is set on two voters while one replaces the other.
+	SwapRole SwapRole `json:",omitempty"`
 }
+
+// SwapRole is a voter's part in a joint configuration. Its values are stored where a learner has learnerCode.
+type SwapRole uint8
+
+// The values of SwapRole.
+const (
+	SwapNone     SwapRole = 0
+	SwapIncoming SwapRole = 2
+	SwapOutgoing SwapRole = 3
+)
+
+const learnerCode = 1
 
 // RangeDescriptor holds a range's bounds and members. It is immutable once shared.
 type RangeDescriptor struct {
@@ -43,6 +57,16 @@ func (r *RangeDescriptor) FindReplica(nodeID NodeID) (ReplicaDescriptor, bool) {
 	return ReplicaDescriptor{}, false
 }
 
+// FindOutgoingNode returns the node whose voter is being replaced, or zero.
+func (r *RangeDescriptor) FindOutgoingNode() NodeID {
+	for _, replica := range r.Replicas {
+		if replica.SwapRole == SwapOutgoing {
+			return replica.NodeID
+		}
+	}
+	return 0
+}
+
 // Append appends the encoding of r.
 func (r *RangeDescriptor) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, r.RangeID)
@@ -54,7 +78,11 @@ func (r *RangeDescriptor) Append(buffer []byte) []byte {
 	for _, replica := range r.Replicas {
 		buffer = codec.AppendUint(buffer, replica.NodeID)
 		buffer = codec.AppendUint(buffer, replica.ReplicaID)
-		buffer = codec.AppendBool(buffer, replica.IsLearner)
+		if replica.IsLearner {
+			buffer = append(buffer, learnerCode)
+		} else {
+			buffer = codec.AppendUint(buffer, replica.SwapRole)
+		}
 	}
 	return buffer
 }
@@ -67,10 +95,12 @@ func ReadRangeDescriptor(decoder *codec.Decoder) *RangeDescriptor {
 	descriptor.NextReplicaID = ReplicaID(decoder.ReadUint())
 	descriptor.Replicas = make([]ReplicaDescriptor, decoder.ReadCount())
 	for index := range descriptor.Replicas {
-		descriptor.Replicas[index] = ReplicaDescriptor{
-			NodeID:    NodeID(decoder.ReadUint()),
-			ReplicaID: ReplicaID(decoder.ReadUint()),
-			IsLearner: decoder.ReadBool(),
+		replica := &descriptor.Replicas[index]
+		replica.NodeID, replica.ReplicaID = NodeID(decoder.ReadUint()), ReplicaID(decoder.ReadUint())
+		if code := decoder.ReadUint(); code == learnerCode {
+			replica.IsLearner = true
+		} else {
+			replica.SwapRole = SwapRole(code)
 		}
 	}
 	return descriptor

@@ -134,6 +134,13 @@ func (g *Gossip) GetView() *View {
 		return !member.IsLive && now-member.DownSince > downRetention
 	})
 	view := NewView(slices.Collect(maps.Values(g.members)))
+	for _, member := range view.Members {
+		// The replacement lasts even if the successor leaves that address.
+		if known := g.members[member.NodeID]; member.IsReplaced && !known.IsLive {
+			known.IsReplaced = true
+			g.members[member.NodeID] = known
+		}
+	}
 	g.view.Store(view)
 	return view
 }

@@ -63,9 +63,24 @@ func TestViewFollowsRestartsAndReplacements(t *testing.T) {
 	waitForMember(t, first, 2, func(member Member) bool { return member.IsLive && member.Address == address })
 	stopMoved()
 
-	startMember(t, 3, address, seed)
+	_, stopSuccessor := startMember(t, 3, address, seed)
 	waitForMember(t, first, 2, func(member Member) bool { return member.IsReplaced })
 	require.Equal(t, 2, first.GetView().CountLive())
+	waitForMember(t, first, 3, func(member Member) bool { return member.IsLive })
+	stopSuccessor()
+	waitForMember(t, first, 3, func(member Member) bool { return !member.IsLive })
+	waitForMember(t, first, 2, func(member Member) bool { return member.IsReplaced })
+}
+
+func TestLatestStartAtAnAddressReplacesTheOthersWhateverTheirIDs(t *testing.T) {
+	view := NewView([]Member{
+		{NodeID: 1, Address: "a", StartTime: 10, IsLive: true}, {NodeID: 2, Address: "a", StartTime: 30, IsLive: true},
+		{NodeID: 3, Address: "a", StartTime: 20, IsLive: true}, {NodeID: 4, Address: "a", StartTime: 40},
+	})
+	for _, member := range view.Members {
+		require.Equal(t, member.NodeID == 2, member.IsLive, "node %d", member.NodeID)
+		require.Equal(t, member.NodeID != 2, member.IsReplaced, "node %d", member.NodeID)
+	}
 }
 
 func TestCrashedNodeRestartsAtAnotherAddress(t *testing.T) {

@@ -17,7 +17,9 @@ type Member struct {
 	StartID uint64 `json:"start"`
 	// StartCount is the number of the node's starts, which orders its addresses.
 	StartCount uint64 `json:"start_count"`
-	IsDraining bool   `json:"draining,omitempty"`
+	// StartTime is the wall time in Unix milliseconds. It only orders the nodes at one address, until gossip finds one down.
+	StartTime  int64 `json:"start_time"`
+	IsDraining bool  `json:"draining,omitempty"`
 	// IsStopping is set during a graceful shutdown.
 	IsStopping bool `json:"stopping,omitempty"`
 	// LayoutVersion is that of the newest placement layout that the node has read from or written to the system range.
@@ -27,7 +29,7 @@ type Member struct {
 	IsLive bool `json:"-"`
 	// DownSince is when IsLive became false, on clock.System.
 	DownSince time.Duration `json:"-"`
-	// IsReplaced is set if the node is down and a newer one is live at its address, so it is not coming back.
+	// IsReplaced is set if the node is down and another has been live at its address since, so it is not coming back.
 	IsReplaced bool `json:"-"`
 }
 
@@ -40,16 +42,16 @@ type View struct {
 // NewView returns the view of members, which it takes ownership of.
 func NewView(members []Member) *View {
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.NodeID, b.NodeID) })
-	newestLiveIDs := make(map[string]kv.NodeID, len(members))
+	latestByAddress := make(map[string]Member, len(members))
 	for _, member := range members {
-		if member.IsLive {
-			newestLiveIDs[member.Address] = member.NodeID
+		if member.IsLive && member.StartTime >= latestByAddress[member.Address].StartTime {
+			latestByAddress[member.Address] = member
 		}
 	}
 	for index := range members {
 		member := &members[index]
-		if member.IsReplaced = newestLiveIDs[member.Address] > member.NodeID; member.IsReplaced {
-			member.IsLive = false
+		if latest, isUsed := latestByAddress[member.Address]; isUsed && latest.NodeID != member.NodeID {
+			member.IsLive, member.IsReplaced = false, true
 		}
 	}
 	return &View{Members: members}

@@ -33,6 +33,8 @@ type nodeRecord struct {
 	// NeedsBootstrap is set until the first node of a cluster has created the first ranges.
 	NeedsBootstrap bool
 	IsDraining     bool
+	// RetiredNodeIDs are the nodes that were drained while they were down.
+	RetiredNodeIDs []kv.NodeID `json:",omitempty"`
 	// StartCount is membership.Member.StartCount.
 	StartCount uint64
 	// VersionClockOrigin is the earliest wall time at which the version clock seems to have been zero.

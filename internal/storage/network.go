@@ -22,8 +22,6 @@ func (t raftTransport) Send(to kv.NodeID, class replica.MessageClass, message []
 	member, isKnown := t.node.gossip.GetView().FindMember(to)
 	if !isKnown {
 		t.node.gossip.RequestCatchUp()
-	}
-	if !isKnown || member.IsReplaced {
 		return
 	}
 	peer := t.node.endpoint.GetPeer(rpc.Target{Address: member.Address, NodeID: to, Lane: lanesByClass[class]})

@@ -184,7 +184,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.endpoint.SetIdentity(record.Identity.ClusterID, n.id)
 	local := membership.Member{
 		NodeID: n.id, Address: n.address, FailureDomain: n.config.FailureDomain, StartID: rand.Uint64(),
-		StartCount: record.StartCount, IsDraining: record.IsDraining,
+		StartCount: record.StartCount, StartTime: time.Now().UnixMilli(), IsDraining: record.IsDraining,
 	}
 	n.router = routing.NewRouter(n.endpoint, []string{n.address})
 	if err := n.openServer(record.Identity); err != nil {
@@ -204,6 +204,9 @@ func (n *node) startServing(ctx context.Context) (err error) {
 		ID: n.id, Store: n.store, Server: n.server, Endpoint: n.endpoint, Router: n.router, Gossip: n.gossip, Logger: n.logger,
 		AllocateRangeID: n.allocator.allocateRangeID, CountAction: n.metrics.countAction, SystemDatabase: n.allocator.system, Engine: n.engine,
 	}, n.mux)
+	for _, nodeID := range record.RetiredNodeIDs {
+		n.controller.Retire(nodeID)
+	}
 
 	n.endpoint.Handle(rpc.MethodRaft, func(request rpc.Request) { n.store.Receive(request.GetSourceNodeID(), request.Payload) })
 	n.endpoint.HandleExit(n.store.ReportExit)
@@ -216,6 +219,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.background.Go(func() { n.routeServer.PublishRoutes(ctx) })
 	n.background.Go(func() { n.controller.Run(ctx) })
 	n.background.Go(func() { n.removeObsoleteReplicas(ctx) })
+	n.background.Go(func() { n.drainReturnedNodes(ctx) })
 	n.startBackup(ctx)
 	n.metrics.setNode(n)
 

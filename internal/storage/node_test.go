@@ -334,3 +334,20 @@ func TestNodeAcceptsNoReplicaBeyondItsLimit(t *testing.T) {
 	time.Sleep(40 * added.Placement.Interval)
 	require.LessOrEqual(t, getReplicaCount(), limit)
 }
+
+func TestDrainOfADownNodeOutlastsRestarts(t *testing.T) {
+	c := startCluster(t, 3, "", placement.Config{RangesPerNode: -1})
+	nodes, err := c.client.ListNodes(harness.NewContext(t))
+	require.NoError(t, err)
+	drained := nodes[2]
+	c.stops[slices.Index(c.control.JoinAddresses, drained.Address)]()
+	require.NoError(t, c.client.DrainNode(harness.NewContext(t), drained.NodeID))
+	c.stopAllNodes()
+	for index := range c.configs {
+		c.startNode(index)
+	}
+	harness.WaitUntil(t, "the node itself reports its drain", func() bool {
+		nodes, err := c.client.ListNodes(harness.NewContext(t))
+		return err == nil && len(nodes) == 3 && nodes[2].IsLive && nodes[2].IsDraining
+	})
+}

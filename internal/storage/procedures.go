@@ -59,7 +59,7 @@ func describeMember(member membership.Member) control.Node {
 func (n *node) handleListMembers(context.Context, control.None) ([]control.Node, error) {
 	var nodes []control.Node
 	for _, member := range n.gossip.GetView().Members {
-		member.IsDraining = member.IsDraining || !member.IsLive && n.controller.IsRetired(member.NodeID)
+		member.IsDraining = member.IsDraining || n.controller.IsRetired(member.NodeID)
 		nodes = append(nodes, describeMember(member))
 	}
 	return nodes, nil
@@ -85,27 +85,12 @@ func (n *node) handleListReplicas(_ context.Context, span keys.Span) ([]control.
 	var reports []control.ReplicaReport
 	for _, status := range n.store.ListRanges(span) {
 		reports = append(reports, control.ReplicaReport{
-			Route: makeRoute(status), SizeBytes: status.SizeBytes, DatabaseCount: status.DatabaseCount, AppliedIndex: status.AppliedIndex,
+			LaggingNodeIDs: status.ListLaggingNodes(),
+			Route:          makeRoute(status), SizeBytes: status.SizeBytes, DatabaseCount: status.DatabaseCount, AppliedIndex: status.AppliedIndex,
 			TargetReplicaCount: n.controller.GetTargetReplicaCount(status.Descriptor),
 		})
 	}
 	return reports, nil
-}
-
-func (n *node) handleDrain(_ context.Context, nodeID kv.NodeID) (control.None, error) {
-	if nodeID != n.id {
-		n.controller.Retire(nodeID)
-		return control.None{}, nil
-	}
-	err := n.updateRecord(func(record *nodeRecord) error {
-		record.IsDraining = true
-		return nil
-	})
-	if err == nil {
-		n.logger.Info("draining")
-		n.gossip.UpdateLocal(func(local *membership.Member) { local.IsDraining = true })
-	}
-	return control.None{}, err
 }
 
 func (n *node) handleCheck(ctx context.Context, key []byte, _ control.None) (result control.CheckResult, err error) {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ import (
 
 const (
 	actionTimeout = 5 * time.Minute
+	// additionTimeout allows for the snapshot of a range with much history. A target that fails ends the addition earlier.
+	additionTimeout = time.Hour
 	// stepTimeout bounds the wait for one operation of the store.
 	stepTimeout = 10 * time.Second
 	// stepRetryDelay is the time between two attempts at a step that waits for another node.
@@ -31,7 +34,11 @@ var allocateRangeIDProcedure = control.Procedure[control.None, kv.RangeID]("Allo
 var errNoSplitKey = errors.New("range has no split key")
 
 func (c *Controller) runAction(ctx context.Context, led *ledRange, planned *action) {
-	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	timeout := actionTimeout
+	if planned.kind == actionChangeReplicas {
+		timeout = additionTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := c.executeAction(ctx, led, planned)
 	logger := c.node.Logger.With("action", planned.kind, "range", planned.descriptor.RangeID)
@@ -86,15 +93,17 @@ func (c *Controller) executeAction(ctx context.Context, led *ledRange, planned *
 		}
 		return c.transferLeadership(ctx, rangeID, planned.target)
 	default:
+		source := planned.source
 		if planned.target != 0 {
-			if err := c.addVoter(ctx, led, planned); err != nil {
+			var err error
+			if source, err = c.addVoter(ctx, led, planned); err != nil {
 				return err
 			}
 		}
-		if planned.source == 0 {
+		if source == 0 {
 			return nil
 		}
-		if planned.source == c.node.ID { // The next leader removes this replica, which stops counting now.
+		if source == c.node.ID { // The next leader removes this replica, which stops counting now.
 			transfer := *planned
 			transfer.kind = actionTransfer
 			if planned.reason != reasonLoad {
@@ -106,7 +115,7 @@ func (c *Controller) executeAction(ctx context.Context, led *ledRange, planned *
 			c.withState(func() { c.departures[rangeID] = c.planner.now + stepTimeout })
 			return c.transferLeadership(ctx, rangeID, planned.target)
 		}
-		return runStep(ctx, func(done func(error)) { c.node.Store.RemoveReplica(rangeID, planned.source, done) })
+		return runStep(ctx, func(done func(error)) { c.node.Store.RemoveReplica(rangeID, source, done) })
 	}
 }
 
@@ -137,26 +146,37 @@ func (c *Controller) endLeadership(ctx context.Context, start func(done func(err
 	return runStep(ctx, func(done func(error)) { c.node.Server.HandOver(rangeIDs, start, done) })
 }
 
-// addVoter adds a learner and promotes it once it has caught up. It gives up if the target stops renewing its
-// reservation, and planRepair then removes the learner.
-func (c *Controller) addVoter(ctx context.Context, led *ledRange, planned *action) error {
+// addVoter adds a learner and promotes it once it has caught up, in place of the voter on replacedID unless that is zero. It
+// gives up if the target stops renewing its reservation, and planRepair then removes the learner.
+func (c *Controller) addVoter(ctx context.Context, led *ledRange, planned *action) (replacedID kv.NodeID, _ error) {
 	if err := c.sendOffer(ctx, led, planned); err != nil {
-		return err
+		return 0, err
 	}
 	rangeID := planned.descriptor.RangeID
 	if err := runStep(ctx, func(done func(error)) { c.node.Store.AddLearner(rangeID, planned.target, done) }); err != nil {
-		return err
+		return 0, err
 	}
 	renewal := *planned
-	renewal.reason = reasonRequired
+	if planned.reason != reasonLastResort {
+		renewal.reason = reasonRequired
+	}
 	for renewedAt := time.Now(); ; {
-		err := runStep(ctx, func(done func(error)) { c.node.Store.PromoteLearner(rangeID, planned.target, done) })
+		c.mutex.Lock()
+		replacedID = cmp.Or(planned.source, c.planner.chooseReplacedVoter(led, planned.target))
+		c.mutex.Unlock()
+		err := runStep(ctx, func(done func(error)) {
+			if replacedID == 0 {
+				c.node.Store.PromoteLearner(rangeID, planned.target, done)
+			} else {
+				c.node.Store.SwapVoter(rangeID, replacedID, planned.target, done)
+			}
+		})
 		if !errors.Is(err, replica.ErrReplicaBehind) || !sleep(ctx, stepRetryDelay) {
-			return err
+			return replacedID, err
 		}
 		if time.Since(renewedAt) > reservationLifetime/3 {
 			if err := c.sendOffer(ctx, led, &renewal); err != nil {
-				return err
+				return 0, err
 			}
 			renewedAt = time.Now()
 		}

@@ -63,8 +63,10 @@ type Controller struct {
 	encodedLoad atomic.Pointer[[]byte]
 
 	// mutex guards the fields below and every ledRange.
-	mutex        sync.Mutex
-	planner      planner
+	mutex   sync.Mutex
+	planner planner
+	// view is the source of planner.topology, or nil if that is outdated.
+	view         *membership.View
 	ranges       map[kv.RangeID]*ledRange
 	replicaCount int
 	// reservations holds the accepted offers that have not arrived.
@@ -171,8 +173,8 @@ func (c *Controller) withState(use func()) {
 }
 
 func (c *Controller) updateTopologyLocked() {
-	if view := c.node.Gossip.GetView(); view != c.planner.topology.View {
-		c.planner.topology = newTopology(view)
+	if view := c.node.Gossip.GetView(); view != c.view {
+		c.view, c.planner.topology = view, newTopology(markRetired(view, c.planner.retired))
 		announcer := c.planner.topology.layoutAnnouncer
 		c.observeLayoutVersionLocked(announcer.NodeID, announcer.LayoutVersion)
 		if announcer.LayoutVersion == c.planner.latestLayoutVersion {
@@ -213,12 +215,7 @@ func (c *Controller) updateRangesLocked() {
 			led = c.startTrackingLocked(status.Descriptor)
 		}
 		led.setDescriptor(status.Descriptor, now)
-		led.size, led.lagging = rangeSize{Bytes: status.SizeBytes, DatabaseCount: status.DatabaseCount}, nil
-		for _, follower := range status.Followers {
-			if !follower.IsCaughtUp {
-				led.lagging = append(led.lagging, follower.NodeID)
-			}
-		}
+		led.size, led.lagging = rangeSize{Bytes: status.SizeBytes, DatabaseCount: status.DatabaseCount}, status.ListLaggingNodes()
 		if _, isIsolated := c.isolatedAt[string(status.Descriptor.Span.Start)]; isIsolated && status.DatabaseCount == 1 {
 			delete(c.isolatedAt, string(status.Descriptor.Span.Start))
 			led.markIsolated(c.config, now)
@@ -263,9 +260,9 @@ func (c *Controller) startTrackingLocked(descriptor *kv.RangeDescriptor) *ledRan
 	return led
 }
 
-// Retire makes a node that is down count as dead.
+// Retire makes a node count as draining, and so as dead while it is down.
 func (c *Controller) Retire(nodeID kv.NodeID) {
-	c.withState(func() { c.planner.retired[nodeID] = true })
+	c.withState(func() { c.planner.retired[nodeID], c.view = true, nil })
 	c.Wake()
 }
 

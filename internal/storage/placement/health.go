@@ -195,20 +195,27 @@ func (p *planner) getMember(nodeID kv.NodeID) membership.Member {
 	if member, isKnown := p.topology.FindMember(nodeID); isKnown {
 		return member
 	}
-	return membership.Member{NodeID: nodeID, DownSince: p.startedAt}
+	return membership.Member{NodeID: nodeID, DownSince: p.startedAt, IsDraining: p.retired[nodeID]}
 }
 
 // isDead reports whether a node that is down is not expected back.
 func (p *planner) isDead(member membership.Member) bool {
-	return member.IsReplaced || member.IsDraining || p.retired[member.NodeID] || p.now-member.DownSince >= p.config.DeadNodeTimeout
+	return member.IsReplaced || member.IsDraining || p.now-member.DownSince >= p.config.DeadNodeTimeout
 }
 
 // isReachable prefers a peer's heartbeats to gossip, which is late and which other nodes' broken links mislead.
 func (p *planner) isReachable(member membership.Member) bool {
 	if isReachable, isPeer := p.peerReachability[member.NodeID]; isPeer {
-		return isReachable && !member.IsReplaced
+		return isReachable
 	}
 	return member.IsLive
+}
+
+// isOnlyDegraded reports whether a node would be available if it were not degraded.
+func (p *planner) isOnlyDegraded(nodeID kv.NodeID) bool {
+	member := p.getMember(nodeID)
+	_, isDegraded := p.degraded[nodeID]
+	return isDegraded && p.isReachable(member) && !member.IsDraining && !member.IsStopping
 }
 
 func (p *planner) getHealth(nodeID kv.NodeID) health {

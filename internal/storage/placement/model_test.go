@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -38,6 +39,7 @@ type model struct {
 	joins        joinHistory
 	// degraded is every planner's verdict.
 	degraded map[kv.NodeID]degradation
+	retired  map[kv.NodeID]bool
 	// addedReplicaCount counts the snapshots, and peakReplicaCount the most replicas that any node has had.
 	addedReplicaCount, peakReplicaCount int
 }
@@ -170,7 +172,7 @@ func (m *model) run(duration time.Duration) (actionCount int) {
 			m.measure(led)
 			ledRanges[led.leaderID] = append(ledRanges[led.leaderID], led)
 		}
-		known := newTopology(membership.NewView(slices.Clone(m.members)))
+		known := newTopology(markRetired(membership.NewView(slices.Clone(m.members)), m.retired))
 		m.updateLayout(&planner{config: m.config, now: m.now, topology: known})
 		staleLoads := m.computeLoads()
 		m.loads = maps.Clone(staleLoads)
@@ -227,7 +229,9 @@ func (m *model) apply(p *planner, led *modelRange, planned *action) bool {
 			led.balanceAt = m.now + 2*m.config.Interval
 			return false
 		}
-		require.Equal(m.t, healthAvailable, p.getHealth(planned.target), "target of %+v", planned)
+		if planned.reason != reasonLastResort {
+			require.Equal(m.t, healthAvailable, p.getHealth(planned.target), "target of %+v", planned)
+		}
 	}
 	if planned.kind == actionTransfer || planned.kind == actionChangeReplicas {
 		addLoad(m.loads, led, -1)
@@ -254,11 +258,11 @@ func (m *model) apply(p *planner, led *modelRange, planned *action) bool {
 		if planned.target != 0 {
 			require.False(m.t, hasReplica(led.descriptor, planned.target))
 			m.addedReplicaCount++
+			planned.source = cmp.Or(planned.source, p.chooseReplacedVoter(&led.ledRange, planned.target))
 			led.descriptor.Replicas = append(led.descriptor.Replicas, kv.ReplicaDescriptor{NodeID: planned.target})
 		}
-		if planned.source == led.leaderID { // The next leader decides which replica to remove.
+		if planned.source == led.leaderID {
 			led.leaderID, led.isolatedUntil, led.balanceAt = planned.target, 0, m.now+receivedBalanceDelay*m.config.Interval
-			break
 		}
 		led.descriptor.Replicas = slices.DeleteFunc(led.descriptor.Replicas, func(replica kv.ReplicaDescriptor) bool {
 			return replica.NodeID == planned.source

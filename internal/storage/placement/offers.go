@@ -102,8 +102,9 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offe
 			incomingCount += countIf(!other.isLeadership)
 		}
 		isNewReplica := !proposed.IsLeadership && !isRenewal
+		isFit := p.getHealth(p.localID) == healthAvailable || proposed.Reason == reasonLastResort && p.isOnlyDegraded(p.localID)
 		switch {
-		case p.getHealth(p.localID) != healthAvailable || isNewReplica && (!hasDiskSpace || c.replicaCount >= c.config.MaxNodeReplicas):
+		case !isFit || isNewReplica && (!hasDiskSpace || c.replicaCount >= c.config.MaxNodeReplicas):
 			answer = offerUnfit
 		case !c.config.isWorthwhile(proposed, p.getLoad(p.localID)) || isNewReplica && incomingCount >= maxIncomingReplicaCount:
 			answer = offerRefused

@@ -15,7 +15,8 @@ const (
 	actionSplit   actionKind = "split"   // At keys, or in half if there are none.
 	actionIsolate actionKind = "isolate" // The databases whose prefixes are keys.
 	actionMerge   actionKind = "merge"   // With the right neighbor.
-	// actionChangeReplicas adds a replica on target and then removes the one on source. Either may be zero.
+	// actionChangeReplicas adds a replica on target and removes the one on source. Either may be zero. If the range would have
+	// a voter too many, the new one replaces the least useful.
 	actionChangeReplicas actionKind = "change_replicas"
 	actionTransfer       actionKind = "transfer" // The leadership, to target.
 )
@@ -25,6 +26,7 @@ type reason string
 
 const (
 	reasonRequired          reason = "required"            // Repair, drain or merge: only a busy target refuses.
+	reasonLastResort        reason = "last_resort"         // Repair without an available target: a degraded one accepts too.
 	reasonRelocation        reason = "relocation"          // To the range's group.
 	reasonReplicaCount      reason = "replica_count"       // Within a group.
 	reasonGroupReplicaCount reason = "group_replica_count" // To another group.
@@ -63,7 +65,7 @@ func (a *action) getPace() pace {
 		return paceIsolation
 	case a.kind == actionSplit || a.kind == actionMerge:
 		return paceBounds
-	case a.reason == reasonRequired:
+	case a.reason == reasonRequired || a.reason == reasonLastResort:
 		return paceRepair
 	case a.reason == reasonRelocation:
 		return paceRelocation

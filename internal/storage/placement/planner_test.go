@@ -60,6 +60,32 @@ func TestDeadDomainDoesNotPutTwoReplicasInAnother(t *testing.T) {
 	m.requireReplicas(3, 3)
 }
 
+func TestDrainedDeadNodeIsNoFailureDomain(t *testing.T) {
+	for _, domains := range [][]string{{"a", "b", "c", "d", "e"}, {"a", "a", "b", "c"}} {
+		m, drainedID := newModel(t, Config{}, domains...), kv.NodeID(len(domains))
+		m.runUntilStable()
+		m.stopNode(drainedID)
+		m.retired = map[kv.NodeID]bool{drainedID: true}
+		m.runUntilStable()
+		require.Zero(t, m.computeLoads()[drainedID].ReplicaCount)
+		m.members[drainedID-1].IsLive = true
+		m.runUntilStable()
+		require.Zero(t, m.computeLoads()[drainedID].ReplicaCount)
+	}
+}
+
+func TestDegradedNodeReplacesADeadOneAsTheLastResort(t *testing.T) {
+	m := newModel(t, Config{DeadNodeTimeout: time.Second}, "a", "b", "c", "d")
+	m.runUntilStable()
+	m.degraded[4] = degradation{since: m.now}
+	m.run(time.Minute)
+	require.Zero(t, m.computeLoads()[4].ReplicaCount)
+	m.stopNode(1)
+	m.runUntilStable()
+	require.Equal(t, nodeLoad{ReplicaCount: len(m.ranges)}, nodeLoad{ReplicaCount: m.computeLoads()[4].ReplicaCount, LeaderCount: m.computeLoads()[4].LeaderCount})
+	m.requireReplicas(3, 3)
+}
+
 func TestNodeAtSameAddressReplacesOldOneAtOnce(t *testing.T) {
 	m := newModel(t, Config{DeadNodeTimeout: time.Hour}, "a", "b", "c")
 	m.runUntilStable()

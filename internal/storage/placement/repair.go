@@ -8,9 +8,12 @@ import (
 )
 
 // planRepair takes one step toward the target number of voters, on nodes that stay, in distinct failure domains. A
-// replica is always added before the one that it replaces is removed.
+// replica is always built before the one that it replaces is removed.
 func (p *planner) planRepair(led *ledRange) *action {
 	descriptor := led.descriptor
+	if descriptor.FindOutgoingNode() == p.localID { // The next leader completes the swap.
+		return p.planHandover(led)
+	}
 	for _, replica := range descriptor.Replicas {
 		if replica.IsLearner { // An earlier addition was interrupted.
 			return &action{kind: actionChangeReplicas, source: replica.NodeID, reason: reasonRequired}
@@ -33,14 +36,36 @@ func (p *planner) planRepair(led *ledRange) *action {
 		return nil
 	}
 	// Two replicas share a domain only if the cluster has too few, not while one of them is down.
-	target := p.chooseRepairTarget(led, func(nodeID kv.NodeID) bool { return !p.usesDomain(staying, nodeID) })
-	if target == 0 && isShort && p.topology.domainCount < targetCount {
+	isDiverse := func(nodeID kv.NodeID) bool { return !p.usesDomain(staying, nodeID) }
+	mayShareDomain := isShort && p.topology.domainCount < targetCount
+	target := p.chooseRepairTarget(led, isDiverse)
+	if target == 0 && mayShareDomain {
 		target = p.chooseRepairTarget(led, func(kv.NodeID) bool { return true })
 	}
-	if target == 0 {
+	if target != 0 {
+		return &action{kind: actionChangeReplicas, target: target, reason: reasonRequired}
+	}
+	if !hasDead && len(voters) >= targetCount {
 		return nil
 	}
-	return &action{kind: actionChangeReplicas, target: target, reason: reasonRequired}
+	// A replica on a degraded node is better than none.
+	remaining := slices.DeleteFunc(voters, func(nodeID kv.NodeID) bool { return p.getHealth(nodeID) == healthDead })
+	for _, member := range p.topology.available {
+		nodeID := member.NodeID
+		if p.isOnlyDegraded(nodeID) && !hasReplica(descriptor, nodeID) && p.now >= p.avoidedUntil[nodeID] && (mayShareDomain || !p.usesDomain(remaining, nodeID)) {
+			return &action{kind: actionChangeReplicas, target: nodeID, reason: reasonLastResort}
+		}
+	}
+	return nil
+}
+
+// chooseReplacedVoter returns the voter that a new one on target replaces, or zero if the range needs one more.
+func (p *planner) chooseReplacedVoter(led *ledRange, target kv.NodeID) kv.NodeID {
+	voters := listVoters(led.descriptor)
+	if len(voters) < p.topology.getReplicaTarget(p.config, led.descriptor) {
+		return 0
+	}
+	return p.findLeastUseful(led, voters, append(slices.Clone(voters), target))
 }
 
 // listStayingVoters omits the voters that are to be replaced. A degraded one is replaced without delay if commits have to
@@ -69,8 +94,8 @@ func (p *planner) planHandover(led *ledRange) *action {
 	return &action{kind: actionTransfer, target: target, reason: reasonRequired}
 }
 
-// planRemoval removes the least useful voter.
-func (p *planner) planRemoval(led *ledRange, voters []kv.NodeID) *action {
+// findLeastUseful returns the one of candidates that voters can best do without.
+func (p *planner) findLeastUseful(led *ledRange, candidates, voters []kv.NodeID) kv.NodeID {
 	mergeTarget, group := led.getMergeTarget(p.now), p.getGroup(led)
 	rank := func(nodeID kv.NodeID) []int {
 		others := removeNode(voters, nodeID)
@@ -83,9 +108,14 @@ func (p *planner) planRemoval(led *ledRange, voters []kv.NodeID) *action {
 			p.getLoad(nodeID).ReplicaCount,
 		}
 	}
-	removed := slices.MaxFunc(voters, func(a, b kv.NodeID) int { return slices.Compare(rank(a), rank(b)) })
+	return slices.MaxFunc(candidates, func(a, b kv.NodeID) int { return slices.Compare(rank(a), rank(b)) })
+}
+
+// planRemoval removes the least useful voter.
+func (p *planner) planRemoval(led *ledRange, voters []kv.NodeID) *action {
+	removed := p.findLeastUseful(led, voters, voters)
 	if removed == p.localID {
-		if mergeTarget != nil {
+		if led.getMergeTarget(p.now) != nil {
 			return p.planAlignment(led)
 		}
 		return p.planHandover(led)

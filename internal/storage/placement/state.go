@@ -151,6 +151,15 @@ type topology struct {
 	layoutAnnouncer membership.Member
 }
 
+// markRetired returns view with the retired nodes as draining, whether or not they know of their drain.
+func markRetired(view *membership.View, retired map[kv.NodeID]bool) *membership.View {
+	members := slices.Clone(view.Members)
+	for index := range members {
+		members[index].IsDraining = members[index].IsDraining || retired[members[index].NodeID]
+	}
+	return &membership.View{Members: members}
+}
+
 func newTopology(view *membership.View) topology {
 	result := topology{View: view}
 	domains := map[string]bool{}

@@ -38,12 +38,38 @@ type groupProgress struct {
 	isDropped    bool
 }
 
-// StartCompaction returns nil if the log is small enough. One compaction runs at a time.
-func (l *Log) StartCompaction() *Compaction {
-	if len(l.segments) <= maxSegmentCount {
+// Retention keeps further segments for the followers that are catching up.
+type Retention struct {
+	// GetIndex returns the first index of a group that should stay, or zero.
+	GetIndex func(group *Group) uint64
+	// MaxBytes is the size of the log from which its oldest segments go all the same.
+	MaxBytes int64
+}
+
+// NeedsCompaction reports whether the log is above its usual size.
+func (l *Log) NeedsCompaction() bool { return len(l.segments) > maxSegmentCount }
+
+// StartCompaction returns nil if the log is small enough, or retention keeps most of it. One compaction runs at a time.
+func (l *Log) StartCompaction(retention Retention) *Compaction {
+	if !l.NeedsCompaction() {
 		return nil
 	}
-	boundary := makePosition(l.segments[len(l.segments)-retainedSegmentCount].number, 0)
+	oldestNumber, boundaryNumber := l.segments[0].number, l.segments[len(l.segments)-retainedSegmentCount].number
+	minNumber := oldestNumber + len(l.segments) - int(retention.MaxBytes/int64(l.segmentBytes))
+	for _, group := range l.groups {
+		if minNumber >= boundaryNumber {
+			break
+		}
+		if index := retention.GetIndex(group); index > group.baseIndex && index <= group.GetLastIndex() {
+			if number := group.locations[index-group.baseIndex-1].position.getSegmentNumber(); number >= minNumber {
+				boundaryNumber = min(boundaryNumber, number)
+			}
+		}
+	}
+	if boundaryNumber-oldestNumber <= maxSegmentCount-retainedSegmentCount {
+		return nil
+	}
+	boundary := makePosition(boundaryNumber, 0)
 	compaction := &Compaction{log: l, boundary: boundary, fs: l.fs, directory: l.directory}
 	for _, group := range l.ListGroups() {
 		compaction.groups = append(compaction.groups, groupProgress{group, group.appliedIndex, group.isDropped})

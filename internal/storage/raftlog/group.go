@@ -224,6 +224,14 @@ func (g *Group) GetUncachedSize(index uint64) int {
 	return int(g.locations[index-g.baseIndex-1].length)
 }
 
+// SumEntryBytes returns the size of the retained entries after index low, up to index high.
+func (g *Group) SumEntryBytes(low, high uint64) (size int) {
+	for index := max(low, g.baseIndex); index < min(high, g.GetLastIndex()); index++ {
+		size += int(g.locations[index-g.baseIndex].length)
+	}
+	return size
+}
+
 // MakeEntry returns an entry whose fields share one allocation.
 func MakeEntry(index, term uint64, entryType raftpb.EntryType, data []byte) *raftpb.Entry {
 	fields := &struct {

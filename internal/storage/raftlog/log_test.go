@@ -77,7 +77,7 @@ func (m *logMachine) installSnapshot(t *rapid.T) {
 }
 
 func (m *logMachine) compact(t *rapid.T) {
-	if compaction := m.log.StartCompaction(); compaction != nil {
+	if compaction := m.log.StartCompaction(Retention{}); compaction != nil {
 		m.appendEntries(t)
 		require.NoError(t, compaction.TruncateGroups())
 		m.check(t)

@@ -223,7 +223,7 @@ func TestMissingOldestSegmentIsReported(t *testing.T) {
 			for range frameCount {
 				require.NoError(t, log.Sync())
 			}
-			if compaction := log.StartCompaction(); compaction != nil {
+			if compaction := log.StartCompaction(Retention{}); compaction != nil {
 				require.NoError(t, errors.Join(compaction.TruncateGroups(), log.Sync(), compaction.RemoveSegments(), log.Sync()))
 			}
 			requireLastIndex(t, fs, 0)

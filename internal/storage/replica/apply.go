@@ -298,8 +298,8 @@ func (s *Store) applyChange(r *replica, entry *raftpb.Entry) error {
 	// Whatever this entry leads to in the log, such as a new range's records, must imply that a restart replays it.
 	r.log.WriteHardState()
 	r.appliedIndex, r.appliedTerm, r.isChangePending = entry.GetIndex(), entry.GetTerm(), false
-	if entry.GetType() == raftpb.EntryConfChange {
-		return s.applyMembershipChange(r, entry.GetData())
+	if entry.GetType() != raftpb.EntryNormal {
+		return s.applyMembershipChange(r, entry)
 	}
 	decoder := codec.NewDecoder(entry.GetData()[1:])
 	switch kind := entry.GetData()[0]; kind {

@@ -93,7 +93,8 @@ func (s *Store) isSendingEntry(r *replica, index uint64) (isSending bool) {
 	if r.isLeader() {
 		r.rawNode.WithProgress(func(id uint64, _ raft.ProgressType, follower tracker.Progress) {
 			other, isPeer := s.peers.byID.Get(r.findNode(kv.ReplicaID(id)))
-			isSending = isSending || isPeer && other.isLive && follower.State != tracker.StateSnapshot && follower.Match < index
+			isSending = isSending || isPeer && other.isLive && follower.State != tracker.StateSnapshot && follower.Match < index &&
+				!r.isStalled(kv.ReplicaID(id), follower.Match, followerStallTicks)
 		})
 	}
 	return isSending

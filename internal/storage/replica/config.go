@@ -129,6 +129,16 @@ type RangeStatus struct {
 	Followers []FollowerStatus
 }
 
+// ListLaggingNodes returns the followers that are down or behind.
+func (s RangeStatus) ListLaggingNodes() (nodeIDs []kv.NodeID) {
+	for _, follower := range s.Followers {
+		if !follower.IsCaughtUp {
+			nodeIDs = append(nodeIDs, follower.NodeID)
+		}
+	}
+	return nodeIDs
+}
+
 // FollowerStatus is the leader's view of another replica.
 type FollowerStatus struct {
 	NodeID     kv.NodeID
@@ -143,7 +153,7 @@ type PeerStatus struct {
 	// IsLive means that the peer serves, and that messages pass in both directions. It changes later than elections start,
 	// and stays false for a peer that keeps failing.
 	IsLive bool
-	// IsLossy means that many of the peer's recent heartbeats were delayed or lost on their way.
+	// IsLossy means that many of the peer's recent heartbeats were delayed or lost on their way, or that it acknowledges no appends.
 	IsLossy bool
 	// DownFor is the time since the peer stopped being live.
 	DownFor time.Duration

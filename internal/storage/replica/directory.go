@@ -4,14 +4,10 @@ import (
 	"sync"
 
 	"github.com/tidwall/btree"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
-
-// maxCaughtUpLag is the number of entries by which a follower that has caught up may trail the leader.
-const maxCaughtUpLag = 1024
 
 // directory indexes the replicas. Only the loop writes it, so only other goroutines lock it to read.
 type directory struct {
@@ -137,15 +133,5 @@ func (s *Store) publishStatus(r *replica) {
 	}
 	if s.config.OnRangeChange != nil && s.isStarted.Load() {
 		s.config.OnRangeChange(status)
-	}
-}
-
-func (s *Store) getFollowerStatus(leader *replica, member kv.ReplicaDescriptor) FollowerStatus {
-	progress := leader.getProgress(member.ReplicaID)
-	return FollowerStatus{
-		NodeID:     member.NodeID,
-		MatchIndex: progress.Match,
-		IsCaughtUp: s.isNodeLive(member.NodeID) && progress.State == tracker.StateReplicate &&
-			progress.Match+maxCaughtUpLag >= leader.appliedIndex,
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -104,10 +105,32 @@ func (s *Store) deferCampaign(r *replica) {
 	}
 }
 
-// backOffCampaign leaves time for an election in progress, and more after each failure in case disks are slow.
+// backOffCampaign leaves time for an election in progress, and more after each failure. The candidate and then a voter
+// each wait for a running write and for their own.
 func (s *Store) backOffCampaign(r *replica) {
 	r.isStaggered = false
-	r.campaignDelayTicks = campaignRetryTicks + s.random.IntN(campaignRetryTicks) + 2*min(max(0, r.campaignCount-2), 8)
+	retryTicks := campaignRetryTicks + 4*s.getSlowestWriteTicks(r)
+	r.campaignDelayTicks = retryTicks + s.random.IntN(retryTicks) + 2*min(max(0, r.campaignCount-2), 8)
+}
+
+// getSlowestWriteTicks returns the duration of a log write on the slowest node that an election of r has to wait for.
+func (s *Store) getSlowestWriteTicks(r *replica) int {
+	if !r.isInitialized() {
+		return 0
+	}
+	var storage [maxInlineVoterCount]int
+	tickCounts, voterCount := storage[:0], 0
+	for _, member := range listVoters(r.descriptor) {
+		voterCount++
+		if other, isPeer := s.peers.byID.Get(member.NodeID); isPeer && other.isLive {
+			tickCounts = append(tickCounts, other.writeTickCount)
+		}
+	}
+	slices.Sort(tickCounts)
+	if neededCount := min(voterCount/2, len(tickCounts)); neededCount > 0 {
+		return max(s.getWriteTickCount(), tickCounts[neededCount-1])
+	}
+	return s.getWriteTickCount()
 }
 
 // yieldToCandidate avoids a split vote with a candidate that can win this replica's vote. It delays only the first
@@ -147,6 +170,7 @@ func (s *Store) tickLeader(r *replica) {
 		r.operation.tickCount++
 	}
 	s.advanceLeader(r)
+	s.tickFollowerStalls(r)
 	if !s.canQuiesce(r) {
 		r.rawNode.Tick()
 		s.markDirty(r)

@@ -191,6 +191,7 @@ func (s *Store) advanceLeader(r *replica) {
 		r.leadership.confirmation.isLeaseForfeited = r.hasSentTransfer
 		s.config.Application.StartLeadership(r.leadership, r.applicationState)
 	}
+	s.advanceSwap(r)
 	if r.merge != nil {
 		s.advanceMerge(r)
 	}

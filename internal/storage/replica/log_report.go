@@ -155,6 +155,9 @@ func (s *Store) hasHeardEveryMajority() bool {
 				}
 			}
 		}
+		if r.descriptor.FindOutgoingNode() != 0 {
+			voterCount--
+		}
 		if silentCount > 0 && 2*(silentCount+1) > voterCount {
 			return false
 		}

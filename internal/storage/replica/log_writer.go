@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -8,6 +9,9 @@ import (
 
 	"github.com/baltra/baltradb/internal/storage/raftlog"
 )
+
+// maxRetainedLogBytes bounds the log, and so the time of a start, while followers catch up.
+const maxRetainedLogBytes = 8 << 30
 
 // logWriter is the state of the group commit. One frame is written at a time, and the next collects meanwhile.
 type logWriter struct {
@@ -20,6 +24,8 @@ type logWriter struct {
 	// isUrgent means that something in next cannot be deferred.
 	isUrgent     bool
 	isCompacting bool
+	// retainedTick is the last at which followers postponed a compaction.
+	retainedTick int
 	// checkpointSequence is the argument of the last raftlog.Log.SaveCheckpoint.
 	checkpointSequence uint64
 	isCheckpointing    bool
@@ -132,17 +138,34 @@ func (s *Store) saveCheckpoint() {
 	writer, sequence := &s.logWriter, s.log.GetDurableSequence()
 	if !writer.isCheckpointing && writer.checkpointSequence != sequence {
 		writer.isCheckpointing, writer.checkpointSequence = true, sequence
-		s.runInBackground(func() error { return s.log.SaveCheckpoint(sequence) }, func() { writer.isCheckpointing = false })
+		s.runInBackground(func() error {
+			s.measureFreeSpace()
+			return s.log.SaveCheckpoint(sequence)
+		}, func() { writer.isCheckpointing = false })
 	}
+}
+
+// measureFreeSpace runs in the background. A filesystem that does not tell its usage counts as large.
+func (s *Store) measureFreeSpace() {
+	usage, err := s.config.Engine.FS.GetDiskUsage(s.config.Engine.Directory)
+	if err != nil {
+		usage.AvailBytes = math.MaxInt64
+	}
+	s.freeDiskBytes.Store(int64(min(usage.AvailBytes, math.MaxInt64)))
 }
 
 // compactLog runs the steps of raftlog.Compaction if the log is too large.
 func (s *Store) compactLog() {
-	if s.logWriter.isCompacting {
+	// Retention is judged once per tick, because that visits every group.
+	if s.logWriter.isCompacting || s.logWriter.retainedTick == s.tickCount {
 		return
 	}
-	compaction := s.log.StartCompaction()
+	// The log may take a third of the space that it and the free space have together.
+	compaction := s.log.StartCompaction(raftlog.Retention{GetIndex: s.getRetainedIndex, MaxBytes: min(maxRetainedLogBytes, s.freeDiskBytes.Load()/2)})
 	if compaction == nil {
+		if s.log.NeedsCompaction() {
+			s.logWriter.retainedTick = s.tickCount
+		}
 		return
 	}
 	s.logWriter.isCompacting = true

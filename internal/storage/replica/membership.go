@@ -29,16 +29,26 @@ func (s *Store) AddLearner(rangeID kv.RangeID, nodeID kv.NodeID, done func(error
 // PromoteLearner makes a learner a voter. It fails with ErrReplicaBehind until the learner has caught up.
 func (s *Store) PromoteLearner(rangeID kv.RangeID, nodeID kv.NodeID, done func(error)) {
 	s.startOperation(rangeID, done, proposeOnce(func(r *replica) error {
-		member, _ := r.descriptor.FindReplica(nodeID)
-		if !member.IsLearner {
-			return fmt.Errorf("node %d has no learner", nodeID)
-		}
-		if !s.getFollowerStatus(r, member).IsCaughtUp {
-			return fmt.Errorf("node %d: %w", nodeID, ErrReplicaBehind)
+		member, err := s.findPromotableLearner(r, nodeID)
+		if err != nil {
+			return err
 		}
 		member.IsLearner = false
 		return s.proposeMembershipChange(r, raftpb.ConfChangeAddNode, member)
 	}))
+}
+
+func (s *Store) findPromotableLearner(r *replica, nodeID kv.NodeID) (kv.ReplicaDescriptor, error) {
+	member, _ := r.descriptor.FindReplica(nodeID)
+	switch {
+	case r.descriptor.FindOutgoingNode() != 0:
+		return member, ErrRangeBusy
+	case !member.IsLearner:
+		return member, fmt.Errorf("node %d has no learner", nodeID)
+	case !s.getFollowerStatus(r, member).IsCaughtUp:
+		return member, fmt.Errorf("node %d: %w", nodeID, ErrReplicaBehind)
+	}
+	return member, nil
 }
 
 // RemoveReplica removes a replica other than the leader's, if there is one on the node. A voter first becomes a
@@ -61,6 +71,9 @@ func (s *Store) RemoveReplica(rangeID kv.RangeID, nodeID kv.NodeID, done func(er
 
 // proposeMembershipChange proposes to add, replace or remove one member.
 func (s *Store) proposeMembershipChange(r *replica, changeType raftpb.ConfChangeType, member kv.ReplicaDescriptor) error {
+	if r.descriptor.FindOutgoingNode() != 0 {
+		return ErrRangeBusy
+	}
 	next := makeNextDescriptor(r.descriptor)
 	switch index := slices.IndexFunc(next.Replicas, func(other kv.ReplicaDescriptor) bool {
 		return other.ReplicaID == member.ReplicaID
@@ -80,9 +93,16 @@ func (s *Store) proposeMembershipChange(r *replica, changeType raftpb.ConfChange
 	return s.recordProposal(r, r.rawNode.ProposeConfChange(change))
 }
 
-func (s *Store) applyMembershipChange(r *replica, data []byte) error {
-	var change raftpb.ConfChange
-	err := proto.Unmarshal(data, &change)
+func (s *Store) applyMembershipChange(r *replica, entry *raftpb.Entry) error {
+	var encoded interface {
+		proto.Message
+		raftpb.ConfChangeI
+	} = new(raftpb.ConfChange)
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		encoded = new(raftpb.ConfChangeV2)
+	}
+	err := proto.Unmarshal(entry.GetData(), encoded)
+	change := encoded.AsV2()
 	decoder := codec.NewDecoder(change.GetContext())
 	descriptor := kv.ReadRangeDescriptor(&decoder)
 	if err := errors.Join(err, decoder.Err()); err != nil {
@@ -91,12 +111,15 @@ func (s *Store) applyMembershipChange(r *replica, data []byte) error {
 	if member, _ := descriptor.FindReplica(s.config.NodeID); member.ReplicaID != r.id {
 		return s.destroyReplica(r, r.id+1)
 	}
-	if r.isLeader() && change.GetType() == raftpb.ConfChangeRemoveNode {
-		s.sendRecord(r.findNode(kv.ReplicaID(change.GetNodeId())), descriptorRecord, change.GetContext())
+	for _, step := range change.GetChanges() {
+		if id := kv.ReplicaID(step.GetNodeId()); r.isLeader() && step.GetType() == raftpb.ConfChangeRemoveNode {
+			s.sendRecord(r.findNode(id), descriptorRecord, change.GetContext())
+			delete(r.followerStalls, id)
+		}
 	}
 	r.descriptor = descriptor
 	if s.applier.isLive {
-		r.rawNode.ApplyConfChange(&change)
+		r.rawNode.ApplyConfChange(change)
 	}
 	return s.commitChange(r)
 }

@@ -72,6 +72,9 @@ func (s *Store) checkMerge(left, right *replica) error {
 	if err := s.checkIdleLeader(right); err != nil {
 		return err
 	}
+	if left.descriptor.FindOutgoingNode() != 0 || right.descriptor.FindOutgoingNode() != 0 {
+		return ErrRangeBusy
+	}
 	if !bytes.Equal(left.descriptor.Span.End, right.descriptor.Span.Start) {
 		return errors.New("the ranges are not adjacent")
 	}

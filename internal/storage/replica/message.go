@@ -31,6 +31,7 @@ const (
 	snapshotOfferRecord
 	snapshotChunkRecord
 	snapshotReplyRecord
+	snapshotKeepAliveRecord // The ID of a snapshot whose sender has not given up.
 	checksumRecord
 	probeRecord // Empty: the batch is sent for its header.
 	// Each of these is alone in its batch, and is handled even if either node does not serve.
@@ -92,6 +93,10 @@ func (s *Store) handleRecord(from kv.NodeID, kind byte, payload *codec.Decoder, 
 		s.handleSnapshotChunk(from, payload)
 	case snapshotReplyRecord:
 		s.handleSnapshotReply(payload)
+	case snapshotKeepAliveRecord:
+		if incoming := s.findIncomingSnapshot(payload.ReadUint()); incoming != nil {
+			incoming.lastHeardTick = s.tickCount
+		}
 	case checksumRecord:
 		s.recordChecksum(from, payload.ReadUint(), payload.ReadRest())
 	}

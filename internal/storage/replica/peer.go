@@ -18,8 +18,8 @@ const (
 	heartbeatIntervalTicks, idleHeartbeatIntervalTicks = 3, 5
 	// peerRetentionTicks is how long a silent node that shares no range is remembered.
 	peerRetentionTicks = int(time.Hour / tickInterval)
-	// maxBatchHeaderLength covers the message type, two disk versions, a tick count and five flags.
-	maxBatchHeaderLength = 1 + 7*binary.MaxVarintLen64 + 5
+	// maxBatchHeaderLength covers the message type, two disk versions, two tick counts and five flags.
+	maxBatchHeaderLength = 1 + 8*binary.MaxVarintLen64 + 5
 )
 
 // peer is another node. Its timeouts count ticks, so a pause of this node expires nobody.
@@ -31,6 +31,10 @@ type peer struct {
 	load                []byte
 	isCongested, isSlow bool
 	link                linkQuality
+	// writeTickCount is the peer's getWriteTickCount.
+	writeTickCount int
+	// These are the last ticks at which a follower on the peer had advanced, and had been stalled for brokenLinkTicks.
+	lastAdvanceTick, lastStallTick int
 	// heartbeatCount is the number of heartbeats sent to the peer.
 	heartbeatCount uint64
 
@@ -66,12 +70,13 @@ type batchHeader struct {
 	receiver diskVersion
 	// silentTickCount is the time since the sender last heard the receiver.
 	silentTickCount                                              int
+	writeTickCount                                               int
 	hasVerifiedDisk, isServing, sharesRange, isCongested, isSlow bool
 }
 
 func (s *Store) appendBatchHeader(buffer []byte, to *peer) []byte {
 	buffer = to.diskVersion.append(s.getDiskVersion().append(buffer))
-	buffer = codec.AppendUint(buffer, s.getSilentTickCount(to))
+	buffer = codec.AppendUint(codec.AppendUint(buffer, s.getSilentTickCount(to)), s.getWriteTickCount())
 	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isLocallyCongested(), s.IsSlow()} {
 		buffer = codec.AppendBool(buffer, flag)
 	}
@@ -80,7 +85,8 @@ func (s *Store) appendBatchHeader(buffer []byte, to *peer) []byte {
 
 func readBatchHeader(decoder *codec.Decoder) batchHeader {
 	return batchHeader{
-		sender: readDiskVersion(decoder), receiver: readDiskVersion(decoder), silentTickCount: int(decoder.ReadUint()),
+		sender: readDiskVersion(decoder), receiver: readDiskVersion(decoder),
+		silentTickCount: int(decoder.ReadUint()), writeTickCount: int(min(decoder.ReadUint(), stallTicks)),
 		hasVerifiedDisk: decoder.ReadBool(), isServing: decoder.ReadBool(),
 		sharesRange: decoder.ReadBool(), isCongested: decoder.ReadBool(), isSlow: decoder.ReadBool(),
 	}
@@ -136,6 +142,7 @@ func (s *Store) acceptHeader(from *peer, header batchHeader) (isAccepted, isLive
 	isAccepted = s.updateDiskVersion(from, header)
 	if isAccepted {
 		from.lastHeardTick, from.isCongested, from.isSlow = s.tickCount, header.isCongested, header.isSlow
+		from.writeTickCount = header.writeTickCount
 	}
 	if isFirstContact {
 		s.queryLogs(from)
@@ -162,7 +169,7 @@ func (s *Store) tickPeers() {
 		s.tickLiveness(other)
 		if other.sharesRange {
 			isCongested = isCongested || other.isLive && other.isCongested
-			status := PeerStatus{NodeID: other.nodeID, IsLive: other.isReportedLive, IsLossy: other.link.isLossy, Load: other.load}
+			status := PeerStatus{NodeID: other.nodeID, IsLive: other.isReportedLive, IsLossy: other.link.isLossy || s.isLosingAppends(other), Load: other.load}
 			if !status.IsLive {
 				status.DownFor = time.Duration(s.tickCount-other.downTick) * tickInterval
 			}

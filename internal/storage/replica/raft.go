@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -117,7 +118,7 @@ func (s *Store) handleReady(r *replica) {
 	for _, message := range ready.Messages {
 		switch messageType := message.GetType(); {
 		case messageType == raftpb.MsgStorageAppend:
-			if len(message.Responses) > 0 {
+			if message.Responses = s.sendPreVotes(r, message.Responses); len(message.Responses) > 0 {
 				s.awaitSync(syncWaiter{replica: r, rawNode: r.rawNode, responses: message.Responses, isDeferrable: isWriteDeferrable(r, message)})
 			}
 		case messageType == raftpb.MsgStorageApply:
@@ -132,6 +133,17 @@ func (s *Store) handleReady(r *replica) {
 			s.sendRaftMessage(r, raftRecord, message)
 		}
 	}
+}
+
+// sendPreVotes delivers the answers to pre-votes, which promise nothing and so need no sync, and returns the other responses.
+func (s *Store) sendPreVotes(r *replica, responses []*raftpb.Message) []*raftpb.Message {
+	return slices.DeleteFunc(responses, func(response *raftpb.Message) bool {
+		isPreVote := response.GetType() == raftpb.MsgPreVoteResp
+		if isPreVote {
+			s.releaseWaiter(syncWaiter{replica: r, rawNode: r.rawNode, responses: []*raftpb.Message{response}})
+		}
+		return isPreVote
+	})
 }
 
 // handleLeaderChange runs before any message of a new term or role is sent.

@@ -72,6 +72,7 @@ type leaderState struct {
 	// next append or tick carries as well.
 	sendsEmptyAppends bool
 	commitSample      commitSample
+	followerStalls    map[kv.ReplicaID]followerStall
 	// mergeConfirmations holds the nodes that are ready for the range's merge.
 	mergeConfirmations []kv.NodeID
 }
@@ -216,18 +217,11 @@ type raftStorage struct {
 }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	state, members := s.GetHardState(), &raftpb.ConfState{}
+	state := s.GetHardState()
 	if !s.replica.isInitialized() {
-		return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote}, members, nil
+		return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote}, &raftpb.ConfState{}, nil
 	}
-	for _, member := range s.replica.descriptor.Replicas {
-		if member.IsLearner {
-			members.Learners = append(members.Learners, uint64(member.ReplicaID))
-		} else {
-			members.Voters = append(members.Voters, uint64(member.ReplicaID))
-		}
-	}
-	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, members, nil
+	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, makeConfState(s.replica.descriptor), nil
 }
 
 // Snapshot returns a placeholder. The store sends the data itself, from a later index.

@@ -33,6 +33,11 @@ func (m *slownessMonitor) getLastWriteDuration() time.Duration {
 	return time.Duration(m.lastWriteDuration.Load())
 }
 
+// getWriteTickCount returns the duration of the last or the running log write, up to that at which the node stops serving.
+func (s *Store) getWriteTickCount() int {
+	return min(stallTicks, max(s.logWriter.writeTickCount-1, int(s.slowness.getLastWriteDuration()/tickInterval)))
+}
+
 // IsSlow reports whether this node's disk or processor has recently delayed replication for a second. Such a node gives
 // its leaderships to the peers that are not slow.
 func (s *Store) IsSlow() bool { return s.slowness.isSlow.Load() }

@@ -42,7 +42,9 @@ type incomingSnapshot struct {
 	// data belongs to the background task while isWriting.
 	data snapshotData
 	// plan is set during the installation. Its replicas are then absent from the directory, as if they had crashed.
-	plan          *installPlan
+	plan *installPlan
+	// partialChunk holds the messages of a chunk until its last arrives.
+	partialChunk  []byte
 	isWriting     bool
 	nextNumber    uint64
 	lastHeardTick int
@@ -162,8 +164,18 @@ func (s *Store) handleSnapshotChunk(from kv.NodeID, payload *codec.Decoder) {
 		s.sendSnapshotReply(from, id, snapshotContinue, incoming.nextNumber)
 		return
 	}
+	isPartial, chunk, isLast := payload.ReadBool(), payload.ReadRest(), false
+	if isPartial || incoming.partialChunk != nil {
+		chunk = append(incoming.partialChunk, chunk...)
+	}
+	incoming.partialChunk = nil
+	if isPartial {
+		incoming.partialChunk = chunk
+		incoming.nextNumber++
+		s.sendSnapshotReply(from, id, snapshotContinue, incoming.nextNumber)
+		return
+	}
 	incoming.isWriting = true
-	chunk, isLast := payload.ReadRest(), false
 	s.runInBackground(func() (err error) {
 		isLast, err = incoming.data.addChunk(chunk)
 		return err

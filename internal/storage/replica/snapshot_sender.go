@@ -13,12 +13,13 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// A snapshot is a sequence of numbered messages: an offer (number 0), then chunks of stored keys in order. The sender
-// repeats each message until the receiver asks for the next, declines, or reports the installation.
+// A snapshot is a sequence of numbered messages: an offer (number 0), then chunks of stored keys in order. A chunk with a
+// large value takes several messages. The sender repeats each message, at a growing interval, until the receiver asks for the next,
+// declines, or reports the installation.
 const (
-	maxOutgoingSnapshots = 2
-	snapshotResendTicks  = 5
-	snapshotTimeoutTicks = 100
+	maxOutgoingSnapshots                        = 2
+	snapshotResendTicks, maxSnapshotResendTicks = 5, 20
+	snapshotTimeoutTicks                        = 100
 	// snapshotRetryTicks is the delay after a failure, so that a refusing node is not asked on every tick.
 	snapshotRetryTicks = 3
 )
@@ -44,15 +45,21 @@ type outgoingSnapshot struct {
 	snapshotTarget
 	id     uint64
 	nodeID kv.NodeID
+	// source is at this log index.
+	index  uint64
 	source *pebble.Snapshot
-	// remaining holds the stored keys that are still to be read. It belongs to the background task while isReading.
-	remaining []keys.Span
-	isReading bool
+	// remaining holds the stored keys that are still to be read, and unsent the rest of chunk. They belong to the background
+	// task while isReading.
+	remaining     []keys.Span
+	chunk, unsent []byte
+	isReading     bool
 
 	// payload is the message in flight.
 	number                       uint64
 	payload                      []byte
 	lastSentTick, lastAnswerTick int
+	// resendTicks follows the time that a message takes on a slow link.
+	resendTicks int
 }
 
 // isNeeded reports whether Raft still waits for the snapshot. The right side of a split often catches up without it.
@@ -68,12 +75,16 @@ func (s *Store) queueSnapshot(leader *replica, followerID kv.ReplicaID) {
 
 func (s *Store) tickOutgoingSnapshots() {
 	for _, outgoing := range slices.Clone(s.outgoingSnapshots) {
+		if s.tickCount%snapshotResendTicks == 0 {
+			s.sendRecord(outgoing.nodeID, snapshotKeepAliveRecord, codec.AppendUint(nil, outgoing.id))
+		}
 		switch {
 		case outgoing.isReading:
 		case !outgoing.isNeeded() || !s.isNodeLive(outgoing.nodeID) ||
 			s.tickCount-outgoing.lastAnswerTick > snapshotTimeoutTicks:
 			s.finishOutgoingSnapshot(outgoing, false)
-		case s.tickCount-outgoing.lastSentTick >= snapshotResendTicks:
+		case s.tickCount-outgoing.lastSentTick >= outgoing.resendTicks:
+			outgoing.resendTicks = min(2*outgoing.resendTicks, maxSnapshotResendTicks)
 			s.sendSnapshotMessage(outgoing)
 		}
 	}
@@ -100,8 +111,9 @@ func (s *Store) startQueuedSnapshots() {
 func (s *Store) startSnapshot(target snapshotTarget, nodeID kv.NodeID) {
 	outgoing := &outgoingSnapshot{
 		snapshotTarget: target, id: s.random.Uint64(), nodeID: nodeID, source: s.openEngineSnapshot(),
-		lastAnswerTick: s.tickCount,
+		lastAnswerTick: s.tickCount, resendTicks: snapshotResendTicks,
 	}
+	outgoing.index = target.leader.appliedIndex
 	offer := snapshotOffer{
 		id: outgoing.id, leaderID: target.leader.id, followerID: target.followerID, term: target.term,
 		historyFloor: s.config.Application.GetHistoryFloor(), state: target.leader.rangeState,
@@ -135,7 +147,10 @@ func (s *Store) handleSnapshotReply(payload *codec.Decoder) {
 		s.finishOutgoingSnapshot(outgoing, reply == snapshotDone)
 		s.startQueuedSnapshots()
 	case reply == snapshotContinue && number == outgoing.number+1:
+		outgoing.resendTicks = min(max(snapshotResendTicks, 2*(s.tickCount-outgoing.lastSentTick), outgoing.resendTicks/2), maxSnapshotResendTicks)
 		s.sendNextChunk(outgoing)
+	case reply == snapshotWait:
+		outgoing.resendTicks = snapshotResendTicks
 	}
 }
 
@@ -144,27 +159,40 @@ func (s *Store) sendNextChunk(outgoing *outgoingSnapshot) {
 	outgoing.number++
 	delay := time.Duration(len(outgoing.payload)) * time.Second / time.Duration(s.config.SnapshotBytesPerSecond)
 	s.config.Clock.AfterFunc(delay, func() {
-		s.runInBackground(func() error { return outgoing.readChunk(s.config.SnapshotChunkBytes) }, func() {
+		s.runInBackground(func() error { return outgoing.makePayload(s.config.SnapshotChunkBytes) }, func() {
 			outgoing.isReading, outgoing.lastAnswerTick = false, s.tickCount
 			s.sendSnapshotMessage(outgoing)
 		})
 	})
 }
 
-// readChunk runs in the background. A chunk is the snapshot's ID, a number, and keys with values. The last ends with an
-// empty key.
+// makePayload runs in the background. A payload is the snapshot's ID, a number, whether the chunk continues, and a part of it.
+func (o *outgoingSnapshot) makePayload(chunkBytes int) error {
+	if len(o.unsent) == 0 {
+		if err := o.readChunk(chunkBytes); err != nil {
+			return err
+		}
+		o.unsent = o.chunk
+	}
+	length := min(len(o.unsent), 2*chunkBytes)
+	o.payload = codec.AppendBool(codec.AppendUint(codec.AppendUint(o.payload[:0], o.id), o.number), length < len(o.unsent))
+	o.payload, o.unsent = append(o.payload, o.unsent[:length]...), o.unsent[length:]
+	return nil
+}
+
+// readChunk reads keys with values. The last chunk ends with an empty key.
 func (o *outgoingSnapshot) readChunk(chunkBytes int) (err error) {
 	if o.number == 1 {
 		if o.remaining, err = listStoredSpans(o.source, keys.ReplicatedSpaces, o.remaining[0]); err != nil {
 			return err
 		}
 	}
-	o.payload = codec.AppendUint(codec.AppendUint(o.payload[:0], o.id), o.number)
+	o.chunk = o.chunk[:0]
 	for ; len(o.remaining) > 0; o.remaining = o.remaining[1:] {
 		isFull := false
 		err := scanSpan(o.source, o.remaining[0], func(key, value []byte) bool {
-			o.payload = codec.AppendBytes(codec.AppendBytes(o.payload, key), value)
-			if isFull = len(o.payload) >= chunkBytes; isFull {
+			o.chunk = codec.AppendBytes(codec.AppendBytes(o.chunk, key), value)
+			if isFull = len(o.chunk) >= chunkBytes; isFull {
 				o.remaining[0].Start = keys.MakeSuccessor(key)
 			}
 			return !isFull
@@ -173,7 +201,7 @@ func (o *outgoingSnapshot) readChunk(chunkBytes int) (err error) {
 			return err
 		}
 	}
-	o.payload = codec.AppendBytes(o.payload, "")
+	o.chunk = codec.AppendBytes(o.chunk, "")
 	return nil
 }
 

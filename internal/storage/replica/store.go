@@ -41,6 +41,8 @@ type Store struct {
 	isHalted atomic.Bool
 	// isServing is clear until the peers have checked the disk, and while it stalls.
 	isServing atomic.Bool
+	// freeDiskBytes is measured with each checkpoint.
+	freeDiskBytes atomic.Int64
 	// readTickCount is the last result of Config.SampleReads.
 	readTickCount atomic.Int64
 	// hasWritten means that the engine has been written since isEngineCongested was computed.

@@ -18,8 +18,10 @@ var (
 	rightKey = makeCounterKey(counterCount / 2)
 )
 
-// truncateLogs writes to a counter until every running node has compacted its earlier log.
+// truncateLogs writes to a counter until every running node has compacted its earlier log. It first waits until the
+// leader no longer retains the log for a node that has failed.
 func (c *counterCluster) truncateLogs(index int) {
+	c.runFor(2 * time.Second)
 	for range 500 {
 		c.completeIncrement(index)
 	}

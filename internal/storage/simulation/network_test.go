@@ -26,6 +26,8 @@ type network struct {
 	blocked      map[link]bool
 	// filter drops the messages for which it returns false.
 	filter func(route link, class replica.MessageClass) bool
+	// maxBulkMessageBytes, if set, drops the longer messages of BulkClass, as a slow link times them out.
+	maxBulkMessageBytes int
 
 	messageCounts [replica.BulkClass + 1]int
 	// digest covers every message sent, so equal digests mean equal runs.
@@ -41,6 +43,9 @@ type transport struct {
 func (t transport) Send(to kv.NodeID, class replica.MessageClass, message []byte) {
 	c, route := t.cluster, link{t.from, to}
 	if t.process.isEnded || c.blocked[route] || c.filter != nil && !c.filter(route, class) {
+		return
+	}
+	if class == replica.BulkClass && c.maxBulkMessageBytes > 0 && len(message) > c.maxBulkMessageBytes {
 		return
 	}
 	c.messageCounts[class]++

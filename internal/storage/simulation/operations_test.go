@@ -98,6 +98,12 @@ func (c *cluster) moveReplica(key []byte, from, to kv.NodeID) {
 	c.completeOperation(key, bindNode((*replica.Store).RemoveReplica, from))
 }
 
+func swapVoter(source, target kv.NodeID) rangeOperation {
+	return func(store *replica.Store, descriptor *kv.RangeDescriptor, done func(error)) {
+		store.SwapVoter(descriptor.RangeID, source, target, done)
+	}
+}
+
 // listLedRanges returns the ranges from their leaders, or nil if some key has no leader.
 func (c *cluster) listLedRanges() (statuses []replica.RangeStatus) {
 	for key := keys.ClusterSpan.Start; !bytes.Equal(key, keys.ClusterSpan.End); {

@@ -182,6 +182,8 @@ func (c *cluster) drawOperation(leader *node, descriptor *kv.RangeDescriptor, ke
 		return "split", c.splitAt(key)
 	case choice == 1, len(descriptor.Replicas) > replicaCount && member.NodeID == leader.id:
 		return "transfer", bindNode((*replica.Store).TransferLeadership, drawElement(&c.scheduler, descriptor.Replicas).NodeID)
+	case learnerIndex >= 0 && choice < 8:
+		return "swap", swapVoter(member.NodeID, descriptor.Replicas[learnerIndex].NodeID)
 	case learnerIndex >= 0 && choice < 14:
 		return "promote", bindNode((*replica.Store).PromoteLearner, descriptor.Replicas[learnerIndex].NodeID)
 	case len(descriptor.Replicas) > replicaCount:

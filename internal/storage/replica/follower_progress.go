@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/raftlog"
+)
+
+const (
+	// A follower that has caught up trails the leader by at most maxCaughtUpLag entries and maxCaughtUpLagBytes.
+	maxCaughtUpLag, maxCaughtUpLagBytes = 1024, 64 << 20
+	// A follower is stalled once it has acknowledged nothing of the entries that it lacks for followerStallTicks. From
+	// brokenLinkTicks on, the log is not retained for it, and its link is broken unless another of its replicas advances.
+	followerStallTicks, brokenLinkTicks = 30, 100
+)
+
+// followerStall is a leader's measure of a follower's progress.
+type followerStall struct {
+	matchIndex uint64
+	tickCount  int
+}
+
+// tickFollowerStalls runs on an active leader, which it is while a live follower lacks entries.
+func (s *Store) tickFollowerStalls(r *replica) {
+	for _, member := range r.descriptor.Replicas {
+		other, isPeer := s.peers.byID.Get(member.NodeID)
+		if !isPeer {
+			continue
+		}
+		progress, stall := r.getProgress(member.ReplicaID), r.followerStalls[member.ReplicaID]
+		if progress.Match > stall.matchIndex {
+			other.lastAdvanceTick = s.tickCount
+		}
+		stall.tickCount++
+		if progress.Match != stall.matchIndex || progress.Match == r.log.GetLastIndex() || progress.State == tracker.StateSnapshot || !other.isLive {
+			stall = followerStall{matchIndex: progress.Match}
+		}
+		if stall.tickCount > brokenLinkTicks {
+			other.lastStallTick = s.tickCount
+		}
+		if r.followerStalls == nil {
+			r.followerStalls = make(map[kv.ReplicaID]followerStall)
+		}
+		r.followerStalls[member.ReplicaID] = stall
+	}
+}
+
+// isStalled reports whether a follower has stayed at matchIndex for more than tickCount ticks.
+func (r *replica) isStalled(followerID kv.ReplicaID, matchIndex uint64, tickCount int) bool {
+	stall := r.followerStalls[followerID]
+	return stall.matchIndex == matchIndex && stall.tickCount > tickCount
+}
+
+// isLosingAppends reports whether a peer answers heartbeats but no appends, as behind a path that drops large packets.
+func (s *Store) isLosingAppends(other *peer) bool {
+	return other.lastStallTick > 0 && s.tickCount-other.lastStallTick <= 1 && s.tickCount-other.lastAdvanceTick > brokenLinkTicks
+}
+
+func (s *Store) getFollowerStatus(leader *replica, member kv.ReplicaDescriptor) FollowerStatus {
+	progress := leader.getProgress(member.ReplicaID)
+	return FollowerStatus{
+		NodeID:     member.NodeID,
+		MatchIndex: progress.Match,
+		IsCaughtUp: s.isNodeLive(member.NodeID) && progress.State == tracker.StateReplicate &&
+			progress.Match+maxCaughtUpLag >= leader.appliedIndex && !leader.isStalled(member.ReplicaID, progress.Match, followerStallTicks) &&
+			leader.log.SumEntryBytes(progress.Match, leader.appliedIndex) <= maxCaughtUpLagBytes,
+	}
+}
+
+// getRetainedIndex returns the first index of a group's log that a live follower will need after its snapshot or its current
+// entries, or zero.
+func (s *Store) getRetainedIndex(group *raftlog.Group) (retainedIndex uint64) {
+	r := s.directory.byID[group.GetID().RangeID]
+	if r == nil || r.log != group || !r.isLeader() {
+		return 0
+	}
+	firstIndex, _ := group.FirstIndex()
+	retain := func(index uint64) {
+		if index >= firstIndex && (retainedIndex == 0 || index < retainedIndex) {
+			retainedIndex = index
+		}
+	}
+	for _, outgoing := range s.outgoingSnapshots {
+		if outgoing.leader == r {
+			retain(outgoing.index + 1)
+		}
+	}
+	for _, member := range r.descriptor.Replicas {
+		match := r.getProgress(member.ReplicaID).Match
+		if member.ReplicaID != r.id && s.isNodeLive(member.NodeID) && !r.isStalled(member.ReplicaID, match, brokenLinkTicks) {
+			retain(match + 1)
+		}
+	}
+	return retainedIndex
+}
