@@ -14,6 +14,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the databases have no leader. See `baltradb range list --unavailable`."
+      - alert: DatabasesUnavailable
+        # A hot or large database has ranges without a share. A leadership that moves changes the checksum only for one scrape.
+        expr: >
+          sum(baltradb_storage_served_bounds_checksum) != 0 and changes(sum(baltradb_storage_served_bounds_checksum)[2m:15s]) == 0
+          unless sum(baltradb_storage_served_database_share) < 0.999999
+        labels: {severity: critical, scope: isolated}
+        annotations:
+          summary: A database with ranges of its own has no leader. See `baltradb range list --unavailable`.
       - alert: NodeDegraded
         expr: baltradb_storage_degraded == 1
         for: 1m

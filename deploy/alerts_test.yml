@@ -44,3 +44,18 @@ tests:
           - exp_labels: {severity: critical, instance: storage-1}
             exp_annotations: {summary: "The backup of storage-1 is 2m 0s behind, and gets a gap after 10 minutes. Its log names the cause."}
       - {eval_time: 5m, alertname: BackupBehind}
+  - name: A range within one database alerts once it has had no leader for two minutes
+    interval: 15s
+    input_series:
+      - {series: 'baltradb_storage_served_database_share{instance="storage-1"}', values: 1x60}
+      - {series: 'baltradb_storage_served_bounds_checksum{instance="storage-1"}', values: 7x60}
+      - {series: 'baltradb_storage_served_bounds_checksum{instance="storage-2"}', values: -7x10 0 -7x10 0x38}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: DatabasesUnavailable}
+      - {eval_time: 7m, alertname: DatabasesUnavailable}
+      - eval_time: 9m
+        alertname: DatabasesUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical, scope: isolated}
+            exp_annotations:
+              summary: A database with ranges of its own has no leader. See `baltradb range list --unavailable`.

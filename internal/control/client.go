@@ -1,13 +1,11 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -23,12 +21,7 @@ const (
 	AnnounceInterval = time.Second
 	// CallTimeout bounds a call to a node.
 	CallTimeout = 10 * time.Second
-
-	pollInterval    = 100 * time.Millisecond
-	waitLogInterval = 10 * time.Second
 )
-
-var errNotInitialized = errors.New("cluster is not initialized; run `baltradb init`")
 
 // Config says how to reach a cluster.
 type Config struct {
@@ -68,50 +61,12 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	state, err := PollAddresses(ctx, config, func(ctx context.Context, address string) (NodeState, error) {
-		state, err := GetStateProcedure.CallNode(ctx, endpoint, address, 0, None{})
-		if err == nil && state.NodeID == 0 {
-			err = errNotInitialized
-		}
-		return state, err
-	})
+	state, err := PollAddresses(ctx, endpoint, config, func(_ context.Context, _ string, state NodeState) (NodeState, error) { return state, nil })
 	if err != nil {
 		endpoint.Close()
 		return nil, err
 	}
 	return newClient(endpoint, state.Identity, config.JoinAddresses), nil
-}
-
-// PollAddresses calls attempt with the join addresses in turn until it succeeds, and logs why it waits. It gives up if
-// ctx is done, or if every address refuses this node's configuration.
-func PollAddresses(
-	ctx context.Context, config Config, attempt func(ctx context.Context, address string) (NodeState, error),
-) (NodeState, error) {
-	for loggedAt := time.Now(); ; {
-		var failures []error
-		isRefused := len(config.JoinAddresses) > 0
-		for _, index := range rand.Perm(len(config.JoinAddresses)) {
-			attemptContext, cancel := context.WithTimeout(ctx, CallTimeout)
-			state, err := attempt(attemptContext, config.JoinAddresses[index])
-			cancel()
-			if err == nil {
-				return state, nil
-			}
-			failures, isRefused = append(failures, err), isRefused && errors.Is(err, rpc.ErrRefused)
-		}
-		if isRefused {
-			return NodeState{}, errors.Join(failures...)
-		}
-		if time.Since(loggedAt) > waitLogInterval {
-			loggedAt = time.Now()
-			cmp.Or(config.Logger, slog.Default()).Warn("waiting for an initialized cluster", "error", errors.Join(failures...))
-		}
-		select {
-		case <-ctx.Done():
-			return NodeState{}, errors.Join(append(failures, context.Cause(ctx))...)
-		case <-time.After(pollInterval):
-		}
-	}
 }
 
 func newClient(endpoint *rpc.Endpoint, identity Identity, joinAddresses []string) *Client {

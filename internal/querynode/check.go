@@ -25,7 +25,9 @@ func (n *node) checkIndexes(ctx context.Context, name string) ([]string, error) 
 		return nil, err
 	}
 	var collector textCollector
-	session, err := login.OpenSession(sql.SessionOptions{Client: &collector, IsSingleRequest: true})
+	session, err := login.OpenSession(sql.SessionOptions{Client: &collector, IsSingleRequest: true, Parameters: [][2]string{
+		{"statement_timeout", "0"}, {"lock_timeout", "0"}, {"transaction_timeout", "0"},
+	}})
 	if sqlstate.HasCode(err, sqlstate.InvalidPassword) {
 		return nil, kv.ErrDatabaseNotFound
 	} else if err != nil {

@@ -77,8 +77,16 @@ func NewEndpoint(config Config) *Endpoint {
 func (e *Endpoint) GetLogger() *slog.Logger { return e.config.Logger }
 
 // SetIdentity makes later handshakes name this node, and refuse other clusters. A query node's nodeID is zero.
+// A new clusterID closes the dialed connections, which may lead to another cluster.
 func (e *Endpoint) SetIdentity(clusterID string, nodeID kv.NodeID) {
-	e.identity.Store(&identity{ClusterID: clusterID, NodeID: nodeID})
+	if e.identity.Swap(&identity{ClusterID: clusterID, NodeID: nodeID}).ClusterID == clusterID {
+		return
+	}
+	for _, connection := range e.listConnections() {
+		if connection.peer != nil {
+			connection.close(errIdle)
+		}
+	}
 }
 
 // Handle sets the handler of a method's calls and messages. Until then, calls fail and messages are dropped.

@@ -123,7 +123,7 @@ func (n *node) acquireIdentity(ctx context.Context) error {
 
 func (n *node) joinCluster(ctx context.Context) error {
 	config := control.Config{JoinAddresses: n.config.JoinAddresses, Logger: n.logger}
-	state, err := control.PollAddresses(ctx, config, func(ctx context.Context, address string) (control.NodeState, error) {
+	state, err := control.PollAddresses(ctx, n.endpoint, config, func(ctx context.Context, address string, _ control.NodeState) (control.NodeState, error) {
 		return control.AllocateNodeIDProcedure.CallNode(ctx, n.endpoint, address, 0, control.None{})
 	})
 	if err != nil {

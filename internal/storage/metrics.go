@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+	"hash/crc32"
 	"sync"
 	"time"
 
@@ -23,6 +25,7 @@ var (
 	leaderlessMetric      = describeMetric("leaderless_replicas", "Replicas on this node that know no leader.")
 	underReplicatedMetric = describeMetric("under_replicated_ranges", "Led ranges with too few voters that are live and caught up.")
 	servedShareMetric     = describeMetric("served_database_share", "Expected share of all databases in the led ranges. The sum over all nodes is 1.")
+	servedBoundsMetric    = describeMetric("served_bounds_checksum", "Checksum of the led ranges' bounds. The sum over all nodes is 0 if every range of databases has a leader.")
 	degradedMetric        = describeMetric("degraded", "1 while this node is slow, flapping or partly reachable.")
 	databasesMetric       = describeMetric("databases", "Databases in the led ranges.")
 	logicalBytesMetric    = describeMetric("replica_bytes", "Logical size of the replicas on this node.")
@@ -103,7 +106,9 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	if isDegraded, _ := n.controller.DescribeLocalNode(); isDegraded {
 		gauges[degradedMetric] = 1
 	}
-	output <- prometheus.MustNewConstMetric(servedShareMetric, prometheus.GaugeValue, n.measureServedShare())
+	servedShare, servedBounds := n.measureServedRanges()
+	gauges[servedBoundsMetric] = servedBounds
+	output <- prometheus.MustNewConstMetric(servedShareMetric, prometheus.GaugeValue, servedShare)
 	for description, value := range gauges {
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value))
 	}
@@ -143,12 +148,20 @@ func (n *node) measureRanges() map[*prometheus.Desc]int64 {
 	return gauges
 }
 
-// measureServedShare needs no knowledge of other ranges, so the cluster's sum also exposes ranges whose nodes are all down.
-func (n *node) measureServedShare() (share float64) {
+// measureServedRanges needs no knowledge of other ranges, so the cluster's sums also expose ranges whose nodes are all down. A range
+// within one database has no share. The checksum covers it, because only the common bound of two led ranges cancels out.
+func (n *node) measureServedRanges() (share float64, boundsChecksum int64) {
+	hashBound := func(key []byte) int64 {
+		if bytes.Equal(key, keys.DatabasesSpan.Start) || bytes.Equal(key, keys.DatabasesSpan.End) {
+			return 0
+		}
+		return int64(crc32.ChecksumIEEE(key))
+	}
 	for _, status := range n.store.ListRanges(keys.DatabasesSpan) {
 		if status.LeaderNodeID == n.id {
 			share += keys.GetHashShare(status.Descriptor.Span)
+			boundsChecksum += hashBound(status.Descriptor.Span.End) - hashBound(status.Descriptor.Span.Start)
 		}
 	}
-	return share
+	return share, boundsChecksum
 }

@@ -3,8 +3,10 @@ package pgcatalog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/binder"
@@ -13,9 +15,13 @@ import (
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 var digestSeed = maphash.MakeSeed()
+
+// expressionErrorClasses are the SQLSTATE classes that concern one expression, and not the transaction or the node.
+var expressionErrorClasses = []string{"22", "23", "2F", "3F", "42", "P0"}
 
 // entryDigest summarizes a set of index entries in constant memory, whatever their order. As a kv.Txn it receives the
 // entries that a table.Writer would write.
@@ -23,6 +29,8 @@ type entryDigest struct {
 	kv.Txn
 	entryCount int64
 	hashSum    uint64
+	// failure is the first error of the index's expressions.
+	failure *sqlstate.Error
 }
 
 // Put implements kv.Txn.
@@ -90,6 +98,10 @@ func (k *indexChecker) checkTable() error {
 		return err
 	}
 	for i, index := range k.table.Indexes {
+		if failure := expected[i].failure; failure != nil {
+			k.addProblem(index, "the entry of a row cannot be computed: %s", failure.Message)
+			continue
+		}
 		var stored entryDigest
 		if err := scanIndex(k.call, index, stored.Put); err != nil {
 			return err
@@ -120,8 +132,11 @@ func (k *indexChecker) digestRows() ([]entryDigest, error) {
 			}
 		}
 		for i, index := range k.table.Indexes {
-			if err == nil && index.IsStored() {
+			if err == nil && index.IsStored() && expected[i].failure == nil {
 				err = writer.InsertIndexEntry(k.StatementContext, &expected[i], writer.GetEncoder(index), rowKey, row)
+				if failure, isSQLError := errors.AsType[*sqlstate.Error](err); isSQLError && slices.Contains(expressionErrorClasses, string(failure.Code[:2])) {
+					expected[i].failure, err = failure, nil
+				}
 			}
 		}
 		return err

@@ -56,3 +56,11 @@ index public.dangling: 3 entries are stored, but the table's rows need 2
 index public.wrong: its 4 entries differ from those that the table's rows need
 index public.keyed_pkey: 1 rows are not stored under their primary key`, connection.Run(query))
 }
+
+func TestCheckIndexesReportsAFailingExpression(t *testing.T) {
+	connection := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("app"))
+	connection.Run(`CREATE FUNCTION twice(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2 * n; END';
+		CREATE TABLE t (id int); CREATE INDEX failing ON t (twice(id)); CREATE INDEX intact ON t (id); INSERT INTO t VALUES (1), (2)`)
+	connection.Run(`CREATE OR REPLACE FUNCTION twice(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN n / 0; END'`)
+	require.Equal(t, "index public.failing: the entry of a row cannot be computed: division by zero", connection.Run("SELECT * FROM baltradb_check_indexes()"))
+}

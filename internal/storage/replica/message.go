@@ -33,6 +33,7 @@ const (
 	snapshotReplyRecord
 	snapshotKeepAliveRecord // The ID of a snapshot whose sender has not given up.
 	checksumRecord
+	commitHintRecord
 	probeRecord // Empty: the batch is sent for its header.
 	// Each of these is alone in its batch, and is handled even if either node does not serve.
 	logQueryRecord
@@ -97,6 +98,8 @@ func (s *Store) handleRecord(from kv.NodeID, kind byte, payload *codec.Decoder, 
 		if incoming := s.findIncomingSnapshot(payload.ReadUint()); incoming != nil {
 			incoming.lastHeardTick = s.tickCount
 		}
+	case commitHintRecord:
+		s.handleCommitHint(payload)
 	case checksumRecord:
 		s.recordChecksum(from, payload.ReadUint(), payload.ReadRest())
 	}

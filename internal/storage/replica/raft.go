@@ -46,6 +46,7 @@ func (s *Store) handleRaftMessage(from kv.NodeID, rangeID kv.RangeID, message *r
 			s.forgetLeader(r)
 		}
 		s.yieldToCandidate(r, message)
+		s.sendCommitHint(r, from, message)
 	case raftpb.MsgPreVoteResp:
 		if r.hasYielded {
 			return

@@ -52,6 +52,29 @@ func TestNextLeaderCompletesTheSwapOfItsPredecessor(t *testing.T) {
 	}, status.Descriptor.Replicas)
 }
 
+// The leader's last entries reach only the voter that it demotes. It then fails, and its replacement needs that voter.
+func TestDemotedVoterWithTheLongestLogBlocksNoElection(t *testing.T) {
+	c := newQuiescentCluster(t, 4, 1)
+	leader, demoted := c.nodes[0], c.nodes[2]
+	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, 4))
+	c.runFor(2 * time.Second)
+	isDemotedOn := func(n *node) bool {
+		status, _ := n.store.GetRange(1)
+		member, _ := status.Descriptor.FindReplica(demoted.id)
+		return member.IsLearner
+	}
+	c.filter = func(route link, _ replica.MessageClass) bool {
+		return route.to == demoted.id || route.from != leader.id || !isDemotedOn(leader)
+	}
+	c.completeOperation(leftKey, swapVoter(demoted.id, 4))
+	c.increment(leader.findLeadership(0), 0, func(replica.Outcome) {})
+	c.runFor(200 * time.Millisecond)
+	require.True(t, isDemotedOn(demoted) && !isDemotedOn(c.nodes[1]) && !isDemotedOn(c.nodes[3]))
+	leader.crash()
+	c.filter = nil
+	c.completeIncrement(0)
+}
+
 func TestElectionWaitsForSlowVoters(t *testing.T) {
 	for _, writeDelay := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1200 * time.Millisecond} {
 		for slowCount := 1; slowCount <= 2; slowCount++ {

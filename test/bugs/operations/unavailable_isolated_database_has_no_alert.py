@@ -1,22 +1,25 @@
 """Promise: the alert DatabasesUnavailable fires when databases are unavailable.
 
-Its expression is 1 - sum(baltradb_storage_served_database_share) > 0.000001. A database with a range of its own, as every hot or
-large one has, counts as 0 in that sum. CONTROL=1 kills a majority of a shared range instead.
+It fires if 1 - sum(baltradb_storage_served_database_share) > 0.000001, or if sum(baltradb_storage_served_bounds_checksum) is not 0.
+A database with a range of its own, as every hot or large one has, counts as 0 in the first sum. The alert must be silent before the failure.
+CONTROL=1 kills a majority of a shared range instead.
 """
 import itertools
 import re
 import time
 import urllib.request
 
-from cluster import Cluster, IS_CONTROL, run_case
+from cluster import Cluster, IS_CONTROL, run_case, wait_until
 from operator_steps import list_ranges, wait_until_replicated
 
 ALERT_THRESHOLD = 0.000001
 
 
-def sum_served_share(nodes):
+def is_alert_firing(nodes):
     texts = [urllib.request.urlopen(node["metrics_url"], timeout=5).read().decode() for node in nodes]
-    return sum(float(re.search(r"^baltradb_storage_served_database_share (\S+)", text, re.MULTILINE)[1]) for text in texts)
+    share, checksum = (sum(map(float, re.findall(rf"^baltradb_storage_{name} (\S+)", "\n".join(texts), re.MULTILINE)))
+                       for name in ("served_database_share", "served_bounds_checksum"))
+    return 1 - share > ALERT_THRESHOLD or checksum != 0
 
 
 def find_node_pair(cluster, range_id):
@@ -36,6 +39,7 @@ def check():
             path = "/v1/databases/viral/" + ("ranges" if IS_CONTROL else "isolate")
             range_id = cluster.call_admin("GET" if IS_CONTROL else "POST", path)[1]["ranges"][0]["range_id"]
             time.sleep(6)
+            wait_until(lambda: not is_alert_firing(cluster.get_nodes("storage")), 30, "a silent alert")
             pair = find_node_pair(cluster, range_id)
             if not pair:
                 continue
@@ -44,11 +48,11 @@ def check():
                     cluster.kill_node(node)
             time.sleep(8)
             reported_share = cluster.call_admin("GET", "/v1/status")[1]["unavailable_database_share"]
-            alert_value = 1 - sum_served_share([node for node in cluster.get_nodes("storage") if node["node_id"] not in pair])
+            is_firing = is_alert_firing([node for node in cluster.get_nodes("storage") if node["node_id"] not in pair])
             if reported_share == 0:
                 continue
-            if alert_value <= ALERT_THRESHOLD:
-                return f"status reports unavailable_database_share={reported_share}, but the alert's expression is {alert_value}"
+            if not is_firing:
+                return f"status reports unavailable_database_share={reported_share}, but the alert does not fire"
             return None
     raise RuntimeError("no pair of nodes was a majority of only the isolated range")
 
