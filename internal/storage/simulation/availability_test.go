@@ -63,8 +63,10 @@ func TestDemotedVoterWithTheLongestLogBlocksNoElection(t *testing.T) {
 		member, _ := status.Descriptor.FindReplica(demoted.id)
 		return member.IsLearner
 	}
+	// The swap's second entry is on its way by the time that a follower has applied the first.
 	c.filter = func(route link, _ replica.MessageClass) bool {
-		return route.to == demoted.id || route.from != leader.id || !isDemotedOn(leader)
+		status, _ := c.nodes[1].store.GetRange(1)
+		return route.to == demoted.id || route.from != leader.id || status.Descriptor.FindOutgoingNode() == 0
 	}
 	c.completeOperation(leftKey, swapVoter(demoted.id, 4))
 	c.increment(leader.findLeadership(0), 0, func(replica.Outcome) {})
