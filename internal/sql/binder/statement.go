@@ -22,7 +22,11 @@ func (b *Binder) BindTopLevel(node *pg.Node) *plan.Statement {
 		statement.Explain, node = b.bindExplainOptions(explain.Options), explain.Query
 	}
 	query := b.bindUnresolvedStatement(nil, node)
-	for i, resultType := range b.Options.ResultTypes[:min(len(b.Options.ResultTypes), len(query.Targets))] {
+	resultTypes := b.Options.ResultTypes
+	if rowType := b.Options.ResultRowType; rowType != nil && len(query.Targets) == 1 && plan.IsWholeRow(query.Targets[0].Expr.Type, rowType) {
+		resultTypes = nil
+	}
+	for i, resultType := range resultTypes[:min(len(resultTypes), len(query.Targets))] {
 		if resultType == nil {
 			continue
 		}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
 )
 
 // Query is a bound SELECT, VALUES, set operation or data-modifying statement.
@@ -276,3 +277,15 @@ func (k JoinKind) String() string {
 }
 
 func (o SetOperator) String() string { return [...]string{"UNION", "INTERSECT", "EXCEPT"}[o] }
+
+// IsWholeRow reports whether the sole column of a function's query, of type column, is the function's result of type
+// rowType, and not the first field of that.
+func IsWholeRow(column, rowType *types.Type) bool {
+	if column.Family != types.FamilyRecord || rowType.Family != types.FamilyRecord {
+		return false
+	}
+	if len(rowType.Fields) != 1 {
+		return true
+	}
+	return column.Is(rowType) || column.Is(types.AnyRecord) && rowType.Fields[0].Type.Family != types.FamilyRecord
+}

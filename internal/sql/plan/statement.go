@@ -31,6 +31,8 @@ type Options struct {
 	// ResultTypes, if set, are the types to which the result columns are coerced, as in an assignment, where a cast
 	// exists. A nil or missing type leaves the column as it is.
 	ResultTypes []*types.Type
+	// ResultRowType, if set, is the row type whose fields ResultTypes lists. A sole column that holds such a row is not taken as its first field.
+	ResultRowType *types.Type
 	// Format1Dependencies, if not nil, are the recorded dependencies of stored text of catalog format 1. A name then
 	// prefers these functions and columns to those that were created after the text.
 	Format1Dependencies []catalog.Dependency

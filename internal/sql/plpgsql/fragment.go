@@ -214,6 +214,9 @@ func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes
 		options = options.ForStoredText()
 	}
 	options.ResultTypes, options.ParameterTypes, options.ResolveVariable = resultTypes, arguments.Types, arguments.ResolveVariable
+	if f.program.function.Language == catalog.LanguageSQL {
+		options.ResultRowType = f.program.resultType
+	}
 	planned, err := compileQuery(options, source.node)
 	if fieldErr != nil && sqlstate.HasCode(err, sqlstate.UndefinedTable) {
 		return nil, fieldErr

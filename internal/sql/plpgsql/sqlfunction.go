@@ -66,9 +66,7 @@ func (p *program) listResultTypes() []*types.Type {
 
 // isWholeRow reports whether the final statement returns the function's result row as one column.
 func (p *program) isWholeRow(planned *query) bool {
-	expected := p.listResultFields()
-	return p.resultType.Family == types.FamilyRecord && len(planned.Columns) == 1 &&
-		planned.Columns[0].Type.Family == types.FamilyRecord && (len(expected) != 1 || expected[0].Type.Family != types.FamilyRecord)
+	return len(planned.Columns) == 1 && plan.IsWholeRow(planned.Columns[0].Type, p.resultType)
 }
 
 func (p *program) newMismatchError() *sqlstate.Error {
