@@ -36,15 +36,15 @@ test-clients:
 	go test -timeout 30m -tags clients ./test/e2e -run 'SessionSurvivesCrash|BackupInS3'
 
 # Runs the reproductions of bugs, as root. It needs what test-clients needs. Example: make test-bugs ARGS="--jobs 12 backup"
-# The upgrade cases are skipped in a checkout without the first release's commit.
-FIRST_RELEASE = 540daa6
+# The upgrade cases are skipped in a checkout without the commits of RELEASES.
+RELEASES = 540daa6 b8828e1
 test-bugs: build
-	if git cat-file -e $(FIRST_RELEASE); then $(MAKE) bin/baltradb-$(FIRST_RELEASE); fi
+	for release in $(RELEASES); do if git cat-file -e $$release; then $(MAKE) bin/baltradb-$$release || exit; fi; done
 	test -d test/clients/node/node_modules || npm ci --prefix test/clients/node
 	test/bugs/run.py $(ARGS)
 
-bin/baltradb-$(FIRST_RELEASE):
-	source=$$(mktemp -d) && git archive $(FIRST_RELEASE) | tar -x -C $$source && go -C $$source build -o $(CURDIR)/$@ ./cmd/baltradb && rm -r $$source
+bin/baltradb-%:
+	source=$$(mktemp -d) && git archive $* | tar -x -C $$source && go -C $$source build -trimpath -o $(CURDIR)/$@ ./cmd/baltradb && rm -r $$source
 
 # Needs golangci-lint 2 and ruff.
 lint:

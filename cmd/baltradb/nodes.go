@@ -19,7 +19,9 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/querynode"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/storage"
+	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
@@ -78,6 +80,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		SecretFile:       c.ClusterSecretFile,
 		ReadLease:        c.ReadLease,
 		AcceptsOldDisk:   c.AcceptOldDisk,
+		IndexIDCounter:   concurrency.CounterRecord{Key: catalog.CountersKey, Advance: catalog.SkipLostIndexIDs},
 		CacheSize:        cacheSize,
 		Backup:           backupConfig,
 		Placement:        c.Placement.makeConfig(),

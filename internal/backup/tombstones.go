@@ -46,6 +46,16 @@ func (s *Store) HasTombstone(ctx context.Context, name string, databaseID kv.Ver
 	return err == nil, ignoreMissingObject(err)
 }
 
+// RequireIdentity fails unless the store has one of storeIDs, or those are empty. The absence of a tombstone proves nothing
+// in another store, such as an empty mount point.
+func (s *Store) RequireIdentity(ctx context.Context, storeIDs []uint64) error {
+	listed, err := s.listStoreIDs(ctx)
+	if err == nil && len(storeIDs) > 0 && !hasCommonID(listed, storeIDs) {
+		return fmt.Errorf("the store has the identities %v, but the databases were uploaded to %v", listed, storeIDs)
+	}
+	return err
+}
+
 // visitTombstones visits those of every cluster for the names with namePrefix.
 func (s *Store) visitTombstones(ctx context.Context, namePrefix string, visit func(tombstone)) error {
 	return s.visitNames(ctx, tombstonePrefix+namePrefix, func(listed listedKey) bool {

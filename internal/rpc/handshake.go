@@ -18,7 +18,7 @@ import (
 
 const (
 	// protocolVersion covers the frames and the payloads of all methods.
-	protocolVersion = 2
+	protocolVersion = 3
 	// The first byte of a connection selects its security, so that a mismatch gets a clear error.
 	plaintextPreface = 'B'
 	tlsPreface       = 'S'

@@ -18,6 +18,7 @@ import (
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/placement"
 )
 
@@ -41,6 +42,8 @@ type Config struct {
 	ReadLease time.Duration
 	// AcceptsOldDisk is replica.Config.AcceptsOldDisk.
 	AcceptsOldDisk bool
+	// IndexIDCounter is concurrency.ForcedRecovery.IndexIDCounter.
+	IndexIDCounter concurrency.CounterRecord
 	Placement      placement.Config
 	// Backup needs only its store and its window. Without a store, the node makes no backup.
 	Backup backup.Config

@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
@@ -19,6 +22,8 @@ import (
 const (
 	// tombstoneReaderCount bounds the concurrent requests to the backup store.
 	tombstoneReaderCount = 64
+	// diskCheckTimeout outlasts the time in which a starting node asks its peers and witnesses about its disk.
+	diskCheckTimeout = 10 * time.Second
 	// maxClockOriginError bounds how far nodeRecord.VersionClockOrigin is late, and so how often it is written.
 	maxClockOriginError = 10 * time.Minute
 )
@@ -72,9 +77,18 @@ func (n *node) handleListSurvivors(ctx context.Context, span keys.Span) ([]contr
 }
 
 func (n *node) handleRecover(ctx context.Context, descriptor *kv.RangeDescriptor) (control.None, error) {
-	isDeleted, err := n.findDeletedDatabases(ctx, descriptor.RangeID)
+	for deadline := time.Now().Add(diskCheckTimeout); !n.store.IsServing(); {
+		if time.Now().After(deadline) {
+			return control.None{}, fmt.Errorf("node %d has the most advanced replica, but its disk may be an old copy; "+
+				"start its peers, or restart it once with --accept-old-disk", n.id)
+		} else if err := clock.SystemRuntime.Sleep(ctx, checkPollInterval); err != nil {
+			return control.None{}, err
+		}
+	}
+	isDeleted, err := n.findDeletedDatabases(ctx, descriptor)
 	if err != nil {
-		return control.None{}, err
+		return control.None{}, fmt.Errorf("node %d cannot read the tombstones of deleted databases; repair its access to the backup store, "+
+			"or restart it without --backup-url if that store is lost, and repeat the command: %w", n.id, err)
 	}
 	if keys.IsInsideDatabase(descriptor.Span.Start) {
 		// No base image can be read until the recovery has ended. A home range without a majority marks the gap in its own recovery.
@@ -85,6 +99,7 @@ func (n *node) handleRecover(ctx context.Context, descriptor *kv.RangeDescriptor
 	}
 	makeCommand, err := n.server.PrepareRecovery(concurrency.ForcedRecovery{
 		EstimatedVersionClock: n.estimateVersionClock(), IsDeleted: isDeleted, SystemSequenceIDs: []uint32{nodeSequence.ID, rangeSequence.ID},
+		IndexIDCounter: n.config.IndexIDCounter,
 	})
 	if err != nil {
 		return control.None{}, err
@@ -96,16 +111,27 @@ func (n *node) handleRecover(ctx context.Context, descriptor *kv.RangeDescriptor
 }
 
 // findDeletedDatabases returns the databases of a local replica that have a tombstone in the backup store.
-func (n *node) findDeletedDatabases(ctx context.Context, rangeID kv.RangeID) (map[concurrency.DatabaseKey]bool, error) {
+func (n *node) findDeletedDatabases(ctx context.Context, descriptor *kv.RangeDescriptor) (map[concurrency.DatabaseKey]bool, error) {
 	store := n.config.Backup.Store
 	if store == nil {
 		return nil, nil
 	}
 	store = store.SelectCluster(n.getRecord().Identity.ClusterID)
+	var storeIDs []uint64
+	visitDatabase := func(_ string, state message.BackupState) {
+		if state.StoreID != 0 && !slices.Contains(storeIDs, state.StoreID) {
+			storeIDs = append(storeIDs, state.StoreID)
+		}
+	}
+	if err := n.server.ListBackupWork(descriptor.Span, visitDatabase, func(string, kv.Version) {}); err != nil {
+		return nil, err
+	} else if err := store.RequireIdentity(ctx, storeIDs); err != nil {
+		return nil, err
+	}
 	candidates := map[concurrency.DatabaseKey]bool{}
 	var decodeError error
 	scanError, err := awaitResult(ctx, func(done func(error)) {
-		n.store.VisitRecoverablePairs(rangeID, keys.HeaderSpace, func(prefix, storedHeader []byte) {
+		n.store.VisitRecoverablePairs(descriptor.RangeID, keys.HeaderSpace, func(prefix, storedHeader []byte) {
 			database, err := concurrency.DecodeDatabaseKey(prefix, storedHeader)
 			candidates[database], decodeError = true, errors.Join(decodeError, err)
 		}, done)
@@ -128,8 +154,6 @@ func (n *node) findDeletedDatabases(ctx context.Context, rangeID kv.RangeID) (ma
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("node %d cannot read the tombstones of deleted databases; repair its access to the backup store, and repeat the command: %w", n.id, err)
-	}
-	return isDeleted, nil
+	err = group.Wait()
+	return isDeleted, err
 }

@@ -28,8 +28,14 @@ database would still hold the higher versions.
 [history-expires-by-a-jumping-clock.md](history-expires-by-a-jumping-clock.md). And the backup read one epoch per upload, so a
 neighbor with pending changes would have stepped through every skipped one; it now skips the epochs that its range has not written.
 
+**A tester of this fix found three more faults.** A range remembered only 8 written epochs, so nine recoveries in a row expired the snapshots of
+healthy ranges; an epoch is now forgotten only once it has expired. A split database's next table got the index ID of a lost one, and
+returned its rows from another range; the recovery now advances that counter by 2^20, through a function that the command supplies, because
+storage knows no SQL. Those rows stay on disk until the database is deleted. And a survivor that waited for its peers, because its directory was
+a copy, was recovered and then never led; that is now refused with the next step.
+
 **Cost.** One base image per database of a recovered range, and a gap in its history since its last upload. The node protocol changes.
 
 **Tests.** In test/bugs: operations/recover_reuses_range_ids, replication-leads/recover_reuses_node_id, operations/fleet_restore_after_recover,
 backup/range_recover_mixes_histories, operations/recover_leaves_schema_cache_ahead, operations/recover_leaves_version_ahead and
-replication/writes_fail_after_range_recovery. `TestChainContinuesAcrossAJumpOfTheVersionClock`, `TestMarkedGapStartsANewChain`.
+replication/writes_fail_after_range_recovery, and the three cases replication/recovery_*. `TestChainContinuesAcrossAJumpOfTheVersionClock`, `TestMarkedGapStartsANewChain`.

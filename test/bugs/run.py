@@ -17,7 +17,9 @@ import time
 
 ROOT = pathlib.Path(__file__).resolve().parent
 LOG_TAIL_LINE_COUNT = 30
-PREVIOUS_BINARY = os.path.abspath(os.environ.get("BALTRADB_PREVIOUS", "bin/baltradb-540daa6"))
+RELEASED_BINARIES = {
+    variable: os.path.abspath(os.environ.get(variable, f"bin/baltradb-{commit}"))
+    for variable, commit in (("BALTRADB_PREVIOUS", "540daa6"), ("BALTRADB_RELEASED", "b8828e1"))}
 
 
 def read_case_names(file_name: str) -> set[str]:
@@ -49,7 +51,7 @@ def run_script(path: pathlib.Path, log_path: pathlib.Path, is_control: bool) -> 
     environment = {
         **os.environ, "BALTRADB": os.path.abspath(os.environ.get("BALTRADB", "bin/baltradb")), "PYTHONPATH": str(ROOT),
         "PATH": f"{tools_directory}/bin:{tools_directory}-minio/bin:{os.environ['PATH']}", "TMPDIR": temporary_directory,
-        "BALTRADB_PREVIOUS": PREVIOUS_BINARY,
+        **RELEASED_BINARIES,
         "NODE_PATH": os.environ.get("NODE_PATH", str(ROOT.parent / "clients/node/node_modules")),
         "CONTROL": "1" if is_control else "0", "AWS_EC2_METADATA_DISABLED": "true", "PYTHONDONTWRITEBYTECODE": "1"}
     try:
@@ -102,9 +104,10 @@ def main() -> int:
         if (get_name(path) in arguments.names
             or (not arguments.names or path.parent.name in arguments.names) and (arguments.slow or get_name(path) not in SLOW_CASES))
         and not (arguments.control and path.suffix == ".sql")]
-    for path in [path for path in cases if "BALTRADB_PREVIOUS" in path.read_text() and not os.path.exists(PREVIOUS_BINARY)]:
-        print(f"skipped {get_name(path)}: {PREVIOUS_BINARY} does not exist")
-        cases.remove(path)
+    for variable, binary in RELEASED_BINARIES.items():
+        for path in [path for path in cases if variable in path.read_text() and not os.path.exists(binary)]:
+            print(f"skipped {get_name(path)}: {binary} does not exist")
+            cases.remove(path)
     cases.sort(key=lambda path: get_name(path) not in SLOW_CASES)
     print("logs:", arguments.log_directory, flush=True)
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as pool:

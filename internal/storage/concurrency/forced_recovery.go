@@ -2,7 +2,9 @@ package concurrency
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/codec"
@@ -43,6 +45,15 @@ type ForcedRecovery struct {
 	IsDeleted map[DatabaseKey]bool
 	// SystemSequenceIDs are the sequences of the system database, which may not exist yet.
 	SystemSequenceIDs []uint32
+	// IndexIDCounter is advanced in a database that continues in other ranges, which can hold the rows of lost indexes.
+	IndexIDCounter CounterRecord
+}
+
+// CounterRecord is a record of a database's catalog, whose format storage does not know. The zero value is none.
+type CounterRecord struct {
+	Key []byte
+	// Advance returns the record's value after a recovery. Its argument is empty if the record is absent.
+	Advance func(value []byte) ([]byte, error)
 }
 
 // PrepareRecovery returns the argument of replica.Store.RecoverRange.
@@ -74,7 +85,6 @@ type recoveryRewriter struct {
 }
 
 func (r *recoveryRewriter) rewriteSpan(span keys.Span) error {
-	r.writer.Reset(keys.AppendIncarnation(bytes.Clone(keys.SystemPrefix), uint64(systemHeader.Incarnation)))
 	for index := 0; span.Contains(keys.SystemPrefix) && index < len(r.SystemSequenceIDs); index++ {
 		if err := r.advanceSystemSequence(r.SystemSequenceIDs[index]); err != nil {
 			return err
@@ -88,23 +98,37 @@ func (r *recoveryRewriter) rewriteSpan(span keys.Span) error {
 			r.deleteDatabase(prefix, header)
 			return true, nil
 		}
-		return true, r.invalidateDatabase(prefix, header)
+		if counter := r.IndexIDCounter; counter.Key != nil && bytes.HasPrefix(span.End, prefix) {
+			err = r.updateRecord(prefix, header.Incarnation, counter.Key, counter.Advance)
+		}
+		return true, cmp.Or(err, r.invalidateDatabase(prefix, header))
 	})
 }
 
 func (r *recoveryRewriter) advanceSystemSequence(id uint32) error {
-	key := keys.AppendIndexID(nil, id)
-	storedKey := keys.AppendIncarnation(keys.DataSpace.AppendKey(nil, keys.SystemPrefix), uint64(systemHeader.Incarnation))
-	stored, err := mvcc.GetCopy(r.server.config.Engine, append(storedKey, key...))
+	return r.updateRecord(keys.SystemPrefix, systemHeader.Incarnation, keys.AppendIndexID(nil, id), func(value []byte) ([]byte, error) {
+		state := kv.SequenceState{LastValue: recoverySequenceGap, IsCalled: true}
+		if decoder := codec.NewDecoder(value); len(value) > 0 {
+			state.LastValue += message.ReadSequenceState(&decoder).LastValue
+		}
+		return message.AppendSequenceState(nil, state), nil
+	})
+}
+
+// updateRecord replaces the value of a relative key, which may be absent, by the result of update.
+func (r *recoveryRewriter) updateRecord(prefix []byte, incarnation kv.Version, key []byte, update func(value []byte) ([]byte, error)) error {
+	dataPrefix := keys.AppendIncarnation(bytes.Clone(prefix), uint64(incarnation))
+	stored, err := mvcc.GetCopy(r.server.config.Engine, slices.Concat(keys.DataSpace[:], dataPrefix, key))
 	if err != nil {
 		return err
 	}
-	record, err := mvcc.DecodeRecord(stored)
-	state := kv.SequenceState{LastValue: recoverySequenceGap, IsCalled: true}
-	if decoder := codec.NewDecoder(record.Value); record.Exists() {
-		state.LastValue += message.ReadSequenceState(&decoder).LastValue
+	previous, err := mvcc.DecodeRecord(stored)
+	if err != nil {
+		return err
 	}
-	r.writer.SetRecord(key, &mvcc.Record{Version: r.version, Value: message.AppendSequenceState(nil, state)})
+	value, err := update(previous.Value)
+	r.writer.SelectIncarnation(dataPrefix)
+	r.writer.Commit(key, value, r.version, &previous)
 	return err
 }
 

@@ -72,6 +72,7 @@ func (l *leader) issueVersionLocked() kv.Version {
 func (l *leader) proposeLocked(command *replica.Command, version kv.Version, done func(replica.Outcome)) {
 	if version != 0 {
 		l.watermarks.Add(version)
+		l.watermarks.ForgetExpiredEpochs(l.server.history.GetFloor())
 	}
 	l.issuedVersion = max(l.issuedVersion, l.watermarks.GetMaxVersion())
 	command.State = l.watermarks.Encode()

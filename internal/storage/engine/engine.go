@@ -29,7 +29,7 @@ import (
 const (
 	// FormatVersion covers every stored format of a data directory, catalogs included. This binary reads every version
 	// from 1 on.
-	FormatVersion = 2
+	FormatVersion = 3
 
 	defaultCacheBytes      = 512 << 20
 	defaultMemTableBytes   = 32 << 20

@@ -50,6 +50,9 @@ func TestWatermarksRejectSnapshotsBelowForgottenEpochs(t *testing.T) {
 		watermarks.Add(epoch<<epochShift + 20)
 		watermarks.Add(epoch<<epochShift + 10)
 	}
+	watermarks.ForgetExpiredEpochs(0)
+	require.Zero(t, watermarks.Threshold, "no epoch has expired")
+	watermarks.ForgetExpiredEpochs(maxWatermarkCount)
 	watermarks = DecodeWatermarks(watermarks.Encode())
 	_, err := watermarks.AppendEpochsAfter(nil, 19)
 	require.ErrorIs(t, err, message.StatusTooOld)

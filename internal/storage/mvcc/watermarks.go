@@ -10,7 +10,8 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// maxWatermarkCount bounds the replicated state, and so a snapshot's lifetime, to about 18 minutes of writes.
+// maxWatermarkCount bounds the replicated state, and so a snapshot's lifetime, to about 18 minutes of writes. Only jumps of the
+// version clock put more epochs in one retention period.
 const maxWatermarkCount = 8
 
 // maxIncarnationThresholdCount bounds that state too. Beyond it, the lowest threshold applies to the whole range.
@@ -142,7 +143,11 @@ func (w *Watermarks) Add(version kv.Version) {
 		return
 	}
 	w.latest = slices.Insert(w.latest, index, version)
-	if len(w.latest) > maxWatermarkCount {
+}
+
+// ForgetExpiredEpochs removes the oldest epochs beyond maxWatermarkCount, but none from floor on.
+func (w *Watermarks) ForgetExpiredEpochs(floor uint32) {
+	for len(w.latest) > maxWatermarkCount && getEpoch(w.latest[0]) < floor {
 		w.RaiseThreshold(w.latest[0])
 		w.latest = slices.Delete(w.latest, 0, 1)
 	}

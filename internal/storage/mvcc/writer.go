@@ -35,6 +35,9 @@ func (w *Writer) Reset(dataPrefix []byte) {
 	w.historyBatch.Reset()
 }
 
+// SelectIncarnation makes the following writes of records concern another incarnation, and keeps the batch.
+func (w *Writer) SelectIncarnation(dataPrefix []byte) { w.dataPrefix = dataPrefix }
+
 // CopyBatch returns the representation of the batch.
 func (w *Writer) CopyBatch() []byte {
 	batch := slices.Concat(w.batch.Repr(), w.historyBatch.Repr()[batchrepr.HeaderLen:])

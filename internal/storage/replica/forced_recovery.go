@@ -94,6 +94,9 @@ func (s *Store) scanUnappliedWrites(r *replica, visit func(storedKey, value []by
 	return nil
 }
 
+// IsServing reports whether the node has verified its disk, and so votes and answers.
+func (s *Store) IsServing() bool { return s.isServing.Load() }
+
 // RecoverRange makes the local replica the only member of its range, without a quorum. Commits that its log lacks are
 // lost. It fails unless the replica has the given descriptor generation and no live majority.
 func (s *Store) RecoverRange(rangeID kv.RangeID, generation uint64, makeCommand MakeRecoveryCommand, done func(error)) {
