@@ -112,6 +112,8 @@ func convertError(err error) error {
 	case errors.Is(err, kv.ErrDatabaseExists), errors.Is(err, control.ErrRecoveryRefused), errors.Is(err, kv.ErrDeleteProtected),
 		errors.Is(err, kv.ErrLoadAborted), errors.Is(err, kv.ErrTooManySnapshots), errors.Is(err, tenant.ErrSourceChanged), errors.Is(err, tenant.ErrNoHistory):
 		return huma.Error409Conflict(err.Error())
+	case errors.Is(err, kv.ErrDiskFull):
+		return huma.NewError(http.StatusInsufficientStorage, err.Error())
 	}
 	return huma.Error503ServiceUnavailable("the outcome is unknown: " + err.Error())
 }

@@ -32,6 +32,12 @@ const (
 	ConnectionCost = RequestUnit * 8
 )
 
+// ScaleWriteCost returns the cost of a write on replicaCount replicas. The modelled costs are those of up to three.
+func ScaleWriteCost(cost Cost, replicaCount int) Cost {
+	const modelledReplicaCount = 3
+	return cost * Cost(max(replicaCount, modelledReplicaCount)) / modelledReplicaCount
+}
+
 // ToRequestUnits returns c in request units.
 func (c Cost) ToRequestUnits() float64 { return float64(c) / float64(RequestUnit) }
 

@@ -28,6 +28,8 @@ var (
 	ErrDeleteProtected = errors.New("database has delete protection")
 	// ErrLoadAborted means that a creation or a restore has had no effect.
 	ErrLoadAborted = errors.New("another request created, restored or deleted the database meanwhile, or the load stalled")
+	// ErrDiskFull means that a creation or a restore has had no effect.
+	ErrDiskFull = errors.New("a storage node has too little free disk space for a copy of a database: add storage nodes or delete data")
 	// ErrBeforeHistory refuses a time before a database's creation or first backup, or outside the restore window.
 	ErrBeforeHistory = errors.New("the backup holds no state of the database from that time")
 	// ErrHistoryGap refuses a time at which the object store had long been unreachable.

@@ -21,6 +21,16 @@ func (s *Selection) UsesRows() bool { return s != nil && s.RowSpan.Start != nil 
 // GetRowCount returns the number of pairs or packed rows.
 func (r *Result) GetRowCount() int { return len(r.Pairs) + r.PackedCount }
 
+// GetMemorySize returns the bytes that r retains.
+func (r *Result) GetMemorySize() int {
+	const pairSize = 72
+	size := len(r.Packed) + len(r.JoinedKeys) + len(r.Pairs)*pairSize
+	for index := range r.Pairs {
+		size += len(r.Pairs[index].Key) + len(r.Pairs[index].Value)
+	}
+	return size
+}
+
 // TakeRow removes the first pair or packed row, and returns its value.
 func (r *Result) TakeRow() (value []byte) {
 	if r.PackedCount == 0 {

@@ -110,6 +110,50 @@ func TestStorageBudgetIsCheckedAtTheStatementsOfABlock(t *testing.T) {
 	}
 }
 
+// measurementCounter counts the spans of message.Measure requests.
+type measurementCounter struct {
+	kv.Sender
+	measuredSpanCount atomic.Int64
+}
+
+func (s *measurementCounter) Send(ctx context.Context, clusterKey, encoded []byte) ([]byte, error) {
+	var request message.Request
+	if request.Decode(encoded) == nil && request.GetType() == message.TypeMeasure {
+		s.measuredSpanCount.Add(int64(len(request.Body.(*message.Measure).Spans)))
+	}
+	return s.Sender.Send(ctx, clusterKey, encoded)
+}
+
+func TestSmallStatementsOfALargeBlockObeyTheStorageBudget(t *testing.T) {
+	const rowCount, rowSize = 1000, 1000
+	cluster := storagetest.NewCluster(t)
+	cluster.AddDatabase("test")
+	sender := &measurementCounter{Sender: cluster}
+	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender}).OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	putRows := func(txn kv.Txn, first, end, size int) error {
+		txn.StartStatement()
+		for key := first; key < end; key++ {
+			require.NoError(t, txn.Put(makeKey(key), make([]byte, size)))
+		}
+		return txn.Check(ctx)
+	}
+	require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return putRows(txn, 0, 2*rowCount, rowSize) }))
+	setBudget(t, cluster, 1e6, 1e6, getUsage(t, cluster).StorageBytes)
+	for _, grownKey := range []int{0, rowCount, 2 * rowCount} {
+		block := beginTxn(database, true)
+		require.NoError(t, putRows(block, 0, rowCount, rowSize))
+		require.NoError(t, block.Delete(makeKey(1)))
+		require.NoError(t, block.Delete(makeKey(rowCount+1)))
+		require.NoError(t, putRows(block, 3*rowCount, 3*rowCount+2, rowSize), "new rows take the space of the deleted ones")
+		startCount := sender.measuredSpanCount.Load()
+		require.NoError(t, putRows(block, rowCount-2, rowCount+1, rowSize))
+		require.Equal(t, startCount+1, sender.measuredSpanCount.Load(), "the whole block is not measured again")
+		require.ErrorContains(t, putRows(block, grownKey, grownKey+1, 2*rowSize), overStorageBudget)
+		block.Rollback()
+	}
+}
+
 func TestConcurrentBlocksAreRefusedAtAStatementAndNeverAtTheCommit(t *testing.T) {
 	const budgetSize, rowSize = 4 << 20, 3 << 20
 	cluster := storagetest.NewCluster(t)

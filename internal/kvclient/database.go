@@ -28,6 +28,7 @@ type database struct {
 	// contendedIndexes is the last message.Response.ContendedIndexes.
 	contendedIndexes atomic.Uint64
 	budget           budgetState
+	commitLoad       commitLoad
 	// operatorFlag is message.FlagOperator or zero.
 	operatorFlag message.Flags
 	// These count the acknowledged commits that this node is still resolving.
@@ -143,6 +144,8 @@ func (d *database) convertError(err error, response *message.Response) error {
 		return sqlstate.Errorf(sqlstate.LockNotAvailable, "could not obtain lock on row")
 	case message.StatusStorageFull:
 		return newStorageError(response)
+	case message.StatusDiskFull:
+		return newDiskFullError()
 	case message.StatusThrottled:
 		return admission.NewThrottleError("request unit", response.Details.RetryDelay)
 	default:

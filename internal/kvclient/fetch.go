@@ -24,6 +24,20 @@ type readCall struct {
 	deriver   message.ReadLocks
 	// waitsForResolution is that of message.Read.
 	waitsForResolution bool
+	// heldSize is the memory of the replies so far.
+	heldSize int
+}
+
+// holdResults counts a reply of a fetch in *heldSize before the next is requested. The caller of Read charges the last.
+func (t *txn) holdResults(heldSize *int, results []kv.Result) error {
+	const minChargedSize = 64 << 10
+	for index := range results {
+		*heldSize += results[index].GetMemorySize()
+	}
+	if *heldSize < minChargedSize {
+		return nil
+	}
+	return t.meter.ReserveWorkingMemory(t.meter.GetUsedSize() + *heldSize)
 }
 
 func (c *readCall) makeBody(reads []kv.Read) message.Read {
@@ -68,6 +82,11 @@ func (t *txn) executeReadCall(ctx context.Context, reads []kv.Read, call *readCa
 				results = fetched
 			} else {
 				results = append(results, fetched...)
+			}
+			if len(results) == len(reads) {
+				break
+			} else if err := t.holdResults(&call.heldSize, fetched); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -134,10 +153,13 @@ func (t *txn) readAcrossRanges(ctx context.Context, home target, reads []kv.Read
 			return nil, err
 		}
 	}
-	results := make([]kv.Result, len(reads))
+	results, heldSize := make([]kv.Result, len(reads)), call.heldSize
 	for _, group := range groups {
 		for doneCount := 0; doneCount < len(group.reads); {
 			answered, err := t.readRange(ctx, group.target, group.reads[doneCount:], call)
+			if err == nil && len(answered) < len(reads) {
+				err = t.holdResults(&heldSize, answered)
+			}
 			if err != nil {
 				return nil, err
 			}

@@ -3,11 +3,13 @@ package kvclient
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // Clients ignore an error at COMMIT, so the storage budget is checked at the statements of a block. The size of the
@@ -18,7 +20,7 @@ const (
 	// recordOverhead is what a buffered write takes on disk, beyond its key and value.
 	recordOverhead = 16
 	// A transaction of more than smallBufferSize is measured again only after it has grown by 1/remeasureDivisor, so that
-	// the time of all measurements stays linear in its size.
+	// the time of all measurements stays linear in its size. In between, an increment tracks its growth.
 	smallBufferSize  = 64 << 10
 	remeasureDivisor = 32
 	// maxMeasuredSpanCount bounds the spans of one message.Measure.
@@ -35,6 +37,45 @@ type growth struct {
 	checkedSize int64
 	// reservedSize is the growth that home has last accepted.
 	reservedSize int64
+	// increment is nil unless it covers every write since the last measurement.
+	increment *growthIncrement
+}
+
+// growthIncrement is the growth by the writes since a measurement.
+type growthIncrement struct {
+	// size includes the stored values of replacedKeys, which are the first writes of their keys.
+	size         int64
+	replacedKeys []keys.Span
+}
+
+// trackIncrement precedes the buffering of a write.
+func (t *txn) trackIncrement(increment *growthIncrement, key []byte, added version) error {
+	previous, err := t.writes.findVersion(key, 0)
+	if len(added.value) > 0 {
+		increment.size += int64(len(key) + len(added.value))
+	}
+	switch isRewrite := previous != nil && previous.isWrite; {
+	case isRewrite && len(previous.value) > 0:
+		increment.size -= int64(len(key) + len(previous.value))
+	case !isRewrite && !added.condition.IsAbsent():
+		increment.replacedKeys = append(increment.replacedKeys, keys.Span{Start: bytes.Clone(key)})
+	}
+	return err
+}
+
+// fitsByIncrement reports whether the increment shows that the transaction's growth is within the storage budget.
+func (t *txn) fitsByIncrement(ctx context.Context) (bool, error) {
+	increment, budget := t.growth.increment, &t.database.budget
+	if increment == nil || budget.isOverWriteVolume.Load() {
+		return false, nil
+	}
+	slices.SortFunc(increment.replacedKeys, func(left, right keys.Span) int { return bytes.Compare(left.Start, right.Start) })
+	replacedSize, err := t.measureSpans(ctx, increment.replacedKeys)
+	if err != nil {
+		return false, err
+	}
+	increment.size, increment.replacedKeys = increment.size-replacedSize, nil
+	return t.growth.measuredSize+increment.size <= max(0, budget.getFreeSize()), nil
 }
 
 // getBound returns an upper bound on the growth.
@@ -52,6 +93,11 @@ func newStorageError(response *message.Response) error {
 		WithDetail("The write would exceed storage_bytes (%d). Reads and deletes still work.", response.MaxStorageSize)
 }
 
+func newDiskFullError() error {
+	return sqlstate.Errorf(sqlstate.DiskFull, "the storage nodes of this database are nearly out of disk space").
+		WithHint("Reads, deletes and drops still work. An operator must add storage nodes or free disk space.")
+}
+
 func newCommitSizeError() error {
 	return newCommitLimitError("write far more than storage_bytes allows")
 }
@@ -63,6 +109,9 @@ func (t *txn) bufferWrite(key []byte, added version) error {
 	if t.writes.isEmpty() {
 		t.releaseBufferedSize()
 	}
+	// The increment ends with a failed write, and once a measurement is cheap beside the writes since the last.
+	increment := t.growth.increment
+	t.growth.increment = nil
 	t.growth.bufferedSize += size + recordOverhead
 	if len(added.value) > 0 {
 		t.growth.addedSize += size
@@ -77,7 +126,18 @@ func (t *txn) bufferWrite(key []byte, added version) error {
 		return admission.NewThrottleError("storage", time.Second).
 			WithDetail("Uncommitted writes of %d bytes are too many for storage_bytes (%d). Commit in smaller transactions.", totalSize, maxSize)
 	}
-	return t.writes.add(key, added)
+	if increment != nil && added.isWrite {
+		if err := t.trackIncrement(increment, key, added); err != nil {
+			return err
+		}
+	}
+	if err := t.writes.add(key, added); err != nil {
+		return err
+	}
+	if t.growth.addedSize < t.growth.bufferedSize/remeasureDivisor && increment != nil && len(increment.replacedKeys) < maxMeasuredSpanCount {
+		t.growth.increment = increment
+	}
+	return nil
 }
 
 // releaseBufferedSize follows the discarding of all writes.
@@ -93,7 +153,7 @@ func (t *txn) invalidateMeasurement() {
 	if t.writes.isEmpty() {
 		t.releaseBufferedSize()
 	}
-	t.growth.measuredSize, t.growth.addedSize = 0, t.growth.bufferedSize
+	t.growth.measuredSize, t.growth.addedSize, t.growth.increment = 0, t.growth.bufferedSize, nil
 }
 
 // mayExceedStorageBudget reports whether the upper bound on the growth does not fit, or home refuses all writes.
@@ -111,8 +171,8 @@ func (t *txn) checkStorageBudget(ctx context.Context) error {
 	}
 	isMeasuredLately := g.bufferedSize > smallBufferSize && g.addedSize < g.bufferedSize/remeasureDivisor
 	needsReservation := t.isInteractive && g.getBound() > max(smallBufferSize, g.reservedSize)
-	if !isMeasuredLately && (needsReservation || t.mayExceedStorageBudget()) {
-		if err := t.retryRouting(ctx, func() error { return t.admitGrowth(ctx) }); err != nil {
+	if needsReservation && !isMeasuredLately || t.mayExceedStorageBudget() {
+		if err := t.retryRouting(ctx, func() error { return t.admitGrowth(ctx, isMeasuredLately) }); err != nil {
 			return err
 		}
 	}
@@ -121,7 +181,12 @@ func (t *txn) checkStorageBudget(ctx context.Context) error {
 }
 
 // admitGrowth reserves twice the upper bound on the growth while that is far from the budget, and otherwise measures it.
-func (t *txn) admitGrowth(ctx context.Context) error {
+func (t *txn) admitGrowth(ctx context.Context, isMeasuredLately bool) error {
+	if isMeasuredLately {
+		if isFitting, err := t.fitsByIncrement(ctx); isFitting || err != nil {
+			return err
+		}
+	}
 	if size := 2 * t.growth.getBound(); 2*size < t.database.budget.getFreeSize() && !t.mayExceedStorageBudget() {
 		return t.reserveGrowth(ctx, &message.CheckGrowth{SizeDelta: size})
 	}
@@ -174,7 +239,7 @@ func (t *txn) checkGrowth(ctx context.Context, decision message.Decision) error 
 	if err := t.reserveGrowth(ctx, check); err != nil {
 		return err
 	}
-	t.growth.measuredSize, t.growth.addedSize = t.growth.reservedSize, 0
+	t.growth.measuredSize, t.growth.addedSize, t.growth.increment = t.growth.reservedSize, 0, new(growthIncrement)
 	return nil
 }
 

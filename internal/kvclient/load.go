@@ -61,6 +61,8 @@ func (c *Client) loadState(ctx context.Context, name string, request *message.Re
 	}
 	if hasStatus(err, message.StatusAborted) || hasStatus(err, message.StatusConflict) || hasStatus(err, message.StatusReplaced) {
 		err = kv.ErrLoadAborted
+	} else if hasStatus(err, message.StatusDiskFull) {
+		err = kv.ErrDiskFull
 	}
 	return 0, err
 }

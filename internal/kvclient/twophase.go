@@ -45,7 +45,23 @@ type twoPhaseCommit struct {
 	homeCost, otherCost admission.Cost
 }
 
-func (t *txn) commitTwoPhase(ctx context.Context, decision message.Decision) (kv.Version, error) {
+// commitTwoPhase refuses an overloaded database's new statements, but no block, batch or work of an operator.
+func (t *txn) commitTwoPhase(ctx context.Context, decision message.Decision) (version kv.Version, err error) {
+	if t.writes.totalSize > smallBufferSize {
+		return t.runTwoPhaseCommit(ctx, decision)
+	}
+	load, runtime := &t.database.commitLoad, t.database.client.runtime
+	isRefusable := !t.isInteractive && !decision.IsSchemaChange && len(decision.Delegations) == 0 &&
+		!t.locks.options.IsAdmitted && !t.locks.options.IgnoresStorageBudget && t.database.operatorFlag == 0
+	startTime := runtime.Now()
+	if !load.startCommit(startTime, isRefusable) {
+		return 0, newCommitOverloadError()
+	}
+	defer func() { load.finishCommit(runtime.Now()-startTime, version != 0) }()
+	return t.runTwoPhaseCommit(ctx, decision)
+}
+
+func (t *txn) runTwoPhaseCommit(ctx context.Context, decision message.Decision) (kv.Version, error) {
 	if err := t.resolvePatches(ctx); err != nil {
 		return 0, err
 	}

@@ -13,7 +13,7 @@ memory stayed after the database was deleted.
 | A prepared statement | The described columns | It keeps a seeded hash of them. |
 | A savepoint | A version of the settings and of the edited catalog | It is charged what differs from the savepoint below it. |
 
-The same mistake was in the plans of cursors and named portals, the savepoints of `EXCEPTION` blocks, and an idle session's settings, temporary
+The same mistake was in the plans of cursors, named portals and a pipeline's finished statements, the savepoints of `EXCEPTION` blocks, and an idle session's settings, temporary
 objects, unnamed portal and compiled domain checks. A session now has an account of its own within its database's. When it idles, it drops what it
 can build again and is charged for the rest above 32 KiB. When it closes, the account returns whatever it still holds.
 

@@ -73,6 +73,8 @@ const (
 	StatusReplaced
 	StatusSuspended
 	StatusDeleteProtected
+	// StatusDiskFull refuses a write or a copy, because the disks of the range's replicas are nearly full.
+	StatusDiskFull
 )
 
 var statusNames = [...]string{
@@ -80,7 +82,7 @@ var statusNames = [...]string{
 	"condition failed", "too old", "deadlock", "lock unavailable", "schema changed", "not found", "exists",
 	"throttled", "storage full", "sequence exhausted", "internal", "unsupported request type",
 	"locks lost", "idle holder", "terminated", "readers excluded",
-	"busy", "overloaded", "too large", "fenced", "replaced", "suspended", "delete protected",
+	"busy", "overloaded", "too large", "fenced", "replaced", "suspended", "delete protected", "disk full",
 }
 
 func (s Status) Error() string {

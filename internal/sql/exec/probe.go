@@ -90,7 +90,7 @@ func (p *prober) readBatch(reads []kv.Read) ([]kv.Result, error) {
 		}
 		size := 0
 		for index := range batchResults {
-			size += measureResult(&batchResults[index])
+			size += batchResults[index].GetMemorySize()
 		}
 		if err := cmp.Or(p.reserve(size), p.meter.Step(len(batch))); err != nil {
 			return nil, err

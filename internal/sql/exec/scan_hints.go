@@ -64,7 +64,7 @@ func (r *prefetchedResults) add(start []byte, result *kv.Result) error {
 	if r.byStart == nil {
 		r.byStart = map[string]kv.Result{}
 	}
-	size, count := readSize+measureResult(result), len(r.byStart)
+	size, count := readSize+result.GetMemorySize(), len(r.byStart)
 	r.byStart[types.NewBytes(start).GetText()] = *result
 	if len(r.byStart) == count {
 		return nil

@@ -114,7 +114,7 @@ func (p *prefetcher) fetch(reader *pairReader) error {
 	p.results = append(p.results, results...)
 	size := 0
 	for i := range results {
-		size += measureResult(&results[i])
+		size += results[i].GetMemorySize()
 	}
 	return p.memory.grow(size)
 }

@@ -12,7 +12,6 @@ const (
 	// maxLimitedBatchSize for as many as fit in a reply.
 	batchGrowthFactor   = 4
 	maxLimitedBatchSize = 4096
-	pairSize            = 72
 	// minSelectedPointCount is the number of point reads from which storage can filter and project their rows.
 	minSelectedPointCount = 32
 )
@@ -180,7 +179,7 @@ func (r *pairReader) fetch() error {
 			r.discard(state)
 			result := results[0]
 			results = results[1:]
-			*state = readState{Result: result, size: measureResult(&result), isComplete: !r.reads[r.current+i].Advance(result)}
+			*state = readState{Result: result, size: result.GetMemorySize(), isComplete: !r.reads[r.current+i].Advance(result)}
 			if err := r.memory.grow(state.size); err != nil {
 				return err
 			}
@@ -242,14 +241,6 @@ func (r *pairReader) growBatch() {
 	if r.batchSize *= batchGrowthFactor; r.batchSize > maxLimitedBatchSize {
 		r.batchSize = 0
 	}
-}
-
-func measureResult(result *kv.Result) int {
-	size := len(result.Packed) + len(result.JoinedKeys) + len(result.Pairs)*pairSize
-	for i := range result.Pairs {
-		size += len(result.Pairs[i].Key) + len(result.Pairs[i].Value)
-	}
-	return size
 }
 
 // read executes reads as of the start of the statement.

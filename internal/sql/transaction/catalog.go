@@ -195,6 +195,9 @@ func (r *Runner) ChangeSchema(change func(ddl.Host) (ddl.Result, error)) (ddl.Re
 	defer func(wasEditing bool) { r.catalogReads.isEditing = wasEditing }(r.catalogReads.isEditing)
 	r.catalogReads.isEditing = true
 	result, err := change((*ddlHost)(r))
+	if err == nil {
+		err = r.checkStateGrowth(r.environment.Catalog.GetTemporarySize(), result.Catalog.GetTemporarySize())
+	}
 	if err == nil && result.Catalog != r.environment.Catalog {
 		r.state.editedCatalog = result.Catalog
 		r.state.hasSchemaChange = r.state.hasSchemaChange || result.IsSchemaChanged
@@ -244,7 +247,7 @@ const maxExcludedRecordCount = 64
 
 func (h *ddlHost) EnableTemporaryStorage() {
 	if h.temporaryStore == nil {
-		h.temporaryStore = temporary.NewStore(h.database.Memory)
+		h.temporaryStore = temporary.NewStore(h.meter.GetMemoryAccount())
 		h.storage.Txn = h.temporaryStore.Wrap(h.storage.Txn)
 	}
 }

@@ -174,6 +174,18 @@ func (r *Runner) reserveStep(p *portal.Portal) bool {
 	return r.reserveForReplay(size)
 }
 
+// reserveUnitPlan reports whether the unit could be charged for the plan of p, which it retains.
+func (r *Runner) reserveUnitPlan(p *portal.Portal) bool {
+	size := p.GetPlanSize()
+	if size == 0 || p.Compiled == r.unit.lastPlan {
+		return true
+	} else if r.meter.Grow(size) != nil {
+		return false
+	}
+	r.unit.planSize, r.unit.lastPlan = r.unit.planSize+size, p.Compiled
+	return true
+}
+
 // discardRecord releases the steps, none of which will be executed again.
 func (r *Runner) discardRecord() {
 	c := &r.record
@@ -298,7 +310,7 @@ func (r *Runner) recordStep(finished step, wasReplayable bool, err error) {
 	case u.isOpen && !u.isFinal && err == nil:
 		finished.outputStart, finished.outputEnd = r.output.GetActionStart(), r.output.GetSize()
 		u.retainedSize += p.GetMemorySize()
-		u.isFinal = u.retainedSize > maxUnitSize
+		u.isFinal = u.retainedSize > maxUnitSize || !r.reserveUnitPlan(p)
 		r.portals.KeepClosedPrepared()
 	case isReplayed:
 		finished.portal = nil

@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/portal"
 )
@@ -30,6 +31,9 @@ type unit struct {
 	sequenceChanges sequenceChanges
 	// firstStepIndex is the index in the record of the unit's first step, and retainedSize the memory of its portals.
 	firstStepIndex, retainedSize int
+	// planSize is what the meter holds for the large plans of those portals, of which lastPlan is the last.
+	planSize int
+	lastPlan *exec.Statement
 	// startRoundTripCount and startInputSize are those of the storage transaction and the record when the unit opened.
 	startRoundTripCount, startInputSize int
 }
@@ -70,6 +74,7 @@ func (r *Runner) closeUnit() {
 	} else {
 		r.discardRecord()
 	}
+	r.meter.Shrink(r.unit.planSize)
 	r.unit = unit{}
 	r.portals.ReleaseClosedPrepared()
 	r.discardInput()

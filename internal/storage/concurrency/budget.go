@@ -23,7 +23,7 @@ func (a *attempt) applyBudgetLocked() error {
 	a.isCharged = a.header != nil && a.header.Incarnation == request.Incarnation && !a.hasFlag(message.FlagOperator)
 	if a.header != nil {
 		a.response.StorageBytes, a.response.MaxStorageSize = a.view.usage.StorageBytes, a.header.Budget.MaxStorageSize
-		a.response.IsOverWriteVolume = a.isCharged && a.view.usage.volume.GetDelay(a.header.Budget, a.now) > 0
+		a.response.IsOverWriteVolume = a.isCharged && a.view.usage.volume.GetDelay(a.header.Budget, a.now) > 0 || a.lacksDiskSpaceLocked(1)
 	}
 	var verdict admission.Verdict
 	needsAdmission := !a.isAdmitted && a.hasTrait(isThrottled)
@@ -65,6 +65,7 @@ func (a *attempt) applyBudgetLocked() error {
 // charge accounts for storage work. Away from home, the coordinator passes it on to the bucket. It does not touch the
 // operation, which may have been handed over.
 func (a *attempt) charge(cost admission.Cost) {
+	cost, a.reader.WarmUpCost = max(0, cost-a.reader.WarmUpCost), 0
 	a.response.Cost += cost
 	if a.isCharged && cost > 0 {
 		a.view.tenant.mutex.Lock()

@@ -103,6 +103,35 @@ func TestUnsentRepliesHoldBackOnlyTheReadsOfTheirDatabase(t *testing.T) {
 	require.Zero(t, s.server.requestMemory.proposedSize.Load())
 }
 
+func TestStalledConnectionHoldsBoundedReplies(t *testing.T) {
+	const rowSize, readCount = 1 << 20, 60
+	for _, body := range []message.Body{
+		&message.Read{Reads: []kv.Read{{Start: keys.CatalogSpan.Start}}}, &message.Open{LoadsCatalog: true},
+	} {
+		s, stalled, healthy := newScript(t), new(slowResponder), &slowResponder{isDrained: true}
+		s.server.config.RequestMemorySize = maxTenantReplySize
+		insert := makeInsert("a", rowSize, admission.StageCommit)
+		insert.Body.(*message.Commit).Mutations[0].Key = keys.CatalogSpan.Start
+		s.sendRequest("insert", scriptPrefix, insert)
+		s.advanceClock(0)
+		request := (&message.Request{Body: body, Incarnation: scriptIncarnation, Stage: admission.StageCommit}).Append(nil)
+		for range readCount {
+			s.server.Handle(scriptPrefix, request, stalled)
+		}
+		s.advanceClock(10 * maxReplyHoldTime)
+		require.Len(t, stalled.statuses, readCount)
+		answered := slices.DeleteFunc(stalled.statuses, func(status message.Status) bool { return status == message.StatusBusy })
+		require.LessOrEqual(t, len(answered), 2*maxTenantReplySize/rowSize)
+
+		s.server.Handle(scriptPrefix, request, healthy)
+		s.advanceClock(0)
+		require.Equal(t, []message.Status{message.StatusOK}, healthy.statuses)
+		stalled.isDrained = true
+		s.advanceClock(2 * maxReplyHoldTime)
+		require.Zero(t, s.server.requestMemory.replies.stalledSize.Load()+s.server.requestMemory.replies.size.Load())
+	}
+}
+
 func TestCongestionDelaysLargeWritesAndRefusesHugeRows(t *testing.T) {
 	s := newScript(t)
 	s.server.config.IsCongested = func() bool { return true }

@@ -159,7 +159,7 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 		usage = current.takeUsageLocked()
 		a.writer.Cost += admission.WrittenKeyCost
 	}
-	a.reader.Cost += admission.WriteRequestCost + a.writer.Cost
+	a.reader.Cost += admission.ScaleWriteCost(admission.WriteRequestCost+a.writer.Cost, rangeLeader.countVoters())
 	pending.op, pending.view, pending.version, pending.size = a.operation, current, version, a.writer.GetBatchSize()
 	pending.response = message.Response{
 		Status: a.response.Status, Version: max(version, a.response.Version), Cost: a.reader.Cost, Details: a.response.Details,
@@ -182,6 +182,15 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 		Batch: a.writer.CopyBatch(), Summary: usage, SizeDelta: pending.sizeDelta, DatabaseCountDelta: pending.databaseCountDelta,
 	}, version, pending.finish)
 	return errHandedOver
+}
+
+func (l *leader) countVoters() (count int) {
+	for _, member := range l.leadership.GetDescriptor().Replicas {
+		if !member.IsLearner {
+			count++
+		}
+	}
+	return count
 }
 
 func (v *view) addProposalLocked(pending *proposal) {

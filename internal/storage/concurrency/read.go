@@ -70,7 +70,10 @@ func (a *attempt) checkHeaderUnchanged() error {
 }
 
 func (a *attempt) getPageScope() mvcc.PageScope {
-	return mvcc.PageScope{Set: a.view.pages, Bounds: a.bounds, Now: a.now}
+	const warmUpDuration = time.Minute
+	rangeLeader := a.view.leader
+	isWarmingUp := a.now-rangeLeader.startedAt < warmUpDuration && a.request.Incarnation <= rangeLeader.startVersion
+	return mvcc.PageScope{Set: a.view.pages, Bounds: a.bounds, Now: a.now, IsWarmingUp: isWarmingUp}
 }
 
 func (a *attempt) makeReadOptions(body *message.Read, snapshot kv.Version) (options mvcc.ReadOptions, err error) {

@@ -15,10 +15,11 @@ const (
 	minCountedSize = 64 << 10
 	// maxTenantReplySize is the size of a database's unsent replies at which its reads wait.
 	maxTenantReplySize = 8 << 20
-	// A reply counts until its connection's backlog is at most maxSentBacklogSize, or for maxReplyHoldTime. A peer that has
-	// stopped reading sends no requests either.
+	// A reply counts until its connection's backlog is at most maxSentBacklogSize, and holds back its database's reads
+	// for at most maxReplyHoldTime. It is then stalled, and holds back only the connections that have a backlog.
 	maxSentBacklogSize                    = 1 << 20
 	backlogPollInterval, maxReplyHoldTime = 2 * time.Millisecond, time.Second
+	stalledPollInterval                   = 50 * time.Millisecond
 )
 
 // replyMemory bounds the large replies that a node has computed and not sent. A read of a few bytes can return 16 MiB, and
@@ -26,6 +27,8 @@ const (
 type replyMemory struct {
 	// size changes only under mutex.
 	size atomic.Int64
+	// stalledSize counts the stalled replies, which size does not.
+	stalledSize atomic.Int64
 	// hasWaiters is set while waiting is not empty.
 	hasWaiters atomic.Bool
 
@@ -52,10 +55,21 @@ func (m *replyMemory) addSize(replies *tenantReplies, size int64) {
 	replies.size += size
 }
 
+// mayHaveLargeReply reports whether the operation reads rows or a catalog. A login gets only a small catalog.
+func (o *operation) mayHaveLargeReply() bool {
+	open, isOpen := o.request.Body.(*message.Open)
+	return len(o.footprint.reads) > 0 || isOpen && open.LoadsCatalog && o.request.Incarnation != 0
+}
+
+func hasBacklog(responder kv.Responder) bool {
+	reporter, isReporter := responder.(kv.BacklogReporter)
+	return isReporter && reporter.GetBacklogSize() > maxSentBacklogSize
+}
+
 // waitForReplyMemory reports whether the operation is a read that has been queued behind its database's unsent replies.
 func (o *operation) waitForReplyMemory() bool {
 	node, replies := &o.server.requestMemory.replies, &o.tenant.replies
-	if node.size.Load() == 0 || len(o.footprint.reads) == 0 {
+	if node.size.Load() == 0 || !o.mayHaveLargeReply() {
 		return false
 	}
 	node.mutex.Lock()
@@ -95,14 +109,15 @@ func (s *Server) wakeNextRead() {
 	woken.run()
 }
 
-// holdReply counts a large encoded reply. If the first replies of many databases have filled the node to twice its limit, it
-// replaces that of a read by message.StatusBusy.
+// holdReply counts a large encoded reply. If the first replies of many databases have filled the node to twice its limit, or
+// stalled ones to its limit and the connection has a backlog, it replaces that of a read by message.StatusBusy.
 func (o *operation) holdReply(reply []byte) []byte {
-	node := &o.server.requestMemory.replies
+	node, limit := &o.server.requestMemory.replies, o.server.config.RequestMemorySize
 	switch {
 	case len(reply) < minCountedSize:
 		return reply
-	case len(reply) > maxSentBacklogSize && len(o.footprint.reads) > 0 && node.size.Load() >= 2*o.server.config.RequestMemorySize:
+	case !o.mayHaveLargeReply():
+	case len(reply) > maxSentBacklogSize && node.size.Load() >= 2*limit, node.stalledSize.Load() >= limit && hasBacklog(o.responder):
 		return (&message.Response{Status: message.StatusBusy}).Append(nil)
 	}
 	o.replySize = int64(len(reply))
@@ -112,10 +127,24 @@ func (o *operation) holdReply(reply []byte) []byte {
 
 // releaseReply stops counting a reply of size bytes, which responder has had for heldTime, once it has been sent.
 func (s *Server) releaseReply(replies *tenantReplies, responder kv.Responder, size int64, heldTime time.Duration) {
-	if reporter, ok := responder.(kv.BacklogReporter); ok && heldTime < maxReplyHoldTime && reporter.GetBacklogSize() > maxSentBacklogSize {
+	isUnsent := hasBacklog(responder)
+	if isUnsent && heldTime < maxReplyHoldTime {
 		s.config.Clock.AfterFunc(backlogPollInterval, func() { s.releaseReply(replies, responder, size, heldTime+backlogPollInterval) })
 		return
 	}
+	if isUnsent {
+		s.requestMemory.replies.stalledSize.Add(size)
+		s.releaseStalledReply(responder, size)
+	}
 	s.requestMemory.replies.addSize(replies, -size)
 	s.wakeNextRead()
+}
+
+// releaseStalledReply stops counting a stalled reply of size bytes once it has been sent, or its connection has closed.
+func (s *Server) releaseStalledReply(responder kv.Responder, size int64) {
+	if hasBacklog(responder) {
+		s.config.Clock.AfterFunc(stalledPollInterval, func() { s.releaseStalledReply(responder, size) })
+	} else {
+		s.requestMemory.replies.stalledSize.Add(-size)
+	}
 }

@@ -87,6 +87,8 @@ type Server struct {
 
 	// lockSize is the memory of all lock tables.
 	lockSize atomic.Int64
+	// diskLevels is nil while all are DiskAmple.
+	diskLevels atomic.Pointer[map[kv.NodeID]DiskLevel]
 
 	tasks         taskQueue
 	throttles     throttleList

@@ -125,7 +125,7 @@ func (a *attempt) loadChunk(chunk *message.LoadChunk) error {
 	firstKey := chunk.Pairs[0].Key
 	if !a.bounds.Contains(firstKey) || !a.bounds.Contains(chunk.Pairs[len(chunk.Pairs)-1].Key) {
 		return message.StatusWrongRange
-	} else if err := a.checkLoadIsOpen(); err != nil {
+	} else if err := cmp.Or(a.checkLoadIsOpen(), a.checkDiskSpaceForCopy(true)); err != nil {
 		return err
 	}
 	storedKey := append(keys.DataSpace.AppendKey(nil, a.dataPrefix), firstKey...)
@@ -157,6 +157,9 @@ func (a *attempt) writePairs(pairs []kv.Pair, incarnation kv.Version) (size int6
 
 // checkContent precedes writeContentLocked. It returns StatusConflict if the content's load has ended.
 func (a *attempt) checkContent(content *message.Content) error {
+	if err := a.checkDiskSpaceForCopy(false); err != nil && len(content.Pairs) > 0 {
+		return err
+	}
 	if err := a.findLoad(); err != nil || content.StagedIncarnation == 0 || content.StagedIncarnation == a.view.stagedLoad.incarnation {
 		return err
 	}

@@ -44,7 +44,8 @@ func (a *attempt) checkGrowth(check *message.CheckGrowth) error {
 	})
 }
 
-// checkStorageBudget refuses a transaction that grows the database beyond decision.SizeLimit, or exceeds its write volume.
+// checkStorageBudget refuses a transaction that grows the database beyond decision.SizeLimit, or exceeds its write volume
+// or the free disk space.
 func (a *attempt) checkStorageBudget(decision *message.Decision, sizeDelta int64) error {
 	if decision.SizeLimit == message.SizeLimitNone || decision.WrittenSize == 0 && sizeDelta <= 0 {
 		return nil
@@ -59,6 +60,9 @@ func (a *attempt) checkStorageBudget(decision *message.Decision, sizeDelta int64
 	err := a.withLock(func() error {
 		if isFullLocked() {
 			return errDatabaseFull
+		}
+		if isDrop := len(decision.Drops) > 0 && decision.WrittenSize <= storageGraceSize; !isDrop && a.lacksDiskSpaceLocked(max(decision.WrittenSize, sizeDelta)) {
+			return message.StatusDiskFull
 		}
 		if delay := a.view.usage.volume.GetDelay(a.header.Budget, a.now); delay > 0 && a.isCharged && (!hasGrace || delay > admission.WriteVolumePeriod/2) {
 			a.getDetails().RetryDelay = delay
@@ -111,4 +115,6 @@ func (a *attempt) addWriteVolumeLocked(size int64) {
 		volume.Add(a.header.Budget, size, a.now)
 		a.response.IsOverWriteVolume = volume.GetDelay(a.header.Budget, a.now) > 0
 	}
+	a.countDiskWriteLocked(size)
+	a.response.IsOverWriteVolume = a.response.IsOverWriteVolume || a.lacksDiskSpaceLocked(1)
 }

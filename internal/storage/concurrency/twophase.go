@@ -116,7 +116,10 @@ func (a *attempt) prepare(prepare *message.Prepare) error {
 		if a.isHome && current.findRegistrationLocked(request.CommitID) == nil {
 			return message.StatusAborted
 		}
-		return a.waitUntilWritableLocked(prepare.Mutations)
+		if err := a.waitUntilWritableLocked(prepare.Mutations); err != nil {
+			return err
+		}
+		return a.admitStagedRowsLocked(prepare.Mutations)
 	})
 	if err != nil {
 		return err

@@ -29,6 +29,8 @@ type usageRecord struct {
 	volume  admission.WriteVolume
 	// storedAt is the version clock when deficit and volume were current.
 	storedAt kv.Version
+	// lowDiskWrites is not stored.
+	lowDiskWrites lowDiskWrites
 }
 
 // volumeUnitSize is the unit of the stored write volume.

@@ -12,6 +12,9 @@ import (
 // fillCredit is the cost of misses that pays for one fill, so that fills at most double the cost of reads that never hit.
 const fillCredit = admission.Cost(100 * time.Microsecond)
 
+// maxWarmUpCost covers one scan of a large range.
+const maxWarmUpCost = admission.Cost(time.Second)
+
 // PageScope lets a Read use and fill a database's pages.
 type PageScope struct {
 	// Set is nil if the read must see the engine.
@@ -19,6 +22,8 @@ type PageScope struct {
 	// Bounds are the keys that the range holds.
 	Bounds keys.Span
 	Now    time.Duration
+	// IsWarmingUp is set while a new leader lacks the pages that its predecessor had. Fills are then free, up to maxWarmUpCost.
+	IsWarmingUp bool
 }
 
 // findPage returns the page that holds the start of span in the direction of a scan, or else the part of span
@@ -83,6 +88,7 @@ func (r *Reader) fillPage(scope *PageScope, start []byte) (filled *page, err err
 	defer func() { scope.Set.finishFill(fill, filled, r.dataPrefix) }()
 	r.builder.reset()
 	r.skippedKeyCount = 0
+	startCost := r.Cost
 	err = r.Iterate(span, false, func(key []byte, record *Record) (bool, error) {
 		if r.builder.add(key, record) {
 			return true, nil
@@ -92,6 +98,9 @@ func (r *Reader) fillPage(scope *PageScope, start []byte) (filled *page, err err
 	})
 	if err != nil {
 		return nil, err
+	}
+	if cost := r.Cost - startCost; scope.IsWarmingUp && admission.Cost(scope.Set.warmUpCost.Add(int64(cost))) <= maxWarmUpCost {
+		r.WarmUpCost += cost
 	}
 	filled = r.builder.build(span)
 	filled.hasDeletedKeys = r.skippedKeyCount > 0

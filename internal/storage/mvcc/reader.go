@@ -75,6 +75,8 @@ type Reader struct {
 	// deferredCost is the work of the fills that misses have paid for, and what a hit is charged beyond its work. It joins
 	// Cost in Close, so that it shortens no reply.
 	deferredCost admission.Cost
+	// WarmUpCost is the part of Cost that the database does not pay; see PageScope.IsWarmingUp.
+	WarmUpCost admission.Cost
 	// skippedKeyCount grows by the deleted keys that iterators step over.
 	skippedKeyCount int
 	epochs          []uint32

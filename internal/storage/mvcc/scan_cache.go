@@ -112,6 +112,8 @@ type PageSet struct {
 	isUsed atomic.Bool
 	// credit is the cost of misses that has not been spent on a fill.
 	credit atomic.Int64
+	// warmUpCost is the cost of the fills with PageScope.IsWarmingUp.
+	warmUpCost atomic.Int64
 
 	mutex sync.RWMutex
 	// dataPrefix names the incarnation that the pages belong to.

@@ -120,6 +120,7 @@ func NewController(config Config, node Node, mux *control.Mux) *Controller {
 
 // Run plans and executes actions until ctx is done, and returns once none is running.
 func (c *Controller) Run(ctx context.Context) {
+	go c.monitorDisks(ctx)
 	var group sync.WaitGroup
 	defer group.Wait()
 	for tick := clock.AfterAligned(c.config.Interval); ; {

@@ -43,7 +43,9 @@ func decodeHeartbeatPayload(encoded []byte) (heartbeatPayload, error) {
 }
 
 // GetEncodedLoad returns the payload of this node's heartbeats. It does not block.
-func (c *Controller) GetEncodedLoad() []byte { return *c.encodedLoad.Load() }
+func (c *Controller) GetEncodedLoad() []byte {
+	return slices.Concat([]byte{byte(c.node.Server.GetDiskLevel(c.node.ID))}, *c.encodedLoad.Load())
+}
 
 func (c *Controller) handleGetLoad(context.Context, control.None) ([]byte, error) {
 	return c.GetEncodedLoad(), nil
@@ -57,6 +59,7 @@ func (c *Controller) updatePeersLocked() {
 	clear(c.peers)
 	observeNode := func(nodeID kv.NodeID, isReachable bool, encoded []byte) peerObservation {
 		observation := peerObservation{isReachable: isReachable, isLiveInGossip: p.getMember(nodeID).IsLive}
+		_, encoded = splitDiskLevel(encoded)
 		if payload, err := decodeHeartbeatPayload(encoded); err == nil {
 			p.loads[nodeID], observation.report = payload.load, payload.health
 		}

@@ -28,6 +28,9 @@ var UnlimitedBudget = admission.Budget{RUPerSecond: 1e9, BurstRU: 1e9, MaxStorag
 
 var hashKey = []byte("storagetest")
 
+// NodeID identifies the node of a Cluster.
+const NodeID kv.NodeID = 1
+
 // Cluster is a kv.Cluster whose ranges all live on one node.
 type Cluster struct {
 	*kvclient.Client
@@ -175,7 +178,9 @@ func (c *Cluster) Restart() {
 
 func (c *Cluster) startRange(span keys.Span, state []byte) *leadership {
 	c.lastRangeID++
-	started := &leadership{cluster: c, state: state, descriptor: &kv.RangeDescriptor{RangeID: c.lastRangeID, Span: span}}
+	started := &leadership{cluster: c, state: state, descriptor: &kv.RangeDescriptor{
+		RangeID: c.lastRangeID, Span: span, Replicas: []kv.ReplicaDescriptor{{NodeID: NodeID}},
+	}}
 	c.Server.StartLeadership(started, state)
 	return started
 }

@@ -1,0 +1,79 @@
+package kvclient
+
+import (
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// A split database commits far fewer transactions per second than a whole one, and they queue without saturating any node. Its
+// excess is refused before the commit starts. A stall, such as a failover or a lock wait, finishes too few commits to count.
+const (
+	// A period is slow if at least minMeasuredCommitCount commits have finished in it, and on average each has taken maxCommitDelay
+	// longer than twice the fastest so far. Two in a row are an overload.
+	commitLoadPeriod, maxCommitDelay = 150 * time.Millisecond, 100 * time.Millisecond
+	minMeasuredCommitCount           = 32
+	// minCommitLimit is the number of concurrent commits that is never refused.
+	minCommitLimit = 64
+)
+
+// commitLoad limits the small two-phase commits of one database on this node. It is safe for concurrent use.
+type commitLoad struct {
+	mutex        sync.Mutex
+	runningCount int
+	// limit bounds runningCount during an overload, and is zero otherwise.
+	limit       int
+	minDuration time.Duration
+	wasSlow     bool
+
+	// These describe the current period.
+	startedAt, totalDuration time.Duration
+	finishedCount            int
+	hasRefused               bool
+}
+
+// startCommit reports whether a commit may start, in which case finishCommit must follow.
+func (l *commitLoad) startCommit(now time.Duration, isRefusable bool) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if elapsed := now - l.startedAt; elapsed >= commitLoadPeriod {
+		l.endPeriodLocked(elapsed)
+		l.startedAt, l.totalDuration, l.finishedCount, l.hasRefused = now, 0, 0, false
+	}
+	if isRefusable && l.limit > 0 && l.runningCount >= l.limit {
+		l.hasRefused = true
+		return false
+	}
+	l.runningCount++
+	return true
+}
+
+// endPeriodLocked sets the limit at which commits at the period's rate would wait for half of maxCommitDelay.
+func (l *commitLoad) endPeriodLocked(elapsed time.Duration) {
+	finishedCount, isMeasured := time.Duration(l.finishedCount), l.finishedCount >= minMeasuredCommitCount
+	isSlow := isMeasured && l.totalDuration > (2*l.minDuration+maxCommitDelay)*finishedCount
+	l.limit = 0
+	if isSlow && l.wasSlow || isMeasured && l.hasRefused {
+		l.limit = max(minCommitLimit, int((2*l.minDuration+maxCommitDelay/2)*finishedCount/elapsed))
+	}
+	l.wasSlow = isSlow
+}
+
+func (l *commitLoad) finishCommit(duration time.Duration, isCommitted bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.runningCount--
+	if !isCommitted {
+		return
+	}
+	if l.minDuration == 0 || duration < l.minDuration {
+		l.minDuration = duration
+	}
+	l.finishedCount, l.totalDuration = l.finishedCount+1, l.totalDuration+duration
+}
+
+func newCommitOverloadError() error {
+	return sqlstate.Errorf(sqlstate.InsufficientResources, "the database receives more writes than its ranges can commit").
+		WithHint("Retry the statement after a short delay, or write more rows in each statement.")
+}

@@ -1,0 +1,134 @@
+package concurrency
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// Budgets overcommit the disks, and a node exits when its disk is full. So the last free space is kept for the log, for
+// compactions and for deletions. A range writes while a majority of its voters has space, as it does while a majority runs.
+
+// DiskLevel says how full a node's disk is.
+type DiskLevel uint8
+
+// The levels, in ascending order.
+const (
+	DiskAmple DiskLevel = iota
+	// DiskLow refuses copies of databases, and the databases that write more than lowDiskAllowance.
+	DiskLow
+	// DiskFull refuses all writes other than deletions and drops.
+	DiskFull
+)
+
+const (
+	// lowDiskAllowance is what a database may commit in each lowDiskPeriod at DiskLow. Its admitted blocks get more to stage.
+	lowDiskAllowance, lowDiskStagingAllowance = 1 << 20, 4 << 20
+	lowDiskPeriod                             = 10 * time.Second
+)
+
+// lowDiskWrites counts a database's written bytes in one range during one lowDiskPeriod.
+type lowDiskWrites struct {
+	committedSize, stagedSize int64
+	expiresAt                 time.Duration
+}
+
+// SetDiskLevels records the levels of this node and its live peers, and takes over levels.
+func (s *Server) SetDiskLevels(levels map[kv.NodeID]DiskLevel) {
+	for _, level := range levels {
+		if level != DiskAmple {
+			s.diskLevels.Store(&levels)
+			return
+		}
+	}
+	s.diskLevels.Store(nil)
+}
+
+// GetDiskLevel returns a node's level of the last SetDiskLevels.
+func (s *Server) GetDiskLevel(nodeID kv.NodeID) DiskLevel {
+	if levels := s.diskLevels.Load(); levels != nil {
+		return (*levels)[nodeID]
+	}
+	return DiskAmple
+}
+
+// getRangeDiskLevels returns the level that a majority of the live voters is within, and the highest one of any.
+func getRangeDiskLevels(replicas []kv.ReplicaDescriptor, levels map[kv.NodeID]DiskLevel) (majority, highest DiskLevel) {
+	voterCount, live := 0, make([]DiskLevel, 0, 8)
+	for _, replica := range replicas {
+		if replica.IsLearner {
+			continue
+		}
+		voterCount++
+		if level, isLive := levels[replica.NodeID]; isLive {
+			live = append(live, level)
+		}
+	}
+	if len(live) == 0 {
+		return DiskAmple, DiskAmple
+	}
+	slices.Sort(live)
+	return live[min(voterCount/2, len(live)-1)], live[len(live)-1]
+}
+
+// getDiskLevels is getRangeDiskLevels for the request. The cluster's own records are exempt.
+func (a *attempt) getDiskLevels() (majority, highest DiskLevel) {
+	levels := a.server.diskLevels.Load()
+	if levels == nil || bytes.Equal(a.tenant.prefix, keys.SystemPrefix) {
+		return DiskAmple, DiskAmple
+	}
+	return getRangeDiskLevels(a.view.leader.leadership.GetDescriptor().Replicas, *levels)
+}
+
+func (a *attempt) getLowDiskWritesLocked() *lowDiskWrites {
+	writes := &a.view.usage.lowDiskWrites
+	if a.now >= writes.expiresAt {
+		*writes = lowDiskWrites{expiresAt: a.now + lowDiskPeriod}
+	}
+	return writes
+}
+
+// lacksDiskSpaceLocked reports whether the database may not commit size more bytes.
+func (a *attempt) lacksDiskSpaceLocked(size int64) bool {
+	level, _ := a.getDiskLevels()
+	return level == DiskFull || level == DiskLow && a.getLowDiskWritesLocked().committedSize+size > lowDiskAllowance
+}
+
+// countDiskWriteLocked follows the decision to commit size bytes.
+func (a *attempt) countDiskWriteLocked(size int64) {
+	if level, _ := a.getDiskLevels(); level != DiskAmple {
+		a.getLowDiskWritesLocked().committedSize += size
+	}
+}
+
+// admitStagedRowsLocked precedes the intents of a two-phase commit, which take disk space before home has checked it.
+func (a *attempt) admitStagedRowsLocked(mutations []message.Mutation) error {
+	level, _ := a.getDiskLevels()
+	if level == DiskAmple {
+		return nil
+	}
+	var size int64
+	for index := range mutations {
+		if mutation := &mutations[index]; mutation.Key[0] >= keys.FirstUserIndexID {
+			size += mutation.GetWrittenSize()
+		}
+	}
+	writes := a.getLowDiskWritesLocked()
+	if size > 0 && (level == DiskFull || writes.stagedSize+size > lowDiskStagingAllowance) {
+		return message.StatusDiskFull
+	}
+	writes.stagedSize += size
+	return nil
+}
+
+// checkDiskSpaceForCopy precedes the rows of a clone or a restore. Staged rows have no bound, so each voter needs space for them.
+func (a *attempt) checkDiskSpaceForCopy(isStaged bool) error {
+	if majority, highest := a.getDiskLevels(); majority != DiskAmple || isStaged && highest != DiskAmple {
+		return message.StatusDiskFull
+	}
+	return nil
+}

@@ -1,0 +1,16 @@
+# One database could fill the disks of all replicas
+
+**Found by** an independent tester (a model) of containment. On disks of 640 MiB, the eighth clone of a database of 40 MB ended all three
+storage nodes. Ordinary inserts under a large budget did the same.
+
+**Cause.** Copies obey no budget, budgets overcommit the disks, and only placement read the free space.
+
+**Fix.** Each node samples its disk every 100 ms, and its heartbeats carry the level. Below 3 GiB, or 3/8 of a small disk, copies get status 507, and a database
+that writes more than 1 MiB in 10 s gets `53100`, so light neighbors continue. Below 2 GiB, or a quarter, only deletions and drops pass.
+
+The level of a range is that of a majority of its live voters. Using the fullest one would let a single disk that something else has filled stop
+writes that two healthy replicas can serve. A large copy does need space on every voter.
+
+**Cost.** That much of each disk holds no data. A block that is open when the level changes, or that writes to a range other than home, can get `53100` at `COMMIT`.
+
+**Tests.** `TestNearlyFullDiskRefusesHeavyWritersFirst`, `TestOneFullDiskDoesNotStopARange`, test/bugs/containment-leads/copies_fill_disk and writes_fill_disk.

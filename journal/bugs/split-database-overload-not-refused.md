@@ -1,0 +1,16 @@
+# An overloaded split database timed out instead of refusing
+
+**Found by** an independent tester (a model) of containment. At 85% of the insert rate of a whole database, one of five ranges had a median of over 1 s, and refused nothing.
+
+**Cause.** Its two-phase commits queue without saturating a node's processors, and a bounded pool never reaches the 1 s of queueing at which storage sheds.
+The wait moved into the client's pool.
+
+**Fix.** Each query node measures a database's small two-phase commits. After 300 ms in which they finish steadily but 100 ms late, it limits their number to what
+keeps the wait near 50 ms, and at least 64. A further autocommit statement gets `53000` before its commit starts. A failover or a lock wait finishes too few commits to count.
+In one run, 22% were refused and the median was 39 ms.
+
+A queue in front of the commits was rejected: a waiting statement may hold the locks that the running ones need.
+
+**Cost.** A client that keeps over 64 such commits in flight through one query node can get `53000` where it only waited before.
+
+**Tests.** `TestOnlyLastingCommitOverloadIsRefused`, test/bugs/containment-leads/split_database_insert_overload.
