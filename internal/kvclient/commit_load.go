@@ -51,11 +51,11 @@ func (l *commitLoad) startCommit(now time.Duration, isRefusable bool) bool {
 
 // endPeriodLocked sets the limit at which commits at the period's rate would wait for half of maxCommitDelay.
 func (l *commitLoad) endPeriodLocked(elapsed time.Duration) {
-	finishedCount, isMeasured := time.Duration(l.finishedCount), l.finishedCount >= minMeasuredCommitCount
-	isSlow := isMeasured && l.totalDuration > (2*l.minDuration+maxCommitDelay)*finishedCount
+	isMeasured := l.finishedCount >= minMeasuredCommitCount
+	isSlow := isMeasured && l.totalDuration > (2*l.minDuration+maxCommitDelay)*time.Duration(l.finishedCount)
 	l.limit = 0
 	if isSlow && l.wasSlow || isMeasured && l.hasRefused {
-		l.limit = max(minCommitLimit, int((2*l.minDuration+maxCommitDelay/2)*finishedCount/elapsed))
+		l.limit = max(minCommitLimit, int((2*l.minDuration+maxCommitDelay/2)*time.Duration(l.finishedCount)/elapsed))
 	}
 	l.wasSlow = isSlow
 }

@@ -102,7 +102,7 @@ func (o *batchScan) open(int) error {
 	if o.batch.unread.End != nil {
 		reader.substitute.activate(o.batch.unread)
 	}
-	return reader.memory.grow(o.batch.Result.GetMemorySize())
+	return reader.memory.grow(o.batch.GetMemorySize())
 }
 
 func (w *aggregateWorker) run() {
