@@ -167,3 +167,29 @@ func TestBlockThatBeginsAfterAQueryLocks(t *testing.T) {
 	require.Equal(t, "55P03", other.TryRun("INSERT INTO item VALUES (9)"))
 	client.exchange(makeQuery("COMMIT"), "C:COMMIT Z:I")
 }
+
+func TestPortalEndsWithItsSavepointOrTransaction(t *testing.T) {
+	node := sqltest.StartNode(t)
+	url := node.CreateDatabase("shop")
+	client, other := connectRaw(t, url), sqltest.Connect(t, url)
+	other.Run("CREATE TABLE item (id int PRIMARY KEY, n int); INSERT INTO item VALUES (1, 0)")
+	bind := func(name string) messages {
+		return messages{&pgproto3.Bind{PreparedStatement: "s", DestinationPortal: name}}
+	}
+	fetch := func(name string) messages {
+		return messages{&pgproto3.Execute{Portal: name, MaxRows: 1}, &pgproto3.Sync{}}
+	}
+	client.exchange(messages{&pgproto3.Parse{Name: "s", Query: "VALUES (1), (2)"}, &pgproto3.Sync{}}, "1 Z:I")
+	client.exchange(slices.Concat(bind("p"), syncRequest, fetch("p")), "2 Z:I E:34000 Z:I")
+
+	client.exchange(makeQuery("BEGIN; UPDATE item SET n = n * 2; SAVEPOINT a; ROLLBACK TO a"), "C:BEGIN C:UPDATE_1 C:SAVEPOINT C:ROLLBACK Z:T")
+	client.exchange(slices.Concat(bind("outer"), fetch("outer")), "2 D:1 s Z:T")
+	client.exchange(makeQuery("SAVEPOINT b"), "C:SAVEPOINT Z:T")
+	client.exchange(slices.Concat(bind("inner"), fetch("inner")), "2 D:1 s Z:T")
+	// The block loses its locks, and is replayed.
+	node.Cluster.Restart()
+	other.Run("UPDATE item SET n = 10")
+	client.exchange(makeQuery("SELECT n FROM item"), "T D:20 C:SELECT_1 Z:T")
+	client.exchange(makeQuery("ROLLBACK TO b"), "C:ROLLBACK Z:T")
+	client.exchange(slices.Concat(fetch("outer"), fetch("inner")), "D:2 s Z:T E:34000 Z:E")
+}

@@ -185,6 +185,8 @@ func TestErrorComesFromTheCurrentSchema(t *testing.T) {
 		replaceFunction("NULL")
 		require.Equal(t, "1", app.Run("SELECT f()"), body)
 	}
+	migrator.Run("CREATE SEQUENCE number")
+	require.Equal(t, "25006", app.TryRun("SELECT nextval("+migrator.Run("SELECT 'number'::regclass::oid")+")"))
 	replaceFunction("PERFORM pg_sleep(1e6)")
 	app.Run("SELECT FROM item; SET statement_timeout = '1s'")
 	replaceFunction("NULL")

@@ -102,7 +102,10 @@ func (s *Session) StartBatch() { s.runner.SetScope(transaction.ScopeBatch) }
 // Sync commits the implicit transaction, if there is one.
 func (s *Session) Sync() error {
 	defer s.stopStatementTimer()
-	if !s.runner.IsStarted() || s.runner.IsBlock() {
+	if s.runner.IsBlock() {
+		return nil
+	} else if !s.runner.IsStarted() {
+		s.executor.Portals.DiscardTransactionPortals() // Bind starts no transaction.
 		return nil
 	}
 	return s.runAction(s.runner.Commit)

@@ -7,7 +7,8 @@ query node. A raised message showed a write that never committed.
 cause `25006`, `53200` or a timeout before the statement has sent any request.
 
 **Fix.** A raised error always counts as dependent on data, and `sqlstate.HasCode` ignores it, so a raised `40P01` or `57P04` no longer replays a block or
-ends a session. `25001`, `25006` and `53200` are verified if the unit has sent no request. After such a timeout the node loads the catalog.
+ends a session. `25001`, `25006`, `53200` and `XX000` are verified if the unit has sent no request; another tester found that the first fix lacked
+the last, with `nextval` of a new OID. After such a timeout the node loads the catalog.
 Executing the statement again under a new timer was rejected, since beside frequent DDL it would double every timeout.
 
 **Cost.** One request for each such error. An outdated routine can time out once per query node.

@@ -311,6 +311,13 @@ func (r *Registry) DiscardPortals(serial Serial) {
 	r.closePortals(func(candidate *Portal) bool { return candidate.serial > serial })
 }
 
+// DiscardBoundPortals closes the client's portals that were created after start, up to end.
+func (r *Registry) DiscardBoundPortals(start, end Serial) {
+	r.closePortals(func(candidate *Portal) bool {
+		return !candidate.IsRoutineCursor && start < candidate.serial && candidate.serial <= end
+	})
+}
+
 // IsRoutineCursorAfter reports whether a routine opened p after serial.
 func (p *Portal) IsRoutineCursorAfter(serial Serial) bool {
 	return p.IsRoutineCursor && p.serial > serial

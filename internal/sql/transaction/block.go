@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -11,6 +12,8 @@ import (
 type savepoint struct {
 	name  string
 	start Checkpoint
+	// boundSerial follows the portals that the client had bound before it. After a re-execution start.portalSerial is later.
+	boundSerial portal.Serial
 	// depth counts the savepoints up to this one. The one below it is start.savepoints.
 	depth int
 	// stackSize is the memory of the savepoints up to this one, with the versions of the session's state that they keep.
@@ -127,7 +130,7 @@ func (r *Runner) DefineSavepoint(name string) error {
 		return err
 	}
 	r.OpenUnit()
-	r.transaction.savepoints = &savepoint{name, r.MakeCheckpoint(), below.getDepth() + 1, below.getStackSize() + size}
+	r.transaction.savepoints = &savepoint{name, r.MakeCheckpoint(), r.stepSerial, below.getDepth() + 1, below.getStackSize() + size}
 	return nil
 }
 
@@ -165,6 +168,7 @@ func (r *Runner) RollBackToSavepoint(name string) error {
 	}
 	r.setSavepoints(target)
 	r.abortSubtransaction(&target.start)
+	r.portals.DiscardBoundPortals(target.boundSerial, r.stepSerial)
 	r.transaction.isFailed = false
 	r.transaction.commitError = cmp.Or(r.transaction.commitError, r.CheckUsable())
 	return nil

@@ -49,9 +49,13 @@ func dependsOnData(err *sqlstate.Error) bool {
 	return err.Code != sqlstate.LockNotAvailable
 }
 
-// mayDependOnCatalog reports whether an error that dependsOnData rejects can come from an outdated routine or view.
+// mayDependOnCatalog reports whether an error that dependsOnData rejects can come from an outdated catalog.
 func mayDependOnCatalog(err *sqlstate.Error) bool {
-	return err.Code == sqlstate.ReadOnlySQLTransaction || err.Code == sqlstate.ActiveSQLTransaction || err.Code == sqlstate.OutOfMemory
+	switch err.Code {
+	case sqlstate.ReadOnlySQLTransaction, sqlstate.ActiveSQLTransaction, sqlstate.OutOfMemory, sqlstate.InternalError:
+		return true
+	}
+	return false
 }
 
 // convertPanic passes on the limit error with which an output function, which cannot return one, panics.

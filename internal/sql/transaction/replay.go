@@ -80,6 +80,7 @@ func (r *Runner) replayStep(original *step) error {
 		defer replayed.Rewind()
 	}
 	replayed.Rewind()
+	r.stepSerial = original.portalSerial
 	return r.attempt(func() error { return r.executor.ExecutePortal(replayed, original.options) })
 }
 

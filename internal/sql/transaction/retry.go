@@ -51,7 +51,7 @@ func (r *Runner) executeStep(current step) error {
 		}
 	}()
 	current.portal.Rewind()
-	r.record.running = stepEffects{}
+	r.record.running, r.stepSerial = stepEffects{}, current.portalSerial
 	if err := r.executor.ExecutePortal(current.portal, current.options); err != nil {
 		return err
 	}

@@ -127,6 +127,8 @@ type Runner struct {
 	// publishedLocks is advisoryLocks, for other goroutines.
 	publishedLocks atomic.Pointer[advisory.Holder]
 
+	// stepSerial is step.portalSerial of the running step.
+	stepSerial portal.Serial
 	// storageTxnCount is the number of storage transactions that the session has begun.
 	storageTxnCount int
 
