@@ -78,9 +78,10 @@ type storedDatabase struct {
 	key databaseKey
 	// lastVersion is the highest To, and lastImageVersion that of a base image.
 	lastVersion, lastImageVersion kv.Version
-	// lastTime is the highest LastTime. Extents with one below discardTime are from before a rollback of the cluster.
-	lastTime, discardTime int64
-	starts                chainStarts
+	// lastTime is the highest LastTime.
+	lastTime  int64
+	finder    rollbackFinder
+	rollbacks []rollback
 	// settings is the newest entry with a header.
 	settings entry
 	chainBuilder
@@ -90,10 +91,6 @@ type storedDatabase struct {
 }
 
 func (d *storedDatabase) addEntry(added entry) {
-	if added.LastTime < d.discardTime {
-		return
-	}
-	d.starts.addEntry(added)
 	d.lastVersion, d.lastTime = max(d.lastVersion, added.To), max(d.lastTime, added.LastTime)
 	if added.header != nil && (d.settings.header == nil || added.To > d.settings.To) {
 		d.settings = added
@@ -106,6 +103,11 @@ func (d *storedDatabase) addEntry(added entry) {
 		d.snapshotEntries = append(d.snapshotEntries, added)
 	}
 	d.addExtent(added.Extent)
+}
+
+// precedes orders the databases of one name. Versions from before a rollback have no order with later ones.
+func (d *storedDatabase) precedes(other *storedDatabase) bool {
+	return cmp.Or(cmp.Compare(len(d.finder.recorded), len(other.finder.recorded)), cmp.Compare(d.lastVersion, other.lastVersion)) < 0
 }
 
 // Run creates each selected database that has not been deleted, with its ID, settings and snapshots. A database appears whole
@@ -138,7 +140,7 @@ func (r Recovery) Run(ctx context.Context) (report RecoveryReport, err error) {
 			size += snapshot.measureExtents()
 		}
 		slotCount := min(1+size/recoverySlotSize, maxRecoverySlotCount)
-		if !database.hasImage && len(database.changes) == 0 && database.next.From == 0 && database.starts.lastTime == 0 {
+		if !database.hasImage && len(database.changes) == 0 && database.next.From == 0 && database.finder.lastStartTime == 0 {
 			// It was created after the target, unless it is older than its backup.
 			continue
 		} else if slots.Acquire(ctx, slotCount) != nil {
@@ -221,6 +223,10 @@ func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, rep
 	if !r.Time.IsZero() {
 		target.time = r.Time.UnixMicro()
 	}
+	rollbackTimes, err := r.Source.listRollbackTimes(ctx)
+	if err != nil {
+		return nil, err
+	}
 	report.CorruptObjects, err = r.Source.visitEntries(ctx, objects, func(listed entry) {
 		lastChangeTime = max(lastChangeTime, listed.LastTime)
 		if r.Name != "" && listed.database.name != r.Name || listed.IsImported() {
@@ -229,6 +235,7 @@ func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, rep
 			byKey[listed.database] = &storedDatabase{key: listed.database, chainBuilder: chainBuilder{target: target}}
 		}
 		byKey[listed.database].addEntry(listed)
+		byKey[listed.database].finder.addEntry(listed, rollbackTimes)
 	})
 	if err == nil {
 		err = r.discardRolledBackExtents(ctx, objects, byKey)
@@ -236,7 +243,7 @@ func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, rep
 	report.LastChangeTime, databases = time.UnixMicro(lastChangeTime).UTC(), make(map[string]*storedDatabase, len(byKey))
 	for key, database := range byKey {
 		// A later database of the name proves a deletion, even without its tombstone.
-		if other := databases[key.name]; other == nil || other.lastVersion < database.lastVersion {
+		if other := databases[key.name]; other == nil || other.precedes(database) {
 			databases[key.name] = database
 		}
 	}

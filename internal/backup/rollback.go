@@ -2,55 +2,128 @@ package backup
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// A database of storage format 1 starts its chain with an image of whatever state it has. A cluster that returns to copies of
-// its directories from before the upgrade starts that chain again, with versions that have no order with the discarded ones.
+// A cluster that returns to old copies of its disks continues each chain from an earlier cursor, with versions that have no
+// order with the discarded ones. The store records the time of that. For storage format 1 it also shows by itself: the
+// chain starts again.
 
 // chainStartMargin covers the skew of clocks where the store shows no earlier start, whose object may have been collected.
 const chainStartMargin = time.Minute
 
-// chainStarts finds the extents of one database that a later start of its chain has discarded. Times are Unix microseconds.
-type chainStarts struct {
-	// firstTime and lastTime are those of the starts, or zero. minTime is the lowest LastTime of any extent.
-	firstTime, lastTime, minTime int64
+func (s *Store) makeRollbackPrefix() string { return s.clusterPrefix + "rollbacks/" }
+
+// RecordRollback follows a start from an old disk at startTime. It gives each database that node has a replica of a new base
+// image, whose extent also shows where its chain has continued. It can be repeated.
+func (u *Uploader) RecordRollback(ctx context.Context, node Node, startTime time.Time) error {
+	if _, err := u.identity.loadIDs(ctx); err != nil {
+		return err
+	} else if err := u.config.Store.writeMarker(ctx, fmt.Sprint(u.config.Store.makeRollbackPrefix(), startTime.UnixMicro())); err != nil {
+		return err
+	}
+	var names []string
+	err := node.ListBackupWork(keys.ClusterSpan, func(name string, _ message.BackupState) { names = append(names, name) }, func(string, kv.Version) {})
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequestCount)
+	for _, name := range names {
+		group.Go(func() error { return u.config.Client.OpenChangeLog(name).MarkGap(ctx) })
+	}
+	return group.Wait()
 }
 
-func (s *chainStarts) addEntry(added entry) {
-	if s.minTime == 0 || added.LastTime < s.minTime {
-		s.minTime = added.LastTime
+func (s *Store) listRollbackTimes(ctx context.Context) (times []int64, err error) {
+	err = s.visitNames(ctx, s.makeRollbackPrefix(), func(listed listedKey) bool {
+		if rollbackTime, err := strconv.ParseInt(listed.name, 10, 64); err == nil {
+			times = append(times, rollbackTime)
+		}
+		return true
+	})
+	return times, err
+}
+
+// rollback discards the extents of one database whose LastTime is below time, and whose To is at least minVersion.
+type rollback struct {
+	time       int64
+	minVersion kv.Version
+}
+
+// rollbackFinder derives the rollbacks of one database from its extents. Times are Unix microseconds.
+type rollbackFinder struct {
+	// recorded holds the store's rollbacks that the database has outlived.
+	recorded []rollback
+	// firstStartTime and lastStartTime are those of the chain's starts, or zero. minTime is the lowest LastTime.
+	firstStartTime, lastStartTime, minTime int64
+}
+
+func (f *rollbackFinder) addEntry(added entry, rollbackTimes []int64) {
+	if f.minTime == 0 || added.LastTime < f.minTime {
+		f.minTime = added.LastTime
 	}
 	// This excludes the image of a creation, which has one time or starts at the ID.
 	if added.IsBase && added.From == 0 && (added.To == 0 || added.FirstTime != added.LastTime && added.FirstVersion != added.database.id) {
-		if s.firstTime == 0 || added.FirstTime < s.firstTime {
-			s.firstTime = added.FirstTime
+		if f.firstStartTime == 0 || added.FirstTime < f.firstStartTime {
+			f.firstStartTime = added.FirstTime
 		}
-		s.lastTime = max(s.lastTime, added.FirstTime)
+		f.lastStartTime = max(f.lastStartTime, added.FirstTime)
+	}
+	for _, rollbackTime := range rollbackTimes {
+		if added.LastTime < rollbackTime {
+			continue
+		} else if index := slices.IndexFunc(f.recorded, func(other rollback) bool { return other.time == rollbackTime }); index < 0 {
+			f.recorded = append(f.recorded, rollback{time: rollbackTime, minVersion: added.From + 1})
+		} else {
+			f.recorded[index].minVersion = min(f.recorded[index].minVersion, added.From+1)
+		}
 	}
 }
 
-// getDiscardTime returns the LastTime below which an extent is discarded, or zero if none is.
-func (s *chainStarts) getDiscardTime() int64 {
-	if s.firstTime < s.lastTime || s.minTime < s.lastTime-chainStartMargin.Microseconds() {
-		return s.lastTime
+func (f *rollbackFinder) listRollbacks() []rollback {
+	if f.firstStartTime < f.lastStartTime || f.minTime < f.lastStartTime-chainStartMargin.Microseconds() {
+		return append(f.recorded, rollback{time: f.lastStartTime})
 	}
-	return 0
+	return f.recorded
 }
 
-// discardRolledBackExtents reads the directories again if some databases have such extents.
+// getLastRestartTime returns a time at which the database existed although an earlier deletion may be recorded, or zero.
+func (f *rollbackFinder) getLastRestartTime() int64 {
+	lastTime := f.lastStartTime
+	for _, outlived := range f.recorded {
+		lastTime = max(lastTime, outlived.time)
+	}
+	return lastTime
+}
+
+func (d *storedDatabase) isDiscarded(extent message.Extent) bool {
+	return slices.ContainsFunc(d.rollbacks, func(found rollback) bool { return extent.LastTime < found.time && extent.To >= found.minVersion })
+}
+
+// discardRolledBackExtents reads the directories again if some databases may have such extents.
 func (r Recovery) discardRolledBackExtents(ctx context.Context, objects []storedObject, databases map[databaseKey]*storedDatabase) error {
 	hasRollback := false
 	for key, database := range databases {
-		if discardTime := database.starts.getDiscardTime(); discardTime != 0 {
-			databases[key], hasRollback = &storedDatabase{key: key, discardTime: discardTime, chainBuilder: chainBuilder{target: database.target}}, true
+		if rollbacks := database.finder.listRollbacks(); len(rollbacks) > 0 {
+			databases[key] = &storedDatabase{key: key, finder: database.finder, rollbacks: rollbacks, chainBuilder: chainBuilder{target: database.target}}
+			hasRollback = true
 		}
 	}
 	if !hasRollback {
 		return nil
 	}
 	_, err := r.Source.visitEntries(ctx, objects, func(listed entry) {
-		if database := databases[listed.database]; database != nil && database.discardTime != 0 {
+		if database := databases[listed.database]; database != nil && len(database.rollbacks) > 0 && !listed.IsImported() && !database.isDiscarded(listed.Extent) {
 			database.addEntry(listed)
 		}
 	})

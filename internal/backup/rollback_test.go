@@ -54,3 +54,30 @@ func TestRecoveryUsesOnlyTheChainOfTheLastUpgrade(t *testing.T) {
 	_, report = runRecovery(Recovery{IgnoredClusterIDs: []string{"first"}})
 	require.Equal(t, 1, report.RestoredCount)
 }
+
+func TestRecoveryOmitsTheCommitsThatARollbackHasLost(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, fastInterval)
+	database := f.createDatabase("app")
+	database.commitRows(makeRows(8, 0, 1, "kept"))
+	snapshot := database.requestSnapshot()
+	f.waitUntilUploaded()
+
+	// The discarded run has uploaded a change with a version that the cluster will not reach.
+	extents, now := database.listExtents(), f.GetWallTime().UnixMicro()
+	cursor, version := extents[len(extents)-1].To, kv.Version(1<<40)
+	lost := &extentWriter{entry: entry{
+		database: databaseKey{name: "app", id: database.id}, Extent: message.Extent{From: cursor, To: version, FirstVersion: version, FirstTime: now, LastTime: now},
+	}}
+	var err error
+	lost.archive, err = f.config.Store.startObject(ctx, now, true)
+	require.NoError(t, err)
+	require.NoError(t, lost.addChange(ctx, &message.Change{Version: version, Time: now, Writes: message.AppendWrite(nil, []byte(makeKey(8, 1)), []byte("lost"))}))
+	require.NoError(t, lost.finish(ctx))
+
+	f.timeOffset.Add(int64(time.Second))
+	require.NoError(t, f.uploader.Load().RecordRollback(ctx, f, f.GetWallTime()))
+	recovered, _ := database.recoverWithSnapshots("second")
+	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
+	recovered.requireSnapshots([]pastState{snapshot})
+}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -126,6 +127,19 @@ func TestFlushWaitsForAnUndecidedCommitWithALowerVersion(t *testing.T) {
 	database.requireSnapshots([]pastState{snapshot})
 }
 
+// slowResponder blocks the goroutine that also applies commands.
+type slowResponder struct {
+	kv.Responder
+	hasStarted chan struct{}
+}
+
+func (slowResponder) DelegateConfirmation(kv.ConfirmingVoter) bool { return false }
+
+func (r slowResponder) Reply([]byte, bool) {
+	close(r.hasStarted)
+	time.Sleep(300 * time.Millisecond)
+}
+
 func TestConcurrentSnapshotsStayWithinTheLimit(t *testing.T) {
 	t.Parallel()
 	f, create := newFixture(t, idleInterval), new(message.Create)
@@ -135,9 +149,21 @@ func TestConcurrentSnapshotsStayWithinTheLimit(t *testing.T) {
 	}
 	_, err := f.ImportDatabase(t.Context(), "app", create, nil)
 	require.NoError(t, err)
-	var requests sync.WaitGroup
-	for range 32 {
-		requests.Go(func() { _, _ = f.CreateSnapshot(t.Context(), "app", kv.Snapshot{}) })
+	// Both requests are evaluated before the first is applied.
+	var requests, arrivals sync.WaitGroup
+	arrivals.Add(2)
+	delayApplication := sync.OnceFunc(func() {
+		responder := slowResponder{hasStarted: make(chan struct{})}
+		f.Server.Handle(f.OpenChangeLog("app").GetHomeKey(), (&message.Request{Body: &message.Open{}}).Append(nil), responder)
+		<-responder.hasStarted
+	})
+	for range 2 {
+		client := f.NewClient(kvclient.Config{Sender: pausingSender{f.Cluster, message.TypeCreateSnapshot, sync.OnceFunc(func() {
+			arrivals.Done()
+			arrivals.Wait()
+			delayApplication()
+		})}})
+		requests.Go(func() { _, _ = client.CreateSnapshot(t.Context(), "app", kv.Snapshot{}) })
 	}
 	requests.Wait()
 	_, snapshots, err := f.ListSnapshots(t.Context(), "app")

@@ -30,6 +30,7 @@ import (
 //	restores/CLUSTER.TARGET_CLUSTER           a restore of the fleet has started
 //	clusters/CLUSTER/identity/STORE_ID        tells this store from another, or from itself before it was emptied
 //	clusters/CLUSTER/probe                    shows that a node can write
+//	clusters/CLUSTER/rollbacks/TIME           a node has started from an old disk
 //	clusters/CLUSTER/recent/SHARD/OBJECT      extents of the restore window
 //	clusters/CLUSTER/archives/OBJECT          older extents, and large ones
 //	clusters/CLUSTER/reviews/SHARD/DUE.OBJECT an archive that may have become garbage

@@ -114,8 +114,8 @@ func (r Recovery) judgeTombstone(found tombstone, database *storedDatabase, isDe
 	switch {
 	case !isOfName && found.database.id != database.key.id, isOfName && (!isDerived || found.clusterID == r.Source.clusterID):
 		return verdictUnaffected
-	case database.starts.lastTime > found.writeTime.UnixMicro() && found.clusterID != r.TargetClusterID:
-		// The chain has started again after the deletion, so the cluster was rolled back.
+	case database.finder.getLastRestartTime() > found.writeTime.UnixMicro() && slices.Contains([]string{r.Source.clusterID, unknownClusterID}, found.clusterID):
+		// A rollback has undone the deletion.
 		if slices.Contains(r.IgnoredClusterIDs, found.clusterID) {
 			return verdictUnaffected
 		}

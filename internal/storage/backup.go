@@ -3,10 +3,13 @@ package storage
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/baltra/baltradb/internal/backup"
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
@@ -30,6 +33,9 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 	}
 	config.Store, config.Logger = config.Store.SelectCluster(identity.ClusterID), n.logger
 	config.Client = kvclient.New(kvclient.Config{Sender: localFirstSender{Sender: n.router, node: n}, HashKey: identity.HashKey})
+	if n.config.AcceptsOldDisk {
+		n.storeRollbackTime(time.Now())
+	}
 	config.AskWitnesses = n.askStoreWitnesses
 	config.ReportCutOff = func(isCutOff bool) { n.controller.ReportBackupCutOff(isCutOff) }
 	n.uploader, n.collector = backup.NewUploader(config, backup.DefaultInterval), backup.NewCollector(config)
@@ -61,6 +67,31 @@ func (n *node) startBackup(ctx context.Context) {
 	}
 	n.background.Go(func() { n.uploader.Run(ctx, n.server) })
 	n.background.Go(func() { n.collector.Run(ctx, n.server) })
+	n.background.Go(func() { n.recordRollback(ctx) })
+}
+
+func (n *node) storeRollbackTime(rollbackTime time.Time) {
+	if err := n.updateRecord(func(record *nodeRecord) error {
+		record.RollbackTime = rollbackTime
+		return nil
+	}); err != nil {
+		n.logger.Error("cannot store whether the backup has recorded --accept-old-disk", "error", err)
+	}
+}
+
+// recordRollback keeps a restore from mixing the commits that an old disk has lost with later ones.
+func (n *node) recordRollback(ctx context.Context) {
+	failureLog := rate.Sometimes{Interval: time.Minute}
+	for rollbackTime := n.getRecord().RollbackTime; !rollbackTime.IsZero(); {
+		err := n.uploader.RecordRollback(ctx, n.server, rollbackTime)
+		if err == nil {
+			n.storeRollbackTime(time.Time{})
+			return
+		} else if clock.SystemRuntime.Sleep(ctx, time.Second) != nil {
+			return
+		}
+		failureLog.Do(func() { n.logger.Warn("cannot yet start the backup anew after --accept-old-disk", "error", err) })
+	}
 }
 
 func (n *node) collectBackupMetrics(output chan<- prometheus.Metric) {

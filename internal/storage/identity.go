@@ -35,6 +35,8 @@ type nodeRecord struct {
 	IsDraining     bool
 	// RetiredNodeIDs are the nodes that were drained while they were down.
 	RetiredNodeIDs []kv.NodeID `json:",omitempty"`
+	// RollbackTime is that of a start with Config.AcceptsOldDisk, until the backup has recorded it.
+	RollbackTime time.Time `json:",omitzero"`
 	// StartCount is membership.Member.StartCount.
 	StartCount uint64
 	// VersionClockOrigin is the earliest wall time at which the version clock seems to have been zero.
