@@ -19,6 +19,8 @@ const (
 	unknownClusterID = "unknown"
 	// unknownClusterMargin is above the time between a tombstone and the last extent of the same cluster, and above a usual clock skew.
 	unknownClusterMargin = time.Hour
+	// deletedNameMargin covers the skew of clocks for an app that deletes a name just before it creates it.
+	deletedNameMargin = 10 * time.Second
 )
 
 // tombstone records that a cluster has deleted a database. An ID of zero means that it had no database of that name.
@@ -26,6 +28,15 @@ type tombstone struct {
 	database  databaseKey
 	clusterID string
 	writeTime time.Time
+}
+
+// followsLostDatabase reports whether t may have deleted the name after its cluster had lost database in a forced recovery.
+// The ID of an imported database has no order with the versions, so the times must agree.
+func (t tombstone) followsLostDatabase(database *storedDatabase) bool {
+	if t.database.id == 0 {
+		return t.writeTime.Add(-deletedNameMargin).UnixMicro() > database.lastTime
+	}
+	return t.database.id != database.key.id && t.database.id > database.lastVersion && t.writeTime.UnixMicro() > database.lastTime
 }
 
 func (s *Store) makeTombstoneKey(database databaseKey) string {
@@ -111,19 +122,21 @@ const (
 // judgeTombstone lets no clock decide alone that a database returns.
 func (r Recovery) judgeTombstone(found tombstone, database *storedDatabase, isDerived bool, lastChangeTime time.Time) verdict {
 	isOfName, hasOutlived := found.database.id == 0, lastChangeTime.After(found.writeTime)
+	isIgnored := slices.Contains(r.IgnoredClusterIDs, found.clusterID)
 	switch {
+	case found.clusterID == r.Source.clusterID && !isIgnored && found.followsLostDatabase(database):
 	case !isOfName && found.database.id != database.key.id, isOfName && (!isDerived || found.clusterID == r.Source.clusterID):
 		return verdictUnaffected
 	case database.finder.getLastRestartTime() > found.writeTime.UnixMicro() && slices.Contains([]string{r.Source.clusterID, unknownClusterID}, found.clusterID):
 		// A rollback has undone the deletion.
-		if slices.Contains(r.IgnoredClusterIDs, found.clusterID) {
+		if isIgnored {
 			return verdictUnaffected
 		}
 	case !isOfName && (found.clusterID == r.Source.clusterID || found.clusterID == r.TargetClusterID):
 		return verdictDeleted
 	case found.clusterID == unknownClusterID && database.lastTime <= found.writeTime.Add(unknownClusterMargin).UnixMicro():
 		return verdictDeleted
-	case slices.Contains(r.IgnoredClusterIDs, found.clusterID):
+	case isIgnored:
 		return verdictUnaffected
 	case isDerived && !hasOutlived:
 		return verdictDeletedElsewhere
@@ -158,8 +171,8 @@ func (r Recovery) removeDeleted(ctx context.Context, databases map[string]*store
 		case verdictDeletedElsewhere:
 			report.DeletedElsewhere[name] = clusterIDs[name]
 		case verdictContested:
-			report.Failures[name] = fmt.Sprintf("the cluster %s has deleted a copy, and the source may have gone on serving its own; "+
-				"if that one is needed, repeat the command with --ignore-deletions-in %[1]s", clusterIDs[name])
+			report.Failures[name] = fmt.Sprintf("the cluster %s has deleted this name, but perhaps not this copy of its database; "+
+				"if that is needed, repeat the command with --ignore-deletions-in %[1]s", clusterIDs[name])
 		}
 	}
 	return nil

@@ -100,3 +100,32 @@ func TestDeletionOfAMissingNameOutlastsItsCluster(t *testing.T) {
 	_, report := f.recoverFleet(Recovery{})
 	require.Equal(t, []any{1, map[string]string{"app": "second"}}, []any{report.RestoredCount, report.DeletedElsewhere})
 }
+
+func TestDeletedNameCoversADatabaseThatARecoveryHasLost(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		id                    kv.Version
+		delay                 time.Duration
+		expectedRestoredCount int
+	}{
+		"later database":              {id: 1 << 40, delay: time.Minute},
+		"later deletion of the name":  {id: 0, delay: time.Minute},
+		"deletion before a creation":  {id: 0, delay: 0, expectedRestoredCount: 1},
+		"earlier imported database":   {id: 1 << 40, delay: -time.Minute, expectedRestoredCount: 1},
+		"earlier one, late tombstone": {id: 1, delay: time.Minute, expectedRestoredCount: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, f := t.Context(), newFixture(t, fastInterval)
+			writeTime := time.Now().Add(testCase.delay)
+			f.startNextEpoch(1)
+			f.createDatabase("app")
+			f.waitUntilUploaded()
+			deleted := databaseKey{name: "app", id: testCase.id}
+			require.NoError(t, f.config.Store.writeTombstone(ctx, deleted))
+			require.NoError(t, os.Chtimes(filepath.Join(f.directory, f.config.Store.makeTombstoneKey(deleted)), time.Time{}, writeTime))
+			report, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(ctx)
+			require.NoError(t, err)
+			require.Equal(t, []int{testCase.expectedRestoredCount, 1 - testCase.expectedRestoredCount}, []int{report.RestoredCount, len(report.Failures)})
+		})
+	}
+}

@@ -11,4 +11,4 @@ Spooling the whole image was rejected: it needs the database's size on a local d
 
 **Cost.** The first attempt, of about 10 minutes, is wasted. The time of such an image is a gap.
 
-**Tests.** `TestImageOutlastsTheHistoryOfItsFirstVersion`, `TestUploadMayTakeHalfOfTheWindow`, test/bugs/round-two/large_image_never_uploads.
+**Tests.** `TestImageOutlastsTheHistoryOfItsFirstVersion`, `TestUploadMayTakeHalfOfTheWindow`, test/bugs/operations/large_image_never_uploads.

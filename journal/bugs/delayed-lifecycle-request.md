@@ -11,4 +11,4 @@ was rejected, because it depends on a clock.
 
 **Cost.** One more round trip for each of those requests.
 
-**Tests.** internal/kvclient/lifecycle_test.go. In test/bugs/round-two: request_applies_after_503_is_settled and late_update_undoes_password_change.
+**Tests.** internal/kvclient/lifecycle_test.go. In test/bugs/operations: request_applies_after_503_is_settled and late_update_undoes_password_change.

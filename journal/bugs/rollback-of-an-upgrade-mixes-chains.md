@@ -14,4 +14,4 @@ discarded run's length is unknown, and a chain ID in `BackupState` would be copi
 
 **Open.** b8828e1 has no such flag. A cluster that returns to it from copies needs an empty store or a new `prefix`. A database that only the discarded run has created still returns in a restore of the fleet.
 
-**Tests.** internal/backup/rollback_test.go, test/bugs/round-two/upgrade_rollback_mixes_backup.
+**Tests.** internal/backup/rollback_test.go, test/bugs/operations/upgrade_rollback_mixes_backup, test/bugs/replication/accepted_old_disks_mix_backup.

@@ -7,4 +7,4 @@ snapshots nor write archives.
 
 **Fix.** What root creates in a directory store gets the owner of its directory.
 
-**Test.** test/bugs/round-two/restore_as_root_breaks_directory_store.
+**Test.** test/bugs/operations/restore_as_root_breaks_directory_store.

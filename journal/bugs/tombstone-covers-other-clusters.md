@@ -17,7 +17,9 @@ cluster's database, and exited with 0. A wrong `--timestamp` could not be correc
 Time alone was rejected, because a wrong clock would revive a database. Lineage alone revives one from a discarded attempt's backup, and omits the production database after a drill.
 A tombstone of format 2 has no cluster. It counts unless the database has changes from over an hour later, and that fails.
 
+Another tester, of disks, found that a database whose creation `range recover` had lost returned after its name was created and deleted again. It now fails if its own cluster has a later tombstone of that name, by ID and by time.
+
 `--replace` restores an existing copy in place. A name that another database has is listed, and fails the command.
 
-**Tests.** `TestTombstoneCoversOnlyItsOwnCopy`, `TestRecoveryReplacesAWrongAttemptAndReportsConflicts`. In test/bugs/backup-leads: discarded_restore_blocks_live_database and
+**Tests.** `TestTombstoneCoversOnlyItsOwnCopy`, `TestDeletedNameCoversADatabaseThatARecoveryHasLost`, `TestRecoveryReplacesAWrongAttemptAndReportsConflicts`. In test/bugs/backup-leads: discarded_restore_blocks_live_database and
 restarted_old_cluster_blocks_live_database.

@@ -50,7 +50,8 @@ def check():
             stop_cluster(cluster)
         if IS_CONTROL:
             shutil.rmtree(store)
-        with Cluster("--backup-url", store, directory=directory) as cluster:
+        # The store has seen later writes of these nodes, so they serve only with the flag.
+        with Cluster("--backup-url", store, "--storage-flag=--accept-old-disk", directory=directory) as cluster:
             expected = run_statements(cluster, "insert into account values (5, 'after the second upgrade', 0)")
             wait_for_upload(cluster)
         with Cluster("--backup-url", store, base_port=BASE_PORT + 100) as target:
