@@ -182,7 +182,7 @@ func TestRebuiltSequenceIsBeyondItsUsedValues(t *testing.T) {
 				}
 			}
 			database.flushChanges()
-			require.NoError(t, database.beginTransaction().SetSequence(ctx, sequence.ID, kv.SequenceState{LastValue: 700, IsCalled: true}))
+			require.NoError(t, database.beginTransaction().SetSequence(ctx, sequence, kv.SequenceState{LastValue: 700, IsCalled: true}, false))
 			require.EqualValues(t, 700, readLastValue(aboveAllChanges))
 
 			database.commitRows(makeRows(keys.CatalogIndexID, 0, 1, "dropped"), sequence.ID)
@@ -274,7 +274,7 @@ func TestLoweredSequenceLeavesEarlierStatesUnchanged(t *testing.T) {
 				value, _, err := database.beginTransaction().AdvanceSequence(ctx, sequence, 1)
 				require.NoError(t, err)
 				expected[database.commitRows(makeRows(8, 0, 1, "row")).version] = value
-				require.NoError(t, database.beginTransaction().SetSequence(ctx, sequence.ID, kv.SequenceState{LastValue: lowered, IsCalled: true}))
+				require.NoError(t, database.beginTransaction().SetSequence(ctx, sequence, kv.SequenceState{LastValue: lowered, IsCalled: true}, false))
 			}
 			database.restartNode()
 			for version, value := range expected {

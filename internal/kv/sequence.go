@@ -30,3 +30,11 @@ func (s Sequence) countValuesAfter(value int64) uint64 {
 	}
 	return 0
 }
+
+// IsBefore reports whether state precedes other in the direction of the increment.
+func (s Sequence) IsBefore(state, other SequenceState) bool {
+	if state.LastValue == other.LastValue {
+		return !state.IsCalled && other.IsCalled
+	}
+	return (state.LastValue < other.LastValue) == (s.Increment > 0)
+}

@@ -126,14 +126,18 @@ type Txn interface {
 	// CreateSequence creates a sequence whose state is private to this transaction until it commits. The ID is an
 	// unused index ID; a transactional restart uses a new one. DropSpan of that index removes the sequence.
 	CreateSequence(id uint32, state SequenceState) error
-	// AnnounceInsert precedes the computation of a table's new rows. The statement's AdvanceSequence then first takes
-	// RowExclusive on that table's primary index and on the sequence, so that no table lock comes between a value and its row.
+	// AnnounceInsert precedes the computation of rows for the table with a primary index. The statement's AdvanceSequence then
+	// first takes RowExclusive on those tables and on the sequence, so that no table lock comes between a value and its row.
 	AnnounceInsert(indexID uint32)
 	// AdvanceSequence allocates between 1 and count values, spaced by the increment, and returns the first and their
 	// number. It is not undone by a rollback. It returns ErrSequenceExhausted at the limit.
 	AdvanceSequence(ctx context.Context, sequence Sequence, count int) (first int64, allocatedCount int, err error)
-	// SetSequence replaces a sequence's state, exactly once. It is not undone by a rollback.
-	SetSequence(ctx context.Context, id uint32, state SequenceState) error
+	// KeepSequenceValue takes the locks of AdvanceSequence for a value of an earlier attempt. It reports false if the
+	// sequence has been set back below that value.
+	KeepSequenceValue(ctx context.Context, sequence Sequence, value int64) (bool, error)
+	// SetSequence replaces a sequence's state, exactly once. With onlyAdvances, it keeps a state that is beyond state. It is
+	// not undone by a rollback.
+	SetSequence(ctx context.Context, sequence Sequence, state SequenceState, onlyAdvances bool) error
 	// GetSequence returns a sequence's state.
 	GetSequence(ctx context.Context, id uint32) (SequenceState, error)
 
@@ -251,7 +255,8 @@ func (r *Read) Advance(result Result) bool {
 
 // Sequence holds the parameters of a sequence.
 type Sequence struct {
-	ID                  uint32
+	// OID stays the same when DDL gives the sequence another ID. Storage does not get it.
+	ID, OID             uint32
 	Increment, Min, Max int64
 	Cycle               bool
 }

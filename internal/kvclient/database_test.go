@@ -265,7 +265,7 @@ func TestSequencesIncreaseAcrossLeaderships(t *testing.T) {
 	txn := beginTxn(database, false)
 	_, _, err = txn.AdvanceSequence(ctx, sequence, 1)
 	require.ErrorIs(t, err, kv.ErrSequenceExhausted)
-	require.NoError(t, txn.SetSequence(ctx, sequence.ID, kv.SequenceState{LastValue: 7}))
+	require.NoError(t, txn.SetSequence(ctx, sequence, kv.SequenceState{LastValue: 7}, false))
 	state, err := txn.GetSequence(ctx, sequence.ID)
 	require.NoError(t, err)
 	require.Equal(t, kv.SequenceState{LastValue: 7}, state)

@@ -36,6 +36,8 @@ type lease struct {
 	skippedCount int
 	// unusedKeys is message.Heartbeat.UnusedKeys, and immutable.
 	unusedKeys []keys.Span
+	// recovery is nil, or an immutable message.Heartbeat.Recovery.
+	recovery *message.Locker
 	// timer is nil once the lease has ended.
 	timer clock.Timer
 }
@@ -69,6 +71,33 @@ func (l *lease) setIdle(isIdle bool, unusedKeys []keys.Span) {
 	}
 }
 
+// maxRecoveryLockCount bounds the locks that each statement of a block copies. A larger block keeps its last copy.
+const maxRecoveryLockCount = 256
+
+// publishLocks lets the heartbeats of a block that has written recover its locks after a crash, while it is idle.
+func (t *txn) publishLocks() {
+	l := &t.locks
+	if l.token == 0 || !l.held.hasMoreThanReads || len(l.held.locks)+len(l.deferred.locks)+len(t.reads.checks) > maxRecoveryLockCount {
+		return
+	}
+	recovery := &message.Locker{
+		Locks: t.listAllLocks(), LocksReads: true, Class: l.class, Writes: true, SkipsAdmission: true, SessionID: l.options.SessionID,
+	}
+	t.lease.mutex.Lock()
+	defer t.lease.mutex.Unlock()
+	t.lease.recovery = recovery
+}
+
+// getRecovery returns nil once the lease has ended.
+func (l *lease) getRecovery() *message.Locker {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.timer == nil {
+		return nil
+	}
+	return l.recovery
+}
+
 func (l *lease) sendHeartbeat() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -92,6 +121,10 @@ func (l *lease) notifyHome(request message.Request) {
 	l.database.client.runtime.Go(func() {
 		defer l.pendingCount.Add(-1)
 		err := l.database.send(context.Background(), l.database.prefix, &request, new(message.Response))
+		if recovery := l.getRecovery(); recovery != nil && hasStatus(err, message.StatusLocksLost) {
+			request.Body = &message.Heartbeat{Recovery: recovery}
+			err = l.database.send(context.Background(), l.database.prefix, &request, new(message.Response))
+		}
 		if hasStatus(err, message.StatusTerminated) && l.terminate != nil && l.stop() {
 			l.terminate(newTerminationError())
 		}

@@ -278,7 +278,7 @@ func TestExportFollowsChangesAndOmitsDroppedSpans(t *testing.T) {
 	require.Equal(t, expected, exportPairs(t, client, "test"))
 	require.Zero(t, readCount.Load())
 
-	require.NoError(t, beginTxn(database, false).SetSequence(ctx, sequenceID, kv.SequenceState{LastValue: 9}))
+	require.NoError(t, beginTxn(database, false).SetSequence(ctx, kv.Sequence{ID: sequenceID}, kv.SequenceState{LastValue: 9}, false))
 	require.True(t, bytes.HasPrefix(exportPairs(t, client, "test")[smallPairCount].Value, message.AppendSequenceState(nil, kv.SequenceState{LastValue: 9})))
 
 	_, _, earlier, err := cluster.ExportDatabase(ctx, "test")

@@ -69,12 +69,12 @@ type lockState struct {
 	// unusedKeys is the next message.Heartbeat.UnusedKeys, and unusedRowKeys has the lockedRow.rowKey of each.
 	unusedKeys    []keys.Span
 	unusedRowKeys [][]byte
-	// insertedIndexID is the argument of the statement's last AnnounceInsert, or zero. sequenceUses have their locks.
-	insertedIndexID uint32
-	sequenceUses    []sequenceUse
+	sequences     sequenceLocks
 	// frozenToken is the token of the first kv.FreezeSequence, or zero, and frozenPosition is its position.
 	frozenToken    uint64
 	frozenPosition kv.Savepoint
+	// hasLostFreeze is set once frozenToken is known to be invalid.
+	hasLostFreeze bool
 	// lockedScans are the last unlimited scans that home has locked whole.
 	lockedScans []message.Lock
 }
@@ -97,7 +97,7 @@ func (l *lockState) holdAll(granted *lockList) {
 
 // DescribeStatement implements kv.Txn.
 func (t *txn) DescribeStatement(statement kv.Statement) {
-	t.locks.statement, t.locks.hasQueryLock, t.hasCheckedHeader, t.locks.insertedIndexID = statement, false, false, 0
+	t.locks.statement, t.locks.hasQueryLock, t.hasCheckedHeader, t.locks.sequences.targetCount = statement, false, false, 0
 	t.lease.setIdle(false, nil)
 }
 
@@ -113,6 +113,7 @@ func (t *txn) DescribeQuery(parameters []byte) {
 // MarkIdle implements kv.Txn.
 func (t *txn) MarkIdle() {
 	t.collectUnusedKeys()
+	t.publishLocks()
 	t.lease.setIdle(true, t.locks.unusedKeys)
 }
 
@@ -163,7 +164,7 @@ func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 		return nil
 	}
 	locker := t.makeLocker(kv.LockWait)
-	locker.SkipsAdmission, locker.Locks = true, t.appendReadLocks(slices.Concat(l.held.locks, l.deferred.locks))
+	locker.SkipsAdmission, locker.Locks = true, t.listAllLocks()
 	var response message.Response
 	if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Acquire{IsRecovery: true}, Locker: locker, Snapshot: t.snapshot}, &response); err != nil {
 		return err
@@ -174,8 +175,16 @@ func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 	if err := t.verifyConditionsAgain(ctx); err != nil {
 		return err
 	}
+	if err := t.verifySequenceValues(ctx); err != nil {
+		return err
+	}
 	t.recordGrant(&response)
 	return nil
+}
+
+// listAllLocks returns a new list of the locks that the transaction relies on.
+func (t *txn) listAllLocks() []message.Lock {
+	return t.appendReadLocks(slices.Concat(t.locks.held.locks, t.locks.deferred.locks))
 }
 
 // appendReadLocks appends the locks of the read set.
@@ -322,7 +331,7 @@ func (t *txn) rollBackLocks(savepoint kv.Savepoint) {
 	l := &t.locks
 	l.held.rollBackTo(savepoint)
 	l.heldSpans.rollBackTo(savepoint)
-	l.sequenceUses = nil
+	l.sequences.lockedIDs = nil
 	if t.lease != nil && l.lastPosition >= savepoint {
 		l.releaseStart, l.releaseEnd = min(cmp.Or(l.releaseStart, savepoint), savepoint), t.Savepoint()
 	}
@@ -344,7 +353,7 @@ func (t *txn) ReleaseLocks(ctx context.Context) {
 func (t *txn) releaseStatementLocks() {
 	t.endLease(false)
 	l := &t.locks
-	l.heldSpans, l.lockedScans, l.sequenceUses, l.releaseStart, l.releaseEnd, l.isDeadlockVictim = lockList{}, nil, nil, 0, 0, true
+	l.heldSpans, l.lockedScans, l.sequences.lockedIDs, l.releaseStart, l.releaseEnd, l.isDeadlockVictim = lockList{}, nil, nil, 0, 0, true
 }
 
 // isLocked reports whether the transaction holds span locks that make those of reads needless.

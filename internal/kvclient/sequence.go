@@ -26,47 +26,6 @@ func (t *txn) findPrivateSequence(id uint32) (*kv.SequenceState, error) {
 	return &state, decoder.Err()
 }
 
-// sequenceUse names the locks that an insert holds from before it allocates values: those of a sequence and of a table.
-type sequenceUse struct{ sequenceID, indexID uint32 }
-
-// maxSequenceUseCount bounds lockState.sequenceUses. The locks of a forgotten use are requested again.
-const maxSequenceUseCount = 16
-
-// AnnounceInsert implements kv.Txn.
-func (t *txn) AnnounceInsert(indexID uint32) {
-	if indexID < keys.FirstTemporaryIndexID {
-		t.locks.insertedIndexID = indexID
-	}
-}
-
-// listMissingLocks returns the locks of use, unless it names no table or they are held. Each is a single key, which lies
-// in the span of a table lock and is cheaper to compare.
-func (t *txn) listMissingLocks(use sequenceUse) (locks []message.Lock) {
-	if use.indexID == 0 || slices.Contains(t.locks.sequenceUses, use) {
-		return nil
-	}
-	for _, id := range [...]uint32{use.sequenceID, use.indexID} {
-		locks = append(locks, message.Lock{Span: keys.Span{Start: keys.AppendIndexID(nil, id)}, Mode: message.ModeTableRowExclusive, LockOrigin: t.makeLockOrigin()})
-	}
-	return locks
-}
-
-// callWithSequenceLocks sends body to home with locks, a result of listMissingLocks.
-func (t *txn) callWithSequenceLocks(ctx context.Context, use sequenceUse, locks []message.Lock, body message.Body, response *message.Response) error {
-	if err := t.prepareLocks(ctx, true); err != nil {
-		return err
-	}
-	request := message.Request{Body: body, Snapshot: t.snapshot, Locker: t.makeLocker(kv.LockWait)}
-	request.Locker.Locks, request.Locker.IsOptional = append(request.Locker.Locks, locks...), false
-	if err := t.callWithLocker(ctx, &request, response); err != nil {
-		return err
-	}
-	l := &t.locks
-	l.hold(locks...)
-	l.sequenceUses = append(l.sequenceUses[max(0, len(l.sequenceUses)+1-maxSequenceUseCount):], use)
-	return nil
-}
-
 // callSequence sends body to a range, and waits while DDL holds the sequence id.
 func (t *txn) callSequence(ctx context.Context, clusterKey []byte, id uint32, body message.Body, response *message.Response) error {
 	for {
@@ -104,16 +63,15 @@ func (t *txn) routeToSequence(ctx context.Context, id uint32, action func(cluste
 
 func (t *txn) allocateValues(ctx context.Context, clusterKey []byte, advance *message.AdvanceSequence, response *message.Response) error {
 	id := advance.Sequence.ID
-	use := sequenceUse{sequenceID: id, indexID: t.locks.insertedIndexID}
-	locks, isHome := t.listMissingLocks(use), t.database.isHome(clusterKey)
-	if locks != nil && isHome {
-		return t.callWithSequenceLocks(ctx, use, locks, advance, response)
-	} else if locks != nil {
-		if err := t.callWithSequenceLocks(ctx, use, locks, &message.Acquire{}, response); err != nil {
+	unlockedIDs, isHome := t.locks.sequences.listUnlockedIDs(id), t.database.isHome(clusterKey)
+	if len(unlockedIDs) > 0 && isHome && unlockedIDs[0] == id {
+		return t.callWithSequenceLocks(ctx, unlockedIDs, advance, response)
+	} else if len(unlockedIDs) > 0 {
+		if err := t.callWithSequenceLocks(ctx, unlockedIDs, &message.Acquire{}, response); err != nil {
 			return err
 		}
 	}
-	if err := t.callSequence(ctx, clusterKey, id, advance, response); err != nil || isHome || locks != nil && !response.Details.IsSequenceStored {
+	if err := t.callSequence(ctx, clusterKey, id, advance, response); err != nil || isHome || slices.Contains(unlockedIDs, id) && !response.Details.IsSequenceStored {
 		return err
 	}
 	// The backup reads the sequences outside home only for a logged change.
@@ -138,11 +96,14 @@ func (t *txn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count i
 	if err := t.routeToSequence(ctx, sequence.ID, func(clusterKey []byte) error { return t.allocateValues(ctx, clusterKey, advance, &response) }); err != nil {
 		return 0, 0, err
 	}
-	return response.Details.SequenceState.LastValue, response.Details.Count, nil
+	first, allocatedCount = response.Details.SequenceState.LastValue, response.Details.Count
+	t.recordSequenceValue(sequence, first+int64(allocatedCount-1)*sequence.Increment)
+	return first, allocatedCount, nil
 }
 
 // SetSequence implements kv.Txn.
-func (t *txn) SetSequence(ctx context.Context, id uint32, state kv.SequenceState) error {
+func (t *txn) SetSequence(ctx context.Context, sequence kv.Sequence, state kv.SequenceState, onlyAdvances bool) error {
+	id := sequence.ID
 	private, err := t.findPrivateSequence(id)
 	if err != nil {
 		return err
@@ -151,6 +112,9 @@ func (t *txn) SetSequence(ctx context.Context, id uint32, state kv.SequenceState
 	}
 	if set := t.unfinishedSet; set == nil || set.ID != id || set.State != state {
 		t.unfinishedSet = &message.SetSequence{ID: id, State: state}
+		if onlyAdvances {
+			t.unfinishedSet.Increment = sequence.Increment
+		}
 	}
 	set := t.unfinishedSet
 	err = t.routeToSequence(ctx, id, func(clusterKey []byte) (err error) {
@@ -166,6 +130,7 @@ func (t *txn) SetSequence(ctx context.Context, id uint32, state kv.SequenceState
 	})
 	if err == nil {
 		t.unfinishedSet = nil
+		t.locks.sequences.values = slices.DeleteFunc(t.locks.sequences.values, func(taken sequenceValue) bool { return taken.sequence.ID == id })
 	}
 	return err
 }
@@ -178,11 +143,17 @@ func (t *txn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, err
 	} else if private != nil {
 		return *private, nil
 	}
-	var response message.Response
-	err = t.routeToSequence(ctx, id, func(clusterKey []byte) error {
-		return t.call(ctx, clusterKey, &message.Request{Body: &message.GetSequence{ID: id}}, &response)
+	var state kv.SequenceState
+	err = t.routeToSequence(ctx, id, func(clusterKey []byte) (err error) {
+		state, err = t.readSequence(ctx, clusterKey, id)
+		return err
 	})
-	if err != nil {
+	return state, err
+}
+
+func (t *txn) readSequence(ctx context.Context, clusterKey []byte, id uint32) (kv.SequenceState, error) {
+	var response message.Response
+	if err := t.call(ctx, clusterKey, &message.Request{Body: &message.GetSequence{ID: id}}, &response); err != nil {
 		return kv.SequenceState{}, err
 	}
 	return response.Details.SequenceState, nil

@@ -59,7 +59,7 @@ func TestResentSetvalAppliesOnce(t *testing.T) {
 		sender := &replyLosingSender{cluster, func() { require.EqualValues(t, 1001, allocateValue(t, database)) }}
 		setter, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender}).OpenDatabase(ctx, "test", 0)
 		require.NoError(t, err)
-		require.NoError(t, beginTxn(setter, false).SetSequence(ctx, testSequence.ID, kv.SequenceState{LastValue: 1000, IsCalled: true}))
+		require.NoError(t, beginTxn(setter, false).SetSequence(ctx, testSequence, kv.SequenceState{LastValue: 1000, IsCalled: true}, false))
 		require.EqualValues(t, 1002, allocateValue(t, database))
 	})
 }
@@ -67,7 +67,7 @@ func TestResentSetvalAppliesOnce(t *testing.T) {
 func TestSequenceKeepsItsSize(t *testing.T) {
 	forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
 		require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeIndexKey(keys.CatalogIndexID), []byte{1}) }))
-		require.NoError(t, beginTxn(database, false).SetSequence(ctx, testSequence.ID, kv.SequenceState{LastValue: 1 << 61}))
+		require.NoError(t, beginTxn(database, false).SetSequence(ctx, testSequence, kv.SequenceState{LastValue: 1 << 61}, false))
 		allocateValue(t, database)
 		require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Delete(keys.AppendIndexID(nil, testSequence.ID)) }))
 		require.EqualValues(t, 3, getUsage(t, cluster).StorageBytes)

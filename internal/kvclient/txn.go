@@ -194,6 +194,7 @@ func (t *txn) retryRouting(ctx context.Context, action func() error) error {
 		if hasStatus(err, message.StatusLocksLost) {
 			t.locks.token, t.locks.lockedScans = 0, nil
 			if t.locks.frozenToken != 0 {
+				t.locks.hasLostFreeze = true
 				return kv.ErrConflict
 			}
 			// A leader has answered, so a long lock wait through several leaderships is no outage.
@@ -236,8 +237,9 @@ func (t *txn) discardWrites(savepoint kv.Savepoint) {
 		t.schemaChangedAt = 0
 	}
 	if t.locks.frozenPosition >= savepoint {
-		t.locks.frozenToken = 0
+		t.locks.frozenToken, t.locks.hasLostFreeze = 0, false
 	}
+	t.locks.sequences.rollBackTo(savepoint)
 }
 
 // StartStatement implements kv.Txn.
@@ -255,6 +257,9 @@ func (t *txn) RestartStatement(ctx context.Context) error {
 		return kv.ErrConflict
 	}
 	t.discardWrites(t.statementStart)
+	if t.locks.hasLostFreeze {
+		return kv.ErrConflict
+	}
 	t.undone.rollBackTo(t.statementStart)
 	if t.locks.isDeadlockVictim {
 		t.locks.held.rollBackTo(t.statementStart)

@@ -22,3 +22,17 @@ needs one more round trip. A contended upsert needs one more to release those lo
 **Tests.** `TestSequenceChangesWaitForDDLOnTheSequence`, `TestTableLockWaitsForAnInsertThatHasItsSequenceValue`, `TestCopyOfASequenceFailsAfterALossOfItsLock`,
 test/bugs/transactions/insert_takes_sequence_value_under_table_lock and nextval_passes_open_sequence_restart, and
 test/bugs/transactions-leads/sequence_change_survives_rollback.
+
+**Second version.** A tester (a model) of the fix found three regressions and two gaps.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `ALTER SEQUENCE` of a temporary sequence gave `40001` | The state was dropped before it was read | It is read first |
+| So did a block that had taken a value before another's `ALTER SEQUENCE` | The replay looked its value up by the new ID | By the OID |
+| So did a block with `ALTER SEQUENCE` after a failover | Its statement was restarted, where the block needed a replay | The restart fails |
+| `MERGE`, and a trigger that inserts elsewhere, took a value before the table lock | Only `INSERT` named its table, and only the last one counted | Every writing operator names its table, and the allocation locks all of them |
+| A block that had lost its locks committed a value below which the sequence had been set | Nothing checked the value again | A replay and a recovery of locks compare it with the sequence, at one request each |
+
+The same tester found that `nextval` of an OID that only a newer catalog has kept giving `XX000`; it now verifies the schema first. The tests are test/bugs/round-two/alter_temporary_sequence_fails,
+alter_sequence_fails_block_with_value, alter_sequence_block_fails_after_failover, merge_takes_sequence_value_under_table_lock, replay_keeps_sequence_value_after_table_lock and
+internal_error_keeps_stale_schema.

@@ -15,3 +15,7 @@ rejected, because those lie in the home range. The request is not abandoned on a
 
 **Tests.** `TestResentSetvalAppliesOnce`, `TestRetryRepeatsTheResultsOfASequenceThatItHasSet`, and test/bugs/transactions-leads/retry_repeats_setval and
 resent_setval_applies_twice.
+
+**Second version.** A tester (a model) of the fix found three gaps. A retry with another argument, as from `max(id)`, set the sequence back; it can now only advance it. The record was keyed by the
+state's ID, which `ALTER SEQUENCE` changes; it now has the OID. And the record filled after 4,096 calls of `nextval`, which left a gap; it now holds runs. The tests are
+test/bugs/round-two/retry_repeats_setval_of_maximum, retry_repeats_setval_after_alter_sequence and retry_after_setval_leaves_gap.

@@ -201,6 +201,9 @@ type Heartbeat struct {
 	IsBusy bool
 	// UnusedKeys have a row lock that PostgreSQL would not hold: the row is absent, or its statement did not write it.
 	UnusedKeys []keys.Span
+	// Recovery follows StatusLocksLost, with which a new leader asks for the locks that a crash has lost. It takes those
+	// that are free, under a new token.
+	Recovery *Locker
 }
 
 // GetType implements Body.
@@ -209,6 +212,7 @@ func (*Heartbeat) GetType() Type { return TypeHeartbeat }
 func (b *Heartbeat) codeFields(c *coder) {
 	codeBool(c, 1, &b.IsBusy)
 	codeSpans(c, 2, &b.UnusedKeys)
+	codeOptionalRecord(c, 3, &b.Recovery, codeLocker)
 }
 
 // Unlock releases the transaction's locks, and refuses its requests that are still on their way.

@@ -25,6 +25,8 @@ type SetSequence struct {
 	// Version is that of a preceding CheckSequence. The request has no effect once the sequence has been set at or above
 	// it, so it can be sent again. The home range stores the state at a new version.
 	Version kv.Version
+	// Increment, unless it is zero, keeps a state that is beyond State in its direction.
+	Increment int64
 }
 
 // GetType implements Body.
@@ -34,6 +36,7 @@ func (b *SetSequence) codeFields(c *coder) {
 	codeInteger(c, 1, &b.ID)
 	codeRecord(c, 2, &b.State, codeSequenceState)
 	codeInteger(c, 3, &b.Version)
+	codeInteger(c, 4, &b.Increment)
 }
 
 // CheckSequence is the part of a sequence's change that needs home. It fails with StatusReadersExcluded while DDL holds the

@@ -49,5 +49,5 @@ func WriteChanges(txn kv.Txn, changes []Record) error {
 
 // GetParameters returns what storage needs to advance the sequence.
 func (s *Sequence) GetParameters() kv.Sequence {
-	return kv.Sequence{ID: s.ID, Increment: s.Increment, Min: s.Minimum, Max: s.Maximum, Cycle: s.Cycle}
+	return kv.Sequence{ID: s.ID, OID: s.OID, Increment: s.Increment, Min: s.Minimum, Max: s.Maximum, Cycle: s.Cycle}
 }

@@ -122,6 +122,9 @@ func (e *executor) restartSequence(sequence *catalog.Sequence, nextValue int64) 
 	if err := checkSequenceValue(sequence, "RESTART", nextValue); err != nil {
 		return err
 	}
+	if sequence.ID != 0 {
+		e.dropSequenceState(sequence)
+	}
 	if err := e.replaceSequenceID(sequence, kv.AccessExclusive); err != nil {
 		return err
 	}
@@ -131,23 +134,21 @@ func (e *executor) restartSequence(sequence *catalog.Sequence, nextValue int64) 
 // copySequenceState gives an altered sequence a copy of its state, so that a rollback also undoes the transaction's
 // nextval and setval, as in PostgreSQL.
 func (e *executor) copySequenceState(sequence *catalog.Sequence) (kv.SequenceState, error) {
-	oldID := sequence.ID
+	old := *sequence
 	if err := e.replaceSequenceID(sequence, kv.FreezeSequence); err != nil {
 		return kv.SequenceState{}, err
 	}
-	state, err := e.Txn.GetSequence(e.StatementContext, oldID)
+	state, err := e.Txn.GetSequence(e.StatementContext, old.ID)
 	if err != nil {
 		return state, err
 	}
+	e.dropSequenceState(&old)
 	return state, e.Txn.CreateSequence(sequence.ID, state)
 }
 
-// replaceSequenceID drops the state of sequence, if it has one, and locks that in mode.
+// replaceSequenceID locks the committed state of sequence, if it has one, in mode.
 func (e *executor) replaceSequenceID(sequence *catalog.Sequence, mode kv.SpanLockMode) error {
 	oldID, before := sequence.ID, e.Catalog
-	if oldID != 0 {
-		e.dropSequenceState(sequence)
-	}
 	sequence.ID = e.editor.AllocateIndexID(sequence.SchemaOID)
 	if oldID == 0 || !e.committed.HasAllocatedIndexID(oldID) {
 		return nil

@@ -59,6 +59,9 @@ func (o *mutationOperator) start() (err error) {
 	if o.writer, err = e.mutations.getWriter(e.environment, o.base.Target); err != nil {
 		return err
 	}
+	if primary := o.base.Target.Table.Primary; primary != nil {
+		e.environment.Txn.AnnounceInsert(primary.ID)
+	}
 	o.writer.isIsolated = len(e.statement.Writers) == 0 && !e.statement.CallsUserFunctions
 	for _, event := range o.events {
 		o.writer.isIsolated = o.writer.isIsolated && !o.base.Target.RunsUserCode(event.event)

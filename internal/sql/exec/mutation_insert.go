@@ -31,7 +31,6 @@ func (b *insertBatch) fill(writer *tableWriter, defaultPositions []int, isSingle
 	target := writer.target
 	isSingleRow = isSingleRow || target.ObservesSequences || target.RunsUserCode(catalog.TriggerOnInsert)
 	b.values, b.rowCount, b.width = b.values[:0], 0, len(target.Defaults)
-	writer.announceInsert()
 	for size := 0; size < maxInsertBatchSize && len(b.values) < maxInsertBatchValueCount && (b.rowCount == 0 || !isSingleRow); b.rowCount++ {
 		b.values = slices.Grow(b.values, b.width)
 		row := b.values[len(b.values):][:b.width]
@@ -45,19 +44,12 @@ func (b *insertBatch) fill(writer *tableWriter, defaultPositions []int, isSingle
 		b.values = b.values[:len(b.values)+b.width]
 		size += types.DatumSize + types.GetRowMemorySize(row)
 	}
-	writer.announceInsert() // readRow may have inserted into another table.
 	for _, position := range defaultPositions {
 		if err := writer.fillDefaults(b.values, position); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (w *tableWriter) announceInsert() {
-	if primary := w.target.Table.Primary; primary != nil {
-		w.environment.Txn.AnnounceInsert(primary.ID)
-	}
 }
 
 // reset drops the references to values, and the storage of a large batch.

@@ -81,6 +81,10 @@ func (s *SequenceState) resolveSequence(oid types.OID) (*catalog.Sequence, error
 		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, "cannot open relation \"%s\"", relation.GetHeader().Name).
 			WithDetail("This operation is not supported for tables.")
 	}
+	// An error of this class is not verified later, and the catalog may be outdated.
+	if err := s.environment.Txn.Check(s.environment.StatementContext); err != nil {
+		return nil, err
+	}
 	return nil, sqlstate.Errorf(sqlstate.InternalError, "could not open relation with OID %d", oid)
 }
 
@@ -131,7 +135,7 @@ func (s *SequenceState) SetValue(oid types.OID, value int64, isCalled bool) erro
 			value, sequence.Name, sequence.Minimum, sequence.Maximum)
 	}
 	state := kv.SequenceState{LastValue: value, IsCalled: isCalled}
-	if err := s.environment.Txn.SetSequence(s.environment.StatementContext, sequence.ID, state); err != nil {
+	if err := s.environment.Txn.SetSequence(s.environment.StatementContext, sequence.GetParameters(), state, false); err != nil {
 		return err
 	}
 	if isCalled {

@@ -176,6 +176,6 @@ func (t *batchTxn) AdvanceSequence(_ context.Context, sequence kv.Sequence, coun
 }
 
 // SetSequence makes its statement run alone, because the batch may hold values from before it.
-func (t *batchTxn) SetSequence(context.Context, uint32, kv.SequenceState) error {
+func (t *batchTxn) SetSequence(context.Context, kv.Sequence, kv.SequenceState, bool) error {
 	return transaction.ErrNotBatched
 }

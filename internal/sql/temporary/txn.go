@@ -243,12 +243,12 @@ func (t *Txn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count i
 }
 
 // SetSequence implements kv.Txn.
-func (t *Txn) SetSequence(ctx context.Context, id uint32, state kv.SequenceState) error {
-	if current := t.findSequence(id); current != nil {
+func (t *Txn) SetSequence(ctx context.Context, sequence kv.Sequence, state kv.SequenceState, onlyAdvances bool) error {
+	if current := t.findSequence(sequence.ID); current != nil {
 		*current = state
 		return nil
 	}
-	return t.Txn.SetSequence(ctx, id, state)
+	return t.Txn.SetSequence(ctx, sequence, state, onlyAdvances)
 }
 
 // GetSequence implements kv.Txn.

@@ -78,44 +78,59 @@ func (r *Runner) prepareSequenceChange(command string, id uint32) (isPrivate boo
 }
 
 func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count int) (_ int64, _ int, err error) {
-	r, request := t.runner, valueRequest{kind: sequenceValues, key: int64(sequence.ID), argument: int64(count)}
+	r, request := t.runner, valueRequest{kind: sequenceValues, key: int64(sequence.OID), argument: int64(count)}
 	if isPrivate, err := r.prepareSequenceChange("nextval()", sequence.ID); err != nil {
 		return 0, 0, err
 	} else if isPrivate {
 		return t.Txn.AdvanceSequence(ctx, sequence, count)
 	}
 	if repeated, found := r.repeatValue(request); found {
-		return repeated.first, repeated.allocatedCount, nil
+		if isValid, err := t.canRepeatValues(ctx, sequence, repeated); err != nil || isValid {
+			return repeated.first, repeated.allocatedCount, err
+		}
 	}
-	change, found := r.unit.sequenceChanges.takeEarlier(request)
+	change, found := r.unit.sequenceChanges.takeValues(request)
 	if !found {
 		if change.first, change.allocatedCount, err = t.Txn.AdvanceSequence(ctx, sequence, count); err != nil {
 			return 0, 0, err
 		}
 	}
+	change.stride = int64(change.allocatedCount) * sequence.Increment
 	r.unit.sequenceChanges.add(change)
 	r.recordValue(recordedValue{valueRequest: request, first: change.first, allocatedCount: change.allocatedCount})
 	return change.first, change.allocatedCount, nil
 }
 
-func (t *storageTxn) SetSequence(ctx context.Context, id uint32, state kv.SequenceState) error {
-	r, request := t.runner, valueRequest{kind: sequenceAssignment, key: int64(id), argument: state.LastValue, flags: [2]bool{state.IsCalled}}
-	if isPrivate, err := r.prepareSequenceChange("setval()", id); err != nil {
+// canRepeatValues reports false if another transaction has set the sequence back while the block held no lock.
+func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, repeated recordedValue) (bool, error) {
+	if sequence.ID >= keys.FirstTemporaryIndexID {
+		return true, nil
+	}
+	isKept, err := t.KeepSequenceValue(ctx, sequence, repeated.first+int64(repeated.allocatedCount-1)*sequence.Increment)
+	isAssignment := func(value recordedValue) bool { return value.kind == sequenceAssignment && value.key == repeated.key }
+	return isKept || slices.ContainsFunc(t.runner.record.steps, func(recorded step) bool { return slices.ContainsFunc(recorded.values, isAssignment) }), err
+}
+
+func (t *storageTxn) SetSequence(ctx context.Context, sequence kv.Sequence, state kv.SequenceState, onlyAdvances bool) error {
+	r, request := t.runner, valueRequest{kind: sequenceAssignment, key: int64(sequence.OID), argument: state.LastValue, flags: [2]bool{state.IsCalled}}
+	if isPrivate, err := r.prepareSequenceChange("setval()", sequence.ID); err != nil {
 		return err
 	} else if isPrivate {
-		return t.Txn.SetSequence(ctx, id, state)
+		return t.Txn.SetSequence(ctx, sequence, state, onlyAdvances)
 	}
 	_, err := r.runRecorded(request, func() (bool, error) {
-		change, found := r.unit.sequenceChanges.takeEarlier(request)
-		if !found {
+		changes := &r.unit.sequenceChanges
+		// With another argument than before, the sequence must still not return below the values that it has issued since.
+		if earlier, isRepeated := changes.findAssignment(request.key); earlier != request {
 			// No rollback undoes the change, so it must not follow from a violated condition or a provisional read.
 			if err := r.Check(); err != nil {
 				return false, err
-			} else if err := t.Txn.SetSequence(ctx, id, state); err != nil {
+			} else if err := t.Txn.SetSequence(ctx, sequence, state, onlyAdvances || isRepeated); err != nil {
 				return false, err
 			}
 		}
-		if r.unit.sequenceChanges.add(change) {
+		changes.passAssignment(request)
+		if changes.add(sequenceChange{valueRequest: request}) {
 			return true, nil
 		}
 		return true, r.RecordEffect(EffectIrreversible)

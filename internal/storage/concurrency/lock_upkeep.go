@@ -73,11 +73,15 @@ func (t *tenant) releaseExpiredLocks(now time.Duration) {
 
 // adoptLocksLocked makes home the view that the lock table serves, with the stored owners or none.
 func (a *attempt) adoptLocksLocked(home *view) error {
+	a.tenant.lockRecovery = lockRecovery{}
 	stored, err := home.loadLocksLocked(a.now)
 	if err != nil {
 		return err
 	}
 	a.view, a.tenant.lockView = home, home
+	if home.tenant.lockRecovery.markerVersion != 0 {
+		a.getLocksLocked() // The next handover must replace the marker.
+	}
 	if stored.LockStatistics != nil {
 		a.getLocksLocked().ImportStatistics(stored.LockStatistics)
 	}
@@ -104,6 +108,10 @@ func (v *view) loadLocksLocked(now time.Duration) (message.Details, error) {
 	var stored message.Response
 	if err := stored.Decode(encoded); err != nil {
 		return message.Details{}, err
+	}
+	if stored.Status == message.StatusLocksLost {
+		v.adoptLockMarkerLocked(version)
+		return message.Details{}, nil
 	}
 	v.locksStoredAt = version
 	return *stored.Details, nil
@@ -223,7 +231,7 @@ func (t *tenant) storeLocks(rangeLeader *leader) (isProposed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	home, now := t.lockView, rangeLeader.server.config.Clock.Now()
-	if !t.locks.IsWorthStoring() || home.leader != rangeLeader {
+	if t.locks == nil || home.leader != rangeLeader || !t.locks.IsWorthStoring() && home.tenant.lockRecovery.markerVersion == 0 {
 		return false
 	}
 	// A proposed decision precedes the table in the log, and nothing would release its locks afterwards.
@@ -235,6 +243,7 @@ func (t *tenant) storeLocks(rangeLeader *leader) (isProposed bool) {
 	}
 	owners := slices.DeleteFunc(t.locks.Export(now), func(owner message.LockOwner) bool { return isDecided[owner.TxnID] })
 	var writer mvcc.Writer
+	home.deleteLockMarkerLocked(&writer)
 	if home.locksStoredAt != 0 {
 		writer.DeleteLocks(t.prefix, home.locksStoredAt)
 	}

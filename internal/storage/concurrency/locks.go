@@ -41,8 +41,10 @@ func (a *attempt) getLocksLocked() *locktable.Table {
 // enterLocksLocked applies the parts of the request's locker that precede any acquisition.
 func (a *attempt) enterLocksLocked() error {
 	locker, owner := a.request.Locker, a.tenant.locks.Find(a.request.TxnID)
-	if !a.isHome || locker == nil && owner == nil {
+	if !a.isHome {
 		return nil
+	} else if err := a.waitForLockRecoveryLocked(); err != nil || locker == nil && owner == nil {
+		return err
 	}
 	if heartbeat, isHeartbeat := a.request.Body.(*message.Heartbeat); isHeartbeat && owner != nil {
 		// During a handover, this table or the next one needs the heartbeat.
@@ -51,6 +53,9 @@ func (a *attempt) enterLocksLocked() error {
 	}
 	if a.view.areLocksFrozenLocked(a.now) {
 		return a.waitForHandoverLocked()
+	}
+	if owner.IsWritingBlock() || locker != nil && locker.Class != 0 && locker.Writes {
+		a.view.storeLockMarkerLocked(a.now)
 	}
 	if a.lockOwner != owner && a.lockToken == owner.GetToken() {
 		a.lockOwner = nil // The operation has waited through a handover on this node.
@@ -172,11 +177,9 @@ func (a *attempt) waitForEarlierCommitsLocked(locks []message.Lock) error {
 		a.getDetails().Span = escalated
 		locks = append(locks[:len(locks):len(locks)], message.Lock{Span: escalated})
 	}
-	acquire, isAcquire := a.request.Body.(*message.Acquire)
-	isRecovery := isAcquire && acquire.IsRecovery
 	for index := 0; index < len(locks) && len(a.view.proposals) > 0; index++ {
 		// The condition of a single key waits for that key's proposals by itself.
-		if lock := &locks[index]; !isRecovery && lock.Span.IsPoint() && (lock.Mode.IsWrite() || lock.Mode == message.ModeExists) {
+		if lock := &locks[index]; !a.isLockRecovery() && lock.Span.IsPoint() && (lock.Mode.IsWrite() || lock.Mode == message.ModeExists) {
 			continue
 		}
 		if pending := a.view.findCommitBeforeLocked(locks[index].Span, a.lockOwner.GetGrantSerial()); pending != nil {
@@ -334,12 +337,12 @@ func (a *attempt) releaseLocksLocked() error {
 }
 
 // extendLeases follows enterLocksLocked, which extends the lease of the locks.
-func (a *attempt) extendLeases(*message.Heartbeat) error {
+func (a *attempt) extendLeases(heartbeat *message.Heartbeat) error {
 	return a.withLock(func() error {
 		if own := a.view.findRegistrationLocked(a.request.CommitID); own != nil {
 			own.expiresAt = a.now + locktable.LeaseDuration
 		}
-		return nil
+		return a.recoverLocksLocked(heartbeat)
 	})
 }
 

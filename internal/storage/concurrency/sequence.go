@@ -160,6 +160,9 @@ func (a *attempt) setSequence(set *message.SetSequence) error {
 	if err != nil || stored.Version >= set.Version {
 		return err
 	}
+	if set.Increment != 0 && (kv.Sequence{Increment: set.Increment}).IsBefore(set.State, cache.state) {
+		return nil
+	}
 	cache.state, cache.remainingCount = set.State, 0
 	version := set.Version
 	if a.view.isHome {

@@ -39,6 +39,7 @@ type tenant struct {
 	locks               *locktable.Table
 	lockView            *view
 	isLockTickScheduled bool
+	lockRecovery        lockRecovery
 
 	sequences map[uint32]*sequenceCache
 

@@ -137,6 +137,10 @@ func (o *Owner) GetToken() uint64 {
 	return o.token
 }
 
+// IsWritingBlock reports whether a loss of the owner's locks could fail a commit of writes that its client has seen
+// succeed. The owner may be nil.
+func (o *Owner) IsWritingBlock() bool { return o != nil && o.hasWrites && o.locker.Class != 0 }
+
 // IsTerminated reports whether the transaction has lost its locks for idling.
 func (o *Owner) IsTerminated() bool { return o.isTerminated }
 

@@ -135,3 +135,28 @@ func TestLostInsertSatisfiesNoCondition(t *testing.T) {
 		require.ErrorIs(t, child.CheckWrite(t.Context()), errMissing)
 	})
 }
+
+func TestIdleBlockRecoversItsLocksBeforeAConflictingWrite(t *testing.T) {
+	for _, isSpread := range []bool{false, true} {
+		runLockScenario(t, isSpread, func(c *transactionCluster, runtime *clientRuntime, database kv.Database) {
+			block := beginTransaction(database, true)
+			_, err := block.Read(t.Context(), []kv.Read{{Start: firstRowKey}}, kv.ReadOptions{})
+			require.NoError(t, err)
+			block.DescribeStatement(kv.Statement{Writes: true})
+			require.NoError(t, errors.Join(block.Put(lastRowKey, []byte{1}), block.CheckWrite(t.Context())))
+			block.MarkIdle()
+			require.NoError(t, runtime.Sleep(t.Context(), 20*time.Millisecond))
+
+			leader, _ := c.findLeader(c.databases[0].dataPrefix)
+			leader.crash()
+			isWritten := false
+			runtime.Go(func() { isWritten = insertKeys(t.Context(), beginTransaction(database, false), firstRowKey) == nil })
+			require.NoError(t, runtime.Sleep(t.Context(), 4*time.Second))
+			require.False(t, isWritten)
+			_, err = block.Commit(t.Context())
+			require.NoError(t, err)
+			require.NoError(t, runtime.Sleep(t.Context(), time.Second))
+			require.True(t, isWritten)
+		})
+	}
+}

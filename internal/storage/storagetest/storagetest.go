@@ -18,6 +18,7 @@ import (
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/replica"
@@ -160,7 +161,8 @@ func (c *Cluster) MergeAll() {
 	c.ranges = []*leadership{c.startRange(keys.ClusterSpan, state)}
 }
 
-// Restart discards the storage side's memory, as a leader's crash does. No commit may be in flight.
+// Restart discards the storage side's memory, as a leader's crash does after which no block recovers its locks in time.
+// No commit may be in flight.
 func (c *Cluster) Restart() {
 	server, err := concurrency.NewServer(c.config)
 	require.NoError(c.t, err)
@@ -169,11 +171,24 @@ func (c *Cluster) Restart() {
 	for _, old := range c.ranges {
 		c.stopRange(old)
 	}
+	c.deleteStoredLocks()
 	defer c.Server.Close()
 	c.Server = server
 	for index, old := range c.ranges {
 		c.ranges[index] = c.startRange(old.descriptor.Span, old.state)
 	}
+}
+
+// deleteStoredLocks removes the records of the zero commit ID, which tell a new leader to wait for blocks.
+func (c *Cluster) deleteStoredLocks() {
+	iterator, err := c.Engine.NewIter(&pebble.IterOptions{LowerBound: []byte{keys.CommitHistory}, UpperBound: []byte{keys.CommitHistory + 1}})
+	require.NoError(c.t, err)
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		if bytes.HasSuffix(iterator.Key(), message.AppendCommitID(nil, message.CommitID{})) {
+			require.NoError(c.t, c.Engine.Delete(iterator.Key(), pebble.NoSync))
+		}
+	}
+	require.NoError(c.t, iterator.Close())
 }
 
 func (c *Cluster) startRange(span keys.Span, state []byte) *leadership {
