@@ -37,3 +37,17 @@ func TestRewriteRefusesChangesByItsFunctions(t *testing.T) {
 	require.Equal(t, "0A000", app.TryRun("ALTER TABLE t ALTER id TYPE bigint USING run_command('CREATE TABLE u ()')"))
 	require.Equal(t, "1 integer", app.Run("SELECT string_agg(id || ' ' || pg_typeof(id), ',') FROM t"))
 }
+
+func TestLoopKeepsColumnPositionsOfItsQuery(t *testing.T) {
+	app := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("shop"))
+	app.Run("CREATE TABLE t (legacy int, price int, quantity int); INSERT INTO t VALUES (9, 10, 1), (9, 20, 2); CREATE TABLE log (price int)")
+	require.Equal(t, "55006", app.TryRun(`DO $$ DECLARE item t; items CURSOR FOR SELECT * FROM t; BEGIN
+		OPEN items; ALTER TABLE t DROP legacy; FETCH items INTO item; END $$`))
+	app.Run(`DO $$ DECLARE item t; BEGIN
+		FOR item IN SELECT * FROM t LOOP
+			COMMIT;
+			ALTER TABLE t DROP IF EXISTS legacy;
+			INSERT INTO log VALUES (item.price);
+		END LOOP; END $$`)
+	require.Equal(t, "{10,20}", app.Run("SELECT array_agg(price ORDER BY price) FROM log"))
+}

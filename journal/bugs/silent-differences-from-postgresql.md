@@ -11,6 +11,8 @@ manual's own lists of differences.
 | `COPY ... WHERE` and a `BEFORE` trigger's `WHEN (NEW.* ...)` read NULL for a generated column. A view's default for one was ignored. A second `BEFORE UPDATE` trigger saw the value that the first had assigned. | Missing checks | PostgreSQL's errors, and NULL for each trigger | `TestSQL/dml/generated_columns` |
 | `currval` beside an `INSERT` in `WITH` gave the last row's value. | The insert took its values in one batch. | It takes them row by row if a later part of the statement calls `currval` or `lastval`. | `TestSQL/query/volatility` |
 | A column definition list did not convert the result of an SQL function. | Missing | Assignment casts | `TestSQL/query/set_functions` |
+| A PL/pgSQL `FOR` over no rows left the old value in its variable. `EXECUTE ... INTO` stopped after the first row. | Missing | The variable becomes NULL. The statement runs to its end, and `ROW_COUNT` is PostgreSQL's. | `TestSQL/plpgsql/row_results` |
+| `interval year DEFAULT '5'` stored zero. | The default was read without the column's modifier, as five seconds. | It is read with it. An existing default must be set again. | `TestSQL/ddl/alter_type` |
 | `right(text, -2147483648)` was empty. | PostgreSQL's negation overflows. | The same result | `TestSQL/query/expressions` |
 | A join alias on the nullable side of an outer join gave a row of NULLs. | A join has no register for its whole row. | `0A000` | `TestStatementsWhoseResultWouldDifferAreRefused` |
 | `to_char` printed an integer that overflows under `V`. | PostgreSQL 17 wraps it around. | `0A000`, and `22003` for `bigint` | The same |

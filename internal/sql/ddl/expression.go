@@ -38,13 +38,21 @@ func (e *executor) getNames() catalog.Names {
 	return catalog.Names{Catalog: e.Catalog, SearchPath: e.SearchPath}
 }
 
-// getDefaultSite omits the type modifier, which applies when a row is written.
+// getStoredExpressionType omits the type modifier, which applies when a row is written. That of an interval stays,
+// because it determines how a literal is read.
+func getStoredExpressionType(column *catalog.Column) *types.Type {
+	if column.Type.Family == types.FamilyInterval {
+		return column.Type.StripDomain()
+	}
+	return column.Type.GetBaseType()
+}
+
 func getDefaultSite(column *catalog.Column) binder.ExpressionSite {
-	return binder.ExpressionSite{Clause: "DEFAULT expressions", Type: column.Type.GetBaseType()}
+	return binder.ExpressionSite{Clause: "DEFAULT expressions", Type: getStoredExpressionType(column)}
 }
 
 func getGeneratedSite(definition *catalog.Table, column *catalog.Column) binder.ExpressionSite {
-	return binder.ExpressionSite{Clause: "column generation expressions", Table: definition, Type: column.Type.GetBaseType()}
+	return binder.ExpressionSite{Clause: "column generation expressions", Table: definition, Type: getStoredExpressionType(column)}
 }
 
 // mergeDependencies returns the union of two lists.

@@ -334,6 +334,9 @@ func (p *bodyParser) parseTarget() *target {
 	if p.token.Kind == parser.TokenParameter {
 		text := p.advance().Text
 		number, err := strconv.Atoi(text[1:])
+		if err == nil && number == 0 && p.program.function.ReturnType.IsPolymorphic() {
+			p.check(sqlstate.Unsupportedf("the variable $0"))
+		}
 		if err != nil || number < 1 || number > p.program.parameterCount {
 			p.failf(sqlstate.SyntaxError, `"%s" is not a known variable`, text)
 		}

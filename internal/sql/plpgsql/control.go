@@ -199,8 +199,10 @@ func (p *bodyParser) parseForHeader() (name string, iterate iterator) {
 		if err != nil {
 			return err
 		}
+		hasRow, assign := false, f.makeRowAssigner(targets, planned.rowType)
 		visit := func(row []types.Datum) (bool, error) {
-			if err := f.assignRow(targets, row, planned.rowType); err != nil {
+			hasRow = true
+			if err := assign(row); err != nil {
 				return false, err
 			}
 			return runBody()
@@ -210,11 +212,15 @@ func (p *bodyParser) parseForHeader() (name string, iterate iterator) {
 			defer func() { f.runtime.writingLoopDepth-- }()
 		}
 		if f.canEndTransaction() {
-			return f.visitBufferedRows(planned, parameters, visit)
+			err = f.visitBufferedRows(planned, parameters, visit)
+		} else {
+			// The body can assign to the variables that the query reads.
+			_, err = f.runQuery(planned, slices.Clone(parameters), visit)
 		}
-		// The body can assign to the variables that the query reads.
-		_, err = f.runQuery(planned, slices.Clone(parameters), visit)
-		return err
+		if err != nil || hasRow {
+			return err
+		}
+		return f.assignRow(targets, nil, planned.rowType)
 	}
 }
 

@@ -238,6 +238,9 @@ func (f *frame) moveCursor(slot int, motion cursorMotion, targets []*target) (in
 	if err != nil || targets == nil {
 		return reached.RowCount, err
 	}
+	if err := f.checkCursorColumns(targets, reached.Columns); err != nil {
+		return 0, err
+	}
 	return reached.RowCount, f.assignRow(targets, reached.Row, makeRowType(reached.Columns))
 }
 

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // A plan or a frame can outlive a schema change of its transaction, and then holds values of an earlier version of a row type.
@@ -94,4 +96,45 @@ func (f *frame) convertArrayVersion(value types.Datum, element *types.Type) (_ t
 		}
 	}
 	return types.NewShapedArray(elements, array.Dimensions), nil
+}
+
+// findNamedRowType returns the type of targets if they are one variable of a user-defined row type, and otherwise nil.
+func (f *frame) findNamedRowType(targets []*target) *types.Type {
+	first := targets[0]
+	if declared := f.variables[first.slot].declaredType; len(targets) == 1 && len(first.fields) == 0 && declared.Element == nil && isNamedRowType(declared) {
+		return declared
+	}
+	return nil
+}
+
+// makeRowAssigner returns assignRow for the rows of a query that starts now. Their positions are those of the present
+// version of a row variable's type, which the loop's body, or another session after a COMMIT, can alter.
+func (f *frame) makeRowAssigner(targets []*target, rowType *types.Type) func(row []types.Datum) error {
+	startType := f.findNamedRowType(targets)
+	return func(row []types.Datum) error {
+		if startType == nil || startType == f.variables[targets[0].slot].declaredType {
+			return f.assignRow(targets, row, rowType)
+		}
+		value, err := f.convertRecord(types.NewRecord(rowType, row), startType)
+		if err != nil {
+			return err
+		}
+		return f.assign(targets[0], value, startType)
+	}
+}
+
+// checkCursorColumns fails if a cursor's row has a column that has been dropped from the type of the variable in targets,
+// whose later fields would then get the wrong values.
+func (f *frame) checkCursorColumns(targets []*target, columns []plan.Column) error {
+	rowType := f.findNamedRowType(targets)
+	if rowType == nil {
+		return nil
+	}
+	table, _ := f.environment.Catalog.GetTypeDefiner(rowType.OID).(*catalog.Table)
+	for _, column := range columns {
+		if table != nil && column.TableOID == table.OID && table.GetColumn(column.Number) == nil {
+			return sqlstate.Errorf(sqlstate.ObjectInUse, `column "%s" of table "%s" was dropped while a cursor was reading it`, column.Name, table.Name)
+		}
+	}
+	return nil
 }

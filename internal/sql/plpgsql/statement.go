@@ -21,6 +21,8 @@ type intoClause struct {
 	targets []*target
 	// isStrict requires exactly one row, and isSingleRow at most one.
 	isStrict, isSingleRow bool
+	// readsAllRows runs the statement to its end, and counts its rows.
+	readsAllRows bool
 }
 
 func (p *bodyParser) parseInto() *intoClause {
@@ -162,18 +164,23 @@ func (f *frame) runQueryInto(planned *query, parameters []types.Datum, into *int
 	var first []types.Datum
 	hasRow := false
 	rowCount, err = f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) {
-		if hasRow {
+		if hasRow && !into.isStrict && !into.isSingleRow {
+			return true, nil
+		} else if hasRow {
 			return false, sqlstate.Errorf(sqlstate.TooManyRows, "query returned more than one row").
 				WithHint("Make sure the query returns a single row, or use LIMIT 1.")
 		}
 		first, hasRow = slices.Clone(row), true
-		return into.isStrict || into.isSingleRow, nil
+		return into.isStrict || into.isSingleRow || into.readsAllRows, nil
 	})
 	if err == nil && !hasRow && into.isStrict {
 		err = sqlstate.Errorf(sqlstate.NoDataFound, "query returned no rows")
 	}
 	if err != nil {
 		return 0, err
+	}
+	if !into.readsAllRows {
+		rowCount = min(rowCount, 1)
 	}
 	return rowCount, f.assignRow(into.targets, first, planned.rowType)
 }
@@ -269,6 +276,7 @@ func (p *bodyParser) parseExecute() action {
 		switch {
 		case into == nil && p.accept("into"):
 			into = p.parseInto()
+			into.readsAllRows = true
 		case source.arguments == nil && p.accept("using"):
 			source.arguments = p.parseArguments(";", "into")
 		default:
