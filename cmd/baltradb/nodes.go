@@ -31,7 +31,7 @@ type storageCommand struct {
 	Advertise     string        `placeholder:"ADDR" help:"Address at which other nodes reach this one. Default: --listen, with the address that routes to --join in place of a wildcard."`
 	MetricsListen string        `placeholder:"ADDR" help:"HTTP address for /metrics, /healthz and profiling. Default: none."`
 	ReadLease     time.Duration `help:"Lets one leadership confirmation cover the reads of this long, up to 500ms. Reads may then be stale if a clock stops. Set it on every storage node."`
-	AcceptOldDisk bool          `help:"For one start: serves from a copied or restored data directory without waiting for newer replicas. Commits that only those have are lost."`
+	AcceptOldDisk bool          `help:"For one start: serves from a copied data directory without waiting for its peers, unless the copy is known to be old. Commits that only those peers have are lost."`
 	nodeFlags
 	Placement placementFlags `embed:"" group:"Placement"`
 }
@@ -53,6 +53,8 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 	group, ctx := errgroup.WithContext(signalContext)
 	// identity is nil until the node serves.
 	var identity atomic.Pointer[control.Identity]
+	// checkHealth is set before identity.
+	var checkHealth atomic.Pointer[func() error]
 	listTokens := func() []string {
 		if joined := identity.Load(); joined != nil {
 			return security.ListAdminTokens(joined.AdminToken)
@@ -68,7 +70,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 			return err
 		}
 		mux := http.NewServeMux()
-		admin.RegisterMonitoring(mux, registry, listTokens, nil)
+		admin.RegisterMonitoring(mux, registry, listTokens, func() error { return (*checkHealth.Load())() })
 		group.Go(func() error { return security.ServeHTTP(ctx, listener, mux, logger) })
 	}
 	err = storage.Run(ctx, storage.Config{
@@ -86,6 +88,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		Placement:        c.Placement.makeConfig(),
 		Logger:           logger,
 		Registerer:       registry,
+		SetHealthCheck:   func(check func() error) { checkHealth.Store(&check) },
 		OnServing:        func(_ kv.NodeID, joined control.Identity) { identity.Store(&joined) },
 	})
 	if ctx.Err() == nil {

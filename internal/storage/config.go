@@ -56,6 +56,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Registerer receives the node's metrics, if it is set.
 	Registerer prometheus.Registerer
+	// SetHealthCheck, if set, is called before each OnServing with a function that says why the node neither votes nor answers.
+	SetHealthCheck func(checkHealth func() error)
 	// OnServing is called once the node has joined, and again if it rejoins under a new ID.
 	OnServing func(kv.NodeID, control.Identity)
 }

@@ -26,7 +26,7 @@ var (
 	underReplicatedMetric = describeMetric("under_replicated_ranges", "Led ranges with too few voters that are live and caught up.")
 	servedShareMetric     = describeMetric("served_database_share", "Expected share of all databases in the led ranges. The sum over all nodes is 1.")
 	servedBoundsMetric    = describeMetric("served_bounds_checksum", "Checksum of the led ranges' bounds. The sum over all nodes is 0 if every range of databases has a leader.")
-	degradedMetric        = describeMetric("degraded", "1 while this node is slow, flapping or partly reachable.")
+	degradedMetric        = describeMetric("degraded", "1 while this node is slow, flapping or partly reachable, or waits with a copied disk.")
 	databasesMetric       = describeMetric("databases", "Databases in the led ranges.")
 	logicalBytesMetric    = describeMetric("replica_bytes", "Logical size of the replicas on this node.")
 	diskBytesMetric       = describeMetric("engine_disk_bytes", "Disk space of the storage engine, without the Raft log.")
@@ -103,7 +103,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	gauges[sublevelsMetric] = int64(engineMetrics.Levels[0].Sublevels)
 	gauges[connectionsMetric] = int64(n.endpoint.GetConnectionCount())
 	gauges[liveMembersMetric] = int64(view.CountLive())
-	if isDegraded, _ := n.controller.DescribeLocalNode(); isDegraded {
+	if isDegraded, _ := n.controller.DescribeLocalNode(); isDegraded || n.store.IsWithheld() {
 		gauges[degradedMetric] = 1
 	}
 	servedShare, servedBounds := n.measureServedRanges()

@@ -224,8 +224,18 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.metrics.setNode(n)
 
 	n.logger.Info("storage node is serving", "address", n.address, "failure_domain", n.config.FailureDomain)
+	if n.config.SetHealthCheck != nil {
+		n.config.SetHealthCheck(n.checkHealth)
+	}
 	if n.config.OnServing != nil {
 		n.config.OnServing(n.id, record.Identity)
+	}
+	return nil
+}
+
+func (n *node) checkHealth() error {
+	if !n.store.IsServing() {
+		return errors.New("the node's disk is stalled, or its peers have not verified it yet; see its log")
 	}
 	return nil
 }

@@ -69,6 +69,7 @@ func (n *node) handleGetReport(context.Context, control.None) (control.NodeRepor
 	member, _ := n.gossip.GetView().FindMember(n.id)
 	local := describeMember(member)
 	local.IsDegraded, local.ReplicaGroup = n.controller.DescribeLocalNode()
+	local.IsDegraded = local.IsDegraded || n.store.IsWithheld()
 	for _, status := range n.store.ListRanges(keys.ClusterSpan) {
 		local.ReplicaCount++
 		if status.LeaderNodeID == n.id {

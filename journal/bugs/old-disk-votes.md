@@ -11,11 +11,19 @@ version from more than 64 starts ago was accepted unchecked.
 | Evidence | Covers | Effect |
 | --- | --- | --- |
 | Each live peer reports the term and the end of its logs | Every old disk whose intact peer is reachable, whatever that peer remembers | R helps to elect no log behind the report, and adopts the term. A can win instead, so no range becomes unavailable. |
-| The inode and change time of a file that is written once, and the checkpoint's two times | A copy in new files, files overwritten in place, and a tool that copies only changed files with their times | R waits until every majority that includes it has a peer that has reported. The mark survives restarts until R has caught up. |
+| The checkpoint names its own inode and birth time, and moves to a new file every 500 ms of writes. Another file is written once. | A copy in new files, and files overwritten in place | R waits until every majority that includes it has a peer that has reported. The mark survives restarts until R has caught up. |
 | The disk version, saved each second with three storage nodes and in the backup store, and relayed by query nodes | A restored volume, and a resumed virtual machine | R stays out of service until a peer replaces it, or stops if it already serves. |
 
 Boot records are now dropped only after every peer has checked the disk. A follower whose committed entry a leader contradicts stops, and keeps its
 data, where it used to diverge silently. Raft messages from node ID 0, by which a client made a node discard its store, are ignored.
+
+**Two failed attempts,** both found by an independent tester (a model) of the first fix.
+- Overwritten files were first recognized by their change time. `chown -R` sets that too, so a node with its own disk stayed out of its majority.
+- `--accept-old-disk` first overrode the witnesses too. A cluster restored from disk copies then mixed two histories in its backup, served a deleted
+  database, and left query nodes with newer catalogs. The flag now only ends the wait of a copy that no witness contradicts. A disk that is known to be
+  old never serves: `range recover` and `backup restore` are the ways to give up commits, and they repair all of that.
+
+A waiting node also answered `/healthz` with 200. It now gives 503, and is listed as degraded.
 
 **Rejected.**
 - Every restarted node waits for all voters. That covers every case below, but a range would stay down whenever one node restarts while another
@@ -27,7 +35,7 @@ data, where it used to diverge silently. Raft messages from node ID 0, by which 
 **What remains, and why.** Take two runs. In the first, R's volume is saved at time t, R and A commit, and both fail; R starts from the saved volume.
 In the second, R and A lose power at t, and R starts with its own disk. A is unreachable in both. If no reachable witness has heard from R
 after t, then R's blocks, L's state and every message are identical in the two runs. R must serve in the second, because two of three nodes
-have their own disks. So it serves in the first. The gap is a block-level restore, with the intact peer down, that either lacks only about the last
+have their own disks. So it serves in the first. The gap is a block-level restore, or one in place that keeps the files' times and is younger than the checkpoint's file, with the intact peer down, that either lacks only about the last
 second (two through a query node) or has no reachable witness. Closing the first part means writing to the witness before each acknowledgment,
 which makes it another replica: commits would then stop whenever it and one node are down. Nothing closes the second part.
 
@@ -37,8 +45,10 @@ misses a peer. Asking before each vote would not help, since a resumed leader ne
 shortly before the power failure. None of this ran on a real virtual machine.
 
 **Cost.** A start takes 2.5 s in place of 1 s if a peer is down, and up to 2.5 s if the backup store does not answer. A node that writes makes one GET
-and one PUT per second, and six small calls. A directory that was copied, or whose owner or mode was changed, needs its peers once; if one never
-returns, the operator needs the new flag `--accept-old-disk`. A cluster restored from disk copies needs it too if the backup store has seen later writes.
+and one PUT per second, and six small calls. It also
+replaces one small file twice per second. A copied directory needs its peers once; if one never returns, the operator needs the new flag `--accept-old-disk`. A cluster
+restored from disk copies, as after the rollback of an upgrade, needs an empty backup store.
 
 **Tests.** `internal/storage/simulation/old_disk_test.go`, `TestCopiedLogIsRecognized`, `TestBackupStoreExposesARestoredVolume`,
-`TestQueryNodeExposesARestoredVolume`; test/bugs/replication-leads/{old_copy_votes_with_all_peers,old_copy_votes_without_peer}.
+`TestQueryNodeExposesARestoredVolume`; test/bugs/replication-leads/{old_copy_votes_with_all_peers,old_copy_votes_without_peer},
+test/bugs/replication/{old_copy_overwrites_files,chown_keeps_node_from_majority,waiting_node_reports_health,accepted_old_disks_*}. The last three now also accept a refusal that names the cause.

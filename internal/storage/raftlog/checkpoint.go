@@ -14,26 +14,29 @@ import (
 
 // The checkpoint file holds a checkpoint and a checksum. In storage format 2 it has only the sequence, and format 1 lacks it.
 //
-// The sentinel file is written once, so its inode number and change time stay constant. No tool can copy either.
+// It also exposes a copy of the log, by what no tool can copy and a change of owner or mode leaves alone. The file names its own
+// inode and is often replaced, so neither a new file nor old content in the current file matches. The sentinel file is written once,
+// so a plain overwrite shows in its modification time, however recent the copy is.
 const (
-	checkpointName, sentinelName = "checkpoint", "sentinel"
-	checksumLength               = 4
-	format2CheckpointLength      = 12
-	sentinelContent              = "The inode of this file tells the Raft log from a copy of it.\n"
+	checkpointName, newCheckpointName, sentinelName = "checkpoint", "checkpoint.new", "sentinel"
+	checksumLength                                  = 4
+	format2CheckpointLength                         = 12
+	sentinelContent                                 = "The modification time of this file tells the Raft log from a copy of it.\n"
 )
 
 type checkpoint struct {
 	// Sequence is that of a frame that was durable. Damage that reaches the end of the log looks like a torn write, and only
 	// this lower bound tells the two apart.
-	Sequence uint64
-	Sentinel fileIdentity
-	IsCopy   bool
+	Sequence     uint64
+	File         fileIdentity
+	SentinelTime int64
+	IsCopy       bool
 }
 
-// fileIdentity is zero on a filesystem in memory.
+// fileIdentity is zero on a filesystem in memory. The birth time tells apart two files with one inode number.
 type fileIdentity struct {
-	Inode                        uint64
-	ChangeTime, ModificationTime int64
+	Inode     uint64
+	BirthTime int64
 }
 
 func readFileIdentity(file vfs.File) (fileIdentity, error) {
@@ -42,7 +45,7 @@ func readFileIdentity(file vfs.File) (fileIdentity, error) {
 	}
 	var status unix.Stat_t
 	err := unix.Fstat(int(file.Fd()), &status)
-	return fileIdentity{Inode: status.Ino, ChangeTime: status.Ctim.Nano(), ModificationTime: status.Mtim.Nano()}, err
+	return fileIdentity{Inode: status.Ino, BirthTime: readBirthTime(int(file.Fd()))}, err
 }
 
 // IsCopy reports whether another program has copied or overwritten the log's files, or the checkpoint was lost, so that the
@@ -52,12 +55,35 @@ func (l *Log) IsCopy() bool { return l.isCopy.Load() }
 // MarkCurrent clears IsCopy. The next SaveCheckpoint makes that durable.
 func (l *Log) MarkCurrent() { l.isCopy.Store(false) }
 
-// SaveCheckpoint makes Open report the loss of any frame up to sequence, a result of GetDurableSequence. One call runs at
-// a time.
+// SaveCheckpoint makes Open report the loss of any frame up to sequence, a result of GetDurableSequence. One call of it or of
+// ReplaceCheckpoint runs at a time.
 func (l *Log) SaveCheckpoint(sequence uint64) error {
-	data, _ := binary.Append(nil, binary.LittleEndian, checkpoint{Sequence: sequence, Sentinel: l.sentinel, IsCopy: l.IsCopy()}) // The size is fixed.
-	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
-	if err := writeDurably(l.fs, l.fs.PathJoin(l.directory, checkpointName), data, 0); err != nil {
+	return l.writeCheckpoint(checkpointName, sequence)
+}
+
+// ReplaceCheckpoint is SaveCheckpoint in a new file, which costs a further sync. Open then recognizes every earlier copy of the log.
+func (l *Log) ReplaceCheckpoint(sequence uint64) error {
+	if err := l.writeCheckpoint(newCheckpointName, sequence); err != nil {
+		return err
+	}
+	if err := l.fs.Rename(l.fs.PathJoin(l.directory, newCheckpointName), l.fs.PathJoin(l.directory, checkpointName)); err != nil {
+		return err
+	}
+	return syncDirectory(l.fs, l.directory)
+}
+
+func (l *Log) writeCheckpoint(name string, sequence uint64) error {
+	_, err := withFile(l.fs, l.fs.PathJoin(l.directory, name), func(file vfs.File) (int, error) {
+		identity, err := readFileIdentity(file)
+		if err != nil {
+			return 0, err
+		}
+		saved := checkpoint{Sequence: sequence, File: identity, SentinelTime: l.sentinelTime, IsCopy: l.IsCopy()}
+		data, _ := binary.Append(nil, binary.LittleEndian, saved) // The size is fixed.
+		length, err := file.WriteAt(binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable)), 0)
+		return length, errors.Join(err, file.SyncData())
+	})
+	if err != nil {
 		return fmt.Errorf("write the Raft log's checkpoint in %q: %w", l.directory, err)
 	}
 	return nil
@@ -79,7 +105,7 @@ func (l *Log) recoverCheckpoint() error {
 	if saved.Sequence >= l.nextSequence {
 		return fmt.Errorf("%w: frames %d to %d were durable, but are damaged or missing", ErrCorrupt, l.nextSequence, saved.Sequence)
 	}
-	if l.sentinel, err = l.openSentinel(); err != nil {
+	if l.sentinelTime, err = l.openSentinel(); err != nil {
 		return err
 	}
 	if _, err := binary.Decode(data, binary.LittleEndian, &saved); err != nil || !isIntact {
@@ -90,28 +116,25 @@ func (l *Log) recoverCheckpoint() error {
 		if err != nil {
 			return err
 		}
-		// A write sets both times. A tool that skips the unchanged sentinel compares modification times, so it also sets them.
-		l.isCopy.Store(saved.IsCopy || saved.Sentinel != l.sentinel || identity.ChangeTime != identity.ModificationTime)
+		l.isCopy.Store(saved.IsCopy || saved.File != identity || saved.SentinelTime != l.sentinelTime)
 	}
-	if !isIntact && len(data) > 0 {
-		if err := l.fs.Remove(path); err != nil {
-			return err
-		}
-	}
-	return errors.Join(l.SaveCheckpoint(saved.Sequence), syncDirectory(l.fs, l.directory))
+	return l.ReplaceCheckpoint(saved.Sequence)
 }
 
-// openSentinel creates the sentinel if necessary, and returns its durable identity.
-func (l *Log) openSentinel() (fileIdentity, error) {
-	return withFile(l.fs, l.fs.PathJoin(l.directory, sentinelName), func(file vfs.File) (fileIdentity, error) {
+// openSentinel creates the sentinel if necessary, and returns its durable modification time, or zero on a filesystem in memory.
+func (l *Log) openSentinel() (int64, error) {
+	return withFile(l.fs, l.fs.PathJoin(l.directory, sentinelName), func(file vfs.File) (int64, error) {
 		info, err := file.Stat()
 		if err == nil && info.Size() == 0 {
 			_, err = file.WriteAt([]byte(sentinelContent), 0)
 		}
-		if err := errors.Join(err, file.Sync()); err != nil {
-			return fileIdentity{}, err
+		if err := errors.Join(err, file.Sync()); err != nil || file.Fd() == vfs.InvalidFd {
+			return 0, err
 		}
-		return readFileIdentity(file)
+		if info, err = file.Stat(); err != nil {
+			return 0, err
+		}
+		return info.ModTime().UnixNano(), nil
 	})
 }
 

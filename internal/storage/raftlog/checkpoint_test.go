@@ -42,8 +42,13 @@ func TestCopiedLogIsRecognized(t *testing.T) {
 				require.NoError(t, os.WriteFile(path, data, 0o600))
 			}
 		},
-		"changed files overwritten with their times": func(t *testing.T, directory string) {
-			require.NoError(t, os.Chtimes(filepath.Join(directory, checkpointName), time.Time{}, time.Now().Add(-time.Minute)))
+		"an earlier checkpoint written into the current file": func(t *testing.T, directory string) {
+			path := filepath.Join(directory, checkpointName)
+			earlier, err := os.ReadFile(path)
+			require.NoError(t, err)
+			// An odd number of replacements gives another inode number even without birth times.
+			require.False(t, reopenLog(t, directory, false))
+			require.NoError(t, os.WriteFile(path, earlier, 0o600))
 		},
 		"missing checkpoint": func(t *testing.T, directory string) {
 			require.NoError(t, os.Remove(filepath.Join(directory, checkpointName)))
@@ -56,6 +61,10 @@ func TestCopiedLogIsRecognized(t *testing.T) {
 			require.False(t, reopenLog(t, directory, false))
 			// The kernel's clock for files advances every 10 ms at most.
 			time.Sleep(20 * time.Millisecond)
+			for _, name := range []string{checkpointName, sentinelName} {
+				require.NoError(t, os.Chmod(filepath.Join(directory, name), 0o640))
+			}
+			require.False(t, reopenLog(t, directory, false), "a change of the mode or the owner makes no copy")
 			copyLog(t, directory)
 			require.True(t, reopenLog(t, directory, false))
 			require.True(t, reopenLog(t, directory, true))

@@ -1,7 +1,7 @@
 // Package raftlog stores the Raft logs and votes of all of a node's replicas in one sequence of segment files, so that
 // one fsync serves every range. Memory holds each entry's location, and its payload until it is applied.
 //
-// A Log and its Groups belong to one goroutine at a time. Only Frame.Write, Log.SaveCheckpoint and
+// A Log and its Groups belong to one goroutine at a time. Only Frame.Write, the writes of the checkpoint and
 // Compaction.RemoveSegments run beside it.
 package raftlog
 
@@ -58,8 +58,8 @@ type Log struct {
 	writer          segmentWriter
 	readBytes       int
 
-	sentinel fileIdentity
-	isCopy   atomic.Bool
+	sentinelTime int64
+	isCopy       atomic.Bool
 }
 
 // GetGroup returns a replica's log, which is empty if it is new.

@@ -39,7 +39,7 @@ type Config struct {
 
 	// AwaitsWitnesses keeps a starting store out of replication until FinishWitnessCheck.
 	AwaitsWitnesses bool
-	// AcceptsOldDisk overrides the evidence of witnesses and of the log's files, but not that of peers.
+	// AcceptsOldDisk spares a copied log the wait for its peers. It overrides no evidence that the disk is old.
 	AcceptsOldDisk bool
 
 	// LogSegmentBytes is the size of one log file. It defaults to 32 MiB.

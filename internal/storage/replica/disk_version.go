@@ -41,9 +41,11 @@ type bootRecords struct {
 	// boots is consecutive and ends with the current start. Each earlier one has the sequence at which it ended.
 	boots []diskVersion
 	// isVerified means that verifyDisk has succeeded, and isOld that a witness remembers a point that the disk lacks.
-	isVerified, isOld                bool
-	hasAskedWitnesses, hasLoggedWait bool
-	hasHeardAllPeers                 atomic.Bool
+	isVerified, isOld bool
+	hasAskedWitnesses bool
+	// isWithheld means that the disk, and no longer the start, keeps the node out of service.
+	isWithheld       atomic.Bool
+	hasHeardAllPeers atomic.Bool
 	// published is the disk version at the last tick of a verified node.
 	published atomic.Pointer[diskVersion]
 	// hasUnsavedDiskVersions refers to the peers' disk versions.
@@ -115,7 +117,7 @@ func (s *Store) recoverBootRecords() error {
 	}
 	s.bootRecords.boots = append(boots, current)
 	if s.config.AcceptsOldDisk {
-		s.config.Logger.Warn("this node trusts its data directory even if it is an old copy; remove --accept-old-disk before the next start")
+		s.config.Logger.Warn("this node waits for no peer even if its data directory is a copy; remove --accept-old-disk before the next start")
 		s.log.MarkCurrent()
 	}
 	s.saveDiskVersions()
@@ -144,6 +146,7 @@ func (s *Store) updateBootRecords() {
 	if records.isVerified = records.isVerified || s.verifyDisk(); !records.isVerified {
 		return
 	}
+	records.isWithheld.Store(false)
 	if records.hasHeardAllPeers.Load() {
 		records.boots = records.boots[max(0, len(records.boots)-maxBootRecordCount):]
 	}

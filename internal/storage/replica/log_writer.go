@@ -13,6 +13,9 @@ import (
 // maxRetainedLogBytes bounds the log, and so the time of a start, while followers catch up.
 const maxRetainedLogBytes = 8 << 30
 
+// checkpointReplacementTicks is the least time between two calls of raftlog.Log.ReplaceCheckpoint.
+const checkpointReplacementTicks = 5
+
 // logWriter is the state of the group commit. One frame is written at a time, and the next collects meanwhile.
 type logWriter struct {
 	isWriting bool
@@ -26,9 +29,10 @@ type logWriter struct {
 	isCompacting bool
 	// retainedTick is the last at which followers postponed a compaction.
 	retainedTick int
-	// checkpointSequence is the argument of the last raftlog.Log.SaveCheckpoint.
-	checkpointSequence uint64
-	isCheckpointing    bool
+	// checkpointSequence is that of the last checkpoint, and replacedSequence that of the last in a new file.
+	checkpointSequence, replacedSequence uint64
+	nextReplacementTick                  int
+	isCheckpointing                      bool
 }
 
 // syncWaiter is either a callback, or the responses that rawNode may emit only after a sync.
@@ -136,13 +140,19 @@ func (s *Store) finishLogWrite(frame *raftlog.Frame) {
 
 func (s *Store) saveCheckpoint() {
 	writer, sequence := &s.logWriter, s.log.GetDurableSequence()
-	if !writer.isCheckpointing && writer.checkpointSequence != sequence {
-		writer.isCheckpointing, writer.checkpointSequence = true, sequence
-		s.runInBackground(func() error {
-			s.measureFreeSpace()
-			return s.log.SaveCheckpoint(sequence)
-		}, func() { writer.isCheckpointing = false })
+	replacesFile := writer.replacedSequence != sequence && s.tickCount >= writer.nextReplacementTick
+	if writer.isCheckpointing || writer.checkpointSequence == sequence && !replacesFile {
+		return
 	}
+	save := s.log.SaveCheckpoint
+	if replacesFile {
+		save, writer.replacedSequence, writer.nextReplacementTick = s.log.ReplaceCheckpoint, sequence, s.tickCount+checkpointReplacementTicks
+	}
+	writer.isCheckpointing, writer.checkpointSequence = true, sequence
+	s.runInBackground(func() error {
+		s.measureFreeSpace()
+		return save(sequence)
+	}, func() { writer.isCheckpointing = false })
 }
 
 // measureFreeSpace runs in the background. A filesystem that does not tell its usage counts as large.

@@ -151,7 +151,7 @@ func (s *Store) Close() error {
 	s.postTask(func() {})
 	var err error
 	if !hasFailed {
-		err = s.log.SaveCheckpoint(s.log.GetDurableSequence())
+		err = s.log.ReplaceCheckpoint(s.log.GetDurableSequence())
 	}
 	for snapshot := range s.engineSnapshots {
 		err = errors.Join(err, snapshot.Close())

@@ -9,9 +9,11 @@ import (
 // A witness is a place other than a peer that remembers this node's disk version. Unlike a peer, it does not show that a newer
 // replica exists, as when every disk has been restored. So its evidence keeps the node out of service, and discards nothing.
 
-// oldDiskAdvice is the next step for a disk that may lack acknowledged writes.
-const oldDiskAdvice = "start this node's peers, or empty its data directory; if no newer replica will return, " +
-	"start it once with --accept-old-disk, which loses the commits that only those had"
+// oldDiskAdvice has no override. Serving from a disk that is known to be old would issue versions twice, mix two histories in
+// the backup, and revive deleted databases.
+const oldDiskAdvice = "start this node's peers, or move its data directory away so that it joins under a new ID; " +
+	"if no newer replica will return, use `baltradb range recover` or `baltradb backup restore`; " +
+	"to return a whole cluster to copies, stop all nodes, query nodes too, and start them with an empty backup store"
 
 // GetDiskVersion returns what a witness should remember of this node, or nil until the node has verified its disk.
 func (s *Store) GetDiskVersion() []byte {
@@ -31,7 +33,7 @@ func (s *Store) CheckDiskVersion(remembered []byte, witness string, done func(is
 		records, decoder := &s.bootRecords, codec.NewDecoder(remembered)
 		version := readDiskVersion(&decoder)
 		// The first start of a disk has no past, whatever an earlier holder of its node ID reported.
-		if decoder.Err() == nil && !s.isHalted.Load() && !s.config.AcceptsOldDisk && !records.isOld && s.getDiskVersion().bootCount > 1 {
+		if decoder.Err() == nil && !s.isHalted.Load() && !records.isOld && s.getDiskVersion().bootCount > 1 {
 			if difference := records.describeDifference(version, s.log.GetDurableSequence()); difference != "" {
 				s.handleOldDisk(fmt.Errorf("the data directory is an old copy: %s %s; %s", witness, difference, oldDiskAdvice))
 			}
@@ -46,9 +48,13 @@ func (s *Store) handleOldDisk(err error) {
 	if s.bootRecords.isVerified {
 		s.checkError(err)
 	} else {
+		s.bootRecords.isWithheld.Store(true)
 		s.config.Logger.Error("this node neither votes nor answers", "error", err)
 	}
 }
+
+// IsWithheld reports whether the node stays out of service because its disk is old, or is a copy that too few peers have checked.
+func (s *Store) IsWithheld() bool { return s.bootRecords.isWithheld.Load() }
 
 // FinishWitnessCheck ends the wait of Config.AwaitsWitnesses.
 func (s *Store) FinishWitnessCheck() {
@@ -70,9 +76,9 @@ func (s *Store) verifyDisk() bool {
 	if !s.log.IsCopy() || s.hasHeardEveryMajority() {
 		return true
 	}
-	if !records.hasLoggedWait {
-		records.hasLoggedWait = true
-		s.config.Logger.Warn("the data directory was copied or restored, so this node waits for its peers before it votes or answers; " + oldDiskAdvice)
+	if !records.isWithheld.Swap(true) {
+		s.config.Logger.Warn("the data directory was copied or restored, so this node waits for its peers before it votes or answers; " +
+			"if one will not return, start this node once with --accept-old-disk, which loses any commit that only that peer had")
 	}
 	return false
 }

@@ -116,7 +116,7 @@ func TestCurrentCopyIsTrustedOnceItsPeersHaveAnswered(t *testing.T) {
 func TestWitnessKeepsARestoredVolumeOutOfService(t *testing.T) {
 	c := newOldDiskCluster(t, time.Second)
 	c.intact.crash()
-	c.restored.awaitsWitnesses = true
+	c.restored.awaitsWitnesses, c.restored.acceptsOldDisk = true, true
 	c.lagging.start()
 	// More restarts than the boot history holds.
 	for range 70 {
@@ -127,6 +127,7 @@ func TestWitnessKeepsARestoredVolumeOutOfService(t *testing.T) {
 	c.restored.store.CheckDiskVersion(c.lostVersion, "the backup store", func(isCurrent bool) { require.False(t, isCurrent) })
 	c.restored.store.FinishWitnessCheck()
 	c.requireNoLeader()
+	require.True(t, c.restored.store.IsWithheld())
 	c.intact.start()
 	c.waitUntil(time.Second, "the peer exposes the disk", func() bool { return c.restored.failure != nil })
 	require.ErrorIs(t, c.restored.failure, replica.ErrStaleDisk)
@@ -151,7 +152,6 @@ func TestIntactReplicaStopsAfterAnOldDiskWasAccepted(t *testing.T) {
 	c.restored.acceptsOldDisk, c.intact.mayFail = true, true
 	c.restored.start()
 	c.lagging.start()
-	c.restored.store.CheckDiskVersion(c.lostVersion, "the backup store", func(isCurrent bool) { require.True(t, isCurrent) })
 	c.waitUntil(5*time.Second, "the old logs elect a leader", func() bool { return c.isServedWithout(c.intact) })
 	if c.restored.findLeadership(0) != nil {
 		c.completeOperation(leftKey, bindNode((*replica.Store).TransferLeadership, c.lagging.id))

@@ -48,10 +48,9 @@ def check():
         with Cluster(binary=previous_binary, directory=directory) as cluster:
             run_statements(cluster, "insert into account values (4, 'after the rollback', 0)")
             stop_cluster(cluster)
-        if IS_CONTROL:
-            shutil.rmtree(store)
-        # The store has seen later writes of these nodes, so they serve only with the flag.
-        with Cluster("--backup-url", store, "--storage-flag=--accept-old-disk", directory=directory) as cluster:
+        # The nodes refuse a store with their newer disk versions. One that b8828e1 wrote has none.
+        shutil.rmtree(store if IS_CONTROL else os.path.join(store, "disks"), ignore_errors=True)
+        with Cluster("--backup-url", store, directory=directory) as cluster:
             expected = run_statements(cluster, "insert into account values (5, 'after the second upgrade', 0)")
             wait_for_upload(cluster)
         with Cluster("--backup-url", store, base_port=BASE_PORT + 100) as target:

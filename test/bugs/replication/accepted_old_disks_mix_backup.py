@@ -1,16 +1,18 @@
 """Promise: `backup restore` returns a prefix of a database's commits.
 
-All data directories are restored from copies of one cold stop, and started with --accept-old-disk, as the nodes' log advises.
-Unlike `range recover`, that starts no new backup chain, so `backup restore` combines the discarded commits with later ones.
+All data directories are restored from copies of one cold stop, and started with --accept-old-disk.
+The nodes must refuse the copies, or `backup restore` must not combine the discarded commits with later ones.
 CONTROL=1 keeps the current directories.
 """
 import os
 import shutil
 import time
 
+import psycopg
+
 from backup_helpers import run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case
-from helpers import wait_until_replicated
+from helpers import read_restart_log, wait_until_replicated
 from old_disk_steps import restore_disk
 
 
@@ -22,7 +24,6 @@ def restart_cluster(cluster, handle_storage_node, *storage_flags):
     for node in cluster.get_nodes():
         cluster.restart_node(node, [*node["command"], *(storage_flags if node["role"] == "storage" else ())])
     time.sleep(6)
-    wait_until_replicated(cluster)
 
 
 def check():
@@ -41,15 +42,22 @@ def check():
             connection.execute("INSERT INTO scratch VALUES (repeat('x', 200000))")
             for _ in range(15):
                 connection.execute("UPDATE scratch SET body = repeat(md5(body), 6250)")
+            expected_rows = connection.execute("TABLE account ORDER BY id").fetchall()
         assert old_cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})[0] == 201
         time.sleep(2)
         restart_cluster(old_cluster, lambda node: IS_CONTROL or restore_disk(node, node["data_dir"] + ".copy"), "--accept-old-disk")
         time.sleep(15)
-        with old_cluster.connect("shop") as connection:
-            connection.execute("INSERT INTO account VALUES (4, 'c', 0) ON CONFLICT DO NOTHING; UPDATE account SET balance = balance - 10 WHERE id = 1;"
-                               "UPDATE account SET balance = balance + 10 WHERE email = 'c'")
-            expected_rows = connection.execute("TABLE account ORDER BY id").fetchall()
-        assert old_cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})[0] == 201
+        try:
+            connection = old_cluster.connect("shop")
+        except psycopg.OperationalError:
+            if IS_CONTROL or not all("is an old copy" in read_restart_log(old_cluster, node) for node in old_cluster.get_nodes("storage")):
+                raise
+        else:
+            with connection:
+                connection.execute("INSERT INTO account VALUES (4, 'c', 0) ON CONFLICT DO NOTHING; UPDATE account SET balance = balance - 10 WHERE id = 1;"
+                                   "UPDATE account SET balance = balance + 10 WHERE email = 'c'")
+                expected_rows = connection.execute("TABLE account ORDER BY id").fetchall()
+            assert old_cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})[0] == 201
         old_cluster.kill_all()
 
         with Cluster("--backup-url", store) as new_cluster:

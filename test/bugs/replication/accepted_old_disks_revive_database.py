@@ -1,13 +1,12 @@
 """Promise: a deleted database never returns data again.
 
 All data directories are restored from copies, and started with --accept-old-disk. The backup store has the tombstone of a
-database that was deleted after the copies, but unlike `range recover`, the nodes do not read it. CONTROL=1 keeps the current directories.
+database that was deleted after the copies, and the nodes must not serve it. CONTROL=1 keeps the current directories.
 """
 import shutil
 import time
 
 from cluster import Cluster, IS_CONTROL, run_case
-from helpers import wait_until_replicated
 from old_disk_steps import create_table, list_ids, restore_disk
 
 
@@ -19,7 +18,6 @@ def restart_cluster(cluster, handle_storage_node, *storage_flags):
     for node in cluster.get_nodes():
         cluster.restart_node(node, [*node["command"], *(storage_flags if node["role"] == "storage" else ())])
     time.sleep(6)
-    wait_until_replicated(cluster)
 
 
 def check():
@@ -27,6 +25,7 @@ def check():
         create_table(cluster).execute("INSERT INTO item VALUES (1)")
         time.sleep(6)
         restart_cluster(cluster, lambda node: shutil.copytree(node["data_dir"], node["data_dir"] + ".copy"))
+        assert list_ids(cluster) == [1]
         assert cluster.call_admin("DELETE", "/v1/databases/shop")[0] == 204
         restart_cluster(cluster, lambda node: IS_CONTROL or restore_disk(node, node["data_dir"] + ".copy"), "--accept-old-disk")
         time.sleep(10)

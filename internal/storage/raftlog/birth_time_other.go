@@ -1,0 +1,5 @@
+//go:build !linux
+
+package raftlog
+
+func readBirthTime(int) int64 { return 0 }
