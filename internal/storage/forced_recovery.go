@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
@@ -26,6 +26,8 @@ const (
 	diskCheckTimeout = 10 * time.Second
 	// maxClockOriginError bounds how far nodeRecord.VersionClockOrigin is late, and so how often it is written.
 	maxClockOriginError = 10 * time.Minute
+	// minWallClockYear excludes a wall clock that has not been set, whose origin would be kept as the earliest.
+	minWallClockYear = 2026
 )
 
 // GetVersionClock implements membership.VersionClock.
@@ -34,6 +36,9 @@ func (n *node) GetVersionClock() kv.Version { return n.server.GetVersionClock() 
 // ObserveVersionClock implements membership.VersionClock.
 func (n *node) ObserveVersionClock(version kv.Version) {
 	n.server.ObserveVersionClock(version)
+	if time.Now().Year() < minWallClockYear {
+		return
+	}
 	origin := time.Now().Round(0).Add(-time.Duration(n.server.GetVersionClock()) * time.Microsecond)
 	if stored := n.getRecord().VersionClockOrigin; !stored.IsZero() && stored.Sub(origin) < maxClockOriginError {
 		return
@@ -117,28 +122,16 @@ func (n *node) findDeletedDatabases(ctx context.Context, descriptor *kv.RangeDes
 		return nil, nil
 	}
 	store = store.SelectCluster(n.getRecord().Identity.ClusterID)
-	var storeIDs []uint64
-	visitDatabase := func(_ string, state message.BackupState) {
-		if state.StoreID != 0 && !slices.Contains(storeIDs, state.StoreID) {
-			storeIDs = append(storeIDs, state.StoreID)
-		}
-	}
-	if err := n.server.ListBackupWork(descriptor.Span, visitDatabase, func(string, kv.Version) {}); err != nil {
-		return nil, err
-	} else if err := store.RequireIdentity(ctx, storeIDs); err != nil {
-		return nil, err
-	}
-	candidates := map[concurrency.DatabaseKey]bool{}
-	var decodeError error
-	scanError, err := awaitResult(ctx, func(done func(error)) {
-		n.store.VisitRecoverablePairs(descriptor.RangeID, keys.HeaderSpace, func(prefix, storedHeader []byte) {
-			database, err := concurrency.DecodeDatabaseKey(prefix, storedHeader)
-			candidates[database], decodeError = true, errors.Join(decodeError, err)
-		}, done)
-	})
+	storeIDs, err := collectRecoverable(ctx, n, descriptor.RangeID, keys.UsageSpace, concurrency.DecodeStoreID)
 	if err != nil {
 		return nil, err
-	} else if err := errors.Join(scanError, decodeError); err != nil {
+	}
+	delete(storeIDs, 0)
+	if err := store.RequireIdentity(ctx, slices.Collect(maps.Keys(storeIDs))); err != nil {
+		return nil, err
+	}
+	candidates, err := collectRecoverable(ctx, n, descriptor.RangeID, keys.HeaderSpace, concurrency.DecodeDatabaseKey)
+	if err != nil {
 		return nil, err
 	}
 	var mutex sync.Mutex
@@ -156,4 +149,22 @@ func (n *node) findDeletedDatabases(ctx context.Context, descriptor *kv.RangeDes
 	}
 	err = group.Wait()
 	return isDeleted, err
+}
+
+// collectRecoverable returns the results of decode for what a recovery of a range can leave in space.
+func collectRecoverable[T comparable](
+	ctx context.Context, n *node, rangeID kv.RangeID, space keys.Space, decode func(prefix, value []byte) (T, error),
+) (map[T]bool, error) {
+	collected := map[T]bool{}
+	var decodeError error
+	scanError, err := awaitResult(ctx, func(done func(error)) {
+		n.store.VisitRecoverablePairs(rangeID, space, func(prefix, value []byte) {
+			decoded, err := decode(prefix, value)
+			collected[decoded], decodeError = true, errors.Join(decodeError, err)
+		}, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return collected, errors.Join(scanError, decodeError)
 }

@@ -37,6 +37,12 @@ func DecodeDatabaseKey(prefix, storedHeader []byte) (DatabaseKey, error) {
 	return DatabaseKey{Name: keys.GetDatabaseName(prefix), ID: header.GetCreationVersion()}, err
 }
 
+// DecodeStoreID returns the message.BackupState.StoreID in a pair of keys.UsageSpace.
+func DecodeStoreID(_, storedUsage []byte) (uint64, error) {
+	_, backup, err := decodeUsage(storedUsage)
+	return backup.StoreID, err
+}
+
 // ForcedRecovery is what a node knows about the lost replicas of a range.
 type ForcedRecovery struct {
 	// EstimatedVersionClock is the version clock that they would have now.
