@@ -33,7 +33,7 @@ test-fleet:
 # Also needs the tools and packages that .ci/run installs, and Node.js.
 test-clients:
 	go test -timeout 30m -tags clients ./test/clients
-	go test -timeout 30m -tags clients ./test/e2e -run 'SessionSurvivesCrash|BackupInS3'
+	go test -timeout 30m -tags clients ./test/e2e ./internal/backup -run 'SessionSurvivesCrash|InS3'
 
 # Runs the reproductions of bugs, as root. It needs what test-clients needs. Example: make test-bugs ARGS="--jobs 12 backup"
 # The upgrade cases are skipped in a checkout without the commits of RELEASES.

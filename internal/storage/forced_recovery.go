@@ -85,7 +85,7 @@ func (n *node) handleRecover(ctx context.Context, descriptor *kv.RangeDescriptor
 	for deadline := time.Now().Add(diskCheckTimeout); !n.store.IsServing(); {
 		if time.Now().After(deadline) {
 			return control.None{}, fmt.Errorf("node %d has the most advanced replica, but its disk may be an old copy; "+
-				"start its peers, or restart it once with --accept-old-disk", n.id)
+				"start its peers, or follow the advice in its log", n.id)
 		} else if err := clock.SystemRuntime.Sleep(ctx, checkPollInterval); err != nil {
 			return control.None{}, err
 		}
