@@ -197,5 +197,9 @@ func (c *connection) Send(output []byte) error {
 			return err
 		}
 	}
+	if c.isTunnel {
+		// The tunnel answers pings by itself, also after this deadline.
+		_ = c.transport.SetWriteDeadline(time.Time{})
+	}
 	return nil
 }

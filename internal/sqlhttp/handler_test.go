@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -198,6 +199,26 @@ func TestWebSocketCloseFrameCancelsStatement(t *testing.T) {
 	// Close succeeds only if the server answers its frame.
 	require.NoError(t, connection.Conn().Close())
 	sqltest.Connect(t, client.databaseURL).Run("SET lock_timeout = '1 min'; SELECT pg_advisory_lock(1)")
+}
+
+func TestIdleWebSocketAnswersPings(t *testing.T) {
+	client := startEndpoint(t)
+	config := client.makeTunnelConfig()
+	var socket *websocket.Conn
+	config.DialFunc = func(ctx context.Context, _, _ string) (_ net.Conn, err error) {
+		if socket, _, err = websocket.Dial(ctx, client.endpoint+"/v2", nil); err != nil { //nolint:bodyclose // Dial closes it.
+			return nil, err
+		}
+		return websocket.NetConn(context.Background(), socket, websocket.MessageBinary), nil
+	}
+	connection, err := pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	require.NoError(t, connection.Exec(t.Context(), "SET idle_in_transaction_session_timeout = 500").Close())
+	time.Sleep(700 * time.Millisecond)
+	socket.CloseRead(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	require.NoError(t, socket.Ping(ctx))
 }
 
 func TestWebSocketTunnel(t *testing.T) {

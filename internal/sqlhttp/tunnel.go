@@ -17,7 +17,7 @@ func (h *handler) serveTunnel(writer http.ResponseWriter, request *http.Request)
 	recorder := &hijackRecorder{ResponseWriter: writer}
 	socket, err := websocket.Accept(recorder, request, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
 	if err == nil {
-		h.wire.ServeTunnel(startTunnel(websocket.NetConn(context.Background(), socket, websocket.MessageBinary), recorder.transport))
+		h.wire.ServeTunnel(startTunnel(socket, recorder.transport))
 	}
 }
 
@@ -41,15 +41,17 @@ const chunkSize, maxQueuedChunkCount = 8 << 10, 8
 // after which the reason for ending the session could not be sent.
 type tunnel struct {
 	net.Conn
+	socket    *websocket.Conn
 	transport net.Conn
 	// pipe yields what has been read.
 	pipe     net.Conn
 	hasEnded atomic.Bool
 }
 
-func startTunnel(stream, transport net.Conn) *tunnel {
+func startTunnel(socket *websocket.Conn, transport net.Conn) *tunnel {
 	reader, writer := net.Pipe()
-	t, chunks := &tunnel{Conn: stream, transport: transport, pipe: reader}, make(chan []byte, maxQueuedChunkCount)
+	t := &tunnel{Conn: websocket.NetConn(context.Background(), socket, websocket.MessageBinary), socket: socket, transport: transport, pipe: reader}
+	chunks := make(chan []byte, maxQueuedChunkCount)
 	go t.receiveChunks(chunks)
 	go func() {
 		defer writer.Close()
@@ -82,7 +84,10 @@ func (t *tunnel) NetConn() net.Conn { return t.transport }
 
 func (t *tunnel) Read(destination []byte) (int, error) { return t.pipe.Read(destination) }
 
-func (t *tunnel) Close() error { return errors.Join(t.pipe.Close(), t.Conn.Close()) }
+// Close exchanges the Close frames first, because closing the stream during a read would drop the transport without them.
+func (t *tunnel) Close() error {
+	return errors.Join(t.pipe.Close(), t.socket.Close(websocket.StatusNormalClosure, ""), t.Conn.Close())
+}
 
 func (t *tunnel) SetDeadline(deadline time.Time) error {
 	return errors.Join(t.SetReadDeadline(deadline), t.SetWriteDeadline(deadline))

@@ -4,7 +4,8 @@
 
 **Cause.** Nothing read frames during a statement, and the client keeps TCP open until the server answers its Close.
 
-**Fix.** A goroutine reads up to 64 KiB ahead, and the session's check for a disconnection asks it.
+**Fix.** A goroutine reads up to 64 KiB ahead, and the session's check for a disconnection asks it. The first version closed the stream during that
+read, which drops the connection without a Close frame.
 
 **Cost.** Two goroutines and 8 KiB per WebSocket. A Close behind more than eight unread messages is seen only when they have been read.
 
