@@ -20,8 +20,10 @@ func (b *Binder) matchSubquery(s *scope, subquery *plan.Subquery, link *pg.SubLi
 	if s.subqueries == nil {
 		return
 	}
+	// A volatile subquery runs once for each occurrence, except where a key of the query repeats it.
+	canMatch := !subquery.Query.IsVolatile || slices.Contains([]string{"GROUP BY", "ORDER BY", "DISTINCT ON"}, s.clause)
 	for _, earlier := range *s.subqueries {
-		if earlier.link.SubLinkType == link.SubLinkType && slices.Equal(earlier.subquery.Dependencies, subquery.Dependencies) &&
+		if canMatch && earlier.link.SubLinkType == link.SubLinkType && slices.Equal(earlier.subquery.Dependencies, subquery.Dependencies) &&
 			b.hasSameSyntax(earlier.link.Subselect.ProtoReflect(), link.Subselect.ProtoReflect()) {
 			subquery.Original = earlier.subquery
 			return
