@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
@@ -77,4 +79,20 @@ func TestPatchWaitsForLockAndLeavesAbsentRowAlone(t *testing.T) {
 	requireCommit(t, holder)
 	require.NoError(t, waiter.Wait())
 	require.Equal(t, makeCounterRow(6), row)
+}
+
+func TestResultOfAResentPatchIsNotThrottled(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	putKey(t, cluster.AddDatabase("test"), 1, makeCounterRow(1))
+	throttling := interceptingSender{cluster, func(request *message.Request) *message.Response {
+		if request.GetType() == message.TypeRead && request.Stage != admission.StageCommit {
+			return &message.Response{Status: message.StatusThrottled, Details: &message.Details{RetryDelay: time.Second}}
+		}
+		return nil
+	}}
+	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: &replyLosingSender{throttling, message.TypeCommit, func() {}}}).OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	value, err := beginTxn(database, false).CommitPatch(ctx, makeKey(1), fields.AppendAddition(nil, 1, 64, 1), true)
+	require.NoError(t, err)
+	require.Equal(t, makeCounterRow(2), value)
 }

@@ -38,15 +38,16 @@ func allocateValue(t *testing.T, database kv.Database) (value int64) {
 	return value
 }
 
-// replyLosingSender loses the reply to the first message.SetSequence, after it has called onLoss.
+// replyLosingSender loses the reply to the first request of lostType, after it has called onLoss.
 type replyLosingSender struct {
 	kv.Sender
-	onLoss func()
+	lostType message.Type
+	onLoss   func()
 }
 
 func (s *replyLosingSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
 	reply, err := s.Sender.Send(ctx, clusterKey, request)
-	if onLoss := s.onLoss; onLoss != nil && message.Type(request[0]) == message.TypeSetSequence {
+	if onLoss := s.onLoss; onLoss != nil && message.Type(request[0]) == s.lostType {
 		s.onLoss = nil
 		onLoss()
 		return nil, errors.New("the reply is lost")
@@ -56,7 +57,7 @@ func (s *replyLosingSender) Send(ctx context.Context, clusterKey, request []byte
 
 func TestResentSetvalAppliesOnce(t *testing.T) {
 	forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
-		sender := &replyLosingSender{cluster, func() { require.EqualValues(t, 1001, allocateValue(t, database)) }}
+		sender := &replyLosingSender{cluster, message.TypeSetSequence, func() { require.EqualValues(t, 1001, allocateValue(t, database)) }}
 		setter, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender}).OpenDatabase(ctx, "test", 0)
 		require.NoError(t, err)
 		require.NoError(t, beginTxn(setter, false).SetSequence(ctx, testSequence, kv.SequenceState{LastValue: 1000, IsCalled: true}, false))

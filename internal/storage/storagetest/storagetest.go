@@ -171,7 +171,6 @@ func (c *Cluster) Restart() {
 	for _, old := range c.ranges {
 		c.stopRange(old)
 	}
-	c.deleteStoredLocks()
 	defer c.Server.Close()
 	c.Server = server
 	for index, old := range c.ranges {
@@ -201,6 +200,7 @@ func (c *Cluster) startRange(span keys.Span, state []byte) *leadership {
 }
 
 func (c *Cluster) stopRange(old *leadership) {
+	c.deleteStoredLocks()
 	old.isStopped = true
 	c.Server.StopLeadership(old)
 }
