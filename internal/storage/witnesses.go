@@ -23,7 +23,9 @@ import (
 // those storage nodes, which in a small cluster have no other witness. See journal/bugs/old-disk-votes.md.
 const (
 	witnessNodeCount = 3
-	witnessInterval  = time.Second
+	// startWitnessNodeCount also covers the nodes that were witnesses while older ones were down.
+	startWitnessNodeCount = 3 * witnessNodeCount
+	witnessInterval       = time.Second
 	// witnessTimeout bounds the wait of a starting node for its peers and the backup store. It covers two announcements of a query node.
 	witnessTimeout = 2*control.AnnounceInterval + 500*time.Millisecond
 	// A starting node asks every startWitnessInterval, and looks every startPollInterval whether its wait is over.
@@ -94,7 +96,11 @@ func (n *node) runWitnessExchanges(ctx context.Context) {
 	for witnessesByStart := map[uint64]*witness{}; ; {
 		previous := witnessesByStart
 		witnessesByStart = map[uint64]*witness{}
-		for _, member := range n.listWitnessNodes() {
+		members, interval := n.listWitnessNodes(), witnessInterval
+		if time.Now().Before(deadline) {
+			members, interval = n.gossip.GetView().ListOldestPerDomain(startWitnessNodeCount), startWitnessInterval
+		}
+		for _, member := range members {
 			witnessesByStart[member.StartID] = previous[member.StartID]
 			if previous[member.StartID] == nil {
 				witnessesByStart[member.StartID] = n.newNodeWitness(member)
@@ -104,10 +110,6 @@ func (n *node) runWitnessExchanges(ctx context.Context) {
 			if current != nil {
 				n.startWitnessExchange(ctx, current)
 			}
-		}
-		interval := witnessInterval
-		if time.Now().Before(deadline) {
-			interval = startWitnessInterval
 		}
 		select {
 		case <-ctx.Done():

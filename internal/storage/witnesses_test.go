@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -42,9 +41,9 @@ func (b *logBuffer) containsText(expected string) bool {
 	return bytes.Contains(b.text, []byte(expected))
 }
 
-// restoreVolume makes the first node of a running cluster start from an earlier state of a disk without inodes, after
-// waitForWitness has returned and all other nodes have stopped. It returns the node's log.
-func restoreVolume(t *testing.T, config Config, waitForWitness func(*testCluster, kv.NodeID)) (*testCluster, *logBuffer) {
+// restoreVolume starts a node from an earlier state of a disk without inodes, after waitForWitness has returned and its peer has
+// stopped. It returns the node's log.
+func restoreVolume(t *testing.T, config Config, waitForWitness func(*testCluster, kv.NodeID)) *logBuffer {
 	c, disk, basePort := &testCluster{t: t, stops: make([]func(), 2)}, vfs.NewCrashableMem(), harness.ReservePorts(t)
 	c.control.JoinAddresses = []string{fmt.Sprint("127.0.0.1:", basePort), fmt.Sprint("127.0.0.1:", basePort+1)}
 	var restoredID atomic.Uint64
@@ -67,8 +66,13 @@ func restoreVolume(t *testing.T, config Config, waitForWitness func(*testCluster
 	waitForWitness(c, kv.NodeID(restoredID.Load()))
 	c.stopAllNodes()
 	log := new(logBuffer)
-	c.configs[0].FS, c.configs[0].Logger = oldDisk, slog.New(slog.NewTextHandler(log, nil))
-	return c, log
+	config = c.configs[0]
+	config.FS, config.Logger, config.Registerer = oldDisk, slog.New(slog.NewTextHandler(log, nil)), nil
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	// On a busy machine the evidence may arrive after the node's wait, and then makes it exit.
+	running.Go(func() { _ = Run(t.Context(), config) })
+	return log
 }
 
 // isSecondStart relies on a disk version starting with its boot count.
@@ -77,18 +81,17 @@ func isSecondStart(version []byte) bool { return len(version) > 0 && version[0] 
 func TestBackupStoreExposesARestoredVolume(t *testing.T) {
 	store, err := backup.OpenStore(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	c, log := restoreVolume(t, Config{Backup: backup.Config{Store: store}}, func(c *testCluster, restoredID kv.NodeID) {
+	log := restoreVolume(t, Config{Backup: backup.Config{Store: store}}, func(c *testCluster, restoredID kv.NodeID) {
 		harness.WaitUntil(t, "the backup store has the disk version", func() bool {
 			version, _ := store.SelectCluster(c.client.GetIdentity().ClusterID).LoadDiskVersion(t.Context(), restoredID)
 			return isSecondStart(version)
 		})
 	})
-	c.startNode(0)
 	harness.WaitUntil(t, "the node refuses to vote", func() bool { return log.containsText("old copy: the backup store saw") })
 }
 
 func TestQueryNodeExposesARestoredVolume(t *testing.T) {
-	c, log := restoreVolume(t, Config{}, func(c *testCluster, restoredID kv.NodeID) {
+	log := restoreVolume(t, Config{}, func(c *testCluster, restoredID kv.NodeID) {
 		c.client.AnnounceQueryNode("127.0.0.1:5432", "query")
 		endpoint := rpc.NewEndpoint(rpc.Config{})
 		defer endpoint.Close()
@@ -103,13 +106,6 @@ func TestQueryNodeExposesARestoredVolume(t *testing.T) {
 			return false
 		})
 	})
-	// On a busy machine the evidence may arrive after the node's wait, and then stops it.
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	c.configs[0].Registerer = nil
-	running.Go(func() { _ = Run(ctx, c.configs[0]) })
 	harness.WaitUntil(t, "the node refuses to vote", func() bool { return log.containsText("or a query node saw") })
 }
 

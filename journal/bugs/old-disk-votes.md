@@ -10,7 +10,7 @@ version from more than 64 starts ago was accepted unchecked.
 
 | Evidence | Covers | Effect |
 | --- | --- | --- |
-| Each live peer reports the term and the end of its logs | Every old disk whose intact peer is reachable, whatever that peer remembers | R helps to elect no log behind the report, and adopts the term. A can win instead, so no range becomes unavailable. |
+| Each live peer reports the term and the end of its logs | Every old disk whose intact peer is reachable, whatever that peer remembers | R helps to elect no log behind the report, and adopts the term. With three replicas A can win instead, so no range becomes unavailable. |
 | The checkpoint names its own inode and birth time, and moves to a new file every 500 ms of writes. Another file is written once. | A copy in new files, and files overwritten in place | R waits until every majority that includes it has a peer that has reported. The mark survives restarts until R has caught up. |
 | The disk version, saved each second with three storage nodes and in the backup store, and relayed by query nodes | A restored volume, and a resumed virtual machine | R stays out of service until a peer replaces it, or stops if it already serves. |
 
@@ -44,7 +44,8 @@ until a message arrives from something that heard it after t, the two are identi
 misses a peer. Asking before each vote would not help, since a resumed leader needs no vote. A disk that ignores `fsync` is a volume restored to
 shortly before the power failure. None of this ran on a real virtual machine.
 
-**Cost.** A start takes 2.5 s in place of 1 s if a peer is down, and up to 2.5 s if the backup store does not answer. A node that writes makes one GET
+**Cost.** With five replicas, a peer that is ahead but reaches only the restarted node can block an election that needs that node, until a link heals or
+the peer stops. Ignoring it would discard the one proof of a longer log. A start takes 2.5 s in place of 1 s if a peer is down, and up to 2.5 s if the backup store does not answer. A node that writes makes one GET
 and one PUT per second, and six small calls. It also
 replaces one small file twice per second. A copied directory needs its peers once; if one never returns, the operator needs the new flag `--accept-old-disk`. A cluster
 restored from disk copies, as after the rollback of an upgrade, needs an empty backup store.

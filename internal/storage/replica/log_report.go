@@ -11,8 +11,8 @@ import (
 )
 
 // A starting node may have lost acknowledged entries without any peer remembering it. So it asks each peer where its logs end,
-// and helps to elect no replica whose log is behind a live peer's. That peer can win the election instead, so the rule costs no
-// availability. A copied disk also obeys the reports of peers that have failed since. See journal/bugs/old-disk-votes.md.
+// and helps to elect no replica whose log is behind a live peer's. Of three replicas, that peer can win with this node's
+// vote. A copied disk also obeys the reports of peers that have failed since. See journal/bugs/old-disk-votes.md.
 
 // logReportIntervalTicks is how often a peer whose logs were ahead is asked again, because a leader may truncate them.
 const logReportIntervalTicks = 10
