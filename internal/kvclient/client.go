@@ -100,6 +100,7 @@ const maxPooledRequestSize = 1 << 20
 //
 // A commit is resent under the same ID until it has a definite outcome, which cancellation does not interrupt.
 func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) error {
+	cancelable := ctx
 	if request.GetType().IsCommit() {
 		ctx = context.WithoutCancel(ctx)
 		request.Flags &^= message.FlagResend
@@ -109,7 +110,7 @@ func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.R
 	}
 	var retry backoff
 	for {
-		err := c.sendOnce(ctx, clusterKey, request, response)
+		encodedSize, err := c.sendOnce(ctx, clusterKey, request, response)
 		isResend := request.Flags&message.FlagResend != 0
 		switch {
 		case err == nil && isResend && (response.Status == message.StatusTooOld || response.Status == message.StatusInternal):
@@ -122,6 +123,13 @@ func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.R
 		if request.GetType().IsCommit() && !errors.Is(err, kv.ErrNotDelivered) && !hasStatus(err, message.StatusBusy) {
 			request.Flags |= message.FlagResend
 		}
+		if hasStatus(err, message.StatusBusy) && request.Flags&message.FlagResend == 0 {
+			if err := c.delayLargeRequest(cancelable, encodedSize); err != nil {
+				return err
+			} else if request.GetType() == message.TypePrepare && response.Details != nil && response.Details.IsAwaitingTurn {
+				retry.startedAt = c.runtime.Now() // A commit of many huge rows takes many turns, and one of them may be late.
+			}
+		}
 		if err := retry.wait(ctx, c.runtime, err); err != nil {
 			if request.Flags&message.FlagResend != 0 {
 				return newUnknownOutcomeError(err)
@@ -131,18 +139,30 @@ func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.R
 	}
 }
 
-func (c *Client) sendOnce(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) error {
+// delayLargeRequest precedes the repetition of a request of encodedSize bytes that a busy node has not evaluated, and must receive
+// again. The request has had no effect, so ctx can end the wait.
+func (c *Client) delayLargeRequest(ctx context.Context, encodedSize int) error {
+	const delayPerByte = 50 * time.Nanosecond
+	delay := time.Duration(encodedSize) * delayPerByte
+	if encodedSize > maxPooledRequestSize && c.runtime.Sleep(ctx, delay/2+time.Duration(c.runtime.Random()%uint64(delay))) != nil {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (c *Client) sendOnce(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) (encodedSize int, err error) {
 	buffer := requestPool.Get().(*[]byte)
 	*buffer = request.Append((*buffer)[:0])
 	request.MarkDeferrable(*buffer)
+	encodedSize = len(*buffer)
 	reply, err := c.config.Sender.Send(ctx, clusterKey, *buffer)
 	if cap(*buffer) <= maxPooledRequestSize {
 		requestPool.Put(buffer)
 	}
 	if err != nil {
-		return err
+		return encodedSize, err
 	}
-	return response.Decode(reply)
+	return encodedSize, response.Decode(reply)
 }
 
 func getFailure(response *message.Response) error {

@@ -144,6 +144,9 @@ func (d *database) convertError(err error, response *message.Response) error {
 		return sqlstate.Errorf(sqlstate.LockNotAvailable, "could not obtain lock on row")
 	case message.StatusStorageFull:
 		return newStorageError(response)
+	case message.StatusRowExceedsMemory:
+		return sqlstate.Errorf(sqlstate.OutOfMemory, "row is too big for the memory of its storage node").
+			WithHint("Store less in the row, or start the storage nodes with a --memory of at least 1GiB.")
 	case message.StatusDiskFull:
 		return newDiskFullError()
 	case message.StatusThrottled:

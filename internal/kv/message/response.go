@@ -75,6 +75,8 @@ const (
 	StatusDeleteProtected
 	// StatusDiskFull refuses a write or a copy, because the disks of the range's replicas are nearly full.
 	StatusDiskFull
+	// StatusRowExceedsMemory refuses a huge row, whose command a node with less than the advised memory could not hold.
+	StatusRowExceedsMemory
 )
 
 var statusNames = [...]string{
@@ -83,6 +85,7 @@ var statusNames = [...]string{
 	"throttled", "storage full", "sequence exhausted", "internal", "unsupported request type",
 	"locks lost", "idle holder", "terminated", "readers excluded",
 	"busy", "overloaded", "too large", "fenced", "replaced", "suspended", "delete protected", "disk full",
+	"row exceeds memory",
 }
 
 func (s Status) Error() string {
@@ -134,6 +137,8 @@ type Details struct {
 	Message          string
 	// IsAwaitingAdmission is set if StatusRetry ends a wait for ModeAdmission.
 	IsAwaitingAdmission bool
+	// IsAwaitingTurn is set if StatusBusy only spaces the commands with huge rows.
+	IsAwaitingTurn bool
 	// Skipped answers Acquire.Candidates or Decision.Delegations.
 	Skipped    []byte
 	LockOwners []LockOwner
@@ -178,6 +183,7 @@ func (d *Details) codeFields(c *coder) {
 	codeRecords(c, 13, &d.Snapshots, codeSnapshot)
 	codeSpans(c, 14, &d.DroppedSpans)
 	codeBool(c, 15, &d.IsSequenceStored)
+	codeBool(c, 16, &d.IsAwaitingTurn)
 	codeBytes(c, 20, &d.BackupState)
 }
 

@@ -194,7 +194,7 @@ func (r *Runner) adoptSchema() (kv.Version, error) {
 func (r *Runner) ChangeSchema(change func(ddl.Host) (ddl.Result, error)) (ddl.Result, error) {
 	defer func(wasEditing bool) { r.catalogReads.isEditing = wasEditing }(r.catalogReads.isEditing)
 	r.catalogReads.isEditing = true
-	result, err := change((*ddlHost)(r))
+	result, err := r.runSchemaChange(change)
 	if err == nil {
 		err = r.checkStateGrowth(r.environment.Catalog.GetTemporarySize(), result.Catalog.GetTemporarySize())
 	}
@@ -204,6 +204,16 @@ func (r *Runner) ChangeSchema(change func(ddl.Host) (ddl.Result, error)) (ddl.Re
 		r.applyState()
 	}
 	return result, err
+}
+
+// runSchemaChange restores what DDL sets in the environment. Package ddl does too, but the watchdog can interrupt it at any instruction.
+func (r *Runner) runSchemaChange(change func(ddl.Host) (ddl.Result, error)) (ddl.Result, error) {
+	e := r.environment
+	previous, wasChanging, wasForbidden, rewrittenOID := e.Catalog, e.IsChangingSchema, e.ForbidsSchemaChange, e.RewrittenTableOID
+	defer func() {
+		e.Catalog, e.IsChangingSchema, e.ForbidsSchemaChange, e.RewrittenTableOID = previous, wasChanging, wasForbidden, rewrittenOID
+	}()
+	return change((*ddlHost)(r))
 }
 
 // ddlHost implements ddl.Host.

@@ -25,6 +25,7 @@ type requestMemory struct {
 	replies     replyMemory
 	// proposedSize counts the large commands in flight, each of which is in memory several times.
 	proposedSize atomic.Int64
+	hugeWrites   hugeWritePacer
 }
 
 // reserveMemory returns nil, or the reply that sheds the operation. A full node sheds for the databases that hold more
@@ -75,16 +76,20 @@ func (a *attempt) isCongested() bool {
 
 // admitCommand reserves the memory of a command with large rows until the attempt ends, by when a proposal has taken it over.
 // Attempts run concurrently, so isCongested alone would admit one of each database. The write of a huge row is also refused for
-// as long as a replica is congested.
+// as long as a replica is congested, and until its turn.
 func (a *attempt) admitCommand(replacedSize int) error {
 	const minReservedSize, minHugeSize = 2 << 20, 2 * maxReplacedSize
 	config, size := &a.server.config, a.memorySize+int64(replacedSize)
 	if !a.isLarge || size < minReservedSize {
 		return nil
 	}
+	// A command takes about twelve times its size. A deletion is admitted anyway, so that the row can go.
+	if size > max(config.RequestMemorySize, minHugeSize) && a.memorySize >= minReservedSize {
+		return message.StatusRowExceedsMemory
+	}
 	a.reservedSize += size
 	if a.server.requestMemory.proposedSize.Add(size)-a.reservedSize >= config.RequestMemorySize/2 ||
-		size >= minHugeSize && config.IsCongested != nil && config.IsCongested() {
+		size >= minHugeSize && (config.IsCongested != nil && config.IsCongested() || !a.admitHugeWrite(size)) {
 		return message.StatusBusy
 	}
 	return nil

@@ -145,6 +145,33 @@ func TestCongestionDelaysLargeWritesAndRefusesHugeRows(t *testing.T) {
 	require.Contains(t, s.output.String(), "large: ok")
 }
 
+func TestDatabasesTakeTurnsAtHugeWrites(t *testing.T) {
+	server := newScript(t).server
+	write := func(name string, now time.Duration) error {
+		a := &attempt{operation: &operation{server: server, tenant: &tenant{prefix: []byte(name)}, isLarge: true}, now: now}
+		defer a.releaseCommand(server)
+		return a.admitCommand(maxHugeWriteRate)
+	}
+	require.NoError(t, write("heavy", 0))
+	require.ErrorIs(t, write("heavy", time.Second/2), message.StatusBusy)
+	require.NoError(t, write("heavy", time.Second))
+	require.ErrorIs(t, write("light", time.Second), message.StatusBusy)
+	require.ErrorIs(t, write("heavy", 2*time.Second), message.StatusBusy)
+	require.NoError(t, write("light", 2*time.Second))
+}
+
+func TestSmallNodeRefusesToReplaceHugeRowButDeletesIt(t *testing.T) {
+	const rowSize = 14 << 20
+	server := newScript(t).server
+	server.config.RequestMemorySize = 20 << 20
+	write := func(requestSize int64) error {
+		return (&attempt{operation: &operation{server: server, tenant: new(tenant), isLarge: true, memorySize: requestSize}}).admitCommand(rowSize)
+	}
+	require.ErrorIs(t, write(rowSize), message.StatusRowExceedsMemory)
+	server.config.RequestMemorySize = rowSize / 2
+	require.NoError(t, write(operationSize))
+}
+
 func TestConcurrentAttemptsReserveTheirLargeCommands(t *testing.T) {
 	server := newScript(t).server
 	server.config.RequestMemorySize = 8 << 20

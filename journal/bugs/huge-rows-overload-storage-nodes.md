@@ -1,0 +1,24 @@
+# Rows of 14 MB exceeded a small node's memory, and delay neighbors
+
+**Found by** an independent tester (a model) of containment. Twelve databases that updated such a row took a storage node of 512 MiB to 581 to 776 MiB. On nodes of
+1 GiB, eight of them raised the p99 of their neighbors' inserts from under 35 ms to about 1 s. **The delay is reduced, and not fixed.**
+
+**Cause.** One command holds the row and the value that it replaces, and the log that a node's ranges share takes nothing else meanwhile. A heap profile
+showed about twelve copies of a command of 28 MB, so one is too much for 512 MiB. Every leader proposed them back to back, and a refused request was sent again at once.
+
+**Fix.** A node refuses a write whose old and new values exceed 1/24 of its memory, with `53200`. That cannot happen from 1 GiB on, and never to a deletion. Commands from 8 MiB
+take turns, at 1/72 of the node's memory per second and at most 32 MiB/s, and no database takes two while another waits. A refused request waits 50 ms per MB before it is sent again.
+
+| Change, in single runs on a busy machine | Neighbors' p90 and p99 in ms | Peak MiB of 512 |
+| --- | --- | --- |
+| None | 238, 677 | 567 |
+| The delay of refused requests | 280, 986 | 604 |
+| That, and turns | 30, 182; 29, 276; 31, 326 | 511, 545, 478 |
+
+**What remains.** A neighbor that arrives behind one such command still waits 200 to 500 ms for it. No pause between commands removes that. Values would have to be stored
+and replicated in chunks, which changes the storage format and was not attempted.
+
+**Cost.** A node of 1 GiB leads about one insert of 14 MB per second, or half as many updates. A one-phase commit that gets no turn within 10 s fails with `53000`.
+
+**Tests.** `TestDatabasesTakeTurnsAtHugeWrites`, `TestSmallNodeRefusesToReplaceHugeRowButDeletesIt`, test/bugs/containment-leads/storage_node_memory.
+test/bugs/containment-leads/large_rows_delay_neighbor shows what remains.
