@@ -15,7 +15,7 @@ take turns, at 1/72 of the node's memory per second and at most 32 MiB/s, and no
 | The delay of refused requests | 280, 986 | 604 |
 | That, and turns | 30, 182; 29, 276; 31, 326 | 511, 545, 478 |
 
-**What remains.** A neighbor that arrives behind one such command still waits 200 to 500 ms for it. No pause between commands removes that. Values would have to be stored
+**What remains.** A neighbor that arrives behind one such command still waits 200 to 500 ms for it, and one later run on an overloaded machine had a p99 of 988 ms. No pause between commands removes that. Values would have to be stored
 and replicated in chunks, which changes the storage format and was not attempted.
 
 **Cost.** A node of 1 GiB leads about one insert of 14 MB per second, or half as many updates. A one-phase commit that gets no turn within 10 s fails with `53000`.
