@@ -30,6 +30,9 @@ type Config struct {
 	AskWitnesses func(context.Context, control.StoreQuery) []control.StoreReport
 	// ReportCutOff, if set, learns in each round of an Uploader whether other nodes can use the store and this one cannot.
 	ReportCutOff func(isCutOff bool)
+	// LastWrite is the last argument of SaveLastWrite, which stores it durably if it is set.
+	LastWrite     LastWrite
+	SaveLastWrite func(LastWrite) error
 }
 
 func (c Config) applyDefaults() *Config {

@@ -32,6 +32,7 @@ const (
 
 // directoryBucket stores each object in a file. Only fs.ErrNotExist means that a file or a directory is absent.
 type directoryBucket struct {
+	stallRecord
 	root  string
 	slots *semaphore.Weighted
 }
@@ -52,10 +53,14 @@ func callFilesystem[Result any](ctx context.Context, b *directoryBucket, call fu
 		result, err = call()
 		finished <- err
 	}()
-	select {
-	case err := <-finished:
-		return result, err
-	case <-ctx.Done():
+	for ctx.Err() == nil {
+		select {
+		case err := <-finished:
+			return result, err
+		case <-time.After(stallTime):
+			b.recordStall()
+		case <-ctx.Done():
+		}
 	}
 	select {
 	case err := <-finished:

@@ -106,6 +106,10 @@ func (f *fixture) ListBackupWork(span keys.Span, visitDatabase func(string, mess
 	return f.server.Load().ListBackupWork(span, visitDatabase, visitDeletion)
 }
 
+func (f *fixture) ListMissingTombstones(span keys.Span, storeIDs []uint64, visit func(string, kv.Version)) error {
+	return f.server.Load().ListMissingTombstones(span, storeIDs, visit)
+}
+
 func (f *fixture) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
 	intercept := f.interceptRequest.Load()
 	if intercept == nil {

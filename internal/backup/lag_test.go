@@ -47,9 +47,9 @@ func (d *testDatabase) commitAndObserve(valueSize int, release func()) bool {
 func TestCommitsWaitWhileTheBackupIsBehind(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
-		lag                     time.Duration
-		valueSize               int
-		hasOutage, expectedWait bool
+		lag                                               time.Duration
+		valueSize                                         int
+		hasOutage, hasStall, isBacklogSmall, expectedWait bool
 	}{
 		"usual lag":            {lag: 0, valueSize: 1},
 		"small commit":         {lag: 6 * time.Second, valueSize: 1},
@@ -57,6 +57,8 @@ func TestCommitsWaitWhileTheBackupIsBehind(t *testing.T) {
 		"one phase":            {lag: 10 * time.Second, valueSize: 1, expectedWait: true},
 		"two phases":           {lag: 10 * time.Second, valueSize: 128 << 10, expectedWait: true},
 		"backlog of an outage": {lag: 10 * time.Second, valueSize: 1, hasOutage: true},
+		"stalled upload":       {lag: 10 * time.Second, valueSize: 1, hasStall: true},
+		"lag of neighbors":     {lag: 10 * time.Second, valueSize: 1, isBacklogSmall: true},
 		"failing backup":       {lag: 3 * time.Minute, valueSize: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -65,7 +67,14 @@ func TestCommitsWaitWhileTheBackupIsBehind(t *testing.T) {
 			database := newFixture(t, idleInterval).createDatabase("app")
 			database.flushChanges()
 			database.waitUntilUploaded()
-			database.commitRows(makeRows(8, 0, 1, "pending"))
+			if testCase.isBacklogSmall {
+				database.commitRows(makeRows(8, 0, 1, "pending"))
+			} else {
+				database.commitRows(makeRows(8, 0, 1, makeRandomValue(2<<20)))
+			}
+			if testCase.hasStall {
+				database.config.Store.bucket.(*directoryBucket).recordStall()
+			}
 			database.timeOffset.Add(int64(testCase.lag))
 			if testCase.hasOutage {
 				database.uploader.Load().pauseJobs()
@@ -83,6 +92,7 @@ func TestUndecidedCommitHoldsBackLaterOnesButNotItself(t *testing.T) {
 	decide := database.startUndecidedCommit(makeRows(8, 0, 2, makeRandomValue(64<<10)))
 	database.commitRows(makeRows(10, 0, 1, "pending"))
 	database.timeOffset.Add(int64(10 * time.Second))
+	database.Server.ObserveVersionClock(database.Server.GetVersionClock() + kv.Version((10 * time.Second).Microseconds()))
 	require.True(t, database.commitAndObserve(1, func() {
 		decide()
 		database.flushChanges()
@@ -95,7 +105,7 @@ func TestNoCommitWaitsForASilentStore(t *testing.T) {
 	database := f.createDatabase("app")
 	f.waitUntilUploaded()
 	f.stopUploader()
-	database.commitRows(makeRows(8, 0, 1, "pending"))
+	database.commitRows(makeRows(8, 0, 1, makeRandomValue(2<<20)))
 	f.timeOffset.Add(int64(10 * time.Second))
 	require.False(t, database.commitAndObserve(1, f.restartNode))
 }

@@ -70,7 +70,7 @@ func (c *Config) finishDeletion(ctx context.Context, database databaseKey, store
 			return err
 		}
 	}
-	return log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: database.id, EndsDeletion: true})
+	return log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: database.id, EndsDeletion: true, StoreID: storeID})
 }
 
 // pruneIndex removes the extents that neither the restore window nor a snapshot needs. It returns at least the remaining ones

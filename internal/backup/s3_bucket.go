@@ -17,6 +17,7 @@ import (
 
 // s3Bucket is a bucket of the S3 API, or the part of it that has keyPrefix.
 type s3Bucket struct {
+	stallRecord
 	bucket          *blob.Bucket
 	client          *s3.Client
 	name, keyPrefix string
@@ -43,7 +44,7 @@ func openS3Bucket(ctx context.Context, location string, attemptTimeout time.Dura
 	defer configured.Close()
 	configured.As(&opened.client)
 	opened.client = s3.New(opened.client.Options(), func(options *s3.Options) {
-		options.HTTPClient = progressClient{options.HTTPClient.(*awshttp.BuildableClient).WithDialerOptions(limitUnsentSize), attemptTimeout}
+		options.HTTPClient = progressClient{options.HTTPClient.(*awshttp.BuildableClient).WithDialerOptions(limitUnsentSize), attemptTimeout, opened.recordStall}
 	})
 	if opened.bucket, err = s3blob.OpenBucket(ctx, opened.client, opened.name, &opener.Options); err != nil {
 		return nil, err

@@ -30,6 +30,8 @@ func limitUnsentSize(dialer *net.Dialer) {
 type progressClient struct {
 	aws.HTTPClient
 	timeout time.Duration
+	// recordStall follows stallTime without progress before a response.
+	recordStall func()
 }
 
 // Do implements aws.HTTPClient.
@@ -42,9 +44,18 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 			cancel(errNoProgress)
 		}
 	})
+	stallTimer := time.AfterFunc(stallTime, func() {
+		if !isAnswered.Load() {
+			c.recordStall()
+		}
+	})
+	defer stallTimer.Stop()
 	request = request.WithContext(ctx)
 	if request.Body != nil && request.Body != http.NoBody {
-		request.Body = requestBody{ReadCloser: request.Body, recordProgress: func() { requestTimer.Reset(c.timeout) }}
+		request.Body = requestBody{ReadCloser: request.Body, recordProgress: func() {
+			requestTimer.Reset(c.timeout)
+			stallTimer.Reset(stallTime)
+		}}
 	}
 	response, err := c.HTTPClient.Do(request)
 	isAnswered.Store(true)

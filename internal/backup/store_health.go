@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/baltradb/internal/control"
@@ -12,12 +13,27 @@ const (
 	witnessTimeout = 2 * time.Second
 	// maxAnswerDelay is how long a round's request may take before the store counts as silent for waiting commits.
 	maxAnswerDelay = time.Second
+	// stallTime is the same for any other request. An upload starts within a round, so it ends about when commits start to wait.
+	stallTime = 5 * time.Second
 )
 
-// ExpediteUpload moves a database's upload to the front. No commit waits for a store that is silent, for an upload that has
-// failed, or for the backlog of either.
+// stallRecord holds the last time at which a request to the store had made no progress for stallTime.
+type stallRecord struct{ lastTime atomic.Pointer[time.Time] }
+
+func (r *stallRecord) recordStall() { r.lastTime.Store(new(time.Now())) }
+
+func (r *stallRecord) hasStalledWithin(duration time.Duration) bool {
+	last := r.lastTime.Load()
+	return last != nil && time.Since(*last) <= duration
+}
+
+// ExpediteUpload moves a database's upload to the front. No commit waits for a store that is silent or has stalled, for an
+// upload that has failed, or for the backlog of these.
 func (u *Uploader) ExpediteUpload(name string, pendingTime int64) bool {
 	isSilent := u.config.getTime()-u.answerTime.Load() > (u.interval + maxAnswerDelay).Microseconds()
+	if store, isObserved := u.config.Store.bucket.(interface{ hasStalledWithin(time.Duration) bool }); isObserved {
+		isSilent = isSilent || store.hasStalledWithin(time.Duration(u.config.getTime()-pendingTime)*time.Microsecond)
+	}
 	return !isSilent && pendingTime > u.outageTime.Load() && u.queue.expediteJob(jobKey{database: databaseKey{name: name}}, pendingTime)
 }
 

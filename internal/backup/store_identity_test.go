@@ -149,3 +149,35 @@ func TestFormerStoreConfirmsNoDeletion(t *testing.T) {
 	f.waitUntil("the uploader refuses too", func(statistics Statistics) bool { return statistics.FailureCount > 0 })
 	require.Empty(t, f.listObjects(tombstonePrefix))
 }
+
+func TestOutdatedCopyOfTheStoreGetsEveryDatabaseAndTombstone(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	f.stopUploader()
+	var saved atomic.Pointer[LastWrite]
+	f.config.SaveLastWrite = func(last LastWrite) error {
+		saved.Store(&last)
+		return nil
+	}
+	database, _ := f.createDatabase("app"), f.createDatabase("deleted")
+	f.restartNode()
+	f.waitUntilUploaded()
+	f.stopUploader()
+	require.NoError(t, os.CopyFS(f.directory+".copy", os.DirFS(f.directory)))
+	database.commitRows(makeRows(8, 0, 1, "after the copy"))
+	require.NoError(t, f.DeleteDatabase(t.Context(), "deleted"))
+	f.restartNode()
+	f.waitUntilUploaded()
+
+	f.stopUploader()
+	require.NoError(t, os.RemoveAll(f.directory))
+	require.NoError(t, os.Rename(f.directory+".copy", f.directory))
+	f.config.LastWrite = *saved.Load()
+	f.restartNode()
+	f.waitUntil("both are uploaded again", func(statistics Statistics) bool {
+		return statistics.ObjectCount > 0 && statistics.PendingDatabaseCount == 0
+	})
+	recovered, report := f.recoverFleet(Recovery{})
+	require.Equal(t, 1, report.RestoredCount)
+	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
+}

@@ -188,3 +188,16 @@ func checkUnfinishedUploads(t *testing.T, f *fixture) {
 	require.NoError(t, NewCollector(f.config).CollectGarbage(t.Context(), f))
 	require.Equal(t, []string{runningKey}, listUnfinishedKeys())
 }
+
+func TestUnansweredRequestIsRecordedAsAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var record stallRecord
+		client := progressClient{timeout: 2 * stallTime, recordStall: record.recordStall, HTTPClient: httpClientFunc(func(request *http.Request) (*http.Response, error) {
+			<-request.Context().Done()
+			return nil, request.Context().Err()
+		})}
+		_, err := client.Do(httptest.NewRequest(http.MethodPut, "/", nil)) //nolint:bodyclose // The request fails.
+		require.ErrorIs(t, err, errNoProgress)
+		require.True(t, record.hasStalledWithin(stallTime))
+	})
+}

@@ -46,6 +46,8 @@ type Node interface {
 	// ListBackupWork calls visitDatabase for each database whose home is in span, and visitDeletion for each deletion there
 	// whose tombstone may not be uploaded.
 	ListBackupWork(span keys.Span, visitDatabase func(name string, state message.BackupState), visitDeletion func(name string, databaseID kv.Version)) error
+	// ListMissingTombstones calls visit for each deletion in span whose tombstone is in no store with one of storeIDs.
+	ListMissingTombstones(span keys.Span, storeIDs []uint64, visit func(name string, databaseID kv.Version)) error
 }
 
 // Uploader backs up the databases whose home range one node leads. All of its progress is replicated with them, so it can
@@ -60,6 +62,7 @@ type Uploader struct {
 	storeIDs atomic.Pointer[[]uint64]
 	// needsWriteProbe is set from a failure of the store until a round has written to it.
 	needsWriteProbe atomic.Bool
+	lastWrite       atomic.Pointer[LastWrite]
 	// answerTime is the end of the last successful round, and outageTime the last time without a working store.
 	answerTime, outageTime atomic.Int64
 	exported               chan exportedJob
@@ -180,6 +183,9 @@ func (u *Uploader) pauseJobs() {
 // startRound first asks the store for its identity, so an unreachable one causes no export.
 func (u *Uploader) startRound(ctx context.Context) error {
 	storeIDs, err := u.identity.loadIDs(ctx)
+	if err == nil {
+		storeIDs, err = u.checkLastWrite(ctx, storeIDs)
+	}
 	if err == nil && u.needsWriteProbe.Swap(false) {
 		err = u.config.Store.probeWrite(ctx)
 	}
@@ -216,7 +222,8 @@ func (u *Uploader) searchSpans(searchesAll bool) (err error) {
 		}
 	}
 	for _, span := range spans {
-		if searchError := u.node.ListBackupWork(span, visitDatabase, u.ObserveDeletion); searchError != nil {
+		searchError := errors.Join(u.node.ListBackupWork(span, visitDatabase, u.ObserveDeletion), u.node.ListMissingTombstones(span, storeIDs, u.ObserveDeletion))
+		if searchError != nil {
 			u.ObserveLeadership(span)
 			err = searchError
 		}
@@ -267,7 +274,11 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 	}
 	switch run.kind {
 	case jobDeletion:
-		return nil, u.config.finishDeletion(ctx, run.database, exported.storeIDs[0])
+		err := u.config.finishDeletion(ctx, run.database, exported.storeIDs[0])
+		if err == nil {
+			err = u.recordWrite(u.config.Store.makeTombstoneKey(run.database), exported.storeIDs[0], u.config.getTime())
+		}
+		return nil, err
 	case jobImage:
 		return exported, exported.exportImage(ctx)
 	default:
@@ -350,6 +361,10 @@ func (u *Uploader) checkStoreOfBatch(ctx context.Context, batch []exportedJob) e
 				return err
 			}
 			checkedID = id
+			object := exported.export.extents[0].entry.Object
+			if err := u.recordWrite(u.config.Store.makeObjectKey(object), id, object.Time); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -36,6 +36,13 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 	if n.config.AcceptsOldDisk {
 		n.storeRollbackTime(time.Now())
 	}
+	config.LastWrite = n.getRecord().LastBackupWrite
+	config.SaveLastWrite = func(last backup.LastWrite) error {
+		return n.updateRecord(func(record *nodeRecord) error {
+			record.LastBackupWrite = last
+			return nil
+		})
+	}
 	config.AskWitnesses = n.askStoreWitnesses
 	config.ReportCutOff = func(isCutOff bool) { n.controller.ReportBackupCutOff(isCutOff) }
 	n.uploader, n.collector = backup.NewUploader(config, backup.DefaultInterval), backup.NewCollector(config)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -35,6 +36,8 @@ type nodeRecord struct {
 	IsDraining     bool
 	// RetiredNodeIDs are the nodes that were drained while they were down.
 	RetiredNodeIDs []kv.NodeID `json:",omitempty"`
+	// LastBackupWrite is backup.Config.LastWrite.
+	LastBackupWrite backup.LastWrite `json:",omitzero"`
 	// RollbackTime is that of a start with Config.AcceptsOldDisk, until the backup has recorded it.
 	RollbackTime time.Time `json:",omitzero"`
 	// StartCount is membership.Member.StartCount.

@@ -8,6 +8,10 @@ of a large clone held them back too, which the manual admitted.
 **Fix.** A commit without a version waits while its database's oldest unsaved commit is older than 8.5 s, and its upload goes to the front. A large one waits from 5 s on: with one limit, bulk updates kept every writer waiting, and one run lost 10.3 s. The leader measures that from its last read of the
 log, because the stored time can be a round too early. No commit waits for a store that is silent, for a failed upload, for the backlog of either, or beyond a lag of 2 minutes: the backup must not stop a database.
 
+The first version held every late database. A tester of the fix then saw small ones stall for 24 s behind their neighbors' uploads, and all for 28 s while the store answered reads but no PUT. A small commit now waits only if its
+database is a cause: it has 1 MiB of unsaved changes, a staged commit, a first image or a long validation. A request without progress for 5 s counts as an outage. A small database behind a saturated link
+therefore keeps its latency, and its lag can exceed 10 s: with one link, it cannot have both.
+
 Uploading a large commit's chunks before its decision was rejected, since it does not help a validation or an image. Marking every late database as urgent was rejected, because urgent
 uploads end their shared object, which lowers the throughput when it is needed most.
 

@@ -14,9 +14,12 @@ leaderships, and their backup stopped.
 - A node whose rounds have failed for 2 s asks the same nodes to write to their store. If they can, it counts as degraded and hands over its leaderships. It keeps its replicas,
   so that a rolling change of `--backup-url` moves no data. A majority of such nodes keeps its leaderships, which would overload the others.
 
+A tester of this fix found two more cases. A store that returned after a deletion had gone to an empty mount point lacked the tombstone, so each deleted ID now records its store, and is uploaded again to another.
+An outdated copy of the store had the identity, so each node now saves the name of its last object, and replaces the identity if that is missing. A copy that has each node's last object but lacks an earlier one is not detected.
+
 An identity in the system range was rejected: it cannot tell a deliberate change of the store from one node's mistake, and uploads would depend on that range.
 
-**Cost.** One list request per node every 4 s while idle, and one more request per shared object and tombstone. A silent link takes 10 s to detect, which adds to the lag.
+**Cost.** Two requests per node every 4 s while idle, a synced write of the node record per upload, and one more request per shared object and tombstone. A silent link takes 10 s to detect, which adds to the lag.
 
 **Tests.** internal/backup/store_identity_test.go and `TestNodeWithoutTheBackupStoreLosesOnlyItsLeaderships`. In test/bugs: backup/emptied_store_misses_idle_databases,
 backup-leads/unmounted_directory_loses_snapshot and backup-leads/one_node_without_store_stops_backup.

@@ -166,6 +166,8 @@ type UpdateExtents struct {
 	Originals, Copies []Extent
 	// EndsDeletion is set once the store has the tombstone of the deleted database, and its index is empty.
 	EndsDeletion bool
+	// StoreID identifies that store.
+	StoreID uint64
 }
 
 // GetType implements Body.
@@ -178,6 +180,7 @@ func (b *UpdateExtents) codeFields(c *coder) {
 	codeRecords(c, 4, &b.Originals, codeExtent)
 	codeRecords(c, 5, &b.Copies, codeExtent)
 	codeBool(c, 6, &b.EndsDeletion)
+	codeInteger(c, 7, &b.StoreID)
 }
 
 // ListDeletions returns the IDs of the name's deleted databases whose tombstone may not be uploaded.

@@ -1,6 +1,8 @@
 package concurrency
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -9,11 +11,13 @@ import (
 )
 
 const (
-	// A database's commits wait while its backup is behind by more than maxBackupLag, so that the store lacks those of less
-	// than 10 s. Large ones wait from maxBulkBackupLag on, which usually spares the others.
+	// The commits of a database that delays its own backup wait while that is behind by more than maxBackupLag, so that the
+	// store lacks those of less than 10 s. Large ones wait from maxBulkBackupLag on, which usually spares the others.
 	maxBackupLag, maxBulkBackupLag = 8500 * time.Millisecond, 5 * time.Second
 	// Beyond maxHeldBackupLag the backup is failing, and must not stop the database.
 	maxHeldBackupLag = 2 * time.Minute
+	// minBacklogSize is the size of unsaved changes from which a database is a cause of its lag.
+	minBacklogSize = 1 << 20
 )
 
 // backupProgress is what a leadership knows beyond message.BackupState.PendingTime, which can be a whole round too early.
@@ -24,19 +28,51 @@ type backupProgress struct {
 	readTime    int64
 	// The store has every commit that was acknowledged before uploadedTime.
 	uploadedTime int64
-	waiters      waitQueue
+	// loggedSize counts the bytes of the logged changes, from firstVersion on. readSize and uploadedSize are its values at
+	// readTime and uploadedTime. bulkVersion is that of the last change whose writes are not in home's log.
+	loggedSize, readSize, uploadedSize int
+	firstVersion, bulkVersion          kv.Version
+	waiters                            waitQueue
+}
+
+// countLoggedChangeLocked follows the logging of change in a.writer.
+func (a *attempt) countLoggedChangeLocked(pending *proposal, change *message.Change) {
+	progress := &a.view.backupProgress
+	progress.loggedSize, progress.firstVersion = progress.loggedSize+a.writer.GetBatchSize(), cmp.Or(progress.firstVersion, change.Version)
+	isStaged := change.Kind == message.ChangeIncarnation && pending.usageDelta+a.view.usage.StorageBytes >= minBacklogSize
+	if change.Kind == message.ChangeTwoPhase {
+		own := a.view.findRegistrationLocked(a.request.CommitID)
+		isStaged = own != nil && own.isStaged
+	}
+	if isStaged {
+		progress.bulkVersion = max(progress.bulkVersion, change.Version)
+	}
+}
+
+// delaysOwnBackupLocked is false for a database whose few changes only wait behind those of its neighbors.
+func (a *attempt) delaysOwnBackupLocked() bool {
+	progress, pendingVersion := &a.view.backupProgress, a.view.backup.PendingVersion
+	// The size of a backlog from before this view is unknown.
+	isInherited := progress.firstVersion == 0 || pendingVersion < progress.firstVersion
+	// A commit that is undecided for a second holds back the log.
+	isValidating := slices.ContainsFunc(a.view.registrations, func(other *registration) bool {
+		return other.version != 0 && other.version+kv.Version(time.Second.Microseconds()) < a.server.history.Now()
+	})
+	return isValidating || progress.bulkVersion >= pendingVersion || progress.loggedSize-progress.uploadedSize >= minBacklogSize ||
+		isInherited && a.view.usage.StorageBytes >= minBacklogSize
 }
 
 func (a *attempt) recordLogReadLocked() {
 	if listener := a.server.config.Backup; listener != nil {
-		a.view.backupProgress.readVersion, a.view.backupProgress.readTime = a.appliedVersion, listener.GetWallTime().UnixMicro()
+		progress := &a.view.backupProgress
+		progress.readVersion, progress.readTime, progress.readSize = a.appliedVersion, listener.GetWallTime().UnixMicro(), progress.loggedSize
 	}
 }
 
 func (a *attempt) recordUploadLocked(resolvedVersion kv.Version) {
 	progress := &a.view.backupProgress
 	if resolvedVersion >= progress.readVersion {
-		progress.uploadedTime = progress.readTime
+		progress.uploadedTime, progress.uploadedSize = progress.readTime, progress.readSize
 	}
 	a.granted = progress.waiters.drainInto(a.granted)
 }
@@ -67,7 +103,7 @@ func (a *attempt) waitForBackupLocked() error {
 	}
 	pendingTime := max(state.PendingTime, a.view.backupProgress.uploadedTime)
 	lag := listener.GetWallTime().Sub(time.UnixMicro(pendingTime))
-	if lag <= maxLag || lag > maxHeldBackupLag || !listener.ExpediteUpload(keys.GetDatabaseName(a.tenant.prefix), pendingTime) {
+	if lag <= maxLag || lag > maxHeldBackupLag || maxLag == maxBackupLag && !a.delaysOwnBackupLocked() || !listener.ExpediteUpload(keys.GetDatabaseName(a.tenant.prefix), pendingTime) {
 		return nil
 	}
 	// The wait does not count toward lock_timeout.

@@ -50,6 +50,7 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 	if listener != nil {
 		change.Time = listener.GetWallTime().UnixMicro()
 		a.writer.LogChange(a.tenant.prefix, &change, pending.mutations)
+		a.countLoggedChangeLocked(pending, &change)
 	} else {
 		change.Time, state.HasGap = time.Now().UnixMicro(), true
 	}

@@ -66,3 +66,22 @@ func (a *attempt) deleteAbsentDatabase() error {
 	}
 	return a.proposeForOperator(pending, func(kv.Version) { writeDeletion(&a.writer, a.tenant.prefix, absentDatabaseID, listener != nil) })
 }
+
+// ListMissingTombstones calls visit for each deleted database in span whose tombstone is in no store with one of storeIDs. That
+// store may be an earlier one of the cluster, and have the database. A record has the StoreID of its last upload after the ID.
+func (s *Server) ListMissingTombstones(span keys.Span, storeIDs []uint64, visit func(name string, databaseID kv.Version)) (err error) {
+	if span = span.Intersect(keys.DatabasesSpan); span.IsEmpty() {
+		return nil
+	}
+	s.useEngine(func() {
+		err = mvcc.IterateSpace(s.config.Engine, keys.DeletedIDSpace, span, func(clusterKey, value []byte) (bool, error) {
+			decoder := codec.NewDecoder(value)
+			// A deleted name means only the backups from before its deletion, which a later tombstone would not show.
+			if id := kv.Version(decoder.ReadUint()); id != absentDatabaseID && decoder.HasMore() && !slices.Contains(storeIDs, decoder.ReadUint()) {
+				visit(keys.GetDatabaseName(keys.GetDatabasePrefix(clusterKey)), id)
+			}
+			return true, decoder.Err()
+		})
+	})
+	return err
+}

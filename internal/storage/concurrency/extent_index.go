@@ -160,6 +160,7 @@ func (a *attempt) updateExtents(update *message.UpdateExtents) error {
 	}
 	if update.EndsDeletion {
 		a.writer.Set(keys.DeletionSpace, a.tenant.prefix, suffix, nil)
+		a.writer.Set(keys.DeletedIDSpace, a.tenant.prefix, suffix, codec.AppendUint(codec.AppendUint(nil, update.DatabaseID), update.StoreID))
 	}
 	return a.propose(&proposal{changesExtents: true}, 0, nil)
 }

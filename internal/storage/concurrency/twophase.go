@@ -28,6 +28,7 @@ type registration struct {
 	// version is zero until all intents are in place.
 	version           kv.Version
 	ownsHeaderBarrier bool
+	isStaged          bool
 	// writtenBefore bounds the writes of the commits with a lower version.
 	writtenBefore versionBounds
 	// isDeciding is set once the decision is being evaluated, which no one else may then prevent.
@@ -85,6 +86,7 @@ func (a *attempt) register(register *message.Register) error {
 	request := &a.request
 	started := &registration{
 		id: message.CommitID{uint64(a.appliedVersion), a.server.config.Random()}, spans: register.Spans, expiresAt: a.now + locktable.LeaseDuration,
+		isStaged: register.IsStaged,
 	}
 	err := a.withLock(func() error {
 		if !a.hasLocker() {
