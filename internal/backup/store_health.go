@@ -31,9 +31,7 @@ func (r *stallRecord) hasStalledWithin(duration time.Duration) bool {
 // upload that has failed, or for the backlog of these.
 func (u *Uploader) ExpediteUpload(name string, pendingTime int64) bool {
 	isSilent := u.config.getTime()-u.answerTime.Load() > (u.interval + maxAnswerDelay).Microseconds()
-	if store, isObserved := u.config.Store.bucket.(interface{ hasStalledWithin(time.Duration) bool }); isObserved {
-		isSilent = isSilent || store.hasStalledWithin(time.Duration(u.config.getTime()-pendingTime)*time.Microsecond)
-	}
+	isSilent = isSilent || u.config.Store.hasStalledWithin(time.Duration(u.config.getTime()-pendingTime)*time.Microsecond)
 	return !isSilent && pendingTime > u.outageTime.Load() && u.queue.expediteJob(jobKey{database: databaseKey{name: name}}, pendingTime)
 }
 
