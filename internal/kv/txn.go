@@ -101,6 +101,8 @@ type Txn interface {
 	DescribeStatement(statement Statement)
 	// MarkIdle states that the caller waits for its client, until the next DescribeStatement.
 	MarkIdle()
+	// SetClientWait brackets a wait for the client within a statement. One that lasts long counts as MarkIdle does.
+	SetClientWait(isWaiting bool)
 	// LocksReads reports whether plain reads take locks now.
 	LocksReads() bool
 	// LockSpans waits for the transactions whose locks in spans conflict with mode, or else fails with 55P03 if isNoWait

@@ -32,6 +32,8 @@ type lease struct {
 	mutex    sync.Mutex
 	commitID message.CommitID
 	isIdle   bool
+	// stallsAt is the time from which a wait for the client counts as idle, or zero outside such a wait.
+	stallsAt time.Duration
 	// skippedCount is the number of timer events since the last heartbeat.
 	skippedCount int
 	// unusedKeys is message.Heartbeat.UnusedKeys, and immutable.
@@ -98,17 +100,33 @@ func (l *lease) getRecovery() *message.Locker {
 	return l.recovery
 }
 
+// stallTimeout is the wait within a statement that distinguishes a client which has stopped from a slow one.
+const stallTimeout = 500 * time.Millisecond
+
+// SetClientWait implements kv.Txn.
+func (t *txn) SetClientWait(isWaiting bool) {
+	if l := t.lease; l != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.stallsAt = 0
+		if isWaiting {
+			l.stallsAt = l.database.client.runtime.Now() + stallTimeout
+		}
+	}
+}
+
 func (l *lease) sendHeartbeat() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.timer == nil {
 		return
 	}
-	runtime, request := l.database.client.runtime, message.Request{Body: &message.Heartbeat{IsBusy: !l.isIdle, UnusedKeys: l.unusedKeys}, CommitID: l.commitID}
+	isIdle := l.isIdle || l.stallsAt != 0 && l.stallsAt <= l.database.client.runtime.Now()
+	runtime, request := l.database.client.runtime, message.Request{Body: &message.Heartbeat{IsBusy: !isIdle, UnusedKeys: l.unusedKeys}, CommitID: l.commitID}
 	l.timer = runtime.AfterFunc(heartbeatInterval/busyHeartbeatCount, l.sendHeartbeat)
 	l.skippedCount++
 	// The additional heartbeats leave the allowance of unanswered ones to the regular ones.
-	if pendingCount := l.pendingCount.Load(); !l.isIdle && pendingCount == 0 || l.skippedCount >= busyHeartbeatCount && pendingCount < maxPendingHeartbeatCount {
+	if pendingCount := l.pendingCount.Load(); !isIdle && pendingCount == 0 || l.skippedCount >= busyHeartbeatCount && pendingCount < maxPendingHeartbeatCount {
 		l.skippedCount = 0
 		l.notifyHome(request)
 	}

@@ -392,7 +392,9 @@ func (t *txn) continueLockWait(request *message.Request, response *message.Respo
 }
 
 func newIdleHolderError() error {
-	return sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to a lock of a transaction that is idle").
+	failure := sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to a lock of a transaction that is idle")
+	failure.Routine = sqlstate.SerializabilityWaitRoutine
+	return failure.
 		WithHint("Another connection's open transaction has read what this statement changes, or has changed what it reads. " +
 			"If the application waits for this statement before it ends that transaction, run the statement inside it.")
 }

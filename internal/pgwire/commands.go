@@ -83,7 +83,7 @@ func (c *connection) reportError(err error) error {
 	if sqlError.Severity == sql.SeverityFatal {
 		return sqlError
 	}
-	c.session.Output, c.isCopyingOut = appendError(c.session.Output, 'E', sqlError), false
+	c.session.Output = appendError(c.session.Output, 'E', sqlError)
 	return nil
 }
 

@@ -58,8 +58,6 @@ type connection struct {
 	isHandedOver bool
 	// isSkipping is set from an error in the extended protocol until Sync.
 	isSkipping bool
-	// isCopyingOut is set from CopyOutResponse until CopyDone or an error.
-	isCopyingOut bool
 }
 
 func (c *connection) serve() {

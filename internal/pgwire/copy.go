@@ -32,7 +32,6 @@ func (c *connection) BeginCopyIn(isBinary bool, columnCount int) (io.Reader, err
 // BeginCopyOut implements exec.CopyStream.
 func (c *connection) BeginCopyOut(isBinary bool, columnCount int) (io.Writer, error) {
 	c.queueCopyResponse('H', isBinary, columnCount)
-	c.isCopyingOut = true
 	return copyWriter{c.session}, nil
 }
 

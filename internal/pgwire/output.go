@@ -110,14 +110,14 @@ func (c *connection) AppendRow(output []byte, result *sql.Result, row []types.Da
 }
 
 // AppendCompletion implements sql.Client.
-func (c *connection) AppendCompletion(output []byte, _ *sql.Result, tag []byte) []byte {
+func (c *connection) AppendCompletion(output []byte, result *sql.Result, tag []byte) []byte {
 	switch {
 	case tag == nil:
 		return appendEmptyMessage(output, 's')
 	case len(tag) == 0:
 		return appendEmptyMessage(output, 'I')
-	case c.isCopyingOut && strings.HasPrefix(viewAsString(tag), "COPY"):
-		output, c.isCopyingOut = appendEmptyMessage(output, messageCopyDone), false
+	case result.IsCopyOut:
+		output = appendEmptyMessage(output, messageCopyDone)
 	}
 	output, start := beginMessage(output, 'C')
 	return endMessage(appendString(output, viewAsString(tag)), start)

@@ -193,3 +193,22 @@ func TestPortalEndsWithItsSavepointOrTransaction(t *testing.T) {
 	client.exchange(makeQuery("ROLLBACK TO b"), "C:ROLLBACK Z:T")
 	client.exchange(slices.Concat(fetch("outer"), fetch("inner")), "D:2 s Z:T E:34000 Z:E")
 }
+
+func TestFlushRepeatsNoReadOfASequence(t *testing.T) {
+	client, other := openItems(t)
+	other.Run("SELECT setval('number', 100)")
+	client.exchange(slices.Concat(makeStatement("SELECT last_value FROM number"), makeStatement("SELECT nextval('number')"), flushRequest),
+		"1 2 D:100 C:SELECT_1 1 2 D:101 C:SELECT_1")
+	client.exchange(syncRequest, "Z:I")
+	client.exchange(makeQuery("SELECT setval('number', last_value + 10) FROM number; BEGIN"), "T D:111 C:SELECT_1 C:BEGIN Z:T")
+}
+
+func TestStalledCopyCountsAsIdle(t *testing.T) {
+	t.Parallel()
+	client, other := openItems(t)
+	client.exchange(makeQuery("BEGIN; CREATE TEMP TABLE staging (id int); INSERT INTO item SELECT 2, count(*) FROM item"), "C:BEGIN C:CREATE_TABLE C:INSERT_0_1 Z:T")
+	client.exchange(makeQuery("COPY staging FROM STDIN"), "G")
+	other.Run("SET statement_timeout = '25s'")
+	require.Equal(t, "55P03", other.TryRun("INSERT INTO item VALUES (9)"))
+	client.exchange(messages{&pgproto3.CopyDone{}}, "C:COPY_0 Z:T")
+}

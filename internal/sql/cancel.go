@@ -40,8 +40,10 @@ func (k CancelKey) MayBelongTo(nodeAddress string) bool {
 // cancellation holds the context of a session's statements. One context serves until it is canceled, so a statement
 // normally creates none.
 type cancellation struct {
-	key   CancelKey
-	timer *time.Timer
+	key CancelKey
+	// timer is nil unless statement_timeout applies. It fires at deadline.
+	timer    *time.Timer
+	deadline time.Time
 
 	// mutex guards cancel and fatalCause against Interrupt.
 	mutex  sync.Mutex
@@ -153,6 +155,25 @@ func (s *Session) startStatementTimer() {
 	if timeout := s.runner.GetSettings().StatementTimeout; timeout > 0 && s.cancellation.timer == nil {
 		cancel := s.cancellation.cancel
 		s.cancellation.timer = time.AfterFunc(timeout, func() { cancel(errStatementTimeout) })
+		s.cancellation.deadline = time.Now().Add(timeout)
+	}
+}
+
+// TimeRepetition implements command.Connection.
+func (c *connection) TimeRepetition() (endRepetition func()) {
+	state, timeout := &c.cancellation, c.runner.GetSettings().StatementTimeout
+	if state.timer == nil || !state.timer.Stop() {
+		return func() {}
+	}
+	remainingTime := time.Until(state.deadline)
+	if timeout > 0 {
+		state.timer.Reset(timeout)
+	}
+	return func() {
+		if timeout == 0 || state.timer.Stop() {
+			state.timer.Reset(remainingTime)
+			state.deadline = time.Now().Add(remainingTime)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -65,13 +66,37 @@ func TestRetriedCopyAsksForItsInputOnce(t *testing.T) {
 	} {
 		app.Frontend().Send(request)
 	}
-	require.NoError(t, app.Frontend().Flush())
-	for _, expected := range []any{
-		&pgproto3.ParseComplete{}, &pgproto3.BindComplete{}, &pgproto3.CopyInResponse{}, &pgproto3.CommandComplete{}, &pgproto3.ReadyForQuery{},
-	} {
-		response, err := app.ReceiveMessage(t.Context())
-		require.NoError(t, err)
-		require.IsType(t, expected, response)
-	}
+	requireResponses(t, app, &pgproto3.ParseComplete{}, &pgproto3.BindComplete{}, &pgproto3.CopyInResponse{}, &pgproto3.CommandComplete{}, &pgproto3.ReadyForQuery{})
 	require.Equal(t, "2", app.Run("SELECT count(*) FROM item"))
+}
+
+func TestCopyKeepsOnlyTheInputThatFitsInMemory(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	app := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: 32 << 20, Registerer: registry}).CreateDatabase("shop"))
+	app.Run("CREATE TABLE line (body text)")
+	input := strings.Repeat(strings.Repeat("x", 1023)+"\n", 16<<10) + "last\n"
+	tag, err := app.CopyFrom(t.Context(), strings.NewReader(input), "COPY line FROM STDIN WHERE body = 'last'")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, tag.RowsAffected())
+	require.Less(t, getMetric(t, registry, "memory_bytes"), float64(1<<20))
+}
+
+func TestRetriedPipelineEndsOnlyItsCopyToWithCopyDone(t *testing.T) {
+	node, cluster := startScriptedNode(t, sql.Options{})
+	app := sqltest.Connect(t, node.CreateDatabase("shop"))
+	app.Run("CREATE TABLE item (id int)")
+	cluster.addResults("Read", kv.ErrConflict)
+	app.Frontend().Send(&pgproto3.Query{String: "COPY item FROM STDIN; COPY (SELECT 1 UNION ALL SELECT id FROM item) TO STDOUT"})
+	app.Frontend().Send(&pgproto3.CopyDone{})
+	requireResponses(t, app, &pgproto3.CopyInResponse{}, &pgproto3.CommandComplete{}, &pgproto3.CopyOutResponse{}, &pgproto3.CopyData{}, &pgproto3.CopyDone{})
+}
+
+// requireResponses sends the queued requests, and compares the types of the responses.
+func requireResponses(t *testing.T, connection *sqltest.Connection, expected ...any) {
+	require.NoError(t, connection.Frontend().Flush())
+	for _, expectedResponse := range expected {
+		response, err := connection.ReceiveMessage(t.Context())
+		require.NoError(t, err)
+		require.IsType(t, expectedResponse, response)
+	}
 }

@@ -228,3 +228,25 @@ func TestLostBlockFailsItsCommitAfterANestedTransaction(t *testing.T) {
 		require.EqualValues(t, 'I', app.TxStatus())
 	}
 }
+
+func TestRetryGivesEachStatementItsOwnTimeout(t *testing.T) {
+	t.Parallel()
+	node, cluster := startScriptedNode(t, sql.Options{})
+	app := sqltest.Connect(t, node.CreateDatabase("shop"))
+	app.Run("CREATE TABLE item (id int); SET statement_timeout = '2s'")
+	cluster.addResults("Read", kv.ErrConflict)
+	app.Run(strings.Repeat("SELECT pg_sleep(0.25);", 9) + "SELECT * FROM item")
+	cluster.addResults("Read", kv.ErrConflict)
+	require.Equal(t, "57014", app.TryRun("SELECT 1; SELECT count(*), pg_sleep(1e6) FROM item"))
+}
+
+func TestRoutineCannotCatchTheEndOfAWaitThatPostgreSQLLacks(t *testing.T) {
+	t.Parallel()
+	holder, writer := startShop(t)
+	holder.Run("BEGIN")
+	holder.Run("INSERT INTO purchase (note) SELECT sum(price) FROM product")
+	require.Equal(t, "55P03", writer.TryRun(`DO $$ BEGIN
+		INSERT INTO purchase (note) VALUES ('restock'); COMMIT;
+		BEGIN INSERT INTO product VALUES (2, 20, 0); EXCEPTION WHEN OTHERS THEN END;
+	END $$`))
+}

@@ -167,7 +167,9 @@ func (s *Session) Suspend() {
 }
 
 // Wait runs wait, which blocks on the client in the middle of a statement, without metering it.
-func (s *Session) Wait(wait func(ctx context.Context) error) error { return s.runner.Wait(wait) }
+func (s *Session) Wait(wait func(ctx context.Context) error) error {
+	return s.runner.WaitForClient(func() error { return s.runner.Wait(wait) })
+}
 
 // Fail fails the transaction because of err, and returns the error for the client. The caller uses it for an error
 // of its own, such as a malformed message.

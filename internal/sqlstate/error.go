@@ -34,6 +34,9 @@ const RaiseRoutine = "exec_stmt_raise"
 // IsRaised reports whether a routine has chosen e's code, which then says nothing about the server's state.
 func (e *Error) IsRaised() bool { return e.Routine == RaiseRoutine }
 
+// SerializabilityWaitRoutine is the Routine of an error that ends a wait which PostgreSQL would not have.
+const SerializabilityWaitRoutine = "wait_for_idle_transaction"
+
 // Errorf returns an error with the given code and a formatted message.
 func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}

@@ -5,10 +5,14 @@ or committed one of over 4,096 keys first.
 
 **Cause.** The client sends the input once, so the statement could not be executed again, and it took no locks.
 
-**Fix.** The query node keeps the input, beyond 64 KiB in a temporary file, and a retry reads it again. Locking as a block does was rejected: a large
+**Fix.** The query node keeps the input in query memory, and a retry reads it again. Locking as a block does was rejected: a large
 `COPY` would then make the table's other writers wait until it ends.
 
-**Cost.** Up to 256 MiB of temporary space per running `COPY`. A longer input is not kept, so that one tenant cannot fill the disk with rows that
-`WHERE` discards, and such a `COPY` can still get `40001`.
+**Failed attempt.** The first fix kept up to 256 MiB in a temporary file. A tester filled 1 GB of disk with five connections whose rows a `WHERE` discarded.
+It also let a retried `COPY FROM` end with the CopyDone of a later `COPY TO`, which is now a property of each result.
 
-**Tests.** `TestAutocommitCopyIsRetried`, `TestRetriedCopyAsksForItsInputOnce`.
+**Cost.** A `COPY` can hold a quarter of its database's query memory, while half of that is free. With more input, or over 64 KiB of notices, it can still
+get `40001`. After two conflicts it locks its reads, so the writers of those rows wait until it ends.
+
+**Tests.** `TestAutocommitCopyIsRetried`, `TestRetriedCopyAsksForItsInputOnce`, `TestCopyKeepsOnlyTheInputThatFitsInMemory`,
+`TestRetriedPipelineEndsOnlyItsCopyToWithCopyDone`, test/bugs/round-two/copy_input_fills_temporary_directory.

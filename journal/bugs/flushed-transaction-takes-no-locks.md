@@ -10,7 +10,12 @@ it starts that way. If not, its first unit runs again in an interactive storage 
 Taking the locks in place was rejected: the coordinator assumes that a transaction which locks has done so for every write. Treating every pipeline
 without a visible Sync as a block was rejected, because loads would lock whole indexes.
 
-**Cost.** One more execution of such a first unit. A pipeline that only inserts in its first 1 MiB, or that only reads through a row limit, stays without locks.
+**Failed attempt.** A tester found two regressions in the first fix. All repeated statements shared one `statement_timeout`; each now has its own, also
+in a retry after a conflict. A repeated read of a sequence saw the first execution's changes, so such a unit no longer restarts.
+
+**Cost.** One more execution of such a first unit, and its request units. These pipelines stay without locks, and can still get `40001`: one that only inserts in its
+first 1 MiB, one that only reads through a row limit, and one whose first unit has several statements and waits, calls `setval` or reads a sequence's state.
 
 **Tests.** `TestFlushedTransactionLocksAsABlockDoes`, `TestFlushedTransactionIsReplayed`, `TestBlockThatBeginsAfterAQueryLocks`,
+`TestFlushRepeatsNoReadOfASequence`, `TestRetryGivesEachStatementItsOwnTimeout`,
 test/bugs/clients/flush_before_sync_gives_40001, test/bugs/transactions/flushed_autocommit_statement_gets_40001.

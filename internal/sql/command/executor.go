@@ -36,6 +36,8 @@ type Connection interface {
 	CheckBudget() error
 	// RecordRepetition attributes the cost of a retry or a replay to an earlier statement than the client is executing.
 	RecordRepetition(repeated *compiler.Statement, cost admission.Cost)
+	// TimeRepetition gives such a statement a statement_timeout of its own, and stops the running one's until endRepetition.
+	TimeRepetition() (endRepetition func())
 	// Interrupt makes the running statement fail with cause.
 	Interrupt(cause *sqlstate.Error)
 	// ListSessions returns the database's sessions on every query node that answers.
@@ -124,6 +126,10 @@ func (e *Executor) ExecutePortal(p *portal.Portal, options portal.Options) error
 		meter := e.environment.Meter
 		startCost := meter.GetTotalCost()
 		defer func() { e.connection.RecordRepetition(p.Statement, meter.GetTotalCost()-startCost) }()
+		// The client has seen the statements of a replay end, so those count as part of the running one.
+		if e.Runner.CanStream() {
+			defer e.connection.TimeRepetition()()
+		}
 	}
 	if p.Statement.EndsBlock() {
 		if err := e.Runner.CheckCanEndBlock(options.IsLast, p.Statement.Node.GetTransactionStmt().Chain); err != nil {

@@ -43,7 +43,7 @@ func (e *Executor) startUtility(p *portal.Portal) (err error) {
 	case *pg.Node_ClosePortalStmt:
 		p.Command, err = e.closeCursor(node.ClosePortalStmt.Portalname)
 	case *pg.Node_CopyStmt:
-		p.Command, p.HasRowCount = "COPY", true
+		p.Command, p.HasRowCount, p.Result.IsCopyOut = "COPY", true, !node.CopyStmt.IsFrom
 		p.RowCount, err = e.executeCopy(p.Statement, node.CopyStmt)
 	case *pg.Node_LockStmt:
 		if !e.Runner.IsInAnyBlock() {

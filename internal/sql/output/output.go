@@ -30,9 +30,11 @@ type Client interface {
 // Result describes the rows of a statement.
 type Result struct {
 	ReturnsRows bool
-	Columns     []plan.Column
-	Formats     Formats
-	Settings    *types.Settings
+	// IsCopyOut is set for COPY TO, whose data has been written as the statement ran.
+	IsCopyOut bool
+	Columns   []plan.Column
+	Formats   Formats
+	Settings  *types.Settings
 }
 
 // Format is the wire format of a value.

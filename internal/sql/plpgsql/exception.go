@@ -129,6 +129,10 @@ func (f *frame) runProtected(body []statement, handlers []handler) (jump, *handl
 
 func isCatchable(err error) bool {
 	sqlError, isSQLError := errors.AsType[*sqlstate.Error](err)
+	// A routine that was written for PostgreSQL expects no such wait, and its handler would silently skip the write.
+	if isSQLError && sqlError.Routine == sqlstate.SerializabilityWaitRoutine {
+		return false
+	}
 	return isSQLError && (sqlError.IsRaised() || !slices.Contains(fatalClasses, string(sqlError.Code[:2])))
 }
 

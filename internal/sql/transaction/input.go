@@ -1,20 +1,19 @@
 package transaction
 
 import (
+	"bytes"
 	"io"
-	"os"
 )
 
-// The input of an autocommit COPY is kept in memory up to maxInlineInputSize, and in a temporary file up to maxKeptInputSize.
-const maxInlineInputSize, maxKeptInputSize = 64 << 10, 256 << 20
+// chunkOverhead is the memory of one of keptInput.chunks beyond its bytes.
+const chunkOverhead = 32
 
 // keptInput is what the first step of the unit has read from its client, so that a retry can read it again.
 type keptInput struct {
 	source io.Reader
-	inline []byte
-	// file is nil until it holds the fileSize bytes that follow inline.
-	file     *os.File
-	fileSize int
+	chunks [][]byte
+	// size is their charge to the meter.
+	size int
 }
 
 // ReadInput returns the client's input to the running statement. request, which is called at most once for all executions
@@ -38,50 +37,44 @@ func (r *Runner) ReadInput(request func() io.Reader) (io.Reader, error) {
 
 // discardInput follows the end of the unit.
 func (r *Runner) discardInput() {
-	if r.input != nil && r.input.file != nil {
-		_ = r.input.file.Close()
+	if r.input != nil {
+		r.meter.Shrink(r.input.size)
+		r.input = nil
 	}
-	r.input = nil
 }
 
-// keep reports whether data has been appended.
-func (k *keptInput) keep(data []byte) bool {
-	if k.file == nil && len(k.inline)+len(data) <= maxInlineInputSize {
-		k.inline = append(k.inline, data...)
-		return true
+// keepInput makes the unit final if there is no memory for data.
+func (r *Runner) keepInput(data []byte) {
+	if input, size := r.input, len(data)+chunkOverhead; !r.unit.isFinal && r.reserveRetained(input.size, size) {
+		input.chunks, input.size = append(input.chunks, bytes.Clone(data)), input.size+size
+	} else {
+		r.meter.Shrink(input.size)
+		input.chunks, input.size, r.unit.isFinal = nil, 0, true
 	}
-	if k.file == nil {
-		file, err := os.CreateTemp("", "baltradb-copy-")
-		if err != nil {
-			return false
-		}
-		k.file = file
-		_ = os.Remove(file.Name())
-	}
-	size, err := k.file.Write(data)
-	k.fileSize += size
-	return err == nil && k.fileSize <= maxKeptInputSize
 }
 
 // inputReader reads Runner.input, and then continues with the client.
 type inputReader struct {
-	runner   *Runner
-	position int
+	runner *Runner
+	// unread is the rest of the chunk before nextIndex.
+	unread    []byte
+	nextIndex int
 }
 
 func (i *inputReader) Read(destination []byte) (size int, err error) {
-	r, input := i.runner, i.runner.input
-	switch offset := i.position - len(input.inline); {
-	case offset < 0:
-		size = copy(destination, input.inline[i.position:])
-	case offset < input.fileSize:
-		size, err = input.file.ReadAt(destination[:min(len(destination), input.fileSize-offset)], int64(offset))
-	default:
-		size, err = input.source.Read(destination)
-		if !r.unit.isFinal && !input.keep(destination[:size]) {
-			r.unit.isFinal = true
-		}
+	input := i.runner.input
+	if len(i.unread) == 0 && i.nextIndex < len(input.chunks) {
+		i.unread = input.chunks[i.nextIndex]
+		i.nextIndex++
 	}
-	i.position += size
+	if len(i.unread) > 0 {
+		size = copy(destination, i.unread)
+		i.unread = i.unread[size:]
+		return size, nil
+	}
+	if size, err = input.source.Read(destination); size > 0 {
+		i.runner.keepInput(destination[:size])
+		i.nextIndex++
+	}
 	return size, err
 }

@@ -43,12 +43,12 @@ func (r *Runner) PrepareFlush(isRequested bool) error {
 }
 
 // needsLocks reports whether the unit must restart before it ends. A pipeline of inserts that is merely long need not,
-// which keeps concurrent loads apart.
+// which keeps concurrent loads apart. Nor does a cursor, or a unit whose second execution would see its first.
 func (r *Runner) needsLocks(isRequested bool) bool {
 	t, u, steps := &r.transaction, &r.unit, r.getUnitSteps()
 	if len(steps) == 0 || u.isFinal || !u.isWholeTransaction || !t.hasQueried || t.isAlwaysReadOnly() || r.storage.isInteractive {
 		return false
-	} else if !r.storage.mayHaveWrites && slices.ContainsFunc(steps, func(finished step) bool { return !finished.portal.IsExhausted }) {
+	} else if r.storage.hasExternalAccess || !r.storage.mayHaveWrites && slices.ContainsFunc(steps, func(finished step) bool { return !finished.portal.IsExhausted }) {
 		return false
 	}
 	return isRequested || r.storage.hasRead

@@ -151,14 +151,20 @@ func (r *Runner) reserveForReplay(size int) bool {
 	if !r.record.isReplayable || r.execution != executingForClient {
 		return false
 	}
-	c, limit := &r.record, r.meter.GetMemoryLimit()
-	// A large record leaves most of the database's memory to its queries.
-	hasSpace := c.memorySize+size <= minReplayMemorySize || c.memorySize+size <= limit/4 && int(r.database.Memory.GetUsed())+size <= limit/2
-	c.isReplayable = hasSpace && c.inputSize <= maxReplayInputSize && r.meter.Grow(size) == nil
+	c := &r.record
+	c.isReplayable = c.inputSize <= maxReplayInputSize && r.reserveRetained(c.memorySize, size)
 	if c.isReplayable {
 		c.memorySize += size
 	}
 	return c.isReplayable
+}
+
+// reserveRetained reports whether it has charged size bytes for a re-execution, in addition to heldSize. It leaves most of the
+// database's memory to its queries.
+func (r *Runner) reserveRetained(heldSize, size int) bool {
+	limit := r.meter.GetMemoryLimit()
+	hasSpace := heldSize+size <= minReplayMemorySize || heldSize+size <= limit/4 && int(r.database.Memory.GetUsed())+size <= limit/2
+	return hasSpace && r.meter.Grow(size) == nil
 }
 
 // reserveStep is reserveForReplay for one execution of p.

@@ -281,6 +281,7 @@ func (r *Runner) Wait(wait func(ctx context.Context) error) error {
 	if err := r.CheckPostponed(); err != nil {
 		return err
 	}
+	r.storage.hasExternalAccess = true
 	r.meter.Pause()
 	defer r.meter.Resume()
 	return wait(r.environment.StatementContext)

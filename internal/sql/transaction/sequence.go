@@ -111,6 +111,11 @@ func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, 
 	return isKept || slices.ContainsFunc(t.runner.record.steps, func(recorded step) bool { return slices.ContainsFunc(recorded.values, isAssignment) }), err
 }
 
+func (t *storageTxn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, error) {
+	t.hasExternalAccess = t.hasExternalAccess || !slices.Contains(t.runner.sequences.createdIDs, id)
+	return t.Txn.GetSequence(ctx, id)
+}
+
 func (t *storageTxn) SetSequence(ctx context.Context, sequence kv.Sequence, state kv.SequenceState, onlyAdvances bool) error {
 	r, request := t.runner, valueRequest{kind: sequenceAssignment, key: int64(sequence.OID), argument: state.LastValue, flags: [2]bool{state.IsCalled}}
 	if isPrivate, err := r.prepareSequenceChange("setval()", sequence.ID); err != nil {
@@ -118,6 +123,7 @@ func (t *storageTxn) SetSequence(ctx context.Context, sequence kv.Sequence, stat
 	} else if isPrivate {
 		return t.Txn.SetSequence(ctx, sequence, state, onlyAdvances)
 	}
+	t.hasExternalAccess = true
 	_, err := r.runRecorded(request, func() (bool, error) {
 		changes := &r.unit.sequenceChanges
 		// With another argument than before, the sequence must still not return below the values that it has issued since.

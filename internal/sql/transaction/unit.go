@@ -124,11 +124,18 @@ func (r *Runner) Stream() error {
 	}
 	if r.storage.Txn != nil {
 		r.statement.AdoptSchema = r.adoptSchema
-		// A client that stops reading is as idle as one that stops sending.
-		r.storage.MarkIdle()
-		defer r.storage.DescribeStatement(r.statement)
+		r.storage.DescribeStatement(r.statement)
 	}
-	return r.output.Send()
+	return r.WaitForClient(r.output.Send)
+}
+
+// WaitForClient runs wait, which blocks on the client within a statement. A client that stops there is idle too.
+func (r *Runner) WaitForClient(wait func() error) error {
+	if txn := r.storage.Txn; txn != nil {
+		txn.SetClientWait(true)
+		defer txn.SetClientWait(false)
+	}
+	return wait()
 }
 
 // PrepareIrreversible verifies the unit so far, and records an effect that cannot be undone.
