@@ -21,6 +21,7 @@ const (
 // chargeIdleMemory drops what an idle session can build again, and charges the rest that has no charge of its own.
 func (s *Session) chargeIdleMemory() {
 	s.executor.Compiler.ReleaseLargeEntries()
+	s.runner.ReleaseCatalog()
 	s.environment.ReleaseDomainChecks(transaction.FreeStateSize)
 	size := int64(max(0, s.runner.GetStateSize()+s.executor.Portals.GetUnnamedPortalSize()-transaction.FreeStateSize))
 	if size != s.idleSize {

@@ -97,3 +97,14 @@ func TestLargestHolderYieldsMemoryToNeighbor(t *testing.T) {
 		connection.Run("MOVE 1 FROM c")
 	}
 }
+
+func TestSessionThatReleasedItsCatalogSeesTheLatest(t *testing.T) {
+	url := startNode(t, sql.Options{}).CreateDatabase("shop")
+	owner, idle := sqltest.Connect(t, url), sqltest.Connect(t, url)
+	owner.Run("CREATE VIEW terms AS SELECT '" + strings.Repeat("x", 100_000) + "' AS body; CREATE SCHEMA shop; CREATE TYPE mood AS ENUM ('calm')")
+	idle.Run("DECLARE c CURSOR WITH HOLD FOR SELECT 'calm'::mood")
+	owner.Run("CREATE TABLE item AS SELECT 7 AS id")
+	require.Equal(t, "calm", idle.Run("FETCH 1 FROM c"))
+	require.Equal(t, "7", idle.Run("SELECT id FROM item"))
+	require.Equal(t, "shop", idle.Run("SELECT current_schema()"))
+}

@@ -11,7 +11,7 @@ import (
 
 // domainCache holds a session's compiled domain checks for one catalog.
 type domainCache struct {
-	catalog *catalog.Catalog
+	catalogHash catalog.Hash
 	// checks parallels the Checks of each domain. An entry is absent while it runs, because a check can recurse.
 	checks map[types.OID][]*Evaluator
 	// memorySize estimates the bytes of checks.
@@ -46,8 +46,8 @@ func (e *Environment) checkDomain(declared *types.Type, domain *types.Domain, va
 		return err
 	}
 	defer e.Meter.LeaveCall()
-	if e.domains.catalog != e.Catalog {
-		e.domains = domainCache{catalog: e.Catalog, checks: map[types.OID][]*Evaluator{}}
+	if e.domains.checks == nil || e.domains.catalogHash != e.Catalog.GetHash() {
+		e.domains = domainCache{catalogHash: e.Catalog.GetHash(), checks: map[types.OID][]*Evaluator{}}
 	}
 	cached := e.domains.checks
 	checks, isCompiled := cached[domain.OID]

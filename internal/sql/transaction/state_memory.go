@@ -3,6 +3,8 @@ package transaction
 import (
 	"cmp"
 
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/schema"
 	"github.com/baltra/baltradb/internal/sql/settings"
 )
 
@@ -51,4 +53,25 @@ func (r *Runner) checkStateGrowth(previousSize, size int) error {
 		return nil
 	}
 	return r.meter.GetMemoryAccount().CheckAvailable(size)
+}
+
+// releasedSchema stands for the schema of an idle session after ReleaseCatalog.
+var releasedSchema = &schema.Snapshot{Catalog: catalog.Empty}
+
+// ReleaseCatalog keeps a session that idles between transactions from retaining a large catalog, which a schema change would
+// make its own. RecordInput must precede its next statement.
+func (r *Runner) ReleaseCatalog() {
+	const maxRetainedSize = 256 << 10
+	if !r.IsStarted() && r.storage.Txn == nil && r.state.editedCatalog == nil && r.schema.Catalog.GetMemorySize() > maxRetainedSize {
+		r.schema = releasedSchema
+		r.applyState()
+	}
+}
+
+// restoreCatalog undoes ReleaseCatalog, with the latest catalog.
+func (r *Runner) restoreCatalog() {
+	if r.schema == releasedSchema {
+		r.schema = r.database.Schemas.GetLatest()
+		r.applyState()
+	}
 }

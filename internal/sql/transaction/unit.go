@@ -163,7 +163,10 @@ func (r *Runner) Check() error {
 }
 
 // RecordInput is called when messages arrive. They may have been sent after the database was deleted.
-func (r *Runner) RecordInput() { r.unit.hasNewInput = r.RetainsPortals() }
+func (r *Runner) RecordInput() {
+	r.restoreCatalog()
+	r.unit.hasNewInput = r.RetainsPortals()
+}
 
 func (r *Runner) confirmDatabase() error {
 	r.meter.Pause()
