@@ -88,6 +88,7 @@ func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition
 	if err == nil {
 		err = t.prepareLocks(ctx, true)
 	}
+	isNewerThanSnapshot := false
 	for index := 0; err == nil && index < len(groups); index++ {
 		check := &message.CheckConditions{Conditions: make([]message.Mutation, 0, len(groups[index].checks))}
 		for _, condition := range conditions {
@@ -111,6 +112,11 @@ func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition
 		if hasStatus(err, message.StatusConditionFailed) {
 			return response.Details.Span.Start, nil
 		}
+		isNewerThanSnapshot = isNewerThanSnapshot || response.HasChanged
+	}
+	if err == nil && isNewerThanSnapshot && t.locks.token != 0 {
+		// The earlier reads hold in that newer state only if their locks have lasted until now.
+		_, err = t.acquire(ctx, &message.Acquire{}, nil, kv.LockWait)
 	}
 	return nil, err
 }

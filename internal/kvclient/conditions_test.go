@@ -1,6 +1,7 @@
 package kvclient_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -130,4 +131,34 @@ func TestConditionOutsideHomeNeedsAConfirmedLeader(t *testing.T) {
 	require.NoError(t, block.CheckWrite(ctx))
 	require.NotEmpty(t, flags)
 	require.NotContains(t, flags, message.FlagSkipConfirm)
+}
+
+// The locks are lost between the request to home and the check in the key's range. A commit in between changes both the
+// key and an earlier read, so no state has that read and the absence of the key.
+func TestConditionOutsideHomeIsConsistentWithEarlierReads(t *testing.T) {
+	var onRemoteCheck func()
+	cluster, database := openInterceptedDatabase(t, func(request *message.Request) *message.Response {
+		if request.GetType() == message.TypeCheckConditions && request.Locker == nil && onRemoteCheck != nil {
+			interleave := onRemoteCheck
+			onRemoteCheck = nil
+			interleave()
+		}
+		return nil
+	})
+	other, _, _, err := cluster.OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	putKey(t, other, 5, encodeNumber(1))
+	cluster.SplitDatabase("test", makeKey(5))
+	block := beginTxn(database, true)
+	defer block.Rollback()
+	_, err = readNumber(block, 6, kv.LockNone)
+	require.NoError(t, err)
+	onRemoteCheck = func() {
+		cluster.Restart()
+		require.NoError(t, runImplicit(other, func(txn kv.Txn) error {
+			return errors.Join(txn.Delete(makeKey(5)), txn.Put(makeKey(6), encodeNumber(1)))
+		}))
+	}
+	require.NoError(t, block.Insert(ctx, makeKey(5), encodeNumber(2), makeViolation))
+	require.ErrorIs(t, block.Check(ctx), kv.ErrConflict)
 }

@@ -115,7 +115,8 @@ type Response struct {
 	Token uint64
 	// ContendedIndexes accompanies Token. Blocks defer their patches of these to the commit.
 	ContendedIndexes IndexSet
-	// HasChanged answers Acquire. HasWriteLocks is set if a Read has taken a write lock with each row lock.
+	// HasChanged answers Acquire, and a CheckConditions without locks, one of whose keys may differ at the snapshot.
+	// HasWriteLocks is set if a Read has taken a write lock with each row lock.
 	HasChanged, HasWriteLocks bool
 
 	Details *Details

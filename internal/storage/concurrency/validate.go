@@ -121,7 +121,22 @@ func (a *attempt) checkConditions(check *message.CheckConditions) error {
 	} else if err != nil {
 		return err
 	}
+	a.response.HasChanged = !a.hasLocker() && a.request.Snapshot != 0 && a.mayDifferAtSnapshot(mutations)
 	return a.checkHeaderUnchanged()
+}
+
+// mayDifferAtSnapshot follows loadRecords, and reports false only if each key's existence is the same at the snapshot.
+func (a *attempt) mayDifferAtSnapshot(mutations []message.Mutation) bool {
+	for index := range mutations {
+		isNewer, err := a.records[index].Version > a.request.Snapshot, error(nil)
+		if !a.records[index].Exists() {
+			isNewer, err = a.reader.HasDeletions(keys.Span{Start: mutations[index].Key}, a.request.Snapshot)
+		}
+		if isNewer || err != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // waitForPendingKeysLocked waits until the engine shows the proposed writes of the mutations' keys, and prepares
