@@ -257,7 +257,7 @@ func (r *Read) Advance(result Result) bool {
 
 // Sequence holds the parameters of a sequence.
 type Sequence struct {
-	// OID stays the same when DDL gives the sequence another ID. Storage does not get it.
+	// OID stays the same when DDL gives the sequence another ID.
 	ID, OID             uint32
 	Increment, Min, Max int64
 	Cycle               bool

@@ -68,6 +68,7 @@ func codeSequence(c *coder, sequence *kv.Sequence) {
 	codeInteger(c, 3, &sequence.Min)
 	codeInteger(c, 4, &sequence.Max)
 	codeBool(c, 5, &sequence.Cycle)
+	codeInteger(c, 6, &sequence.OID)
 }
 
 func codeSequenceState(c *coder, state *kv.SequenceState) {
