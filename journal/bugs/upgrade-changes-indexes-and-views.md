@@ -14,5 +14,5 @@ function is rebuilt.
 **Cost.** The first login after format 1 rebuilds more indexes. A database that the previous release has already migrated is not
 repaired: `baltradb_check_indexes()` finds such an index, and `CREATE OR REPLACE VIEW` corrects a view.
 
-**Tests.** test/bugs/round-two/upgrade_rebuilds_with_other_search_path and
-test/bugs/round-two/upgraded_view_depends_on_unused_column.
+**Tests.** test/bugs/operations/upgrade_rebuilds_with_other_search_path and
+test/bugs/operations/upgraded_view_depends_on_unused_column.
