@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
@@ -29,7 +30,7 @@ func (s retryObserver) Send(ctx context.Context, clusterKey, request []byte) ([]
 }
 
 // commitAndObserve commits one row of valueSize bytes, and reports whether the commit has waited. It then calls release.
-func (d *testDatabase) commitAndObserve(valueSize int, release func()) bool {
+func (d *testDatabase) commitAndObserve(indexID uint32, valueSize int, release func()) bool {
 	var hasWaited atomic.Bool
 	sender := retryObserver{d.Cluster, func() {
 		hasWaited.Store(true)
@@ -38,7 +39,7 @@ func (d *testDatabase) commitAndObserve(valueSize int, release func()) bool {
 	session, _, _, err := d.NewClient(kvclient.Config{Sender: sender, MaxOnePhaseSize: 64 << 10}).OpenDatabase(d.t.Context(), d.name, 0)
 	require.NoError(d.t, err)
 	txn := session.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
-	require.NoError(d.t, txn.Put([]byte(makeKey(9, 0)), make([]byte, valueSize)))
+	require.NoError(d.t, txn.Put([]byte(makeKey(indexID, 0)), make([]byte, valueSize)))
 	_, err = txn.Commit(d.t.Context())
 	require.NoError(d.t, err)
 	return hasWaited.Load()
@@ -80,7 +81,7 @@ func TestCommitsWaitWhileTheBackupIsBehind(t *testing.T) {
 				database.uploader.Load().pauseJobs()
 				require.NoError(t, database.uploader.Load().startRound(t.Context()))
 			}
-			require.Equal(t, testCase.expectedWait, database.commitAndObserve(testCase.valueSize, database.flushChanges))
+			require.Equal(t, testCase.expectedWait, database.commitAndObserve(9, testCase.valueSize, database.flushChanges))
 		})
 	}
 }
@@ -93,7 +94,11 @@ func TestUndecidedCommitHoldsBackLaterOnesButNotItself(t *testing.T) {
 	database.commitRows(makeRows(10, 0, 1, "pending"))
 	database.timeOffset.Add(int64(10 * time.Second))
 	database.Server.ObserveVersionClock(database.Server.GetVersionClock() + kv.Version((10 * time.Second).Microseconds()))
-	require.True(t, database.commitAndObserve(1, func() {
+	require.False(t, database.commitAndObserve(keys.AdvisoryLockIndexID, 1, func() {
+		decide()
+		database.flushChanges()
+	}), "a lease is renewed")
+	require.True(t, database.commitAndObserve(9, 1, func() {
 		decide()
 		database.flushChanges()
 	}))
@@ -107,5 +112,5 @@ func TestNoCommitWaitsForASilentStore(t *testing.T) {
 	f.stopUploader()
 	database.commitRows(makeRows(8, 0, 1, makeRandomValue(2<<20)))
 	f.timeOffset.Add(int64(10 * time.Second))
-	require.False(t, database.commitAndObserve(1, f.restartNode))
+	require.False(t, database.commitAndObserve(9, 1, f.restartNode))
 }

@@ -113,6 +113,11 @@ func (d *storedDatabase) precedes(other *storedDatabase) bool {
 // Run creates each selected database that has not been deleted, with its ID, settings and snapshots. A database appears whole
 // or not at all, and an existing one is left as it is, so Run can be repeated after a failure.
 func (r Recovery) Run(ctx context.Context) (report RecoveryReport, err error) {
+	if r.Replaces && r.Target.Store != nil {
+		if err := r.checkOnlySource(ctx); err != nil {
+			return report, err
+		}
+	}
 	objects, err := r.Source.listAllObjects(ctx)
 	if err != nil {
 		return report, err
@@ -150,7 +155,9 @@ func (r Recovery) Run(ctx context.Context) (report RecoveryReport, err error) {
 			defer slots.Release(slotCount)
 			lostIDs, err := r.restoreDatabase(ctx, database)
 			if errors.Is(err, kv.ErrDatabaseExists) {
-				err = r.handleExisting(ctx, database)
+				if err = r.handleExisting(ctx, database); err == nil {
+					lostIDs, err = r.listMissingSnapshots(ctx, database)
+				}
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -302,4 +309,19 @@ func (r Recovery) handleExisting(ctx context.Context, database *storedDatabase) 
 		return err
 	}
 	return reader.FlushSnapshot(ctx, name, id, replaced.Version)
+}
+
+// listMissingSnapshots returns the IDs of the source's snapshots that the target lacks, since a replacement adds none.
+func (r Recovery) listMissingSnapshots(ctx context.Context, database *storedDatabase) (missingIDs []string, _ error) {
+	_, snapshots, err := r.Target.Client.ListSnapshots(ctx, database.key.name)
+	isPresent := map[kv.Version]bool{}
+	for _, snapshot := range snapshots {
+		isPresent[snapshot.ImportedID] = true
+	}
+	for _, snapshot := range database.snapshots {
+		if !isPresent[snapshot.GetID()] {
+			missingIDs = append(missingIDs, snapshot.FormatID())
+		}
+	}
+	return missingIDs, err
 }

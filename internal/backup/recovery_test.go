@@ -144,12 +144,13 @@ func TestRecoveryReplacesAWrongAttemptAndReportsConflicts(t *testing.T) {
 	database, _ := f.createDatabase("app"), f.createDatabase("taken")
 	early := database.commitRows(makeRows(8, 0, 1, "early"))
 	database.commitRows(makeRows(8, 0, 1, "latest"))
+	skipped := database.requestSnapshot()
 	f.waitUntilUploaded()
 	target := &testDatabase{fixture: newFixtureInStore(t, fastInterval, f.directory, "second"), name: "app", id: database.id}
 	target.startNextEpoch(early.version)
 	target.createDatabase("taken")
 
-	_, err := Recovery{Source: f.config.Store, Target: target.config, Time: early.time}.Run(ctx)
+	_, err := Recovery{Source: f.config.Store, Target: target.config, Time: early.time, SkipsSnapshots: true}.Run(ctx)
 	require.NoError(t, err)
 	report, err := Recovery{Source: f.config.Store, Target: target.config, Replaces: true}.Run(ctx)
 	require.NoError(t, err)
@@ -158,4 +159,8 @@ func TestRecoveryReplacesAWrongAttemptAndReportsConflicts(t *testing.T) {
 	_, snapshots, err := target.ListSnapshots(ctx, "app")
 	require.NoError(t, err)
 	require.Equal(t, early.expected, target.readVersion(snapshots[0].Version))
+	require.Equal(t, []string{kv.Snapshot{Version: skipped.version}.FormatID()}, report.LostSnapshots["app"])
+
+	_, err = Recovery{Source: f.config.Store.SelectCluster("other"), Target: target.config, Replaces: true}.Run(ctx)
+	require.ErrorContains(t, err, "restore into another empty cluster")
 }

@@ -108,6 +108,21 @@ func (r Recovery) findDerivedClusters(ctx context.Context) (map[string]bool, err
 	return isDerived, nil
 }
 
+// checkOnlySource refuses a replacement in a target that has another source, whose passwords and snapshots would stay.
+func (r Recovery) checkOnlySource(ctx context.Context) error {
+	var otherID string
+	err := r.Target.Store.visitNames(ctx, restorePrefix, func(listed listedKey) bool {
+		if sourceID, targetID, _ := strings.Cut(listed.name, "."); targetID == r.Target.Store.clusterID && sourceID != r.Source.clusterID {
+			otherID = sourceID
+		}
+		return otherID == ""
+	})
+	if otherID != "" {
+		return fmt.Errorf("the new cluster has databases from the cluster %s, whose settings and snapshots --replace would keep; restore into another empty cluster", otherID)
+	}
+	return err
+}
+
 // verdict is the effect of a tombstone on a Recovery. The highest one of a database counts.
 type verdict int
 

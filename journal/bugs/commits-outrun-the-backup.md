@@ -12,6 +12,8 @@ The first version held every late database. A tester of the fix then saw small o
 database is a cause: it has 1 MiB of unsaved changes, a staged commit, a first image or a long validation. A request without progress for 5 s counts as an outage. A small database behind a saturated link
 therefore keeps its latency, and its lag can exceed 10 s: with one link, it cannot have both.
 
+The same tester saw holders lose their advisory locks, because a lease renewal is a commit. A commit that writes only such records does not wait.
+
 Uploading a large commit's chunks before its decision was rejected, since it does not help a validation or an image. Marking every late database as urgent was rejected, because urgent
 uploads end their shared object, which lowers the throughput when it is needed most.
 

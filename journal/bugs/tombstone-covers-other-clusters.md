@@ -19,7 +19,7 @@ A tombstone of format 2 has no cluster. It counts unless the database has change
 
 Another tester, of disks, found that a database whose creation `range recover` had lost returned after its name was created and deleted again. It now fails if its own cluster has a later tombstone of that name, by ID and by time.
 
-`--replace` restores an existing copy in place. A name that another database has is listed, and fails the command.
+`--replace` restores an existing copy in place. It is refused after another source, since a tester of the fix saw it keep that one's revoked password. A name that another database has is listed, and fails the command.
 
 **Tests.** `TestTombstoneCoversOnlyItsOwnCopy`, `TestDeletedNameCoversADatabaseThatARecoveryHasLost`, `TestRecoveryReplacesAWrongAttemptAndReportsConflicts`. In test/bugs/backup-leads: discarded_restore_blocks_live_database and
 restarted_old_cluster_blocks_live_database.

@@ -86,7 +86,12 @@ func (a *attempt) waitForBackupLocked() error {
 	maxLag := maxBackupLag
 	switch body := a.request.Body.(type) {
 	case *message.Commit:
-		if a.memorySize > maxProposedSize/4 {
+		// The holder of an advisory lock must renew its lease, and no restore needs those records.
+		if !slices.ContainsFunc(body.Mutations, func(mutation message.Mutation) bool {
+			return mutation.IsWrite && mutation.Key[0] != keys.AdvisoryLockIndexID
+		}) {
+			return nil
+		} else if a.memorySize > maxProposedSize/4 {
 			maxLag = maxBulkBackupLag
 		}
 	case *message.Register:
