@@ -30,6 +30,8 @@ type Reporter interface {
 type Meter struct {
 	// Footprint has the objects that the session's runs use. Each Resume prefetches them.
 	Footprint prefetch.Footprint
+	// ReplicaCount is that of the last replicated command, or zero. It scales the price of ChargeReplication.
+	ReplicaCount int
 
 	scheduler *Scheduler
 	share     *Share

@@ -31,7 +31,7 @@ func (m *Meter) ChargeWait() {
 // ChargeReplication accounts for a wait that has included the replication of a command.
 func (m *Meter) ChargeReplication() {
 	if m.waits.replications++; m.waits.replications > freeWaitCount {
-		m.Charge(replicationCost)
+		m.Charge(ScaleWriteCost(replicationCost, m.ReplicaCount))
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	// A period is slow if at least minMeasuredCommitCount commits have finished in it, and on average each has taken maxCommitDelay
 	// longer than twice the fastest so far. Two in a row are an overload.
-	commitLoadPeriod, maxCommitDelay = 150 * time.Millisecond, 100 * time.Millisecond
+	commitLoadPeriod, maxCommitDelay = 150 * time.Millisecond, 50 * time.Millisecond
 	minMeasuredCommitCount           = 32
 	// minCommitLimit is the number of concurrent commits that is never refused.
 	minCommitLimit = 64

@@ -143,6 +143,7 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	prefetch.LoadObject(t)
 	t.recordCost(isHome, response.Cost)
 	if isReplicated(request, response) {
+		t.meter.ReplicaCount = response.VoterCount
 		t.meter.ChargeReplication()
 	}
 	if isHome && !hasStatus(err, message.StatusThrottled) {

@@ -118,6 +118,8 @@ type Response struct {
 	// HasChanged answers Acquire, and a CheckConditions without locks, one of whose keys may differ at the snapshot.
 	// HasWriteLocks is set if a Read has taken a write lock with each row lock.
 	HasChanged, HasWriteLocks bool
+	// VoterCount is the number of replicas that a replicated request has been written to.
+	VoterCount int
 
 	Details *Details
 }
@@ -166,6 +168,7 @@ func (r *Response) codeFields(c *coder) {
 	codeBool(c, 11, &r.HasWriteLocks)
 	codeInteger(c, 13, &r.ContendedIndexes)
 	codeBool(c, 20, &r.IsOverWriteVolume)
+	codeInteger(c, 21, &r.VoterCount)
 }
 
 func (d *Details) codeFields(c *coder) {

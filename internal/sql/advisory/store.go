@@ -84,6 +84,7 @@ func (s *store) runTransaction(ctx context.Context, stage admission.Stage, sessi
 		if version != 0 && sessionMeter != nil {
 			sessionMeter.RecordStorageCost(txn.GetStorageCost())
 			sessionMeter.ChargeWait()
+			sessionMeter.ReplicaCount = meter.ReplicaCount
 			sessionMeter.ChargeReplication()
 		}
 		txn.Rollback()

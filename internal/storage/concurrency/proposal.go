@@ -159,12 +159,13 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 		usage = current.takeUsageLocked()
 		a.writer.Cost += admission.WrittenKeyCost
 	}
-	a.reader.Cost += admission.ScaleWriteCost(admission.WriteRequestCost+a.writer.Cost, rangeLeader.countVoters())
+	voterCount := rangeLeader.countVoters()
+	a.reader.Cost += admission.ScaleWriteCost(admission.WriteRequestCost+a.writer.Cost, voterCount)
 	pending.op, pending.view, pending.version, pending.size = a.operation, current, version, a.writer.GetBatchSize()
 	pending.response = message.Response{
 		Status: a.response.Status, Version: max(version, a.response.Version), Cost: a.reader.Cost, Details: a.response.Details,
 		StorageBytes: current.usage.StorageBytes, MaxStorageSize: a.response.MaxStorageSize, Token: a.response.Token,
-		IsOverWriteVolume: a.response.IsOverWriteVolume, ContendedIndexes: a.response.ContendedIndexes,
+		IsOverWriteVolume: a.response.IsOverWriteVolume, ContendedIndexes: a.response.ContendedIndexes, VoterCount: voterCount,
 	}
 	if pending.returnsValue {
 		pending.response.Results = []kv.Result{{Pairs: []kv.Pair{{Value: pending.mutations[0].Value}}}}
