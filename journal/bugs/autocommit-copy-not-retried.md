@@ -15,4 +15,4 @@ It also let a retried `COPY FROM` end with the CopyDone of a later `COPY TO`, wh
 get `40001`. After two conflicts it locks its reads, so the writers of those rows wait until it ends.
 
 **Tests.** `TestAutocommitCopyIsRetried`, `TestRetriedCopyAsksForItsInputOnce`, `TestCopyKeepsOnlyTheInputThatFitsInMemory`,
-`TestRetriedPipelineEndsOnlyItsCopyToWithCopyDone`, test/bugs/round-two/copy_input_fills_temporary_directory.
+`TestRetriedPipelineEndsOnlyItsCopyToWithCopyDone`, test/bugs/sql/copy_input_fills_temporary_directory.

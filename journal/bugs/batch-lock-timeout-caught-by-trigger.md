@@ -9,4 +9,4 @@ hot row, while another transaction held a row that it needed.
 
 **Cost.** None.
 
-**Tests.** `TestTriggerCannotCatchTheLockTimeoutOfItsBatch`, test/bugs/round-two/hot_row_trigger_catches_batch_lock_timeout.
+**Tests.** `TestTriggerCannotCatchTheLockTimeoutOfItsBatch`, test/bugs/history/hot_row_trigger_catches_batch_lock_timeout.

@@ -9,4 +9,4 @@ the reads, but a batch whose statements all failed or wrote nothing has no commi
 
 **Cost.** Those statements take one more round trip.
 
-**Tests.** `TestBatchWithoutWritesSeesEarlierCommits`, test/bugs/round-two/hot_row_batch_misses_own_commit and hot_row_batch_reads_stale_snapshot.
+**Tests.** `TestBatchWithoutWritesSeesEarlierCommits`, test/bugs/history/hot_row_batch_misses_own_commit and hot_row_batch_reads_stale_snapshot.

@@ -22,5 +22,5 @@ request per index.
 
 **Tests.** `TestCommitVerifiesConditionsInDroppedSpans`, `TestRolledBackBulkLoadRemainsARead`, the script `conditions_and_proposals`, and
 test/bugs/transactions/migration_script_loses_committed_row, bulk_insert_and_rewrite_lose_committed_row, bulk_insert_misses_duplicate_until_commit,
-test/bugs/round-two/split_bulk_insert_misses_committed_duplicate and
+test/bugs/history/split_bulk_insert_misses_committed_duplicate and
 test/bugs/transactions-leads/rewrite_after_lock_loss_loses_row.

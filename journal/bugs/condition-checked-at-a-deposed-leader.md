@@ -11,4 +11,4 @@ token. Another range has no token, and the commit trusts the lock.
 
 **Cost.** The check waits for one confirmation in each other range.
 
-**Tests.** `TestConditionOutsideHomeNeedsAConfirmedLeader`, and test/bugs/round-two/orphan_after_check_at_deposed_leader.
+**Tests.** `TestConditionOutsideHomeNeedsAConfirmedLeader`, and test/bugs/history/orphan_after_check_at_deposed_leader.

@@ -11,5 +11,5 @@ block has failed again. Keeping the outer write after such a deadlock is not ser
 
 **Cost.** None.
 
-**Tests.** `TestLostBlockFailsItsCommitAfterANestedTransaction`, `TestSavepointsAreNeverThrottled`, test/bugs/round-two/caught_deadlock_loses_outer_write,
+**Tests.** `TestLostBlockFailsItsCommitAfterANestedTransaction`, `TestSavepointsAreNeverThrottled`, test/bugs/clients/caught_deadlock_loses_outer_write,
 throttled_savepoint_loses_outer_write and throttled_release_loses_outer_write.

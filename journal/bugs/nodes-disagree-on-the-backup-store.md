@@ -23,3 +23,5 @@ An identity in the system range was rejected: it cannot tell a deliberate change
 
 **Tests.** internal/backup/store_identity_test.go and `TestNodeWithoutTheBackupStoreLosesOnlyItsLeaderships`. In test/bugs: backup/emptied_store_misses_idle_databases,
 backup-leads/unmounted_directory_loses_snapshot and backup-leads/one_node_without_store_stops_backup.
+
+**Open.** test/bugs/backup/snapshot_on_mount_point_is_lost and store_copy_with_hole_is_accepted show the two cases that remain. No fix has been tried for either.

@@ -10,4 +10,4 @@ closed portals only if a transaction had started, which Bind does not do.
 
 **Cost.** None.
 
-**Tests.** `TestPortalEndsWithItsSavepointOrTransaction`, test/bugs/round-two/portal_survives_rollback_after_replay.
+**Tests.** `TestPortalEndsWithItsSavepointOrTransaction`, test/bugs/transactions/portal_survives_rollback_after_replay.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** test/bugs/round-two/read_only_batch_loses_snapshot.
+**Tests.** test/bugs/clients/read_only_batch_loses_snapshot.

@@ -33,6 +33,6 @@ test/bugs/transactions-leads/sequence_change_survives_rollback.
 | `MERGE`, and a trigger that inserts elsewhere, took a value before the table lock | Only `INSERT` named its table, and only the last one counted | Every writing operator names its table, and the allocation locks all of them |
 | A block that had lost its locks committed a value below which the sequence had been set | Nothing checked the value again | A replay and a recovery of locks compare it with the sequence, at one request each |
 
-The same tester found that `nextval` of an OID that only a newer catalog has kept giving `XX000`; it now verifies the schema first. The tests are test/bugs/round-two/alter_temporary_sequence_fails,
+The same tester found that `nextval` of an OID that only a newer catalog has kept giving `XX000`; it now verifies the schema first. The tests are test/bugs/transactions/alter_temporary_sequence_fails,
 alter_sequence_fails_block_with_value, alter_sequence_block_fails_after_failover, merge_takes_sequence_value_under_table_lock, replay_keeps_sequence_value_after_table_lock and
 internal_error_keeps_stale_schema.

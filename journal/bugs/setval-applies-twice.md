@@ -18,4 +18,4 @@ resent_setval_applies_twice.
 
 **Second version.** A tester (a model) of the fix found three gaps. A retry with another argument, as from `max(id)`, set the sequence back; it can now only advance it. The record was keyed by the
 state's ID, which `ALTER SEQUENCE` changes; it now has the OID. And the record filled after 4,096 calls of `nextval`, which left a gap; it now holds runs. The tests are
-test/bugs/round-two/retry_repeats_setval_of_maximum, retry_repeats_setval_after_alter_sequence and retry_after_setval_leaves_gap.
+test/bugs/transactions/retry_repeats_setval_of_maximum, retry_repeats_setval_after_alter_sequence and retry_after_setval_leaves_gap.
