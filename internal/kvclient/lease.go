@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,17 +74,25 @@ func (l *lease) setIdle(isIdle bool, unusedKeys []keys.Span) {
 	}
 }
 
-// maxRecoveryLockCount bounds the locks that each statement of a block copies. A larger block keeps its last copy.
+// maxRecoveryLockCount bounds the reads, and the other locks, that each statement of a block copies.
 const maxRecoveryLockCount = 256
 
-// publishLocks lets the heartbeats of a block that has written recover its locks after a crash, while it is idle.
+// publishLocks lets the heartbeats of a block that has written recover its first locks after a crash, while it is idle.
 func (t *txn) publishLocks() {
 	l := &t.locks
-	if l.token == 0 || !l.held.hasMoreThanReads || len(l.held.locks)+len(l.deferred.locks)+len(t.reads.checks) > maxRecoveryLockCount {
+	held, reads := l.held.locks[:min(len(l.held.locks), maxRecoveryLockCount)], t.reads.checks[:min(len(t.reads.checks), maxRecoveryLockCount)]
+	counts := [2]int{len(held), len(reads)}
+	if t.lease == nil || !t.isInteractive || !l.held.hasMoreThanReads || len(held) == maxRecoveryLockCount && counts == l.publishedCounts {
 		return
 	}
+	l.publishedCounts = counts
+	deferred := l.deferred.locks[:min(len(l.deferred.locks), maxRecoveryLockCount)]
 	recovery := &message.Locker{
-		Locks: t.listAllLocks(), LocksReads: true, Class: l.class, Writes: true, SkipsAdmission: true, SessionID: l.options.SessionID,
+		Locks: t.appendReadLocks(slices.Concat(held, deferred), reads), LocksReads: true, Class: l.class, Writes: true, SkipsAdmission: true,
+		SessionID: l.options.SessionID,
+	}
+	if !slices.ContainsFunc(l.held.locks, func(lock message.Lock) bool { return !lock.Mode.IsRead() }) {
+		recovery = nil // A rollback has left only reads, which an idle block loses anyway.
 	}
 	t.lease.mutex.Lock()
 	defer t.lease.mutex.Unlock()

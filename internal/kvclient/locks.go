@@ -75,6 +75,8 @@ type lockState struct {
 	frozenPosition kv.Savepoint
 	// hasLostFreeze is set once frozenToken is known to be invalid.
 	hasLostFreeze bool
+	// publishedCounts has the numbers of held locks and of reads at the last publishLocks. A rollback resets it.
+	publishedCounts [2]int
 	// lockedScans are the last unlimited scans that home has locked whole.
 	lockedScans []message.Lock
 }
@@ -164,7 +166,7 @@ func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 		return nil
 	}
 	locker := t.makeLocker(kv.LockWait)
-	locker.SkipsAdmission, locker.Locks = true, t.listAllLocks()
+	locker.SkipsAdmission, locker.Locks = true, t.appendReadLocks(slices.Concat(l.held.locks, l.deferred.locks), t.reads.checks)
 	var response message.Response
 	if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Acquire{IsRecovery: true}, Locker: locker, Snapshot: t.snapshot}, &response); err != nil {
 		return err
@@ -182,14 +184,9 @@ func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 	return nil
 }
 
-// listAllLocks returns a new list of the locks that the transaction relies on.
-func (t *txn) listAllLocks() []message.Lock {
-	return t.appendReadLocks(slices.Concat(t.locks.held.locks, t.locks.deferred.locks))
-}
-
-// appendReadLocks appends the locks of the read set.
-func (t *txn) appendReadLocks(locks []message.Lock) []message.Lock {
-	for _, check := range t.reads.checks {
+// appendReadLocks appends the locks of checks, which are part of the read set.
+func (t *txn) appendReadLocks(locks []message.Lock, checks []message.Check) []message.Lock {
+	for _, check := range checks {
 		locks = append(locks, message.Lock{Span: check.Span, Predicate: check.Predicate, LockOrigin: message.LockOrigin{IsVisible: t.isInteractive}})
 	}
 	return locks
@@ -215,7 +212,7 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 	}
 	if l.releaseEnd != 0 && l.spanLockPosition >= l.releaseStart {
 		heldReads := slices.DeleteFunc(slices.Concat(l.held.locks, l.lockedScans), func(lock message.Lock) bool { return !lock.Mode.IsRead() })
-		locker.RetainedReads = t.appendReadLocks(heldReads)
+		locker.RetainedReads = t.appendReadLocks(heldReads, t.reads.checks)
 	}
 	l.lastPosition = locker.Position
 	if locker.LocksReads {
@@ -331,7 +328,7 @@ func (t *txn) rollBackLocks(savepoint kv.Savepoint) {
 	l := &t.locks
 	l.held.rollBackTo(savepoint)
 	l.heldSpans.rollBackTo(savepoint)
-	l.sequences.lockedIDs = nil
+	l.sequences.lockedIDs, l.publishedCounts = nil, [2]int{}
 	if t.lease != nil && l.lastPosition >= savepoint {
 		l.releaseStart, l.releaseEnd = min(cmp.Or(l.releaseStart, savepoint), savepoint), t.Savepoint()
 	}
@@ -342,8 +339,17 @@ func (t *txn) ReleaseLocks(ctx context.Context) {
 	if t.locks.releaseEnd == 0 || t.lease == nil {
 		return
 	}
-	request := message.Request{Body: &message.Acquire{IsBlind: true}, Flags: message.FlagSkipConfirm, Locker: t.makeEmptyLocker(), Snapshot: t.snapshot}
-	if t.call(ctx, t.database.prefix, &request, new(message.Response)) == nil {
+	sendRelease := func() error {
+		request := message.Request{Body: &message.Acquire{IsBlind: true}, Flags: message.FlagSkipConfirm, Locker: t.makeEmptyLocker(), Snapshot: t.snapshot}
+		return t.call(ctx, t.database.prefix, &request, new(message.Response))
+	}
+	err := sendRelease()
+	if hasStatus(err, message.StatusLocksLost) {
+		// A heartbeat may have recovered the locks under another token.
+		t.locks.token, t.locks.lockedScans = 0, nil
+		err = sendRelease()
+	}
+	if err == nil {
 		t.locks.releaseStart, t.locks.releaseEnd = 0, 0
 	}
 }

@@ -18,6 +18,8 @@ const (
 	lockRecoveryDuration = 350 * time.Millisecond
 	// lockMarkerInterval leaves most of storedLocksLifetime for an election.
 	lockMarkerInterval = 3 * time.Second
+	// maxLockMarkerWait bounds the wait of a block for a marker that no earlier one stands in for.
+	maxLockMarkerWait = 100 * time.Millisecond
 )
 
 // lockRecovery belongs to tenant.lockView.
@@ -25,23 +27,43 @@ type lockRecovery struct {
 	// markerVersion is that of the stored lockMarker, or zero.
 	markerVersion        kv.Version
 	nextMarkerAt, endsAt time.Duration
+	// pendingUntil is zero once the marker is applied.
+	pendingUntil time.Duration
 }
 
-// lockMarker is a stored lock table whose content is unknown.
+// lockMarker is a stored lock table whose content is unknown. A table from within a recovery has the same status.
 var lockMarker = (&message.Response{Status: message.StatusLocksLost}).Append(nil)
 
-// storeLockMarkerLocked requires that the lock table is not frozen.
-func (v *view) storeLockMarkerLocked(now time.Duration) {
-	if now < v.tenant.lockRecovery.nextMarkerAt || v != v.tenant.lockView {
-		return
+// storeLockMarkerLocked follows a request of a block that writes. It requires that the lock table is not frozen.
+func (a *attempt) storeLockMarkerLocked() error {
+	home, recovery := a.view, &a.tenant.lockRecovery
+	if a.now >= recovery.nextMarkerAt && home == a.tenant.lockView {
+		if recovery.nextMarkerAt == 0 || a.now >= recovery.nextMarkerAt+lockMarkerInterval {
+			recovery.pendingUntil = a.now + maxLockMarkerWait
+		}
+		var writer mvcc.Writer
+		home.leader.mutex.Lock()
+		version := home.writeLockMarkerLocked(&writer, a.now)
+		home.leader.proposeLocked(&replica.Command{Batch: writer.CopyBatch()}, version, func(replica.Outcome) {
+			home.tenant.mutex.Lock()
+			defer home.tenant.mutex.Unlock()
+			recovery.pendingUntil = 0
+		})
+		home.leader.mutex.Unlock()
 	}
-	var writer mvcc.Writer
-	v.deleteLockMarkerLocked(&writer)
-	v.leader.mutex.Lock()
-	defer v.leader.mutex.Unlock()
-	v.tenant.lockRecovery.markerVersion, v.tenant.lockRecovery.nextMarkerAt = v.leader.issueVersionLocked(), now+lockMarkerInterval
-	writer.SetLocks(v.tenant.prefix, v.tenant.lockRecovery.markerVersion, lockMarker)
-	v.leader.proposeLocked(&replica.Command{Batch: writer.CopyBatch()}, v.tenant.lockRecovery.markerVersion, func(replica.Outcome) {})
+	if a.now < recovery.pendingUntil && a.request.Locker != nil && a.request.Locker.Writes && a.request.GetType() != message.TypeCommit {
+		return a.waitForHandoverLocked()
+	}
+	return nil
+}
+
+// writeLockMarkerLocked also requires the leader's mutex, and returns the marker's version.
+func (v *view) writeLockMarkerLocked(writer *mvcc.Writer, now time.Duration) kv.Version {
+	recovery := &v.tenant.lockRecovery
+	v.deleteLockMarkerLocked(writer)
+	recovery.markerVersion, recovery.nextMarkerAt = v.leader.issueVersionLocked(), now+lockMarkerInterval
+	writer.SetLocks(v.tenant.prefix, recovery.markerVersion, lockMarker)
+	return recovery.markerVersion
 }
 
 func (v *view) deleteLockMarkerLocked(writer *mvcc.Writer) {
@@ -51,9 +73,8 @@ func (v *view) deleteLockMarkerLocked(writer *mvcc.Writer) {
 	v.tenant.lockRecovery.markerVersion, v.tenant.lockRecovery.nextMarkerAt = 0, 0
 }
 
-// adoptLockMarkerLocked starts the recovery, unless the marker is too old for a block to be waiting.
-func (v *view) adoptLockMarkerLocked(version kv.Version) {
-	v.tenant.lockRecovery.markerVersion = version
+// startLockRecoveryLocked does nothing if the marker of version is too old for a block to be waiting.
+func (v *view) startLockRecoveryLocked(version kv.Version) {
 	if v.leader.server.history.Now() < version+kv.Version(storedLocksLifetime.Microseconds()) {
 		v.tenant.lockRecovery.endsAt = v.leader.startedAt + lockRecoveryDuration
 	}
@@ -81,8 +102,10 @@ func (a *attempt) isLockRecovery() bool {
 func (a *attempt) recoverLocksLocked(heartbeat *message.Heartbeat) error {
 	txnID := a.request.TxnID
 	switch {
-	case a.now >= a.tenant.lockRecovery.endsAt || a.view.areLocksFrozenLocked(a.now) || a.tenant.locks.Find(txnID) != nil || a.tenant.locks.IsFinished(txnID):
+	case a.now >= a.tenant.lockRecovery.endsAt || a.tenant.locks.Find(txnID) != nil || a.tenant.locks.IsFinished(txnID):
 		return nil
+	case a.view.areLocksFrozenLocked(a.now):
+		return a.waitForHandoverLocked()
 	case heartbeat.Recovery == nil:
 		return message.StatusLocksLost
 	}

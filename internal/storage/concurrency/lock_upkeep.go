@@ -110,7 +110,10 @@ func (v *view) loadLocksLocked(now time.Duration) (message.Details, error) {
 		return message.Details{}, err
 	}
 	if stored.Status == message.StatusLocksLost {
-		v.adoptLockMarkerLocked(version)
+		v.startLockRecoveryLocked(version)
+	}
+	if stored.Details == nil {
+		v.tenant.lockRecovery.markerVersion = version
 		return message.Details{}, nil
 	}
 	v.locksStoredAt = version
@@ -128,7 +131,11 @@ func (v *view) deleteStoredLocksLocked(now time.Duration) {
 	v.locksDeletedAt = storedAt
 	v.leader.mutex.Lock()
 	defer v.leader.mutex.Unlock()
-	v.leader.proposeLocked(&replica.Command{Batch: writer.CopyBatch()}, 0, func(outcome replica.Outcome) {
+	var markerVersion kv.Version
+	if v == v.tenant.lockView && (v.tenant.locks.HasWritingBlock() || now < v.tenant.lockRecovery.endsAt) {
+		markerVersion = v.writeLockMarkerLocked(&writer, now)
+	}
+	v.leader.proposeLocked(&replica.Command{Batch: writer.CopyBatch()}, markerVersion, func(outcome replica.Outcome) {
 		v.tenant.mutex.Lock()
 		defer v.tenant.mutex.Unlock()
 		if outcome == replica.Applied && v.locksStoredAt == storedAt {
@@ -251,6 +258,9 @@ func (t *tenant) storeLocks(rangeLeader *leader) (isProposed bool) {
 	defer rangeLeader.mutex.Unlock()
 	home.locksStoredAt = rangeLeader.issueVersionLocked()
 	stored := message.Response{Details: &message.Details{LockOwners: owners, LockStatistics: t.locks.ExportStatistics()}}
+	if now < t.lockRecovery.endsAt {
+		stored.Status = message.StatusLocksLost
+	}
 	writer.SetLocks(t.prefix, home.locksStoredAt, stored.Append(nil))
 	rangeLeader.proposeLocked(&replica.Command{Batch: writer.CopyBatch()}, home.locksStoredAt, func(replica.Outcome) {})
 	return true

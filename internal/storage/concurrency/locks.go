@@ -55,7 +55,9 @@ func (a *attempt) enterLocksLocked() error {
 		return a.waitForHandoverLocked()
 	}
 	if owner.IsWritingBlock() || locker != nil && locker.Class != 0 && locker.Writes {
-		a.view.storeLockMarkerLocked(a.now)
+		if err := a.storeLockMarkerLocked(); err != nil {
+			return err
+		}
 	}
 	if a.lockOwner != owner && a.lockToken == owner.GetToken() {
 		a.lockOwner = nil // The operation has waited through a handover on this node.

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
@@ -52,6 +54,10 @@ func (a *attempt) validateAgainstProposalsLocked(checks []message.Check) error {
 	return nil
 }
 
+// maxLatchedValidationCost is the work after which a one-phase commit, which holds back all of its database's writes, gives
+// way to two phases.
+const maxLatchedValidationCost = admission.Cost(100 * time.Millisecond)
+
 // validateChecks fails if the engine shows that one of checks has another result at targetVersion.
 func (a *attempt) validateChecks(checks []message.Check, targetVersion kv.Version) error {
 	var predicate *fields.Predicate
@@ -59,6 +65,9 @@ func (a *attempt) validateChecks(checks []message.Check, targetVersion kv.Versio
 		check := &checks[index]
 		if a.isHome && a.isUnchanged(check) || a.areChecksLocked() && a.reader.Cost > maxInlineCost {
 			continue
+		}
+		if a.reader.Cost > maxLatchedValidationCost && a.request.GetType() == message.TypeCommit {
+			return message.StatusTooLarge
 		}
 		if err := a.reader.CheckIntents(check.Span); err != nil {
 			return err

@@ -141,6 +141,11 @@ func (o *Owner) GetToken() uint64 {
 // succeed. The owner may be nil.
 func (o *Owner) IsWritingBlock() bool { return o != nil && o.hasWrites && o.locker.Class != 0 }
 
+// HasWritingBlock reports whether IsWritingBlock holds for any owner. The table may be nil.
+func (t *Table) HasWritingBlock() bool {
+	return t != nil && slices.ContainsFunc(t.listOwners(), (*Owner).IsWritingBlock)
+}
+
 // IsTerminated reports whether the transaction has lost its locks for idling.
 func (o *Owner) IsTerminated() bool { return o.isTerminated }
 

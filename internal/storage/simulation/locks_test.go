@@ -145,7 +145,6 @@ func TestIdleBlockRecoversItsLocksBeforeAConflictingWrite(t *testing.T) {
 			block.DescribeStatement(kv.Statement{Writes: true})
 			require.NoError(t, errors.Join(block.Put(lastRowKey, []byte{1}), block.CheckWrite(t.Context())))
 			block.MarkIdle()
-			require.NoError(t, runtime.Sleep(t.Context(), 20*time.Millisecond))
 
 			leader, _ := c.findLeader(c.databases[0].dataPrefix)
 			leader.crash()
