@@ -31,7 +31,7 @@ type storageCommand struct {
 	Advertise     string        `placeholder:"ADDR" help:"Address at which other nodes reach this one. Default: --listen, with the address that routes to --join in place of a wildcard."`
 	MetricsListen string        `placeholder:"ADDR" help:"HTTP address for /metrics, /healthz and profiling. Default: none."`
 	ReadLease     time.Duration `help:"Lets one leadership confirmation cover the reads of this long, up to 500ms. Reads may then be stale if a clock stops. Set it on every storage node."`
-	AcceptOldDisk bool          `help:"For one start: serves from a copied data directory without waiting for its peers, unless the copy is known to be old. Commits that only those peers have are lost."`
+	AcceptOldDisk bool          `help:"For one start: serves from a copied data directory without waiting for its peers. A copy that is known to be old only offers its replicas to range recover. Commits that only those peers have are lost."`
 	nodeFlags
 	Placement placementFlags `embed:"" group:"Placement"`
 }

@@ -50,6 +50,16 @@ func TestVoterThatIsBehindCountsAsMissing(t *testing.T) {
 	}
 }
 
+func TestOnlyALastingLagCounts(t *testing.T) {
+	listRanges := func(laggingNodeIDs ...kv.NodeID) []Range {
+		report := makeReport(1, "a", "z", 1, 5)
+		report.LaggingNodeIDs = laggingNodeIDs
+		return combineReports(map[kv.NodeID][]ReplicaReport{1: {report}, 2: nil, 3: nil})
+	}
+	require.Zero(t, summarizeRanges(clearNewLags(listRanges(3), listRanges())).UnderReplicatedRangeCount)
+	require.Equal(t, 1, summarizeRanges(clearNewLags(listRanges(3), listRanges(3))).UnderReplicatedRangeCount)
+}
+
 func TestProcedureCarriesRepliesAndFailures(t *testing.T) {
 	endpoint, mux := rpc.NewEndpoint(rpc.Config{}), NewMux(t.Context())
 	defer endpoint.Close()

@@ -2,8 +2,11 @@ package control
 
 import (
 	"context"
+	"slices"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
 )
 
 // Status summarizes the ranges.
@@ -22,7 +25,32 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	return summarizeRanges(ranges), nil
+	if !slices.ContainsFunc(ranges, func(listed Range) bool { return listed.laggingCount > 0 }) {
+		return summarizeRanges(ranges), nil
+	}
+	// The followers of a new range or a new leader are behind for a moment, so a lag counts only if it lasts.
+	if err := clock.SystemRuntime.Sleep(ctx, settleTimeout); err != nil {
+		return Status{}, err
+	}
+	laterRanges, err := c.ListRanges(ctx, keys.ClusterSpan, 0)
+	if err != nil {
+		return Status{}, err
+	}
+	return summarizeRanges(clearNewLags(laterRanges, ranges)), nil
+}
+
+// clearNewLags modifies the ranges that were healthy in earlierRanges, or did not exist.
+func clearNewLags(ranges, earlierRanges []Range) []Range {
+	mayHaveLagged := map[kv.RangeID]bool{}
+	for _, earlier := range earlierRanges {
+		mayHaveLagged[earlier.Descriptor.RangeID] = earlier.laggingCount > 0 || earlier.LeaderNodeID == 0 || earlier.LiveReplicaCount < earlier.voterCount
+	}
+	for index := range ranges {
+		if !mayHaveLagged[ranges[index].Descriptor.RangeID] {
+			ranges[index].laggingCount = 0
+		}
+	}
+	return ranges
 }
 
 func summarizeRanges(ranges []Range) Status {

@@ -38,7 +38,9 @@ type nodeRecord struct {
 	RetiredNodeIDs []kv.NodeID `json:",omitempty"`
 	// LastBackupWrite is backup.Config.LastWrite.
 	LastBackupWrite backup.LastWrite `json:",omitzero"`
-	// RollbackTime is that of a start with Config.AcceptsOldDisk, until the backup has recorded it.
+	// HasSavedDiskVersion means that the backup store has received one. Storage formats 1 and 2 save none.
+	HasSavedDiskVersion bool `json:",omitempty"`
+	// RollbackTime is that of a start with Config.AcceptsOldDisk or after the rollback of an upgrade, until the backup has recorded it.
 	RollbackTime time.Time `json:",omitzero"`
 	// StartCount is membership.Member.StartCount.
 	StartCount uint64

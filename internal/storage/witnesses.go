@@ -68,29 +68,53 @@ func (n *node) newNodeWitness(member membership.Member) *witness {
 }
 
 // newStoreWitness returns nil if the node has no backup store.
-func (n *node) newStoreWitness() *witness {
+func (n *node) newStoreWitness(lifetime context.Context) *witness {
 	if n.config.Backup.Store == nil {
 		return nil
 	}
-	store := n.config.Backup.Store.SelectCluster(n.getRecord().Identity.ClusterID)
+	store, startTime := n.config.Backup.Store.SelectCluster(n.getRecord().Identity.ClusterID), time.Now()
+	var recordRollback sync.Once
 	return &witness{
 		name: "the backup store",
 		load: func(ctx context.Context) ([][]byte, error) {
 			version, err := store.LoadDiskVersion(ctx, n.id)
-			return [][]byte{version}, err
+			if err != nil || n.getRecord().HasSavedDiskVersion {
+				return [][]byte{version}, err
+			}
+			// This directory has saved none, so the version is that of an upgrade from a copy, which may have been rolled back.
+			isRolledBack, err := awaitResult(ctx, func(done func(bool)) { n.store.CheckForRollback(version, done) })
+			if isRolledBack {
+				recordRollback.Do(func() {
+					n.storeRollbackTime(startTime)
+					n.background.Go(func() { n.recordRollback(lifetime) })
+				})
+			}
+			return nil, err
 		},
-		save: func(ctx context.Context, version []byte) error { return store.SaveDiskVersion(ctx, n.id, version) },
+		save: func(ctx context.Context, version []byte) error {
+			if err := store.SaveDiskVersion(ctx, n.id, version); err != nil || n.getRecord().HasSavedDiskVersion {
+				return err
+			}
+			return n.updateRecord(func(record *nodeRecord) error {
+				record.HasSavedDiskVersion = true
+				return nil
+			})
+		},
 	}
 }
 
 // runWitnessExchanges ends the store's wait for the witnesses, and keeps them up to date until ctx is done.
 func (n *node) runWitnessExchanges(ctx context.Context) {
-	storeWitness, deadline := n.newStoreWitness(), time.Now().Add(witnessTimeout)
+	storeWitness, deadline := n.newStoreWitness(ctx), time.Now().Add(witnessTimeout)
 	n.background.Go(func() {
 		for time.Now().Before(deadline) && ctx.Err() == nil && (!n.store.HasHeardAllPeers() || storeWitness != nil && !storeWitness.wasAsked.Load()) {
 			time.Sleep(startPollInterval)
 		}
 		n.store.FinishWitnessCheck()
+		if n.store.IsOld() && n.config.AcceptsOldDisk {
+			// Placement then moves each recovered range to other nodes, and offers this one nothing.
+			n.gossip.UpdateLocal(func(local *membership.Member) { local.IsDraining = true })
+		}
 	})
 	// A witness that restarts has forgotten the version, so witnessesByStart is keyed by membership.Member.StartID.
 	for witnessesByStart := map[uint64]*witness{}; ; {

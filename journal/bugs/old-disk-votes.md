@@ -23,6 +23,12 @@ data, where it used to diverge silently. Raft messages from node ID 0, by which 
   database, and left query nodes with newer catalogs. The flag now only ends the wait of a copy that no witness contradicts. A disk that is known to be
   old never serves: `range recover` and `backup restore` are the ways to give up commits, and they repair all of that.
 
+That second fix had two faults of its own, which another independent tester (a model) found.
+- `range recover` refused an old disk even as the only survivor. With the flag, such a node now joins its peers with every replica suspended, and serves only what
+  a recovery rebuilds. It never becomes trusted, because it cannot erase every witness's evidence, so it drains.
+- After a documented rollback to the previous release, the next upgrade took current disks for old ones. A directory that has never saved a version now treats
+  the store's contradiction as a sign of a copy, and restarts the backup. One such disk still waits for its peers; a whole cluster of them serves.
+
 A waiting node also answered `/healthz` with 200. It now gives 503, and is listed as degraded.
 
 **Rejected.**
@@ -48,8 +54,8 @@ shortly before the power failure. None of this ran on a real virtual machine.
 the peer stops. Ignoring it would discard the one proof of a longer log. A start takes 2.5 s in place of 1 s if a peer is down, and up to 2.5 s if the backup store does not answer. A node that writes makes one GET
 and one PUT per second, and six small calls. It also
 replaces one small file twice per second. A copied directory needs its peers once; if one never returns, the operator needs the new flag `--accept-old-disk`. A cluster
-restored from disk copies, as after the rollback of an upgrade, needs an empty backup store.
+restored from disk copies of this format needs an empty backup store.
 
 **Tests.** `internal/storage/simulation/old_disk_test.go`, `TestCopiedLogIsRecognized`, `TestBackupStoreExposesARestoredVolume`,
 `TestQueryNodeExposesARestoredVolume`; test/bugs/replication-leads/{old_copy_votes_with_all_peers,old_copy_votes_without_peer},
-test/bugs/replication/{old_copy_overwrites_files,chown_keeps_node_from_majority,waiting_node_reports_health,accepted_old_disks_*}. The last three now also accept a refusal that names the cause.
+test/bugs/replication/{old_copy_overwrites_files,chown_keeps_node_from_majority,waiting_node_reports_health,recovery_refuses_old_survivor,upgrade_after_rollback_never_serves,accepted_old_disks_*}. The last three now also accept a refusal that names the cause.

@@ -229,7 +229,9 @@ func (m *model) apply(p *planner, led *modelRange, planned *action) bool {
 			led.balanceAt = m.now + 2*m.config.Interval
 			return false
 		}
-		if planned.reason != reasonLastResort {
+		if planned.reason == reasonLastResort {
+			require.True(m.t, p.isOnlyDegraded(planned.target), "target of %+v", planned)
+		} else {
 			require.Equal(m.t, healthAvailable, p.getHealth(planned.target), "target of %+v", planned)
 		}
 	}

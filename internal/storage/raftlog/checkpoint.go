@@ -52,6 +52,9 @@ func readFileIdentity(file vfs.File) (fileIdentity, error) {
 // log may lack durable frames. It stays set, across restarts, until MarkCurrent. Any goroutine may call it.
 func (l *Log) IsCopy() bool { return l.isCopy.Load() }
 
+// MarkCopy sets IsCopy. The next SaveCheckpoint makes that durable.
+func (l *Log) MarkCopy() { l.isCopy.Store(true) }
+
 // MarkCurrent clears IsCopy. The next SaveCheckpoint makes that durable.
 func (l *Log) MarkCurrent() { l.isCopy.Store(false) }
 

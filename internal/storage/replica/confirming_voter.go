@@ -39,7 +39,7 @@ func (s *Store) ConfirmLeader(voter kv.ConfirmingVoter) bool {
 	s.directory.mutex.RLock()
 	defer s.directory.mutex.RUnlock()
 	r := s.directory.byID[voter.RangeID]
-	return r != nil && r.id == voter.ReplicaID && r.term.Load() <= voter.Term
+	return r != nil && r.id == voter.ReplicaID && r.term.Load() <= voter.Term && !s.isSuspended(r)
 }
 
 // GetConfirmationDelay returns the usual round trip of this node's own confirmations.

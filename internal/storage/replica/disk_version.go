@@ -41,7 +41,8 @@ type bootRecords struct {
 	// boots is consecutive and ends with the current start. Each earlier one has the sequence at which it ended.
 	boots []diskVersion
 	// isVerified means that verifyDisk has succeeded, and isOld that a witness remembers a point that the disk lacks.
-	isVerified, isOld bool
+	isVerified        bool
+	isOld             atomic.Bool
 	hasAskedWitnesses bool
 	// isWithheld means that the disk, and no longer the start, keeps the node out of service.
 	isWithheld       atomic.Bool
@@ -143,7 +144,7 @@ func (s *Store) updateBootRecords() {
 	if !records.hasHeardAllPeers.Load() && !s.peers.isMembershipStale && !slices.ContainsFunc(s.peers.byID.Values(), isSilent) {
 		records.hasHeardAllPeers.Store(true)
 	}
-	if records.isVerified = records.isVerified || s.verifyDisk(); !records.isVerified {
+	if records.isVerified = records.isVerified || s.verifyDisk(); !records.isVerified || records.isOld.Load() {
 		return
 	}
 	records.isWithheld.Store(false)

@@ -158,6 +158,7 @@ func (s *Store) recoverReplica(r *replica, makeCommand MakeRecoveryCommand) erro
 	}
 	s.config.Logger.Warn("recovered a range from one replica", "range_id", r.rangeID, "index", state.appliedIndex)
 	s.config.Application.ObserveState(state.applicationState)
+	s.addReplica(r.rangeID, id).isRecovered.Store(true)
 	_, err = s.initializeReplica(id, state)
 	return err
 }

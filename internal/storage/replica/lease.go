@@ -69,6 +69,9 @@ func (s *Store) revokeLease(r *replica) {
 
 // confirmTerm reports whether a voter has voted in no term above term. It runs on the transport's goroutine.
 func (s *Store) confirmTerm(r *replica, term uint64) bool {
+	if s.isSuspended(r) {
+		return false
+	}
 	if s.config.ReadLease == 0 || r.term.Load() > term {
 		return r.term.Load() <= term
 	}

@@ -53,7 +53,7 @@ func (s *Store) answerLogQuery(to *peer) {
 	var payload []byte
 	for _, r := range s.directory.byStartKey.Values() {
 		local, _ := r.descriptor.FindReplica(s.config.NodeID)
-		if member, isMember := r.descriptor.FindReplica(to.nodeID); isMember && !local.IsLearner {
+		if member, isMember := r.descriptor.FindReplica(to.nodeID); isMember && !local.IsLearner && !s.isSuspended(r) {
 			position := r.getLogPosition()
 			for _, field := range [...]uint64{uint64(r.rangeID), uint64(member.ReplicaID), r.term.Load(), position.term, position.index} {
 				payload = codec.AppendUint(payload, field)
@@ -96,6 +96,9 @@ func (s *Store) adoptTerm(r *replica, term uint64) {
 
 // isElectable reports whether r may help to elect a replica, itself included, whose log ends at candidate.
 func (s *Store) isElectable(r *replica, candidate logPosition) bool {
+	if s.isSuspended(r) {
+		return false
+	}
 	isElectable := true
 	s.peers.byID.Scan(func(_ kv.NodeID, other *peer) bool {
 		if reported, isAhead := other.aheadLogs[r.rangeID]; isAhead && (other.isLive || s.log.IsCopy()) {
@@ -135,7 +138,7 @@ func (s *Store) tickLogReports() {
 			s.queryLogs(other)
 		}
 	}
-	if isCaughtUp && s.bootRecords.isVerified && s.log.IsCopy() {
+	if isCaughtUp && s.bootRecords.isVerified && !s.bootRecords.isOld.Load() && s.log.IsCopy() {
 		s.awaitSync(syncWaiter{callback: func() {
 			s.log.MarkCurrent()
 			s.logWriter.checkpointSequence = 0

@@ -37,9 +37,11 @@ type replica struct {
 	senders map[kv.ReplicaID]kv.NodeID
 
 	// term is raised before any vote of that term is sent. Any goroutine may read it.
-	term     atomic.Uint64
-	promise  votePromise
-	leaderID kv.ReplicaID
+	term atomic.Uint64
+	// isRecovered means that a forced recovery in this process created the replica, or its left side. Any goroutine may read it.
+	isRecovered atomic.Bool
+	promise     votePromise
+	leaderID    kv.ReplicaID
 	// status is guarded by the directory's mutex.
 	status RangeStatus
 
@@ -133,9 +135,12 @@ func makeNextDescriptor(descriptor *kv.RangeDescriptor) *kv.RangeDescriptor {
 	return &next
 }
 
-// getOrCreateReplica returns the addressee of a message, or nil if that replica has been removed or is being replaced.
+// getOrCreateReplica returns the addressee of a message, or nil if that replica has been removed, is being replaced or is suspended.
 func (s *Store) getOrCreateReplica(rangeID kv.RangeID, id kv.ReplicaID) *replica {
 	r := s.directory.byID[rangeID]
+	if s.isSuspended(r) || s.bootRecords.isOld.Load() && r.id != id {
+		return nil
+	}
 	if r != nil && r.id == id {
 		return r
 	}

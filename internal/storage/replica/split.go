@@ -71,9 +71,11 @@ func (s *Store) startRightSide(left, existing *replica, state rangeState) error 
 		leaderID = existing.leaderID
 	}
 	right, err := s.initializeReplica(left.id, state)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	right.isRecovered.Store(left.isRecovered.Load())
+	switch {
 	case leaderID != 0:
 		// The leader has found the log empty, and would otherwise send a snapshot.
 		s.acknowledgeState(right, leaderID, right.term.Load(), initialIndex, initialTerm)

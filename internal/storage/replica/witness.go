@@ -9,10 +9,10 @@ import (
 // A witness is a place other than a peer that remembers this node's disk version. Unlike a peer, it does not show that a newer
 // replica exists, as when every disk has been restored. So its evidence keeps the node out of service, and discards nothing.
 
-// oldDiskAdvice has no override. Serving from a disk that is known to be old would issue versions twice, mix two histories in
+// oldDiskAdvice offers only a forced recovery. Serving from a disk that is known to be old would issue versions twice, mix two histories in
 // the backup, and revive deleted databases.
-const oldDiskAdvice = "start this node's peers, or move its data directory away so that it joins under a new ID; " +
-	"if no newer replica will return, use `baltradb range recover` or `baltradb backup restore`; " +
+const oldDiskAdvice = "start this node's peers, which replace it if they have newer replicas; " +
+	"if none will return, use `baltradb backup restore`, or start this node with --accept-old-disk and use `baltradb range recover`; " +
 	"to return a whole cluster to copies, stop all nodes, query nodes too, and start them with an empty backup store"
 
 // GetDiskVersion returns what a witness should remember of this node, or nil until the node has verified its disk.
@@ -30,21 +30,47 @@ func (s *Store) HasHeardAllPeers() bool { return s.bootRecords.hasHeardAllPeers.
 // is old or the store has halted, it then calls done(true), from the loop.
 func (s *Store) CheckDiskVersion(remembered []byte, witness string, done func(isCurrent bool)) {
 	s.postTask(func() {
-		records, decoder := &s.bootRecords, codec.NewDecoder(remembered)
-		version := readDiskVersion(&decoder)
-		// The first start of a disk has no past, whatever an earlier holder of its node ID reported.
-		if decoder.Err() == nil && !s.isHalted.Load() && !records.isOld && s.getDiskVersion().bootCount > 1 {
-			if difference := records.describeDifference(version, s.log.GetDurableSequence()); difference != "" {
-				s.handleOldDisk(fmt.Errorf("the data directory is an old copy: %s %s; %s", witness, difference, oldDiskAdvice))
-			}
+		if difference := s.compareDiskVersion(remembered); difference != "" {
+			s.handleOldDisk(fmt.Errorf("the data directory is an old copy: %s %s; %s", witness, difference, oldDiskAdvice))
 		}
-		done(!records.isOld && !s.isHalted.Load())
+		done(!s.bootRecords.isOld.Load() && !s.isHalted.Load())
 	})
 }
 
+// CheckForRollback is CheckDiskVersion for a version that may come from a run that an operator has discarded. If the disk lacks
+// it, a starting node only waits for its peers, as a copy does.
+func (s *Store) CheckForRollback(remembered []byte, done func(isRolledBack bool)) {
+	s.postTask(func() {
+		isRolledBack := s.compareDiskVersion(remembered) != ""
+		if isRolledBack && !s.bootRecords.isVerified && !s.config.AcceptsOldDisk {
+			s.log.MarkCopy()
+		}
+		done(isRolledBack)
+	})
+}
+
+// compareDiskVersion describes a new contradiction between the disk and a witness, or returns an empty string.
+func (s *Store) compareDiskVersion(remembered []byte) string {
+	decoder := codec.NewDecoder(remembered)
+	version := readDiskVersion(&decoder)
+	// The first start of a disk has no past, whatever an earlier holder of its node ID reported.
+	if decoder.Err() != nil || s.isHalted.Load() || s.bootRecords.isOld.Load() || s.getDiskVersion().bootCount == 1 {
+		return ""
+	}
+	return s.bootRecords.describeDifference(version, s.log.GetDurableSequence())
+}
+
+// isSuspended reports whether r, which may be nil, takes no part in its range because the disk is old. Any goroutine may call it.
+func (s *Store) isSuspended(r *replica) bool {
+	return s.bootRecords.isOld.Load() && (r == nil || !r.isRecovered.Load())
+}
+
+// IsOld reports whether a witness has shown that the disk lacks writes.
+func (s *Store) IsOld() bool { return s.bootRecords.isOld.Load() }
+
 // handleOldDisk keeps a node that has not served yet running, so that a peer that returns can replace it.
 func (s *Store) handleOldDisk(err error) {
-	s.bootRecords.isOld = true
+	s.bootRecords.isOld.Store(true)
 	if s.bootRecords.isVerified {
 		s.checkError(err)
 	} else {
@@ -67,7 +93,7 @@ func (s *Store) FinishWitnessCheck() {
 // verifyDisk reports whether a starting node may now take part in replication.
 func (s *Store) verifyDisk() bool {
 	records := &s.bootRecords
-	if records.isOld || s.config.AwaitsWitnesses && !records.hasAskedWitnesses {
+	if records.isOld.Load() && !s.config.AcceptsOldDisk || s.config.AwaitsWitnesses && !records.hasAskedWitnesses {
 		return false
 	}
 	if !records.hasHeardAllPeers.Load() && s.tickCount <= verificationTimeoutTicks {

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -131,6 +133,33 @@ func TestWitnessKeepsARestoredVolumeOutOfService(t *testing.T) {
 	c.intact.start()
 	c.waitUntil(time.Second, "the peer exposes the disk", func() bool { return c.restored.failure != nil })
 	require.ErrorIs(t, c.restored.failure, replica.ErrStaleDisk)
+	c.requireCommitSurvives()
+}
+
+func TestOldDiskServesOnlyWhatIsRecoveredFromIt(t *testing.T) {
+	c := newOldDiskCluster(t, time.Second)
+	c.intact.crash()
+	c.restored.awaitsWitnesses, c.restored.acceptsOldDisk = true, true
+	c.restored.start()
+	store := c.restored.store
+	store.CheckDiskVersion(c.lostVersion, "the backup store", func(bool) {})
+	store.FinishWitnessCheck()
+	c.requireNoLeader()
+	store.RecoverRange(1, 1, func(_ keys.Span, state []byte) (*replica.Command, error) {
+		return &replica.Command{Batch: new(pebble.Batch).Repr(), State: state}, nil
+	}, func(err error) { require.NoError(t, err) })
+	c.completeOperation(leftKey, c.splitAt(rightKey))
+	c.waitUntil(time.Second, "both sides are served", func() bool { return c.isServedWithout(c.intact) })
+	require.Nil(t, store.GetDiskVersion(), "the witnesses keep their evidence")
+}
+
+func TestRolledBackDiskWaitsForItsPeers(t *testing.T) {
+	c := newOldDiskCluster(t, time.Second)
+	c.intact.crash()
+	c.restored.start()
+	c.lagging.start()
+	c.restored.store.CheckForRollback(c.lostVersion, func(isRolledBack bool) { require.True(t, isRolledBack) })
+	c.requireNoLeader()
 	c.requireCommitSurvives()
 }
 

@@ -48,8 +48,8 @@ def check():
         with Cluster(binary=previous_binary, directory=directory) as cluster:
             run_statements(cluster, "insert into account values (4, 'after the rollback', 0)")
             stop_cluster(cluster)
-        # The nodes refuse a store with their newer disk versions. One that b8828e1 wrote has none.
-        shutil.rmtree(store if IS_CONTROL else os.path.join(store, "disks"), ignore_errors=True)
+        if IS_CONTROL:
+            shutil.rmtree(store)
         with Cluster("--backup-url", store, directory=directory) as cluster:
             expected = run_statements(cluster, "insert into account values (5, 'after the second upgrade', 0)")
             wait_for_upload(cluster)

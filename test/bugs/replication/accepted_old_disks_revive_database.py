@@ -7,6 +7,7 @@ import shutil
 import time
 
 from cluster import Cluster, IS_CONTROL, run_case
+from helpers import read_restart_log
 from old_disk_steps import create_table, list_ids, restore_disk
 
 
@@ -31,6 +32,8 @@ def check():
         time.sleep(10)
         if (ids := list_ids(cluster)) is not None:
             return f"the deleted database returned the rows {ids}"
+        if not IS_CONTROL and not all("is an old copy" in read_restart_log(cluster, node) for node in cluster.get_nodes("storage")):
+            return "the database is unavailable, but not every node reports its old copy"
 
 
 run_case(check)
