@@ -120,6 +120,12 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 		commit.Patches = t.takePatches(commit.Mutations)
 		var response message.Response
 		err = t.commitOnePhase(ctx, commit, &response)
+		if hasStatus(err, message.StatusTooLarge) && response.Details == nil && !t.isProtected() {
+			// The validation is long. A refresh holds back neither writes nor the backup, and leaves only the indexes that change again.
+			if err = t.refresh(ctx); err == nil {
+				err = t.commitOnePhase(ctx, commit, &response)
+			}
+		}
 		version = response.Version
 		if hasStatus(err, message.StatusTooLarge) {
 			version, err = t.commitTwoPhase(ctx, decision)

@@ -6,8 +6,9 @@
 
 **Cause.** A one-phase commit validates its reads under the database's latch, and the choice of one phase depended only on the size of the writes.
 
-**Fix.** After 100 ms of modelled work, the commit gives way to two phases, which validate without the latch. A single scan is not interrupted.
+**Fix.** After 100 ms of modelled work, the commit gives way. The coordinator validates by advancing its snapshot, which needs no latch, and commits again. If the table has changed
+again, it uses two phases. Two phases alone kept the advisory locks, but writes still waited for 43 s, because they wait for a backup that a validating commit holds back.
 
-**Cost.** That work is repeated.
+**What remains.** If the table keeps changing, the validation runs twice, and with a backup, writes wait during the second from its ninth second on. A single scan is not interrupted.
 
 **Test.** test/bugs/round-two/one_phase_validation_blocks_database.
