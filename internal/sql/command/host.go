@@ -94,6 +94,10 @@ func (h *host) Savepoint() (savepoint any, memorySize int) {
 	return &routineSavepoint{h.Runner.MakeCheckpoint(), h.environment.Catalog}, h.Runner.GetSettingsSize()
 }
 
+func (h *host) ReleaseSavepoint(released any) {
+	h.Runner.CommitSubtransaction(&released.(*routineSavepoint).checkpoint)
+}
+
 func (h *host) RollbackTo(target any) {
 	savepoint := target.(*routineSavepoint)
 	h.Runner.RollBackTo(&savepoint.checkpoint)

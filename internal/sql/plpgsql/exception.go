@@ -107,6 +107,9 @@ func (f *frame) runProtected(body []statement, handlers []handler) (jump, *handl
 		defer func() { f.runtime.protectedDepth-- }()
 		return f.runStatements(body)
 	}()
+	if err == nil {
+		f.runtime.host.ReleaseSavepoint(savepoint)
+	}
 	if !isCatchable(err) {
 		return result, nil, err
 	}

@@ -40,6 +40,8 @@ type Host interface {
 	// Savepoint starts a subtransaction, and RollbackTo undoes its writes, schema changes, settings and deferred checks.
 	Savepoint() (savepoint any, memorySize int)
 	RollbackTo(savepoint any)
+	// ReleaseSavepoint ends a subtransaction that has succeeded.
+	ReleaseSavepoint(savepoint any)
 	// OpenCursor creates a cursor of the session from the rows that fill adds, and returns its name, which it generates
 	// if name is empty.
 	OpenCursor(name string, columns []plan.Column, fill func(addRow func([]types.Datum) error) error) (string, error)

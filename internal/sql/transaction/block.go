@@ -152,6 +152,7 @@ func (r *Runner) ReleaseSavepoint(name string) error {
 	released, err := r.findSavepoint("RELEASE SAVEPOINT", name)
 	if err == nil {
 		r.setSavepoints(released.start.savepoints)
+		r.CommitSubtransaction(&released.start)
 	}
 	return err
 }
