@@ -107,6 +107,7 @@ func (c *Compiler) GetPlan(source *Statement, node *pg.Node, declared Signature)
 		if err != nil {
 			return nil, 0, err
 		}
+		options.IsCursor = source.Node.GetDeclareCursorStmt() != nil
 		compiled, err := compileStatement(options, node)
 		if err != nil {
 			return nil, 0, err

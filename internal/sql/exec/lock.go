@@ -18,6 +18,9 @@ type lockRows struct {
 }
 
 func (e *execution) buildLockRows(node *plan.LockRows) operator {
+	if node.Lock.Strength == plan.LockNone {
+		return &writtenRowFilter{e.build(node.Input), e, node.KeyColumn}
+	}
 	o := &lockRows{execution: e, node: node, input: e.newRowBatcher(node.Input, node.Columns)}
 	e.addCloser(func() { o.reads, o.results, e.candidatesSeenAt = resetSlice(o.reads), nil, 0 })
 	return o
@@ -61,9 +64,30 @@ func (o *lockRows) next() (bool, error) {
 		if !o.execution.registers[o.node.KeyColumn].IsNull() {
 			isLocked, o.results = len(o.results[0].Pairs) > 0, o.results[1:]
 		}
-		if isLocked {
+		if isLocked && (!o.node.SkipsWrittenRows || !o.execution.isRowWritten(o.node.KeyColumn)) {
 			o.remainingGoal--
 			return true, nil
+		}
+	}
+}
+
+// isRowWritten reports whether the transaction has written the row with the key in keyColumn since the execution started.
+func (e *execution) isRowWritten(keyColumn plan.ColumnID) bool {
+	key := e.registers[keyColumn]
+	return !key.IsNull() && e.environment.Txn.IsWrittenSince(key.GetBytes(), e.savepoint)
+}
+
+// writtenRowFilter implements plan.LockRows.SkipsWrittenRows for an input that has locked its rows.
+type writtenRowFilter struct {
+	operator
+	execution *execution
+	keyColumn plan.ColumnID
+}
+
+func (o *writtenRowFilter) next() (bool, error) {
+	for {
+		if hasRow, err := o.operator.next(); !hasRow || !o.execution.isRowWritten(o.keyColumn) {
+			return hasRow, err
 		}
 	}
 }

@@ -398,6 +398,9 @@ type LockRows struct {
 	Columns   []ColumnID
 	// ProtectedColumns are read only so that the read's lock blocks their update.
 	ProtectedColumns []ColumnID
+	// SkipsWrittenRows omits the rows that the transaction has written since the statement started. Lock is then
+	// zero if Input has locked the rows.
+	SkipsWrittenRows bool
 }
 
 func (n *LockRows) GetStructure() Structure {

@@ -386,10 +386,14 @@ func (q *queryPlanner) addLocks() {
 		}
 		if scan := q.findLockableScan(); scan != nil && scan.KeyColumn == source.KeyColumn && source.Lock.Strength != plan.LockKeyShare {
 			scan.Lock = source.Lock
+			if q.Options.IsCursor {
+				q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, SkipsWrittenRows: true}
+			}
 			return
 		}
 		markLockCandidates(q.node, source)
-		q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, Lock: source.Lock, ProtectedColumns: listKeyShareColumns(source)}
+		q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, Lock: source.Lock, ProtectedColumns: listKeyShareColumns(source),
+			SkipsWrittenRows: q.Options.IsCursor}
 	})
 }
 
