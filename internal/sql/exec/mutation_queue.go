@@ -35,6 +35,9 @@ type mutationQueue struct {
 	calls   []queuedCall
 	// drainedCallCount is the number of leading calls that have no preceding work left.
 	drainedCallCount int
+	// splitsTransitions is set once a row trigger with a transition table is queued. No work then runs ahead of its
+	// position, and the rows that are written after a call has read a transition table go to a new one.
+	splitsTransitions bool
 	// constraintWork follows the last of calls.
 	constraintWork
 	chargedSize, removedKeyCount int
@@ -105,6 +108,7 @@ func (q *mutationQueue) finish() error {
 			return err
 		}
 		if queued := q.calls[index]; !queued.isMoved {
+			q.closeTransitions(queued.call)
 			if _, err := q.environment.Triggers.CallTrigger(q.environment, queued.call); err != nil {
 				return err
 			}
@@ -112,11 +116,30 @@ func (q *mutationQueue) finish() error {
 	}
 }
 
-// runAllWork runs the constraint work from the call at startIndex on, and all that it queues.
+// closeTransitions makes a later cascade start the event of call again, with new transition tables and statement triggers.
+func (q *mutationQueue) closeTransitions(call TriggerCall) {
+	if !q.splitsTransitions || call.Transitions == nil {
+		return
+	}
+	for _, writer := range q.writers {
+		if events := writer.events; events.transitions[call.Event] == call.Transitions {
+			delete(events.transitions, call.Event)
+			events.started, events.ended = events.started&^call.Event, events.ended&^call.Event
+			events.statementCallIndexes = slices.DeleteFunc(events.statementCallIndexes, func(index int) bool {
+				return q.calls[index].call.Event == call.Event
+			})
+		}
+	}
+}
+
+// runAllWork runs the constraint work from the call at startIndex on, and all that it queues. Under splitsTransitions
+// it stops once that call exists.
 func (q *mutationQueue) runAllWork(startIndex int) error {
 	for q.drainedCallCount = max(q.drainedCallCount, startIndex); ; {
 		var err error
 		switch {
+		case q.splitsTransitions && startIndex < len(q.calls):
+			return nil
 		case q.drainedCallCount < len(q.calls):
 			q.drainedCallCount++
 			err = q.runPrecedingWork(q.drainedCallCount - 1)

@@ -129,6 +129,7 @@ func (w *tableWriter) queueCall(call TriggerCall) error {
 	}
 	if hasTransitionTables(call.Trigger) {
 		call.Transitions = w.events.getTransitions(call.Event)
+		w.queue.splitsTransitions = w.queue.splitsTransitions || call.Trigger.Type.Has(catalog.TriggerForEachRow)
 	}
 	index := w.queue.appendCall(call)
 	if !call.Trigger.Type.Has(catalog.TriggerForEachRow) {
