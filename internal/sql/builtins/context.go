@@ -17,6 +17,7 @@ import (
 type Context struct {
 	types.Settings
 	StatementTime int64 // A timestamptz (see types.TimestampFromTime).
+	TransactionID int64 // The result of txid_current().
 	Meter         *admission.Meter
 	Session       Session
 	Sequences     Sequences

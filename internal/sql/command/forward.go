@@ -166,6 +166,7 @@ func (e *Executor) ExecuteForwarded(request *hotrow.Request) (result []byte, out
 		return nil, hotrow.Outcome{Err: hotrow.ErrNotForwarded}
 	}
 	e.environment.TransactionTime, e.environment.StatementTime = request.TransactionTime, request.StatementTime
+	e.environment.TransactionID = transaction.AllocateID(request.TransactionTime)
 	e.environment.Meter.Pause()
 	defer e.environment.Meter.Resume()
 	outcome = e.hotRows.RunForwarded(request.ID, hotrow.Statement{

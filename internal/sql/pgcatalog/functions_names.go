@@ -50,17 +50,11 @@ func (r *registry) defineNameFunctions() {
 	r.define("shobj_description", types.Text, func(c call) (any, error) {
 		return convertEmptyToNull(includeIf(c.getText(1) == "pg_database", c.Catalog.GetDatabase().Comment)), nil
 	}, types.Oid, types.Name)
-	r.define("txid_current", types.Int8, getTransactionID)
+	r.define("txid_current", types.Int8, func(c call) (any, error) { return c.TransactionID, nil })
 	r.defineSet("pg_options_to_table", []types.Field{{Name: "option_name", Type: types.Text}, {Name: "option_value", Type: types.Text}},
 		listOptions, types.TextArray)
 	r.defineSet("_pg_expandarray", []types.Field{{Name: "x", Type: types.AnyElement}, {Name: "n", Type: types.Int4}},
 		expandArray, types.AnyArray)
-}
-
-// getTransactionID derives a number that grows with the start time, because storage numbers only commits.
-func getTransactionID(c call) (any, error) {
-	const sessionBitCount = 12
-	return c.TransactionTime<<sessionBitCount | int64(c.Session.GetBackendPID())&(1<<sessionBitCount-1), nil
 }
 
 // findObjectOID is the input function of a reg* type, except that a missing object is NULL.

@@ -125,6 +125,7 @@ func (r *Runner) EndRoutineTransaction(isCommit bool) error {
 	r.releaseTransactionState()
 	r.unit.isFinal, r.transaction.isCommitting = true, false
 	r.environment.TransactionTime = types.TimestampFromTime(time.Now())
+	r.environment.TransactionID = AllocateID(r.environment.TransactionTime)
 	// Nothing can be executed again, so the routine's reads must keep their locks until it writes.
 	r.statement.Writes = true
 	r.replaceStorageTransaction()

@@ -244,6 +244,7 @@ func (r *Runner) startTransaction(now time.Time) {
 	if t := &r.transaction; !t.isStarted {
 		t.isStarted, t.isReadOnly, t.startSerial = true, r.state.settings.IsReadOnlyByDefault || r.isSessionReadOnly, r.portals.GetSerial()
 		t.startTime, r.environment.TransactionTime = now, types.TimestampFromTime(now)
+		r.environment.TransactionID = AllocateID(r.environment.TransactionTime)
 	}
 }
 
