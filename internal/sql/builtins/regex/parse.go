@@ -106,6 +106,12 @@ func (p *parser) skipIgnored() {
 	}
 }
 
+// skipToBranchEnd calls skipIgnored, and reports whether the current branch has no further item.
+func (p *parser) skipToBranchEnd() bool {
+	p.skipIgnored()
+	return p.err != nil || p.rest == "" || p.rest[0] == '|' || p.rest[0] == ')'
+}
+
 func (p *parser) parseAlternation() *node {
 	var branches []*node
 	depth := len(p.otherBranchGroups)
@@ -114,7 +120,7 @@ func (p *parser) parseAlternation() *node {
 	for branches == nil || p.skip("|") {
 		p.otherBranchGroups[depth][1] = len(p.groups)
 		var atoms []*node
-		for p.skipIgnored(); p.err == nil && p.rest != "" && p.rest[0] != '|' && p.rest[0] != ')'; p.skipIgnored() {
+		for !p.skipToBranchEnd() {
 			atoms = append(atoms, p.parseItem())
 		}
 		branches = append(branches, newSequence(atoms))
@@ -152,6 +158,8 @@ func (p *parser) parseItem() *node {
 		return reference
 	case atom.hasReference && minCount > 1:
 		return p.refuse("a back reference inside a group that must repeat")
+	case minCount == 1 && maxCount == 1 && atom.hasGroups && atom.contained == 0 && p.skipToBranchEnd():
+		return atom // PostgreSQL drops this quantifier with its preference.
 	}
 	return newRepetition(atom, minCount, maxCount, own)
 }

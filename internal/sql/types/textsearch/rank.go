@@ -50,7 +50,9 @@ func (r Ranking) RankByFrequency() (rank float32, err error) {
 		return 0, nil
 	}
 	operands := r.Query.listOperands()
-	slices.SortStableFunc(operands, func(a, b *Query) int { return cmp.Compare(a.lexeme, b.lexeme) })
+	if err := sortOperands(r.Meter, operands); err != nil {
+		return 0, err
+	}
 	operands = slices.CompactFunc(operands, func(a, b *Query) bool { return a.lexeme == b.lexeme })
 	if len(operands) > 1 && (r.Query.operator == And || r.Query.operator == FollowedBy) {
 		rank, err = r.rankProximity(operands)
