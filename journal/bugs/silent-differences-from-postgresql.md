@@ -17,15 +17,29 @@ manual's own lists of differences.
 | A join alias on the nullable side of an outer join gave a row of NULLs. | A join has no register for its whole row. | `0A000` | `TestStatementsWhoseResultWouldDifferAreRefused` |
 | `to_char` printed an integer that overflows under `V`. | PostgreSQL 17 wraps it around. | `0A000`, and `22003` for `bigint` | The same |
 | Regular expressions matched where PostgreSQL finds no match. | Its matcher misses matches of a back reference in a group that must repeat, or to another alternative. | `0A000` for those two constructs | The same |
+| `RELEASE`, or the end of an exception block, kept a `SET TRANSACTION READ ONLY` from inside. | Only a rollback restored the mode. | Both restore it. | `TestSQL/session/subtransaction_mode`, test/bugs/sql/release_keeps_read_only |
+| A `FOR UPDATE` cursor returned rows that its transaction had changed since `DECLARE`. | Missing | Its plan skips them, at one lookup in the write buffer per row. | `TestSQL/session/locking_cursors`, test/bugs/sql/locking_cursor_returns_updated_row |
+| A row trigger's transition table held all levels of a cascade. | The whole cascade ran before the first call. | With such a trigger the queue runs in order, and a call closes the table that it reads. | `TestSQL/dml/cascade_transitions`, test/bugs/sql/cascade_transition_tables |
+| `txid_current()` could repeat. | It was the start time and 12 bits of the process ID, of which 10 are equal on one node. | The time part increases strictly on each node, at one atomic operation per transaction. | `TestIDsIncreaseWhenTheClockStandsOrStepsBack` |
+| `ts_rank` differed for seven or more operands with one lexeme both with and without `:*`. | The first one after PostgreSQL's unstable sort counts. | The same sorting algorithm | test/bugs/sql/rank_of_repeated_prefix |
+| `((){1,1}?)?` captured nothing. | PostgreSQL drops the preference of a `{1,1}` that ends a branch, if its group has none. | The same rule | test/bugs/sql/regex_repeats_empty_group |
 
-Of 20,000 random patterns with back references, 166 differed before. Of 40,000, 7,482 are now refused and 3 differ. Those three
-repeat a group that can match only the empty string, as in `((){1,1}?)?`.
+| Random inputs, compared with PostgreSQL 17 | Differed before | Differ now |
+| --- | --- | --- |
+| Patterns with back references | 166 of 20,000 | 3 of 40,000 before the `{1,1}` fix, with 7,482 refused |
+| 30,000 patterns with nested and empty groups | 105 | 0 |
+| 4,000 ranks with 3 to 90 operands | 1,275 | 0 |
+| 300 self-referencing cascades with a row trigger's transition table | 198 | 2, in the order of the rows |
 
 ## Not fixed
 
-- **`ts_rank` of a query that has one lexeme both with and without `:*`.** PostgreSQL keeps whichever operand its sort puts first.
-  20,000 random ranks with up to four operands agree. From seven operands on, its sort is unstable, so either result is valid. A refusal
-  would fail the search boxes that append `:*` to the last word.
-- **`txid_current()`** is the start time in microseconds and 12 bits of the process ID. Two transactions that start in the same microsecond
-  have a chance of 1 in 4,096 to share it. A counter needs a new stored sequence, which read-only transactions would have to write. A refusal
-  would break audit triggers that work today.
+- **`txid_current()` on two nodes** can repeat if both have drawn the same 12 bits, and two transactions start in the same microsecond.
+  A counter needs a new stored sequence, which read-only transactions would have to write. A refusal would break audit triggers that work today.
+- **A `FOR UPDATE` cursor of PL/pgSQL** (test/bugs/sql/routine_cursor_returns_updated_row) computes its rows at `OPEN`, so that it can outlive
+  a procedure's `COMMIT`. It and a portal with a row limit share their plans with ordinary queries, which do not keep the rows' keys.
+- **`'now'` in a prepared statement** (test/bugs/sql/prepared_now_literal). The released manual says that each execution reads it. Drivers
+  prepare statements by themselves, so PostgreSQL's rule would silently freeze the time in programs that rely on that.
+- **A set-returning SQL function under `LIMIT`** (test/bugs/sql/set_function_under_limit) needs routines that can be suspended between
+  rows. A refusal would break the calls without side effects, whose results are right.
+- **A statement trigger between the levels of a cascade** (test/bugs/sql/statement_trigger_precedes_cascade) sees the later levels
+  done. Running every queue in order should fix it, but changes all cascades with statement triggers, and was not tried.
