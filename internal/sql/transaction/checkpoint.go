@@ -44,7 +44,9 @@ func (r *Runner) MakeCheckpoint() Checkpoint {
 }
 
 // CommitSubtransaction ends the subtransaction that started at start, and keeps its effects except SET TRANSACTION READ ONLY.
-func (r *Runner) CommitSubtransaction(start *Checkpoint) { r.transaction.isReadOnly = start.mode.isReadOnly }
+func (r *Runner) CommitSubtransaction(start *Checkpoint) {
+	r.transaction.isReadOnly = start.mode.isReadOnly
+}
 
 // RollBackTo aborts the exception block that started at target.
 func (r *Runner) RollBackTo(target *Checkpoint) {
