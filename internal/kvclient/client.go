@@ -96,6 +96,9 @@ var requestPool = sync.Pool{New: func() any { return new([]byte) }}
 // maxPooledRequestSize is the largest request buffer that is reused.
 const maxPooledRequestSize = 1 << 20
 
+// minTurnRequestSize is the size by which a request that awaits its turn is delayed at least.
+const minTurnRequestSize = 8 << 20
+
 // send delivers request to the leader of clusterKey. It returns a status other than StatusOK as the error.
 //
 // A commit is resent under the same ID until it has a definite outcome, which cancellation does not interrupt.
@@ -124,10 +127,13 @@ func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.R
 			request.Flags |= message.FlagResend
 		}
 		if hasStatus(err, message.StatusBusy) && request.Flags&message.FlagResend == 0 {
-			if err := c.delayLargeRequest(cancelable, encodedSize); err != nil {
+			delayedSize := encodedSize
+			if response.Details != nil && response.Details.IsAwaitingTurn {
+				// The node makes progress, so there is no timeout. Even a small request makes it read a huge row.
+				retry, delayedSize = backoff{}, max(encodedSize, minTurnRequestSize)
+			}
+			if err := c.delayLargeRequest(cancelable, delayedSize); err != nil {
 				return err
-			} else if request.GetType() == message.TypePrepare && response.Details != nil && response.Details.IsAwaitingTurn {
-				retry.startedAt = c.runtime.Now() // A commit of many huge rows takes many turns, and one of them may be late.
 			}
 		}
 		if err := retry.wait(ctx, c.runtime, err); err != nil {

@@ -52,8 +52,17 @@ func TestNearlyFullDiskRefusesHeavyWritersFirst(t *testing.T) {
 			return txn.Delete(makeKey(7))
 		}))
 
+		require.ErrorContains(t, runImplicit(database, func(txn kv.Txn) error {
+			txn.DropSpan(keys.Span{Start: makeKey(3), End: makeKey(4)})
+			return txn.Put(makeKey(4), make([]byte, 10_000))
+		}), diskFull, "a drop exempts no insert")
+
 		setLevel(concurrency.DiskAmple)
 		require.NoError(t, put(database, 2<<20))
+		setLevel(concurrency.DiskLow)
+		cluster.Server.SetMaxHistorySize(1 << 20)
+		require.ErrorContains(t, runImplicit(database, func(txn kv.Txn) error { return txn.Delete(makeKey(50)) }), diskFull)
+		setLevel(concurrency.DiskAmple)
 		require.NoError(t, copyRow(2<<20))
 	}
 }

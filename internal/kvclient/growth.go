@@ -95,7 +95,7 @@ func newStorageError(response *message.Response) error {
 
 func newDiskFullError() error {
 	return sqlstate.Errorf(sqlstate.DiskFull, "the storage nodes of this database are nearly out of disk space").
-		WithHint("Reads, deletes and drops still work. An operator must add storage nodes or free disk space.")
+		WithHint("TRUNCATE and DROP TABLE free space; a DELETE needs space for the rows that it deletes. Or add storage nodes.")
 }
 
 func newCommitSizeError() error {

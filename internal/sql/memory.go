@@ -11,12 +11,8 @@ import (
 	"github.com/baltra/baltradb/internal/sql/transaction"
 )
 
-const (
-	// reclaimInterval is the time that a session gets to release its memory.
-	reclaimInterval = 50 * time.Millisecond
-	// minReclaimedSize is the memory below which a session is not worth ending.
-	minReclaimedSize = 64 << 10
-)
+// reclaimInterval is the time that a session gets to release its memory.
+const reclaimInterval = 50 * time.Millisecond
 
 // chargeIdleMemory drops what an idle session can build again, and charges the rest that has no charge of its own.
 func (s *Session) chargeIdleMemory() {
@@ -55,7 +51,7 @@ type heldMemory struct {
 	size    int64
 }
 
-// findLargestHolder returns the large sessions of the tenant whose large sessions hold the most, largest first, or nil if that
+// findLargestHolder returns the sessions of the tenant whose sessions hold the most, largest first, or nil if that
 // is within what every tenant may use.
 func (r *sessionRegistry) findLargestHolder() (largest []heldMemory) {
 	r.mutex.Lock()
@@ -65,7 +61,7 @@ func (r *sessionRegistry) findLargestHolder() (largest []heldMemory) {
 		if s == nil {
 			continue
 		}
-		if size := s.GetMemoryAccount().GetUsed(); size >= minReclaimedSize {
+		if size := s.GetMemoryAccount().GetUsed(); size > 0 {
 			sessions[s.tenant] = append(sessions[s.tenant], heldMemory{s, size})
 			if sizes[s.tenant] += size; sizes[s.tenant] > largestSize {
 				largest, largestSize = sessions[s.tenant], sizes[s.tenant]

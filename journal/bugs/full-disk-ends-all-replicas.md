@@ -11,6 +11,9 @@ that writes more than 1 MiB in 10 s gets `53100`, so light neighbors continue. B
 The level of a range is that of a majority of its live voters. Using the fullest one would let a single disk that something else has filled stop
 writes that two healthy replicas can serve. A large copy does need space on every voter.
 
-**Cost.** That much of each disk holds no data. A block that is open when the level changes, or that writes to a range other than home, can get `53100` at `COMMIT`.
+Another tester (a model) then filled a disk in two ways. A `TRUNCATE` exempted an insert of 64 KiB in its transaction; a drop now exempts at most 1 KiB of growth. And a `DELETE` copies
+its rows to history after its commit; it now gets `53100` unless they fit twice into the home leader's free space above half of the reserve.
 
-**Tests.** `TestNearlyFullDiskRefusesHeavyWritersFirst`, `TestOneFullDiskDoesNotStopARange`, test/bugs/containment-leads/copies_fill_disk and writes_fill_disk.
+**Cost.** That much of each disk holds no data. A block that is open when the level changes, writes to a range other than home, or deletes too much, can get `53100` at `COMMIT`.
+
+**Tests.** `TestNearlyFullDiskRefusesHeavyWritersFirst`, `TestOneFullDiskDoesNotStopARange`, test/bugs/containment-leads/copies_fill_disk, writes_fill_disk, truncate_bypasses_full_disk and delete_fills_low_disk.

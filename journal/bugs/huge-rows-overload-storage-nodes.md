@@ -18,7 +18,8 @@ take turns, at 1/72 of the node's memory per second and at most 32 MiB/s, and no
 **What remains.** A neighbor that arrives behind one such command still waits 200 to 500 ms for it, and one later run on an overloaded machine had a p99 of 988 ms. No pause between commands removes that. Values would have to be stored
 and replicated in chunks, which changes the storage format and was not attempted.
 
-**Cost.** A node of 1 GiB leads about one insert of 14 MB per second, or half as many updates. A one-phase commit that gets no turn within 10 s fails with `53000`.
+**Cost.** A node of 1 GiB leads about one insert of 14 MB per second, or half as many updates. A statement waits for its turn until its own timeout. A limit of 10 s failed 6 of 24 concurrent deletions
+on an idle cluster, as a tester (a model) showed with test/bugs/containment-leads/huge_row_deletes_time_out.
 
 **Tests.** `TestDatabasesTakeTurnsAtHugeWrites`, `TestSmallNodeRefusesToReplaceHugeRowButDeletesIt`, test/bugs/containment-leads/storage_node_memory.
 test/bugs/containment-leads/large_rows_delay_neighbor shows what remains.

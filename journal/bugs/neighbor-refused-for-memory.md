@@ -11,9 +11,11 @@ excess, largest session first: a running statement gets `53000`, and an idle ses
 Go cannot attribute memory to a goroutine. Beside other databases, the watchdog therefore ends a statement that meters itself only when the live heap
 reaches 85% of its limit instead of 55%, and with `53000`, which blames no database.
 
+The first version ignored sessions under 64 KiB. A tester (a model) showed that it then closed the smallest holder's connection beside large pools.
+
 Shares that shrink as the account fills were rejected on paper: five holders would still leave a neighbor 16 MiB, and nothing would ever return their memory.
 
 **Cost.** A session within its database's limit can be closed, but only on a full node.
 
 **Tests.** `TestLargestHolderYieldsMemoryToNeighbor`, `TestOnlyLightTenantsOverdrawTheNode`, `TestHeapGrowthIsNotBlamedOnLongStatementBesideOthers`,
-test/bugs/containment-leads/neighbor_refused_for_memory and watchdog_ends_wrong_statement.
+test/bugs/containment-leads/neighbor_refused_for_memory, reclaim_closes_small_holder and watchdog_ends_wrong_statement.

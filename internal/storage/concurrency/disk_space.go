@@ -29,6 +29,8 @@ const (
 	// lowDiskAllowance is what a database may commit in each lowDiskPeriod at DiskLow. Its admitted blocks get more to stage.
 	lowDiskAllowance, lowDiskStagingAllowance = 1 << 20, 4 << 20
 	lowDiskPeriod                             = 10 * time.Second
+	// negligibleSize covers a lock record, or the growth of the catalog by a truncation.
+	negligibleSize = 1 << 10
 )
 
 // lowDiskWrites counts a database's written bytes in one range during one lowDiskPeriod.
@@ -96,6 +98,28 @@ func (a *attempt) getLowDiskWritesLocked() *lowDiskWrites {
 func (a *attempt) lacksDiskSpaceLocked(size int64) bool {
 	level, _ := a.getDiskLevels()
 	return level == DiskFull || level == DiskLow && a.getLowDiskWritesLocked().committedSize+size > lowDiskAllowance
+}
+
+// isExemptDropLocked reports whether a commit only drops or truncates, which frees space whatever the level.
+func (a *attempt) isExemptDropLocked(decision *message.Decision, sizeDelta int64) bool {
+	return len(decision.Drops) > 0 && sizeDelta <= negligibleSize && a.getLowDiskWritesLocked().committedSize <= 2*lowDiskAllowance
+}
+
+// SetMaxHistorySize sets the bytes of replaced and deleted values that this node's disk can take from one commit.
+func (s *Server) SetMaxHistorySize(size int64) { s.maxHistorySize.Store(&size) }
+
+// checkDiskSpaceForHistory precedes the decision to copy replacedSize bytes to history, which nothing can stop afterwards. While a
+// majority has space, this node's disk limits only large commits.
+func (a *attempt) checkDiskSpaceForHistory(decision *message.Decision, replacedSize int64) error {
+	const minLargeSize = 64 << 20
+	maxSize := a.server.maxHistorySize.Load()
+	if maxSize == nil || replacedSize <= max(*maxSize, negligibleSize) || len(decision.Drops) > 0 && replacedSize <= lowDiskAllowance {
+		return nil
+	}
+	if level, _ := a.getDiskLevels(); level == DiskAmple && replacedSize < minLargeSize {
+		return nil
+	}
+	return message.StatusDiskFull
 }
 
 // countDiskWriteLocked follows the decision to commit size bytes.

@@ -89,6 +89,8 @@ type Server struct {
 	lockSize atomic.Int64
 	// diskLevels is nil while all are DiskAmple.
 	diskLevels atomic.Pointer[map[kv.NodeID]DiskLevel]
+	// maxHistorySize is nil before SetMaxHistorySize.
+	maxHistorySize atomic.Pointer[int64]
 
 	tasks         taskQueue
 	throttles     throttleList

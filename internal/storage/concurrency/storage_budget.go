@@ -47,6 +47,9 @@ func (a *attempt) checkGrowth(check *message.CheckGrowth) error {
 // checkStorageBudget refuses a transaction that grows the database beyond decision.SizeLimit, or exceeds its write volume
 // or the free disk space.
 func (a *attempt) checkStorageBudget(decision *message.Decision, sizeDelta int64) error {
+	if err := a.checkDiskSpaceForHistory(decision, decision.WrittenSize-sizeDelta); err != nil {
+		return err
+	}
 	if decision.SizeLimit == message.SizeLimitNone || decision.WrittenSize == 0 && sizeDelta <= 0 {
 		return nil
 	}
@@ -61,7 +64,7 @@ func (a *attempt) checkStorageBudget(decision *message.Decision, sizeDelta int64
 		if isFullLocked() {
 			return errDatabaseFull
 		}
-		if isDrop := len(decision.Drops) > 0 && decision.WrittenSize <= storageGraceSize; !isDrop && a.lacksDiskSpaceLocked(max(decision.WrittenSize, sizeDelta)) {
+		if a.lacksDiskSpaceLocked(max(decision.WrittenSize, sizeDelta)) && !a.isExemptDropLocked(decision, sizeDelta) {
 			return message.StatusDiskFull
 		}
 		if delay := a.view.usage.volume.GetDelay(a.header.Budget, a.now); delay > 0 && a.isCharged && (!hasGrace || delay > admission.WriteVolumePeriod/2) {

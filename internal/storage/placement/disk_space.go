@@ -17,8 +17,17 @@ const (
 	maxFullDiskFreeBytes = 2 << 30
 )
 
+func getReservedBytes(usage vfs.DiskUsage) uint64 {
+	return min(maxFullDiskFreeBytes, usage.TotalBytes/4)
+}
+
+// getMaxHistorySize leaves half of the reserve, and as much as the history for the log and for compactions. It may be negative.
+func getMaxHistorySize(usage vfs.DiskUsage) int64 {
+	return (int64(usage.AvailBytes) - int64(getReservedBytes(usage)/2)) / 2
+}
+
 func getDiskLevel(usage vfs.DiskUsage) concurrency.DiskLevel {
-	switch reservedBytes := min(maxFullDiskFreeBytes, usage.TotalBytes/4); {
+	switch reservedBytes := getReservedBytes(usage); {
 	case usage.AvailBytes < reservedBytes:
 		return concurrency.DiskFull
 	case usage.AvailBytes < reservedBytes+reservedBytes/2:
@@ -41,6 +50,7 @@ func (c *Controller) monitorDisks(ctx context.Context) {
 		level := concurrency.DiskAmple
 		if usage, err := c.node.Engine.FS.GetDiskUsage(c.node.Engine.Directory); err == nil {
 			level = getDiskLevel(usage)
+			c.node.Server.SetMaxHistorySize(getMaxHistorySize(usage))
 		}
 		if previous := c.node.Server.GetDiskLevel(c.node.ID); level > previous {
 			c.node.Logger.Warn("the disk is nearly full, so copies and writes are refused", "refuses_small_writes", level == concurrency.DiskFull)
