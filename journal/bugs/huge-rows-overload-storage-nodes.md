@@ -7,7 +7,7 @@
 showed about twelve copies of a command of 28 MB, so one is too much for 512 MiB. Every leader proposed them back to back, and a refused request was sent again at once.
 
 **Fix.** A node refuses a write whose old and new values exceed 1/24 of its memory, with `53200`. That cannot happen from 1 GiB on, and never to a deletion. Commands from 8 MiB
-take turns, at 1/72 of the node's memory per second and at most 32 MiB/s, and no database takes two while another waits. A refused request waits 50 ms per MB before it is sent again.
+take turns, at 1/72 of the node's memory per second and at most 32 MiB/s, in a queue of databases. Barring only the last writer let two heavy ones starve a third (test/bugs/containment-leads/huge_writers_starve_neighbor). A refused request waits 50 ms per MB before it is sent again.
 
 | Change, in single runs on a busy machine | Neighbors' p90 and p99 in ms | Peak MiB of 512 |
 | --- | --- | --- |

@@ -1,6 +1,7 @@
 package concurrency
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -13,20 +14,24 @@ const (
 	// The rate, in bytes per second, is Config.RequestMemorySize divided by hugeWriteRateDivisor, up to maxHugeWriteRate.
 	hugeWriteRateDivisor, maxHugeWriteRate = 3, 32 << 20
 	// hugeWriteTurnTimeout is how long a turn is kept for a refused database, and exceeds the delay of its coordinator.
-	hugeWriteTurnTimeout = 1500 * time.Millisecond
+	hugeWriteTurnTimeout = 2 * time.Second
 )
 
 // hugeWritePacer spaces the huge commands of a node.
 type hugeWritePacer struct {
 	mutex sync.Mutex
-	// nextTurnAt ends the pause after the last command, which belonged to the database with lastPrefix.
+	// nextTurnAt ends the pause after the last command.
 	nextTurnAt time.Duration
-	lastPrefix string
-	// hasWaiter is set if another database has been refused since.
-	hasWaiter bool
+	// waiting holds each refused database once, in the order of their turns.
+	waiting []waitingDatabase
 }
 
-// admitHugeWrite reports whether a command of size bytes may be proposed now. No database takes two turns while another waits.
+type waitingDatabase struct {
+	prefix    string
+	refusedAt time.Duration
+}
+
+// admitHugeWrite reports whether a command of size bytes may be proposed now, and otherwise queues its database.
 func (a *attempt) admitHugeWrite(size int64) bool {
 	if commit, isCommit := a.request.Body.(*message.Commit); isCommit && len(commit.Patches) > 0 && len(commit.Mutations) == 1 {
 		return true // No huge row is patched, so this commit fails without a command.
@@ -34,13 +39,16 @@ func (a *attempt) admitHugeWrite(size int64) bool {
 	pacer := &a.server.requestMemory.hugeWrites
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
-	isRepeated := pacer.lastPrefix == string(a.tenant.prefix)
-	if a.now < pacer.nextTurnAt || isRepeated && pacer.hasWaiter && a.now < pacer.nextTurnAt+hugeWriteTurnTimeout {
-		pacer.hasWaiter = pacer.hasWaiter || !isRepeated
-		a.getDetails().IsAwaitingTurn = true
+	pacer.waiting = slices.DeleteFunc(pacer.waiting, func(other waitingDatabase) bool { return a.now-other.refusedAt > hugeWriteTurnTimeout })
+	index := slices.IndexFunc(pacer.waiting, func(other waitingDatabase) bool { return other.prefix == string(a.tenant.prefix) })
+	if index < 0 {
+		index, pacer.waiting = len(pacer.waiting), append(pacer.waiting, waitingDatabase{prefix: string(a.tenant.prefix)})
+	}
+	if index > 0 || a.now < pacer.nextTurnAt {
+		pacer.waiting[index].refusedAt, a.getDetails().IsAwaitingTurn = a.now, true
 		return false
 	}
 	rate := min(a.server.config.RequestMemorySize/hugeWriteRateDivisor, maxHugeWriteRate)
-	pacer.nextTurnAt, pacer.lastPrefix, pacer.hasWaiter = a.now+time.Duration(size*int64(time.Second)/rate), string(a.tenant.prefix), false
+	pacer.nextTurnAt, pacer.waiting = a.now+time.Duration(size*int64(time.Second)/rate), slices.Delete(pacer.waiting, 0, 1)
 	return true
 }

@@ -157,7 +157,10 @@ func TestDatabasesTakeTurnsAtHugeWrites(t *testing.T) {
 	require.NoError(t, write("heavy", time.Second))
 	require.ErrorIs(t, write("light", time.Second), message.StatusBusy)
 	require.ErrorIs(t, write("heavy", 2*time.Second), message.StatusBusy)
+	require.ErrorIs(t, write("other", 2*time.Second), message.StatusBusy)
 	require.NoError(t, write("light", 2*time.Second))
+	require.ErrorIs(t, write("other", 3*time.Second), message.StatusBusy)
+	require.NoError(t, write("other", 3*time.Second+hugeWriteTurnTimeout), "a database that has given up loses its turn")
 }
 
 func TestSmallNodeRefusesToReplaceHugeRowButDeletesIt(t *testing.T) {
