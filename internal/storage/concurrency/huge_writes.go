@@ -46,6 +46,7 @@ func (a *attempt) admitHugeWrite(size int64) bool {
 	}
 	if index > 0 || a.now < pacer.nextTurnAt {
 		pacer.waiting[index].refusedAt, a.getDetails().IsAwaitingTurn = a.now, true
+		a.reader.Cost = 0 // The database does not pay for the attempts that its neighbors cause.
 		return false
 	}
 	rate := min(a.server.config.RequestMemorySize/hugeWriteRateDivisor, maxHugeWriteRate)
