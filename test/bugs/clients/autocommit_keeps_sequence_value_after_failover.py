@@ -1,0 +1,33 @@
+"""A sequence that is set to max(id) under LOCK TABLE issues no value that an insert has taken, also after a leader's crash.
+
+An autocommit statement inserts a row and runs for 5 s. The leader is killed, and another client runs LOCK TABLE and setval.
+The first statement may wait, fail or run again. With CONTROL=1, the leader keeps running.
+"""
+import time
+
+from background_statement import BackgroundStatement, execute_statement
+from cluster import IS_CONTROL, Cluster, run_case, wait_until
+from helpers import get_leader, wait_until_replicated
+
+SLOW_INSERT = "WITH added AS (INSERT INTO item DEFAULT VALUES RETURNING id) SELECT pg_sleep(5) FROM added"
+RESET = "BEGIN; LOCK TABLE item IN EXCLUSIVE MODE; SELECT setval('item_id_seq', (SELECT max(id) FROM item)); COMMIT"
+
+
+def check():
+    with Cluster() as cluster:
+        wait_until_replicated(cluster)
+        cluster.create_database("shop")
+        writer, other = cluster.connect("shop"), cluster.connect("shop", 1)
+        other.execute("CREATE TABLE item (id serial PRIMARY KEY); INSERT INTO item DEFAULT VALUES")
+        leader = get_leader(cluster, "shop")
+        insert = BackgroundStatement(writer, SLOW_INSERT)
+        wait_until(lambda: other.execute("SELECT last_value > 1 FROM item_id_seq").fetchone()[0], 30, "the insert's sequence value")
+        time.sleep(0.3)
+        if not IS_CONTROL:
+            cluster.kill_node(leader)
+        outcomes = [execute_statement(other, RESET), insert.wait_for_outcome(20), execute_statement(other, "INSERT INTO item DEFAULT VALUES")]
+        if outcomes[-1] == "23505":
+            return f"expected an unused ID for the next insert, got {outcomes} for the reset, the slow insert and the next insert"
+
+
+run_case(check)
