@@ -16,7 +16,7 @@ block's heartbeat brings its locks back. The block still validates its reads, so
 **What remains.** `COMMIT` can still fail if the block's query node stalls or cannot reach the new leader in time, if the election takes over 7 s, or if the conflict is with a read or a lock beyond the block's first 256 of each.
 
 A tester (a model) of the first version found that heartbeats recovered locks which `ROLLBACK TO` had released, and none of a block whose first write exceeded the limit. The
-list is now cut at the limit and renewed after a rollback, and a release also applies to recovered locks (test/bugs/round-two/recovered_lock_survives_rollback_to and
+list is now cut at the limit and renewed after a rollback, and a release also applies to recovered locks (test/bugs/transactions/recovered_lock_survives_rollback_to and
 large_block_recovers_no_lock).
 
 The original script then still failed in 8 of 14 runs. Placement often moved the leadership again within the 350 ms, and that handover stored an incomplete table as a complete one. Such a table now

@@ -13,3 +13,6 @@ block has failed again. Keeping the outer write after such a deadlock is not ser
 
 **Tests.** `TestLostBlockFailsItsCommitAfterANestedTransaction`, `TestSavepointsAreNeverThrottled`, test/bugs/clients/caught_deadlock_loses_outer_write,
 throttled_savepoint_loses_outer_write and throttled_release_loses_outer_write.
+
+A tester of this fix found that `ROLLBACK TO` in a lost block panicked on a temporary table, after which `COMMIT` rolled back silently again.
+Such a block now leaves its data alone until the full rollback. test/bugs/clients/rollback_to_after_deadlock_gives_XX000 shows it.

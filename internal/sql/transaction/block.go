@@ -168,7 +168,10 @@ func (r *Runner) RollBackToSavepoint(name string) error {
 		r.unit.isFinal = r.unit.isFinal || older == target
 	}
 	r.setSavepoints(target)
-	r.abortSubtransaction(&target.start)
+	// The checkpoints of a lost block refer to a storage transaction that has ended, and only a full rollback follows.
+	if !r.transaction.isLost {
+		r.abortSubtransaction(&target.start)
+	}
 	r.portals.DiscardBoundPortals(target.boundSerial, r.stepSerial)
 	r.transaction.isFailed = false
 	r.transaction.commitError = cmp.Or(r.transaction.commitError, r.CheckUsable())
