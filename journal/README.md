@@ -100,3 +100,5 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [The baseline](baseline.md)
 - [Earlier benchmark runs](past-benchmarks.md)
 - [Earlier runs of large clusters](scale-runs.md)
+
+[bugs/](bugs) has one file per bug: who found it, its cause, its fix and its test.
