@@ -118,3 +118,9 @@ The write rate at which one database's backup now falls behind was not measured.
   reading the rows at that version, would remove the third.
 - Extents are not merged, so a database that changes in every round keeps 151,200 index entries.
 - A fleet restore does not carry the restore window over.
+
+## Retention on the unchanged binary
+
+An independent tester (a model) of the operator's tools ran b8828e1 for 136 minutes with a restore window of one hour, under light load and occasional restarts:
+15,648 commits, 14 restores and 1,281 clones. After each of three collections that deleted objects, its checks of snapshots, timestamps, a fleet restore
+and the bytes of deleted databases passed. The collector has changed since, and that run has not been repeated.
