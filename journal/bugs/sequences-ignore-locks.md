@@ -36,3 +36,6 @@ test/bugs/transactions-leads/sequence_change_survives_rollback.
 The same tester found that `nextval` of an OID that only a newer catalog has kept giving `XX000`; it now verifies the schema first. The tests are test/bugs/transactions/alter_temporary_sequence_fails,
 alter_sequence_fails_block_with_value, alter_sequence_block_fails_after_failover, merge_takes_sequence_value_under_table_lock, replay_keeps_sequence_value_after_table_lock and
 internal_error_keeps_stale_schema.
+
+The script of the rolled-back `ALTER SEQUENCE` expected 100 quick calls of `nextval` to leave no gap, which a busy sequence does not promise, and failed in 3 of 50 runs.
+b8828e1 leaves such gaps too. It now reaches that state by `setval`, and still fails at b8828e1.
