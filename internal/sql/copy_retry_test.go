@@ -3,6 +3,7 @@ package sql_test
 import (
 	"fmt"
 	"io"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -74,8 +75,15 @@ func TestCopyKeepsOnlyTheInputThatFitsInMemory(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	app := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: 32 << 20, Registerer: registry}).CreateDatabase("shop"))
 	app.Run("CREATE TABLE line (body text)")
-	input := strings.Repeat(strings.Repeat("x", 1023)+"\n", 16<<10) + "last\n"
-	tag, err := app.CopyFrom(t.Context(), strings.NewReader(input), "COPY line FROM STDIN WHERE body = 'last'")
+	// The node shares this heap, so its watchdog would blame the statement for input that the test held in memory.
+	line := strings.Repeat("x", 1023) + "\n"
+	var lines []io.Reader
+	for range 16 << 10 {
+		lines = append(lines, strings.NewReader(line))
+	}
+	input := io.MultiReader(append(lines, strings.NewReader("last\n"))...)
+	runtime.GC()
+	tag, err := app.CopyFrom(t.Context(), input, "COPY line FROM STDIN WHERE body = 'last'")
 	require.NoError(t, err)
 	require.EqualValues(t, 1, tag.RowsAffected())
 	require.Less(t, getMetric(t, registry, "memory_bytes"), float64(1<<20))
