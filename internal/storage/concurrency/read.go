@@ -33,10 +33,10 @@ func (a *attempt) read(body *message.Read) (err error) {
 	if intent, isBlocked := errors.AsType[*mvcc.IntentError](err); isBlocked {
 		err = a.waitForResolution(intent, body)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, mvcc.ErrAbsentRow) {
 		return err
 	}
-	return a.checkHeaderUnchanged()
+	return cmp.Or(a.checkHeaderUnchanged(), err)
 }
 
 // checkThreshold refuses a snapshot at which a reclaimed span existed. It is called before and after reading. Home knows

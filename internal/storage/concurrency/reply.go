@@ -39,7 +39,10 @@ func encodeFailure(err error) []byte {
 // the leadership is confirmed.
 func (a *attempt) reply(err error) {
 	op := a.operation
-	if errors.Is(err, errNotLeader) || err != nil && engine.IsDiskFailure(err) {
+	// A later leadership or the replica's removal may have changed what the attempt read. Neither the view nor a delegated
+	// or skipped confirmation would show that.
+	isOutdated := a.view != nil && a.view.leader.isStopped.Load() && !op.hasTrait(skipsConfirm)
+	if isOutdated || errors.Is(err, errNotLeader) || err != nil && engine.IsDiskFailure(err) {
 		op.redirect()
 		return
 	}

@@ -45,16 +45,19 @@ func parseSpan(text string) keys.Span {
 }
 
 // parseMutation parses the write "a:value", the deletion "a:" or the bare key "a". A leading "!" requires the key to be
-// absent, and "?" to exist. "+" states that its absence is implied.
+// absent, and "?" to exist. "+" states that its absence is implied. The index entry "i:@a" refers to the row with key a.
 func parseMutation(text string) message.Mutation {
 	condition := map[byte]message.Condition{'!': message.ConditionAbsent, '?': message.ConditionExists, '+': message.ConditionImpliedAbsent}[text[0]]
 	key, value, isWrite := strings.Cut(strings.TrimLeft(text, "!?+"), ":")
+	if rowKey, isEntry := strings.CutPrefix(value, "@"); isEntry {
+		value = string(parseKey(rowKey))
+	}
 	return message.Mutation{Key: parseKey(key), Value: []byte(value), IsWrite: isWrite, Condition: condition}
 }
 
 // parseValue sets target from text. A commit ID is any name, such as that of the request that registered it. A cost is
-// in request units. A read is "SPAN" or "SPAN/LIMIT", and a lock "MODE:SPAN". A check with a leading "?" has read only
-// which keys exist. A struct is its leading fields joined by "/".
+// in request units. A read is "SPAN" or "SPAN/LIMIT", with a leading "@" for an index join, and a lock "MODE:SPAN". A check
+// with a leading "?" has read only which keys exist. A struct is its leading fields joined by "/".
 func (s *script) parseValue(target reflect.Value, text string) {
 	var err error
 	switch pointer := target.Addr().Interface().(type) {
@@ -63,8 +66,9 @@ func (s *script) parseValue(target reflect.Value, text string) {
 	case *keys.Span:
 		*pointer = parseSpan(text)
 	case *kv.Read:
+		text, isJoin := strings.CutPrefix(text, "@")
 		span, limit, _ := strings.Cut(text, "/")
-		*pointer = kv.Read{Start: parseSpan(span).Start, End: parseSpan(span).End, Limit: int(s.parseInteger(cmp.Or(limit, "0")))}
+		*pointer = kv.Read{Start: parseSpan(span).Start, End: parseSpan(span).End, Limit: int(s.parseInteger(cmp.Or(limit, "0"))), IndexJoin: isJoin}
 	case *message.Check:
 		span, isExistence := strings.CutPrefix(text, "?")
 		*pointer = message.Check{Span: parseSpan(span)}

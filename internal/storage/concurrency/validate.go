@@ -127,6 +127,8 @@ func (a *attempt) checkConditions(check *message.CheckConditions) error {
 	if err := a.loadRecords(mutations); errors.Is(err, message.StatusConditionFailed) && hasProposedKey {
 		a.awaitsRequiredKeys = true
 		return errRepeat
+	} else if errors.Is(err, message.StatusConditionFailed) {
+		return cmp.Or(a.checkHeaderUnchanged(), err)
 	} else if err != nil {
 		return err
 	}

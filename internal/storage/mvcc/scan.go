@@ -16,6 +16,9 @@ const (
 	manyFollowedCount = 64
 )
 
+// ErrAbsentRow is a defect, unless the row was reclaimed during the read.
+var ErrAbsentRow = errors.New("index entry refers to a row that is absent")
+
 // ReadOptions applies to one Read.
 type ReadOptions struct {
 	Snapshot kv.Version
@@ -298,7 +301,7 @@ func (s *scanner) joinEntry(rowKey []byte) ([]byte, error) {
 	}
 	value, err := s.getThroughPages(rowKey, &s.options)
 	if err == nil && value == nil {
-		return nil, fmt.Errorf("index entry refers to a row that is absent at snapshot %d", s.options.Snapshot)
+		return nil, fmt.Errorf("%w at snapshot %d", ErrAbsentRow, s.options.Snapshot)
 	}
 	return value, err
 }
