@@ -137,6 +137,9 @@ func HaveSameIndex(left, right []byte) bool {
 	return len(right) > 0 && left[0] == right[0] && (left[0] <= maxInlineIndexID || bytes.HasPrefix(right, getIndexPrefix(left)))
 }
 
+// IsIndexID reports whether a relative key holds only an index ID, as a sequence's does.
+func IsIndexID(key []byte) bool { return len(getIndexPrefix(key)) == len(key) }
+
 // getIndexPrefix returns as much of an index ID as a relative key holds.
 func getIndexPrefix(key []byte) []byte {
 	return key[:min(1+max(0, int(key[0])-maxInlineIndexID), len(key))]

@@ -14,6 +14,9 @@ writes that two healthy replicas can serve. A large copy does need space on ever
 Another tester (a model) then filled a disk in two ways. A `TRUNCATE` exempted an insert of 64 KiB in its transaction; a drop now exempts at most 1 KiB of growth. And a `DELETE` copies
 its rows to history after its commit; it now gets `53100` unless they fit twice into the home leader's free space above half of the reserve.
 
+A third tester (a model) found that `TRUNCATE ... RESTART IDENTITY` of 147 tables exceeded that 1 KiB, because each sequence gets a new record. Each dropped span now
+adds 32 bytes to the exemption. In a split database one such record was enough, since it counted as a staged row; it no longer does.
+
 **Cost.** That much of each disk holds no data. A block that is open when the level changes, writes to a range other than home, or deletes too much, can get `53100` at `COMMIT`.
 
-**Tests.** `TestNearlyFullDiskRefusesHeavyWritersFirst`, `TestOneFullDiskDoesNotStopARange`, test/bugs/containment-leads/copies_fill_disk, writes_fill_disk, truncate_bypasses_full_disk and delete_fills_low_disk.
+**Tests.** `TestNearlyFullDiskRefusesHeavyWritersFirst`, `TestOneFullDiskDoesNotStopARange`, `TestTruncationRestartsSequencesOnFullDisk`, test/bugs/containment-leads/copies_fill_disk, writes_fill_disk, truncate_bypasses_full_disk and delete_fills_low_disk.

@@ -31,6 +31,8 @@ const (
 	lowDiskPeriod                             = 10 * time.Second
 	// negligibleSize covers a lock record, or the growth of the catalog by a truncation.
 	negligibleSize = 1 << 10
+	// replacementSize covers what a truncation stores for each span that it drops: a longer index ID, and a sequence's new record.
+	replacementSize = 32
 )
 
 // lowDiskWrites counts a database's written bytes in one range during one lowDiskPeriod.
@@ -102,7 +104,8 @@ func (a *attempt) lacksDiskSpaceLocked(size int64) bool {
 
 // isExemptDropLocked reports whether a commit only drops or truncates, which frees space whatever the level.
 func (a *attempt) isExemptDropLocked(decision *message.Decision, sizeDelta int64) bool {
-	return len(decision.Drops) > 0 && sizeDelta <= negligibleSize && a.getLowDiskWritesLocked().committedSize <= 2*lowDiskAllowance
+	maxGrowth := int64(negligibleSize + replacementSize*len(decision.Drops))
+	return len(decision.Drops) > 0 && sizeDelta <= maxGrowth && a.getLowDiskWritesLocked().committedSize <= 2*lowDiskAllowance
 }
 
 // SetMaxHistorySize sets the bytes of replaced and deleted values that this node's disk can take from one commit.
@@ -130,6 +133,7 @@ func (a *attempt) countDiskWriteLocked(size int64) {
 }
 
 // admitStagedRowsLocked precedes the intents of a two-phase commit, which take disk space before home has checked it.
+// The limit on a schema's size bounds its catalog and its sequences, which a truncation writes.
 func (a *attempt) admitStagedRowsLocked(mutations []message.Mutation) error {
 	level, _ := a.getDiskLevels()
 	if level == DiskAmple {
@@ -137,7 +141,7 @@ func (a *attempt) admitStagedRowsLocked(mutations []message.Mutation) error {
 	}
 	var size int64
 	for index := range mutations {
-		if mutation := &mutations[index]; mutation.Key[0] >= keys.FirstUserIndexID {
+		if mutation := &mutations[index]; mutation.Key[0] >= keys.FirstUserIndexID && !keys.IsIndexID(mutation.Key) {
 			size += mutation.GetWrittenSize()
 		}
 	}
