@@ -33,6 +33,9 @@ type Config struct {
 	// LastWrite is the last argument of SaveLastWrite, which stores it durably if it is set.
 	LastWrite     LastWrite
 	SaveLastWrite func(LastWrite) error
+	// ConfirmedDirectory is the same for SaveConfirmedDirectory.
+	ConfirmedDirectory     DirectoryID
+	SaveConfirmedDirectory func(DirectoryID) error
 }
 
 func (c Config) applyDefaults() *Config {

@@ -223,19 +223,26 @@ func (b *directoryBucket) makeDirectories(ctx context.Context, key string) ([]st
 			if len(directory) > len(b.root) {
 				continue
 			} else if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
-				return directories, makeMissingDirectories(directories)
+				return directories, b.makeMissingDirectories(directories)
 			}
 		}
 	})
 }
 
 // makeMissingDirectories takes a directory and its ancestors, of which the last exists.
-func makeMissingDirectories(directories []string) error {
+func (b *directoryBucket) makeMissingDirectories(directories []string) error {
 	for _, directory := range slices.Backward(directories[:len(directories)-1]) {
-		if err := os.Mkdir(directory, 0o700); err == nil {
-			inheritOwner(directory)
-		} else if !errors.Is(err, fs.ErrExist) {
+		if err := os.Mkdir(directory, 0o700); errors.Is(err, fs.ErrExist) {
+			continue
+		} else if err != nil {
 			return err
+		}
+		inheritOwner(directory)
+		if directory == b.root {
+			if err := os.WriteFile(b.makePath(createdRootKey), nil, 0o666); err != nil {
+				return err
+			}
+			inheritOwner(b.makePath(createdRootKey))
 		}
 	}
 	return nil

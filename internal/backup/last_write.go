@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strconv"
 )
 
 // A copy of a store has its identity, but may lack the last objects. So a node looks for the last one that it has written,
@@ -39,15 +38,8 @@ func (u *Uploader) checkLastWrite(ctx context.Context, storeIDs []uint64) ([]uin
 		return storeIDs, err
 	}
 	u.config.Logger.Warn("the backup store lacks an object that this node has written, so it gets every database again", "key", last.Key)
-	return u.replaceIdentity(ctx, storeIDs)
-}
-
-func (u *Uploader) replaceIdentity(ctx context.Context, storeIDs []uint64) ([]uint64, error) {
-	store := u.config.Store
-	for _, id := range storeIDs {
-		if err := store.deleteKey(ctx, store.makeIdentityPrefix()+strconv.FormatUint(id, 10)); ignoreMissingObject(err) != nil {
-			return nil, err
-		}
+	if err := u.config.Store.deleteStoreIDs(ctx, storeIDs); err != nil {
+		return nil, err
 	}
 	return u.identity.loadIDs(ctx)
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -20,6 +22,8 @@ const (
 	// pollsPerProbe is the period at which a flush checks that the store is reachable.
 	pollsPerProbe = 50
 )
+
+var errIncompleteStore = errors.New("the backup store lacks an object")
 
 // Reader returns past states of the databases of a running cluster. It is safe for concurrent use.
 type Reader struct {
@@ -46,29 +50,109 @@ func (r *Reader) ReadTime(ctx context.Context, name string, databaseID kv.Versio
 	return r.readState(ctx, databaseKey{name: name, id: databaseID}, position{version: latestPosition.version, time: at.UnixMicro()})
 }
 
-// Flush returns once the store has every commit of a database that was acknowledged before the call.
+// Flush returns once the store has the state of a database with every commit that was acknowledged before the call.
 func (r *Reader) Flush(ctx context.Context, name string, databaseID kv.Version) error {
-	return r.FlushVersion(ctx, name, databaseID, latestPosition.version)
+	database := databaseKey{name: name, id: databaseID}
+	err := r.flushState(ctx, database, latestPosition.version, latestPosition)
+	if errors.Is(err, errIncompleteStore) {
+		// The second attempt waits for a new base image.
+		err = r.flushState(ctx, database, latestPosition.version, latestPosition)
+	}
+	if errors.Is(err, errIncompleteStore) {
+		return fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
+	}
+	return err
 }
 
 // FlushVersion returns once the current store has every commit of a database up to version.
-func (r *Reader) FlushVersion(ctx context.Context, name string, databaseID, version kv.Version) (err error) {
-	list := &message.ListExtents{DatabaseID: databaseID, FlushVersion: version}
-	if list.StoreIDs, err = r.probeStore(ctx); err == nil {
-		_, err = r.listExtents(ctx, name, list)
-	}
+func (r *Reader) FlushVersion(ctx context.Context, name string, databaseID, version kv.Version) error {
+	_, err := r.flushVersion(ctx, databaseKey{name: name, id: databaseID}, version)
 	return err
+}
+
+// flushVersion returns the identities of a store that has got the database's last base image.
+func (r *Reader) flushVersion(ctx context.Context, database databaseKey, version kv.Version) (storeIDs []uint64, err error) {
+	list := &message.ListExtents{DatabaseID: database.id, FlushVersion: version}
+	if list.StoreIDs, err = r.probeStore(ctx); err != nil {
+		return nil, err
+	} else if err := r.config.Store.waitForConfirmation(ctx); err != nil {
+		return nil, fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
+	}
+	_, err = r.listExtents(ctx, database.name, list)
+	return list.StoreIDs, err
 }
 
 // FlushSnapshot returns once the store has the snapshot of version, with its state. It returns kv.ErrHistoryGap or
 // kv.ErrBeforeHistory if the store will never have that state.
 func (r *Reader) FlushSnapshot(ctx context.Context, name string, databaseID, version kv.Version) error {
 	// The change that records a snapshot follows its state.
-	err := r.FlushVersion(ctx, name, databaseID, version+1)
-	if err == nil {
-		_, err = r.ReadVersion(ctx, name, databaseID, version)
+	err := r.flushState(ctx, databaseKey{name: name, id: databaseID}, version+1, makeVersionPosition(version))
+	if errors.Is(err, errIncompleteStore) {
+		return fmt.Errorf("%w: %w", kv.ErrHistoryGap, err)
 	}
 	return err
+}
+
+// flushState flushes version, and then looks for each object of the chain to target. A copy of a store can lack any of them.
+// Other databases then lack some too, so the store gets a new identity.
+func (r *Reader) flushState(ctx context.Context, database databaseKey, version kv.Version, target position) error {
+	storeIDs, err := r.flushVersion(ctx, database, version)
+	if err != nil {
+		return err
+	}
+	var missing []message.Extent
+	for {
+		chain, isLastChain, err := r.loadChain(ctx, database, target)
+		if err != nil {
+			return err
+		}
+		// The collector deletes an object only after the index has ceased to name it.
+		if index := slices.IndexFunc(missing, func(extent message.Extent) bool { return slices.Contains(chain, extent) }); index >= 0 {
+			return r.handleMissingExtent(ctx, missing[index], isLastChain, storeIDs)
+		}
+		if missing, err = r.config.Store.findMissingExtents(ctx, chain); err == nil {
+			err = r.config.Store.requireConfirmation(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
+		} else if len(missing) == 0 {
+			return nil
+		}
+	}
+}
+
+// handleMissingExtent always fails. Only the last chain of a database is known to have been written under storeIDs.
+func (r *Reader) handleMissingExtent(ctx context.Context, missing message.Extent, isLastChain bool, storeIDs []uint64) error {
+	key := r.config.Store.makeObjectKey(missing.Object)
+	if isLastChain {
+		r.config.Logger.Warn("the backup store lacks an object, so it gets every database again", "key", key)
+		if err := r.config.Store.deleteStoreIDs(ctx, storeIDs); err != nil {
+			return fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
+		}
+	}
+	return fmt.Errorf("%w: %s", errIncompleteStore, key)
+}
+
+// findMissingExtents returns the extents whose object is absent or too short.
+func (s *Store) findMissingExtents(ctx context.Context, extents []message.Extent) (missing []message.Extent, _ error) {
+	sizes := make([]int64, len(extents))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequestCount)
+	for index, extent := range extents {
+		group.Go(func() (err error) {
+			sizes[index], err = s.getSize(ctx, s.makeObjectKey(extent.Object))
+			return ignoreMissingObject(err)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for index, extent := range extents {
+		if sizes[index] < extent.Offset+extent.Size+trailerSize {
+			missing = append(missing, extent)
+		}
+	}
+	return missing, nil
 }
 
 // FlushDeletions returns once the store has the tombstone of every deleted database of a name.
@@ -82,6 +166,9 @@ func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 	storeIDs, err := r.identity.loadIDs(ctx)
 	if err == nil {
 		err = r.identity.reconfirmIDs(ctx, storeIDs)
+	}
+	if err == nil {
+		err = r.config.Store.waitForConfirmation(ctx)
 	}
 	for index := 0; err == nil && index < len(databaseIDs); index++ {
 		err = r.config.Store.writeTombstone(ctx, databaseKey{name: name, id: databaseIDs[index]})
@@ -126,7 +213,8 @@ func (r *Reader) probeStore(ctx context.Context) (storeIDs []uint64, err error) 
 	return storeIDs, nil
 }
 
-func (r *Reader) readState(ctx context.Context, database databaseKey, target position) (kv.State, error) {
+// loadChain returns the extents that rebuild the state at target, and whether no base image follows them.
+func (r *Reader) loadChain(ctx context.Context, database databaseKey, target position) (chain []message.Extent, isLast bool, _ error) {
 	var extents []message.Extent
 	isChainStart := func(extent message.Extent) bool {
 		return extent.IsBase && !target.precedes(extent.FirstVersion, extent.FirstTime)
@@ -134,7 +222,7 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 	for list := (&message.ListExtents{DatabaseID: database.id, IsReverse: true, FlushVersion: target.version}); ; {
 		page, err := r.listExtents(ctx, database.name, list)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		extents = append(extents, page...)
 		if list.Resume == nil || slices.ContainsFunc(page, isChainStart) {
@@ -143,11 +231,16 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 	}
 	slices.Reverse(extents)
 	start, end, err := findChain(extents, target)
+	return extents[start:end], !slices.ContainsFunc(extents[end:], func(extent message.Extent) bool { return extent.IsBase }), err
+}
+
+func (r *Reader) readState(ctx context.Context, database databaseKey, target position) (kv.State, error) {
+	chain, _, err := r.loadChain(ctx, database, target)
 	if err != nil {
 		return nil, err
 	}
 	return func(yield func([]kv.Pair, error) bool) {
-		for pairs, err := range r.config.Store.replayChain(ctx, extents[start:end], target) {
+		for pairs, err := range r.config.Store.replayChain(ctx, chain, target) {
 			if err != nil {
 				err = fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
 			}

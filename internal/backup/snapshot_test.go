@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -56,6 +58,48 @@ func TestAcknowledgedSnapshotIsInTheCurrentStore(t *testing.T) {
 			database.requireSnapshots([]pastState{snapshot})
 			database.requireRecoveredSnapshots(snapshot)
 		})
+	}
+}
+
+func TestStoreThatLacksAnEarlierObjectGetsEveryDatabaseAgain(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(path string) error{"absent": os.Remove, "truncated": func(path string) error { return os.Truncate(path, 1) }} {
+		for _, isRestore := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", restore ", isRestore), func(t *testing.T) {
+				t.Parallel()
+				f := newFixture(t, fastInterval)
+				database, idle := f.createDatabase("app"), f.createDatabase("idle")
+				first := database.requestSnapshot()
+				var lost []message.Extent
+				for _, changed := range []*testDatabase{idle, database} {
+					changed.commitRows(makeRows(8, 0, 1, "in the lost object"))
+					f.waitUntilUploaded()
+					extents := changed.listExtents()
+					lost = append(lost, extents[len(extents)-1])
+				}
+				database.commitRows(makeRows(8, 1, 1, "in the last object"))
+				f.waitUntilUploaded()
+				for _, extent := range lost {
+					require.NoError(t, damage(filepath.Join(f.directory, f.config.Store.makeObjectKey(extent.Object))))
+				}
+
+				var second pastState
+				if isRestore {
+					replaced, err := f.newService().RestoreDatabase(t.Context(), "app", tenant.RestorePoint{SnapshotID: new(kv.Snapshot{Version: first.version}.FormatID())})
+					require.NoError(t, err)
+					second = database.captureState(replaced.Version)
+				} else {
+					second = database.requestSnapshot()
+				}
+				database.requireSnapshots([]pastState{first, second})
+				f.waitUntil("the idle database has a new image", func(Statistics) bool {
+					extents := idle.listExtents()
+					return extents[len(extents)-1].IsBase
+				})
+				recovered, _ := f.recoverFleet(Recovery{})
+				require.Equal(t, idle.expected, exportRows(t, recovered, "idle"))
+			})
+		}
 	}
 }
 

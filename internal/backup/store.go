@@ -26,10 +26,12 @@ import (
 
 // The keys of a store:
 //
+//	created                                   the root of a directory store was missing
 //	deleted/NAME.ID.CLUSTER                   tombstone, forever; storage format 2 has no CLUSTER
 //	restores/CLUSTER.TARGET_CLUSTER           a restore of the fleet has started
 //	disks/CLUSTER/NODE                        a storage node's disk version
 //	clusters/CLUSTER/identity/STORE_ID        tells this store from another, or from itself before it was emptied
+//	clusters/CLUSTER/confirmed                a directory store is no empty mount point
 //	clusters/CLUSTER/probe                    shows that a node can write
 //	clusters/CLUSTER/rollbacks/TIME           a node has started from an old disk
 //	clusters/CLUSTER/recent/SHARD/OBJECT      extents of the restore window

@@ -39,6 +39,16 @@ func (s *Store) loadStoreIDs(ctx context.Context) ([]uint64, error) {
 	return []uint64{id}, s.writeMarker(ctx, s.makeIdentityPrefix()+strconv.FormatUint(id, 10))
 }
 
+// deleteStoreIDs makes the cluster upload every database and tombstone again.
+func (s *Store) deleteStoreIDs(ctx context.Context, ids []uint64) error {
+	for _, id := range ids {
+		if err := s.deleteKey(ctx, s.makeIdentityPrefix()+strconv.FormatUint(id, 10)); ignoreMissingObject(err) != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkIdentity follows a write. It fails if the store has been emptied or unmounted since it had the identity id.
 func (s *Store) checkIdentity(ctx context.Context, id uint64) error {
 	if _, err := s.getSize(ctx, s.makeIdentityPrefix()+strconv.FormatUint(id, 10)); err != nil {

@@ -186,6 +186,13 @@ func (u *Uploader) startRound(ctx context.Context) error {
 	if err == nil {
 		storeIDs, err = u.checkLastWrite(ctx, storeIDs)
 	}
+	var isNewlyConfirmed bool
+	if err == nil {
+		isNewlyConfirmed, err = u.confirmDirectory(ctx)
+	}
+	if isNewlyConfirmed && u.storeIDs.Load() != nil {
+		u.ObserveLeadership(keys.ClusterSpan)
+	}
 	if err == nil && u.needsWriteProbe.Swap(false) {
 		err = u.config.Store.probeWrite(ctx)
 	}
@@ -274,7 +281,13 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 	}
 	switch run.kind {
 	case jobDeletion:
-		err := u.config.finishDeletion(ctx, run.database, exported.storeIDs[0])
+		err := u.config.Store.requireConfirmation(ctx)
+		if errors.Is(err, errUnconfirmedDirectory) {
+			// The deletion stays unfinished until the search that follows a confirmation or another identity.
+			return nil, u.config.Store.writeTombstone(ctx, run.database)
+		} else if err == nil {
+			err = u.config.finishDeletion(ctx, run.database, exported.storeIDs[0])
+		}
 		if err == nil {
 			err = u.recordWrite(u.config.Store.makeTombstoneKey(run.database), exported.storeIDs[0], u.config.getTime())
 		}

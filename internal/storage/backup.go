@@ -43,6 +43,13 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 			return nil
 		})
 	}
+	config.ConfirmedDirectory = n.getRecord().BackupDirectory
+	config.SaveConfirmedDirectory = func(directory backup.DirectoryID) error {
+		return n.updateRecord(func(record *nodeRecord) error {
+			record.BackupDirectory = directory
+			return nil
+		})
+	}
 	config.AskWitnesses = n.askStoreWitnesses
 	config.ReportCutOff = func(isCutOff bool) { n.controller.ReportBackupCutOff(isCutOff) }
 	n.uploader, n.collector = backup.NewUploader(config, backup.DefaultInterval), backup.NewCollector(config)

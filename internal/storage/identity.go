@@ -38,6 +38,8 @@ type nodeRecord struct {
 	RetiredNodeIDs []kv.NodeID `json:",omitempty"`
 	// LastBackupWrite is backup.Config.LastWrite.
 	LastBackupWrite backup.LastWrite `json:",omitzero"`
+	// BackupDirectory is backup.Config.ConfirmedDirectory.
+	BackupDirectory backup.DirectoryID `json:",omitzero"`
 	// HasSavedDiskVersion means that the backup store has received one. Storage formats 1 and 2 save none.
 	HasSavedDiskVersion bool `json:",omitempty"`
 	// RollbackTime is that of a start with Config.AcceptsOldDisk or after the rollback of an upgrade, until the backup has recorded it.
