@@ -78,10 +78,10 @@ type storedDatabase struct {
 	key databaseKey
 	// lastVersion is the highest To, and lastImageVersion that of a base image.
 	lastVersion, lastImageVersion kv.Version
-	// lastTime is the highest LastTime.
-	lastTime  int64
-	finder    rollbackFinder
-	rollbacks []rollback
+	// lastTime is the highest LastTime. lastChangeTime ignores the time at which a base image was read.
+	lastTime, lastChangeTime int64
+	finder                   rollbackFinder
+	rollbacks                []rollback
 	// settings is the newest entry with a header.
 	settings entry
 	chainBuilder
@@ -92,6 +92,11 @@ type storedDatabase struct {
 
 func (d *storedDatabase) addEntry(added entry) {
 	d.lastVersion, d.lastTime = max(d.lastVersion, added.To), max(d.lastTime, added.LastTime)
+	if !added.IsBase {
+		d.lastChangeTime = max(d.lastChangeTime, added.LastTime)
+	} else if added.From != added.To {
+		d.lastChangeTime = max(d.lastChangeTime, added.FirstTime)
+	}
 	if added.header != nil && (d.settings.header == nil || added.To > d.settings.To) {
 		d.settings = added
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // A restore of the fleet copies a database with its ID, so several clusters can have it. A deletion ends the copy of its own
-// cluster, and covers the backups from which that cluster was restored. It does not cover a copy that another cluster goes on serving.
+// cluster, and covers the backups from which that cluster was restored. It does not cover a copy that another cluster changes afterwards.
 
 const (
 	// unknownClusterID stands for the writer of a tombstone of storage format 2.
@@ -155,7 +155,8 @@ func (r Recovery) judgeTombstone(found tombstone, database *storedDatabase, isDe
 		return verdictUnaffected
 	case isDerived && !hasOutlived:
 		return verdictDeletedElsewhere
-	case !isDerived && hasOutlived && found.clusterID != unknownClusterID:
+	case !isDerived && database.lastChangeTime > found.writeTime.UnixMicro() && found.clusterID != unknownClusterID:
+		// The deletion cannot have covered those changes.
 		return verdictUnaffected
 	}
 	return verdictContested

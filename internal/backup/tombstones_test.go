@@ -86,6 +86,33 @@ func TestTombstoneCoversOnlyItsOwnCopy(t *testing.T) {
 	}
 }
 
+func TestOnlyItsOwnChangesReturnACopyOfADeletedDatabase(t *testing.T) {
+	t.Parallel()
+	ctx, original := t.Context(), newFixture(t, fastInterval).createDatabase("app")
+	copied, _ := original.recoverWithSnapshots("drill")
+	copied.waitUntilUploaded()
+	key := original.config.Store.makeTombstoneKey(databaseKey{name: "app", id: original.id})
+	require.NoError(t, original.newService().DeleteDatabase(ctx, "app"))
+	require.NoError(t, os.Chtimes(filepath.Join(original.directory, key), time.Time{}, time.Now()))
+	copied.timeOffset.Add(int64(time.Minute))
+
+	// Neither a neighbor's change nor another image of the same state counts.
+	storeIDs, err := copied.config.Store.listStoreIDs(ctx)
+	require.NoError(t, err)
+	require.NoError(t, copied.config.Store.deleteStoreIDs(ctx, storeIDs))
+	copied.createDatabase("neighbor").flushChanges()
+	copied.flushChanges()
+	report, err := Recovery{Source: copied.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}, Name: "app"}.Run(ctx)
+	require.NoError(t, err)
+	require.Zero(t, report.RestoredCount)
+	require.Contains(t, report.Failures["app"], "--ignore-deletions-in first")
+
+	copied.commitRows(makeRows(8, 0, 1, "after the deletion"))
+	copied.flushChanges()
+	recovered, _ := copied.recoverFleet(Recovery{})
+	require.Equal(t, copied.expected, exportRows(t, recovered, "app"))
+}
+
 func TestDeletionOfAMissingNameOutlastsItsCluster(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fastInterval)
