@@ -15,7 +15,7 @@ leaderships, and their backup stopped.
   so that a rolling change of `--backup-url` moves no data. A majority of such nodes keeps its leaderships, which would overload the others.
 
 A tester of this fix found two more cases. A store that returned after a deletion had gone to an empty mount point lacked the tombstone, so each deleted ID now records its store, and is uploaded again to another.
-An outdated copy of the store had the identity, so each node now saves the name of its last object, and replaces the identity if that is missing. A copy that has each node's last object but lacks an earlier one is not detected.
+An outdated copy of the store had the identity, so each node now saves the name of its last object, and replaces the identity if that is missing.
 
 An identity in the system range was rejected: it cannot tell a deliberate change of the store from one node's mistake, and uploads would depend on that range.
 
@@ -24,4 +24,4 @@ An identity in the system range was rejected: it cannot tell a deliberate change
 **Tests.** internal/backup/store_identity_test.go and `TestNodeWithoutTheBackupStoreLosesOnlyItsLeaderships`. In test/bugs: backup/emptied_store_misses_idle_databases,
 backup-leads/unmounted_directory_loses_snapshot and backup-leads/one_node_without_store_stops_backup.
 
-**Open.** test/bugs/backup/snapshot_on_mount_point_is_lost and store_copy_with_hole_is_accepted show the two cases that remain. No fix has been tried for either.
+Two cases remained: [a mount point that all nodes see](mount-point-hides-snapshots.md), and [a copy that lacks an earlier object](store-copy-lacks-an-earlier-object.md).
