@@ -51,8 +51,8 @@ type heldMemory struct {
 	size    int64
 }
 
-// findLargestHolder returns the sessions of the tenant whose sessions hold the most, largest first, or nil if that
-// is within what every tenant may use.
+// findLargestHolder returns the sessions of the tenant whose sessions and catalogs hold the most, largest first, or
+// nil if that is within what every tenant may use.
 func (r *sessionRegistry) findLargestHolder() (largest []heldMemory) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -61,7 +61,11 @@ func (r *sessionRegistry) findLargestHolder() (largest []heldMemory) {
 		if s == nil {
 			continue
 		}
-		if size := s.GetMemoryAccount().GetUsed(); size > 0 {
+		// The latest catalog is released only with the tenant's last session.
+		if size, catalogSize := s.GetMemoryAccount().GetUsed(), s.tenant.Schemas.GetChargedSize(); size > 0 || catalogSize > 0 {
+			if sessions[s.tenant] == nil {
+				sizes[s.tenant] = catalogSize
+			}
 			sessions[s.tenant] = append(sessions[s.tenant], heldMemory{s, size})
 			if sizes[s.tenant] += size; sizes[s.tenant] > largestSize {
 				largest, largestSize = sessions[s.tenant], sizes[s.tenant]
@@ -81,7 +85,7 @@ func (r *memoryReclaimer) interruptLargestHolder() (isInterrupted bool) {
 	}
 	for _, held := range r.engine.sessions.findLargestHolder() {
 		cause := admission.NewNodeMemoryError(r.engine.options.MemoryLimit).
-			WithDetail("This database holds the most, and this session %d bytes.", held.size).
+			WithDetail("This database holds the most: this session %d bytes, and its schema %d.", held.size, held.session.tenant.Schemas.GetChargedSize()).
 			WithHint("Close unused cursors and prepared statements, and drop unused temporary tables.")
 		if held.session.describe().State != activity.Active {
 			cause.Severity = SeverityFatal

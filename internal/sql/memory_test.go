@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/schema"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
 )
 
@@ -101,7 +102,7 @@ func TestLargestHolderYieldsMemoryToNeighbor(t *testing.T) {
 func TestSessionThatReleasedItsCatalogSeesTheLatest(t *testing.T) {
 	url := startNode(t, sql.Options{}).CreateDatabase("shop")
 	owner, idle := sqltest.Connect(t, url), sqltest.Connect(t, url)
-	owner.Run("CREATE VIEW terms AS SELECT '" + strings.Repeat("x", 100_000) + "' AS body; CREATE SCHEMA shop; CREATE TYPE mood AS ENUM ('calm')")
+	owner.Run("CREATE VIEW terms AS SELECT '" + strings.Repeat("x", schema.MaxUntrackedSize) + "' AS body; CREATE SCHEMA shop; CREATE TYPE mood AS ENUM ('calm')")
 	idle.Run("DECLARE c CURSOR WITH HOLD FOR SELECT 'calm'::mood")
 	owner.Run("CREATE TABLE item AS SELECT 7 AS id")
 	require.Equal(t, "calm", idle.Run("FETCH 1 FROM c"))

@@ -103,10 +103,12 @@ func (r *tenantRegistry) findLocked(name string) *tenantState {
 }
 
 func (r *tenantRegistry) newTenantState(userName, name string, incarnation kv.Version, database kv.Database) *tenantState {
+	memoryLimit := r.options.MemoryLimit / tenantMemoryDivisor
 	state := &tenantState{
 		Database: transaction.Database{
-			Name: name, IsOperator: userName != name, Incarnation: incarnation, Storage: database, Schemas: schema.NewCache(database, r.catalogs, r.metrics.catalogReloadCount),
-			Memory:  admission.NewMemoryAccount(r.memory, r.options.MemoryLimit/tenantMemoryDivisor),
+			Name: name, IsOperator: userName != name, Incarnation: incarnation, Storage: database,
+			Schemas: schema.NewCache(database, r.catalogs, schema.MemoryLimits{Node: r.memory, MaxReplacedSize: memoryLimit}, r.metrics.catalogReloadCount),
+			Memory:  admission.NewMemoryAccount(r.memory, memoryLimit),
 			Metrics: &r.metrics.transactions, Logger: r.options.Logger,
 		},
 		userName: userName,
@@ -140,12 +142,19 @@ func (r *tenantRegistry) acquire(userName, name string, incarnation kv.Version, 
 		return nil, sqlstate.Errorf(sqlstate.TooManyConnections, `too many connections for database "%s"`, name).
 			WithDetail("A database can have %d connections with this password on each query node.", maxCount)
 	}
+	r.activateLocked(state)
 	state.sessionCount++
 	if isReadOnly {
 		state.readOnlySessionCount++
 	}
-	r.active[userName] = state
 	return state, nil
+}
+
+// activateLocked precedes the counting of a session or a forwarded statement.
+func (r *tenantRegistry) activateLocked(state *tenantState) {
+	if r.active[state.userName] = state; state.sessionCount+state.forwardedCount == 0 {
+		state.Schemas.SetActive(true)
+	}
 }
 
 func (r *tenantRegistry) release(state *tenantState, isReadOnly bool) {
@@ -170,8 +179,8 @@ func (r *tenantRegistry) acquireForwarded(name string, incarnation kv.Version, d
 		state = r.newTenantState(name, name, incarnation, database)
 		state.hasBeenIdle = true // Its catalog is used again at once.
 	}
+	r.activateLocked(state)
 	state.forwardedCount++
-	r.active[name] = state
 	return state
 }
 
@@ -183,7 +192,11 @@ func (r *tenantRegistry) releaseForwarded(state *tenantState) {
 }
 
 func (r *tenantRegistry) deactivateIfUnusedLocked(state *tenantState) {
-	if state.sessionCount+state.forwardedCount == 0 && r.active[state.userName] == state {
+	if state.sessionCount+state.forwardedCount > 0 {
+		return
+	}
+	state.Schemas.SetActive(false)
+	if r.active[state.userName] == state {
 		delete(r.active, state.userName)
 		// As in cache.Shared, a catalog that was used once is not kept.
 		if !state.hasBeenIdle && r.idle.EstimatedSize() >= cache.UnfilteredEntryCount {

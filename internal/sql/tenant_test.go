@@ -2,6 +2,7 @@ package sql
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/schema"
+	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -21,7 +23,7 @@ func TestIdleTenantKeepsCatalogFromItsSecondVisit(t *testing.T) {
 	visit := func(name string) *schema.Snapshot {
 		state, err := registry.acquire(name, name, 1, nil, false)
 		require.NoError(t, err)
-		state.Schemas.InstallCommitted(1, catalog.Empty)
+		state.Schemas.InstallCommitted(1, catalog.Empty, nil)
 		registry.release(state, false)
 		return registry.find(name).Schemas.GetLatest()
 	}
@@ -56,4 +58,20 @@ func TestEarlierIncarnationDoesNotReplaceActiveState(t *testing.T) {
 	require.True(t, sqlstate.HasCode(err, sqlstate.CannotConnectNow))
 	require.Nil(t, registry.acquireForwarded("shop", 1, struct{ kv.Database }{}))
 	require.Same(t, current, registry.find("shop"))
+}
+
+func TestIdleTenantKeepsLargeRoutinesOnSmallNode(t *testing.T) {
+	registry := NewEngine(Options{MemoryLimit: 512 << 20}).tenants
+	defer registry.close()
+	editor := catalog.NewEditor(catalog.Empty)
+	header := catalog.Header{OID: editor.AllocateOIDs(catalog.PublicSchemaOID, 1), SchemaOID: catalog.PublicSchemaOID, Name: "get_text"}
+	require.NoError(t, editor.Put(&catalog.Function{Header: header, ReturnType: types.Text, Body: strings.Repeat("x", 7<<20)}))
+	state, err := registry.acquire("shop", "shop", 1, nil, false)
+	require.NoError(t, err)
+	state.Schemas.InstallCommitted(1, editor.GetCatalog(), nil)
+	require.Positive(t, registry.memory.GetUsed())
+	registry.release(state, false)
+	registry.idle.CleanUp()
+	require.Same(t, state, registry.find("shop"))
+	require.Zero(t, registry.memory.GetUsed())
 }

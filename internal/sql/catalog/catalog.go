@@ -19,10 +19,10 @@ type Catalog struct {
 	entries  sortedList[entryByOID] // Temporary objects come last.
 	// temporaryCounters caches computeTemporaryCounters, or is zero.
 	temporaryCounters counters
-	// entryCount and recordSize sum up entries, and the two hashes the stored and the temporary ones.
-	entryCount, recordSize    int
-	storedHash, temporaryHash Hash
-	hash                      Hash
+	// entryCount, recordSize and decodedSize sum up entries, and the two hashes the stored and the temporary ones.
+	entryCount, recordSize, decodedSize int
+	storedHash, temporaryHash           Hash
+	hash                                Hash
 	// temporarySize is the memory of the temporary objects, and editedSize that of all edits since the catalog was loaded.
 	temporarySize, editedSize int
 
@@ -54,6 +54,8 @@ type entry struct {
 	oid    OID
 	object Object
 	record string // Empty for the implicit schema public.
+	// decodedSize is coder.decodedSize of record.
+	decodedSize int
 	// typeDefinerOIDs are the objects whose types object points to. It must be decoded again when one of them changes.
 	typeDefinerOIDs []OID
 	isPending       bool // decodeEntries has yet to set object.
@@ -83,7 +85,7 @@ func (c *Catalog) iterateEntries(firstOID OID) iter.Seq[*entry] {
 
 // withEntry returns a catalog with the given counters, in which added stands for removed. Either may be nil.
 func (c *Catalog) withEntry(counters counters, removed, added *entry) *Catalog {
-	next := &Catalog{counters: counters, entries: c.entries, entryCount: c.entryCount, recordSize: c.recordSize,
+	next := &Catalog{counters: counters, entries: c.entries, entryCount: c.entryCount, recordSize: c.recordSize, decodedSize: c.decodedSize,
 		storedHash: c.storedHash, temporaryHash: c.temporaryHash, temporarySize: c.temporarySize, editedSize: c.editedSize + editOverhead}
 	next.countEntry(removed, -1)
 	next.countEntry(added, 1)
@@ -106,6 +108,7 @@ func (c *Catalog) countEntry(e *entry, sign int) {
 		return
 	}
 	c.entryCount, c.recordSize = c.entryCount+sign, c.recordSize+sign*len(e.record)
+	c.decodedSize += sign * e.decodedSize
 	size := bytesPerObject + bytesPerRecordByte*len(e.record)
 	c.editedSize += max(0, sign*size)
 	if IsTemporary(e.oid) {
@@ -273,9 +276,12 @@ func (c *Catalog) HasAllocatedIndexID(id IndexID) bool { return id < c.counters.
 // editOverhead is the memory of the list nodes that one edit copies.
 const bytesPerObject, bytesPerRecordByte, editOverhead = 256, 12, 4 << 10
 
-// GetMemorySize estimates the heap bytes that the catalog retains.
+// bytesPerElement covers what is derived from an element of an object's list, such as a column's field of the row type.
+const bytesPerElement = 64
+
+// GetMemorySize estimates the heap bytes that the catalog retains. Its texts alias the records, and may be printed once.
 func (c *Catalog) GetMemorySize() int {
-	return bytesPerObject*c.entryCount + bytesPerRecordByte*c.recordSize
+	return 3*bytesPerObject*c.entryCount + 2*c.recordSize + c.decodedSize
 }
 
 // GetTemporarySize returns the temporary objects' part of GetMemorySize.
@@ -284,7 +290,7 @@ func (c *Catalog) GetTemporarySize() int { return c.temporarySize }
 // GetUnsharedSize estimates the heap bytes that c retains besides those of base, from which it was normally derived.
 func (c *Catalog) GetUnsharedSize(base *Catalog) int {
 	if size := c.editedSize - base.editedSize; size >= 0 {
-		return min(size, c.GetMemorySize())
+		return min(size, bytesPerObject*c.entryCount+bytesPerRecordByte*c.recordSize)
 	}
 	return c.temporarySize
 }

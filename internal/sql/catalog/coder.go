@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"reflect"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -18,6 +19,8 @@ type coder struct {
 	input      string   // The undecoded remainder. Decoded strings alias it, so a record costs one allocation for them.
 	catalog    *Catalog // Resolves user-defined types while decoding.
 
+	// decodedSize estimates the memory of the decoded lists.
+	decodedSize     int
 	typeDefinerOIDs []OID
 	err             error
 }
@@ -124,6 +127,7 @@ func (c *coder) codeString(fields ...*string) {
 func codeSlice[T any](c *coder, field *[]T, codeElement func(*T, *coder)) {
 	if length := c.codeLength(len(*field)); c.isDecoding && length > 0 {
 		*field = make([]T, length)
+		c.decodedSize += length * (int(reflect.TypeFor[T]().Size()) + bytesPerElement)
 	}
 	for i := range *field {
 		codeElement(&(*field)[i], c)
@@ -134,6 +138,7 @@ func codePointers[T any](c *coder, field *[]*T, codeElement func(*T, *coder)) {
 	codeSlice(c, field, func(element **T, c *coder) {
 		if c.isDecoding {
 			*element = new(T)
+			c.decodedSize += int(reflect.TypeFor[T]().Size())
 		}
 		codeElement(*element, c)
 	})

@@ -60,6 +60,9 @@ func Load(records []Record) (*Catalog, error) {
 	if err := c.decodeEntries(c.iterateEntries(0)); err != nil {
 		return nil, err
 	}
+	for decoded := range c.iterateEntries(0) {
+		c.decodedSize += decoded.decodedSize
+	}
 	return c, nil
 }
 
@@ -147,7 +150,7 @@ func (c *Catalog) decodeEntry(oid OID, record string) (entry, error) {
 	if decoder.err == nil {
 		decoder.err = c.deriveFields(object)
 	}
-	return entry{oid: oid, object: object, record: record, typeDefinerOIDs: decoder.typeDefinerOIDs}, decoder.finish(oid)
+	return entry{oid: oid, object: object, record: record, decodedSize: decoder.decodedSize, typeDefinerOIDs: decoder.typeDefinerOIDs}, decoder.finish(oid)
 }
 
 // deriveFields sets the fields of a decoded object that are not stored.

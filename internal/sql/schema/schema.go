@@ -19,6 +19,8 @@ import (
 type Snapshot struct {
 	Version kv.Version
 	Catalog *catalog.Catalog
+	// loadedVersion is that of the catalog from which this node's sessions have derived Catalog, with which it shares memory.
+	loadedVersion kv.Version
 }
 
 // Cache holds the newest Snapshot of one database. It is a hint: the home range verifies its version. It is safe for
@@ -31,11 +33,15 @@ type Cache struct {
 	latest      atomic.Pointer[Snapshot]
 	// reloadSemaphore has one slot, so that concurrent sessions fetch a new catalog once.
 	reloadSemaphore chan struct{}
+	retention       retention
 }
 
 // NewCache returns an empty cache that shares equal catalogs through catalogs.
-func NewCache(database kv.Database, catalogs *cache.Shared[*catalog.Catalog], reloadCount prometheus.Counter) *Cache {
-	return &Cache{database: database, catalogs: catalogs, reloadCount: reloadCount, reloadSemaphore: make(chan struct{}, 1)}
+func NewCache(database kv.Database, catalogs *cache.Shared[*catalog.Catalog], limits MemoryLimits, reloadCount prometheus.Counter) *Cache {
+	return &Cache{
+		database: database, catalogs: catalogs, reloadCount: reloadCount, reloadSemaphore: make(chan struct{}, 1),
+		retention: retention{limits: limits, holders: map[*Snapshot]map[*Holder]struct{}{}},
+	}
 }
 
 // GetLatest returns the newest snapshot, or nil.
@@ -59,11 +65,16 @@ func (c *Cache) Install(stored kv.Catalog, cached *Snapshot) (*Snapshot, error) 
 	if cached != nil && cached.Version == stored.Version {
 		return c.publish(cached), nil
 	}
+	release, err := c.reserveForLoad(stored)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	decoded, err := decodeCatalog(c.catalogs, stored)
 	if err != nil {
 		return nil, err
 	}
-	return c.InstallCommitted(stored.Version, decoded), nil
+	return c.InstallCommitted(stored.Version, decoded, nil), nil
 }
 
 // InstallOpened is Install for the result of kv.Cluster.OpenDatabase. Concurrent calls load an omitted catalog once.
@@ -98,14 +109,19 @@ func decodeCatalog(catalogs *cache.Shared[*catalog.Catalog], stored kv.Catalog) 
 	return ddl.LoadCatalog(records)
 }
 
-// InstallCommitted is Install for a catalog that is already decoded, such as one that a session of this node has committed.
-func (c *Cache) InstallCommitted(version kv.Version, committed *catalog.Catalog) *Snapshot {
+// InstallCommitted is Install for a catalog that is already decoded, such as one that a session of this node has derived from
+// base, if that is not nil.
+func (c *Cache) InstallCommitted(version kv.Version, committed *catalog.Catalog, base *Snapshot) *Snapshot {
 	key, shared := findShared(c.catalogs, committed.GetHash())
 	if shared == nil {
 		shared = committed
 		c.catalogs.Put(&c.quota, key, shared, shared.GetMemorySize())
 	}
-	return c.publish(&Snapshot{version, shared})
+	snapshot := &Snapshot{Version: version, Catalog: shared, loadedVersion: version}
+	if base != nil && shared == committed {
+		snapshot.loadedVersion = base.loadedVersion
+	}
+	return c.publish(snapshot)
 }
 
 // FetchNewer returns a snapshot that is newer than current, if there is one.
@@ -148,6 +164,7 @@ func (c *Cache) publish(candidate *Snapshot) *Snapshot {
 			return current
 		}
 		if c.latest.CompareAndSwap(current, candidate) {
+			c.updateCharge()
 			return candidate
 		}
 	}

@@ -56,12 +56,19 @@ func (r *Runner) commitEffects() error {
 		}
 		r.meter.SetCommitted(true)
 		if r.state.hasSchemaChange && version != 0 {
-			r.schema = r.database.Schemas.InstallCommitted(version, r.state.editedCatalog.WithoutTemporaryObjects())
+			r.schema = r.database.Schemas.InstallCommitted(version, r.state.editedCatalog.WithoutTemporaryObjects(), r.schema)
 		}
 	}
+	previous := r.committedState.editedCatalog
 	r.committedState = sessionState{settings: r.state.sessionSettings, sessionSettings: r.state.sessionSettings}
 	if edited := r.state.editedCatalog; edited != nil && edited.HasTemporaryObjects() {
 		r.committedState.editedCatalog = edited
+	}
+	if current := r.committedState.editedCatalog; current != previous {
+		if r.temporaryBase = nil; current != nil {
+			r.temporaryBase = r.schema
+		}
+		r.holdSchemas()
 	}
 	return nil
 }

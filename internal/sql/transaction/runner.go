@@ -116,6 +116,9 @@ type Runner struct {
 
 	// schema is the catalog that the storage transaction's schema version refers to.
 	schema *schema.Snapshot
+	// temporaryBase is the catalog from which committedState.editedCatalog was derived, or nil.
+	temporaryBase *schema.Snapshot
+	schemaHolder  schema.Holder
 	// state is current, and committedState is what the end of the transaction restores.
 	state, committedState sessionState
 	applied               appliedState
@@ -190,14 +193,16 @@ func NewRunner(config Config) *Runner {
 	environment.CatalogObserver, r.catalogReads.storage = &r.catalogReads, &r.storage
 	environment.Statistics, environment.BeginProbe = &r.database.Statistics, r.beginProbe
 	environment.Names = observedNames{environment.Names, &r.catalogReads}
+	r.schemaHolder.Terminate = config.Terminate
 	r.applyState()
 	return r
 }
 
 // Close rolls back the transaction, and releases the session's temporary tables and advisory locks.
 func (r *Runner) Close() {
-	r.committedState.editedCatalog = nil
+	r.committedState.editedCatalog, r.temporaryBase = nil, nil
 	r.rollback()
+	r.database.Schemas.Hold(&r.schemaHolder, [2]*schema.Snapshot{})
 	if r.advisoryLocks != nil {
 		r.advisoryLocks.Close()
 	}

@@ -78,6 +78,7 @@ func (r *Runner) applyState() {
 	if r.state == r.applied.state && r.schema == r.applied.schema {
 		return
 	}
+	r.holdSchemas()
 	environment := r.environment
 	if values := r.state.settings; values != r.applied.state.settings {
 		environment.Location, environment.IntervalStyle = values.Location, values.IntervalStyle

@@ -55,14 +55,18 @@ func (r *Runner) checkStateGrowth(previousSize, size int) error {
 	return r.meter.GetMemoryAccount().CheckAvailable(size)
 }
 
+// holdSchemas tells the database's cache which committed catalogs the session retains.
+func (r *Runner) holdSchemas() {
+	r.database.Schemas.Hold(&r.schemaHolder, [2]*schema.Snapshot{r.schema, r.temporaryBase})
+}
+
 // releasedSchema stands for the schema of an idle session after ReleaseCatalog.
 var releasedSchema = &schema.Snapshot{Catalog: catalog.Empty}
 
 // ReleaseCatalog keeps a session that idles between transactions from retaining a large catalog, which a schema change would
 // make its own. RecordInput must precede its next statement.
 func (r *Runner) ReleaseCatalog() {
-	const maxRetainedSize = 256 << 10
-	if !r.IsStarted() && r.storage.Txn == nil && r.state.editedCatalog == nil && r.schema.Catalog.GetMemorySize() > maxRetainedSize {
+	if !r.IsStarted() && r.storage.Txn == nil && r.state.editedCatalog == nil && r.schema.Catalog.GetMemorySize() > schema.MaxUntrackedSize {
 		r.schema = releasedSchema
 		r.applyState()
 	}

@@ -1,0 +1,137 @@
+package sql_test
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+// createLargeSchema stores 100 kB for each of functionCount.
+func createLargeSchema(connection *sqltest.Connection, functionCount int) {
+	for index := range functionCount {
+		connection.Run(fmt.Sprintf("CREATE FUNCTION f%d() RETURNS text LANGUAGE sql AS $$ SELECT '%s' $$", index, strings.Repeat("x", 100_000)))
+	}
+}
+
+func TestCatalogSizeIsEstimatedForEachKindOfObject(t *testing.T) {
+	makeList := func(count int, element string) string {
+		elements := make([]string, count)
+		for index := range elements {
+			elements[index] = strings.ReplaceAll(element, "@", fmt.Sprint(index))
+		}
+		return strings.Join(elements, ", ")
+	}
+	for name, text := range map[string]string{
+		"function body": "CREATE FUNCTION f#() RETURNS text LANGUAGE sql AS $$ SELECT '" + strings.Repeat("x", 10_000) + "' $$",
+		"parameters":    "CREATE FUNCTION f#(" + makeList(100, "int") + ") RETURNS text LANGUAGE sql AS $$ SELECT '' $$",
+		"wide table":    "CREATE TABLE t# (" + makeList(300, "a@ int") + ")",
+		"usual table":   "CREATE TABLE t# (id serial PRIMARY KEY, name text NOT NULL UNIQUE, created_at timestamptz DEFAULT now(), " + makeList(10, "column_@ int") + ")",
+		"enum":          "CREATE TYPE t# AS ENUM (" + makeList(300, "'@'") + ")",
+	} {
+		node := sqltest.StartNode(t)
+		connection := sqltest.Connect(t, node.CreateDatabase("shop"))
+		for index := range 50 {
+			connection.Run(strings.ReplaceAll(text, "#", fmt.Sprint(index)))
+		}
+		database, _, _, err := node.Cluster.OpenDatabase(t.Context(), "shop", 0)
+		require.NoError(t, err)
+		stored, err := database.LoadCatalog(t.Context(), 0)
+		require.NoError(t, err)
+		getHeapSize := func() float64 {
+			var statistics runtime.MemStats
+			runtime.GC()
+			runtime.GC() // The second collection empties the pools.
+			runtime.ReadMemStats(&statistics)
+			return float64(statistics.HeapAlloc)
+		}
+		startSize, estimatedSize := getHeapSize(), 0
+		var copies []*catalog.Catalog
+		for estimatedSize < 100<<20 {
+			records, err := catalog.ReadRecords(stored.Pairs)
+			require.NoError(t, err)
+			loaded, err := catalog.Load(records)
+			require.NoError(t, err)
+			copies, estimatedSize = append(copies, loaded), estimatedSize+loaded.GetMemorySize()
+		}
+		ratio := float64(estimatedSize) / (getHeapSize() - startSize)
+		runtime.KeepAlive(copies)
+		require.True(t, ratio > 0.8 && ratio < 3, "%s: the estimate is %.2f times the heap's growth", name, ratio)
+	}
+}
+
+func TestSessionsRetainBoundedVersionsOfLargeCatalog(t *testing.T) {
+	for name, text := range map[string]string{
+		"transactions":      "BEGIN READ ONLY; SELECT FROM item",
+		"temporary objects": "CREATE TEMPORARY TABLE scratch (id int)",
+	} {
+		for _, isLocalChange := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", isLocalChange), func(t *testing.T) {
+				registry := prometheus.NewRegistry()
+				node := startNode(t, sql.Options{MemoryLimit: 2 * smallNodeLimit, Registerer: registry})
+				url := node.CreateDatabase("shop")
+				ownerURL := url
+				if !isLocalChange {
+					ownerURL = sqltest.StartNodeWithOptions(t, node.Cluster, sql.Options{}, pgwire.Options{}).GetURL("shop")
+				}
+				owner := sqltest.Connect(t, ownerURL)
+				owner.Run("CREATE TABLE item (id int)")
+				createLargeSchema(owner, 10)
+				var holders []*sqltest.Connection
+				for index := range 20 {
+					owner.Run(fmt.Sprintf("CREATE TABLE t%d (id int)", index))
+					holders = append(holders, sqltest.Connect(t, url))
+					holders[index].Run(text)
+					for _, holder := range holders {
+						_ = holder.Exec(t.Context(), "SELECT FROM item").Close() // A session with temporary objects also takes the latest version.
+					}
+				}
+				// Each version takes 2 MB, and the database's limit is 16 MiB. Versions that were made on the node share their memory.
+				for index, holder := range holders {
+					err := holder.Exec(t.Context(), "SELECT FROM item").Close()
+					require.Equal(t, isLocalChange || index >= 11, err == nil, "session %d: %v", index, err)
+					_ = holder.Close(t.Context())
+				}
+				require.NoError(t, owner.Close(t.Context()))
+				require.Eventually(t, func() bool { return getMetric(t, registry, "memory_bytes") == 0 }, time.Minute, time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestLargeCatalogsYieldMemoryToNeighbors(t *testing.T) {
+	const nodeLimit = 128 << 20
+	registry := prometheus.NewRegistry()
+	node := startNode(t, sql.Options{MemoryLimit: nodeLimit, Registerer: registry})
+	otherNode := sqltest.StartNodeWithOptions(t, node.Cluster, sql.Options{}, pgwire.Options{})
+	for index := 0; ; index++ {
+		require.Less(t, index, 12, "no login was refused")
+		name := fmt.Sprint("large", index)
+		createLargeSchema(sqltest.Connect(t, otherNode.CreateDatabase(name)), 80)
+		holder, err := pgconn.Connect(t.Context(), node.GetURL(name))
+		if err != nil {
+			require.Equal(t, "53000", sqltest.GetCode(err))
+			break
+		}
+		defer holder.Close(t.Context())
+	}
+	var neighbors []*sqltest.Connection
+	for index := range 6 {
+		neighbors = append(neighbors, sqltest.Connect(t, node.CreateDatabase(fmt.Sprint("neighbor", index))))
+		neighbors[index].Run("DECLARE c CURSOR WITH HOLD FOR SELECT repeat('x', 16384) || id FROM generate_series(1, 448) id")
+		require.Eventually(t, func() bool { return getMetric(t, registry, "memory_bytes") <= nodeLimit }, time.Minute, time.Millisecond)
+	}
+	for _, neighbor := range neighbors {
+		neighbor.Run("MOVE 1 FROM c")
+	}
+}
