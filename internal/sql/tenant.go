@@ -152,7 +152,8 @@ func (r *tenantRegistry) acquire(userName, name string, incarnation kv.Version, 
 
 // activateLocked precedes the counting of a session or a forwarded statement.
 func (r *tenantRegistry) activateLocked(state *tenantState) {
-	if r.active[state.userName] = state; state.sessionCount+state.forwardedCount == 0 {
+	r.active[state.userName] = state
+	if state.sessionCount+state.forwardedCount == 0 {
 		state.Schemas.SetActive(true)
 	}
 }

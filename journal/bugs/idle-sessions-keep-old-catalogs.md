@@ -7,7 +7,6 @@ of 7 MB took a query node of 512 MiB to 564 MiB, where the script stops.
 
 **Fix.** Between transactions, a session drops a catalog above 256 KiB, and takes the latest one with its next message.
 
-**What remains,** read from the code: a session in an open transaction, or with temporary objects, still keeps its version, and no catalog is charged to
-its database. Charging each session would refuse a large pool for one shared catalog.
+Open transactions and sessions with temporary objects [needed another fix](catalogs-not-charged.md).
 
 **Tests.** test/bugs/containment/idle_connection_catalog_memory. `TestSessionThatReleasedItsCatalogSeesTheLatest` guards the restoration.

@@ -60,7 +60,8 @@ func (c *Cache) Hold(holder *Holder, held [2]*Snapshot) {
 	isReplaced := func(snapshot *Snapshot) bool { return snapshot != nil && snapshot != latest }
 	r.mutex.Lock()
 	for _, snapshot := range holder.held {
-		if delete(r.holders[snapshot], holder); len(r.holders[snapshot]) == 0 {
+		delete(r.holders[snapshot], holder)
+		if len(r.holders[snapshot]) == 0 {
 			delete(r.holders, snapshot)
 		}
 	}

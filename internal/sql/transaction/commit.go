@@ -65,7 +65,8 @@ func (r *Runner) commitEffects() error {
 		r.committedState.editedCatalog = edited
 	}
 	if current := r.committedState.editedCatalog; current != previous {
-		if r.temporaryBase = nil; current != nil {
+		r.temporaryBase = nil
+		if current != nil {
 			r.temporaryBase = r.schema
 		}
 		r.holdSchemas()
