@@ -76,7 +76,7 @@ func (q *mutationQueue) enforceRemovals(removals []*removal) error {
 	if err := q.findChildren(searches...); err != nil {
 		return err
 	}
-	if dependsOnParentOrder(searches) {
+	if dependsOnParentOrder(searches) || len(searches) > 1 && slices.ContainsFunc(searches, (*childSearch).firesTriggers) {
 		var err error
 		if searches, err = q.splitByKey(searches); err != nil {
 			return err
@@ -99,6 +99,11 @@ func (q *mutationQueue) enforceRemovals(removals []*removal) error {
 		}
 	}
 	return nil
+}
+
+// firesTriggers reports whether the action writes a table with triggers, which see the order of the actions.
+func (s *childSearch) firesTriggers() bool {
+	return plan.IsModifyingAction(s.action) && len(s.reference.WritableChild.Triggers) > 0
 }
 
 // dependsOnParentOrder reports whether running one search after the other would apply different actions to one child in

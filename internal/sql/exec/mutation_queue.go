@@ -3,7 +3,6 @@ package exec
 import (
 	"slices"
 
-	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -23,7 +22,7 @@ type constraintWork struct {
 type queuedCall struct {
 	precedingWork constraintWork
 	call          TriggerCall
-	isMoved       bool // A later element of the queue has the call instead.
+	isCanceled    bool // A later cascade has queued the statement triggers of its event again.
 }
 
 // mutationQueue holds the work that follows a statement's own writes: referential actions, foreign key checks and
@@ -33,11 +32,6 @@ type mutationQueue struct {
 	// writers outlive an execution, so that a pooled one allocates nothing.
 	writers []*tableWriter
 	calls   []queuedCall
-	// drainedCallCount is the number of leading calls that have no preceding work left.
-	drainedCallCount int
-	// splitsTransitions is set once a row trigger with a transition table is queued. No work then runs ahead of its
-	// position, and the rows that are written after a call has read a transition table go to a new one.
-	splitsTransitions bool
 	// constraintWork follows the last of calls.
 	constraintWork
 	chargedSize, removedKeyCount int
@@ -98,16 +92,21 @@ func (q *mutationQueue) takeWork() constraintWork {
 // finish runs the queued work. A referential action can queue more.
 func (q *mutationQueue) finish() error {
 	for index := 0; ; index++ {
-		// A statement trigger or a transition table reflects every level of a cascade.
-		if index == len(q.calls) || !q.calls[index].call.Trigger.Type.Has(catalog.TriggerForEachRow) || q.calls[index].call.Transitions != nil {
-			if err := q.runAllWork(index); err != nil || index == len(q.calls) {
+		for index == len(q.calls) && len(q.removals) > 0 {
+			if err := q.runWork(constraintWork{removals: q.takeRemovals()}); err != nil {
 				return err
 			}
+		}
+		if index == len(q.calls) {
+			if err := q.checkTablesUnchanged(); err != nil {
+				return err
+			}
+			return q.runWork(q.takeWork())
 		}
 		if err := q.runPrecedingWork(index); err != nil {
 			return err
 		}
-		if queued := q.calls[index]; !queued.isMoved {
+		if queued := q.calls[index]; !queued.isCanceled {
 			q.closeTransitions(queued.call)
 			if _, err := q.environment.Triggers.CallTrigger(q.environment, queued.call); err != nil {
 				return err
@@ -118,41 +117,16 @@ func (q *mutationQueue) finish() error {
 
 // closeTransitions makes a later cascade start the event of call again, with new transition tables and statement triggers.
 func (q *mutationQueue) closeTransitions(call TriggerCall) {
-	if !q.splitsTransitions || call.Transitions == nil {
+	if call.Transitions == nil {
 		return
 	}
 	for _, writer := range q.writers {
 		if events := writer.events; events.transitions[call.Event] == call.Transitions {
 			delete(events.transitions, call.Event)
-			events.started, events.ended = events.started&^call.Event, events.ended&^call.Event
+			events.started &^= call.Event
 			events.statementCallIndexes = slices.DeleteFunc(events.statementCallIndexes, func(index int) bool {
 				return q.calls[index].call.Event == call.Event
 			})
-		}
-	}
-}
-
-// runAllWork runs the constraint work from the call at startIndex on, and all that it queues. Under splitsTransitions
-// it stops once that call exists.
-func (q *mutationQueue) runAllWork(startIndex int) error {
-	for q.drainedCallCount = max(q.drainedCallCount, startIndex); ; {
-		var err error
-		switch {
-		case q.splitsTransitions && startIndex < len(q.calls):
-			return nil
-		case q.drainedCallCount < len(q.calls):
-			q.drainedCallCount++
-			err = q.runPrecedingWork(q.drainedCallCount - 1)
-		case len(q.removals) > 0:
-			err = q.runWork(constraintWork{removals: q.takeRemovals()})
-		default:
-			if err := q.checkTablesUnchanged(); err != nil {
-				return err
-			}
-			return q.runWork(q.takeWork())
-		}
-		if err != nil {
-			return err
 		}
 	}
 }

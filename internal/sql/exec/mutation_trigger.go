@@ -33,8 +33,8 @@ const foreignKeyTriggerPrefix = "RI_ConstraintTrigger"
 
 // tableEvents is what one statement has done to one table.
 type tableEvents struct {
-	// started and ended are the events whose BEFORE and AFTER statement triggers have been handled.
-	started, ended catalog.TriggerType
+	// started are the events whose BEFORE statement triggers have fired.
+	started catalog.TriggerType
 	// statementCallIndexes has the index in mutationQueue.calls of each queued AFTER statement trigger.
 	statementCallIndexes []int
 	// transitions collects the rows of each event that has a trigger with transition tables.
@@ -129,7 +129,6 @@ func (w *tableWriter) queueCall(call TriggerCall) error {
 	}
 	if hasTransitionTables(call.Trigger) {
 		call.Transitions = w.events.getTransitions(call.Event)
-		w.queue.splitsTransitions = w.queue.splitsTransitions || call.Trigger.Type.Has(catalog.TriggerForEachRow)
 	}
 	index := w.queue.appendCall(call)
 	if !call.Trigger.Type.Has(catalog.TriggerForEachRow) {
@@ -213,26 +212,23 @@ func (w *tableWriter) queueAfterRow(event catalog.TriggerType, oldRow, newRow []
 
 // startEvent fires the BEFORE statement triggers of event, once per statement.
 func (w *tableWriter) startEvent(event catalog.TriggerType, assignedPositions []int) error {
-	return w.fireStatementTriggers(&w.events.started, triggerEvent{timing: beforeStatement, event: event, assignedPositions: assignedPositions})
-}
-
-// endEvent queues the AFTER statement triggers of event, once per statement. A further cascade moves them behind its rows.
-func (w *tableWriter) endEvent(event catalog.TriggerType, assignedPositions []int) error {
-	for position, index := range w.events.statementCallIndexes {
-		if queued := &w.queue.calls[index]; queued.call.Event == event {
-			queued.isMoved = true
-			w.events.statementCallIndexes[position] = w.queue.appendCall(queued.call)
-		}
-	}
-	return w.fireStatementTriggers(&w.events.ended, triggerEvent{timing: afterStatement, event: event, assignedPositions: assignedPositions})
-}
-
-func (w *tableWriter) fireStatementTriggers(handledEvents *catalog.TriggerType, event triggerEvent) error {
-	if len(w.target.Triggers) == 0 || handledEvents.Has(event.event) {
+	if len(w.target.Triggers) == 0 || w.events.started.Has(event) {
 		return nil
 	}
-	*handledEvents |= event.event
-	_, err := w.fireTriggers(event)
+	w.events.started |= event
+	_, err := w.fireTriggers(triggerEvent{timing: beforeStatement, event: event, assignedPositions: assignedPositions})
+	return err
+}
+
+// endEvent queues the AFTER statement triggers of event. As in PostgreSQL, it cancels those that an earlier part of the
+// statement has queued and that have not fired.
+func (w *tableWriter) endEvent(event catalog.TriggerType, assignedPositions []int) error {
+	w.events.statementCallIndexes = slices.DeleteFunc(w.events.statementCallIndexes, func(index int) bool {
+		queued := &w.queue.calls[index]
+		queued.isCanceled = queued.call.Event == event
+		return queued.isCanceled
+	})
+	_, err := w.fireTriggers(triggerEvent{timing: afterStatement, event: event, assignedPositions: assignedPositions})
 	return err
 }
 
