@@ -274,7 +274,7 @@ func (b *Binder) bindLockingClause(s *scope, clause *pg.LockingClause) {
 	case pg.LockWaitPolicy_LockWaitError:
 		lock.Wait = plan.WaitError
 	}
-	b.LocksRows, b.location = true, 0
+	b.LocksRows, s.query.HasLockingClause, b.location = true, true, 0
 	b.recordVolatility(s, builtins.Volatile)
 	b.checkLockable(s.query, name)
 	if len(clause.LockedRels) == 0 {

@@ -26,7 +26,7 @@ const (
 )
 
 func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCursorStmt) error {
-	cursor := &portal.Portal{Binding: declaration.Binding, IsHoldable: node.Options&cursorHold != 0}
+	cursor := &portal.Portal{Binding: declaration.Binding, IsHoldable: node.Options&cursorHold != 0, CanSuspend: true}
 	cursor.Formats = ""
 	if node.Options&cursorBinary != 0 {
 		cursor.Formats = output.Formats([]byte{byte(output.FormatBinary)})
@@ -74,6 +74,7 @@ func (e *Executor) StartBoundQueries(bound []*portal.Portal) error {
 		}
 	}()
 	for _, p := range bound {
+		p.CanSuspend = true
 		if err := e.startPortal(p); err != nil {
 			return err
 		}
@@ -118,6 +119,7 @@ func (e *Executor) startMotion(node *pg.FetchStmt, prepare func() error) (*porta
 		return nil, nil, err
 	}
 	if !cursor.IsStarted {
+		cursor.CanSuspend = true
 		if err := e.startPortal(cursor); err != nil {
 			cursor.Rewind()
 			return nil, nil, err
@@ -183,6 +185,7 @@ func (h *host) addRoutineCursor(name string, columns []plan.Column, execution po
 	cursor := &portal.Portal{IsRoutineCursor: true, Execution: execution}
 	cursor.Statement, cursor.Result = compiler.EmptyStatement, output.Result{ReturnsRows: true, Columns: columns}
 	cursor.IsStarted, cursor.Command, cursor.HasRowCount = true, "SELECT", true
+	cursor.IsNoScroll = cursor.IsLocking()
 	defer (*Executor)(h).discardUnregistered(name, cursor)
 	err := h.Runner.RecordEffect(transaction.EffectUnrepeatable)
 	if err == nil {

@@ -136,6 +136,7 @@ func (e *Executor) ExecutePortal(p *portal.Portal, options portal.Options) error
 			return err
 		}
 	}
+	p.CanSuspend = options.MaxRowCount > 0
 	switch err := e.startPortal(p); {
 	case err != nil:
 		return err
@@ -224,7 +225,7 @@ func (e *Executor) startPortal(p *portal.Portal) error {
 // startParameterizedQuery starts a portal whose literals have become parameters. Whenever the parameters could change
 // the outcome, or an error would refer to them, it runs the client's own text instead.
 func (e *Executor) startParameterizedQuery(p *portal.Portal) error {
-	if compiled, err := e.planQuery(p.Statement, p.Statement.Node, p.Signature); err == nil && !compiler.NeedsConstants(compiled) {
+	if compiled, err := e.planQuery(p, p.Statement, p.Statement.Node, p.Signature); err == nil && !compiler.NeedsConstants(compiled) {
 		if parameters, err := p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes); err == nil {
 			return e.startQuery(p, p.Statement.Command, compiled, parameters)
 		}
@@ -238,7 +239,7 @@ func (e *Executor) startParameterizedQuery(p *portal.Portal) error {
 }
 
 func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command string) error {
-	compiled, err := e.planQuery(p.Statement, node, p.Signature)
+	compiled, err := e.planQuery(p, p.Statement, node, p.Signature)
 	if err != nil {
 		return err
 	}
@@ -246,7 +247,7 @@ func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command st
 	if errors.Is(err, portal.ErrStaleStatement) {
 		// After DDL, a binary argument still has the type that the client has seen.
 		p.Signature = p.Prepared.GetDescribedSignature()
-		if compiled, err = e.planQuery(p.Statement, node, p.Signature); err != nil {
+		if compiled, err = e.planQuery(p, p.Statement, node, p.Signature); err != nil {
 			return convertReplanningError(err)
 		}
 		parameters, err = p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes)
@@ -268,8 +269,11 @@ func convertReplanningError(err error) error {
 	return err
 }
 
-func (e *Executor) planQuery(source *compiler.Statement, node *pg.Node, declared compiler.Signature) (*exec.Statement, error) {
+func (e *Executor) planQuery(p *portal.Portal, source *compiler.Statement, node *pg.Node, declared compiler.Signature) (*exec.Statement, error) {
 	e.Runner.BeginQuery()
+	if p.CanSuspend {
+		return e.Compiler.GetCursorPlan(source, node, declared)
+	}
 	return e.Compiler.GetPlan(source, node, declared)
 }
 
@@ -298,6 +302,7 @@ func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.S
 	p.Cursor, err = compiled.Start(e.environment, parameters)
 	if prepared := cmp.Or(p.Executed, p.Prepared); prepared != nil && err == nil {
 		p.Cursor.SetLiteralLocation(prepared.Location)
+		p.Cursor.SetLiteralTime(prepared.LiteralTime)
 	}
 	return err
 }

@@ -49,7 +49,10 @@ func (e *Executor) makeRequest(p *portal.Portal, row kv.Read) *hotrow.Request {
 		Database: e.database.Name, Incarnation: e.database.Incarnation, SchemaVersion: e.Runner.GetSchemaVersion(), Row: row,
 		Text: p.Statement.Query.Text, Signature: string(p.Signature), Settings: e.Runner.GetSettings().Encode(),
 		ClientAddress: e.connection.GetClientAddress(), ProcessID: e.connection.GetBackendPID(),
-		TransactionTime: e.environment.TransactionTime, StatementTime: e.environment.StatementTime,
+		TransactionTime: e.environment.TransactionTime, StatementTime: e.environment.StatementTime, LiteralTime: e.environment.TransactionTime,
+	}
+	if p.Prepared != nil {
+		request.LiteralTime = p.Prepared.LiteralTime
 	}
 	for _, parameter := range parameters {
 		request.Parameters = types.AppendValue(request.Parameters, parameter)
@@ -172,7 +175,13 @@ func (e *Executor) ExecuteForwarded(request *hotrow.Request) (result []byte, out
 	outcome = e.hotRows.RunForwarded(request.ID, hotrow.Statement{
 		Runner: e.Runner, Row: request.Row, SessionID: uint64(request.ProcessID),
 		Execute: func() (bool, error) {
-			return e.executeInBatch(&p, portal.Options{}, func() error { return e.startQuery(&p, p.Statement.Command, compiled, parameters) })
+			return e.executeInBatch(&p, portal.Options{}, func() error {
+				err := e.startQuery(&p, p.Statement.Command, compiled, parameters)
+				if err == nil {
+					p.Cursor.SetLiteralTime(request.LiteralTime)
+				}
+				return err
+			})
 		},
 		Delegate: func() kv.Delegation {
 			result = append(e.Runner.ChangeSequences().AppendChanges(codec.AppendInt(result[:0], p.RowCount)), *e.output.Data...)
@@ -194,7 +203,7 @@ func (e *Executor) planForwarded(p *portal.Portal, request *hotrow.Request) (*ex
 		return nil, nil, err
 	}
 	p.Statement = &parsed.Statements[0]
-	compiled, err := e.planQuery(p.Statement, p.Statement.Node, compiler.Signature(request.Signature))
+	compiled, err := e.planQuery(p, p.Statement, p.Statement.Node, compiler.Signature(request.Signature))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -107,7 +107,16 @@ func (h *host) RollbackTo(target any) {
 	}
 }
 
-func (h *host) EndTransaction(isCommit bool) error { return h.Runner.EndRoutineTransaction(isCommit) }
+func (h *host) IsInBlock() bool { return h.Runner.IsInAnyBlock() }
+
+func (h *host) EndTransaction(isCommit bool) error {
+	for _, cursor := range h.Portals.ListLockingRoutineCursors() {
+		if err := (*Executor)(h).materializeCursor(cursor); err != nil {
+			return err
+		}
+	}
+	return h.Runner.EndRoutineTransaction(isCommit)
+}
 
 func (h *host) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool) (bool, error) {
 	return h.Runner.AcquireAdvisoryLock(lock, wait, (*Executor)(h).makeDeadlockCheck())

@@ -35,6 +35,7 @@ func (e *Executor) Prepare(name, text string, declared compiler.Signature) error
 	}
 	return e.Portals.AddPrepared(name, &portal.Prepared{
 		Text: parsed.Text, Hash: parsed.Hash, Signature: declared, ParameterCount: len(parameterTypes), Location: e.environment.Location,
+		LiteralTime: e.environment.TransactionTime,
 	})
 }
 
@@ -270,7 +271,7 @@ func (e *Executor) startExecute(p *portal.Portal, node *pg.ExecuteStmt) error {
 	if source.Command == "" {
 		return sqlstate.Unsupportedf("EXECUTE of a utility statement")
 	}
-	compiled, err := e.planQuery(source, source.Node, p.Executed.Signature)
+	compiled, err := e.planQuery(p, source, source.Node, p.Executed.Signature)
 	if err != nil {
 		return err
 	}

@@ -59,6 +59,7 @@ type planKey struct {
 	text           string
 	statementIndex int
 	signature      Signature
+	isCursor       bool
 }
 
 // cachedPlan is an *exec.Statement, or a compiled routine.
@@ -78,7 +79,7 @@ func (c *Compiler) loadPlan(key planKey, textHash uint64, build func(entry *cach
 		return c.lastPlan.value, nil
 	}
 	hash := textHash ^ binary.LittleEndian.Uint64(key.catalogHash[:]) ^
-		maphash.Comparable(cache.Seed, [2]string{key.searchPath, string(key.signature)})
+		maphash.Comparable(cache.Seed, planKey{searchPath: key.searchPath, signature: key.signature, isCursor: key.isCursor})
 	cached, found := c.caches.plans.Get(hash)
 	if !found || cached.key != key {
 		if err := c.checkBudget(); err != nil {
@@ -101,13 +102,26 @@ func (c *Compiler) loadPlan(key planKey, textHash uint64, build func(entry *cach
 
 // GetPlan returns the compiled form of node, which is source's own node or the query that it wraps.
 func (c *Compiler) GetPlan(source *Statement, node *pg.Node, declared Signature) (*exec.Statement, error) {
-	key := planKey{text: source.Query.Text, statementIndex: source.index, signature: declared}
+	return c.getPlan(source, node, declared, false)
+}
+
+// GetCursorPlan is GetPlan for a query whose transaction can write between two of its rows.
+func (c *Compiler) GetCursorPlan(source *Statement, node *pg.Node, declared Signature) (*exec.Statement, error) {
+	compiled, err := c.GetPlan(source, node, declared)
+	if err != nil || !compiled.LocksRows || compiled.ModifiesData {
+		return compiled, err
+	}
+	return c.getPlan(source, node, declared, true)
+}
+
+func (c *Compiler) getPlan(source *Statement, node *pg.Node, declared Signature, isCursor bool) (*exec.Statement, error) {
+	key := planKey{text: source.Query.Text, statementIndex: source.index, signature: declared, isCursor: isCursor}
 	value, err := c.loadPlan(key, source.Hash, func(*cachedPlan) (any, int, error) {
 		options, err := c.MakePlanOptions(source, declared)
 		if err != nil {
 			return nil, 0, err
 		}
-		options.IsCursor = source.Node.GetDeclareCursorStmt() != nil
+		options.IsCursor = isCursor
 		compiled, err := compileStatement(options, node)
 		if err != nil {
 			return nil, 0, err

@@ -47,7 +47,7 @@ func (p *parallelAggregation) newWorker() *aggregateWorker {
 	environment.Host, environment.Names, environment.BufferMeter = environment, absentSession{}, environment.Meter
 	environment.Meter.SetReporter(w)
 	w.attach(environment, &plan.Binding{})
-	w.literalLocation = parent.literalLocation
+	w.literalLocation, w.literalTime = parent.literalLocation, parent.literalTime
 	return w
 }
 

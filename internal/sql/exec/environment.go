@@ -86,8 +86,17 @@ type SystemTables interface {
 type Routines interface {
 	// CallFunction runs a function that returns one value, which is a record if there are several OUT parameters.
 	CallFunction(environment *Environment, call *builtins.Call, args []types.Datum) (types.Datum, error)
-	// CallSetFunction runs a set-returning function, and returns one such value per row.
-	CallSetFunction(environment *Environment, call *builtins.Call, args []types.Datum) ([]types.Datum, error)
+	// CallSetFunction runs a set-returning function, and returns one such value per row. If canSuspend is set, it may
+	// return a SuspendedCall instead.
+	CallSetFunction(environment *Environment, call *builtins.Call, args []types.Datum, canSuspend bool) ([]types.Datum, SuspendedCall, error)
+}
+
+// SuspendedCall is a set-returning function that computes each row when it is read.
+type SuspendedCall interface {
+	// ReadRow is a builtins.RowIterator over rows of one value.
+	ReadRow(row []types.Datum) (bool, error)
+	// Close must be called exactly once.
+	Close()
 }
 
 // RequireLogin precedes everything but a query without effects, which may run while the password is being checked.

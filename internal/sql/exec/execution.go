@@ -36,8 +36,9 @@ type execution struct {
 	environment *Environment
 	context     *builtins.Context
 	meter       *admission.Meter
-	// literalLocation is the time zone in which the statement was parsed.
+	// literalLocation and literalTime are the time zone and the transaction time with which the statement was parsed.
 	literalLocation *time.Location
+	literalTime     int64
 	// savepoint hides the statement's own writes from its reads.
 	savepoint kv.Savepoint
 	// candidatesSeenAt is kv.ReadOptions.SeenAt.
@@ -72,7 +73,7 @@ func (e *execution) initialize(binding *plan.Binding) {
 
 func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 	e.environment, e.context, e.meter = environment, &environment.Context, environment.Meter
-	e.literalLocation = environment.Location
+	e.literalLocation, e.literalTime = environment.Location, environment.TransactionTime
 	if (len(binding.Tables) > 0 || binding.CallsUserFunctions) && environment.Txn != nil {
 		e.savepoint = environment.Txn.Savepoint()
 	}

@@ -180,15 +180,15 @@ func (e *execution) compileOperation(expr *plan.Expr) evaluator {
 	return e.compileSubquery(expr)
 }
 
-// getCastFunc returns the implementation of a cast. One that reads a literal does so in the statement's time zone.
+// getCastFunc returns the implementation of a cast. One that reads a literal does so as of the statement's parsing.
 func (e *execution) getCastFunc(expr *plan.Expr) builtins.UnaryFunc {
 	if literal := expr.Args[0]; literal.Kind != plan.ExprConstant || !literal.Type.Is(types.Unknown) {
 		return expr.Cast.Eval
 	}
 	return func(ctx *builtins.Context, text types.Datum) (types.Datum, error) {
-		sessionLocation := ctx.Location
-		ctx.Location = e.literalLocation
-		defer func() { ctx.Location = sessionLocation }()
+		sessionLocation, transactionTime := ctx.Location, ctx.TransactionTime
+		ctx.Location, ctx.TransactionTime = e.literalLocation, e.literalTime
+		defer func() { ctx.Location, ctx.TransactionTime = sessionLocation, transactionTime }()
 		return expr.Cast.Eval(ctx, text)
 	}
 }

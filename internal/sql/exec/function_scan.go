@@ -28,6 +28,7 @@ type tableFunction struct {
 	row          []types.Datum
 	memory       memoryCharge
 	bufferedRows []types.Datum
+	suspended    SuspendedCall
 }
 
 func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
@@ -80,7 +81,10 @@ func (o *functionScan) next() (bool, error) {
 }
 
 func (f *tableFunction) reset() {
-	f.iterator, f.bufferedRows = nil, nil
+	if f.suspended != nil {
+		f.suspended.Close()
+	}
+	f.iterator, f.bufferedRows, f.suspended = nil, nil, nil
 	f.memory.clear()
 }
 
@@ -96,8 +100,11 @@ func (f *tableFunction) open() error {
 	case !call.Function.AcceptsNull && hasNull(args):
 		return nil
 	case isUserFunction(call):
-		if f.bufferedRows, err = e.environment.Routines.CallSetFunction(e.environment, call, args); err != nil {
+		if f.bufferedRows, f.suspended, err = e.environment.Routines.CallSetFunction(e.environment, call, args, f.IsInSelectList); err != nil {
 			return err
+		} else if f.suspended != nil {
+			f.iterator = f.suspended.ReadRow
+			return nil
 		}
 	default:
 		usedSize := e.meter.GetUsedSize()

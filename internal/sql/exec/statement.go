@@ -142,6 +142,9 @@ func (s *Statement) newCursor() *Cursor {
 // SetLiteralLocation sets, before the first Next, the time zone in which a prepared statement was parsed.
 func (c *Cursor) SetLiteralLocation(location *time.Location) { c.literalLocation = location }
 
+// SetLiteralTime sets, before the first Next, the value of the literal 'now'.
+func (c *Cursor) SetLiteralTime(timestamp int64) { c.literalTime = timestamp }
+
 // SetRowGoal announces, before the first Next, that the caller is likely to stop after rowCount rows.
 func (c *Cursor) SetRowGoal(rowCount int) { c.rowGoal = rowCount }
 

@@ -20,10 +20,10 @@ type Request struct {
 	Row                        kv.Read
 	Text, Signature            string
 	// Parameters holds stored values, and Settings a result of settings.Values.Encode.
-	Parameters                     []byte
-	Settings, ClientAddress        string
-	ProcessID                      int32
-	TransactionTime, StatementTime int64
+	Parameters                                  []byte
+	Settings, ClientAddress                     string
+	ProcessID                                   int32
+	TransactionTime, StatementTime, LiteralTime int64
 }
 
 // Append appends the encoding of r.
@@ -35,7 +35,8 @@ func (r *Request) Append(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBytes(buffer, r.Row.Start), r.Row.IndexJoin)
 	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, r.Text), r.Signature), r.Parameters)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, r.Settings), r.ClientAddress)
-	return codec.AppendInt(codec.AppendInt(codec.AppendInt(buffer, int64(r.ProcessID)), r.TransactionTime), r.StatementTime)
+	buffer = codec.AppendInt(codec.AppendInt(buffer, int64(r.ProcessID)), r.TransactionTime)
+	return codec.AppendInt(codec.AppendInt(buffer, r.StatementTime), r.LiteralTime)
 }
 
 // DecodeRequest decodes a result of Request.Append, and aliases it.
@@ -46,7 +47,7 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 		ID: kv.DelegationID{d.ReadUint(), d.ReadUint()}, Row: kv.Read{Start: d.ReadBytes(), IndexJoin: d.ReadBool()},
 		Text: string(d.ReadBytes()), Signature: string(d.ReadBytes()), Parameters: d.ReadBytes(),
 		Settings: string(d.ReadBytes()), ClientAddress: string(d.ReadBytes()),
-		ProcessID: int32(d.ReadInt()), TransactionTime: d.ReadInt(), StatementTime: d.ReadInt(),
+		ProcessID: int32(d.ReadInt()), TransactionTime: d.ReadInt(), StatementTime: d.ReadInt(), LiteralTime: d.ReadInt(),
 	}
 	return request, d.Err()
 }

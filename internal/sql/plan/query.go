@@ -37,6 +37,8 @@ type Query struct {
 	// GroupKeyTargets has the index of the target that each of GroupBy names, or -1. It is set while binding.
 	GroupKeyTargets []int
 	HasGroupingSets bool
+	// HasLockingClause is not set by a clause of an enclosing query.
+	HasLockingClause bool
 	// OuterColumns are the registers outside the query that it reads.
 	OuterColumns ColumnSet
 	// IsVolatile is set if the query calls a volatile function, locks rows or modifies data.
@@ -218,6 +220,8 @@ type TableFunction struct {
 	Columns []ColumnID
 	// ExpandsRecord is set if Expr yields one record per row, whose fields are the Columns.
 	ExpandsRecord bool
+	// IsInSelectList lets an SQL function compute its rows as they are read.
+	IsInSelectList bool
 }
 
 // FrameMode is the unit of a window frame.

@@ -24,7 +24,7 @@ type Options struct {
 	ParameterTypes []*types.Type
 	// ForbidParameters makes a parameter beyond ParameterTypes an error, as in a simple query.
 	ForbidParameters bool
-	// IsCursor is set for the query of DECLARE, whose transaction can write between two of its rows.
+	// IsCursor is set for a query whose transaction can write between two of its rows.
 	IsCursor bool
 	// LookupSystemFunctions, if set, returns further functions of pg_catalog with the given name.
 	LookupSystemFunctions func(name string) []*builtins.Function

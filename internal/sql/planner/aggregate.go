@@ -64,7 +64,7 @@ func (q *queryPlanner) planExtreme(call *plan.Expr, input request) path {
 // LIMIT and that is cheaper.
 func (q *queryPlanner) planGroupOrder(input request) {
 	query := q.query
-	if len(query.OrderBy) == 0 || !hasBoundedSort(query) || query.GroupingSets != nil || query.Distinct || len(query.Windows) > 0 ||
+	if len(query.OrderBy) == 0 || !q.hasBoundedSort() || query.GroupingSets != nil || query.Distinct || len(query.Windows) > 0 ||
 		q.isSearchExhausted() {
 		return
 	}
@@ -156,7 +156,7 @@ func (q *queryPlanner) addSetFunctions(calls []*plan.Expr) {
 		for _, call := range ready {
 			expr := &plan.Expr{Kind: plan.ExprCall, Type: call.Type, Name: call.Name, Call: call.Call,
 				Args: mapExprs(call.Args, q.replaceKeys)}
-			scan.Functions = append(scan.Functions, plan.TableFunction{Expr: expr, Columns: []plan.ColumnID{call.Column}})
+			scan.Functions = append(scan.Functions, plan.TableFunction{Expr: expr, Columns: []plan.ColumnID{call.Column}, IsInSelectList: true})
 		}
 		q.node = &plan.NestedLoop{Outer: q.node, Inner: scan}
 		q.rowCount = max(q.rowCount, 1) * assumedFunctionRowCount

@@ -56,6 +56,13 @@ type queryPlanner struct {
 
 // planQuery returns a plan that writes the targets of query to outputs, over which r is expressed.
 func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r request) path {
+	if query.HasLockingClause && p.skipsWrittenRows() && len(r.order) > 0 {
+		// PostgreSQL sorts the rows of a locking subquery again, so a later write removes none of them.
+		r.order, r.rowGoal = nil, 0
+		unordered := p.planQuery(query, outputs, r)
+		unordered.isOrdered = false
+		return unordered
+	}
 	q := &queryPlanner{planner: p, query: query}
 	for i, target := range query.Targets {
 		q.pendingTargets = append(q.pendingTargets, plan.Projection{Column: outputs[i], Expr: target.Expr})
@@ -265,7 +272,7 @@ func (q *queryPlanner) planInput(input request) {
 // planPartialOrder replaces the input by one that is ordered by the first sort key, if a top-N sort can then stop early
 // and that is cheaper.
 func (q *queryPlanner) planPartialOrder(input request) {
-	if len(input.order) < 2 || input.rowGoal == 0 || !hasBoundedSort(q.query) || len(q.query.Windows) > 0 ||
+	if len(input.order) < 2 || input.rowGoal == 0 || !q.hasBoundedSort() || len(q.query.Windows) > 0 ||
 		q.isSearchExhausted() {
 		return
 	}
@@ -279,8 +286,9 @@ func (q *queryPlanner) planPartialOrder(input request) {
 }
 
 // hasBoundedSort reports whether every sorted row counts toward LIMIT.
-func hasBoundedSort(q *plan.Query) bool {
-	return q.Limit != nil && !q.WithTies && len(q.DistinctOn) == 0 && len(q.SetFunctions) == 0 && !skipsLockedRows(q)
+func (q *queryPlanner) hasBoundedSort() bool {
+	query := q.query
+	return query.Limit != nil && !query.WithTies && len(query.DistinctOn) == 0 && len(query.SetFunctions) == 0 && !q.canSkipRows()
 }
 
 // projectTargets evaluates the pending targets that satisfy isSelected, and returns them.
@@ -320,7 +328,7 @@ func (q *queryPlanner) addDistinctAndSort() {
 		q.node = &plan.Distinct{Input: q.node, Keys: q.NewColumnExprs(plan.ListProjectionColumns(projected))}
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
 	}
-	q.addSort(order, resolve, hasBoundedSort(query))
+	q.addSort(order, resolve, q.hasBoundedSort())
 	if len(query.DistinctOn) > 0 {
 		q.node = &plan.Distinct{Input: q.node, Keys: mapExprs(query.DistinctOn, resolve)}
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
@@ -371,9 +379,15 @@ func (q *queryPlanner) addSort(order []plan.SortKey, resolve func(*plan.Expr) *p
 	q.addBlockingCost(sortedRowCost)
 }
 
-func skipsLockedRows(q *plan.Query) bool {
+// skipsWrittenRows reports whether a lock omits the rows that the transaction has written since the statement started.
+func (p *planner) skipsWrittenRows() bool { return p.Options.IsCursor && !p.ModifiesData }
+
+// canSkipRows reports whether the query's locks can omit a row.
+func (q *queryPlanner) canSkipRows() bool {
 	skips := false
-	q.From.VisitLeaves(func(source *plan.Source) { skips = skips || source.Lock.Wait == plan.WaitSkip })
+	q.query.From.VisitLeaves(func(source *plan.Source) {
+		skips = skips || source.Lock.Wait == plan.WaitSkip || source.Lock.Strength != plan.LockNone && q.skipsWrittenRows()
+	})
 	return skips
 }
 
@@ -386,14 +400,14 @@ func (q *queryPlanner) addLocks() {
 		}
 		if scan := q.findLockableScan(); scan != nil && scan.KeyColumn == source.KeyColumn && source.Lock.Strength != plan.LockKeyShare {
 			scan.Lock = source.Lock
-			if q.Options.IsCursor {
+			if q.skipsWrittenRows() {
 				q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, SkipsWrittenRows: true}
 			}
 			return
 		}
 		markLockCandidates(q.node, source)
 		q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, Lock: source.Lock, ProtectedColumns: listKeyShareColumns(source),
-			SkipsWrittenRows: q.Options.IsCursor}
+			SkipsWrittenRows: q.skipsWrittenRows()}
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/parser"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -193,7 +194,7 @@ func (p *bodyParser) parseForHeader() (name string, iterate iterator) {
 	}
 	targets := p.parseTargetList()
 	p.expect("in")
-	open := p.parseRowSource("loop")
+	open := p.parseRowSource("loop", true)
 	return "FOR over SELECT rows", func(f *frame, runBody func() (bool, error)) error {
 		planned, parameters, err := open(f)
 		if err != nil {
@@ -211,7 +212,7 @@ func (p *bodyParser) parseForHeader() (name string, iterate iterator) {
 			f.runtime.writingLoopDepth++
 			defer func() { f.runtime.writingLoopDepth-- }()
 		}
-		if f.canEndTransaction() {
+		if !planned.ModifiesData && (planned.Volatility == builtins.Volatile || f.canEndTransaction()) {
 			err = f.visitBufferedRows(planned, parameters, visit)
 		} else {
 			// The body can assign to the variables that the query reads.
@@ -226,25 +227,6 @@ func (p *bodyParser) parseForHeader() (name string, iterate iterator) {
 
 func (f *frame) canEndTransaction() bool {
 	return f.program.canEndTransaction && f.runtime.atomicDepth == 0
-}
-
-// visitBufferedRows completes a query before it visits the first row, so that visit may end the transaction.
-func (f *frame) visitBufferedRows(planned *query, parameters []types.Datum, visit func(row []types.Datum) (bool, error)) error {
-	var rows [][]types.Datum
-	size := 0
-	defer func() { f.environment.Meter.Shrink(size) }()
-	_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) {
-		rowSize := types.DatumSize + types.GetRowMemorySize(row)
-		if err := f.environment.Meter.Grow(rowSize); err != nil {
-			return false, err
-		}
-		rows, size = append(rows, slices.Clone(row)), size+rowSize
-		return true, nil
-	})
-	for isContinued := err == nil; isContinued && len(rows) > 0; rows = rows[1:] {
-		isContinued, err = visit(rows[0])
-	}
-	return err
 }
 
 func (p *bodyParser) parseIntegerRange(counterName string, first *fragment, isReverse bool) iterator {

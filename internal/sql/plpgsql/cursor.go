@@ -36,6 +36,7 @@ func (p *bodyParser) parseCursorDeclaration(name string) *boundCursor {
 		p.failNear("syntax error")
 	}
 	cursor.query = p.parseSQL(p.readExpressionText(";"))
+	cursor.query.isCursor = true
 	p.names, p.label = outerNames, outerLabel
 	return cursor
 }
@@ -100,7 +101,7 @@ func (p *bodyParser) parseOpen() action {
 	} else {
 		p.skipScrollOption()
 		p.expect("for")
-		open = p.parseRowSource(";")
+		open = p.parseRowSource(";", true)
 	}
 	return func(f *frame) (jump, error) { return jump{}, f.openCursor(slot, open) }
 }
@@ -122,9 +123,9 @@ func (f *frame) openCursor(slot int, open rowSource) error {
 }
 
 // createCursor computes all rows of planned, so that the cursor can move backward and outlive a transaction, unless
-// the computation of a row that is never fetched could have a side effect.
+// the computation of a row that is never fetched could have a side effect. The host lets a locking cursor outlive it.
 func (f *frame) createCursor(name string, planned *query, parameters []types.Datum) (string, error) {
-	if planned.Volatility == builtins.Volatile && !planned.ModifiesData && !f.canEndTransaction() {
+	if planned.Volatility == builtins.Volatile && !planned.ModifiesData && (planned.LocksRows || !f.canEndTransaction()) {
 		rows, err := f.startQuery(planned, parameters)
 		if err != nil {
 			return "", err

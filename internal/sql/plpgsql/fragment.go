@@ -24,7 +24,9 @@ type fragment struct {
 	variableSlot int
 	// parameterCount is the highest $n in the text.
 	parameterCount int
-	cached         atomic.Pointer[query]
+	// isCursor is plan.Options.IsCursor.
+	isCursor bool
+	cached   atomic.Pointer[query]
 }
 
 // query is a planned statement, with the inputs that the plan is valid for.
@@ -210,6 +212,7 @@ func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes
 		return nil, err
 	}
 	sessionPath := options.SearchPath
+	options.IsCursor = source.isCursor
 	if f.program.function.HasStandardBody {
 		options = options.ForStoredText()
 	}
@@ -240,12 +243,11 @@ func (f *frame) runQuery(planned *query, parameters []types.Datum, visit func(ro
 	if planned.ModifiesData && f.program.function.Volatility != catalog.Volatile {
 		return 0, sqlstate.Errorf(sqlstate.FeatureNotSupported, "a data-modifying statement is not allowed in a non-volatile function")
 	}
-	// Each level of a recursion instantiates the plan again, and evaluates it on the stack.
-	if f.environment.Meter.GetCallDepth() > 1 {
-		if err := f.environment.Meter.Grow(planned.memorySize); err != nil {
+	if size := f.getInstanceSize(planned); size > 0 {
+		if err := f.environment.Meter.Grow(size); err != nil {
 			return 0, err
 		}
-		defer f.environment.Meter.Shrink(planned.memorySize)
+		defer f.environment.Meter.Shrink(size)
 	}
 	cursor, err := f.startQuery(planned, parameters)
 	if err != nil {
@@ -266,6 +268,15 @@ func (f *frame) runQuery(planned *query, parameters []types.Datum, visit func(ro
 		}
 	}
 	return cursor.GetRowCount(), err
+}
+
+// getInstanceSize returns the bytes to charge while planned runs. Each level of a recursion instantiates the plan again,
+// and evaluates it on the stack.
+func (f *frame) getInstanceSize(planned *query) int {
+	if f.environment.Meter.GetCallDepth() > 1 {
+		return planned.memorySize
+	}
+	return 0
 }
 
 const stepsPerQuery, stepsPerExpression = 8, 4

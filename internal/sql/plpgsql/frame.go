@@ -77,6 +77,8 @@ type frame struct {
 	caught    *sqlstate.Error
 	result    types.Datum
 	resultSet []types.Datum
+	// suspended, if set, can take over the final query of an SQL function.
+	suspended *suspendedCall
 }
 
 func (r *Runtime) newFrame(environment *exec.Environment, called *program) *frame {
@@ -97,7 +99,10 @@ func (f *frame) charge(size int) error {
 	return nil
 }
 
-func (f *frame) run() error {
+func (f *frame) run() error { return f.runAsInnermost(f.runBody) }
+
+// runAsInnermost calls run with f on top of the call stack, and then releases the memory that f was charged.
+func (f *frame) runAsInnermost(run func() error) error {
 	meter := f.environment.Meter
 	if err := meter.EnterCall(); err != nil {
 		return err
@@ -107,6 +112,7 @@ func (f *frame) run() error {
 		f.runtime.innermost = f.caller
 		meter.LeaveCall()
 		meter.Shrink(f.chargedSize)
+		f.chargedSize = 0
 	}()
 	if f.program.function.Volatility == catalog.Volatile {
 		defer f.runtime.SwapStableSavepoint(f.runtime.SwapStableSavepoint(0))
@@ -114,6 +120,10 @@ func (f *frame) run() error {
 	if err := f.charge(frameOverhead + len(f.values)*types.DatumSize); err != nil {
 		return err
 	}
+	return run()
+}
+
+func (f *frame) runBody() error {
 	if f.program.function.Language == catalog.LanguagePLpgSQL {
 		f.setFound(false)
 	}

@@ -116,7 +116,7 @@ func (p *bodyParser) parseSetReturn() action {
 		p.failf(sqlstate.DatatypeMismatch, "cannot use RETURN %s in a non-SETOF function", keyword)
 	}
 	if keyword == "QUERY" {
-		open := p.parseRowSource(";")
+		open := p.parseRowSource(";", false)
 		return func(f *frame) (jump, error) { return jump{}, f.returnQuery(open) }
 	}
 	if len(p.program.outputSlots) > 0 {

@@ -51,7 +51,9 @@ type Host interface {
 	CloseCursor(name string) error
 	// GetSessionSetting returns a run-time parameter without the effects of SET LOCAL.
 	GetSessionSetting(name string) string
-	// EndTransaction commits or rolls back, and starts a new transaction.
+	// IsInBlock reports whether the statement is part of an explicit or implicit transaction block.
+	IsInBlock() bool
+	// EndTransaction computes the remaining rows of locking cursors, commits or rolls back, and starts a new transaction.
 	EndTransaction(isCommit bool) error
 }
 
@@ -74,6 +76,8 @@ type Runtime struct {
 	atomicDepth int
 	// writingLoopDepth counts the running loops over a data-modifying statement.
 	writingLoopDepth int
+	// bufferedLoops are the running loops that must read their remaining rows before the transaction ends.
+	bufferedLoops []*loopBuffer
 	// stableSavepoint, unless zero, precedes the writes that the running functions must not see.
 	stableSavepoint kv.Savepoint
 }
@@ -112,7 +116,7 @@ func (r *Runtime) ExecuteDo(environment *exec.Environment, statement *pg.DoStmt)
 
 // CallFunction implements exec.Routines.
 func (r *Runtime) CallFunction(environment *exec.Environment, call *builtins.Call, args []types.Datum) (types.Datum, error) {
-	f, err := r.callFunction(environment, call, args)
+	f, err := r.callFunction(environment, call, args, nil)
 	if err != nil {
 		return types.Null, err
 	}
@@ -120,15 +124,26 @@ func (r *Runtime) CallFunction(environment *exec.Environment, call *builtins.Cal
 }
 
 // CallSetFunction implements exec.Routines.
-func (r *Runtime) CallSetFunction(environment *exec.Environment, call *builtins.Call, args []types.Datum) ([]types.Datum, error) {
-	f, err := r.callFunction(environment, call, args)
+func (r *Runtime) CallSetFunction(environment *exec.Environment, call *builtins.Call, args []types.Datum,
+	canSuspend bool) ([]types.Datum, exec.SuspendedCall, error) {
+	var suspended *suspendedCall
+	if canSuspend {
+		suspended = &suspendedCall{resultType: call.Result}
+	}
+	f, err := r.callFunction(environment, call, args, suspended)
+	if suspended != nil && suspended.cursor != nil {
+		if err == nil {
+			return nil, suspended, nil
+		}
+		suspended.Close()
+	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for i := 0; i < len(f.resultSet) && err == nil; i++ {
 		f.resultSet[i], err = f.convertVersion(f.resultSet[i], call.Result)
 	}
-	return f.resultSet, err
+	return f.resultSet, nil, err
 }
 
 // findCurrentFunction returns the current definition of bound, which a plan may have bound before a schema change.
@@ -140,7 +155,7 @@ func findCurrentFunction(environment *exec.Environment, bound *catalog.Function)
 	return current, nil
 }
 
-func (r *Runtime) callFunction(environment *exec.Environment, call *builtins.Call, args []types.Datum) (*frame, error) {
+func (r *Runtime) callFunction(environment *exec.Environment, call *builtins.Call, args []types.Datum, suspended *suspendedCall) (*frame, error) {
 	bound, _ := call.Function.Definition.(*catalog.Function)
 	function, err := findCurrentFunction(environment, bound)
 	if err != nil {
@@ -152,6 +167,7 @@ func (r *Runtime) callFunction(environment *exec.Environment, call *builtins.Cal
 	return r.runFunction(environment, function, makeCallKey(function, call),
 		func() signature { return newSignature(environment.Catalog, describeRoutine(function), call) },
 		func(f *frame) (err error) {
+			f.suspended = suspended
 			for i, slot := range f.program.inputSlots {
 				if f.values[slot], err = f.convertVersion(args[i], f.variables[slot].declaredType); err != nil {
 					return err

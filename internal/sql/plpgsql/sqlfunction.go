@@ -97,19 +97,25 @@ func (f *frame) returnResults(source *fragment) error {
 	if err := compiled.checkFinalStatement(planned); err != nil {
 		return err
 	}
-	isWholeRow := compiled.isWholeRow(planned)
+	if f.suspended != nil && !planned.ModifiesData {
+		return f.suspended.startQuery(f, planned)
+	}
 	_, err = f.runQuery(planned, f.values, func(row []types.Datum) (_ bool, err error) {
-		if isWholeRow {
-			f.result, err = f.convert(row[0], planned.Columns[0].Type, compiled.resultType)
-		} else {
-			f.result, err = f.makeResult(planned, row)
-		}
+		f.result, err = f.convertFinalRow(planned, row)
 		if err != nil || !compiled.function.ReturnsSet {
 			return false, err
 		}
 		return true, f.addResult(f.result)
 	})
 	return err
+}
+
+// convertFinalRow converts a row of the final statement to one result.
+func (f *frame) convertFinalRow(planned *query, row []types.Datum) (types.Datum, error) {
+	if f.program.isWholeRow(planned) {
+		return f.convert(row[0], planned.Columns[0].Type, f.program.resultType)
+	}
+	return f.makeResult(planned, row)
 }
 
 func (p *program) checkFinalStatement(planned *query) error {

@@ -1,6 +1,7 @@
 package plpgsql
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,6 +73,11 @@ func (p *bodyParser) parseTransactionEnd(isCommit bool) action {
 		}
 		if f.runtime.writingLoopDepth > 0 {
 			return jump{}, sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, "cannot perform transaction commands inside a cursor loop that is not read-only")
+		}
+		for _, loop := range f.runtime.bufferedLoops {
+			if err := loop.readRows(math.MaxInt); err != nil {
+				return jump{}, err
+			}
 		}
 		return jump{}, f.runtime.host.EndTransaction(isCommit)
 	}
@@ -263,9 +269,9 @@ func (f *frame) getDynamicArguments(call dynamicCall) exec.Arguments {
 	return arguments
 }
 
-func (f *frame) planDynamic(call dynamicCall, node *pg.Node) (*query, error) {
+func (f *frame) planDynamic(call dynamicCall, node *pg.Node, isCursor bool) (*query, error) {
 	options, arguments := f.runtime.host.GetPlanOptions(), f.getDynamicArguments(call)
-	options.ParameterTypes, options.ResolveVariable = arguments.Types, arguments.ResolveVariable
+	options.ParameterTypes, options.ResolveVariable, options.IsCursor = arguments.Types, arguments.ResolveVariable, isCursor
 	return compileQuery(options, node)
 }
 
@@ -300,7 +306,7 @@ func (f *frame) runDynamic(call dynamicCall, node *pg.Node, into *intoClause) er
 	if !isPlannable(node) {
 		return f.runUtility(node, f.getDynamicArguments(call), into)
 	}
-	planned, err := f.planDynamic(call, node)
+	planned, err := f.planDynamic(call, node, false)
 	if err == nil {
 		f.rowCount, err = f.runQueryInto(planned, call.parameters, into)
 	}
@@ -310,8 +316,8 @@ func (f *frame) runDynamic(call dynamicCall, node *pg.Node, into *intoClause) er
 // rowSource plans the query of FOR or RETURN QUERY, and returns it with its parameters.
 type rowSource func(*frame) (*query, []types.Datum, error)
 
-func (p *bodyParser) parseRowSource(terminator string) rowSource {
-	open := p.parseQueryOrExecute(terminator)
+func (p *bodyParser) parseRowSource(terminator string, isCursor bool) rowSource {
+	open := p.parseQueryOrExecute(terminator, isCursor)
 	return func(f *frame) (*query, []types.Datum, error) {
 		planned, parameters, err := open(f)
 		if err == nil && !planned.ReturnsRows {
@@ -321,9 +327,10 @@ func (p *bodyParser) parseRowSource(terminator string) rowSource {
 	}
 }
 
-func (p *bodyParser) parseQueryOrExecute(terminator string) rowSource {
+func (p *bodyParser) parseQueryOrExecute(terminator string, isCursor bool) rowSource {
 	if !p.accept("execute") {
 		source := p.parseSQL(p.readExpressionText(terminator))
+		source.isCursor = isCursor
 		return func(f *frame) (*query, []types.Datum, error) {
 			planned, err := f.prepare(source)
 			return planned, f.values, err
@@ -341,7 +348,7 @@ func (p *bodyParser) parseQueryOrExecute(terminator string) rowSource {
 		if len(call.statements) != 1 {
 			return nil, nil, sqlstate.Errorf(sqlstate.InvalidCursorDefinition, "cannot open multi-query plan as cursor")
 		}
-		planned, err := f.planDynamic(call, call.statements[0].AST)
+		planned, err := f.planDynamic(call, call.statements[0].AST, isCursor)
 		return planned, call.parameters, err
 	}
 }

@@ -14,6 +14,8 @@ import (
 type scrollState struct {
 	// position is 0 before the first row, and the row count plus 1 after the last.
 	position int64
+	// streamedRowCount is the number of rows that precede rows.
+	streamedRowCount int64
 	// account is nil for a cursor that streams.
 	account      *admission.MemoryAccount
 	rows         [][]types.Datum
@@ -29,11 +31,12 @@ func (c *scrollState) release() {
 
 // seek moves a materialized cursor to position, and returns the row there or nil.
 func (c *scrollState) seek(position int64) []types.Datum {
-	c.position = min(max(position, 0), int64(len(c.rows))+1)
-	if c.position == 0 || c.position > int64(len(c.rows)) {
+	index := min(max(position-c.streamedRowCount, 0), int64(len(c.rows))+1)
+	c.position = c.streamedRowCount + index
+	if index == 0 || index > int64(len(c.rows)) {
 		return nil
 	}
-	return c.rows[c.position-1]
+	return c.rows[index-1]
 }
 
 // addRow charges a row to the tenant directly, because it can outlive the transaction.
@@ -55,9 +58,13 @@ func (c *scrollState) addRow(row []types.Datum) error {
 // nextRow moves a materialized cursor forward.
 func (c *scrollState) nextRow() ([]types.Datum, error) { return c.seek(c.position + 1), nil }
 
-// Materialize makes p a cursor that can move in both directions, over the rows that fill adds.
+// IsLocking reports whether p has the plan of a query with a locking clause.
+func (p *Portal) IsLocking() bool { return p.Compiled != nil && p.Compiled.LocksRows }
+
+// Materialize makes p a cursor that can move in both directions, over the rows that fill adds. A cursor that has
+// streamed rows must be IsNoScroll.
 func (p *Portal) Materialize(account *admission.MemoryAccount, fill func(addRow func([]types.Datum) error) error) error {
-	p.scroll.account = account
+	p.scroll.account, p.scroll.streamedRowCount = account, p.scroll.position
 	err := fill(p.scroll.addRow)
 	p.IsExhausted, p.ProduceRow = false, p.scroll.nextRow
 	return err
@@ -96,7 +103,7 @@ func planFetch(scroll *scrollState, node *pg.FetchStmt) (first, stride, count in
 	switch node.Direction {
 	case pg.FetchDirection_FETCH_ABSOLUTE:
 		if distance < 0 {
-			distance += int64(len(scroll.rows)) + 1
+			distance += scroll.streamedRowCount + int64(len(scroll.rows)) + 1
 			if scroll.account == nil {
 				distance = -1
 			}

@@ -51,6 +51,8 @@ type Portal struct {
 	IsHoldable, IsRoutineCursor bool
 	// IsNoScroll is set for a cursor that was declared NO SCROLL.
 	IsNoScroll bool
+	// CanSuspend is set, before the portal starts, if other statements can run before its last row.
+	CanSuspend bool
 	serial     Serial
 	// reservedSize is what the tenant's memory account holds for a named portal, and planSize is its plan's part of that.
 	reservedSize, planSize int64

@@ -26,6 +26,8 @@ type Prepared struct {
 	IsNamed        bool
 	// Location is the time zone of the literals, which is that of the session when it prepared the statement.
 	Location *time.Location
+	// LiteralTime is the value of 'now', which is the start of the transaction that prepared the statement.
+	LiteralTime int64
 	// DeclaredTypes are the parameter types of PREPARE, with the domains that Signature omits.
 	DeclaredTypes []*types.Type
 	serial        Serial

@@ -328,6 +328,17 @@ func (r *Registry) DiscardRoutineCursors(serial Serial) {
 	r.closePortals(func(candidate *Portal) bool { return candidate.IsRoutineCursorAfter(serial) })
 }
 
+// ListLockingRoutineCursors returns the locking cursors of routines that have rows left to compute, oldest first.
+func (r *Registry) ListLockingRoutineCursors() (cursors []*Portal) {
+	for _, candidate := range r.portals {
+		if candidate.IsRoutineCursor && candidate.IsLocking() && candidate.Cursor != nil && !candidate.HasFailed {
+			cursors = append(cursors, candidate)
+		}
+	}
+	slices.SortFunc(cursors, func(a, b *Portal) int { return cmp.Compare(a.serial, b.serial) })
+	return cursors
+}
+
 // DiscardTransactionPortals closes the portals that end with their transaction.
 func (r *Registry) DiscardTransactionPortals() {
 	r.closePortals(func(candidate *Portal) bool { return !candidate.IsHoldable })
