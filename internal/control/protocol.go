@@ -66,6 +66,8 @@ type ReplicaReport struct {
 	TargetReplicaCount int
 	// LaggingNodeIDs is set by a leader. It holds the followers that it does not hear, or that are behind.
 	LaggingNodeIDs []kv.NodeID `json:",omitempty"`
+	// IsSuspended means that the replica's disk is old, so that only a forced recovery can use it.
+	IsSuspended bool `json:",omitempty"`
 	// LastLogTerm and LastLogIndex are set only by ListSurvivorsProcedure.
 	LastLogTerm, LastLogIndex uint64 `json:",omitzero"`
 }

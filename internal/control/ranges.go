@@ -29,7 +29,7 @@ type Range struct {
 	Descriptor *kv.RangeDescriptor
 	// LeaderNodeID is zero unless the leader and a majority answer.
 	LeaderNodeID kv.NodeID
-	// LiveReplicaCount is the number of voters that answered, and TargetReplicaCount the number that should.
+	// LiveReplicaCount is the number of voters that answered and are not suspended, and TargetReplicaCount the number that should.
 	LiveReplicaCount, TargetReplicaCount int
 	SizeBytes, DatabaseCount             int64
 	// HasSizes means that a replica reported SizeBytes and DatabaseCount. Otherwise only the range map knows the range.
@@ -142,7 +142,10 @@ func makeRange(report ReplicaReport, isFromLeader bool, replies map[kv.NodeID][]
 		if !replica.IsLearner {
 			result.voterCount++
 			reply, hasAnswered := replies[replica.NodeID]
-			if hasAnswered {
+			isSuspended := slices.ContainsFunc(reply, func(own ReplicaReport) bool {
+				return own.IsSuspended && own.Descriptor.Span.Overlaps(report.Descriptor.Span)
+			})
+			if hasAnswered && !isSuspended {
 				result.LiveReplicaCount++
 				if slices.Contains(report.LaggingNodeIDs, replica.NodeID) {
 					result.laggingCount++

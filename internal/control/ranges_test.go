@@ -41,6 +41,13 @@ func TestLeaderWithoutMajorityIsUnavailable(t *testing.T) {
 	require.Equal(t, []Range{{Descriptor: ranges[0].Descriptor, LiveReplicaCount: 1, TargetReplicaCount: 3, voterCount: 3}}, ranges)
 }
 
+func TestSuspendedVoterIsNoPartOfAMajority(t *testing.T) {
+	current, suspended := makeReport(1, "a", "z", 0, 5), makeReport(1, "a", "z", 0, 5)
+	suspended.IsSuspended = true
+	require.False(t, combineReports(map[kv.NodeID][]ReplicaReport{1: {current}, 2: {suspended}})[0].hasLiveMajority())
+	require.True(t, combineReports(map[kv.NodeID][]ReplicaReport{1: {current}, 2: {suspended}, 3: {current}})[0].hasLiveMajority())
+}
+
 func TestVoterThatIsBehindCountsAsMissing(t *testing.T) {
 	for laggingID, expectedCount := range map[kv.NodeID]int{3: 1, 4: 0} {
 		report := makeReport(1, "a", "z", 1, 5)

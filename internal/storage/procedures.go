@@ -86,8 +86,8 @@ func (n *node) handleListReplicas(_ context.Context, span keys.Span) ([]control.
 	var reports []control.ReplicaReport
 	for _, status := range n.store.ListRanges(span) {
 		reports = append(reports, control.ReplicaReport{
-			LaggingNodeIDs: status.ListLaggingNodes(),
-			Route:          makeRoute(status), SizeBytes: status.SizeBytes, DatabaseCount: status.DatabaseCount, AppliedIndex: status.AppliedIndex,
+			LaggingNodeIDs: status.ListLaggingNodes(), IsSuspended: n.store.IsSuspended(status.Descriptor.RangeID),
+			Route: makeRoute(status), SizeBytes: status.SizeBytes, DatabaseCount: status.DatabaseCount, AppliedIndex: status.AppliedIndex,
 			TargetReplicaCount: n.controller.GetTargetReplicaCount(status.Descriptor),
 		})
 	}

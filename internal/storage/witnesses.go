@@ -111,7 +111,7 @@ func (n *node) runWitnessExchanges(ctx context.Context) {
 			time.Sleep(startPollInterval)
 		}
 		n.store.FinishWitnessCheck()
-		if n.store.IsOld() && n.config.AcceptsOldDisk {
+		if n.store.IsOld() && n.config.AcceptsOldDisk || !n.store.IsOld() && n.store.HasRecoveryEpoch() {
 			// Placement then moves each recovered range to other nodes, and offers this one nothing.
 			n.gossip.UpdateLocal(func(local *membership.Member) { local.IsDraining = true })
 		}

@@ -40,10 +40,14 @@ func readDiskVersion(decoder *codec.Decoder) diskVersion {
 type bootRecords struct {
 	// boots is consecutive and ends with the current start. Each earlier one has the sequence at which it ended.
 	boots []diskVersion
-	// isVerified means that verifyDisk has succeeded, and isOld that a witness remembers a point that the disk lacks.
+	// isVerified means that verifyDisk has succeeded, and isOld that a witness remembers a point that the disk lacks,
+	// and no forced recovery has followed.
 	isVerified        bool
 	isOld             atomic.Bool
 	hasAskedWitnesses bool
+	// recoveryEpoch is the disk's, and maxWitnessedEpoch the highest that a witness has remembered since the start.
+	recoveryEpoch     atomic.Uint64
+	maxWitnessedEpoch uint64
 	// isWithheld means that the disk, and no longer the start, keeps the node out of service.
 	isWithheld       atomic.Bool
 	hasHeardAllPeers atomic.Bool
@@ -98,6 +102,11 @@ func (s *Store) updateDiskVersion(from *peer, header batchHeader) bool {
 
 // recoverBootRecords reads the log's metadata, and adds this start to it.
 func (s *Store) recoverBootRecords() error {
+	epoch, err := s.readEpoch(diskEpochID)
+	if err != nil {
+		return err
+	}
+	s.bootRecords.recoveryEpoch.Store(epoch)
 	var boots []diskVersion
 	if metadata := s.log.GetMetadata(); metadata != nil {
 		decoder := codec.NewDecoder(metadata)
@@ -147,7 +156,7 @@ func (s *Store) updateBootRecords() {
 	if records.isVerified = records.isVerified || s.verifyDisk(); !records.isVerified || records.isOld.Load() {
 		return
 	}
-	records.isWithheld.Store(false)
+	records.isWithheld.Store(s.HasRecoveryEpoch())
 	if records.hasHeardAllPeers.Load() {
 		records.boots = records.boots[max(0, len(records.boots)-maxBootRecordCount):]
 	}

@@ -201,11 +201,15 @@ func (s *Store) canQuiesce(r *replica) bool {
 }
 
 func (s *Store) hasLiveQuorum(descriptor *kv.RangeDescriptor) bool {
+	return hasQuorum(descriptor, s.isNodeLive)
+}
+
+func hasQuorum(descriptor *kv.RangeDescriptor, isCounted func(kv.NodeID) bool) bool {
 	margin := 0
 	for _, member := range descriptor.Replicas {
 		switch {
 		case member.IsLearner:
-		case s.isNodeLive(member.NodeID):
+		case isCounted(member.NodeID):
 			margin++
 		default:
 			margin--

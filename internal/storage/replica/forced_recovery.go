@@ -104,7 +104,7 @@ func (s *Store) RecoverRange(rangeID kv.RangeID, generation uint64, makeCommand 
 		switch r := s.directory.byID[rangeID]; {
 		case s.isHalted.Load() || r == nil || !r.isInitialized() || r.descriptor.Generation != generation:
 			done(fmt.Errorf("node %d has no replica of range %d at generation %d", s.config.NodeID, rangeID, generation))
-		case s.hasLiveQuorum(r.descriptor):
+		case hasQuorum(r.descriptor, func(nodeID kv.NodeID) bool { return s.canVote(r, nodeID) }):
 			done(fmt.Errorf("node %d reaches a majority of the replicas of range %d", s.config.NodeID, rangeID))
 		default:
 			err := s.recoverReplica(r, makeCommand)
@@ -112,6 +112,14 @@ func (s *Store) RecoverRange(rangeID kv.RangeID, generation uint64, makeCommand 
 			done(err)
 		}
 	})
+}
+
+// canVote reports whether a node is live, and its disk is not known to have lost writes of r's range.
+func (s *Store) canVote(r *replica, nodeID kv.NodeID) bool {
+	if other, isPeer := s.peers.byID.Get(nodeID); isPeer {
+		return other.isLive && !other.hasLostWrites
+	}
+	return nodeID == s.config.NodeID && !s.isSuspended(r)
 }
 
 // recoverReplica replaces r by a replica with the same data and a new ID, which ignores the messages of the lost members.
@@ -148,7 +156,9 @@ func (s *Store) recoverReplica(r *replica, makeCommand MakeRecoveryCommand) erro
 	state.databaseCount += command.DatabaseCountDelta
 
 	s.detachReplica(r)
-	if err := addWrites(s.applier.batch, slices.Concat(listTombstoneWrites(r.rangeID, id), listStateWrites(&state))); err != nil {
+	epoch := s.chooseRecoveryEpoch()
+	writes := slices.Concat(listTombstoneWrites(r.rangeID, id), listStateWrites(&state), listEpochWrites(r.rangeID, epoch), listEpochWrites(diskEpochID, epoch))
+	if err := addWrites(s.applier.batch, writes); err != nil {
 		return err
 	}
 	s.commitBatch()
@@ -158,7 +168,9 @@ func (s *Store) recoverReplica(r *replica, makeCommand MakeRecoveryCommand) erro
 	}
 	s.config.Logger.Warn("recovered a range from one replica", "range_id", r.rangeID, "index", state.appliedIndex)
 	s.config.Application.ObserveState(state.applicationState)
-	s.addReplica(r.rangeID, id).isRecovered.Store(true)
+	s.bootRecords.recoveryEpoch.Store(epoch)
+	s.bootRecords.isOld.Store(false)
+	s.addReplica(r.rangeID, id).recoveryEpoch.Store(epoch)
 	_, err = s.initializeReplica(id, state)
 	return err
 }

@@ -18,8 +18,8 @@ const (
 	heartbeatIntervalTicks, idleHeartbeatIntervalTicks = 3, 5
 	// peerRetentionTicks is how long a silent node that shares no range is remembered.
 	peerRetentionTicks = int(time.Hour / tickInterval)
-	// maxBatchHeaderLength covers the message type, two disk versions, two tick counts and five flags.
-	maxBatchHeaderLength = 1 + 8*binary.MaxVarintLen64 + 5
+	// maxBatchHeaderLength covers the message type, two disk versions, two tick counts and six flags.
+	maxBatchHeaderLength = 1 + 8*binary.MaxVarintLen64 + 6
 )
 
 // peer is another node. Its timeouts count ticks, so a pause of this node expires nobody.
@@ -28,9 +28,9 @@ type peer struct {
 	// sharesRange is this node's view, and expectsHeartbeats the peer's.
 	sharesRange, expectsHeartbeats bool
 	liveness
-	load                []byte
-	isCongested, isSlow bool
-	link                linkQuality
+	load                               []byte
+	isCongested, isSlow, hasLostWrites bool
+	link                               linkQuality
 	// writeTickCount is the peer's getWriteTickCount.
 	writeTickCount int
 	// These are the last ticks at which a follower on the peer had advanced, and had been stalled for brokenLinkTicks.
@@ -69,15 +69,15 @@ type batchHeader struct {
 	// receiver is what the sender remembers of the receiver.
 	receiver diskVersion
 	// silentTickCount is the time since the sender last heard the receiver.
-	silentTickCount                                              int
-	writeTickCount                                               int
-	hasVerifiedDisk, isServing, sharesRange, isCongested, isSlow bool
+	silentTickCount                                                             int
+	writeTickCount                                                              int
+	hasVerifiedDisk, isServing, sharesRange, isCongested, isSlow, hasLostWrites bool
 }
 
 func (s *Store) appendBatchHeader(buffer []byte, to *peer) []byte {
 	buffer = to.diskVersion.append(s.getDiskVersion().append(buffer))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, s.getSilentTickCount(to)), s.getWriteTickCount())
-	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isLocallyCongested(), s.IsSlow()} {
+	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isLocallyCongested(), s.IsSlow(), s.hasLostWrites()} {
 		buffer = codec.AppendBool(buffer, flag)
 	}
 	return buffer
@@ -88,7 +88,7 @@ func readBatchHeader(decoder *codec.Decoder) batchHeader {
 		sender: readDiskVersion(decoder), receiver: readDiskVersion(decoder),
 		silentTickCount: int(decoder.ReadUint()), writeTickCount: int(min(decoder.ReadUint(), stallTicks)),
 		hasVerifiedDisk: decoder.ReadBool(), isServing: decoder.ReadBool(),
-		sharesRange: decoder.ReadBool(), isCongested: decoder.ReadBool(), isSlow: decoder.ReadBool(),
+		sharesRange: decoder.ReadBool(), isCongested: decoder.ReadBool(), isSlow: decoder.ReadBool(), hasLostWrites: decoder.ReadBool(),
 	}
 }
 
@@ -142,7 +142,7 @@ func (s *Store) acceptHeader(from *peer, header batchHeader) (isAccepted, isLive
 	isAccepted = s.updateDiskVersion(from, header)
 	if isAccepted {
 		from.lastHeardTick, from.isCongested, from.isSlow = s.tickCount, header.isCongested, header.isSlow
-		from.writeTickCount = header.writeTickCount
+		from.writeTickCount, from.hasLostWrites = header.writeTickCount, header.hasLostWrites
 	}
 	if isFirstContact {
 		s.queryLogs(from)

@@ -38,10 +38,10 @@ type replica struct {
 
 	// term is raised before any vote of that term is sent. Any goroutine may read it.
 	term atomic.Uint64
-	// isRecovered means that a forced recovery in this process created the replica, or its left side. Any goroutine may read it.
-	isRecovered atomic.Bool
-	promise     votePromise
-	leaderID    kv.ReplicaID
+	// recoveryEpoch is the disk's at the forced recovery that created the replica, or its left side. Any goroutine may read it.
+	recoveryEpoch atomic.Uint64
+	promise       votePromise
+	leaderID      kv.ReplicaID
 	// status is guarded by the directory's mutex.
 	status RangeStatus
 
@@ -138,7 +138,7 @@ func makeNextDescriptor(descriptor *kv.RangeDescriptor) *kv.RangeDescriptor {
 // getOrCreateReplica returns the addressee of a message, or nil if that replica has been removed, is being replaced or is suspended.
 func (s *Store) getOrCreateReplica(rangeID kv.RangeID, id kv.ReplicaID) *replica {
 	r := s.directory.byID[rangeID]
-	if s.isSuspended(r) || s.bootRecords.isOld.Load() && r.id != id {
+	if s.isSuspended(r) || s.hasLostWrites() && r.id != id {
 		return nil
 	}
 	if r != nil && r.id == id {

@@ -58,7 +58,8 @@ func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 	if existing != nil && existing.id != left.id || s.isRemoved(rightID, left.id) {
 		return errors.Join(s.clearSpan(right.descriptor.Span), s.commitChange(left))
 	}
-	if err := errors.Join(addWrites(s.applier.batch, listStateWrites(&right)), s.commitChange(left)); err != nil {
+	writes := append(listStateWrites(&right), listEpochWrites(rightID, left.recoveryEpoch.Load())...)
+	if err := errors.Join(addWrites(s.applier.batch, writes), s.commitChange(left)); err != nil {
 		return err
 	}
 	return s.startRightSide(left, existing, right)
@@ -74,7 +75,7 @@ func (s *Store) startRightSide(left, existing *replica, state rangeState) error 
 	if err != nil {
 		return err
 	}
-	right.isRecovered.Store(left.isRecovered.Load())
+	right.recoveryEpoch.Store(left.recoveryEpoch.Load())
 	switch {
 	case leaderID != 0:
 		// The leader has found the log empty, and would otherwise send a snapshot.

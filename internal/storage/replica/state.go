@@ -16,6 +16,7 @@ import (
 // The store's engine keys are 'a', one of these kinds, and a range ID.
 const (
 	structureKind = 'd' // rangeStructure.
+	epochKind     = 'e' // The recovery epoch, unless it is zero.
 	progressKind  = 'p' // rangeProgress.
 	tombstoneKind = 't' // The least replica ID that this node may still create.
 )
@@ -121,6 +122,7 @@ func listTombstoneWrites(rangeID kv.RangeID, tombstone kv.ReplicaID) []localWrit
 	return []localWrite{
 		{appendLocalKey(nil, structureKind, rangeID), nil},
 		{appendLocalKey(nil, progressKind, rangeID), nil},
+		{appendLocalKey(nil, epochKind, rangeID), nil},
 		{appendLocalKey(nil, tombstoneKind, rangeID), codec.AppendUint(nil, tombstone)},
 	}
 }

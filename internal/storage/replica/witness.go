@@ -18,7 +18,7 @@ const oldDiskAdvice = "start this node's peers, which replace it if they have ne
 // GetDiskVersion returns what a witness should remember of this node, or nil until the node has verified its disk.
 func (s *Store) GetDiskVersion() []byte {
 	if published := s.bootRecords.published.Load(); published != nil {
-		return published.append(nil)
+		return codec.AppendUint(published.append(nil), s.bootRecords.recoveryEpoch.Load())
 	}
 	return nil
 }
@@ -52,20 +52,18 @@ func (s *Store) CheckForRollback(remembered []byte, done func(isRolledBack bool)
 // compareDiskVersion describes a new contradiction between the disk and a witness, or returns an empty string.
 func (s *Store) compareDiskVersion(remembered []byte) string {
 	decoder := codec.NewDecoder(remembered)
-	version := readDiskVersion(&decoder)
+	version, epoch, localEpoch := readDiskVersion(&decoder), decoder.ReadUint(), s.bootRecords.recoveryEpoch.Load()
+	s.bootRecords.maxWitnessedEpoch = max(s.bootRecords.maxWitnessedEpoch, epoch)
 	// The first start of a disk has no past, whatever an earlier holder of its node ID reported.
-	if decoder.Err() != nil || s.isHalted.Load() || s.bootRecords.isOld.Load() || s.getDiskVersion().bootCount == 1 {
+	if decoder.Err() != nil || s.isHalted.Load() || s.bootRecords.isOld.Load() || s.getDiskVersion().bootCount == 1 || epoch < localEpoch {
 		return ""
+	} else if epoch > localEpoch {
+		return fmt.Sprintf("saw recovery epoch %d, but the disk has epoch %d", epoch, localEpoch)
 	}
 	return s.bootRecords.describeDifference(version, s.log.GetDurableSequence())
 }
 
-// isSuspended reports whether r, which may be nil, takes no part in its range because the disk is old. Any goroutine may call it.
-func (s *Store) isSuspended(r *replica) bool {
-	return s.bootRecords.isOld.Load() && (r == nil || !r.isRecovered.Load())
-}
-
-// IsOld reports whether a witness has shown that the disk lacks writes.
+// IsOld reports whether a witness has shown that the disk lacks writes, and no range has been recovered from it since.
 func (s *Store) IsOld() bool { return s.bootRecords.isOld.Load() }
 
 // handleOldDisk keeps a node that has not served yet running, so that a peer that returns can replace it.

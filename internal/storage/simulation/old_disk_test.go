@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -136,21 +137,85 @@ func TestWitnessKeepsARestoredVolumeOutOfService(t *testing.T) {
 	c.requireCommitSurvives()
 }
 
+// startWithWitness restarts the restored node with a witness that remembers version, and reports whether it accepts the disk.
+func (c oldDiskCluster) startWithWitness(version []byte, acceptsOldDisk bool) (isAccepted bool) {
+	c.restored.crash()
+	c.restored.awaitsWitnesses, c.restored.acceptsOldDisk = true, acceptsOldDisk
+	c.restored.start()
+	c.restored.store.CheckDiskVersion(version, "the backup store", func(isCurrent bool) { isAccepted = isCurrent })
+	c.restored.store.FinishWitnessCheck()
+	c.runFor(time.Millisecond)
+	return isAccepted
+}
+
+// recoverRange requires the restored node to have a suspended replica of range 1.
+func (c oldDiskCluster) recoverRange() {
+	c.t.Helper()
+	c.requireNoLeader()
+	store := c.restored.store
+	require.True(c.t, store.IsSuspended(1))
+	status, _ := store.GetRange(1)
+	store.RecoverRange(1, status.Descriptor.Generation, func(_ keys.Span, state []byte) (*replica.Command, error) {
+		return &replica.Command{Batch: new(pebble.Batch).Repr(), State: state}, nil
+	}, func(err error) { require.NoError(c.t, err) })
+	c.waitUntil(5*time.Second, "the range is served", func() bool { return c.restored.findLeadership(0) != nil })
+}
+
 func TestOldDiskServesOnlyWhatIsRecoveredFromIt(t *testing.T) {
 	c := newOldDiskCluster(t, time.Second)
 	c.intact.crash()
-	c.restored.awaitsWitnesses, c.restored.acceptsOldDisk = true, true
-	c.restored.start()
-	store := c.restored.store
-	store.CheckDiskVersion(c.lostVersion, "the backup store", func(bool) {})
-	store.FinishWitnessCheck()
-	c.requireNoLeader()
-	store.RecoverRange(1, 1, func(_ keys.Span, state []byte) (*replica.Command, error) {
-		return &replica.Command{Batch: new(pebble.Batch).Repr(), State: state}, nil
-	}, func(err error) { require.NoError(t, err) })
+	require.False(t, c.startWithWitness(c.lostVersion, true))
+	require.Nil(t, c.restored.store.GetDiskVersion(), "the witnesses keep their evidence")
+	c.recoverRange()
 	c.completeOperation(leftKey, c.splitAt(rightKey))
 	c.waitUntil(time.Second, "both sides are served", func() bool { return c.isServedWithout(c.intact) })
-	require.Nil(t, store.GetDiskVersion(), "the witnesses keep their evidence")
+	// The first restart replays the split, and the others follow a flush of the engine.
+	for _, acceptsOldDisk := range []bool{true, true, false} {
+		require.True(t, c.startWithWitness(c.lostVersion, acceptsOldDisk))
+		c.waitUntil(5*time.Second, "both sides are served after a restart", func() bool { return c.isServedWithout(c.intact) })
+		c.runFor(11 * time.Second)
+	}
+}
+
+func TestRecoveryLeavesOtherReplicasSuspended(t *testing.T) {
+	quiescent := newQuiescentCluster(t, 3, 2)
+	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1], intact: quiescent.nodes[2]}
+	oldDisk := c.restored.copyDisk()
+	c.intact.crash()
+	c.lagging.crash()
+	require.True(t, c.startWithWitness(nil, false))
+	c.runFor(2 * time.Second)
+	lostVersion := c.restored.store.GetDiskVersion()
+	c.restored.crash()
+	c.restored.memory = oldDisk
+	require.False(t, c.startWithWitness(lostVersion, true))
+	c.recoverRange()
+	require.True(t, c.startWithWitness(nil, false))
+	require.False(t, c.restored.store.IsSuspended(1))
+	require.True(t, c.restored.store.IsSuspended(2))
+}
+
+func TestRollbackAfterARecoveryIsExposed(t *testing.T) {
+	c := newOldDiskCluster(t, time.Second)
+	c.intact.crash()
+	disks := []*vfs.MemFS{c.restored.memory.CrashClone(vfs.CrashCloneCfg{})}
+	require.False(t, c.startWithWitness(c.lostVersion, true))
+	c.recoverRange()
+	disks = append(disks, c.restored.copyDisk())
+	require.True(t, c.startWithWitness(c.lostVersion, false))
+	c.runFor(2 * time.Second)
+	for _, disk := range slices.Backward(disks) {
+		version := c.restored.store.GetDiskVersion()
+		c.restored.crash()
+		c.restored.memory = disk
+		// The disk has lost these terms.
+		clear(c.elections)
+		clear(c.restored.ledTerms)
+		require.False(t, c.startWithWitness(version, true))
+		c.recoverRange()
+		require.True(t, c.startWithWitness(version, false), "the recovery supersedes the evidence")
+		c.runFor(2 * time.Second)
+	}
 }
 
 func TestRolledBackDiskWaitsForItsPeers(t *testing.T) {
