@@ -13,6 +13,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/membership"
 	"github.com/baltra/baltradb/internal/storage/replica"
@@ -48,6 +49,8 @@ type witness struct {
 	// savedVersion belongs to the exchange that has set isExchanging.
 	savedVersion           []byte
 	isExchanging, wasAsked atomic.Bool
+	// isRequired means that the witness has contradicted the disk, so the start waits for wasAsked beyond witnessTimeout.
+	isRequired atomic.Bool
 }
 
 func (n *node) listWitnessNodes() []membership.Member {
@@ -73,42 +76,70 @@ func (n *node) newStoreWitness(lifetime context.Context) *witness {
 		return nil
 	}
 	store, startTime := n.config.Backup.Store.SelectCluster(n.getRecord().Identity.ClusterID), time.Now()
-	var recordRollback sync.Once
-	return &witness{
-		name: "the backup store",
-		load: func(ctx context.Context) ([][]byte, error) {
-			version, err := store.LoadDiskVersion(ctx, n.id)
-			if err != nil || n.getRecord().HasSavedDiskVersion {
-				return [][]byte{version}, err
-			}
-			// This directory has saved none, so the version is that of an upgrade from a copy, which may have been rolled back.
-			isRolledBack, err := awaitResult(ctx, func(done func(bool)) { n.store.CheckForRollback(version, done) })
-			if isRolledBack {
-				recordRollback.Do(func() {
-					n.storeRollbackTime(startTime)
-					n.background.Go(func() { n.recordRollback(lifetime) })
-				})
-			}
+	result, isRollbackAccepted := &witness{name: "the backup store"}, false
+	result.load = func(ctx context.Context) ([][]byte, error) {
+		version, err := store.LoadDiskVersion(ctx, n.id)
+		if err != nil || n.getRecord().HasSavedDiskVersion {
+			return [][]byte{version}, err
+		}
+		// This directory has saved none, so the version is that of an upgrade from a copy, which may have been rolled back.
+		isRolledBack, err := awaitResult(ctx, func(done func(bool)) { n.store.CheckForRollback(version, done) })
+		if !isRolledBack || isRollbackAccepted {
 			return nil, err
-		},
-		save: func(ctx context.Context, version []byte) error {
-			if err := store.SaveDiskVersion(ctx, n.id, version); err != nil || n.getRecord().HasSavedDiskVersion {
-				return err
-			}
-			return n.updateRecord(func(record *nodeRecord) error {
-				record.HasSavedDiskVersion = true
-				return nil
-			})
-		},
+		}
+		result.isRequired.Store(true)
+		// A rollback may discard commits, but no deletion.
+		name, err := n.findRevivedDatabase(lifetime)
+		if err != nil {
+			n.logger.Warn("the data directory is older than the backup store, whose tombstones this node cannot read", "error", err)
+			return nil, err
+		} else if name != "" {
+			n.logger.Error("the data directory holds a database that has a tombstone in the backup store", "database", name)
+			return [][]byte{version}, nil
+		}
+		isRollbackAccepted = true
+		n.storeRollbackTime(startTime)
+		n.background.Go(func() { n.recordRollback(lifetime) })
+		return nil, nil
 	}
+	result.save = func(ctx context.Context, version []byte) error {
+		if err := store.SaveDiskVersion(ctx, n.id, version); err != nil || n.getRecord().HasSavedDiskVersion {
+			return err
+		}
+		return n.updateRecord(func(record *nodeRecord) error {
+			record.HasSavedDiskVersion = true
+			return nil
+		})
+	}
+	return result
+}
+
+// findRevivedDatabase returns the name of any local database that has a tombstone in the backup store, or an empty string.
+func (n *node) findRevivedDatabase(ctx context.Context) (string, error) {
+	for _, status := range n.store.ListRanges(keys.ClusterSpan) {
+		isDeleted, err := n.findDeletedDatabases(ctx, status.Descriptor)
+		if err != nil {
+			return "", err
+		}
+		for database, hasTombstone := range isDeleted {
+			if hasTombstone {
+				return database.Name, nil
+			}
+		}
+	}
+	return "", nil
 }
 
 // runWitnessExchanges ends the store's wait for the witnesses, and keeps them up to date until ctx is done.
 func (n *node) runWitnessExchanges(ctx context.Context) {
 	storeWitness, deadline := n.newStoreWitness(ctx), time.Now().Add(witnessTimeout)
 	n.background.Go(func() {
-		for time.Now().Before(deadline) && ctx.Err() == nil && (!n.store.HasHeardAllPeers() || storeWitness != nil && !storeWitness.wasAsked.Load()) {
-			time.Sleep(startPollInterval)
+		for ; ctx.Err() == nil; time.Sleep(startPollInterval) {
+			isEarly := time.Now().Before(deadline)
+			awaitsStore := storeWitness != nil && !storeWitness.wasAsked.Load() && (isEarly || storeWitness.isRequired.Load())
+			if !awaitsStore && (!isEarly || n.store.HasHeardAllPeers()) {
+				break
+			}
 		}
 		n.store.FinishWitnessCheck()
 		if n.store.IsOld() && n.config.AcceptsOldDisk || !n.store.IsOld() && n.store.HasRecoveryEpoch() {
