@@ -55,6 +55,9 @@ type bootRecords struct {
 	published atomic.Pointer[diskVersion]
 	// hasUnsavedDiskVersions refers to the peers' disk versions.
 	hasUnsavedDiskVersions bool
+	// isSaveDue makes them join the next log write. One of their own, right after a running write, would delay the answer to
+	// the peer's next message, which doubles each step of an election on a slow disk.
+	isSaveDue bool
 }
 
 // verify checks a disk version that a peer remembers of this node.
@@ -143,7 +146,7 @@ func (s *Store) saveDiskVersions() {
 		metadata = other.diskVersion.append(codec.AppendUint(metadata, other.nodeID))
 	}
 	s.log.SetMetadata(metadata)
-	s.bootRecords.hasUnsavedDiskVersions = false
+	s.bootRecords.hasUnsavedDiskVersions, s.bootRecords.isSaveDue = false, false
 }
 
 // updateBootRecords advances the verification of the disk.

@@ -87,6 +87,9 @@ func (s *Store) startLogWrite() {
 	if writer.isWriting || !s.log.HasPendingRecords() || s.canDeferLogWrite() {
 		return
 	}
+	if s.bootRecords.isSaveDue {
+		s.saveDiskVersions()
+	}
 	writer.isWriting, writer.isUrgent = true, false
 	writer.current, writer.next = writer.next, writer.current
 	frame := s.log.TakeFrame()

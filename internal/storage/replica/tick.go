@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/engine"
 )
 
@@ -87,7 +88,9 @@ func (s *Store) handleTick() {
 	if !s.bootRecords.isVerified {
 		return
 	}
-	if s.bootRecords.hasUnsavedDiskVersions && s.tickCount%diskVersionSaveIntervalTicks == 0 {
+	records := &s.bootRecords
+	records.isSaveDue = records.isSaveDue || records.hasUnsavedDiskVersions && s.tickCount%diskVersionSaveIntervalTicks == 0
+	if records.isSaveDue && !s.logWriter.isWriting {
 		s.saveDiskVersions()
 	}
 	s.tickReplicas()
@@ -112,7 +115,7 @@ func (s *Store) maintainEngine() {
 // updateServing decides whether this node takes part in replication, and tells its peers of a change.
 func (s *Store) updateServing() {
 	s.updateBootRecords()
-	isServing := s.bootRecords.isVerified && s.logWriter.writeTickCount <= stallTicks && !s.HasStalledRead() && !s.isHalted.Load()
+	isServing := s.bootRecords.isVerified && (s.logWriter.writeTickCount <= stallTicks || s.isRequiredVoter()) && !s.HasStalledRead() && !s.isHalted.Load()
 	if s.isServing.Swap(isServing) == isServing {
 		return
 	}
@@ -121,6 +124,21 @@ func (s *Store) updateServing() {
 			"stall_duration", stallTicks*tickInterval, "is_read", s.HasStalledRead())
 	}
 	s.sendHeartbeats(batchMessage)
+}
+
+// isRequiredVoter reports whether a node with a stalled log write does better to stay in service: a range has no other majority,
+// and no range that it leads has one. Out of service it would drop the votes and acknowledgements that the write releases.
+func (s *Store) isRequiredVoter() (isRequired bool) {
+	isLivePeer := func(nodeID kv.NodeID) bool { return nodeID != s.config.NodeID && s.isNodeLive(nodeID) }
+	// A peer whose writes are as slow must not count, or each of the two would leave the range to the other.
+	isFasterPeer := func(nodeID kv.NodeID) bool { return isLivePeer(nodeID) && s.getPeer(nodeID).writeTickCount < stallTicks }
+	for _, r := range s.directory.byStartKey.Values() {
+		if r.isLeader() && hasQuorum(r.descriptor, isLivePeer) {
+			return false
+		}
+		isRequired = isRequired || len(r.descriptor.Replicas) > 1 && s.hasLiveQuorum(r.descriptor) && !hasQuorum(r.descriptor, isFasterPeer)
+	}
+	return isRequired
 }
 
 func (s *Store) tickReplicas() {

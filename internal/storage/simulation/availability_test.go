@@ -96,6 +96,33 @@ func TestElectionWaitsForSlowVoters(t *testing.T) {
 	}
 }
 
+// A log write above 1.5 s takes a node out of service, unless a range has no other majority.
+func TestRequiredVoterServesThroughStalledWrites(t *testing.T) {
+	for _, writeDelay := range []time.Duration{1650 * time.Millisecond, 2500 * time.Millisecond} {
+		for slowCount := 1; slowCount <= 2; slowCount++ {
+			t.Run(fmt.Sprint(slowCount, "x", writeDelay), func(t *testing.T) {
+				t.Parallel()
+				c := newQuiescentCluster(t, 3, 4)
+				for _, n := range c.nodes[1 : 1+slowCount] {
+					n.extraLogWriteDelay = writeDelay
+				}
+				require.True(t, c.tryIncrement(c.nodes[0], 0, 3*writeDelay))
+				c.runFor(5 * time.Second)
+				c.nodes[0].kill()
+				// Each slow node's vote waits for a running write and for its own. The leader's first entry takes one.
+				c.waitUntil(time.Second+time.Duration(2*slowCount+1)*writeDelay, "another node serves", func() bool { return c.isServedWithout(c.nodes[0]) })
+				for range 10 {
+					leader := c.nodes[1]
+					if leader.findLeadership(0) == nil {
+						leader = c.nodes[2]
+					}
+					require.True(t, c.tryIncrement(leader, 0, 2*writeDelay+time.Second))
+				}
+			})
+		}
+	}
+}
+
 // writeValue proposes a value of size bytes, which does not compress, and waits until it is applied.
 func (c *counterCluster) writeValue(leader *node, size int) {
 	c.t.Helper()
