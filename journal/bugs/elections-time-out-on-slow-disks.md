@@ -11,5 +11,19 @@ A pre-vote promises nothing, so it is answered at once. Transfers from a slow no
 
 **Tests.** `TestElectionWaitsForSlowVoters`, test/bugs/replication/slow_voter_blocks_elections.
 
-**Open.** In one later run on a loaded machine, the slow node's writes took 1.53 s on average, and three of four commits still got `57P03`. That is above the 1.5 s after which a node
-reports itself down, which is the likely cause. The script is therefore listed as an expected failure.
+## Writes above 1.5 s
+
+The script still failed in one of three runs. Its disk takes 0.7 s per sync, one at a time, and the checkpoint's syncs raise a log write to 1.2 to 1.9 s.
+
+**Causes.** After 1.5 s of one write a node goes out of service, until the first tick after that write. It drops all Raft messages meanwhile, and so the
+vote that the write has just made durable. Separately, the save of the peers' disk versions queued a write behind each running one, so the vote, the leader's first entry
+and the commit each waited for two.
+
+**Fix.** Going out of service only helps if others can take over. A node with a stalled log write now stays if a range has no majority without it, and no range
+that it leads has one. A peer that is as slow does not count. The disk versions join the next write, or wait until the log is idle. The script passed 18 of 18 runs.
+
+**Rejected.** Fewer checkpoints on a slow disk, which would widen the window in which a damaged last frame passes for a torn one.
+
+**Cost.** Such a node passes `/healthz`. It still exits after 30 s of one write.
+
+**Test.** `TestRequiredVoterServesThroughStalledWrites`.

@@ -25,9 +25,9 @@ data, where it used to diverge silently. Raft messages from node ID 0, by which 
 
 That second fix had two faults of its own, which another independent tester (a model) found.
 - `range recover` refused an old disk even as the only survivor. With the flag, such a node now joins its peers with every replica suspended, and serves only what
-  a recovery rebuilds. It never becomes trusted, because it cannot erase every witness's evidence, so it drains.
+  a recovery rebuilds. Its other replicas are never trusted, so it drains ([restarts](restart-suspends-recovered-ranges.md)).
 - After a documented rollback to the previous release, the next upgrade took current disks for old ones. A directory that has never saved a version now treats
-  the store's contradiction as a sign of a copy, and restarts the backup. One such disk still waits for its peers; a whole cluster of them serves.
+  the store's contradiction as a sign of a copy, and restarts the backup. One such disk still waits for its peers; a whole cluster of them serves, unless it [holds a deleted database](pre-upgrade-copies-revive-database.md).
 
 A waiting node also answered `/healthz` with 200. It now gives 503, and is listed as degraded.
 
@@ -38,12 +38,27 @@ A waiting node also answered `/healthz` with 200. It now gives 503, and is liste
   disk would then wait.
 - Setting the store aside on a witness's evidence. If all disks are restored, every node would do so and leave an empty cluster.
 
-**What remains, and why.** Take two runs. In the first, R's volume is saved at time t, R and A commit, and both fail; R starts from the saved volume.
-In the second, R and A lose power at t, and R starts with its own disk. A is unreachable in both. If no reachable witness has heard from R
-after t, then R's blocks, L's state and every message are identical in the two runs. R must serve in the second, because two of three nodes
-have their own disks. So it serves in the first. The gap is a block-level restore, or one in place that keeps the files' times and is younger than the checkpoint's file, with the intact peer down, that either lacks only about the last
-second (two through a query node) or has no reachable witness. Closing the first part means writing to the witness before each acknowledgment,
-which makes it another replica: commits would then stop whenever it and one node are down. Nothing closes the second part.
+**What remains, and why.** No protocol can keep both of these promises against a restore that leaves no trace on the disk:
+
+1. Any two of three replicas that reach each other serve, also after they restart and while the backup store is unreachable.
+2. A node with an old disk never helps to lose an acknowledged commit.
+
+*Proof.* Two runs are the same up to a time t, from which L is down. In the first, R's volume is saved at t. R and A then commit, as 1 requires, and both
+fail. R starts from the saved volume. In the second, R and A lose power at t, and R starts with its own disk at the same wall time. In both, L starts too, while A and
+every other process or store that heard from R or A after t is unreachable or has lost its state. The disks and clocks of R and L, and all messages that they receive, are then equal in the two runs, so
+they act alike. By 1 they serve in the second run. So they serve in the first, without the commit, against 2.
+
+The proof does not depend on what nodes write before t. For example, R could record that L is down before it commits with A alone, and then wait for A after a restart.
+That stops the script below, whose snapshot follows L's stop. But it breaks 1, and a snapshot from just before L's stop has no such record.
+The choice is therefore between the promises. The first is kept: its case is any power failure from which one machine does not return, and the other needs a restored volume
+beside two more faults.
+
+The proof covers a restore with no reachable witness, and nothing else. Two neighboring cases are open by choice:
+
+| Case | What would close it | Why it is not done |
+| --- | --- | --- |
+| A witness is reachable, but the disk lacks only about the last second (two through a query node) | Writing to the witness before each acknowledgment, while it answers | Every commit would wait for the object store. |
+| The snapshot is restored to a new volume, whose serial number differs | Recording the serial number | It is specific to each platform, hidden in most containers, and unchanged by a rollback in place. |
 
 A resumed virtual machine also restores its memory, so it cannot tell that it has started again. It is the same argument with "paused at t" as the second run:
 until a message arrives from something that heard it after t, the two are identical. It now asks the witnesses each second while it writes or
