@@ -24,6 +24,6 @@ that it leads has one. A peer that is as slow does not count. The disk versions 
 
 **Rejected.** Fewer checkpoints on a slow disk, which would widen the window in which a damaged last frame passes for a torn one.
 
-**Cost.** Such a node passes `/healthz`. It still exits after 30 s of one write.
+**Cost.** Such a node passes `/healthz`. A hung write takes it out of service after 5 s in place of 1.5 s.
 
 **Test.** `TestRequiredVoterServesThroughStalledWrites`.

@@ -15,6 +15,8 @@ const (
 	// A node whose log write or read of a table takes stallTicks stops serving until it ends, and fails after stallFailureTicks.
 	stallTicks        = 15
 	stallFailureTicks = 300
+	// maxRequiredStallTicks bounds the write through which a required voter serves, because commits wait for it without a timeout.
+	maxRequiredStallTicks = 50
 	// This long after its last write, a node flushes the engine and then returns deleted space.
 	idleFlushTicks   = 100
 	idleReclaimTicks = 150
@@ -115,7 +117,9 @@ func (s *Store) maintainEngine() {
 // updateServing decides whether this node takes part in replication, and tells its peers of a change.
 func (s *Store) updateServing() {
 	s.updateBootRecords()
-	isServing := s.bootRecords.isVerified && (s.logWriter.writeTickCount <= stallTicks || s.isRequiredVoter()) && !s.HasStalledRead() && !s.isHalted.Load()
+	writeTickCount := s.logWriter.writeTickCount
+	isLogUsable := writeTickCount <= stallTicks || writeTickCount <= maxRequiredStallTicks && s.isRequiredVoter()
+	isServing := s.bootRecords.isVerified && isLogUsable && !s.HasStalledRead() && !s.isHalted.Load()
 	if s.isServing.Swap(isServing) == isServing {
 		return
 	}
@@ -131,7 +135,9 @@ func (s *Store) updateServing() {
 func (s *Store) isRequiredVoter() (isRequired bool) {
 	isLivePeer := func(nodeID kv.NodeID) bool { return nodeID != s.config.NodeID && s.isNodeLive(nodeID) }
 	// A peer whose writes are as slow must not count, or each of the two would leave the range to the other.
-	isFasterPeer := func(nodeID kv.NodeID) bool { return isLivePeer(nodeID) && s.getPeer(nodeID).writeTickCount < stallTicks }
+	isFasterPeer := func(nodeID kv.NodeID) bool {
+		return isLivePeer(nodeID) && s.getPeer(nodeID).writeTickCount < stallTicks
+	}
 	for _, r := range s.directory.byStartKey.Values() {
 		if r.isLeader() && hasQuorum(r.descriptor, isLivePeer) {
 			return false

@@ -123,6 +123,15 @@ func TestRequiredVoterServesThroughStalledWrites(t *testing.T) {
 	}
 }
 
+func TestHungRequiredVoterEndsTheWaitOfCommits(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 1)
+	c.nodes[2].kill()
+	c.nodes[1].stallLog()
+	outcome := replica.Applied
+	c.increment(c.nodes[0].findLeadership(0), 0, func(result replica.Outcome) { outcome = result })
+	c.waitUntil(9*time.Second, "the commit ends", func() bool { return outcome == replica.Unknown })
+}
+
 // writeValue proposes a value of size bytes, which does not compress, and waits until it is applied.
 func (c *counterCluster) writeValue(leader *node, size int) {
 	c.t.Helper()
