@@ -35,11 +35,6 @@ manual's own lists of differences.
 
 - **`txid_current()` on two nodes** can repeat if both have drawn the same 12 bits, and two transactions start in the same microsecond.
   A counter needs a new stored sequence, which read-only transactions would have to write. A refusal would break audit triggers that work today.
-- **A `FOR UPDATE` cursor of PL/pgSQL** (test/bugs/sql/routine_cursor_returns_updated_row) computes its rows at `OPEN`, so that it can outlive
-  a procedure's `COMMIT`. It and a portal with a row limit share their plans with ordinary queries, which do not keep the rows' keys.
-- **`'now'` in a prepared statement** (test/bugs/sql/prepared_now_literal). The released manual says that each execution reads it. Drivers
-  prepare statements by themselves, so PostgreSQL's rule would silently freeze the time in programs that rely on that.
-- **A set-returning SQL function under `LIMIT`** (test/bugs/sql/set_function_under_limit) needs routines that can be suspended between
-  rows. A refusal would break the calls without side effects, whose results are right.
-- **A statement trigger between the levels of a cascade** (test/bugs/sql/statement_trigger_precedes_cascade) sees the later levels
-  done. Running every queue in order should fix it, but changes all cascades with statement triggers, and was not tried.
+- **A locking query that changes its own rows,** as in `SELECT process(id) FROM job FOR UPDATE`, returns them. PostgreSQL computes the
+  select list before it locks a row, and then drops the row that the function has changed. Copying that would run the function for rows
+  that `SKIP LOCKED` passes, and a refusal would break the calls that change no locked row.
