@@ -73,12 +73,19 @@ const (
 	// AccessExclusive does not exclude the reads of a read-only transaction, or those at an older snapshot. On the key of a
 	// sequence, it excludes changes of its state.
 	AccessExclusive
-	// AnnounceWrite is the lock of a write of every key. In a deadlock, a reader can pass it.
-	AnnounceWrite
 	// FreezeSequence is AccessExclusive on the key of a sequence whose state the transaction copies. No validation covers that
 	// read, so the transaction fails with ErrConflict if it loses the lock.
 	FreezeSequence
 )
+
+// RecordLock is the lock of a write of every catalog record in Span. In a deadlock, a reader can pass it.
+type RecordLock struct {
+	Span keys.Span
+	// IndexID is zero, or an index that the writers of the record's table lock. A wait for one of those has no time limit.
+	IndexID uint32
+	// IsExclusive extends that to the table's readers, for DDL that takes ACCESS EXCLUSIVE in PostgreSQL.
+	IsExclusive bool
+}
 
 // Statement describes an SQL statement to the lock manager, which learns from it what to lock.
 type Statement struct {

@@ -108,6 +108,8 @@ type Txn interface {
 	// LockSpans waits for the transactions whose locks in spans conflict with mode, or else fails with 55P03 if isNoWait
 	// is set, and advances the snapshot. DDL calls it before it reads a table.
 	LockSpans(ctx context.Context, spans []keys.Span, mode SpanLockMode, isNoWait bool) error
+	// LockRecords is LockSpans for DDL that waits for the transactions which have called ShareSpan.
+	LockRecords(ctx context.Context, records []RecordLock) error
 	// ShareSpan locks span as read with the next locking request, or in Check if the transaction holds locks. It is for
 	// the catalog, which the schema version validates, and does nothing if the whole transaction can be executed again.
 	ShareSpan(span keys.Span)
@@ -118,6 +120,7 @@ type Txn interface {
 	// If it fails, the next locking request releases them.
 	ReleaseLocks(ctx context.Context)
 	// SetLockTimeout makes a wait for a statement lock fail with 55P03 after timeout. Zero, the default, waits forever.
+	// In the Commit of an Interactive transaction, it covers only the waits that PostgreSQL has too.
 	SetLockTimeout(timeout time.Duration)
 	// MarkSchemaChanged makes the commit version the database's schema version.
 	MarkSchemaChanged()
@@ -219,6 +222,8 @@ type ReadOptions struct {
 	// IsLockOnly states that each read is a key that the statement has just found, and that the values are not needed.
 	// A result's pair may then have no value.
 	IsLockOnly bool
+	// PrecedesRowLock states that a later read locks the rows that this one finds, so that PostgreSQL would wait for their writers.
+	PrecedesRowLock bool
 }
 
 // Pair is a key with its value.

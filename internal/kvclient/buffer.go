@@ -180,9 +180,9 @@ func checkWriteLimits(keySize, valueSize, transactionSize int) error {
 	case keySize > maxKeySize:
 		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "index row size %d exceeds maximum %d", keySize, maxKeySize)
 	case valueSize > maxValueSize:
-		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", valueSize, maxValueSize)
+		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "row is too big: size %d, maximum size %d", valueSize, maxValueSize).MarkRestriction()
 	case transactionSize > maxTransactionSize:
-		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "transaction writes more than %d bytes", maxTransactionSize)
+		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "transaction writes more than %d bytes", maxTransactionSize).MarkRestriction()
 	}
 	return nil
 }

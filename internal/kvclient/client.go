@@ -180,7 +180,7 @@ func getFailure(response *message.Response) error {
 	case message.StatusOverloaded:
 		return newOverloadError()
 	case message.StatusUnsupported:
-		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "a storage node runs an older release that does not support this request").
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "a storage node runs an older release that does not support this request").MarkRestriction().
 			WithHint("Upgrade the storage nodes before the query nodes.")
 	default:
 		return response.Status

@@ -56,6 +56,8 @@ func (c *readCall) makeBody(reads []kv.Read) message.Read {
 func (t *txn) fetch(ctx context.Context, reads []kv.Read, options kv.ReadOptions) (results []kv.Result, err error) {
 	call := &readCall{ReadOptions: options, deriver: message.ReadLocks{Mode: options.Lock}}
 	t.locks.hasTriedWrite = t.locks.hasTriedWrite || options.Lock.LocksRows()
+	t.locks.precedesRowLock = options.PrecedesRowLock || options.Lock.LocksRows()
+	defer func() { t.locks.precedesRowLock = false }()
 	if selection := reads[0].Selection; selection != nil && !options.Lock.LocksRows() {
 		call.selection = selection
 		if !t.locks.statement.IsReadOnly {

@@ -48,6 +48,8 @@ type lockState struct {
 	isDeadlockVictim bool
 	// isDeclined is set while a transaction that has only read continues without locks.
 	isDeclined bool
+	// precedesRowLock is message.Locker.PrecedesRowLock, for the running read.
+	precedesRowLock bool
 	// hasQueryLock is set once the statement has called DescribeQuery.
 	hasQueryLock bool
 	// checksAccess is set once home has reported a lock that excludes readers.
@@ -207,7 +209,7 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 		Locks: slices.Clip(l.deferred.locks), ReleaseStart: l.releaseStart, ReleaseEnd: l.releaseEnd, LockOrigin: t.makeLockOrigin(),
 		LocksReads: t.LocksReads(), Class: l.class, Writes: l.statement.Writes || l.repeatsWrite || !t.isInteractive, IsOptional: !mode.LocksRows() && t.hasOnlyRead(),
 		IsNoWait: mode.IsNoWait(), SkipsAdmission: mode.IsNoWait() || !mode.IsValidated(),
-		IsCommitting: t.isInteractive && t.stage == admission.StageCommit,
+		IsCommitting: t.isInteractive && t.stage == admission.StageCommit, PrecedesRowLock: l.precedesRowLock,
 		IsReplayable: l.statement.IsReplayable || !t.isInteractive, ReplayCount: restartCount, SessionID: l.options.SessionID,
 	}
 	if l.releaseEnd != 0 && l.spanLockPosition >= l.releaseStart {
@@ -288,23 +290,37 @@ const maxLockedSpanCount = 512
 
 // LockSpans implements kv.Txn.
 func (t *txn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.SpanLockMode, isNoWait bool) error {
-	if len(spans)+len(t.locks.heldSpans.wide) > maxLockedSpanCount && !spans[0].IsPoint() {
-		spans = []keys.Span{keys.RelativeSpan}
-	}
-	t.locks.spanLockPosition = t.writes.usePosition()
 	locks, waitMode := make([]message.Lock, len(spans)), kv.LockWait
 	if isNoWait {
 		waitMode = kv.LockNoWait
 	}
 	for index, span := range spans {
-		locks[index] = message.Lock{Span: span, Mode: message.ModeExcludeWriters + message.LockMode(mode), LockOrigin: t.makeLockOrigin()}
-		switch mode {
-		case kv.AnnounceWrite:
-			locks[index].Mode, locks[index].Before = message.ModeWrite, fields.UnknownRow
-		case kv.FreezeSequence:
-			locks[index].Mode = message.ModeExcludeAll
+		locks[index] = message.Lock{Span: span, Mode: message.ModeExcludeWriters + message.LockMode(min(mode, kv.AccessExclusive)), LockOrigin: t.makeLockOrigin()}
+	}
+	return t.acquireSpanLocks(ctx, locks, waitMode, mode == kv.FreezeSequence)
+}
+
+// LockRecords implements kv.Txn.
+func (t *txn) LockRecords(ctx context.Context, records []kv.RecordLock) error {
+	locks := make([]message.Lock, len(records))
+	for index, record := range records {
+		locks[index] = message.Lock{
+			Span: record.Span, Mode: message.ModeWrite, Before: fields.UnknownRow, LockOrigin: t.makeLockOrigin(),
+			ImpliedMode: message.ModeTableShare, ImpliedIndexID: record.IndexID,
+		}
+		if record.IsExclusive {
+			locks[index].ImpliedMode = message.ModeExcludeAll
 		}
 	}
+	return t.acquireSpanLocks(ctx, locks, kv.LockWait, false)
+}
+
+// acquireSpanLocks takes locks, which have one mode.
+func (t *txn) acquireSpanLocks(ctx context.Context, locks []message.Lock, waitMode kv.LockMode, freezesSequence bool) error {
+	if len(locks)+len(t.locks.heldSpans.wide) > maxLockedSpanCount && !locks[0].Span.IsPoint() {
+		locks = []message.Lock{{Span: keys.RelativeSpan, Mode: locks[0].Mode, Before: locks[0].Before, LockOrigin: locks[0].LockOrigin}}
+	}
+	t.locks.spanLockPosition = t.writes.usePosition()
 	return t.retryRouting(ctx, func() error {
 		if err := t.prepareLocks(ctx, true); err != nil {
 			return err
@@ -312,7 +328,7 @@ func (t *txn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.SpanLock
 		response, err := t.acquire(ctx, &message.Acquire{}, locks, waitMode)
 		if err != nil {
 			return err
-		} else if mode == kv.FreezeSequence && t.locks.frozenToken == 0 {
+		} else if freezesSequence && t.locks.frozenToken == 0 {
 			t.locks.frozenToken, t.locks.frozenPosition = response.Token, locks[0].Position
 		}
 		t.locks.hold(locks...)
@@ -388,13 +404,18 @@ func (t *txn) continueLockWait(request *message.Request, response *message.Respo
 		return nil
 	}
 	now := t.database.client.runtime.Now()
-	if response.Details != nil && response.Details.IsAwaitingAdmission {
+	isExplicit := response.Details != nil && response.Details.HasExplicitBlocker
+	if response.Details != nil && response.Details.IsAwaitingAdmission || !isExplicit && t.isInteractive && t.stage == admission.StageCommit {
 		*startTime = now
 	}
-	if request.LockTimeout = *startTime + t.locks.timeout - now; request.LockTimeout <= 0 {
-		return sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to lock timeout")
+	if request.LockTimeout = *startTime + t.locks.timeout - now; request.LockTimeout > 0 {
+		return nil
 	}
-	return nil
+	failure := sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to lock timeout")
+	if !isExplicit {
+		failure.MarkRestriction()
+	}
+	return failure
 }
 
 func newIdleHolderError() error {

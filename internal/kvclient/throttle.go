@@ -127,7 +127,7 @@ func (d *database) ReportRunningCost(ctx context.Context, stage admission.Stage,
 
 // newCommitLimitError ends a COMMIT that does far more than its block's statements were admitted for.
 func newCommitLimitError(excess string) error {
-	return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "transaction has too much deferred work").
+	return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "transaction has too much deferred work").MarkRestriction().
 		WithDetail("The deferred triggers of COMMIT %s.", excess).WithHint("Commit in smaller transactions.")
 }
 

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/sql/sqltest"
@@ -141,18 +142,30 @@ func TestWaitThatPostgreSQLLacksEnds(t *testing.T) {
 		{"SELECT 1 FROM member WHERE id = 1 FOR KEY SHARE", "DELETE FROM member", "57014"},
 		{"LOCK TABLE member IN SHARE MODE", "INSERT INTO member VALUES (9)", "57014"},
 		{upsert, upsert, "57014"},
+		{"INSERT INTO member VALUES (3)", "CREATE INDEX ON member (seen)", "57014"},
+		{"SELECT FROM pg_class; INSERT INTO member VALUES (3)", "DROP TABLE member", "57014"},
+		{"INSERT INTO note SELECT count(*) FROM member", "ALTER TABLE member ADD age int", "57014"},
+		{"INSERT INTO note SELECT count(*) FROM member", "TRUNCATE member", "57014"},
+		{"INSERT INTO note SELECT count(*) FROM member", "CREATE INDEX ON member (seen)", "55P03"},
+		{"SELECT FROM pg_class; INSERT INTO note VALUES (1)", "DROP TABLE member", "55P03"},
+		{"ALTER TABLE member ADD age int", "BEGIN; INSERT INTO note VALUES (1); SELECT FROM member", "57014"},
+		{"UPDATE member SET seen = 1 WHERE id = 1", "BEGIN; UPDATE member SET seen = 2 WHERE seen = 0", "57014"},
+		{"DELETE FROM member", "BEGIN; SELECT FROM member WHERE seen = 0 ORDER BY name FOR UPDATE", "57014"},
+		{"INSERT INTO member VALUES (3, 1)", "BEGIN; UPDATE member SET seen = 2 WHERE seen = 1", "55P03"},
+		{"UPDATE member SET seen = 1 WHERE id = 1", "BEGIN; INSERT INTO note SELECT sum(seen) FROM member", "55P03"},
 	}
 	var finishers []func() string
 	for index, testCase := range testCases {
 		url := node.CreateDatabase("app" + strconv.Itoa(index))
 		block, other := sqltest.Connect(t, url), sqltest.Connect(t, url)
 		block.Run("CREATE TABLE member (id int PRIMARY KEY, seen int, name text UNIQUE); INSERT INTO member VALUES (1, 0, 'ann')")
+		block.Run("CREATE TABLE note (id int)")
 		block.Run("BEGIN; " + testCase.held)
 		other.Run("SET statement_timeout = '8s'")
 		finishers = append(finishers, startStatement(t, other, testCase.requested))
 	}
 	for index, testCase := range testCases {
-		require.Equal(t, testCase.expected, finishers[index](), testCase.held)
+		assert.Equal(t, testCase.expected, finishers[index](), "%s behind %s", testCase.requested, testCase.held)
 	}
 }
 

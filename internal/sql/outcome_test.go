@@ -250,3 +250,28 @@ func TestRoutineCannotCatchTheEndOfAWaitThatPostgreSQLLacks(t *testing.T) {
 		BEGIN INSERT INTO product VALUES (2, 20, 0); EXCEPTION WHEN OTHERS THEN END;
 	END $$`))
 }
+
+func TestOthersCatchesOnlyTheErrorsThatPostgreSQLHas(t *testing.T) {
+	holder, writer := startShop(t)
+	writer.Run("SET lock_timeout = 50")
+	for _, testCase := range []struct{ held, statement, condition, expected string }{
+		{"INSERT INTO purchase (note) SELECT sum(price) FROM product", "UPDATE product SET price = 11", "OTHERS", "55P03"},
+		{"INSERT INTO purchase (note) SELECT sum(price) FROM product", "UPDATE product SET price = 11", "lock_not_available", ""},
+		{"CREATE TABLE first ()", "CREATE TABLE second ()", "OTHERS", "55P03"},
+		{"UPDATE product SET price = 11 WHERE id = 1", "UPDATE product SET price = 12 WHERE id = 1", "OTHERS", ""},
+		{"INSERT INTO purchase (note) SELECT sum(price) FROM product", "ALTER TABLE product ADD name text", "OTHERS", ""},
+		{"SELECT 1", "INSERT INTO purchase (note) VALUES (repeat('x', 17 << 20))", "OTHERS", "54000"},
+		{"SELECT 1", "PERFORM chr(0)", "OTHERS", ""},
+		{"SELECT 1", "LISTEN news", "OTHERS", "0A000"},
+		{"SELECT 1", "LISTEN news", "feature_not_supported", ""},
+		{"SELECT 1", "CREATE ROLE reader", "OTHERS", ""},
+		{"SELECT 1", "CREATE EXTENSION missing", "OTHERS", ""},
+	} {
+		holder.Run("BEGIN; " + testCase.held)
+		writer.Run("BEGIN")
+		routine := "DO $$ BEGIN " + testCase.statement + "; EXCEPTION WHEN " + testCase.condition + " THEN END $$"
+		require.Equal(t, testCase.expected, writer.TryRun(routine), routine)
+		writer.Run("ROLLBACK")
+		holder.Run("ROLLBACK")
+	}
+}

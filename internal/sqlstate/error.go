@@ -37,6 +37,15 @@ func (e *Error) IsRaised() bool { return e.Routine == RaiseRoutine }
 // SerializabilityWaitRoutine is the Routine of an error that ends a wait which PostgreSQL would not have.
 const SerializabilityWaitRoutine = "wait_for_idle_transaction"
 
+// RestrictionRoutine is the Routine of any other error in a case where PostgreSQL would succeed.
+const RestrictionRoutine = "check_restriction"
+
+// MarkRestriction sets RestrictionRoutine and returns e.
+func (e *Error) MarkRestriction() *Error {
+	e.Routine = RestrictionRoutine
+	return e
+}
+
 // Errorf returns an error with the given code and a formatted message.
 func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
@@ -44,7 +53,7 @@ func Errorf(code Code, format string, args ...any) *Error {
 
 // Unsupportedf returns the error for valid PostgreSQL that is not implemented. The arguments name the feature.
 func Unsupportedf(format string, args ...any) *Error {
-	return Errorf(FeatureNotSupported, "%s is not supported", fmt.Sprintf(format, args...))
+	return Errorf(FeatureNotSupported, "%s is not supported", fmt.Sprintf(format, args...)).MarkRestriction()
 }
 
 // WithDetail sets the detail field and returns e.

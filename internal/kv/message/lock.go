@@ -71,6 +71,10 @@ type Lock struct {
 	ExcludesKeyShare bool
 	// RepeatsPredicate stands for the Predicate of the preceding lock. Only a stored lock table uses it.
 	RepeatsPredicate bool
+	// The lock of a table's catalog record stands for PostgreSQL's lock in ImpliedMode on the index ImpliedIndexID, if
+	// that is not zero. They decide only whether a wait is one that PostgreSQL has too.
+	ImpliedMode    LockMode
+	ImpliedIndexID uint32
 	// Predicate is the fields.MakePredicate of a read.
 	Predicate []byte
 	// Before and After are the values, or their fields.Summarize, that a write replaces and stores. For a span, Before
@@ -111,6 +115,8 @@ func codeLock(c *coder, lock *Lock) {
 	codeBool(c, 9, &lock.IsVisible)
 	codeBool(c, 10, &lock.ExcludesKeyShare)
 	codeBool(c, 11, &lock.RepeatsPredicate)
+	codeInteger(c, 12, &lock.ImpliedMode)
+	codeInteger(c, 13, &lock.ImpliedIndexID)
 }
 
 // Locker is the part of a request to home that concerns the lock table. Home applies it before the body.
@@ -138,6 +144,8 @@ type Locker struct {
 	SkipsAdmission bool
 	// IsNoWait fails the request with StatusLockUnavailable in place of a wait for another transaction's lock.
 	IsNoWait bool
+	// PrecedesRowLock is set if the statement locks the rows that the request reads.
+	PrecedesRowLock bool
 	// IsCommitting, IsReplayable and ReplayCount guide the choice of a deadlock's victim.
 	IsCommitting, IsReplayable bool
 	ReplayCount                int
@@ -163,6 +171,7 @@ func codeLocker(c *coder, locker *Locker) {
 	codeBool(c, 16, &locker.SkipsAdmission)
 	codeBool(c, 17, &locker.IsCommitting)
 	codeRecords(c, 18, &locker.RetainedReads, codeLock)
+	codeBool(c, 19, &locker.PrecedesRowLock)
 }
 
 // Acquire does nothing but apply Request.Locker. It returns a snapshot at which the locks were held, and in

@@ -134,12 +134,16 @@ type Details struct {
 	Size          int64
 	RetryDelay    time.Duration
 	SequenceState kv.SequenceState
+	// SequenceVersion accompanies SequenceState, and is the version of the sequence's creation or last setval.
+	SequenceVersion kv.Version
 	// IsSequenceStored is set if an allocation has changed the stored record.
 	IsSequenceStored bool
 	Databases        []kv.DatabaseInfo
 	Message          string
 	// IsAwaitingAdmission is set if StatusRetry ends a wait for ModeAdmission.
 	IsAwaitingAdmission bool
+	// HasExplicitBlocker is set if StatusRetry ends a wait with a Request.LockTimeout, and PostgreSQL would wait too.
+	HasExplicitBlocker bool
 	// IsAwaitingTurn is set if StatusBusy only spaces the commands with huge rows.
 	IsAwaitingTurn bool
 	// Skipped answers Acquire.Candidates or Decision.Delegations.
@@ -189,6 +193,8 @@ func (d *Details) codeFields(c *coder) {
 	codeBool(c, 15, &d.IsSequenceStored)
 	codeBool(c, 16, &d.IsAwaitingTurn)
 	codeBytes(c, 20, &d.BackupState)
+	codeBool(c, 24, &d.HasExplicitBlocker)
+	codeInteger(c, 25, &d.SequenceVersion)
 }
 
 // codeRecords codes a record of the frequent fields, and then one of the details if there are any.

@@ -137,7 +137,7 @@ func (h *Holder) createRecord(ctx context.Context, id lockID) (bool, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if _, exists := h.records[id]; !exists && len(h.records) >= maxLockCount {
-		return false, sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a session can hold at most %d advisory locks", maxLockCount)
+		return false, sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a session can hold at most %d advisory locks", maxLockCount).MarkRestriction()
 	}
 	isGranted, err := h.store.createRecord(ctx, id, h.id, time.Now(), h.leaseDuration)
 	// After an error the record may exist, and DeleteUnused removes it.

@@ -15,7 +15,7 @@ func registerTemplates(r *registry) {
 		r.add(signature+" stable", adaptBinary(func(ctx *Context, value datum, pattern string) (datum, error) {
 			if len(pattern) > maxTemplateLength {
 				return types.Null, sqlstate.Errorf(sqlstate.ProgramLimitExceeded,
-					"a format template can hold at most %d bytes", maxTemplateLength)
+					"a format template can hold at most %d bytes", maxTemplateLength).MarkRestriction()
 			}
 			return eval(ctx, value, pattern)
 		}))

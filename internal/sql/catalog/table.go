@@ -325,6 +325,12 @@ func (column *Column) GetDefault() string {
 // HasPrimaryKey reports whether rows are keyed by declared columns rather than by a hidden row ID.
 func (t *Table) HasPrimaryKey() bool { return t.Primary != nil && len(t.Primary.Keys) > 0 }
 
+// IsLockedByWriters reports whether index is among those of which every write of a row locks one. An INSERT without a primary
+// key locks only its unique keys.
+func (t *Table) IsLockedByWriters(index *Index) bool {
+	return index == t.Primary || index.Unique && !t.HasPrimaryKey()
+}
+
 // HasIndexes reports whether IterateIndexes yields any.
 func (t *Table) HasIndexes() bool { return t.HasPrimaryKey() || len(t.Indexes) > 0 }
 

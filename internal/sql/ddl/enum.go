@@ -101,7 +101,7 @@ func (e *executor) addLabel(enum *catalog.Enum, statement *pg.AlterEnumStmt) (er
 	default:
 		lower, upper := enum.Labels[position-1], enum.Labels[position]
 		if label.SortOrder = (lower.SortOrder + upper.SortOrder) / 2; label.SortOrder <= lower.SortOrder || label.SortOrder >= upper.SortOrder {
-			return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, `no sort order is left between enum labels "%s" and "%s"`, lower.Name, upper.Name)
+			return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, `no sort order is left between enum labels "%s" and "%s"`, lower.Name, upper.Name).MarkRestriction()
 		}
 	}
 	enum.Labels = slices.Insert(enum.Labels, position, label)

@@ -13,7 +13,7 @@ import (
 )
 
 // lockTables waits for the tables' writers and makes later ones wait, so that a scan of them can validate at commit.
-// An INSERT without a primary key locks only its unique keys. Storage that this transaction has allocated has no other
+// Storage that this transaction has allocated has no other
 // writers.
 func (e *executor) lockTables(definitions ...*catalog.Table) error {
 	var spans []keys.Span
@@ -22,8 +22,7 @@ func (e *executor) lockTables(definitions ...*catalog.Table) error {
 			return err
 		}
 		for _, index := range definition.ListStoredIndexes() {
-			isLockedByWriters := index == definition.Primary || index.Unique && !definition.HasPrimaryKey()
-			if isLockedByWriters && e.committed.HasAllocatedIndexID(index.ID) && !e.lockedIndexes[index.ID] {
+			if definition.IsLockedByWriters(index) && e.committed.HasAllocatedIndexID(index.ID) && !e.lockedIndexes[index.ID] {
 				spans, e.lockedIndexes[index.ID] = append(spans, keys.MakeIndexSpan(index.ID)), true
 			}
 		}

@@ -44,10 +44,13 @@ func (d *DeferredChecks) RollbackTo(mark DeferredMark) { *d = mark.snapshot }
 // Reset ends the transaction.
 func (d *DeferredChecks) Reset() { *d = DeferredChecks{} }
 
+// IsEmpty reports whether Flush has nothing to do.
+func (d *DeferredChecks) IsEmpty() bool { return len(d.checks)+len(d.keyChecks)+len(d.calls) == 0 }
+
 // Flush runs the pending checks. Call it before every commit.
 func (d *DeferredChecks) Flush(environment *Environment) error {
 	// A trigger can defer further work.
-	for len(d.checks)+len(d.keyChecks)+len(d.calls) > 0 {
+	for !d.IsEmpty() {
 		due := *d
 		d.checks, d.keyChecks, d.calls = nil, nil, nil
 		if err := due.run(environment); err != nil {

@@ -30,7 +30,7 @@ type firstRead struct {
 
 func (e *execution) buildScan(node *plan.Scan) *scan {
 	o := &scan{execution: e, node: node, spans: e.newSpanBuilder(node), filter: e.compile(node.Filter),
-		reader: pairReader{execution: e, lock: getLockMode(node.Lock), cache: e.newIndexCache(node),
+		reader: pairReader{execution: e, lock: getLockMode(node.Lock), precedesRowLock: node.KeyColumn != 0, cache: e.newIndexCache(node),
 			selections: e.newSelectionBuilder(node), substitute: e.newTableSubstitute(node),
 			hintBuilder: e.newHintBuilder(node), prefetched: e.getPrefetchedResults(node),
 			memory: memoryCharge{execution: e}}}

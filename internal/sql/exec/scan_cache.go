@@ -72,7 +72,7 @@ func (e *execution) newIndexCache(node *plan.Scan) *indexCache {
 // readCosted is read without locks that also returns the approximate cost of the request.
 func (e *execution) readCosted(reads []kv.Read, hints *kv.PrefetchHints) ([]kv.Result, admission.Cost, error) {
 	startCost := e.environment.Txn.GetStorageCost()
-	results, err := e.readWithHints(reads, kv.LockNone, hints)
+	results, err := e.readWithOptions(reads, kv.ReadOptions{PrefetchHints: hints})
 	cost := e.environment.Txn.GetStorageCost() - startCost + roundTripCost + lookupCost*admission.Cost(len(reads))
 	for i := range results {
 		if reads[i].Selection != countSelection {

@@ -46,6 +46,8 @@ type pairReader struct {
 	prefetched  *prefetchedResults // May be nil.
 	// takeRows, if set, is offered the rows of each result. Those that it takes are not returned.
 	takeRows func(result kv.Result) (isTaken bool, err error)
+	// precedesRowLock is that of kv.ReadOptions.
+	precedesRowLock bool
 	// onFetch, if set, is called before each request.
 	onFetch   func()
 	reads     []kv.Read
@@ -214,7 +216,7 @@ func (r *pairReader) readFromStorage(reads []kv.Read) (results []kv.Result, err 
 	if r.cache != nil {
 		results, err = r.cache.lookUp(reads, hints)
 	} else {
-		results, err = r.execution.readWithHints(reads, r.lock, hints)
+		results, err = r.execution.readWithOptions(reads, kv.ReadOptions{Lock: r.lock, PrefetchHints: hints, PrecedesRowLock: r.precedesRowLock})
 	}
 	if err == nil && hints != nil {
 		err = r.hintBuilder.distribute()
@@ -245,12 +247,13 @@ func (r *pairReader) growBatch() {
 
 // read executes reads as of the start of the statement.
 func (e *execution) read(reads []kv.Read, lock kv.LockMode) ([]kv.Result, error) {
-	return e.readWithHints(reads, lock, nil)
+	return e.readWithOptions(reads, kv.ReadOptions{Lock: lock})
 }
 
-func (e *execution) readWithHints(reads []kv.Read, lock kv.LockMode, hints *kv.PrefetchHints) ([]kv.Result, error) {
-	environment, options := e.environment, kv.ReadOptions{Before: e.savepoint, Lock: lock, PrefetchHints: hints}
-	if lock == kv.LockCandidates {
+func (e *execution) readWithOptions(reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
+	environment := e.environment
+	options.Before = e.savepoint
+	if options.Lock == kv.LockCandidates {
 		options.PrefetchHints, options.SeenAt = nil, &e.candidatesSeenAt
 	}
 	startCost := environment.Txn.GetStorageCost()

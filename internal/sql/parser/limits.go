@@ -48,7 +48,7 @@ func (c *rescanCounter) addComments(start, end int) {
 func CheckLimits(text string) (tokenCount int, err error) {
 	if len(text) > MaxTextSize {
 		return 0, sqlstate.Errorf(sqlstate.ProgramLimitExceeded,
-			"query text of %d bytes exceeds the limit of %d bytes", len(text), MaxTextSize)
+			"query text of %d bytes exceeds the limit of %d bytes", len(text), MaxTextSize).MarkRestriction()
 	}
 	if strings.IndexByte(text, 0) >= 0 {
 		return 0, sqlstate.Errorf(sqlstate.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8": 0x00`)
@@ -67,12 +67,12 @@ func CheckLimits(text string) (tokenCount int, err error) {
 		switch {
 		case rescans.size > maxRescannedSize:
 			return 0, sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "query text has too many adjacent operators and comments").
-				WithHint("Separate them with spaces.")
+				WithHint("Separate them with spaces.").MarkRestriction()
 		case token.Kind == TokenEnd:
 			return tokenCount, nil
 		case tokenCount == MaxTokenCount:
 			return 0, sqlstate.Errorf(sqlstate.ProgramLimitExceeded,
-				"query text exceeds the limit of %d tokens", MaxTokenCount).WithHint("Split it, or use COPY.")
+				"query text exceeds the limit of %d tokens", MaxTokenCount).WithHint("Split it, or use COPY.").MarkRestriction()
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// others is the condition that matches every error but a failed assertion.
+// others is the condition that matches every error but a failed assertion and a restriction.
 const others sqlstate.Code = ""
 
 // noActiveHandler is the SQLSTATE of a statement that needs a running exception handler.
@@ -25,13 +25,20 @@ type handler struct {
 	body       []statement
 }
 
-func (h *handler) isMatch(code sqlstate.Code) bool {
+func (h *handler) isMatch(err *sqlstate.Error) bool {
+	code := err.Code
 	return slices.ContainsFunc(h.conditions, func(condition sqlstate.Code) bool {
 		if condition == others {
-			return code != sqlstate.AssertFailure
+			return code != sqlstate.AssertFailure && !isRestriction(err)
 		}
 		return condition == code || condition[2:] == "000" && condition[:2] == code[:2]
 	})
+}
+
+// isRestriction reports whether PostgreSQL might have executed the statement. Only a handler that names the condition expects
+// such an error. Any other would silently skip the statement.
+func isRestriction(err *sqlstate.Error) bool {
+	return err.Routine == sqlstate.RestrictionRoutine || sqlstate.HasCode(err, sqlstate.StatementTooComplex)
 }
 
 func isValidCode(text string) bool {
@@ -120,7 +127,7 @@ func (f *frame) runProtected(body []statement, handlers []handler) (jump, *handl
 		}
 	}
 	for i := range handlers {
-		if handlers[i].isMatch(sqlstate.Convert(err).Code) {
+		if handlers[i].isMatch(sqlstate.Convert(err)) {
 			err = f.addContext(err)
 			f.current = block
 			f.runtime.host.RollbackTo(savepoint)

@@ -135,7 +135,7 @@ func (r *raiseStatement) formatMessage(f *frame) (string, error) {
 			text = "<NULL>"
 		}
 		if message.Len()+len(text) > maxBodySize {
-			return "", sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "RAISE message exceeds the limit of %d bytes", maxBodySize)
+			return "", sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "RAISE message exceeds the limit of %d bytes", maxBodySize).MarkRestriction()
 		}
 		message.WriteString(text)
 		message.WriteString(r.segments[i+1])

@@ -94,7 +94,7 @@ func (v *Values) With(name, text string) (*Values, error) {
 	}
 	if updated.totalSize += entryOverhead + len(key) + len(text); updated.totalSize > maxTotalSize {
 		return nil, sqlstate.Errorf(sqlstate.ProgramLimitExceeded,
-			`parameter "%s" exceeds the limit of %d bytes for a session's parameters`, name, maxTotalSize)
+			`parameter "%s" exceeds the limit of %d bytes for a session's parameters`, name, maxTotalSize).MarkRestriction()
 	}
 	updated.assigned = make(map[string]string, len(v.assigned)+1)
 	maps.Copy(updated.assigned, v.assigned)

@@ -234,22 +234,44 @@ func (h *ddlHost) ExcludeReaders(oids []catalog.OID, current, changed *catalog.C
 	if h.state.excludesCatalogReaders {
 		return nil
 	}
-	var spans []keys.Span
+	var records []kv.RecordLock
 	for _, oid := range oids {
-		spans = append(spans, keys.MakePrefixSpan(catalog.MakeRecordKey(oid)))
+		records = appendRecordLocks(records, oid, h.schema.Catalog.GetTable(oid), changed.GetTable(oid), current == changed)
 	}
 	routineReads, isWholeCatalog := catalogReads{oids: []catalog.OID{allRowTypes}}, len(oids) > maxExcludedRecordCount
 	if !routineReads.holdUnder(1, current, changed) {
-		spans, isWholeCatalog = append(spans, keys.MakePrefixSpan(catalog.MakeRecordKey(allRowTypes))), isWholeCatalog || !routineReads.holdUnder(0, current, changed)
+		records, isWholeCatalog = appendRecordLocks(records, allRowTypes, nil, nil, false), isWholeCatalog || !routineReads.holdUnder(0, current, changed)
 	}
 	if isWholeCatalog {
-		spans = []keys.Span{keys.CatalogSpan}
-	} else if len(spans) == 0 {
+		records = slices.DeleteFunc(records, func(record kv.RecordLock) bool { return record.IndexID == 0 && !record.IsExclusive })
+		records = append(records[:min(len(records), maxExcludedRecordCount)], kv.RecordLock{Span: keys.CatalogSpan})
+	} else if len(records) == 0 {
 		return nil
 	}
-	err := h.storage.LockSpans(h.environment.StatementContext, spans, kv.AnnounceWrite, false)
+	err := h.storage.LockRecords(h.environment.StatementContext, records)
 	h.state.excludesCatalogReaders = isWholeCatalog && err == nil
 	return err
+}
+
+// appendRecordLocks appends the locks of the object oid. If that is a table, committed and changed are its definitions, and
+// isAltered is set if ALTER TABLE has yet to change it.
+func appendRecordLocks(records []kv.RecordLock, oid catalog.OID, committed, changed *catalog.Table, isAltered bool) []kv.RecordLock {
+	record := kv.RecordLock{Span: keys.MakePrefixSpan(catalog.MakeRecordKey(oid))}
+	if committed == nil {
+		return append(records, record)
+	}
+	record.IsExclusive = isAltered || !hasSameColumns(committed, changed)
+	if committed.Primary == nil {
+		return append(records, record)
+	}
+	record.IsExclusive = record.IsExclusive || changed.Primary == nil || changed.Primary.ID != committed.Primary.ID
+	for _, index := range committed.ListStoredIndexes() {
+		if committed.IsLockedByWriters(index) {
+			record.IndexID = index.ID
+			records = append(records, record)
+		}
+	}
+	return records
 }
 
 // maxExcludedRecordCount is the number of records above which ExcludeReaders locks the whole catalog.

@@ -17,7 +17,7 @@ const (
 )
 
 func newArraySizeError() error {
-	return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "array size exceeds the maximum allowed (%d)", MaxElementCount)
+	return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "array size exceeds the maximum allowed (%d)", MaxElementCount).MarkRestriction()
 }
 
 func newDimensionCountError() error {

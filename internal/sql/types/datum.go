@@ -322,7 +322,7 @@ func CloneValues(values []Datum) []Datum {
 
 // NewValueSizeError returns the error for a value above MaxValueSize.
 func NewValueSizeError() error {
-	return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "requested length too large").
+	return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "requested length too large").MarkRestriction().
 		WithDetail("A value can hold at most %d bytes.", MaxValueSize)
 }
 

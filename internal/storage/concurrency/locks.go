@@ -152,6 +152,9 @@ func (a *attempt) waitForGrantLocked() error {
 	} else if a.request.LockTimeout > 0 {
 		a.lockDeadline = cmp.Or(a.lockDeadline, a.now+a.request.LockTimeout)
 		timeout = min(timeout, a.lockDeadline-a.now)
+		if a.hasTimedOut && a.tenant.locks.HasExplicitHolder(a.lockOwner) {
+			a.getDetails().HasExplicitBlocker = true
+		}
 	}
 	a.server.scheduleLockTickLocked(a.tenant)
 	return a.waitLocked(&a.lockOwner.Waiter.(*lockWaiter).queue, timeout)

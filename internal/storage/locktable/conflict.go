@@ -2,6 +2,7 @@ package locktable
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -41,6 +42,35 @@ func getConflict(left, right *lock) conflict {
 // lock is not, because it may stand for the lock of any existing row.
 func (l *lock) isImprecise() bool {
 	return l.isUnused || !l.Span.IsPoint() && l.Mode != message.ModeRow && keys.CatalogSpan.Contains(l.Span.Start)
+}
+
+// standsForExplicitConflict reports whether a serializationConflict precedes, or takes the place of, a wait that PostgreSQL has.
+func (t *Table) standsForExplicitConflict(requested, blocking *lock) bool {
+	waiter := &requested.owner.locker
+	if waiter.PrecedesRowLock && requested.Mode.IsRead() && blocking.Mode.IsWrite() && blocking.Span.IsPoint() && !blocking.isUnused &&
+		(blocking.isTentative() || len(blocking.Before) > 0 && requested.predicate.Changes(blocking.Before, nil)) {
+		return true
+	}
+	// A block that has only read passes DDL at its snapshot.
+	return t.hasImpliedConflict(requested, blocking) || !waiter.IsOptional && t.hasImpliedConflict(blocking, requested)
+}
+
+// hasImpliedConflict reports whether record, which conflicts with share, stands for a table lock of PostgreSQL that
+// conflicts with the owner of share.
+func (t *Table) hasImpliedConflict(record, share *lock) bool {
+	switch {
+	case record.ImpliedMode == message.ModeExcludeAll && share.Span.IsPoint():
+		return true
+	case record.ImpliedIndexID == 0:
+		return false
+	}
+	implied := lock{Lock: message.Lock{Span: keys.MakeIndexSpan(record.ImpliedIndexID), Mode: record.ImpliedMode}}
+	isConflict := func(other *lock) bool {
+		t.comparisonCount++
+		return areOverlapping(implied.Span, other.Span) && getConflict(&implied, other) == explicitConflict
+	}
+	owner := share.owner
+	return slices.ContainsFunc(owner.locks, isConflict) || owner.request != nil && slices.ContainsFunc(owner.request.locks, isConflict)
 }
 
 // tableConflicts is PostgreSQL's conflict table. Its rows and columns are the modes from message.ModeTableAccessShare on.

@@ -54,6 +54,14 @@ func (t *Table) hasExplicitBlocker(waiter *Owner) (isFound bool) {
 	return isFound
 }
 
+// HasExplicitHolder is hasExplicitBlocker for granted locks. PostgreSQL might have granted and released a queued one.
+func (t *Table) HasExplicitHolder(waiter *Owner) (isFound bool) {
+	t.visitBlockers(waiter, func(_, blocking *lock, reason conflict) {
+		isFound = isFound || blocking.isGranted && reason == explicitConflict
+	})
+	return isFound
+}
+
 // getOptionalWaitTimeout is longer for a class that has written, unless its blocker is idle: a write after reads without
 // locks can fail.
 func (t *Table) getOptionalWaitTimeout(waiter *Owner, now time.Duration) time.Duration {

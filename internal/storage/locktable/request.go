@@ -193,6 +193,9 @@ func (t *Table) visitBlockers(waiter *Owner, visit func(requested, blocking *loc
 				return true
 			}
 			reason := getConflict(requested, other)
+			if reason == serializationConflict && t.standsForExplicitConflict(requested, other) {
+				reason = explicitConflict
+			}
 			// An autocommit statement is a cheap victim, so it waits only for a prediction that has come true before.
 			if reason > predictedConflict || reason == predictedConflict && (waiter.locker.Class != 0 || t.statistics.isConfirmed(requested) || t.statistics.isConfirmed(other)) {
 				visit(requested, other, reason)

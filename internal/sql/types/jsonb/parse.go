@@ -115,7 +115,7 @@ func (p *parser) parseNumber() (Value, error) {
 	value := NewNumber(number)
 	if p.numberGrowth += len(value.GetText()) - len(p.getToken()); p.numberGrowth > maxNumberGrowth {
 		return "", sqlstate.Errorf(sqlstate.ProgramLimitExceeded,
-			"exponents expand the numbers of a jsonb value by more than %d digits", maxNumberGrowth)
+			"exponents expand the numbers of a jsonb value by more than %d digits", maxNumberGrowth).MarkRestriction()
 	}
 	return value, nil
 }
@@ -167,7 +167,7 @@ func (p *parser) parseEntry(kind Kind) (err error) {
 		return err
 	}
 	if p.copiedSize += len(member.Value); p.copiedSize > freeCopySize+maxAverageDepth*len(p.text) {
-		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a jsonb value of %d bytes is nested too deeply", len(p.text))
+		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a jsonb value of %d bytes is nested too deeply", len(p.text)).MarkRestriction()
 	}
 	if p.builds {
 		p.members = append(p.members, member)
