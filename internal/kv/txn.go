@@ -137,9 +137,12 @@ type Txn interface {
 	// AdvanceSequence allocates between 1 and count values, spaced by the increment, and returns the first and their
 	// number. It is not undone by a rollback. It returns ErrSequenceExhausted at the limit.
 	AdvanceSequence(ctx context.Context, sequence Sequence, count int) (first int64, allocatedCount int, err error)
-	// KeepSequenceValue takes the locks of AdvanceSequence for a value of an earlier attempt. It reports false if the
-	// sequence has been set back below that value.
-	KeepSequenceValue(ctx context.Context, sequence Sequence, value int64) (bool, error)
+	// GetSequenceVersion follows AdvanceSequence. If that has taken locks, it returns the version of the sequence's last
+	// SetSequence or of its creation, and otherwise zero.
+	GetSequenceVersion(id uint32) Version
+	// KeepSequenceValue takes the locks of AdvanceSequence for a value of an earlier attempt, with its GetSequenceVersion. It
+	// reports false if the sequence may issue that value again, or may have.
+	KeepSequenceValue(ctx context.Context, sequence Sequence, value int64, version Version) (bool, error)
 	// SetSequence replaces a sequence's state, exactly once. With onlyAdvances, it keeps a state that is beyond state. It is
 	// not undone by a rollback.
 	SetSequence(ctx context.Context, sequence Sequence, state SequenceState, onlyAdvances bool) error

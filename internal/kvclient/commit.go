@@ -146,7 +146,7 @@ func (t *txn) commitOnePhase(ctx context.Context, commit *message.Commit, respon
 	request := &message.Request{Body: commit, Snapshot: t.snapshot}
 	if t.lease == nil {
 		request.TxnID, commit.HasNoLease = client.runtime.Random()|1, true
-	} else if t.locks.token != 0 || t.locks.frozenToken != 0 {
+	} else if t.locks.token != 0 || t.locks.frozenToken != 0 || t.locks.sequences.token != 0 {
 		request.Locker = t.makeEmptyLocker()
 	}
 	if len(t.reads.checks) == 0 {

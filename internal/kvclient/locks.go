@@ -92,6 +92,12 @@ func (l *lockState) hold(locks ...message.Lock) {
 	}
 }
 
+// forgetTokens follows a loss of the locks.
+func (l *lockState) forgetTokens() {
+	l.token, l.lockedScans = 0, nil
+	l.sequences.forgetLocks()
+}
+
 // holdAll empties granted.
 func (l *lockState) holdAll(granted *lockList) {
 	l.hold(granted.locks...)
@@ -160,7 +166,9 @@ func (t *txn) makeLockOrigin() message.LockOrigin {
 // prepareLocks precedes a request that takes locks. isRequired is set if that request needs more than a snapshot.
 func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 	l := &t.locks
-	if !t.wantsReadLocks() || l.isDeclined && !isRequired && t.hasOnlyRead() {
+	if !t.wantsReadLocks() {
+		return t.recoverSequenceLocks(ctx)
+	} else if l.isDeclined && !isRequired && t.hasOnlyRead() {
 		return nil
 	}
 	l.isDeclined = false
@@ -219,6 +227,8 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 	l.lastPosition = locker.Position
 	if locker.LocksReads {
 		locker.Token = l.token
+	} else if !t.wantsReadLocks() {
+		locker.Token = l.sequences.token
 	}
 	locker.Token = cmp.Or(l.frozenToken, locker.Token)
 	return locker
@@ -362,7 +372,7 @@ func (t *txn) ReleaseLocks(ctx context.Context) {
 	err := sendRelease()
 	if hasStatus(err, message.StatusLocksLost) {
 		// A heartbeat may have recovered the locks under another token.
-		t.locks.token, t.locks.lockedScans = 0, nil
+		t.locks.forgetTokens()
 		err = sendRelease()
 	}
 	if err == nil {
@@ -375,7 +385,8 @@ func (t *txn) ReleaseLocks(ctx context.Context) {
 func (t *txn) releaseStatementLocks() {
 	t.endLease(false)
 	l := &t.locks
-	l.heldSpans, l.lockedScans, l.sequences.lockedIDs, l.releaseStart, l.releaseEnd, l.isDeadlockVictim = lockList{}, nil, nil, 0, 0, true
+	l.heldSpans, l.releaseStart, l.releaseEnd, l.isDeadlockVictim = lockList{}, 0, 0, true
+	l.forgetTokens()
 }
 
 // isLocked reports whether the transaction holds span locks that make those of reads needless.

@@ -97,7 +97,7 @@ func (t *txn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count i
 		return 0, 0, err
 	}
 	first, allocatedCount = response.Details.SequenceState.LastValue, response.Details.Count
-	t.recordSequenceValue(sequence, first+int64(allocatedCount-1)*sequence.Increment)
+	t.recordSequenceValue(sequence, response.Details.SequenceVersion)
 	return first, allocatedCount, nil
 }
 
@@ -130,7 +130,7 @@ func (t *txn) SetSequence(ctx context.Context, sequence kv.Sequence, state kv.Se
 	})
 	if err == nil {
 		t.unfinishedSet = nil
-		t.locks.sequences.values = slices.DeleteFunc(t.locks.sequences.values, func(taken sequenceValue) bool { return taken.sequence.ID == id })
+		t.locks.sequences.values = slices.DeleteFunc(t.locks.sequences.values, func(taken sequenceValue) bool { return taken.id == id })
 	}
 	return err
 }
@@ -145,16 +145,16 @@ func (t *txn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, err
 	}
 	var state kv.SequenceState
 	err = t.routeToSequence(ctx, id, func(clusterKey []byte) (err error) {
-		state, err = t.readSequence(ctx, clusterKey, id)
+		state, _, err = t.readSequence(ctx, clusterKey, id)
 		return err
 	})
 	return state, err
 }
 
-func (t *txn) readSequence(ctx context.Context, clusterKey []byte, id uint32) (kv.SequenceState, error) {
+func (t *txn) readSequence(ctx context.Context, clusterKey []byte, id uint32) (kv.SequenceState, kv.Version, error) {
 	var response message.Response
 	if err := t.call(ctx, clusterKey, &message.Request{Body: &message.GetSequence{ID: id}}, &response); err != nil {
-		return kv.SequenceState{}, err
+		return kv.SequenceState{}, 0, err
 	}
-	return response.Details.SequenceState, nil
+	return response.Details.SequenceState, response.Details.SequenceVersion, nil
 }

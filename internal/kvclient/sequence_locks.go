@@ -22,20 +22,27 @@ type sequenceLocks struct {
 	targetCount int
 	// lockedIDs are indexes and sequences whose locks have been granted.
 	lockedIDs []uint32
-	// values has the last value of each locked sequence, in a transaction that recovers lost locks.
+	// values has one element for each locked sequence that has issued a value.
 	values []sequenceValue
+	// token is zero, or is valid for the locks of lockedIDs and values. Only a transaction without read locks needs it.
+	token uint64
 }
 
-// sequenceValue is a value of sequence. position is that of the first value that it stands for.
+// sequenceValue stands for the values that the sequence id has issued at version, from position on.
 type sequenceValue struct {
-	sequence kv.Sequence
-	value    int64
+	id       uint32
+	version  kv.Version
 	position kv.Savepoint
 }
 
 func (l *sequenceLocks) rollBackTo(savepoint kv.Savepoint) {
 	l.values = slices.DeleteFunc(l.values, func(taken sequenceValue) bool { return taken.position >= savepoint })
+	if len(l.values) == 0 {
+		l.forgetLocks()
+	}
 }
+
+func (l *sequenceLocks) forgetLocks() { l.lockedIDs, l.token = nil, 0 }
 
 // AnnounceInsert implements kv.Txn.
 func (t *txn) AnnounceInsert(indexID uint32) {
@@ -70,57 +77,84 @@ func (t *txn) callWithSequenceLocks(ctx context.Context, ids []uint32, body mess
 	}
 	t.locks.hold(locks...)
 	l := &t.locks.sequences
+	l.token = response.Token
 	l.lockedIDs = append(l.lockedIDs[max(0, len(l.lockedIDs)+len(ids)-maxLockedIDCount):], ids...)
 	return nil
 }
 
-func (t *txn) recordSequenceValue(sequence kv.Sequence, value int64) {
-	l := &t.locks.sequences
-	if l.targetCount == 0 || sequence.Cycle || !t.wantsReadLocks() {
-		return
-	}
-	if index := slices.IndexFunc(l.values, func(taken sequenceValue) bool { return taken.sequence.ID == sequence.ID }); index >= 0 {
-		l.values[index].value = value
-	} else {
-		l.values = append(l.values, sequenceValue{sequence: sequence, value: value, position: t.writes.usePosition()})
+// recordSequenceValue keeps the first version, because the locks may have been lost since.
+func (t *txn) recordSequenceValue(sequence kv.Sequence, version kv.Version) {
+	if l := &t.locks.sequences; l.targetCount > 0 && !sequence.Cycle && t.GetSequenceVersion(sequence.ID) == 0 {
+		l.values = append(l.values, sequenceValue{id: sequence.ID, version: version, position: t.writes.usePosition()})
 	}
 }
 
-// isValueTaken reports whether the sequence will not issue value again before it wraps around.
-func (t *txn) isValueTaken(ctx context.Context, sequence kv.Sequence, value int64) (bool, error) {
-	destination, err := t.database.locate(ctx, keys.AppendIndexID(nil, sequence.ID))
+// GetSequenceVersion implements kv.Txn.
+func (t *txn) GetSequenceVersion(id uint32) kv.Version {
+	for _, taken := range t.locks.sequences.values {
+		if taken.id == id {
+			return taken.version
+		}
+	}
+	return 0
+}
+
+func (t *txn) locateAndReadSequence(ctx context.Context, id uint32) (kv.SequenceState, kv.Version, error) {
+	destination, err := t.database.locate(ctx, keys.AppendIndexID(nil, id))
 	if err != nil {
-		return false, err
+		return kv.SequenceState{}, 0, err
 	}
-	state, err := t.readSequence(ctx, destination.clusterKey, sequence.ID)
-	return err == nil && (sequence.Cycle || !sequence.IsBefore(state, kv.SequenceState{LastValue: value, IsCalled: true})), err
+	return t.readSequence(ctx, destination.clusterKey, id)
 }
 
-// verifySequenceValues follows the recovery of lost locks, and returns StatusConflict if a sequence has been set back.
+// verifySequenceValues follows the recovery of lost locks, and returns StatusConflict if a sequence has been set. Its state
+// would not tell, because it may have issued the same values again.
 func (t *txn) verifySequenceValues(ctx context.Context) error {
 	for _, taken := range t.locks.sequences.values {
-		if isTaken, err := t.isValueTaken(ctx, taken.sequence, taken.value); err != nil {
+		if _, version, err := t.locateAndReadSequence(ctx, taken.id); err != nil {
 			return err
-		} else if !isTaken {
+		} else if version != taken.version {
 			return message.StatusConflict
 		}
 	}
 	return nil
 }
 
+// recoverSequenceLocks is prepareLocks for a transaction without read locks, whose commit validates everything else.
+func (t *txn) recoverSequenceLocks(ctx context.Context) error {
+	l := &t.locks
+	if l.sequences.token != 0 || len(l.sequences.values) == 0 {
+		return nil
+	}
+	request, response := message.Request{Body: &message.Acquire{}, Snapshot: t.snapshot, Locker: t.makeEmptyLocker()}, new(message.Response)
+	request.Locker.Locks = slices.DeleteFunc(slices.Clone(l.held.locks), func(lock message.Lock) bool { return lock.Mode != message.ModeTableRowExclusive })
+	if err := t.call(ctx, t.database.prefix, &request, response); err != nil {
+		return err
+	}
+	err := t.verifySequenceValues(ctx)
+	if err == nil {
+		l.sequences.token = response.Token
+	}
+	return err
+}
+
 // KeepSequenceValue implements kv.Txn.
-func (t *txn) KeepSequenceValue(ctx context.Context, sequence kv.Sequence, value int64) (isKept bool, err error) {
+func (t *txn) KeepSequenceValue(ctx context.Context, sequence kv.Sequence, value int64, version kv.Version) (isKept bool, err error) {
+	var storedVersion kv.Version
 	err = t.retryRouting(ctx, func() (err error) {
 		if ids := t.locks.sequences.listUnlockedIDs(sequence.ID); len(ids) > 0 {
 			if err := t.callWithSequenceLocks(ctx, ids, &message.Acquire{}, new(message.Response)); err != nil {
 				return err
 			}
 		}
-		isKept, err = t.isValueTaken(ctx, sequence, value)
+		var state kv.SequenceState
+		state, storedVersion, err = t.locateAndReadSequence(ctx, sequence.ID)
+		isTaken := sequence.Cycle || !sequence.IsBefore(state, kv.SequenceState{LastValue: value, IsCalled: true})
+		isKept = err == nil && isTaken && (version == 0 || version == storedVersion)
 		return err
 	})
 	if isKept {
-		t.recordSequenceValue(sequence, value)
+		t.recordSequenceValue(sequence, storedVersion)
 	}
 	return isKept, err
 }

@@ -91,3 +91,28 @@ func TestCopyOfASequenceFailsAfterALossOfItsLock(t *testing.T) {
 		}
 	})
 }
+
+func TestValueOfAnInsertIsVerifiedAfterALossOfItsLock(t *testing.T) {
+	for _, isInteractive := range []bool{false, true} {
+		forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
+			commitAfter := func(disturb func(value int64)) error {
+				inserter := beginTxn(database, isInteractive)
+				defer inserter.Rollback()
+				inserter.StartStatement()
+				inserter.AnnounceInsert(keys.FirstUserIndexID)
+				value, _, err := inserter.AdvanceSequence(ctx, testSequence, 1)
+				require.NoError(t, err)
+				require.NoError(t, inserter.Put(makeKey(int(value)), []byte{1}))
+				cluster.Restart()
+				disturb(value)
+				_, err = inserter.Commit(ctx)
+				return err
+			}
+			require.NoError(t, commitAfter(func(int64) { allocateValue(t, database) }))
+			require.ErrorIs(t, commitAfter(func(value int64) {
+				require.NoError(t, beginTxn(database, false).SetSequence(ctx, testSequence, kv.SequenceState{LastValue: value}, false))
+				require.Equal(t, value, allocateValue(t, database))
+			}), kv.ErrConflict)
+		})
+	}
+}

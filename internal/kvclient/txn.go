@@ -193,7 +193,7 @@ func (t *txn) retryRouting(ctx context.Context, action func() error) error {
 			}
 		}
 		if hasStatus(err, message.StatusLocksLost) {
-			t.locks.token, t.locks.lockedScans = 0, nil
+			t.locks.forgetTokens()
 			if t.locks.frozenToken != 0 {
 				t.locks.hasLostFreeze = true
 				return kv.ErrConflict

@@ -64,7 +64,7 @@ func (e *Editor) IsUnchanged(object Object) bool {
 // fields set, so the caller may continue to modify object.
 func (e *Editor) Put(object Object) error {
 	if e.counters.nextOID >= types.CITextOID || e.counters.nextIndexID >= keys.FirstTemporaryIndexID {
-		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "the database has used all %d object identifiers", types.CITextOID)
+		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "the database has used all %d object identifiers", types.CITextOID).MarkRestriction()
 	}
 	oid := object.GetHeader().OID
 	record := encodeObject(object)
@@ -100,7 +100,7 @@ const MaxStoredSize = 8 << 20
 // checkGrowth fails if addedSize more bytes would exceed MaxStoredSize.
 func (c *Catalog) checkGrowth(addedSize int) error {
 	if addedSize > 0 && c.recordSize+addedSize > MaxStoredSize {
-		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "the database's schema would exceed the limit of %d bytes", MaxStoredSize).
+		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "the database's schema would exceed the limit of %d bytes", MaxStoredSize).MarkRestriction().
 			WithHint("Drop unused objects.")
 	}
 	return nil

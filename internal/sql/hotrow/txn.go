@@ -49,6 +49,8 @@ type pointRead struct {
 type valueRun struct {
 	next  int64
 	count int
+	// version is kv.Txn.GetSequenceVersion, which returns zero again once a rollback or a restart has released the run's locks.
+	version kv.Version
 }
 
 // lockRow starts an execution of the batch.
@@ -161,13 +163,20 @@ func (t *batchTxn) Require(_ context.Context, key []byte, makeError func() error
 // AdvanceSequence allocates for the remaining statements too, which are likely to ask for the same.
 func (t *batchTxn) AdvanceSequence(_ context.Context, sequence kv.Sequence, count int) (first int64, allocatedCount int, err error) {
 	run := t.sequenceValues[sequence.ID]
+	if run != nil && run.count > 0 && t.GetSequenceVersion(sequence.ID) != run.version {
+		if isKept, err := t.KeepSequenceValue(t.ctx, sequence, run.next, run.version); err != nil {
+			return 0, 0, t.hideLockTimeout(err)
+		} else if !isKept {
+			run.count = 0
+		}
+	}
 	if run == nil || run.count == 0 {
 		if first, allocatedCount, err = t.Txn.AdvanceSequence(t.ctx, sequence, count+t.remainingCount-1); err != nil {
 			return 0, 0, t.hideLockTimeout(err)
 		} else if t.sequenceValues == nil {
 			t.sequenceValues = map[uint32]*valueRun{}
 		}
-		run = &valueRun{first, allocatedCount}
+		run = &valueRun{next: first, count: allocatedCount, version: t.GetSequenceVersion(sequence.ID)}
 		t.sequenceValues[sequence.ID] = run
 	}
 	first, allocatedCount = run.next, min(count, run.count)

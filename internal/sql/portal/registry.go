@@ -55,7 +55,7 @@ func (r *Registry) AddPrepared(name string, created *Prepared) error {
 	created.serial, created.IsNamed = r.serial, name != ""
 	if len(r.prepared) >= maxPreparedStatementCount && created.IsNamed {
 		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded,
-			"a session can have at most %d prepared statements", maxPreparedStatementCount)
+			"a session can have at most %d prepared statements", maxPreparedStatementCount).MarkRestriction()
 	}
 	size := int64(preparedStatementOverhead + len(name) + len(created.Text) + len(created.Signature))
 	if created.IsNamed || size > maxUnreservedSize {
@@ -188,7 +188,7 @@ func (r *Registry) AddPortal(name string, created *Portal) error {
 		return sqlstate.Errorf(sqlstate.DuplicateCursor, `cursor "%s" already exists`, name)
 	}
 	if len(r.portals) >= maxPortalCount {
-		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a session can have at most %d cursors", maxPortalCount)
+		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a session can have at most %d cursors", maxPortalCount).MarkRestriction()
 	}
 	planSize := int64(created.GetPlanSize())
 	size := planSize + int64(len(name)+created.GetMemorySize()+created.Statement.GetMemorySize())

@@ -77,7 +77,6 @@ func (r *Runner) rewindTo(target *Checkpoint) {
 	t.hasQueried, t.isCommitting = target.hasQueried, false
 	r.catalogReads.truncate(target.catalogReadCount)
 	r.sequences.restore(target.sequences)
-	r.unit.sequenceChanges.rewind()
 	r.portals.DiscardRoutineCursors(target.portalSerial)
 	if r.advisoryLocks != nil && r.execution == executingReplay {
 		r.advisoryLocks.RestoreTransactionCounts(target.advisoryLocks) // A replay omits the session-level changes.

@@ -45,12 +45,13 @@ func (r *Runner) commitEffects() error {
 	}
 	if t := &r.transaction; r.storage.Txn != nil && t.hasQueried {
 		r.OpenUnit()
+		hasDeferredWork := !r.environment.Deferred.IsEmpty()
 		err := r.verifyError(cmp.Or(r.environment.Deferred.Flush(r.environment), r.applyCommitActions()))
 		t.isCommitting = true
 		if err != nil {
 			return err
 		}
-		version, err := r.commitStorageTransaction()
+		version, err := r.commitStorageTransaction(hasDeferredWork)
 		if err != nil {
 			return err
 		}
@@ -83,7 +84,7 @@ func (r *Runner) applyCommitActions() error {
 	return err
 }
 
-func (r *Runner) commitStorageTransaction() (kv.Version, error) {
+func (r *Runner) commitStorageTransaction(hasDeferredWork bool) (kv.Version, error) {
 	txn, ctx := r.storage.Txn, r.environment.StatementContext
 	if ctx.Err() != nil {
 		return 0, context.Cause(ctx)
@@ -94,7 +95,7 @@ func (r *Runner) commitStorageTransaction() (kv.Version, error) {
 			return 0, err
 		}
 	}
-	if !r.unit.isWholeTransaction && r.storage.isInteractive {
+	if !r.unit.isWholeTransaction && r.storage.isInteractive && !hasDeferredWork {
 		// The statements whose locks the commit may wait for have been acknowledged.
 		txn.SetLockTimeout(0)
 	}

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"math/rand/v2"
 
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/compiler"
@@ -18,7 +19,7 @@ const (
 	maxReplayInputSize = 1 << 20
 	// minReplayMemorySize is the memory that those steps may take even if the database has little left.
 	minReplayMemorySize = 1 << 20
-	recordedValueSize   = 96
+	recordedValueSize   = 104
 )
 
 // Effect is a class of what a statement does beyond its checkpoint. Each class includes the consequences of the
@@ -117,9 +118,11 @@ type recordedValue struct {
 	valueRequest
 	first          int64
 	allocatedCount int
-	randomBytes    []byte
-	isSuccessful   bool
-	err            error
+	// sequenceVersion is kv.Txn.GetSequenceVersion.
+	sequenceVersion kv.Version
+	randomBytes     []byte
+	isSuccessful    bool
+	err             error
 }
 
 // valueRequest is an operation with its arguments.

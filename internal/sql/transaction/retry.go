@@ -173,9 +173,6 @@ func (r *Runner) restartUnit(cause error) error {
 	case errors.Is(cause, errNeedsLocks):
 		r.makeInteractive(u.start)
 		r.replaceStorageTransaction()
-		// Nothing has conflicted, so the client must see no gap in a sequence.
-		allocated := slices.Clone(u.sequenceChanges.current)
-		defer func() { u.sequenceChanges.earlier = allocated }()
 	case u.isWholeTransaction:
 		r.record.replayCount++
 		r.replaceStorageTransaction()
@@ -191,6 +188,8 @@ func (r *Runner) restartUnit(cause error) error {
 	r.record.truncateSteps(u.firstStepIndex)
 	r.record.inputSize = u.startInputSize
 	u.retainedSize, u.isRestarted, u.hasPostponedCheck = 0, true, false
+	// Unless something has conflicted, the client must see no gap in a sequence.
+	u.sequenceChanges.rewind(errors.Is(cause, errNeedsLocks))
 	r.rewindTo(&u.start)
 	return nil
 }

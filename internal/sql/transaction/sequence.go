@@ -89,24 +89,39 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 			return repeated.first, repeated.allocatedCount, err
 		}
 	}
-	change, found := r.unit.sequenceChanges.takeValues(request)
-	if !found {
+	changes := &r.unit.sequenceChanges
+	change := changes.takeValues(request.key, count)
+	isKept := change.allocatedCount > 0 && change.increment == sequence.Increment
+	if isKept {
+		if isKept, err = t.keepValues(ctx, sequence, change.first, change.allocatedCount, change.version); err != nil {
+			return 0, 0, err
+		}
+		_, isSetLater := changes.findAssignment(request.key)
+		isKept = isKept || isSetLater
+	}
+	if !isKept {
+		change = sequenceChange{valueRequest: request, increment: sequence.Increment}
 		if change.first, change.allocatedCount, err = t.Txn.AdvanceSequence(ctx, sequence, count); err != nil {
 			return 0, 0, err
 		}
+		change.version = t.GetSequenceVersion(sequence.ID)
 	}
-	change.stride = int64(change.allocatedCount) * sequence.Increment
-	r.unit.sequenceChanges.add(change)
-	r.recordValue(recordedValue{valueRequest: request, first: change.first, allocatedCount: change.allocatedCount})
+	changes.add(change)
+	r.recordValue(recordedValue{valueRequest: request, first: change.first, allocatedCount: change.allocatedCount, sequenceVersion: change.version})
 	return change.first, change.allocatedCount, nil
 }
 
-// canRepeatValues reports false if another transaction has set the sequence back while the block held no lock.
-func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, repeated recordedValue) (bool, error) {
+// keepValues reports false if another transaction has set the sequence while this one held no lock.
+func (t *storageTxn) keepValues(ctx context.Context, sequence kv.Sequence, first int64, count int, version kv.Version) (bool, error) {
 	if sequence.ID >= keys.FirstTemporaryIndexID {
 		return true, nil
 	}
-	isKept, err := t.KeepSequenceValue(ctx, sequence, repeated.first+int64(repeated.allocatedCount-1)*sequence.Increment)
+	return t.KeepSequenceValue(ctx, sequence, first+int64(count-1)*sequence.Increment, version)
+}
+
+// canRepeatValues is keepValues that also accepts a sequence which the block itself has set.
+func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, repeated recordedValue) (bool, error) {
+	isKept, err := t.keepValues(ctx, sequence, repeated.first, repeated.allocatedCount, repeated.sequenceVersion)
 	isAssignment := func(value recordedValue) bool { return value.kind == sequenceAssignment && value.key == repeated.key }
 	return isKept || slices.ContainsFunc(t.runner.record.steps, func(recorded step) bool { return slices.ContainsFunc(recorded.values, isAssignment) }), err
 }

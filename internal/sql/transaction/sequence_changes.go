@@ -1,18 +1,24 @@
 package transaction
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/kv"
+)
 
 // maxSequenceChangeCount bounds the changes that one execution of a unit records.
 const maxSequenceChangeCount = 4096
 
-// sequenceChange is a nextval with its result, or a setval.
+// sequenceChange is a setval, or calls of nextval that have returned consecutive values.
 type sequenceChange struct {
 	valueRequest
-	first          int64
-	allocatedCount int
-	// repeatCount more calls have followed, each with a first value that is higher by stride.
-	repeatCount, stride int64
+	first, increment int64
+	allocatedCount   int
+	// version is kv.Txn.GetSequenceVersion.
+	version kv.Version
 }
+
+func (c *sequenceChange) getNextValue() int64 { return c.first + int64(c.allocatedCount)*c.increment }
 
 // sequenceChanges lets the retry of a unit repeat the results of a sequence that the unit has set. A second setval would
 // move the sequence back below the values that other sessions have taken since the first.
@@ -23,10 +29,14 @@ type sequenceChanges struct {
 
 // add reports false, and does nothing, if the list is full.
 func (c *sequenceChanges) add(change sequenceChange) bool {
-	if len(c.current) > 0 && change.kind == sequenceValues {
-		last := &c.current[len(c.current)-1]
-		if last.valueRequest == change.valueRequest && last.stride == change.stride && change.first == last.first+(last.repeatCount+1)*last.stride {
-			last.repeatCount++
+	index := len(c.current) - 1
+	for index >= 0 && c.current[index].key != change.key {
+		index--
+	}
+	if index >= 0 && change.kind == sequenceValues {
+		last := &c.current[index]
+		if last.kind == sequenceValues && last.increment == change.increment && last.version == change.version && last.getNextValue() == change.first {
+			last.allocatedCount += change.allocatedCount
 			return true
 		}
 	}
@@ -37,28 +47,29 @@ func (c *sequenceChanges) add(change sequenceChange) bool {
 	return true
 }
 
-// rewind precedes a retry. A sequence that the unit has not set allocates new values.
-func (c *sequenceChanges) rewind() {
+// rewind precedes a retry. Unless keepsValues is set, a sequence that the unit has not set allocates new values.
+func (c *sequenceChanges) rewind(keepsValues bool) {
 	changes, isSet := slices.Concat(c.current, c.earlier), map[int64]bool{}
 	for _, change := range changes {
 		isSet[change.key] = isSet[change.key] || change.kind == sequenceAssignment
 	}
-	*c = sequenceChanges{earlier: slices.DeleteFunc(changes, func(change sequenceChange) bool { return !isSet[change.key] })}
+	*c = sequenceChanges{earlier: slices.DeleteFunc(changes, func(change sequenceChange) bool { return !keepsValues && !isSet[change.key] })}
 }
 
-// takeValues returns the result of a nextval from an earlier execution, or else a change without a result.
-func (c *sequenceChanges) takeValues(request valueRequest) (change sequenceChange, found bool) {
-	index := slices.IndexFunc(c.earlier, func(earlier sequenceChange) bool { return earlier.key == request.key })
-	if index < 0 || c.earlier[index].valueRequest != request {
-		return sequenceChange{valueRequest: request}, false
+// takeValues returns at most count values that an earlier execution has allocated from the sequence key, or none.
+func (c *sequenceChanges) takeValues(key int64, count int) (taken sequenceChange) {
+	index := slices.IndexFunc(c.earlier, func(earlier sequenceChange) bool { return earlier.key == key })
+	if index < 0 || c.earlier[index].kind != sequenceValues {
+		return taken
 	}
 	run := &c.earlier[index]
-	change = sequenceChange{valueRequest: request, first: run.first, allocatedCount: run.allocatedCount}
-	run.first, run.repeatCount = run.first+run.stride, run.repeatCount-1
-	if run.repeatCount < 0 {
+	taken = *run
+	taken.allocatedCount = min(count, run.allocatedCount)
+	run.first, run.allocatedCount = taken.getNextValue(), run.allocatedCount-taken.allocatedCount
+	if run.allocatedCount == 0 {
 		c.earlier = slices.Delete(c.earlier, index, index+1)
 	}
-	return change, true
+	return taken
 }
 
 // findAssignment returns the next setval of a sequence in an earlier execution.

@@ -20,7 +20,7 @@ type sessionState struct {
 	// temporary objects are in use.
 	editedCatalog   *catalog.Catalog
 	hasSchemaChange bool
-	// excludesCatalogReaders is set while the transaction holds the whole catalog in kv.AnnounceWrite.
+	// excludesCatalogReaders is set while the transaction holds the whole catalog as a kv.RecordLock.
 	excludesCatalogReaders bool
 }
 

@@ -131,7 +131,7 @@ func (a *attempt) advanceSequence(advance *message.AdvanceSequence) error {
 	// Limits that were altered can make the sequence wrap around inside its reservation.
 	isReserved = isReserved && first == cache.state.LastValue+sequence.Increment
 	details := a.getDetails()
-	details.SequenceState.LastValue, details.Count = first, allocatedCount
+	details.SequenceState.LastValue, details.SequenceVersion, details.Count = first, stored.Version, allocatedCount
 	cache.state = next
 	if isReserved {
 		cache.remainingCount -= allocatedCount
@@ -172,9 +172,10 @@ func (a *attempt) setSequence(set *message.SetSequence) error {
 }
 
 func (a *attempt) getSequence(get *message.GetSequence) error {
-	_, _, cache, err := a.loadSequence(get.ID)
+	_, stored, cache, err := a.loadSequence(get.ID)
 	if err == nil {
-		a.getDetails().SequenceState = cache.state
+		details := a.getDetails()
+		details.SequenceState, details.SequenceVersion = cache.state, stored.Version
 	}
 	return err
 }
