@@ -424,7 +424,7 @@ func (t *txn) continueLockWait(request *message.Request, response *message.Respo
 	}
 	failure := sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to lock timeout")
 	if !isExplicit {
-		failure.MarkRestriction()
+		return failure.MarkRestriction()
 	}
 	return failure
 }
