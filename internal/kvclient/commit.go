@@ -136,7 +136,7 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 	if hasStatus(err, message.StatusConditionFailed) {
 		// Report the first violated condition. One that held earlier is a conflict.
 		t.hasFailedPatch = len(commit.Patches) > 0
-		return 0, cmp.Or(t.checkConditions(ctx, false), error(message.StatusConflict))
+		return 0, cmp.Or(t.checkConditions(ctx, false), kv.ErrConditionChanged)
 	}
 	return version, err
 }

@@ -122,6 +122,10 @@ func TestFlushedTransactionLocksAsABlockDoes(t *testing.T) {
 	}{
 		"the first statement is flushed": {makeStatement(insert), "1 2 D:2 C:INSERT_0_1"},
 		"a later statement is flushed":   {slices.Concat(makeStatement(insert), makeStatement("SELECT 1")), "1 2 D:2 C:INSERT_0_1 1 2 D:1 C:SELECT_1"},
+		"a lock and a setval precede the Flush": {
+			slices.Concat(makeStatement("SELECT pg_try_advisory_lock(1), setval('number', 1, false)"), makeStatement(insert)),
+			"1 2 D:t,1 C:SELECT_1 1 2 D:2 C:INSERT_0_1",
+		},
 		"a long pipeline is not flushed": {
 			slices.Concat(makeStatement(insert), slices.Repeat(makeStatement(""), 5000)), "1 2 D:2 C:INSERT_0_1" + strings.Repeat(" 1 2 I", 5000),
 		},
@@ -211,4 +215,25 @@ func TestStalledCopyCountsAsIdle(t *testing.T) {
 	other.Run("SET statement_timeout = '25s'")
 	require.Equal(t, "55P03", other.TryRun("INSERT INTO item VALUES (9)"))
 	client.exchange(messages{&pgproto3.CopyDone{}}, "C:COPY_0 Z:T")
+}
+
+func TestQueryThatReadsLocksBeforeItsCopy(t *testing.T) {
+	const statements = "INSERT INTO item SELECT 2, count(*) FROM item; COPY item (id) FROM STDIN"
+	for _, testCase := range []struct{ query, beforeInput, afterInput string }{
+		{statements, "C:INSERT_0_1 G", "C:COPY_0 Z:I"},
+		{"BEGIN; " + statements + "; COMMIT", "C:BEGIN C:INSERT_0_1 G", "C:COPY_0 C:COMMIT Z:I"},
+	} {
+		client, other := openItems(t)
+		client.exchange(makeQuery(testCase.query), testCase.beforeInput)
+		other.Run("SET lock_timeout = 20")
+		require.Equal(t, "55P03", other.TryRun("INSERT INTO item VALUES (9)"), testCase.query)
+		client.exchange(messages{&pgproto3.CopyDone{}}, testCase.afterInput)
+	}
+}
+
+func TestQueryThatWritesLocksBeforeItStreams(t *testing.T) {
+	client, other := openItems(t)
+	client.exchange(makeQuery("INSERT INTO item SELECT 2, count(*) FROM item; SELECT repeat('x', 1000) FROM generate_series(1, 1e9::int)"), "C:INSERT_0_1 T")
+	other.Run("SET lock_timeout = 20")
+	require.Equal(t, "55P03", other.TryRun("INSERT INTO item VALUES (9)"))
 }

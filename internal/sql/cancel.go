@@ -162,7 +162,15 @@ func (s *Session) startStatementTimer() {
 // TimeRepetition implements command.Connection.
 func (c *connection) TimeRepetition() (endRepetition func()) {
 	state, timeout := &c.cancellation, c.runner.GetSettings().StatementTimeout
-	if state.timer == nil || !state.timer.Stop() {
+	if state.timer == nil && timeout > 0 {
+		(*Session)(c).startStatementTimer()
+		return func() {
+			// An expired timer stays, and fails the running statement.
+			if state.timer.Stop() {
+				state.timer = nil
+			}
+		}
+	} else if state.timer == nil || !state.timer.Stop() {
 		return func() {}
 	}
 	remainingTime := time.Until(state.deadline)

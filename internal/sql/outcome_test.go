@@ -275,3 +275,12 @@ func TestOthersCatchesOnlyTheErrorsThatPostgreSQLHas(t *testing.T) {
 		holder.Run("ROLLBACK")
 	}
 }
+
+func TestRetriedStatementKeepsItsOwnTimeout(t *testing.T) {
+	node, cluster := startScriptedNode(t, sql.Options{})
+	app := sqltest.Connect(t, node.CreateDatabase("shop"))
+	app.Run("CREATE TABLE item (id int); CREATE SEQUENCE attempt")
+	cluster.addResults("Read", kv.ErrConflict)
+	require.Equal(t, "57014", app.TryRun(`SET statement_timeout = '2s'; SELECT pg_sleep(20 * (nextval('attempt') - 1));
+		SET statement_timeout = 0; SELECT count(*) FROM item`))
+}

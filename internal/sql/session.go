@@ -212,7 +212,7 @@ func (s *Session) Stream() error {
 	if !s.buffer.IsFull() {
 		return nil
 	}
-	return s.runner.Stream()
+	return s.runner.StreamRows()
 }
 
 // GetStatus returns the state of the transaction block.

@@ -72,7 +72,7 @@ func (e *Executor) deliverRows(p *portal.Portal, row []types.Datum, maxRowCount 
 		if err := e.environment.Meter.Step(exec.GetOutputStepCount(len(row), len(*data)-previousSize)); err != nil {
 			return 0, err
 		}
-		if err := e.limitOutput(canStream); err != nil {
+		if err := e.limitOutput(canStream, (*transaction.Runner).StreamRows); err != nil {
 			return 0, err
 		}
 		if deliveredCount++; deliveredCount == maxRowCount {
@@ -100,12 +100,12 @@ func (e *Executor) completeResult(p *portal.Portal, isLast bool) error {
 }
 
 // limitOutput is called after each row. It streams a full buffer if canStream is set, and otherwise charges it.
-func (e *Executor) limitOutput(canStream bool) error {
+func (e *Executor) limitOutput(canStream bool, stream func(*transaction.Runner) error) error {
 	switch {
 	case !e.output.NeedsCharge():
 		return nil
 	case canStream && !e.isBuffered && e.Runner.CanStream():
-		return e.Runner.Stream()
+		return stream(e.Runner)
 	}
 	return e.output.Charge()
 }
@@ -118,7 +118,7 @@ func (e *Executor) addNotice(notice *sqlstate.Error) {
 		return
 	}
 	e.output.AppendNotice(&completed)
-	if err := e.limitOutput(true); err != nil {
+	if err := e.limitOutput(!e.Runner.ShouldHoldNotices(), (*transaction.Runner).Stream); err != nil {
 		// The caller cannot fail, but it steps the meter.
 		e.connection.Interrupt(transaction.ConvertError(err))
 	}

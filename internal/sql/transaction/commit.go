@@ -3,6 +3,7 @@ package transaction
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -107,7 +108,7 @@ func (r *Runner) commitStorageTransaction(hasDeferredWork bool) (kv.Version, err
 	start := r.MakeCheckpoint()
 	for attemptCount := 1; ; attemptCount++ {
 		version, err := txn.Commit(ctx)
-		if !IsRetryable(err) || attemptCount == maxAttemptCount {
+		if !IsRetryable(err) || errors.Is(err, kv.ErrConditionChanged) || attemptCount == maxAttemptCount {
 			return version, err
 		}
 		if err := r.restartStorageStatement(err, &start); err != nil {

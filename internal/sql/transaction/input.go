@@ -23,11 +23,14 @@ func (r *Runner) ReadInput(request func() io.Reader) (io.Reader, error) {
 	if isFirstStep && r.input != nil {
 		return &inputReader{runner: r}, nil
 	}
-	source := request()
 	// A block locks its keys instead, which for a large COPY would make the table's other writers wait.
 	if !isFirstStep || r.transaction.isBlock || !u.isWholeTransaction || u.isFinal {
-		return source, r.Stream()
+		if r.needsLocksForInput() {
+			return nil, errNeedsLocks
+		}
+		return request(), r.Stream()
 	}
+	source := request()
 	if err := r.Check(); err != nil {
 		return nil, err
 	}
@@ -43,14 +46,20 @@ func (r *Runner) discardInput() {
 	}
 }
 
-// keepInput makes the unit final if there is no memory for data.
-func (r *Runner) keepInput(data []byte) {
-	if input, size := r.input, len(data)+chunkOverhead; !r.unit.isFinal && r.reserveRetained(input.size, size) {
-		input.chunks, input.size = append(input.chunks, bytes.Clone(data)), input.size+size
-	} else {
+// keepInput makes the unit final if there is no memory for data, or first restarts it with locks.
+func (r *Runner) keepInput(data []byte) (err error) {
+	input, size := r.input, len(data)+chunkOverhead
+	switch {
+	case !r.unit.isFinal && r.reserveRetained(input.size, size):
+	case r.needsLocksForInput() && r.meter.Grow(size) == nil:
+		err = errNeedsLocks
+	default:
 		r.meter.Shrink(input.size)
 		input.chunks, input.size, r.unit.isFinal = nil, 0, true
+		return nil
 	}
+	input.chunks, input.size = append(input.chunks, bytes.Clone(data)), input.size+size
+	return err
 }
 
 // inputReader reads Runner.input, and then continues with the client.
@@ -73,7 +82,9 @@ func (i *inputReader) Read(destination []byte) (size int, err error) {
 		return size, nil
 	}
 	if size, err = input.source.Read(destination); size > 0 {
-		i.runner.keepInput(destination[:size])
+		if err := i.runner.keepInput(destination[:size]); err != nil {
+			return 0, err
+		}
 		i.nextIndex++
 	}
 	return size, err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/portal"
 )
 
@@ -42,14 +43,47 @@ func (r *Runner) PrepareFlush(isRequested bool) error {
 	return r.CheckPostponed()
 }
 
+// canRestartWithLocks reports whether the transaction, which may write, relies on another execution of its unit in place of locks.
+func (r *Runner) canRestartWithLocks() bool {
+	t, u := &r.transaction, &r.unit
+	return r.execution == executingForClient && !u.isFinal && u.isWholeTransaction && t.hasQueried && !t.isAlwaysReadOnly() && !r.storage.isInteractive
+}
+
 // needsLocks reports whether the unit must restart before it ends. A pipeline of inserts that is merely long need not,
-// which keeps concurrent loads apart. Nor does a cursor, or a unit whose second execution would see its first.
+// which keeps concurrent loads apart. Nor does a cursor.
 func (r *Runner) needsLocks(isRequested bool) bool {
-	t, u, steps := &r.transaction, &r.unit, r.getUnitSteps()
-	if len(steps) == 0 || u.isFinal || !u.isWholeTransaction || !t.hasQueried || t.isAlwaysReadOnly() || r.storage.isInteractive {
+	steps := r.getUnitSteps()
+	if len(steps) == 0 || !r.canRestartWithLocks() {
 		return false
-	} else if r.storage.hasExternalAccess || !r.storage.mayHaveWrites && slices.ContainsFunc(steps, func(finished step) bool { return !finished.portal.IsExhausted }) {
+	} else if !r.storage.mayHaveWrites && slices.ContainsFunc(steps, func(finished step) bool { return !finished.portal.IsExhausted }) {
 		return false
 	}
 	return isRequested || r.storage.hasRead
+}
+
+// needsLocksForInput reports whether the unit must restart before it consumes input that it cannot keep. A COPY that reads
+// nothing need not, since its locks would make the table's other writers wait.
+func (r *Runner) needsLocksForInput() bool {
+	runsRoutine := func(oid catalog.OID) bool {
+		table := r.environment.Catalog.GetTable(oid)
+		return oid == allRowTypes || table != nil && len(table.Triggers) > 0
+	}
+	return r.canRestartWithLocks() && (r.storage.hasRead || slices.ContainsFunc(r.catalogReads.oids, runsRoutine))
+}
+
+// StreamRows is Stream for a caller that returns its error, and so can be restarted with locks.
+func (r *Runner) StreamRows() error {
+	if r.storage.mayHaveWrites && r.storage.hasRead && r.canRestartWithLocks() {
+		return errNeedsLocks
+	}
+	return r.Stream()
+}
+
+// noticeOverhead is the memory of a short notice per byte of its message.
+const noticeOverhead = 8
+
+// ShouldHoldNotices reports whether the running statement's notices are to stay in memory, because a conflict can be
+// retried only while they are unsent.
+func (r *Runner) ShouldHoldNotices() bool {
+	return r.canRestartWithLocks() && (r.storage.hasRead || r.input != nil) && r.canRetain(0, noticeOverhead*r.output.GetSize())
 }

@@ -162,12 +162,15 @@ func (r *Runner) reserveForReplay(size int) bool {
 	return c.isReplayable
 }
 
-// reserveRetained reports whether it has charged size bytes for a re-execution, in addition to heldSize. It leaves most of the
-// database's memory to its queries.
+// reserveRetained reports whether it has charged size bytes for a re-execution, in addition to heldSize.
 func (r *Runner) reserveRetained(heldSize, size int) bool {
+	return r.canRetain(heldSize, size) && r.meter.Grow(size) == nil
+}
+
+// canRetain leaves most of the database's memory to its queries.
+func (r *Runner) canRetain(heldSize, size int) bool {
 	limit := r.meter.GetMemoryLimit()
-	hasSpace := heldSize+size <= minReplayMemorySize || heldSize+size <= limit/4 && int(r.database.Memory.GetUsed())+size <= limit/2
-	return hasSpace && r.meter.Grow(size) == nil
+	return heldSize+size <= minReplayMemorySize || heldSize+size <= limit/4 && int(r.database.Memory.GetUsed())+size <= limit/2
 }
 
 // reserveStep is reserveForReplay for one execution of p.

@@ -127,8 +127,12 @@ func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, 
 }
 
 func (t *storageTxn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, error) {
-	t.hasExternalAccess = t.hasExternalAccess || !slices.Contains(t.runner.sequences.createdIDs, id)
-	return t.Txn.GetSequence(ctx, id)
+	r := t.runner
+	// DDL copies the latest state.
+	if r.catalogReads.isEditing || slices.Contains(r.sequences.createdIDs, id) {
+		return t.Txn.GetSequence(ctx, id)
+	}
+	return r.unit.sequenceChanges.readState(id, func() (kv.SequenceState, error) { return t.Txn.GetSequence(ctx, id) })
 }
 
 func (t *storageTxn) SetSequence(ctx context.Context, sequence kv.Sequence, state kv.SequenceState, onlyAdvances bool) error {
@@ -138,7 +142,6 @@ func (t *storageTxn) SetSequence(ctx context.Context, sequence kv.Sequence, stat
 	} else if isPrivate {
 		return t.Txn.SetSequence(ctx, sequence, state, onlyAdvances)
 	}
-	t.hasExternalAccess = true
 	_, err := r.runRecorded(request, func() (bool, error) {
 		changes := &r.unit.sequenceChanges
 		// With another argument than before, the sequence must still not return below the values that it has issued since.

@@ -25,6 +25,27 @@ func (c *sequenceChange) getNextValue() int64 { return c.first + int64(c.allocat
 type sequenceChanges struct {
 	// current are those of the running execution, and earlier those of previous ones that it has not reached.
 	current, earlier []sequenceChange
+	// states are the results of the running execution's reads, and earlierStates those that a restart has yet to repeat.
+	states, earlierStates []sequenceStateRead
+}
+
+type sequenceStateRead struct {
+	id    uint32
+	state kv.SequenceState
+}
+
+// readState repeats the result of an execution whose values are kept, since read would see that execution's changes.
+func (c *sequenceChanges) readState(id uint32, read func() (kv.SequenceState, error)) (state kv.SequenceState, err error) {
+	if index := slices.IndexFunc(c.earlierStates, func(earlier sequenceStateRead) bool { return earlier.id == id }); index >= 0 {
+		state = c.earlierStates[index].state
+		c.earlierStates = slices.Delete(c.earlierStates, index, index+1)
+	} else if state, err = read(); err != nil {
+		return state, err
+	}
+	if len(c.states) < maxSequenceChangeCount {
+		c.states = append(c.states, sequenceStateRead{id, state})
+	}
+	return state, nil
 }
 
 // add reports false, and does nothing, if the list is full.
@@ -53,7 +74,11 @@ func (c *sequenceChanges) rewind(keepsValues bool) {
 	for _, change := range changes {
 		isSet[change.key] = isSet[change.key] || change.kind == sequenceAssignment
 	}
-	*c = sequenceChanges{earlier: slices.DeleteFunc(changes, func(change sequenceChange) bool { return !keepsValues && !isSet[change.key] })}
+	if keepsValues {
+		*c = sequenceChanges{earlier: changes, earlierStates: c.states}
+	} else {
+		*c = sequenceChanges{earlier: slices.DeleteFunc(changes, func(change sequenceChange) bool { return !isSet[change.key] })}
+	}
 }
 
 // takeValues returns at most count values that an earlier execution has allocated from the sequence key, or none.

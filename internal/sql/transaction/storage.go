@@ -24,8 +24,7 @@ type storageTxn struct {
 	mayHaveWrites bool
 	// hasRead is set by the first read, and isInteractive is kv.TxnOptions.Interactive.
 	hasRead, isInteractive bool
-	// hasExternalAccess is set by a wait, a setval or a read of a sequence's state. Repeating those changes their results.
-	hasExternalAccess bool
+	hasExternalAccess      bool
 }
 
 // urgentTxnCount is the number of a session's first storage transactions that have kv.TxnOptions.IsUrgent. Their client has
@@ -47,7 +46,7 @@ func (r *Runner) beginStorageTransaction() {
 		r.startTransaction(time.Now())
 	}
 	r.schema, r.storage.isPinned, r.storage.mayHaveWrites = r.database.Schemas.GetLatest(), false, false
-	r.storage.hasRead, r.storage.hasExternalAccess = false, false
+	r.storage.hasRead = false
 	r.storage.isInteractive = t.isInteractive || t.isBlock && r.scope != ScopeCommittedScript || r.unit.isFinal
 	r.storageTxnCount++
 	r.storage.Txn = r.database.Storage.Begin(kv.TxnOptions{
