@@ -170,7 +170,6 @@ func (s *Store) recoverReplica(r *replica, makeCommand MakeRecoveryCommand) erro
 	s.config.Application.ObserveState(state.applicationState)
 	s.bootRecords.recoveryEpoch.Store(epoch)
 	s.bootRecords.isOld.Store(false)
-	s.addReplica(r.rangeID, id).recoveryEpoch.Store(epoch)
 	_, err = s.initializeReplica(id, state)
 	return err
 }

@@ -48,11 +48,6 @@ func (s *Store) recoverState() error {
 			return fmt.Errorf("the data directory holds range %d, which has no replica on node %d",
 				state.descriptor.RangeID, s.config.NodeID)
 		}
-		epoch, err := s.readEpoch(state.descriptor.RangeID)
-		if err != nil {
-			return err
-		}
-		s.addReplica(state.descriptor.RangeID, member.ReplicaID).recoveryEpoch.Store(epoch)
 		if _, err := s.initializeReplica(member.ReplicaID, state); err != nil {
 			return err
 		}

@@ -171,7 +171,12 @@ func (s *Store) initializeReplica(id kv.ReplicaID, state rangeState) (*replica, 
 	if r == nil {
 		r = s.addReplica(state.descriptor.RangeID, id)
 	}
+	epoch, err := s.readEpoch(r.rangeID)
+	if err != nil {
+		return nil, err
+	}
 	r.rangeState = state
+	r.recoveryEpoch.Store(epoch)
 	if err := r.log.Align(state.appliedIndex, state.appliedTerm); err != nil {
 		return nil, err
 	}

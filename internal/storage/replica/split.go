@@ -75,7 +75,6 @@ func (s *Store) startRightSide(left, existing *replica, state rangeState) error 
 	if err != nil {
 		return err
 	}
-	right.recoveryEpoch.Store(left.recoveryEpoch.Load())
 	switch {
 	case leaderID != 0:
 		// The leader has found the log empty, and would otherwise send a snapshot.

@@ -177,6 +177,27 @@ func TestOldDiskServesOnlyWhatIsRecoveredFromIt(t *testing.T) {
 	}
 }
 
+func TestRecoveredReplicaServesAfterASnapshot(t *testing.T) {
+	quiescent := newQuiescentCluster(t, 5, 1)
+	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0]}
+	c.nodes[1].crash()
+	c.nodes[2].crash()
+	// The witness remembers start 9 with ID 1, sequence 1 and epoch 0.
+	require.False(t, c.startWithWitness([]byte{9, 1, 1, 0}, true))
+	c.lagging = c.nodes[3]
+	c.recoverRange()
+	for _, added := range c.nodes[3:] {
+		c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, added.id))
+		c.completeOperation(leftKey, bindNode((*replica.Store).PromoteLearner, added.id))
+	}
+	c.restored.crash()
+	c.truncateLogs(0)
+	require.True(t, c.startWithWitness(nil, false))
+	c.runFor(5 * time.Second)
+	c.nodes[4].crash()
+	c.completeIncrement(0)
+}
+
 func TestRecoveryLeavesOtherReplicasSuspended(t *testing.T) {
 	quiescent := newQuiescentCluster(t, 3, 2)
 	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1], intact: quiescent.nodes[2]}
