@@ -19,4 +19,4 @@ second rollback makes it old again. A suspended replica counts toward no majorit
 **Cost.** One more key per recovered replica, and one flag in each message between storage nodes.
 
 **Tests.** `TestOldDiskServesOnlyWhatIsRecoveredFromIt`, `TestRecoveryLeavesOtherReplicasSuspended`, `TestRollbackAfterARecoveryIsExposed`,
-`TestSuspendedVoterIsNoPartOfAMajority`; test/bugs/replication/restart_strands_recovered_ranges.
+`TestRecoveredReplicaServesAfterASnapshot`, `TestSuspendedVoterIsNoPartOfAMajority`; test/bugs/replication/restart_strands_recovered_ranges.

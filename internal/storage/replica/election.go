@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/baltra/baltradb/internal/kv"
 )
@@ -193,7 +194,9 @@ func (s *Store) canQuiesce(r *replica) bool {
 		return false
 	}
 	for _, member := range r.descriptor.Replicas {
-		if s.isNodeLive(member.NodeID) && r.getProgress(member.ReplicaID).Match != r.appliedIndex {
+		// A follower that has returned is probed first. The last tick publishes its state, which must be final by then.
+		progress := r.getProgress(member.ReplicaID)
+		if s.isNodeLive(member.NodeID) && (progress.Match != r.appliedIndex || progress.State != tracker.StateReplicate) {
 			return false
 		}
 	}

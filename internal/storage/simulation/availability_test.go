@@ -132,6 +132,21 @@ func TestHungRequiredVoterEndsTheWaitOfCommits(t *testing.T) {
 	c.waitUntil(9*time.Second, "the commit ends", func() bool { return outcome == replica.Unknown })
 }
 
+// The follower's answer to the leader's last heartbeat is lost, as on a connection that is not open yet.
+func TestIdleLeaderReportsAReturnedFollowerAsCaughtUp(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 1)
+	c.nodes[0].store.ReportExit(c.nodes[2].id)
+	c.filter = func(route link, class replica.MessageClass) bool {
+		return route.from != c.nodes[2].id || class == replica.UrgentClass
+	}
+	c.runFor(time.Second)
+	c.filter = nil
+	c.runFor(5 * time.Second)
+	status, _ := c.nodes[0].store.GetRange(1)
+	require.Len(t, status.Followers, 2)
+	require.Empty(t, status.ListLaggingNodes())
+}
+
 // writeValue proposes a value of size bytes, which does not compress, and waits until it is applied.
 func (c *counterCluster) writeValue(leader *node, size int) {
 	c.t.Helper()
