@@ -21,6 +21,8 @@ const (
 	// maxExportedLogSize bounds the changes that one export holds in memory. A two-phase commit counts twoPhaseChangeSize
 	// for its small chunks, and any change counts changeSize.
 	maxExportedLogSize, twoPhaseChangeSize, changeSize = 16 << 20, 512, 96
+	// A small export has extents of at most maxSmallExportSize compressed bytes, from a log of at most maxSmallLogSize.
+	maxSmallExportSize, maxSmallLogSize = 64 << 10, 256 << 10
 	// maxSmallDatabaseSize is the largest database whose base image does not wait for one of the few workers for large ones.
 	maxSmallDatabaseSize = 1 << 20
 	// A new base image is due when the replay cost exceeds half of the database's size by minReplayCost. Each extent adds
@@ -33,7 +35,8 @@ const (
 )
 
 var (
-	errLargeImage = errors.New("base image needs a worker for large databases")
+	errLargeImage  = errors.New("base image needs a worker for large databases")
+	errLargeExport = errors.New("export needs a worker for large changes")
 	// errSuperseded means that a concurrent change requires another export.
 	errSuperseded = errors.New("database changed during the export")
 )
@@ -46,6 +49,8 @@ type export struct {
 	database         databaseKey
 	storeIDs         []uint64
 	allowsLargeImage bool
+	// isSmall makes the export fail with errLargeExport unless it is small.
+	isSmall bool
 	// isPaced is set if nothing waits for the export.
 	isPaced bool
 
@@ -59,6 +64,14 @@ type export struct {
 
 func (c *Config) newExport(name string, storeIDs []uint64, allowsLargeImage bool) *export {
 	return &export{config: c, log: c.Client.OpenChangeLog(name), database: databaseKey{name: name}, storeIDs: storeIDs, allowsLargeImage: allowsLargeImage}
+}
+
+// measureSharedSize returns the bytes that await a shared object.
+func (e *export) measureSharedSize() (size int) {
+	for _, extent := range e.extents {
+		size += len(extent.data)
+	}
+	return size
 }
 
 func (e *export) readFirstPage(ctx context.Context, after kv.Version) (err error) {
@@ -155,6 +168,9 @@ func (e *export) continueChain(ctx context.Context) error {
 func (e *export) readFurtherPages(ctx context.Context) error {
 	all := e.page
 	for size := measureChanges(all.Changes); all.HasMore && size < maxExportedLogSize; {
+		if e.isSmall && size > maxSmallLogSize {
+			return errLargeExport
+		}
 		next, err := e.log.ReadChanges(ctx, all.ResolvedVersion)
 		if err != nil {
 			return err
@@ -209,7 +225,7 @@ func (e *export) writeImageAtCursor(ctx context.Context) error {
 }
 
 func (e *export) startExtent(extent message.Extent, hasHeader bool) *extentWriter {
-	started := &extentWriter{config: e.config, entry: entry{database: e.database, Extent: extent}}
+	started := &extentWriter{config: e.config, entry: entry{database: e.database, Extent: extent}, isSmall: e.isSmall}
 	if hasHeader {
 		started.entry.header = message.AppendHeader(nil, e.page.Header)
 	}

@@ -29,6 +29,8 @@ type extentWriter struct {
 	base *extentWriter
 	// spool, if set, gets the blocks in place of an object.
 	spool io.Writer
+	// isSmall limits the extent to maxSmallExportSize.
+	isSmall bool
 }
 
 func (w *extentWriter) addChange(ctx context.Context, change *message.Change) error {
@@ -65,7 +67,9 @@ func (w *extentWriter) endBlock(ctx context.Context) (err error) {
 		w.data, w.block = appendBlock(w.data, w.block), w.block[:0]
 		w.entry.Size += int64(len(w.data) - start)
 	}
-	if w.spool != nil {
+	if w.isSmall && w.entry.Size > maxSmallExportSize {
+		return errLargeExport
+	} else if w.spool != nil {
 		_, err = w.spool.Write(w.data)
 		w.data = w.data[:0]
 	} else if w.archive == nil && len(w.data) > maxSharedExtentSize {

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -113,4 +115,69 @@ func TestNoCommitWaitsForASilentStore(t *testing.T) {
 	database.commitRows(makeRows(8, 0, 1, makeRandomValue(2<<20)))
 	f.timeOffset.Add(int64(10 * time.Second))
 	require.False(t, database.commitAndObserve(9, 1, f.restartNode))
+}
+
+// slowBucket blocks each write above maxSmallExportSize, until its request is canceled or mayContinue is closed.
+type slowBucket struct {
+	bucket
+	blockedCount atomic.Int64
+	mayContinue  chan struct{}
+}
+
+type slowUpload struct {
+	upload
+	ctx    context.Context
+	bucket *slowBucket
+}
+
+func (b *slowBucket) startUpload(ctx context.Context, key string) (upload, error) {
+	started, err := b.bucket.startUpload(ctx, key)
+	return slowUpload{upload: started, ctx: ctx, bucket: b}, err
+}
+
+func (u slowUpload) Write(data []byte) (int, error) {
+	if len(data) > maxSmallExportSize {
+		u.bucket.blockedCount.Add(1)
+		select {
+		case <-u.bucket.mayContinue:
+		case <-u.ctx.Done():
+		}
+	}
+	return u.upload.Write(data)
+}
+
+func TestLargeUploadsDelayNoSmallChange(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ neighborCount, rowSize int }{
+		"shared object": {neighborCount: 1, rowSize: 2 * maxSmallExportSize},
+		"every worker":  {neighborCount: 2*workerCounts[changeLane] + 2, rowSize: 2 * maxSmallExportSize},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fastInterval)
+			f.stopUploader()
+			link := &slowBucket{bucket: f.config.Store.bucket, mayContinue: make(chan struct{})}
+			f.config.Store.bucket = link
+			f.restartNode()
+			small := f.createDatabase("small")
+			var neighbors []*testDatabase
+			for index := range testCase.neighborCount {
+				neighbors = append(neighbors, f.createDatabase(fmt.Sprint("neighbor", index)))
+			}
+			f.waitUntilUploaded()
+			for _, neighbor := range neighbors {
+				neighbor.commitRows(makeRows(8, 0, 1, makeRandomValue(testCase.rowSize)))
+			}
+			f.waitUntil("a large upload has started", func(Statistics) bool { return link.blockedCount.Load() > 0 })
+			state := small.commitRows(makeRows(8, 0, 1, "row"))
+			f.waitUntil("the small change is uploaded", func(Statistics) bool {
+				extents := small.listExtents()
+				return extents[len(extents)-1].To >= state.version
+			})
+			close(link.mayContinue)
+			for _, neighbor := range neighbors {
+				require.True(t, maps.Equal(neighbor.expected, neighbor.readVersion(aboveAllChanges)))
+			}
+		})
+	}
 }

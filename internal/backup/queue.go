@@ -25,11 +25,14 @@ type jobKey struct {
 	database databaseKey
 }
 
-// lane selects a pool of workers, so that many deletions, or base images of large or of many idle databases, delay no upload of changes.
+// lane selects a pool of workers, so that many deletions, large changes, or base images of large or of many idle databases,
+// delay no upload of small changes.
 type lane int
 
 const (
 	changeLane lane = iota
+	// bulkLane runs what exceeds maxSmallExportSize.
+	bulkLane
 	imageLane
 	// optionalImageLane runs jobImage.
 	optionalImageLane
@@ -68,14 +71,17 @@ type jobQueue struct {
 	unsearchedTime  int64
 	// earlyRoundRequests asks for a round before the end of the interval.
 	earlyRoundRequests chan struct{}
-	// flushRequests reports that a running job has become urgent.
-	flushRequests chan struct{}
+	// flushRequests reports to each writer of shared objects that a running job has become urgent.
+	flushRequests [writerCount]chan struct{}
 }
 
 func newJobQueue() *jobQueue {
 	q := &jobQueue{
 		jobs: map[jobKey]*job{}, isPaused: true, unsearchedSpans: map[string]keys.Span{},
-		earlyRoundRequests: make(chan struct{}, 1), flushRequests: make(chan struct{}, 1),
+		earlyRoundRequests: make(chan struct{}, 1),
+	}
+	for index := range q.flushRequests {
+		q.flushRequests[index] = make(chan struct{}, 1)
 	}
 	for index := range q.hasWork {
 		q.hasWork[index].L = &q.mutex
@@ -121,7 +127,8 @@ func (q *jobQueue) addJob(key jobKey, preferredLane lane, pendingTime int64, isU
 	case added.isRunning:
 		added.nextPendingTime = pendingTime
 		if isUrgent {
-			sendSignal(q.flushRequests)
+			sendSignal(q.flushRequests[smallWriter])
+			sendSignal(q.flushRequests[bulkWriter])
 		}
 	case becomesUrgent && !q.isPaused:
 		q.enqueueLocked(added, changeLane)
@@ -212,6 +219,7 @@ const (
 	outcomeDone jobOutcome = iota
 	// outcomeHasMore continues at once.
 	outcomeHasMore
+	outcomeNeedsBulkLane
 	outcomeNeedsImageLane
 	// outcomeFailed repeats the job in the next round.
 	outcomeFailed
@@ -236,6 +244,8 @@ func (q *jobQueue) finishJob(run job, outcome jobOutcome, now int64) {
 	ended.isUrgent = outcome != outcomeFailed && (ended.isUrgent || run.isUrgent && outcome != outcomeDone)
 	if outcome == outcomeFailed {
 		ended.failureTime = now
+	} else if outcome == outcomeNeedsBulkLane {
+		ended.lane = bulkLane
 	} else if outcome == outcomeNeedsImageLane {
 		ended.lane = imageLane
 	} else if ended.kind == jobChanges {

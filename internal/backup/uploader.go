@@ -37,7 +37,14 @@ const (
 	maxConcurrentRequestCount = 64
 )
 
-var workerCounts = [laneCount]int{changeLane: 16, imageLane: 4, optionalImageLane: 1, deletionLane: 8}
+// Each writer uploads one shared object at a time. Small exports have their own, and so their own share of a slow link.
+const (
+	smallWriter = iota
+	bulkWriter
+	writerCount
+)
+
+var workerCounts = [laneCount]int{changeLane: 16, bulkLane: 16, imageLane: 4, optionalImageLane: 1, deletionLane: 8}
 
 // Node is the storage node whose databases an Uploader or a Collector serves.
 type Node interface {
@@ -65,7 +72,7 @@ type Uploader struct {
 	lastWrite       atomic.Pointer[LastWrite]
 	// answerTime is the end of the last successful round, and outageTime the last time without a working store.
 	answerTime, outageTime atomic.Int64
-	exported               chan exportedJob
+	exported               [writerCount]chan exportedJob
 	pacer                  *rate.Limiter
 	// searchMutex is held while spans have left the queue, and their jobs are not in it yet.
 	searchMutex sync.Mutex
@@ -83,8 +90,9 @@ type exportedJob struct {
 // NewUploader returns an uploader that collects notifications until Run. A change waits for about interval.
 func NewUploader(config Config, interval time.Duration) *Uploader {
 	u := &Uploader{
-		config: config.applyDefaults(), interval: interval, queue: newJobQueue(), exported: make(chan exportedJob),
-		pacer: rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute},
+		config: config.applyDefaults(), interval: interval, queue: newJobQueue(),
+		exported: [writerCount]chan exportedJob{make(chan exportedJob), make(chan exportedJob)},
+		pacer:    rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute},
 	}
 	u.identity.config, u.identity.isStorageNode = u.config, true
 	return u
@@ -142,7 +150,9 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 			workers.Go(func() { u.runJobs(ctx, lane(source)) })
 		}
 	}
-	workers.Go(func() { u.writeBatches(ctx) })
+	for writer := range writerCount {
+		workers.Go(func() { u.writeBatches(ctx, writer) })
+	}
 	// failingSince is the start of the first of the successive rounds that have failed.
 	var failingSince time.Time
 	for u.waitForRound(ctx) {
@@ -255,8 +265,12 @@ func (u *Uploader) runJobs(ctx context.Context, source lane) {
 			u.finishJob(ctx, run, false, err)
 			continue
 		}
+		writer := smallWriter
+		if source != changeLane && exported.measureSharedSize() > 0 {
+			writer = bulkWriter
+		}
 		select {
-		case u.exported <- exportedJob{job: run, export: exported}:
+		case u.exported[writer] <- exportedJob{job: run, export: exported}:
 		case <-ctx.Done():
 		}
 	}
@@ -264,7 +278,8 @@ func (u *Uploader) runJobs(ctx context.Context, source lane) {
 
 // runJob returns nil if no upload follows.
 func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
-	exported := u.config.newExport(run.database.name, *u.storeIDs.Load(), run.lane != changeLane)
+	exported := u.config.newExport(run.database.name, *u.storeIDs.Load(), run.lane != changeLane && run.lane != bulkLane)
+	exported.isSmall = run.lane == changeLane
 	if !u.node.IsLeader(exported.log.GetHomeKey()) && run.kind != jobImage {
 		// The next leader finds the work.
 		return nil, nil
@@ -323,6 +338,8 @@ func (u *Uploader) finishJob(ctx context.Context, run job, hasMore bool, err err
 	// The chain is whole without a jobImage, and asks for another once it has grown again.
 	case err == nil, errors.Is(err, message.StatusNotFound), run.kind == jobImage:
 		outcome = outcomeDone
+	case errors.Is(err, errLargeExport):
+		outcome = outcomeNeedsBulkLane
 	case errors.Is(err, errLargeImage):
 		outcome = outcomeNeedsImageLane
 	case !errors.Is(err, errSuperseded):
@@ -331,11 +348,11 @@ func (u *Uploader) finishJob(ctx context.Context, run job, hasMore bool, err err
 	u.queue.finishJob(run, outcome, u.config.getTime())
 }
 
-func (u *Uploader) writeBatches(ctx context.Context) {
+func (u *Uploader) writeBatches(ctx context.Context, writer int) {
 	// An unavailable range holds its requests for 10 s, which must not delay the next object.
 	var requests errgroup.Group
 	requests.SetLimit(maxConcurrentRequestCount)
-	for batch := u.collectBatch(ctx); ctx.Err() == nil; batch = u.collectBatch(ctx) {
+	for batch := u.collectBatch(ctx, writer); ctx.Err() == nil; batch = u.collectBatch(ctx, writer) {
 		err := u.writeSharedObject(ctx, batch)
 		if err == nil {
 			err = u.checkStoreOfBatch(ctx, batch)
@@ -383,21 +400,19 @@ func (u *Uploader) checkStoreOfBatch(ctx context.Context, batch []exportedJob) e
 	return nil
 }
 
-func (u *Uploader) collectBatch(ctx context.Context) (batch []exportedJob) {
+func (u *Uploader) collectBatch(ctx context.Context, writer int) (batch []exportedJob) {
 	var deadline, idleTimeout <-chan time.Time
 	for size := 0; size < maxBatchSize; idleTimeout = time.After(min(maxBatchIdleTime, u.interval)) {
 		select {
-		case exported := <-u.exported:
+		case exported := <-u.exported[writer]:
 			batch = append(batch, exported)
 			if exported.isUrgent {
-				return u.appendWaitingJobs(batch)
+				return u.appendWaitingJobs(batch, writer)
 			} else if deadline == nil {
 				deadline = time.After(maxBatchDelay)
 			}
-			for _, extent := range exported.export.extents {
-				size += len(extent.data)
-			}
-		case <-u.queue.flushRequests:
+			size += exported.export.measureSharedSize()
+		case <-u.queue.flushRequests[writer]:
 			return batch
 		case <-idleTimeout:
 			return batch
@@ -411,10 +426,10 @@ func (u *Uploader) collectBatch(ctx context.Context) (batch []exportedJob) {
 }
 
 // appendWaitingJobs lets urgent jobs share an object, without delaying it.
-func (u *Uploader) appendWaitingJobs(batch []exportedJob) []exportedJob {
+func (u *Uploader) appendWaitingJobs(batch []exportedJob, writer int) []exportedJob {
 	for range workerCounts[changeLane] {
 		select {
-		case exported := <-u.exported:
+		case exported := <-u.exported[writer]:
 			batch = append(batch, exported)
 		default:
 			return batch
