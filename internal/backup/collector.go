@@ -3,11 +3,13 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -76,16 +78,14 @@ func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 		}
 		objects, reviewKeys = slices.Concat(objects, expired, archives), append(reviewKeys, dueKeys...)
 	}
-	var corruptions []error
+	failures := &collectionFailures{keptObjectNames: map[string]bool{}}
 	for err == nil && len(objects) > 0 {
-		objects, err = c.compactFirstObjects(ctx, objects, func(id message.ObjectID, corruption error) {
-			// An index may refer to the object, so it stays, and every collection reports it.
-			corruptions = append(corruptions, corruption)
-			reviewKeys = slices.DeleteFunc(reviewKeys, func(key string) bool { return strings.HasSuffix(key, formatObjectName(id)) })
-		})
+		objects, err = c.compactFirstObjects(ctx, objects, failures)
 	}
 	for index := 0; err == nil && index < len(reviewKeys); index++ {
-		err = ignoreMissingObject(store.deleteKey(ctx, reviewKeys[index]))
+		if _, objectName, _ := strings.Cut(path.Base(reviewKeys[index]), "."); !failures.keptObjectNames[objectName] {
+			err = ignoreMissingObject(store.deleteKey(ctx, reviewKeys[index]))
+		}
 	}
 	if err == nil && node.IsLeader(keys.MakeHashBoundary(0, shardCount)) {
 		err = store.deleteUnfinishedUploads(ctx, store.clusterPrefix, func(key string) bool {
@@ -93,7 +93,35 @@ func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 			return isValid && id.Time <= maxTime
 		})
 	}
-	return errors.Join(append(corruptions, err)...)
+	return errors.Join(append(failures.causes, err)...)
+}
+
+// collectionFailures holds what one collection skips. An index may refer to those objects, so they stay, with their reviews.
+type collectionFailures struct {
+	mutex  sync.Mutex
+	causes []error
+	// spans are those of the ranges that have failed. They get no further request, since each would wait for its timeout.
+	spans           []keys.Span
+	keptObjectNames map[string]bool
+}
+
+// skipDatabase keeps the objects of extents, and reports true, if the range of homeKey has failed.
+func (f *collectionFailures) skipDatabase(homeKey []byte, extents []*examinedExtent) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !slices.ContainsFunc(f.spans, func(span keys.Span) bool { return span.Contains(homeKey) }) {
+		return false
+	}
+	for _, extent := range extents {
+		f.keptObjectNames[formatObjectName(extent.Object)] = true
+	}
+	return true
+}
+
+func (f *collectionFailures) addRange(span keys.Span, cause error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.spans, f.causes = append(f.spans, span), append(f.causes, cause)
 }
 
 func (c *Collector) listDueReviews(ctx context.Context, shard uint32) (archives []storedObject, reviewKeys []string, err error) {
@@ -130,14 +158,14 @@ type examinedExtent struct {
 }
 
 // compactFirstObjects compacts as many objects as fit in one compaction, and returns the others.
-func (c *Collector) compactFirstObjects(ctx context.Context, objects []storedObject, skipCorruptObject func(message.ObjectID, error)) (others []storedObject, err error) {
+func (c *Collector) compactFirstObjects(ctx context.Context, objects []storedObject, failures *collectionFailures) (others []storedObject, err error) {
 	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
 	byObject, byDatabase := map[message.ObjectID][]*examinedExtent{}, map[databaseKey][]*examinedExtent{}
 	for size, extentCount := int64(0), 0; len(objects) > 0 && size < maxCompactedSize && extentCount < maxCompactedExtentCount; objects = objects[1:] {
 		entries, err := c.config.Store.readDirectory(ctx, objects[0])
 		if errors.Is(err, codec.ErrMalformed) {
-			skipCorruptObject(objects[0].id, err)
+			failures.causes, failures.keptObjectNames[formatObjectName(objects[0].id)] = append(failures.causes, err), true
 		} else if err != nil && !isMissingObject(err) {
 			return nil, err
 		}
@@ -147,33 +175,55 @@ func (c *Collector) compactFirstObjects(ctx context.Context, objects []storedObj
 		}
 		size, extentCount = size+objects[0].size, extentCount+len(entries)
 	}
-	if err := visitDatabases(ctx, byDatabase, c.markNeededExtents); err != nil {
+	if err := c.visitDatabases(ctx, byDatabase, failures, c.markNeededExtents); err != nil {
 		return nil, err
 	}
 	for id, extents := range byObject {
-		if id.IsArchive && isMostlyNeeded(extents) {
+		if failures.keptObjectNames[formatObjectName(id)] || id.IsArchive && isMostlyNeeded(extents) {
 			delete(byObject, id)
 		}
 	}
 	if err := c.copyNeededExtents(ctx, byObject); err != nil {
 		return nil, err
 	}
-	if err := visitDatabases(ctx, byDatabase, c.recordCopies); err != nil {
+	if err := c.visitDatabases(ctx, byDatabase, failures, c.recordCopies); err != nil {
 		return nil, err
 	}
 	for id := range byObject {
-		if err := c.config.Store.deleteKey(ctx, c.config.Store.makeObjectKey(id)); ignoreMissingObject(err) != nil {
+		if failures.keptObjectNames[formatObjectName(id)] {
+			continue
+		} else if err := c.config.Store.deleteKey(ctx, c.config.Store.makeObjectKey(id)); ignoreMissingObject(err) != nil {
 			return nil, err
 		}
 	}
 	return objects, nil
 }
 
-func visitDatabases(ctx context.Context, byDatabase map[databaseKey][]*examinedExtent, visit func(context.Context, databaseKey, []*examinedExtent) error) error {
+// visitDatabases records the errors of visit in failures.
+func (c *Collector) visitDatabases(
+	ctx context.Context, byDatabase map[databaseKey][]*examinedExtent, failures *collectionFailures, visit func(context.Context, databaseKey, []*examinedExtent) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(compactionRequestCount)
 	for database, extents := range byDatabase {
-		group.Go(func() error { return visit(ctx, database, extents) })
+		group.Go(func() error {
+			log := c.config.Client.OpenChangeLog(database.name)
+			if failures.skipDatabase(log.GetHomeKey(), extents) {
+				return nil
+			}
+			cause := visit(ctx, database, extents)
+			if cause == nil || ctx.Err() != nil {
+				return cause
+			}
+			span, err := log.LocateHome(ctx)
+			if err == nil {
+				failures.addRange(span, fmt.Errorf("database %q: %w", database.name, cause))
+			}
+			if err != nil || !failures.skipDatabase(log.GetHomeKey(), extents) {
+				return cause
+			}
+			return nil
+		})
 	}
 	return group.Wait()
 }
@@ -246,7 +296,7 @@ func (c *Collector) copyExtents(ctx context.Context, extents []*examinedExtent, 
 }
 
 func (c *Collector) recordCopies(ctx context.Context, database databaseKey, extents []*examinedExtent) error {
-	extents = slices.DeleteFunc(extents, func(extent *examinedExtent) bool { return extent.copied == nil })
+	extents = slices.DeleteFunc(slices.Clone(extents), func(extent *examinedExtent) bool { return extent.copied == nil })
 	for moved := range slices.Chunk(extents, maxUpdatedExtentCount) {
 		update := &message.UpdateExtents{DatabaseID: database.id}
 		for _, extent := range moved {

@@ -1,19 +1,24 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
@@ -123,6 +128,69 @@ func TestCrashAtEveryStepOfACollection(t *testing.T) {
 			}
 			require.Empty(t, f.listObjects("recent/"))
 			require.Less(t, f.measureStore(), int64(1<<20))
+		})
+	}
+}
+
+// failingRangeSender fails the requests of one type to span, and counts them.
+type failingRangeSender struct {
+	kv.Sender
+	span         keys.Span
+	requestType  message.Type
+	failureCount atomic.Int64
+}
+
+func (s *failingRangeSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	if !s.span.Contains(clusterKey) || message.Type(request[0]) != s.requestType {
+		return s.Sender.Send(ctx, clusterKey, request)
+	}
+	s.failureCount.Add(1)
+	return (&message.Response{Status: message.StatusOverloaded}).Append(nil), nil
+}
+
+func TestUnavailableRangeKeepsOnlyItsOwnObjects(t *testing.T) {
+	t.Parallel()
+	for name, requestType := range map[string]message.Type{"before the copy": message.TypeListExtents, "after the copy": message.TypeUpdateExtents} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fastInterval)
+			var names []string
+			for index := range 2*compactionRequestCount + 2 {
+				names = append(names, fmt.Sprint("app", index))
+			}
+			slices.SortFunc(names, func(left, right string) int {
+				return bytes.Compare(f.OpenChangeLog(left).GetHomeKey(), f.OpenChangeLog(right).GetHomeKey())
+			})
+			// The first two databases get another range than the others.
+			deleted := f.createDatabase(names[0])
+			deleted.commitRows(makeRows(8, 0, 1, "deleted"))
+			f.createDatabase(names[1])
+			f.SplitDatabase(names[1], keys.AppendIndexID(nil, 9))
+			require.NoError(t, f.DeleteDatabase(t.Context(), deleted.name))
+			f.waitUntilUploaded()
+			expectedGarbage := f.listObjects("recent/")
+			var unavailable []*testDatabase
+			for _, name := range names[2:] {
+				unavailable = append(unavailable, f.createDatabase(name))
+				unavailable[len(unavailable)-1].commitRows(makeRows(8, 0, 1, name))
+			}
+			f.passWindow()
+			expected := f.listObjects("recent/")
+			maps.DeleteFunc(expected, func(key string, _ int64) bool { return expectedGarbage[key] > 0 })
+
+			span, err := f.OpenChangeLog(names[2]).LocateHome(t.Context())
+			require.NoError(t, err)
+			config, sender := f.config, &failingRangeSender{Sender: f.Cluster, span: span, requestType: requestType}
+			config.Client = f.NewClient(kvclient.Config{Sender: sender})
+			require.ErrorContains(t, NewCollector(config).CollectGarbage(t.Context(), f), "overloaded")
+			require.Equal(t, expected, f.listObjects("recent/"))
+			require.LessOrEqual(t, sender.failureCount.Load(), int64(compactionRequestCount))
+
+			f.collectAfterWindow()
+			require.Empty(t, f.listObjects("recent/"))
+			for _, database := range unavailable {
+				require.Equal(t, database.expected, database.readVersion(aboveAllChanges))
+			}
 		})
 	}
 }

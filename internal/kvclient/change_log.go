@@ -27,6 +27,15 @@ func (c *Client) OpenChangeLog(name string) ChangeLog {
 // GetHomeKey returns the cluster key of the database's header.
 func (l ChangeLog) GetHomeKey() []byte { return l.prefix }
 
+// LocateHome returns the cluster keys of the database's home range, according to the range cache.
+func (l ChangeLog) LocateHome(ctx context.Context) (keys.Span, error) {
+	descriptor, err := l.client.locate(ctx, l.prefix)
+	if err != nil {
+		return keys.Span{}, err
+	}
+	return descriptor.Span, nil
+}
+
 func (l ChangeLog) openIncarnation(incarnation kv.Version) *database {
 	opened := l.client.newDatabase(l.prefix, incarnation)
 	opened.operatorFlag = message.FlagOperator
