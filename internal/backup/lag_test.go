@@ -88,17 +88,6 @@ func TestCommitsWaitWhileTheBackupIsBehind(t *testing.T) {
 	}
 }
 
-func TestCommitThatHasWaitedIsUploadedWithoutARound(t *testing.T) {
-	t.Parallel()
-	database := newFixture(t, idleInterval).createDatabase("app")
-	database.flushChanges()
-	database.waitUntilUploaded()
-	database.commitRows(makeRows(8, 0, 1, makeRandomValue(2<<20)))
-	database.timeOffset.Add(int64(10 * time.Second))
-	require.True(t, database.commitAndObserve(9, 1, database.flushChanges))
-	database.waitUntilUploaded()
-}
-
 func TestUndecidedCommitHoldsBackLaterOnesButNotItself(t *testing.T) {
 	t.Parallel()
 	database := newFixture(t, idleInterval).createDatabase("app")

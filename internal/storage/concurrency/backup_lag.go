@@ -33,8 +33,6 @@ type backupProgress struct {
 	loggedSize, readSize, uploadedSize int
 	firstVersion, bulkVersion          kv.Version
 	waiters                            waitQueue
-	// hasHeldCommit is set from a wait until the next upload, and hasReleasedCommit from then until the next change.
-	hasHeldCommit, hasReleasedCommit bool
 }
 
 // countLoggedChangeLocked follows the logging of change in a.writer.
@@ -76,16 +74,7 @@ func (a *attempt) recordUploadLocked(resolvedVersion kv.Version) {
 	if resolvedVersion >= progress.readVersion {
 		progress.uploadedTime, progress.uploadedSize = progress.readTime, progress.readSize
 	}
-	progress.hasHeldCommit, progress.hasReleasedCommit = false, progress.hasReleasedCommit || progress.hasHeldCommit
 	a.granted = progress.waiters.drainInto(a.granted)
-}
-
-// reportReleasedChangeLocked starts an upload without a round after a commit has waited, since its rows are as old as that wait.
-func (v *view) reportReleasedChangeLocked(pending *proposal, pendingTime int64) {
-	if listener := v.leader.server.config.Backup; v.backupProgress.hasReleasedCommit {
-		v.backupProgress.hasReleasedCommit = false
-		pending.reportToBackup = func() { listener.ObserveChange(keys.GetDatabaseName(v.tenant.prefix), pendingTime, true) }
-	}
 }
 
 // waitForBackupLocked holds back a commit that has no version yet. The backup waits for one that has.
@@ -122,7 +111,6 @@ func (a *attempt) waitForBackupLocked() error {
 	if lag <= maxLag || lag > maxHeldBackupLag || maxLag == maxBackupLag && !a.delaysOwnBackupLocked() || !listener.ExpediteUpload(keys.GetDatabaseName(a.tenant.prefix), pendingTime) {
 		return nil
 	}
-	a.view.backupProgress.hasHeldCommit = true
 	// The wait does not count toward lock_timeout.
 	a.getDetails().IsAwaitingAdmission = true
 	return a.waitLocked(&a.view.backupProgress.waiters, message.WaitTimeout/2)

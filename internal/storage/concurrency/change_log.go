@@ -58,7 +58,6 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 		state.PendingVersion, state.PendingTime = version, change.Time
 		home.reportChangeWhenApplied(pending, change.Time)
 	}
-	home.reportReleasedChangeLocked(pending, state.PendingTime)
 	// A two-phase commit is logged after commits with higher versions.
 	state.PendingVersion = min(state.PendingVersion, version)
 	state.WasSplit = state.WasSplit || bytes.HasPrefix(home.leader.span.End, a.tenant.prefix)
