@@ -10,7 +10,7 @@ import time
 
 import psycopg
 
-from backup_helpers import get_backup_metrics, run_restore
+from backup_helpers import Heartbeats, get_backup_metrics, run_restore
 from cluster import Cluster, IS_CONTROL, run_case
 
 BULK_NAMES = [f"bulk{index}" for index in range(8)]
@@ -25,23 +25,22 @@ def rewrite_rows(connection):
             time.sleep(1 if IS_CONTROL else 0)
 
 
-def send_heartbeats(connection, name, last_sent_times):
+def send_heartbeats(heartbeats):
     with contextlib.suppress(psycopg.OperationalError):
         while True:
-            sent_time = time.time()
-            connection.execute("INSERT INTO heartbeat VALUES (%s)", [sent_time])
-            last_sent_times[name] = sent_time
+            heartbeats.insert_row()
             time.sleep(0.5)
 
 
 def check():
     with Cluster("--node-memory", "2GiB") as cluster:
-        store, last_sent_times = os.path.join(cluster.directory, "backup"), {}
+        store, heartbeats = os.path.join(cluster.directory, "backup"), {}
         for name in ["quiet", *BULK_NAMES]:
             cluster.create_database(name)
             connection = cluster.connect(name)
             connection.execute("CREATE TABLE item (id int PRIMARY KEY, rank int, body text); CREATE INDEX ON item (rank); CREATE TABLE heartbeat (sent_time float8)")
-            threading.Thread(target=send_heartbeats, args=(connection, name, last_sent_times), daemon=True).start()
+            heartbeats[name] = Heartbeats(connection)
+            threading.Thread(target=send_heartbeats, args=(heartbeats[name],), daemon=True).start()
         time.sleep(5)
         for index, name in enumerate(BULK_NAMES):
             threading.Thread(target=rewrite_rows, args=(cluster.connect(name, index % 2),), daemon=True).start()
@@ -51,8 +50,7 @@ def check():
         cluster.kill_all()
         with Cluster("--backup-url", store) as new_cluster:
             assert run_restore(new_cluster, store)[0] == 0
-            lost_seconds = {name: round(sent_time - new_cluster.connect(name).execute("SELECT max(sent_time) FROM heartbeat").fetchone()[0], 1)
-                            for name, sent_time in last_sent_times.items()}
+            lost_seconds = {name: round(sent.measure_lost_seconds(new_cluster.connect(name)), 1) for name, sent in heartbeats.items()}
             print("lost seconds:", lost_seconds)
             if max(lost_seconds.values()) > 10:
                 return f"without a fault, `backup restore` lacks the acknowledged commits of {max(lost_seconds.values())} s"

@@ -11,7 +11,7 @@ import time
 
 import psycopg
 
-from backup_helpers import get_backup_metrics, run_restore, wait_for_upload
+from backup_helpers import Heartbeats, get_backup_metrics, run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case
 
 SCAN_COUNT = int(os.environ.get("SCAN_COUNT", "150"))
@@ -46,16 +46,15 @@ def check():
         report_thread.start()
         time.sleep(1)
         writer.execute("INSERT INTO event VALUES (0, 0)")
-        lag_seconds = 0
+        heartbeats, lag_seconds = Heartbeats(writer), 0
         while report_thread.is_alive() and lag_seconds < 15:
-            last_sent_time = time.time()
-            writer.execute("INSERT INTO heartbeat VALUES (%s)", [last_sent_time])
+            heartbeats.insert_row()
             time.sleep(0.2)
             lag_seconds = max(lag_seconds, *get_backup_metrics(cluster, "lag_seconds"))
         cluster.kill_all()
         with Cluster("--backup-url", store) as new_cluster:
             assert run_restore(new_cluster, store)[0] == 0
-            lost_seconds = last_sent_time - new_cluster.connect("shop").execute("SELECT max(sent_time) FROM heartbeat").fetchone()[0]
+            lost_seconds = heartbeats.measure_lost_seconds(new_cluster.connect("shop"))
             print(f"lag_seconds reached {lag_seconds:.1f}, and the restore lacks {lost_seconds:.1f} s")
             if lost_seconds > 10:
                 return f"without a fault, `backup restore` lacks the acknowledged commits of {lost_seconds:.1f} s"
