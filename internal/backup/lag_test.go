@@ -33,6 +33,10 @@ func (s retryObserver) Send(ctx context.Context, clusterKey, request []byte) ([]
 
 // commitAndObserve commits one row of valueSize bytes, and reports whether the commit has waited. It then calls release.
 func (d *testDatabase) commitAndObserve(indexID uint32, valueSize int, release func()) bool {
+	return d.commitRowsAndObserve(makeRows(indexID, 0, 1, string(make([]byte, valueSize))), release)
+}
+
+func (d *testDatabase) commitRowsAndObserve(written rows, release func()) bool {
 	var hasWaited atomic.Bool
 	sender := retryObserver{d.Cluster, func() {
 		hasWaited.Store(true)
@@ -41,7 +45,9 @@ func (d *testDatabase) commitAndObserve(indexID uint32, valueSize int, release f
 	session, _, _, err := d.NewClient(kvclient.Config{Sender: sender, MaxOnePhaseSize: 64 << 10}).OpenDatabase(d.t.Context(), d.name, 0)
 	require.NoError(d.t, err)
 	txn := session.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
-	require.NoError(d.t, txn.Put([]byte(makeKey(indexID, 0)), make([]byte, valueSize)))
+	for key, value := range written {
+		require.NoError(d.t, txn.Put([]byte(key), []byte(value)))
+	}
 	_, err = txn.Commit(d.t.Context())
 	require.NoError(d.t, err)
 	return hasWaited.Load()
@@ -79,13 +85,63 @@ func TestCommitsWaitWhileTheBackupIsBehind(t *testing.T) {
 				database.config.Store.bucket.(*directoryBucket).recordStall()
 			}
 			database.timeOffset.Add(int64(testCase.lag))
+			release := database.flushChanges
 			if testCase.hasOutage {
+				// The round must not end the backlog.
+				blocked, unblock := context.WithCancel(t.Context())
+				defer unblock()
+				database.interceptRequest.Store(new(func(context.Context, message.Type) error {
+					<-blocked.Done()
+					return nil
+				}))
+				release = unblock
 				database.uploader.Load().pauseJobs()
 				require.NoError(t, database.uploader.Load().startRound(t.Context()))
 			}
-			require.Equal(t, testCase.expectedWait, database.commitAndObserve(9, testCase.valueSize, database.flushChanges))
+			require.Equal(t, testCase.expectedWait, database.commitAndObserve(9, testCase.valueSize, release))
 		})
 	}
+}
+
+func TestEveryKindOfCommitAndBacklogCountsTowardTheLag(t *testing.T) {
+	t.Parallel()
+	smallRow, largeRow, stagedRows := makeRows(9, 0, 1, "row"), makeRows(8, 0, 1, makeRandomValue(2<<20)), makeRows(8, 0, 64, makeRandomValue(8<<10))
+	for name, testCase := range map[string]struct {
+		backlog, written rows
+		lag              time.Duration
+		hasFailover      bool
+	}{
+		"staged commit":        {backlog: smallRow, written: stagedRows, lag: 6 * time.Second},
+		"commit in two ranges": {backlog: largeRow, written: rows{makeKey(9, 0): "row", makeKey(11, 0): "row"}, lag: 10 * time.Second},
+		"staged backlog":       {backlog: stagedRows, written: smallRow, lag: 10 * time.Second},
+		"inherited backlog":    {backlog: largeRow, written: smallRow, lag: 10 * time.Second, hasFailover: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database := newFixture(t, idleInterval).createDatabase("app")
+			database.SplitDatabase("app", keys.AppendIndexID(nil, 10))
+			database.flushChanges()
+			database.waitUntilUploaded()
+			database.commitRows(testCase.backlog)
+			if testCase.hasFailover {
+				database.Restart()
+				database.server.Store(database.Server)
+			}
+			database.timeOffset.Add(int64(testCase.lag))
+			require.True(t, database.commitRowsAndObserve(testCase.written, database.flushChanges))
+		})
+	}
+}
+
+func TestNoCommitWaitsForAFailedUpload(t *testing.T) {
+	t.Parallel()
+	queue, key := newJobQueue(), jobKey{database: databaseKey{name: "app"}}
+	queue.addJob(key, changeLane, 1, false)
+	queue.startRound()
+	run, _ := queue.takeJob(changeLane)
+	require.True(t, queue.expediteJob(key, 1))
+	queue.finishJob(run, outcomeFailed, 2)
+	require.False(t, queue.expediteJob(key, 1))
 }
 
 func TestUndecidedCommitHoldsBackLaterOnesButNotItself(t *testing.T) {

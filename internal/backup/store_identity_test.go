@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
@@ -105,6 +107,37 @@ func TestIdleNodeNoticesAnEmptiedStore(t *testing.T) {
 	f.waitUntil("the database is uploaded again", func(Statistics) bool { return len(f.listObjects("recent/")) > 0 })
 	recovered, _ := f.recoverFleet(Recovery{})
 	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
+}
+
+func TestAnotherIdentityRestartsIdleDatabases(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	database := f.createDatabase("app")
+	database.commitRows(makeRows(8, 0, 5, "idle"))
+	f.waitUntilUploaded()
+	storeIDs := *f.uploader.Load().storeIDs.Load()
+	require.NoError(t, f.config.Store.deleteStoreIDs(t.Context(), storeIDs))
+	f.waitUntil("the database has a base image under the new identity", func(Statistics) bool {
+		page, err := f.OpenChangeLog("app").ReadChanges(t.Context(), 0)
+		return err == nil && !slices.Contains(storeIDs, page.State.StoreID)
+	})
+}
+
+func TestFlushAndDeletionDoNotCountForAnotherIdentity(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, fastInterval)
+	database, log := f.createDatabase("app"), f.OpenChangeLog("app")
+	f.waitUntilUploaded()
+	f.stopUploader()
+	otherID := (*f.uploader.Load().storeIDs.Load())[0] + 1
+	_, err := log.ListExtents(ctx, &message.ListExtents{DatabaseID: database.id, FlushVersion: 1, StoreIDs: []uint64{otherID}})
+	require.ErrorIs(t, err, message.StatusUndecided)
+
+	require.NoError(t, f.DeleteDatabase(ctx, "app"))
+	require.ErrorIs(t, f.config.applyDefaults().finishDeletion(ctx, databaseKey{name: "app", id: database.id}, otherID), os.ErrNotExist)
+	unfinishedIDs, err := log.ListDeletions(ctx)
+	require.NoError(t, err)
+	require.Equal(t, []kv.Version{database.id}, unfinishedIDs)
 }
 
 func TestUploadToAStoreThatWasJustUnmountedIsNotIndexed(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
@@ -74,6 +75,17 @@ func TestStalledResponseIsContinued(t *testing.T) {
 	actual, err := store.readRange(ctx, message.ObjectID{}, 0, int64(len(content)))
 	require.NoError(t, err)
 	require.Equal(t, content, actual)
+}
+
+func TestSilentStoreFailsTheReplayOfALargeExtent(t *testing.T) {
+	store := openMockS3Store(t, func(_ int64, _ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	var actual error
+	for _, err := range store.replayChain(ctx, []message.Extent{{IsBase: true, Size: maxPrefetchSize + 1}}, latestPosition) {
+		actual = err
+	}
+	require.ErrorIs(t, actual, errNoProgress)
 }
 
 // observedBucket calls beforeUpload for each upload, which it can fail.
@@ -199,5 +211,14 @@ func TestUnansweredRequestIsRecordedAsAStall(t *testing.T) {
 		_, err := client.Do(httptest.NewRequest(http.MethodPut, "/", nil)) //nolint:bodyclose // The request fails.
 		require.ErrorIs(t, err, errNoProgress)
 		require.True(t, record.hasStalledWithin(stallTime))
+	})
+}
+
+func TestSilentFilesystemCallIsRecordedAsAStallAndFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, mayReturn := &directoryBucket{slots: semaphore.NewWeighted(1)}, make(chan error)
+		defer close(mayReturn)
+		require.ErrorIs(t, directory.runCall(t.Context(), func() error { return <-mayReturn }), errNoProgress)
+		require.True(t, directory.hasStalledWithin(progressTimeout))
 	})
 }
