@@ -6,6 +6,7 @@ package deparse
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -104,11 +105,23 @@ func (f *Formatter) FormatNode(site binder.ExpressionSite, node *pg.Node) (Resul
 
 func isEnum(t *types.Type) bool { return cmp.Or(t.Element, t).Family == types.FamilyEnum }
 
+// convertsEnumLabel reports whether a call is a concatenation or an SQL/JSON function that prints or reads an enum's label.
+func convertsEnumLabel(call *plan.Expr) bool {
+	hasEnumArgument := slices.ContainsFunc(call.Args, func(arg *plan.Expr) bool { return isEnum(arg.Type) })
+	if call.Syntax != nil {
+		return hasEnumArgument || isEnum(call.Type)
+	}
+	return call.Name == "||" && hasEnumArgument && !isEnum(call.Type)
+}
+
 func getVolatility(expr *plan.Expr) builtins.Volatility {
 	volatility := builtins.Immutable
 	switch {
 	case expr.Call != nil:
 		volatility = expr.Call.Function.Volatility
+		if convertsEnumLabel(expr) {
+			volatility = max(volatility, builtins.Stable)
+		}
 	case expr.Kind == plan.ExprCast && !expr.Args[0].Type.Is(types.Unknown):
 		volatility = expr.Cast.Volatility
 		// A label can be renamed, which would outdate index entries and generated values.
