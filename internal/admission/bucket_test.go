@@ -102,7 +102,9 @@ func TestRepeatedRunawayIsHeldToTheBudget(t *testing.T) {
 	var consumed Cost
 	for now < 10*time.Minute {
 		_, cost := runStatement(&bucket, DefaultBudget, 1e9*RequestUnit, &now)
-		now, consumed = now+bucket.Admit(DefaultBudget, StageNew, 0, now).Delay, consumed+cost
+		delay := bucket.Admit(DefaultBudget, StageNew, 0, now).Delay
+		require.LessOrEqual(t, delay, 100*time.Second+reopeningCredit, "a refusal outlasts the repayment of one burst")
+		now, consumed = now+delay, consumed+cost
 	}
 	require.InEpsilon(t, 100_000+now.Seconds()*1000, consumed.ToRequestUnits(), 0.02)
 }

@@ -26,7 +26,7 @@ func TestDrainingAQueueInOneTransactionIsLinear(t *testing.T) {
 			return database.Usage.Cost / admission.Cost(jobCount)
 		}
 		// Both loops are long enough for the highest price of a round trip.
-		require.Less(t, measureCostPerJob(2400), 2*measureCostPerJob(800), clauses)
+		require.Less(t, measureCostPerJob(2400), 3*measureCostPerJob(800)/2, clauses)
 	}
 }
 

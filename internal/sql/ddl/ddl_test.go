@@ -183,12 +183,15 @@ func TestDDLAllocationsDoNotGrowWithCatalog(t *testing.T) {
 	// The count covers the process. The minimum excludes background work, such as the resolution of the bulk creation.
 	measureAllocatedBytes := func() uint64 {
 		minSize := uint64(math.MaxUint64)
-		for range 50 {
+		for range 5 {
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
-			connection.Run(`CREATE TABLE probe (id serial PRIMARY KEY, t_id int REFERENCES t1); CREATE TEMP TABLE scratch (id int);
-				ALTER TABLE probe ADD extra int, ALTER id TYPE bigint; ALTER TABLE probe RENAME TO renamed; TRUNCATE renamed RESTART IDENTITY`)
-			connection.Run("SELECT count(*) FROM renamed; DROP TABLE renamed, scratch")
+			// A sum also includes work that only some executions do.
+			for range 20 {
+				connection.Run(`CREATE TABLE probe (id serial PRIMARY KEY, t_id int REFERENCES t1); CREATE TEMP TABLE scratch (id int);
+					ALTER TABLE probe ADD extra int, ALTER id TYPE bigint; ALTER TABLE probe RENAME TO renamed; TRUNCATE renamed RESTART IDENTITY`)
+				connection.Run("SELECT count(*) FROM renamed; DROP TABLE renamed, scratch")
+			}
 			runtime.ReadMemStats(&after)
 			minSize = min(minSize, after.TotalAlloc-before.TotalAlloc)
 		}
@@ -198,5 +201,6 @@ func TestDDLAllocationsDoNotGrowWithCatalog(t *testing.T) {
 	connection.Run(fmt.Sprintf(createTables, 1, 50))
 	smallCatalogBytes := measureAllocatedBytes()
 	connection.Run(fmt.Sprintf(createTables, 51, 3000))
+	connection.Run("VACUUM")
 	require.Less(t, measureAllocatedBytes(), 3*smallCatalogBytes)
 }

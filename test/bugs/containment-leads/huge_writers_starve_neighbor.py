@@ -1,7 +1,7 @@
 """Promise: a database under its budget is served whatever its neighbors do.
 
 Four databases each insert rows of 9 MB through four connections. A neighbor on the default budget, with one connection, updates
-a document of 4.5 MB ten times, which its burst covers. Each update must succeed within 5 s. The control's writers are idle.
+a document of 4.5 MB 15 times, which its burst covers. Each update must succeed within 5 s. The control's writers are idle.
 """
 import contextlib
 import threading
@@ -11,7 +11,7 @@ import psycopg
 
 from cluster import Cluster, IS_CONTROL, run_case
 
-WRITER_COUNT, CONNECTION_COUNT, UPDATE_COUNT, MAX_SECONDS = 4, 0 if IS_CONTROL else 4, 10, 5
+WRITER_COUNT, CONNECTION_COUNT, UPDATE_COUNT, MAX_SECONDS = 4, 0 if IS_CONTROL else 4, 15, 5
 
 
 def insert_rows(connection, stop_event):
@@ -36,7 +36,7 @@ def check():
         for index in range(UPDATE_COUNT):
             start_time = time.monotonic()
             try:
-                outcome = neighbor.execute("UPDATE document SET body = repeat(%s, 4500000) WHERE id = 1", [str(index)]).statusmessage
+                outcome = neighbor.execute("UPDATE document SET body = repeat(%s, 4500000) WHERE id = 1", [f"{index:x}"]).statusmessage
             except psycopg.Error as error:
                 outcome = error.sqlstate
             outcomes.append((outcome, round(time.monotonic() - start_time, 1)))

@@ -1,6 +1,6 @@
 """Promise: the alert DatabasesUnavailable fires when databases are unavailable.
 
-It fires if 1 - sum(baltradb_storage_served_database_share) > 0.000001, or if sum(baltradb_storage_served_bounds_checksum) is not 0.
+It fires if 1 - sum(baltradb_storage_served_database_share) > 0.000001, or if sum(baltradb_storage_served_bounds_checksum) is constant and not 0.
 A database with a range of its own, as every hot or large one has, counts as 0 in the first sum. The alert must be silent before the failure.
 CONTROL=1 kills a majority of a shared range instead.
 """
@@ -15,11 +15,25 @@ from operator_steps import list_ranges, wait_until_replicated
 ALERT_THRESHOLD = 0.000001
 
 
-def is_alert_firing(nodes):
+def read_sums(nodes):
     texts = [urllib.request.urlopen(node["metrics_url"], timeout=5).read().decode() for node in nodes]
-    share, checksum = (sum(map(float, re.findall(rf"^baltradb_storage_{name} (\S+)", "\n".join(texts), re.MULTILINE)))
-                       for name in ("served_database_share", "served_bounds_checksum"))
-    return 1 - share > ALERT_THRESHOLD or checksum != 0
+    return [sum(map(float, re.findall(rf"^baltradb_storage_{name} (\S+)", "\n".join(texts), re.MULTILINE)))
+            for name in ("served_database_share", "served_bounds_checksum")]
+
+
+def is_alert_firing(nodes):
+    """Evaluates both rules of deploy/alerts.yml, over eight samples in 4 s in place of 2 minutes."""
+    samples = []
+    for _ in range(8):
+        samples.append(read_sums(nodes))
+        time.sleep(0.5)
+    shares, checksums = zip(*samples, strict=True)
+    return 1 - max(shares) > ALERT_THRESHOLD or (checksums[-1] != 0 and len(set(checksums)) == 1 and 1 - shares[-1] <= ALERT_THRESHOLD)
+
+
+def has_no_gap(nodes):
+    share, checksum = read_sums(nodes)
+    return 1 - share <= ALERT_THRESHOLD and checksum == 0
 
 
 def find_node_pair(cluster, range_id):
@@ -39,7 +53,7 @@ def check():
             path = "/v1/databases/viral/" + ("ranges" if IS_CONTROL else "isolate")
             range_id = cluster.call_admin("GET" if IS_CONTROL else "POST", path)[1]["ranges"][0]["range_id"]
             time.sleep(6)
-            wait_until(lambda: not is_alert_firing(cluster.get_nodes("storage")), 30, "a silent alert")
+            wait_until(lambda: has_no_gap(cluster.get_nodes("storage")), 30, "a silent alert")
             pair = find_node_pair(cluster, range_id)
             if not pair:
                 continue

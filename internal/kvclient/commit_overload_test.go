@@ -1,0 +1,86 @@
+package kvclient_test
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+// manualRuntime is the system's runtime with a clock that only a test advances.
+type manualRuntime struct {
+	clock.Runtime
+	now atomic.Int64
+}
+
+func (r *manualRuntime) Now() time.Duration { return time.Duration(r.now.Load()) }
+
+func TestOverloadedSplitDatabaseRefusesOnlyAutocommitWrites(t *testing.T) {
+	const splitKey, commitLimit = 1 << 20, 64
+	cluster, runtime := storagetest.NewClusterWithClock(t, storagetest.SlowClock), &manualRuntime{Runtime: clock.SystemRuntime}
+	cluster.AddDatabase("test")
+	cluster.SplitDatabase("test", makeKey(splitKey))
+	var gate sync.RWMutex
+	var arrivedCount, lastKey atomic.Int64
+	sender := interceptingSender{cluster, func(request *message.Request) *message.Response {
+		if request.GetType() == message.TypeRegister {
+			arrivedCount.Add(1)
+			runtime.now.Add(1)
+			gate.RLock()
+			defer gate.RUnlock()
+		}
+		return nil
+	}}
+	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender, Runtime: runtime}).OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	outcomes := make(chan error)
+	startWrite := func(isBlock bool) {
+		txn := beginTxn(database, isBlock)
+		require.NoError(t, txn.Put(makeKey(splitKey+int(lastKey.Add(1))), encodeNumber(1)))
+		go func() {
+			defer txn.Rollback()
+			_, err := txn.Commit(ctx)
+			outcomes <- err
+		}()
+	}
+	holdWrites := func(count int, isBlock bool) {
+		expectedCount := arrivedCount.Load() + int64(count)
+		for range count {
+			startWrite(isBlock)
+		}
+		require.Eventually(t, func() bool { return arrivedCount.Load() == expectedCount }, time.Minute, time.Millisecond)
+	}
+	releaseWrites := func(count int) {
+		gate.Unlock()
+		for range count {
+			require.NoError(t, <-outcomes)
+		}
+	}
+	require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeKey(splitKey), encodeNumber(1)) }))
+	for range 2 {
+		gate.Lock()
+		holdWrites(commitLimit, false)
+		runtime.now.Add(int64(200 * time.Millisecond))
+		releaseWrites(commitLimit)
+	}
+
+	gate.Lock()
+	holdWrites(commitLimit, false)
+	defer releaseWrites(commitLimit + 1)
+	holdWrites(1, true)
+	startWrite(false)
+	select {
+	case err := <-outcomes:
+		require.ErrorContains(t, err, "SQLSTATE 53000")
+	case <-time.After(time.Minute):
+		require.Fail(t, "the write beyond the limit was admitted")
+	}
+}
