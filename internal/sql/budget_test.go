@@ -46,18 +46,26 @@ func TestWorkThatIsNeverRefusedIsDelayedInDebt(t *testing.T) {
 	connection := sqltest.Connect(t, url)
 	require.Equal(t, "53400", connection.TryRun("SELECT count(*) FROM generate_series(1, 100000000)"))
 	require.Equal(t, "53400", connection.TryRun("SELECT 1 FROM pg_class"))
-	const queryCount = 1600
-	startTime := time.Now()
-	for range queryCount {
-		connection.Frontend().Send(&pgproto3.Query{})
+	const replyCount = 1600
+	for _, pair := range [][2]pgproto3.FrontendMessage{{&pgproto3.Sync{}, &pgproto3.Sync{}}, {&pgproto3.Query{String: "BEGIN"}, &pgproto3.Query{String: "ROLLBACK"}}} {
+		startTime := time.Now()
+		for index := range replyCount {
+			connection.Frontend().Send(pair[index%2])
+		}
+		require.NoError(t, connection.Frontend().Flush())
+		for readyCount := 0; readyCount < replyCount; {
+			received, err := connection.ReceiveMessage(t.Context())
+			require.NoError(t, err)
+			switch received := received.(type) {
+			case *pgproto3.ReadyForQuery:
+				readyCount++
+			case *pgproto3.ErrorResponse:
+				require.Fail(t, "a refusal has a delay of its own", received.Message)
+			}
+		}
+		// Eight replies share one delay of 5 ms.
+		require.Greater(t, time.Since(startTime), 900*time.Millisecond, "%T", pair[0])
 	}
-	require.NoError(t, connection.Frontend().Flush())
-	for range 2 * queryCount {
-		_, err := connection.ReceiveMessage(t.Context())
-		require.NoError(t, err)
-	}
-	// Eight replies share one delay of 5 ms.
-	require.Greater(t, time.Since(startTime), 900*time.Millisecond)
 }
 
 func TestSavepointsAreNeverThrottled(t *testing.T) {

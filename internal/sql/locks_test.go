@@ -313,7 +313,7 @@ func TestLargeInsertOfABlockLocksItsKeys(t *testing.T) {
 
 func TestRoutinesThatCommitWaitForEachOther(t *testing.T) {
 	const schema = `CREATE TABLE counter (id int PRIMARY KEY, total int); CREATE TABLE card (position int); INSERT INTO counter VALUES (1, 0);
-		CREATE PROCEDURE append_cards() LANGUAGE plpgsql AS $$ BEGIN FOR index IN 1..50 LOOP
+		CREATE PROCEDURE append_cards() LANGUAGE plpgsql AS $$ BEGIN FOR index IN 1..100 LOOP
 			COMMIT;
 			INSERT INTO card SELECT coalesce(max(position), 0) + 1 FROM card;
 			COMMIT;
@@ -323,7 +323,7 @@ func TestRoutinesThatCommitWaitForEachOther(t *testing.T) {
 		result := make(chan string, 1)
 		go func() { result <- second.TryRun("CALL append_cards()") }()
 		require.Equal(t, [2]string{}, [2]string{first.TryRun("CALL append_cards()"), <-result})
-		require.Equal(t, "100 100", first.Run("SELECT max(position) || ' ' || max(total) FROM card, counter"))
+		require.Equal(t, "200 200", first.Run("SELECT max(position) || ' ' || max(total) FROM card, counter"))
 	})
 }
 

@@ -203,11 +203,12 @@ func (o *aggregate) consumeSets() error {
 		if group, err = o.findSetGroup(index, key); err == nil {
 			err = o.accumulate(group)
 		}
+		if err == nil {
+			// Each set hashes and stores a value for every key of any set.
+			err = o.execution.meter.Step(max(1, len(key)))
+		}
 	}
-	if err != nil {
-		return err
-	}
-	return o.execution.meter.Step(len(o.node.Sets))
+	return err
 }
 
 func (o *aggregate) accumulate(group int) (err error) {
