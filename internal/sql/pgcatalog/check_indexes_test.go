@@ -64,3 +64,28 @@ func TestCheckIndexesReportsAFailingExpression(t *testing.T) {
 	connection.Run(`CREATE OR REPLACE FUNCTION twice(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN n / 0; END'`)
 	require.Equal(t, "index public.failing: the entry of a row cannot be computed: division by zero", connection.Run("SELECT * FROM baltradb_check_indexes()"))
 }
+
+func TestCheckIndexesCoversEveryStoredMethod(t *testing.T) {
+	for _, definition := range []string{
+		"CREATE INDEX damaged ON t USING gin (tags)",
+		"CREATE INDEX damaged ON t USING gin (document)",
+		"CREATE INDEX damaged ON t USING gin (to_tsvector('english', name))",
+		"CREATE INDEX damaged ON t USING gin (name gin_trgm_ops)",
+		"CREATE INDEX damaged ON t USING gist (name gist_trgm_ops)",
+		"CREATE INDEX damaged ON t USING hash (name)",
+		"ALTER TABLE t ADD CONSTRAINT damaged EXCLUDE USING gist (span WITH &&)",
+	} {
+		t.Run(definition, func(t *testing.T) {
+			node := sqltest.StartNode(t)
+			connection := sqltest.Connect(t, node.CreateDatabase("app"))
+			connection.Run(`CREATE EXTENSION pg_trgm; CREATE TABLE t (tags int[], document jsonb, name text, span int4range);
+				INSERT INTO t VALUES ('{1,2}', '{"a": 1}', 'green apple', '[1,5)');` + definition)
+			require.Empty(t, connection.Run("SELECT * FROM baltradb_check_indexes()"))
+			corruptIndex(t, node, "damaged", func(txn kv.Txn, entries []kv.Pair) error {
+				require.NotEmpty(t, entries)
+				return txn.Delete(entries[0].Key)
+			})
+			require.Contains(t, connection.Run("SELECT * FROM baltradb_check_indexes()"), "index public.damaged: ")
+		})
+	}
+}
