@@ -95,6 +95,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [The independent history check](independent-check.md)
 - [Differential testing](differential-testing.md)
 - [Tests that do not depend on timing](test-reliability.md)
+- [Review of loosened tests](loosened-tests.md)
 - [The workload generator](workload-generator.md)
 - [The fleet's shape on one machine](fleet-testbed.md)
 - [The baseline](baseline.md)

@@ -48,6 +48,10 @@ in `memmove`, so no signal ever arrived at a safe point, and a node reached 1.7 
 A later full run on VMs failed ten cases. An unclosed `tsquery` formatted its whole text once per parenthesis. `reverse` ran in the runtime's conversions, and `set_config` in a package that is
 not disposable. The notices of DDL and a series with a huge bound had no steps, and `COPY` grew its row by `append`. The run after those fixes failed one other case, whose error message repeats an input of 30 MB.
 
+At `4104b03`, a full run with the strict limits took 453 s on five query nodes, beside other work that kept 40 to 50 threads runnable on 32 cores. Two cases failed. A `CUBE` with 1,000 further keys
+was undercharged, because a row's 4,096 sets counted one step each, after all had run; each now counts its keys. A `COPY` of a row of 120 MB ended 350 ms after its cancellation. It then passed
+six of six runs unchanged.
+
 ## What a statement costs
 
 Elapsed time varies twofold with the load. A thread's CPU time still varied by 35% on a shared virtual machine, and reading it

@@ -18,7 +18,7 @@ var errCheckCanceled = &sqlstate.Error{
 }
 
 // checkIndexes compares a database's indexes with their tables, and describes each one that differs. The admin token
-// stands in for the password. The work is charged to the database, because index expressions are the tenant's code.
+// stands in for the password. The session is the operator's, so it uses none of the database's budget.
 func (n *node) checkIndexes(ctx context.Context, name string) ([]string, error) {
 	login, err := n.engine.StartLogin(ctx, tenant.MakeOperatorName(name), name)
 	if err != nil {

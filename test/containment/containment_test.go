@@ -32,6 +32,7 @@ import (
 
 var (
 	casePattern    = flag.String("cases", "", "run all cases whose names match this regular expression, with the strict limits")
+	isTolerant     = flag.Bool("tolerant", false, "run the cases of -cases with the limits that hold on a loaded machine")
 	queryNodeCount = flag.Int("query-nodes", 1, "number of query nodes that run cases at the same time")
 )
 
@@ -69,7 +70,8 @@ func TestExtremeInputsAreContained(t *testing.T) {
 	isSelected := func(index int) bool { return index%sampleStride == 0 || sampledNames.MatchString(cases[index].name) }
 	if pattern := regexp.MustCompile(*casePattern); *casePattern != "" {
 		isSelected = func(index int) bool { return pattern.MatchString(cases[index].name) }
-	} else {
+	}
+	if *casePattern == "" || *isTolerant {
 		applied = tolerantLimits
 	}
 	queue := make(chan testCase, len(cases))

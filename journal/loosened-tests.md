@@ -1,0 +1,52 @@
+# Review of loosened tests
+
+A model that had written none of these tests compared each with its earlier form.
+
+## Before `b8828e1`
+
+| Test and commit | What it had lost | Outcome |
+| --- | --- | --- |
+| `TestRoutinesThatCommitWaitForEachOther`, `0ded9bc` | It warmed the lock table up, and ran half as long. | Restored. |
+| `TestDDLAllocationsDoNotGrowWithCatalog`, `1a5f7db` | The least of single executions hides work that only some do. | It compares sums of 20 again, the least of five, after the bulk creation is resolved. |
+| `TestDrainingAQueueInOneTransactionIsLinear`, `d455f7c` | Each further job in the queue could add 860 ns to a job's cost, up from 710. | Now 290 ns. The old sizes cannot return, because a wait's price rises after the 256th. |
+| `lock_freeze`, `4495944` | A freeze may last 10 s in place of 2. | The bound stays. A stored table keeps its tokens, so a commit within its lifetime would break serializability, and a lifetime of 2 s failed `COMMIT` in [slow handovers](lock-handover.md). Only an operation that never returns reaches it. `TestTransferToUnreachableNodeFreezesLocksBriefly` now requires the old 2 s of a transfer whose target fails at any moment; the longest is 1.54 s. |
+| The bucket tests, `88643f3` | A repeated runaway caused one long debt, and now causes one each time. | The old bound contradicts the hint. Until it has cost a burst, a runaway looks like a statement that fits, which a retry must complete. The tests of the hint became stricter, and the runaway's test now bounds each refusal by the repayment of one burst. |
+| `waitUntilReclaimed`, `c1354c8` | It uploads a split database first, since a replaced incarnation now awaits that without a time limit. | The old limit of 5 minutes lost the sequences of an outage that must lose no history (`TestReplacedSequenceOutlastsTheUploadOfItsCommits`). A restore needs the store, so an outage retains only what was replaced at its start. The comparison of sizes is still exact. |
+| `TestPlans`, `d5e48b6` | It runs `VACUUM` after each write. | Kept. Its round trips depended on a race with the background resolution, and every expected plan is still exact. `TestLimitedScanResolvesOnlyTheChunksThatItReaches` holds that resolution back. |
+| `test/containment` | The default run has 1 in 199 cases, with wide limits. | [All cases ran](containment.md) with the strict limits. `-cases . -tolerant` runs all on a loaded machine. |
+
+The fixes `350f442`, `96b8d43` and `5a7835b` have `TestChunksOfASplitDatabaseAreReadInParallel`, `TestOptionalImageOfASplitDatabaseHoldsBackNoChange` and
+`TestWaiverIsNotRestoredWhileTheWatchdogChangesTheMeter`. Each failed with its fix removed.
+
+## From `b8828e1` to `4104b03`
+
+The review covered every removed line of a test, and every script of test/bugs that differs from its finder's.
+
+| Test | Finding | Outcome |
+| --- | --- | --- |
+| `TestWorkThatIsNeverRefusedIsDelayedInDebt` | It passed without its fix: its empty queries were refused, and a refusal has a delay too. | It sends `Sync`, `BEGIN` and `ROLLBACK`, and allows no error. |
+| `TestWatermarksRejectSnapshotsBelowForgottenEpochs` | Nothing covered the leader's call. | `TestCommandsForgetOnlyExpiredEpochs` does. |
+| transactions-leads/sequence_change_survives_rollback | A `setval` replaced 100 calls of `nextval`, so no values were reserved. | `TestRolledBackAlterationLeavesBusySequenceUnchanged` has the original steps, where no leader changes. |
+| containment-leads/huge_writers_starve_neighbor | 10 updates in place of 15 | Restored. |
+| operations/unavailable_isolated_database_has_no_alert | It did not require a constant checksum, as the alert does. | It evaluates every clause, over 4 s. |
+| replication/accepted_old_disks_* | They accept a refusal that every node logs. | Kept. A disk that a witness knows to be old [must not vote](../docs/replication.md#old-disks), and serving from it would return a deleted database. A silent outage still fails them. `TestOldDiskServesOnlyWhatIsRecoveredFromIt` covers the way out. |
+| `TestUnreachableStoreStopsNoCommit` | An unchanged database's snapshot no longer succeeds in an outage. | Kept. That acknowledgment could name a store that lacks it. |
+| `TestWaitThatPostgreSQLLacksEnds`, `TestUnrepeatableStatementPreventsReplay`, `TestClassThatNeverWritesTakesLocksUntilItIdles`, `TestInsertIntoAnUnreadTableIsLockedByItsStatement` | A fix changed the expected outcome. | Kept. Each requires the new outcome exactly, and the first three keep a case of the old one. |
+| `truncateLogs`, `storagetest.Cluster.Restart`, the model of placement | The helpers follow a new mechanism: they wait out the retained log, lose the locks that would be recovered, and allow a degraded target only as the last resort. | Kept. |
+
+## Cases that CI does not run
+
+Each of these tests failed with its fix removed or at the commit before it. The first five are new.
+
+| Case of test/bugs | Test |
+| --- | --- |
+| cold_scan_throttled | `TestNewLeaderDoesNotChargeForItsEmptyCache` |
+| huge_row_deletes_time_out | `TestCommitThatAwaitsItsTurnHasNoTimeout` |
+| old_snapshot_scan_is_quadratic | `TestScanAtOldSnapshotReadsItsHistoryOnce`. A first version compared two sizes, and passed without the fix: the excess is a factor of five at any size. |
+| retry_after_setval_leaves_gap | `TestRetryRepeatsThousandsOfValuesAfterSetval` |
+| split_database_insert_overload | `TestOverloadedSplitDatabaseRefusesOnlyAutocommitWrites`. The earlier test did not reach the commit path. |
+| huge_writers_starve_neighbor | `TestDatabasesTakeTurnsAtHugeWrites` |
+| storage_node_memory | `TestSmallNodeRefusesToReplaceHugeRowButDeletesIt` |
+| logins_delay_neighbors | `TestLargeCatalogIsReadOnlyAfterThePassword` |
+| unthrottled_message_flood | `TestWorkThatIsNeverRefusedIsDelayedInDebt` |
+| knex_commit_error_loses_write | The script `lock_recovery` of `TestScripts` |
