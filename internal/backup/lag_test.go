@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -129,6 +130,54 @@ func TestEveryKindOfCommitAndBacklogCountsTowardTheLag(t *testing.T) {
 			}
 			database.timeOffset.Add(int64(testCase.lag))
 			require.True(t, database.commitRowsAndObserve(testCase.written, database.flushChanges))
+		})
+	}
+}
+
+func TestHugeCommitIsAcknowledgedAfterItsUpload(t *testing.T) {
+	t.Parallel()
+	for name, endWait := range map[string]func(f *fixture, cancel, unblock func()){
+		"upload": func(_ *fixture, _, unblock func()) { unblock() },
+		"failover": func(f *fixture, _, unblock func()) {
+			f.Restart()
+			unblock()
+		},
+		"cancellation":   func(_ *fixture, cancel, _ func()) { cancel() },
+		"outage":         func(f *fixture, _, _ func()) { f.uploader.Load().pauseJobs() },
+		"failing backup": func(f *fixture, _, _ func()) { f.timeOffset.Add(int64(3 * time.Minute)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database := newFixture(t, idleInterval).createDatabase("app")
+			database.flushChanges()
+			database.waitUntilUploaded()
+			blocked, unblock := context.WithCancel(t.Context())
+			defer unblock()
+			database.interceptRequest.Store(new(func(context.Context, message.Type) error {
+				<-blocked.Done()
+				return nil
+			}))
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			hasWaited := false
+			sender := retryObserver{database.Cluster, sync.OnceFunc(func() {
+				hasWaited = true
+				endWait(database.fixture, cancel, unblock)
+			})}
+			client := database.NewClient(kvclient.Config{Sender: sender, MaxOnePhaseSize: 64 << 10, MaxUnsavedCommitSize: 128 << 10})
+			session, _, _, err := client.OpenDatabase(ctx, "app", 0)
+			require.NoError(t, err)
+			txn := session.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
+			for key, value := range makeRows(8, 0, 32, makeRandomValue(8<<10)) {
+				require.NoError(t, txn.Put([]byte(key), []byte(value)))
+			}
+			version, err := txn.Commit(ctx)
+			require.NoError(t, err)
+			require.NotErrorIs(t, ctx.Err(), context.DeadlineExceeded)
+			require.True(t, hasWaited)
+			page, err := database.OpenChangeLog("app").ReadChanges(t.Context(), 0)
+			require.NoError(t, err)
+			require.Equal(t, blocked.Err() != nil, page.State.Covers(version))
 		})
 	}
 }

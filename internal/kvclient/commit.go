@@ -32,8 +32,20 @@ func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 		return 0, err
 	}
 	t.database.ObserveVersion(version)
+	needsUpload := version != 0 && t.writes.totalSize > t.database.client.config.MaxUnsavedCommitSize
 	t.Rollback()
+	if needsUpload {
+		t.waitForUpload(ctx, version)
+	}
 	return version, nil
+}
+
+// waitForUpload delays the acknowledgment of a commit whose upload may take longer than the backup's promised lag. The commit
+// has succeeded, so an error or a cancellation only ends the wait.
+func (t *txn) waitForUpload(ctx context.Context, version kv.Version) {
+	t.meter.Pause()
+	defer t.meter.Resume()
+	_ = t.database.call(ctx, t.database.prefix, &message.Request{Body: &message.AwaitBackup{Version: version}}, new(message.Response), nil)
 }
 
 // finishReadOnly needs no validation: the transaction is serialized at its snapshot.

@@ -188,3 +188,11 @@ type ListDeletions struct{ noFields }
 
 // GetType implements Body.
 func (*ListDeletions) GetType() Type { return TypeListDeletions }
+
+// AwaitBackup starts an upload, and succeeds once the backup has the commit of Version, or is failing. Until then it gives StatusRetry.
+type AwaitBackup struct{ Version kv.Version }
+
+// GetType implements Body.
+func (*AwaitBackup) GetType() Type { return TypeAwaitBackup }
+
+func (b *AwaitBackup) codeFields(c *coder) { codeInteger(c, 1, &b.Version) }

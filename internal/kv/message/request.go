@@ -68,6 +68,7 @@ const (
 	TypeUpdateExtents    Type = 57
 	TypeListDeletions    Type = 58
 	TypeMarkBackupGap    Type = 59
+	TypeAwaitBackup      Type = 60
 )
 
 var bodyConstructors = [...]func() Body{
@@ -122,6 +123,7 @@ var bodyConstructors = [...]func() Body{
 	TypeUpdateExtents:    newBody[UpdateExtents],
 	TypeListDeletions:    newBody[ListDeletions],
 	TypeMarkBackupGap:    newBody[MarkBackupGap],
+	TypeAwaitBackup:      newBody[AwaitBackup],
 }
 
 // TypeCount is above every Type that this release knows.

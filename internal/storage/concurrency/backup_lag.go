@@ -106,9 +106,34 @@ func (a *attempt) waitForBackupLocked() error {
 	default:
 		return nil
 	}
-	pendingTime := max(state.PendingTime, a.view.backupProgress.uploadedTime)
-	lag := listener.GetWallTime().Sub(time.UnixMicro(pendingTime))
-	if lag <= maxLag || lag > maxHeldBackupLag || maxLag == maxBackupLag && !a.delaysOwnBackupLocked() || !listener.ExpediteUpload(keys.GetDatabaseName(a.tenant.prefix), pendingTime) {
+	if a.measureBackupLagLocked() <= maxLag || maxLag == maxBackupLag && !a.delaysOwnBackupLocked() {
+		return nil
+	}
+	return a.waitForUploadLocked()
+}
+
+func (a *attempt) awaitBackup(await *message.AwaitBackup) error {
+	return a.withLock(func() error {
+		state, listener := &a.view.backup, a.server.config.Backup
+		if state.PendingVersion == 0 || state.PendingVersion > await.Version || state.HasGap || listener == nil {
+			return nil
+		}
+		listener.ObserveChange(keys.GetDatabaseName(a.tenant.prefix), state.PendingTime, true)
+		return a.waitForUploadLocked()
+	})
+}
+
+func (v *view) getPendingTimeLocked() int64 {
+	return max(v.backup.PendingTime, v.backupProgress.uploadedTime)
+}
+
+func (a *attempt) measureBackupLagLocked() time.Duration {
+	return a.server.config.Backup.GetWallTime().Sub(time.UnixMicro(a.view.getPendingTimeLocked()))
+}
+
+// waitForUploadLocked returns nil if the backup is failing.
+func (a *attempt) waitForUploadLocked() error {
+	if a.measureBackupLagLocked() > maxHeldBackupLag || !a.server.config.Backup.ExpediteUpload(keys.GetDatabaseName(a.tenant.prefix), a.view.getPendingTimeLocked()) {
 		return nil
 	}
 	// The wait does not count toward lock_timeout.

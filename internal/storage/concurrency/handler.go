@@ -94,6 +94,7 @@ func init() {
 		message.TypeUpdateExtents:    newHandler((*attempt).updateExtents, isWrite),
 		message.TypeListDeletions:    newHandler((*attempt).listDeletions, isBulk),
 		message.TypeMarkBackupGap:    newHandler((*attempt).markBackupGap, isWrite),
+		message.TypeAwaitBackup:      newHandler((*attempt).awaitBackup, skipsConfirm),
 	}
 }
 
