@@ -11,6 +11,6 @@ most 256 goroutines, and waits 30 s for each. Halving the batch after a timeout 
 
 **Cost.** A directory store copies each transfer once more.
 
-**Tests.** `TestUnansweredUploadIsRepeated`, `TestStalledResponseIsContinued`, `TestSlowTransferOutlastsTheProgressTimeout`, `TestSharedObjectMayTakeAsLongAsItsJobs` and
+**Tests.** `TestUnansweredUploadIsRepeated`, `TestStalledResponseIsContinued`, `TestSilentStoreFailsTheReplayOfALargeExtent`, `TestSlowTransferOutlastsTheProgressTimeout`, `TestSharedObjectMayTakeAsLongAsItsJobs` and
 `TestSilentDirectoryObeysTheContext`. In test/bugs: backup/stalled_upload_stops_backup, backup/silent_store_hangs_restore, backup/silent_directory_hangs_requests,
 backup/unreachable_directory_stops_start, backup-leads/slow_link_never_uploads_shared_object and backup-leads/slow_link_fails_fleet_restore.

@@ -10,16 +10,26 @@ log, because the stored time can be a round too early. No commit waits for a sto
 
 The first version held every late database. A tester of the fix then saw small ones stall for 24 s behind their neighbors' uploads, and all for 28 s while the store answered reads but no PUT. A small commit now waits only if its
 database is a cause: it has 1 MiB of unsaved changes, a staged commit, a first image or a long validation. A request without progress for 5 s counts as an outage. A small database behind a saturated link
-therefore keeps its latency, and its lag can exceed 10 s: with one link, it cannot have both.
+therefore keeps its latency, and [its own uploads](large-uploads-delay-neighbors.md) keep its lag.
 
 The same tester saw holders lose their advisory locks, because a lease renewal is a commit. A commit that writes only such records does not wait.
 
 Uploading a large commit's chunks before its decision was rejected, since it does not help a validation or an image. Marking every late database as urgent was rejected, because urgent
 uploads end their shared object, which lowers the throughput when it is needed most.
 
-**Cost.** The writers of such a database stall until the upload ends. Reads continue. The slow commit itself, and those of the next 8.5 s, still reach the store later than 10 s after their acknowledgment.
+A commit above 64 MiB is acknowledged only after its upload, which starts at once. It has taken effect by then, so a timeout, a cancellation or an outage ends that wait with success. On a link of 6 MB/s,
+a commit of 80 MB was visible after 1.5 s and acknowledged after 17.4 s, and a cluster that was lost right then had it in its backup.
+
+**A wrong measurement.** large_commit_holds_back_backup still failed now and then, with 13 to 27 s. It subtracted the send time of the last restored row from that of the last row. If the cluster was lost just after
+a wait, that included the wait: one run counted 25.7 s for the loss of a single row, acknowledged 0.2 s earlier. Uploading a commit at once after its wait did not change that, and was removed. The three cases now
+measure from acknowledgments, which is the same where nothing waits. On b8828e1, two still failed, with 13.2 and 14.9 s; bulk_updates_exceed_backup_lag passed its one run there.
+
+**Cost.** The writers of such a database stall until the upload ends, for at most 2 minutes. Reads continue. Behind 30 MB on a link of 1 MB/s they waited 25 s, and 55 s in two of five runs, for a reason that is not known.
+`statement_timeout` and a cancel request ended that wait after 1.0 s with `57014` and no effect, for a single statement, a hot row, a staged commit, DDL and `COMMIT`. A bulk load of huge commits runs no faster than its backup.
 
 **Tests.** internal/backup/lag_test.go. In test/bugs/backup-leads: long_validation_holds_back_backup, large_commit_holds_back_backup and bulk_updates_exceed_backup_lag.
 
-**Open.** In one of three later runs on a loaded machine, test/bugs/backup-leads/large_commit_holds_back_backup still lacked 13.3 s of commits, beside an `UPDATE` of 17 s
-and a reported lag of at most 8.5 s. The cause is unknown, and the script is listed as an expected failure.
+**Open.** A lost cluster lacks at most 10 s of commits, but those can be older than 10 s. 30 MB need 30 s on a link of 1 MB/s, and a restore is a prefix, so no later commit can count before them. The only remedy is to
+withhold acknowledgments, and the time of an upload is known only afterwards. A bound for every link would therefore make every commit wait for the store, which an outage must not do. What remains late is a commit below 64 MiB
+that the link cannot carry in about 6 s, and the commits from 4 s before to 8.5 s after a slow upload or a first image. Holding the later ones from the start was not tried: it would stop all writes beside every large
+commit, also where the upload is quick. test/bugs/backup/commit_behind_slow_upload_is_late shows it.

@@ -11,4 +11,4 @@ again, it uses two phases. Two phases alone kept the advisory locks, but writes 
 
 **What remains.** If the table keeps changing, the validation runs twice, and with a backup, writes wait during the second from its ninth second on. A single scan is not interrupted.
 
-**Test.** test/bugs/backup/one_phase_validation_blocks_database.
+**Tests.** `TestLongValidationRunsOutsideTheCommit`, test/bugs/backup/one_phase_validation_blocks_database.
