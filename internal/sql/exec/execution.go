@@ -232,6 +232,8 @@ func (e *execution) buildOperator(node plan.Node) operator {
 		return &bufferScan{rows: e.workTables[n.Iteration], columns: n.Columns}
 	case *plan.Filter:
 		return e.buildFilter(n)
+	case *plan.CountStarts:
+		return &startCounter{operator: e.build(n.Input), execution: e, register: n.Counter}
 	case *plan.Project:
 		return e.newProject(n, e.build(n.Input))
 	case *plan.NestedLoop:

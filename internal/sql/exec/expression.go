@@ -57,10 +57,13 @@ func (e *execution) compile(expr *plan.Expr) evaluator {
 	return compiled.evaluate
 }
 
-// isInvariant reports whether expr has one value for a whole execution.
+// isInvariant reports whether expr has one value for a whole execution. A user's STABLE function does not count, because
+// PostgreSQL calls it for each row, and generators of random IDs that are declared STABLE rely on that.
 func isInvariant(expr *plan.Expr) bool {
-	return !expr.Contains(func(node *plan.Expr) bool { return node.IsRegister() || node.Kind == plan.ExprSubquery }) &&
-		expr.GetVolatility() != builtins.Volatile
+	return !expr.Contains(func(node *plan.Expr) bool {
+		return node.IsRegister() || node.Kind == plan.ExprSubquery ||
+			node.Call != nil && node.Call.Function.Definition != nil && node.Call.Function.Volatility == builtins.Stable
+	}) && expr.GetVolatility() != builtins.Volatile
 }
 
 // compileInvariant evaluates expr on first use, so that an error is raised only if the expression is reached. It

@@ -122,6 +122,19 @@ func (o *oneTimeFilter) next() (bool, error) {
 	return o.input.next()
 }
 
+type startCounter struct {
+	operator
+	execution *execution
+	register  plan.ColumnID
+	count     int64
+}
+
+func (o *startCounter) open(rowGoal int) error {
+	o.count++
+	o.execution.registers[o.register] = types.NewInt(o.count)
+	return o.operator.open(rowGoal)
+}
+
 type distinct struct {
 	input operator
 	keys  exprList

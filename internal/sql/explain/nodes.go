@@ -102,6 +102,8 @@ func (p *printer) describeNode(node plan.Node) (string, []nodeProperty) {
 		return p.describeSearchScan(n)
 	case *plan.SearchChoice:
 		return "Adaptive Choice", nil
+	case *plan.CountStarts:
+		return "", nil
 	}
 	panic(fmt.Sprintf("plan node %T has no description", node))
 }

@@ -223,6 +223,16 @@ func (n *Filter) GetStructure() Structure {
 	return Structure{Inputs: []Node{n.Input}, Expressions: []*Expr{n.Condition}}
 }
 
+// CountStarts gives the register Counter a new value whenever Input starts. Buffered rows that depend on Counter are
+// therefore computed again, as those of a volatile, correlated query must be even for equal outer values.
+type CountStarts struct {
+	Input   Node
+	Counter ColumnID
+}
+
+// GetStructure omits Counter, so that no operator above saves and restores it.
+func (n *CountStarts) GetStructure() Structure { return Structure{Inputs: []Node{n.Input}} }
+
 // Project evaluates expressions for each row, in order.
 type Project struct {
 	Input       Node

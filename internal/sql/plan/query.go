@@ -93,6 +93,9 @@ type CommonTable struct {
 	Plan Node
 	// Dependencies are the registers outside Query that it reads. Its rows are constant while they are.
 	Dependencies []ColumnID
+	// StartCounter is set if Query is volatile and correlated. It is the dependency that counts the starts of the query
+	// with the WITH clause.
+	StartCounter ColumnID
 
 	ReferenceCount int
 }

@@ -47,6 +47,8 @@ type joinPlanner struct {
 	items      []*joinItem
 	conditions []*plan.Expr
 	filters    []joinFilter
+	// startCounter is set if a buffered item is volatile and correlated.
+	startCounter plan.ColumnID
 }
 
 // partialJoin is a plan for some of the items.
@@ -89,7 +91,15 @@ func (p *planner) planFrom(from *plan.Source, r request) path {
 	result := j.chooseOrder()
 	result.addFilters(volatile)
 	result.addOneTimeFilters(oneTime)
+	result.countStarts(j.startCounter)
 	return result
+}
+
+// countStarts does nothing if counter is zero.
+func (p *path) countStarts(counter plan.ColumnID) {
+	if counter != 0 {
+		p.node = &plan.CountStarts{Input: p.node, Counter: counter}
+	}
 }
 
 func (p *path) addOneTimeFilters(conditions []*plan.Expr) {
@@ -442,6 +452,12 @@ func (j *joinPlanner) planBuffered(item *joinItem, r request, streamed path) pat
 		input.startupCost += wholeTableCost
 	}
 	lookup := &plan.HashLookup{Input: input.node, Dependencies: item.source.CollectOuterColumns().ToSlice()}
+	if len(lookup.Dependencies) > 0 && item.source.IsVolatile() {
+		if j.startCounter == 0 {
+			j.startCounter = j.NewRegister(plan.Column{})
+		}
+		lookup.Dependencies = append(lookup.Dependencies, j.startCounter)
+	}
 	var others []*plan.Expr
 	lookup.Keys, lookup.Probes, others = splitEqualities(correlated, item.outputs)
 	lookup.SkipsDuplicates = len(others) == 0 && item.needsOneMatch()
