@@ -8,6 +8,6 @@
 
 **Fix.** An index or a generated column with one of those gives `42P17`, as in PostgreSQL.
 
-**Cost.** Such an index that exists already needs `REINDEX` after a label is renamed.
+**Cost.** Where a release has stored such an index or column, `RENAME VALUE` gives `55000` until it is dropped. An index whose label was renamed before the upgrade needs `REINDEX`.
 
-**Test.** `TestSQL/ddl/enum_label_volatility`.
+**Tests.** `TestSQL/ddl/enum_label_volatility` and test/bugs/operations/upgraded_index_holds_enum_labels.

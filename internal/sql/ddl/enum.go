@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/deparse"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -62,6 +63,9 @@ func (e *executor) alterEnum(statement *pg.AlterEnumStmt) error {
 	if statement.OldVal == "" && (statement.NewValIsAfter || statement.NewValNeighbor != "") {
 		return edit(e, enum, func(enum *catalog.Enum) error { return e.addLabel(enum, statement) })
 	}
+	if err := e.checkLabelsNotStored(enum); err != nil {
+		return err
+	}
 	return e.changeNames(enum.OID, func() error {
 		return edit(e, enum, func(enum *catalog.Enum) error {
 			position, err := resolveLabel(enum, statement.OldVal)
@@ -71,6 +75,24 @@ func (e *executor) alterEnum(statement *pg.AlterEnumStmt) error {
 			return err
 		})
 	})
+}
+
+// checkLabelsNotStored refuses a rename that could outdate the entries of an index or the values of a generated column. Only
+// a database of storage format 1 or 2 can have such an expression.
+func (e *executor) checkLabelsNotStored(enum *catalog.Enum) error {
+	formatter := newDetachedFormatter(e.Catalog, e.Catalog)
+	for table := range catalog.IterateObjects[*catalog.Table](e.Catalog) {
+		for _, text := range listStoredTexts(table, table) {
+			if text.index == nil && !slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated == *text.text }) {
+				continue
+			}
+			if result, err := text.format(formatter); err == nil && deparse.ConvertsLabelsOf(result.Root, catalog.GetDefinedType(enum)) {
+				return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `table "%s" stores the results of %s, which depend on the labels of enum "%s"`,
+					table.Name, *text.text, enum.Name).WithHint("Drop the index or the generated column first.")
+			}
+		}
+	}
+	return nil
 }
 
 func resolveLabel(enum *catalog.Enum, name string) (position int, err error) {

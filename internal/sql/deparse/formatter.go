@@ -114,6 +114,14 @@ func convertsEnumLabel(call *plan.Expr) bool {
 	return call.Name == "||" && hasEnumArgument && !isEnum(call.Type)
 }
 
+// ConvertsLabelsOf reports whether a call in expr prints or reads a label of enum.
+func ConvertsLabelsOf(expr *plan.Expr, enum *types.Type) bool {
+	hasEnumType := func(node *plan.Expr) bool { return cmp.Or(node.Type.Element, node.Type).Is(enum) }
+	return expr.Contains(func(node *plan.Expr) bool {
+		return node.Call != nil && convertsEnumLabel(node) && (hasEnumType(node) || slices.ContainsFunc(node.Args, hasEnumType))
+	})
+}
+
 func getVolatility(expr *plan.Expr) builtins.Volatility {
 	volatility := builtins.Immutable
 	switch {
