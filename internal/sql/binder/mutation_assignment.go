@@ -43,9 +43,21 @@ func (m *mutationBinder) assignValue(format, name string, target *types.Type, va
 	return result
 }
 
-// bindDefaultValue binds the keyword DEFAULT for the column at position.
+// bindDefaultValue binds the keyword DEFAULT of an insert for the column at position.
 func (m *mutationBinder) bindDefaultValue(position int) *plan.Expr {
-	column := m.findDefaultSource(position)
+	return m.bindDefaultOf(m.findDefaultSource(position), position)
+}
+
+// bindUpdateDefault is bindDefaultValue for a SET list, where a view's column does not inherit the default of its base column.
+func (m *mutationBinder) bindUpdateDefault(name string, position int) *plan.Expr {
+	column := &m.table.Columns[position]
+	if column.Generated == "" && column.Identity == catalog.IdentityNone {
+		column = &m.target.Columns[slices.IndexFunc(m.target.Columns, func(candidate catalog.Column) bool { return candidate.Name == name })]
+	}
+	return m.bindDefaultOf(column, position)
+}
+
+func (m *mutationBinder) bindDefaultOf(column *catalog.Column, position int) *plan.Expr {
 	if column.GetDefault() == "" {
 		return plan.NewConstant(types.Null, column.Type)
 	}
@@ -85,7 +97,7 @@ func (m *mutationBinder) bindSetClause(s *scope, stored *relation, targets []*pg
 		if len(target.Indirection) > 0 {
 			result.Values[slot] = m.bindPartAssignment(s, target, result.Values[slot], values[i])
 		} else if values[i] == nil {
-			wholePositions, result.Values[slot] = append(wholePositions, position), m.bindDefaultValue(position)
+			wholePositions, result.Values[slot] = append(wholePositions, position), m.bindUpdateDefault(target.Name, position)
 		} else {
 			wholePositions, result.Values[slot] = append(wholePositions, position), m.assignToColumn(position, values[i])
 		}

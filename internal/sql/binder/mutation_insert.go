@@ -101,6 +101,7 @@ func ListOtherPositions(definition *catalog.Table, positions []int) []int {
 func (m *mutationBinder) bindOmittedColumns(positions []int) []int {
 	omitted := ListOtherPositions(m.table, positions)
 	m.location = 0
+	m.checkComputedDefaults()
 	for _, position := range omitted {
 		if column := &m.table.Columns[position]; column.Generated != "" && m.findDefaultSource(position) != column {
 			m.checkAssignable(position, `cannot insert a non-DEFAULT value into column "%s"`, "")

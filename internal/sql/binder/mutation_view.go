@@ -115,7 +115,11 @@ func (m *mutationBinder) resolveViews(events []catalog.TriggerType) {
 
 // mapPosition converts the position of a column of the target to that in m.table. It fails for a computed column.
 func (m *mutationBinder) mapPosition(position int) int {
-	for _, layer := range m.views {
+	return m.mapPositionThrough(m.views, position)
+}
+
+func (m *mutationBinder) mapPositionThrough(layers []viewLayer, position int) int {
+	for _, layer := range layers {
 		name := layer.view.Columns[position].Name
 		if position = layer.positions[position]; position < 0 {
 			m.Fail(sqlstate.Errorf(sqlstate.FeatureNotSupported, `cannot %s column "%s" of view "%s"`, m.action, name, layer.view.Name).
@@ -125,14 +129,27 @@ func (m *mutationBinder) mapPosition(position int) int {
 	return position
 }
 
-// findDefaultSource returns the column whose default applies at a position of m.table: the outermost that has one.
+// checkComputedDefaults fails if a view has a default that an insert cannot store.
+func (m *mutationBinder) checkComputedDefaults() {
+	for index, layer := range m.views {
+		for position := range layer.view.Columns {
+			if layer.view.Columns[position].Default != "" {
+				m.mapPositionThrough(m.views[index:], position)
+			}
+		}
+	}
+}
+
+// findDefaultSource returns the column whose default applies at a position of m.table: the outermost that has one,
+// of its own or of its domain.
 func (m *mutationBinder) findDefaultSource(position int) *catalog.Column {
 	source := &m.table.Columns[position]
+	isComputed := source.Generated != ""
 	for _, layer := range slices.Backward(m.views) {
 		if position = slices.Index(layer.positions, position); position < 0 {
 			break
 		}
-		if column := &layer.view.Columns[position]; column.Default != "" {
+		if column := &layer.view.Columns[position]; column.Default != "" || column.GetDefault() != "" && !isComputed {
 			source = column
 		}
 	}
