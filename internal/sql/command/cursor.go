@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/output"
@@ -43,7 +44,11 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "DECLARE CURSOR must not contain data-modifying statements in WITH")
 	}
 	cursor.IsStarted, cursor.Result.Formats = true, cursor.Formats
-	if node.Options&(cursorScroll|cursorHold) != 0 {
+	switch {
+	case node.Options&(cursorScroll|cursorHold) == 0:
+	case cursor.Compiled.Volatility == builtins.Volatile && e.Runner.IsBlock():
+		cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount())
+	default:
 		if err := e.materializeCursor(cursor); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/transaction"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -109,13 +110,17 @@ func (h *host) RollbackTo(target any) {
 
 func (h *host) IsInBlock() bool { return h.Runner.IsInAnyBlock() }
 
-func (h *host) EndTransaction(isCommit bool) error {
-	for _, cursor := range h.Portals.ListLockingRoutineCursors() {
+func (h *host) EndTransaction(isCommit, isChained bool) error {
+	isStreaming := func(p *portal.Portal) bool {
+		return p.IsRoutineCursor && p.IsLocking() && p.Cursor != nil && !p.HasFailed
+	}
+	for _, cursor := range h.Portals.ListCursors(isStreaming) {
 		if err := (*Executor)(h).materializeCursor(cursor); err != nil {
 			return err
 		}
 	}
-	return h.Runner.EndRoutineTransaction(isCommit)
+	h.Portals.DiscardStreamingRoutineCursors()
+	return h.Runner.EndRoutineTransaction(isCommit, isChained)
 }
 
 func (h *host) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool) (bool, error) {

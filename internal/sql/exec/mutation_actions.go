@@ -179,6 +179,11 @@ func (q *mutationQueue) modifyChildren(search *childSearch) error {
 		// An action is a statement of its own, whose STABLE functions see the change of the parent.
 		defer triggers.SwapStableSavepoint(triggers.SwapStableSavepoint(q.environment.Txn.Savepoint()))
 	}
+	if triggers := q.environment.Triggers; triggers != nil {
+		// PostgreSQL runs an action in a trigger, by which pg_trigger_depth() tells it from a direct write.
+		triggers.AddTriggerDepth(1)
+		defer triggers.AddTriggerDepth(-1)
+	}
 	event, positions := catalog.TriggerOnUpdate, reference.ChildPositions
 	if search.isDelete {
 		positions = reference.DeletePositions

@@ -32,6 +32,8 @@ type TriggerRunner interface {
 	CallTrigger(environment *Environment, call TriggerCall) ([]types.Datum, error)
 	// GetTriggerDepth returns the number of running trigger functions.
 	GetTriggerDepth() int
+	// AddTriggerDepth adds delta to that number.
+	AddTriggerDepth(delta int)
 	// SwapStableSavepoint makes STABLE and IMMUTABLE functions ignore the writes after savepoint, or none if it is
 	// zero. It returns the previous value.
 	SwapStableSavepoint(savepoint kv.Savepoint) kv.Savepoint

@@ -54,7 +54,8 @@ type Host interface {
 	// IsInBlock reports whether the statement is part of an explicit or implicit transaction block.
 	IsInBlock() bool
 	// EndTransaction computes the remaining rows of locking cursors, commits or rolls back, and starts a new transaction.
-	EndTransaction(isCommit bool) error
+	// If isChained is set, that has the same read-only mode.
+	EndTransaction(isCommit, isChained bool) error
 }
 
 // CursorPosition is the outcome of moving a cursor.
@@ -211,6 +212,9 @@ func (r *Runtime) CallTrigger(environment *exec.Environment, call exec.TriggerCa
 
 // GetTriggerDepth implements exec.TriggerRunner.
 func (r *Runtime) GetTriggerDepth() int { return r.triggerDepth }
+
+// AddTriggerDepth implements exec.TriggerRunner.
+func (r *Runtime) AddTriggerDepth(delta int) { r.triggerDepth += delta }
 
 // SwapStableSavepoint implements exec.TriggerRunner.
 func (r *Runtime) SwapStableSavepoint(savepoint kv.Savepoint) (previous kv.Savepoint) {

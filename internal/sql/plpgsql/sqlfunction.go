@@ -30,6 +30,7 @@ func (p *bodyParser) parseSQLBody() {
 		compiled.sqlStatements = append(compiled.sqlStatements, source)
 		run := func(f *frame) (jump, error) { return jump{}, f.discardResults(source) }
 		if i == len(statements)-1 && !isVoid {
+			source.isCursor = compiled.function.ReturnsSet
 			run = func(f *frame) (jump, error) { return returnJump, f.returnResults(source) }
 		}
 		compiled.body = append(compiled.body, statement{line: i + 1, run: run})
@@ -112,10 +113,13 @@ func (f *frame) returnResults(source *fragment) error {
 
 // convertFinalRow converts a row of the final statement to one result.
 func (f *frame) convertFinalRow(planned *query, row []types.Datum) (types.Datum, error) {
-	if f.program.isWholeRow(planned) {
-		return f.convert(row[0], planned.Columns[0].Type, f.program.resultType)
+	if !f.program.isWholeRow(planned) {
+		return f.makeResult(planned, row)
 	}
-	return f.makeResult(planned, row)
+	if fields := f.program.resultType.Fields; fields != nil && planned.Columns[0].Type.Is(types.AnyRecord) && !row[0].IsNull() && len(row[0].GetRecord().Values) != len(fields) {
+		return types.Null, sqlstate.Errorf(sqlstate.DatatypeMismatch, "function return row and query-specified return row do not match")
+	}
+	return f.convert(row[0], planned.Columns[0].Type, f.program.resultType)
 }
 
 func (p *program) checkFinalStatement(planned *query) error {

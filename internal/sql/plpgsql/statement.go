@@ -60,10 +60,11 @@ func (p *bodyParser) parseSQLStatement() action {
 	}
 }
 
-// parseTransactionEnd parses what follows COMMIT or ROLLBACK. Every transaction has the same mode, so AND CHAIN is moot.
+// parseTransactionEnd parses what follows COMMIT or ROLLBACK.
 func (p *bodyParser) parseTransactionEnd(isCommit bool) action {
-	if p.accept("and") {
-		p.accept("no")
+	isChained := p.accept("and")
+	if isChained {
+		isChained = !p.accept("no")
 		p.expect("chain")
 	}
 	p.program.canEndTransaction = true
@@ -79,7 +80,7 @@ func (p *bodyParser) parseTransactionEnd(isCommit bool) action {
 				return jump{}, err
 			}
 		}
-		return jump{}, f.runtime.host.EndTransaction(isCommit)
+		return jump{}, f.runtime.host.EndTransaction(isCommit, isChained)
 	}
 }
 

@@ -16,6 +16,8 @@ type scrollState struct {
 	position int64
 	// streamedRowCount is the number of rows that precede rows.
 	streamedRowCount int64
+	// source, if set, computes the rows that follow rows.
+	source *Execution
 	// account is nil for a cursor that streams.
 	account      *admission.MemoryAccount
 	rows         [][]types.Datum
@@ -23,6 +25,10 @@ type scrollState struct {
 }
 
 func (c *scrollState) release() {
+	if c.source != nil {
+		c.source.CloseCursor()
+		c.source = nil
+	}
 	if c.account != nil {
 		c.account.Release(c.reservedSize)
 		c.rows, c.reservedSize = nil, 0
@@ -55,8 +61,55 @@ func (c *scrollState) addRow(row []types.Datum) error {
 	return nil
 }
 
-// nextRow moves a materialized cursor forward.
-func (c *scrollState) nextRow() ([]types.Datum, error) { return c.seek(c.position + 1), nil }
+// computeRows extends the rows of a materialized cursor up to position. An error leaves the portal failed.
+func (p *Portal) computeRows(position int64) error {
+	scroll := &p.scroll
+	if scroll.source == nil {
+		return nil
+	}
+	p.HasFailed = true
+	for scroll.source != nil && int64(len(scroll.rows)) < position {
+		row, err := scroll.source.NextRow()
+		if row != nil && err == nil {
+			err = scroll.addRow(row)
+		}
+		if err != nil {
+			return err
+		} else if row == nil {
+			scroll.source = nil
+		}
+	}
+	p.HasFailed = false
+	return nil
+}
+
+// seekRow moves a materialized cursor to position, and returns the row there or nil.
+func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
+	if err := p.computeRows(position); err != nil {
+		return nil, err
+	}
+	return p.scroll.seek(position), nil
+}
+
+func (p *Portal) seekNextRow() ([]types.Datum, error) { return p.seekRow(p.scroll.position + 1) }
+
+// MaterializeLazily makes the started query of p a cursor that can move in both directions. It computes each row when
+// the cursor first reaches it.
+func (p *Portal) MaterializeLazily(account *admission.MemoryAccount) {
+	p.scroll.account, p.scroll.source = account, &Execution{Cursor: p.Cursor}
+	p.Cursor, p.ProduceRow = nil, p.seekNextRow
+}
+
+// HasUncomputedHeldRows reports whether p needs ComputeRemainingRows before it outlives its transaction.
+func (p *Portal) HasUncomputedHeldRows() bool { return p.IsHoldable && p.scroll.source != nil }
+
+// ComputeRemainingRows completes MaterializeLazily. A cursor that has failed stays so.
+func (p *Portal) ComputeRemainingRows() error {
+	if p.HasFailed && p.scroll.source != nil {
+		p.scroll.release()
+	}
+	return p.computeRows(math.MaxInt64)
+}
 
 // IsLocking reports whether p has the plan of a query with a locking clause.
 func (p *Portal) IsLocking() bool { return p.Compiled != nil && p.Compiled.LocksRows }
@@ -66,7 +119,7 @@ func (p *Portal) IsLocking() bool { return p.Compiled != nil && p.Compiled.Locks
 func (p *Portal) Materialize(account *admission.MemoryAccount, fill func(addRow func([]types.Datum) error) error) error {
 	p.scroll.account, p.scroll.streamedRowCount = account, p.scroll.position
 	err := fill(p.scroll.addRow)
-	p.IsExhausted, p.ProduceRow = false, p.scroll.nextRow
+	p.IsExhausted, p.ProduceRow = false, p.seekNextRow
 	return err
 }
 
@@ -85,7 +138,7 @@ func moveCursor(cursor *Portal, position int64) (row []types.Datum, err error) {
 	case isBackward && cursor.IsNoScroll:
 		return nil, errForwardOnly
 	case scroll.account != nil:
-		return scroll.seek(position), nil
+		return cursor.seekRow(position)
 	case isBackward:
 		return nil, errImplicitScroll
 	}
@@ -125,10 +178,14 @@ func planFetch(scroll *scrollState, node *pg.FetchStmt) (first, stride, count in
 
 // StartMotion returns the function that yields the rows which node passes.
 func (p *Portal) StartMotion(node *pg.FetchStmt) func() ([]types.Datum, error) {
+	var startErr error
+	if node.Direction == pg.FetchDirection_FETCH_ABSOLUTE && node.HowMany < 0 {
+		startErr = p.ComputeRemainingRows()
+	}
 	position, stride, remainingCount := planFetch(&p.scroll, node)
 	return func() ([]types.Datum, error) {
-		if remainingCount == 0 {
-			return nil, nil
+		if remainingCount == 0 || startErr != nil {
+			return nil, startErr
 		}
 		row, err := moveCursor(p, position)
 		position, remainingCount = position+stride, remainingCount-1

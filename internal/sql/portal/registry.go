@@ -328,15 +328,20 @@ func (r *Registry) DiscardRoutineCursors(serial Serial) {
 	r.closePortals(func(candidate *Portal) bool { return candidate.IsRoutineCursorAfter(serial) })
 }
 
-// ListLockingRoutineCursors returns the locking cursors of routines that have rows left to compute, oldest first.
-func (r *Registry) ListLockingRoutineCursors() (cursors []*Portal) {
+// ListCursors returns the named portals that satisfy isSelected, oldest first.
+func (r *Registry) ListCursors(isSelected func(*Portal) bool) (cursors []*Portal) {
 	for _, candidate := range r.portals {
-		if candidate.IsRoutineCursor && candidate.IsLocking() && candidate.Cursor != nil && !candidate.HasFailed {
+		if isSelected(candidate) {
 			cursors = append(cursors, candidate)
 		}
 	}
 	slices.SortFunc(cursors, func(a, b *Portal) int { return cmp.Compare(a.serial, b.serial) })
 	return cursors
+}
+
+// DiscardStreamingRoutineCursors closes the cursors of routines that still read from the transaction.
+func (r *Registry) DiscardStreamingRoutineCursors() {
+	r.closePortals(func(candidate *Portal) bool { return candidate.IsRoutineCursor && candidate.Cursor != nil })
 }
 
 // DiscardTransactionPortals closes the portals that end with their transaction.

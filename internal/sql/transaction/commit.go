@@ -1,7 +1,6 @@
 package transaction
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/ddl"
+	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -47,7 +47,7 @@ func (r *Runner) commitEffects() error {
 	if t := &r.transaction; r.storage.Txn != nil && t.hasQueried {
 		r.OpenUnit()
 		hasDeferredWork := !r.environment.Deferred.IsEmpty()
-		err := r.verifyError(cmp.Or(r.environment.Deferred.Flush(r.environment), r.applyCommitActions()))
+		err := r.verifyError(r.finishWrites())
 		t.isCommitting = true
 		if err != nil {
 			return err
@@ -74,6 +74,25 @@ func (r *Runner) commitEffects() error {
 		r.holdSchemas()
 	}
 	return nil
+}
+
+// finishWrites runs the deferred triggers and the remaining rows of WITH HOLD cursors, each of which can cause more of
+// the other, and then the ON COMMIT clauses.
+func (r *Runner) finishWrites() error {
+	for {
+		if err := r.environment.Deferred.Flush(r.environment); err != nil {
+			return err
+		}
+		cursors := r.portals.ListCursors((*portal.Portal).HasUncomputedHeldRows)
+		if len(cursors) == 0 {
+			return r.applyCommitActions()
+		}
+		for _, cursor := range cursors {
+			if err := cursor.ComputeRemainingRows(); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // applyCommitActions executes the ON COMMIT clauses of temporary tables.
@@ -119,7 +138,7 @@ func (r *Runner) commitStorageTransaction(hasDeferredWork bool) (kv.Version, err
 
 // EndRoutineTransaction executes COMMIT or ROLLBACK in a procedure or a DO block, and starts the next transaction. The
 // client's statement cannot be executed again afterwards.
-func (r *Runner) EndRoutineTransaction(isCommit bool) error {
+func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
 	if r.transaction.isBlock || r.scope != ScopeStatement || !r.unit.isWholeTransaction || r.RetainsPortals() {
 		return sqlstate.Errorf(sqlstate.InvalidTransactionTermination, "invalid transaction termination")
 	}
@@ -133,6 +152,9 @@ func (r *Runner) EndRoutineTransaction(isCommit bool) error {
 		return err
 	}
 	r.releaseTransactionState()
+	if !isChained {
+		r.transaction.isReadOnly = r.isReadOnlyByDefault()
+	}
 	r.unit.isFinal, r.transaction.isCommitting = true, false
 	r.environment.TransactionTime = types.TimestampFromTime(time.Now())
 	r.environment.TransactionID = AllocateID(r.environment.TransactionTime)

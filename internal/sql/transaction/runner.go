@@ -244,10 +244,14 @@ func (r *Runner) IsNewWork() bool {
 // SetScope tells how the statements that follow have arrived.
 func (r *Runner) SetScope(scope Scope) { r.scope = scope }
 
+func (r *Runner) isReadOnlyByDefault() bool {
+	return r.state.settings.IsReadOnlyByDefault || r.isSessionReadOnly
+}
+
 // startTransaction does nothing if one is open.
 func (r *Runner) startTransaction(now time.Time) {
 	if t := &r.transaction; !t.isStarted {
-		t.isStarted, t.isReadOnly, t.startSerial = true, r.state.settings.IsReadOnlyByDefault || r.isSessionReadOnly, r.portals.GetSerial()
+		t.isStarted, t.isReadOnly, t.startSerial = true, r.isReadOnlyByDefault(), r.portals.GetSerial()
 		t.startTime, r.environment.TransactionTime = now, types.TimestampFromTime(now)
 		r.environment.TransactionID = AllocateID(r.environment.TransactionTime)
 	}
