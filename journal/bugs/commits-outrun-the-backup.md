@@ -24,7 +24,7 @@ a commit of 80 MB was visible after 1.5 s and acknowledged after 17.4 s, and a c
 a wait, that included the wait: one run counted 25.7 s for the loss of a single row, acknowledged 0.2 s earlier. Uploading a commit at once after its wait did not change that, and was removed. The three cases now
 measure from acknowledgments, which is the same where nothing waits. On b8828e1, two still failed, with 13.2 and 14.9 s; bulk_updates_exceed_backup_lag passed its one run there.
 
-**Cost.** The writers of such a database stall until the upload ends, for at most 2 minutes. Reads continue. Behind 30 MB on a link of 1 MB/s they waited 25 s, and 55 s in two of five runs, for a reason that is not known.
+**Cost.** The writers of such a database stall until the upload ends, for at most 2 minutes. Reads continue. Behind 30 MB on a link of 1 MB/s they waited 25 s, and 55 s in three of nine runs. In the one that was examined, the leadership had moved, and two nodes uploaded the commit over the same link.
 `statement_timeout` and a cancel request ended that wait after 1.0 s with `57014` and no effect, for a single statement, a hot row, a staged commit, DDL and `COMMIT`. A bulk load of huge commits runs no faster than its backup.
 
 **Tests.** internal/backup/lag_test.go. In test/bugs/backup-leads: long_validation_holds_back_backup, large_commit_holds_back_backup and bulk_updates_exceed_backup_lag.
