@@ -65,6 +65,8 @@ type writeBuffer struct {
 	position          kv.Savepoint
 	isPositionUsed    bool
 	lastAddedPosition kv.Savepoint
+	// firstAddedPosition is valid unless the buffer is empty.
+	firstAddedPosition kv.Savepoint
 	// rolledBack is sorted and disjoint.
 	rolledBack []positionInterval
 
@@ -104,7 +106,7 @@ func (b *writeBuffer) makeSavepoint() kv.Savepoint {
 func (b *writeBuffer) rollBackTo(savepoint kv.Savepoint) {
 	end := b.makeSavepoint()
 	b.deletedRuns, b.emptiedSpans = nil, nil
-	if savepoint == 1 {
+	if savepoint == 1 || !b.isEmpty() && savepoint <= b.firstAddedPosition {
 		b.close()
 		return
 	}
@@ -166,6 +168,9 @@ func (b *writeBuffer) add(key []byte, added version) error {
 	added.position = b.usePosition()
 	if err := b.records.Add(key, added.value, added.makeTag()); err != nil {
 		return err
+	}
+	if b.isEmpty() {
+		b.firstAddedPosition = added.position
 	}
 	b.totalSize, b.lastAddedPosition = b.totalSize+size, added.position
 	if added.value != nil && len(b.deletedRuns)+len(b.emptiedSpans) > 0 {

@@ -39,8 +39,9 @@ type lease struct {
 	skippedCount int
 	// unusedKeys is message.Heartbeat.UnusedKeys, and immutable.
 	unusedKeys []keys.Span
-	// recovery is nil, or an immutable message.Heartbeat.Recovery.
+	// recovery is nil, or a message.Heartbeat.Recovery without the locks of deferred. Both are immutable.
 	recovery *message.Locker
+	deferred []message.Lock
 	// timer is nil once the lease has ended.
 	timer clock.Timer
 }
@@ -74,39 +75,39 @@ func (l *lease) setIdle(isIdle bool, unusedKeys []keys.Span) {
 	}
 }
 
-// maxRecoveryLockCount bounds the reads, and the other locks, that each statement of a block copies.
-const maxRecoveryLockCount = 256
-
-// publishLocks lets the heartbeats of a block that has written recover its first locks after a crash, while it is idle.
+// publishLocks lets the heartbeats of a block that has written recover its locks after a crash, while it is idle. An idle
+// block that has only read loses its locks anyway.
 func (t *txn) publishLocks() {
 	l := &t.locks
-	held, reads := l.held.locks[:min(len(l.held.locks), maxRecoveryLockCount)], t.reads.checks[:min(len(t.reads.checks), maxRecoveryLockCount)]
-	counts := [2]int{len(held), len(reads)}
-	if t.lease == nil || !t.isInteractive || !l.held.hasMoreThanReads || len(held) == maxRecoveryLockCount && counts == l.publishedCounts {
+	if t.lease == nil || !t.isInteractive {
 		return
 	}
-	l.publishedCounts = counts
-	deferred := l.deferred.locks[:min(len(l.deferred.locks), maxRecoveryLockCount)]
-	recovery := &message.Locker{
-		Locks: t.appendReadLocks(slices.Concat(held, deferred), reads), LocksReads: true, Class: l.class, Writes: true, SkipsAdmission: true,
-		SessionID: l.options.SessionID,
+	if !l.held.isPublished || !t.reads.isPublished {
+		l.published, l.publishedCounts = nil, [2]int{}
 	}
-	if !slices.ContainsFunc(l.held.locks, func(lock message.Lock) bool { return !lock.Mode.IsRead() }) {
-		recovery = nil // A rollback has left only reads, which an idle block loses anyway.
+	var recovery *message.Locker
+	var deferred []message.Lock
+	if l.held.hasMoreThanReads {
+		l.published = t.appendReadLocks(append(l.published, l.held.locks[l.publishedCounts[0]:]...), t.reads.checks[l.publishedCounts[1]:])
+		l.publishedCounts, l.held.isPublished, t.reads.isPublished = [2]int{len(l.held.locks), len(t.reads.checks)}, true, true
+		recovery = &message.Locker{Locks: l.published, LocksReads: true, Class: l.class, Writes: true, SkipsAdmission: true, SessionID: l.options.SessionID}
+		deferred = slices.Clone(l.deferred.locks)
 	}
 	t.lease.mutex.Lock()
 	defer t.lease.mutex.Unlock()
-	t.lease.recovery = recovery
+	t.lease.recovery, t.lease.deferred = recovery, deferred
 }
 
-// getRecovery returns nil once the lease has ended.
+// getRecovery returns nil if there is nothing to recover, and once the lease has ended.
 func (l *lease) getRecovery() *message.Locker {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.timer == nil {
+	if l.timer == nil || l.recovery == nil {
 		return nil
 	}
-	return l.recovery
+	recovery := *l.recovery
+	recovery.Locks = slices.Concat(recovery.Locks, l.deferred)
+	return &recovery
 }
 
 // stallTimeout is the wait within a statement that distinguishes a client which has stopped from a slow one.
@@ -148,9 +149,11 @@ func (l *lease) notifyHome(request message.Request) {
 	l.database.client.runtime.Go(func() {
 		defer l.pendingCount.Add(-1)
 		err := l.database.send(context.Background(), l.database.prefix, &request, new(message.Response))
-		if recovery := l.getRecovery(); recovery != nil && hasStatus(err, message.StatusLocksLost) {
-			request.Body = &message.Heartbeat{Recovery: recovery}
-			err = l.database.send(context.Background(), l.database.prefix, &request, new(message.Response))
+		if hasStatus(err, message.StatusLocksLost) {
+			if recovery := l.getRecovery(); recovery != nil {
+				request.Body = &message.Heartbeat{Recovery: recovery}
+				err = l.database.send(context.Background(), l.database.prefix, &request, new(message.Response))
+			}
 		}
 		if hasStatus(err, message.StatusTerminated) && l.terminate != nil && l.stop() {
 			l.terminate(newTerminationError())

@@ -23,9 +23,11 @@ type lockList struct {
 	// wide are those of locks that have a span.
 	wide []message.Lock
 	size int
-	// hasMoreThanReads is set once the list has held another mode than message.ModeShared.
+	// hasMoreThanReads is set once the list has held a mode that is no read, until a rollback leaves none.
 	hasMoreThanReads bool
-	arena            []byte
+	// isPublished is set by publishLocks, and cleared by any change other than an append.
+	isPublished bool
+	arena       []byte
 }
 
 func (l *lockList) add(locks ...message.Lock) {
@@ -79,8 +81,10 @@ func (l *lockList) rollBackTo(savepoint kv.Savepoint) {
 	for start > 0 && (l.locks[start-1].Position >= savepoint || l.locks[start-1].Mode.IsRead()) {
 		start--
 	}
-	l.locks = l.locks[:start+len(slices.DeleteFunc(l.locks[start:], isLater))]
+	count := start + len(slices.DeleteFunc(l.locks[start:], isLater))
+	l.locks, l.isPublished = l.locks[:count], l.isPublished && count == len(l.locks)
 	l.wide = slices.DeleteFunc(l.wide, isLater)
+	l.hasMoreThanReads = l.hasMoreThanReads && slices.ContainsFunc(l.locks, func(lock message.Lock) bool { return !lock.Mode.IsRead() })
 }
 
 // lockedRow is a row that the current statement has locked and may write.

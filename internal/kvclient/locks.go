@@ -77,7 +77,9 @@ type lockState struct {
 	frozenPosition kv.Savepoint
 	// hasLostFreeze is set once frozenToken is known to be invalid.
 	hasLostFreeze bool
-	// publishedCounts has the numbers of held locks and of reads at the last publishLocks. A rollback resets it.
+	// published has the locks of held and of the read set at the last publishLocks, and publishedCounts their numbers. The
+	// lease shares its elements, so it is only appended to.
+	published       []message.Lock
 	publishedCounts [2]int
 	// lockedScans are the last unlimited scans that home has locked whole.
 	lockedScans []message.Lock
@@ -354,7 +356,7 @@ func (t *txn) rollBackLocks(savepoint kv.Savepoint) {
 	l := &t.locks
 	l.held.rollBackTo(savepoint)
 	l.heldSpans.rollBackTo(savepoint)
-	l.sequences.lockedIDs, l.publishedCounts = nil, [2]int{}
+	l.sequences.lockedIDs = nil
 	if t.lease != nil && l.lastPosition >= savepoint {
 		l.releaseStart, l.releaseEnd = min(cmp.Or(l.releaseStart, savepoint), savepoint), t.Savepoint()
 	}

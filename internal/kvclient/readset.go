@@ -28,7 +28,9 @@ type readSet struct {
 	// followedCount is the number of keys that addFollowed has added in the current statement.
 	followedCount int
 	// isWidened is set once checks covers keys that were not read, and so are not locked.
-	isWidened     bool
+	isWidened bool
+	// isPublished is as in lockList.
+	isPublished   bool
 	arena         []byte
 	lastPredicate []byte
 }
@@ -97,7 +99,7 @@ func (s *readSet) startStatement() {
 
 func (s *readSet) discardStatement() {
 	clear(s.checks[s.statementStart:])
-	s.checks, s.statementSize, s.followedCount = s.checks[:s.statementStart], 0, 0
+	s.checks, s.statementSize, s.followedCount, s.isPublished = s.checks[:s.statementStart], 0, 0, false
 }
 
 // markValidated records that every read holds at the transaction's snapshot.
@@ -116,7 +118,7 @@ func (s *readSet) condense(start int) {
 		condensed = extendSpans(condensed, check.Span.Widen())
 	}
 	clear(replaced)
-	s.checks, s.statementSize, s.isWidened = s.checks[:start], 0, true
+	s.checks, s.statementSize, s.isWidened, s.isPublished = s.checks[:start], 0, true, false
 	for _, span := range condensed {
 		s.checks = append(s.checks, message.Check{Span: span})
 	}

@@ -51,7 +51,7 @@ func (t *txn) commitTwoPhase(ctx context.Context, decision message.Decision) (ve
 		return t.runTwoPhaseCommit(ctx, decision)
 	}
 	load, runtime := &t.database.commitLoad, t.database.client.runtime
-	isRefusable := !t.isInteractive && !decision.IsSchemaChange && len(decision.Delegations) == 0 &&
+	isRefusable := !t.isInteractive && !t.meter.IsCommitting() && !decision.IsSchemaChange && len(decision.Delegations) == 0 &&
 		!t.locks.options.IsAdmitted && !t.locks.options.IgnoresStorageBudget && t.database.operatorFlag == 0
 	startTime := runtime.Now()
 	if !load.startCommit(startTime, isRefusable) {

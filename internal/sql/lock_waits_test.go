@@ -86,3 +86,29 @@ func TestAdvisoryLockIsFreeOnceItsStatementReleasesIt(t *testing.T) {
 		require.Equal(t, "2", available)
 	})
 }
+
+func TestBlockWhoseWritesAreRolledBackKeepsItsSnapshot(t *testing.T) {
+	app, other, loseLocks := startFailingShop(t)
+	app.Run("BEGIN")
+	require.Equal(t, "10", app.Run("SELECT sum(price) FROM product"))
+	app.Run("SAVEPOINT s; UPDATE product SET sold = 1; INSERT INTO purchase (note) VALUES ('discarded')")
+	app.Run("ROLLBACK TO s")
+	loseLocks()
+	other.Run("UPDATE product SET price = 20")
+	require.Equal(t, "10", app.Run("SELECT sum(price) FROM product"))
+	require.Equal(t, "40001", app.TryRun("UPDATE product SET sold = 1"))
+}
+
+func TestBlockIsReplayedAfterAFailedNowait(t *testing.T) {
+	app, other, loseLocks := startFailingShop(t)
+	other.Run("BEGIN; LOCK TABLE purchase")
+	app.Run("BEGIN; SAVEPOINT s")
+	require.Equal(t, "55P03", app.TryRun("LOCK TABLE purchase NOWAIT"))
+	other.Run("ROLLBACK")
+	app.Run("ROLLBACK TO s")
+	app.Run("UPDATE product SET price = price * 2")
+	loseLocks()
+	other.Run("UPDATE product SET price = 11")
+	app.Run("COMMIT")
+	require.Equal(t, "22", other.Run("SELECT price FROM product"))
+}

@@ -14,6 +14,9 @@ import (
 // reclaimInterval is the time that a session gets to release its memory.
 const reclaimInterval = 50 * time.Millisecond
 
+// commitGracePeriod is how long reclaiming spares a COMMIT, whose error clients tend to ignore. Its deferred triggers may never end.
+const commitGracePeriod = 5 * time.Second
+
 // chargeIdleMemory drops what an idle session can build again, and charges the rest that has no charge of its own.
 func (s *Session) chargeIdleMemory() {
 	s.executor.Compiler.ReleaseLargeEntries()
@@ -38,7 +41,7 @@ func (r *memoryReclaimer) startReclaiming() {
 	if r.isRunning.CompareAndSwap(false, true) {
 		go func() {
 			defer r.isRunning.Store(false)
-			for r.interruptLargestHolder() {
+			for startTime := time.Now(); r.interruptLargestHolder(time.Since(startTime) < commitGracePeriod); {
 				time.Sleep(reclaimInterval)
 			}
 		}()
@@ -78,12 +81,16 @@ func (r *sessionRegistry) findLargestHolder() (largest []heldMemory) {
 
 // interruptLargestHolder fails running statements and closes idle sessions, until their memory covers the node's excess. It
 // reports whether there was any.
-func (r *memoryReclaimer) interruptLargestHolder() (isInterrupted bool) {
+func (r *memoryReclaimer) interruptLargestHolder(sparesCommits bool) (isInterrupted bool) {
 	excessSize := r.node.GetExcessSize()
 	if excessSize <= 0 {
 		return false
 	}
 	for _, held := range r.engine.sessions.findLargestHolder() {
+		if sparesCommits && held.session.meter.IsCommitting() {
+			isInterrupted = true
+			continue
+		}
 		cause := admission.NewNodeMemoryError(r.engine.options.MemoryLimit).
 			WithDetail("This database holds the most: this session %d bytes, and its schema %d.", held.size, held.session.tenant.Schemas.GetChargedSize()).
 			WithHint("Close unused cursors and prepared statements, and drop unused temporary tables.")

@@ -1,12 +1,14 @@
 package sql_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/sql"
@@ -97,6 +99,28 @@ func TestLargestHolderYieldsMemoryToNeighbor(t *testing.T) {
 	for _, connection := range others {
 		connection.Run("MOVE 1 FROM c")
 	}
+}
+
+func TestCommitOfTheLargestHolderIsSpared(t *testing.T) {
+	const holdMemory = "DECLARE c CURSOR WITH HOLD FOR SELECT repeat('x', 16384) || id FROM generate_series(1, 64 * %d) id"
+	node, cluster := startScriptedNode(t, sql.Options{MemoryLimit: 128 << 20})
+	hold := func(name string, mebibyteCount int) *sqltest.Connection {
+		connection := sqltest.Connect(t, node.CreateDatabase(name))
+		connection.Run(fmt.Sprintf(holdMemory, mebibyteCount))
+		return connection
+	}
+	largest := hold("largest", 31)
+	for _, name := range []string{"first", "second", "third"} {
+		hold(name, 30)
+	}
+	neighbor := sqltest.Connect(t, node.CreateDatabase("neighbor"))
+	largest.Run("CREATE TABLE item (id int)")
+	largest.Run("BEGIN; INSERT INTO item VALUES (1)")
+	cluster.addHook("Commit", func(ctx context.Context) error {
+		assert.Empty(t, neighbor.TryRun(fmt.Sprintf(holdMemory, 14)+"; CLOSE c"))
+		return context.Cause(ctx)
+	})
+	require.Empty(t, largest.TryRun("COMMIT"))
 }
 
 func TestSessionThatReleasedItsCatalogSeesTheLatest(t *testing.T) {

@@ -96,6 +96,13 @@ func (t scriptedTxn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.S
 	return t.Txn.LockSpans(ctx, spans, mode, isNoWait)
 }
 
+func (t scriptedTxn) Commit(ctx context.Context) (kv.Version, error) {
+	if err := t.cluster.runHook(ctx, "Commit"); err != nil {
+		return 0, err
+	}
+	return t.Txn.Commit(ctx)
+}
+
 // CommitPatch calls its hook after the commit.
 func (t scriptedTxn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) ([]byte, error) {
 	value, err := t.Txn.CommitPatch(ctx, key, patch, returnsValue)

@@ -58,3 +58,14 @@ func TestRetryRepeatsTheResultsOfASequenceThatItHasSet(t *testing.T) {
 		require.Equal(t, "{1,1001,1002,1003}", other.Run("SELECT array_agg(value ORDER BY value) FROM issued"))
 	})
 }
+
+func TestRolledBackAlterKeepsTheStateOfABusySequence(t *testing.T) {
+	forEachLayout(t, "CREATE SEQUENCE ticket", func(t *testing.T, app, migrator *sqltest.Connection) {
+		// The sequence reserves values ahead after 16 allocations.
+		app.Run("DO $$ BEGIN FOR i IN 1..100 LOOP PERFORM nextval('ticket'); END LOOP; END $$")
+		migrator.Run("BEGIN; ALTER SEQUENCE ticket INCREMENT 10")
+		require.Equal(t, "110", migrator.Run("SELECT nextval('ticket')"))
+		migrator.Run("SELECT setval('ticket', 1); ROLLBACK")
+		require.Equal(t, "101", app.Run("SELECT nextval('ticket')"))
+	})
+}

@@ -190,6 +190,16 @@ func TestWebSocketReportsWhyItCloses(t *testing.T) {
 	require.NoError(t, <-stopped)
 }
 
+func TestShutdownDoesNotAwaitAWebSocketThatIsNotRead(t *testing.T) {
+	client := startEndpoint(t)
+	_, err := pgconn.ConnectConfig(t.Context(), client.makeTunnelConfig())
+	require.NoError(t, err)
+	// The library alone waits 5 s for the Close frame.
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	require.NoError(t, client.node.Server.Shutdown(ctx))
+}
+
 func TestWebSocketCloseFrameCancelsStatement(t *testing.T) {
 	client := startEndpoint(t)
 	connection, err := pgconn.ConnectConfig(t.Context(), client.makeTunnelConfig())

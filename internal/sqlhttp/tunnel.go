@@ -36,6 +36,9 @@ func (r *hijackRecorder) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err er
 // A tunnel reads at most maxQueuedChunkCount chunks of chunkSize bytes ahead of its session.
 const chunkSize, maxQueuedChunkCount = 8 << 10, 8
 
+// closeTimeout bounds the wait for a client's Close frame, which delays the stop of the node.
+const closeTimeout = 500 * time.Millisecond
+
 // tunnel is a WebSocket's byte stream. It reads ahead, because only a read notices a Close frame, which must cancel the
 // running statement. Its deadlines are those of pipe and transport: a deadline of websocket.NetConn closes the WebSocket,
 // after which the reason for ending the session could not be sent.
@@ -86,7 +89,7 @@ func (t *tunnel) Read(destination []byte) (int, error) { return t.pipe.Read(dest
 
 // Close exchanges the Close frames first, because closing the stream during a read would drop the transport without them.
 func (t *tunnel) Close() error {
-	return errors.Join(t.pipe.Close(), t.socket.Close(websocket.StatusNormalClosure, ""), t.Conn.Close())
+	return errors.Join(t.pipe.Close(), t.transport.SetDeadline(time.Now().Add(closeTimeout)), t.socket.Close(websocket.StatusNormalClosure, ""), t.Conn.Close())
 }
 
 func (t *tunnel) SetDeadline(deadline time.Time) error {

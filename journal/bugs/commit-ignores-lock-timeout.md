@@ -1,11 +1,13 @@
-# A deferred trigger ignores `lock_timeout`
+# A deferred trigger ignored `lock_timeout`
 
 **Found by** an independent tester (a model) of the fixes to sessions.
 
 **How it showed.** A deferred trigger's insert waited behind `LOCK TABLE` for as long as that was held.
 
-**Cause,** from reading the code. The insert takes its lock in the commit, after the commit has cleared the timeout.
+**Cause.** The insert takes its lock in the commit, which had cleared the timeout for the sake of acknowledged statements.
 
-**Open.** No fix has been tried.
+**Fix.** A commit with deferred work keeps the timeout, for the waits that PostgreSQL has too.
 
-**Tests,** expected to fail: test/bugs/clients/deferred_trigger_ignores_lock_timeout.
+**Cost.** None.
+
+**Tests.** test/bugs/clients/deferred_trigger_ignores_lock_timeout.

@@ -1,12 +1,20 @@
-# DDL does not wait for an idle writer of its table
+# Waits that PostgreSQL has ended with `55P03`
 
 **Found by** an independent tester (a model) of the fixes to sessions.
 
 **How it showed.** `ALTER TABLE`, `TRUNCATE` and `DROP TABLE` got `55P03` after 5 s behind an idle block that had written the table, or ended its session after 30 s of idling.
 PostgreSQL waits. For a paused `COPY FROM`, b8828e1 waited too.
 
-**Cause,** from reading the code. `ExcludeReaders` locks spans of the catalog, which the lock table takes for a conflict that only serializability needs.
+**Siblings,** from the new test. So did a writing block that read a table which an idle block had altered, and a block's `UPDATE` or `FOR UPDATE` by a scan, behind an idle writer of its row.
 
-**Open.** No fix has been tried.
+**Cause.** In each case the first lock in the way exists only for serializability: that of a catalog record, or of the scan. The lock that PostgreSQL has would have been requested next.
 
-**Tests,** expected to fail: test/bugs/clients/ddl_behind_idle_writer_gets_55P03.
+**Fix.** The first request names the second. The lock of a table's record carries the table lock that PostgreSQL would take, and a scan says that its rows will be locked. Both only classify a wait.
+
+Taking the table lock first was rejected, because a block that has read the table could then not write it. Counting every wait for a record as PostgreSQL's was rejected too:
+`CREATE INDEX` would wait without end for a block that has only read its table.
+
+**Cost.** Home knows neither the part of a filter that it cannot test, nor the values of a row that was just updated by key. In those cases a scan for an update waits until the holder ends, even
+if the row would not have matched. An application that awaits such a statement from inside the holding block hangs until the idle timeout, in place of 5 s.
+
+**Tests.** `TestWaitThatPostgreSQLLacksEnds`, test/bugs/clients/ddl_behind_idle_writer_gets_55P03.

@@ -11,10 +11,10 @@ Taking the locks in place was rejected: the coordinator assumes that a transacti
 without a visible Sync as a block was rejected, because loads would lock whole indexes.
 
 **Failed attempt.** A tester found two regressions in the first fix. All repeated statements shared one `statement_timeout`; each now has its own, also
-in a retry after a conflict. A repeated read of a sequence saw the first execution's changes, so such a unit no longer restarts.
+in a retry after a conflict. A repeated read of a sequence saw the first execution's changes, so such a unit was excluded from the restart.
 
-**Cost.** One more execution of such a first unit, and its request units. These pipelines stay without locks, and can still get `40001`: one that only inserts in its
-first 1 MiB, one that only reads through a row limit, and one whose first unit has several statements and waits, calls `setval` or reads a sequence's state.
+**Cost.** One more execution of such a first unit, and its request units. A [later fix](implicit-transaction-neither-locks-nor-retries.md) extends the restart, and lists the pipelines that
+stay without locks.
 
 **Tests.** `TestFlushedTransactionLocksAsABlockDoes`, `TestFlushedTransactionIsReplayed`, `TestBlockThatBeginsAfterAQueryLocks`,
 `TestFlushRepeatsNoReadOfASequence`, `TestRetryGivesEachStatementItsOwnTimeout`,

@@ -1,11 +1,13 @@
-# A pipeline that restarts to take locks skips sequence values
+# A pipeline that restarted to take locks skipped sequence values
 
 **Found by** an independent tester (a model) of the fixes to sessions.
 
 **How it showed.** Without any other client, a long pipeline with two alternating sequences skipped thousands of values. b8828e1 skipped none.
 
-**Cause,** from reading the code. The restart at a Flush, which ended the `40001` of such pipelines, reuses only 4,096 sequence changes.
+**Cause.** The restart at a Flush reuses 4,096 runs of values, and a run ended at each call of another sequence or with another count.
 
-**Open.** No fix has been tried.
+**Fix.** A run is a range of consecutive values of one sequence, whatever lies between its calls. Only another session's allocation ends it.
 
-**Tests,** expected to fail: test/bugs/clients/pipeline_restart_skips_sequence_values.
+**Cost.** None.
+
+**Tests.** test/bugs/clients/pipeline_restart_skips_sequence_values.

@@ -9,12 +9,12 @@ commits, and a block whose first statement had started 32 blocks that only read.
 had not written lately took no read locks.
 
 **Fix.** A running statement sends a heartbeat every 83 ms, and keeps its locks for up to 5 s without a request. A statement that restarts after trying to write counts as writing, and so
-does a routine after its first `COMMIT`. A class now takes no read locks only after one of its blocks has idled while a writer waited.
+does a routine after its first `COMMIT`. Every class takes read locks.
 
-**What remains.** In such a class, a block that writes without having idled can still get `40001`, once, after which the class locks again. Always locking would limit the writers of a row
-that idle blocks keep reading to six commits a second.
+**Failed attempt.** The first fix still exempted a class once one of its blocks had idled while a writer waited. A block of that class that wrote without having idled could then get `40001`.
 
-**Cost.** Blocks that only read take locks, and a writer of what they have read waits for their end. `BEGIN READ ONLY` avoids both.
+**Cost.** Blocks that only read take locks, and a writer of what they have read waits for their end. Each idle one delays a writer by up to 160 ms, so one connection commits about six
+changes a second to a row that idle blocks keep reading. `BEGIN READ ONLY` avoids all of that.
 
-**Tests.** `TestRunningReaderKeepsItsLocksForALimitedTime`, `TestClassThatNeverWritesTakesLocksUntilItIdles`, `TestRoutinesThatCommitWaitForEachOther` without its warm-up,
+**Tests.** `TestRunningReaderKeepsItsLocksForALimitedTime`, `TestBlockTakesLocksAfterItsClassHasIdled`, `TestRoutinesThatCommitWaitForEachOther` without its warm-up,
 test/bugs/transactions/slow_routine_in_block_gets_40001 and block_without_idling_gets_40001, and test/bugs/transactions-leads/first_procedure_calls_deadlock.

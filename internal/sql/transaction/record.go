@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/portal"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 const (
@@ -307,7 +308,9 @@ func (r *Runner) digestOutcome(err error) uint64 {
 // which is not set for BEGIN.
 func (r *Runner) recordStep(finished step, wasReplayable bool, err error) {
 	p, u := finished.portal, &r.unit
-	if err != nil && !IsDataError(err) {
+	if sqlstate.HasCode(err, sqlstate.LockNotAvailable) && len(r.record.running.values) == 0 {
+		return // The client has learned nothing about the data, and only a rollback can follow, so a replay omits the step.
+	} else if err != nil && !IsDataError(err) {
 		r.record.isReplayable = false
 	}
 	isReplayed := wasReplayable && r.record.isReplayable && r.reserveStep(p)

@@ -16,8 +16,10 @@ import (
 const (
 	// lockRecoveryDuration exceeds the interval of heartbeats, and the time to find a new leader.
 	lockRecoveryDuration = 350 * time.Millisecond
-	// lockMarkerInterval leaves most of storedLocksLifetime for an election.
+	// While blocks write, the marker is replaced after lockMarkerInterval.
 	lockMarkerInterval = 3 * time.Second
+	// lockMarkerLifetime exceeds the default idle timeout of a block. One that is not idle fails during a much shorter outage.
+	lockMarkerLifetime = 5*time.Minute + 2*lockMarkerInterval
 	// maxLockMarkerWait bounds the wait of a block for a marker that no earlier one stands in for.
 	maxLockMarkerWait = 100 * time.Millisecond
 )
@@ -75,7 +77,7 @@ func (v *view) deleteLockMarkerLocked(writer *mvcc.Writer) {
 
 // startLockRecoveryLocked does nothing if the marker of version is too old for a block to be waiting.
 func (v *view) startLockRecoveryLocked(version kv.Version) {
-	if v.leader.server.history.Now() < version+kv.Version(storedLocksLifetime.Microseconds()) {
+	if v.leader.server.history.Now() < version+kv.Version(lockMarkerLifetime.Microseconds()) {
 		v.tenant.lockRecovery.endsAt = v.leader.startedAt + lockRecoveryDuration
 	}
 }

@@ -100,7 +100,7 @@ func (v *view) loadLocksLocked(now time.Duration) (message.Details, error) {
 	}
 	startVersion := v.leader.startVersion
 	// A table that was stored before the database's creation belongs to a deleted one of the same name.
-	earliestVersion := max(v.header.Incarnation, startVersion-min(startVersion, kv.Version(storedLocksLifetime.Microseconds())))
+	earliestVersion := max(v.header.Incarnation, startVersion-min(startVersion, kv.Version(lockMarkerLifetime.Microseconds())))
 	encoded, version, err := mvcc.LoadLocks(v.leader.server.config.Engine, v.tenant.prefix, earliestVersion, startVersion)
 	if encoded == nil {
 		return message.Details{}, err
@@ -108,6 +108,10 @@ func (v *view) loadLocksLocked(now time.Duration) (message.Details, error) {
 	var stored message.Response
 	if err := stored.Decode(encoded); err != nil {
 		return message.Details{}, err
+	}
+	if version+kv.Version(storedLocksLifetime.Microseconds()) < startVersion {
+		// Of an older table, only the possibility of blocks remains.
+		stored = message.Response{Status: message.StatusLocksLost}
 	}
 	if stored.Status == message.StatusLocksLost {
 		v.startLockRecoveryLocked(version)

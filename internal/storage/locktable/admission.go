@@ -54,11 +54,6 @@ func (t *Table) admit(owner *Owner, now time.Duration) Outcome {
 	switch {
 	case class == 0:
 		return Granted
-	case owner.locker.IsOptional && !owner.hasWrites && t.statistics.isIdleReader(class) &&
-		!slices.ContainsFunc(owner.locks, func(held *lock) bool { return held.Mode != message.ModeAdmission }):
-		t.decline(owner)
-		t.settle(now)
-		return Declined
 	case owner.isAdmitted || len(owner.locks) > 0:
 		return Granted
 	case owner.IsAwaitingAdmission():

@@ -38,8 +38,6 @@ type shape struct {
 	message.ShapeStatistics
 	// countedOwner is the arrival of the last owner that PrecedesWrite has counted.
 	countedOwner uint64
-	// hasIdled is set if a block of the class has lost its locks for idling, and none has written since.
-	hasIdled bool
 }
 
 var confirmedPrediction = message.Prediction{RemainingCount: renewedTrustCount, IsConfirmed: true}
@@ -86,13 +84,6 @@ func (s *statistics) isConfirmed(read *lock) bool {
 	return read.Mode == message.ModeUpdate && s.getRead(&read.Lock).PrecedesWrite.IsConfirmed
 }
 
-// isIdleReader reports whether the blocks of a class are expected to idle after reading, and never to write. Their locks
-// would only delay each writer by readerTimeout.
-func (s *statistics) isIdleReader(class uint32) bool {
-	found := s.get(class)
-	return found.hasIdled && found.Writes.RemainingCount == 0
-}
-
 func (s *statistics) needsAdmission(class uint32) bool {
 	found := s.get(class)
 	return found.Writes.RemainingCount > 0 && found.SafeCount < found.RequiredSafeCount && found.BlindCommitCount < minBlindCommitCount
@@ -133,8 +124,7 @@ func (s *statistics) recordOverlap(read, write *lock) {
 func (s *statistics) recordWrite(owner *Owner) {
 	owner.hasWrites = true
 	if owner.locker.Class != 0 {
-		class := s.get(owner.locker.Class)
-		class.Writes, class.hasIdled = confirmedPrediction, false
+		s.get(owner.locker.Class).Writes = confirmedPrediction
 	}
 }
 
@@ -172,9 +162,7 @@ func (s *statistics) recordIdleReader(owner *Owner) {
 		}
 	}
 	s.recordIdleWriter(owner)
-	class := s.get(owner.locker.Class)
-	class.hasIdled = true
-	drop(&class.Writes)
+	drop(&s.get(owner.locker.Class).Writes)
 	for _, held := range owner.locks {
 		if held.Mode == message.ModeUpdate {
 			drop(&s.getRead(&held.Lock).PrecedesWrite)

@@ -254,7 +254,7 @@ func TestClassWithoutVisibleReadsNeedsNoAdmission(t *testing.T) {
 	require.True(t, f.statistics.needsAdmission(7))
 }
 
-func TestClassThatNeverWritesTakesLocksUntilItIdles(t *testing.T) {
+func TestBlockTakesLocksAfterItsClassHasIdled(t *testing.T) {
 	f := newFixture(t)
 	beginReader := func() *transaction {
 		block := f.beginBlock(7)
@@ -272,8 +272,8 @@ func TestClassThatNeverWritesTakesLocksUntilItIdles(t *testing.T) {
 	f.advance(readerTimeout)
 	require.Equal(t, Granted, writer.poll())
 	writer.commit()
-	require.Equal(t, Declined, beginReader().acquire(tableRead))
-	require.True(t, f.IsEmpty())
+	require.Equal(t, Granted, beginReader().acquire(tableRead))
+	require.Equal(t, Waiting, f.begin().acquire(makeLock(message.ModeWrite, 1)))
 }
 
 func TestRunningReaderKeepsItsLocksForALimitedTime(t *testing.T) {

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -158,4 +160,29 @@ func TestIdleBlockRecoversItsLocksBeforeAConflictingWrite(t *testing.T) {
 			require.True(t, isWritten)
 		})
 	}
+}
+
+func TestLargeBlockRecoversItsLastLock(t *testing.T) {
+	runLockScenario(t, false, func(c *transactionCluster, runtime *clientRuntime, database kv.Database) {
+		block := beginTransaction(database, true)
+		block.DescribeStatement(kv.Statement{Writes: true})
+		require.NoError(t, errors.Join(block.Put(lastRowKey, []byte{1}), block.CheckWrite(t.Context())))
+		block.MarkIdle()
+		block.DescribeStatement(kv.Statement{})
+		var reads []kv.Read
+		for index := range 600 {
+			reads = append(reads, kv.Read{Start: fmt.Append(slices.Clip(firstRowKey), index)})
+		}
+		_, err := block.Read(t.Context(), append(reads, kv.Read{Start: firstRowKey}), kv.ReadOptions{})
+		require.NoError(t, err)
+		block.MarkIdle()
+
+		leader, _ := c.findLeader(c.databases[0].dataPrefix)
+		leader.crash()
+		runtime.Go(func() { _ = insertKeys(t.Context(), beginTransaction(database, false), firstRowKey) })
+		require.NoError(t, runtime.Sleep(t.Context(), 4*time.Second))
+		_, err = block.Commit(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, runtime.Sleep(t.Context(), time.Second))
+	})
 }
