@@ -1,4 +1,4 @@
-"""Promise: after a leader's crash, a block's heartbeats bring back its first 256 locks, so a write that conflicts with one of them waits.
+"""Promise: after a leader's crash, a block's heartbeats bring back its locks, so a write that conflicts with one of them waits.
 
 A block reads one row, which takes its first lock, and then inserts 300 rows in one statement. The home leader is killed, and
 another connection updates the row that was read. No lock is recovered, and COMMIT gives 40001. CONTROL=1 inserts 100 rows.
