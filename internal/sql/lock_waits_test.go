@@ -87,6 +87,17 @@ func TestAdvisoryLockIsFreeOnceItsStatementReleasesIt(t *testing.T) {
 	})
 }
 
+func TestErrorReleasesTheLocksSinceTheLastSavepoint(t *testing.T) {
+	app, other := startShop(t)
+	app.Run("BEGIN; LOCK TABLE purchase IN SHARE MODE; SAVEPOINT s; SELECT id FROM product FOR UPDATE; SELECT pg_advisory_xact_lock(1)")
+	require.Equal(t, "22012", app.TryRun("SELECT 1 / 0"))
+	require.Equal(t, "true", other.Run("SELECT pg_try_advisory_xact_lock(1)::text FROM product FOR UPDATE NOWAIT"))
+	require.Equal(t, "55P03", other.TryRun("BEGIN; LOCK TABLE purchase NOWAIT"))
+	other.Run("ROLLBACK")
+	app.Run("ROLLBACK TO s; INSERT INTO purchase (note) VALUES ('kept'); COMMIT")
+	require.Equal(t, "kept", other.Run("SELECT note FROM purchase"))
+}
+
 func TestBlockWhoseWritesAreRolledBackKeepsItsSnapshot(t *testing.T) {
 	app, other, loseLocks := startFailingShop(t)
 	app.Run("BEGIN")

@@ -69,3 +69,18 @@ func TestRolledBackAlterKeepsTheStateOfABusySequence(t *testing.T) {
 		require.Equal(t, "101", app.Run("SELECT nextval('ticket')"))
 	})
 }
+
+func TestTransactionIDsDifferBetweenNodesAndSurviveAReplay(t *testing.T) {
+	firstURL, secondURL := startTwoNodes(t)
+	const selectTag = "SELECT txid_current() % 4096"
+	require.Equal(t, "0", sqltest.Connect(t, firstURL).Run(selectTag))
+	require.Equal(t, "1", sqltest.Connect(t, secondURL).Run(selectTag))
+
+	app, other, loseLocks := startFailingShop(t)
+	app.Run("BEGIN; UPDATE product SET price = price * 2")
+	id := app.Run("INSERT INTO purchase (note) VALUES (txid_current()) RETURNING note")
+	loseLocks()
+	other.Run("UPDATE product SET price = 11")
+	app.Run("COMMIT")
+	require.Equal(t, "true", app.Run("SELECT (note = '"+id+"' AND note::bigint < txid_current())::text FROM purchase"))
+}

@@ -20,7 +20,7 @@ manual's own lists of differences.
 | `RELEASE`, or the end of an exception block, kept a `SET TRANSACTION READ ONLY` from inside. | Only a rollback restored the mode. | Both restore it. | `TestSQL/session/subtransaction_mode`, test/bugs/sql/release_keeps_read_only |
 | A `FOR UPDATE` cursor returned rows that its transaction had changed since `DECLARE`. | Missing | Its plan skips them, at one lookup in the write buffer per row. | `TestSQL/session/locking_cursors`, test/bugs/sql/locking_cursor_returns_updated_row |
 | A row trigger's transition table held all levels of a cascade. | The whole cascade ran before the first call. | With such a trigger the queue runs in order, and a call closes the table that it reads. | `TestSQL/dml/cascade_transitions`, test/bugs/sql/cascade_transition_tables |
-| `txid_current()` could repeat. | It was the start time and 12 bits of the process ID, of which 10 are equal on one node. | The time part increases strictly on each node, at one atomic operation per transaction. | `TestIDsIncreaseWhenTheClockStandsOrStepsBack` |
+| `txid_current()` could repeat. | It was the start time and 12 bits of the process ID, of which 10 are equal on one node. | The time part increases strictly on each node, and the bits are [leased](transaction-id-repeats-on-two-nodes.md). | `TestTransactionIDsAreUniqueWhateverTheClocksShow` |
 | `ts_rank` differed for seven or more operands with one lexeme both with and without `:*`. | The first one after PostgreSQL's unstable sort counts. | The same sorting algorithm | test/bugs/sql/rank_of_repeated_prefix |
 | `((){1,1}?)?` captured nothing. | PostgreSQL drops the preference of a `{1,1}` that ends a branch, if its group has none. | The same rule | test/bugs/sql/regex_repeats_empty_group |
 
@@ -33,8 +33,6 @@ manual's own lists of differences.
 
 ## Not fixed
 
-- **`txid_current()` on two nodes** can repeat if both have drawn the same 12 bits, and two transactions start in the same microsecond.
-  A counter needs a new stored sequence, which read-only transactions would have to write. A refusal would break audit triggers that work today.
 - **A locking query that changes its own rows,** as in `SELECT process(id) FROM job FOR UPDATE`, returns them. PostgreSQL computes the
   select list before it locks a row, and then drops the row that the function has changed. Copying that would run the function for rows
   that `SKIP LOCKED` passes, and a refusal would break the calls that change no locked row.

@@ -17,7 +17,7 @@ import (
 type Context struct {
 	types.Settings
 	StatementTime int64 // A timestamptz (see types.TimestampFromTime).
-	TransactionID int64 // The result of txid_current().
+	TransactionID int64 // The result of GetTransactionID, or zero before its first call in a transaction.
 	Meter         *admission.Meter
 	Session       Session
 	Sequences     Sequences
@@ -26,6 +26,8 @@ type Context struct {
 	// GetRandomSource and ChooseTime, if set, do the same for the other random functions and for the clock.
 	GetRandomSource func() *rand.ChaCha8
 	ChooseTime      func(now int64) int64
+	// GetTransactionID returns txid_current().
+	GetTransactionID func() (int64, error)
 	// EvaluateArgument is set just before a call of a function with a LazyArgumentStart.
 	EvaluateArgument func(index int) (types.Datum, error)
 	// Host is the executor's environment, for functions that other packages define. Built-ins never read it.

@@ -169,7 +169,7 @@ func (e *Executor) ExecuteForwarded(request *hotrow.Request) (result []byte, out
 		return nil, hotrow.Outcome{Err: hotrow.ErrNotForwarded}
 	}
 	e.environment.TransactionTime, e.environment.StatementTime = request.TransactionTime, request.StatementTime
-	e.environment.TransactionID = transaction.AllocateID(request.TransactionTime)
+	e.environment.TransactionID = 0
 	e.environment.Meter.Pause()
 	defer e.environment.Meter.Resume()
 	outcome = e.hotRows.RunForwarded(request.ID, hotrow.Statement{

@@ -50,7 +50,7 @@ func (r *registry) defineNameFunctions() {
 	r.define("shobj_description", types.Text, func(c call) (any, error) {
 		return convertEmptyToNull(includeIf(c.getText(1) == "pg_database", c.Catalog.GetDatabase().Comment)), nil
 	}, types.Oid, types.Name)
-	r.define("txid_current", types.Int8, func(c call) (any, error) { return c.TransactionID, nil })
+	r.define("txid_current", types.Int8, func(c call) (any, error) { return c.GetTransactionID() })
 	r.defineSet("pg_options_to_table", []types.Field{{Name: "option_name", Type: types.Text}, {Name: "option_value", Type: types.Text}},
 		listOptions, types.TextArray)
 	r.defineSet("_pg_expandarray", []types.Field{{Name: "x", Type: types.AnyElement}, {Name: "n", Type: types.Int4}},

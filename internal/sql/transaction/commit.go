@@ -157,7 +157,7 @@ func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
 	}
 	r.unit.isFinal, r.transaction.isCommitting = true, false
 	r.environment.TransactionTime = types.TimestampFromTime(time.Now())
-	r.environment.TransactionID = AllocateID(r.environment.TransactionTime)
+	r.environment.TransactionID = 0
 	// Nothing can be executed again, so the routine's reads must keep their locks until it writes.
 	r.statement.Writes = true
 	r.replaceStorageTransaction()
@@ -215,5 +215,14 @@ func (r *Runner) Fail() {
 	default:
 		t.isFailed = true
 		r.closeUnit()
+		if !t.isLost {
+			// As in PostgreSQL, the locks since the last savepoint end with the error. If that takes long, ROLLBACK TO repeats it.
+			outer := r.environment.StatementContext
+			ctx, cancel := context.WithTimeout(outer, verificationTimeout)
+			defer cancel()
+			r.environment.StatementContext = ctx
+			r.abortSubtransaction(&t.savepoints.start)
+			r.environment.StatementContext = outer
+		}
 	}
 }

@@ -73,7 +73,8 @@ type Database struct {
 	Metrics     *Metrics
 	Logger      *slog.Logger
 	// IsOperator is set for the operator's login, whose work another query node would charge to the database.
-	IsOperator bool
+	IsOperator     bool
+	transactionIDs advisory.IDAllocator
 }
 
 // Executor executes statements for a Runner.
@@ -190,6 +191,7 @@ func NewRunner(config Config) *Runner {
 	r.committedState, r.storage.runner, r.sequences.current = r.state, r, exec.NewSequenceState(environment)
 	environment.Txn, environment.Sequences, environment.ChooseUUID = &r.storage, r.sequences.current, r.chooseUUID
 	environment.RecordRowChange, environment.GetRandomSource, environment.ChooseTime = r.recordRowChange, r.getRandomSource, r.chooseTime
+	environment.GetTransactionID = r.getTransactionID
 	environment.CatalogObserver, r.catalogReads.storage = &r.catalogReads, &r.storage
 	environment.Statistics, environment.BeginProbe = &r.database.Statistics, r.beginProbe
 	environment.Names = observedNames{environment.Names, &r.catalogReads}
@@ -253,7 +255,7 @@ func (r *Runner) startTransaction(now time.Time) {
 	if t := &r.transaction; !t.isStarted {
 		t.isStarted, t.isReadOnly, t.startSerial = true, r.isReadOnlyByDefault(), r.portals.GetSerial()
 		t.startTime, r.environment.TransactionTime = now, types.TimestampFromTime(now)
-		r.environment.TransactionID = AllocateID(r.environment.TransactionTime)
+		r.environment.TransactionID = 0
 	}
 }
 
@@ -291,7 +293,6 @@ func (r *Runner) Wait(wait func(ctx context.Context) error) error {
 	if err := r.CheckPostponed(); err != nil {
 		return err
 	}
-	r.storage.hasExternalAccess = true
 	r.meter.Pause()
 	defer r.meter.Resume()
 	return wait(r.environment.StatementContext)

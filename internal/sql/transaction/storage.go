@@ -24,7 +24,6 @@ type storageTxn struct {
 	mayHaveWrites bool
 	// hasRead is set by the first read, and isInteractive is kv.TxnOptions.Interactive.
 	hasRead, isInteractive bool
-	hasExternalAccess      bool
 }
 
 // urgentTxnCount is the number of a session's first storage transactions that have kv.TxnOptions.IsUrgent. Their client has
