@@ -58,9 +58,7 @@ func (b *Binder) bindOperatorExpr(s *scope, node *pg.A_Expr) *plan.Expr {
 		isNegated := node.Kind == pg.A_Expr_Kind_AEXPR_NOT_DISTINCT
 		return b.makeDistinct(b.bindExpr(s, node.Lexpr), b.bindExpr(s, node.Rexpr), isNegated)
 	case pg.A_Expr_Kind_AEXPR_NULLIF:
-		result := b.makeComparison("NULLIF", "=", b.bindExpr(s, node.Lexpr), b.bindExpr(s, node.Rexpr))
-		result.Kind, result.Type = plan.ExprNullIf, result.Args[0].Type.StripDomain()
-		return result
+		return b.makeNullIf(b.bindExpr(s, node.Lexpr), b.bindExpr(s, node.Rexpr))
 	case pg.A_Expr_Kind_AEXPR_IN:
 		return b.bindInList(s, name, node.Lexpr, node.Rexpr.GetList().GetItems())
 	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN,
@@ -107,6 +105,23 @@ func (b *Binder) makeComparison(construct, name string, left, right *plan.Expr) 
 	result := b.MakeOperator(name, left, right)
 	if !result.Type.Is(types.Bool) {
 		b.failf(sqlstate.DatatypeMismatch, "%s operator must yield type boolean, not type %s", construct, result.Type)
+	}
+	return result
+}
+
+// makeNullIf converts its result back to the type of left where PostgreSQL has an operator of mixed types. Stored text spells
+// that cast out, so the text of storage formats 1 and 2 keeps the type of its index entries.
+func (b *Binder) makeNullIf(left, right *plan.Expr) *plan.Expr {
+	result := b.makeComparison("NULLIF", "=", left, right)
+	result.Kind, result.Type = plan.ExprNullIf, result.Args[0].Type.StripDomain()
+	if left.Type.Is(types.Timestamp) && result.Type.Is(types.TimestampTZ) {
+		// The way back would shift a local time that the zone skips. No index has this form, which is not immutable.
+		result.Call = result.Call.WithLeftCast(result.Args[0].Cast)
+		result.Args[0], result.Type = left, left.Type.StripDomain()
+	}
+	hasMixedOperator := plan.IsTemporal(left.Type) && plan.IsTemporal(result.Type) || left.Type.Is(types.Float4) && result.Type.Is(types.Float8)
+	if hasMixedOperator && !left.Type.Is(result.Type) && !catalog.IsStoredSearchPath(b.getSearchPath()) {
+		return b.CastExplicitly(result, left.Type.StripDomain())
 	}
 	return result
 }
@@ -258,6 +273,10 @@ func (b *Binder) tryMakeInArray(left *plan.Expr, items []*plan.Expr) *plan.Expr 
 	for i, item := range items {
 		if array.Args[i] = b.tryCoerce(item, common, builtins.Implicit); array.Args[i] == nil {
 			return nil
+		}
+		// Stored text omits an implicit cast, and the items alone can have another common type.
+		if cast := array.Args[i]; cast != item && cast.Kind == plan.ExprCast && !item.Type.Is(types.Unknown) {
+			cast.Explicit = true
 		}
 	}
 	return array

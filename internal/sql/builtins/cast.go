@@ -37,6 +37,20 @@ func (c Cast) apply(ctx *Context, a datum) (datum, error) {
 	return c.Eval(ctx, a)
 }
 
+// WithLeftCast returns a binary operator that applies cast to its left operand first.
+func (c *Call) WithLeftCast(cast Cast) *Call {
+	call, function := *c, *c.Function
+	function.Volatility, call.Function = max(function.Volatility, cast.Volatility), &function
+	call.Eval, call.Binary = func(ctx *Context, args []datum) (datum, error) {
+		left, err := cast.apply(ctx, args[0])
+		if err != nil {
+			return types.Null, err
+		}
+		return c.Eval(ctx, []datum{left, args[1]})
+	}, nil
+	return &call
+}
+
 // canCoerce reports whether an implicit cast exists, without building it.
 func canCoerce(source, target *sqlType) bool {
 	switch {

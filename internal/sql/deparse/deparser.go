@@ -47,12 +47,15 @@ type Deparser struct {
 	relationNames    []string
 	commonTableNames []string // The names of the WITH queries in scope.
 	depth            int      // The number of enclosing queries.
+	// err is the first reason why the text would not bind to the same tree.
+	err error
 }
 
 // printedColumn is how a register is referenced.
 type printedColumn struct {
 	relation, name string
 	origin         catalog.Dependency // The table column, if any.
+	isAmbiguous    bool               // Another column of the relation has the same name.
 }
 
 // The widths of PostgreSQL's layout.
@@ -75,7 +78,7 @@ func (d *Deparser) DeclareInputs(site binder.ExpressionSite, inputs []plan.Colum
 	for i, id := range inputs {
 		columnID := site.Table.Columns[i%len(site.Table.Columns)].ID
 		d.declareColumn(id, printedColumn{
-			d.relationNames[i/len(site.Table.Columns)], table.GetColumn(columnID).Name, catalog.Dependency{OID: table.OID, ColumnID: columnID}})
+			relation: d.relationNames[i/len(site.Table.Columns)], name: table.GetColumn(columnID).Name, origin: catalog.Dependency{OID: table.OID, ColumnID: columnID}})
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // writeExpr prints an expression. showImplicit selects whether a cast at its root is printed if it is implicit.
@@ -209,6 +210,9 @@ func getArithmeticPrecedence(operator *plan.Expr) int {
 }
 
 func (d *Deparser) writeColumn(column printedColumn, isQualified bool) {
+	if column.isAmbiguous && d.err == nil {
+		d.err = sqlstate.Unsupportedf(`a stored query that uses both the whole row of "%s" and one of its columns with the repeated name "%s"`, column.relation, column.name)
+	}
 	d.AddDependency(column.origin)
 	if !slices.Contains(d.UsedRelations, column.relation) {
 		d.UsedRelations = append(d.UsedRelations, column.relation)
@@ -333,7 +337,7 @@ func (d *Deparser) writeRow(e *plan.Expr) {
 		return
 	}
 	if relation, ok := d.findWholeRow(e); ok {
-		d.writeColumn(printedColumn{relation, binder.WholeRowName, catalog.Dependency{OID: catalog.GetDefiningOID(e.Type)}}, true)
+		d.writeColumn(printedColumn{relation: relation, name: binder.WholeRowName, origin: catalog.Dependency{OID: catalog.GetDefiningOID(e.Type)}}, true)
 		return
 	}
 	fields := slices.Clone(e.Args)

@@ -53,7 +53,6 @@ type Result struct {
 type printer struct {
 	Deparser
 	formatter *Formatter
-	err       error // The first literal that could not be read.
 }
 
 func (f *Formatter) newPrinter(registers []plan.Column) *printer {

@@ -46,13 +46,18 @@ func (d *Deparser) declareSources(from *plan.Source) (count int) {
 		printed := printedSource{name: makeUnique(cmp.Or(source.Alias, ownName, "unnamed_subquery"), d.relationNames)}
 		d.relationNames = append(d.relationNames, printed.name)
 		rowTable := d.getNamedRowTable(source)
+		// The names are those of the fields of a whole row, and so can be part of a result.
+		keepsNames := d.ForStorage && slices.ContainsFunc(source.Computed, func(computed plan.Projection) bool { return computed.Expr.Type.Is(types.AnyRecord) })
 		for i, id := range source.Columns {
 			name := ownColumnNames[i]
 			// Stored text names a table's columns, because positional aliases would shift when one is dropped.
 			if i < len(source.ColumnAliases) && (source.Table == nil && rowTable == nil || !d.ForStorage) {
 				name = source.ColumnAliases[i]
 			}
-			column := printedColumn{relation: printed.name, name: makeUnique(name, printed.columnNames)}
+			column := printedColumn{relation: printed.name, name: name}
+			if !keepsNames {
+				column.name = makeUnique(name, printed.columnNames)
+			}
 			if source.Table != nil && d.Names.Catalog.GetTable(source.Table.OID) != nil {
 				column.origin = catalog.Dependency{OID: source.Table.OID, ColumnID: source.Table.Columns[i].ID}
 			} else if rowTable != nil {
@@ -64,6 +69,9 @@ func (d *Deparser) declareSources(from *plan.Source) (count int) {
 				printed.columnNames = append(printed.columnNames, makeUnique(added.Name, slices.Concat(printed.columnNames, ownColumnNames)))
 			}
 		}
+		if keepsNames {
+			d.markAmbiguousColumns(source.Columns, printed.columnNames)
+		}
 		for _, computed := range source.Computed {
 			d.declareColumn(computed.Column, printedColumn{relation: printed.name, name: d.Registers[computed.Column].Name})
 		}
@@ -72,6 +80,18 @@ func (d *Deparser) declareSources(from *plan.Source) (count int) {
 		d.sources[source] = printed
 	})
 	return count
+}
+
+func (d *Deparser) markAmbiguousColumns(ids []plan.ColumnID, names []string) {
+	nameCounts := map[string]int{}
+	for _, name := range names {
+		nameCounts[name]++
+	}
+	for _, id := range ids {
+		column := d.getColumn(id)
+		column.isAmbiguous = nameCounts[column.name] > 1
+		d.declareColumn(id, column)
+	}
 }
 
 // getNamedRowTable returns the table whose rows the only function of source returns, if the text is for storage. Such

@@ -1,0 +1,15 @@
+# `NULLIF` widened its result
+
+**Found by** an independent tester (a model) of applications' SQL.
+
+**How it showed.** `nullif(date, timestamp)` was a timestamp, and `nullif(real, 0)` a `double precision`.
+
+**Cause.** PostgreSQL compares those types with operators of mixed types. Here the first operand is cast, and it is also the result.
+
+**Fix.** The result is cast back. Stored text spells that cast out and is bound as before, so that an existing index keeps the type of its entries.
+
+**Failed attempt.** The cast from `timestamptz` back to `timestamp` shifted a local time that the zone skips. That comparison now casts its own operand.
+
+**Cost.** An existing view keeps its column's type.
+
+**Test.** `TestSQL/ddl/stored_types`.
