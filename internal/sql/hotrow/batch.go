@@ -87,9 +87,11 @@ func (q *Queues) runBatch(ctx context.Context, row uint64, firstRead kv.Read, se
 	case err == nil && version == 0:
 		// Without writes the batch is ordered at its snapshot, which may precede the arrival of these statements.
 		b.requeue(func(candidate *member) bool { return candidate.isLate })
-	case b.hasClaim:
-		q.refuseIfUnavailable(row, err)
+	case sqlstate.HasCode(err, sqlstate.CannotConnectNow):
+		// The batch takes its members after the wait for its lock, so some have not waited through the outage.
+		b.requeue(func(candidate *member) bool { return candidate.getRemainingWait() > 0 })
 	}
+	q.refuseIfUnavailable(row, err)
 	b.finish(version, err)
 }
 

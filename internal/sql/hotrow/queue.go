@@ -39,8 +39,8 @@ const (
 	maxHotRowCount = 256
 	// interruptionDelay is how long a canceled statement lets its batch continue. Most batches end sooner.
 	interruptionDelay = 100 * time.Millisecond
-	// minRefusedWait is the wait after which a queued statement shares the failure of the one before it in an outage.
-	minRefusedWait = 2 * time.Second
+	// outageTimeout is how long a statement waits in an outage. It equals storage's timeout for a range without a leader.
+	outageTimeout = 10 * time.Second
 )
 
 // ErrRowContended tells a statement to join a batch.
@@ -204,24 +204,26 @@ func (q *Queues) prepend(row uint64, members []*member) {
 	}
 }
 
-// refuseIfUnavailable follows the failure of the claim's holder. The statements that have waited for it through an outage
-// would otherwise wait for storage's timeout again.
+// refuseIfUnavailable follows the failure of the claim's holder. It ends the wait of each queued statement at that statement's own
+// outageTimeout, because the next batch waits for all of storage's timeout again.
 func (q *Queues) refuseIfUnavailable(row uint64, cause error) {
 	if !isUnavailable(cause) {
 		return
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	current, now := q.queues[row], clock.System.Now()
-	current.waiting = slices.DeleteFunc(current.waiting, func(queued *member) bool {
-		if now-queued.queuedAt < minRefusedWait {
-			return false
-		}
-		queued.outcome <- Outcome{Err: sqlstate.Errorf(sqlstate.CannotConnectNow, "no majority of the database's replicas is reachable").
-			WithDetail("An earlier update of the same row failed: %s.", sqlstate.Convert(cause).Message)}
-		return true
-	})
-	q.queues[row] = current
+	for _, queued := range q.queues[row].waiting {
+		time.AfterFunc(queued.getRemainingWait(), func() {
+			if q.withdraw(row, queued) {
+				queued.outcome <- Outcome{Err: sqlstate.Errorf(sqlstate.CannotConnectNow, "no majority of the database's replicas is reachable").
+					WithDetail("An earlier update of the same row failed: %s.", sqlstate.Convert(cause).Message)}
+			}
+		})
+	}
+}
+
+func (m *member) getRemainingWait() time.Duration {
+	return m.queuedAt + outageTimeout - clock.System.Now()
 }
 
 func (q *Queues) startBatchLocked(row uint64, waiting []*member) {

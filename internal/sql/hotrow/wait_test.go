@@ -1,8 +1,10 @@
 package hotrow_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
@@ -26,6 +29,8 @@ const (
 type delayingCluster struct {
 	kv.Cluster
 	afterLock, afterCommit atomic.Pointer[func()]
+	// failsNextBatch makes the first read of one batch fail as at the end of an outage's timeout.
+	failsNextBatch atomic.Bool
 }
 
 func (c *delayingCluster) OpenDatabase(ctx context.Context, name string, cached kv.Version) (kv.Database, kv.Header, kv.Catalog, error) {
@@ -48,6 +53,9 @@ type delayingTxn struct {
 }
 
 func (t delayingTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
+	if fails := &t.cluster.failsNextBatch; fails.Load() && bytes.Contains(debug.Stack(), []byte(".lockRow(")) && fails.Swap(false) {
+		return nil, sqlstate.Errorf(sqlstate.CannotConnectNow, "no majority of the database's replicas is reachable")
+	}
 	results, err := t.Txn.Read(ctx, reads, options)
 	if hook := t.cluster.afterLock.Load(); hook != nil && options.Lock.IsExclusiveWait() {
 		(*hook)()
@@ -93,6 +101,17 @@ func TestTriggerCannotCatchTheLockTimeoutOfItsBatch(t *testing.T) {
 	s.admin.Run("COMMIT")
 	group.Wait()
 	require.Equal(t, s.admin.Run("SELECT total FROM counter"), s.admin.Run("SELECT total FROM summary"))
+}
+
+func TestNewStatementDoesNotShareTheTimeoutOfItsBatch(t *testing.T) {
+	storage := storagetest.NewCluster(t)
+	cluster := &delayingCluster{Cluster: storage}
+	s := startShop(t, storage, cluster, counterSchema)
+	cluster.afterLock.Store(delayBy(time.Millisecond))
+	cluster.failsNextBatch.Store(true)
+	count := s.runClients(selectNothing, func(_ int, connection *sqltest.Connection) { assert.Empty(t, connection.TryRun(incrementCounter)) })
+	require.False(t, cluster.failsNextBatch.Load())
+	require.Equal(t, s.admin.Run(fmt.Sprint("SELECT ", count, " AS total")), s.admin.Run("SELECT total FROM counter"))
 }
 
 func TestBatchWithoutWritesSeesEarlierCommits(t *testing.T) {
