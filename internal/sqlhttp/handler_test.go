@@ -111,6 +111,7 @@ func TestBadRequestsKeepSQLState(t *testing.T) {
 		`{}`:                                  "08P01",
 		`{"query": "SELECT 1; SELECT 2"}`:     "42601",
 		`{"query": "SELECT 1\u0000; oops"}`:   "22021",
+		"{\"query\": \"SELECT '\xe9'\"}":      "22021",
 		`{"query": "BEGIN"}`:                  "0A000",
 		`{"query": "COPY t TO STDOUT"}`:       "0A000",
 		strings.Repeat(" ", maxRequestSize+1): "54000",

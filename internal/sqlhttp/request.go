@@ -3,6 +3,7 @@ package sqlhttp
 import (
 	"encoding/json"
 	"net/http"
+	"unicode/utf8"
 
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -21,6 +22,10 @@ type queryBody struct {
 
 // executeRequest leaves the response in the session's output.
 func executeRequest(session *sql.Session, text []byte, header http.Header) error {
+	// The JSON decoder would replace each invalid byte by U+FFFD.
+	if !utf8.Valid(text) {
+		return sqlstate.Errorf(sqlstate.CharacterNotInRepertoire, "request body is not valid UTF-8")
+	}
 	var body requestBody
 	if err := json.Unmarshal(text, &body); err != nil {
 		return sqlstate.Errorf(sqlstate.ProtocolViolation, "request body is not valid: %v", err)

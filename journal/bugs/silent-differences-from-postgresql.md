@@ -22,6 +22,12 @@ manual's own lists of differences.
 | A row trigger's transition table held all levels of a cascade. | The whole cascade ran before the first call. | With such a trigger the queue runs in order, and a call closes the table that it reads. | `TestSQL/dml/cascade_transitions`, test/bugs/sql/cascade_transition_tables |
 | `txid_current()` could repeat. | It was the start time and 12 bits of the process ID, of which 10 are equal on one node. | The time part increases strictly on each node, and the bits are [leased](transaction-id-repeats-on-two-nodes.md). | `TestTransactionIDsAreUniqueWhateverTheClocksShow` |
 | `ts_rank` differed for seven or more operands with one lexeme both with and without `:*`. | The first one after PostgreSQL's unstable sort counts. | The same sorting algorithm | test/bugs/sql/rank_of_repeated_prefix |
+| A `SCROLL` or `WITH HOLD` cursor called its volatile functions at `DECLARE`. | It computed all rows at once. | In a block it computes them as it reaches them, and `COMMIT` computes the rest of a held one. | `TestSQL/session/volatile_cursors` |
+| A routine's next transaction kept `READ ONLY`, and ignored `default_transaction_read_only`. A streaming cursor outlived its transaction. | The end of a routine's transaction reset neither. | Only `AND CHAIN` keeps the mode. The cursor is closed. | `TestSQL/plpgsql/transaction_mode` |
+| An SQL function that returned a row with too many fields lost the last ones. | Missing check | `42804` | `TestSQL/query/suspended_set_functions` |
+| A custom parameter was undefined after a rollback of its first `SET`, where PostgreSQL leaves it empty. | The rollback restored all settings. | It keeps the names. A re-execution does not. | `TestSQL/session/custom_settings_after_rollback` |
+| An update that assigned a column's own value again passed a `NOT VALID` domain check. | Only changed values were checked. | Assigned ones are too, so `SET a = a` can fail where PostgreSQL does not check. | `TestSQL/dml/domain_not_valid` |
+| Invalid UTF-8 in an HTTP body was stored as U+FFFD. | The JSON decoder substitutes it. | `22021` | `TestBadRequestsKeepSQLState` |
 | `((){1,1}?)?` captured nothing. | PostgreSQL drops the preference of a `{1,1}` that ends a branch, if its group has none. | The same rule | test/bugs/sql/regex_repeats_empty_group |
 
 | Random inputs, compared with PostgreSQL 17 | Differed before | Differ now |

@@ -42,6 +42,9 @@ type Values struct {
 	totalSize int
 }
 
+// entryOverhead is what an assignment adds to totalSize, besides its name and text.
+const entryOverhead = 32
+
 // Defaults has no parameter set.
 var Defaults = makeDefaults()
 
@@ -88,7 +91,6 @@ func (v *Values) With(name, text string) (*Values, error) {
 	if exists && previous == text {
 		return v, nil
 	}
-	const entryOverhead = 32
 	if _, isAssigned := v.assigned[key]; isAssigned {
 		updated.totalSize -= entryOverhead + len(key) + len(previous)
 	}
@@ -100,6 +102,32 @@ func (v *Values) With(name, text string) (*Values, error) {
 	maps.Copy(updated.assigned, v.assigned)
 	updated.assigned[strings.Clone(key)] = strings.Clone(text)
 	return &updated, nil
+}
+
+// WithCustomNamesOf returns v with an empty value for each custom parameter that only other has, as far as they fit.
+func (v *Values) WithCustomNamesOf(other *Values) *Values {
+	if v == other {
+		return v
+	}
+	var names []string
+	for name := range other.assigned {
+		if _, exists := v.assigned[name]; !exists && definitionsByName[name] == nil {
+			names = append(names, name)
+		}
+	}
+	if len(names) == 0 {
+		return v
+	}
+	slices.Sort(names)
+	updated := *v
+	updated.assigned = make(map[string]string, len(v.assigned)+len(names))
+	maps.Copy(updated.assigned, v.assigned)
+	for _, name := range names {
+		if size := entryOverhead + len(name); updated.totalSize+size <= maxTotalSize {
+			updated.assigned[name], updated.totalSize = "", updated.totalSize+size
+		}
+	}
+	return &updated
 }
 
 // GetMemorySize estimates the heap bytes of the assignments.

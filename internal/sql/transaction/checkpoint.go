@@ -5,6 +5,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/portal"
+	"github.com/baltra/baltradb/internal/sql/settings"
 )
 
 // Checkpoint is the state of a session at one moment. Every field is immutable or a position, so making one is cheap.
@@ -67,7 +68,20 @@ func (r *Runner) abortSubtransaction(target *Checkpoint) {
 		r.advisoryLocks.RestoreTransactionCounts(target.advisoryLocks)
 		r.freeAdvisoryLocksOfUnit()
 	}
-	r.restoreTransactionalState(target)
+	restored := *target
+	restored.state.keepCustomNames(r.state.settings)
+	r.restoreTransactionalState(&restored)
+}
+
+// keepCustomNames gives s the custom parameters of aborted. As in PostgreSQL, a rollback leaves them defined and empty.
+func (s *sessionState) keepCustomNames(aborted *settings.Values) {
+	hasLocalSettings := s.settings != s.sessionSettings
+	s.sessionSettings = s.sessionSettings.WithCustomNamesOf(aborted)
+	if hasLocalSettings {
+		s.settings = s.settings.WithCustomNamesOf(aborted)
+	} else {
+		s.settings = s.sessionSettings
+	}
 }
 
 // rewindTo prepares the re-execution of everything since target. The caller has discarded the storage writes.

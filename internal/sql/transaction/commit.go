@@ -197,6 +197,7 @@ func (r *Runner) releaseTransactionState() {
 		r.advisoryLocks.RestoreTransactionCounts(nil)
 		r.freeAdvisoryLocks()
 	}
+	r.committedState.keepCustomNames(r.state.settings)
 	r.state = r.committedState
 	r.applyState()
 }
