@@ -18,13 +18,25 @@ const (
 // waitCounts counts the waits of one statement.
 type waitCounts struct{ total, outputs, replications int }
 
+func (w *waitCounts) isLoop() bool {
+	return w.total > maxOrdinaryWaitCount || w.replications > freeWaitCount
+}
+
 // ChargeWait accounts for a wait. Resume calls it, so others do only for further requests within one Pause.
 func (m *Meter) ChargeWait() {
 	switch m.waits.total++; {
-	case m.waits.total > maxOrdinaryWaitCount, m.waits.replications > freeWaitCount:
+	case m.waits.isLoop():
 		m.Charge(loopWaitCost)
 	case m.waits.total > freeWaitCount:
 		m.Charge(waitCost)
+	}
+}
+
+// ChargeConfirmation accounts for a wait in which a majority of voterCount has confirmed a leadership. loopWaitCost covers one
+// follower. With more, the query node cannot ask them itself, so each also wakes the leader again.
+func (m *Meter) ChargeConfirmation(voterCount int) {
+	if furtherCount := voterCount/2 - 1; furtherCount > 0 && m.waits.isLoop() {
+		m.Charge(Cost(furtherCount) * loopWaitCost)
 	}
 }
 

@@ -2,12 +2,15 @@ package kvclient_test
 
 import (
 	"bytes"
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
@@ -66,4 +69,42 @@ func TestScanAtOldSnapshotReadsItsHistoryOnce(t *testing.T) {
 		writeRound(round+1, []byte{1})
 	}
 	require.Less(t, measureScanCost(t, reader, rowCount), rowCount*roundCount*admission.SeekCost)
+}
+
+// voterCountSender multiplies the voters of the cluster's one node.
+type voterCountSender struct {
+	kv.Sender
+	voterCount int
+}
+
+func (s voterCountSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	reply, err := s.Sender.Send(ctx, clusterKey, request)
+	if err != nil {
+		return nil, err
+	}
+	var response message.Response
+	err = response.Decode(reply)
+	response.VoterCount *= s.voterCount
+	return response.Append(nil), err
+}
+
+func TestLoopPaysForEachConfirmingFollower(t *testing.T) {
+	const callCount = 2000
+	measureCostPerCall := func(voterCount int) admission.Cost {
+		cluster := storagetest.NewClusterWithClock(t, storagetest.SlowClock)
+		require.NoError(t, runImplicit(cluster.AddDatabase("test"), func(txn kv.Txn) error { return txn.CreateSequence(9, kv.SequenceState{}) }))
+		database, _, _, err := cluster.NewClient(kvclient.Config{Sender: voterCountSender{cluster, voterCount}}).OpenDatabase(ctx, "test", 0)
+		require.NoError(t, err)
+		meter := admission.NewUnlimitedMeter()
+		txn := database.Begin(kv.TxnOptions{Meter: meter})
+		defer txn.Rollback()
+		for range callCount {
+			meter.ChargeWait() // The meter is stopped, so that it charges no CPU time.
+			_, err := txn.GetSequence(ctx, 9)
+			require.NoError(t, err)
+		}
+		return meter.GetTotalCost() / callCount
+	}
+	require.Equal(t, measureCostPerCall(1), measureCostPerCall(3))
+	require.Greater(t, measureCostPerCall(5), 3*measureCostPerCall(3)/2)
 }

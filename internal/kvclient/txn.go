@@ -145,6 +145,8 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	if isReplicated(request, response) {
 		t.meter.ReplicaCount = response.VoterCount
 		t.meter.ChargeReplication()
+	} else {
+		t.meter.ChargeConfirmation(response.VoterCount)
 	}
 	if isHome && !hasStatus(err, message.StatusThrottled) {
 		t.markAdmitted()

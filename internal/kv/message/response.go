@@ -118,7 +118,7 @@ type Response struct {
 	// HasChanged answers Acquire, and a CheckConditions without locks, one of whose keys may differ at the snapshot.
 	// HasWriteLocks is set if a Read has taken a write lock with each row lock.
 	HasChanged, HasWriteLocks bool
-	// VoterCount is the number of replicas that a replicated request has been written to.
+	// VoterCount is the number of replicas that a replicated request has been written to, or of which a majority has confirmed a read.
 	VoterCount int
 
 	Details *Details

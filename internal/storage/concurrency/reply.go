@@ -52,12 +52,15 @@ func (a *attempt) reply(err error) {
 	status := a.response.Status
 	// A request that is addressed to a later part of the database reaches home only through an outdated range cache.
 	attachRanges := status == message.StatusWrongRange || (a.view != nil && a.view.isHome && !a.isHome)
+	skipsConfirmation := a.view == nil || a.view.leader.hasLease() || status == message.StatusThrottled || status == message.StatusWrongRange ||
+		status == message.StatusOK && (op.hasTrait(skipsConfirm) || op.hasFlag(message.FlagSkipConfirm))
+	if !skipsConfirmation {
+		a.response.VoterCount = a.view.leader.countVoters()
+	}
 	buffer := replyPool.Get().(*[]byte)
 	*buffer = op.holdReply(a.response.Append((*buffer)[:0]))
 	switch {
-	case a.view == nil, a.view.leader.hasLease(), status == message.StatusThrottled, status == message.StatusWrongRange,
-		status == message.StatusOK && (op.hasTrait(skipsConfirm) || op.hasFlag(message.FlagSkipConfirm)),
-		a.delegateConfirmation():
+	case skipsConfirmation, a.delegateConfirmation():
 		op.send(buffer, attachRanges)
 	default:
 		a.view.leader.leadership.Confirm(func(isConfirmed bool) {
