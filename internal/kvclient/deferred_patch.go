@@ -90,6 +90,14 @@ func (t *txn) resolvePlaceholders(ctx context.Context, results []kv.Result) (err
 
 func (t *txn) resolvePlaceholder(ctx context.Context, key, placeholder []byte) ([]byte, error) {
 	t.hasVisibleRead = true
+	// These locks replace that of the patch, and so must last as long. The commit would otherwise wait, and could deadlock.
+	if write, err := t.writes.findWrite(key, 0); err != nil {
+		return nil, err
+	} else if write != nil {
+		l := &t.locks
+		l.patchPosition, l.held.isUnordered, l.deferred.isUnordered = write.position, true, true
+		defer func() { l.patchPosition = 0 }()
+	}
 	results, err := t.fetch(ctx, []kv.Read{{Start: key}}, kv.ReadOptions{Lock: kv.LockWait})
 	if err != nil {
 		return nil, err

@@ -25,6 +25,8 @@ type lockList struct {
 	size int
 	// hasMoreThanReads is set once the list has held a mode that is no read, until a rollback leaves none.
 	hasMoreThanReads bool
+	// isUnordered is set if a lock may have a lower position than one of an earlier statement.
+	isUnordered bool
 	// isPublished is set by publishLocks, and cleared by any change other than an append.
 	isPublished bool
 	arena       []byte
@@ -55,7 +57,7 @@ func (l *lockList) covers(lock *message.Lock) bool {
 // widen replaces each lock of a key by that of its index, or beyond maxLockedSpanCount by that of the database.
 func (l *lockList) widen() {
 	locks := l.locks
-	*l = lockList{hasMoreThanReads: l.hasMoreThanReads}
+	*l = lockList{hasMoreThanReads: l.hasMoreThanReads, isUnordered: l.isUnordered}
 	for _, lock := range locks {
 		if lock.Span.IsPoint() && !l.covers(&lock) {
 			lock.Span, lock.Predicate = keys.MakeEnclosingIndexSpan(lock.Span.Start), nil
@@ -78,7 +80,7 @@ func (l *lockList) rollBackTo(savepoint kv.Savepoint) {
 	isLater := func(lock message.Lock) bool { return lock.Position >= savepoint && !lock.Mode.IsRead() }
 	// Positions ascend, apart from those within one statement.
 	start := len(l.locks)
-	for start > 0 && (l.locks[start-1].Position >= savepoint || l.locks[start-1].Mode.IsRead()) {
+	for start > 0 && (l.isUnordered || l.locks[start-1].Position >= savepoint || l.locks[start-1].Mode.IsRead()) {
 		start--
 	}
 	count := start + len(slices.DeleteFunc(l.locks[start:], isLater))

@@ -62,6 +62,8 @@ type lockState struct {
 	heldSpans lockList
 	// releaseStart and releaseEnd are those of the next message.Locker. lastPosition is that of the last one.
 	releaseStart, releaseEnd, lastPosition kv.Savepoint
+	// patchPosition, unless it is zero, is the position of the locks that are being taken.
+	patchPosition kv.Savepoint
 	// spanLockPosition is that of the last LockSpans, whose locks may be all that protects the later reads.
 	spanLockPosition kv.Savepoint
 	// lockedRows has the rows that the statement has locked, as far as their write locks will need them.
@@ -162,7 +164,7 @@ func (t *txn) getReadFlags() message.Flags {
 }
 
 func (t *txn) makeLockOrigin() message.LockOrigin {
-	return message.LockOrigin{Shape: t.locks.statement.Shape, Position: t.writes.usePosition(), IsVisible: t.isInteractive && t.locks.statement.IsVisible}
+	return message.LockOrigin{Shape: t.locks.statement.Shape, Position: cmp.Or(t.locks.patchPosition, t.writes.usePosition()), IsVisible: t.isInteractive && t.locks.statement.IsVisible}
 }
 
 // prepareLocks precedes a request that takes locks. isRequired is set if that request needs more than a snapshot.
@@ -226,7 +228,7 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 		heldReads := slices.DeleteFunc(slices.Concat(l.held.locks, l.lockedScans), func(lock message.Lock) bool { return !lock.Mode.IsRead() })
 		locker.RetainedReads = t.appendReadLocks(heldReads, t.reads.checks)
 	}
-	l.lastPosition = locker.Position
+	l.lastPosition = t.writes.usePosition()
 	if locker.LocksReads {
 		locker.Token = l.token
 	} else if !t.wantsReadLocks() {

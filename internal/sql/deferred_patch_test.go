@@ -49,6 +49,15 @@ func TestBlindUpdatesOfAContendedRowDoNotWait(t *testing.T) {
 			first.Run("COMMIT")
 			return "1"
 		},
+		"read in a savepoint": func(t *testing.T, _ *sqltest.Node, first, second *sqltest.Connection) string {
+			second.Run("ROLLBACK; SET lock_timeout = 20")
+			require.Equal(t, "1", first.Run("SAVEPOINT s; SELECT likes FROM post WHERE id = 1"))
+			first.Run("ROLLBACK TO s")
+			require.Equal(t, "55P03", second.TryRun("BEGIN; SELECT likes FROM post WHERE id = 1"))
+			second.Run("ROLLBACK")
+			first.Run("COMMIT")
+			return "1"
+		},
 		"deletion waits": func(t *testing.T, _ *sqltest.Node, first, second *sqltest.Connection) string {
 			second.Run("COMMIT; SET lock_timeout = 20")
 			require.Equal(t, "55P03", second.TryRun("DELETE FROM post WHERE id = 1"))

@@ -123,3 +123,34 @@ func TestBlockIsReplayedAfterAFailedNowait(t *testing.T) {
 	app.Run("COMMIT")
 	require.Equal(t, "22", other.Run("SELECT price FROM product"))
 }
+
+func TestBlockLocksAfterAQueryThatEndsWithCommit(t *testing.T) {
+	app, other, loseLocks := startFailingShop(t)
+	other.Run("SET lock_timeout = 20")
+	require.Equal(t, "23505", app.TryRun("BEGIN; SAVEPOINT s; INSERT INTO product VALUES (1); COMMIT"))
+	app.Run("ROLLBACK TO s")
+	app.Run("INSERT INTO product VALUES (2); UPDATE product SET price = price * 2")
+	require.Equal(t, "55P03", other.TryRun("INSERT INTO product VALUES (2)"))
+
+	// This query replays the block.
+	loseLocks()
+	other.Run("RESET lock_timeout; UPDATE product SET price = 11")
+	require.Equal(t, "22012", app.TryRun("UPDATE product SET sold = 1; SELECT 1 / 0; COMMIT"))
+	app.Run("ROLLBACK TO s")
+	app.Run("INSERT INTO product VALUES (3)")
+	other.Run("SET lock_timeout = 20")
+	require.Equal(t, "55P03", other.TryRun("INSERT INTO product VALUES (3)"))
+}
+
+func TestErrorOfParseCountsAsARead(t *testing.T) {
+	for _, prefix := range []string{"BEGIN; SELECT count(*) FROM purchase; ", "BEGIN; "} {
+		app, other, loseLocks := startFailingShop(t)
+		app.Run(prefix + "SAVEPOINT s")
+		_, err := app.Prepare(t.Context(), "", "SELECT * FROM settings", nil)
+		require.Equal(t, "42P01", sqltest.GetCode(err))
+		app.Run("ROLLBACK TO s")
+		loseLocks()
+		other.Run("CREATE TABLE settings (); UPDATE product SET price = 11")
+		require.Equal(t, "40001", app.TryRun("INSERT INTO purchase (note) SELECT price FROM product"), prefix)
+	}
+}

@@ -103,6 +103,15 @@ func (t scriptedTxn) Commit(ctx context.Context) (kv.Version, error) {
 	return t.Txn.Commit(ctx)
 }
 
+// Check calls its hook after a failure.
+func (t scriptedTxn) Check(ctx context.Context) error {
+	err := t.Txn.Check(ctx)
+	if err != nil {
+		_ = t.cluster.runHook(ctx, "Check")
+	}
+	return err
+}
+
 // CommitPatch calls its hook after the commit.
 func (t scriptedTxn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) ([]byte, error) {
 	value, err := t.Txn.CommitPatch(ctx, key, patch, returnsValue)
@@ -290,4 +299,11 @@ func TestRetriedStatementKeepsItsOwnTimeout(t *testing.T) {
 	cluster.addResults("Read", kv.ErrConflict)
 	require.Equal(t, "57014", app.TryRun(`SET statement_timeout = '2s'; SELECT pg_sleep(20 * (nextval('attempt') - 1));
 		SET statement_timeout = 0; SELECT count(*) FROM item`))
+}
+
+func TestViolationThatEndsFailsNoLaterStatement(t *testing.T) {
+	node, cluster := startScriptedNode(t, sql.Options{})
+	app, other := openShop(t, node)
+	cluster.addHook("Check", func(ctx context.Context) error { return other.Exec(ctx, "DELETE FROM product").Close() })
+	require.Equal(t, "1", app.Run("INSERT INTO product VALUES (1); SELECT count(*) FROM product"))
 }

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,7 +47,7 @@ func (s *Session) failOnError(err error) error {
 // runAction starts the statement's timer, which runs from its first message until it has been executed.
 func (s *Session) runAction(action func() error) error {
 	s.startStatementTimer()
-	return s.failOnError(s.runner.Run(action))
+	return s.failOnError(s.runner.RunMessage(action))
 }
 
 // Prepare creates a prepared statement. An empty name replaces the unnamed one. It retains no argument.
@@ -177,7 +178,9 @@ func (s *Session) ExecuteQuery(text string) error {
 func (s *Session) executeScript(statements []compiler.ScriptStatement, options ExecuteOptions) error {
 	if lastIndex := len(statements) - 1; lastIndex > 0 {
 		scope := transaction.ScopeScript
-		if statements[lastIndex].Statement.IsCommit() {
+		// With a savepoint, the block can outlive an error, and so the query.
+		hasSavepoint := slices.ContainsFunc(statements, func(next compiler.ScriptStatement) bool { return next.Statement.DefinesOrReleasesSavepoint() })
+		if statements[lastIndex].Statement.IsCommit() && !hasSavepoint {
 			scope = transaction.ScopeCommittedScript
 		}
 		s.runner.SetScope(scope)

@@ -33,8 +33,8 @@ func (r *hijackRecorder) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err er
 	return r.transport, buffers, err
 }
 
-// A tunnel reads at most maxQueuedChunkCount chunks of chunkSize bytes ahead of its session.
-const chunkSize, maxQueuedChunkCount = 8 << 10, 8
+// A tunnel reads at most maxQueuedSize bytes ahead of its session, in chunks of up to chunkSize bytes.
+const chunkSize, maxQueuedSize = 8 << 10, 64 << 10
 
 // closeTimeout bounds the wait for a client's Close frame, which delays the stop of the node.
 const closeTimeout = 500 * time.Millisecond
@@ -54,15 +54,38 @@ type tunnel struct {
 func startTunnel(socket *websocket.Conn, transport net.Conn) *tunnel {
 	reader, writer := net.Pipe()
 	t := &tunnel{Conn: websocket.NetConn(context.Background(), socket, websocket.MessageBinary), socket: socket, transport: transport, pipe: reader}
-	chunks := make(chan []byte, maxQueuedChunkCount)
+	chunks := make(chan []byte)
 	go t.receiveChunks(chunks)
+	go forwardChunks(chunks, writer)
+	return t
+}
+
+// forwardChunks joins the chunks that arrive while a write blocks, so that small frames fill the queue no sooner than large ones.
+func forwardChunks(chunks <-chan []byte, writer net.Conn) {
+	joinedChunks := make(chan []byte)
+	defer close(joinedChunks)
 	go func() {
 		defer writer.Close()
-		for chunk := range chunks {
+		for chunk := range joinedChunks {
 			_, _ = writer.Write(chunk) // It fails only after Close, which also ends receiveChunks.
 		}
 	}()
-	return t
+	for queued := []byte(nil); chunks != nil || len(queued) > 0; {
+		input, output := chunks, joinedChunks
+		if len(queued) == 0 {
+			output = nil
+		} else if len(queued) >= maxQueuedSize {
+			input = nil
+		}
+		select {
+		case chunk, isOpen := <-input:
+			if queued = append(queued, chunk...); !isOpen {
+				chunks = nil
+			}
+		case output <- queued:
+			queued = nil
+		}
+	}
 }
 
 func (t *tunnel) receiveChunks(chunks chan<- []byte) {

@@ -83,6 +83,9 @@ type record struct {
 	inputSize, memorySize int
 	chargedQueries        map[*compiler.Query]struct{}
 	replayCount           int
+	// needsSchema is set once the client has seen an error, without a step, that follows from the catalog at schemaVersion.
+	needsSchema   bool
+	schemaVersion kv.Version
 }
 
 // step is one execution of a portal.

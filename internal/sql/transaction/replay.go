@@ -31,6 +31,13 @@ func (r *Runner) replayBlock(cause error) (err error) {
 	r.rewindTo(start)
 	r.replaceStorageTransaction()
 	err = r.replayUntilStable(r.record.steps[:interrupted.firstStepIndex])
+	if err == nil && r.record.needsSchema {
+		t.hasQueried = true
+		r.catalogReads.ReadCatalog()
+		if r.schema.Version != r.record.schemaVersion {
+			err = errDiverged
+		}
+	}
 	r.execution, r.unit, r.environment.StatementTime = executingForClient, interrupted, statementTime
 	*r.output, *r.output.Data = unsent, unsentData
 	r.output.DiscardNotices()

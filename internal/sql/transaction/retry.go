@@ -31,6 +31,17 @@ func (r *Runner) RunPortal(p *portal.Portal, options portal.Options) error {
 	return err
 }
 
+// RunMessage is Run for an action that no replay repeats. If the block can outlive its error, which may show that an object
+// does not exist, a replay needs the same catalog.
+func (r *Runner) RunMessage(action func() error) error {
+	err := r.Run(action)
+	if err != nil && r.transaction.savepoints != nil && r.unit.isOpen && IsDataError(err) {
+		r.BeginQuery()
+		r.record.needsSchema, r.record.schemaVersion = true, r.schema.Version
+	}
+	return err
+}
+
 // StartStatement precedes RunPortal, and the action that resumes a portal.
 func (r *Runner) StartStatement(p *portal.Portal, now time.Time) {
 	r.startTransaction(now)
@@ -87,8 +98,10 @@ func (r *Runner) attempt(action func() error) error {
 	} else if hasCommitted {
 		return newUndeliveredResultError(err)
 	}
+	// A violation may be that of an earlier statement, even if another transaction removes its cause before the verification.
+	mayBeEarlier := r.unit.hasPostponedCheck && (sqlstate.HasCode(err, sqlstate.UniqueViolation) || sqlstate.HasCode(err, sqlstate.ForeignKeyViolation))
 	err = r.runRecovering(func() error { return r.verifyError(err) })
-	if u := &r.unit; u.hasPostponedCheck && !u.isFinal && IsDataError(err) {
+	if u := &r.unit; (u.hasPostponedCheck || mayBeEarlier) && !u.isFinal && IsDataError(err) {
 		return kv.ErrConflict // A restarted unit checks each statement.
 	}
 	return err

@@ -50,7 +50,7 @@ type Scope uint8
 // The scopes. Outside a block, all but the first make an implicit block, as in PostgreSQL.
 const (
 	ScopeStatement Scope = iota
-	// ScopeScript is a simple query of several statements, and ScopeCommittedScript one that ends with COMMIT.
+	// ScopeScript is a simple query of several statements, and ScopeCommittedScript one without savepoints that ends with COMMIT.
 	ScopeScript
 	ScopeCommittedScript
 	// ScopeBatch is a whole transaction without BEGIN and COMMIT, which may use savepoints.
@@ -165,7 +165,7 @@ type transaction struct {
 	commitError error
 	// hasQueried is set once a statement that can use the database has run.
 	hasQueried bool
-	// isInteractive is set once a transaction that BEGIN has not made interactive is known to outlast its first unit.
+	// isInteractive is set once the transaction is known to outlast its first unit.
 	isInteractive bool
 	// isSnapshotOnly is set if the transaction has been read-only since its first query, and stays so.
 	isSnapshotOnly bool

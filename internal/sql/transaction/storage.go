@@ -46,7 +46,8 @@ func (r *Runner) beginStorageTransaction() {
 	}
 	r.schema, r.storage.isPinned, r.storage.mayHaveWrites = r.database.Schemas.GetLatest(), false, false
 	r.storage.hasRead = false
-	r.storage.isInteractive = t.isInteractive || t.isBlock && r.scope != ScopeCommittedScript || r.unit.isFinal
+	t.isInteractive = t.isInteractive || t.isBlock && r.scope != ScopeCommittedScript
+	r.storage.isInteractive = t.isInteractive || r.unit.isFinal
 	r.storageTxnCount++
 	r.storage.Txn = r.database.Storage.Begin(kv.TxnOptions{
 		ReplayCount: r.record.replayCount, Recycled: r.storage.ended, IsReadOnly: r.isSessionReadOnly,
