@@ -162,3 +162,25 @@ func TestConditionOutsideHomeIsConsistentWithEarlierReads(t *testing.T) {
 	require.NoError(t, block.Insert(ctx, makeKey(5), encodeNumber(2), makeViolation))
 	require.ErrorIs(t, block.Check(ctx), kv.ErrConflict)
 }
+
+func TestCondensedReadsKeepTheVersionOfACondition(t *testing.T) {
+	forEachLayout(t, func(t *testing.T, database kv.Database) {
+		prober := beginTxn(database, false)
+		defer prober.Rollback()
+		savepoint := prober.Savepoint()
+		require.NoError(t, errors.Join(prober.Insert(ctx, makeKey(2), encodeNumber(1), makeViolation), prober.Check(ctx)))
+		putKey(t, database, 2, encodeNumber(2))
+		var reads []kv.Read
+		for key := range 5000 {
+			reads = append(reads, kv.Read{Start: makeKey(10 + key)})
+		}
+		// The snapshot has the key, which the insert has found absent.
+		_, err := prober.Read(ctx, reads[:1], kv.ReadOptions{})
+		require.NoError(t, err)
+		prober.RollbackTo(savepoint)
+		_, err = prober.Read(ctx, reads, kv.ReadOptions{})
+		require.NoError(t, errors.Join(err, prober.Put(makeKey(3), encodeNumber(1))))
+		_, err = prober.Commit(ctx)
+		require.ErrorIs(t, err, kv.ErrConflict)
+	})
+}

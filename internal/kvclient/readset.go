@@ -2,10 +2,12 @@ package kvclient
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"unsafe"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -109,19 +111,18 @@ func (s *readSet) markValidated() {
 	}
 }
 
-// condense replaces the checks from start by about one per index.
+// condense replaces the checks from start by about one per index and version.
 func (s *readSet) condense(start int) {
 	replaced := s.checks[start:]
-	slices.SortFunc(replaced, func(left, right message.Check) int { return bytes.Compare(left.Span.Start, right.Span.Start) })
-	var condensed []keys.Span
+	slices.SortFunc(replaced, func(left, right message.Check) int {
+		return cmp.Or(cmp.Compare(left.Version, right.Version), bytes.Compare(left.Span.Start, right.Span.Start))
+	})
+	var condensed []message.Check
 	for _, check := range replaced {
-		condensed = extendSpans(condensed, check.Span.Widen())
+		condensed = extendChecks(condensed, check.Span.Widen(), check.Version)
 	}
 	clear(replaced)
-	s.checks, s.statementSize, s.isWidened, s.isPublished = s.checks[:start], 0, true, false
-	for _, span := range condensed {
-		s.checks = append(s.checks, message.Check{Span: span})
-	}
+	s.checks, s.statementSize, s.isWidened, s.isPublished = append(s.checks[:start], condensed...), 0, true, false
 	s.arena, s.condensedSize = nil, 0
 	for _, check := range s.checks {
 		s.condensedSize += len(check.Span.Start) + len(check.Span.End)
@@ -135,12 +136,13 @@ func (s *readSet) getMemorySize() int {
 
 const checkSize = int(unsafe.Sizeof(message.Check{}))
 
-// extendSpans makes condensed cover span, which starts at or after all of them. It copies the keys that it keeps.
-func extendSpans(condensed []keys.Span, span keys.Span) []keys.Span {
-	if len(condensed) == 0 || !keys.HaveSameIndex(condensed[len(condensed)-1].Start, span.Start) {
-		return append(condensed, keys.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)})
+// extendChecks makes condensed cover span at version, which sorts at or after all of them. It copies the keys that it keeps.
+func extendChecks(condensed []message.Check, span keys.Span, version kv.Version) []message.Check {
+	index := len(condensed) - 1
+	if index < 0 || condensed[index].Version != version || !keys.HaveSameIndex(condensed[index].Span.Start, span.Start) {
+		return append(condensed, message.Check{Span: keys.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}, Version: version})
 	}
-	if last := &condensed[len(condensed)-1]; bytes.Compare(span.End, last.End) > 0 {
+	if last := &condensed[index].Span; bytes.Compare(span.End, last.End) > 0 {
 		last.End = append(last.End[:0], span.End...)
 	}
 	return condensed

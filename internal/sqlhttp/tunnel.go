@@ -79,7 +79,8 @@ func forwardChunks(chunks <-chan []byte, writer net.Conn) {
 		}
 		select {
 		case chunk, isOpen := <-input:
-			if queued = append(queued, chunk...); !isOpen {
+			queued = append(queued, chunk...)
+			if !isOpen {
 				chunks = nil
 			}
 		case output <- queued:
