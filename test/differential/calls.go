@@ -92,7 +92,7 @@ var uncomparedFunctions = strings.Fields(`version current_database current_user 
 var knownDifferences = regexp.MustCompile(strings.Join([]string{
 	// PostgreSQL does not check the unit or zone of an infinite value, and checks a zone last.
 	`"(date_trunc|timezone)"\(.*infinity|"(extract|date_part)"\('timezone.*infinity|"make_timestamptz".*nowhere`,
-	`"to_char"\('-?\d{10}.*('99V99'|rn'|'RN')|"make_interval".*1e308`, // Other symptoms of an overflow.
+	`"to_char"\('-?\d{10}.*'99V99'|"make_interval".*1e308`, // An overflow is refused, or has another SQLSTATE.
 	`"trim_array".*NULL`,                                    // The binary format keeps a stale NULL flag.
 	`"jsonb?_to_tsvector"\(.*'\[[\[{][^']*'::jsonb\)`,       // PostgreSQL reports nested flags as an internal error.
 	`"setweight".*'Z?'::"char"`,                             // Likewise an invalid weight.

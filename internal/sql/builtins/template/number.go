@@ -100,6 +100,10 @@ type numberWriter struct {
 func (f *NumberFormat) Format(value decimal.Decimal) ([]byte, error) {
 	if _, isRoman := f.keywords["RN"]; isRoman && !value.IsFinite() {
 		return nil, sqlstate.Errorf(sqlstate.FeatureNotSupported, "cannot convert %s to integer", value)
+	} else if isRoman {
+		if integer, fits := value.Int64(); !fits || integer != int64(int32(integer)) {
+			return nil, sqlstate.Errorf(sqlstate.NumericValueOutOfRange, "integer out of range")
+		}
 	}
 	return f.format(value, f.fractionCount)
 }
