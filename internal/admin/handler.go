@@ -103,7 +103,8 @@ func convertError(err error) error {
 	switch {
 	case isProblem:
 		return err
-	case errors.Is(err, tenant.ErrInvalidArgument), errors.Is(err, kv.ErrBeforeHistory), errors.Is(err, kv.ErrHistoryGap):
+	case errors.Is(err, tenant.ErrInvalidArgument), errors.Is(err, kv.ErrBeforeHistory), errors.Is(err, kv.ErrHistoryGap),
+		errors.Is(err, kv.ErrHistoryMissing):
 		return huma.Error400BadRequest(err.Error())
 	case errors.Is(err, kv.ErrDatabaseNotFound), sqlstate.HasCode(err, sqlstate.DatabaseDropped):
 		return huma.Error404NotFound(kv.ErrDatabaseNotFound.Error())

@@ -171,7 +171,7 @@ func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 		err = r.config.Store.waitForConfirmation(ctx)
 	}
 	for index := 0; err == nil && index < len(databaseIDs); index++ {
-		err = r.config.Store.writeTombstone(ctx, databaseKey{name: name, id: databaseIDs[index]})
+		err = r.config.Store.writeTombstone(ctx, databaseKey{name: name, id: databaseIDs[index]}, r.config.getTime())
 	}
 	if err != nil {
 		return fmt.Errorf("%w, so a restore of the fleet would undo the deletion of %q: %w", kv.ErrHistoryUnavailable, name, err)
@@ -241,7 +241,9 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 	}
 	return func(yield func([]kv.Pair, error) bool) {
 		for pairs, err := range r.config.Store.replayChain(ctx, chain, target) {
-			if err != nil {
+			if isMissingObject(err) && r.isChainLost(ctx, database, target, chain) {
+				err = fmt.Errorf("%w; copy the objects of the former store to this one: %w", kv.ErrHistoryMissing, err)
+			} else if err != nil {
 				err = fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
 			}
 			if !yield(pairs, err) {
@@ -249,6 +251,16 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 			}
 		}
 	}, nil
+}
+
+// isChainLost follows a missing object of chain. It rules out a compaction, and a store that is not the cluster's.
+func (r *Reader) isChainLost(ctx context.Context, database databaseKey, target position, chain []message.Extent) bool {
+	current, _, err := r.loadChain(ctx, database, target)
+	if err != nil || !slices.Equal(current, chain) || r.config.Store.requireConfirmation(ctx) != nil {
+		return false
+	}
+	_, err = r.probeStore(ctx)
+	return err == nil
 }
 
 // findChain returns the interval of a database's index that rebuilds its state at target. The extent at end, if any,

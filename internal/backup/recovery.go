@@ -110,6 +110,13 @@ func (d *storedDatabase) addEntry(added entry) {
 	d.addExtent(added.Extent)
 }
 
+// isImported reports whether a Recovery has created the database, which is then older than its first extent.
+func (d *storedDatabase) isImported() bool {
+	decoder := codec.NewDecoder(d.settings.header)
+	header := message.ReadHeader(&decoder)
+	return header.GetCreationVersion() != cmp.Or(header.FirstIncarnation, header.Incarnation)
+}
+
 // precedes orders the databases of one name. Versions from before a rollback have no order with later ones.
 func (d *storedDatabase) precedes(other *storedDatabase) bool {
 	return cmp.Or(cmp.Compare(len(d.finder.recorded), len(other.finder.recorded)), cmp.Compare(d.lastVersion, other.lastVersion)) < 0
@@ -150,7 +157,7 @@ func (r Recovery) Run(ctx context.Context) (report RecoveryReport, err error) {
 			size += snapshot.measureExtents()
 		}
 		slotCount := min(1+size/recoverySlotSize, maxRecoverySlotCount)
-		if !database.hasImage && len(database.changes) == 0 && database.next.From == 0 && database.finder.lastStartTime == 0 {
+		if !database.hasImage && len(database.changes) == 0 && database.next.From == 0 && database.finder.lastStartTime == 0 && !database.isImported() {
 			// It was created after the target, unless it is older than its backup.
 			continue
 		} else if slots.Acquire(ctx, slotCount) != nil {

@@ -164,3 +164,24 @@ func TestRecoveryReplacesAWrongAttemptAndReportsConflicts(t *testing.T) {
 	_, err = Recovery{Source: f.config.Store.SelectCluster("other"), Target: target.config, Replaces: true}.Run(ctx)
 	require.ErrorContains(t, err, "restore into another empty cluster")
 }
+
+func TestRecoveryListsADatabaseThatWasImportedAfterItsTime(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, fastInterval)
+	// The database's ID differs from every version of the new cluster.
+	f.startNextEpoch(f.createDatabase("other").id)
+	original := f.createDatabase("app")
+	beforeImport := original.captureState(0).time
+	imported, _ := original.recoverWithSnapshots("second")
+	imported.createDatabase("later")
+	restored := imported.createDatabase("restored")
+	_, err := imported.RestoreDatabase(ctx, "restored", kv.Snapshot{Incarnation: restored.id}, nil)
+	require.NoError(t, err)
+	imported.waitUntilUploaded()
+
+	report, err := Recovery{Source: imported.config.Store, Target: Config{Client: f.Client}, Time: beforeImport}.Run(ctx)
+	require.NoError(t, err)
+	require.Contains(t, report.Failures, "app")
+	require.NotContains(t, report.Failures, "later")
+	require.NotContains(t, report.Failures, "restored")
+}

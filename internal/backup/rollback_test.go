@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -47,8 +45,7 @@ func TestRecoveryUsesOnlyTheChainOfTheLastUpgrade(t *testing.T) {
 	_, report := runRecovery(Recovery{Time: startTime})
 	require.Contains(t, report.Failures, "app", "the database is older than its backup")
 
-	require.NoError(t, store.writeTombstone(ctx, database))
-	require.NoError(t, os.Chtimes(filepath.Join(directory, store.makeTombstoneKey(database)), time.Time{}, time.UnixMicro(getTime(3))))
+	require.NoError(t, store.writeTombstone(ctx, database, getTime(3)))
 	_, report = runRecovery(Recovery{})
 	require.Contains(t, report.Failures, "app", "only the discarded upgrade has deleted it")
 	_, report = runRecovery(Recovery{IgnoredClusterIDs: []string{"first"}})

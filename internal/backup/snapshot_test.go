@@ -103,6 +103,24 @@ func TestStoreThatLacksAnEarlierObjectGetsEveryDatabaseAgain(t *testing.T) {
 	}
 }
 
+func TestSnapshotOfAFormerStoreIsRefusedUntilItsObjectsAreCopied(t *testing.T) {
+	t.Parallel()
+	database := newFixture(t, fastInterval).createDatabase("app")
+	database.commitRows(makeRows(8, 0, 1, "row"))
+	snapshot := database.requestSnapshot()
+	database.restartWithChangedStore(func() { require.NoError(t, os.Rename(database.directory, database.directory+".former")) })
+	database.flushChanges()
+	restoreSnapshot := func() error {
+		_, err := database.newService().RestoreDatabase(t.Context(), "app", tenant.RestorePoint{SnapshotID: new(kv.Snapshot{Version: snapshot.version}.FormatID())})
+		return err
+	}
+	require.ErrorIs(t, restoreSnapshot(), kv.ErrHistoryMissing)
+
+	const objects = "clusters/first/recent"
+	require.NoError(t, os.CopyFS(filepath.Join(database.directory, objects), os.DirFS(filepath.Join(database.directory+".former", objects))))
+	require.NoError(t, restoreSnapshot())
+}
+
 func TestSnapshotOfARestoreIsInTheStore(t *testing.T) {
 	t.Parallel()
 	database := newFixture(t, idleInterval).createDatabase("app")

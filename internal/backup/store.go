@@ -28,6 +28,7 @@ import (
 //
 //	created                                   the root of a directory store was missing
 //	deleted/NAME.ID.CLUSTER                   tombstone, forever; storage format 2 has no CLUSTER
+//	deletion-times/NAME.ID.CLUSTER.TIME       when that tombstone was written
 //	restores/CLUSTER.TARGET_CLUSTER           a restore of the fleet has started
 //	disks/CLUSTER/NODE                        a storage node's disk version
 //	clusters/CLUSTER/identity/STORE_ID        tells this store from another, or from itself before it was emptied
@@ -38,9 +39,10 @@ import (
 //	clusters/CLUSTER/archives/OBJECT          older extents, and large ones
 //	clusters/CLUSTER/reviews/SHARD/DUE.OBJECT an archive that may have become garbage
 const (
-	tombstonePrefix = "deleted/"
-	restorePrefix   = "restores/"
-	clustersPrefix  = "clusters/"
+	tombstonePrefix    = "deleted/"
+	deletionTimePrefix = "deletion-times/"
+	restorePrefix      = "restores/"
+	clustersPrefix     = "clusters/"
 	// objectNameFormat sorts by time.
 	objectNameFormat = "%014x-%08x"
 	// shardCount is the most nodes that share the collection of garbage.

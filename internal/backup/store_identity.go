@@ -17,6 +17,8 @@ const maxConfirmationAge = time.Second
 
 var errOtherStore = errors.New("the storage nodes do not confirm that this node has their backup store; check its --backup-url, and that a directory is mounted")
 
+var errNoWitness = errors.New("no other storage node can confirm the backup store now; retry when they are live and reach it")
+
 func (s *Store) makeIdentityPrefix() string { return s.clusterPrefix + "identity/" }
 
 func (s *Store) listStoreIDs(ctx context.Context) (ids []uint64, err error) {
@@ -116,9 +118,10 @@ func (i *storeIdentity) askWitnesses(ctx context.Context, ids []uint64) error {
 		}
 	}
 	if agreeingCount == 0 || agreeingCount < disagreeingCount || agreeingCount == disagreeingCount && !i.isStorageNode {
-		if disagreeingCount > 0 {
-			i.confirmedIDs.Store(nil)
+		if disagreeingCount == 0 {
+			return errNoWitness
 		}
+		i.confirmedIDs.Store(nil)
 		return errOtherStore
 	}
 	i.confirmedIDs.Store(&ids)

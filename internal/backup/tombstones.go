@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,8 +44,31 @@ func (s *Store) makeTombstoneKey(database databaseKey) string {
 	return fmt.Sprintf("%s%s.%d.%s", tombstonePrefix, database.name, database.id, s.clusterID)
 }
 
-func (s *Store) writeTombstone(ctx context.Context, database databaseKey) error {
-	return s.writeMarker(ctx, s.makeTombstoneKey(database))
+// writeTombstone first puts now in the name of another object, because a copy of the store has new modification times.
+func (s *Store) writeTombstone(ctx context.Context, database databaseKey, now int64) error {
+	key := s.makeTombstoneKey(database)
+	exists, err := s.hasKey(ctx, key)
+	if err == nil && !exists {
+		err = s.writeMarker(ctx, fmt.Sprintf("%s%s.%d", deletionTimePrefix, strings.TrimPrefix(key, tombstonePrefix), now))
+	}
+	if err != nil {
+		return err
+	}
+	return s.writeMarker(ctx, key)
+}
+
+// listDeletionTimes returns the time of the last attempt to write each tombstone with namePrefix, by its key without tombstonePrefix.
+func (s *Store) listDeletionTimes(ctx context.Context, namePrefix string) (map[string]int64, error) {
+	times := map[string]int64{}
+	return times, s.visitNames(ctx, deletionTimePrefix+namePrefix, func(listed listedKey) bool {
+		name := namePrefix + listed.name
+		suffix := path.Ext(name)
+		if deletionTime, err := strconv.ParseInt(strings.TrimPrefix(suffix, "."), 10, 64); err == nil {
+			name = strings.TrimSuffix(name, suffix)
+			times[name] = max(times[name], deletionTime)
+		}
+		return true
+	})
 }
 
 // HasTombstone reports whether the store records that its cluster has deleted the database with name and databaseID.
@@ -69,7 +93,15 @@ func (s *Store) RequireIdentity(ctx context.Context, storeIDs []uint64) error {
 
 // visitTombstones visits those of every cluster for the names with namePrefix.
 func (s *Store) visitTombstones(ctx context.Context, namePrefix string, visit func(tombstone)) error {
+	deletionTimes, err := s.listDeletionTimes(ctx, namePrefix)
+	if err != nil {
+		return err
+	}
 	return s.visitNames(ctx, tombstonePrefix+namePrefix, func(listed listedKey) bool {
+		// A tombstone of storage format 2 has only its modification time.
+		if deletionTime, isRecorded := deletionTimes[namePrefix+listed.name]; isRecorded {
+			listed.writeTime = time.UnixMicro(deletionTime)
+		}
 		parts := append(strings.SplitN(namePrefix+listed.name, ".", 3), unknownClusterID)
 		if id, err := strconv.ParseUint(parts[1], 10, 64); err == nil {
 			visit(tombstone{database: databaseKey{name: parts[0], id: kv.Version(id)}, clusterID: parts[2], writeTime: listed.writeTime})

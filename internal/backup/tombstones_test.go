@@ -91,9 +91,7 @@ func TestOnlyItsOwnChangesReturnACopyOfADeletedDatabase(t *testing.T) {
 	ctx, original := t.Context(), newFixture(t, fastInterval).createDatabase("app")
 	copied, _ := original.recoverWithSnapshots("drill")
 	copied.waitUntilUploaded()
-	key := original.config.Store.makeTombstoneKey(databaseKey{name: "app", id: original.id})
 	require.NoError(t, original.newService().DeleteDatabase(ctx, "app"))
-	require.NoError(t, os.Chtimes(filepath.Join(original.directory, key), time.Time{}, time.Now()))
 	copied.timeOffset.Add(int64(time.Minute))
 
 	// Neither a neighbor's change nor another image of the same state counts.
@@ -148,8 +146,10 @@ func TestDeletedNameCoversADatabaseThatARecoveryHasLost(t *testing.T) {
 			f.createDatabase("app")
 			f.waitUntilUploaded()
 			deleted := databaseKey{name: "app", id: testCase.id}
-			require.NoError(t, f.config.Store.writeTombstone(ctx, deleted))
-			require.NoError(t, os.Chtimes(filepath.Join(f.directory, f.config.Store.makeTombstoneKey(deleted)), time.Time{}, writeTime))
+			require.NoError(t, f.config.Store.writeTombstone(ctx, deleted, writeTime.UnixMicro()))
+			// Neither a repetition nor a copy of the store changes the time.
+			require.NoError(t, f.config.Store.writeTombstone(ctx, deleted, writeTime.Add(time.Hour).UnixMicro()))
+			require.NoError(t, os.Chtimes(filepath.Join(f.directory, f.config.Store.makeTombstoneKey(deleted)), time.Time{}, writeTime.Add(time.Hour)))
 			report, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(ctx)
 			require.NoError(t, err)
 			require.Equal(t, []int{testCase.expectedRestoredCount, 1 - testCase.expectedRestoredCount}, []int{report.RestoredCount, len(report.Failures)})

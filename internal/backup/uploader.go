@@ -299,7 +299,7 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 		err := u.config.Store.requireConfirmation(ctx)
 		if errors.Is(err, errUnconfirmedDirectory) {
 			// The deletion stays unfinished until the search that follows a confirmation or another identity.
-			return nil, u.config.Store.writeTombstone(ctx, run.database)
+			return nil, u.config.Store.writeTombstone(ctx, run.database, u.config.getTime())
 		} else if err == nil {
 			err = u.config.finishDeletion(ctx, run.database, exported.storeIDs[0])
 		}

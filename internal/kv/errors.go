@@ -36,6 +36,8 @@ var (
 	ErrBeforeHistory = errors.New("the backup holds no state of the database from that time")
 	// ErrHistoryGap refuses a time at which the object store had long been unreachable.
 	ErrHistoryGap = errors.New("the backup has a gap at that time")
+	// ErrHistoryMissing refuses a state whose objects the current store lacks.
+	ErrHistoryMissing = errors.New("the backup store lacks that state, which may be from before it was changed or emptied")
 	// ErrHistoryUnavailable means that the object store is unreachable.
 	ErrHistoryUnavailable = errors.New("the backup is unavailable")
 	// ErrSnapshotNotFound means that the database has no such snapshot.
