@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/transaction"
 	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/baltra/baltradb/internal/tenant"
 )
 
 const (
@@ -99,12 +100,21 @@ type sessionRequest struct {
 	MinIdleTime time.Duration
 }
 
-func (e *Engine) serveSessionRequest(request sessionRequest) (described []activity.Session) {
-	state := e.tenants.find(request.Database)
-	if state == nil || state.Incarnation != request.Incarnation {
-		return nil
+func (e *Engine) listSessions(userName string, incarnation kv.Version) []*Session {
+	if state := e.tenants.find(userName); state != nil && state.Incarnation == incarnation {
+		return e.sessions.list(state)
 	}
-	for _, s := range e.sessions.list(state) {
+	return nil
+}
+
+func (e *Engine) serveSessionRequest(request sessionRequest) (described []activity.Session) {
+	sessions := e.listSessions(request.Database, request.Incarnation)
+	if request.Cause == nil {
+		// The admin API's own session has no client. It takes no lock, and an app must not end it.
+		isInternal := func(s *Session) bool { return s.options.ClientAddress == "" }
+		sessions = append(sessions, slices.DeleteFunc(e.listSessions(tenant.MakeOperatorName(request.Database), request.Incarnation), isInternal)...)
+	}
+	for _, s := range sessions {
 		switch {
 		case request.Cause != nil:
 			if current := s.describe(); request.MinIdleTime == 0 || current.State != activity.Active && time.Since(current.StateChangeTime) >= request.MinIdleTime {
