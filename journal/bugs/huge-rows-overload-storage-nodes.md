@@ -15,8 +15,19 @@ take turns, at 1/72 of the node's memory per second and at most 32 MiB/s, in a q
 | The delay of refused requests | 280, 986 | 604 |
 | That, and turns | 30, 182; 29, 276; 31, 326 | 511, 545, 478 |
 
-**What remains.** A neighbor that arrives behind one such command still waits 200 to 500 ms for it, and one later run on an overloaded machine had a p99 of 988 ms. No pause between commands removes that. Values would have to be stored
-and replicated in chunks, which changes the storage format and was not attempted.
+**What remains.** A neighbor that arrives behind one such command still waits 200 to 500 ms for it, and one later run on an overloaded machine had a p99 of 988 ms. No pause between commands removes that.
+
+A second attempt timed the stages that a neighbor waits for, on 32 cores with 50 to 85 runnable threads. None dominates. Where they took over 8 ms, the means for a row of 14 MB were 30 to 40 ms to propose it,
+45 to copy it to the log, 60 to 90 to send it, 55 to 70 for each log write, 50 to 75 to copy it to the engine's batch, and 40 to 70 to commit that. A prototype moved the copy to the batch out of the loop, and kept the large buffers of the log,
+the outboxes and the connections.
+
+| Neighbors' p99 in ms, alternating runs | | | |
+| --- | --- | --- | --- |
+| Unchanged | 521 | 1,098 | 924 |
+| Prototype | 603 | 863 | 491 |
+
+The script's limit is 100 ms or ten times the baseline, which was 18 to 67 ms. In two runs the prototype's writers also got `53000`, so it was discarded. The log write and the engine's commit take one command
+whole, so values would have to be stored and replicated in chunks. That changes the storage format, and was not attempted.
 
 **Cost.** A node of 1 GiB leads about one insert of 14 MB per second, or half as many updates. A statement waits for its turn until its own timeout. A limit of 10 s failed 6 of 24 concurrent deletions
 on an idle cluster, as a tester (a model) showed with test/bugs/containment-leads/huge_row_deletes_time_out.

@@ -6,10 +6,13 @@
 
 **Fix.** They grow in proportion to a range's voters beyond three. So does the price of each commit of a loop: without that, a loop of advisory locks still reached 2.1 in one run of three.
 
-**What remains.** In three runs the best tries of the loops that write were 1.4 to 1.9. A loop of `nextval`, whose reserved values need round trips and no writes, measured 1.15 on a
-busy machine and 1.9 to 3.0 on a quieter one, so the script still fails in some runs. Its fixed price per wait was left alone: a price must not follow the load, and one that covers
-the quiet machine would overcharge on the busy one.
+A loop of `nextval`, whose reserved values need round trips and no writes, still measured 1.15 to 3.0. The price of its waits covered one confirming follower, and five replicas need two. Each
+further one now costs as much again. In eleven runs on a busy machine, the best tries of that loop were 0.85 to 1.72, and the worst single try 2.6.
 
-**Cost.** A write on five replicas costs 5/3 as many request units.
+**What remains.** The loop that rewrites a row of 1 MB had best tries of 1.6 to 2.2 in eight runs, so the script still fails in some. A profile showed no wasted step: a third was system calls, and a third
+copies, many into fresh pages. Charging half as much again for values above 256 KiB gave 1.2 to 1.4 in four runs, and was reverted. It throttled the neighbor of
+test/bugs/containment-leads/huge_writers_starve_neighbor at its eleventh update, which the default budget has covered so far.
 
-**Tests.** test/bugs/containment-leads/loop_undercharged.
+**Cost.** A write on five replicas costs 5/3 as many request units, and a confirmed wait of a long loop twice as many.
+
+**Tests.** `TestLoopPaysForEachConfirmingFollower`, test/bugs/containment-leads/loop_undercharged.
