@@ -27,6 +27,7 @@ manual's own lists of differences.
 | An SQL function that returned a row with too many fields lost the last ones. | Missing check | `42804` | `TestSQL/query/suspended_set_functions` |
 | A custom parameter was undefined after a rollback of its first `SET`, where PostgreSQL leaves it empty. | The rollback restored all settings. | It keeps the names. A re-execution does not. | `TestSQL/session/custom_settings_after_rollback` |
 | An update that assigned a column's own value again passed a `NOT VALID` domain check. | Only changed values were checked. | Assigned ones are too, so `SET a = a` can fail where PostgreSQL does not check. | `TestSQL/dml/domain_not_valid` |
+| `to_char` printed `#` for a Roman numeral beyond the range of `integer`. | Missing check | `22003` | `TestSQL/query/roman_overflow` |
 | Invalid UTF-8 in an HTTP body was stored as U+FFFD. | The JSON decoder substitutes it. | `22021` | `TestBadRequestsKeepSQLState` |
 | `((){1,1}?)?` captured nothing. | PostgreSQL drops the preference of a `{1,1}` that ends a branch, if its group has none. | The same rule | test/bugs/sql/regex_repeats_empty_group |
 
@@ -34,11 +35,12 @@ manual's own lists of differences.
 | --- | --- | --- |
 | Patterns with back references | 166 of 20,000 | 3 of 40,000 before the `{1,1}` fix, with 7,482 refused |
 | 30,000 patterns with nested and empty groups | 105 | 0 |
+| 40,000 calls of six functions, with all kinds of patterns | Not run | 0, with 3,145 refused |
 | 4,000 ranks with 3 to 90 operands | 1,275 | 0 |
 | 300 self-referencing cascades with a row trigger's transition table | 198 | 2, in the order of the rows |
 
 ## Not fixed
 
-- **A locking query that changes its own rows,** as in `SELECT process(id) FROM job FOR UPDATE`, returns them. PostgreSQL computes the
+- **A locking query that changes its own rows** (test/bugs/sql/locking_query_returns_own_update), as in `SELECT process(id) FROM job FOR UPDATE`, returns them. PostgreSQL computes the
   select list before it locks a row, and then drops the row that the function has changed. Copying that would run the function for rows
-  that `SKIP LOCKED` passes, and a refusal would break the calls that change no locked row.
+  that `SKIP LOCKED` passes, and a refusal would break the calls that change no locked row. Neither was tried.
