@@ -85,6 +85,8 @@ type RecordLock struct {
 	IndexID uint32
 	// IsExclusive extends that to the table's readers, for DDL that takes ACCESS EXCLUSIVE in PostgreSQL.
 	IsExclusive bool
+	// ExcludesOnlyWriters lets the readers of Span proceed.
+	ExcludesOnlyWriters bool
 }
 
 // Statement describes an SQL statement to the lock manager, which learns from it what to lock.

@@ -325,6 +325,9 @@ func (t *txn) LockRecords(ctx context.Context, records []kv.RecordLock) error {
 		if record.IsExclusive {
 			locks[index].ImpliedMode = message.ModeExcludeAll
 		}
+		if record.ExcludesOnlyWriters {
+			locks[index].Mode, locks[index].Before = message.ModeExcludeWriters, nil
+		}
 	}
 	return t.acquireSpanLocks(ctx, locks, kv.LockWait, false)
 }

@@ -6,6 +6,7 @@
 PostgreSQL waits. For a paused `COPY FROM`, b8828e1 waited too.
 
 **Siblings,** from the new test. So did a writing block that read a table which an idle block had altered, and a block's `UPDATE` or `FOR UPDATE` by a scan, behind an idle writer of its row.
+A tester (a model) of the fix added DDL behind an idle block's DDL on the same table, which waits for the lock of the whole schema.
 
 **Cause.** In each case the first lock in the way exists only for serializability: that of a catalog record, or of the scan. The lock that PostgreSQL has would have been requested next.
 

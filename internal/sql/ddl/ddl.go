@@ -6,6 +6,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -32,7 +33,8 @@ type Host interface {
 	// GetCommittedCatalog returns the catalog without the transaction's own changes.
 	GetCommittedCatalog() *catalog.Catalog
 	// LockSchema precedes each change of a stored record. Two schema changes cannot be merged, so the later one waits.
-	LockSchema() error
+	// oid is the statement's target, or the first object that it changes.
+	LockSchema(oid catalog.OID) error
 	// ExcludeReaders waits for the transactions that could not continue under changed, in which the objects with oids
 	// differ from current, and makes later ones wait.
 	ExcludeReaders(oids []catalog.OID, current, changed *catalog.Catalog) error
@@ -271,7 +273,7 @@ func (e *executor) prepareChange(oid catalog.OID) error {
 		return nil
 	}
 	e.isSchemaLocked = true
-	return e.host.LockSchema()
+	return e.host.LockSchema(cmp.Or(e.alteredTableOID, oid))
 }
 
 // put stores object in the private catalog.

@@ -86,7 +86,7 @@ type soleHost struct{}
 
 func (soleHost) GetCommittedCatalog() *catalog.Catalog                                  { return catalog.Empty }
 func (soleHost) ExcludeReaders([]catalog.OID, *catalog.Catalog, *catalog.Catalog) error { return nil }
-func (soleHost) LockSchema() error                                                      { return nil }
+func (soleHost) LockSchema(catalog.OID) error                                           { return nil }
 func (soleHost) EnableTemporaryStorage()                                                {}
 
 func compileStatement(t testing.TB, environment *exec.Environment, text string) *exec.Statement {

@@ -138,6 +138,10 @@ func (t *batchTxn) LockSpans(context.Context, []keys.Span, kv.SpanLockMode, bool
 	return transaction.ErrNotBatched
 }
 
+func (t *batchTxn) LockRecords(context.Context, []kv.RecordLock) error {
+	return transaction.ErrNotBatched
+}
+
 func (t *batchTxn) GetSequence(_ context.Context, id uint32) (kv.SequenceState, error) {
 	state, err := t.Txn.GetSequence(t.ctx, id)
 	return state, t.hideLockTimeout(err)

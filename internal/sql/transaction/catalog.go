@@ -221,11 +221,15 @@ type ddlHost Runner
 
 func (h *ddlHost) GetCommittedCatalog() *catalog.Catalog { return h.schema.Catalog }
 
-func (h *ddlHost) LockSchema() error {
+func (h *ddlHost) LockSchema(oid catalog.OID) error {
 	if h.state.hasSchemaChange {
 		return nil
 	}
-	return h.storage.LockSpans(h.environment.StatementContext, []keys.Span{keys.CatalogSpan}, kv.ExcludeWriters, false)
+	record := kv.RecordLock{Span: keys.CatalogSpan, ExcludesOnlyWriters: true}
+	if table := h.schema.Catalog.GetTable(oid); table != nil && table.Primary != nil {
+		record.IndexID = table.Primary.ID
+	}
+	return h.storage.LockRecords(h.environment.StatementContext, []kv.RecordLock{record})
 }
 
 // ExcludeReaders also waits for the transactions that share none of the records, but for which holdUnder would fail. They

@@ -122,6 +122,11 @@ func (t *storageTxn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.S
 	return t.Txn.LockSpans(ctx, spans, mode, isNoWait)
 }
 
+func (t *storageTxn) LockRecords(ctx context.Context, records []kv.RecordLock) error {
+	t.runner.unpinSnapshot()
+	return t.Txn.LockRecords(ctx, records)
+}
+
 // checkWritable lets a read-only transaction change temporary tables.
 func (t *storageTxn) checkWritable(command string, key []byte) error {
 	t.mayHaveWrites = true
