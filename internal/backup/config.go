@@ -28,6 +28,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// AskWitnesses asks some other storage nodes about their store. By default there are none.
 	AskWitnesses func(context.Context, control.StoreQuery) []control.StoreReport
+	// SaveReplicaVersions, if set, is control.Client.SaveReplicaVersions.
+	SaveReplicaVersions func(ctx context.Context, name string) error
 	// ReportCutOff, if set, learns in each round of an Uploader whether other nodes can use the store and this one cannot.
 	ReportCutOff func(isCutOff bool)
 	// LastWrite is the last argument of SaveLastWrite, which stores it durably if it is set.

@@ -176,6 +176,12 @@ func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 	if err != nil {
 		return fmt.Errorf("%w, so a restore of the fleet would undo the deletion of %q: %w", kv.ErrHistoryUnavailable, name, err)
 	}
+	// Old copies of the disks would serve the database, unless the store contradicts them. A node that fails here saves later.
+	if save := r.config.SaveReplicaVersions; save != nil {
+		if err := save(ctx, name); err != nil {
+			r.config.Logger.Debug("not every replica has saved its disk version after a deletion", "database", name, "error", err)
+		}
+	}
 	return nil
 }
 

@@ -112,7 +112,7 @@ func newNode(config Config, controlClient *control.Client, credentials *rpc.Cred
 	client := kvclient.New(kvclient.Config{Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime})
 	if history := config.Backup; history.Store != nil {
 		history.Store, history.Client, history.Logger = history.Store.SelectCluster(identity.ClusterID), client, config.Logger
-		history.AskWitnesses = controlClient.AskStoreWitnesses
+		history.AskWitnesses, history.SaveReplicaVersions = controlClient.AskStoreWitnesses, controlClient.SaveReplicaVersions
 		config.Tenants.History = backup.NewReader(history)
 	}
 	n := &node{

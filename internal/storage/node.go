@@ -100,7 +100,8 @@ type node struct {
 	store       *replica.Store
 	controller  *placement.Controller
 	routeServer *routing.Server
-	// uploader and collector are nil without a backup store.
+	// storeWitness, uploader and collector are nil without a backup store.
+	storeWitness *witness
 	uploader     *backup.Uploader
 	collector    *backup.Collector
 	queryNodes   queryNodeList
@@ -213,7 +214,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.store.Start()
 	n.routeServer.Handle(rpc.MethodKV, stallGuard{n})
 	n.routeServer.Handle(rpc.MethodRangeControl, n.mux)
-	n.diskVersions = newDiskVersionTable()
+	n.diskVersions, n.storeWitness = newDiskVersionTable(), n.newStoreWitness(ctx)
 	n.registerProcedures()
 	n.background.Go(func() { n.runWitnessExchanges(ctx) })
 	n.background.Go(func() { n.routeServer.PublishRoutes(ctx) })

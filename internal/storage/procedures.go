@@ -36,6 +36,8 @@ func (n *node) registerProcedures() {
 	control.AnnounceProcedure.HandleNode(n.mux, n.handleAnnouncement)
 	loadDiskVersionsProcedure.HandleNode(n.mux, n.diskVersions.handleLoad)
 	saveDiskVersionProcedure.HandleNode(n.mux, n.diskVersions.handleSave)
+	saveInStoreProcedure.HandleNode(n.mux, n.handleSaveInStore)
+	control.SaveReplicaVersionsProcedure.HandleRange(n.mux, n.handleSaveReplicaVersions)
 	control.DrainProcedure.HandleNode(n.mux, n.handleDrain)
 	control.ListSurvivorsProcedure.HandleNode(n.mux, n.handleListSurvivors)
 	control.RecoverProcedure.HandleNode(n.mux, n.handleRecover)

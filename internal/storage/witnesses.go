@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
@@ -36,6 +38,7 @@ const (
 var (
 	loadDiskVersionsProcedure = control.Procedure[kv.NodeID, [][]byte]("LoadDiskVersions")
 	saveDiskVersionProcedure  = control.Procedure[control.DiskVersions, control.None]("SaveDiskVersion")
+	saveInStoreProcedure      = control.Procedure[control.None, control.None]("SaveDiskVersionInStore")
 
 	errOldDisk = errors.New("the disk is old, or the node is out of service")
 )
@@ -46,8 +49,9 @@ type witness struct {
 	load func(context.Context) ([][]byte, error)
 	save func(context.Context, []byte) error
 
-	// savedVersion belongs to the exchange that has set isExchanging.
+	// savedVersion and refreshTime belong to the exchange that has set isExchanging. savedVersion covers the writes before refreshTime.
 	savedVersion           []byte
+	refreshTime            time.Time
 	isExchanging, wasAsked atomic.Bool
 	// isRequired means that the witness has contradicted the disk, so the start waits for wasAsked beyond witnessTimeout.
 	isRequired atomic.Bool
@@ -132,7 +136,7 @@ func (n *node) findRevivedDatabase(ctx context.Context) (string, error) {
 
 // runWitnessExchanges ends the store's wait for the witnesses, and keeps them up to date until ctx is done.
 func (n *node) runWitnessExchanges(ctx context.Context) {
-	storeWitness, deadline := n.newStoreWitness(ctx), time.Now().Add(witnessTimeout)
+	storeWitness, deadline := n.storeWitness, time.Now().Add(witnessTimeout)
 	n.background.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(startPollInterval) {
 			isEarly := time.Now().Before(deadline)
@@ -223,6 +227,56 @@ func (n *node) exchangeDiskVersion(ctx context.Context, asked *witness, version 
 	}
 	asked.savedVersion = version
 	return nil
+}
+
+// handleSaveReplicaVersions serves control.SaveReplicaVersionsProcedure. The nodes that have committed an entry meet every majority,
+// so once they have saved, no set of older disks can serve the range.
+func (n *node) handleSaveReplicaVersions(ctx context.Context, key []byte, _ control.None) (control.None, error) {
+	status, err := n.controller.FindLedRange(key)
+	if err != nil {
+		return control.None{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, control.WitnessSaveTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, voter := range status.Descriptor.Replicas {
+		isDown := slices.ContainsFunc(n.store.ListPeers(), func(peer replica.PeerStatus) bool { return peer.NodeID == voter.NodeID && !peer.IsLive })
+		if member, isKnown := n.gossip.GetView().FindMember(voter.NodeID); isKnown && !isDown && !voter.IsLearner {
+			group.Go(func() error {
+				_, err := saveInStoreProcedure.CallNode(ctx, n.endpoint, member.Address, member.NodeID, control.None{})
+				return err
+			})
+		}
+	}
+	return control.None{}, group.Wait()
+}
+
+// handleSaveInStore returns once the backup store has a disk version from after the call's arrival. Concurrent calls share one exchange.
+func (n *node) handleSaveInStore(ctx context.Context, _ control.None) (control.None, error) {
+	asked, arrivalTime := n.storeWitness, time.Now()
+	if asked == nil {
+		return control.None{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, control.WitnessSaveTimeout)
+	defer cancel()
+	for asked.isExchanging.Swap(true) {
+		if err := clock.SystemRuntime.Sleep(ctx, startPollInterval); err != nil {
+			return control.None{}, err
+		}
+	}
+	defer asked.isExchanging.Store(false)
+	if asked.refreshTime.After(arrivalTime) {
+		return control.None{}, nil
+	}
+	refreshTime := time.Now()
+	version, err := awaitResult(ctx, n.store.RefreshDiskVersion)
+	if err != nil || version == nil {
+		return control.None{}, err
+	}
+	if err = n.exchangeDiskVersion(ctx, asked, version); err == nil {
+		asked.refreshTime = refreshTime
+	}
+	return control.None{}, err
 }
 
 // diskVersionTable is this node's side as a witness.

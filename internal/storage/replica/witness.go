@@ -23,6 +23,16 @@ func (s *Store) GetDiskVersion() []byte {
 	return nil
 }
 
+// RefreshDiskVersion calls done with the result of GetDiskVersion, which then covers every durable log write.
+func (s *Store) RefreshDiskVersion(done func(version []byte)) {
+	s.postTask(func() {
+		if !s.isHalted.Load() && s.bootRecords.isVerified {
+			s.updateBootRecords()
+		}
+		done(s.GetDiskVersion())
+	})
+}
+
 // HasHeardAllPeers reports whether every node that shares a range has checked the disk since the start.
 func (s *Store) HasHeardAllPeers() bool { return s.bootRecords.hasHeardAllPeers.Load() }
 
