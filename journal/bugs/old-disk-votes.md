@@ -57,7 +57,7 @@ The proof covers a restore with no reachable witness, and nothing else. Two neig
 
 | Case | What would close it | Why it is not done |
 | --- | --- | --- |
-| A witness is reachable, but the disk lacks only about the last second (two through a query node) | Writing to the witness before each acknowledgment, while it answers | Every commit would wait for the object store. |
+| A witness is reachable, but the disk lacks only about the last second (two through a query node) | Writing to the witness before each acknowledgment, while it answers | Every commit would wait for the object store. Only [deletions](pre-upgrade-copies-revive-database.md) do. |
 | The snapshot is restored to a new volume, whose serial number differs | Recording the serial number | It is specific to each platform, hidden in most containers, and unchanged by a rollback in place. |
 
 A resumed virtual machine also restores its memory, so it cannot tell that it has started again. It is the same argument with "paused at t" as the second run:

@@ -16,3 +16,22 @@ operator knows which of the two histories counts.
 **Cost.** Two requests to the store per local database, once, at a start that the store contradicts. That start waits for them.
 
 **Test.** test/bugs/replication/pre_upgrade_copies_revive_database.
+
+## Copies that lack only the last second
+
+**Found by** the model that made the fix, in a search for other disks that are older than a tombstone. An idle cluster was copied, a database was deleted, and all nodes
+were killed at once. The copies served that database in 3 of 3 runs.
+
+**Cause.** A node saves its disk version once per second, so the store had the tombstone but no version that contradicted the copies.
+
+**Fix.** Before a deletion is acknowledged, the live nodes of its home range save their current versions in the store. Those that committed it meet every majority, so no
+set of older disks can serve that range while the store answers. Concurrent deletions share one save per node.
+
+**Rejected.** Looking up the tombstones at every start. That takes two requests per database, and a follower that merely lags holds deleted databases too.
+
+**Cost.** In three alternating runs with a directory store on a busy machine, the median `DELETE` took 12 to 18 ms in place of 6 to 8 ms, and 32 clients deleted 430 to 600 databases per second
+in place of 630 to 880. On S3 it waits for one more GET and PUT.
+
+**What remains.** The wait ends after 1 s, so that one hung node cannot block deletions. A node that has not saved by then does so with its next periodic exchange.
+
+**Test.** test/bugs/replication/copies_of_last_second_revive_database.
