@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"strings"
 	"testing"
@@ -55,17 +56,22 @@ func TestCatalogSizeIsEstimatedForEachKindOfObject(t *testing.T) {
 			runtime.ReadMemStats(&statistics)
 			return float64(statistics.HeapAlloc)
 		}
-		startSize, estimatedSize := getHeapSize(), 0
-		var copies []*catalog.Catalog
-		for estimatedSize < 100<<20 {
-			records, err := catalog.ReadRecords(stored.Pairs)
-			require.NoError(t, err)
-			loaded, err := catalog.Load(records)
-			require.NoError(t, err)
-			copies, estimatedSize = append(copies, loaded), estimatedSize+loaded.GetMemorySize()
+		var ratio float64
+		// Earlier tests release memory in the background, so a measurement counts only if the heap returns to its size.
+		for isStable := false; !isStable; {
+			startSize, estimatedSize := getHeapSize(), 0
+			var copies []*catalog.Catalog
+			for estimatedSize < 100<<20 {
+				records, err := catalog.ReadRecords(stored.Pairs)
+				require.NoError(t, err)
+				loaded, err := catalog.Load(records)
+				require.NoError(t, err)
+				copies, estimatedSize = append(copies, loaded), estimatedSize+loaded.GetMemorySize()
+			}
+			ratio = float64(estimatedSize) / (getHeapSize() - startSize)
+			runtime.KeepAlive(copies)
+			isStable = math.Abs(getHeapSize()-startSize) < 4<<20
 		}
-		ratio := float64(estimatedSize) / (getHeapSize() - startSize)
-		runtime.KeepAlive(copies)
 		require.True(t, ratio > 0.8 && ratio < 3, "%s: the estimate is %.2f times the heap's growth", name, ratio)
 	}
 }
@@ -110,21 +116,25 @@ func TestSessionsRetainBoundedVersionsOfLargeCatalog(t *testing.T) {
 }
 
 func TestLargeCatalogsYieldMemoryToNeighbors(t *testing.T) {
-	const nodeLimit = 128 << 20
-	registry := prometheus.NewRegistry()
-	node := startNode(t, sql.Options{MemoryLimit: nodeLimit, Registerer: registry})
-	otherNode := sqltest.StartNodeWithOptions(t, node.Cluster, sql.Options{}, pgwire.Options{})
+	const nodeLimit, databaseCount = 128 << 20, 12
+	otherNode, registry := sqltest.StartNode(t), prometheus.NewRegistry()
+	for index := range databaseCount {
+		createLargeSchema(sqltest.Connect(t, otherNode.CreateDatabase(fmt.Sprint("large", index))), 80)
+	}
+	// Storage shares this heap, so the watchdog would blame the logins for its growth.
+	runtime.GC()
+	node := sqltest.StartNodeWithOptions(t, otherNode.Cluster, sql.Options{MemoryLimit: nodeLimit, Registerer: registry}, pgwire.Options{})
 	for index := 0; ; index++ {
-		require.Less(t, index, 12, "no login was refused")
-		name := fmt.Sprint("large", index)
-		createLargeSchema(sqltest.Connect(t, otherNode.CreateDatabase(name)), 80)
-		holder, err := pgconn.Connect(t.Context(), node.GetURL(name))
+		require.Less(t, index, databaseCount, "no login was refused")
+		holder, err := pgconn.Connect(t.Context(), node.GetURL(fmt.Sprint("large", index)))
 		if err != nil {
 			require.Equal(t, "53000", sqltest.GetCode(err))
 			break
 		}
 		defer holder.Close(t.Context())
 	}
+	// The refused login's reservation must not count as memory that the neighbors' statements then add.
+	runtime.GC()
 	var neighbors []*sqltest.Connection
 	for index := range 6 {
 		neighbors = append(neighbors, sqltest.Connect(t, node.CreateDatabase(fmt.Sprint("neighbor", index))))
