@@ -307,3 +307,12 @@ func TestViolationThatEndsFailsNoLaterStatement(t *testing.T) {
 	cluster.addHook("Check", func(ctx context.Context) error { return other.Exec(ctx, "DELETE FROM product").Close() })
 	require.Equal(t, "1", app.Run("INSERT INTO product VALUES (1); SELECT count(*) FROM product"))
 }
+
+func TestReplayThatCannotLockReportsTheConflict(t *testing.T) {
+	node, cluster := startScriptedNode(t, sql.Options{})
+	app, _ := openShop(t, node)
+	app.Run("BEGIN; LOCK TABLE purchase NOWAIT")
+	cluster.addResults("Read", sqlstate.Errorf(sqlstate.DeadlockDetected, "deadlock detected"))
+	cluster.addResults("LockSpans", sqlstate.Errorf(sqlstate.LockNotAvailable, "could not obtain lock on row"))
+	require.Equal(t, "40P01", app.TryRun("SELECT price FROM product"))
+}

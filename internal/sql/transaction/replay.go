@@ -46,7 +46,8 @@ func (r *Runner) replayBlock(cause error) (err error) {
 		r.setSavepoints(savepoints)
 		r.sequences.restore(interrupted.start.sequences)
 		t.isLost, t.hasQueried, r.record.isReplayable = true, true, false
-		if errors.Is(err, errDiverged) {
+		// 55P03 would belong to an earlier statement, and suggest that a rollback to a savepoint helps.
+		if errors.Is(err, errDiverged) || sqlstate.HasCode(err, sqlstate.LockNotAvailable) {
 			return cause
 		}
 		return err
