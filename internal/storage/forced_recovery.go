@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
@@ -130,7 +131,12 @@ func (n *node) findDeletedDatabases(ctx context.Context, descriptor *kv.RangeDes
 	if err := store.RequireIdentity(ctx, slices.Collect(maps.Keys(storeIDs))); err != nil {
 		return nil, err
 	}
-	candidates, err := collectRecoverable(ctx, n, descriptor.RangeID, keys.HeaderSpace, concurrency.DecodeDatabaseKey)
+	return n.findTombstones(ctx, store, descriptor.RangeID)
+}
+
+// findTombstones is findDeletedDatabases for a store that is known to be this cluster's.
+func (n *node) findTombstones(ctx context.Context, store *backup.Store, rangeID kv.RangeID) (map[concurrency.DatabaseKey]bool, error) {
+	candidates, err := collectRecoverable(ctx, n, rangeID, keys.HeaderSpace, concurrency.DecodeDatabaseKey)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
@@ -81,6 +82,7 @@ func (n *node) newStoreWitness(lifetime context.Context) *witness {
 	}
 	store, startTime := n.config.Backup.Store.SelectCluster(n.getRecord().Identity.ClusterID), time.Now()
 	result, isRollbackAccepted := &witness{name: "the backup store"}, false
+	var deletedNames map[kv.RangeID]string
 	result.load = func(ctx context.Context) ([][]byte, error) {
 		version, err := store.LoadDiskVersion(ctx, n.id)
 		if err != nil || n.getRecord().HasSavedDiskVersion {
@@ -93,13 +95,22 @@ func (n *node) newStoreWitness(lifetime context.Context) *witness {
 		}
 		result.isRequired.Store(true)
 		// A rollback may discard commits, but no deletion.
-		name, err := n.findRevivedDatabase(lifetime)
-		if err != nil {
-			n.logger.Warn("the data directory is older than the backup store, whose tombstones this node cannot read", "error", err)
-			return nil, err
-		} else if name != "" {
-			n.logger.Error("the data directory holds a database that has a tombstone in the backup store", "database", name)
-			return [][]byte{version}, nil
+		if deletedNames == nil {
+			if deletedNames, err = n.listDeletedNames(lifetime, store); err != nil {
+				n.logger.Warn("the data directory is older than the backup store, whose tombstones this node cannot read", "error", err)
+				return nil, err
+			}
+		}
+		for rangeID := range deletedNames {
+			// A peer that serves has no such database, and this node then elects no log that is behind that peer's.
+			if isObsolete, err := awaitResult(ctx, func(done func(bool)) { n.store.CheckObsolescence(rangeID, done) }); err != nil {
+				return nil, err
+			} else if isObsolete {
+				continue
+			} else if n.config.AcceptsOldDisk || n.store.IsServing() {
+				return [][]byte{version}, nil
+			}
+			return nil, errOldDisk
 		}
 		isRollbackAccepted = true
 		n.storeRollbackTime(startTime)
@@ -118,20 +129,26 @@ func (n *node) newStoreWitness(lifetime context.Context) *witness {
 	return result
 }
 
-// findRevivedDatabase returns the name of any local database that has a tombstone in the backup store, or an empty string.
-func (n *node) findRevivedDatabase(ctx context.Context) (string, error) {
+// listDeletedNames logs and returns, for each local replica that has one, a database with a tombstone in store.
+func (n *node) listDeletedNames(ctx context.Context, store *backup.Store) (map[kv.RangeID]string, error) {
+	names := map[kv.RangeID]string{}
 	for _, status := range n.store.ListRanges(keys.ClusterSpan) {
-		isDeleted, err := n.findDeletedDatabases(ctx, status.Descriptor)
+		isDeleted, err := n.findTombstones(ctx, store, status.Descriptor.RangeID)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		for database, hasTombstone := range isDeleted {
 			if hasTombstone {
-				return database.Name, nil
+				names[status.Descriptor.RangeID] = database.Name
 			}
 		}
 	}
-	return "", nil
+	if len(names) > 0 {
+		n.logger.Warn("the data directory holds databases that have a tombstone in the backup store, so this node waits for a peer that has deleted them; "+
+			"if none has, start this node with --accept-old-disk and use `baltradb range recover`, or keep the databases by starting all nodes with an empty backup store",
+			"databases_by_range", names)
+	}
+	return names, nil
 }
 
 // runWitnessExchanges ends the store's wait for the witnesses, and keeps them up to date until ctx is done.

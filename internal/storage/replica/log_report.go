@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -92,6 +93,16 @@ func (s *Store) adoptTerm(r *replica, term uint64) {
 		r.minVoteTerm = term + 1
 		s.stepRaft(r, makeRaftMessage(raftpb.MsgAppResp, r.id, r.id, term))
 	}
+}
+
+// CheckObsolescence calls done with whether the local replica of a range is gone, or behind that of a peer that serves.
+func (s *Store) CheckObsolescence(rangeID kv.RangeID, done func(isObsolete bool)) {
+	s.postTask(func() {
+		done(s.directory.byID[rangeID] == nil || slices.ContainsFunc(s.peers.byID.Values(), func(other *peer) bool {
+			_, isAhead := other.aheadLogs[rangeID]
+			return isAhead && other.isLive && !other.hasLostWrites
+		}))
+	})
 }
 
 // isElectable reports whether r may help to elect a replica, itself included, whose log ends at candidate.

@@ -126,7 +126,8 @@ func (s *Store) sendHeartbeats(messageType byte) {
 // acceptHeader updates a peer's liveness and disk version, and reports whether the batch comes from its current start, and
 // whether that is live.
 func (s *Store) acceptHeader(from *peer, header batchHeader) (isAccepted, isLive bool) {
-	if !s.checkError(s.bootRecords.verify(header.receiver, s.log.GetDurableSequence(), from.nodeID)) {
+	// After a recovery, a lost peer that returns remembers the discarded history, and the disk may hold the only replica of a range.
+	if !s.HasRecoveryEpoch() && !s.checkError(s.bootRecords.verify(header.receiver, s.log.GetDurableSequence(), from.nodeID)) {
 		return false, false
 	}
 	isNewBoot := header.sender.bootID != from.diskVersion.bootID

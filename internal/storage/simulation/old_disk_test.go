@@ -198,6 +198,17 @@ func TestRecoveredReplicaServesAfterASnapshot(t *testing.T) {
 	c.completeIncrement(0)
 }
 
+func TestLostPeerDoesNotReplaceARecoveredDisk(t *testing.T) {
+	c := newOldDiskCluster(t, time.Second)
+	c.intact.crash()
+	require.False(t, c.startWithWitness(c.lostVersion, true))
+	c.recoverRange()
+	c.intact.start()
+	c.runFor(5 * time.Second)
+	require.NoError(t, c.restored.failure)
+	require.NotNil(t, c.restored.findLeadership(0))
+}
+
 func TestRecoveryLeavesOtherReplicasSuspended(t *testing.T) {
 	quiescent := newQuiescentCluster(t, 3, 2)
 	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1], intact: quiescent.nodes[2]}
