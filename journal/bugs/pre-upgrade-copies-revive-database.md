@@ -7,15 +7,19 @@
 **Cause.** A disk that the store contradicts never serves, and that is what keeps deletions in force. A directory that has never saved a disk version was
 excused, so that a cluster can be upgraded again after a rollback. The excuse ignored the tombstones.
 
-**Fix.** Such a node looks up the tombstone of each of its databases, as `range recover` does, before it serves. With one, its disk is old: it names the
-database and stays out of service. `range recover` then repeats the deletion, and an empty store keeps the database.
+**Fix.** Such a node looks up the tombstone of each of its databases, as `range recover` does, before it serves. With one, it names the
+database and stays out of service, until a peer that serves reports a longer log of that range. If there is none, `--accept-old-disk` and `range recover` repeat the
+deletion, and an empty store keeps the database.
+
+**A failed attempt,** found by an independent tester (a model). The first fix called every such disk old, although a replica that has only missed the deletion looks the same.
+It also required the store's identity, as `range recover` does, and so waited without end after a rollback that had used another store.
 
 **Rejected.** Repeating the deletion at the start. After a rollback the earlier release may have taken commits in that database for months, and only the
 operator knows which of the two histories counts.
 
 **Cost.** Two requests to the store per local database, once, at a start that the store contradicts. That start waits for them.
 
-**Test.** test/bugs/replication/pre_upgrade_copies_revive_database.
+**Tests.** test/bugs/replication/{pre_upgrade_copies_revive_database,second_upgrade_refuses_lagging_node,second_upgrade_waits_for_store_identity}.
 
 ## Copies that lack only the last second
 

@@ -12,6 +12,9 @@ recovery's own batch. A split passes it on. A replica of another epoch stays sus
 Witnesses remember the epoch with the disk version. Evidence from an earlier epoch no longer counts, so the node can save versions again, and a
 second rollback makes it old again. A suspended replica counts toward no majority in `range list`, `status` and `range recover`.
 
+Another independent tester (a model) then showed that a lost peer that boots made the survivor set its directory aside, with the only replica of each recovered range.
+A disk with an epoch now ignores the versions that peers remember, which carry none. Witnesses and the peers' log reports still cover its next rollback.
+
 **Rejected.**
 - Storing only a flag per replica. The node could never replace the witnesses' evidence, so a restore of a later snapshot of the same volume would have served unnoticed.
 - Only correcting the count, so that `range recover` can be repeated. That is safe, but every restart before the ranges have moved would need an operator.
@@ -19,4 +22,4 @@ second rollback makes it old again. A suspended replica counts toward no majorit
 **Cost.** One more key per recovered replica, and one flag in each message between storage nodes.
 
 **Tests.** `TestOldDiskServesOnlyWhatIsRecoveredFromIt`, `TestRecoveryLeavesOtherReplicasSuspended`, `TestRollbackAfterARecoveryIsExposed`,
-`TestRecoveredReplicaServesAfterASnapshot`, `TestSuspendedVoterIsNoPartOfAMajority`; test/bugs/replication/restart_strands_recovered_ranges.
+`TestRecoveredReplicaServesAfterASnapshot`, `TestLostPeerDoesNotReplaceARecoveredDisk`, `TestSuspendedVoterIsNoPartOfAMajority`; test/bugs/replication/restart_strands_recovered_ranges.
