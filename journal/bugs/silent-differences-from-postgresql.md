@@ -22,7 +22,7 @@ manual's own lists of differences.
 | A row trigger's transition table held all levels of a cascade. | The whole cascade ran before the first call. | With such a trigger the queue runs in order, and a call closes the table that it reads. | `TestSQL/dml/cascade_transitions`, test/bugs/sql/cascade_transition_tables |
 | `txid_current()` could repeat. | It was the start time and 12 bits of the process ID, of which 10 are equal on one node. | The time part increases strictly on each node, and the bits are [leased](transaction-id-repeats-on-two-nodes.md). | `TestTransactionIDsAreUniqueWhateverTheClocksShow` |
 | `ts_rank` differed for seven or more operands with one lexeme both with and without `:*`. | The first one after PostgreSQL's unstable sort counts. | The same sorting algorithm | test/bugs/sql/rank_of_repeated_prefix |
-| A `SCROLL` or `WITH HOLD` cursor called its volatile functions at `DECLARE`. | It computed all rows at once. | In a block it computes them as it reaches them, and `COMMIT` computes the rest of a held one. | `TestSQL/session/volatile_cursors` |
+| A `SCROLL` cursor called its volatile functions at `DECLARE`. | It computed all rows at once. | In a block it computes them as it reaches them. | `TestSQL/session/volatile_cursors` |
 | A routine's next transaction kept `READ ONLY`, and ignored `default_transaction_read_only`. A streaming cursor outlived its transaction. | The end of a routine's transaction reset neither. | Only `AND CHAIN` keeps the mode. The cursor is closed. | `TestSQL/plpgsql/transaction_mode` |
 | An SQL function that returned a row with too many fields lost the last ones. | Missing check | `42804` | `TestSQL/query/suspended_set_functions` |
 | A custom parameter was undefined after a rollback of its first `SET`, where PostgreSQL leaves it empty. | The rollback restored all settings. | It keeps the names. A re-execution does not. | `TestSQL/session/custom_settings_after_rollback` |
@@ -41,6 +41,8 @@ manual's own lists of differences.
 
 ## Not fixed
 
+- **A `WITH HOLD` cursor calls its volatile functions at `DECLARE`,** and PostgreSQL at `FETCH` and `COMMIT`. The fix
+  [lost writes](held-cursor-loses-writes-at-commit.md), and was undone.
 - **A locking query that changes its own rows** (test/bugs/sql/locking_query_returns_own_update), as in `SELECT process(id) FROM job FOR UPDATE`, returns them. PostgreSQL computes the
   select list before it locks a row, and then drops the row that the function has changed. Copying that would run the function for rows
   that `SKIP LOCKED` passes, and a refusal would break the calls that change no locked row. Neither was tried.

@@ -111,6 +111,10 @@ func (h *host) RollbackTo(target any) {
 func (h *host) IsInBlock() bool { return h.Runner.IsInAnyBlock() }
 
 func (h *host) EndTransaction(isCommit, isChained bool) error {
+	// In a block the call fails, and the cursors of earlier statements must stay as they are.
+	if h.IsInBlock() {
+		return h.Runner.EndRoutineTransaction(isCommit, isChained)
+	}
 	isStreaming := func(p *portal.Portal) bool {
 		return p.IsRoutineCursor && p.IsLocking() && p.Cursor != nil && !p.HasFailed
 	}

@@ -94,21 +94,10 @@ func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
 func (p *Portal) seekNextRow() ([]types.Datum, error) { return p.seekRow(p.scroll.position + 1) }
 
 // MaterializeLazily makes the started query of p a cursor that can move in both directions. It computes each row when
-// the cursor first reaches it.
+// the cursor first reaches it, so p must not be holdable.
 func (p *Portal) MaterializeLazily(account *admission.MemoryAccount) {
 	p.scroll.account, p.scroll.source = account, &Execution{Cursor: p.Cursor}
 	p.Cursor, p.ProduceRow = nil, p.seekNextRow
-}
-
-// HasUncomputedHeldRows reports whether p needs ComputeRemainingRows before it outlives its transaction.
-func (p *Portal) HasUncomputedHeldRows() bool { return p.IsHoldable && p.scroll.source != nil }
-
-// ComputeRemainingRows completes MaterializeLazily. A cursor that has failed stays so.
-func (p *Portal) ComputeRemainingRows() error {
-	if p.HasFailed && p.scroll.source != nil {
-		p.scroll.release()
-	}
-	return p.computeRows(math.MaxInt64)
 }
 
 // IsLocking reports whether p has the plan of a query with a locking clause.
@@ -180,7 +169,7 @@ func planFetch(scroll *scrollState, node *pg.FetchStmt) (first, stride, count in
 func (p *Portal) StartMotion(node *pg.FetchStmt) func() ([]types.Datum, error) {
 	var startErr error
 	if node.Direction == pg.FetchDirection_FETCH_ABSOLUTE && node.HowMany < 0 {
-		startErr = p.ComputeRemainingRows()
+		startErr = p.computeRows(math.MaxInt64)
 	}
 	position, stride, remainingCount := planFetch(&p.scroll, node)
 	return func() ([]types.Datum, error) {

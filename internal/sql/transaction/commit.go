@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/ddl"
-	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -47,7 +47,7 @@ func (r *Runner) commitEffects() error {
 	if t := &r.transaction; r.storage.Txn != nil && t.hasQueried {
 		r.OpenUnit()
 		hasDeferredWork := !r.environment.Deferred.IsEmpty()
-		err := r.verifyError(r.finishWrites())
+		err := r.verifyError(cmp.Or(r.environment.Deferred.Flush(r.environment), r.applyCommitActions()))
 		t.isCommitting = true
 		if err != nil {
 			return err
@@ -74,25 +74,6 @@ func (r *Runner) commitEffects() error {
 		r.holdSchemas()
 	}
 	return nil
-}
-
-// finishWrites runs the deferred triggers and the remaining rows of WITH HOLD cursors, each of which can cause more of
-// the other, and then the ON COMMIT clauses.
-func (r *Runner) finishWrites() error {
-	for {
-		if err := r.environment.Deferred.Flush(r.environment); err != nil {
-			return err
-		}
-		cursors := r.portals.ListCursors((*portal.Portal).HasUncomputedHeldRows)
-		if len(cursors) == 0 {
-			return r.applyCommitActions()
-		}
-		for _, cursor := range cursors {
-			if err := cursor.ComputeRemainingRows(); err != nil {
-				return err
-			}
-		}
-	}
 }
 
 // applyCommitActions executes the ON COMMIT clauses of temporary tables.
