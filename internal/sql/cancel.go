@@ -159,6 +159,14 @@ func (s *Session) startStatementTimer() {
 	}
 }
 
+// RestartStatementTimer implements command.Connection.
+func (c *connection) RestartStatementTimer() {
+	if state := &c.cancellation; state.timer != nil && state.timer.Stop() {
+		state.timer = nil
+		(*Session)(c).startStatementTimer()
+	}
+}
+
 // TimeRepetition implements command.Connection.
 func (c *connection) TimeRepetition() (endRepetition func()) {
 	state, timeout := &c.cancellation, c.runner.GetSettings().StatementTimeout

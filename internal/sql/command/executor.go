@@ -38,6 +38,8 @@ type Connection interface {
 	RecordRepetition(repeated *compiler.Statement, cost admission.Cost)
 	// TimeRepetition gives such a statement a statement_timeout of its own, and stops the running one's until endRepetition.
 	TimeRepetition() (endRepetition func())
+	// RestartStatementTimer is as in transaction.Executor.
+	RestartStatementTimer()
 	// Interrupt makes the running statement fail with cause.
 	Interrupt(cause *sqlstate.Error)
 	// ListSessions returns the database's sessions on every query node that answers.
@@ -147,6 +149,9 @@ func (e *Executor) ExecutePortal(p *portal.Portal, options portal.Options) error
 	}
 	return e.deliverResult(p, options)
 }
+
+// RestartStatementTimer implements transaction.Executor.
+func (e *Executor) RestartStatementTimer() { e.connection.RestartStatementTimer() }
 
 // ResumePortal continues a suspended portal, or a cursor.
 func (e *Executor) ResumePortal(p *portal.Portal, options portal.Options) error {

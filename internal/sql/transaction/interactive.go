@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/portal"
 )
 
@@ -61,15 +60,9 @@ func (r *Runner) needsLocks(isRequested bool) bool {
 	return isRequested || r.storage.hasRead
 }
 
-// needsLocksForInput reports whether the unit must restart before it consumes input that it cannot keep. A COPY that reads
+// needsLocksForInput reports whether the unit must restart before it consumes input that it cannot keep. A COPY that has read
 // nothing need not, since its locks would make the table's other writers wait.
-func (r *Runner) needsLocksForInput() bool {
-	runsRoutine := func(oid catalog.OID) bool {
-		table := r.environment.Catalog.GetTable(oid)
-		return oid == allRowTypes || table != nil && len(table.Triggers) > 0
-	}
-	return r.canRestartWithLocks() && (r.storage.hasRead || slices.ContainsFunc(r.catalogReads.oids, runsRoutine))
-}
+func (r *Runner) needsLocksForInput() bool { return r.storage.hasRead && r.canRestartWithLocks() }
 
 // StreamRows is Stream for a caller that returns its error, and so can be restarted with locks.
 func (r *Runner) StreamRows() error {

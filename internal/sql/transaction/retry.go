@@ -184,6 +184,7 @@ func (r *Runner) restartUnit(cause error) error {
 			err = r.replayBlock(err)
 		}
 	case errors.Is(cause, errNeedsLocks):
+		r.executor.RestartStatementTimer()
 		r.makeInteractive(u.start)
 		r.replaceStorageTransaction()
 	case u.isWholeTransaction:

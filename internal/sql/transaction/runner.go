@@ -81,6 +81,8 @@ type Database struct {
 type Executor interface {
 	// ExecutePortal runs a portal from its start, and writes its output. It may be called again for the same portal.
 	ExecutePortal(p *portal.Portal, options portal.Options) error
+	// RestartStatementTimer gives the running statement its whole statement_timeout again.
+	RestartStatementTimer()
 }
 
 // Config connects a Runner to its session.
