@@ -41,7 +41,13 @@ manual's own lists of differences.
 
 ## Not fixed
 
-- **A `WITH HOLD` cursor calls its volatile functions at `DECLARE`,** and PostgreSQL at `FETCH` and `COMMIT`. The fix
+An independent tester (a model) of views found the first three. No fix of them has been run.
+
+- **A constant key of grouping sets** (test/bugs/sql/constant_grouping_key_replaces_equal_constants) replaces every equal constant. It needs an identity
+  of its own in `bindGroupKeys`, as a repeated key has, which a view's stored text must keep.
+- **A volatile SQL set function** (test/bugs/sql/set_function_misses_callers_inserts) keeps one snapshot for its final query. PostgreSQL advances it for each row.
+- **A correlated subquery with a `STABLE` call** (test/bugs/sql/correlated_stable_call_is_reused) is reused for equal outer values.
+- **A `WITH HOLD` cursor calls its volatile functions at `DECLARE`** (test/bugs/sql/held_cursor_calls_functions_at_declare), and PostgreSQL at `FETCH` and `COMMIT`. The fix
   [lost writes](held-cursor-loses-writes-at-commit.md), and was undone.
 - **A locking query that changes its own rows** (test/bugs/sql/locking_query_returns_own_update), as in `SELECT process(id) FROM job FOR UPDATE`, returns them. PostgreSQL computes the
   select list before it locks a row, and then drops the row that the function has changed. Copying that would run the function for rows
