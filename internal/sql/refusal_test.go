@@ -17,6 +17,7 @@ func TestStatementsWhoseResultWouldDifferAreRefused(t *testing.T) {
 		`SELECT 'cbaaa' ~ '((b)(\2??){2})'`,
 		`SELECT 'a' ~ '$()|^\1'`,
 		"ALTER TABLE t ALTER a TYPE bigint USING b, DROP b",
+		"CREATE VIEW v(x, y) AS SELECT (j).* FROM (SELECT a, b AS a FROM t) j",
 		"CREATE VIEW v(x, y, z) AS SELECT *, to_json(j) FROM (SELECT a, a FROM t) j",
 		"CREATE FUNCTION f(anyelement DEFAULT 1) RETURNS int LANGUAGE sql AS 'SELECT 1'",
 		"CREATE FUNCTION f() RETURNS bool RETURN (1, 2) = (SELECT 1, 2)",

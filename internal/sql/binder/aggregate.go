@@ -58,11 +58,14 @@ func (s *scope) saveOuterColumns() []plan.ColumnSet {
 func (b *Binder) registerAggregate(s *scope, call *plan.Expr, savedOuterColumns []plan.ColumnSet) *plan.Expr {
 	var inputs plan.Structure
 	inputs.AddCalls([]*plan.Expr{call})
-	columns := plan.CollectAllColumns(inputs.Expressions)
+	columns := plan.CollectAllColumns(inputs.Expressions).Subtract(b.startCounters)
 	owner := s
 	for i := 0; !columns.IsEmpty() && columns.IsSubsetOf(owner.query.OuterColumns); i++ {
 		owner.query.OuterColumns = savedOuterColumns[i]
 		owner = owner.parent
+	}
+	if owner != s {
+		clearStartDependencies(inputs.Expressions)
 	}
 	isNested := func(other *plan.Expr) bool { return columns.Contains(other.Column) }
 	if owner.permissions&insideAggregate != 0 || slices.ContainsFunc(owner.query.Aggregates, isNested) {

@@ -47,6 +47,8 @@ type Binder struct {
 	isDefinition bool
 	// UsedColumns are the registers that the statement names.
 	UsedColumns plan.ColumnSet
+	// startCounters holds each Query.StartCounter. They are dependencies, but no columns of a query level.
+	startCounters plan.ColumnSet
 	// operatorSchemaName qualifies the innermost operator that is being bound, or is empty.
 	operatorSchemaName string
 	depth              int

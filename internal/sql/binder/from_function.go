@@ -46,7 +46,7 @@ func (b *Binder) bindFromFunctions(s *scope, node *pg.RangeFunction) (*plan.Sour
 	isScalar := false
 	for _, item := range items {
 		definitions := b.bindColumnDefinitions(item.definitions)
-		function := plan.TableFunction{Expr: b.bindTableFunction(s, item.node, definitions)}
+		function := plan.TableFunction{Expr: b.bindTableFunction(s, item.node, definitions), Definitions: definitions}
 		fields := b.describeTableFunction(&function, definitions)
 		isScalar = len(fields) == 1 && !function.ExpandsRecord && definitions == nil
 		for i, field := range fields {

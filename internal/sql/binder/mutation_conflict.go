@@ -102,14 +102,37 @@ func (m *mutationBinder) isInferred(index *catalog.Index, keys, conditions []*pl
 			indexKeys[i] = row.columns[m.table.FindColumnByID(key.ColumnID)].expr
 		}
 	}
-	if !containsAllExprs(keys, indexKeys) || !containsAllExprs(indexKeys, keys) {
+	if !m.containsAllExprs(keys, indexKeys) || !m.containsAllExprs(indexKeys, keys) {
 		return false
 	}
-	return index.Predicate == "" || containsAllExprs(conditions, listNormalizedTerms(m.bindStoredExpr(index.Predicate, row)))
+	return index.Predicate == "" || m.containsAllExprs(conditions, listNormalizedTerms(m.bindStoredExpr(index.Predicate, row)))
 }
 
-func containsAllExprs(set, subset []*plan.Expr) bool {
-	return !slices.ContainsFunc(subset, func(expr *plan.Expr) bool { return !slices.ContainsFunc(set, expr.Equal) })
+func (m *mutationBinder) containsAllExprs(set, subset []*plan.Expr) bool {
+	normalized := make([]*plan.Expr, len(set))
+	for i, expr := range set {
+		normalized[i] = expr.Rewrite(m.normalizeInferredNode)
+	}
+	return !slices.ContainsFunc(subset, func(expr *plan.Expr) bool {
+		return !slices.ContainsFunc(normalized, expr.Rewrite(m.normalizeInferredNode).Equal)
+	})
+}
+
+// normalizeInferredNode removes what differs between a statement and the stored text of the same expression: the spelling of a
+// date or time literal, and the cast of NULLIF, which storage formats 1 and 2 lack. It returns nil for any other node.
+func (m *mutationBinder) normalizeInferredNode(node *plan.Expr) *plan.Expr {
+	if node.Kind != plan.ExprCast {
+		return nil
+	}
+	switch arg := node.Args[0]; {
+	case arg.Kind == plan.ExprNullIf && arg.Args[0].Kind == plan.ExprCast && arg.Args[0].Args[0].Type.Is(node.Type):
+		return arg.Rewrite(m.normalizeInferredNode)
+	case arg.Kind == plan.ExprConstant && arg.Type.Is(types.Unknown) && !arg.Value.IsNull() && node.Cast.Eval != nil && !needsCatalog(node.Type):
+		if value, err := node.Cast.Eval(m.getFoldingContext(), arg.Value); err == nil {
+			return plan.NewConstant(value, node.Type)
+		}
+	}
+	return nil
 }
 
 // listNormalizedTerms splits a conjunction, and rewrites "x = true" as x and "x = false" as NOT x.

@@ -254,7 +254,7 @@ func (b *Binder) bindLimit(s *scope, statement *pg.SelectStmt) {
 
 // checkVariableFree fails if expr reads a column of the query level of s.
 func (b *Binder) checkVariableFree(s *scope, construct string, expr *plan.Expr) {
-	if !expr.CollectColumns().IsSubsetOf(s.query.OuterColumns) {
+	if !expr.CollectColumns().Subtract(b.startCounters).IsSubsetOf(s.query.OuterColumns) {
 		b.setErrorPosition(expr)
 		b.failf(sqlstate.InvalidColumnReference, "argument of %s must not contain variables", construct)
 	}

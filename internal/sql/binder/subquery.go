@@ -16,7 +16,8 @@ func (b *Binder) newSubqueryExpr(s *scope, kind plan.SubqueryKind, link *pg.SubL
 	location := b.location
 	query := b.bindStatement(s, link.Subselect)
 	b.location = location
-	subquery := &plan.Subquery{Kind: kind, Query: query, Dependencies: query.OuterColumns.ToSlice()}
+	subquery := &plan.Subquery{Kind: kind, Query: query, HasStartDependency: b.addStartDependency(s, query)}
+	subquery.Dependencies = query.OuterColumns.ToSlice()
 	b.matchSubquery(s, subquery, link)
 	return &plan.Expr{Kind: plan.ExprSubquery, Type: types.Bool, Subquery: subquery}
 }

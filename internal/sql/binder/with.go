@@ -81,10 +81,7 @@ func (b *Binder) bindCommonTable(entry *commonTableEntry) {
 		b.Writers = append(b.Writers, table)
 	}
 	entry.height, b.peakDepth = b.peakDepth-b.depth, max(b.peakDepth, enclosingPeakDepth)
-	if statement != nil && table.Query.IsVolatile && !table.Query.OuterColumns.IsEmpty() {
-		table.StartCounter = b.NewRegister(plan.Column{Name: table.Name})
-		table.Query.OuterColumns.Add(table.StartCounter)
-	}
+	b.addStartDependency(entry.scope, table.Query)
 	table.Dependencies = table.Query.OuterColumns.ToSlice()
 	b.checkColumnNameCount(entry, table.Query)
 }

@@ -328,7 +328,7 @@ func (d *Deparser) writeArray(e *plan.Expr) {
 }
 
 func (d *Deparser) writeRow(e *plan.Expr) {
-	if e.Type.Is(types.AnyRecord) && len(e.Args) > 0 && e.Type.Fields[0].Name != "f1" {
+	if e.Type.Is(types.AnyRecord) && hasNamedField(e.Type) {
 		d.writeNamedRow(e)
 		return
 	}
@@ -349,6 +349,16 @@ func (d *Deparser) writeRow(e *plan.Expr) {
 	}
 	d.writeRowConstructor(fields)
 	d.writeTypeLabel(e.Type.StripDomain())
+}
+
+// hasNamedField reports whether a field of record has another name than ROW gives it.
+func hasNamedField(record *types.Type) bool {
+	for i, field := range record.Fields {
+		if field.Name != "f"+strconv.Itoa(i+1) {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *Deparser) writeRowConstructor(fields []*plan.Expr) {
@@ -413,6 +423,9 @@ func (d *Deparser) writeIndirection(e *plan.Expr) {
 func (d *Deparser) writeFieldName(e *plan.Expr) {
 	table := d.Names.Catalog.GetTable(catalog.GetDefiningOID(e.Args[0].Type))
 	if table == nil || e.Index >= len(table.Columns) {
+		if d.ForStorage && d.err == nil && slices.ContainsFunc(e.Args[0].Type.Fields[:min(e.Index, len(e.Args[0].Type.Fields))], func(field types.Field) bool { return field.Name == e.Name }) {
+			d.err = sqlstate.Unsupportedf(`a stored query that expands a row with the repeated field name "%s"`, e.Name)
+		}
 		d.writeIdentifier(e.Name)
 		return
 	}

@@ -175,7 +175,7 @@ func (d *Deparser) writeSource(source *plan.Source) {
 	printed := d.sources[source]
 	d.writeIf(printed.needsAlias, " ", types.QuoteIdentifier(printed.name))
 	if len(source.Functions) == 1 && !source.Ordinality && hasColumnDefinitions(source.Functions[0]) {
-		d.writeColumnDefinitions(source.Functions[0])
+		d.writeColumnDefinitions(source.Functions[0], func(id plan.ColumnID) string { return d.getColumn(id).name })
 	} else if printed.needsColumnAliases && len(printed.columnNames) > 0 {
 		d.writeIdentifierList(printed.columnNames)
 	}
@@ -192,10 +192,10 @@ func hasColumnDefinitions(function plan.TableFunction) bool {
 		len(call.Args) > 0 && call.Args[0].Type.Is(types.AnyRecord) && call.Args[0].Type.Fields == nil
 }
 
-func (d *Deparser) writeColumnDefinitions(function plan.TableFunction) {
+func (d *Deparser) writeColumnDefinitions(function plan.TableFunction, getName func(plan.ColumnID) string) {
 	d.write("(")
 	writeList(d, function.Columns, func(id plan.ColumnID) {
-		d.write(types.QuoteIdentifier(d.getColumn(id).name), " ")
+		d.write(types.QuoteIdentifier(getName(id)), " ")
 		d.writeTypeName(d.Registers[id].Type)
 	})
 	d.write(")")
@@ -221,7 +221,8 @@ func (d *Deparser) writeTableFunctions(source *plan.Source) {
 		}
 		if needsRowsFrom && hasColumnDefinitions(function) {
 			d.write(" AS ")
-			d.writeColumnDefinitions(function)
+			// The function reads these names. The aliases follow the closing parenthesis.
+			d.writeColumnDefinitions(function, func(id plan.ColumnID) string { return function.Definitions[slices.Index(function.Columns, id)].Name })
 		}
 	})
 	d.writeIf(needsRowsFrom, ")")

@@ -133,6 +133,8 @@ type Subquery struct {
 	Plan Node
 	// Dependencies are the registers outside Query that it reads. Its rows are constant while they are.
 	Dependencies []ColumnID
+	// HasStartDependency is set if Dependencies change whenever a volatile Query must run again.
+	HasStartDependency bool
 	// Original, if set, is an earlier subquery of the same query with the same text and meaning.
 	Original *Subquery
 }
@@ -141,8 +143,8 @@ func (s *Subquery) isEquivalent(other *Subquery) bool {
 	return s == other || s != nil && other != nil && cmp.Or(s.Original, s) == cmp.Or(other.Original, other)
 }
 
-// IsVolatile reports whether the subquery must run on every evaluation. As in PostgreSQL, an uncorrelated one runs
-// once, whatever it calls.
+// IsVolatile reports whether the subquery can give other rows for equal outer values. As in PostgreSQL, an uncorrelated
+// one runs once, whatever it calls.
 func (s *Subquery) IsVolatile() bool { return s.Query.IsVolatile && len(s.Dependencies) > 0 }
 
 // AggregateOptions holds the clauses of an aggregate call.

@@ -43,6 +43,8 @@ type Query struct {
 	OuterColumns ColumnSet
 	// IsVolatile is set if the query calls a volatile function, locks rows or modifies data.
 	IsVolatile bool
+	// StartCounter, if set, is the register of a CountStarts, on which volatile queries inside this one depend.
+	StartCounter ColumnID
 }
 
 // Target is one result column of a Query.
@@ -93,9 +95,6 @@ type CommonTable struct {
 	Plan Node
 	// Dependencies are the registers outside Query that it reads. Its rows are constant while they are.
 	Dependencies []ColumnID
-	// StartCounter is set if Query is volatile and correlated. It is the dependency that counts the starts of the query
-	// with the WITH clause.
-	StartCounter ColumnID
 
 	ReferenceCount int
 }
@@ -221,6 +220,8 @@ type Source struct {
 type TableFunction struct {
 	Expr    *Expr // A set-returning ExprCall, or any scalar expression, which yields one row.
 	Columns []ColumnID
+	// Definitions is the column definition list, whose names the function can read. An alias does not change them.
+	Definitions []types.Field
 	// ExpandsRecord is set if Expr yields one record per row, whose fields are the Columns.
 	ExpandsRecord bool
 	// IsInSelectList lets an SQL function compute its rows as they are read.

@@ -103,9 +103,7 @@ func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r reques
 	q.addLimit()
 	q.projectTargets(func(plan.Projection) bool { return true })
 	q.addFilters(remaining)
-	for _, table := range query.With {
-		q.countStarts(table.StartCounter)
-	}
+	q.countStarts(query.StartCounter)
 	q.isOrdered = len(r.order) == 0 || desiredOrder != nil && q.isSortedBy(desiredOrder)
 	return q.path
 }
