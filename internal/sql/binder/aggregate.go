@@ -90,6 +90,13 @@ func (b *Binder) bindGrouping(s *scope, node *pg.GroupingFunc) *plan.Expr {
 	}
 	saved := s.saveOuterColumns()
 	args := b.bindExprs(s.forClause(s.clause, insideAggregate), node.Args)
+	// ORDER BY is bound after bindGroupKeys has given a constant key its identity.
+	for i, arg := range args {
+		isKeyOfArg := func(key *plan.Expr) bool { return key.Kind == plan.ExprCast && key.Index > 0 && key.Args[0].Equal(arg) }
+		if index := slices.IndexFunc(s.query.GroupBy, isKeyOfArg); index >= 0 && arg.Kind == plan.ExprConstant {
+			args[i] = s.query.GroupBy[index]
+		}
+	}
 	return b.registerAggregate(s, &plan.Expr{Kind: plan.ExprGrouping, Type: types.Int4, Name: "grouping", Args: args}, saved)
 }
 
@@ -180,8 +187,13 @@ func (b *Binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 	b.requireEquality(key)
 	query := s.query
 	index := slices.IndexFunc(query.GroupBy, key.Equal)
-	if index >= 0 && query.HasGroupingSets && targetIndex >= 0 && query.GroupKeyTargets[index] != targetIndex {
+	isGroupingOfKey := func(call *plan.Expr) bool {
+		return call.Kind == plan.ExprGrouping && slices.ContainsFunc(call.Args, key.Equal)
+	}
+	isConstant := key.Kind == plan.ExprConstant && !slices.ContainsFunc(query.Aggregates, isGroupingOfKey)
+	if query.HasGroupingSets && targetIndex >= 0 && (isConstant || index >= 0 && query.GroupKeyTargets[index] != targetIndex) {
 		// Two result columns with one expression can be in different sets, so the second gets an identity of its own.
+		// So does a constant, because equal constants elsewhere are not the key, unless GROUPING names it.
 		key, index = &plan.Expr{Kind: plan.ExprCast, Type: key.Type, Args: []*plan.Expr{key}, Index: targetIndex + 1}, -1
 		query.Targets[targetIndex].Expr = key
 	}
