@@ -227,6 +227,8 @@ type ReadOptions struct {
 	IsLockOnly bool
 	// PrecedesRowLock states that a later read locks the rows that this one finds, so that PostgreSQL would wait for their writers.
 	PrecedesRowLock bool
+	// FollowsWrites takes the locks of the statement's writes first, because PostgreSQL would wait for those and not for the read.
+	FollowsWrites bool
 }
 
 // Pair is a key with its value.

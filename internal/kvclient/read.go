@@ -17,6 +17,11 @@ const maxBufferedScanSize = 512 << 10
 func (t *txn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) (results []kv.Result, err error) {
 	options.IsBlind = options.IsBlind && options.Lock == kv.LockWait && len(reads) == 1 && reads[0].End == nil && !reads[0].IndexJoin
 	t.hasVisibleRead = t.hasVisibleRead || !options.IsBlind
+	if options.FollowsWrites && len(t.conditions) == 0 {
+		if err := t.checkConditions(ctx, false); err != nil {
+			return nil, err
+		}
+	}
 	if options.IsLockOnly && !options.Lock.SkipsLocked() && t.isLocked(reads, &message.ReadLocks{Mode: options.Lock}) {
 		// The snapshot has advanced since the span was locked, so the rows still exist.
 		results, pairs := make([]kv.Result, len(reads)), make([]kv.Pair, len(reads))

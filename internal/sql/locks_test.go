@@ -3,6 +3,7 @@ package sql_test
 import (
 	"io"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -149,6 +150,9 @@ func TestWaitThatPostgreSQLLacksEnds(t *testing.T) {
 		{"INSERT INTO note SELECT count(*) FROM member", "CREATE INDEX ON member (seen)", "55P03"},
 		{"SELECT FROM pg_class; INSERT INTO note VALUES (1)", "DROP TABLE member", "55P03"},
 		{"ALTER TABLE member ADD age int", "ALTER TABLE member ADD rank serial", "57014"},
+		{"INSERT INTO badge VALUES (1)", "BEGIN; DELETE FROM member WHERE id = 1", "57014"},
+		{"INSERT INTO note SELECT id FROM one", "CREATE OR REPLACE VIEW one AS SELECT 2 AS id", "57014"},
+		{"INSERT INTO note VALUES (nextval('ticket'))", "ALTER SEQUENCE ticket INCREMENT 2", "57014"},
 		{"CREATE INDEX ON member (seen)", "DROP TABLE member", "57014"},
 		{"ALTER TABLE note ADD age int", "ALTER TABLE member ADD age int", "55P03"},
 		{"ALTER TABLE member ADD age int", "BEGIN; INSERT INTO note VALUES (1); SELECT FROM member", "57014"},
@@ -162,7 +166,10 @@ func TestWaitThatPostgreSQLLacksEnds(t *testing.T) {
 		url := node.CreateDatabase("app" + strconv.Itoa(index))
 		block, other := sqltest.Connect(t, url), sqltest.Connect(t, url)
 		block.Run("CREATE TABLE member (id int PRIMARY KEY, seen int, name text UNIQUE); INSERT INTO member VALUES (1, 0, 'ann')")
-		block.Run("CREATE TABLE note (id int)")
+		block.Run("CREATE TABLE note (id int); CREATE VIEW one AS SELECT 1 AS id; CREATE SEQUENCE ticket")
+		if strings.Contains(testCase.held, "badge") {
+			block.Run("CREATE TABLE badge (member_id int REFERENCES member)")
+		}
 		block.Run("BEGIN; " + testCase.held)
 		other.Run("SET statement_timeout = '8s'")
 		finishers = append(finishers, startStatement(t, other, testCase.requested))

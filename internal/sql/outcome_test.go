@@ -278,6 +278,8 @@ func TestOthersCatchesOnlyTheErrorsThatPostgreSQLHas(t *testing.T) {
 		{"INSERT INTO purchase (note) SELECT sum(price) FROM product", "ALTER TABLE product ADD name text", "OTHERS", ""},
 		{"SELECT 1", "INSERT INTO purchase (note) VALUES (repeat('x', 17 << 20))", "OTHERS", "54000"},
 		{"SELECT 1", "PERFORM chr(0)", "OTHERS", ""},
+		{"SELECT 1", "PERFORM array_remove(ARRAY[[1]], 1)", "OTHERS", ""},
+		{"SELECT 1", "EXECUTE 'COMMIT'", "OTHERS", ""},
 		{"SELECT 1", "LISTEN news", "OTHERS", "0A000"},
 		{"SELECT 1", "LISTEN news", "feature_not_supported", ""},
 		{"SELECT 1", "CREATE ROLE reader", "OTHERS", ""},
@@ -315,4 +317,15 @@ func TestReplayThatCannotLockReportsTheConflict(t *testing.T) {
 	cluster.addResults("Read", sqlstate.Errorf(sqlstate.DeadlockDetected, "deadlock detected"))
 	cluster.addResults("LockSpans", sqlstate.Errorf(sqlstate.LockNotAvailable, "could not obtain lock on row"))
 	require.Equal(t, "40P01", app.TryRun("SELECT price FROM product"))
+}
+
+func TestStatementWithManyNoticesIsRetried(t *testing.T) {
+	node, cluster := startScriptedNode(t, sql.Options{})
+	app, _ := openShop(t, node)
+	cluster.addResults("Read", nil, kv.ErrConflict)
+	require.Empty(t, app.TryRun(`DO $$ BEGIN
+		PERFORM FROM product;
+		FOR i IN 1..100 LOOP RAISE NOTICE '%', repeat('x', 1000); END LOOP;
+		PERFORM FROM purchase;
+	END $$`))
 }

@@ -6,7 +6,7 @@
 PostgreSQL waits. For a paused `COPY FROM`, b8828e1 waited too.
 
 **Siblings,** from the new test. So did a writing block that read a table which an idle block had altered, and a block's `UPDATE` or `FOR UPDATE` by a scan, behind an idle writer of its row.
-A tester (a model) of the fix added DDL behind an idle block's DDL on the same table, which waits for the lock of the whole schema.
+A tester (a model) of the fix added DDL behind an idle block's DDL on the same table, which waits for the lock of the whole schema, and a parent's `DELETE` behind the insert of its child, which now locks the deletion before it searches for children.
 
 **Cause.** In each case the first lock in the way exists only for serializability: that of a catalog record, or of the scan. The lock that PostgreSQL has would have been requested next.
 
@@ -17,5 +17,12 @@ Taking the table lock first was rejected, because a block that has read the tabl
 
 **Cost.** Home knows neither the part of a filter that it cannot test, nor the values of a row that was just updated by key. In those cases a scan for an update waits until the holder ends, even
 if the row would not have matched. An application that awaits such a statement from inside the holding block hangs until the idle timeout, in place of 5 s.
+
+`COMMENT` and `SET STATISTICS` wait for an idle writer of their table too, where PostgreSQL does not wait.
+
+`CREATE OR REPLACE VIEW` and `ALTER SEQUENCE` wait for the writing blocks that have used their object.
+
+**Open.** A block's `DELETE ... WHERE id IN (SELECT ...)` still gets `55P03` behind an idle writer of that row (test/bugs/clients/explicit_wait_gets_55P03, expected to fail). The subquery is a plain read, and nothing
+tells that its rows will be locked. Counting every read of a statement's target table would also make `INSERT ... SELECT` wait without limit, where PostgreSQL does not wait.
 
 **Tests.** `TestWaitThatPostgreSQLLacksEnds`, test/bugs/clients/ddl_behind_idle_writer_gets_55P03.

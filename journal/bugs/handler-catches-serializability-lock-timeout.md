@@ -13,6 +13,7 @@ that of a row's size.
 match `assert_failure` in PostgreSQL. A handler that names the condition does: it has a branch for that failure, and the retry loops of migrations depend on it.
 `NOWAIT` is unchanged for the same reason. So are statements on roles and missing extensions, which PostgreSQL refuses too.
 
-**Cost.** A routine that relied on `OTHERS` to skip unsupported SQL must name `feature_not_supported`. `OTHERS` does not catch an endless recursion (`54001`), as it would in PostgreSQL.
+**Cost.** A routine that relied on `OTHERS` to skip unsupported SQL must name `feature_not_supported`. `OTHERS` does not catch an endless recursion (`54001`), or the timeout of a statement that is only queued behind another waiter, as it would in PostgreSQL.
+A tester (a model) of the fix found that it also missed some of PostgreSQL's own `0A000` errors, which are now unmarked.
 
 **Tests.** `TestOthersCatchesOnlyTheErrorsThatPostgreSQLHas`, test/bugs/clients/handler_catches_serializability_lock_timeout.

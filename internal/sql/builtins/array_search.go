@@ -82,7 +82,7 @@ func matchElement(elementType *sqlType, expected datum) func(datum) bool {
 
 func findPositions(elementType *sqlType, array *types.Array, expected datum) (positions []datum, err error) {
 	if len(array.Dimensions) > 1 {
-		return nil, sqlstate.Unsupportedf("searching for elements in multidimensional arrays")
+		return nil, sqlstate.Errorf(sqlstate.FeatureNotSupported, "searching for elements in multidimensional arrays is not supported")
 	}
 	for i, element := range array.Elements {
 		if elementType.CompareNullable(element, expected) == 0 {
@@ -114,7 +114,7 @@ func removeElements(elementType *sqlType, args []datum) (datum, error) {
 		kept := slices.DeleteFunc(slices.Clone(array.Elements), matchElement(elementType, args[1]))
 		return types.NewShapedArray(kept, []types.Dimension{{Length: len(kept), LowerBound: array.Dimensions[0].LowerBound}}), nil
 	}
-	return types.Null, sqlstate.Unsupportedf("removing elements from multidimensional arrays")
+	return types.Null, sqlstate.Errorf(sqlstate.FeatureNotSupported, "removing elements from multidimensional arrays is not supported")
 }
 
 func replaceElements(elementType *sqlType, args []datum) (datum, error) {

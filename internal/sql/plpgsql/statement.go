@@ -142,7 +142,7 @@ func (f *frame) runUtility(node *pg.Node, arguments exec.Arguments, into *intoCl
 	case into != nil:
 		return newIntoError()
 	case node.GetTransactionStmt() != nil:
-		return sqlstate.Unsupportedf("this transaction command in a routine")
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "this transaction command in a routine is not supported")
 	case node.GetCopyStmt() != nil:
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "cannot COPY to/from client in PL/pgSQL")
 	case f.program.function.Volatility != catalog.Volatile:

@@ -248,7 +248,11 @@ func (h *ddlHost) ExcludeReaders(oids []catalog.OID, current, changed *catalog.C
 	}
 	if isWholeCatalog {
 		records = slices.DeleteFunc(records, func(record kv.RecordLock) bool { return record.IndexID == 0 && !record.IsExclusive })
-		records = append(records[:min(len(records), maxExcludedRecordCount)], kv.RecordLock{Span: keys.CatalogSpan})
+		whole := kv.RecordLock{Span: keys.CatalogSpan}
+		if len(oids) == 1 && h.schema.Catalog.GetSequence(oids[0]) != nil {
+			whole.IndexID = h.schema.Catalog.GetSequence(oids[0]).ID // An insert has locked it with its value.
+		}
+		records = append(records[:min(len(records), maxExcludedRecordCount)], whole)
 	} else if len(records) == 0 {
 		return nil
 	}
@@ -266,6 +270,7 @@ func appendRecordLocks(records []kv.RecordLock, oid catalog.OID, committed, chan
 	}
 	record.IsExclusive = isAltered || !hasSameColumns(committed, changed)
 	if committed.Primary == nil {
+		record.IsExclusive = record.IsExclusive || changed.Query != committed.Query
 		return append(records, record)
 	}
 	record.IsExclusive = record.IsExclusive || changed.Primary == nil || changed.Primary.ID != committed.Primary.ID

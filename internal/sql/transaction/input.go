@@ -25,7 +25,7 @@ func (r *Runner) ReadInput(request func() io.Reader) (io.Reader, error) {
 	}
 	// A block locks its keys instead, which for a large COPY would make the table's other writers wait.
 	if !isFirstStep || r.transaction.isBlock || !u.isWholeTransaction || u.isFinal {
-		if r.needsLocksForInput() {
+		if r.storage.hasRead && r.canRestartWithLocks() {
 			return nil, errNeedsLocks
 		}
 		return request(), r.Stream()
@@ -46,20 +46,14 @@ func (r *Runner) discardInput() {
 	}
 }
 
-// keepInput makes the unit final if there is no memory for data, or first restarts it with locks.
-func (r *Runner) keepInput(data []byte) (err error) {
-	input, size := r.input, len(data)+chunkOverhead
-	switch {
-	case !r.unit.isFinal && r.reserveRetained(input.size, size):
-	case r.needsLocksForInput() && r.meter.Grow(size) == nil:
-		err = errNeedsLocks
-	default:
+// keepInput makes the unit final if there is no memory for data.
+func (r *Runner) keepInput(data []byte) {
+	if input, size := r.input, len(data)+chunkOverhead; !r.unit.isFinal && r.reserveRetained(input.size, size) {
+		input.chunks, input.size = append(input.chunks, bytes.Clone(data)), input.size+size
+	} else {
 		r.meter.Shrink(input.size)
 		input.chunks, input.size, r.unit.isFinal = nil, 0, true
-		return nil
 	}
-	input.chunks, input.size = append(input.chunks, bytes.Clone(data)), input.size+size
-	return err
 }
 
 // inputReader reads Runner.input, and then continues with the client.
@@ -82,9 +76,7 @@ func (i *inputReader) Read(destination []byte) (size int, err error) {
 		return size, nil
 	}
 	if size, err = input.source.Read(destination); size > 0 {
-		if err := i.runner.keepInput(destination[:size]); err != nil {
-			return 0, err
-		}
+		i.runner.keepInput(destination[:size])
 		i.nextIndex++
 	}
 	return size, err

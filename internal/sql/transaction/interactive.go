@@ -60,10 +60,6 @@ func (r *Runner) needsLocks(isRequested bool) bool {
 	return isRequested || r.storage.hasRead
 }
 
-// needsLocksForInput reports whether the unit must restart before it consumes input that it cannot keep. A COPY that has read
-// nothing need not, since its locks would make the table's other writers wait.
-func (r *Runner) needsLocksForInput() bool { return r.storage.hasRead && r.canRestartWithLocks() }
-
 // StreamRows is Stream for a caller that returns its error, and so can be restarted with locks.
 func (r *Runner) StreamRows() error {
 	if r.storage.mayHaveWrites && r.storage.hasRead && r.canRestartWithLocks() {

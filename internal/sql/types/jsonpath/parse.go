@@ -132,7 +132,7 @@ func (p *parser) parsePattern(left *node) *node {
 			p.fail(sqlstate.Errorf(sqlstate.SyntaxError, "invalid input syntax for type jsonpath").
 				WithDetail(`Unrecognized flag in "%s" in LIKE_REGEX predicate.`, pattern.name))
 		} else if strings.Contains(pattern.name, "x") && !strings.Contains(pattern.name, "q") {
-			p.fail(sqlstate.Unsupportedf(`the flag "x" of like_regex`))
+			p.fail(sqlstate.Errorf(sqlstate.FeatureNotSupported, `the flag "x" of like_regex is not supported`))
 		}
 		pattern.name = string(slices.DeleteFunc([]rune("ismxq"), func(flag rune) bool { return !strings.ContainsRune(pattern.name, flag) }))
 	}
