@@ -28,6 +28,7 @@ manual's own lists of differences.
 | A custom parameter was undefined after a rollback of its first `SET`, where PostgreSQL leaves it empty. | The rollback restored all settings. | It keeps the names. A re-execution does not. | `TestSQL/session/custom_settings_after_rollback` |
 | An update that assigned a column's own value again passed a `NOT VALID` domain check. | Only changed values were checked. | Assigned ones are too, so `SET a = a` can fail where PostgreSQL does not check. | `TestSQL/dml/domain_not_valid` |
 | `to_char` printed `#` for a Roman numeral beyond the range of `integer`. | Missing check | `22003` | `TestSQL/query/roman_overflow` |
+| A constant key of grouping sets turned equal constants into NULL. | Keys are matched by equality. | The key of a result column gets an identity of its own, unless `GROUPING` names the constant before `ORDER BY`. | `TestSQL/query/constant_grouping_keys`, test/bugs/sql/constant_grouping_key_replaces_equal_constants |
 | Invalid UTF-8 in an HTTP body was stored as U+FFFD. | The JSON decoder substitutes it. | `22021` | `TestBadRequestsKeepSQLState` |
 | `((){1,1}?)?` captured nothing. | PostgreSQL drops the preference of a `{1,1}` that ends a branch, if its group has none. | The same rule | test/bugs/sql/regex_repeats_empty_group |
 
@@ -41,10 +42,8 @@ manual's own lists of differences.
 
 ## Not fixed
 
-An independent tester (a model) of views found the first three. No fix of them has been run.
+An independent tester (a model) of views found the first two. No fix of them has been run.
 
-- **A constant key of grouping sets** (test/bugs/sql/constant_grouping_key_replaces_equal_constants) replaces every equal constant. It needs an identity
-  of its own in `bindGroupKeys`, as a repeated key has, which a view's stored text must keep.
 - **A volatile SQL set function** (test/bugs/sql/set_function_misses_callers_inserts) keeps one snapshot for its final query. PostgreSQL advances it for each row.
 - **A correlated subquery with a `STABLE` call** (test/bugs/sql/correlated_stable_call_is_reused) is reused for equal outer values.
 - **A `WITH HOLD` cursor calls its volatile functions at `DECLARE`** (test/bugs/sql/held_cursor_calls_functions_at_declare), and PostgreSQL at `FETCH` and `COMMIT`. The fix
