@@ -45,7 +45,6 @@ manual's own lists of differences.
 An independent tester (a model) of views found the first two. No fix of them has been run.
 
 - **A volatile SQL set function** (test/bugs/sql/set_function_misses_callers_inserts) keeps one snapshot for its final query. PostgreSQL advances it for each row.
-- **A correlated subquery with a `STABLE` call** (test/bugs/sql/correlated_stable_call_is_reused) is reused for equal outer values.
 - **A `WITH HOLD` cursor calls its volatile functions at `DECLARE`** (test/bugs/sql/held_cursor_calls_functions_at_declare), and PostgreSQL at `FETCH` and `COMMIT`. The fix
   [lost writes](held-cursor-loses-writes-at-commit.md), and was undone.
 - **A locking query that changes its own rows** (test/bugs/sql/locking_query_returns_own_update), as in `SELECT process(id) FROM job FOR UPDATE`, returns them. PostgreSQL computes the

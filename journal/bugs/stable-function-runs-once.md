@@ -6,8 +6,8 @@
 
 **Cause.** The executor kept the value of every expression without a column and without a volatile call. The declaration allows that, but PostgreSQL calls the function for each row.
 
-**Fix.** A call of a user's `STABLE` function is not kept. A value that bounds a scan is still computed once.
+**Fix.** A call of a user's `STABLE` function is not kept, and neither is a correlated subquery that has one. A value that bounds a scan is still computed once.
 
 **Cost.** One call for each row, and its request units. `(SELECT f())` runs once, as in PostgreSQL.
 
-**Test.** `TestSQL/query/repeated_evaluation`.
+**Tests.** `TestSQL/query/repeated_evaluation` and test/bugs/sql/correlated_stable_call_is_reused.

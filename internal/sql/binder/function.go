@@ -61,6 +61,9 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 	}
 	if function, ok := call.Function.Definition.(*catalog.Function); ok {
 		b.CallsUserFunctions = true
+		for level := s; level != nil && function.Volatility == catalog.Stable; level = level.parent {
+			level.query.CallsStableRoutine = true
+		}
 		args = b.arrangeUserArguments(function, call, site, args)
 		// A default is bound outside of s.
 		if len(call.Function.Defaults) > 0 && slices.ContainsFunc(args, (*plan.Expr).IsVolatile) {

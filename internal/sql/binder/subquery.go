@@ -18,6 +18,7 @@ func (b *Binder) newSubqueryExpr(s *scope, kind plan.SubqueryKind, link *pg.SubL
 	b.location = location
 	subquery := &plan.Subquery{Kind: kind, Query: query, HasStartDependency: b.addStartDependency(s, query)}
 	subquery.Dependencies = query.OuterColumns.ToSlice()
+	subquery.RepeatsStableCalls = query.CallsStableRoutine && !query.OuterColumns.Subtract(b.startCounters).IsSubsetOf(s.query.OuterColumns)
 	b.matchSubquery(s, subquery, link)
 	return &plan.Expr{Kind: plan.ExprSubquery, Type: types.Bool, Subquery: subquery}
 }

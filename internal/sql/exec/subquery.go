@@ -31,7 +31,7 @@ func (e *execution) compileSubquery(expr *plan.Expr) evaluator {
 	e.skipsCaching = false
 	runner := &subqueryRunner{execution: e, expr: expr, input: e.build(subquery.Plan),
 		columns: subquery.Query.ListTargetColumns(), dependencies: e.newDependencyTracker(subquery.Dependencies),
-		isVolatile: subquery.IsVolatile() && !subquery.HasStartDependency}
+		isVolatile: subquery.IsVolatile() && !subquery.HasStartDependency || subquery.RepeatsStableCalls}
 	e.skipsCaching = skipsCaching
 	var evaluate evaluator
 	switch subquery.Kind {

@@ -135,6 +135,8 @@ type Subquery struct {
 	Dependencies []ColumnID
 	// HasStartDependency is set if Dependencies change whenever a volatile Query must run again.
 	HasStartDependency bool
+	// RepeatsStableCalls is set if Query reads a column of the enclosing level and has CallsStableRoutine. It then runs on every evaluation.
+	RepeatsStableCalls bool
 	// Original, if set, is an earlier subquery of the same query with the same text and meaning.
 	Original *Subquery
 }
