@@ -8,6 +8,7 @@
 
 **Fix.** The inference compares their values.
 
-**Cost.** A plan is shared by sessions, so the statement's literal is read in UTC. In another time zone, a `timestamptz` literal must name its offset, or `42P10` remains.
+**Open.** Sessions share a plan, and the binder has no time zone, so the statement's literal is read in UTC. In another time zone, a `timestamptz` literal must name its offset,
+or `42P10` remains.
 
-**Test.** `TestSQL/ddl/stored_types`.
+**Tests.** `TestSQL/ddl/stored_types`. Expected to fail: test/bugs/sql/conflict_inference_ignores_time_zone.

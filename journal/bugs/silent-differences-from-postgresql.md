@@ -25,8 +25,8 @@ manual's own lists of differences.
 | A `SCROLL` cursor called its volatile functions at `DECLARE`. | It computed all rows at once. | In a block it computes them as it reaches them. | `TestSQL/session/volatile_cursors` |
 | A routine's next transaction kept `READ ONLY`, and ignored `default_transaction_read_only`. A streaming cursor outlived its transaction. | The end of a routine's transaction reset neither. | Only `AND CHAIN` keeps the mode. The cursor is closed. | `TestSQL/plpgsql/transaction_mode` |
 | An SQL function that returned a row with too many fields lost the last ones. | Missing check | `42804` | `TestSQL/query/suspended_set_functions` |
-| A custom parameter was undefined after a rollback of its first `SET`, where PostgreSQL leaves it empty. | The rollback restored all settings. | It keeps the names. A re-execution does not. | `TestSQL/session/custom_settings_after_rollback` |
-| An update that assigned a column's own value again passed a `NOT VALID` domain check. | Only changed values were checked. | Assigned ones are too, so `SET a = a` can fail where PostgreSQL does not check. | `TestSQL/dml/domain_not_valid` |
+| A custom parameter was undefined after a rollback of its first `SET`, where PostgreSQL leaves it empty. | The rollback restored all settings. | It keeps the names. A re-execution does not. The first version passed them on to the next client of a hot row's owner. | `TestSQL/session/custom_settings_after_rollback`, test/bugs/sql/forwarded_update_sees_other_sessions_parameter |
+| An update that assigned a column's own value again passed a `NOT VALID` domain check. | Only changed values were checked. | Assigned ones are too, unless they are a column of a domain type. The first version failed `SET a = a`. | `TestSQL/dml/domain_not_valid`, test/bugs/sql/unchanged_domain_value_is_checked |
 | `to_char` printed `#` for a Roman numeral beyond the range of `integer`. | Missing check | `22003` | `TestSQL/query/roman_overflow` |
 | A constant key of grouping sets turned equal constants into NULL. | Keys are matched by equality. | The key of a result column gets an identity of its own, unless `GROUPING` names the constant before `ORDER BY`. | `TestSQL/query/constant_grouping_keys`, test/bugs/sql/constant_grouping_key_replaces_equal_constants |
 | Invalid UTF-8 in an HTTP body was stored as U+FFFD. | The JSON decoder substitutes it. | `22021` | `TestBadRequestsKeepSQLState` |

@@ -88,10 +88,17 @@ type assignments struct {
 	rowRegisters []*types.Datum
 	positions    []int
 	values       []evaluator
+	// convertedPositions omits the positions that get a column of a domain type, which PostgreSQL does not check again.
+	convertedPositions []int
 }
 
 func (e *execution) compileAssignments(source *plan.Assignments) assignments {
 	compiled := assignments{positions: source.Positions, values: e.compileAll(source.Values)}
+	for i, value := range source.Values {
+		if value.Kind != plan.ExprColumn || !value.Type.IsNamedByDomain() {
+			compiled.convertedPositions = append(compiled.convertedPositions, source.Positions[i])
+		}
+	}
 	for _, row := range source.Rows {
 		compiled.rows, compiled.rowRegisters = append(compiled.rows, e.compile(row.Expr)), append(compiled.rowRegisters, &e.registers[row.Column])
 	}
@@ -122,7 +129,7 @@ func (o *mutationOperator) updateStoredRow(old storedRow, changes *assignments) 
 	if e := o.execution; len(e.statement.Writers) > 0 && old.key != nil && e.environment.Txn.IsWrittenSince(old.key, old.readAt) {
 		return false, nil
 	}
-	return o.writer.updateRow(old, o.newRow, changes.positions)
+	return o.writer.updateRow(old, o.newRow, changes.positions, changes.convertedPositions)
 }
 
 // modifyOperator executes UPDATE, DELETE and MERGE.

@@ -229,7 +229,7 @@ func (q *mutationQueue) updateChild(writer *tableWriter, search *childSearch, ke
 			return err
 		}
 	}
-	if _, err := writer.updateRow(old, row, positions); err != nil {
+	if _, err := writer.updateRow(old, row, positions, nil); err != nil {
 		return err
 	}
 	// The default may be the removed key itself.

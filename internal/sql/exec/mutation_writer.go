@@ -165,10 +165,10 @@ func (w *tableWriter) fillDefaults(rows []types.Datum, position int) (err error)
 	return err
 }
 
-// checkDomains checks the values of row that are assigned or differ from those of oldRow, which is nil for a new row.
-func (w *tableWriter) checkDomains(oldRow, row []types.Datum, assignedPositions []int) error {
+// checkDomains checks the values of row that are at convertedPositions or differ from those of oldRow, which is nil for a new row.
+func (w *tableWriter) checkDomains(oldRow, row []types.Datum, convertedPositions []int) error {
 	for _, position := range w.domainPositions {
-		if oldRow != nil && types.AreIdentical(oldRow[position], row[position]) && !slices.Contains(assignedPositions, position) {
+		if oldRow != nil && types.AreIdentical(oldRow[position], row[position]) && !slices.Contains(convertedPositions, position) {
 			continue
 		}
 		if err := CheckDomains(w.environment, w.target.Table.Columns[position].Type, row[position]); err != nil {
@@ -195,7 +195,7 @@ func (w *tableWriter) checkInvalidIndexes(oldRow, row []types.Datum) error {
 
 // completeRow computes the generated columns of row, and checks its domains and its NOT NULL and CHECK constraints.
 // oldRow is nil for a new row.
-func (w *tableWriter) completeRow(oldRow, row []types.Datum, assignedPositions []int) (err error) {
+func (w *tableWriter) completeRow(oldRow, row []types.Datum, convertedPositions []int) (err error) {
 	definition := w.target.Table
 	for position, generated := range w.generated {
 		if generated == nil {
@@ -211,7 +211,7 @@ func (w *tableWriter) completeRow(oldRow, row []types.Datum, assignedPositions [
 		return err
 	}
 	w.environment.Meter.Shrink(size)
-	if err := cmp.Or(w.checkInvalidIndexes(oldRow, row), w.checkDomains(oldRow, row, assignedPositions)); err != nil {
+	if err := cmp.Or(w.checkInvalidIndexes(oldRow, row), w.checkDomains(oldRow, row, convertedPositions)); err != nil {
 		return err
 	}
 	for position := range row {
@@ -272,14 +272,14 @@ func (w *tableWriter) insertRow(row []types.Datum) (bool, error) {
 
 // updateRow replaces old by row, in which the statement assigned the columns at assignedPositions. It leaves the
 // final values in row, and returns false if a trigger skips it.
-func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositions []int) (bool, error) {
+func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositions, convertedPositions []int) (bool, error) {
 	if w.rows == nil {
 		return w.fireInsteadOf(catalog.TriggerOnUpdate, old.values, row)
 	}
 	if isKept, err := w.fireBeforeRow(catalog.TriggerOnUpdate, old.values, row, assignedPositions); !isKept {
 		return false, err
 	}
-	if err := w.completeRow(old.values, row, assignedPositions); err != nil {
+	if err := w.completeRow(old.values, row, convertedPositions); err != nil {
 		return false, err
 	}
 	if err := w.checkUnmodified(old, "updated"); err != nil {

@@ -29,6 +29,8 @@ func (r *Runner) RequireOwnTransaction() error {
 // nothing of its session but the values of currval.
 func (r *Runner) Reopen(sessionID uint64, values *settings.Values) {
 	r.sessionID, r.committedState = sessionID, sessionState{settings: values, sessionSettings: values}
+	// The end of a transaction keeps the names of its custom parameters, which must not be the previous client's.
+	r.state = r.committedState
 	r.ChangeSequences().Reset()
 	r.releaseTransactionState()
 }
