@@ -154,3 +154,27 @@ func TestErrorOfParseCountsAsARead(t *testing.T) {
 		require.Equal(t, "40001", app.TryRun("INSERT INTO purchase (note) SELECT price FROM product"), prefix)
 	}
 }
+
+func TestErrorOfParseSurvivesUnrelatedDDL(t *testing.T) {
+	for _, begin := range []string{"BEGIN", "BEGIN READ ONLY"} {
+		app, other := startShop(t)
+		app.Run(begin + "; SAVEPOINT s")
+		_, err := app.Prepare(t.Context(), "", "SELECT * FROM settings", nil)
+		require.Equal(t, "42P01", sqltest.GetCode(err))
+		app.Run("ROLLBACK TO s")
+		other.Run("CREATE TABLE unrelated ()")
+		require.Equal(t, "10", app.Run("SELECT price FROM product"), begin)
+	}
+}
+
+func TestQueryWithACursorLocksItsBlock(t *testing.T) {
+	app, other := startShop(t)
+	other.Run("SELECT pg_advisory_lock(1)")
+	finish := startStatement(t, app, `BEGIN; DECLARE c CURSOR FOR SELECT price FROM product; FETCH 1 FROM c; INSERT INTO purchase (note) VALUES ('a');
+		SELECT pg_advisory_xact_lock(1); COMMIT`)
+	waitForValue(t, other, "t", "SELECT is_called FROM purchase_id_seq")
+	code := other.TryRun("SET lock_timeout = 20; UPDATE product SET price = 11")
+	other.Run("SELECT pg_advisory_unlock(1)")
+	require.Equal(t, "55P03", code)
+	require.Empty(t, finish())
+}

@@ -175,12 +175,18 @@ func (s *Session) ExecuteQuery(text string) error {
 	return s.executePortal(s.executor.AllocatePortal("", portal.Binding{Binding: single}), options)
 }
 
+// needsLockingBlock reports whether a block with next may not be executed again as a whole. After a savepoint it can outlive an
+// error, and so its query. No retry undoes a change of a cursor or a prepared statement.
+func needsLockingBlock(next compiler.ScriptStatement) bool {
+	node := next.Statement.Node
+	return next.Statement.DefinesOrReleasesSavepoint() || node.GetDeclareCursorStmt() != nil || node.GetFetchStmt() != nil ||
+		node.GetClosePortalStmt() != nil || node.GetPrepareStmt() != nil || node.GetDeallocateStmt() != nil
+}
+
 func (s *Session) executeScript(statements []compiler.ScriptStatement, options ExecuteOptions) error {
 	if lastIndex := len(statements) - 1; lastIndex > 0 {
 		scope := transaction.ScopeScript
-		// With a savepoint, the block can outlive an error, and so the query.
-		hasSavepoint := slices.ContainsFunc(statements, func(next compiler.ScriptStatement) bool { return next.Statement.DefinesOrReleasesSavepoint() })
-		if statements[lastIndex].Statement.IsCommit() && !hasSavepoint {
+		if statements[lastIndex].Statement.IsCommit() && !slices.ContainsFunc(statements, needsLockingBlock) {
 			scope = transaction.ScopeCommittedScript
 		}
 		s.runner.SetScope(scope)

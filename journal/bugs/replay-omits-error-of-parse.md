@@ -6,10 +6,12 @@
 
 **Cause.** The changed catalog caused a replay, whose record has only executed portals.
 
-**Fix.** Such an error of Parse, Bind or Describe counts as a query, and a replay then requires the same catalog version. Recording these messages as steps was rejected as a second kind of step for a rare case.
+**Fix.** Such an error counts as a query. A replay plans the statement of a failed Parse again, and compares the error. After an error of Bind or Describe, it requires the same catalog version.
 
-**Cost.** Such a block gets `40001` if it loses its locks and any DDL commits.
+**Failed attempt.** The first fix required that version after Parse too. A tester (a model) found that unrelated DDL then failed the block, even a `READ ONLY` one.
+
+**Cost.** After such an error of Bind or Describe, a block that is not `READ ONLY` gets `40001` if any DDL commits while it holds no locks.
 
 **What remains.** A Describe that succeeds is not repeated either. An execution of its statement still compares the columns.
 
-**Tests.** `TestErrorOfParseCountsAsARead`.
+**Tests.** `TestErrorOfParseCountsAsARead`, `TestErrorOfParseSurvivesUnrelatedDDL`.

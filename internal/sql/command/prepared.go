@@ -31,12 +31,20 @@ func (e *Executor) Prepare(name, text string, declared compiler.Signature) error
 	}
 	parameterTypes, err := e.resolveParameterTypes(source, declared)
 	if err != nil {
+		e.recordFailedPlanning(source, declared)
 		return err
 	}
 	return e.Portals.AddPrepared(name, &portal.Prepared{
 		Text: parsed.Text, Hash: parsed.Hash, Signature: declared, ParameterCount: len(parameterTypes), Location: e.environment.Location,
 		LiteralTime: e.environment.TransactionTime,
 	})
+}
+
+func (e *Executor) recordFailedPlanning(source *compiler.Statement, declared compiler.Signature) {
+	e.Runner.RecordFailedPlanning(func() error {
+		_, err := e.resolveParameterTypes(source, declared)
+		return err
+	}, source.GetMemorySize()+len(declared))
 }
 
 func (e *Executor) getOnlyStatement(parsed *compiler.Query) (*compiler.Statement, error) {

@@ -86,10 +86,15 @@ type record struct {
 	// needsSchema is set once the client has seen an error, without a step, that follows from the catalog at schemaVersion.
 	needsSchema   bool
 	schemaVersion kv.Version
+	// These are the arguments of RecordFailedPlanning, during RunMessage.
+	failedPlanning     func() error
+	failedPlanningSize int
 }
 
-// step is one execution of a portal.
+// step is one execution of a portal, or a message whose planning has failed.
 type step struct {
+	// planning is nil for a portal.
+	planning func() error
 	// portal is nil once the unit has ended. A replay makes its own from binding.
 	portal        *portal.Portal
 	binding       portal.Binding

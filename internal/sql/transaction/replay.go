@@ -82,6 +82,9 @@ func (r *Runner) replayUntilStable(steps []step) error {
 
 // replayStep uses the client's own portal if that is still suspended, so that it continues in the new transaction.
 func (r *Runner) replayStep(original *step) error {
+	if original.planning != nil {
+		return r.attempt(func() error { return r.runPlanning(original.planning) })
+	}
 	replayed := r.portals.FindBySerial(original.suspendedSerial)
 	if replayed == nil {
 		replayed = &portal.Portal{Binding: original.binding}

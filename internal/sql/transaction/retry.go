@@ -31,13 +31,38 @@ func (r *Runner) RunPortal(p *portal.Portal, options portal.Options) error {
 	return err
 }
 
-// RunMessage is Run for an action that no replay repeats. If the block can outlive its error, which may show that an object
-// does not exist, a replay needs the same catalog.
+// RunMessage is Run for an action without a portal. If the block can outlive its error, which may show that an object does not
+// exist, a replay repeats the argument of RecordFailedPlanning, or else needs the same catalog.
 func (r *Runner) RunMessage(action func() error) error {
-	err := r.Run(action)
-	if err != nil && r.transaction.savepoints != nil && r.unit.isOpen && IsDataError(err) {
-		r.BeginQuery()
+	err := r.Run(func() error {
+		r.record.failedPlanning = nil
+		return r.runPlanning(action)
+	})
+	switch repeat := r.record.failedPlanning; {
+	case !r.canOutlive(err):
+	case repeat == nil:
 		r.record.needsSchema, r.record.schemaVersion = true, r.schema.Version
+	case r.reserveForReplay(r.record.failedPlanningSize):
+		r.record.steps = append(r.record.steps, step{planning: repeat, statementTime: r.environment.StatementTime, digest: r.digestOutcome(err), hasFailed: true})
+	}
+	r.record.failedPlanning = nil
+	return err
+}
+
+// RecordFailedPlanning states that the running message has the error of repeat, which retains size bytes.
+func (r *Runner) RecordFailedPlanning(repeat func() error, size int) {
+	r.record.failedPlanning, r.record.failedPlanningSize = repeat, size
+}
+
+func (r *Runner) canOutlive(err error) bool {
+	return err != nil && r.transaction.savepoints != nil && r.unit.isOpen && IsDataError(err)
+}
+
+// runPlanning makes an error that the block can outlive count as a query.
+func (r *Runner) runPlanning(action func() error) error {
+	err := action()
+	if r.canOutlive(err) {
+		r.BeginQuery()
 	}
 	return err
 }

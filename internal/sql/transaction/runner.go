@@ -50,7 +50,7 @@ type Scope uint8
 // The scopes. Outside a block, all but the first make an implicit block, as in PostgreSQL.
 const (
 	ScopeStatement Scope = iota
-	// ScopeScript is a simple query of several statements, and ScopeCommittedScript one without savepoints that ends with COMMIT.
+	// ScopeScript is a simple query of several statements, and ScopeCommittedScript one that ends with COMMIT and can run again.
 	ScopeScript
 	ScopeCommittedScript
 	// ScopeBatch is a whole transaction without BEGIN and COMMIT, which may use savepoints.
