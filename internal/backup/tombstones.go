@@ -71,14 +71,44 @@ func (s *Store) listDeletionTimes(ctx context.Context, namePrefix string) (map[s
 	})
 }
 
-// HasTombstone reports whether the store records that its cluster has deleted the database with name and databaseID.
-func (s *Store) HasTombstone(ctx context.Context, name string, databaseID kv.Version) (bool, error) {
+// DeletionStatus is what the store records about a database in one replica.
+type DeletionStatus int
+
+const (
+	// NotDeleted means that this cluster has no tombstone of the database.
+	NotDeleted DeletionStatus = iota
+	// DeletedByCluster means that this cluster has one.
+	DeletedByCluster
+	// DeletedByUnknownCluster means a tombstone of storage format 2, which another cluster may have written for its own copy.
+	DeletedByUnknownCluster
+)
+
+// LoadDeletionStatus looks for a tombstone of the database with name and databaseID. findLastUploadTime returns the highest
+// message.Extent.LastTime in the replica. A replica has every deletion of its range from before that time.
+func (s *Store) LoadDeletionStatus(ctx context.Context, name string, databaseID kv.Version, findLastUploadTime func() (int64, error)) (DeletionStatus, error) {
 	key := s.makeTombstoneKey(databaseKey{name: name, id: databaseID})
-	_, err := s.getSize(ctx, key)
-	if isMissingObject(err) {
-		_, err = s.getSize(ctx, strings.TrimSuffix(key, "."+s.clusterID))
+	if exists, err := s.hasKey(ctx, key); exists || err != nil {
+		return DeletedByCluster, err
 	}
-	return err == nil, ignoreMissingObject(err)
+	key = strings.TrimSuffix(key, "."+s.clusterID)
+	if exists, err := s.hasKey(ctx, key); !exists {
+		return NotDeleted, err
+	}
+	var writeTime time.Time
+	err := s.visitNames(ctx, key, func(listed listedKey) bool {
+		if listed.name == "" {
+			writeTime = listed.writeTime
+		}
+		return writeTime.IsZero()
+	})
+	if err != nil {
+		return DeletedByUnknownCluster, err
+	}
+	uploadTime, err := findLastUploadTime()
+	if !writeTime.IsZero() && uploadTime > writeTime.Add(unknownClusterMargin).UnixMicro() {
+		return NotDeleted, err
+	}
+	return DeletedByUnknownCluster, err
 }
 
 // RequireIdentity fails unless the store has one of storeIDs, or those are empty. The absence of a tombstone proves nothing

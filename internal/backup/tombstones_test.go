@@ -156,3 +156,30 @@ func TestDeletedNameCoversADatabaseThatARecoveryHasLost(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaOutlastsOnlyATombstoneWithoutACluster(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		suffix      string
+		uploadDelay time.Duration
+		expected    DeletionStatus
+	}{
+		"own tombstone":             {suffix: ".first", uploadDelay: 2 * time.Hour, expected: DeletedByCluster},
+		"another cluster":           {suffix: ".drill", expected: NotDeleted},
+		"another ID":                {suffix: "0", expected: NotDeleted},
+		"format 2":                  {uploadDelay: time.Minute, expected: DeletedByUnknownCluster},
+		"format 2, later uploads":   {uploadDelay: 2 * time.Hour, expected: NotDeleted},
+		"format 2, renamed to keep": {suffix: "." + unknownClusterID, expected: NotDeleted},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, err := OpenStore(t.Context(), t.TempDir())
+			require.NoError(t, err)
+			require.NoError(t, store.writeMarker(t.Context(), tombstonePrefix+"app.7"+testCase.suffix))
+			status, err := store.SelectCluster("first").LoadDeletionStatus(t.Context(), "app", 7, func() (int64, error) {
+				return time.Now().Add(testCase.uploadDelay).UnixMicro(), nil
+			})
+			require.NoError(t, err)
+			require.Equal(t, testCase.expected, status)
+		})
+	}
+}

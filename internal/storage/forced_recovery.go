@@ -91,10 +91,14 @@ func (n *node) handleRecover(ctx context.Context, descriptor *kv.RangeDescriptor
 			return control.None{}, err
 		}
 	}
-	isDeleted, err := n.findDeletedDatabases(ctx, descriptor)
+	statuses, err := n.findDeletedDatabases(ctx, descriptor)
 	if err != nil {
 		return control.None{}, fmt.Errorf("node %d cannot read the tombstones of deleted databases; repair its access to the backup store, "+
 			"or restart it without --backup-url if that store is lost, and repeat the command: %w", n.id, err)
+	}
+	isDeleted, err := selectOwnDeletions(statuses, n.getRecord().Identity.ClusterID)
+	if err != nil {
+		return control.None{}, err
 	}
 	if keys.IsInsideDatabase(descriptor.Span.Start) {
 		// No base image can be read until the recovery has ended. A home range without a majority marks the gap in its own recovery.
@@ -116,8 +120,26 @@ func (n *node) handleRecover(ctx context.Context, descriptor *kv.RangeDescriptor
 	return control.None{}, errors.Join(err, recoveryError)
 }
 
+// selectOwnDeletions fails if only the operator can tell whether a tombstone is this cluster's.
+func selectOwnDeletions(statuses map[concurrency.DatabaseKey]backup.DeletionStatus, clusterID string) (map[concurrency.DatabaseKey]bool, error) {
+	isDeleted := map[concurrency.DatabaseKey]bool{}
+	var ambiguousNames []string
+	for database, status := range statuses {
+		isDeleted[database] = status == backup.DeletedByCluster
+		if status == backup.DeletedByUnknownCluster {
+			ambiguousNames = append(ambiguousNames, fmt.Sprintf("%s.%d", database.Name, database.ID))
+		}
+	}
+	if len(ambiguousNames) > 0 {
+		slices.Sort(ambiguousNames)
+		return nil, fmt.Errorf("the tombstones %v in deleted/ of the backup store name no cluster; rename each with the suffix .%s if this cluster "+
+			"has deleted that database, or with the suffix .unknown to keep it, and repeat the command", ambiguousNames, clusterID)
+	}
+	return isDeleted, nil
+}
+
 // findDeletedDatabases returns the databases of a local replica that have a tombstone in the backup store.
-func (n *node) findDeletedDatabases(ctx context.Context, descriptor *kv.RangeDescriptor) (map[concurrency.DatabaseKey]bool, error) {
+func (n *node) findDeletedDatabases(ctx context.Context, descriptor *kv.RangeDescriptor) (map[concurrency.DatabaseKey]backup.DeletionStatus, error) {
 	store := n.config.Backup.Store
 	if store == nil {
 		return nil, nil
@@ -135,26 +157,41 @@ func (n *node) findDeletedDatabases(ctx context.Context, descriptor *kv.RangeDes
 }
 
 // findTombstones is findDeletedDatabases for a store that is known to be this cluster's.
-func (n *node) findTombstones(ctx context.Context, store *backup.Store, rangeID kv.RangeID) (map[concurrency.DatabaseKey]bool, error) {
+func (n *node) findTombstones(ctx context.Context, store *backup.Store, rangeID kv.RangeID) (map[concurrency.DatabaseKey]backup.DeletionStatus, error) {
 	candidates, err := collectRecoverable(ctx, n, rangeID, keys.HeaderSpace, concurrency.DecodeDatabaseKey)
 	if err != nil {
 		return nil, err
 	}
+	findLastUploadTime := sync.OnceValues(func() (int64, error) { return n.findLastUploadTime(ctx, rangeID) })
 	var mutex sync.Mutex
-	isDeleted := map[concurrency.DatabaseKey]bool{}
-	group, ctx := errgroup.WithContext(ctx)
+	statuses := map[concurrency.DatabaseKey]backup.DeletionStatus{}
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(tombstoneReaderCount)
 	for database := range candidates {
 		group.Go(func() error {
-			hasTombstone, err := store.HasTombstone(ctx, database.Name, database.ID)
+			status, err := store.LoadDeletionStatus(groupContext, database.Name, database.ID, findLastUploadTime)
 			mutex.Lock()
 			defer mutex.Unlock()
-			isDeleted[database] = hasTombstone
+			if status != backup.NotDeleted {
+				statuses[database] = status
+			}
 			return err
 		})
 	}
 	err = group.Wait()
-	return isDeleted, err
+	return statuses, err
+}
+
+// findLastUploadTime returns the highest message.Extent.LastTime in a local replica.
+func (n *node) findLastUploadTime(ctx context.Context, rangeID kv.RangeID) (int64, error) {
+	var lastTime int64
+	scanError, err := awaitResult(ctx, func(done func(error)) {
+		n.store.VisitRecoverablePairs(rangeID, keys.ExtentSpace, func(_, value []byte) { lastTime = max(lastTime, concurrency.DecodeExtentTime(value)) }, done)
+	})
+	if err != nil {
+		return 0, err
+	}
+	return lastTime, scanError
 }
 
 // collectRecoverable returns the results of decode for what a recovery of a range can leave in space.

@@ -133,14 +133,12 @@ func (n *node) newStoreWitness(lifetime context.Context) *witness {
 func (n *node) listDeletedNames(ctx context.Context, store *backup.Store) (map[kv.RangeID]string, error) {
 	names := map[kv.RangeID]string{}
 	for _, status := range n.store.ListRanges(keys.ClusterSpan) {
-		isDeleted, err := n.findTombstones(ctx, store, status.Descriptor.RangeID)
+		statuses, err := n.findTombstones(ctx, store, status.Descriptor.RangeID)
 		if err != nil {
 			return nil, err
 		}
-		for database, hasTombstone := range isDeleted {
-			if hasTombstone {
-				names[status.Descriptor.RangeID] = database.Name
-			}
+		for database := range statuses {
+			names[status.Descriptor.RangeID] = database.Name
 		}
 	}
 	if len(names) > 0 {

@@ -43,6 +43,12 @@ func DecodeStoreID(_, storedUsage []byte) (uint64, error) {
 	return backup.StoreID, err
 }
 
+// DecodeExtentTime returns the message.Extent.LastTime in a pair of keys.ExtentSpace.
+func DecodeExtentTime(storedExtent []byte) int64 {
+	decoder := codec.NewDecoder(storedExtent)
+	return message.ReadExtent(&decoder).LastTime
+}
+
 // ForcedRecovery is what a node knows about the lost replicas of a range.
 type ForcedRecovery struct {
 	// EstimatedVersionClock is the version clock that they would have now.
