@@ -142,6 +142,12 @@ func TestHugeCommitIsAcknowledgedAfterItsUpload(t *testing.T) {
 			f.Restart()
 			unblock()
 		},
+		"restart": func(f *fixture, _, unblock func()) {
+			f.restartNode()
+			f.waitUntil("a round has ended", func(Statistics) bool { return f.uploader.Load().storeIDs.Load() != nil })
+			// The next request of the commit must find its upload unfinished.
+			time.AfterFunc(100*time.Millisecond, unblock)
+		},
 		"cancellation":   func(_ *fixture, cancel, _ func()) { cancel() },
 		"outage":         func(f *fixture, _, _ func()) { f.uploader.Load().pauseJobs() },
 		"failing backup": func(f *fixture, _, _ func()) { f.timeOffset.Add(int64(3 * time.Minute)) },
@@ -153,9 +159,12 @@ func TestHugeCommitIsAcknowledgedAfterItsUpload(t *testing.T) {
 			database.waitUntilUploaded()
 			blocked, unblock := context.WithCancel(t.Context())
 			defer unblock()
-			database.interceptRequest.Store(new(func(context.Context, message.Type) error {
-				<-blocked.Done()
-				return nil
+			database.interceptRequest.Store(new(func(ctx context.Context, _ message.Type) error {
+				select {
+				case <-blocked.Done():
+				case <-ctx.Done():
+				}
+				return ctx.Err()
 			}))
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 			defer cancel()
@@ -177,7 +186,7 @@ func TestHugeCommitIsAcknowledgedAfterItsUpload(t *testing.T) {
 			require.True(t, hasWaited)
 			page, err := database.OpenChangeLog("app").ReadChanges(t.Context(), 0)
 			require.NoError(t, err)
-			require.Equal(t, blocked.Err() != nil, page.State.Covers(version))
+			require.Equal(t, blocked.Err() != nil || name == "restart", page.State.Covers(version))
 		})
 	}
 }
@@ -190,6 +199,18 @@ func TestNoCommitWaitsForAFailedUpload(t *testing.T) {
 	run, _ := queue.takeJob(changeLane)
 	require.True(t, queue.expediteJob(key, 1))
 	queue.finishJob(run, outcomeFailed, 2)
+	require.False(t, queue.expediteJob(key, 1))
+}
+
+func TestCommitsWaitBeforeTheFirstRoundUnlessItFails(t *testing.T) {
+	t.Parallel()
+	queue, key := newJobQueue(), jobKey{database: databaseKey{name: "app"}}
+	require.False(t, queue.expediteJob(key, 1))
+	queue.addSpan(keys.ClusterSpan, 1)
+	require.True(t, queue.expediteJob(key, 1), "the search may find the job")
+	queue.addJob(key, changeLane, 1, true)
+	require.True(t, queue.expediteJob(key, 1))
+	queue.pause()
 	require.False(t, queue.expediteJob(key, 1))
 }
 

@@ -66,6 +66,8 @@ type jobQueue struct {
 	isClosed bool
 	// isPaused is set until a round has reached the store, and again after a failure of the store.
 	isPaused bool
+	// isStoreFailing is set only in the latter case.
+	isStoreFailing bool
 	// unsearchedSpans holds, by start key, the leaderships that have started since unsearchedTime.
 	unsearchedSpans map[string]keys.Span
 	unsearchedTime  int64
@@ -137,13 +139,15 @@ func (q *jobQueue) addJob(key jobKey, preferredLane lane, pendingTime int64, isU
 	}
 }
 
-// expediteJob reports whether a job exists and has not failed since pendingTime. It does not end a batch, as an urgent job does.
+// expediteJob reports whether a job exists or may be found by a search, and has not failed since pendingTime. It does not end a batch, as an urgent job does.
 func (q *jobQueue) expediteJob(key jobKey, pendingTime int64) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	found := q.jobs[key]
-	if found == nil || q.isPaused || found.failureTime >= pendingTime {
+	if q.isStoreFailing || found != nil && found.failureTime >= pendingTime {
 		return false
+	} else if found == nil {
+		return len(q.unsearchedSpans) > 0
 	} else if found.element != nil {
 		q.lanes[found.lane].MoveToFront(found.element)
 	}
@@ -171,7 +175,7 @@ func (q *jobQueue) enqueueLocked(added *job, target lane) {
 func (q *jobQueue) startRound() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isPaused = false
+	q.isPaused, q.isStoreFailing = false, false
 	for _, waiting := range q.jobs {
 		waiting.hasMissedRound = waiting.isRunning
 		if waiting.kind == jobImage && waiting.skippedRoundCount < imageDelayRoundCount {
@@ -187,7 +191,7 @@ func (q *jobQueue) startRound() int {
 func (q *jobQueue) pause() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isPaused = true
+	q.isPaused, q.isStoreFailing = true, true
 	for index := range q.lanes {
 		for queue := &q.lanes[index]; queue.Len() > 0; {
 			q.dequeueLocked(queue.Front().Value.(*job))

@@ -70,7 +70,7 @@ type Uploader struct {
 	// needsWriteProbe is set from a failure of the store until a round has written to it.
 	needsWriteProbe atomic.Bool
 	lastWrite       atomic.Pointer[LastWrite]
-	// answerTime is the end of the last successful round, and outageTime the last time without a working store.
+	// answerTime is the end of the last successful round or else the start of Run, and outageTime the last time without a working store.
 	answerTime, outageTime atomic.Int64
 	exported               [writerCount]chan exportedJob
 	pacer                  *rate.Limiter
@@ -142,6 +142,7 @@ func (u *Uploader) GetStatistics() Statistics {
 // Run uploads until ctx ends. It has rounds without pending work too, to notice an emptied or unreachable store.
 func (u *Uploader) Run(ctx context.Context, node Node) {
 	u.node = node
+	u.answerTime.Store(u.config.getTime())
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer u.queue.close()
@@ -209,7 +210,7 @@ func (u *Uploader) startRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if now := u.config.getTime(); u.storeIDs.Load() == nil || now-u.answerTime.Load() > (u.interval+probeTimeout).Microseconds() {
+	if now := u.config.getTime(); now-u.answerTime.Load() > (u.interval + probeTimeout).Microseconds() {
 		u.outageTime.Store(now)
 	}
 	u.answerTime.Store(u.config.getTime())
