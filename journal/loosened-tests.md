@@ -34,6 +34,16 @@ The review covered every removed line of a test, and every script of test/bugs t
 | `TestWaitThatPostgreSQLLacksEnds`, `TestUnrepeatableStatementPreventsReplay`, `TestClassThatNeverWritesTakesLocksUntilItIdles`, `TestInsertIntoAnUnreadTableIsLockedByItsStatement` | A fix changed the expected outcome. | Kept. Each requires the new outcome exactly, and the first three keep a case of the old one. |
 | `truncateLogs`, `storagetest.Cluster.Restart`, the model of placement | The helpers follow a new mechanism: they wait out the retained log, lose the locks that would be recovered, and allow a degraded target only as the last resort. | Kept. |
 
+## After `4104b03`
+
+Another model, which had written none of these changes, judged each by its promise.
+
+| Test | Finding | Outcome |
+| --- | --- | --- |
+| backup-leads/large_commit_holds_back_backup, bulk_updates_exceed_backup_lag and long_validation_holds_back_backup | They measure between acknowledgments in place of send times, and omit the wait of the first lost row. | Kept. The promise covers acknowledged commits, and the result is never below the time from the first lost acknowledgment to the last. Limits and workloads are the same, and the finders' scripts passed 2 of 2 runs each. Neither form measures up to the loss of the cluster, so neither shows that every commit reaches the store in 10 s; backup/commit_behind_slow_upload_is_late does, and still fails. |
+| `TestRecoveryUsesOnlyTheChainOfTheLastUpgrade`, `TestDeletedNameCoversADatabaseThatARecoveryHasLost` | They pass a tombstone's time in place of setting its modification time. | Kept. Times and expected results are the same, and the second also requires that a repetition or a copy changes nothing. `TestTombstoneCoversOnlyItsOwnCopy` still covers modification times. |
+| `TestIDsIncreaseWhenTheClockStandsOrStepsBack` | Its replacement, `TestTransactionIDsAreUniqueWhateverTheClocksShow`, has both clock faults, but did not require an ID of at least its time. | That assertion is restored. |
+
 ## Cases that CI does not run
 
 Each of these tests failed with its fix removed or at the commit before it. The first five are new.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
@@ -27,6 +28,7 @@ func TestTransactionIDsAreUniqueWhateverTheClocksShow(t *testing.T) {
 				id = allocator.TryAllocate(now)
 			}
 			require.Greater(t, id, lastIDs[index])
+			require.GreaterOrEqual(t, id, types.TimestampFromTime(now)<<tagBitCount)
 			require.False(t, isIssued[id])
 			lastIDs[index], isIssued[id] = id, true
 		}
