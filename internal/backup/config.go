@@ -36,8 +36,8 @@ type Config struct {
 	LastWrite     LastWrite
 	SaveLastWrite func(LastWrite) error
 	// ConfirmedDirectory is the same for SaveConfirmedDirectory.
-	ConfirmedDirectory     DirectoryID
-	SaveConfirmedDirectory func(DirectoryID) error
+	ConfirmedDirectory     ConfirmedDirectory
+	SaveConfirmedDirectory func(ConfirmedDirectory) error
 }
 
 func (c Config) applyDefaults() *Config {

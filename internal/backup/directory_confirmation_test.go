@@ -9,13 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
 // restartWithChangedStore calls change while the node is down. The node keeps its confirmed directory.
 func (f *fixture) restartWithChangedStore(change func()) {
 	f.stopUploader()
-	f.config.ConfirmedDirectory = f.uploader.Load().config.ConfirmedDirectory
+	f.config.ConfirmedDirectory = *f.uploader.Load().confirmedDirectory.Load()
 	change()
 	f.restartNode()
 	f.waitUntil("a round has ended", func(Statistics) bool { return f.uploader.Load().storeIDs.Load() != nil })
@@ -105,4 +106,56 @@ func TestConfirmationFinishesDeletions(t *testing.T) {
 	})
 	require.NoError(t, f.config.Store.writeMarker(t.Context(), f.config.Store.makeConfirmationKey()))
 	f.waitUntilUploaded()
+}
+
+func TestOriginalBelowAMountedCopyAcknowledgesNoSnapshot(t *testing.T) {
+	t.Parallel()
+	for name, resolve := range map[string]func(*fixture){
+		"mounted again": func(f *fixture) {
+			require.NoError(f.t, os.Rename(f.directory, f.directory+".hidden"))
+			require.NoError(f.t, os.Rename(f.directory+".volume", f.directory))
+		},
+		"confirmed by the operator": func(f *fixture) {
+			require.NoError(f.t, os.WriteFile(filepath.Join(f.directory, "clusters/first/confirmed"), nil, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, fastInterval)
+			database := f.createDatabase("app")
+			f.waitUntilUploaded()
+			f.restartWithChangedStore(func() {
+				require.NoError(t, os.Rename(f.directory, f.directory+".original"))
+				require.NoError(t, os.CopyFS(f.directory, os.DirFS(f.directory+".original")))
+			})
+			require.NoError(t, f.config.Store.requireConfirmation(t.Context()))
+			f.restartWithChangedStore(func() {
+				require.NoError(t, os.Rename(f.directory, f.directory+".volume"))
+				require.NoError(t, os.Rename(f.directory+".original", f.directory))
+			})
+			require.ErrorIs(t, f.config.Store.requireConfirmation(t.Context()), errUnconfirmedDirectory)
+			database.commitRows(makeRows(8, 0, 1, "row"))
+			f.waitUntilUploaded()
+			f.restartWithChangedStore(func() { resolve(f) })
+			database.requireRecoveredSnapshots(database.requestSnapshot())
+		})
+	}
+}
+
+func TestNewNodeConfirmsNoDirectoryThatAWitnessFindsReplaced(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	f.createDatabase("app")
+	f.waitUntilUploaded()
+	f.restartWithChangedStore(func() {
+		require.NoError(t, os.Rename(f.directory, f.directory+".volume"))
+		require.NoError(t, os.Mkdir(f.directory, 0o700))
+	})
+	witness := f.uploader.Load()
+	joined := NewUploader(Config{Store: f.config.Store, Logger: f.config.Logger, AskWitnesses: func(ctx context.Context, query control.StoreQuery) []control.StoreReport {
+		return []control.StoreReport{witness.InspectStore(ctx, query)}
+	}}, idleInterval)
+	joined.node = f
+	require.NoError(t, joined.startRound(t.Context()))
+	require.ErrorIs(t, f.config.Store.requireConfirmation(t.Context()), errUnconfirmedDirectory)
 }

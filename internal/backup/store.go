@@ -33,6 +33,7 @@ import (
 //	disks/CLUSTER/NODE                        a storage node's disk version
 //	clusters/CLUSTER/identity/STORE_ID        tells this store from another, or from itself before it was emptied
 //	clusters/CLUSTER/confirmed                a directory store is no empty mount point
+//	clusters/CLUSTER/lineage/NONCE            tells a copy of a directory store from its original
 //	clusters/CLUSTER/probe                    shows that a node can write
 //	clusters/CLUSTER/rollbacks/TIME           a node has started from an old disk
 //	clusters/CLUSTER/recent/SHARD/OBJECT      extents of the restore window

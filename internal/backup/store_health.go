@@ -49,10 +49,14 @@ func (u *Uploader) InspectStore(ctx context.Context, query control.StoreQuery) c
 	if err == nil && query.RequiresWrite {
 		err = u.config.Store.probeWrite(ctx)
 	}
+	var isReplaced bool
+	if err == nil && query.ChecksDirectory {
+		isReplaced, err = u.inspectDirectory(ctx)
+	}
 	if last := u.identity.lastIDs.Load(); err != nil && last != nil {
 		ids = *last
 	}
-	return control.StoreReport{IsReachable: err == nil, StoreIDs: ids}
+	return control.StoreReport{IsReachable: err == nil, StoreIDs: ids, IsDirectoryReplaced: isReplaced}
 }
 
 // isStoreAvailableElsewhere reports whether at least half of the witnesses can write to their store.

@@ -68,8 +68,9 @@ type Uploader struct {
 	// storeIDs are those of the last successful round.
 	storeIDs atomic.Pointer[[]uint64]
 	// needsWriteProbe is set from a failure of the store until a round has written to it.
-	needsWriteProbe atomic.Bool
-	lastWrite       atomic.Pointer[LastWrite]
+	needsWriteProbe    atomic.Bool
+	lastWrite          atomic.Pointer[LastWrite]
+	confirmedDirectory atomic.Pointer[ConfirmedDirectory]
 	// answerTime is the end of the last successful round or else the start of Run, and outageTime the last time without a working store.
 	answerTime, outageTime atomic.Int64
 	exported               [writerCount]chan exportedJob
@@ -95,6 +96,7 @@ func NewUploader(config Config, interval time.Duration) *Uploader {
 		pacer:    rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute},
 	}
 	u.identity.config, u.identity.isStorageNode = u.config, true
+	u.confirmedDirectory.Store(&u.config.ConfirmedDirectory)
 	return u
 }
 
@@ -199,7 +201,7 @@ func (u *Uploader) startRound(ctx context.Context) error {
 	}
 	var isNewlyConfirmed bool
 	if err == nil {
-		isNewlyConfirmed, err = u.confirmDirectory(ctx)
+		isNewlyConfirmed, err = u.confirmDirectory(ctx, storeIDs)
 	}
 	if isNewlyConfirmed && u.storeIDs.Load() != nil {
 		u.ObserveLeadership(keys.ClusterSpan)
@@ -297,7 +299,10 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 	}
 	switch run.kind {
 	case jobDeletion:
-		err := u.config.Store.requireConfirmation(ctx)
+		_, err := u.withdrawFormerConfirmation(ctx)
+		if err == nil {
+			err = u.config.Store.requireConfirmation(ctx)
+		}
 		if errors.Is(err, errUnconfirmedDirectory) {
 			// The deletion stays unfinished until the search that follows a confirmation or another identity.
 			return nil, u.config.Store.writeTombstone(ctx, run.database, u.config.getTime())
@@ -389,6 +394,8 @@ func (u *Uploader) checkStoreOfBatch(ctx context.Context, batch []exportedJob) e
 	for _, exported := range batch {
 		if id := exported.export.storeIDs[0]; id != checkedID && len(exported.export.extents) > 0 {
 			if err := u.config.Store.checkIdentity(ctx, id); err != nil {
+				return err
+			} else if _, err := u.withdrawFormerConfirmation(ctx); err != nil {
 				return err
 			}
 			checkedID = id

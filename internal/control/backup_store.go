@@ -20,6 +20,8 @@ const (
 type StoreQuery struct {
 	// RequiresWrite makes the node write to the store too.
 	RequiresWrite bool
+	// ChecksDirectory makes the node set StoreReport.IsDirectoryReplaced.
+	ChecksDirectory bool
 }
 
 // StoreReport answers a StoreQuery. The zero value is that of a node that knows nothing.
@@ -27,6 +29,8 @@ type StoreReport struct {
 	HasNoStore, IsReachable bool
 	// StoreIDs are the store's identities: the current ones if IsReachable is set, and otherwise the last that the node has read.
 	StoreIDs []uint64
+	// IsDirectoryReplaced means that an unconfirmed directory has taken the path of the node's directory store.
+	IsDirectoryReplaced bool
 }
 
 // InspectStoreProcedure is served by every storage node.

@@ -44,7 +44,7 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 		})
 	}
 	config.ConfirmedDirectory = n.getRecord().BackupDirectory
-	config.SaveConfirmedDirectory = func(directory backup.DirectoryID) error {
+	config.SaveConfirmedDirectory = func(directory backup.ConfirmedDirectory) error {
 		return n.updateRecord(func(record *nodeRecord) error {
 			record.BackupDirectory = directory
 			return nil

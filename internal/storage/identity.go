@@ -39,7 +39,7 @@ type nodeRecord struct {
 	// LastBackupWrite is backup.Config.LastWrite.
 	LastBackupWrite backup.LastWrite `json:",omitzero"`
 	// BackupDirectory is backup.Config.ConfirmedDirectory.
-	BackupDirectory backup.DirectoryID `json:",omitzero"`
+	BackupDirectory backup.ConfirmedDirectory `json:",omitzero"`
 	// HasSavedDiskVersion means that the backup store has received one. Storage formats 1 and 2 save none.
 	HasSavedDiskVersion bool `json:",omitempty"`
 	// RollbackTime is that of a start with Config.AcceptsOldDisk or after the rollback of an upgrade, until the backup has recorded it.

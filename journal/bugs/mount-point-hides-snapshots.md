@@ -17,6 +17,6 @@ A first version failed a tombstone's upload in such a directory. The lag then ne
 
 **Cost.** A new directory in place of the old one needs one `touch`. A refusal takes 10 s, the time that nodes get to confirm an emptied store. Three `stat` calls per round.
 
-**Limit.** A storage node that has never used the path confirms whatever it finds there. So the first start of a node, or the first after an upgrade from storage format 2, needs the mount.
+**Limit.** Nodes that have never used the path confirm whatever they find there, unless [a live one has](original-below-a-mounted-copy-is-confirmed.md). So the first start of a cluster, or the first after an upgrade from storage format 2, needs the mount.
 
 **Tests.** internal/backup/directory_confirmation_test.go, test/bugs/backup/snapshot_on_mount_point_is_lost.
