@@ -28,7 +28,7 @@ manual's own lists of differences.
 | A custom parameter was undefined after a rollback of its first `SET`, where PostgreSQL leaves it empty. | The rollback restored all settings. | It keeps the names. A re-execution does not. The first version passed them on to the next client of a hot row's owner. | `TestSQL/session/custom_settings_after_rollback`, test/bugs/sql/forwarded_update_sees_other_sessions_parameter |
 | An update that assigned a column's own value again passed a `NOT VALID` domain check. | Only changed values were checked. | Assigned ones are too, unless they are a column of a domain type. The first version failed `SET a = a`. | `TestSQL/dml/domain_not_valid`, test/bugs/sql/unchanged_domain_value_is_checked |
 | `to_char` printed `#` for a Roman numeral beyond the range of `integer`. | Missing check | `22003` | `TestSQL/query/roman_overflow` |
-| A constant key of grouping sets turned equal constants into NULL. | Keys are matched by equality. | The key of a result column gets an identity of its own, unless `GROUPING` names the constant before `ORDER BY`. | `TestSQL/query/constant_grouping_keys`, test/bugs/sql/constant_grouping_key_replaces_equal_constants |
+| A constant key of grouping sets turned equal constants into NULL. | Keys are matched by equality. | The key of a result column gets an identity of its own, unless `GROUPING` names the constant before `ORDER BY`. A constant inside an expression is never the key. | test/bugs/sql/constant_grouping_key_nulls_other_constants, `TestSQL/query/constant_grouping_keys`, test/bugs/sql/constant_grouping_key_replaces_equal_constants |
 | Invalid UTF-8 in an HTTP body was stored as U+FFFD. | The JSON decoder substitutes it. | `22021` | `TestBadRequestsKeepSQLState` |
 | `((){1,1}?)?` captured nothing. | PostgreSQL drops the preference of a `{1,1}` that ends a branch, if its group has none. | The same rule | test/bugs/sql/regex_repeats_empty_group |
 

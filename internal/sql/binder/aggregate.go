@@ -190,7 +190,7 @@ func (b *Binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 	isGroupingOfKey := func(call *plan.Expr) bool {
 		return call.Kind == plan.ExprGrouping && slices.ContainsFunc(call.Args, key.Equal)
 	}
-	isConstant := key.Kind == plan.ExprConstant && !slices.ContainsFunc(query.Aggregates, isGroupingOfKey)
+	isConstant := key.IsFoldable() && !slices.ContainsFunc(query.Aggregates, isGroupingOfKey)
 	if query.HasGroupingSets && targetIndex >= 0 && (isConstant || index >= 0 && query.GroupKeyTargets[index] != targetIndex) {
 		// Two result columns with one expression can be in different sets, so the second gets an identity of its own.
 		// So does a constant, because equal constants elsewhere are not the key, unless GROUPING names it.

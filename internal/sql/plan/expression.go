@@ -247,6 +247,13 @@ func (e *Expr) GetVolatility() builtins.Volatility {
 
 func (e *Expr) IsVolatile() bool { return e.GetVolatility() == builtins.Volatile }
 
+// IsFoldable reports whether PostgreSQL's planner would replace e by a constant.
+func (e *Expr) IsFoldable() bool {
+	return e.GetVolatility() == builtins.Immutable && !e.Contains(func(node *Expr) bool {
+		return node.IsRegister() || node.Kind == ExprParameter || node.Kind == ExprCast && node.Index > 0
+	})
+}
+
 // CollectColumns returns the registers that e reads and does not write itself.
 func (e *Expr) CollectColumns() ColumnSet {
 	var read, written ColumnSet

@@ -108,7 +108,8 @@ func (q *queryPlanner) replaceKeys(expr *plan.Expr) *plan.Expr {
 	return expr.Rewrite(func(node *plan.Expr) *plan.Expr {
 		q.Step(len(q.keys))
 		for _, key := range q.keys {
-			if key.Expr.Equal(node) {
+			// A constant inside an expression is not the key, which a grouping set can turn into NULL.
+			if key.Expr.Equal(node) && (node == expr || !node.IsFoldable()) {
 				return q.NewColumnExpr(key.Column)
 			}
 		}
