@@ -1,7 +1,7 @@
 VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
 ARCHIVE = baltradb-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build dev test test-invariants test-race test-fleet test-clients test-bugs lint dist clean
+.PHONY: build build-releases dev test test-invariants test-race test-fleet test-clients test-bugs lint dist clean
 
 # Writes bin/baltradb.
 build:
@@ -36,12 +36,14 @@ test-clients:
 	go test -timeout 30m -tags clients ./test/e2e ./internal/backup -run 'SessionSurvivesCrash|InS3'
 
 # Runs the reproductions of bugs, as root. It needs what test-clients needs. Example: make test-bugs ARGS="--jobs 12 backup"
-# The upgrade cases are skipped in a checkout without the commits of RELEASES.
-RELEASES = 540daa6 b8828e1
-test-bugs: build
-	for release in $(RELEASES); do if git cat-file -e $$release; then $(MAKE) bin/baltradb-$$release || exit; fi; done
+test-bugs: build build-releases
 	test -d test/clients/node/node_modules || npm ci --prefix test/clients/node
 	test/bugs/run.py $(ARGS)
+
+# The upgrade cases are skipped in a checkout without the commits of RELEASES.
+RELEASES = 540daa6 b8828e1
+build-releases:
+	for release in $(RELEASES); do if git cat-file -e $$release; then $(MAKE) bin/baltradb-$$release || exit; fi; done
 
 bin/baltradb-%:
 	source=$$(mktemp -d) && git archive $* | tar -x -C $$source && go -C $$source build -trimpath -o $(CURDIR)/$@ ./cmd/baltradb && rm -r $$source
