@@ -96,7 +96,9 @@ func (s *Store) getDiskVersion() diskVersion {
 func (s *Store) updateDiskVersion(from *peer, header batchHeader) bool {
 	known, reported := from.diskVersion, header.sender
 	isSameBoot := reported.bootID == known.bootID
-	isVerifiedRestart := reported.bootCount > known.bootCount && (header.hasVerifiedDisk || known.bootCount == 0)
+	// A forced recovery discards the starts that its disk lacks, so the next start can have a lower count than a known one.
+	followsRecovery := !isSameBoot && header.hasRecoveryEpoch && !from.hasRecoveryEpoch
+	isVerifiedRestart := (reported.bootCount > known.bootCount || followsRecovery) && (header.hasVerifiedDisk || known.bootCount == 0)
 	if isVerifiedRestart || isSameBoot && reported.sequence > known.sequence {
 		from.diskVersion, s.bootRecords.hasUnsavedDiskVersions = reported, true
 	}

@@ -30,6 +30,7 @@ type peer struct {
 	liveness
 	load                               []byte
 	isCongested, isSlow, hasLostWrites bool
+	hasRecoveryEpoch                   bool
 	link                               linkQuality
 	// writeTickCount is the peer's getWriteTickCount.
 	writeTickCount int
@@ -72,12 +73,13 @@ type batchHeader struct {
 	silentTickCount                                                             int
 	writeTickCount                                                              int
 	hasVerifiedDisk, isServing, sharesRange, isCongested, isSlow, hasLostWrites bool
+	hasRecoveryEpoch                                                            bool
 }
 
 func (s *Store) appendBatchHeader(buffer []byte, to *peer) []byte {
 	buffer = to.diskVersion.append(s.getDiskVersion().append(buffer))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, s.getSilentTickCount(to)), s.getWriteTickCount())
-	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isLocallyCongested(), s.IsSlow(), s.hasLostWrites()} {
+	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isLocallyCongested(), s.IsSlow(), s.hasLostWrites(), s.HasRecoveryEpoch()} {
 		buffer = codec.AppendBool(buffer, flag)
 	}
 	return buffer
@@ -89,6 +91,7 @@ func readBatchHeader(decoder *codec.Decoder) batchHeader {
 		silentTickCount: int(decoder.ReadUint()), writeTickCount: int(min(decoder.ReadUint(), stallTicks)),
 		hasVerifiedDisk: decoder.ReadBool(), isServing: decoder.ReadBool(),
 		sharesRange: decoder.ReadBool(), isCongested: decoder.ReadBool(), isSlow: decoder.ReadBool(), hasLostWrites: decoder.ReadBool(),
+		hasRecoveryEpoch: decoder.ReadBool(),
 	}
 }
 
@@ -143,7 +146,7 @@ func (s *Store) acceptHeader(from *peer, header batchHeader) (isAccepted, isLive
 	isAccepted = s.updateDiskVersion(from, header)
 	if isAccepted {
 		from.lastHeardTick, from.isCongested, from.isSlow = s.tickCount, header.isCongested, header.isSlow
-		from.writeTickCount, from.hasLostWrites = header.writeTickCount, header.hasLostWrites
+		from.writeTickCount, from.hasLostWrites, from.hasRecoveryEpoch = header.writeTickCount, header.hasLostWrites, header.hasRecoveryEpoch
 	}
 	if isFirstContact {
 		s.queryLogs(from)
