@@ -272,6 +272,7 @@ func TestBlockTakesLocksAfterItsClassHasIdled(t *testing.T) {
 	f.advance(readerTimeout)
 	require.Equal(t, Granted, writer.poll())
 	writer.commit()
+	require.True(t, f.IsEmpty())
 	require.Equal(t, Granted, beginReader().acquire(tableRead))
 	require.Equal(t, Waiting, f.begin().acquire(makeLock(message.ModeWrite, 1)))
 }
