@@ -18,7 +18,7 @@ Taking the table lock first was rejected, because a block that has read the tabl
 **Cost.** Home knows neither the part of a filter that it cannot test, nor the values of a row that was just updated by key. In those cases a scan for an update waits until the holder ends, even
 if the row would not have matched. An application that awaits such a statement from inside the holding block hangs until the idle timeout, in place of 5 s.
 
-`COMMENT` and `SET STATISTICS` wait for an idle writer of their table too, where PostgreSQL does not wait.
+`COMMENT` and `SET STATISTICS` wait for an idle writer of their table too, where PostgreSQL does not wait (test/bugs/clients/comment_waits_for_idle_writer, expected to fail).
 
 `CREATE OR REPLACE VIEW` and `ALTER SEQUENCE` wait for the writing blocks that have used their object.
 

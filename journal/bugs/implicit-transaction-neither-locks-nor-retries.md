@@ -25,8 +25,8 @@ been tried: the coordinator assumes in about seven places that a transaction whi
 | --- | --- |
 | Such a `COPY` also gets `40001` if another transaction commits one of its keys, or deletes a parent, first. | One of the two must fail, as in PostgreSQL. Only the code differs from `23505` or `23503`. Locking would stop every other writer of the table for the whole load. |
 | **Open:** an autocommit `COPY` with more input than a quarter of the query memory gets `40001` if what its triggers have read changes (large_copy_gets_40001, expected to fail). | See the failed attempt. |
-| Notices above 1/32 of the query memory are sent, and a conflict then gives `40001`. | They cannot be held without bound. A restart from within a notice was not tried. |
-| A pipeline stays without locks if it only inserts in its first 1 MiB, or only reads through a row limit. | Its locks would serialize concurrent loads, or delay writers for as long as a cursor is open. |
+| **Open:** notices above 1/32 of the query memory are sent, and a conflict then gives `40001` (sent_notices_get_40001, expected to fail). | They cannot be held without bound. A restart from within a notice was not tried. |
+| **Open:** a pipeline stays without locks if it only inserts in its first 1 MiB, or only reads through a row limit. A conflict then gives `40001` (unlocked_pipeline_gets_40001, expected to fail). | Its locks would serialize concurrent loads, or delay writers for as long as a cursor is open. |
 
 **Tests.** `TestStatementWithManyNoticesIsRetried`, `TestQueryThatReadsLocksBeforeItsCopy`, `TestQueryThatWritesLocksBeforeItStreams`, `TestFlushedTransactionLocksAsABlockDoes`, `TestFlushRepeatsNoReadOfASequence`,
 test/bugs/clients/large_copy_gets_40001, copy_in_single_query_block_gets_40001, pipeline_after_wait_gets_40001 and restart_with_locks_exceeds_timeout.

@@ -50,3 +50,13 @@ An independent tester (a model) of views found the first two. No fix of them has
 - **A locking query that changes its own rows** (test/bugs/sql/locking_query_returns_own_update), as in `SELECT process(id) FROM job FOR UPDATE`, returns them. PostgreSQL computes the
   select list before it locks a row, and then drops the row that the function has changed. Copying that would run the function for rows
   that `SKIP LOCKED` passes, and a refusal would break the calls that change no locked row. Neither was tried.
+
+Models reported five more, which test/bugs/sql/rare_statements_give_other_results shows. It is expected to fail. Their causes are not confirmed, and no fix has been tried.
+
+| Construct | PostgreSQL 17 | baltradb |
+| --- | --- | --- |
+| `COPY ... HEADER` with invalid UTF-8 in the header | `22021` | Skips the header, and stores the rows |
+| A PL/pgSQL `interval hour` gets `'5'` as its initial value, or 5 from `text` or `integer` | `00:00:00` | `05:00:00` |
+| `DISTINCT ON` a constant key of `ROLLUP` | One row | Two, with the constant and with NULL |
+| A custom parameter after `DISCARD ALL` | Empty | Undefined |
+| A `SCROLL` cursor fetches a row with `nextval` twice | A new value | The same value |
