@@ -67,6 +67,8 @@ type Uploader struct {
 	identity storeIdentity
 	// storeIDs are those of the last successful round.
 	storeIDs atomic.Pointer[[]uint64]
+	// hasUnconfirmedDeletion is set from a tombstone's write to an unconfirmed directory until a round finds a confirmed one.
+	hasUnconfirmedDeletion atomic.Bool
 	// needsWriteProbe is set from a failure of the store until a round has written to it.
 	needsWriteProbe    atomic.Bool
 	lastWrite          atomic.Pointer[LastWrite]
@@ -203,6 +205,11 @@ func (u *Uploader) startRound(ctx context.Context) error {
 	if err == nil {
 		isNewlyConfirmed, err = u.confirmDirectory(ctx, storeIDs)
 	}
+	if err == nil && u.hasUnconfirmedDeletion.Load() && u.config.Store.requireConfirmation(ctx) == nil {
+		// The last confirmed directory may have returned, which confirmDirectory does not report.
+		u.hasUnconfirmedDeletion.Store(false)
+		isNewlyConfirmed = true
+	}
 	if isNewlyConfirmed && u.storeIDs.Load() != nil {
 		u.ObserveLeadership(keys.ClusterSpan)
 	}
@@ -305,6 +312,7 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 		}
 		if errors.Is(err, errUnconfirmedDirectory) {
 			// The deletion stays unfinished until the search that follows a confirmation or another identity.
+			u.hasUnconfirmedDeletion.Store(true)
 			return nil, u.config.Store.writeTombstone(ctx, run.database, u.config.getTime())
 		} else if err == nil {
 			err = u.config.finishDeletion(ctx, run.database, exported.storeIDs[0])

@@ -14,3 +14,7 @@ Before a node writes a missing marker, it asks the store's witnesses whether the
 **Cost.** Two `stat` calls per object, and one request to the witnesses per round in an unconfirmed directory. An outdated copy that takes the path needs a `touch` if another copy has served there since.
 
 **Tests.** `TestOriginalBelowAMountedCopyAcknowledgesNoSnapshot` and `TestNewNodeConfirmsNoDirectoryThatAWitnessFindsReplaced`. The tester's script, with real mounts, failed before the fix and passed after it.
+
+**Sibling.** A tester of this fix deleted a database just after the unmount. Its tombstone went to the original, and the copy's return started no search, so
+`backup restore` created the database. A node that has written a tombstone to an unconfirmed directory now searches again once a confirmed one is there.
+The test is test/bugs/backup/deletion_below_mounted_copy_is_lost.

@@ -6,7 +6,7 @@ and records no new time, so `backup restore` creates the database and exits with
 import os
 import time
 
-from backup_helpers import run_restore, wait_for_upload
+from backup_helpers import run_restore
 from cluster import Cluster, IS_CONTROL, run_case
 from helpers import wait_until_replicated
 from operator_steps import recover_unavailable_ranges
