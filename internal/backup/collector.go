@@ -25,8 +25,9 @@ import (
 const (
 	// collectionInterval is also how long an object outlasts the window, by when a busy database no longer needs it.
 	collectionInterval = time.Hour
-	// firstCollectionDelay lets a node gain its leaderships. A node that restarts often still collects.
-	firstCollectionDelay = time.Minute
+	// shardCheckInterval is how soon a node collects a shard that it has started to lead. An hourly check would never collect
+	// a shard whose leadership moves between the checks of its nodes.
+	shardCheckInterval = time.Minute
 	// One compaction reads objects until they have maxCompactedSize bytes or maxCompactedExtentCount extents.
 	maxCompactedSize, maxCompactedExtentCount = 1 << 30, 200_000
 	// compactionRequestCount bounds a compaction's concurrent requests to storage.
@@ -41,6 +42,8 @@ const (
 type Collector struct {
 	config       *Config
 	failureCount atomic.Int64
+	// collectionTimes holds the start of this collector's last collection of each shard, successful or not.
+	collectionTimes [shardCount]int64
 }
 
 // NewCollector makes no request.
@@ -51,7 +54,7 @@ func (c *Collector) GetFailureCount() int64 { return c.failureCount.Load() }
 
 // Run collects garbage periodically until ctx ends.
 func (c *Collector) Run(ctx context.Context, node Node) {
-	for delay := firstCollectionDelay; clock.SystemRuntime.Sleep(ctx, delay) == nil; delay = collectionInterval {
+	for clock.SystemRuntime.Sleep(ctx, shardCheckInterval) == nil {
 		if err := c.CollectGarbage(ctx, node); err != nil && ctx.Err() == nil {
 			c.failureCount.Add(1)
 			c.config.Logger.Error("cannot collect the backup's garbage", "error", err)
@@ -59,15 +62,26 @@ func (c *Collector) Run(ctx context.Context, node Node) {
 	}
 }
 
-// CollectGarbage serves the shards whose position in the key space node leads.
+// startDueShards returns the shards whose position in the key space node leads, and that c has not collected within
+// collectionInterval. It records the start of their collection.
+func (c *Collector) startDueShards(node Node) (shards []uint32) {
+	now := c.config.getTime()
+	for shard := range uint32(shardCount) {
+		age := now - c.collectionTimes[shard]
+		if (age < 0 || age >= collectionInterval.Microseconds()) && node.IsLeader(keys.MakeHashBoundary(int(shard), shardCount)) {
+			shards, c.collectionTimes[shard] = append(shards, shard), now
+		}
+	}
+	return shards
+}
+
+// CollectGarbage serves the shards that are due on node. Calls must not overlap.
 func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 	store, maxTime := c.config.Store, c.config.getWindowStart()-collectionInterval.Microseconds()
 	var objects []storedObject
 	var reviewKeys []string
-	for shard := range uint32(shardCount) {
-		if !node.IsLeader(keys.MakeHashBoundary(int(shard), shardCount)) {
-			continue
-		}
+	shards := c.startDueShards(node)
+	for _, shard := range shards {
 		expired, err := store.listObjects(ctx, store.makeShardPrefix("recent", shard), false, maxTime)
 		if err != nil {
 			return err
@@ -87,7 +101,7 @@ func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 			err = ignoreMissingObject(store.deleteKey(ctx, reviewKeys[index]))
 		}
 	}
-	if err == nil && node.IsLeader(keys.MakeHashBoundary(0, shardCount)) {
+	if err == nil && slices.Contains(shards, 0) {
 		err = store.deleteUnfinishedUploads(ctx, store.clusterPrefix, func(key string) bool {
 			id, isValid := parseObjectName(path.Base(key), false)
 			return isValid && id.Time <= maxTime

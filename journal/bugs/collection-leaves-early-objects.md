@@ -6,7 +6,11 @@
 in the first 3 minutes still had bytes in two objects of minute 0. Each storage node was due to collect once after those had expired, the last one 35 s before the check.
 No collection reported a failure. The same run passed at `b8828e1`.
 
-**Cause.** Unknown. A node now collects a minute after its start, so the last collection may not have ended. Or the leadership of the objects' shards moved between two
-nodes' collections, which delays them by an hour.
+**Cause.** A node collected once an hour, and only the shards that it led at that moment. A shard whose leadership moved between two nodes' collections waited
+another hour, and this could repeat without limit. The failed run kept no logs, so it is not proved that this was its cause.
 
-**Open.** The run has not been repeated. It is too long for a test.
+**Fix.** A node checks each minute which shards it leads, and collects those that it has not collected within the hour.
+
+**Cost.** Up to one collection of a shard per hour on each node that leads it in that hour, each with two listings.
+
+**Test.** `TestNewLeaderCollectsAtOnceAndThenHourly`.
