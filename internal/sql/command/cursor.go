@@ -46,9 +46,11 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 	cursor.IsStarted, cursor.Result.Formats = true, cursor.Formats
 	switch {
 	case node.Options&(cursorScroll|cursorHold) == 0:
-	case cursor.Compiled.Volatility == builtins.Volatile && !cursor.IsHoldable && e.Runner.IsBlock():
-		// A held cursor cannot leave rows to COMMIT, whose retry would discard the writes of their functions.
-		cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount())
+	case cursor.Compiled.Volatility == builtins.Volatile && (e.Runner.IsBlock() || !declaration.IsLast):
+		if err := e.Runner.RequireLocks(); err != nil {
+			return err
+		}
+		cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.GetEffectCount)
 	default:
 		if err := e.materializeCursor(cursor); err != nil {
 			return err

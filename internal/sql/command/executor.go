@@ -138,7 +138,7 @@ func (e *Executor) ExecutePortal(p *portal.Portal, options portal.Options) error
 			return err
 		}
 	}
-	p.CanSuspend = options.MaxRowCount > 0
+	p.CanSuspend, p.IsLast = options.MaxRowCount > 0, options.IsLast
 	switch err := e.startPortal(p); {
 	case err != nil:
 		return err

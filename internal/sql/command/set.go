@@ -65,7 +65,9 @@ func (e *Executor) assignReadOnly(text string) error {
 }
 
 func (e *Executor) resetAllSettings() error {
-	return e.Runner.SetSettings(e.resetSettings, e.resetSettings)
+	// As in PostgreSQL, custom parameters stay defined, and empty.
+	reset := e.resetSettings.WithCustomNamesOf(e.Runner.GetSettings())
+	return e.Runner.SetSettings(reset, reset)
 }
 
 // setTransactionModes applies the options of BEGIN or SET TRANSACTION. With the prefix "default_" they apply to later

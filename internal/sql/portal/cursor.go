@@ -18,6 +18,13 @@ type scrollState struct {
 	streamedRowCount int64
 	// source, if set, computes the rows that follow rows.
 	source *Execution
+	// getEffectCount is set from MaterializeLazily until Persist, and returned startEffectCount at first.
+	getEffectCount   func() int
+	startEffectCount int
+	// hasEffects is set once the computation of a row has had one.
+	hasEffects bool
+	// outdatedRowCount is the number of first rows that PostgreSQL may compute again, with another result.
+	outdatedRowCount int64
 	// account is nil for a cursor that streams.
 	account      *admission.MemoryAccount
 	rows         [][]types.Datum
@@ -68,6 +75,7 @@ func (p *Portal) computeRows(position int64) error {
 		return nil
 	}
 	p.HasFailed = true
+	previousEffectCount := scroll.getEffectCount()
 	for scroll.source != nil && int64(len(scroll.rows)) < position {
 		row, err := scroll.source.NextRow()
 		if row != nil && err == nil {
@@ -79,13 +87,31 @@ func (p *Portal) computeRows(position int64) error {
 			scroll.source = nil
 		}
 	}
-	p.HasFailed = false
+	p.HasFailed, scroll.hasEffects = false, scroll.hasEffects || scroll.getEffectCount() != previousEffectCount
 	return nil
+}
+
+// Whether PostgreSQL calls a volatile function again for the same row depends on its plan. These errors replace the cases
+// in which that would matter.
+var (
+	errRepeatedFetch = sqlstate.Unsupportedf("fetching a row of a volatile query again after its transaction has changed data, a sequence or the session").
+				WithHint("Store the query's rows in a temporary table, and declare the cursor on that.")
+	errRewindAtCommit = sqlstate.Unsupportedf("committing a scrollable WITH HOLD cursor whose fetched rows have had side effects").
+				WithHint("Declare the cursor NO SCROLL, or close it before COMMIT.")
+)
+
+func (c *scrollState) markOutdatedRows() {
+	if c.getEffectCount != nil && c.getEffectCount() != c.startEffectCount {
+		c.outdatedRowCount = int64(len(c.rows))
+	}
 }
 
 // seekRow moves a materialized cursor to position, and returns the row there or nil.
 func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
-	if err := p.computeRows(position); err != nil {
+	p.scroll.markOutdatedRows()
+	if 0 < position && position <= p.scroll.outdatedRowCount {
+		return nil, errRepeatedFetch
+	} else if err := p.computeRows(position); err != nil {
 		return nil, err
 	}
 	return p.scroll.seek(position), nil
@@ -94,10 +120,30 @@ func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
 func (p *Portal) seekNextRow() ([]types.Datum, error) { return p.seekRow(p.scroll.position + 1) }
 
 // MaterializeLazily makes the started query of p a cursor that can move in both directions. It computes each row when
-// the cursor first reaches it, so p must not be holdable.
-func (p *Portal) MaterializeLazily(account *admission.MemoryAccount) {
+// the cursor first reaches it, or in Persist. The result of getEffectCount changes with each side effect of the session.
+func (p *Portal) MaterializeLazily(account *admission.MemoryAccount, getEffectCount func() int) {
 	p.scroll.account, p.scroll.source = account, &Execution{Cursor: p.Cursor}
+	p.scroll.getEffectCount, p.scroll.startEffectCount = getEffectCount, getEffectCount()
 	p.Cursor, p.ProduceRow = nil, p.seekNextRow
+}
+
+// NeedsPersist reports whether Persist must precede the commit of p's transaction.
+func (p *Portal) NeedsPersist() bool { return p.IsHoldable && p.scroll.getEffectCount != nil }
+
+// Persist computes the remaining rows of a lazily materialized cursor, unless that has failed. It cannot be repeated.
+func (p *Portal) Persist() (err error) {
+	scroll := &p.scroll
+	switch {
+	case p.HasFailed:
+		scroll.release()
+	case scroll.hasEffects && !p.IsNoScroll:
+		return errRewindAtCommit
+	default:
+		scroll.markOutdatedRows()
+		err = p.computeRows(math.MaxInt64)
+	}
+	scroll.getEffectCount = nil
+	return err
 }
 
 // IsLocking reports whether p has the plan of a query with a locking clause.

@@ -53,7 +53,9 @@ type Portal struct {
 	IsNoScroll bool
 	// CanSuspend is set, before the portal starts, if other statements can run before its last row.
 	CanSuspend bool
-	serial     Serial
+	// IsLast is Options.IsLast of the execution that starts the portal.
+	IsLast bool
+	serial Serial
 	// reservedSize is what the tenant's memory account holds for a named portal, and planSize is its plan's part of that.
 	reservedSize, planSize int64
 	Execution

@@ -1,7 +1,6 @@
 package transaction
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/ddl"
+	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -47,7 +47,7 @@ func (r *Runner) commitEffects() error {
 	if t := &r.transaction; r.storage.Txn != nil && t.hasQueried {
 		r.OpenUnit()
 		hasDeferredWork := !r.environment.Deferred.IsEmpty()
-		err := r.verifyError(cmp.Or(r.environment.Deferred.Flush(r.environment), r.applyCommitActions()))
+		err := r.verifyError(r.finishWrites())
 		t.isCommitting = true
 		if err != nil {
 			return err
@@ -74,6 +74,31 @@ func (r *Runner) commitEffects() error {
 		r.holdSchemas()
 	}
 	return nil
+}
+
+// finishWrites runs the deferred triggers and the remaining rows of WITH HOLD cursors, each of which can cause more of
+// the other, and then the ON COMMIT clauses.
+func (r *Runner) finishWrites() error {
+	for {
+		if err := r.environment.Deferred.Flush(r.environment); err != nil {
+			return err
+		}
+		cursors := r.portals.ListCursors((*portal.Portal).NeedsPersist)
+		if len(cursors) == 0 {
+			return r.applyCommitActions()
+		}
+		// A retry of the unit would discard the writes of the rows, and not compute them again.
+		if err := r.PrepareIrreversible(); err != nil {
+			return err
+		}
+		r.enableSchemaAdoption()
+		// The function of one cursor can close another.
+		cursor := cursors[0]
+		cursor.HasFailed = cursor.HasFailed || cursor.HasUndeliveredRows && r.transaction.isBlock
+		if err := cursor.Persist(); err != nil {
+			return err
+		}
+	}
 }
 
 // applyCommitActions executes the ON COMMIT clauses of temporary tables.

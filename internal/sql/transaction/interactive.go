@@ -48,6 +48,14 @@ func (r *Runner) canRestartWithLocks() bool {
 	return r.execution == executingForClient && !u.isFinal && u.isWholeTransaction && t.hasQueried && !t.isAlwaysReadOnly() && !r.storage.isInteractive
 }
 
+// RequireLocks precedes an effect that ends the unit, and that leaves work to later statements or to the commit.
+func (r *Runner) RequireLocks() error {
+	if r.canRestartWithLocks() {
+		return errNeedsLocks
+	}
+	return nil
+}
+
 // needsLocks reports whether the unit must restart before it ends. A pipeline of inserts that is merely long need not,
 // which keeps concurrent loads apart. Nor does a cursor.
 func (r *Runner) needsLocks(isRequested bool) bool {

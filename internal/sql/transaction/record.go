@@ -68,6 +68,10 @@ func (r *Runner) RecordEffect(effect Effect) error {
 	return nil
 }
 
+// GetEffectCount returns a number that changes whenever the session writes or locks a row, or changes a sequence, a
+// run-time parameter or a session-level lock.
+func (r *Runner) GetEffectCount() int { return r.effectCount }
+
 // record lists the finished statements that may be executed again: those of the unit and, while isReplayable is set,
 // all since BEGIN.
 type record struct {
@@ -277,6 +281,9 @@ func (r *Runner) runRecorded(request valueRequest, operation func() (bool, error
 		return false, errDiverged
 	} else if err := r.RecordEffect(EffectSession); err != nil {
 		return false, err
+	}
+	if request.kind != preparedStatementAccess {
+		r.effectCount++
 	}
 	isSuccessful, err := operation()
 	r.recordValue(recordedValue{valueRequest: request, isSuccessful: isSuccessful, err: err})

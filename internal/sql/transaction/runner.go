@@ -137,6 +137,8 @@ type Runner struct {
 	stepSerial portal.Serial
 	// storageTxnCount is the number of storage transactions that the session has begun.
 	storageTxnCount int
+	// effectCount is the result of GetEffectCount.
+	effectCount int
 
 	transaction  transaction
 	storage      storageTxn

@@ -74,6 +74,7 @@ func (r *Runner) prepareSequenceChange(command string, id uint32) (isPrivate boo
 		err = r.CheckWritable(command)
 	}
 	r.sequences.snapshot = nil
+	r.effectCount++
 	return slices.Contains(r.sequences.createdIDs, id), err
 }
 

@@ -47,6 +47,7 @@ func (r *Runner) SetSettings(current, session *settings.Values) error {
 		return err
 	}
 	r.state.settings, r.state.sessionSettings = current, session
+	r.effectCount++
 	r.applyState()
 	return nil
 }

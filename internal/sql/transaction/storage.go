@@ -96,6 +96,7 @@ func (r *Runner) DeferPatch(key, patch []byte) error {
 	err := r.storage.DeferPatch(r.environment.StatementContext, key, patch)
 	if err == nil {
 		r.storage.mayHaveWrites = true
+		r.effectCount++
 		r.recordRowChange(key)
 	}
 	return err
@@ -130,6 +131,7 @@ func (t *storageTxn) LockRecords(ctx context.Context, records []kv.RecordLock) e
 // checkWritable lets a read-only transaction change temporary tables.
 func (t *storageTxn) checkWritable(command string, key []byte) error {
 	t.mayHaveWrites = true
+	t.runner.effectCount++
 	if !t.runner.transaction.isReadOnly || temporary.IsTemporaryKey(key) {
 		return nil
 	}

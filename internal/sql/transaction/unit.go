@@ -122,11 +122,16 @@ func (r *Runner) Stream() error {
 	if err := r.PrepareIrreversible(); err != nil {
 		return err
 	}
+	r.enableSchemaAdoption()
+	return r.WaitForClient(r.output.Send)
+}
+
+// enableSchemaAdoption lets the running statement, which cannot be retried, outlive DDL on objects that it does not use.
+func (r *Runner) enableSchemaAdoption() {
 	if r.storage.Txn != nil {
 		r.statement.AdoptSchema = r.adoptSchema
 		r.storage.DescribeStatement(r.statement)
 	}
-	return r.WaitForClient(r.output.Send)
 }
 
 // WaitForClient runs wait, which blocks on the client within a statement. A client that stops there is idle too.

@@ -1,0 +1,56 @@
+package sql_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+const heldCursorSchema = `CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job SELECT generate_series(1, 3); CREATE TABLE result (id int PRIMARY KEY);
+	CREATE SEQUENCE counter;
+	CREATE FUNCTION process_job(job_id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+		IF job_id = 2 THEN PERFORM pg_advisory_xact_lock(1); END IF;
+		INSERT INTO result SELECT id FROM job WHERE id = job_id;
+		RETURN job_id;
+	END $$`
+
+func TestCommitOfAHeldCursorSurvivesUnrelatedDDL(t *testing.T) {
+	forEachLayout(t, heldCursorSchema, func(t *testing.T, app, other *sqltest.Connection) {
+		other.Run("SELECT pg_advisory_lock(1)")
+		app.Run("BEGIN; DECLARE jobs CURSOR WITH HOLD FOR SELECT process_job(id) FROM generate_series(1, 3) id")
+		other.Run("CREATE TABLE before_commit ()")
+		finish := startStatement(t, app, "COMMIT")
+		waitForValue(t, other, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+		other.Run("CREATE TABLE during_commit ()")
+		other.Run("SELECT pg_advisory_unlock(1)")
+		require.Empty(t, finish())
+		require.Equal(t, "6", other.Run("SELECT sum(id) FROM result"))
+		require.Equal(t, "3", app.Run("FETCH LAST jobs"))
+	})
+}
+
+func TestHeldCursorOfAnImplicitTransactionRunsAtItsEnd(t *testing.T) {
+	forEachLayout(t, heldCursorSchema, func(t *testing.T, app, _ *sqltest.Connection) {
+		app.Run("DECLARE numbers CURSOR WITH HOLD FOR SELECT nextval('counter'); INSERT INTO result VALUES (nextval('counter'))")
+		require.Equal(t, "1", app.Run("SELECT id FROM result"))
+		require.Equal(t, "2", app.Run("FETCH numbers"))
+	})
+}
+
+func TestCursorRefusesWhatPostgreSQLMayComputeAgain(t *testing.T) {
+	forEachLayout(t, heldCursorSchema, func(t *testing.T, app, _ *sqltest.Connection) {
+		app.Run("BEGIN; DECLARE numbers SCROLL CURSOR FOR SELECT nextval('counter') FROM job; FETCH 2 numbers")
+		require.Equal(t, "0A000", app.TryRun("FETCH PRIOR numbers"))
+		app.Run("ROLLBACK")
+
+		app.Run("BEGIN; DECLARE jobs CURSOR WITH HOLD FOR SELECT process_job(id) FROM job; FETCH jobs")
+		require.Equal(t, "0A000", app.TryRun("COMMIT"))
+		require.Equal(t, "0", app.Run("SELECT count(*) FROM result"))
+
+		app.Run("BEGIN; DECLARE numbers CURSOR WITH HOLD FOR SELECT currval('counter') FROM job; FETCH numbers; SELECT nextval('counter'); COMMIT")
+		require.Equal(t, "3", app.Run("FETCH numbers"))
+		require.Equal(t, "0A000", app.TryRun("FETCH FIRST numbers"))
+	})
+}
