@@ -6,8 +6,6 @@
 
 **Cause.** To match PostgreSQL, `COMMIT` had begun to compute the cursor's remaining rows. Its retry discarded their writes, and found the cursor complete.
 
-**Fix.** That change is undone: a held cursor computes its rows at `DECLARE`. Forbidding the retry would have turned such commits into `40001`.
-
-**Cost.** Its volatile functions run earlier than in PostgreSQL.
+**Fix.** That change was undone, and later [made again](held-cursor-runs-at-declare.md) so that no retry follows the first computed row.
 
 **Tests.** test/bugs/sql/held_cursor_commit_loses_writes and held_cursor_commit_loses_inserts.
