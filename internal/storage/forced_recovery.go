@@ -115,7 +115,7 @@ func (n *node) handleRecover(ctx context.Context, descriptor *kv.RangeDescriptor
 		return control.None{}, err
 	}
 	recoveryError, err := awaitResult(ctx, func(done func(error)) {
-		n.store.RecoverRange(descriptor.RangeID, descriptor.Generation, makeCommand, done)
+		n.store.RecoverRange(descriptor.RangeID, descriptor.Generation, time.Now(), makeCommand, done)
 	})
 	return control.None{}, errors.Join(err, recoveryError)
 }

@@ -61,7 +61,10 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("%w; put the damaged or missing files back, or move %s away so that the node joins under a new ID",
 				err, filepath.Join(config.DataDirectory, storeDirectoryName))
 		}
-		if !errors.Is(err, replica.ErrStaleDisk) {
+		if errors.Is(err, replica.ErrRecoveredOldDisk) {
+			config.Logger.Warn("restarting to serve only the recovered ranges; empty the data directory once they have moved to other nodes", "error", err)
+			continue
+		} else if !errors.Is(err, replica.ErrStaleDisk) {
 			return err
 		}
 		path, renameError := setStoreAside(config.DataDirectory)
@@ -134,7 +137,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		n.transferLeaderships()
 		return nil
 	case err := <-n.failures:
-		if errors.Is(err, replica.ErrStaleDisk) {
+		if errors.Is(err, replica.ErrStaleDisk) || errors.Is(err, replica.ErrRecoveredOldDisk) {
 			return err
 		}
 		return fmt.Errorf("%w; check the free space and the health of the disk of %s: %w", errDiskFailure, n.config.DataDirectory, err)

@@ -161,7 +161,7 @@ func (n *node) runWitnessExchanges(ctx context.Context) {
 			}
 		}
 		n.store.FinishWitnessCheck()
-		if n.store.IsOld() && n.config.AcceptsOldDisk || !n.store.IsOld() && n.store.HasRecoveryEpoch() {
+		if n.store.IsOld() && n.config.AcceptsOldDisk || !n.store.IsOld() && n.store.IsRecoveredOldDisk() {
 			// Placement then moves each recovered range to other nodes, and offers this one nothing.
 			n.gossip.UpdateLocal(func(local *membership.Member) { local.IsDraining = true })
 		}

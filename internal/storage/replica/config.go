@@ -28,7 +28,7 @@ type Config struct {
 	// OnReadStall, if set, is called when HasStalledRead becomes true.
 	OnReadStall func()
 	// OnFailure is called once if the store takes itself out of service: its disk is full, stalled or corrupt, or it is
-	// an old copy (ErrStaleDisk). The store then sends and answers nothing.
+	// an old copy (ErrStaleDisk or ErrRecoveredOldDisk). The store then sends and answers nothing.
 	OnFailure func(err error)
 
 	// ReadLease lets one confirmation cover the reads of this long, up to MaxReadLease. It saves a busy range's reads a
@@ -105,6 +105,9 @@ var (
 	// ErrStaleDisk means that the data directory lacks writes that this node has acknowledged. The node must discard
 	// the directory and join under a new ID.
 	ErrStaleDisk = errors.New("the data directory is an old copy")
+	// ErrRecoveredOldDisk means that the data directory lacks such writes, but ranges have been recovered from it since their loss.
+	// The node must open it again, and then serves only those ranges.
+	ErrRecoveredOldDisk = errors.New("ranges were recovered from an old copy of the data directory")
 	// ErrNotLeader means that this node does not lead the range. An operation that had started may still take effect.
 	ErrNotLeader = errors.New("this node does not lead the range")
 	// ErrRangeBusy means that another operation on the range is in progress.

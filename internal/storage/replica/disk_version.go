@@ -16,24 +16,33 @@ const (
 	verificationTimeoutTicks = 10
 	// disk versionSaveIntervalTicks is how often changed disk versions of peers are written to the log.
 	diskVersionSaveIntervalTicks = 10
+	// bootCountBits is the width of the boot count in a start order.
+	bootCountBits = 28
 )
 
 // diskVersion is a point in the history of a node's disk. Peers remember the latest, and the node checks at every
 // message that its disk still contains that point.
 type diskVersion struct {
-	bootCount uint64
+	recoveryEpoch, bootCount uint64
 	// bootID is random, and tells apart two starts from copies of one disk.
 	bootID uint64
 	// sequence is the log's durable sequence number.
 	sequence uint64
 }
 
+// getStartOrder puts the epoch first, because a forced recovery discards the starts that its disk lacks. Storage formats 1 and 2 have
+// only the boot count.
+func (w diskVersion) getStartOrder() uint64 { return w.recoveryEpoch<<bootCountBits | w.bootCount }
+
 func (w diskVersion) append(buffer []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, w.bootCount), w.bootID), w.sequence)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, w.getStartOrder()), w.bootID), w.sequence)
 }
 
 func readDiskVersion(decoder *codec.Decoder) diskVersion {
-	return diskVersion{bootCount: decoder.ReadUint(), bootID: decoder.ReadUint(), sequence: decoder.ReadUint()}
+	startOrder := decoder.ReadUint()
+	return diskVersion{
+		recoveryEpoch: startOrder >> bootCountBits, bootCount: startOrder & (1<<bootCountBits - 1), bootID: decoder.ReadUint(), sequence: decoder.ReadUint(),
+	}
 }
 
 // bootRecords holds the latest starts of this disk.
@@ -45,9 +54,10 @@ type bootRecords struct {
 	isVerified        bool
 	isOld             atomic.Bool
 	hasAskedWitnesses bool
-	// recoveryEpoch is the disk's, and maxWitnessedEpoch the highest that a witness has remembered since the start.
-	recoveryEpoch     atomic.Uint64
-	maxWitnessedEpoch uint64
+	// latestEpoch is that of the disk's last recovery, and maxWitnessedEpoch the highest that a witness has remembered since the start.
+	latestEpoch, maxWitnessedEpoch uint64
+	// minEpoch is the lowest recovery epoch whose replicas serve, and whose disk versions are evidence. It is zero unless the disk has lost writes.
+	minEpoch atomic.Uint64
 	// isWithheld means that the disk, and no longer the start, keeps the node out of service.
 	isWithheld       atomic.Bool
 	hasHeardAllPeers atomic.Bool
@@ -60,18 +70,12 @@ type bootRecords struct {
 	isSaveDue bool
 }
 
-// verify checks a disk version that a peer remembers of this node.
-func (h *bootRecords) verify(remembered diskVersion, currentSequence uint64, reporter kv.NodeID) error {
-	if difference := h.describeDifference(remembered, currentSequence); difference != "" {
-		return fmt.Errorf("%w: node %d %s", ErrStaleDisk, reporter, difference)
-	}
-	return nil
-}
-
-// describeDifference returns an empty string if the disk contains the remembered point.
+// describeDifference returns an empty string if the disk contains the remembered point, or has given it up in a recovery.
 func (h *bootRecords) describeDifference(remembered diskVersion, currentSequence uint64) string {
 	oldest, current := h.boots[0], h.boots[len(h.boots)-1]
-	if remembered.bootCount < oldest.bootCount {
+	if remembered.recoveryEpoch > h.latestEpoch {
+		return fmt.Sprintf("saw recovery epoch %d, but the disk has epoch %d", remembered.recoveryEpoch, h.latestEpoch)
+	} else if remembered.recoveryEpoch < h.minEpoch.Load() || remembered.bootCount < oldest.bootCount {
 		return ""
 	}
 	boot := h.boots[min(remembered.bootCount, current.bootCount)-oldest.bootCount]
@@ -88,7 +92,7 @@ func (h *bootRecords) describeDifference(remembered diskVersion, currentSequence
 
 func (s *Store) getDiskVersion() diskVersion {
 	current := s.bootRecords.boots[len(s.bootRecords.boots)-1]
-	current.sequence = s.log.GetDurableSequence()
+	current.recoveryEpoch, current.sequence = s.bootRecords.latestEpoch, s.log.GetDurableSequence()
 	return current
 }
 
@@ -96,9 +100,7 @@ func (s *Store) getDiskVersion() diskVersion {
 func (s *Store) updateDiskVersion(from *peer, header batchHeader) bool {
 	known, reported := from.diskVersion, header.sender
 	isSameBoot := reported.bootID == known.bootID
-	// A forced recovery discards the starts that its disk lacks, so the next start can have a lower count than a known one.
-	followsRecovery := !isSameBoot && header.hasRecoveryEpoch && !from.hasRecoveryEpoch
-	isVerifiedRestart := (reported.bootCount > known.bootCount || followsRecovery) && (header.hasVerifiedDisk || known.bootCount == 0)
+	isVerifiedRestart := reported.getStartOrder() > known.getStartOrder() && (header.hasVerifiedDisk || known.bootCount == 0)
 	if isVerifiedRestart || isSameBoot && reported.sequence > known.sequence {
 		from.diskVersion, s.bootRecords.hasUnsavedDiskVersions = reported, true
 	}
@@ -107,11 +109,14 @@ func (s *Store) updateDiskVersion(from *peer, header batchHeader) bool {
 
 // recoverBootRecords reads the log's metadata, and adds this start to it.
 func (s *Store) recoverBootRecords() error {
-	epoch, err := s.readEpoch(diskEpochID)
+	minEpoch, err := s.readEpoch(minEpochID)
 	if err != nil {
 		return err
 	}
-	s.bootRecords.recoveryEpoch.Store(epoch)
+	s.bootRecords.minEpoch.Store(minEpoch)
+	if s.bootRecords.latestEpoch, err = s.readEpoch(latestEpochID); err != nil {
+		return err
+	}
 	var boots []diskVersion
 	if metadata := s.log.GetMetadata(); metadata != nil {
 		decoder := codec.NewDecoder(metadata)
@@ -161,7 +166,7 @@ func (s *Store) updateBootRecords() {
 	if records.isVerified = records.isVerified || s.verifyDisk(); !records.isVerified || records.isOld.Load() {
 		return
 	}
-	records.isWithheld.Store(s.HasRecoveryEpoch())
+	records.isWithheld.Store(s.IsRecoveredOldDisk())
 	if records.hasHeardAllPeers.Load() {
 		records.boots = records.boots[max(0, len(records.boots)-maxBootRecordCount):]
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -99,7 +100,7 @@ func (s *Store) IsServing() bool { return s.isServing.Load() }
 
 // RecoverRange makes the local replica the only member of its range, without a quorum. Commits that its log lacks are
 // lost. It fails unless the replica has the given descriptor generation and no live majority.
-func (s *Store) RecoverRange(rangeID kv.RangeID, generation uint64, makeCommand MakeRecoveryCommand, done func(error)) {
+func (s *Store) RecoverRange(rangeID kv.RangeID, generation uint64, wallTime time.Time, makeCommand MakeRecoveryCommand, done func(error)) {
 	s.postTask(func() {
 		switch r := s.directory.byID[rangeID]; {
 		case s.isHalted.Load() || r == nil || !r.isInitialized() || r.descriptor.Generation != generation:
@@ -107,7 +108,7 @@ func (s *Store) RecoverRange(rangeID kv.RangeID, generation uint64, makeCommand 
 		case hasQuorum(r.descriptor, func(nodeID kv.NodeID) bool { return s.canVote(r, nodeID) }):
 			done(fmt.Errorf("node %d reaches a majority of the replicas of range %d", s.config.NodeID, rangeID))
 		default:
-			err := s.recoverReplica(r, makeCommand)
+			err := s.recoverReplica(r, wallTime, makeCommand)
 			s.checkError(err)
 			done(err)
 		}
@@ -123,10 +124,10 @@ func (s *Store) canVote(r *replica, nodeID kv.NodeID) bool {
 }
 
 // recoverReplica replaces r by a replica with the same data and a new ID, which ignores the messages of the lost members.
-func (s *Store) recoverReplica(r *replica, makeCommand MakeRecoveryCommand) error {
+func (s *Store) recoverReplica(r *replica, wallTime time.Time, makeCommand MakeRecoveryCommand) error {
 	// The left side's log decides an unfinished merge. Both sides are on the same nodes, so both have lost their majority.
 	if left := s.findAbsorber(r); left != nil {
-		if err := s.recoverReplica(left, makeCommand); err != nil || r.isDestroyed {
+		if err := s.recoverReplica(left, wallTime, makeCommand); err != nil || r.isDestroyed {
 			return err
 		}
 	}
@@ -156,8 +157,9 @@ func (s *Store) recoverReplica(r *replica, makeCommand MakeRecoveryCommand) erro
 	state.databaseCount += command.DatabaseCountDelta
 
 	s.detachReplica(r)
-	epoch := s.chooseRecoveryEpoch()
-	writes := slices.Concat(listTombstoneWrites(r.rangeID, id), listStateWrites(&state), listEpochWrites(r.rangeID, epoch), listEpochWrites(diskEpochID, epoch))
+	epoch, minEpoch := s.chooseRecoveryEpoch(wallTime)
+	writes := slices.Concat(listTombstoneWrites(r.rangeID, id), listStateWrites(&state),
+		listEpochWrites(r.rangeID, epoch), listEpochWrites(latestEpochID, epoch), listEpochWrites(minEpochID, minEpoch))
 	if err := addWrites(s.applier.batch, writes); err != nil {
 		return err
 	}
@@ -168,7 +170,8 @@ func (s *Store) recoverReplica(r *replica, makeCommand MakeRecoveryCommand) erro
 	}
 	s.config.Logger.Warn("recovered a range from one replica", "range_id", r.rangeID, "index", state.appliedIndex)
 	s.config.Application.ObserveState(state.applicationState)
-	s.bootRecords.recoveryEpoch.Store(epoch)
+	s.bootRecords.latestEpoch = epoch
+	s.bootRecords.minEpoch.Store(minEpoch)
 	s.bootRecords.isOld.Store(false)
 	_, err = s.initializeReplica(id, state)
 	return err

@@ -18,8 +18,8 @@ const (
 	heartbeatIntervalTicks, idleHeartbeatIntervalTicks = 3, 5
 	// peerRetentionTicks is how long a silent node that shares no range is remembered.
 	peerRetentionTicks = int(time.Hour / tickInterval)
-	// maxBatchHeaderLength covers the message type, two disk versions, two tick counts and six flags.
-	maxBatchHeaderLength = 1 + 8*binary.MaxVarintLen64 + 6
+	// maxBatchHeaderLength covers the message type, two disk versions, two tick counts and five flags.
+	maxBatchHeaderLength = 1 + 8*binary.MaxVarintLen64 + 5
 )
 
 // peer is another node. Its timeouts count ticks, so a pause of this node expires nobody.
@@ -30,7 +30,6 @@ type peer struct {
 	liveness
 	load                               []byte
 	isCongested, isSlow, hasLostWrites bool
-	hasRecoveryEpoch                   bool
 	link                               linkQuality
 	// writeTickCount is the peer's getWriteTickCount.
 	writeTickCount int
@@ -73,13 +72,12 @@ type batchHeader struct {
 	silentTickCount                                                             int
 	writeTickCount                                                              int
 	hasVerifiedDisk, isServing, sharesRange, isCongested, isSlow, hasLostWrites bool
-	hasRecoveryEpoch                                                            bool
 }
 
 func (s *Store) appendBatchHeader(buffer []byte, to *peer) []byte {
 	buffer = to.diskVersion.append(s.getDiskVersion().append(buffer))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, s.getSilentTickCount(to)), s.getWriteTickCount())
-	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isLocallyCongested(), s.IsSlow(), s.hasLostWrites(), s.HasRecoveryEpoch()} {
+	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isLocallyCongested(), s.IsSlow(), s.hasLostWrites()} {
 		buffer = codec.AppendBool(buffer, flag)
 	}
 	return buffer
@@ -91,7 +89,6 @@ func readBatchHeader(decoder *codec.Decoder) batchHeader {
 		silentTickCount: int(decoder.ReadUint()), writeTickCount: int(min(decoder.ReadUint(), stallTicks)),
 		hasVerifiedDisk: decoder.ReadBool(), isServing: decoder.ReadBool(),
 		sharesRange: decoder.ReadBool(), isCongested: decoder.ReadBool(), isSlow: decoder.ReadBool(), hasLostWrites: decoder.ReadBool(),
-		hasRecoveryEpoch: decoder.ReadBool(),
 	}
 }
 
@@ -129,8 +126,7 @@ func (s *Store) sendHeartbeats(messageType byte) {
 // acceptHeader updates a peer's liveness and disk version, and reports whether the batch comes from its current start, and
 // whether that is live.
 func (s *Store) acceptHeader(from *peer, header batchHeader) (isAccepted, isLive bool) {
-	// After a recovery, a lost peer that returns remembers the discarded history, and the disk may hold the only replica of a range.
-	if !s.HasRecoveryEpoch() && !s.checkError(s.bootRecords.verify(header.receiver, s.log.GetDurableSequence(), from.nodeID)) {
+	if !s.checkError(s.checkRememberedVersion(header.receiver, from.nodeID)) {
 		return false, false
 	}
 	isNewBoot := header.sender.bootID != from.diskVersion.bootID
@@ -139,14 +135,14 @@ func (s *Store) acceptHeader(from *peer, header batchHeader) (isAccepted, isLive
 	}
 	isFirstContact, wasSilent := !from.hasVerifiedDisk, s.getSilentTickCount(from) > livenessTimeoutTicks
 	from.hasVerifiedDisk, from.expectsHeartbeats = true, header.sharesRange
-	if isNewBoot && header.sender.bootCount > from.diskVersion.bootCount {
+	if isNewBoot && header.sender.getStartOrder() > from.diskVersion.getStartOrder() {
 		s.setPeerLiveness(from, false)
 		from.outageCount, from.ignoredUntilTick, from.link = 0, 0, linkQuality{}
 	}
 	isAccepted = s.updateDiskVersion(from, header)
 	if isAccepted {
 		from.lastHeardTick, from.isCongested, from.isSlow = s.tickCount, header.isCongested, header.isSlow
-		from.writeTickCount, from.hasLostWrites, from.hasRecoveryEpoch = header.writeTickCount, header.hasLostWrites, header.hasRecoveryEpoch
+		from.writeTickCount, from.hasLostWrites = header.writeTickCount, header.hasLostWrites
 	}
 	if isFirstContact {
 		s.queryLogs(from)

@@ -1,30 +1,39 @@
 package replica
 
 import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// The first forced recovery from a disk that a witness contradicts starts a new recovery epoch of that disk. Only the replicas of the
-// disk's current epoch serve: those that a recovery has created in it, and the right sides of their splits. Witnesses remember the
-// epoch with the disk version, so their evidence from earlier epochs expires, and a later rollback of the disk is exposed again.
+// Each forced recovery starts a higher recovery epoch of its disk. The recovered replica and the right sides of its splits keep that
+// epoch, and every other replica has zero. The disk version contains the latest epoch. If the disk lacks a remembered version, the
+// replicas of higher epochs were therefore recovered after the loss, and their recovery has accepted it. Only those serve from then on.
+// Evidence from the earlier epochs expires, and a later rollback of the disk is exposed again.
 
-// diskEpochID takes the place of a range ID in the key of the disk's own epoch.
-const diskEpochID kv.RangeID = 0
+// The disk's own epochs are stored under these range IDs, which no range has.
+const (
+	minEpochID    kv.RangeID = 0
+	latestEpochID kv.RangeID = math.MaxUint64
+)
 
-// HasRecoveryEpoch reports whether a range has been recovered from this disk while it was known to be old.
-func (s *Store) HasRecoveryEpoch() bool { return s.bootRecords.recoveryEpoch.Load() != 0 }
+// IsRecoveredOldDisk reports whether the disk is known to be old, and serves only the ranges that were recovered from it.
+func (s *Store) IsRecoveredOldDisk() bool { return s.bootRecords.minEpoch.Load() != 0 }
 
 // hasLostWrites reports whether the disk may lack replicas, entries and votes of every range that was not recovered from it.
-func (s *Store) hasLostWrites() bool { return s.IsOld() || s.HasRecoveryEpoch() }
+func (s *Store) hasLostWrites() bool { return s.IsOld() || s.IsRecoveredOldDisk() }
 
 // isSuspended reports whether r, which may be nil, takes no part in its range because the disk is old. Any goroutine may call it.
 func (s *Store) isSuspended(r *replica) bool {
 	if s.IsOld() {
 		return true
 	}
-	epoch := s.bootRecords.recoveryEpoch.Load()
-	return epoch != 0 && (r == nil || r.recoveryEpoch.Load() != epoch)
+	minEpoch := s.bootRecords.minEpoch.Load()
+	return minEpoch != 0 && (r == nil || r.recoveryEpoch.Load() < minEpoch)
 }
 
 // IsSuspended reports whether the local replica of a range is no part of any majority, because the disk is old.
@@ -34,13 +43,32 @@ func (s *Store) IsSuspended(rangeID kv.RangeID) bool {
 	return s.isSuspended(s.directory.byID[rangeID])
 }
 
-// chooseRecoveryEpoch returns the epoch of a replica that is recovered now.
-func (s *Store) chooseRecoveryEpoch() uint64 {
-	epoch := s.bootRecords.recoveryEpoch.Load()
+// chooseRecoveryEpoch returns the epoch of a replica that is recovered at wallTime, and the disk's minEpoch from then on. The time
+// puts the epoch above those of recoveries that the disk has lost, if no witness remembers them.
+func (s *Store) chooseRecoveryEpoch(wallTime time.Time) (epoch, minEpoch uint64) {
+	records := &s.bootRecords
+	epoch = max(records.latestEpoch+1, records.maxWitnessedEpoch+1, uint64(max(0, wallTime.Unix())))
 	if s.IsOld() {
-		return max(epoch, s.bootRecords.maxWitnessedEpoch) + 1
+		return epoch, epoch
 	}
-	return epoch
+	return epoch, records.minEpoch.Load()
+}
+
+// checkRememberedVersion returns the reason to stop the store if the disk lacks a version that the peer reporterID remembers.
+func (s *Store) checkRememberedVersion(remembered diskVersion, reporterID kv.NodeID) error {
+	difference := s.bootRecords.describeDifference(remembered, s.log.GetDurableSequence())
+	if difference == "" {
+		return nil
+	}
+	isRecoveredLater := func(r *replica) bool { return r.recoveryEpoch.Load() > remembered.recoveryEpoch }
+	if !slices.ContainsFunc(s.directory.byStartKey.Values(), isRecoveredLater) {
+		return fmt.Errorf("%w: node %d %s", ErrStaleDisk, reporterID, difference)
+	}
+	// That replica may be the only one of its range. The others are suspended by a restart, because they may lead or have requests.
+	if err := s.config.Engine.SetDurably(appendLocalKey(nil, epochKind, minEpochID), codec.AppendUint(nil, remembered.recoveryEpoch+1)); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: node %d %s", ErrRecoveredOldDisk, reporterID, difference)
 }
 
 func listEpochWrites(rangeID kv.RangeID, epoch uint64) []localWrite {

@@ -38,7 +38,7 @@ type replica struct {
 
 	// term is raised before any vote of that term is sent. Any goroutine may read it.
 	term atomic.Uint64
-	// recoveryEpoch is the disk's at the forced recovery that created the replica, or its left side. Any goroutine may read it.
+	// recoveryEpoch is that of the forced recovery that created the replica, or its left side. Any goroutine may read it.
 	recoveryEpoch atomic.Uint64
 	promise       votePromise
 	leaderID      kv.ReplicaID

@@ -18,7 +18,7 @@ const oldDiskAdvice = "start this node's peers, which replace it if they have ne
 // GetDiskVersion returns what a witness should remember of this node, or nil until the node has verified its disk.
 func (s *Store) GetDiskVersion() []byte {
 	if published := s.bootRecords.published.Load(); published != nil {
-		return codec.AppendUint(published.append(nil), s.bootRecords.recoveryEpoch.Load())
+		return published.append(nil)
 	}
 	return nil
 }
@@ -62,13 +62,11 @@ func (s *Store) CheckForRollback(remembered []byte, done func(isRolledBack bool)
 // compareDiskVersion describes a new contradiction between the disk and a witness, or returns an empty string.
 func (s *Store) compareDiskVersion(remembered []byte) string {
 	decoder := codec.NewDecoder(remembered)
-	version, epoch, localEpoch := readDiskVersion(&decoder), decoder.ReadUint(), s.bootRecords.recoveryEpoch.Load()
-	s.bootRecords.maxWitnessedEpoch = max(s.bootRecords.maxWitnessedEpoch, epoch)
+	version := readDiskVersion(&decoder)
+	s.bootRecords.maxWitnessedEpoch = max(s.bootRecords.maxWitnessedEpoch, version.recoveryEpoch)
 	// The first start of a disk has no past, whatever an earlier holder of its node ID reported.
-	if decoder.Err() != nil || s.isHalted.Load() || s.bootRecords.isOld.Load() || s.getDiskVersion().bootCount == 1 || epoch < localEpoch {
+	if decoder.Err() != nil || s.isHalted.Load() || s.bootRecords.isOld.Load() || s.getDiskVersion().bootCount == 1 {
 		return ""
-	} else if epoch > localEpoch {
-		return fmt.Sprintf("saw recovery epoch %d, but the disk has epoch %d", epoch, localEpoch)
 	}
 	return s.bootRecords.describeDifference(version, s.log.GetDurableSequence())
 }

@@ -19,6 +19,8 @@ type oldDiskCluster struct {
 	restored, lagging, intact *node
 	// lostVersion is the restored node's last disk version.
 	lostVersion []byte
+	// wallTime is that of forceRecovery. Its zero value is a clock that has not been set.
+	wallTime time.Time
 }
 
 // newOldDiskCluster stops the restored node lastWriteAge after the commits. It and the lagging node are then down.
@@ -152,10 +154,16 @@ func (c oldDiskCluster) startWithWitness(version []byte, acceptsOldDisk bool) (i
 func (c oldDiskCluster) recoverRange() {
 	c.t.Helper()
 	c.requireNoLeader()
+	require.True(c.t, c.restored.store.IsSuspended(1))
+	c.forceRecovery()
+}
+
+// forceRecovery makes the restored node the only member of range 1.
+func (c oldDiskCluster) forceRecovery() {
+	c.t.Helper()
 	store := c.restored.store
-	require.True(c.t, store.IsSuspended(1))
 	status, _ := store.GetRange(1)
-	store.RecoverRange(1, status.Descriptor.Generation, func(_ keys.Span, state []byte) (*replica.Command, error) {
+	store.RecoverRange(1, status.Descriptor.Generation, c.wallTime, func(_ keys.Span, state []byte) (*replica.Command, error) {
 		return &replica.Command{Batch: new(pebble.Batch).Repr(), State: state}, nil
 	}, func(err error) { require.NoError(c.t, err) })
 	c.waitUntil(5*time.Second, "the range is served", func() bool { return c.restored.findLeadership(0) != nil })
@@ -182,8 +190,8 @@ func TestRecoveredReplicaServesAfterASnapshot(t *testing.T) {
 	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0]}
 	c.nodes[1].crash()
 	c.nodes[2].crash()
-	// The witness remembers start 9 with ID 1, sequence 1 and epoch 0.
-	require.False(t, c.startWithWitness([]byte{9, 1, 1, 0}, true))
+	// The witness remembers start 9 with ID 1, and sequence 1.
+	require.False(t, c.startWithWitness([]byte{9, 1, 1}, true))
 	c.lagging = c.nodes[3]
 	c.recoverRange()
 	for _, added := range c.nodes[3:] {
