@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
+	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 // absentDatabaseID stands for any database that a backup has under a name that was deleted while this cluster had none.
@@ -44,7 +45,9 @@ func (a *attempt) checkNotDeleted(create *message.Create) error {
 }
 
 // deleteAbsentDatabase keeps a restore of the fleet from creating a database whose deletion has reached this cluster first.
-// After any other deletion of the name, the request is a repetition of that one.
+// After any other deletion of the name, the request is a repetition of that one, unless a forced recovery may have lost a database
+// since. The request then deletes its own version as an ID. That tombstone covers each earlier database of this cluster with the name,
+// and no later one, nor any of another cluster.
 func (a *attempt) deleteAbsentDatabase() error {
 	if a.header != nil {
 		return message.StatusExists
@@ -54,17 +57,34 @@ func (a *attempt) deleteAbsentDatabase() error {
 		isRecorded = true
 		return false, nil
 	})
+	listener, name := a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix)
+	mayHaveLostDatabase := listener != nil && replica.HasBeenRecovered(a.view.leader.leadership.GetDescriptor())
 	if err != nil {
 		return err
-	} else if isRecorded {
+	} else if isRecorded && !mayHaveLostDatabase {
 		// The answer settles a delayed creation too.
 		return a.withLock(a.useLifecycleTokenLocked)
 	}
-	listener, pending := a.server.config.Backup, &proposal{changesExtents: true}
-	if name := keys.GetDatabaseName(a.tenant.prefix); listener != nil {
-		pending.reportToBackup = func() { listener.ObserveDeletion(name, absentDatabaseID) }
-	}
-	return a.proposeForOperator(pending, func(kv.Version) { writeDeletion(&a.writer, a.tenant.prefix, absentDatabaseID, listener != nil) })
+	pending := &proposal{changesExtents: true}
+	return a.proposeForOperator(pending, func(version kv.Version) {
+		var databaseIDs []kv.Version
+		if !isRecorded {
+			databaseIDs = append(databaseIDs, absentDatabaseID)
+		}
+		if mayHaveLostDatabase {
+			databaseIDs = append(databaseIDs, version)
+		}
+		for _, id := range databaseIDs {
+			writeDeletion(&a.writer, a.tenant.prefix, id, listener != nil)
+		}
+		if listener != nil {
+			pending.reportToBackup = func() {
+				for _, id := range databaseIDs {
+					listener.ObserveDeletion(name, id)
+				}
+			}
+		}
+	})
 }
 
 // ListMissingTombstones calls visit for each deleted database in span whose tombstone is in no store with one of storeIDs. That

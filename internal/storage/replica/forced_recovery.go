@@ -17,9 +17,14 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// recoveryGap is added to the generation and the replica IDs of a recovered range. It exceeds any number of changes that
+// RecoveryGap is added to the generation and the replica IDs of a recovered range. It exceeds any number of changes that
 // the lost members made, or would make if they returned, so the recovered descriptor supersedes theirs everywhere.
-const recoveryGap = 1 << 24
+const RecoveryGap = 1 << 24
+
+// HasBeenRecovered reports whether a range, or one from which it was split or merged, has had a forced recovery.
+func HasBeenRecovered(descriptor *kv.RangeDescriptor) bool {
+	return descriptor.Generation >= RecoveryGap
+}
 
 // MakeRecoveryCommand returns the command that a recovered range applies after its log, atomically with the recovery. The
 // engine holds every entry of the log, and state is the last Command.State.
@@ -137,8 +142,8 @@ func (s *Store) recoverReplica(r *replica, wallTime time.Time, makeCommand MakeR
 		return err
 	}
 	state, descriptor := r.rangeState, *r.descriptor
-	id := descriptor.NextReplicaID + recoveryGap
-	descriptor.Generation += recoveryGap
+	id := descriptor.NextReplicaID + RecoveryGap
+	descriptor.Generation += RecoveryGap
 	descriptor.Replicas, descriptor.NextReplicaID = []kv.ReplicaDescriptor{{NodeID: s.config.NodeID, ReplicaID: id}}, id+1
 	state.descriptor, state.merge, state.frozenBy = &descriptor, nil, mergeID{}
 

@@ -44,6 +44,7 @@ type Cluster struct {
 	mutex       sync.Mutex
 	ranges      []*leadership
 	lastRangeID kv.RangeID
+	generation  uint64
 	isClosed    bool
 
 	queueMutex sync.Mutex
@@ -178,6 +179,24 @@ func (c *Cluster) Restart() {
 	}
 }
 
+// SaveReplicas returns a function that discards every later write, as a forced recovery from replicas that lack them does. Versions
+// continue. No commit may be in flight at either call.
+func (c *Cluster) SaveReplicas() (recoverRanges func()) {
+	batch := c.Engine.NewBatch()
+	require.NoError(c.t, batch.DeleteRange([]byte{0}, []byte{0xff}, nil))
+	iterator, err := c.Engine.NewIter(nil)
+	require.NoError(c.t, err)
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		require.NoError(c.t, batch.Set(iterator.Key(), iterator.Value(), nil))
+	}
+	require.NoError(c.t, iterator.Close())
+	return func() {
+		require.NoError(c.t, batch.Commit(pebble.NoSync))
+		c.generation += replica.RecoveryGap
+		c.Restart()
+	}
+}
+
 // deleteStoredLocks removes the records of the zero commit ID, which tell a new leader to wait for blocks.
 func (c *Cluster) deleteStoredLocks() {
 	iterator, err := c.Engine.NewIter(&pebble.IterOptions{LowerBound: []byte{keys.CommitHistory}, UpperBound: []byte{keys.CommitHistory + 1}})
@@ -193,7 +212,7 @@ func (c *Cluster) deleteStoredLocks() {
 func (c *Cluster) startRange(span keys.Span, state []byte) *leadership {
 	c.lastRangeID++
 	started := &leadership{cluster: c, state: state, descriptor: &kv.RangeDescriptor{
-		RangeID: c.lastRangeID, Span: span, Replicas: []kv.ReplicaDescriptor{{NodeID: NodeID}},
+		RangeID: c.lastRangeID, Generation: c.generation, Span: span, Replicas: []kv.ReplicaDescriptor{{NodeID: NodeID}},
 	}}
 	c.Server.StartLeadership(started, state)
 	return started

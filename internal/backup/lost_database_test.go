@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+// loseWrites runs write, uploads its changes, and then loses them in a forced recovery.
+func (f *fixture) loseWrites(write func()) {
+	f.waitUntilUploaded()
+	recoverRanges := f.SaveReplicas()
+	write()
+	f.waitUntilUploaded()
+	f.stopUploader()
+	recoverRanges()
+	f.restartNode()
+}
+
+func (f *fixture) deleteAbsentName(name string) {
+	require.ErrorIs(f.t, f.newService().DeleteDatabase(f.t.Context(), name), kv.ErrDatabaseNotFound)
+}
+
+func (f *fixture) createAndDelete(name string) {
+	f.createDatabase(name)
+	require.NoError(f.t, f.newService().DeleteDatabase(f.t.Context(), name))
+}
+
+func TestRepeatedDeletionCoversADatabaseThatARecoveryHasLost(t *testing.T) {
+	t.Parallel()
+	doNothing := func(*fixture, string) {}
+	for name, testCase := range map[string]struct{ keptDeletion, lostDeletion func(*fixture, string) }{
+		"deletion of the name":      {(*fixture).deleteAbsentName, doNothing},
+		"deletion of a database":    {(*fixture).createAndDelete, doNothing},
+		"lost deletion of the name": {doNothing, (*fixture).deleteAbsentName},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, fastInterval)
+			testCase.keptDeletion(f, "app")
+			f.loseWrites(func() {
+				testCase.lostDeletion(f, "app")
+				f.createDatabase("app")
+			})
+			f.deleteAbsentName("app")
+			report, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
+			require.NoError(t, err)
+			require.Zero(t, report.RestoredCount)
+			require.Contains(t, report.Failures["app"], "--ignore-deletions-in first")
+			_, report = f.recoverFleet(Recovery{IgnoredClusterIDs: []string{"first"}})
+			require.Equal(t, 1, report.RestoredCount)
+
+			later := f.createDatabase("app")
+			later.commitRows(makeRows(8, 0, 1, "after the deletion"))
+			f.waitUntilUploaded()
+			recovered, _ := f.recoverFleet(Recovery{})
+			require.Equal(t, later.expected, exportRows(t, recovered, "app"))
+		})
+	}
+}
+
+func TestRepeatedDeletionSparesTheDatabaseOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	source := newFixture(t, fastInterval)
+	source.createDatabase("app")
+	source.waitUntilUploaded()
+	target := newFixtureInStore(t, fastInterval, source.directory, "second")
+	target.createAndDelete("app")
+	target.loseWrites(func() {})
+	target.deleteAbsentName("app")
+	report, err := Recovery{Source: source.config.Store, Target: target.config, TargetClusterID: "second"}.Run(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, 1, report.RestoredCount)
+}
