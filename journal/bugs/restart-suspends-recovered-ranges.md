@@ -13,7 +13,7 @@ Witnesses remember the epoch with the disk version. Evidence from an earlier epo
 second rollback makes it old again. A suspended replica counts toward no majority in `range list`, `status` and `range recover`.
 
 Another independent tester (a model) then showed that a lost peer that boots made the survivor set its directory aside, with the only replica of each recovered range.
-A disk with an epoch now ignores the versions that peers remember, which carry none. Witnesses and the peers' log reports still cover its next rollback.
+Peers now [remember the epoch too](peer-discards-unwitnessed-recovery.md).
 
 **Rejected.**
 - Storing only a flag per replica. The node could never replace the witnesses' evidence, so a restore of a later snapshot of the same volume would have served unnoticed.
