@@ -25,3 +25,33 @@ func TestStatementsWhoseResultWouldDifferAreRefused(t *testing.T) {
 		assert.Equal(t, "0A000", app.TryRun(statement), statement)
 	}
 }
+
+func TestSetFunctionNeverMissesWritesOfItsCaller(t *testing.T) {
+	app := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("shop"))
+	app.Run(`CREATE TABLE t (n bigint);
+		CREATE FUNCTION count_stable() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM t); END';
+		CREATE FUNCTION count_volatile() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t';
+		CREATE FUNCTION list_stable() RETURNS SETOF bigint STABLE LANGUAGE sql AS 'SELECT count_stable() FROM generate_series(1, 3)'`)
+	// The expected rows are those of PostgreSQL 17. An empty string stands for a result that depends on the caller's inserts.
+	for body, expected := range map[string]string{
+		"SELECT (SELECT count(*) FROM t WHERE g = g) FROM generate_series(1, 3) g":                     "",
+		"SELECT (SELECT count(*) FROM t WHERE g = g) FROM unnest(ARRAY[1, 1]) g":                       "",
+		"SELECT c FROM generate_series(1, 3) g, LATERAL (SELECT count(*) c FROM t WHERE n < g + 99) s": "",
+		"SELECT 7 UNION ALL SELECT count(*) FROM t":                                                    "",
+		"SELECT count_stable() FROM generate_series(1, 3)":                                             "",
+		"SELECT list_stable()":                                                               "",
+		"SELECT count_volatile() FROM generate_series(1, 3)":                                 "{1,2,3,4,5}",
+		"SELECT (SELECT count(*) FROM t) FROM generate_series(1, 3)":                         "{1,2,2,2,5}",
+		"SELECT n + 10 FROM t":                                                               "{1,5,11,15}",
+		"SELECT g FROM generate_series(1, 3) g WHERE NOT EXISTS (SELECT FROM t WHERE n = g)": "{1,2,3,5}",
+	} {
+		app.Run("TRUNCATE t; INSERT INTO t VALUES (1), (5); CREATE OR REPLACE FUNCTION f() RETURNS SETOF bigint LANGUAGE sql AS '" + body + "'")
+		expectedCode := ""
+		if expected == "" {
+			expectedCode, expected = "0A000", "{1,5}"
+		}
+		assert.Equal(t, expectedCode, app.TryRun("INSERT INTO t SELECT f()"), body)
+		assert.Equal(t, expected, app.Run("SELECT array_agg(n ORDER BY n) FROM t"), body)
+		app.Run("INSERT INTO t SELECT * FROM f(); INSERT INTO t SELECT f() ORDER BY 1; INSERT INTO t SELECT list_stable()")
+	}
+}

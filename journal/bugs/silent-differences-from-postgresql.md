@@ -42,14 +42,8 @@ manual's own lists of differences.
 
 ## Not fixed
 
-An independent tester (a model) of views found the first two. No fix of them has been run.
-
-- **A volatile SQL set function** (test/bugs/sql/set_function_misses_callers_inserts) keeps one snapshot for its final query. PostgreSQL advances it for each row.
 - **A `WITH HOLD` cursor calls its volatile functions at `DECLARE`** (test/bugs/sql/held_cursor_calls_functions_at_declare), and PostgreSQL at `FETCH` and `COMMIT`. The fix
   [lost writes](held-cursor-loses-writes-at-commit.md), and was undone.
-- **A locking query that changes its own rows** (test/bugs/sql/locking_query_returns_own_update), as in `SELECT process(id) FROM job FOR UPDATE`, returns them. PostgreSQL computes the
-  select list before it locks a row, and then drops the row that the function has changed. Copying that would run the function for rows
-  that `SKIP LOCKED` passes, and a refusal would break the calls that change no locked row. Neither was tried.
 
 Models reported five more, which test/bugs/sql/rare_statements_give_other_results shows. It is expected to fail. Their causes are not confirmed, and no fix has been tried.
 

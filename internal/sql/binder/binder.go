@@ -231,6 +231,14 @@ func (b *Binder) recordVolatility(s *scope, volatility builtins.Volatility) {
 	}
 }
 
+// recordPossibleWrite sets plan.Query.CanWrite in s and the scopes that enclose it.
+func (b *Binder) recordPossibleWrite(s *scope) {
+	b.CanWrite = true
+	for ; s != nil; s = s.parent {
+		s.query.CanWrite = true
+	}
+}
+
 // bindStatement binds a SELECT, INSERT, UPDATE or DELETE, and resolves its untyped result columns to text.
 func (b *Binder) bindStatement(parent *scope, node *pg.Node) *plan.Query {
 	query := b.bindUnresolvedStatement(parent, node)

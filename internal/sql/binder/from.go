@@ -114,6 +114,9 @@ func (b *Binder) bindNamedRelation(s *scope, name *pg.RangeVar) (*plan.Source, *
 	// A view is bound outside of s.
 	if source.IsVolatile() {
 		b.recordVolatility(s, builtins.Volatile)
+		if source.Query.CanWrite {
+			b.recordPossibleWrite(s)
+		}
 	}
 	return source, result
 }

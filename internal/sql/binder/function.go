@@ -61,6 +61,9 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 	}
 	if function, ok := call.Function.Definition.(*catalog.Function); ok {
 		b.CallsUserFunctions = true
+		if function.Volatility == catalog.Volatile {
+			b.recordPossibleWrite(s)
+		}
 		for level := s; level != nil && function.Volatility == catalog.Stable; level = level.parent {
 			level.query.CallsStableRoutine = true
 		}

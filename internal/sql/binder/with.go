@@ -118,6 +118,9 @@ func (b *Binder) bindCommonTableReference(s *scope, entry *commonTableEntry) *pl
 	}
 	b.recordDepth(b.depth + entry.height)
 	table.ReferenceCount++
+	if table.Query.Mutation != nil || table.Query.CanWrite {
+		b.recordPossibleWrite(s)
+	}
 	s.recordOuterColumns(entry.scope, table.Query.OuterColumns)
 	return &plan.Source{Kind: plan.SourceCommonTable, CommonTable: table, Columns: b.copyTargetRegisters(table, table.Query),
 		OuterColumns: table.Query.OuterColumns}

@@ -52,6 +52,8 @@ type Environment struct {
 	Notify func(*sqlstate.Error)
 
 	domains domainCache
+	// callerWrites is nil unless a suspended function is computing a row after a write of its caller.
+	callerWrites *callerWrites
 }
 
 // CatalogObserver collects a transaction's reads of the catalog.

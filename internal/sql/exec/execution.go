@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/explain"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -50,6 +51,8 @@ type execution struct {
 	finishers []func() error
 	closers   []func()
 	mutations *mutationQueue
+	// writtenTableOIDs has the targets of the statement's mutations.
+	writtenTableOIDs []catalog.OID
 
 	// These are used while the instance is built.
 	subqueries        map[*plan.Expr]evaluator

@@ -103,7 +103,7 @@ func (f *tableFunction) open() error {
 		if f.bufferedRows, f.suspended, err = e.environment.Routines.CallSetFunction(e.environment, call, args, f.IsInSelectList); err != nil {
 			return err
 		} else if f.suspended != nil {
-			f.iterator = f.suspended.ReadRow
+			f.iterator = e.trackCallerWrites(call.Function, f.suspended.ReadRow)
 			return nil
 		}
 	default:

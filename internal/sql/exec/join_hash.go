@@ -56,15 +56,24 @@ func (h *hashedInput) next() (bool, error) {
 type hashLookup struct {
 	hashedInput
 	dependencies *dependencyTracker
+	// rescanned is the input if PostgreSQL reads it again at each start, and otherwise nil.
+	rescanned plan.Node
 }
 
 func (e *execution) buildHashLookup(node *plan.HashLookup) operator {
 	input := e.newHashedInput(node.Input, node.Columns, node.Keys, node.Probes)
 	input.skipsDuplicates = node.SkipsDuplicates
-	return &hashLookup{input, e.newDependencyTracker(node.Dependencies)}
+	o := &hashLookup{hashedInput: input, dependencies: e.newDependencyTracker(node.Dependencies)}
+	if node.IsFirstItem {
+		o.rescanned = node.Input
+	}
+	return o
 }
 
 func (o *hashLookup) open(int) error {
+	if err := o.dependencies.execution.checkCallerWrites(o.rescanned); err != nil {
+		return err
+	}
 	if o.dependencies.refresh() {
 		if err := o.load(); err != nil {
 			return err

@@ -15,6 +15,10 @@ type lockRows struct {
 	results   []kv.Result // For the rows of the batch that are not yet replayed and have a key.
 	// remainingGoal is the number of rows that the consumer still expects, or at most 0 if it reads all.
 	remainingGoal int
+	// wasWritten tells for each row of the batch whether it was written before it was read. The writes until filledAt belong
+	// to later rows of the input, which PostgreSQL computes after it has locked this one.
+	wasWritten []bool
+	filledAt   kv.Savepoint
 }
 
 func (e *execution) buildLockRows(node *plan.LockRows) operator {
@@ -35,13 +39,19 @@ func (o *lockRows) lockBatch() (hasRows bool, err error) {
 	if o.remainingGoal > 0 {
 		o.input.nextRowCount = min(o.remainingGoal, maxBatchRowCount)
 	}
-	o.reads = resetSlice(o.reads)
+	o.reads, o.wasWritten = resetSlice(o.reads), o.wasWritten[:0]
 	hasRows, err = o.input.fill(func() error {
 		if key := o.execution.registers[o.node.KeyColumn]; !key.IsNull() {
 			o.reads = append(o.reads, kv.Read{Start: key.GetBytes()})
 		}
+		if o.node.SkipsWrittenRows {
+			o.wasWritten = append(o.wasWritten, o.execution.isRowWritten(o.node.KeyColumn, o.execution.savepoint))
+		}
 		return nil
 	})
+	if o.node.SkipsWrittenRows {
+		o.filledAt = o.execution.environment.Txn.Savepoint()
+	}
 	if hasRows && len(o.reads) > 0 {
 		var results []kv.Result
 		environment := o.execution.environment
@@ -64,17 +74,18 @@ func (o *lockRows) next() (bool, error) {
 		if !o.execution.registers[o.node.KeyColumn].IsNull() {
 			isLocked, o.results = len(o.results[0].Pairs) > 0, o.results[1:]
 		}
-		if isLocked && (!o.node.SkipsWrittenRows || !o.execution.isRowWritten(o.node.KeyColumn)) {
+		isWritten := o.node.SkipsWrittenRows && (o.wasWritten[o.input.position-1] || o.execution.isRowWritten(o.node.KeyColumn, o.filledAt))
+		if isLocked && !isWritten {
 			o.remainingGoal--
 			return true, nil
 		}
 	}
 }
 
-// isRowWritten reports whether the transaction has written the row with the key in keyColumn since the execution started.
-func (e *execution) isRowWritten(keyColumn plan.ColumnID) bool {
+// isRowWritten reports whether the transaction has written the row with the key in keyColumn since savepoint.
+func (e *execution) isRowWritten(keyColumn plan.ColumnID, savepoint kv.Savepoint) bool {
 	key := e.registers[keyColumn]
-	return !key.IsNull() && e.environment.Txn.IsWrittenSince(key.GetBytes(), e.savepoint)
+	return !key.IsNull() && e.environment.Txn.IsWrittenSince(key.GetBytes(), savepoint)
 }
 
 // writtenRowFilter implements plan.LockRows.SkipsWrittenRows for an input that has locked its rows.
@@ -86,7 +97,7 @@ type writtenRowFilter struct {
 
 func (o *writtenRowFilter) next() (bool, error) {
 	for {
-		if hasRow, err := o.operator.next(); !hasRow || !o.execution.isRowWritten(o.keyColumn) {
+		if hasRow, err := o.operator.next(); !hasRow || !o.execution.isRowWritten(o.keyColumn, o.execution.savepoint) {
 			return hasRow, err
 		}
 	}

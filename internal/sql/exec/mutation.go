@@ -34,6 +34,7 @@ func (e *execution) initializeMutation(o *mutationOperator, base *plan.MutationB
 		e.addFinisher(e.mutations.finish)
 		e.addCloser(e.mutations.reset)
 	}
+	e.writtenTableOIDs = append(e.writtenTableOIDs, base.Target.Table.OID)
 	width := len(base.Outputs)
 	*o = mutationOperator{execution: e, base: base, input: e.build(base.Input), oldRow: e.newScratch(width), newRow: e.newScratch(width)}
 	for _, check := range base.ViewChecks {

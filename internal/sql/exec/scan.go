@@ -79,6 +79,9 @@ func (o *scan) addReads() (err error) {
 
 func (o *scan) open(rowGoal int) error {
 	o.reset()
+	if err := o.execution.checkCallerWrites(o.node); err != nil {
+		return err
+	}
 	if err := o.addReads(); err != nil {
 		return err
 	}

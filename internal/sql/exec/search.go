@@ -98,6 +98,9 @@ func (o *searchScan) prepare() (err error) {
 }
 
 func (o *searchScan) open(rowGoal int) error {
+	if err := o.execution.checkCallerWrites(o.node); err != nil {
+		return err
+	}
 	if !o.isPrepared {
 		if err := o.prepare(); err != nil {
 			return err

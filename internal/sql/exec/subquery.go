@@ -20,7 +20,10 @@ type subqueryRunner struct {
 	isVolatile bool
 }
 
-func (r *subqueryRunner) isStale() bool { return r.dependencies.refresh() || r.isVolatile }
+func (r *subqueryRunner) isStale() bool {
+	return r.dependencies.refresh() || r.isVolatile ||
+		r.execution.missesCallerWrites() && len(r.expr.Subquery.Dependencies) > 0 && !r.expr.Subquery.HasStartDependency
+}
 
 // compileSubquery returns the evaluator of a subquery, which all occurrences of expr share.
 func (e *execution) compileSubquery(expr *plan.Expr) evaluator {

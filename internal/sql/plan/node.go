@@ -284,6 +284,8 @@ type HashLookup struct {
 	Dependencies []ColumnID
 	// SkipsDuplicates is set if the consumer reads only the first row of a key.
 	SkipsDuplicates bool
+	// IsFirstItem is set if the buffer spares the restarts of a subquery, and not those of a join's inner input.
+	IsFirstItem bool
 }
 
 func (n *HashLookup) GetStructure() Structure {

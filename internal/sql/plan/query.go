@@ -43,6 +43,8 @@ type Query struct {
 	OuterColumns ColumnSet
 	// IsVolatile is set if the query calls a volatile function, locks rows or modifies data.
 	IsVolatile bool
+	// CanWrite is set if the query calls a VOLATILE function of the user, or reads a data-modifying common table.
+	CanWrite bool
 	// CallsStableRoutine is set if the query calls a STABLE function of the user.
 	CallsStableRoutine bool
 	// StartCounter, if set, is the register of a CountStarts, on which volatile queries inside this one depend.

@@ -86,6 +86,8 @@ type Binding struct {
 	LocksRows bool
 	// CallsUserFunctions is set if there is a call of a user-defined function.
 	CallsUserFunctions bool
+	// CanWrite is set if Query.CanWrite is at any level.
+	CanWrite bool
 	// Volatility is the highest of the functions that are called.
 	Volatility builtins.Volatility
 	// ConstantSize is the memory of the literals, including those of views and of the catalog's expressions.

@@ -101,6 +101,7 @@ func (p *planner) planRoot(query *plan.Query, outputs []plan.ColumnID, r request
 
 func (p *planner) finishCommonTable(table *plan.CommonTable) {
 	if table.Plan == nil {
+		defer p.swapKeepsWrittenRows(p.swapKeepsWrittenRows(p.joinedTables[table]))
 		outputs := table.Query.ListTargetColumns()
 		table.Plan = p.planRoot(table.Query, outputs, request{isRestarted: len(table.Dependencies) > 0},
 			plan.NewColumnSet(outputs...))
@@ -118,6 +119,7 @@ func (p *planner) finishExpr(expr *plan.Expr) {
 }
 
 func (p *planner) planSubquery(subquery *plan.Subquery) {
+	defer p.swapKeepsWrittenRows(p.swapKeepsWrittenRows(subquery.Kind == plan.SubqueryAny))
 	query, outputs := subquery.Query, subquery.Query.ListTargetColumns()
 	r, needed := request{isRestarted: len(subquery.Dependencies) > 0}, plan.NewColumnSet(outputs...)
 	if subquery.Kind == plan.SubqueryExists {

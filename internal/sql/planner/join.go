@@ -88,6 +88,7 @@ func (p *planner) planFrom(from *plan.Source, r request) path {
 		}
 	}
 	j.findRequirements(outputs)
+	defer p.swapKeepsWrittenRows(p.swapKeepsWrittenRows(p.keepsWrittenRows || len(j.items) > 1))
 	result := j.chooseOrder()
 	result.addFilters(volatile)
 	result.addOneTimeFilters(oneTime)
@@ -209,7 +210,7 @@ func (j *joinPlanner) start(item *joinItem) partialJoin {
 	subqueries, r.filters = plan.Partition(r.filters, func(filter *plan.Expr) bool { return hasSubqueryReading(filter, item.outputs) })
 	result := j.planSource(item.source, r)
 	if r.isRestarted && item.source.CollectOuterColumns().IsEmpty() && !item.source.IsVolatile() {
-		buffered := j.planBuffered(item, r, result)
+		buffered := j.planBuffered(item, r, result, true)
 		if buffered.node != nil && buffered.estimateCost(r, assumedRestartCount) < result.estimateCost(r, assumedRestartCount) {
 			result = buffered
 		}
@@ -406,7 +407,7 @@ func (j *joinPlanner) getInnerPath(item *joinItem, filters []*plan.Expr, isResta
 		result.streamed = j.planInnerSource(item, r)
 	}
 	if !item.isLateral && (isRestarted || result.streamed.node == nil) {
-		result.buffered = j.planBuffered(item, r, result.streamed)
+		result.buffered = j.planBuffered(item, r, result.streamed, false)
 	}
 	if result.streamed.node == nil {
 		result.streamed = result.buffered
@@ -432,7 +433,7 @@ func splitLocalFilters(item *joinItem, filters []*plan.Expr) (local, correlated 
 
 // planBuffered returns a plan that reads item once and then looks up each restart's rows in memory. It returns no
 // plan if streamed is a lookup in an index, whose cost does not grow with the table, and the table's size is unknown.
-func (j *joinPlanner) planBuffered(item *joinItem, r request, streamed path) path {
+func (j *joinPlanner) planBuffered(item *joinItem, r request, streamed path, isFirstItem bool) path {
 	node := streamed.node
 	if project, ok := node.(*plan.Project); ok && item.source.Kind == plan.SourceTable {
 		node = project.Input
@@ -451,7 +452,7 @@ func (j *joinPlanner) planBuffered(item *joinItem, r request, streamed path) pat
 		}
 		input.startupCost += wholeTableCost
 	}
-	lookup := &plan.HashLookup{Input: input.node, Dependencies: item.source.CollectOuterColumns().ToSlice()}
+	lookup := &plan.HashLookup{Input: input.node, Dependencies: item.source.CollectOuterColumns().ToSlice(), IsFirstItem: isFirstItem}
 	if len(lookup.Dependencies) > 0 && item.source.IsVolatile() {
 		if j.startCounter == 0 {
 			j.startCounter = j.NewRegister(plan.Column{})

@@ -22,10 +22,22 @@ type planner struct {
 	choice       plan.Choice
 	indexes      map[*plan.Source][]*boundIndex
 	groupKeys    map[*plan.Query][]plan.Projection
+	// keepsWrittenRows is set while an input of a join or of IN is planned. Whether PostgreSQL locks the rows of such an input
+	// before the statement writes them depends on its plan. It is also set below a query that filters those rows itself.
+	keepsWrittenRows bool
+	// joinedTables has the common tables that are read where keepsWrittenRows is set.
+	joinedTables map[*plan.CommonTable]bool
 }
 
 func newPlanner(b *binder.Binder) *planner {
-	return &planner{Binder: b, indexes: map[*plan.Source][]*boundIndex{}, groupKeys: map[*plan.Query][]plan.Projection{}}
+	return &planner{Binder: b, indexes: map[*plan.Source][]*boundIndex{}, groupKeys: map[*plan.Query][]plan.Projection{},
+		joinedTables: map[*plan.CommonTable]bool{}}
+}
+
+// swapKeepsWrittenRows sets keepsWrittenRows, and returns its previous value.
+func (p *planner) swapKeepsWrittenRows(keeps bool) (previous bool) {
+	previous, p.keepsWrittenRows = p.keepsWrittenRows, keeps
+	return previous
 }
 
 // countAttempt accounts for planning one source, whose cost grows with its filters.
@@ -56,7 +68,7 @@ type queryPlanner struct {
 
 // planQuery returns a plan that writes the targets of query to outputs, over which r is expressed.
 func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r request) path {
-	if query.HasLockingClause && p.skipsWrittenRows() && len(r.order) > 0 {
+	if query.HasLockingClause && p.skipsWrittenRows(query) && len(r.order) > 0 {
 		// PostgreSQL sorts the rows of a locking subquery again, so a later write removes none of them.
 		r.order, r.rowGoal = nil, 0
 		unordered := p.planQuery(query, outputs, r)
@@ -251,6 +263,7 @@ func (q *queryPlanner) isSortedBy(order []plan.SortKey) bool {
 }
 
 func (q *queryPlanner) planInput(input request) {
+	defer q.swapKeepsWrittenRows(q.swapKeepsWrittenRows(q.keepsWrittenRows || q.filtersAfterTargets()))
 	q.query.From.VisitLeaves(func(source *plan.Source) {
 		if source.Lock.Strength != plan.LockNone {
 			q.GetKeyColumn(source)
@@ -381,13 +394,35 @@ func (q *queryPlanner) addSort(order []plan.SortKey, resolve func(*plan.Expr) *p
 }
 
 // skipsWrittenRows reports whether a lock omits the rows that the transaction has written since the statement started.
-func (p *planner) skipsWrittenRows() bool { return p.Options.IsCursor && !p.ModifiesData }
+func (p *planner) skipsWrittenRows(query *plan.Query) bool {
+	return p.LocksRows && query.Mutation == nil &&
+		(query.CanWrite || p.Options.IsCursor && !p.ModifiesData || !p.keepsWrittenRows && (p.ModifiesData || p.CanWrite))
+}
+
+// filtersAfterTargets reports whether the query omits written rows only after it has computed its targets, as PostgreSQL does.
+func (q *queryPlanner) filtersAfterTargets() bool {
+	return q.skipsWrittenRows(q.query) && slices.ContainsFunc(q.query.ListTargetExprs(), (*plan.Expr).IsVolatile) &&
+		len(listLockedSources(q.query)) > 0
+}
+
+// listLockedSources returns the tables that PostgreSQL locks at the level of query, into which it merges simple subqueries.
+func listLockedSources(query *plan.Query) (sources []*plan.Source) {
+	query.From.VisitLeaves(func(source *plan.Source) {
+		if source.Lock.Strength != plan.LockNone {
+			sources = append(sources, source)
+		} else if inner := source.Query; source.Kind == plan.SourceQuery && !inner.HasLockingClause && inner.Limit == nil &&
+			inner.Offset == nil && len(inner.OrderBy) == 0 && !slices.ContainsFunc(inner.ListTargetExprs(), (*plan.Expr).IsVolatile) {
+			sources = append(sources, listLockedSources(inner)...)
+		}
+	})
+	return sources
+}
 
 // canSkipRows reports whether the query's locks can omit a row.
 func (q *queryPlanner) canSkipRows() bool {
-	skips := false
+	skips := q.filtersAfterTargets()
 	q.query.From.VisitLeaves(func(source *plan.Source) {
-		skips = skips || source.Lock.Wait == plan.WaitSkip || source.Lock.Strength != plan.LockNone && q.skipsWrittenRows()
+		skips = skips || source.Lock.Wait == plan.WaitSkip || source.Lock.Strength != plan.LockNone && q.skipsWrittenRows(q.query)
 	})
 	return skips
 }
@@ -395,21 +430,30 @@ func (q *queryPlanner) canSkipRows() bool {
 // addLocks locks the rows that reach this point. A scan locks them itself, which saves a round trip and reads the
 // latest values, unless it would then lock rows that a later operator discards, or the lock does not protect the values.
 func (q *queryPlanner) addLocks() {
+	filtersAfterTargets := q.filtersAfterTargets()
+	skipsWrittenRows := q.skipsWrittenRows(q.query) && !filtersAfterTargets
 	q.query.From.VisitLeaves(func(source *plan.Source) {
 		if source.Lock.Strength == plan.LockNone {
 			return
 		}
 		if scan := q.findLockableScan(); scan != nil && scan.KeyColumn == source.KeyColumn && source.Lock.Strength != plan.LockKeyShare {
 			scan.Lock = source.Lock
-			if q.skipsWrittenRows() {
+			if skipsWrittenRows {
 				q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, SkipsWrittenRows: true}
 			}
 			return
 		}
 		markLockCandidates(q.node, source)
 		q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, Lock: source.Lock, ProtectedColumns: listKeyShareColumns(source),
-			SkipsWrittenRows: q.skipsWrittenRows()}
+			SkipsWrittenRows: skipsWrittenRows}
 	})
+	if filtersAfterTargets {
+		// The locks come first, so that no function runs for a row that SKIP LOCKED passes.
+		q.projectTargets(func(plan.Projection) bool { return true })
+		for _, source := range listLockedSources(q.query) {
+			q.node = &plan.LockRows{Input: q.node, KeyColumn: q.GetKeyColumn(source), SkipsWrittenRows: true}
+		}
+	}
 }
 
 // listKeyShareColumns returns the columns that FOR KEY SHARE protects besides the row's key: those that a foreign key can reference.

@@ -63,6 +63,9 @@ func (p *planner) planUnfilteredSource(source *plan.Source, r request) path {
 	case plan.SourceCommonTable:
 		result.node = &plan.CommonTableScan{Table: source.CommonTable, Columns: source.Columns}
 		result.rowCount = assumedSystemTableRowCount
+		if p.keepsWrittenRows {
+			p.joinedTables[source.CommonTable] = true
+		}
 	case plan.SourceWorkTable:
 		result.node = &plan.WorkTableScan{Name: source.CommonTable.Name, Iteration: source.Iteration, Columns: source.Columns}
 	case plan.SourceValues:
@@ -123,6 +126,7 @@ func (p *planner) planSetOperation(source *plan.Source, r request) path {
 }
 
 func (p *planner) planFullJoin(source *plan.Source, r request) path {
+	defer p.swapKeepsWrittenRows(p.swapKeepsWrittenRows(true))
 	left := p.planFrom(source.Left, request{isRestarted: r.isRestarted})
 	right := p.planFrom(source.Right, request{isRestarted: r.isRestarted})
 	result := joinByRightHash(plan.JoinFull, right, left, plan.SplitConjunction(source.Condition), source.Right.CollectOutputs())

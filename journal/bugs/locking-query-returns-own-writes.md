@@ -1,0 +1,20 @@
+# A locking query returned the rows that its statement had written
+
+**Found by** an independent tester (a model) of views.
+
+**How it showed.** `SELECT finish_job(id) FROM job FOR UPDATE` returned every row, and PostgreSQL none. Likewise
+`WITH old AS (SELECT ... FOR UPDATE) UPDATE ... RETURNING (TABLE old)` returned the old value, and PostgreSQL NULL.
+
+**Cause.** PostgreSQL computes the select list, then locks the row, and skips it if its own transaction has changed it since the statement
+began. Only cursors had that filter, and they applied it before the select list.
+
+**Fix.** The plan locks, computes a volatile select list, and then applies the filter, also to the tables of a view or a simple subquery.
+Locking first keeps a function from running for the rows that `SKIP LOCKED` passes, which was the objection to copying PostgreSQL's order.
+A batch of locks notes for each row whether it was written before it was read, so that the conditions of later rows do not count.
+
+A locking input of a join or of `IN` keeps its rows, unless it writes them itself. There PostgreSQL's result depends on its plan: a hash join locks
+all rows before the first write. A job queue such as `UPDATE ... FROM (SELECT ... FOR UPDATE SKIP LOCKED)` relies on that result.
+
+**Cost.** In a statement that can write, such a query has no top-N sort, and looks up each row in the write buffer.
+
+**Tests.** `TestSQL/query/locking_own_writes`, test/bugs/sql/locking_query_returns_own_update.

@@ -1,0 +1,20 @@
+# A set function missed the rows that its caller had inserted
+
+**Found by** an independent tester (a model) of views.
+
+**How it showed.** In `INSERT INTO t SELECT f()`, each row of the volatile SQL function `f` counted the rows of `t` in a subquery. PostgreSQL
+stored 0, 1 and 2, and baltradb three zeros.
+
+**Cause.** The first guess, that PostgreSQL takes a snapshot for each row, was wrong. The function keeps one snapshot, whose command ID is above its
+caller's. So it sees all that the caller writes, at any time, but nothing that a trigger or another function writes after its start. A savepoint
+is a position in the write buffer, and cannot select such a set.
+
+**Fix.** `0A000`, when the function or a `STABLE` function below it starts a scan of a table that the caller has written since the function's
+first row. The statement then has no effect. A scan in progress and the inner input of a hash or lookup join continue: what PostgreSQL's show depends on its
+plan and its pages. Advancing the savepoint was rejected, because it would show the writes of triggers, and let a scan read its own output.
+
+The first version checked only scans, and missed the subqueries that the planner answers from a buffer.
+
+**Cost.** The statement is also refused if the new rows would not have changed the scan's result.
+
+**Test.** `TestSetFunctionNeverMissesWritesOfItsCaller`. It replaces the script sql/set_function_misses_callers_inserts, which expected PostgreSQL's rows.
