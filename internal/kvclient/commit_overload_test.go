@@ -1,6 +1,7 @@
 package kvclient_test
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -42,8 +44,15 @@ func TestOverloadedSplitDatabaseRefusesOnlyAutocommitWrites(t *testing.T) {
 	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender, Runtime: runtime}).OpenDatabase(ctx, "test", 0)
 	require.NoError(t, err)
 	outcomes := make(chan error)
-	startWrite := func(isBlock bool) {
-		txn := beginTxn(database, isBlock)
+	beginStatement := func() kv.Txn { return beginTxn(database, false) }
+	beginBlock := func() kv.Txn { return beginTxn(database, true) }
+	// A block in one query is not interactive, so only the meter shows its COMMIT.
+	beginOneQueryBlock := func() kv.Txn {
+		meter := admission.NewUnlimitedMeter()
+		meter.StartCommit(math.MaxInt64)
+		return database.Begin(kv.TxnOptions{Meter: meter})
+	}
+	startWrite := func(txn kv.Txn) {
 		require.NoError(t, txn.Put(makeKey(splitKey+int(lastKey.Add(1))), encodeNumber(1)))
 		go func() {
 			defer txn.Rollback()
@@ -51,10 +60,10 @@ func TestOverloadedSplitDatabaseRefusesOnlyAutocommitWrites(t *testing.T) {
 			outcomes <- err
 		}()
 	}
-	holdWrites := func(count int, isBlock bool) {
+	holdWrites := func(count int, begin func() kv.Txn) {
 		expectedCount := arrivedCount.Load() + int64(count)
 		for range count {
-			startWrite(isBlock)
+			startWrite(begin())
 		}
 		require.Eventually(t, func() bool { return arrivedCount.Load() == expectedCount }, time.Minute, time.Millisecond)
 	}
@@ -67,16 +76,17 @@ func TestOverloadedSplitDatabaseRefusesOnlyAutocommitWrites(t *testing.T) {
 	require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeKey(splitKey), encodeNumber(1)) }))
 	for range 2 {
 		gate.Lock()
-		holdWrites(commitLimit, false)
+		holdWrites(commitLimit, beginStatement)
 		runtime.now.Add(int64(200 * time.Millisecond))
 		releaseWrites(commitLimit)
 	}
 
 	gate.Lock()
-	holdWrites(commitLimit, false)
-	defer releaseWrites(commitLimit + 1)
-	holdWrites(1, true)
-	startWrite(false)
+	holdWrites(commitLimit, beginStatement)
+	defer releaseWrites(commitLimit + 2)
+	holdWrites(1, beginBlock)
+	holdWrites(1, beginOneQueryBlock)
+	startWrite(beginStatement())
 	select {
 	case err := <-outcomes:
 		require.ErrorContains(t, err, "SQLSTATE 53000")

@@ -84,3 +84,18 @@ func TestSavepointsAreNeverThrottled(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "COMMIT", results[0].CommandTag.String())
 }
+
+func TestEmptyQueriesAreNeverThrottled(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabaseWithBudget("app", admission.Budget{RUPerSecond: 1, BurstRU: 1000, MaxStorageSize: 1 << 30})
+	connection := sqltest.Connect(t, url)
+	require.Equal(t, "53400", connection.TryRun("SELECT count(*) FROM generate_series(1, 100000000)"))
+	// Pools check a connection with such texts. The parse cache has none of them.
+	for _, text := range []string{"", ";", "-- ping", "/* " + strings.Repeat("trace ", 4000) + "*/ ; ;"} {
+		_, err := connection.Exec(t.Context(), text).ReadAll()
+		require.NoError(t, err, "%.10q", text)
+		require.NoError(t, connection.ExecParams(t.Context(), text+" ", nil, nil, nil, nil).Read().Err, "%.10q", text)
+	}
+	for _, text := range []string{"; SELECT 1 FROM pg_class", "; SELEC", strings.Repeat(";", 200)} {
+		require.Equal(t, "53400", connection.TryRun(text), "%.10q", text)
+	}
+}

@@ -133,7 +133,7 @@ func (c *Compiler) Parse(text string) (*Query, error) {
 // admitText precedes the lexing and copying of text. A large one then waits for a slot.
 func (c *Compiler) admitText(text string) error {
 	const minSteppedSize, bytesPerStep, copyCount = 16 << 10, 64, 2
-	if len(text) < minSteppedSize || isTransactionBoundary(text) {
+	if len(text) < minSteppedSize || isExemptFromBudget(text) {
 		return nil
 	}
 	return c.environment.Meter.StepValue(len(text)/bytesPerStep, copyCount*len(text))
@@ -154,7 +154,7 @@ func (c *Compiler) ParseHashed(text string, hash uint64) (*Query, error) {
 }
 
 func (c *Compiler) parseQuery(text string, hash uint64) (*Query, error) {
-	isExempt := isTransactionBoundary(text)
+	isExempt := isExemptFromBudget(text)
 	if !isExempt {
 		if err := c.checkBudget(); err != nil {
 			return nil, err
@@ -194,18 +194,18 @@ func (c *Compiler) parseQuery(text string, hash uint64) (*Query, error) {
 	return parsed, nil
 }
 
-// isTransactionBoundary reports whether text starts or ends a transaction or a savepoint, which is never throttled, and is
-// cheap to parse. Comments do not count as tokens.
-func isTransactionBoundary(text string) bool {
+// isExemptFromBudget reports whether text is cheap to parse, and is empty or starts or ends a transaction or a savepoint. Such a
+// text is never throttled. Comments do not count as tokens.
+func isExemptFromBudget(text string) bool {
 	const maxLength, maxTokenCount = 64 << 10, 128
-	lexer := parser.NewLexer(text)
-	if len(text) > maxLength || !slices.ContainsFunc([]string{"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release"}, lexer.Next().IsKeyword) {
+	if len(text) > maxLength {
 		return false
 	}
-	for range maxTokenCount {
-		if lexer.Next().Kind == parser.TokenEnd {
-			return true
-		}
+	lexer := parser.NewLexer(text)
+	token := lexer.Next()
+	isBoundary := slices.ContainsFunc([]string{"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release"}, token.IsKeyword)
+	for tokenCount := 0; tokenCount < maxTokenCount && token.Kind != parser.TokenEnd && (isBoundary || token.Text == ";"); tokenCount++ {
+		token = lexer.Next()
 	}
-	return false
+	return token.Kind == parser.TokenEnd
 }
