@@ -31,6 +31,8 @@ const (
 	// defersLoad handlers are charged, but placement sees their load only when the commit is resolved. It would otherwise
 	// isolate the database in the middle of a large commit, and the new leadership would abort that.
 	defersLoad
+	// isExportRead handlers run in tenant.exportShare.
+	isExportRead
 )
 
 var handlers [message.TypeCount]handler
@@ -85,9 +87,9 @@ func init() {
 		message.TypeDeleteSnapshot: newHandler((*attempt).deleteSnapshot, isWrite),
 
 		message.TypeReadChanges:      newHandler((*attempt).readChanges, skipsConfirm|isBulk),
-		message.TypeReadLoggedChunks: newHandler((*attempt).readLoggedChunks, skipsHeader|isBulk),
-		message.TypeReadSequences:    newHandler((*attempt).readSequences, skipsHeader|isBulk),
-		message.TypeListTasks:        newHandler((*attempt).listTasks, skipsHeader|isBulk),
+		message.TypeReadLoggedChunks: newHandler((*attempt).readLoggedChunks, skipsHeader|isBulk|isExportRead),
+		message.TypeReadSequences:    newHandler((*attempt).readSequences, skipsHeader|isBulk|isExportRead),
+		message.TypeListTasks:        newHandler((*attempt).listTasks, skipsHeader|isBulk|isExportRead),
 		message.TypeLogEmptyChange:   newHandler((*attempt).logEmptyChange, isWrite),
 		message.TypeAdvanceBackup:    newHandler((*attempt).advanceBackup, isWrite),
 		message.TypeListExtents:      newHandler((*attempt).listExtents, isBulk),

@@ -107,6 +107,8 @@ func (o *operation) run() {
 	case o.request.GetType() == message.TypeReadChanges:
 		// With each database's own unused share, a backlog of uploads would go ahead of all other work.
 		o.server.config.Scheduler.SubmitPaced(&o.server.backgroundShare, o.evaluate)
+	case o.hasTrait(isExportRead):
+		o.server.config.Scheduler.SubmitPaced(&o.tenant.exportShare, o.evaluate)
 	case o.isLarge:
 		o.server.config.Scheduler.SubmitPaced(&o.tenant.share, o.evaluate)
 	default:

@@ -35,3 +35,33 @@ func TestBurstOfExpensiveScansLeavesTheConnectionGoroutine(t *testing.T) {
 	s.advanceClock(time.Second)
 	require.Positive(t, countInlineReplies(scan))
 }
+
+// clockAdvancingResponder makes each request hold its slot for a millisecond.
+type clockAdvancingResponder struct {
+	slowResponder
+	clock *fakeClock
+}
+
+func (r *clockAdvancingResponder) Reply(reply []byte, attachRanges bool) {
+	r.clock.now += time.Millisecond
+	r.slowResponder.Reply(reply, attachRanges)
+}
+
+func TestExportDoesNotQueueBehindTheScansOfItsDatabase(t *testing.T) {
+	const scanCount = 100
+	for _, body := range []message.Body{&message.ListTasks{}, &message.ReadLoggedChunks{Start: parseKey("a")}, &message.ReadSequences{Start: parseKey("a")}} {
+		s := newScript(t)
+		scans, export := &clockAdvancingResponder{slowResponder{isDrained: true}, &s.clock}, &slowResponder{isDrained: true}
+		scan := &message.Request{Body: &message.Read{}, Incarnation: scriptIncarnation, Flags: message.FlagLarge | message.FlagSkipConfirm, Stage: admission.StageCommit}
+		for range scanCount {
+			s.server.Handle(scriptPrefix, scan.Append(nil), scans)
+		}
+		s.server.Handle(scriptPrefix, (&message.Request{Body: body, Incarnation: scriptIncarnation}).Append(nil), export)
+		for len(export.statuses) == 0 {
+			require.True(t, s.clock.runNextTimer(s.clock.now+time.Second))
+		}
+		require.Equal(t, []message.Status{message.StatusOK}, export.statuses)
+		require.Less(t, len(scans.statuses), scanCount/5, "%T", body)
+		s.advanceClock(time.Second)
+	}
+}

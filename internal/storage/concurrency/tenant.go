@@ -16,6 +16,8 @@ import (
 type tenant struct {
 	prefix []byte
 	share  admission.Share
+	// exportShare serves the backup of the database's changes, whose many steps would each wait for all queued scans in share.
+	exportShare admission.Share
 	// referenceCount is the number of unanswered operations. It rises from zero only under Server.tenantsMutex.
 	referenceCount atomic.Int64
 	// requestSize is their memory.

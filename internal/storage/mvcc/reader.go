@@ -65,7 +65,7 @@ type Reader struct {
 	recordPage *page
 	recordSpan keys.Span
 
-	arena, storedKey []byte
+	arena, storedKey, historySpanBuffer []byte
 	// recordStart is the offset in arena of the last result of ReadRecord.
 	recordStart        int
 	pairs              []kv.Pair
@@ -88,6 +88,7 @@ func (r *Reader) Reset(history *History, changes Changes, cache CacheScope, data
 	*r = Reader{
 		history: history, changes: changes, cache: cache, dataPrefix: dataPrefix, lowestEpoch: math.MaxUint32,
 		arena: r.arena[:0], storedKey: r.storedKey, pairs: r.pairs[:0], epochs: r.epochs, packed: r.packed[:0], joinedKeys: r.joinedKeys[:0], builder: r.builder,
+		historySpanBuffer: r.historySpanBuffer,
 	}
 }
 
@@ -241,7 +242,10 @@ func (r *Reader) getVisibleValue(key []byte, record *Record, snapshot kv.Version
 	case record.Exists() && record.Version <= snapshot:
 		return record.Value, nil
 	case record.Exists():
-		return r.getReplacedValue(key, record, snapshot)
+		if value, err := r.rewindRecord(record, snapshot); value != nil || err != nil {
+			return value, err
+		}
+		return r.getFromHistory(key, snapshot)
 	case r.changes.MayHaveDeletions(keys.Span{Start: key}, snapshot):
 		return r.getFromHistory(key, snapshot)
 	}

@@ -164,11 +164,7 @@ func (s *scanner) scan(span keys.Span) (err error) {
 
 func (s *scanner) scanEngine(span keys.Span) error {
 	startCost := s.Cost
-	err := s.Iterate(span, s.read.Reverse, func(key []byte, record *Record) (bool, error) {
-		err := s.addRecord(key, record)
-		return s.resume == nil, err
-	})
-	if err != nil {
+	if err := s.addRecords(span); err != nil {
 		return err
 	}
 	if s.read.Reverse && s.resume != nil {
@@ -177,15 +173,25 @@ func (s *scanner) scanEngine(span keys.Span) error {
 	return s.recordMiss(&s.options.Pages, span.Start, s.Cost-startCost)
 }
 
+// addRecords adds the engine's records of span until the result is full.
+func (s *scanner) addRecords(span keys.Span) error {
+	lookup := s.makeHistoryLookup(s.options.Snapshot, s.read.Reverse)
+	defer lookup.closeCursors()
+	return s.Iterate(span, s.read.Reverse, func(key []byte, record *Record) (bool, error) {
+		err := s.addRecord(key, record, &lookup)
+		return s.resume == nil, err
+	})
+}
+
 // addRecord is addRowAndCheckLimits for a record of an iterator.
-func (s *scanner) addRecord(key []byte, record *Record) (err error) {
+func (s *scanner) addRecord(key []byte, record *Record, lookup *historyLookup) (err error) {
 	s.NewestVersion = max(s.NewestVersion, record.Version)
 	value := record.Value
 	if !s.options.IsPacked {
 		key, value = s.retain(key), s.retain(value)
 	}
 	if record.Version > s.options.Snapshot {
-		if value, err = s.getReplacedValue(key, record, s.options.Snapshot); err != nil {
+		if value, err = lookup.getReplacedValue(key, record); err != nil {
 			return err
 		}
 	}
@@ -204,6 +210,9 @@ func (s *scanner) addRowAndCheckLimits(key, value []byte) error {
 func (s *scanner) scanPage(source *page, span keys.Span) error {
 	s.Cost += admission.CachedSeekCost
 	index, end := source.findRecords(span)
+	if s.hasManyNewerRecords(source, index, end) {
+		return s.addRecords(keys.Span{Start: source.getKey(index), End: keys.MakeSuccessor(source.getKey(end - 1))})
+	}
 	step, rowCost := 1, s.getCachedRowCost()
 	if s.read.Reverse {
 		index, end, step = end-1, index-1, -1
@@ -231,6 +240,22 @@ func (s *scanner) scanPage(source *page, span keys.Span) error {
 		}
 	}
 	return nil
+}
+
+// hasManyNewerRecords reports whether the engine reads the records [first, end) of a page faster than the page does, which needs a
+// point read for each one above the snapshot.
+func (s *scanner) hasManyNewerRecords(source *page, first, end int) bool {
+	if source.maxVersion <= s.options.Snapshot {
+		return false
+	}
+	savedCost := -admission.SeekCost
+	for _, version := range source.versions[first:end] {
+		savedCost -= admission.ScannedRowCost
+		if version > s.options.Snapshot {
+			savedCost += admission.SeekCost
+		}
+	}
+	return savedCost > 0
 }
 
 // getCachedRowCost returns the cost of one row of a page, beyond counting it and the bytes of the result.

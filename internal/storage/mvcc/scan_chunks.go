@@ -99,10 +99,12 @@ func (s *scanner) scanChunk(chunk *Chunk, span keys.Span) error {
 		}
 		return isReplaced, err
 	}
+	lookup := s.makeHistoryLookup(s.options.Snapshot, s.read.Reverse)
+	defer lookup.closeCursors()
 	err = s.Iterate(span, s.read.Reverse, func(key []byte, record *Record) (bool, error) {
 		isReplaced, err := addIntents(key)
 		if err == nil && !isReplaced && s.resume == nil {
-			err = s.addRecord(key, record)
+			err = s.addRecord(key, record, &lookup)
 		}
 		return s.resume == nil, err
 	})

@@ -46,7 +46,8 @@ func (s *scanner) listDeletedPairs() (deleted []kv.Pair, resume []byte, err erro
 		maxCost       admission.Cost
 		lastKey       []byte
 	}
-	restorer := deletionRestorer{Reader: s.Reader, span: covered, snapshot: s.options.Snapshot}
+	restorer := deletionRestorer{Reader: s.Reader, span: covered, snapshot: s.options.Snapshot, lookup: s.makeHistoryLookup(s.options.Snapshot, s.read.Reverse)}
+	defer restorer.lookup.closeCursors()
 	iterationError := s.iterateDeletions(covered, s.options.Snapshot, s.read.Reverse, func(key, record []byte, epochID uint32) bool {
 		if epoch.lastKey == nil || epochID != epoch.id {
 			epoch.id, epoch.restoredCount, epoch.maxCost, epoch.lastKey = epochID, 0, s.Cost+s.options.MaxCost, nil
@@ -76,6 +77,8 @@ type deletionRestorer struct {
 	*Reader
 	span     keys.Span
 	snapshot kv.Version
+	// lookup may lack what was replaced after the scan, which has returned those rows.
+	lookup historyLookup
 	// hasUpdates is valid if isKnown is set.
 	hasUpdates, isKnown bool
 }
@@ -97,5 +100,5 @@ func (d *deletionRestorer) getVisibleValue(key, encoded []byte) (value []byte, e
 	if !d.hasUpdates || err != nil {
 		return nil, err
 	}
-	return d.getFromHistory(key, d.snapshot)
+	return d.lookup.getValue(key)
 }

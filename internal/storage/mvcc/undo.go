@@ -3,7 +3,6 @@ package mvcc
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/codec"
@@ -30,41 +29,6 @@ func (r *Reader) listEpochs(version kv.Version) (epochs []uint32, err error) {
 		r.lowestEpoch = min(r.lowestEpoch, r.epochs[0])
 	}
 	return r.epochs, err
-}
-
-// getReplacedValue returns the value at snapshot of a key whose latest record is above snapshot.
-func (r *Reader) getReplacedValue(key []byte, latest *Record, snapshot kv.Version) ([]byte, error) {
-	if value, err := r.rewindRecord(latest, snapshot); value != nil || err != nil {
-		return value, err
-	}
-	return r.getFromHistory(key, snapshot)
-}
-
-// getFromHistory returns the value at snapshot of a key from the first record that moved to history above snapshot. An
-// insert replaces nothing and leaves no history.
-func (r *Reader) getFromHistory(key []byte, snapshot kv.Version) ([]byte, error) {
-	epochs, err := r.listEpochs(snapshot)
-	if err != nil {
-		return nil, err
-	}
-	key = key[:len(key):len(key)]
-	span := keys.Span{Start: appendVersion(key, snapshot+1), End: appendVersion(key, math.MaxUint64)}
-	var replaced Record
-	for _, epoch := range epochs {
-		for _, kind := range [...]byte{keys.UpdateHistory, keys.DeleteHistory} {
-			err := r.iterateSpace(keys.MakeHistorySpace(kind, epoch), span, false, func(historyKey, value []byte) (bool, error) {
-				span.End = r.retain(historyKey)
-				return false, replaced.decode(r.retain(value))
-			})
-			if err != nil {
-				return nil, err
-			}
-		}
-		if replaced.Exists() {
-			break
-		}
-	}
-	return r.rewindRecord(&replaced, snapshot)
 }
 
 // iterateDeletions calls visit with the key and the encoded record of each deletion above version in span, epoch by epoch,
