@@ -124,7 +124,7 @@ func TestFailedRetryPreventsCommit(t *testing.T) {
 	for name, script := range map[string]func(*scriptedCluster){
 		"the first restart fails": func(cluster *scriptedCluster) {
 			cluster.addResults("Read", nil, kv.ErrConflict)
-			cluster.addResults("RestartStatement", timeout)
+			cluster.addResults("RestartStatement", sqlstate.Errorf(sqlstate.OutOfMemory, "injected failure"))
 		},
 		"the second restart fails": func(cluster *scriptedCluster) {
 			cluster.addResults("Read", nil, kv.ErrConflict, kv.ErrConflict)

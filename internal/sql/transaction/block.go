@@ -169,11 +169,13 @@ func (r *Runner) RollBackToSavepoint(name string) error {
 	}
 	r.setSavepoints(target)
 	// The checkpoints of a lost block refer to a storage transaction that has ended, and only a full rollback follows.
-	if !r.transaction.isLost {
+	if !r.transaction.isLost || r.transaction.needsReplay {
 		r.abortSubtransaction(&target.start)
 	}
 	r.portals.DiscardBoundPortals(target.boundSerial, r.stepSerial)
 	r.transaction.isFailed = false
-	r.transaction.commitError = cmp.Or(r.transaction.commitError, r.CheckUsable())
+	if !r.isReplayPending() {
+		r.transaction.commitError = cmp.Or(r.transaction.commitError, r.CheckUsable())
+	}
 	return nil
 }

@@ -33,15 +33,19 @@ func (r *Runner) MakeCheckpoint() Checkpoint {
 	created := Checkpoint{
 		state: r.state, mode: t.mode, deferred: r.environment.Deferred.Mark(), portalSerial: r.portals.GetSerial(),
 		savepoints: t.savepoints, sequences: r.sequences.getSnapshot(), catalogReadCount: len(r.catalogReads.oids),
-		hasQueried: t.hasQueried, createdSequenceCount: len(r.sequences.createdIDs),
+		hasQueried: t.hasQueried, createdSequenceCount: len(r.sequences.createdIDs), advisoryLocks: r.getAdvisoryCounts(),
 	}
 	if r.storage.Txn != nil {
 		created.storage = r.storage.Savepoint()
 	}
-	if r.advisoryLocks != nil {
-		created.advisoryLocks = r.advisoryLocks.GetCounts()
-	}
 	return created
+}
+
+func (r *Runner) getAdvisoryCounts() advisory.Counts {
+	if r.advisoryLocks == nil {
+		return nil
+	}
+	return r.advisoryLocks.GetCounts()
 }
 
 // CommitSubtransaction ends the subtransaction that started at start, and keeps its effects except SET TRANSACTION READ ONLY.
@@ -57,11 +61,14 @@ func (r *Runner) RollBackTo(target *Checkpoint) {
 }
 
 func (r *Runner) abortSubtransaction(target *Checkpoint) {
-	if r.rollBackWrites(target) != nil {
-		r.transaction.isLost = true
-	}
-	if r.storage.Txn != nil {
-		r.storage.ReleaseLocks(r.environment.StatementContext)
+	// Before a replay, target may refer to a storage transaction that has ended. The replay repeats the rollback.
+	if !r.transaction.needsReplay {
+		if r.rollBackWrites(target) != nil {
+			r.transaction.isLost = true
+		}
+		if r.storage.Txn != nil {
+			r.storage.ReleaseLocks(r.environment.StatementContext)
+		}
 	}
 	r.portals.DiscardPortals(target.portalSerial)
 	if r.advisoryLocks != nil {

@@ -222,7 +222,7 @@ func (r *Runner) Fail() {
 	default:
 		t.isFailed = true
 		r.closeUnit()
-		if !t.isLost {
+		if !t.isLost || t.needsReplay {
 			// As in PostgreSQL, the locks since the last savepoint end with the error. If that takes long, ROLLBACK TO repeats it.
 			outer := r.environment.StatementContext
 			ctx, cancel := context.WithTimeout(outer, verificationTimeout)

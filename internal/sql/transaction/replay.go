@@ -2,7 +2,9 @@ package transaction
 
 import (
 	"errors"
+	"slices"
 
+	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -19,12 +21,32 @@ func (r *Runner) canReplay() bool {
 	return r.record.isReplayable && r.record.replayCount < maxReplayCount
 }
 
-// replayBlock brings a new storage transaction to the start of the unit. If that fails, the transaction can only be
-// rolled back.
+// errNeedsReplay restarts the unit after a replay of the block.
+var errNeedsReplay = errors.New("the block has not been replayed since a cancellation")
+
+func (r *Runner) isReplayPending() bool { return r.transaction.needsReplay && r.canReplay() }
+
+// postponeReplay follows the cancellation of a restart that has lost the block, whose record is complete. heldLocks are the
+// advisory locks that the client has been granted, none of which a restart frees.
+func (r *Runner) postponeReplay(heldLocks advisory.Counts) {
+	// The replay may have rewound a suspended portal, which would then start again.
+	if slices.ContainsFunc(r.record.steps, func(recorded step) bool { return r.portals.FindBySerial(recorded.suspendedSerial) != nil }) {
+		return
+	}
+	r.transaction.needsReplay, r.record.isReplayable = true, true
+	if r.advisoryLocks != nil {
+		r.advisoryLocks.RestoreCounts(heldLocks)
+	}
+}
+
+// replayBlock brings a new storage transaction to the start of the unit. If that fails, the transaction is lost.
 func (r *Runner) replayBlock(cause error) (err error) {
 	t, start := &r.transaction, &r.record.blockStart
 	interrupted, savepoints, statementTime, unsent := r.unit, t.savepoints, r.environment.StatementTime, *r.output
 	unsentData := *r.output.Data
+	if t.needsReplay {
+		t.isLost, t.needsReplay = false, false
+	}
 	r.rewindTo(&interrupted.start)
 	r.execution, *r.output.Data = executingReplay, nil
 	r.record.replayCount++

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -143,7 +144,7 @@ func (r *Runner) runRecovering(action func() error) (err error) {
 }
 
 func (r *Runner) canRetry(err error) bool {
-	return r.unit.isOpen && !r.unit.isFinal && (IsRetryable(err) || r.needsNewTransaction(err) || errors.Is(err, errNeedsLocks))
+	return r.unit.isOpen && !r.unit.isFinal && (IsRetryable(err) || r.needsNewTransaction(err) || errors.Is(err, errNeedsLocks) || errors.Is(err, errNeedsReplay))
 }
 
 func (r *Runner) retry(action func() error, err error) error {
@@ -153,8 +154,13 @@ func (r *Runner) retry(action func() error, err error) error {
 	steps, interrupted, shown := slices.Clone(r.getUnitSteps()), r.unit, r.transaction
 	// The caller's messages between the steps are kept.
 	original := slices.Clone((*r.output.Data)[:r.output.GetActionStart()])
-	for range maxAttemptCount {
+	var isRecordComplete bool
+	var heldLocks advisory.Counts
+	for attemptIndex := range maxAttemptCount {
 		r.database.Metrics.RetryCount.Inc()
+		// Another execution of the steps replaces them in the record, but not in the output.
+		isRecordComplete = r.canReplay() && (attemptIndex == 0 || len(steps) == 0) && (!shown.isLost || shown.needsReplay)
+		heldLocks = r.getAdvisoryCounts()
 		if err = r.restartUnit(err); err != nil {
 			break
 		}
@@ -168,8 +174,11 @@ func (r *Runner) retry(action func() error, err error) error {
 	}
 	if t := &r.transaction; len(steps) > 0 {
 		// The client gets the results of steps that have been undone. Rolling back to a savepoint would hide that.
-		t.isLost, t.isBlock = true, shown.isBlock
+		t.isLost, t.needsReplay, t.isBlock = true, false, shown.isBlock
 		r.setSavepoints(shown.savepoints)
+	}
+	if r.transaction.isLost && isRecordComplete && sqlstate.HasCode(err, sqlstate.QueryCanceled) {
+		r.postponeReplay(heldLocks)
 	}
 	r.unit.hasPostponedCheck = false
 	if interrupted.hasPostponedCheck && interrupted.postponedIndex < len(steps) {
@@ -212,6 +221,8 @@ func (r *Runner) restartUnit(cause error) error {
 		r.executor.RestartStatementTimer()
 		r.makeInteractive(u.start)
 		r.replaceStorageTransaction()
+	case errors.Is(cause, errNeedsReplay):
+		err = r.replayBlock(kv.ErrConflict)
 	case u.isWholeTransaction:
 		r.record.replayCount++
 		r.replaceStorageTransaction()

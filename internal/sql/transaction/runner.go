@@ -164,6 +164,8 @@ type transaction struct {
 	isCommitting bool
 	// isLost is set once a replay has failed, and the writes of earlier statements are gone.
 	isLost bool
+	// needsReplay is set with isLost if the record still holds the whole block. Its next query, or its commit, replays it.
+	needsReplay bool
 	// commitError, if set, is the answer to COMMIT even in a failed block. The client has been given reason to believe that
 	// the block has survived an error, so it would not notice a silent rollback.
 	commitError error
@@ -264,12 +266,16 @@ func (r *Runner) startTransaction(now time.Time) {
 }
 
 // CheckUsable rejects a statement in a failed transaction block, and after a replay has failed, even if the client has
-// since rolled back to a savepoint.
+// since rolled back to a savepoint. It runs within an action, which it restarts if a replay has only been interrupted.
 func (r *Runner) CheckUsable() error {
-	if r.transaction.isLost && !r.transaction.isFailed {
-		return ConvertError(kv.ErrConflict)
+	switch t := &r.transaction; {
+	case !t.isLost || t.isFailed:
+		return r.CheckNotFailed()
+	case r.isReplayPending() && !r.unit.isFinal:
+		r.OpenUnit()
+		return errNeedsReplay
 	}
-	return r.CheckNotFailed()
+	return ConvertError(kv.ErrConflict)
 }
 
 // CheckNotFailed rejects a statement in a failed transaction block.

@@ -22,7 +22,7 @@ def run_block(cluster, name, uses_timeout):
     if uses_timeout:
         app.execute("SET LOCAL statement_timeout = '2s'")
     if not IS_CONTROL:
-        other.execute("UPDATE setting SET delay = 30")
+        other.execute("UPDATE setting SET delay = 5")
     timer = threading.Timer(2, app.cancel)
     if not uses_timeout:
         timer.start()
