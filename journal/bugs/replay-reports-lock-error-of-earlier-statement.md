@@ -8,6 +8,4 @@
 
 **Fix.** The statement reports the conflict that caused the replay, as after any other divergence.
 
-**Open** (test/bugs/clients/timeout_in_replay_ends_block, expected to fail). A cancellation or `statement_timeout` during a replay gives `57014`, as it must, and also ends the block. `ROLLBACK TO` succeeds, but its next statement and its `COMMIT` give `40001`. Resuming the replay later was not tried.
-
 **Tests.** `TestReplayThatCannotLockReportsTheConflict`.

@@ -1,0 +1,18 @@
+# A timeout during a replay lost its block
+
+**Found by** an independent tester (a model) of clients' histories, with random transactions.
+
+**How it showed.** A statement under a savepoint got `57014`. `ROLLBACK TO` succeeded, and `COMMIT` gave `40001`. A run of 142,405 random transactions without faults had two
+failures at `COMMIT`, and both had this history.
+
+**Cause.** The timeout had interrupted a replay, which had already discarded the block's writes. Any failed replay ended the block.
+
+**Fix.** The record is still complete, so the block keeps it, without the canceled statement. Savepoint commands are appended to it, and the next query or the commit replays it. The same holds if the first retry
+of a query of several statements is canceled. Replaying at `ROLLBACK TO` was rejected: that statement must not fail, and so could not obey a timeout.
+
+**Cost.** Until that replay the block holds only its advisory locks, so it can still diverge and give `40001`. The replay counts toward the `statement_timeout` of the statement that starts it.
+
+**What remains.** The block is lost as before if it has a suspended portal, which the replay may have rewound, or if a second retry of several statements has replaced them in the record.
+
+**Tests.** `TestCommitResumesAnInterruptedReplay` and the others of its file, test/bugs/clients/timeout_in_replay_ends_block. That script's replay now sleeps for 5 s in place of 30 s, because it runs to its end.
+The first case of `TestFailedRetryPreventsCommit` now injects `53200`; `TestCanceledRetryOfAQueryIsReplayed` has its timeout.
