@@ -203,6 +203,8 @@ func (s *Store) applyCommand(r *replica, entry *raftpb.Entry, batch *pebble.Batc
 	// A leadership starts with every earlier entry applied, so all commands that follow are its own, in order.
 	if r.leadership != nil && len(entry.GetData()) > 0 {
 		applier.callbacks = r.leadership.completeEntry(applier.callbacks)
+	} else if r.abandonedEntryCount > 0 && len(entry.GetData()) > 0 {
+		r.abandonedEntryCount--
 	}
 	return nil
 }

@@ -172,6 +172,7 @@ func (s *Store) tickLeader(r *replica) {
 	}
 	s.advanceLeader(r)
 	s.tickFollowerStalls(r)
+	s.tickCommitStall(r)
 	if !s.canQuiesce(r) {
 		r.rawNode.Tick()
 		s.markDirty(r)

@@ -61,9 +61,12 @@ type replica struct {
 
 // leaderState is zero on a follower.
 type leaderState struct {
-	// leadership is nil until the leader has applied its own first entry, and while the range is frozen.
-	leadership *leadership
-	operation  *operation
+	// leadership is nil until the leader has applied its own first entry, while the range is frozen, and after a commitStall.
+	leadership  *leadership
+	operation   *operation
+	commitStall commitStall
+	// abandonedEntryCount is the number of unapplied command entries of the leadership that a commitStall has ended.
+	abandonedEntryCount int
 	// isChangePending means that an entry other than a command is proposed and not yet applied.
 	isChangePending bool
 	// isTransferring holds back commands.
@@ -86,7 +89,7 @@ func (r *replica) isMerging() bool     { return r.merge != nil || r.frozenBy != 
 // isSettledLeader reports whether r leads, and has applied every entry but its own commands. Its state is then the one
 // that its next entry will be applied to.
 func (r *replica) isSettledLeader() bool {
-	return r.isLeader() && r.appliedTerm == r.term.Load() && !r.isChangePending && !r.isDestroyed
+	return r.isLeader() && r.appliedTerm == r.term.Load() && r.abandonedEntryCount == 0 && !r.isChangePending && !r.isDestroyed
 }
 
 // findNode returns the node of a member, or zero.

@@ -28,6 +28,8 @@ type network struct {
 	filter func(route link, class replica.MessageClass) bool
 	// maxBulkMessageBytes, if set, drops the longer messages of BulkClass, as a slow link times them out.
 	maxBulkMessageBytes int
+	// maxLogMessageBytes does the same for LogClass.
+	maxLogMessageBytes int
 
 	messageCounts [replica.BulkClass + 1]int
 	// digest covers every message sent, so equal digests mean equal runs.
@@ -45,7 +47,8 @@ func (t transport) Send(to kv.NodeID, class replica.MessageClass, message []byte
 	if t.process.isEnded || c.blocked[route] || c.filter != nil && !c.filter(route, class) {
 		return
 	}
-	if class == replica.BulkClass && c.maxBulkMessageBytes > 0 && len(message) > c.maxBulkMessageBytes {
+	if class == replica.BulkClass && c.maxBulkMessageBytes > 0 && len(message) > c.maxBulkMessageBytes ||
+		class == replica.LogClass && c.maxLogMessageBytes > 0 && len(message) > c.maxLogMessageBytes {
 		return
 	}
 	c.messageCounts[class]++
