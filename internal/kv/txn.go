@@ -103,6 +103,9 @@ type Txn interface {
 	MarkIdle()
 	// SetClientWait brackets a wait for the client within a statement. One that lasts long counts as MarkIdle does.
 	SetClientWait(isWaiting bool)
+	// RequireLatestSnapshot makes the next Read fail with ErrConflict or ErrSchemaChanged if the transaction has lost its
+	// locks, and could continue only at its snapshot.
+	RequireLatestSnapshot()
 	// LocksReads reports whether plain reads take locks now.
 	LocksReads() bool
 	// LockSpans waits for the transactions whose locks in spans conflict with mode, or else fails with 55P03 if isNoWait

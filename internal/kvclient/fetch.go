@@ -109,6 +109,11 @@ func (t *txn) fetchSome(ctx context.Context, reads []kv.Read, call *readCall) (r
 	if err := t.prepareLocks(ctx, call.Lock.LocksRows()); err != nil {
 		return nil, err
 	}
+	if t.shouldAdvanceBefore(reads) {
+		if err := t.advanceDeclined(ctx); err != nil {
+			return nil, err
+		}
+	}
 	home, err := t.database.locate(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -261,6 +266,9 @@ func (t *txn) hasConfirmedSnapshot() bool {
 }
 
 func (t *txn) recordReads(reads []kv.Read, results []kv.Result, call *readCall) {
+	if !reads[0].IsContinued {
+		t.locks.decline.hasStatementSnapshot, t.locks.decline.needsLatest = true, false
+	}
 	for index := range results {
 		t.recordRead(&reads[index], &results[index], call.Lock, call.deriver.Predicate)
 	}

@@ -31,7 +31,7 @@ func (t *txn) readAndLockAtHome(ctx context.Context, reads []kv.Read, call *read
 	var response message.Response
 	if err := t.callWithLocker(ctx, &request, &response); hasStatus(err, message.StatusStale) {
 		return nil, t.refresh(ctx)
-	} else if err != nil {
+	} else if err != nil || t.shouldAdvanceBefore(reads) {
 		return nil, err
 	}
 	if t.snapshot != response.Version {
@@ -66,7 +66,7 @@ func (t *txn) readAndLockAcrossRanges(ctx context.Context, home target, reads []
 		locks = call.deriver.AppendBefore(locks, &reads[index])
 	}
 	grant, err := t.lockAndAdvance(ctx, &message.Acquire{AddsWriteLocks: true}, locks, call)
-	if err != nil {
+	if err != nil || t.shouldAdvanceBefore(reads) {
 		return nil, err
 	}
 	lockedBefore := len(locks)

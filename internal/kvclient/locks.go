@@ -48,6 +48,7 @@ type lockState struct {
 	isDeadlockVictim bool
 	// isDeclined is set while a transaction that has only read continues without locks.
 	isDeclined bool
+	decline    declineState
 	// precedesRowLock is message.Locker.PrecedesRowLock, for the running read.
 	precedesRowLock bool
 	// hasQueryLock is set once the statement has called DescribeQuery.
@@ -112,6 +113,7 @@ func (l *lockState) holdAll(granted *lockList) {
 // DescribeStatement implements kv.Txn.
 func (t *txn) DescribeStatement(statement kv.Statement) {
 	t.locks.statement, t.locks.hasQueryLock, t.hasCheckedHeader, t.locks.sequences.targetCount = statement, false, false, 0
+	t.locks.decline.hasStatementSnapshot = false
 	t.lease.setIdle(false, nil)
 }
 
@@ -179,7 +181,12 @@ func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 	if l.token != 0 || len(t.reads.checks)+len(l.held.locks) == 0 {
 		return nil
 	}
-	locker := t.makeLocker(kv.LockWait)
+	return t.recoverLocks(ctx, kv.LockWait)
+}
+
+// recoverLocks requests all of the transaction's locks, and verifies that what they protect still holds.
+func (t *txn) recoverLocks(ctx context.Context, mode kv.LockMode) error {
+	l, locker := &t.locks, t.makeLocker(mode)
 	locker.SkipsAdmission, locker.Locks = true, t.appendReadLocks(slices.Concat(l.held.locks, l.deferred.locks), t.reads.checks)
 	var response message.Response
 	if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Acquire{IsRecovery: true}, Locker: locker, Snapshot: t.snapshot}, &response); err != nil {
@@ -194,6 +201,7 @@ func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 	if err := t.verifySequenceValues(ctx); err != nil {
 		return err
 	}
+	l.decline.isOutdated = false
 	t.recordGrant(&response)
 	return nil
 }

@@ -171,6 +171,9 @@ func (t *txn) Check(ctx context.Context) error {
 	if err := t.checkConditions(ctx, false); err != nil {
 		return err
 	}
+	if err := t.tryRelock(ctx); err != nil {
+		return err
+	}
 	if err := t.confirmSnapshot(ctx); err != nil {
 		return err
 	}

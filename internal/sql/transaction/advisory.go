@@ -51,6 +51,10 @@ func (r *Runner) acquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, chec
 		isGranted = err == nil
 		return err
 	})
+	if isGranted && r.storage.Txn != nil {
+		// The holder acts on what it reads next, which must include the commits of the previous holder.
+		r.storage.RequireLatestSnapshot()
+	}
 	if sqlstate.HasCode(err, sqlstate.DeadlockDetected) {
 		// A re-execution would keep the session's advisory locks, and so the cycle.
 		err = cmp.Or(r.RecordEffect(EffectIrreversible), err)

@@ -1,0 +1,68 @@
+package kvclient
+
+import (
+	"context"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// A transaction that has only read continues without locks once home has ended them. Each of its statements still starts at
+// the latest snapshot, for as long as its reads hold there, and ends by taking the locks again if that needs no wait.
+
+// declineState is the part of lockState for such a transaction.
+type declineState struct {
+	// hasStatementSnapshot is set once the statement has read, or has tried to advance the snapshot.
+	hasStatementSnapshot bool
+	// isOutdated is set once a read or the schema is known to have changed, and needsLatest by RequireLatestSnapshot.
+	isOutdated, needsLatest bool
+	// canRelock is set from an advance of the snapshot until the attempt to lock.
+	canRelock bool
+}
+
+// RequireLatestSnapshot implements kv.Txn.
+func (t *txn) RequireLatestSnapshot() {
+	t.locks.decline.hasStatementSnapshot, t.locks.decline.needsLatest = false, true
+}
+
+// shouldAdvanceBefore reports whether advanceDeclined must precede reads. A continued scan keeps its snapshot.
+func (t *txn) shouldAdvanceBefore(reads []kv.Read) bool {
+	d := &t.locks.decline
+	return t.locks.isDeclined && t.snapshot != 0 && !d.hasStatementSnapshot && (!d.isOutdated || d.needsLatest) && !reads[0].IsContinued
+}
+
+// isOutdatedError reports whether err states that the transaction's reads or its schema do not hold at the latest snapshot.
+func isOutdatedError(err error) bool {
+	return hasStatus(err, message.StatusConflict) || hasStatus(err, message.StatusSchemaChanged) || hasStatus(err, message.StatusTooOld)
+}
+
+// advanceDeclined keeps the snapshot if the reads hold only there.
+func (t *txn) advanceDeclined(ctx context.Context) error {
+	d, err := &t.locks.decline, t.refresh(ctx)
+	if err != nil && (d.needsLatest || !isOutdatedError(err)) {
+		return err
+	}
+	*d = declineState{hasStatementSnapshot: true, isOutdated: err != nil, canRelock: err == nil}
+	return nil
+}
+
+// tryRelock follows advanceDeclined.
+func (t *txn) tryRelock(ctx context.Context) error {
+	l := &t.locks
+	if !l.isDeclined || !l.decline.canRelock {
+		return nil
+	}
+	l.decline.canRelock = false
+	return t.retryRouting(ctx, func() error {
+		l.isDeclined = false
+		err := t.recoverLocks(ctx, kv.LockNoWait)
+		if err != nil {
+			l.isDeclined = true
+			t.endLease(false)
+		}
+		if isOutdatedError(err) || hasStatus(err, message.StatusLockUnavailable) {
+			return nil
+		}
+		return err
+	})
+}

@@ -1,0 +1,51 @@
+package sql_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+func TestReadingBlockRecoversItsLocksAfterACrash(t *testing.T) {
+	app, other, loseLocks := startFailingShop(t)
+	app.Run("BEGIN")
+	app.Run("SELECT count(*) FROM purchase")
+	loseLocks()
+	other.Run("UPDATE product SET price = 11")
+	require.Equal(t, "11", app.Run("SELECT price FROM product"))
+	require.NotEqual(t, "0", other.Run("SELECT count(*) FROM pg_locks WHERE pid <> pg_backend_pid()"))
+	app.Run("UPDATE product SET price = 12; COMMIT")
+}
+
+func TestBlockWithoutLocksReadsTheLatestRowsUntilItsReadsChange(t *testing.T) {
+	const schema = "CREATE TABLE profile (name text); CREATE TABLE stock (quantity int); INSERT INTO profile VALUES ('ann'); INSERT INTO stock VALUES (1)"
+	forEachLayout(t, schema, func(t *testing.T, reader, writer *sqltest.Connection) {
+		reader.Run("BEGIN")
+		reader.Run("SELECT name FROM profile")
+		// The reader idles, and so loses its locks to a write that is then undone.
+		writer.Run("BEGIN; DELETE FROM profile; ROLLBACK")
+		writer.Run("UPDATE stock SET quantity = 2")
+		require.Equal(t, "2", reader.Run("SELECT quantity FROM stock"))
+		writer.Run("UPDATE profile SET name = 'bo'; UPDATE stock SET quantity = 3")
+		require.Equal(t, "ann2", reader.Run("SELECT name || quantity FROM profile, stock"))
+		reader.Run("COMMIT")
+	})
+}
+
+func TestHolderOfAnAdvisoryLockReadsNoOldSnapshot(t *testing.T) {
+	const schema = "CREATE TABLE profile (name text); CREATE TABLE payment (id int); INSERT INTO profile VALUES ('ann')"
+	forEachLayout(t, schema, func(t *testing.T, reader, writer *sqltest.Connection) {
+		// Only the first query has the same result in a replay.
+		for _, testCase := range []struct{ query, expected string }{{"SELECT max(name) > '' FROM profile", ""}, {"SELECT name FROM profile", "40001"}} {
+			reader.Run("BEGIN")
+			reader.Run(testCase.query)
+			writer.Run("SELECT pg_advisory_xact_lock(1); UPDATE profile SET name = name || 'a'; INSERT INTO payment VALUES (1)")
+			reader.Run("SELECT pg_advisory_xact_lock(1)")
+			require.Equal(t, testCase.expected, reader.TryRun("SELECT 1 / count(*) FROM payment"))
+			reader.Run("ROLLBACK")
+			writer.Run("DELETE FROM payment")
+		}
+	})
+}
