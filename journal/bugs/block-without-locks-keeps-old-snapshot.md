@@ -1,0 +1,18 @@
+# A block without locks kept its snapshot for good
+
+**Found by** an independent tester (a model) of clients.
+
+**How it showed.** After a leader's crash, a block that had only read missed a later commit to another table, and its first write got `40001`. Without a fault, the second holder of an advisory lock
+missed the first one's commit, because an earlier read of its block had given up on a lock after 1 s.
+
+**Cause.** Once home had ended the locks of such a block, the coordinator read at the old snapshot until the first write. That is needed only if one of the earlier reads has changed.
+
+**Fix.** The first read of each statement validates the earlier reads, and advances the snapshot if they hold. The statement ends by requesting all locks again, without a wait. Requesting them before the read was rejected:
+a read that had just given up on a lock would wait for it again. After an advisory lock is acquired, a failed validation replays the block, as it does for a row lock.
+
+**Cost.** Up to three more round trips per statement while a block has no locks and its reads hold. Such a block delays writers again. A block that acquires an advisory lock after its earlier results have changed gets `40001` at its next read.
+
+**What remains.** A block whose reads have changed, or beside which DDL has committed, keeps its snapshot. For the first, no serial order has both its earlier results and the latest rows.
+
+**Tests.** `TestReadingBlockRecoversItsLocksAfterACrash`, `TestBlockWithoutLocksReadsTheLatestRowsUntilItsReadsChange`, `TestHolderOfAnAdvisoryLockReadsNoOldSnapshot`,
+test/bugs/clients/stale_read_after_leader_crash and stale_read_under_advisory_lock.
