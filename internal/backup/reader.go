@@ -248,7 +248,7 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 	return func(yield func([]kv.Pair, error) bool) {
 		for pairs, err := range r.config.Store.replayChain(ctx, chain, target) {
 			if isMissingObject(err) && r.isChainLost(ctx, database, target, chain) {
-				err = fmt.Errorf("%w; copy the objects of the former store to this one: %w", kv.ErrHistoryMissing, err)
+				err = fmt.Errorf("%w; copy the tombstones and objects of the former store to this one, in the order of docs/backup.md: %w", kv.ErrHistoryMissing, err)
 			} else if err != nil {
 				err = fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
 			}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -184,4 +186,28 @@ func TestRecoveryListsADatabaseThatWasImportedAfterItsTime(t *testing.T) {
 	require.Contains(t, report.Failures, "app")
 	require.NotContains(t, report.Failures, "later")
 	require.NotContains(t, report.Failures, "restored")
+}
+
+func TestRecoveryListsEverySnapshotOfAMissingInterval(t *testing.T) {
+	t.Parallel()
+	database := newFixture(t, fastInterval).createDatabase("app")
+	createSnapshot := func(value string) pastState {
+		database.commitRows(makeRows(8, 0, 1, value))
+		return database.requestSnapshot()
+	}
+	first, copied := createSnapshot("first"), filepath.Join(t.TempDir(), "copy")
+	database.restartWithChangedStore(func() { require.NoError(t, os.CopyFS(copied, os.DirFS(database.directory))) })
+	var lostIDs []string
+	for _, value := range []string{"second", "third"} {
+		lostIDs = append(lostIDs, kv.Snapshot{Version: createSnapshot(value).version}.FormatID())
+	}
+	database.restartWithChangedStore(func() {
+		require.NoError(t, os.RemoveAll(database.directory))
+		require.NoError(t, os.Rename(copied, database.directory))
+	})
+	last := createSnapshot("last")
+
+	recovered, report := database.recoverWithSnapshots("second")
+	require.Equal(t, lostIDs, report.LostSnapshots["app"])
+	recovered.requireSnapshots([]pastState{first, last})
 }

@@ -96,7 +96,8 @@ func (r Recovery) importSnapshots(ctx context.Context, database *storedDatabase,
 			snapshot.image, snapshot.hasImage = message.Extent{To: copiedVersion}, true
 		}
 		chain, err := snapshot.buildChain()
-		if err != nil {
+		// The snapshot's own creation is a later change. Without an extent that reaches it, the store can lack earlier ones too.
+		if err != nil || snapshot.next == nil && chain[len(chain)-1].To < snapshot.Version {
 			lostIDs, copiedVersion = append(lostIDs, snapshot.FormatID()), 0
 			continue
 		}

@@ -1,0 +1,66 @@
+"""Promise: a deletion is final through `backup restore` and a change of the store.
+
+b8828e1 deletes a database. After the upgrade the cluster gets another store, and the operator copies the prefixes that docs/backup.md names to it.
+The cluster has no record of that deletion, so only the copy can bring its tombstone to the new store.
+CONTROL=1 deletes it after the upgrade.
+"""
+import glob
+import os
+import pathlib
+import re
+import shutil
+import tempfile
+import time
+
+from backup_helpers import run_restore, wait_for_upload
+from cluster import BALTRADB, Cluster, IS_CONTROL, run_case, wait_until
+
+
+def create_snapshot(cluster, name):
+    wait_until(lambda: cluster.call_admin("POST", f"/v1/databases/{name}/snapshots", {})[0] == 201, 60, f"a snapshot of {name}")
+
+
+def delete_database(cluster, name):
+    assert cluster.call_admin("DELETE", f"/v1/databases/{name}")[0] == 204
+    time.sleep(6)
+    wait_for_upload(cluster)
+
+
+def list_documented_prefixes():
+    manual = pathlib.Path(__file__).parents[3].joinpath("docs/backup.md").read_text()
+    return re.findall(r"`([a-z-]+)/`", re.search(r"Copy in this order:(.*?)\. ", manual, re.DOTALL)[1])
+
+
+def check():
+    with tempfile.TemporaryDirectory() as directory:
+        former_store, new_store = os.path.join(directory, "former"), os.path.join(directory, "new")
+        with Cluster("--query-nodes", "1", "--backup-url", former_store, binary=os.environ["BALTRADB_RELEASED"]) as cluster:
+            for name in ("shop", "blog"):
+                cluster.create_database(name)
+                cluster.connect(name).execute("CREATE TABLE item AS SELECT 'private' AS note")
+                create_snapshot(cluster, name)
+            if not IS_CONTROL:
+                delete_database(cluster, "shop")
+            cluster.kill_all()
+            cluster.binary = BALTRADB
+            cluster.start()
+            create_snapshot(cluster, "blog")
+            if IS_CONTROL:
+                delete_database(cluster, "shop")
+            cluster.kill_all()
+            cluster.flags[-1] = new_store
+            cluster.start()
+            create_snapshot(cluster, "blog")
+            for prefix in list_documented_prefixes():
+                for path in glob.glob(f"{former_store}/{prefix}") + glob.glob(f"{former_store}/clusters/*/{prefix}"):
+                    shutil.copytree(path, path.replace(former_store, new_store), dirs_exist_ok=True)
+            time.sleep(10)
+            wait_for_upload(cluster)
+        with Cluster("--query-nodes", "1") as new_cluster:
+            exit_status, report, _ = run_restore(new_cluster, new_store)
+            print(exit_status, report)
+            if new_cluster.call_admin("GET", "/v1/databases/shop")[0] == 200:
+                return f"`backup restore` exited with {exit_status}, and the deleted database returns {new_cluster.connect('shop').execute('TABLE item').fetchall()}"
+
+
+run_case(check)
