@@ -16,6 +16,7 @@ func TestStatementsWhoseResultWouldDifferAreRefused(t *testing.T) {
 		"SELECT to_char(100000, '999999V99999')",
 		`SELECT 'cbaaa' ~ '((b)(\2??){2})'`,
 		`SELECT 'a' ~ '$()|^\1'`,
+		"SELECT DISTINCT ON (k) 7 AS k FROM t GROUP BY ROLLUP (k)",
 		"ALTER TABLE t ALTER a TYPE bigint USING b, DROP b",
 		"CREATE VIEW v(x, y) AS SELECT (j).* FROM (SELECT a, b AS a FROM t) j",
 		"CREATE VIEW v(x, y, z) AS SELECT *, to_json(j) FROM (SELECT a, a FROM t) j",

@@ -31,6 +31,11 @@ manual's own lists of differences.
 | A constant key of grouping sets turned equal constants into NULL. | Keys are matched by equality. | The key of a result column gets an identity of its own, unless `GROUPING` names the constant before `ORDER BY`. A constant inside an expression is never the key. | test/bugs/sql/constant_grouping_key_nulls_other_constants, `TestSQL/query/constant_grouping_keys`, test/bugs/sql/constant_grouping_key_replaces_equal_constants |
 | Invalid UTF-8 in an HTTP body was stored as U+FFFD. | The JSON decoder substitutes it. | `22021` | `TestBadRequestsKeepSQLState` |
 | `((){1,1}?)?` captured nothing. | PostgreSQL drops the preference of a `{1,1}` that ends a branch, if its group has none. | The same rule | test/bugs/sql/regex_repeats_empty_group |
+| `COPY` skipped a header with invalid UTF-8, joined the halves of a character around `""`, and refused a header with an open quote. | It checked each field after decoding it, and split every header. | It checks each line, and then the fields with escapes. A skipped header is not split. | test/bugs/sql/rare_statements_give_other_results |
+| `'5'::text::interval hour`, and such a PL/pgSQL value, gave 5 hours instead of none. A parameter of such a domain gave none instead of 5 hours. | Every conversion from text passed the modifier to the input function, and no parameter did. | Only literals, `COPY` and the parameters of a domain do. | `TestSQL/types/interval_modifier_input` |
+| A transaction's second update of a row did not check a `NOT VALID` foreign key. | Only changed keys were checked. | A row that the transaction has written is checked. Updates of such a table are no longer sent as patches, which costs a round trip. The statements of a hot row's batch do not count for each other. | `TestSQL/dml/not_valid_foreign_key`, `TestBatchDoesNotRecheckNotValidForeignKey` |
+| `SELECT nextval('s'), nextval('s') ORDER BY 1` took two values. `WITH TIES` compared new values of a volatile sort key. | Each occurrence was evaluated. | The select list and `WITH TIES` read the key's register. Equal columns in a view of an earlier release stay independent, because its text omits a repeated key. | `TestSQL/query/volatile_sort_keys` |
+| An aggregate over a correlated `WITH` query gave `42803`. | The outer columns of that query moved the aggregate to their level. | An aggregate that names no column stays at its level. | `TestSQL/query/aggregate_over_common_table` |
 
 | Random inputs, compared with PostgreSQL 17 | Differed before | Differ now |
 | --- | --- | --- |
@@ -40,17 +45,11 @@ manual's own lists of differences.
 | 4,000 ranks with 3 to 90 operands | 1,275 | 0 |
 | 300 self-referencing cascades with a row trigger's transition table | 198 | 2, in the order of the rows |
 
-## Not fixed
+## Not copied
 
-- **A `WITH HOLD` cursor calls its volatile functions at `DECLARE`** (test/bugs/sql/held_cursor_calls_functions_at_declare), and PostgreSQL at `FETCH` and `COMMIT`. The fix
-  [lost writes](held-cursor-loses-writes-at-commit.md), and was undone.
+PostgreSQL 17 drops a constant from the keys of `DISTINCT` and `ORDER BY` even if a grouping set makes it NULL. It then omits distinct rows, and which ones
+depends on its plan: the same key gave the constant in one query and NULL in another. That result cannot be copied. `DISTINCT ON` such a key gives `0A000`,
+except in a stored view. `SELECT DISTINCT` and `ORDER BY` keep the result of the SQL standard, because released views that use them must restore from a dump.
 
-Models reported five more, which test/bugs/sql/rare_statements_give_other_results shows. It is expected to fail. Their causes are not confirmed, and no fix has been tried.
-
-| Construct | PostgreSQL 17 | baltradb |
-| --- | --- | --- |
-| `COPY ... HEADER` with invalid UTF-8 in the header | `22021` | Skips the header, and stores the rows |
-| A PL/pgSQL `interval hour` gets `'5'` as its initial value, or 5 from `text` or `integer` | `00:00:00` | `05:00:00` |
-| `DISTINCT ON` a constant key of `ROLLUP` | One row | Two, with the constant and with NULL |
-| A custom parameter after `DISCARD ALL` | Empty | Undefined |
-| A `SCROLL` cursor fetches a row with `nextval` twice | A new value | The same value |
+`America/Havana` differs from PostgreSQL 17.10 in the winter of 2026 because the built-in zone rules are newer than that server's.
+[Cursors](held-cursor-runs-at-declare.md) have their own entry.

@@ -53,14 +53,28 @@ func (s *scope) saveOuterColumns() []plan.ColumnSet {
 	return saved
 }
 
+// hasColumnReference reports whether expr reads a column other than through a WITH query outside it.
+func hasColumnReference(expr *plan.Expr) bool {
+	var removeDependencies func(node *plan.Expr) *plan.Expr
+	removeDependencies = func(node *plan.Expr) *plan.Expr {
+		if node.Kind != plan.ExprSubquery || node.Subquery.Query.HasOuterReference || len(node.Subquery.Dependencies) == 0 {
+			return nil
+		}
+		uncorrelated := *node
+		uncorrelated.Subquery = &plan.Subquery{Query: node.Subquery.Query}
+		return uncorrelated.Rewrite(removeDependencies)
+	}
+	return !expr.Rewrite(removeDependencies).CollectColumns().IsEmpty()
+}
+
 // registerAggregate adds call to the innermost query level whose columns its arguments read. savedOuterColumns is
 // from before the arguments were bound: the levels inside the owner read the aggregate, not its arguments.
 func (b *Binder) registerAggregate(s *scope, call *plan.Expr, savedOuterColumns []plan.ColumnSet) *plan.Expr {
 	var inputs plan.Structure
 	inputs.AddCalls([]*plan.Expr{call})
 	columns := plan.CollectAllColumns(inputs.Expressions).Subtract(b.startCounters)
-	owner := s
-	for i := 0; !columns.IsEmpty() && columns.IsSubsetOf(owner.query.OuterColumns); i++ {
+	owner, hasReference := s, slices.ContainsFunc(inputs.Expressions, hasColumnReference)
+	for i := 0; hasReference && !columns.IsEmpty() && columns.IsSubsetOf(owner.query.OuterColumns); i++ {
 		owner.query.OuterColumns = savedOuterColumns[i]
 		owner = owner.parent
 	}
@@ -92,12 +106,19 @@ func (b *Binder) bindGrouping(s *scope, node *pg.GroupingFunc) *plan.Expr {
 	args := b.bindExprs(s.forClause(s.clause, insideAggregate), node.Args)
 	// ORDER BY is bound after bindGroupKeys has given a constant key its identity.
 	for i, arg := range args {
-		isKeyOfArg := func(key *plan.Expr) bool { return key.Kind == plan.ExprCast && key.Index > 0 && key.Args[0].Equal(arg) }
-		if index := slices.IndexFunc(s.query.GroupBy, isKeyOfArg); index >= 0 && arg.Kind == plan.ExprConstant {
+		isKeyOfArg := func(key *plan.Expr) bool { return key.StripIdentity().Equal(arg) }
+		if index := slices.IndexFunc(s.query.GroupBy, isKeyOfArg); index >= 0 && arg.IsFoldable() {
 			args[i] = s.query.GroupBy[index]
 		}
 	}
 	return b.registerAggregate(s, &plan.Expr{Kind: plan.ExprGrouping, Type: types.Int4, Name: "grouping", Args: args}, saved)
+}
+
+// addTargetIdentity makes a result column unequal to every other expression, and returns it.
+func addTargetIdentity(query *plan.Query, index int) *plan.Expr {
+	target := &query.Targets[index]
+	target.Expr = &plan.Expr{Kind: plan.ExprCast, Type: target.Expr.Type, Args: []*plan.Expr{target.Expr}, Index: index + 1}
+	return target.Expr
 }
 
 func (b *Binder) bindGroupBy(s *scope, statement *pg.SelectStmt) {
@@ -194,8 +215,7 @@ func (b *Binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 	if query.HasGroupingSets && targetIndex >= 0 && (isConstant || index >= 0 && query.GroupKeyTargets[index] != targetIndex) {
 		// Two result columns with one expression can be in different sets, so the second gets an identity of its own.
 		// So does a constant, because equal constants elsewhere are not the key, unless GROUPING names it.
-		key, index = &plan.Expr{Kind: plan.ExprCast, Type: key.Type, Args: []*plan.Expr{key}, Index: targetIndex + 1}, -1
-		query.Targets[targetIndex].Expr = key
+		key, index = addTargetIdentity(query, targetIndex), -1
 	}
 	if index < 0 {
 		index = len(query.GroupBy)
@@ -203,6 +223,13 @@ func (b *Binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 		b.checkListLength(len(query.GroupBy))
 	}
 	return []int{index}
+}
+
+// isNullableConstantKey reports whether expr is a constant that some grouping sets of query have as a key, and others omit.
+func isNullableConstantKey(query *plan.Query, expr *plan.Expr) bool {
+	index := slices.IndexFunc(query.GroupBy, expr.Equal)
+	return index >= 0 && expr.StripIdentity().IsFoldable() &&
+		slices.ContainsFunc(query.GroupingSets, func(set []int) bool { return !slices.Contains(set, index) })
 }
 
 // listPostGroupExprs returns the expressions that are evaluated once per group.

@@ -223,6 +223,8 @@ func (b *Binder) resolveType(name *pg.TypeName) *types.Type {
 	return resolved
 }
 
+func (b *Binder) isStoredText() bool { return b.storedTextDepth > 0 || b.Options.IsStoredText }
+
 // recordVolatility records a function or an effect of the given volatility in s and the scopes that enclose it.
 func (b *Binder) recordVolatility(s *scope, volatility builtins.Volatility) {
 	b.Volatility = max(b.Volatility, volatility)

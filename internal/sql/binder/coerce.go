@@ -38,7 +38,11 @@ func (b *Binder) tryCoerce(expr *plan.Expr, target *types.Type, context builtins
 
 // assignType gives an expression of type unknown the type target, without its modifier.
 func (b *Binder) assignType(expr *plan.Expr, target *types.Type) *plan.Expr {
-	// The modifier of an interval changes how its input is read.
+	// The modifier of an interval changes how its input is read. For a parameter, only that of a domain does.
+	parameterType := target.GetBaseType()
+	if target.Family == types.FamilyInterval && target.Domain != nil {
+		parameterType = target.StripDomain()
+	}
 	if target.Family != types.FamilyInterval || expr.Kind != plan.ExprConstant {
 		target = target.GetBaseType()
 	}
@@ -48,7 +52,7 @@ func (b *Binder) assignType(expr *plan.Expr, target *types.Type) *plan.Expr {
 	case expr.Kind == plan.ExprCollate:
 		typed.Args, typed.Type = []*plan.Expr{b.assignType(expr.Args[0], target)}, target.WithCollation(expr.Collation.Collation)
 	case expr.Kind == plan.ExprParameter:
-		b.inferParameterType(expr, target)
+		b.inferParameterType(expr, parameterType)
 	case expr.Kind != plan.ExprConstant:
 		return expr
 	case !expr.Value.IsNull():

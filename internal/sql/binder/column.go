@@ -136,6 +136,9 @@ func (b *Binder) bindParameter(reference *pg.ParamRef) *plan.Expr {
 	parameterType := b.ParameterTypes[number-1]
 	if parameterType == nil {
 		parameterType = types.Unknown
+	} else if !parameterType.ContainsDomain {
+		// The modifier that assignType has kept gives the input its unit, and does not truncate it.
+		parameterType = parameterType.StripIntervalModifier()
 	}
 	return &plan.Expr{Kind: plan.ExprParameter, Type: parameterType, Index: number - 1}
 }

@@ -229,6 +229,9 @@ func (b *Binder) bindCast(s *scope, node *pg.TypeCast) *plan.Expr {
 	if isColumnOfDomain(operand, target) {
 		return operand
 	}
+	if operand.Kind == plan.ExprParameter && operand.Type.Is(types.Unknown) && target.Family == types.FamilyInterval {
+		operand = b.assignType(operand, target)
+	}
 	return constrainToDomains(b.CastExplicitly(operand, base), target, target.IsNamedByDomain())
 }
 

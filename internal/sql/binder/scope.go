@@ -235,6 +235,9 @@ func (b *Binder) useColumn(s, owner *scope, column *plan.Expr) *plan.Expr {
 	if s.query != owner.query {
 		s.recordOuterColumns(owner, column.CollectColumns())
 	}
+	for level := s; level.query != owner.query; level = level.parent {
+		level.query.HasOuterReference = true
+	}
 	if column.Kind == plan.ExprColumn {
 		b.UsedColumns.Add(column.Column)
 	}

@@ -137,12 +137,30 @@ func (b *Binder) bindTargetReference(s *scope, node *pg.Node, preferInput bool) 
 	}
 	if index < 0 {
 		expr := b.bindExpr(s, node)
-		if index = slices.IndexFunc(targets, func(target plan.Target) bool { return target.Expr.Equal(expr) }); index < 0 {
+		isEqual := func(target plan.Target) bool {
+			return target.Expr.Equal(expr) || target.Expr.StripIdentity().Equal(expr) && (expr.IsFoldable() || expr.IsVolatile())
+		}
+		if index = slices.IndexFunc(targets, isEqual); index < 0 {
 			return b.resolveUnknown(expr), index
 		}
 	}
 	b.setTargetExpr(&targets[index], b.resolveUnknown(targets[index].Expr))
 	return targets[index].Expr, index
+}
+
+// bindSortReference binds an item of ORDER BY. A volatile result column that has an equal one gets an identity, which
+// tells the planner the one to compute. Storage formats 1 and 2 omit such keys, so their text keeps the columns independent.
+func (b *Binder) bindSortReference(s *scope, node *pg.Node) *plan.Expr {
+	expr, index := b.bindTargetReference(s, node, false)
+	if index < 0 || !expr.IsVolatile() || expr.StripIdentity() != expr || slices.ContainsFunc(s.query.GroupBy, expr.Equal) ||
+		b.isStoredText() && node.GetAConst() == nil {
+		return expr
+	}
+	isEqual := func(other *plan.Expr) bool { return other.StripIdentity().Equal(expr) }
+	if slices.ContainsFunc(slices.Delete(s.query.ListTargetExprs(), index, index+1), isEqual) {
+		return addTargetIdentity(s.query, index)
+	}
+	return expr
 }
 
 func (b *Binder) findTarget(s *scope, name string) int {
@@ -185,8 +203,7 @@ func (b *Binder) bindOrderBy(s *scope, items []*pg.Node) {
 	s = s.forClause("ORDER BY", allowAll)
 	b.checkListLength(len(items))
 	for _, item := range items {
-		expr, _ := b.bindTargetReference(s, item.GetSortBy().Node, false)
-		key := b.makeSortKey(expr, item.GetSortBy())
+		key := b.makeSortKey(b.bindSortReference(s, item.GetSortBy().Node), item.GetSortBy())
 		if query.From != nil && query.From.Kind == plan.SourceSetOperation && key.Expr.Kind != plan.ExprColumn {
 			b.setErrorPosition(key.Expr)
 			b.Fail(sqlstate.Errorf(sqlstate.FeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause").
@@ -223,6 +240,10 @@ func (b *Binder) bindDistinct(s *scope, items []*pg.Node) {
 	for _, item := range items {
 		key, _ := b.bindTargetReference(s.forClause("DISTINCT ON", allowAll), item, false)
 		b.requireEquality(key)
+		// PostgreSQL 17 drops the key as redundant, and returns the constant or NULL, depending on its plan.
+		if isNullableConstantKey(query, key) && !b.isStoredText() {
+			b.failUnsupported("DISTINCT ON a constant key of grouping sets")
+		}
 		if !slices.ContainsFunc(query.DistinctOn, key.Equal) {
 			query.DistinctOn = append(query.DistinctOn, key)
 		}

@@ -88,6 +88,9 @@ func findConversion(source, target *sqlType, context CastContext) (Cast, bool) {
 
 // newTextConversion converts through the source's output function and the target's input function.
 func newTextConversion(source, target *sqlType) Cast {
+	if !isUnknown(source) {
+		target = target.StripIntervalModifier()
+	}
 	cast := Cast{Eval: func(ctx *Context, a datum) (datum, error) {
 		text := source.FormatText(&ctx.Settings, a)
 		if err := ctx.Meter.Step(len(text) / bytesPerStep); err != nil {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/types"
 )
 
 // endMarker ends the data before the end of the input.
@@ -76,6 +78,9 @@ func (r *Reader) takeLine(length int, ending string) error {
 		length == 0 && ending == "" {
 		return io.EOF
 	}
+	if err := types.CheckEncoding(types.NewBytes(line).GetText()); err != nil {
+		return err
+	}
 	r.line = line
 	return nil
 }
@@ -142,6 +147,11 @@ func (r *Reader) readTextRow() error {
 			field.Kind = FieldNull
 		} else if r.options.Default != nil && string(raw) == *r.options.Default {
 			field.Kind = FieldDefault
+		} else if !isPlain && r.options.Format != CSV {
+			// An escape can stand for any byte.
+			if err := types.CheckEncoding(types.NewBytes(field.Data).GetText()); err != nil {
+				return err
+			}
 		}
 		r.fields = append(r.fields, field)
 		if hasMore = length < len(rest); hasMore {

@@ -96,6 +96,16 @@ func (r *Reader) ReadRow() ([]Field, error) {
 	return r.fields, err
 }
 
+// SkipLine consumes a line of the text or CSV format without splitting it into fields.
+func (r *Reader) SkipLine() error {
+	r.lineNumber++
+	_, err := r.readLine()
+	if errors.Is(err, io.EOF) {
+		return r.discardInput()
+	}
+	return err
+}
+
 // discardInput consumes what follows the end-of-data marker, because the client can still abort the COPY. It returns
 // io.EOF if the client does not.
 func (r *Reader) discardInput() error {

@@ -174,7 +174,15 @@ func (d *Deparser) writeGroupBy(query *plan.Query) {
 	d.write("GROUPING SETS (")
 	writeList(d, query.GroupingSets, func(set []int) {
 		d.write("(")
-		writeList(d, set, func(index int) { d.writeKeyExpr(query.GroupBy[index]) })
+		writeList(d, set, func(index int) {
+			// An expression would denote the first result column that equals it.
+			key, targetIndex := query.GroupBy[index], query.GroupKeyTargets[index]
+			if targetIndex > 0 && slices.ContainsFunc(query.ListTargetExprs()[:targetIndex], func(expr *plan.Expr) bool { return expr.StripIdentity().Equal(key) }) {
+				d.write(strconv.Itoa(targetIndex + 1))
+			} else {
+				d.writeKeyExpr(key)
+			}
+		})
 		d.write(")")
 	})
 	d.write(")")

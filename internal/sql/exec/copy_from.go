@@ -182,7 +182,13 @@ func (c *copyInput) readHeader() error {
 	if c.format.Header == copyformat.HeaderNone {
 		return nil
 	}
-	fields, err := c.reader.ReadRow()
+	var fields []copyformat.Field
+	var err error
+	if c.format.Header == copyformat.HeaderMatch {
+		fields, err = c.reader.ReadRow()
+	} else {
+		err = c.reader.SkipLine()
+	}
 	if errors.Is(err, io.EOF) {
 		fields, err = nil, nil
 	}
@@ -195,7 +201,7 @@ func (c *copyInput) readHeader() error {
 	for i, field := range fields {
 		if string(field.Data) != c.names[i] {
 			return sqlstate.Errorf(sqlstate.BadCopyFileFormat, `column name mismatch in header line field %d: got "%s", expected "%s"`,
-				i+1, strings.ToValidUTF8(string(field.Data), "?"), c.names[i])
+				i+1, field.Data, c.names[i])
 		}
 	}
 	return nil
@@ -264,10 +270,10 @@ func (c *copyInput) convertFields(fields []copyformat.Field, row []types.Datum) 
 }
 
 func (c *copyInput) parseValue(columnType *types.Type, data []byte) (value types.Datum, err error) {
-	if text := types.NewBytes(data).GetText(); c.format.Format == copyformat.Binary {
+	if c.format.Format == copyformat.Binary {
 		value, err = columnType.ParseBinary(data)
-	} else if err = types.CheckEncoding(text); err == nil {
-		value, err = columnType.ParseText(&c.environment.Settings, text)
+	} else {
+		value, err = columnType.ParseText(&c.environment.Settings, types.NewBytes(data).GetText())
 	}
 	if err != nil || columnType.Typmod == types.NoTypmod {
 		return value, err

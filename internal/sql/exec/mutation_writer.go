@@ -298,7 +298,8 @@ func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositi
 	// A pending check finds its row by key, so it does not follow a row that moves.
 	losesPendingCheck := mayHavePendingCheck && !bytes.Equal(rowKey, old.key)
 	for i, reference := range w.target.Outbound {
-		if losesPendingCheck || !hasIdenticalValues(old.values, row, reference.ChildPositions) {
+		// PostgreSQL checks every row that the transaction has already written, which only a NOT VALID key can fail.
+		if losesPendingCheck || mayHavePendingCheck && reference.ForeignKey.NotValid || !hasIdenticalValues(old.values, row, reference.ChildPositions) {
 			if err := w.checkParent(i, rowKey, row); err != nil {
 				return false, err
 			}

@@ -138,6 +138,16 @@ func TestForwardedStatementGetsNoSequenceValueOfAnotherClient(t *testing.T) {
 	})
 }
 
+func TestBatchDoesNotRecheckNotValidForeignKey(t *testing.T) {
+	storage := storagetest.NewCluster(t)
+	s := startShop(t, storage, storage, `CREATE TABLE site (id int PRIMARY KEY); CREATE TABLE counter (id int PRIMARY KEY, site_id int, total int);
+		INSERT INTO counter VALUES (1, 9, 0); ALTER TABLE counter ADD FOREIGN KEY (site_id) REFERENCES site NOT VALID`)
+	callCount := s.runClients(selectNothing, func(_ int, connection *sqltest.Connection) {
+		assert.Empty(t, connection.TryRun("UPDATE counter SET total = total + 1 WHERE id = 1"))
+	})
+	require.Equal(t, fmt.Sprint(callCount), s.admin.Run("SELECT total FROM counter"))
+}
+
 func TestFailuresInBatchBelongToTheirStatements(t *testing.T) {
 	storage := storagetest.NewCluster(t)
 	s := startShop(t, storage, storage, `CREATE TABLE stock (id int PRIMARY KEY, sold int CHECK (sold >= 0)); INSERT INTO stock VALUES (1, 0);

@@ -254,6 +254,14 @@ func (e *Expr) IsFoldable() bool {
 	})
 }
 
+// StripIdentity removes the cast that distinguishes a result column from equal ones, if e is such a cast.
+func (e *Expr) StripIdentity() *Expr {
+	if e.Kind == ExprCast && e.Index > 0 {
+		return e.Args[0]
+	}
+	return e
+}
+
 // CollectColumns returns the registers that e reads and does not write itself.
 func (e *Expr) CollectColumns() ColumnSet {
 	var read, written ColumnSet

@@ -139,6 +139,7 @@ func isInteger(candidate *types.Type) bool {
 // isPatchable reports whether no expression of the table reads a whole updated row.
 func (t *WritableTable) isPatchable() bool {
 	return len(t.Checks) == 0 && len(t.IndexExpressions) == 0 &&
+		!slices.ContainsFunc(t.Outbound, func(reference *Reference) bool { return reference.ForeignKey.NotValid }) &&
 		!slices.ContainsFunc(t.Generated, func(generated *Expression) bool { return generated != nil })
 }
 

@@ -34,13 +34,15 @@ type Query struct {
 
 	// CarriedColumns are ungrouped columns that depend functionally on GroupBy.
 	CarriedColumns []ColumnID
-	// GroupKeyTargets has the index of the target that each of GroupBy names, or -1. It is set while binding.
+	// GroupKeyTargets has the index of the target that each of GroupBy names, or -1.
 	GroupKeyTargets []int
 	HasGroupingSets bool
 	// HasLockingClause is not set by a clause of an enclosing query.
 	HasLockingClause bool
 	// OuterColumns are the registers outside the query that it reads.
 	OuterColumns ColumnSet
+	// HasOuterReference is set if the query names a column of an enclosing query. Those of a WITH query outside it do not count.
+	HasOuterReference bool
 	// IsVolatile is set if the query calls a volatile function, locks rows or modifies data.
 	IsVolatile bool
 	// CanWrite is set if the query calls a VOLATILE function of the user, or reads a data-modifying common table.

@@ -24,6 +24,8 @@ type Options struct {
 	ParameterTypes []*types.Type
 	// ForbidParameters makes a parameter beyond ParameterTypes an error, as in a simple query.
 	ForbidParameters bool
+	// IsStoredText is set by ForStoredText. An earlier release may have written the text.
+	IsStoredText bool
 	// IsCursor is set for a query whose transaction can write between two of its rows.
 	IsCursor bool
 	// LookupSystemFunctions, if set, returns further functions of pg_catalog with the given name.
@@ -45,7 +47,7 @@ type Options struct {
 // ForStoredText returns the options that bind stored text of o.Catalog.
 func (o Options) ForStoredText() Options {
 	return Options{
-		Catalog: o.Catalog, SearchPath: catalog.StoredSearchPath, Meter: o.Meter, ForbidParameters: true,
+		Catalog: o.Catalog, SearchPath: catalog.StoredSearchPath, Meter: o.Meter, ForbidParameters: true, IsStoredText: true,
 		LookupSystemFunctions: o.LookupSystemFunctions, Format1Dependencies: o.Format1Dependencies,
 	}
 }

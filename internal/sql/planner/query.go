@@ -60,6 +60,8 @@ type queryPlanner struct {
 	keys []plan.Projection
 	// sortedBy is the known order of the rows.
 	sortedBy []plan.SortKey
+	// tieKeys are the sort keys that WITH TIES compares.
+	tieKeys []*plan.Expr
 	// plannedSetFunctions are the calls of query.SetFunctions that the path already evaluates.
 	plannedSetFunctions []*plan.Expr
 	// pendingTargets have not been evaluated yet.
@@ -330,6 +332,9 @@ func (q *queryPlanner) addDistinctAndSort() {
 	conversions := q.postponeConversions(isCompared)
 	projected := q.projectTargets(isCompared)
 	q.pendingTargets = append(q.pendingTargets, conversions...)
+	if !query.Distinct && len(query.OrderBy) > 0 {
+		projected = q.shareVolatileKeys(order, projected)
+	}
 	resolve := func(expr *plan.Expr) *plan.Expr {
 		for _, target := range projected {
 			if target.Expr.Equal(expr) {
@@ -343,10 +348,43 @@ func (q *queryPlanner) addDistinctAndSort() {
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
 	}
 	q.addSort(order, resolve, q.hasBoundedSort())
+	if query.WithTies {
+		q.tieKeys = mapExprs(plan.ListSortExprs(query.OrderBy), resolve)
+	}
 	if len(query.DistinctOn) > 0 {
 		q.node = &plan.Distinct{Input: q.node, Keys: mapExprs(query.DistinctOn, resolve)}
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
 	}
+}
+
+// shareVolatileKeys evaluates each volatile sort key once, for the sort, WITH TIES and the pending targets that contain it, as
+// PostgreSQL does. It returns projected with the keys that were no targets.
+func (q *queryPlanner) shareVolatileKeys(order []plan.SortKey, projected []plan.Projection) []plan.Projection {
+	for _, key := range plan.ListSortExprs(order) {
+		if !key.IsVolatile() {
+			continue
+		}
+		shared := q.replaceKeys(key.StripIdentity())
+		isUsed := func(target plan.Projection) bool { return q.replaceKeys(target.Expr).Contains(shared.Equal) }
+		if !q.query.WithTies && !slices.ContainsFunc(q.pendingTargets, isUsed) {
+			continue
+		}
+		index := slices.IndexFunc(projected, func(target plan.Projection) bool { return target.Expr.Equal(key) })
+		if index < 0 {
+			column := q.NewRegister(plan.Column{Type: key.Type})
+			q.node = &plan.Project{Input: q.node, Projections: []plan.Projection{{Column: column, Expr: shared}}}
+			index, projected = len(projected), append(projected, plan.Projection{Column: column, Expr: key})
+		}
+		for i, target := range q.pendingTargets {
+			q.pendingTargets[i].Expr = q.replaceKeys(target.Expr).Rewrite(func(node *plan.Expr) *plan.Expr {
+				if node.Equal(shared) {
+					return &plan.Expr{Kind: plan.ExprColumn, Type: node.Type, Column: projected[index].Column}
+				}
+				return nil
+			})
+		}
+	}
+	return projected
 }
 
 // postponeConversions replaces each pending target whose unconverted value isCompared by that value, and returns the conversions.
@@ -514,11 +552,7 @@ func (q *queryPlanner) addLimit() {
 	if query.Limit == nil && query.Offset == nil {
 		return
 	}
-	limit := &plan.Limit{Input: q.node, Offset: query.Offset, Count: query.Limit}
-	if query.WithTies {
-		limit.TieKeys = mapExprs(plan.ListSortExprs(query.OrderBy), q.replaceKeys)
-	}
-	q.node = limit
+	q.node = &plan.Limit{Input: q.node, Offset: query.Offset, Count: query.Limit, TieKeys: q.tieKeys}
 	if count := max(estimateCount(query.Limit), 1); query.Limit != nil && !query.WithTies && count < q.rowCount {
 		q.runCost *= count / q.rowCount
 		q.rowCount = count

@@ -150,7 +150,7 @@ func (p *bodyParser) parseDeclaration(outerNames *namespace) []statement {
 		if initialValue == nil {
 			return jump{}, f.assign(destination, types.Null, types.Unknown)
 		}
-		return jump{}, f.assignExpression(destination, initialValue)
+		return jump{}, f.initializeVariable(destination, initialValue)
 	}}}
 }
 

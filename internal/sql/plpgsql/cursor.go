@@ -84,7 +84,7 @@ func (p *bodyParser) parseCursorArguments(slot int) rowSource {
 	}
 	return func(f *frame) (*query, []types.Datum, error) {
 		for i, argument := range arguments {
-			if err := f.assignExpression(&target{slot: cursor.argumentSlots[i]}, argument); err != nil {
+			if err := f.initializeVariable(&target{slot: cursor.argumentSlots[i]}, argument); err != nil {
 				return nil, nil, err
 			}
 		}

@@ -268,6 +268,15 @@ func (f *frame) assignExpression(destination *target, expression *fragment) erro
 	return f.assign(destination, value, valueType)
 }
 
+// initializeVariable is assignExpression for an initial value or a cursor's argument, whose literal ignores the modifier of an interval.
+func (f *frame) initializeVariable(destination *target, expression *fragment) error {
+	value, valueType, err := f.evaluate(expression, f.variables[destination.slot].declaredType.StripIntervalModifier())
+	if err != nil {
+		return err
+	}
+	return f.assign(destination, value, valueType)
+}
+
 func (f *frame) assign(destination *target, value types.Datum, valueType *types.Type) error {
 	slot := destination.slot
 	declared := f.variables[slot].declaredType
@@ -359,12 +368,15 @@ func (f *frame) convertValue(value types.Datum, source, target *types.Type) (typ
 	case target.Is(types.AnyRecord):
 		return value, sqlstate.Errorf(sqlstate.DatatypeMismatch, "cannot assign non-composite value to a record variable")
 	}
+	if source.Is(types.Unknown) && target.StripIntervalModifier() != target {
+		source = types.Text
+	}
 	if cast, isFound := builtins.FindCast(source, target, builtins.Assignment); isFound && cast.Eval == nil {
 		return value, nil
 	} else if isFound {
 		return cast.Eval(&f.environment.Context, value)
 	}
-	value, err := target.ParseText(&f.environment.Settings, source.FormatText(&f.environment.Settings, value))
+	value, err := target.StripIntervalModifier().ParseText(&f.environment.Settings, source.FormatText(&f.environment.Settings, value))
 	if err != nil {
 		return value, err
 	}

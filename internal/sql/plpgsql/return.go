@@ -68,7 +68,7 @@ func (f *frame) collectOutputs() types.Datum {
 
 func (f *frame) evaluateResult(expression *fragment) (types.Datum, error) {
 	resultType := f.program.resultType
-	value, valueType, err := f.evaluate(expression, resultType)
+	value, valueType, err := f.evaluate(expression, resultType.StripIntervalModifier())
 	if err != nil {
 		return types.Null, err
 	}

@@ -187,6 +187,15 @@ func (t *Type) GetBaseType() *Type {
 	return t.WithTypmod(NoTypmod).WithCollation(t.GetDeclaredCollation())
 }
 
+// StripIntervalModifier removes the modifier of an interval or an array of intervals. It gives a bare number its unit in a literal and in
+// COPY, whereas a conversion from text reads seconds, and applies the modifier afterwards.
+func (t *Type) StripIntervalModifier() *Type {
+	if t.Family == FamilyInterval || t.Element != nil && t.Element.Family == FamilyInterval {
+		return t.GetBaseType()
+	}
+	return t
+}
+
 // IsComparable reports whether t has equality and an ordering, as GROUP BY, ORDER BY and indexes require.
 func (t *Type) IsComparable() bool {
 	switch t.Family {
