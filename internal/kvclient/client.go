@@ -22,6 +22,8 @@ const (
 	// unavailableTimeout is how long a request is retried while its range has no reachable leader.
 	unavailableTimeout = 10 * time.Second
 	maxBackoff         = 50 * time.Millisecond
+	// maxStaleRouteDuration exceeds the time in which a leader rejects a request for a stale route.
+	maxStaleRouteDuration = 500 * time.Millisecond
 	// maxCachedDatabaseCount bounds the shared handles.
 	maxCachedDatabaseCount = 50_000
 )
@@ -71,13 +73,19 @@ func New(config Config) *Client {
 // backoff paces the attempts of one operation.
 type backoff struct {
 	attemptCount int
-	startedAt    time.Duration
+	// startedAt is the time of the first failure, and failedAt that of the last.
+	startedAt, failedAt time.Duration
 }
 
 // wait returns at once for the first two retries, which follow a redirect. It fails after unavailableTimeout.
 func (b *backoff) wait(ctx context.Context, runtime Runtime, cause error) error {
+	// A slower attempt has made progress or waited for a lock, until the range changed again. That is no outage.
+	if hasStatus(cause, message.StatusWrongRange) && runtime.Now()-b.failedAt > maxStaleRouteDuration {
+		b.attemptCount = 0
+	}
+	b.failedAt = runtime.Now()
 	if b.attemptCount++; b.attemptCount == 1 {
-		b.startedAt = runtime.Now()
+		b.startedAt = b.failedAt
 	}
 	switch {
 	case ctx.Err() != nil:
