@@ -37,6 +37,9 @@ type TxnOptions struct {
 	SessionID uint64
 	// Terminate, if set, is called from another goroutine once the transaction has lost its locks for idling.
 	Terminate func(cause error)
+	// CanFollowSchema, if set, is called when a transaction that has only read, and has no locks, meets a newer schema. It reports
+	// whether the caller expects to recover from ErrSchemaChanged. Otherwise the transaction keeps its snapshot.
+	CanFollowSchema func() (bool, error)
 	// Recycled, if set, is a result of Begin that has been rolled back and is no longer used. Begin may reuse its memory.
 	Recycled Txn
 }

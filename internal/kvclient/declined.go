@@ -42,8 +42,32 @@ func (t *txn) advanceDeclined(ctx context.Context) error {
 	if err != nil && (d.needsLatest || !isOutdatedError(err)) {
 		return err
 	}
+	if hasStatus(err, message.StatusSchemaChanged) {
+		if canFollow, err := t.canFollowSchema(ctx); err != nil {
+			return err
+		} else if canFollow {
+			return message.StatusSchemaChanged
+		}
+	}
 	*d = declineState{hasStatementSnapshot: true, isOutdated: err != nil, canRelock: err == nil}
 	return nil
+}
+
+// canFollowSchema reports whether the statement can restart under the latest schema. It keeps the snapshot.
+func (t *txn) canFollowSchema(ctx context.Context) (bool, error) {
+	if t.locks.options.CanFollowSchema == nil {
+		return false, nil
+	} else if canFollow, err := t.locks.options.CanFollowSchema(); !canFollow {
+		return false, err
+	}
+	snapshot, schemaVersion := t.snapshot, t.schemaVersion
+	defer func() { t.snapshot, t.schemaVersion = snapshot, schemaVersion }()
+	t.schemaVersion = 0
+	err := t.refresh(ctx)
+	if isOutdatedError(err) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // tryRelock follows advanceDeclined.

@@ -49,3 +49,22 @@ func TestHolderOfAnAdvisoryLockReadsNoOldSnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestBlockWithoutLocksFollowsDDLOnWhatItHasNotRead(t *testing.T) {
+	for migration, expected := range map[string]string{
+		"ALTER TABLE stock ADD price int DEFAULT 5":                                    "(1,5)",
+		"ALTER TYPE state ADD VALUE 'sold'; ALTER TABLE stock ADD price int DEFAULT 5": "(1,5)",
+		"ALTER TABLE stock ADD price int DEFAULT 5; UPDATE profile SET name = 'bo'":    "(1)",
+		"ALTER TABLE stock ADD price int DEFAULT 5; ALTER TABLE profile ADD age int":   "(1)",
+	} {
+		url := sqltest.StartNode(t).CreateDatabase("shop")
+		reader, migrator := sqltest.Connect(t, url), sqltest.Connect(t, url)
+		migrator.Run(`CREATE TABLE profile (name text); CREATE TABLE stock (quantity int); CREATE TYPE state AS ENUM ('new');
+			INSERT INTO profile VALUES ('ann'); INSERT INTO stock VALUES (1)`)
+		reader.Run("BEGIN")
+		reader.Run("SELECT * FROM profile")
+		migrator.Run("BEGIN; DELETE FROM profile; ROLLBACK")
+		migrator.Run(migration)
+		require.Equal(t, expected, reader.Run("SELECT stock::text FROM stock"), migration)
+	}
+}

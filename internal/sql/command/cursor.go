@@ -44,12 +44,16 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "DECLARE CURSOR must not contain data-modifying statements in WITH")
 	}
 	cursor.IsStarted, cursor.Result.Formats = true, cursor.Formats
+	// Later statements may write what follows from the cursor's rows.
+	err := e.Runner.RequireLocksForReads(declaration.IsLast)
+	if !declaration.IsLast {
+		err = e.Runner.RequireLocks()
+	}
 	switch {
+	case err != nil:
+		return err
 	case node.Options&(cursorScroll|cursorHold) == 0:
 	case cursor.Compiled.Volatility == builtins.Volatile && (e.Runner.IsBlock() || !declaration.IsLast):
-		if err := e.Runner.RequireLocks(); err != nil {
-			return err
-		}
 		cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.GetEffectCount)
 	default:
 		if err := e.materializeCursor(cursor); err != nil {

@@ -22,6 +22,12 @@ import (
 
 // startUtility runs a statement that the executor does not run.
 func (e *Executor) startUtility(p *portal.Portal) (err error) {
+	switch p.Statement.Node.GetNode().(type) {
+	case *pg.Node_PrepareStmt, *pg.Node_DeallocateStmt, *pg.Node_DiscardStmt, *pg.Node_FetchStmt, *pg.Node_ClosePortalStmt:
+		if err := e.Runner.RequireLocksForReads(p.IsLast); err != nil {
+			return err
+		}
+	}
 	switch node := p.Statement.Node.GetNode().(type) {
 	case nil:
 	case *pg.Node_TransactionStmt:
@@ -176,9 +182,6 @@ func (e *Executor) executeCopy(source *compiler.Statement, node *pg.CopyStmt) (i
 		return 0, sqlstate.Unsupportedf("COPY over HTTP")
 	}
 	e.Runner.BeginQuery()
-	if err := e.Runner.RecordEffect(transaction.EffectUnrepeatable); err != nil {
-		return 0, err
-	}
 	if node.IsFrom {
 		if err := e.Runner.CheckWritable("COPY FROM"); err != nil {
 			return 0, err
@@ -191,7 +194,11 @@ func (e *Executor) executeCopy(source *compiler.Statement, node *pg.CopyStmt) (i
 	}
 	result, err := exec.Copy(e.environment, options, node)
 	e.environment.CatalogObserver.ReadTables(result.Tables)
-	return result.RowCount, err
+	if err != nil {
+		return 0, err
+	}
+	// Until the stream has begun, a replay can still precede the statement.
+	return result.RowCount, e.Runner.RecordEffect(transaction.EffectUnrepeatable)
 }
 
 func (e *Executor) executeDDL(node *pg.Node, arguments exec.Arguments) (string, error) {

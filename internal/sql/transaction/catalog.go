@@ -59,10 +59,9 @@ func (c *catalogReads) truncate(count int) { c.oids = c.oids[:min(count, len(c.o
 // holdUnder reports whether statements that have read the first count objects of before would do the same in after.
 func (c *catalogReads) holdUnder(count int, before, after *catalog.Catalog) bool {
 	used := c.oids[:count]
-	isChanged := func(oid catalog.OID) bool { return before.GetTable(oid) != nil && !before.HasSameTable(after, oid) }
 	if before == after {
 		return true
-	} else if slices.Contains(used, wholeCatalog) || slices.ContainsFunc(used, isChanged) {
+	} else if c.hasReadChange(count, before, after) {
 		return false
 	}
 	return !slices.ContainsFunc(catalog.Diff(before, after), func(change catalog.Record) bool {
@@ -71,6 +70,13 @@ func (c *catalogReads) holdUnder(count int, before, after *catalog.Catalog) bool
 			return true
 		}
 		return old != nil && (!isRelation(old) || slices.Contains(used, change.OID)) || current != nil && hidesObject(before, after, current)
+	})
+}
+
+// hasReadChange reports whether the first count objects include the whole catalog, or a relation that differs in after.
+func (c *catalogReads) hasReadChange(count int, before, after *catalog.Catalog) bool {
+	return slices.ContainsFunc(c.oids[:count], func(oid catalog.OID) bool {
+		return oid == wholeCatalog || before.GetTable(oid) != nil && !before.HasSameTable(after, oid)
 	})
 }
 
@@ -172,6 +178,19 @@ func (r *Runner) restartStorageStatement(cause error, start *Checkpoint) error {
 	r.schema = adopted
 	r.applyState()
 	return nil
+}
+
+// canFollowSchema is kv.TxnOptions.CanFollowSchema. A replay is not tried if it would probably diverge.
+func (r *Runner) canFollowSchema() (bool, error) {
+	if r.unit.isFinal || r.execution != executingForClient {
+		return false, nil
+	}
+	latest, err := r.database.Schemas.FetchNewer(r.environment.StatementContext, r.meter, r.schema)
+	if err != nil {
+		return false, err
+	}
+	reads, count := &r.catalogReads, r.unit.start.catalogReadCount
+	return reads.holdUnder(count, r.schema.Catalog, latest.Catalog) || r.canReplay() && !reads.hasReadChange(count, r.schema.Catalog, latest.Catalog), nil
 }
 
 // adoptSchema is kv.Statement.AdoptSchema.

@@ -19,6 +19,9 @@ type keptInput struct {
 // ReadInput returns the client's input to the running statement. request, which is called at most once for all executions
 // of the statement, appends the message that asks for it.
 func (r *Runner) ReadInput(request func() io.Reader) (io.Reader, error) {
+	if err := r.RecordEffect(EffectUnrepeatable); err != nil {
+		return nil, err
+	}
 	u, isFirstStep := &r.unit, !r.RetainsPortals()
 	if isFirstStep && r.input != nil {
 		return &inputReader{runner: r}, nil

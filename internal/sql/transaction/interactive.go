@@ -56,6 +56,15 @@ func (r *Runner) RequireLocks() error {
 	return nil
 }
 
+// RequireLocksForReads precedes a statement that no retry can undo. It is RequireLocks if a commit may have to validate the
+// reads so far. isLast is set if no other statement follows.
+func (r *Runner) RequireLocksForReads(isLast bool) error {
+	if r.storage.Txn != nil && r.storage.hasRead && (!isLast || r.storage.mayHaveWrites) {
+		return r.RequireLocks()
+	}
+	return nil
+}
+
 // needsLocks reports whether the unit must restart before it ends. A pipeline of inserts that is merely long need not,
 // which keeps concurrent loads apart. Nor does a cursor.
 func (r *Runner) needsLocks(isRequested bool) bool {

@@ -201,7 +201,7 @@ func NewRunner(config Config) *Runner {
 	environment.CatalogObserver, r.catalogReads.storage = &r.catalogReads, &r.storage
 	environment.Statistics, environment.BeginProbe = &r.database.Statistics, r.beginProbe
 	environment.Names = observedNames{environment.Names, &r.catalogReads}
-	r.schemaHolder.Terminate = config.Terminate
+	r.schemaHolder.Terminate, r.storage.canFollowSchema = config.Terminate, r.canFollowSchema
 	r.applyState()
 	return r
 }
