@@ -211,10 +211,13 @@ func (b *Binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 	isGroupingOfKey := func(call *plan.Expr) bool {
 		return call.Kind == plan.ExprGrouping && slices.ContainsFunc(call.Args, key.Equal)
 	}
-	isConstant := key.IsFoldable() && !slices.ContainsFunc(query.Aggregates, isGroupingOfKey)
+	isWindowOverKey := func(call *plan.Expr) bool {
+		return slices.ContainsFunc(slices.Concat(call.Window.PartitionBy, plan.ListSortExprs(call.Window.OrderBy)), key.Equal)
+	}
+	isConstant := key.IsFoldable() && !slices.ContainsFunc(query.Aggregates, isGroupingOfKey) && !slices.ContainsFunc(query.Windows, isWindowOverKey)
 	if query.HasGroupingSets && targetIndex >= 0 && (isConstant || index >= 0 && query.GroupKeyTargets[index] != targetIndex) {
 		// Two result columns with one expression can be in different sets, so the second gets an identity of its own.
-		// So does a constant, because equal constants elsewhere are not the key, unless GROUPING names it.
+		// So does a constant, because equal constants elsewhere are not the key, unless GROUPING or a window names it.
 		key, index = addTargetIdentity(query, targetIndex), -1
 	}
 	if index < 0 {

@@ -55,7 +55,7 @@ func (b *Binder) bindSubquery(s *scope, link *pg.SubLink) *plan.Expr {
 }
 
 // bindRowSubquery binds a subquery that returns at most one row of columnCount columns, and returns those columns.
-// They share the subquery, which runs once for as long as its dependencies are unchanged. A volatile one would run for
+// They share the subquery, which runs once for as long as its dependencies are unchanged. One that runs on every evaluation would run for
 // each column, so the columns then read a register, which the caller must first set by the returned projection.
 func (b *Binder) bindRowSubquery(s *scope, link *pg.SubLink, columnCount int) ([]*plan.Expr, []plan.Projection) {
 	row := b.newSubqueryExpr(s, plan.SubqueryScalar, link)
@@ -67,7 +67,7 @@ func (b *Binder) bindRowSubquery(s *scope, link *pg.SubLink, columnCount int) ([
 	}
 	row.Type = b.makeRow(row.Subquery.Query.ListTargetExprs()).Type
 	var stored []plan.Projection
-	if row.IsVolatile() {
+	if row.IsVolatile() || row.Subquery.RepeatsStableCalls {
 		stored = []plan.Projection{{Column: b.NewRegister(plan.Column{Type: row.Type}), Expr: row}}
 		row = b.NewColumnExpr(stored[0].Column)
 	}

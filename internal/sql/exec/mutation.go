@@ -89,14 +89,14 @@ type assignments struct {
 	rowRegisters []*types.Datum
 	positions    []int
 	values       []evaluator
-	// convertedPositions omits the positions that get a column of a domain type, which PostgreSQL does not check again.
+	// convertedPositions omits the positions that get a value of their own domain, which PostgreSQL does not check again.
 	convertedPositions []int
 }
 
-func (e *execution) compileAssignments(source *plan.Assignments) assignments {
+func (e *execution) compileAssignments(source *plan.Assignments, target *catalog.Table) assignments {
 	compiled := assignments{positions: source.Positions, values: e.compileAll(source.Values)}
 	for i, value := range source.Values {
-		if value.Kind != plan.ExprColumn || !value.Type.IsNamedByDomain() {
+		if !hasDomainType(value, target.Columns[source.Positions[i]].Type) {
 			compiled.convertedPositions = append(compiled.convertedPositions, source.Positions[i])
 		}
 	}
@@ -104,6 +104,12 @@ func (e *execution) compileAssignments(source *plan.Assignments) assignments {
 		compiled.rows, compiled.rowRegisters = append(compiled.rows, e.compile(row.Expr)), append(compiled.rowRegisters, &e.registers[row.Column])
 	}
 	return compiled
+}
+
+// hasDomainType reports whether value has the domain columnType without a conversion or an assignment to one of its parts.
+func hasDomainType(value *plan.Expr, columnType *types.Type) bool {
+	isRebuilt := value.Kind == plan.ExprCast || value.Kind == plan.ExprRow || value.Kind == plan.ExprCall && value.Call.Function.Definition == nil
+	return !isRebuilt && value.Type.IsNamedByDomain() && value.Type.GetCatalogOID() == columnType.GetCatalogOID()
 }
 
 func (a *assignments) apply(row []types.Datum) (err error) {
@@ -151,7 +157,7 @@ func (e *execution) buildModify(node *plan.Modify) operator {
 	e.initializeMutation(&o.mutationOperator, &node.MutationBase)
 	for i := range node.Actions {
 		action := &node.Actions[i]
-		o.actions = append(o.actions, compiledAction{action, e.compile(action.Condition), e.compileAssignments(&action.Assignments)})
+		o.actions = append(o.actions, compiledAction{action, e.compile(action.Condition), e.compileAssignments(&action.Assignments, node.Target.Table)})
 	}
 	for _, event := range []catalog.TriggerType{catalog.TriggerOnInsert, catalog.TriggerOnUpdate, catalog.TriggerOnDelete} {
 		statementEvent := triggerEvent{}

@@ -31,7 +31,7 @@ func newConflictResolver(operator *mutationOperator, action *plan.ConflictAction
 	e := operator.execution
 	r := &conflictResolver{mutationOperator: operator, action: action}
 	if action.Update != nil {
-		r.condition, r.changes = e.compile(action.Condition), e.compileAssignments(action.Update)
+		r.condition, r.changes = e.compile(action.Condition), e.compileAssignments(action.Update, operator.base.Target.Table)
 		r.events = append(r.events, triggerEvent{event: catalog.TriggerOnUpdate, assignedPositions: action.Update.Positions})
 	}
 	e.addCloser(func() {
