@@ -218,6 +218,10 @@ func (b *batch) executeMembers(ctx context.Context) error {
 		case err != nil:
 			b.txn.RollbackTo(start)
 			current.hasWrites = false
+			if b.txn.hasConditions && transaction.IsDataError(err) {
+				// The rollback has dropped its unchecked conditions, whose violation would precede err.
+				err = transaction.ErrNotBatched
+			}
 		}
 		b.txn.violator = nil
 		current.failure = err

@@ -171,6 +171,24 @@ func TestFailuresInBatchBelongToTheirStatements(t *testing.T) {
 	require.Equal(t, fmt.Sprintf("(%d,%[1]d,%[1]d)", saleCount.Load()), s.admin.Run("SELECT (count(*) - 1, max(id), (SELECT sold FROM stock)) FROM sale"))
 }
 
+func TestViolationPrecedesALaterErrorOfItsStatement(t *testing.T) {
+	storage := storagetest.NewCluster(t)
+	s := startShop(t, storage, storage, `CREATE TABLE account (id int PRIMARY KEY, balance int, payment_id int); INSERT INTO account VALUES (1, 0, 7);
+		CREATE TABLE payment (id int PRIMARY KEY); INSERT INTO payment VALUES (7);
+		CREATE FUNCTION decline_payment() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO payment VALUES (NEW.payment_id); RAISE 'declined'; END $$;
+		CREATE TRIGGER decline_payment BEFORE UPDATE OF payment_id ON account FOR EACH ROW EXECUTE FUNCTION decline_payment()`)
+	s.runClients(selectNothing, func(index int, connection *sqltest.Connection) {
+		switch index {
+		case 0, 1:
+			assert.Equal(t, "23505", connection.TryRun("UPDATE account SET payment_id = 7 WHERE id = 1"))
+		case 2:
+			assert.Equal(t, "P0001", connection.TryRun("UPDATE account SET payment_id = 8 WHERE id = 1"))
+		default:
+			assert.Empty(t, connection.TryRun("UPDATE account SET balance = balance + 1 WHERE id = 1"))
+		}
+	})
+}
+
 // failingCluster makes owners lose the outcomes of their commits, which happen before the fences, after them, or never.
 type failingCluster struct{ kv.Cluster }
 

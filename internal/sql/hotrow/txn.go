@@ -38,6 +38,8 @@ type batchTxn struct {
 	hasReported         bool
 	// memberSavepoint precedes the writes of the running statement.
 	memberSavepoint kv.Savepoint
+	// hasConditions means that the running statement has called Insert or Require, whose condition may be unchecked.
+	hasConditions bool
 	// violator is the statement whose condition of Insert or Require was last found to be violated.
 	violator *member
 }
@@ -64,7 +66,7 @@ func (t *batchTxn) lockRow(ctx context.Context, read kv.Read) error {
 
 func (t *batchTxn) startMember(current *member, remainingCount int) {
 	t.current, t.remainingCount, t.startRoundTripCount, t.hasReported = current, remainingCount, t.GetRoundTripCount(), false
-	t.memberSavepoint = t.Savepoint()
+	t.memberSavepoint, t.hasConditions = t.Savepoint(), false
 }
 
 // IsWrittenSince ignores the writes of earlier statements, each of which is a transaction of its own to its client.
@@ -158,6 +160,7 @@ func (t *batchTxn) GetSequence(_ context.Context, id uint32) (kv.SequenceState, 
 // attribute makes a violation name its statement, since a later one or the commit may find it.
 func (t *batchTxn) attribute(makeError func() error) func() error {
 	owner := t.current
+	t.hasConditions = true
 	return func() error {
 		t.violator = owner
 		return makeError()
