@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -124,9 +125,18 @@ type recoverRangesCommand struct {
 
 // Run continues after a failure, so that one range without a surviving replica does not hold back the others.
 func (c *recoverRangesCommand) Run(ctx context.Context, client *adminapi.Client) error {
+	listed, err := adminapi.Collect(client.ListRanges(ctx))
+	if err != nil {
+		return err
+	}
 	recovered, failures := []adminapi.Range{}, []error{}
 	for _, rangeID := range c.RangeIDs {
 		ranges, err := client.RecoverRange(ctx, rangeID, adminapi.RecoverRequest{AcceptDataLoss: c.AcceptDataLoss})
+		// A survivor from before a split also recovers the right sides, under new IDs.
+		if len(recovered) > 0 && adminapi.HasStatus(err, http.StatusNotFound) &&
+			slices.ContainsFunc(listed, func(earlier adminapi.Range) bool { return earlier.RangeID == rangeID }) {
+			continue
+		}
 		recovered, failures = append(recovered, ranges...), append(failures, err)
 	}
 	return errors.Join(append(failures, c.printRanges(recovered))...)

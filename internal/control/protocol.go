@@ -68,8 +68,16 @@ type ReplicaReport struct {
 	LaggingNodeIDs []kv.NodeID `json:",omitempty"`
 	// IsSuspended means that the replica's disk is old, so that only a forced recovery can use it.
 	IsSuspended bool `json:",omitempty"`
+	// IsWithheld means that the disk is old or an unchecked copy, so the node creates no replica.
+	IsWithheld bool `json:",omitempty"`
 	// LastLogTerm and LastLogIndex are set only by ListSurvivorsProcedure.
 	LastLogTerm, LastLogIndex uint64 `json:",omitzero"`
+}
+
+// RecoveryRequest has the fields of the same names in replica.Recovery.
+type RecoveryRequest struct {
+	Descriptor       *kv.RangeDescriptor
+	OtherDescriptors []*kv.RangeDescriptor
 }
 
 // HotDatabase is a database with its recent load.
@@ -115,8 +123,8 @@ var (
 	AnnounceProcedure = Procedure[Announcement, DiskVersions]("Announce")
 	// DrainProcedure tells the node to drain, if the ID is its own, and otherwise that a node is not coming back.
 	DrainProcedure = Procedure[kv.NodeID, None]("Drain")
-	// RecoverProcedure makes the node's replica the only member of its range, if it has the given descriptor.
-	RecoverProcedure = Procedure[*kv.RangeDescriptor, None]("Recover")
+	// RecoverProcedure makes the node's replica the only member of its range, if it has the given descriptor. It returns the recovered spans.
+	RecoverProcedure = Procedure[RecoveryRequest, []keys.Span]("Recover")
 )
 
 // The procedures of a range's leader.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -92,7 +93,7 @@ func (c *Client) collectRanges(ctx context.Context, members []Node, span keys.Sp
 	members = slices.DeleteFunc(slices.Clone(members), func(member Node) bool { return !isNamed[member.NodeID] })
 	replies := callNodes(ctx, c, members, ListReplicasProcedure, span)
 	replies[0] = reports
-	ranges := combineReports(replies)
+	ranges := addUnlistedSpans(combineReports(replies), replies, span)
 	if limit > 0 {
 		ranges = ranges[:min(limit, len(ranges))]
 	}
@@ -136,6 +137,36 @@ func combineReports(replies map[kv.NodeID][]ReplicaReport) []Range {
 	return rangesByEnd.Values()
 }
 
+// addUnlistedSpans adds the keys of span that only a leaderless replica from before a split holds, under the ID of that replica's
+// range. After the loss of the directories, nothing else names them for a forced recovery.
+func addUnlistedSpans(ranges []Range, replies map[kv.NodeID][]ReplicaReport, span keys.Span) []Range {
+	listedSpans := make([]keys.Span, len(ranges))
+	for index, listed := range ranges {
+		listedSpans[index] = listed.Descriptor.Span
+	}
+	for _, unlisted := range span.Subtract(listedSpans) {
+		var holders []ReplicaReport
+		for nodeID, reply := range replies {
+			for _, report := range reply {
+				if nodeID != 0 && report.LeaderNodeID == 0 && report.Descriptor.Span.Overlaps(unlisted) {
+					holders = append(holders, report)
+				}
+			}
+		}
+		slices.SortFunc(holders, func(a, b ReplicaReport) int { return cmp.Compare(b.Descriptor.Generation, a.Descriptor.Generation) })
+		var addedSpans []keys.Span
+		for _, holder := range holders {
+			for _, part := range unlisted.Intersect(holder.Descriptor.Span).Subtract(addedSpans) {
+				descriptor := *holder.Descriptor
+				descriptor.Span, addedSpans = part, append(addedSpans, part)
+				ranges = append(ranges, makeRange(ReplicaReport{Route: routing.Route{Descriptor: &descriptor}}, false, replies))
+			}
+		}
+	}
+	slices.SortFunc(ranges, func(a, b Range) int { return bytes.Compare(a.Descriptor.Span.Start, b.Descriptor.Span.Start) })
+	return ranges
+}
+
 func makeRange(report ReplicaReport, isFromLeader bool, replies map[kv.NodeID][]ReplicaReport) Range {
 	result := Range{Descriptor: report.Descriptor, SizeBytes: report.SizeBytes, DatabaseCount: report.DatabaseCount}
 	for _, replica := range report.Descriptor.Replicas {
@@ -144,6 +175,8 @@ func makeRange(report ReplicaReport, isFromLeader bool, replies map[kv.NodeID][]
 			reply, hasAnswered := replies[replica.NodeID]
 			isSuspended := slices.ContainsFunc(reply, func(own ReplicaReport) bool {
 				return own.IsSuspended && own.Descriptor.Span.Overlaps(report.Descriptor.Span)
+			}) || len(reply) > 0 && reply[0].IsWithheld && !slices.ContainsFunc(reply, func(own ReplicaReport) bool {
+				return own.Descriptor.RangeID == report.Descriptor.RangeID
 			})
 			if hasAnswered && !isSuspended {
 				result.LiveReplicaCount++

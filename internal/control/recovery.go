@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -35,7 +36,11 @@ func (c *Client) RecoverRange(ctx context.Context, rangeID kv.RangeID) ([]Range,
 	if err != nil {
 		return nil, err
 	}
-	index := slices.IndexFunc(ranges, func(listed Range) bool { return listed.Descriptor.RangeID == rangeID })
+	// addUnlistedSpans can repeat the ID of a range that serves.
+	index := slices.IndexFunc(ranges, func(listed Range) bool { return listed.Descriptor.RangeID == rangeID && !listed.hasLiveMajority() })
+	if index < 0 {
+		index = slices.IndexFunc(ranges, func(listed Range) bool { return listed.Descriptor.RangeID == rangeID })
+	}
 	if index < 0 {
 		return nil, fmt.Errorf("%w: %d", ErrRangeNotFound, rangeID)
 	}
@@ -53,29 +58,14 @@ func (c *Client) RecoverRange(ctx context.Context, rangeID kv.RangeID) ([]Range,
 
 // recoverRangeOfKey recovers the range of key, and waits for its leader. listed holds all ranges.
 func (c *Client) recoverRangeOfKey(ctx context.Context, listed []Range, key []byte) (recovered Range, err error) {
-	point := keys.Span{Start: key, End: keys.MakeSuccessor(key)}
-	members, err := callAnyNode(ctx, c, ListMembersProcedure, None{})
-	if err != nil {
-		return recovered, err
-	}
-	// The range map may name too few nodes, or only lost ones, so every node is asked.
-	replies := callNodes(ctx, c, members, ListSurvivorsProcedure, point)
-	var survivors []survivor
-	for _, member := range members {
-		for _, report := range replies[member.NodeID] {
-			survivors = append(survivors, survivor{member, report})
+	for isRecovered := false; !isRecovered; {
+		spans, err := c.recoverNextReplica(ctx, listed, key)
+		if err != nil {
+			return recovered, err
 		}
+		isRecovered = slices.ContainsFunc(spans, func(span keys.Span) bool { return span.Contains(key) })
 	}
-	chosen, err := chooseSurvivor(listed, survivors, key)
-	if err != nil {
-		return recovered, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
-	}
-	_, err = RecoverProcedure.CallNode(ctx, c.endpoint, chosen.node.Address, chosen.node.NodeID, chosen.Descriptor)
-	if _, isRefusal := errors.AsType[Failure](err); isRefusal {
-		return recovered, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
-	} else if err != nil {
-		return recovered, err
-	}
+	point := keys.Span{Start: key, End: keys.MakeSuccessor(key)}
 	err = Retry(ctx, func() error {
 		ranges, err := c.ListRanges(ctx, point, 0)
 		if err = cmp.Or(err, checkSettled(ranges, point, 0)); err == nil {
@@ -86,24 +76,113 @@ func (c *Client) recoverRangeOfKey(ctx context.Context, listed []Range, key []by
 	return recovered, err
 }
 
-// chooseSurvivor returns the most advanced replica of key. It fails if that replica holds keys of a listed range that
-// has a majority: a recovery would replace the current data there by older data.
-func chooseSurvivor(listed []Range, survivors []survivor, key []byte) (survivor, error) {
-	if len(survivors) == 0 {
-		return survivor{}, fmt.Errorf("no replica of key %x answers", key)
+// recoverNextReplica returns the spans that it has recovered. They lack key if another replica had to be recovered first, or if
+// the survivor's log has split key off.
+func (c *Client) recoverNextReplica(ctx context.Context, listed []Range, key []byte) ([]keys.Span, error) {
+	members, err := callAnyNode(ctx, c, ListMembersProcedure, None{})
+	if err != nil {
+		return nil, err
 	}
-	newest := slices.MaxFunc(survivors, func(a, b survivor) int { return cmp.Compare(a.Descriptor.Generation, b.Descriptor.Generation) }).Descriptor
-	// Only the logs of one Raft group are comparable. The recovery applies the whole log, whatever is applied so far.
-	members := slices.DeleteFunc(slices.Clone(survivors), func(other survivor) bool {
-		return other.Descriptor.RangeID != newest.RangeID || newest.Generation-other.Descriptor.Generation > maxGenerationLag
-	})
-	chosen := slices.MaxFunc(members, func(a, b survivor) int {
-		return cmp.Or(cmp.Compare(a.LastLogTerm, b.LastLogTerm), cmp.Compare(a.LastLogIndex, b.LastLogIndex), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
-	})
-	for _, other := range listed {
-		if other.Descriptor.Span.Overlaps(newest.Span) && other.hasLiveMajority() {
-			return chosen, fmt.Errorf("a majority of the replicas of range %d answers", other.Descriptor.RangeID)
+	// The range map may name too few nodes, or only lost ones, so every node is asked.
+	replies := callNodes(ctx, c, members, ListSurvivorsProcedure, keys.ClusterSpan)
+	var survivors []survivor
+	for _, member := range members {
+		for _, report := range replies[member.NodeID] {
+			survivors = append(survivors, survivor{member, report})
 		}
 	}
+	chosen, err := chooseSurvivor(listed, survivors, key)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
+	}
+	request := RecoveryRequest{Descriptor: chosen.Descriptor, OtherDescriptors: listOtherDescriptors(survivors, chosen)}
+	spans, err := RecoverProcedure.CallNode(ctx, c.endpoint, chosen.node.Address, chosen.node.NodeID, request)
+	if _, isRefusal := errors.AsType[Failure](err); isRefusal {
+		return nil, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
+	}
+	return spans, err
+}
+
+// compareProgress orders two replicas of one range ID. Only the logs of one Raft group are comparable, and a recovery starts another.
+// It applies the whole log, whatever is applied so far.
+func compareProgress(a, b survivor) int {
+	if first, second := a.Descriptor.Generation, b.Descriptor.Generation; max(first, second)-min(first, second) > maxGenerationLag {
+		return cmp.Compare(first, second)
+	}
+	return cmp.Or(cmp.Compare(a.LastLogTerm, b.LastLogTerm), cmp.Compare(a.LastLogIndex, b.LastLogIndex), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
+}
+
+// chooseSurvivor returns the most advanced replica of key, or one that must be recovered before it. It fails if the recovery would
+// replace the data of a listed range that has a majority by older data.
+func chooseSurvivor(listed []Range, survivors []survivor, key []byte) (survivor, error) {
+	holders := slices.DeleteFunc(slices.Clone(survivors), func(other survivor) bool { return !other.Descriptor.Span.Contains(key) })
+	if len(holders) == 0 {
+		return survivor{}, fmt.Errorf("no replica of key %x answers", key)
+	}
+	newest := slices.MaxFunc(holders, func(a, b survivor) int { return cmp.Compare(a.Descriptor.Generation, b.Descriptor.Generation) }).Descriptor
+	chosen := slices.MaxFunc(slices.DeleteFunc(holders, func(other survivor) bool { return other.Descriptor.RangeID != newest.RangeID }), compareProgress)
+	others := listOtherDescriptors(survivors, chosen)
+	for _, other := range listed {
+		descriptor := other.Descriptor
+		if !descriptor.Span.Overlaps(newest.Span) || !other.hasLiveMajority() {
+			continue
+		}
+		isSpared := !descriptor.Span.Contains(key) && slices.ContainsFunc(others, func(spared *kv.RangeDescriptor) bool {
+			return spared.Generation > newest.Generation && spared.Span.ContainsSpan(descriptor.Span.Intersect(newest.Span))
+		})
+		// A replica that its range still counts on catches up by itself.
+		if _, isMember := descriptor.FindReplica(chosen.node.NodeID); !isSpared || isMember && descriptor.RangeID == newest.RangeID && !chosen.IsSuspended {
+			return chosen, fmt.Errorf("a majority of the replicas of range %d answers", descriptor.RangeID)
+		}
+	}
+	if orphanedKey := findOrphanedKey(listed, survivors, newest); orphanedKey != nil {
+		return chooseSurvivor(listed, survivors, orphanedKey)
+	}
 	return chosen, nil
+}
+
+// listOtherDescriptors returns RecoveryRequest.OtherDescriptors.
+func listOtherDescriptors(survivors []survivor, chosen survivor) (descriptors []*kv.RangeDescriptor) {
+	// An unfinished merge can involve the neighbors on the same node.
+	own, affected := chosen.Descriptor, chosen.Descriptor.Span
+	for _, other := range survivors {
+		if span := other.Descriptor.Span; other.node.NodeID == chosen.node.NodeID && bytes.Equal(span.End, own.Span.Start) {
+			affected.Start = span.Start
+		} else if other.node.NodeID == chosen.node.NodeID && bytes.Equal(span.Start, own.Span.End) {
+			affected.End = span.End
+		}
+	}
+	for _, other := range survivors {
+		isBehind := other.Descriptor.RangeID == own.RangeID && compareProgress(other, chosen) <= 0
+		if other.node.NodeID != chosen.node.NodeID && other.Descriptor.Span.Overlaps(affected) && !isBehind {
+			descriptors = append(descriptors, other.Descriptor)
+		}
+	}
+	return descriptors
+}
+
+// findOrphanedKey returns a key after recovered.Span whose newest replica is from before a split, and would be deleted as
+// obsolete by the recovery of that span. It returns nil if there is none.
+func findOrphanedKey(listed []Range, survivors []survivor, recovered *kv.RangeDescriptor) []byte {
+	for _, obsolete := range survivors {
+		span := obsolete.Descriptor.Span
+		if !recovered.Span.Contains(span.Start) || !span.Contains(recovered.Span.End) || obsolete.Descriptor.Generation >= recovered.Generation {
+			continue
+		}
+		covered := []keys.Span{recovered.Span}
+		for _, other := range survivors {
+			if other.Descriptor.Generation > obsolete.Descriptor.Generation {
+				covered = append(covered, other.Descriptor.Span)
+			}
+		}
+		for _, other := range listed {
+			if other.hasLiveMajority() {
+				covered = append(covered, other.Descriptor.Span)
+			}
+		}
+		if orphaned := span.Subtract(covered); len(orphaned) > 0 {
+			return orphaned[0].Start
+		}
+	}
+	return nil
 }

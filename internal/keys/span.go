@@ -106,12 +106,14 @@ func makeRelativeBound(bound, dataPrefix []byte) []byte {
 }
 
 // ListRemainingSpans returns the relative keys outside dropped, which it sorts.
-func ListRemainingSpans(dropped []Span) (live []Span) {
-	slices.SortFunc(dropped, func(left, right Span) int { return bytes.Compare(left.Start, right.Start) })
-	remaining := RelativeSpan
-	for _, span := range dropped {
-		live = append(live, Span{Start: remaining.Start, End: span.Start})
-		remaining = remaining.Intersect(Span{Start: span.Widen().End, End: remaining.End})
+func ListRemainingSpans(dropped []Span) []Span { return RelativeSpan.Subtract(dropped) }
+
+// Subtract returns, in key order, the parts of s outside removed, which it sorts.
+func (s Span) Subtract(removed []Span) (parts []Span) {
+	slices.SortFunc(removed, func(left, right Span) int { return bytes.Compare(left.Start, right.Start) })
+	for _, span := range removed {
+		parts = append(parts, s.Intersect(Span{Start: s.Start, End: span.Start}))
+		s = s.Intersect(Span{Start: span.Widen().End, End: s.End})
 	}
-	return slices.DeleteFunc(append(live, remaining), Span.IsEmpty)
+	return slices.DeleteFunc(append(parts, s), Span.IsEmpty)
 }

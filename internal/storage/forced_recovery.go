@@ -74,50 +74,80 @@ func awaitResult[T any](ctx context.Context, start func(done func(T))) (result T
 
 func (n *node) handleListSurvivors(ctx context.Context, span keys.Span) ([]control.ReplicaReport, error) {
 	reports, err := n.handleListReplicas(ctx, span)
-	for index := 0; err == nil && index < len(reports); index++ {
-		var end replica.LogPosition
-		end, err = awaitResult(ctx, func(done func(replica.LogPosition)) { n.store.GetLogEnd(reports[index].Descriptor.RangeID, done) })
+	if err != nil {
+		return nil, err
+	}
+	ends, err := awaitResult(ctx, n.store.ListLogEnds)
+	for index, report := range reports {
+		end := ends[report.Descriptor.RangeID]
 		reports[index].LastLogTerm, reports[index].LastLogIndex = end.Term, end.Index
 	}
 	return reports, err
 }
 
-func (n *node) handleRecover(ctx context.Context, descriptor *kv.RangeDescriptor) (control.None, error) {
+func (n *node) handleRecover(ctx context.Context, request control.RecoveryRequest) ([]keys.Span, error) {
+	descriptor := request.Descriptor
 	for deadline := time.Now().Add(diskCheckTimeout); !n.store.IsServing(); {
 		if time.Now().After(deadline) {
-			return control.None{}, fmt.Errorf("node %d has the most advanced replica, but its disk may be an old copy; "+
+			return nil, fmt.Errorf("node %d has the most advanced replica, but its disk may be an old copy; "+
 				"start its peers, or follow the advice in its log", n.id)
 		} else if err := clock.SystemRuntime.Sleep(ctx, checkPollInterval); err != nil {
-			return control.None{}, err
+			return nil, err
 		}
 	}
 	statuses, err := n.findDeletedDatabases(ctx, descriptor)
 	if err != nil {
-		return control.None{}, fmt.Errorf("node %d cannot read the tombstones of deleted databases; repair its access to the backup store, "+
+		return nil, fmt.Errorf("node %d cannot read the tombstones of deleted databases; repair its access to the backup store, "+
 			"or restart it without --backup-url if that store is lost, and repeat the command: %w", n.id, err)
 	}
 	isDeleted, err := selectOwnDeletions(statuses, n.getRecord().Identity.ClusterID)
 	if err != nil {
-		return control.None{}, err
+		return nil, err
 	}
-	if keys.IsInsideDatabase(descriptor.Span.Start) {
-		// No base image can be read until the recovery has ended. A home range without a majority marks the gap in its own recovery.
-		name := keys.GetDatabaseName(keys.GetDatabasePrefix(descriptor.Span.Start))
-		if err := n.client.OpenChangeLog(name).MarkGap(ctx); err != nil {
-			n.logger.Warn("cannot request a new base image of a recovered database", "database", name, "error", err)
-		}
-	}
+	n.markBackupGaps(ctx, request)
 	makeCommand, err := n.server.PrepareRecovery(concurrency.ForcedRecovery{
 		EstimatedVersionClock: n.estimateVersionClock(), IsDeleted: isDeleted, SystemSequenceIDs: []uint32{nodeSequence.ID, rangeSequence.ID},
 		IndexIDCounter: n.config.IndexIDCounter,
 	})
 	if err != nil {
-		return control.None{}, err
+		return nil, err
 	}
-	recoveryError, err := awaitResult(ctx, func(done func(error)) {
-		n.store.RecoverRange(descriptor.RangeID, descriptor.Generation, time.Now(), makeCommand, done)
+	recovery := replica.Recovery{
+		Descriptor: descriptor, OtherDescriptors: request.OtherDescriptors, WallTime: time.Now(), MakeCommand: makeCommand, MeasureSpan: n.server.MeasureSpan,
+	}
+	type result struct {
+		spans []keys.Span
+		err   error
+	}
+	recovered, err := awaitResult(ctx, func(done func(result)) {
+		n.store.RecoverRange(recovery, func(spans []keys.Span, err error) { done(result{spans, err}) })
 	})
-	return control.None{}, errors.Join(err, recoveryError)
+	return recovered.spans, errors.Join(err, recovered.err)
+}
+
+// markBackupGaps requests a new base image of each database of which a recovered range may hold rows but not the home. None can be
+// read until the recovery has ended. A home range without a majority marks the gap in its own recovery.
+func (n *node) markBackupGaps(ctx context.Context, request control.RecoveryRequest) {
+	span := request.Descriptor.Span
+	starts := [][]byte{span.Start}
+	for _, other := range request.OtherDescriptors {
+		starts = append(starts, other.Span.End)
+	}
+	names := map[string]bool{}
+	for _, key := range starts {
+		if span.Contains(key) && keys.IsInsideDatabase(key) {
+			names[keys.GetDatabaseName(keys.GetDatabasePrefix(key))] = true
+		}
+	}
+	var requests sync.WaitGroup
+	for name := range names {
+		requests.Go(func() {
+			if err := n.client.OpenChangeLog(name).MarkGap(ctx); err != nil {
+				n.logger.Warn("cannot request a new base image of a recovered database", "database", name, "error", err)
+			}
+		})
+	}
+	requests.Wait()
 }
 
 // selectOwnDeletions fails if only the operator can tell whether a tombstone is this cluster's.

@@ -265,6 +265,7 @@ func (n *node) openStore() (err error) {
 		OnLogWrite:    n.metrics.recordLogWrite,
 		SampleReads:   n.engine.SampleReads,
 		OnReadStall:   func() { go n.endpoint.CloseAcceptedConnections() },
+		LacksMajority: n.lacksMajority,
 		OnFailure:     func(err error) { n.failures <- err },
 
 		AwaitsWitnesses:     true,

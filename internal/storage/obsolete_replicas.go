@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kvclient/routing"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -46,6 +47,18 @@ func (n *node) removeObsoleteReplicas(ctx context.Context) {
 		}
 		n.observeDescriptors(ctx, dueSpans)
 	}
+}
+
+// lacksMajority implements replica.Config.LacksMajority by the cached routes, which observeDescriptors refreshes. It reports true
+// while none is known.
+func (n *node) lacksMajority(span keys.Span) bool {
+	routes, view := n.router.ListRoutes(span), n.gossip.GetView()
+	return len(routes) == 0 || slices.ContainsFunc(routes, func(route routing.Route) bool {
+		return !replica.HasQuorum(route.Descriptor, func(nodeID kv.NodeID) bool {
+			member, _ := view.FindMember(nodeID)
+			return member.IsLive
+		})
+	})
 }
 
 // observeDescriptors makes one lookup for all of spans, which are in key order, because each lookup may wait for an

@@ -88,7 +88,7 @@ func (n *node) handleListReplicas(_ context.Context, span keys.Span) ([]control.
 	var reports []control.ReplicaReport
 	for _, status := range n.store.ListRanges(span) {
 		reports = append(reports, control.ReplicaReport{
-			LaggingNodeIDs: status.ListLaggingNodes(), IsSuspended: n.store.IsSuspended(status.Descriptor.RangeID),
+			LaggingNodeIDs: status.ListLaggingNodes(), IsSuspended: n.store.IsSuspended(status.Descriptor.RangeID), IsWithheld: n.store.IsWithheld(),
 			Route: makeRoute(status), SizeBytes: status.SizeBytes, DatabaseCount: status.DatabaseCount, AppliedIndex: status.AppliedIndex,
 			TargetReplicaCount: n.controller.GetTargetReplicaCount(status.Descriptor),
 		})

@@ -186,7 +186,11 @@ func (s *Server) MeasureRight(rangeID kv.RangeID, key []byte) (size int64, err e
 	if rangeLeader == nil {
 		return 0, errNotLeader
 	}
-	span := keys.Span{Start: key, End: rangeLeader.span.End}
+	return s.MeasureSpan(keys.Span{Start: key, End: rangeLeader.span.End})
+}
+
+// MeasureSpan returns the size of a part of a local replica.
+func (s *Server) MeasureSpan(span keys.Span) (size int64, err error) {
 	sample := s.sampleDatabases
 	if isPartial(span) {
 		sample = s.sampleRows

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/engine"
 )
@@ -27,6 +28,8 @@ type Config struct {
 	SampleReads func() (tickCount int)
 	// OnReadStall, if set, is called when HasStalledRead becomes true.
 	OnReadStall func()
+	// LacksMajority, if set, reports whether a range in span has no live majority. It must not block.
+	LacksMajority func(span keys.Span) bool
 	// OnFailure is called once if the store takes itself out of service: its disk is full, stalled or corrupt, or it is
 	// an old copy (ErrStaleDisk or ErrRecoveredOldDisk). The store then sends and answers nothing.
 	OnFailure func(err error)

@@ -205,10 +205,11 @@ func (s *Store) canQuiesce(r *replica) bool {
 }
 
 func (s *Store) hasLiveQuorum(descriptor *kv.RangeDescriptor) bool {
-	return hasQuorum(descriptor, s.isNodeLive)
+	return HasQuorum(descriptor, s.isNodeLive)
 }
 
-func hasQuorum(descriptor *kv.RangeDescriptor, isCounted func(kv.NodeID) bool) bool {
+// HasQuorum reports whether isCounted holds for a majority of the voters.
+func HasQuorum(descriptor *kv.RangeDescriptor, isCounted func(kv.NodeID) bool) bool {
 	margin := 0
 	for _, member := range descriptor.Replicas {
 		switch {

@@ -33,15 +33,30 @@ type MakeRecoveryCommand func(span keys.Span, state []byte) (*Command, error)
 // LogPosition orders the logs of one range as Raft's elections do.
 type LogPosition struct{ Term, Index uint64 }
 
-// GetLogEnd calls done with the position of the last entry of a local replica, or with the zero position if there is none.
-func (s *Store) GetLogEnd(rangeID kv.RangeID, done func(LogPosition)) {
+// Recovery is the argument of RecoverRange.
+type Recovery struct {
+	// Descriptor is that of the local replica.
+	Descriptor *kv.RangeDescriptor
+	// OtherDescriptors are those of replicas on other nodes. The recovery leaves out the keys of each one that is newer than the end of
+	// the local log. One with the same range ID counts as newer.
+	OtherDescriptors []*kv.RangeDescriptor
+	WallTime         time.Time
+	MakeCommand      MakeRecoveryCommand
+	// MeasureSpan returns the size of a part of the local replica.
+	MeasureSpan func(keys.Span) (int64, error)
+}
+
+// ListLogEnds calls done with the position of the last entry of each local replica.
+func (s *Store) ListLogEnds(done func(map[kv.RangeID]LogPosition)) {
 	s.postTask(func() {
-		var end LogPosition
-		if r := s.directory.byID[rangeID]; !s.isHalted.Load() && r != nil && r.isInitialized() {
-			end.Index = r.log.GetLastIndex()
-			end.Term, _ = r.log.Term(end.Index) // A log always knows the term of its last index.
+		ends := map[kv.RangeID]LogPosition{}
+		for _, r := range s.directory.byStartKey.Values() {
+			if !s.isHalted.Load() {
+				position := r.getLogPosition()
+				ends[r.rangeID] = LogPosition{Term: position.term, Index: position.index}
+			}
 		}
-		done(end)
+		done(ends)
 	})
 }
 
@@ -104,18 +119,19 @@ func (s *Store) scanUnappliedWrites(r *replica, visit func(storedKey, value []by
 func (s *Store) IsServing() bool { return s.isServing.Load() }
 
 // RecoverRange makes the local replica the only member of its range, without a quorum. Commits that its log lacks are
-// lost. It fails unless the replica has the given descriptor generation and no live majority.
-func (s *Store) RecoverRange(rangeID kv.RangeID, generation uint64, wallTime time.Time, makeCommand MakeRecoveryCommand, done func(error)) {
+// lost. It fails unless the replica has the given descriptor's generation and no live majority. done gets the spans of the recovered ranges.
+func (s *Store) RecoverRange(recovery Recovery, done func(recovered []keys.Span, err error)) {
+	rangeID, generation := recovery.Descriptor.RangeID, recovery.Descriptor.Generation
 	s.postTask(func() {
 		switch r := s.directory.byID[rangeID]; {
 		case s.isHalted.Load() || r == nil || !r.isInitialized() || r.descriptor.Generation != generation:
-			done(fmt.Errorf("node %d has no replica of range %d at generation %d", s.config.NodeID, rangeID, generation))
-		case hasQuorum(r.descriptor, func(nodeID kv.NodeID) bool { return s.canVote(r, nodeID) }):
-			done(fmt.Errorf("node %d reaches a majority of the replicas of range %d", s.config.NodeID, rangeID))
+			done(nil, fmt.Errorf("node %d has no replica of range %d at generation %d", s.config.NodeID, rangeID, generation))
+		case HasQuorum(r.descriptor, func(nodeID kv.NodeID) bool { return s.canVote(r, nodeID) }):
+			done(nil, fmt.Errorf("node %d reaches a majority of the replicas of range %d", s.config.NodeID, rangeID))
 		default:
-			err := s.recoverReplica(r, wallTime, makeCommand)
+			recovered, err := s.recoverReplica(r, &recovery)
 			s.checkError(err)
-			done(err)
+			done(recovered, err)
 		}
 	})
 }
@@ -128,58 +144,78 @@ func (s *Store) canVote(r *replica, nodeID kv.NodeID) bool {
 	return nodeID == s.config.NodeID && !s.isSuspended(r)
 }
 
-// recoverReplica replaces r by a replica with the same data and a new ID, which ignores the messages of the lost members.
-func (s *Store) recoverReplica(r *replica, wallTime time.Time, makeCommand MakeRecoveryCommand) error {
+// recoverReplica replaces r by replicas with the same data and a new ID, which ignore the messages of the lost members.
+func (s *Store) recoverReplica(r *replica, recovery *Recovery) (recovered []keys.Span, err error) {
 	// The left side's log decides an unfinished merge. Both sides are on the same nodes, so both have lost their majority.
 	if left := s.findAbsorber(r); left != nil {
-		if err := s.recoverReplica(left, wallTime, makeCommand); err != nil || r.isDestroyed {
-			return err
+		if recovered, err = s.recoverReplica(left, recovery); err != nil || r.isDestroyed {
+			return recovered, err
 		}
 	}
 	s.stopLeading(r, ErrNotLeader)
 	r.leaderID = 0
 	if err := s.applyWholeLog(r); err != nil {
-		return err
+		return nil, err
 	}
-	state, descriptor := r.rangeState, *r.descriptor
+	descriptor, spans := *r.descriptor, recovery.listRecoveredSpans(r.descriptor)
 	id := descriptor.NextReplicaID + RecoveryGap
 	descriptor.Generation += RecoveryGap
 	descriptor.Replicas, descriptor.NextReplicaID = []kv.ReplicaDescriptor{{NodeID: s.config.NodeID, ReplicaID: id}}, id+1
-	state.descriptor, state.merge, state.frozenBy = &descriptor, nil, mergeID{}
+	states, err := s.divideState(r, descriptor, spans, recovery)
+	if err != nil {
+		return nil, err
+	}
 
-	command, err := makeCommand(descriptor.Span, state.applicationState)
+	epoch, minEpoch := s.chooseRecoveryEpoch(recovery.WallTime)
+	// Another survivor may continue the range of r, and add a replica here.
+	writes := slices.Concat(listTombstoneWrites(r.rangeID, r.id+1), listEpochWrites(latestEpochID, epoch), listEpochWrites(minEpochID, minEpoch))
+	for index := range states {
+		state := &states[index]
+		if err := s.addRecoveryCommand(state, recovery.MakeCommand); err != nil {
+			return nil, err
+		}
+		rangeID := state.descriptor.RangeID
+		writes = slices.Concat(writes, listTombstoneWrites(rangeID, id), listStateWrites(state), listEpochWrites(rangeID, epoch))
+	}
+	s.detachReplica(r)
+	for _, superseded := range descriptor.Span.Subtract(spans) {
+		err = errors.Join(err, s.clearSpan(superseded))
+	}
+	if err := errors.Join(err, addWrites(s.applier.batch, writes)); err != nil {
+		return nil, err
+	}
+	s.commitBatch()
+	// No log entry describes this change, so it must be durable before the new replicas write any.
+	if err := s.config.Engine.Flush(); err != nil {
+		return nil, err
+	}
+	s.bootRecords.latestEpoch = epoch
+	s.bootRecords.minEpoch.Store(minEpoch)
+	s.bootRecords.isOld.Store(false)
+	for _, state := range states {
+		s.config.Logger.Warn("recovered a range from one replica", "range_id", state.descriptor.RangeID, "source_range_id", r.rangeID, "index", r.appliedIndex)
+		s.config.Application.ObserveState(state.applicationState)
+		if _, err := s.initializeReplica(id, state); err != nil {
+			return nil, err
+		}
+	}
+	return append(recovered, spans...), nil
+}
+
+// addRecoveryCommand adds the command's writes to the batch, and its other effects to state.
+func (s *Store) addRecoveryCommand(state *rangeState, makeCommand MakeRecoveryCommand) error {
+	command, err := makeCommand(state.descriptor.Span, state.applicationState)
 	if err != nil {
 		return err
 	}
 	var commandBatch pebble.Batch
 	if err := commandBatch.SetRepr(command.Batch); err != nil {
 		return err
-	} else if err := s.applier.batch.Apply(&commandBatch, nil); err != nil {
-		return err
 	}
 	state.applicationState = command.State
 	state.sizeBytes += command.SizeDelta
 	state.databaseCount += command.DatabaseCountDelta
-
-	s.detachReplica(r)
-	epoch, minEpoch := s.chooseRecoveryEpoch(wallTime)
-	writes := slices.Concat(listTombstoneWrites(r.rangeID, id), listStateWrites(&state),
-		listEpochWrites(r.rangeID, epoch), listEpochWrites(latestEpochID, epoch), listEpochWrites(minEpochID, minEpoch))
-	if err := addWrites(s.applier.batch, writes); err != nil {
-		return err
-	}
-	s.commitBatch()
-	// No log entry describes this change, so it must be durable before the new replica writes any.
-	if err := s.config.Engine.Flush(); err != nil {
-		return err
-	}
-	s.config.Logger.Warn("recovered a range from one replica", "range_id", r.rangeID, "index", state.appliedIndex)
-	s.config.Application.ObserveState(state.applicationState)
-	s.bootRecords.latestEpoch = epoch
-	s.bootRecords.minEpoch.Store(minEpoch)
-	s.bootRecords.isOld.Store(false)
-	_, err = s.initializeReplica(id, state)
-	return err
+	return s.applier.batch.Apply(&commandBatch, nil)
 }
 
 // applyWholeLog also applies the entries that are not known to be committed, because the lost leader may have

@@ -17,12 +17,33 @@ func (s *Store) ObserveDescriptor(descriptor *kv.RangeDescriptor) {
 func (s *Store) removeObsoleteReplicas(descriptor *kv.RangeDescriptor) {
 	if r := s.directory.byID[descriptor.RangeID]; r != nil && r.id < descriptor.NextReplicaID {
 		if member, _ := descriptor.FindReplica(s.config.NodeID); member.ReplicaID != r.id {
-			s.checkError(s.destroyReplica(r, r.id+1))
+			s.removeUnlessNeeded(r, descriptor, r.id+1)
 		}
 	}
 	for _, r := range s.directory.listOverlapping(descriptor.Span) {
 		if isMergedAway(r, descriptor) && !s.mayBeAbsorbed(r) {
-			s.checkError(s.destroyReplica(r, mergedTombstone))
+			s.removeUnlessNeeded(r, descriptor, mergedTombstone)
+		}
+	}
+}
+
+// removeUnlessNeeded retains an obsolete replica that has missed splits while a right side has no majority, because a forced recovery
+// may find no other copy of its keys. Without a live quorum, the replica serves nothing.
+func (s *Store) removeUnlessNeeded(r *replica, newer *kv.RangeDescriptor, tombstone kv.ReplicaID) {
+	if r.isInitialized() && r.descriptor.Span.Contains(newer.Span.End) && !s.hasLiveQuorum(r.descriptor) &&
+		s.config.LacksMajority != nil && s.config.LacksMajority(keys.Span{Start: newer.Span.End, End: r.descriptor.Span.End}) {
+		r.pendingTombstone = tombstone
+		return
+	}
+	s.checkError(s.destroyReplica(r, tombstone))
+}
+
+// removeRetainedReplicas makes room for the snapshot of a range if its majority may need this node.
+func (s *Store) removeRetainedReplicas(descriptor *kv.RangeDescriptor) {
+	member, _ := descriptor.FindReplica(s.config.NodeID)
+	for _, r := range s.directory.listOverlapping(descriptor.Span) {
+		if r.pendingTombstone != 0 && !member.IsLearner && !s.mayBeAbsorbed(r) {
+			s.checkError(s.destroyReplica(r, r.pendingTombstone))
 		}
 	}
 }

@@ -45,6 +45,9 @@ type replica struct {
 	// status is guarded by the directory's mutex.
 	status RangeStatus
 
+	// pendingTombstone is set while removeUnlessNeeded retains the replica.
+	pendingTombstone kv.ReplicaID
+
 	isDirty, isDestroyed bool
 	// isActive means that the replica ticks, and isListedActive that Store.active holds it.
 	isActive, isListedActive bool
@@ -147,7 +150,7 @@ func (s *Store) getOrCreateReplica(rangeID kv.RangeID, id kv.ReplicaID) *replica
 	if r != nil && r.id == id {
 		return r
 	}
-	if id == 0 || r != nil && r.id > id || s.isInstalling(rangeID) || s.isRemoved(rangeID, id) {
+	if id == 0 || r != nil && (r.id > id || r.pendingTombstone != 0) || s.isInstalling(rangeID) || s.isRemoved(rangeID, id) {
 		return nil
 	}
 	// A range has one replica per node, so the older one has been removed from it.

@@ -118,6 +118,7 @@ func (s *Store) planInstallation(from kv.NodeID, offer *snapshotOffer) (installP
 		return installPlan{}, snapshotRefused
 	}
 	s.removeObsoleteReplicas(state.descriptor)
+	s.removeRetainedReplicas(state.descriptor)
 	plan := installPlan{replica: r, clearedSpan: state.descriptor.Span}
 	for _, other := range append(s.directory.listOverlapping(state.descriptor.Span), r) {
 		if other != r && (s.findAbsorber(other) != r || !isMergedAway(other, state.descriptor)) {

@@ -40,10 +40,7 @@ func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 	right.descriptor.RangeID, right.descriptor.Span.Start = rightID, key
 	right.applicationState = rightState
 	right.sizeBytes = max(0, min(rightSizeBytes, left.sizeBytes))
-	err = scanSpan(s.config.Engine.DB, keys.HeaderSpace.MakeSpan(right.descriptor.Span), func(_, _ []byte) bool {
-		right.databaseCount++
-		return true
-	})
+	right.databaseCount, err = s.countDatabases(right.descriptor.Span)
 	if err := errors.Join(err, decoder.Err()); err != nil {
 		return err
 	}
@@ -63,6 +60,14 @@ func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 		return err
 	}
 	return s.startRightSide(left, existing, right)
+}
+
+func (s *Store) countDatabases(span keys.Span) (count int64, err error) {
+	err = scanSpan(s.config.Engine.DB, keys.HeaderSpace.MakeSpan(span), func(_, _ []byte) bool {
+		count++
+		return true
+	})
+	return count, err
 }
 
 // startRightSide initializes the right side of a split. It may already exist, uninitialized, and have voted.

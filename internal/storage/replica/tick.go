@@ -139,10 +139,10 @@ func (s *Store) isRequiredVoter() (isRequired bool) {
 		return isLivePeer(nodeID) && s.getPeer(nodeID).writeTickCount < stallTicks
 	}
 	for _, r := range s.directory.byStartKey.Values() {
-		if r.isLeader() && hasQuorum(r.descriptor, isLivePeer) {
+		if r.isLeader() && HasQuorum(r.descriptor, isLivePeer) {
 			return false
 		}
-		isRequired = isRequired || len(r.descriptor.Replicas) > 1 && s.hasLiveQuorum(r.descriptor) && !hasQuorum(r.descriptor, isFasterPeer)
+		isRequired = isRequired || len(r.descriptor.Replicas) > 1 && s.hasLiveQuorum(r.descriptor) && !HasQuorum(r.descriptor, isFasterPeer)
 	}
 	return isRequired
 }

@@ -184,7 +184,7 @@ func (n *node) openStore() error {
 		MaxBacklogBytes: map[kv.NodeID]int{2: 4 << 10}[n.id],
 		Execute:         n.execute,
 		AwaitsWitnesses: n.awaitsWitnesses, AcceptsOldDisk: n.acceptsOldDisk,
-		SampleReads: n.sampleReads,
+		SampleReads: n.sampleReads, LacksMajority: c.lacksMajority,
 		OnFailure: func(err error) {
 			if !current.isEnded {
 				require.True(c.t, n.mayFail, "node %d failed at %v: %v", n.id, c.now, err)

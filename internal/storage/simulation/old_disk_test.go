@@ -5,11 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -161,11 +159,8 @@ func (c oldDiskCluster) recoverRange() {
 // forceRecovery makes the restored node the only member of range 1.
 func (c oldDiskCluster) forceRecovery() {
 	c.t.Helper()
-	store := c.restored.store
-	status, _ := store.GetRange(1)
-	store.RecoverRange(1, status.Descriptor.Generation, c.wallTime, func(_ keys.Span, state []byte) (*replica.Command, error) {
-		return &replica.Command{Batch: new(pebble.Batch).Repr(), State: state}, nil
-	}, func(err error) { require.NoError(c.t, err) })
+	status, _ := c.restored.store.GetRange(1)
+	c.recoverReplica(c.restored, replica.Recovery{Descriptor: status.Descriptor, WallTime: c.wallTime})
 	c.waitUntil(5*time.Second, "the range is served", func() bool { return c.restored.findLeadership(0) != nil })
 }
 

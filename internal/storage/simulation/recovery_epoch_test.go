@@ -60,6 +60,7 @@ func TestLostPeerExposesAnOldDiskAfterItsRecovery(t *testing.T) {
 			diverge(c)
 			c.lagging.crash()
 			c.intact.crash()
+			c.runFor(time.Second)
 			c.restartRestoredNode(oldDisk)
 			c.forceRecovery()
 			c.completeIncrement(0)

@@ -1,0 +1,64 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// makeSurvivorOfRange returns a replica whose log grows with its generation.
+func makeSurvivorOfRange(nodeID kv.NodeID, rangeID kv.RangeID, generation uint64, start, end string) survivor {
+	report := makeReport(generation, start, end, 0, 1)
+	report.Descriptor.RangeID, report.LastLogIndex = rangeID, generation
+	report.Descriptor.Replicas = []kv.ReplicaDescriptor{{NodeID: 1}, {NodeID: 2}, {NodeID: nodeID}}
+	return survivor{Node{NodeID: nodeID}, report}
+}
+
+func TestUnsplitSurvivorSparesNewerRanges(t *testing.T) {
+	unsplit, right := makeSurvivorOfRange(3, 1, 5, "a", "z"), makeSurvivorOfRange(4, 2, 7, "h", "p")
+	survivors := []survivor{unsplit, right, makeSurvivorOfRange(5, 1, 4, "a", "z"), makeSurvivorOfRange(5, 3, 9, "z", "zz")}
+	listed := []Range{{Descriptor: right.Descriptor, LiveReplicaCount: 2, voterCount: 3}}
+	for _, key := range []string{"a", "p"} {
+		chosen, err := chooseSurvivor(listed, survivors, []byte(key))
+		require.NoError(t, err)
+		require.Equal(t, unsplit, chosen)
+		require.Equal(t, []*kv.RangeDescriptor{right.Descriptor}, listOtherDescriptors(survivors, chosen))
+	}
+	_, err := chooseSurvivor(listed, survivors, []byte("h"))
+	require.ErrorContains(t, err, "a majority of the replicas of range 2 answers")
+}
+
+func TestOnlyCopyOfARightSideIsRecoveredBeforeTheLeftSide(t *testing.T) {
+	unsplit, left := makeSurvivorOfRange(3, 1, 5, "a", "z"), makeSurvivorOfRange(4, 1, 7, "a", "h")
+	survivors := []survivor{unsplit, left, makeSurvivorOfRange(4, 2, 7, "h", "p")}
+	chosen, err := chooseSurvivor(nil, survivors, []byte("a"))
+	require.NoError(t, err)
+	require.Equal(t, unsplit, chosen)
+	require.Contains(t, listOtherDescriptors(survivors, chosen), left.Descriptor)
+
+	chosen, err = chooseSurvivor(nil, append(survivors, makeSurvivorOfRange(5, 3, 6, "p", "z")), []byte("a"))
+	require.NoError(t, err)
+	require.Equal(t, left, chosen)
+}
+
+func TestKeysOfOnlyAnUnsplitReplicaAreListed(t *testing.T) {
+	replies := map[kv.NodeID][]ReplicaReport{
+		3: {makeSurvivorOfRange(3, 1, 5, "a", "z").ReplicaReport}, 4: {makeSurvivorOfRange(4, 2, 7, "h", "p").ReplicaReport},
+	}
+	var descriptions []any
+	for _, listed := range addUnlistedSpans(combineReports(replies), replies, keys.Span{Start: []byte("b"), End: []byte("zz")}) {
+		descriptions = append(descriptions, int(listed.Descriptor.RangeID), string(listed.Descriptor.Span.Start), string(listed.Descriptor.Span.End))
+	}
+	require.Equal(t, []any{1, "b", "h", 2, "h", "p", 1, "p", "z"}, descriptions)
+}
+
+func TestOldDiskWithoutAReplicaIsNoPartOfAMajority(t *testing.T) {
+	recovered := makeSurvivorOfRange(2, 1, 1<<24, "a", "h").ReplicaReport
+	replies := map[kv.NodeID][]ReplicaReport{2: {recovered}, 4: {makeSurvivorOfRange(4, 2, 7, "h", "p").ReplicaReport}}
+	require.True(t, combineReports(replies)[1].hasLiveMajority())
+	replies[2][0].IsWithheld = true
+	require.False(t, combineReports(replies)[1].hasLiveMajority())
+}
