@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -125,21 +124,33 @@ type recoverRangesCommand struct {
 
 // Run continues after a failure, so that one range without a surviving replica does not hold back the others.
 func (c *recoverRangesCommand) Run(ctx context.Context, client *adminapi.Client) error {
-	listed, err := adminapi.Collect(client.ListRanges(ctx))
+	wasUnavailable, err := findUnavailableRanges(ctx, client)
 	if err != nil {
 		return err
 	}
-	recovered, failures := []adminapi.Range{}, []error{}
-	for _, rangeID := range c.RangeIDs {
-		ranges, err := client.RecoverRange(ctx, rangeID, adminapi.RecoverRequest{AcceptDataLoss: c.AcceptDataLoss})
-		// A survivor from before a split also recovers the right sides, under new IDs.
-		if len(recovered) > 0 && adminapi.HasStatus(err, http.StatusNotFound) &&
-			slices.ContainsFunc(listed, func(earlier adminapi.Range) bool { return earlier.RangeID == rangeID }) {
-			continue
-		}
-		recovered, failures = append(recovered, ranges...), append(failures, err)
+	recovered, failures := []adminapi.Range{}, make([]error, len(c.RangeIDs))
+	for index, rangeID := range c.RangeIDs {
+		var ranges []adminapi.Range
+		ranges, failures[index] = client.RecoverRange(ctx, rangeID, adminapi.RecoverRequest{AcceptDataLoss: c.AcceptDataLoss})
+		recovered = append(recovered, ranges...)
 	}
-	return errors.Join(append(failures, c.printRanges(recovered))...)
+	// The recovery of a replica from before a split also covers other ranges, whose own requests then fail.
+	isUnavailable, err := findUnavailableRanges(ctx, client)
+	for index, rangeID := range c.RangeIDs {
+		if err == nil && wasUnavailable[rangeID] && !isUnavailable[rangeID] {
+			failures[index] = nil
+		}
+	}
+	return errors.Join(append(failures, err, c.printRanges(recovered))...)
+}
+
+func findUnavailableRanges(ctx context.Context, client *adminapi.Client) (map[uint64]bool, error) {
+	ranges, err := adminapi.Collect(client.ListRanges(ctx))
+	isUnavailable := map[uint64]bool{}
+	for _, listed := range ranges {
+		isUnavailable[listed.RangeID] = isUnavailable[listed.RangeID] || listed.LeaderNodeID == 0
+	}
+	return isUnavailable, err
 }
 
 func (f outputFlags) printRanges(ranges []adminapi.Range) error {
