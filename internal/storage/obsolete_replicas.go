@@ -52,11 +52,12 @@ func (n *node) removeObsoleteReplicas(ctx context.Context) {
 // lacksMajority implements replica.Config.LacksMajority by the cached routes, which observeDescriptors refreshes. It reports true
 // while none is known.
 func (n *node) lacksMajority(span keys.Span) bool {
-	routes, view := n.router.ListRoutes(span), n.gossip.GetView()
+	routes, view, peers := n.router.ListRoutes(span), n.gossip.GetView(), n.store.ListPeers()
 	return len(routes) == 0 || slices.ContainsFunc(routes, func(route routing.Route) bool {
 		return !replica.HasQuorum(route.Descriptor, func(nodeID kv.NodeID) bool {
 			member, _ := view.FindMember(nodeID)
-			return member.IsLive
+			// Gossip takes seconds longer than the store to notice a failure.
+			return member.IsLive && !slices.ContainsFunc(peers, func(peer replica.PeerStatus) bool { return peer.NodeID == nodeID && !peer.IsLive })
 		})
 	})
 }
