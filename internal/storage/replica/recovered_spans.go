@@ -55,7 +55,8 @@ func (s *Store) divideState(r *replica, descriptor kv.RangeDescriptor, spans []k
 	for _, span := range spans {
 		state := r.rangeState
 		state.descriptor, state.merge, state.frozenBy = new(descriptor), nil, mergeID{}
-		if state.descriptor.Span = span; !bytes.Equal(span.Start, descriptor.Span.Start) {
+		state.descriptor.Span = span
+		if !bytes.Equal(span.Start, descriptor.Span.Start) {
 			state = makeInitialState(state.descriptor)
 			state.descriptor.RangeID = kv.RangeID(minRecoveredRangeID + s.random.Uint64N(minRecoveredRangeID))
 		}
