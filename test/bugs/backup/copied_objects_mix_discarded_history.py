@@ -1,7 +1,7 @@
 """Promise: `backup restore` returns a prefix of each database's commits, which lacks at most 10 s.
 
 The cluster returns to cold copies of its disks with an empty store and the flags that docs/operations.md names. The restore of an earlier snapshot
-gets 400, so the operator copies the former store's objects. They also hold the discarded run, which `backup restore` must omit.
+gets 400, and the operator copies the former store's objects, against docs/backup.md. They also hold the discarded run, which `backup restore` must omit.
 CONTROL=1 omits the copy of the objects.
 """
 import glob

@@ -28,7 +28,7 @@ def delete_database(cluster, name):
 
 def list_documented_prefixes():
     manual = pathlib.Path(__file__).parents[3].joinpath("docs/backup.md").read_text()
-    return re.findall(r"`([a-z-]+)/`", re.search(r"Copy in this order:(.*?)\. ", manual, re.DOTALL)[1])
+    return re.findall(r"([a-z-]+)/`", re.search(r"Earlier snapshots stay listed(.*?)(Without|To empty)", manual, re.DOTALL)[1])
 
 
 def check():
