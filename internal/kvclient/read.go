@@ -21,6 +21,10 @@ func (t *txn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions)
 		if err := t.checkConditions(ctx, false); err != nil {
 			return nil, err
 		}
+	} else if options.FollowsWrites && len(t.locks.pending.locks) > 0 {
+		if err := t.retryRouting(ctx, func() error { return t.lockWrites(ctx, false) }); err != nil {
+			return nil, err
+		}
 	}
 	if options.IsLockOnly && !options.Lock.SkipsLocked() && t.isLocked(reads, &message.ReadLocks{Mode: options.Lock}) {
 		// The snapshot has advanced since the span was locked, so the rows still exist.

@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -177,4 +178,27 @@ func TestQueryWithACursorLocksItsBlock(t *testing.T) {
 	other.Run("SELECT pg_advisory_unlock(1)")
 	require.Equal(t, "55P03", code)
 	require.Empty(t, finish())
+}
+
+func TestCommentLeavesTheUsersOfItsTableRunning(t *testing.T) {
+	const schema = `CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE archive (item item);
+		CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(NEW.id); PERFORM FROM archive; RETURN NEW; END';
+		CREATE TRIGGER wait_for_lock BEFORE INSERT ON item FOR EACH ROW EXECUTE FUNCTION wait_for_lock()`
+	forEachLayout(t, schema, func(t *testing.T, block, migrator *sqltest.Connection) {
+		migrator.Run("SET lock_timeout = '2s'; SELECT pg_advisory_lock(2)")
+		block.Run("BEGIN; INSERT INTO item VALUES (1); INSERT INTO archive SELECT item FROM item")
+		migrator.Run("COMMENT ON TABLE item IS 'first'")
+		copyResult := make(chan error, 1)
+		go func() {
+			_, err := block.CopyFrom(t.Context(), strings.NewReader("2\n3\n"), "COPY item FROM STDIN")
+			copyResult <- err
+		}()
+		waitForValue(t, migrator, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+		migrator.Run("COMMENT ON TABLE item IS 'second'")
+		migrator.Run("SELECT pg_advisory_unlock(2)")
+		require.NoError(t, <-copyResult)
+		require.Equal(t, "55P03", migrator.TryRun("SET lock_timeout = 20; ALTER TABLE item ALTER id SET STATISTICS 5, ALTER id SET DEFAULT 1"))
+		block.Run("COMMENT ON COLUMN item.id IS 'third'; COMMIT")
+		require.Equal(t, "(3,second,third)", migrator.Run("SELECT (count(*), obj_description('item'::regclass), col_description('item'::regclass, 1)) FROM item"))
+	})
 }

@@ -160,6 +160,13 @@ func TestWaitThatPostgreSQLLacksEnds(t *testing.T) {
 		{"DELETE FROM member", "BEGIN; SELECT FROM member WHERE seen = 0 ORDER BY name FOR UPDATE", "57014"},
 		{"INSERT INTO member VALUES (3, 1)", "BEGIN; UPDATE member SET seen = 2 WHERE seen = 1", "55P03"},
 		{"UPDATE member SET seen = 1 WHERE id = 1", "BEGIN; INSERT INTO note SELECT sum(seen) FROM member", "55P03"},
+		{"UPDATE member SET seen = 1 WHERE id = 1", "BEGIN; DELETE FROM member WHERE id IN (SELECT id FROM member WHERE seen = 0 LIMIT 9)", "57014"},
+		{"UPDATE member SET seen = 1 WHERE id = 1", "BEGIN; INSERT INTO note SELECT id FROM member WHERE seen = 0", "55P03"},
+		{"UPDATE member SET seen = 1 WHERE id = 1", "BEGIN; INSERT INTO member VALUES (2); UPDATE member SET seen = (SELECT sum(seen) FROM member) WHERE id = 2", "55P03"},
+		{"INSERT INTO badge VALUES (1)", "BEGIN; UPDATE member SET id = 2 WHERE id = 1", "57014"},
+		{"SELECT nextval('ticket'); INSERT INTO note VALUES (1)", "ALTER SEQUENCE ticket INCREMENT 2", "57014"},
+		{"ALTER SEQUENCE ticket INCREMENT 3", "ALTER SEQUENCE ticket INCREMENT 2", "57014"},
+		{"INSERT INTO member VALUES (3)", "COMMENT ON COLUMN member.id IS 'a'; ALTER TABLE member ALTER id SET STATISTICS 10", ""},
 	}
 	var finishers []func() string
 	for index, testCase := range testCases {

@@ -15,10 +15,10 @@ func (c *Catalog) HasSameTable(other *Catalog, oid OID) bool {
 		return true
 	}
 	table := c.GetTable(oid)
-	if table == nil || !c.HasSameRecord(other, oid) {
+	if table == nil || !c.HasSameDefinition(other, oid) {
 		return false
 	}
-	if table.usesObject(func(used OID) bool { return !c.HasSameRecord(other, used) }) {
+	if table.usesObject(func(used OID) bool { return !c.HasSameDefinition(other, used) }) {
 		return false
 	}
 	return slices.EqualFunc(c.GetInboundForeignKeys(table), other.GetInboundForeignKeys(table), func(a, b InboundForeignKey) bool {
@@ -29,7 +29,7 @@ func (c *Catalog) HasSameTable(other *Catalog, oid OID) bool {
 // CheckUnaltered returns error 55006 unless c holds the definition of table that a running statement was planned
 // with. A function or trigger can run DDL, after which the statement would write outdated indexes.
 func (c *Catalog) CheckUnaltered(table *Table) error {
-	if c.getRecord(table.OID) == table.record {
+	if c.getRecord(table.OID) == table.record || c.differsOnlyInAnnotations(table, c, c.GetTable(table.OID)) {
 		return nil
 	}
 	return sqlstate.Errorf(sqlstate.ObjectInUse, `cannot alter table "%s" because it is being used by active queries in this session`, table.Name)
@@ -51,7 +51,8 @@ func (t *Table) usesDirectly(oid OID) bool {
 		slices.ContainsFunc(t.Triggers, func(trigger *Trigger) bool { return trigger.FunctionOID == oid })
 }
 
-// ListChangedTables returns the tables of c for which HasSameTable(after) is false. changes is Diff(c, after).
+// ListChangedTables returns the tables of c for which HasSameTable(after) is false. changes is Diff(c, after),
+// without the records for which HasSameDefinition holds.
 func (c *Catalog) ListChangedTables(after *Catalog, changes []Record) []*Table {
 	isChanged := map[OID]bool{}
 	for _, change := range changes {
@@ -100,6 +101,51 @@ func listOwnForeignKeys(table, other *Table) []*ForeignKey {
 // HasSameRecord reports whether the object with the given OID has one stored form in c and other.
 func (c *Catalog) HasSameRecord(other *Catalog, oid OID) bool {
 	return c.getRecord(oid) == other.getRecord(oid)
+}
+
+// HasSameDefinition is HasSameRecord that ignores the comments and the column tuning of a relation, which only the system
+// catalogs show.
+func (c *Catalog) HasSameDefinition(other *Catalog, oid OID) bool {
+	return c.HasSameRecord(other, oid) || c.differsOnlyInAnnotations(c.GetTable(oid), other, other.GetTable(oid))
+}
+
+// differsOnlyInAnnotations compares a table of c with one of other. Either may be nil.
+func (c *Catalog) differsOnlyInAnnotations(table *Table, other *Catalog, otherTable *Table) bool {
+	if table == nil || otherTable == nil || table.IsType() {
+		return false
+	}
+	record, err := c.encodeWithoutAnnotations(table)
+	otherRecord, otherErr := other.encodeWithoutAnnotations(otherTable)
+	return err == nil && otherErr == nil && record == otherRecord
+}
+
+func (c *Catalog) encodeWithoutAnnotations(original *Table) (string, error) {
+	table, err := Clone(c, original)
+	if err != nil {
+		return "", err
+	}
+	table.Comment, table.RowTypeComment = "", ""
+	for position := range table.Columns {
+		table.Columns[position].Comment, table.Columns[position].Tuning = "", nil
+	}
+	for _, index := range append(table.Indexes, table.Primary) {
+		if index != nil {
+			index.Comment, index.ConstraintComment = "", ""
+		}
+	}
+	for _, check := range table.Checks {
+		check.Comment = ""
+	}
+	for _, foreignKey := range table.ForeignKeys {
+		foreignKey.Comment = ""
+	}
+	for _, trigger := range table.Triggers {
+		trigger.Comment = ""
+	}
+	for _, policy := range table.Policies {
+		policy.Comment = ""
+	}
+	return encodeObject(table), nil
 }
 
 // GetRecordSize returns the bytes of the stored form of an object.

@@ -134,12 +134,15 @@ func (e *executor) writeChanges(before *catalog.Catalog, changes []catalog.Recor
 	if len(changes) == 0 {
 		return nil
 	}
+	redefinitions := slices.DeleteFunc(slices.Clone(changes), func(change catalog.Record) bool {
+		return !before.NeedsMigration() && before.GetTable(change.OID) != nil && before.HasSameDefinition(e.Catalog, change.OID)
+	})
 	var changedOIDs []catalog.OID
-	for _, change := range changes {
+	for _, change := range redefinitions {
 		changedOIDs = append(changedOIDs, change.OID)
 	}
 	// A foreign key also changes the table that it references.
-	changedTables := before.ListChangedTables(e.Catalog, changes)
+	changedTables := before.ListChangedTables(e.Catalog, redefinitions)
 	for _, changed := range changedTables {
 		changedOIDs = append(changedOIDs, changed.OID)
 	}

@@ -32,6 +32,8 @@ type execution struct {
 	binding    *plan.Binding
 	registers  []types.Datum
 	parameters []types.Datum
+	// lockedTables are those whose rows the plan changes or locks after a scan.
+	lockedTables []*catalog.Table
 
 	// These are set from attach until detach.
 	environment *Environment

@@ -176,7 +176,7 @@ func (q *mutationQueue) runChildReads(reads []childRead, lock kv.LockMode, visit
 		for _, read := range reads[:min(len(reads), maxReadsPerRequest)] {
 			batch = append(batch, read.Read)
 		}
-		results, err := q.environment.Txn.Read(q.environment.StatementContext, batch, kv.ReadOptions{Lock: lock, FollowsWrites: true})
+		results, err := q.environment.Txn.Read(q.environment.StatementContext, batch, kv.ReadOptions{Lock: lock, FollowsWrites: true, PrecedesRowLock: true})
 		if err != nil {
 			return err
 		}

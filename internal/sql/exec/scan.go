@@ -1,7 +1,10 @@
 package exec
 
 import (
+	"slices"
+
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -30,11 +33,14 @@ type firstRead struct {
 
 func (e *execution) buildScan(node *plan.Scan) *scan {
 	o := &scan{execution: e, node: node, spans: e.newSpanBuilder(node), filter: e.compile(node.Filter),
-		reader: pairReader{execution: e, lock: getLockMode(node.Lock), precedesRowLock: node.KeyColumn != 0, cache: e.newIndexCache(node),
+		reader: pairReader{execution: e, lock: getLockMode(node.Lock), keyedTable: findKeyedTable(node), cache: e.newIndexCache(node),
 			selections: e.newSelectionBuilder(node), substitute: e.newTableSubstitute(node),
 			hintBuilder: e.newHintBuilder(node), prefetched: e.getPrefetchedResults(node),
 			memory: memoryCharge{execution: e}}}
 	o.prefetcher = e.newPrefetcher(node)
+	if node.KeyColumn != 0 {
+		e.lockedTables = append(e.lockedTables, node.Table)
+	}
 	filterColumns, otherColumns := node.SplitColumns()
 	o.filterDecoder, o.decoder = newDecoder(node, filterColumns), newDecoder(node, otherColumns)
 	o.reader.reads, o.reader.request, o.reader.states, o.spans.keyBytes = o.first.read[:0], o.first.request[:0], o.first.state[:0], o.first.keyBytes[:0]
@@ -49,6 +55,18 @@ func (e *execution) buildScan(node *plan.Scan) *scan {
 		o.first = firstRead{}
 	})
 	return o
+}
+
+// findKeyedTable returns the table of node if the scan yields the keys of its rows, by which a statement can find them again.
+func findKeyedTable(node *plan.Scan) *catalog.Table {
+	if node.KeyColumn != 0 {
+		return node.Table
+	}
+	positions := plan.FindPositions(node.Table, node.Table.Primary.GetKeyColumnIDs())
+	if len(positions) == 0 || slices.ContainsFunc(positions, func(position int) bool { return node.Columns[position] == 0 }) {
+		return nil
+	}
+	return node.Table
 }
 
 // newDecoder returns the decoder of the columns whose register is not 0, or nil if there are none.

@@ -1,7 +1,10 @@
 package exec
 
 import (
+	"slices"
+
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
 
@@ -46,8 +49,8 @@ type pairReader struct {
 	prefetched  *prefetchedResults // May be nil.
 	// takeRows, if set, is offered the rows of each result. Those that it takes are not returned.
 	takeRows func(result kv.Result) (isTaken bool, err error)
-	// precedesRowLock is that of kv.ReadOptions.
-	precedesRowLock bool
+	// keyedTable is the result of findKeyedTable.
+	keyedTable *catalog.Table
 	// onFetch, if set, is called before each request.
 	onFetch   func()
 	reads     []kv.Read
@@ -216,7 +219,8 @@ func (r *pairReader) readFromStorage(reads []kv.Read) (results []kv.Result, err 
 	if r.cache != nil {
 		results, err = r.cache.lookUp(reads, hints)
 	} else {
-		results, err = r.execution.readWithOptions(reads, kv.ReadOptions{Lock: r.lock, PrefetchHints: hints, PrecedesRowLock: r.precedesRowLock})
+		precedesRowLock := slices.Contains(r.execution.lockedTables, r.keyedTable)
+		results, err = r.execution.readWithOptions(reads, kv.ReadOptions{Lock: r.lock, PrefetchHints: hints, PrecedesRowLock: precedesRowLock})
 	}
 	if err == nil && hints != nil {
 		err = r.hintBuilder.distribute()

@@ -66,7 +66,9 @@ func (c *catalogReads) holdUnder(count int, before, after *catalog.Catalog) bool
 	}
 	return !slices.ContainsFunc(catalog.Diff(before, after), func(change catalog.Record) bool {
 		old, current := before.GetObject(change.OID), after.GetObject(change.OID)
-		if isRelation(old) && slices.Contains(used, allRowTypes) && !hasSameColumns(before.GetTable(change.OID), after.GetTable(change.OID)) {
+		if before.HasSameDefinition(after, change.OID) && old != nil {
+			return false
+		} else if isRelation(old) && slices.Contains(used, allRowTypes) && !hasSameColumns(before.GetTable(change.OID), after.GetTable(change.OID)) {
 			return true
 		}
 		return old != nil && (!isRelation(old) || slices.Contains(used, change.OID)) || current != nil && hidesObject(before, after, current)
@@ -247,6 +249,8 @@ func (h *ddlHost) LockSchema(oid catalog.OID) error {
 	record := kv.RecordLock{Span: keys.CatalogSpan, ExcludesOnlyWriters: true}
 	if table := h.schema.Catalog.GetTable(oid); table != nil && table.Primary != nil {
 		record.IndexID = table.Primary.ID
+	} else if sequence := h.schema.Catalog.GetSequence(oid); sequence != nil {
+		record.IndexID = sequence.ID
 	}
 	return h.storage.LockRecords(h.environment.StatementContext, []kv.RecordLock{record})
 }
@@ -260,6 +264,9 @@ func (h *ddlHost) ExcludeReaders(oids []catalog.OID, current, changed *catalog.C
 	var records []kv.RecordLock
 	for _, oid := range oids {
 		records = appendRecordLocks(records, oid, h.schema.Catalog.GetTable(oid), changed.GetTable(oid), current == changed)
+		if h.schema.Catalog.GetSequence(oid) != nil {
+			records[len(records)-1].IsExclusive = true
+		}
 	}
 	routineReads, isWholeCatalog := catalogReads{oids: []catalog.OID{allRowTypes}}, len(oids) > maxExcludedRecordCount
 	if !routineReads.holdUnder(1, current, changed) {

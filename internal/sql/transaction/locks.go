@@ -67,6 +67,7 @@ func (t *storageTxn) shareObject(oid catalog.OID) {
 	case oid == wholeCatalog:
 		t.ShareSpan(keys.CatalogSpan)
 	default:
-		t.ShareSpan(keys.Span{Start: catalog.MakeRecordKey(oid)})
+		// The lock of ExcludeReaders covers this key, but the write of the record alone does not.
+		t.ShareSpan(keys.Span{Start: append(catalog.MakeRecordKey(oid), 0)})
 	}
 }

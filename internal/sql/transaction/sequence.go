@@ -80,6 +80,7 @@ func (r *Runner) prepareSequenceChange(command string, id uint32) (isPrivate boo
 
 func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count int) (_ int64, _ int, err error) {
 	r, request := t.runner, valueRequest{kind: sequenceValues, key: int64(sequence.OID), argument: int64(count)}
+	r.catalogReads.add(sequence.OID)
 	if isPrivate, err := r.prepareSequenceChange("nextval()", sequence.ID); err != nil {
 		return 0, 0, err
 	} else if isPrivate {

@@ -109,6 +109,8 @@ func (t *Table) resolveDeadlocks(start *Owner, now time.Duration) {
 			broken.holder.yieldedTo, starts = append(broken.holder.yieldedTo, broken.waiter), append(starts, broken.holder)
 		case !broken.isCertain && (broken.isVisible || !broken.holder.locker.IsReplayable):
 			t.demoteUpdateLocks(broken, demotesAll)
+		case broken.holder.locker.IsOptional && !t.statistics.expectsWrite(broken.holder):
+			t.decline(broken.holder)
 		default:
 			if broken.isVisible || !broken.holder.locker.IsReplayable {
 				t.statistics.recordFailure(broken.holder.locker.Class)

@@ -152,6 +152,17 @@ func TestDeadlockWithdrawsOnlyUnconfirmedPredictions(t *testing.T) {
 	require.Equal(t, Granted, first.acquire(counterWrite))
 }
 
+func TestVictimThatOnlyReadsContinuesWithoutLocks(t *testing.T) {
+	f := newFixture(t)
+	reader, writer := f.begin(), f.begin()
+	reader.locker.IsOptional, writer.locker.IsReplayable = true, false
+	require.Equal(t, Granted, reader.acquire(makeShownRead(1, 1)))
+	require.Equal(t, Granted, writer.acquire(makeLock(message.ModeExcludeAll, 2)))
+	require.Equal(t, Waiting, writer.acquire(makeLock(message.ModeWrite, 1)))
+	require.Equal(t, Declined, reader.acquire(makeShownRead(2, 2)))
+	require.Equal(t, Granted, writer.poll())
+}
+
 func TestVictimIsTheBlockWhoseReplayShowsNoDifference(t *testing.T) {
 	for _, isOlderShown := range []bool{false, true} {
 		f := newFixture(t)
