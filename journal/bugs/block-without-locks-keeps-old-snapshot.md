@@ -10,9 +10,11 @@ missed the first one's commit, because an earlier read of its block had given up
 **Fix.** The first read of each statement validates the earlier reads, and advances the snapshot if they hold. The statement ends by requesting all locks again, without a wait. Requesting them before the read was rejected:
 a read that had just given up on a lock would wait for it again. After an advisory lock is acquired, a failed validation replays the block, as it does for a row lock.
 
-**Cost.** Up to three more round trips per statement while a block has no locks and its reads hold. Such a block delays writers again. A block that acquires an advisory lock after its earlier results have changed gets `40001` at its next read.
+The same tester showed that such a block also kept the old schema. If its reads hold, and the DDL has changed no table that it has used, its statement now restarts under the new catalog. After a change of a function or a type that needs a replay.
 
-**What remains.** A block whose reads have changed, or beside which DDL has committed, keeps its snapshot. For the first, no serial order has both its earlier results and the latest rows.
+**Cost.** Up to three more round trips per statement while a block has no locks and its reads hold. Such a block delays writers again. A block that acquires an advisory lock after its earlier results have changed gets `40001` at its next read, as does one whose earlier result depended on a replaced function.
 
-**Tests.** `TestReadingBlockRecoversItsLocksAfterACrash`, `TestBlockWithoutLocksReadsTheLatestRowsUntilItsReadsChange`, `TestHolderOfAnAdvisoryLockReadsNoOldSnapshot`,
+**What remains.** A block keeps its snapshot and its schema once a row or a definition that it has read has changed, because no serial order has both its earlier results and the latest state. It also does if it would need a replay, and has used a cursor or `COPY`.
+
+**Tests.** `TestReadingBlockRecoversItsLocksAfterACrash`, `TestBlockWithoutLocksReadsTheLatestRowsUntilItsReadsChange`, `TestHolderOfAnAdvisoryLockReadsNoOldSnapshot`, `TestBlockWithoutLocksFollowsDDLOnWhatItHasNotRead`,
 test/bugs/clients/stale_read_after_leader_crash and stale_read_under_advisory_lock.

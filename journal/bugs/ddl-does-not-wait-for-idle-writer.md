@@ -18,11 +18,15 @@ Taking the table lock first was rejected, because a block that has read the tabl
 **Cost.** Home knows neither the part of a filter that it cannot test, nor the values of a row that was just updated by key. In those cases a scan for an update waits until the holder ends, even
 if the row would not have matched. An application that awaits such a statement from inside the holding block hangs until the idle timeout, in place of 5 s.
 
-`COMMENT` and `SET STATISTICS` wait for an idle writer of their table too, where PostgreSQL does not wait (test/bugs/clients/comment_waits_for_idle_writer, expected to fail).
+`COMMENT` and `SET STATISTICS` then waited too, until [a later fix](comment-waits-for-writers.md).
 
 `CREATE OR REPLACE VIEW` and `ALTER SEQUENCE` wait for the writing blocks that have used their object.
 
-**Open.** A block's `DELETE ... WHERE id IN (SELECT ...)` still gets `55P03` behind an idle writer of that row (test/bugs/clients/explicit_wait_gets_55P03, expected to fail). The subquery is a plain read, and nothing
-tells that its rows will be locked. Counting every read of a statement's target table would also make `INSERT ... SELECT` wait without limit, where PostgreSQL does not wait.
+**Later siblings,** from testers (models) of this fix. `DELETE ... WHERE id IN (SELECT ...)`, a parent's change behind a writer of its child, and `ALTER SEQUENCE` behind `nextval` or another `ALTER SEQUENCE` got `55P03` too.
+A scan now counts as preceding a row lock if it yields the primary key of a table whose rows its statement changes or locks. Counting every read of the target table was rejected: `INSERT ... SELECT` and a subquery for a sum would wait
+without limit. The search for children counts too, so without an index on the foreign key it waits for an idle writer of any child.
 
-**Tests.** `TestWaitThatPostgreSQLLacksEnds`, test/bugs/clients/ddl_behind_idle_writer_gets_55P03.
+**Open.** An update of a unique column behind an idle holder of `FOR KEY SHARE` gets `55P03` (test/bugs/clients/key_share_wait_gets_55P03, expected to fail). One read lock protects both the unique columns and the selected ones,
+for which PostgreSQL does not wait, so home cannot tell the two waits apart. No fix was tried.
+
+**Tests.** `TestWaitThatPostgreSQLLacksEnds`, test/bugs/clients/ddl_behind_idle_writer_gets_55P03, explicit_wait_gets_55P03 and referential_action_wait_gets_55P03.

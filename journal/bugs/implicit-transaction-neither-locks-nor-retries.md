@@ -19,6 +19,9 @@ Notices of a statement that has read arrive later.
 client of the `COPY` paused (test/bugs/clients/large_copy_blocks_unrelated_insert). That is worse than an explicit `40001` after a real conflict, and was undone. Locking only its reads would avoid both, and has not
 been tried: the coordinator assumes in about seven places that a transaction which locks has done so for every write.
 
+**Sibling,** from another tester (a model). A query without `BEGIN` that read, used a cursor or a prepared statement, and wrote got `40001`, because no retry undoes those. It now restarts with locks before them
+(`TestImplicitTransactionLocksBeforeWhatNoRetryUndoes`).
+
 **What remains.**
 
 | Case | Why |

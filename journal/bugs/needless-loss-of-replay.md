@@ -10,5 +10,7 @@ the client's own portal again. The limit of 1 MiB now counts texts and arguments
 
 **Cost.** A block's record can take a quarter of the database's query memory, while half of that is free.
 
-**Tests.** `TestDeadlockOfARestartIsReplayed`, `TestReplayContinuesSuspendedPortal`, `TestBlockOfManyStatementsIsReplayed`,
+**Sibling,** from another tester (a model). `COPY` ended the replay before it had checked the schema, so a block's first `COPY` got `40001` after unrelated DDL. It now does so when its stream begins.
+
+**Tests.** `TestBlockIsReplayedBeforeItsFirstCopy`, `TestDeadlockOfARestartIsReplayed`, `TestReplayContinuesSuspendedPortal`, `TestBlockOfManyStatementsIsReplayed`,
 test/bugs/clients/deadlock_error_beside_unrelated_ddl, row_limit_disables_replay and small_block_is_not_replayed.
