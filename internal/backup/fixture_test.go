@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,6 +42,9 @@ type fixture struct {
 	reader    *Reader
 	// timeOffset is added to the wall time.
 	timeOffset atomic.Int64
+	// isDeposed makes the uploader, but not storage, act as a former leader.
+	isDeposed         atomic.Bool
+	isUploaderStopped atomic.Bool
 	// interceptRequest, if set, runs before and after each request of the backup to storage, and can fail it.
 	interceptRequest atomic.Pointer[func(ctx context.Context, requestType message.Type) error]
 
@@ -78,7 +82,9 @@ func (f *fixture) restartNode() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { uploader.Run(ctx, f) })
+	f.isUploaderStopped.Store(false)
 	f.stopUploader = func() {
+		f.isUploaderStopped.Store(true)
 		cancel()
 		running.Wait()
 	}
@@ -96,11 +102,19 @@ func (f *fixture) ExpediteUpload(name string, pendingTime int64) bool {
 	return f.uploader.Load().ExpediteUpload(name, pendingTime)
 }
 
+// GetUploadCapacity lets a test that has stopped the uploader build a backlog of any size.
+func (f *fixture) GetUploadCapacity() int {
+	if f.isUploaderStopped.Load() {
+		return math.MaxInt
+	}
+	return f.uploader.Load().GetUploadCapacity()
+}
+
 func (f *fixture) ObserveDeletion(name string, id kv.Version) {
 	f.uploader.Load().ObserveDeletion(name, id)
 }
 
-func (*fixture) IsLeader([]byte) bool { return true }
+func (f *fixture) IsLeader([]byte) bool { return !f.isDeposed.Load() }
 
 func (f *fixture) ListBackupWork(span keys.Span, visitDatabase func(string, message.BackupState), visitDeletion func(string, kv.Version)) error {
 	return f.server.Load().ListBackupWork(span, visitDatabase, visitDeletion)

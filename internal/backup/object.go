@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -72,10 +73,13 @@ type objectWriter struct {
 	id        message.ObjectID
 	size      int64
 	directory []byte
+	// duration lasts from startTime to the end of commit.
+	startTime time.Time
+	duration  time.Duration
 }
 
 func (s *Store) startObject(ctx context.Context, now int64, isArchive bool) (_ *objectWriter, err error) {
-	started := &objectWriter{id: message.ObjectID{Time: now, Nonce: generateNonce(), IsArchive: isArchive}}
+	started := &objectWriter{id: message.ObjectID{Time: now, Nonce: generateNonce(), IsArchive: isArchive}, startTime: time.Now()}
 	started.upload, err = s.startUpload(ctx, s.makeObjectKey(started.id))
 	if err != nil {
 		return nil, err
@@ -96,7 +100,9 @@ func (w *objectWriter) commit() error {
 	if _, err := w.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(block, uint32(len(block))), formatVersion)); err != nil {
 		return err
 	}
-	return w.upload.commit()
+	err := w.upload.commit()
+	w.duration = time.Since(w.startTime)
+	return err
 }
 
 // storedObject is an element of a listing.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,11 @@ const (
 	maxAnswerDelay = time.Second
 	// stallTime is the same for any other request. An upload starts within a round, so it ends about when commits start to wait.
 	stallTime = 5 * time.Second
+	// maxUploadDuration leaves a change 4 s to wait for its round, and slack, within a lag of 10 s.
+	maxUploadDuration = 4 * time.Second
+	// An object from minMeasuredSize on shows the rate of the link. Latency dominates one from minBoundingSize on, which shows a lower
+	// bound. A smaller one may fit in the burst of a rate limiter.
+	minMeasuredSize, minBoundingSize = 1 << 20, 8 << 10
 )
 
 // stallRecord holds the last time at which a request to the store had made no progress for stallTime.
@@ -30,9 +36,27 @@ func (r *stallRecord) hasStalledWithin(duration time.Duration) bool {
 // ExpediteUpload moves a database's upload to the front. No commit waits for a store that is silent or has stalled, for an
 // upload that has failed, or for the backlog of these.
 func (u *Uploader) ExpediteUpload(name string, pendingTime int64) bool {
-	isSilent := u.config.getTime()-u.answerTime.Load() > (u.interval + maxAnswerDelay).Microseconds()
-	isSilent = isSilent || u.config.Store.hasStalledWithin(time.Duration(u.config.getTime()-pendingTime)*time.Microsecond)
+	isSilent := u.isStoreSilent() || u.config.Store.hasStalledWithin(time.Duration(u.config.getTime()-pendingTime)*time.Microsecond)
 	return !isSilent && pendingTime > u.outageTime.Load() && u.queue.expediteJob(jobKey{database: databaseKey{name: name}}, pendingTime)
+}
+
+func (u *Uploader) isStoreSilent() bool {
+	return u.config.getTime()-u.answerTime.Load() > (u.interval + maxAnswerDelay).Microseconds()
+}
+
+// GetUploadCapacity returns what an upload carries in maxUploadDuration at the measured rate. A silent store limits nothing.
+func (u *Uploader) GetUploadCapacity() int {
+	if u.isStoreSilent() {
+		return math.MaxInt
+	}
+	return int(u.uploadCapacity.Load())
+}
+
+func (u *Uploader) measureCapacity(object *objectWriter) {
+	capacity := int64(float64(object.size) * maxUploadDuration.Seconds() / max(object.duration, time.Millisecond).Seconds())
+	if object.size >= minMeasuredSize || object.size >= minBoundingSize && capacity > u.uploadCapacity.Load() {
+		u.uploadCapacity.Store(capacity)
+	}
 }
 
 func (s *Store) probeWrite(ctx context.Context) error {

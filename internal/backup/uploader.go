@@ -75,6 +75,7 @@ type Uploader struct {
 	confirmedDirectory atomic.Pointer[ConfirmedDirectory]
 	// answerTime is the end of the last successful round or else the start of Run, and outageTime the last time without a working store.
 	answerTime, outageTime atomic.Int64
+	uploadCapacity         atomic.Int64
 	exported               [writerCount]chan exportedJob
 	pacer                  *rate.Limiter
 	// searchMutex is held while spans have left the queue, and their jobs are not in it yet.
@@ -324,7 +325,7 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 	case jobImage:
 		return exported, exported.exportImage(ctx)
 	default:
-		return exported, exported.exportChanges(ctx)
+		return exported, u.exportUnlessDuplicated(ctx, exported)
 	}
 }
 
@@ -347,7 +348,7 @@ func (u *Uploader) UploadDatabase(ctx context.Context, name string) error {
 func (u *Uploader) finishJob(ctx context.Context, run job, hasMore bool, err error) {
 	outcome := outcomeFailed
 	switch {
-	case err == nil && hasMore:
+	case err == nil && hasMore, errors.Is(err, errDuplicatedExport):
 		outcome = outcomeHasMore
 	// The chain is whole without a jobImage, and asks for another once it has grown again.
 	case err == nil, errors.Is(err, message.StatusNotFound), run.kind == jobImage:
@@ -462,6 +463,9 @@ func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) e
 				shared = append(shared, extent)
 			} else if extent.base == nil || extent.base.archive != extent.archive {
 				u.countObject(extent.archive)
+				if !exported.export.isPaced {
+					u.measureCapacity(extent.archive)
+				}
 			}
 		}
 	}
@@ -486,6 +490,7 @@ func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) e
 		return err
 	}
 	u.countObject(object)
+	u.measureCapacity(object)
 	return nil
 }
 

@@ -32,20 +32,25 @@ func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 		return 0, err
 	}
 	t.database.ObserveVersion(version)
-	needsUpload := version != 0 && t.writes.totalSize > t.database.client.config.MaxUnsavedCommitSize
+	size := t.writes.totalSize
 	t.Rollback()
-	if needsUpload {
-		t.waitForUpload(ctx, version)
+	if version != 0 {
+		t.waitForUpload(ctx, version, size)
 	}
 	return version, nil
 }
 
 // waitForUpload delays the acknowledgment of a commit whose upload may take longer than the backup's promised lag. The commit
 // has succeeded, so an error or a cancellation only ends the wait.
-func (t *txn) waitForUpload(ctx context.Context, version kv.Version) {
+func (t *txn) waitForUpload(ctx context.Context, version kv.Version, size int) {
+	const minAwaitedSize = 1 << 20
+	isRequired := size > t.database.client.config.MaxUnsavedCommitSize
+	if !isRequired && size <= minAwaitedSize {
+		return
+	}
 	t.meter.Pause()
 	defer t.meter.Resume()
-	_ = t.database.call(ctx, t.database.prefix, &message.Request{Body: &message.AwaitBackup{Version: version}}, new(message.Response), nil)
+	_ = t.database.call(ctx, t.database.prefix, &message.Request{Body: &message.AwaitBackup{Version: version, Size: size, IsRequired: isRequired}}, new(message.Response), nil)
 }
 
 // finishReadOnly needs no validation: the transaction is serialized at its snapshot.

@@ -90,6 +90,8 @@ type Register struct {
 	Spans []keys.Span
 	// IsStaged makes the registration durable, so that the intents of a dead coordinator are removed unread.
 	IsStaged bool
+	// Size is the bytes of the buffered writes.
+	Size int
 }
 
 // GetType implements Body.
@@ -98,6 +100,7 @@ func (*Register) GetType() Type { return TypeRegister }
 func (b *Register) codeFields(c *coder) {
 	codeSpans(c, 1, &b.Spans)
 	codeBool(c, 2, &b.IsStaged)
+	codeInteger(c, 3, &b.Size)
 }
 
 // Prepare stores Mutations as intents, unless their keys changed after RegisteredAt.

@@ -32,6 +32,7 @@ type backupProgress struct {
 	// readTime and uploadedTime. bulkVersion is that of the last change whose writes are not in home's log.
 	loggedSize, readSize, uploadedSize int
 	firstVersion, bulkVersion          kv.Version
+	unsaved                            unsavedChanges
 	waiters                            waitQueue
 }
 
@@ -47,6 +48,13 @@ func (a *attempt) countLoggedChangeLocked(pending *proposal, change *message.Cha
 	if isStaged {
 		progress.bulkVersion = max(progress.bulkVersion, change.Version)
 	}
+	size := 0
+	for index := range pending.mutations {
+		if mutation := &pending.mutations[index]; mutation.IsWrite {
+			size += len(mutation.Key) + len(mutation.Value)
+		}
+	}
+	a.countUnsavedChangeLocked(change.Version, size)
 }
 
 // delaysOwnBackupLocked is false for a database whose few changes only wait behind those of its neighbors.
@@ -74,13 +82,14 @@ func (a *attempt) recordUploadLocked(resolvedVersion kv.Version) {
 	if resolvedVersion >= progress.readVersion {
 		progress.uploadedTime, progress.uploadedSize = progress.readTime, progress.readSize
 	}
+	progress.unsaved.removeParts(resolvedVersion)
 	a.granted = progress.waiters.drainInto(a.granted)
 }
 
 // waitForBackupLocked holds back a commit that has no version yet. The backup waits for one that has.
 func (a *attempt) waitForBackupLocked() error {
-	state, listener := &a.view.backup, a.server.config.Backup
-	if state.PendingVersion == 0 || state.HasGap || listener == nil {
+	state, hasExcess := &a.view.backup, a.view.backupProgress.unsaved.excessVersion != 0
+	if state.PendingVersion == 0 && !hasExcess || state.HasGap || a.server.config.Backup == nil {
 		return nil
 	}
 	maxLag := maxBackupLag
@@ -106,7 +115,9 @@ func (a *attempt) waitForBackupLocked() error {
 	default:
 		return nil
 	}
-	if a.measureBackupLagLocked() <= maxLag || maxLag == maxBackupLag && !a.delaysOwnBackupLocked() {
+	if hasExcess {
+		return a.waitForExcessLocked()
+	} else if a.measureBackupLagLocked() <= maxLag || maxLag == maxBackupLag && !a.delaysOwnBackupLocked() {
 		return nil
 	}
 	return a.waitForUploadLocked()
@@ -116,6 +127,11 @@ func (a *attempt) awaitBackup(await *message.AwaitBackup) error {
 	return a.withLock(func() error {
 		state, listener := &a.view.backup, a.server.config.Backup
 		if state.PendingVersion == 0 || state.PendingVersion > await.Version || state.HasGap || listener == nil {
+			return nil
+		}
+		// An earlier leadership may have counted the commit.
+		a.detectExcessLocked(await.Version, await.Size)
+		if excessVersion := a.view.backupProgress.unsaved.excessVersion; !await.IsRequired && (excessVersion == 0 || excessVersion > await.Version) {
 			return nil
 		}
 		listener.ObserveChange(keys.GetDatabaseName(a.tenant.prefix), state.PendingTime, true)
@@ -133,9 +149,18 @@ func (a *attempt) measureBackupLagLocked() time.Duration {
 
 // waitForUploadLocked returns nil if the backup is failing.
 func (a *attempt) waitForUploadLocked() error {
-	if a.measureBackupLagLocked() > maxHeldBackupLag || !a.server.config.Backup.ExpediteUpload(keys.GetDatabaseName(a.tenant.prefix), a.view.getPendingTimeLocked()) {
+	if !a.expediteUploadLocked() {
 		return nil
 	}
+	return a.waitForAdvanceLocked()
+}
+
+// expediteUploadLocked reports false if the backup is failing.
+func (a *attempt) expediteUploadLocked() bool {
+	return a.measureBackupLagLocked() <= maxHeldBackupLag && a.server.config.Backup.ExpediteUpload(keys.GetDatabaseName(a.tenant.prefix), a.view.getPendingTimeLocked())
+}
+
+func (a *attempt) waitForAdvanceLocked() error {
 	// The wait does not count toward lock_timeout.
 	a.getDetails().IsAwaitingAdmission = true
 	return a.waitLocked(&a.view.backupProgress.waiters, message.WaitTimeout/2)

@@ -25,6 +25,8 @@ type BackupListener interface {
 	ObserveChange(name string, pendingTime int64, isUrgent bool)
 	// ExpediteUpload reports whether a database's commits should wait for the upload of its changes from pendingTime on.
 	ExpediteUpload(name string, pendingTime int64) bool
+	// GetUploadCapacity returns the unsaved bytes of a database that are expected to reach the store in time, or zero if that is unknown.
+	GetUploadCapacity() int
 	// ObserveDeletion reports an applied deletion.
 	ObserveDeletion(name string, databaseID kv.Version)
 }
@@ -150,6 +152,7 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 	a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
 	state, resolved, usage := a.view.backup, a.getResolvedVersionLocked(), a.view.getUsageLocked()
 	a.recordLogReadLocked()
+	excessVersion := a.view.backupProgress.unsaved.excessVersion
 	a.tenant.mutex.Unlock()
 
 	var result kv.Result
@@ -160,7 +163,7 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 		if state.HasGap && (a.server.config.Backup == nil || read.After < a.view.leader.startVersion) {
 			return message.StatusTooOld
 		}
-		pendingVersion, isLogged = read.After+1, true
+		pendingVersion, isLogged, excessVersion = read.After+1, true, 0
 	}
 	// A forced recovery makes the version clock skip many epochs.
 	a.view.leader.mutex.Lock()
@@ -169,6 +172,9 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 	if start := max(firstVersion, read.After+1); isLogged && start <= resolved {
 		// A continued read stays in the epoch of its first page.
 		end := min(resolved, mvcc.GetEpochEnd(max(firstVersion, read.After)))
+		if max(firstVersion, read.After) < excessVersion {
+			end = min(end, excessVersion-1)
+		}
 		changes, end, err := a.reader.ReadChanges(a.tenant.prefix, start, end)
 		if err != nil {
 			return err

@@ -29,6 +29,7 @@ type registration struct {
 	version           kv.Version
 	ownsHeaderBarrier bool
 	isStaged          bool
+	size              int
 	// writtenBefore bounds the writes of the commits with a lower version.
 	writtenBefore versionBounds
 	// isDeciding is set once the decision is being evaluated, which no one else may then prevent.
@@ -86,7 +87,7 @@ func (a *attempt) register(register *message.Register) error {
 	request := &a.request
 	started := &registration{
 		id: message.CommitID{uint64(a.appliedVersion), a.server.config.Random()}, spans: register.Spans, expiresAt: a.now + locktable.LeaseDuration,
-		isStaged: register.IsStaged,
+		isStaged: register.IsStaged, size: register.Size,
 	}
 	err := a.withLock(func() error {
 		if !a.hasLocker() {
@@ -200,6 +201,7 @@ func (a *attempt) takeVersion(body *message.TakeVersion) error {
 			a.view.leader.mutex.Lock()
 			own.version = a.view.leader.issueVersionLocked()
 			a.view.leader.mutex.Unlock()
+			a.countUnsavedChangeLocked(own.version, own.size)
 			a.view.writtenAt.copyTo(&own.writtenBefore)
 			for _, span := range own.spans {
 				a.view.writtenAt.raise(span.Start, own.version)

@@ -25,6 +25,8 @@ func (backupListener) ObserveChange(string, int64, bool) {}
 
 func (backupListener) ExpediteUpload(string, int64) bool { return false }
 
+func (backupListener) GetUploadCapacity() int { return 0 }
+
 func (backupListener) ObserveDeletion(string, kv.Version) {}
 
 func (c *transactionCluster) openBackupStore() (makeConfig func(*kvclient.Client) backup.Config) {

@@ -1,0 +1,159 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// excessSize exceeds the capacity of a link that has not been measured.
+const excessSize = 5 << 20
+
+// newSlowFixture returns a database whose large uploads wait for releaseLink. Only an urgent change starts an upload.
+func newSlowFixture(t *testing.T) (database *testDatabase, link *slowBucket, releaseLink func()) {
+	f := newFixture(t, idleInterval)
+	f.stopUploader()
+	link = &slowBucket{bucket: f.config.Store.bucket, mayContinue: make(chan struct{})}
+	f.config.Store.bucket = link
+	f.restartNode()
+	database = f.createDatabase("app")
+	database.flushChanges()
+	database.waitUntilUploaded()
+	releaseLink = sync.OnceFunc(func() { close(link.mayContinue) })
+	t.Cleanup(releaseLink)
+	return database, link, releaseLink
+}
+
+func (d *testDatabase) isUploaded(version kv.Version) bool {
+	page, err := d.OpenChangeLog(d.name).ReadChanges(d.t.Context(), aboveAllChanges)
+	require.NoError(d.t, err)
+	return page.State.Covers(version)
+}
+
+func TestCommitBeyondTheUploadCapacityIsAcknowledgedAfterItsUpload(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		written      rows
+		capacity     int64
+		expectedWait bool
+	}{
+		"one phase": {written: makeRows(8, 0, 1, makeRandomValue(excessSize)), expectedWait: true},
+		"staged":    {written: makeRows(8, 0, 80, makeRandomValue(excessSize/80)), expectedWait: true},
+		"fast link": {written: makeRows(8, 0, 80, makeRandomValue(excessSize/80)), capacity: 2 * excessSize},
+		"small":     {written: makeRows(8, 0, 1, makeRandomValue(excessSize/2))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database, _, releaseLink := newSlowFixture(t)
+			database.uploader.Load().uploadCapacity.Store(testCase.capacity)
+			require.Equal(t, testCase.expectedWait, database.commitRowsAndObserve(testCase.written, releaseLink))
+			if testCase.expectedWait {
+				require.Positive(t, database.uploader.Load().GetUploadCapacity(), "the upload has measured the link")
+			}
+		})
+	}
+}
+
+func TestExcessDelaysLaterCommitsButNotTheUploadOfEarlierOnes(t *testing.T) {
+	t.Parallel()
+	const rowSize = excessSize / 10
+	database, link, releaseLink := newSlowFixture(t)
+	var states []pastState
+	// These rows compress to a small extent. The last one takes them beyond the capacity.
+	for index := range 7 {
+		states = append(states, database.commitRows(makeRows(8, index, 1, string(make([]byte, rowSize)))))
+	}
+	excess := database.commitRows(makeRows(9, 0, 1, makeRandomValue(3*rowSize/2)))
+	require.True(t, database.commitAndObserve(10, 1, sync.OnceFunc(func() {
+		database.waitUntil("the excess has reached the link", func(Statistics) bool { return link.blockedCount.Load() > 0 })
+		require.True(t, database.isUploaded(states[len(states)-1].version))
+		require.False(t, database.isUploaded(excess.version))
+		releaseLink()
+	})))
+	for _, state := range append(states, excess) {
+		require.True(t, maps.Equal(state.expected, database.readVersion(state.version)))
+	}
+	require.False(t, database.commitAndObserve(11, 1, func() {}))
+}
+
+func TestUndecidedExcessDelaysLaterCommitsUntilItEnds(t *testing.T) {
+	t.Parallel()
+	for name, endExcess := range map[string]func(f *fixture, decide func()){
+		"upload":       func(_ *fixture, decide func()) { decide() },
+		"silent store": func(f *fixture, _ func()) { f.timeOffset.Add(int64(2 * idleInterval)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database, _, releaseLink := newSlowFixture(t)
+			releaseLink()
+			decide := database.startUndecidedCommit(makeRows(8, 0, 80, makeRandomValue(excessSize/80)))
+			require.True(t, database.commitAndObserve(9, 1, func() { endExcess(database.fixture, decide) }))
+		})
+	}
+}
+
+func TestOnlyLargeObjectsLowerTheUploadCapacity(t *testing.T) {
+	uploader := NewUploader(Config{}, idleInterval)
+	for _, step := range []struct {
+		size     int64
+		duration time.Duration
+		expected int64
+	}{
+		{size: 1 << 10, duration: time.Millisecond},
+		{size: 64 << 10, duration: time.Second / 64, expected: 16 << 20},
+		{size: 64 << 10, duration: time.Second, expected: 16 << 20},
+		{size: 2 << 20, duration: time.Second, expected: 8 << 20},
+	} {
+		uploader.measureCapacity(&objectWriter{size: step.size, duration: step.duration})
+		require.Equal(t, step.expected, uploader.uploadCapacity.Load())
+	}
+}
+
+func TestDuplicatedExportEnds(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		age                                      time.Duration
+		isDeposed, isFinishedByPeer, expectedEnd bool
+	}{
+		"early move":       {age: -time.Hour, isDeposed: true, expectedEnd: true},
+		"late move":        {age: maxAbandonedAge, isDeposed: true},
+		"finished by peer": {age: maxAbandonedAge, isFinishedByPeer: true, expectedEnd: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database, link, releaseLink := newSlowFixture(t)
+			uploader := database.uploader.Load()
+			uploader.uploadCapacity.Store(2 * excessSize)
+			state := database.commitRows(makeRows(8, 0, 1, makeRandomValue(excessSize)))
+			database.timeOffset.Add(int64(testCase.age))
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			outcomes := make(chan error, 1)
+			go func() {
+				outcomes <- uploader.exportUnlessDuplicated(ctx, uploader.config.newExport("app", *uploader.storeIDs.Load(), false))
+			}()
+			database.waitUntil("the upload has started", func(Statistics) bool { return link.blockedCount.Load() > 0 })
+			database.isDeposed.Store(testCase.isDeposed)
+			if testCase.isFinishedByPeer {
+				peer := database.config
+				store, err := OpenStore(ctx, database.directory)
+				require.NoError(t, err)
+				peer.Store = store.SelectCluster("first")
+				require.NoError(t, NewUploader(peer, idleInterval).UploadDatabase(ctx, "app"))
+				require.True(t, database.isUploaded(state.version))
+			}
+			if testCase.expectedEnd {
+				require.ErrorIs(t, <-outcomes, errDuplicatedExport)
+			} else {
+				time.AfterFunc(3*duplicateCheckInterval, releaseLink)
+				require.NoError(t, <-outcomes)
+			}
+		})
+	}
+}
