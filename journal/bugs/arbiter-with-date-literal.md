@@ -8,7 +8,6 @@
 
 **Fix.** The inference compares their values.
 
-**Open.** Sessions share a plan, and the binder has no time zone, so the statement's literal is read in UTC. In another time zone, a `timestamptz` literal must name its offset,
-or `42P10` remains.
+That first fix read the statement's literal in UTC. [The inference](arbiter-needs-values.md) now compares them at execution.
 
-**Tests.** `TestSQL/ddl/stored_types`. Expected to fail: test/bugs/sql/conflict_inference_ignores_time_zone.
+**Test.** `TestSQL/ddl/stored_types`.

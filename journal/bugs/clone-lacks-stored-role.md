@@ -1,12 +1,12 @@
-# A stored `regrole` constant fails in a clone
+# A stored `regrole` constant failed in a clone
 
 **Found by** an independent tester (a model) of operations.
 
-**How it shows.** In a clone, a view or a default with the source's `'shop'::regrole` gives `42704`, and `pg_dump` fails.
+**How it showed.** In a clone, a view or a default with the source's `'shop'::regrole` gave `42704`, and `pg_dump` failed.
 
-**Cause,** inferred from the symptom. A stored expression is SQL text, which names the role, and a clone's only role is named after the clone.
-PostgreSQL refuses such a constant in a stored expression with `0A000`.
+**Cause.** A stored expression is SQL text, which names the role, and a clone's user is named after the clone.
 
-**Open.** No fix has been tried. The same refusal would prevent new cases, but repair no existing definition.
+**Fix.** In stored text, a role name other than the two built-in ones is the database's user, whose OID is the same in every database. This also repairs
+the definitions of earlier releases. PostgreSQL refuses such a constant with `0A000`. That was not copied, because a dump of an existing definition could then not be restored.
 
-**Test.** test/bugs/backup/clone_lacks_stored_role, expected to fail. It accepts the refusal or a working clone.
+**Test.** test/bugs/backup/clone_lacks_stored_role.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -78,6 +79,11 @@ func (b *Binder) parseLiteral(literal *plan.Expr, target *types.Type) *plan.Expr
 		return literal
 	}
 	value := literal.Value
+	if b.isStoredText() && cmp.Or(target.Element, target).Is(types.RegRole) {
+		roles, err := target.ParseText(&types.Settings{Names: catalog.StoredRoleNames{}}, value.GetText())
+		b.check(err)
+		return &plan.Expr{Kind: plan.ExprConstant, Type: target, Value: roles, Location: literal.Location}
+	}
 	if cast.Eval != nil && !needsCatalog(target) {
 		var err error
 		if value, err = cast.Eval(b.getFoldingContext(), value); err != nil {

@@ -223,6 +223,9 @@ func (b *Binder) bindCast(s *scope, node *pg.TypeCast) *plan.Expr {
 	var operand *plan.Expr
 	if array := node.Arg.GetAArrayExpr(); array != nil && base.Element != nil {
 		operand = b.bindArray(s, array, base.Element)
+		if base.IsVector() {
+			operand = &plan.Expr{Kind: plan.ExprCast, Type: base, Args: []*plan.Expr{operand}, Cast: builtins.NewVectorCast(base), Explicit: true}
+		}
 	} else {
 		operand = b.bindExpr(s, node.Arg)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
-	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -18,9 +17,18 @@ func (m *mutationBinder) bindConflictAction(clause *pg.OnConflictClause) *plan.C
 		m.Fail(sqlstate.Errorf(sqlstate.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name").
 			WithHint("For example, ON CONFLICT (column_name)."))
 	}
-	action := &plan.ConflictAction{Arbiters: m.inferArbiters(clause.Infer)}
-	if slices.ContainsFunc(action.Arbiters, func(index *catalog.Index) bool { return index.Deferrable }) {
-		m.failf(sqlstate.ObjectNotInPrerequisiteState, "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters")
+	action := &plan.ConflictAction{}
+	action.Arbiters, action.ArbiterConditions = m.inferArbiters(clause.Infer)
+	for _, index := range slices.Clone(action.Arbiters) {
+		if !index.Deferrable {
+			continue
+		}
+		if clause.Infer != nil {
+			m.Fail(plan.NewDeferrableArbiterError())
+		}
+		// PostgreSQL tries the indexes in the order of their creation, and fails when it reaches this one.
+		action.Arbiters = slices.DeleteFunc(action.Arbiters, func(other *catalog.Index) bool { return other.OID >= index.OID })
+		action.RequiresConflict = true
 	}
 	action.Exclusions, action.Arbiters = plan.Partition(action.Arbiters, (*catalog.Index).IsCheckedLater)
 	if !isUpdate {
@@ -37,29 +45,37 @@ func (m *mutationBinder) bindConflictAction(clause *pg.OnConflictClause) *plan.C
 	return action
 }
 
-// inferArbiters returns the unique indexes that clause selects, which are all of them if it is nil.
-func (m *mutationBinder) inferArbiters(clause *pg.InferClause) []*catalog.Index {
+// inferArbiters returns the unique indexes that clause selects, which are all of them if it is nil, and plan.ConflictAction.ArbiterConditions.
+func (m *mutationBinder) inferArbiters(clause *pg.InferClause) ([]*catalog.Index, map[*catalog.Index]*plan.Expr) {
 	arbiters := slices.DeleteFunc(slices.Collect(m.table.IterateIndexes()), func(index *catalog.Index) bool { return !index.Unique && !index.IsCheckedLater() })
 	if clause == nil {
-		return arbiters
+		return arbiters, nil
 	}
 	if clause.Conname != "" {
-		return []*catalog.Index{m.resolveArbiterConstraint(clause.Conname)}
+		return []*catalog.Index{m.resolveArbiterConstraint(clause.Conname)}, nil
 	}
 	s := m.scope.withRelations([]*relation{m.output}, nil)
 	keys := make([]*plan.Expr, len(clause.IndexElems))
 	for i, node := range clause.IndexElems {
-		keys[i] = m.bindInferredKey(s.forClause("index expressions", forbidSubquery), node.GetIndexElem(), clause.Location)
+		keys[i] = m.normalizeInferredExpr(m.bindInferredKey(s.forClause("index expressions", forbidSubquery), node.GetIndexElem(), clause.Location))
 	}
-	conditions := listNormalizedTerms(m.bindCondition(s.forClause("index predicates", forbidSubquery), "WHERE", clause.WhereClause))
+	condition := m.normalizeInferredExpr(m.bindCondition(s.forClause("index predicates", forbidSubquery), "WHERE", clause.WhereClause))
+	arbiterConditions := map[*catalog.Index]*plan.Expr{}
 	arbiters = slices.DeleteFunc(arbiters, func(index *catalog.Index) bool {
-		return !index.IsDeclaredUnique() || !m.isInferred(index, keys, conditions)
+		if !index.IsDeclaredUnique() {
+			return true
+		}
+		proof := m.inferIndex(index, keys, condition)
+		if proof != nil && proof != proven {
+			arbiterConditions[index] = proof
+		}
+		return proof == nil
 	})
 	if len(arbiters) == 0 {
 		m.location = 0
-		m.failf(sqlstate.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
+		m.Fail(plan.NewMissingArbiterError())
 	}
-	return arbiters
+	return arbiters, arbiterConditions
 }
 
 func (m *mutationBinder) resolveArbiterConstraint(name string) *catalog.Index {
@@ -91,63 +107,26 @@ func (m *mutationBinder) bindInferredKey(s *scope, element *pg.IndexElem, locati
 	return m.bindExpr(s, node)
 }
 
-// isInferred reports whether index has exactly the given keys, in any order, and a predicate that conditions imply.
-func (m *mutationBinder) isInferred(index *catalog.Index, keys, conditions []*plan.Expr) bool {
+// inferIndex returns the proof that index has exactly the given keys, in any order, and a
+// predicate that condition implies.
+func (m *mutationBinder) inferIndex(index *catalog.Index, keys []*plan.Expr, condition *plan.Expr) *plan.Expr {
 	row := m.output.getUnderlying()
 	indexKeys := make([]*plan.Expr, len(index.Keys))
 	for i, key := range index.Keys {
 		if key.Expression != "" {
-			indexKeys[i] = m.bindStoredExpr(key.Expression, row)
+			indexKeys[i] = m.normalizeInferredExpr(m.bindStoredExpr(key.Expression, row))
 		} else {
 			indexKeys[i] = row.columns[m.table.FindColumnByID(key.ColumnID)].expr
 		}
 	}
-	if !m.containsAllExprs(keys, indexKeys) || !m.containsAllExprs(indexKeys, keys) {
-		return false
+	containsAll := func(set, subset []*plan.Expr) *plan.Expr {
+		return proveAll(subset, func(key *plan.Expr) *plan.Expr {
+			return proveAny(set, func(other *plan.Expr) *plan.Expr { return m.matchExprs(key, other) })
+		})
 	}
-	return index.Predicate == "" || m.containsAllExprs(conditions, listNormalizedTerms(m.bindStoredExpr(index.Predicate, row)))
-}
-
-func (m *mutationBinder) containsAllExprs(set, subset []*plan.Expr) bool {
-	normalized := make([]*plan.Expr, len(set))
-	for i, expr := range set {
-		normalized[i] = expr.Rewrite(m.normalizeInferredNode)
+	hasKeys := joinProofs(containsAll(keys, indexKeys), containsAll(indexKeys, keys))
+	if hasKeys == nil || index.Predicate == "" {
+		return hasKeys
 	}
-	return !slices.ContainsFunc(subset, func(expr *plan.Expr) bool {
-		return !slices.ContainsFunc(normalized, expr.Rewrite(m.normalizeInferredNode).Equal)
-	})
-}
-
-// normalizeInferredNode removes what differs between a statement and the stored text of the same expression: the spelling of a
-// date or time literal, and the cast of NULLIF, which storage formats 1 and 2 lack. It returns nil for any other node.
-func (m *mutationBinder) normalizeInferredNode(node *plan.Expr) *plan.Expr {
-	if node.Kind != plan.ExprCast {
-		return nil
-	}
-	switch arg := node.Args[0]; {
-	case arg.Kind == plan.ExprNullIf && arg.Args[0].Kind == plan.ExprCast && arg.Args[0].Args[0].Type.Is(node.Type):
-		return arg.Rewrite(m.normalizeInferredNode)
-	case arg.Kind == plan.ExprConstant && arg.Type.Is(types.Unknown) && !arg.Value.IsNull() && node.Cast.Eval != nil && !needsCatalog(node.Type):
-		if value, err := node.Cast.Eval(m.getFoldingContext(), arg.Value); err == nil {
-			return plan.NewConstant(value, node.Type)
-		}
-	}
-	return nil
-}
-
-// listNormalizedTerms splits a conjunction, and rewrites "x = true" as x and "x = false" as NOT x.
-func listNormalizedTerms(condition *plan.Expr) []*plan.Expr {
-	terms := plan.SplitConjunction(condition)
-	for i, term := range terms {
-		if term.Kind != plan.ExprOperator || term.Name != "=" {
-			continue
-		}
-		if constant := term.Args[1]; constant.Kind == plan.ExprConstant && constant.Type.Is(types.Bool) && !constant.Value.IsNull() {
-			terms[i] = term.Args[0]
-			if !constant.Value.GetBool() {
-				terms[i] = plan.NewBoolean(plan.ExprNot, term.Args[0])
-			}
-		}
-	}
-	return terms
+	return joinProofs(hasKeys, m.implyPredicate(condition, m.normalizeInferredExpr(m.bindStoredExpr(index.Predicate, row))))
 }

@@ -1,6 +1,8 @@
 package builtins
 
 import (
+	"slices"
+
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -102,6 +104,17 @@ func newTextConversion(source, target *sqlType) Cast {
 		cast.Volatility = Stable
 	}
 	return cast
+}
+
+// NewVectorCast converts an ARRAY constructor to target, an oidvector or an int2vector. Other arrays have no such cast.
+func NewVectorCast(target *sqlType) Cast {
+	return Cast{Eval: func(_ *Context, a datum) (datum, error) {
+		array := a.GetArray()
+		if len(array.Dimensions) > 1 || slices.ContainsFunc(array.Elements, datum.IsNull) {
+			return types.Null, sqlstate.Errorf(sqlstate.DatatypeMismatch, "array is not a valid %s", target)
+		}
+		return types.NewVector(array.Elements), nil
+	}}
 }
 
 func findArrayConversion(source, target *sqlType, context CastContext) (Cast, bool) {

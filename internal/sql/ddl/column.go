@@ -138,7 +138,11 @@ func (t *tableEditor) defineColumn(definition *pg.ColumnDef) ([]*pg.Constraint, 
 		case pg.ConstrType_CONSTR_NOTNULL:
 			column.NotNull = true
 		case pg.ConstrType_CONSTR_DEFAULT:
-			err = t.setDefault(column, constraint.RawExpr)
+			if t.pendingDefaults != nil {
+				t.pendingDefaults[len(t.table.Columns)-1] = constraint.RawExpr
+			} else {
+				err = t.setDefault(column, constraint.RawExpr)
+			}
 		case pg.ConstrType_CONSTR_IDENTITY:
 			err = t.addIdentity(column, constraint)
 		case pg.ConstrType_CONSTR_ATTR_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE,

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -34,6 +35,7 @@ func (e *executor) createTable(statement *pg.CreateStmt) error {
 	}
 	var constraints []*pg.Constraint
 	var likeClauses []*likeClause
+	t.pendingDefaults = map[int]*pg.Node{}
 	for _, element := range statement.TableElts {
 		switch element := element.Node.(type) {
 		case *pg.Node_ColumnDef:
@@ -51,6 +53,9 @@ func (e *executor) createTable(statement *pg.CreateStmt) error {
 			return err
 		}
 	}
+	if err := t.setPendingDefaults(); err != nil {
+		return err
+	}
 	// A foreign key can reference a key that LIKE copies.
 	isForeignKey := func(constraint *pg.Constraint) bool { return constraint.Contype == pg.ConstrType_CONSTR_FOREIGN }
 	if err := t.addConstraints(slices.DeleteFunc(slices.Clone(constraints), isForeignKey)); err != nil {
@@ -65,6 +70,21 @@ func (e *executor) createTable(statement *pg.CreateStmt) error {
 		return err
 	}
 	return t.save()
+}
+
+func (t *tableEditor) setPendingDefaults() error {
+	if len(t.pendingDefaults) == 0 {
+		return nil
+	}
+	if err := t.save(); err != nil {
+		return err
+	}
+	for _, position := range slices.Sorted(maps.Keys(t.pendingDefaults)) {
+		if err := t.setDefault(&t.table.Columns[position], t.pendingDefaults[position]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func checkCreateTableClauses(statement *pg.CreateStmt) error {

@@ -14,6 +14,8 @@ type tableEditor struct {
 	table *catalog.Table
 	// isNew is set if the current statement creates the table, which therefore has no rows to check or convert.
 	isNew bool
+	// pendingDefaults holds the defaults of a new table by column position, until they can name that table and its sequences.
+	pendingDefaults map[int]*pg.Node
 }
 
 // newTable returns the editor of a new, unsaved relation without columns.

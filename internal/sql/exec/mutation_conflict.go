@@ -17,6 +17,9 @@ type conflictResolver struct {
 	action    *plan.ConflictAction
 	condition evaluator
 	changes   assignments
+	// arbiterConditions parallels action.Arbiters, and arbiters has those that apply to the execution.
+	arbiterConditions []evaluator
+	arbiters          []*catalog.Index
 
 	// reads and results hold the arbiter keys of the batch. Those of a row end at its element of readEnds.
 	reads    []kv.Read
@@ -34,11 +37,30 @@ func newConflictResolver(operator *mutationOperator, action *plan.ConflictAction
 		r.condition, r.changes = e.compile(action.Condition), e.compileAssignments(action.Update, operator.base.Target.Table)
 		r.events = append(r.events, triggerEvent{event: catalog.TriggerOnUpdate, assignedPositions: action.Update.Positions})
 	}
+	for _, index := range action.Arbiters {
+		r.arbiterConditions = append(r.arbiterConditions, e.compile(action.ArbiterConditions[index]))
+	}
 	e.addCloser(func() {
 		clear(r.reads)
 		r.results = nil
 	})
 	return r
+}
+
+// selectArbiters precedes the first batch of an execution.
+func (r *conflictResolver) selectArbiters() error {
+	r.arbiters = r.arbiters[:0]
+	for i, index := range r.action.Arbiters {
+		if isInferred, err := testCondition(r.arbiterConditions[i]); err != nil {
+			return err
+		} else if isInferred {
+			r.arbiters = append(r.arbiters, index)
+		}
+	}
+	if len(r.arbiters) == 0 && len(r.action.Arbiters) > 0 {
+		return plan.NewMissingArbiterError()
+	}
+	return nil
 }
 
 // prepareBatch finalizes the rows, removes those that a trigger skips, and reads their conflicts.
@@ -71,7 +93,7 @@ func (r *conflictResolver) prepareBatch(batch *insertBatch) error {
 
 func (r *conflictResolver) addReads(row []types.Datum) error {
 	const typicalKeySize = 32
-	for _, index := range r.action.Arbiters {
+	for _, index := range r.arbiters {
 		key, err := r.writer.rows.GetEncoder(index).AppendUniqueKey(make([]byte, 0, typicalKeySize), row)
 		if err != nil {
 			return err
@@ -132,7 +154,10 @@ func (r *conflictResolver) upsertRow(ordinal int, row []types.Datum) (isAffected
 		if isExcluded, err := r.isExcluded(row); err != nil || isExcluded {
 			return false, false, err
 		}
-		err = r.writer.insertPreparedRow(row, r.action.Arbiters)
+		if r.action.RequiresConflict {
+			return false, false, plan.NewDeferrableArbiterError()
+		}
+		err = r.writer.insertPreparedRow(row, r.arbiters)
 		return err == nil, false, err
 	}
 	old := storedRow{key: getRowKey(pair), values: r.oldRow, readAt: r.execution.savepoint}

@@ -86,6 +86,11 @@ func (e *execution) buildInsert(node *plan.Insert) operator {
 
 func (o *insertOperator) open(int) error {
 	o.nextOrdinal = 0
+	if o.conflicts != nil {
+		if err := o.conflicts.selectArbiters(); err != nil {
+			return err
+		}
+	}
 	return o.start()
 }
 

@@ -11,15 +11,15 @@ import (
 // The OIDs of the objects that every database has. Built-in objects have PostgreSQL's.
 const (
 	heapMethodOID        catalog.OID = 2
-	systemRoleOID        catalog.OID = 10
+	systemRoleOID                    = catalog.SystemRoleOID
 	internalLanguageOID  catalog.OID = 12
 	sqlLanguageOID       catalog.OID = 14
 	defaultTablespaceOID catalog.OID = 1663
-	databaseOwnerRoleOID catalog.OID = 6171
+	databaseOwnerRoleOID             = catalog.DatabaseOwnerRoleOID
 	plpgsqlExtensionOID  catalog.OID = 13615
 	plpgsqlLanguageOID   catalog.OID = 13619
 	databaseOID          catalog.OID = 16382
-	userRoleOID          catalog.OID = 16383
+	userRoleOID                      = catalog.UserRoleOID
 
 	utf8Encoding = 6
 	localeName   = "C.UTF-8"
@@ -27,8 +27,7 @@ const (
 
 // listRoleNames returns the tenant's role, and those that own the built-in objects and the schema public.
 func listRoleNames(userName string) []catalog.NamedOID {
-	return []catalog.NamedOID{
-		{OID: systemRoleOID, Name: "pg_system"}, {OID: databaseOwnerRoleOID, Name: "pg_database_owner"}, {OID: userRoleOID, Name: userName}}
+	return append(slices.Clip(catalog.SystemRoles), catalog.NamedOID{OID: userRoleOID, Name: userName})
 }
 
 func findName(objects []catalog.NamedOID, oid catalog.OID) (string, bool) {

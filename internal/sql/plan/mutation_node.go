@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // MutationBase holds what every mutation node has. Such a node yields one row per affected row.
@@ -66,11 +67,25 @@ type Insert struct {
 type ConflictAction struct {
 	// Arbiters are the unique indexes, and Exclusions the exclusion constraints, whose conflicts take the action.
 	Arbiters, Exclusions []*catalog.Index
+	// ArbiterConditions has a condition over the parameters and literals for each of Arbiters that applies only if it holds.
+	ArbiterConditions map[*catalog.Index]*Expr
+	// RequiresConflict is set if a deferrable constraint follows the arbiters, so that a row without a conflict is an error.
+	RequiresConflict bool
 	// Update is nil for DO NOTHING. It and Condition read the existing row from Outputs, and the proposed row from
 	// Excluded.
 	Update    *Assignments
 	Condition *Expr
 	Excluded  []ColumnID
+}
+
+// NewMissingArbiterError returns the error of an ON CONFLICT clause that infers no index.
+func NewMissingArbiterError() error {
+	return sqlstate.Errorf(sqlstate.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
+}
+
+// NewDeferrableArbiterError returns the error of an ON CONFLICT clause that depends on a deferrable constraint.
+func NewDeferrableArbiterError() error {
+	return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters")
 }
 
 // Modify is UPDATE, DELETE or MERGE: for each row of Input, it takes the first action whose condition holds.
