@@ -307,3 +307,11 @@ func TestLargeUploadsDelayNoSmallChange(t *testing.T) {
 		})
 	}
 }
+
+func TestLeadershipOfTheFirstRangeKeepsAPendingSearchOfAllKeys(t *testing.T) {
+	t.Parallel()
+	queue := newJobQueue()
+	queue.addSpan(keys.ClusterSpan, 1)
+	queue.addSpan(keys.Span{Start: keys.ClusterSpan.Start, End: keys.DatabasesSpan.Start}, 2)
+	require.Equal(t, keys.ClusterSpan, queue.takeSpans()[string(keys.ClusterSpan.Start)])
+}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"container/list"
 	"sync"
 
@@ -104,7 +105,9 @@ func (q *jobQueue) addSpan(span keys.Span, now int64) {
 	if len(q.unsearchedSpans) == 0 {
 		q.unsearchedTime = now
 	}
-	q.unsearchedSpans[string(span.Start)] = span
+	if bytes.Compare(span.End, q.unsearchedSpans[string(span.Start)].End) > 0 {
+		q.unsearchedSpans[string(span.Start)] = span
+	}
 	sendSignal(q.earlyRoundRequests)
 }
 
