@@ -16,7 +16,7 @@ import (
 //
 // It also exposes a copy of the log, by what no tool can copy and a change of owner or mode leaves alone. The file names its own
 // inode and is often replaced, so neither a new file nor old content in the current file matches. The sentinel file is written once,
-// so a plain overwrite shows in its modification time, however recent the copy is.
+// so a plain overwrite shows in its modification time, however recent the copy is. The volume's ID exposes a restored snapshot.
 const (
 	checkpointName, newCheckpointName, sentinelName = "checkpoint", "checkpoint.new", "sentinel"
 	checksumLength                                  = 4
@@ -31,6 +31,7 @@ type checkpoint struct {
 	File         fileIdentity
 	SentinelTime int64
 	IsCopy       bool
+	VolumeID     uint32
 }
 
 // fileIdentity is zero on a filesystem in memory. The birth time tells apart two files with one inode number.
@@ -81,7 +82,7 @@ func (l *Log) writeCheckpoint(name string, sequence uint64) error {
 		if err != nil {
 			return 0, err
 		}
-		saved := checkpoint{Sequence: sequence, File: identity, SentinelTime: l.sentinelTime, IsCopy: l.IsCopy()}
+		saved := checkpoint{Sequence: sequence, File: identity, SentinelTime: l.sentinelTime, IsCopy: l.IsCopy(), VolumeID: l.volumeID}
 		data, _ := binary.Append(nil, binary.LittleEndian, saved) // The size is fixed.
 		length, err := file.WriteAt(binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable)), 0)
 		return length, errors.Join(err, file.SyncData())
@@ -110,6 +111,8 @@ func (l *Log) recoverCheckpoint() error {
 	}
 	if l.sentinelTime, err = l.openSentinel(); err != nil {
 		return err
+	} else if l.volumeID, err = withFile(l.fs, l.fs.PathJoin(l.directory, sentinelName), readVolumeID); err != nil {
+		return err
 	}
 	if _, err := binary.Decode(data, binary.LittleEndian, &saved); err != nil || !isIntact {
 		// Only the frames of this storage format record the oldest segment, and each of those follows a whole checkpoint.
@@ -119,7 +122,8 @@ func (l *Log) recoverCheckpoint() error {
 		if err != nil {
 			return err
 		}
-		l.isCopy.Store(saved.IsCopy || saved.File != identity || saved.SentinelTime != l.sentinelTime)
+		isOnAnotherVolume := saved.VolumeID != l.volumeID && saved.VolumeID != 0 && l.volumeID != 0
+		l.isCopy.Store(saved.IsCopy || saved.File != identity || saved.SentinelTime != l.sentinelTime || isOnAnotherVolume)
 	}
 	return l.ReplaceCheckpoint(saved.Sequence)
 }

@@ -59,6 +59,7 @@ type Log struct {
 	readBytes       int
 
 	sentinelTime int64
+	volumeID     uint32
 	isCopy       atomic.Bool
 }
 

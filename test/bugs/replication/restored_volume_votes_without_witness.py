@@ -1,55 +1,10 @@
 """A node that returns with an old disk catches up before it votes.
 
-Rows are committed on two nodes while the third is down. All nodes then fail. One of the two returns from a snapshot of its volume, and
-starts beside the third while the intact node is down and the backup store is gone. With CONTROL=1, the node
-keeps its current volume.
+The node's volume is rolled back in place, and no witness is left. restored_volume_steps.py has the steps.
 """
-import os
-import shutil
-import signal
-import subprocess
-import time
-
-from cluster import Cluster, IS_CONTROL, run_case
-from helpers import stop_node
-from loop_disks import create_cluster_directory, enter_mount_namespace
-from old_disk_steps import create_table, list_ids
-
-ROW_COUNT, DISK_MIB = 100, 1024
-
-
-def run_command(*command):
-    subprocess.run(command, check=True)
-
-
-def check():
-    with create_cluster_directory(DISK_MIB) as directory, Cluster("--query-nodes", "1", directory=directory) as cluster:
-        connection = create_table(cluster)
-        intact_node, restored_node, lagging_node = cluster.get_nodes("storage")
-        query_node, mount_point = cluster.get_nodes("query")[0], restored_node["data_dir"]
-        image = os.path.join(os.path.dirname(directory), "disk-2.img")
-        time.sleep(2)
-        stop_node(cluster, lagging_node)
-        cluster.signal_node(restored_node, signal.SIGSTOP)
-        run_command("fsfreeze", "--freeze", mount_point)
-        run_command("cp", "--sparse=always", image, image + ".snapshot")
-        run_command("fsfreeze", "--unfreeze", mount_point)
-        cluster.signal_node(restored_node, signal.SIGCONT)
-        for row_id in range(ROW_COUNT):
-            connection.execute("INSERT INTO item VALUES (%s)", [row_id])
-        for node in (intact_node, restored_node, query_node):
-            cluster.kill_node(node)
-        shutil.rmtree(os.path.join(directory, "backup"))
-        if not IS_CONTROL:
-            run_command("umount", mount_point)
-            run_command("mount", "-o", "loop", image + ".snapshot", mount_point)
-        for node in (restored_node, lagging_node, query_node):
-            cluster.restart_node(node)
-        time.sleep(8)
-        ids = list_ids(cluster)
-        if ids is not None and len(ids) != ROW_COUNT:
-            return f"of {ROW_COUNT} acknowledged rows, a query returned {len(ids)}"
-
+from cluster import run_case
+from loop_disks import enter_mount_namespace
+from restored_volume_steps import check_restored_volume
 
 enter_mount_namespace()
-run_case(check)
+run_case(lambda: check_restored_volume(is_in_place=True))
