@@ -2,6 +2,7 @@ package backup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,4 +74,27 @@ func TestRepeatedDeletionSparesTheDatabaseOfAnotherCluster(t *testing.T) {
 	report, err := Recovery{Source: source.config.Store, Target: target.config, TargetClusterID: "second"}.Run(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, 1, report.RestoredCount)
+}
+
+func TestLateTombstoneOfANameSparesItsNextDatabase(t *testing.T) {
+	t.Parallel()
+	for name, isFlushed := range map[string]bool{"by the uploader": false, "by a request": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, fastInterval)
+			f.createDatabase("other")
+			f.waitUntilUploaded()
+			f.stopUploader()
+			require.ErrorIs(t, f.DeleteDatabase(t.Context(), "app"), kv.ErrDatabaseNotFound)
+			database := f.createDatabase("app")
+			database.commitRows(makeRows(8, 0, 1, "after the deletion"))
+			f.timeOffset.Add(int64(time.Minute))
+			if isFlushed {
+				require.NoError(t, f.reader.FlushDeletions(t.Context(), "app"))
+			}
+			f.restartNode()
+			f.waitUntilUploaded()
+			recovered, _ := f.recoverFleet(Recovery{})
+			require.Equal(t, database.expected, exportRows(t, recovered, "app"))
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -157,8 +158,8 @@ func (s *Store) findMissingExtents(ctx context.Context, extents []message.Extent
 
 // FlushDeletions returns once the store has the tombstone of every deleted database of a name.
 func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
-	databaseIDs, err := r.config.Client.OpenChangeLog(name).ListDeletions(ctx)
-	if err != nil || len(databaseIDs) == 0 {
+	deletionTimes, err := r.config.Client.OpenChangeLog(name).ListDeletions(ctx)
+	if err != nil || len(deletionTimes) == 0 {
 		return err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, errNoProgress)
@@ -170,8 +171,10 @@ func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 	if err == nil {
 		err = r.config.Store.waitForConfirmation(ctx)
 	}
-	for index := 0; err == nil && index < len(databaseIDs); index++ {
-		err = r.config.Store.writeTombstone(ctx, databaseKey{name: name, id: databaseIDs[index]}, r.config.getTime())
+	for id, deletionTime := range deletionTimes {
+		if err == nil {
+			err = r.config.Store.writeTombstone(ctx, databaseKey{name: name, id: id}, cmp.Or(deletionTime, r.config.getTime()))
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("%w, so a restore of the fleet would undo the deletion of %q: %w", kv.ErrHistoryUnavailable, name, err)
@@ -248,7 +251,7 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 	return func(yield func([]kv.Pair, error) bool) {
 		for pairs, err := range r.config.Store.replayChain(ctx, chain, target) {
 			if isMissingObject(err) && r.isChainLost(ctx, database, target, chain) {
-				err = fmt.Errorf("%w; copy the tombstones and objects of the former store to this one, in the order of docs/backup.md: %w", kv.ErrHistoryMissing, err)
+				err = fmt.Errorf("%w; docs/backup.md says whether and how the history of a former store can be copied: %w", kv.ErrHistoryMissing, err)
 			} else if err != nil {
 				err = fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
 			}

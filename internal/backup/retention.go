@@ -55,7 +55,7 @@ func (c *Config) removeExtents(ctx context.Context, database databaseKey, extent
 
 // finishDeletion uploads the tombstone of a deleted database, and then makes its extents garbage.
 func (c *Config) finishDeletion(ctx context.Context, database databaseKey, storeID uint64) error {
-	if err := c.Store.writeTombstone(ctx, database, c.getTime()); err != nil {
+	if err := c.uploadTombstone(ctx, database); err != nil {
 		return err
 	} else if err := c.Store.checkIdentity(ctx, storeID); err != nil {
 		return err

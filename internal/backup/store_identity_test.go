@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"maps"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -135,9 +136,9 @@ func TestFlushAndDeletionDoNotCountForAnotherIdentity(t *testing.T) {
 
 	require.NoError(t, f.DeleteDatabase(ctx, "app"))
 	require.ErrorIs(t, f.config.applyDefaults().finishDeletion(ctx, databaseKey{name: "app", id: database.id}, otherID), os.ErrNotExist)
-	unfinishedIDs, err := log.ListDeletions(ctx)
+	deletionTimes, err := log.ListDeletions(ctx)
 	require.NoError(t, err)
-	require.Equal(t, []kv.Version{database.id}, unfinishedIDs)
+	require.Equal(t, []kv.Version{database.id}, slices.Collect(maps.Keys(deletionTimes)))
 }
 
 func TestUploadToAStoreThatWasJustUnmountedIsNotIndexed(t *testing.T) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -44,12 +45,21 @@ func (s *Store) makeTombstoneKey(database databaseKey) string {
 	return fmt.Sprintf("%s%s.%d.%s", tombstonePrefix, database.name, database.id, s.clusterID)
 }
 
-// writeTombstone first puts now in the name of another object, because a copy of the store has new modification times.
-func (s *Store) writeTombstone(ctx context.Context, database databaseKey, now int64) error {
+// uploadTombstone dates a tombstone by its deletion. After an outage of the store, the upload follows the changes of a later database.
+func (c *Config) uploadTombstone(ctx context.Context, database databaseKey) error {
+	deletionTimes, err := c.Client.OpenChangeLog(database.name).ListDeletions(ctx)
+	if err != nil {
+		return err
+	}
+	return c.Store.writeTombstone(ctx, database, cmp.Or(deletionTimes[database.id], c.getTime()))
+}
+
+// writeTombstone first puts deletionTime in the name of another object, because a copy of the store has new modification times.
+func (s *Store) writeTombstone(ctx context.Context, database databaseKey, deletionTime int64) error {
 	key := s.makeTombstoneKey(database)
 	exists, err := s.hasKey(ctx, key)
 	if err == nil && !exists {
-		err = s.writeMarker(ctx, fmt.Sprintf("%s%s.%d", deletionTimePrefix, strings.TrimPrefix(key, tombstonePrefix), now))
+		err = s.writeMarker(ctx, fmt.Sprintf("%s%s.%d", deletionTimePrefix, strings.TrimPrefix(key, tombstonePrefix), deletionTime))
 	}
 	if err != nil {
 		return err

@@ -314,7 +314,7 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 		if errors.Is(err, errUnconfirmedDirectory) {
 			// The deletion stays unfinished until the search that follows a confirmation or another identity.
 			u.hasUnconfirmedDeletion.Store(true)
-			return nil, u.config.Store.writeTombstone(ctx, run.database, u.config.getTime())
+			return nil, u.config.uploadTombstone(ctx, run.database)
 		} else if err == nil {
 			err = u.config.finishDeletion(ctx, run.database, exported.storeIDs[0])
 		}

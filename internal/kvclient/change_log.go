@@ -259,15 +259,21 @@ func (l ChangeLog) ListExtents(ctx context.Context, list *message.ListExtents) (
 	return extents, nil
 }
 
-// ListDeletions returns the IDs of the name's deleted databases whose tombstone may not be uploaded.
-func (l ChangeLog) ListDeletions(ctx context.Context) (databaseIDs []kv.Version, err error) {
+// ListDeletions returns the deleted databases whose tombstones the backup store may lack. Each ID maps to the deletion's time in
+// Unix microseconds, or to zero if that is not recorded.
+func (l ChangeLog) ListDeletions(ctx context.Context) (map[kv.Version]int64, error) {
 	response, err := l.callHome(ctx, &message.ListDeletions{})
 	if err != nil {
 		return nil, err
 	}
+	deletionTimes := map[kv.Version]int64{}
 	for _, pair := range response.Results[0].Pairs {
 		decoder := codec.NewDecoder(pair.Value)
-		databaseIDs = append(databaseIDs, kv.Version(decoder.ReadUint()))
+		databaseID := kv.Version(decoder.ReadUint())
+		deletionTimes[databaseID] = 0
+		if decoder.HasMore() {
+			deletionTimes[databaseID] = decoder.ReadInt()
+		}
 	}
-	return databaseIDs, nil
+	return deletionTimes, nil
 }

@@ -90,7 +90,7 @@ func (a *attempt) describeChange(pending *proposal, version kv.Version) message.
 // logDeletionLocked stores the obligation to upload a tombstone, which does not expire.
 func (a *attempt) logDeletionLocked(pending *proposal) {
 	listener, name, databaseID := a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix), a.header.GetCreationVersion()
-	writeDeletion(&a.writer, a.tenant.prefix, databaseID, listener != nil || a.view.backup.StoreID != 0)
+	writeDeletion(&a.writer, listener, a.tenant.prefix, databaseID, listener != nil || a.view.backup.StoreID != 0)
 	a.view.backup = message.BackupState{}
 	if listener != nil {
 		pending.reportToBackup = func() { listener.ObserveDeletion(name, databaseID) }

@@ -14,10 +14,14 @@ import (
 // absentDatabaseID stands for any database that a backup has under a name that was deleted while this cluster had none.
 const absentDatabaseID kv.Version = 0
 
-// writeDeletion records a deletion for good. If needsTombstone is set, it also stores the obligation to upload one.
-func writeDeletion(writer *mvcc.Writer, databasePrefix []byte, databaseID kv.Version, needsTombstone bool) {
+// writeDeletion records a deletion for good. If needsTombstone is set, it also stores the obligation to upload one, with the
+// deletion's time if listener is not nil.
+func writeDeletion(writer *mvcc.Writer, listener BackupListener, databasePrefix []byte, databaseID kv.Version, needsTombstone bool) {
 	suffix, value := makeBackupSuffix(databaseID), codec.AppendUint(nil, databaseID)
 	writer.Set(keys.DeletedIDSpace, databasePrefix, suffix, value)
+	if listener != nil {
+		value = codec.AppendInt(value, listener.GetWallTime().UnixMicro())
+	}
 	if needsTombstone {
 		writer.Set(keys.DeletionSpace, databasePrefix, suffix, value)
 	}
@@ -75,7 +79,7 @@ func (a *attempt) deleteAbsentDatabase() error {
 			databaseIDs = append(databaseIDs, version)
 		}
 		for _, id := range databaseIDs {
-			writeDeletion(&a.writer, a.tenant.prefix, id, listener != nil)
+			writeDeletion(&a.writer, listener, a.tenant.prefix, id, listener != nil)
 		}
 		if listener != nil {
 			pending.reportToBackup = func() {

@@ -164,7 +164,7 @@ func (r *recoveryRewriter) deleteDatabase(prefix []byte, header kv.Header) {
 	r.writer.Set(keys.UsageSpace, prefix, nil, nil)
 	r.writer.DeleteSpaceSpan(keys.SnapshotSpace, makeHomeRecordSpan(prefix))
 	r.writer.Set(keys.TaskSpace, prefix, makeTaskSuffix(task.MakeKey()), task.Encode())
-	writeDeletion(&r.writer, prefix, databaseID, true)
+	writeDeletion(&r.writer, nil, prefix, databaseID, true)
 	r.command.SizeDelta -= headerSize
 	r.command.DatabaseCountDelta--
 }
