@@ -53,25 +53,32 @@ That stops the script below, whose snapshot follows L's stop. But it breaks 1, a
 The choice is therefore between the promises. The first is kept: its case is any power failure from which one machine does not return, and the other needs a restored volume
 beside two more faults.
 
-The proof covers a restore with no reachable witness, and nothing else. Two neighboring cases are open by choice:
+A review found the proof sound, with one assumption: everything that R can read at its start is rolled back. Three neighboring cases follow from that.
 
-| Case | What would close it | Why it is not done |
-| --- | --- | --- |
-| A witness is reachable, but the disk lacks only about the last second (two through a query node) | Writing to the witness before each acknowledgment, while it answers | Every commit would wait for the object store. Only [deletions](pre-upgrade-copies-revive-database.md) do. |
-| The snapshot is restored to a new volume, whose serial number differs | Recording the serial number | It is specific to each platform, hidden in most containers, and unchanged by a rollback in place. |
+**A snapshot on a new volume** has another name, so this case is now closed. The checkpoint holds a hash of the volume's serial number, WWID or UUID, which Linux shows in
+`/sys/dev/block`. Another name marks the log as a copy, which only waits for its peers. A missing name, on either side, marks nothing. The device number was rejected because
+it changes at a reboot, and the filesystem's UUID because a snapshot keeps it. Only loop devices and this machine's virtio attribute were tried, and no cloud's volumes. LVM keeps its UUID on restored disks.
+
+**A reachable witness, and a disk that lacks only the last second,** is the same proof: the witness has heard nothing after t, so it holds the same in both runs, and any refusal
+would also hit each power failure under load. The snapshot can be from just before any acknowledgment. So the only fix is to write to a witness between each log write and its acknowledgment.
+[Deletions](pre-upgrade-copies-revive-database.md) do that, and their median rose from 6 to 8 ms to 12 to 18 ms with a local directory as the store. It was not built for commits. They must continue without the store,
+so each would pay for an object store's write, and the case would stay open whenever the store is slow.
+
+**A rollback in place of only the data volume** could be exposed by a file on another local disk. A node has none: its unit can write only to its data directory, and a container's own files end with it. That needs a
+second volume for each node, and does not cover a snapshot of the machine, so it was not built.
 
 A resumed virtual machine also restores its memory, so it cannot tell that it has started again. It is the same argument with "paused at t" as the second run:
 until a message arrives from something that heard it after t, the two are identical. It now asks the witnesses each second while it writes or
 misses a peer. Asking before each vote would not help, since a resumed leader needs no vote. A disk that ignores `fsync` is a volume restored to
 shortly before the power failure. None of this ran on a real virtual machine.
 
-**Cost.** With five replicas, a peer that is ahead but reaches only the restarted node can block an election that needs that node, until a link heals or
-the peer stops. Ignoring it would discard the one proof of a longer log. A start takes 2.5 s in place of 1 s if a peer is down, and up to 2.5 s if the backup store does not answer. A node that writes makes one GET
+**Cost.** With five replicas, a peer that is ahead but reaches only the restarted node blocks an election that needs that node, until a link heals or
+the peer stops. The simulation shows that with and without a lost acknowledgment, and the restarted node has the same disk in both. A timeout would therefore lose a commit of which it has seen proof. A start takes 2.5 s in place of 1 s if a peer is down, and up to 2.5 s if the backup store does not answer. A node that writes makes one GET
 and one PUT per second, and six small calls. It also
 replaces one small file twice per second. A copied directory needs its peers once; if one never returns, the operator needs the new flag `--accept-old-disk`. A cluster
 restored from disk copies of this format needs an empty backup store.
 
-**Tests.** `internal/storage/simulation/old_disk_test.go`, `TestCopiedLogIsRecognized`, `TestBackupStoreExposesARestoredVolume`,
+**Tests.** `internal/storage/simulation/old_disk_test.go`, `TestCopiedLogIsRecognized`, `TestLogOnAnotherVolumeIsACopy`, `TestBackupStoreExposesARestoredVolume`,
 `TestQueryNodeExposesARestoredVolume`; test/bugs/replication-leads/{old_copy_votes_with_all_peers,old_copy_votes_without_peer},
-test/bugs/replication/{old_copy_overwrites_files,chown_keeps_node_from_majority,waiting_node_reports_health,recovery_refuses_old_survivor,upgrade_after_rollback_never_serves,accepted_old_disks_*}. The last three now also accept a refusal that names the cause.
-test/bugs/replication/restored_volume_votes_without_witness shows what remains, and is expected to fail.
+test/bugs/replication/{restored_new_volume_votes,old_copy_overwrites_files,chown_keeps_node_from_majority,waiting_node_reports_health,recovery_refuses_old_survivor,upgrade_after_rollback_never_serves,accepted_old_disks_*}. The last three now also accept a refusal that names the cause.
+test/bugs/replication/restored_volume_votes_without_witness shows what remains, and is expected to fail. It used to restore to a new volume, as restored_new_volume_votes does, and now rolls back in place.

@@ -73,6 +73,40 @@ func TestOldDiskDefersToALivePeerThatRemembersNothing(t *testing.T) {
 	c.requireCommitSurvives()
 }
 
+// Of five replicas, nodes 1 and 2 have an entry, and node 1 reaches only node 3, which restarts. Node 3 cannot tell whether it has
+// acknowledged that entry, so the majority of nodes 3 to 5 waits in both cases.
+func TestMajorityOfFiveDefersToALongerLogThatOneMemberReaches(t *testing.T) {
+	for _, isAcknowledged := range []bool{true, false} {
+		c := newQuiescentCluster(t, 5, 1)
+		for _, added := range c.nodes[3:] {
+			c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, added.id))
+			c.completeOperation(leftKey, bindNode((*replica.Store).PromoteLearner, added.id))
+		}
+		c.runFor(2 * time.Second)
+		ahead, restarted := c.nodes[0], c.nodes[2]
+		oldDisk := restarted.copyDisk()
+		c.nodes[3].crash()
+		c.nodes[4].crash()
+		if !isAcknowledged {
+			restarted.crash()
+		}
+		require.Equal(t, isAcknowledged, c.tryIncrement(ahead, 0, 20*time.Millisecond))
+		for _, n := range c.nodes[:3] {
+			n.crash()
+		}
+		restarted.memory = oldDisk
+		c.filter = func(route link, _ replica.MessageClass) bool {
+			return route.from != ahead.id && route.to != ahead.id || route.from == restarted.id || route.to == restarted.id
+		}
+		for _, n := range []*node{ahead, restarted, c.nodes[3], c.nodes[4]} {
+			n.start()
+		}
+		require.False(t, c.runUntil(20*time.Second, func() bool { return c.isServedWithout(nil) }))
+		c.filter = nil
+		require.EqualValues(t, 4, c.completeIncrement(0).readCounter(0), "the longer log has won")
+	}
+}
+
 func TestCopiedDiskWaitsForItsPeers(t *testing.T) {
 	c := newOldDiskCluster(t, time.Second)
 	c.intact.crash()
