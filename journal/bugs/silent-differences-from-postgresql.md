@@ -35,6 +35,9 @@ manual's own lists of differences.
 | `'5'::text::interval hour`, and such a PL/pgSQL value, gave 5 hours instead of none. A parameter of such a domain gave none instead of 5 hours. | Every conversion from text passed the modifier to the input function, and no parameter did. | Only literals, `COPY` and the parameters of a domain do. | `TestSQL/types/interval_modifier_input` |
 | A transaction's second update of a row did not check a `NOT VALID` foreign key. | Only changed keys were checked. | A row that the transaction has written is checked. Updates of such a table are no longer sent as patches, which costs a round trip. The statements of a hot row's batch do not count for each other. | `TestSQL/dml/not_valid_foreign_key`, `TestBatchDoesNotRecheckNotValidForeignKey` |
 | `SELECT nextval('s'), nextval('s') ORDER BY 1` took two values. `WITH TIES` compared new values of a volatile sort key. | Each occurrence was evaluated. | The select list and `WITH TIES` read the key's register. Equal columns in a view of an earlier release stay independent, because its text omits a repeated key. | `TestSQL/query/volatile_sort_keys` |
+| `jsonb_object_agg_unique` reported a duplicate key before a later NULL key. | PostgreSQL checks a `jsonb` object's keys at its end. | The same order | `TestSQL/functions/unique_json_keys` |
+| `to_char` printed `NaN` under `TH`. | Missing check | `22P02` | `TestSQL/functions/ordinal_of_nan` |
+| A routine's write that matched no row passed in a read-only transaction. | Only the client's statement and each written key were checked. | The routine's statements are too. | `TestSQL/plpgsql/read_only_statements` |
 | An aggregate over a correlated `WITH` query gave `42803`. | The outer columns of that query moved the aggregate to their level. | An aggregate that names no column stays at its level. | `TestSQL/query/aggregate_over_common_table` |
 
 | Random inputs, compared with PostgreSQL 17 | Differed before | Differ now |

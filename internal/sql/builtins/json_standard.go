@@ -94,6 +94,8 @@ type jsonAggregator struct {
 	cast    Cast
 	keys    map[string]bool // Set if IsUnique is.
 	hasRow  bool
+	// duplicateErr is the first duplicate key of a jsonb object, which PostgreSQL reports only after the last entry.
+	duplicateErr error
 }
 
 func (a *jsonAggregator) Add(ctx *Context, args []datum) error {
@@ -137,8 +139,11 @@ func (a *jsonAggregator) readKey(ctx *Context, keyType *sqlType, key datum) (str
 	if err != nil || !a.IsUnique {
 		return text, err
 	}
-	if a.keys[text] {
-		return "", sqlstate.Errorf(duplicateJSONKey, "duplicate JSON object key value: %s", jsonb.AppendQuoted(nil, text))
+	if a.keys[text] && a.duplicateErr == nil {
+		a.duplicateErr = sqlstate.Errorf(duplicateJSONKey, "duplicate JSON object key value: %s", jsonb.AppendQuoted(nil, text))
+	}
+	if a.duplicateErr != nil && !a.builder.flavor.isBinary {
+		return "", a.duplicateErr
 	}
 	if a.keys == nil {
 		a.keys = map[string]bool{}
@@ -148,8 +153,8 @@ func (a *jsonAggregator) readKey(ctx *Context, keyType *sqlType, key datum) (str
 }
 
 func (a *jsonAggregator) GetResult(ctx *Context) (datum, error) {
-	if !a.hasRow {
-		return types.Null, nil
+	if !a.hasRow || a.duplicateErr != nil {
+		return types.Null, a.duplicateErr
 	}
 	document, err := a.builder.finish(ctx)
 	if err != nil {

@@ -284,7 +284,8 @@ func (e *Executor) planQuery(p *portal.Portal, source *compiler.Statement, node 
 
 func isTemporary(table *catalog.Table) bool { return catalog.IsTemporary(table.OID) }
 
-func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.Statement, parameters []types.Datum) (err error) {
+// checkAccessMode rejects a statement that writes or locks rows in a read-only transaction, whatever rows it matches.
+func (e *Executor) checkAccessMode(command string, compiled *exec.Statement) error {
 	// The runner checks each write of a statement that may change only temporary tables.
 	if e.Runner.IsReadOnly() && (compiled.Explain == nil || compiled.Explain.Analyze) && !slices.ContainsFunc(compiled.Tables, isTemporary) {
 		if compiled.ModifiesData {
@@ -292,6 +293,13 @@ func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.S
 		} else if compiled.LocksRows {
 			return e.Runner.CheckWritable("SELECT FOR UPDATE")
 		}
+	}
+	return nil
+}
+
+func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.Statement, parameters []types.Datum) (err error) {
+	if err := e.checkAccessMode(command, compiled); err != nil {
+		return err
 	}
 	if compiled.ModifiesData || compiled.LocksRows || compiled.CallsUserFunctions || compiled.Volatility == builtins.Volatile {
 		if err := e.environment.RequireLogin(); err != nil {

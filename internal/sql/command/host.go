@@ -108,6 +108,10 @@ func (h *host) RollbackTo(target any) {
 	}
 }
 
+func (h *host) CheckAccessMode(command string, compiled *exec.Statement) error {
+	return (*Executor)(h).checkAccessMode(command, compiled)
+}
+
 func (h *host) IsInBlock() bool { return h.Runner.IsInAnyBlock() }
 
 func (h *host) EndTransaction(isCommit, isChained bool) error {

@@ -283,12 +283,30 @@ const stepsPerQuery, stepsPerExpression = 8, 4
 
 func (f *frame) startQuery(planned *query, parameters []types.Datum) (*exec.Cursor, error) {
 	f.environment.Meter.CountSteps(stepsPerQuery)
+	if planned.ModifiesData || planned.LocksRows {
+		if err := f.runtime.host.CheckAccessMode(planned.getCommand(), planned.Statement); err != nil {
+			return nil, err
+		}
+	}
 	cursor, err := planned.Start(f.environment, parameters[:len(planned.ParameterTypes)])
 	if savepoint := f.runtime.stableSavepoint; err == nil && savepoint != 0 {
 		cursor.HideWritesSince(savepoint)
 	}
 	return cursor, err
 }
+
+// getCommand returns the keyword of the statement.
+func (q *query) getCommand() string {
+	switch mutation := q.Query.Mutation.(type) {
+	case *plan.Insert:
+		return "INSERT"
+	case *plan.Modify:
+		return commandKeywords[mutation.Command]
+	}
+	return "SELECT"
+}
+
+var commandKeywords = map[string]string{"Update": "UPDATE", "Delete": "DELETE", "Merge": "MERGE"}
 
 func (f *frame) checkTransaction() error {
 	return f.environment.Txn.Check(f.environment.StatementContext)

@@ -51,6 +51,8 @@ type Host interface {
 	CloseCursor(name string) error
 	// GetSessionSetting returns a run-time parameter without the effects of SET LOCAL.
 	GetSessionSetting(name string) string
+	// CheckAccessMode rejects a statement that writes or locks rows in a read-only transaction. command names it in the error.
+	CheckAccessMode(command string, statement *exec.Statement) error
 	// IsInBlock reports whether the statement is part of an explicit or implicit transaction block.
 	IsInBlock() bool
 	// EndTransaction computes the remaining rows of locking cursors, commits or rolls back, and starts a new transaction.

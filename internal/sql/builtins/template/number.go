@@ -146,6 +146,9 @@ func (f *NumberFormat) format(value decimal.Decimal, scale int) ([]byte, error) 
 		isNegative:   value.Sign() < 0,
 		isFilled:     isFilled,
 	}
+	if _, isOrdinal := f.keywords["TH"]; isOrdinal && !value.IsFinite() && !w.isNegative && !f.hasPoint && !strings.HasPrefix(w.digits, "#") {
+		return nil, sqlstate.Errorf(sqlstate.InvalidTextRepresentation, `"%s" is not a number`, value)
+	}
 	w.omitsPoint = isFilled && (scale == 0 || !value.IsFinite()) && !strings.HasPrefix(w.digits, "#")
 	w.output = make([]byte, 0, len(f.nodes)+1)
 	for _, next := range f.nodes {
