@@ -1,0 +1,11 @@
+# Stalls that earlier runs on VMs left unexplained
+
+**Found by** a review of the journal. Three were tried again at `53c5689`, on one busy machine of 32 cores without added latency. None recurred, which does not refute them for a real network.
+
+| Earlier observation | Attempt | Result |
+| --- | --- | --- |
+| Split databases acknowledged no write for 1.09 s between faults | Two runs of `workload verify --no-faults` for 40 s, with five storage nodes and ranges of 1 MiB: 196 splits and 244 moves | No stall reached 0.5 s. |
+| One of 88 upserts of 10 MB got `57P03` | 88 such upserts in eight databases, on five storage nodes of 2 GiB | All succeeded, in at most 6.5 s. |
+| Three clones of 204 MB did not end in 70 s | Three clones of 200 MB of compressible rows | 2.0 to 2.6 s each |
+
+The p99 of 1.3 s of hot upserts was not tried, because it needs 20,000 upserts/s on idle machines.
