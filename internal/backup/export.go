@@ -250,7 +250,9 @@ func (e *export) writeImage(ctx context.Context, extent message.Extent, incarnat
 	}
 	writer := e.startImage(extent)
 	defer writer.abort()
-	if isNewDatabase := extent.From == 0 && !mayHaveDrops; !isNewDatabase {
+	// A database of storage format 1 also has the cursor 0, until its first change.
+	firstIncarnation := cmp.Or(e.page.Header.FirstIncarnation, e.page.Header.Incarnation)
+	if isNewDatabase := extent.From == 0 && !mayHaveDrops && incarnation == firstIncarnation; !isNewDatabase {
 		if writer.entry.snapshotChanges, err = e.encodeSnapshots(ctx, extent.To); err != nil {
 			return err
 		}
