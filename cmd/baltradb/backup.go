@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/devcluster"
 	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 )
 
 const connectTimeout, firstUploadTimeout = time.Minute, 20 * time.Second
@@ -30,9 +31,18 @@ func (f backupFlags) openBackup(ctx context.Context) (config backup.Config, err 
 	if config.Window = f.RestoreWindow; config.Window < backup.MinWindow {
 		return config, fmt.Errorf("--restore-window is %v, expected at least %v", config.Window, backup.MinWindow)
 	} else if f.BackupURL != "" {
-		config.Store, err = backup.OpenStore(ctx, f.BackupURL)
+		config.Store, err = openSourceStore(ctx, f.BackupURL)
 	}
 	return config, err
+}
+
+// openSourceStore opens a store from which states are read.
+func openSourceStore(ctx context.Context, location string) (*backup.Store, error) {
+	store, err := backup.OpenStore(ctx, location)
+	if err == nil {
+		store.FilterDrops = catalog.SelectUnusedSpans
+	}
+	return store, err
 }
 
 type backupCommands struct {
@@ -77,7 +87,7 @@ func (c *restoreBackupCommand) connectToTarget(ctx context.Context) (*control.Cl
 }
 
 func (c *restoreBackupCommand) Run(ctx context.Context) error {
-	store, err := backup.OpenStore(ctx, c.BackupURL)
+	store, err := openSourceStore(ctx, c.BackupURL)
 	if err != nil {
 		return err
 	}

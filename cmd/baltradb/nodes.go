@@ -83,6 +83,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		ReadLease:        c.ReadLease,
 		AcceptsOldDisk:   c.AcceptOldDisk,
 		IndexIDCounter:   concurrency.CounterRecord{Key: catalog.CountersKey, Advance: catalog.SkipLostIndexIDs},
+		FilterDrops:      catalog.SelectUnusedSpans,
 		CacheSize:        cacheSize,
 		Backup:           backupConfig,
 		Placement:        c.Placement.makeConfig(),

@@ -51,6 +51,9 @@ type replay struct {
 	fetches []func() ([]byte, error)
 
 	writes recordstore.Store
+	// drops await the end of the catalog, which precedes every other key and is collected in catalogPairs meanwhile.
+	drops        []keys.Span
+	catalogPairs []kv.Pair
 	// liveSpans are those that no change has dropped, and that the output has not passed.
 	liveSpans []keys.Span
 
@@ -126,13 +129,19 @@ func (r *replay) visitChain(ctx context.Context, target position, visit func(ind
 }
 
 func (r *replay) loadChanges(ctx context.Context, target position) error {
-	var drops []keys.Span
-	err := r.visitChain(ctx, target, func(_ int, change *message.Change) error {
-		drops = append(drops, change.Drops...)
+	r.liveSpans = []keys.Span{keys.RelativeSpan}
+	return r.visitChain(ctx, target, func(_ int, change *message.Change) error {
+		r.drops = append(r.drops, change.Drops...)
 		return message.VisitWrites(change.Writes, func(key, value []byte) error { return r.writes.Add(key, value, recordstore.Tag{}) })
 	})
-	// A dropped span is never used again, so it does not matter when it was dropped.
-	r.liveSpans = keys.ListRemainingSpans(drops)
+}
+
+// applyDrops removes r.drops from r.liveSpans. An unused span is never used again, so it does not matter when it was dropped.
+func (r *replay) applyDrops() (err error) {
+	if filter := r.store.FilterDrops; filter != nil {
+		r.drops, err = filter(r.catalogPairs, r.drops)
+	}
+	r.liveSpans, r.drops, r.catalogPairs = keys.ListRemainingSpans(r.drops), nil, nil
 	return err
 }
 
@@ -189,6 +198,13 @@ func (r *replay) readWrites(span *keys.Span) (records []recordstore.Record, err 
 
 // emitPair omits a deleted or dropped key.
 func (r *replay) emitPair(key, value []byte) error {
+	if len(r.drops) > 0 && len(value) > 0 {
+		if keys.CatalogSpan.Contains(key) {
+			r.catalogPairs = append(r.catalogPairs, kv.Pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		} else if err := r.applyDrops(); err != nil {
+			return err
+		}
+	}
 	for len(r.liveSpans) > 0 && bytes.Compare(r.liveSpans[0].End, key) <= 0 {
 		r.liveSpans = r.liveSpans[1:]
 	}

@@ -91,6 +91,8 @@ type Store struct {
 	bucket
 	requestedSize            *semaphore.Weighted
 	clusterID, clusterPrefix string
+	// FilterDrops, if set, checks the drops of each replay against its catalog.
+	FilterDrops kv.DropFilter
 }
 
 // OpenStore opens an s3:// URL or a local directory, without a request or an access to the directory.
@@ -114,7 +116,7 @@ func OpenStore(ctx context.Context, location string) (_ *Store, err error) {
 
 // SelectCluster returns the part of the store that belongs to clusterID.
 func (s *Store) SelectCluster(clusterID string) *Store {
-	return &Store{bucket: s.bucket, requestedSize: s.requestedSize, clusterID: clusterID, clusterPrefix: clustersPrefix + clusterID + "/"}
+	return &Store{bucket: s.bucket, requestedSize: s.requestedSize, clusterID: clusterID, clusterPrefix: clustersPrefix + clusterID + "/", FilterDrops: s.FilterDrops}
 }
 
 // Close also ends the results of SelectCluster.

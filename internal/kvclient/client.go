@@ -46,6 +46,8 @@ type Config struct {
 	MaxOnePhaseSize int
 	// MaxUnsavedCommitSize bounds, in buffered bytes, the commit that is acknowledged before the backup has it. It defaults to 64 MiB.
 	MaxUnsavedCommitSize int
+	// FilterDrops is for StartTask. By default, every drop is taken as unused.
+	FilterDrops kv.DropFilter
 }
 
 // Client implements kv.Cluster.

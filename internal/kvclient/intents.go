@@ -109,6 +109,8 @@ func (d *database) runTask(ctx context.Context, task message.Task) (err error) {
 	switch task.Kind {
 	case message.TaskMeasure:
 		return d.measureDrops(ctx, task)
+	case message.TaskUncheckedMeasure, message.TaskUncheckedReclaim:
+		return d.checkDrops(ctx, task)
 	case message.TaskLoad:
 		return d.abortLoad(ctx, &message.AbortLoad{RequiresExpiry: true})
 	case message.TaskResolve:

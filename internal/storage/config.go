@@ -44,7 +44,9 @@ type Config struct {
 	AcceptsOldDisk bool
 	// IndexIDCounter is concurrency.ForcedRecovery.IndexIDCounter.
 	IndexIDCounter concurrency.CounterRecord
-	Placement      placement.Config
+	// FilterDrops is kvclient.Config.FilterDrops.
+	FilterDrops kv.DropFilter
+	Placement   placement.Config
 	// Backup needs only its store and its window. Without a store, the node makes no backup.
 	Backup backup.Config
 

@@ -245,7 +245,7 @@ func (n *node) checkHealth() error {
 }
 
 func (n *node) openServer(identity control.Identity) (err error) {
-	n.client = kvclient.New(kvclient.Config{Sender: n.router, HashKey: identity.HashKey})
+	n.client = kvclient.New(kvclient.Config{Sender: n.router, HashKey: identity.HashKey, FilterDrops: n.config.FilterDrops})
 	n.allocator = &allocator{system: n.client.OpenSystemDatabase()}
 	memory := n.config.planMemory()
 	n.server, err = concurrency.NewServer(concurrency.Config{

@@ -19,6 +19,10 @@ const (
 	TaskReclaim
 	// TaskLoad aborts a load once its lease has expired. Its CommitID is zero.
 	TaskLoad
+	// TaskUncheckedMeasure and TaskUncheckedReclaim are the drops that storage formats 1 and 2 have stored. Their spans count
+	// as live until a kv.DropFilter has checked them.
+	TaskUncheckedMeasure
+	TaskUncheckedReclaim
 )
 
 // Task is durable work that the home leader finishes in the background, so that idle databases need no sweep.
@@ -42,10 +46,24 @@ func (t *Task) IsWholeIncarnation() bool {
 	return t.Kind == TaskLoad || t.Kind == TaskReclaim && t.Spans[0].ContainsSpan(keys.RelativeSpan)
 }
 
+// PrecedesReclaim reports whether t can become a TaskReclaim.
+func (t *Task) PrecedesReclaim() bool {
+	return t.Kind == TaskMeasure || t.Kind == TaskUncheckedMeasure || t.Kind == TaskUncheckedReclaim
+}
+
+func (t *Task) isDrop() bool {
+	return (t.Kind == TaskMeasure || t.Kind == TaskReclaim) && len(t.Spans) > 0 && !t.IsWholeIncarnation()
+}
+
 // Encode returns the encoding of t.
 func (t *Task) Encode() []byte {
 	buffer := codec.AppendUint(codec.AppendUint(nil, t.Kind), t.Incarnation)
-	return codec.AppendBool(appendList(codec.AppendUint(AppendCommitID(buffer, t.CommitID), t.Version), t.Spans, appendSpan), t.IsOperator)
+	buffer = codec.AppendBool(appendList(codec.AppendUint(AppendCommitID(buffer, t.CommitID), t.Version), t.Spans, appendSpan), t.IsOperator)
+	if t.isDrop() {
+		// This byte distinguishes storage format 3.
+		return codec.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 // DecodeTask decodes a task, which aliases data.
@@ -57,6 +75,13 @@ func DecodeTask(data []byte) (Task, error) {
 	}
 	// Storage format 1 ends here.
 	task.IsOperator = decoder.HasMore() && decoder.ReadBool()
+	switch isChecked := decoder.HasMore() && decoder.ReadBool(); {
+	case isChecked || !task.isDrop():
+	case task.Kind == TaskMeasure:
+		task.Kind = TaskUncheckedMeasure
+	default:
+		task.Kind = TaskUncheckedReclaim
+	}
 	return task, decoder.Err()
 }
 

@@ -47,6 +47,8 @@ type counters struct {
 	// bindsByIdentity is false until the first schema change of a catalog of format 1, whose stored text names functions
 	// and parameters. Each load migrates such a catalog in memory.
 	bindsByIdentity bool
+	// hasNoOrphanKeys is false in a catalog of format 1 or 2, until the index IDs from nextIndexID on are known to have no keys.
+	hasNoOrphanKeys bool
 }
 
 // entry is an object with its stored form. Catalogs share it once it is decoded.

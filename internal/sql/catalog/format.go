@@ -65,7 +65,7 @@ func newObject(kind byte) Object {
 
 func (n *counters) code(c *coder) {
 	codeInteger(c, &n.nextOID, &n.nextIndexID)
-	c.codeFlags(&n.isPublicExplicit, &n.bindsByIdentity)
+	c.codeFlags(&n.isPublicExplicit, &n.bindsByIdentity, &n.hasNoOrphanKeys)
 }
 
 func (h *Header) code(c *coder) {

@@ -20,7 +20,7 @@ type Record struct {
 // countersOID is the OID of the record that holds the allocation counters.
 const countersOID OID = 0
 
-var initialCounters = counters{nextOID: FirstUserOID, nextIndexID: keys.FirstUserIndexID, bindsByIdentity: true}
+var initialCounters = counters{nextOID: FirstUserOID, nextIndexID: keys.FirstUserIndexID, bindsByIdentity: true, hasNoOrphanKeys: true}
 
 // Empty is the catalog of a new database: it has no records, and only the schema public.
 var Empty = newCatalog(initialCounters, nil)

@@ -72,7 +72,9 @@ func (t *tableEditor) defineIndex(statement *pg.IndexStmt, constraint catalog.Co
 	if index.Method != catalog.MethodBTree && constraint != catalog.ConstraintExclusion && !index.IsInverted() {
 		return t.validateIndexExpressions(index)
 	}
-	index.ID = t.editor.AllocateIndexID(t.table.SchemaOID)
+	if index.ID, err = t.allocateIndexID(&t.table.Header); err != nil {
+		return err
+	}
 	if err := t.backfillIndex(index.OID); err != nil {
 		return err
 	}

@@ -56,7 +56,11 @@ func (e *executor) rebuildIndexes(table *catalog.Table, selected ...*catalog.Ind
 				continue
 			}
 			t.dropIndexStorage(index)
-			index.ID, index.IsInvalid = t.editor.AllocateIndexID(table.SchemaOID), false
+			id, err := t.allocateIndexID(&table.Header)
+			if err != nil {
+				return err
+			}
+			index.ID, index.IsInvalid = id, false
 			if err := t.backfillIndex(index.OID); err != nil {
 				return err
 			}

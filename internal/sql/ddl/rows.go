@@ -114,7 +114,11 @@ func (e *executor) dropIndexStorage(index *catalog.Index) {
 // replaceStorage empties the table by giving every stored index a new ID, and saves it. The caller drops the old spans.
 func (t *tableEditor) replaceStorage() error {
 	for _, index := range t.table.ListStoredIndexes() {
-		index.ID, index.IsInvalid = t.editor.AllocateIndexID(t.table.SchemaOID), false
+		id, err := t.allocateIndexID(&t.table.Header)
+		if err != nil {
+			return err
+		}
+		index.ID, index.IsInvalid = id, false
 	}
 	for i := range t.table.Columns {
 		t.table.Columns[i].MissingValue = types.Null

@@ -147,9 +147,11 @@ func (e *executor) copySequenceState(sequence *catalog.Sequence) (kv.SequenceSta
 }
 
 // replaceSequenceID locks the committed state of sequence, if it has one, in mode.
-func (e *executor) replaceSequenceID(sequence *catalog.Sequence, mode kv.SpanLockMode) error {
+func (e *executor) replaceSequenceID(sequence *catalog.Sequence, mode kv.SpanLockMode) (err error) {
 	oldID, before := sequence.ID, e.Catalog
-	sequence.ID = e.editor.AllocateIndexID(sequence.SchemaOID)
+	if sequence.ID, err = e.allocateIndexID(&sequence.Header); err != nil {
+		return err
+	}
 	if oldID == 0 || !e.committed.HasAllocatedIndexID(oldID) {
 		return nil
 	}

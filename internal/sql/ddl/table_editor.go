@@ -27,7 +27,11 @@ func (e *executor) newTable(header catalog.Header, kind catalog.TableKind) (*tab
 	header.OID = e.editor.AllocateOIDs(header.SchemaOID, catalog.TypeOIDCount)
 	definition := &catalog.Table{Header: header, Kind: kind}
 	if kind == catalog.KindTable || kind == catalog.KindMaterializedView {
-		definition.Primary = newHiddenPrimaryIndex(e.editor.AllocateIndexID(header.SchemaOID))
+		id, err := e.allocateIndexID(&header)
+		if err != nil {
+			return nil, err
+		}
+		definition.Primary = newHiddenPrimaryIndex(id)
 	}
 	return &tableEditor{executor: e, table: definition, isNew: true}, nil
 }

@@ -207,7 +207,7 @@ func (s *Server) startTasks() {
 			// A later leadership on this node may have skipped the task while it was claimed.
 			if current := s.findLeader(next.clusterKey); current != nil && err != nil {
 				s.scheduleSearch(current, searchForRetries, taskRetryDelay)
-			} else if current != nil && next.task.Kind == message.TaskMeasure {
+			} else if current != nil && next.task.PrecedesReclaim() {
 				s.scheduleSearch(current, searchForExpiredDrops, s.config.HistoryRetention)
 			}
 			s.startTasks()

@@ -44,6 +44,10 @@ func loadUsage(engine *pebble.DB, prefix []byte) (usageRecord, message.BackupSta
 	return decodeUsage(value)
 }
 
+// untrustedReplayCost makes the next change add a base image. A chain of storage format 2 can differ from its database, in the
+// spans that a kv.DropFilter rejects.
+const untrustedReplayCost = 1 << 60
+
 func decodeUsage(value []byte) (usageRecord, message.BackupState, error) {
 	decoder := codec.NewDecoder(value)
 	record := usageRecord{
@@ -53,13 +57,16 @@ func decodeUsage(value []byte) (usageRecord, message.BackupState, error) {
 		record.volume.Size = decoder.ReadInt() * volumeUnitSize
 	}
 	backup := message.ReadBackupState(&decoder)
+	if isCurrentFormat := decoder.HasMore() && decoder.ReadBool(); !isCurrentFormat && backup.StoreID != 0 {
+		backup.ReplayCost = untrustedReplayCost
+	}
 	return record, backup, decoder.Err()
 }
 
 func (r *usageRecord) encode(backup *message.BackupState) []byte {
 	value := message.AppendUsage(make([]byte, 0, 96), r.Usage)
 	value = codec.AppendUint(codec.AppendInt(value, int64(r.deficit)), r.storedAt)
-	return backup.Append(codec.AppendInt(value, r.volume.Size/volumeUnitSize))
+	return codec.AppendBool(backup.Append(codec.AppendInt(value, r.volume.Size/volumeUnitSize)), true)
 }
 
 func (v *view) getUsageLocked() kv.Usage {
