@@ -58,7 +58,7 @@ func decodeUsage(value []byte) (usageRecord, message.BackupState, error) {
 	}
 	backup := message.ReadBackupState(&decoder)
 	if isCurrentFormat := decoder.HasMore() && decoder.ReadBool(); !isCurrentFormat && backup.StoreID != 0 {
-		backup.ReplayCost = untrustedReplayCost
+		backup.ReplayCost += untrustedReplayCost
 	}
 	return record, backup, decoder.Err()
 }
@@ -66,7 +66,14 @@ func decodeUsage(value []byte) (usageRecord, message.BackupState, error) {
 func (r *usageRecord) encode(backup *message.BackupState) []byte {
 	value := message.AppendUsage(make([]byte, 0, 96), r.Usage)
 	value = codec.AppendUint(codec.AppendInt(value, int64(r.deficit)), r.storedAt)
-	return codec.AppendBool(backup.Append(codec.AppendInt(value, r.volume.Size/volumeUnitSize)), true)
+	// A record of format 2 keeps its encoding, since replicas may apply one split with different releases.
+	stored := *backup
+	stored.ReplayCost %= untrustedReplayCost
+	value = stored.Append(codec.AppendInt(value, r.volume.Size/volumeUnitSize))
+	if backup.StoreID == 0 || backup.ReplayCost >= untrustedReplayCost {
+		return value
+	}
+	return codec.AppendBool(value, true)
 }
 
 func (v *view) getUsageLocked() kv.Usage {
