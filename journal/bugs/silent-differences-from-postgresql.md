@@ -33,7 +33,7 @@ manual's own lists of differences.
 | `((){1,1}?)?` captured nothing. | PostgreSQL drops the preference of a `{1,1}` that ends a branch, if its group has none. | The same rule | test/bugs/sql/regex_repeats_empty_group |
 | `COPY` skipped a header with invalid UTF-8, joined the halves of a character around `""`, and refused a header with an open quote. | It checked each field after decoding it, and split every header. | It checks each line, and then the fields with escapes. A skipped header is not split. | test/bugs/sql/rare_statements_give_other_results |
 | `'5'::text::interval hour`, and such a PL/pgSQL value, gave 5 hours instead of none. A parameter of such a domain gave none instead of 5 hours. | Every conversion from text passed the modifier to the input function, and no parameter did. | Only literals, `COPY` and the parameters of a domain do. | `TestSQL/types/interval_modifier_input` |
-| A transaction's second update of a row did not check a `NOT VALID` foreign key. | Only changed keys were checked. | A row that the transaction has written is checked. Updates of such a table are no longer sent as patches, which costs a round trip. The statements of a hot row's batch do not count for each other. | `TestSQL/dml/not_valid_foreign_key`, `TestBatchDoesNotRecheckNotValidForeignKey` |
+| A transaction's second update of a row did not check a `NOT VALID` foreign key. | Only changed keys were checked. | A row that the transaction has written is checked. Updates of such a table are no longer sent as patches, which costs a round trip. A statement that fails this check in a hot row's batch runs again alone. | `TestSQL/dml/not_valid_foreign_key`, `TestBatchDoesNotRecheckNotValidForeignKey` |
 | `SELECT nextval('s'), nextval('s') ORDER BY 1` took two values. `WITH TIES` compared new values of a volatile sort key. | Each occurrence was evaluated. | The select list and `WITH TIES` read the key's register. Equal columns in a view of an earlier release stay independent, because its text omits a repeated key. | `TestSQL/query/volatile_sort_keys` |
 | `jsonb_object_agg_unique` reported a duplicate key before a later NULL key. | PostgreSQL checks a `jsonb` object's keys at its end. | The same order | `TestSQL/functions/unique_json_keys` |
 | `to_char` printed `NaN` under `TH`. | Missing check | `22P02` | `TestSQL/functions/ordinal_of_nan` |

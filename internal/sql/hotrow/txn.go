@@ -36,8 +36,6 @@ type batchTxn struct {
 	remainingCount      int
 	startRoundTripCount int
 	hasReported         bool
-	// memberSavepoint precedes the writes of the running statement.
-	memberSavepoint kv.Savepoint
 	// hasConditions means that the running statement has called Insert or Require, whose condition may be unchecked.
 	hasConditions bool
 	// violator is the statement whose condition of Insert or Require was last found to be violated.
@@ -66,12 +64,7 @@ func (t *batchTxn) lockRow(ctx context.Context, read kv.Read) error {
 
 func (t *batchTxn) startMember(current *member, remainingCount int) {
 	t.current, t.remainingCount, t.startRoundTripCount, t.hasReported = current, remainingCount, t.GetRoundTripCount(), false
-	t.memberSavepoint, t.hasConditions = t.Savepoint(), false
-}
-
-// IsWrittenSince ignores the writes of earlier statements, each of which is a transaction of its own to its client.
-func (t *batchTxn) IsWrittenSince(key []byte, savepoint kv.Savepoint) bool {
-	return t.Txn.IsWrittenSince(key, max(savepoint, t.memberSavepoint))
+	t.hasConditions = false
 }
 
 // ReportCost implements admission.Reporter. The database's next request carries the cost.
@@ -89,7 +82,7 @@ func (t *batchTxn) Commit(ctx context.Context) (kv.Version, error) {
 	return t.Txn.Commit(ctx)
 }
 
-func (t *batchTxn) isWritten(key []byte) bool { return t.Txn.IsWrittenSince(key, 1) }
+func (t *batchTxn) isWritten(key []byte) bool { return t.IsWrittenSince(key, 1) }
 
 func (t *batchTxn) Read(_ context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
 	if len(reads) != 1 || reads[0].End != nil || options.IsLockOnly || !options.Lock.IsValidated() || t.isWritten(reads[0].Start) {
