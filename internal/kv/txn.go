@@ -109,6 +109,9 @@ type Txn interface {
 	// RequireLatestSnapshot makes the next Read fail with ErrConflict or ErrSchemaChanged if the transaction has lost its
 	// locks, and could continue only at its snapshot.
 	RequireLatestSnapshot()
+	// LockReads makes a transaction that is not Interactive lock its reads from now on, but not its writes. The next request or
+	// Check locks the earlier reads, and fails with ErrConflict if one no longer holds.
+	LockReads()
 	// LocksReads reports whether plain reads take locks now.
 	LocksReads() bool
 	// LockSpans waits for the transactions whose locks in spans conflict with mode, or else fails with 55P03 if isNoWait

@@ -185,12 +185,12 @@ func (t *txn) makeWriteLock(key, value []byte, mode message.LockMode, isAbsent b
 	return lock, isCovered
 }
 
-// trackWrite precedes the buffering of a write or a condition. In a transaction that locks its reads, its lock must
+// trackWrite precedes the buffering of a write or a condition. In a transaction that locks its writes, its lock must
 // be granted before the statement ends.
 func (t *txn) trackWrite(key []byte, added *version, isAbsent bool) error {
 	l := &t.locks
 	l.hasTriedWrite = true
-	if !t.wantsReadLocks() {
+	if !t.wantsWriteLocks() {
 		return nil
 	}
 	wide := message.Lock{Span: keys.Span{Start: key}, Mode: message.ModeWrite, After: added.value, LockOrigin: t.makeLockOrigin()}

@@ -42,6 +42,8 @@ type lockState struct {
 	hasTriedWrite, repeatsWrite bool
 	// isPessimistic is set once a transaction that is not interactive locks its reads. It had no write at that time.
 	isPessimistic bool
+	// locksOnlyReads is set by LockReads. Until the commit, no lock then protects a write or a verified condition.
+	locksOnlyReads bool
 	// token is valid for every lock in held and, if the transaction locks its reads, for every read. It is zero otherwise.
 	token uint64
 	// isDeadlockVictim is set from releaseStatementLocks until the statement restarts.
@@ -138,7 +140,23 @@ func (t *txn) SetLockTimeout(timeout time.Duration) { t.locks.timeout = timeout 
 
 // wantsReadLocks reports whether the transaction locks its reads, unless home declines.
 func (t *txn) wantsReadLocks() bool {
+	return t.wantsWriteLocks() || t.locks.locksOnlyReads && !t.locks.statement.IsReadOnly
+}
+
+// wantsWriteLocks reports whether each statement locks its writes and conditions.
+func (t *txn) wantsWriteLocks() bool {
 	return !t.locks.statement.IsReadOnly && (t.isInteractive || t.locks.isPessimistic)
+}
+
+// LockReads implements kv.Txn.
+func (t *txn) LockReads() { t.locks.locksOnlyReads = !t.isInteractive }
+
+// lockEarlierReads completes LockReads, if no request has.
+func (t *txn) lockEarlierReads(ctx context.Context) error {
+	if !t.locks.locksOnlyReads || t.isProtected() {
+		return nil
+	}
+	return t.retryRouting(ctx, func() error { return t.prepareLocks(ctx, false) })
 }
 
 // LocksReads implements kv.Txn.
@@ -152,7 +170,7 @@ func (t *txn) isProtected() bool {
 // hasOnlyRead reports whether the transaction could continue at its snapshot without any lock.
 func (t *txn) hasOnlyRead() bool {
 	l := &t.locks
-	return t.isInteractive && !l.statement.Writes && !l.repeatsWrite && t.writes.isEmpty() && t.schemaChangedAt == 0 && !l.held.hasMoreThanReads && len(l.pending.locks) == 0
+	return (t.isInteractive || l.locksOnlyReads && !l.hasTriedWrite) && !l.statement.Writes && !l.repeatsWrite && t.writes.isEmpty() && t.schemaChangedAt == 0 && !l.held.hasMoreThanReads && len(l.pending.locks) == 0
 }
 
 // getReadFlags lets a block that has only read, and holds no lock, outlive a schema change. So does any other such
@@ -227,10 +245,10 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 	}
 	locker := &message.Locker{
 		Locks: slices.Clip(l.deferred.locks), ReleaseStart: l.releaseStart, ReleaseEnd: l.releaseEnd, LockOrigin: t.makeLockOrigin(),
-		LocksReads: t.LocksReads(), Class: l.class, Writes: l.statement.Writes || l.repeatsWrite || !t.isInteractive, IsOptional: !mode.LocksRows() && t.hasOnlyRead(),
+		LocksReads: t.LocksReads(), Class: l.class, Writes: l.statement.Writes || l.repeatsWrite || !t.isInteractive && !t.hasOnlyRead(), IsOptional: !mode.LocksRows() && t.hasOnlyRead(),
 		IsNoWait: mode.IsNoWait(), SkipsAdmission: mode.IsNoWait() || !mode.IsValidated(),
 		IsCommitting: t.isInteractive && t.stage == admission.StageCommit, PrecedesRowLock: l.precedesRowLock,
-		IsReplayable: l.statement.IsReplayable || !t.isInteractive, ReplayCount: restartCount, SessionID: l.options.SessionID,
+		IsReplayable: (l.statement.IsReplayable || !t.isInteractive) && !l.locksOnlyReads, ReplayCount: restartCount, SessionID: l.options.SessionID,
 	}
 	if l.releaseEnd != 0 && l.spanLockPosition >= l.releaseStart {
 		heldReads := slices.DeleteFunc(slices.Concat(l.held.locks, l.lockedScans), func(lock message.Lock) bool { return !lock.Mode.IsRead() })

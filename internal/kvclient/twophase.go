@@ -111,7 +111,7 @@ func (c *twoPhaseCommit) listWrittenSpans() error {
 	err := c.writes.iterateMutations(c.decision.Drops, func(mutation message.Mutation) (bool, error) {
 		if mutation.IsWrite {
 			c.task.Spans = append(c.task.Spans, keys.Span{Start: bytes.Clone(mutation.Key)})
-			if !c.wantsReadLocks() {
+			if !c.wantsWriteLocks() {
 				lock, _ := c.makeWriteLock(c.task.Spans[len(c.task.Spans)-1].Start, mutation.Value, message.ModeCommit, mutation.Condition.IsAbsent())
 				c.commitLocks = append(c.commitLocks, lock)
 			}
@@ -121,7 +121,7 @@ func (c *twoPhaseCommit) listWrittenSpans() error {
 	c.isStaged = len(c.task.Spans) > maxListedKeyCount || c.writes.totalSize > c.getMaxOnePhaseSize()
 	if len(c.task.Spans) > maxListedKeyCount {
 		c.task.Spans, c.commitLocks = c.writes.records.ListIndexSpans(), nil
-		for index := 0; index < len(c.task.Spans) && !c.wantsReadLocks(); index++ {
+		for index := 0; index < len(c.task.Spans) && !c.wantsWriteLocks(); index++ {
 			c.commitLocks = append(c.commitLocks, message.Lock{Span: c.task.Spans[index], Mode: message.ModeCommit, Before: fields.UnknownRow})
 		}
 	}
@@ -226,7 +226,7 @@ func (c *twoPhaseCommit) attempt(ctx context.Context) error {
 // needsValidation reports whether the commit has a read or a required key that no lock has protected since it was verified.
 func (c *twoPhaseCommit) needsValidation() bool {
 	if c.isProtected() {
-		return c.hasRequirements && len(c.conditions)+len(c.verified.wide) > 0
+		return c.hasRequirements && (!c.wantsWriteLocks() || len(c.conditions)+len(c.verified.wide) > 0)
 	}
 	return c.hasRequirements || len(c.reads.checks) > 0
 }

@@ -60,11 +60,14 @@ func (t *txn) keepVerifiedConditions(savepoint kv.Savepoint) {
 	for _, element := range t.verified.listSince(savepoint) {
 		check := message.Check{Span: element.Span, Predicate: fields.ExistencePredicate}
 		t.snapshot = cmp.Or(t.snapshot, t.verifiedAt)
-		if t.wantsReadLocks() {
+		if t.wantsWriteLocks() {
 			t.undone.add(element.Span, getCondition(&element), t.writes.usePosition())
 		} else {
 			// The condition held at some time after verifiedAt, which need not be the snapshot's.
 			check.Predicate, check.Version, t.isProvisional = nil, t.verifiedAt, true
+			if t.locks.locksOnlyReads {
+				t.locks.forgetTokens() // No lock protects this read yet.
+			}
 		}
 		t.reads.add(check)
 		t.reads.isWidened = t.reads.isWidened || !element.Span.IsPoint()

@@ -118,7 +118,7 @@ func (t *txn) verifyByEmptySpan(condition pendingCondition) bool {
 // statement. A load into a new or empty index, or past its end, then needs no more round trips.
 func (t *txn) findEmptySpans(ctx context.Context) error {
 	const sampleCount = 16
-	if t.wantsReadLocks() {
+	if t.wantsWriteLocks() {
 		// The spans stay empty only under a lock.
 		t.locks.pending.widen()
 		if err := t.lockWrites(ctx, false); err != nil {
@@ -159,7 +159,7 @@ func (t *txn) findEmptySpans(ctx context.Context) error {
 // spans. The applied version of another range lacks the commits whose intents it has not resolved.
 func (t *txn) chooseVerificationSnapshot(ctx context.Context) (snapshot kv.Version, err error) {
 	response := message.Response{Version: t.snapshot}
-	if !t.wantsReadLocks() || t.snapshot == 0 {
+	if !t.wantsWriteLocks() || t.snapshot == 0 {
 		err = t.call(ctx, t.database.prefix, &message.Request{Body: &message.Read{}}, &response)
 	}
 	t.verifiedAt = cmp.Or(t.verifiedAt, t.snapshot, response.Version)
@@ -168,6 +168,9 @@ func (t *txn) chooseVerificationSnapshot(ctx context.Context) (snapshot kv.Versi
 
 // Check implements kv.Txn.
 func (t *txn) Check(ctx context.Context) error {
+	if err := t.lockEarlierReads(ctx); err != nil {
+		return err
+	}
 	if err := t.checkConditions(ctx, false); err != nil {
 		return err
 	}
@@ -206,6 +209,9 @@ func (t *txn) confirmSnapshot(ctx context.Context) error {
 
 // CheckWrite implements kv.Txn.
 func (t *txn) CheckWrite(ctx context.Context) error {
+	if err := t.lockEarlierReads(ctx); err != nil {
+		return err
+	}
 	if t.snapshot != 0 && !t.isProvisional && (t.dependency == 0 || !t.hasVisibleRead) {
 		if err := t.checkConditions(ctx, true); err != nil {
 			return err

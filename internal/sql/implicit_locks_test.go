@@ -1,10 +1,14 @@
 package sql_test
 
 import (
+	"fmt"
+	"io"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql"
 )
 
 func TestImplicitTransactionLocksBeforeWhatNoRetryUndoes(t *testing.T) {
@@ -38,4 +42,57 @@ func TestBlockIsReplayedBeforeItsFirstCopy(t *testing.T) {
 		app.Run("COMMIT")
 	}
 	require.Equal(t, "a", other.Run("SELECT note FROM purchase"))
+}
+
+func TestLargeCopyLocksOnlyItsReads(t *testing.T) {
+	loader, other := openShop(t, startNode(t, sql.Options{MemoryLimit: 32 << 20}))
+	other.Run(`CREATE SEQUENCE progress; CREATE FUNCTION set_price() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			IF NEW.note LIKE 'priced%' THEN NEW.note := (SELECT price FROM product); PERFORM setval('progress', NEW.id); ELSE NEW.note := NULL; END IF;
+			RETURN NEW;
+		END $$;
+		CREATE TRIGGER set_price BEFORE INSERT ON purchase FOR EACH ROW EXECUTE FUNCTION set_price(); SET lock_timeout = 20`)
+	input, inputWriter := io.Pipe()
+	defer inputWriter.Close()
+	copyResult := make(chan error, 1)
+	go func() {
+		_, err := loader.CopyFrom(t.Context(), input, "COPY purchase (id, note) FROM STDIN")
+		input.CloseWithError(err)
+		copyResult <- err
+	}()
+	lastID := 1
+	// writeRows returns once the trigger has seen its first row.
+	writeRows := func(rowCount, noteSize int) {
+		firstID, note := lastID+1, strings.Repeat("x", noteSize)
+		for prefix := "priced"; lastID < firstID+rowCount-1; prefix = "" {
+			lastID++
+			_, err := fmt.Fprintf(inputWriter, "%d\t%s%s\n", lastID, prefix, note)
+			require.NoError(t, err)
+		}
+		waitForValue(t, other, "t", "SELECT last_value >= %d FROM progress", firstID)
+	}
+	writeRows(3000, 10)
+	// The input is still kept, so this conflict restarts the statement once that no longer fits.
+	other.Run("UPDATE product SET price = 11")
+	writeRows(4000, 1000)
+	writeRows(3000, 10)
+	require.Equal(t, "55P03", other.TryRun("UPDATE product SET price = 12"))
+	other.Run("INSERT INTO purchase (id) VALUES (1)")
+	require.NoError(t, inputWriter.Close())
+	require.NoError(t, <-copyResult)
+	require.Equal(t, "(10001,33)", other.Run("SELECT (count(*), sum(note::int)) FROM purchase"))
+}
+
+func TestConflictBeforeTheFirstSentNoticeIsRetried(t *testing.T) {
+	app, other := openShop(t, startNode(t, sql.Options{MemoryLimit: 32 << 20}))
+	other.Run("SELECT pg_advisory_lock(1)")
+	finish := startStatement(t, app, `DO $$ DECLARE old_price int := (SELECT price FROM product); BEGIN
+		PERFORM pg_advisory_xact_lock(1);
+		FOR i IN 1..1500 LOOP RAISE NOTICE '%', repeat('x', 1000); END LOOP;
+		INSERT INTO purchase (note) VALUES (old_price);
+	END $$`)
+	waitForValue(t, other, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+	other.Run("UPDATE product SET price = 11")
+	other.Run("SELECT pg_advisory_unlock(1)")
+	require.Empty(t, finish())
+	require.Equal(t, "11", other.Run("SELECT note FROM purchase"))
 }

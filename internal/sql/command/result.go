@@ -118,7 +118,7 @@ func (e *Executor) addNotice(notice *sqlstate.Error) {
 		return
 	}
 	e.output.AppendNotice(&completed)
-	if err := e.limitOutput(!e.Runner.ShouldHoldNotices(), (*transaction.Runner).Stream); err != nil {
+	if err := e.limitOutput(!e.Runner.ShouldHoldNotices(), (*transaction.Runner).StreamNotices); err != nil {
 		// The caller cannot fail, but it steps the meter.
 		e.connection.Interrupt(transaction.ConvertError(err))
 	}

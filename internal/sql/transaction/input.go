@@ -49,14 +49,22 @@ func (r *Runner) discardInput() {
 	}
 }
 
-// keepInput makes the unit final if there is no memory for data.
-func (r *Runner) keepInput(data []byte) {
-	if input, size := r.input, len(data)+chunkOverhead; !r.unit.isFinal && r.reserveRetained(input.size, size) {
+// keepInput makes the unit final if there is no memory for data. It first locks the reads so far, whose conflict can still be retried.
+func (r *Runner) keepInput(data []byte) (err error) {
+	input, size := r.input, len(data)+chunkOverhead
+	isKept := !r.unit.isFinal && r.reserveRetained(input.size, size)
+	if !isKept && !r.unit.isFinal && r.storage.hasRead {
+		r.storage.LockReads()
+		err = r.Check()
+		isKept = err != nil && r.meter.Grow(size) == nil
+	}
+	if isKept {
 		input.chunks, input.size = append(input.chunks, bytes.Clone(data)), input.size+size
 	} else {
 		r.meter.Shrink(input.size)
 		input.chunks, input.size, r.unit.isFinal = nil, 0, true
 	}
+	return err
 }
 
 // inputReader reads Runner.input, and then continues with the client.
@@ -79,7 +87,9 @@ func (i *inputReader) Read(destination []byte) (size int, err error) {
 		return size, nil
 	}
 	if size, err = input.source.Read(destination); size > 0 {
-		i.runner.keepInput(destination[:size])
+		if err := i.runner.keepInput(destination[:size]); err != nil {
+			return 0, err
+		}
 		i.nextIndex++
 	}
 	return size, err

@@ -10,6 +10,8 @@ import (
 // An implicit transaction takes no read or write locks, because a conflict executes all of it again. That ends with its
 // first unit. If the transaction outlasts that, it must therefore lock and be replayable, as a block is. Whether it will
 // is often unknown at its start, and the unit is then executed again in an interactive storage transaction.
+//
+// If that is too late, or would lock the table of a large load, it continues with locks on its reads only.
 
 // errNeedsLocks restarts the unit in an interactive storage transaction.
 var errNeedsLocks = errors.New("the transaction outlasts its first unit")
@@ -81,6 +83,29 @@ func (r *Runner) needsLocks(isRequested bool) bool {
 func (r *Runner) StreamRows() error {
 	if r.storage.mayHaveWrites && r.storage.hasRead && r.canRestartWithLocks() {
 		return errNeedsLocks
+	}
+	return r.Stream()
+}
+
+// lockReadsIfFinal accompanies each read and write. Once the transaction has done both and cannot be executed again, only locks
+// keep its reads valid until the commit.
+func (r *Runner) lockReadsIfFinal() {
+	s, u := &r.storage, &r.unit
+	if (u.isFinal || !u.isWholeTransaction) && !s.isInteractive && s.hasRead && (s.mayHaveStoredWrites || r.input != nil) && r.execution == executingForClient {
+		s.LockReads()
+	}
+}
+
+// StreamNotices is Stream for a caller that cannot fail. After a conflict it keeps the notices, and the statement's next check
+// meets that conflict again.
+func (r *Runner) StreamNotices() error {
+	if r.canRestartWithLocks() {
+		r.storage.LockReads()
+		if err := r.Check(); IsRetryable(err) {
+			return r.output.Charge()
+		} else if err != nil {
+			return err
+		}
 	}
 	return r.Stream()
 }

@@ -22,8 +22,8 @@ type storageTxn struct {
 	isUpdatingBlindly bool
 	// isPinned is set while Txn keeps its snapshot and ignores schema changes.
 	isPinned bool
-	// mayHaveWrites is set by the first write or row lock.
-	mayHaveWrites bool
+	// mayHaveWrites is set by the first write or row lock, and mayHaveStoredWrites by the first outside the temporary tables.
+	mayHaveWrites, mayHaveStoredWrites bool
 	// hasRead is set by the first read, and isInteractive is kv.TxnOptions.Interactive.
 	hasRead, isInteractive bool
 }
@@ -47,7 +47,7 @@ func (r *Runner) beginStorageTransaction() {
 		r.startTransaction(time.Now())
 	}
 	r.schema, r.storage.isPinned, r.storage.mayHaveWrites = r.database.Schemas.GetLatest(), false, false
-	r.storage.hasRead = false
+	r.storage.hasRead, r.storage.mayHaveStoredWrites = false, false
 	t.isInteractive = t.isInteractive || t.isBlock && r.scope != ScopeCommittedScript
 	r.storage.isInteractive = t.isInteractive || r.unit.isFinal
 	r.storageTxnCount++
@@ -111,6 +111,7 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 		}
 	}
 	options.IsBlind, t.hasRead = t.isUpdatingBlindly, true
+	t.runner.lockReadsIfFinal()
 	previousCount := t.GetRoundTripCount()
 	results, err := t.Txn.Read(ctx, reads, options)
 	if err == nil && t.runner.canPinSnapshot() && t.GetRoundTripCount() > previousCount {
@@ -134,10 +135,14 @@ func (t *storageTxn) LockRecords(ctx context.Context, records []kv.RecordLock) e
 func (t *storageTxn) checkWritable(command string, key []byte) error {
 	t.mayHaveWrites = true
 	t.runner.effectCount++
-	if !t.runner.transaction.isReadOnly || temporary.IsTemporaryKey(key) {
+	if temporary.IsTemporaryKey(key) {
 		return nil
+	} else if err := t.runner.CheckWritable(command); err != nil {
+		return err
 	}
-	return t.runner.CheckWritable(command)
+	t.mayHaveStoredWrites = true
+	t.runner.lockReadsIfFinal()
+	return nil
 }
 
 func (t *storageTxn) Put(key, value []byte) error {

@@ -82,8 +82,10 @@ type blockWorkload struct {
 	// hasFaults is set if nodes crash and pause. Otherwise no commit may fail, whatever happens to the ranges.
 	hasFaults                 bool
 	unadmittedRate, blindRate float64
-	records                   []*blockRecord
-	acknowledgedVersion       kv.Version
+	// locksOnlyReads makes most transactions not interactive, and call LockReads before one of their statements.
+	locksOnlyReads      bool
+	records             []*blockRecord
+	acknowledgedVersion kv.Version
 	// unknownAfter is below every commit whose outcome is unknown, or zero.
 	unknownAfter kv.Version
 	commitCount  int
@@ -92,12 +94,20 @@ type blockWorkload struct {
 
 func TestRandomBlocks(t *testing.T) { runRandomBlocks(t, (*blockWorkload).changeRanges, 400, 1500) }
 
+func TestRandomTransactionsThatLockOnlyReads(t *testing.T) {
+	runBlockWorkload(t, true, (*blockWorkload).changeRanges, 400, 1500)
+}
+
 // runRandomBlocks calls changeRanges at one of the mean intervals.
 func runRandomBlocks(t *testing.T, changeRanges func(w *blockWorkload, splitsDatabase bool), intervalMilliseconds ...int) {
+	runBlockWorkload(t, false, changeRanges, intervalMilliseconds...)
+}
+
+func runBlockWorkload(t *testing.T, locksOnlyReads bool, changeRanges func(w *blockWorkload, splitsDatabase bool), intervalMilliseconds ...int) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newTransactionCluster(t, clusterOptions{seed: seed, nodeCount: replicaCount, logSegmentBytes: transactionLogSegmentBytes})
 		c.runToCompletion("the databases exist", c.createDatabases)
-		w, isRunning, runningCount := &blockWorkload{transactionCluster: c, hasFaults: seed%2 == 0}, true, blockSessionCount
+		w, isRunning, runningCount := &blockWorkload{transactionCluster: c, hasFaults: seed%2 == 0, locksOnlyReads: locksOnlyReads}, true, blockSessionCount
 		w.unadmittedRate, w.blindRate = drawElement(&c.scheduler, []float64{0, 0.5, 1, 1}), drawElement(&c.scheduler, []float64{0.2, 0.9})
 		for range blockSessionCount {
 			owner := &process{scheduler: &c.scheduler}
@@ -165,7 +175,7 @@ type blockAttempt struct {
 }
 
 func (w *blockWorkload) runBlock(runtime *clientRuntime, database kv.Database) {
-	ctx, isInteractive := context.Background(), w.drawBool(0.75)
+	ctx, isInteractive := context.Background(), w.drawBool(0.75) && (!w.locksOnlyReads || w.drawBool(0.3))
 	a := &blockAttempt{workload: w, txn: beginTransaction(database, isInteractive)}
 	defer a.txn.Rollback()
 	a.earliestVersion, a.trace = w.acknowledgedVersion, []string{fmt.Sprint("interactive ", isInteractive)}
@@ -207,6 +217,8 @@ func (a *blockAttempt) runStatements(ctx context.Context, runtime *clientRuntime
 		writes := !isReadOnly && w.drawBool(0.5)
 		if isInteractive {
 			a.txn.StartStatement()
+		} else if w.locksOnlyReads && w.drawBool(0.4) {
+			a.txn.LockReads()
 		}
 		isBlind := writes && w.drawBool(w.blindRate)
 		a.txn.DescribeStatement(kv.Statement{Shape: 1 + class + 4*position, Writes: writes && w.drawBool(0.9), IsVisible: !isBlind, IsReplayable: w.drawBool(0.5)})
