@@ -76,3 +76,15 @@ func TestCanceledRetryOfAQueryIsReplayed(t *testing.T) {
 	app.Run("COMMIT")
 	require.Equal(t, "1first 2second", other.Run(listNotes))
 }
+
+func TestBlockIsReplayedAfterATimeout(t *testing.T) {
+	app, other, loseLocks := startFailingShop(t)
+	app.Run("BEGIN; UPDATE product SET price = price * 2; SAVEPOINT a")
+	app.Run("SET LOCAL statement_timeout = 50")
+	require.Equal(t, "57014", app.TryRun("SELECT pg_sleep(600)"))
+	app.Run("ROLLBACK TO a")
+	loseLocks()
+	other.Run("UPDATE product SET price = 11")
+	app.Run("COMMIT")
+	require.Equal(t, "22", other.Run("SELECT price FROM product"))
+}

@@ -323,7 +323,8 @@ func (r *Runner) digestOutcome(err error) uint64 {
 // which is not set for BEGIN.
 func (r *Runner) recordStep(finished step, wasReplayable bool, err error) {
 	p, u := finished.portal, &r.unit
-	if err != nil && r.transaction.needsReplay || sqlstate.HasCode(err, sqlstate.LockNotAvailable) && len(r.record.running.values) == 0 {
+	isInterrupted := sqlstate.HasCode(err, sqlstate.LockNotAvailable) || sqlstate.HasCode(err, sqlstate.QueryCanceled) && !IsDataError(err)
+	if err != nil && r.transaction.needsReplay || isInterrupted && len(r.record.running.values) == 0 {
 		return // The client has learned nothing about the data, and only a rollback can follow, so a replay omits the step.
 	} else if err != nil && !IsDataError(err) {
 		r.record.isReplayable = false
