@@ -28,7 +28,8 @@ func (t *txn) RequireLatestSnapshot() {
 // shouldAdvanceBefore reports whether advanceDeclined must precede reads. A continued scan keeps its snapshot.
 func (t *txn) shouldAdvanceBefore(reads []kv.Read) bool {
 	d := &t.locks.decline
-	return t.locks.isDeclined && t.snapshot != 0 && !d.hasStatementSnapshot && (!d.isOutdated || d.needsLatest) && !reads[0].IsContinued
+	keepsSnapshot := t.locks.isDeclined || d.needsLatest && !t.wantsReadLocks() && !t.locks.statement.IsReadOnly
+	return keepsSnapshot && t.snapshot != 0 && !d.hasStatementSnapshot && (!d.isOutdated || d.needsLatest) && !reads[0].IsContinued
 }
 
 // isOutdatedError reports whether err states that the transaction's reads or its schema do not hold at the latest snapshot.

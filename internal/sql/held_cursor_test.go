@@ -49,8 +49,19 @@ func TestCursorRefusesWhatPostgreSQLMayComputeAgain(t *testing.T) {
 		require.Equal(t, "0A000", app.TryRun("COMMIT"))
 		require.Equal(t, "0", app.Run("SELECT count(*) FROM result"))
 
-		app.Run("BEGIN; DECLARE numbers CURSOR WITH HOLD FOR SELECT currval('counter') FROM job; FETCH numbers; SELECT nextval('counter'); COMMIT")
-		require.Equal(t, "3", app.Run("FETCH numbers"))
+		app.Run("BEGIN; DECLARE numbers CURSOR WITH HOLD FOR SELECT CASE id WHEN 3 THEN nextval('counter') END FROM job; FETCH numbers")
+		app.Run("INSERT INTO result VALUES (1); COMMIT")
 		require.Equal(t, "0A000", app.TryRun("FETCH FIRST numbers"))
+	})
+}
+
+func TestHeldCursorWithoutSideEffectsLeavesNothingToCommit(t *testing.T) {
+	const schema = heldCursorSchema + `; CREATE FUNCTION unused() RETURNS int RETURN 1;
+		CREATE FUNCTION add_tax(price int) RETURNS int LANGUAGE plpgsql SET search_path = public AS 'BEGIN RETURN price * 2; END'`
+	forEachLayout(t, schema, func(t *testing.T, app, other *sqltest.Connection) {
+		app.Run("BEGIN; DECLARE prices CURSOR WITH HOLD FOR SELECT add_tax(id) FROM job; FETCH prices")
+		other.Run("UPDATE job SET id = 4 WHERE id = 3; DROP FUNCTION unused()")
+		app.Run("COMMIT")
+		require.Equal(t, "6", app.Run("FETCH LAST prices"))
 	})
 }

@@ -88,3 +88,11 @@ func TestBlockIsReplayedAfterATimeout(t *testing.T) {
 	app.Run("COMMIT")
 	require.Equal(t, "22", other.Run("SELECT price FROM product"))
 }
+
+func TestFailedReplayKeepsABlockThatBeganAfterAQuery(t *testing.T) {
+	app, other := startShop(t)
+	app.Run("SELECT price FROM product; BEGIN")
+	other.Run("UPDATE product SET price = 11")
+	require.Equal(t, "40001", app.TryRun("UPDATE product SET sold = 1"))
+	require.Equal(t, "25P02", app.TryRun("UPDATE product SET sold = 2"))
+}

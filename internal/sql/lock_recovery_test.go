@@ -68,3 +68,31 @@ func TestBlockWithoutLocksFollowsDDLOnWhatItHasNotRead(t *testing.T) {
 		require.Equal(t, expected, reader.Run("SELECT stock::text FROM stock"), migration)
 	}
 }
+
+func TestBlockWithoutLocksIsNotReplayedForDDLOnAFunction(t *testing.T) {
+	app, other := startShop(t)
+	other.Run("CREATE FUNCTION get_rate() RETURNS int RETURN 1")
+	app.Run("BEGIN")
+	app.Run("SELECT get_rate() * price FROM product")
+	other.Run("CREATE OR REPLACE FUNCTION get_rate() RETURNS int RETURN 2")
+	require.Equal(t, "10", app.Run("SELECT get_rate() * price FROM product"))
+}
+
+func TestFunctionReadsTheLatestRowsAfterAnAdvisoryLock(t *testing.T) {
+	const schema = `CREATE TABLE invoice (state text); CREATE TABLE payment (id int); INSERT INTO invoice VALUES ('new');
+		CREATE FUNCTION count_payments() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM state FROM invoice;
+			PERFORM pg_advisory_xact_lock(1);
+			RETURN (SELECT count(*) FROM payment);
+		END $$`
+	forEachLayout(t, schema, func(t *testing.T, waiter, holder *sqltest.Connection) {
+		for _, change := range []string{"SELECT 1", "UPDATE invoice SET state = 'paid'"} {
+			holder.Run("DELETE FROM payment; SELECT pg_advisory_lock(1)")
+			finish := startStatement(t, waiter, "SELECT 1 / count_payments()")
+			waitForValue(t, holder, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+			holder.Run("INSERT INTO payment VALUES (1); " + change)
+			holder.Run("SELECT pg_advisory_unlock(1)")
+			require.Empty(t, finish(), change)
+		}
+	})
+}

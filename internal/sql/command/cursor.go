@@ -54,7 +54,9 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 		return err
 	case node.Options&(cursorScroll|cursorHold) == 0:
 	case cursor.Compiled.Volatility == builtins.Volatile && (e.Runner.IsBlock() || !declaration.IsLast):
-		cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.GetEffectCount)
+		if err := e.materializeVolatileCursor(cursor); err != nil {
+			return err
+		}
 	default:
 		if err := e.materializeCursor(cursor); err != nil {
 			return err
@@ -64,6 +66,18 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 		return err
 	}
 	return e.Portals.AddPortal(node.Portalname, cursor)
+}
+
+// materializeVolatileCursor leaves the rows of a held cursor to FETCH and COMMIT only if they have side effects, because their
+// reads could fail the COMMIT.
+func (e *Executor) materializeVolatileCursor(cursor *portal.Portal) error {
+	if cursor.IsHoldable {
+		if hasRun, err := e.Runner.RunWithoutEffects(func() error { return e.materializeCursor(cursor) }); hasRun {
+			return err
+		}
+	}
+	cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.GetEffectCount)
+	return nil
 }
 
 // TakeBoundQueries returns the portals that must start before next runs, since a query sees its transaction as of Bind.

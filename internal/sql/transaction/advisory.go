@@ -51,7 +51,7 @@ func (r *Runner) acquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, chec
 		isGranted = err == nil
 		return err
 	})
-	if isGranted && r.storage.Txn != nil {
+	if isGranted && r.storage.Txn != nil && (r.storage.isInteractive || r.unit.isWholeTransaction && !r.unit.isFinal) {
 		// The holder acts on what it reads next, which must include the commits of the previous holder.
 		r.storage.RequireLatestSnapshot()
 	}

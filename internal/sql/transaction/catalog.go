@@ -182,7 +182,8 @@ func (r *Runner) restartStorageStatement(cause error, start *Checkpoint) error {
 	return nil
 }
 
-// canFollowSchema is kv.TxnOptions.CanFollowSchema. A replay is not tried if it would probably diverge.
+// canFollowSchema is kv.TxnOptions.CanFollowSchema. A replay can fail, so it is tried only if a relation of the running
+// statement has changed, and none of an earlier one.
 func (r *Runner) canFollowSchema() (bool, error) {
 	if r.unit.isFinal || r.execution != executingForClient {
 		return false, nil
@@ -192,7 +193,9 @@ func (r *Runner) canFollowSchema() (bool, error) {
 		return false, err
 	}
 	reads, count := &r.catalogReads, r.unit.start.catalogReadCount
-	return reads.holdUnder(count, r.schema.Catalog, latest.Catalog) || r.canReplay() && !reads.hasReadChange(count, r.schema.Catalog, latest.Catalog), nil
+	before, after := r.schema.Catalog, latest.Catalog
+	return reads.holdUnder(count, before, after) ||
+		r.canReplay() && !reads.hasReadChange(count, before, after) && reads.hasReadChange(len(reads.oids), before, after), nil
 }
 
 // adoptSchema is kv.Statement.AdoptSchema.

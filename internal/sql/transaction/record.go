@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
 
@@ -68,9 +69,33 @@ func (r *Runner) RecordEffect(effect Effect) error {
 	return nil
 }
 
-// GetEffectCount returns a number that changes whenever the session writes or locks a row, or changes a sequence, a
-// run-time parameter or a session-level lock.
+// GetEffectCount returns a number that changes whenever the session writes or locks a row, or changes a sequence or a
+// session-level lock.
 func (r *Runner) GetEffectCount() int { return r.effectCount }
+
+// errHasEffect restarts the unit after RunWithoutEffects has met an effect.
+var errHasEffect = fmt.Errorf("the query has a side effect: %w", kv.ErrConflict)
+
+// countEffect precedes each change of GetEffectCount's result.
+func (r *Runner) countEffect() error {
+	if u := &r.unit; u.forbidsEffects && !u.isFinal {
+		u.hasMetEffect = true
+		return errHasEffect
+	}
+	r.effectCount++
+	return nil
+}
+
+// RunWithoutEffects runs compute, and restarts the unit before the first effect that GetEffectCount would count. In the
+// restarted unit it reports false, and runs nothing.
+func (r *Runner) RunWithoutEffects(compute func() error) (hasRun bool, err error) {
+	if r.unit.hasMetEffect {
+		return false, nil
+	}
+	r.unit.forbidsEffects = true
+	defer func() { r.unit.forbidsEffects = false }()
+	return true, compute()
+}
 
 // record lists the finished statements that may be executed again: those of the unit and, while isReplayable is set,
 // all since BEGIN.
@@ -283,7 +308,9 @@ func (r *Runner) runRecorded(request valueRequest, operation func() (bool, error
 		return false, err
 	}
 	if request.kind != preparedStatementAccess {
-		r.effectCount++
+		if err := r.countEffect(); err != nil {
+			return false, err
+		}
 	}
 	isSuccessful, err := operation()
 	r.recordValue(recordedValue{valueRequest: request, isSuccessful: isSuccessful, err: err})

@@ -174,8 +174,12 @@ func (r *Runner) retry(action func() error, err error) error {
 	}
 	if t := &r.transaction; len(steps) > 0 {
 		// The client gets the results of steps that have been undone. Rolling back to a savepoint would hide that.
-		t.isLost, t.needsReplay, t.isBlock = true, false, shown.isBlock
+		t.isLost, t.needsReplay = true, false
 		r.setSavepoints(shown.savepoints)
+	}
+	if r.transaction.isLost {
+		// The re-execution may have ended before BEGIN.
+		r.transaction.isBlock = shown.isBlock
 	}
 	if r.transaction.isLost && isRecordComplete && sqlstate.HasCode(err, sqlstate.QueryCanceled) {
 		r.postponeReplay(heldLocks)
@@ -239,7 +243,7 @@ func (r *Runner) restartUnit(cause error) error {
 	r.record.inputSize = u.startInputSize
 	u.retainedSize, u.isRestarted, u.hasPostponedCheck = 0, true, false
 	// Unless something has conflicted, the client must see no gap in a sequence.
-	u.sequenceChanges.rewind(errors.Is(cause, errNeedsLocks))
+	u.sequenceChanges.rewind(errors.Is(cause, errNeedsLocks) || errors.Is(cause, errHasEffect))
 	r.rewindTo(&u.start)
 	return nil
 }

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -74,8 +75,7 @@ func (r *Runner) prepareSequenceChange(command string, id uint32) (isPrivate boo
 		err = r.CheckWritable(command)
 	}
 	r.sequences.snapshot = nil
-	r.effectCount++
-	return slices.Contains(r.sequences.createdIDs, id), err
+	return slices.Contains(r.sequences.createdIDs, id), cmp.Or(err, r.countEffect())
 }
 
 func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count int) (_ int64, _ int, err error) {

@@ -47,7 +47,6 @@ func (r *Runner) SetSettings(current, session *settings.Values) error {
 		return err
 	}
 	r.state.settings, r.state.sessionSettings = current, session
-	r.effectCount++
 	r.applyState()
 	return nil
 }

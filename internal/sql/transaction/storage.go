@@ -134,9 +134,8 @@ func (t *storageTxn) LockRecords(ctx context.Context, records []kv.RecordLock) e
 // checkWritable lets a read-only transaction change temporary tables.
 func (t *storageTxn) checkWritable(command string, key []byte) error {
 	t.mayHaveWrites = true
-	t.runner.effectCount++
-	if temporary.IsTemporaryKey(key) {
-		return nil
+	if err := t.runner.countEffect(); err != nil || temporary.IsTemporaryKey(key) {
+		return err
 	} else if err := t.runner.CheckWritable(command); err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ type unit struct {
 	postponedIndex                    int
 	postponedEnd                      kv.Savepoint
 	isRestarted                       bool
+	// forbidsEffects is set during RunWithoutEffects, and hasMetEffect once that has restarted the unit.
+	forbidsEffects, hasMetEffect bool
 	// mustRunAlone is set once a batch has refused the statement.
 	mustRunAlone bool
 	// hasNewInput is set if messages have arrived since a step contacted storage, which does so once per unit.
