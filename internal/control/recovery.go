@@ -130,8 +130,9 @@ func chooseSurvivor(listed []Range, survivors []survivor, key []byte) (survivor,
 		isSpared := !descriptor.Span.Contains(key) && slices.ContainsFunc(others, func(spared *kv.RangeDescriptor) bool {
 			return spared.Generation > newest.Generation && spared.Span.ContainsSpan(descriptor.Span.Intersect(newest.Span))
 		})
-		// A replica that its range still counts on catches up by itself.
-		if _, isMember := descriptor.FindReplica(chosen.node.NodeID); !isSpared || isMember && descriptor.RangeID == newest.RangeID && !chosen.IsSuspended {
+		// A replica that its range still counts on catches up by itself. That of a learner's node is retained instead.
+		member, isMember := descriptor.FindReplica(chosen.node.NodeID)
+		if !isSpared || isMember && !member.IsLearner && descriptor.RangeID == newest.RangeID && !chosen.IsSuspended {
 			return chosen, fmt.Errorf("a majority of the replicas of range %d answers", descriptor.RangeID)
 		}
 	}

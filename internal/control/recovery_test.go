@@ -62,3 +62,16 @@ func TestOldDiskWithoutAReplicaIsNoPartOfAMajority(t *testing.T) {
 	replies[2][0].IsWithheld = true
 	require.False(t, combineReports(replies)[1].hasLiveMajority())
 }
+
+func TestUnsplitSurvivorIsRefusedOnlyIfItsRangeNeedsItsVote(t *testing.T) {
+	unsplit, left := makeSurvivorOfRange(3, 1, 5, "a", "z"), makeSurvivorOfRange(4, 1, 7, "a", "h")
+	listed := []Range{{Descriptor: left.Descriptor, LiveReplicaCount: 2, voterCount: 3}}
+	left.Descriptor.Replicas[0].NodeID = 3
+	_, err := chooseSurvivor(listed, []survivor{unsplit, left}, []byte("p"))
+	require.ErrorContains(t, err, "a majority of the replicas of range 1 answers")
+
+	left.Descriptor.Replicas[0].IsLearner = true
+	chosen, err := chooseSurvivor(listed, []survivor{unsplit, left}, []byte("p"))
+	require.NoError(t, err)
+	require.Equal(t, unsplit, chosen)
+}

@@ -78,6 +78,8 @@ type Gossip struct {
 	view atomic.Pointer[View]
 	// discoveryCount is the number of members that were new since the last call of catchUp.
 	discoveryCount atomic.Int64
+	// hasFailedJoin holds, for each join address that has been tried, whether the last attempt failed.
+	hasFailedJoin sync.Map
 
 	mutex   sync.Mutex
 	local   Member
@@ -170,7 +172,11 @@ func (g *Gossip) joinAddress(address string) {
 	if address == g.config.Local.Address {
 		return
 	}
-	if _, err := g.list.Join([]string{address}); err != nil {
+	_, err := g.list.Join([]string{address})
+	if slices.Contains(g.config.JoinAddresses, address) {
+		g.hasFailedJoin.Store(address, err != nil)
+	}
+	if err != nil {
 		g.config.Logger.Debug("cannot gossip with node", "address", address, "error", err)
 		if len(g.GetView().Members) == 1 && time.Since(g.startedAt) > isolationWarningInterval {
 			g.isolationWarning.Do(func() { g.config.Logger.Warn("no other storage node has been reached", "error", err) })
@@ -212,10 +218,19 @@ func (g *Gossip) runRejoins(ctx context.Context) {
 		if rand.IntN(max(1, g.list.NumMembers())) >= rejoinNodeCount {
 			continue
 		}
-		if addresses := listMissingAddresses(g.GetView(), g.config.JoinAddresses); len(addresses) > 0 {
+		if addresses := append(listMissingAddresses(g.GetView(), g.config.JoinAddresses), g.listUnreachedJoinAddresses()...); len(addresses) > 0 {
 			go g.joinAddress(addresses[rand.IntN(len(addresses))])
 		}
 	}
+}
+
+// listUnreachedJoinAddresses returns those whose node may have been down since before this one joined. Neither then knows the
+// other, and a forced recovery would miss the replicas of one of them.
+func (g *Gossip) listUnreachedJoinAddresses() []string {
+	return slices.DeleteFunc(slices.Clone(g.config.JoinAddresses), func(address string) bool {
+		hasFailed, _ := g.hasFailedJoin.Load(address)
+		return hasFailed != true
+	})
 }
 
 // listMissingAddresses returns the addresses of the members that are down, and the join addresses. Those may be other

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -150,6 +151,21 @@ func TestJoinAddressesAreTriedWhileFewMembersAreLive(t *testing.T) {
 	for range 10 {
 		require.Contains(t, listMissingAddresses(view, []string{"a", "b", "c"}), "c")
 	}
+}
+
+func TestUnreachedJoinAddressIsTriedAlthoughEnoughMembersAreLive(t *testing.T) {
+	stopped, stop := startMember(t, 1, "127.0.0.1:0")
+	stop()
+	first, _ := startMember(t, 2, "127.0.0.1:0")
+	second, _ := startMember(t, 3, "127.0.0.1:0", stopped.config.Local.Address, first.config.Local.Address)
+	waitForMember(t, second, 2, func(member Member) bool { return member.IsLive })
+	require.Eventually(t, func() bool {
+		return slices.Equal(second.listUnreachedJoinAddresses(), []string{stopped.config.Local.Address})
+	}, time.Minute, 10*time.Millisecond)
+
+	startMember(t, 1, stopped.config.Local.Address)
+	waitForMember(t, second, 1, func(member Member) bool { return member.IsLive })
+	require.Eventually(t, func() bool { return len(second.listUnreachedJoinAddresses()) == 0 }, time.Minute, 10*time.Millisecond)
 }
 
 type fakeVersionClock struct{ version atomic.Uint64 }
