@@ -15,6 +15,10 @@ import (
 
 const undoSpaceSize = 4 << 10
 
+// A value from minLargeValueSize on costs half as much again if it moves no record to history, whose price otherwise covers the
+// copy in the change log.
+const minLargeValueSize = 128 << 10
+
 // Writer builds the Pebble batch of one command. The batch has no index and no engine, so its methods cannot fail.
 type Writer struct {
 	// Cost is the work of replicating and storing the batch.
@@ -85,6 +89,8 @@ func (w *Writer) Commit(key, value []byte, version kv.Version, previous *Record)
 	w.SetRecord(key, &Record{Version: version, Value: value, Undo: undo})
 	if previous.Exists() && len(undo) == 0 {
 		w.addHistory(key, value, version, previous)
+	} else if len(value) >= minLargeValueSize {
+		w.Cost += admission.WrittenByteCost * admission.Cost(len(value)) / 2
 	}
 	return undo
 }
