@@ -52,6 +52,8 @@ At `4104b03`, a full run with the strict limits took 453 s on five query nodes, 
 was undercharged, because a row's 4,096 sets counted one step each, after all had run; each now counts its keys. A `COPY` of a row of 120 MB ended 350 ms after its cancellation. It then passed
 six of six runs unchanged.
 
+At `92c2cdd`, all cases passed with `-tolerant`, in 680 s on four query nodes, with 40 to 70 runnable threads.
+
 ## What a statement costs
 
 Elapsed time varies twofold with the load. A thread's CPU time still varied by 35% on a shared virtual machine, and reading it

@@ -29,7 +29,4 @@ measure from acknowledgments, which is the same where nothing waits. On b8828e1,
 
 **Tests.** internal/backup/lag_test.go. In test/bugs/backup-leads: long_validation_holds_back_backup, large_commit_holds_back_backup and bulk_updates_exceed_backup_lag.
 
-**Open.** A lost cluster lacks at most 10 s of commits, but those can be older than 10 s. 30 MB need 30 s on a link of 1 MB/s, and a restore is a prefix, so no later commit can count before them. The only remedy is to
-withhold acknowledgments, and the time of an upload is known only afterwards. A bound for every link would therefore make every commit wait for the store, which an outage must not do. What remains late is a commit below 64 MiB
-that the link cannot carry in about 6 s, and the commits from 4 s before to 8.5 s after a slow upload or a first image. Holding the later ones from the start was not tried: it would stop all writes beside every large
-commit, also where the upload is quick. test/bugs/backup/commit_behind_slow_upload_is_late shows it.
+**Later.** These waits bound the commits that a lost cluster lacks, but [not their age](slow-link-delays-acknowledged-commits.md).

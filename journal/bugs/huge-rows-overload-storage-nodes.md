@@ -29,6 +29,19 @@ the outboxes and the connections.
 The script's limit is 100 ms or ten times the baseline, which was 18 to 67 ms. In two runs the prototype's writers also got `53000`, so it was discarded. The log write and the engine's commit take one command
 whole, so values would have to be stored and replicated in chunks. That changes the storage format, and was not attempted.
 
+A third attempt removed one suspect at a time, in builds that are not correct products, with 40 to 90 runnable threads.
+
+| Change | Neighbors' p99 in ms, in runs that alternated with unchanged ones |
+| --- | --- |
+| None | 510 to 1,473, in nine runs |
+| Each writer has its own range | 392, 759, 1,657 |
+| No export to the backup | 595, 618, 460 |
+| Memtables of 96 MiB, so that no batch forces a flush | 648, 616 |
+| The change log omits the row, which halves the command | 179, 332, 121 |
+| That, and own ranges | 180, 175, 257 |
+
+Only the command's size matters. A command that held the row once, for both the data and the change log, might gain up to a factor of four. It would change the log's format and still exceed 100 ms, so it was not built.
+
 **Cost.** A node of 1 GiB leads about one insert of 14 MB per second, or half as many updates. A statement waits for its turn until its own timeout. A limit of 10 s failed 6 of 24 concurrent deletions
 on an idle cluster, as a tester (a model) showed with test/bugs/containment-leads/huge_row_deletes_time_out.
 

@@ -18,3 +18,6 @@ Before a node writes a missing marker, it asks the store's witnesses whether the
 **Sibling.** A tester of this fix deleted a database just after the unmount. Its tombstone went to the original, and the copy's return started no search, so
 `backup restore` created the database. A node that has written a tombstone to an unconfirmed directory now searches again once a confirmed one is there.
 The test is test/bugs/backup/deletion_below_mounted_copy_is_lost.
+
+A review of that fix found one gap. Pending searches are stored by their start key, so a new leadership of the first range replaced the search of all keys, if a failed round had left that pending. The wider one now stays.
+The test is `TestLeadershipOfTheFirstRangeKeepsAPendingSearchOfAllKeys`.

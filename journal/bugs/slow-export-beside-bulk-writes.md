@@ -5,6 +5,31 @@
 **How it showed.** On 8 busy cores without faults, extents of a database with bulk writes reached the store up to 11.6 s after their first change. One export that began
 during leadership transfers took 148 s. A scan of 8,000 rows, whose median was under 1 s, twice ran into the client's timeout of 45 s or more.
 
-**Cause.** Unknown. The tester suspects that a scan at an older snapshot passes over deleted rows only about as fast as writers delete more (`mvcc/scan_deletions.go`).
+**Cause.** There were two. A repeated run showed three scans that reached the timeout, and a lag of 12 s. The export of 148 s did not recur, so it is only presumed to have been a base image with the first cause.
 
-**Open.** No fix has been tried. Each workload alone did not repeat it, so it has no test.
+- A scan passed a row that was inserted after its snapshot more slowly than a bulk writer inserts one. The row cost a point read, because a cached page has no undo, and then two new iterators per epoch to find
+  that it has no history. That was 70% of the storage nodes' time for reads. A writer that appends in the scan's direction, as an update of an ascending index does, therefore stayed ahead of it.
+  The suspected pass over deletions took 4%.
+- An export of a split database makes dozens of requests in sequence. Each waited in the database's own queue for a slot, behind up to twelve of those scans.
+
+**Fix.** A scan keeps one iterator per history space, and remembers the gap in it, so a run of inserted rows costs one seek. It reads the engine in place of a page with many newer rows.
+The reads of an export have a scheduler share of their own. The node's background share was rejected, since one bulk export would then delay the small ones of all databases.
+
+| Modelled cost of a row above the snapshot, in µs, forward | Before | After |
+| --- | --- | --- |
+| Inserted | 8.2 | 0.7 |
+| Updated | 8.8 | 2.5 |
+| Inserted, updated and deleted | 5.8 | 3.2 |
+
+| Single runs of the checker, 200 s on 8 shared cores | Scans of 8,000 rows | Longest | Highest lag |
+| --- | --- | --- | --- |
+| Before | 384 | Over 45 s | 12.3 s |
+| After | 867 | 11 s | 7.8 s |
+| After, with leadership transfers and 2 ms of delay | 562 | 20 s | 7.9 s |
+
+**Cost.** A database whose export is running can have two shares of a storage node's slots.
+
+**What remains.** A reply restores at most 256 deleted rows, after its scan has stepped over all tombstones ahead. A cached page normally saves those steps. With a write to that page before each reply, a reverse scan of
+40,000 rows that were deleted after its snapshot took 1.9 s, against 0.2 s forward, and one of 160,000 took 3.2 s.
+
+**Tests.** `TestScanOvertakesTheInsertsAfterItsSnapshot`, `TestExportDoesNotQueueBehindTheScansOfItsDatabase`. `TestScansReturnTheirSnapshotsFromTheHistoryOfSeveralEpochs` checks the results.

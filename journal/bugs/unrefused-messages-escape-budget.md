@@ -12,3 +12,5 @@ Sleeping for each message was rejected, because the rest of a failed `COPY` can 
 
 **Tests.** `TestWorkThatIsNeverRefusedIsDelayedInDebt`, `TestCommitOverBudgetReplaysItsBlockAndRunsItsDeferredChecks`,
 test/bugs/containment/unthrottled_message_flood and commit_with_comment_throttled.
+
+**Sibling.** An empty query, such as a pool's `;` or `-- ping`, got `53400` if the parse cache lacked its text. It now has the exemption of `COMMIT`. The test is `TestEmptyQueriesAreNeverThrottled`.

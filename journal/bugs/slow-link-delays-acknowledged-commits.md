@@ -1,0 +1,29 @@
+# Commits around a slow upload were acknowledged long before the store had them
+
+**Found by** an independent tester (a model) of the backup. On a link of 1 MB/s, a lost cluster lacked commits that had been acknowledged 20 s earlier, around one of 30 MB.
+
+**Cause.** [Commits waited](commits-outrun-the-backup.md) only once the lag showed that an upload was slow, after 8.5 s. The commits of the 4 s before a large one also shared its extent.
+
+**Fix.** A node measures its uploads, and takes what its link carries in 4 s, and at least 4 MiB, as its capacity. The change that takes a database's unsaved bytes beyond that is an *excess*. The earlier changes are uploaded
+without it, at once. Later commits wait from the moment at which it has a version, and the excess itself, if it has over 1 MiB, is acknowledged after its upload.
+
+| 30 MB on 1 MB/s, beside 50 small commits per second; the cluster is lost after 20 s | Age of the oldest missing acknowledgment before | After |
+| --- | --- | --- |
+| One commit | 19.6 s | None is missing |
+| The same, and the leadership moves after 3 s | 19.8 s | None is missing |
+| 30 commits | 19.3 s | 0.8 and 3.1 s |
+
+At first only objects from 1 MiB on, and then from 512 KiB, were measured. Compressible rows never made one, so a load waited at every 4 MiB and took up to twice as long. A smaller object now gives a lower bound.
+
+**A move of the leadership** made two nodes upload the same changes over one link: with a move after 6 s, writers waited for 54 s. The former leader now gives up changes that are younger than 10 s, and the same case takes 30 s.
+It keeps older ones, since repeated moves would otherwise starve the upload, and whichever node loses then stops. So a move after 15 s still gave 53 s on a shared link. That delays writers, but no acknowledged commit.
+
+**Cost.** On a node that has measured no upload, a commit of 20 MB to a local directory took 1.6 to 2.3 s in place of 0.8 to 1.2 s, and its database's other writers stalled for 0.6 to 1 s. Loads of 40 smaller commits took as long as before.
+On a slow link, writers stall for the whole upload. A commit above 1 MiB makes one more request.
+
+**What no wait can prevent.** If a link slows down after a commit of N bytes has been acknowledged, that commit needs N divided by the new rate, and a restore, being a prefix, cannot have a later one without it. A slowdown since the last
+measured upload looks the same to the node. Only acknowledging every commit after its upload avoids that, and would stop all writes in an outage. test/bugs/backup/commit_after_link_slows_is_late shows it.
+
+**Not covered.** A link below 1 MB/s, the first image of a clone or a restore, and a backlog from before a failover count only through the lag. Large uploads of neighbors can take more of the link than they did at the last measurement.
+
+**Tests.** internal/backup/excess_test.go, test/bugs/backup/commit_behind_slow_upload_is_late.
