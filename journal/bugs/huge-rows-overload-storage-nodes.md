@@ -33,10 +33,10 @@ A third attempt removed one suspect at a time, in builds that are not correct pr
 
 | Change | Neighbors' p99 in ms, in runs that alternated with unchanged ones |
 | --- | --- |
-| None | 510 to 1,473, in nine runs |
+| None | 510 to 1,492, in nine runs |
 | Each writer has its own range | 392, 759, 1,657 |
 | No export to the backup | 595, 618, 460 |
-| Memtables of 96 MiB, so that no batch forces a flush | 648, 616 |
+| Memtables of 96 MiB, so that no batch forces a flush | 648, 616, 559 |
 | The change log omits the row, which halves the command | 179, 332, 121 |
 | That, and own ranges | 180, 175, 257 |
 
