@@ -37,11 +37,18 @@ type TxnOptions struct {
 	SessionID uint64
 	// Terminate, if set, is called from another goroutine once the transaction has lost its locks for idling.
 	Terminate func(cause error)
-	// CanFollowSchema, if set, is called when a transaction that has only read, and has no locks, meets a newer schema. It reports
-	// whether the caller expects to recover from ErrSchemaChanged. Otherwise the transaction keeps its snapshot.
-	CanFollowSchema func() (bool, error)
+	// SchemaPolicy, if set, decides what a transaction that has only read, and has no locks, does about a newer schema.
+	SchemaPolicy SchemaPolicy
 	// Recycled, if set, is a result of Begin that has been rolled back and is no longer used. Begin may reuse its memory.
 	Recycled Txn
+}
+
+// SchemaPolicy is the caller's knowledge of what its statements have used.
+type SchemaPolicy interface {
+	// CanFollowSchema reports whether the caller expects to recover from ErrSchemaChanged. Otherwise Read keeps the snapshot.
+	CanFollowSchema() (bool, error)
+	// CanIgnoreSchema reports whether the statements so far have the same outcome under the latest schema. Check then succeeds.
+	CanIgnoreSchema() (bool, error)
 }
 
 // Txn is a serializable transaction on one database. It is not safe for concurrent use.

@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -56,9 +57,9 @@ func (t *txn) advanceDeclined(ctx context.Context) error {
 
 // canFollowSchema reports whether the statement can restart under the latest schema. It keeps the snapshot.
 func (t *txn) canFollowSchema(ctx context.Context) (bool, error) {
-	if t.locks.options.CanFollowSchema == nil {
+	if t.locks.options.SchemaPolicy == nil {
 		return false, nil
-	} else if canFollow, err := t.locks.options.CanFollowSchema(); !canFollow {
+	} else if canFollow, err := t.locks.options.SchemaPolicy.CanFollowSchema(); !canFollow {
 		return false, err
 	}
 	snapshot, schemaVersion := t.snapshot, t.schemaVersion
@@ -69,6 +70,28 @@ func (t *txn) canFollowSchema(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// ignoreSchemaChange follows the kv.ErrSchemaChanged of a statement that has read no row. It returns that error unless the
+// transaction has lost its locks, without which a restart may fail, and the change does not concern it.
+func (t *txn) ignoreSchemaChange(ctx context.Context) error {
+	l := &t.locks
+	if l.options.SchemaPolicy == nil || !t.hasOnlyRead() || len(t.reads.checks) == 0 || t.isProvisional || !l.isDeclined && l.token == 0 {
+		return kv.ErrSchemaChanged
+	} else if canIgnore, err := l.options.SchemaPolicy.CanIgnoreSchema(); !canIgnore {
+		return cmp.Or(err, kv.ErrSchemaChanged)
+	}
+	// Home ignores the flag for a transaction that still has its locks.
+	request := message.Request{Body: &message.Read{}, Flags: message.FlagKeepsSchema, Snapshot: t.snapshot}
+	return t.retryRouting(ctx, func() error {
+		if l.isDeclined {
+			return t.call(ctx, t.database.prefix, &request, new(message.Response))
+		} else if l.token == 0 {
+			return message.StatusSchemaChanged
+		}
+		request.Body, request.Locker = &message.Acquire{}, t.makeLocker(kv.LockNone)
+		return t.callWithLocker(ctx, &request, new(message.Response))
+	})
 }
 
 // tryRelock follows advanceDeclined.

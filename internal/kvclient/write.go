@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -177,7 +178,11 @@ func (t *txn) Check(ctx context.Context) error {
 	if err := t.tryRelock(ctx); err != nil {
 		return err
 	}
-	if err := t.confirmSnapshot(ctx); err != nil {
+	err := t.confirmSnapshot(ctx)
+	if errors.Is(err, kv.ErrSchemaChanged) {
+		err = t.ignoreSchemaChange(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	return t.checkStorageBudget(ctx)

@@ -96,3 +96,33 @@ func TestFunctionReadsTheLatestRowsAfterAnAdvisoryLock(t *testing.T) {
 		}
 	})
 }
+
+func TestOutdatedBlockOutlivesUnrelatedDDLWithoutARead(t *testing.T) {
+	forEachLayout(t, "CREATE TABLE item (price int); INSERT INTO item VALUES (1), (1)", func(t *testing.T, reader, writer *sqltest.Connection) {
+		reader.Run("BEGIN; DECLARE first CURSOR FOR SELECT price FROM item; FETCH first")
+		writer.Run("UPDATE item SET price = 2; CREATE TABLE unrelated ()")
+		reader.Run("SELECT now()")
+		require.Equal(t, "1", reader.Run("FETCH first"))
+		require.Equal(t, "1", reader.Run("DECLARE second CURSOR FOR SELECT price FROM item; FETCH second"))
+		// Neither a stale error nor a stale catalog is shown.
+		reader.Run("SAVEPOINT a")
+		require.Equal(t, "40001", reader.TryRun("SELECT FROM unrelated"))
+	})
+}
+
+func TestBlockWithoutLocksDescribesAndWritesUnderTheLatestSchema(t *testing.T) {
+	app, other, loseLocks := startFailingShop(t)
+	other.Run("CREATE TABLE tag (id int); CREATE FUNCTION add_purchase() RETURNS int LANGUAGE sql AS 'INSERT INTO purchase DEFAULT VALUES RETURNING id'")
+	app.Run("BEGIN; SELECT price FROM product")
+	loseLocks()
+	other.Run("ALTER TABLE tag ADD name text")
+	description, err := app.Prepare(t.Context(), "", "SELECT * FROM tag", nil)
+	require.NoError(t, err)
+	require.Len(t, description.Fields, 2)
+
+	app.Run("DECLARE purchases CURSOR FOR SELECT add_purchase()")
+	loseLocks()
+	other.Run("CREATE TABLE unrelated ()")
+	require.Equal(t, "1", app.Run("FETCH purchases"))
+	app.Run("COMMIT")
+}

@@ -156,7 +156,7 @@ func (e *Executor) DescribePrepared(name string) (parameterTypes []*types.Type, 
 	if err := described.CheckColumns(result.Columns); err != nil {
 		return nil, result, err
 	}
-	if err := e.Runner.Check(); err != nil {
+	if err := e.Runner.CheckLatestSchema(); err != nil {
 		return nil, result, err
 	}
 	described.RecordDescription(parameterTypes, result.Columns)
@@ -179,7 +179,7 @@ func (e *Executor) DescribePortal(name string) (result output.Result, err error)
 		return result, err
 	}
 	result.Formats = described.Formats
-	if err := e.Runner.Check(); err != nil {
+	if err := e.Runner.CheckLatestSchema(); err != nil {
 		return result, err
 	}
 	// A schema change before the execution must not alter what the client has seen.

@@ -252,7 +252,7 @@ func (e *Executor) dropTemporaryObjects() error {
 	}
 	// DISCARD cannot be executed again, so a concurrent schema change must show before it has any effect.
 	e.Runner.BeginQuery()
-	if err := e.Runner.Check(); err != nil {
+	if err := e.Runner.CheckLatestSchema(); err != nil {
 		return err
 	}
 	_, err := e.Runner.ChangeSchema(func(host ddl.Host) (ddl.Result, error) { return ddl.DropTemporaryObjects(e.environment, host) })

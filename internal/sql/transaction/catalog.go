@@ -182,9 +182,26 @@ func (r *Runner) restartStorageStatement(cause error, start *Checkpoint) error {
 	return nil
 }
 
-// canFollowSchema is kv.TxnOptions.CanFollowSchema. A replay can fail, so it is tried only if a relation of the running
+// schemaPolicy implements kv.SchemaPolicy.
+type schemaPolicy Runner
+
+// CanIgnoreSchema lets the statement adopt the schema later, because it may go on to become final and then write.
+func (p *schemaPolicy) CanIgnoreSchema() (bool, error) {
+	if p.needsLatestSchema || p.execution != executingForClient {
+		return false, nil
+	}
+	latest, err := p.database.Schemas.FetchNewer(p.environment.StatementContext, p.meter, p.schema)
+	if err != nil || !p.catalogReads.holdUnder(len(p.catalogReads.oids), p.schema.Catalog, latest.Catalog) {
+		return false, err
+	}
+	(*Runner)(p).enableSchemaAdoption()
+	return true, nil
+}
+
+// CanFollowSchema counts on a restart or a replay. A replay can fail, so it is tried only if a relation of the running
 // statement has changed, and none of an earlier one.
-func (r *Runner) canFollowSchema() (bool, error) {
+func (p *schemaPolicy) CanFollowSchema() (bool, error) {
+	r := (*Runner)(p)
 	if r.unit.isFinal || r.execution != executingForClient {
 		return false, nil
 	}

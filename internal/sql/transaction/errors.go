@@ -79,7 +79,7 @@ func (r *Runner) verifyError(err error) error {
 		// The error needs no verification of rows, but the notices before it would.
 		r.output.DiscardNotices()
 		if mayDependOnCatalog(sqlError) && !r.hasSentRequest() {
-			return cmp.Or(r.Check(), err)
+			return cmp.Or(r.CheckLatestSchema(), err)
 		}
 		return err
 	}
@@ -88,7 +88,7 @@ func (r *Runner) verifyError(err error) error {
 		r.catalogReads.ReadCatalog()
 	}
 	// A violation that the check finds belongs to an earlier row, so it also takes precedence.
-	return cmp.Or(r.Check(), err)
+	return cmp.Or(r.CheckLatestSchema(), err)
 }
 
 // IsDataError reports whether err follows from the catalog and the rows.

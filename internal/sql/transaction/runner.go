@@ -139,6 +139,8 @@ type Runner struct {
 	storageTxnCount int
 	// effectCount is the result of GetEffectCount.
 	effectCount int
+	// needsLatestSchema is set during CheckLatestSchema.
+	needsLatestSchema bool
 
 	transaction  transaction
 	storage      storageTxn
@@ -201,7 +203,7 @@ func NewRunner(config Config) *Runner {
 	environment.CatalogObserver, r.catalogReads.storage = &r.catalogReads, &r.storage
 	environment.Statistics, environment.BeginProbe = &r.database.Statistics, r.beginProbe
 	environment.Names = observedNames{environment.Names, &r.catalogReads}
-	r.schemaHolder.Terminate, r.storage.canFollowSchema = config.Terminate, r.canFollowSchema
+	r.schemaHolder.Terminate = config.Terminate
 	r.applyState()
 	return r
 }

@@ -14,8 +14,6 @@ import (
 type storageTxn struct {
 	kv.Txn
 	runner *Runner
-	// canFollowSchema is the runner's method, which would otherwise be allocated for each Txn.
-	canFollowSchema func() (bool, error)
 	// ended is the last Txn that endStorageTransaction has rolled back, until the next one recycles it.
 	ended kv.Txn
 	// isUpdatingBlindly is kv.ReadOptions.IsBlind.
@@ -54,7 +52,7 @@ func (r *Runner) beginStorageTransaction() {
 	r.storage.Txn = r.database.Storage.Begin(kv.TxnOptions{
 		ReplayCount: r.record.replayCount, Recycled: r.storage.ended, IsReadOnly: r.isSessionReadOnly,
 		IsAdmitted: t.hasQueried, IsUrgent: r.isUrgent(), SessionID: r.sessionID, Terminate: r.terminate,
-		SchemaVersion: r.schema.Version, Meter: r.meter, Interactive: r.storage.isInteractive, CanFollowSchema: r.storage.canFollowSchema,
+		SchemaVersion: r.schema.Version, Meter: r.meter, Interactive: r.storage.isInteractive, SchemaPolicy: (*schemaPolicy)(r),
 	})
 	r.storage.ended = nil
 	r.storage.DescribeStatement(r.statement)

@@ -169,6 +169,14 @@ func (r *Runner) Check() error {
 	return err
 }
 
+// CheckLatestSchema is Check for an outcome that can depend on objects which no statement has registered, such as an error or
+// a description.
+func (r *Runner) CheckLatestSchema() error {
+	r.needsLatestSchema = true
+	defer func() { r.needsLatestSchema = false }()
+	return r.Check()
+}
+
 // RecordInput is called when messages arrive. They may have been sent after the database was deleted.
 func (r *Runner) RecordInput() {
 	r.restoreCatalog()
