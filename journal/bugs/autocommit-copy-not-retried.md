@@ -11,8 +11,8 @@ or committed one of over 4,096 keys first.
 **Failed attempt.** The first fix kept up to 256 MiB in a temporary file. A tester filled 1 GB of disk with five connections whose rows a `WHERE` discarded.
 It also let a retried `COPY FROM` end with the CopyDone of a later `COPY TO`, which is now a property of each result.
 
-**Cost.** A `COPY` can hold a quarter of its database's query memory, while half of that is free. With more input, it [restarts with
-locks](implicit-transaction-neither-locks-nor-retries.md). After two conflicts it locks its reads, so the writers of those rows wait until it ends.
+**Cost.** A `COPY` can hold a quarter of its database's query memory, while half of that is free. With more input, it [locks its
+reads](implicit-transaction-neither-locks-nor-retries.md). After two conflicts it locks its reads, so the writers of those rows wait until it ends.
 
 **Tests.** `TestAutocommitCopyIsRetried`, `TestRetriedCopyAsksForItsInputOnce`, `TestCopyKeepsOnlyTheInputThatFitsInMemory`,
 `TestRetriedPipelineEndsOnlyItsCopyToWithCopyDone`, test/bugs/sql/copy_input_fills_temporary_directory.

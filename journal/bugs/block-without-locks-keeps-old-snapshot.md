@@ -10,11 +10,17 @@ missed the first one's commit, because an earlier read of its block had given up
 **Fix.** The first read of each statement validates the earlier reads, and advances the snapshot if they hold. The statement ends by requesting all locks again, without a wait. Requesting them before the read was rejected:
 a read that had just given up on a lock would wait for it again. After an advisory lock is acquired, a failed validation replays the block, as it does for a row lock.
 
-The same tester showed that such a block also kept the old schema. If its reads hold, and the DDL has changed no table that it has used, its statement now restarts under the new catalog. After a change of a function or a type that needs a replay.
+The same tester showed that such a block also kept the old schema. If its reads hold, and the DDL has changed no table that it has used, its statement now restarts under the new catalog. If a function or a type has changed too, that needs a replay.
 
-**Cost.** Up to three more round trips per statement while a block has no locks and its reads hold. Such a block delays writers again. A block that acquires an advisory lock after its earlier results have changed gets `40001` at its next read, as does one whose earlier result depended on a replaced function.
+**Siblings,** from a tester (a model) of the fix. A function in an autocommit statement also read its old snapshot after an advisory lock; it now advances it, or restarts. And a statement that reads no row, such as `SELECT now()` or a buffered `FETCH`,
+got `40001` after any DDL once one of the block's rows had changed; it now passes DDL that does not concern the block.
+
+**Failed attempt.** The block was first replayed after any change of a function or a type, because the catalog tracks only the use of relations. Blocks that only read then got `40001` or `57014` from a replay that they did not need. It is now replayed only if a
+table of its running statement has changed. **Open:** it therefore keeps calling a replaced function (test/bugs/clients/block_calls_replaced_function, expected to fail).
+
+**Cost.** Up to three more round trips per statement while a block has no locks and its reads hold. Such a block delays writers again. A block that acquires an advisory lock after its earlier results have changed gets `40001` at its next read, as can one that is replayed for DDL.
 
 **What remains.** A block keeps its snapshot and its schema once a row or a definition that it has read has changed, because no serial order has both its earlier results and the latest state. It also does if it would need a replay, and has used a cursor or `COPY`.
 
-**Tests.** `TestReadingBlockRecoversItsLocksAfterACrash`, `TestBlockWithoutLocksReadsTheLatestRowsUntilItsReadsChange`, `TestHolderOfAnAdvisoryLockReadsNoOldSnapshot`, `TestBlockWithoutLocksFollowsDDLOnWhatItHasNotRead`,
+**Tests.** `TestReadingBlockRecoversItsLocksAfterACrash`, `TestBlockWithoutLocksReadsTheLatestRowsUntilItsReadsChange`, `TestHolderOfAnAdvisoryLockReadsNoOldSnapshot`, `TestBlockWithoutLocksFollowsDDLOnWhatItHasNotRead` and the others of their file,
 test/bugs/clients/stale_read_after_leader_crash and stale_read_under_advisory_lock.

@@ -10,7 +10,9 @@ failures at `COMMIT`, and both had this history.
 **Fix.** The record is still complete, so the block keeps it, without the canceled statement. Savepoint commands are appended to it, and the next query or the commit replays it. The same holds if the first retry
 of a query of several statements is canceled. Replaying at `ROLLBACK TO` was rejected: that statement must not fail, and so could not obey a timeout.
 
-**Cost.** Until that replay the block holds only its advisory locks, so it can still diverge and give `40001`. The replay counts toward the `statement_timeout` of the statement that starts it.
+**Sibling.** Any timeout under a savepoint made its block unreplayable, so a later deadlock gave `40P01`. A replay now omits the canceled statement, unless that has taken a sequence value or the like (`TestBlockIsReplayedAfterATimeout`).
+
+**Cost.** Until the resumed replay the block holds only its advisory locks, so it can still diverge and give `40001`: one `COMMIT` in 52,367 random transactions did after the fix, and one more by the sibling. The replay counts toward the `statement_timeout` of the statement that starts it.
 
 **What remains.** The block is lost as before if it has a suspended portal, which the replay may have rewound, or if a second retry of several statements has replaced them in the record.
 

@@ -13,8 +13,13 @@ streamed result, and only the storage commit is repeated. An implicit transactio
 PostgreSQL computes a row again when a cursor moves backward, and at `COMMIT` rewinds a held cursor that can scroll. Whether it calls the functions again depends on its plan, so that was not copied. The session counts its side
 effects, and gives `0A000` where the count shows that a second call could matter. Refusing every volatile cursor that can scroll was rejected: functions are volatile by default, and a held cursor usually can scroll.
 
-**Cost.** The `0A000` also reaches queries for which PostgreSQL's plan stores the rows, such as a backward fetch from `ORDER BY random()` after a write. A held cursor whose function writes must be `NO SCROLL` if it is fetched before
-its `COMMIT`. The errors and the memory of the remaining rows now belong to `COMMIT`. A cursor whose function only raises notices, or calls `random()`, returns its stored rows.
+**Failed attempt.** The first version deferred every volatile held cursor. A tester (a model) showed that a function which is volatile only by default then failed the `COMMIT`: with `40001` after DDL on another function, with `55P03` behind an idle
+writer, and with `0A000` for its `SET` clause. `DECLARE` now computes the rows until one is about to write, lock a row, or change a sequence or a session's lock. Only then does it restart, and defer them. Settings do not count.
 
-**Tests.** `TestSQL/session/volatile_cursors`, `TestCommitOfAHeldCursorSurvivesUnrelatedDDL`, `TestHeldCursorOfAnImplicitTransactionRunsAtItsEnd`, `TestCursorRefusesWhatPostgreSQLMayComputeAgain`,
+**Cost.** The `0A000` also reaches queries for which PostgreSQL's plan stores the rows, such as a backward fetch from a `SCROLL` cursor with `ORDER BY random()` after a write. A held cursor whose function writes must be `NO SCROLL` if it is fetched before
+its `COMMIT`, and the errors of its remaining rows belong to that `COMMIT`. Its rows before the first effect are computed twice.
+
+**Open.** A held cursor without such effects still runs at `DECLARE`, so a function that only reads misses the block's later writes (test/bugs/sql/held_cursor_function_misses_later_writes, expected to fail). Deferring it was the failed attempt.
+
+**Tests.** `TestSQL/session/volatile_cursors`, `TestCommitOfAHeldCursorSurvivesUnrelatedDDL`, `TestHeldCursorOfAnImplicitTransactionRunsAtItsEnd`, `TestCursorRefusesWhatPostgreSQLMayComputeAgain`, `TestHeldCursorWithoutSideEffectsLeavesNothingToCommit`,
 test/bugs/sql/held_cursor_calls_functions_at_declare.

@@ -16,8 +16,11 @@ Notices of a statement that has read arrive later.
 **Second version.** A tester (a model) of the fix found two regressions. Both executions of the running statement shared one `statement_timeout`; the restart now renews it. The other is the attempt below.
 
 **Failed attempt.** An autocommit `COPY` also restarted with locks when its kept input reached the limit. It then locked whole indexes, so every other writer of the table waited for the whole load, and got `55P03` if the
-client of the `COPY` paused (test/bugs/clients/large_copy_blocks_unrelated_insert). That is worse than an explicit `40001` after a real conflict, and was undone. Locking only its reads would avoid both, and has not
-been tried: the coordinator assumes in about seven places that a transaction which locks has done so for every write.
+client of the `COPY` paused (test/bugs/clients/large_copy_blocks_unrelated_insert). That is worse than an explicit `40001` after a real conflict, and was undone.
+
+**Third version.** A transaction that cannot restart now locks only its reads, in place. Its writes and conditions are locked and verified at the commit, as without locks, and a condition that is rolled back makes it lock and validate all reads again.
+A large `COPY` and a statement with many notices start that while they can still be retried. Any other starts once it has read and written. A change of a row that such a `COPY` has read now waits for its end, and the `COPY` waits for the writers of
+what it reads, so either can get `55P03` behind an idle client. Above about 12,000 read rows its read locks cover whole indexes.
 
 **Sibling,** from another tester (a model). A query without `BEGIN` that read, used a cursor or a prepared statement, and wrote got `40001`, because no retry undoes those. It now restarts with locks before them
 (`TestImplicitTransactionLocksBeforeWhatNoRetryUndoes`).
@@ -27,9 +30,9 @@ been tried: the coordinator assumes in about seven places that a transaction whi
 | Case | Why |
 | --- | --- |
 | Such a `COPY` also gets `40001` if another transaction commits one of its keys, or deletes a parent, first. | One of the two must fail, as in PostgreSQL. Only the code differs from `23505` or `23503`. Locking would stop every other writer of the table for the whole load. |
-| **Open:** an autocommit `COPY` with more input than a quarter of the query memory gets `40001` if what its triggers have read changes (large_copy_gets_40001, expected to fail). | See the failed attempt. |
-| **Open:** notices above 1/32 of the query memory are sent, and a conflict then gives `40001` (sent_notices_get_40001, expected to fail). | They cannot be held without bound. A restart from within a notice was not tried. |
-| **Open:** a pipeline stays without locks if it only inserts in its first 1 MiB, or only reads through a row limit. A conflict then gives `40001` (unlocked_pipeline_gets_40001, expected to fail). | Its locks would serialize concurrent loads, or delay writers for as long as a cursor is open. |
+| A pipeline that has sent rows through a row limit gets `40001` if one changes before its first write. | No serial order has both, as for a block that idles. Locks from the start would delay writers for as long as a cursor is open. |
+| A transaction that locks only its reads gets `40001` as a deadlock's victim. | It cannot run again, so the lock table prefers a victim that can. |
 
 **Tests.** `TestStatementWithManyNoticesIsRetried`, `TestQueryThatReadsLocksBeforeItsCopy`, `TestQueryThatWritesLocksBeforeItStreams`, `TestFlushedTransactionLocksAsABlockDoes`, `TestFlushRepeatsNoReadOfASequence`,
+`TestLargeCopyLocksOnlyItsReads`, `TestConflictBeforeTheFirstSentNoticeIsRetried`, the simulation's `TestRandomTransactionsThatLockOnlyReads`, test/bugs/clients/sent_notices_get_40001 and unlocked_pipeline_gets_40001,
 test/bugs/clients/large_copy_gets_40001, copy_in_single_query_block_gets_40001, pipeline_after_wait_gets_40001 and restart_with_locks_exceeds_timeout.
