@@ -12,7 +12,7 @@ of a query of several statements is canceled. Replaying at `ROLLBACK TO` was rej
 
 **Sibling.** Any timeout under a savepoint made its block unreplayable, so a later deadlock gave `40P01`. A replay now omits the canceled statement, unless that has taken a sequence value or the like (`TestBlockIsReplayedAfterATimeout`).
 
-**Cost.** Until the resumed replay the block holds only its advisory locks, so it can still diverge and give `40001`: one `COMMIT` in 52,367 random transactions did after the fix, and one more by the sibling. The replay counts toward the `statement_timeout` of the statement that starts it.
+**Cost.** Until the resumed replay the block holds only its advisory locks, so it can still diverge and give `40001`: one `COMMIT` in 52,367 random transactions did after the fix, and one more, probably by the sibling. A tester's load with cancellations had 5 in 13,600. The replay counts toward the `statement_timeout` of the statement that starts it.
 
 **What remains.** The block is lost as before if it has a suspended portal, which the replay may have rewound, or if a second retry of several statements has replaced them in the record.
 

@@ -19,7 +19,8 @@ writer, and with `0A000` for its `SET` clause. `DECLARE` now computes the rows u
 **Cost.** The `0A000` also reaches queries for which PostgreSQL's plan stores the rows, such as a backward fetch from a `SCROLL` cursor with `ORDER BY random()` after a write. A held cursor whose function writes must be `NO SCROLL` if it is fetched before
 its `COMMIT`, and the errors of its remaining rows belong to that `COMMIT`. Its rows before the first effect are computed twice.
 
-**Open.** A held cursor without such effects still runs at `DECLARE`, so a function that only reads misses the block's later writes (test/bugs/sql/held_cursor_function_misses_later_writes, expected to fail). Deferring it was the failed attempt.
+**Open.** A held cursor without such effects still runs at `DECLARE`, so a function that only reads misses the block's later writes (test/bugs/sql/held_cursor_function_misses_later_writes, expected to fail). One that would write only because of those
+writes nothing (held_cursor_omits_later_effects, expected to fail). Deferring them was the failed attempt. Deferring only the cursors whose functions read a table would fix both, and bring that attempt's errors back for such functions; it was not tried.
 
 **Tests.** `TestSQL/session/volatile_cursors`, `TestCommitOfAHeldCursorSurvivesUnrelatedDDL`, `TestHeldCursorOfAnImplicitTransactionRunsAtItsEnd`, `TestCursorRefusesWhatPostgreSQLMayComputeAgain`, `TestHeldCursorWithoutSideEffectsLeavesNothingToCommit`,
 test/bugs/sql/held_cursor_calls_functions_at_declare.
