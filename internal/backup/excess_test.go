@@ -68,6 +68,8 @@ func TestExcessDelaysLaterCommitsButNotTheUploadOfEarlierOnes(t *testing.T) {
 	// These rows compress to a small extent. The last one takes them beyond the capacity.
 	for index := range 7 {
 		states = append(states, database.commitRows(makeRows(8, index, 1, string(make([]byte, rowSize)))))
+		// No round ends a wait for the lag, so that must not grow on a slow machine.
+		database.timeOffset.Store(int64(-time.Hour))
 	}
 	excess := database.commitRows(makeRows(9, 0, 1, makeRandomValue(3*rowSize/2)))
 	require.True(t, database.commitAndObserve(10, 1, sync.OnceFunc(func() {
