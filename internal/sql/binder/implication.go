@@ -108,7 +108,7 @@ func (b *Binder) matchExprs(left, right *plan.Expr) *plan.Expr {
 	case left.Equal(right):
 		return proven
 	case isFixedValue(left) && isFixedValue(right):
-		return b.compareValues("=", left, right)
+		return b.matchValues(left, right)
 	case len(left.Args) != len(right.Args):
 		return nil
 	}
@@ -125,6 +125,23 @@ func (b *Binder) matchExprs(left, right *plan.Expr) *plan.Expr {
 		proofs[i] = b.matchExprs(left.Args[i], right.Args[i])
 	}
 	return joinProofs(proofs...)
+}
+
+// identityCall tests whether two values have the same representation.
+var identityCall = &builtins.Call{Function: &builtins.Function{Name: "are_identical"}, Result: types.Bool,
+	Implementation: builtins.Implementation{Eval: func(_ *builtins.Context, args []types.Datum) (types.Datum, error) {
+		return types.NewBool(types.AreIdentical(args[0], args[1])), nil
+	}}}
+
+// matchValues returns the proof that two fixed values are interchangeable. Equality is not enough: 1 month equals 30 days, and 1.0 equals 1.00.
+func (b *Binder) matchValues(left, right *plan.Expr) *plan.Expr {
+	switch equality := b.compareValues("=", left, right); {
+	case equality == nil || equality == proven && !types.AreIdentical(left.Value, right.Value):
+		return nil
+	case equality == proven:
+		return proven
+	}
+	return &plan.Expr{Kind: plan.ExprCall, Type: types.Bool, Name: identityCall.Function.Name, Call: identityCall, Args: []*plan.Expr{left, right}}
 }
 
 // inlineCaseOperand returns the equivalent of a CASE with an operand, as a CASE without one.
