@@ -14,7 +14,11 @@ A batch of locks notes for each row whether it was written before it was read, s
 
 A locking input of a join or of `IN` keeps its rows, unless it writes them itself. There PostgreSQL's result depends on its plan: a hash join locks
 all rows before the first write. A job queue such as `UPDATE ... FROM (SELECT ... FOR UPDATE SKIP LOCKED)` relies on that result.
+The source of `MERGE` is such an input: PostgreSQL 17 skipped its changed rows under a nested loop or a hash join, and kept them under a merge join.
 
-**Cost.** In a statement that can write, such a query has no top-N sort, and looks up each row in the write buffer.
+The first version missed `INSERT ... SELECT ... FOR UPDATE ON CONFLICT DO UPDATE`, which read a batch of source rows before its first update. It now reads
+one row at a time if it locks its own target, or if an update of the target runs a user's function.
+
+**Cost.** In a statement that can write, such a query has no top-N sort, and looks up each row in the write buffer. Such an upsert looks up its conflicts row by row.
 
 **Tests.** `TestSQL/query/locking_own_writes`, test/bugs/sql/locking_query_returns_own_update.

@@ -290,7 +290,7 @@ func (e *Executor) checkAccessMode(command string, compiled *exec.Statement) err
 	if e.Runner.IsReadOnly() && (compiled.Explain == nil || compiled.Explain.Analyze) && !slices.ContainsFunc(compiled.Tables, isTemporary) {
 		if compiled.ModifiesData {
 			return e.Runner.CheckWritable(command)
-		} else if compiled.LocksRows {
+		} else if compiled.LocksRows && len(compiled.LockedTables) > 0 {
 			return e.Runner.CheckWritable("SELECT FOR UPDATE")
 		}
 	}

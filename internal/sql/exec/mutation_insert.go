@@ -122,11 +122,18 @@ func (o *insertOperator) next() (bool, error) {
 
 func (o *insertOperator) startBatch() error {
 	o.nextOrdinal = 0
-	isSingleRow := o.execution.statement.CallsUserFunctions || o.node.CallsSequenceFunctions
+	isSingleRow := o.execution.statement.CallsUserFunctions || o.node.CallsSequenceFunctions || o.canUpdateLockedRows()
 	if err := o.batch.fill(o.writer, o.node.DefaultPositions, isSingleRow, o.readRow); err != nil || o.conflicts == nil {
 		return err
 	}
 	return o.conflicts.prepareBatch(&o.batch)
+}
+
+// canUpdateLockedRows reports whether the conflict action can change a later row of a locking input, which must then skip that row.
+func (o *insertOperator) canUpdateLockedRows() bool {
+	locked, target := o.execution.statement.LockedTables, o.base.Target
+	return len(locked) > 0 && o.conflicts != nil && o.node.Conflict.Update != nil && (target.RunsUserCode(catalog.TriggerOnUpdate) ||
+		slices.ContainsFunc(locked, func(table *catalog.Table) bool { return table.OID == target.Table.OID }))
 }
 
 func (o *insertOperator) insertRow(ordinal int) (isAffected bool, err error) {

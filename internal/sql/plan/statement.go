@@ -86,6 +86,8 @@ type Binding struct {
 	ModifiesData bool
 	// LocksRows is set if there is a locking clause at any level.
 	LocksRows bool
+	// LockedTables lists the tables and views to which those clauses apply.
+	LockedTables []*catalog.Table
 	// CallsUserFunctions is set if there is a call of a user-defined function.
 	CallsUserFunctions bool
 	// CanWrite is set if Query.CanWrite is at any level.
