@@ -27,6 +27,36 @@ func TestStatementsWhoseResultWouldDifferAreRefused(t *testing.T) {
 	}
 }
 
+func TestSetFunctionNeverMissesWritesBehindABatch(t *testing.T) {
+	app := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("shop"))
+	app.Run(`CREATE TABLE t (n bigint, note text); CREATE INDEX ON t (n);
+		CREATE TABLE other (n bigint PRIMARY KEY); INSERT INTO other SELECT generate_series(1, 9)`)
+	// The expected rows are those of PostgreSQL 17 when it uses the index. An empty string stands for a result that depends on the caller's inserts.
+	for body, expected := range map[string]string{
+		"SELECT (SELECT count(*) FROM t WHERE g = g) FROM generate_series(1, 3) g":                                     "",
+		"SELECT g FROM unnest(ARRAY[1, 1, 2]) g WHERE NOT EXISTS (SELECT FROM t WHERE n = g)":                          "",
+		"SELECT g FROM unnest(ARRAY[1, 1]) g WHERE NOT EXISTS (SELECT FROM t WHERE n = g AND note IS NULL)":            "",
+		"SELECT (EXISTS (SELECT FROM t WHERE n = g AND note IS NULL))::int + 1 FROM unnest(ARRAY[1, 1]) g":             "",
+		"SELECT o.n FROM unnest(ARRAY[1, 1]) g LEFT JOIN t ON t.n = g LEFT JOIN other o ON o.n = coalesce(t.n + 1, g)": "",
+		"SELECT g FROM unnest(ARRAY[1, 5, 2]) g WHERE NOT EXISTS (SELECT FROM t WHERE n = g)":                          "{1,2,5}",
+		"SELECT t.n + 10 FROM unnest(ARRAY[5, 5]) g JOIN t ON t.n = g AND note IS NULL":                                "{5,15,15}",
+		"SELECT n FROM unnest(ARRAY[1, 1]) g JOIN other ON n = g":                                                      "{1,1,5}",
+	} {
+		expectedCode := ""
+		if expected == "" {
+			expectedCode, expected = "0A000", "{5}"
+		}
+		for _, statement := range []string{
+			"INSERT INTO t SELECT f()",
+			"MERGE INTO t USING (SELECT f() AS n) source ON false WHEN NOT MATCHED THEN INSERT VALUES (source.n)",
+		} {
+			app.Run("TRUNCATE t; INSERT INTO t VALUES (5); CREATE OR REPLACE FUNCTION f() RETURNS SETOF bigint LANGUAGE sql AS '" + body + "'")
+			assert.Equal(t, expectedCode, app.TryRun(statement), "%s: %s", statement, body)
+			assert.Equal(t, expected, app.Run("SELECT array_agg(n ORDER BY n) FROM t"), "%s: %s", statement, body)
+		}
+	}
+}
+
 func TestSetFunctionNeverMissesWritesOfItsCaller(t *testing.T) {
 	app := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("shop"))
 	app.Run(`CREATE TABLE t (n bigint);

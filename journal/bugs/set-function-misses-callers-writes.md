@@ -10,11 +10,16 @@ caller's. So it sees all that the caller writes, at any time, but nothing that a
 is a position in the write buffer, and cannot select such a set.
 
 **Fix.** `0A000`, when the function or a `STABLE` function below it starts a scan of a table that the caller has written since the function's
-first row. The statement then has no effect. A scan in progress and the inner input of a hash or lookup join continue: what PostgreSQL's show depends on its
+first row. The statement then has no effect. A scan in progress and the inner input of a hash join continue: what PostgreSQL's show depends on its
 plan and its pages. Advancing the savepoint was rejected, because it would show the writes of triggers, and let a scan read its own output.
 
 The first version checked only scans, and missed the subqueries that the planner answers from a buffer.
 
-**Cost.** The statement is also refused if the new rows would not have changed the scan's result.
+An independent tester (a model) of the fixes showed that the second missed `MERGE`, and `NOT EXISTS` over an index. Both read their input ahead in batches, so the function had
+computed every row before the first write. Such a batch now has one row, and `EXISTS` remembers no match across a write. A join repeats each index lookup with and without
+the writes, and gives `0A000` if the two differ. So a function that filters distinct values by `NOT EXISTS` keeps working.
 
-**Test.** `TestSetFunctionNeverMissesWritesOfItsCaller`. It replaces the script sql/set_function_misses_callers_inserts, which expected PostgreSQL's rows.
+**Cost.** The statement is also refused if the new rows would not have changed the scan's result, or if PostgreSQL would have hashed the table before the first write.
+A `MERGE` over such a function locks row by row, and a join on the written table in the function takes three reads for each outer row.
+
+**Tests.** `TestSetFunctionNeverMissesWritesBehindABatch`, `TestSetFunctionNeverMissesWritesOfItsCaller`. The latter replaces the script sql/set_function_misses_callers_inserts, which expected PostgreSQL's rows.

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -18,19 +19,29 @@ type callerWrites struct {
 	savepoint    kv.Savepoint
 	tableOIDs    []catalog.OID
 	functionName string
+	// isPending is set until the first of the writes.
+	isPending bool
+}
+
+// isObservedBy reports whether function, if it is suspended between two rows, must see the writes of the execution.
+func (e *execution) isObservedBy(function *builtins.Function) bool {
+	definition, isUserFunction := function.Definition.(*catalog.Function)
+	return len(e.writtenTableOIDs) > 0 && isUserFunction && definition.Volatility == catalog.Volatile && definition.Language == catalog.LanguageSQL
 }
 
 // trackCallerWrites returns readRow with Environment.callerWrites set during its calls.
 func (e *execution) trackCallerWrites(function *builtins.Function, readRow builtins.RowIterator) builtins.RowIterator {
-	definition, _ := function.Definition.(*catalog.Function)
-	if len(e.writtenTableOIDs) == 0 || definition.Volatility != catalog.Volatile {
+	if !e.isObservedBy(function) {
 		return readRow
 	}
 	environment := e.environment
 	writes, suspendedAt := environment.callerWrites, environment.Txn.Savepoint()
+	if writes == nil || writes.isPending {
+		writes = &callerWrites{savepoint: suspendedAt, tableOIDs: e.writtenTableOIDs, isPending: true}
+	}
 	return func(row []types.Datum) (bool, error) {
 		if environment.Txn.Savepoint() != suspendedAt {
-			writes = &callerWrites{savepoint: suspendedAt, tableOIDs: e.writtenTableOIDs, functionName: definition.Name}
+			writes = &callerWrites{savepoint: suspendedAt, tableOIDs: e.writtenTableOIDs, functionName: function.Name}
 		}
 		previous := environment.callerWrites
 		defer func() { environment.callerWrites = previous }()
@@ -41,10 +52,42 @@ func (e *execution) trackCallerWrites(function *builtins.Function, readRow built
 	}
 }
 
-// missesCallerWrites reports whether the execution started before a write of Environment.callerWrites.
-func (e *execution) missesCallerWrites() bool {
+// precedesCallerWrites reports whether the execution started before a write of Environment.callerWrites, which may be pending.
+func (e *execution) precedesCallerWrites() bool {
 	writes := e.environment.callerWrites
 	return writes != nil && e.savepoint <= writes.savepoint
+}
+
+// missesCallerWrites reports whether such a write has been made.
+func (e *execution) missesCallerWrites() bool {
+	return e.precedesCallerWrites() && !e.environment.callerWrites.isPending
+}
+
+// findScan returns a scan of a written table in node, or nil.
+func (w *callerWrites) findScan(node plan.Node) *plan.Scan {
+	if search, isSearch := node.(*plan.SearchScan); isSearch {
+		node = search.Rows
+	}
+	if scan, isScan := node.(*plan.Scan); isScan && slices.Contains(w.tableOIDs, scan.Table.OID) {
+		return scan
+	}
+	for _, input := range node.GetStructure().Inputs {
+		if scan := w.findScan(input); scan != nil {
+			return scan
+		}
+	}
+	return nil
+}
+
+func (w *callerWrites) newScanError(scan *plan.Scan) error {
+	return sqlstate.Errorf(sqlstate.FeatureNotSupported, `a new scan of table "%s" in function "%s" after its caller has written that table is not supported`,
+		scan.Table.Name, w.functionName).
+		WithHint("Call the function in FROM or declare it STABLE, so that it reads the table as of the start of the statement.")
+}
+
+// scansCallerTable reports whether node reads a table that the caller can write between two of its rows.
+func (e *execution) scansCallerTable(node plan.Node) bool {
+	return e.precedesCallerWrites() && e.environment.callerWrites.findScan(node) != nil
 }
 
 // checkCallerWrites fails if a start of node, which may be nil, would miss rows that it returns in PostgreSQL.
@@ -52,19 +95,37 @@ func (e *execution) checkCallerWrites(node plan.Node) error {
 	if node == nil || !e.missesCallerWrites() {
 		return nil
 	}
-	if search, isSearch := node.(*plan.SearchScan); isSearch {
-		node = search.Rows
+	if scan := e.environment.callerWrites.findScan(node); scan != nil {
+		return e.environment.callerWrites.newScanError(scan)
 	}
-	writes := e.environment.callerWrites
-	if scan, isScan := node.(*plan.Scan); isScan && slices.Contains(writes.tableOIDs, scan.Table.OID) {
-		return sqlstate.Errorf(sqlstate.FeatureNotSupported, `a new scan of table "%s" in function "%s" after its caller has written that table is not supported`,
-			scan.Table.Name, writes.functionName).
-			WithHint("Call the function in FROM or declare it STABLE, so that it reads the table as of the start of the statement.")
+	return nil
+}
+
+// checkLookups is checkCallerWrites for the reads of a join's inner scan. It accepts those whose results the writes have not changed.
+func (e *execution) checkLookups(inner *scan) error {
+	if !e.missesCallerWrites() || !e.scansCallerTable(inner.node) {
+		return nil
 	}
-	for _, input := range node.GetStructure().Inputs {
-		if err := e.checkCallerWrites(input); err != nil {
-			return err
+	environment := e.environment
+	for _, read := range inner.reader.reads {
+		for hasMore := true; hasMore; {
+			hidden, err := environment.Txn.Read(environment.StatementContext, []kv.Read{read}, kv.ReadOptions{Before: e.savepoint})
+			if err != nil {
+				return err
+			}
+			current, err := environment.Txn.Read(environment.StatementContext, []kv.Read{read}, kv.ReadOptions{})
+			if err != nil {
+				return err
+			}
+			if !bytes.Equal(hidden[0].Resume, current[0].Resume) || !slices.EqualFunc(hidden[0].Pairs, current[0].Pairs, arePairsEqual) {
+				return environment.callerWrites.newScanError(inner.node)
+			}
+			hasMore = read.Advance(hidden[0])
 		}
 	}
 	return nil
+}
+
+func arePairsEqual(a, b kv.Pair) bool {
+	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value)
 }

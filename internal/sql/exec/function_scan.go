@@ -44,6 +44,8 @@ func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
 			function.args = e.compileArguments(expr)
 			if !isUserFunction(expr.Call) {
 				width = len(expr.Call.Columns)
+			} else if definition.IsInSelectList && e.isObservedBy(expr.Call.Function) {
+				e.observingCallCount++
 			}
 		}
 		function.row = e.newScratch(width)

@@ -93,10 +93,19 @@ type rowBatcher struct {
 	position     int // The number of rows replayed.
 	nextRowCount int
 	isExhausted  bool
+
+	// A batch has one row if a set function must see the writes that its caller makes for the previous row. That
+	// function is either part of node, or the one whose query node belongs to.
+	execution        *execution
+	node             plan.Node
+	hasObservingCall bool
 }
 
 func (e *execution) newRowBatcher(input plan.Node, columns []plan.ColumnID) rowBatcher {
-	return rowBatcher{input: e.build(input), columns: columns, rows: e.newTransientRowBuffer(len(columns))}
+	previousCallCount := e.observingCallCount
+	built := e.build(input)
+	return rowBatcher{input: built, columns: columns, rows: e.newTransientRowBuffer(len(columns)),
+		execution: e, node: input, hasObservingCall: e.observingCallCount > previousCallCount}
 }
 
 func (b *rowBatcher) open(rowGoal int) error {
@@ -112,6 +121,9 @@ func (b *rowBatcher) open(rowGoal int) error {
 func (b *rowBatcher) fill(visit func() error) (bool, error) {
 	b.rows.reset()
 	b.position = 0
+	if b.hasObservingCall || b.execution.scansCallerTable(b.node) {
+		b.nextRowCount = 1
+	}
 	for !b.isExhausted && b.rows.rowCount < b.nextRowCount && b.rows.memory.size < maxBatchSize {
 		hasRow, err := b.input.next()
 		b.isExhausted = !hasRow
@@ -156,6 +168,7 @@ func (e *execution) buildLookupJoin(node *plan.LookupJoin) operator {
 	o := &lookupJoin{kind: node.Kind, outer: e.newRowBatcher(node.Outer, node.OuterColumns), inner: e.buildScan(inner),
 		innerColumns: append(slices.Clip(inner.Columns), inner.KeyColumn, inner.ValueColumn),
 		statistics:   e.getStatistics(inner)}
+	o.outer.node = node
 	if node.Kind == plan.JoinSemi || node.Kind == plan.JoinAnti {
 		o.memo = e.newMatchMemo(inner)
 	}
@@ -187,8 +200,11 @@ func (o *lookupJoin) fillBatch() (bool, error) {
 		o.readEnds = append(o.readEnds, len(o.inner.reader.reads))
 		return err
 	})
+	if err == nil {
+		err = o.inner.execution.checkLookups(o.inner)
+	}
 	o.inner.reader.start(o.innerRowGoal)
-	return hasRows, err
+	return hasRows && err == nil, err
 }
 
 func (o *lookupJoin) next() (bool, error) {

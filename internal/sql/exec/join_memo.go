@@ -52,7 +52,7 @@ func (m *matchMemo) reset() {
 }
 
 func (m *matchMemo) startBatch() {
-	if m.numbers == nil || m.memory.size > maxMemoSize {
+	if m.numbers == nil || m.memory.size > maxMemoSize || m.memory.execution.missesCallerWrites() {
 		m.reset()
 		m.numbers = map[string]int{}
 	}
