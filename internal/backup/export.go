@@ -147,6 +147,14 @@ func (e *export) continueChain(ctx context.Context) error {
 		if err := e.writeImageAtCursor(ctx); err != nil {
 			return err
 		}
+	} else if len(changes) > 0 && e.page.State.ReplayCost >= message.UntrustedReplayCost {
+		// A snapshot of the first change has this version. An image at the cursor would replace one that earlier times need.
+		first, version := changes[0], changes[0].Version-1
+		extent := message.Extent{From: cursor, To: version, FirstVersion: version, FirstTime: first.Time, LastTime: first.Time}
+		if err := e.writeImage(ctx, extent, first.Incarnation, version, true); err != nil {
+			return err
+		}
+		cursor = version
 	}
 	if len(changes) == 0 {
 		return nil

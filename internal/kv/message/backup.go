@@ -22,6 +22,10 @@ type BackupState struct {
 	WasSplit bool
 }
 
+// UntrustedReplayCost is added to the ReplayCost of a chain of storage format 2, which can differ from its database in the spans
+// that a kv.DropFilter rejects. No change may extend such a chain.
+const UntrustedReplayCost = 1 << 60
+
 // Covers reports whether the backup holds every change up to version.
 func (s *BackupState) Covers(version kv.Version) bool {
 	return s.StoreID != 0 && (s.PendingVersion == 0 || s.PendingVersion > version)

@@ -44,10 +44,6 @@ func loadUsage(engine *pebble.DB, prefix []byte) (usageRecord, message.BackupSta
 	return decodeUsage(value)
 }
 
-// untrustedReplayCost makes the next change add a base image. A chain of storage format 2 can differ from its database, in the
-// spans that a kv.DropFilter rejects.
-const untrustedReplayCost = 1 << 60
-
 func decodeUsage(value []byte) (usageRecord, message.BackupState, error) {
 	decoder := codec.NewDecoder(value)
 	record := usageRecord{
@@ -58,7 +54,7 @@ func decodeUsage(value []byte) (usageRecord, message.BackupState, error) {
 	}
 	backup := message.ReadBackupState(&decoder)
 	if isCurrentFormat := decoder.HasMore() && decoder.ReadBool(); !isCurrentFormat && backup.StoreID != 0 {
-		backup.ReplayCost += untrustedReplayCost
+		backup.ReplayCost += message.UntrustedReplayCost
 	}
 	return record, backup, decoder.Err()
 }
@@ -68,9 +64,9 @@ func (r *usageRecord) encode(backup *message.BackupState) []byte {
 	value = codec.AppendUint(codec.AppendInt(value, int64(r.deficit)), r.storedAt)
 	// A record of format 2 keeps its encoding, since replicas may apply one split with different releases.
 	stored := *backup
-	stored.ReplayCost %= untrustedReplayCost
+	stored.ReplayCost %= message.UntrustedReplayCost
 	value = stored.Append(codec.AppendInt(value, r.volume.Size/volumeUnitSize))
-	if backup.StoreID == 0 || backup.ReplayCost >= untrustedReplayCost {
+	if backup.StoreID == 0 || backup.ReplayCost >= message.UntrustedReplayCost {
 		return value
 	}
 	return codec.AppendBool(value, true)

@@ -18,6 +18,6 @@ func TestUsageOfFormat2KeepsItsEncodingUntilABaseImage(t *testing.T) {
 	format2 := current[:len(current)-1]
 	record, backup, err := decodeUsage(format2)
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, backup.ReplayCost, int64(untrustedReplayCost))
+	require.GreaterOrEqual(t, backup.ReplayCost, int64(message.UntrustedReplayCost))
 	require.Equal(t, format2, record.encode(&backup))
 }

@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
+)
+
+func TestNoChangeExtendsAChainOfFormat2(t *testing.T) {
+	t.Parallel()
+	database := newFixture(t, idleInterval).createDatabase("app")
+	oldState := database.commitRows(makeRows(8, 0, 40, makeRandomValue(maxSmallDatabaseSize/32)))
+	database.flushChanges()
+	database.waitUntilUploaded()
+	database.stopUploader()
+	usageKey := keys.UsageSpace.AppendKey(nil, database.OpenChangeLog("app").GetHomeKey())
+	usage, err := mvcc.GetCopy(database.Engine, usageKey)
+	require.NoError(t, err)
+	require.NoError(t, database.Engine.Set(usageKey, usage[:len(usage)-1], pebble.NoSync))
+	database.restartNode()
+
+	firstState := database.commitRows(makeRows(9, 0, 1, "first"))
+	database.flushChanges()
+	// The version of a snapshot precedes that of its change.
+	chain, _, err := database.reader.loadChain(t.Context(), databaseKey{name: "app", id: database.id}, makeVersionPosition(firstState.version-1))
+	require.NoError(t, err)
+	require.Greater(t, chain[0].To, oldState.version, "the chain starts with a new base image")
+	require.True(t, maps.Equal(oldState.expected, database.readVersion(firstState.version-1)))
+
+	database.restartNode()
+	secondState := database.commitRows(makeRows(9, 1, 1, "second"))
+	database.flushChanges()
+	database.requireStates(oldState, firstState, secondState)
+	var images []message.Extent
+	for _, extent := range database.listExtents() {
+		if extent.IsBase && extent.To > oldState.version {
+			images = append(images, extent)
+		}
+	}
+	require.Equal(t, chain[:1], images)
+	target, _ := database.recoverFleet(Recovery{})
+	require.True(t, maps.Equal(database.expected, exportRows(t, target, "app")))
+}
