@@ -34,6 +34,9 @@ type Catalog struct {
 	edgesOnce sync.Once
 	edges     []DependencyEdge
 
+	// sharedIndexIDs is set by Load, and inherited by each edit.
+	sharedIndexIDs []IndexID
+
 	// PrintedExpressions belongs to package deparse. It has at most one entry for each stored expression.
 	PrintedExpressions sync.Map
 }
@@ -88,7 +91,8 @@ func (c *Catalog) iterateEntries(firstOID OID) iter.Seq[*entry] {
 // withEntry returns a catalog with the given counters, in which added stands for removed. Either may be nil.
 func (c *Catalog) withEntry(counters counters, removed, added *entry) *Catalog {
 	next := &Catalog{counters: counters, entries: c.entries, entryCount: c.entryCount, recordSize: c.recordSize, decodedSize: c.decodedSize,
-		storedHash: c.storedHash, temporaryHash: c.temporaryHash, temporarySize: c.temporarySize, editedSize: c.editedSize + editOverhead}
+		storedHash: c.storedHash, temporaryHash: c.temporaryHash, temporarySize: c.temporarySize, editedSize: c.editedSize + editOverhead,
+		sharedIndexIDs: c.sharedIndexIDs}
 	next.countEntry(removed, -1)
 	next.countEntry(added, 1)
 	if added != nil {

@@ -14,8 +14,9 @@ type Editor struct {
 	current  *Catalog
 	counters counters
 	// temporaryCounters allocates for schema pg_temp. It is zero until its first use.
-	temporaryCounters counters
-	isUnlimited       bool // MaxStoredSize does not apply.
+	temporaryCounters   counters
+	isUnlimited         bool // MaxStoredSize does not apply.
+	hasRepairedCounters bool
 }
 
 // NewEditor returns an editor whose current catalog is source.
@@ -29,6 +30,7 @@ func (e *Editor) GetCatalog() *Catalog { return e.current }
 // getCounters returns the counters for the objects of a schema. Those of pg_temp leave the stored catalog unchanged.
 func (e *Editor) getCounters(schemaOID OID) *counters {
 	if schemaOID != TemporarySchemaOID {
+		e.repairCounters()
 		return &e.counters
 	}
 	if e.temporaryCounters.nextOID == 0 {
@@ -111,6 +113,9 @@ func (e *Editor) Remove(oid OID) { e.current = e.replaceEntry(oid, nil) }
 
 // replaceEntry returns a copy of the catalog in which replacement, which may be nil, stands for oid.
 func (e *Editor) replaceEntry(oid OID, replacement *entry) *Catalog {
+	if !IsTemporary(oid) {
+		e.repairCounters()
+	}
 	e.counters.isPublicExplicit = e.counters.isPublicExplicit || oid == PublicSchemaOID
 	return e.current.withEntry(e.counters, e.current.findEntry(oid), replacement)
 }

@@ -63,6 +63,7 @@ func Load(records []Record) (*Catalog, error) {
 	for decoded := range c.iterateEntries(0) {
 		c.decodedSize += decoded.decodedSize
 	}
+	c.sharedIndexIDs = c.findSharedIndexIDs()
 	return c, nil
 }
 

@@ -32,26 +32,9 @@ func (c *Catalog) ListTemporaryObjects() []Object {
 // computeTemporaryCounters returns counters that follow every OID and index ID of schema pg_temp.
 func (c *Catalog) computeTemporaryCounters() counters {
 	next := counters{nextOID: firstTemporaryOID, nextIndexID: keys.FirstTemporaryIndexID}
-	skip := func(oid OID, id IndexID) {
-		next.nextOID, next.nextIndexID = max(next.nextOID, oid+1), max(next.nextIndexID, id+1)
-	}
 	for temporary := range c.iterateTemporaryEntries() {
-		skip(temporary.oid+TypeOIDCount-1, 0)
-		switch object := temporary.object.(type) {
-		case *Sequence:
-			skip(0, object.ID)
-		case *Enum:
-			for _, label := range object.Labels {
-				skip(label.OID, 0)
-			}
-		case *Table:
-			for oid := range object.IteratePartOIDs() {
-				skip(oid, 0)
-			}
-			for _, index := range object.ListStoredIndexes() {
-				skip(0, index.ID)
-			}
-		}
+		next.nextOID = max(next.nextOID, temporary.oid+TypeOIDCount)
+		next.skipIdentifiers(temporary.object)
 	}
 	return next
 }

@@ -18,13 +18,10 @@ func SelectUnusedSpans(catalogPairs []kv.Pair, drops []keys.Span) ([]keys.Span, 
 		return nil, err
 	}
 	usedPrefixes := map[string]bool{}
-	for table := range IterateObjects[*Table](loaded) {
-		for _, index := range table.ListStoredIndexes() {
-			usedPrefixes[string(keys.AppendIndexID(nil, index.ID))] = true
+	for stored := range loaded.iterateEntries(0) {
+		for _, id := range listIndexIDs(stored.object) {
+			usedPrefixes[string(keys.AppendIndexID(nil, id))] = true
 		}
-	}
-	for sequence := range IterateObjects[*Sequence](loaded) {
-		usedPrefixes[string(keys.AppendIndexID(nil, sequence.ID))] = true
 	}
 	unallocated := loaded.counters.makeUnallocatedSpan()
 	return slices.DeleteFunc(slices.Clone(drops), func(drop keys.Span) bool {

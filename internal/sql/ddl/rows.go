@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -101,13 +102,21 @@ func (t *tableEditor) validateIndexExpressions(index *catalog.Index) error {
 // dropStorage reclaims the rows and index entries of a table after the commit.
 func (e *executor) dropStorage(definition *catalog.Table) {
 	for _, index := range definition.ListStoredIndexes() {
-		e.dropIndexStorage(index)
+		e.dropIndexStorage(definition.OID, index)
 	}
 }
 
-func (e *executor) dropIndexStorage(index *catalog.Index) {
+func (e *executor) dropIndexStorage(tableOID catalog.OID, index *catalog.Index) {
 	if index.IsStored() {
-		e.Txn.DropSpan(keys.MakeIndexSpan(index.ID))
+		e.dropIndexID(tableOID, index.ID)
+	}
+}
+
+// dropIndexID reclaims the keys of id after the commit, unless another object than that of ownerOID still has id.
+func (e *executor) dropIndexID(ownerOID catalog.OID, id catalog.IndexID) {
+	isOtherOwner := func(owner *catalog.Header) bool { return owner.OID != ownerOID }
+	if !e.Catalog.MayShareIndexID(id) || !slices.ContainsFunc(e.Catalog.ListIndexIDOwners(id), isOtherOwner) {
+		e.Txn.DropSpan(keys.MakeIndexSpan(id))
 	}
 }
 

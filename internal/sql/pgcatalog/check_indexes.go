@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/binder"
@@ -49,10 +50,20 @@ func (d *entryDigest) Insert(_ context.Context, key, value []byte, _ func() erro
 }
 
 // checkIndexes implements baltradb_check_indexes. It returns one row for each index that disagrees with its table at
-// the transaction's snapshot.
+// the transaction's snapshot, and for each index ID that several objects have.
 func checkIndexes(c call) (rows [][]any, err error) {
+	sharingOIDs := map[catalog.OID]bool{}
+	for _, id := range c.Catalog.ListSharedIndexIDs() {
+		var names []string
+		for _, owner := range c.Catalog.ListIndexIDOwners(id) {
+			names, sharingOIDs[owner.OID] = append(names, getNames(c.Environment).Qualify(owner.SchemaOID, owner.Name, false)), true
+		}
+		rows = append(rows, []any{fmt.Sprintf("%s share index ID %d, so each reads and changes the data of the other: "+
+			"copy the rows that you need, and truncate or drop one of them", strings.Join(names, " and "), id)})
+	}
 	for definition := range catalog.IterateObjects[*catalog.Table](c.Catalog) {
-		if definition.Primary == nil || !definition.HasIndexes() {
+		// The rows of another table may not decode.
+		if definition.Primary == nil || !definition.HasIndexes() || sharingOIDs[definition.OID] {
 			continue
 		}
 		checker := &indexChecker{call: c, table: definition}
