@@ -14,7 +14,7 @@ cannot commit that, but it trusted all three traces: the task that reclaims the 
 
 - A drop task of an earlier format counts for nothing until the home leader has removed the spans that the catalog uses or can allocate.
 - A replay ignores such drops, by the catalog of the state that it rebuilds.
-- A database's first change after the upgrade adds a base image, since b8828e1 may have omitted the table from the last one, or deleted its rows without a logged change.
+- A [base image precedes](upgrade-image-is-deferred.md) a database's first change after the upgrade, since b8828e1 may have omitted the table from the last one, or deleted its rows without a logged change.
 - The first allocation of an index ID in a catalog of an earlier format skips the IDs that have keys. Those keys stay, unreachable.
 
 Rejected: never reclaiming the drops of an earlier format, which keeps a large dropped table forever; and a new identity of the store, which uploads every idle database too.
