@@ -5,6 +5,7 @@ timestamp and the snapshot `before restore`. CONTROL=1 keeps the database in one
 """
 from backup_helpers import get_range_count, get_timestamp, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from helpers import wait_until_replicated
 
 
 def get_next_value(cluster, name):
@@ -14,6 +15,7 @@ def get_next_value(cluster, name):
 
 def check():
     with Cluster("--max-range-bytes", "256MiB" if IS_CONTROL else "1MiB") as cluster:
+        wait_until_replicated(cluster)
         cluster.create_database("shop")
         with cluster.connect("shop") as connection:
             connection.execute("CREATE TABLE item (id int PRIMARY KEY, body text)")

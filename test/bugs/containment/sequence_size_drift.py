@@ -7,6 +7,7 @@ The control does not split the database.
 import time
 
 from cluster import Cluster, IS_CONTROL, run_case
+from helpers import wait_until_replicated
 
 CYCLE_COUNT = 200
 
@@ -22,6 +23,7 @@ def get_storage_bytes(cluster):
 
 def check():
     with Cluster(*([] if IS_CONTROL else ["--max-range-bytes", "1MiB"])) as cluster:
+        wait_until_replicated(cluster)
         cluster.create_database("shop")
         connection = cluster.connect("shop")
         connection.execute("CREATE TABLE item (id int PRIMARY KEY, body text)")

@@ -9,6 +9,7 @@ import time
 import psycopg
 
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from helpers import wait_until_replicated
 
 BUYER_COUNT, DURATION = 6, 30
 PURCHASE = "UPDATE stock SET quantity = quantity - 1, sale_id = %s WHERE id = 1"
@@ -30,6 +31,7 @@ def repeat_refused_purchase(url):
 
 def check():
     with Cluster(*([] if IS_CONTROL else ["--max-range-bytes", "256KiB"])) as cluster:
+        wait_until_replicated(cluster)
         cluster.create_database("shop")
         seller = cluster.connect("shop")
         seller.execute("""

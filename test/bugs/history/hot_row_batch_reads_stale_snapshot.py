@@ -11,6 +11,7 @@ import time
 import psycopg
 
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from helpers import wait_until_replicated
 
 ROUND_COUNT, WARM_UP_CONNECTION_COUNT = 3, 4
 PURCHASE = "UPDATE stock SET quantity = quantity - 1 WHERE id = 1"
@@ -39,6 +40,7 @@ def separate_leaders(cluster):
 
 def check():
     with Cluster("--max-range-bytes", "256KiB", "--query-nodes", "1") as cluster, concurrent.futures.ThreadPoolExecutor(WARM_UP_CONNECTION_COUNT) as pool:
+        wait_until_replicated(cluster)
         cluster.create_database("shop")
         seller = cluster.connect("shop")
         seller.execute("""

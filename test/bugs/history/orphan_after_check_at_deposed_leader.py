@@ -13,6 +13,7 @@ import time
 import psycopg
 
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from helpers import wait_until_replicated
 
 ROUND_COUNT, BLOCK_COUNT = 6, 8
 
@@ -44,6 +45,7 @@ def insert_child(connection, parent_id):
 
 def check():
     with Cluster("--max-range-bytes", "256KiB") as cluster, concurrent.futures.ThreadPoolExecutor(BLOCK_COUNT) as pool:
+        wait_until_replicated(cluster)
         cluster.create_database("shop")
         deleter = cluster.connect("shop", 1)
         deleter.execute("""

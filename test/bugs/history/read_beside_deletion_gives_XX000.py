@@ -12,6 +12,7 @@ import time
 import psycopg
 
 from cluster import Cluster, IS_CONTROL, run_case
+from helpers import wait_until_replicated
 
 ROW_COUNT, READER_COUNT, DURATION_SECONDS, NAMES = 1500, 8, 40, ["shop0", "shop1", "shop2", "shop3"]
 QUERY = "SELECT (SELECT count(*) FROM item), (SELECT count(body) FROM item WHERE stock > 0)"
@@ -43,6 +44,7 @@ def recreate_database(cluster, name):
 def check():
     violations = []
     with Cluster("--query-nodes", "2", "--max-range-bytes", "256KiB") as cluster, concurrent.futures.ThreadPoolExecutor(64) as pool:
+        wait_until_replicated(cluster)
         cluster.create_database("template")
         cluster.connect("template").execute(f"""CREATE TABLE item (id int PRIMARY KEY, stock int, body text); CREATE INDEX ON item (stock);
             INSERT INTO item SELECT g, g % 2, repeat('x', 1000) FROM generate_series(1, {ROW_COUNT}) g""")

@@ -10,6 +10,7 @@ import time
 import psycopg
 
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from helpers import wait_until_replicated
 
 ROUND_COUNT, ROW_COUNT = 10, 10_000
 
@@ -24,6 +25,7 @@ def execute_statement(connection, statement):
 
 def check():
     with Cluster("--max-range-bytes", "256KiB") as cluster, concurrent.futures.ThreadPoolExecutor(1) as pool:
+        wait_until_replicated(cluster)
         cluster.create_database("shop")
         loader, writer = cluster.connect("shop", 0), cluster.connect("shop", 1)
         writer.execute("""

@@ -10,6 +10,7 @@ import time
 
 from background_statement import BackgroundStatement, execute_statement
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from helpers import wait_until_replicated
 
 SCHEMA = """
     CREATE TABLE parent (id int PRIMARY KEY);
@@ -26,6 +27,7 @@ def list_ranges(cluster, name):
 
 def check():
     with Cluster("--max-range-bytes", "256KiB") as cluster:
+        wait_until_replicated(cluster)
         for name in NAMES:
             cluster.create_database(name)
             cluster.connect(name).execute(SCHEMA)

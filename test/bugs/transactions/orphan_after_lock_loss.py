@@ -12,6 +12,7 @@ import time
 import psycopg
 
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from helpers import wait_until_replicated
 
 ROUND_COUNT, BLOCK_COUNT = 3, 10
 
@@ -51,6 +52,7 @@ def race_commits(inserter, deleter, parent_id):
 
 def check():
     with Cluster("--max-range-bytes", "256KiB") as cluster:
+        wait_until_replicated(cluster)
         cluster.create_database("shop")
         deleter = cluster.connect("shop", 1)
         deleter.execute("""

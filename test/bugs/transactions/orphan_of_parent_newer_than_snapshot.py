@@ -8,6 +8,7 @@ import time
 
 from background_statement import BackgroundStatement, execute_statement
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from helpers import wait_until_replicated
 
 BLOCK_COUNT = 30
 
@@ -25,6 +26,7 @@ def kill_and_restart_home_leader(cluster):
 
 def check():
     with Cluster("--max-range-bytes", "256KiB") as cluster:
+        wait_until_replicated(cluster)
         cluster.create_database("shop")
         other = cluster.connect("shop", 1)
         other.execute("""
