@@ -57,6 +57,18 @@ func TestSetFunctionNeverMissesWritesBehindABatch(t *testing.T) {
 	}
 }
 
+func TestSetFunctionReadsRowsThatItsCallerHasNotWritten(t *testing.T) {
+	app := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("shop"))
+	app.Run(`CREATE TABLE t (id serial PRIMARY KEY, n int, padding text); CREATE INDEX ON t (n);
+		INSERT INTO t (n, padding) SELECT i % 2, repeat('x', 10000) FROM generate_series(1, 600) i;
+		CREATE FUNCTION list_lengths() RETURNS SETOF int LANGUAGE sql AS 'SELECT length(padding) FROM unnest(ARRAY[0, 1]) g JOIN t ON n = g';
+		CREATE FUNCTION list_ids() RETURNS SETOF int LANGUAGE sql AS 'SELECT (SELECT max(id + n - n) FROM t WHERE id = g) FROM generate_series(1, 3) g';
+		INSERT INTO t (n) SELECT list_lengths();
+		UPDATE t SET n = -1 FROM (SELECT list_ids() AS id) source WHERE t.id = source.id`)
+	assert.Equal(t, "600", app.Run("SELECT count(*) FROM t WHERE n = 10000"))
+	assert.Equal(t, "{1,2,3}", app.Run("SELECT array_agg(id ORDER BY id) FROM t WHERE n = -1"))
+}
+
 func TestSetFunctionNeverMissesWritesOfItsCaller(t *testing.T) {
 	app := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("shop"))
 	app.Run(`CREATE TABLE t (n bigint);

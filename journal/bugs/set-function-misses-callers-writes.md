@@ -16,10 +16,11 @@ plan and its pages. Advancing the savepoint was rejected, because it would show 
 The first version checked only scans, and missed the subqueries that the planner answers from a buffer.
 
 An independent tester (a model) of the fixes showed that the second missed `MERGE`, and `NOT EXISTS` over an index. Both read their input ahead in batches, so the function had
-computed every row before the first write. Such a batch now has one row, and `EXISTS` remembers no match across a write. A join repeats each index lookup with and without
-the writes, and gives `0A000` if the two differ. So a function that filters distinct values by `NOT EXISTS` keeps working.
+computed every row before the first write. Such a batch now has one row, and `EXISTS` remembers no match across a write. A scan or a join repeats its reads with and without
+the writes, and gives `0A000` if the two differ. So a function that filters distinct values by `NOT EXISTS` keeps working. Comparing single replies, and checking only joins in this way,
+refused large lookups and an `UPDATE ... FROM` that had been correct.
 
-**Cost.** The statement is also refused if the new rows would not have changed the scan's result, or if PostgreSQL would have hashed the table before the first write.
+**Cost.** The statement is also refused if the new rows would have failed the scan's filter, or if PostgreSQL would have hashed the table before the first write.
 A `MERGE` over such a function locks row by row, and a join on the written table in the function takes three reads for each outer row.
 
-**Tests.** `TestSetFunctionNeverMissesWritesBehindABatch`, `TestSetFunctionNeverMissesWritesOfItsCaller`. The latter replaces the script sql/set_function_misses_callers_inserts, which expected PostgreSQL's rows.
+**Tests.** `TestSetFunctionNeverMissesWritesBehindABatch`, `TestSetFunctionReadsRowsThatItsCallerHasNotWritten`, `TestSetFunctionNeverMissesWritesOfItsCaller`. The last replaces the script sql/set_function_misses_callers_inserts, which expected PostgreSQL's rows.

@@ -2,6 +2,8 @@ package exec
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -101,31 +103,43 @@ func (e *execution) checkCallerWrites(node plan.Node) error {
 	return nil
 }
 
-// checkLookups is checkCallerWrites for the reads of a join's inner scan. It accepts those whose results the writes have not changed.
-func (e *execution) checkLookups(inner *scan) error {
-	if !e.missesCallerWrites() || !e.scansCallerTable(inner.node) {
+// checkReads is checkCallerWrites for the reads that o has added. It accepts those whose results the writes have not changed.
+func (o *scan) checkReads() error {
+	e := o.execution
+	if !e.missesCallerWrites() || !e.scansCallerTable(o.node) {
 		return nil
 	}
-	environment := e.environment
-	for _, read := range inner.reader.reads {
-		for hasMore := true; hasMore; {
-			hidden, err := environment.Txn.Read(environment.StatementContext, []kv.Read{read}, kv.ReadOptions{Before: e.savepoint})
-			if err != nil {
-				return err
-			}
-			current, err := environment.Txn.Read(environment.StatementContext, []kv.Read{read}, kv.ReadOptions{})
-			if err != nil {
-				return err
-			}
-			if !bytes.Equal(hidden[0].Resume, current[0].Resume) || !slices.EqualFunc(hidden[0].Pairs, current[0].Pairs, arePairsEqual) {
-				return environment.callerWrites.newScanError(inner.node)
-			}
-			hasMore = read.Advance(hidden[0])
-		}
+	digestWithoutWrites, err := e.digestReads(o.reader.reads, kv.ReadOptions{Before: e.savepoint})
+	if err != nil {
+		return err
 	}
-	return nil
+	digestWithWrites, err := e.digestReads(o.reader.reads, kv.ReadOptions{})
+	if err == nil && !bytes.Equal(digestWithoutWrites, digestWithWrites) {
+		return e.environment.callerWrites.newScanError(o.node)
+	}
+	return err
 }
 
-func arePairsEqual(a, b kv.Pair) bool {
-	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value)
+// digestReads returns a hash of all pairs of reads, which does not depend on how storage divides them into replies.
+func (e *execution) digestReads(reads []kv.Read, options kv.ReadOptions) ([]byte, error) {
+	digest := sha256.New()
+	for _, read := range reads {
+		for hasMore := true; hasMore; {
+			results, err := e.environment.Txn.Read(e.environment.StatementContext, []kv.Read{read}, options)
+			if err != nil {
+				return nil, err
+			}
+			for _, pair := range results[0].Pairs {
+				for _, part := range [][]byte{pair.Key, pair.Value} {
+					digest.Write(binary.AppendUvarint(nil, uint64(len(part))))
+					digest.Write(part)
+				}
+			}
+			if err := e.meter.Step(1 + len(results[0].Pairs)); err != nil {
+				return nil, err
+			}
+			hasMore = read.Advance(results[0])
+		}
+	}
+	return digest.Sum(nil), nil
 }

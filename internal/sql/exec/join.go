@@ -201,7 +201,7 @@ func (o *lookupJoin) fillBatch() (bool, error) {
 		return err
 	})
 	if err == nil {
-		err = o.inner.execution.checkLookups(o.inner)
+		err = o.inner.checkReads()
 	}
 	o.inner.reader.start(o.innerRowGoal)
 	return hasRows && err == nil, err

@@ -97,10 +97,10 @@ func (o *scan) addReads() (err error) {
 
 func (o *scan) open(rowGoal int) error {
 	o.reset()
-	if err := o.execution.checkCallerWrites(o.node); err != nil {
+	if err := o.addReads(); err != nil {
 		return err
 	}
-	if err := o.addReads(); err != nil {
+	if err := o.checkReads(); err != nil {
 		return err
 	}
 	if o.reader.lock.LocksRows() {
