@@ -17,8 +17,8 @@ an index ID twice, and stored the counters of the outer statement. The current c
 A search for shared IDs in each drop failed `TestDDLAllocationsDoNotGrowWithCatalog`, so the load of a catalog does it.
 
 **Not recoverable.** Nothing records which table a row belongs to, so the upgrade cannot separate them. Until the owner does, each table still reads, changes
-and deletes the other's rows, as in the release. Parts of two tables that a release gave one OID keep it.
+and deletes the other's rows. Parts of two tables that a release gave one OID keep it.
 
 **Cost.** One sort of the index IDs in each load of a catalog. One pass over an earlier format's catalog in each schema change, until its first new index ID.
 
-**Tests.** test/bugs/operations/tables_of_release_share_index_id.
+**Tests.** test/bugs/operations/tables_of_release_share_index_id, and test/bugs/operations/shared_index_id_mixes_rows, an expected failure.
