@@ -96,3 +96,15 @@ func TestConflictBeforeTheFirstSentNoticeIsRetried(t *testing.T) {
 	require.Empty(t, finish())
 	require.Equal(t, "11", other.Run("SELECT note FROM purchase"))
 }
+
+func TestReaderWithSentNoticesTakesNoLocks(t *testing.T) {
+	app, other := openShop(t, startNode(t, sql.Options{MemoryLimit: 32 << 20}))
+	other.Run(`CREATE FUNCTION report() RETURNS int STABLE LANGUAGE plpgsql AS $$ DECLARE old_price int := (SELECT price FROM product); BEGIN
+		FOR i IN 1..1500 LOOP RAISE NOTICE '%', repeat('x', 1000); END LOOP;
+		RETURN old_price;
+	END $$`)
+	other.Run("BEGIN")
+	other.Run("UPDATE product SET price = 11")
+	app.Run("SET lock_timeout = 20")
+	require.Equal(t, "10", app.Run("SELECT report()"))
+}

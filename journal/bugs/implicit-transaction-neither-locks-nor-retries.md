@@ -36,3 +36,6 @@ what it reads, so either can get `55P03` behind an idle client. Above about 12,0
 **Tests.** `TestStatementWithManyNoticesIsRetried`, `TestQueryThatReadsLocksBeforeItsCopy`, `TestQueryThatWritesLocksBeforeItStreams`, `TestFlushedTransactionLocksAsABlockDoes`, `TestFlushRepeatsNoReadOfASequence`,
 `TestLargeCopyLocksOnlyItsReads`, `TestConflictBeforeTheFirstSentNoticeIsRetried`, the simulation's `TestRandomTransactionsThatLockOnlyReads`, test/bugs/clients/sent_notices_get_40001 and unlocked_pipeline_gets_40001,
 test/bugs/clients/large_copy_gets_40001, copy_in_single_query_block_gets_40001, pipeline_after_wait_gets_40001 and restart_with_locks_exceeds_timeout.
+
+**Regression.** An independent tester (a model) of this fix found that a query that only reads took locks once its notices were sent, and so got `40001` beside DDL and
+`55P03` behind an idle writer. It now stays at its snapshot (`TestReaderWithSentNoticesTakesNoLocks`).

@@ -97,9 +97,9 @@ func (r *Runner) lockReadsIfFinal() {
 }
 
 // StreamNotices is Stream for a caller that cannot fail. After a conflict it keeps the notices, and the statement's next check
-// meets that conflict again.
+// meets that conflict again. A transaction that only reads stays at its snapshot, as it does for streamed rows.
 func (r *Runner) StreamNotices() error {
-	if r.canRestartWithLocks() {
+	if r.canRestartWithLocks() && (r.storage.mayHaveWrites || !r.unit.isStatementReadOnly) {
 		r.storage.LockReads()
 		if err := r.Check(); IsRetryable(err) {
 			return r.output.Charge()

@@ -26,6 +26,7 @@ func (r *Runner) DescribeStatement(source *compiler.Statement, compiled *exec.St
 		IsReadOnly:   r.isSessionReadOnly || t.isReadOnly && (!t.hasQueried || r.statement.IsReadOnly),
 		IsReplayable: r.canReplay() || r.storage.Txn == nil || r.unit.isWholeTransaction,
 	}
+	r.unit.isStatementReadOnly = compiled != nil && !compiled.ModifiesData && !compiled.CanWrite && !compiled.LocksRows
 	if r.unit.isRestarted && compiled != nil {
 		// Otherwise frequent DDL on other tables would restart a long statement without end.
 		r.statement.AdoptSchema = r.adoptSchema

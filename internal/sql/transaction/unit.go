@@ -24,6 +24,8 @@ type unit struct {
 	isRestarted                       bool
 	// forbidsEffects is set during RunWithoutEffects, and hasMetEffect once that has restarted the unit.
 	forbidsEffects, hasMetEffect bool
+	// isStatementReadOnly is set if the running statement is a query that can neither write nor lock a row.
+	isStatementReadOnly bool
 	// mustRunAlone is set once a batch has refused the statement.
 	mustRunAlone bool
 	// hasNewInput is set if messages have arrived since a step contacted storage, which does so once per unit.
