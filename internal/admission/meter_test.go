@@ -113,6 +113,8 @@ func TestOnlyLoopsPayForTheirWaits(t *testing.T) {
 	require.Zero(t, measureCommits(freeWaitCount))
 	meter.waits.total = maxOrdinaryWaitCount
 	require.Equal(t, loopWaitCost+replicationCost, measureCommits(1))
+	meter.ReplicaCount = 6
+	require.Equal(t, loopWaitCost+2*replicationCost, measureCommits(1))
 }
 
 func TestLongStatementPaysForTheCollectionOfItsTenantsMemory(t *testing.T) {

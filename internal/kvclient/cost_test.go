@@ -108,3 +108,19 @@ func TestLoopPaysForEachConfirmingFollower(t *testing.T) {
 	require.Equal(t, measureCostPerCall(1), measureCostPerCall(3))
 	require.Greater(t, measureCostPerCall(5), 3*measureCostPerCall(3)/2)
 }
+
+func TestWriteCostGrowsWithTheReplicaCount(t *testing.T) {
+	measureCommitCost := func(replicaCount int) admission.Cost {
+		cluster := storagetest.NewClusterWithClock(t, storagetest.SlowClock)
+		database, meter := cluster.AddDatabase("test"), admission.NewUnlimitedMeter()
+		cluster.FollowerCount = replicaCount - 1
+		cluster.Restart()
+		txn := database.Begin(kv.TxnOptions{Meter: meter})
+		require.NoError(t, txn.Put(makeKey(0), bytes.Repeat([]byte{'x'}, 50_000)))
+		_, err := txn.Commit(ctx)
+		require.NoError(t, err)
+		require.Equal(t, replicaCount, meter.ReplicaCount)
+		return txn.GetStorageCost()
+	}
+	require.InDelta(t, 2, float64(measureCommitCost(6))/float64(measureCommitCost(3)), 0.3)
+}

@@ -37,8 +37,10 @@ type Cluster struct {
 	*kvclient.Client
 	Server *concurrency.Server
 	Engine *pebble.DB
-	t      testing.TB
-	config concurrency.Config
+	// FollowerCount is the number of further replicas that a range lists from its next start on.
+	FollowerCount int
+	t             testing.TB
+	config        concurrency.Config
 
 	// mutex guards ranges, and orders commands with the ends of leaderships.
 	mutex       sync.Mutex
@@ -212,7 +214,7 @@ func (c *Cluster) deleteStoredLocks() {
 func (c *Cluster) startRange(span keys.Span, state []byte) *leadership {
 	c.lastRangeID++
 	started := &leadership{cluster: c, state: state, descriptor: &kv.RangeDescriptor{
-		RangeID: c.lastRangeID, Generation: c.generation, Span: span, Replicas: []kv.ReplicaDescriptor{{NodeID: NodeID}},
+		RangeID: c.lastRangeID, Generation: c.generation, Span: span, Replicas: slices.Repeat([]kv.ReplicaDescriptor{{NodeID: NodeID}}, 1+c.FollowerCount),
 	}}
 	c.Server.StartLeadership(started, state)
 	return started
