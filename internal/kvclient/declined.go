@@ -26,6 +26,15 @@ func (t *txn) RequireLatestSnapshot() {
 	t.locks.decline.hasStatementSnapshot, t.locks.decline.needsLatest = false, true
 }
 
+// MakeInteractive implements kv.Txn.
+func (t *txn) MakeInteractive() {
+	t.isInteractive, t.locks.locksOnlyReads = true, false
+	if !t.isProtected() && t.hasOnlyRead() {
+		t.locks.isDeclined = true
+		t.endLease(false)
+	}
+}
+
 // shouldAdvanceBefore reports whether advanceDeclined must precede reads. A continued scan keeps its snapshot.
 func (t *txn) shouldAdvanceBefore(reads []kv.Read) bool {
 	d := &t.locks.decline

@@ -65,3 +65,14 @@ func TestHeldCursorWithoutSideEffectsLeavesNothingToCommit(t *testing.T) {
 		require.Equal(t, "6", app.Run("FETCH LAST prices"))
 	})
 }
+
+func TestHeldCursorWithEffectsKeepsTheSnapshotOfABlockWithoutLocks(t *testing.T) {
+	forEachLayout(t, heldCursorSchema, func(t *testing.T, app, other *sqltest.Connection) {
+		app.Run("BEGIN")
+		app.Run("TABLE job")
+		other.Run("UPDATE job SET id = 4 WHERE id = 3")
+		app.Run("DECLARE numbers CURSOR WITH HOLD FOR SELECT nextval('counter') * id FROM job")
+		app.Run("COMMIT")
+		require.Equal(t, "9", app.Run("FETCH LAST numbers"))
+	})
+}

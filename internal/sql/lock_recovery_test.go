@@ -126,3 +126,15 @@ func TestBlockWithoutLocksDescribesAndWritesUnderTheLatestSchema(t *testing.T) {
 	require.Equal(t, "1", app.Run("FETCH purchases"))
 	app.Run("COMMIT")
 }
+
+func TestQueryAdvancesItsSnapshotAfterAnAdvisoryLockBeforeItStreams(t *testing.T) {
+	const schema = "CREATE TABLE invoice (state text); CREATE TABLE payment (id int); INSERT INTO invoice VALUES ('new')"
+	forEachLayout(t, schema, func(t *testing.T, waiter, holder *sqltest.Connection) {
+		holder.Run("SELECT pg_advisory_lock(1)")
+		finish := startStatement(t, waiter, "TABLE invoice; SELECT pg_advisory_xact_lock(1); SELECT generate_series(1, 30000); SELECT 1 / count(*) FROM payment")
+		waitForValue(t, holder, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+		holder.Run("INSERT INTO payment VALUES (1); UPDATE invoice SET state = 'paid'")
+		holder.Run("SELECT pg_advisory_unlock(1)")
+		require.Empty(t, finish())
+	})
+}

@@ -15,6 +15,7 @@ effects, and gives `0A000` where the count shows that a second call could matter
 
 **Failed attempt.** The first version deferred every volatile held cursor. A tester (a model) showed that a function which is volatile only by default then failed the `COMMIT`: with `40001` after DDL on another function, with `55P03` behind an idle
 writer, and with `0A000` for its `SET` clause. `DECLARE` now computes the rows until one is about to write, lock a row, or change a sequence or a session's lock. Only then does it restart, and defer them. Settings do not count.
+That restart at first advanced the snapshot, so a block whose reads had changed got `40001` for a cursor with `nextval`, as another tester (a model) found. A transaction without writes now restarts at its snapshot.
 
 **Cost.** The `0A000` also reaches queries for which PostgreSQL's plan stores the rows, such as a backward fetch from a `SCROLL` cursor with `ORDER BY random()` after a write. A held cursor whose function writes must be `NO SCROLL` if it is fetched before
 its `COMMIT`, and the errors of its remaining rows belong to that `COMMIT`. Its rows before the first effect are computed twice.
@@ -22,5 +23,5 @@ its `COMMIT`, and the errors of its remaining rows belong to that `COMMIT`. Its 
 **Open.** A held cursor without such effects still runs at `DECLARE`, so a function that only reads misses the block's later writes (test/bugs/sql/held_cursor_function_misses_later_writes, expected to fail). One that would write only because of those
 writes nothing (held_cursor_omits_later_effects, expected to fail). Deferring them was the failed attempt. Deferring only the cursors whose functions read a table would fix both, and bring that attempt's errors back for such functions; it was not tried.
 
-**Tests.** `TestSQL/session/volatile_cursors`, `TestCommitOfAHeldCursorSurvivesUnrelatedDDL`, `TestHeldCursorOfAnImplicitTransactionRunsAtItsEnd`, `TestCursorRefusesWhatPostgreSQLMayComputeAgain`, `TestHeldCursorWithoutSideEffectsLeavesNothingToCommit`,
+**Tests.** `TestSQL/session/volatile_cursors`, `TestCommitOfAHeldCursorSurvivesUnrelatedDDL`, `TestHeldCursorOfAnImplicitTransactionRunsAtItsEnd`, `TestCursorRefusesWhatPostgreSQLMayComputeAgain`, `TestHeldCursorWithoutSideEffectsLeavesNothingToCommit`, `TestHeldCursorWithEffectsKeepsTheSnapshotOfABlockWithoutLocks`,
 test/bugs/sql/held_cursor_calls_functions_at_declare.

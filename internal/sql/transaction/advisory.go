@@ -55,6 +55,7 @@ func (r *Runner) acquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, chec
 		// The holder acts on what it reads next, which must include the commits of the previous holder.
 		r.storage.RequireLatestSnapshot()
 	}
+	r.storage.hasAcquiredAdvisoryLock = r.storage.hasAcquiredAdvisoryLock || isGranted
 	if sqlstate.HasCode(err, sqlstate.DeadlockDetected) {
 		// A re-execution would keep the session's advisory locks, and so the cycle.
 		err = cmp.Or(r.RecordEffect(EffectIrreversible), err)

@@ -80,8 +80,11 @@ func (t *transaction) isAlwaysReadOnly() bool {
 func (r *Runner) BeginBlock(setModes func() error) error {
 	t := &r.transaction
 	isFirst := !t.isBlock && !t.hasQueried && t.savepoints == nil
-	if !t.isBlock && r.scope != ScopeCommittedScript && r.scope != ScopeBatch && r.needsLocks(true) {
-		return errNeedsLocks
+	if !t.isBlock && r.scope != ScopeCommittedScript && r.scope != ScopeBatch {
+		if r.needsLocks(true) {
+			return errNeedsLocks
+		}
+		r.makeStorageInteractive()
 	}
 	if isFirst {
 		r.closeUnit()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/portal"
 )
 
@@ -33,6 +34,23 @@ func (r *Runner) makeInteractive(start Checkpoint) {
 	r.transaction.isInteractive = true
 	if !start.mode.isBlock {
 		r.record.isReplayable, r.record.blockStart = true, start
+	}
+}
+
+// makeStorageInteractive converts the open storage transaction at a BEGIN that cannot restart it, because its later statements
+// must not keep its snapshot. One that has written is left to lockReadsIfFinal.
+func (r *Runner) makeStorageInteractive() {
+	t, s := &r.transaction, &r.storage
+	if s.Txn == nil || s.isInteractive || s.mayHaveStoredWrites || !t.hasQueried || t.isAlwaysReadOnly() {
+		return
+	}
+	t.isInteractive, s.isInteractive = true, true
+	s.MakeInteractive()
+	if s.hasAcquiredAdvisoryLock {
+		s.RequireLatestSnapshot()
+	}
+	for _, oid := range r.catalogReads.oids {
+		s.shareObject(oid)
 	}
 }
 
@@ -83,6 +101,12 @@ func (r *Runner) needsLocks(isRequested bool) bool {
 func (r *Runner) StreamRows() error {
 	if r.storage.mayHaveWrites && r.storage.hasRead && r.canRestartWithLocks() {
 		return errNeedsLocks
+	}
+	if r.storage.hasAcquiredAdvisoryLock && r.storage.hasRead && r.canRestartWithLocks() {
+		// A read completes RequireLatestSnapshot, whose conflict cannot be retried once rows have been sent.
+		if _, err := r.storage.Read(r.environment.StatementContext, []kv.Read{{Start: unusedKey}}, kv.ReadOptions{}); err != nil {
+			return err
+		}
 	}
 	return r.Stream()
 }

@@ -209,11 +209,13 @@ func (r *Runner) executeUnit(steps []step, original []byte, action func() error)
 	return r.attempt(action)
 }
 
-// restartUnit returns the session and the transaction to the start of the unit, at a newer snapshot.
+// restartUnit returns the session and the transaction to the start of the unit, after a conflict at a newer snapshot.
 func (r *Runner) restartUnit(cause error) error {
 	u := &r.unit
 	var err error
 	switch {
+	case errors.Is(cause, errHasEffect) && !r.storage.mayHaveWrites:
+		// Storage has no write to discard, and the reads of a block without locks may hold only at its snapshot.
 	case IsRetryable(cause):
 		err = r.restartStorageStatement(cause, &u.start)
 		if r.needsNewTransaction(err) {

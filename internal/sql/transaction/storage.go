@@ -24,6 +24,8 @@ type storageTxn struct {
 	mayHaveWrites, mayHaveStoredWrites bool
 	// hasRead is set by the first read, and isInteractive is kv.TxnOptions.Interactive.
 	hasRead, isInteractive bool
+	// hasAcquiredAdvisoryLock is set once the session has acquired an advisory lock during Txn.
+	hasAcquiredAdvisoryLock bool
 }
 
 // urgentTxnCount is the number of a session's first storage transactions that have kv.TxnOptions.IsUrgent. Their client has
@@ -45,7 +47,7 @@ func (r *Runner) beginStorageTransaction() {
 		r.startTransaction(time.Now())
 	}
 	r.schema, r.storage.isPinned, r.storage.mayHaveWrites = r.database.Schemas.GetLatest(), false, false
-	r.storage.hasRead, r.storage.mayHaveStoredWrites = false, false
+	r.storage.hasRead, r.storage.mayHaveStoredWrites, r.storage.hasAcquiredAdvisoryLock = false, false, false
 	t.isInteractive = t.isInteractive || t.isBlock && r.scope != ScopeCommittedScript
 	r.storage.isInteractive = t.isInteractive || r.unit.isFinal
 	r.storageTxnCount++
