@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"context"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -12,10 +14,10 @@ import (
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
-func TestNoChangeExtendsAChainOfFormat2(t *testing.T) {
-	t.Parallel()
-	database := newFixture(t, idleInterval).createDatabase("app")
-	oldState := database.commitRows(makeRows(8, 0, 40, makeRandomValue(maxSmallDatabaseSize/32)))
+// createDatabaseOfFormat2 returns a database above maxSmallDatabaseSize whose backup is current.
+func createDatabaseOfFormat2(t *testing.T) (database *testDatabase, oldState pastState) {
+	database = newFixture(t, idleInterval).createDatabase("app")
+	oldState = database.commitRows(makeRows(8, 0, 40, makeRandomValue(maxSmallDatabaseSize/32)))
 	database.flushChanges()
 	database.waitUntilUploaded()
 	database.stopUploader()
@@ -24,7 +26,31 @@ func TestNoChangeExtendsAChainOfFormat2(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, database.Engine.Set(usageKey, usage[:len(usage)-1], pebble.NoSync))
 	database.restartNode()
+	return database, oldState
+}
 
+func TestCommitsWaitForTheImageOfAChainOfFormat2(t *testing.T) {
+	t.Parallel()
+	database, _ := createDatabaseOfFormat2(t)
+	require.Eventually(t, func() bool { return database.uploader.Load().storeIDs.Load() != nil }, testTimeout, time.Millisecond)
+	// The blocked export cannot end the wait before it is observed.
+	blocked, unblock := context.WithCancel(t.Context())
+	defer unblock()
+	database.interceptRequest.Store(new(func(context.Context, message.Type) error {
+		<-blocked.Done()
+		return nil
+	}))
+	require.False(t, database.commitAndObserve(8, 1, unblock))
+	database.timeOffset.Add(int64(10 * time.Second))
+	require.True(t, database.commitAndObserve(9, 1, func() {
+		unblock()
+		database.flushChanges()
+	}))
+}
+
+func TestNoChangeExtendsAChainOfFormat2(t *testing.T) {
+	t.Parallel()
+	database, oldState := createDatabaseOfFormat2(t)
 	firstState := database.commitRows(makeRows(9, 0, 1, "first"))
 	database.flushChanges()
 	// The version of a snapshot precedes that of its change.

@@ -27,3 +27,7 @@ A table that a release created on the leftover rows keeps them.
 and one byte in each usage record and drop task.
 
 **Tests.** test/bugs/operations/discarded_ddl_of_release_loses_rows, and `TestDropOfEarlierFormatKeepsSpansThatTheCatalogUses`.
+
+**Regression.** An independent tester (a model) showed that small commits did not wait for the mandatory image: a lost cluster lacked 24 s of them. A database from 1 MiB
+that needs the image now counts as delaying its own backup (`TestCommitsWaitForTheImageOfAChainOfFormat2`). In the tester's script, with 120 MB at 32 Mbit/s, no commit
+was lost after that, and one waited 22 s. A smaller database can still lag behind its neighbors' images.

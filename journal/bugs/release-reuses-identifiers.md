@@ -22,3 +22,7 @@ and deletes the other's rows. Parts of two tables that a release gave one OID ke
 **Cost.** One sort of the index IDs in each load of a catalog. One pass over an earlier format's catalog in each schema change, until its first new index ID.
 
 **Tests.** test/bugs/operations/tables_of_release_share_index_id, and test/bugs/operations/shared_index_id_mixes_rows, an expected failure.
+
+**A gap in the fix.** An independent tester (a model) showed that an index can have the ID of its own table's primary key, so `DROP INDEX` still deleted the rows
+(test/bugs/operations/drop_index_with_id_of_its_table). No drop now reclaims an ID that was shared when the catalog was loaded, and `db check` counts each index.
+The keys of such an ID can therefore stay on disk after its last owner is dropped.

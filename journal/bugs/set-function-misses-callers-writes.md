@@ -24,3 +24,6 @@ refused large lookups and an `UPDATE ... FROM` that had been correct.
 A `MERGE` over such a function locks row by row, and a join on the written table in the function takes three reads for each outer row.
 
 **Tests.** `TestSetFunctionNeverMissesWritesBehindABatch`, `TestSetFunctionReadsRowsThatItsCallerHasNotWritten`, `TestSetFunctionNeverMissesWritesOfItsCaller`. The last replaces the script sql/set_function_misses_callers_inserts, which expected PostgreSQL's rows.
+
+**Open.** The refusal compares whole rows, so it also hits a function that reads only columns that its caller leaves unchanged
+(test/bugs/sql/update_from_distinct_set_function_gets_0A000). An independent tester (a model) found this regression. No fix was tried; the refusal stays, since it replaces wrong rows.

@@ -80,11 +80,13 @@ func (c *Catalog) ListSharedIndexIDs() []IndexID {
 // MayShareIndexID reports, without a search, whether several objects had id when the catalog was loaded.
 func (c *Catalog) MayShareIndexID(id IndexID) bool { return slices.Contains(c.sharedIndexIDs, id) }
 
-// ListIndexIDOwners returns the tables and sequences that store keys under id. It visits every object.
+// ListIndexIDOwners returns the tables and sequences that store keys under id, a table once for each such index. It visits every object.
 func (c *Catalog) ListIndexIDOwners(id IndexID) (owners []*Header) {
 	for stored := range c.iterateEntries(0) {
-		if slices.Contains(listIndexIDs(stored.object), id) {
-			owners = append(owners, stored.object.GetHeader())
+		for _, ownID := range listIndexIDs(stored.object) {
+			if ownID == id {
+				owners = append(owners, stored.object.GetHeader())
+			}
 		}
 	}
 	return owners

@@ -123,7 +123,7 @@ func (t *tableEditor) removeParts(deletions *deletionSet) error {
 	}
 	table.Indexes = slices.DeleteFunc(table.Indexes, func(index *catalog.Index) bool {
 		if isDeleted(index.OID) {
-			t.dropIndexStorage(table.OID, index)
+			t.dropIndexStorage(index)
 		}
 		return isDeleted(index.OID)
 	})

@@ -55,7 +55,7 @@ func (e *executor) rebuildIndexes(table *catalog.Table, selected ...*catalog.Ind
 			if !index.IsStored() && !index.IsInverted() || !slices.Contains(selected, table.Indexes[position]) {
 				continue
 			}
-			t.dropIndexStorage(table.OID, index)
+			t.dropIndexStorage(index)
 			id, err := t.allocateIndexID(&table.Header)
 			if err != nil {
 				return err

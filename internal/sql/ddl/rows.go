@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -102,20 +101,19 @@ func (t *tableEditor) validateIndexExpressions(index *catalog.Index) error {
 // dropStorage reclaims the rows and index entries of a table after the commit.
 func (e *executor) dropStorage(definition *catalog.Table) {
 	for _, index := range definition.ListStoredIndexes() {
-		e.dropIndexStorage(definition.OID, index)
+		e.dropIndexStorage(index)
 	}
 }
 
-func (e *executor) dropIndexStorage(tableOID catalog.OID, index *catalog.Index) {
+func (e *executor) dropIndexStorage(index *catalog.Index) {
 	if index.IsStored() {
-		e.dropIndexID(tableOID, index.ID)
+		e.dropIndexID(index.ID)
 	}
 }
 
-// dropIndexID reclaims the keys of id after the commit, unless another object than that of ownerOID still has id.
-func (e *executor) dropIndexID(ownerOID catalog.OID, id catalog.IndexID) {
-	isOtherOwner := func(owner *catalog.Header) bool { return owner.OID != ownerOID }
-	if !e.Catalog.MayShareIndexID(id) || !slices.ContainsFunc(e.Catalog.ListIndexIDOwners(id), isOtherOwner) {
+// dropIndexID reclaims the keys of id after the commit. Those of a shared ID stay, since they can be the rows of a table.
+func (e *executor) dropIndexID(id catalog.IndexID) {
+	if !e.Catalog.MayShareIndexID(id) {
 		e.Txn.DropSpan(keys.MakeIndexSpan(id))
 	}
 }

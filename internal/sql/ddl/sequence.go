@@ -166,7 +166,7 @@ func (e *executor) replaceSequenceID(sequence *catalog.Sequence, mode kv.SpanLoc
 }
 
 func (e *executor) dropSequenceState(sequence *catalog.Sequence) {
-	e.dropIndexID(sequence.OID, sequence.ID)
+	e.dropIndexID(sequence.ID)
 }
 
 // configureSequence applies the options of CREATE SEQUENCE or ALTER SEQUENCE.

@@ -66,8 +66,10 @@ func (a *attempt) delaysOwnBackupLocked() bool {
 	isValidating := slices.ContainsFunc(a.view.registrations, func(other *registration) bool {
 		return other.version != 0 && other.version+kv.Version(time.Second.Microseconds()) < a.server.history.Now()
 	})
+	// The changes of a chain of storage format 2 wait for a base image.
+	needsImage := a.view.backup.ReplayCost >= message.UntrustedReplayCost
 	return isValidating || progress.bulkVersion >= pendingVersion || progress.loggedSize-progress.uploadedSize >= minBacklogSize ||
-		isInherited && a.view.usage.StorageBytes >= minBacklogSize
+		(isInherited || needsImage) && a.view.usage.StorageBytes >= minBacklogSize
 }
 
 func (a *attempt) recordLogReadLocked() {
