@@ -13,4 +13,5 @@ another hour, and this could repeat without limit. The failed run kept no logs, 
 
 **Cost.** Up to one collection of a shard per hour on each node that leads it in that hour, each with two listings.
 
-**Test.** `TestNewLeaderCollectsAtOnceAndThenHourly`.
+**Test.** `TestNewLeaderCollectsAtOnceAndThenHourly`. The retention run passed with this fix on top of `6a02486`: at the same minute no deleted database had bytes
+in the store, and its 1,472 clones, 14 restores in place and fleet restores were right.

@@ -33,3 +33,18 @@ The reads of an export have a scheduler share of their own. The node's backgroun
 40,000 rows that were deleted after its snapshot took 1.9 s, against 0.2 s forward, and one of 160,000 took 3.2 s.
 
 **Tests.** `TestScanOvertakesTheInsertsAfterItsSnapshot`, `TestExportDoesNotQueueBehindTheScansOfItsDatabase`. `TestScansReturnTheirSnapshotsFromTheHistoryOfSeveralEpochs` checks the results.
+
+## Open
+
+At `1ecae8b`, a run of the checker without faults (seed 302, ranges of 256 KiB) shared 32 cores with 14 to 30 other test clusters. It failed: 14 samples of the lag were 10 s or more, of which the three
+printed ones were 10 to 11 s. `bank` had 16 stalls of 3 to 23 s, and `append` one of 18 s. No commit was lost. The cause is not known, no fix has been tried, and no test shows it.
+
+Earlier runs of 4 minutes, none of which lost a commit or gave a wrong answer:
+
+| Commit | Faults | Committed operations | Backup lag above 10 s |
+| --- | --- | --- | --- |
+| `04c18eb` | None | 207,184 | Once |
+| `3f679b3` | 12, with 2 ms of delay | 209,833 | Up to 137 s for one database |
+| `30d445a` | 27 from two injectors, with 1 ms of delay | 211,067 | No |
+| `ccd6662` | 31 from two injectors, with 1 ms of delay and MinIO | 287,175 | No |
+| `47a3836` | None | 257,610 | Up to 14 s |
