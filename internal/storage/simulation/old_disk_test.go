@@ -194,8 +194,9 @@ func (c oldDiskCluster) recoverRange() {
 func (c oldDiskCluster) forceRecovery() {
 	c.t.Helper()
 	status, _ := c.restored.store.GetRange(1)
+	deadline := c.now + 5*time.Second
 	c.recoverReplica(c.restored, replica.Recovery{Descriptor: status.Descriptor, WallTime: c.wallTime})
-	c.waitUntil(5*time.Second, "the range is served", func() bool { return c.restored.findLeadership(0) != nil })
+	c.waitUntil(deadline-c.now, "the range is served", func() bool { return c.restored.findLeadership(0) != nil })
 }
 
 func TestOldDiskServesOnlyWhatIsRecoveredFromIt(t *testing.T) {
