@@ -1,6 +1,6 @@
 # A view with a constant key of `ROLLUP` changed its rows at an upgrade
 
-**Found by** an independent tester (a model) of upgrades. It was a regression of the [fix for constant keys](silent-differences-from-postgresql.md).
+**Found by** an independent tester (a model) of upgrades. It was a regression of the [fix for constant keys](constant-grouping-key-nulls-other-constants.md).
 
 **How it showed.** A view of b8828e1 with `GROUP BY ROLLUP (1, region)` returned NULL for its constant in the subtotal. With `DISTINCT` and `ORDER BY`, it gave `42P10`,
 and `pg_dump` failed.

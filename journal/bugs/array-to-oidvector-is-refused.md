@@ -1,0 +1,11 @@
+# An array could not be cast to `oidvector`
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it showed.** `ARRAY[x]::oidvector`, which Active Record sends for a uniqueness validation that ignores case, gave `42846`. PostgreSQL accepts it.
+
+**Cause.** No array had that cast.
+
+**Fix.** The constructor has it. The result starts at subscript 0, so that it equals the catalog's values.
+
+**Tests.** `TestSQL/types/vector_constructor`.
