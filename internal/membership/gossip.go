@@ -218,10 +218,15 @@ func (g *Gossip) runRejoins(ctx context.Context) {
 		if rand.IntN(max(1, g.list.NumMembers())) >= rejoinNodeCount {
 			continue
 		}
-		if addresses := append(listMissingAddresses(g.GetView(), g.config.JoinAddresses), g.listUnreachedJoinAddresses()...); len(addresses) > 0 {
+		if addresses := g.listRejoinAddresses(); len(addresses) > 0 {
 			go g.joinAddress(addresses[rand.IntN(len(addresses))])
 		}
 	}
+}
+
+// listRejoinAddresses returns the candidates for one attempt of runRejoins.
+func (g *Gossip) listRejoinAddresses() []string {
+	return append(listMissingAddresses(g.GetView(), g.config.JoinAddresses), g.listUnreachedJoinAddresses()...)
 }
 
 // listUnreachedJoinAddresses returns those whose node may have been down since before this one joined. Neither then knows the

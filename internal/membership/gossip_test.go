@@ -162,6 +162,9 @@ func TestUnreachedJoinAddressIsTriedAlthoughEnoughMembersAreLive(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return slices.Equal(second.listUnreachedJoinAddresses(), []string{stopped.config.Local.Address})
 	}, time.Minute, 10*time.Millisecond)
+	for range seedRejoinPeriod {
+		require.Contains(t, second.listRejoinAddresses(), stopped.config.Local.Address)
+	}
 
 	startMember(t, 1, stopped.config.Local.Address)
 	waitForMember(t, second, 1, func(member Member) bool { return member.IsLive })
