@@ -11,8 +11,8 @@ import (
 	"github.com/baltra/baltradb/internal/sql/sqltest"
 )
 
-// invalidateIndexes marks the secondary indexes of a database as the migration from format 1 does.
-func invalidateIndexes(t *testing.T, node *sqltest.Node, name string) {
+// editStoredCatalog commits the changes that edit makes to the catalog of a database.
+func editStoredCatalog(t *testing.T, node *sqltest.Node, name string, edit func(before *catalog.Catalog, editor *catalog.Editor)) {
 	database, _, stored, err := node.Cluster.OpenDatabase(t.Context(), name, 0)
 	require.NoError(t, err)
 	records, err := catalog.ReadRecords(stored.Pairs)
@@ -20,19 +20,26 @@ func invalidateIndexes(t *testing.T, node *sqltest.Node, name string) {
 	before, err := catalog.Load(records)
 	require.NoError(t, err)
 	editor := catalog.NewEditor(before)
-	for table := range catalog.IterateObjects[*catalog.Table](before) {
-		clone, err := catalog.Clone(before, table)
-		require.NoError(t, err)
-		for _, index := range clone.Indexes {
-			index.IsInvalid = true
-		}
-		require.NoError(t, editor.Put(clone))
-	}
+	edit(before, editor)
 	txn := database.Begin(kv.TxnOptions{SchemaVersion: stored.Version, Meter: admission.NewUnlimitedMeter()})
 	defer txn.Rollback()
 	require.NoError(t, catalog.WriteChanges(txn, catalog.Diff(before, editor.GetCatalog())))
 	_, err = txn.Commit(t.Context())
 	require.NoError(t, err)
+}
+
+// invalidateIndexes marks the secondary indexes of a database as the migration from format 1 does.
+func invalidateIndexes(t *testing.T, node *sqltest.Node, name string) {
+	editStoredCatalog(t, node, name, func(before *catalog.Catalog, editor *catalog.Editor) {
+		for table := range catalog.IterateObjects[*catalog.Table](before) {
+			clone, err := catalog.Clone(before, table)
+			require.NoError(t, err)
+			for _, index := range clone.Indexes {
+				index.IsInvalid = true
+			}
+			require.NoError(t, editor.Put(clone))
+		}
+	})
 }
 
 func TestInvalidUniqueIndexRefusesNewKeys(t *testing.T) {

@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // Storage formats 1 and 2 could commit a schema change together with one that its functions ran, with the counters of the
@@ -80,14 +83,79 @@ func (c *Catalog) ListSharedIndexIDs() []IndexID {
 // MayShareIndexID reports, without a search, whether several objects had id when the catalog was loaded.
 func (c *Catalog) MayShareIndexID(id IndexID) bool { return slices.Contains(c.sharedIndexIDs, id) }
 
-// ListIndexIDOwners returns the tables and sequences that store keys under id, a table once for each such index. It visits every object.
-func (c *Catalog) ListIndexIDOwners(id IndexID) (owners []*Header) {
+// ListIndexIDOwners returns the tables, secondary indexes and sequences that store keys under id. It visits every object.
+func (c *Catalog) ListIndexIDOwners(id IndexID) (owners []Relation) {
 	for stored := range c.iterateEntries(0) {
-		for _, ownID := range listIndexIDs(stored.object) {
-			if ownID == id {
-				owners = append(owners, stored.object.GetHeader())
+		switch object := stored.object.(type) {
+		case *Sequence:
+			if object.ID == id {
+				owners = append(owners, Relation{Sequence: object})
+			}
+		case *Table:
+			for _, index := range object.ListStoredIndexes() {
+				if index.ID == id {
+					owners = append(owners, makeIndexIDOwner(object, index))
+				}
 			}
 		}
 	}
 	return owners
+}
+
+func makeIndexIDOwner(table *Table, index *Index) Relation {
+	if index == table.Primary {
+		return Relation{Table: table}
+	}
+	return Relation{Table: table, Index: index}
+}
+
+// CheckOwnStorage fails if the rows or an index of one of tables share their index ID with another object.
+func (c *Catalog) CheckOwnStorage(tables []*Table) error {
+	if len(c.sharedIndexIDs) == 0 {
+		return nil
+	}
+	for _, table := range tables {
+		for _, id := range listIndexIDs(table) {
+			if err := c.CheckUnsharedIndexID(id); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// CheckUnsharedIndexID fails if several objects have id.
+func (c *Catalog) CheckUnsharedIndexID(id IndexID) error {
+	if !c.MayShareIndexID(id) {
+		return nil
+	}
+	return c.checkSoleOwner(id, c.ListIndexIDOwners(id))
+}
+
+// CheckOwnRows fails if another object has the index ID of the rows of table, which can be a definition that c has replaced.
+func (c *Catalog) CheckOwnRows(table *Table) error {
+	if !c.MayShareIndexID(table.Primary.ID) {
+		return nil
+	}
+	others := slices.DeleteFunc(c.ListIndexIDOwners(table.Primary.ID), func(owner Relation) bool {
+		return owner.Table != nil && owner.Index == nil && owner.Table.OID == table.OID
+	})
+	return c.checkSoleOwner(table.Primary.ID, append(others, Relation{Table: table}))
+}
+
+// SharedIndexIDAdvice is the next step for objects that share an index ID.
+const SharedIndexIDAdvice = "Drop one of them, or give it new storage with TRUNCATE, REINDEX INDEX or ALTER SEQUENCE ... RESTART. " +
+	"To export a table first, drop the other object in a transaction, copy the table, and roll back."
+
+func (c *Catalog) checkSoleOwner(id IndexID, owners []Relation) error {
+	if len(owners) < 2 {
+		return nil
+	}
+	var names []string
+	for _, owner := range owners {
+		names = append(names, fmt.Sprintf("%s %s", owner.GetKindName(), Names{Catalog: c}.FormatRelation(owner)))
+	}
+	return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, "%s share index ID %d", strings.Join(names, " and "), id).
+		WithDetail("An earlier release gave them the same storage, so each would read and change the data of the other.").
+		WithHint(SharedIndexIDAdvice)
 }

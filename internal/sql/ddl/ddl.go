@@ -94,6 +94,12 @@ func execute(environment *exec.Environment, host Host, tag string, run handler) 
 	if err := run(e); err != nil || e.Catalog == before {
 		return Result{Catalog: before, Tag: e.tag, Notices: e.notices}, err
 	}
+	// The statement that has called this one may be using the remaining owner.
+	if !wasChangingSchema {
+		if err := e.repairRemainingOwners(before); err != nil {
+			return Result{Catalog: before, Tag: e.tag, Notices: e.notices}, err
+		}
+	}
 	changes := catalog.Diff(before, e.Catalog)
 	if len(changes) > 0 && before.NeedsMigration() {
 		e.editor.FinishMigration()

@@ -49,6 +49,9 @@ func (e *executor) scanColumns(definition *catalog.Table, positions []int, visit
 	if err := e.lockTables(definition); err != nil || definition.Primary == nil {
 		return err
 	}
+	if err := e.Catalog.CheckOwnRows(definition); err != nil {
+		return err
+	}
 	if err := table.Scan(e.StatementContext, e.Txn, e.Meter, definition, positions, visit); err != nil {
 		return err
 	}

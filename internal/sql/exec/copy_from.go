@@ -51,6 +51,9 @@ func copyFrom(environment *Environment, options plan.Options, statement *pg.Copy
 	if err != nil {
 		return result, err
 	}
+	if err := options.Catalog.CheckOwnStorage(target.ListTables()); err != nil {
+		return result, err
+	}
 	if statement.WhereClause != nil {
 		site := binder.ExpressionSite{Clause: "COPY FROM WHERE conditions", Table: input.definition, Type: types.Bool}
 		condition, err := binder.BindExpression(options, site, statement.WhereClause)

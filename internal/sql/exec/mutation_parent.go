@@ -100,6 +100,9 @@ func appendRequiredKey(environment *Environment, key []byte, reference *plan.Ref
 	if slices.ContainsFunc(values, types.Datum.IsNull) {
 		return key, newMissingParentError(environment, reference, values)
 	}
+	if index := reference.ParentPath.Index; index.IsInvalid {
+		return key, newInvalidIndexError(index)
+	}
 	return appendReferencedKey(environment, key, reference, values)
 }
 

@@ -186,11 +186,15 @@ func (w *tableWriter) checkInvalidIndexes(oldRow, row []types.Datum) error {
 		ids := slices.Concat(index.GetKeyColumnIDs(), catalog.ListColumnIDs(index.Dependencies, definition.OID))
 		positions := slices.DeleteFunc(plan.FindPositions(definition, ids), func(position int) bool { return position < 0 })
 		if oldRow == nil || usesWholeRow || !hasIdenticalValues(oldRow, row, positions) {
-			return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `index "%s" is invalid, so it cannot enforce its constraint`, index.Name).
-				WithHint("Run REINDEX INDEX. If that reports duplicates, delete them first, or drop the index.")
+			return newInvalidIndexError(index)
 		}
 	}
 	return nil
+}
+
+func newInvalidIndexError(index *catalog.Index) error {
+	return sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `index "%s" is invalid, so it cannot enforce its constraint`, index.Name).
+		WithHint("Run REINDEX INDEX. If that reports duplicates, delete them first, or drop the index.")
 }
 
 // completeRow computes the generated columns of row, and checks its domains and its NOT NULL and CHECK constraints.

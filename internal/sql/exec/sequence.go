@@ -42,6 +42,9 @@ func (b *sequenceBlock) takeValue() int64 {
 
 // allocateSequenceBlock allocates between 1 and count values in one round trip.
 func allocateSequenceBlock(environment *Environment, sequence *catalog.Sequence, count int) (sequenceBlock, error) {
+	if err := environment.Catalog.CheckUnsharedIndexID(sequence.ID); err != nil {
+		return sequenceBlock{}, err
+	}
 	first, count, err := environment.Txn.AdvanceSequence(environment.StatementContext, sequence.GetParameters(), count)
 	if errors.Is(err, kv.ErrSequenceExhausted) {
 		name, limit := "maximum", sequence.Maximum
@@ -128,6 +131,9 @@ func (s *SequenceState) GetLastValue() (int64, error) {
 func (s *SequenceState) SetValue(oid types.OID, value int64, isCalled bool) error {
 	sequence, err := s.resolveSequence(oid)
 	if err != nil {
+		return err
+	}
+	if err := s.environment.Catalog.CheckUnsharedIndexID(sequence.ID); err != nil {
 		return err
 	}
 	if value < sequence.Minimum || value > sequence.Maximum {

@@ -56,10 +56,13 @@ func checkIndexes(c call) (rows [][]any, err error) {
 	for _, id := range c.Catalog.ListSharedIndexIDs() {
 		var names []string
 		for _, owner := range c.Catalog.ListIndexIDOwners(id) {
-			names, sharingOIDs[owner.OID] = append(names, getNames(c.Environment).Qualify(owner.SchemaOID, owner.Name, false)), true
+			names = append(names, catalog.Names{Catalog: c.Catalog}.FormatRelation(owner))
+			if owner.Table != nil {
+				sharingOIDs[owner.Table.OID] = true
+			}
 		}
-		rows = append(rows, []any{fmt.Sprintf("%s share index ID %d, so each reads and changes the data of the other: "+
-			"copy the rows that you need, and truncate or drop one of them", strings.Join(names, " and "), id)})
+		rows = append(rows, []any{fmt.Sprintf("%s share index ID %d, so statements on them are refused. %s",
+			strings.Join(names, " and "), id, catalog.SharedIndexIDAdvice)})
 	}
 	for definition := range catalog.IterateObjects[*catalog.Table](c.Catalog) {
 		// The rows of another table may not decode.

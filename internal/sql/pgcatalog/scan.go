@@ -92,6 +92,9 @@ func (SystemTables) LookupFunctions(name string) []*builtins.Function { return L
 // ScanSystemTable implements exec.SystemTables. A sequence reads as one row of last_value, log_cnt and is_called.
 func (SystemTables) ScanSystemTable(environment *exec.Environment, table *catalog.Table, equalities []types.Datum) ([][]types.Datum, error) {
 	if sequence := environment.Catalog.GetSequence(table.OID); sequence != nil {
+		if err := environment.Catalog.CheckUnsharedIndexID(sequence.ID); err != nil {
+			return nil, err
+		}
 		state, err := environment.Txn.GetSequence(environment.StatementContext, sequence.ID)
 		return [][]types.Datum{toDatums([]any{state.LastValue, 0, state.IsCalled})}, err
 	}

@@ -22,6 +22,9 @@ func Compile(options plan.Options, node *pg.Node) (statement *plan.Statement, er
 	detachedOptions := recordVariables(&options)
 	b := binder.New(options)
 	bound := b.BindTopLevel(node)
+	if err := options.Catalog.CheckOwnStorage(b.Tables); err != nil {
+		return nil, err
+	}
 	p := newPlanner(b)
 	for _, target := range bound.Query.Targets {
 		// A plain column is read from its own register, which spares a copy.

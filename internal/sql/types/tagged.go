@@ -74,3 +74,17 @@ func DecodeTaggedValues(data []byte, selected []TaggedField, output []Datum) (er
 	}
 	return nil
 }
+
+// CanRepresent reports whether value has the physical representation of t. It does not examine the contents, and accepts
+// any value for the rarer families.
+func (t *Type) CanRepresent(value Datum) bool {
+	expected, isKnown := familyKinds[t.Family]
+	return !isKnown || value.IsNull() || value.getKind() == expected
+}
+
+var familyKinds = map[Family]kind{
+	FamilyBool: kindInt, FamilyInt: kindInt, FamilyOID: kindInt, FamilyDate: kindInt, FamilyTime: kindInt, FamilyTimestamp: kindInt, FamilyTimestampTZ: kindInt,
+	FamilyText: kindBytes, FamilyBPChar: kindBytes, FamilyBytea: kindBytes, FamilyUUID: kindBytes, FamilyJSON: kindBytes, FamilyJSONB: kindBytes,
+	FamilyFloat: kindFloat, FamilyEnum: kindFloat, FamilyNumeric: kindNumeric, FamilyInterval: kindInterval, FamilyTimeTZ: kindTimeTZ,
+	FamilyArray: kindArray, FamilyRecord: kindRecord,
+}
