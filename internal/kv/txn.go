@@ -113,8 +113,7 @@ type Txn interface {
 	MarkIdle()
 	// SetClientWait brackets a wait for the client within a statement. One that lasts long counts as MarkIdle does.
 	SetClientWait(isWaiting bool)
-	// RequireLatestSnapshot makes the next Read see every commit so far, or else fail with ErrConflict or ErrSchemaChanged. It
-	// does not apply to a read-only transaction.
+	// RequireLatestSnapshot makes the next Read see every commit so far, or else fail with ErrConflict or ErrSchemaChanged.
 	RequireLatestSnapshot()
 	// LockReads makes a transaction that is not Interactive lock its reads from now on, but not its writes. The next request or
 	// Check locks the earlier reads, and fails with ErrConflict if one no longer holds.

@@ -35,10 +35,21 @@ func (t *txn) MakeInteractive() {
 	}
 }
 
+// tryDeclineReadLocks undoes LockReads in a transaction that has only read, and reports whether it has. Its first write locks them again.
+func (t *txn) tryDeclineReadLocks() bool {
+	l := &t.locks
+	if !l.locksOnlyReads || l.isDeclined || !t.hasOnlyRead() {
+		return false
+	}
+	l.isDeclined, l.lockedScans = true, nil
+	t.endLease(false)
+	return true
+}
+
 // shouldAdvanceBefore reports whether advanceDeclined must precede reads. A continued scan keeps its snapshot.
 func (t *txn) shouldAdvanceBefore(reads []kv.Read) bool {
 	d := &t.locks.decline
-	keepsSnapshot := t.locks.isDeclined || d.needsLatest && !t.wantsReadLocks() && !t.locks.statement.IsReadOnly
+	keepsSnapshot := t.locks.isDeclined || d.needsLatest && !t.wantsReadLocks()
 	return keepsSnapshot && t.snapshot != 0 && !d.hasStatementSnapshot && (!d.isOutdated || d.needsLatest) && !reads[0].IsContinued
 }
 

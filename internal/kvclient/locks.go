@@ -156,7 +156,12 @@ func (t *txn) lockEarlierReads(ctx context.Context) error {
 	if !t.locks.locksOnlyReads || t.isProtected() {
 		return nil
 	}
-	return t.retryRouting(ctx, func() error { return t.prepareLocks(ctx, false) })
+	// The wait is not optional, because a write after a conflict could no longer be retried.
+	err := t.retryRouting(ctx, func() error { return t.prepareLocks(ctx, false) })
+	if sqlstate.HasCode(err, sqlstate.LockNotAvailable) && t.tryDeclineReadLocks() {
+		return nil
+	}
+	return err
 }
 
 // LocksReads implements kv.Txn.

@@ -3,6 +3,7 @@ package kvclient
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -190,7 +191,12 @@ func (t *txn) retryRouting(ctx context.Context, action func() error) error {
 	for {
 		err := action()
 		if t.locks.statement.AdoptSchema != nil && hasStatus(err, message.StatusSchemaChanged) {
+			snapshotSchemaVersion := t.schemaVersion
 			if err = t.adoptSchema(ctx, err); err == nil {
+				continue
+			}
+			// Without locks, a reader keeps the schema of its snapshot.
+			if errors.Is(err, kv.ErrSchemaChanged) && t.schemaVersion == snapshotSchemaVersion && t.locks.token != 0 && t.tryDeclineReadLocks() {
 				continue
 			}
 		}

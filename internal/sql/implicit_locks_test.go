@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -107,4 +108,37 @@ func TestReaderWithSentNoticesTakesNoLocks(t *testing.T) {
 	other.Run("UPDATE product SET price = 11")
 	app.Run("SET lock_timeout = 20")
 	require.Equal(t, "10", app.Run("SELECT report()"))
+}
+
+// volatileReportSchema has a function that reads, raises more notices than the server holds back, runs its argument, and reads again.
+const volatileReportSchema = `
+	CREATE FUNCTION report(command text) RETURNS int LANGUAGE plpgsql AS $$ DECLARE old_price int := (SELECT price FROM product); BEGIN
+		FOR i IN 1..1500 LOOP RAISE NOTICE '%', repeat('x', 1000); END LOOP;
+		EXECUTE command;
+		RETURN old_price + (SELECT price FROM product WHERE sold >= 0);
+	END $$`
+
+func TestVolatileReaderWithSentNoticesPassesAnIdleWriter(t *testing.T) {
+	app, other := openShop(t, startNode(t, sql.Options{MemoryLimit: 32 << 20}))
+	other.Run(volatileReportSchema)
+	other.Run("BEGIN")
+	other.Run("UPDATE product SET price = 11")
+	app.Run("SET lock_timeout = 20")
+	require.Equal(t, "20", app.Run("SELECT report('SELECT 1')"))
+	require.Equal(t, "55P03", app.TryRun("SELECT report('INSERT INTO purchase DEFAULT VALUES')"))
+}
+
+func TestVolatileReaderWithSentNoticesOutlivesDDL(t *testing.T) {
+	for write, expected := range map[string]string{"": "", "INSERT INTO purchase DEFAULT VALUES": "40001"} {
+		node, cluster := startScriptedNode(t, sql.Options{MemoryLimit: 32 << 20})
+		app, other := openShop(t, node)
+		other.Run(volatileReportSchema)
+		// The DDL precedes the function's second read.
+		cluster.addResults("Read", nil)
+		cluster.addHook("Read", func(ctx context.Context) error {
+			return other.Exec(ctx, "CREATE INDEX price_index ON product (price)").Close()
+		})
+		require.Equal(t, expected, app.TryRun("SELECT report('SELECT 1'); "+write), write)
+		app.Run("DROP INDEX price_index")
+	}
 }

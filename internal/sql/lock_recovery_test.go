@@ -3,8 +3,10 @@ package sql_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
 )
 
@@ -137,4 +139,40 @@ func TestQueryAdvancesItsSnapshotAfterAnAdvisoryLockBeforeItStreams(t *testing.T
 		holder.Run("SELECT pg_advisory_unlock(1)")
 		require.Empty(t, finish())
 	})
+}
+
+func TestQueryReadsNoOldSnapshotUnderAnAdvisoryLock(t *testing.T) {
+	const (
+		schema = `CREATE TABLE invoice (state text); CREATE TABLE payment (id int); INSERT INTO invoice VALUES ('new');
+			CREATE FUNCTION raise_notices() RETURNS void STABLE LANGUAGE plpgsql AS $$ BEGIN
+				FOR i IN 1..1500 LOOP RAISE NOTICE '%', repeat('x', 1000); END LOOP;
+			END $$;
+			CREATE FUNCTION lock_and_check() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+				PERFORM pg_advisory_xact_lock(1);
+				RETURN (SELECT 1 / count(*) FROM payment);
+			END $$`
+		stream = "SELECT state, generate_series(1, 30000) FROM invoice; "
+		lock   = "SELECT pg_advisory_xact_lock(1); "
+		check  = "SELECT 1 / count(*) FROM payment"
+		change = "UPDATE invoice SET state = state || '.'"
+	)
+	waiter, holder := openShop(t, startNode(t, sql.Options{MemoryLimit: 32 << 20}))
+	holder.Run(schema)
+	for _, testCase := range []struct{ query, change, expected string }{
+		{stream + lock + check, "", ""},
+		{stream + lock + check, change, "40001"},
+		{stream + lock, change, ""},
+		{"SELECT CASE i WHEN 30000 THEN lock_and_check() END FROM invoice, generate_series(1, 30000) i", "", ""},
+		{"TABLE invoice; " + lock + "SELECT raise_notices(); " + check, change, ""},
+		{"SET TRANSACTION READ ONLY; TABLE invoice; " + lock + check, "", ""},
+		{"SET TRANSACTION READ ONLY; TABLE invoice; " + lock + stream + check, change, ""},
+		{"BEGIN READ ONLY; TABLE invoice; " + lock + check, "", "22012"},
+	} {
+		holder.Run("DELETE FROM payment; SELECT pg_advisory_lock(1)")
+		finish := startStatement(t, waiter, testCase.query)
+		waitForValue(t, holder, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+		holder.Run("INSERT INTO payment VALUES (1); " + testCase.change)
+		holder.Run("SELECT pg_advisory_unlock(1)")
+		assert.Equal(t, testCase.expected, finish(), testCase)
+	}
 }

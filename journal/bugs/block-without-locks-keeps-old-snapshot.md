@@ -15,8 +15,10 @@ The same tester showed that such a block also kept the old schema. If its reads 
 **Siblings,** from a tester (a model) of the fix. A function in an autocommit statement also read its old snapshot after an advisory lock; it now advances it, or restarts. And a statement that reads no row, such as `SELECT now()` or a buffered `FETCH`,
 got `40001` after any DDL once one of the block's rows had changed; it now passes DDL that does not concern the block.
 
-That advance caused a regression, which another tester (a model) found: a query that streamed rows between the lock and its next read could not restart, and got `40001`. It now advances before it sends rows, at the cost of one read.
-Over 64 KiB of notices between the lock and the read can still cause that error.
+That advance caused a regression, which another tester (a model) found: a query that streamed rows between the lock and its next read could not restart, and got `40001`. It now advances before it sends rows or notices, at the cost of one read.
+
+Two more siblings were found by a model that read this fix (`TestQueryReadsNoOldSnapshotUnderAnAdvisoryLock`). An implicit transaction kept its snapshot if it was read-only, or had streamed before the lock. The latter now advances at its next query, in a routine too,
+and gets `40001` if rows that it has sent have changed. Advancing within the running query was rejected: PostgreSQL does not, and a long scan that calls `pg_try_advisory_lock` would fail.
 
 **Failed attempt.** The block was first replayed after any change of a function or a type, because the catalog tracks only the use of relations. Blocks that only read then got `40001` or `57014` from a replay that they did not need. It is now replayed only if a
 table of its running statement has changed. **Open:** it therefore keeps calling a replaced function (test/bugs/clients/block_calls_replaced_function, expected to fail).

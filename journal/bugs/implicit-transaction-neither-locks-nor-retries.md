@@ -39,5 +39,6 @@ test/bugs/clients/large_copy_gets_40001, copy_in_single_query_block_gets_40001, 
 
 **Regression.** An independent tester (a model) of this fix found that a query that only reads took locks once its notices were sent, and so got `40001` beside DDL and
 `55P03` behind an idle writer. It now stays at its snapshot (`TestReaderWithSentNoticesTakesNoLocks`).
-A volatile function that happens only to read still takes the locks, because it may write after its notices are sent. That is open, and no fix was tried
-(test/bugs/clients/volatile_reader_with_notices_gets_55P03).
+A volatile function that happens only to read still takes the locks, because it may write after its notices are sent. It now gives them up in place of either error, and requests them again at its first write
+(`TestVolatileReaderWithSentNoticesPassesAnIdleWriter`, `TestVolatileReaderWithSentNoticesOutlivesDDL`, test/bugs/clients/volatile_reader_with_notices_gets_55P03).
+It still waits for 5 s behind an idle writer. Giving up after 1 s, as a block does, was rejected: a function that then writes would get `40001` where it now succeeds.

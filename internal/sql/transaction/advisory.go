@@ -51,16 +51,36 @@ func (r *Runner) acquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, chec
 		isGranted = err == nil
 		return err
 	})
-	if isGranted && r.storage.Txn != nil && (r.storage.isInteractive || r.unit.isWholeTransaction && !r.unit.isFinal) {
-		// The holder acts on what it reads next, which must include the commits of the previous holder.
-		r.storage.RequireLatestSnapshot()
+	if isGranted {
+		r.recordAdvisoryGrant()
 	}
-	r.storage.hasAcquiredAdvisoryLock = r.storage.hasAcquiredAdvisoryLock || isGranted
 	if sqlstate.HasCode(err, sqlstate.DeadlockDetected) {
 		// A re-execution would keep the session's advisory locks, and so the cycle.
 		err = cmp.Or(r.RecordEffect(EffectIrreversible), err)
 	}
 	return isGranted, err
+}
+
+// recordAdvisoryGrant makes the holder's next reads include the commits of the previous holder, except in a read-only block.
+func (r *Runner) recordAdvisoryGrant() {
+	s := &r.storage
+	s.hasAcquiredAdvisoryLock = true
+	switch {
+	case s.Txn == nil || r.transaction.isSnapshotOnly:
+	case s.isInteractive || r.unit.isWholeTransaction && !r.unit.isFinal:
+		s.RequireLatestSnapshot()
+	default:
+		// A conflict cannot be retried. As in PostgreSQL, the running query keeps its snapshot.
+		s.nextQueryNeedsLatest = true
+	}
+}
+
+// advanceAfterAdvisoryLock precedes the streaming of output. It completes RequireLatestSnapshot while a conflict can be retried.
+func (r *Runner) advanceAfterAdvisoryLock() (err error) {
+	if s, u := &r.storage, &r.unit; s.hasAcquiredAdvisoryLock && s.hasRead && !s.isInteractive && u.isWholeTransaction && !u.isFinal {
+		_, err = s.Read(r.environment.StatementContext, []kv.Read{{Start: unusedKey}}, kv.ReadOptions{})
+	}
+	return err
 }
 
 // ReleaseAdvisoryLock undoes one acquisition of a session-level lock, and reports whether there was one.

@@ -46,6 +46,7 @@ func (c *catalogReads) ReadCatalog() { c.add(wholeCatalog) }
 
 func (c *catalogReads) ReadTables(tables []*catalog.Table) {
 	for _, table := range tables {
+		c.storage.startQuery()
 		if table.OID < catalog.FirstUserOID {
 			c.ReadCatalog()
 		} else {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/portal"
 )
 
@@ -102,11 +101,8 @@ func (r *Runner) StreamRows() error {
 	if r.storage.mayHaveWrites && r.storage.hasRead && r.canRestartWithLocks() {
 		return errNeedsLocks
 	}
-	if r.storage.hasAcquiredAdvisoryLock && r.storage.hasRead && r.canRestartWithLocks() {
-		// A read completes RequireLatestSnapshot, whose conflict cannot be retried once rows have been sent.
-		if _, err := r.storage.Read(r.environment.StatementContext, []kv.Read{{Start: unusedKey}}, kv.ReadOptions{}); err != nil {
-			return err
-		}
+	if err := r.advanceAfterAdvisoryLock(); err != nil {
+		return err
 	}
 	return r.Stream()
 }
@@ -120,16 +116,18 @@ func (r *Runner) lockReadsIfFinal() {
 	}
 }
 
-// StreamNotices is Stream for a caller that cannot fail. After a conflict it keeps the notices, and the statement's next check
+// StreamNotices is Stream for a caller that cannot fail. After a conflict it keeps the notices, and the statement's next read or check
 // meets that conflict again. A transaction that only reads stays at its snapshot, as it does for streamed rows.
 func (r *Runner) StreamNotices() error {
-	if r.canRestartWithLocks() && (r.storage.mayHaveWrites || !r.unit.isStatementReadOnly) {
+	err := r.advanceAfterAdvisoryLock()
+	if err == nil && r.canRestartWithLocks() && (r.storage.mayHaveWrites || !r.unit.isStatementReadOnly) {
 		r.storage.LockReads()
-		if err := r.Check(); IsRetryable(err) {
-			return r.output.Charge()
-		} else if err != nil {
-			return err
-		}
+		err = r.Check()
+	}
+	if IsRetryable(err) {
+		return r.output.Charge()
+	} else if err != nil {
+		return err
 	}
 	return r.Stream()
 }

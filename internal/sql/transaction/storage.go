@@ -26,6 +26,8 @@ type storageTxn struct {
 	hasRead, isInteractive bool
 	// hasAcquiredAdvisoryLock is set once the session has acquired an advisory lock during Txn.
 	hasAcquiredAdvisoryLock bool
+	// nextQueryNeedsLatest postpones RequireLatestSnapshot until startQuery.
+	nextQueryNeedsLatest bool
 }
 
 // urgentTxnCount is the number of a session's first storage transactions that have kv.TxnOptions.IsUrgent. Their client has
@@ -47,7 +49,7 @@ func (r *Runner) beginStorageTransaction() {
 		r.startTransaction(time.Now())
 	}
 	r.schema, r.storage.isPinned, r.storage.mayHaveWrites = r.database.Schemas.GetLatest(), false, false
-	r.storage.hasRead, r.storage.mayHaveStoredWrites, r.storage.hasAcquiredAdvisoryLock = false, false, false
+	r.storage.hasRead, r.storage.mayHaveStoredWrites, r.storage.hasAcquiredAdvisoryLock, r.storage.nextQueryNeedsLatest = false, false, false, false
 	t.isInteractive = t.isInteractive || t.isBlock && r.scope != ScopeCommittedScript
 	r.storage.isInteractive = t.isInteractive || r.unit.isFinal
 	r.storageTxnCount++
@@ -102,6 +104,14 @@ func (r *Runner) DeferPatch(key, patch []byte) error {
 		r.recordRowChange(key)
 	}
 	return err
+}
+
+// startQuery precedes each execution of a plan that uses a relation, also within a routine.
+func (t *storageTxn) startQuery() {
+	if t.nextQueryNeedsLatest && t.Txn != nil {
+		t.nextQueryNeedsLatest = false
+		t.RequireLatestSnapshot()
+	}
 }
 
 func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
