@@ -16,12 +16,12 @@ an index ID twice, and stored the counters of the outer statement. The current c
 
 A search for shared IDs in each drop failed `TestDDLAllocationsDoNotGrowWithCatalog`, so the load of a catalog does it.
 
-**Not recoverable.** Nothing records which table a row belongs to, so the upgrade cannot separate them. Until the owner does, each table still reads, changes
-and deletes the other's rows. Parts of two tables that a release gave one OID keep it.
+**Not recoverable.** Nothing records which table a row belongs to, so the upgrade cannot separate them. The owner must,
+and [statements are refused](shared-index-id-mixes-rows.md) until then. Parts of two tables that a release gave one OID keep it.
 
 **Cost.** One sort of the index IDs in each load of a catalog. One pass over an earlier format's catalog in each schema change, until its first new index ID.
 
-**Tests.** test/bugs/operations/tables_of_release_share_index_id, and test/bugs/operations/shared_index_id_mixes_rows, an expected failure.
+**Tests.** test/bugs/operations/tables_of_release_share_index_id.
 
 **A gap in the fix.** An independent tester (a model) showed that an index can have the ID of its own table's primary key, so `DROP INDEX` still deleted the rows
 (test/bugs/operations/drop_index_with_id_of_its_table). No drop now reclaims an ID that was shared when the catalog was loaded, and `db check` counts each index.
