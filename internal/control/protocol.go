@@ -76,8 +76,8 @@ type ReplicaReport struct {
 
 // RecoveryRequest has the fields of the same names in replica.Recovery.
 type RecoveryRequest struct {
-	Descriptor       *kv.RangeDescriptor
-	OtherDescriptors []*kv.RangeDescriptor
+	Descriptor                          *kv.RangeDescriptor
+	OtherDescriptors, RoutedDescriptors []*kv.RangeDescriptor
 }
 
 // HotDatabase is a database with its recent load.

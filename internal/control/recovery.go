@@ -96,6 +96,9 @@ func (c *Client) recoverNextReplica(ctx context.Context, listed []Range, key []b
 		return nil, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
 	}
 	request := RecoveryRequest{Descriptor: chosen.Descriptor, OtherDescriptors: listOtherDescriptors(survivors, chosen)}
+	for _, route := range c.router.ListRoutes(findAffectedSpan(survivors, chosen)) {
+		request.RoutedDescriptors = append(request.RoutedDescriptors, route.Descriptor)
+	}
 	spans, err := RecoverProcedure.CallNode(ctx, c.endpoint, chosen.node.Address, chosen.node.NodeID, request)
 	if _, isRefusal := errors.AsType[Failure](err); isRefusal {
 		return nil, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
@@ -142,9 +145,8 @@ func chooseSurvivor(listed []Range, survivors []survivor, key []byte) (survivor,
 	return chosen, nil
 }
 
-// listOtherDescriptors returns RecoveryRequest.OtherDescriptors.
-func listOtherDescriptors(survivors []survivor, chosen survivor) (descriptors []*kv.RangeDescriptor) {
-	// An unfinished merge can involve the neighbors on the same node.
+// findAffectedSpan returns the span of chosen and of its neighbors on the same node, which an unfinished merge can involve.
+func findAffectedSpan(survivors []survivor, chosen survivor) keys.Span {
 	own, affected := chosen.Descriptor, chosen.Descriptor.Span
 	for _, other := range survivors {
 		if span := other.Descriptor.Span; other.node.NodeID == chosen.node.NodeID && bytes.Equal(span.End, own.Span.Start) {
@@ -153,6 +155,12 @@ func listOtherDescriptors(survivors []survivor, chosen survivor) (descriptors []
 			affected.End = span.End
 		}
 	}
+	return affected
+}
+
+// listOtherDescriptors returns RecoveryRequest.OtherDescriptors.
+func listOtherDescriptors(survivors []survivor, chosen survivor) (descriptors []*kv.RangeDescriptor) {
+	own, affected := chosen.Descriptor, findAffectedSpan(survivors, chosen)
 	for _, other := range survivors {
 		isBehind := other.Descriptor.RangeID == own.RangeID && compareProgress(other, chosen) <= 0
 		if other.node.NodeID != chosen.node.NodeID && other.Descriptor.Span.Overlaps(affected) && !isBehind {

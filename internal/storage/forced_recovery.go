@@ -113,7 +113,8 @@ func (n *node) handleRecover(ctx context.Context, request control.RecoveryReques
 		return nil, err
 	}
 	recovery := replica.Recovery{
-		Descriptor: descriptor, OtherDescriptors: request.OtherDescriptors, WallTime: time.Now(), MakeCommand: makeCommand, MeasureSpan: n.server.MeasureSpan,
+		Descriptor: descriptor, OtherDescriptors: request.OtherDescriptors, RoutedDescriptors: request.RoutedDescriptors,
+		WallTime: time.Now(), MakeCommand: makeCommand, MeasureSpan: n.server.MeasureSpan,
 	}
 	type result struct {
 		spans []keys.Span

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -21,6 +22,7 @@ const (
 // cause refusals and not a stampede.
 type offer struct {
 	RangeID      kv.RangeID
+	Span         keys.Span
 	IsLeadership bool
 	Reason       reason
 	RUPerSecond  float64
@@ -42,7 +44,7 @@ func (p *planner) makeOffer(led *ledRange, planned *action) offer {
 		relievedID = planned.source
 	}
 	return offer{
-		RangeID: planned.descriptor.RangeID, IsLeadership: planned.kind == actionTransfer, Reason: planned.reason,
+		RangeID: planned.descriptor.RangeID, Span: planned.descriptor.Span, IsLeadership: planned.kind == actionTransfer, Reason: planned.reason,
 		RUPerSecond: led.ruPerSecond, CoolFor: p.now - led.coolSince, MergeTarget: led.getMergeTarget(p.now), Source: p.getLoad(relievedID),
 		SizeBytes: led.size.Bytes, SenderID: p.localID, LayoutVersion: p.layout.Version,
 	}

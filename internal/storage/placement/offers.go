@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 const (
@@ -32,8 +34,9 @@ type offerAnswer string
 
 const (
 	offerAccepted offerAnswer = "accepted"
-	offerRefused  offerAnswer = "refused" // The target is busy, or the move gains too little.
-	offerUnfit    offerAnswer = "unfit"   // The target is not available, or is full.
+	offerRefused  offerAnswer = "refused"  // The target is busy, or the move gains too little.
+	offerUnfit    offerAnswer = "unfit"    // The target is not available, or is full.
+	offerOverlaps offerAnswer = "overlaps" // Another replica on the target has keys of the range, so it would refuse the snapshot.
 )
 
 var (
@@ -82,6 +85,11 @@ func (c *Controller) sendOffer(ctx context.Context, led *ledRange, planned *acti
 		return nil
 	case offerRefused:
 		return errRefused
+	case offerOverlaps:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.planner.avoidForRange(led, planned.target)
+		return errRefused
 	default:
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -90,7 +98,16 @@ func (c *Controller) sendOffer(ctx context.Context, led *ledRange, planned *acti
 	}
 }
 
+// isBlockedBy reports whether an overlapping replica may stay until a forced recovery. One that has a leader catches up with its split.
+func (o offer) isBlockedBy(overlapping replica.RangeStatus) bool {
+	return overlapping.IsRetained || overlapping.Descriptor.RangeID != o.RangeID && overlapping.LeaderNodeID == 0
+}
+
 func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offerAnswer, err error) {
+	// A learner that cannot catch up holds a reservation here, and one of its leader's few actions.
+	if !proposed.IsLeadership && slices.ContainsFunc(c.node.Store.ListRanges(proposed.Span), proposed.isBlockedBy) {
+		return offerOverlaps, nil
+	}
 	hasDiskSpace := proposed.IsLeadership || c.hasDiskSpace(maxIncomingReplicaCount*proposed.SizeBytes)
 	c.withState(func() {
 		p := &c.planner

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
 )
@@ -52,7 +53,7 @@ func (p *planner) planRepair(led *ledRange) *action {
 	remaining := slices.DeleteFunc(voters, func(nodeID kv.NodeID) bool { return p.getHealth(nodeID) == healthDead })
 	for _, member := range p.topology.available {
 		nodeID := member.NodeID
-		if p.isOnlyDegraded(nodeID) && !hasReplica(descriptor, nodeID) && p.now >= p.avoidedUntil[nodeID] && (mayShareDomain || !p.usesDomain(remaining, nodeID)) {
+		if p.isOnlyDegraded(nodeID) && !hasReplica(descriptor, nodeID) && !p.isAvoided(led, nodeID) && (mayShareDomain || !p.usesDomain(remaining, nodeID)) {
 			return &action{kind: actionChangeReplicas, target: nodeID, reason: reasonLastResort}
 		}
 	}
@@ -180,7 +181,18 @@ func (p *planner) chooseTarget(led *ledRange, nodeIDs []kv.NodeID, isAcceptable 
 
 // canReceive reports whether a node may be offered a replica of a range.
 func (p *planner) canReceive(led *ledRange, nodeID kv.NodeID) bool {
-	return !hasReplica(led.descriptor, nodeID) && p.now >= p.avoidedUntil[nodeID] && p.getHealth(nodeID) == healthAvailable
+	return !hasReplica(led.descriptor, nodeID) && !p.isAvoided(led, nodeID) && p.getHealth(nodeID) == healthAvailable
+}
+
+func (p *planner) isAvoided(led *ledRange, nodeID kv.NodeID) bool {
+	return p.now < max(p.avoidedUntil[nodeID], led.avoidedUntil[nodeID])
+}
+
+func (p *planner) avoidForRange(led *ledRange, nodeID kv.NodeID) {
+	if led.avoidedUntil == nil {
+		led.avoidedUntil = map[kv.NodeID]time.Duration{}
+	}
+	led.avoidedUntil[nodeID] = p.now + avoidancePeriod*p.config.Interval
 }
 
 // keepsDiversity reports whether voters span as many failure domains with target in place of source.

@@ -49,6 +49,8 @@ type ledRange struct {
 	sampleCount int
 	busyUntil   time.Duration
 
+	// avoidedUntil is planner.avoidedUntil for this range alone.
+	avoidedUntil map[kv.NodeID]time.Duration
 	// running is the action in progress.
 	running *action
 	// These are the earliest times for any action, a move for balance, a split by size and a merge proposal.

@@ -132,6 +132,8 @@ type RangeStatus struct {
 	AppliedIndex             uint64
 	// IsMerging is set on both sides of an unfinished merge.
 	IsMerging bool
+	// IsRetained means that the replica is obsolete, and kept for a forced recovery. The node takes no learner that overlaps it.
+	IsRetained bool
 	// Followers is set only on the leader.
 	Followers []FollowerStatus
 }

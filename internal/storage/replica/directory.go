@@ -113,6 +113,7 @@ func (s *Store) publishStatus(r *replica) {
 		DatabaseCount: r.databaseCount,
 		AppliedIndex:  r.appliedIndex,
 		IsMerging:     r.isMerging(),
+		IsRetained:    r.pendingTombstone != 0,
 	}
 	for _, member := range r.descriptor.Replicas {
 		if r.isLeader() && member.ReplicaID != r.id {

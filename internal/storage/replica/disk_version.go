@@ -56,6 +56,8 @@ type bootRecords struct {
 	hasAskedWitnesses bool
 	// latestEpoch is that of the disk's last recovery, and maxWitnessedEpoch the highest that a witness has remembered since the start.
 	latestEpoch, maxWitnessedEpoch uint64
+	// hasRecovered means that latestEpoch comes from this start.
+	hasRecovered bool
 	// minEpoch is the lowest recovery epoch whose replicas serve, and whose disk versions are evidence. It is zero unless the disk has lost writes.
 	minEpoch atomic.Uint64
 	// isWithheld means that the disk, and no longer the start, keeps the node out of service.

@@ -40,8 +40,10 @@ type Recovery struct {
 	// OtherDescriptors are those of replicas on other nodes. The recovery leaves out the keys of each one that is newer than the end of
 	// the local log. One with the same range ID counts as newer.
 	OtherDescriptors []*kv.RangeDescriptor
-	WallTime         time.Time
-	MakeCommand      MakeRecoveryCommand
+	// RoutedDescriptors are those of the range map. One may come from an earlier recovery whose replicas are lost too.
+	RoutedDescriptors []*kv.RangeDescriptor
+	WallTime          time.Time
+	MakeCommand       MakeRecoveryCommand
 	// MeasureSpan returns the size of a part of the local replica.
 	MeasureSpan func(keys.Span) (int64, error)
 }
@@ -158,6 +160,12 @@ func (s *Store) recoverReplica(r *replica, recovery *Recovery) (recovered []keys
 		return nil, err
 	}
 	descriptor, spans := *r.descriptor, recovery.listRecoveredSpans(r.descriptor)
+	// Routes and the removal of obsolete replicas follow the highest generation and replica ID.
+	for _, routed := range recovery.RoutedDescriptors {
+		if slices.ContainsFunc(spans, routed.Span.Overlaps) {
+			descriptor.Generation, descriptor.NextReplicaID = max(descriptor.Generation, routed.Generation), max(descriptor.NextReplicaID, routed.NextReplicaID)
+		}
+	}
 	id := descriptor.NextReplicaID + RecoveryGap
 	descriptor.Generation += RecoveryGap
 	descriptor.Replicas, descriptor.NextReplicaID = []kv.ReplicaDescriptor{{NodeID: s.config.NodeID, ReplicaID: id}}, id+1
@@ -189,7 +197,7 @@ func (s *Store) recoverReplica(r *replica, recovery *Recovery) (recovered []keys
 	if err := s.config.Engine.Flush(); err != nil {
 		return nil, err
 	}
-	s.bootRecords.latestEpoch = epoch
+	s.bootRecords.latestEpoch, s.bootRecords.hasRecovered = epoch, true
 	s.bootRecords.minEpoch.Store(minEpoch)
 	s.bootRecords.isOld.Store(false)
 	for _, state := range states {

@@ -10,10 +10,10 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// Each forced recovery starts a higher recovery epoch of its disk. The recovered replica and the right sides of its splits keep that
-// epoch, and every other replica has zero. The disk version contains the latest epoch. If the disk lacks a remembered version, the
-// replicas of higher epochs were therefore recovered after the loss, and their recovery has accepted it. Only those serve from then on.
-// Evidence from the earlier epochs expires, and a later rollback of the disk is exposed again.
+// The first forced recovery after each start begins a higher recovery epoch of its disk. A recovered replica and the right sides of its
+// splits keep the epoch of the recovery, and every other replica has zero. The disk version contains the latest epoch. If the disk lacks a
+// remembered version, the replicas of higher epochs were therefore recovered after the loss, and their recovery has accepted it. Only those
+// serve from then on. Evidence from the earlier epochs expires, and a later rollback of the disk is exposed again.
 
 // The disk's own epochs are stored under these range IDs, which no range has.
 const (
@@ -47,7 +47,12 @@ func (s *Store) IsSuspended(rangeID kv.RangeID) bool {
 // puts the epoch above those of recoveries that the disk has lost, if no witness remembers them.
 func (s *Store) chooseRecoveryEpoch(wallTime time.Time) (epoch, minEpoch uint64) {
 	records := &s.bootRecords
-	epoch = max(records.latestEpoch+1, records.maxWitnessedEpoch+1, uint64(max(0, wallTime.Unix())))
+	epoch = max(records.latestEpoch, records.maxWitnessedEpoch) + 1
+	// No rollback lies between two recoveries of one start. An increment for each range would put the epoch ahead of the time.
+	if records.hasRecovered && records.maxWitnessedEpoch <= records.latestEpoch {
+		epoch = records.latestEpoch
+	}
+	epoch = max(epoch, uint64(max(0, wallTime.Unix())))
 	if s.IsOld() {
 		return epoch, epoch
 	}

@@ -30,12 +30,17 @@ func (s *Store) removeObsoleteReplicas(descriptor *kv.RangeDescriptor) {
 // removeUnlessNeeded retains an obsolete replica that has missed splits while a right side has no majority, because a forced recovery
 // may find no other copy of its keys. Without a live quorum, the replica serves nothing.
 func (s *Store) removeUnlessNeeded(r *replica, newer *kv.RangeDescriptor, tombstone kv.ReplicaID) {
-	if r.isInitialized() && r.descriptor.Span.Contains(newer.Span.End) && !s.hasLiveQuorum(r.descriptor) &&
-		s.config.LacksMajority != nil && s.config.LacksMajority(keys.Span{Start: newer.Span.End, End: r.descriptor.Span.End}) {
+	if r.isInitialized() && r.descriptor.Span.Contains(newer.Span.End) && s.isNeededForRecovery(r, newer.Span.End) {
 		r.pendingTombstone = tombstone
+		s.publishStatus(r)
 		return
 	}
 	s.checkError(s.destroyReplica(r, tombstone))
+}
+
+// isNeededForRecovery reports whether an obsolete, initialized replica may have the only copy of one of its keys from startKey on.
+func (s *Store) isNeededForRecovery(r *replica, startKey []byte) bool {
+	return !s.hasLiveQuorum(r.descriptor) && s.config.LacksMajority != nil && s.config.LacksMajority(keys.Span{Start: startKey, End: r.descriptor.Span.End})
 }
 
 // removeRetainedReplicas makes room for the snapshot of a range if its majority may need this node.

@@ -153,6 +153,10 @@ func (s *Store) getOrCreateReplica(rangeID kv.RangeID, id kv.ReplicaID) *replica
 	if id == 0 || r != nil && (r.id > id || r.pendingTombstone != 0) || s.isInstalling(rangeID) || s.isRemoved(rangeID, id) {
 		return nil
 	}
+	// Only a descriptor shows whether r has missed splits, and removeUnlessNeeded then decides.
+	if r != nil && r.isInitialized() && s.isNeededForRecovery(r, r.descriptor.Span.Start) {
+		return nil
+	}
 	// A range has one replica per node, so the older one has been removed from it.
 	if r != nil && !s.checkError(s.destroyReplica(r, id)) {
 		return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -117,4 +118,30 @@ func TestPeerExposesARollbackToAfterARecovery(t *testing.T) {
 		require.ErrorIs(t, c.restored.failure, replica.ErrStaleDisk)
 		c.completeIncrement(0)
 	}
+}
+
+// The discarded history has recovered many ranges within a second, and the rollback follows soon.
+func TestRecoveryOutranksALostRecoveryOfManyRanges(t *testing.T) {
+	quiescent := newQuiescentCluster(t, 3, 16)
+	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1], intact: quiescent.nodes[2]}
+	c.restored.mayFail, c.wallTime = true, time.Unix(1_800_000_000, 0)
+	oldDisk := c.restored.copyDisk()
+	c.lagging.crash()
+	c.isolate(c.intact)
+	c.runFor(3 * time.Second)
+	for _, status := range c.restored.store.ListRanges(keys.ClusterSpan) {
+		c.recoverReplica(c.restored, replica.Recovery{Descriptor: status.Descriptor, WallTime: c.wallTime})
+	}
+	c.healPartitions()
+	c.runFor(3 * time.Second)
+	c.intact.crash()
+	c.restartRestoredNode(oldDisk)
+	c.wallTime = c.wallTime.Add(6 * time.Second)
+	c.forceRecovery()
+	c.completeIncrement(0)
+	c.intact.start()
+	c.waitUntil(time.Second, "the peer exposes the disk", func() bool { return c.restored.failure != nil })
+	require.ErrorIs(t, c.restored.failure, replica.ErrRecoveredOldDisk)
+	c.restartRestoredNode(nil)
+	require.Same(t, c.restored, c.completeIncrement(0))
 }

@@ -152,6 +152,7 @@ func TestRemovedReplicaKeepsTheOnlyCopyOfARightSide(t *testing.T) {
 	c.runFor(3 * time.Second)
 	unsplit, exists := c.nodes[2].store.FindRange(rightKey)
 	require.True(t, exists)
+	require.True(t, unsplit.IsRetained)
 	c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: unsplit.Descriptor, OtherDescriptors: []*kv.RangeDescriptor{left, middle.Descriptor}})
 	require.EqualValues(t, 2, c.completeIncrement(counterCount-1).readCounter(counterCount-1))
 	c.waitUntil(5*time.Second, "the learner has the left side", func() bool { return c.nodes[2].readCounter(0) > 0 })
@@ -186,4 +187,18 @@ func TestRecoveredRangeHoldsWholeDatabasesOrPartOfOne(t *testing.T) {
 		{Start: keys.ClusterSpan.Start, End: database.Start}, {Start: database.Start, End: inner.Start},
 		{Start: inner.End, End: database.End}, {Start: database.End, End: keys.ClusterSpan.End},
 	}, spans)
+}
+
+// The left side has added a learner on node 3, whose first message arrives before any descriptor.
+func TestMessageToALearnerKeepsTheOnlyCopyOfARightSide(t *testing.T) {
+	c, left := newRemovedReplicaCluster(t, func(*counterCluster) {})
+	c.nodes[2].crash()
+	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, 3))
+	c.nodes[2].start()
+	c.runFor(3 * time.Second)
+	unsplit, exists := c.nodes[2].store.FindRange(rightKey)
+	require.True(t, exists)
+	c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: unsplit.Descriptor, OtherDescriptors: []*kv.RangeDescriptor{left}})
+	require.EqualValues(t, 2, c.completeIncrement(counterCount-1).readCounter(counterCount-1))
+	c.waitUntil(5*time.Second, "the learner has the left side", func() bool { return c.nodes[2].readCounter(0) > 0 })
 }
