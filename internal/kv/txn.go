@@ -47,8 +47,9 @@ type TxnOptions struct {
 type SchemaPolicy interface {
 	// CanFollowSchema reports whether the caller expects to recover from ErrSchemaChanged. Otherwise Read keeps the snapshot.
 	CanFollowSchema() (bool, error)
-	// CanIgnoreSchema reports whether the statements so far have the same outcome under the latest schema. Check then succeeds.
-	CanIgnoreSchema() (bool, error)
+	// FindIgnorableSchema returns the latest schema version if the statements so far have the same outcome under it, and otherwise
+	// zero. Check and AdvanceSequence then succeed.
+	FindIgnorableSchema() (Version, error)
 }
 
 // Txn is a serializable transaction on one database. It is not safe for concurrent use.

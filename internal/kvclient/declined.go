@@ -3,6 +3,7 @@ package kvclient
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -19,6 +20,8 @@ type declineState struct {
 	isOutdated, needsLatest bool
 	// canRelock is set from an advance of the snapshot until the attempt to lock.
 	canRelock bool
+	// ignoredVersion is the schema version that ignoreSchemaChange has last ignored, or zero after a new read.
+	ignoredVersion kv.Version
 }
 
 // RequireLatestSnapshot implements kv.Txn.
@@ -98,9 +101,12 @@ func (t *txn) ignoreSchemaChange(ctx context.Context) error {
 	l := &t.locks
 	if l.options.SchemaPolicy == nil || !t.hasOnlyRead() || len(t.reads.checks) == 0 || t.isProvisional || !l.isDeclined && l.token == 0 {
 		return kv.ErrSchemaChanged
-	} else if canIgnore, err := l.options.SchemaPolicy.CanIgnoreSchema(); !canIgnore {
+	}
+	version, err := l.options.SchemaPolicy.FindIgnorableSchema()
+	if version == 0 {
 		return cmp.Or(err, kv.ErrSchemaChanged)
 	}
+	l.decline.ignoredVersion = version
 	// Home ignores the flag for a transaction that still has its locks.
 	request := message.Request{Body: &message.Read{}, Flags: message.FlagKeepsSchema, Snapshot: t.snapshot}
 	return t.retryRouting(ctx, func() error {
@@ -112,6 +118,34 @@ func (t *txn) ignoreSchemaChange(ctx context.Context) error {
 		request.Body, request.Locker = &message.Acquire{}, t.makeLocker(kv.LockNone)
 		return t.callWithLocker(ctx, &request, new(message.Response))
 	})
+}
+
+// callIgnoringSchema sends body, which does not use the snapshot, under the latest schema version if ignoreSchemaChange allows that.
+func (t *txn) callIgnoringSchema(ctx context.Context, clusterKey []byte, body message.Body, response *message.Response) error {
+	err := t.call(ctx, clusterKey, &message.Request{Body: body}, response)
+	for hasStatus(err, message.StatusSchemaChanged) {
+		if ignoreErr := t.ignoreSchemaChange(ctx); ignoreErr != nil {
+			if errors.Is(ignoreErr, kv.ErrSchemaChanged) {
+				return err
+			}
+			return ignoreErr
+		}
+		ownVersion := t.schemaVersion
+		t.schemaVersion = max(ownVersion, t.locks.decline.ignoredVersion)
+		err = t.call(ctx, clusterKey, &message.Request{Body: body}, response)
+		t.schemaVersion = ownVersion
+	}
+	return err
+}
+
+// checkIgnoredSchema repeats the test of ignoreSchemaChange, because the statement may have used more objects since.
+func (t *txn) checkIgnoredSchema() error {
+	if t.locks.decline.ignoredVersion <= t.schemaVersion || t.schemaVersion == 0 || !t.hasContactedHome {
+		return nil
+	} else if version, err := t.locks.options.SchemaPolicy.FindIgnorableSchema(); version == 0 {
+		return cmp.Or(err, kv.ErrSchemaChanged)
+	}
+	return nil
 }
 
 // tryRelock follows advanceDeclined.

@@ -267,7 +267,8 @@ func (t *txn) hasConfirmedSnapshot() bool {
 
 func (t *txn) recordReads(reads []kv.Read, results []kv.Result, call *readCall) {
 	if !reads[0].IsContinued {
-		t.locks.decline.hasStatementSnapshot, t.locks.decline.needsLatest = true, false
+		d := &t.locks.decline
+		d.hasStatementSnapshot, d.needsLatest, d.ignoredVersion = true, false, 0
 	}
 	for index := range results {
 		t.recordRead(&reads[index], &results[index], call.Lock, call.deriver.Predicate)

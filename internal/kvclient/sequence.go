@@ -29,7 +29,7 @@ func (t *txn) findPrivateSequence(id uint32) (*kv.SequenceState, error) {
 // callSequence sends body to a range, and waits while DDL holds the sequence id.
 func (t *txn) callSequence(ctx context.Context, clusterKey []byte, id uint32, body message.Body, response *message.Response) error {
 	for {
-		if err := t.call(ctx, clusterKey, &message.Request{Body: body}, response); !hasStatus(err, message.StatusReadersExcluded) {
+		if err := t.callIgnoringSchema(ctx, clusterKey, body, response); !hasStatus(err, message.StatusReadersExcluded) {
 			return err
 		}
 		locker := t.makeEmptyLocker()

@@ -178,6 +178,9 @@ func (t *txn) Check(ctx context.Context) error {
 	if err := t.tryRelock(ctx); err != nil {
 		return err
 	}
+	if err := t.checkIgnoredSchema(); err != nil {
+		return err
+	}
 	err := t.confirmSnapshot(ctx)
 	if errors.Is(err, kv.ErrSchemaChanged) {
 		err = t.ignoreSchemaChange(ctx)

@@ -76,3 +76,15 @@ func TestHeldCursorWithEffectsKeepsTheSnapshotOfABlockWithoutLocks(t *testing.T)
 		require.Equal(t, "9", app.Run("FETCH LAST numbers"))
 	})
 }
+
+func TestOutdatedBlockTakesSequenceValuesAfterUnrelatedDDL(t *testing.T) {
+	forEachLayout(t, heldCursorSchema, func(t *testing.T, app, other *sqltest.Connection) {
+		for migration, expected := range map[string]string{"CREATE TABLE unrelated ()": "", "ALTER SEQUENCE counter INCREMENT 2": "40001"} {
+			app.Run("BEGIN; TABLE job; DECLARE numbers CURSOR WITH HOLD FOR SELECT nextval('counter') FROM job")
+			other.Run("UPDATE job SET id = id + 3")
+			other.Run(migration)
+			require.Equal(t, expected, app.TryRun("SELECT nextval('counter')"), migration)
+			app.Run("COMMIT; CLOSE ALL")
+		}
+	})
+}

@@ -29,10 +29,10 @@ func TestImplicitTransactionLocksBeforeWhatNoRetryUndoes(t *testing.T) {
 func TestBlockIsReplayedBeforeItsFirstCopy(t *testing.T) {
 	app, other := startShop(t)
 	for _, isFrom := range []bool{false, true} {
-		other.Run("CREATE SEQUENCE obsolete")
+		other.Run("CREATE SCHEMA obsolete")
 		app.Run("BEGIN")
 		app.Run("SELECT 1")
-		other.Run("DROP SEQUENCE obsolete")
+		other.Run("DROP SCHEMA obsolete")
 		var err error
 		if isFrom {
 			_, err = app.CopyFrom(t.Context(), strings.NewReader("a\n"), "COPY purchase (note) FROM STDIN")

@@ -176,3 +176,59 @@ func TestQueryReadsNoOldSnapshotUnderAnAdvisoryLock(t *testing.T) {
 		assert.Equal(t, testCase.expected, finish(), testCase)
 	}
 }
+
+// startBlockWithoutLocks returns a block that has run firstQuery and lost its locks, and a session of another query node.
+func startBlockWithoutLocks(t *testing.T, firstQuery string) (block, migrator *sqltest.Connection) {
+	block, migrator = startMigration(t, `CREATE TYPE state AS ENUM ('new'); CREATE DOMAIN amount AS int; CREATE SEQUENCE counter;
+		CREATE TABLE ticket (state state); INSERT INTO ticket VALUES ('new'); CREATE VIEW rate AS SELECT 1 AS value;
+		CREATE FUNCTION get_rate() RETURNS int RETURN 1; CREATE FUNCTION get_rate(int) RETURNS int STRICT RETURN 1;
+		CREATE FUNCTION get_total() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT max(n) FROM live) * get_rate(); END';
+		CREATE FUNCTION get_zero() RETURNS int RETURN 0`)
+	block.Run("BEGIN")
+	block.Run("SELECT n FROM live; " + firstQuery)
+	migrator.Run("BEGIN; DELETE FROM live; ROLLBACK")
+	return block, migrator
+}
+
+func TestBlockWithoutLocksFollowsDDLOnUnusedFunctionsAndTypes(t *testing.T) {
+	const (
+		replaceRate = "CREATE OR REPLACE FUNCTION get_rate() RETURNS int RETURN 2"
+		renameLabel = "ALTER TYPE state RENAME VALUE 'new' TO 'open'"
+		readLabel   = "SELECT enum_first(NULL::state) FROM live"
+	)
+	for _, testCase := range []struct{ firstQuery, migration, query, expected string }{
+		{"SELECT get_zero(), get_rate(1)", replaceRate, "SELECT n * get_rate() FROM live", "14"},
+		{"SELECT get_zero()", replaceRate, "SELECT get_total()", "14"},
+		{"", replaceRate + "; ALTER SEQUENCE counter INCREMENT 2", "SELECT n * get_rate() FROM live", "14"},
+		{"", renameLabel, readLabel, "open"},
+		{"", replaceRate + "; DROP SEQUENCE counter", "SELECT get_total()", "14"},
+		// The first queries of these cases depend on the change, so the block keeps its snapshot.
+		{"SELECT get_total()", replaceRate, "SELECT n * get_rate() FROM live", "7"},
+		{"SELECT get_rate(NULL)", "CREATE OR REPLACE FUNCTION get_rate(int) RETURNS int RETURN 2", "SELECT get_rate(n) FROM live", "1"},
+		{"SELECT 'new'::state::text", renameLabel, readLabel, "new"},
+		{"SELECT nextval('counter')", replaceRate + "; DROP SEQUENCE counter", "SELECT get_total()", "7"},
+		{"TABLE counter", replaceRate + "; DROP SEQUENCE counter", "SELECT get_total()", "7"},
+		{"TABLE ticket", renameLabel, readLabel, "new"},
+		{"DO 'DECLARE a amount := 0; BEGIN END'", "ALTER DOMAIN amount ADD CHECK (VALUE > 7)", "SELECT n::amount FROM live", "7"},
+	} {
+		block, migrator := startBlockWithoutLocks(t, testCase.firstQuery)
+		migrator.Run(testCase.migration)
+		assert.Equal(t, testCase.expected, block.Run(testCase.query), testCase)
+	}
+}
+
+func TestIgnoredDDLAppliesToTheLaterStatementsOfAQuery(t *testing.T) {
+	for query, expected := range map[string]string{"TABLE rate": "2", "SELECT to_regclass('added')": "added", "SELECT count(*) FROM added": "0"} {
+		block, migrator := startBlockWithoutLocks(t, "")
+		migrator.Run("CREATE TABLE added (); CREATE OR REPLACE VIEW rate AS SELECT 2 AS value")
+		assert.Equal(t, expected, block.Run("SELECT 1; "+query), query)
+	}
+}
+
+func TestCachedSchemaHidesNoLaterDDLFromABlockWithoutLocks(t *testing.T) {
+	block, migrator := startBlockWithoutLocks(t, "")
+	migrator.Run("CREATE TABLE unrelated ()")
+	block.Run("SELECT 1")
+	migrator.Run("CREATE OR REPLACE VIEW rate AS SELECT 2 AS value")
+	require.Equal(t, "2", block.Run("TABLE rate"))
+}

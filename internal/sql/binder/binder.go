@@ -68,8 +68,11 @@ func New(options plan.Options) *Binder {
 	return &Binder{Options: options, Binding: plan.Binding{
 		ParameterTypes: slices.Clone(options.ParameterTypes),
 		Registers:      make([]plan.Column, 1, 32),
+		UsesUserTypes:  slices.ContainsFunc(options.ParameterTypes, isUserType),
 	}}
 }
+
+func isUserType(t *types.Type) bool { return t != nil && catalog.GetDefiningOID(t) != 0 }
 
 // RecoverFailure stores the error of a bindFailure in err. Entry points defer it.
 func RecoverFailure(err *error) {
@@ -217,6 +220,7 @@ func (b *Binder) resolveType(name *pg.TypeName) *types.Type {
 	b.setLocation(name.Location)
 	resolved, err := b.Options.Catalog.ResolveType(b.getSearchPath(), name)
 	b.check(err)
+	b.UsesUserTypes = b.UsesUserTypes || isUserType(resolved)
 	if definer, isTable := b.Options.Catalog.GetTypeDefiner(resolved.OID).(*catalog.Table); isTable {
 		b.TypeTables = append(b.TypeTables, definer)
 	}

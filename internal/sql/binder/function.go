@@ -61,6 +61,9 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 	}
 	if function, ok := call.Function.Definition.(*catalog.Function); ok {
 		b.CallsUserFunctions = true
+		if !slices.Contains(b.FunctionOIDs, function.OID) {
+			b.FunctionOIDs = append(b.FunctionOIDs, function.OID)
+		}
 		if function.Volatility == catalog.Volatile {
 			b.recordPossibleWrite(s)
 		}

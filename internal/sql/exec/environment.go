@@ -60,6 +60,10 @@ type Environment struct {
 type CatalogObserver interface {
 	// ReadTables is called at the start of each execution of a plan, with the relations that it uses.
 	ReadTables(tables []*catalog.Table)
+	// ReadFunction is called likewise for each user-defined function of the plan, and before a routine runs.
+	ReadFunction(oid catalog.OID)
+	// ReadUserTypes is called likewise for a plan with plan.Binding.UsesUserTypes.
+	ReadUserTypes()
 	// ReadCatalog is called before code runs that can look at any object.
 	ReadCatalog()
 }

@@ -83,9 +83,19 @@ func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 	if (len(binding.Tables) > 0 || binding.CallsUserFunctions) && environment.Txn != nil {
 		e.savepoint = environment.Txn.Savepoint()
 	}
-	if len(binding.Tables)+len(binding.TypeTables) > 0 && environment.CatalogObserver != nil {
-		environment.CatalogObserver.ReadTables(binding.Tables)
-		environment.CatalogObserver.ReadTables(binding.TypeTables)
+	observer := environment.CatalogObserver
+	if observer == nil {
+		return
+	}
+	if len(binding.Tables)+len(binding.TypeTables) > 0 {
+		observer.ReadTables(binding.Tables)
+		observer.ReadTables(binding.TypeTables)
+	}
+	for _, oid := range binding.FunctionOIDs {
+		observer.ReadFunction(oid)
+	}
+	if binding.UsesUserTypes {
+		observer.ReadUserTypes()
 	}
 }
 

@@ -82,6 +82,10 @@ type Binding struct {
 	Tables []*catalog.Table
 	// TypeTables lists the relations whose row types are named.
 	TypeTables []*catalog.Table
+	// UsesUserTypes is set if a user-defined type is named, or is the declared type of a parameter.
+	UsesUserTypes bool
+	// FunctionOIDs lists the user-defined functions that are called.
+	FunctionOIDs []catalog.OID
 	// ModifiesData is set if there is an INSERT, UPDATE or DELETE at any level.
 	ModifiesData bool
 	// LocksRows is set if there is a locking clause at any level.

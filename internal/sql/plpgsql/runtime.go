@@ -262,6 +262,7 @@ func (r *Runtime) loadProgram(key string, function *catalog.Function, makeSignat
 // runFunction runs function under its SET clauses, in a frame whose arguments initialize sets.
 func (r *Runtime) runFunction(environment *exec.Environment, function *catalog.Function, key string,
 	makeSignature func() signature, initialize func(*frame) error) (*frame, error) {
+	environment.CatalogObserver.ReadFunction(function.OID)
 	previousSettings, err := r.applySettings(environment.Session, function.Settings)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/ddl"
+	"github.com/baltra/baltradb/internal/sql/schema"
 	"github.com/baltra/baltradb/internal/sql/temporary"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -22,12 +23,15 @@ const (
 	wholeCatalog catalog.OID = iota
 	// allRowTypes is the columns of every relation.
 	allRowTypes
+	// allUserTypes is every enum, domain and composite type, and allNonRelations every object other than a table or view.
+	allUserTypes
+	allNonRelations
 )
 
 // catalogReads lists the objects that the transaction has used. It implements exec.CatalogObserver.
 //
-// Only relations are tracked one by one. holdUnder takes every other object as used, so a path that reaches one needs
-// no hook.
+// Relations, sequences and functions are tracked one by one, and the types outside a used relation's columns as one entry.
+// holdUnder takes every other object as used, so a path that reaches one needs no hook.
 type catalogReads struct {
 	oids    []catalog.OID
 	storage *storageTxn
@@ -41,6 +45,20 @@ func (c *catalogReads) add(oid catalog.OID) {
 		c.storage.shareObject(oid)
 	}
 }
+
+// addWithoutLock is add for an object whose change waits for every transaction that holds locks.
+func (c *catalogReads) addWithoutLock(oid catalog.OID) {
+	if !slices.Contains(c.oids, oid) {
+		c.oids = append(c.oids, oid)
+	}
+}
+
+func (c *catalogReads) ReadFunction(oid catalog.OID) {
+	c.addWithoutLock(oid)
+	c.ReadUserTypes()
+}
+
+func (c *catalogReads) ReadUserTypes() { c.addWithoutLock(allUserTypes) }
 
 func (c *catalogReads) ReadCatalog() { c.add(wholeCatalog) }
 
@@ -72,14 +90,45 @@ func (c *catalogReads) holdUnder(count int, before, after *catalog.Catalog) bool
 		} else if isRelation(old) && slices.Contains(used, allRowTypes) && !hasSameColumns(before.GetTable(change.OID), after.GetTable(change.OID)) {
 			return true
 		}
-		return old != nil && (!isRelation(old) || slices.Contains(used, change.OID)) || current != nil && hidesObject(before, after, current)
+		return old != nil && isUsed(used, old, current) || current != nil && !hasSameCallSites(old, current) && hidesObject(before, after, current)
 	})
 }
 
-// hasReadChange reports whether the first count objects include the whole catalog, or a relation that differs in after.
+// isUsed reports whether the entries in used cover old, whose new version is current or nil. It leaves the types of their
+// relations' columns to hasReadChange.
+func isUsed(used []catalog.OID, old, current catalog.Object) bool {
+	if slices.Contains(used, old.GetHeader().OID) || !isRelation(old) && slices.Contains(used, allNonRelations) {
+		return true
+	}
+	switch old.(type) {
+	case *catalog.Function:
+		return false
+	case *catalog.Table, *catalog.Enum:
+		return !isRelation(old) && slices.Contains(used, allUserTypes)
+	case *catalog.Sequence:
+		// A plan holds the parameters of a sequence before it takes a value.
+		return current != nil
+	}
+	return true
+}
+
+// hasSameCallSites reports whether old and current are versions of a function that match the same calls.
+func hasSameCallSites(old, current catalog.Object) bool {
+	before, wasFunction := old.(*catalog.Function)
+	after, isFunction := current.(*catalog.Function)
+	return wasFunction && isFunction && before.SchemaOID == after.SchemaOID && before.Name == after.Name &&
+		slices.EqualFunc(before.Parameters, after.Parameters, func(a, b catalog.Parameter) bool {
+			return a.Name == b.Name && a.Mode == b.Mode && a.Type.Is(b.Type) && (a.Default == "") == (b.Default == "")
+		})
+}
+
+// hasReadChange reports whether the first count objects include the whole catalog, or one that differs in after.
 func (c *catalogReads) hasReadChange(count int, before, after *catalog.Catalog) bool {
 	return slices.ContainsFunc(c.oids[:count], func(oid catalog.OID) bool {
-		return oid == wholeCatalog || before.GetTable(oid) != nil && !before.HasSameTable(after, oid)
+		if before.GetTable(oid) != nil {
+			return !before.HasSameTable(after, oid)
+		}
+		return oid == wholeCatalog || oid >= catalog.FirstUserOID && before.GetObject(oid) != nil && !before.HasSameRecord(after, oid)
 	})
 }
 
@@ -94,8 +143,11 @@ func hasSameColumns(before, after *catalog.Table) bool {
 	})
 }
 
-// RecordRoutineCall precedes the execution of a routine, whose signature and variables can have any row type.
-func (r *Runner) RecordRoutineCall() { r.catalogReads.add(allRowTypes) }
+// RecordRoutineCall precedes the execution of a routine, whose signature and variables can have any type.
+func (r *Runner) RecordRoutineCall() {
+	r.catalogReads.add(allRowTypes)
+	r.catalogReads.ReadUserTypes()
+}
 
 // hidesObject reports whether a name that resolved in before could resolve to added instead. An object that has
 // lost the name counts as changed instead, so several changes hold together if each holds, as ExcludeReaders assumes.
@@ -183,30 +235,41 @@ func (r *Runner) restartStorageStatement(cause error, start *Checkpoint) error {
 	return nil
 }
 
+// fetchLatestSchema returns a schema with every acknowledged change. FetchNewer alone can return an older one from the cache.
+func (r *Runner) fetchLatestSchema() (*schema.Snapshot, error) {
+	for known := r.database.Schemas.GetLatest(); ; {
+		fetched, err := r.database.Schemas.FetchNewer(r.environment.StatementContext, r.meter, known)
+		if err != nil || fetched.Version == known.Version {
+			return fetched, err
+		}
+		known = fetched
+	}
+}
+
 // schemaPolicy implements kv.SchemaPolicy.
 type schemaPolicy Runner
 
-// CanIgnoreSchema lets the statement adopt the schema later, because it may go on to become final and then write.
-func (p *schemaPolicy) CanIgnoreSchema() (bool, error) {
+// FindIgnorableSchema lets the statement adopt the schema later, because it may go on to become final and then write.
+func (p *schemaPolicy) FindIgnorableSchema() (kv.Version, error) {
 	if p.needsLatestSchema || p.execution != executingForClient {
-		return false, nil
+		return 0, nil
 	}
-	latest, err := p.database.Schemas.FetchNewer(p.environment.StatementContext, p.meter, p.schema)
+	latest, err := (*Runner)(p).fetchLatestSchema()
 	if err != nil || !p.catalogReads.holdUnder(len(p.catalogReads.oids), p.schema.Catalog, latest.Catalog) {
-		return false, err
+		return 0, err
 	}
 	(*Runner)(p).enableSchemaAdoption()
-	return true, nil
+	return latest.Version, nil
 }
 
-// CanFollowSchema counts on a restart or a replay. A replay can fail, so it is tried only if a relation of the running
+// CanFollowSchema counts on a restart or a replay. A replay can fail, so it is tried only if a relation or function of the running
 // statement has changed, and none of an earlier one.
 func (p *schemaPolicy) CanFollowSchema() (bool, error) {
 	r := (*Runner)(p)
 	if r.unit.isFinal || r.execution != executingForClient {
 		return false, nil
 	}
-	latest, err := r.database.Schemas.FetchNewer(r.environment.StatementContext, r.meter, r.schema)
+	latest, err := r.fetchLatestSchema()
 	if err != nil {
 		return false, err
 	}
@@ -289,9 +352,9 @@ func (h *ddlHost) ExcludeReaders(oids []catalog.OID, current, changed *catalog.C
 			records[len(records)-1].IsExclusive = true
 		}
 	}
-	routineReads, isWholeCatalog := catalogReads{oids: []catalog.OID{allRowTypes}}, len(oids) > maxExcludedRecordCount
-	if !routineReads.holdUnder(1, current, changed) {
-		records, isWholeCatalog = appendRecordLocks(records, allRowTypes, nil, nil, false), isWholeCatalog || !routineReads.holdUnder(0, current, changed)
+	routineReads, isWholeCatalog := catalogReads{oids: []catalog.OID{allNonRelations, allRowTypes}}, len(oids) > maxExcludedRecordCount
+	if !routineReads.holdUnder(2, current, changed) {
+		records, isWholeCatalog = appendRecordLocks(records, allRowTypes, nil, nil, false), isWholeCatalog || !routineReads.holdUnder(1, current, changed)
 	}
 	if isWholeCatalog {
 		records = slices.DeleteFunc(records, func(record kv.RecordLock) bool { return record.IndexID == 0 && !record.IsExclusive })
