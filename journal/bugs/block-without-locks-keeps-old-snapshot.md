@@ -21,7 +21,17 @@ Two more siblings were found by a model that read this fix (`TestQueryReadsNoOld
 and gets `40001` if rows that it has sent have changed. Advancing within the running query was rejected: PostgreSQL does not, and a long scan that calls `pg_try_advisory_lock` would fail.
 
 **Failed attempt.** The block was first replayed after any change of a function or a type, because the catalog tracks only the use of relations. Blocks that only read then got `40001` or `57014` from a replay that they did not need. It is now replayed only if a
-table of its running statement has changed. **Open:** it therefore keeps calling a replaced function (test/bugs/clients/block_calls_replaced_function, expected to fail).
+table or function of its running statement has changed.
+
+That left it calling a replaced function (test/bugs/clients/block_calls_replaced_function). A transaction now lists the functions that it binds or runs, and records whether it uses a type outside its tables' columns. A change of another function or of unused types,
+and the drop of an unused sequence, need no replay (`TestBlockWithoutLocksFollowsDDLOnUnusedFunctionsAndTypes`). PostgreSQL 17 calls the new definition at every isolation level, even after the old one. That is not serializable, so such a block keeps its snapshot.
+
+**Open.** An altered sequence or schema still counts as used, because a plan holds a sequence's parameters and names resolve through schemas without a hook. Types count as one
+(test/bugs/clients/block_keeps_snapshot_after_sequence_ddl, expected to fail).
+
+**Regressions of passing unrelated DDL,** from a tester (a model). The later statements of the same query skipped the schema check, and so saw an old view or no new table; each check now repeats the test (`TestIgnoredDDLAppliesToTheLaterStatementsOfAQuery`).
+That test also used the query node's cached schema, which can lack later DDL; it now asks storage (`TestCachedSchemaHidesNoLaterDDLFromABlockWithoutLocks`). And `nextval` did not pass such DDL, which failed the `COMMIT` of a held cursor
+(`TestOutdatedBlockTakesSequenceValuesAfterUnrelatedDDL`). Each such check or call costs up to three more round trips.
 
 **Cost.** Up to three more round trips per statement while a block has no locks and its reads hold. Such a block delays writers again. A block that acquires an advisory lock after its earlier results have changed gets `40001` at its next read, as can one that is replayed for DDL.
 
