@@ -85,6 +85,36 @@ func TestSavepointsAreNeverThrottled(t *testing.T) {
 	require.Equal(t, "COMMIT", results[0].CommandTag.String())
 }
 
+func TestReleaseOfSessionResourcesIsNeverThrottled(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabaseWithBudget("app", admission.Budget{RUPerSecond: 1, BurstRU: 5000, MaxStorageSize: 1 << 30})
+	block, holder := sqltest.Connect(t, url), sqltest.Connect(t, url)
+	holder.Run("CREATE FUNCTION pg_advisory_unlock(text) RETURNS int RETURN 1; SELECT pg_advisory_lock(k) FROM unnest(ARRAY[-1, 2, hashtext('a')]) k")
+	block.Run("CREATE TABLE item (id int)")
+	block.Run("BEGIN; INSERT INTO item VALUES (1); DECLARE items CURSOR FOR TABLE item; PREPARE p AS SELECT 1; SAVEPOINT a")
+	require.Equal(t, "53400", block.TryRun("SELECT count(*) FROM generate_series(1, 10000000000)"))
+	for _, text := range []string{"ROLLBACK TO a", "CLOSE items", "DEALLOCATE p", "DEALLOCATE ALL"} {
+		block.Run(text)
+	}
+	results, err := block.Exec(t.Context(), "COMMIT").ReadAll()
+	require.NoError(t, err)
+	require.Equal(t, "COMMIT", results[0].CommandTag.String())
+
+	require.Equal(t, "t", holder.Run("SELECT pg_catalog.pg_advisory_unlock(-1) AS is_released;"))
+	require.Equal(t, "t", holder.Run("SELECT pg_advisory_unlock(hashtext('a'))"))
+	_, err = holder.Prepare(t.Context(), "unlock", "SELECT pg_advisory_unlock($1::bigint)", nil)
+	require.NoError(t, err)
+	result := holder.ExecPrepared(t.Context(), "unlock", [][]byte{[]byte("2")}, nil, nil).Read()
+	require.NoError(t, result.Err)
+	require.Equal(t, "t", string(result.Rows[0][0]))
+	holder.Run("SELECT pg_advisory_unlock_all()")
+	holder.Run("DISCARD ALL")
+	for _, text := range []string{
+		"SELECT 1", "SELECT pg_advisory_unlock(1) FROM item", "SELECT pg_advisory_unlock(1); SELECT 1", "SELECT pg_advisory_unlock('a'::text)", "CLOSE ALL; SELECT 1",
+	} {
+		require.Equal(t, "53400", holder.TryRun(text), text)
+	}
+}
+
 func TestEmptyQueriesAreNeverThrottled(t *testing.T) {
 	url := sqltest.StartNode(t).CreateDatabaseWithBudget("app", admission.Budget{RUPerSecond: 1, BurstRU: 1000, MaxStorageSize: 1 << 30})
 	connection := sqltest.Connect(t, url)

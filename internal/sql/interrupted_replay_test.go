@@ -38,6 +38,19 @@ func TestCommitResumesAnInterruptedReplay(t *testing.T) {
 	require.Equal(t, "1kept", other.Run(listNotes))
 }
 
+// psycopg sends DEALLOCATE ALL after ROLLBACK TO, and ignores its error.
+func TestDeallocateLeavesAnInterruptedReplayToTheCommit(t *testing.T) {
+	app, other, cluster := startInterruptedReplay(t, "SELECT sold FROM product")
+	app.Run("ROLLBACK TO a")
+	cluster.addResults("Read", errInjectedTimeout)
+	app.Run("DEALLOCATE ALL")
+	require.Equal(t, "57014", app.TryRun("SELECT 1"))
+	app.Run("ROLLBACK TO a")
+	app.Run("DEALLOCATE ALL")
+	app.Run("COMMIT")
+	require.Equal(t, "1kept", other.Run(listNotes))
+}
+
 func TestInterruptedReplayKeepsTheEarlierStatementsOfItsQuery(t *testing.T) {
 	app, other, _ := startInterruptedReplay(t, "INSERT INTO purchase (note) VALUES ('sent'); SAVEPOINT b; SELECT sold FROM product")
 	require.Equal(t, "1kept 2inner 3sent", app.Run("ROLLBACK TO b; "+listNotes))

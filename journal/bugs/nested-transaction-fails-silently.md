@@ -16,3 +16,6 @@ throttled_savepoint_loses_outer_write and throttled_release_loses_outer_write.
 
 A tester of this fix found that `ROLLBACK TO` in a lost block panicked on a temporary table, after which `COMMIT` rolled back silently again.
 Such a block now leaves its data alone until the full rollback. test/bugs/clients/rollback_to_after_deadlock_gives_XX000 shows it.
+
+Another tester (a model) of clients found the same loss through `CLOSE` and `DEALLOCATE`, which psycopg, Django and SQLAlchemy send by themselves and whose errors they ignore. Neither now gets `53400`, or starts a
+postponed replay, whose timeout would be ignored too (`TestReleaseOfSessionResourcesIsNeverThrottled`, `TestDeallocateLeavesAnInterruptedReplayToTheCommit`).

@@ -177,16 +177,16 @@ func (e *Executor) checkNotFailed(candidate *compiler.Statement) error {
 }
 
 // admitStatement checks the transaction's state and the budget, except for a statement that starts or ends a
-// transaction or a savepoint, or that has been admitted before it joined a batch.
+// transaction or a savepoint, that releases resources, or that has been admitted before it joined a batch.
 func (e *Executor) admitStatement(source *compiler.Statement) error {
 	if source == compiler.EmptyStatement || source.CanEndFailure() || e.Runner.IsBorrowed() {
 		return nil
-	} else if source.DefinesOrReleasesSavepoint() {
+	} else if source.DefinesOrReleasesSavepoint() || source.ClosesCursorOrPrepared() {
 		// After an error of these, libraries report the commit of a block that they have rolled back.
 		return e.Runner.CheckNotFailed()
 	}
-	// Pools leak the connection of a BEGIN that fails.
-	if err := e.Runner.CheckUsable(); err != nil || source.IsBegin() {
+	// Pools leak the connection of a BEGIN that fails, and reuse one that has failed to release its locks.
+	if err := e.Runner.CheckUsable(); err != nil || source.IsBegin() || source.IsUnlock() || source.Node.GetDiscardStmt() != nil {
 		return err
 	}
 	if err := e.connection.CheckBudget(); err != nil {
@@ -300,6 +300,12 @@ func (e *Executor) checkAccessMode(command string, compiled *exec.Statement) err
 func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.Statement, parameters []types.Datum) (err error) {
 	if err := e.checkAccessMode(command, compiled); err != nil {
 		return err
+	}
+	if p.Statement.IsUnlock() && compiled.CallsUserFunctions {
+		// The database defines a function with one of the exempt names.
+		if err := e.connection.CheckBudget(); err != nil {
+			return err
+		}
 	}
 	if compiled.ModifiesData || compiled.LocksRows || compiled.CallsUserFunctions || compiled.Volatility == builtins.Volatile {
 		if err := e.environment.RequireLogin(); err != nil {

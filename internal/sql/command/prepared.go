@@ -156,11 +156,19 @@ func (e *Executor) DescribePrepared(name string) (parameterTypes []*types.Type, 
 	if err := described.CheckColumns(result.Columns); err != nil {
 		return nil, result, err
 	}
-	if err := e.Runner.CheckLatestSchema(); err != nil {
+	if err := e.checkDescription(source); err != nil {
 		return nil, result, err
 	}
 	described.RecordDescription(parameterTypes, result.Columns)
 	return parameterTypes, result, nil
+}
+
+// checkDescription verifies the catalog under which source has been described.
+func (e *Executor) checkDescription(source *compiler.Statement) error {
+	if err := e.Runner.CheckLatestSchema(); !source.IsUnlock() || !e.Runner.IsRefusalHarmless(err) {
+		return err
+	}
+	return nil
 }
 
 // DescribePortal returns the result of a portal, under the latest catalog.
@@ -179,7 +187,7 @@ func (e *Executor) DescribePortal(name string) (result output.Result, err error)
 		return result, err
 	}
 	result.Formats = described.Formats
-	if err := e.Runner.CheckLatestSchema(); err != nil {
+	if err := e.checkDescription(described.Statement); err != nil {
 		return result, err
 	}
 	// A schema change before the execution must not alter what the client has seen.

@@ -2,7 +2,6 @@ package compiler
 
 import (
 	"hash/maphash"
-	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -27,7 +26,9 @@ type Query struct {
 	Text       string
 	Hash       uint64
 	Statements []Statement
-	size       int
+	// IsUnlock is set if the text only releases advisory locks. The budget does not refuse it.
+	IsUnlock bool
+	size     int
 }
 
 // Statement is one statement of a query.
@@ -75,6 +76,14 @@ func (s *Statement) DefinesOrReleasesSavepoint() bool {
 	kind := s.Node.GetTransactionStmt().GetKind()
 	return kind == pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT || kind == pg.TransactionStmtKind_TRANS_STMT_RELEASE
 }
+
+// ClosesCursorOrPrepared reports whether s is CLOSE or DEALLOCATE.
+func (s *Statement) ClosesCursorOrPrepared() bool {
+	return s.Node.GetClosePortalStmt() != nil || s.Node.GetDeallocateStmt() != nil
+}
+
+// IsUnlock is Query.IsUnlock.
+func (s *Statement) IsUnlock() bool { return s.Query != nil && s.Query.IsUnlock }
 
 // CanEndFailure reports whether a failed transaction block accepts the statement.
 func (s *Statement) CanEndFailure() bool {
@@ -182,7 +191,7 @@ func (c *Compiler) parseQuery(text string, hash uint64) (*Query, error) {
 		return nil, err
 	}
 	parsed := &Query{
-		Text: text, Hash: hash, size: 2*len(text) + tokenCount*treeSizePerToken,
+		Text: text, Hash: hash, IsUnlock: isUnlockQuery(text), size: 2*len(text) + tokenCount*treeSizePerToken,
 		Statements: make([]Statement, len(parsedStatements)),
 	}
 	for index, source := range parsedStatements {
@@ -192,20 +201,4 @@ func (c *Compiler) parseQuery(text string, hash uint64) (*Query, error) {
 		}
 	}
 	return parsed, nil
-}
-
-// isExemptFromBudget reports whether text is cheap to parse, and is empty or starts or ends a transaction or a savepoint. Such a
-// text is never throttled. Comments do not count as tokens.
-func isExemptFromBudget(text string) bool {
-	const maxLength, maxTokenCount = 64 << 10, 128
-	if len(text) > maxLength {
-		return false
-	}
-	lexer := parser.NewLexer(text)
-	token := lexer.Next()
-	isBoundary := slices.ContainsFunc([]string{"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release"}, token.IsKeyword)
-	for tokenCount := 0; tokenCount < maxTokenCount && token.Kind != parser.TokenEnd && (isBoundary || token.Text == ";"); tokenCount++ {
-		token = lexer.Next()
-	}
-	return token.Kind == parser.TokenEnd
 }

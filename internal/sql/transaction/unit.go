@@ -5,6 +5,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/portal"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // unit is the run of statements of the current transaction whose output the client has not been sent. Storage sees it
@@ -211,10 +212,18 @@ func (r *Runner) FinishStatement(p *portal.Portal, isLast bool) (err error) {
 	default:
 		err = r.Check()
 	}
+	if p.Statement.IsUnlock() && !p.Compiled.CallsUserFunctions && r.IsRefusalHarmless(err) {
+		err = nil
+	}
 	if err == nil && commits {
 		return r.Commit()
 	}
 	return err
+}
+
+// IsRefusalHarmless reports whether err, the result of Check, is a refusal by the budget that leaves no earlier write unverified.
+func (r *Runner) IsRefusalHarmless(err error) bool {
+	return sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded) && !r.unit.hasPostponedCheck
 }
 
 func (r *Runner) postponeCheck() {

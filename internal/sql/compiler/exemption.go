@@ -1,0 +1,61 @@
+package compiler
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/parser"
+)
+
+// The limits of a text that is never throttled. Comments do not count as tokens.
+const maxExemptLength, maxExemptTokenCount = 64 << 10, 128
+
+var (
+	exemptCommands  = []string{"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release", "close", "deallocate", "discard"}
+	unlockFunctions = []string{"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all"}
+	// unlockWords are the other words of an unlock query, whose cost is linear in its length.
+	unlockWords = []string{"pg_catalog", "hashtext", "hashtextextended", "cast", "as", "int", "integer", "bigint", "int4", "int8", "text"}
+)
+
+// isExemptFromBudget reports whether text is cheap to parse, and is empty, starts or ends a transaction or a savepoint, or
+// releases resources of the session.
+func isExemptFromBudget(text string) bool {
+	if len(text) > maxExemptLength {
+		return false
+	}
+	lexer := parser.NewLexer(text)
+	token := lexer.Next()
+	isExempt := slices.ContainsFunc(exemptCommands, token.IsKeyword)
+	for tokenCount := 0; tokenCount < maxExemptTokenCount && token.Kind != parser.TokenEnd && (isExempt || token.Text == ";"); tokenCount++ {
+		token = lexer.Next()
+	}
+	return token.Kind == parser.TokenEnd || isUnlockQuery(text)
+}
+
+// isUnlockQuery reports whether text is one SELECT that calls unlockFunctions on literals and parameters.
+func isUnlockQuery(text string) (hasUnlock bool) {
+	if len(text) > maxExemptLength {
+		return false
+	}
+	lexer := parser.NewLexer(text)
+	previous := lexer.Next()
+	if !previous.IsKeyword("select") {
+		return false
+	}
+	for range maxExemptTokenCount {
+		token := lexer.Next()
+		switch {
+		case token.Kind == parser.TokenEnd:
+			return hasUnlock
+		case previous.Text == ";":
+			return false
+		case previous.IsKeyword("as"), slices.ContainsFunc(unlockWords, token.IsKeyword):
+		case slices.ContainsFunc(unlockFunctions, token.IsKeyword):
+			hasUnlock = true
+		case token.Kind == parser.TokenNumber, token.Kind == parser.TokenString, token.Kind == parser.TokenParameter:
+		case !slices.Contains([]string{"(", ")", ",", ".", "-", "::", ";"}, token.Text):
+			return false
+		}
+		previous = token
+	}
+	return false
+}

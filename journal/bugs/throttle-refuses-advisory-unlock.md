@@ -1,0 +1,14 @@
+# A throttled session could not release its advisory lock
+
+**Found by** an independent tester (a model) of clients.
+
+**How it showed.** An app exceeded its budget under a session-level lock. Its `pg_advisory_unlock` and its pool's `DISCARD ALL` got `53400`, so the connection kept the lock after the throttle had ended.
+
+**Cause.** Only the storage requests that renew and delete a lock's record were exempt from the budget, and not the statement that asks for the release.
+
+**Fix.** `DISCARD`, and a `SELECT` whose tokens show that it only releases locks, are parsed, planned and admitted whatever the budget. They are paced as empty queries are. The test is lexical, because a refusal precedes parsing.
+Exempting every statement of a session that holds a lock was rejected, since any app could then evade its budget.
+
+**Cost.** A release inside a larger query or a routine, and `DISCARD` of temporary objects, still get `53400`.
+
+**Tests.** `TestReleaseOfSessionResourcesIsNeverThrottled`.
