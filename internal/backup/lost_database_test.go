@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -96,5 +97,28 @@ func TestLateTombstoneOfANameSparesItsNextDatabase(t *testing.T) {
 			recovered, _ := f.recoverFleet(Recovery{})
 			require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 		})
+	}
+}
+
+func TestTombstoneKeepsItsTimeInEveryLaterStore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	listTimes := func() map[string]int64 {
+		times, err := f.config.Store.listDeletionTimes(t.Context(), "")
+		require.NoError(t, err)
+		return times
+	}
+	f.createAndDelete("app")
+	f.waitUntilUploaded()
+	expected := listTimes()
+	require.Len(t, expected, 1)
+	for range 2 {
+		f.stopUploader()
+		require.NoError(t, os.RemoveAll(f.directory))
+		f.restartNode()
+		f.waitUntil("the tombstone is uploaded", func(statistics Statistics) bool {
+			return len(listTimes()) > 0 && statistics.PendingDatabaseCount == 0
+		})
+		require.Equal(t, expected, listTimes())
 	}
 }

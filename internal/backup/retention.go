@@ -55,7 +55,8 @@ func (c *Config) removeExtents(ctx context.Context, database databaseKey, extent
 
 // finishDeletion uploads the tombstone of a deleted database, and then makes its extents garbage.
 func (c *Config) finishDeletion(ctx context.Context, database databaseKey, storeID uint64) error {
-	if err := c.uploadTombstone(ctx, database); err != nil {
+	deletionTime, err := c.uploadTombstone(ctx, database)
+	if err != nil {
 		return err
 	} else if err := c.Store.checkIdentity(ctx, storeID); err != nil {
 		return err
@@ -70,7 +71,7 @@ func (c *Config) finishDeletion(ctx context.Context, database databaseKey, store
 			return err
 		}
 	}
-	return log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: database.id, EndsDeletion: true, StoreID: storeID})
+	return log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: database.id, EndsDeletion: true, StoreID: storeID, DeletionTime: deletionTime})
 }
 
 // pruneIndex removes the extents that neither the restore window nor a snapshot needs. It returns at least the remaining ones

@@ -45,13 +45,13 @@ func (s *Store) makeTombstoneKey(database databaseKey) string {
 	return fmt.Sprintf("%s%s.%d.%s", tombstonePrefix, database.name, database.id, s.clusterID)
 }
 
-// uploadTombstone dates a tombstone by its deletion. After an outage of the store, the upload follows the changes of a later database.
-func (c *Config) uploadTombstone(ctx context.Context, database databaseKey) error {
-	deletionTimes, err := c.Client.OpenChangeLog(database.name).ListDeletions(ctx)
-	if err != nil {
-		return err
+// uploadTombstone dates a tombstone by its deletion. After an outage or a change of the store, the upload can follow the changes of a later database.
+func (c *Config) uploadTombstone(ctx context.Context, database databaseKey) (deletionTime int64, err error) {
+	if deletionTime, err = c.Client.OpenChangeLog(database.name).LoadDeletionTime(ctx, database.id); err != nil {
+		return 0, err
 	}
-	return c.Store.writeTombstone(ctx, database, cmp.Or(deletionTimes[database.id], c.getTime()))
+	deletionTime = cmp.Or(deletionTime, c.getTime())
+	return deletionTime, c.Store.writeTombstone(ctx, database, deletionTime)
 }
 
 // writeTombstone first puts deletionTime in the name of another object, because a copy of the store has new modification times.

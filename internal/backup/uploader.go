@@ -314,7 +314,8 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 		if errors.Is(err, errUnconfirmedDirectory) {
 			// The deletion stays unfinished until the search that follows a confirmation or another identity.
 			u.hasUnconfirmedDeletion.Store(true)
-			return nil, u.config.uploadTombstone(ctx, run.database)
+			_, err = u.config.uploadTombstone(ctx, run.database)
+			return nil, err
 		} else if err == nil {
 			err = u.config.finishDeletion(ctx, run.database, exported.storeIDs[0])
 		}

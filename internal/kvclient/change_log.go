@@ -262,7 +262,17 @@ func (l ChangeLog) ListExtents(ctx context.Context, list *message.ListExtents) (
 // ListDeletions returns the deleted databases whose tombstones the backup store may lack. Each ID maps to the deletion's time in
 // Unix microseconds, or to zero if that is not recorded.
 func (l ChangeLog) ListDeletions(ctx context.Context) (map[kv.Version]int64, error) {
-	response, err := l.callHome(ctx, &message.ListDeletions{})
+	return l.listDeletions(ctx, 0)
+}
+
+// LoadDeletionTime returns the time of ListDeletions for one database, even if its tombstone has been uploaded.
+func (l ChangeLog) LoadDeletionTime(ctx context.Context, databaseID kv.Version) (int64, error) {
+	deletionTimes, err := l.listDeletions(ctx, databaseID)
+	return deletionTimes[databaseID], err
+}
+
+func (l ChangeLog) listDeletions(ctx context.Context, finishedID kv.Version) (map[kv.Version]int64, error) {
+	response, err := l.callHome(ctx, &message.ListDeletions{FinishedID: finishedID})
 	if err != nil {
 		return nil, err
 	}

@@ -170,8 +170,9 @@ type UpdateExtents struct {
 	Originals, Copies []Extent
 	// EndsDeletion is set once the store has the tombstone of the deleted database, and its index is empty.
 	EndsDeletion bool
-	// StoreID identifies that store.
-	StoreID uint64
+	// StoreID identifies that store, and DeletionTime is the tombstone's time in Unix microseconds.
+	StoreID      uint64
+	DeletionTime int64
 }
 
 // GetType implements Body.
@@ -185,10 +186,16 @@ func (b *UpdateExtents) codeFields(c *coder) {
 	codeRecords(c, 5, &b.Copies, codeExtent)
 	codeBool(c, 6, &b.EndsDeletion)
 	codeInteger(c, 7, &b.StoreID)
+	codeInteger(c, 8, &b.DeletionTime)
 }
 
 // ListDeletions returns the IDs of the name's deleted databases whose tombstone may not be uploaded.
-type ListDeletions struct{ noFields }
+type ListDeletions struct {
+	// FinishedID, unless it is zero, is also returned if an UpdateExtents has ended its deletion.
+	FinishedID kv.Version
+}
+
+func (b *ListDeletions) codeFields(c *coder) { codeInteger(c, 1, &b.FinishedID) }
 
 // GetType implements Body.
 func (*ListDeletions) GetType() Type { return TypeListDeletions }

@@ -3,11 +3,13 @@ package concurrency
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -244,8 +246,21 @@ func (a *attempt) readSequences(read *message.ReadSequences) error {
 
 func (a *attempt) listTasks(*message.ListTasks) error { return a.listValues(keys.TaskSpace) }
 
-func (a *attempt) listDeletions(*message.ListDeletions) error {
-	return a.listValues(keys.DeletionSpace)
+// listDeletions reads the finished deletion last, so it cannot miss one that ends meanwhile.
+func (a *attempt) listDeletions(list *message.ListDeletions) error {
+	if err := a.listValues(keys.DeletionSpace); err != nil || list.FinishedID == 0 {
+		return err
+	}
+	record, err := mvcc.GetCopy(a.server.config.Engine, slices.Concat(keys.DeletedIDSpace[:], a.tenant.prefix, makeBackupSuffix(list.FinishedID)))
+	decoder := codec.NewDecoder(record)
+	// The time follows the ID and the store's ID.
+	decoder.ReadUint()
+	decoder.ReadUint()
+	if decoder.Err() == nil && decoder.HasMore() {
+		result := &a.response.Results[0]
+		result.Pairs = append(result.Pairs, kv.Pair{Value: codec.AppendInt(codec.AppendUint(nil, list.FinishedID), decoder.ReadInt())})
+	}
+	return err
 }
 
 func (a *attempt) listValues(space keys.Space) error {

@@ -160,7 +160,8 @@ func (a *attempt) updateExtents(update *message.UpdateExtents) error {
 	}
 	if update.EndsDeletion {
 		a.writer.Set(keys.DeletionSpace, a.tenant.prefix, suffix, nil)
-		a.writer.Set(keys.DeletedIDSpace, a.tenant.prefix, suffix, codec.AppendUint(codec.AppendUint(nil, update.DatabaseID), update.StoreID))
+		record := codec.AppendUint(codec.AppendUint(nil, update.DatabaseID), update.StoreID)
+		a.writer.Set(keys.DeletedIDSpace, a.tenant.prefix, suffix, codec.AppendInt(record, update.DeletionTime))
 	}
 	return a.propose(&proposal{changesExtents: true}, 0, nil)
 }
