@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
 // excessSize exceeds the capacity of a link that has not been measured.
@@ -98,6 +101,52 @@ func TestUndecidedExcessDelaysLaterCommitsUntilItEnds(t *testing.T) {
 			require.True(t, database.commitAndObserve(9, 1, func() { endExcess(database.fixture, decide) }))
 		})
 	}
+}
+
+func TestNextLeadershipHoldsCommitsBehindAnExcess(t *testing.T) {
+	t.Parallel()
+	database, _, releaseLink := newSlowFixture(t)
+	// The last row replaces one of its size, so the excess does not change the database's size.
+	for index := range 7 {
+		database.commitRows(makeRows(8, index, 1, makeRandomValue(excessSize/9)))
+		// No round ends a wait for the lag, so that must not grow on a slow machine.
+		database.timeOffset.Store(int64(-time.Hour))
+	}
+	database.commitRows(makeRows(8, 0, 1, makeRandomValue(excessSize/9)))
+	database.Restart()
+	database.server.Store(database.Server)
+	require.True(t, database.commitAndObserve(9, 1, releaseLink))
+	database.flushChanges()
+	database.Restart()
+	database.server.Store(database.Server)
+	require.False(t, database.commitAndObserve(10, 1, database.flushChanges))
+}
+
+func TestBaseImageOfALoadIsAnExcess(t *testing.T) {
+	t.Parallel()
+	state := func(yield func([]kv.Pair, error) bool) {
+		for index := range 80 {
+			if !yield([]kv.Pair{{Key: []byte(makeKey(8, index)), Value: []byte(makeRandomValue(excessSize / 80))}}, nil) {
+				return
+			}
+		}
+	}
+	header := kv.Header{Budget: storagetest.UnlimitedBudget}
+	t.Run("clone", func(t *testing.T) {
+		t.Parallel()
+		source, _, releaseLink := newSlowFixture(t)
+		client := source.NewClient(kvclient.Config{Sender: retryObserver{source.Cluster, releaseLink}})
+		created, err := client.CreateDatabaseFrom(t.Context(), "clone", header, state)
+		require.NoError(t, err)
+		require.True(t, (&testDatabase{fixture: source.fixture, name: "clone"}).isUploaded(created.SchemaVersion))
+	})
+	t.Run("commit after an import", func(t *testing.T) {
+		t.Parallel()
+		source, _, releaseLink := newSlowFixture(t)
+		_, err := source.ImportDatabase(t.Context(), "imported", &message.Create{Header: header}, state)
+		require.NoError(t, err)
+		require.True(t, (&testDatabase{fixture: source.fixture, name: "imported"}).commitAndObserve(9, 1, releaseLink))
+	})
 }
 
 func TestOnlyLargeObjectsLowerTheUploadCapacity(t *testing.T) {

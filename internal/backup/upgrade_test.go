@@ -40,12 +40,26 @@ func TestCommitsWaitForTheImageOfAChainOfFormat2(t *testing.T) {
 		<-blocked.Done()
 		return nil
 	}))
-	require.False(t, database.commitAndObserve(8, 1, unblock))
+	require.False(t, database.commitAndObserve(keys.AdvisoryLockIndexID, 1, unblock))
 	database.timeOffset.Add(int64(10 * time.Second))
 	require.True(t, database.commitAndObserve(9, 1, func() {
 		unblock()
 		database.flushChanges()
 	}))
+}
+
+func TestFirstCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.T) {
+	t.Parallel()
+	for name, valueSize := range map[string]int{"one phase": 1, "two phases": 40 << 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database, _ := createDatabaseOfFormat2(t)
+			state := database.commitRows(makeRows(9, 0, 2, makeRandomValue(valueSize)))
+			require.True(t, database.isUploaded(state.version))
+			database.waitUntilUploaded()
+			require.False(t, database.commitAndObserve(10, 1, database.flushChanges))
+		})
+	}
 }
 
 func TestNoChangeExtendsAChainOfFormat2(t *testing.T) {

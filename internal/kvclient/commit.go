@@ -12,6 +12,9 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
+// minAwaitedSize is the size above which a change asks home whether its acknowledgment must wait for its upload.
+const minAwaitedSize = 1 << 20
+
 // Commit implements kv.Txn.
 func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 	isReadOnly := t.writes.isEmpty() && t.schemaChangedAt == 0
@@ -43,8 +46,8 @@ func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 // waitForUpload delays the acknowledgment of a commit whose upload may take longer than the backup's promised lag. The commit
 // has succeeded, so an error or a cancellation only ends the wait.
 func (t *txn) waitForUpload(ctx context.Context, version kv.Version, size int) {
-	const minAwaitedSize = 1 << 20
-	isRequired := size > t.database.client.config.MaxUnsavedCommitSize
+	isRequired := t.needsUpload || size > t.database.client.config.MaxUnsavedCommitSize
+	t.needsUpload = false
 	if !isRequired && size <= minAwaitedSize {
 		return
 	}

@@ -19,7 +19,15 @@ const loadRenewalInterval = time.Second
 
 // CreateDatabaseFrom implements kv.Cluster.
 func (c *Client) CreateDatabaseFrom(ctx context.Context, name string, header kv.Header, state kv.State) (kv.Header, error) {
-	return c.ImportDatabase(ctx, name, &message.Create{Header: header}, state)
+	create := &message.Create{Header: header}
+	header, err := c.ImportDatabase(ctx, name, create, state)
+	if size := int(create.Content.StagedSize); err == nil && size > minAwaitedSize {
+		// The database exists, so an error or a cancellation only ends the wait for its base image.
+		created := c.newDatabase(c.makePrefix(name), header.Incarnation)
+		created.operatorFlag = message.FlagOperator
+		_ = created.call(ctx, created.prefix, &message.Request{Body: &message.AwaitBackup{Version: header.SchemaVersion, Size: size}}, new(message.Response), nil)
+	}
+	return header, err
 }
 
 // ImportDatabase is CreateDatabaseFrom with the header and the snapshots of create.

@@ -66,6 +66,8 @@ type txn struct {
 	hasContactedHome bool
 	// hasCheckedHeader is set once home has answered since DescribeStatement, even without confirming its leadership.
 	hasCheckedHeader bool
+	// needsUpload holds message.Response.NeedsUpload until the end of Commit.
+	needsUpload bool
 
 	// lease is nil until the transaction may hold a lock or a registration.
 	lease          *lease
@@ -154,6 +156,7 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	}
 	t.hasContactedHome = t.hasContactedHome || (isHome && err == nil && request.Flags&message.FlagSkipConfirm == 0)
 	t.hasCheckedHeader = t.hasCheckedHeader || isHome && err == nil
+	t.needsUpload = t.needsUpload || response.NeedsUpload
 	if hasStatus(err, message.StatusDeadlock) && !t.isInteractive {
 		t.releaseStatementLocks()
 		return message.StatusConflict

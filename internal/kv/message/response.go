@@ -120,6 +120,8 @@ type Response struct {
 	HasChanged, HasWriteLocks bool
 	// VoterCount is the number of replicas that a replicated request has been written to, or of which a majority has confirmed a read.
 	VoterCount int
+	// NeedsUpload is set for a commit that must not be acknowledged before an AwaitBackup, because a base image precedes its upload.
+	NeedsUpload bool
 
 	Details *Details
 }
@@ -173,6 +175,7 @@ func (r *Response) codeFields(c *coder) {
 	codeInteger(c, 13, &r.ContendedIndexes)
 	codeBool(c, 20, &r.IsOverWriteVolume)
 	codeInteger(c, 21, &r.VoterCount)
+	codeBool(c, 22, &r.NeedsUpload)
 }
 
 func (d *Details) codeFields(c *coder) {

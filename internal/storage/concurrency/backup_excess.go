@@ -22,6 +22,11 @@ const (
 type unsavedChanges struct {
 	parts []unsavedPart
 	size  int
+	backupExcess
+}
+
+// backupExcess is stored with the usage, so that the next leadership holds back the same commits.
+type backupExcess struct {
 	// excessVersion is zero while there is no excess. excessSize was the unsaved size with that change.
 	excessVersion kv.Version
 	excessSize    int

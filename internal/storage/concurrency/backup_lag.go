@@ -40,7 +40,11 @@ type backupProgress struct {
 func (a *attempt) countLoggedChangeLocked(pending *proposal, change *message.Change) {
 	progress := &a.view.backupProgress
 	progress.loggedSize, progress.firstVersion = progress.loggedSize+a.writer.GetBatchSize(), cmp.Or(progress.firstVersion, change.Version)
-	isStaged := change.Kind == message.ChangeIncarnation && pending.usageDelta+a.view.usage.StorageBytes >= minBacklogSize
+	size := 0
+	if change.Kind == message.ChangeIncarnation {
+		size = int(pending.usageDelta + a.view.usage.StorageBytes)
+	}
+	isStaged := size >= minBacklogSize
 	if change.Kind == message.ChangeTwoPhase {
 		own := a.view.findRegistrationLocked(a.request.CommitID)
 		isStaged = own != nil && own.isStaged
@@ -48,13 +52,27 @@ func (a *attempt) countLoggedChangeLocked(pending *proposal, change *message.Cha
 	if isStaged {
 		progress.bulkVersion = max(progress.bulkVersion, change.Version)
 	}
-	size := 0
 	for index := range pending.mutations {
 		if mutation := &pending.mutations[index]; mutation.IsWrite {
 			size += len(mutation.Key) + len(mutation.Value)
 		}
 	}
 	a.countUnsavedChangeLocked(change.Version, size)
+	pending.storesUsage = pending.storesUsage || change.Version == progress.unsaved.excessVersion
+}
+
+// needsUploadLocked reports whether pending is a commit that only a base image can bring to the store. The delay of that is
+// unknown, since all databases of storage format 2 need one at about the same time.
+func (a *attempt) needsUploadLocked(pending *proposal) bool {
+	needsImage := a.view.backup.ReplayCost >= message.UntrustedReplayCost && !a.view.backup.HasGap
+	return needsImage && pending.decision != nil && (!pending.isOnePhase || hasRestoredWrite(pending.mutations))
+}
+
+// hasRestoredWrite ignores advisory locks. Their holders must renew their leases, and no restore needs those records.
+func hasRestoredWrite(mutations []message.Mutation) bool {
+	return slices.ContainsFunc(mutations, func(mutation message.Mutation) bool {
+		return mutation.IsWrite && mutation.Key[0] != keys.AdvisoryLockIndexID
+	})
 }
 
 // delaysOwnBackupLocked is false for a database whose few changes only wait behind those of its neighbors.
@@ -97,10 +115,7 @@ func (a *attempt) waitForBackupLocked() error {
 	maxLag := maxBackupLag
 	switch body := a.request.Body.(type) {
 	case *message.Commit:
-		// The holder of an advisory lock must renew its lease, and no restore needs those records.
-		if !slices.ContainsFunc(body.Mutations, func(mutation message.Mutation) bool {
-			return mutation.IsWrite && mutation.Key[0] != keys.AdvisoryLockIndexID
-		}) {
+		if !hasRestoredWrite(body.Mutations) {
 			return nil
 		} else if a.memorySize > maxProposedSize/4 {
 			maxLag = maxBulkBackupLag

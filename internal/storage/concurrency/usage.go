@@ -29,6 +29,7 @@ type usageRecord struct {
 	volume  admission.WriteVolume
 	// storedAt is the version clock when deficit and volume were current.
 	storedAt kv.Version
+	excess   backupExcess
 	// lowDiskWrites is not stored.
 	lowDiskWrites lowDiskWrites
 }
@@ -56,6 +57,9 @@ func decodeUsage(value []byte) (usageRecord, message.BackupState, error) {
 	if isCurrentFormat := decoder.HasMore() && decoder.ReadBool(); !isCurrentFormat && backup.StoreID != 0 {
 		backup.ReplayCost += message.UntrustedReplayCost
 	}
+	if decoder.HasMore() {
+		record.excess = backupExcess{excessVersion: kv.Version(decoder.ReadUint()), excessSize: int(decoder.ReadInt())}
+	}
 	return record, backup, decoder.Err()
 }
 
@@ -66,7 +70,10 @@ func (r *usageRecord) encode(backup *message.BackupState) []byte {
 	stored := *backup
 	stored.ReplayCost %= message.UntrustedReplayCost
 	value = stored.Append(codec.AppendInt(value, r.volume.Size/volumeUnitSize))
-	if backup.StoreID == 0 || backup.ReplayCost >= message.UntrustedReplayCost {
+	isTrusted := backup.ReplayCost < message.UntrustedReplayCost
+	if r.excess.excessVersion != 0 {
+		return codec.AppendInt(codec.AppendUint(codec.AppendBool(value, isTrusted), r.excess.excessVersion), int64(r.excess.excessSize))
+	} else if backup.StoreID == 0 || !isTrusted {
 		return value
 	}
 	return codec.AppendBool(value, true)
@@ -82,7 +89,7 @@ func (v *view) getUsageLocked() kv.Usage {
 // takeUsageLocked returns the stored key and value of the current usage, which the caller proposes.
 func (v *view) takeUsageLocked() kv.Pair {
 	v.usage.Usage, v.usage.deficit, v.usage.storedAt = v.getUsageLocked(), v.tenant.bucket.Deficit, v.leader.server.history.Now()
-	v.tenant.unstoredUsage = kv.Usage{}
+	v.tenant.unstoredUsage, v.usage.excess = kv.Usage{}, v.backupProgress.unsaved.backupExcess
 	if volume := &v.usage.volume; volume.Size >= volumeUnitSize {
 		volume.Add(v.tenant.bucketBudget, 0, v.leader.server.config.Clock.Now())
 	}

@@ -21,3 +21,13 @@ func TestUsageOfFormat2KeepsItsEncodingUntilABaseImage(t *testing.T) {
 	require.GreaterOrEqual(t, backup.ReplayCost, int64(message.UntrustedReplayCost))
 	require.Equal(t, format2, record.encode(&backup))
 }
+
+func TestUsageKeepsItsExcessInEveryBackupState(t *testing.T) {
+	expected := usageRecord{excess: backupExcess{excessVersion: 5, excessSize: 6}}
+	for _, expectedBackup := range []message.BackupState{{PendingVersion: 4}, {StoreID: 1}, {StoreID: 1, ReplayCost: message.UntrustedReplayCost}} {
+		record, backup, err := decodeUsage(expected.encode(&expectedBackup))
+		require.NoError(t, err)
+		require.Equal(t, expected, record)
+		require.Equal(t, expectedBackup, backup)
+	}
+}

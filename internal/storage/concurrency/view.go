@@ -111,7 +111,7 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 	if loaded.usage, loaded.backup, err = loadUsage(engine, owner.prefix); err != nil {
 		return nil, err
 	}
-	loaded.durableUsage = loaded.usage.Usage
+	loaded.durableUsage, loaded.backupProgress.unsaved.backupExcess = loaded.usage.Usage, loaded.usage.excess
 	loaded.restoreBucketLocked(now)
 	return loaded, nil
 }
