@@ -120,9 +120,15 @@ func (c *twoPhaseCommit) listWrittenSpans() error {
 	})
 	c.isStaged = len(c.task.Spans) > maxListedKeyCount || c.writes.totalSize > c.getMaxOnePhaseSize()
 	if len(c.task.Spans) > maxListedKeyCount {
-		c.task.Spans, c.commitLocks = c.writes.records.ListIndexSpans(), nil
-		for index := 0; index < len(c.task.Spans) && !c.wantsWriteLocks(); index++ {
-			c.commitLocks = append(c.commitLocks, message.Lock{Span: c.task.Spans[index], Mode: message.ModeCommit, Before: fields.UnknownRow})
+		// A span of the catalog would cover the records of unrelated tables, which their users have locked.
+		listsCatalog := bytes.Compare(c.task.Spans[maxListedKeyCount].Start, keys.CatalogSpan.End) >= 0
+		isListed := func(span keys.Span) bool { return listsCatalog && keys.CatalogSpan.Contains(span.Start) }
+		c.commitLocks = slices.DeleteFunc(c.commitLocks, func(lock message.Lock) bool { return !isListed(lock.Span) })
+		c.task.Spans = c.writes.records.ListIndexSpans()
+		for _, span := range c.task.Spans {
+			if !c.wantsWriteLocks() && !isListed(span) {
+				c.commitLocks = append(c.commitLocks, message.Lock{Span: span, Mode: message.ModeCommit, Before: fields.UnknownRow})
+			}
 		}
 	}
 	return err

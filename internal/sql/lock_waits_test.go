@@ -202,3 +202,14 @@ func TestCommentLeavesTheUsersOfItsTableRunning(t *testing.T) {
 		require.Equal(t, "(3,second,third)", migrator.Run("SELECT (count(*), obj_description('item'::regclass), col_description('item'::regclass, 1)) FROM item"))
 	})
 }
+
+func TestLargeDDLDoesNotWaitForTheWriterOfAnotherTable(t *testing.T) {
+	const schema = "CREATE TABLE account (balance int); INSERT INTO account VALUES (0); CREATE TABLE entry AS SELECT generate_series(1, 20000) AS amount"
+	forEachLayout(t, schema, func(t *testing.T, block, migrator *sqltest.Connection) {
+		block.Run("BEGIN; UPDATE account SET balance = 1")
+		migrator.Run("SET lock_timeout = '2s'")
+		migrator.Run("CREATE INDEX ON entry (amount)")
+		migrator.Run("CREATE TABLE archive AS TABLE entry")
+		block.Run("COMMIT")
+	})
+}
