@@ -88,3 +88,41 @@ func TestOutdatedBlockTakesSequenceValuesAfterUnrelatedDDL(t *testing.T) {
 		}
 	})
 }
+
+func TestHeldCursorFunctionsSeeTheWritesBeforeTheirFetch(t *testing.T) {
+	const schema = heldCursorSchema + `; CREATE FUNCTION count_results() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM result';
+		CREATE FUNCTION format_rows(rows refcursor) RETURNS text LANGUAGE plpgsql AS $$ DECLARE r record; list text := ''; BEGIN
+			LOOP FETCH rows INTO r; EXIT WHEN NOT FOUND; list := list || r.id || ':' || r.count_results || ' '; END LOOP;
+			RETURN list;
+		END $$`
+	const declare, insert = "BEGIN; DECLARE jobs CURSOR WITH HOLD FOR SELECT id, count_results(), clock_timestamp() FROM job", "INSERT INTO result VALUES (1)"
+	forEachLayout(t, schema, func(t *testing.T, app, _ *sqltest.Connection) {
+		for statements, expected := range map[string]string{
+			insert:                                    "1:1 2:1 3:1 ",
+			insert + "; COMMIT":                       "1:1 2:1 3:1 ",
+			"COMMIT; " + insert:                       "1:0 2:0 3:0 ",
+			"FETCH jobs; " + insert + "; COMMIT":      "2:1 3:1 ",
+			"MOVE ALL jobs; " + insert:                "",
+			"DELETE FROM job; MOVE 2 jobs; " + insert: "3:1 ",
+			"SAVEPOINT a; " + insert + "; FETCH jobs; ROLLBACK TO a; COMMIT": "2:0 3:0 ",
+			"FETCH jobs; DELETE FROM job; FETCH ABSOLUTE 0 jobs":             "1:0 2:0 3:0 ",
+		} {
+			app.Run(declare)
+			app.Run(statements)
+			require.Equal(t, expected, app.Run("SELECT format_rows('jobs')"), statements)
+			app.Run("ROLLBACK; CLOSE ALL; DELETE FROM result; INSERT INTO job SELECT generate_series(1, 3) ON CONFLICT DO NOTHING")
+		}
+	})
+}
+
+func TestRecomputedHeldCursorRepeatsItsOrderOrFails(t *testing.T) {
+	const schema = heldCursorSchema + "; CREATE FUNCTION count_results() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM result'"
+	forEachLayout(t, schema, func(t *testing.T, app, _ *sqltest.Connection) {
+		for clause, expected := range map[string]string{"ORDER BY random()": "", "WHERE count_results() = 0": "", "ORDER BY gen_random_uuid()": "0A000"} {
+			app.Run("BEGIN; DECLARE numbers CURSOR WITH HOLD FOR SELECT i, count_results() FROM generate_series(1, 100) i " + clause)
+			app.Run("FETCH 50 numbers; INSERT INTO result VALUES (1)")
+			require.Equal(t, expected, app.TryRun("FETCH ALL numbers"), clause)
+			app.Run("ROLLBACK")
+		}
+	})
+}

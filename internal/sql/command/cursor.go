@@ -54,7 +54,7 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 		return err
 	case node.Options&(cursorScroll|cursorHold) == 0:
 	case cursor.Compiled.Volatility == builtins.Volatile && (e.Runner.IsBlock() || !declaration.IsLast):
-		if err := e.materializeVolatileCursor(cursor); err != nil {
+		if err := e.materializeVolatileCursor(cursor, node.Query); err != nil {
 			return err
 		}
 	default:
@@ -70,13 +70,30 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 
 // materializeVolatileCursor leaves the rows of a held cursor to FETCH and COMMIT only if they have side effects, because their
 // reads could fail the COMMIT.
-func (e *Executor) materializeVolatileCursor(cursor *portal.Portal) error {
+func (e *Executor) materializeVolatileCursor(cursor *portal.Portal, query *pg.Node) error {
 	if cursor.IsHoldable {
-		if hasRun, err := e.Runner.RunWithoutEffects(func() error { return e.materializeCursor(cursor) }); hasRun {
+		if hasRun, err := e.Runner.RunWithoutEffects(func() error { return e.precomputeCursor(cursor, query) }); hasRun {
 			return err
 		}
 	}
 	cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.GetEffectCount)
+	return nil
+}
+
+// precomputeCursor is materializeCursor for a query whose volatile routines must see the later writes of its transaction.
+func (e *Executor) precomputeCursor(cursor *portal.Portal, query *pg.Node) error {
+	if !cursor.Compiled.CanWrite {
+		return e.materializeCursor(cursor)
+	}
+	reads, err := e.Runner.WatchCursorReads(func() error { return e.materializeCursor(cursor) })
+	if reads == nil {
+		return err
+	}
+	second := &portal.Portal{Binding: cursor.Binding, CanSuspend: true}
+	if err := e.bindAndStartQuery(second, query, "SELECT"); err != nil {
+		return err
+	}
+	cursor.KeepRecomputation(second.Cursor, reads)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package portal
 
 import (
 	"math"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -25,6 +26,8 @@ type scrollState struct {
 	hasEffects bool
 	// outdatedRowCount is the number of first rows that PostgreSQL may compute again, with another result.
 	outdatedRowCount int64
+	// recomputation is nil, or set from KeepRecomputation until it becomes source or the transaction ends.
+	recomputation *recomputation
 	// account is nil for a cursor that streams.
 	account      *admission.MemoryAccount
 	rows         [][]types.Datum
@@ -32,6 +35,7 @@ type scrollState struct {
 }
 
 func (c *scrollState) release() {
+	c.discardRecomputation()
 	if c.source != nil {
 		c.source.CloseCursor()
 		c.source = nil
@@ -52,10 +56,26 @@ func (c *scrollState) seek(position int64) []types.Datum {
 	return c.rows[index-1]
 }
 
+func getStoredRowSize(row []types.Datum) int64 {
+	const rowOverhead = 24
+	return int64(rowOverhead + types.GetRowMemorySize(row))
+}
+
+// truncateRows keeps the first count rows.
+func (c *scrollState) truncateRows(count int64) {
+	c.rows = slices.Clone(c.rows[:count])
+	var keptSize int64
+	for _, row := range c.rows {
+		keptSize += getStoredRowSize(row)
+	}
+	releasedSize := max(c.reservedSize-keptSize, 0)
+	c.account.Release(releasedSize)
+	c.reservedSize -= releasedSize
+}
+
 // addRow charges a row to the tenant directly, because it can outlive the transaction.
 func (c *scrollState) addRow(row []types.Datum) error {
-	const rowOverhead = 24
-	size := int64(rowOverhead + types.GetRowMemorySize(row))
+	size := getStoredRowSize(row)
 	if err := c.account.Reserve(size); err != nil {
 		return err
 	}
@@ -108,6 +128,9 @@ func (c *scrollState) markOutdatedRows() {
 
 // seekRow moves a materialized cursor to position, and returns the row there or nil.
 func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
+	if err := p.prepareMove(position); err != nil {
+		return nil, err
+	}
 	p.scroll.markOutdatedRows()
 	if 0 < position && position <= p.scroll.outdatedRowCount {
 		return nil, errRepeatedFetch
@@ -128,7 +151,9 @@ func (p *Portal) MaterializeLazily(account *admission.MemoryAccount, getEffectCo
 }
 
 // NeedsPersist reports whether Persist must precede the commit of p's transaction.
-func (p *Portal) NeedsPersist() bool { return p.IsHoldable && p.scroll.getEffectCount != nil }
+func (p *Portal) NeedsPersist() bool {
+	return p.IsHoldable && (p.scroll.getEffectCount != nil || p.scroll.needsRecomputation())
+}
 
 // Persist computes the remaining rows of a lazily materialized cursor, unless that has failed. It cannot be repeated.
 func (p *Portal) Persist() (err error) {
@@ -139,8 +164,10 @@ func (p *Portal) Persist() (err error) {
 	case scroll.hasEffects && !p.IsNoScroll:
 		return errRewindAtCommit
 	default:
-		scroll.markOutdatedRows()
-		err = p.computeRows(math.MaxInt64)
+		if err = p.prepareMove(0); err == nil {
+			scroll.markOutdatedRows()
+			err = p.computeRows(math.MaxInt64)
+		}
 	}
 	scroll.getEffectCount = nil
 	return err
@@ -215,7 +242,9 @@ func planFetch(scroll *scrollState, node *pg.FetchStmt) (first, stride, count in
 func (p *Portal) StartMotion(node *pg.FetchStmt) func() ([]types.Datum, error) {
 	var startErr error
 	if node.Direction == pg.FetchDirection_FETCH_ABSOLUTE && node.HowMany < 0 {
-		startErr = p.computeRows(math.MaxInt64)
+		if startErr = p.prepareMove(math.MaxInt64); startErr == nil {
+			startErr = p.computeRows(math.MaxInt64)
+		}
 	}
 	position, stride, remainingCount := planFetch(&p.scroll, node)
 	return func() ([]types.Datum, error) {

@@ -346,7 +346,10 @@ func (r *Registry) DiscardStreamingRoutineCursors() {
 
 // DiscardTransactionPortals closes the portals that end with their transaction.
 func (r *Registry) DiscardTransactionPortals() {
-	r.closePortals(func(candidate *Portal) bool { return !candidate.IsHoldable })
+	r.closePortals(func(candidate *Portal) bool {
+		candidate.scroll.discardRecomputation()
+		return !candidate.IsHoldable
+	})
 }
 
 // Close removes everything.

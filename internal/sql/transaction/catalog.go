@@ -37,6 +37,8 @@ type catalogReads struct {
 	storage *storageTxn
 	// isEditing is set during DDL, whose result would lack the changes of a catalog that was adopted meanwhile.
 	isEditing bool
+	// cursorReads is nil outside WatchCursorReads.
+	cursorReads *CursorReads
 }
 
 func (c *catalogReads) add(oid catalog.OID) {
@@ -65,6 +67,7 @@ func (c *catalogReads) ReadCatalog() { c.add(wholeCatalog) }
 func (c *catalogReads) ReadTables(tables []*catalog.Table) {
 	for _, table := range tables {
 		c.storage.startQuery()
+		c.cursorReads.addTable(table)
 		if table.OID < catalog.FirstUserOID {
 			c.ReadCatalog()
 		} else {

@@ -182,6 +182,8 @@ type transaction struct {
 	startSerial portal.Serial
 	// blockStartCost is the meter's total cost at BEGIN.
 	blockStartCost admission.Cost
+	// lastWriteCounts has the effect count of the last write to each table of a CursorReads, by the prefix of its row keys.
+	lastWriteCounts map[string]int
 }
 
 type mode struct {

@@ -28,6 +28,8 @@ type storageTxn struct {
 	hasAcquiredAdvisoryLock bool
 	// nextQueryNeedsLatest postpones RequireLatestSnapshot until startQuery.
 	nextQueryNeedsLatest bool
+	// visibleWriteLimit, unless it is zero, bounds kv.ReadOptions.Before.
+	visibleWriteLimit kv.Savepoint
 }
 
 // urgentTxnCount is the number of a session's first storage transactions that have kv.TxnOptions.IsUrgent. Their client has
@@ -120,6 +122,9 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 			return nil, err
 		}
 	}
+	if limit := t.visibleWriteLimit; limit != 0 && (options.Before == 0 || options.Before > limit) {
+		options.Before = limit
+	}
 	options.IsBlind, t.hasRead = t.isUpdatingBlindly, true
 	t.runner.lockReadsIfFinal()
 	previousCount := t.GetRoundTripCount()
@@ -144,8 +149,12 @@ func (t *storageTxn) LockRecords(ctx context.Context, records []kv.RecordLock) e
 // checkWritable lets a read-only transaction change temporary tables.
 func (t *storageTxn) checkWritable(command string, key []byte) error {
 	t.mayHaveWrites = true
-	if err := t.runner.countEffect(); err != nil || temporary.IsTemporaryKey(key) {
+	if err := t.runner.countEffect(); err != nil {
 		return err
+	}
+	t.runner.recordWatchedWrite(key)
+	if temporary.IsTemporaryKey(key) {
+		return nil
 	} else if err := t.runner.CheckWritable(command); err != nil {
 		return err
 	}

@@ -1,0 +1,90 @@
+package transaction
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+)
+
+// CursorReads is what the routines of a started query have used while its rows were computed ahead of their FETCH. It
+// implements portal.Inputs, until its transaction ends.
+type CursorReads struct {
+	runner *Runner
+	tables []*catalog.Table
+	// These are the state at the start of the computation.
+	catalog      *catalog.Catalog
+	savepoint    kv.Savepoint
+	effectCount  int
+	randomSource rand.ChaCha8
+}
+
+// WatchCursorReads runs compute, which must have no side effect. It returns nil if that starts no plan with a relation.
+func (r *Runner) WatchCursorReads(compute func() error) (*CursorReads, error) {
+	reads := &CursorReads{
+		runner: r, catalog: r.environment.Catalog, savepoint: r.storage.Savepoint(), effectCount: r.effectCount, randomSource: *r.getRandomSource(),
+	}
+	r.catalogReads.cursorReads = reads
+	defer func() { r.catalogReads.cursorReads = nil }()
+	if err := compute(); err != nil || len(reads.tables) == 0 {
+		return nil, err
+	}
+	t := &r.transaction
+	if t.lastWriteCounts == nil {
+		t.lastWriteCounts = map[string]int{}
+	}
+	for _, table := range reads.tables {
+		prefix := getRowKeyPrefix(table)
+		if _, isWatched := t.lastWriteCounts[prefix]; !isWatched {
+			t.lastWriteCounts[prefix] = 0
+		}
+	}
+	return reads, nil
+}
+
+// getRowKeyPrefix is empty for a relation without stored rows.
+func getRowKeyPrefix(table *catalog.Table) string {
+	if table.Primary == nil {
+		return ""
+	}
+	return string(keys.AppendIndexID(nil, table.Primary.ID))
+}
+
+func (c *CursorReads) addTable(table *catalog.Table) {
+	if c != nil && !slices.Contains(c.tables, table) {
+		c.tables = append(c.tables, table)
+	}
+}
+
+// recordWatchedWrite follows countEffect for a write of key.
+func (r *Runner) recordWatchedWrite(key []byte) {
+	if counts := r.transaction.lastWriteCounts; counts != nil {
+		prefix := string(keys.MakeEnclosingIndexSpan(key).Start)
+		if _, isWatched := counts[prefix]; isWatched {
+			counts[prefix] = r.effectCount
+		}
+	}
+}
+
+// HasChanged implements portal.Inputs.
+func (c *CursorReads) HasChanged() bool {
+	r := c.runner
+	return slices.ContainsFunc(c.tables, func(table *catalog.Table) bool {
+		return r.transaction.lastWriteCounts[getRowKeyPrefix(table)] > c.effectCount ||
+			c.catalog.GetTable(table.OID) != nil && !c.catalog.HasSameTable(r.environment.Catalog, table.OID)
+	})
+}
+
+// RunUnchanged implements portal.Inputs.
+func (c *CursorReads) RunUnchanged(compute func() error) error {
+	r := c.runner
+	writeLimit, randomSource := r.storage.visibleWriteLimit, r.record.running.randomSource
+	defer func() { r.storage.visibleWriteLimit, r.record.running.randomSource = writeLimit, randomSource }()
+	r.storage.visibleWriteLimit, r.record.running.randomSource = c.savepoint, &c.randomSource
+	return compute()
+}
+
+// GetEffectCount implements portal.Inputs.
+func (c *CursorReads) GetEffectCount() int { return c.runner.effectCount }
