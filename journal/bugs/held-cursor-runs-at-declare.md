@@ -20,8 +20,12 @@ That restart at first advanced the snapshot, so a block whose reads had changed 
 **Cost.** The `0A000` also reaches queries for which PostgreSQL's plan stores the rows, such as a backward fetch from a `SCROLL` cursor with `ORDER BY random()` after a write. A held cursor whose function writes must be `NO SCROLL` if it is fetched before
 its `COMMIT`, and the errors of its remaining rows belong to that `COMMIT`. Its rows before the first effect are computed twice.
 
-**Open.** A held cursor without such effects still runs at `DECLARE`, so a function that only reads misses the block's later writes (test/bugs/sql/held_cursor_function_misses_later_writes, expected to fail). One that would write only because of those
-writes nothing (held_cursor_omits_later_effects, expected to fail). Deferring them was the failed attempt. Deferring only the cursors whose functions read a table would fix both, and bring that attempt's errors back for such functions; it was not tried.
+**Third version.** A held cursor without such effects still ran at `DECLARE`, so its functions missed the block's later writes, and omitted their own writes that follow from those. `DECLARE` now lists the tables that they use, and keeps a second
+execution that has not started. If the transaction then changes one of those tables, the next `FETCH` or the `COMMIT` switches to it. It first passes the fetched rows, with the writes and the random values of `DECLARE`, and gives `0A000` if a column that is not volatile differs.
+Any other cursor behaves as before, so the failed attempt's errors do not return. Refusing the `FETCH` was rejected: a loop that updates the rows which it fetches is plain use.
+
+Such a cursor is computed twice, and repeats its notices. Of 288 combinations of query, write and fetch order, 131 differed from PostgreSQL 17 before, and 3 do now. In those, PostgreSQL's `COMMIT` rewinds a scrollable cursor and repeats the writes of its fetched rows.
+Two give `0A000`. In the third, the rows had no effect when they were fetched, and have none at `COMMIT`. A change of a setting or of `currval` alone does not cause the switch.
 
 **Tests.** `TestSQL/session/volatile_cursors`, `TestCommitOfAHeldCursorSurvivesUnrelatedDDL`, `TestHeldCursorOfAnImplicitTransactionRunsAtItsEnd`, `TestCursorRefusesWhatPostgreSQLMayComputeAgain`, `TestHeldCursorWithoutSideEffectsLeavesNothingToCommit`, `TestHeldCursorWithEffectsKeepsTheSnapshotOfABlockWithoutLocks`,
-test/bugs/sql/held_cursor_calls_functions_at_declare.
+`TestHeldCursorFunctionsSeeTheWritesBeforeTheirFetch`, `TestRecomputedHeldCursorRepeatsItsOrderOrFails`, test/bugs/sql/held_cursor_calls_functions_at_declare, held_cursor_function_misses_later_writes and held_cursor_omits_later_effects.
