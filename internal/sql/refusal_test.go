@@ -98,3 +98,44 @@ func TestSetFunctionNeverMissesWritesOfItsCaller(t *testing.T) {
 		app.Run("INSERT INTO t SELECT * FROM f(); INSERT INTO t SELECT f() ORDER BY 1; INSERT INTO t SELECT list_stable()")
 	}
 }
+
+func TestSetFunctionIgnoresWritesThatItDoesNotRead(t *testing.T) {
+	app := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("shop"))
+	app.Run("CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT 0, note text)")
+	const insert, update = "INSERT INTO t SELECT f()", "UPDATE t SET n = n + 1 FROM (SELECT f() AS id) source WHERE t.id = source.id"
+	for _, test := range []struct{ statement, body, expectedCode string }{
+		{update, "SELECT t.id FROM unnest(ARRAY[1, 1]) g JOIN t ON t.id = g WHERE note IS NULL", ""},
+		{update, "SELECT t.id FROM unnest(ARRAY[1, 1]) g JOIN t ON t.id = g WHERE n = 0", "0A000"},
+		{update, "SELECT t.id + n FROM unnest(ARRAY[1, 1]) g JOIN t ON t.id = g", "0A000"},
+		// The inserted rows are in the range of each scan, but only some scans reach them.
+		{insert, "SELECT 1000 + (SELECT id FROM t WHERE id > g ORDER BY id LIMIT 1) FROM generate_series(1, 3) g", ""},
+		{insert, "SELECT -(SELECT id FROM t WHERE id < g ORDER BY id DESC LIMIT 1) FROM generate_series(50, 53) g", ""},
+		{insert, "SELECT 1000 + g FROM generate_series(1, 3) g WHERE (SELECT id FROM t WHERE id > g AND id / 1000 = 1 ORDER BY id LIMIT 1) IS NULL", "0A000"},
+		{insert, "SELECT -g FROM generate_series(1, 3) g WHERE (SELECT id FROM t WHERE id < g + 999 AND sign(id) < 0 ORDER BY id DESC LIMIT 1) IS NULL", "0A000"},
+		{insert, "SELECT (SELECT id FROM t WHERE id > g ORDER BY id DESC LIMIT 1) + 1 FROM generate_series(1, 3) g", "0A000"},
+	} {
+		app.Run("TRUNCATE t; INSERT INTO t SELECT generate_series(1, 200); CREATE OR REPLACE FUNCTION f() RETURNS SETOF int LANGUAGE sql AS '" + test.body + "'")
+		assert.Equal(t, test.expectedCode, app.TryRun(test.statement), test.body)
+	}
+}
+
+func TestLockingInputOfJoinNeverReturnsRowThatItsStatementHasChanged(t *testing.T) {
+	app := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("shop"))
+	app.Run(`CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT 0); INSERT INTO t SELECT generate_series(1, 6);
+		CREATE TABLE other (id int PRIMARY KEY); INSERT INTO other SELECT id FROM t;
+		CREATE VIEW locked AS SELECT id FROM t ORDER BY id FOR UPDATE;
+		CREATE FUNCTION mark_row(int) RETURNS int LANGUAGE sql AS 'UPDATE t SET n = 1 WHERE id = $1 RETURNING id'`)
+	for _, statement := range []string{
+		"MERGE INTO t USING (SELECT id FROM t ORDER BY id FOR UPDATE) s ON t.id = s.id + 1 WHEN MATCHED THEN UPDATE SET n = 1",
+		"MERGE INTO t USING locked s ON t.id - s.id = 1 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (7)",
+		"WITH s AS (SELECT id FROM t ORDER BY id FOR SHARE) UPDATE t SET n = 1 FROM s WHERE t.id = s.id + 1",
+		"UPDATE t SET n = o.id FROM other o, LATERAL (SELECT id FROM t WHERE n < o.id ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) s WHERE t.id = s.id",
+		"INSERT INTO t SELECT id + 1 FROM locked JOIN other USING (id) ON CONFLICT (id) DO UPDATE SET n = 1",
+		"SELECT mark_row(id + 1) FROM locked JOIN other USING (id)",
+		"DO 'BEGIN DELETE FROM t USING locked s WHERE t.id = s.id + 1; END'",
+		"COPY (DELETE FROM t USING locked s WHERE t.id = s.id + 1 RETURNING t.id) TO STDOUT",
+	} {
+		assert.Equal(t, "0A000", app.TryRun(statement), statement)
+		assert.Equal(t, "6", app.Run("SELECT count(*) FROM t WHERE n = 0"), statement)
+	}
+}

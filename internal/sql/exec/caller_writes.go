@@ -3,7 +3,6 @@ package exec
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -104,36 +103,61 @@ func (e *execution) checkCallerWrites(node plan.Node) error {
 }
 
 // checkReads is checkCallerWrites for the reads that o has added. It accepts those whose results the writes have not changed.
-func (o *scan) checkReads() error {
-	e := o.execution
+// If the consumer has a rowGoal, a sole range is checked only as far as it is fetched.
+func (o *scan) checkReads(rowGoal int) error {
+	e, reader := o.execution, &o.reader
 	if !e.missesCallerWrites() || !e.scansCallerTable(o.node) {
 		return nil
 	}
-	digestWithoutWrites, err := e.digestReads(o.reader.reads, kv.ReadOptions{Before: e.savepoint})
+	startedAt := e.environment.Txn.Savepoint()
+	if rowGoal > 0 && len(reader.reads) == 1 && reader.reads[0].End != nil && reader.lock == kv.LockNone {
+		reader.checkFetched = func(fetched kv.Read) error { return o.compareReads([]kv.Read{fetched}, startedAt) }
+		return nil
+	}
+	return o.compareReads(reader.reads, startedAt)
+}
+
+// compareReads fails if the writes until startedAt have changed what o takes from reads.
+func (o *scan) compareReads(reads []kv.Read, startedAt kv.Savepoint) error {
+	digestWithoutWrites, err := o.digestReads(reads, o.execution.savepoint)
 	if err != nil {
 		return err
 	}
-	digestWithWrites, err := e.digestReads(o.reader.reads, kv.ReadOptions{})
+	digestWithWrites, err := o.digestReads(reads, startedAt)
 	if err == nil && !bytes.Equal(digestWithoutWrites, digestWithWrites) {
-		return e.environment.callerWrites.newScanError(o.node)
+		return o.execution.environment.callerWrites.newScanError(o.node)
 	}
 	return err
 }
 
-// digestReads returns a hash of all pairs of reads, which does not depend on how storage divides them into replies.
-func (e *execution) digestReads(reads []kv.Read, options kv.ReadOptions) ([]byte, error) {
-	digest := sha256.New()
+// digestReads returns a hash of the keys of reads and the columns that o uses, which does not depend on how storage divides them into replies.
+func (o *scan) digestReads(reads []kv.Read, before kv.Savepoint) ([]byte, error) {
+	e, digest := o.execution, sha256.New()
+	slots := make([]plan.ColumnID, len(o.node.Columns))
+	for position, id := range o.node.Columns {
+		if id != 0 || o.node.ValueColumn != 0 {
+			slots[position] = plan.ColumnID(position + 1)
+		}
+	}
+	decoder, values := newDecoder(o.node, slots), make([]types.Datum, len(slots)+1)
+	var encoded []byte
 	for _, read := range reads {
 		for hasMore := true; hasMore; {
-			results, err := e.environment.Txn.Read(e.environment.StatementContext, []kv.Read{read}, options)
+			results, err := e.environment.Txn.Read(e.environment.StatementContext, []kv.Read{read}, kv.ReadOptions{Before: before})
 			if err != nil {
 				return nil, err
 			}
 			for _, pair := range results[0].Pairs {
-				for _, part := range [][]byte{pair.Key, pair.Value} {
-					digest.Write(binary.AppendUvarint(nil, uint64(len(part))))
-					digest.Write(part)
+				if decoder != nil {
+					if err := decoder.Decode(pair.Value, values); err != nil {
+						return nil, err
+					}
 				}
+				encoded = types.AppendValue(types.AppendValue(encoded[:0], types.NewBytes(pair.Key)), types.NewBytes(pair.RowKey))
+				for _, value := range values {
+					encoded = types.AppendValue(encoded, value)
+				}
+				digest.Write(encoded)
 			}
 			if err := e.meter.Step(1 + len(results[0].Pairs)); err != nil {
 				return nil, err
@@ -142,4 +166,27 @@ func (e *execution) digestReads(reads []kv.Read, options kv.ReadOptions) ([]byte
 		}
 	}
 	return digest.Sum(nil), nil
+}
+
+// fetchChecked is fetch for a reader with checkFetched. It bypasses the caches, which would hide how far the scan has come.
+func (r *pairReader) fetchChecked() error {
+	read, state := &r.reads[0], &r.states[0]
+	fetched, request := *read, *read
+	request.Limit = r.batchSize
+	results, err := r.execution.read([]kv.Read{request}, r.lock)
+	if err != nil {
+		return err
+	}
+	r.discard(state)
+	*state = readState{Result: results[0], size: results[0].GetMemorySize(), isComplete: !read.Advance(results[0])}
+	if err := r.memory.grow(state.size); err != nil {
+		return err
+	}
+	if !state.isComplete && read.Reverse {
+		fetched.Start = read.End
+	} else if !state.isComplete {
+		fetched.End = read.Start
+	}
+	r.growBatch()
+	return r.checkFetched(fetched)
 }

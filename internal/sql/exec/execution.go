@@ -57,7 +57,7 @@ type execution struct {
 	writtenTableOIDs []catalog.OID
 
 	// These are used while the instance is built.
-	observingCallCount int // The calls of set functions for which isObservedBy holds.
+	observingCallCount int // The calls of set functions for which isObservedBy holds, and the locks that refuse written rows.
 	subqueries         map[*plan.Expr]evaluator
 	commonTables       map[*plan.CommonTable]*commonTable
 	lookaheads         map[*plan.Lookahead]*lookahead

@@ -95,7 +95,7 @@ type rowBatcher struct {
 	isExhausted  bool
 
 	// A batch has one row if a set function must see the writes that its caller makes for the previous row. That
-	// function is either part of node, or the one whose query node belongs to.
+	// function is either part of node, or the one whose query node belongs to. So must a lock that refuses written rows.
 	execution        *execution
 	node             plan.Node
 	hasObservingCall bool
@@ -201,7 +201,7 @@ func (o *lookupJoin) fillBatch() (bool, error) {
 		return err
 	})
 	if err == nil {
-		err = o.inner.checkReads()
+		err = o.inner.checkReads(o.innerRowGoal)
 	}
 	o.inner.reader.start(o.innerRowGoal)
 	return hasRows && err == nil, err

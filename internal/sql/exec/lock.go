@@ -3,6 +3,7 @@ package exec
 import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // lockRows locks rows that were read without a lock. If one has changed since, the locking read fails with a
@@ -23,7 +24,10 @@ type lockRows struct {
 
 func (e *execution) buildLockRows(node *plan.LockRows) operator {
 	if node.Lock.Strength == plan.LockNone {
-		return &writtenRowFilter{e.build(node.Input), e, node.KeyColumn}
+		if node.RefusesWrittenRows {
+			e.observingCallCount++
+		}
+		return &writtenRowFilter{e.build(node.Input), e, node}
 	}
 	o := &lockRows{execution: e, node: node, input: e.newRowBatcher(node.Input, node.Columns)}
 	e.addCloser(func() { o.reads, o.results, e.candidatesSeenAt = resetSlice(o.reads), nil, 0 })
@@ -88,17 +92,20 @@ func (e *execution) isRowWritten(keyColumn plan.ColumnID, savepoint kv.Savepoint
 	return !key.IsNull() && e.environment.Txn.IsWrittenSince(key.GetBytes(), savepoint)
 }
 
-// writtenRowFilter implements plan.LockRows.SkipsWrittenRows for an input that has locked its rows.
+// writtenRowFilter implements plan.LockRows.SkipsWrittenRows and RefusesWrittenRows for an input that has locked its rows.
 type writtenRowFilter struct {
 	operator
 	execution *execution
-	keyColumn plan.ColumnID
+	node      *plan.LockRows
 }
 
 func (o *writtenRowFilter) next() (bool, error) {
 	for {
-		if hasRow, err := o.operator.next(); !hasRow || !o.execution.isRowWritten(o.keyColumn, o.execution.savepoint) {
+		if hasRow, err := o.operator.next(); !hasRow || !o.execution.isRowWritten(o.node.KeyColumn, o.execution.savepoint) {
 			return hasRow, err
+		} else if o.node.RefusesWrittenRows {
+			return false, sqlstate.Unsupportedf("a join with a locking query whose later rows the statement changes").
+				WithHint("Lock the rows in an earlier statement of the transaction, and remove the locking clause from this one.")
 		}
 	}
 }

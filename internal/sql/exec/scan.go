@@ -100,7 +100,7 @@ func (o *scan) open(rowGoal int) error {
 	if err := o.addReads(); err != nil {
 		return err
 	}
-	if err := o.checkReads(); err != nil {
+	if err := o.checkReads(rowGoal); err != nil {
 		return err
 	}
 	if o.reader.lock.LocksRows() {
@@ -111,7 +111,7 @@ func (o *scan) open(rowGoal int) error {
 		return nil
 	}
 	o.reader.start(getPairGoal(o.node, rowGoal))
-	if o.prefetcher != nil && o.reader.lock == kv.LockNone {
+	if o.prefetcher != nil && o.reader.lock == kv.LockNone && o.reader.checkFetched == nil {
 		return o.prefetcher.fillReader(&o.reader)
 	}
 	return nil
@@ -125,7 +125,7 @@ func (o *scan) openAfter(offset, rowGoal int) (skippedCount int, err error) {
 	if o.spans.followsEntries {
 		minSkippedCount = 64
 	}
-	if err := o.open(rowGoal); err != nil || offset < minSkippedCount || o.filter != nil ||
+	if err := o.open(rowGoal); err != nil || offset < minSkippedCount || o.filter != nil || o.reader.checkFetched != nil ||
 		o.prefetcher != nil || o.reader.lock != kv.LockNone || len(o.reader.reads) != 1 || o.spans.isPointLookup {
 		return 0, err
 	}

@@ -52,11 +52,13 @@ type pairReader struct {
 	// keyedTable is the result of findKeyedTable.
 	keyedTable *catalog.Table
 	// onFetch, if set, is called before each request.
-	onFetch   func()
-	reads     []kv.Read
-	states    []readState // Parallels reads.
-	current   int         // The read whose pairs are being returned.
-	batchSize int         // The Limit of the next request's scans, or 0.
+	onFetch func()
+	// checkFetched, if set until the next reset, receives each part of the sole read before its pairs are returned.
+	checkFetched func(fetched kv.Read) error
+	reads        []kv.Read
+	states       []readState // Parallels reads.
+	current      int         // The read whose pairs are being returned.
+	batchSize    int         // The Limit of the next request's scans, or 0.
 	// maxReadCount bounds the reads of the next request.
 	maxReadCount int
 	request      []kv.Read
@@ -80,7 +82,7 @@ func (s *readState) isPending() bool { return !s.isComplete && s.GetRowCount() =
 // reset drops the reads and their results.
 func (r *pairReader) reset() {
 	r.reads, r.states, r.request = resetSlice(r.reads), resetSlice(r.states), resetSlice(r.request)
-	r.unpacked.Value = nil
+	r.unpacked.Value, r.checkFetched = nil, nil
 	if r.substitute != nil {
 		r.substitute.reset()
 	}
@@ -142,6 +144,9 @@ func (r *pairReader) discard(state *readState) {
 
 // fetch continues the current read and the later ones that have nothing buffered.
 func (r *pairReader) fetch() error {
+	if r.checkFetched != nil {
+		return r.fetchChecked()
+	}
 	window := r.states[r.current:min(r.current+r.maxReadCount, len(r.states))]
 	if r.cache != nil && r.cache.isComplete {
 		r.cache.answer(r.reads[r.current:], window)

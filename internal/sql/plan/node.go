@@ -413,6 +413,8 @@ type LockRows struct {
 	// SkipsWrittenRows omits the rows that the transaction has written since the statement started. Lock is then
 	// zero if Input has locked the rows.
 	SkipsWrittenRows bool
+	// RefusesWrittenRows fails the statement at such a row instead. Lock is then empty.
+	RefusesWrittenRows bool
 }
 
 func (n *LockRows) GetStructure() Structure {

@@ -27,11 +27,13 @@ type planner struct {
 	keepsWrittenRows bool
 	// joinedTables has the common tables that are read where keepsWrittenRows is set.
 	joinedTables map[*plan.CommonTable]bool
+	// guardedSources has the locked tables for which plan.LockRows.RefusesWrittenRows is set.
+	guardedSources map[*plan.Source]bool
 }
 
 func newPlanner(b *binder.Binder) *planner {
 	return &planner{Binder: b, indexes: map[*plan.Source][]*boundIndex{}, groupKeys: map[*plan.Query][]plan.Projection{},
-		joinedTables: map[*plan.CommonTable]bool{}}
+		joinedTables: map[*plan.CommonTable]bool{}, guardedSources: map[*plan.Source]bool{}}
 }
 
 // swapKeepsWrittenRows sets keepsWrittenRows, and returns its previous value.
@@ -77,6 +79,7 @@ func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r reques
 		unordered.isOrdered = false
 		return unordered
 	}
+	p.guardLockedInputs(query)
 	q := &queryPlanner{planner: p, query: query}
 	for i, target := range query.Targets {
 		q.pendingTargets = append(q.pendingTargets, plan.Projection{Column: outputs[i], Expr: target.Expr})
@@ -484,6 +487,11 @@ func (q *queryPlanner) addLocks() {
 		markLockCandidates(q.node, source)
 		q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, Lock: source.Lock, ProtectedColumns: listKeyShareColumns(source),
 			SkipsWrittenRows: skipsWrittenRows}
+	})
+	q.query.From.VisitLeaves(func(source *plan.Source) {
+		if q.guardedSources[source] && !q.skipsWrittenRows(q.query) {
+			q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, RefusesWrittenRows: true}
+		}
 	})
 	if filtersAfterTargets {
 		// The locks come first, so that no function runs for a row that SKIP LOCKED passes.
