@@ -245,6 +245,13 @@ func (b *Binder) recordPossibleWrite(s *scope) {
 	}
 }
 
+// recordStableCall sets plan.Query.CallsStableRoutine in s, which may be nil, and the scopes that enclose it.
+func (s *scope) recordStableCall() {
+	for ; s != nil; s = s.parent {
+		s.query.CallsStableRoutine = true
+	}
+}
+
 // bindStatement binds a SELECT, INSERT, UPDATE or DELETE, and resolves its untyped result columns to text.
 func (b *Binder) bindStatement(parent *scope, node *pg.Node) *plan.Query {
 	query := b.bindUnresolvedStatement(parent, node)

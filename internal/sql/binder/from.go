@@ -112,6 +112,9 @@ func (b *Binder) bindNamedRelation(s *scope, name *pg.RangeVar) (*plan.Source, *
 	}
 	source, result := b.bindTable(b.resolveTable(name), name.Alias)
 	// A view is bound outside of s.
+	if source.Query != nil && source.Query.CallsStableRoutine {
+		s.recordStableCall()
+	}
 	if source.IsVolatile() {
 		b.recordVolatility(s, builtins.Volatile)
 		if source.Query.CanWrite {

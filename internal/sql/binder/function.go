@@ -66,9 +66,8 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 		}
 		if function.Volatility == catalog.Volatile {
 			b.recordPossibleWrite(s)
-		}
-		for level := s; level != nil && function.Volatility == catalog.Stable; level = level.parent {
-			level.query.CallsStableRoutine = true
+		} else if function.Volatility == catalog.Stable {
+			s.recordStableCall()
 		}
 		args = b.arrangeUserArguments(function, call, site, args)
 		// A default is bound outside of s.

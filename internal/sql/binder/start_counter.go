@@ -2,12 +2,12 @@ package binder
 
 import "github.com/baltra/baltradb/internal/sql/plan"
 
-// addStartDependency makes query, which s encloses, depend on a new outer row if it is volatile and correlated only with
-// levels above s. It then runs once for each such row, even for equal values, like an InitPlan of PostgreSQL. It reports
-// whether that applies.
+// addStartDependency makes query, which s encloses, depend on a new outer row if it is volatile or calls a STABLE
+// routine, and is correlated only with levels above s. It then runs once for each such row, even for equal values, like an
+// InitPlan of PostgreSQL. It reports whether that applies.
 func (b *Binder) addStartDependency(s *scope, query *plan.Query) bool {
 	columns := query.OuterColumns.Subtract(b.startCounters)
-	if !query.IsVolatile || columns.IsEmpty() || !columns.IsSubsetOf(s.query.OuterColumns) {
+	if !query.IsVolatile && !query.CallsStableRoutine || columns.IsEmpty() || !columns.IsSubsetOf(s.query.OuterColumns) {
 		return false
 	}
 	// The query of owner starts once for each row of the innermost level that columns belong to.

@@ -121,6 +121,9 @@ func (b *Binder) bindCommonTableReference(s *scope, entry *commonTableEntry) *pl
 	if table.Query.Mutation != nil || table.Query.CanWrite {
 		b.recordPossibleWrite(s)
 	}
+	if table.Query.CallsStableRoutine {
+		s.recordStableCall()
+	}
 	s.recordOuterColumns(entry.scope, table.Query.OuterColumns)
 	return &plan.Source{Kind: plan.SourceCommonTable, CommonTable: table, Columns: b.copyTargetRegisters(table, table.Query),
 		OuterColumns: table.Query.OuterColumns}

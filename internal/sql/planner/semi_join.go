@@ -19,7 +19,7 @@ func (j *joinPlanner) addSemiJoin(condition *plan.Expr) bool {
 		return false
 	}
 	query := condition.Subquery.Query
-	if query.From == nil || query.IsVolatile || query.IsGrouped() || query.Offset != nil || len(query.SetFunctions) > 0 ||
+	if query.From == nil || query.IsVolatile || query.StartCounter != 0 || query.IsGrouped() || query.Offset != nil || len(query.SetFunctions) > 0 ||
 		len(j.items) == binder.MaxJoinItemCount {
 		return false
 	}
