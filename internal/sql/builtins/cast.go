@@ -107,13 +107,14 @@ func newTextConversion(source, target *sqlType) Cast {
 }
 
 // NewVectorCast converts an ARRAY constructor to target, an oidvector or an int2vector. Other arrays have no such cast.
+// As in PostgreSQL, the result keeps the lower bound 1.
 func NewVectorCast(target *sqlType) Cast {
 	return Cast{Eval: func(_ *Context, a datum) (datum, error) {
 		array := a.GetArray()
-		if len(array.Dimensions) > 1 || slices.ContainsFunc(array.Elements, datum.IsNull) {
+		if len(array.Dimensions) != 1 || slices.ContainsFunc(array.Elements, datum.IsNull) {
 			return types.Null, sqlstate.Errorf(sqlstate.DatatypeMismatch, "array is not a valid %s", target)
 		}
-		return types.NewVector(array.Elements), nil
+		return a, nil
 	}}
 }
 

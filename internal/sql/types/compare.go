@@ -73,7 +73,7 @@ func (t *Type) CompareNullable(a, b Datum) int {
 
 func (t *Type) compareArrays(a, b Datum) int {
 	x, y := a.GetArray(), b.GetArray()
-	if order := slices.CompareFunc(x.Elements, y.Elements, t.Element.CompareNullable); order != 0 {
+	if order := slices.CompareFunc(x.Elements, y.Elements, t.Element.CompareNullable); order != 0 || t.Is(OidVector) {
 		return order
 	}
 	return cmp.Or(cmp.Compare(len(x.Dimensions), len(y.Dimensions)),

@@ -65,6 +65,10 @@ func (t *Type) appendAscendingKey(key []byte, d Datum) []byte {
 		days, microseconds := d.GetInterval().Normalize()
 		return fields.AppendIntKey(fields.AppendIntKey(key, days), microseconds)
 	case kindArray:
+		if t.Is(OidVector) {
+			// Its lower bound, which is 1 in the result of a constructor, does not affect equality.
+			d = NewVector(d.GetArray().Elements)
+		}
 		return t.appendArrayKey(append(key, keyValue), d.GetArray())
 	case kindRecord:
 		key = append(key, keyValue)
