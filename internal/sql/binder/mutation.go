@@ -66,6 +66,7 @@ func (m *mutationBinder) bindTarget(statement mutationStatement, action string, 
 	m.location = 0
 	m.resolveViews(events)
 	m.check(CheckWritable(m.table))
+	m.TargetTables = append(m.TargetTables, m.target, m.table)
 	var err error
 	m.base.Target, err = m.tables.bindTable(m.table)
 	m.check(err)

@@ -1,12 +1,14 @@
 package binder
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -19,12 +21,12 @@ func (m *mutationBinder) bindConflictAction(clause *pg.OnConflictClause) *plan.C
 	}
 	action := &plan.ConflictAction{}
 	action.Arbiters, action.ArbiterConditions = m.inferArbiters(clause.Infer)
+	if isUpdate && slices.ContainsFunc(action.Arbiters, func(index *catalog.Index) bool { return index.Constraint == catalog.ConstraintExclusion }) {
+		m.failf(sqlstate.WrongObjectType, "ON CONFLICT DO UPDATE not supported with exclusion constraints")
+	}
 	for _, index := range slices.Clone(action.Arbiters) {
 		if !index.Deferrable {
 			continue
-		}
-		if clause.Infer != nil {
-			m.Fail(plan.NewDeferrableArbiterError())
 		}
 		// PostgreSQL tries the indexes in the order of their creation, and fails when it reaches this one.
 		action.Arbiters = slices.DeleteFunc(action.Arbiters, func(other *catalog.Index) bool { return other.OID >= index.OID })
@@ -33,9 +35,6 @@ func (m *mutationBinder) bindConflictAction(clause *pg.OnConflictClause) *plan.C
 	action.Exclusions, action.Arbiters = plan.Partition(action.Arbiters, (*catalog.Index).IsCheckedLater)
 	if !isUpdate {
 		return action
-	}
-	if len(action.Exclusions) > 0 {
-		m.failf(sqlstate.WrongObjectType, "ON CONFLICT DO UPDATE not supported with exclusion constraints")
 	}
 	var excluded *relation
 	excluded, action.Excluded = m.newTableRelation(m.table, "excluded")
@@ -66,6 +65,10 @@ func (m *mutationBinder) inferArbiters(clause *pg.InferClause) ([]*catalog.Index
 			return true
 		}
 		proof := m.inferIndex(index, keys, condition)
+		if proof != nil && m.Options.HasOpaqueParameters {
+			// The error belongs to the call, and not to CREATE FUNCTION.
+			proof = cmp.Or(dropParameterProofs(proof), plan.NewConstant(types.NewBool(false), types.Bool))
+		}
 		if proof != nil && proof != proven {
 			arbiterConditions[index] = proof
 		}
@@ -76,6 +79,19 @@ func (m *mutationBinder) inferArbiters(clause *pg.InferClause) ([]*catalog.Index
 		m.Fail(plan.NewMissingArbiterError())
 	}
 	return arbiters, arbiterConditions
+}
+
+// dropParameterProofs returns what remains of proof if no step can rely on the value of a parameter.
+func dropParameterProofs(proof *plan.Expr) *plan.Expr {
+	switch {
+	case proof.Kind == plan.ExprAnd:
+		return proveAll(proof.Args, dropParameterProofs)
+	case proof.Kind == plan.ExprOr:
+		return proveAny(proof.Args, dropParameterProofs)
+	case proof.ContainsKind(plan.ExprParameter):
+		return nil
+	}
+	return proof
 }
 
 func (m *mutationBinder) resolveArbiterConstraint(name string) *catalog.Index {

@@ -282,17 +282,35 @@ func (e *Executor) planQuery(p *portal.Portal, source *compiler.Statement, node 
 	return e.Compiler.GetPlan(source, node, declared)
 }
 
-func isTemporary(table *catalog.Table) bool { return catalog.IsTemporary(table.OID) }
+func isPermanent(table *catalog.Table) bool { return !catalog.IsTemporary(table.OID) }
 
-// checkAccessMode rejects a statement that writes or locks rows in a read-only transaction, whatever rows it matches.
+// checkAccessMode rejects a statement that writes or locks rows of a permanent relation in a read-only transaction, whatever rows it matches.
 func (e *Executor) checkAccessMode(command string, compiled *exec.Statement) error {
-	// The runner checks each write of a statement that may change only temporary tables.
-	if e.Runner.IsReadOnly() && (compiled.Explain == nil || compiled.Explain.Analyze) && !slices.ContainsFunc(compiled.Tables, isTemporary) {
-		if compiled.ModifiesData {
+	if e.Runner.IsReadOnly() && (compiled.Explain == nil || compiled.Explain.Analyze) {
+		if slices.ContainsFunc(compiled.TargetTables, isPermanent) {
 			return e.Runner.CheckWritable(command)
-		} else if compiled.LocksRows && len(compiled.LockedTables) > 0 {
+		} else if slices.ContainsFunc(compiled.LockedTables, isPermanent) {
 			return e.Runner.CheckWritable("SELECT FOR UPDATE")
 		}
+	}
+	return nil
+}
+
+// checkCopyAccessMode is checkAccessMode for COPY.
+func (e *Executor) checkCopyAccessMode(source *compiler.Statement, node *pg.CopyStmt) error {
+	switch {
+	case !e.Runner.IsReadOnly():
+	case node.IsFrom:
+		target := e.environment.Catalog.FindRelation(e.environment.SearchPath, node.Relation.Schemaname, node.Relation.Relname)
+		if target.Table == nil || isPermanent(target.Table) {
+			return e.Runner.CheckWritable("COPY FROM")
+		}
+	case node.Query != nil:
+		compiled, err := e.Compiler.GetPlan(source, node.Query, compiler.NoParameters)
+		if err != nil {
+			return err
+		}
+		return e.checkAccessMode(getStatementName(node.Query), compiled)
 	}
 	return nil
 }

@@ -182,10 +182,10 @@ func (e *Executor) executeCopy(source *compiler.Statement, node *pg.CopyStmt) (i
 		return 0, sqlstate.Unsupportedf("COPY over HTTP")
 	}
 	e.Runner.BeginQuery()
+	if err := e.checkCopyAccessMode(source, node); err != nil {
+		return 0, err
+	}
 	if node.IsFrom {
-		if err := e.Runner.CheckWritable("COPY FROM"); err != nil {
-			return 0, err
-		}
 		e.Runner.DescribeCopyFrom()
 	}
 	options, err := e.Compiler.MakePlanOptions(source, compiler.NoParameters)

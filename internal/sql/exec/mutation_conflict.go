@@ -57,7 +57,7 @@ func (r *conflictResolver) selectArbiters() error {
 			r.arbiters = append(r.arbiters, index)
 		}
 	}
-	if len(r.arbiters) == 0 && len(r.action.Arbiters) > 0 {
+	if len(r.arbiters) == 0 && len(r.action.Arbiters) > 0 && !r.action.RequiresConflict {
 		return plan.NewMissingArbiterError()
 	}
 	return nil

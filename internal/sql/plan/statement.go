@@ -26,6 +26,8 @@ type Options struct {
 	ForbidParameters bool
 	// IsStoredText is set by ForStoredText. An earlier release may have written the text.
 	IsStoredText bool
+	// HasOpaqueParameters is set in an SQL function, which PostgreSQL plans without the values of its parameters.
+	HasOpaqueParameters bool
 	// IsCursor is set for a query whose transaction can write between two of its rows.
 	IsCursor bool
 	// LookupSystemFunctions, if set, returns further functions of pg_catalog with the given name.
@@ -88,6 +90,8 @@ type Binding struct {
 	FunctionOIDs []catalog.OID
 	// ModifiesData is set if there is an INSERT, UPDATE or DELETE at any level.
 	ModifiesData bool
+	// TargetTables lists the tables and views that those statements name, and the tables behind such views.
+	TargetTables []*catalog.Table
 	// LocksRows is set if there is a locking clause at any level.
 	LocksRows bool
 	// LockedTables lists the tables and views to which those clauses apply.

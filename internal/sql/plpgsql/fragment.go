@@ -218,7 +218,7 @@ func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes
 	}
 	options.ResultTypes, options.ParameterTypes, options.ResolveVariable = resultTypes, arguments.Types, arguments.ResolveVariable
 	if f.program.function.Language == catalog.LanguageSQL {
-		options.ResultRowType = f.program.resultType
+		options.ResultRowType, options.HasOpaqueParameters = f.program.resultType, true
 	}
 	planned, err := compileQuery(options, source.node)
 	if fieldErr != nil && sqlstate.HasCode(err, sqlstate.UndefinedTable) {
