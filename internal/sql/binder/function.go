@@ -64,9 +64,10 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 		if !slices.Contains(b.FunctionOIDs, function.OID) {
 			b.FunctionOIDs = append(b.FunctionOIDs, function.OID)
 		}
-		if function.Volatility == catalog.Volatile {
+		switch function.Volatility {
+		case catalog.Volatile:
 			b.recordPossibleWrite(s)
-		} else if function.Volatility == catalog.Stable {
+		case catalog.Stable:
 			s.recordStableCall()
 		}
 		args = b.arrangeUserArguments(function, call, site, args)
