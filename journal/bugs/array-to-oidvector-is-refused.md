@@ -6,6 +6,6 @@
 
 **Cause.** No array had that cast.
 
-**Fix.** The constructor has it. The result starts at subscript 0, so that it equals the catalog's values.
+**Fix.** The constructor has it. Its first version had [other subscripts](vector-constructor-starts-at-zero.md).
 
 **Tests.** `TestSQL/types/vector_constructor`.

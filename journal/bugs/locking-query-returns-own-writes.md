@@ -12,9 +12,7 @@ began. Only cursors had that filter, and they applied it before the select list.
 Locking first keeps a function from running for the rows that `SKIP LOCKED` passes, which was the objection to copying PostgreSQL's order.
 A batch of locks notes for each row whether it was written before it was read, so that the conditions of later rows do not count.
 
-A locking input of a join or of `IN` keeps its rows, unless it writes them itself. There PostgreSQL's result depends on its plan: a hash join locks
-all rows before the first write. A job queue such as `UPDATE ... FROM (SELECT ... FOR UPDATE SKIP LOCKED)` relies on that result.
-The source of `MERGE` is such an input: PostgreSQL 17 skipped its changed rows under a nested loop or a hash join, and kept them under a merge join.
+A locking input of a join or of `MERGE` has [its own entry](locking-join-input-keeps-changed-rows.md).
 
 The first version missed `INSERT ... SELECT ... FOR UPDATE ON CONFLICT DO UPDATE`, which read a batch of source rows before its first update. It now reads
 one row at a time if it locks its own target, or if an update of the target runs a user's function.

@@ -25,5 +25,4 @@ A `MERGE` over such a function locks row by row, and a join on the written table
 
 **Tests.** `TestSetFunctionNeverMissesWritesBehindABatch`, `TestSetFunctionReadsRowsThatItsCallerHasNotWritten`, `TestSetFunctionNeverMissesWritesOfItsCaller`. The last replaces the script sql/set_function_misses_callers_inserts, which expected PostgreSQL's rows.
 
-**Open.** The refusal compares whole rows, so it also hits a function that reads only columns that its caller leaves unchanged
-(test/bugs/sql/update_from_distinct_set_function_gets_0A000). An independent tester (a model) found this regression. No fix was tried; the refusal stays, since it replaces wrong rows.
+Two regressions of this fix have their own entries: [unread columns](set-function-refused-for-unread-column.md) and [unread rows](set-function-check-reads-whole-range.md).

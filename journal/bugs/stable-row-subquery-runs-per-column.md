@@ -8,8 +8,4 @@
 
 **Fix.** Both store it.
 
-**Not changed.** A correlated subquery can reuse the result of a `STABLE` function inside a view, a `WITH` query or a nested subquery for equal
-outer values. A function that is stable gives the same result. Repeating the call would need the start counters of volatile queries, which
-prevent the conversion of `EXISTS` into a join.
-
 **Tests.** test/bugs/sql/stable_row_subquery_runs_per_column.

@@ -1,0 +1,4 @@
+-- PostgreSQL takes no sequence value for the rows after the one that fails.
+CREATE TABLE t (id serial, n int CHECK (n > 0));
+INSERT INTO t (n) VALUES (0), (1), (2);
+INSERT INTO t (n) VALUES (1) RETURNING id;
