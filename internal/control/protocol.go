@@ -94,6 +94,8 @@ type NodeReport struct {
 	HotDatabases []HotDatabase
 	// Throttles holds the databases that the node has refused lately.
 	Throttles []kv.Throttle
+	// IsDiscovering means that the node has just started, so gossip may still lack running nodes.
+	IsDiscovering bool
 }
 
 // CheckResult is the outcome of comparing one range's replicas.

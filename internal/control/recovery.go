@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/rpc"
 )
 
 var (
@@ -19,8 +22,12 @@ var (
 	ErrRecoveryRefused = errors.New("range was not recovered")
 )
 
-// maxGenerationLag is far below what a forced recovery adds to a generation.
-const maxGenerationLag = 1 << 20
+const (
+	// maxGenerationLag is far below what a forced recovery adds to a generation.
+	maxGenerationLag = 1 << 20
+	// memberWaitTimeout leaves half of an admin request's time for the recovery.
+	memberWaitTimeout, memberPollInterval = 15 * time.Second, 250 * time.Millisecond
+)
 
 // survivor is a replica that answered.
 type survivor struct {
@@ -32,6 +39,9 @@ type survivor struct {
 // ranges that then hold its keys. Commits that only the lost replicas had are lost. The caller guarantees that those
 // never run again: together they would be a second majority.
 func (c *Client) RecoverRange(ctx context.Context, rangeID kv.RangeID) ([]Range, error) {
+	if err := c.waitForMembers(ctx); err != nil {
+		return nil, err
+	}
 	ranges, err := c.ListRanges(ctx, keys.ClusterSpan, 0)
 	if err != nil {
 		return nil, err
@@ -54,6 +64,40 @@ func (c *Client) RecoverRange(ctx context.Context, rangeID kv.RangeID) ([]Range,
 		remaining.Start = recovered.Descriptor.Span.End
 	}
 	return c.ListRanges(ctx, span, 0)
+}
+
+// waitForMembers returns once gossip has had the time to find the running nodes, and each live one answers. A recovery discards the
+// newer replicas of a node that it misses.
+func (c *Client) waitForMembers(ctx context.Context) error {
+	for deadline := time.Now().Add(memberWaitTimeout); ; {
+		members, reports, err := c.collectReports(ctx)
+		if err != nil {
+			return err
+		}
+		err = checkRunningMembersAnswered(c.endpoint, members, reports)
+		for nodeID, report := range reports {
+			if report.IsDiscovering {
+				err = fmt.Errorf("%w: node %d has just started, so nodes with newer replicas may not have found it; repeat the command", ErrRecoveryRefused, nodeID)
+			}
+		}
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+		if err := clock.SystemRuntime.Sleep(ctx, memberPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// checkRunningMembersAnswered ignores a process that has exited, which gossip takes seconds to notice.
+func checkRunningMembersAnswered[Reply any](endpoint *rpc.Endpoint, members []Node, replies map[kv.NodeID]Reply) error {
+	for _, member := range members {
+		if _, hasAnswered := replies[member.NodeID]; member.IsLive && !hasAnswered && !endpoint.IsPortClosed(member.Address) {
+			return fmt.Errorf("%w: node %d at %s may have newer replicas, and does not answer although gossip lists it as live; "+
+				"repair its link to the query node or stop it, and repeat the command", ErrRecoveryRefused, member.NodeID, member.Address)
+		}
+	}
+	return nil
 }
 
 // recoverRangeOfKey recovers the range of key, and waits for its leader. listed holds all ranges.
@@ -85,6 +129,9 @@ func (c *Client) recoverNextReplica(ctx context.Context, listed []Range, key []b
 	}
 	// The range map may name too few nodes, or only lost ones, so every node is asked.
 	replies := callNodes(ctx, c, members, ListSurvivorsProcedure, keys.ClusterSpan)
+	if err := checkRunningMembersAnswered(c.endpoint, members, replies); err != nil {
+		return nil, err
+	}
 	var survivors []survivor
 	for _, member := range members {
 		for _, report := range replies[member.NodeID] {

@@ -1,12 +1,14 @@
 package control
 
 import (
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/rpc"
 )
 
 // makeSurvivorOfRange returns a replica whose log grows with its generation.
@@ -74,4 +76,19 @@ func TestUnsplitSurvivorIsRefusedOnlyIfItsRangeNeedsItsVote(t *testing.T) {
 	chosen, err := chooseSurvivor(listed, []survivor{unsplit, left}, []byte("p"))
 	require.NoError(t, err)
 	require.Equal(t, unsplit, chosen)
+}
+
+func TestRecoveryIsRefusedWhileARunningMemberDoesNotAnswer(t *testing.T) {
+	endpoint := rpc.NewEndpoint(rpc.Config{})
+	defer endpoint.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	address := listener.Addr().String()
+	members := []Node{{NodeID: 1, Address: address}, {NodeID: 2, Address: address, IsLive: true}, {NodeID: 3, Address: address, IsLive: true}}
+	replies := map[kv.NodeID][]ReplicaReport{2: nil}
+	err = checkRunningMembersAnswered(endpoint, members, replies)
+	require.ErrorIs(t, err, ErrRecoveryRefused)
+	require.ErrorContains(t, err, "node 3")
+	require.NoError(t, listener.Close())
+	require.NoError(t, checkRunningMembersAnswered(endpoint, members, replies))
 }

@@ -31,6 +31,10 @@ const (
 	rejoinInterval = time.Second
 	// rejoinNodeCount is the expected number of nodes that make such an attempt per interval.
 	rejoinNodeCount = 4
+	// maxRejoinAddressCount bounds the addresses of one attempt.
+	maxRejoinAddressCount = 8
+	// discoveryPeriod is the time in which the running nodes that have the address of a starting one reach it.
+	discoveryPeriod = 5 * rejoinInterval
 	// seedTimeout is how long a starting node waits for one join address before it also tries the next.
 	seedTimeout = 300 * time.Millisecond
 	// seedRejoinPeriod is the expected number of attempts between two that consider the join addresses.
@@ -108,7 +112,7 @@ func Start(config Config) (*Gossip, error) {
 	// The address is part of the name, because memberlist refuses a known name at a new address.
 	options.Name = fmt.Sprintf("%d@%s", g.local.NodeID, g.transport.advertised)
 	options.Label = config.ClusterID
-	options.Transport, options.Delegate, options.Events = g.transport, delegate{g}, delegate{g}
+	options.Transport, options.Delegate, options.Events, options.Ping = g.transport, delegate{g}, delegate{g}, delegate{g}
 	options.Logger = slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug)
 	options.IndirectChecks, options.TCPTimeout = indirectCheckCount, 3*time.Second
 	options.EnableCompression = false
@@ -146,6 +150,9 @@ func (g *Gossip) GetView() *View {
 	g.view.Store(view)
 	return view
 }
+
+// IsDiscovering reports whether this node has started so recently that running nodes may not have found it yet.
+func (g *Gossip) IsDiscovering() bool { return time.Since(g.startedAt) < discoveryPeriod }
 
 // UpdateLocal changes this node's flags, and waits briefly for the change to spread.
 func (g *Gossip) UpdateLocal(update func(local *Member)) {
@@ -218,15 +225,18 @@ func (g *Gossip) runRejoins(ctx context.Context) {
 		if rand.IntN(max(1, g.list.NumMembers())) >= rejoinNodeCount {
 			continue
 		}
-		if addresses := g.listRejoinAddresses(); len(addresses) > 0 {
-			go g.joinAddress(addresses[rand.IntN(len(addresses))])
+		for _, address := range g.listRejoinAddresses() {
+			go g.joinAddress(address)
 		}
 	}
 }
 
-// listRejoinAddresses returns the candidates for one attempt of runRejoins.
+// listRejoinAddresses returns the addresses of one attempt of runRejoins.
 func (g *Gossip) listRejoinAddresses() []string {
-	return append(listMissingAddresses(g.GetView(), g.config.JoinAddresses), g.listUnreachedJoinAddresses()...)
+	addresses := append(listMissingAddresses(g.GetView(), g.config.JoinAddresses), g.listUnreachedJoinAddresses()...)
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
+	return addresses[:min(len(addresses), maxRejoinAddressCount)]
 }
 
 // listUnreachedJoinAddresses returns those whose node may have been down since before this one joined. Neither then knows the
@@ -297,7 +307,7 @@ func (g *Gossip) selectInstanceLocked(observed Member, isLive bool) Member {
 	return instances[len(instances)-1]
 }
 
-// delegate implements memberlist's Delegate and EventDelegate.
+// delegate implements memberlist's Delegate, EventDelegate and PingDelegate.
 type delegate struct{ gossip *Gossip }
 
 func (d delegate) NodeMeta(int) []byte {
@@ -312,6 +322,18 @@ func (d delegate) NotifyUpdate(node *memberlist.Node) { d.gossip.observeNode(nod
 func (d delegate) NotifyLeave(node *memberlist.Node)  { d.gossip.observeNode(node, false) }
 func (delegate) NotifyMsg([]byte)                     {}
 func (delegate) GetBroadcasts(_, _ int) [][]byte      { return nil }
+
+func (d delegate) AckPayload() []byte {
+	return binary.AppendUvarint(nil, d.gossip.config.Local.StartID)
+}
+
+// NotifyPingComplete joins a node that has restarted before its failure was noticed. If its join addresses are down, it knows no member.
+func (d delegate) NotifyPingComplete(node *memberlist.Node, _ time.Duration, payload []byte) {
+	var member Member
+	if startID, length := binary.Uvarint(payload); length > 0 && json.Unmarshal(node.Meta, &member) == nil && startID != member.StartID {
+		go d.gossip.joinAddress(member.Address)
+	}
+}
 
 func (d delegate) LocalState(bool) []byte {
 	if d.gossip.config.VersionClock == nil {

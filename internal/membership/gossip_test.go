@@ -2,6 +2,7 @@ package membership
 
 import (
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -185,4 +186,29 @@ func TestJoiningNodeLearnsTheVersionClock(t *testing.T) {
 	first, _ := startMemberWithClock(t, 1, "127.0.0.1:0", &running)
 	startMemberWithClock(t, 2, "127.0.0.1:0", &restarted, first.config.Local.Address)
 	require.Eventually(t, func() bool { return restarted.GetVersionClock() == 1<<40 }, time.Minute, 10*time.Millisecond)
+}
+
+func TestEveryMemberThatIsDownIsTriedUpToALimit(t *testing.T) {
+	gossip := &Gossip{}
+	members := []Member{{NodeID: 1, Address: "1", IsLive: true}}
+	var expected []string
+	for nodeID := kv.NodeID(2); nodeID < 2*maxRejoinAddressCount; nodeID++ {
+		members, expected = append(members, Member{NodeID: nodeID, Address: fmt.Sprint(nodeID)}), append(expected, fmt.Sprint(nodeID))
+		gossip.view.Store(NewView(members))
+		addresses := gossip.listRejoinAddresses()
+		require.Len(t, addresses, min(len(expected), maxRejoinAddressCount))
+		require.Subset(t, expected, addresses)
+	}
+}
+
+// The restarted node has no join address, and answers the probes of its former start.
+func TestProbeOfARestartedNodeJoinsIt(t *testing.T) {
+	prober, _ := startMember(t, 1, "127.0.0.1:0")
+	restarted, _ := startMember(t, 2, "127.0.0.1:0")
+	former := restarted.config.Local
+	former.StartID++
+	metadata, err := json.Marshal(former)
+	require.NoError(t, err)
+	delegate{prober}.NotifyPingComplete(&memberlist.Node{Meta: metadata}, 0, delegate{restarted}.AckPayload())
+	waitForMember(t, restarted, 1, func(member Member) bool { return member.IsLive })
 }

@@ -24,17 +24,23 @@ func (p *Peer) checkExit() {
 	if handler == nil || p.target.Lane != LaneHeartbeat {
 		return
 	}
-	dialer := net.Dialer{Timeout: e.config.PingTimeout}
 	for _, delay := range exitCheckDelays {
 		if clock.SystemRuntime.Sleep(e.ctx, delay) != nil {
 			return
 		}
-		probe, err := dialer.DialContext(e.ctx, "tcp", e.MapAddress(p.target.Address))
-		if errors.Is(err, syscall.ECONNREFUSED) {
+		if e.IsPortClosed(p.target.Address) {
 			(*handler)(p.target.NodeID)
 			return
-		} else if err == nil {
-			probe.Close()
 		}
 	}
+}
+
+// IsPortClosed reports whether the host of address refuses a new connection, so that no process listens there.
+func (e *Endpoint) IsPortClosed(address string) bool {
+	dialer := net.Dialer{Timeout: e.config.PingTimeout}
+	probe, err := dialer.DialContext(e.ctx, "tcp", e.MapAddress(address))
+	if err == nil {
+		probe.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }

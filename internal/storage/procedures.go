@@ -80,7 +80,7 @@ func (n *node) handleGetReport(context.Context, control.None) (control.NodeRepor
 	}
 	return control.NodeReport{
 		Nodes: append(n.queryNodes.listNodes(), local), HotDatabases: n.controller.ListHotDatabases(maxReportedDatabaseCount),
-		Throttles: n.server.ListThrottles(),
+		Throttles: n.server.ListThrottles(), IsDiscovering: n.gossip.IsDiscovering(),
 	}, nil
 }
 
