@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -121,14 +122,25 @@ func (s *Store) LoadDeletionStatus(ctx context.Context, name string, databaseID 
 	return DeletedByUnknownCluster, err
 }
 
-// RequireIdentity fails unless the store has one of storeIDs, or those are empty. The absence of a tombstone proves nothing
-// in another store, such as an empty mount point.
+// ErrUnknownStore means that a store may lack the tombstones of a replica's databases.
+var ErrUnknownStore = errors.New("the backup store is not the one to which the databases were uploaded")
+
+// RequireIdentity fails unless the store has one of storeIDs, an operator has marked it as the successor of one, or those are empty. The
+// absence of a tombstone proves nothing in another store, such as an empty mount point.
 func (s *Store) RequireIdentity(ctx context.Context, storeIDs []uint64) error {
 	listed, err := s.listStoreIDs(ctx)
-	if err == nil && len(storeIDs) > 0 && !hasCommonID(listed, storeIDs) {
-		return fmt.Errorf("the store has the identities %v, but the databases were uploaded to %v", listed, storeIDs)
+	if err != nil || len(storeIDs) == 0 || hasCommonID(listed, storeIDs) {
+		return err
 	}
-	return err
+	makeMarkerKey := func(storeID uint64) string { return fmt.Sprintf("%sreplaces-%d", s.clusterPrefix, storeID) }
+	for _, storeID := range storeIDs {
+		if exists, err := s.hasKey(ctx, makeMarkerKey(storeID)); exists || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it has the identities %v, and that one had %v; check --backup-url and the mount, or, if the cluster has changed or emptied its store, "+
+		"copy %s from the former one if it still exists, and create the empty object %s in this one; then repeat the command",
+		ErrUnknownStore, listed, storeIDs, tombstonePrefix, makeMarkerKey(slices.Min(storeIDs)))
 }
 
 // visitTombstones visits those of every cluster for the names with namePrefix.

@@ -78,6 +78,7 @@ type ReplicaReport struct {
 type RecoveryRequest struct {
 	Descriptor                          *kv.RangeDescriptor
 	OtherDescriptors, RoutedDescriptors []*kv.RangeDescriptor
+	AbsentNodeIDs                       []kv.NodeID
 }
 
 // HotDatabase is a database with its recent load.

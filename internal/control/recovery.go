@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kvclient/routing"
 	"github.com/baltra/baltradb/internal/rpc"
 )
 
@@ -138,11 +140,13 @@ func (c *Client) recoverNextReplica(ctx context.Context, listed []Range, key []b
 			survivors = append(survivors, survivor{member, report})
 		}
 	}
-	chosen, err := chooseSurvivor(listed, survivors, key)
+	chosen, err := chooseSurvivor(discountAbsentVoters(listed, replies), survivors, key)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
 	}
-	request := RecoveryRequest{Descriptor: chosen.Descriptor, OtherDescriptors: listOtherDescriptors(survivors, chosen)}
+	request := RecoveryRequest{
+		Descriptor: chosen.Descriptor, OtherDescriptors: listOtherDescriptors(survivors, chosen), AbsentNodeIDs: listAbsentNodes(chosen.Descriptor, replies),
+	}
 	for _, route := range c.router.ListRoutes(findAffectedSpan(survivors, chosen)) {
 		request.RoutedDescriptors = append(request.RoutedDescriptors, route.Descriptor)
 	}
@@ -151,6 +155,34 @@ func (c *Client) recoverNextReplica(ctx context.Context, listed []Range, key []b
 		return nil, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
 	}
 	return spans, err
+}
+
+// listAbsentNodes returns the members of descriptor that have answered without a replica of its start key. Such a node has been
+// removed, or waits for a snapshot. In both cases it has no commit of the range.
+func listAbsentNodes(descriptor *kv.RangeDescriptor, replies map[kv.NodeID][]ReplicaReport) (nodeIDs []kv.NodeID) {
+	holdsStart := func(report ReplicaReport) bool { return report.Descriptor.Span.Contains(descriptor.Span.Start) }
+	for _, member := range descriptor.Replicas {
+		if reply, hasAnswered := replies[member.NodeID]; hasAnswered && !slices.ContainsFunc(reply, holdsStart) {
+			nodeIDs = append(nodeIDs, member.NodeID)
+		}
+	}
+	return nodeIDs
+}
+
+// discountAbsentVoters returns a copy of listed in which the absent nodes of a range that does not serve are not live.
+func discountAbsentVoters(listed []Range, replies map[kv.NodeID][]ReplicaReport) []Range {
+	listed = slices.Clone(listed)
+	for index, other := range listed {
+		if other.isServing() || !other.hasLiveMajority() {
+			continue
+		}
+		presentReplies := maps.Clone(replies)
+		for _, nodeID := range listAbsentNodes(other.Descriptor, replies) {
+			delete(presentReplies, nodeID)
+		}
+		listed[index].LiveReplicaCount = makeRange(ReplicaReport{Route: routing.Route{Descriptor: other.Descriptor}}, false, presentReplies).LiveReplicaCount
+	}
+	return listed
 }
 
 // compareProgress orders two replicas of one range ID. Only the logs of one Raft group are comparable, and a recovery starts another.

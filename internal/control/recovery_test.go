@@ -92,3 +92,18 @@ func TestRecoveryIsRefusedWhileARunningMemberDoesNotAnswer(t *testing.T) {
 	require.NoError(t, listener.Close())
 	require.NoError(t, checkRunningMembersAnswered(endpoint, members, replies))
 }
+
+// The survivor on node 3 has missed the removal of node 1, which still has the right side of a later split. Node 2 is lost.
+func TestNodeWithoutAReplicaIsNoPartOfAMajority(t *testing.T) {
+	stale, right := makeSurvivorOfRange(3, 1, 5, "a", "z"), makeSurvivorOfRange(1, 2, 7, "h", "z")
+	replies := map[kv.NodeID][]ReplicaReport{3: {stale.ReplicaReport}, 1: {right.ReplicaReport}}
+	listed := []Range{makeRange(stale.ReplicaReport, false, replies)}
+	require.Equal(t, []kv.NodeID{1}, listAbsentNodes(stale.Descriptor, replies))
+	chosen, err := chooseSurvivor(discountAbsentVoters(listed, replies), []survivor{stale, right}, []byte("a"))
+	require.NoError(t, err)
+	require.Equal(t, stale, chosen)
+
+	replies[1] = []ReplicaReport{stale.ReplicaReport}
+	_, err = chooseSurvivor(discountAbsentVoters(listed, replies), []survivor{stale}, []byte("a"))
+	require.ErrorContains(t, err, "a majority of the replicas of range 1 answers")
+}

@@ -96,9 +96,11 @@ func (n *node) handleRecover(ctx context.Context, request control.RecoveryReques
 		}
 	}
 	statuses, err := n.findDeletedDatabases(ctx, descriptor)
-	if err != nil {
-		return nil, fmt.Errorf("node %d cannot read the tombstones of deleted databases; repair its access to the backup store, "+
-			"or restart it without --backup-url if that store is lost, and repeat the command: %w", n.id, err)
+	if errors.Is(err, backup.ErrUnknownStore) {
+		return nil, fmt.Errorf("node %d: %w", n.id, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("node %d cannot read the tombstones of deleted databases; repair its access to the backup store, or, if that store is lost, "+
+			"restart it without --backup-url, which returns the databases whose deletion it has missed; then repeat the command: %w", n.id, err)
 	}
 	isDeleted, err := selectOwnDeletions(statuses, n.getRecord().Identity.ClusterID)
 	if err != nil {
@@ -114,7 +116,7 @@ func (n *node) handleRecover(ctx context.Context, request control.RecoveryReques
 	}
 	recovery := replica.Recovery{
 		Descriptor: descriptor, OtherDescriptors: request.OtherDescriptors, RoutedDescriptors: request.RoutedDescriptors,
-		WallTime: time.Now(), MakeCommand: makeCommand, MeasureSpan: n.server.MeasureSpan,
+		AbsentNodeIDs: request.AbsentNodeIDs, WallTime: time.Now(), MakeCommand: makeCommand, MeasureSpan: n.server.MeasureSpan,
 	}
 	type result struct {
 		spans []keys.Span

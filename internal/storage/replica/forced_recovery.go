@@ -42,8 +42,10 @@ type Recovery struct {
 	OtherDescriptors []*kv.RangeDescriptor
 	// RoutedDescriptors are those of the range map. One may come from an earlier recovery whose replicas are lost too.
 	RoutedDescriptors []*kv.RangeDescriptor
-	WallTime          time.Time
-	MakeCommand       MakeRecoveryCommand
+	// AbsentNodeIDs are members of Descriptor that run without a replica of the range, so the local replica may have missed their removal.
+	AbsentNodeIDs []kv.NodeID
+	WallTime      time.Time
+	MakeCommand   MakeRecoveryCommand
 	// MeasureSpan returns the size of a part of the local replica.
 	MeasureSpan func(keys.Span) (int64, error)
 }
@@ -128,7 +130,9 @@ func (s *Store) RecoverRange(recovery Recovery, done func(recovered []keys.Span,
 		switch r := s.directory.byID[rangeID]; {
 		case s.isHalted.Load() || r == nil || !r.isInitialized() || r.descriptor.Generation != generation:
 			done(nil, fmt.Errorf("node %d has no replica of range %d at generation %d", s.config.NodeID, rangeID, generation))
-		case HasQuorum(r.descriptor, func(nodeID kv.NodeID) bool { return s.canVote(r, nodeID) }):
+		case HasQuorum(r.descriptor, func(nodeID kv.NodeID) bool {
+			return s.canVote(r, nodeID) && !slices.Contains(recovery.AbsentNodeIDs, nodeID)
+		}):
 			done(nil, fmt.Errorf("node %d reaches a majority of the replicas of range %d", s.config.NodeID, rangeID))
 		default:
 			recovered, err := s.recoverReplica(r, &recovery)

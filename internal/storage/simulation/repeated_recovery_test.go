@@ -27,3 +27,25 @@ func TestRecoverySupersedesAnEarlierOneFromANewerReplica(t *testing.T) {
 		c.completeIncrement(rebuiltIndex*counterCount/4 + 1)
 	}
 }
+
+func TestSurvivorThatMissedAMoveIsRecoveredBesideTheFormerMember(t *testing.T) {
+	c := newQuiescentCluster(t, 4, 1)
+	stale, _ := c.nodes[2].store.GetRange(1)
+	c.nodes[2].crash()
+	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, 4))
+	c.completeOperation(leftKey, bindNode((*replica.Store).PromoteLearner, 4))
+	c.completeOperation(leftKey, bindNode((*replica.Store).RemoveReplica, 2))
+	c.runFor(time.Second)
+	c.nodes[0].crash()
+	c.nodes[3].crash()
+	c.nodes[2].start()
+	c.runFor(3 * time.Second)
+	var refusal error
+	c.nodes[2].store.RecoverRange(replica.Recovery{Descriptor: stale.Descriptor}, func(_ []keys.Span, err error) { refusal = err })
+	c.runFor(time.Second)
+	require.ErrorContains(t, refusal, "reaches a majority")
+	c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: stale.Descriptor, AbsentNodeIDs: []kv.NodeID{2}})
+	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, 2))
+	c.completeOperation(leftKey, bindNode((*replica.Store).PromoteLearner, 2))
+	c.completeIncrement(0)
+}
