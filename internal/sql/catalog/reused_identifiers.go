@@ -144,7 +144,7 @@ func (c *Catalog) CheckOwnRows(table *Table) error {
 }
 
 // SharedIndexIDAdvice is the next step for objects that share an index ID.
-const SharedIndexIDAdvice = "Drop one of them, or give it new storage with TRUNCATE, REINDEX INDEX or ALTER SEQUENCE ... RESTART. " +
+const SharedIndexIDAdvice = "Drop one of them, or give it new storage with TRUNCATE, REINDEX INDEX or ALTER SEQUENCE ... RESTART WITH an unused value. " +
 	"To export a table first, drop the other object in a transaction, copy the table, and roll back."
 
 func (c *Catalog) checkSoleOwner(id IndexID, owners []Relation) error {
