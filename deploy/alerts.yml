@@ -46,6 +46,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The backup of {{ $labels.instance }} is {{ $value | humanizeDuration }} behind, and gets a gap after 10 minutes. Its log names the cause."
+      - alert: BackupBehind
+        # A storage node without a backup store reports no lag.
+        expr: baltradb_storage_node_id unless on (instance) baltradb_storage_backup_lag_seconds and on () baltradb_storage_backup_lag_seconds
+        for: 1m
+        labels: {severity: critical, cause: configuration}
+        annotations:
+          summary: "{{ $labels.instance }} uploads none of its databases, unlike other storage nodes. Restart it with their --backup-url."
       - alert: BackupNotCollected
         expr: increase(baltradb_storage_backup_failures_total{step="collection"}[90m]) > 0
         for: 3h

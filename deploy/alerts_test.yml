@@ -32,6 +32,21 @@ tests:
           - exp_labels: {severity: info}
             exp_annotations: {summary: "2 databases are over their budget. See `baltradb db throttled`."}
       - {eval_time: 5m, alertname: DatabasesThrottled}
+  - name: A storage node without a backup store alerts only while another has one
+    interval: 1m
+    input_series:
+      - {series: 'baltradb_storage_node_id{instance="storage-1"}', values: 1x9}
+      - {series: 'baltradb_storage_node_id{instance="storage-2"}', values: 2x9}
+      - {series: 'baltradb_storage_backup_lag_seconds{instance="storage-1"}', values: _x3 0x6}
+      - {series: 'baltradb_storage_backup_lag_seconds{instance="storage-2"}', values: _x6 0x3}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: BackupBehind}
+      - eval_time: 5m
+        alertname: BackupBehind
+        exp_alerts:
+          - exp_labels: {severity: critical, cause: configuration, instance: storage-2}
+            exp_annotations: {summary: "storage-2 uploads none of its databases, unlike other storage nodes. Restart it with their --backup-url."}
+      - {eval_time: 7m, alertname: BackupBehind}
   - name: An unreachable backup store alerts before changes expire
     interval: 1m
     input_series:

@@ -30,8 +30,8 @@ func limitUnsentSize(dialer *net.Dialer) {
 type progressClient struct {
 	aws.HTTPClient
 	timeout time.Duration
-	// recordStall follows stallTime without progress before a response.
-	recordStall func()
+	// record gets a stall after stallTime without progress before a response.
+	record *stallRecord
 }
 
 // Do implements aws.HTTPClient.
@@ -46,7 +46,7 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	})
 	stallTimer := time.AfterFunc(stallTime, func() {
 		if !isAnswered.Load() {
-			c.recordStall()
+			c.record.recordStall()
 		}
 	})
 	defer stallTimer.Stop()
@@ -55,6 +55,7 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 		request.Body = requestBody{ReadCloser: request.Body, recordProgress: func() {
 			requestTimer.Reset(c.timeout)
 			stallTimer.Reset(stallTime)
+			c.record.recordProgress()
 		}}
 	}
 	response, err := c.HTTPClient.Do(request)
@@ -63,6 +64,8 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		defer cancel(nil)
 		return nil, explainFailure(ctx, err)
+	} else if response.StatusCode < http.StatusInternalServerError {
+		c.record.recordProgress()
 	}
 	response.Body = responseBody{body: response.Body, ctx: ctx, cancel: cancel, timeout: c.timeout}
 	return response, nil

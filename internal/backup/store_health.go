@@ -24,7 +24,15 @@ const (
 )
 
 // stallRecord holds the last time at which a request to the store had made no progress for stallTime.
-type stallRecord struct{ lastTime atomic.Pointer[time.Time] }
+// progressTime is the last at which a request has sent bytes or got a response. Only a store behind a network link records it.
+type stallRecord struct{ lastTime, progressTime atomic.Pointer[time.Time] }
+
+func (r *stallRecord) recordProgress() { r.progressTime.Store(new(time.Now())) }
+
+func (r *stallRecord) isProgressing() bool {
+	last := r.progressTime.Load()
+	return last != nil && time.Since(*last) <= stallTime
+}
 
 func (r *stallRecord) recordStall() { r.lastTime.Store(new(time.Now())) }
 
@@ -40,8 +48,9 @@ func (u *Uploader) ExpediteUpload(name string, pendingTime int64) bool {
 	return !isSilent && pendingTime > u.outageTime.Load() && u.queue.expediteJob(jobKey{database: databaseKey{name: name}}, pendingTime)
 }
 
+// isStoreSilent is false while a round's requests only queue behind uploads.
 func (u *Uploader) isStoreSilent() bool {
-	return u.config.getTime()-u.answerTime.Load() > (u.interval + maxAnswerDelay).Microseconds()
+	return u.config.getTime()-u.answerTime.Load() > (u.interval+maxAnswerDelay).Microseconds() && !u.config.Store.isProgressing()
 }
 
 // GetUploadCapacity returns what an upload carries in maxUploadDuration at the measured rate. A silent store limits nothing.

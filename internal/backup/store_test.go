@@ -131,7 +131,7 @@ func TestSlowTransferOutlastsTheProgressTimeout(t *testing.T) {
 			return ctx.Err()
 		}
 		var requestContext context.Context
-		client := progressClient{timeout: timeout, HTTPClient: httpClientFunc(func(request *http.Request) (*http.Response, error) {
+		client := progressClient{timeout: timeout, record: new(stallRecord), HTTPClient: httpClientFunc(func(request *http.Request) (*http.Response, error) {
 			requestContext = request.Context()
 			return &http.Response{Body: io.NopCloser(bytes.NewReader(make([]byte, size)))}, readSlowly(requestContext, request.Body, timeout/2)
 		})}
@@ -204,13 +204,36 @@ func checkUnfinishedUploads(t *testing.T, f *fixture) {
 func TestUnansweredRequestIsRecordedAsAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var record stallRecord
-		client := progressClient{timeout: 2 * stallTime, recordStall: record.recordStall, HTTPClient: httpClientFunc(func(request *http.Request) (*http.Response, error) {
+		client := progressClient{timeout: 2 * stallTime, record: &record, HTTPClient: httpClientFunc(func(request *http.Request) (*http.Response, error) {
 			<-request.Context().Done()
 			return nil, request.Context().Err()
 		})}
 		_, err := client.Do(httptest.NewRequest(http.MethodPut, "/", nil)) //nolint:bodyclose // The request fails.
 		require.ErrorIs(t, err, errNoProgress)
 		require.True(t, record.hasStalledWithin(stallTime))
+	})
+}
+
+func TestLateRoundMeansASilentStoreOnlyWithoutProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := new(s3Bucket)
+		uploader := NewUploader(Config{Store: &Store{bucket: link}}, DefaultInterval)
+		client := progressClient{timeout: progressTimeout, record: &link.stallRecord, HTTPClient: httpClientFunc(func(request *http.Request) (*http.Response, error) {
+			for range 3 {
+				_, _ = request.Body.Read(make([]byte, 1))
+				time.Sleep(stallTime - time.Second)
+				require.False(t, uploader.isStoreSilent())
+			}
+			return &http.Response{Body: http.NoBody}, nil
+		})}
+		require.True(t, uploader.isStoreSilent())
+		response, err := client.Do(httptest.NewRequest(http.MethodPut, "/", bytes.NewReader(make([]byte, 3))))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		time.Sleep(stallTime - time.Second)
+		require.False(t, uploader.isStoreSilent())
+		time.Sleep(2 * time.Second)
+		require.True(t, uploader.isStoreSilent())
 	})
 }
 
