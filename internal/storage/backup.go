@@ -36,13 +36,11 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 	if n.config.AcceptsOldDisk {
 		n.storeRollbackTime(time.Now())
 	}
-	config.LastWrite = n.getRecord().LastBackupWrite
-	config.SaveLastWrite = func(last backup.LastWrite) error {
-		return n.updateRecord(func(record *nodeRecord) error {
-			record.LastBackupWrite = last
-			return nil
-		})
+	var err error
+	if config.LastWrite, err = loadLastBackupWrite(n.engine.Directory); err != nil {
+		n.logger.Warn("cannot read this node's last write to the backup store, so an incomplete copy of that may go unnoticed", "error", err)
 	}
+	config.SaveLastWrite = func(last backup.LastWrite) error { return saveLastBackupWrite(n.engine.Directory, last) }
 	config.ConfirmedDirectory = n.getRecord().BackupDirectory
 	config.SaveConfirmedDirectory = func(directory backup.ConfirmedDirectory) error {
 		return n.updateRecord(func(record *nodeRecord) error {

@@ -36,8 +36,6 @@ type nodeRecord struct {
 	IsDraining     bool
 	// RetiredNodeIDs are the nodes that were drained while they were down.
 	RetiredNodeIDs []kv.NodeID `json:",omitempty"`
-	// LastBackupWrite is backup.Config.LastWrite.
-	LastBackupWrite backup.LastWrite `json:",omitzero"`
 	// BackupDirectory is backup.Config.ConfirmedDirectory.
 	BackupDirectory backup.ConfirmedDirectory `json:",omitzero"`
 	// HasSavedDiskVersion means that the backup store has received one. Storage formats 1 and 2 save none.
@@ -67,7 +65,7 @@ func (n *node) getRecord() nodeRecord {
 	return n.record
 }
 
-// updateRecord durably applies update, unless it fails.
+// updateRecord durably applies update, unless it fails. It flushes the engine, and so is for rare changes.
 func (n *node) updateRecord(update func(record *nodeRecord) error) error {
 	n.recordMutex.Lock()
 	defer n.recordMutex.Unlock()
