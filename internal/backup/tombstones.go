@@ -58,8 +58,14 @@ func (c *Config) uploadTombstone(ctx context.Context, database databaseKey) (del
 // writeTombstone first puts deletionTime in the name of another object, because a copy of the store has new modification times.
 func (s *Store) writeTombstone(ctx context.Context, database databaseKey, deletionTime int64) error {
 	key := s.makeTombstoneKey(database)
-	exists, err := s.hasKey(ctx, key)
-	if err == nil && !exists {
+	isDated, err := s.hasKey(ctx, key)
+	if err == nil && isDated && database.id != 0 {
+		// After a rollback, the tombstone may be that of a discarded deletion.
+		var rollbackTimes []int64
+		rollbackTimes, err = s.listRollbackTimes(ctx)
+		isDated = len(rollbackTimes) == 0
+	}
+	if err == nil && !isDated {
 		err = s.writeMarker(ctx, fmt.Sprintf("%s%s.%d", deletionTimePrefix, strings.TrimPrefix(key, tombstonePrefix), deletionTime))
 	}
 	if err != nil {
@@ -98,7 +104,13 @@ const (
 // message.Extent.LastTime in the replica. A replica has every deletion of its range from before that time.
 func (s *Store) LoadDeletionStatus(ctx context.Context, name string, databaseID kv.Version, findLastUploadTime func() (int64, error)) (DeletionStatus, error) {
 	key := s.makeTombstoneKey(databaseKey{name: name, id: databaseID})
-	if exists, err := s.hasKey(ctx, key); exists || err != nil {
+	if exists, err := s.hasKey(ctx, key); err != nil {
+		return DeletedByCluster, err
+	} else if exists {
+		isDiscarded, err := s.isDeletionDiscarded(ctx, key, findLastUploadTime)
+		if isDiscarded {
+			return NotDeleted, err
+		}
 		return DeletedByCluster, err
 	}
 	key = strings.TrimSuffix(key, "."+s.clusterID)
@@ -120,6 +132,21 @@ func (s *Store) LoadDeletionStatus(ctx context.Context, name string, databaseID 
 		return NotDeleted, err
 	}
 	return DeletedByUnknownCluster, err
+}
+
+// isDeletionDiscarded reports whether a rollback lies between the tombstone of key and the last upload of a replica that has its database.
+func (s *Store) isDeletionDiscarded(ctx context.Context, key string, findLastUploadTime func() (int64, error)) (bool, error) {
+	rollbackTimes, err := s.listRollbackTimes(ctx)
+	if err != nil || len(rollbackTimes) == 0 {
+		return false, err
+	}
+	name := strings.TrimPrefix(key, tombstonePrefix)
+	deletionTimes, err := s.listDeletionTimes(ctx, name)
+	if err != nil || deletionTimes[name] == 0 {
+		return false, err
+	}
+	uploadTime, err := findLastUploadTime()
+	return slices.ContainsFunc(rollbackTimes, func(rollbackTime int64) bool { return deletionTimes[name] < rollbackTime && rollbackTime <= uploadTime }), err
 }
 
 // ErrUnknownStore means that a store may lack the tombstones of a replica's databases.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -178,6 +179,34 @@ func TestReplicaOutlastsOnlyATombstoneWithoutACluster(t *testing.T) {
 			status, err := store.SelectCluster("first").LoadDeletionStatus(t.Context(), "app", 7, func() (int64, error) {
 				return time.Now().Add(testCase.uploadDelay).UnixMicro(), nil
 			})
+			require.NoError(t, err)
+			require.Equal(t, testCase.expected, status)
+		})
+	}
+}
+
+func TestRollbackDiscardsOnlyAnEarlierDeletionThatAReplicaHasOutlived(t *testing.T) {
+	t.Parallel()
+	const rollbackTime = 20
+	for name, testCase := range map[string]struct {
+		deletionTimes []int64
+		uploadTime    int64
+		expected      DeletionStatus
+	}{
+		"discarded":                   {deletionTimes: []int64{10}, uploadTime: 30, expected: NotDeleted},
+		"replica before the rollback": {deletionTimes: []int64{10}, uploadTime: 5, expected: DeletedByCluster},
+		"after the rollback":          {deletionTimes: []int64{40}, uploadTime: 30, expected: DeletedByCluster},
+		"discarded and repeated":      {deletionTimes: []int64{10, 40}, uploadTime: 30, expected: DeletedByCluster},
+	} {
+		t.Run(name, func(t *testing.T) {
+			root, err := OpenStore(t.Context(), t.TempDir())
+			require.NoError(t, err)
+			store := root.SelectCluster("first")
+			require.NoError(t, store.writeMarker(t.Context(), fmt.Sprint(store.makeRollbackPrefix(), rollbackTime)))
+			for _, deletionTime := range testCase.deletionTimes {
+				require.NoError(t, store.writeTombstone(t.Context(), databaseKey{name: "app", id: 7}, deletionTime))
+			}
+			status, err := store.LoadDeletionStatus(t.Context(), "app", 7, func() (int64, error) { return testCase.uploadTime, nil })
 			require.NoError(t, err)
 			require.Equal(t, testCase.expected, status)
 		})

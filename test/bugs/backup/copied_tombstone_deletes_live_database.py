@@ -1,0 +1,62 @@
+"""Promise: `range recover` loses only the commits that the surviving replica lacks.
+
+A database is deleted by mistake, so the cluster returns to cold copies of its disks by docs/operations.md. The operator copies the former store's
+history, against docs/backup.md. The database serves and commits. A later `range recover` from a current replica
+applies the tombstone of the discarded run to it. CONTROL=1 does not copy `deleted/` and `deletion-times/`.
+"""
+import glob
+import os
+import shutil
+import tempfile
+import time
+
+from backup_helpers import wait_for_upload
+from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from old_disk_steps import create_table, list_ids
+from operator_steps import recover_unavailable_ranges
+
+TOMBSTONE_PREFIXES, HISTORY_PREFIXES = ["deleted", "deletion-times"], ["restores", "rollbacks", "recent", "archives", "reviews"]
+
+
+def create_snapshot(cluster):
+    wait_until(lambda: cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})[0] == 201, 60, "a snapshot")
+
+
+def check():
+    with tempfile.TemporaryDirectory() as directory:
+        former_store, new_store, disk_copies = (os.path.join(directory, name) for name in ("former", "new", "copies"))
+        with Cluster("--query-nodes", "1", "--backup-url", former_store) as cluster:
+            create_table(cluster).execute("INSERT INTO item VALUES (1)")
+            create_snapshot(cluster)
+            cluster.kill_all()
+            shutil.copytree(cluster.directory, disk_copies)
+            cluster.start()
+            assert cluster.call_admin("DELETE", "/v1/databases/shop")[0] == 204
+            cluster.kill_all()
+            shutil.rmtree(cluster.directory)
+            shutil.copytree(disk_copies, cluster.directory)
+            cluster.flags[-1] = new_store
+            cluster.flags.append("--storage-flag=--accept-old-disk")
+            cluster.start()
+            create_snapshot(cluster)
+            for prefix in ([] if IS_CONTROL else TOMBSTONE_PREFIXES) + HISTORY_PREFIXES:
+                for path in glob.glob(f"{former_store}/{prefix}") + glob.glob(f"{former_store}/clusters/*/{prefix}"):
+                    shutil.copytree(path, path.replace(former_store, new_store), dirs_exist_ok=True)
+            cluster.kill_all()
+            cluster.flags.pop()
+            cluster.start()
+            cluster.connect("shop").execute("INSERT INTO item VALUES (2)")
+            create_snapshot(cluster)
+            wait_for_upload(cluster)
+            for node in cluster.get_nodes("storage")[1:]:
+                cluster.kill_node(node)
+            time.sleep(8)
+            recover_unavailable_ranges(cluster)
+            status, ids = cluster.call_admin("GET", "/v1/databases/shop")[0], list_ids(cluster)
+            if ids != [1, 2]:
+                time.sleep(8)
+                print("deletion times:", os.listdir(f"{new_store}/deletion-times"))
+                return f"after `range recover`, GET of the live database gets {status}, and item has {ids}, expected [1, 2]"
+
+
+run_case(check)
