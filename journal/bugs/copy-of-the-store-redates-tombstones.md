@@ -9,6 +9,6 @@ database and exited with 0. From the original store it failed and asked for a de
 
 **Cost.** Two more requests and one more permanent object per deletion.
 
-**Limit.** A tombstone of storage format 2 has only its modification time. One that is uploaded again to another store has the time of that upload.
+**Limit.** A tombstone of storage format 2 has only its modification time.
 
 **Tests.** `TestDeletedNameCoversADatabaseThatARecoveryHasLost`, test/bugs/backup/copied_store_omits_live_database.

@@ -19,7 +19,7 @@ An outdated copy of the store had the identity, so each node now saves the name 
 
 An identity in the system range was rejected: it cannot tell a deliberate change of the store from one node's mistake, and uploads would depend on that range.
 
-**Cost.** Two requests per node every 4 s while idle, a synced write of the node record per upload, and one more request per shared object and tombstone. A silent link takes 10 s to detect, which adds to the lag.
+**Cost.** Two requests per node every 4 s while idle, a [synced write of a file](uploads-flush-the-engine.md) per upload, and one more request per shared object and tombstone. A silent link takes 10 s to detect, which adds to the lag.
 
 **Tests.** internal/backup/store_identity_test.go and `TestNodeWithoutTheBackupStoreLosesOnlyItsLeaderships`. In test/bugs: backup/emptied_store_misses_idle_databases,
 backup-leads/unmounted_directory_loses_snapshot and backup-leads/one_node_without_store_stops_backup.

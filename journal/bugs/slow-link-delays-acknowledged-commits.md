@@ -24,7 +24,6 @@ On a slow link, writers stall for the whole upload. A commit above 1 MiB makes o
 **What no wait can prevent.** If a link slows down after a commit of N bytes has been acknowledged, that commit needs N divided by the new rate, and a restore, being a prefix, cannot have a later one without it. A slowdown since the last
 measured upload looks the same to the node. Only acknowledging every commit after its upload avoids that, and would stop all writes in an outage. test/bugs/backup/commit_after_link_slows_is_late shows it.
 
-**Not covered.** A link below 1 MB/s and the first image of a clone or a restore count only through the lag. A new leader learns of an excess from its coordinator's next request, and in one of three runs two commits passed before that.
-Holding every commit behind an inherited backlog was rejected without an attempt, because it would lengthen each failover by an upload. Large uploads of neighbors can take more of the link than they did at the last measurement.
+**Not covered.** A link below 1 MB/s counts only through the lag. Images and changes of leader were [covered later](commits-precede-an-unmeasured-upload.md). Large uploads of neighbors can take more of the link than they did at the last measurement.
 
 **Tests.** internal/backup/excess_test.go, test/bugs/backup/commit_behind_slow_upload_is_late.

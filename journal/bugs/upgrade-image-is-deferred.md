@@ -11,7 +11,7 @@ After a restart in those minutes, all later snapshots and `backup restore` did t
 
 Rejected: an image at the cursor. It has the index key of an earlier image there, and would end restores to the idle time before the change.
 
-**Cost.** It is a first image for every database of format 2, damaged or not: snapshots wait for it, commits wait while the lag is between 8.5 s and 2 minutes,
+**Cost.** It is a first image for every database of format 2, damaged or not: snapshots and [commits](commits-precede-an-unmeasured-upload.md) wait for it,
 and one that outlasts its version leaves a gap. This was not measured on a large fleet.
 
 **Tests.** `TestNoChangeExtendsAChainOfFormat2`.
