@@ -119,9 +119,10 @@ type Txn interface {
 	// LockReads makes a transaction that is not Interactive lock its reads from now on, but not its writes. The next request or
 	// Check locks the earlier reads, and fails with ErrConflict if one no longer holds.
 	LockReads()
-	// MakeInteractive sets TxnOptions.Interactive for a transaction that has not written or locked a row. If its reads are
-	// not locked, it continues as one that has lost its locks.
-	MakeInteractive()
+	// MakeInteractive sets TxnOptions.Interactive, even if it fails. hasWrites is set if the transaction has written or locked a row.
+	// It then locks and verifies its reads, writes and conditions. Otherwise, unless its reads are locked, it continues as one that
+	// has lost its locks.
+	MakeInteractive(ctx context.Context, hasWrites bool) error
 	// LocksReads reports whether plain reads take locks now.
 	LocksReads() bool
 	// LockSpans waits for the transactions whose locks in spans conflict with mode, or else fails with 55P03 if isNoWait

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -30,12 +31,32 @@ func (t *txn) RequireLatestSnapshot() {
 }
 
 // MakeInteractive implements kv.Txn.
-func (t *txn) MakeInteractive() {
+func (t *txn) MakeInteractive(ctx context.Context, hasWrites bool) error {
 	t.isInteractive, t.locks.locksOnlyReads = true, false
-	if !t.isProtected() && t.hasOnlyRead() {
+	if hasWrites {
+		return t.lockEarlierWrites(ctx)
+	} else if !t.isProtected() && t.hasOnlyRead() {
 		t.locks.isDeclined = true
 		t.endLease(false)
 	}
+	return nil
+}
+
+// lockEarlierWrites takes the locks of the buffered writes and conditions, as if they had been lost.
+func (t *txn) lockEarlierWrites(ctx context.Context) error {
+	t.locks.forgetTokens()
+	err := t.writes.iterateMutations(nil, func(mutation message.Mutation) (bool, error) {
+		lock := message.Lock{Span: keys.Span{Start: mutation.Key}, Mode: message.ModeExists, LockOrigin: t.makeLockOrigin()}
+		if mutation.IsWrite {
+			lock, _ = t.makeWriteLock(mutation.Key, mutation.Value, message.ModeWrite, mutation.Condition.IsAbsent())
+		}
+		t.locks.hold(lock)
+		return true, t.meter.Step(1)
+	})
+	if err != nil {
+		return err
+	}
+	return t.retryRouting(ctx, func() error { return t.prepareLocks(ctx, true) })
 }
 
 // tryDeclineReadLocks undoes LockReads in a transaction that has only read, and reports whether it has. Its first write locks them again.

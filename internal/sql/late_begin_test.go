@@ -43,6 +43,46 @@ func TestBlockAfterAFinalStatementLocksItsWrites(t *testing.T) {
 	})
 }
 
+func TestBlockAfterAFinalStatementLocksItsEarlierWrites(t *testing.T) {
+	const schema = lateBeginSchema + "; INSERT INTO payment VALUES (1), (2); CREATE TABLE refund (id serial PRIMARY KEY, payment_id int REFERENCES payment)"
+	forEachLayout(t, schema, func(t *testing.T, app, other *sqltest.Connection) {
+		other.Run("SET lock_timeout = 20")
+		for _, testCase := range []struct{ write, conflicting string }{
+			{"INSERT INTO payment VALUES (3)", "INSERT INTO payment VALUES (3)"},
+			{"INSERT INTO refund (payment_id) VALUES (1)", "DELETE FROM payment WHERE id = 1"},
+			{"SELECT 1; DEALLOCATE ALL; UPDATE profile SET name = 'bo'", "UPDATE profile SET name = 'cy'"},
+			{"SELECT 1; DEALLOCATE ALL; SELECT FROM payment WHERE id = 2 FOR UPDATE", "SELECT FROM payment WHERE id = 2 FOR UPDATE"},
+			{"INSERT INTO payment SELECT generate_series(100, 20000)", "INSERT INTO payment VALUES (20000)"},
+		} {
+			app.Run(testCase.write + "; DEALLOCATE ALL; BEGIN")
+			require.Equal(t, "55P03", other.TryRun(testCase.conflicting), testCase.write)
+			app.Run("SAVEPOINT a; INSERT INTO payment VALUES (9)")
+			require.Equal(t, "55P03", other.TryRun("INSERT INTO payment VALUES (9)"), testCase.write)
+			app.Run("ROLLBACK TO a")
+			require.Equal(t, "55P03", other.TryRun(testCase.conflicting), testCase.write)
+			app.Run("COMMIT")
+		}
+		require.Equal(t, "(19904,1,bo)", other.Run("SELECT (count(*), (SELECT count(*) FROM refund), (TABLE profile)) FROM payment"))
+	})
+}
+
+func TestBeginAfterAFinalStatementVerifiesTheEarlierWrites(t *testing.T) {
+	const schema = lateBeginSchema + "; INSERT INTO payment VALUES (1); CREATE TABLE refund (id int PRIMARY KEY, payment_id int REFERENCES payment)"
+	forEachLayout(t, schema, func(t *testing.T, app, other *sqltest.Connection) {
+		for _, testCase := range []struct{ concurrent, expected string }{
+			{"CREATE TABLE unrelated ()", ""}, {"INSERT INTO refund VALUES (1)", "40001"}, {"DELETE FROM payment", "40001"},
+		} {
+			other.Run("DELETE FROM refund; SELECT pg_advisory_lock(1)")
+			finish := startStatement(t, app, "INSERT INTO refund VALUES (1, 1); DEALLOCATE ALL; SELECT pg_advisory_xact_lock(1); DEALLOCATE ALL; BEGIN")
+			waitForValue(t, other, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+			other.Run(testCase.concurrent)
+			other.Run("SELECT pg_advisory_unlock(1)")
+			require.Equal(t, testCase.expected, finish(), testCase.concurrent)
+			app.Run("COMMIT")
+		}
+	})
+}
+
 func TestBlockAfterAFinalStatementValidatesItsEarlierReads(t *testing.T) {
 	forEachLayout(t, lateBeginSchema, func(t *testing.T, app, other *sqltest.Connection) {
 		app.Run("SELECT name, generate_series(1, 30000) FROM profile; BEGIN")

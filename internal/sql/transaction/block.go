@@ -83,8 +83,9 @@ func (r *Runner) BeginBlock(setModes func() error) error {
 	if !t.isBlock && r.scope != ScopeCommittedScript && r.scope != ScopeBatch {
 		if r.needsLocks(true) {
 			return errNeedsLocks
+		} else if err := r.makeStorageInteractive(); err != nil {
+			return err
 		}
-		r.makeStorageInteractive()
 	}
 	if isFirst {
 		r.closeUnit()

@@ -37,20 +37,24 @@ func (r *Runner) makeInteractive(start Checkpoint) {
 }
 
 // makeStorageInteractive converts the open storage transaction at a BEGIN that cannot restart it, because its later statements
-// must not keep its snapshot. One that has written is left to lockReadsIfFinal.
-func (r *Runner) makeStorageInteractive() {
+// must lock their writes, and not keep its snapshot.
+func (r *Runner) makeStorageInteractive() error {
 	t, s := &r.transaction, &r.storage
-	if s.Txn == nil || s.isInteractive || s.mayHaveStoredWrites || !t.hasQueried || t.isAlwaysReadOnly() {
-		return
+	if s.Txn == nil || s.isInteractive || !t.hasQueried || t.isAlwaysReadOnly() {
+		return nil
+	}
+	if s.mayHaveStoredWrites {
+		r.OpenUnit() // The locks can meet a schema change, which needs a retry.
 	}
 	t.isInteractive, s.isInteractive = true, true
-	s.MakeInteractive()
+	err := s.MakeInteractive(r.environment.StatementContext, s.mayHaveStoredWrites)
 	if s.hasAcquiredAdvisoryLock {
 		s.RequireLatestSnapshot()
 	}
 	for _, oid := range r.catalogReads.oids {
 		s.shareObject(oid)
 	}
+	return err
 }
 
 // PrepareFlush is the action before the output of an open transaction is sent. isRequested is set if the client awaits it.
