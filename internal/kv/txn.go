@@ -245,6 +245,8 @@ type ReadOptions struct {
 	// IsLockOnly states that each read is a key that the statement has just found, and that the values are not needed.
 	// A result's pair may then have no value.
 	IsLockOnly bool
+	// KeyPredicate is nil, or the fields.MakePredicate of the unique columns that ForKeyShare protects.
+	KeyPredicate []byte
 	// PrecedesRowLock states that a later read locks the rows that this one finds, so that PostgreSQL would wait for their writers.
 	PrecedesRowLock bool
 	// FollowsWrites takes the locks of the statement's writes first, because PostgreSQL would wait for those and not for the read.

@@ -54,7 +54,7 @@ func (c *readCall) makeBody(reads []kv.Read) message.Read {
 // fetch executes reads in storage, without the buffered writes, and adds them to the read set. A pair that is to be
 // followed but has no RowKey is not followed yet.
 func (t *txn) fetch(ctx context.Context, reads []kv.Read, options kv.ReadOptions) (results []kv.Result, err error) {
-	call := &readCall{ReadOptions: options, deriver: message.ReadLocks{Mode: options.Lock}}
+	call := &readCall{ReadOptions: options, deriver: message.ReadLocks{Mode: options.Lock, KeyPredicate: options.KeyPredicate}}
 	t.locks.hasTriedWrite = t.locks.hasTriedWrite || options.Lock.LocksRows()
 	t.locks.precedesRowLock = options.PrecedesRowLock || options.Lock.LocksRows()
 	defer func() { t.locks.precedesRowLock = false }()

@@ -17,7 +17,7 @@ func (t *txn) readAndLockAtHome(ctx context.Context, reads []kv.Read, call *read
 	mode := call.deriver.Mode
 	body := new(call.makeBody(reads))
 	request := message.Request{Body: body, Flags: t.getReadFlags(), Snapshot: t.snapshot, Locker: t.makeLocker(mode)}
-	body.Lock, call.deriver.Origin = mode, request.Locker.LockOrigin
+	body.Lock, body.KeyPredicate, call.deriver.Origin = mode, call.KeyPredicate, request.Locker.LockOrigin
 	needsNoChecks := t.isProtected() || len(t.reads.checks) == 0
 	if body.CanAdvance = needsNoChecks || len(t.reads.checks) <= maxAttachedCheckCount; body.CanAdvance && !needsNoChecks {
 		body.Checks = t.reads.checks

@@ -75,7 +75,7 @@ type Lock struct {
 	// that is not zero. They decide only whether a wait is one that PostgreSQL has too.
 	ImpliedMode    LockMode
 	ImpliedIndexID uint32
-	// Predicate is the fields.MakePredicate of a read.
+	// Predicate is the fields.MakePredicate of a read, or the kv.ReadOptions.KeyPredicate of ModeKeyShare.
 	Predicate []byte
 	// Before and After are the values, or their fields.Summarize, that a write replaces and stores. For a span, Before
 	// is fields.UnknownRow, and so is After unless a key may be deleted.

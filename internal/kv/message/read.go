@@ -21,6 +21,8 @@ type Read struct {
 
 	// The remaining fields require Request.Locker, and a database that is one range.
 	Lock kv.LockMode
+	// KeyPredicate is that of kv.ReadOptions.
+	KeyPredicate []byte
 	// IsBlind marks a read of one key under kv.LockWait that may return a value which is not durable yet. It requires
 	// CanAdvance without Checks.
 	IsBlind bool
@@ -45,6 +47,7 @@ func (b *Read) codeFields(c *coder) {
 	codeInteger(c, 10, &b.SeenAt)
 	codeBool(c, 11, &b.IsProjected)
 	codeBool(c, 12, &b.WaitsForResolution)
+	codeBytes(c, 13, &b.KeyPredicate)
 }
 
 // CheckConditions verifies the conditions of a statement before its transaction commits. At home it returns a

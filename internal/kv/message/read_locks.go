@@ -16,7 +16,9 @@ type ReadLocks struct {
 	LocksReads bool
 	// Predicate applies to rows, and not to the index entries that lead to them.
 	Predicate []byte
-	Origin    LockOrigin
+	// KeyPredicate is that of kv.ReadOptions.
+	KeyPredicate []byte
+	Origin       LockOrigin
 }
 
 func (l *ReadLocks) appendRead(locks []Lock, span keys.Span, isRow bool) []Lock {
@@ -35,7 +37,7 @@ func (l *ReadLocks) MakeRowLock(key []byte) Lock {
 	lock := Lock{Span: keys.Span{Start: key}, Mode: ModeRow, LockOrigin: l.Origin}
 	switch l.Mode.GetStrength() {
 	case kv.ForKeyShare:
-		lock.Mode = ModeKeyShare
+		lock.Mode, lock.Predicate = ModeKeyShare, l.KeyPredicate
 	case kv.ForShare:
 		lock.Mode = ModeRowShare
 	case kv.ForUpdate:

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -9,6 +10,9 @@ import (
 // lockRows locks rows that were read without a lock. If one has changed since, the locking read fails with a
 // conflict, and the statement restarts with the lock held; so the rows that pass need no second check.
 type lockRows struct {
+	// keyPredicate is kv.ReadOptions.KeyPredicate.
+	keyPredicate []byte
+
 	execution *execution
 	node      *plan.LockRows
 	input     rowBatcher
@@ -30,6 +34,9 @@ func (e *execution) buildLockRows(node *plan.LockRows) operator {
 		return &writtenRowFilter{e.build(node.Input), e, node}
 	}
 	o := &lockRows{execution: e, node: node, input: e.newRowBatcher(node.Input, node.Columns)}
+	if node.ProtectedFieldIDs != nil {
+		o.keyPredicate = fields.MakePredicate(fields.AppendProgram(nil, nil, fields.Projection{FieldIDs: node.ProtectedFieldIDs}), true)
+	}
 	e.addCloser(func() { o.reads, o.results, e.candidatesSeenAt = resetSlice(o.reads), nil, 0 })
 	return o
 }
@@ -60,7 +67,7 @@ func (o *lockRows) lockBatch() (hasRows bool, err error) {
 		var results []kv.Result
 		environment := o.execution.environment
 		results, err = environment.Txn.Read(environment.StatementContext, o.reads,
-			kv.ReadOptions{Before: o.execution.savepoint, Lock: getLockMode(o.node.Lock), IsLockOnly: true, SeenAt: &o.execution.candidatesSeenAt})
+			kv.ReadOptions{Before: o.execution.savepoint, Lock: getLockMode(o.node.Lock), IsLockOnly: true, KeyPredicate: o.keyPredicate, SeenAt: &o.execution.candidatesSeenAt})
 		o.results = append(o.results[:0], results...)
 	}
 	return hasRows && err == nil, err

@@ -408,8 +408,9 @@ type LockRows struct {
 	KeyColumn ColumnID
 	Lock      RowLock
 	Columns   []ColumnID
-	// ProtectedColumns are read only so that the read's lock blocks their update.
-	ProtectedColumns []ColumnID
+	// ProtectedColumns are read only so that the read's lock blocks their update. ProtectedFieldIDs are their stored IDs, ascending.
+	ProtectedColumns  []ColumnID
+	ProtectedFieldIDs []uint64
 	// SkipsWrittenRows omits the rows that the transaction has written since the statement started. Lock is then
 	// zero if Input has locked the rows.
 	SkipsWrittenRows bool

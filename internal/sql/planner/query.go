@@ -485,7 +485,8 @@ func (q *queryPlanner) addLocks() {
 			return
 		}
 		markLockCandidates(q.node, source)
-		q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, Lock: source.Lock, ProtectedColumns: listKeyShareColumns(source),
+		columns, fieldIDs := listKeyShareColumns(source)
+		q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, Lock: source.Lock, ProtectedColumns: columns, ProtectedFieldIDs: fieldIDs,
 			SkipsWrittenRows: skipsWrittenRows}
 	})
 	q.query.From.VisitLeaves(func(source *plan.Source) {
@@ -503,16 +504,17 @@ func (q *queryPlanner) addLocks() {
 }
 
 // listKeyShareColumns returns the columns that FOR KEY SHARE protects besides the row's key: those that a foreign key can reference.
-func listKeyShareColumns(source *plan.Source) (columns []plan.ColumnID) {
+func listKeyShareColumns(source *plan.Source) (columns []plan.ColumnID, fieldIDs []uint64) {
 	for _, index := range source.Table.Indexes {
 		positions := plan.FindPositions(source.Table, index.GetKeyColumnIDs())
 		if source.Lock.Strength == plan.LockKeyShare && index.Unique && index.Predicate == "" && !slices.Contains(positions, -1) {
 			for _, position := range positions {
-				columns = append(columns, source.Columns[position])
+				columns, fieldIDs = append(columns, source.Columns[position]), append(fieldIDs, uint64(source.Table.Columns[position].ID))
 			}
 		}
 	}
-	return columns
+	slices.Sort(fieldIDs)
+	return columns, slices.Compact(fieldIDs)
 }
 
 // markLockCandidates gives the scans that find the rows of source its wait policy, so that they do not wait in its place.

@@ -20,7 +20,7 @@ func (a *attempt) readAndLock(body *message.Read) error {
 		return message.StatusWrongRange
 	}
 	locker := a.request.Locker
-	deriver := message.ReadLocks{Mode: body.Lock, LocksReads: locker.LocksReads, Origin: locker.LockOrigin}
+	deriver := message.ReadLocks{Mode: body.Lock, LocksReads: locker.LocksReads, KeyPredicate: body.KeyPredicate, Origin: locker.LockOrigin}
 	if locker.LocksReads {
 		deriver.Predicate = fields.MakePredicate(body.Program, body.IsPacked || body.IsProjected)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -50,9 +51,22 @@ func (t *Table) standsForExplicitConflict(requested, blocking *lock) bool {
 	if waiter.PrecedesRowLock && requested.Mode.IsRead() && blocking.Mode.IsWrite() && blocking.Span.IsPoint() && !blocking.isUnused &&
 		(blocking.isTentative() || len(blocking.Before) > 0 && requested.predicate.Changes(blocking.Before, nil)) {
 		return true
+	} else if t.changesSharedKey(requested, blocking.owner) {
+		return true
 	}
 	// A block that has only read passes DDL at its snapshot.
 	return t.hasImpliedConflict(requested, blocking) || !waiter.IsOptional && t.hasImpliedConflict(blocking, requested)
+}
+
+// changesSharedKey reports whether write is known to change a unique column of a row that holder has locked FOR KEY SHARE.
+func (t *Table) changesSharedKey(write *lock, holder *Owner) bool {
+	if !write.Mode.IsWrite() || !write.Span.IsPoint() || bytes.Equal(write.Before, fields.UnknownRow) || bytes.Equal(write.After, fields.UnknownRow) {
+		return false
+	}
+	points, _ := t.index.points.Get(string(write.Span.Start))
+	return slices.ContainsFunc(points, func(held *lock) bool {
+		return held.owner == holder && held.Mode == message.ModeKeyShare && held.predicate != nil && held.predicate.Changes(write.Before, write.After)
+	})
 }
 
 // hasImpliedConflict reports whether record, which conflicts with share, stands for a table lock of PostgreSQL that
