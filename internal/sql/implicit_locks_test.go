@@ -142,3 +142,17 @@ func TestVolatileReaderWithSentNoticesOutlivesDDL(t *testing.T) {
 		app.Run("DROP INDEX price_index")
 	}
 }
+
+func TestReaderWithSentNoticesLocksIfAnotherStatementFollows(t *testing.T) {
+	app, other := openShop(t, startNode(t, sql.Options{MemoryLimit: 32 << 20}))
+	other.Run(`CREATE FUNCTION report() RETURNS int STABLE LANGUAGE plpgsql AS $$ DECLARE old_price int := (SELECT price FROM product); BEGIN
+		FOR i IN 1..1500 LOOP RAISE NOTICE '%', repeat('x', 1000); END LOOP;
+		RETURN old_price;
+	END $$; SELECT pg_advisory_lock(1)`)
+	finish := startStatement(t, app, "SELECT report(); SELECT pg_advisory_xact_lock(1); INSERT INTO purchase DEFAULT VALUES")
+	waitForValue(t, other, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+	code := other.TryRun("SET lock_timeout = 20; UPDATE product SET price = 11")
+	other.Run("SELECT pg_advisory_unlock(1)")
+	require.Equal(t, "55P03", code)
+	require.Empty(t, finish())
+}

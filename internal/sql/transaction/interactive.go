@@ -124,7 +124,7 @@ func (r *Runner) lockReadsIfFinal() {
 // meets that conflict again. A transaction that only reads stays at its snapshot, as it does for streamed rows.
 func (r *Runner) StreamNotices() error {
 	err := r.advanceAfterAdvisoryLock()
-	if err == nil && r.canRestartWithLocks() && (r.storage.mayHaveWrites || !r.unit.isStatementReadOnly) {
+	if err == nil && r.canRestartWithLocks() && (r.storage.mayHaveWrites || !r.unit.isStatementReadOnly || !r.unit.isStatementLast) {
 		r.storage.LockReads()
 		err = r.Check()
 	}

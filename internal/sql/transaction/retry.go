@@ -88,7 +88,7 @@ func (r *Runner) executeStep(current step) error {
 		}
 	}()
 	current.portal.Rewind()
-	r.record.running, r.stepSerial = stepEffects{}, current.portalSerial
+	r.record.running, r.stepSerial, r.unit.isStatementLast = stepEffects{}, current.portalSerial, current.options.IsLast
 	if err := r.executor.ExecutePortal(current.portal, current.options); err != nil {
 		return err
 	}

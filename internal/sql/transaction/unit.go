@@ -25,8 +25,9 @@ type unit struct {
 	isRestarted                       bool
 	// forbidsEffects is set during RunWithoutEffects, and hasMetEffect once that has restarted the unit.
 	forbidsEffects, hasMetEffect bool
-	// isStatementReadOnly is set if the running statement is a query that can neither write nor lock a row.
-	isStatementReadOnly bool
+	// isStatementReadOnly is set if the running statement is a query that can neither write nor lock a row, and isStatementLast
+	// if Sync follows it.
+	isStatementReadOnly, isStatementLast bool
 	// mustRunAlone is set once a batch has refused the statement.
 	mustRunAlone bool
 	// hasNewInput is set if messages have arrived since a step contacted storage, which does so once per unit.
