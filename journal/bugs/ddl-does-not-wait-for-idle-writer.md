@@ -26,7 +26,7 @@ if the row would not have matched. An application that awaits such a statement f
 A scan now counts as preceding a row lock if it yields the primary key of a table whose rows its statement changes or locks. Counting every read of the target table was rejected: `INSERT ... SELECT` and a subquery for a sum would wait
 without limit. The search for children counts too, so without an index on the foreign key it waits for an idle writer of any child.
 
-**Open.** An update of a unique column behind an idle holder of `FOR KEY SHARE` gets `55P03` (test/bugs/clients/key_share_wait_gets_55P03, expected to fail). One read lock protects both the unique columns and the selected ones,
-for which PostgreSQL does not wait, so home cannot tell the two waits apart. No fix was tried.
+An update of a unique column behind an idle holder of `FOR KEY SHARE` got `55P03` too (test/bugs/clients/key_share_wait_gets_55P03). One read lock protects both the unique columns and the selected ones,
+for which PostgreSQL does not wait. The row lock now names the unique columns, which only classifies the wait. A write whose lock lacks the row's values, as in a commit of over 256 keys, still gets `55P03`.
 
 **Tests.** `TestWaitThatPostgreSQLLacksEnds`, test/bugs/clients/ddl_behind_idle_writer_gets_55P03, explicit_wait_gets_55P03 and referential_action_wait_gets_55P03.

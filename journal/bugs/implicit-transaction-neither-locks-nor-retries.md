@@ -42,3 +42,8 @@ test/bugs/clients/large_copy_gets_40001, copy_in_single_query_block_gets_40001, 
 A volatile function that happens only to read still takes the locks, because it may write after its notices are sent. It now gives them up in place of either error, and requests them again at its first write
 (`TestVolatileReaderWithSentNoticesPassesAnIdleWriter`, `TestVolatileReaderWithSentNoticesOutlivesDDL`, test/bugs/clients/volatile_reader_with_notices_gets_55P03).
 It still waits for 5 s behind an idle writer. Giving up after 1 s, as a block does, was rejected: a function that then writes would get `40001` where it now succeeds.
+
+A tester (a model) showed that the exemption for readers failed a later write of the same query with `40001`. It now applies only to the last statement (`TestReaderWithSentNoticesLocksIfAnotherStatementFollows`).
+
+**Open.** A `STABLE` function that writes through a volatile one still gets that error (test/bugs/clients/stable_wrapper_with_notices_gets_40001, expected to fail). A body is planned statement by statement, so the write is unknown when the notices are sent.
+Removing the exemption would fix it, and was not tried again: every `STABLE` reader with as many notices would delay writers, and wait 5 s behind an idle one.

@@ -11,7 +11,7 @@ Another insert of its key, or `CREATE INDEX`, did not wait, and its `COMMIT` got
 
 **Cost.** Such a block delays writers, as others do. It cannot be replayed. If its earlier reads have changed and it holds an advisory or a table lock, its next read gets `40001` in place of an old snapshot.
 
-**Open.** A transaction that has written before that `BEGIN` locks only its reads. It sees the latest rows, but its `COMMIT` gets `40001` if another commits one of its keys first (test/bugs/clients/late_block_with_writes_gets_40001, expected to fail).
-A fix must lock the buffered writes and verify their conditions again; it was not tried.
+**With writes.** A transaction that had written at first locked only its reads, so its `COMMIT` got `40001` if another committed one of its keys (test/bugs/clients/late_block_with_writes_gets_40001).
+`BEGIN` now derives the locks from the write buffer, and takes them as after a leader's crash, which verifies the reads and conditions again. It can therefore wait, and gives `40001` for a conflict that has committed before it.
 
 **Tests.** Those of internal/sql/late_begin_test.go.
