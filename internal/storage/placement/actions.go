@@ -27,6 +27,8 @@ const (
 	stepRetryDelay = 10 * time.Millisecond
 	// unsplittableDelay is the number of intervals before a range without a split key is read again.
 	unsplittableDelay = 120
+	// A split has up to maxSplitAttemptCount attempts to divide the size with an error below Config.MaxRangeBytes / sizeErrorDivisor.
+	maxSplitAttemptCount, sizeErrorDivisor = 3, 8
 )
 
 var allocateRangeIDProcedure = control.Procedure[control.None, kv.RangeID]("AllocateRangeID")
@@ -196,6 +198,7 @@ func (c *Controller) isolateDatabases(ctx context.Context, planned *action) erro
 }
 
 func (c *Controller) splitInHalf(ctx context.Context, descriptor *kv.RangeDescriptor) error {
+	status, _ := c.node.Store.GetRange(descriptor.RangeID)
 	key, rightSize, err := c.node.Server.ChooseSplit(descriptor.RangeID)
 	if err != nil {
 		return err
@@ -205,7 +208,7 @@ func (c *Controller) splitInHalf(ctx context.Context, descriptor *kv.RangeDescri
 	case len(splitKeys) == 0:
 		return errNoSplitKey
 	case bytes.Equal(splitKeys[0], key):
-		return c.splitRange(ctx, descriptor.RangeID, key, rightSize)
+		return c.splitRange(ctx, descriptor.RangeID, key, replica.SplitSizes{RangeBytes: status.SizeBytes, RightBytes: rightSize})
 	default:
 		return c.splitAtKeys(ctx, descriptor.RangeID, splitKeys)
 	}
@@ -214,30 +217,51 @@ func (c *Controller) splitInHalf(ctx context.Context, descriptor *kv.RangeDescri
 // splitAtKeys splits a range at keys in descending order.
 func (c *Controller) splitAtKeys(ctx context.Context, rangeID kv.RangeID, splitKeys [][]byte) error {
 	for _, key := range splitKeys {
-		var rightSize int64
-		// The application's leadership starts shortly after an election or the previous split.
-		measureContext, cancel := context.WithTimeout(ctx, callTimeout)
-		err := control.Retry(measureContext, func() (err error) {
-			rightSize, err = c.node.Server.MeasureRight(rangeID, key)
-			return err
-		})
-		cancel()
+		sizes, err := c.measureSplit(ctx, rangeID, key)
 		if err != nil {
-			return fmt.Errorf("%w: %w", replica.ErrNotLeader, err)
+			return err
 		}
-		if err := c.splitRange(ctx, rangeID, key, rightSize); err != nil {
+		if err := c.splitRange(ctx, rangeID, key, sizes); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *Controller) splitRange(ctx context.Context, rangeID kv.RangeID, key []byte, rightSize int64) error {
+func (c *Controller) measureSplit(ctx context.Context, rangeID kv.RangeID, key []byte) (sizes replica.SplitSizes, _ error) {
+	// The application's leadership starts shortly after an election or the previous split.
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := control.Retry(ctx, func() (err error) {
+		status, _ := c.node.Store.GetRange(rangeID)
+		sizes.RangeBytes = status.SizeBytes
+		sizes.RightBytes, err = c.node.Server.MeasureRight(rangeID, key)
+		return err
+	}); err != nil {
+		return sizes, fmt.Errorf("%w: %w", replica.ErrNotLeader, err)
+	}
+	return sizes, nil
+}
+
+// splitRange measures again after a large write, which would count for the left side. The last attempt accepts any, so that a range
+// under steady writes splits too.
+func (c *Controller) splitRange(ctx context.Context, rangeID kv.RangeID, key []byte, sizes replica.SplitSizes) error {
 	rightID, err := c.allocateRangeID(ctx, rangeID)
 	if err != nil {
 		return err
 	}
-	return c.endLeadership(ctx, func(done func(error)) { c.node.Store.Split(rangeID, key, rightID, rightSize, done) }, rangeID)
+	for attemptCount := 1; ; attemptCount++ {
+		if attemptCount < maxSplitAttemptCount {
+			sizes.MaxChangeBytes = c.config.MaxRangeBytes / sizeErrorDivisor
+		}
+		err := c.endLeadership(ctx, func(done func(error)) { c.node.Store.Split(rangeID, key, rightID, sizes, done) }, rangeID)
+		if !errors.Is(err, replica.ErrSizeChanged) {
+			return err
+		}
+		if sizes, err = c.measureSplit(ctx, rangeID, key); err != nil {
+			return err
+		}
+	}
 }
 
 // allocateRangeID asks the followers of a range if this node cannot reach the system range.

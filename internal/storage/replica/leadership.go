@@ -37,6 +37,8 @@ type leadership struct {
 	// entrySizes holds the command count of each unapplied entry, and proposedCount their sum.
 	entrySizes    []int
 	proposedCount int
+	// proposedSizeBytes is the range's size once those entries are applied.
+	proposedSizeBytes int64
 	// isSealed means that a split, merge or freeze is proposed, so no further command is.
 	isSealed  bool
 	isStopped bool
@@ -117,6 +119,7 @@ func (s *Store) proposeCommands(r *replica) {
 			return
 		}
 		for index := range waiting[:count] {
+			l.proposedSizeBytes += waiting[index].command.SizeDelta
 			waiting[index].command = nil
 		}
 		l.entrySizes = append(l.entrySizes, count)
@@ -186,7 +189,7 @@ func (s *Store) advanceLeader(r *replica) {
 		return
 	}
 	if r.leadership == nil && r.frozenBy == (mergeID{}) {
-		r.leadership = &leadership{store: s, replica: r, term: r.term.Load()}
+		r.leadership = &leadership{store: s, replica: r, term: r.term.Load(), proposedSizeBytes: r.sizeBytes}
 		r.leadership.descriptor.Store(r.descriptor)
 		r.leadership.confirmation.isLeaseForfeited = r.hasSentTransfer
 		s.config.Application.StartLeadership(r.leadership, r.applicationState)

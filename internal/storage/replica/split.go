@@ -12,9 +12,20 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
+// ErrSizeChanged means that a range has grown or shrunk by more than SplitSizes.MaxChangeBytes.
+var ErrSizeChanged = errors.New("the range's size has changed since its right side was measured")
+
+// SplitSizes divides a range's size. The left side keeps what RightBytes leaves, which includes every write after the measurement.
+type SplitSizes struct {
+	// RangeBytes is RangeStatus.SizeBytes from just before RightBytes was measured.
+	RangeBytes, RightBytes int64
+	// MaxChangeBytes is zero for no limit.
+	MaxChangeBytes int64
+}
+
 // Split moves the keys from key on to a new range, whose first leader is this node.
-func (s *Store) Split(rangeID kv.RangeID, key []byte, rightID kv.RangeID, rightSizeBytes int64, done func(error)) {
-	entry := codec.AppendInt(codec.AppendUint(codec.AppendBytes([]byte{splitEntry}, key), rightID), rightSizeBytes)
+func (s *Store) Split(rangeID kv.RangeID, key []byte, rightID kv.RangeID, sizes SplitSizes, done func(error)) {
+	entry := codec.AppendInt(codec.AppendUint(codec.AppendBytes([]byte{splitEntry}, key), rightID), sizes.RightBytes)
 	key = bytes.Clone(key)
 	s.startOperation(rangeID, done, proposeOnce(func(r *replica) error {
 		if span := r.descriptor.Span; !span.Contains(key) || bytes.Equal(key, span.Start) {
@@ -22,6 +33,10 @@ func (s *Store) Split(rangeID kv.RangeID, key []byte, rightID kv.RangeID, rightS
 		}
 		if rightID == 0 || s.directory.byID[rightID] != nil || s.isRemoved(rightID, 0) {
 			return fmt.Errorf("range ID %d is not unused", rightID)
+		}
+		s.proposeCommands(r)
+		if change := max(0, r.leadership.proposedSizeBytes) - sizes.RangeBytes; sizes.MaxChangeBytes > 0 && max(change, -change) > sizes.MaxChangeBytes {
+			return ErrSizeChanged
 		}
 		return s.proposeBarrier(r, entry)
 	}))

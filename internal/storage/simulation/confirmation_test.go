@@ -124,7 +124,7 @@ func TestNoConfirmationOnceASplitIsProposed(t *testing.T) {
 	runWithAndWithoutLease(t, func(t *testing.T, c *counterCluster) {
 		leader, key := c.nodes[0], makeCounterKey(1)
 		old := leader.findLeadership(1)
-		leader.store.Split(1, key, 2, 0, func(error) {})
+		leader.store.Split(1, key, 2, replica.SplitSizes{}, func(error) {})
 		leader.stallLog()
 		c.waitUntil(1400*time.Millisecond, "a follower leads the right side", func() bool {
 			return c.nodes[1].findLeadership(1) != nil || c.nodes[2].findLeadership(1) != nil

@@ -188,8 +188,8 @@ func TestInvalidOperationsAreRefused(t *testing.T) {
 	c := newQuiescentCluster(t, 4, 3)
 	store := c.nodes[0].store
 	cases := map[string]func(done func(error)){
-		"is not inside the span":        func(done func(error)) { store.Split(1, keys.ClusterSpan.Start, 9, 0, done) },
-		"range ID 2 is not unused":      func(done func(error)) { store.Split(1, leftKey, 2, 0, done) },
+		"is not inside the span":        func(done func(error)) { store.Split(1, keys.ClusterSpan.Start, 9, replica.SplitSizes{}, done) },
+		"range ID 2 is not unused":      func(done func(error)) { store.Split(1, leftKey, 2, replica.SplitSizes{}, done) },
 		"not adjacent":                  func(done func(error)) { store.Merge(1, 3, done) },
 		"node 2 already has a replica":  func(done func(error)) { store.AddLearner(1, 2, done) },
 		"node 4 has no learner":         func(done func(error)) { store.PromoteLearner(1, 4, done) },
@@ -309,4 +309,27 @@ func (c *cluster) runInSequence(operations []rangeOperation, done func()) {
 			current.AfterFunc(100*time.Millisecond, func() { c.runInSequence(operations, done) })
 		}
 	})
+}
+
+func TestSplitIsRefusedIfUnappliedWritesChangeTheSizeTooMuch(t *testing.T) {
+	for writeCount, expectedError := range []error{nil, nil, replica.ErrSizeChanged} {
+		c := newQuiescentCluster(t, 3, 1)
+		leader, status := c.waitForLeader(rightKey)
+		for _, n := range c.nodes {
+			n.stallLog()
+		}
+		for range writeCount {
+			c.increment(leader.findLeadership(counterCount-1), counterCount-1, func(replica.Outcome) {})
+		}
+		c.runFor(10 * time.Millisecond)
+		for _, n := range c.nodes {
+			n.resumeLog()
+		}
+		var splitError error
+		isDone := false
+		leader.store.Split(1, rightKey, 2, replica.SplitSizes{RangeBytes: status.SizeBytes, MaxChangeBytes: 1}, func(err error) { splitError, isDone = err, true })
+		c.waitUntil(time.Second, "the split has ended", func() bool { return isDone })
+		require.ErrorIs(t, splitError, expectedError, "after %d writes", writeCount)
+		c.completeIncrement(counterCount - 1)
+	}
 }

@@ -64,7 +64,7 @@ func (c *cluster) tryOperation(key []byte, operation rangeOperation) (result err
 func (c *cluster) splitAt(key []byte) rangeOperation {
 	return func(store *replica.Store, descriptor *kv.RangeDescriptor, done func(error)) {
 		c.lastRangeID++
-		store.Split(descriptor.RangeID, key, c.lastRangeID, 0, done)
+		store.Split(descriptor.RangeID, key, c.lastRangeID, replica.SplitSizes{}, done)
 	}
 }
 
