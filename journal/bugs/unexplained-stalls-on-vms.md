@@ -9,3 +9,12 @@
 | Three clones of 204 MB did not end in 70 s | Three clones of 200 MB of compressible rows | 2.0 to 2.6 s each |
 
 The p99 of 1.3 s of hot upserts was not tried, because it needs 20,000 upserts/s on idle machines.
+
+Two later leads came from runs on one machine:
+
+| Lead | Attempt | Result |
+| --- | --- | --- |
+| A stall of 19 s during a drain | 18 drains among five nodes, with ranges of 256 KiB and 12 writers of split databases, at a load average of up to 80 | No transaction failed or took 0.3 s. |
+| `range recover` takes 10 s for each part of a split database | Four parts, in key order and in reverse | 0.4 s each in key order, which is that of `range list`. In reverse, each part first waits 10 s to mark the backup's gap in a home range that has no majority. |
+
+That wait stays: a home that is only electing a leader must get the mark, or the backup would mix two histories.
