@@ -1,7 +1,6 @@
 package sql_test
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -129,17 +128,17 @@ func TestVolatileReaderWithSentNoticesPassesAnIdleWriter(t *testing.T) {
 }
 
 func TestVolatileReaderWithSentNoticesOutlivesDDL(t *testing.T) {
+	// This wait neither reads a row nor acquires an advisory lock, so it leaves the snapshot alone.
+	const wait = "DO $$ BEGIN WHILE pg_database_size(current_database()) < 500000 LOOP PERFORM pg_sleep(0.005); END LOOP; END $$"
 	for write, expected := range map[string]string{"": "", "INSERT INTO purchase DEFAULT VALUES": "40001"} {
-		node, cluster := startScriptedNode(t, sql.Options{MemoryLimit: 32 << 20})
-		app, other := openShop(t, node)
+		app, other := openShop(t, startNode(t, sql.Options{MemoryLimit: 32 << 20}))
 		other.Run(volatileReportSchema)
-		// The DDL precedes the function's second read.
-		cluster.addResults("Read", nil)
-		cluster.addHook("Read", func(ctx context.Context) error {
-			return other.Exec(ctx, "CREATE INDEX price_index ON product (price)").Close()
-		})
-		require.Equal(t, expected, app.TryRun("SELECT report('SELECT 1'); "+write), write)
-		app.Run("DROP INDEX price_index")
+		app.Run("SET statement_timeout = '60s'")
+		finish := startStatement(t, app, "SELECT report('"+wait+"'); "+write)
+		waitForValue(t, other, "t", "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'product'::regclass")
+		other.Run("CREATE INDEX ON product (price)")
+		other.Run("INSERT INTO purchase (note) SELECT repeat('x', 1000) FROM generate_series(1, 600)")
+		require.Equal(t, expected, finish(), write)
 	}
 }
 
