@@ -10,6 +10,9 @@ the leader's four repair actions, and one of the target's four reservations, for
 **Fix.** The node refuses the offer, and its renewal, if the range overlaps a retained replica, or a leaderless one of another range. The leader avoids that node for 10 s, for this range only.
 All 45 ranges then had a second replica, in three runs of three.
 
+**A random test of this fix found another fault**, in 3 of 19 runs. While it avoided the node, a range with two replicas proposed a merge. Its right neighbor had three and could never match it,
+and that action kept the range from its repair for up to 5 min. A merge now ends once its left side has a repair to make.
+
 **Rejected.** The answer for an unfit node, which makes the leader avoid it for all ranges. The same few ranges would renew that every time, and the others would never get there.
 
 **Cost.** A node that returns with an obsolete replica of a merged or split range can get an overlapping one up to 10 s later.

@@ -61,12 +61,17 @@ func (c *Controller) renewMerge(left *ledRange, isAccepted bool) (proposal merge
 	c.withState(func() {
 		p := &c.planner
 		proposal = mergeProposal{Left: left.descriptor, LeaderNodeID: c.node.ID, Size: left.size}
-		isQualified = c.ranges[left.descriptor.RangeID] == left && p.planMerge(left) != nil
+		isQualified = c.ranges[left.descriptor.RangeID] == left && p.mayContinueMerge(left)
 		if isQualified && isAccepted {
 			c.joinMergeLocked(left, nil)
 		}
 	})
 	return proposal, isQualified
+}
+
+// mayContinueMerge lets a repair go first. The right side never drops a replica to match a left side that lacks one.
+func (p *planner) mayContinueMerge(left *ledRange) bool {
+	return p.planMerge(left) != nil && p.planRepair(left) == nil
 }
 
 func (c *Controller) joinMergeLocked(led *ledRange, target *mergeProposal) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/membership"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -38,4 +39,17 @@ func TestNodeIsAvoidedOnlyForTheRangeThatItRefused(t *testing.T) {
 	require.True(t, hasReplica(other.descriptor, 2))
 	m.runUntilStable()
 	require.True(t, hasReplica(refused.descriptor, 2))
+}
+
+func TestMergeEndsOnceItsLeftSideCanBeRepaired(t *testing.T) {
+	m := newModel(t, Config{}, "a", "b")
+	m.runUntilStable()
+	left := m.makeRange(keys.Span{Start: keys.DatabasesSpan.Start, End: keys.MakeDatabasePrefix(nil, "app")}, []kv.ReplicaDescriptor{{NodeID: 1}}, 1)
+	p := &planner{config: m.config, localID: 1, random: m.random, now: m.now + m.config.MergeDelay, topology: newTopology(membership.NewView(m.members))}
+	p.setLayout(m.layout)
+	p.avoidForRange(&left.ledRange, 2)
+	require.True(t, p.mayContinueMerge(&left.ledRange))
+	p.now += avoidancePeriod * m.config.Interval
+	require.NotNil(t, p.planMerge(&left.ledRange))
+	require.False(t, p.mayContinueMerge(&left.ledRange))
 }
