@@ -11,10 +11,12 @@ the leader's four repair actions, and one of the target's four reservations, for
 All 45 ranges then had a second replica, in three runs of three.
 
 **A random test of this fix found another fault**, in 3 of 19 runs. While it avoided the node, a range with two replicas proposed a merge. Its right neighbor had three and could never match it,
-and that action kept the range from its repair for up to 5 min. A merge now ends once its left side has a repair to make.
+and that action kept the range from its repair for up to 5 min. A merge now ends once its left side has a repair to make. None of 22 runs showed it afterwards.
 
 **Rejected.** The answer for an unfit node, which makes the leader avoid it for all ranges. The same few ranges would renew that every time, and the others would never get there.
 
 **Cost.** A node that returns with an obsolete replica of a merged or split range can get an overlapping one up to 10 s later.
 
 **Tests.** `internal/storage/placement/offers_test.go`. The reproduction takes a minute, and is not in test/bugs.
+
+**Unexplained.** In one of these 41 runs, one database differed after a `backup restore` that followed the recoveries. The script kept neither rows nor logs, and the 37 other runs that reached that step passed.
