@@ -2,21 +2,31 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
+
+// counterIndexID has one row that a patch can increment.
+const counterIndexID = 11
 
 // createDatabaseOfFormat2 returns a database above maxSmallDatabaseSize whose backup is current.
 func createDatabaseOfFormat2(t *testing.T) (database *testDatabase, oldState pastState) {
 	database = newFixture(t, idleInterval).createDatabase("app")
+	database.commitRows(makeRows(counterIndexID, 0, 1, string(fields.AppendInteger([]byte{1, 1}, 0))))
 	oldState = database.commitRows(makeRows(8, 0, 40, makeRandomValue(maxSmallDatabaseSize/32)))
 	database.flushChanges()
 	database.waitUntilUploaded()
@@ -58,6 +68,51 @@ func TestFirstCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.T) 
 			require.True(t, database.isUploaded(state.version))
 			database.waitUntilUploaded()
 			require.False(t, database.commitAndObserve(10, 1, database.flushChanges))
+		})
+	}
+}
+
+// commitReplyLosingSender loses the reply to the first commit.
+type commitReplyLosingSender struct {
+	kv.Sender
+	hasLostReply atomic.Bool
+}
+
+func (s *commitReplyLosingSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	reply, err := s.Sender.Send(ctx, clusterKey, request)
+	if message.Type(request[0]).IsCommit() && !s.hasLostReply.Swap(true) {
+		return nil, errors.New("the reply is lost")
+	}
+	return reply, err
+}
+
+func TestFirstPatchOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.T) {
+	t.Parallel()
+	database, _ := createDatabaseOfFormat2(t)
+	txn := database.beginTransaction()
+	defer txn.Rollback()
+	_, err := txn.CommitPatch(t.Context(), []byte(makeKey(counterIndexID, 0)), fields.AppendAddition(nil, 1, 64, 1), true)
+	require.NoError(t, err)
+	require.True(t, database.isUploaded(aboveAllChanges))
+}
+
+func TestResentCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.T) {
+	t.Parallel()
+	for name, valueSize := range map[string]int{"one phase": 1, "two phases": 40 << 10} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database, _ := createDatabaseOfFormat2(t)
+			sender := &commitReplyLosingSender{Sender: database.Cluster}
+			session, _, _, err := database.NewClient(kvclient.Config{Sender: sender, MaxOnePhaseSize: 64 << 10}).OpenDatabase(t.Context(), "app", 0)
+			require.NoError(t, err)
+			txn := session.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
+			for key, value := range makeRows(9, 0, 2, makeRandomValue(valueSize)) {
+				require.NoError(t, txn.Put([]byte(key), []byte(value)))
+			}
+			version, err := txn.Commit(t.Context())
+			require.NoError(t, err)
+			require.True(t, sender.hasLostReply.Load())
+			require.True(t, database.isUploaded(version))
 		})
 	}
 }

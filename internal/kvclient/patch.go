@@ -28,6 +28,8 @@ func (t *txn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue b
 		return nil, err
 	}
 	t.database.ObserveVersion(response.Version)
+	// The wait comes last, because it can outlast the version that readCommittedValue needs.
+	defer t.waitForUpload(ctx, response.Version, 0)
 	if !returnsValue {
 		return nil, nil
 	} else if len(response.Results) == 0 {

@@ -64,8 +64,12 @@ func (a *attempt) countLoggedChangeLocked(pending *proposal, change *message.Cha
 // needsUploadLocked reports whether pending is a commit that only a base image can bring to the store. The delay of that is
 // unknown, since all databases of storage format 2 need one at about the same time.
 func (a *attempt) needsUploadLocked(pending *proposal) bool {
-	needsImage := a.view.backup.ReplayCost >= message.UntrustedReplayCost && !a.view.backup.HasGap
-	return needsImage && pending.decision != nil && (!pending.isOnePhase || hasRestoredWrite(pending.mutations))
+	return a.view.needsImageLocked() && pending.decision != nil && (!pending.isOnePhase || hasRestoredWrite(pending.mutations))
+}
+
+// needsImageLocked reports whether the database's changes wait for the base image that replaces a chain of storage format 2.
+func (v *view) needsImageLocked() bool {
+	return v.backup.ReplayCost >= message.UntrustedReplayCost && !v.backup.HasGap
 }
 
 // hasRestoredWrite ignores advisory locks. Their holders must renew their leases, and no restore needs those records.

@@ -50,7 +50,13 @@ func (a *attempt) commitOnce() error {
 	if errors.Is(err, errHandedOver) || errors.Is(err, errRepeat) || errors.Is(err, errNeedsSlot) {
 		return err
 	}
-	if commit, isOnePhase := a.request.Body.(*message.Commit); isFound || isOnePhase && commit.HasNoLease && !errors.Is(err, message.StatusRetry) {
+	commit, isOnePhase := a.request.Body.(*message.Commit)
+	if isFound && err == nil && (!isOnePhase || hasRestoredWrite(commit.Mutations)) {
+		a.tenant.mutex.Lock()
+		a.response.NeedsUpload = a.view.needsImageLocked()
+		a.tenant.mutex.Unlock()
+	}
+	if isFound || isOnePhase && commit.HasNoLease && !errors.Is(err, message.StatusRetry) {
 		if err := a.withLock(a.releaseLocksLocked); err != nil {
 			return err
 		}
