@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -29,6 +31,8 @@ const (
 	maxGenerationLag = 1 << 20
 	// memberWaitTimeout leaves half of an admin request's time for the recovery.
 	memberWaitTimeout, memberPollInterval = 15 * time.Second, 250 * time.Millisecond
+	// partitionProbeTimeout delays each recovery while a lost host is silent.
+	partitionProbeTimeout = time.Second
 )
 
 // survivor is a replica that answered.
@@ -76,7 +80,9 @@ func (c *Client) waitForMembers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		err = checkRunningMembersAnswered(c.endpoint, members, reports)
+		err = cmp.Or(
+			checkRunningMembersAnswered(c.endpoint, members, reports), checkNoPartitionedNode(ctx, c.endpoint, members, c.router.ListContactAddresses()),
+		)
 		for nodeID, report := range reports {
 			if report.IsDiscovering {
 				err = fmt.Errorf("%w: node %d has just started, so nodes with newer replicas may not have found it; repeat the command", ErrRecoveryRefused, nodeID)
@@ -100,6 +106,38 @@ func checkRunningMembersAnswered[Reply any](endpoint *rpc.Endpoint, members []No
 		}
 	}
 	return nil
+}
+
+// checkNoPartitionedNode fails if a storage node answers that is not live in members, which come from one side of a network partition.
+// It asks the other members and contactAddresses, since a node that has started during the partition knows no member beyond it.
+func checkNoPartitionedNode(ctx context.Context, endpoint *rpc.Endpoint, members []Node, contactAddresses []string) error {
+	isLive, needsProbe := map[kv.NodeID]bool{}, map[string]bool{}
+	for _, address := range contactAddresses {
+		needsProbe[address] = true
+	}
+	for _, member := range members {
+		isLive[member.NodeID], needsProbe[member.Address] = member.IsLive, !member.IsLive
+	}
+	ctx, cancel := context.WithTimeout(ctx, partitionProbeTimeout)
+	defer cancel()
+	var probes errgroup.Group
+	for address, isProbed := range needsProbe {
+		if !isProbed {
+			continue
+		}
+		probes.Go(func() error {
+			// A lost node gives an error, and so an empty report.
+			report, _ := GetReportProcedure.CallNode(ctx, endpoint, address, 0, None{})
+			for _, node := range report.Nodes {
+				if node.Role == RoleStorage && !isLive[node.NodeID] {
+					return fmt.Errorf("%w: node %d at %s answers, but another storage node does not reach it; "+
+						"repair the network between the storage nodes or stop those that are cut off, and repeat the command", ErrRecoveryRefused, node.NodeID, address)
+				}
+			}
+			return nil
+		})
+	}
+	return probes.Wait()
 }
 
 // recoverRangeOfKey recovers the range of key, and waits for its leader. listed holds all ranges.

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"context"
 	"net"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,6 +93,30 @@ func TestRecoveryIsRefusedWhileARunningMemberDoesNotAnswer(t *testing.T) {
 	require.ErrorContains(t, err, "node 3")
 	require.NoError(t, listener.Close())
 	require.NoError(t, checkRunningMembersAnswered(endpoint, members, replies))
+}
+
+func TestRecoveryIsRefusedWhileAPartitionedNodeAnswers(t *testing.T) {
+	client, server, mux := rpc.NewEndpoint(rpc.Config{}), rpc.NewEndpoint(rpc.Config{}), NewMux(t.Context())
+	defer client.Close()
+	stopServer := sync.OnceFunc(server.Close)
+	defer stopServer()
+	GetReportProcedure.HandleNode(mux, func(context.Context, None) (NodeReport, error) {
+		return NodeReport{Nodes: []Node{{NodeID: 9, Role: RoleQuery}, {NodeID: 2, Role: RoleStorage}}}, nil
+	})
+	server.Handle(rpc.MethodNodeControl, mux.HandleNodeRequest)
+	bound, err := server.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	address := bound.String()
+	// The connection exists before the probes, whose timeout is short.
+	_, err = GetReportProcedure.CallNode(t.Context(), client, address, 0, None{})
+	require.NoError(t, err)
+
+	downMembers := []Node{{NodeID: 2, Address: address}}
+	require.ErrorIs(t, checkNoPartitionedNode(t.Context(), client, downMembers, nil), ErrRecoveryRefused)
+	require.ErrorContains(t, checkNoPartitionedNode(t.Context(), client, nil, []string{address}), "node 2")
+	require.NoError(t, checkNoPartitionedNode(t.Context(), client, []Node{{NodeID: 2, Address: "other:1", IsLive: true}}, []string{address}))
+	stopServer()
+	require.NoError(t, checkNoPartitionedNode(t.Context(), client, downMembers, nil))
 }
 
 // The survivor on node 3 has missed the removal of node 1, which still has the right side of a later split. Node 2 is lost.
