@@ -25,6 +25,8 @@ const (
 	tombstoneReaderCount = 64
 	// diskCheckTimeout outlasts the time in which a starting node asks its peers and witnesses about its disk.
 	diskCheckTimeout = 10 * time.Second
+	// gapRetryDelay separates the attempts of retryBackupGap, each of which waits for a leader.
+	gapRetryDelay = 250 * time.Millisecond
 	// maxClockOriginError bounds how far nodeRecord.VersionClockOrigin is late, and so how often it is written.
 	maxClockOriginError = 10 * time.Minute
 	// minWallClockYear excludes a wall clock that has not been set, whose origin would be kept as the earliest.
@@ -146,11 +148,23 @@ func (n *node) markBackupGaps(ctx context.Context, request control.RecoveryReque
 	for name := range names {
 		requests.Go(func() {
 			if err := n.client.OpenChangeLog(name).MarkGap(ctx); err != nil {
-				n.logger.Warn("cannot request a new base image of a recovered database", "database", name, "error", err)
+				n.logger.Warn("cannot request a new base image of a recovered database; retrying until its home range serves or this node stops",
+					"database", name, "error", err)
+				n.background.Go(func() { n.retryBackupGap(name) })
 			}
 		})
 	}
 	requests.Wait()
+}
+
+// retryBackupGap covers a home range that regains its majority without a recovery. Its backup would otherwise keep the lost rows.
+func (n *node) retryBackupGap(name string) {
+	for clock.SystemRuntime.Sleep(n.workContext, gapRetryDelay) == nil {
+		if n.client.OpenChangeLog(name).MarkGap(n.workContext) == nil {
+			n.logger.Info("requested a new base image of a recovered database", "database", name)
+			return
+		}
+	}
 }
 
 // selectOwnDeletions fails if only the operator can tell whether a tombstone is this cluster's.

@@ -83,6 +83,8 @@ type node struct {
 	metrics     *metrics
 	// failures receives the store's reason for going out of service.
 	failures chan error
+	// workContext is canceled when the node has handed over.
+	workContext context.Context
 
 	engine   *engine.Engine
 	endpoint *rpc.Endpoint
@@ -115,7 +117,7 @@ type node struct {
 func (n *node) run(ctx context.Context) (err error) {
 	// The node keeps working after ctx is done, until it has handed over.
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
-	n.mux = control.NewMux(workContext)
+	n.workContext, n.mux = workContext, control.NewMux(workContext)
 	n.endpoint = rpc.NewEndpoint(rpc.Config{Credentials: n.credentials, Logger: n.logger, MapAddress: n.config.MapAddress})
 	defer func() {
 		stopWork()
@@ -292,8 +294,9 @@ func (n *node) transferLeaderships() {
 func (n *node) close(hasDiskFailed bool) (err error) {
 	n.metrics.setNode(nil)
 	if !hasDiskFailed {
-		n.background.Wait()
+		// A handler can start a background goroutine.
 		n.mux.Wait()
+		n.background.Wait()
 	}
 	if n.gossip != nil {
 		err = n.gossip.Close()
