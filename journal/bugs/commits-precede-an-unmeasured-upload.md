@@ -14,7 +14,11 @@ Rejected without a trial: holding small upgraded databases from a lag of 8.5 s t
 **Cost.** A large clone takes longer by its upload. Each upgraded database's first commits wait for its image and for those ahead of it, for up to 2 minutes, and not for a store that is failing.
 Two numbers are added to the usage record while there is an excess.
 
-**Not covered.** The first image in another or an emptied store. Changes within the capacity, whose upload a new leader starts again. An upgraded database's commit whose reply is lost, or whose wait is canceled.
+**Not covered.** The first image in another or an emptied store. Changes within the capacity, whose upload a new leader starts again. An upgraded database's commit whose wait is canceled.
 
 **Tests.** `TestBaseImageOfALoadIsAnExcess`, `TestNextLeadershipHoldsCommitsBehindAnExcess`, `TestFirstCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload`. In test/bugs/backup: commit_behind_clone_image_is_late,
 commit_after_leader_change_is_late and commit_behind_upgrade_images_is_late. `TestCommitsWaitForTheImageOfAChainOfFormat2` had required that the first commit does not wait; it now requires that of an advisory lock.
+
+**An independent tester (a model) of this fix found two commits that did not wait** for an upgraded database's image. An autocommit `UPDATE` by key ignored the reply's flag, so 25 of 30 databases
+lost an update of 11 s earlier. The reply to a resent commit that had already succeeded lacked the flag. Both wait now: `TestFirstPatchOfAChainOfFormat2IsAcknowledgedAfterItsUpload`,
+`TestResentCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload`.

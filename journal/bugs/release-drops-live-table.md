@@ -31,3 +31,6 @@ and one byte in each usage record and drop task.
 **Regression.** An independent tester (a model) showed that small commits did not wait for the mandatory image: a lost cluster lacked 24 s of them. A database from 1 MiB
 that needs the image now counts as delaying its own backup (`TestCommitsWaitForTheImageOfAChainOfFormat2`). In the tester's script, with 120 MB at 32 Mbit/s, no commit
 was lost after that, and one waited 22 s. A smaller database can still lag behind its neighbors' images.
+
+**A lead that did not reproduce.** An idle database might keep a base image of b8828e1 that omits the table. But the check of the drop logs an empty change, which causes a new image.
+On real processes, `backup restore` had no rows of the table before the upgrade, and all of them after 20 s of the upgraded cluster without a query.

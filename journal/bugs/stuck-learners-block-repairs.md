@@ -19,4 +19,5 @@ and that action kept the range from its repair for up to 5 min. A merge now ends
 
 **Tests.** `internal/storage/placement/offers_test.go`. The reproduction takes a minute, and is not in test/bugs.
 
-**Unexplained.** In one of these 41 runs, one database differed after a `backup restore` that followed the recoveries. The script kept neither rows nor logs, and the 38 other runs that reached that step passed.
+**A wrong restore.** In one of these 41 runs, one database differed after a `backup restore` that followed the recoveries. The script kept neither rows nor logs, and the 38 other runs that reached that step passed.
+Its likely cause is [a missed gap](recovery-misses-a-backup-gap.md).
