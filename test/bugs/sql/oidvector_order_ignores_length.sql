@@ -1,2 +1,3 @@
 -- PostgreSQL orders oidvector values by their length first.
-SELECT '7'::oidvector < '5 6';
+SELECT v FROM (VALUES ('5 6'::oidvector), ('7')) t (v) ORDER BY v;
+SELECT ('7'::oidvector, 1) < ('5 6'::oidvector, 1);
