@@ -183,7 +183,7 @@ func startBlockWithoutLocks(t *testing.T, firstQuery string) (block, migrator *s
 		CREATE TABLE ticket (state state); INSERT INTO ticket VALUES ('new'); CREATE VIEW rate AS SELECT 1 AS value;
 		CREATE FUNCTION get_rate() RETURNS int RETURN 1; CREATE FUNCTION get_rate(int) RETURNS int STRICT RETURN 1;
 		CREATE FUNCTION get_total() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT max(n) FROM live) * get_rate(); END';
-		CREATE FUNCTION get_zero() RETURNS int RETURN 0`)
+		CREATE FUNCTION get_zero() RETURNS int RETURN 0; CREATE TABLE receipt (id serial)`)
 	block.Run("BEGIN")
 	block.Run("SELECT n FROM live; " + firstQuery)
 	migrator.Run("BEGIN; DELETE FROM live; ROLLBACK")
@@ -192,9 +192,10 @@ func startBlockWithoutLocks(t *testing.T, firstQuery string) (block, migrator *s
 
 func TestBlockWithoutLocksFollowsDDLOnUnusedFunctionsAndTypes(t *testing.T) {
 	const (
-		replaceRate = "CREATE OR REPLACE FUNCTION get_rate() RETURNS int RETURN 2"
-		renameLabel = "ALTER TYPE state RENAME VALUE 'new' TO 'open'"
-		readLabel   = "SELECT enum_first(NULL::state) FROM live"
+		replaceRate  = "CREATE OR REPLACE FUNCTION get_rate() RETURNS int RETURN 2"
+		renameLabel  = "ALTER TYPE state RENAME VALUE 'new' TO 'open'"
+		readLabel    = "SELECT enum_first(NULL::state) FROM live"
+		alterCounter = "ALTER SEQUENCE counter INCREMENT 2; INSERT INTO ticket VALUES ('new')"
 	)
 	for _, testCase := range []struct{ firstQuery, migration, query, expected string }{
 		{"SELECT get_zero(), get_rate(1)", replaceRate, "SELECT n * get_rate() FROM live", "14"},
@@ -202,7 +203,12 @@ func TestBlockWithoutLocksFollowsDDLOnUnusedFunctionsAndTypes(t *testing.T) {
 		{"", replaceRate + "; ALTER SEQUENCE counter INCREMENT 2", "SELECT n * get_rate() FROM live", "14"},
 		{"", renameLabel, readLabel, "open"},
 		{"", replaceRate + "; DROP SEQUENCE counter", "SELECT get_total()", "14"},
+		{"", alterCounter, "SELECT count(*) FROM ticket", "2"},
 		// The first queries of these cases depend on the change, so the block keeps its snapshot.
+		{"SELECT nextval('counter')", alterCounter, "SELECT count(*) FROM ticket", "1"},
+		{"SELECT setval('counter', 5)", alterCounter, "SELECT count(*) FROM ticket", "1"},
+		{"TABLE counter", alterCounter, "SELECT count(*) FROM ticket", "1"},
+		{"TABLE receipt", alterCounter + "; ALTER SEQUENCE receipt_id_seq RESTART", "SELECT count(*) FROM ticket", "1"},
 		{"SELECT get_total()", replaceRate, "SELECT n * get_rate() FROM live", "7"},
 		{"SELECT get_rate(NULL)", "CREATE OR REPLACE FUNCTION get_rate(int) RETURNS int RETURN 2", "SELECT get_rate(n) FROM live", "1"},
 		{"SELECT 'new'::state::text", renameLabel, readLabel, "new"},

@@ -26,6 +26,8 @@ const (
 	// allUserTypes is every enum, domain and composite type, and allNonRelations every object other than a table or view.
 	allUserTypes
 	allNonRelations
+	// allSequences is the parameters of every sequence.
+	allSequences
 )
 
 // catalogReads lists the objects that the transaction has used. It implements exec.CatalogObserver.
@@ -93,13 +95,13 @@ func (c *catalogReads) holdUnder(count int, before, after *catalog.Catalog) bool
 		} else if isRelation(old) && slices.Contains(used, allRowTypes) && !hasSameColumns(before.GetTable(change.OID), after.GetTable(change.OID)) {
 			return true
 		}
-		return old != nil && isUsed(used, old, current) || current != nil && !hasSameCallSites(old, current) && hidesObject(before, after, current)
+		return old != nil && isUsed(used, before, old, current) || current != nil && !hasSameCallSites(old, current) && hidesObject(before, after, current)
 	})
 }
 
-// isUsed reports whether the entries in used cover old, whose new version is current or nil. It leaves the types of their
-// relations' columns to hasReadChange.
-func isUsed(used []catalog.OID, old, current catalog.Object) bool {
+// isUsed reports whether the entries in used cover old, an object of before whose new version is current or nil. It leaves the
+// types of their relations' columns to hasReadChange.
+func isUsed(used []catalog.OID, before *catalog.Catalog, old, current catalog.Object) bool {
 	if slices.Contains(used, old.GetHeader().OID) || !isRelation(old) && slices.Contains(used, allNonRelations) {
 		return true
 	}
@@ -109,10 +111,21 @@ func isUsed(used []catalog.OID, old, current catalog.Object) bool {
 	case *catalog.Table, *catalog.Enum:
 		return !isRelation(old) && slices.Contains(used, allUserTypes)
 	case *catalog.Sequence:
-		// A plan holds the parameters of a sequence before it takes a value.
-		return current != nil
+		return current != nil && slices.ContainsFunc(used, func(oid catalog.OID) bool { return coversSequence(before, oid, old.GetHeader().OID) })
 	}
 	return true
+}
+
+// coversSequence reports whether entry, of catalogReads, can depend on the parameters of the sequence sequenceOID. A plan
+// holds those of its tables' defaults before it takes a value.
+func coversSequence(committed *catalog.Catalog, entry, sequenceOID catalog.OID) bool {
+	if table := committed.GetTable(entry); table != nil {
+		return slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
+			return slices.Contains(column.Dependencies, catalog.Dependency{OID: sequenceOID})
+		})
+	}
+	// An object that committed lacks can be a temporary table.
+	return entry == allSequences || entry >= catalog.FirstUserOID && committed.GetObject(entry) == nil
 }
 
 // hasSameCallSites reports whether old and current are versions of a function that match the same calls.
