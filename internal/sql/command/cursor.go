@@ -216,8 +216,14 @@ func (h *host) OpenCursor(name string, columns []plan.Column, fill func(addRow f
 	})
 }
 
-func (h *host) OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor) (string, error) {
-	return h.addRoutineCursor(name, statement.Columns, portal.Execution{Compiled: statement, Cursor: rows}, func(*portal.Portal) error { return nil })
+func (h *host) OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool) (string, error) {
+	return h.addRoutineCursor(name, statement.Columns, portal.Execution{Compiled: statement, Cursor: rows}, func(cursor *portal.Portal) error {
+		if isBuffered {
+			// With a constant effect count, a repeated fetch returns the buffered row.
+			cursor.MaterializeLazily(h.environment.Meter.GetMemoryAccount(), func() int { return 0 })
+		}
+		return nil
+	})
 }
 
 func (h *host) addRoutineCursor(name string, columns []plan.Column, execution portal.Execution, prepare func(*portal.Portal) error) (string, error) {

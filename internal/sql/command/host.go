@@ -127,6 +127,11 @@ func (h *host) EndTransaction(isCommit, isChained bool) error {
 			return err
 		}
 	}
+	for _, cursor := range h.Portals.ListCursors((*portal.Portal).IsLazyRoutineCursor) {
+		if err := cursor.Persist(); err != nil {
+			return err
+		}
+	}
 	h.Portals.DiscardStreamingRoutineCursors()
 	return h.Runner.EndRoutineTransaction(isCommit, isChained)
 }

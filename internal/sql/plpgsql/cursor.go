@@ -123,14 +123,14 @@ func (f *frame) openCursor(slot int, open rowSource) error {
 }
 
 // createCursor computes all rows of planned, so that the cursor can move backward and outlive a transaction, unless
-// the computation of a row that is never fetched could have a side effect. The host lets a locking cursor outlive it.
+// the computation of a row that is never fetched could have a side effect. The host lets a locking or buffered cursor outlive it.
 func (f *frame) createCursor(name string, planned *query, parameters []types.Datum) (string, error) {
-	if planned.Volatility == builtins.Volatile && !planned.ModifiesData && (planned.LocksRows || !f.canEndTransaction()) {
+	if planned.Volatility == builtins.Volatile && !planned.ModifiesData {
 		rows, err := f.startQuery(planned, parameters)
 		if err != nil {
 			return "", err
 		}
-		return f.runtime.host.OpenStreamingCursor(name, planned.Statement, rows)
+		return f.runtime.host.OpenStreamingCursor(name, planned.Statement, rows, !planned.LocksRows && f.canEndTransaction())
 	}
 	return f.runtime.host.OpenCursor(name, planned.Columns, func(addRow func([]types.Datum) error) error {
 		_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) { return true, addRow(row) })
