@@ -26,8 +26,10 @@ table or function of its running statement has changed.
 That left it calling a replaced function (test/bugs/clients/block_calls_replaced_function). A transaction now lists the functions that it binds or runs, and records whether it uses a type outside its tables' columns. A change of another function or of unused types,
 and the drop of an unused sequence, need no replay (`TestBlockWithoutLocksFollowsDDLOnUnusedFunctionsAndTypes`). PostgreSQL 17 calls the new definition at every isolation level, even after the old one. That is not serializable, so such a block keeps its snapshot.
 
-**Open.** An altered sequence or schema still counts as used, because a plan holds a sequence's parameters and names resolve through schemas without a hook. Types count as one
-(test/bugs/clients/block_keeps_snapshot_after_sequence_ddl, expected to fail).
+An altered sequence then still counted as used, because a plan holds its parameters before it takes a value (test/bugs/clients/block_keeps_snapshot_after_sequence_ddl). It now counts if the transaction has used it
+or a table with a default on it, and also if it has called `setval` or used a temporary table.
+
+**Open.** An altered schema still counts as used, because names resolve through schemas without a hook (test/bugs/clients/block_keeps_snapshot_after_schema_ddl, expected to fail). Types count as one. No fix was tried for either.
 
 **Regressions of passing unrelated DDL,** from a tester (a model). The later statements of the same query skipped the schema check, and so saw an old view or no new table; each check now repeats the test (`TestIgnoredDDLAppliesToTheLaterStatementsOfAQuery`).
 That test also used the query node's cached schema, which can lack later DDL; it now asks storage (`TestCachedSchemaHidesNoLaterDDLFromABlockWithoutLocks`). And `nextval` did not pass such DDL, which failed the `COMMIT` of a held cursor

@@ -10,7 +10,6 @@
 
 **Cost.** One call for each outer row. An `EXISTS` or `IN` that contains such a subquery over the outer row does not become a join.
 
-**Open.** PostgreSQL merges a simple view into its query, so it calls the function for each use of the column, unless its plan hashes the view first. Here a column has one register.
-Copying that would need the merging, and would change only the results of a mislabeled function (test/bugs/sql/stable_column_of_view_runs_once).
+**Open.** A view's column is [computed once for all its uses](stable-view-column-runs-once.md).
 
 **Test.** `TestSQL/query/stable_calls_in_subqueries`.

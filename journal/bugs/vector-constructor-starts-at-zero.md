@@ -8,6 +8,6 @@
 
 **Fix.** It keeps the bound. The comparison and the key of an `oidvector` ignore it, so stored keys are unchanged. An empty array gives `42804`. No cost.
 
-**Open.** PostgreSQL orders `oidvector` values by length first (test/bugs/sql/oidvector_order_ignores_length). The order here is that of the keys, which released indexes store.
+**Open.** The [order of `oidvector` values](oidvector-order-ignores-length.md) differs.
 
 **Test.** `TestSQL/types/vector_bounds`.
