@@ -119,16 +119,16 @@ func TestSetFunctionIgnoresWritesThatItDoesNotRead(t *testing.T) {
 	}
 }
 
-func TestLockingInputOfJoinNeverReturnsRowThatItsStatementHasChanged(t *testing.T) {
+func TestLateralLockingInputNeverReturnsRowThatItsStatementHasChanged(t *testing.T) {
 	app := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("shop"))
 	app.Run(`CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT 0); INSERT INTO t SELECT generate_series(1, 6);
 		CREATE TABLE other (id int PRIMARY KEY); INSERT INTO other SELECT id FROM t;
-		CREATE VIEW locked AS SELECT id FROM t ORDER BY id FOR UPDATE;
+		CREATE VIEW locked AS SELECT s.id FROM other o, LATERAL (SELECT id FROM t WHERE id >= o.id ORDER BY id LIMIT 1 FOR UPDATE) s;
 		CREATE FUNCTION mark_row(int) RETURNS int LANGUAGE sql AS 'UPDATE t SET n = 1 WHERE id = $1 RETURNING id'`)
 	for _, statement := range []string{
-		"MERGE INTO t USING (SELECT id FROM t ORDER BY id FOR UPDATE) s ON t.id = s.id + 1 WHEN MATCHED THEN UPDATE SET n = 1",
+		"MERGE INTO t USING locked s ON t.id = s.id + 1 WHEN MATCHED THEN UPDATE SET n = 1",
 		"MERGE INTO t USING locked s ON t.id - s.id = 1 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (7)",
-		"WITH s AS (SELECT id FROM t ORDER BY id FOR SHARE) UPDATE t SET n = 1 FROM s WHERE t.id = s.id + 1",
+		"WITH s AS (SELECT id FROM locked) UPDATE t SET n = 1 FROM s WHERE t.id = s.id + 1",
 		"UPDATE t SET n = o.id FROM other o, LATERAL (SELECT id FROM t WHERE n < o.id ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) s WHERE t.id = s.id",
 		"INSERT INTO t SELECT id + 1 FROM locked JOIN other USING (id) ON CONFLICT (id) DO UPDATE SET n = 1",
 		"SELECT mark_row(id + 1) FROM locked JOIN other USING (id)",

@@ -8,11 +8,14 @@ A `LATERAL` query with `LIMIT 1 FOR UPDATE` returned a row that the statement ha
 **Cause.** Such an input [had no filter](locking-query-returns-own-writes.md), because PostgreSQL's result depends on its plan. It skips those rows where it streams the input, which
 its default plans did here, and returns them under a merge join.
 
-**Fix.** The input gives `0A000` at a row that the statement has changed, and the batches above it have one row. Skipping the row was rejected: it would silently drop updates
-that b8828e1 and some plans of PostgreSQL make. Refusing at planning was rejected, because most such statements never change a later row. If the plan reads the whole input before
-the first write, the result is that of PostgreSQL's merge join, as `TestSQL/query/locking_join_input` records.
+**Fix.** A lateral input gives `0A000` at a row that the statement has changed, and the batches above it have one row. Skipping the row was rejected: it would silently drop updates
+that b8828e1 and some plans of PostgreSQL make. Refusing at planning was rejected, because most such statements never change a later row.
 
-**Cost.** A join with a locking input runs row by row if the statement updates that table or calls a user's volatile function. A statement that joins its target to the input by a
-unique key or `ctid` keeps its batches, unless the input is lateral.
+**Failed attempt.** The first version guarded every locking input, except one that is joined to the target by a unique key. A tester (a model) showed that job queues then broke. An input that
+returns a parent once for each child got `0A000`, although no plan of PostgreSQL gives another result. An update of 5,000 rows for one locked row ran 12 times slower, and got `53400` on the default budget.
 
-**Tests.** `TestLockingInputOfJoinNeverReturnsRowThatItsStatementHasChanged`, `TestSQL/query/locking_join_input`.
+**Open.** An input that is not lateral still returns the changed rows. That is the result of PostgreSQL's merge join, as `TestSQL/query/locking_join_input` records, but not always that of its default plan.
+
+**Cost.** A join with a lateral locking input runs row by row if the statement updates that table or calls a user's volatile function.
+
+**Tests.** `TestLateralLockingInputNeverReturnsRowThatItsStatementHasChanged`, `TestSQL/query/locking_join_input`, and the expected failure test/bugs/sql/locking_join_input_keeps_changed_rows.

@@ -1,24 +1,21 @@
 package planner
 
 import (
-	"slices"
-
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
 
-// guardLockedInputs adds to guardedSources the tables of the locking inputs of query, if the statement can write one of their
-// rows on behalf of an earlier one. Below a join, PostgreSQL skips such a row in some plans and returns it in others.
+// guardLockedInputs adds to guardedSources the tables of the lateral locking inputs of query, if the statement can write one of their
+// rows on behalf of an earlier one. Any other input of a join returns the rows of a PostgreSQL plan that reads it before the first write.
 func (p *planner) guardLockedInputs(query *plan.Query) {
 	if !p.LocksRows || query.From == nil {
 		return
 	}
 	isJoin := query.From.Kind == plan.SourceJoin
 	var updatedOID catalog.OID
-	var isKeyJoin bool
 	switch mutation := query.Mutation.(type) {
 	case *plan.Modify:
-		updatedOID, isKeyJoin = mutation.Target.Table.OID, isJoin && p.joinsRowsToThemselves(query, mutation.Target.Table)
+		updatedOID = mutation.Target.Table.OID
 	case *plan.Insert:
 		if mutation.Conflict != nil && mutation.Conflict.Update != nil {
 			updatedOID = mutation.Target.Table.OID
@@ -29,8 +26,7 @@ func (p *planner) guardLockedInputs(query *plan.Query) {
 		return
 	}
 	visitLockedInputs(query.From, nil, map[*plan.Query]bool{}, func(source *plan.Source, lockingQuery *plan.Query) {
-		// A lateral query can return a row again.
-		if (canWriteAnyTable || source.Table.OID == updatedOID) && (!isKeyJoin || !lockingQuery.OuterColumns.IsEmpty()) {
+		if (canWriteAnyTable || source.Table.OID == updatedOID) && !lockingQuery.OuterColumns.IsEmpty() {
 			p.guardedSources[source] = true
 		}
 	})
@@ -56,24 +52,5 @@ func visitLockedInputs(from *plan.Source, lockingQuery *plan.Query, isVisited ma
 		} else {
 			visitLockedInputs(inner.From, lockingQuery, isVisited, visit)
 		}
-	})
-}
-
-// joinsRowsToThemselves reports whether the conditions of query equate a unique key of table with itself, as those of a job queue do.
-func (p *planner) joinsRowsToThemselves(query *plan.Query, table *catalog.Table) bool {
-	var equatedIDs []catalog.ColumnID
-	for _, condition := range slices.Concat(plan.SplitConjunction(query.Where), plan.SplitConjunction(query.From.Condition)) {
-		if !isEquality(condition) {
-			continue
-		}
-		left, right := p.Registers[condition.Args[0].StripRelabeling().Column], p.Registers[condition.Args[1].StripRelabeling().Column]
-		if left.Name == "ctid" || right.Name == "ctid" {
-			return true
-		} else if left.TableOID == table.OID && right.TableOID == table.OID && left.Number == right.Number {
-			equatedIDs = append(equatedIDs, left.Number)
-		}
-	}
-	return slices.ContainsFunc(table.ListStoredIndexes(), func(index *catalog.Index) bool {
-		return index.IsDeclaredUnique() && !slices.ContainsFunc(index.GetKeyColumnIDs(), func(id catalog.ColumnID) bool { return !slices.Contains(equatedIDs, id) })
 	})
 }
