@@ -103,3 +103,13 @@ func TestBlockAfterAFinalStatementReadsNoOldSnapshotUnderAnAdvisoryLock(t *testi
 		require.Equal(t, "40001", waiter.TryRun("TABLE payment"))
 	})
 }
+
+func TestBlockAfterAFinalStatementSharesItsEarlierCatalogReads(t *testing.T) {
+	const schema = lateBeginSchema + "; CREATE FUNCTION get_id() RETURNS int RETURN 1"
+	forEachLayout(t, schema, func(t *testing.T, app, other *sqltest.Connection) {
+		other.Run("SET lock_timeout = 20")
+		app.Run("INSERT INTO audit VALUES (get_id()); DEALLOCATE ALL; BEGIN")
+		require.Equal(t, "55P03", other.TryRun("CREATE OR REPLACE FUNCTION get_id() RETURNS int RETURN 2"))
+		app.Run("COMMIT")
+	})
+}

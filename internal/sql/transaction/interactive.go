@@ -54,6 +54,9 @@ func (r *Runner) makeStorageInteractive() error {
 	for _, oid := range r.catalogReads.oids {
 		s.shareObject(oid)
 	}
+	if err == nil && s.mayHaveStoredWrites {
+		return r.Check() // This sends the locks of shareObject.
+	}
 	return err
 }
 
