@@ -116,3 +116,22 @@ func TestValueOfAnInsertIsVerifiedAfterALossOfItsLock(t *testing.T) {
 		})
 	}
 }
+
+// Another leader may have reported the end of the reservation as the sequence's last value.
+func TestReservedValuesEndWithTheirLeadership(t *testing.T) {
+	forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
+		getLastValue := func() int64 {
+			state, err := beginTxn(database, false).GetSequence(ctx, testSequence.ID)
+			require.NoError(t, err)
+			return state.LastValue
+		}
+		for range 100 {
+			allocateValue(t, database)
+		}
+		cluster.MergeAll()
+		lastValue := getLastValue()
+		cluster.Restart()
+		require.Equal(t, lastValue, getLastValue(), "a node with the reservation reports another state than one without it")
+		require.Equal(t, lastValue+1, allocateValue(t, database))
+	})
+}

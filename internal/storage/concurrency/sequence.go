@@ -22,8 +22,10 @@ const (
 
 // sequenceCache holds values that are durably reserved and not yet given out. The database's latch guards it.
 type sequenceCache struct {
-	// record is the stored record that made the reservation, which is valid for as long as that is stored.
-	record sequenceRecord
+	// record is the stored record that made the reservation, which is valid for as long as that is stored, and the leadership
+	// of leaderNonce lasts. Another leader takes the stored state for the sequence's.
+	record      sequenceRecord
+	leaderNonce uint64
 	// state is the last value given out.
 	state          kv.SequenceState
 	remainingCount int
@@ -66,8 +68,8 @@ func (a *attempt) loadSequence(id uint32) (key []byte, stored mvcc.Record, cache
 		cache = &sequenceCache{state: record.state}
 		a.tenant.sequences[id] = cache
 	}
-	if cache.record != record {
-		cache.record, cache.state, cache.remainingCount = record, record.state, 0
+	if cache.record != record || cache.leaderNonce != a.view.leader.nonce {
+		cache.record, cache.leaderNonce, cache.state, cache.remainingCount = record, a.view.leader.nonce, record.state, 0
 	}
 	return key, stored, cache, decoder.Err()
 }
