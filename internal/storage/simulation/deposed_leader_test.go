@@ -75,3 +75,30 @@ func requireFirstRow(t *testing.T, database kv.Database) {
 	require.NoError(t, err)
 	require.Len(t, results[0].Pairs, 1, "the read misses an acknowledged commit")
 }
+
+// A block whose update finds no row has no write, so its commit would not notice the change of the leader.
+func TestDeposedLeaderReportsNoAbsentRowToABlindUpdate(t *testing.T) {
+	c := newTransactionCluster(t, clusterOptions{seed: 1, nodeCount: replicaCount, logSegmentBytes: transactionLogSegmentBytes})
+	c.runToCompletion("the databases exist", c.createDatabases)
+	history, deposed := &c.databases[0], c.nodes[0]
+	staleClient, staleRuntime := c.newClient(&process{scheduler: &c.scheduler})
+	c.runCoroutine(staleRuntime, "the route is cached", func() { c.openDatabase(staleClient, history) })
+
+	client, runtime := c.newClient(&process{scheduler: &c.scheduler})
+	c.runCoroutine(runtime, "the scenario ends", func() {
+		database := c.openDatabase(client, history)
+		block := beginTransaction(database, true)
+		defer block.Rollback()
+		_, err := block.Read(t.Context(), []kv.Read{{Start: lastRowKey}}, kv.ReadOptions{})
+		require.NoError(t, err)
+		c.isolate(deposed)
+		deposed.process.isPaused = true
+		require.NoError(t, insertKeys(t.Context(), beginTransaction(database, false), firstRowKey))
+		deposed.process.resume()
+		runtime.Router = staleRuntime.Router
+		block.StartStatement()
+		results, err := block.Read(t.Context(), []kv.Read{{Start: firstRowKey}}, kv.ReadOptions{Lock: kv.LockWait, IsBlind: true})
+		require.NoError(t, err)
+		require.Len(t, results[0].Pairs, 1, "the read misses an acknowledged commit")
+	})
+}
