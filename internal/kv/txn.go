@@ -75,6 +75,8 @@ type Txn interface {
 	Create(key, value []byte) error
 	// Delete buffers a deletion.
 	Delete(key []byte) error
+	// HasWrites reports whether the buffer holds anything that Commit must send.
+	HasWrites() bool
 	// IsWrittenSince reports whether the buffer holds a write of key that was made after savepoint.
 	IsWrittenSince(key []byte, savepoint Savepoint) bool
 	// Insert is Put for a key that must be absent. If the key exists, the result of makeError is returned, by this

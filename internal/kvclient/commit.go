@@ -15,9 +15,12 @@ import (
 // minAwaitedSize is the size above which a change asks home whether its acknowledgment must wait for its upload.
 const minAwaitedSize = 1 << 20
 
+// HasWrites implements kv.Txn.
+func (t *txn) HasWrites() bool { return !t.writes.isEmpty() || t.schemaChangedAt != 0 }
+
 // Commit implements kv.Txn.
 func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
-	isReadOnly := t.writes.isEmpty() && t.schemaChangedAt == 0
+	isReadOnly := !t.HasWrites()
 	// A statement whose first request is its commit has not been admitted yet.
 	if t.stage != admission.StageNew || t.isInteractive || isReadOnly {
 		t.stage = admission.StageCommit

@@ -363,3 +363,14 @@ func TestBlockWritesATableThatAMigrationWaitsFor(t *testing.T) {
 		}
 	})
 }
+
+func TestBlockUnderAnAdvisoryLockCommitsAfterItsOnlyWriteIsRolledBack(t *testing.T) {
+	forEachLayout(t, "CREATE TABLE item (id int PRIMARY KEY, price int); INSERT INTO item VALUES (1, 1)", func(t *testing.T, app, other *sqltest.Connection) {
+		app.Run("BEGIN; SELECT pg_advisory_xact_lock(1); SAVEPOINT a")
+		require.Equal(t, "23505", app.TryRun("INSERT INTO item VALUES (1, 1)"))
+		app.Run("ROLLBACK TO a")
+		app.Run("SELECT price FROM item WHERE id = 1")
+		other.Run("UPDATE item SET price = 2")
+		app.Run("COMMIT")
+	})
+}

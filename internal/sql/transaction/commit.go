@@ -116,7 +116,7 @@ func (r *Runner) commitStorageTransaction(hasDeferredWork bool) (kv.Version, err
 		return 0, context.Cause(ctx)
 	}
 	// Without writes, the commit needs no validation, and so cannot fail.
-	if r.advisoryLocks != nil && r.storage.mayHaveWrites {
+	if r.advisoryLocks != nil && r.storage.mayHaveWrites && txn.HasWrites() {
 		if err := r.advisoryLocks.RequireLeases(ctx, txn); err != nil {
 			return 0, err
 		}
