@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -13,6 +14,7 @@ import (
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
@@ -112,6 +114,21 @@ func TestReleaseOfSessionResourcesIsNeverThrottled(t *testing.T) {
 		"SELECT 1", "SELECT pg_advisory_unlock(1) FROM item", "SELECT pg_advisory_unlock(1); SELECT 1", "SELECT pg_advisory_unlock('a'::text)", "CLOSE ALL; SELECT 1",
 	} {
 		require.Equal(t, "53400", holder.TryRun(text), text)
+	}
+}
+
+func TestExpensiveUnlockQueryIsThrottled(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabaseWithBudget("app", admission.Budget{RUPerSecond: 1, BurstRU: 5000, MaxStorageSize: 1 << 30})
+	holder := sqltest.Connect(t, url)
+	holder.Run("CREATE DOMAIN expensive AS int CHECK (md5(repeat('x', VALUE)) <> ''); CREATE DOMAIN hashtextextended AS expensive")
+	require.Equal(t, "53400", holder.TryRun("SELECT count(*) FROM generate_series(1, 10000000000)"))
+	require.Equal(t, "f", holder.Run("SELECT pg_advisory_unlock(CAST(1 AS bigint)) AS is_released"))
+	for _, column := range []string{"CAST(5 AS expensive)", "CAST('[]' AS jsonb)", "5::hashtextextended", "hashtextextended(5)", "1e100000"} {
+		assert.Equal(t, "53400", holder.TryRun("SELECT pg_advisory_unlock(1), "+column), column)
+	}
+	for argument, typeOID := range map[string]types.OID{strings.Repeat("x", 5000): types.Text.OID, "1e100000": types.Numeric.OID} {
+		result := holder.ExecParams(t.Context(), "SELECT pg_advisory_unlock(1), $1", [][]byte{[]byte(argument)}, []uint32{typeOID}, nil, nil).Read()
+		assert.ErrorContains(t, result.Err, "53400", typeOID)
 	}
 }
 

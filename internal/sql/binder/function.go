@@ -210,6 +210,7 @@ func (b *Binder) bindFunctionStyleCast(schemaName, name string, args []*plan.Exp
 		b.tryCoerce(args[0], target, builtins.Explicit) == nil {
 		b.Fail(resolutionError)
 	}
+	b.UsesUserTypes = b.UsesUserTypes || isUserType(target)
 	return constrainToDomains(b.CastExplicitly(args[0], target.StripDomain()), target, target.IsNamedByDomain())
 }
 

@@ -248,6 +248,11 @@ func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command st
 	if err != nil {
 		return err
 	}
+	if p.Statement.IsUnlock() && !hasCheapArguments(p, compiled) {
+		if err := e.connection.CheckBudget(); err != nil {
+			return err
+		}
+	}
 	parameters, err := p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes)
 	if errors.Is(err, portal.ErrStaleStatement) {
 		// After DDL, a binary argument still has the type that the client has seen.
@@ -264,6 +269,16 @@ func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command st
 		return err
 	}
 	return e.startQuery(p, command, compiled, parameters)
+}
+
+// maxExemptArgumentSize bounds the arguments of an unlock query that the budget does not refuse.
+const maxExemptArgumentSize = 4 << 10
+
+// hasCheapArguments reports whether the arguments of p are integers or short strings.
+func hasCheapArguments(p *portal.Portal, compiled *exec.Statement) bool {
+	return p.GetArgumentSize() <= maxExemptArgumentSize && !slices.ContainsFunc(compiled.ParameterTypes, func(t *types.Type) bool {
+		return t != nil && t.Family != types.FamilyInt && t.Family != types.FamilyText
+	})
 }
 
 // convertReplanningError makes the driver prepare a statement again if its described parameter types no longer fit.
@@ -319,8 +334,8 @@ func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.S
 	if err := e.checkAccessMode(command, compiled); err != nil {
 		return err
 	}
-	if p.Statement.IsUnlock() && compiled.CallsUserFunctions {
-		// The database defines a function with one of the exempt names.
+	if p.Statement.IsUnlock() && (compiled.CallsUserFunctions || compiled.UsesUserTypes) {
+		// The database defines a function or a type with one of the exempt names.
 		if err := e.connection.CheckBudget(); err != nil {
 			return err
 		}

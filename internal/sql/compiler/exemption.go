@@ -2,6 +2,7 @@ package compiler
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/parser"
 )
@@ -41,6 +42,7 @@ func isUnlockQuery(text string) (hasUnlock bool) {
 	if !previous.IsKeyword("select") {
 		return false
 	}
+	nestingDepth := 0
 	for range maxExemptTokenCount {
 		token := lexer.Next()
 		switch {
@@ -48,11 +50,16 @@ func isUnlockQuery(text string) (hasUnlock bool) {
 			return hasUnlock
 		case previous.Text == ";":
 			return false
-		case previous.IsKeyword("as"), slices.ContainsFunc(unlockWords, token.IsKeyword):
+		case token.Text == "(":
+			nestingDepth++
+		case token.Text == ")":
+			nestingDepth--
+		// An alias follows AS outside parentheses, and a type inside them.
+		case previous.IsKeyword("as") && nestingDepth == 0, slices.ContainsFunc(unlockWords, token.IsKeyword):
 		case slices.ContainsFunc(unlockFunctions, token.IsKeyword):
 			hasUnlock = true
-		case token.Kind == parser.TokenNumber, token.Kind == parser.TokenString, token.Kind == parser.TokenParameter:
-		case !slices.Contains([]string{"(", ")", ",", ".", "-", "::", ";"}, token.Text):
+		case token.Kind == parser.TokenNumber && !strings.ContainsAny(token.Text, "eE"), token.Kind == parser.TokenString, token.Kind == parser.TokenParameter:
+		case !slices.Contains([]string{",", ".", "-", "::", ";"}, token.Text):
 			return false
 		}
 		previous = token
