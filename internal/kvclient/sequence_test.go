@@ -118,7 +118,7 @@ func TestValueOfAnInsertIsVerifiedAfterALossOfItsLock(t *testing.T) {
 }
 
 // Another leader may have reported the end of the reservation as the sequence's last value.
-func TestReservedValuesEndWithTheirLeadership(t *testing.T) {
+func TestReservedValuesEndWithAReelection(t *testing.T) {
 	forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
 		getLastValue := func() int64 {
 			state, err := beginTxn(database, false).GetSequence(ctx, testSequence.ID)
@@ -128,7 +128,7 @@ func TestReservedValuesEndWithTheirLeadership(t *testing.T) {
 		for range 100 {
 			allocateValue(t, database)
 		}
-		cluster.MergeAll()
+		cluster.ReelectLeaders()
 		lastValue := getLastValue()
 		cluster.Restart()
 		require.Equal(t, lastValue, getLastValue(), "a node with the reservation reports another state than one without it")

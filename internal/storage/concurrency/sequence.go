@@ -22,10 +22,10 @@ const (
 
 // sequenceCache holds values that are durably reserved and not yet given out. The database's latch guards it.
 type sequenceCache struct {
-	// record is the stored record that made the reservation, which is valid for as long as that is stored, and the leadership
-	// of leaderNonce lasts. Another leader takes the stored state for the sequence's.
-	record      sequenceRecord
-	leaderNonce uint64
+	// record is the stored record that made the reservation, which is valid for as long as that is stored.
+	record sequenceRecord
+	// leader is the leadership that has last used the cache.
+	leader *leader
 	// state is the last value given out.
 	state          kv.SequenceState
 	remainingCount int
@@ -68,10 +68,17 @@ func (a *attempt) loadSequence(id uint32) (key []byte, stored mvcc.Record, cache
 		cache = &sequenceCache{state: record.state}
 		a.tenant.sequences[id] = cache
 	}
-	if cache.record != record || cache.leaderNonce != a.view.leader.nonce {
-		cache.record, cache.leaderNonce, cache.state, cache.remainingCount = record, a.view.leader.nonce, record.state, 0
+	// A node that has led in between may have reported the stored state as the last value.
+	if cache.record != record || a.view.leader.isReelectionOf(cache.leader) {
+		cache.record, cache.state, cache.remainingCount = record, record.state, 0
 	}
+	cache.leader = a.view.leader
 	return key, stored, cache, decoder.Err()
+}
+
+// isReelectionOf reports whether l follows previous, which may be nil, without a split or a merge of the range.
+func (l *leader) isReelectionOf(previous *leader) bool {
+	return previous != nil && previous != l && previous.rangeID == l.rangeID && l.span.ContainsSpan(previous.span) && previous.span.ContainsSpan(l.span)
 }
 
 // storeSequence proposes ceiling as the stored state. The cache becomes valid when that is applied. Unless version is zero,

@@ -164,6 +164,17 @@ func (c *Cluster) MergeAll() {
 	c.ranges = []*leadership{c.startRange(keys.ClusterSpan, state)}
 }
 
+// ReelectLeaders gives each range a new leadership, as after a transfer to another node and back.
+func (c *Cluster) ReelectLeaders() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, old := range c.ranges {
+		c.stopRange(old)
+		c.ranges[index] = &leadership{cluster: c, state: old.state, descriptor: old.descriptor}
+		c.Server.StartLeadership(c.ranges[index], old.state)
+	}
+}
+
 // Restart discards the storage side's memory, as a leader's crash does after which no block recovers its locks in time.
 // No commit may be in flight.
 func (c *Cluster) Restart() {
