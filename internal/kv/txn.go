@@ -125,6 +125,8 @@ type Txn interface {
 	// It then locks and verifies its reads, writes and conditions. Otherwise, unless its reads are locked, it continues as one that
 	// has lost its locks.
 	MakeInteractive(ctx context.Context, hasWrites bool) error
+	// HasOnlyRead reports whether the transaction could continue without its locks. Storage ends those if they delay a writer.
+	HasOnlyRead() bool
 	// LocksReads reports whether plain reads take locks now.
 	LocksReads() bool
 	// LockSpans waits for the transactions whose locks in spans conflict with mode, or else fails with 55P03 if isNoWait

@@ -30,6 +30,9 @@ func (t *txn) RequireLatestSnapshot() {
 	t.locks.decline.hasStatementSnapshot, t.locks.decline.needsLatest = false, true
 }
 
+// HasOnlyRead implements kv.Txn.
+func (t *txn) HasOnlyRead() bool { return t.hasOnlyRead() }
+
 // MakeInteractive implements kv.Txn.
 func (t *txn) MakeInteractive(ctx context.Context, hasWrites bool) error {
 	t.isInteractive, t.locks.locksOnlyReads = true, false

@@ -100,6 +100,20 @@ func TestActivityShowsWhoWaitsForRow(t *testing.T) {
 	require.Equal(t, "1", operator.Run("SELECT n FROM stock"))
 }
 
+func TestReaderThatAwaitsAnAdvisoryLockIsNoDeadlockVictim(t *testing.T) {
+	t.Parallel()
+	firstURL, secondURL := startTwoNodes(t)
+	holder, reader := sqltest.Connect(t, firstURL), sqltest.Connect(t, secondURL)
+	holder.Run("CREATE TABLE stock (n int); INSERT INTO stock VALUES (0); SELECT pg_advisory_lock(1)")
+	reader.Run("BEGIN; TABLE stock")
+	finish := startStatement(t, reader, "SELECT pg_advisory_xact_lock(1)")
+	waitForValue(t, holder, "1", "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
+	holder.Run("UPDATE stock SET n = 1")
+	holder.Run("SELECT pg_advisory_unlock(1)")
+	require.Empty(t, finish())
+	reader.Run("COMMIT")
+}
+
 func TestDeadlockOfRowAndAdvisoryLockIsFound(t *testing.T) {
 	firstURL, secondURL := startTwoNodes(t)
 	first, second := sqltest.Connect(t, firstURL), sqltest.Connect(t, secondURL)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/baltra/baltradb/internal/sql/activity"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -61,11 +62,15 @@ func (h *host) SignalSession(processID int32, isTermination bool) (isFound bool,
 	return isFound, err
 }
 
+// readLockTimeout exceeds the time after which storage ends the locks of a reader that delays a writer.
+const readLockTimeout = 7 * time.Second
+
 // makeDeadlockCheck returns the function that a waiter for an advisory lock calls periodically. Storage does not see
 // such waits, so it cannot find their cycles. A snapshot is not atomic, so a cycle counts only if the next shows it too.
 // The victim is the advisory waiter whose statement started last.
 func (e *Executor) makeDeadlockCheck() func(ctx context.Context) error {
 	var previous []*activity.Session
+	var foundAt time.Time
 	return func(ctx context.Context) error {
 		snapshot, _, err := e.collectActivity(ctx)
 		if err != nil {
@@ -77,6 +82,11 @@ func (e *Executor) makeDeadlockCheck() func(ctx context.Context) error {
 		})
 		previous = cycle
 		if !isLasting {
+			foundAt = time.Now()
+			return nil
+		}
+		// The first member waits for this session. If it does so in storage, and for a read, the cycle ends without a victim.
+		if cycle[0].FindAwaited() == nil && e.Runner.HasOnlyRead() && time.Since(foundAt) < readLockTimeout {
 			return nil
 		}
 		own := cycle[len(cycle)-1]

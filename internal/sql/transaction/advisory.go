@@ -61,6 +61,9 @@ func (r *Runner) acquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, chec
 	return isGranted, err
 }
 
+// HasOnlyRead is kv.Txn.HasOnlyRead for the open transaction.
+func (r *Runner) HasOnlyRead() bool { return r.storage.Txn != nil && r.storage.HasOnlyRead() }
+
 // recordAdvisoryGrant makes the holder's next reads include the commits of the previous holder, except in a read-only block.
 func (r *Runner) recordAdvisoryGrant() {
 	s := &r.storage
