@@ -238,3 +238,9 @@ func TestCachedSchemaHidesNoLaterDDLFromABlockWithoutLocks(t *testing.T) {
 	migrator.Run("CREATE OR REPLACE VIEW rate AS SELECT 2 AS value")
 	require.Equal(t, "2", block.Run("TABLE rate"))
 }
+
+func TestBlockWithoutLocksKeepsTheTypesOfItsTemporaryTables(t *testing.T) {
+	block, migrator := startBlockWithoutLocks(t, "CREATE TEMP TABLE selection AS TABLE ticket; COMMIT; BEGIN; SELECT n FROM live; TABLE selection")
+	migrator.Run("ALTER TYPE state RENAME VALUE 'new' TO 'open'")
+	require.Equal(t, "new", block.Run("SELECT state FROM selection, live"))
+}

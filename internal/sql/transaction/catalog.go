@@ -75,7 +75,15 @@ func (c *catalogReads) ReadTables(tables []*catalog.Table) {
 		} else {
 			c.add(table.OID)
 		}
+		// hasReadChange compares committed catalogs, which lack the columns of a temporary table.
+		if catalog.IsTemporary(table.OID) && slices.ContainsFunc(table.Columns, hasUserType) {
+			c.ReadUserTypes()
+		}
 	}
+}
+
+func hasUserType(column catalog.Column) bool {
+	return column.Type != nil && catalog.GetDefiningOID(column.Type) != 0
 }
 
 func (c *catalogReads) truncate(count int) { c.oids = c.oids[:min(count, len(c.oids))] }
