@@ -126,3 +126,19 @@ func TestRecomputedHeldCursorRepeatsItsOrderOrFails(t *testing.T) {
 		}
 	})
 }
+
+func TestHeldCursorKeepsTheRowsThatItsFirstFetchHasComputed(t *testing.T) {
+	const schema = heldCursorSchema + `; CREATE FUNCTION list_jobs() RETURNS TABLE (job_id int, read_at timestamptz) LANGUAGE plpgsql AS
+		'BEGIN RETURN QUERY SELECT id, clock_timestamp() FROM job ORDER BY id; END'`
+	forEachLayout(t, schema, func(t *testing.T, app, _ *sqltest.Connection) {
+		for statements, expected := range map[string]string{
+			"MOVE jobs; DELETE FROM job WHERE id = 2": "2", "MOVE jobs; TRUNCATE job": "2", "DELETE FROM job WHERE id = 2; MOVE jobs": "3",
+		} {
+			app.Run("BEGIN; DECLARE jobs CURSOR WITH HOLD FOR SELECT * FROM list_jobs()")
+			app.Run(statements)
+			app.Run("COMMIT")
+			require.Equal(t, expected, app.Run("FETCH jobs"), statements)
+			app.Run("CLOSE jobs; INSERT INTO job SELECT generate_series(1, 3) ON CONFLICT DO NOTHING")
+		}
+	})
+}

@@ -85,7 +85,7 @@ func (e *Executor) precomputeCursor(cursor *portal.Portal, query *pg.Node) error
 	if !cursor.Compiled.CanWrite {
 		return e.materializeCursor(cursor)
 	}
-	reads, err := e.Runner.WatchCursorReads(func() error { return e.materializeCursor(cursor) })
+	reads, err := e.Runner.WatchCursorReads(func() error { return e.materializeCursor(cursor) }, cursor.HasStoredRows)
 	if reads == nil {
 		return err
 	}

@@ -15,6 +15,8 @@ import (
 type Inputs interface {
 	// HasChanged reports whether the transaction has written or altered one of their tables since.
 	HasChanged() bool
+	// IsUsedAfterFirstRow reports whether they have started a query on one of those tables after the cursor's first row.
+	IsUsedAfterFirstRow() bool
 	// RunUnchanged runs compute with the rows and the random values of the first execution.
 	RunUnchanged(compute func() error) error
 	// GetEffectCount is as for MaterializeLazily.
@@ -45,8 +47,13 @@ func (c *scrollState) discardRecomputation() {
 	}
 }
 
+// HasStoredRows reports whether Materialize has stored a row so far.
+func (p *Portal) HasStoredRows() bool { return len(p.scroll.rows) > 0 }
+
+// needsRecomputation is false once the cursor has passed every use of its inputs, as after the first row of a function in FROM.
 func (c *scrollState) needsRecomputation() bool {
-	return c.recomputation != nil && c.recomputation.inputs.HasChanged()
+	second := c.recomputation
+	return second != nil && (second.reachedPosition == 0 || second.inputs.IsUsedAfterFirstRow()) && second.inputs.HasChanged()
 }
 
 // prepareMove precedes a move to position. If the inputs have changed, it discards the rows that the cursor has not reached,

@@ -14,6 +14,9 @@ import (
 type CursorReads struct {
 	runner *Runner
 	tables []*catalog.Table
+	// hasRows reports whether the first row has been computed.
+	hasRows             func() bool
+	isUsedAfterFirstRow bool
 	// These are the state at the start of the computation.
 	catalog      *catalog.Catalog
 	savepoint    kv.Savepoint
@@ -22,9 +25,9 @@ type CursorReads struct {
 }
 
 // WatchCursorReads runs compute, which must have no side effect. It returns nil if that starts no plan with a relation.
-func (r *Runner) WatchCursorReads(compute func() error) (*CursorReads, error) {
+func (r *Runner) WatchCursorReads(compute func() error, hasRows func() bool) (*CursorReads, error) {
 	reads := &CursorReads{
-		runner: r, catalog: r.environment.Catalog, savepoint: r.storage.Savepoint(), effectCount: r.effectCount, randomSource: *r.getRandomSource(),
+		runner: r, hasRows: hasRows, catalog: r.environment.Catalog, savepoint: r.storage.Savepoint(), effectCount: r.effectCount, randomSource: *r.getRandomSource(),
 	}
 	r.catalogReads.cursorReads = reads
 	defer func() { r.catalogReads.cursorReads = nil }()
@@ -53,7 +56,11 @@ func getRowKeyPrefix(table *catalog.Table) string {
 }
 
 func (c *CursorReads) addTable(table *catalog.Table) {
-	if c != nil && !slices.Contains(c.tables, table) {
+	if c == nil {
+		return
+	}
+	c.isUsedAfterFirstRow = c.hasRows()
+	if !slices.Contains(c.tables, table) {
 		c.tables = append(c.tables, table)
 	}
 }
@@ -76,6 +83,9 @@ func (c *CursorReads) HasChanged() bool {
 			c.catalog.GetTable(table.OID) != nil && !c.catalog.HasSameTable(r.environment.Catalog, table.OID)
 	})
 }
+
+// IsUsedAfterFirstRow implements portal.Inputs.
+func (c *CursorReads) IsUsedAfterFirstRow() bool { return c.isUsedAfterFirstRow }
 
 // RunUnchanged implements portal.Inputs.
 func (c *CursorReads) RunUnchanged(compute func() error) error {
