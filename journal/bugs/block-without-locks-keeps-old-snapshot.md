@@ -35,6 +35,9 @@ or a table with a default on it, and also if it has called `setval` or used a te
 That test also used the query node's cached schema, which can lack later DDL; it now asks storage (`TestCachedSchemaHidesNoLaterDDLFromABlockWithoutLocks`). And `nextval` did not pass such DDL, which failed the `COMMIT` of a held cursor
 (`TestOutdatedBlockTakesSequenceValuesAfterUnrelatedDDL`). Each such check or call costs up to three more round trips.
 
+Another tester (a model) found that the block followed `ALTER TYPE` on a column of a temporary table that it had read, and saw both labels. The committed catalog has no such table, so its use now counts as a use of types
+(`TestBlockWithoutLocksKeepsTheTypesOfItsTemporaryTables`). So does a cast in the form of a function call.
+
 **Cost.** Up to three more round trips per statement while a block has no locks and its reads hold. Such a block delays writers again. A block that acquires an advisory lock after its earlier results have changed gets `40001` at its next read, as can one that is replayed for DDL.
 
 **What remains.** A block keeps its snapshot and its schema once a row or a definition that it has read has changed, because no serial order has both its earlier results and the latest state. It also does if it would need a replay, and has used a cursor or `COPY`.

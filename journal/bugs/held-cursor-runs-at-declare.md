@@ -26,6 +26,10 @@ Any other cursor behaves as before, so the failed attempt's errors do not return
 
 Such a cursor is computed twice, and repeats its notices. Of 288 combinations of query, write and fetch order, 131 differed from PostgreSQL 17 before, and 3 do now. In those, PostgreSQL's `COMMIT` rewinds a scrollable cursor and repeats the writes of its fetched rows.
 Two give `0A000`. In the third, the rows had no effect when they were fetched, and have none at `COMMIT`. A change of a setting or of `currval` alone does not cause the switch.
+Those two differences are open (test/bugs/sql/held_cursor_ignores_later_session_state, expected to fail).
+
+A tester (a model) found a regression: `COMMIT` computed `SELECT * FROM f()` again after its first `FETCH`, and gave `0A000` after a `TRUNCATE` or for a column with `clock_timestamp()`. A cursor that has moved now switches only if its
+functions have started a query after the first row (`TestHeldCursorKeepsTheRowsThatItsFirstFetchHasComputed`). If such a cursor has one row, a second fetch of it returns the stored row.
 
 **Tests.** `TestSQL/session/volatile_cursors`, `TestCommitOfAHeldCursorSurvivesUnrelatedDDL`, `TestHeldCursorOfAnImplicitTransactionRunsAtItsEnd`, `TestCursorRefusesWhatPostgreSQLMayComputeAgain`, `TestHeldCursorWithoutSideEffectsLeavesNothingToCommit`, `TestHeldCursorWithEffectsKeepsTheSnapshotOfABlockWithoutLocks`,
 `TestHeldCursorFunctionsSeeTheWritesBeforeTheirFetch`, `TestRecomputedHeldCursorRepeatsItsOrderOrFails`, test/bugs/sql/held_cursor_calls_functions_at_declare, held_cursor_function_misses_later_writes and held_cursor_omits_later_effects.

@@ -13,5 +13,6 @@ Another insert of its key, or `CREATE INDEX`, did not wait, and its `COMMIT` got
 
 **With writes.** A transaction that had written at first locked only its reads, so its `COMMIT` got `40001` if another committed one of its keys (test/bugs/clients/late_block_with_writes_gets_40001).
 `BEGIN` now derives the locks from the write buffer, and takes them as after a leader's crash, which verifies the reads and conditions again. It can therefore wait, and gives `40001` for a conflict that has committed before it.
+A tester (a model) found that it still did not send the locks of its catalog reads, so DDL did not wait and `COMMIT` got `40001`. That now takes one more request.
 
 **Tests.** Those of internal/sql/late_begin_test.go.

@@ -9,6 +9,9 @@
 **Fix.** `DISCARD`, and a `SELECT` whose tokens show that it only releases locks, are parsed, planned and admitted whatever the budget. They are paced as empty queries are. The test is lexical, because a refusal precedes parsing.
 Exempting every statement of a session that holds a lock was rejected, since any app could then evade its budget.
 
+**Regression.** A tester (a model) put a cast to an expensive domain, or to `jsonb` with a parameter of 1 MB, beside the call, and so used both cores of a query node while in debt. The lexical test had accepted any word after `AS`.
+It now does so only outside parentheses. A user-defined type, a parameter that is no integer or string, and arguments above 4 KiB end the exemption.
+
 **Cost.** A release inside a larger query or a routine, and `DISCARD` of temporary objects, still get `53400`.
 
-**Tests.** `TestReleaseOfSessionResourcesIsNeverThrottled`.
+**Tests.** `TestReleaseOfSessionResourcesIsNeverThrottled`, `TestExpensiveUnlockQueryIsThrottled`.

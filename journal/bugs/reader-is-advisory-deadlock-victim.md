@@ -1,0 +1,13 @@
+# A reader that awaited an advisory lock got `40P01`
+
+**Found by** an independent tester (a model) of blocks. b8828e1 passes.
+
+**How it showed.** A block read a row and waited for an advisory lock, whose holder updated that row. The block got `40P01` after 3 s. PostgreSQL has no such wait.
+
+**Cause.** The deadlock check counted the holder's wait for the read lock, which storage ends by itself after 5 s.
+
+**Fix.** A waiter that has only read passes such a cycle for 7 s.
+
+**Cost.** The holder's update waits for those 5 s. If the block then reads the row again, the rules for [a block without locks](block-without-locks-keeps-old-snapshot.md) apply.
+
+**Tests.** `TestReaderThatAwaitsAnAdvisoryLockIsNoDeadlockVictim`.
