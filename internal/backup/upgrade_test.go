@@ -52,10 +52,17 @@ func TestCommitsWaitForTheImageOfAChainOfFormat2(t *testing.T) {
 	}))
 	require.False(t, database.commitAndObserve(keys.AdvisoryLockIndexID, 1, unblock))
 	database.timeOffset.Add(int64(10 * time.Second))
+	var rowCountsAtWait []int
 	require.True(t, database.commitAndObserve(9, 1, func() {
+		txn, span := database.beginTransaction(), keys.MakeIndexSpan(9)
+		defer txn.Rollback()
+		results, err := txn.Read(t.Context(), []kv.Read{{Start: span.Start, End: span.End}}, kv.ReadOptions{})
+		require.NoError(t, err)
+		rowCountsAtWait = append(rowCountsAtWait, len(results[0].Pairs))
 		unblock()
 		database.flushChanges()
 	}))
+	require.Zero(t, rowCountsAtWait[0], "the commit waits before it is applied")
 }
 
 func TestFirstCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.T) {
@@ -70,6 +77,11 @@ func TestFirstCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.T) 
 			require.False(t, database.commitAndObserve(10, 1, database.flushChanges))
 		})
 	}
+}
+
+func TestStoreIsNotSilentBeforeTheUploaderRuns(t *testing.T) {
+	t.Parallel()
+	require.False(t, NewUploader(newFixture(t, idleInterval).config, idleInterval).isStoreSilent())
 }
 
 // commitReplyLosingSender loses the reply to the first commit.

@@ -73,7 +73,7 @@ type Uploader struct {
 	needsWriteProbe    atomic.Bool
 	lastWrite          atomic.Pointer[LastWrite]
 	confirmedDirectory atomic.Pointer[ConfirmedDirectory]
-	// answerTime is the end of the last successful round or else the start of Run, and outageTime the last time without a working store.
+	// answerTime is the end of the last successful round or else the start, and outageTime the last time without a working store.
 	answerTime, outageTime atomic.Int64
 	uploadCapacity         atomic.Int64
 	exported               [writerCount]chan exportedJob
@@ -100,6 +100,8 @@ func NewUploader(config Config, interval time.Duration) *Uploader {
 	}
 	u.identity.config, u.identity.isStorageNode = u.config, true
 	u.confirmedDirectory.Store(&u.config.ConfirmedDirectory)
+	// A commit can precede Run, and must not take the store for silent.
+	u.answerTime.Store(u.config.getTime())
 	return u
 }
 

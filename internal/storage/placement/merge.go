@@ -58,15 +58,16 @@ func (c *Controller) mergeWithRight(ctx context.Context, left *ledRange) error {
 // renewMerge returns left's proposal. Only an accepted merge excludes others, or a row of ranges that all propose at
 // once would all refuse.
 func (c *Controller) renewMerge(left *ledRange, isAccepted bool) (proposal mergeProposal, isQualified bool) {
-	c.withState(func() {
-		p := &c.planner
-		proposal = mergeProposal{Left: left.descriptor, LeaderNodeID: c.node.ID, Size: left.size}
-		isQualified = c.ranges[left.descriptor.RangeID] == left && p.mayContinueMerge(left)
-		if isQualified && isAccepted {
-			c.joinMergeLocked(left, nil)
-		}
-	})
+	c.withState(func() { proposal, isQualified = c.renewMergeLocked(left, isAccepted) })
 	return proposal, isQualified
+}
+
+func (c *Controller) renewMergeLocked(left *ledRange, isAccepted bool) (proposal mergeProposal, isQualified bool) {
+	isQualified = c.ranges[left.descriptor.RangeID] == left && c.planner.mayContinueMerge(left)
+	if isQualified && isAccepted {
+		c.joinMergeLocked(left, nil)
+	}
+	return mergeProposal{Left: left.descriptor, LeaderNodeID: c.node.ID, Size: left.size}, isQualified
 }
 
 // mayContinueMerge lets a repair go first. The right side never drops a replica to match a left side that lacks one.

@@ -45,11 +45,15 @@ func TestMergeEndsOnceItsLeftSideCanBeRepaired(t *testing.T) {
 	m := newModel(t, Config{}, "a", "b")
 	m.runUntilStable()
 	left := m.makeRange(keys.Span{Start: keys.DatabasesSpan.Start, End: keys.MakeDatabasePrefix(nil, "app")}, []kv.ReplicaDescriptor{{NodeID: 1}}, 1)
-	p := &planner{config: m.config, localID: 1, random: m.random, now: m.now + m.config.MergeDelay, topology: newTopology(membership.NewView(m.members))}
+	controller := &Controller{ranges: map[kv.RangeID]*ledRange{left.descriptor.RangeID: &left.ledRange}}
+	controller.planner = planner{config: m.config, localID: 1, random: m.random, now: m.now + m.config.MergeDelay, topology: newTopology(membership.NewView(m.members))}
+	p := &controller.planner
 	p.setLayout(m.layout)
 	p.avoidForRange(&left.ledRange, 2)
-	require.True(t, p.mayContinueMerge(&left.ledRange))
+	_, isQualified := controller.renewMergeLocked(&left.ledRange, false)
+	require.True(t, isQualified)
 	p.now += avoidancePeriod * m.config.Interval
 	require.NotNil(t, p.planMerge(&left.ledRange))
-	require.False(t, p.mayContinueMerge(&left.ledRange))
+	_, isQualified = controller.renewMergeLocked(&left.ledRange, false)
+	require.False(t, isQualified)
 }

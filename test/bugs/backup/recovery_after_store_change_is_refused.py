@@ -46,9 +46,12 @@ def check():
                 cluster.kill_node(node)
             restart_with_store(cluster, survivor, former_store, store)
             wait_until_live(cluster, survivor)
+            time.sleep(8)
             for listed in list_ranges(cluster):
                 status, body = cluster.call_admin("POST", f"/v1/ranges/{listed['range_id']}/recover", {"accept_data_loss": True})
                 if status == 409:
+                    if "without --backup-url" in body["detail"]:
+                        return f"the refusal advises a start that returns the deleted database: {body['detail']}"
                     if not (advice := re.search(r"create the empty object (\S+)", body["detail"])):
                         return f"the recovery is refused with a readable store, and names no way to use it: {body['detail']}"
                     pathlib.Path(store, advice[1]).touch()
