@@ -53,11 +53,11 @@ func callFilesystem[Result any](ctx context.Context, b *directoryBucket, call fu
 		result, err = call()
 		finished <- err
 	}()
-	for ctx.Err() == nil {
+	for delay := stallTime; ctx.Err() == nil; delay = stallRecordInterval {
 		select {
 		case err := <-finished:
 			return result, err
-		case <-time.After(stallTime):
+		case <-time.After(delay):
 			b.recordStall()
 		case <-ctx.Done():
 		}

@@ -44,17 +44,19 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 			cancel(errNoProgress)
 		}
 	})
-	stallTimer := time.AfterFunc(stallTime, func() {
-		if !isAnswered.Load() {
+	var stallTimer atomic.Pointer[time.Timer]
+	stallTimer.Store(time.AfterFunc(stallTime, func() {
+		if timer := stallTimer.Load(); timer != nil && !isAnswered.Load() {
 			c.record.recordStall()
+			timer.Reset(stallRecordInterval)
 		}
-	})
-	defer stallTimer.Stop()
+	}))
+	defer stallTimer.Load().Stop()
 	request = request.WithContext(ctx)
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = requestBody{ReadCloser: request.Body, recordProgress: func() {
 			requestTimer.Reset(c.timeout)
-			stallTimer.Reset(stallTime)
+			stallTimer.Load().Reset(stallTime)
 			c.record.recordProgress()
 		}}
 	}

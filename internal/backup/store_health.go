@@ -16,6 +16,8 @@ const (
 	maxAnswerDelay = time.Second
 	// stallTime is the same for any other request. An upload starts within a round, so it ends about when commits start to wait.
 	stallTime = 5 * time.Second
+	// stallRecordInterval is the period at which a request that stays stalled is recorded again.
+	stallRecordInterval = 100 * time.Millisecond
 	// maxUploadDuration leaves a change 4 s to wait for its round, and slack, within a lag of 10 s.
 	maxUploadDuration = 4 * time.Second
 	// An object from minMeasuredSize on shows the rate of the link. Latency dominates one from minBoundingSize on, which shows a lower
@@ -44,7 +46,8 @@ func (r *stallRecord) hasStalledWithin(duration time.Duration) bool {
 // ExpediteUpload moves a database's upload to the front. No commit waits for a store that is silent or has stalled, for an
 // upload that has failed, or for the backlog of these.
 func (u *Uploader) ExpediteUpload(name string, pendingTime int64) bool {
-	isSilent := u.isStoreSilent() || u.config.Store.hasStalledWithin(time.Duration(u.config.getTime()-pendingTime)*time.Microsecond)
+	pendingDuration := time.Duration(u.config.getTime()-pendingTime) * time.Microsecond
+	isSilent := u.isStoreSilent() || u.config.Store.hasStalledWithin(max(pendingDuration, 2*stallRecordInterval))
 	return !isSilent && pendingTime > u.outageTime.Load() && u.queue.expediteJob(jobKey{database: databaseKey{name: name}}, pendingTime)
 }
 

@@ -214,6 +214,41 @@ func TestUnansweredRequestIsRecordedAsAStall(t *testing.T) {
 	})
 }
 
+func TestNewChangeDoesNotWaitWhileARequestIsStalled(t *testing.T) {
+	link, directory := new(s3Bucket), &directoryBucket{}
+	for stalled, sendRequest := range map[bucket]func(ctx context.Context, call func() error){
+		link: func(_ context.Context, call func() error) {
+			answer := httpClientFunc(func(*http.Request) (*http.Response, error) { return nil, call() })
+			client := progressClient{timeout: progressTimeout, record: &link.stallRecord, HTTPClient: answer}
+			_, _ = client.Do(httptest.NewRequest(http.MethodPut, "/", nil)) //nolint:bodyclose // The request fails.
+		},
+		directory: func(ctx context.Context, call func() error) {
+			directory.slots = semaphore.NewWeighted(1)
+			_ = directory.runCall(ctx, call)
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			uploader := NewUploader(Config{Store: &Store{bucket: stalled}}, DefaultInterval)
+			isNewChangeHeld := func() bool {
+				now := uploader.config.getTime()
+				uploader.answerTime.Store(now)
+				uploader.ObserveChange("app", now, false)
+				return uploader.ExpediteUpload("app", now)
+			}
+			go sendRequest(t.Context(), func() error {
+				time.Sleep(stallTime + 2*time.Second)
+				return errNoProgress
+			})
+			time.Sleep(stallTime - time.Second)
+			require.True(t, isNewChangeHeld())
+			time.Sleep(2*time.Second + time.Millisecond)
+			require.False(t, isNewChangeHeld())
+			time.Sleep(2 * time.Second)
+			require.True(t, isNewChangeHeld())
+		})
+	}
+}
+
 func TestLateRoundMeansASilentStoreOnlyWithoutProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := new(s3Bucket)
