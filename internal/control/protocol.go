@@ -74,11 +74,13 @@ type ReplicaReport struct {
 	LastLogTerm, LastLogIndex uint64 `json:",omitzero"`
 }
 
-// RecoveryRequest has the fields of the same names in replica.Recovery.
+// RecoveryRequest has the fields of the same names in replica.Recovery, and one more.
 type RecoveryRequest struct {
 	Descriptor                          *kv.RangeDescriptor
 	OtherDescriptors, RoutedDescriptors []*kv.RangeDescriptor
 	AbsentNodeIDs                       []kv.NodeID
+	// FollowsLostRecovery means that the running nodes may have missed the versions of an earlier recovery.
+	FollowsLostRecovery bool
 }
 
 // HotDatabase is a database with its recent load.

@@ -29,6 +29,8 @@ var (
 const (
 	// maxGenerationLag is far below what a forced recovery adds to a generation.
 	maxGenerationLag = 1 << 20
+	// recoveryGenerationGap is replica.RecoveryGap.
+	recoveryGenerationGap = 1 << 24
 	// memberWaitTimeout leaves half of an admin request's time for the recovery.
 	memberWaitTimeout, memberPollInterval = 15 * time.Second, 250 * time.Millisecond
 	// partitionProbeTimeout delays each recovery while a lost host is silent.
@@ -184,6 +186,7 @@ func (c *Client) recoverNextReplica(ctx context.Context, listed []Range, key []b
 	}
 	request := RecoveryRequest{
 		Descriptor: chosen.Descriptor, OtherDescriptors: listOtherDescriptors(survivors, chosen), AbsentNodeIDs: listAbsentNodes(chosen.Descriptor, replies),
+		FollowsLostRecovery: hasLostRecovery(listed, survivors),
 	}
 	for _, route := range c.router.ListRoutes(findAffectedSpan(survivors, chosen)) {
 		request.RoutedDescriptors = append(request.RoutedDescriptors, route.Descriptor)
@@ -193,6 +196,13 @@ func (c *Client) recoverNextReplica(ctx context.Context, listed []Range, key []b
 		return nil, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
 	}
 	return spans, err
+}
+
+// hasLostRecovery reports whether a listed range has been recovered, but no survivor has. That holds for only the first range of
+// an incident, so the version clock makes one large jump.
+func hasLostRecovery(listed []Range, survivors []survivor) bool {
+	return slices.ContainsFunc(listed, func(other Range) bool { return other.Descriptor.Generation >= recoveryGenerationGap }) &&
+		!slices.ContainsFunc(survivors, func(other survivor) bool { return other.Descriptor.Generation >= recoveryGenerationGap })
 }
 
 // listAbsentNodes returns the members of descriptor that have answered without a replica of its start key. Such a node has been

@@ -119,6 +119,15 @@ func TestRecoveryIsRefusedWhileAPartitionedNodeAnswers(t *testing.T) {
 	require.NoError(t, checkNoPartitionedNode(t.Context(), client, downMembers, nil))
 }
 
+func TestRecoveryIsLostUntilASurvivorHasBeenRecovered(t *testing.T) {
+	listed := []Range{{Descriptor: &kv.RangeDescriptor{Generation: 9}}}
+	survivors := []survivor{makeSurvivorOfRange(3, 1, 2, "a", "m")}
+	require.False(t, hasLostRecovery(listed, survivors))
+	listed = append(listed, Range{Descriptor: &kv.RangeDescriptor{Generation: 3*recoveryGenerationGap + 9}})
+	require.True(t, hasLostRecovery(listed, survivors))
+	require.False(t, hasLostRecovery(listed, append(survivors, makeSurvivorOfRange(3, 2, recoveryGenerationGap+1, "m", "z"))))
+}
+
 // The survivor on node 3 has missed the removal of node 1, which still has the right side of a later split. Node 2 is lost.
 func TestNodeWithoutAReplicaIsNoPartOfAMajority(t *testing.T) {
 	stale, right := makeSurvivorOfRange(3, 1, 5, "a", "z"), makeSurvivorOfRange(1, 2, 7, "h", "z")

@@ -27,6 +27,8 @@ const (
 	diskCheckTimeout = 10 * time.Second
 	// gapRetryDelay separates the attempts of retryBackupGap, each of which waits for a leader.
 	gapRetryDelay = 250 * time.Millisecond
+	// lostRecoveryVersionGap, 407 days of versions, covers earlier recoveries of 2,048 ranges, each of which has advanced the version clock.
+	lostRecoveryVersionGap kv.Version = 1 << 45
 	// maxClockOriginError bounds how far nodeRecord.VersionClockOrigin is late, and so how often it is written.
 	maxClockOriginError = 10 * time.Minute
 	// minWallClockYear excludes a wall clock that has not been set, whose origin would be kept as the earliest.
@@ -109,8 +111,12 @@ func (n *node) handleRecover(ctx context.Context, request control.RecoveryReques
 		return nil, err
 	}
 	n.markBackupGaps(ctx, request)
+	versionClock := n.estimateVersionClock()
+	if request.FollowsLostRecovery {
+		versionClock = max(versionClock, n.GetVersionClock()) + lostRecoveryVersionGap
+	}
 	makeCommand, err := n.server.PrepareRecovery(concurrency.ForcedRecovery{
-		EstimatedVersionClock: n.estimateVersionClock(), IsDeleted: isDeleted, SystemSequenceIDs: []uint32{nodeSequence.ID, rangeSequence.ID},
+		EstimatedVersionClock: versionClock, IsDeleted: isDeleted, SystemSequenceIDs: []uint32{nodeSequence.ID, rangeSequence.ID},
 		IndexIDCounter: n.config.IndexIDCounter,
 	})
 	if err != nil {
@@ -125,7 +131,13 @@ func (n *node) handleRecover(ctx context.Context, request control.RecoveryReques
 		err   error
 	}
 	recovered, err := awaitResult(ctx, func(done func(result)) {
-		n.store.RecoverRange(recovery, func(spans []keys.Span, err error) { done(result{spans, err}) })
+		n.store.RecoverRange(recovery, func(spans []keys.Span, err error) {
+			if err == nil && request.FollowsLostRecovery {
+				// The next ranges continue from the clock, which only a home range advances by itself.
+				n.server.ObserveVersionClock(versionClock)
+			}
+			done(result{spans, err})
+		})
 	})
 	return recovered.spans, errors.Join(err, recovered.err)
 }
