@@ -13,3 +13,6 @@
 **Limit.** A deletion that storage format 2 left unfinished, and a tombstone that is uploaded again to another store, have the time of that upload.
 
 **Test.** `TestLateTombstoneOfANameSparesItsNextDatabase`.
+
+**Open.** An independent tester (a model) showed the first limit in a restored cluster: `backup restore` fails for the recreated database, and asks for `--ignore-deletions-in`.
+test/bugs/backup/undated_deletion_blocks_recreated_database is an expected failure. No fix was tried: a guessed time that is too early could return a deleted database from another cluster's backup.

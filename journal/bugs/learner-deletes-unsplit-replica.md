@@ -13,3 +13,11 @@ replica ID deleted any replica without it.
 **Cost.** In that state, a learner starts up to 4 s later.
 
 **Tests.** `TestMessageToALearnerKeepsTheOnlyCopyOfARightSide`.
+
+## Open
+
+A replica is retained only without a live quorum of its own, outdated descriptor. If a former member runs, the node deletes it, although all three replicas of a right side are lost. This was found by reading
+the code, and reproduced on real processes: `range recover` got 409, and 200 if the former members were stopped. Stop them before such a node starts, or use the backup, which is newer.
+
+No fix was tried. Without that condition, every returning node would retain replicas until its routes and gossip have settled, and the recovery would still be refused if a former member has the left side.
+test/bugs/replication/former_members_remove_only_copy is an expected failure.
