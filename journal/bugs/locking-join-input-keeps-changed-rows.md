@@ -16,6 +16,7 @@ returns a parent once for each child got `0A000`, although no plan of PostgreSQL
 
 **Open.** An input that is not lateral still returns the changed rows. That is the result of PostgreSQL's merge join, as `TestSQL/query/locking_join_input` records, but not always that of its default plan.
 
-**Cost.** A join with a lateral locking input runs row by row if the statement updates that table or calls a user's volatile function.
+**Cost.** A join with a lateral locking input runs row by row if the statement updates that table or calls a user's volatile function. The tester measured about 10 times the duration for
+a lateral lock for each queue. A lateral input without a limit that is joined to the target by a unique key needs no guard.
 
 **Tests.** `TestLateralLockingInputNeverReturnsRowThatItsStatementHasChanged`, `TestSQL/query/locking_join_input`, and the expected failure test/bugs/sql/locking_join_input_keeps_changed_rows.
