@@ -19,3 +19,5 @@ of all ten databases, and not the later ones. Queries through a node that had us
 
 Nothing shows the first recovery if the command's query node has restarted since. The script is an expected failure for that. By reading, the jump is also missing if a survivor has a range of a still earlier recovery,
 and on a second older node whose range is recovered before gossip has brought it the clock. A full fix needs a record of each recovery's version in the backup store.
+
+The tester also noted, without a trial, that two recoveries of the system range both continue node and range IDs at about 1,000,001.
