@@ -261,6 +261,7 @@ func TestLateRoundMeansASilentStoreOnlyWithoutProgress(t *testing.T) {
 			}
 			return &http.Response{Body: http.NoBody}, nil
 		})}
+		time.Sleep(DefaultInterval + 2*maxAnswerDelay)
 		require.True(t, uploader.isStoreSilent())
 		response, err := client.Do(httptest.NewRequest(http.MethodPut, "/", bytes.NewReader(make([]byte, 3))))
 		require.NoError(t, err)

@@ -123,6 +123,7 @@ func TestExpensiveUnlockQueryIsThrottled(t *testing.T) {
 	holder.Run("CREATE DOMAIN expensive AS int CHECK (md5(repeat('x', VALUE)) <> ''); CREATE DOMAIN hashtextextended AS expensive")
 	require.Equal(t, "53400", holder.TryRun("SELECT count(*) FROM generate_series(1, 10000000000)"))
 	require.Equal(t, "f", holder.Run("SELECT pg_advisory_unlock(CAST(1 AS bigint)) AS is_released"))
+	require.Equal(t, "f", holder.Run("SELECT pg_advisory_unlock(0xDEADBEEF)"))
 	for _, column := range []string{"CAST(5 AS expensive)", "CAST('[]' AS jsonb)", "5::hashtextextended", "hashtextextended(5)", "1e100000"} {
 		assert.Equal(t, "53400", holder.TryRun("SELECT pg_advisory_unlock(1), "+column), column)
 	}

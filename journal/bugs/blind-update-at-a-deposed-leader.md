@@ -13,6 +13,7 @@
 ## Open
 
 Until it steps down, that leader still reports `UPDATE 1` for a row that its successor has deleted. The update never commits: a later statement or the `COMMIT` gets `40001`.
+It can also refuse an update with a constraint error that follows from a replaced value (test/bugs/history/deposed_leader_fails_check_on_stale_row, from an independent tester, a model).
 A confirmation of every blind update would add a round trip while a hot row is locked. That was not built.
 
 **Tests.** `TestDeposedLeaderReportsNoAbsentRowToABlindUpdate`, and the expected failure test/bugs/history/deposed_leader_counts_deleted_row.

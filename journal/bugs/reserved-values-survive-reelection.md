@@ -12,6 +12,7 @@
 
 **Cost.** A busy sequence skips up to 1,024 values also when the same node is elected again.
 
-**What remains.** The reservation is still kept if the range also splits or merges between two uses of the sequence on that node. That was read in the code, and has no test.
+**Open.** The reservation is still kept if the range also splits or merges between two uses of the sequence on that node. An independent tester (a model) showed it
+(test/bugs/transactions/sequence_goes_back_after_split_and_reelection, expected to fail). The failed attempt would fix it.
 
 **Tests.** `TestReservedValuesEndWithAReelection`.

@@ -8,4 +8,4 @@
 
 **Fix.** It starts at the uploader's creation. No cost.
 
-**Test.** `TestStoreIsNotSilentBeforeTheUploaderRuns`.
+**Test.** `TestStoreIsNotSilentBeforeTheUploaderRuns`. `TestLateRoundMeansASilentStoreOnlyWithoutProgress` relied on the bug for its silent store, and now lets a round pass first.

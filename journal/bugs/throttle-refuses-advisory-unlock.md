@@ -14,4 +14,6 @@ It now does so only outside parentheses. A user-defined type, a parameter that i
 
 **Cost.** A release inside a larger query or a routine, and `DISCARD` of temporary objects, still get `53400`.
 
+A tester (a model) of the limits on that exemption found that the digit E of a hexadecimal key counted as an exponent; it no longer does. A cast to `smallint` or `varchar` ends the exemption.
+
 **Tests.** `TestReleaseOfSessionResourcesIsNeverThrottled`, `TestExpensiveUnlockQueryIsThrottled`.

@@ -123,12 +123,21 @@ func TestCrashDuringSplit(t *testing.T) {
 	}})
 	idle := createIdleTenants(t, cluster, 5000)
 	viral := startLedger(t, cluster, "viral", writerCount, 0)
+	killCounts := map[uint64]int{}
 	for _, milliseconds := range []int{2, 5, 8, 12, 20, 35} {
 		harness.WaitUntil(t, "all tenants share one range", func() bool { return getStatus(t, cluster).RangeCount == 2 })
 		previousCount := viral.getAcknowledgedCount()
 		time.Sleep(time.Second)
 		t.Logf("%d transactions of two writes in the second before the split", viral.getAcknowledgedCount()-previousCount)
 		leader := cluster.FindLeader(t, "viral")
+		// A fourth outage degrades a node for minutes, in which its ranges do not merge.
+		for killCounts[leader.NodeID] == 3 {
+			harness.WaitUntil(t, "another node leads", func() bool {
+				return cluster.Admin.TransferLeadership(harness.NewContext(t), "viral", leader.NodeID%3+1) == nil
+			})
+			leader = cluster.FindLeader(t, "viral")
+		}
+		killCounts[leader.NodeID]++
 		var group errgroup.Group
 		group.Go(func() error {
 			_, err := cluster.Admin.IsolateDatabase(harness.NewContext(t), "viral")

@@ -58,11 +58,16 @@ func isUnlockQuery(text string) (hasUnlock bool) {
 		case previous.IsKeyword("as") && nestingDepth == 0, slices.ContainsFunc(unlockWords, token.IsKeyword):
 		case slices.ContainsFunc(unlockFunctions, token.IsKeyword):
 			hasUnlock = true
-		case token.Kind == parser.TokenNumber && !strings.ContainsAny(token.Text, "eE"), token.Kind == parser.TokenString, token.Kind == parser.TokenParameter:
+		case token.Kind == parser.TokenNumber && !hasExponent(token.Text), token.Kind == parser.TokenString, token.Kind == parser.TokenParameter:
 		case !slices.Contains([]string{",", ".", "-", "::", ";"}, token.Text):
 			return false
 		}
 		previous = token
 	}
 	return false
+}
+
+// hasExponent does not take a hexadecimal digit for an exponent.
+func hasExponent(number string) bool {
+	return strings.ContainsAny(number, "eE") && !strings.ContainsAny(number, "xX")
 }
