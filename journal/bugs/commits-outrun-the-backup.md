@@ -30,3 +30,5 @@ measure from acknowledgments, which is the same where nothing waits. On b8828e1,
 **Tests.** internal/backup/lag_test.go. In test/bugs/backup-leads: long_validation_holds_back_backup, large_commit_holds_back_backup and bulk_updates_exceed_backup_lag.
 
 **Later.** These waits bound the commits that a lost cluster lacks, but [not their age](slow-link-delays-acknowledged-commits.md).
+
+**Open.** At 62192f4, on an overloaded machine, test/bugs/backup-leads/bulk_updates_exceed_backup_lag failed: a restore lacked 13 s of commits. The cause was not examined.

@@ -47,3 +47,5 @@ on an idle cluster, as a tester (a model) showed with test/bugs/containment-lead
 
 **Tests.** `TestDatabasesTakeTurnsAtHugeWrites`, `TestSmallNodeRefusesToReplaceHugeRowButDeletesIt`, test/bugs/containment-leads/storage_node_memory.
 test/bugs/containment-leads/large_rows_delay_neighbor shows what remains.
+
+**Open.** At 62192f4, on an overloaded machine, test/bugs/containment-leads/storage_node_memory saw 514 MiB with `--memory 512MiB` in its one run. The cause was not examined.

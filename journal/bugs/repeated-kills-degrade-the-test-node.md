@@ -8,3 +8,6 @@
 node do not merge. The test was wrong to expect a merge then.
 
 **Fix.** Before it would kill a node for the fourth time, the test moves the leadership to another. Its six kills, their delays, its load and its checks are the same.
+
+The old test failed in 1 of 10 further runs on two cores. There a peer was degraded in place of the killed node, because it alone reported the link and was the newer of the two.
+An independent reviewer (a model) found the new test as strict. Only the timeout of `go test` bounds its loop of transfers.

@@ -46,7 +46,7 @@ def check():
                 cluster.kill_node(node)
             restart_with_store(cluster, survivor, former_store, store)
             wait_until_live(cluster, survivor)
-            time.sleep(8)
+            time.sleep(8)  # A recovery waits for a node that has just started, which is not under test here.
             for listed in list_ranges(cluster):
                 status, body = cluster.call_admin("POST", f"/v1/ranges/{listed['range_id']}/recover", {"accept_data_loss": True})
                 if status == 409:
