@@ -131,12 +131,12 @@ func TestCrashDuringSplit(t *testing.T) {
 		t.Logf("%d transactions of two writes in the second before the split", viral.getAcknowledgedCount()-previousCount)
 		leader := cluster.FindLeader(t, "viral")
 		// A fourth outage degrades a node for minutes, in which its ranges do not merge.
-		for killCounts[leader.NodeID] == 3 {
-			harness.WaitUntil(t, "another node leads", func() bool {
-				return cluster.Admin.TransferLeadership(harness.NewContext(t), "viral", leader.NodeID%3+1) == nil
-			})
-			leader = cluster.FindLeader(t, "viral")
-		}
+		harness.WaitUntil(t, "a node with fewer than three outages leads", func() bool {
+			if killCounts[leader.NodeID] == 3 && cluster.Admin.TransferLeadership(harness.NewContext(t), "viral", leader.NodeID%3+1) == nil {
+				leader = cluster.FindLeader(t, "viral")
+			}
+			return killCounts[leader.NodeID] < 3
+		})
 		killCounts[leader.NodeID]++
 		var group errgroup.Group
 		group.Go(func() error {
