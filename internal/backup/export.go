@@ -233,7 +233,7 @@ func (e *export) writeImageAtCursor(ctx context.Context) error {
 }
 
 func (e *export) startExtent(extent message.Extent, hasHeader bool) *extentWriter {
-	started := &extentWriter{config: e.config, entry: entry{database: e.database, Extent: extent}, isSmall: e.isSmall}
+	started := &extentWriter{config: e.config, entry: entry{database: e.database, storeID: slices.Max(e.storeIDs), Extent: extent}, isSmall: e.isSmall}
 	if hasHeader {
 		started.entry.header = message.AppendHeader(nil, e.page.Header)
 	}

@@ -72,7 +72,7 @@ func (e *export) continueLongImage(ctx context.Context, image *extentWriter, res
 		return err
 	}
 	defer spool.Close()
-	changes := &extentWriter{config: e.config, entry: entry{database: e.database}, spool: spool}
+	changes := &extentWriter{config: e.config, entry: entry{database: e.database, storeID: image.entry.storeID}, spool: spool}
 	if err = os.Remove(spool.Name()); err == nil {
 		version, err = e.spoolChanges(ctx, changes, version)
 	}

@@ -20,9 +20,10 @@ import (
 // An object is its extents, then its directory as one block, then that block's size and formatVersion, in four bytes each.
 // An extent is a sequence of blocks of encoded changes with their lengths.
 const (
-	formatVersion   = 2
-	trailerSize     = 8
-	blockHeaderSize = 8
+	// A directory of minFormatVersion has no entry.storeID.
+	formatVersion, minFormatVersion = 3, 2
+	trailerSize                     = 8
+	blockHeaderSize                 = 8
 	// directoryReadSize is the end of an object that is read in the expectation that it holds the directory.
 	directoryReadSize = 128 << 10
 )
@@ -64,6 +65,8 @@ type entry struct {
 	header []byte
 	// snapshotChanges are results of message.AppendSnapshotChange. Those of a base image create every snapshot.
 	snapshotChanges []byte
+	// storeID is the highest identity of the store to which the extent was first uploaded, or zero if that is unknown.
+	storeID uint64
 	message.Extent
 }
 
@@ -93,6 +96,7 @@ func (w *objectWriter) addEntry(added *entry) {
 	w.size += added.Size
 	w.directory = codec.AppendUint(codec.AppendBytes(w.directory, added.database.name), added.database.id)
 	w.directory = added.Append(codec.AppendBytes(codec.AppendBytes(w.directory, added.header), added.snapshotChanges))
+	w.directory = codec.AppendUint(w.directory, added.storeID)
 }
 
 func (w *objectWriter) commit() error {
@@ -125,13 +129,16 @@ func (s *Store) listObjects(ctx context.Context, prefix string, isArchive bool, 
 
 // readDirectory returns codec.ErrMalformed if the directory is corrupt.
 func (s *Store) readDirectory(ctx context.Context, object storedObject) (entries []entry, err error) {
-	directory, err := s.readDirectoryBytes(ctx, object)
+	directory, version, err := s.readDirectoryBytes(ctx, object)
 	decoder := codec.NewDecoder(directory)
 	for err == nil && decoder.HasMore() {
 		database := databaseKey{name: string(decoder.ReadBytes()), id: kv.Version(decoder.ReadUint())}
 		header, snapshotChanges := bytes.Clone(decoder.ReadBytes()), bytes.Clone(decoder.ReadBytes())
-		entries = append(entries, entry{database: database, header: header, snapshotChanges: snapshotChanges, Extent: message.ReadExtent(&decoder)})
-		err = decoder.Err()
+		listed := entry{database: database, header: header, snapshotChanges: snapshotChanges, Extent: message.ReadExtent(&decoder)}
+		if version > minFormatVersion {
+			listed.storeID = decoder.ReadUint()
+		}
+		entries, err = append(entries, listed), decoder.Err()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the directory of backup object %s: %w", s.makeObjectKey(object.id), err)
@@ -139,27 +146,28 @@ func (s *Store) readDirectory(ctx context.Context, object storedObject) (entries
 	return entries, nil
 }
 
-func (s *Store) readDirectoryBytes(ctx context.Context, object storedObject) ([]byte, error) {
+func (s *Store) readDirectoryBytes(ctx context.Context, object storedObject) (directory []byte, version uint32, _ error) {
 	if object.size < trailerSize {
-		return nil, codec.ErrMalformed
+		return nil, 0, codec.ErrMalformed
 	}
 	readTail := func(size int64) ([]byte, error) { return s.readRange(ctx, object.id, object.size-size, size) }
 	tail, err := readTail(min(object.size, directoryReadSize))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	trailer := tail[len(tail)-trailerSize:]
 	size := int64(binary.BigEndian.Uint32(trailer)) + trailerSize
-	if version := binary.BigEndian.Uint32(trailer[4:]); version != formatVersion {
-		return nil, fmt.Errorf("%w: format version is %d, expected %d", codec.ErrMalformed, version, formatVersion)
+	if version = binary.BigEndian.Uint32(trailer[4:]); version < minFormatVersion || version > formatVersion {
+		return nil, 0, fmt.Errorf("%w: format version is %d, expected %d to %d", codec.ErrMalformed, version, minFormatVersion, formatVersion)
 	} else if size < trailerSize+blockHeaderSize || size > object.size {
-		return nil, codec.ErrMalformed
+		return nil, 0, codec.ErrMalformed
 	} else if size > int64(len(tail)) {
 		if tail, err = readTail(size); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	return readBlock(&io.LimitedReader{R: bytes.NewReader(tail[len(tail)-int(size):]), N: size - trailerSize}, new([]byte))
+	directory, err = readBlock(&io.LimitedReader{R: bytes.NewReader(tail[len(tail)-int(size):]), N: size - trailerSize}, new([]byte))
+	return directory, version, err
 }
 
 // visitChanges calls visit for the changes in an extent of size bytes, until it fails. They stay valid.

@@ -117,8 +117,16 @@ func (d *storedDatabase) isImported() bool {
 	return header.GetCreationVersion() != cmp.Or(header.FirstIncarnation, header.Incarnation)
 }
 
+// predatesStore reports whether the database has only extents of former stores, from before the current one.
+func (d *storedDatabase) predatesStore() bool {
+	return !d.finder.storeChange.hasCurrentExtent && d.lastTime < d.finder.storeChange.identityTime
+}
+
 // precedes orders the databases of one name. Versions from before a rollback have no order with later ones.
 func (d *storedDatabase) precedes(other *storedDatabase) bool {
+	if d.predatesStore() != other.predatesStore() {
+		return d.predatesStore()
+	}
 	return cmp.Or(cmp.Compare(len(d.finder.recorded), len(other.finder.recorded)), cmp.Compare(d.lastVersion, other.lastVersion)) < 0
 }
 
@@ -246,12 +254,17 @@ func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, rep
 	if err != nil {
 		return nil, err
 	}
+	identityTime, err := r.Source.loadIdentityTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	finder := rollbackFinder{storeChange: storeChange{identityTime: identityTime}}
 	report.CorruptObjects, err = r.Source.visitEntries(ctx, objects, func(listed entry) {
 		lastChangeTime = max(lastChangeTime, listed.LastTime)
 		if r.Name != "" && listed.database.name != r.Name || listed.IsImported() {
 			return
 		} else if byKey[listed.database] == nil {
-			byKey[listed.database] = &storedDatabase{key: listed.database, chainBuilder: chainBuilder{target: target}}
+			byKey[listed.database] = &storedDatabase{key: listed.database, finder: finder, chainBuilder: chainBuilder{target: target}}
 		}
 		byKey[listed.database].addEntry(listed)
 		byKey[listed.database].finder.addEntry(listed, rollbackTimes)

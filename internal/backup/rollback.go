@@ -16,7 +16,8 @@ import (
 
 // A cluster that returns to old copies of its disks continues each chain from an earlier cursor, with versions that have no
 // order with the discarded ones. The store records the time of that. For storage format 1 it also shows by itself: the
-// chain starts again.
+// chain starts again. A change of the store may be an unrecorded rollback, so a chain also discards the extents of former stores
+// beyond the cursor from which it has continued in this one.
 
 // chainStartMargin covers the skew of clocks where the store shows no earlier start, whose object may have been collected.
 const chainStartMargin = time.Minute
@@ -60,15 +61,45 @@ type rollback struct {
 	minVersion kv.Version
 }
 
+// storeChange divides the extents of one database into those of the current store, and those that were copied from former ones.
+type storeChange struct {
+	// identityTime is the result of Store.loadIdentityTime.
+	identityTime                      int64
+	hasFormerExtent, hasCurrentExtent bool
+	// cursor is the lowest From in the current store.
+	cursor kv.Version
+}
+
+func (c *storeChange) isOfFormerStore(listed entry) bool {
+	return getIdentityTime(listed.storeID) < c.identityTime
+}
+
+func (c *storeChange) addEntry(added entry) {
+	if c.isOfFormerStore(added) {
+		c.hasFormerExtent = true
+	} else if !c.hasCurrentExtent || added.From < c.cursor {
+		c.hasCurrentExtent, c.cursor = true, added.From
+	}
+}
+
+func (c *storeChange) isOutlived() bool { return c.hasFormerExtent && c.hasCurrentExtent }
+
+// discardsEntry keeps later objects, since the nodes of a rolling change continue one chain in both stores.
+func (c *storeChange) discardsEntry(listed entry) bool {
+	return c.hasCurrentExtent && c.isOfFormerStore(listed) && !listed.IsImported() && listed.To > c.cursor && listed.Object.Time < c.identityTime
+}
+
 // rollbackFinder derives the rollbacks of one database from its extents. Times are Unix microseconds.
 type rollbackFinder struct {
 	// recorded holds the store's rollbacks that the database has outlived.
-	recorded []rollback
+	recorded    []rollback
+	storeChange storeChange
 	// firstStartTime and lastStartTime are those of the chain's starts, or zero. minTime is the lowest LastTime.
 	firstStartTime, lastStartTime, minTime int64
 }
 
 func (f *rollbackFinder) addEntry(added entry, rollbackTimes []int64) {
+	f.storeChange.addEntry(added)
 	if f.minTime == 0 || added.LastTime < f.minTime {
 		f.minTime = added.LastTime
 	}
@@ -100,30 +131,34 @@ func (f *rollbackFinder) listRollbacks() []rollback {
 // getLastRestartTime returns a time at which the database existed although an earlier deletion may be recorded, or zero.
 func (f *rollbackFinder) getLastRestartTime() int64 {
 	lastTime := f.lastStartTime
+	if f.storeChange.isOutlived() {
+		lastTime = max(lastTime, f.storeChange.identityTime)
+	}
 	for _, outlived := range f.recorded {
 		lastTime = max(lastTime, outlived.time)
 	}
 	return lastTime
 }
 
-func (d *storedDatabase) isDiscarded(extent message.Extent) bool {
-	return slices.ContainsFunc(d.rollbacks, func(found rollback) bool { return extent.LastTime < found.time && extent.To >= found.minVersion })
+func (d *storedDatabase) isDiscarded(listed entry) bool {
+	return d.finder.storeChange.discardsEntry(listed) ||
+		slices.ContainsFunc(d.rollbacks, func(found rollback) bool { return listed.LastTime < found.time && listed.To >= found.minVersion })
 }
 
 // discardRolledBackExtents reads the directories again if some databases may have such extents.
 func (r Recovery) discardRolledBackExtents(ctx context.Context, objects []storedObject, databases map[databaseKey]*storedDatabase) error {
-	hasRollback := false
+	rebuilt := map[databaseKey]*storedDatabase{}
 	for key, database := range databases {
-		if rollbacks := database.finder.listRollbacks(); len(rollbacks) > 0 {
+		if rollbacks := database.finder.listRollbacks(); len(rollbacks) > 0 || database.finder.storeChange.isOutlived() {
 			databases[key] = &storedDatabase{key: key, finder: database.finder, rollbacks: rollbacks, chainBuilder: chainBuilder{target: database.target}}
-			hasRollback = true
+			rebuilt[key] = databases[key]
 		}
 	}
-	if !hasRollback {
+	if len(rebuilt) == 0 {
 		return nil
 	}
 	_, err := r.Source.visitEntries(ctx, objects, func(listed entry) {
-		if database := databases[listed.database]; database != nil && len(database.rollbacks) > 0 && !listed.IsImported() && !database.isDiscarded(listed.Extent) {
+		if database := rebuilt[listed.database]; database != nil && !listed.IsImported() && !database.isDiscarded(listed) {
 			database.addEntry(listed)
 		}
 	})

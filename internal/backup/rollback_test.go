@@ -60,21 +60,25 @@ func TestRecoveryOmitsTheCommitsThatARollbackHasLost(t *testing.T) {
 	snapshot := database.requestSnapshot()
 	f.waitUntilUploaded()
 
-	// The discarded run has uploaded a change with a version that the cluster will not reach.
-	extents, now := database.listExtents(), f.GetWallTime().UnixMicro()
-	cursor, version := extents[len(extents)-1].To, kv.Version(1<<40)
-	lost := &extentWriter{entry: entry{
-		database: databaseKey{name: "app", id: database.id}, Extent: message.Extent{From: cursor, To: version, FirstVersion: version, FirstTime: now, LastTime: now},
-	}}
-	var err error
-	lost.archive, err = f.config.Store.startObject(ctx, now, true)
-	require.NoError(t, err)
-	require.NoError(t, lost.addChange(ctx, &message.Change{Version: version, Time: now, Writes: message.AppendWrite(nil, []byte(makeKey(8, 1)), []byte("lost"))}))
-	require.NoError(t, lost.finish(ctx))
-
+	database.uploadDiscardedChange()
 	f.timeOffset.Add(int64(time.Second))
 	require.NoError(t, f.uploader.Load().RecordRollback(ctx, f, f.GetWallTime()))
 	recovered, _ := database.recoverWithSnapshots("second")
 	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 	recovered.requireSnapshots([]pastState{snapshot})
+}
+
+// uploadDiscardedChange continues the chain with a version that the cluster will not reach.
+func (d *testDatabase) uploadDiscardedChange() {
+	ctx := d.t.Context()
+	extents, now := d.listExtents(), d.GetWallTime().UnixMicro()
+	cursor, version := extents[len(extents)-1].To, kv.Version(1<<40)
+	lost := &extentWriter{entry: entry{
+		database: databaseKey{name: d.name, id: d.id}, Extent: message.Extent{From: cursor, To: version, FirstVersion: version, FirstTime: now, LastTime: now},
+	}}
+	var err error
+	lost.archive, err = d.config.Store.startObject(ctx, now, true)
+	require.NoError(d.t, err)
+	require.NoError(d.t, lost.addChange(ctx, &message.Change{Version: version, Time: now, Writes: message.AppendWrite(nil, []byte(makeKey(8, 1)), []byte("lost"))}))
+	require.NoError(d.t, lost.finish(ctx))
 }

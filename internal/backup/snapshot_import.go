@@ -56,7 +56,7 @@ func (r Recovery) findSnapshots(ctx context.Context, objects []storedObject, dat
 	imported := map[importedKey]message.Extent{}
 	_, err := r.Source.visitEntries(ctx, objects, func(listed entry) {
 		key, snapshots := importedKey{listed.database, listed.To}, byKey[listed.database]
-		if len(snapshots) == 0 || databases[listed.database.name].isDiscarded(listed.Extent) {
+		if len(snapshots) == 0 || databases[listed.database.name].isDiscarded(listed) {
 			return
 		} else if !listed.IsImported() {
 			addExtent(listed.database, listed.Extent)

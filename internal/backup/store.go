@@ -36,6 +36,7 @@ import (
 //	clusters/CLUSTER/lineage/NONCE            tells a copy of a directory store from its original
 //	clusters/CLUSTER/probe                    shows that a node can write
 //	clusters/CLUSTER/rollbacks/TIME           a node has started from an old disk
+//	clusters/CLUSTER/rollbacks/recovery.*     a RangeRecovery
 //	clusters/CLUSTER/recent/SHARD/OBJECT      extents of the restore window
 //	clusters/CLUSTER/archives/OBJECT          older extents, and large ones
 //	clusters/CLUSTER/reviews/SHARD/DUE.OBJECT an archive that may have become garbage

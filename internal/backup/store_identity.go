@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -12,8 +13,13 @@ import (
 	"github.com/baltra/baltradb/internal/control"
 )
 
-// maxConfirmationAge lets the deletions of a burst share one confirmation.
-const maxConfirmationAge = time.Second
+const (
+	// maxConfirmationAge lets the deletions of a burst share one confirmation.
+	maxConfirmationAge = time.Second
+	// An identity is its creation time in Unix milliseconds, followed by storeIDNonceBitCount random bits. One of storage
+	// format 2 is 32 random bits.
+	storeIDNonceBitCount = 20
+)
 
 var errOtherStore = errors.New("the storage nodes do not confirm that this node has their backup store; check its --backup-url, and that a directory is mounted")
 
@@ -31,13 +37,39 @@ func (s *Store) listStoreIDs(ctx context.Context) (ids []uint64, err error) {
 	return ids, err
 }
 
-// loadStoreIDs returns the identities of the store, at least one. Nodes that find none at the same time each add one.
-func (s *Store) loadStoreIDs(ctx context.Context) ([]uint64, error) {
+// getIdentityTime returns the creation time of storeID in Unix microseconds, or zero for storage format 2.
+func getIdentityTime(storeID uint64) int64 {
+	if storeID <= math.MaxUint32 {
+		return 0
+	}
+	return time.UnixMilli(int64(storeID >> storeIDNonceBitCount)).UnixMicro()
+}
+
+// selectCurrentIDs removes the identities that were not added concurrently with the newest, and so were copied from a former store.
+func selectCurrentIDs(ids []uint64) []uint64 {
+	if len(ids) == 0 {
+		return nil
+	}
+	minTime := getIdentityTime(slices.Max(ids)) - probeTimeout.Microseconds()
+	return slices.DeleteFunc(ids, func(id uint64) bool { return getIdentityTime(id) < minTime })
+}
+
+// loadIdentityTime returns the time of the oldest current identity, or zero. An extent with an older one is from a former store.
+func (s *Store) loadIdentityTime(ctx context.Context) (int64, error) {
+	ids, err := s.listStoreIDs(ctx)
+	if err != nil || len(ids) == 0 {
+		return 0, err
+	}
+	return getIdentityTime(slices.Min(selectCurrentIDs(ids))), nil
+}
+
+// loadStoreIDs returns the current identities of the store, at least one. Nodes that find none at the same time each add one.
+func (s *Store) loadStoreIDs(ctx context.Context, now int64) ([]uint64, error) {
 	ids, err := s.listStoreIDs(ctx)
 	if err != nil || len(ids) > 0 {
-		return ids, err
+		return selectCurrentIDs(ids), err
 	}
-	id := uint64(generateNonce())
+	id := uint64(time.UnixMicro(now).UnixMilli())<<storeIDNonceBitCount | uint64(generateNonce())%(1<<storeIDNonceBitCount)
 	return []uint64{id}, s.writeMarker(ctx, s.makeIdentityPrefix()+strconv.FormatUint(id, 10))
 }
 
@@ -79,7 +111,7 @@ func hasCommonID(left, right []uint64) bool {
 func (i *storeIdentity) loadIDs(ctx context.Context) ([]uint64, error) {
 	storeContext, cancel := context.WithTimeoutCause(ctx, probeTimeout, errNoProgress)
 	defer cancel()
-	ids, err := i.config.Store.loadStoreIDs(storeContext)
+	ids, err := i.config.Store.loadStoreIDs(storeContext, i.config.getTime())
 	if err != nil {
 		return nil, err
 	}

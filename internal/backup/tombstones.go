@@ -20,6 +20,8 @@ import (
 const (
 	// unknownClusterID stands for the writer of a tombstone of storage format 2.
 	unknownClusterID = "unknown"
+	// formerStoreID stands for the deletions and rollbacks that preceded the current store, and that it may not record.
+	formerStoreID = "former-store"
 	// unknownClusterMargin is above the time between a tombstone and the last extent of the same cluster, and above a usual clock skew.
 	unknownClusterMargin = time.Hour
 	// deletedNameMargin covers the skew of clocks for an app that deletes a name just before it creates it.
@@ -273,7 +275,7 @@ func (r Recovery) judgeTombstone(found tombstone, database *storedDatabase, isDe
 	return verdictContested
 }
 
-// removeDeleted reports each database that it removes for another cluster's tombstone.
+// removeDeleted reports each database that it removes for another cluster's tombstone, or for one that the store may lack.
 func (r Recovery) removeDeleted(ctx context.Context, databases map[string]*storedDatabase, report *RecoveryReport) error {
 	isDerived, err := r.findDerivedClusters(ctx)
 	if err != nil {
@@ -300,6 +302,13 @@ func (r Recovery) removeDeleted(ctx context.Context, databases map[string]*store
 		case verdictContested:
 			report.Failures[name] = fmt.Sprintf("the cluster %s has deleted this name, but perhaps not this copy of its database; "+
 				"if that is needed, repeat the command with --ignore-deletions-in %[1]s", clusterIDs[name])
+		}
+	}
+	for name, database := range databases {
+		if !database.finder.storeChange.hasCurrentExtent && !slices.Contains(r.IgnoredClusterIDs, formerStoreID) {
+			delete(databases, name)
+			report.Failures[name] = "the cluster has not uploaded this database since it changed its store, and may have deleted or discarded it; " +
+				"if it was live, repeat the command with --database " + name + " --ignore-deletions-in " + formerStoreID
 		}
 	}
 	return nil

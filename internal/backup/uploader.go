@@ -335,7 +335,7 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 // UploadDatabase makes one upload for one database on the caller's goroutine, and does not need Run. A simulation can
 // therefore schedule it.
 func (u *Uploader) UploadDatabase(ctx context.Context, name string) error {
-	storeIDs, err := u.config.Store.loadStoreIDs(ctx)
+	storeIDs, err := u.config.Store.loadStoreIDs(ctx, u.config.getTime())
 	if err != nil {
 		return err
 	}

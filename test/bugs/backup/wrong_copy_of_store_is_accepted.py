@@ -1,7 +1,7 @@
-"""Promise: `backup restore` returns no commit that a return to disk copies has discarded, or else fails.
+"""Promise: `backup restore` returns no commit that a return to disk copies has discarded.
 
 The discarded run creates `blog` and `wiki`. After the rollback, `wiki` is created again and deleted. The operator copies the former store's history,
-against docs/backup.md, and `backup restore` creates `blog` with the discarded rows. CONTROL=1 omits the copy.
+against docs/backup.md, and `backup restore` must not create `blog` with the discarded rows. CONTROL=1 omits the copy.
 """
 import glob
 import os
@@ -57,7 +57,8 @@ def check():
             print(exit_status, report)
             rows = {name: new_cluster.connect(name).execute("TABLE item").fetchall()
                     for name in ("blog", "wiki") if new_cluster.call_admin("GET", f"/v1/databases/{name}")[0] == 200}
-            if rows and exit_status == 0:
+            assert new_cluster.connect("shop").execute("TABLE item").fetchall() == [("kept",)]
+            if rows:
                 return f"`backup restore` exited with {exit_status}, and deleted names return {rows}"
 
 
