@@ -5,9 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
@@ -98,6 +102,28 @@ func TestLateTombstoneOfANameSparesItsNextDatabase(t *testing.T) {
 			require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 		})
 	}
+}
+
+func TestUndatedTombstoneSparesTheNextDatabaseOfItsName(t *testing.T) {
+	t.Parallel()
+	const importedID kv.Version = 1 << 50
+	ctx, f := t.Context(), newFixture(t, fastInterval)
+	_, err := f.CreateDatabaseFrom(ctx, "app", kv.Header{CreationVersion: importedID, Budget: storagetest.UnlimitedBudget}, func(func([]kv.Pair, error) bool) {})
+	require.NoError(t, err)
+	f.waitUntilUploaded()
+	f.stopUploader()
+	require.NoError(t, f.DeleteDatabase(ctx, "app"))
+	// Storage format 2 stores no time with a deletion.
+	require.NoError(t, mvcc.IterateSpace(f.Engine, keys.DeletionSpace, keys.DatabasesSpan, func(clusterKey, _ []byte) (bool, error) {
+		return true, f.Engine.Set(keys.DeletionSpace.AppendKey(nil, clusterKey), codec.AppendUint(nil, importedID), pebble.NoSync)
+	}))
+	database := f.createDatabase("app")
+	database.commitRows(makeRows(8, 0, 1, "after the deletion"))
+	f.timeOffset.Add(int64(time.Minute))
+	f.restartNode()
+	f.waitUntilUploaded()
+	recovered, _ := f.recoverFleet(Recovery{})
+	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 }
 
 func TestTombstoneKeepsItsTimeInEveryLaterStore(t *testing.T) {

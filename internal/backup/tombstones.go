@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 )
 
 // A restore of the fleet copies a database with its ID, so several clusters can have it. A deletion ends the copy of its own
@@ -52,9 +52,27 @@ func (s *Store) makeTombstoneKey(database databaseKey) string {
 func (c *Config) uploadTombstone(ctx context.Context, database databaseKey) (deletionTime int64, err error) {
 	if deletionTime, err = c.Client.OpenChangeLog(database.name).LoadDeletionTime(ctx, database.id); err != nil {
 		return 0, err
+	} else if deletionTime != 0 {
+		return deletionTime, c.Store.writeTombstone(ctx, database, deletionTime)
 	}
-	deletionTime = cmp.Or(deletionTime, c.getTime())
-	return deletionTime, c.Store.writeTombstone(ctx, database, deletionTime)
+	// The current time is a safe upper bound, but would cover a later database of the name until that changes.
+	deletionTime = c.getTime()
+	if err := c.Store.writeTombstone(ctx, database, deletionTime); err != nil {
+		return 0, err
+	}
+	return deletionTime, c.logChangeIfLive(ctx, database.name)
+}
+
+// logChangeIfLive makes the backup show that the database of name, if there is one, exists now.
+func (c *Config) logChangeIfLive(ctx context.Context, name string) error {
+	live, err := c.Client.GetDatabase(ctx, name)
+	if err == nil {
+		_, err = c.Client.OpenChangeLog(name).LogEmptyChange(ctx, live.Header.Incarnation)
+	}
+	if errors.Is(err, kv.ErrDatabaseNotFound) || errors.Is(err, message.StatusNotFound) {
+		return nil
+	}
+	return err
 }
 
 // writeTombstone first puts deletionTime in the name of another object, because a copy of the store has new modification times.
