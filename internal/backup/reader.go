@@ -240,6 +240,9 @@ func (r *Reader) loadChain(ctx context.Context, database databaseKey, target pos
 	}
 	slices.Reverse(extents)
 	start, end, err := findChain(extents, target)
+	if err == nil && end < len(extents) {
+		err = r.config.Store.checkNoLostCommits(ctx, extents[end-1], extents[end], target)
+	}
 	return extents[start:end], !slices.ContainsFunc(extents[end:], func(extent message.Extent) bool { return extent.IsBase }), err
 }
 

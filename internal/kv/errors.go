@@ -34,7 +34,7 @@ var (
 	ErrDiskFull = errors.New("a storage node has too little free disk space for a copy of a database: add storage nodes or delete data")
 	// ErrBeforeHistory refuses a time before a database's creation or first backup, or outside the restore window.
 	ErrBeforeHistory = errors.New("the backup holds no state of the database from that time")
-	// ErrHistoryGap refuses a time at which the object store had long been unreachable.
+	// ErrHistoryGap refuses a time at which the object store had long been unreachable, or whose commits a forced recovery may have lost.
 	ErrHistoryGap = errors.New("the backup has a gap at that time")
 	// ErrHistoryMissing refuses a state whose objects the current store lacks.
 	ErrHistoryMissing = errors.New("the backup store lacks that state, which may be from before it was changed or emptied")

@@ -25,8 +25,6 @@ const (
 	tombstoneReaderCount = 64
 	// diskCheckTimeout outlasts the time in which a starting node asks its peers and witnesses about its disk.
 	diskCheckTimeout = 10 * time.Second
-	// gapRetryDelay separates the attempts of retryBackupGap, each of which waits for a leader.
-	gapRetryDelay = 250 * time.Millisecond
 	// lostRecoveryVersionGap, 407 days of versions, covers earlier recoveries of 2,048 ranges, each of which has advanced the version clock.
 	lostRecoveryVersionGap kv.Version = 1 << 45
 	// maxClockOriginError bounds how far nodeRecord.VersionClockOrigin is late, and so how often it is written.
@@ -103,28 +101,29 @@ func (n *node) handleRecover(ctx context.Context, request control.RecoveryReques
 	if errors.Is(err, backup.ErrUnknownStore) {
 		return nil, fmt.Errorf("node %d: %w", n.id, err)
 	} else if err != nil {
-		return nil, fmt.Errorf("node %d cannot read the tombstones of deleted databases; repair its access to the backup store, or, if that store is lost, "+
-			"restart it without --backup-url, which returns the databases whose deletion it has missed; then repeat the command: %w", n.id, err)
+		return nil, n.makeStoreError("read the tombstones of deleted databases", err)
 	}
 	isDeleted, err := selectOwnDeletions(statuses, n.getRecord().Identity.ClusterID)
 	if err != nil {
 		return nil, err
 	}
-	n.markBackupGaps(ctx, request)
-	versionClock := n.estimateVersionClock()
+	if err := n.markBackupGaps(ctx, request); err != nil {
+		return nil, err
+	}
+	versionClock, wallTime := n.estimateVersionClock(), time.Now()
 	if request.FollowsLostRecovery {
 		versionClock = max(versionClock, n.GetVersionClock()) + lostRecoveryVersionGap
 	}
-	makeCommand, err := n.server.PrepareRecovery(concurrency.ForcedRecovery{
+	makeCommand, err := n.prepareRecovery(ctx, descriptor.Span, concurrency.ForcedRecovery{
 		EstimatedVersionClock: versionClock, IsDeleted: isDeleted, SystemSequenceIDs: []uint32{nodeSequence.ID, rangeSequence.ID},
-		IndexIDCounter: n.config.IndexIDCounter,
+		IndexIDCounter: n.config.IndexIDCounter, WallTime: wallTime,
 	})
 	if err != nil {
 		return nil, err
 	}
 	recovery := replica.Recovery{
 		Descriptor: descriptor, OtherDescriptors: request.OtherDescriptors, RoutedDescriptors: request.RoutedDescriptors,
-		AbsentNodeIDs: request.AbsentNodeIDs, WallTime: time.Now(), MakeCommand: makeCommand, MeasureSpan: n.server.MeasureSpan,
+		AbsentNodeIDs: request.AbsentNodeIDs, WallTime: wallTime, MakeCommand: makeCommand, MeasureSpan: n.server.MeasureSpan,
 	}
 	type result struct {
 		spans []keys.Span
@@ -142,41 +141,46 @@ func (n *node) handleRecover(ctx context.Context, request control.RecoveryReques
 	return recovered.spans, errors.Join(err, recovered.err)
 }
 
-// markBackupGaps requests a new base image of each database of which a recovered range may hold rows but not the home. None can be
-// read until the recovery has ended. A home range without a majority marks the gap in its own recovery.
-func (n *node) markBackupGaps(ctx context.Context, request control.RecoveryRequest) {
-	span := request.Descriptor.Span
-	starts := [][]byte{span.Start}
-	for _, other := range request.OtherDescriptors {
-		starts = append(starts, other.Span.End)
+// prepareRecovery chooses a version above those of the recoveries in the backup store, whose nodes may be lost, and adds this one to them.
+func (n *node) prepareRecovery(ctx context.Context, span keys.Span, recovery concurrency.ForcedRecovery) (replica.MakeRecoveryCommand, error) {
+	if n.config.Backup.Store == nil {
+		_, makeCommand, err := n.server.PrepareRecovery(recovery)
+		return makeCommand, err
 	}
-	names := map[string]bool{}
-	for _, key := range starts {
-		if span.Contains(key) && keys.IsInsideDatabase(key) {
-			names[keys.GetDatabaseName(keys.GetDatabasePrefix(key))] = true
-		}
+	store := n.config.Backup.Store.SelectCluster(n.getRecord().Identity.ClusterID)
+	earlierRecoveries, err := store.ListRangeRecoveries(ctx)
+	if err != nil {
+		return nil, n.makeStoreError("list the earlier recoveries", err)
 	}
-	var requests sync.WaitGroup
-	for name := range names {
-		requests.Go(func() {
-			if err := n.client.OpenChangeLog(name).MarkGap(ctx); err != nil {
-				n.logger.Warn("cannot request a new base image of a recovered database; retrying until its home range serves or this node stops",
-					"database", name, "error", err)
-				n.background.Go(func() { n.retryBackupGap(name) })
-			}
-		})
+	for _, earlier := range earlierRecoveries {
+		recovery.EstimatedVersionClock = max(recovery.EstimatedVersionClock, extrapolateVersion(earlier, recovery.WallTime))
 	}
-	requests.Wait()
+	version, makeCommand, err := n.server.PrepareRecovery(recovery)
+	if err != nil {
+		return nil, err
+	}
+	completeUntil, err := n.server.FindLastUploadStart(span)
+	if err != nil {
+		return nil, err
+	}
+	record := backup.RangeRecovery{Version: version, Time: recovery.WallTime.UnixMicro(), CompleteUntil: completeUntil}
+	if err := store.RecordRangeRecovery(ctx, record); err != nil {
+		return nil, n.makeStoreError("record the recovery", err)
+	}
+	return makeCommand, nil
 }
 
-// retryBackupGap covers a home range that regains its majority without a recovery. Its backup would otherwise keep the lost rows.
-func (n *node) retryBackupGap(name string) {
-	for clock.SystemRuntime.Sleep(n.workContext, gapRetryDelay) == nil {
-		if n.client.OpenChangeLog(name).MarkGap(n.workContext) == nil {
-			n.logger.Info("requested a new base image of a recovered database", "database", name)
-			return
-		}
+// extrapolateVersion returns the version clock that the node of an earlier recovery would have at wallTime, and at least its version.
+func extrapolateVersion(earlier backup.RangeRecovery, wallTime time.Time) kv.Version {
+	if time.UnixMicro(earlier.Time).Year() < minWallClockYear {
+		return earlier.Version
 	}
+	return earlier.Version + kv.Version(max(0, wallTime.UnixMicro()-earlier.Time))
+}
+
+func (n *node) makeStoreError(action string, cause error) error {
+	return fmt.Errorf("node %d cannot %s; repair its access to the backup store, or, if that store is lost, "+
+		"restart it without --backup-url, which returns the databases whose deletion it has missed; then repeat the command: %w", n.id, action, cause)
 }
 
 // selectOwnDeletions fails if only the operator can tell whether a tombstone is this cluster's.

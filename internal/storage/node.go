@@ -227,6 +227,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.background.Go(func() { n.removeObsoleteReplicas(ctx) })
 	n.background.Go(func() { n.drainReturnedNodes(ctx) })
 	n.startBackup(ctx)
+	n.resumeBackupGaps(record.PendingGapNames)
 	n.metrics.setNode(n)
 
 	n.logger.Info("storage node is serving", "address", n.address, "failure_domain", n.config.FailureDomain)

@@ -8,7 +8,6 @@ import (
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/kvclient/routing"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -35,13 +34,13 @@ func (n *node) removeObsoleteReplicas(ctx context.Context) {
 		suspectCounts = map[kv.RangeID]int{}
 		var dueSpans []keys.Span
 		for _, status := range n.store.ListRanges(keys.ClusterSpan) {
-			descriptor, isLeaderless := status.Descriptor, status.LeaderNodeID == 0
+			descriptor, isLeaderless := status.Descriptor, status.LeaderNodeID == 0 || status.IsRetained
 			if !isLeaderless && !slices.ContainsFunc(status.Followers, func(follower replica.FollowerStatus) bool { return !follower.IsCaughtUp }) {
 				continue
 			}
 			count := previousCounts[descriptor.RangeID]
 			suspectCounts[descriptor.RangeID] = count + 1
-			if isLeaderless && count > 0 || count%leaderCheckPeriod == 1 {
+			if status.IsRetained || isLeaderless && count > 0 || count%leaderCheckPeriod == 1 {
 				dueSpans = append(dueSpans, descriptor.Span)
 			}
 		}
@@ -49,17 +48,21 @@ func (n *node) removeObsoleteReplicas(ctx context.Context) {
 	}
 }
 
-// lacksMajority implements replica.Config.LacksMajority by the cached routes, which observeDescriptors refreshes. It reports true
-// while none is known.
-func (n *node) lacksMajority(span keys.Span) bool {
-	routes, view, peers := n.router.ListRoutes(span), n.gossip.GetView(), n.store.ListPeers()
-	return len(routes) == 0 || slices.ContainsFunc(routes, func(route routing.Route) bool {
-		return !replica.HasQuorum(route.Descriptor, func(nodeID kv.NodeID) bool {
-			member, _ := view.FindMember(nodeID)
-			// Gossip takes seconds longer than the store to notice a failure.
-			return member.IsLive && !slices.ContainsFunc(peers, func(peer replica.PeerStatus) bool { return peer.NodeID == nodeID && !peer.IsLive })
-		})
-	})
+// lacksMajority implements replica.Config.LacksMajority by the cached routes, which observeDescriptors refreshes.
+func (n *node) lacksMajority(span keys.Span, obsoleteGeneration uint64) bool {
+	view, peers := n.gossip.GetView(), n.store.ListPeers()
+	isLive := func(nodeID kv.NodeID) bool {
+		member, _ := view.FindMember(nodeID)
+		// Gossip takes seconds longer than the store to notice a failure.
+		return member.IsLive && !slices.ContainsFunc(peers, func(peer replica.PeerStatus) bool { return peer.NodeID == nodeID && !peer.IsLive })
+	}
+	var availableSpans []keys.Span
+	for _, route := range n.router.ListRoutes(span) {
+		if route.Descriptor.Generation > obsoleteGeneration && replica.HasQuorum(route.Descriptor, isLive) {
+			availableSpans = append(availableSpans, route.Descriptor.Span)
+		}
+	}
+	return len(span.Subtract(availableSpans)) > 0
 }
 
 // observeDescriptors makes one lookup for all of spans, which are in key order, because each lookup may wait for an

@@ -23,6 +23,9 @@ const (
 	recoveryVersionGap kv.Version = 1 << 34
 	// recoverySequenceGap exceeds the IDs that the lost replicas of the system range can have issued.
 	recoverySequenceGap = 1_000_000
+	// versionsPerID derives a lower bound on those IDs from a recovery's version. A survivor that has missed an earlier recovery
+	// exceeds its version by recoveryVersionGap, and so its IDs by more than recoverySequenceGap. The bound stays below 2^37.
+	versionsPerID = recoveryVersionGap >> 20
 )
 
 // DatabaseKey identifies one of the databases that have had a name.
@@ -53,6 +56,8 @@ func DecodeExtentTime(storedExtent []byte) int64 {
 type ForcedRecovery struct {
 	// EstimatedVersionClock is the version clock that they would have now.
 	EstimatedVersionClock kv.Version
+	// WallTime starts the backup's gap of each database without an unsaved change.
+	WallTime time.Time
 	// IsDeleted is set for the databases whose deletion only they had.
 	IsDeleted map[DatabaseKey]bool
 	// SystemSequenceIDs are the sequences of the system database, which may not exist yet.
@@ -68,13 +73,13 @@ type CounterRecord struct {
 	Advance func(value []byte) ([]byte, error)
 }
 
-// PrepareRecovery returns the argument of replica.Store.RecoverRange.
-func (s *Server) PrepareRecovery(recovery ForcedRecovery) (replica.MakeRecoveryCommand, error) {
+// PrepareRecovery returns the lowest version at which the range continues, and the argument of replica.Store.RecoverRange.
+func (s *Server) PrepareRecovery(recovery ForcedRecovery) (kv.Version, replica.MakeRecoveryCommand, error) {
 	version := max(s.history.Now(), recovery.EstimatedVersionClock) + recoveryVersionGap
 	if version > mvcc.MaxVersion/2 {
-		return nil, fmt.Errorf("the recovery would continue at version %d, above the limit of %d; check this node's wall clock", version, mvcc.MaxVersion/2)
+		return 0, nil, fmt.Errorf("the recovery would continue at version %d, above the limit of %d; check this node's wall clock", version, mvcc.MaxVersion/2)
 	}
-	return func(span keys.Span, state []byte) (*replica.Command, error) {
+	return version, func(span keys.Span, state []byte) (*replica.Command, error) {
 		watermarks := mvcc.DecodeWatermarks(state)
 		rewriter := recoveryRewriter{ForcedRecovery: recovery, server: s, version: max(version, watermarks.GetMaxVersion()+recoveryVersionGap)}
 		// Only a home range issues versions.
@@ -85,6 +90,20 @@ func (s *Server) PrepareRecovery(recovery ForcedRecovery) (replica.MakeRecoveryC
 		rewriter.command.Batch, rewriter.command.State = rewriter.writer.CopyBatch(), watermarks.Encode()
 		return &rewriter.command, err
 	}, nil
+}
+
+// FindLastUploadStart returns the latest wall time in the extent indexes of a local replica's span, in Unix microseconds. An extent
+// is logged after that time, so the replica has every commit before it.
+func (s *Server) FindLastUploadStart(span keys.Span) (lastTime int64, err error) {
+	s.useEngine(func() {
+		err = mvcc.IterateSpace(s.config.Engine, keys.ExtentSpace, span, func(_, value []byte) (bool, error) {
+			decoder := codec.NewDecoder(value)
+			extent := message.ReadExtent(&decoder)
+			lastTime = max(lastTime, extent.LastTime, extent.Object.Time)
+			return true, nil
+		})
+	})
+	return lastTime, err
 }
 
 // recoveryRewriter builds the command of one recovered range, which takes effect at version.
@@ -123,6 +142,7 @@ func (r *recoveryRewriter) advanceSystemSequence(id uint32) error {
 		if decoder := codec.NewDecoder(value); len(value) > 0 {
 			state.LastValue += message.ReadSequenceState(&decoder).LastValue
 		}
+		state.LastValue = max(state.LastValue, int64(r.version/versionsPerID))
 		return message.AppendSequenceState(nil, state), nil
 	})
 }
@@ -150,7 +170,7 @@ func (r *recoveryRewriter) invalidateDatabase(prefix []byte, header kv.Header) e
 	usage, backup, err := loadUsage(r.server.config.Engine, prefix)
 	header.SchemaVersion, backup.HasGap = r.version, true
 	if backup.PendingVersion == 0 {
-		backup.PendingVersion, backup.PendingTime = r.version, time.Now().UnixMicro()
+		backup.PendingVersion, backup.PendingTime = r.version, r.WallTime.UnixMicro()
 	}
 	r.writer.Set(keys.HeaderSpace, prefix, nil, message.AppendHeader(nil, header))
 	r.writer.Set(keys.UsageSpace, prefix, nil, usage.encode(&backup))

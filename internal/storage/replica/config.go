@@ -28,8 +28,9 @@ type Config struct {
 	SampleReads func() (tickCount int)
 	// OnReadStall, if set, is called when HasStalledRead becomes true.
 	OnReadStall func()
-	// LacksMajority, if set, reports whether a range in span has no live majority. It must not block.
-	LacksMajority func(span keys.Span) bool
+	// LacksMajority, if set, reports whether a range in span has no live majority, or no known descriptor above obsoleteGeneration.
+	// It must not block.
+	LacksMajority func(span keys.Span, obsoleteGeneration uint64) bool
 	// OnFailure is called once if the store takes itself out of service: its disk is full, stalled or corrupt, or it is
 	// an old copy (ErrStaleDisk or ErrRecoveredOldDisk). The store then sends and answers nothing.
 	OnFailure func(err error)

@@ -123,14 +123,15 @@ func (s *Store) scanUnappliedWrites(r *replica, visit func(storedKey, value []by
 func (s *Store) IsServing() bool { return s.isServing.Load() }
 
 // RecoverRange makes the local replica the only member of its range, without a quorum. Commits that its log lacks are
-// lost. It fails unless the replica has the given descriptor's generation and no live majority. done gets the spans of the recovered ranges.
+// lost. It fails unless the replica has the given descriptor's generation, and is retained or has no live majority.
+// done gets the spans of the recovered ranges.
 func (s *Store) RecoverRange(recovery Recovery, done func(recovered []keys.Span, err error)) {
 	rangeID, generation := recovery.Descriptor.RangeID, recovery.Descriptor.Generation
 	s.postTask(func() {
 		switch r := s.directory.byID[rangeID]; {
 		case s.isHalted.Load() || r == nil || !r.isInitialized() || r.descriptor.Generation != generation:
 			done(nil, fmt.Errorf("node %d has no replica of range %d at generation %d", s.config.NodeID, rangeID, generation))
-		case HasQuorum(r.descriptor, func(nodeID kv.NodeID) bool {
+		case r.pendingTombstone == 0 && HasQuorum(r.descriptor, func(nodeID kv.NodeID) bool {
 			return s.canVote(r, nodeID) && !slices.Contains(recovery.AbsentNodeIDs, nodeID)
 		}):
 			done(nil, fmt.Errorf("node %d reaches a majority of the replicas of range %d", s.config.NodeID, rangeID))

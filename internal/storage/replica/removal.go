@@ -28,19 +28,33 @@ func (s *Store) removeObsoleteReplicas(descriptor *kv.RangeDescriptor) {
 }
 
 // removeUnlessNeeded retains an obsolete replica that has missed splits while a right side has no majority, because a forced recovery
-// may find no other copy of its keys. Without a live quorum, the replica serves nothing.
+// may find no other copy of its keys.
 func (s *Store) removeUnlessNeeded(r *replica, newer *kv.RangeDescriptor, tombstone kv.ReplicaID) {
-	if r.isInitialized() && r.descriptor.Span.Contains(newer.Span.End) && s.isNeededForRecovery(r, newer.Span.End) {
-		r.pendingTombstone = tombstone
-		s.publishStatus(r)
+	if r.isInitialized() && r.descriptor.Span.Contains(newer.Span.End) &&
+		s.isNeededForRecovery(r, newer.Span.End, hasRecoveryBetween(r.descriptor.Generation, newer.Generation)) {
+		s.retainReplica(r, tombstone)
 		return
 	}
 	s.checkError(s.destroyReplica(r, tombstone))
 }
 
-// isNeededForRecovery reports whether an obsolete, initialized replica may have the only copy of one of its keys from startKey on.
-func (s *Store) isNeededForRecovery(r *replica, startKey []byte) bool {
-	return !s.hasLiveQuorum(r.descriptor) && s.config.LacksMajority != nil && s.config.LacksMajority(keys.Span{Start: startKey, End: r.descriptor.Span.End})
+// hasRecoveryBetween compares two generations or replica IDs. The lost members can have advanced the older one beyond the survivor's.
+func hasRecoveryBetween[T ~uint64](older, newer T) bool { return newer > older+RecoveryGap/2 }
+
+// isNeededForRecovery reports whether an obsolete, initialized replica may have the only copy of one of its keys from startKey on, and
+// serves nothing. Only the members that a forced recovery has replaced can still form a quorum.
+func (s *Store) isNeededForRecovery(r *replica, startKey []byte, isReplacedByRecovery bool) bool {
+	if s.config.LacksMajority == nil || isReplacedByRecovery && s.hasLiveQuorum(r.descriptor) {
+		return false
+	}
+	return s.config.LacksMajority(keys.Span{Start: startKey, End: r.descriptor.Span.End}, r.descriptor.Generation)
+}
+
+func (s *Store) retainReplica(r *replica, tombstone kv.ReplicaID) {
+	if r.pendingTombstone != tombstone {
+		r.pendingTombstone = tombstone
+		s.publishStatus(r)
+	}
 }
 
 // removeRetainedReplicas makes room for the snapshot of a range if its majority may need this node.

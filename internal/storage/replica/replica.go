@@ -45,7 +45,7 @@ type replica struct {
 	// status is guarded by the directory's mutex.
 	status RangeStatus
 
-	// pendingTombstone is set while removeUnlessNeeded retains the replica.
+	// pendingTombstone is set while the replica is obsolete, and retained for a forced recovery.
 	pendingTombstone kv.ReplicaID
 
 	isDirty, isDestroyed bool
@@ -150,11 +150,15 @@ func (s *Store) getOrCreateReplica(rangeID kv.RangeID, id kv.ReplicaID) *replica
 	if r != nil && r.id == id {
 		return r
 	}
-	if id == 0 || r != nil && (r.id > id || r.pendingTombstone != 0) || s.isInstalling(rangeID) || s.isRemoved(rangeID, id) {
+	if id == 0 || r != nil && r.id > id || s.isInstalling(rangeID) || s.isRemoved(rangeID, id) {
 		return nil
 	}
 	// Only a descriptor shows whether r has missed splits, and removeUnlessNeeded then decides.
-	if r != nil && r.isInitialized() && s.isNeededForRecovery(r, r.descriptor.Span.Start) {
+	if r != nil && r.isInitialized() && s.isNeededForRecovery(r, r.descriptor.Span.Start, hasRecoveryBetween(r.id, id)) {
+		if r.pendingTombstone == 0 {
+			s.retainReplica(r, id)
+			s.queryDescriptor(r)
+		}
 		return nil
 	}
 	// A range has one replica per node, so the older one has been removed from it.

@@ -100,7 +100,7 @@ func TestRecoveryOfAnUnsplitReplicaSparesNewerSurvivors(t *testing.T) {
 }
 
 // lacksMajority uses the newest descriptors of the running nodes, as a node's routes do.
-func (c *cluster) lacksMajority(span keys.Span) bool {
+func (c *cluster) lacksMajority(span keys.Span, obsoleteGeneration uint64) bool {
 	var descriptors []*kv.RangeDescriptor
 	for _, n := range c.listRunningNodes() {
 		for _, status := range n.store.ListRanges(span) {
@@ -111,7 +111,8 @@ func (c *cluster) lacksMajority(span keys.Span) bool {
 	var newerSpans []keys.Span
 	for _, descriptor := range descriptors {
 		isCurrent := len(span.Intersect(descriptor.Span).Subtract(newerSpans)) > 0
-		if isCurrent && !replica.HasQuorum(descriptor, func(nodeID kv.NodeID) bool { return c.findNode(nodeID).isRunning() }) {
+		isRunning := func(nodeID kv.NodeID) bool { return c.findNode(nodeID).isRunning() }
+		if isCurrent && (descriptor.Generation <= obsoleteGeneration || !replica.HasQuorum(descriptor, isRunning)) {
 			return true
 		}
 		newerSpans = append(newerSpans, descriptor.Span)
@@ -201,4 +202,36 @@ func TestMessageToALearnerKeepsTheOnlyCopyOfARightSide(t *testing.T) {
 	c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: unsplit.Descriptor, OtherDescriptors: []*kv.RangeDescriptor{left}})
 	require.EqualValues(t, 2, c.completeIncrement(counterCount-1).readCounter(counterCount-1))
 	c.waitUntil(5*time.Second, "the learner has the left side", func() bool { return c.nodes[2].readCounter(0) > 0 })
+}
+
+// Nodes 1 and 2 still have the left side. The right side has moved to nodes 4 and 5, which are lost.
+func TestRunningFormerMembersKeepTheOnlyCopyOfARightSide(t *testing.T) {
+	for _, addsLearner := range []bool{false, true} {
+		c := newQuiescentCluster(t, 5, 1)
+		c.nodes[2].crash()
+		c.completeOperation(rightKey, c.splitAt(rightKey))
+		for _, key := range [][]byte{leftKey, rightKey} {
+			c.completeOperation(key, bindNode((*replica.Store).RemoveReplica, 3))
+		}
+		for _, move := range [][2]kv.NodeID{{2, 4}, {1, 5}} {
+			c.completeOperation(rightKey, bindNode((*replica.Store).AddLearner, move[1]))
+			c.completeOperation(rightKey, bindNode((*replica.Store).PromoteLearner, move[1]))
+			c.completeOperation(rightKey, bindNode((*replica.Store).TransferLeadership, move[1]))
+			c.completeOperation(rightKey, bindNode((*replica.Store).RemoveReplica, move[0]))
+		}
+		c.runFor(3 * time.Second)
+		c.nodes[3].crash()
+		c.nodes[4].crash()
+		if addsLearner {
+			c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, 3))
+		}
+		c.nodes[2].start()
+		c.runFor(5 * time.Second)
+		unsplit, exists := c.nodes[2].store.FindRange(rightKey)
+		require.True(t, exists, "addsLearner is %v", addsLearner)
+		_, left := c.waitForLeader(leftKey)
+		c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: unsplit.Descriptor, OtherDescriptors: []*kv.RangeDescriptor{left.Descriptor}})
+		require.EqualValues(t, 2, c.completeIncrement(counterCount-1).readCounter(counterCount-1))
+		c.completeIncrement(0)
+	}
 }

@@ -2,7 +2,7 @@
 
 Node C stops. The ranges are recovered from B, B is lost too, and they are recovered from the older replicas of C. `backup restore` must then
 return the rows of the live cluster. CONTROL=1 leaves out the first recovery and its commits.
-The query nodes restart in between, which clears the routes of the first recovery. RESTART_QUERY_NODES=0 leaves that out, and passes.
+The query nodes restart in between, which clears the routes of the first recovery. RESTART_QUERY_NODES=0 leaves that out.
 """
 import os
 import tempfile

@@ -1,7 +1,7 @@
 """Promise (docs/operations.md): a survivor that has missed splits supplies all of its keys that have no newer survivor.
 
 One node is down while its range splits and moves to six new nodes. All three replicas of one right side are then lost, and the node starts.
-It deletes its unsplit replica, because the two former members still run. CONTROL=1 stops those.
+It must keep its unsplit replica, although the two former members still run. CONTROL=1 stops those.
 """
 import time
 
@@ -36,8 +36,9 @@ def check():
         for name in NAMES:
             cluster.call_admin("POST", f"/v1/databases/{name}/isolate")
         new_nodes = [start_new_node(cluster, index) for index in range(6)]
-        wait_until(lambda: {node["address"] for node in new_nodes} <= set(list_live_node_ids()), 60, "liveness of the new nodes")
-        node_ids, old_node_ids = list_live_node_ids(), {node["node_id"] for node in old_nodes}
+        new_addresses = {node["address"] for node in new_nodes}
+        node_ids = wait_until(lambda: live_ids if new_addresses <= set(live_ids := list_live_node_ids()) else None, 60, "liveness of the new nodes")
+        old_node_ids = {node["node_id"] for node in old_nodes}
         time.sleep(6)
         for node in reversed(old_nodes):
             cluster.call_admin("POST", f"/v1/nodes/{node['node_id']}/drain")

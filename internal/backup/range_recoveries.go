@@ -1,0 +1,57 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// rangeRecoveryNameFormat names an empty object in rollbacks/ by the fields of a RangeRecovery.
+const rangeRecoveryNameFormat = "recovery.%d.%d.%d"
+
+// RangeRecovery is the store's record of a forced recovery, which outlasts the node that has made it. Times are Unix microseconds.
+type RangeRecovery struct {
+	// Version is the one at which the range continues at Time.
+	Version kv.Version
+	Time    int64
+	// CompleteUntil is a time up to which the surviving replica had every commit.
+	CompleteUntil int64
+}
+
+// RecordRangeRecovery precedes the recovery. The record of one that then fails only raises the versions of later ones.
+func (s *Store) RecordRangeRecovery(ctx context.Context, recovery RangeRecovery) error {
+	return s.writeMarker(ctx, s.makeRollbackPrefix()+fmt.Sprintf(rangeRecoveryNameFormat, recovery.Version, recovery.Time, recovery.CompleteUntil))
+}
+
+// ListRangeRecoveries returns the arguments of RecordRangeRecovery, in any order.
+func (s *Store) ListRangeRecoveries(ctx context.Context) (recoveries []RangeRecovery, err error) {
+	err = s.visitNames(ctx, s.makeRollbackPrefix(), func(listed listedKey) bool {
+		var recovery RangeRecovery
+		if _, err := fmt.Sscanf(listed.name, rangeRecoveryNameFormat, &recovery.Version, &recovery.Time, &recovery.CompleteUntil); err == nil {
+			recoveries = append(recoveries, recovery)
+		}
+		return true
+	})
+	return recoveries, err
+}
+
+// checkNoLostCommits returns kv.ErrHistoryGap if a forced recovery may have lost commits before target, which lies between the
+// successive extents last and next. The index has lost their extents too, so next is an image whose gap starts only at the recovery.
+func (s *Store) checkNoLostCommits(ctx context.Context, last, next message.Extent, target position) error {
+	if !next.IsBase || next.From == next.To || target.time <= last.LastTime || target.time >= next.FirstTime {
+		return nil
+	}
+	recoveries, err := s.ListRangeRecoveries(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
+	}
+	for _, recovery := range recoveries {
+		if recovery.Time == next.FirstTime && target.time > recovery.CompleteUntil {
+			return fmt.Errorf("%w: from %s to %s, in which `range recover` may have lost commits; `backup restore --timestamp` into another cluster "+
+				"returns those that were uploaded", kv.ErrHistoryGap, formatTime(max(last.LastTime, recovery.CompleteUntil)), formatTime(next.LastTime))
+		}
+	}
+	return nil
+}
