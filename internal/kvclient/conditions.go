@@ -101,7 +101,7 @@ func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition
 		}
 		request, response := message.Request{Body: check, Snapshot: t.snapshot}, message.Response{}
 		// The lock token shows that home was deposed. Nothing would show it of another range.
-		if isBlind && index == 0 {
+		if isBlind && index == 0 && t.hasConfirmedStatement() {
 			request.Flags |= message.FlagSkipConfirm
 		}
 		if index > 0 {

@@ -24,8 +24,8 @@ func (t *txn) readAndLockAtHome(ctx context.Context, reads []kv.Read, call *read
 	}
 	body.IsBlind = needsNoChecks && mode.IsExclusiveWait() && len(reads) == 1 && reads[0].End == nil && !reads[0].IndexJoin && (call.IsBlind || !t.isInteractive)
 	isProvisional := !t.isInteractive && mode.LocksRows()
-	// Whatever leader answers is not behind a confirmed snapshot.
-	if isProvisional || body.IsBlind && t.snapshot != 0 || t.hasConfirmedSnapshot() {
+	// Validation reveals what a deposed leader has missed. Whatever leader answers is not behind a confirmed snapshot.
+	if isProvisional && mode.IsValidated() || t.hasConfirmedStatement() && t.hasConfirmedSnapshot() {
 		request.Flags |= message.FlagSkipConfirm
 	}
 	var response message.Response

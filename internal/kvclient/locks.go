@@ -317,7 +317,7 @@ func (t *txn) acquire(ctx context.Context, body *message.Acquire, locks []messag
 	if len(locks) > 0 {
 		request.Flags = t.getReadFlags()
 	}
-	if body.IsBlind && t.snapshot != 0 {
+	if body.IsBlind && t.snapshot != 0 && t.hasConfirmedStatement() {
 		request.Flags |= message.FlagSkipConfirm
 	}
 	canAdvance := t.isProtected() || len(t.reads.checks) == 0

@@ -64,7 +64,7 @@ type txn struct {
 
 	statementStart   kv.Savepoint
 	hasContactedHome bool
-	// hasCheckedHeader is set once home has answered since DescribeStatement, even without confirming its leadership.
+	// hasCheckedHeader is set once home has confirmed its leadership since DescribeStatement.
 	hasCheckedHeader bool
 	// needsUpload holds message.Response.NeedsUpload until the end of Commit.
 	needsUpload bool
@@ -154,8 +154,9 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	if isHome && !hasStatus(err, message.StatusThrottled) {
 		t.markAdmitted()
 	}
-	t.hasContactedHome = t.hasContactedHome || (isHome && err == nil && request.Flags&message.FlagSkipConfirm == 0)
-	t.hasCheckedHeader = t.hasCheckedHeader || isHome && err == nil
+	if isHome && err == nil && request.Flags&message.FlagSkipConfirm == 0 {
+		t.hasContactedHome, t.hasCheckedHeader = true, true
+	}
 	t.needsUpload = t.needsUpload || response.NeedsUpload
 	if hasStatus(err, message.StatusDeadlock) && !t.isInteractive {
 		t.releaseStatementLocks()
@@ -163,6 +164,10 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	}
 	return t.convertDetailedError(err, response)
 }
+
+// hasConfirmedStatement reports whether home has confirmed its leadership since the SQL statement started or restarted.
+// Until then, an unconfirmed reply can lack a commit that was acknowledged before the statement.
+func (t *txn) hasConfirmedStatement() bool { return t.hasContactedHome && t.hasCheckedHeader }
 
 // recordCost accounts for storage work, which only home has already taken from the bucket.
 func (t *txn) recordCost(isHome bool, cost admission.Cost) {

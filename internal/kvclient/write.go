@@ -223,7 +223,7 @@ func (t *txn) CheckWrite(ctx context.Context) error {
 	if t.snapshot != 0 && !t.isProvisional && (t.dependency == 0 || !t.hasVisibleRead) {
 		if err := t.checkConditions(ctx, true); err != nil {
 			return err
-		} else if t.hasCheckedHeader && !t.hasUnsentShares() {
+		} else if t.hasConfirmedStatement() && !t.hasUnsentShares() {
 			return t.checkStorageBudget(ctx)
 		}
 	}

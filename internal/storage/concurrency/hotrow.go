@@ -49,10 +49,6 @@ func (a *attempt) readPipelined(body *message.Read) (isAnswered bool, err error)
 	if !record.Exists() {
 		// The key may be about to appear or disappear, so the read waits for the commits in flight.
 		body.IsBlind = false
-		if isShown {
-			// No write may follow, and the block's commit would then not reveal a deposed leader.
-			a.request.Flags &^= message.FlagSkipConfirm
-		}
 		return false, errRepeat
 	}
 	if a.response.Version = max(a.request.Snapshot, record.Version, a.appliedVersion); a.response.Version > a.appliedVersion {

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/rpc"
 )
@@ -76,8 +78,9 @@ func requireFirstRow(t *testing.T, database kv.Database) {
 	require.Len(t, results[0].Pairs, 1, "the read misses an acknowledged commit")
 }
 
-// A block whose update finds no row has no write, so its commit would not notice the change of the leader.
-func TestDeposedLeaderReportsNoAbsentRowToABlindUpdate(t *testing.T) {
+// runStatementAtDeposedLeader starts a transaction in a database that has only lastRowKey. The next leader replaces that by
+// firstRowKey. runStatement then reaches the deposed leader first, which still has the locks of a block.
+func runStatementAtDeposedLeader(t *testing.T, isBlock bool, runStatement func(txn kv.Txn)) {
 	c := newTransactionCluster(t, clusterOptions{seed: 1, nodeCount: replicaCount, logSegmentBytes: transactionLogSegmentBytes})
 	c.runToCompletion("the databases exist", c.createDatabases)
 	history, deposed := &c.databases[0], c.nodes[0]
@@ -87,18 +90,62 @@ func TestDeposedLeaderReportsNoAbsentRowToABlindUpdate(t *testing.T) {
 	client, runtime := c.newClient(&process{scheduler: &c.scheduler})
 	c.runCoroutine(runtime, "the scenario ends", func() {
 		database := c.openDatabase(client, history)
-		block := beginTransaction(database, true)
-		defer block.Rollback()
-		_, err := block.Read(t.Context(), []kv.Read{{Start: lastRowKey}}, kv.ReadOptions{})
-		require.NoError(t, err)
+		require.NoError(t, insertKeys(t.Context(), beginTransaction(database, false), lastRowKey))
+		txn := beginTransaction(database, isBlock)
+		defer txn.Rollback()
+		if isBlock {
+			_, err := txn.Read(t.Context(), []kv.Read{{Start: keys.MakeSuccessor(lastRowKey)}}, kv.ReadOptions{})
+			require.NoError(t, err)
+		}
 		c.isolate(deposed)
 		deposed.process.isPaused = true
-		require.NoError(t, insertKeys(t.Context(), beginTransaction(database, false), firstRowKey))
+		writer := beginTransaction(database, false)
+		require.NoError(t, errors.Join(writer.Delete(lastRowKey), insertKeys(t.Context(), writer, firstRowKey)))
 		deposed.process.resume()
 		runtime.Router = staleRuntime.Router
-		block.StartStatement()
+		txn.StartStatement()
+		runStatement(txn)
+	})
+}
+
+// A block whose update finds no row has no write, so its commit would not notice the change of the leader.
+func TestDeposedLeaderReportsNoAbsentRowToABlindUpdate(t *testing.T) {
+	runStatementAtDeposedLeader(t, true, func(block kv.Txn) {
 		results, err := block.Read(t.Context(), []kv.Read{{Start: firstRowKey}}, kv.ReadOptions{Lock: kv.LockWait, IsBlind: true})
 		require.NoError(t, err)
+		require.Len(t, results[0].Pairs, 1, "the read misses an acknowledged commit")
+	})
+}
+
+func TestDeposedLeaderReportsNoDeletedRowToABlindUpdate(t *testing.T) {
+	runStatementAtDeposedLeader(t, true, func(block kv.Txn) {
+		results, err := block.Read(t.Context(), []kv.Read{{Start: lastRowKey}}, kv.ReadOptions{Lock: kv.LockWait, IsBlind: true})
+		require.NoError(t, err)
+		require.Empty(t, results[0].Pairs, "the read misses an acknowledged deletion")
+	})
+}
+
+func TestDeposedLeaderAcceptsNoDuplicateKey(t *testing.T) {
+	runStatementAtDeposedLeader(t, true, func(block kv.Txn) {
+		violation := errors.New("firstRowKey exists")
+		require.NoError(t, block.Insert(t.Context(), firstRowKey, []byte{1}, func() error { return violation }))
+		require.ErrorIs(t, block.CheckWrite(t.Context()), violation)
+	})
+}
+
+func TestDeposedLeaderAcceptsNoDeletedParent(t *testing.T) {
+	runStatementAtDeposedLeader(t, true, func(block kv.Txn) {
+		errMissing := errors.New("lastRowKey is absent")
+		require.NoError(t, block.Require(t.Context(), lastRowKey, func() error { return errMissing }))
+		require.ErrorIs(t, block.CheckWrite(t.Context()), errMissing)
+	})
+}
+
+// No validation covers the rows that kv.LockSkipLocked has not returned.
+func TestDeposedLeaderHidesNoRowFromSkipLocked(t *testing.T) {
+	runStatementAtDeposedLeader(t, false, func(txn kv.Txn) {
+		results, err := txn.Read(t.Context(), []kv.Read{{Start: firstRowKey}}, kv.ReadOptions{Lock: kv.LockSkipLocked})
+		require.NoError(t, errors.Join(err, txn.Check(t.Context())))
 		require.Len(t, results[0].Pairs, 1, "the read misses an acknowledged commit")
 	})
 }
