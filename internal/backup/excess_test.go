@@ -149,6 +149,21 @@ func TestBaseImageOfALoadIsAnExcess(t *testing.T) {
 	})
 }
 
+func TestCloneWithinTheCapacityIsAcknowledgedAfterItsUpload(t *testing.T) {
+	t.Parallel()
+	source, _, releaseLink := newSlowFixture(t)
+	client := source.NewClient(kvclient.Config{Sender: retryObserver{source.Cluster, releaseLink}})
+	created, err := client.CreateDatabaseFrom(t.Context(), "clone", kv.Header{Budget: storagetest.UnlimitedBudget}, func(yield func([]kv.Pair, error) bool) {
+		for index := range 32 {
+			if !yield([]kv.Pair{{Key: []byte(makeKey(8, index)), Value: []byte(makeRandomValue(64 << 10))}}, nil) {
+				return
+			}
+		}
+	})
+	require.NoError(t, err)
+	require.True(t, (&testDatabase{fixture: source.fixture, name: "clone"}).isUploaded(created.SchemaVersion))
+}
+
 func TestOnlyLargeObjectsLowerTheUploadCapacity(t *testing.T) {
 	uploader := NewUploader(Config{}, idleInterval)
 	for _, step := range []struct {

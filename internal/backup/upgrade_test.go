@@ -129,6 +129,30 @@ func TestResentCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.T)
 	}
 }
 
+func TestSettingsOfAChainOfFormat2AreAcknowledgedAfterTheirUpload(t *testing.T) {
+	t.Parallel()
+	database, _ := createDatabaseOfFormat2(t)
+	_, err := database.UpdateDatabase(t.Context(), "app", kv.DatabaseUpdate{Verifier: []byte("replaced")})
+	require.NoError(t, err)
+	require.True(t, database.isUploaded(aboveAllChanges))
+}
+
+func TestFencedCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.T) {
+	t.Parallel()
+	database, _ := createDatabaseOfFormat2(t)
+	session, _, _, err := database.OpenDatabase(t.Context(), "app", 0)
+	require.NoError(t, err)
+	id, txn := session.NewDelegationID(), session.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter(), DeferredUpload: new(kv.PendingUpload)})
+	txn.SetDelegations([]kv.Delegation{{ID: id}})
+	require.NoError(t, txn.Put([]byte(makeKey(9, 0)), []byte("row")))
+	version, err := txn.Commit(t.Context())
+	require.NoError(t, err)
+	_, isCommitted, err := session.FenceDelegation(t.Context(), id)
+	require.NoError(t, err)
+	require.True(t, isCommitted)
+	require.True(t, database.isUploaded(version))
+}
+
 func TestNoChangeExtendsAChainOfFormat2(t *testing.T) {
 	t.Parallel()
 	database, oldState := createDatabaseOfFormat2(t)

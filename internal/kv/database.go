@@ -56,8 +56,11 @@ type Database interface {
 	NewDelegationID() DelegationID
 	ObserveVersion(version Version)
 	// FenceDelegation returns Delegation.Reply if a delegation has committed, and otherwise makes sure that it never does.
-	// It ignores the cancellation of ctx.
+	// It includes WaitForUpload, and otherwise ignores the cancellation of ctx.
 	FenceDelegation(ctx context.Context, id DelegationID) (reply []byte, isCommitted bool, err error)
+	// WaitForUpload returns once the backup has upload or is failing, or ctx ends. The commit has succeeded, so the only error
+	// is SQLSTATE 40003, if ctx ends with 57P01: the client has not asked for an early acknowledgment then.
+	WaitForUpload(ctx context.Context, upload PendingUpload) error
 	// GetUsage returns the database's current usage.
 	GetUsage(ctx context.Context) (Usage, error)
 	// Charge adds work that was done outside a transaction, such as a login. It is reported with a later request.

@@ -12,9 +12,6 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// minAwaitedSize is the size above which a change asks home whether its acknowledgment must wait for its upload.
-const minAwaitedSize = 1 << 20
-
 // HasWrites implements kv.Txn.
 func (t *txn) HasWrites() bool { return !t.writes.isEmpty() || t.schemaChangedAt != 0 }
 
@@ -41,22 +38,11 @@ func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 	size := t.writes.totalSize
 	t.Rollback()
 	if version != 0 {
-		t.waitForUpload(ctx, version, size)
+		if err := t.waitForUpload(ctx, version, size); err != nil {
+			return 0, err
+		}
 	}
 	return version, nil
-}
-
-// waitForUpload delays the acknowledgment of a commit whose upload may take longer than the backup's promised lag. The commit
-// has succeeded, so an error or a cancellation only ends the wait.
-func (t *txn) waitForUpload(ctx context.Context, version kv.Version, size int) {
-	isRequired := t.needsUpload || size > t.database.client.config.MaxUnsavedCommitSize
-	t.needsUpload = false
-	if !isRequired && size <= minAwaitedSize {
-		return
-	}
-	t.meter.Pause()
-	defer t.meter.Resume()
-	_ = t.database.call(ctx, t.database.prefix, &message.Request{Body: &message.AwaitBackup{Version: version, Size: size, IsRequired: isRequired}}, new(message.Response), nil)
 }
 
 // finishReadOnly needs no validation: the transaction is serialized at its snapshot.

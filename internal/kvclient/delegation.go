@@ -32,6 +32,11 @@ func (d *database) FenceDelegation(ctx context.Context, id kv.DelegationID) (rep
 	case err != nil:
 		return nil, false, newUnknownOutcomeError(err)
 	}
+	if response.NeedsUpload {
+		if err := d.WaitForUpload(ctx, kv.PendingUpload{Version: response.Version, IsRequired: true}); err != nil {
+			return nil, false, err
+		}
+	}
 	return response.Results[0].Pairs[0].Value, true, nil
 }
 

@@ -21,11 +21,9 @@ const loadRenewalInterval = time.Second
 func (c *Client) CreateDatabaseFrom(ctx context.Context, name string, header kv.Header, state kv.State) (kv.Header, error) {
 	create := &message.Create{Header: header}
 	header, err := c.ImportDatabase(ctx, name, create, state)
-	if size := int(create.Content.StagedSize); err == nil && size > minAwaitedSize {
-		// The database exists, so an error or a cancellation only ends the wait for its base image.
-		created := c.newDatabase(c.makePrefix(name), header.Incarnation)
-		created.operatorFlag = message.FlagOperator
-		_ = created.call(ctx, created.prefix, &message.Request{Body: &message.AwaitBackup{Version: header.SchemaVersion, Size: size}}, new(message.Response), nil)
+	if err == nil && create.Content.StagedSize > minAwaitedSize {
+		// A series of clones can exceed the upload capacity although none does alone.
+		err = c.waitForHeaderUpload(ctx, name, header.Incarnation, header.SchemaVersion)
 	}
 	return header, err
 }

@@ -28,14 +28,16 @@ func (t *txn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue b
 		return nil, err
 	}
 	t.database.ObserveVersion(response.Version)
-	// The wait comes last, because it can outlast the version that readCommittedValue needs.
-	defer t.waitForUpload(ctx, response.Version, 0)
-	if !returnsValue {
-		return nil, nil
-	} else if len(response.Results) == 0 {
-		return t.readCommittedValue(ctx, key, response.Version)
+	if returnsValue && len(response.Results) == 0 {
+		value, err = t.readCommittedValue(ctx, key, response.Version)
+	} else if returnsValue {
+		value = response.Results[0].Pairs[0].Value
 	}
-	return response.Results[0].Pairs[0].Value, nil
+	// The wait comes last, because it can outlast the version that readCommittedValue needs.
+	if err := t.waitForUpload(ctx, response.Version, 0); err != nil {
+		return nil, err
+	}
+	return value, err
 }
 
 // readCommittedValue fetches the value that the reply to a resent commit lacks.

@@ -47,6 +47,8 @@ type batch struct {
 	hasClaim, isContended bool
 	// fallback is the outcome of the members after a panic.
 	fallback error
+	// upload is awaited by each member, so that a cancellation ends only its own wait.
+	upload kv.PendingUpload
 }
 
 // runBatch holds the claim of row, whose key firstRead locks. ctx ends if no statement is waiting for the lock, or
@@ -58,7 +60,7 @@ func (q *Queues) runBatch(ctx context.Context, row uint64, firstRead kv.Read, se
 	}
 	b.meter.Start(context.Background())
 	b.txn = batchTxn{
-		Txn:      q.Database.Storage.Begin(kv.TxnOptions{SchemaVersion: b.schemaVersion, Meter: b.meter, SessionID: sessionID}),
+		Txn:      q.Database.Storage.Begin(kv.TxnOptions{SchemaVersion: b.schemaVersion, Meter: b.meter, SessionID: sessionID, DeferredUpload: &b.upload}),
 		database: q.Database.Storage, meter: b.meter, ctx: ctx,
 	}
 	defer b.close()
@@ -137,7 +139,7 @@ func (b *batch) finish(version kv.Version, err error) {
 	if err == nil {
 		b.queues.Node.BatchedCount.Add(float64(len(b.members)))
 	}
-	outcome := Outcome{Version: version, Cost: b.meter.GetTotalCost() / admission.Cost(max(1, len(b.members))), IsContended: b.isContended}
+	outcome := Outcome{Version: version, Cost: b.meter.GetTotalCost() / admission.Cost(max(1, len(b.members))), IsContended: b.isContended, upload: b.upload}
 	for _, finished := range b.members {
 		outcome.Err = err
 		if err == nil {

@@ -82,13 +82,16 @@ func EncodeReply(result []byte, outcome Outcome) []byte {
 	}
 	const fixedSize = 32
 	reply := codec.AppendUint(codec.AppendUint(make([]byte, 0, fixedSize+len(result)), status), outcome.Version)
+	reply = codec.AppendBool(codec.AppendInt(codec.AppendUint(reply, outcome.upload.Version), int64(outcome.upload.Size)), outcome.upload.IsRequired)
 	return codec.AppendBytes(codec.AppendBool(codec.AppendInt(reply, int64(outcome.Cost)), outcome.IsContended), result)
 }
 
 func decodeReply(encoded []byte) (result []byte, outcome Outcome, err error) {
 	d := codec.NewDecoder(encoded)
 	status := d.ReadUint()
-	outcome = Outcome{Version: kv.Version(d.ReadUint()), Cost: admission.Cost(d.ReadInt()), IsContended: d.ReadBool()}
+	outcome.Version = kv.Version(d.ReadUint())
+	outcome.upload = kv.PendingUpload{Version: kv.Version(d.ReadUint()), Size: int(d.ReadInt()), IsRequired: d.ReadBool()}
+	outcome.Cost, outcome.IsContended = admission.Cost(d.ReadInt()), d.ReadBool()
 	switch result = d.ReadBytes(); {
 	case d.Err() != nil || status >= uint64(len(statusErrors)):
 		return nil, outcome, codec.ErrMalformed

@@ -1,0 +1,46 @@
+package kvclient
+
+import (
+	"context"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// minAwaitedSize is the size above which a change asks home whether its acknowledgment must wait for its upload.
+const minAwaitedSize = 1 << 20
+
+// WaitForUpload implements kv.Database.
+func (d *database) WaitForUpload(ctx context.Context, upload kv.PendingUpload) error {
+	if upload.Version == 0 {
+		return nil
+	}
+	err := d.call(ctx, d.prefix, &message.Request{Body: new(message.AwaitBackup(upload))}, new(message.Response), nil)
+	if cause := context.Cause(ctx); err != nil && sqlstate.HasCode(cause, sqlstate.AdminShutdown) {
+		failure := sqlstate.Convert(newUnknownOutcomeError(cause))
+		failure.Severity = sqlstate.Convert(cause).Severity
+		return failure
+	}
+	return nil
+}
+
+// waitForUpload follows the successful commit of size bytes at version.
+func (t *txn) waitForUpload(ctx context.Context, version kv.Version, size int) error {
+	upload := kv.PendingUpload{Version: version, Size: size, IsRequired: t.needsUpload || size > t.database.client.config.MaxUnsavedCommitSize}
+	t.needsUpload = false
+	if !upload.IsRequired && size <= minAwaitedSize {
+		return nil
+	} else if deferred := t.locks.options.DeferredUpload; deferred != nil {
+		*deferred = upload
+		return nil
+	}
+	t.meter.Pause()
+	defer t.meter.Resume()
+	return t.database.WaitForUpload(ctx, upload)
+}
+
+// waitForHeaderUpload follows an operator's change of a database at version.
+func (c *Client) waitForHeaderUpload(ctx context.Context, name string, incarnation, version kv.Version) error {
+	return c.OpenChangeLog(name).openIncarnation(incarnation).WaitForUpload(ctx, kv.PendingUpload{Version: version, IsRequired: true})
+}
