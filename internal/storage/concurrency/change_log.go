@@ -51,6 +51,10 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 	}
 	home.loggedAt = max(home.loggedAt, version)
 	state, change := home.backup, a.describeChange(pending, version)
+	if _, marksGap := a.request.Body.(*message.MarkBackupGap); marksGap {
+		// The request names no incarnation, and an export reads the other ranges' writes in that of its first change.
+		change.Incarnation, home.gapVersion = a.header.Incarnation, version
+	}
 	if listener != nil {
 		change.Time = listener.GetWallTime().UnixMicro()
 		a.writer.LogChange(a.tenant.prefix, &change, pending.mutations)
@@ -154,7 +158,7 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 	a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
 	state, resolved, usage := a.view.backup, a.getResolvedVersionLocked(), a.view.getUsageLocked()
 	a.recordLogReadLocked()
-	excessVersion := a.view.backupProgress.unsaved.excessVersion
+	excessVersion, gapVersion := a.view.backupProgress.unsaved.excessVersion, a.view.gapVersion
 	a.tenant.mutex.Unlock()
 
 	var result kv.Result
@@ -162,7 +166,7 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 	pendingVersion, isLogged := state.PendingVersion, state.PendingVersion != 0 && !state.HasGap
 	if read.IgnoresState {
 		// Only this leadership is known to have logged the changes of a gap.
-		if state.HasGap && (a.server.config.Backup == nil || read.After < a.view.leader.startVersion) {
+		if state.HasGap && (a.server.config.Backup == nil || read.After < max(a.view.leader.startVersion, gapVersion)) {
 			return message.StatusTooOld
 		}
 		pendingVersion, isLogged, excessVersion = read.After+1, true, 0

@@ -49,6 +49,8 @@ type view struct {
 	// backup includes the proposed commands too. loggedAt is an upper bound on the versions of the change log.
 	backup   message.BackupState
 	loggedAt kv.Version
+	// gapVersion is that of the last message.MarkBackupGap in this view. An earlier image does not close that gap.
+	gapVersion kv.Version
 	// backupProgress measures the lag for which commits wait.
 	backupProgress backupProgress
 	// durableUsage is a usage that is known to be applied.
