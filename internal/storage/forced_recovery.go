@@ -143,11 +143,11 @@ func (n *node) handleRecover(ctx context.Context, request control.RecoveryReques
 
 // prepareRecovery chooses a version above those of the recoveries in the backup store, whose nodes may be lost, and adds this one to them.
 func (n *node) prepareRecovery(ctx context.Context, span keys.Span, recovery concurrency.ForcedRecovery) (replica.MakeRecoveryCommand, error) {
-	if n.config.Backup.Store == nil {
+	store := n.getBackupStore()
+	if store == nil {
 		_, makeCommand, err := n.server.PrepareRecovery(recovery)
 		return makeCommand, err
 	}
-	store := n.config.Backup.Store.SelectCluster(n.getRecord().Identity.ClusterID)
 	earlierRecoveries, err := store.ListRangeRecoveries(ctx)
 	if err != nil {
 		return nil, n.makeStoreError("list the earlier recoveries", err)
@@ -178,6 +178,14 @@ func extrapolateVersion(earlier backup.RangeRecovery, wallTime time.Time) kv.Ver
 	return earlier.Version + kv.Version(max(0, wallTime.UnixMicro()-earlier.Time))
 }
 
+// getBackupStore returns the cluster's part of the backup store, or nil.
+func (n *node) getBackupStore() *backup.Store {
+	if n.config.Backup.Store == nil {
+		return nil
+	}
+	return n.config.Backup.Store.SelectCluster(n.getRecord().Identity.ClusterID)
+}
+
 func (n *node) makeStoreError(action string, cause error) error {
 	return fmt.Errorf("node %d cannot %s; repair its access to the backup store, or, if that store is lost, "+
 		"restart it without --backup-url, which returns the databases whose deletion it has missed; then repeat the command: %w", n.id, action, cause)
@@ -203,11 +211,10 @@ func selectOwnDeletions(statuses map[concurrency.DatabaseKey]backup.DeletionStat
 
 // findDeletedDatabases returns the databases of a local replica that have a tombstone in the backup store.
 func (n *node) findDeletedDatabases(ctx context.Context, descriptor *kv.RangeDescriptor) (map[concurrency.DatabaseKey]backup.DeletionStatus, error) {
-	store := n.config.Backup.Store
+	store := n.getBackupStore()
 	if store == nil {
 		return nil, nil
 	}
-	store = store.SelectCluster(n.getRecord().Identity.ClusterID)
 	storeIDs, err := collectRecoverable(ctx, n, descriptor.RangeID, keys.UsageSpace, concurrency.DecodeStoreID)
 	if err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ import (
 const gapRetryDelay = 250 * time.Millisecond
 
 // markBackupGaps requests a new base image of each database of which a recovered range may hold rows but not the home. None can be
-// read until the recovery has ended. Unless it fails, each request has succeeded or is in nodeRecord.PendingGapNames.
+// read until the recovery has ended. Unless it fails, each request has succeeded or is in nodeRecord.PendingGapNames and the backup store.
 func (n *node) markBackupGaps(ctx context.Context, request control.RecoveryRequest) error {
 	span := request.Descriptor.Span
 	starts := [][]byte{span.Start}
@@ -40,6 +40,11 @@ func (n *node) markBackupGap(ctx context.Context, name string) error {
 	cause := n.client.OpenChangeLog(name).MarkGap(ctx)
 	if cause == nil {
 		return nil
+	}
+	if store := n.getBackupStore(); store != nil {
+		if err := store.AddGapRequest(ctx, name); err != nil {
+			return n.makeStoreError("request a new base image", err)
+		}
 	}
 	if err := n.updateRecord(func(record *nodeRecord) error {
 		record.PendingGapNames = append(slices.Clip(record.PendingGapNames), name)
@@ -65,6 +70,10 @@ func (n *node) retryBackupGap(name string) {
 		if clock.SystemRuntime.Sleep(n.workContext, gapRetryDelay) != nil {
 			return
 		}
+	}
+	if store := n.getBackupStore(); store != nil {
+		// A request that remains only causes another image.
+		_ = store.DeleteGapRequest(n.workContext, name)
 	}
 	n.logger.Info("requested a new base image of a recovered database", "database", name)
 	if err := n.updateRecord(func(record *nodeRecord) error {

@@ -7,17 +7,14 @@ of all ten databases, and not the later ones. Queries through a node that had us
 
 **Cause.** Each recovered range [advances the version clock](recovery-reissues-versions-and-ids.md) by 2^34. The older node had missed those jumps, and had fewer ranges to recover.
 
-**Fix.** If the range map has a recovered range and no running node has one, the next recovery advances the clock by 2^45, which covers 2,048 ranges. Both scripts of the tester then passed.
+**Fix.** Each recovery first records its version and time in the backup store, as `rollbacks/recovery.*`. The next one continues 2^34 above the highest, plus the wall time since then.
+A wrong clock can only raise that bound.
 
-**Rejected.** That jump for each range that has missed a recovery. The jumps would add up, and exceed the limit of versions after 32 ranges.
+**The first fix** advances the clock by 2^45 if the range map has a recovered range and no running node has one. It misses a recovery once the query nodes have restarted.
+It remains for a cluster without a store, where the caches of those query nodes hold the higher versions. Each such incident uses 1/32 of the versions.
 
-**Cost.** Each such incident uses 1/32 of the versions. The node protocol changes.
+**Rejected.** That jump for each range that has missed a recovery, which exceeds the limit of versions after 32 ranges. The wall clock alone, which ten recoveries outrun by two days.
 
-**Tests.** `TestRecoveryIsLostUntilASurvivorHasBeenRecovered` covers the condition. test/bugs/backup/second_recovery_breaks_backup with `RESTART_QUERY_NODES=0` covers the whole fix, and is not in CI.
+**Cost.** A recovery needs write access to the store, and leaves one empty object for each range.
 
-## Open
-
-Nothing shows the first recovery if the command's query node has restarted since. The script is an expected failure for that. By reading, the jump is also missing if a survivor has a range of a still earlier recovery,
-and on a second older node whose range is recovered before gossip has brought it the clock. A full fix needs a record of each recovery's version in the backup store.
-
-The tester also noted, without a trial, that two recoveries of the system range both continue node and range IDs at about 1,000,001.
+**Tests.** test/bugs/backup/second_recovery_breaks_backup, which is not in CI. test/bugs/replication/second_recovery_reuses_node_id is, and covers the [IDs](second-recovery-reuses-ids.md).

@@ -20,7 +20,8 @@ def check_restore_after_recovery(restarts_survivor, gap_timeout):
             return body["ranges"] if status == 200 else []
 
         def create_snapshot():
-            return old_cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})[0] == 201
+            status, body = old_cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})
+            return body["id"] if status == 201 else None
 
         with old_cluster.connect("shop") as connection:
             connection.execute("CREATE TABLE item (id int PRIMARY KEY, body text)")
@@ -49,10 +50,13 @@ def check_restore_after_recovery(restarts_survivor, gap_timeout):
             with contextlib.suppress(OSError):
                 return any(get_backup_metrics(old_cluster, "gaps_total", [survivor, returning_node]))
 
-        wait_until(create_snapshot, 60, "snapshot after the return of the home range")
+        first_snapshot_id = wait_until(create_snapshot, 60, "snapshot after the return of the home range")
         with contextlib.suppress(TimeoutError):
             wait_until(has_closed_gap, gap_timeout)
         expected_rows = old_cluster.connect("shop").execute(ROWS_QUERY).fetchall()
+        old_cluster.create_database("copy", source={"database": "shop", "snapshot_id": first_snapshot_id})
+        if (rows := old_cluster.connect("copy").execute(ROWS_QUERY).fetchall()) != expected_rows:
+            return f"the first snapshot after the recovery has {rows}, expected {expected_rows}"
         wait_until(create_snapshot, 60, "last snapshot")
         old_cluster.kill_all()
 
