@@ -18,7 +18,7 @@ by 1,000,000, creating them if the survivor lacks them. For a range that is not 
 The version must exceed whatever the lost replicas issued. Gossip now carries the version clock, so any other live storage node
 supplies that bound. Where none is left, the survivor uses the wall time at which the clock was zero, which it stores in its node record.
 What remains needs all of these at once: no other live storage node, and either a wall clock that is hours behind or [another
-recovery](second-recovery-has-lower-versions.md) that the survivor never heard of.
+recovery](second-recovery-has-lower-versions.md) that neither the survivor nor a backup store has recorded.
 
 **Rejected.** One gap of months, without the wall clock: the 24-bit epochs allow only a few hundred such jumps, and one incident
 recovers hundreds of ranges. Lowering the caches instead of raising the version: the store's extents and the other ranges of a split
