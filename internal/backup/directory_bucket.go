@@ -53,12 +53,12 @@ func callFilesystem[Result any](ctx context.Context, b *directoryBucket, call fu
 		result, err = call()
 		finished <- err
 	}()
-	for delay := stallTime; ctx.Err() == nil; delay = stallRecordInterval {
+	for delay, startTime := suspectedStallTime, time.Now(); ctx.Err() == nil; delay = stallRecordInterval {
 		select {
 		case err := <-finished:
 			return result, err
 		case <-time.After(delay):
-			b.recordStall()
+			b.recordDelay(time.Since(startTime))
 		case <-ctx.Done():
 		}
 	}

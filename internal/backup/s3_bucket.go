@@ -45,6 +45,7 @@ func openS3Bucket(ctx context.Context, location string, attemptTimeout time.Dura
 	configured.As(&opened.client)
 	opened.client = s3.New(opened.client.Options(), func(options *s3.Options) {
 		options.HTTPClient = progressClient{options.HTTPClient.(*awshttp.BuildableClient).WithDialerOptions(limitUnsentSize), attemptTimeout, &opened.stallRecord}
+		options.Retryer = progressRetryer{options.Retryer}
 	})
 	if opened.bucket, err = s3blob.OpenBucket(ctx, opened.client, opened.name, &opener.Options); err != nil {
 		return nil, err

@@ -30,7 +30,7 @@ func limitUnsentSize(dialer *net.Dialer) {
 type progressClient struct {
 	aws.HTTPClient
 	timeout time.Duration
-	// record gets a stall after stallTime without progress before a response.
+	// record gets the time without progress before a response.
 	record *stallRecord
 }
 
@@ -45,9 +45,11 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 		}
 	})
 	var stallTimer atomic.Pointer[time.Timer]
-	stallTimer.Store(time.AfterFunc(stallTime, func() {
+	var progressTime atomic.Pointer[time.Time]
+	progressTime.Store(new(time.Now()))
+	stallTimer.Store(time.AfterFunc(suspectedStallTime, func() {
 		if timer := stallTimer.Load(); timer != nil && !isAnswered.Load() {
-			c.record.recordStall()
+			c.record.recordDelay(time.Since(*progressTime.Load()))
 			timer.Reset(stallRecordInterval)
 		}
 	}))
@@ -56,7 +58,8 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = requestBody{ReadCloser: request.Body, recordProgress: func() {
 			requestTimer.Reset(c.timeout)
-			stallTimer.Load().Reset(stallTime)
+			progressTime.Store(new(time.Now()))
+			stallTimer.Load().Reset(suspectedStallTime)
 			c.record.recordProgress()
 		}}
 	}
@@ -71,6 +74,17 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	response.Body = responseBody{body: response.Body, ctx: ctx, cancel: cancel, timeout: c.timeout}
 	return response, nil
+}
+
+// progressRetryer repeats a request at once after errNoProgress. That has waited already, and a backoff would hide the stall.
+type progressRetryer struct{ aws.Retryer }
+
+// RetryDelay implements aws.Retryer.
+func (r progressRetryer) RetryDelay(attempt int, err error) (time.Duration, error) {
+	if errors.Is(err, errNoProgress) {
+		return 0, nil
+	}
+	return r.Retryer.RetryDelay(attempt, err)
 }
 
 // explainFailure hides the cancellation behind a timeout, which the SDK would not retry.

@@ -3,9 +3,11 @@ package backup
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
 )
 
@@ -16,6 +18,11 @@ const (
 	maxAnswerDelay = time.Second
 	// stallTime is the same for any other request. An upload starts within a round, so it ends about when commits start to wait.
 	stallTime = 5 * time.Second
+	// suspectedStallTime replaces stallTime for recentStallDuration after a stall on this node or on a witness. That spans the
+	// time between the stalls of a repeated upload. A request that progresses still holds commits then.
+	suspectedStallTime, recentStallDuration = 1500 * time.Millisecond, 3 * stallTime
+	// stallCheckInterval is the period at which a node with a delayed request asks the witnesses.
+	stallCheckInterval = 500 * time.Millisecond
 	// stallRecordInterval is the period at which a request that stays stalled is recorded again.
 	stallRecordInterval = 100 * time.Millisecond
 	// maxUploadDuration leaves a change 4 s to wait for its round, and slack, within a lag of 10 s.
@@ -25,9 +32,9 @@ const (
 	minMeasuredSize, minBoundingSize = 1 << 20, 8 << 10
 )
 
-// stallRecord holds the last time at which a request to the store had made no progress for stallTime.
+// stallRecord holds the last time at which a request to the store had made no progress for stallTime, and delayTime for suspectedStallTime.
 // progressTime is the last at which a request has sent bytes or got a response. Only a store behind a network link records it.
-type stallRecord struct{ lastTime, progressTime atomic.Pointer[time.Time] }
+type stallRecord struct{ lastTime, delayTime, progressTime atomic.Pointer[time.Time] }
 
 func (r *stallRecord) recordProgress() { r.progressTime.Store(new(time.Now())) }
 
@@ -38,16 +45,56 @@ func (r *stallRecord) isProgressing() bool {
 
 func (r *stallRecord) recordStall() { r.lastTime.Store(new(time.Now())) }
 
+// recordDelay is called every stallRecordInterval for a request that has made no progress for delay, from suspectedStallTime on.
+func (r *stallRecord) recordDelay(delay time.Duration) {
+	r.delayTime.Store(new(time.Now()))
+	if delay >= stallTime {
+		r.recordStall()
+	}
+}
+
+func (r *stallRecord) hasDelayedRequest() bool {
+	return isWithin(r.delayTime.Load(), 2*stallRecordInterval)
+}
+
 func (r *stallRecord) hasStalledWithin(duration time.Duration) bool {
-	last := r.lastTime.Load()
+	return isWithin(r.lastTime.Load(), duration)
+}
+
+func isWithin(last *time.Time, duration time.Duration) bool {
 	return last != nil && time.Since(*last) <= duration
+}
+
+// hasSuspectedStall reports a delayed request after a recent stall. It asks the witnesses for a later call if none is known.
+func (u *Uploader) hasSuspectedStall() bool {
+	if !u.config.Store.hasDelayedRequest() {
+		return false
+	} else if u.config.Store.hasStalledWithin(recentStallDuration) || isWithin(u.witnessStallTime.Load(), stallTime) {
+		return true
+	}
+	sendSignal(u.stallCheckRequests)
+	return false
+}
+
+func (u *Uploader) checkWitnessStalls(ctx context.Context) {
+	for clock.SystemRuntime.Sleep(ctx, stallCheckInterval) == nil {
+		select {
+		case <-u.stallCheckRequests:
+		case <-ctx.Done():
+			return
+		}
+		reports := u.config.AskWitnesses(ctx, control.StoreQuery{ChecksOnlyStall: true})
+		if slices.ContainsFunc(reports, func(report control.StoreReport) bool { return report.HasRecentStall }) {
+			u.witnessStallTime.Store(new(time.Now()))
+		}
+	}
 }
 
 // ExpediteUpload moves a database's upload to the front. No commit waits for a store that is silent or has stalled, for an
 // upload that has failed, or for the backlog of these.
 func (u *Uploader) ExpediteUpload(name string, pendingTime int64) bool {
 	pendingDuration := time.Duration(u.config.getTime()-pendingTime) * time.Microsecond
-	isSilent := u.isStoreSilent() || u.config.Store.hasStalledWithin(max(pendingDuration, 2*stallRecordInterval))
+	isSilent := u.isStoreSilent() || u.config.Store.hasStalledWithin(max(pendingDuration, 2*stallRecordInterval)) || u.hasSuspectedStall()
 	return !isSilent && pendingTime > u.outageTime.Load() && u.queue.expediteJob(jobKey{database: databaseKey{name: name}}, pendingTime)
 }
 
@@ -79,6 +126,9 @@ func (s *Store) probeWrite(ctx context.Context) error {
 
 // InspectStore answers another node. It adds no identity.
 func (u *Uploader) InspectStore(ctx context.Context, query control.StoreQuery) control.StoreReport {
+	if query.ChecksOnlyStall {
+		return control.StoreReport{HasRecentStall: u.config.Store.hasStalledWithin(recentStallDuration)}
+	}
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	ids, err := u.config.Store.listStoreIDs(ctx)

@@ -78,6 +78,9 @@ type Uploader struct {
 	uploadCapacity         atomic.Int64
 	exported               [writerCount]chan exportedJob
 	pacer                  *rate.Limiter
+	// witnessStallTime is when a witness last reported a recent stall.
+	witnessStallTime   atomic.Pointer[time.Time]
+	stallCheckRequests chan struct{}
 	// searchMutex is held while spans have left the queue, and their jobs are not in it yet.
 	searchMutex sync.Mutex
 
@@ -94,7 +97,7 @@ type exportedJob struct {
 // NewUploader returns an uploader that collects notifications until Run. A change waits for about interval.
 func NewUploader(config Config, interval time.Duration) *Uploader {
 	u := &Uploader{
-		config: config.applyDefaults(), interval: interval, queue: newJobQueue(),
+		config: config.applyDefaults(), interval: interval, queue: newJobQueue(), stallCheckRequests: make(chan struct{}, 1),
 		exported: [writerCount]chan exportedJob{make(chan exportedJob), make(chan exportedJob)},
 		pacer:    rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute},
 	}
@@ -161,6 +164,7 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 	for writer := range writerCount {
 		workers.Go(func() { u.writeBatches(ctx, writer) })
 	}
+	workers.Go(func() { u.checkWitnessStalls(ctx) })
 	// failingSince is the start of the first of the successive rounds that have failed.
 	var failingSince time.Time
 	for u.waitForRound(ctx) {

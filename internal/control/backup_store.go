@@ -22,6 +22,8 @@ type StoreQuery struct {
 	RequiresWrite bool
 	// ChecksDirectory makes the node set StoreReport.IsDirectoryReplaced.
 	ChecksDirectory bool
+	// ChecksOnlyStall makes the node set only StoreReport.HasRecentStall, without a request to the store.
+	ChecksOnlyStall bool
 }
 
 // StoreReport answers a StoreQuery. The zero value is that of a node that knows nothing.
@@ -31,6 +33,7 @@ type StoreReport struct {
 	StoreIDs []uint64
 	// IsDirectoryReplaced means that an unconfirmed directory has taken the path of the node's directory store.
 	IsDirectoryReplaced bool
+	HasRecentStall      bool
 }
 
 // InspectStoreProcedure is served by every storage node.
