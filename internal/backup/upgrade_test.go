@@ -137,6 +137,16 @@ func TestSettingsOfAChainOfFormat2AreAcknowledgedAfterTheirUpload(t *testing.T) 
 	require.True(t, database.isUploaded(aboveAllChanges))
 }
 
+func TestSequenceChangeOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.T) {
+	t.Parallel()
+	database, _ := createDatabaseOfFormat2(t)
+	txn := database.beginTransaction()
+	require.NoError(t, txn.SetSequence(t.Context(), kv.Sequence{ID: 12, Increment: 1}, kv.SequenceState{LastValue: 7}, false))
+	_, err := txn.Commit(t.Context())
+	require.NoError(t, err)
+	require.True(t, database.isUploaded(aboveAllChanges))
+}
+
 func TestFencedCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.T) {
 	t.Parallel()
 	database, _ := createDatabaseOfFormat2(t)

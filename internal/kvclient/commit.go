@@ -37,10 +37,8 @@ func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 	t.database.ObserveVersion(version)
 	size := t.writes.totalSize
 	t.Rollback()
-	if version != 0 {
-		if err := t.waitForUpload(ctx, version, size); err != nil {
-			return 0, err
-		}
+	if err := t.waitForUpload(ctx, version, size); err != nil {
+		return 0, err
 	}
 	return version, nil
 }

@@ -66,8 +66,8 @@ type txn struct {
 	hasContactedHome bool
 	// hasCheckedHeader is set once home has confirmed its leadership since DescribeStatement.
 	hasCheckedHeader bool
-	// needsUpload holds message.Response.NeedsUpload until the end of Commit.
-	needsUpload bool
+	// uploadVersion is the highest version of a reply with message.Response.NeedsUpload, until the end of Commit.
+	uploadVersion kv.Version
 
 	// lease is nil until the transaction may hold a lock or a registration.
 	lease          *lease
@@ -157,7 +157,9 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	if isHome && err == nil && request.Flags&message.FlagSkipConfirm == 0 {
 		t.hasContactedHome, t.hasCheckedHeader = true, true
 	}
-	t.needsUpload = t.needsUpload || response.NeedsUpload
+	if response.NeedsUpload {
+		t.uploadVersion = max(t.uploadVersion, response.Version)
+	}
 	if hasStatus(err, message.StatusDeadlock) && !t.isInteractive {
 		t.releaseStatementLocks()
 		return message.StatusConflict

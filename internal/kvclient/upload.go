@@ -25,10 +25,10 @@ func (d *database) WaitForUpload(ctx context.Context, upload kv.PendingUpload) e
 	return nil
 }
 
-// waitForUpload follows the successful commit of size bytes at version.
+// waitForUpload follows the successful commit of size bytes at version, which is zero if at most sequences have changed.
 func (t *txn) waitForUpload(ctx context.Context, version kv.Version, size int) error {
-	upload := kv.PendingUpload{Version: version, Size: size, IsRequired: t.needsUpload || size > t.database.client.config.MaxUnsavedCommitSize}
-	t.needsUpload = false
+	upload := kv.PendingUpload{Version: max(version, t.uploadVersion), Size: size, IsRequired: t.uploadVersion != 0 || size > t.database.client.config.MaxUnsavedCommitSize}
+	t.uploadVersion = 0
 	if !upload.IsRequired && size <= minAwaitedSize {
 		return nil
 	} else if deferred := t.locks.options.DeferredUpload; deferred != nil {

@@ -61,10 +61,10 @@ func (a *attempt) countLoggedChangeLocked(pending *proposal, change *message.Cha
 	pending.storesUsage = pending.storesUsage || change.Version == progress.unsaved.excessVersion
 }
 
-// needsUploadLocked reports whether pending is a commit or a change of settings that only a base image can bring to the store. The delay of that is
+// needsUploadLocked reports whether pending is a change that only a base image can bring to the store. The delay of that is
 // unknown, since all databases of storage format 2 need one at about the same time.
 func (a *attempt) needsUploadLocked(pending *proposal) bool {
-	return a.view.needsImageLocked() && (pending.changesHeader || pending.decision != nil && (!pending.isOnePhase || hasRestoredWrite(pending.mutations)))
+	return a.view.needsImageLocked() && (pending.changesHeader || pending.isLogged || pending.decision != nil && (!pending.isOnePhase || hasRestoredWrite(pending.mutations)))
 }
 
 // needsImageLocked reports whether the database's changes wait for the base image that replaces a chain of storage format 2.
