@@ -24,8 +24,14 @@ import (
 const counterIndexID = 11
 
 // createDatabaseOfFormat2 returns a database above maxSmallDatabaseSize whose backup is current.
-func createDatabaseOfFormat2(t *testing.T) (database *testDatabase, oldState pastState) {
+func createDatabaseOfFormat2(t *testing.T, sequenceIDs ...uint32) (database *testDatabase, oldState pastState) {
 	database = newFixture(t, idleInterval).createDatabase("app")
+	for _, id := range sequenceIDs {
+		txn := database.beginTransaction()
+		require.NoError(t, txn.CreateSequence(id, kv.SequenceState{LastValue: 1}))
+		_, err := txn.Commit(t.Context())
+		require.NoError(t, err)
+	}
 	database.commitRows(makeRows(counterIndexID, 0, 1, string(fields.AppendInteger([]byte{1, 1}, 0))))
 	oldState = database.commitRows(makeRows(8, 0, 40, makeRandomValue(maxSmallDatabaseSize/32)))
 	database.flushChanges()
@@ -139,9 +145,10 @@ func TestSettingsOfAChainOfFormat2AreAcknowledgedAfterTheirUpload(t *testing.T) 
 
 func TestSequenceChangeOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.T) {
 	t.Parallel()
-	database, _ := createDatabaseOfFormat2(t)
+	const sequenceID = 12
+	database, _ := createDatabaseOfFormat2(t, sequenceID)
 	txn := database.beginTransaction()
-	require.NoError(t, txn.SetSequence(t.Context(), kv.Sequence{ID: 12, Increment: 1}, kv.SequenceState{LastValue: 7}, false))
+	require.NoError(t, txn.SetSequence(t.Context(), kv.Sequence{ID: sequenceID, Increment: 1}, kv.SequenceState{LastValue: 7}, false))
 	_, err := txn.Commit(t.Context())
 	require.NoError(t, err)
 	require.True(t, database.isUploaded(aboveAllChanges))

@@ -23,13 +23,5 @@ commit_after_leader_change_is_late and commit_behind_upgrade_images_is_late. `Te
 lost an update of 11 s earlier. The reply to a resent commit that had already succeeded lacked the flag. Both wait now: `TestFirstPatchOfAChainOfFormat2IsAcknowledgedAfterItsUpload`,
 `TestResentCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload`.
 
-## Open
-
-The same tester found two more faults, whose scripts in test/bugs/backup are expected failures.
-
-**foreign_cancellation_ends_upload_wait.** The wait ends with the commit's success at any cancellation, also that of another member of a hot row's batch, or the shutdown of the query node.
-No fix was tried: each member would have to wait by itself, and a stopping node would have to withhold the success of a durable commit.
-
-**commit_waits_for_stalled_store**, a regression of this fix. If the store answered reads but no upload, each database's first commit waited 5 to 10 s, because a stall counted only for the changes before it.
-A request that stays stalled now counts for new changes too (`TestNewChangeDoesNotWaitWhileARequestIsStalled`). Half of the script's commits still wait 3.5 to 6 s, probably because each node and each attempt of a request
-needs its own 5 s to stall. Remembering a stall for longer was rejected, since it would also acknowledge commits early after one dead connection.
+Later fixes cover [cancellations](foreign-cancellation-ends-upload-wait.md), [a stalled store](commit-waits-for-stalled-store.md), [settings and sequences](settings-precede-upgrade-image.md),
+and [a series of clones](small-clones-outrun-the-backup.md).

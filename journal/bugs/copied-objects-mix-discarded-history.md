@@ -11,24 +11,23 @@ snapshot. `backup restore` mixed the discarded commits with the later ones, and 
 Another independent tester (a model) showed that it does not make the copy safe: `backup restore` created databases that only the discarded run had, and
 a copied tombstone made a later `range recover` delete a database that was live again.
 
-**Fix.** The manual excludes the copy after a return to disk copies, and names a restore into another cluster as the way to those snapshots. The error no longer asks for
-the copy. The flag stays in the procedure. Inferring a rollback from the extents' times was rejected without a trial: a clock that is ahead would discard valid commits.
+**Second attempt.** The manual excluded the copy after a return to disk copies. Three wrong copies still went unnoticed: objects without `deleted/`, and those of a discarded run with or without the flag.
+Nothing in an object said for which store it was written.
 
-**Cost.** Such a cluster cannot restore its earlier snapshots in place. No node detects or refuses a copy that is made against the manual.
+**Fix.** A store's identity holds its creation time, and each extent names the identity under which it was uploaded. Every live database gets a base image in a new store. So `backup restore`
 
-**Test.** test/bugs/backup/copied_objects_mix_discarded_history covers the flag. The tester's version had the old procedure built in; this one reads the flags from the manual.
+- fails a database that has only extents of older identities, until `--ignore-deletions-in former-store`;
+- discards such extents beyond the cursor from which the database has continued in this store;
+- takes a tombstone from before the store as contested if the database has reached this store.
+
+Nodes ignore an identity that is over 10 s older than the newest, so a copy of `identity/` changes nothing.
+
+**Cost.** Objects have format version 3, with 9 more bytes per extent. If a cluster is lost before it has uploaded every database to a new or incomplete store, the others need the flag. A cluster that has returned to disk copies
+still cannot restore its earlier snapshots in place by the manual. The checks do not apply to an identity of storage format 2, or if a wrong clock dates the new store before the former.
+
+**Tests.** internal/backup/copied_history_test.go, and in test/bugs/backup: copied_objects_mix_discarded_history and wrong_copy_of_store_is_accepted.
 
 ## Open
 
-The testers' five scripts were run again. Each passes with the manual's procedure, which is to copy the tombstones too, or nothing after a return to disk copies. Two of them now [pass with the wrong copy too](discarded-tombstone-outlives-a-rollback.md). The others fail with it:
-
-| Wrong copy | Effect | Why no check was added |
-| --- | --- | --- |
-| Objects without `deleted/` | A database that storage format 2 has deleted returns. | The store then has a database with old objects and no tombstone. So has a right copy, if the cluster is lost before it has uploaded an idle database again. The cluster has no record of the deletion either. |
-| Objects of a discarded run, without `--accept-old-disk` | The histories are mixed. | No node knows of the rollback. A right copy also overlaps the new store's chain, with the same cluster ID and database IDs. |
-| The same with the flag | A database that only the discarded run had is created. | It has no object after the recorded rollback. Neither has an idle database on the other nodes if only some took the flag, or any database until its new image is uploaded. |
-
-Nothing in an object says for which store or in which run it was written, and only a clock orders it with a rollback. A check by time would refuse or omit live data after a right procedure, at the moment of
-a disaster. None was implemented. A sound check needs a run ID in every object and tombstone, which the disks also hold. That is a new backup format, and still would cover neither the first row nor the objects that exist.
-
-test/bugs/backup/wrong_copy_of_store_is_accepted shows the third row.
+A store that keeps its identity and loses a tombstone returns the deleted database: test/bugs/backup/store_without_tombstone_returns_database. A deletion adds nothing under `clusters/`, so that directory
+equals the one of a right backup from before the deletion. No check of it can tell the two apart.

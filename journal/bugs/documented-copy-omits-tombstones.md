@@ -9,6 +9,6 @@
 **Fix.** The procedure copies the tombstones first, and the records of rollbacks and reviews. The error that asks for the copy refers to it. The cluster cannot
 replace this step, because only the former store knows those deletions.
 
-**Cost.** None. A copy that omits the tombstones is still [not detected](copied-objects-mix-discarded-history.md#open).
+**Cost.** None. [A later fix](copied-objects-mix-discarded-history.md) covers a copy that omits the tombstones.
 
 **Test.** test/bugs/backup/store_change_revives_database_deleted_before_upgrade. The tester's version had the old list built in; this one reads the list from the manual.

@@ -10,9 +10,8 @@
 
 **Cost.** One more read of the home range for each upload of a tombstone.
 
-**Limit.** A deletion that storage format 2 left unfinished, and a tombstone that is uploaded again to another store, have the time of that upload.
+**Undated deletions.** One that storage format 2 left unfinished has the time of its upload. An independent tester (a model) showed that `backup restore` then failed for the recreated database of a restored cluster.
+A guessed time that is too early could return a deleted database from another cluster's backup. So the tombstone keeps the late time, and the uploader logs an empty change in the name's live database after it.
+The failure remains only if the cluster is lost before that change is uploaded.
 
-**Test.** `TestLateTombstoneOfANameSparesItsNextDatabase`.
-
-**Open.** An independent tester (a model) showed the first limit in a restored cluster: `backup restore` fails for the recreated database, and asks for `--ignore-deletions-in`.
-test/bugs/backup/undated_deletion_blocks_recreated_database is an expected failure. No fix was tried: a guessed time that is too early could return a deleted database from another cluster's backup.
+**Tests.** `TestLateTombstoneOfANameSparesItsNextDatabase`, `TestUndatedTombstoneSparesTheNextDatabaseOfItsName`, test/bugs/backup/undated_deletion_blocks_recreated_database.

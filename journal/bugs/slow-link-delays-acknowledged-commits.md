@@ -27,3 +27,14 @@ measured upload looks the same to the node. Only acknowledging every commit afte
 **Not covered.** A link below 1 MB/s counts only through the lag. Images and changes of leader were [covered later](commits-precede-an-unmeasured-upload.md). Large uploads of neighbors can take more of the link than they did at the last measurement.
 
 **Tests.** internal/backup/excess_test.go, test/bugs/backup/commit_behind_slow_upload_is_late.
+
+## Open
+
+These cases in test/bugs/backup are expected failures. Their remedies were rejected without a trial.
+
+| Case | Remedy and its cost |
+| --- | --- |
+| commit_after_link_slows_is_late, commit_below_minimum_link_rate_is_late, commit_with_repeated_upload_is_late | Every commit would wait for its upload. |
+| commits_of_many_databases_exceed_link | A capacity that databases share would stall a database's writers for its neighbors' uploads, and nodes do not know that they share a link. |
+| commit_behind_validation_is_late | Every long validation would stop its database's writers from its start. |
+| commit_behind_image_of_new_store_is_late | A change of the store would stop the writers of every database until its image is uploaded. |

@@ -1,6 +1,6 @@
 """Promise: every commit reaches the store within 10 s.
 
-The link to a healthy store carries 1 MB/s. A database commits 3.5 MB, and its leadership moves four times in the next 11 s, so that each leader
+The link to a healthy store carries 1 MB/s. A database commits 4 MB, and its leadership moves ten times in the next 11 s, so that each leader
 starts the upload again. The cluster is then lost. CONTROL=1 keeps the leader.
 """
 import os
@@ -19,13 +19,13 @@ def check():
         connection = cluster.connect("shop")
         connection.execute("CREATE TABLE item (id int, content bytea)")
         wait_for_upload(cluster)
-        connection.execute("INSERT INTO item VALUES (0, %b)", [os.urandom(3_500_000)])
-        for _ in range(4):
-            time.sleep(2.2)
+        connection.execute("INSERT INTO item VALUES (0, %b)", [os.urandom(4_000_000)])
+        for _ in range(10):
+            time.sleep(1)
             if not IS_CONTROL:
                 leader = get_leader(cluster, "shop")
                 transfer_leadership(cluster, "shop", next(node for node in cluster.get_nodes("storage") if node is not leader))
-        time.sleep(2.2)
+        time.sleep(1)
         return check_last_commits(cluster, minio.get_url())
 
 
