@@ -37,6 +37,7 @@ import (
 //	clusters/CLUSTER/probe                    shows that a node can write
 //	clusters/CLUSTER/rollbacks/TIME           a node has started from an old disk
 //	clusters/CLUSTER/rollbacks/recovery.*     a RangeRecovery
+//	clusters/CLUSTER/gaps/NAME                that database needs a new base image after a recovery
 //	clusters/CLUSTER/recent/SHARD/OBJECT      extents of the restore window
 //	clusters/CLUSTER/archives/OBJECT          older extents, and large ones
 //	clusters/CLUSTER/reviews/SHARD/DUE.OBJECT an archive that may have become garbage
