@@ -3,10 +3,13 @@ package kvclient_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -117,21 +120,64 @@ func TestValueOfAnInsertIsVerifiedAfterALossOfItsLock(t *testing.T) {
 	}
 }
 
-// Another leader may have reported the end of the reservation as the sequence's last value.
-func TestReservedValuesEndWithAReelection(t *testing.T) {
+func readLastValue(t *testing.T, database kv.Database) int64 {
+	state, err := beginTxn(database, false).GetSequence(ctx, testSequence.ID)
+	require.NoError(t, err)
+	return state.LastValue
+}
+
+func TestReservedValuesEndWithAReadOnAnotherNode(t *testing.T) {
 	forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
-		getLastValue := func() int64 {
-			state, err := beginTxn(database, false).GetSequence(ctx, testSequence.ID)
-			require.NoError(t, err)
-			return state.LastValue
+		for _, changeBounds := range []func(){func() {}, func() { cluster.SplitDatabase("test", makeKey(2)) }, cluster.MergeAll} {
+			for range 100 {
+				allocateValue(t, database)
+			}
+			var lastValue int64
+			cluster.RunOnAnotherNode(func() {
+				lastValue = readLastValue(t, database)
+				changeBounds()
+			})
+			require.Equal(t, lastValue, readLastValue(t, database))
+			require.Equal(t, lastValue+1, allocateValue(t, database))
 		}
-		for range 100 {
-			allocateValue(t, database)
-		}
-		cluster.ReelectLeaders()
-		lastValue := getLastValue()
 		cluster.Restart()
-		require.Equal(t, lastValue, getLastValue(), "a node with the reservation reports another state than one without it")
-		require.Equal(t, lastValue+1, allocateValue(t, database))
+		require.Equal(t, readLastValue(t, database)+1, allocateValue(t, database))
 	})
+}
+
+// maintenanceClock stands still, and passes the callback of the server's maintenance timer to the test.
+type maintenanceClock struct {
+	now       atomic.Int64
+	callbacks chan func()
+}
+
+const maintenanceInterval = 10 * time.Second
+
+func (c *maintenanceClock) Now() time.Duration { return time.Hour + time.Duration(c.now.Load()) }
+
+func (c *maintenanceClock) AfterFunc(delay time.Duration, callback func()) clock.Timer {
+	if delay == maintenanceInterval {
+		c.callbacks <- callback
+		callback = func() {}
+	}
+	return clock.System.AfterFunc(delay, callback)
+}
+
+func TestEvictionOfAnIdleDatabaseLeavesNoSequenceGap(t *testing.T) {
+	for _, isSplit := range []bool{false, true} {
+		source := &maintenanceClock{callbacks: make(chan func(), 16)}
+		cluster := storagetest.NewClusterWithClock(t, source)
+		database := cluster.AddDatabase("test")
+		require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.CreateSequence(testSequence.ID, kv.SequenceState{LastValue: 1}) }))
+		if isSplit {
+			cluster.SplitDatabase("test", makeKey(1))
+		}
+		for expected := int64(1); expected <= 301; expected++ {
+			require.Equal(t, expected, allocateValue(t, database), "isSplit = %t", isSplit)
+			for roundCount := 0; expected%100 == 0 && roundCount < 8; roundCount++ {
+				source.now.Add(int64(maintenanceInterval))
+				(<-source.callbacks)()
+			}
+		}
+	}
 }

@@ -58,9 +58,14 @@ func (b *CheckSequence) codeFields(c *coder) {
 // GetSequence returns the state of the sequence ID.
 type GetSequence struct {
 	ID uint32
+	// ReleasesReservation stores the last issued value in place of the last reserved one.
+	ReleasesReservation bool
 }
 
 // GetType implements Body.
 func (*GetSequence) GetType() Type { return TypeGetSequence }
 
-func (b *GetSequence) codeFields(c *coder) { codeInteger(c, 1, &b.ID) }
+func (b *GetSequence) codeFields(c *coder) {
+	codeInteger(c, 1, &b.ID)
+	codeBool(c, 2, &b.ReleasesReservation)
+}

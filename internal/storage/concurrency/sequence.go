@@ -24,8 +24,10 @@ const (
 type sequenceCache struct {
 	// record is the stored record that made the reservation, which is valid for as long as that is stored.
 	record sequenceRecord
-	// leader is the leadership that has last used the cache.
-	leader *leader
+	// hasForeignReservation is set if the cache of another node may hold values of record.
+	hasForeignReservation bool
+	// releasableIncarnation is that of the last allocation, or zero once maintenance has tried to release the reservation.
+	releasableIncarnation kv.Version
 	// state is the last value given out.
 	state          kv.SequenceState
 	remainingCount int
@@ -40,6 +42,9 @@ type sequenceRecord struct {
 	state kv.SequenceState
 	nonce uint64
 }
+
+// reservationBit is set in the nonce of a record that reserves values ahead. Earlier releases set it in every nonce.
+const reservationBit = 1
 
 // loadSequence returns the stored record, and the cache, whose state is the sequence's.
 func (a *attempt) loadSequence(id uint32) (key []byte, stored mvcc.Record, cache *sequenceCache, err error) {
@@ -68,23 +73,20 @@ func (a *attempt) loadSequence(id uint32) (key []byte, stored mvcc.Record, cache
 		cache = &sequenceCache{state: record.state}
 		a.tenant.sequences[id] = cache
 	}
-	// A node that has led in between may have reported the stored state as the last value.
-	if cache.record != record || a.view.leader.isReelectionOf(cache.leader) {
+	if cache.record != record {
 		cache.record, cache.state, cache.remainingCount = record, record.state, 0
+		cache.hasForeignReservation = record.nonce&reservationBit != 0
 	}
-	cache.leader = a.view.leader
 	return key, stored, cache, decoder.Err()
-}
-
-// isReelectionOf reports whether l follows previous, which may be nil, without a split or a merge of the range.
-func (l *leader) isReelectionOf(previous *leader) bool {
-	return previous != nil && previous != l && previous.rangeID == l.rangeID && l.span.ContainsSpan(previous.span) && previous.span.ContainsSpan(l.span)
 }
 
 // storeSequence proposes ceiling as the stored state. The cache becomes valid when that is applied. Unless version is zero,
 // earlier snapshots keep the replaced state.
 func (a *attempt) storeSequence(key []byte, stored mvcc.Record, cache *sequenceCache, ceiling kv.SequenceState, version kv.Version) error {
-	cache.record = sequenceRecord{state: ceiling, nonce: a.server.config.Random() | 1}
+	cache.record, cache.hasForeignReservation = sequenceRecord{state: ceiling, nonce: a.server.config.Random() &^ reservationBit}, false
+	if cache.remainingCount > 0 {
+		cache.record.nonce |= reservationBit
+	}
 	value := message.EncodeSequenceRecord(ceiling, cache.record.nonce)
 	sizeDelta := int64(len(value) - len(stored.Value))
 	pending := &proposal{mutations: []message.Mutation{{Key: key, Value: value, IsWrite: true}}, sizeDelta: sizeDelta, isLogged: true}
@@ -141,7 +143,7 @@ func (a *attempt) advanceSequence(advance *message.AdvanceSequence) error {
 	isReserved = isReserved && first == cache.state.LastValue+sequence.Increment
 	details := a.getDetails()
 	details.SequenceState.LastValue, details.SequenceVersion, details.Count = first, stored.Version, allocatedCount
-	cache.state = next
+	cache.state, cache.releasableIncarnation = next, a.request.Incarnation
 	if isReserved {
 		cache.remainingCount -= allocatedCount
 		return nil
@@ -170,7 +172,7 @@ func (a *attempt) setSequence(set *message.SetSequence) error {
 		return err
 	}
 	if set.Increment != 0 && (kv.Sequence{Increment: set.Increment}).IsBefore(set.State, cache.state) {
-		return nil
+		return a.revokeForeignReservation(key, stored, cache)
 	}
 	cache.state, cache.remainingCount = set.State, 0
 	version := set.Version
@@ -181,10 +183,24 @@ func (a *attempt) setSequence(set *message.SetSequence) error {
 }
 
 func (a *attempt) getSequence(get *message.GetSequence) error {
-	_, stored, cache, err := a.loadSequence(get.ID)
-	if err == nil {
-		details := a.getDetails()
-		details.SequenceState, details.SequenceVersion = cache.state, stored.Version
+	key, stored, cache, err := a.loadSequence(get.ID)
+	if err != nil {
+		return err
 	}
-	return err
+	details := a.getDetails()
+	details.SequenceState, details.SequenceVersion = cache.state, stored.Version
+	if get.ReleasesReservation && cache.remainingCount > 0 {
+		cache.remainingCount = 0
+		return a.storeSequence(key, stored, cache, cache.state, 0)
+	}
+	return a.revokeForeignReservation(key, stored, cache)
+}
+
+// revokeForeignReservation precedes a reply that relies on cache.state. The node that holds the reservation could lead
+// again, and would then issue values before that state.
+func (a *attempt) revokeForeignReservation(key []byte, stored mvcc.Record, cache *sequenceCache) error {
+	if !cache.hasForeignReservation {
+		return nil
+	}
+	return a.storeSequence(key, stored, cache, cache.state, 0)
 }

@@ -204,7 +204,7 @@ func (s *Server) maintainTenants(tenants []*tenant) {
 		active.releaseExpiredLocks(now)
 		// A stored bucket that is older than its eviction has refilled by as much as the evicted one.
 		if !active.storeUsage(now, func(replica.Outcome) {}) {
-			s.evictTenant(active, func() bool { return now-active.lastUsedAt >= maintenanceInterval })
+			s.evictIdleTenant(active, now)
 		}
 	}
 }

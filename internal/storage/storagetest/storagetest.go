@@ -164,15 +164,26 @@ func (c *Cluster) MergeAll() {
 	c.ranges = []*leadership{c.startRange(keys.ClusterSpan, state)}
 }
 
-// ReelectLeaders gives each range a new leadership, as after a transfer to another node and back.
-func (c *Cluster) ReelectLeaders() {
+// RunOnAnotherNode transfers every range to a new server for the duration of action. The present server keeps its memory.
+func (c *Cluster) RunOnAnotherNode(action func()) {
+	original := c.Server
+	other, err := concurrency.NewServer(c.config)
+	require.NoError(c.t, err)
+	defer other.Close()
+	c.transferRanges(other)
+	defer c.transferRanges(original)
+	action()
+}
+
+func (c *Cluster) transferRanges(target *concurrency.Server) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index, old := range c.ranges {
 		c.stopRange(old)
 		c.ranges[index] = &leadership{cluster: c, state: old.state, descriptor: old.descriptor}
-		c.Server.StartLeadership(c.ranges[index], old.state)
+		target.StartLeadership(c.ranges[index], old.state)
 	}
+	c.Server = target
 }
 
 // Restart discards the storage side's memory, as a leader's crash does after which no block recovers its locks in time.
