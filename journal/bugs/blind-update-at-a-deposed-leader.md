@@ -4,16 +4,19 @@
 
 **How it showed.** The leader was cut off from its followers, but not from a block's query node. Another client inserted a row through the next leader. The block's `UPDATE` of that key reported `UPDATE 0`, and its `COMMIT` succeeded.
 
-**Cause.** A blind update skips the confirmation of leadership, because the next leader refuses the lock token of its commit. A block whose update has found no row can have nothing to commit.
+That leader also reported `UPDATE 1` for a deleted row and, as an independent tester (a model) showed, a constraint error for a replaced value.
 
-**Fix.** The leader confirms the reply if the row is absent.
+**Cause.** A blind update skipped the confirmation of leadership, because the next leader refuses the lock token of its commit. But the client sees the outcome
+before the commit, and a block can have nothing to commit.
 
-**Cost.** Such an update waits for one confirmation.
+The simulation showed three more such answers. The leader accepted a block's duplicate key and its reference to a deleted parent.
+An autocommit `SKIP LOCKED` read missed a row, because no validation covers the rows that it has not returned.
 
-## Open
+**Fix.** A request of a block skips the confirmation only after another request of the same statement has had it. So does a `SKIP LOCKED` read.
 
-Until it steps down, that leader still reports `UPDATE 1` for a row that its successor has deleted. The update never commits: a later statement or the `COMMIT` gets `40001`.
-It can also refuse an update with a constraint error that follows from a replaced value (test/bugs/history/deposed_leader_fails_check_on_stale_row, from an independent tester, a model).
-A confirmation of every blind update would add a round trip while a hot row is locked. That was not built.
+**Failed attempt.** The first fix confirmed only the reply for an absent row.
 
-**Tests.** `TestDeposedLeaderReportsNoAbsentRowToABlindUpdate`, and the expected failure test/bugs/history/deposed_leader_counts_deleted_row.
+**Cost.** Each blind update and insert of a block, and each autocommit `SKIP LOCKED` statement, needs one confirmation while it holds its row locks. That is a parallel request to a
+voter, or else a round trip from the leader.
+
+**Tests.** The `TestDeposedLeader` tests of the simulation, test/bugs/history/deposed_leader_counts_deleted_row and deposed_leader_fails_check_on_stale_row.
