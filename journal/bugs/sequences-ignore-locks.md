@@ -38,6 +38,6 @@ alter_sequence_fails_block_with_value, alter_sequence_block_fails_after_failover
 internal_error_keeps_stale_schema.
 
 The script of the rolled-back `ALTER SEQUENCE` expected 100 quick calls of `nextval` to leave no gap, which a busy sequence does not promise, and failed in 3 of 50 runs.
-A trace of three such failures showed a move of leadership by placement in each. In two, the sequence's range moved, and its reserved values were skipped. In the third, the home range
-moved and the database split during the statement; no reservation was lost, and two allocated values went unused.
+Traces of three such failures showed the new cluster's placement at work. In two, it transferred the leadership of the sequence's range, which skipped the reserved values.
+In the third, it split that range repeatedly. The reservation survived, but two values were skipped, probably by allocations that were resent when a split ended their leadership.
 b8828e1 leaves such gaps too. It now reaches that state by `setval`, and still fails at b8828e1.
