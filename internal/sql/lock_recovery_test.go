@@ -244,3 +244,50 @@ func TestBlockWithoutLocksKeepsTheTypesOfItsTemporaryTables(t *testing.T) {
 	migrator.Run("ALTER TYPE state RENAME VALUE 'new' TO 'open'")
 	require.Equal(t, "new", block.Run("SELECT state FROM selection, live"))
 }
+
+func TestBlockWithoutLocksKeepsItsSnapshotOnlyForDefinitionsThatItHasUsed(t *testing.T) {
+	const (
+		schema = `CREATE SCHEMA archive; CREATE TABLE archive.item (id int PRIMARY KEY); CREATE SEQUENCE archive.counter; CREATE SEQUENCE unused;
+			CREATE TYPE archive.state AS ENUM ('new'); CREATE DOMAIN states AS archive.state[]; CREATE TYPE report AS (states states);
+			CREATE TYPE color AS ENUM ('red'); CREATE TABLE payment (); CREATE SCHEMA staging; CREATE TABLE staging.live ();
+			CREATE FUNCTION archive.get_one() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+			CREATE FUNCTION get_id() RETURNS int LANGUAGE plpgsql AS 'DECLARE id archive.item.id%TYPE; BEGIN RETURN id; END';
+			CREATE FUNCTION declare_row() RETURNS void LANGUAGE plpgsql AS 'DECLARE item archive.item%ROWTYPE; BEGIN END';
+			CREATE FUNCTION get_item() RETURNS archive.item LANGUAGE plpgsql AS 'BEGIN RETURN ROW(1); END';
+			CREATE FUNCTION get_label() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN enum_first(NULL::archive.state); END'`
+		renameSchema  = "ALTER SCHEMA archive RENAME TO history"
+		renameLabel   = "ALTER TYPE archive.state RENAME VALUE 'new' TO 'open'"
+		alterItem     = "ALTER TABLE archive.item ALTER id TYPE bigint"
+		readTemporary = "CREATE TEMP TABLE draft (id int DEFAULT nextval('archive.counter'), color color); COMMIT; BEGIN; TABLE draft"
+	)
+	for _, testCase := range []struct {
+		migration          string
+		unrelated, related []string
+	}{
+		{renameSchema, []string{"SELECT 'red'::color"}, []string{"TABLE archive.item", "SELECT archive.get_one()", "SELECT NULL::archive.state",
+			"SELECT get_id()", "SELECT setval('archive.counter', 5)", "SELECT 'archive.item'::regtype::oid", "SELECT 'archive.item_pkey'::regclass::oid",
+			"SELECT 'archive'::regnamespace::oid", "SET LOCAL search_path = archive, public; SELECT current_schema"}},
+		{"ALTER SCHEMA staging RENAME TO history", nil, []string{"SET LOCAL search_path = history, public"}},
+		{"REVOKE USAGE ON SCHEMA archive FROM CURRENT_USER", []string{"SELECT 1"}, []string{"TABLE archive.item"}},
+		{"COMMENT ON SCHEMA public IS 'a'; GRANT ALL ON SCHEMA archive TO PUBLIC", []string{"TABLE archive.item"}, []string{"TABLE pg_namespace"}},
+		{"DROP SCHEMA staging CASCADE", []string{"SELECT 1"}, []string{"TABLE staging.live"}},
+		{renameLabel, []string{"SELECT 'red'::color, archive.get_one()", readTemporary},
+			[]string{"SELECT '({new})'::report", "SELECT get_label(); COMMIT; BEGIN; SELECT get_label()", "DO 'DECLARE a report; BEGIN END'"}},
+		{alterItem, []string{"SELECT archive.get_one()"}, []string{"SELECT get_id()", "SELECT declare_row()", "SELECT get_item()"}},
+		{"ALTER TABLE archive.item RENAME TO product", nil, []string{"SELECT get_id()"}},
+		{"CREATE INDEX ON archive.item (id)", []string{"SELECT get_id()"}, nil},
+		{"ALTER SEQUENCE unused INCREMENT 2", []string{"SELECT setval('archive.counter', 5)", readTemporary}, nil},
+		{"ALTER SEQUENCE archive.counter INCREMENT 2", nil, []string{readTemporary}},
+	} {
+		for expected, firstQueries := range map[string][]string{"1": testCase.unrelated, "0": testCase.related} {
+			for _, firstQuery := range firstQueries {
+				block, migrator := startMigration(t, schema)
+				block.Run("BEGIN")
+				block.Run(firstQuery + "; SELECT n FROM live")
+				migrator.Run("BEGIN; DELETE FROM live; ROLLBACK")
+				migrator.Run(testCase.migration + "; INSERT INTO payment DEFAULT VALUES")
+				assert.Equal(t, expected, block.Run("SELECT count(*) FROM payment"), "%s, then %s", firstQuery, testCase.migration)
+			}
+		}
+	}
+}

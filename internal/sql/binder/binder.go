@@ -65,14 +65,20 @@ type Binder struct {
 type bindFailure struct{ err error }
 
 func New(options plan.Options) *Binder {
-	return &Binder{Options: options, Binding: plan.Binding{
+	b := &Binder{Options: options, Binding: plan.Binding{
 		ParameterTypes: slices.Clone(options.ParameterTypes),
 		Registers:      make([]plan.Column, 1, 32),
-		UsesUserTypes:  slices.ContainsFunc(options.ParameterTypes, isUserType),
 	}}
+	for _, parameterType := range options.ParameterTypes {
+		b.useType(parameterType)
+	}
+	return b
 }
 
-func isUserType(t *types.Type) bool { return t != nil && catalog.GetDefiningOID(t) != 0 }
+// useType records that the statement depends on the definition of t, which may be nil.
+func (b *Binder) useType(t *types.Type) {
+	b.TypeDefinerOIDs = catalog.AppendDefinerOIDs(b.TypeDefinerOIDs, t)
+}
 
 // RecoverFailure stores the error of a bindFailure in err. Entry points defer it.
 func RecoverFailure(err *error) {
@@ -220,7 +226,7 @@ func (b *Binder) resolveType(name *pg.TypeName) *types.Type {
 	b.setLocation(name.Location)
 	resolved, err := b.Options.Catalog.ResolveType(b.getSearchPath(), name)
 	b.check(err)
-	b.UsesUserTypes = b.UsesUserTypes || isUserType(resolved)
+	b.useType(resolved)
 	if definer, isTable := b.Options.Catalog.GetTypeDefiner(resolved.OID).(*catalog.Table); isTable {
 		b.TypeTables = append(b.TypeTables, definer)
 	}

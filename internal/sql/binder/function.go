@@ -63,6 +63,10 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 		b.CallsUserFunctions = true
 		if !slices.Contains(b.FunctionOIDs, function.OID) {
 			b.FunctionOIDs = append(b.FunctionOIDs, function.OID)
+			b.useType(function.ReturnType)
+			for _, parameter := range function.Parameters {
+				b.useType(parameter.Type)
+			}
 		}
 		switch function.Volatility {
 		case catalog.Volatile:
@@ -210,7 +214,7 @@ func (b *Binder) bindFunctionStyleCast(schemaName, name string, args []*plan.Exp
 		b.tryCoerce(args[0], target, builtins.Explicit) == nil {
 		b.Fail(resolutionError)
 	}
-	b.UsesUserTypes = b.UsesUserTypes || isUserType(target)
+	b.useType(target)
 	return constrainToDomains(b.CastExplicitly(args[0], target.StripDomain()), target, target.IsNamedByDomain())
 }
 

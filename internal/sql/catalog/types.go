@@ -212,6 +212,27 @@ func containsDefiner(t *types.Type, matches func(OID) bool) bool {
 	return slices.ContainsFunc(t.Fields, func(field types.Field) bool { return containsDefiner(field.Type, matches) })
 }
 
+// AppendDefinerOIDs appends the objects that define t, which may be nil, and the types within it. It skips a type that oids lists.
+func AppendDefinerOIDs(oids []OID, t *types.Type) []OID {
+	if t == nil {
+		return oids
+	} else if t.Element != nil && t.Domain == nil {
+		return AppendDefinerOIDs(oids, t.Element)
+	}
+	if oid := GetDefiningOID(t); slices.Contains(oids, oid) {
+		return oids
+	} else if oid != 0 {
+		oids = append(oids, oid)
+	}
+	if t.Domain != nil {
+		return AppendDefinerOIDs(oids, t.Domain.Base)
+	}
+	for _, field := range t.Fields {
+		oids = AppendDefinerOIDs(oids, field.Type)
+	}
+	return oids
+}
+
 // SplitName returns the parts of a possibly qualified name. schemaName is empty if the name has one part.
 func SplitName(names []*pg_query.Node) (schemaName, name string, err error) {
 	parts := GetStrings(names)

@@ -334,7 +334,7 @@ func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.S
 	if err := e.checkAccessMode(command, compiled); err != nil {
 		return err
 	}
-	if p.Statement.IsUnlock() && (compiled.CallsUserFunctions || compiled.UsesUserTypes) {
+	if p.Statement.IsUnlock() && (compiled.CallsUserFunctions || len(compiled.TypeDefinerOIDs) > 0) {
 		// The database defines a function or a type with one of the exempt names.
 		if err := e.connection.CheckBudget(); err != nil {
 			return err

@@ -69,5 +69,5 @@ func isUnlockQuery(text string) (hasUnlock bool) {
 
 // hasExponent does not take a hexadecimal digit for an exponent.
 func hasExponent(number string) bool {
-	return strings.ContainsAny(number, "eE") && !strings.ContainsAny(number, "xX")
+	return strings.ContainsAny(number, "eE") && !strings.HasPrefix(strings.ToLower(number), "0x")
 }

@@ -62,8 +62,8 @@ type CatalogObserver interface {
 	ReadTables(tables []*catalog.Table)
 	// ReadFunction is called likewise for each user-defined function of the plan, and before a routine runs.
 	ReadFunction(oid catalog.OID)
-	// ReadUserTypes is called likewise for a plan with plan.Binding.UsesUserTypes.
-	ReadUserTypes()
+	// ReadTypes is called likewise with the objects that define the types of the plan, or of the routine's variables.
+	ReadTypes(definerOIDs []catalog.OID)
 	// ReadCatalog is called before code runs that can look at any object.
 	ReadCatalog()
 }

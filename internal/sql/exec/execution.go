@@ -94,8 +94,8 @@ func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 	for _, oid := range binding.FunctionOIDs {
 		observer.ReadFunction(oid)
 	}
-	if binding.UsesUserTypes {
-		observer.ReadUserTypes()
+	if len(binding.TypeDefinerOIDs) > 0 {
+		observer.ReadTypes(binding.TypeDefinerOIDs)
 	}
 }
 

@@ -84,8 +84,8 @@ type Binding struct {
 	Tables []*catalog.Table
 	// TypeTables lists the relations whose row types are named.
 	TypeTables []*catalog.Table
-	// UsesUserTypes is set if a user-defined type is named, or is the declared type of a parameter.
-	UsesUserTypes bool
+	// TypeDefinerOIDs covers the types that are named, declared for a parameter, or in the signature of a called user-defined function.
+	TypeDefinerOIDs []catalog.OID
 	// FunctionOIDs lists the user-defined functions that are called.
 	FunctionOIDs []catalog.OID
 	// ModifiesData is set if there is an INSERT, UPDATE or DELETE at any level.

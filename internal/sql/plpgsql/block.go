@@ -229,6 +229,7 @@ func (p *bodyParser) resolveTable(names []string) *catalog.Table {
 	if table.RowType == nil {
 		p.check(sqlstate.Unsupportedf("the row type of %s", table.Name))
 	}
+	p.program.useType(table.RowType)
 	return table
 }
 

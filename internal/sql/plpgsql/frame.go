@@ -82,6 +82,7 @@ type frame struct {
 }
 
 func (r *Runtime) newFrame(environment *exec.Environment, called *program) *frame {
+	environment.CatalogObserver.ReadTypes(called.typeDefinerOIDs)
 	count := len(called.variables)
 	return &frame{
 		runtime: r, environment: environment, program: called, variables: called.variables, catalog: environment.Catalog,

@@ -118,6 +118,8 @@ func (n *namespace) resolve(names []string, variables []variable) (slot, nameCou
 type program struct {
 	signature
 	variables []variable
+	// typeDefinerOIDs covers the types of variables, and the relations that %TYPE names.
+	typeDefinerOIDs []catalog.OID
 	// The parameters that $1, $2 and so on denote have the first parameterCount slots.
 	parameterCount          int
 	inputSlots, outputSlots []int
@@ -147,7 +149,14 @@ func compileProgram(options plan.Options, called signature) (compiled *program, 
 	} else {
 		p.parseBody()
 	}
+	for _, declared := range p.program.variables {
+		p.program.useType(declared.declaredType)
+	}
 	return p.program, nil
+}
+
+func (p *program) useType(t *types.Type) {
+	p.typeDefinerOIDs = catalog.AppendDefinerOIDs(p.typeDefinerOIDs, t)
 }
 
 // checkResolved fails if a polymorphic type remains, whose values could not be interpreted.

@@ -21,19 +21,20 @@ import (
 const (
 	// wholeCatalog is every object, and the absence of all others.
 	wholeCatalog catalog.OID = iota
-	// allRowTypes is the columns of every relation.
+	// routineCalls covers no object. Its lock makes a change of any relation's columns wait for the callers of routines.
+	routineCalls
+	// allRowTypes is the columns of every relation, and allNonRelations every object other than a table or view.
 	allRowTypes
-	// allUserTypes is every enum, domain and composite type, and allNonRelations every object other than a table or view.
-	allUserTypes
 	allNonRelations
-	// allSequences is the parameters of every sequence.
-	allSequences
 )
+
+// definitionFlag, with the OID of a stored object, is the entry for only the type that it defines, or for a sequence's parameters.
+const definitionFlag catalog.OID = 1 << 31
 
 // catalogReads lists the objects that the transaction has used. It implements exec.CatalogObserver.
 //
-// Relations, sequences and functions are tracked one by one, and the types outside a used relation's columns as one entry.
-// holdUnder takes every other object as used, so a path that reaches one needs no hook.
+// Relations, sequences, functions and types are tracked one by one, and a schema through its members. holdUnder takes every
+// extension as used, so a path that reaches one needs no hook.
 type catalogReads struct {
 	oids    []catalog.OID
 	storage *storageTxn
@@ -57,12 +58,19 @@ func (c *catalogReads) addWithoutLock(oid catalog.OID) {
 	}
 }
 
-func (c *catalogReads) ReadFunction(oid catalog.OID) {
-	c.addWithoutLock(oid)
-	c.ReadUserTypes()
+func (c *catalogReads) addDefinition(oid catalog.OID) {
+	if !catalog.IsTemporary(oid) {
+		c.addWithoutLock(oid | definitionFlag)
+	}
 }
 
-func (c *catalogReads) ReadUserTypes() { c.addWithoutLock(allUserTypes) }
+func (c *catalogReads) ReadFunction(oid catalog.OID) { c.addWithoutLock(oid) }
+
+func (c *catalogReads) ReadTypes(definerOIDs []catalog.OID) {
+	for _, oid := range definerOIDs {
+		c.addDefinition(oid)
+	}
+}
 
 func (c *catalogReads) ReadCatalog() { c.add(wholeCatalog) }
 
@@ -75,15 +83,20 @@ func (c *catalogReads) ReadTables(tables []*catalog.Table) {
 		} else {
 			c.add(table.OID)
 		}
-		// hasReadChange compares committed catalogs, which lack the columns of a temporary table.
-		if catalog.IsTemporary(table.OID) && slices.ContainsFunc(table.Columns, hasUserType) {
-			c.ReadUserTypes()
+		if catalog.IsTemporary(table.OID) {
+			c.readTemporaryColumns(table)
 		}
 	}
 }
 
-func hasUserType(column catalog.Column) bool {
-	return column.Type != nil && catalog.GetDefiningOID(column.Type) != 0
+// readTemporaryColumns registers their types and the sequences of their defaults, because holdUnder compares committed catalogs.
+func (c *catalogReads) readTemporaryColumns(table *catalog.Table) {
+	for i := range table.Columns {
+		c.ReadTypes(catalog.AppendDefinerOIDs(nil, table.Columns[i].Type))
+		for _, dependency := range table.Columns[i].Dependencies {
+			c.addDefinition(dependency.OID)
+		}
+	}
 }
 
 func (c *catalogReads) truncate(count int) { c.oids = c.oids[:min(count, len(c.oids))] }
@@ -100,40 +113,65 @@ func (c *catalogReads) holdUnder(count int, before, after *catalog.Catalog) bool
 		old, current := before.GetObject(change.OID), after.GetObject(change.OID)
 		if before.HasSameDefinition(after, change.OID) && old != nil {
 			return false
-		} else if isRelation(old) && slices.Contains(used, allRowTypes) && !hasSameColumns(before.GetTable(change.OID), after.GetTable(change.OID)) {
-			return true
 		}
-		return old != nil && isUsed(used, before, old, current) || current != nil && !hasSameCallSites(old, current) && hidesObject(before, after, current)
+		return old != nil && isAffected(used, before, after, old) || current != nil && !hasSameCallSites(old, current) && hidesObject(before, after, current)
 	})
 }
 
-// isUsed reports whether the entries in used cover old, an object of before whose new version is current or nil. It leaves the
-// types of their relations' columns to hasReadChange.
-func isUsed(used []catalog.OID, before *catalog.Catalog, old, current catalog.Object) bool {
-	if slices.Contains(used, old.GetHeader().OID) || !isRelation(old) && slices.Contains(used, allNonRelations) {
+// isAffected reports whether the entries in used depend on the difference between old, an object of before, and its version in after.
+func isAffected(used []catalog.OID, before, after *catalog.Catalog, old catalog.Object) bool {
+	oid := old.GetHeader().OID
+	if slices.Contains(used, oid) || !isRelation(old) && slices.Contains(used, allNonRelations) {
 		return true
 	}
-	switch old.(type) {
-	case *catalog.Function:
+	switch old := old.(type) {
+	case *catalog.Schema:
+		return isAffectedBySchema(used, before, after, old)
+	case *catalog.Table:
+		if current := after.GetTable(oid); isRelation(old) && hasSameColumns(old, current) {
+			return isUsed(used, before, old) && (old.Name != current.Name || old.SchemaOID != current.SchemaOID)
+		}
+	}
+	return isUsed(used, before, old) || isRelation(old) && slices.Contains(used, allRowTypes)
+}
+
+// isAffectedBySchema is isAffected for a schema. A change of its name or of USAGE on it amounts to dropping and creating its members.
+func isAffectedBySchema(used []catalog.OID, before, after *catalog.Catalog, old *catalog.Schema) bool {
+	// The members of a dropped schema have changes of their own.
+	current := after.GetSchema(old.OID)
+	if current == nil || current.Name == old.Name && current.HasPrivilege(catalog.PrivilegeUsage) == old.HasPrivilege(catalog.PrivilegeUsage) {
 		return false
-	case *catalog.Table, *catalog.Enum:
-		return !isRelation(old) && slices.Contains(used, allUserTypes)
+	}
+	for member := range catalog.IterateObjects[catalog.Object](before) {
+		if member.GetHeader().SchemaOID == old.OID && (isUsed(used, before, member) || hidesObject(before, after, member)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isUsed reports whether the entries in used cover an object of committed. It leaves the types of their relations' columns to
+// hasReadChange.
+func isUsed(used []catalog.OID, committed *catalog.Catalog, object catalog.Object) bool {
+	oid := object.GetHeader().OID
+	if slices.Contains(used, oid) || slices.Contains(used, oid|definitionFlag) {
+		return true
+	}
+	switch object.(type) {
+	case *catalog.Function, *catalog.Table, *catalog.Enum, *catalog.Database:
+		return false
 	case *catalog.Sequence:
-		return current != nil && slices.ContainsFunc(used, func(oid catalog.OID) bool { return coversSequence(before, oid, old.GetHeader().OID) })
+		// A plan holds the parameters of its tables' sequences before it takes a value.
+		return slices.ContainsFunc(used, func(entry catalog.OID) bool { return hasDefaultOn(committed.GetTable(entry), oid) })
 	}
 	return true
 }
 
-// coversSequence reports whether entry, of catalogReads, can depend on the parameters of the sequence sequenceOID. A plan
-// holds those of its tables' defaults before it takes a value.
-func coversSequence(committed *catalog.Catalog, entry, sequenceOID catalog.OID) bool {
-	if table := committed.GetTable(entry); table != nil {
-		return slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
-			return slices.Contains(column.Dependencies, catalog.Dependency{OID: sequenceOID})
-		})
-	}
-	// An object that committed lacks can be a temporary table.
-	return entry == allSequences || entry >= catalog.FirstUserOID && committed.GetObject(entry) == nil
+// hasDefaultOn reports whether a column of table, which may be nil, depends on the sequence sequenceOID.
+func hasDefaultOn(table *catalog.Table, sequenceOID catalog.OID) bool {
+	return table != nil && slices.ContainsFunc(table.Columns, func(column catalog.Column) bool {
+		return slices.Contains(column.Dependencies, catalog.Dependency{OID: sequenceOID})
+	})
 }
 
 // hasSameCallSites reports whether old and current are versions of a function that match the same calls.
@@ -167,11 +205,8 @@ func hasSameColumns(before, after *catalog.Table) bool {
 	})
 }
 
-// RecordRoutineCall precedes the execution of a routine, whose signature and variables can have any type.
-func (r *Runner) RecordRoutineCall() {
-	r.catalogReads.add(allRowTypes)
-	r.catalogReads.ReadUserTypes()
-}
+// RecordRoutineCall precedes the execution of a routine, whose row types have no locks of their own.
+func (r *Runner) RecordRoutineCall() { r.catalogReads.add(routineCalls) }
 
 // hidesObject reports whether a name that resolved in before could resolve to added instead. An object that has
 // lost the name counts as changed instead, so several changes hold together if each holds, as ExcludeReaders assumes.
@@ -192,6 +227,12 @@ type observedNames struct {
 func (n observedNames) ResolveObjectName(aliasType *types.Type, name string) (types.OID, error) {
 	oid, err := n.ObjectNames.ResolveObjectName(aliasType, name)
 	n.reads.add(oid)
+	// The OID of a type or an index need not be that of an object.
+	current := n.reads.storage.runner.environment.Catalog
+	n.reads.ReadTypes(catalog.AppendDefinerOIDs(nil, current.GetType(oid)))
+	if table := current.GetOwningTable(oid); table != nil {
+		n.reads.addDefinition(table.OID)
+	}
 	return oid, err
 }
 
@@ -378,7 +419,7 @@ func (h *ddlHost) ExcludeReaders(oids []catalog.OID, current, changed *catalog.C
 	}
 	routineReads, isWholeCatalog := catalogReads{oids: []catalog.OID{allNonRelations, allRowTypes}}, len(oids) > maxExcludedRecordCount
 	if !routineReads.holdUnder(2, current, changed) {
-		records, isWholeCatalog = appendRecordLocks(records, allRowTypes, nil, nil, false), isWholeCatalog || !routineReads.holdUnder(1, current, changed)
+		records, isWholeCatalog = appendRecordLocks(records, routineCalls, nil, nil, false), isWholeCatalog || !routineReads.holdUnder(1, current, changed)
 	}
 	if isWholeCatalog {
 		records = slices.DeleteFunc(records, func(record kv.RecordLock) bool { return record.IndexID == 0 && !record.IsExclusive })

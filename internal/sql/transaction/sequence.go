@@ -140,7 +140,7 @@ func (t *storageTxn) GetSequence(ctx context.Context, id uint32) (kv.SequenceSta
 func (t *storageTxn) SetSequence(ctx context.Context, sequence kv.Sequence, state kv.SequenceState, onlyAdvances bool) error {
 	r, request := t.runner, valueRequest{kind: sequenceAssignment, key: int64(sequence.OID), argument: state.LastValue, flags: [2]bool{state.IsCalled}}
 	// Check must not adopt a catalog in which sequence has another ID. An entry for sequence.OID would suppress the lock of a later nextval.
-	r.catalogReads.addWithoutLock(allSequences)
+	r.catalogReads.addDefinition(sequence.OID)
 	if isPrivate, err := r.prepareSequenceChange("setval()", sequence.ID); err != nil {
 		return err
 	} else if isPrivate {
