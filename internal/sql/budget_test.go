@@ -124,7 +124,7 @@ func TestExpensiveUnlockQueryIsThrottled(t *testing.T) {
 	require.Equal(t, "53400", holder.TryRun("SELECT count(*) FROM generate_series(1, 10000000000)"))
 	require.Equal(t, "f", holder.Run("SELECT pg_advisory_unlock(CAST(1 AS bigint)) AS is_released"))
 	require.Equal(t, "f", holder.Run("SELECT pg_advisory_unlock(0xDEADBEEF)"))
-	for _, column := range []string{"CAST(5 AS expensive)", "CAST('[]' AS jsonb)", "5::hashtextextended", "hashtextextended(5)", "1e100000"} {
+	for _, column := range []string{"CAST(5 AS expensive)", "CAST('[]' AS jsonb)", "5::hashtextextended", "hashtextextended(5)", "1e100000", "1e100000x"} {
 		assert.Equal(t, "53400", holder.TryRun("SELECT pg_advisory_unlock(1), "+column), column)
 	}
 	for argument, typeOID := range map[string]types.OID{strings.Repeat("x", 5000): types.Text.OID, "1e100000": types.Numeric.OID} {
