@@ -155,3 +155,19 @@ func TestReaderWithSentNoticesLocksIfAnotherStatementFollows(t *testing.T) {
 	require.Equal(t, "55P03", code)
 	require.Empty(t, finish())
 }
+
+func TestStableFunctionWithSentNoticesLocksIfItCanCallAWriter(t *testing.T) {
+	app, other := openShop(t, startNode(t, sql.Options{MemoryLimit: 32 << 20}))
+	other.Run(`CREATE FUNCTION add_purchase() RETURNS int LANGUAGE sql AS 'INSERT INTO purchase DEFAULT VALUES RETURNING id';
+	CREATE FUNCTION report() RETURNS int STABLE LANGUAGE plpgsql AS $$ DECLARE old_price int := (SELECT price FROM product); BEGIN
+		FOR i IN 1..1500 LOOP RAISE NOTICE '%', repeat('x', 1000); END LOOP;
+		PERFORM pg_advisory_xact_lock(1);
+		RETURN old_price + add_purchase();
+	END $$; SELECT pg_advisory_lock(1)`)
+	finish := startStatement(t, app, "SELECT report()")
+	waitForValue(t, other, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+	code := other.TryRun("SET lock_timeout = 20; UPDATE product SET price = 11")
+	other.Run("SELECT pg_advisory_unlock(1)")
+	require.Empty(t, finish())
+	require.Equal(t, "55P03", code)
+}

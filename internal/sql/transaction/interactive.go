@@ -4,7 +4,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/portal"
+	"github.com/baltra/baltradb/internal/sql/types"
 )
 
 // An implicit transaction takes no read or write locks, because a conflict executes all of it again. That ends with its
@@ -127,7 +129,7 @@ func (r *Runner) lockReadsIfFinal() {
 // meets that conflict again. A transaction that only reads stays at its snapshot, as it does for streamed rows.
 func (r *Runner) StreamNotices() error {
 	err := r.advanceAfterAdvisoryLock()
-	if err == nil && r.canRestartWithLocks() && (r.storage.mayHaveWrites || !r.unit.isStatementReadOnly || !r.unit.isStatementLast) {
+	if err == nil && r.canRestartWithLocks() && r.mayCommitWrites() {
 		r.storage.LockReads()
 		err = r.Check()
 	}
@@ -137,6 +139,20 @@ func (r *Runner) StreamNotices() error {
 		return err
 	}
 	return r.Stream()
+}
+
+// mayCommitWrites reports whether the implicit transaction has written or can still write. A STABLE routine can call any
+// volatile function, which is unknown until that statement of its body is planned.
+func (r *Runner) mayCommitWrites() bool {
+	if r.storage.mayHaveWrites || !r.unit.isStatementReadOnly || !r.unit.isStatementLast {
+		return true
+	}
+	for function := range catalog.IterateObjects[*catalog.Function](r.environment.Catalog) {
+		if function.Volatility == catalog.Volatile && !function.IsProcedure && !function.ReturnType.Is(types.Trigger) {
+			return true
+		}
+	}
+	return false
 }
 
 // noticeOverhead is the memory of a short notice per byte of its message.
