@@ -42,6 +42,9 @@ type Client struct {
 	cancel context.CancelFunc
 	// lastAnswerTime is the time of clock.System at which a storage node last answered callAnyNode.
 	lastAnswerTime atomic.Int64
+	// lacksQuorum is the last verdict of checkQuorum, and lastQuorumTime the time of clock.System at which that was last false.
+	lacksQuorum    atomic.Bool
+	lastQuorumTime atomic.Int64
 }
 
 func openEndpoint(config Config) (*rpc.Endpoint, error) {
@@ -112,6 +115,7 @@ func (c *Client) GetSilenceDuration() time.Duration {
 // AnnounceQueryNode lists this process as a query node until Close. It does not block.
 func (c *Client) AnnounceQueryNode(address, failureDomain string) {
 	c.lastAnswerTime.Store(int64(clock.System.Now()))
+	go c.watchQuorum()
 	go func() {
 		ticker := time.NewTicker(AnnounceInterval)
 		defer ticker.Stop()

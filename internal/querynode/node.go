@@ -120,7 +120,7 @@ func newNode(config Config, controlClient *control.Client, credentials *rpc.Cred
 		control:  controlClient,
 		cluster:  client,
 		registry: registry,
-		health:   healthState{getSilenceDuration: controlClient.GetSilenceDuration},
+		health:   healthState{getSilenceDuration: controlClient.GetSilenceDuration, getQuorumLossDuration: controlClient.GetQuorumLossDuration},
 	}
 	n.peers = peer.NewNetwork(peer.Config{
 		ListAddresses: n.listPeers, Secret: []byte(identity.AdminToken), Credentials: credentials, Logger: config.Logger,

@@ -73,6 +73,7 @@ func startBalancedCluster(t *testing.T) balancedCluster {
 	balancer.Stderr, balancer.Env = t.Output(), []string{
 		fmt.Sprint("SQL_ADDRESS=127.0.0.1:", basePort), fmt.Sprint("HTTP_ADDRESS=127.0.0.1:", basePort+1),
 		"AFFINITY_ADDRESS=127.0.0.1:" + affinityPorts, "CERTIFICATE_FILE=" + certificateFile, "CA_FILE=" + certificateFile,
+		"SCRIPT_FILE=../../deploy/haproxy.lua",
 	}
 	require.NoError(t, balancer.Start())
 	t.Cleanup(func() { _ = balancer.Wait() })

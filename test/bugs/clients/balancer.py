@@ -44,6 +44,7 @@ class Balancer:
         with open(os.path.join(self.cluster.directory, "haproxy.log"), "ab") as log:
             self.process = subprocess.Popen(["haproxy", "-f", config_path], stdout=log, stderr=log, env={
                 **os.environ, "SQL_ADDRESS": f"127.0.0.1:{self.sql_port}", "HTTP_ADDRESS": f"127.0.0.1:{self.http_port}",
+                "SCRIPT_FILE": str(CONFIG_PATH.with_suffix(".lua")),
                 "AFFINITY_ADDRESS": f"127.0.0.1:{affinity_ports}", "CERTIFICATE_FILE": self.certificate_path, "CA_FILE": self.certificate_path})
         wait_until(lambda: self.is_serving(self.http_port), description="HAProxy")
         return self
