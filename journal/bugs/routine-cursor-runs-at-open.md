@@ -6,12 +6,14 @@
 
 **Cause.** Its rows must outlive the transaction, so it computed them all at once.
 
-**Fix.** It computes and buffers each row at its first fetch, and the remaining rows when the routine ends a transaction. It still moves backward. An error in a later row now comes from that fetch, `COMMIT` or `ROLLBACK`.
+**Fix.** It computes and buffers each row at its first fetch, and the remaining rows of a `FOR` loop's cursor when the routine ends a transaction. It still moves backward. An error in a later row now comes from that fetch, `COMMIT` or `ROLLBACK`.
 
-**Open.** At `COMMIT`, PostgreSQL computes a loop's cursor again from its first row unless it is `NO SCROLL`, and closes a cursor of `OPEN` without computing its other rows
-(test/bugs/sql/routine_cursor_is_not_recomputed_at_commit). Both differences predate the fix, and no fix was tried for them. The first would repeat the writes of existing routines, and the second would close cursors that they can still use.
+**Regression,** from an independent tester (a model). The first version completed every open cursor, so an unclosed one could fail the `COMMIT`, for example after a drop of its sequence.
+As in PostgreSQL, the end of the transaction now closes a volatile or locking cursor of `OPEN`. Any other cursor has all its rows, and stays usable for the routines written on b8828e1. `OPEN` can reuse its name, which gave `42P03`.
 
-**Open regression,** from an independent tester (a model). The remaining rows of an unclosed cursor can fail that `COMMIT`, for example after a drop of their sequence
-(test/bugs/sql/routine_commit_runs_abandoned_cursor). No fix was tried. The change stays, because the old bug was silent and needed only a fetch.
+**Cost.** A routine that fetches from a volatile or locking cursor of `OPEN` after a `COMMIT` gets PostgreSQL's `34000`.
 
-**Tests.** `TestSQL/plpgsql/lazy_cursors`, test/bugs/sql/routine_cursor_calls_functions_at_open.
+**Open.** At `COMMIT`, PostgreSQL computes a loop's cursor again from its first row if its plan can scan backward (test/bugs/sql/routine_cursor_is_not_recomputed_at_commit).
+That was not copied: it depends on the plan, and would repeat the writes of existing routines.
+
+**Tests.** `TestSQL/plpgsql/lazy_cursors` and `cursors_at_commit`, test/bugs/sql/routine_cursor_calls_functions_at_open and routine_commit_runs_abandoned_cursor.

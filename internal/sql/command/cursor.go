@@ -241,12 +241,37 @@ func (h *host) addRoutineCursor(name string, columns []plan.Column, execution po
 		err = prepare(cursor)
 	}
 	if err == nil {
+		if previous := h.Portals.GetPortal(name); previous != nil && previous.IsReplaceable {
+			h.Portals.ClosePortal(name)
+		}
 		err = h.Portals.AddPortal(name, cursor)
 	}
 	if err != nil {
 		return "", err
 	}
 	return name, nil
+}
+
+// detachRoutineCursors precedes a routine's COMMIT or ROLLBACK, after which no cursor may read from the transaction.
+func (e *Executor) detachRoutineCursors(loopCursorNames []string) (err error) {
+	var loopCursors []*portal.Portal
+	for _, name := range loopCursorNames {
+		cursor := e.Portals.GetPortal(name)
+		switch {
+		case cursor == nil:
+			continue
+		case cursor.IsMaterializedLazily():
+			err = cursor.Persist()
+		case cursor.Cursor != nil && !cursor.HasFailed:
+			err = e.materializeCursor(cursor)
+		}
+		if err != nil {
+			return err
+		}
+		loopCursors = append(loopCursors, cursor)
+	}
+	e.Portals.ExpireRoutineCursors(loopCursors)
+	return nil
 }
 
 // prepareCursorChange precedes a change of the named cursor, which only a retry of the unit that opened it can undo.

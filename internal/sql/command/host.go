@@ -11,7 +11,6 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/plan"
-	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/transaction"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -114,25 +113,13 @@ func (h *host) CheckAccessMode(command string, compiled *exec.Statement) error {
 
 func (h *host) IsInBlock() bool { return h.Runner.IsInAnyBlock() }
 
-func (h *host) EndTransaction(isCommit, isChained bool) error {
+func (h *host) EndTransaction(isCommit, isChained bool, loopCursorNames []string) error {
 	// In a block the call fails, and the cursors of earlier statements must stay as they are.
-	if h.IsInBlock() {
-		return h.Runner.EndRoutineTransaction(isCommit, isChained)
-	}
-	isStreaming := func(p *portal.Portal) bool {
-		return p.IsRoutineCursor && p.IsLocking() && p.Cursor != nil && !p.HasFailed
-	}
-	for _, cursor := range h.Portals.ListCursors(isStreaming) {
-		if err := (*Executor)(h).materializeCursor(cursor); err != nil {
+	if !h.IsInBlock() {
+		if err := (*Executor)(h).detachRoutineCursors(loopCursorNames); err != nil {
 			return err
 		}
 	}
-	for _, cursor := range h.Portals.ListCursors((*portal.Portal).IsLazyRoutineCursor) {
-		if err := cursor.Persist(); err != nil {
-			return err
-		}
-	}
-	h.Portals.DiscardStreamingRoutineCursors()
 	return h.Runner.EndRoutineTransaction(isCommit, isChained)
 }
 

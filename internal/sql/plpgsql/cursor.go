@@ -123,7 +123,7 @@ func (f *frame) openCursor(slot int, open rowSource) error {
 }
 
 // createCursor computes all rows of planned, so that the cursor can move backward and outlive a transaction, unless
-// the computation of a row that is never fetched could have a side effect. The host lets a locking or buffered cursor outlive it.
+// the computation of a row that is never fetched could have a side effect.
 func (f *frame) createCursor(name string, planned *query, parameters []types.Datum) (string, error) {
 	if planned.Volatility == builtins.Volatile && !planned.ModifiesData {
 		rows, err := f.startQuery(planned, parameters)
@@ -273,6 +273,9 @@ func (p *bodyParser) parseCursorLoop() iterator {
 	return func(f *frame, runBody func() (bool, error)) error {
 		givenName := f.values[slot]
 		err := f.openCursor(slot, open)
+		outerNames := f.runtime.loopCursorNames
+		f.runtime.loopCursorNames = append(f.runtime.loopCursorNames, f.values[slot].GetText())
+		defer func() { f.runtime.loopCursorNames = outerNames }()
 		for isContinued := true; isContinued && err == nil; {
 			var rowCount int64
 			if rowCount, err = f.moveCursor(slot, nextRowMotion, targets); rowCount == 0 || err != nil {

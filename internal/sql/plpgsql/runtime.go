@@ -55,9 +55,9 @@ type Host interface {
 	CheckAccessMode(command string, statement *exec.Statement) error
 	// IsInBlock reports whether the statement is part of an explicit or implicit transaction block.
 	IsInBlock() bool
-	// EndTransaction computes the remaining rows of locking cursors, commits or rolls back, and starts a new transaction.
-	// If isChained is set, that has the same read-only mode.
-	EndTransaction(isCommit, isChained bool) error
+	// EndTransaction computes the remaining rows of the cursors in loopCursorNames, commits or rolls back, and starts a
+	// new transaction. If isChained is set, that has the same read-only mode.
+	EndTransaction(isCommit, isChained bool, loopCursorNames []string) error
 }
 
 // CursorPosition is the outcome of moving a cursor.
@@ -81,6 +81,8 @@ type Runtime struct {
 	writingLoopDepth int
 	// bufferedLoops are the running loops that must read their remaining rows before the transaction ends.
 	bufferedLoops []*loopBuffer
+	// loopCursorNames names the cursors of the running cursor FOR loops.
+	loopCursorNames []string
 	// stableSavepoint, unless zero, precedes the writes that the running functions must not see.
 	stableSavepoint kv.Savepoint
 }

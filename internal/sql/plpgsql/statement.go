@@ -80,7 +80,7 @@ func (p *bodyParser) parseTransactionEnd(isCommit bool) action {
 				return jump{}, err
 			}
 		}
-		return jump{}, f.runtime.host.EndTransaction(isCommit, isChained)
+		return jump{}, f.runtime.host.EndTransaction(isCommit, isChained, f.runtime.loopCursorNames)
 	}
 }
 

@@ -155,10 +155,8 @@ func (p *Portal) NeedsPersist() bool {
 	return p.IsHoldable && (p.scroll.getEffectCount != nil || p.scroll.needsRecomputation())
 }
 
-// IsLazyRoutineCursor reports whether Persist must precede a COMMIT or ROLLBACK of a routine.
-func (p *Portal) IsLazyRoutineCursor() bool {
-	return p.IsRoutineCursor && p.scroll.getEffectCount != nil
-}
+// IsMaterializedLazily is true from MaterializeLazily until Persist.
+func (p *Portal) IsMaterializedLazily() bool { return p.scroll.getEffectCount != nil }
 
 // Persist computes the remaining rows of a lazily materialized cursor, unless that has failed. It cannot be repeated.
 func (p *Portal) Persist() (err error) {

@@ -339,9 +339,13 @@ func (r *Registry) ListCursors(isSelected func(*Portal) bool) (cursors []*Portal
 	return cursors
 }
 
-// DiscardStreamingRoutineCursors closes the cursors of routines that still read from the transaction.
-func (r *Registry) DiscardStreamingRoutineCursors() {
-	r.closePortals(func(candidate *Portal) bool { return candidate.IsRoutineCursor && candidate.Cursor != nil })
+// ExpireRoutineCursors closes the cursors of routines that compute their rows on demand. Those that store all rows
+// stay usable, unlike in PostgreSQL, and become replaceable unless they are in loopCursors.
+func (r *Registry) ExpireRoutineCursors(loopCursors []*Portal) {
+	r.closePortals(func(candidate *Portal) bool {
+		candidate.IsReplaceable = candidate.IsRoutineCursor && !slices.Contains(loopCursors, candidate)
+		return candidate.IsRoutineCursor && (candidate.Cursor != nil || candidate.IsMaterializedLazily())
+	})
 }
 
 // DiscardTransactionPortals closes the portals that end with their transaction.
