@@ -6,12 +6,11 @@
 
 **Cause.** The type has the comparison and the key of an array. Released indexes store those keys, and sorts and index scans share their order.
 
-**Fix, in part.** `<`, `<=`, `>` and `>=` give `0A000` for two values on which the two orders disagree. Returning PostgreSQL's result was rejected: it would contradict `ORDER BY`, so that pagination by key would skip rows,
-and would change which rows a stored partial index must hold.
+**Fix.** The comparison and the sort key put the length first. Stored keys are unchanged, so no index is rebuilt, and the planner takes neither an order nor a range from a key column that contains an `oidvector`.
+`min` and `max` keep the order of arrays, as in PostgreSQL.
 
-**Cost.** These operators use no index. A stored constraint or index predicate with one of them fails for such a pair of values.
+**Earlier attempt.** `<`, `<=`, `>` and `>=` gave `0A000` where the two orders disagree. `ORDER BY` and the comparison of rows stayed wrong.
 
-**Open.** `ORDER BY` and the comparison of rows keep the old order (test/bugs/sql/oidvector_order_ignores_length). No fix was tried for them: the right order needs another key encoding and a rebuild of indexes,
-and the shared comparator cannot return an error. A refusal of the sort would also stop catalog queries that order by `proargtypes`.
+**Cost.** Such a key column serves only equality. A released index whose predicate or expression orders two `oidvector` values must be dropped and created again.
 
-**Test.** `TestOidVectorComparisonIsRefusedOnlyIfItsResultWouldDiffer`.
+**Tests.** `TestSQL/types/vector_order`, test/bugs/sql/oidvector_order_ignores_length.

@@ -1,12 +1,10 @@
 package builtins
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/types"
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // comparisonOperator lists the results of an operator when its left operand is less, equal and greater.
@@ -71,15 +69,6 @@ func (o comparisonOperator) specialize(call *Call) Implementation {
 			return results[1+order], err
 		})
 	}
-	if operandType.Is(types.OidVector) && o.comparison != Equal && o.comparison != NotEqual {
-		// An index scan would not raise the error.
-		function := *call.Function
-		function.Comparison, call.Function = NotComparison, &function
-		return adaptBinary(func(_ *Context, a, b datum) (datum, error) {
-			order, err := compareOidVectors(a, b)
-			return results[1+order], err
-		})
-	}
 	switch operandType.Family {
 	case types.FamilyInt, types.FamilyTimestamp, types.FamilyTimestampTZ, types.FamilyDate, types.FamilyBool:
 		return adaptBinary(func(_ *Context, a, b datum) (datum, error) {
@@ -95,16 +84,6 @@ func (o comparisonOperator) specialize(call *Call) Implementation {
 		compare := operandType.GetComparator()
 		return adaptBinary(func(_ *Context, a, b datum) (datum, error) { return results[1+compare(a, b)], nil })
 	}
-}
-
-// compareOidVectors fails if the key order of a and b, which stored indexes have, contradicts PostgreSQL's order by length.
-func compareOidVectors(a, b datum) (int, error) {
-	order := types.OidVector.Compare(a, b)
-	if lengthOrder := cmp.Compare(len(a.GetArray().Elements), len(b.GetArray().Elements)); lengthOrder != 0 && lengthOrder != order {
-		return 0, sqlstate.Unsupportedf("an ordering comparison of oidvector values of different lengths").
-			WithHint("Compare their cardinality() first, or cast both to oid[].")
-	}
-	return order, nil
 }
 
 func countArguments(areNull bool) func(*Call) Implementation {

@@ -43,6 +43,8 @@ func (c containerComparison) compare(t *sqlType, a, b datum) (int, error) {
 	switch {
 	case a.IsNull() || b.IsNull() || t.Family != types.FamilyRecord && t.Element == nil:
 		return t.CompareNullable(a, b), c.ctx.Meter.Step(1)
+	case t.Is(types.OidVector):
+		return t.Compare(a, b), c.ctx.Meter.Step(len(a.GetArray().Elements))
 	case t.Family == types.FamilyRecord:
 		return c.compareRecords(a.GetRecord(), b.GetRecord())
 	}

@@ -149,7 +149,7 @@ func (s *sorter) packRows() error {
 func (s *sorter) addPacked(row []types.Datum) error {
 	encoded := s.encoded[:0]
 	for i := range s.keys {
-		encoded = s.keys[i].Expr.Type.AppendKey(encoded, row[i], s.keys[i].KeyOrder)
+		encoded = s.keys[i].Expr.Type.AppendSortKey(encoded, row[i], s.keys[i].KeyOrder)
 	}
 	keySize := len(encoded)
 	for _, value := range row[len(s.keys):] {

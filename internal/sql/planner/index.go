@@ -223,6 +223,9 @@ func (m *indexMatcher) convertInSubquery(condition, key *plan.Expr) *plan.Expr {
 
 func (m *indexMatcher) matchRange(position int) {
 	key := m.index.keys[position]
+	if !key.Type.HasOrderedKey() {
+		return
+	}
 	for _, filter := range m.filters {
 		if filter.Kind == plan.ExprRowCompare {
 			m.matchRowComparison(filter, position)
@@ -319,7 +322,8 @@ func (m *indexMatcher) matchRowComparison(filter *plan.Expr, position int) {
 	var values []*plan.Expr
 	var comparison builtins.Comparison
 	for i, pair := range filter.Args {
-		if position+i == len(definitions) || definitions[position+i].Descending != definitions[position].Descending {
+		if position+i == len(definitions) || definitions[position+i].Descending != definitions[position].Descending ||
+			!m.index.keys[position+i].Type.HasOrderedKey() {
 			break
 		}
 		pairComparison, value := m.orientComparison(pair, m.index.keys[position+i], isSameKey)

@@ -73,6 +73,9 @@ func (t *Type) CompareNullable(a, b Datum) int {
 
 func (t *Type) compareArrays(a, b Datum) int {
 	x, y := a.GetArray(), b.GetArray()
+	if t.Is(OidVector) && len(x.Elements) != len(y.Elements) {
+		return cmp.Compare(len(x.Elements), len(y.Elements))
+	}
 	if order := slices.CompareFunc(x.Elements, y.Elements, t.Element.CompareNullable); order != 0 || t.Is(OidVector) {
 		return order
 	}

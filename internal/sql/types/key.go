@@ -2,6 +2,7 @@ package types
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/baltra/baltradb/internal/kv/fields"
@@ -27,14 +28,32 @@ const (
 
 // AppendKey appends the order-preserving, prefix-free encoding of d, which may be NULL. Values of one family
 // that compare equal encode equally, so a key cannot be decoded. The first byte is never 0x00 or 0xFF.
+// This stored format orders an oidvector as an array, unlike Compare.
 func (t *Type) AppendKey(key []byte, d Datum, order KeyOrder) []byte {
+	return t.appendKey(key, d, order, false)
+}
+
+// AppendSortKey is AppendKey in the order of Compare for every type. Indexes must not store its result.
+func (t *Type) AppendSortKey(key []byte, d Datum, order KeyOrder) []byte {
+	return t.appendKey(key, d, order, true)
+}
+
+// HasOrderedKey reports whether AppendKey has the order of Compare for t, which must not be an anonymous record.
+func (t *Type) HasOrderedKey() bool {
+	if t.Element != nil {
+		return !t.Is(OidVector) && t.Element.HasOrderedKey()
+	}
+	return !slices.ContainsFunc(t.Fields, func(field Field) bool { return !field.Type.HasOrderedKey() })
+}
+
+func (t *Type) appendKey(key []byte, d Datum, order KeyOrder, isSortKey bool) []byte {
 	switch {
 	case d.IsNull() && order.NullsFirst:
 		return append(key, keyNullFirst)
 	case d.IsNull():
 		return append(key, keyNullLast)
 	}
-	return complementFrom(t.appendAscendingKey(key, d), len(key), order.Descending)
+	return complementFrom(t.appendAscendingKey(key, d, isSortKey), len(key), order.Descending)
 }
 
 // AppendTextPrefixKey appends the bytes that start the key of every FamilyText value that starts with prefix.
@@ -51,7 +70,7 @@ func complementFrom(key []byte, start int, condition bool) []byte {
 	return key
 }
 
-func (t *Type) appendAscendingKey(key []byte, d Datum) []byte {
+func (t *Type) appendAscendingKey(key []byte, d Datum, isSortKey bool) []byte {
 	switch d.getKind() {
 	case kindInt:
 		return fields.AppendIntKey(key, d.GetInt())
@@ -65,15 +84,19 @@ func (t *Type) appendAscendingKey(key []byte, d Datum) []byte {
 		days, microseconds := d.GetInterval().Normalize()
 		return fields.AppendIntKey(fields.AppendIntKey(key, days), microseconds)
 	case kindArray:
+		key = append(key, keyValue)
 		if t.Is(OidVector) {
+			if isSortKey {
+				key = fields.AppendIntKey(key, int64(len(d.GetArray().Elements)))
+			}
 			// Its lower bound, which is 1 in the result of a constructor, does not affect equality.
 			d = NewVector(d.GetArray().Elements)
 		}
-		return t.appendArrayKey(append(key, keyValue), d.GetArray())
+		return t.appendArrayKey(key, d.GetArray(), isSortKey)
 	case kindRecord:
 		key = append(key, keyValue)
 		for i, field := range d.GetRecord().Type.Fields {
-			key = field.Type.AppendKey(key, d.GetRecord().Values[i], KeyOrder{})
+			key = field.Type.appendKey(key, d.GetRecord().Values[i], KeyOrder{}, isSortKey)
 		}
 		return append(key, keyTerminator)
 	}
@@ -141,9 +164,9 @@ func appendNumericKey(key []byte, value decimal.Decimal) []byte {
 	return complementFrom(append(key, keyTerminator), start, value.Sign() < 0)
 }
 
-func (t *Type) appendArrayKey(key []byte, array *Array) []byte {
+func (t *Type) appendArrayKey(key []byte, array *Array, isSortKey bool) []byte {
 	for _, element := range array.Elements {
-		key = t.Element.AppendKey(key, element, KeyOrder{})
+		key = t.Element.appendKey(key, element, KeyOrder{}, isSortKey)
 	}
 	key = append(key, keyTerminator, byte(len(array.Dimensions)))
 	for _, dimension := range array.Dimensions {
