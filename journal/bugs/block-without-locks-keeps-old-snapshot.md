@@ -27,9 +27,10 @@ That left it calling a replaced function (test/bugs/clients/block_calls_replaced
 and the drop of an unused sequence, need no replay (`TestBlockWithoutLocksFollowsDDLOnUnusedFunctionsAndTypes`). PostgreSQL 17 calls the new definition at every isolation level, even after the old one. That is not serializable, so such a block keeps its snapshot.
 
 An altered sequence then still counted as used, because a plan holds its parameters before it takes a value (test/bugs/clients/block_keeps_snapshot_after_sequence_ddl). It now counts if the transaction has used it
-or a table with a default on it, and also if it has called `setval` or used a temporary table.
+or a table with a default on it.
 
-**Open.** An altered schema still counts as used, because names resolve through schemas without a hook (test/bugs/clients/block_keeps_snapshot_after_schema_ddl, expected to fail). Types count as one. No fix was tried for either.
+Any altered schema also counted as used, and all types counted as one (test/bugs/clients/block_keeps_snapshot_after_schema_ddl). The binder now lists the types that a statement names. A change of a schema's name or
+`USAGE` privilege counts if the transaction has used one of its members, or if one of them would hide another name (`TestBlockWithoutLocksKeepsItsSnapshotOnlyForDefinitionsThatItHasUsed`). Every extension still counts as used.
 
 **Regressions of passing unrelated DDL,** from a tester (a model). The later statements of the same query skipped the schema check, and so saw an old view or no new table; each check now repeats the test (`TestIgnoredDDLAppliesToTheLaterStatementsOfAQuery`).
 That test also used the query node's cached schema, which can lack later DDL; it now asks storage (`TestCachedSchemaHidesNoLaterDDLFromABlockWithoutLocks`). And `nextval` did not pass such DDL, which failed the `COMMIT` of a held cursor

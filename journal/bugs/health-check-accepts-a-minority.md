@@ -1,11 +1,16 @@
-# A query node on the minority's side stays healthy
+# A query node on the minority's side stayed healthy
 
 **Found by** an independent tester (a model) of the clients.
 
 **How it showed.** One query node and one of three storage nodes were cut off from the rest. HAProxy kept that query node, and 30 s later 9 to 12 of 30 logins failed.
 
-**Cause.** `checkHealth` accepts an answer of any storage node.
+**Cause.** `checkHealth` accepted an answer of any storage node.
 
-**Open.** No fix was tried. Requiring a majority would also remove every query node when one side of a partition still serves some ranges, so it needs a rule for that case.
+**Fix.** Every 2 s a query node asks storage nodes for their view of the members, until one sees a live majority of some range of databases. `/healthz` fails after 10 s in which none does.
+Requiring a majority of all storage nodes was rejected: it would remove every query node when each side of a partition still serves some ranges.
 
-**Test.** test/bugs/clients/haproxy_keeps_minority_query_node, expected to fail.
+**Cost.** One more request per query node every 2 s. If no range has a majority, every query node fails its check, and HAProxy's clients get a closed connection in place of `57P03`.
+
+**What remains.** A query node stays healthy if its side serves even one range, or if its cached routes do not cover all databases.
+
+**Tests.** `TestQuorumIsLostOnlyIfEveryRangeIsKnownToLackIt` and test/bugs/clients/haproxy_keeps_minority_query_node.

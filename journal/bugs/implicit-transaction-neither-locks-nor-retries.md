@@ -45,5 +45,6 @@ It still waits for 5 s behind an idle writer. Giving up after 1 s, as a block do
 
 A tester (a model) showed that the exemption for readers failed a later write of the same query with `40001`. It now applies only to the last statement (`TestReaderWithSentNoticesLocksIfAnotherStatementFollows`).
 
-**Open.** A `STABLE` function that writes through a volatile one still gets that error (test/bugs/clients/stable_wrapper_with_notices_gets_40001, expected to fail). A body is planned statement by statement, so the write is unknown when the notices are sent.
-Removing the exemption would fix it, and was not tried again: every `STABLE` reader with as many notices would delay writers, and wait 5 s behind an idle one.
+A `STABLE` function that wrote through a volatile one also got that error. A body is planned statement by statement, so the write is unknown when the notices are sent. The exemption now applies only in a database
+without a volatile function, other than those of triggers (`TestStableFunctionWithSentNoticesLocksIfItCanCallAWriter`, test/bugs/clients/stable_wrapper_with_notices_gets_40001).
+In any other database, a `STABLE` reader with as many notices now delays writers, and waits 5 s behind an idle one.

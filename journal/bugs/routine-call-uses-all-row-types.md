@@ -1,10 +1,14 @@
-# A block that has called a routine depends on the columns of every table
+# A block that had called a routine depended on the columns of every table
 
-**Found by** an independent tester (a model) of blocks. This is open; no fix was built.
+**Found by** an independent tester (a model) of blocks.
 
-**How it shows.** A block that only reads calls a PL/pgSQL function. Another session changes a row that it has read, and alters or drops an unrelated table. The block's `SELECT now()` gets `40001`, as in b8828e1.
-So does the `COMMIT` of a held cursor with `nextval`, which b8828e1 commits.
+**How it showed.** A block that only read called a PL/pgSQL function. Another session changed a row that it had read, and altered or dropped an unrelated table. The block's `SELECT now()` got `40001`, as in b8828e1.
+So did the `COMMIT` of a held cursor with `nextval`, which b8828e1 commits.
 
-**Cause.** A routine's variables can have any row type, so `RecordRoutineCall` counts all of them as used. The block then cannot ignore the DDL, and its replay meets the changed row. A fix must list the row types that each routine resolves.
+**Cause.** A routine's variables can have any row type, so `RecordRoutineCall` counted all of them as used. The block then could not ignore the DDL, and its replay met the changed row.
 
-**Test.** The expected failure test/bugs/clients/function_caller_fails_after_unrelated_ddl.
+**Fix.** A compiled routine lists the types of its variables and the relations that `%TYPE` names, and a call registers those and its signature's.
+
+**What remains.** Row types have no locks of their own, so a change of any table's columns still waits for the blocks that have called a routine.
+
+**Tests.** `TestBlockWithoutLocksKeepsItsSnapshotOnlyForDefinitionsThatItHasUsed` and test/bugs/clients/function_caller_fails_after_unrelated_ddl.
