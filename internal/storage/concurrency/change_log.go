@@ -54,6 +54,7 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 	if _, marksGap := a.request.Body.(*message.MarkBackupGap); marksGap {
 		// The request names no incarnation, and an export reads the other ranges' writes in that of its first change.
 		change.Incarnation, home.gapVersion = a.header.Incarnation, version
+		raiseBound(&home.leader.gapVersion, version)
 	}
 	if listener != nil {
 		change.Time = listener.GetWallTime().UnixMicro()
@@ -165,8 +166,7 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 	a.response.Version = resolved
 	pendingVersion, isLogged := state.PendingVersion, state.PendingVersion != 0 && !state.HasGap
 	if read.IgnoresState {
-		// Only this leadership is known to have logged the changes of a gap.
-		if state.HasGap && (a.server.config.Backup == nil || read.After < max(a.view.leader.startVersion, gapVersion)) {
+		if state.HasGap && (a.server.config.Backup == nil || read.After < gapVersion) {
 			return message.StatusTooOld
 		}
 		pendingVersion, isLogged, excessVersion = read.After+1, true, 0

@@ -75,8 +75,7 @@ func (v *view) getAdvancedStateLocked(advance *message.AdvanceBackup) message.Ba
 		return state
 	}
 	state.PendingVersion = max(state.PendingVersion, advance.ResolvedVersion+1)
-	// Only this leadership is known to have logged its changes.
-	if advance.ClosesGap && v.leader.server.config.Backup != nil && advance.ResolvedVersion >= max(v.leader.startVersion, v.gapVersion) {
+	if advance.ClosesGap && v.leader.server.config.Backup != nil && advance.ResolvedVersion >= v.gapVersion {
 		state.HasGap = false
 	}
 	return state

@@ -30,6 +30,9 @@ type leader struct {
 	startVersion kv.Version
 	// appliedVersion is at or above every acknowledged commit, and below every one-phase commit that is not applied.
 	appliedVersion atomic.Uint64
+	// gapVersion is the highest view.gapVersion, which outlasts the eviction of a view. It starts at startVersion, because only this
+	// leadership is known to have logged its changes.
+	gapVersion atomic.Uint64
 	// isSearchScheduled is set while a search for tasks is pending, for each searchKind.
 	isSearchScheduled [searchKindCount]atomic.Bool
 
@@ -53,6 +56,7 @@ func newLeader(server *Server, leadership replica.Leadership, watermarks mvcc.Wa
 		startVersion: watermarks.GetMaxVersion(), issuedVersion: watermarks.GetMaxVersion(),
 	}
 	started.appliedVersion.Store(uint64(started.issuedVersion))
+	started.gapVersion.Store(uint64(started.startVersion))
 	return started
 }
 

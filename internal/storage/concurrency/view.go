@@ -49,7 +49,7 @@ type view struct {
 	// backup includes the proposed commands too. loggedAt is an upper bound on the versions of the change log.
 	backup   message.BackupState
 	loggedAt kv.Version
-	// gapVersion is that of the last message.MarkBackupGap in this view. An earlier image does not close that gap.
+	// gapVersion is an upper bound on the versions of message.MarkBackupGap and of unlogged changes. An earlier image closes no gap.
 	gapVersion kv.Version
 	// backupProgress measures the lag for which commits wait.
 	backupProgress backupProgress
@@ -88,6 +88,7 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 	loaded := &view{tenant: owner, leader: rangeLeader, isHome: rangeLeader.span.Contains(owner.prefix)}
 	loaded.pages = rangeLeader.server.scanCache.OpenSet(rangeLeader.nonce, owner.prefix)
 	loaded.resentAt, loaded.loggedAt = rangeLeader.getAppliedVersion(), rangeLeader.getAppliedVersion()
+	loaded.gapVersion = kv.Version(rangeLeader.gapVersion.Load())
 	loaded.writtenAt.raiseAll(rangeLeader.getAppliedVersion())
 	loaded.deletedAt.raiseAll(rangeLeader.getAppliedVersion())
 	engine := rangeLeader.server.config.Engine
