@@ -44,7 +44,7 @@ func (q *queryPlanner) planExtremes(input request) bool {
 
 // planExtreme returns no plan unless call is a min or max whose row an index yields first.
 func (q *queryPlanner) planExtreme(call *plan.Expr, input request) path {
-	if call.Name != "min" && call.Name != "max" || call.Aggregate.Filter != nil || call.Args[0].IsVolatile() {
+	if call.Name != "min" && call.Name != "max" || call.Aggregate.Filter != nil || call.Args[0].IsVolatile() || call.Args[0].Type.Is(types.OidVector) {
 		return path{}
 	}
 	isNotNull := plan.NewBoolean(plan.ExprIsNull, call.Args[0])
