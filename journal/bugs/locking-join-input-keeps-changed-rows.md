@@ -14,9 +14,15 @@ that b8828e1 and some plans of PostgreSQL make. Refusing at planning was rejecte
 **Failed attempt.** The first version guarded every locking input, except one that is joined to the target by a unique key. A tester (a model) showed that job queues then broke. An input that
 returns a parent once for each child got `0A000`, although no plan of PostgreSQL gives another result. An update of 5,000 rows for one locked row ran 12 times slower, and got `53400` on the default budget.
 
+**Regressions,** from an independent tester (a model) of the clients. The exemption accepted a key equality between any two aliases of the table, so another lateral input silently kept its changed rows.
+The planner now traces each key column from the locked table to the target, through equalities, subqueries and outer columns. A limit or an aggregate stops that, unless an outer column fixes the key.
+A job queue that also joined its target to the queue got `0A000`, because the lateral input ran again for each job. The target is now joined after that input, unless only its own filters select its rows.
+
 **Open.** An input that is not lateral still returns the changed rows. That is the result of PostgreSQL's merge join, as `TestSQL/query/locking_join_input` records, but not always that of its default plan.
 
 **Cost.** A join with a lateral locking input runs row by row if the statement updates that table or calls a user's volatile function. The tester measured about 10 times the duration for
-a lateral lock for each queue. A lateral input without a limit that is joined to the target by a unique key needs no guard.
+a lateral lock for each queue. An input that is joined to the same row of the target needs no guard. The `0A000` also reaches some statements whose data gives one result in every plan,
+such as two workers of one queue whose `LIMIT` exceeds its jobs.
 
-**Tests.** `TestLateralLockingInputNeverReturnsRowThatItsStatementHasChanged`, `TestSQL/query/locking_join_input`, and the expected failure test/bugs/sql/locking_join_input_keeps_changed_rows.
+**Tests.** `TestLateralLockingInputNeverReturnsRowThatItsStatementHasChanged`, `TestSQL/query/locking_join_input`, test/bugs/sql/lateral_lock_beside_key_join and lateral_lock_of_job_queue_is_refused,
+and the expected failure test/bugs/sql/locking_join_input_keeps_changed_rows.

@@ -49,6 +49,8 @@ type joinPlanner struct {
 	filters    []joinFilter
 	// startCounter is set if a buffered item is volatile and correlated.
 	startCounter plan.ColumnID
+	// deferredTarget, unless nil, is joined after the lateral items.
+	deferredTarget *joinItem
 }
 
 // partialJoin is a plan for some of the items.
@@ -88,6 +90,7 @@ func (p *planner) planFrom(from *plan.Source, r request) path {
 		}
 	}
 	j.findRequirements(outputs)
+	j.deferredTarget = j.findDeferredTarget()
 	defer p.swapKeepsWrittenRows(p.swapKeepsWrittenRows(p.keepsWrittenRows || len(j.items) > 1))
 	result := j.chooseOrder()
 	result.addFilters(volatile)
@@ -174,6 +177,9 @@ func (j *joinPlanner) chooseOrder() path {
 		}
 	}
 	starts = slices.DeleteFunc(starts, func(start partialJoin) bool { return start.node == nil })
+	if deferring, _ := plan.Partition(starts, j.defersTarget); len(deferring) > 0 {
+		starts = deferring
+	}
 	getCost := func(candidate partialJoin) float64 {
 		return candidate.estimateCost(j.request, j.request.getStartCount())
 	}
@@ -228,7 +234,7 @@ func (j *joinPlanner) listOtherItems(item *joinItem) (others []*joinItem, output
 	return others, outputs
 }
 
-// extend joins the next item: a connected inner one before an outer or lateral one, and a cross join last.
+// extend joins the next item: a connected inner one before an outer or lateral one, then deferredTarget, and a cross join last.
 func (j *joinPlanner) extend(outer partialJoin) partialJoin {
 	var best partialJoin
 	bestRank, bestCost := 0, 0.0
@@ -256,9 +262,12 @@ func (j *joinPlanner) rankItem(item *joinItem, outer partialJoin) int {
 	case item.kind == plan.JoinLeft || item.isLateral:
 		return 1
 	case item.kind != plan.JoinInner || slices.ContainsFunc(j.listFilters(item, outer), isConnected):
+		if item == j.deferredTarget {
+			return 2
+		}
 		return 0
 	}
-	return 2
+	return 3
 }
 
 // rescanPenalty multiplies the cost of repeating a scan for each outer row, which is quadratic if those are underestimated.

@@ -15,11 +15,15 @@ func (p *planner) guardLockedInputs(query *plan.Query) {
 	}
 	isJoin := query.From.Kind == plan.SourceJoin
 	var updatedOID catalog.OID
-	var isKeyJoin bool
+	var target *plan.Source
 	switch mutation := query.Mutation.(type) {
 	case *plan.Modify:
 		updatedOID = mutation.Target.Table.OID
-		isKeyJoin = isJoin && !mutation.IsMerge() && p.joinsRowsToThemselves(query, mutation.Target.Table)
+		query.From.VisitLeaves(func(source *plan.Source) {
+			if !mutation.IsMerge() && mutation.KeyColumn != 0 && source.KeyColumn == mutation.KeyColumn {
+				target = source
+			}
+		})
 	case *plan.Insert:
 		if mutation.Conflict != nil && mutation.Conflict.Update != nil {
 			updatedOID = mutation.Target.Table.OID
@@ -30,18 +34,20 @@ func (p *planner) guardLockedInputs(query *plan.Query) {
 		return
 	}
 	visitLockedInputs(query.From, nil, map[*plan.Query]bool{}, func(source *plan.Source, lockingQuery *plan.Query) {
-		// A key join ignores a row that it has changed. Only a limit lets another row take its position in PostgreSQL.
-		if isKeyJoin && !canWriteAnyTable && lockingQuery.Limit == nil && lockingQuery.Offset == nil {
+		isWritable := canWriteAnyTable || source.Table.OID == updatedOID
+		// UPDATE and DELETE ignore a target row that is already written, which has the effect of a lock that skips it.
+		if !isWritable || lockingQuery.OuterColumns.IsEmpty() || target != nil && p.isSameRow(query, source, target) {
 			return
 		}
-		if (canWriteAnyTable || source.Table.OID == updatedOID) && !lockingQuery.OuterColumns.IsEmpty() {
-			p.guardedSources[source] = true
+		p.guardedSources[source] = true
+		if target != nil {
+			p.guardedTargets[target] = true
 		}
 	})
 }
 
-// visitLockedInputs calls visit for each table that a subquery of from locks, unless its rows are aggregated. lockingQuery is
-// the innermost subquery with a locking clause that encloses from, or nil.
+// visitLockedInputs calls visit for each table that a subquery of from locks, unless all its rows are read before the first
+// write. lockingQuery is the innermost subquery with a locking clause that encloses from, or nil.
 func visitLockedInputs(from *plan.Source, lockingQuery *plan.Query, isVisited map[*plan.Query]bool, visit func(*plan.Source, *plan.Query)) {
 	from.VisitLeaves(func(source *plan.Source) {
 		inner := source.Query
@@ -51,7 +57,7 @@ func visitLockedInputs(from *plan.Source, lockingQuery *plan.Query, isVisited ma
 		if lockingQuery != nil && source.Lock.Strength != plan.LockNone {
 			visit(source, lockingQuery)
 		}
-		if inner == nil || inner.Mutation != nil || inner.IsGrouped() || isVisited[inner] {
+		if inner == nil || inner.Mutation != nil || isVisited[inner] || (inner.IsGrouped() || inner.Distinct) && inner.OuterColumns.IsEmpty() {
 			return
 		}
 		isVisited[inner] = true
@@ -63,21 +69,31 @@ func visitLockedInputs(from *plan.Source, lockingQuery *plan.Query, isVisited ma
 	})
 }
 
-// joinsRowsToThemselves reports whether the conditions of query equate a unique key of table with itself, as those of a job queue do.
-func (p *planner) joinsRowsToThemselves(query *plan.Query, table *catalog.Table) bool {
-	var equatedIDs []catalog.ColumnID
-	for _, condition := range slices.Concat(plan.SplitConjunction(query.Where), plan.SplitConjunction(query.From.Condition)) {
-		if !isEquality(condition) {
-			continue
-		}
-		left, right := p.Registers[condition.Args[0].StripRelabeling().Column], p.Registers[condition.Args[1].StripRelabeling().Column]
-		if left.Name == "ctid" || right.Name == "ctid" {
-			return true
-		} else if left.TableOID == table.OID && right.TableOID == table.OID && left.Number == right.Number {
-			equatedIDs = append(equatedIDs, left.Number)
+// findDeferredTarget returns the item in guardedTargets, or nil. A lateral item that follows it would run again for each of its rows, and so
+// reach those that the statement has written. If only the target's own filters select its rows, it stays early, which limits the locks.
+func (j *joinPlanner) findDeferredTarget() *joinItem {
+	var target *joinItem
+	var lateralOutputs plan.ColumnSet
+	for _, item := range j.items {
+		if j.guardedTargets[item.source] {
+			target = item
+		} else if item.isLateral {
+			lateralOutputs.AddSet(item.outputs)
 		}
 	}
-	return slices.ContainsFunc(table.ListStoredIndexes(), func(index *catalog.Index) bool {
-		return index.IsDeclaredUnique() && !slices.ContainsFunc(index.GetKeyColumnIDs(), func(id catalog.ColumnID) bool { return !slices.Contains(equatedIDs, id) })
+	if target == nil || lateralOutputs.IsEmpty() {
+		return nil
+	}
+	isJoinedToLateral := slices.ContainsFunc(j.filters, func(filter joinFilter) bool {
+		return filter.columns.Intersects(target.outputs) && filter.columns.Intersects(lateralOutputs)
 	})
+	if !isJoinedToLateral && len(j.listFilters(target, partialJoin{filters: j.filters})) > 0 {
+		return nil
+	}
+	return target
+}
+
+// defersTarget reports whether start has at most one row of deferredTarget.
+func (j *joinPlanner) defersTarget(start partialJoin) bool {
+	return j.deferredTarget == nil || start.rowCount <= 1 || slices.Contains(start.remaining, j.deferredTarget)
 }

@@ -29,11 +29,13 @@ type planner struct {
 	joinedTables map[*plan.CommonTable]bool
 	// guardedSources has the locked tables for which plan.LockRows.RefusesWrittenRows is set.
 	guardedSources map[*plan.Source]bool
+	// guardedTargets has the targets of the UPDATE and DELETE statements that have such a table.
+	guardedTargets map[*plan.Source]bool
 }
 
 func newPlanner(b *binder.Binder) *planner {
 	return &planner{Binder: b, indexes: map[*plan.Source][]*boundIndex{}, groupKeys: map[*plan.Query][]plan.Projection{},
-		joinedTables: map[*plan.CommonTable]bool{}, guardedSources: map[*plan.Source]bool{}}
+		joinedTables: map[*plan.CommonTable]bool{}, guardedSources: map[*plan.Source]bool{}, guardedTargets: map[*plan.Source]bool{}}
 }
 
 // swapKeepsWrittenRows sets keepsWrittenRows, and returns its previous value.
