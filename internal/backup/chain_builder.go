@@ -18,6 +18,8 @@ type chainBuilder struct {
 	changes  []message.Extent
 	// next is the first extent after the target, or nil.
 	next *message.Extent
+	// recoveries are the forced recoveries of the cluster.
+	recoveries []RangeRecovery
 }
 
 func (b *chainBuilder) addExtent(added message.Extent) {
@@ -62,10 +64,36 @@ func (b *chainBuilder) buildChain() ([]message.Extent, error) {
 			return nil, fmt.Errorf("%w: choose a time before %s", kv.ErrHistoryGap, formatTime(extent.FirstTime))
 		}
 	}
-	if b.next != nil && b.next.From > cursor {
+	// resumeVersion exceeds cursor if the chain has lost commits. The recovered history then continues from it.
+	resumeVersion := cursor
+	for _, extent := range b.changes {
+		// Such an image ends a gap around the target, of which the chain fills only the start.
+		if extent.IsBase && cursor < min(extent.To, b.target.version) && (b.next == nil || b.next.From > cursor) {
+			if endTime := b.findChainEndTime(extent, cursor); b.target.time >= endTime {
+				return nil, fmt.Errorf("%w: choose a time before %s", kv.ErrHistoryGap, formatTime(endTime))
+			}
+			resumeVersion = max(resumeVersion, extent.To)
+		}
+	}
+	if b.next != nil && b.next.From > cursor && (resumeVersion == cursor || b.next.From < resumeVersion) {
 		return nil, fmt.Errorf("%w: the backup lacks changes before %s", kv.ErrBeforeHistory, formatTime(b.next.FirstTime))
 	} else if !b.hasImage {
 		return nil, kv.ErrBeforeHistory
 	}
 	return chain, nil
+}
+
+// findChainEndTime returns the time of the first forced recovery above cursor in the gap that image ends. The chain to cursor holds the
+// uploaded commits that it has lost, and serves any earlier time. Without such a recovery, the result is the start of the gap.
+func (b *chainBuilder) findChainEndTime(image message.Extent, cursor kv.Version) int64 {
+	var times []int64
+	for _, recovery := range b.recoveries {
+		if cursor < recovery.Version && recovery.Version <= image.To && image.FirstTime <= recovery.Time {
+			times = append(times, recovery.Time)
+		}
+	}
+	if len(times) == 0 {
+		return image.FirstTime
+	}
+	return slices.Min(times)
 }

@@ -115,7 +115,7 @@ func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 	return errors.Join(append(failures.causes, err)...)
 }
 
-// collectionFailures holds what one collection skips. An index may refer to those objects, so they stay, with their reviews.
+// collectionFailures holds what one collection skips. An index or a Recovery may need those objects, so they stay, with their reviews.
 type collectionFailures struct {
 	mutex  sync.Mutex
 	causes []error
@@ -172,6 +172,9 @@ func (c *Collector) listDueReviews(ctx context.Context, shard uint32) (archives 
 type examinedExtent struct {
 	entry
 	isNeeded bool
+	// fillsGap is set if the extent lies in a gap of the index that ends in the restore window. It may hold commits that a forced
+	// recovery has lost, which a Recovery can return.
+	fillsGap bool
 	// copied is set once the new archive has the extent.
 	copied *entry
 }
@@ -198,6 +201,9 @@ func (c *Collector) compactFirstObjects(ctx context.Context, objects []storedObj
 		return nil, err
 	}
 	for id, extents := range byObject {
+		if slices.ContainsFunc(extents, func(extent *examinedExtent) bool { return extent.fillsGap }) {
+			failures.keptObjectNames[formatObjectName(id)] = true
+		}
 		if failures.keptObjectNames[formatObjectName(id)] || id.IsArchive && isMostlyNeeded(extents) {
 			delete(byObject, id)
 		}
@@ -254,10 +260,26 @@ func (c *Collector) markNeededExtents(ctx context.Context, database databaseKey,
 		maxFrom, byLocation[extent.Extent] = max(maxFrom, extent.From), extent
 	}
 	remaining, err := c.config.pruneIndex(ctx, database, maxFrom)
+	if err != nil {
+		return err
+	}
+	isRepaired, err := c.config.repairIndex(ctx, database, remaining, extents)
+	if err == nil && isRepaired {
+		remaining, err = c.config.pruneIndex(ctx, database, maxFrom)
+	}
+	if err != nil || len(remaining) == 0 {
+		return err
+	}
 	for _, indexed := range remaining {
 		if extent := byLocation[indexed]; extent != nil {
 			extent.isNeeded = true
 		}
+	}
+	gaps, err := c.config.listRecentGaps(ctx, remaining, maxFrom)
+	for _, extent := range extents {
+		extent.fillsGap = !extent.isNeeded && !extent.IsImported() && slices.ContainsFunc(gaps, func(gap message.Extent) bool {
+			return gap.From <= extent.From && extent.To < gap.To
+		})
 	}
 	return err
 }
@@ -315,15 +337,12 @@ func (c *Collector) copyExtents(ctx context.Context, extents []*examinedExtent, 
 }
 
 func (c *Collector) recordCopies(ctx context.Context, database databaseKey, extents []*examinedExtent) error {
-	extents = slices.DeleteFunc(slices.Clone(extents), func(extent *examinedExtent) bool { return extent.copied == nil })
-	for moved := range slices.Chunk(extents, maxUpdatedExtentCount) {
-		update := &message.UpdateExtents{DatabaseID: database.id}
-		for _, extent := range moved {
-			update.Originals, update.Copies = append(update.Originals, extent.Extent), append(update.Copies, extent.copied.Extent)
-		}
-		if err := c.config.Client.OpenChangeLog(database.name).UpdateExtents(ctx, update); err != nil {
-			return err
+	var originals []message.Extent
+	copies := map[message.Extent]message.Extent{}
+	for _, extent := range extents {
+		if extent.copied != nil {
+			originals, copies[extent.Extent] = append(originals, extent.Extent), extent.copied.Extent
 		}
 	}
-	return nil
+	return c.config.replaceExtents(ctx, database, originals, copies)
 }

@@ -55,3 +55,24 @@ func (s *Store) checkNoLostCommits(ctx context.Context, last, next message.Exten
 	}
 	return nil
 }
+
+// listRecentGaps returns the images of index, which is not empty, that end a gap in the restore window. If the store has an extent that
+// starts at maxFrom beyond index, it adds the version interval of the image that each forced recovery in the window may yet cause.
+func (c *Config) listRecentGaps(ctx context.Context, index []message.Extent, maxFrom kv.Version) (gaps []message.Extent, _ error) {
+	windowStart, cursor := c.getWindowStart(), index[len(index)-1].To
+	for _, extent := range index {
+		if extent.IsBase && extent.FirstTime < extent.LastTime && extent.LastTime > windowStart {
+			gaps = append(gaps, extent)
+		}
+	}
+	if maxFrom < cursor {
+		return gaps, nil
+	}
+	recoveries, err := c.Store.ListRangeRecoveries(ctx)
+	for _, recovery := range recoveries {
+		if recovery.Time > windowStart {
+			gaps = append(gaps, message.Extent{From: cursor, To: recovery.Version})
+		}
+	}
+	return gaps, err
+}

@@ -258,7 +258,7 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 		return nil, err
 	}
 	return func(yield func([]kv.Pair, error) bool) {
-		for pairs, err := range r.config.Store.replayChain(ctx, chain, target) {
+		for pairs, err := range r.replayChainOrCopies(ctx, database, chain, target) {
 			if isMissingObject(err) && r.isChainLost(ctx, database, target, chain) {
 				err = fmt.Errorf("%w; docs/backup.md says whether and how the history of a former store can be copied: %w", kv.ErrHistoryMissing, err)
 			} else if err != nil {
@@ -269,6 +269,29 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 			}
 		}
 	}, nil
+}
+
+// replayChainOrCopies repeats a replay with the result of Store.relocateChain, if an object is missing before its first rows.
+func (r *Reader) replayChainOrCopies(ctx context.Context, database databaseKey, chain []message.Extent, target position) kv.State {
+	return func(yield func([]kv.Pair, error) bool) {
+		store, hasRows := r.config.Store, false
+		for pairs, err := range store.replayChain(ctx, chain, target) {
+			if isMissingObject(err) && !hasRows {
+				relocated, searchError := store.relocateChain(ctx, database, chain)
+				if relocated != nil {
+					store.replayChain(ctx, relocated, target)(yield)
+					return
+				} else if searchError != nil {
+					// This hides an archive that a collection has just deleted from isMissingObject, since its copy may exist.
+					err = errors.New(searchError.Error())
+				}
+			}
+			if !yield(pairs, err) {
+				return
+			}
+			hasRows = true
+		}
+	}
 }
 
 // isChainLost follows a missing object of chain. It rules out a compaction, and a store that is not the cluster's.

@@ -258,6 +258,10 @@ func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, rep
 	if err != nil {
 		return nil, err
 	}
+	recoveries, err := r.Source.ListRangeRecoveries(ctx)
+	if err != nil {
+		return nil, err
+	}
 	finder := rollbackFinder{storeChange: storeChange{identityTime: identityTime}}
 	report.CorruptObjects, err = r.Source.visitEntries(ctx, objects, func(listed entry) {
 		lastChangeTime = max(lastChangeTime, listed.LastTime)
@@ -274,6 +278,7 @@ func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, rep
 	}
 	report.LastChangeTime, databases = time.UnixMicro(lastChangeTime).UTC(), make(map[string]*storedDatabase, len(byKey))
 	for key, database := range byKey {
+		database.recoveries = recoveries
 		// A later database of the name proves a deletion, even without its tombstone.
 		if other := databases[key.name]; other == nil || other.precedes(database) {
 			databases[key.name] = database
