@@ -110,6 +110,8 @@ func (f *fixture) GetUploadCapacity() int {
 	return f.uploader.Load().GetUploadCapacity()
 }
 
+func (f *fixture) IsOtherStore(storeID uint64) bool { return f.uploader.Load().IsOtherStore(storeID) }
+
 func (f *fixture) ObserveDeletion(name string, id kv.Version) {
 	f.uploader.Load().ObserveDeletion(name, id)
 }

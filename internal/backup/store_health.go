@@ -111,6 +111,12 @@ func (u *Uploader) GetUploadCapacity() int {
 	return int(u.uploadCapacity.Load())
 }
 
+// IsOtherStore is false until the store has answered.
+func (u *Uploader) IsOtherStore(storeID uint64) bool {
+	ids := u.identity.lastIDs.Load()
+	return ids != nil && !slices.Contains(*ids, storeID)
+}
+
 func (u *Uploader) measureCapacity(object *objectWriter) {
 	capacity := int64(float64(object.size) * maxUploadDuration.Seconds() / max(object.duration, time.Millisecond).Seconds())
 	if object.size >= minMeasuredSize || object.size >= minBoundingSize && capacity > u.uploadCapacity.Load() {

@@ -14,7 +14,7 @@ Rejected without a trial: holding small upgraded databases from a lag of 8.5 s t
 **Cost.** A large clone takes longer by its upload. Each upgraded database's first commits wait for its image and for those ahead of it, for up to 2 minutes, and not for a store that is failing.
 Two numbers are added to the usage record while there is an excess.
 
-**Not covered.** The first image in another or an emptied store. Changes within the capacity, whose upload a new leader starts again. An upgraded database's commit whose wait is canceled.
+**Not covered.** Changes within the capacity, whose upload a new leader starts again. An upgraded database's commit whose wait is canceled.
 
 **Tests.** `TestBaseImageOfALoadIsAnExcess`, `TestNextLeadershipHoldsCommitsBehindAnExcess`, `TestFirstCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload`. In test/bugs/backup: commit_behind_clone_image_is_late,
 commit_after_leader_change_is_late and commit_behind_upgrade_images_is_late. `TestCommitsWaitForTheImageOfAChainOfFormat2` had required that the first commit does not wait; it now requires that of an advisory lock.
@@ -24,4 +24,4 @@ lost an update of 11 s earlier. The reply to a resent commit that had already su
 `TestResentCommitOfAChainOfFormat2IsAcknowledgedAfterItsUpload`.
 
 Later fixes cover [cancellations](foreign-cancellation-ends-upload-wait.md), [a stalled store](commit-waits-for-stalled-store.md), [settings and sequences](settings-precede-upgrade-image.md),
-and [a series of clones](small-clones-outrun-the-backup.md).
+[a series of clones](small-clones-outrun-the-backup.md), and [another store](commits-precede-image-in-another-store.md).

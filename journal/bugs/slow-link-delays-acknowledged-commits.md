@@ -30,11 +30,13 @@ measured upload looks the same to the node. Only acknowledging every commit afte
 
 ## Open
 
-These cases in test/bugs/backup are expected failures. Their remedies were rejected without a trial.
+These cases in test/bugs/backup are expected failures. Two remedies were built, and measured in three alternating runs on a busy machine. Each passed one run of its cases, and was removed.
 
-| Case | Remedy and its cost |
-| --- | --- |
-| commit_after_link_slows_is_late, commit_below_minimum_link_rate_is_late, commit_with_repeated_upload_is_late | Every commit would wait for its upload. |
-| commits_of_many_databases_exceed_link | A capacity that databases share would stall a database's writers for its neighbors' uploads, and nodes do not know that they share a link. |
-| commit_behind_validation_is_late | Every long validation would stop its database's writers from its start. |
-| commit_behind_image_of_new_store_is_late | A change of the store would stop the writers of every database until its image is uploaded. |
+**Acknowledging every commit after its upload** covers commit_after_link_slows_is_late, commit_below_minimum_link_rate_is_late, commit_with_repeated_upload_is_late and commits_of_many_databases_exceed_link.
+With MinIO on the same machine, one client's median commit took 26 to 31 ms in place of 2.3 to 4.3 ms. Each commit made an object: 271 to 358 in 10 s, in place of 2 or 3.
+Every writer would also stall for up to 5 s at the start of each outage, against the promise that an unreachable store stops no commit. No narrower wait covers these cases: at the acknowledgment,
+a node knows neither the link's later rate, nor the next moves of the leadership, nor what other nodes send over the same link.
+
+**Holding commits while a two-phase commit has a version and no decision** covers commit_behind_validation_is_late. 32 clients then inserted 44, 121 and 248 rows per second into a split database,
+in place of 204, 386 and 509. A long validation would also [stop its database's writers](long-validation-holds-the-latch.md) from its start. A wait that starts later leaves the commits before it late,
+and the leader does not know a validation's duration when it issues the version.

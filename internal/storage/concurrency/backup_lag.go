@@ -62,14 +62,17 @@ func (a *attempt) countLoggedChangeLocked(pending *proposal, change *message.Cha
 }
 
 // needsUploadLocked reports whether pending is a change that only a base image can bring to the store. The delay of that is
-// unknown, since all databases of storage format 2 need one at about the same time.
+// unknown, since all databases need one at about the same time.
 func (a *attempt) needsUploadLocked(pending *proposal) bool {
 	return a.view.needsImageLocked() && (pending.changesHeader || pending.isLogged || pending.decision != nil && (!pending.isOnePhase || hasRestoredWrite(pending.mutations)))
 }
 
-// needsImageLocked reports whether the database's changes wait for the base image that replaces a chain of storage format 2.
+// needsImageLocked reports whether the database's changes wait for the base image that replaces a chain of storage format 2,
+// or one in a former store.
 func (v *view) needsImageLocked() bool {
-	return v.backup.ReplayCost >= message.UntrustedReplayCost && !v.backup.HasGap
+	listener := v.leader.server.config.Backup
+	isInFormerStore := v.backup.StoreID != 0 && listener != nil && listener.IsOtherStore(v.backup.StoreID)
+	return (isInFormerStore || v.backup.ReplayCost >= message.UntrustedReplayCost) && !v.backup.HasGap
 }
 
 // hasRestoredWrite ignores advisory locks. Their holders must renew their leases, and no restore needs those records.

@@ -29,6 +29,8 @@ type BackupListener interface {
 	ExpediteUpload(name string, pendingTime int64) bool
 	// GetUploadCapacity returns the unsaved bytes of a database that are expected to reach the store in time, or zero if that is unknown.
 	GetUploadCapacity() int
+	// IsOtherStore reports whether the node's backup store is known not to have the identity storeID.
+	IsOtherStore(storeID uint64) bool
 	// ObserveDeletion reports an applied deletion.
 	ObserveDeletion(name string, databaseID kv.Version)
 }

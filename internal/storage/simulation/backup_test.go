@@ -27,6 +27,8 @@ func (backupListener) ExpediteUpload(string, int64) bool { return false }
 
 func (backupListener) GetUploadCapacity() int { return 0 }
 
+func (backupListener) IsOtherStore(uint64) bool { return false }
+
 func (backupListener) ObserveDeletion(string, kv.Version) {}
 
 func (c *transactionCluster) openBackupStore() (makeConfig func(*kvclient.Client) backup.Config) {
