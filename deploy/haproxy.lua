@@ -6,17 +6,31 @@ local FAILURE_TIMEOUT_MILLISECONDS = 12000
 -- Half the interval of the checks, so that each passed check is seen.
 local POLL_INTERVAL_MILLISECONDS = 500
 
+-- The nodes that are down, but have answered their last check with an HTTP status.
+local responding_names = {}
+
+-- If no node is healthy, one of those gives the client the SQLSTATE of the failure.
+core.register_fetches("choose_responding_server", function()
+    local names = responding_names
+    return #names > 0 and names[math.random(#names)] or ""
+end)
+
 core.register_task(function()
     local failure_durations = {}
     while true do
         core.msleep(POLL_INTERVAL_MILLISECONDS)
-        local server_count, up_count = 0, 0
+        local server_count, up_count, names = 0, 0, {}
         for name, server in pairs(core.backends.http.servers) do
             -- The status is "DOWN 1/2" after one passed check, and "UP 1/2" after one failed check.
-            local status = server:get_stats().status
+            local statistics = server:get_stats()
+            local status = statistics.status
+            if status:find("^DOWN") and statistics.check_code then
+                table.insert(names, name)
+            end
             server_count, up_count = server_count + 1, up_count + (status == "UP" and 1 or 0)
             failure_durations[name] = status == "DOWN" and (failure_durations[name] or 0) + POLL_INTERVAL_MILLISECONDS or nil
         end
+        responding_names = names
         -- If most nodes fail, the cause is load or storage, which reconnecting does not help.
         if 2 * up_count < server_count then
             failure_durations = {}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
@@ -156,4 +157,28 @@ func TestLoadBalancerKeepsDatabasesOnFewNodes(t *testing.T) {
 		}
 	}
 	harness.WaitUntil(t, "other nodes serve the database", func() bool { return queryOverTCP() == nil && queryOverHTTP() == nil })
+}
+
+func TestLoadBalancerReturnsErrorsIfNoNodeIsHealthy(t *testing.T) {
+	cluster := startBalancedCluster(t)
+	created, err := cluster.admin.CreateDatabase(t.Context(), "app", adminapi.DatabaseSettings{Budget: harness.LargeBudget})
+	require.NoError(t, err)
+	config, err := pgconn.ParseConfig(created.ConnectionURI)
+	require.NoError(t, err)
+	cluster.StorageNodes[0].Kill()
+	for _, node := range cluster.QueryNodes {
+		harness.WaitUntil(t, "the health check fails", func() bool {
+			response, err := cluster.httpBalancer.Client.Get(node.HTTPURL + "/healthz")
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusServiceUnavailable
+		})
+	}
+	time.Sleep(3 * time.Second) // HAProxy fails two checks, one second apart.
+	harness.WaitUntil(t, "a query node answers over HTTP", func() bool {
+		_, err := cluster.httpBalancer.Post(t.Context(), &pgconn.Config{}, nil)
+		return client.GetSQLState(err) != ""
+	})
+	harness.WaitUntil(t, "a login gets 57P03", func() bool {
+		_, err := pgconn.ConnectConfig(t.Context(), config)
+		return client.GetSQLState(err) == "57P03"
+	})
 }
