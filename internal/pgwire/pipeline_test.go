@@ -97,6 +97,42 @@ func TestDescribedProcedureCanCommit(t *testing.T) {
 	client.exchange(slices.Concat(call[1:], flushRequest, syncRequest), "2 C:CALL Z:I")
 }
 
+func TestDiscardAllCommitsBeforeSync(t *testing.T) {
+	client, _ := openItems(t)
+	discard, failure := makeStatement("DISCARD ALL"), makeStatement("INSERT INTO item VALUES (1)")
+	for expected, prefix := range map[string]messages{"": nil, "1 2 C:DISCARD_ALL ": discard, "1 2 I ": makeStatement("")} {
+		client.exchange(makeQuery("SET app.user_id = 7; CREATE TEMP TABLE draft ()"), "C:SET C:CREATE_TABLE Z:I")
+		client.exchange(slices.Concat(prefix, discard, makeStatement("INSERT INTO item VALUES (2)"), failure, syncRequest),
+			expected+"1 2 C:DISCARD_ALL 1 2 C:INSERT_0_1 1 2 E:23505 Z:I")
+		client.exchange(makeQuery("SHOW app.user_id; TABLE draft"), "T D: C:SHOW E:42P01 Z:I")
+	}
+	client.exchange(slices.Concat(makeStatement("INSERT INTO item VALUES (2)"), discard, syncRequest), "1 2 C:INSERT_0_1 1 2 E:25001 Z:I")
+	client.exchange(makeQuery("SELECT count(*) FROM item"), "T D:1 C:SELECT_1 Z:I")
+}
+
+func TestPipelineOfCallsCanCommit(t *testing.T) {
+	client, other := openItems(t)
+	other.Run(`CREATE PROCEDURE add(id int) LANGUAGE plpgsql AS 'BEGIN INSERT INTO item VALUES (id); COMMIT; INSERT INTO item VALUES (id + 1); END'`)
+	first, second, insert := makeStatement("CALL add(10)"), makeStatement("CALL add(20)"), makeStatement("INSERT INTO item VALUES (2)")
+	openCursor := messages{&pgproto3.Parse{Query: "SELECT id FROM item"}, &pgproto3.Bind{DestinationPortal: "read"}}
+	for _, testCase := range []struct {
+		requests                     messages
+		expectedReplies, expectedIDs string
+	}{
+		{slices.Concat(first, second), "1 2 C:CALL 1 2 C:CALL", "{1,10,11,20,21}"},
+		{slices.Concat(first, flushRequest, second, first), "1 2 C:CALL 1 2 C:CALL 1 2 E:23505", "{1,10,11,20}"},
+		{slices.Concat(first, makeStatement("DO 'BEGIN ROLLBACK; END'"), second), "1 2 C:CALL 1 2 C:DO 1 2 C:CALL", "{1,10,20,21}"},
+		// A routine ends no transaction that has another kind of statement.
+		{slices.Concat(insert, second), "1 2 C:INSERT_0_1 1 2 E:2D000", "{1}"},
+		{slices.Concat(first, insert, second), "1 2 C:CALL 1 2 C:INSERT_0_1 1 2 E:2D000", "{1,10}"},
+		{slices.Concat(first, openCursor, second), "1 2 C:CALL 1 2 1 2 E:2D000", "{1,10}"},
+	} {
+		client.exchange(slices.Concat(testCase.requests, syncRequest), testCase.expectedReplies+" Z:I")
+		require.Equal(t, testCase.expectedIDs, other.Run("SELECT array_agg(id ORDER BY id) FROM item"))
+		other.Run("DELETE FROM item WHERE id > 1")
+	}
+}
+
 func TestRowLimitWritesEveryRow(t *testing.T) {
 	client, other := openItems(t)
 	insert := makeStatement("INSERT INTO item SELECT generate_series(2, 4) RETURNING id")

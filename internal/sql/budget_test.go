@@ -133,6 +133,17 @@ func TestExpensiveUnlockQueryIsThrottled(t *testing.T) {
 	}
 }
 
+func TestPoolResetIsNeverThrottled(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabaseWithBudget("app", admission.Budget{RUPerSecond: 1, BurstRU: 1000, MaxStorageSize: 1 << 30})
+	connection := sqltest.Connect(t, url)
+	require.Equal(t, "53400", connection.TryRun("SELECT count(*) FROM generate_series(1, 100000000)"))
+	// The first text is asyncpg's.
+	for _, text := range []string{"SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;", "RESET ROLE", "UNLISTEN jobs", "DISCARD ALL"} {
+		assert.Empty(t, connection.TryRun(text), text)
+	}
+	require.Equal(t, "53400", connection.TryRun("RESET ALL; UNLISTEN *; SELECT count(*) FROM pg_class"))
+}
+
 func TestEmptyQueriesAreNeverThrottled(t *testing.T) {
 	url := sqltest.StartNode(t).CreateDatabaseWithBudget("app", admission.Budget{RUPerSecond: 1, BurstRU: 1000, MaxStorageSize: 1 << 30})
 	connection := sqltest.Connect(t, url)

@@ -186,7 +186,7 @@ func (e *Executor) admitStatement(source *compiler.Statement) error {
 		return e.Runner.CheckNotFailed()
 	}
 	// Pools leak the connection of a BEGIN that fails, and reuse one that has failed to release its locks.
-	if err := e.Runner.CheckUsable(); err != nil || source.IsBegin() || source.IsUnlock() || source.Node.GetDiscardStmt() != nil {
+	if err := e.Runner.CheckUsable(); err != nil || source.IsBegin() || source.IsUnlock() || source.ResetsSession() {
 		return err
 	}
 	if err := e.connection.CheckBudget(); err != nil {
@@ -216,6 +216,7 @@ func (e *Executor) startPortal(p *portal.Portal) error {
 		}
 	}
 	p.IsStarted = true
+	e.Runner.RecordPortalStart(p.Statement)
 	if p.Statement.Command == "" {
 		if err := e.environment.RequireLogin(); err != nil {
 			return err

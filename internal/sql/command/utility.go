@@ -225,6 +225,8 @@ func (e *Executor) executeDiscard(target pg.DiscardMode) (tag string, err error)
 	if isAll {
 		if err := e.forbidBlock("DISCARD ALL"); err != nil {
 			return "", err
+		} else if !e.Runner.IsFirstStatement() {
+			return "", sqlstate.Errorf(sqlstate.ActiveSQLTransaction, "DISCARD ALL cannot be executed within a pipeline")
 		}
 	}
 	if isAll || target == pg.DiscardMode_DISCARD_TEMP {

@@ -11,7 +11,9 @@ import (
 const maxExemptLength, maxExemptTokenCount = 64 << 10, 128
 
 var (
-	exemptCommands  = []string{"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release", "close", "deallocate", "discard"}
+	exemptCommands = []string{
+		"begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release", "close", "deallocate", "discard", "reset", "unlisten",
+	}
 	unlockFunctions = []string{"pg_advisory_unlock", "pg_advisory_unlock_shared", "pg_advisory_unlock_all"}
 	// unlockWords are the other words of an unlock query, whose cost is linear in its length.
 	unlockWords = []string{"pg_catalog", "hashtext", "hashtextextended", "cast", "as", "int", "integer", "bigint", "int4", "int8", "text"}

@@ -82,6 +82,18 @@ func (s *Statement) ClosesCursorOrPrepared() bool {
 	return s.Node.GetClosePortalStmt() != nil || s.Node.GetDeallocateStmt() != nil
 }
 
+// ResetsSession reports whether s is CLOSE, DEALLOCATE, DISCARD, RESET or UNLISTEN, with which pools prepare a connection for reuse.
+func (s *Statement) ResetsSession() bool {
+	kind := s.Node.GetVariableSetStmt().GetKind()
+	return s.ClosesCursorOrPrepared() || s.Node.GetDiscardStmt() != nil || s.Node.GetUnlistenStmt() != nil ||
+		kind == pg.VariableSetKind_VAR_RESET || kind == pg.VariableSetKind_VAR_RESET_ALL
+}
+
+// IsDiscardAll reports whether s is DISCARD ALL, which is a transaction of its own, also in a pipeline.
+func (s *Statement) IsDiscardAll() bool {
+	return s.Node.GetDiscardStmt().GetTarget() == pg.DiscardMode_DISCARD_ALL
+}
+
 // IsUnlock is Query.IsUnlock.
 func (s *Statement) IsUnlock() bool { return s.Query != nil && s.Query.IsUnlock }
 

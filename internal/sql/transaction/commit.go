@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/ddl"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -142,10 +143,18 @@ func (r *Runner) commitStorageTransaction(hasDeferredWork bool) (kv.Version, err
 	}
 }
 
+// RecordPortalStart precedes the start of each portal of source.
+func (r *Runner) RecordPortalStart(source *compiler.Statement) {
+	if source.Command != "CALL" && source.Node.GetDoStmt() == nil {
+		r.transaction.continuesRoutine = false
+	}
+}
+
 // EndRoutineTransaction executes COMMIT or ROLLBACK in a procedure or a DO block, and starts the next transaction. The
-// client's statement cannot be executed again afterwards.
+// client's statement cannot be executed again afterwards. It never divides a pipeline that has been one transaction so far.
 func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
-	if r.transaction.isBlock || r.scope != ScopeStatement || !r.unit.isWholeTransaction || r.RetainsPortals() {
+	isAlone := r.unit.isWholeTransaction && !r.RetainsPortals()
+	if r.IsInAnyBlock() || !isAlone && !r.transaction.continuesRoutine {
 		return sqlstate.Errorf(sqlstate.InvalidTransactionTermination, "invalid transaction termination")
 	}
 	err := r.RecordEffect(EffectUnrepeatable)
@@ -161,7 +170,7 @@ func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
 	if !isChained {
 		r.transaction.isReadOnly = r.isReadOnlyByDefault()
 	}
-	r.unit.isFinal, r.transaction.isCommitting = true, false
+	r.unit.isFinal, r.transaction.isCommitting, r.transaction.continuesRoutine = true, false, true
 	r.environment.TransactionTime = types.TimestampFromTime(time.Now())
 	r.environment.TransactionID = 0
 	// Nothing can be executed again, so the routine's reads must keep their locks until it writes.

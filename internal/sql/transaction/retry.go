@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
+	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -71,6 +72,9 @@ func (r *Runner) runPlanning(action func() error) error {
 // StartStatement precedes RunPortal, and the action that resumes a portal.
 func (r *Runner) StartStatement(p *portal.Portal, now time.Time) {
 	r.startTransaction(now)
+	if p.Statement != compiler.EmptyStatement {
+		r.transaction.statementCount++
+	}
 	r.environment.StatementTime = types.TimestampFromTime(now)
 	r.transaction.isEnding = p.Statement.EndsBlock()
 	if r.transaction.isBlock && p.Statement.IsCommit() {

@@ -173,6 +173,10 @@ type transaction struct {
 	commitError error
 	// hasQueried is set once a statement that can use the database has run.
 	hasQueried bool
+	// statementCount counts the client's Execute messages and simple statements, other than empty ones.
+	statementCount int
+	// continuesRoutine is set from a routine's COMMIT or ROLLBACK until a statement other than CALL or DO starts.
+	continuesRoutine bool
 	// isInteractive is set once the transaction is known to outlast its first unit.
 	isInteractive bool
 	// isSnapshotOnly is set if the transaction has been read-only since its first query, and stays so.
@@ -252,6 +256,9 @@ func (r *Runner) GetStage() admission.Stage {
 func (r *Runner) IsNewWork() bool {
 	return !r.transaction.hasQueried && !r.unit.isRestarted && r.execution == executingForClient
 }
+
+// IsFirstStatement reports whether no statement of the transaction precedes the running one.
+func (r *Runner) IsFirstStatement() bool { return r.transaction.statementCount <= 1 }
 
 // SetScope tells how the statements that follow have arrived.
 func (r *Runner) SetScope(scope Scope) { r.scope = scope }

@@ -202,7 +202,7 @@ func (r *Runner) HasPostponedCheck() bool { return r.unit.hasPostponedCheck }
 // transaction.
 func (r *Runner) FinishStatement(p *portal.Portal, isLast bool) (err error) {
 	t := &r.transaction
-	commits := isLast && t.isStarted && !t.isBlock
+	commits := (isLast || p.Statement.IsDiscardAll()) && t.isStarted && !t.isBlock
 	switch {
 	case !t.hasQueried || !r.unit.isOpen || p.Statement.Node.GetTransactionStmt() != nil:
 	case p.HasWrites() && commits: // The commit verifies everything.
@@ -213,7 +213,7 @@ func (r *Runner) FinishStatement(p *portal.Portal, isLast bool) (err error) {
 	default:
 		err = r.Check()
 	}
-	if p.Statement.IsUnlock() && !p.Compiled.CallsUserFunctions && r.IsRefusalHarmless(err) {
+	if (p.Statement.ResetsSession() || p.Statement.IsUnlock() && !p.Compiled.CallsUserFunctions) && r.IsRefusalHarmless(err) {
 		err = nil
 	}
 	if err == nil && commits {
