@@ -9,11 +9,14 @@
 **Fix.** It computes and buffers each row at its first fetch, and the remaining rows of a `FOR` loop's cursor when the routine ends a transaction. It still moves backward. An error in a later row now comes from that fetch, `COMMIT` or `ROLLBACK`.
 
 **Regression,** from an independent tester (a model). The first version completed every open cursor, so an unclosed one could fail the `COMMIT`, for example after a drop of its sequence.
-As in PostgreSQL, the end of the transaction now closes a volatile or locking cursor of `OPEN`. Any other cursor has all its rows, and stays usable for the routines written on b8828e1. `OPEN` can reuse its name, which gave `42P03`.
+As in PostgreSQL, the end of the transaction now closes every cursor of `OPEN`.
 
-**Cost.** A routine that fetches from a volatile or locking cursor of `OPEN` after a `COMMIT` gets PostgreSQL's `34000`.
+**Failed attempt.** Cursors that store all their rows at first stayed usable, for the routines written on b8828e1. An independent tester (a model) of the clients showed that a loop which leaves one open
+before each `COMMIT` then got `54000` after 1,000 iterations, and that such a cursor returned rolled-back rows.
+
+**Cost.** A routine that fetches from a cursor of `OPEN` after a `COMMIT` gets PostgreSQL's `34000`.
 
 **Open.** At `COMMIT`, PostgreSQL computes a loop's cursor again from its first row if its plan can scan backward (test/bugs/sql/routine_cursor_is_not_recomputed_at_commit).
 That was not copied: it depends on the plan, and would repeat the writes of existing routines.
 
-**Tests.** `TestSQL/plpgsql/lazy_cursors` and `cursors_at_commit`, test/bugs/sql/routine_cursor_calls_functions_at_open and routine_commit_runs_abandoned_cursor.
+**Tests.** `TestSQL/plpgsql/lazy_cursors` and `cursors_at_commit`, test/bugs/sql/routine_cursor_calls_functions_at_open, routine_commit_runs_abandoned_cursor and routine_commit_keeps_unclosed_cursors.

@@ -241,9 +241,6 @@ func (h *host) addRoutineCursor(name string, columns []plan.Column, execution po
 		err = prepare(cursor)
 	}
 	if err == nil {
-		if previous := h.Portals.GetPortal(name); previous != nil && previous.IsReplaceable {
-			h.Portals.ClosePortal(name)
-		}
 		err = h.Portals.AddPortal(name, cursor)
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -116,7 +117,7 @@ func formatSettingValue(clause *pg.VariableSetStmt) string {
 	return strings.Join(items, ", ")
 }
 
-// checkFunctionBody reports the syntax errors of a function's body, unless check_function_bodies is off.
+// checkFunctionBody reports the errors of a function's body under the search_path of its calls, unless check_function_bodies is off.
 func (e *executor) checkFunctionBody(function *catalog.Function) error {
 	if function.ReturnType.Is(types.Trigger) {
 		if function.Language == catalog.LanguageSQL {
@@ -130,8 +131,17 @@ func (e *executor) checkFunctionBody(function *catalog.Function) error {
 	if setting, _ := e.Session.GetSetting("check_function_bodies"); setting == "off" && !function.HasStandardBody {
 		return nil
 	}
-	if _, err := settings.Defaults.WithAssignments(function.Settings); err != nil {
+	values, err := settings.Defaults.WithAssignments(function.Settings)
+	if err != nil {
 		return err
 	}
-	return plpgsql.CheckFunction(e.getPlanOptions(), function)
+	options := e.getPlanOptions()
+	setsSearchPath := slices.ContainsFunc(function.Settings, func(assignment string) bool { return strings.HasPrefix(assignment, "search_path=") })
+	if setsSearchPath && !function.HasStandardBody {
+		options.SearchPath = slices.Clone(values.SearchPath)
+		if index := slices.Index(options.SearchPath, "$user"); index >= 0 {
+			options.SearchPath[index] = e.Session.GetUserName()
+		}
+	}
+	return plpgsql.CheckFunction(options, function)
 }

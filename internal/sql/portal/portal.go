@@ -49,8 +49,6 @@ type Portal struct {
 	Binding
 	// IsHoldable is set for a cursor that outlives its transaction, and IsRoutineCursor for one that PL/pgSQL opened.
 	IsHoldable, IsRoutineCursor bool
-	// IsReplaceable is set for a routine's cursor that PostgreSQL would have closed, so that OPEN can reuse its name.
-	IsReplaceable bool
 	// IsNoScroll is set for a cursor that was declared NO SCROLL.
 	IsNoScroll bool
 	// CanSuspend is set, before the portal starts, if other statements can run before its last row.

@@ -339,12 +339,10 @@ func (r *Registry) ListCursors(isSelected func(*Portal) bool) (cursors []*Portal
 	return cursors
 }
 
-// ExpireRoutineCursors closes the cursors of routines that compute their rows on demand. Those that store all rows
-// stay usable, unlike in PostgreSQL, and become replaceable unless they are in loopCursors.
+// ExpireRoutineCursors closes the cursors of routines at the end of a transaction, except those in loopCursors that store all their rows.
 func (r *Registry) ExpireRoutineCursors(loopCursors []*Portal) {
 	r.closePortals(func(candidate *Portal) bool {
-		candidate.IsReplaceable = candidate.IsRoutineCursor && !slices.Contains(loopCursors, candidate)
-		return candidate.IsRoutineCursor && (candidate.Cursor != nil || candidate.IsMaterializedLazily())
+		return candidate.IsRoutineCursor && (candidate.Cursor != nil || candidate.IsMaterializedLazily() || !slices.Contains(loopCursors, candidate))
 	})
 }
 
