@@ -255,6 +255,10 @@ func (n *node) openServer(identity control.Identity) (err error) {
 		Engine: n.engine.DB, Clock: clock.System, Scheduler: admission.NewProcessScheduler(),
 		RowCacheSize: int(memory.rowCacheSize), ScanCacheSize: int(memory.scanCacheSize), RequestMemorySize: memory.requestMemorySize,
 		Client: n.client, Backup: n.prepareBackup(identity), Logger: n.logger, IsCongested: func() bool { return n.store.IsCongested() },
+		IsNodeLive: func(nodeID kv.NodeID) bool {
+			member, _ := n.gossip.GetView().FindMember(nodeID)
+			return member.IsLive
+		},
 	})
 	return err
 }

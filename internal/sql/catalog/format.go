@@ -66,6 +66,9 @@ func newObject(kind byte) Object {
 func (n *counters) code(c *coder) {
 	codeInteger(c, &n.nextOID, &n.nextIndexID)
 	c.codeFlags(&n.isPublicExplicit, &n.bindsByIdentity, &n.hasNoOrphanKeys)
+	if c.hasOptionalSuffix(n.recoveryIndexID != 0) {
+		codeInteger(c, &n.recoveryIndexID)
+	}
 }
 
 func (h *Header) code(c *coder) {

@@ -18,5 +18,17 @@ func SkipLostIndexIDs(record []byte) ([]byte, error) {
 		}
 	}
 	stored.nextIndexID += recoveryIndexIDGap
+	stored.recoveryIndexID = stored.nextIndexID
 	return []byte(encodeRecord(recordCounters, stored.code)), nil
+}
+
+// MayHaveLostColumns reports whether the rows of table can hold values under the column IDs that follow its last one.
+func (c *Catalog) MayHaveLostColumns(table *Table) bool {
+	return table.Primary != nil && table.Primary.ID < c.counters.recoveryIndexID
+}
+
+// GetSortOrderOffset returns the fraction of a step by which a new enum label precedes its regular sort order. Each recovery
+// raises it, because rows can hold the sort orders of lost labels. It is zero without a recovery, and always below 2^-12.
+func (c *Catalog) GetSortOrderOffset() float64 {
+	return float64(c.counters.recoveryIndexID/recoveryIndexIDGap) / (1 << 24)
 }

@@ -18,6 +18,9 @@ func (t *tableEditor) addColumn(command *pg.AlterTableCmd) error {
 	if err := checkColumnNameUnused(t.table, definition.Colname); err != nil {
 		return t.skipDuplicate(command.MissingOk, err)
 	}
+	if err := t.discardLostColumns(); err != nil {
+		return err
+	}
 	before := t.Catalog
 	constraints, err := t.defineColumn(definition)
 	if err != nil {
@@ -37,6 +40,17 @@ func (t *tableEditor) addColumn(command *pg.AlterTableCmd) error {
 		return err
 	}
 	return t.rewriteRowTypeUsers(before)
+}
+
+// discardLostColumns rewrites the rows if a forced recovery may have lost columns, whose IDs the next columns will have.
+func (t *tableEditor) discardLostColumns() error {
+	if !t.Catalog.MayHaveLostColumns(t.table) {
+		return nil
+	}
+	if err := t.save(); err != nil {
+		return err
+	}
+	return t.rebuild(t.getSaved(), nil)
 }
 
 // fillColumn gives existing rows the value of a column's default or generation expression. It rewrites them only if

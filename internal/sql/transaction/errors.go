@@ -58,12 +58,12 @@ func mayDependOnCatalog(err *sqlstate.Error) bool {
 	return false
 }
 
-// convertPanic passes on the limit error with which an output function, which cannot return one, panics.
+// convertPanic passes on the error with which an output function, which cannot return one, panics.
 func (r *Runner) convertPanic(cause any) error {
 	r.meter.Start(r.environment.StatementContext)
 	r.output.DiscardNotices()
-	if limitError, isLimit := cause.(*sqlstate.Error); isLimit {
-		return limitError
+	if outputError, isOutputError := cause.(*sqlstate.Error); isOutputError {
+		return outputError
 	}
 	r.database.Logger.Error("statement panicked", "cause", cause, "stack", string(debug.Stack()))
 	return sqlstate.Errorf(sqlstate.InternalError, "internal error: %v", cause)

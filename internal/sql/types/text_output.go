@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/types/datetime"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // The decimal digits that a float32 and a float64 always preserve.
@@ -97,10 +98,15 @@ func (t *Type) HasStableOutput() bool {
 	return t.HasStableInput() || t.Family == FamilyInterval
 }
 
+// getLabel panics with a *sqlstate.Error for a label that an outdated catalog lacks, or that a forced recovery has lost.
 func (t *Type) getLabel(d Datum) string {
-	index, _ := slices.BinarySearchFunc(t.Labels, d.GetFloat(), func(label EnumLabel, sortOrder float64) int {
+	index, isFound := slices.BinarySearchFunc(t.Labels, d.GetFloat(), func(label EnumLabel, sortOrder float64) int {
 		return cmp.Compare(label.SortOrder, sortOrder)
 	})
+	if !isFound {
+		panic(sqlstate.Errorf(sqlstate.InternalError, `a stored value of enum "%s" has no label`, t.Name).
+			WithHint("The recovery of a range can lose a label. Update the rows whose value is not in enum_range()."))
+	}
 	return t.Labels[index].Name
 }
 

@@ -46,6 +46,8 @@ type Config struct {
 	Backup BackupListener
 	// IsCongested, if set, reports whether an engine that this node replicates to is close to a write stall.
 	IsCongested func() bool
+	// IsNodeLive, if set, gives the failure detector's opinion of a storage node.
+	IsNodeLive func(kv.NodeID) bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Random defaults to rand.Uint64. It must be safe for concurrent use.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
@@ -19,6 +20,8 @@ const (
 	maxRunningTaskCount = 4
 	// maxWaitingTaskCount bounds the queued tasks of a node. The others wait in storage.
 	maxWaitingTaskCount = 1024
+	// failureDetectionVersions, 10 s of versions, outlasts the lag of Config.IsNodeLive.
+	failureDetectionVersions kv.Version = 10_000_000
 )
 
 // searchKind is a reason to look for a range's tasks. Searches of one kind are coalesced.
@@ -93,9 +96,10 @@ func (s *Server) addTask(home *view, task message.Task) {
 		return
 	}
 	home.tenant.mutex.Lock()
-	backup := home.backup
+	backup, header := home.backup, home.header
 	home.tenant.mutex.Unlock()
-	if s.awaitsUpload(&task, backup) || !s.tasks.add(slices.Concat(home.tenant.prefix, makeTaskSuffix(task.MakeKey())), task) {
+	isRetained := s.awaitsUpload(&task, backup) || s.awaitsHomeReplicas(home.leader, home.tenant.prefix, header, &task)
+	if isRetained || !s.tasks.add(slices.Concat(home.tenant.prefix, makeTaskSuffix(task.MakeKey())), task) {
 		s.scheduleSearch(home.leader, searchForRetries, taskRetryDelay)
 	}
 	s.startTasks()
@@ -125,9 +129,22 @@ func (s *Server) awaitsUpload(task *message.Task, backup message.BackupState) bo
 		backup.PendingVersion != 0 && backup.PendingVersion < task.Version
 }
 
+// awaitsHomeReplicas reports whether task reclaims rows outside home that a restore has replaced, and a replica of home may have
+// missed that restore. A forced recovery from it returns to those rows. The history retention outlasts the default time until such
+// a replica is replaced, and bounds the wait where no node can take it.
+func (s *Server) awaitsHomeReplicas(home *leader, databasePrefix []byte, header *kv.Header, task *message.Task) bool {
+	isReplaced := task.IsWholeIncarnation() && header != nil && header.GetCreationVersion() <= task.Incarnation && task.Incarnation < header.Incarnation
+	if s.config.IsNodeLive == nil || !isReplaced || task.Version <= s.getExpiredVersion() ||
+		home.span.ContainsSpan(keys.MakePrefixSpan(keys.AppendIncarnation(bytes.Clone(databasePrefix), uint64(task.Incarnation)))) {
+		return false
+	}
+	isDown := func(member kv.ReplicaDescriptor) bool { return !s.config.IsNodeLive(member.NodeID) }
+	return s.history.Now() < task.Version+failureDetectionVersions || slices.ContainsFunc(home.leadership.GetDescriptor().Replicas, isDown)
+}
+
 // getRemainingRetention returns how long the spans of task must stay readable before the next check. It is not positive if
 // the task is due.
-func (s *Server) getRemainingRetention(databasePrefix []byte, task *message.Task) (time.Duration, error) {
+func (s *Server) getRemainingRetention(home *leader, databasePrefix []byte, task *message.Task) (time.Duration, error) {
 	if task.Kind != message.TaskReclaim {
 		return 0, nil
 	}
@@ -135,7 +152,12 @@ func (s *Server) getRemainingRetention(databasePrefix []byte, task *message.Task
 		// The expired version repeats each jump of the version clock after one retention period.
 		return min(s.config.HistoryRetention, time.Duration(int64(task.Version)-int64(s.getExpiredVersion()))*time.Microsecond), nil
 	}
-	if _, backup, err := loadUsage(s.config.Engine, databasePrefix); err != nil || !s.awaitsUpload(task, backup) {
+	_, backup, err := loadUsage(s.config.Engine, databasePrefix)
+	if err != nil {
+		return 0, err
+	}
+	header, err := loadHeader(s.config.Engine, databasePrefix)
+	if err != nil || !s.awaitsUpload(task, backup) && !s.awaitsHomeReplicas(home, databasePrefix, header, task) {
 		return 0, err
 	}
 	return taskRetryDelay, nil
@@ -170,7 +192,7 @@ func (s *Server) findTasks(rangeLeader *leader) error {
 		if err != nil {
 			return false, err
 		}
-		if remaining, err := s.getRemainingRetention(keys.GetDatabasePrefix(clusterKey), &task); err != nil {
+		if remaining, err := s.getRemainingRetention(rangeLeader, keys.GetDatabasePrefix(clusterKey), &task); err != nil {
 			return false, err
 		} else if remaining > 0 {
 			nextExpiry = min(cmp.Or(nextExpiry, remaining), remaining)

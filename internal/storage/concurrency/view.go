@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
@@ -97,15 +99,11 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 	if err != nil || !loaded.isHome {
 		return loaded, err
 	}
-	value, err := mvcc.GetCopy(engine, keys.HeaderSpace.AppendKey(nil, owner.prefix))
+	loaded.header, err = loadHeader(engine, owner.prefix)
 	switch {
 	case err != nil:
 		return nil, err
-	case value != nil:
-		loaded.header = new(kv.Header)
-		if *loaded.header, err = decodeHeader(value); err != nil {
-			return nil, err
-		}
+	case loaded.header != nil:
 	case bytes.Equal(owner.prefix, keys.SystemPrefix):
 		loaded.header = &systemHeader
 	default:
@@ -117,6 +115,16 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 	loaded.durableUsage, loaded.backupProgress.unsaved.backupExcess = loaded.usage.Usage, loaded.usage.excess
 	loaded.restoreBucketLocked(now)
 	return loaded, nil
+}
+
+// loadHeader returns nil if no database has prefix.
+func loadHeader(engine *pebble.DB, prefix []byte) (*kv.Header, error) {
+	value, err := mvcc.GetCopy(engine, keys.HeaderSpace.AppendKey(nil, prefix))
+	if value == nil {
+		return nil, err
+	}
+	header, err := decodeHeader(value)
+	return &header, err
 }
 
 func decodeHeader(value []byte) (kv.Header, error) {

@@ -1,0 +1,35 @@
+"""A database of about 16 ranges on five storage nodes."""
+import time
+
+from cluster import Cluster, is_running
+from operator_steps import recover_unavailable_ranges, wait_until_replicated
+
+ROW_COUNT = 6000
+
+
+def make_cluster():
+    return Cluster("--query-nodes", "1", "--storage-nodes", "5", "--node-cpus", "1", "--max-range-bytes", "1MiB")
+
+
+def create_split_database(cluster):
+    """Returns the replica node IDs of each range of `shop`, home first."""
+    cluster.create_database("shop")
+    with cluster.connect("shop") as connection:
+        connection.execute("CREATE TYPE state AS ENUM ('new'); CREATE TABLE item (id int PRIMARY KEY, body text, state state DEFAULT 'new')")
+        connection.execute(f"INSERT INTO item SELECT i, repeat(md5(i::text), 64) FROM generate_series(1, {ROW_COUNT}) i")
+    time.sleep(15)
+    wait_until_replicated(cluster)
+    return [listed["replica_node_ids"] for listed in cluster.call_admin("GET", "/v1/databases/shop/ranges")[1]["ranges"]]
+
+
+def find_nodes(cluster, node_ids):
+    return [node for node in cluster.get_nodes("storage") if node["node_id"] in node_ids]
+
+
+def recover_from_survivor(cluster, survivor, lost_nodes):
+    for node in lost_nodes:
+        cluster.kill_node(node)
+    if not is_running(survivor["pid"]):
+        cluster.restart_node(survivor)
+    time.sleep(8)
+    recover_unavailable_ranges(cluster)
