@@ -114,6 +114,12 @@ func (t *txn) fetchSome(ctx context.Context, reads []kv.Read, call *readCall) (r
 			return nil, err
 		}
 	}
+	// No validation would reveal the rows that such a read has missed. The lock token of a protected one reveals a deposed leader.
+	if t.mayBeStale && !call.Lock.IsValidated() && !t.isProtected() {
+		if err := t.refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
 	home, err := t.database.locate(ctx, nil)
 	if err != nil {
 		return nil, err

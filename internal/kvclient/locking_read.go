@@ -34,6 +34,7 @@ func (t *txn) readAndLockAtHome(ctx context.Context, reads []kv.Read, call *read
 	} else if err != nil || t.shouldAdvanceBefore(reads) {
 		return nil, err
 	}
+	t.mayBeStale = t.mayBeStale || t.snapshot == 0 && request.Flags&message.FlagSkipConfirm != 0
 	if t.snapshot != response.Version {
 		t.snapshot, t.isProvisional = response.Version, isProvisional
 	}

@@ -27,6 +27,8 @@ type txn struct {
 	snapshot kv.Version
 	// isProvisional is set while snapshot may come from a deposed leader, or a read may not hold at it.
 	isProvisional bool
+	// mayBeStale is set while snapshot descends from an unconfirmed one, and so may lack an acknowledged commit.
+	mayBeStale bool
 	// dependency is message.Request.Dependency.
 	dependency uint64
 	// hasVisibleRead is set by a read of the current statement that is not kv.ReadOptions.IsBlind.
@@ -297,7 +299,7 @@ func (t *txn) RestartStatement(ctx context.Context) error {
 // advanceSnapshot makes the next read see every commit so far, if the earlier reads still hold.
 func (t *txn) advanceSnapshot(ctx context.Context) error {
 	if len(t.reads.checks) == 0 && (len(t.verified.locks) == 0 || !t.wantsReadLocks()) {
-		t.snapshot, t.isProvisional, t.dependency = 0, false, 0
+		t.snapshot, t.isProvisional, t.mayBeStale, t.dependency = 0, false, false, 0
 		return nil
 	}
 	if err := t.prepareLocks(ctx, false); err != nil {
@@ -328,7 +330,7 @@ func (t *txn) refresh(ctx context.Context) error {
 			snapshot = response.Version
 		}
 	}
-	t.snapshot, t.isProvisional, t.dependency = snapshot, false, 0
+	t.snapshot, t.isProvisional, t.mayBeStale, t.dependency = snapshot, false, false, 0
 	t.reads.markValidated()
 	return nil
 }

@@ -30,6 +30,8 @@ type batchTxn struct {
 	results map[pointRead][]kv.Pair
 	// sequenceValues holds allocated values that no statement has taken.
 	sequenceValues map[uint32]*valueRun
+	// requiresLatestSnapshot is set once a read has had to follow the arrival of every member.
+	requiresLatestSnapshot bool
 
 	// current is the running statement. remainingCount counts it and those after it.
 	current             *member
@@ -117,6 +119,11 @@ func (t *batchTxn) hasWrittenRow(pairs []kv.Pair) bool {
 func (t *batchTxn) readLimited(reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
 	if t.current != nil && t.GetRoundTripCount()-t.startRoundTripCount >= maxRoundTripCount {
 		return nil, transaction.ErrNotBatched
+	}
+	// The commit validates any other read, and so orders it after the arrival of a late member.
+	if !options.Lock.IsValidated() && t.current != nil && t.current.isLate && !t.requiresLatestSnapshot {
+		t.requiresLatestSnapshot = true
+		t.RequireLatestSnapshot()
 	}
 	results, err := t.Txn.Read(t.ctx, reads, options)
 	return results, t.hideLockTimeout(err)

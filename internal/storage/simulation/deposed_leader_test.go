@@ -149,3 +149,14 @@ func TestDeposedLeaderHidesNoRowFromSkipLocked(t *testing.T) {
 		require.Len(t, results[0].Pairs, 1, "the read misses an acknowledged commit")
 	})
 }
+
+// The first row lock takes its snapshot without a confirmation, and no validation covers a scan for candidates.
+func TestDeposedLeaderHidesNoCandidateAfterARowLock(t *testing.T) {
+	runStatementAtDeposedLeader(t, false, func(txn kv.Txn) {
+		_, err := txn.Read(t.Context(), []kv.Read{{Start: keys.MakeSuccessor(lastRowKey)}}, kv.ReadOptions{Lock: kv.LockWait})
+		require.NoError(t, err)
+		results, err := txn.Read(t.Context(), []kv.Read{{Start: firstRowKey}}, kv.ReadOptions{Lock: kv.LockCandidates, SeenAt: new(kv.Version)})
+		require.NoError(t, errors.Join(err, txn.Check(t.Context())))
+		require.Len(t, results[0].Pairs, 1, "the read misses an acknowledged commit")
+	})
+}
