@@ -43,7 +43,8 @@ type sequenceRecord struct {
 	nonce uint64
 }
 
-// reservationBit is set in the nonce of a record that reserves values ahead. Earlier releases set it in every nonce.
+// reservationBit is set in the nonce of a record that reserves values ahead. It is random in the nonces of earlier
+// releases, whose reservations end with the restart of the upgrade.
 const reservationBit = 1
 
 // loadSequence returns the stored record, and the cache, whose state is the sequence's.
@@ -83,13 +84,15 @@ func (a *attempt) loadSequence(id uint32) (key []byte, stored mvcc.Record, cache
 // storeSequence proposes ceiling as the stored state. The cache becomes valid when that is applied. Unless version is zero,
 // earlier snapshots keep the replaced state.
 func (a *attempt) storeSequence(key []byte, stored mvcc.Record, cache *sequenceCache, ceiling kv.SequenceState, version kv.Version) error {
+	// The backup needs no new nonce, and a read that stores one must not wait for an upload.
+	changesState := version != 0 || ceiling != cache.record.state
 	cache.record, cache.hasForeignReservation = sequenceRecord{state: ceiling, nonce: a.server.config.Random() &^ reservationBit}, false
 	if cache.remainingCount > 0 {
 		cache.record.nonce |= reservationBit
 	}
 	value := message.EncodeSequenceRecord(ceiling, cache.record.nonce)
 	sizeDelta := int64(len(value) - len(stored.Value))
-	pending := &proposal{mutations: []message.Mutation{{Key: key, Value: value, IsWrite: true}}, sizeDelta: sizeDelta, isLogged: true}
+	pending := &proposal{mutations: []message.Mutation{{Key: key, Value: value, IsWrite: true}}, sizeDelta: sizeDelta, isLogged: changesState}
 	// Only the home range may write the usage record. Only an unpadded record of an earlier release grows.
 	if a.view.isHome {
 		pending.usageDelta = sizeDelta
