@@ -1,15 +1,22 @@
-# A select list is not evaluated again when its set-returning function ends
+# A select list was not evaluated again when its set-returning function ended
 
 **Found by** a model, from the manual's lists of differences and a comparison with PostgreSQL 17.
 
-**How it shows.** `SELECT nextval('s'), generate_series(1, 2)` takes two values for each input row. PostgreSQL takes three, and discards the last row.
+**How it showed.** `SELECT nextval('s'), generate_series(1, 2)` took two values for each input row. PostgreSQL takes three, and discards the last row.
 
 **Cause.** PostgreSQL evaluates both in one plan node, which learns of the set's end only during another evaluation. Here the select list follows the function's scan.
 
-**Attempt, undone.** The scan evaluated the volatile targets once more at its end. That passed the case, and the number of calls was then compared with PostgreSQL 17 on 23 statements, of which 14 differ today.
-A list that also nests a set-returning call in an expression gained a wrong call, which a second version avoided. That version corrected 13 statements, and broke four that are right today:
-those with the set-returning call in `GROUP BY`, in a window's order, or in `ORDER BY` (two forms).
+**Fix.** The function's scan evaluates the volatile expressions of its stage once more at its end. The stage is the select list, or the keys of the `GROUP BY`, window or `ORDER BY` that has the call.
+If a column nests the call in an expression, PostgreSQL evaluates the list in a later node, so nothing is repeated.
 
-Excluding those clauses too was not tried, and may work. The change was left out because both rounds of comparison found new wrong calls, and because even a right one repeats the function's writes in programs that run on b8828e1.
+**Failed attempts.** The first version ignored nested calls, and the second the stages. Each added calls that PostgreSQL does not make.
 
-**Test.** test/bugs/sql/select_list_omits_last_evaluation, expected to fail.
+**Cost.** A function beside a set-returning call runs once more for each input row than on b8828e1, with its writes, as in PostgreSQL.
+
+**Open.** The third version was compared with PostgreSQL 17 on about 90 further statements, and broke none that b8828e1 gets right. It did not correct these, because PostgreSQL evaluates in one node what several do here:
+
+- The arguments of the call run before the columns to its left.
+- The last evaluation omits the defaults of a single `VALUES` row, a `DISTINCT ON` key that is no column, and the errors of expressions that are not volatile.
+- `WITH TIES` omits the evaluation of the row that ends it.
+
+**Tests.** `TestSQL/query/set_function_end`, test/bugs/sql/select_list_omits_last_evaluation, and the expected failure set_function_neighbors_differ_in_calls.

@@ -102,7 +102,7 @@ func (b *Binder) setTargetExpr(target *plan.Target, expr *plan.Expr) {
 // convertTarget is setTargetExpr for a conversion that must not change what the query's own clauses compare.
 func (b *Binder) convertTarget(query *plan.Query, index int, converted *plan.Expr) {
 	target := &query.Targets[index]
-	if converted != target.Expr && (query.Distinct || len(query.OrderBy)+len(query.DistinctOn) > 0) &&
+	if converted != target.Expr && (query.Distinct || len(query.OrderBy)+len(query.DistinctOn)+len(query.SetFunctions) > 0) &&
 		converted.Contains(func(node *plan.Expr) bool { return node == target.Expr }) {
 		target.Unconverted = plan.Projection{Column: b.NewRegister(plan.Column{Name: target.Name, Type: target.Expr.Type}), Expr: target.Expr}
 	}

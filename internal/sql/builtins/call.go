@@ -63,6 +63,9 @@ func (call *Call) resolveTypes(actual, declared []*sqlType) (err error) {
 	if call.Result, err = binding.substitute(function.Result); err != nil {
 		return err
 	}
+	if function.Kind == KindAggregate && (function.Name == "min" || function.Name == "max") && actual[0].IsVector() {
+		call.Result = actual[0].StripDomain()
+	}
 	call.Columns = slices.Clone(function.Columns)
 	for i, column := range call.Columns {
 		if call.Columns[i].Type, err = binding.substitute(column.Type); err != nil {

@@ -15,6 +15,7 @@ type functionScan struct {
 	functions  []*tableFunction
 	ordinality plan.ColumnID
 	rowCount   int64
+	finalExprs argumentList
 }
 
 // tableFunction yields the rows of one function of a functionScan.
@@ -33,6 +34,7 @@ type tableFunction struct {
 
 func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
 	o := &functionScan{execution: e, ordinality: node.Ordinality}
+	o.finalExprs.eager = e.compileList(node.FinalExprs)
 	for _, definition := range node.Functions {
 		expr := definition.Expr
 		function := &tableFunction{execution: e, TableFunction: definition, memory: memoryCharge{execution: e},
@@ -75,7 +77,8 @@ func (o *functionScan) next() (bool, error) {
 		hasAnyRow = hasAnyRow || hasRow
 	}
 	if !hasAnyRow {
-		return false, nil
+		_, err := o.finalExprs.evaluate(o.execution.context)
+		return false, err
 	}
 	o.rowCount++
 	o.execution.registers[o.ordinality] = types.NewInt(o.rowCount)

@@ -179,10 +179,13 @@ func (n *Values) GetStructure() Structure {
 type FunctionScan struct {
 	Functions  []TableFunction
 	Ordinality ColumnID
+	// FinalExprs are evaluated for their side effects after the last row. They read no result of Functions.
+	FinalExprs []*Expr
 }
 
 func (n *FunctionScan) GetStructure() Structure {
 	result := Structure{Writes: []ColumnID{n.Ordinality}}
+	result.Expressions = append(result.Expressions, n.FinalExprs...)
 	for _, function := range n.Functions {
 		result.Expressions = append(result.Expressions, function.Expr)
 		result.Writes = append(result.Writes, function.Columns...)

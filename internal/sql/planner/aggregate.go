@@ -119,7 +119,7 @@ func (q *queryPlanner) replaceKeys(expr *plan.Expr) *plan.Expr {
 
 func (q *queryPlanner) addAggregate(having []*plan.Expr) {
 	query := q.query
-	q.addSetFunctions(binder.FindSetFunctions(query, query.GroupBy))
+	q.addSetFunctions(binder.FindSetFunctions(query, query.GroupBy), query.GroupBy)
 	q.keys = q.getGroupKeys(query)
 	aggregate := &plan.Aggregate{Input: q.node, Keys: q.keys, Sets: query.GroupingSets, Calls: query.Aggregates,
 		Carried: query.CarriedColumns}
@@ -141,7 +141,8 @@ func (q *queryPlanner) addAggregate(having []*plan.Expr) {
 }
 
 // addSetFunctions joins each row to the results of calls. Calls of the same nesting depth advance together.
-func (q *queryPlanner) addSetFunctions(calls []*plan.Expr) {
+// targets are the expressions that PostgreSQL evaluates at the same stage of the query.
+func (q *queryPlanner) addSetFunctions(calls, targets []*plan.Expr) {
 	_, pending := plan.Partition(calls, func(call *plan.Expr) bool { return slices.Contains(q.plannedSetFunctions, call) })
 	q.plannedSetFunctions = append(q.plannedSetFunctions, pending...)
 	for len(pending) > 0 {
@@ -159,9 +160,31 @@ func (q *queryPlanner) addSetFunctions(calls []*plan.Expr) {
 				Args: mapExprs(call.Args, q.replaceKeys)}
 			scan.Functions = append(scan.Functions, plan.TableFunction{Expr: expr, Columns: []plan.ColumnID{call.Column}, IsInSelectList: true})
 		}
+		if len(pending) == 0 {
+			scan.FinalExprs = q.listFinalExprs(ready, targets)
+		}
 		q.node = &plan.NestedLoop{Outer: q.node, Inner: scan}
 		q.rowCount = max(q.rowCount, 1) * assumedFunctionRowCount
 	}
+}
+
+// listFinalExprs returns the volatile targets that PostgreSQL evaluates once more when the sets of calls end. There are
+// none if a target nests one of calls in an expression, because a separate projection then evaluates all targets.
+func (q *queryPlanner) listFinalExprs(calls, targets []*plan.Expr) (final []*plan.Expr) {
+	var results plan.ColumnSet
+	for _, call := range calls {
+		results.Add(call.Column)
+	}
+	for _, target := range mapExprs(targets, q.replaceKeys) {
+		switch {
+		case target.StripIdentity().Kind == plan.ExprSetFunction:
+		case target.CollectColumns().Intersects(results):
+			return nil
+		case target.IsVolatile():
+			final = append(final, target)
+		}
+	}
+	return final
 }
 
 func getWindowSortOrder(w *plan.WindowDefinition) []plan.SortKey {
@@ -179,7 +202,7 @@ func (q *queryPlanner) addWindows() {
 		var calls []*plan.Expr
 		calls, pending = plan.Partition(pending, func(call *plan.Expr) bool { return binder.HasSameOrdering(call.Window, window) })
 		order := getWindowSortOrder(window)
-		q.addSetFunctions(binder.FindSetFunctions(q.query, plan.ListSortExprs(order)))
+		q.addSetFunctions(binder.FindSetFunctions(q.query, plan.ListSortExprs(order)), plan.ListSortExprs(order))
 		resolve := q.stabilizeKeys(order)
 		q.addSort(order, resolve, false)
 		q.node = &plan.Window{Input: q.node, PartitionBy: mapExprs(window.PartitionBy, resolve),

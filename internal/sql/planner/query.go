@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/binder"
@@ -107,11 +108,14 @@ func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r reques
 	}
 	q.addWindows()
 	// As in PostgreSQL, set-returning functions run after ORDER BY and DISTINCT ON unless those need one of them.
-	if query.Distinct || len(query.OrderBy) == 0 || len(binder.FindSetFunctions(query, plan.ListSortExprs(getSortOrder(query)))) > 0 {
-		q.addSetFunctions(query.SetFunctions)
+	if query.Distinct || len(query.OrderBy) == 0 {
+		q.addSetFunctions(query.SetFunctions, q.listSetFunctionTargets())
+	} else if keys := plan.ListSortExprs(getSortOrder(query)); len(binder.FindSetFunctions(query, keys)) > 0 {
+		setTargets, _ := plan.Partition(q.listSetFunctionTargets(), func(target *plan.Expr) bool { return target.ContainsKind(plan.ExprSetFunction) })
+		q.addSetFunctions(query.SetFunctions, append(keys, setTargets...))
 	}
-	q.addDistinctAndSort()
-	q.addSetFunctions(query.SetFunctions)
+	q.addDistinctAndSort(q.evaluatesDiscardedRows(input.filters))
+	q.addSetFunctions(query.SetFunctions, q.listSetFunctionTargets())
 	if query.Mutation == nil {
 		q.addLocks()
 	}
@@ -125,6 +129,21 @@ func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r reques
 	q.countStarts(query.StartCounter)
 	q.isOrdered = len(r.order) == 0 || desiredOrder != nil && q.isSortedBy(desiredOrder)
 	return q.path
+}
+
+// listSetFunctionTargets returns the pending targets without their conversions, or nil if no set-returning call is pending.
+func (q *queryPlanner) listSetFunctionTargets() (exprs []*plan.Expr) {
+	if len(q.plannedSetFunctions) == len(q.query.SetFunctions) {
+		return nil
+	}
+	unconverted := map[*plan.Expr]*plan.Expr{}
+	for _, target := range q.query.Targets {
+		unconverted[target.Expr] = target.Unconverted.Expr
+	}
+	for _, target := range q.pendingTargets {
+		exprs = append(exprs, cmp.Or(unconverted[target.Expr], target.Expr))
+	}
+	return exprs
 }
 
 // translate rewrites an expression over the outputs into one over the query's own columns, or returns nil if that
@@ -327,17 +346,31 @@ func (q *queryPlanner) projectTargets(isSelected func(plan.Projection) bool) []p
 	return selected
 }
 
+// evaluatesDiscardedRows reports whether PostgreSQL evaluates the targets for the rows that DISTINCT ON discards. It does
+// without ORDER BY, unless filters fix every key, in which case it reads one row.
+func (q *queryPlanner) evaluatesDiscardedRows(filters []*plan.Expr) bool {
+	if len(q.query.DistinctOn) == 0 || len(q.query.OrderBy) > 0 {
+		return false
+	}
+	fixedKeys, _, _ := splitEqualities(filters, q.query.From.CollectOutputs())
+	return slices.ContainsFunc(q.query.DistinctOn, func(key *plan.Expr) bool {
+		return key.Kind != plan.ExprConstant && !slices.ContainsFunc(fixedKeys, func(fixed *plan.Expr) bool { return isSameKey(fixed, key) })
+	})
+}
+
 // addDistinctAndSort evaluates only the targets that DISTINCT and ORDER BY read, so that a LIMIT spares the others.
-func (q *queryPlanner) addDistinctAndSort() {
+// If evaluatesVolatile is set, it also evaluates the volatile ones.
+func (q *queryPlanner) addDistinctAndSort(evaluatesVolatile bool) {
 	query := q.query
 	order := getSortOrder(query)
 	isCompared := func(target plan.Projection) bool {
-		return query.Distinct || !target.Expr.IsRegister() && slices.ContainsFunc(plan.ListSortExprs(order), target.Expr.Equal)
+		return query.Distinct || evaluatesVolatile && target.Expr.IsVolatile() ||
+			!target.Expr.IsRegister() && slices.ContainsFunc(plan.ListSortExprs(order), target.Expr.Equal)
 	}
 	conversions := q.postponeConversions(isCompared)
 	projected := q.projectTargets(isCompared)
 	q.pendingTargets = append(q.pendingTargets, conversions...)
-	if !query.Distinct && len(query.OrderBy) > 0 {
+	if !query.Distinct {
 		projected = q.shareVolatileKeys(order, projected)
 	}
 	resolve := func(expr *plan.Expr) *plan.Expr {
@@ -362,8 +395,8 @@ func (q *queryPlanner) addDistinctAndSort() {
 	}
 }
 
-// shareVolatileKeys evaluates each volatile sort key once, for the sort, WITH TIES and the pending targets that contain it, as
-// PostgreSQL does. It returns projected with the keys that were no targets.
+// shareVolatileKeys evaluates each volatile sort key once, for the sort, WITH TIES, DISTINCT ON and the pending targets that
+// contain it, as PostgreSQL does. It returns projected with the keys that were no targets.
 func (q *queryPlanner) shareVolatileKeys(order []plan.SortKey, projected []plan.Projection) []plan.Projection {
 	for _, key := range plan.ListSortExprs(order) {
 		if !key.IsVolatile() {
@@ -371,7 +404,7 @@ func (q *queryPlanner) shareVolatileKeys(order []plan.SortKey, projected []plan.
 		}
 		shared := q.replaceKeys(key.StripIdentity())
 		isUsed := func(target plan.Projection) bool { return q.replaceKeys(target.Expr).Contains(shared.Equal) }
-		if !q.query.WithTies && !slices.ContainsFunc(q.pendingTargets, isUsed) {
+		if !q.query.WithTies && len(q.query.DistinctOn) == 0 && !slices.ContainsFunc(q.pendingTargets, isUsed) {
 			continue
 		}
 		index := slices.IndexFunc(projected, func(target plan.Projection) bool { return target.Expr.Equal(key) })
