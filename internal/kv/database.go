@@ -101,6 +101,8 @@ type Header struct {
 	// CreationVersion is the first Incarnation, possibly in a lost cluster, and FirstIncarnation is the first in this one. Each
 	// is zero while it equals Incarnation.
 	CreationVersion, FirstIncarnation Version
+	// RecoveryVersion is that of the last forced recovery of a range of the database, or zero. A lower snapshot may hold discarded commits.
+	RecoveryVersion Version
 	// IsSuspended refuses every transaction but the operator's.
 	IsSuspended, IsDeleteProtected bool
 }

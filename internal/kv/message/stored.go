@@ -110,10 +110,13 @@ func AppendHeader(buffer []byte, header kv.Header) []byte {
 	buffer = codec.AppendInt(codec.AppendInt(buffer, header.Budget.BurstRU), header.Budget.MaxStorageSize)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, header.OperatorVerifier), header.ReadOnlyVerifier)
 	buffer = codec.AppendBool(codec.AppendBool(codec.AppendUint(buffer, header.CreationVersion), header.IsSuspended), header.IsDeleteProtected)
-	if header.FirstIncarnation == 0 {
-		return buffer
+	if header.FirstIncarnation != 0 || header.RecoveryVersion != 0 {
+		buffer = codec.AppendUint(buffer, header.FirstIncarnation)
 	}
-	return codec.AppendUint(buffer, header.FirstIncarnation)
+	if header.RecoveryVersion != 0 {
+		buffer = codec.AppendUint(buffer, header.RecoveryVersion)
+	}
+	return buffer
 }
 
 // ReadHeader reads a value of AppendHeader.
@@ -133,6 +136,9 @@ func ReadHeader(decoder *codec.Decoder) kv.Header {
 	}
 	if decoder.HasMore() {
 		header.FirstIncarnation = kv.Version(decoder.ReadUint())
+	}
+	if decoder.HasMore() {
+		header.RecoveryVersion = kv.Version(decoder.ReadUint())
 	}
 	return header
 }

@@ -36,6 +36,11 @@ func (a *attempt) admitLocked() error {
 	if err := a.applyBudgetLocked(); err != nil {
 		return err
 	}
+	if checksHeader {
+		if err := a.checkRecoveryVersion(); err != nil {
+			return err
+		}
+	}
 	// A span lock is taken first, or DDL that queues behind other DDL would never get it.
 	if checksHeader && (request.GetType() != message.TypeAcquire || !a.hasLocker()) {
 		if err := a.checkSchemaVersion(); err != nil {

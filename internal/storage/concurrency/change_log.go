@@ -53,11 +53,6 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 	}
 	home.loggedAt = max(home.loggedAt, version)
 	state, change := home.backup, a.describeChange(pending, version)
-	if _, marksGap := a.request.Body.(*message.MarkBackupGap); marksGap {
-		// The request names no incarnation, and an export reads the other ranges' writes in that of its first change.
-		change.Incarnation, home.gapVersion = a.header.Incarnation, version
-		raiseBound(&home.leader.gapVersion, version)
-	}
 	if listener != nil {
 		change.Time = listener.GetWallTime().UnixMicro()
 		a.writer.LogChange(a.tenant.prefix, &change, pending.mutations)

@@ -164,11 +164,11 @@ func (r *recoveryRewriter) updateRecord(prefix []byte, incarnation kv.Version, k
 	return err
 }
 
-// invalidateDatabase ends the database's transactions and cached catalogs by a new schema version, and its chain of extents
+// invalidateDatabase ends the database's transactions and cached catalogs by new versions in its header, and its chain of extents
 // by a gap. The next base image then supersedes the extents of the lost commits.
 func (r *recoveryRewriter) invalidateDatabase(prefix []byte, header kv.Header) error {
 	usage, backup, err := loadUsage(r.server.config.Engine, prefix)
-	header.SchemaVersion, backup.HasGap = r.version, true
+	header.SchemaVersion, header.RecoveryVersion, backup.HasGap = r.version, r.version, true
 	if backup.PendingVersion == 0 {
 		backup.PendingVersion, backup.PendingTime = r.version, r.WallTime.UnixMicro()
 	}
@@ -194,10 +194,23 @@ func (a *attempt) markBackupGap(*message.MarkBackupGap) error {
 	if a.header == nil {
 		return nil
 	}
-	pending := &proposal{isLogged: true}
-	return a.propose(pending, newVersion, func(kv.Version) {
-		state := a.view.backup
-		state.HasGap = true
+	pending := new(proposal)
+	return a.propose(pending, newVersion, func(version kv.Version) {
+		header, state := *a.header, a.view.backup
+		header.RecoveryVersion, state.HasGap = version, true
+		a.writeHeader(pending, &header)
 		a.setBackupStateLocked(pending, state)
+		a.view.gapVersion = version
+		raiseBound(&a.view.leader.gapVersion, version)
 	})
+}
+
+// checkRecoveryVersion refuses a snapshot from before a forced recovery. Validation would accept it, because a
+// discarded commit leaves no version above it. A commit without reads repeats with the version of the response.
+func (a *attempt) checkRecoveryVersion() error {
+	if snapshot := a.request.Snapshot; snapshot == 0 || a.header == nil || snapshot >= a.header.RecoveryVersion {
+		return nil
+	}
+	a.response.Version = a.appliedVersion
+	return message.StatusTooOld
 }

@@ -74,7 +74,9 @@ func (a *attempt) createDatabase(create *message.Create) error {
 	rangeLeader.mutex.Unlock()
 	pending := &proposal{sizeDelta: headerSize, databaseCountDelta: 1}
 	return a.proposeHeader(pending, func(version kv.Version) *kv.Header {
+		// The source of a copy may have the versions of another cluster.
 		header := create.Header
+		header.RecoveryVersion = 0
 		header.Incarnation, header.SchemaVersion = a.writeContentLocked(pending, &create.Content, version), version
 		for _, snapshot := range create.Snapshots {
 			a.writeSnapshot(pending, snapshot)
