@@ -10,7 +10,7 @@
 
 **Rejected.** Raising the range's history threshold. Validation of a single key does not consult it, and another range than home knows no version of the database.
 
-**Cost.** The header of a recovered database has one more number in storage format 3. Its open `READ ONLY` blocks get `40001` even if nothing was lost, and a base image in progress fails and starts again.
+**Cost.** The header of a recovered database has one more number in storage format 3 and protocol 3. Its open `READ ONLY` blocks get `40001` even if nothing was lost, and a base image in progress fails and starts again.
 `--accept-old-disk` has the same effects.
 
 **Limits,** by reading, if only another range than home is recovered. A statement that has already passed home can finish its reads there, but cannot commit a write. A block that has only written does not check a

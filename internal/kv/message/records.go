@@ -89,6 +89,7 @@ func codeHeader(c *coder, header *kv.Header) {
 	codeBool(c, 10, &header.IsSuspended)
 	codeBool(c, 11, &header.IsDeleteProtected)
 	codeInteger(c, 12, &header.FirstIncarnation)
+	codeInteger(c, 13, &header.RecoveryVersion)
 }
 
 func codeDatabase(c *coder, database *kv.DatabaseInfo) {
