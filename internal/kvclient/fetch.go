@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // maxReadsPerRequest keeps a request within about one time slice of its storage node.
@@ -78,6 +79,8 @@ func (t *txn) executeReadCall(ctx context.Context, reads []kv.Read, call *readCa
 				if t.LocksReads() && t.hasOnlyRead() && !call.Lock.LocksRows() {
 					t.acceptDecline()
 				}
+			} else if isRestrictionTimeout(err) && !call.Lock.LocksRows() && t.tryDeclineReadLocks() {
+				continue
 			} else if err != nil {
 				return err
 			} else if results == nil {
@@ -102,6 +105,11 @@ func (t *txn) executeReadCall(ctx context.Context, reads []kv.Read, call *readCa
 		*call.SeenAt = t.snapshot
 	}
 	return results, err
+}
+
+// isRestrictionTimeout reports whether err is the lock_timeout of a wait that PostgreSQL lacks.
+func isRestrictionTimeout(err error) bool {
+	return sqlstate.HasCode(err, sqlstate.LockNotAvailable) && sqlstate.Convert(err).Routine == sqlstate.RestrictionRoutine
 }
 
 // fetchSome answers a prefix of reads, which may be empty.

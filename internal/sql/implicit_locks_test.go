@@ -127,6 +127,16 @@ func TestVolatileReaderWithSentNoticesPassesAnIdleWriter(t *testing.T) {
 	require.Equal(t, "55P03", app.TryRun("SELECT report('INSERT INTO purchase DEFAULT VALUES')"))
 }
 
+func TestLaterReadOfAReaderWithSentNoticesPassesAnIdleWriter(t *testing.T) {
+	app, other := openShop(t, startNode(t, sql.Options{MemoryLimit: 32 << 20}))
+	other.Run(volatileReportSchema + "; INSERT INTO purchase (id) VALUES (1)")
+	other.Run("BEGIN")
+	other.Run("UPDATE purchase SET note = 'changed'")
+	app.Run("SET lock_timeout = 20")
+	require.Equal(t, "20", app.Run("SELECT report('SELECT note FROM purchase')"))
+	require.Equal(t, "55P03", app.TryRun("SELECT report('SELECT note FROM purchase FOR UPDATE')"))
+}
+
 func TestVolatileReaderWithSentNoticesOutlivesDDL(t *testing.T) {
 	// This wait neither reads a row nor acquires an advisory lock, so it leaves the snapshot alone.
 	const wait = "DO $$ BEGIN WHILE pg_database_size(current_database()) < 500000 LOOP PERFORM pg_sleep(0.005); END LOOP; END $$"

@@ -275,6 +275,8 @@ func TestBlockWithoutLocksKeepsItsSnapshotOnlyForDefinitionsThatItHasUsed(t *tes
 			[]string{"SELECT '({new})'::report", "SELECT get_label(); COMMIT; BEGIN; SELECT get_label()", "DO 'DECLARE a report; BEGIN END'"}},
 		{alterItem, []string{"SELECT archive.get_one()"}, []string{"SELECT get_id()", "SELECT declare_row()", "SELECT get_item()"}},
 		{"ALTER TABLE archive.item RENAME TO product", nil, []string{"SELECT get_id()"}},
+		{"ALTER TABLE archive.item DROP CONSTRAINT item_pkey", nil, []string{"SELECT 'archive.item_pkey'::regclass::oid"}},
+		{"ALTER DOMAIN states ADD CHECK (false)", nil, []string{"PREPARE echo(states) AS SELECT $1 IS NULL; COMMIT; BEGIN; EXECUTE echo(NULL)"}},
 		{"CREATE INDEX ON archive.item (id)", []string{"SELECT get_id()"}, nil},
 		{"ALTER SEQUENCE unused INCREMENT 2", []string{"SELECT setval('archive.counter', 5)", readTemporary}, nil},
 		{"ALTER SEQUENCE archive.counter INCREMENT 2", nil, []string{readTemporary}},

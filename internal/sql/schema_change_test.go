@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/sql/sqltest"
@@ -102,6 +103,61 @@ func TestUnrelatedSchemaChangeFailsNoBlock(t *testing.T) {
 	}
 	app.Run("COMMIT")
 	require.Equal(t, "11", migrator.Run("SELECT n FROM live WHERE id = 1"))
+}
+
+func TestStatementWithoutRetryOutlivesUnrelatedDDL(t *testing.T) {
+	const schema = `CREATE TABLE log (id int);
+		CREATE FUNCTION read_after_migration() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM pg_advisory_lock(1); RETURN (SELECT n FROM live WHERE id = 2);
+		END $$`
+	for _, testCase := range []struct{ setup, statement string }{
+		{"", "DO 'BEGIN UPDATE live SET n = 8 WHERE id = 1; COMMIT; INSERT INTO log SELECT read_after_migration(); COMMIT; END'"},
+		{"", "DO 'BEGIN ROLLBACK; INSERT INTO log SELECT read_after_migration(); END'"},
+		{"BEGIN; DECLARE rows CURSOR FOR SELECT read_after_migration()", "FETCH rows"},
+	} {
+		app, migrator := startMigration(t, schema)
+		migrator.Run("SELECT pg_advisory_lock(1)")
+		app.Run("SELECT FROM log; " + testCase.setup)
+		finish := startStatement(t, app, testCase.statement)
+		waitForValue(t, migrator, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+		migrator.Run("CREATE TABLE unrelated ()")
+		migrator.Run("SELECT pg_advisory_unlock(1)")
+		assert.Empty(t, finish(), testCase.statement)
+	}
+}
+
+func TestCommittingRoutineSeesAcknowledgedDDL(t *testing.T) {
+	for _, command := range []string{"COMMIT", "ROLLBACK", "PERFORM FROM live; COMMIT"} {
+		app, migrator := startMigration(t, "")
+		migrator.Run("CREATE TABLE added ()")
+		assert.Empty(t, app.TryRun("DO 'BEGIN "+command+"; PERFORM FROM added; END'"), command)
+	}
+}
+
+func TestCommittingRoutineReportsNoExistingTableAsMissing(t *testing.T) {
+	app, migrator := startMigration(t, "")
+	migrator.Run("SELECT pg_advisory_lock(1)")
+	finish := startStatement(t, app, "DO 'BEGIN COMMIT; PERFORM pg_advisory_lock(1); PERFORM FROM added; END'")
+	waitForValue(t, migrator, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+	migrator.Run("CREATE TABLE added ()")
+	migrator.Run("SELECT pg_advisory_unlock(1)")
+	require.Contains(t, []string{"", "40001"}, finish())
+}
+
+func TestChangeOfARowTypeWaitsForItsUsers(t *testing.T) {
+	const schema = `CREATE TABLE customer (id int PRIMARY KEY); CREATE TABLE unrelated (); CREATE SCHEMA archive;
+		CREATE FUNCTION get_id() RETURNS int LANGUAGE plpgsql AS 'DECLARE id customer.id%TYPE; BEGIN RETURN id; END'`
+	for _, query := range []string{"SELECT get_id()", "SELECT 'customer_pkey'::regclass::oid", "SELECT 'customer'::regtype::oid"} {
+		for _, change := range []string{"RENAME TO client", "SET SCHEMA archive", "ADD name text"} {
+			app, migrator := startMigration(t, schema)
+			app.Run("BEGIN")
+			app.Run("UPDATE live SET n = 8 WHERE id = 1")
+			app.Run(query)
+			migrator.Run("ALTER TABLE unrelated RENAME TO other")
+			assert.Equal(t, "55P03", migrator.TryRun("SET lock_timeout = 50; ALTER TABLE customer "+change), "%s, then %s", query, change)
+			assert.Empty(t, app.TryRun("COMMIT"), "%s, then %s", query, change)
+		}
+	}
 }
 
 func TestFailedAdoptionKeepsOldCatalog(t *testing.T) {

@@ -31,6 +31,8 @@ or a table with a default on it.
 
 Any altered schema also counted as used, and all types counted as one (test/bugs/clients/block_keeps_snapshot_after_schema_ddl). The binder now lists the types that a statement names. A change of a schema's name or
 `USAGE` privilege counts if the transaction has used one of its members, or if one of them would hide another name (`TestBlockWithoutLocksKeepsItsSnapshotOnlyForDefinitionsThatItHasUsed`). Every extension still counts as used.
+An independent tester (a model) then found two uses that were not registered, so that a block followed DDL which changed an earlier result: the domain of a `PREPARE` parameter, and an index named as `regclass`.
+`EXECUTE` now registers the former, and the latter counts as a use of its table (test/bugs/clients/block_misses_domain_and_index_ddl).
 
 **Regressions of passing unrelated DDL,** from a tester (a model). The later statements of the same query skipped the schema check, and so saw an old view or no new table; each check now repeats the test (`TestIgnoredDDLAppliesToTheLaterStatementsOfAQuery`).
 That test also used the query node's cached schema, which can lack later DDL; it now asks storage (`TestCachedSchemaHidesNoLaterDDLFromABlockWithoutLocks`). And `nextval` did not pass such DDL, which failed the `COMMIT` of a held cursor

@@ -48,3 +48,6 @@ A tester (a model) showed that the exemption for readers failed a later write of
 A `STABLE` function that wrote through a volatile one also got that error. A body is planned statement by statement, so the write is unknown when the notices are sent. The exemption now applies only in a database
 without a volatile function, other than those of triggers (`TestStableFunctionWithSentNoticesLocksIfItCanCallAWriter`, test/bugs/clients/stable_wrapper_with_notices_gets_40001).
 In any other database, a `STABLE` reader with as many notices now delays writers, and waits 5 s behind an idle one.
+
+An independent tester (a model) showed that such a reader then got `55P03` from its `lock_timeout` at a later read. That read now gives up the locks too
+(`TestLaterReadOfAReaderWithSentNoticesPassesAnIdleWriter`, test/bugs/clients/stable_reader_with_notices_gets_55P03).

@@ -9,6 +9,9 @@ So did the `COMMIT` of a held cursor with `nextval`, which b8828e1 commits.
 
 **Fix.** A compiled routine lists the types of its variables and the relations that `%TYPE` names, and a call registers those and its signature's.
 
-**What remains.** Row types have no locks of their own, so a change of any table's columns still waits for the blocks that have called a routine.
+**Regression,** from an independent tester (a model) of the clients. A rename of such a relation now counted as a change, but did not wait for the block, whose `COMMIT` got `40001`. The use of a row type now takes a lock,
+for which a change of the relation's name, schema or columns waits (`TestChangeOfARowTypeWaitsForItsUsers`, test/bugs/clients/table_rename_fails_commit_of_routine_caller).
+
+**What remains.** A change of any table's columns still waits for the blocks that have called a routine.
 
 **Tests.** `TestBlockWithoutLocksKeepsItsSnapshotOnlyForDefinitionsThatItHasUsed` and test/bugs/clients/function_caller_fails_after_unrelated_ddl.

@@ -150,10 +150,7 @@ func (e *Executor) materializeCursor(cursor *portal.Portal) error {
 }
 
 // prepareFetch verifies the database before the position of a portal changes, which cannot be undone.
-func (e *Executor) prepareFetch() error {
-	e.Runner.BeginQuery()
-	return e.Runner.PrepareIrreversible()
-}
+func (e *Executor) prepareFetch() error { return e.Runner.PrepareFetch() }
 
 // startMotion returns the cursor that node names, and the function that yields the rows which node passes.
 func (e *Executor) startMotion(node *pg.FetchStmt, prepare func() error) (*portal.Portal, func() ([]types.Datum, error), error) {

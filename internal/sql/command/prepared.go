@@ -4,6 +4,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/binder"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/ddl"
 	"github.com/baltra/baltradb/internal/sql/exec"
@@ -305,6 +306,7 @@ func (e *Executor) startExecute(p *portal.Portal, node *pg.ExecuteStmt) error {
 		}
 	}
 	for index, declaredType := range p.Executed.DeclaredTypes {
+		e.environment.CatalogObserver.ReadTypes(catalog.AppendDefinerOIDs(nil, declaredType))
 		if err := exec.CheckDomains(e.environment, declaredType, parameters[index]); err != nil {
 			return err
 		}

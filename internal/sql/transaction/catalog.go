@@ -58,8 +58,13 @@ func (c *catalogReads) addWithoutLock(oid catalog.OID) {
 	}
 }
 
+// addDefinition locks the row type of a relation, whose change does not wait for every transaction.
 func (c *catalogReads) addDefinition(oid catalog.OID) {
-	if !catalog.IsTemporary(oid) {
+	switch {
+	case catalog.IsTemporary(oid):
+	case isRelation(c.storage.runner.schema.Catalog.GetObject(oid)):
+		c.add(oid | definitionFlag)
+	default:
 		c.addWithoutLock(oid | definitionFlag)
 	}
 }
@@ -129,7 +134,7 @@ func isAffected(used []catalog.OID, before, after *catalog.Catalog, old catalog.
 		return isAffectedBySchema(used, before, after, old)
 	case *catalog.Table:
 		if current := after.GetTable(oid); isRelation(old) && hasSameColumns(old, current) {
-			return isUsed(used, before, old) && (old.Name != current.Name || old.SchemaOID != current.SchemaOID)
+			return isUsed(used, before, old) && !hasSameRowType(old, current)
 		}
 	}
 	return isUsed(used, before, old) || isRelation(old) && slices.Contains(used, allRowTypes)
@@ -205,7 +210,11 @@ func hasSameColumns(before, after *catalog.Table) bool {
 	})
 }
 
-// RecordRoutineCall precedes the execution of a routine, whose row types have no locks of their own.
+func hasSameRowType(before, after *catalog.Table) bool {
+	return hasSameColumns(before, after) && before.Name == after.Name && before.SchemaOID == after.SchemaOID
+}
+
+// RecordRoutineCall precedes the execution of a routine.
 func (r *Runner) RecordRoutineCall() { r.catalogReads.add(routineCalls) }
 
 // hidesObject reports whether a name that resolved in before could resolve to added instead. An object that has
@@ -231,7 +240,7 @@ func (n observedNames) ResolveObjectName(aliasType *types.Type, name string) (ty
 	current := n.reads.storage.runner.environment.Catalog
 	n.reads.ReadTypes(catalog.AppendDefinerOIDs(nil, current.GetType(oid)))
 	if table := current.GetOwningTable(oid); table != nil {
-		n.reads.addDefinition(table.OID)
+		n.reads.add(table.OID)
 	}
 	return oid, err
 }
@@ -415,6 +424,8 @@ func (h *ddlHost) ExcludeReaders(oids []catalog.OID, current, changed *catalog.C
 		records = appendRecordLocks(records, oid, h.schema.Catalog.GetTable(oid), changed.GetTable(oid), current == changed)
 		if h.schema.Catalog.GetSequence(oid) != nil {
 			records[len(records)-1].IsExclusive = true
+		} else if table := h.schema.Catalog.GetTable(oid); table != nil && !hasSameRowType(table, changed.GetTable(oid)) {
+			records = appendRecordLocks(records, oid|definitionFlag, nil, nil, false)
 		}
 	}
 	routineReads, isWholeCatalog := catalogReads{oids: []catalog.OID{allNonRelations, allRowTypes}}, len(oids) > maxExcludedRecordCount

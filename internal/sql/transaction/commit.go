@@ -158,6 +158,10 @@ func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
 		return sqlstate.Errorf(sqlstate.InvalidTransactionTermination, "invalid transaction termination")
 	}
 	err := r.RecordEffect(EffectUnrepeatable)
+	if err == nil && isCommit && !r.unit.isFinal && !r.hasSentRequest() {
+		// This is the last point at which an outdated catalog can restart the statement.
+		err = r.CheckLatestSchema()
+	}
 	if err == nil && isCommit {
 		err = r.commitEffects()
 	} else if err == nil {
@@ -174,7 +178,7 @@ func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
 	r.environment.TransactionTime = types.TimestampFromTime(time.Now())
 	r.environment.TransactionID = 0
 	// Nothing can be executed again, so the routine's reads must keep their locks until it writes.
-	r.statement.Writes = true
+	r.statement.Writes, r.statement.AdoptSchema = true, r.adoptSchema
 	r.replaceStorageTransaction()
 	r.meter.SetCommitted(false)
 	return nil

@@ -88,7 +88,14 @@ func (r *Runner) verifyError(err error) error {
 		r.catalogReads.ReadCatalog()
 	}
 	// A violation that the check finds belongs to an earlier row, so it also takes precedence.
-	return cmp.Or(r.CheckLatestSchema(), err)
+	plannedSchema := r.schema
+	if checkError := r.CheckLatestSchema(); checkError != nil {
+		return checkError
+	}
+	if r.schema != plannedSchema && (sqlError.Code[:2] == "42" || sqlError.Code == sqlstate.InvalidSchemaName) {
+		return kv.ErrSchemaChanged // The catalog that the check has adopted may have the missing object.
+	}
+	return err
 }
 
 // IsDataError reports whether err follows from the catalog and the rows.

@@ -64,7 +64,7 @@ func (r *Runner) needsNewTransaction(err error) bool {
 // shareObject makes a change of the object wait for the transaction's end.
 func (t *storageTxn) shareObject(oid catalog.OID) {
 	switch {
-	case t.Txn == nil || catalog.IsTemporary(oid):
+	case t.Txn == nil || catalog.IsTemporary(oid&^definitionFlag):
 	case oid == wholeCatalog:
 		t.ShareSpan(keys.CatalogSpan)
 	default:

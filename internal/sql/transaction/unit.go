@@ -149,6 +149,15 @@ func (r *Runner) WaitForClient(wait func() error) error {
 	return wait()
 }
 
+// PrepareFetch is PrepareIrreversible for a statement that goes on to read the rows of a cursor.
+func (r *Runner) PrepareFetch() error {
+	r.BeginQuery()
+	if !r.unit.isFinal && r.execution == executingForClient {
+		r.enableSchemaAdoption() // After the check, this would make storage check again.
+	}
+	return r.PrepareIrreversible()
+}
+
 // PrepareIrreversible verifies the unit so far, and records an effect that cannot be undone.
 func (r *Runner) PrepareIrreversible() error {
 	if err := r.Check(); err != nil {
