@@ -80,7 +80,8 @@ func (e *export) readFirstPage(ctx context.Context, after kv.Version) (err error
 	}
 	e.database.id, e.extents, e.hasMore = e.page.Header.GetCreationVersion(), nil, false
 	e.advance = message.AdvanceBackup{
-		DatabaseID: e.database.id, Cursor: e.page.State.Cursor, ResolvedVersion: e.page.ResolvedVersion, ReplayCost: e.page.State.ReplayCost,
+		DatabaseID: e.database.id, Cursor: e.page.State.Cursor, ExpectedStoreID: e.page.State.StoreID,
+		ResolvedVersion: e.page.ResolvedVersion, ReplayCost: e.page.State.ReplayCost,
 	}
 	return nil
 }
@@ -125,6 +126,8 @@ func (e *export) exportImage(ctx context.Context) error {
 	e.isPaced = true
 	if err := e.readFirstPage(ctx, 0); err != nil {
 		return err
+	} else if !slices.Contains(e.storeIDs, e.page.State.StoreID) {
+		return errSuperseded
 	}
 	return e.writeImageAtCursor(ctx)
 }

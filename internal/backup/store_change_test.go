@@ -35,3 +35,64 @@ func TestCommitIsAcknowledgedAfterTheFirstImageInAnotherStore(t *testing.T) {
 	database.waitUntilUploaded()
 	require.False(t, database.commitAndObserve(10, 1, database.flushChanges))
 }
+
+// prepareUpload writes an export of d to the store, and returns a function that records it.
+func (d *testDatabase) prepareUpload(kind jobKind, storeIDs []uint64) (recordUpload func()) {
+	ctx, uploader := d.t.Context(), d.uploader.Load()
+	exported := exportedJob{job: job{jobKey: jobKey{kind: kind}}, export: uploader.config.newExport(d.name, storeIDs, true)}
+	if kind == jobImage {
+		require.NoError(d.t, exported.export.exportImage(ctx))
+	} else {
+		require.NoError(d.t, exported.export.exportChanges(ctx))
+	}
+	require.NoError(d.t, uploader.writeSharedObject(ctx, []exportedJob{exported}))
+	return func() { require.NoError(d.t, uploader.recordUpload(ctx, exported)) }
+}
+
+// createDatabaseWithoutUploader returns a database whose backup is current, and the identities of its store.
+func createDatabaseWithoutUploader(t *testing.T) (*testDatabase, []uint64) {
+	database := newFixture(t, fastInterval).createDatabase("app")
+	database.commitRows(makeRows(8, 0, 1, "uploaded"))
+	database.waitUntilUploaded()
+	database.stopUploader()
+	return database, *database.uploader.Load().storeIDs.Load()
+}
+
+func TestUploadToAFormerStoreDoesNotChangeTheChainOfTheNext(t *testing.T) {
+	t.Parallel()
+	for name, kind := range map[string]jobKind{"changes": jobChanges, "image": jobImage} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database, formerIDs := createDatabaseWithoutUploader(t)
+			recordNextImage := database.prepareUpload(jobChanges, []uint64{formerIDs[0] + 1})
+			state := database.commitRows(makeRows(8, 1, 1, "pending"))
+			recordFormerUpload := database.prepareUpload(kind, formerIDs)
+			recordNextImage()
+			expected := database.listExtents()
+			recordFormerUpload()
+			require.Equal(t, expected, database.listExtents())
+			require.False(t, database.isUploaded(state.version))
+		})
+	}
+}
+
+func TestOptionalImageIsNotWrittenForAChainInAnotherStore(t *testing.T) {
+	t.Parallel()
+	database, storeIDs := createDatabaseWithoutUploader(t)
+	exported := database.uploader.Load().config.newExport(database.name, []uint64{storeIDs[0] + 1}, true)
+	require.ErrorIs(t, exported.exportImage(t.Context()), errSuperseded)
+}
+
+func TestIdleDatabaseIsUploadedAgainAfterALateUploadToAFormerStore(t *testing.T) {
+	t.Parallel()
+	database, storeIDs := createDatabaseWithoutUploader(t)
+	recordFormerImage := database.prepareUpload(jobChanges, []uint64{storeIDs[0] - 1})
+	database.restartNode()
+	require.Eventually(t, func() bool { return database.uploader.Load().storeIDs.Load() != nil }, testTimeout, time.Millisecond)
+	database.waitUntilUploaded()
+	recordFormerImage()
+	database.waitUntilUploaded()
+	page, err := database.OpenChangeLog(database.name).ReadChanges(t.Context(), 0)
+	require.NoError(t, err)
+	require.Contains(t, storeIDs, page.State.StoreID)
+}

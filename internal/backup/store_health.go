@@ -113,8 +113,8 @@ func (u *Uploader) GetUploadCapacity() int {
 
 // IsOtherStore is false until the store has answered.
 func (u *Uploader) IsOtherStore(storeID uint64) bool {
-	ids := u.identity.lastIDs.Load()
-	return ids != nil && !slices.Contains(*ids, storeID)
+	ids := u.identity.getLastIDs()
+	return ids != nil && !slices.Contains(ids, storeID)
 }
 
 func (u *Uploader) measureCapacity(object *objectWriter) {
@@ -134,6 +134,8 @@ func (s *Store) probeWrite(ctx context.Context) error {
 func (u *Uploader) InspectStore(ctx context.Context, query control.StoreQuery) control.StoreReport {
 	if query.ChecksOnlyStall {
 		return control.StoreReport{HasRecentStall: u.config.Store.hasStalledWithin(recentStallDuration)}
+	} else if query.UsesCachedIDs {
+		return control.StoreReport{StoreIDs: u.identity.getLastIDs()}
 	}
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
@@ -145,8 +147,8 @@ func (u *Uploader) InspectStore(ctx context.Context, query control.StoreQuery) c
 	if err == nil && query.ChecksDirectory {
 		isReplaced, err = u.inspectDirectory(ctx)
 	}
-	if last := u.identity.lastIDs.Load(); err != nil && last != nil {
-		ids = *last
+	if last := u.identity.getLastIDs(); err != nil && last != nil {
+		ids = last
 	}
 	return control.StoreReport{IsReachable: err == nil, StoreIDs: ids, IsDirectoryReplaced: isReplaced}
 }

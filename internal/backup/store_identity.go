@@ -107,6 +107,14 @@ func hasCommonID(left, right []uint64) bool {
 	return slices.ContainsFunc(left, func(id uint64) bool { return slices.Contains(right, id) })
 }
 
+// getLastIDs returns nil until the store has answered.
+func (i *storeIdentity) getLastIDs() []uint64 {
+	if last := i.lastIDs.Load(); last != nil {
+		return *last
+	}
+	return nil
+}
+
 // loadIDs returns the current identities of the cluster's store.
 func (i *storeIdentity) loadIDs(ctx context.Context) ([]uint64, error) {
 	storeContext, cancel := context.WithTimeoutCause(ctx, probeTimeout, errNoProgress)
@@ -133,6 +141,29 @@ func (i *storeIdentity) reconfirmIDs(ctx context.Context, ids []uint64) error {
 		return i.confirmIDs(ctx, ids)
 	}
 	return i.askWitnesses(ctx, ids)
+}
+
+// checkConfirmation revokes the confirmation if one other store has more nodes than this one, as during a rolling change.
+// Witnesses that are silent or that each see another store revoke nothing, since no other node could take over the uploads.
+func (i *storeIdentity) checkConfirmation(ctx context.Context) {
+	confirmed := i.confirmedIDs.Load()
+	if confirmed == nil {
+		return
+	}
+	reports := i.config.AskWitnesses(ctx, control.StoreQuery{UsesCachedIDs: true})
+	countWitnesses := func(ids []uint64) (count int) {
+		for _, report := range reports {
+			if hasCommonID(report.StoreIDs, ids) {
+				count++
+			}
+		}
+		return count
+	}
+	if slices.ContainsFunc(reports, func(report control.StoreReport) bool {
+		return countWitnesses(report.StoreIDs) > 1+countWitnesses(*confirmed)
+	}) {
+		i.confirmedIDs.CompareAndSwap(confirmed, nil)
+	}
 }
 
 // askWitnesses succeeds without another node, and then confirms nothing.

@@ -215,3 +215,54 @@ func TestOutdatedCopyOfTheStoreGetsEveryDatabaseAndTombstone(t *testing.T) {
 	require.Equal(t, 1, report.RestoredCount)
 	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 }
+
+func TestNodeStopsUploadingToAFormerStore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	f.stopUploader()
+	var isCutOff atomic.Bool
+	var witness atomic.Pointer[Uploader]
+	witness.Store(NewUploader(f.config, f.interval))
+	movedWitness := NewUploader(f.moveToStore(t.TempDir()), f.interval)
+	_, err := movedWitness.identity.loadIDs(t.Context())
+	require.Error(t, err)
+	f.config.ReportCutOff = isCutOff.Store
+	f.config.AskWitnesses = func(ctx context.Context, query control.StoreQuery) []control.StoreReport {
+		return []control.StoreReport{witness.Load().InspectStore(ctx, query), witness.Load().InspectStore(ctx, query)}
+	}
+	f.restartNode()
+	database := f.createDatabase("app")
+	f.waitUntilUploaded()
+
+	witness.Store(movedWitness)
+	f.waitUntil("the node hands over its leaderships", func(Statistics) bool { return isCutOff.Load() })
+	state := database.commitRows(makeRows(8, 0, 1, "row"))
+	failureCount := f.uploader.Load().GetStatistics().FailureCount
+	f.waitUntil("more rounds have failed", func(statistics Statistics) bool { return statistics.FailureCount > failureCount+5 })
+	require.False(t, database.isUploaded(state.version))
+}
+
+func TestOnlyAMajorityWithOneStoreRevokesAConfirmation(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		witnessIDs [][]uint64
+		isRevoked  bool
+	}{
+		"two of three nodes":             {[][]uint64{{2}, {2, 3}}, true},
+		"three of five nodes":            {[][]uint64{{1}, {2}, {2}, {2}}, true},
+		"two of four nodes":              {[][]uint64{{1}, {2}, {2}}, false},
+		"the third node is down":         {[][]uint64{{2}}, false},
+		"two separate mount points":      {[][]uint64{{2}, {3}}, false},
+		"the other nodes do not respond": {[][]uint64{nil, nil}, false},
+	} {
+		identity := storeIdentity{config: &Config{AskWitnesses: func(context.Context, control.StoreQuery) (reports []control.StoreReport) {
+			for _, ids := range testCase.witnessIDs {
+				reports = append(reports, control.StoreReport{StoreIDs: ids})
+			}
+			return reports
+		}}}
+		identity.confirmedIDs.Store(&[]uint64{1})
+		identity.checkConfirmation(t.Context())
+		require.Equal(t, testCase.isRevoked, identity.confirmedIDs.Load() == nil, name)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -23,6 +24,8 @@ const (
 	DefaultInterval = 4 * time.Second
 	// earlyRoundDivisor is how much more often than the interval leadership changes can start rounds.
 	earlyRoundDivisor = 8
+	// confirmationCheckDivisor is how much more often than the interval a node compares its store with those of the witnesses.
+	confirmationCheckDivisor = 2
 	// A round starts at least minJobRate exports per second, and all within 1/roundSpreadDivisor of the interval. A burst
 	// would delay the tenants' requests. Their results are recorded recordGroupSize at a time, at half that pace per group.
 	minJobRate, roundSpreadDivisor, recordGroupSize = 500, 3, 16
@@ -165,6 +168,12 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 		workers.Go(func() { u.writeBatches(ctx, writer) })
 	}
 	workers.Go(func() { u.checkWitnessStalls(ctx) })
+	// A silent witness must not delay a round.
+	workers.Go(func() {
+		for clock.SystemRuntime.Sleep(ctx, u.interval/confirmationCheckDivisor) == nil {
+			u.identity.checkConfirmation(ctx)
+		}
+	})
 	// failingSince is the start of the first of the successive rounds that have failed.
 	var failingSince time.Time
 	for u.waitForRound(ctx) {
@@ -513,7 +522,7 @@ func (u *Uploader) recordUpload(ctx context.Context, exported exportedJob) error
 		e.advance.Extents = append(e.advance.Extents, extent.entry.Extent)
 	}
 	if exported.kind == jobImage {
-		return e.log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: e.database.id, Added: e.advance.Extents})
+		return e.log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: e.database.id, Added: e.advance.Extents, StoreID: e.page.State.StoreID})
 	} else if len(e.extents) == 0 && e.page.State.PendingVersion == 0 {
 		return nil
 	}

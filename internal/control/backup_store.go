@@ -24,6 +24,8 @@ type StoreQuery struct {
 	ChecksDirectory bool
 	// ChecksOnlyStall makes the node set only StoreReport.HasRecentStall, without a request to the store.
 	ChecksOnlyStall bool
+	// UsesCachedIDs makes the node set only StoreReport.StoreIDs, without a request to the store.
+	UsesCachedIDs bool
 }
 
 // StoreReport answers a StoreQuery. The zero value is that of a node that knows nothing.

@@ -112,9 +112,11 @@ func codeExtent(c *coder, extent *Extent) {
 	}
 }
 
-// AdvanceBackup records an upload. It does nothing unless the database's ID and BackupState.Cursor are as given.
+// AdvanceBackup records an upload. It does nothing unless the database's ID, BackupState.Cursor and BackupState.StoreID are as given.
 type AdvanceBackup struct {
 	DatabaseID, Cursor kv.Version
+	// ExpectedStoreID is the BackupState.StoreID that the export has read. A base image in another store can leave Cursor unchanged.
+	ExpectedStoreID uint64
 	// StoreID is zero unless Extents has a base image.
 	StoreID uint64
 	// Extents continue from Cursor, and hold every change up to ResolvedVersion.
@@ -136,6 +138,7 @@ func (b *AdvanceBackup) codeFields(c *coder) {
 	codeInteger(c, 5, &b.ResolvedVersion)
 	codeInteger(c, 6, &b.ReplayCost)
 	codeBool(c, 7, &b.ClosesGap)
+	codeInteger(c, 8, &b.ExpectedStoreID)
 }
 
 // ListExtents returns a page of a database's extent index.
@@ -171,6 +174,7 @@ type UpdateExtents struct {
 	// EndsDeletion is set once the store has the tombstone of the deleted database, and its index is empty.
 	EndsDeletion bool
 	// StoreID identifies that store, and DeletionTime is the tombstone's time in Unix microseconds.
+	// Added is ignored if StoreID is neither zero nor BackupState.StoreID.
 	StoreID      uint64
 	DeletionTime int64
 }

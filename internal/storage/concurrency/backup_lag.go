@@ -70,9 +70,12 @@ func (a *attempt) needsUploadLocked(pending *proposal) bool {
 // needsImageLocked reports whether the database's changes wait for the base image that replaces a chain of storage format 2,
 // or one in a former store.
 func (v *view) needsImageLocked() bool {
+	return (v.isInFormerStoreLocked() || v.backup.ReplayCost >= message.UntrustedReplayCost) && !v.backup.HasGap
+}
+
+func (v *view) isInFormerStoreLocked() bool {
 	listener := v.leader.server.config.Backup
-	isInFormerStore := v.backup.StoreID != 0 && listener != nil && listener.IsOtherStore(v.backup.StoreID)
-	return (isInFormerStore || v.backup.ReplayCost >= message.UntrustedReplayCost) && !v.backup.HasGap
+	return v.backup.StoreID != 0 && listener != nil && listener.IsOtherStore(v.backup.StoreID)
 }
 
 // hasRestoredWrite ignores advisory locks. Their holders must renew their leases, and no restore needs those records.

@@ -53,12 +53,13 @@ func (a *attempt) advanceBackup(advance *message.AdvanceBackup) error {
 	}
 	home, pending := a.view, &proposal{changesExtents: true}
 	return a.propose(pending, 0, func(kv.Version) {
-		if home.backup.Cursor == advance.Cursor {
+		if home.backup.Cursor == advance.Cursor && home.backup.StoreID == advance.ExpectedStoreID {
 			a.writeExtents(advance.DatabaseID, advance.Extents...)
 			a.setBackupStateLocked(pending, home.getAdvancedStateLocked(advance))
 			a.recordUploadLocked(advance.ResolvedVersion)
 		}
-		if home.backup.PendingVersion != 0 {
+		// A former leader can record an upload to another store after this leader has searched for work.
+		if home.backup.PendingVersion != 0 || home.isInFormerStoreLocked() {
 			home.reportChangeWhenApplied(pending, home.backup.PendingTime)
 		}
 	})
@@ -154,15 +155,16 @@ func (a *attempt) updateExtents(update *message.UpdateExtents) error {
 	for _, extent := range update.Removed {
 		a.writer.Set(keys.ExtentSpace, a.tenant.prefix, extent.AppendKey(suffix), nil)
 	}
-	if a.hasDatabaseID(update.DatabaseID) {
-		a.writeExtents(update.DatabaseID, update.Added...)
-	}
 	if update.EndsDeletion {
 		a.writer.Set(keys.DeletionSpace, a.tenant.prefix, suffix, nil)
 		record := codec.AppendUint(codec.AppendUint(nil, update.DatabaseID), update.StoreID)
 		a.writer.Set(keys.DeletedIDSpace, a.tenant.prefix, suffix, codec.AppendInt(record, update.DeletionTime))
 	}
-	return a.propose(&proposal{changesExtents: true}, 0, nil)
+	return a.propose(&proposal{changesExtents: true}, 0, func(kv.Version) {
+		if a.hasDatabaseID(update.DatabaseID) && (update.StoreID == 0 || update.StoreID == a.view.backup.StoreID) {
+			a.writeExtents(update.DatabaseID, update.Added...)
+		}
+	})
 }
 
 // ListBackupWork calls visitDatabase for each database whose home is in span, and visitDeletion for each deletion there whose
