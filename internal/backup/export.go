@@ -86,10 +86,28 @@ func (e *export) readFirstPage(ctx context.Context, after kv.Version) (err error
 	return nil
 }
 
+// logEmptyChange then reads the first page again, with the changes above after.
+func (e *export) logEmptyChange(ctx context.Context, after kv.Version) error {
+	if _, err := e.log.LogEmptyChange(ctx, e.page.Header.Incarnation); err != nil {
+		return err
+	}
+	return e.readFirstPage(ctx, after)
+}
+
+// mayLackSequenceValues is true for an idle split database of storage format 2, which logged no nextval outside the home range.
+func mayLackSequenceValues(state message.BackupState) bool {
+	return state.WasSplit && state.PendingVersion == 0 && state.ReplayCost >= message.UntrustedReplayCost
+}
+
 // exportChanges continues the chain. If the history for that is gone, it starts a new one.
 func (e *export) exportChanges(ctx context.Context) error {
 	if err := e.readFirstPage(ctx, 0); err != nil {
 		return err
+	}
+	if mayLackSequenceValues(e.page.State) {
+		if err := e.logEmptyChange(ctx, 0); err != nil {
+			return err
+		}
 	}
 	if !e.page.State.HasGap {
 		err := e.continueChain(ctx)
@@ -104,11 +122,7 @@ func (e *export) exportChanges(ctx context.Context) error {
 	state, version := e.page.State, e.page.ResolvedVersion
 	if state.PendingVersion == 0 {
 		// A gap needs a change. The database may be idle, and lack only an image whose version has expired.
-		_, err := e.log.LogEmptyChange(ctx, e.page.Header.Incarnation)
-		if err == nil {
-			err = e.readFirstPage(ctx, aboveAllChanges)
-		}
-		if err != nil {
+		if err := e.logEmptyChange(ctx, aboveAllChanges); err != nil {
 			return err
 		}
 		state, version = e.page.State, e.page.ResolvedVersion
@@ -232,7 +246,17 @@ func (e *export) writeImageAtCursor(ctx context.Context) error {
 		// The incarnation of that version is unknown.
 		return message.StatusTooOld
 	}
-	return e.writeImage(ctx, makeImageExtent(state.Cursor, cmp.Or(state.PendingTime, e.config.getTime())), incarnation, max(version, state.Cursor), true)
+	imageTime := cmp.Or(state.PendingTime, e.config.getTime())
+	if state.Cursor == 0 && state.StoreID != 0 {
+		// The image replaces the first one of a database of storage format 1, and has its state. Another time would mean a rollback.
+		index, err := e.log.ListExtents(ctx, &message.ListExtents{DatabaseID: e.database.id})
+		if err != nil {
+			return err
+		} else if len(index) > 0 && index[0].To == 0 {
+			imageTime = index[0].FirstTime
+		}
+	}
+	return e.writeImage(ctx, makeImageExtent(state.Cursor, imageTime), incarnation, max(version, state.Cursor), true)
 }
 
 func (e *export) startExtent(extent message.Extent, hasHeader bool) *extentWriter {

@@ -262,6 +262,9 @@ func (u *Uploader) searchSpans(searchesAll bool) (err error) {
 			u.ObserveChange(name, state.PendingTime, false)
 		} else if state.HasGap || !slices.Contains(storeIDs, state.StoreID) {
 			u.queue.addJob(jobKey{database: databaseKey{name: name}}, imageLane, u.config.getTime(), false)
+		} else if mayLackSequenceValues(state) {
+			// The images that commits wait for keep their workers.
+			u.queue.addJob(jobKey{database: databaseKey{name: name}}, optionalImageLane, u.config.getTime(), false)
 		}
 	}
 	for _, span := range spans {
