@@ -53,6 +53,21 @@ type fixture struct {
 	stopUploader func()
 }
 
+// fixtureClock starts early in the first epoch, however long the test process has run. One upload covers one epoch, so a test that
+// crossed into the next by chance would need more uploads.
+type fixtureClock struct {
+	clock.Clock
+	origin time.Duration
+}
+
+// newFixtureClock keeps a part of the process's age, so that two clusters issue different database IDs.
+func newFixtureClock() fixtureClock {
+	age := clock.System.Now()
+	return fixtureClock{Clock: clock.System, origin: age - age%(10*time.Second)}
+}
+
+func (c fixtureClock) Now() time.Duration { return c.Clock.Now() - c.origin }
+
 func newFixture(t *testing.T, interval time.Duration) *fixture {
 	return newFixtureInStore(t, interval, filepath.Join(t.TempDir(), "store"), "first")
 }
@@ -63,7 +78,7 @@ func newFixtureInStore(t *testing.T, interval time.Duration, directory, clusterI
 	require.NoError(t, err)
 	f.config = Config{Store: store.SelectCluster(clusterID), GetWallTime: f.GetWallTime, Logger: slog.New(slog.DiscardHandler)}
 	f.uploader.Store(NewUploader(f.config, interval))
-	f.Cluster = storagetest.NewClusterWithConfig(t, concurrency.Config{Clock: clock.System, Backup: f})
+	f.Cluster = storagetest.NewClusterWithConfig(t, concurrency.Config{Clock: newFixtureClock(), Backup: f})
 	f.config.Client = f.NewClient(kvclient.Config{Sender: f})
 	f.reader = NewReader(Config{Store: f.config.Store, Client: f.Client, GetWallTime: f.GetWallTime, Logger: f.config.Logger})
 	f.stopUploader = func() {}
