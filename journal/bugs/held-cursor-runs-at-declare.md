@@ -28,6 +28,9 @@ Such a cursor is computed twice, and repeats its notices. Of 288 combinations of
 Two give `0A000`. In the third, the rows had no effect when they were fetched, and have none at `COMMIT`. A change of a setting or of `currval` alone does not cause the switch.
 Those two differences are open (test/bugs/sql/held_cursor_ignores_later_session_state, expected to fail).
 
+**Attempt, undone.** A change of the settings caused the switch, and so did any effect if the functions used no table. That corrected a cursor that had not moved. One that had moved got `0A000`, also
+after an unrelated `SET LOCAL statement_timeout` or `INSERT` if its only column called `clock_timestamp()` or `gen_random_uuid()`, which is right today. A cursor without a volatile function, such as one that calls `current_setting`, still missed the `SET`.
+
 A tester (a model) found a regression: `COMMIT` computed `SELECT * FROM f()` again after its first `FETCH`, and gave `0A000` after a `TRUNCATE` or for a column with `clock_timestamp()`. A cursor that has moved now switches only if its
 functions have started a query after the first row (`TestHeldCursorKeepsTheRowsThatItsFirstFetchHasComputed`). If such a cursor has one row, a second fetch of it returns the stored row.
 

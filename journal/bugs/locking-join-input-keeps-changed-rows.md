@@ -16,7 +16,8 @@ returns a parent once for each child got `0A000`, although no plan of PostgreSQL
 
 **Regressions,** from an independent tester (a model) of the clients. The exemption accepted a key equality between any two aliases of the table, so another lateral input silently kept its changed rows.
 The planner now traces each key column from the locked table to the target, through equalities, subqueries and outer columns. A limit or an aggregate stops that, unless an outer column fixes the key.
-A job queue that also joined its target to the queue got `0A000`, because the lateral input ran again for each job. The target is now joined after that input, unless only its own filters select its rows.
+A job queue that also joined its target to the queue got `0A000`, because the lateral input ran again for each job. The target is now joined after that input, unless it has a filter that the input does not repeat.
+Another tester (a model) showed why: without that exception, an update of two jobs locked the first job of each of 10,000 queues. With such a filter, the `0A000` remains if it selects two jobs of one queue.
 
 **Open.** An input that is not lateral still returns the changed rows. That is the result of PostgreSQL's merge join, as `TestSQL/query/locking_join_input` records, but not always that of its default plan.
 
@@ -24,5 +25,5 @@ A job queue that also joined its target to the queue got `0A000`, because the la
 a lateral lock for each queue. An input that is joined to the same row of the target needs no guard. The `0A000` also reaches some statements whose data gives one result in every plan,
 such as two workers of one queue whose `LIMIT` exceeds its jobs.
 
-**Tests.** `TestLateralLockingInputNeverReturnsRowThatItsStatementHasChanged`, `TestSQL/query/locking_join_input`, test/bugs/sql/lateral_lock_beside_key_join and lateral_lock_of_job_queue_is_refused,
+**Tests.** `TestLateralLockingInputNeverReturnsRowThatItsStatementHasChanged`, `TestSQL/query/locking_join_input`, test/bugs/sql/lateral_lock_beside_key_join, lateral_lock_of_job_queue_is_refused and lateral_lock_ignores_target_filter,
 and the expected failure test/bugs/sql/locking_join_input_keeps_changed_rows.

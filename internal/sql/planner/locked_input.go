@@ -70,27 +70,40 @@ func visitLockedInputs(from *plan.Source, lockingQuery *plan.Query, isVisited ma
 }
 
 // findDeferredTarget returns the item in guardedTargets, or nil. A lateral item that follows it would run again for each of its rows, and so
-// reach those that the statement has written. If only the target's own filters select its rows, it stays early, which limits the locks.
+// reach those that the statement has written. A target with a filter that no lateral item repeats stays early, which limits the locks.
 func (j *joinPlanner) findDeferredTarget() *joinItem {
-	var target *joinItem
-	var lateralOutputs plan.ColumnSet
-	for _, item := range j.items {
-		if j.guardedTargets[item.source] {
-			target = item
-		} else if item.isLateral {
-			lateralOutputs.AddSet(item.outputs)
+	index := slices.IndexFunc(j.items, func(item *joinItem) bool { return j.guardedTargets[item.source] })
+	if index < 0 || !slices.ContainsFunc(j.items, func(item *joinItem) bool { return item.isLateral }) {
+		return nil
+	}
+	target := j.items[index]
+	for _, filter := range j.listFilters(target, partialJoin{filters: j.filters}) {
+		if !slices.ContainsFunc(j.items, func(item *joinItem) bool {
+			return item.isLateral && repeatsFilter(item.source.Query, target.source, filter)
+		}) {
+			return nil
 		}
 	}
-	if target == nil || lateralOutputs.IsEmpty() {
-		return nil
-	}
-	isJoinedToLateral := slices.ContainsFunc(j.filters, func(filter joinFilter) bool {
-		return filter.columns.Intersects(target.outputs) && filter.columns.Intersects(lateralOutputs)
-	})
-	if !isJoinedToLateral && len(j.listFilters(target, partialJoin{filters: j.filters})) > 0 {
-		return nil
-	}
 	return target
+}
+
+// repeatsFilter reports whether query, which may be nil, reads only the table of target, and applies the operator of filter to the same columns.
+// It ignores the values, because equal literals can become different parameters.
+func repeatsFilter(query *plan.Query, target *plan.Source, filter *plan.Expr) bool {
+	if query == nil || query.From == nil || query.From.Kind != plan.SourceTable || query.From.Table.OID != target.Table.OID {
+		return false
+	}
+	var columns plan.ColumnSet
+	for id := range filter.CollectColumns().IterateIDs() {
+		if position := slices.Index(target.Columns, id); position >= 0 {
+			id = query.From.Columns[position]
+		}
+		columns.Add(id)
+	}
+	return slices.ContainsFunc(normalizeConditions(plan.SplitConjunction(query.Where)), func(condition *plan.Expr) bool {
+		compared := condition.CollectColumns()
+		return condition.Kind == filter.Kind && condition.Name == filter.Name && compared.IsSubsetOf(columns) && columns.IsSubsetOf(compared)
+	})
 }
 
 // defersTarget reports whether start has at most one row of deferredTarget.
