@@ -172,6 +172,12 @@ func (l *lease) stop() (wasRunning bool) {
 	return wasRunning
 }
 
+// releaseAllLocks waits for the release of row and table locks. The client's next statement, or another execution of this one, may
+// try them with NOWAIT or SKIP LOCKED.
+func (t *txn) releaseAllLocks() {
+	t.endLease((t.locks.held.hasMoreThanReads || t.locks.hasImplicitRowLocks) && t.tryUnlock())
+}
+
 // tryUnlock reports whether home has released the locks within heartbeatInterval.
 func (t *txn) tryUnlock() bool {
 	if t.lease == nil {

@@ -53,6 +53,8 @@ type lockState struct {
 	decline    declineState
 	// precedesRowLock is message.Locker.PrecedesRowLock, for the running read.
 	precedesRowLock bool
+	// hasImplicitRowLocks is set once a transaction that is not interactive has requested row locks, which held omits.
+	hasImplicitRowLocks bool
 	// hasQueryLock is set once the statement has called DescribeQuery.
 	hasQueryLock bool
 	// checksAccess is set once home has reported a lock that excludes readers.
@@ -245,6 +247,7 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 		l.deferred.add(message.Lock{Span: restartLockSpan, Mode: message.ModeWrite, LockOrigin: t.makeLockOrigin()})
 	}
 	t.startLease(0)
+	l.hasImplicitRowLocks = l.hasImplicitRowLocks || !t.isInteractive && mode.LocksRows()
 	if l.class == 0 && t.isInteractive {
 		l.class = cmp.Or(l.statement.Shape, 1)
 	}
@@ -421,7 +424,7 @@ func (t *txn) ReleaseLocks(ctx context.Context) {
 // releaseStatementLocks lets the other members of a deadlock proceed. The statement runs again, and then requests the
 // locks of the earlier ones too. If it continues, as after ReleaseLocks, it also requests its own.
 func (t *txn) releaseStatementLocks() {
-	t.endLease(false)
+	t.releaseAllLocks()
 	l := &t.locks
 	l.heldSpans, l.releaseStart, l.releaseEnd, l.isDeadlockVictim = lockList{}, 0, 0, true
 	l.forgetTokens()

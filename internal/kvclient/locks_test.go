@@ -133,6 +133,37 @@ func TestRollbackOfABlockWaitsForTheReleaseOfItsRowLocks(t *testing.T) {
 	}
 }
 
+func TestImplicitTransactionWaitsForTheReleaseOfItsRowLocks(t *testing.T) {
+	for name, end := range map[string]func(kv.Txn){
+		"rollback":              kv.Txn.Rollback,
+		"commit without writes": func(txn kv.Txn) { requireCommit(t, txn) },
+		"deadlock": func(txn kv.Txn) {
+			_, err := readNumber(txn, 2, kv.LockWait)
+			require.ErrorIs(t, err, kv.ErrConflict)
+		},
+	} {
+		var unlockCount atomic.Int32
+		var isEnding atomic.Bool
+		_, database := openInterceptedDatabase(t, func(request *message.Request) *message.Response {
+			if request.GetType() == message.TypeUnlock {
+				unlockCount.Add(1)
+			} else if name == "deadlock" && isEnding.Load() {
+				return &message.Response{Status: message.StatusDeadlock}
+			}
+			return nil
+		})
+		for range 20 {
+			txn, previousCount := beginTxn(database, false), unlockCount.Load()
+			require.Empty(t, tryLock(txn, kv.LockWait))
+			isEnding.Store(true)
+			end(txn)
+			require.Greater(t, unlockCount.Load(), previousCount, name)
+			isEnding.Store(false)
+			txn.Rollback()
+		}
+	}
+}
+
 func TestRepeatedDeadlockVictimsRunOneAtATime(t *testing.T) {
 	database := storagetest.NewDatabase(t)
 	for key, replayCount := range []int{3, 2, 3} {

@@ -404,8 +404,7 @@ func (t *txn) DropSpan(span keys.Span) {
 
 // Rollback implements kv.Txn.
 func (t *txn) Rollback() {
-	// The client of a block may next try its row and table locks with NOWAIT or SKIP LOCKED, on another connection.
-	t.endLease(t.isInteractive && t.locks.held.hasMoreThanReads && t.tryUnlock())
+	t.releaseAllLocks()
 	t.locks = lockState{options: t.locks.options}
 	t.meter.Shrink(t.readSetSize)
 	t.readSetSize, t.verified, t.undone, t.patchedKeys, t.hasFailedPatch = 0, conditionList{}, conditionList{}, nil, false
