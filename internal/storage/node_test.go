@@ -247,28 +247,30 @@ func TestCompareChecksums(t *testing.T) {
 
 func TestRangeSplitsWhileItsLeaderCannotReachTheSystemRange(t *testing.T) {
 	c, ctx := startCluster(t, 10, "", placement.Config{RangesPerNode: 1}), harness.NewContext(t)
-	var system, last *kv.RangeDescriptor
-	var key []byte
-	// The order in which the nodes join decides which ranges are in the second group.
-	harness.WaitUntil(t, "a range shares no node with the system range", func() bool {
+	var system *kv.RangeDescriptor
+	var nodes []control.Node
+	var leaderID kv.NodeID
+	// Until every range lies within one group, the system range has replicas that it will give up.
+	harness.WaitUntil(t, "the system range and a data range are in different groups, and no range is in both", func() bool {
+		var err error
+		nodes, err = c.client.ListNodes(ctx)
 		ranges := c.listRanges()
-		if system = ranges[0].Descriptor; len(ranges) != 17 || len(system.Replicas) != 5 {
+		if system, leaderID = ranges[0].Descriptor, 0; err != nil || len(nodes) != 10 || len(ranges) != 17 || len(system.Replicas) != 5 {
 			return false
 		}
-		for slot := range 16 {
-			last, key = ranges[16-slot].Descriptor, keys.MakeHashBoundary(31-2*slot, 32)
-			if len(last.Replicas) == 3 && !slices.ContainsFunc(last.Replicas, func(member kv.ReplicaDescriptor) bool {
-				_, isShared := system.FindReplica(member.NodeID)
-				return isShared
-			}) {
-				return true
+		getGroup := func(member kv.ReplicaDescriptor) int { return nodes[member.NodeID-1].ReplicaGroup }
+		for _, listed := range ranges {
+			replicas := listed.Descriptor.Replicas
+			group := getGroup(replicas[0])
+			if group == 0 || slices.ContainsFunc(replicas, func(member kv.ReplicaDescriptor) bool { return getGroup(member) != group }) {
+				return false
+			} else if group != getGroup(system.Replicas[0]) {
+				leaderID = replicas[0].NodeID
 			}
 		}
-		return false
+		return leaderID != 0
 	})
-	nodes, err := c.client.ListNodes(ctx)
-	require.NoError(t, err)
-	leaderID, network := last.Replicas[0].NodeID, newFaultyNetwork(t)
+	network := newFaultyNetwork(t)
 	index := slices.Index(c.control.JoinAddresses, nodes[leaderID-1].Address)
 	c.stops[index]()
 	c.configs[index].MapAddress = func(address string) string {
@@ -278,7 +280,17 @@ func TestRangeSplitsWhileItsLeaderCannotReachTheSystemRange(t *testing.T) {
 		return address
 	}
 	c.startNode(index)
-	harness.WaitUntil(t, "the restarted node leads", func() bool { return c.client.TransferLeadership(ctx, key, leaderID) == nil })
+	var key []byte
+	// Placement still balances the replicas within the group, so the node's ranges can change.
+	harness.WaitUntil(t, "the restarted node leads", func() bool {
+		for slot, listed := range c.listRanges()[1:] {
+			if _, isMember := listed.Descriptor.FindReplica(leaderID); isMember {
+				key = keys.MakeHashBoundary(2*slot+1, 32)
+				return listed.Descriptor.Span.Contains(key) && c.client.TransferLeadership(ctx, key, leaderID) == nil
+			}
+		}
+		return false
+	})
 	require.NoError(t, c.client.SplitRange(ctx, key))
 }
 
