@@ -108,13 +108,16 @@ func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r reques
 	}
 	q.addWindows()
 	// As in PostgreSQL, set-returning functions run after ORDER BY and DISTINCT ON unless those need one of them.
-	if query.Distinct || len(query.OrderBy) == 0 {
+	if len(query.DistinctOn) > 0 && len(query.OrderBy) == 0 {
+		// Whether PostgreSQL reaches the end of a set depends on its plan, which reads one row if the keys are constant.
+		q.addSetFunctions(query.SetFunctions, nil)
+	} else if query.Distinct || len(query.OrderBy) == 0 {
 		q.addSetFunctions(query.SetFunctions, q.listSetFunctionTargets())
 	} else if keys := plan.ListSortExprs(getSortOrder(query)); len(binder.FindSetFunctions(query, keys)) > 0 {
 		setTargets, _ := plan.Partition(q.listSetFunctionTargets(), func(target *plan.Expr) bool { return target.ContainsKind(plan.ExprSetFunction) })
 		q.addSetFunctions(query.SetFunctions, append(keys, setTargets...))
 	}
-	q.addDistinctAndSort(q.evaluatesDiscardedRows(input.filters))
+	q.addDistinctAndSort()
 	q.addSetFunctions(query.SetFunctions, q.listSetFunctionTargets())
 	if query.Mutation == nil {
 		q.addLocks()
@@ -346,26 +349,12 @@ func (q *queryPlanner) projectTargets(isSelected func(plan.Projection) bool) []p
 	return selected
 }
 
-// evaluatesDiscardedRows reports whether PostgreSQL evaluates the targets for the rows that DISTINCT ON discards. It does
-// without ORDER BY, unless filters fix every key, in which case it reads one row.
-func (q *queryPlanner) evaluatesDiscardedRows(filters []*plan.Expr) bool {
-	if len(q.query.DistinctOn) == 0 || len(q.query.OrderBy) > 0 {
-		return false
-	}
-	fixedKeys, _, _ := splitEqualities(filters, q.query.From.CollectOutputs())
-	return slices.ContainsFunc(q.query.DistinctOn, func(key *plan.Expr) bool {
-		return key.Kind != plan.ExprConstant && !slices.ContainsFunc(fixedKeys, func(fixed *plan.Expr) bool { return isSameKey(fixed, key) })
-	})
-}
-
 // addDistinctAndSort evaluates only the targets that DISTINCT and ORDER BY read, so that a LIMIT spares the others.
-// If evaluatesVolatile is set, it also evaluates the volatile ones.
-func (q *queryPlanner) addDistinctAndSort(evaluatesVolatile bool) {
+func (q *queryPlanner) addDistinctAndSort() {
 	query := q.query
 	order := getSortOrder(query)
 	isCompared := func(target plan.Projection) bool {
-		return query.Distinct || evaluatesVolatile && target.Expr.IsVolatile() ||
-			!target.Expr.IsRegister() && slices.ContainsFunc(plan.ListSortExprs(order), target.Expr.Equal)
+		return query.Distinct || !target.Expr.IsRegister() && slices.ContainsFunc(plan.ListSortExprs(order), target.Expr.Equal)
 	}
 	conversions := q.postponeConversions(isCompared)
 	projected := q.projectTargets(isCompared)
