@@ -192,8 +192,8 @@ func TestRebuiltSequenceIsBeyondItsUsedValues(t *testing.T) {
 	}
 }
 
+// This test is not parallel: a paced image multiplies the delay that other tests cause by 1+pauseRatio.
 func TestBaseImagesBoundTheReplay(t *testing.T) {
-	t.Parallel()
 	for name, rowCount := range map[string]int{"small": 16, "large": 160} {
 		t.Run(name, func(t *testing.T) {
 			database := newFixture(t, fastInterval).createDatabase("app")

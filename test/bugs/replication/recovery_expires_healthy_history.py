@@ -8,8 +8,20 @@ import time
 
 import psycopg
 
-from cluster import Cluster, IS_CONTROL, run_case
+from cluster import Cluster, IS_CONTROL, run_case, wait_until
 from helpers import find_node, list_ranges, transfer_leadership, wait_until_replicated
+
+
+def choose_nodes(cluster):
+    """Returns the IDs of a leader for `shop` and of two nodes to lose, or None if that leader would survive fewer than 10 ranges."""
+    home_node_ids = list_ranges(cluster, "shop")[0]["replica_node_ids"]
+    replica_sets = [set(listed["replica_node_ids"]) for listed in list_ranges(cluster)]
+    outside_ids = [node["node_id"] for node in cluster.get_nodes("storage") if node["node_id"] not in home_node_ids]
+    # The leader of `shop` is the survivor of as many ranges as possible, so its clock jumps without waiting for gossip.
+    leader_id, lost_id = max(itertools.permutations(home_node_ids, 2), key=lambda pair: replica_sets.count({*pair, *outside_ids}))
+    if outside_ids and replica_sets.count({leader_id, lost_id, *outside_ids}) >= 10:
+        return leader_id, [*outside_ids, lost_id]
+    return None
 
 
 def check():
@@ -19,12 +31,9 @@ def check():
         time.sleep(5)
         writer = cluster.connect("shop")
         writer.execute("CREATE TABLE item (id int PRIMARY KEY, count int); INSERT INTO item VALUES (1, 0), (2, 0)")
-        home_node_ids = list_ranges(cluster, "shop")[0]["replica_node_ids"]
-        outside_node = next(node for node in cluster.get_nodes("storage") if node["node_id"] not in home_node_ids)
-        # The leader of `shop` is the survivor of as many ranges as possible, so its clock jumps without waiting for gossip.
-        replica_sets = [set(listed["replica_node_ids"]) for listed in list_ranges(cluster)]
-        leader_id, lost_id = max(itertools.permutations(home_node_ids, 2), key=lambda pair: replica_sets.count({*pair, outside_node["node_id"]}))
-        leader, lost_nodes = find_node(cluster, leader_id), [outside_node, find_node(cluster, lost_id)]
+        # The fourth node is still receiving its replicas.
+        leader_id, lost_ids = wait_until(lambda: choose_nodes(cluster), 120, "a layout in which one node survives 10 ranges")
+        leader, lost_nodes = find_node(cluster, leader_id), [find_node(cluster, node_id) for node_id in lost_ids]
         for node in lost_nodes:
             cluster.kill_node(node)
         time.sleep(5)
