@@ -7,12 +7,15 @@
 
 **Cause.** The recovery advanced only the index IDs. A column's ID is the table's last one plus 1, and a label's stored value follows from its neighbors'.
 
-**Fix.** The catalog's counters record the first index ID after the recovery. The first `ADD COLUMN` of an older table rewrites its rows, which
-omits unknown columns. A new label's sort order is shifted by a fraction that each recovery raises. Printing a value without a label gives
-`XX000` with a hint, where it could give the next label. That code, unlike `XX001`, makes a statement check for an outdated catalog.
+**Fix.** The catalog counts the recoveries, and each table and composite type records that count with its last column. Its next column skips 100 IDs for each
+recovery since then, which assumes that the lost commits added no more columns than that to one table. The fields of a composite value have
+no IDs, so such a type gains no attribute while a column stores it (`0A000`). A new label's sort order is shifted by a fraction
+that each recovery raises. Printing a value without a label gives `XX000` with a hint, where it could give the next label. That code, unlike `XX001`,
+makes a statement check for an outdated catalog.
 
-**Rejected.** Skipping column IDs: they are the 1,600 attribute numbers that clients see.
+**Failed attempt.** The first `ADD COLUMN` of an older table rewrote its rows. An independent tester (a model) of that fix showed that the statement then
+failed for lack of storage budget, and that stored composite values still showed their lost attributes.
 
-**Cost.** One rewrite for each older table of such a database that gains a column. The counters' record of storage format 3 has an optional field.
+**Cost.** `pg_attribute` shows the skipped IDs as dropped columns, and that refusal applies also if the recovery has lost nothing. Two catalog records of storage format 3 have an optional field.
 
-**Tests.** `TestNewColumnsOmitTheValuesOfLostColumns`, `TestNewLabelsDifferFromLostLabels`, and test/bugs/replication/recovery_reuses_column_id.
+**Tests.** internal/sql/ddl/recovery_test.go, and in test/bugs/replication, recovery_reuses_column_id, recovery_reuses_attribute_position and add_column_fails_after_recovery.

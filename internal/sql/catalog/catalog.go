@@ -52,8 +52,8 @@ type counters struct {
 	bindsByIdentity bool
 	// hasNoOrphanKeys is false in a catalog of format 1 or 2, until the index IDs from nextIndexID on are known to have no keys.
 	hasNoOrphanKeys bool
-	// recoveryIndexID is nextIndexID after the latest forced recovery of a split database's home range, or zero.
-	recoveryIndexID IndexID
+	// recoveryCount counts the forced recoveries of the home range while the database was split.
+	recoveryCount uint32
 }
 
 // entry is an object with its stored form. Catalogs share it once it is decoded.

@@ -66,8 +66,8 @@ func newObject(kind byte) Object {
 func (n *counters) code(c *coder) {
 	codeInteger(c, &n.nextOID, &n.nextIndexID)
 	c.codeFlags(&n.isPublicExplicit, &n.bindsByIdentity, &n.hasNoOrphanKeys)
-	if c.hasOptionalSuffix(n.recoveryIndexID != 0) {
-		codeInteger(c, &n.recoveryIndexID)
+	if c.hasOptionalSuffix(n.recoveryCount != 0) {
+		codeInteger(c, &n.recoveryCount)
 	}
 }
 
@@ -99,7 +99,11 @@ func (t *Table) code(c *coder) {
 	hasPrimary := t.Primary != nil
 	hasDetails := t.OnCommit != CommitPreserveRows || t.RowTypeComment != ""
 	hasReportedFields := t.ReplicaIdentity != 0 || t.NotNullName != "" || len(t.Statistics) > 0
-	c.codeFlags(&hasPrimary, &t.RowSecurity, &t.Unlogged, &t.Unpopulated, &hasDetails, &hasReportedFields)
+	followsRecovery := t.recoveryCount != 0
+	c.codeFlags(&hasPrimary, &t.RowSecurity, &t.Unlogged, &t.Unpopulated, &hasDetails, &hasReportedFields, &followsRecovery)
+	if followsRecovery {
+		codeInteger(c, &t.recoveryCount)
+	}
 	if hasReportedFields {
 		codeInteger(c, &t.ReplicaIdentity)
 		c.codeString(&t.NotNullName)

@@ -1,7 +1,13 @@
 package catalog
 
-// recoveryIndexIDGap exceeds the index IDs that the commits which a forced recovery loses can have allocated.
-const recoveryIndexIDGap = 1 << 20
+import "math"
+
+const (
+	// recoveryIndexIDGap exceeds the index IDs that the commits which a forced recovery loses can have allocated.
+	recoveryIndexIDGap = 1 << 20
+	// recoveryColumnIDGap does the same for one table's columns. It is small, because pg_attribute has a row for each ID.
+	recoveryColumnIDGap = 100
+)
 
 // CountersKey is the key of the record that SkipLostIndexIDs changes.
 var CountersKey = MakeRecordKey(countersOID)
@@ -18,17 +24,24 @@ func SkipLostIndexIDs(record []byte) ([]byte, error) {
 		}
 	}
 	stored.nextIndexID += recoveryIndexIDGap
-	stored.recoveryIndexID = stored.nextIndexID
+	stored.recoveryCount++
 	return []byte(encodeRecord(recordCounters, stored.code)), nil
 }
 
-// MayHaveLostColumns reports whether the rows of table can hold values under the column IDs that follow its last one.
-func (c *Catalog) MayHaveLostColumns(table *Table) bool {
-	return table.Primary != nil && table.Primary.ID < c.counters.recoveryIndexID
+// SkipLostColumnIDs precedes a new column of an existing table or type. It reports whether stored values can have lost columns.
+func (c *Catalog) SkipLostColumnIDs(table *Table) bool {
+	skippedCount := int64(c.counters.recoveryCount-table.recoveryCount) * recoveryColumnIDGap
+	table.LastColumnID = ColumnID(min(int64(table.LastColumnID)+skippedCount, math.MaxInt16))
+	return skippedCount > 0
+}
+
+// AllocateColumnID returns the ID of a new column of table.
+func (c *Catalog) AllocateColumnID(table *Table) ColumnID {
+	table.LastColumnID++
+	table.recoveryCount = c.counters.recoveryCount
+	return table.LastColumnID
 }
 
 // GetSortOrderOffset returns the fraction of a step by which a new enum label precedes its regular sort order. Each recovery
-// raises it, because rows can hold the sort orders of lost labels. It is zero without a recovery, and always below 2^-12.
-func (c *Catalog) GetSortOrderOffset() float64 {
-	return float64(c.counters.recoveryIndexID/recoveryIndexIDGap) / (1 << 24)
-}
+// raises it, because rows can hold the sort orders of lost labels. The index IDs suffice for 2^12 recoveries, so it stays below 2^-12.
+func (c *Catalog) GetSortOrderOffset() float64 { return float64(c.counters.recoveryCount) / (1 << 24) }

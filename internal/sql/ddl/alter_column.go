@@ -18,8 +18,11 @@ func (t *tableEditor) addColumn(command *pg.AlterTableCmd) error {
 	if err := checkColumnNameUnused(t.table, definition.Colname); err != nil {
 		return t.skipDuplicate(command.MissingOk, err)
 	}
-	if err := t.discardLostColumns(); err != nil {
-		return err
+	if t.Catalog.SkipLostColumnIDs(t.table) {
+		// The fields of a stored composite value have positions, and no IDs.
+		if err := t.checkRowTypeNotStored("add a column, after the recovery of a range, to", nil); err != nil {
+			return err
+		}
 	}
 	before := t.Catalog
 	constraints, err := t.defineColumn(definition)
@@ -40,17 +43,6 @@ func (t *tableEditor) addColumn(command *pg.AlterTableCmd) error {
 		return err
 	}
 	return t.rewriteRowTypeUsers(before)
-}
-
-// discardLostColumns rewrites the rows if a forced recovery may have lost columns, whose IDs the next columns will have.
-func (t *tableEditor) discardLostColumns() error {
-	if !t.Catalog.MayHaveLostColumns(t.table) {
-		return nil
-	}
-	if err := t.save(); err != nil {
-		return err
-	}
-	return t.rebuild(t.getSaved(), nil)
 }
 
 // fillColumn gives existing rows the value of a column's default or generation expression. It rewrites them only if

@@ -52,9 +52,23 @@ func TestNewColumnsOmitTheValuesOfLostColumns(t *testing.T) {
 	connection.Run("ALTER TABLE t ADD nickname text, ADD credit int NOT NULL DEFAULT 0")
 	require.Equal(t, "(1,10,7,,0)", connection.Run("SELECT t FROM t WHERE code = 10"))
 
-	connection.Run("CREATE FUNCTION get_key(id int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT id'; CREATE INDEX ON t (get_key(id))")
-	connection.Run("CREATE OR REPLACE FUNCTION get_key(id int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT id / 0'")
-	require.Empty(t, connection.TryRun("ALTER TABLE t ADD later text"), "the table is rewritten again")
+	connection.Run("ALTER TABLE t ADD later text; CREATE TABLE u (a int); ALTER TABLE u ADD b int")
+	const listNumbers = "SELECT array_agg(attnum ORDER BY attnum) FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped AND attrelid = "
+	require.Equal(t, "{1,2,3,104,105,106}", connection.Run(listNumbers+"'t'::regclass"))
+	require.Equal(t, "{1,2}", connection.Run(listNumbers+"'u'::regclass"))
+}
+
+func TestStoredRowTypeGainsNoAttributeAfterARecovery(t *testing.T) {
+	node := sqltest.StartNode(t)
+	sqltest.Connect(t, node.CreateDatabase(databaseName)).Run(`CREATE TYPE address AS (zip int); CREATE TABLE person (age int);
+		CREATE TABLE t (address address, person person); INSERT INTO t VALUES (ROW(1), ROW(2))`)
+	connection := loseMigration(t, node, `ALTER TYPE address ADD ATTRIBUTE secret text; ALTER TABLE person ADD secret text;
+		UPDATE t SET address = ROW(1, 'token'), person = ROW(2, 'token')`)
+	require.Equal(t, "0A000", connection.TryRun("ALTER TYPE address ADD ATTRIBUTE city text"))
+	require.Equal(t, "0A000", connection.TryRun("ALTER TABLE person ADD credit int"))
+	connection.Run(`ALTER TABLE t ALTER address TYPE int USING (address).zip; ALTER TYPE address ADD ATTRIBUTE city text;
+		ALTER TABLE t ALTER address TYPE address USING ROW(address, NULL); ALTER TYPE address ADD ATTRIBUTE street text`)
+	require.Equal(t, "(1,,)", connection.Run("SELECT address FROM t"))
 }
 
 func TestNewLabelsDifferFromLostLabels(t *testing.T) {
