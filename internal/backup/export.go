@@ -37,6 +37,8 @@ const (
 var (
 	errLargeImage  = errors.New("base image needs a worker for large databases")
 	errLargeExport = errors.New("export needs a worker for large changes")
+	// errFormerIdentity means that a round has found the store emptied since the start of the export.
+	errFormerIdentity = errors.New("export has a former identity of the backup store")
 	// errSuperseded means that a concurrent change requires another export.
 	errSuperseded = errors.New("database changed during the export")
 )

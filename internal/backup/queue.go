@@ -157,6 +157,14 @@ func (q *jobQueue) expediteJob(key jobKey, pendingTime int64) bool {
 	return true
 }
 
+func (q *jobQueue) clearFailureTimes() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, pending := range q.jobs {
+		pending.failureTime = 0
+	}
+}
+
 func (q *jobQueue) dequeueLocked(queued *job) {
 	if queued.element != nil {
 		q.lanes[queued.lane].Remove(queued.element)

@@ -3,9 +3,11 @@ package backup
 import (
 	"context"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -95,4 +97,48 @@ func TestIdleDatabaseIsUploadedAgainAfterALateUploadToAFormerStore(t *testing.T)
 	page, err := database.OpenChangeLog(database.name).ReadChanges(t.Context(), 0)
 	require.NoError(t, err)
 	require.Contains(t, storeIDs, page.State.StoreID)
+}
+
+func TestCommitWaitsForTheImageAfterTheEmptyingHasFailedAnUpload(t *testing.T) {
+	t.Parallel()
+	for name, isFailureBeforeRound := range map[string]bool{"failure before the round": true, "failure after the round": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database, formerIDs := createDatabaseWithoutUploader(t)
+			ctx, cancel := context.WithCancel(t.Context())
+			var writer sync.WaitGroup
+			defer writer.Wait()
+			defer cancel()
+			// The test runs the rounds and the job of this uploader.
+			uploader := NewUploader(database.config, idleInterval)
+			uploader.node = database.fixture
+			require.NoError(t, uploader.startRound(ctx))
+			writer.Go(func() { uploader.writeBatches(ctx, smallWriter) })
+			database.commitRows(makeRows(8, 1, 1, "pending"))
+			pendingTime := uploader.config.getTime()
+			uploader.ObserveChange(database.name, pendingTime, true)
+			run, _ := uploader.queue.takeJob(changeLane)
+			exported, err := uploader.runJob(ctx, run)
+			require.NoError(t, err)
+
+			require.NoError(t, database.config.Store.deleteStoreIDs(ctx, formerIDs))
+			_, err = uploader.identity.loadIDs(ctx)
+			require.NoError(t, err)
+			assert.False(t, uploader.IsOtherStore(formerIDs[0]), "jobs still use the former identity")
+			if !isFailureBeforeRound {
+				require.NoError(t, uploader.startRound(ctx))
+			}
+			uploader.exported[smallWriter] <- exportedJob{job: run, export: exported}
+			require.Eventually(t, func() bool {
+				uploader.queue.mutex.Lock()
+				defer uploader.queue.mutex.Unlock()
+				return !uploader.queue.jobs[run.jobKey].isRunning
+			}, testTimeout, time.Millisecond)
+			if isFailureBeforeRound {
+				require.NoError(t, uploader.startRound(ctx))
+			}
+			require.True(t, uploader.IsOtherStore(formerIDs[0]))
+			require.True(t, uploader.ExpediteUpload(database.name, pendingTime))
+		})
+	}
 }

@@ -111,9 +111,12 @@ func (u *Uploader) GetUploadCapacity() int {
 	return int(u.uploadCapacity.Load())
 }
 
-// IsOtherStore is false until the store has answered.
+// IsOtherStore is false until the store has answered. It uses the identities that jobs use, since a true result starts an urgent one.
 func (u *Uploader) IsOtherStore(storeID uint64) bool {
 	ids := u.identity.getLastIDs()
+	if roundIDs := u.storeIDs.Load(); roundIDs != nil {
+		ids = *roundIDs
+	}
 	return ids != nil && !slices.Contains(ids, storeID)
 }
 

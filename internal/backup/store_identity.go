@@ -19,6 +19,8 @@ const (
 	// An identity is its creation time in Unix milliseconds, followed by storeIDNonceBitCount random bits. One of storage
 	// format 2 is 32 random bits.
 	storeIDNonceBitCount = 20
+	// rangeReplicaCount is the smallest number of nodes that can hold all replicas of a range.
+	rangeReplicaCount = 3
 )
 
 var errOtherStore = errors.New("the storage nodes do not confirm that this node has their backup store; check its --backup-url, and that a directory is mounted")
@@ -143,27 +145,33 @@ func (i *storeIdentity) reconfirmIDs(ctx context.Context, ids []uint64) error {
 	return i.askWitnesses(ctx, ids)
 }
 
-// checkConfirmation revokes the confirmation if one other store has more nodes than this one, as during a rolling change.
-// Witnesses that are silent or that each see another store revoke nothing, since no other node could take over the uploads.
+// checkConfirmation revokes the confirmation at the end of a rolling change, once other nodes can take over all uploads:
+// one other store has most witnesses, and a replica of every range.
 func (i *storeIdentity) checkConfirmation(ctx context.Context) {
 	confirmed := i.confirmedIDs.Load()
 	if confirmed == nil {
 		return
 	}
 	reports := i.config.AskWitnesses(ctx, control.StoreQuery{UsesCachedIDs: true})
-	countWitnesses := func(ids []uint64) (count int) {
-		for _, report := range reports {
-			if hasCommonID(report.StoreIDs, ids) {
-				count++
-			}
-		}
-		return count
+	majorityIndex := slices.IndexFunc(reports, func(report control.StoreReport) bool {
+		return countReportsOfStore(reports, report.StoreIDs) > 1+countReportsOfStore(reports, *confirmed)
+	})
+	if majorityIndex < 0 {
+		return
 	}
-	if slices.ContainsFunc(reports, func(report control.StoreReport) bool {
-		return countWitnesses(report.StoreIDs) > 1+countWitnesses(*confirmed)
-	}) {
+	allReports := i.config.AskWitnesses(ctx, control.StoreQuery{UsesCachedIDs: true, AsksAllMembers: true})
+	if remainingNodeCount := 1 + len(allReports) - countReportsOfStore(allReports, reports[majorityIndex].StoreIDs); remainingNodeCount < rangeReplicaCount {
 		i.confirmedIDs.CompareAndSwap(confirmed, nil)
 	}
+}
+
+func countReportsOfStore(reports []control.StoreReport, ids []uint64) (count int) {
+	for _, report := range reports {
+		if hasCommonID(report.StoreIDs, ids) {
+			count++
+		}
+	}
+	return count
 }
 
 // askWitnesses succeeds without another node, and then confirms nothing.

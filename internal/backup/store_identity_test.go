@@ -242,6 +242,31 @@ func TestNodeStopsUploadingToAFormerStore(t *testing.T) {
 	require.False(t, database.isUploaded(state.version))
 }
 
+func TestConfirmationIsRevokedOnlyIfEveryRangeHasAReplicaWithTheOtherStore(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		youngerNodeIDs [][]uint64
+		isRevoked      bool
+	}{
+		"two nodes remain":                 {[][]uint64{{2}, {1}}, true},
+		"three nodes remain":               {[][]uint64{{1}, {1}}, false},
+		"two nodes remain and one is down": {[][]uint64{{1}, nil}, false},
+	} {
+		identity := storeIdentity{config: &Config{AskWitnesses: func(_ context.Context, query control.StoreQuery) []control.StoreReport {
+			reports := slices.Repeat([]control.StoreReport{{StoreIDs: []uint64{2}}}, 4)
+			if query.AsksAllMembers {
+				for _, ids := range testCase.youngerNodeIDs {
+					reports = append(reports, control.StoreReport{StoreIDs: ids})
+				}
+			}
+			return reports
+		}}}
+		identity.confirmedIDs.Store(&[]uint64{1})
+		identity.checkConfirmation(t.Context())
+		require.Equal(t, testCase.isRevoked, identity.confirmedIDs.Load() == nil, name)
+	}
+}
+
 func TestOnlyAMajorityWithOneStoreRevokesAConfirmation(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {

@@ -243,6 +243,9 @@ func (u *Uploader) startRound(ctx context.Context) error {
 	isEmptied := previous != nil && !slices.Contains(storeIDs, (*previous)[0])
 	if isEmptied {
 		u.config.Logger.Warn("the backup store has been emptied; uploading every database again")
+		// The emptying has failed the uploads in progress. That was no outage, so commits wait for the images.
+		u.outageTime.Store(0)
+		u.queue.clearFailureTimes()
 	}
 	err = u.searchSpans(isEmptied)
 	u.pacer.SetLimit(rate.Limit(max(minJobRate, float64(roundSpreadDivisor*u.queue.startRound())/u.interval.Seconds())))
@@ -374,7 +377,7 @@ func (u *Uploader) finishJob(ctx context.Context, run job, hasMore bool, err err
 		outcome = outcomeDone
 	case errors.Is(err, errLargeExport):
 		outcome = outcomeNeedsBulkLane
-	case errors.Is(err, errLargeImage):
+	case errors.Is(err, errLargeImage), errors.Is(err, errFormerIdentity):
 		outcome = outcomeNeedsImageLane
 	case !errors.Is(err, errSuperseded):
 		u.reportFailure(ctx, err)
@@ -391,7 +394,9 @@ func (u *Uploader) writeBatches(ctx context.Context, writer int) {
 		if err == nil {
 			err = u.checkStoreOfBatch(ctx, batch)
 		}
-		if err != nil {
+		if err != nil && slices.ContainsFunc(batch, u.hasFormerIdentity) {
+			err = errFormerIdentity
+		} else if err != nil {
 			u.pauseJobs()
 		}
 		// The last job may be urgent. The others go in key order, so that the commands of a group share a Raft entry.
@@ -414,6 +419,10 @@ func (u *Uploader) writeBatches(ctx context.Context, writer int) {
 		}
 	}
 	_ = requests.Wait()
+}
+
+func (u *Uploader) hasFormerIdentity(exported exportedJob) bool {
+	return u.IsOtherStore(exported.export.storeIDs[0])
 }
 
 // checkStoreOfBatch keeps extents out of the index that have gone to another store than that of their chain.

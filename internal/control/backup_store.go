@@ -26,6 +26,8 @@ type StoreQuery struct {
 	ChecksOnlyStall bool
 	// UsesCachedIDs makes the node set only StoreReport.StoreIDs, without a request to the store.
 	UsesCachedIDs bool
+	// AsksAllMembers makes AskStoreWitnesses return a report for every member, also for one that is down or has no store.
+	AsksAllMembers bool `json:"-"`
 }
 
 // StoreReport answers a StoreQuery. The zero value is that of a node that knows nothing.
@@ -45,12 +47,14 @@ var InspectStoreProcedure = Procedure[StoreQuery, StoreReport]("InspectStore")
 func AskStoreWitnesses(ctx context.Context, endpoint *rpc.Endpoint, members []Node, query StoreQuery) (reports []StoreReport) {
 	ctx, cancel := context.WithTimeout(ctx, storeWitnessTimeout)
 	defer cancel()
-	members = slices.DeleteFunc(members, func(member Node) bool { return !member.IsLive })
-	slices.SortFunc(members, func(left, right Node) int { return cmp.Compare(left.NodeID, right.NodeID) })
-	members = members[:min(len(members), storeWitnessCount)]
+	if !query.AsksAllMembers {
+		members = slices.DeleteFunc(members, func(member Node) bool { return !member.IsLive })
+		slices.SortFunc(members, func(left, right Node) int { return cmp.Compare(left.NodeID, right.NodeID) })
+		members = members[:min(len(members), storeWitnessCount)]
+	}
 	replies := callNodes(ctx, &Client{endpoint: endpoint}, members, InspectStoreProcedure, query)
 	for _, member := range members {
-		if report := replies[member.NodeID]; !report.HasNoStore {
+		if report := replies[member.NodeID]; query.AsksAllMembers || !report.HasNoStore {
 			reports = append(reports, report)
 		}
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** The changes wait for the database's first image in that store. The leader knew of such an image only after an upgrade.
 
-**Fix.** The leader compares the identity of the chain's store with the last one that its node has read. While they differ, a commit is acknowledged after its upload, as after an upgrade.
+**Fix.** The leader compares the identity of the chain's store with that of its node's [last round](commits-precede-image-in-emptied-store.md). While they differ, a commit is acknowledged after its upload, as after an upgrade.
 
 **Cost.** After a change of the store, or when a store is emptied or found incomplete, a database's commits wait for its image. That lasts for up to 2 minutes, and not while the store is failing.
 A change of settings gets 503 after 30 s of it.
