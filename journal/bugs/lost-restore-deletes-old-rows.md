@@ -14,6 +14,7 @@ By then a dead node's replica has been replaced, unless no other node can take i
 **Rejected.** Waiting without a limit: each restore during a node's outage would keep a whole copy on the disks that remain.
 So a survivor that has been down for over 10 minutes without a replacement can still return to a state whose rows in other ranges are gone. That is the
 part of a transaction that the manual allows after `--accept-data-loss`. Repeating the restore, `TRUNCATE` or `DROP` completes it.
+The same holds if home keeps the restore, and the survivors of other ranges have missed it: in three runs, 1,194 to 2,389 of 6,000 rows remained, and a second restore returned all.
 
 **Cost.** The replaced rows of a split database stay on disk for at least 10 s, and for up to 10 minutes while a node is down.
 
