@@ -151,7 +151,8 @@ func TestMemoryIsBoundedAndReturned(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	connection := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: 32 << 20, Registerer: registry}).CreateDatabase("shop"))
 	const rows = "SELECT repeat('x', 1000) FROM generate_series(1, 20000)"
-	connection.Run(rows) // A result streams.
+	// A result streams. The client discards it, since the node would count this process's buffers as unaccounted memory.
+	require.Empty(t, connection.TryRun(rows))
 	require.Equal(t, "53200", connection.TryRun("DECLARE c CURSOR WITH HOLD FOR "+rows))
 	connection.Run("DECLARE c CURSOR WITH HOLD FOR " + rows + " LIMIT 1000")
 	var err error

@@ -148,8 +148,8 @@ func (c *Cursor) SetLiteralTime(timestamp int64) { c.literalTime = timestamp }
 // SetRowGoal announces, before the first Next, that the caller is likely to stop after rowCount rows.
 func (c *Cursor) SetRowGoal(rowCount int) { c.rowGoal = rowCount }
 
-// Next returns the next row, which is valid until the next call, or nil after the last. A statement that modifies
-// data has done all its work when the first call returns. After an error, only Close may be called.
+// Next returns the next row, which is valid until the next call, or nil after the last and with an error. A statement that
+// modifies data has done all its work when the first call returns. After an error, only Close may be called.
 func (c *Cursor) Next() ([]types.Datum, error) {
 	if triggers := c.environment.Triggers; triggers != nil && (c.statement.CallsUserFunctions || c.statement.ModifiesData) {
 		// STABLE functions and triggers see neither the statement's writes nor those of its VOLATILE functions.
@@ -158,7 +158,10 @@ func (c *Cursor) Next() ([]types.Datum, error) {
 	c.isRunning = true
 	row, err := c.produceRow()
 	c.isRunning = false
-	return row, err
+	if err != nil {
+		return nil, err
+	}
+	return row, nil
 }
 
 func (c *Cursor) produceRow() ([]types.Datum, error) {

@@ -169,3 +169,22 @@ func BenchmarkCompile(b *testing.B) {
 		})
 	}
 }
+
+func TestInterruptedCursorReturnsNoRowWithItsError(t *testing.T) {
+	environment := newEnvironment(t)
+	statement := compileStatement(t, environment, "SELECT body FROM (SELECT repeat('x', 1000000) AS body OFFSET 0) constant, generate_series(1, 100000000)")
+	ctx, cancel := context.WithCancel(t.Context())
+	environment.Meter.Stop()
+	environment.Meter.Start(ctx)
+	cursor, err := statement.Start(environment, nil)
+	require.NoError(t, err)
+	defer cursor.Close()
+	row, err := cursor.Next()
+	require.NoError(t, err)
+	cancel()
+	for row != nil && err == nil {
+		row, err = cursor.Next()
+	}
+	require.Error(t, err)
+	require.Zero(t, len(row))
+}
