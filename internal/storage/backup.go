@@ -57,7 +57,9 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 func (n *node) askStoreWitnesses(ctx context.Context, query control.StoreQuery) []control.StoreReport {
 	var others []control.Node
 	for _, member := range n.gossip.GetView().Members {
-		if member.NodeID != n.id {
+		// A node that has been removed or replaced stays in the view for a day, but uploads nothing again.
+		isRemoved := member.IsReplaced || !member.IsLive && (member.IsDraining || n.controller.IsRetired(member.NodeID))
+		if member.NodeID != n.id && !isRemoved {
 			others = append(others, describeMember(member))
 		}
 	}
