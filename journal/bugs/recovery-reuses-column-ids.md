@@ -7,7 +7,7 @@
 
 **Cause.** The recovery advanced only the index IDs. A column's ID is the table's last one plus 1, and a label's stored value follows from its neighbors'.
 
-**Fix.** The catalog counts the recoveries, and each table and composite type records that count with its last column. Its next column skips 100 IDs for each
+**Fix.** The catalog counts the recoveries, and each table and composite type records that count at its creation and with each added column. Its next column skips 100 IDs for each
 recovery since then, which assumes that the lost commits added no more columns than that to one table. The fields of a composite value have
 no IDs, so such a type gains no attribute while a column stores it (`0A000`). A new label's sort order is shifted by a fraction
 that each recovery raises. Printing a value without a label gives `XX000` with a hint, where it could give the next label. That code, unlike `XX001`,

@@ -32,14 +32,13 @@ func SkipLostIndexIDs(record []byte) ([]byte, error) {
 func (c *Catalog) SkipLostColumnIDs(table *Table) bool {
 	skippedCount := int64(c.counters.recoveryCount-table.recoveryCount) * recoveryColumnIDGap
 	table.LastColumnID = ColumnID(min(int64(table.LastColumnID)+skippedCount, math.MaxInt16))
+	table.recoveryCount = c.counters.recoveryCount
 	return skippedCount > 0
 }
 
-// AllocateColumnID returns the ID of a new column of table.
-func (c *Catalog) AllocateColumnID(table *Table) ColumnID {
-	table.LastColumnID++
-	table.recoveryCount = c.counters.recoveryCount
-	return table.LastColumnID
+// NewTable returns a relation without columns, of which no earlier recovery can have lost one.
+func (c *Catalog) NewTable(header Header, kind TableKind) *Table {
+	return &Table{Header: header, Kind: kind, recoveryCount: c.counters.recoveryCount}
 }
 
 // GetSortOrderOffset returns the fraction of a step by which a new enum label precedes its regular sort order. Each recovery

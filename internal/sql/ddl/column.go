@@ -40,7 +40,8 @@ func (t *tableEditor) appendColumn(name string, columnType *types.Type) (*catalo
 	if err := t.checkColumnType(name, columnType); err != nil {
 		return nil, err
 	}
-	t.table.Columns = append(t.table.Columns, catalog.Column{ID: t.Catalog.AllocateColumnID(t.table), Name: name, Type: columnType})
+	t.table.LastColumnID++
+	t.table.Columns = append(t.table.Columns, catalog.Column{ID: t.table.LastColumnID, Name: name, Type: columnType})
 	return &t.table.Columns[len(t.table.Columns)-1], nil
 }
 

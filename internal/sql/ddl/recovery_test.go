@@ -69,6 +69,7 @@ func TestStoredRowTypeGainsNoAttributeAfterARecovery(t *testing.T) {
 	connection.Run(`ALTER TABLE t ALTER address TYPE int USING (address).zip; ALTER TYPE address ADD ATTRIBUTE city text;
 		ALTER TABLE t ALTER address TYPE address USING ROW(address, NULL); ALTER TYPE address ADD ATTRIBUTE street text`)
 	require.Equal(t, "(1,,)", connection.Run("SELECT address FROM t"))
+	connection.Run("CREATE TYPE later AS (); ALTER TABLE t ADD later later; ALTER TYPE later ADD ATTRIBUTE first int")
 }
 
 func TestNewLabelsDifferFromLostLabels(t *testing.T) {
