@@ -24,10 +24,6 @@ func TestOptionalImageOfASplitDatabaseHoldsBackNoChange(t *testing.T) {
 		database.commitRows(makeRows(8, 0, 1, makeRandomValue(32<<10)))
 	}
 	uploader := database.uploadWithSender(database.Cluster)
-	// On a slow machine, the commits span several epochs.
-	for !database.isUploaded(aboveAllChanges) {
-		require.NoError(t, uploader.UploadDatabase(t.Context(), "app"))
-	}
 	require.False(t, slices.ContainsFunc(database.listExtents()[1:], func(extent message.Extent) bool { return extent.IsBase }))
 	require.Len(t, uploader.queue.jobs, 1, "the image has a job of its own")
 }

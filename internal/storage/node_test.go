@@ -280,18 +280,23 @@ func TestRangeSplitsWhileItsLeaderCannotReachTheSystemRange(t *testing.T) {
 		return address
 	}
 	c.startNode(index)
-	var key []byte
-	// Placement still balances the replicas within the group, so the node's ranges can change.
-	harness.WaitUntil(t, "the restarted node leads", func() bool {
-		for slot, listed := range c.listRanges()[1:] {
-			if _, isMember := listed.Descriptor.FindReplica(leaderID); isMember {
-				key = keys.MakeHashBoundary(2*slot+1, 32)
-				return listed.Descriptor.Span.Contains(key) && c.client.TransferLeadership(ctx, key, leaderID) == nil
+	// Placement can move the leadership during a split, and the next leader reaches the system range. One split may thus prove nothing.
+	for splitIndex := range 4 {
+		var key []byte
+		// Placement still balances the replicas within the group, so the node's ranges can change.
+		harness.WaitUntil(t, "the restarted node leads", func() bool {
+			for _, listed := range c.listRanges()[1:] {
+				_, isMember := listed.Descriptor.FindReplica(leaderID)
+				for slot := range 16 {
+					if key = keys.MakeHashBoundary(8*slot+splitIndex+1, 128); isMember && listed.Descriptor.Span.Contains(key) {
+						return c.client.TransferLeadership(ctx, key, leaderID) == nil
+					}
+				}
 			}
-		}
-		return false
-	})
-	require.NoError(t, c.client.SplitRange(ctx, key))
+			return false
+		})
+		require.NoError(t, c.client.SplitRange(ctx, key))
+	}
 }
 
 // The first layout has one group of eight nodes. Three of them leave it for the second group, and may take the system range along.

@@ -21,6 +21,10 @@ Another tester (a model) showed why: without that exception, an update of two jo
 
 **Open.** An input that is not lateral still returns the changed rows. That is the result of PostgreSQL's merge join, as `TestSQL/query/locking_join_input` records, but not always that of its default plan.
 
+The test for a repeated filter ignores the values, because the plan of a statement serves all its literals. So `priority > 5` on the target counts as repeated by `priority > 0` in the input, and the
+input then runs, and locks, for every outer row (test/bugs/sql/lateral_lock_ignores_selective_filter). b8828e1 locked only the target's rows. Requiring equal
+operands would refuse the more common claim that repeats `state = 'ready'`.
+
 **Cost.** A join with a lateral locking input runs row by row if the statement updates that table or calls a user's volatile function. The tester measured about 10 times the duration for
 a lateral lock for each queue. An input that is joined to the same row of the target needs no guard. The `0A000` also reaches some statements whose data gives one result in every plan,
 such as two workers of one queue whose `LIMIT` exceeds its jobs.
