@@ -17,12 +17,16 @@ const (
 	maxGroupingArgumentCount = 31
 )
 
-func (b *Binder) bindAggregateOptions(s *scope, node *pg.FuncCall) *plan.AggregateOptions {
+func (b *Binder) bindAggregateOptions(s *scope, node *pg.FuncCall, args []*plan.Expr) *plan.AggregateOptions {
 	options := &plan.AggregateOptions{Distinct: node.AggDistinct, WithinGroup: node.AggWithinGroup}
 	options.Filter = b.bindCondition(s.forClause("FILTER", s.permissions&forbidSubquery), "FILTER", node.AggFilter)
 	b.checkListLength(len(node.AggOrder))
+	if node.AggWithinGroup {
+		args = nil // A sort key is never a direct argument.
+	}
 	for _, item := range node.AggOrder {
-		options.OrderBy = append(options.OrderBy, b.makeSortKey(b.bindExpr(s, item.GetSortBy().Node), item.GetSortBy()))
+		key := b.bindSharedExpr(s, item.GetSortBy().Node, func(*plan.Query) []*plan.Expr { return args })
+		options.OrderBy = append(options.OrderBy, b.makeSortKey(key, item.GetSortBy()))
 	}
 	return options
 }

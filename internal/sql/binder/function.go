@@ -137,7 +137,7 @@ func (b *Binder) bindFunctionCall(s *scope, node *pg.FuncCall) *plan.Expr {
 		func(candidate *builtins.Function) bool { return candidate.Kind == builtins.KindAggregate })
 	argumentScope, outerColumns := s.makeArgumentScope(isAggregate, node.Over)
 	site, args := b.bindArguments(argumentScope, name, node)
-	options := b.bindAggregateOptions(argumentScope, node)
+	options := b.bindAggregateOptions(argumentScope, node, args)
 	if node.AggWithinGroup {
 		args = append(args, plan.ListSortExprs(options.OrderBy)...)
 	}
@@ -264,7 +264,7 @@ func (b *Binder) checkCallDecorations(call *plan.Expr, node *pg.FuncCall) {
 func (b *Binder) registerCall(calls *[]*plan.Expr, call *plan.Expr) *plan.Expr {
 	if !hasVolatileInput(call) {
 		for _, existing := range *calls {
-			if isSameCall(existing, call) {
+			if isSameCall(existing, call, (*plan.Expr).Equal) {
 				return existing
 			}
 		}
@@ -286,16 +286,17 @@ func hasVolatileInput(call *plan.Expr) bool {
 	})
 }
 
-func isSameCall(a, b *plan.Expr) bool {
-	if a.Kind != b.Kind || !a.HasSameName(b) || !plan.EqualExprs(a.Args, b.Args) ||
+func isSameCall(a, b *plan.Expr, isEqual func(a, b *plan.Expr) bool) bool {
+	if a.Kind != b.Kind || !a.HasSameName(b) || !slices.EqualFunc(a.Args, b.Args, isEqual) ||
 		a.Call != nil && a.Call.Function.OID != b.Call.Function.OID {
 		return false
 	}
 	if x, y := a.Aggregate, b.Aggregate; x != nil &&
-		(x.Distinct != y.Distinct || !x.Filter.Equal(y.Filter) || !plan.EqualSortKeys(x.OrderBy, y.OrderBy)) {
+		(x.Distinct != y.Distinct || !isEqual(x.Filter, y.Filter) || !plan.EqualSortKeysFunc(x.OrderBy, y.OrderBy, isEqual)) {
 		return false
 	}
-	return a.Window == nil || HasSameOrdering(a.Window, b.Window) && hasSameFrame(a.Window, b.Window)
+	return a.Window == nil || slices.EqualFunc(a.Window.PartitionBy, b.Window.PartitionBy, isEqual) &&
+		plan.EqualSortKeysFunc(a.Window.OrderBy, b.Window.OrderBy, isEqual) && hasSameFrame(a.Window, b.Window)
 }
 
 func (b *Binder) registerSetFunction(s *scope, call *plan.Expr) *plan.Expr {

@@ -199,7 +199,7 @@ func (b *Binder) finishJSONConstructor(s *scope, e *plan.Expr, constructor built
 func (b *Binder) bindJSONAggregate(s *scope, e *plan.Expr, constructor builtins.JSONConstructor, node *pg.JsonAggConstructor, entry *pg.JsonKeyValue) *plan.Expr {
 	argumentScope, outerColumns := s.makeArgumentScope(true, node.Over)
 	b.bindJSONEntry(argumentScope, e, &constructor, entry.Key, entry.Value)
-	e.Aggregate = b.bindAggregateOptions(argumentScope, &pg.FuncCall{AggFilter: node.AggFilter, AggOrder: node.AggOrder})
+	e.Aggregate = b.bindAggregateOptions(argumentScope, &pg.FuncCall{AggFilter: node.AggFilter, AggOrder: node.AggOrder}, e.Args)
 	appendSyntax(e, SortKeysPart{})
 	b.finishJSONConstructor(s, e, constructor, node.Output)
 	if node.Over != nil {

@@ -76,7 +76,7 @@ func (b *Binder) bindTargets(s *scope, nodes []*pg.Node) {
 		if isStar {
 			continue
 		}
-		expr, name := b.bindExpr(s, target.Val), target.Name
+		expr, name := b.bindSharedExpr(s, target.Val, listUnselectedWindowKeys), target.Name
 		if name == "" {
 			name = deriveColumnName(target.Val, expr)
 		}
@@ -136,7 +136,7 @@ func (b *Binder) bindTargetReference(s *scope, node *pg.Node, preferInput bool) 
 		}
 	}
 	if index < 0 {
-		expr := b.bindExpr(s, node)
+		expr := b.bindSharedExpr(s, node, listTargetsAndKeys)
 		isEqual := func(target plan.Target) bool {
 			return target.Expr.Equal(expr) || target.Expr.StripIdentity().Equal(expr) && (expr.IsFoldable() || expr.IsVolatile())
 		}
@@ -152,6 +152,9 @@ func (b *Binder) bindTargetReference(s *scope, node *pg.Node, preferInput bool) 
 // tells the planner the one to compute. Storage formats 1 and 2 omit such keys, so their text keeps the columns independent.
 func (b *Binder) bindSortReference(s *scope, node *pg.Node) *plan.Expr {
 	expr, index := b.bindTargetReference(s, node, false)
+	if index >= 0 && b.repeatsEarlierTarget(s.query, index) && !slices.ContainsFunc(s.query.GroupBy, expr.Equal) {
+		return addTargetIdentity(s.query, index)
+	}
 	if index < 0 || !expr.IsVolatile() || expr.StripIdentity() != expr || slices.ContainsFunc(s.query.GroupBy, expr.Equal) ||
 		b.isStoredText() && node.GetAConst() == nil {
 		return expr
@@ -171,7 +174,7 @@ func (b *Binder) findTarget(s *scope, name string) int {
 		}
 		if index < 0 {
 			index = i
-		} else if !target.Expr.Equal(s.query.Targets[index].Expr) {
+		} else if !b.hasSameDefinition(target.Expr, s.query.Targets[index].Expr) {
 			b.failf(sqlstate.AmbiguousColumn, `%s "%s" is ambiguous`, s.clause, name)
 		}
 	}

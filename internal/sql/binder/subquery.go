@@ -19,6 +19,10 @@ func (b *Binder) newSubqueryExpr(s *scope, kind plan.SubqueryKind, link *pg.SubL
 	subquery := &plan.Subquery{Kind: kind, Query: query, HasStartDependency: b.addStartDependency(s, query)}
 	subquery.Dependencies = query.OuterColumns.ToSlice()
 	subquery.RepeatsStableCalls = query.CallsStableRoutine && !query.OuterColumns.Subtract(b.startCounters).IsSubsetOf(s.query.OuterColumns)
+	if b.subquerySyntax == nil {
+		b.subquerySyntax = map[*plan.Subquery]*pg.Node{}
+	}
+	b.subquerySyntax[subquery] = link.Subselect
 	b.matchSubquery(s, subquery, link)
 	return &plan.Expr{Kind: plan.ExprSubquery, Type: types.Bool, Subquery: subquery}
 }

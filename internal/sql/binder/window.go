@@ -123,12 +123,12 @@ func (b *Binder) bindWindow(s *scope, node *pg.WindowDef, visibleCount int) *pla
 	}
 	b.checkListLength(len(node.PartitionClause) + len(node.OrderClause))
 	for _, item := range node.PartitionClause {
-		key := b.resolveUnknown(b.bindExpr(s, item))
+		key := b.resolveUnknown(b.bindSharedExpr(s, item, listTargetsAndKeys))
 		b.requireEquality(key)
 		window.PartitionBy = append(window.PartitionBy, key)
 	}
 	for _, item := range node.OrderClause {
-		window.OrderBy = append(window.OrderBy, b.makeSortKey(b.bindExpr(s, item.GetSortBy().Node), item.GetSortBy()))
+		window.OrderBy = append(window.OrderBy, b.makeSortKey(b.bindSharedExpr(s, item.GetSortBy().Node, listTargetsAndKeys), item.GetSortBy()))
 	}
 	b.setLocation(node.Location)
 	b.bindFrame(s, window, node)

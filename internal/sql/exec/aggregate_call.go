@@ -62,7 +62,14 @@ func (e *execution) newAggregateCall(expr *plan.Expr, isGrouped bool) *aggregate
 		}
 	}
 	if len(order) > 0 {
-		c.sortKeys = e.compileOperands(plan.ListSortExprs(order))
+		order, c.sortKeys = slices.Clone(order), make([]operand, len(order))
+		for i, key := range order {
+			if index := findVolatileArgument(expr, key.Expr); index >= 0 {
+				order[i].Expr, c.sortKeys[i] = expr.Args[index], operand{value: &c.args.values[index]}
+			} else {
+				c.sortKeys[i] = e.compileOperand(key.Expr)
+			}
+		}
 		c.sorter = e.newSorter(append([]plan.SortKey{{Expr: plan.NewConstant(types.Null, types.Int8)}}, order...),
 			append([]*types.Type{types.Int8}, plan.ListTypes(expr.Args)...))
 	}
@@ -72,6 +79,19 @@ func (e *execution) newAggregateCall(expr *plan.Expr, isGrouped bool) *aggregate
 	}
 	e.addCloser(c.reset)
 	return c
+}
+
+// findVolatileArgument returns the index of the argument of call that a volatile sort key repeats, apart from an
+// implicit cast, or -1.
+func findVolatileArgument(call, key *plan.Expr) int {
+	if !key.IsVolatile() {
+		return -1
+	} else if index := slices.Index(call.Args, key); index >= 0 {
+		return index
+	}
+	return slices.IndexFunc(call.Args, func(arg *plan.Expr) bool {
+		return arg.Equal(key) || arg.Kind == plan.ExprCast && !arg.Explicit && arg.Args[0].Equal(key)
+	})
 }
 
 func (c *aggregateCall) reset() {

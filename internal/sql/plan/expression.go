@@ -311,18 +311,24 @@ func (e *Expr) Rewrite(replace func(*Expr) *Expr) *Expr {
 }
 
 // Equal reports whether two expressions of one statement are structurally identical.
-func (e *Expr) Equal(other *Expr) bool { return e.equalWithOperands(other, nil) }
+func (e *Expr) Equal(other *Expr) bool { return e.equalWithOperands(other, nil, nil) }
+
+// EqualFunc is Equal in which isSame compares two distinct subqueries, or two calls of one kind with distinct registers.
+func (e *Expr) EqualFunc(other *Expr, isSame func(a, b *Expr) bool) bool {
+	return e.equalWithOperands(other, nil, isSame)
+}
 
 // equalWithOperands treats the registers of two corresponding CASE operands or subquery targets as equal.
-func (e *Expr) equalWithOperands(other *Expr, operands [][2]ColumnID) bool {
+func (e *Expr) equalWithOperands(other *Expr, operands [][2]ColumnID, isSame func(a, b *Expr) bool) bool {
 	if e == other || e == nil || other == nil {
 		return e == other
 	}
-	if !e.hasSameOperation(other) {
+	if !e.hasSameOperation(other) || !e.Subquery.isEquivalent(other.Subquery) && (isSame == nil || !isSame(e, other)) {
 		return false
 	}
 	if e.IsRegister() {
-		return e.Column == other.Column || slices.Contains(operands, [2]ColumnID{e.Column, other.Column})
+		return e.Column == other.Column || slices.Contains(operands, [2]ColumnID{e.Column, other.Column}) ||
+			e.Kind != ExprColumn && isSame != nil && isSame(e, other)
 	}
 	if e.Column != other.Column {
 		operands = append(operands, [2]ColumnID{e.Column, other.Column})
@@ -332,11 +338,11 @@ func (e *Expr) equalWithOperands(other *Expr, operands [][2]ColumnID) bool {
 			operands = append(operands, [2]ColumnID{target.Column, other.Subquery.Query.Targets[i].Column})
 		}
 	}
-	return slices.EqualFunc(e.Args, other.Args, func(a, b *Expr) bool { return a.equalWithOperands(b, operands) })
+	return slices.EqualFunc(e.Args, other.Args, func(a, b *Expr) bool { return a.equalWithOperands(b, operands, isSame) })
 }
 
 func (e *Expr) hasSameOperation(other *Expr) bool {
-	if e.Kind != other.Kind || e.Negated != other.Negated || e.Index != other.Index || !e.Subquery.isEquivalent(other.Subquery) {
+	if e.Kind != other.Kind || e.Negated != other.Negated || e.Index != other.Index {
 		return false
 	}
 	if e.Kind == ExprParameter || e.IsRegister() {
@@ -365,8 +371,11 @@ func (e *Expr) HasSameName(other *Expr) bool {
 
 func EqualExprs(a, b []*Expr) bool { return slices.EqualFunc(a, b, (*Expr).Equal) }
 
-func EqualSortKeys(a, b []SortKey) bool {
-	return slices.EqualFunc(a, b, func(x, y SortKey) bool { return x.KeyOrder == y.KeyOrder && x.Expr.Equal(y.Expr) })
+func EqualSortKeys(a, b []SortKey) bool { return EqualSortKeysFunc(a, b, (*Expr).Equal) }
+
+// EqualSortKeysFunc compares the expressions of the keys with isEqual.
+func EqualSortKeysFunc(a, b []SortKey, isEqual func(a, b *Expr) bool) bool {
+	return slices.EqualFunc(a, b, func(x, y SortKey) bool { return x.KeyOrder == y.KeyOrder && isEqual(x.Expr, y.Expr) })
 }
 
 // ListSortExprs returns the expression of each key.

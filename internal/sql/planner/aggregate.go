@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/binder"
-	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -203,30 +202,26 @@ func (q *queryPlanner) addWindows() {
 		calls, pending = plan.Partition(pending, func(call *plan.Expr) bool { return binder.HasSameOrdering(call.Window, window) })
 		order := getWindowSortOrder(window)
 		q.addSetFunctions(binder.FindSetFunctions(q.query, plan.ListSortExprs(order)), plan.ListSortExprs(order))
-		resolve := q.stabilizeKeys(order)
-		q.addSort(order, resolve, false)
-		q.node = &plan.Window{Input: q.node, PartitionBy: mapExprs(window.PartitionBy, resolve),
-			OrderBy: mapSortKeys(window.OrderBy, resolve), Calls: mapExprs(calls, q.replaceKeysInWindowCall)}
+		q.stabilizeKeys(order)
+		q.addSort(order, q.replaceKeys, false)
+		q.node = &plan.Window{Input: q.node, PartitionBy: mapExprs(window.PartitionBy, q.replaceKeys),
+			OrderBy: mapSortKeys(window.OrderBy, q.replaceKeys), Calls: mapExprs(calls, q.replaceKeysInWindowCall)}
 	}
 }
 
-// stabilizeKeys stores the volatile keys of order in registers, so that a Sort and a Window see the same values.
-// It returns the function that rewrites a key for them.
-func (q *queryPlanner) stabilizeKeys(order []plan.SortKey) func(*plan.Expr) *plan.Expr {
-	stored := map[*plan.Expr]*plan.Expr{}
+// stabilizeKeys stores the volatile keys of order in registers and adds them to q.keys, so that the Sort, the Window and
+// every later occurrence see the same values.
+func (q *queryPlanner) stabilizeKeys(order []plan.SortKey) {
+	var stored []plan.Projection
 	for _, key := range order {
-		if key.Expr.GetVolatility() == builtins.Volatile {
+		expr := q.replaceKeys(key.Expr)
+		if expr.IsVolatile() && !slices.ContainsFunc(stored, func(other plan.Projection) bool { return other.Expr.Equal(key.Expr) }) {
 			id := q.NewRegister(plan.Column{Type: key.Expr.Type})
-			q.node = &plan.Project{Input: q.node, Projections: []plan.Projection{{Column: id, Expr: q.replaceKeys(key.Expr)}}}
-			stored[key.Expr] = q.NewColumnExpr(id)
+			q.node = &plan.Project{Input: q.node, Projections: []plan.Projection{{Column: id, Expr: expr}}}
+			stored = append(stored, plan.Projection{Column: id, Expr: key.Expr})
 		}
 	}
-	return func(expr *plan.Expr) *plan.Expr {
-		if register := stored[expr]; register != nil {
-			return register
-		}
-		return q.replaceKeys(expr)
-	}
+	q.keys = append(slices.Clip(q.keys), stored...)
 }
 
 func (q *queryPlanner) replaceKeysInWindowCall(call *plan.Expr) *plan.Expr {

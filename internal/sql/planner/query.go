@@ -61,7 +61,7 @@ type queryPlanner struct {
 	query *plan.Query
 	// from is query.From without its unused joins.
 	from *plan.Source
-	// keys are the grouping expressions that have been replaced by registers so far.
+	// keys are the grouping expressions and volatile window keys that have been replaced by registers so far.
 	keys []plan.Projection
 	// sortedBy is the known order of the rows.
 	sortedBy []plan.SortKey

@@ -1,0 +1,17 @@
+# A key that repeats a volatile aggregate, argument or subquery ran again
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it showed.** `SELECT sum(random()) ... ORDER BY sum(random())` returned unsorted rows, and with `DISTINCT` gave `42P10`. A view with `ORDER BY 1`,
+`array_agg(random() ORDER BY random())` and a window over a volatile result column were unsorted too.
+
+**Cause.** Each volatile aggregate, window call and set-returning call has its own register, each subquery its own pointer, and keys were compared by those.
+An ordered aggregate evaluated its keys apart from its arguments, and only one window read a window's stored keys.
+
+**Fix.** The binder compares a whole key with the result columns and earlier keys by definition, and drops the repeated calls. An aggregate sorts by the
+value of its volatile argument, also for `DISTINCT` and `WITHIN GROUP`. Every operator above a window reads its stored keys.
+
+**Cost.** A stored view with such a key now makes PostgreSQL's smaller number of calls. If a view of an earlier release is ordered by the second of two
+identical volatile columns, its text does not say so, and it is sorted by the first.
+
+**Tests.** `TestSQL/query/repeated_volatile_keys` and test/bugs/sql/order_by_repeats_volatile_select_item.
