@@ -237,14 +237,43 @@ func (e *executor) resolveFunction(objectType pg.ObjectType, signature *pg.Objec
 				WithHint("Specify the argument list to select the %s unambiguously.", kindName)
 		}
 	}
-	switch function := e.Catalog.FindOverload(e.SearchPath, schemaName, name, inputTypes); {
-	case function == nil || !hasInputTypes(function, inputTypes):
+	function := e.Catalog.FindOverload(e.SearchPath, schemaName, name, inputTypes)
+	if function != nil && !hasInputTypes(function, inputTypes) {
+		function = nil
+	}
+	if canListOutputs(objectType, signature) {
+		matches := slices.DeleteFunc(e.Catalog.FindFunctions(e.SearchPath, schemaName, name), func(candidate *catalog.Function) bool {
+			return isOtherKind(candidate) || !hasParameterTypes(candidate, inputTypes)
+		})
+		if len(matches) > 0 {
+			if function != nil && function.OID != matches[0].OID || len(matches) > 1 && matches[0].SchemaOID == matches[1].SchemaOID {
+				return nil, sqlstate.Errorf(sqlstate.AmbiguousFunction, `%s name "%s" is not unique`, kindName, fullName)
+			}
+			function = matches[0]
+		}
+	}
+	switch {
+	case function == nil:
 		return nil, sqlstate.Errorf(sqlstate.UndefinedFunction, "%s %s does not exist", kindName, e.formatCall(fullName, inputTypes))
 	case isOtherKind(function):
 		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, "%s is not a %s", e.formatCall(fullName, inputTypes), kindName)
 	default:
 		return function, nil
 	}
+}
+
+// canListOutputs reports whether signature can also be read in the SQL standard's form, which lists all parameters without their modes.
+func canListOutputs(objectType pg.ObjectType, signature *pg.ObjectWithArgs) bool {
+	hasMode := func(node *pg.Node) bool {
+		return node.GetFunctionParameter().GetMode() != pg.FunctionParameterMode_FUNC_PARAM_DEFAULT
+	}
+	return objectType != pg.ObjectType_OBJECT_FUNCTION && len(signature.Objfuncargs) > 0 && !slices.ContainsFunc(signature.Objfuncargs, hasMode)
+}
+
+func hasParameterTypes(function *catalog.Function, parameterTypes []*types.Type) bool {
+	return slices.EqualFunc(function.Parameters, parameterTypes, func(parameter catalog.Parameter, expected *types.Type) bool {
+		return parameter.Type.GetCatalogOID() == expected.GetCatalogOID()
+	})
 }
 
 func (e *executor) alterFunction(statement *pg.AlterFunctionStmt) error {
