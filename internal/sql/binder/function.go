@@ -136,7 +136,7 @@ func (b *Binder) bindFunctionCall(s *scope, node *pg.FuncCall) *plan.Expr {
 	isAggregate := slices.ContainsFunc(candidates,
 		func(candidate *builtins.Function) bool { return candidate.Kind == builtins.KindAggregate })
 	argumentScope, outerColumns := s.makeArgumentScope(isAggregate, node.Over)
-	site, args := b.bindArguments(argumentScope, name, node)
+	site, args := b.bindArguments(argumentScope, name, node, b.resolveVoidParameters(node, candidates))
 	options := b.bindAggregateOptions(argumentScope, node, args)
 	if node.AggWithinGroup {
 		args = append(args, plan.ListSortExprs(options.OrderBy)...)
@@ -184,13 +184,40 @@ func (s *scope) makeArgumentScope(isAggregate bool, over *pg.WindowDef) (_ *scop
 	return s, nil
 }
 
-func (b *Binder) bindArguments(s *scope, name string, node *pg.FuncCall) (builtins.CallSite, []*plan.Expr) {
+// resolveVoidParameters returns the arguments of node. JDBC passes a parameter of type void for each output parameter. As in
+// PostgreSQL, a function call omits it, and CALL infers its type.
+func (b *Binder) resolveVoidParameters(node *pg.FuncCall, candidates []*builtins.Function) []*pg.Node {
+	isVoid := func(arg *pg.Node) bool {
+		index := int(arg.GetParamRef().GetNumber()) - 1
+		return index >= 0 && index < len(b.ParameterTypes) && b.ParameterTypes[index] != nil && b.ParameterTypes[index].Is(types.Void)
+	}
+	if node.AggWithinGroup || !slices.ContainsFunc(node.Args, isVoid) {
+		return node.Args
+	}
+	// The Definition of a candidate of CALL describes the procedure as a function.
+	isCallCandidate := func(candidate *builtins.Function) bool {
+		function, isFunction := b.Options.Catalog.GetObject(candidate.OID).(*catalog.Function)
+		described, isDescribed := candidate.Definition.(*catalog.Function)
+		return isFunction && function.IsProcedure && isDescribed && !described.IsProcedure
+	}
+	if len(candidates) == 0 || !isCallCandidate(candidates[0]) {
+		return slices.DeleteFunc(slices.Clone(node.Args), isVoid)
+	}
+	for _, arg := range node.Args {
+		if isVoid(arg) {
+			b.ParameterTypes[arg.GetParamRef().Number-1] = nil
+		}
+	}
+	return node.Args
+}
+
+func (b *Binder) bindArguments(s *scope, name string, node *pg.FuncCall, argumentNodes []*pg.Node) (builtins.CallSite, []*plan.Expr) {
 	site := builtins.CallSite{Name: name, ExplicitVariadic: node.FuncVariadic}
 	if node == s.tableFunction {
 		site.ColumnDefinitions = s.columnDefinitions
 	}
-	args := make([]*plan.Expr, len(node.Args))
-	for i, arg := range node.Args {
+	args := make([]*plan.Expr, len(argumentNodes))
+	for i, arg := range argumentNodes {
 		if named := arg.GetNamedArgExpr(); named != nil {
 			if site.ArgumentNames == nil {
 				site.ArgumentNames = make([]string, len(args))

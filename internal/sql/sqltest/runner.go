@@ -18,6 +18,7 @@
 //	position      Prints the position of errors.
 //	notices       Prints notices.
 //	binary        Prints the results of prepare in the binary format, as hexadecimal.
+//	types=(OIDS)  Declares the parameter types of prepare.
 //	connection=N  Uses another connection to the same database.
 package sqltest
 
@@ -28,6 +29,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -134,7 +136,16 @@ func (r *runner) runPrepared(ctx context.Context, connection *pgconn.PgConn) err
 			parameters[len(parameters)-1] = nil
 		}
 	}
-	description, err := connection.Prepare(ctx, "", parameterLine.ReplaceAllString(r.directive.Input, ""), nil)
+	var parameterOIDs []uint32
+	declared, _ := r.directive.Arg("types")
+	for _, text := range declared.Vals {
+		oid, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return err
+		}
+		parameterOIDs = append(parameterOIDs, uint32(oid))
+	}
+	description, err := connection.Prepare(ctx, "", parameterLine.ReplaceAllString(r.directive.Input, ""), parameterOIDs)
 	if err != nil {
 		return err
 	}
