@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -80,7 +81,14 @@ func (b *Binder) failUndefinedColumn(s *scope, names []string, isStar bool) {
 	if isStar {
 		b.resolveRelation(s, names)
 	} else if last > 0 {
-		b.resolveRelation(s, names[:last])
+		found, _ := b.resolveRelation(s, names[:last])
+		rowType := types.AnyRecord
+		if found.isScalar {
+			rowType = found.columns[0].expr.Type
+		} else if found.table != nil && found.table.RowType != nil {
+			rowType = found.table.RowType
+		}
+		b.rejectComputedField(rowType, names[last])
 	}
 	if slices.Contains(unsupportedSystemColumns, names[last]) {
 		b.failUnsupported("system column %s", names[last])
@@ -98,6 +106,14 @@ func (b *Binder) failUndefinedColumn(s *scope, names []string, isStar bool) {
 		}
 	}
 	b.Fail(err)
+}
+
+// rejectComputedField fails if PostgreSQL would read the missing field name of a value of operandType as the call name(value).
+func (b *Binder) rejectComputedField(operandType *types.Type, name string) {
+	site := builtins.CallSite{Name: name, ArgumentTypes: []*types.Type{operandType}}
+	if call, err := builtins.ResolveFunction(site, b.listCandidates("", name)); err == nil && call.Function.Kind != builtins.KindWindow {
+		b.failUnsupported("calling function %s with column notation", name)
+	}
 }
 
 // findVariable returns the external variable that names denotes, or nil.
@@ -169,6 +185,9 @@ func (b *Binder) bindIndirection(s *scope, operand *pg.Node, steps []*pg.Node) *
 	expr := b.bindExpr(s, operand)
 	for len(steps) > 0 {
 		if name := steps[0].GetString_(); name != nil {
+			if !slices.ContainsFunc(expr.Type.Fields, func(field types.Field) bool { return field.Name == name.Sval }) {
+				b.rejectComputedField(expr.Type, name.Sval)
+			}
 			expr, steps = b.selectField(expr, name.Sval), steps[1:]
 			continue
 		}

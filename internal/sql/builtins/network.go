@@ -46,6 +46,24 @@ func registerNetworks(r *registry) {
 	}
 }
 
+// isAddressArithmetic reports whether an operator is one of PostgreSQL's arithmetic and bitwise operators of inet, which are not
+// implemented. left is nil for a prefix operator.
+func isAddressArithmetic(name string, left, right *sqlType) bool {
+	isAddress := func(t *sqlType) bool { return t.Category == types.Inet.Category }
+	isInteger := func(t *sqlType) bool { return t.Family == types.FamilyInt }
+	switch {
+	case left == nil:
+		return name == "~" && isAddress(right)
+	case !isAddress(left) && !isAddress(right):
+		return false
+	case name == "+":
+		return isInteger(left) || isInteger(right) || isUnknown(left) || isUnknown(right)
+	case name == "-" && isInteger(right):
+		return true
+	}
+	return (name == "-" || name == "&" || name == "|") && (isAddress(left) || isUnknown(left)) && (isAddress(right) || isUnknown(right))
+}
+
 // mapHostBits returns the single address whose bytes combine those of prefix with the mask of its host part.
 func mapHostBits(prefix netip.Prefix, combine func(address, hostMask byte) byte) netip.Prefix {
 	data := prefix.Addr().AsSlice()

@@ -83,6 +83,9 @@ func newOperatorError(name string, left, right *sqlType, isAmbiguous bool) error
 		return sqlstate.Errorf(sqlstate.AmbiguousFunction, "operator is not unique: %s", description).WithHint(
 			"Could not choose a best candidate operator. You might need to add explicit type casts.")
 	}
+	if isAddressArithmetic(name, left, right) {
+		return sqlstate.Unsupportedf("operator %s", description)
+	}
 	return sqlstate.Errorf(sqlstate.UndefinedFunction, "operator does not exist: %s", description).WithHint(
 		"No operator matches the given name and argument %s. You might need to add %s.", subject, remedy)
 }

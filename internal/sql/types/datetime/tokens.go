@@ -157,7 +157,11 @@ func scanLetters(text string) (tokenKind, int) {
 
 // isKeyword reports whether word stays a token of its own when a digit follows, as in 1h30m or t10:00.
 func isKeyword(word string) bool {
-	return len(word) == 1 && strings.Contains("tjdhmsy", word) || word == "am" || word == "pm" || lookupMonth(word) != 0
+	switch word {
+	case "am", "pm", "ad", "bc", "at", "on":
+		return true
+	}
+	return len(word) == 1 && strings.Contains("tjdhmsy", word) || lookupMonth(word) != 0 || lookupName(DayNames, word) != 0
 }
 
 // parseField parses an unsigned number of at most 31 bits.

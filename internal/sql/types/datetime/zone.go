@@ -31,7 +31,7 @@ var moscowStandardTime = buildZone("MSK", "", []period{
 })
 
 var (
-	posixZonePattern = regexp.MustCompile(`^(?:<([^>]*)>|([A-Za-z]*))([+-]?)(\d{1,3})(?::(\d\d?))?(?::(\d\d?))?$`)
+	posixZonePattern = regexp.MustCompile(`^(?:<([^>]*)>|([A-Za-z]*))([+-]?)0*(\d{1,3})(?::(\d\d?))?(?::(\d\d?))?$`)
 	// posixRulePattern matches a zone with daylight saving time, and captures the two dates of the change.
 	posixRulePattern = regexp.MustCompile(`^[A-Z]{3,9}[+-]?1?\d(?::[0-5]\d)?[A-Z]{3,9}(?:[+-]?1?\d(?::[0-5]\d)?)?` +
 		`((?:,M(?:[1-9]|1[0-2])\.[1-5]\.[0-6](?:/-?\d\d?(?::[0-5]\d){0,2})?){2})?$`)
