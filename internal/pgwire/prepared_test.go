@@ -28,3 +28,29 @@ func TestLiteralNowIsTheTransactionTimeOfParse(t *testing.T) {
 	parse.Name = ""
 	client.exchange(messages{parse, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{}}, "1 2 D:t C:SELECT_1 Z:I")
 }
+
+func TestDescribedPortalFixesTheResultOfItsStatement(t *testing.T) {
+	for _, name := range []string{"s", ""} {
+		for label, separator := range map[string]messages{"flushed": {&pgproto3.Flush{}}, "pipelined": nil} {
+			t.Run(label+"_"+name, func(t *testing.T) {
+				client, other := openItems(t)
+				bind := &pgproto3.Bind{PreparedStatement: name}
+				describe := messages{&pgproto3.Parse{Name: name, Query: "SELECT * FROM item"}, bind, &pgproto3.Describe{ObjectType: 'P'}}
+				client.exchange(slices.Concat(describe, separator, messages{&pgproto3.Execute{}}, syncRequest), "1 2 T D:1,0 C:SELECT_1 Z:I")
+				other.Run("ALTER TABLE item DROP n, ADD label text")
+				client.exchange(messages{bind, &pgproto3.Execute{}, &pgproto3.Sync{}}, "E:0A000 Z:I")
+			})
+		}
+	}
+}
+
+func TestDescribedFetchFollowsItsCursor(t *testing.T) {
+	client, _ := openItems(t)
+	client.exchange(messages{&pgproto3.Parse{Name: "s", Query: "FETCH c"}, &pgproto3.Sync{}}, "1 Z:I")
+	for _, value := range []string{"1", "1.5"} {
+		client.exchange(makeQuery("BEGIN; DECLARE c CURSOR FOR SELECT "+value), "C:BEGIN C:DECLARE_CURSOR Z:T")
+		client.exchange(messages{&pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Flush{}, &pgproto3.Execute{}, &pgproto3.Sync{}},
+			"2 T D:"+value+" C:FETCH_1 Z:T")
+		client.exchange(makeQuery("COMMIT"), "C:COMMIT Z:I")
+	}
+}

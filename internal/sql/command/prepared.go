@@ -136,6 +136,9 @@ func (e *Executor) Bind(portalName, statementName string, arguments []compiler.A
 			`bind message supplies %d parameters, but prepared statement "%s" requires %d`,
 			len(arguments), statementName, prepared.ParameterCount)
 	}
+	if !e.Runner.RetainsPortals() {
+		prepared.FixDescription()
+	}
 	return e.Portals.AddPortal(portalName, e.AllocatePortal(portalName, portal.Binding{
 		Binding:  compiler.Binding{Statement: source, Signature: prepared.Signature, Arguments: arguments},
 		Prepared: prepared, Formats: formats,
@@ -188,14 +191,22 @@ func (e *Executor) DescribePortal(name string) (result output.Result, err error)
 		return result, err
 	}
 	result.Formats = described.Formats
+	var parameterTypes []*types.Type
+	if described.Statement.Command != "" {
+		if parameterTypes, err = e.resolveParameterTypes(described.Statement, described.Signature); err != nil {
+			return result, err
+		}
+	}
 	if err := e.checkDescription(described.Statement); err != nil {
 		return result, err
 	}
-	// A schema change before the execution must not alter what the client has seen.
-	pinned := *described.Prepared
-	pinned.RecordDescription(nil, result.Columns)
-	described.Prepared = &pinned
-	return result, pinned.CheckColumns(result.Columns)
+	if described.Statement.Command == "" {
+		// The result of FETCH or EXECUTE is fixed only for this portal, because the name may later denote another query.
+		described.Prepared = new(*described.Prepared)
+	}
+	// A schema change must not alter what the client has seen.
+	described.Prepared.RecordDescription(parameterTypes, result.Columns)
+	return result, described.Prepared.CheckColumns(result.Columns)
 }
 
 // describeStatement returns the result that source would have, without executing it.

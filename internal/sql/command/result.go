@@ -87,8 +87,8 @@ func (e *Executor) completeResult(p *portal.Portal, isLast bool) error {
 	if err := e.Runner.FinishStatement(p, isLast); err != nil {
 		return err
 	}
-	if p.Prepared != nil && p.Prepared.IsNamed && p.Statement.Command != "" {
-		p.Prepared.RecordDescription(p.Compiled.ParameterTypes, p.Compiled.Columns)
+	if p.Prepared != nil && p.Statement.Command != "" {
+		p.Prepared.RecordExecution(p.Compiled.ParameterTypes, p.Compiled.Columns)
 	}
 	p.MarkDelivered()
 	var tag []byte

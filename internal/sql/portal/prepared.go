@@ -38,6 +38,8 @@ type Prepared struct {
 	isDescribed    bool
 	parameterTypes []*types.Type
 	columnsHash    uint64
+	// isExecuted is set once RecordExecution has set parameterTypes and columnsHash.
+	isExecuted bool
 }
 
 // RecordDescription notes the first description that was verified against the latest catalog.
@@ -46,6 +48,18 @@ func (p *Prepared) RecordDescription(parameterTypes []*types.Type, columns []pla
 		p.isDescribed, p.parameterTypes, p.columnsHash = true, parameterTypes, hashColumns(columns)
 	}
 }
+
+// RecordExecution is RecordDescription after an execution. A retry can still replace the description of an unnamed statement,
+// until FixDescription.
+func (p *Prepared) RecordExecution(parameterTypes []*types.Type, columns []plan.Column) {
+	if !p.isDescribed {
+		p.RecordDescription(parameterTypes, columns)
+		p.isDescribed, p.isExecuted = p.IsNamed, true
+	}
+}
+
+// FixDescription makes the description of the last execution final, if there was one.
+func (p *Prepared) FixDescription() { p.isDescribed = p.isDescribed || p.isExecuted }
 
 // GetDescribedSignature declares the parameter types that the client has seen.
 func (p *Prepared) GetDescribedSignature() compiler.Signature {

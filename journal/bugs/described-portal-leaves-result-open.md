@@ -1,0 +1,15 @@
+# A prepared statement returned values under the wrong columns after DDL
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it showed.** A client described a portal, sent Flush, and kept that description. After DDL, the statement returned other columns in place of `0A000`.
+
+**Cause.** The description was recorded on the portal's own copy of the statement, and so was that of its execution.
+
+**Fix.** It is recorded on the statement. A utility statement keeps the copy, because the result of `FETCH` or `EXECUTE` may change.
+
+**Sibling.** No execution fixed the result of an unnamed statement. Its next Bind now does, unless a retry can still replace earlier results.
+
+**Cost.** One hash of the columns for each execution of an unnamed statement. It was not measured.
+
+**Tests.** `TestDescribedPortalFixesTheResultOfItsStatement`, `TestDescribedFetchFollowsItsCursor`, test/bugs/clients/described_portal_leaves_result_type_open.
