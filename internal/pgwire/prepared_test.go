@@ -54,3 +54,25 @@ func TestDescribedFetchFollowsItsCursor(t *testing.T) {
 		client.exchange(makeQuery("COMMIT"), "C:COMMIT Z:I")
 	}
 }
+
+func TestTextArgumentKeepsItsTypeAfterDDL(t *testing.T) {
+	for _, test := range []struct{ oldType, newType, argument, expected string }{
+		{"date", "timestamp", "2024-01-01 10:00", "2024-01-01T00:00:00"},
+		{"boolean", "text", "t", "true"},
+		// newType applies if oldType does not fit the argument or the statement.
+		{"int", "bigint", "5000000000", "5000000000"},
+		{"text", "int", "7", "7"},
+	} {
+		t.Run(test.oldType, func(t *testing.T) {
+			client, other := openItems(t)
+			other.Run("CREATE TABLE event (value " + test.oldType + ")")
+			client.exchange(messages{
+				&pgproto3.Parse{Name: "s", Query: "INSERT INTO event VALUES ($1) RETURNING replace(value::text, ' ', 'T')"}, &pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{},
+			}, "1 t T Z:I")
+			other.Run("ALTER TABLE event ALTER value TYPE " + test.newType + " USING value::" + test.newType)
+			reply := "D:" + test.expected + " C:INSERT_0_1 Z:I"
+			client.exchange(messages{&pgproto3.Bind{PreparedStatement: "s", Parameters: [][]byte{[]byte(test.argument)}}, &pgproto3.Execute{}, &pgproto3.Sync{}}, "2 "+reply)
+			client.exchange(makeQuery("EXECUTE s('"+test.argument+"')"), "T "+reply)
+		})
+	}
+}
