@@ -76,3 +76,11 @@ func TestTextArgumentKeepsItsTypeAfterDDL(t *testing.T) {
 		})
 	}
 }
+
+func TestStatementsOfOneQueryShareTheirTimestamp(t *testing.T) {
+	client, _ := openItems(t)
+	const comparison = "SELECT created_at = statement_timestamp(), created_at = now() FROM event"
+	client.exchange(makeQuery("BEGIN; CREATE TABLE event AS SELECT statement_timestamp() AS created_at FROM pg_sleep(0.001); COMMIT; "+comparison),
+		"C:BEGIN C:SELECT_1 C:COMMIT T D:t,t C:SELECT_1 Z:I")
+	client.exchange(makeQuery(comparison), "T D:f,f C:SELECT_1 Z:I")
+}

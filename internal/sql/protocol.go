@@ -118,10 +118,11 @@ func (s *Session) Execute(portalName string, options ExecuteOptions) error {
 	if err != nil {
 		return s.Fail(err)
 	}
-	return s.executePortal(executed, options)
+	return s.executePortal(executed, options, time.Time{})
 }
 
-func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions) (err error) {
+// executePortal runs p. queryTime is the statement_timestamp() of a script's statements, and zero for the current time.
+func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions, queryTime time.Time) (err error) {
 	if bound := s.executor.TakeBoundQueries(p); len(bound) > 0 {
 		if err := s.runAction(func() error { return s.executor.StartBoundQueries(bound) }); err != nil {
 			return err
@@ -129,7 +130,8 @@ func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions) (err e
 	}
 	startTime, startCost := time.Now(), s.meter.GetTotalCost()-s.repeatedCost
 	s.executor.ClientPortal = p
-	s.runner.StartStatement(p, startTime)
+	s.executor.ReleaseActivity() // The statement time does not distinguish the statements of a script.
+	s.runner.StartStatement(p, cmp.Or(queryTime, startTime))
 	if options.IsFlushed {
 		s.runner.ExpectFlush(p, options)
 	}
@@ -172,7 +174,7 @@ func (s *Session) ExecuteQuery(text string) error {
 	case single.Statement == nil:
 		single = compiler.Binding{Statement: compiler.EmptyStatement, Signature: compiler.NoParameters}
 	}
-	return s.executePortal(s.executor.AllocatePortal("", portal.Binding{Binding: single}), options)
+	return s.executePortal(s.executor.AllocatePortal("", portal.Binding{Binding: single}), options, time.Time{})
 }
 
 // needsLockingBlock reports whether a block with next may not be executed again as a whole. After a savepoint it can outlive an
@@ -192,6 +194,7 @@ func (s *Session) executeScript(statements []compiler.ScriptStatement, options E
 		s.runner.SetScope(scope)
 		defer s.runner.SetScope(transaction.ScopeStatement)
 	}
+	queryTime := time.Now()
 	for index := range statements {
 		options.IsLast = index == len(statements)-1
 		s.paceUnadmitted(stepsPerScriptStatement)
@@ -203,7 +206,7 @@ func (s *Session) executeScript(statements []compiler.ScriptStatement, options E
 			}
 		}
 		next := s.executor.AllocatePortal("", portal.Binding{Binding: statements[index].Binding})
-		if err := s.executePortal(next, options); err != nil {
+		if err := s.executePortal(next, options, queryTime); err != nil {
 			return statements[index].LocateError(err)
 		}
 	}
