@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/stretchr/testify/require"
 )
 
 func TestLockingPortalSkipsRowsWrittenSinceItStarted(t *testing.T) {
@@ -83,4 +85,17 @@ func TestStatementsOfOneQueryShareTheirTimestamp(t *testing.T) {
 	client.exchange(makeQuery("BEGIN; CREATE TABLE event AS SELECT statement_timestamp() AS created_at FROM pg_sleep(0.001); COMMIT; "+comparison),
 		"C:BEGIN C:SELECT_1 C:COMMIT T D:t,t C:SELECT_1 Z:I")
 	client.exchange(makeQuery(comparison), "T D:f,f C:SELECT_1 Z:I")
+}
+
+func TestCreateTableAsKeepsItsParameterTypeAfterDDL(t *testing.T) {
+	client, other := openItems(t)
+	other.Run("CREATE TABLE event AS SELECT date '2024-01-01' AS day")
+	describe := messages{&pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{}}
+	client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "CREATE TABLE matched AS SELECT * FROM event WHERE day = $1"}}, describe...), "1 t n Z:I")
+	other.Run("ALTER TABLE event ALTER day TYPE timestamp")
+	execute := messages{&pgproto3.Bind{PreparedStatement: "s", Parameters: [][]byte{[]byte("2024-01-01 10:00")}}, &pgproto3.Execute{}, &pgproto3.Sync{}}
+	client.exchange(slices.Concat(execute, describe), "2 C:SELECT_1 Z:I")
+	description, err := client.frontend.Receive()
+	require.NoError(t, err)
+	require.Equal(t, &pgproto3.ParameterDescription{ParameterOIDs: []uint32{pgtype.DateOID}}, description)
 }

@@ -16,4 +16,4 @@ write whose check is postponed. Neither that nor Parse verifies the catalog, so 
 
 **Cost.** After such DDL, a second cached plan, and the argument is parsed twice.
 
-**Tests.** `TestTextArgumentKeepsItsTypeAfterDDL`, test/bugs/clients/prepared_parameter_changes_type_after_ddl.
+**Tests.** `TestTextArgumentKeepsItsTypeAfterDDL`, `TestCreateTableAsKeepsItsParameterTypeAfterDDL`, test/bugs/clients/prepared_parameter_changes_type_after_ddl.
