@@ -9,3 +9,5 @@
 **Open.** The domain's constraint holds for generated values. A pending check of a foreign key runs at `COMMIT`, and gives `23503` even for a truncated row.
 
 **Attempt, undone.** A refusal of the domain would also refuse the `CREATE TABLE` of an existing table's dump. No change of `TRUNCATE` was tried.
+
+**Test.** The expected failure test/bugs/sql/ddl_accepts_more_than_postgres.
