@@ -192,7 +192,8 @@ func (i *storeIdentity) askWitnesses(ctx context.Context, ids []uint64) error {
 		if disagreeingCount == 0 {
 			return errNoWitness
 		}
-		i.confirmedIDs.Store(nil)
+		// Only tombstones stop. checkConfirmation stops the uploads, once other nodes can take them over.
+		i.confirmationTime.Store(0)
 		return errOtherStore
 	}
 	i.confirmedIDs.Store(&ids)

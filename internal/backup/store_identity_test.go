@@ -291,3 +291,16 @@ func TestOnlyAMajorityWithOneStoreRevokesAConfirmation(t *testing.T) {
 		require.Equal(t, testCase.isRevoked, identity.confirmedIDs.Load() == nil, name)
 	}
 }
+
+func TestRefusedTombstoneKeepsTheConfirmationOfUploads(t *testing.T) {
+	t.Parallel()
+	identity := storeIdentity{isStorageNode: true, config: &Config{AskWitnesses: func(context.Context, control.StoreQuery) []control.StoreReport {
+		return slices.Repeat([]control.StoreReport{{StoreIDs: []uint64{2}}}, 4)
+	}}}
+	formerIDs := []uint64{1}
+	identity.confirmedIDs.Store(&formerIDs)
+	for range 2 {
+		require.ErrorIs(t, identity.reconfirmIDs(t.Context(), formerIDs), errOtherStore)
+		require.NoError(t, identity.confirmIDs(t.Context(), formerIDs))
+	}
+}

@@ -18,8 +18,10 @@ Neither store had the 20 s old commits of 15 to 18 of 24 databases.
 These cases in test/bugs/backup are expected failures.
 
 **store_change_of_newest_nodes_stops_backup.** The six newest of nine nodes have the new store. Their witnesses do not confirm it, and they are too many to hand over their leaderships. b8828e1 passes this case.
-Confirming a store by a majority of all nodes was rejected without a trial: the oldest nodes would still confirm the former store for a tombstone, while the new one has the database.
-By the code, a node with the former store is in the same state after a restart or a tombstone, if most of its witnesses have the new one.
+A failed attempt also confirmed the store of most storage nodes, and refused a tombstone while another store could have most nodes. It passed this case, but not one with five of ten nodes.
+An independent tester (a model) of the attempt showed three worse bugs, so it was undone: acknowledged deletions returned once a drain had changed the majority, and a missing mount on most nodes
+stopped the backup without any lag, or left a gap in its history. deletion_after_drain_during_store_change_returns, added_nodes_upload_to_mount_point and mount_point_of_majority_loses_history guard against those.
+By the code, a node with the former store is in the same state after a restart, if most of its witnesses have the new one.
 
 **three_nodes_keep_former_store.** Three of seven nodes upload to the former store, and report no lag. `backup restore` of the new store exits with 0 without their databases.
 Stopping these uploads was tried, and is the bug above.

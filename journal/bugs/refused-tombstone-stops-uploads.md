@@ -1,0 +1,13 @@
+# A deletion during a change of the store stopped other uploads
+
+**Found by** an independent tester (a model) of the backup's fixes.
+
+**How it showed.** The five oldest of ten storage nodes had another `--backup-url`. After deletions of other databases, neither store got the commits of 7 to 11 of 24 databases. b8828e1 passes this case.
+
+**Cause.** When the witnesses refused the former store for a tombstone, the node dropped the confirmation that its other uploads need.
+
+**Fix.** The refusal only expires the confirmation's time, so every later tombstone asks again.
+
+**Cost.** Such nodes keep uploading to the former store, [as they do without deletions](partial-store-change-stops-backup.md#open).
+
+**Tests.** `TestRefusedTombstoneKeepsTheConfirmationOfUploads`, test/bugs/backup/deletion_during_store_change_stops_backup.
