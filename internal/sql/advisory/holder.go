@@ -2,7 +2,8 @@
 //
 // A granted lock is a replicated record with a lease, which its holder renews. A waiter deletes a record whose lease
 // has expired, and every commit of a holder requires its records to exist. Clocks therefore decide only when a lock
-// is revoked: a session that has lost a lock commits nothing more.
+// is revoked: a session that has lost a lock commits nothing more. A session-level lock can be released before the commit
+// of the writes under it, so the deletion of its record also verifies that the record exists.
 package advisory
 
 import (
@@ -11,7 +12,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -25,6 +25,10 @@ const (
 	// DefaultLeaseDuration is how long the locks of a failed query node stay granted.
 	DefaultLeaseDuration = 15 * time.Second
 	renewalsPerLease     = 5
+	// renewalRetryDelay follows a failed renewal.
+	renewalRetryDelay = 250 * time.Millisecond
+	// deletionGracePeriod lets a canceled statement free its locks before its client gets the error.
+	deletionGracePeriod = time.Second
 	// maxLockCount is per session.
 	maxLockCount = 1000
 	// A waiter polls, doubling the interval between these bounds.
@@ -46,39 +50,75 @@ type Holder struct {
 	leaseDuration time.Duration
 	counts        Counts
 	store         store
-	published     atomic.Pointer[lockState]
+	// deletions have not finished, or have not verified their records.
+	deletions []*deletion
+	// hasReleasedRevokedLock is set once a session-level lock had no record at its release.
+	hasReleasedRevokedLock bool
 
-	// mutex guards the other fields against the renewal timer.
+	// mutex guards the other fields against the renewal timer and List. It is never held during a storage request.
 	mutex sync.Mutex
-	// records holds the locks that have, or may have, a record.
-	records map[lockID]struct{}
+	// records holds the locks that have, or may have, a record. Only the session's goroutine changes the map.
+	records map[lockID]*recordState
+	awaited *builtins.AdvisoryLock
 	// renewal is nil while records is empty.
 	renewal *time.Timer
 }
 
-// lockState is what other goroutines can see of a Holder.
-type lockState struct {
-	// held has the locks with a record. A released one excludes other sessions until that is deleted.
-	held    []lockID
-	awaited *builtins.AdvisoryLock
+// recordState describes one creation of a record.
+type recordState struct {
+	// isGranted is false if the creation has failed with an unknown outcome. It is immutable.
+	isGranted bool
+	// isSessionLevel is set by the first session-level acquisition. Only the session's goroutine uses it.
+	isSessionLevel bool
+	// isRevoked is set once a renewal has found no record.
+	isRevoked bool
+}
+
+// deletion removes the records of released locks. Its goroutine owns the other fields until it closes done.
+type deletion struct {
+	done chan struct{}
+	// unverifiedIDs are the session-level locks whose records have not been read since their release.
+	unverifiedIDs  []lockID
+	hasRevokedLock bool
+	cost           commitCost
+}
+
+func makeRevocationError() error {
+	return &sqlstate.Error{
+		Severity: "FATAL", Code: sqlstate.AdminShutdown,
+		Message: "terminating connection because the lease of its advisory lock expired",
+	}
 }
 
 // NewHolder returns a holder without locks.
 func NewHolder(database kv.Database, sessionMeter *admission.Meter, leaseDuration time.Duration) *Holder {
 	h := &Holder{
 		leaseDuration: leaseDuration, store: store{database, sessionMeter},
-		records: map[lockID]struct{}{},
+		records: map[lockID]*recordState{},
 	}
 	_, _ = rand.Read(h.id[:]) // It never fails.
 	return h
 }
 
-// TryAcquire reports whether the lock was granted without a wait.
+// TryAcquire reports whether the lock was granted without a wait. It fails with 57P01 if an earlier grant has been revoked.
 func (h *Holder) TryAcquire(ctx context.Context, lock builtins.AdvisoryLock) (bool, error) {
-	if !h.counts.has(makeLockID(lock)) {
-		if isGranted, err := h.createRecord(ctx, makeLockID(lock)); !isGranted {
+	// A running deletion could remove the new record.
+	if err := h.finishDeletions(ctx); err != nil {
+		return false, err
+	}
+	id := makeLockID(lock)
+	if record := h.records[id]; record != nil && record.isGranted || h.counts.has(id) {
+		// Creating the record again would hide a revocation from the commit.
+		if exists, err := h.store.hasRecord(ctx, id, h.id); err != nil {
 			return false, err
+		} else if !exists || record == nil {
+			return false, makeRevocationError()
 		}
+	} else if isGranted, err := h.createRecord(ctx, id); !isGranted {
+		return false, err
+	}
+	if !lock.IsTransaction {
+		h.records[id].isSessionLevel = true
 	}
 	h.setCount(lock, h.counts[lock]+1)
 	return true, nil
@@ -89,8 +129,8 @@ type DeadlockCheck func(ctx context.Context) error
 
 // Acquire waits for the lock, and calls checkDeadlock at growing intervals.
 func (h *Holder) Acquire(ctx context.Context, lock builtins.AdvisoryLock, checkDeadlock DeadlockCheck) error {
-	h.published.Store(&lockState{h.listRecords(), &lock})
-	defer func() { h.setCounts(h.counts) }()
+	h.setAwaited(&lock)
+	defer h.setAwaited(nil)
 	checkInterval, lastCheckTime := minDeadlockCheckInterval, time.Now()
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		select {
@@ -110,58 +150,82 @@ func (h *Holder) Acquire(ctx context.Context, lock builtins.AdvisoryLock, checkD
 	}
 }
 
-// List returns the locks that the session holds or awaits. It is safe for concurrent use.
+func (h *Holder) setAwaited(lock *builtins.AdvisoryLock) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.awaited = lock
+}
+
+// List returns the locks that the session holds or awaits. A released lock excludes other sessions, and is listed, until
+// DeleteUnused. It is safe for concurrent use.
 func (h *Holder) List() (locks []activity.AdvisoryLock) {
-	state := h.published.Load()
-	if state == nil {
-		return nil
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for id, record := range h.records {
+		if !record.isRevoked {
+			locks = append(locks, activity.AdvisoryLock{AdvisoryLock: builtins.AdvisoryLock(id), IsGranted: true})
+		}
 	}
-	for _, id := range state.held {
-		locks = append(locks, activity.AdvisoryLock{AdvisoryLock: builtins.AdvisoryLock(id), IsGranted: true})
-	}
-	if state.awaited != nil {
-		locks = append(locks, activity.AdvisoryLock{AdvisoryLock: *state.awaited})
+	if h.awaited != nil {
+		locks = append(locks, activity.AdvisoryLock{AdvisoryLock: *h.awaited})
 	}
 	return locks
 }
 
-func (h *Holder) setCounts(counts Counts) {
-	h.counts = counts
-	h.published.Store(&lockState{held: h.listRecords()})
-}
-
-// listRecords needs no mutex on the session's goroutine, which alone changes h.records.
-func (h *Holder) listRecords() []lockID { return slices.Collect(maps.Keys(h.records)) }
-
 func (h *Holder) createRecord(ctx context.Context, id lockID) (bool, error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	if _, exists := h.records[id]; !exists && len(h.records) >= maxLockCount {
 		return false, sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a session can hold at most %d advisory locks", maxLockCount).MarkRestriction()
 	}
-	isGranted, err := h.store.createRecord(ctx, id, h.id, time.Now(), h.leaseDuration)
-	// After an error the record may exist, and DeleteUnused removes it.
-	if isGranted || err != nil {
-		h.records[id] = struct{}{}
-		if h.renewal == nil {
-			h.renewal = time.AfterFunc(h.leaseDuration/renewalsPerLease, h.renewLeases)
-		}
+	startTime := time.Now()
+	isGranted, err := h.store.createRecord(ctx, id, h.id, startTime, h.leaseDuration)
+	if !isGranted && err == nil {
+		return false, nil
 	}
-	return isGranted && err == nil, err
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	// After an error the record may exist, and DeleteUnused removes it.
+	h.records[id], h.awaited = &recordState{isGranted: err == nil}, nil
+	interval := h.leaseDuration / renewalsPerLease
+	if h.renewal == nil {
+		h.renewal = time.AfterFunc(interval, h.renewLeases)
+	}
+	if time.Since(startTime) > interval {
+		h.renewal.Reset(0) // A slow commit has consumed part of the lease.
+	}
+	return err == nil, err
 }
 
 func (h *Holder) renewLeases() {
+	interval := h.leaseDuration / renewalsPerLease
+	nextTime := time.Now().Add(interval)
+	ctx, cancel := context.WithDeadline(context.Background(), nextTime)
+	defer cancel()
+	h.mutex.Lock()
+	renewed := maps.Clone(h.records)
+	h.mutex.Unlock()
+	// Each attempt omits the records deleted since, so a lock that the session acquires in a loop causes at most one conflict.
+	listIDs := func() []lockID {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		maps.DeleteFunc(renewed, func(id lockID, record *recordState) bool {
+			return h.records[id] != record || !record.isGranted || record.isRevoked
+		})
+		return slices.Collect(maps.Keys(renewed))
+	}
+	missingIDs, err := h.store.renewRecords(ctx, listIDs, h.id, h.leaseDuration)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.renewal == nil {
-		return
+	for _, id := range missingIDs {
+		renewed[id].isRevoked = true
 	}
-	interval := h.leaseDuration / renewalsPerLease
-	ctx, cancel := context.WithTimeout(context.Background(), interval)
-	defer cancel()
-	// If renewals keep failing, the lease expires, and RequireLeases detects a revocation.
-	_ = h.store.renewRecords(ctx, h.listRecords(), h.id, time.Now().Add(h.leaseDuration))
-	h.renewal.Reset(interval)
+	switch {
+	case h.renewal == nil:
+	case err != nil:
+		// If renewals keep failing, the lease expires, and RequireLeases detects a revocation.
+		h.renewal.Reset(min(renewalRetryDelay, interval))
+	default:
+		h.renewal.Reset(time.Until(nextTime))
+	}
 }
 
 // has reports whether the lock is held at either level.
@@ -179,7 +243,7 @@ func (h *Holder) setCount(lock builtins.AdvisoryLock, count int) {
 	if count == 0 {
 		delete(updated, lock)
 	}
-	h.setCounts(updated)
+	h.counts = updated
 }
 
 // Release undoes one acquisition, and reports whether there was one.
@@ -195,13 +259,13 @@ func (h *Holder) Release(lock builtins.AdvisoryLock) bool {
 func (h *Holder) GetCounts() Counts { return h.counts }
 
 // RestoreCounts undoes every change since GetCounts. DeleteUnused must have kept the locks of counts.
-func (h *Holder) RestoreCounts(counts Counts) { h.setCounts(counts) }
+func (h *Holder) RestoreCounts(counts Counts) { h.counts = counts }
 
 // RestoreTransactionCounts undoes the transaction-level acquisitions since GetCounts. Nil releases all of them.
-func (h *Holder) RestoreTransactionCounts(counts Counts) { h.setCounts(mergeCounts(h.counts, counts)) }
+func (h *Holder) RestoreTransactionCounts(counts Counts) { h.counts = mergeCounts(h.counts, counts) }
 
 // ReleaseSessionLocks releases every session-level lock.
-func (h *Holder) ReleaseSessionLocks() { h.setCounts(mergeCounts(nil, h.counts)) }
+func (h *Holder) ReleaseSessionLocks() { h.counts = mergeCounts(nil, h.counts) }
 
 // mergeCounts takes the session-level counts from one argument and the transaction-level counts from the other.
 func mergeCounts(sessionSource, transactionSource Counts) Counts {
@@ -223,40 +287,106 @@ func mergeCounts(sessionSource, transactionSource Counts) Counts {
 }
 
 // DeleteUnused frees the released locks for other sessions, apart from those of kept. If that fails, their leases expire.
-func (h *Holder) DeleteUnused(kept Counts) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	var unused []lockID
-	for id := range h.records {
-		if !h.counts.has(id) && !kept.has(id) {
-			unused = append(unused, id)
-			delete(h.records, id)
-		}
-	}
-	if len(unused) == 0 {
+func (h *Holder) DeleteUnused(kept Counts) { h.DeleteUnusedContext(context.Background(), kept) }
+
+// DeleteUnusedContext is DeleteUnused that waits at most deletionGracePeriod after ctx ends. The deletion then continues
+// in the background.
+func (h *Holder) DeleteUnusedContext(ctx context.Context, kept Counts) {
+	unusedIDs, sessionLevelIDs := h.removeUnused(kept)
+	if len(unusedIDs) == 0 {
 		return
 	}
-	h.setCounts(h.counts)
-	if len(h.records) == 0 {
+	started := &deletion{done: make(chan struct{}), unverifiedIDs: sessionLevelIDs}
+	h.deletions = append(h.deletions, started)
+	deletionContext, cancel := context.WithTimeout(context.Background(), h.leaseDuration)
+	go func() {
+		defer close(started.done)
+		defer cancel()
+		_ = h.runDeletion(deletionContext, started, unusedIDs) // finishDeletions repeats a failed verification.
+	}()
+	select {
+	case <-started.done:
+	case <-ctx.Done():
+		select {
+		case <-started.done:
+		case <-time.After(deletionGracePeriod):
+			return
+		}
+	}
+	started.cost.chargeMeter(h.store.sessionMeter)
+}
+
+// removeUnused ends the renewal of the released locks, apart from those of kept. sessionLevelIDs is a subset of unusedIDs.
+func (h *Holder) removeUnused(kept Counts) (unusedIDs, sessionLevelIDs []lockID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for id, record := range h.records {
+		if h.counts.has(id) || kept.has(id) {
+			continue
+		}
+		delete(h.records, id)
+		unusedIDs = append(unusedIDs, id)
+		if record.isSessionLevel {
+			sessionLevelIDs = append(sessionLevelIDs, id)
+		}
+	}
+	if len(h.records) == 0 && h.renewal != nil {
 		h.renewal.Stop()
 		h.renewal = nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), h.leaseDuration)
-	defer cancel()
-	_ = h.store.deleteRecords(ctx, unused, h.id)
+	return unusedIDs, sessionLevelIDs
 }
 
-// RequireLeases makes the commit of txn fail unless the session still holds its locks.
-func (h *Holder) RequireLeases(ctx context.Context, txn kv.Txn) error {
-	for lock := range h.counts {
-		err := txn.Require(ctx, makeLockID(lock).makeRecordKey(h.id), func() error {
-			return &sqlstate.Error{
-				Severity: "FATAL", Code: sqlstate.AdminShutdown,
-				Message: "terminating connection because the lease of its advisory lock expired",
+// runDeletion deletes the records of ids, which include running.unverifiedIDs. The first read verifies those: a later
+// revocation follows their release.
+func (h *Holder) runDeletion(ctx context.Context, running *deletion, ids []lockID) (err error) {
+	running.cost, err = h.store.deleteRecords(ctx, ids, h.id, func(missingIDs []lockID) {
+		for _, id := range running.unverifiedIDs {
+			running.hasRevokedLock = running.hasRevokedLock || slices.Contains(missingIDs, id)
+		}
+		running.unverifiedIDs = nil
+	})
+	return err
+}
+
+// finishDeletions waits for h.deletions, and fails unless every session-level lock had its record until its release.
+func (h *Holder) finishDeletions(ctx context.Context) error {
+	for len(h.deletions) > 0 {
+		oldest := h.deletions[0]
+		select {
+		case <-oldest.done:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if len(oldest.unverifiedIDs) > 0 {
+			if err := h.runDeletion(ctx, oldest, oldest.unverifiedIDs); len(oldest.unverifiedIDs) > 0 {
+				return err
 			}
-		})
-		if err != nil {
+		}
+		h.hasReleasedRevokedLock = h.hasReleasedRevokedLock || oldest.hasRevokedLock
+		h.deletions = slices.Delete(h.deletions, 0, 1)
+	}
+	if h.hasReleasedRevokedLock {
+		return makeRevocationError()
+	}
+	return nil
+}
+
+// RequireLeases fails, or makes the commit of txn fail, if a lock has been revoked, even one that the session has released since.
+func (h *Holder) RequireLeases(ctx context.Context, txn kv.Txn) error {
+	if err := h.finishDeletions(ctx); err != nil {
+		return err
+	}
+	for lock := range h.counts {
+		if err := txn.Require(ctx, makeLockID(lock).makeRecordKey(h.id), makeRevocationError); err != nil {
 			return err
+		}
+	}
+	for id, record := range h.records {
+		if record.isSessionLevel && !h.counts.has(id) {
+			if err := txn.Require(ctx, id.makeRecordKey(h.id), makeRevocationError); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -264,6 +394,6 @@ func (h *Holder) RequireLeases(ctx context.Context, txn kv.Txn) error {
 
 // Close releases and frees every lock.
 func (h *Holder) Close() {
-	h.setCounts(nil)
+	h.counts = nil
 	h.DeleteUnused(nil)
 }

@@ -66,9 +66,31 @@ type store struct {
 	sessionMeter *admission.Meter
 }
 
-// runTransaction runs body until it commits. Lock records do not depend on the schema, so its version is not checked.
-// sessionMeter is paused, or nil outside the session's goroutine.
+// commitCost is what a transaction's commit costs the session. It is zero unless writes have been committed.
+type commitCost struct {
+	isCommitted  bool
+	storageCost  admission.Cost
+	replicaCount int
+}
+
+func (c commitCost) chargeMeter(sessionMeter *admission.Meter) {
+	if c.isCommitted && sessionMeter != nil {
+		sessionMeter.RecordStorageCost(c.storageCost)
+		sessionMeter.ChargeWait()
+		sessionMeter.ReplicaCount = c.replicaCount
+		sessionMeter.ChargeReplication()
+	}
+}
+
+// runTransaction is runUnchargedTransaction that charges sessionMeter, which is paused, or nil outside the session's goroutine.
 func (s *store) runTransaction(ctx context.Context, stage admission.Stage, sessionMeter *admission.Meter, body func(txn kv.Txn) error) error {
+	cost, err := s.runUnchargedTransaction(ctx, stage, body)
+	cost.chargeMeter(sessionMeter)
+	return err
+}
+
+// runUnchargedTransaction runs body until it commits. Lock records do not depend on the schema, so its version is not checked.
+func (s *store) runUnchargedTransaction(ctx context.Context, stage admission.Stage, body func(txn kv.Txn) error) (cost commitCost, err error) {
 	meter := admission.NewUnlimitedMeter()
 	if stage == admission.StageCommit {
 		meter.StartCommit(math.MaxInt64)
@@ -77,82 +99,112 @@ func (s *store) runTransaction(ctx context.Context, stage admission.Stage, sessi
 		txn := s.database.Begin(kv.TxnOptions{Meter: meter, IsAdmitted: true, IgnoresStorageBudget: true})
 		txn.StartStatement()
 		var version kv.Version
-		err := body(txn)
-		if err == nil {
+		if err = body(txn); err == nil {
 			version, err = txn.Commit(ctx)
 		}
-		if version != 0 && sessionMeter != nil {
-			sessionMeter.RecordStorageCost(txn.GetStorageCost())
-			sessionMeter.ChargeWait()
-			sessionMeter.ReplicaCount = meter.ReplicaCount
-			sessionMeter.ChargeReplication()
+		if version != 0 {
+			cost = commitCost{isCommitted: true, storageCost: txn.GetStorageCost(), replicaCount: meter.ReplicaCount}
 		}
 		txn.Rollback()
 		if !errors.Is(err, kv.ErrConflict) {
-			return err
+			return cost, err
 		}
 	}
-	return context.Cause(ctx)
+	return cost, context.Cause(ctx)
 }
 
-// createRecord grants the lock to holder unless another has a conflicting lease at now. It deletes expired records.
+// createRecord grants the lock to holder unless another has a conflicting lease at now. It deletes the conflicting records
+// that have expired.
 func (s *store) createRecord(ctx context.Context, id lockID, holder holderID, now time.Time, leaseDuration time.Duration) (bool, error) {
-	span, isGranted := keys.MakePrefixSpan(id.makePrefix()), false
+	conflictingPrefix := id.makePrefix()
+	if id.IsShared {
+		// Reading the shared records would make the transactions of all shared holders conflict with each other.
+		conflictingPrefix = append(conflictingPrefix, encodeFlag(false))
+	}
+	span, key, startTime, isGranted := keys.MakePrefixSpan(conflictingPrefix), id.makeRecordKey(holder), time.Now(), false
 	err := s.runTransaction(ctx, admission.StageRunning, s.sessionMeter, func(txn kv.Txn) error {
 		isGranted = false
-		for reads := []kv.Read{{Start: span.Start, End: span.End}}; ; {
+		reads := []kv.Read{{Start: span.Start, End: span.End}}
+		if id.IsShared {
+			reads = append(reads, kv.Read{Start: key}) // Put needs a read of a key that may exist.
+		}
+		for ; ; reads = reads[:1] {
 			results, err := txn.Read(ctx, reads, kv.ReadOptions{})
 			if err != nil {
 				return err
 			}
 			for _, pair := range results[0].Pairs {
 				expiry, err := decodeExpiry(pair.Value)
-				isShared := pair.Key[len(span.Start)] == encodeFlag(true)
 				switch {
 				case err != nil:
 					return err
-				case expiry.Before(now):
+				case bytes.HasSuffix(pair.Key, holder[:]):
+				case !expiry.Before(now):
+					return nil
+				default:
 					if err := txn.Delete(pair.Key); err != nil {
 						return err
 					}
-				case !bytes.HasSuffix(pair.Key, holder[:]) && (!isShared || !id.IsShared):
-					return nil
 				}
 			}
 			if !reads[0].Advance(results[0]) {
 				isGranted = true
-				return txn.Put(id.makeRecordKey(holder), encodeExpiry(now.Add(leaseDuration)))
+				return txn.Put(key, encodeExpiry(now.Add(time.Since(startTime)+leaseDuration)))
 			}
 		}
 	})
 	return isGranted, err
 }
 
-// renewRecords extends the leases that have not been revoked.
-func (s *store) renewRecords(ctx context.Context, ids []lockID, holder holderID, expiry time.Time) error {
-	return s.changeRecords(ctx, nil, ids, holder, func(txn kv.Txn, key []byte) error { return txn.Put(key, encodeExpiry(expiry)) })
+func (s *store) hasRecord(ctx context.Context, id lockID, holder holderID) (exists bool, err error) {
+	err = s.runTransaction(ctx, admission.StageRunning, s.sessionMeter, func(txn kv.Txn) error {
+		results, err := txn.Read(ctx, []kv.Read{{Start: id.makeRecordKey(holder)}}, kv.ReadOptions{})
+		exists = err == nil && len(results[0].Pairs) > 0
+		s.sessionMeter.RecordStorageCost(txn.GetStorageCost())
+		return err
+	})
+	return exists, err
 }
 
-func (s *store) deleteRecords(ctx context.Context, ids []lockID, holder holderID) error {
-	return s.changeRecords(ctx, s.sessionMeter, ids, holder, kv.Txn.Delete)
+// renewRecords extends the leases of listIDs, which it calls for each attempt, and returns the locks that have no record.
+func (s *store) renewRecords(ctx context.Context, listIDs func() []lockID, holder holderID, leaseDuration time.Duration) (missingIDs []lockID, err error) {
+	extendLease := func(txn kv.Txn, key []byte) error { return txn.Put(key, encodeExpiry(time.Now().Add(leaseDuration))) }
+	_, err = s.runUnchargedTransaction(ctx, admission.StageCommit, func(txn kv.Txn) (err error) {
+		missingIDs, err = changeRecords(ctx, txn, listIDs(), holder, extendLease)
+		return err
+	})
+	return missingIDs, err
 }
 
-// changeRecords calls change for each of the holder's records that exists. It is never throttled, because a refused
-// renewal would end the session, and a refused deletion would leave the lock granted until its lease expires.
-func (s *store) changeRecords(
-	ctx context.Context, sessionMeter *admission.Meter, ids []lockID, holder holderID, change func(kv.Txn, []byte) error,
-) error {
+// deleteRecords calls reportMissing after each attempt's read, with the locks that have no record.
+func (s *store) deleteRecords(ctx context.Context, ids []lockID, holder holderID, reportMissing func([]lockID)) (commitCost, error) {
+	return s.runUnchargedTransaction(ctx, admission.StageCommit, func(txn kv.Txn) error {
+		missingIDs, err := changeRecords(ctx, txn, ids, holder, kv.Txn.Delete)
+		if err == nil {
+			reportMissing(missingIDs)
+		}
+		return err
+	})
+}
+
+// changeRecords calls change for each of the holder's records that exists, and returns the other locks. txn must have
+// admission.StageCommit, which is never throttled, because a refused renewal would end the session, and a refused deletion
+// would leave the lock granted until its lease expires.
+func changeRecords(ctx context.Context, txn kv.Txn, ids []lockID, holder holderID, change func(kv.Txn, []byte) error) (missingIDs []lockID, err error) {
+	if len(ids) == 0 {
+		return nil, nil
+	}
 	reads := make([]kv.Read, len(ids))
 	for index, id := range ids {
 		reads[index].Start = id.makeRecordKey(holder)
 	}
-	return s.runTransaction(ctx, admission.StageCommit, sessionMeter, func(txn kv.Txn) error {
-		results, err := txn.Read(ctx, reads, kv.ReadOptions{})
-		for index := 0; index < len(results) && err == nil; index++ {
-			if len(results[index].Pairs) > 0 {
-				err = change(txn, reads[index].Start)
-			}
+	results, err := txn.Read(ctx, reads, kv.ReadOptions{})
+	for index := 0; index < len(results) && err == nil; index++ {
+		if len(results[index].Pairs) > 0 {
+			err = change(txn, reads[index].Start)
+		} else {
+			missingIDs = append(missingIDs, ids[index])
 		}
-		return err
-	})
+	}
+	return missingIDs, err
 }
