@@ -132,7 +132,7 @@ func (r *Runner) freeAdvisoryLocksOfUnit() {
 func (r *Runner) deleteAdvisoryRecords(kept advisory.Counts) {
 	if r.advisoryLocks != nil {
 		r.meter.Pause()
-		r.advisoryLocks.DeleteUnused(kept)
+		r.advisoryLocks.DeleteUnusedContext(r.environment.StatementContext, kept)
 		r.meter.Resume()
 	}
 }

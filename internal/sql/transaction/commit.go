@@ -223,6 +223,12 @@ func (r *Runner) releaseTransactionState() {
 
 // Fail fails the transaction.
 func (r *Runner) Fail() {
+	// statement_timeout no longer applies, so this bounds the release of locks.
+	outer := r.environment.StatementContext
+	ctx, cancel := context.WithTimeout(outer, verificationTimeout)
+	defer cancel()
+	r.environment.StatementContext = ctx
+	defer func() { r.environment.StatementContext = outer }()
 	switch t := &r.transaction; {
 	case !t.isBlock || t.isEnding:
 		r.rollback()
@@ -237,12 +243,7 @@ func (r *Runner) Fail() {
 		r.closeUnit()
 		if !t.isLost || t.needsReplay {
 			// As in PostgreSQL, the locks since the last savepoint end with the error. If that takes long, ROLLBACK TO repeats it.
-			outer := r.environment.StatementContext
-			ctx, cancel := context.WithTimeout(outer, verificationTimeout)
-			defer cancel()
-			r.environment.StatementContext = ctx
 			r.abortSubtransaction(&t.savepoints.start)
-			r.environment.StatementContext = outer
 		}
 	}
 }
