@@ -294,7 +294,7 @@ func TestOnlyAMajorityWithOneStoreRevokesAConfirmation(t *testing.T) {
 
 func TestRefusedTombstoneKeepsTheConfirmationOfUploads(t *testing.T) {
 	t.Parallel()
-	identity := storeIdentity{isStorageNode: true, config: &Config{AskWitnesses: func(context.Context, control.StoreQuery) []control.StoreReport {
+	identity := storeIdentity{isStorageNode: true, config: &Config{GetWallTime: time.Now, AskWitnesses: func(context.Context, control.StoreQuery) []control.StoreReport {
 		return slices.Repeat([]control.StoreReport{{StoreIDs: []uint64{2}}}, 4)
 	}}}
 	formerIDs := []uint64{1}
