@@ -10,6 +10,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -94,6 +95,9 @@ type node struct {
 
 	recordMutex sync.Mutex
 	record      nodeRecord
+
+	// probedReplicas is the result of probeReplicas in the current obsoleteCheckInterval, or nil.
+	probedReplicas atomic.Pointer[replicaGenerations]
 
 	// These are set by startServing.
 	id          kv.NodeID

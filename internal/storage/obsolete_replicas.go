@@ -3,9 +3,11 @@ package storage
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/replica"
@@ -16,7 +18,17 @@ const (
 	obsoleteCheckInterval = 2 * time.Second
 	// leaderCheckPeriod is the number of intervals between two such questions of a leader.
 	leaderCheckPeriod = 15
+	// replicaProbeTimeout bounds the wait of probeReplicas for a silent host.
+	replicaProbeTimeout = 2 * time.Second
 )
+
+type replicaLocation struct {
+	nodeID  kv.NodeID
+	rangeID kv.RangeID
+}
+
+// replicaGenerations holds the descriptor generation that each replica has reported.
+type replicaGenerations map[replicaLocation]uint64
 
 // removeObsoleteReplicas shows the store the cluster's descriptors for the replicas that may be obsolete. A replica
 // without a leader may belong to a range that moved or merged while the node was down, and none of its former peers may
@@ -30,9 +42,10 @@ func (n *node) removeObsoleteReplicas(ctx context.Context) {
 			return
 		case <-clock.AfterAligned(obsoleteCheckInterval):
 		}
+		n.probedReplicas.Store(nil)
 		previousCounts := suspectCounts
 		suspectCounts = map[kv.RangeID]int{}
-		var dueSpans []keys.Span
+		var dueDescriptors []*kv.RangeDescriptor
 		for _, status := range n.store.ListRanges(keys.ClusterSpan) {
 			descriptor, isLeaderless := status.Descriptor, status.LeaderNodeID == 0 || status.IsRetained
 			if !isLeaderless && !slices.ContainsFunc(status.Followers, func(follower replica.FollowerStatus) bool { return !follower.IsCaughtUp }) {
@@ -41,15 +54,20 @@ func (n *node) removeObsoleteReplicas(ctx context.Context) {
 			count := previousCounts[descriptor.RangeID]
 			suspectCounts[descriptor.RangeID] = count + 1
 			if status.IsRetained || isLeaderless && count > 0 || count%leaderCheckPeriod == 1 {
-				dueSpans = append(dueSpans, descriptor.Span)
+				dueDescriptors = append(dueDescriptors, descriptor)
 			}
 		}
-		n.observeDescriptors(ctx, dueSpans)
+		n.observeDescriptors(ctx, dueDescriptors)
 	}
 }
 
-// lacksMajority implements replica.Config.LacksMajority by the cached routes, which observeDescriptors refreshes.
+// lacksMajority implements replica.Config.LacksMajority by the cached routes, which observeDescriptors refreshes. Only a replica that has
+// answered probeReplicas counts, because gossip lists a lost node as live for many seconds.
 func (n *node) lacksMajority(span keys.Span, obsoleteGeneration uint64) bool {
+	generations := n.probedReplicas.Load()
+	if generations == nil {
+		return true
+	}
 	view, peers := n.gossip.GetView(), n.store.ListPeers()
 	isLive := func(nodeID kv.NodeID) bool {
 		member, _ := view.FindMember(nodeID)
@@ -58,22 +76,74 @@ func (n *node) lacksMajority(span keys.Span, obsoleteGeneration uint64) bool {
 	}
 	var availableSpans []keys.Span
 	for _, route := range n.router.ListRoutes(span) {
-		if route.Descriptor.Generation > obsoleteGeneration && replica.HasQuorum(route.Descriptor, isLive) {
+		hasNewerReplica := func(nodeID kv.NodeID) bool {
+			return (*generations)[replicaLocation{nodeID, route.Descriptor.RangeID}] > obsoleteGeneration && isLive(nodeID)
+		}
+		if route.Descriptor.Generation > obsoleteGeneration && replica.HasQuorum(route.Descriptor, hasNewerReplica) {
 			availableSpans = append(availableSpans, route.Descriptor.Span)
 		}
 	}
 	return len(span.Subtract(availableSpans)) > 0
 }
 
-// observeDescriptors makes one lookup for all of spans, which are in key order, because each lookup may wait for an
+// observeDescriptors makes one lookup for all of localDescriptors, which are in key order, because each lookup may wait for an
 // unreachable directory.
-func (n *node) observeDescriptors(ctx context.Context, spans []keys.Span) {
-	if len(spans) == 0 || n.router.Refresh(ctx, keys.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}) != nil {
+func (n *node) observeDescriptors(ctx context.Context, localDescriptors []*kv.RangeDescriptor) {
+	if len(localDescriptors) == 0 {
 		return
 	}
-	for _, span := range spans {
-		for _, route := range n.router.ListRoutes(span) {
+	// Without a directory, the cached routes still name the nodes to probe.
+	_ = n.router.Refresh(ctx, keys.Span{Start: localDescriptors[0].Span.Start, End: localDescriptors[len(localDescriptors)-1].Span.End})
+	var newerDescriptors []*kv.RangeDescriptor
+	for _, local := range localDescriptors {
+		for _, route := range n.router.ListRoutes(local.Span) {
+			// The members that a forced recovery has replaced must not serve until the probe ends.
 			n.store.ObserveDescriptor(route.Descriptor)
+			if route.Descriptor.Generation > local.Generation {
+				newerDescriptors = append(newerDescriptors, route.Descriptor)
+			}
 		}
 	}
+	n.probedReplicas.Store(new(n.probeReplicas(ctx, newerDescriptors)))
+	for _, descriptor := range newerDescriptors {
+		n.store.ObserveDescriptor(descriptor)
+	}
+}
+
+// probeReplicas makes one call to each live node of descriptors, which are in key order. It omits suspended replicas.
+func (n *node) probeReplicas(ctx context.Context, descriptors []*kv.RangeDescriptor) replicaGenerations {
+	spans := map[kv.NodeID]keys.Span{}
+	for _, descriptor := range descriptors {
+		for _, member := range descriptor.Replicas {
+			span := descriptor.Span
+			if earlier, exists := spans[member.NodeID]; exists {
+				span.Start = earlier.Start
+			}
+			spans[member.NodeID] = span
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	generations := replicaGenerations{}
+	for nodeID, span := range spans {
+		member, _ := n.gossip.GetView().FindMember(nodeID)
+		if !member.IsLive {
+			continue
+		}
+		calls.Go(func() {
+			// A lost node gives an error, and so no reports.
+			reports, _ := control.ListReplicasProcedure.CallNode(ctx, n.endpoint, member.Address, nodeID, span)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, report := range reports {
+				if !report.IsSuspended {
+					generations[replicaLocation{nodeID, report.Descriptor.RangeID}] = report.Descriptor.Generation
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return generations
 }
