@@ -84,7 +84,7 @@ func (s *Store) handleRecord(from kv.NodeID, kind byte, payload *codec.Decoder, 
 		s.answerDescriptorQuery(from, payload)
 	case descriptorRecord:
 		if descriptor := kv.ReadRangeDescriptor(payload); payload.Err() == nil {
-			s.removeObsoleteReplicas(descriptor)
+			s.removeObsoleteReplicas(descriptor, true)
 		}
 	case mergeConfirmationRecord:
 		s.handleMergeConfirmation(from, readMergeID(payload))

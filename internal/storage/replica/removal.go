@@ -10,30 +10,37 @@ import (
 
 // ObserveDescriptor removes the local replicas that descriptor proves obsolete. Any node may have reported it.
 func (s *Store) ObserveDescriptor(descriptor *kv.RangeDescriptor) {
-	s.postUnlessHalted(func() { s.removeObsoleteReplicas(descriptor) })
+	s.postUnlessHalted(func() { s.removeObsoleteReplicas(descriptor, false) })
 }
 
 // removeObsoleteReplicas deletes a replica that was removed from its range, and those whose ranges were merged away.
-func (s *Store) removeObsoleteReplicas(descriptor *kv.RangeDescriptor) {
+// isFromReplica means that a replica with descriptor has just sent it, so a running node has a newer copy of its span.
+func (s *Store) removeObsoleteReplicas(descriptor *kv.RangeDescriptor, isFromReplica bool) {
 	if r := s.directory.byID[descriptor.RangeID]; r != nil && r.id < descriptor.NextReplicaID {
 		if member, _ := descriptor.FindReplica(s.config.NodeID); member.ReplicaID != r.id {
-			s.removeUnlessNeeded(r, descriptor, r.id+1)
+			s.removeUnlessNeeded(r, descriptor, r.id+1, isFromReplica)
 		}
 	}
 	for _, r := range s.directory.listOverlapping(descriptor.Span) {
 		if isMergedAway(r, descriptor) && !s.mayBeAbsorbed(r) {
-			s.removeUnlessNeeded(r, descriptor, mergedTombstone)
+			s.removeUnlessNeeded(r, descriptor, mergedTombstone, isFromReplica)
 		}
 	}
 }
 
-// removeUnlessNeeded retains an obsolete replica that has missed splits while a right side has no majority, because a forced recovery
-// may find no other copy of its keys.
-func (s *Store) removeUnlessNeeded(r *replica, newer *kv.RangeDescriptor, tombstone kv.ReplicaID) {
-	if r.isInitialized() && r.descriptor.Span.Contains(newer.Span.End) &&
-		s.isNeededForRecovery(r, newer.Span.End, hasRecoveryBetween(r.descriptor.Generation, newer.Generation)) {
-		s.retainReplica(r, tombstone)
-		return
+// removeUnlessNeeded retains an obsolete replica while a range of its keys has no majority, because a forced recovery may find no
+// other copy of them.
+func (s *Store) removeUnlessNeeded(r *replica, newer *kv.RangeDescriptor, tombstone kv.ReplicaID, isFromReplica bool) {
+	if r.isInitialized() {
+		startKey, isReplaced := r.descriptor.Span.Start, hasRecoveryBetween(r.descriptor.Generation, newer.Generation)
+		// A replaced member that stayed could form a second majority with the next one that returns.
+		if isFromReplica || isReplaced {
+			startKey = newer.Span.End
+		}
+		if r.descriptor.Span.Contains(startKey) && s.isNeededForRecovery(r, startKey, isReplaced) {
+			s.retainReplica(r, tombstone)
+			return
+		}
 	}
 	s.checkError(s.destroyReplica(r, tombstone))
 }

@@ -117,7 +117,7 @@ func (s *Store) planInstallation(from kv.NodeID, offer *snapshotOffer) (installP
 	if s.mayBeAbsorbed(r) {
 		return installPlan{}, snapshotRefused
 	}
-	s.removeObsoleteReplicas(state.descriptor)
+	s.removeObsoleteReplicas(state.descriptor, true)
 	s.removeRetainedReplicas(state.descriptor)
 	plan := installPlan{replica: r, clearedSpan: state.descriptor.Span}
 	for _, other := range append(s.directory.listOverlapping(state.descriptor.Span), r) {

@@ -235,3 +235,44 @@ func TestRunningFormerMembersKeepTheOnlyCopyOfARightSide(t *testing.T) {
 		c.completeIncrement(0)
 	}
 }
+
+// Range 1 has moved to nodes 4 and 5, which are lost. Node 3 learns of its removal from the range map.
+func TestRoutedDescriptorKeepsTheOnlyCopyOfItsRange(t *testing.T) {
+	for name, isSplit := range map[string]bool{"left side": true, "unsplit range": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newQuiescentCluster(t, 5, 1)
+			expectedCount := c.nodes[2].readCounter(0) + 1
+			c.nodes[2].crash()
+			var recovery replica.Recovery
+			if isSplit {
+				c.completeOperation(rightKey, c.splitAt(rightKey))
+				c.completeOperation(rightKey, bindNode((*replica.Store).RemoveReplica, 3))
+				_, right := c.waitForLeader(rightKey)
+				recovery.OtherDescriptors = []*kv.RangeDescriptor{right.Descriptor}
+			}
+			c.completeOperation(leftKey, bindNode((*replica.Store).RemoveReplica, 3))
+			for _, move := range [][2]kv.NodeID{{2, 4}, {1, 5}} {
+				c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, move[1]))
+				c.completeOperation(leftKey, bindNode((*replica.Store).PromoteLearner, move[1]))
+				c.completeOperation(leftKey, bindNode((*replica.Store).TransferLeadership, move[1]))
+				c.completeOperation(leftKey, bindNode((*replica.Store).RemoveReplica, move[0]))
+			}
+			c.runFor(3 * time.Second)
+			_, lost := c.waitForLeader(leftKey)
+			c.nodes[3].crash()
+			c.nodes[4].crash()
+			c.nodes[2].start()
+			c.runFor(3 * time.Second)
+			c.nodes[2].store.ObserveDescriptor(lost.Descriptor)
+			c.runFor(time.Second)
+			retained, exists := c.nodes[2].store.FindRange(leftKey)
+			require.True(t, exists)
+			recovery.Descriptor, recovery.RoutedDescriptors = retained.Descriptor, []*kv.RangeDescriptor{lost.Descriptor}
+			// The recovery starts a new Raft group, which repeats the terms that node 3 has missed.
+			clear(c.elections)
+			c.recoverReplica(c.nodes[2], recovery)
+			require.Equal(t, expectedCount, c.completeIncrement(0).readCounter(0))
+			c.completeIncrement(counterCount - 1)
+		})
+	}
+}
