@@ -146,7 +146,7 @@ func (t *txn) ignoreSchemaChange(ctx context.Context) error {
 
 // callIgnoringSchema sends body, which does not use the snapshot, under the latest schema version if ignoreSchemaChange allows that.
 func (t *txn) callIgnoringSchema(ctx context.Context, clusterKey []byte, body message.Body, response *message.Response) error {
-	err := t.call(ctx, clusterKey, &message.Request{Body: body}, response)
+	err := t.sendSequenceRequest(ctx, clusterKey, body, response)
 	for hasStatus(err, message.StatusSchemaChanged) {
 		if ignoreErr := t.ignoreSchemaChange(ctx); ignoreErr != nil {
 			if errors.Is(ignoreErr, kv.ErrSchemaChanged) {
@@ -156,7 +156,7 @@ func (t *txn) callIgnoringSchema(ctx context.Context, clusterKey []byte, body me
 		}
 		ownVersion := t.schemaVersion
 		t.schemaVersion = max(ownVersion, t.locks.decline.ignoredVersion)
-		err = t.call(ctx, clusterKey, &message.Request{Body: body}, response)
+		err = t.sendSequenceRequest(ctx, clusterKey, body, response)
 		t.schemaVersion = ownVersion
 	}
 	return err

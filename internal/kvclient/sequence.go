@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // CreateSequence implements kv.Txn.
@@ -24,6 +25,20 @@ func (t *txn) findPrivateSequence(id uint32) (*kv.SequenceState, error) {
 	decoder := codec.NewDecoder(write.value)
 	state := message.ReadSequenceState(&decoder)
 	return &state, decoder.Err()
+}
+
+// sendSequenceRequest distinguishes a lost record from a dropped one, although a range answers StatusSchemaChanged for both. If home
+// still accepts t.schemaVersion after that answer, no DDL has removed the record, and no retry can succeed.
+func (t *txn) sendSequenceRequest(ctx context.Context, clusterKey []byte, body message.Body, response *message.Response) error {
+	err := t.call(ctx, clusterKey, &message.Request{Body: body}, response)
+	if t.schemaVersion == 0 || !hasStatus(err, message.StatusSchemaChanged) {
+		return err
+	}
+	if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Read{}}, new(message.Response)); err != nil {
+		return err
+	}
+	return sqlstate.Errorf(sqlstate.DataCorrupted, "the state of a sequence is missing; a forced recovery of its range may have lost it").
+		WithHint("Run ALTER SEQUENCE ... RESTART WITH a value beyond those in use, or drop the sequence.")
 }
 
 // callSequence sends body to a range, and waits while DDL holds the sequence id.
@@ -153,7 +168,7 @@ func (t *txn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, err
 
 func (t *txn) readSequence(ctx context.Context, clusterKey []byte, id uint32) (kv.SequenceState, kv.Version, error) {
 	var response message.Response
-	if err := t.call(ctx, clusterKey, &message.Request{Body: &message.GetSequence{ID: id}}, &response); err != nil {
+	if err := t.sendSequenceRequest(ctx, clusterKey, &message.GetSequence{ID: id}, &response); err != nil {
 		return kv.SequenceState{}, 0, err
 	}
 	return response.Details.SequenceState, response.Details.SequenceVersion, nil

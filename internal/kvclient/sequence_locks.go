@@ -2,11 +2,13 @@ package kvclient
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // A statement that writes locks its tables and the sequence before it takes a value. Otherwise another transaction could
@@ -107,11 +109,15 @@ func (t *txn) locateAndReadSequence(ctx context.Context, id uint32) (kv.Sequence
 	return t.readSequence(ctx, destination.clusterKey, id)
 }
 
-// verifySequenceValues follows the recovery of lost locks, and returns StatusConflict if a sequence has been set. Its state
-// would not tell, because it may have issued the same values again.
+// verifySequenceValues follows the recovery of lost locks, and returns StatusConflict if a sequence has been set or is gone.
+// Its state would not tell, because it may have issued the same values again.
 func (t *txn) verifySequenceValues(ctx context.Context) error {
 	for _, taken := range t.locks.sequences.values {
-		if _, version, err := t.locateAndReadSequence(ctx, taken.id); err != nil {
+		_, version, err := t.locateAndReadSequence(ctx, taken.id)
+		// taken.id can be from an earlier schema version, so DDL may have removed its record.
+		if failure, ok := errors.AsType[*sqlstate.Error](err); ok && failure.Code == sqlstate.DataCorrupted {
+			return message.StatusConflict
+		} else if err != nil {
 			return err
 		} else if version != taken.version {
 			return message.StatusConflict

@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
@@ -180,4 +181,34 @@ func TestEvictionOfAnIdleDatabaseLeavesNoSequenceGap(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestMissingSequenceRecordFailsUnlessTheSchemaHasChanged(t *testing.T) {
+	forEachSequenceLayout(t, func(t *testing.T, _ *storagetest.Cluster, database kv.Database) {
+		missing := testSequence
+		missing.ID++
+		catalog, err := database.LoadCatalog(ctx, 0)
+		require.NoError(t, err)
+		collectErrors := func() []error {
+			txn := beginTxn(database, false)
+			defer txn.Rollback()
+			txn.SetSchemaVersion(catalog.Version)
+			_, _, advanceError := txn.AdvanceSequence(ctx, missing, 1)
+			_, getError := txn.GetSequence(ctx, missing.ID)
+			_, keepError := txn.KeepSequenceValue(ctx, missing, 1, 0)
+			return []error{advanceError, getError, keepError, txn.SetSequence(ctx, missing, kv.SequenceState{LastValue: 5}, false)}
+		}
+		for _, err := range collectErrors() {
+			var failure *sqlstate.Error
+			require.ErrorAs(t, err, &failure)
+			require.Equal(t, sqlstate.DataCorrupted, failure.Code)
+		}
+		require.NoError(t, runImplicit(database, func(txn kv.Txn) error {
+			txn.MarkSchemaChanged()
+			return txn.Put(makeKey(1), []byte("value"))
+		}))
+		for _, err := range collectErrors() {
+			require.ErrorIs(t, err, kv.ErrSchemaChanged)
+		}
+	})
 }

@@ -1,14 +1,21 @@
 """Promise: a statement ends with a result or an error.
 
-`range recover` loses the record of a new sequence outside the home range, whose catalog keeps the sequence. nextval must end before its
-statement_timeout. CONTROL=1 keeps the survivor running, so no commit is lost.
+`range recover` loses the record of a new sequence outside the home range, whose catalog keeps the sequence. Its uses must fail before their
+statement_timeout, and RESTART and DROP must work. CONTROL=1 keeps the survivor running, so no commit is lost.
 """
+
+import contextlib
 
 import psycopg
 
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
 from helpers import list_ranges
 from operator_steps import wait_until_replicated
+
+STATEMENTS = (
+    "SELECT nextval('number')", "INSERT INTO item VALUES (nextval('number'))", "SELECT setval('number', 500)", "SELECT * FROM number",
+    "SELECT * FROM pg_sequences", "ALTER SEQUENCE number INCREMENT 2",
+)
 
 
 def check():
@@ -21,7 +28,7 @@ def check():
         survivor, returning_node, lost_node = cluster.get_nodes("storage")
         if not IS_CONTROL:
             cluster.kill_node(survivor)
-        cluster.connect("shop").execute("CREATE SEQUENCE number")
+        cluster.connect("shop").execute("CREATE SEQUENCE number; CREATE SEQUENCE unused")
         path = f"/v1/ranges/{list_ranges(cluster, 'shop')[-1]['range_id']}/recover"
         cluster.kill_node(returning_node)
         cluster.kill_node(lost_node)
@@ -31,12 +38,21 @@ def check():
         cluster.restart_node(returning_node)
         connection = cluster.connect("shop", options="-c statement_timeout=20s")
         connection.execute("SELECT count(*) FROM item")
-        try:
-            connection.execute("SELECT nextval('number')")
-        except psycopg.errors.QueryCanceled:
-            return "nextval ran until its statement_timeout of 20 s"
-        except psycopg.Error as error:
-            print(error.sqlstate, error)
+        for statement in STATEMENTS:
+            for scope in (contextlib.nullcontext, connection.transaction):
+                sqlstate, expected_sqlstate = None, None if IS_CONTROL else "XX001"
+                try:
+                    with scope():
+                        connection.execute("SELECT count(*) FROM item")
+                        connection.execute(statement)
+                except psycopg.Error as error:
+                    sqlstate = error.sqlstate
+                if sqlstate != expected_sqlstate:
+                    return f"{statement} gave SQLSTATE {sqlstate}, expected {expected_sqlstate}"
+        connection.execute("ALTER SEQUENCE number RESTART WITH 1000")
+        connection.execute("DROP SEQUENCE unused")
+        assert connection.execute("SELECT nextval('number')").fetchall() == [(1000,)]
+        assert connection.execute("SELECT last_value FROM pg_sequences").fetchall() == [(1000,)]
 
 
 run_case(check)
