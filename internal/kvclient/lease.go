@@ -39,9 +39,9 @@ type lease struct {
 	skippedCount int
 	// unusedKeys is message.Heartbeat.UnusedKeys, and immutable.
 	unusedKeys []keys.Span
-	// recovery is nil, or a message.Heartbeat.Recovery without the locks of deferred. Both are immutable.
-	recovery *message.Locker
-	deferred []message.Lock
+	// recovery is nil, or a message.Heartbeat.Recovery without its locks, which are held, reads and deferred.
+	recovery              *message.Locker
+	held, reads, deferred []message.Lock
 	// timer is nil once the lease has ended.
 	timer clock.Timer
 }
@@ -75,27 +75,28 @@ func (l *lease) setIdle(isIdle bool, unusedKeys []keys.Span) {
 	}
 }
 
-// publishLocks lets the heartbeats of a block that has written recover its locks after a crash, while it is idle. An idle
-// block that has only read loses its locks anyway.
+// publishLocks lets the heartbeats of a block or routine that has written recover its locks after a crash, while it sends no
+// request, which can also be within a statement. An idle block that has only read loses its locks anyway.
 func (t *txn) publishLocks() {
-	l := &t.locks
-	if t.lease == nil || !t.isInteractive {
+	l, published := &t.locks, t.lease
+	if published == nil || !t.isInteractive {
 		return
 	}
-	if !l.held.isPublished || !t.reads.isPublished {
-		l.published, l.publishedCounts = nil, [2]int{}
+	published.mutex.Lock()
+	defer published.mutex.Unlock()
+	if !l.held.hasMoreThanReads {
+		published.recovery = nil
+		return
+	} else if published.recovery == nil {
+		published.recovery = &message.Locker{LocksReads: true, Writes: true, SkipsAdmission: true, SessionID: l.options.SessionID}
 	}
-	var recovery *message.Locker
-	var deferred []message.Lock
-	if l.held.hasMoreThanReads {
-		l.published = t.appendReadLocks(append(l.published, l.held.locks[l.publishedCounts[0]:]...), t.reads.checks[l.publishedCounts[1]:])
-		l.publishedCounts, l.held.isPublished, t.reads.isPublished = [2]int{len(l.held.locks), len(t.reads.checks)}, true, true
-		recovery = &message.Locker{Locks: l.published, LocksReads: true, Class: l.class, Writes: true, SkipsAdmission: true, SessionID: l.options.SessionID}
-		deferred = slices.Clone(l.deferred.locks)
-	}
-	t.lease.mutex.Lock()
-	defer t.lease.mutex.Unlock()
-	t.lease.recovery, t.lease.deferred = recovery, deferred
+	published.recovery.Class = l.class
+	heldCount, readCount := min(l.held.publishedCount, len(published.held)), min(t.reads.publishedCount, len(published.reads))
+	published.held = append(published.held[:heldCount], l.held.locks[heldCount:]...)
+	published.reads = t.appendReadLocks(published.reads[:readCount], t.reads.checks[readCount:])
+	published.deferred = append(published.deferred[:0], l.deferred.locks...)
+	// A scan can still extend the last check.
+	l.held.publishedCount, t.reads.publishedCount = len(l.held.locks), max(0, len(t.reads.checks)-1)
 }
 
 // getRecovery returns nil if there is nothing to recover, and once the lease has ended.
@@ -106,7 +107,7 @@ func (l *lease) getRecovery() *message.Locker {
 		return nil
 	}
 	recovery := *l.recovery
-	recovery.Locks = slices.Concat(recovery.Locks, l.deferred)
+	recovery.Locks = slices.Concat(l.held, l.reads, l.deferred)
 	return &recovery
 }
 

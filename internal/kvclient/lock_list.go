@@ -27,9 +27,9 @@ type lockList struct {
 	hasMoreThanReads bool
 	// isUnordered is set if a lock may have a lower position than one of an earlier statement.
 	isUnordered bool
-	// isPublished is set by publishLocks, and cleared by any change other than an append.
-	isPublished bool
-	arena       []byte
+	// publishedCount is the number of leading locks that are unchanged since publishLocks.
+	publishedCount int
+	arena          []byte
 }
 
 func (l *lockList) add(locks ...message.Lock) {
@@ -84,7 +84,7 @@ func (l *lockList) rollBackTo(savepoint kv.Savepoint) {
 		start--
 	}
 	count := start + len(slices.DeleteFunc(l.locks[start:], isLater))
-	l.locks, l.isPublished = l.locks[:count], l.isPublished && count == len(l.locks)
+	l.locks, l.publishedCount = l.locks[:count], min(l.publishedCount, start)
 	l.wide = slices.DeleteFunc(l.wide, isLater)
 	l.hasMoreThanReads = l.hasMoreThanReads && slices.ContainsFunc(l.locks, func(lock message.Lock) bool { return !lock.Mode.IsRead() })
 }

@@ -84,10 +84,6 @@ type lockState struct {
 	frozenPosition kv.Savepoint
 	// hasLostFreeze is set once frozenToken is known to be invalid.
 	hasLostFreeze bool
-	// published has the locks of held and of the read set at the last publishLocks, and publishedCounts their numbers. The
-	// lease shares its elements, so it is only appended to.
-	published       []message.Lock
-	publishedCounts [2]int
 	// lockedScans are the last unlimited scans that home has locked whole.
 	lockedScans []message.Lock
 }
@@ -396,6 +392,7 @@ func (t *txn) rollBackLocks(savepoint kv.Savepoint) {
 	l.held.rollBackTo(savepoint)
 	l.heldSpans.rollBackTo(savepoint)
 	l.sequences.lockedIDs = nil
+	t.publishLocks()
 	if t.lease != nil && l.lastPosition >= savepoint {
 		l.releaseStart, l.releaseEnd = min(cmp.Or(l.releaseStart, savepoint), savepoint), t.Savepoint()
 	}

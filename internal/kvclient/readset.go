@@ -31,10 +31,10 @@ type readSet struct {
 	followedCount int
 	// isWidened is set once checks covers keys that were not read, and so are not locked.
 	isWidened bool
-	// isPublished is as in lockList.
-	isPublished   bool
-	arena         []byte
-	lastPredicate []byte
+	// publishedCount is as in lockList.
+	publishedCount int
+	arena          []byte
+	lastPredicate  []byte
 }
 
 // recycle returns an empty set that has the buffers of s, if they are small. It reuses no byte of a key.
@@ -101,7 +101,7 @@ func (s *readSet) startStatement() {
 
 func (s *readSet) discardStatement() {
 	clear(s.checks[s.statementStart:])
-	s.checks, s.statementSize, s.followedCount, s.isPublished = s.checks[:s.statementStart], 0, 0, false
+	s.checks, s.statementSize, s.followedCount, s.publishedCount = s.checks[:s.statementStart], 0, 0, 0
 }
 
 // markValidated records that every read holds at the transaction's snapshot.
@@ -122,7 +122,7 @@ func (s *readSet) condense(start int) {
 		condensed = extendChecks(condensed, check.Span.Widen(), check.Version)
 	}
 	clear(replaced)
-	s.checks, s.statementSize, s.isWidened, s.isPublished = append(s.checks[:start], condensed...), 0, true, false
+	s.checks, s.statementSize, s.isWidened, s.publishedCount = append(s.checks[:start], condensed...), 0, true, 0
 	s.arena, s.condensedSize = nil, 0
 	for _, check := range s.checks {
 		s.condensedSize += len(check.Span.Start) + len(check.Span.End)

@@ -42,7 +42,7 @@ func (t *txn) takeRejectedRows() (released []message.Lock) {
 		position, isReleased := positions[string(lock.Span.Start)]
 		return isReleased && lock.Mode == message.ModeRow && lock.Span.IsPoint() && lock.Position >= position
 	})
-	l.hasRejectedRow, l.held.isPublished = false, false
+	l.hasRejectedRow, l.held.publishedCount = false, 0
 	return released
 }
 

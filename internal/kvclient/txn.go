@@ -199,6 +199,7 @@ func (t *txn) convertDetailedError(err error, response *message.Response) error 
 
 // retryRouting calls action until its requests reach the right ranges with their locks intact, and converts its error.
 func (t *txn) retryRouting(ctx context.Context, action func() error) error {
+	defer t.publishLocks()
 	var retry backoff
 	for {
 		err := action()
