@@ -21,6 +21,8 @@ type edge struct {
 	isLikely bool
 	// isVisible is set if the holder's client has seen values that the waiter may change.
 	isVisible bool
+	// isRetained is set if lock.isRetained holds for a granted lock in the way, and the holder can still restart.
+	isRetained bool
 }
 
 func (t *Table) listEdges(waiter *Owner) (edges []edge) {
@@ -35,6 +37,7 @@ func (t *Table) listEdges(waiter *Owner) (edges []edge) {
 	}
 	t.visitBlockers(waiter, func(requested, blocking *lock, reason conflict) {
 		if found := getEdge(blocking.owner); blocking.isGranted {
+			found.isRetained = found.isRetained || blocking.isRetained && blocking.owner.isRestartedStatement()
 			found.isHeld, found.isCertain = true, found.isCertain || reason != predictedConflict
 			found.isLikely = found.isLikely || found.isCertain || t.statistics.isConfirmed(requested) || t.statistics.isConfirmed(blocking)
 			found.isFirm = found.isFirm || !requested.Mode.IsRead() || blocking.Mode != message.ModeWrite
@@ -43,7 +46,7 @@ func (t *Table) listEdges(waiter *Owner) (edges []edge) {
 	})
 	for _, reader := range waiter.yieldedTo {
 		if !reader.isEnded {
-			*getEdge(reader) = edge{waiter: waiter, holder: reader, isHeld: true, isFirm: true, isCertain: true, isLikely: true, isVisible: true}
+			*getEdge(reader) = edge{waiter: waiter, holder: reader, isHeld: true, isFirm: true, isCertain: true, isLikely: true, isVisible: !reader.isRestartedStatement()}
 		}
 	}
 	return edges
@@ -103,6 +106,8 @@ func (t *Table) resolveDeadlocks(start *Owner, now time.Duration) {
 		switch {
 		case !broken.isHeld:
 			broken.waiter.request.bypassesQueue = true
+		case broken.isRetained:
+			t.restartWithRowLocks(broken, now)
 		case !broken.isLikely:
 			t.demoteUpdateLocks(broken, demotesUnconfirmed)
 		case !broken.isFirm:
@@ -111,6 +116,10 @@ func (t *Table) resolveDeadlocks(start *Owner, now time.Duration) {
 			t.demoteUpdateLocks(broken, demotesAll)
 		case broken.holder.locker.IsOptional && !t.statistics.expectsWrite(broken.holder):
 			t.decline(broken.holder)
+		case broken.holder.canRetainLocks() && t.demoteBlockedReads(broken.holder):
+			t.unsettled = append(t.unsettled, broken.holder)
+		case broken.holder.canRetainLocks() && slices.ContainsFunc(broken.holder.request.locks, (*lock).isSingleRowLock):
+			t.restartWithRowLocks(broken, now)
 		default:
 			if broken.isVisible || !broken.holder.locker.IsReplayable {
 				t.statistics.recordFailure(broken.holder.locker.Class)
@@ -157,7 +166,7 @@ func (t *Table) demoteUpdateLocks(broken edge, level demotion) {
 	demote(broken.waiter, broken.waiter.request.locks)
 }
 
-// compareRemedies orders edges by the harm of breaking them. The waiter passes the queue; or an unconfirmed prediction is
+// compareRemedies orders edges by the harm of breaking them. The waiter passes the queue or retained locks; or an unconfirmed prediction is
 // withdrawn; or the waiter reads past the holder's write locks, and the holder waits for it; or the holder is replayed, and
 // then its client should see no difference.
 func compareRemedies(left, right edge) int {
@@ -167,7 +176,7 @@ func compareRemedies(left, right edge) int {
 
 func (e edge) getHarm() int {
 	switch isReplayable := e.holder.locker.IsReplayable; {
-	case !e.isHeld:
+	case !e.isHeld, e.isRetained:
 		return 0
 	case !e.isLikely:
 		return 1

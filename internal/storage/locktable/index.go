@@ -21,7 +21,9 @@ type lock struct {
 	isUpgrade bool
 	// isUnused is set if the key is among the last message.Heartbeat.UnusedKeys.
 	isUnused bool
-	size     int
+	// isRetained is set if restartWithRowLocks has granted the lock.
+	isRetained bool
+	size       int
 }
 
 const (
