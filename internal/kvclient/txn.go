@@ -121,9 +121,18 @@ func (t *txn) call(ctx context.Context, clusterKey []byte, request *message.Requ
 	if t.locks.timeout > 0 {
 		startTime = t.database.client.runtime.Now()
 	}
+	err := t.callSince(ctx, clusterKey, request, response, &startTime)
+	if hasStatus(err, message.StatusIdleHolder) {
+		return t.retryAfterKeyWaits(ctx, request, response, &startTime)
+	}
+	return err
+}
+
+// callSince sends request under a lock timeout that counts from startTime.
+func (t *txn) callSince(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response, startTime *time.Duration) error {
 	return t.meterRequest(clusterKey, request, response, func() error {
 		return t.database.call(ctx, clusterKey, request, response, func() error {
-			return t.continueLockWait(request, response, &startTime)
+			return t.continueLockWait(request, response, startTime)
 		})
 	})
 }
