@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"runtime/debug"
 
@@ -61,7 +62,9 @@ func mayDependOnCatalog(err *sqlstate.Error) bool {
 // convertPanic passes on the error with which an output function, which cannot return one, panics.
 func (r *Runner) convertPanic(cause any) error {
 	r.meter.Start(r.environment.StatementContext)
-	r.output.DiscardNotices()
+	if !r.hasRoutineEndedTransaction() {
+		r.output.DiscardNotices()
+	}
 	if outputError, isOutputError := cause.(*sqlstate.Error); isOutputError {
 		return outputError
 	}
@@ -76,8 +79,10 @@ func (r *Runner) verifyError(err error) error {
 		return err
 	}
 	if !dependsOnData(sqlError) {
-		// The error needs no verification of rows, but the notices before it would.
-		r.output.DiscardNotices()
+		// The error needs no verification of rows, but the notices before it may.
+		if r.output.HasNotices() && !r.verifyNotices(sqlError) {
+			r.output.DiscardNotices()
+		}
 		if mayDependOnCatalog(sqlError) && !r.hasSentRequest() {
 			return cmp.Or(r.CheckLatestSchema(), err)
 		}
@@ -96,6 +101,31 @@ func (r *Runner) verifyError(err error) error {
 		return kv.ErrSchemaChanged // The catalog that the check has adopted may have the missing object.
 	}
 	return err
+}
+
+// hasRoutineEndedTransaction reports whether the running routine has executed COMMIT or ROLLBACK. That has verified its
+// catalog and its reads, and it has locked every read since.
+func (r *Runner) hasRoutineEndedTransaction() bool {
+	return r.transaction.continuesRoutine && r.unit.isFinal
+}
+
+// verifyNotices reports whether the notices before cause, which dependsOnData rejects, are known to show no provisional read,
+// outdated catalog or deleted database. Unlike Check, it waits for no lock.
+func (r *Runner) verifyNotices(cause *sqlstate.Error) bool {
+	if r.hasRoutineEndedTransaction() {
+		return cause.Code != sqlstate.DatabaseDropped
+	}
+	isInterrupted := cause.Code == sqlstate.QueryCanceled || cause.Code == sqlstate.LockNotAvailable
+	mayBeProvisional := !r.storage.isInteractive && r.storage.hasRead && r.storage.mayHaveStoredWrites
+	if !isInterrupted || mayBeProvisional || r.unit.hasPostponedCheck || r.execution != executingForClient {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), verificationTimeout)
+	defer cancel()
+	r.meter.Pause()
+	defer r.meter.Resume()
+	latest, err := r.database.Storage.LoadCatalog(ctx, r.schema.Version)
+	return err == nil && latest.Version == r.schema.Version
 }
 
 // IsDataError reports whether err follows from the catalog and the rows.
