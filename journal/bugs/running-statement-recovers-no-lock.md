@@ -12,3 +12,4 @@ statement were missing too.
 **Cost.** One uncontended mutex per operation of a block. A routine now keeps a second list of its locks, as a block does.
 
 **Tests.** `TestRunningStatementRecoversOnlyTheLocksThatItHolds` in the simulation, and test/bugs/history/committing_routine_recovers_no_lock.
+`TestLongLockWaitOutlastsLostLockTables` had ended only because its holder lost its lock. That holder now rolls back, and the test also requires the wait to last until then.

@@ -160,10 +160,15 @@ func TestLongLockWaitOutlastsLostLockTables(t *testing.T) {
 		require.NoError(t, lockKey(t, waiter, lastRowKey))
 		c.awaitOperation(runtime, home, c.transferToNextNode)
 		require.NoError(t, lockKey(t, holder, firstRowKey))
+		isReleased := false
 		runtime.Go(func() {
 			require.NoError(t, runtime.Sleep(t.Context(), 11*time.Second))
 			c.awaitOperation(runtime, home, c.transferToNextNode)
+			require.NoError(t, runtime.Sleep(t.Context(), 2*time.Second))
+			isReleased = true
+			holder.Rollback()
 		})
 		require.NoError(t, lockKey(t, waiter, firstRowKey))
+		require.True(t, isReleased, "the holder's heartbeats must recover its lock")
 	})
 }
