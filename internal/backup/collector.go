@@ -173,7 +173,7 @@ type examinedExtent struct {
 	entry
 	isNeeded bool
 	// fillsGap is set if the extent lies in a gap of the index that ends in the restore window. It may hold commits that a forced
-	// recovery has lost, which a Recovery can return.
+	// recovery has lost, which a Recovery can return. It is also set if a snapshot in an older gap can need the extent.
 	fillsGap bool
 	// copied is set once the new archive has the extent.
 	copied *entry
@@ -276,12 +276,15 @@ func (c *Collector) markNeededExtents(ctx context.Context, database databaseKey,
 		}
 	}
 	gaps, err := c.config.listRecentGaps(ctx, remaining, maxFrom)
+	if err != nil {
+		return err
+	}
 	for _, extent := range extents {
 		extent.fillsGap = !extent.isNeeded && !extent.IsImported() && slices.ContainsFunc(gaps, func(gap message.Extent) bool {
 			return gap.From <= extent.From && extent.To < gap.To
 		})
 	}
-	return err
+	return c.config.keepLostExtents(ctx, database.name, remaining, extents)
 }
 
 func isMostlyNeeded(extents []*examinedExtent) bool {

@@ -228,16 +228,15 @@ func (r *Reader) probeStore(ctx context.Context) (storeIDs []uint64, err error) 
 	return storeIDs, nil
 }
 
-// loadChain returns the extents that rebuild the state at target, and whether no base image follows them.
-func (r *Reader) loadChain(ctx context.Context, database databaseKey, target position) (chain []message.Extent, isLast bool, _ error) {
-	var extents []message.Extent
+// loadIndexSuffix returns the index from the last base image that starts by target, or from an earlier extent.
+func (r *Reader) loadIndexSuffix(ctx context.Context, database databaseKey, target position) (extents []message.Extent, _ error) {
 	isChainStart := func(extent message.Extent) bool {
 		return extent.IsBase && !target.precedes(extent.FirstVersion, extent.FirstTime)
 	}
 	for list := (&message.ListExtents{DatabaseID: database.id, IsReverse: true, FlushVersion: target.version}); ; {
 		page, err := r.listExtents(ctx, database.name, list)
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		extents = append(extents, page...)
 		if list.Resume == nil || slices.ContainsFunc(page, isChainStart) {
@@ -245,6 +244,15 @@ func (r *Reader) loadChain(ctx context.Context, database databaseKey, target pos
 		}
 	}
 	slices.Reverse(extents)
+	return extents, nil
+}
+
+// loadChain returns the extents that rebuild the state at target, and whether no base image follows them.
+func (r *Reader) loadChain(ctx context.Context, database databaseKey, target position) (chain []message.Extent, isLast bool, _ error) {
+	extents, err := r.loadIndexSuffix(ctx, database, target)
+	if err != nil {
+		return nil, false, err
+	}
 	start, end, err := findChain(extents, target)
 	if err == nil && end < len(extents) {
 		err = r.config.Store.checkNoLostCommits(ctx, extents[end-1], extents[end], target)
@@ -253,7 +261,7 @@ func (r *Reader) loadChain(ctx context.Context, database databaseKey, target pos
 }
 
 func (r *Reader) readState(ctx context.Context, database databaseKey, target position) (kv.State, error) {
-	chain, _, err := r.loadChain(ctx, database, target)
+	chain, err := r.loadChainWithLostExtents(ctx, database, target)
 	if err != nil {
 		return nil, err
 	}
@@ -296,7 +304,7 @@ func (r *Reader) replayChainOrCopies(ctx context.Context, database databaseKey, 
 
 // isChainLost follows a missing object of chain. It rules out a compaction, and a store that is not the cluster's.
 func (r *Reader) isChainLost(ctx context.Context, database databaseKey, target position, chain []message.Extent) bool {
-	current, _, err := r.loadChain(ctx, database, target)
+	current, err := r.loadChainWithLostExtents(ctx, database, target)
 	if err != nil || !slices.Equal(current, chain) || r.config.Store.requireConfirmation(ctx) != nil {
 		return false
 	}

@@ -104,7 +104,12 @@ func (c *Config) pruneIndex(ctx context.Context, database databaseKey, maxFrom k
 	}
 	isPinned := make([]bool, oldCount)
 	for _, snapshot := range snapshots {
-		start, end, err := findChain(index, makeVersionPosition(snapshot.Version))
+		version := snapshot.Version
+		if gapOrdinal := findGap(index, version); gapOrdinal >= 0 {
+			// Extents that the index has lost may continue the chain before the gap.
+			version = index[gapOrdinal].From
+		}
+		start, end, err := findChain(index, makeVersionPosition(version))
 		for ordinal := start; err == nil && ordinal <= end && ordinal < oldCount; ordinal++ {
 			isPinned[ordinal] = true
 		}
