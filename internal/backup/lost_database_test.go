@@ -148,3 +148,47 @@ func TestTombstoneKeepsItsTimeInEveryLaterStore(t *testing.T) {
 		require.Equal(t, expected, listTimes())
 	}
 }
+
+func TestRecoveryListsALostDatabaseWhoseNameWasReused(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ isDeleted, lacksTombstone, isListed bool }{
+		"lost":                      {isListed: true},
+		"deleted":                   {isDeleted: true},
+		"deleted without tombstone": {isDeleted: true, lacksTombstone: true, isListed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, f := t.Context(), newFixture(t, fastInterval)
+			startTime := f.GetWallTime()
+			var lost pastState
+			f.loseWrites(func() {
+				lost = f.createDatabase("app").commitRows(makeRows(8, 0, 1, "lost"))
+				f.waitUntilUploaded()
+				if testCase.isDeleted {
+					require.NoError(t, f.newService().DeleteDatabase(ctx, "app"))
+				}
+			})
+			if testCase.lacksTombstone {
+				for key := range f.listObjects("/app.") {
+					require.NoError(t, f.config.Store.deleteKey(ctx, key))
+				}
+			}
+			recovery := RangeRecovery{Version: lost.version + 1, Time: f.GetWallTime().UnixMicro()}
+			require.NoError(t, f.config.Store.RecordRangeRecovery(ctx, recovery))
+			for other := f.createDatabase("other"); other.commitRows(makeRows(8, 0, 1, "row")).version < recovery.Version; {
+				time.Sleep(time.Millisecond)
+			}
+			f.createDatabase("app")
+			f.waitUntilUploaded()
+
+			report, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}, Time: lost.time}.Run(ctx)
+			require.NoError(t, err)
+			require.Zero(t, report.RestoredCount)
+			require.Equal(t, testCase.isListed, report.Failures["app"] != "")
+			for at, expectedCount := range map[time.Time]int{startTime: 0, time.UnixMicro(recovery.Time): 0, f.GetWallTime(): 1, {}: 1} {
+				_, report = f.recoverFleet(Recovery{Name: "app", Time: at})
+				require.Equal(t, expectedCount, report.RestoredCount)
+			}
+		})
+	}
+}

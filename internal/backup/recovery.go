@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -284,7 +285,44 @@ func (r Recovery) findDatabases(ctx context.Context, objects []storedObject, rep
 			databases[key.name] = database
 		}
 	}
-	return databases, err
+	if err != nil {
+		return nil, err
+	}
+	return databases, r.reportSupersededDatabases(ctx, byKey, databases, report)
+}
+
+// reportSupersededDatabases adds a failure for each name whose database at r.Time a forced recovery may have lost before the creation
+// of the one in lastByName. It is not restored, since a deleted database whose tombstone the store lacks has the same objects.
+func (r Recovery) reportSupersededDatabases(ctx context.Context, byKey map[databaseKey]*storedDatabase, lastByName map[string]*storedDatabase, report *RecoveryReport) error {
+	superseded := map[string]*storedDatabase{}
+	existsAtTarget := func(database *storedDatabase) bool { return database.hasImage || len(database.changes) > 0 }
+	for key, database := range byKey {
+		if !existsAtTarget(database) || existsAtTarget(lastByName[key.name]) {
+			continue
+		}
+		mayBeLost := slices.ContainsFunc(database.recoveries, func(recovery RangeRecovery) bool {
+			return database.target.time < recovery.Time && recovery.CompleteUntil < database.lastTime &&
+				database.lastVersion < recovery.Version && recovery.Version <= lastByName[key.name].lastVersion
+		})
+		if other := superseded[key.name]; mayBeLost && (other == nil || other.precedes(database)) {
+			superseded[key.name] = database
+		}
+	}
+	if len(superseded) == 0 {
+		return nil
+	}
+	names := slices.Collect(maps.Keys(superseded))
+	deletions := RecoveryReport{Failures: map[string]string{}, DeletedElsewhere: map[string]string{}, LastChangeTime: report.LastChangeTime}
+	if err := r.removeDeleted(ctx, superseded, &deletions); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if superseded[name] != nil || deletions.Failures[name] != "" {
+			report.Failures[name] = "`range recover` may have lost the database that had this name at that time; " +
+				"it is not restored, because a later database has the name and the store cannot rule out its deletion"
+		}
+	}
+	return nil
 }
 
 func (r Recovery) restoreDatabase(ctx context.Context, database *storedDatabase) (lostSnapshotIDs []string, err error) {
