@@ -3,6 +3,8 @@ package transaction
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/activity"
@@ -41,6 +43,9 @@ func (r *Runner) acquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, chec
 			r.advisoryLocks = advisory.NewHolder(r.database.Storage, r.meter, advisory.DefaultLeaseDuration)
 			r.publishedLocks.Store(r.advisoryLocks)
 		}
+		if isGranted = r.repeatAdvisoryLock(lock); isGranted {
+			return nil
+		}
 		// lock_timeout covers the wait for another holder, and not the commit of a free lock's record.
 		if isGranted, err = r.advisoryLocks.TryAcquire(ctx, lock); isGranted || err != nil || !wait {
 			return err
@@ -59,6 +64,35 @@ func (r *Runner) acquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, chec
 		err = cmp.Or(r.RecordEffect(EffectIrreversible), err)
 	}
 	return isGranted, err
+}
+
+// repeatAdvisoryLock counts an acquisition in a replay, if the client already holds the lock. Creating its record again would
+// hide a revocation from the commit.
+func (r *Runner) repeatAdvisoryLock(lock builtins.AdvisoryLock) bool {
+	if r.execution != executingReplay || r.record.heldLocks[lock] == 0 {
+		return false
+	}
+	counts := advisory.Counts{}
+	maps.Copy(counts, r.advisoryLocks.GetCounts())
+	counts[lock]++
+	r.advisoryLocks.RestoreCounts(counts)
+	return true
+}
+
+// restoreSessionLocks returns to the session-level locks of counts. It reports false, and does nothing, if one has been freed.
+func (r *Runner) restoreSessionLocks(counts advisory.Counts) bool {
+	if r.advisoryLocks == nil {
+		return true
+	}
+	recorded, current := r.advisoryLocks.List(), r.advisoryLocks.GetCounts()
+	for lock := range counts {
+		if !lock.IsTransaction && !slices.Contains(recorded, activity.AdvisoryLock{AdvisoryLock: lock, IsGranted: true}) {
+			return false
+		}
+	}
+	r.advisoryLocks.RestoreCounts(counts)
+	r.advisoryLocks.RestoreTransactionCounts(current)
+	return true
 }
 
 // HasOnlyRead is kv.Txn.HasOnlyRead for the open transaction.

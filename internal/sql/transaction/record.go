@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/compiler"
@@ -112,6 +113,8 @@ type record struct {
 	inputSize, memorySize int
 	chargedQueries        map[*compiler.Query]struct{}
 	replayCount           int
+	// heldLocks are the advisory locks that the client has been granted, during a replay.
+	heldLocks advisory.Counts
 	// needsSchema is set once the client has seen an error, without a step, that follows from the catalog at schemaVersion.
 	needsSchema   bool
 	schemaVersion kv.Version

@@ -48,7 +48,7 @@ func (r *Runner) replayBlock(cause error) (err error) {
 		t.isLost, t.needsReplay = false, false
 	}
 	r.rewindTo(&interrupted.start)
-	r.execution, *r.output.Data = executingReplay, nil
+	r.execution, *r.output.Data, r.record.heldLocks = executingReplay, nil, interrupted.start.advisoryLocks
 	r.record.replayCount++
 	r.rewindTo(start)
 	r.replaceStorageTransaction()

@@ -104,9 +104,10 @@ func (r *Runner) executeStep(current step) error {
 // Run runs one client-visible action, and runs it again after the unit's steps while it fails with a retryable error.
 // After an error the action has left only its notices in the output, and the caller calls Fail.
 func (r *Runner) Run(action func() error) error {
+	shownLocks := r.getAdvisoryCounts()
 	err := r.attempt(action)
 	if err != nil {
-		if err = r.retry(action, err); err != nil {
+		if err = r.retry(action, err, shownLocks); err != nil {
 			r.output.DiscardAction()
 			return err
 		}
@@ -151,13 +152,15 @@ func (r *Runner) canRetry(err error) bool {
 	return r.unit.isOpen && !r.unit.isFinal && (IsRetryable(err) || r.needsNewTransaction(err) || errors.Is(err, errNeedsLocks) || errors.Is(err, errNeedsReplay))
 }
 
-func (r *Runner) retry(action func() error, err error) error {
+// retry follows the failure of action with err. shownLocks are the advisory locks that the output before action implies.
+func (r *Runner) retry(action func() error, err error, shownLocks advisory.Counts) error {
 	if !r.canRetry(err) {
 		return err
 	}
 	steps, interrupted, shown := slices.Clone(r.getUnitSteps()), r.unit, r.transaction
 	// The caller's messages between the steps are kept.
 	original := slices.Clone((*r.output.Data)[:r.output.GetActionStart()])
+	shownSequences := r.sequences.getSnapshot()
 	var isRecordComplete bool
 	var heldLocks advisory.Counts
 	for attemptIndex := range maxAttemptCount {
@@ -179,6 +182,13 @@ func (r *Runner) retry(action func() error, err error) error {
 	if t := &r.transaction; len(steps) > 0 {
 		// The client gets the results of steps that have been undone. Rolling back to a savepoint would hide that.
 		t.isLost, t.needsReplay = true, false
+		// No rollback undoes these effects of the steps.
+		r.sequences.restore(shownSequences)
+		if !r.restoreSessionLocks(shownLocks) {
+			r.restoreSessionLocks(interrupted.start.advisoryLocks)
+			r.withdrawResults(steps[0])
+			shown.savepoints, shown.isBlock, interrupted.hasPostponedCheck = interrupted.start.savepoints, interrupted.start.mode.isBlock, false
+		}
 		r.setSavepoints(shown.savepoints)
 	}
 	if r.transaction.isLost {
