@@ -187,6 +187,9 @@ type Txn interface {
 	// learn only that the row exists. After ErrNotPatched, which is the result unless the index is contended, the
 	// transaction is unchanged.
 	DeferPatch(ctx context.Context, key, patch []byte) error
+	// LockPatchedRows takes the row locks that DeferPatch has omitted. It precedes an operation that no commit validates, and
+	// whose order those locks would determine.
+	LockPatchedRows(ctx context.Context) error
 	// SetDelegations makes Commit, if it writes, give each delegation its outcome, or fail with a *FencedError.
 	SetDelegations(delegations []Delegation)
 	// HasMetWriter reports whether the last locking read returned a value whose commit was still in flight.

@@ -113,19 +113,42 @@ func (t *txn) resolvePlaceholder(ctx context.Context, key, placeholder []byte) (
 	return nil, kv.ErrConflict
 }
 
+// LockPatchedRows implements kv.Txn. The placeholders stay, because the running statement has not written their rows.
+func (t *txn) LockPatchedRows(ctx context.Context) error {
+	err := t.applyPatches(ctx, t.patchedKeys[t.lockedPatchCount:], func(_, _ []byte) error { return nil })
+	if err == nil {
+		t.lockedPatchCount = len(t.patchedKeys)
+	}
+	return err
+}
+
 // resolvePatches precedes a commit that cannot send patches.
 func (t *txn) resolvePatches(ctx context.Context) error {
-	// Two commits that locked one row at a time would each wait for the other's remaining patch locks.
-	if len(t.patchedKeys) > 1 {
-		locks := make([]message.Lock, len(t.patchedKeys))
-		for index, key := range t.patchedKeys {
-			locks[index] = message.Lock{Span: keys.Span{Start: key}, Mode: message.ModeRow, LockOrigin: t.makeLockOrigin()}
+	return t.applyPatches(ctx, t.patchedKeys, t.Put)
+}
+
+// applyPatches locks those of patchedKeys that have a placeholder, and passes their patched values to storeValue.
+func (t *txn) applyPatches(ctx context.Context, patchedKeys [][]byte, storeValue func(key, value []byte) error) error {
+	// Two transactions that locked one row at a time would each wait for the other's remaining patch locks.
+	var locks []message.Lock
+	for _, key := range patchedKeys {
+		if t.IsWrittenSince(key, 1) {
+			locks = append(locks, message.Lock{Span: keys.Span{Start: key}, Mode: message.ModeRow, LockOrigin: t.makeLockOrigin()})
 		}
-		if _, err := t.acquire(ctx, &message.Acquire{}, locks, kv.LockWait); err != nil {
+	}
+	if len(locks) > 1 {
+		err := t.retryRouting(ctx, func() error {
+			if err := t.prepareLocks(ctx, true); err != nil {
+				return err
+			}
+			_, err := t.acquire(ctx, &message.Acquire{}, locks, kv.LockWait)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}
-	for _, key := range t.patchedKeys {
+	for _, key := range patchedKeys {
 		write, err := t.writes.findWrite(key, 0)
 		if err != nil {
 			return err
@@ -134,7 +157,7 @@ func (t *txn) resolvePatches(ctx context.Context) error {
 		}
 		value, err := t.resolvePlaceholder(ctx, key, write.value)
 		if err == nil {
-			err = t.Put(key, value)
+			err = storeValue(key, value)
 		}
 		if err != nil {
 			return err

@@ -46,6 +46,8 @@ type txn struct {
 	// patchedKeys may have a placeholder in writes. hasFailedPatch is set once one no longer applies to its row.
 	patchedKeys    [][]byte
 	hasFailedPatch bool
+	// lockedPatchCount is the length of patchedKeys at the last successful LockPatchedRows.
+	lockedPatchCount int
 	// conditions are those that no request has verified yet, in call order.
 	conditions []pendingCondition
 	// verified has the conditions that held at verifiedAt or later. If one is rolled back, it remains as a read and, in a
@@ -418,6 +420,7 @@ func (t *txn) Rollback() {
 	t.locks = lockState{options: t.locks.options}
 	t.meter.Shrink(t.readSetSize)
 	t.readSetSize, t.verified, t.undone, t.patchedKeys, t.hasFailedPatch = 0, conditionList{}, conditionList{}, nil, false
+	t.lockedPatchCount = 0
 	t.writes.close()
 	t.releaseBufferedSize()
 	t.reads, t.readAheads, t.conditions, t.drops, t.schemaChangedAt = t.reads.recycle(), nil, nil, nil, 0

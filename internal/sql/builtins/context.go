@@ -25,7 +25,7 @@ type Context struct {
 	ChooseUUID func(generated []byte) []byte
 	// GetRandomSource and ChooseTime, if set, do the same for the other random functions and for the clock.
 	GetRandomSource func() *rand.ChaCha8
-	ChooseTime      func(now int64) int64
+	ChooseTime      func(now int64) (int64, error)
 	// GetTransactionID returns txid_current().
 	GetTransactionID func() (int64, error)
 	// EvaluateArgument is set just before a call of a function with a LazyArgumentStart.

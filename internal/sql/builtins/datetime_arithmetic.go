@@ -18,10 +18,14 @@ func registerDateTimeArithmetic(r *registry) {
 	r.add("statement_timestamp() timestamptz stable", adaptNullary(func(ctx *Context) (int64, error) { return ctx.StatementTime, nil }))
 	r.add(
 		"clock_timestamp() timestamptz volatile",
-		adaptNullary(func(ctx *Context) (int64, error) { return ctx.readClock(), nil }),
+		adaptNullary((*Context).readClock),
 	)
 	r.add("timeofday() text volatile", adaptNullary(func(ctx *Context) (datum, error) {
-		return formatMoment(ctx, types.TimestampTZ, types.NewInt(ctx.readClock()), "Dy Mon DD HH24:MI:SS.US YYYY TZ")
+		now, err := ctx.readClock()
+		if err != nil {
+			return types.Null, err
+		}
+		return formatMoment(ctx, types.TimestampTZ, types.NewInt(now), "Dy Mon DD HH24:MI:SS.US YYYY TZ")
 	}))
 
 	r.addCommutative("date", "int4", "date", adaptFallibleBinary(addDays))
@@ -227,10 +231,10 @@ func comparePeriods(earlier, later [2]datum) datum {
 	return types.NewBool(earlier[0].GetInt() == later[0].GetInt())
 }
 
-func (ctx *Context) readClock() int64 {
+func (ctx *Context) readClock() (int64, error) {
 	now := datetime.FromTime(time.Now())
 	if ctx.ChooseTime == nil {
-		return now
+		return now, nil
 	}
 	return ctx.ChooseTime(now)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
+	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
@@ -12,6 +13,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/portal"
+	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -290,15 +292,21 @@ func (r *Runner) getRandomSource() *rand.ChaCha8 {
 // maxClockReadCount bounds the readings that a step records, so that a loop on the clock leaves its block replayable.
 const maxClockReadCount = 1024
 
-func (r *Runner) chooseTime(now int64) int64 {
+func (r *Runner) chooseTime(now int64) (int64, error) {
+	if r.storage.hasUnlockedPatch {
+		if err := r.lockPatchedRows(); err != nil {
+			return 0, err
+		}
+		now = types.TimestampFromTime(time.Now())
+	}
 	r.record.running.clockReadCount++
 	request := valueRequest{kind: clockReading}
 	if repeated, found := r.repeatValue(request); found {
-		return repeated.first
+		return repeated.first, nil
 	} else if r.record.running.clockReadCount <= maxClockReadCount {
 		r.recordValue(recordedValue{valueRequest: request, first: now})
 	}
-	return now
+	return now, nil
 }
 
 // runRecorded runs an operation that must happen only as the client has seen it. A replay repeats its result.

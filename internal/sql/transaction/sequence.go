@@ -72,7 +72,9 @@ func (t *storageTxn) CreateSequence(id uint32, state kv.SequenceState) error {
 // change.
 func (r *Runner) prepareSequenceChange(command string, id uint32) (isPrivate bool, err error) {
 	if id < keys.FirstTemporaryIndexID {
-		err = r.CheckWritable(command)
+		if err = r.CheckWritable(command); err == nil {
+			err = r.lockPatchedRows()
+		}
 	}
 	r.sequences.snapshot = nil
 	return slices.Contains(r.sequences.createdIDs, id), cmp.Or(err, r.countEffect())
@@ -130,6 +132,9 @@ func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, 
 
 func (t *storageTxn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, error) {
 	r := t.runner
+	if err := r.lockPatchedRows(); err != nil {
+		return kv.SequenceState{}, err
+	}
 	// DDL copies the latest state.
 	if r.catalogReads.isEditing || slices.Contains(r.sequences.createdIDs, id) {
 		return t.Txn.GetSequence(ctx, id)

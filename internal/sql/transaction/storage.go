@@ -18,6 +18,8 @@ type storageTxn struct {
 	ended kv.Txn
 	// isUpdatingBlindly is kv.ReadOptions.IsBlind.
 	isUpdatingBlindly bool
+	// hasUnlockedPatch is set from DeferPatch until lockPatchedRows.
+	hasUnlockedPatch bool
 	// isPinned is set while Txn keeps its snapshot and ignores schema changes.
 	isPinned bool
 	// mayHaveWrites is set by the first write or row lock, and mayHaveStoredWrites by the first outside the temporary tables.
@@ -60,7 +62,7 @@ func (r *Runner) beginStorageTransaction() {
 		IsAdmitted: t.hasQueried, IsUrgent: r.isUrgent(), SessionID: r.sessionID, Terminate: r.terminate,
 		SchemaVersion: r.schema.Version, Meter: r.meter, Interactive: r.storage.isInteractive, SchemaPolicy: (*schemaPolicy)(r),
 	})
-	r.storage.ended = nil
+	r.storage.ended, r.storage.hasUnlockedPatch = nil, false
 	r.storage.DescribeStatement(r.statement)
 	if r.temporaryStore != nil {
 		r.storage.Txn = r.temporaryStore.Wrap(r.storage.Txn)
@@ -101,9 +103,18 @@ func (r *Runner) DeferPatch(key, patch []byte) error {
 	}
 	err := r.storage.DeferPatch(r.environment.StatementContext, key, patch)
 	if err == nil {
-		r.storage.mayHaveWrites = true
+		r.storage.mayHaveWrites, r.storage.hasUnlockedPatch = true, true
 		r.effectCount++
 		r.recordRowChange(key)
+	}
+	return err
+}
+
+// lockPatchedRows precedes each use of a sequence or of the clock. In PostgreSQL, the row locks of earlier updates order those.
+func (r *Runner) lockPatchedRows() (err error) {
+	if s := &r.storage; s.hasUnlockedPatch && s.Txn != nil {
+		err = s.LockPatchedRows(r.environment.StatementContext)
+		s.hasUnlockedPatch = err != nil
 	}
 	return err
 }
