@@ -30,6 +30,10 @@ type batchTxn struct {
 	results map[pointRead][]kv.Pair
 	// sequenceValues holds allocated values that no statement has taken.
 	sequenceValues map[uint32]*valueRun
+	// hasDiscardedValues is set once another transaction's allocation has made some of sequenceValues unusable.
+	hasDiscardedValues bool
+	// readCount counts the reads that have reached storage.
+	readCount int
 	// requiresLatestSnapshot is set once a read has had to follow the arrival of every member.
 	requiresLatestSnapshot bool
 
@@ -55,6 +59,8 @@ type valueRun struct {
 	count int
 	// version is kv.Txn.GetSequenceVersion, which returns zero again once a rollback or a restart has released the run's locks.
 	version kv.Version
+	// readCount is batchTxn.readCount when the run was last known to hold the sequence's latest values.
+	readCount int
 }
 
 // lockRow starts an execution of the batch.
@@ -125,7 +131,11 @@ func (t *batchTxn) readLimited(reads []kv.Read, options kv.ReadOptions) ([]kv.Re
 		t.requiresLatestSnapshot = true
 		t.RequireLatestSnapshot()
 	}
+	previousCount := t.GetRoundTripCount()
 	results, err := t.Txn.Read(t.ctx, reads, options)
+	if t.GetRoundTripCount() != previousCount {
+		t.readCount++
+	}
 	return results, t.hideLockTimeout(err)
 }
 
@@ -185,13 +195,27 @@ func (t *batchTxn) AdvanceSequence(_ context.Context, sequence kv.Sequence, coun
 			run.count = 0
 		}
 	}
+	if run != nil && run.count > 0 && run.readCount != t.readCount {
+		// A lock or a restart may have shown the batch a commit that has a later value.
+		state, err := t.GetSequence(t.ctx, sequence.ID)
+		if err != nil {
+			return 0, 0, err
+		} else if state.LastValue != run.next+int64(run.count-1)*sequence.Increment {
+			run.count, t.hasDiscardedValues = 0, true
+		}
+		run.readCount = t.readCount
+	}
 	if run == nil || run.count == 0 {
-		if first, allocatedCount, err = t.Txn.AdvanceSequence(t.ctx, sequence, count+t.remainingCount-1); err != nil {
+		requestedCount := count
+		if !t.hasDiscardedValues {
+			requestedCount += t.remainingCount - 1
+		}
+		if first, allocatedCount, err = t.Txn.AdvanceSequence(t.ctx, sequence, requestedCount); err != nil {
 			return 0, 0, t.hideLockTimeout(err)
 		} else if t.sequenceValues == nil {
 			t.sequenceValues = map[uint32]*valueRun{}
 		}
-		run = &valueRun{next: first, count: allocatedCount, version: t.GetSequenceVersion(sequence.ID)}
+		run = &valueRun{next: first, count: allocatedCount, version: t.GetSequenceVersion(sequence.ID), readCount: t.readCount}
 		t.sequenceValues[sequence.ID] = run
 	}
 	first, allocatedCount = run.next, min(count, run.count)

@@ -103,6 +103,14 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 		_, isSetLater := changes.findAssignment(request.key)
 		isKept = isKept || isSetLater
 	}
+	if isKept && !changes.hasAssignment(request.key) {
+		// The restart may have read a row with a later value, or waited for the lock under which that was taken.
+		if isKept, err = t.areLatestValues(ctx, sequence, change.first, change.allocatedCount+countValues(changes.earlier, request.key)); err != nil {
+			return 0, 0, err
+		} else if !isKept {
+			changes.earlier = slices.DeleteFunc(changes.earlier, func(earlier sequenceChange) bool { return earlier.key == request.key })
+		}
+	}
 	if !isKept {
 		change = sequenceChange{valueRequest: request, increment: sequence.Increment}
 		if change.first, change.allocatedCount, err = t.Txn.AdvanceSequence(ctx, sequence, count); err != nil {
@@ -113,6 +121,15 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 	changes.add(change)
 	r.recordValue(recordedValue{valueRequest: request, first: change.first, allocatedCount: change.allocatedCount, sequenceVersion: change.version})
 	return change.first, change.allocatedCount, nil
+}
+
+// areLatestValues reports whether the sequence has issued exactly count values from first on.
+func (t *storageTxn) areLatestValues(ctx context.Context, sequence kv.Sequence, first int64, count int) (bool, error) {
+	if sequence.ID >= keys.FirstTemporaryIndexID {
+		return true, nil
+	}
+	state, err := t.Txn.GetSequence(ctx, sequence.ID)
+	return state.LastValue == first+int64(count-1)*sequence.Increment, err
 }
 
 // keepValues reports false if another transaction has set the sequence while this one held no lock.

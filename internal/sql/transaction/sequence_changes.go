@@ -97,6 +97,22 @@ func (c *sequenceChanges) takeValues(key int64, count int) (taken sequenceChange
 	return taken
 }
 
+// countValues returns the number of values that changes have allocated from the sequence key.
+func countValues(changes []sequenceChange, key int64) (count int) {
+	for _, change := range changes {
+		if change.key == key {
+			count += change.allocatedCount
+		}
+	}
+	return count
+}
+
+// hasAssignment reports whether any execution of the unit has set the sequence key.
+func (c *sequenceChanges) hasAssignment(key int64) bool {
+	isAssignment := func(change sequenceChange) bool { return change.key == key && change.kind == sequenceAssignment }
+	return slices.ContainsFunc(c.current, isAssignment) || slices.ContainsFunc(c.earlier, isAssignment)
+}
+
 // findAssignment returns the next setval of a sequence in an earlier execution.
 func (c *sequenceChanges) findAssignment(key int64) (request valueRequest, found bool) {
 	for _, earlier := range c.earlier {

@@ -1,0 +1,14 @@
+# A restart kept outdated sequence values
+
+**Found by** an independent tester (a model) of the core.
+
+**How it showed.** Pipelines locked an account, appended a ledger entry and awaited the result before `Sync`. Entries committed with a serial ID below the one that they had read.
+
+**Cause.** The restart with locks releases the row lock and reads newer commits, but kept its sequence values in order to leave no gap.
+A hot-row batch likewise kept the values that it had allocated ahead, across restarts and across the locks of other rows.
+
+**Fix.** Both keep their values only if the sequence has issued no other since. A batch that has discarded values stops allocating ahead.
+
+**Cost.** One more request for each kept allocation, in a batch only after a read that reached storage. A sequence that others use at the same time skips the discarded values.
+
+**Tests.** `TestRestartWithLocksRenewsOutdatedSequenceValues`, `TestBatchDiscardsSequenceValuesFromBeforeALock`, and test/bugs/history/pipeline_restart_inserts_below_row_that_it_read.
