@@ -104,8 +104,13 @@ func (r *Runner) RunWithoutEffects(compute func() error) (hasRun bool, err error
 // all since BEGIN.
 type record struct {
 	steps []step
-	// running is what the running statement has added so far or, during a replay, the values left to repeat.
+	// running is what the running statement has added so far.
 	running stepEffects
+	reads   []indexReads
+	// originalValues are those of the step being replayed, which has asked for the first repeatedCount again.
+	originalValues []recordedValue
+	repeatedCount  int
+	renewal        valueRenewal
 
 	isReplayable bool
 	// blockStart is the state after BEGIN.
@@ -149,8 +154,10 @@ type step struct {
 // stepEffects is what a replay of a step must reproduce besides its output.
 type stepEffects struct {
 	values []recordedValue
-	// rowDigest covers the keys of the rows that the step has written, in any order.
-	rowDigest uint64
+	// rowDigest covers the keys of the rows that the step has written, in any order. storedRowDigest only counts the rows
+	// that the transaction has inserted or written before, whose keys can hold a renewed value.
+	rowDigest, storedRowDigest uint64
+	dependencies               valueDependencies
 	// randomSource is nil until the step needs it. Only its seed is among values.
 	randomSource   *rand.ChaCha8
 	clockReadCount int
@@ -250,19 +257,37 @@ func (r *Runner) discardRecord() {
 }
 
 func (r *Runner) recordValue(generated recordedValue) {
-	if r.reserveForReplay(recordedValueSize) {
-		r.record.running.values = append(r.record.running.values, generated)
+	c := &r.record
+	switch {
+	case r.execution != executingReplay:
+		if !r.reserveForReplay(recordedValueSize) {
+			return
+		}
+	case len(c.running.values) >= len(c.originalValues):
+		if !r.reserveRetained(c.memorySize, recordedValueSize) {
+			return // A later replay generates this value again, and diverges if the client has seen it.
+		}
+		c.memorySize += recordedValueSize
 	}
+	c.running.values = append(c.running.values, generated)
 }
 
-// repeatValue returns the value that the statement being replayed got for the same request.
-func (r *Runner) repeatValue(request valueRequest) (repeated recordedValue, found bool) {
-	running := &r.record.running
-	if r.execution != executingReplay || len(running.values) == 0 || running.values[0].valueRequest != request {
-		return repeated, false
+// takeOriginalValue returns the value that the statement being replayed got for the same request.
+func (r *Runner) takeOriginalValue(request valueRequest) (original recordedValue, found bool) {
+	c := &r.record
+	if r.execution != executingReplay || c.repeatedCount >= len(c.originalValues) || c.originalValues[c.repeatedCount].valueRequest != request {
+		return original, false
 	}
-	repeated, running.values = running.values[0], running.values[1:]
-	return repeated, true
+	c.repeatedCount++
+	return c.originalValues[c.repeatedCount-1], true
+}
+
+// repeatValue is takeOriginalValue that also records the value for the next replay.
+func (r *Runner) repeatValue(request valueRequest) (repeated recordedValue, found bool) {
+	if repeated, found = r.takeOriginalValue(request); found {
+		r.recordValue(repeated)
+	}
+	return repeated, found
 }
 
 func (r *Runner) chooseUUID(generated []byte) []byte {
@@ -301,9 +326,11 @@ func (r *Runner) chooseTime(now int64) (int64, error) {
 	}
 	r.record.running.clockReadCount++
 	request := valueRequest{kind: clockReading}
-	if repeated, found := r.repeatValue(request); found {
-		return repeated.first, nil
-	} else if r.record.running.clockReadCount <= maxClockReadCount {
+	r.record.recordOrderedValue(0)
+	if original, found := r.takeOriginalValue(request); found && !r.record.renewal.tryRenewValue(valueSource{kind: clockReading}) {
+		now = original.first
+	}
+	if r.record.running.clockReadCount <= maxClockReadCount {
 		r.recordValue(recordedValue{valueRequest: request, first: now})
 	}
 	return now, nil
@@ -344,8 +371,18 @@ func (r *Runner) ChangePrepared(change func() error) error {
 
 func (r *Runner) recordRowChange(key []byte) {
 	if r.record.isReplayable {
-		r.record.running.rowDigest += maphash.Bytes(cache.Seed, key)
+		r.record.running.addRowKey(key, key == nil || r.storage.IsWrittenSince(key, 1))
 	}
+}
+
+// addRowKey records a change of the row at key. isWritten is set if that is not the first change of a stored row.
+func (e *stepEffects) addRowKey(key []byte, isWritten bool) {
+	digest := maphash.Bytes(cache.Seed, key)
+	e.rowDigest += digest
+	if isWritten {
+		digest = 1
+	}
+	e.storedRowDigest += digest
 }
 
 // digestOutcome covers the running action's output, or err.

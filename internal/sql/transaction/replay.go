@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -52,7 +53,10 @@ func (r *Runner) replayBlock(cause error) (err error) {
 	r.record.replayCount++
 	r.rewindTo(start)
 	r.replaceStorageTransaction()
-	err = r.replayUntilStable(r.record.steps[:interrupted.firstStepIndex])
+	steps := r.record.steps[:interrupted.firstStepIndex]
+	r.record.renewal = makeValueRenewal(steps, &interrupted.sequenceChanges)
+	err = r.replayUntilStable(steps)
+	r.record.renewal, r.record.originalValues = valueRenewal{}, nil
 	if err == nil && r.record.needsSchema {
 		t.hasQueried = true
 		r.catalogReads.ReadCatalog()
@@ -86,6 +90,9 @@ func (r *Runner) replayUntilStable(steps []step) error {
 	start := &r.record.blockStart
 	for range maxAttemptCount {
 		err := r.replaySteps(steps)
+		if errors.Is(err, errDiverged) && r.record.renewal.pinSource() {
+			err = kv.ErrConflict
+		}
 		if IsRetryable(err) {
 			if err = r.restartStorageStatement(err, start); err == nil {
 				r.rewindTo(start)
@@ -117,20 +124,30 @@ func (r *Runner) replayStep(original *step) error {
 	return r.attempt(func() error { return r.executor.ExecutePortal(replayed, original.options) })
 }
 
+// replaySteps replaces the effects of steps if all of them match, so that the next replay repeats the renewed values.
 func (r *Runner) replaySteps(steps []step) error {
+	c, renewal, replayed := &r.record, &r.record.renewal, slices.Clone(steps)
+	renewal.renewedStepCount = 0
 	for index := range steps {
 		original := &steps[index]
 		r.unit, r.environment.StatementTime = unit{isOpen: true, firstStepIndex: len(r.record.steps)}, original.statementTime
-		r.record.running = stepEffects{values: original.values}
+		c.startStep(replayed[:index])
+		c.originalValues, c.repeatedCount = original.values, 0
+		renewal.stepIndex, renewal.hasOutdatedValue = index, renewal.hasOutdatedValue && c.running.dependencies.unusedCount > 0
 		*r.output.Data = (*r.output.Data)[:0]
 		err := r.replayStep(original)
 		if sqlError, isFinal := errors.AsType[*sqlstate.Error](err); err != nil && (!isFinal || !dependsOnData(sqlError)) {
 			return err
 		}
-		if original.hasFailed != (err != nil) || original.digest != r.digestOutcome(err) ||
-			original.rowDigest != r.record.running.rowDigest {
+		if original.hasFailed != (err != nil) || original.digest != r.digestOutcome(err) || original.storedRowDigest != c.running.storedRowDigest ||
+			renewal.renewedStepCount == 0 && original.rowDigest != c.running.rowDigest ||
+			renewal.hasOutdatedValue && original.dependencies.digest != c.running.dependencies.digest {
 			return errDiverged
 		}
+		if original.planning == nil {
+			replayed[index].stepEffects = c.running
+		}
 	}
+	copy(steps, replayed)
 	return nil
 }

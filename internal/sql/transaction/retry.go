@@ -92,7 +92,8 @@ func (r *Runner) executeStep(current step) error {
 		}
 	}()
 	current.portal.Rewind()
-	r.record.running, r.stepSerial, r.unit.isStatementLast = stepEffects{}, current.portalSerial, current.options.IsLast
+	r.record.startStep(r.record.steps)
+	r.stepSerial, r.unit.isStatementLast = current.portalSerial, current.options.IsLast
 	if err := r.executor.ExecutePortal(current.portal, current.options); err != nil {
 		return err
 	}

@@ -88,9 +88,13 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 	} else if isPrivate {
 		return t.Txn.AdvanceSequence(ctx, sequence, count)
 	}
-	if repeated, found := r.repeatValue(request); found {
-		if isValid, err := t.canRepeatValues(ctx, sequence, repeated); err != nil || isValid {
-			return repeated.first, repeated.allocatedCount, err
+	if repeated, found := r.takeOriginalValue(request); found {
+		if isValid, err := t.canRepeatValues(ctx, sequence, repeated); err != nil {
+			return 0, 0, err
+		} else if isValid {
+			r.record.recordOrderedValue(repeated.allocatedCount)
+			r.recordValue(repeated)
+			return repeated.first, repeated.allocatedCount, nil
 		}
 	}
 	changes := &r.unit.sequenceChanges
@@ -119,6 +123,7 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 		change.version = t.GetSequenceVersion(sequence.ID)
 	}
 	changes.add(change)
+	r.record.recordOrderedValue(change.allocatedCount)
 	r.recordValue(recordedValue{valueRequest: request, first: change.first, allocatedCount: change.allocatedCount, sequenceVersion: change.version})
 	return change.first, change.allocatedCount, nil
 }
@@ -140,11 +145,22 @@ func (t *storageTxn) keepValues(ctx context.Context, sequence kv.Sequence, first
 	return t.KeepSequenceValue(ctx, sequence, first+int64(count-1)*sequence.Increment, version)
 }
 
-// canRepeatValues is keepValues that also accepts a sequence which the block itself has set.
+// canRepeatValues is keepValues that also accepts a sequence which the block itself has set, and rejects outdated values that
+// the replay can renew.
 func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, repeated recordedValue) (bool, error) {
+	c := &t.runner.record
 	isKept, err := t.keepValues(ctx, sequence, repeated.first, repeated.allocatedCount, repeated.sequenceVersion)
 	isAssignment := func(value recordedValue) bool { return value.kind == sequenceAssignment && value.key == repeated.key }
-	return isKept || slices.ContainsFunc(t.runner.record.steps, func(recorded step) bool { return slices.ContainsFunc(recorded.values, isAssignment) }), err
+	isSet := slices.ContainsFunc(c.steps, func(recorded step) bool { return slices.ContainsFunc(recorded.values, isAssignment) })
+	if err != nil || isSet || !isKept {
+		return isSet, err
+	}
+	allocation := c.renewal.allocations[repeated.key]
+	areLatest, err := t.areLatestValues(ctx, sequence, allocation.first, allocation.allocatedCount)
+	if err != nil {
+		return false, err
+	}
+	return areLatest || !c.renewal.tryRenewValue(valueSource{sequenceValues, repeated.key}), nil
 }
 
 func (t *storageTxn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, error) {

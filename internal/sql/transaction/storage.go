@@ -105,7 +105,7 @@ func (r *Runner) DeferPatch(key, patch []byte) error {
 	if err == nil {
 		r.storage.mayHaveWrites, r.storage.hasUnlockedPatch = true, true
 		r.effectCount++
-		r.recordRowChange(key)
+		r.record.running.addRowKey(key, false)
 	}
 	return err
 }
@@ -140,6 +140,9 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 	t.runner.lockReadsIfFinal()
 	previousCount := t.GetRoundTripCount()
 	results, err := t.Txn.Read(ctx, reads, options)
+	if err == nil && t.runner.record.isReplayable && !options.IsLockOnly {
+		t.runner.record.recordReads(reads, results)
+	}
 	if err == nil && t.runner.canPinSnapshot() && t.GetRoundTripCount() > previousCount {
 		t.runner.pinSnapshot()
 	}
@@ -178,6 +181,7 @@ func (t *storageTxn) Put(key, value []byte) error {
 	if err := t.checkWritable("UPDATE", key); err != nil {
 		return err
 	}
+	t.runner.record.recordWrite(key, value, false)
 	return t.Txn.Put(key, value)
 }
 
@@ -185,6 +189,7 @@ func (t *storageTxn) Create(key, value []byte) error {
 	if err := t.checkWritable("INSERT", key); err != nil {
 		return err
 	}
+	t.runner.record.recordWrite(key, value, true)
 	return t.Txn.Create(key, value)
 }
 
@@ -199,5 +204,6 @@ func (t *storageTxn) Insert(ctx context.Context, key, value []byte, makeError fu
 	if err := t.checkWritable("INSERT", key); err != nil {
 		return err
 	}
+	t.runner.record.recordWrite(key, value, true)
 	return t.Txn.Insert(ctx, key, value, makeError)
 }

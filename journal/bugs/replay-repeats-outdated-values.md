@@ -1,0 +1,28 @@
+# A replay repeated outdated sequence values and clock readings
+
+**Found by** an independent tester (a model) of the core.
+
+**How it showed.** Two opposite transfers deadlocked and both committed. One ledger entry had a serial ID below the entry that it had read, so a balance was wrong.
+
+**Cause.** A replay reads newer commits, but repeated the old values. It compared only the output and the keys of the written rows.
+
+**Fix.** A replay reads the clock again, and takes new values from a sequence that has issued others since. From the first new value on, it compares only the number of inserted rows, and not their keys.
+If it diverges, it pins the sequence or the clock that it renewed last, and starts again with its locks. After six divergences it pins all of them.
+A statement that repeats an outdated value must insert the same rows, and must have read the same rows of the table that it writes next.
+A sequence that the block has set keeps its values.
+
+Comparing the contents of all written rows was rejected, because no block that increments a counter could be replayed.
+
+**Cost.** A block whose client has seen an ID, and whose row with that ID depends on changed data, gets the `40P01` or `40001` that caused the replay.
+A replay takes up to seven passes, skips the values of the discarded ones, and sends one more request for each allocation. A block hashes the rows that it reads, and those that it inserts after a value.
+
+**Tests.** `TestReplayRenewsValuesThatTheClientHasNotSeen`, `TestReplayStoresNoOutdatedValueWithNewerData`, `TestReplayComparesOnlyRowsThatDependOnAnOutdatedValue`,
+and test/bugs/history/replay_inserts_below_row_that_it_read.
+
+## Open
+
+A pinned value whose row is unchanged is still repeated. If it was taken under a row lock, it can be below that of a transaction which got the lock during the replay and committed first.
+test/bugs/history/replay_commits_returned_id_out_of_order shows that.
+
+**Failed attempt.** Requiring all of the block's reads before the value to be unchanged also fails a block that increments a counter and then inserts with `RETURNING id`.
+It gave `40P01` in `TestReplayKeepsReturnedIDAfterAChangedCounter`, whose cycle PostgreSQL does not have, and `40001` in `TestReplayRepeatsRandomValuesAndClockReadings`.
