@@ -9,6 +9,8 @@ A hot-row batch likewise kept the values that it had allocated ahead, across res
 
 **Fix.** Both keep their values only if the sequence has issued no other since. A batch that has discarded values stops allocating ahead.
 
+**Failed attempt.** The first version took a unit's own values beyond its 4,096 recorded changes for another session's, which test/bugs/clients/pipeline_restart_skips_sequence_values showed.
+
 **Cost.** One more request for each kept allocation, in a batch only after a read that reached storage. A sequence that others use at the same time skips the discarded values.
 
 **Tests.** `TestRestartWithLocksRenewsOutdatedSequenceValues`, `TestBatchDiscardsSequenceValuesFromBeforeALock`, and test/bugs/history/pipeline_restart_inserts_below_row_that_it_read.

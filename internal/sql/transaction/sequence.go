@@ -109,7 +109,8 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 	}
 	if isKept && !changes.hasAssignment(request.key) {
 		// The restart may have read a row with a later value, or waited for the lock under which that was taken.
-		if isKept, err = t.areLatestValues(ctx, sequence, change.first, change.allocatedCount+countValues(changes.earlier, request.key)); err != nil {
+		remainingCount := change.allocatedCount + countValues(changes.earlier, request.key) + changes.omittedCounts[request.key]
+		if isKept, err = t.areLatestValues(ctx, sequence, change.first, remainingCount); err != nil {
 			return 0, 0, err
 		} else if !isKept {
 			changes.earlier = slices.DeleteFunc(changes.earlier, func(earlier sequenceChange) bool { return earlier.key == request.key })

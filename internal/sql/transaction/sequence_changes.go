@@ -25,6 +25,8 @@ func (c *sequenceChange) getNextValue() int64 { return c.first + int64(c.allocat
 type sequenceChanges struct {
 	// current are those of the running execution, and earlier those of previous ones that it has not reached.
 	current, earlier []sequenceChange
+	// omittedCounts has the number of values of each sequence that did not fit in current.
+	omittedCounts map[int64]int
 	// states are the results of the running execution's reads, and earlierStates those that a restart has yet to repeat.
 	states, earlierStates []sequenceStateRead
 }
@@ -48,7 +50,7 @@ func (c *sequenceChanges) readState(id uint32, read func() (kv.SequenceState, er
 	return state, nil
 }
 
-// add reports false, and does nothing, if the list is full.
+// add reports false, and only counts the values of change, if the list is full.
 func (c *sequenceChanges) add(change sequenceChange) bool {
 	index := len(c.current) - 1
 	for index >= 0 && c.current[index].key != change.key {
@@ -62,6 +64,10 @@ func (c *sequenceChanges) add(change sequenceChange) bool {
 		}
 	}
 	if len(c.current) == maxSequenceChangeCount {
+		if c.omittedCounts == nil {
+			c.omittedCounts = map[int64]int{}
+		}
+		c.omittedCounts[change.key] += change.allocatedCount
 		return false
 	}
 	c.current = append(c.current, change)
@@ -75,7 +81,7 @@ func (c *sequenceChanges) rewind(keepsValues bool) {
 		isSet[change.key] = isSet[change.key] || change.kind == sequenceAssignment
 	}
 	if keepsValues {
-		*c = sequenceChanges{earlier: changes, earlierStates: c.states}
+		*c = sequenceChanges{earlier: changes, omittedCounts: c.omittedCounts, earlierStates: c.states}
 	} else {
 		*c = sequenceChanges{earlier: slices.DeleteFunc(changes, func(change sequenceChange) bool { return !isSet[change.key] })}
 	}
