@@ -122,7 +122,7 @@ func TestDeferredPatchLocksItsRowBeforeAnOrderedValue(t *testing.T) {
 func TestRestartWithLocksRenewsOutdatedSequenceValues(t *testing.T) {
 	app, other := startShop(t)
 	other.Run("SELECT pg_advisory_lock(1)")
-	for _, text := range []string{"INSERT INTO purchase (note) VALUES ('app')", "SELECT pg_advisory_xact_lock(1)"} {
+	for _, text := range []string{"SELECT FROM product FOR UPDATE", "INSERT INTO purchase (note) VALUES ('app')", "SELECT pg_advisory_xact_lock(1)"} {
 		app.Frontend().Send(&pgproto3.Parse{Query: text})
 		app.Frontend().Send(&pgproto3.Bind{})
 		app.Frontend().Send(&pgproto3.Execute{})
@@ -132,7 +132,7 @@ func TestRestartWithLocksRenewsOutdatedSequenceValues(t *testing.T) {
 	require.Eventually(t, func() bool { return other.Run("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1" }, time.Minute, time.Millisecond)
 	other.Run("INSERT INTO purchase (note) VALUES ('other')")
 	other.Run("SELECT pg_advisory_unlock(1)")
-	for completedCount := 0; completedCount < 2; {
+	for completedCount := 0; completedCount < 3; {
 		response, err := app.ReceiveMessage(t.Context())
 		require.NoError(t, err)
 		switch response := response.(type) {

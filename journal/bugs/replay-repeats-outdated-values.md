@@ -9,7 +9,7 @@
 **Fix.** A replay reads the clock again, and takes new values from a sequence that has issued others since. From the first new value on, it compares only the number of inserted rows, and not their keys.
 If it diverges, it pins the sequence or the clock that it renewed last, and starts again with its locks. After six divergences it pins all of them.
 A statement that repeats an outdated value must insert the same rows, and must have read the same rows of the table that it writes next.
-A sequence that the block has set keeps its values.
+A sequence that the block has set keeps its values, and so does an allocation before the block's first read or lock.
 
 Comparing the contents of all written rows was rejected, because no block that increments a counter could be replayed.
 

@@ -7,10 +7,10 @@
 **Cause.** The restart with locks releases the row lock and reads newer commits, but kept its sequence values in order to leave no gap.
 A hot-row batch likewise kept the values that it had allocated ahead, across restarts and across the locks of other rows.
 
-**Fix.** Both keep their values only if the sequence has issued no other since. A batch that has discarded values stops allocating ahead.
+**Fix.** Both keep their values only if the sequence has issued no other since. A restart also keeps those that precede its first read or lock. A batch that has discarded values stops allocating ahead.
 
-**Failed attempt.** The first version took a unit's own values beyond its 4,096 recorded changes for another session's, which test/bugs/clients/pipeline_restart_skips_sequence_values showed.
+**Failed attempt.** The first version took a unit's own values beyond its 4,096 recorded changes, and those that a leader change skips, for another session's, which test/bugs/clients/pipeline_restart_skips_sequence_values showed.
 
-**Cost.** One more request for each kept allocation, in a batch only after a read that reached storage. A sequence that others use at the same time skips the discarded values.
+**Cost.** One more request for each kept allocation, in a batch only after a read that reached storage. A sequence that others use at the same time, or whose leader changes, skips the discarded values.
 
 **Tests.** `TestRestartWithLocksRenewsOutdatedSequenceValues`, `TestBatchDiscardsSequenceValuesFromBeforeALock`, and test/bugs/history/pipeline_restart_inserts_below_row_that_it_read.

@@ -110,7 +110,7 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 	if isKept && !changes.hasAssignment(request.key) {
 		// The restart may have read a row with a later value, or waited for the lock under which that was taken.
 		remainingCount := change.allocatedCount + countValues(changes.earlier, request.key) + changes.omittedCounts[request.key]
-		if isKept, err = t.areLatestValues(ctx, sequence, change.first, remainingCount); err != nil {
+		if isKept, err = t.areValuesInOrder(ctx, sequence, change.first, remainingCount); err != nil {
 			return 0, 0, err
 		} else if !isKept {
 			changes.earlier = slices.DeleteFunc(changes.earlier, func(earlier sequenceChange) bool { return earlier.key == request.key })
@@ -129,9 +129,10 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 	return change.first, change.allocatedCount, nil
 }
 
-// areLatestValues reports whether the sequence has issued exactly count values from first on.
-func (t *storageTxn) areLatestValues(ctx context.Context, sequence kv.Sequence, first int64, count int) (bool, error) {
-	if sequence.ID >= keys.FirstTemporaryIndexID {
+// areValuesInOrder reports whether the sequence has issued exactly count values from first on, or no read or lock of this
+// execution can have followed a later one.
+func (t *storageTxn) areValuesInOrder(ctx context.Context, sequence kv.Sequence, first int64, count int) (bool, error) {
+	if sequence.ID >= keys.FirstTemporaryIndexID || !t.hasRead && !t.hasLockedSpans && !t.hasAcquiredAdvisoryLock {
 		return true, nil
 	}
 	state, err := t.Txn.GetSequence(ctx, sequence.ID)
@@ -157,11 +158,11 @@ func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, 
 		return isSet, err
 	}
 	allocation := c.renewal.allocations[repeated.key]
-	areLatest, err := t.areLatestValues(ctx, sequence, allocation.first, allocation.allocatedCount)
+	areInOrder, err := t.areValuesInOrder(ctx, sequence, allocation.first, allocation.allocatedCount)
 	if err != nil {
 		return false, err
 	}
-	return areLatest || !c.renewal.tryRenewValue(valueSource{sequenceValues, repeated.key}), nil
+	return areInOrder || !c.renewal.tryRenewValue(valueSource{sequenceValues, repeated.key}), nil
 }
 
 func (t *storageTxn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, error) {

@@ -20,6 +20,8 @@ type storageTxn struct {
 	isUpdatingBlindly bool
 	// hasUnlockedPatch is set from DeferPatch until lockPatchedRows.
 	hasUnlockedPatch bool
+	// hasLockedSpans is set by the first LockSpans or LockRecords.
+	hasLockedSpans bool
 	// isPinned is set while Txn keeps its snapshot and ignores schema changes.
 	isPinned bool
 	// mayHaveWrites is set by the first write or row lock, and mayHaveStoredWrites by the first outside the temporary tables.
@@ -62,7 +64,7 @@ func (r *Runner) beginStorageTransaction() {
 		IsAdmitted: t.hasQueried, IsUrgent: r.isUrgent(), SessionID: r.sessionID, Terminate: r.terminate,
 		SchemaVersion: r.schema.Version, Meter: r.meter, Interactive: r.storage.isInteractive, SchemaPolicy: (*schemaPolicy)(r),
 	})
-	r.storage.ended, r.storage.hasUnlockedPatch = nil, false
+	r.storage.ended, r.storage.hasUnlockedPatch, r.storage.hasLockedSpans = nil, false, false
 	r.storage.DescribeStatement(r.statement)
 	if r.temporaryStore != nil {
 		r.storage.Txn = r.temporaryStore.Wrap(r.storage.Txn)
@@ -152,11 +154,13 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 // LockSpans advances the snapshot, which needs the schema version.
 func (t *storageTxn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.SpanLockMode, isNoWait bool) error {
 	t.runner.unpinSnapshot()
+	t.hasLockedSpans = true
 	return t.Txn.LockSpans(ctx, spans, mode, isNoWait)
 }
 
 func (t *storageTxn) LockRecords(ctx context.Context, records []kv.RecordLock) error {
 	t.runner.unpinSnapshot()
+	t.hasLockedSpans = true
 	return t.Txn.LockRecords(ctx, records)
 }
 
