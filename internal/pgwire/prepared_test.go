@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
-	"github.com/jackc/pgx/v5/pgtype"
-	"github.com/stretchr/testify/require"
 )
 
 func TestLockingPortalSkipsRowsWrittenSinceItStarted(t *testing.T) {
@@ -57,45 +55,10 @@ func TestDescribedFetchFollowsItsCursor(t *testing.T) {
 	}
 }
 
-func TestTextArgumentKeepsItsTypeAfterDDL(t *testing.T) {
-	for _, test := range []struct{ oldType, newType, argument, expected string }{
-		{"date", "timestamp", "2024-01-01 10:00", "2024-01-01T00:00:00"},
-		{"boolean", "text", "t", "true"},
-		// newType applies if oldType does not fit the argument or the statement.
-		{"int", "bigint", "5000000000", "5000000000"},
-		{"text", "int", "7", "7"},
-	} {
-		t.Run(test.oldType, func(t *testing.T) {
-			client, other := openItems(t)
-			other.Run("CREATE TABLE event (value " + test.oldType + ")")
-			client.exchange(messages{
-				&pgproto3.Parse{Name: "s", Query: "INSERT INTO event VALUES ($1) RETURNING replace(value::text, ' ', 'T')"}, &pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{},
-			}, "1 t T Z:I")
-			other.Run("ALTER TABLE event ALTER value TYPE " + test.newType + " USING value::" + test.newType)
-			reply := "D:" + test.expected + " C:INSERT_0_1 Z:I"
-			client.exchange(messages{&pgproto3.Bind{PreparedStatement: "s", Parameters: [][]byte{[]byte(test.argument)}}, &pgproto3.Execute{}, &pgproto3.Sync{}}, "2 "+reply)
-			client.exchange(makeQuery("EXECUTE s('"+test.argument+"')"), "T "+reply)
-		})
-	}
-}
-
 func TestStatementsOfOneQueryShareTheirTimestamp(t *testing.T) {
 	client, _ := openItems(t)
 	const comparison = "SELECT created_at = statement_timestamp(), created_at = now() FROM event"
 	client.exchange(makeQuery("BEGIN; CREATE TABLE event AS SELECT statement_timestamp() AS created_at FROM pg_sleep(0.001); COMMIT; "+comparison),
 		"C:BEGIN C:SELECT_1 C:COMMIT T D:t,t C:SELECT_1 Z:I")
 	client.exchange(makeQuery(comparison), "T D:f,f C:SELECT_1 Z:I")
-}
-
-func TestCreateTableAsKeepsItsParameterTypeAfterDDL(t *testing.T) {
-	client, other := openItems(t)
-	other.Run("CREATE TABLE event AS SELECT date '2024-01-01' AS day")
-	describe := messages{&pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{}}
-	client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "CREATE TABLE matched AS SELECT * FROM event WHERE day = $1"}}, describe...), "1 t n Z:I")
-	other.Run("ALTER TABLE event ALTER day TYPE timestamp")
-	execute := messages{&pgproto3.Bind{PreparedStatement: "s", Parameters: [][]byte{[]byte("2024-01-01 10:00")}}, &pgproto3.Execute{}, &pgproto3.Sync{}}
-	client.exchange(slices.Concat(execute, describe), "2 C:SELECT_1 Z:I")
-	description, err := client.frontend.Receive()
-	require.NoError(t, err)
-	require.Equal(t, &pgproto3.ParameterDescription{ParameterOIDs: []uint32{pgtype.DateOID}}, description)
 }

@@ -1,19 +1,16 @@
-# A prepared statement stored other values after a column changed its type
+# A prepared statement stores other values after a column changes its type
 
 **Found by** an independent tester (a model) of the clients.
 
-**How it showed.** A parameter that was described as `date` kept its time of day after the column became `timestamp`.
+**How it shows.** A parameter that was described as `date` keeps its time of day after the column becomes `timestamp`. PostgreSQL drops it.
 
-**Cause.** An [earlier fix](parameter-types-inferred-again.md) kept the described types only for binary arguments.
+**Cause.** An [earlier fix](parameter-types-inferred-again.md) keeps the described types only for binary arguments.
 
-**Fix.** A text argument keeps its type too, as do those of `EXECUTE` and `CREATE TABLE AS`. A second Describe reports the same types as the first.
+**Open.** A text argument, and one of `EXECUTE`, is read as the column's new type.
 
-**Rejected.** Keeping the type where PostgreSQL then fails. Release b8828e1 accepts 5000000000 after `integer` became `bigint`, and a text argument after `text` became
-`uuid`. The new type still applies there.
+**Attempt, undone.** Text arguments kept the type of the first description or execution. But Describe does not wait for an open migration, as PostgreSQL's Parse does,
+and an execution that a retry undid had recorded the old types too. So an `INSERT` behind a migration from `real` to `numeric` stored 1234570 for 1234567.89.
+Another independent tester (a model) found that. A complete fix needs a Parse that waits for the migration's locks.
 
-**What remains.** Text arguments follow the column if DDL precedes the first description or execution. So they do if the statement is never described, and first runs as a pipelined
-write whose check is postponed. Neither that nor Parse verifies the catalog, so their types could precede an acknowledged migration.
-
-**Cost.** After such DDL, a second cached plan, and the argument is parsed twice.
-
-**Tests.** `TestTextArgumentKeepsItsTypeAfterDDL`, `TestCreateTableAsKeepsItsParameterTypeAfterDDL`, test/bugs/clients/prepared_parameter_changes_type_after_ddl.
+**Tests.** The expected failure test/bugs/clients/prepared_parameter_changes_type_after_ddl. `TestArgumentDescribedDuringMigrationIsNotRounded` and
+test/bugs/clients/insert_behind_migration_rounds_argument fail with the attempt.

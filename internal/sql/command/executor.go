@@ -5,6 +5,7 @@ package command
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -253,14 +254,15 @@ func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command st
 			return err
 		}
 	}
-	if signature := p.MakeRetainedSignature(&e.environment.Settings, compiled.ParameterTypes); signature != "" {
-		if retained, err := e.planQuery(p, p.Statement, node, signature); err == nil {
-			p.Signature, compiled = signature, retained
-		} else if !isSignatureMismatch(err) {
-			return err
-		}
-	}
 	parameters, err := p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes)
+	if errors.Is(err, portal.ErrStaleStatement) {
+		// After DDL, a binary argument still has the type that the client has seen.
+		p.Signature = p.Prepared.GetDescribedSignature()
+		if compiled, err = e.planQuery(p, p.Statement, node, p.Signature); err != nil {
+			return convertReplanningError(err)
+		}
+		parameters, err = p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes)
+	}
 	if p.Prepared != nil && node == p.Statement.Node {
 		err = cmp.Or(p.Prepared.CheckColumns(compiled.Columns), err)
 	}
@@ -280,9 +282,13 @@ func hasCheapArguments(p *portal.Portal, compiled *exec.Statement) bool {
 	})
 }
 
-// isSignatureMismatch reports whether err, from planning a valid statement with its retained parameter types, states that
-// those no longer fit. The inferred types then apply, and a binary argument makes the driver prepare the statement again.
-func isSignatureMismatch(err error) bool { return sqlstate.Convert(err).Code[:2] == "42" }
+// convertReplanningError makes the driver prepare a statement again if its described parameter types no longer fit.
+func convertReplanningError(err error) error {
+	if sqlstate.Convert(err).Code[:2] == "42" {
+		return portal.ErrStaleStatement
+	}
+	return err
+}
 
 func (e *Executor) planQuery(p *portal.Portal, source *compiler.Statement, node *pg.Node, declared compiler.Signature) (*exec.Statement, error) {
 	e.Runner.BeginQuery()

@@ -96,17 +96,9 @@ func (e *Executor) decodeUtilityArguments(p *portal.Portal) (arguments exec.Argu
 	if len(p.Arguments) == 0 || ddl.FindTableQuery(p.Statement.Node) == nil {
 		return arguments, nil
 	}
-	if arguments.Types, err = e.resolveParameterTypes(p.Statement, p.Signature); err != nil {
-		return arguments, err
+	if arguments.Types, err = e.resolveParameterTypes(p.Statement, p.Signature); err == nil {
+		arguments.Values, err = p.DecodeArguments(&e.environment.Settings, arguments.Types)
 	}
-	if signature := p.MakeRetainedSignature(&e.environment.Settings, arguments.Types); signature != "" {
-		if retained, err := e.resolveParameterTypes(p.Statement, signature); err == nil {
-			arguments.Types = retained
-		} else if !isSignatureMismatch(err) {
-			return arguments, err
-		}
-	}
-	arguments.Values, err = p.DecodeArguments(&e.environment.Settings, arguments.Types)
 	return arguments, err
 }
 
@@ -172,7 +164,7 @@ func (e *Executor) DescribePrepared(name string) (parameterTypes []*types.Type, 
 		return nil, result, err
 	}
 	described.RecordDescription(parameterTypes, result.Columns)
-	return described.GetParameterTypes(), result, nil
+	return parameterTypes, result, nil
 }
 
 // checkDescription verifies the catalog under which source has been described.
@@ -311,22 +303,6 @@ func (e *Executor) startExecute(p *portal.Portal, node *pg.ExecuteStmt) error {
 	if err != nil {
 		return err
 	}
-	signature := p.Executed.MakeRetainedSignature(compiled.ParameterTypes, func(index int, recorded *types.Type) bool {
-		// A wider integer type gives the same value, and also accepts the new values of a widened column.
-		isWidened := recorded.Family == types.FamilyInt && (compiled.ParameterTypes[index].Is(types.Int8) ||
-			recorded.Is(types.Int2) && compiled.ParameterTypes[index].Is(types.Int4))
-		if index >= len(node.Params) || isWidened || !p.Executed.HasVerifiedTypes() {
-			return false
-		}
-		return e.canBindArgument(p.Statement, node.Params[index], recorded)
-	})
-	if signature != "" {
-		if retained, err := e.planQuery(p, source, source.Node, signature); err == nil {
-			compiled = retained
-		} else if !isSignatureMismatch(err) {
-			return err
-		}
-	}
 	if err := p.Executed.CheckColumns(compiled.Columns); err != nil {
 		return err
 	}
@@ -347,14 +323,6 @@ func (e *Executor) startExecute(p *portal.Portal, node *pg.ExecuteStmt) error {
 		}
 	}
 	return e.startQuery(p, source.Command, compiled, parameters)
-}
-
-func (e *Executor) canBindArgument(source *compiler.Statement, node *pg.Node, expected *types.Type) bool {
-	options, err := e.Compiler.MakePlanOptions(source, compiler.NoParameters)
-	if err == nil {
-		_, err = binder.BindExpression(options, binder.ExpressionSite{Clause: "EXECUTE parameters", Type: expected}, node)
-	}
-	return err == nil
 }
 
 func (e *Executor) evaluateArgument(source *compiler.Statement, node *pg.Node, expected *types.Type) (types.Datum, error) {

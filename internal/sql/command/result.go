@@ -88,7 +88,7 @@ func (e *Executor) completeResult(p *portal.Portal, isLast bool) error {
 		return err
 	}
 	if p.Prepared != nil && p.Statement.Command != "" {
-		p.Prepared.RecordExecution(p.Compiled.ParameterTypes, p.Compiled.Columns, !e.Runner.HasPostponedCheck())
+		p.Prepared.RecordExecution(p.Compiled.ParameterTypes, p.Compiled.Columns)
 	}
 	p.MarkDelivered()
 	var tag []byte

@@ -175,21 +175,6 @@ func (p *Portal) GetInputSize() int {
 // GetSerial returns the serial of a registered portal, and otherwise zero.
 func (p *Portal) GetSerial() Serial { return p.serial }
 
-// MakeRetainedSignature is Prepared.MakeRetainedSignature for the arguments of p. A binary one retains its type, and a text
-// does if it is valid for that type.
-func (p *Portal) MakeRetainedSignature(settings *types.Settings, inferredTypes []*types.Type) compiler.Signature {
-	return p.Prepared.MakeRetainedSignature(inferredTypes, func(index int, recorded *types.Type) bool {
-		argument := p.Arguments[index]
-		if argument.IsNull || argument.Format != output.FormatText {
-			return !argument.IsNull
-		} else if !p.Prepared.hasVerifiedTypes || types.CheckEncoding(argument.Value) != nil {
-			return false
-		}
-		_, err := recorded.ParseText(settings, argument.Value)
-		return err == nil
-	})
-}
-
 // DecodeArguments converts the portal's arguments to the types that its plan expects.
 func (p *Portal) DecodeArguments(settings *types.Settings, parameterTypes []*types.Type) ([]types.Datum, error) {
 	if len(p.Arguments) == 0 {

@@ -39,55 +39,33 @@ type Prepared struct {
 	parameterTypes []*types.Type
 	columnsHash    uint64
 	// isExecuted is set once RecordExecution has set parameterTypes and columnsHash.
-	isExecuted       bool
-	hasVerifiedTypes bool
+	isExecuted bool
 }
 
 // RecordDescription notes the first description that was verified against the latest catalog.
 func (p *Prepared) RecordDescription(parameterTypes []*types.Type, columns []plan.Column) {
 	if !p.isDescribed {
-		p.isDescribed, p.hasVerifiedTypes, p.parameterTypes, p.columnsHash = true, true, parameterTypes, hashColumns(columns)
+		p.isDescribed, p.parameterTypes, p.columnsHash = true, parameterTypes, hashColumns(columns)
 	}
 }
 
 // RecordExecution is RecordDescription after an execution. A retry can still replace the description of an unnamed statement,
-// until FixDescription. isVerified is false if the catalog may be outdated.
-func (p *Prepared) RecordExecution(parameterTypes []*types.Type, columns []plan.Column, isVerified bool) {
+// until FixDescription.
+func (p *Prepared) RecordExecution(parameterTypes []*types.Type, columns []plan.Column) {
 	if !p.isDescribed {
 		p.RecordDescription(parameterTypes, columns)
-		p.isDescribed, p.isExecuted, p.hasVerifiedTypes = p.IsNamed, true, isVerified
+		p.isDescribed, p.isExecuted = p.IsNamed, true
 	}
 }
 
 // FixDescription makes the description of the last execution final, if there was one.
 func (p *Prepared) FixDescription() { p.isDescribed = p.isDescribed || p.isExecuted }
 
-// GetParameterTypes returns the recorded parameter types.
-func (p *Prepared) GetParameterTypes() []*types.Type { return p.parameterTypes }
-
-// HasVerifiedTypes reports whether the recorded parameter types are known to come from the latest catalog of their time.
-func (p *Prepared) HasVerifiedTypes() bool { return p.hasVerifiedTypes }
-
-// MakeRetainedSignature declares inferredTypes, except for each parameter whose recorded type differs and passes shouldRetain.
-// It returns "" if there is no such parameter, or p is nil.
-func (p *Prepared) MakeRetainedSignature(inferredTypes []*types.Type, shouldRetain func(index int, recorded *types.Type) bool) compiler.Signature {
-	if p == nil || !p.isDescribed {
-		return ""
-	}
-	var oids []types.OID
-	for index, recorded := range p.parameterTypes {
-		if recorded.Is(inferredTypes[index]) || !shouldRetain(index, recorded) {
-			continue
-		}
-		if oids == nil {
-			for _, inferred := range inferredTypes {
-				oids = append(oids, inferred.OID)
-			}
-		}
-		oids[index] = recorded.OID
-	}
-	if oids == nil {
-		return ""
+// GetDescribedSignature declares the parameter types that the client has seen.
+func (p *Prepared) GetDescribedSignature() compiler.Signature {
+	oids := make([]types.OID, len(p.parameterTypes))
+	for index, parameterType := range p.parameterTypes {
+		oids[index] = parameterType.OID
 	}
 	return compiler.MakeSignature(oids)
 }
