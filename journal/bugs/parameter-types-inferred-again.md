@@ -12,3 +12,8 @@ drivers prepare again remains.
 **Cost.** A second cached plan for such a statement.
 
 **Tests.** test/bugs/clients/prepared_statement_fails_after_widening.
+
+**Regression,** found by another independent tester (a model). Describe does not wait for an open migration, so it reported `real` for a column that was becoming
+`numeric`, and every execution stored 1234570 for 1234567.89. The described type now stays only between integer types, between `text` and `varchar`, and between
+their arrays, and never for a text argument. The cost is that any other change gives the `0A000` that makes drivers prepare again, as in release b8828e1, where PostgreSQL converts.
+Tests: `TestArgumentDescribedDuringMigrationIsNotRounded`, test/bugs/clients/statement_described_during_migration_rounds_values.

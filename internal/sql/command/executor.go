@@ -245,6 +245,9 @@ func (e *Executor) startParameterizedQuery(p *portal.Portal) error {
 }
 
 func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command string) error {
+	if p.Prepared != nil {
+		p.Signature = p.Prepared.Signature // An earlier attempt may have declared the types of an older catalog.
+	}
 	compiled, err := e.planQuery(p, p.Statement, node, p.Signature)
 	if err != nil {
 		return err
@@ -257,7 +260,7 @@ func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command st
 	parameters, err := p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes)
 	if errors.Is(err, portal.ErrStaleStatement) {
 		// After DDL, a binary argument still has the type that the client has seen.
-		p.Signature = p.Prepared.GetDescribedSignature()
+		p.Signature = p.MakeDescribedSignature(compiled.ParameterTypes)
 		if compiled, err = e.planQuery(p, p.Statement, node, p.Signature); err != nil {
 			return convertReplanningError(err)
 		}

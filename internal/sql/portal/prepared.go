@@ -61,15 +61,6 @@ func (p *Prepared) RecordExecution(parameterTypes []*types.Type, columns []plan.
 // FixDescription makes the description of the last execution final, if there was one.
 func (p *Prepared) FixDescription() { p.isDescribed = p.isDescribed || p.isExecuted }
 
-// GetDescribedSignature declares the parameter types that the client has seen.
-func (p *Prepared) GetDescribedSignature() compiler.Signature {
-	oids := make([]types.OID, len(p.parameterTypes))
-	for index, parameterType := range p.parameterTypes {
-		oids[index] = parameterType.OID
-	}
-	return compiler.MakeSignature(oids)
-}
-
 // CheckColumns fails if a schema change has altered the result that the client expects.
 func (p *Prepared) CheckColumns(columns []plan.Column) error {
 	if p.isDescribed && hashColumns(columns) != p.columnsHash {
