@@ -13,3 +13,7 @@
 **Cost.** One hash of the columns for each execution of an unnamed statement. It was not measured.
 
 **Tests.** `TestDescribedPortalFixesTheResultOfItsStatement`, `TestDescribedFetchFollowsItsCursor`, test/bugs/clients/described_portal_leaves_result_type_open.
+
+**Regression,** found by another independent tester (a model). A portal that was described during an open migration fixed the old columns, and every later execution got `0A000`.
+After the first such error, a portal that is described itself now runs. Any other still fails, since its client may hold the old description. The first error remains,
+because Describe does not wait. Tests: `TestPortalCanReplaceDescriptionFromMigration`, test/bugs/clients/portal_described_during_migration_keeps_failing.

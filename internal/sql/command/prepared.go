@@ -204,8 +204,9 @@ func (e *Executor) DescribePortal(name string) (result output.Result, err error)
 		// The result of FETCH or EXECUTE is fixed only for this portal, because the name may later denote another query.
 		described.Prepared = new(*described.Prepared)
 	}
+	described.DetachOutdatedDescription()
 	// A schema change must not alter what the client has seen.
-	described.Prepared.RecordDescription(parameterTypes, result.Columns)
+	described.Prepared.RecordPortalDescription(parameterTypes, result.Columns)
 	return result, described.Prepared.CheckColumns(result.Columns)
 }
 

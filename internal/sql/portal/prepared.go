@@ -40,12 +40,29 @@ type Prepared struct {
 	columnsHash    uint64
 	// isExecuted is set once RecordExecution has set parameterTypes and columnsHash.
 	isExecuted bool
+	// isPortalDescription is set if RecordPortalDescription has set columnsHash. isOutdated is set once CheckColumns has rejected
+	// that hash. From then on, only a portal with its own description can run.
+	isPortalDescription, isOutdated bool
 }
 
 // RecordDescription notes the first description that was verified against the latest catalog.
 func (p *Prepared) RecordDescription(parameterTypes []*types.Type, columns []plan.Column) {
 	if !p.isDescribed {
 		p.isDescribed, p.parameterTypes, p.columnsHash = true, parameterTypes, hashColumns(columns)
+	}
+}
+
+// RecordPortalDescription is RecordDescription for the description of a portal.
+func (p *Prepared) RecordPortalDescription(parameterTypes []*types.Type, columns []plan.Column) {
+	p.isPortalDescription = p.isPortalDescription || !p.isDescribed
+	p.RecordDescription(parameterTypes, columns)
+}
+
+// DetachOutdatedDescription gives p an undescribed copy of its statement if that is outdated. The client must receive the description of p.
+func (p *Portal) DetachOutdatedDescription() {
+	if p.Prepared != nil && p.Prepared.isOutdated {
+		p.Prepared = new(*p.Prepared)
+		p.Prepared.isDescribed, p.Prepared.isPortalDescription, p.Prepared.isOutdated = false, false, false
 	}
 }
 
@@ -63,7 +80,8 @@ func (p *Prepared) FixDescription() { p.isDescribed = p.isDescribed || p.isExecu
 
 // CheckColumns fails if a schema change has altered the result that the client expects.
 func (p *Prepared) CheckColumns(columns []plan.Column) error {
-	if p.isDescribed && hashColumns(columns) != p.columnsHash {
+	if p.isOutdated || p.isDescribed && hashColumns(columns) != p.columnsHash {
+		p.isOutdated = p.isPortalDescription
 		return ErrStaleStatement
 	}
 	return nil
