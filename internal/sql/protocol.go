@@ -138,7 +138,7 @@ func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions, queryT
 	if options.IsFlushed {
 		s.runner.ExpectFlush(p, options)
 	}
-	s.publishStatement(cmp.Or(p.OriginalText, p.Statement.Text), startTime)
+	s.publishStatement(cmp.Or(p.OriginalText, p.Statement.Text), cmp.Or(queryTime, startTime))
 	s.startStatementTimer()
 	if p.IsStarted {
 		err = s.runner.Run(func() error { return s.executor.ResumePortal(p, options) })

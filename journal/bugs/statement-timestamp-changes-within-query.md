@@ -10,3 +10,6 @@
 `statement_timeout` and its own snapshot of `pg_stat_activity`.
 
 **Tests.** `TestStatementsOfOneQueryShareTheirTimestamp`, test/bugs/clients/statement_timestamp_changes_within_query.
+
+**Regression,** found by another independent tester (a model). `query_start` in `pg_stat_activity` still had each statement's own time. It now has the query's.
+Tests: `TestQueryStartIsTheStatementTimestamp`, test/bugs/sql/query_start_differs_from_statement_timestamp.
