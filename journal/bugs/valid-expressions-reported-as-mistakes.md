@@ -12,3 +12,6 @@
 **Cost.** None.
 
 **Tests.** `TestSQL/query/unsupported_notation`, `TestSQL/types/datetime_token_boundaries` and test/bugs/sql/valid_expressions_get_wrong_errors.
+
+**Regression,** found by another independent tester (a model). `'mon10:00'::timetz` was accepted, because the parser of times ignored the name of a day.
+It now gives `22007`, as PostgreSQL does, also for `'mon 10:00'`, which earlier releases accept. Test: `TestSQL/types/time_with_weekday`.

@@ -391,7 +391,7 @@ func (p *parser) finish() error {
 	switch {
 	case p.timeOfDay > Day:
 		return errFieldRange
-	case p.prefix != "" || p.isTimeOnly && p.present&hasTime == 0:
+	case p.prefix != "" || p.isTimeOnly && p.present&(hasTime|hasWeekday) != hasTime:
 		return errSyntax
 	case p.isTimeOnly && p.present&hasDate == 0:
 		if p.location != nil && GetOffset(minDate*Day, p.location) != GetOffset(0, p.location) {
