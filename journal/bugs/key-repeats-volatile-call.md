@@ -15,3 +15,6 @@ value of its volatile argument, also for `DISTINCT` and `WITHIN GROUP`. Every op
 identical volatile columns, its text does not say so, and it is sorted by the first.
 
 **Tests.** `TestSQL/query/repeated_volatile_keys` and test/bugs/sql/order_by_repeats_volatile_select_item.
+
+**Regression,** found by another independent tester (a model). `GROUP BY` matched only the first of two equal set-returning calls with a volatile argument, and the second ran
+for each group. Every repetition now reads the key. Tests: `TestSQL/query/grouped_volatile_set_functions`, test/bugs/sql/grouped_set_function_multiplies_rows.

@@ -78,3 +78,50 @@ func (b *Binder) repeatsEarlierTarget(query *plan.Query, index int) bool {
 	return (expr.IsVolatile() || expr.Contains(func(part *plan.Expr) bool { return part.Kind >= plan.ExprAggregate })) &&
 		slices.ContainsFunc(query.Targets[:index], isRepeated)
 }
+
+// shareGroupedSetFunctions replaces each repetition of a set-returning group key by that key. A repetition with a volatile
+// argument has its own register, and would otherwise run once for each group.
+func (b *Binder) shareGroupedSetFunctions(query *plan.Query) {
+	groupedCalls := FindSetFunctions(query, query.GroupBy)
+	if !slices.ContainsFunc(groupedCalls, hasVolatileInput) {
+		return
+	}
+	findKey := func(node *plan.Expr) *plan.Expr {
+		b.Step(len(query.GroupBy))
+		if slices.ContainsFunc(query.GroupBy, node.Equal) {
+			return node
+		}
+		for _, key := range query.GroupBy {
+			if b.hasSameDefinition(key, node) && key.ContainsKind(plan.ExprSetFunction) {
+				return key
+			}
+		}
+		return nil
+	}
+	exprLists, sortKeyLists := [][]*plan.Expr{query.DistinctOn}, [][]plan.SortKey{query.OrderBy}
+	for _, call := range query.SetFunctions {
+		if !slices.Contains(groupedCalls, call) {
+			exprLists = append(exprLists, call.Args)
+		}
+	}
+	for _, call := range query.Windows {
+		exprLists, sortKeyLists = append(exprLists, call.Window.PartitionBy), append(sortKeyLists, call.Window.OrderBy)
+		for _, bound := range []*plan.FrameBound{&call.Window.Start, &call.Window.End} {
+			bound.Boundary, bound.Key = bound.Boundary.Rewrite(findKey), bound.Key.Rewrite(findKey)
+		}
+	}
+	for _, exprs := range exprLists {
+		for i, expr := range exprs {
+			exprs[i] = expr.Rewrite(findKey)
+		}
+	}
+	for _, keys := range sortKeyLists {
+		for i, key := range keys {
+			keys[i].Expr = key.Expr.Rewrite(findKey)
+		}
+	}
+	for i, target := range query.Targets {
+		query.Targets[i].Expr = target.Expr.Rewrite(findKey)
+	}
+	query.SetFunctions = FindSetFunctions(query, append(listTargetsAndKeys(query), query.GroupBy...))
+}

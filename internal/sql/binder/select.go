@@ -36,6 +36,7 @@ func (b *Binder) bindRecursiveSelect(parent *scope, statement *pg.SelectStmt, en
 	b.bindOrderBy(s, statement.SortClause)
 	b.bindDistinct(s, statement.DistinctClause)
 	b.bindLimit(s, statement)
+	b.shareGroupedSetFunctions(s.query)
 	b.checkGrouping(s.query)
 	for _, clause := range statement.LockingClause {
 		b.bindLockingClause(s, clause.GetLockingClause())
