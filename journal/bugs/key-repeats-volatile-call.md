@@ -18,3 +18,7 @@ identical volatile columns, its text does not say so, and it is sorted by the fi
 
 **Regression,** found by another independent tester (a model). `GROUP BY` matched only the first of two equal set-returning calls with a volatile argument, and the second ran
 for each group. Every repetition now reads the key. Tests: `TestSQL/query/grouped_volatile_set_functions`, test/bugs/sql/grouped_set_function_multiplies_rows.
+
+**Second regression,** from the same tester. The key of a window whose column nothing reads replaced every equal call of the select list. PostgreSQL removes such a window first.
+The planner now records the unread columns of a subquery, view or `UNION ALL` in `FROM`, and shares only the keys of a used window. Every column of another set operation's operand, of an
+`EXISTS` subquery, or of the `FROM` clause of a write counts as read. Tests: `TestSQL/query/unused_window_keys`, test/bugs/sql/unused_window_shares_volatile_calls.

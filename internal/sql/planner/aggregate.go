@@ -202,10 +202,14 @@ func (q *queryPlanner) addWindows() {
 		calls, pending = plan.Partition(pending, func(call *plan.Expr) bool { return binder.HasSameOrdering(call.Window, window) })
 		order := getWindowSortOrder(window)
 		q.addSetFunctions(binder.FindSetFunctions(q.query, plan.ListSortExprs(order)), plan.ListSortExprs(order))
+		previousKeys := q.keys
 		q.stabilizeKeys(order)
 		q.addSort(order, q.replaceKeys, false)
 		q.node = &plan.Window{Input: q.node, PartitionBy: mapExprs(window.PartitionBy, q.replaceKeys),
 			OrderBy: mapSortKeys(window.OrderBy, q.replaceKeys), Calls: mapExprs(calls, q.replaceKeysInWindowCall)}
+		if len(q.keys) > len(previousKeys) && !q.collectUsedColumns().Intersects(plan.CollectAllColumns(calls)) {
+			q.keys, q.sortedBy = previousKeys, nil // PostgreSQL removes an unused window, so its keys replace no other call.
+		}
 	}
 }
 

@@ -32,6 +32,8 @@ type planner struct {
 	guardedSources map[*plan.Source]bool
 	// guardedTargets has the targets of the UPDATE and DELETE statements that have such a table.
 	guardedTargets map[*plan.Source]bool
+	// unusedColumns are the columns of volatile subqueries in FROM that their consumer does not read.
+	unusedColumns plan.ColumnSet
 }
 
 func newPlanner(b *binder.Binder) *planner {
@@ -87,6 +89,7 @@ func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r reques
 	for i, target := range query.Targets {
 		q.pendingTargets = append(q.pendingTargets, plan.Projection{Column: outputs[i], Expr: target.Expr})
 	}
+	q.recordUnusedColumns()
 	pushed, remaining := q.pushFilters(r.filters)
 	desiredOrder := q.translateOrder(r.order)
 	where, having := plan.SplitConjunction(query.Where), plan.SplitConjunction(query.Having)
@@ -132,6 +135,53 @@ func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r reques
 	q.countStarts(query.StartCounter)
 	q.isOrdered = len(r.order) == 0 || desiredOrder != nil && q.isSortedBy(desiredOrder)
 	return q.path
+}
+
+// collectUsedColumns returns the registers that the query reads outside FROM, without those of the targets that PostgreSQL removes.
+func (q *queryPlanner) collectUsedColumns() plan.ColumnSet {
+	query := q.query
+	aggregate := (&plan.Aggregate{Calls: query.Aggregates}).GetStructure()
+	exprs := slices.Concat([]*plan.Expr{query.Where, query.Having}, query.GroupBy, aggregate.Expressions, query.DistinctOn, plan.ListSortExprs(query.OrderBy))
+	for _, target := range q.pendingTargets {
+		if query.Distinct || !q.unusedColumns.Contains(target.Column) || target.Expr.IsVolatile() || target.Expr.ContainsKind(plan.ExprSetFunction) {
+			exprs = append(exprs, target.Expr)
+		}
+	}
+	for _, call := range query.SetFunctions {
+		exprs = append(exprs, call.Args...)
+	}
+	used := plan.CollectAllColumns(exprs)
+	for _, call := range query.Windows {
+		if used.Contains(call.Column) || slices.ContainsFunc(call.Args, (*plan.Expr).IsVolatile) {
+			window := plan.Window{PartitionBy: call.Window.PartitionBy, OrderBy: call.Window.OrderBy, Calls: []*plan.Expr{call}}
+			used.AddSet(plan.CollectAllColumns(window.GetStructure().Expressions))
+			used.Add(call.Column)
+		}
+	}
+	q.Step(len(exprs) + len(query.Windows))
+	return used
+}
+
+// recordUnusedColumns adds the unread columns of the query's volatile subqueries in FROM to unusedColumns.
+func (q *queryPlanner) recordUnusedColumns() {
+	var candidates plan.ColumnSet
+	q.query.From.VisitLeaves(func(source *plan.Source) {
+		isUnionAll := source.Kind == plan.SourceSetOperation && source.SetOperator == plan.Union && source.All && source.Iteration == 0
+		if source.Query != nil && source.Query.IsVolatile || isUnionAll && source.IsVolatile() {
+			candidates.Add(source.Columns...)
+		}
+	})
+	if !candidates.IsEmpty() && q.query.Mutation == nil {
+		q.unusedColumns.AddSet(candidates.Subtract(q.collectUsedColumns()).Subtract(collectSourceReads(q.query.From)))
+	}
+}
+
+// collectSourceReads returns the registers that the join conditions and lateral references of source read.
+func collectSourceReads(source *plan.Source) plan.ColumnSet {
+	if source.Kind != plan.SourceJoin {
+		return source.CollectOuterColumns()
+	}
+	return source.Condition.CollectColumns().Union(collectSourceReads(source.Left)).Union(collectSourceReads(source.Right))
 }
 
 // listSetFunctionTargets returns the pending targets without their conversions, or nil if no set-returning call is pending.
