@@ -22,3 +22,5 @@ for each group. Every repetition now reads the key. Tests: `TestSQL/query/groupe
 **Second regression,** from the same tester. The key of a window whose column nothing reads replaced every equal call of the select list. PostgreSQL removes such a window first.
 The planner now records the unread columns of a subquery, view or `UNION ALL` in `FROM`, and shares only the keys of a used window. Every column of another set operation's operand, of an
 `EXISTS` subquery, or of the `FROM` clause of a write counts as read. Tests: `TestSQL/query/unused_window_keys`, test/bugs/sql/unused_window_shares_volatile_calls.
+
+The case counted calls with a permanent sequence, and failed in about one run of ten because a busy sequence can have gaps. It now uses a temporary one, and still fails without the fix.

@@ -10,5 +10,5 @@ SELECT 'ordered aggregate', is_sorted(array_agg(random() ORDER BY random())) FRO
 SELECT 'window', is_sorted(array_agg(score ORDER BY rank)) FROM (SELECT random() AS score, rank() OVER (ORDER BY random()) FROM ticket) ranked;
 SELECT DISTINCT sum(get_points(weight)) FROM ticket GROUP BY player ORDER BY sum(get_points(weight));
 SELECT DISTINCT 1 + (SELECT get_points(weight)) FROM ticket ORDER BY 1 + (SELECT get_points(weight));
-CREATE SEQUENCE counter;
+CREATE TEMPORARY SEQUENCE counter;
 SELECT max(nextval('counter')) FROM ticket ORDER BY max(nextval('counter'));
