@@ -48,3 +48,12 @@ func TestTimeoutSendsNoNoticeOfAReplacedProcedure(t *testing.T) {
 	sqltest.Connect(t, migratorURL).Run(definition + "PERFORM pg_sleep(60); END $$")
 	require.Equal(t, []string{"57014"}, runQuery("CALL report()"))
 }
+
+func TestTimeoutSendsNoNoticeThatAReplayWouldOmit(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabase("shop")
+	holder, runQuery := sqltest.Connect(t, url), connectWithNotices(t, url)
+	holder.Run("CREATE TABLE account (balance int); CREATE TABLE locked (); INSERT INTO account VALUES (1)")
+	holder.Run("BEGIN; LOCK TABLE locked")
+	runQuery("SET lock_timeout = 50; BEGIN; SAVEPOINT s")
+	require.Equal(t, []string{"55P03"}, runQuery("DO $$ BEGIN RAISE NOTICE '%', (TABLE account); LOCK TABLE locked; END $$"))
+}

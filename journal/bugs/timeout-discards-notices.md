@@ -9,8 +9,12 @@
 **Fix.** A routine that has committed or rolled back keeps its notices, unless its database is deleted: that step has verified the earlier reads, and the later ones are locked. After a timeout, a cancellation or `55P03`, any other statement keeps
 them if it can have no provisional read, and home confirms its schema version within 1 s. The full check was not used, because it can wait for the lock that has just timed out.
 
+**Regression,** from an independent tester (a model) of the lock fixes. A replay omits an interrupted statement, so a block that continued after `ROLLBACK TO` could write a balance
+that a notice had shown, and lose an update. A block with a savepoint now discards those notices, as before. `TestTimeoutSendsNoNoticeThatAReplayWouldOmit` and test/bugs/history/replay_omits_notice_before_timeout show it.
+
 **Cost.** One request before such an error, if there are notices. Without a leader, it delays the error by 1 s.
 
-**What remains.** The unsent notices are still discarded if an implicit transaction without locks has both read and written or has an unverified earlier statement, if the schema has changed, and, outside a routine that has committed, before a conflict or a resource error.
+**What remains.** The unsent notices are still discarded if an implicit transaction without locks has both read and written or has an unverified earlier statement, if the schema has changed, in a block with a savepoint, and, outside a routine that has committed, before a conflict or a resource error.
 
 **Tests.** `TestTimeoutKeepsVerifiedNotices`, `TestTimeoutSendsNoNoticeOfAReplacedProcedure` and test/bugs/history/timeout_discards_notices_of_committed_batches.
+The expected failures are timeout_discards_notice_after_update and timeout_discards_notice_after_unrelated_ddl.

@@ -117,7 +117,9 @@ func (r *Runner) verifyNotices(cause *sqlstate.Error) bool {
 	}
 	isInterrupted := cause.Code == sqlstate.QueryCanceled || cause.Code == sqlstate.LockNotAvailable
 	mayBeProvisional := !r.storage.isInteractive && r.storage.hasRead && r.storage.mayHaveStoredWrites
-	if !isInterrupted || mayBeProvisional || r.unit.hasPostponedCheck || r.execution != executingForClient {
+	// A block with a savepoint can outlive cause, and its replay omits the interrupted statement.
+	mayContinue := r.transaction.savepoints != nil
+	if !isInterrupted || mayBeProvisional || mayContinue || r.unit.hasPostponedCheck || r.execution != executingForClient {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), verificationTimeout)
