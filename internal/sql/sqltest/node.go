@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -60,6 +61,10 @@ func StartNodeWithOptions(t testing.TB, cluster *storagetest.Cluster, engineOpti
 		require.NoError(t, <-served)
 		node.Engine.Close()
 	})
+	if engineOptions.MemoryLimit != 0 {
+		// The watchdog measures a statement's heap growth from the last collection, which must include the in-process cluster.
+		runtime.GC()
+	}
 	return node
 }
 
