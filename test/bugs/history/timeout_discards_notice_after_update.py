@@ -1,0 +1,26 @@
+"""Promise: RAISE NOTICE works as in PostgreSQL, which delivers the notices that precede an error.
+
+An autocommit DO block reads and updates a row, raises a notice, and exceeds statement_timeout. With CONTROL=1 it runs after BEGIN.
+"""
+
+from background_statement import execute_statement
+from cluster import IS_CONTROL, Cluster, run_case
+
+STATEMENT = "DO $$ BEGIN PERFORM count(*) FROM item; UPDATE item SET quantity = 1; RAISE NOTICE 'updated'; PERFORM pg_sleep(30); END $$"
+
+
+def check():
+    with Cluster() as cluster:
+        cluster.create_database("shop")
+        connection, notices = cluster.connect("shop"), []
+        connection.execute("CREATE TABLE item (id int PRIMARY KEY, quantity int); INSERT INTO item VALUES (1, 0)")
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        connection.execute("SET statement_timeout = '3s'")
+        if IS_CONTROL:
+            connection.execute("BEGIN")
+        outcome = execute_statement(connection, STATEMENT)
+        if notices != ["updated"]:
+            return f"expected the notice 'updated' before {outcome}, got {notices}"
+
+
+run_case(check)
