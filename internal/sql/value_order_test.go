@@ -95,18 +95,54 @@ func TestReplayComparesOnlyRowsThatDependOnAnOutdatedValue(t *testing.T) {
 	}
 }
 
-func TestDeferredPatchLocksItsRowBeforeAnOrderedValue(t *testing.T) {
+// beginDeferredPatches leaves app and other in blocks that have each deferred an increment of product 1.
+func beginDeferredPatches(t *testing.T, app, other *sqltest.Connection) {
 	const increment = "UPDATE product SET sold = sold + 1 WHERE id = 1"
-	forEachEntryKey(t, func(t *testing.T, app, other *sqltest.Connection) {
-		for attemptCount := 0; ; attemptCount++ {
-			require.Less(t, attemptCount, 200)
-			app.Run("BEGIN; " + increment)
-			if other.TryRun("BEGIN; SET LOCAL lock_timeout = 1; "+increment+"; SET LOCAL lock_timeout = 0") == "" {
-				break
-			}
-			app.Run("ROLLBACK")
-			other.Run("ROLLBACK")
+	for attemptCount := 0; ; attemptCount++ {
+		require.Less(t, attemptCount, 200)
+		app.Run("BEGIN; " + increment)
+		if other.TryRun("BEGIN; SET LOCAL lock_timeout = 1; "+increment+"; SET LOCAL lock_timeout = 0") == "" {
+			return
 		}
+		app.Run("ROLLBACK")
+		other.Run("ROLLBACK")
+	}
+}
+
+func TestDeferredPatchLocksItsRowBeforeLaterLocks(t *testing.T) {
+	for _, testCase := range []struct{ statement, expected string }{
+		{"SELECT balance FROM wallet", "55P03"},
+		{"UPDATE wallet SET balance = balance + 1 WHERE id = 1", "55P03"},
+		{"SELECT pg_advisory_xact_lock(1)", "55P03"},
+		{"SELECT pg_advisory_lock(1)", "55P03"},
+		{"LOCK TABLE wallet", "55P03"},
+		{"INSERT INTO wallet VALUES (2, 0)", ""},
+		{"INSERT INTO history VALUES (now())", ""},
+		{"UPDATE product SET sold = sold + 1 WHERE id = 2", ""},
+	} {
+		app, other := startShop(t)
+		app.Run(`CREATE TABLE wallet (id int PRIMARY KEY, balance int); INSERT INTO wallet VALUES (1, 0);
+			CREATE TABLE history (created_at timestamptz); INSERT INTO product VALUES (2, 10, 0)`)
+		beginDeferredPatches(t, app, other)
+		app.Run("SET LOCAL lock_timeout = 20")
+		require.Equal(t, testCase.expected, app.TryRun(testCase.statement), testCase.statement)
+	}
+}
+
+func TestDeferredPatchesOfTwoRowsCommitAfterARead(t *testing.T) {
+	const statements = "UPDATE product SET sold = sold + 1 WHERE id = 2; SELECT count(*) FROM purchase; INSERT INTO purchase DEFAULT VALUES; COMMIT"
+	app, other := startShop(t)
+	app.Run("INSERT INTO product VALUES (2, 10, 0)")
+	beginDeferredPatches(t, app, other)
+	finishOther := startStatement(t, other, statements)
+	app.Run(statements)
+	require.Empty(t, finishOther())
+	require.Equal(t, "4", app.Run("SELECT sum(sold) FROM product"))
+}
+
+func TestDeferredPatchLocksItsRowBeforeAnOrderedValue(t *testing.T) {
+	forEachEntryKey(t, func(t *testing.T, app, other *sqltest.Connection) {
+		beginDeferredPatches(t, app, other)
 		// Each block stores its position in the order of the commits.
 		const insertEntry = "INSERT INTO entry (balance) VALUES (-1)"
 		const commit = "UPDATE entry SET balance = (SELECT sold FROM product WHERE id = 1) WHERE balance = -1; COMMIT"

@@ -12,3 +12,16 @@
 Blocks that insert first are unaffected.
 
 **Tests.** `TestDeferredPatchLocksItsRowBeforeAnOrderedValue`, and test/bugs/history/deferred_update_reorders_sequence_values.
+
+## Regression: the late row lock deadlocked
+
+**Found by** an independent tester (a model) of this fix. Blocks incremented a counter, read a balance or took an advisory lock, and inserted a row with a serial ID. 15 of 20 got `40P01`.
+
+**Cause.** The row lock came only at `nextval`, after the block's other locks, which inverted the client's lock order.
+
+**Fix.** A block also locks its patched rows before each read, row lock, table lock and advisory lock.
+
+**Cost.** Only blocks whose patch is followed by nothing but other patches and inserts that read nothing keep the shortcut. Any other suspends it for the table.
+The write locks of those inserts and patches still precede a late row lock, so a cycle through them needs a replay.
+
+**Tests.** `TestDeferredPatchLocksItsRowBeforeLaterLocks`, and deferred_update_deadlocks_after_read and deferred_update_deadlocks_with_advisory_lock in test/bugs/history.

@@ -31,6 +31,8 @@ func makeLockRequest(kind valueKind, lock builtins.AdvisoryLock) valueRequest {
 func (r *Runner) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, checkDeadlock advisory.DeadlockCheck) (bool, error) {
 	if r.isSessionReadOnly {
 		return false, kv.NewReadOnlyError("acquire an advisory lock")
+	} else if err := r.lockPatchedRows(); err != nil {
+		return false, err
 	} else if lock.IsTransaction {
 		return r.acquireAdvisoryLock(lock, wait, checkDeadlock)
 	}

@@ -113,6 +113,7 @@ func (r *Runner) DeferPatch(key, patch []byte) error {
 }
 
 // lockPatchedRows precedes each use of a sequence or of the clock. In PostgreSQL, the row locks of earlier updates order those.
+// It also precedes each read, table lock and advisory lock, because a row lock after those would invert the client's lock order.
 func (r *Runner) lockPatchedRows() (err error) {
 	if s := &r.storage; s.hasUnlockedPatch && s.Txn != nil {
 		err = s.LockPatchedRows(r.environment.StatementContext)
@@ -135,6 +136,9 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 			return nil, err
 		}
 	}
+	if err := t.runner.lockPatchedRows(); err != nil {
+		return nil, err
+	}
 	if limit := t.visibleWriteLimit; limit != 0 && (options.Before == 0 || options.Before > limit) {
 		options.Before = limit
 	}
@@ -153,12 +157,18 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 
 // LockSpans advances the snapshot, which needs the schema version.
 func (t *storageTxn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.SpanLockMode, isNoWait bool) error {
+	if err := t.runner.lockPatchedRows(); err != nil {
+		return err
+	}
 	t.runner.unpinSnapshot()
 	t.hasLockedSpans = true
 	return t.Txn.LockSpans(ctx, spans, mode, isNoWait)
 }
 
 func (t *storageTxn) LockRecords(ctx context.Context, records []kv.RecordLock) error {
+	if err := t.runner.lockPatchedRows(); err != nil {
+		return err
+	}
 	t.runner.unpinSnapshot()
 	t.hasLockedSpans = true
 	return t.Txn.LockRecords(ctx, records)
