@@ -14,3 +14,12 @@ A hot-row batch likewise kept the values that it had allocated ahead, across res
 **Cost.** One more request for each kept allocation, in a batch only after a read that reached storage. A sequence that others use at the same time, or whose leader changes, skips the discarded values.
 
 **Tests.** `TestRestartWithLocksRenewsOutdatedSequenceValues`, `TestBatchDiscardsSequenceValuesFromBeforeALock`, and test/bugs/history/pipeline_restart_inserts_below_row_that_it_read.
+
+## Regressions
+
+An independent tester (a model) of this fix found both. The cases are in test/bugs/history.
+
+| Case | Cause | Fix | Go test |
+| --- | --- | --- | --- |
+| restart_skips_values_of_cyclic_sequence | The expected last value ignored the wrap, so a unit's own values counted as another session's. | It follows the cycle. Other sessions' allocations of exactly whole cycles are not detected. | `TestRestartKeepsValuesOfACyclicSequence` |
+| restart_repeats_outdated_last_value | A restart took new values, but repeated the `last_value` that it had read. | A new allocation discards the recorded states of its sequence. | `TestRestartReadsLastValueAfterANewAllocation` |

@@ -122,6 +122,8 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 			return 0, 0, err
 		}
 		change.version = t.GetSequenceVersion(sequence.ID)
+		// The states that an earlier execution has read precede this allocation.
+		changes.earlierStates = slices.DeleteFunc(changes.earlierStates, func(earlier sequenceStateRead) bool { return earlier.id == sequence.ID })
 	}
 	changes.add(change)
 	r.record.recordOrderedValue(change.allocatedCount)
@@ -136,7 +138,23 @@ func (t *storageTxn) areValuesInOrder(ctx context.Context, sequence kv.Sequence,
 		return true, nil
 	}
 	state, err := t.Txn.GetSequence(ctx, sequence.ID)
-	return state.LastValue == first+int64(count-1)*sequence.Increment, err
+	return state.LastValue == computeLastValue(sequence, first, count), err
+}
+
+// computeLastValue returns the last of count successive values of sequence that start at first.
+func computeLastValue(sequence kv.Sequence, first int64, count int) int64 {
+	if !sequence.Cycle {
+		return first + int64(count-1)*sequence.Increment
+	}
+	state := kv.SequenceState{LastValue: first}
+	for count > 0 {
+		_, allocatedCount, next, _ := sequence.Advance(state, count) // A cyclic sequence is never exhausted.
+		if count -= allocatedCount; state.IsCalled {
+			count %= allocatedCount // If values remain, allocatedCount is the length of the cycle.
+		}
+		state = next
+	}
+	return state.LastValue
 }
 
 // keepValues reports false if another transaction has set the sequence while this one held no lock.
