@@ -19,6 +19,15 @@ A replay takes up to seven passes, skips the values of the discarded ones, and s
 **Tests.** `TestReplayRenewsValuesThatTheClientHasNotSeen`, `TestReplayStoresNoOutdatedValueWithNewerData`, `TestReplayComparesOnlyRowsThatDependOnAnOutdatedValue`,
 and test/bugs/history/replay_inserts_below_row_that_it_read.
 
+## Regressions
+
+An independent tester (a model) of this fix found these. The cases are in test/bugs/history.
+
+| Case | Cause | Fix | Go test |
+| --- | --- | --- | --- |
+| replay_renews_id_shown_by_failed_statement | The digest of a failed step had only the code, message and detail, so an ID in a notice or hint counted as unseen. | It covers the notices and every field but the position. | `TestReplayKeepsIDShownByAFailedStatement` |
+| replay_of_sequence_calls_is_quadratic | Each repeated allocation searched all recorded values for a `setval`. | The replay lists those sequences once. Its additional requests remain: 40,000 calls took 8.5 s, and their replay 23.6 s. | `TestCanRepeatValuesTakesConstantTime` |
+
 ## Open
 
 A pinned value whose row is unchanged is still repeated. If it was taken under a row lock, it can be below that of a transaction which got the lock during the replay and committed first.

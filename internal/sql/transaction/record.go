@@ -145,7 +145,7 @@ type step struct {
 	suspendedSerial portal.Serial
 	// outputStart and outputEnd delimit the step's part of the unsent output.
 	outputStart, outputEnd int
-	// digest covers the output, or the error if hasFailed is set.
+	// digest covers the output, and the error if hasFailed is set.
 	digest    uint64
 	hasFailed bool
 	stepEffects
@@ -385,13 +385,19 @@ func (e *stepEffects) addRowKey(key []byte, isWritten bool) {
 	e.storedRowDigest += digest
 }
 
-// digestOutcome covers the running action's output, or err.
-func (r *Runner) digestOutcome(err error) uint64 {
+// digestOutcome covers the running action's output and err. After a failure, DiscardAction must have reduced that output to its notices.
+// If isPlanning is set it covers only the text of err, because a replay repeats only a part of the message.
+func (r *Runner) digestOutcome(err error, isPlanning bool) uint64 {
+	outputDigest := maphash.Bytes(cache.Seed, (*r.output.Data)[r.output.GetActionStart():])
 	if err == nil {
-		return maphash.Bytes(cache.Seed, (*r.output.Data)[r.output.GetActionStart():])
+		return outputDigest
 	}
-	converted := ConvertError(err)
-	return maphash.Comparable(cache.Seed, [3]string{string(converted.Code), converted.Message, converted.Detail})
+	converted := *ConvertError(err)
+	if isPlanning {
+		return maphash.Comparable(cache.Seed, [3]string{string(converted.Code), converted.Message, converted.Detail})
+	}
+	converted.Position = 0
+	return outputDigest + maphash.Comparable(cache.Seed, converted)
 }
 
 // recordStep adds a step that has completed, or that has failed with err. wasReplayable is the state before the step,
@@ -407,7 +413,7 @@ func (r *Runner) recordStep(finished step, wasReplayable bool, err error) {
 	isReplayed := wasReplayable && r.record.isReplayable && r.reserveStep(p)
 	if isReplayed {
 		finished.binding, finished.statementTime, finished.stepEffects = p.Binding, r.environment.StatementTime, r.record.running
-		finished.digest, finished.hasFailed = r.digestOutcome(err), err != nil
+		finished.digest, finished.hasFailed = r.digestOutcome(err, false), err != nil
 		if err == nil && !p.IsExhausted {
 			finished.suspendedSerial = p.GetSerial()
 		}

@@ -54,7 +54,7 @@ func (r *Runner) replayBlock(cause error) (err error) {
 	r.rewindTo(start)
 	r.replaceStorageTransaction()
 	steps := r.record.steps[:interrupted.firstStepIndex]
-	r.record.renewal = makeValueRenewal(steps, &interrupted.sequenceChanges)
+	r.record.renewal = makeValueRenewal(r.record.steps, &interrupted)
 	err = r.replayUntilStable(steps)
 	r.record.renewal, r.record.originalValues = valueRenewal{}, nil
 	if err == nil && r.record.needsSchema {
@@ -139,7 +139,10 @@ func (r *Runner) replaySteps(steps []step) error {
 		if sqlError, isFinal := errors.AsType[*sqlstate.Error](err); err != nil && (!isFinal || !dependsOnData(sqlError)) {
 			return err
 		}
-		if original.hasFailed != (err != nil) || original.digest != r.digestOutcome(err) || original.storedRowDigest != c.running.storedRowDigest ||
+		if err != nil {
+			r.output.DiscardAction()
+		}
+		if original.hasFailed != (err != nil) || original.digest != r.digestOutcome(err, original.planning != nil) || original.storedRowDigest != c.running.storedRowDigest ||
 			renewal.renewedStepCount == 0 && original.rowDigest != c.running.rowDigest ||
 			renewal.hasOutdatedValue && original.dependencies.digest != c.running.dependencies.digest {
 			return errDiverged

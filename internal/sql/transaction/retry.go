@@ -45,7 +45,7 @@ func (r *Runner) RunMessage(action func() error) error {
 	case repeat == nil:
 		r.record.needsSchema, r.record.schemaVersion = true, r.schema.Version
 	case r.reserveForReplay(r.record.failedPlanningSize):
-		r.record.steps = append(r.record.steps, step{planning: repeat, statementTime: r.environment.StatementTime, digest: r.digestOutcome(err), hasFailed: true})
+		r.record.steps = append(r.record.steps, step{planning: repeat, statementTime: r.environment.StatementTime, digest: r.digestOutcome(err, true), hasFailed: true})
 	}
 	r.record.failedPlanning = nil
 	return err

@@ -170,8 +170,7 @@ func (t *storageTxn) keepValues(ctx context.Context, sequence kv.Sequence, first
 func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, repeated recordedValue) (bool, error) {
 	c := &t.runner.record
 	isKept, err := t.keepValues(ctx, sequence, repeated.first, repeated.allocatedCount, repeated.sequenceVersion)
-	isAssignment := func(value recordedValue) bool { return value.kind == sequenceAssignment && value.key == repeated.key }
-	isSet := slices.ContainsFunc(c.steps, func(recorded step) bool { return slices.ContainsFunc(recorded.values, isAssignment) })
+	isSet := c.renewal.isAssigned[repeated.key]
 	if err != nil || isSet || !isKept {
 		return isSet, err
 	}

@@ -29,6 +29,8 @@ type valueSource struct {
 type valueRenewal struct {
 	// allocations has the first value and the number of values that the block has taken from each sequence, by its OID.
 	allocations map[int64]sequenceChange
+	// isAssigned has the OIDs of the sequences that the block has set.
+	isAssigned map[int64]bool
 	// pinnedStepCounts has the number of initial steps in which each source is pinned.
 	pinnedStepCounts map[valueSource]int
 	pinCount         int
@@ -43,23 +45,26 @@ type valueRenewal struct {
 	hasOutdatedValue bool
 }
 
-// makeValueRenewal precedes the replay of steps. interrupted has the changes of the unit that follows them.
-func makeValueRenewal(steps []step, interrupted *sequenceChanges) valueRenewal {
-	allocations := map[int64]sequenceChange{}
+// makeValueRenewal precedes the replay of those steps that are before the unit interrupted.
+func makeValueRenewal(steps []step, interrupted *unit) valueRenewal {
+	allocations, isAssigned := map[int64]sequenceChange{}, map[int64]bool{}
 	for index := range steps {
 		for _, value := range steps[index].values {
-			if value.kind != sequenceValues {
+			if value.kind == sequenceAssignment {
+				isAssigned[value.key] = true
+			}
+			if value.kind != sequenceValues || index >= interrupted.firstStepIndex {
 				continue
 			}
 			allocation, found := allocations[value.key]
 			if !found {
-				allocation = sequenceChange{first: value.first, allocatedCount: countValues(interrupted.current, value.key)}
+				allocation = sequenceChange{first: value.first, allocatedCount: countValues(interrupted.sequenceChanges.current, value.key)}
 			}
 			allocation.allocatedCount += value.allocatedCount
 			allocations[value.key] = allocation
 		}
 	}
-	return valueRenewal{allocations: allocations, pinnedStepCounts: map[valueSource]int{}}
+	return valueRenewal{allocations: allocations, isAssigned: isAssigned, pinnedStepCounts: map[valueSource]int{}}
 }
 
 // tryRenewValue reports whether the running step is to replace an outdated value of source.
