@@ -198,3 +198,13 @@ func TestReplayKeepsReturnedIDAfterAChangedCounter(t *testing.T) {
 	app.Run("COMMIT")
 	require.Equal(t, expected, app.Run("SELECT id FROM purchase WHERE note = 'app'"))
 }
+
+func TestReplayKeepsReturnedIDAfterAScanOfAnUnchangedTable(t *testing.T) {
+	app, other := startShop(t)
+	app.Run("INSERT INTO product VALUES (2, 10, 0); INSERT INTO purchase (note) SELECT generate_series(1, 5000)")
+	app.Run("BEGIN")
+	app.Run("UPDATE product SET sold = sold + 1 WHERE id = 1")
+	app.Run("INSERT INTO purchase (note) SELECT count(*) FROM purchase RETURNING id")
+	require.Empty(t, replayAfterCommit(t, app, other, "SELECT nextval('purchase_id_seq')"))
+	require.Equal(t, "5000", app.Run("SELECT note FROM purchase WHERE id = 5001"))
+}

@@ -27,6 +27,7 @@ An independent tester (a model) of this fix found these. The cases are in test/b
 | --- | --- | --- | --- |
 | replay_renews_id_shown_by_failed_statement | The digest of a failed step had only the code, message and detail, so an ID in a notice or hint counted as unseen. | It covers the notices and every field but the position. | `TestReplayKeepsIDShownByAFailedStatement` |
 | replay_of_sequence_calls_is_quadratic | Each repeated allocation searched all recorded values for a `setval`. | The replay lists those sequences once. Its additional requests remain: 40,000 calls took 8.5 s, and their replay 23.6 s. | `TestCanRepeatValuesTakesConstantTime` |
+| replay_fails_after_scan_of_unchanged_table | The digest of a scan depended on its division into replies. | It hashes the projections as one stream, and only the final resume key. | `TestReplayKeepsReturnedIDAfterAScanOfAnUnchangedTable` |
 
 ## Open
 
@@ -35,3 +36,14 @@ test/bugs/history/replay_commits_returned_id_out_of_order shows that.
 
 **Failed attempt.** Requiring all of the block's reads before the value to be unchanged also fails a block that increments a counter and then inserts with `RETURNING id`.
 It gave `40P01` in `TestReplayKeepsReturnedIDAfterAChangedCounter`, whose cycle PostgreSQL does not have, and `40001` in `TestReplayRepeatsRandomValuesAndClockReadings`.
+
+### Deadlocks that a replay no longer resolves
+
+These regressions give `40P01`, as PostgreSQL does for the cases. A replay that has another cause can give `40001`. No fix was attempted: each needs to know which value reached
+which row or result, and a wrong guess would commit a wrong balance again.
+
+| Case in test/bugs/history | Trigger |
+| --- | --- |
+| replay_fails_after_skipped_insert | `ON CONFLICT DO NOTHING` leaves a value unused, so a later insert into another table counts as storing it. |
+| replay_pins_unseen_audit_sequence, replay_pins_unseen_clock_reading | The replay pins an unseen source that the statement with the seen ID also uses, and does so for all earlier statements. |
+| None | More than five statements need a pin, `currval` follows an audited `UPDATE`, or a statement reads the clock over 1,024 times. |

@@ -109,6 +109,8 @@ type indexReads struct {
 	// keyPrefix starts with the index ID.
 	keyPrefix                 [5]byte
 	digest, digestBeforeValue uint64
+	// packedRows covers the projections, which digest only counts.
+	packedRows maphash.Hash
 }
 
 // startStep precedes each execution of the step that follows previous.
@@ -127,6 +129,7 @@ func (c *record) getIndexReads(key []byte) *indexReads {
 	}
 	var created indexReads
 	copy(created.keyPrefix[:], key)
+	created.packedRows.SetSeed(cache.Seed)
 	c.reads = append(c.reads, created)
 	return &c.reads[len(c.reads)-1]
 }
@@ -143,14 +146,32 @@ func (c *record) recordReads(reads []kv.Read, results []kv.Result) {
 				c.getIndexReads(key).digest += maphash.Bytes(cache.Seed, pair.Value)
 			}
 		}
-		if read := &reads[index]; result.PackedCount > 0 {
+		read := &reads[index]
+		isPacked := read.Selection != nil && read.Selection.IsPacked && len(result.Pairs) == 0
+		if result.PackedCount > 0 || isPacked && (read.IsContinued || result.Resume != nil) {
 			key := read.Start
 			if read.Selection != nil && len(read.Selection.RowSpan.Start) > 0 {
 				key = read.Selection.RowSpan.Start
 			}
-			// A projection can omit the column that orders the scan, and only Resume then identifies the last row.
-			c.getIndexReads(key).digest += maphash.Bytes(cache.Seed, result.Packed) + maphash.Bytes(cache.Seed, result.Resume) + uint64(result.PackedCount)
+			c.getIndexReads(key).addPackedResult(read, result)
 		}
+	}
+}
+
+// addPackedResult gives the same digests for each division of a scan into replies.
+func (r *indexReads) addPackedResult(read *kv.Read, result kv.Result) {
+	_, _ = r.packedRows.Write(result.Packed)
+	r.digest += uint64(result.PackedCount)
+	// A projection can omit the column that orders the scan, and only the final Resume then identifies the last row.
+	if result.Resume != nil {
+		r.digest += maphash.Bytes(cache.Seed, result.Resume)
+	}
+	if read.IsContinued {
+		previousResume := read.Start
+		if read.Reverse {
+			previousResume = read.End
+		}
+		r.digest -= maphash.Bytes(cache.Seed, previousResume)
 	}
 }
 
@@ -159,7 +180,7 @@ func (c *record) recordOrderedValue(sequenceValueCount int) {
 	d := &c.running.dependencies
 	d.hasValue, d.awaitsWrite, d.unusedCount = true, true, d.unusedCount+sequenceValueCount
 	for index := range c.reads {
-		c.reads[index].digestBeforeValue = c.reads[index].digest
+		c.reads[index].digestBeforeValue = c.reads[index].digest + c.reads[index].packedRows.Sum64()
 	}
 }
 
