@@ -112,7 +112,7 @@ func beginDeferredPatches(t *testing.T, app, other *sqltest.Connection) {
 func TestDeferredPatchLocksItsRowBeforeLaterLocks(t *testing.T) {
 	for _, testCase := range []struct{ statement, expected string }{
 		{"SELECT balance FROM wallet", "55P03"},
-		{"UPDATE wallet SET balance = balance + 1 WHERE id = 1", "55P03"},
+		{"UPDATE wallet SET balance = balance + 1 WHERE id = 1 RETURNING balance", "55P03"},
 		{"SELECT pg_advisory_xact_lock(1)", "55P03"},
 		{"SELECT pg_advisory_lock(1)", "55P03"},
 		{"LOCK TABLE wallet", "55P03"},
@@ -127,6 +127,18 @@ func TestDeferredPatchLocksItsRowBeforeLaterLocks(t *testing.T) {
 		app.Run("SET LOCAL lock_timeout = 20")
 		require.Equal(t, testCase.expected, app.TryRun(testCase.statement), testCase.statement)
 	}
+}
+
+func TestDeferredPatchesCommitAfterABlindUpdateAndARead(t *testing.T) {
+	const update, commit = "UPDATE wallet SET balance = balance + 1 WHERE id = 1; ", "INSERT INTO purchase (note) SELECT balance FROM wallet RETURNING id; COMMIT"
+	app, other := startShop(t)
+	app.Run("CREATE TABLE wallet (id int PRIMARY KEY, balance int); INSERT INTO wallet VALUES (1, 0)")
+	beginDeferredPatches(t, app, other)
+	app.Run(update)
+	finishOther := startStatement(t, other, update+commit)
+	app.Run(commit)
+	require.Empty(t, finishOther())
+	require.Equal(t, "1 2", app.Run("SELECT string_agg(note, ' ' ORDER BY id) FROM purchase"))
 }
 
 func TestDeferredPatchesOfTwoRowsCommitAfterARead(t *testing.T) {

@@ -19,9 +19,11 @@ Blocks that insert first are unaffected.
 
 **Cause.** The row lock came only at `nextval`, after the block's other locks, which inverted the client's lock order.
 
-**Fix.** A block also locks its patched rows before each read, row lock, table lock and advisory lock.
+**Fix.** A block also locks its patched rows before each read, row lock, table lock and advisory lock, except in a blind update.
 
-**Cost.** Only blocks whose patch is followed by nothing but other patches and inserts that read nothing keep the shortcut. Any other suspends it for the table.
-The write locks of those inserts and patches still precede a late row lock, so a cycle through them needs a replay.
+**Failed attempt.** Without that exception an update of an absent row waited, which `TestBlindUpdatesOfAContendedRowDoNotWait` showed.
+
+**Cost.** Only blocks whose patch is followed by nothing but blind updates and inserts that read nothing keep the shortcut. Any other suspends it for the table.
+The locks of those statements still precede a late row lock. A cycle through them needs a replay, and gives `40P01` if that fails.
 
 **Tests.** `TestDeferredPatchLocksItsRowBeforeLaterLocks`, and deferred_update_deadlocks_after_read and deferred_update_deadlocks_with_advisory_lock in test/bugs/history.

@@ -136,8 +136,11 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 			return nil, err
 		}
 	}
-	if err := t.runner.lockPatchedRows(); err != nil {
-		return nil, err
+	// A blind update shows nothing of its row, so a replay can resolve a cycle through its lock.
+	if !t.isUpdatingBlindly {
+		if err := t.runner.lockPatchedRows(); err != nil {
+			return nil, err
+		}
 	}
 	if limit := t.visibleWriteLimit; limit != 0 && (options.Before == 0 || options.Before > limit) {
 		options.Before = limit
