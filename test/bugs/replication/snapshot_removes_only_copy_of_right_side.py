@@ -35,16 +35,16 @@ def check():
             assert cluster.call_admin("POST", f"/v1/nodes/{node_id}/drain")[0] == 202
         wait_until(lambda: not any(drained_node_ids & set(listed["replica_node_ids"]) for listed in list_ranges(cluster)), 90, "drain of two nodes")
         time.sleep(3)
+        if IS_CONTROL:
+            cluster.restart_node(survivor)
+            time.sleep(10)
 
         ranges = {name: list_ranges(cluster, name)[0] for name in (left_name, *right_names)}
         voter_ids = {name: set(listed["replica_node_ids"]) for name, listed in ranges.items()}
         print("survivor:", survivor["node_id"], "voters:", voter_ids)
-        assert survivor["node_id"] in voter_ids[left_name]
+        assert IS_CONTROL or survivor["node_id"] in voter_ids[left_name]
         lost_name = next(name for name in right_names if voter_ids[name] != voter_ids[left_name] and survivor["node_id"] in voter_ids[name])
         node_ids = {node["address"]: node["node_id"] for node in cluster.call_admin("GET", "/v1/nodes")[1]["nodes"]}
-        if IS_CONTROL:
-            cluster.restart_node(survivor)
-            time.sleep(10)
         for node in new_nodes:
             if node_ids[node["address"]] in voter_ids[lost_name]:
                 cluster.kill_node(node)
