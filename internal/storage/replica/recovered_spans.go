@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -41,6 +42,13 @@ func (recovery *Recovery) listRecoveredSpans(own *kv.RangeDescriptor) (recovered
 	return recovered
 }
 
+// hasMissedMerge reports whether r's range is known to have been merged away. Other nodes then hold mergedTombstone for r.rangeID,
+// and refuse every replica with that range ID.
+func (recovery *Recovery) hasMissedMerge(r *replica) bool {
+	return r.pendingTombstone == mergedTombstone ||
+		slices.ContainsFunc(recovery.RoutedDescriptors, func(routed *kv.RangeDescriptor) bool { return isMergedAway(r, routed) })
+}
+
 // divideState returns the state of each recovered range, whose descriptor is a copy of descriptor but for its ID and span.
 func (s *Store) divideState(r *replica, descriptor kv.RangeDescriptor, spans []keys.Span, recovery *Recovery) (states []rangeState, err error) {
 	start, applicationState := descriptor.Span.Start, r.applicationState
@@ -56,7 +64,8 @@ func (s *Store) divideState(r *replica, descriptor kv.RangeDescriptor, spans []k
 		state := r.rangeState
 		state.descriptor, state.merge, state.frozenBy = new(descriptor), nil, mergeID{}
 		state.descriptor.Span = span
-		if !bytes.Equal(span.Start, descriptor.Span.Start) {
+		needsNewID := !bytes.Equal(span.Start, descriptor.Span.Start) || recovery.hasMissedMerge(r)
+		if needsNewID {
 			state = makeInitialState(state.descriptor)
 			state.descriptor.RangeID = kv.RangeID(minRecoveredRangeID + s.random.Uint64N(minRecoveredRangeID))
 		}
@@ -65,7 +74,7 @@ func (s *Store) divideState(r *replica, descriptor kv.RangeDescriptor, spans []k
 		if err := errors.Join(err, splitData(span.End)); err != nil {
 			return nil, err
 		}
-		if !span.ContainsSpan(descriptor.Span) {
+		if needsNewID || !span.ContainsSpan(descriptor.Span) {
 			if state.sizeBytes, err = recovery.MeasureSpan(span); err != nil {
 				return nil, err
 			} else if state.databaseCount, err = s.countDatabases(span); err != nil {
