@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/stretchr/testify/require"
 )
 
 func TestLockingPortalSkipsRowsWrittenSinceItStarted(t *testing.T) {
@@ -114,4 +116,30 @@ func TestQueryStartIsTheStatementTimestamp(t *testing.T) {
 	client, _ := openItems(t)
 	client.exchange(makeQuery("SELECT 1 FROM pg_sleep(0.001); SELECT query_start = statement_timestamp() FROM pg_stat_activity WHERE pid = pg_backend_pid()"),
 		"T D:1 C:SELECT_1 T D:t C:SELECT_1 Z:I")
+}
+
+func TestDescribedPortalNeverReinterpretsBinaryArgument(t *testing.T) {
+	client, other := openItems(t)
+	client.exchange(makeQuery("ALTER TABLE item ALTER n TYPE int"), "C:ALTER_TABLE Z:I")
+	execute := messages{
+		&pgproto3.Bind{PreparedStatement: "s", ParameterFormatCodes: []int16{1}, Parameters: [][]byte{{0, 0, 0, 7}}},
+		&pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Flush{}, &pgproto3.Execute{}, &pgproto3.Sync{},
+	}
+	client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "UPDATE item SET n = $1 RETURNING n"}}, execute...), "1 2 T D:7 C:UPDATE_1 Z:I")
+	other.Run("ALTER TABLE item ALTER n TYPE real")
+	for range 2 {
+		client.exchange(execute, "2 E:0A000 Z:I")
+	}
+}
+
+func TestSecondDescriptionKeepsParameterTypes(t *testing.T) {
+	client, other := openItems(t)
+	client.exchange(makeQuery("ALTER TABLE item ALTER n TYPE int"), "C:ALTER_TABLE Z:I")
+	describe := messages{&pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{}}
+	client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "UPDATE item SET n = $1"}}, describe...), "1 t n Z:I")
+	other.Run("ALTER TABLE item ALTER n TYPE bigint")
+	client.exchange(append(messages{&pgproto3.Sync{}}, describe...), "Z:I")
+	description, err := client.frontend.Receive()
+	require.NoError(t, err)
+	require.Equal(t, &pgproto3.ParameterDescription{ParameterOIDs: []uint32{pgtype.Int4OID}}, description)
 }

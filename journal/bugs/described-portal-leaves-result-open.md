@@ -17,3 +17,6 @@
 **Regression,** found by another independent tester (a model). A portal that was described during an open migration fixed the old columns, and every later execution got `0A000`.
 After the first such error, a portal that is described itself now runs. Any other still fails, since its client may hold the old description. The first error remains,
 because Describe does not wait. Tests: `TestPortalCanReplaceDescriptionFromMigration`, test/bugs/clients/portal_described_during_migration_keeps_failing.
+
+**Second regression,** found by a third tester (a model). That portal also took the new parameter types, and stored a binary integer as a `real`. A portal with a binary argument now keeps failing, as in PostgreSQL.
+Tests: `TestDescribedPortalNeverReinterpretsBinaryArgument`, test/bugs/clients/described_portal_reinterprets_binary_argument.

@@ -2,10 +2,12 @@ package portal
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/compiler"
+	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -59,8 +61,10 @@ func (p *Prepared) RecordPortalDescription(parameterTypes []*types.Type, columns
 }
 
 // DetachOutdatedDescription gives p an undescribed copy of its statement if that is outdated. The client must receive the description of p.
+// That description has no parameter types, so a portal with a binary argument keeps its statement.
 func (p *Portal) DetachOutdatedDescription() {
-	if p.Prepared != nil && p.Prepared.isOutdated {
+	isBinary := func(argument compiler.Argument) bool { return argument.Format != output.FormatText }
+	if p.Prepared != nil && p.Prepared.isOutdated && !slices.ContainsFunc(p.Arguments, isBinary) {
 		p.Prepared = new(*p.Prepared)
 		p.Prepared.isDescribed, p.Prepared.isPortalDescription, p.Prepared.isOutdated = false, false, false
 	}
@@ -74,6 +78,9 @@ func (p *Prepared) RecordExecution(parameterTypes []*types.Type, columns []plan.
 		p.isDescribed, p.isExecuted = p.IsNamed, true
 	}
 }
+
+// GetParameterTypes returns the types that RecordDescription has recorded.
+func (p *Prepared) GetParameterTypes() []*types.Type { return p.parameterTypes }
 
 // FixDescription makes the description of the last execution final, if there was one.
 func (p *Prepared) FixDescription() { p.isDescribed = p.isDescribed || p.isExecuted }

@@ -149,7 +149,8 @@ func computeLastValue(sequence kv.Sequence, first int64, count int) int64 {
 	state := kv.SequenceState{LastValue: first}
 	for count > 0 {
 		_, allocatedCount, next, _ := sequence.Advance(state, count) // A cyclic sequence is never exhausted.
-		if count -= allocatedCount; state.IsCalled {
+		count -= allocatedCount
+		if state.IsCalled {
 			count %= allocatedCount // If values remain, allocatedCount is the length of the cycle.
 		}
 		state = next
