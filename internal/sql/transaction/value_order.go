@@ -180,7 +180,8 @@ func (c *record) recordOrderedValue(sequenceValueCount int) {
 	d := &c.running.dependencies
 	d.hasValue, d.awaitsWrite, d.unusedCount = true, true, d.unusedCount+sequenceValueCount
 	for index := range c.reads {
-		c.reads[index].digestBeforeValue = c.reads[index].digest + c.reads[index].packedRows.Sum64()
+		// An entry without rows must have the digest of a missing entry, which is zero.
+		c.reads[index].digestBeforeValue = c.reads[index].digest + c.reads[index].packedRows.Sum64() - maphash.Bytes(cache.Seed, nil)
 	}
 }
 
