@@ -27,3 +27,12 @@ Blocks that insert first are unaffected.
 The locks of those statements still precede a late row lock. A cycle through them needs a replay, and gives `40P01` if that fails.
 
 **Tests.** `TestDeferredPatchLocksItsRowBeforeLaterLocks`, and deferred_update_deadlocks_after_read and deferred_update_deadlocks_with_advisory_lock in test/bugs/history.
+
+## Open
+
+Another independent tester (a model) showed two effects of the late row lock. The fix stays, because a wrong balance is worse. Removing the shortcut would end both, but the manual promises that blind updates do not wait. That was not tried.
+
+| Expected failure in test/bugs/history | Effect |
+| --- | --- |
+| deferred_update_gives_40P01_for_violation | Two blocks increment the counter, write the same row, and then read. The loser gets `40P01` instead of its constraint's error. |
+| deferred_update_makes_unrelated_read_wait | The update's wait occurs in a later statement, under that statement's timeouts and despite its `NOWAIT`. |

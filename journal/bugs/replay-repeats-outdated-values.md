@@ -28,6 +28,7 @@ An independent tester (a model) of this fix found these. The cases are in test/b
 | replay_renews_id_shown_by_failed_statement | The digest of a failed step had only the code, message and detail, so an ID in a notice or hint counted as unseen. | It covers the notices and every field but the position. | `TestReplayKeepsIDShownByAFailedStatement` |
 | replay_of_sequence_calls_is_quadratic | Each repeated allocation searched all recorded values for a `setval`. | The replay lists those sequences once. Its additional requests remain: 40,000 calls took 8.5 s, and their replay 23.6 s. | `TestCanRepeatValuesTakesConstantTime` |
 | replay_fails_after_scan_of_unchanged_table | The digest of a scan depended on its division into replies. | It hashes the projections as one stream, and only the final resume key. | `TestReplayKeepsReturnedIDAfterAScanOfAnUnchangedTable` |
+| replay_fails_after_insert_where_not_exists, from another tester (a model) | An empty scan of several replies had the hash of an empty stream, and one of one reply had zero. | The digest subtracts that hash. | The case |
 
 ## Open
 
@@ -46,4 +47,5 @@ which row or result, and a wrong guess would commit a wrong balance again.
 | --- | --- |
 | replay_fails_after_skipped_insert | `ON CONFLICT DO NOTHING` leaves a value unused, so a later insert into another table counts as storing it. |
 | replay_pins_unseen_audit_sequence, replay_pins_unseen_clock_reading | The replay pins an unseen source that the statement with the seen ID also uses, and does so for all earlier statements. |
+| replay_fails_after_limited_index_scan | The insert reads thousands of unchanged rows through an index, under `LIMIT`. The cause was not traced. |
 | None | More than five statements need a pin, `currval` follows an audited `UPDATE`, or a statement reads the clock over 1,024 times. |
