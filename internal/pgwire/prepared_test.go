@@ -127,9 +127,8 @@ func TestDescribedPortalNeverReinterpretsBinaryArgument(t *testing.T) {
 	}
 	client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "UPDATE item SET n = $1 RETURNING n"}}, execute...), "1 2 T D:7 C:UPDATE_1 Z:I")
 	other.Run("ALTER TABLE item ALTER n TYPE real")
-	for range 2 {
-		client.exchange(execute, "2 E:0A000 Z:I")
-	}
+	client.exchange(execute, "2 E:0A000 Z:I")
+	client.exchange(execute, "2 T E:0A000 Z:I")
 }
 
 func TestSecondDescriptionKeepsParameterTypes(t *testing.T) {

@@ -18,5 +18,6 @@
 After the first such error, a portal that is described itself now runs. Any other still fails, since its client may hold the old description. The first error remains,
 because Describe does not wait. Tests: `TestPortalCanReplaceDescriptionFromMigration`, test/bugs/clients/portal_described_during_migration_keeps_failing.
 
-**Second regression,** found by a third tester (a model). That portal also took the new parameter types, and stored a binary integer as a `real`. A portal with a binary argument now keeps failing, as in PostgreSQL.
+**Second regression,** found by a third tester (a model). That portal also took the new parameter types, and stored a binary integer as a `real`. It now keeps the old types, and fails as in PostgreSQL.
+A first version refused every such portal with a binary argument, which a fourth tester (a model) showed in described_portal_with_binary_argument_keeps_failing.
 Tests: `TestDescribedPortalNeverReinterpretsBinaryArgument`, test/bugs/clients/described_portal_reinterprets_binary_argument.

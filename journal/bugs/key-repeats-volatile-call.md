@@ -24,8 +24,10 @@ The planner now records the unread columns of a subquery, view or `UNION ALL` in
 `EXISTS` subquery, or of the `FROM` clause of a write counts as read. Tests: `TestSQL/query/unused_window_keys`, test/bugs/sql/unused_window_shares_volatile_calls.
 
 The case counted calls with a permanent sequence, and failed in about one run of ten because a busy sequence can have gaps. It now uses a temporary one, and still fails without the fix.
-A third tester (a model) showed that a whole-row reference did not count as a read. It does now (test/bugs/sql/whole_row_reference_repeats_window_key).
 
 ## Open
 
-A window key that repeats a set-returning call with a volatile argument runs again, and multiplies the rows. The third tester found this, and no fix was tried. Its expected failure is test/bugs/sql/window_set_function_multiplies_rows.
+A window key that repeats a set-returning call with a volatile argument runs again, and multiplies the rows. A third tester (a model) found this, and no fix was tried. Its expected failure is test/bugs/sql/window_set_function_multiplies_rows.
+
+A window that only a whole-row reference reads counts as unused, so its volatile key runs again, as on b8828e1 (expected failure whole_row_reference_repeats_window_key).
+Counting each such reference as a read was tried and undone: an unread one then merged independent calls (unread_whole_row_merges_volatile_calls).

@@ -176,15 +176,12 @@ func (q *queryPlanner) recordUnusedColumns() {
 	}
 }
 
-// collectSourceReads returns the registers that the join conditions, lateral references and whole-row references of source read.
-func collectSourceReads(source *plan.Source) (reads plan.ColumnSet) {
-	for _, computed := range source.Computed {
-		reads.AddSet(computed.Expr.CollectColumns())
-	}
+// collectSourceReads returns the registers that the join conditions and lateral references of source read.
+func collectSourceReads(source *plan.Source) plan.ColumnSet {
 	if source.Kind != plan.SourceJoin {
-		return reads.Union(source.CollectOuterColumns())
+		return source.CollectOuterColumns()
 	}
-	return reads.Union(source.Condition.CollectColumns()).Union(collectSourceReads(source.Left)).Union(collectSourceReads(source.Right))
+	return source.Condition.CollectColumns().Union(collectSourceReads(source.Left)).Union(collectSourceReads(source.Right))
 }
 
 // listSetFunctionTargets returns the pending targets without their conversions, or nil if no set-returning call is pending.

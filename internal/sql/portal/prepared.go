@@ -2,12 +2,10 @@ package portal
 
 import (
 	"hash/maphash"
-	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/compiler"
-	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -45,12 +43,17 @@ type Prepared struct {
 	// isPortalDescription is set if RecordPortalDescription has set columnsHash. isOutdated is set once CheckColumns has rejected
 	// that hash. From then on, only a portal with its own description can run.
 	isPortalDescription, isOutdated bool
+	// isDetached marks the copy of DetachOutdatedDescription. It keeps parameterTypes, which a portal's description does not show.
+	isDetached bool
 }
 
 // RecordDescription notes the first description that was verified against the latest catalog.
 func (p *Prepared) RecordDescription(parameterTypes []*types.Type, columns []plan.Column) {
 	if !p.isDescribed {
-		p.isDescribed, p.parameterTypes, p.columnsHash = true, parameterTypes, hashColumns(columns)
+		p.isDescribed, p.columnsHash = true, hashColumns(columns)
+		if !p.isDetached {
+			p.parameterTypes = parameterTypes
+		}
 	}
 }
 
@@ -61,12 +64,10 @@ func (p *Prepared) RecordPortalDescription(parameterTypes []*types.Type, columns
 }
 
 // DetachOutdatedDescription gives p an undescribed copy of its statement if that is outdated. The client must receive the description of p.
-// That description has no parameter types, so a portal with a binary argument keeps its statement.
 func (p *Portal) DetachOutdatedDescription() {
-	isBinary := func(argument compiler.Argument) bool { return argument.Format != output.FormatText }
-	if p.Prepared != nil && p.Prepared.isOutdated && !slices.ContainsFunc(p.Arguments, isBinary) {
+	if p.Prepared != nil && p.Prepared.isOutdated {
 		p.Prepared = new(*p.Prepared)
-		p.Prepared.isDescribed, p.Prepared.isPortalDescription, p.Prepared.isOutdated = false, false, false
+		p.Prepared.isDescribed, p.Prepared.isPortalDescription, p.Prepared.isOutdated, p.Prepared.isDetached = false, false, false, true
 	}
 }
 
