@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
-	"github.com/jackc/pgx/v5/pgtype"
-	"github.com/stretchr/testify/require"
 )
 
 func TestLockingPortalSkipsRowsWrittenSinceItStarted(t *testing.T) {
@@ -129,16 +127,4 @@ func TestDescribedPortalNeverReinterpretsBinaryArgument(t *testing.T) {
 	other.Run("ALTER TABLE item ALTER n TYPE real")
 	client.exchange(execute, "2 E:0A000 Z:I")
 	client.exchange(execute, "2 T E:0A000 Z:I")
-}
-
-func TestSecondDescriptionKeepsParameterTypes(t *testing.T) {
-	client, other := openItems(t)
-	client.exchange(makeQuery("ALTER TABLE item ALTER n TYPE int"), "C:ALTER_TABLE Z:I")
-	describe := messages{&pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{}}
-	client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "UPDATE item SET n = $1"}}, describe...), "1 t n Z:I")
-	other.Run("ALTER TABLE item ALTER n TYPE bigint")
-	client.exchange(append(messages{&pgproto3.Sync{}}, describe...), "Z:I")
-	description, err := client.frontend.Receive()
-	require.NoError(t, err)
-	require.Equal(t, &pgproto3.ParameterDescription{ParameterOIDs: []uint32{pgtype.Int4OID}}, description)
 }

@@ -21,3 +21,6 @@ because Describe does not wait. Tests: `TestPortalCanReplaceDescriptionFromMigra
 **Second regression,** found by a third tester (a model). That portal also took the new parameter types, and stored a binary integer as a `real`. It now keeps the old types, and fails as in PostgreSQL.
 A first version refused every such portal with a binary argument, which a fourth tester (a model) showed in described_portal_with_binary_argument_keeps_failing.
 Tests: `TestDescribedPortalNeverReinterpretsBinaryArgument`, test/bugs/clients/described_portal_reinterprets_binary_argument.
+
+**Open,** from a fifth tester (a model). The kept types can date from an open migration, and a binary argument of the new type then keeps getting `22P03`. No fix was tried.
+The expected failure is described_portal_keeps_type_from_before_migration.

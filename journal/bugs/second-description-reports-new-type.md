@@ -6,6 +6,7 @@
 
 **Cause.** `DescribePrepared` returned the newly inferred types, while an execution used the recorded ones.
 
-**Fix.** It returns the recorded types, as PostgreSQL does.
+**Open.** Returning the recorded types was tried and undone. Another tester (a model) showed that they can date from an open migration, so that a client sent a date for a timestamp.
+A fix needs a Describe that waits for the migration.
 
-**Tests.** `TestSecondDescriptionKeepsParameterTypes`, test/bugs/clients/second_description_reports_unusable_type.
+**Tests.** In test/bugs/clients: description_after_migration_reports_old_type, and the expected failure second_description_reports_unusable_type.

@@ -164,7 +164,7 @@ func (e *Executor) DescribePrepared(name string) (parameterTypes []*types.Type, 
 		return nil, result, err
 	}
 	described.RecordDescription(parameterTypes, result.Columns)
-	return described.GetParameterTypes(), result, nil
+	return parameterTypes, result, nil
 }
 
 // checkDescription verifies the catalog under which source has been described.

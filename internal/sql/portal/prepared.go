@@ -80,9 +80,6 @@ func (p *Prepared) RecordExecution(parameterTypes []*types.Type, columns []plan.
 	}
 }
 
-// GetParameterTypes returns the types that RecordDescription has recorded.
-func (p *Prepared) GetParameterTypes() []*types.Type { return p.parameterTypes }
-
 // FixDescription makes the description of the last execution final, if there was one.
 func (p *Prepared) FixDescription() { p.isDescribed = p.isDescribed || p.isExecuted }
 
