@@ -31,6 +31,7 @@ go test -c -o package.test ./internal/kvclient && cd internal/kvclient
 | The setup of `TestRangeSplitsWhileItsLeaderCannotReachTheSystemRange` chose its node and range while placement still moved replicas | It waits until each range is within one group, and splits four times whichever range the node then has. With one split, a reviewer (a model) saw it miss the bug in 8 of 20 runs. |
 | A paced image in `TestBaseImagesBoundTheReplay` multiplies the delay that parallel tests cause, and timed out once under the race detector | It runs alone, with the same assertions and timeout. That lowers its load; the cause is inferred. |
 | The watchdog took the start of the in-process cluster for the heap growth of a test's first statement, and gave `53200` | A node with a memory limit collects garbage first. `TestWhatOneSessionRetainsIsCharged` failed 8 of 480 runs under the race detector before, and 0 of 960 after. |
+| `beginDeferredPatches` probed with a `lock_timeout` of 1 ms, which a replay of its block repeated and exceeded | The probe is a block of its own |
 | pgx starts a background read after a write of 15 ms, and keeps it after `Hijack` | `SyncConn` first. Five of eight stalled loops hung within 50 s before, and none after. |
 
 The last one looked like a lost wake-up in the server. A goroutine dump showed the server idle, with its response sent.

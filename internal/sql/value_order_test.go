@@ -101,8 +101,12 @@ func beginDeferredPatches(t *testing.T, app, other *sqltest.Connection) {
 	for attemptCount := 0; ; attemptCount++ {
 		require.Less(t, attemptCount, 200)
 		app.Run("BEGIN; " + increment)
-		if other.TryRun("BEGIN; SET LOCAL lock_timeout = 1; "+increment+"; SET LOCAL lock_timeout = 0") == "" {
-			return
+		if other.TryRun("BEGIN; SET LOCAL lock_timeout = 1; "+increment) == "" {
+			// A replay repeats SET LOCAL, so the block must not keep the probe's lock_timeout.
+			other.Run("ROLLBACK")
+			if other.TryRun("BEGIN; SET LOCAL lock_timeout = '10s'; "+increment+"; SET LOCAL lock_timeout = 0") == "" {
+				return
+			}
 		}
 		app.Run("ROLLBACK")
 		other.Run("ROLLBACK")
