@@ -26,8 +26,8 @@ The review covered every removed line of a test, and every script of test/bugs t
 | --- | --- | --- |
 | `TestWorkThatIsNeverRefusedIsDelayedInDebt` | It passed without its fix: its empty queries were refused, and a refusal has a delay too. | It sends `Sync`, `BEGIN` and `ROLLBACK`, and allows no error. |
 | `TestWatermarksRejectSnapshotsBelowForgottenEpochs` | Nothing covered the leader's call. | `TestCommandsForgetOnlyExpiredEpochs` does. |
-| transactions-leads/sequence_change_survives_rollback | A `setval` replaced 100 calls of `nextval`, so no values were reserved. | `TestRolledBackAlterationLeavesBusySequenceUnchanged` has the original steps, where no leader changes. |
-| containment-leads/huge_writers_starve_neighbor | 10 updates in place of 15 | Restored. |
+| transactions/sequence_change_survives_rollback | A `setval` replaced 100 calls of `nextval`, so no values were reserved. | `TestRolledBackAlterationLeavesBusySequenceUnchanged` has the original steps, where no leader changes. |
+| containment/huge_writers_starve_neighbor | 10 updates in place of 15 | Restored. |
 | operations/unavailable_isolated_database_has_no_alert | It did not require a constant checksum, as the alert does. | It evaluates every clause, over 4 s. |
 | replication/accepted_old_disks_* | They accept a refusal that every node logs. | Kept. A disk that a witness knows to be old [must not vote](../docs/replication.md#old-disks), and serving from it would return a deleted database. A silent outage still fails them. `TestOldDiskServesOnlyWhatIsRecoveredFromIt` covers the way out. |
 | `TestUnreachableStoreStopsNoCommit` | An unchanged database's snapshot no longer succeeds in an outage. | Kept. That acknowledgment could name a store that lacks it. |
@@ -40,14 +40,14 @@ Another model, which had written none of these changes, judged each by its promi
 
 | Test | Finding | Outcome |
 | --- | --- | --- |
-| backup-leads/large_commit_holds_back_backup, bulk_updates_exceed_backup_lag and long_validation_holds_back_backup | They measure between acknowledgments in place of send times, and omit the wait of the first lost row. | Kept. The promise covers acknowledged commits, and the result is never below the time from the first lost acknowledgment to the last. Limits and workloads are the same, and the finders' scripts passed 2 of 2 runs each. Neither form measures up to the loss of the cluster, so neither shows that every commit reaches the store in 10 s; backup/commit_behind_slow_upload_is_late does, and still fails. |
+| backup/large_commit_holds_back_backup, bulk_updates_exceed_backup_lag and long_validation_holds_back_backup | They measure between acknowledgments in place of send times, and omit the wait of the first lost row. | Kept. The promise covers acknowledged commits, and the result is never below the time from the first lost acknowledgment to the last. Limits and workloads are the same, and the finders' scripts passed 2 of 2 runs each. Neither form measures up to the loss of the cluster, so neither shows that every commit reaches the store in 10 s; backup/commit_behind_slow_upload_is_late does, and still fails. |
 | `TestRecoveryUsesOnlyTheChainOfTheLastUpgrade`, `TestDeletedNameCoversADatabaseThatARecoveryHasLost` | They pass a tombstone's time in place of setting its modification time. | Kept. Times and expected results are the same, and the second also requires that a repetition or a copy changes nothing. `TestTombstoneCoversOnlyItsOwnCopy` still covers modification times. |
 | `TestIDsIncreaseWhenTheClockStandsOrStepsBack` | Its replacement, `TestTransactionIDsAreUniqueWhateverTheClocksShow`, has both clock faults, but did not require an ID of at least its time. | That assertion is restored. |
 | `TestBlockTakesLocksAfterItsClassHasIdled`, formerly `TestClassThatNeverWritesTakesLocksUntilItIdles` | It requires `Granted` in place of `Declined`, as its fix does, and that the new lock delays a writer. It no longer required an empty table once the idle reader had lost its locks and the writer had committed. | That assertion is restored. |
 | `TestOldDiskServesOnlyWhatIsRecoveredFromIt` | It requires that the node reports no disk version before the recovery, and no longer after it. | Kept. The old assertion fails, because a recovered disk reports a version with its recovery epoch. `TestRollbackAfterARecoveryIsExposed` requires that witnesses still expose an old disk. The test also gained the refusal, the suspension and three restarts. |
 | `TestSessionThatReleasedItsCatalogSeesTheLatest` | Its view has 256 KiB in place of 100 KB. | Kept. A session releases only a catalog above that size, and the assertions are the same. |
 | `TestCommitsWaitWhileTheBackupIsBehind` | Its outage case blocks the uploader's requests. | Kept. The backlog now outlasts the round, and the expected waits are the same. |
-| backup-leads/large_commit_holds_back_backup | It left expected-failures for slow-cases, so CI does not run it. Nor does CI run the new backup/neighbor_uploads_exceed_backup_lag. | Kept. Their verdicts depend on the machine's speed. CI runs internal/backup/lag_test.go. |
+| backup/large_commit_holds_back_backup | It left expected-failures for slow-cases, so CI does not run it. Nor does CI run the new backup/neighbor_uploads_exceed_backup_lag. | Kept. Their verdicts depend on the machine's speed. CI runs internal/backup/lag_test.go. |
 
 No other test has lost an assertion or gained a wider limit since `4104b03`.
 

@@ -11,4 +11,4 @@ live, the later start wins. A wrong clock can only delay a rebuild by gossip's f
 **Cost.** A node whose address another takes while it restarts is always rebuilt at once.
 
 **Tests.** `TestLatestStartAtAnAddressReplacesTheOthersWhateverTheirIDs`, `TestViewFollowsRestartsAndReplacements`;
-test/bugs/replication/address_of_dead_node, test/bugs/replication-leads/temporary_empty_directory.
+test/bugs/replication/address_of_dead_node, test/bugs/replication/temporary_empty_directory.

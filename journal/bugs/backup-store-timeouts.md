@@ -13,4 +13,4 @@ most 256 goroutines, and waits 30 s for each. Halving the batch after a timeout 
 
 **Tests.** `TestUnansweredUploadIsRepeated`, `TestStalledResponseIsContinued`, `TestSilentStoreFailsTheReplayOfALargeExtent`, `TestSlowTransferOutlastsTheProgressTimeout`, `TestSharedObjectMayTakeAsLongAsItsJobs` and
 `TestSilentDirectoryObeysTheContext`. In test/bugs: backup/stalled_upload_stops_backup, backup/silent_store_hangs_restore, backup/silent_directory_hangs_requests,
-backup/unreachable_directory_stops_start, backup-leads/slow_link_never_uploads_shared_object and backup-leads/slow_link_fails_fleet_restore.
+backup/unreachable_directory_stops_start, backup/slow_link_never_uploads_shared_object and backup/slow_link_fails_fleet_restore.

@@ -14,4 +14,4 @@ Marking every such wait was tried first, and would have ended the session of a c
 
 **Tests.** `TestUnreadResultEndsWithoutAnotherMessage`, `TestStalledCopyCountsAsIdle`,
  test/bugs/clients/corrupt_row_after_send_timeout and stalled_reader_blocks_writer,
-test/bugs/containment-leads/unread_result_never_times_out.
+test/bugs/containment/unread_result_never_times_out.

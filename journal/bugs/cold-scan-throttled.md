@@ -6,4 +6,4 @@
 
 **Fix.** In a leadership's first minute, such fills are free, up to 40,000 RU per database and range. They still count as load for placement and scheduling.
 
-**Tests.** test/bugs/containment-leads/cold_scan_throttled.
+**Tests.** test/bugs/containment/cold_scan_throttled.

@@ -9,4 +9,4 @@ read-only batch could write.
 
 **Cost.** A batch of several transactions is refused, before any of them commits.
 
-**Tests.** `TestBatchIsTransactionBlock`, test/bugs/transactions-leads/http_batch_commits_in_part.
+**Tests.** `TestBatchIsTransactionBlock`, test/bugs/transactions/http_batch_commits_in_part.

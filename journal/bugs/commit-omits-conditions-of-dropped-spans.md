@@ -23,4 +23,4 @@ request per index.
 **Tests.** `TestCommitVerifiesConditionsInDroppedSpans`, `TestRolledBackBulkLoadRemainsARead`, the script `conditions_and_proposals`, and
 test/bugs/transactions/migration_script_loses_committed_row, bulk_insert_and_rewrite_lose_committed_row, bulk_insert_misses_duplicate_until_commit,
 test/bugs/history/split_bulk_insert_misses_committed_duplicate and
-test/bugs/transactions-leads/rewrite_after_lock_loss_loses_row.
+test/bugs/transactions/rewrite_after_lock_loss_loses_row.

@@ -27,10 +27,10 @@ measure from acknowledgments, which is the same where nothing waits. On b8828e1,
 **Cost.** The writers of such a database stall until the upload ends, for at most 2 minutes. Reads continue. Behind 30 MB on a link of 1 MB/s they waited 25 s, and 55 s in three of nine runs. In the one that was examined, the leadership had moved, and two nodes uploaded the commit over the same link.
 `statement_timeout` and a cancel request ended that wait after 1.0 s with `57014` and no effect, for a single statement, a hot row, a staged commit, DDL and `COMMIT`. A bulk load of huge commits runs no faster than its backup.
 
-**Tests.** internal/backup/lag_test.go. In test/bugs/backup-leads: long_validation_holds_back_backup, large_commit_holds_back_backup and bulk_updates_exceed_backup_lag.
+**Tests.** internal/backup/lag_test.go. In test/bugs/backup: long_validation_holds_back_backup, large_commit_holds_back_backup and bulk_updates_exceed_backup_lag.
 
 **Later.** These waits bound the commits that a lost cluster lacks, but [not their age](slow-link-delays-acknowledged-commits.md).
 
-**Open.** At 62192f4, on an overloaded machine, test/bugs/backup-leads/bulk_updates_exceed_backup_lag failed: a restore lacked 13 s of commits. Two runs with
+**Open.** At 62192f4, on an overloaded machine, test/bugs/backup/bulk_updates_exceed_backup_lag failed: a restore lacked 13 s of commits. Two runs with
 load averages of 59 and 119 on 32 cores did not repeat that, and lacked at most 8.9 s. By reading, the wait precedes a commit, so one that starts at a lag of 8.4 s and needs seconds of a starved processor is acknowledged beyond 10 s.
 No earlier wait bounds that time. A wait after every commit does, and [was tried](slow-link-delays-acknowledged-commits.md#open).

@@ -6,4 +6,4 @@
 
 **Fix.** The scheduler grants nothing until `Open` has succeeded. There is no cost.
 
-**Tests.** `TestNoCompactionIsGrantedDuringOpen`, test/bugs/replication-leads/full_disk_start_panics.
+**Tests.** `TestNoCompactionIsGrantedDuringOpen`, test/bugs/replication/full_disk_start_panics.

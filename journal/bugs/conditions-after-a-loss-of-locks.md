@@ -18,4 +18,4 @@ Validating required keys at the commit was rejected, because it misses the undon
 
 **Tests.** `TestLostLocksVerifyAKeyThatIsNewerThanTheSnapshot`, `TestLostInsertSatisfiesNoCondition` in the simulation, the script
 `conditions_and_proposals`, test/bugs/transactions/orphan_after_lock_loss and orphan_of_parent_newer_than_snapshot, and
-test/bugs/transactions-leads/orphan_of_proposed_parent.
+test/bugs/transactions/orphan_of_proposed_parent.

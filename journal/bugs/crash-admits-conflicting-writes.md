@@ -28,4 +28,4 @@ to the list, and a marker outlives the default idle timeout of a block (`TestLar
 
 **Cost.** After a crash, writes to a database that has had a writing block in the last 5 minutes resume 350 ms later. Such a block keeps a second list of its locks, which it rebuilds after a rollback. Its statements add to that, and the first one after a quiet period waits for one more commit.
 
-**Tests.** `TestIdleBlockRecoversItsLocksBeforeAConflictingWrite` in the simulation, and test/bugs/transactions-leads/knex_commit_error_loses_write.
+**Tests.** `TestIdleBlockRecoversItsLocksBeforeAConflictingWrite` in the simulation, and test/bugs/transactions/knex_commit_error_loses_write.

@@ -27,5 +27,5 @@ failure tore. Refusing it would keep every node with a torn write out of its maj
 
 **Tests.** `TestMissingOldestSegmentIsReported`, `TestCheckpointSurvivesAPowerFailure`, `TestMissingManifestMarkerIsRefused`,
 `TestDamageBeforeTheLastManifestRecordIsRefused`, `TestEngineWithoutItsReplicaRefusesToStart`, `TestLogWithoutAnEngineIsRefused`;
-test/bugs/replication/{missing_oldest_log_segment,damaged_manifest}, test/bugs/replication-leads/{missing_manifest_marker,damaged_last_frame}.
+test/bugs/replication/{missing_oldest_log_segment,damaged_manifest}, test/bugs/replication/{missing_manifest_marker,damaged_last_frame}.
 The sync of the data directory has no test.

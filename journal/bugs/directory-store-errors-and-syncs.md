@@ -10,4 +10,4 @@ did not sync the parents of a directory that another writer had just created.
 
 **Cost.** Up to four more syncs per object, of directories that are usually clean.
 
-**Tests.** `TestUnreadableDirectoryFailsARecovery`, test/bugs/backup/unreadable_directory_is_empty, test/bugs/backup-leads/unsynced_tombstone_confirms_deletion.
+**Tests.** `TestUnreadableDirectoryFailsARecovery`, test/bugs/backup/unreadable_directory_is_empty, test/bugs/backup/unsynced_tombstone_confirms_deletion.

@@ -13,4 +13,4 @@ Executing the statement again under a new timer was rejected, since beside frequ
 
 **Cost.** One request for each such error. An outdated routine can time out once per query node.
 
-**Tests.** `TestErrorComesFromTheCurrentSchema`, test/bugs/transactions-leads/raised_error_keeps_stale_schema and raised_error_shows_lost_write.
+**Tests.** `TestErrorComesFromTheCurrentSchema`, test/bugs/transactions/raised_error_keeps_stale_schema and raised_error_shows_lost_write.

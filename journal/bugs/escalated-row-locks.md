@@ -13,4 +13,4 @@ now repeats if any index has changed since its snapshot, because later reads the
 
 **Cost.** A node's locks can take about 120 MiB in place of 64 MiB. A writer of a row that the bulk update did not touch waits until that block ends, where it used to fail.
 
-**Tests.** test/bugs/transactions-leads/neighbor_locks_hide_free_rows and test/bugs/transactions/wait_for_bulk_update_ends_with_55P03.
+**Tests.** test/bugs/transactions/neighbor_locks_hide_free_rows and test/bugs/transactions/wait_for_bulk_update_ends_with_55P03.

@@ -7,7 +7,7 @@
 showed about twelve copies of a command of 28 MB, so one is too much for 512 MiB. Every leader proposed them back to back, and a refused request was sent again at once.
 
 **Fix.** A node refuses a write whose old and new values exceed 1/24 of its memory, with `53200`. That cannot happen from 1 GiB on, and never to a deletion. Commands from 8 MiB
-take turns, at 1/72 of the node's memory per second and at most 32 MiB/s, in a queue of databases. Barring only the last writer let two heavy ones starve a third (test/bugs/containment-leads/huge_writers_starve_neighbor). A refused request waits 50 ms per MB before it is sent again.
+take turns, at 1/72 of the node's memory per second and at most 32 MiB/s, in a queue of databases. Barring only the last writer let two heavy ones starve a third (test/bugs/containment/huge_writers_starve_neighbor). A refused request waits 50 ms per MB before it is sent again.
 
 | Change, in single runs on a busy machine | Neighbors' p90 and p99 in ms | Peak MiB of 512 |
 | --- | --- | --- |
@@ -43,9 +43,9 @@ A third attempt removed one suspect at a time, in builds that are not correct pr
 Only the command's size matters. A command that held the row once, for both the data and the change log, might gain up to a factor of four. It would change the log's format and still exceed 100 ms, so it was not built.
 
 **Cost.** A node of 1 GiB leads about one insert of 14 MB per second, or half as many updates. A statement waits for its turn until its own timeout. A limit of 10 s failed 6 of 24 concurrent deletions
-on an idle cluster, as a tester (a model) showed with test/bugs/containment-leads/huge_row_deletes_time_out.
+on an idle cluster, as a tester (a model) showed with test/bugs/containment/huge_row_deletes_time_out.
 
-**Tests.** `TestDatabasesTakeTurnsAtHugeWrites`, `TestSmallNodeRefusesToReplaceHugeRowButDeletesIt`, test/bugs/containment-leads/storage_node_memory.
-test/bugs/containment-leads/large_rows_delay_neighbor shows what remains.
+**Tests.** `TestDatabasesTakeTurnsAtHugeWrites`, `TestSmallNodeRefusesToReplaceHugeRowButDeletesIt`, test/bugs/containment/storage_node_memory.
+test/bugs/containment/large_rows_delay_neighbor shows what remains.
 
-**Open.** At 62192f4, on an overloaded machine, test/bugs/containment-leads/storage_node_memory saw 514 MiB with `--memory 512MiB` in its one run. The cause was not examined.
+**Open.** At 62192f4, on an overloaded machine, test/bugs/containment/storage_node_memory saw 514 MiB with `--memory 512MiB` in its one run. The cause was not examined.

@@ -14,4 +14,4 @@ have fixed only the last symptom. A statement that writes now always reaches hom
 **Cost.** One round trip for each such insert of a block, such as the history row of TPC-B.
 
 **Tests.** `TestInsertIntoAnUnreadTableIsLockedByItsStatement`, which replaces the test of the shortcut, `TestWriteWithoutALockRequestNoticesADeletedDatabase`,
-and test/bugs/transactions-leads/deferred_insert_succeeds_after_deletion and commit_wait_ignores_lock_timeout.
+and test/bugs/transactions/deferred_insert_succeeds_after_deletion and commit_wait_ignores_lock_timeout.

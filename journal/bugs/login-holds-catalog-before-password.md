@@ -13,5 +13,5 @@ once per query node, and it is charged. A small catalog is no longer decoded bef
 
 **Cost.** The first login to a database with a larger catalog takes one more round trip on each query node. Early decoding had shown no gain.
 
-**Tests.** In test/bugs: containment/login_catalog_memory, containment-leads/login_replies_storage_memory and
-containment-leads/logins_delay_neighbors. `TestLargeCatalogIsReadOnlyAfterThePassword`.
+**Tests.** In test/bugs: containment/login_catalog_memory, containment/login_replies_storage_memory and
+containment/logins_delay_neighbors. `TestLargeCatalogIsReadOnlyAfterThePassword`.

@@ -18,4 +18,4 @@ Shares that shrink as the account fills were rejected on paper: five holders wou
 **Cost.** A session within its database's limit can be closed, but only on a full node.
 
 **Tests.** `TestLargestHolderYieldsMemoryToNeighbor`, `TestOnlyLightTenantsOverdrawTheNode`, `TestHeapGrowthIsNotBlamedOnLongStatementBesideOthers`,
-test/bugs/containment-leads/neighbor_refused_for_memory, reclaim_closes_small_holder and watchdog_ends_wrong_statement.
+test/bugs/containment/neighbor_refused_for_memory, reclaim_closes_small_holder and watchdog_ends_wrong_statement.

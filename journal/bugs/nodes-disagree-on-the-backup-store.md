@@ -22,6 +22,6 @@ An identity in the system range was rejected: it cannot tell a deliberate change
 **Cost.** Two requests per node every 4 s while idle, a [synced write of a file](uploads-flush-the-engine.md) per upload, and one more request per shared object and tombstone. A silent link takes 10 s to detect, which adds to the lag.
 
 **Tests.** internal/backup/store_identity_test.go and `TestNodeWithoutTheBackupStoreLosesOnlyItsLeaderships`. In test/bugs: backup/emptied_store_misses_idle_databases,
-backup-leads/unmounted_directory_loses_snapshot and backup-leads/one_node_without_store_stops_backup.
+backup/unmounted_directory_loses_snapshot and backup/one_node_without_store_stops_backup.
 
 Two cases remained: [a mount point that all nodes see](mount-point-hides-snapshots.md), and [a copy that lacks an earlier object](store-copy-lacks-an-earlier-object.md).

@@ -10,4 +10,4 @@ import numbered its snapshots from 1.
 format 2, which have none, the newest counts, since no attempt follows a successful one.
 
 **Tests.** `TestChangesReachTheStoreOnlyWithTheirBaseImage`, `TestInterruptedImportLeavesSnapshotsUnchanged`, test/bugs/backup/crash_between_objects_fails_restore,
-test/bugs/backup-leads/interrupted_restore_swaps_snapshot.
+test/bugs/backup/interrupted_restore_swaps_snapshot.

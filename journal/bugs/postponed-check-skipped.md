@@ -11,7 +11,7 @@ pipeline one round trip per write.
 
 **Cost.** One request when a pipeline of writes fails, and at most one before `setval`.
 
-**Tests.** `TestViolationPrecedesEveryLaterError`, test/bugs/transactions-leads/statements_run_after_failed_insert.
+**Tests.** `TestViolationPrecedesEveryLaterError`, test/bugs/transactions/statements_run_after_failed_insert.
 
 **A later find.** An independent tester (a model) of clients' histories saw `INSERT; SELECT` complete the `INSERT` and fail the `SELECT` with `23505`. Another client had deleted the duplicate between the postponed
 check and the verification of its error, which therefore passed and skipped the restart. A violation from a postponed check now always restarts the unit (`TestViolationThatEndsFailsNoLaterStatement`).

@@ -8,4 +8,4 @@
 
 **Cost.** That replica may be slow.
 
-**Tests.** `TestDegradedNodeReplacesADeadOneAsTheLastResort`, test/bugs/replication-leads/quarantine_blocks_repair.
+**Tests.** `TestDegradedNodeReplacesADeadOneAsTheLastResort`, test/bugs/replication/quarantine_blocks_repair.

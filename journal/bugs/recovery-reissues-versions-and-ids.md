@@ -36,6 +36,6 @@ a copy, was recovered and then never led; that is now refused with the next step
 
 **Cost.** One base image per database of a recovered range, and a gap in its history since its last upload. The node protocol changes.
 
-**Tests.** In test/bugs: operations/recover_reuses_range_ids, replication-leads/recover_reuses_node_id, operations/fleet_restore_after_recover,
+**Tests.** In test/bugs: operations/recover_reuses_range_ids, replication/recover_reuses_node_id, operations/fleet_restore_after_recover,
 backup/range_recover_mixes_histories, operations/recover_leaves_schema_cache_ahead, operations/recover_leaves_version_ahead and
 replication/writes_fail_after_range_recovery, and the three cases replication/recovery_*. `TestChainContinuesAcrossAJumpOfTheVersionClock`, `TestMarkedGapStartsANewChain`.

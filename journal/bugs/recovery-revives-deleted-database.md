@@ -19,5 +19,5 @@ that the range's databases were uploaded to.
 
 **Cost.** One request to the store per database of the range.
 
-**Tests.** test/bugs/backup-leads/range_recover_revives_deleted_database, test/bugs/replication/recovery_with_unmounted_store_revives_database and
+**Tests.** test/bugs/backup/range_recover_revives_deleted_database, test/bugs/replication/recovery_with_unmounted_store_revives_database and
 test/bugs/operations/recover_revives_database_of_unapplied_entry.

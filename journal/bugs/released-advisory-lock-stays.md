@@ -14,4 +14,4 @@ because a retry needs it without an interruption. Every record is now listed as 
 **Cost.** Each release within a statement is a commit of its own.
 
 **Tests.** `TestAdvisoryLockIsFreeOnceItsStatementReleasesIt`, test/bugs/transactions/advisory_unlock_delayed_until_statement_end and replay_hides_advisory_deadlock, and
-test/bugs/containment-leads/advisory_lock_at_storage_budget.
+test/bugs/containment/advisory_lock_at_storage_budget.

@@ -14,4 +14,4 @@ race, and needs a store.
 **Cost.** One key per deletion, for good. The first `DELETE` of an unknown name writes to the store, and gets 503 in an outage.
 
 **Tests.** `TestDeletionDuringARecoveryIsFinal`, `TestDeletionOfAMissingNameOutlastsItsCluster`. In test/bugs: backup/repeated_restore_revives_deleted_database,
-backup/other_store_revives_deleted_database and backup-leads/empty_cluster_confirms_deletion.
+backup/other_store_revives_deleted_database and backup/empty_cluster_confirms_deletion.

@@ -17,5 +17,5 @@ fragments, catalogs, printed expressions, domain checks and regular expressions.
 **Cost.** None measured. A call has one catalog lookup, as before.
 
 **Tests.** test/bugs/sql/stale-routine-cache, test/bugs/sql/stale-routine-other-database,
-test/bugs/transactions-leads/stale_temporary_function, `TestSQL/plpgsql/schema_changes`, `TestDeferredTriggerReceivesAlteredRow`
+test/bugs/transactions/stale_temporary_function, `TestSQL/plpgsql/schema_changes`, `TestDeferredTriggerReceivesAlteredRow`
 and `TestSuspendedCallPassesAlteredRow`.

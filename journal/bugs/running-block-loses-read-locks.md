@@ -17,4 +17,4 @@ does a routine after its first `COMMIT`. Every class takes read locks.
 changes a second to a row that idle blocks keep reading. `BEGIN READ ONLY` avoids all of that.
 
 **Tests.** `TestRunningReaderKeepsItsLocksForALimitedTime`, `TestBlockTakesLocksAfterItsClassHasIdled`, `TestRoutinesThatCommitWaitForEachOther` without its warm-up,
-test/bugs/transactions/slow_routine_in_block_gets_40001 and block_without_idling_gets_40001, and test/bugs/transactions-leads/first_procedure_calls_deadlock.
+test/bugs/transactions/slow_routine_in_block_gets_40001 and block_without_idling_gets_40001, and test/bugs/transactions/first_procedure_calls_deadlock.

@@ -21,7 +21,7 @@ needs one more round trip. A contended upsert needs one more to release those lo
 
 **Tests.** `TestSequenceChangesWaitForDDLOnTheSequence`, `TestTableLockWaitsForAnInsertThatHasItsSequenceValue`, `TestCopyOfASequenceFailsAfterALossOfItsLock`,
 test/bugs/transactions/insert_takes_sequence_value_under_table_lock and nextval_passes_open_sequence_restart, and
-test/bugs/transactions-leads/sequence_change_survives_rollback.
+test/bugs/transactions/sequence_change_survives_rollback.
 
 **Second version.** A tester (a model) of the fix found three regressions and two gaps.
 

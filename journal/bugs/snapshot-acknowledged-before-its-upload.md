@@ -17,8 +17,8 @@ an outage, and now expects its refusal. A restore in place returns only after th
 **Why the earlier behavior cannot stay.** b8828e1 acknowledged a snapshot of an unchanged database in an outage. The store then has its rows, but not its ID and label, which exist only in the cluster.
 test/bugs/backup/snapshot_in_outage_is_lost loses the cluster before the store returns: on b8828e1 the snapshot got 201, `backup restore` exited with 0, and the snapshot's restore got 404. An app that
 relies on that ID has lost its way back. The cluster has no other place for the record that outlasts it, so an acknowledgment in an outage and the survival of every acknowledged snapshot exclude each other.
-An unreachable store also cannot show that it has the rows: test/bugs/backup-leads/snapshot_trusts_former_store got 201 from one that had none. An app that needs no such guarantee can note the time, or clone the
+An unreachable store also cannot show that it has the rows: test/bugs/backup/snapshot_trusts_former_store got 201 from one that had none. An app that needs no such guarantee can note the time, or clone the
 current state, which needs no store.
 
-**Tests.** internal/backup/snapshot_test.go. In test/bugs: backup/snapshot_in_gap_is_acknowledged, backup-leads/snapshot_changes_after_acknowledgment,
-backup-leads/snapshot_trusts_former_store and backup-leads/acknowledged_snapshot_is_not_in_backup.
+**Tests.** internal/backup/snapshot_test.go. In test/bugs: backup/snapshot_in_gap_is_acknowledged, backup/snapshot_changes_after_acknowledgment,
+backup/snapshot_trusts_former_store and backup/acknowledged_snapshot_is_not_in_backup.

@@ -9,4 +9,4 @@ not given up, which covers a chunk that takes long to read. A longer timeout at 
 
 **Cost.** One more copy of each chunk.
 
-**Tests.** `TestSnapshotSplitsALargeValue`, `TestSnapshotOutlastsAPauseOfItsChunks`, test/bugs/replication-leads/snapshot_of_large_row_never_completes.
+**Tests.** `TestSnapshotSplitsALargeValue`, `TestSnapshotOutlastsAPauseOfItsChunks`, test/bugs/replication/snapshot_of_large_row_never_completes.

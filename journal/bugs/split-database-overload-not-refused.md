@@ -15,4 +15,4 @@ A queue in front of the commits was rejected: a waiting statement may hold the l
 
 **Cost.** A client that keeps over 64 such commits in flight through one query node can get `53000` where it only waited before.
 
-**Tests.** `TestOnlyLastingCommitOverloadIsRefused`, `TestOverloadedSplitDatabaseRefusesOnlyAutocommitWrites` (also for a block in one query), test/bugs/containment-leads/split_database_insert_overload.
+**Tests.** `TestOnlyLastingCommitOverloadIsRefused`, `TestOverloadedSplitDatabaseRefusesOnlyAutocommitWrites` (also for a block in one query), test/bugs/containment/split_database_insert_overload.

@@ -7,4 +7,4 @@ under a limit of 128 MiB, and hid its older sessions from `pg_stat_activity`.
 
 **Fix.** While a later incarnation is in use, such a login gets `57P03`, and such a statement is returned to its node.
 
-**Tests.** `TestEarlierIncarnationDoesNotReplaceActiveState`, test/bugs/containment-leads/stale_login_resets_limits.
+**Tests.** `TestEarlierIncarnationDoesNotReplaceActiveState`, test/bugs/containment/stale_login_resets_limits.

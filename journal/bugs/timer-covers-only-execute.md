@@ -11,4 +11,4 @@ also commits by itself if only Flush or Close precede Sync.
 **Cost.** None.
 
 **Tests.** `TestTimeoutsEndTheWaitOfAnInsert`, test/bugs/clients/statement_timeout_skips_postponed_check,
-test/bugs/containment-leads/statement_timeout_skips_describe.
+test/bugs/containment/statement_timeout_skips_describe.

@@ -27,5 +27,5 @@ Another tester, of disks, found that a database whose creation `range recover` h
 
 `--replace` restores an existing copy in place. It is refused after another source, since a tester of the fix saw it keep that one's revoked password. A name that another database has is listed, and fails the command.
 
-**Tests.** `TestTombstoneCoversOnlyItsOwnCopy`, `TestOnlyItsOwnChangesReturnACopyOfADeletedDatabase`, `TestDeletedNameCoversADatabaseThatARecoveryHasLost`, `TestRecoveryReplacesAWrongAttemptAndReportsConflicts`. In test/bugs/backup-leads: discarded_restore_blocks_live_database and
+**Tests.** `TestTombstoneCoversOnlyItsOwnCopy`, `TestOnlyItsOwnChangesReturnACopyOfADeletedDatabase`, `TestDeletedNameCoversADatabaseThatARecoveryHasLost`, `TestRecoveryReplacesAWrongAttemptAndReportsConflicts`. In test/bugs/backup: discarded_restore_blocks_live_database and
 restarted_old_cluster_blocks_live_database.

@@ -13,4 +13,4 @@ connections that it has accepted and redirects new requests. Two counters and a 
 **Cost.** Two atomic additions per read of a file. One bad sector now stops the node at its first read.
 
 **Tests.** `TestFailedReadIsAnEngineFailure`, `TestStalledReadIsMeasured`, `TestStalledReadEndsLeadershipsAndThenTheNode`;
-test/bugs/replication/unreadable_table_file, test/bugs/replication-leads/{table_reads_hang,read_blocks_on_hung_disk}.
+test/bugs/replication/unreadable_table_file, test/bugs/replication/{table_reads_hang,read_blocks_on_hung_disk}.

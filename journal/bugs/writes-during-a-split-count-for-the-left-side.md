@@ -1,6 +1,6 @@
 # Writes during a split count for its left side
 
-**Found by** a script error of test/bugs/transactions-leads/orphan_of_proposed_parent, whose database never split.
+**Found by** a script error of test/bugs/transactions/orphan_of_proposed_parent, whose database never split.
 
 **How it showed.** A database got 400 KB while a new cluster made its first 16 splits. In 14 of 100 starts on a busy machine, its range reported under 2 KB and so stayed
 whole with `--max-range-bytes 256KiB`. At `b8828e1` this happened in none of 48 starts, although the mechanism is the same.

@@ -11,7 +11,7 @@ further one now costs as much again. In eleven runs on a busy machine, the best 
 
 The loop that rewrites a row of 1 MB had best tries of 1.6 to 2.2 in eight runs, so the script still failed in some. A profile showed no wasted step: a third was system calls, and a third
 copies, many into fresh pages. Charging half as much again for values above 256 KiB gave 1.2 to 1.4 in four runs, and was reverted. It throttled the neighbor of
-test/bugs/containment-leads/huge_writers_starve_neighbor at its eleventh update, which the default budget has covered so far.
+test/bugs/containment/huge_writers_starve_neighbor at its eleventh update, which the default budget has covered so far.
 
 The unpriced work was the row's copy in the change log, and its export. A replacement pays for two of its three copies, but an insert, or an update whose undo is inline, paid for one of two. Only those now pay half as much again,
 from 128 KiB on, which leaves that neighbor's price unchanged.
@@ -26,4 +26,4 @@ Single tries still exceed 2, as small statements do in the [calibration](../../d
 
 **Cost.** A write on five replicas costs 5/3 as many request units, and a confirmed wait of a long loop twice as many. The bytes of such large values cost half as much again.
 
-**Tests.** `TestLoopPaysForEachConfirmingFollower`, `TestLargeValueWithoutHistoryPaysForItsLoggedCopy`, test/bugs/containment-leads/loop_undercharged.
+**Tests.** `TestLoopPaysForEachConfirmingFollower`, `TestLargeValueWithoutHistoryPaysForItsLoggedCopy`, test/bugs/containment/loop_undercharged.
