@@ -11,6 +11,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [The transaction runner](transaction-runner.md)
 - [Contention between transaction blocks](explicit-transactions.md)
 - [Server-side retry](server-side-retry.md)
+- [One replay, with new sequence values and clock readings](single-replay.md)
 - [Constraints: conditions of the commit, and cascades level by level](constraints.md)
 - [One hot row through many query nodes](hot-row-forwarding.md)
 - [Heap headroom](heap-headroom.md)

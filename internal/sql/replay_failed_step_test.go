@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReplayKeepsIDShownByAFailedStatement(t *testing.T) {
+func TestReplayComparesIDShownByAFailedStatement(t *testing.T) {
 	for name, body := range map[string]string{
 		"notice":  "RAISE NOTICE '%', lastval(); RAISE division_by_zero",
 		"hint":    "RAISE division_by_zero USING HINT = lastval()",
@@ -15,7 +15,7 @@ func TestReplayKeepsIDShownByAFailedStatement(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			app, other := startShop(t)
-			app.Run("INSERT INTO product VALUES (2, 10, 0)")
+			app.Run("INSERT INTO product VALUES (2, 10, 0), (3, 10, 0)")
 			app.Run("BEGIN")
 			app.Run("UPDATE product SET sold = sold + 1 WHERE id = 1")
 			app.Run("INSERT INTO purchase DEFAULT VALUES")
@@ -25,9 +25,10 @@ func TestReplayKeepsIDShownByAFailedStatement(t *testing.T) {
 			// The rows before this error are discarded, so the replay must not compare them.
 			require.Equal(t, "22012", app.TryRun("SELECT 1 / (2000 - n) FROM generate_series(1, 2000) n"))
 			app.Run("ROLLBACK TO s")
-			require.Empty(t, replayAfterCommit(t, app, other, "SELECT nextval('purchase_id_seq')"))
-			app.Run("COMMIT")
-			require.Equal(t, "1", app.Run("SELECT id FROM purchase"))
+			require.Empty(t, replayAfterCommit(t, app, other, "SELECT 1"))
+			require.Equal(t, "40P01", replayAfterCommit(t, app, other, "SELECT nextval('purchase_id_seq')"))
+			app.Run("ROLLBACK")
+			require.Equal(t, "0", app.Run("SELECT count(*) FROM purchase"))
 		})
 	}
 }

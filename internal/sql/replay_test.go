@@ -93,17 +93,28 @@ func TestUnrepeatableStatementPreventsReplay(t *testing.T) {
 	}
 }
 
-func TestReplayRepeatsRandomValuesAndClockReadings(t *testing.T) {
+func TestReplayRepeatsRandomValues(t *testing.T) {
 	app, other, loseLocks := startFailingShop(t)
 	app.Run("CREATE EXTENSION pgcrypto")
 	app.Run("BEGIN")
 	note := app.Run(`INSERT INTO purchase (note) SELECT concat(random(), random(1, 1000000), random_normal(), gen_random_bytes(8), gen_salt('bf'),
-		array_shuffle('{1,2,3,4,5,6,7,8}'::int[]), clock_timestamp(), timeofday(), min(price)) FROM product RETURNING note`)
+		array_shuffle('{1,2,3,4,5,6,7,8}'::int[]), min(price)) FROM product RETURNING note`)
 	loseLocks()
 	other.Run("INSERT INTO product VALUES (2, 20, 0)")
 	app.Run("COMMIT")
 	require.Equal(t, note, app.Run("SELECT note FROM purchase"))
 	require.NotEqual(t, app.Run("SELECT random()"), app.Run("SELECT random()"))
+}
+
+func TestReplayFailsAfterAReturnedClockReading(t *testing.T) {
+	for _, reading := range []string{"clock_timestamp()", "timeofday()"} {
+		app, other, loseLocks := startFailingShop(t)
+		app.Run("BEGIN")
+		app.Run("INSERT INTO purchase (note) SELECT concat(" + reading + ", min(price)) FROM product RETURNING note")
+		loseLocks()
+		other.Run("INSERT INTO product VALUES (2, 20, 0)")
+		require.Equal(t, "40001", app.TryRun("COMMIT"), reading)
+	}
 }
 
 // forceReplay makes the open block of app, which has written row 1 of product, the victim of a deadlock with other.

@@ -46,14 +46,10 @@ func TestReplayRenewsValuesThatTheClientHasNotSeen(t *testing.T) {
 		app.Run("UPDATE product SET sold = sold + 1 WHERE id = 1")
 		app.Run(fmt.Sprintf(appendEntry, 1))
 		purchaseID := app.Run("INSERT INTO purchase (note) VALUES ('app') RETURNING id")
-		require.Empty(t, replayAfterCommit(t, app, other, fmt.Sprintf(appendEntry+"; INSERT INTO purchase DEFAULT VALUES", 10)))
-
-		// The second replay must repeat the value of the first, and not that of the original execution.
-		entryID := app.Run("SELECT id FROM entry WHERE balance = 11")
+		require.Empty(t, replayAfterCommit(t, app, other, fmt.Sprintf(appendEntry, 10)))
 		require.Empty(t, replayAfterCommit(t, app, other, "SAVEPOINT s; INSERT INTO entry DEFAULT VALUES; ROLLBACK TO s"))
 		app.Run("COMMIT")
 		require.Equal(t, "0 10 11", app.Run(listBalances))
-		require.Equal(t, entryID, app.Run("SELECT max(id) FROM entry"))
 		require.Equal(t, purchaseID, app.Run("SELECT id FROM purchase WHERE note = 'app'"))
 	})
 }
@@ -74,16 +70,19 @@ func TestReplayStoresNoOutdatedValueWithNewerData(t *testing.T) {
 	}
 }
 
-func TestReplayComparesOnlyRowsThatDependOnAnOutdatedValue(t *testing.T) {
+func TestReplayFailsAfterAReturnedValueBecomesOutdated(t *testing.T) {
 	const setVersion = "UPDATE product SET price = nextval('purchase_id_seq') WHERE id = 1 RETURNING price"
 	const upsert = "INSERT INTO tag (name) VALUES ('old'), ('%s') ON CONFLICT (name) DO UPDATE SET use_count = tag.use_count + 1 RETURNING id"
 	const takeValue = "SELECT nextval('purchase_id_seq')"
 	for _, testCase := range []struct{ statements, otherStatements, expected string }{
 		{setVersion, setVersion, "40P01"},
+		{setVersion, "SELECT 1", ""},
+		{"INSERT INTO purchase DEFAULT VALUES RETURNING id", "INSERT INTO purchase DEFAULT VALUES", "40P01"},
+		{"INSERT INTO purchase DEFAULT VALUES", "INSERT INTO purchase DEFAULT VALUES", ""},
 		{takeValue + "; INSERT INTO purchase (id, note) SELECT lastval(), sold FROM product WHERE id = 1", takeValue, "40P01"},
-		{takeValue + ", clock_timestamp(); UPDATE product SET sold = sold + 1 WHERE id = 1", takeValue, ""},
-		{"WITH sale AS (UPDATE product SET sold = sold + 1 WHERE id = 1) INSERT INTO purchase DEFAULT VALUES RETURNING id", takeValue, ""},
-		{fmt.Sprintf(upsert, "app"), fmt.Sprintf(upsert, "other"), ""},
+		{takeValue + ", clock_timestamp(); UPDATE product SET sold = sold + 1 WHERE id = 1", takeValue, "40P01"},
+		{"WITH sale AS (UPDATE product SET sold = sold + 1 WHERE id = 1) INSERT INTO purchase DEFAULT VALUES RETURNING id", takeValue, "40P01"},
+		{fmt.Sprintf(upsert, "app"), fmt.Sprintf(upsert, "other"), "40P01"},
 	} {
 		app, other := startShop(t)
 		app.Run(`CREATE TABLE tag (id serial PRIMARY KEY, name text UNIQUE, use_count int DEFAULT 1); INSERT INTO tag (name) VALUES ('old');
@@ -199,12 +198,12 @@ func TestRestartWithLocksRenewsOutdatedSequenceValues(t *testing.T) {
 }
 
 // A read lock closes this cycle, so PostgreSQL reports no error.
-func TestReplayKeepsReturnedIDAfterAChangedCounter(t *testing.T) {
+func TestReplayKeepsIDReturnedBeforeTheFirstLock(t *testing.T) {
 	app, other := startShop(t)
 	app.Run("INSERT INTO product VALUES (2, 10, 0)")
 	app.Run("BEGIN")
-	app.Run("UPDATE product SET sold = sold + 1 WHERE id = 1")
 	expected := app.Run("INSERT INTO purchase (note) VALUES ('app') RETURNING id")
+	app.Run("UPDATE product SET sold = sold + 1 WHERE id = 1")
 	other.Run("BEGIN")
 	other.Run("DECLARE unrepeatable CURSOR FOR SELECT 1")
 	other.Run("INSERT INTO purchase (note) SELECT sold FROM product WHERE id = 2")
@@ -221,6 +220,6 @@ func TestReplayKeepsReturnedIDAfterAScanOfAnUnchangedTable(t *testing.T) {
 	app.Run("BEGIN")
 	app.Run("UPDATE product SET sold = sold + 1 WHERE id = 1")
 	app.Run("INSERT INTO purchase (note) SELECT count(*) FROM purchase RETURNING id")
-	require.Empty(t, replayAfterCommit(t, app, other, "SELECT nextval('purchase_id_seq')"))
+	require.Empty(t, replayAfterCommit(t, app, other, "SELECT 1"))
 	require.Equal(t, "5000", app.Run("SELECT note FROM purchase WHERE id = 5001"))
 }

@@ -6,7 +6,9 @@
 
 **Cause.** A replay reads newer commits, but repeated the old values. It compared only the output and the keys of the written rows.
 
-**Fix.** A replay reads the clock again, and takes new values from a sequence that has issued others since. From the first new value on, it compares only the number of inserted rows, and not their keys.
+**Final fix.** [A single replay](../single-replay.md), without pinning. The rest of this file describes the mechanism that it replaced.
+
+**First fix.** A replay reads the clock again, and takes new values from a sequence that has issued others since. From the first new value on, it compares only the number of inserted rows, and not their keys.
 If it diverges, it pins the sequence or the clock that it renewed last, and starts again with its locks. After six divergences it pins all of them.
 A statement that repeats an outdated value must insert the same rows, and must have read the same rows of the table that it writes next.
 A sequence that the block has set keeps its values, and so does an allocation before the block's first read or lock.
@@ -30,7 +32,7 @@ An independent tester (a model) of this fix found these. The cases are in test/b
 | replay_fails_after_scan_of_unchanged_table | The digest of a scan depended on its division into replies. | It hashes the projections as one stream, and only the final resume key. | `TestReplayKeepsReturnedIDAfterAScanOfAnUnchangedTable` |
 | replay_fails_after_insert_where_not_exists, from another tester (a model) | An empty scan of several replies had the hash of an empty stream, and one of one reply had zero. | The digest subtracts that hash. | The case |
 
-## Open
+## What pinning left open
 
 A pinned value whose row is unchanged is still repeated. If it was taken under a row lock, it can be below that of a transaction which got the lock during the replay and committed first.
 test/bugs/history/replay_commits_returned_id_out_of_order shows that.

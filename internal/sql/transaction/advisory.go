@@ -71,7 +71,7 @@ func (r *Runner) acquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool, chec
 // repeatAdvisoryLock counts an acquisition in a replay, if the client already holds the lock. Creating its record again would
 // hide a revocation from the commit.
 func (r *Runner) repeatAdvisoryLock(lock builtins.AdvisoryLock) bool {
-	if r.execution != executingReplay || r.record.heldLocks[lock] == 0 {
+	if r.execution != executingReplay || r.record.replay.heldLocks[lock] == 0 {
 		return false
 	}
 	counts := advisory.Counts{}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/compiler"
@@ -106,11 +105,8 @@ type record struct {
 	steps []step
 	// running is what the running statement has added so far.
 	running stepEffects
-	reads   []indexReads
-	// originalValues are those of the step being replayed, which has asked for the first repeatedCount again.
-	originalValues []recordedValue
-	repeatedCount  int
-	renewal        valueRenewal
+	// replay is zero outside a replay.
+	replay replayState
 
 	isReplayable bool
 	// blockStart is the state after BEGIN.
@@ -120,8 +116,6 @@ type record struct {
 	inputSize, memorySize int
 	chargedQueries        map[*compiler.Query]struct{}
 	replayCount           int
-	// heldLocks are the advisory locks that the client has been granted, during a replay.
-	heldLocks advisory.Counts
 	// needsSchema is set once the client has seen an error, without a step, that follows from the catalog at schemaVersion.
 	needsSchema   bool
 	schemaVersion kv.Version
@@ -157,10 +151,8 @@ type stepEffects struct {
 	// rowDigest covers the keys of the rows that the step has written, in any order. storedRowDigest only counts the rows
 	// that the transaction has inserted or written before, whose keys can hold a renewed value.
 	rowDigest, storedRowDigest uint64
-	dependencies               valueDependencies
 	// randomSource is nil until the step needs it. Only its seed is among values.
-	randomSource   *rand.ChaCha8
-	clockReadCount int
+	randomSource *rand.ChaCha8
 }
 
 // recordedValue is the result of an operation that is not transactional. A replay takes it from the record.
@@ -187,7 +179,6 @@ type valueKind uint8
 const (
 	randomUUID valueKind = iota
 	randomSeed
-	clockReading
 	sequenceValues
 	sequenceAssignment
 	sessionLockAcquisition
@@ -263,7 +254,7 @@ func (r *Runner) recordValue(generated recordedValue) {
 		if !r.reserveForReplay(recordedValueSize) {
 			return
 		}
-	case len(c.running.values) >= len(c.originalValues):
+	case len(c.running.values) >= len(c.replay.originalValues):
 		if !r.reserveRetained(c.memorySize, recordedValueSize) {
 			return // A later replay generates this value again, and diverges if the client has seen it.
 		}
@@ -275,11 +266,11 @@ func (r *Runner) recordValue(generated recordedValue) {
 // takeOriginalValue returns the value that the statement being replayed got for the same request.
 func (r *Runner) takeOriginalValue(request valueRequest) (original recordedValue, found bool) {
 	c := &r.record
-	if r.execution != executingReplay || c.repeatedCount >= len(c.originalValues) || c.originalValues[c.repeatedCount].valueRequest != request {
+	if r.execution != executingReplay || c.replay.repeatedCount >= len(c.replay.originalValues) || c.replay.originalValues[c.replay.repeatedCount].valueRequest != request {
 		return original, false
 	}
-	c.repeatedCount++
-	return c.originalValues[c.repeatedCount-1], true
+	c.replay.repeatedCount++
+	return c.replay.originalValues[c.replay.repeatedCount-1], true
 }
 
 // repeatValue is takeOriginalValue that also records the value for the next replay.
@@ -314,26 +305,14 @@ func (r *Runner) getRandomSource() *rand.ChaCha8 {
 	return running.randomSource
 }
 
-// maxClockReadCount bounds the readings that a step records, so that a loop on the clock leaves its block replayable.
-const maxClockReadCount = 1024
-
+// chooseTime records nothing, so a replay reads the clock again.
 func (r *Runner) chooseTime(now int64) (int64, error) {
-	if r.storage.hasUnlockedPatch {
-		if err := r.lockPatchedRows(); err != nil {
-			return 0, err
-		}
-		now = types.TimestampFromTime(time.Now())
+	r.record.replay.hasNewValue = r.execution == executingReplay
+	if !r.storage.hasUnlockedPatch {
+		return now, nil
 	}
-	r.record.running.clockReadCount++
-	request := valueRequest{kind: clockReading}
-	r.record.recordOrderedValue(0)
-	if original, found := r.takeOriginalValue(request); found && !r.record.renewal.tryRenewValue(valueSource{kind: clockReading}) {
-		now = original.first
-	}
-	if r.record.running.clockReadCount <= maxClockReadCount {
-		r.recordValue(recordedValue{valueRequest: request, first: now})
-	}
-	return now, nil
+	err := r.lockPatchedRows()
+	return types.TimestampFromTime(time.Now()), err
 }
 
 // runRecorded runs an operation that must happen only as the client has seen it. A replay repeats its result.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -14,6 +13,51 @@ import (
 // transaction. If every step has the same output and writes the same rows,
 // the client cannot tell that transaction from its own, and continues in it. See
 // journal/server-side-retry.md.
+//
+// A sequence value or clock reading that is taken after a read or a lock exceeds those of the commits before it. A replay reads
+// newer commits, so it takes new values, and diverges if the client has seen an old one. See journal/single-replay.md.
+
+// replayState is the state of one replay.
+type replayState struct {
+	// originalValues are those of the step being replayed, which has requested the first repeatedCount again.
+	originalValues []recordedValue
+	repeatedCount  int
+	// hasNewValue is set once the replay has read the clock or advanced a sequence, so that the keys of new rows can differ.
+	hasNewValue bool
+	// sequenceUses is indexed by the OID of a sequence.
+	sequenceUses map[int64]sequenceUse
+	// heldLocks are the advisory locks that the client has been granted.
+	heldLocks advisory.Counts
+}
+
+// sequenceUse is what a block has done to one sequence.
+type sequenceUse struct {
+	firstValue int64
+	valueCount int
+	isAssigned bool
+}
+
+// collectSequenceUses covers the steps before the unit interrupted, and that unit's own values.
+func collectSequenceUses(steps []step, interrupted *unit) map[int64]sequenceUse {
+	uses := map[int64]sequenceUse{}
+	for index := range steps {
+		for _, value := range steps[index].values {
+			use := uses[value.key]
+			switch {
+			case value.kind == sequenceAssignment:
+				use.isAssigned = true
+			case value.kind != sequenceValues || index >= interrupted.firstStepIndex:
+				continue
+			case use.valueCount == 0:
+				use.firstValue, use.valueCount = value.first, value.allocatedCount+countValues(interrupted.sequenceChanges.current, value.key)
+			default:
+				use.valueCount += value.allocatedCount
+			}
+			uses[value.key] = use
+		}
+	}
+	return uses
+}
 
 // maxReplayCount bounds the replays of one transaction.
 const maxReplayCount = 50
@@ -49,14 +93,14 @@ func (r *Runner) replayBlock(cause error) (err error) {
 		t.isLost, t.needsReplay = false, false
 	}
 	r.rewindTo(&interrupted.start)
-	r.execution, *r.output.Data, r.record.heldLocks = executingReplay, nil, interrupted.start.advisoryLocks
+	r.execution, *r.output.Data = executingReplay, nil
 	r.record.replayCount++
 	r.rewindTo(start)
 	r.replaceStorageTransaction()
 	steps := r.record.steps[:interrupted.firstStepIndex]
-	r.record.renewal = makeValueRenewal(r.record.steps, &interrupted)
+	r.record.replay = replayState{sequenceUses: collectSequenceUses(r.record.steps, &interrupted), heldLocks: interrupted.start.advisoryLocks}
 	err = r.replayUntilStable(steps)
-	r.record.renewal, r.record.originalValues = valueRenewal{}, nil
+	r.record.replay = replayState{}
 	if err == nil && r.record.needsSchema {
 		t.hasQueried = true
 		r.catalogReads.ReadCatalog()
@@ -90,9 +134,6 @@ func (r *Runner) replayUntilStable(steps []step) error {
 	start := &r.record.blockStart
 	for range maxAttemptCount {
 		err := r.replaySteps(steps)
-		if errors.Is(err, errDiverged) && r.record.renewal.pinSource() {
-			err = kv.ErrConflict
-		}
 		if IsRetryable(err) {
 			if err = r.restartStorageStatement(err, start); err == nil {
 				r.rewindTo(start)
@@ -124,16 +165,14 @@ func (r *Runner) replayStep(original *step) error {
 	return r.attempt(func() error { return r.executor.ExecutePortal(replayed, original.options) })
 }
 
-// replaySteps replaces the effects of steps if all of them match, so that the next replay repeats the renewed values.
+// replaySteps replaces the effects of steps if all of them match, so that the next replay compares with the new values.
 func (r *Runner) replaySteps(steps []step) error {
-	c, renewal, replayed := &r.record, &r.record.renewal, slices.Clone(steps)
-	renewal.renewedStepCount = 0
+	c, replayed := &r.record, slices.Clone(steps)
+	c.replay.hasNewValue = false
 	for index := range steps {
 		original := &steps[index]
 		r.unit, r.environment.StatementTime = unit{isOpen: true, firstStepIndex: len(r.record.steps)}, original.statementTime
-		c.startStep(replayed[:index])
-		c.originalValues, c.repeatedCount = original.values, 0
-		renewal.stepIndex, renewal.hasOutdatedValue = index, renewal.hasOutdatedValue && c.running.dependencies.unusedCount > 0
+		c.running, c.replay.originalValues, c.replay.repeatedCount = stepEffects{}, original.values, 0
 		*r.output.Data = (*r.output.Data)[:0]
 		err := r.replayStep(original)
 		if sqlError, isFinal := errors.AsType[*sqlstate.Error](err); err != nil && (!isFinal || !dependsOnData(sqlError)) {
@@ -143,8 +182,7 @@ func (r *Runner) replaySteps(steps []step) error {
 			r.output.DiscardAction()
 		}
 		if original.hasFailed != (err != nil) || original.digest != r.digestOutcome(err, original.planning != nil) || original.storedRowDigest != c.running.storedRowDigest ||
-			renewal.renewedStepCount == 0 && original.rowDigest != c.running.rowDigest ||
-			renewal.hasOutdatedValue && original.dependencies.digest != c.running.dependencies.digest {
+			!c.replay.hasNewValue && original.rowDigest != c.running.rowDigest {
 			return errDiverged
 		}
 		if original.planning == nil {

@@ -92,7 +92,7 @@ func (r *Runner) executeStep(current step) error {
 		}
 	}()
 	current.portal.Rewind()
-	r.record.startStep(r.record.steps)
+	r.record.running = stepEffects{}
 	r.stepSerial, r.unit.isStatementLast = current.portalSerial, current.options.IsLast
 	if err := r.executor.ExecutePortal(current.portal, current.options); err != nil {
 		return err

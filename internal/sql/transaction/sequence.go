@@ -92,11 +92,11 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 		if isValid, err := t.canRepeatValues(ctx, sequence, repeated); err != nil {
 			return 0, 0, err
 		} else if isValid {
-			r.record.recordOrderedValue(repeated.allocatedCount)
 			r.recordValue(repeated)
 			return repeated.first, repeated.allocatedCount, nil
 		}
 	}
+	r.record.replay.hasNewValue = r.execution == executingReplay
 	changes := &r.unit.sequenceChanges
 	change := changes.takeValues(request.key, count)
 	isKept := change.allocatedCount > 0 && change.increment == sequence.Increment
@@ -107,10 +107,10 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 		_, isSetLater := changes.findAssignment(request.key)
 		isKept = isKept || isSetLater
 	}
-	if isKept && !changes.hasAssignment(request.key) {
+	if isKept && !changes.hasAssignment(request.key) && t.hasReadOrLocked() {
 		// The restart may have read a row with a later value, or waited for the lock under which that was taken.
 		remainingCount := change.allocatedCount + countValues(changes.earlier, request.key) + changes.omittedCounts[request.key]
-		if isKept, err = t.areValuesInOrder(ctx, sequence, change.first, remainingCount); err != nil {
+		if isKept, err = t.areValuesLatest(ctx, sequence, change.first, remainingCount); err != nil {
 			return 0, 0, err
 		} else if !isKept {
 			changes.earlier = slices.DeleteFunc(changes.earlier, func(earlier sequenceChange) bool { return earlier.key == request.key })
@@ -126,15 +126,18 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 		changes.earlierStates = slices.DeleteFunc(changes.earlierStates, func(earlier sequenceStateRead) bool { return earlier.id == sequence.ID })
 	}
 	changes.add(change)
-	r.record.recordOrderedValue(change.allocatedCount)
 	r.recordValue(recordedValue{valueRequest: request, first: change.first, allocatedCount: change.allocatedCount, sequenceVersion: change.version})
 	return change.first, change.allocatedCount, nil
 }
 
-// areValuesInOrder reports whether the sequence has issued exactly count values from first on, or no read or lock of this
-// execution can have followed a later one.
-func (t *storageTxn) areValuesInOrder(ctx context.Context, sequence kv.Sequence, first int64, count int) (bool, error) {
-	if sequence.ID >= keys.FirstTemporaryIndexID || !t.hasRead && !t.hasLockedSpans && !t.hasAcquiredAdvisoryLock {
+// hasReadOrLocked reports whether the transaction may have observed a commit that has a later sequence value than an earlier execution's.
+func (t *storageTxn) hasReadOrLocked() bool {
+	return t.hasRead || t.hasLockedSpans || t.hasAcquiredAdvisoryLock
+}
+
+// areValuesLatest reports whether sequence has issued exactly count values from first on.
+func (t *storageTxn) areValuesLatest(ctx context.Context, sequence kv.Sequence, first int64, count int) (bool, error) {
+	if sequence.ID >= keys.FirstTemporaryIndexID {
 		return true, nil
 	}
 	state, err := t.Txn.GetSequence(ctx, sequence.ID)
@@ -166,21 +169,18 @@ func (t *storageTxn) keepValues(ctx context.Context, sequence kv.Sequence, first
 	return t.KeepSequenceValue(ctx, sequence, first+int64(count-1)*sequence.Increment, version)
 }
 
-// canRepeatValues is keepValues that also accepts a sequence which the block itself has set, and rejects outdated values that
-// the replay can renew.
-func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, repeated recordedValue) (bool, error) {
-	c := &t.runner.record
-	isKept, err := t.keepValues(ctx, sequence, repeated.first, repeated.allocatedCount, repeated.sequenceVersion)
-	isSet := c.renewal.isAssigned[repeated.key]
-	if err != nil || isSet || !isKept {
-		return isSet, err
+// canRepeatValues reports whether the recorded values are ordered like new ones: the replay has not yet observed or awaited any commit,
+// or the sequence has issued no other value since. It also accepts a sequence that the block has set, because a replay omits setval.
+func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, recorded recordedValue) (bool, error) {
+	use := t.runner.record.replay.sequenceUses[recorded.key]
+	isKept, err := t.keepValues(ctx, sequence, recorded.first, recorded.allocatedCount, recorded.sequenceVersion)
+	switch {
+	case err != nil || use.isAssigned || !isKept:
+		return use.isAssigned, err
+	case !t.hasReadOrLocked() && !t.mayHaveStoredWrites:
+		return true, nil
 	}
-	allocation := c.renewal.allocations[repeated.key]
-	areInOrder, err := t.areValuesInOrder(ctx, sequence, allocation.first, allocation.allocatedCount)
-	if err != nil {
-		return false, err
-	}
-	return areInOrder || !c.renewal.tryRenewValue(valueSource{sequenceValues, repeated.key}), nil
+	return t.areValuesLatest(ctx, sequence, use.firstValue, use.valueCount)
 }
 
 func (t *storageTxn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, error) {

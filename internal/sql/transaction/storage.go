@@ -149,9 +149,6 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 	t.runner.lockReadsIfFinal()
 	previousCount := t.GetRoundTripCount()
 	results, err := t.Txn.Read(ctx, reads, options)
-	if err == nil && t.runner.record.isReplayable && !options.IsLockOnly {
-		t.runner.record.recordReads(reads, results)
-	}
 	if err == nil && t.runner.canPinSnapshot() && t.GetRoundTripCount() > previousCount {
 		t.runner.pinSnapshot()
 	}
@@ -198,7 +195,6 @@ func (t *storageTxn) Put(key, value []byte) error {
 	if err := t.checkWritable("UPDATE", key); err != nil {
 		return err
 	}
-	t.runner.record.recordWrite(key, value, false)
 	return t.Txn.Put(key, value)
 }
 
@@ -206,7 +202,6 @@ func (t *storageTxn) Create(key, value []byte) error {
 	if err := t.checkWritable("INSERT", key); err != nil {
 		return err
 	}
-	t.runner.record.recordWrite(key, value, true)
 	return t.Txn.Create(key, value)
 }
 
@@ -221,6 +216,5 @@ func (t *storageTxn) Insert(ctx context.Context, key, value []byte, makeError fu
 	if err := t.checkWritable("INSERT", key); err != nil {
 		return err
 	}
-	t.runner.record.recordWrite(key, value, true)
 	return t.Txn.Insert(ctx, key, value, makeError)
 }

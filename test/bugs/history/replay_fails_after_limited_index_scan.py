@@ -1,4 +1,4 @@
-"""Promise: a replay resolves a deadlock, unless the client has seen a changed result, or a sequence value whose row depends on changed data.
+"""Promise: a deadlock victim whose client has seen an outdated sequence value or clock reading gets 40P01, and stores nothing.
 
 An INSERT with RETURNING id reads 3,000 rows of its table through an index. No other transaction writes that table. There is no fault.
 With CONTROL=1 it reads 20 rows.
@@ -8,6 +8,7 @@ import time
 
 from background_statement import BackgroundStatement, execute_statement
 from cluster import IS_CONTROL, Cluster, run_case
+from deadlock_outcome import verify_single_commit
 
 SCHEMA = """
 CREATE TABLE account (id int PRIMARY KEY, balance int); INSERT INTO account VALUES (1, 100), (2, 100);
@@ -30,9 +31,7 @@ def check():
         credit = BackgroundStatement(survivor, "UPDATE account SET balance = balance + 10 WHERE id = 2; COMMIT")
         time.sleep(0.3)
         outcome = execute_statement(victim, "UPDATE account SET balance = balance + 30 WHERE id = 1; COMMIT")
-        print(f"survivor: {credit.wait_for_outcome(30)}, victim: {outcome}")
-        if outcome != "UPDATE 1":
-            return f"expected a replay to resolve the deadlock, got {outcome}"
+        return verify_single_commit(survivor, [credit.wait_for_outcome(30), outcome], [[90, 110], [130, 70]])
 
 
 run_case(check)

@@ -1,11 +1,12 @@
-"""Promise: a deadlock is resolved by replay, unless the client has seen a sequence value and the row stored with it depends on changed data.
+"""Promise: a deadlock victim whose client has seen an outdated sequence value or clock reading gets 40P01, and stores nothing.
 
 A block debits an account that has an audit trigger, and inserts two constant rows with RETURNING id into each of three tables. It is then a deadlock
-victim. After maxPinCount divergences the replay pins the unseen audit sequence, and fails on the debit's audit entry. CONTROL=1 has two tables.
+victim. CONTROL=1 has two tables.
 """
 
 from background_statement import BackgroundStatement
 from cluster import IS_CONTROL, Cluster, run_case
+from deadlock_outcome import verify_single_commit
 
 SCHEMA = """
 CREATE TABLE account (id int PRIMARY KEY, balance int);
@@ -34,8 +35,7 @@ def check():
             BackgroundStatement(connection, f"UPDATE account SET balance = balance + {account_id} WHERE id = {3 - account_id}; COMMIT")
             for account_id, connection in enumerate(connections, 1)]
         outcomes = [statement.wait_for_outcome(30) for statement in statements]
-        if outcomes != ["UPDATE 1"] * 2:
-            return f"expected both transfers to commit, got {outcomes}"
+        return verify_single_commit(cluster.connect("shop"), outcomes, [[99, 101], [102, 98]])
 
 
 run_case(check)

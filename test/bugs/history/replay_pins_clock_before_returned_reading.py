@@ -1,11 +1,12 @@
-"""Promise: a deadlock is resolved by replay, unless the client has seen a clock reading and the row stored with it depends on changed data.
+"""Promise: a deadlock victim whose client has seen an outdated sequence value or clock reading gets 40P01, and stores nothing.
 
 A block debits an account and sets its updated_at, which the client does not see. It inserts a constant row with RETURNING created_at, and is then
-a deadlock victim. The replay pins the clock in every earlier statement, and fails on the debit. With CONTROL=1 the insert returns only amount.
+a deadlock victim. With CONTROL=1 the insert returns only amount, and both blocks commit.
 """
 
 from background_statement import BackgroundStatement
 from cluster import IS_CONTROL, Cluster, run_case
+from deadlock_outcome import verify_single_commit
 
 SCHEMA = """
 CREATE TABLE account (id int PRIMARY KEY, balance int, updated_at timestamptz);
@@ -27,8 +28,9 @@ def check():
             BackgroundStatement(connection, f"UPDATE account SET balance = balance + {account_id} WHERE id = {3 - account_id}; COMMIT")
             for account_id, connection in enumerate(connections, 1)]
         outcomes = [statement.wait_for_outcome(30) for statement in statements]
-        if outcomes != ["UPDATE 1"] * 2:
-            return f"expected both transfers to commit, got {outcomes}"
+        if IS_CONTROL:
+            return None if outcomes == ["UPDATE 1"] * 2 else f"expected both transfers to commit, got {outcomes}"
+        return verify_single_commit(cluster.connect("shop"), outcomes, [[99, 101], [102, 98]])
 
 
 run_case(check)
