@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
@@ -30,6 +31,8 @@ type Config struct {
 	// SecretFile is the path of the cluster secret. Without it, only loopback addresses are allowed.
 	SecretFile string
 	Logger     *slog.Logger
+	// MaxVersion is rpc.Config.MaxVersion.
+	MaxVersion clusterconfig.Version
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -37,6 +40,7 @@ type Client struct {
 	identity Identity
 	endpoint *rpc.Endpoint
 	router   *routing.Router
+	settings *clusterconfig.Cache
 	// ctx is canceled by Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -55,7 +59,7 @@ func openEndpoint(config Config) (*rpc.Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rpc.NewEndpoint(rpc.Config{Credentials: credentials, Logger: config.Logger, UsesEventLoop: true}), nil
+	return rpc.NewEndpoint(rpc.Config{Credentials: credentials, Logger: config.Logger, UsesEventLoop: true, MaxVersion: config.MaxVersion}), nil
 }
 
 // Connect waits until a join address belongs to an initialized cluster.
@@ -69,12 +73,14 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		endpoint.Close()
 		return nil, err
 	}
-	return newClient(endpoint, state.Identity, config.JoinAddresses), nil
+	client := newClient(endpoint, state.Identity, config.JoinAddresses)
+	client.adoptSettings(state.Settings)
+	return client, nil
 }
 
 func newClient(endpoint *rpc.Endpoint, identity Identity, joinAddresses []string) *Client {
 	endpoint.SetIdentity(identity.ClusterID, 0)
-	c := &Client{identity: identity, endpoint: endpoint, router: routing.NewRouter(endpoint, joinAddresses)}
+	c := &Client{identity: identity, endpoint: endpoint, router: routing.NewRouter(endpoint, joinAddresses), settings: clusterconfig.NewCache(nil)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	go c.router.FollowChanges(c.ctx)
 	return c
@@ -119,7 +125,7 @@ func (c *Client) AnnounceQueryNode(address, failureDomain string) {
 	go func() {
 		ticker := time.NewTicker(AnnounceInterval)
 		defer ticker.Stop()
-		node := Node{Role: RoleQuery, Address: address, FailureDomain: failureDomain}
+		node := Node{Role: RoleQuery, Address: address, FailureDomain: failureDomain, Release: clusterconfig.Release, MaxVersion: c.endpoint.GetMaxVersion()}
 		for diskVersions := (DiskVersions{}); ; {
 			// Failures are retried at the next tick, and serving does not depend on either call.
 			if node.NodeID == 0 {
@@ -128,10 +134,12 @@ func (c *Client) AnnounceQueryNode(address, failureDomain string) {
 			}
 			if node.NodeID != 0 {
 				reply, _ := callAnyNode(c.ctx, c, AnnounceProcedure, Announcement{Node: node, DiskVersions: diskVersions})
-				maps.Copy(diskVersions, reply)
+				maps.Copy(diskVersions, reply.DiskVersions)
+				c.adoptSettings(reply.Settings)
 			} else {
 				// Only the system range may be down.
-				_, _ = callAnyNode(c.ctx, c, GetStateProcedure, None{})
+				state, _ := callAnyNode(c.ctx, c, GetStateProcedure, None{})
+				c.adoptSettings(state.Settings)
 			}
 			select {
 			case <-c.ctx.Done():

@@ -4,6 +4,7 @@
 package control
 
 import (
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
@@ -26,10 +27,11 @@ type Identity struct {
 	AdminToken string
 }
 
-// NodeState is a storage node's identity. It is zero until the node has joined a cluster.
+// NodeState is a storage node's identity and its copy of the settings. It is zero until the node has joined a cluster.
 type NodeState struct {
 	Identity Identity
 	NodeID   kv.NodeID
+	Settings clusterconfig.Settings `json:",omitempty"`
 }
 
 // Node describes a node to an operator.
@@ -42,6 +44,9 @@ type Node struct {
 	IsDegraded bool
 	// ReplicaGroup counts from 1, and is zero if the node is in no group.
 	ReplicaGroup int
+	// Release names the binary, and MaxVersion is the highest cluster version that it supports. Both are zero if the node does not answer.
+	Release    string
+	MaxVersion clusterconfig.Version
 }
 
 // GetLocation tells query nodes apart across restarts. Their addresses alone may be equal, as behind a load balancer.
@@ -55,6 +60,12 @@ type Announcement struct {
 	Node Node
 	// DiskVersions combines the replies to its earlier announcements.
 	DiskVersions DiskVersions
+}
+
+// AnnouncementReply is a storage node's answer to an Announcement.
+type AnnouncementReply struct {
+	DiskVersions DiskVersions
+	Settings     clusterconfig.Settings
 }
 
 // ReplicaReport is one node's knowledge of a range that it has a replica of.
@@ -125,7 +136,7 @@ var (
 	// ListSurvivorsProcedure is ListReplicasProcedure that also waits for the end of each replica's log.
 	ListSurvivorsProcedure = Procedure[keys.Span, []ReplicaReport]("ListSurvivors")
 	// AnnounceProcedure tells the node that a query node is live.
-	AnnounceProcedure = Procedure[Announcement, DiskVersions]("Announce")
+	AnnounceProcedure = Procedure[Announcement, AnnouncementReply]("Announce")
 	// DrainProcedure tells the node to drain, if the ID is its own, and otherwise that a node is not coming back.
 	DrainProcedure = Procedure[kv.NodeID, None]("Drain")
 	// RecoverProcedure makes the node's replica the only member of its range, if it has the given descriptor. It returns the recovered spans.

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/rpc"
 )
@@ -61,8 +62,21 @@ type Config struct {
 	Credentials   *rpc.Credentials
 	JoinAddresses []string
 	Logger        *slog.Logger
-	// VersionClock, if set, is exchanged whenever two nodes exchange their members: at a join, and about every 30 s.
+	// VersionClock and Settings, if set, are exchanged whenever two nodes exchange their members: at a join, and about every 30 s.
 	VersionClock VersionClock
+	Settings     SettingsHolder
+}
+
+// SettingsHolder is a node's copy of the cluster's settings.
+type SettingsHolder interface {
+	GetSettings() clusterconfig.Settings
+	// ObserveSettings receives another node's copy, and does not block.
+	ObserveSettings(settings clusterconfig.Settings)
+}
+
+type exchangedState struct {
+	VersionClock kv.Version
+	Settings     clusterconfig.Settings
 }
 
 // VersionClock is a clock that advances to the highest value in the cluster.
@@ -336,14 +350,27 @@ func (d delegate) NotifyPingComplete(node *memberlist.Node, _ time.Duration, pay
 }
 
 func (d delegate) LocalState(bool) []byte {
-	if d.gossip.config.VersionClock == nil {
-		return nil
+	var state exchangedState
+	if versionClock := d.gossip.config.VersionClock; versionClock != nil {
+		state.VersionClock = versionClock.GetVersionClock()
 	}
-	return binary.AppendUvarint(nil, uint64(d.gossip.config.VersionClock.GetVersionClock()))
+	if holder := d.gossip.config.Settings; holder != nil {
+		state.Settings = holder.GetSettings()
+	}
+	encoded, _ := json.Marshal(state) // The values of settings are valid JSON.
+	return encoded
 }
 
-func (d delegate) MergeRemoteState(state []byte, _ bool) {
-	if version, length := binary.Uvarint(state); length > 0 && d.gossip.config.VersionClock != nil {
-		d.gossip.config.VersionClock.ObserveVersionClock(kv.Version(version))
+func (d delegate) MergeRemoteState(encoded []byte, _ bool) {
+	var state exchangedState
+	if err := json.Unmarshal(encoded, &state); err != nil {
+		d.gossip.config.Logger.Warn("ignored a member's malformed state", "error", err)
+		return
+	}
+	if versionClock := d.gossip.config.VersionClock; versionClock != nil {
+		versionClock.ObserveVersionClock(state.VersionClock)
+	}
+	if holder := d.gossip.config.Settings; holder != nil {
+		holder.ObserveSettings(state.Settings)
 	}
 }

@@ -62,6 +62,8 @@ type connection struct {
 	activity     activity
 	windowSizer  windowSizer
 	pingWindow   pingWindow
+	// remoteVersions is nil during the handshake.
+	remoteVersions atomic.Pointer[versionRange]
 	// loopRoundTrip is the network's round trip if the event loop may read the connection, and otherwise zero.
 	loopRoundTrip atomic.Int64
 	// unansweredCount is the number of received calls without a reply.

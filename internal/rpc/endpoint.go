@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -37,6 +38,8 @@ type Config struct {
 	MapAddress func(address string) string
 	// UsesEventLoop lets the event loop read the replies in LaneRequest. Set it if most callers are that loop's tasks.
 	UsesEventLoop bool
+	// MaxVersion defaults to clusterconfig.LatestVersion. Tests lower it to run a node as an earlier release.
+	MaxVersion clusterconfig.Version
 }
 
 // StreamHandler serves one byte stream on its own goroutine, and closes it.
@@ -48,6 +51,8 @@ type Endpoint struct {
 	// ctx is canceled by Close.
 	ctx            context.Context
 	cancel         context.CancelFunc
+	supportContext context.Context
+	endSupport     context.CancelCauseFunc
 	windowTimer    windowTimer
 	cork           cork
 	identity       atomic.Pointer[identity]
@@ -55,10 +60,11 @@ type Endpoint struct {
 	handlers       [256]atomic.Pointer[Handler]
 	streamHandlers [256]atomic.Pointer[StreamHandler]
 
-	mutex       sync.RWMutex
-	listener    net.Listener
-	peers       map[Target]*Peer
-	connections map[*connection]struct{}
+	mutex           sync.RWMutex
+	listener        net.Listener
+	peers           map[Target]*Peer
+	connections     map[*connection]struct{}
+	requiredVersion clusterconfig.Version
 }
 
 // NewEndpoint returns an endpoint that belongs to no cluster yet.
@@ -66,8 +72,10 @@ func NewEndpoint(config Config) *Endpoint {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.PingTimeout = cmp.Or(config.PingTimeout, time.Second)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 10*time.Minute)
+	config.MaxVersion = cmp.Or(config.MaxVersion, clusterconfig.LatestVersion)
 	e := &Endpoint{config: config, peers: map[Target]*Peer{}, connections: map[*connection]struct{}{}}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.supportContext, e.endSupport = context.WithCancelCause(context.Background())
 	e.identity.Store(&identity{})
 	go e.runMonitor()
 	return e

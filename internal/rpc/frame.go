@@ -13,7 +13,7 @@ const MaxPayloadSize = 256 << 20
 // Method selects a handler.
 type Method uint8
 
-// The methods of protocolVersion. The package that registers a method's handler defines its payload.
+// The methods. The package that registers a method's handler defines its payload.
 const (
 	MethodKV Method = iota + 1
 	MethodRaft

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// protocolVersion covers the frames and the payloads of all methods.
-	protocolVersion = 3
 	// The first byte of a connection selects its security, so that a mismatch gets a clear error.
 	plaintextPreface = 'B'
 	tlsPreface       = 'S'
@@ -34,9 +32,10 @@ type identity struct {
 	NodeID    kv.NodeID `json:"node_id"`
 }
 
-// hello is the dialing side's first message. The answer is the reason for a refusal, or an empty string.
+// hello is the dialing side's first message. The answer is the reason for a refusal, or an empty string, and then the
+// accepting side's versionRange.
 type hello struct {
-	Version      int       `json:"version"`
+	versionRange
 	Source       identity  `json:"source"`
 	TargetNodeID kv.NodeID `json:"target_node_id"`
 	// StreamMethod is zero for a connection of frames.
@@ -96,8 +95,8 @@ func (e *Endpoint) dial(ctx context.Context, target Target, streamMethod Method)
 		err = socket.SetDeadline(time.Now().Add(2 * e.config.PingTimeout))
 	}
 	if err == nil {
-		err = sendHello(stream, hello{
-			Version: protocolVersion, Source: *e.identity.Load(), TargetNodeID: target.NodeID, StreamMethod: streamMethod,
+		socket.remoteVersions, err = e.sendHello(stream, hello{
+			versionRange: e.getVersionRange(), Source: *e.identity.Load(), TargetNodeID: target.NodeID, StreamMethod: streamMethod,
 		})
 	}
 	if err != nil {
@@ -142,18 +141,21 @@ func (e *Endpoint) secureConnection(
 	return wrap(socket, e.config.Credentials.tlsConfig), socket, nil
 }
 
-func sendHello(stream net.Conn, message hello) error {
-	if err := writeHandshakeMessage(stream, message); err != nil {
-		return err
+func (e *Endpoint) sendHello(stream net.Conn, message hello) (remote versionRange, err error) {
+	if err := writeHandshakeMessages(stream, message); err != nil {
+		return remote, err
 	}
 	var refusal string
 	if err := readHandshakeMessage(stream, &refusal); err != nil {
-		return err
+		return remote, err
 	}
-	if refusal != "" {
-		return fmt.Errorf("%w: %s", ErrRefused, refusal)
+	err = readHandshakeMessage(stream, &remote)
+	if supportError := e.checkSupport(remote.Min); supportError != nil {
+		return remote, fmt.Errorf("%w: %w", ErrRefused, supportError)
+	} else if refusal != "" {
+		return remote, fmt.Errorf("%w: %s", ErrRefused, refusal)
 	}
-	return stream.SetDeadline(time.Time{})
+	return remote, errors.Join(err, stream.SetDeadline(time.Time{}))
 }
 
 func (e *Endpoint) serveAccepted(accepted *net.TCPConn) error {
@@ -165,10 +167,15 @@ func (e *Endpoint) serveAccepted(accepted *net.TCPConn) error {
 	if err := readHandshakeMessage(stream, &message); err != nil {
 		return err
 	}
-	if err := e.checkHello(message); err != nil {
-		return errors.Join(err, writeHandshakeMessage(stream, err.Error()))
+	// A node of another cluster gets no versionRange, which could make it exit.
+	if clusterID := e.identity.Load().ClusterID; message.Source.ClusterID != "" && message.Source.ClusterID != clusterID {
+		err := fmt.Errorf("node belongs to cluster %q, not %q", clusterID, message.Source.ClusterID)
+		return errors.Join(err, writeHandshakeMessages(stream, err.Error()))
 	}
-	if err := errors.Join(writeHandshakeMessage(stream, ""), stream.SetDeadline(time.Time{})); err != nil {
+	if err := e.checkHello(message); err != nil {
+		return errors.Join(err, writeHandshakeMessages(stream, err.Error(), e.getVersionRange()))
+	}
+	if err := errors.Join(writeHandshakeMessages(stream, "", e.getVersionRange()), stream.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
 	if message.StreamMethod != 0 {
@@ -180,6 +187,7 @@ func (e *Endpoint) serveAccepted(accepted *net.TCPConn) error {
 	if !e.addConnection(connection) {
 		return errEndpointClosed
 	}
+	connection.setRemoteVersions(message.versionRange)
 	connection.serve(stream, socket)
 	return nil
 }
@@ -187,24 +195,24 @@ func (e *Endpoint) serveAccepted(accepted *net.TCPConn) error {
 func (e *Endpoint) checkHello(message hello) error {
 	local := e.identity.Load()
 	switch {
-	case message.Version != protocolVersion:
-		return fmt.Errorf("protocol version is %d, expected %d", message.Version, protocolVersion)
-	case message.Source.ClusterID != "" && message.Source.ClusterID != local.ClusterID:
-		return fmt.Errorf("node belongs to cluster %q, not %q", local.ClusterID, message.Source.ClusterID)
 	case message.TargetNodeID != 0 && message.TargetNodeID != local.NodeID:
 		return fmt.Errorf("address belongs to node %d, not node %d", local.NodeID, message.TargetNodeID)
 	case message.StreamMethod != 0 && e.streamHandlers[message.StreamMethod].Load() == nil:
 		return fmt.Errorf("node does not serve streams of method %d yet", message.StreamMethod)
 	}
-	return nil
+	return e.checkVersionRange(message.versionRange)
 }
 
-func writeHandshakeMessage(stream io.Writer, message any) error {
-	encoded, err := json.Marshal(message)
-	if err != nil {
-		return err
+func writeHandshakeMessages(stream io.Writer, messages ...any) error {
+	var buffer []byte
+	for _, message := range messages {
+		encoded, err := json.Marshal(message)
+		if err != nil {
+			return err
+		}
+		buffer = append(binary.LittleEndian.AppendUint16(buffer, uint16(len(encoded))), encoded...)
 	}
-	_, err = stream.Write(append(binary.LittleEndian.AppendUint16(nil, uint16(len(encoded))), encoded...))
+	_, err := stream.Write(buffer)
 	return err
 }
 

@@ -118,6 +118,7 @@ func (p *Peer) runConnection(connection *connection, task *eventloop.Task) {
 		connection.close(err)
 		return
 	}
+	connection.setRemoteVersions(socket.remoteVersions)
 	if p.endpoint.config.UsesEventLoop && p.target.Lane == LaneRequest {
 		connection.loopRoundTrip.Store(int64(socket.GetMinRoundTrip()))
 		task.MarkDispatcher()

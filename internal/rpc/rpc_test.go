@@ -241,7 +241,7 @@ func TestHandshakeRefusesMismatches(t *testing.T) {
 		require.ErrorIs(t, err, ErrNotSent)
 		require.ErrorContains(t, err, expected)
 	}
-	require.ErrorContains(t, server.checkHello(hello{Version: protocolVersion + 1}), "protocol version")
+	require.ErrorContains(t, server.checkHello(hello{versionRange: versionRange{Min: 3}}), "share no cluster version")
 }
 
 func TestServerRefusesClientWithOtherSecret(t *testing.T) {

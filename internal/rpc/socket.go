@@ -10,6 +10,8 @@ import (
 // drainOverflow. It lies below TLS, so that any goroutine may write on an encrypted connection too.
 type socket struct {
 	*rawio.Conn
+	// remoteVersions is set by the handshake of the dialing side.
+	remoteVersions versionRange
 
 	mutex         sync.Mutex
 	isNonBlocking bool

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/backup"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -106,7 +107,8 @@ func (n *node) acquireIdentity(ctx context.Context) error {
 		return n.getRecord().NodeState, nil
 	})
 	control.BootstrapProcedure.HandleNode(n.mux, func(_ context.Context, identity control.Identity) (control.None, error) {
-		err := n.adoptState(control.NodeState{Identity: identity, NodeID: founderNodeID}, true)
+		settings := clusterconfig.MakeInitialSettings(n.endpoint.GetMaxVersion())
+		err := n.adoptState(control.NodeState{Identity: identity, NodeID: founderNodeID, Settings: settings}, true)
 		if err == nil {
 			stopJoining()
 		}

@@ -101,6 +101,7 @@ type node struct {
 
 	// These are set by startServing.
 	id          kv.NodeID
+	settings    *nodeSettings
 	gossip      *membership.Gossip
 	router      *routing.Router
 	client      *kvclient.Client
@@ -142,6 +143,8 @@ func (n *node) run(ctx context.Context) (err error) {
 	case <-ctx.Done():
 		n.transferLeaderships()
 		return nil
+	case <-n.endpoint.GetSupportContext().Done():
+		return context.Cause(n.endpoint.GetSupportContext())
 	case err := <-n.failures:
 		if errors.Is(err, replica.ErrStaleDisk) || errors.Is(err, replica.ErrRecoveredOldDisk) {
 			return err
@@ -183,6 +186,9 @@ func (n *node) open() (err error) {
 }
 
 func (n *node) startServing(ctx context.Context) (err error) {
+	if err := n.loadSettings(); err != nil {
+		return fmt.Errorf("cannot use %s: %w", n.config.DataDirectory, err)
+	}
 	if err := n.updateRecord(func(record *nodeRecord) error {
 		record.StartCount++
 		return nil
@@ -202,7 +208,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	}
 	if n.gossip, err = membership.Start(membership.Config{
 		Local: local, ClusterID: record.Identity.ClusterID, Endpoint: n.endpoint, ListenAddress: n.bound,
-		Credentials: n.credentials, JoinAddresses: n.config.JoinAddresses, Logger: n.logger, VersionClock: n,
+		Credentials: n.credentials, JoinAddresses: n.config.JoinAddresses, Logger: n.logger, VersionClock: n, Settings: n.settings,
 	}); err != nil {
 		return err
 	}
@@ -225,6 +231,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.routeServer.Handle(rpc.MethodRangeControl, n.mux)
 	n.diskVersions, n.storeWitness = newDiskVersionTable(), n.newStoreWitness(ctx)
 	n.registerProcedures()
+	n.startSettings(ctx)
 	n.background.Go(func() { n.runWitnessExchanges(ctx) })
 	n.background.Go(func() { n.routeServer.PublishRoutes(ctx) })
 	n.background.Go(func() { n.controller.Run(ctx) })

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -48,7 +49,7 @@ func (n *node) handleAllocateNodeID(ctx context.Context, _ control.None) (contro
 	ctx, cancel := context.WithTimeout(ctx, control.CallTimeout)
 	defer cancel()
 	nodeID, err := n.allocator.allocateNodeID(ctx)
-	return control.NodeState{Identity: n.getRecord().Identity, NodeID: nodeID}, err
+	return control.NodeState{Identity: n.getRecord().Identity, NodeID: nodeID, Settings: n.settings.GetSettings()}, err
 }
 
 func describeMember(member membership.Member) control.Node {
@@ -70,6 +71,7 @@ func (n *node) handleListMembers(context.Context, control.None) ([]control.Node,
 func (n *node) handleGetReport(context.Context, control.None) (control.NodeReport, error) {
 	member, _ := n.gossip.GetView().FindMember(n.id)
 	local := describeMember(member)
+	local.Release, local.MaxVersion = clusterconfig.Release, n.endpoint.GetMaxVersion()
 	local.IsDegraded, local.ReplicaGroup = n.controller.DescribeLocalNode()
 	local.IsDegraded = local.IsDegraded || n.store.IsWithheld()
 	for _, status := range n.store.ListRanges(keys.ClusterSpan) {
@@ -169,9 +171,11 @@ type announcement struct {
 	receivedAt time.Time
 }
 
-func (n *node) handleAnnouncement(_ context.Context, received control.Announcement) (control.DiskVersions, error) {
+func (n *node) handleAnnouncement(_ context.Context, received control.Announcement) (control.AnnouncementReply, error) {
 	n.queryNodes.addNode(received.Node)
-	return n.diskVersions.exchangeWithQueryNode(received.DiskVersions, n.listWitnessNodes()), nil
+	return control.AnnouncementReply{
+		DiskVersions: n.diskVersions.exchangeWithQueryNode(received.DiskVersions, n.listWitnessNodes()), Settings: n.settings.GetSettings(),
+	}, nil
 }
 
 func (l *queryNodeList) addNode(node control.Node) {

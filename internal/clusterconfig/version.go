@@ -1,0 +1,53 @@
+package clusterconfig
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Version covers every stored format and every message between nodes. A binary always reads all formats up to LatestVersion,
+// and writes those of a version only once Cache.IsActive allows it.
+type Version uint32
+
+const (
+	// BaseVersion is that of a cluster without VersionsKey. Nodes below it cannot run beside this binary.
+	BaseVersion Version = 4
+	// LatestVersion is the highest that this binary supports, and that of a new cluster.
+	LatestVersion = BaseVersion
+)
+
+// Release names the binary. The Makefile sets it.
+var Release = "unknown"
+
+// ErrBinaryTooOld means that an upgrade has been finalized to a version above the binary's.
+var ErrBinaryTooOld = errors.New("the binary is too old for this cluster")
+
+// Versions is the state of an upgrade. Active <= Required, and neither decreases.
+type Versions struct {
+	// Required is the version that a binary must support to open a data directory or a connection.
+	Required Version
+	// Active reaches Required once every storage node has stored that, so that no older binary can receive the new formats.
+	Active Version
+}
+
+// VersionsKey is written at a cluster's initialization and by the finalization of an upgrade.
+const VersionsKey Key[Versions] = "versions"
+
+// GetVersions returns the state of the upgrade.
+func (s Settings) GetVersions() Versions {
+	versions := VersionsKey.Get(s)
+	return Versions{Required: max(versions.Required, BaseVersion), Active: max(versions.Active, BaseVersion)}
+}
+
+// MakeInitialSettings returns the settings of a cluster that starts at version.
+func MakeInitialSettings(version Version) Settings {
+	return VersionsKey.MakeChange(nil, Versions{Required: version, Active: version})
+}
+
+// CheckSupport fails with ErrBinaryTooOld if maxVersion is below requiredVersion.
+func CheckSupport(maxVersion, requiredVersion Version) error {
+	if maxVersion < requiredVersion {
+		return fmt.Errorf("%w: it supports cluster versions up to %d, but version %d is required", ErrBinaryTooOld, maxVersion, requiredVersion)
+	}
+	return nil
+}
