@@ -15,7 +15,8 @@ import (
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/devcluster"
 	"github.com/baltra/baltradb/internal/kvclient"
-	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/network"
+	"github.com/baltra/baltradb/internal/storagenode"
 )
 
 const connectTimeout, firstUploadTimeout = time.Minute, 20 * time.Second
@@ -31,18 +32,9 @@ func (f backupFlags) openBackup(ctx context.Context) (config backup.Config, err 
 	if config.Window = f.RestoreWindow; config.Window < backup.MinWindow {
 		return config, fmt.Errorf("--restore-window is %v, expected at least %v", config.Window, backup.MinWindow)
 	} else if f.BackupURL != "" {
-		config.Store, err = openSourceStore(ctx, f.BackupURL)
+		config.Store, err = storagenode.OpenBackupStore(ctx, network.System, f.BackupURL)
 	}
 	return config, err
-}
-
-// openSourceStore opens a store from which states are read.
-func openSourceStore(ctx context.Context, location string) (*backup.Store, error) {
-	store, err := backup.OpenStore(ctx, location)
-	if err == nil {
-		store.FilterDrops = catalog.SelectUnusedSpans
-	}
-	return store, err
 }
 
 type backupCommands struct {
@@ -87,7 +79,7 @@ func (c *restoreBackupCommand) connectToTarget(ctx context.Context) (*control.Cl
 }
 
 func (c *restoreBackupCommand) Run(ctx context.Context) error {
-	store, err := openSourceStore(ctx, c.BackupURL)
+	store, err := storagenode.OpenBackupStore(ctx, network.System, c.BackupURL)
 	if err != nil {
 		return err
 	}

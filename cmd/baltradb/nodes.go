@@ -19,9 +19,8 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/querynode"
-	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/storage"
-	"github.com/baltra/baltradb/internal/storage/concurrency"
+	"github.com/baltra/baltradb/internal/storagenode"
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
@@ -73,7 +72,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		admin.RegisterMonitoring(mux, registry, listTokens, func() error { return (*checkHealth.Load())() })
 		group.Go(func() error { return security.ServeHTTP(ctx, listener, mux, logger) })
 	}
-	err = storage.Run(ctx, storage.Config{
+	err = storagenode.Run(ctx, storage.Config{
 		DataDirectory:    c.DataDir,
 		ListenAddress:    c.Listen,
 		AdvertiseAddress: c.Advertise,
@@ -82,8 +81,6 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		SecretFile:       c.ClusterSecretFile,
 		ReadLease:        c.ReadLease,
 		AcceptsOldDisk:   c.AcceptOldDisk,
-		IndexIDCounter:   concurrency.CounterRecord{Key: catalog.CountersKey, Advance: catalog.SkipLostIndexIDs},
-		FilterDrops:      catalog.SelectUnusedSpans,
 		CacheSize:        cacheSize,
 		Backup:           backupConfig,
 		Placement:        c.Placement.makeConfig(),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/s3blob"
+
+	"github.com/baltra/baltradb/internal/network"
 )
 
 // s3Bucket is a bucket of the S3 API, or the part of it that has keyPrefix.
@@ -24,7 +27,7 @@ type s3Bucket struct {
 }
 
 // openS3Bucket makes each attempt of a request fail after attemptTimeout without progress.
-func openS3Bucket(ctx context.Context, location string, attemptTimeout time.Duration) (*s3Bucket, error) {
+func openS3Bucket(ctx context.Context, sockets network.Network, location string, attemptTimeout time.Duration) (*s3Bucket, error) {
 	parsed, err := url.Parse(location)
 	if err != nil {
 		return nil, err
@@ -44,7 +47,9 @@ func openS3Bucket(ctx context.Context, location string, attemptTimeout time.Dura
 	defer configured.Close()
 	configured.As(&opened.client)
 	opened.client = s3.New(opened.client.Options(), func(options *s3.Options) {
-		options.HTTPClient = progressClient{options.HTTPClient.(*awshttp.BuildableClient).WithDialerOptions(limitUnsentSize), attemptTimeout, &opened.stallRecord}
+		client := options.HTTPClient.(*awshttp.BuildableClient).WithDialerOptions(limitUnsentSize)
+		client = client.WithTransportOptions(func(transport *http.Transport) { transport.DialContext = sockets.MakeDialFunc(client.GetDialer()) })
+		options.HTTPClient = progressClient{client, attemptTimeout, &opened.stallRecord}
 		options.Retryer = progressRetryer{options.Retryer}
 	})
 	if opened.bucket, err = s3blob.OpenBucket(ctx, opened.client, opened.name, &opener.Options); err != nil {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/network"
 )
 
 // The keys of a store:
@@ -100,11 +101,16 @@ type Store struct {
 }
 
 // OpenStore opens an s3:// URL or a local directory, without a request or an access to the directory.
-func OpenStore(ctx context.Context, location string) (_ *Store, err error) {
+func OpenStore(ctx context.Context, location string) (*Store, error) {
+	return OpenStoreOnNetwork(ctx, network.System, location)
+}
+
+// OpenStoreOnNetwork is OpenStore with S3 connections that are opened by sockets.
+func OpenStoreOnNetwork(ctx context.Context, sockets network.Network, location string) (_ *Store, err error) {
 	store := &Store{requestedSize: semaphore.NewWeighted(maxRequestedSize)}
 	switch scheme, _, isURL := strings.Cut(location, "://"); {
 	case isURL && scheme == "s3":
-		store.bucket, err = openS3Bucket(ctx, location, progressTimeout/time.Duration(retry.DefaultMaxAttempts))
+		store.bucket, err = openS3Bucket(ctx, sockets, location, progressTimeout/time.Duration(retry.DefaultMaxAttempts))
 	case isURL && scheme != "file":
 		err = fmt.Errorf("scheme is %q, expected s3 or file", scheme)
 	default:

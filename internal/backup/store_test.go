@@ -21,6 +21,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
@@ -40,7 +41,7 @@ func openMockS3Store(t *testing.T, handler func(number int64, writer http.Respon
 	location := "s3://backup?region=us-east-1&use_path_style=true&endpoint=" + server.URL
 	store, err := OpenStore(t.Context(), location)
 	require.NoError(t, err)
-	store.bucket, err = openS3Bucket(t.Context(), location, time.Second)
+	store.bucket, err = openS3Bucket(t.Context(), network.System, location, time.Second)
 	require.NoError(t, err)
 	return store
 }

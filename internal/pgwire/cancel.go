@@ -1,11 +1,13 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
 	"time"
 
+	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/sql"
 )
 
@@ -36,15 +38,15 @@ func (s *Server) handleCancelRequest(fields fieldReader) {
 	defer cancel()
 	for _, address := range addresses {
 		if key.MayBelongTo(address) {
-			forwardCancelRequest(ctx, address, key)
+			s.forwardCancelRequest(ctx, address, key)
 		}
 	}
 }
 
 // forwardCancelRequest returns once the peer has handled the request, which clients wait for. The protocol has no
 // way to report a failure.
-func forwardCancelRequest(ctx context.Context, address string, key sql.CancelKey) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+func (s *Server) forwardCancelRequest(ctx context.Context, address string, key sql.CancelKey) {
+	socket, err := cmp.Or(s.options.Network, network.System).MakeDialFunc(new(net.Dialer))(ctx, "tcp", address)
 	if err != nil {
 		return
 	}

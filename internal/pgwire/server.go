@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/eventloop"
+	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sql"
 )
@@ -35,6 +36,8 @@ type Options struct {
 	// AllowPlaintext accepts connections without TLS from addresses other than loopback.
 	AllowPlaintext bool
 	Logger         *slog.Logger
+	// Network opens the connections that forward cancel requests. It defaults to network.System.
+	Network network.Network
 }
 
 // Server serves client connections. It is safe for concurrent use.

@@ -18,6 +18,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/baltra/baltradb/internal/network"
 )
 
 const (
@@ -61,8 +63,13 @@ type Client struct {
 // NewClient returns a client that spreads its requests over baseURLs, which is not empty, and skips those that refuse
 // the connection. A nil tlsConfig trusts the system's certificate authorities.
 func NewClient(baseURLs []string, token string, tlsConfig *tls.Config) *Client {
+	return NewClientOnNetwork(network.System, baseURLs, token, tlsConfig)
+}
+
+// NewClientOnNetwork is NewClient with connections that are opened by sockets.
+func NewClientOnNetwork(sockets network.Network, baseURLs []string, token string, tlsConfig *tls.Config) *Client {
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		DialContext:         sockets.MakeDialFunc(&net.Dialer{Timeout: 5 * time.Second}),
 		TLSClientConfig:     tlsConfig,
 		MaxIdleConnsPerHost: idleConnectionLimit,
 		IdleConnTimeout:     time.Minute,

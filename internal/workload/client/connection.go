@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -33,9 +34,9 @@ type Connection struct {
 }
 
 // connect opens a connection whose deadline is that of ctx.
-func connect(ctx context.Context, config pgconn.Config) (*Connection, error) {
+func connect(ctx context.Context, sockets network.Network, config pgconn.Config) (*Connection, error) {
 	connection := &Connection{statementNames: map[string]string{}}
-	config.DialFunc, config.BuildFrontend = dial, connection.login.buildFrontend
+	config.DialFunc, config.BuildFrontend = makeDialFunc(sockets), connection.login.buildFrontend
 	wire, err := pgconn.ConnectConfig(ctx, &config)
 	if err != nil {
 		return nil, err
@@ -46,12 +47,14 @@ func connect(ctx context.Context, config pgconn.Config) (*Connection, error) {
 	return connection, nil
 }
 
-func dial(ctx context.Context, network, address string) (net.Conn, error) {
-	socket, err := (&net.Dialer{}).DialContext(ctx, network, address)
-	if tcpSocket, ok := socket.(*net.TCPConn); ok {
-		return rawio.NewConn(tcpSocket)
+func makeDialFunc(sockets network.Network) network.DialFunc {
+	return func(ctx context.Context, protocol, address string) (net.Conn, error) {
+		socket, err := sockets.MakeDialFunc(new(net.Dialer))(ctx, protocol, address)
+		if tcpSocket, ok := socket.(*net.TCPConn); ok {
+			return rawio.NewConn(tcpSocket)
+		}
+		return socket, err
 	}
-	return socket, err
 }
 
 // SetDeadline sets the time after which calls fail and close the connection. The zero time means never.

@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -39,8 +40,8 @@ type Target interface {
 }
 
 func probeNetwork(ctx context.Context, config *pgconn.Config) error {
-	network, address := pgconn.NetworkAddress(config.Host, config.Port)
-	connection, err := config.DialFunc(ctx, network, address)
+	protocol, address := pgconn.NetworkAddress(config.Host, config.Port)
+	connection, err := config.DialFunc(ctx, protocol, address)
 	if err != nil {
 		return err
 	}
@@ -50,6 +51,8 @@ func probeNetwork(ctx context.Context, config *pgconn.Config) error {
 // Cluster is a baltradb cluster as a Target.
 type Cluster struct {
 	Admin *adminapi.Client
+	// Network opens the SQL and HTTP connections. NewCluster sets it to network.System.
+	Network network.Network
 	// NodesPerDatabase, if positive, limits Connect to that many query nodes for each database.
 	NodesPerDatabase int
 	// HTTPEndpoints is empty until SetHTTPURLs.
@@ -68,7 +71,7 @@ func NewCluster(admin *adminapi.Client, sqlAddresses []string, tlsConfig *tls.Co
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Admin: admin}
+	cluster := &Cluster{Admin: admin, Network: network.System}
 	for _, address := range sqlAddresses {
 		host, portText, splitError := net.SplitHostPort(address)
 		port, parseError := strconv.ParseUint(portText, 10, 16)
@@ -89,7 +92,9 @@ func NewCluster(admin *adminapi.Client, sqlAddresses []string, tlsConfig *tls.Co
 // SetHTTPURLs sets the base URLs of the query nodes' HTTP ports.
 func (c *Cluster) SetHTTPURLs(urls []string, tlsConfig *tls.Config) {
 	const maxIdleConnectionCount = 64
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnectionCount}}
+	httpClient := &http.Client{Transport: &http.Transport{
+		DialContext: c.Network.MakeDialFunc(new(net.Dialer)), TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnectionCount,
+	}}
 	for _, url := range urls {
 		c.HTTPEndpoints = append(c.HTTPEndpoints, HTTPEndpoint{URL: url, Client: httpClient})
 	}
@@ -141,7 +146,7 @@ func (c *Cluster) Connect(ctx context.Context, name string) (*Connection, error)
 func (c *Cluster) ConnectToNode(ctx context.Context, nodeIndex int, name string) (*Connection, error) {
 	config := *c.configs[nodeIndex]
 	config.Database, config.User, config.Password = name, name, c.Admin.DerivePassword(name)
-	return connect(ctx, config)
+	return connect(ctx, c.Network, config)
 }
 
 // ProbeNetwork implements Target.
@@ -179,7 +184,7 @@ func (p *PostgreSQL) DeleteDatabase(ctx context.Context, name string) error {
 func (p *PostgreSQL) Connect(ctx context.Context, name string) (*Connection, error) {
 	config := *p.config
 	config.Database = name
-	return connect(ctx, config)
+	return connect(ctx, network.System, config)
 }
 
 // ProbeNetwork implements Target.
