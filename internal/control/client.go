@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
+	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/rpc"
 )
 
@@ -31,6 +32,8 @@ type Config struct {
 	// SecretFile is the path of the cluster secret. Without it, only loopback addresses are allowed.
 	SecretFile string
 	Logger     *slog.Logger
+	// Network is rpc.Config.Network.
+	Network network.Network
 	// MaxVersion is rpc.Config.MaxVersion.
 	MaxVersion clusterconfig.Version
 }
@@ -59,7 +62,7 @@ func openEndpoint(config Config) (*rpc.Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rpc.NewEndpoint(rpc.Config{Credentials: credentials, Logger: config.Logger, UsesEventLoop: true, MaxVersion: config.MaxVersion}), nil
+	return rpc.NewEndpoint(rpc.Config{Credentials: credentials, Logger: config.Logger, Network: config.Network, UsesEventLoop: true, MaxVersion: config.MaxVersion}), nil
 }
 
 // Connect waits until a join address belongs to an initialized cluster.

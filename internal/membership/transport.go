@@ -9,7 +9,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
-	"github.com/baltra/baltradb/internal/rawio"
+	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/rpc"
 )
 
@@ -18,7 +18,7 @@ const maxPacketSize = 64 << 10
 // transport is a memberlist.Transport on the node's one port: packets use UDP, and streams the rpc endpoint.
 type transport struct {
 	endpoint   *rpc.Endpoint
-	socket     *rawio.PacketConn
+	socket     network.PacketConn
 	advertised *net.UDPAddr
 	packets    chan *memberlist.Packet
 	streams    chan net.Conn
@@ -31,7 +31,7 @@ func newTransport(config Config) (*transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket, err := rawio.ListenPacket(config.ListenAddress.AddrPort())
+	socket, err := config.Endpoint.GetNetwork().ListenPacket(config.ListenAddress.AddrPort())
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/rpc"
 	"github.com/baltra/baltradb/internal/workerpool"
 )
@@ -33,6 +34,8 @@ type Config struct {
 	Secret      []byte
 	Credentials *rpc.Credentials
 	Logger      *slog.Logger
+	// Network is rpc.Config.Network.
+	Network network.Network
 }
 
 // Network is one query node's connections to the others. It is safe for concurrent use.
@@ -59,7 +62,7 @@ func NewNetwork(config Config) *Network {
 	n := &Network{config: config, proof: signer.Sum(nil), handlers: workerpool.New(lifetime.Done()), stopHandlers: stop}
 	const headerSize = 8
 	greeting := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(headerSize+len(n.proof))), RequestCode)
-	n.endpoint = rpc.NewEndpoint(rpc.Config{Credentials: config.Credentials, Logger: config.Logger, Greeting: append(greeting, n.proof...)})
+	n.endpoint = rpc.NewEndpoint(rpc.Config{Credentials: config.Credentials, Logger: config.Logger, Network: config.Network, Greeting: append(greeting, n.proof...)})
 	n.listing.Store(&listing{})
 	return n
 }
@@ -71,7 +74,7 @@ func (n *Network) Close() {
 }
 
 // Accept reports whether proof, the body of a startup packet with RequestCode, is valid. It then owns connection.
-func (n *Network) Accept(connection *net.TCPConn, proof []byte) bool {
+func (n *Network) Accept(connection net.Conn, proof []byte) bool {
 	isValid := hmac.Equal(proof, n.proof)
 	if isValid {
 		go n.endpoint.ServeGreeted(connection)

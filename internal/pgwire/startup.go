@@ -94,9 +94,11 @@ func (c *connection) negotiate() (version uint32, fields fieldReader, err error)
 			c.server.handleCancelRequest(fields)
 			return 0, fields, io.EOF
 		case peer.RequestCode:
-			tcp, isTCP := c.transport.(*rawio.Conn)
-			peers := c.server.options.Engine.GetPeers()
-			c.isHandedOver = isTCP && peers != nil && peers.Accept(tcp.GetTCPConn(), fields.remaining)
+			socket, peers := c.socket, c.server.options.Engine.GetPeers()
+			if tcp, isTCP := socket.(*rawio.Conn); isTCP {
+				socket = tcp.GetTCPConn()
+			}
+			c.isHandedOver = c.transport == c.socket && !c.isTunnel && peers != nil && peers.Accept(socket, fields.remaining)
 			return 0, fields, io.EOF
 		case tlsRequestCode, gssRequestCode:
 			if err := c.answerEncryptionRequest(version == tlsRequestCode); err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/peer"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/process"
@@ -50,7 +51,8 @@ type Config struct {
 	DisableRowBatching bool
 
 	// Backup needs only its store and its window. Without a store, the node refuses snapshots and past states.
-	Backup   backup.Config
+	Backup backup.Config
+	// Control.Network opens all of the node's sockets.
 	Control  control.Config
 	Security process.Security
 	Tenants  tenant.Options
@@ -70,6 +72,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.checkAddresses(); err != nil {
 		return err
 	}
+	config.Control.Network = cmp.Or(config.Control.Network, network.System)
 	hostName, err := os.Hostname()
 	if err != nil {
 		return err
@@ -124,6 +127,7 @@ func newNode(config Config, controlClient *control.Client, credentials *rpc.Cred
 	}
 	n.peers = peer.NewNetwork(peer.Config{
 		ListAddresses: n.listPeers, Secret: []byte(identity.AdminToken), Credentials: credentials, Logger: config.Logger,
+		Network: config.Control.Network,
 	})
 	n.engine = sql.NewEngine(sql.Options{
 		Cluster:            n.cluster,
@@ -138,6 +142,7 @@ func newNode(config Config, controlClient *control.Client, credentials *rpc.Cred
 	n.sqlServer = pgwire.NewServer(pgwire.Options{
 		Engine:         n.engine,
 		TLSConfig:      config.Security.TLSConfig,
+		Network:        config.Control.Network,
 		AllowPlaintext: config.Security.AllowsPlaintext,
 		Logger:         config.Logger,
 	})
@@ -194,14 +199,14 @@ func (n *node) listPeers(ctx context.Context) (addresses []string, err error) {
 func (n *node) serve(ctx context.Context) error {
 	config := n.config
 	// All ports open before any is served, so that a successful health check covers them.
-	listener, err := net.Listen("tcp", config.SQLAddress)
+	listener, err := config.Control.Network.Listen(config.SQLAddress)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 	handlers := map[net.Listener]http.Handler{}
 	for address, mux := range n.makeMuxes() {
-		httpListener, err := net.Listen("tcp", address)
+		httpListener, err := config.Control.Network.Listen(address)
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/network"
 )
 
 const acceptRetryDelay = 50 * time.Millisecond
@@ -36,6 +37,8 @@ type Config struct {
 	Greeting []byte
 	// MapAddress returns the address to send to in place of another node's advertised one. Tests break links with it.
 	MapAddress func(address string) string
+	// Network defaults to network.System.
+	Network network.Network
 	// UsesEventLoop lets the event loop read the replies in LaneRequest. Set it if most callers are that loop's tasks.
 	UsesEventLoop bool
 	// MaxVersion defaults to clusterconfig.LatestVersion. Tests lower it to run a node as an earlier release.
@@ -70,6 +73,7 @@ type Endpoint struct {
 // NewEndpoint returns an endpoint that belongs to no cluster yet.
 func NewEndpoint(config Config) *Endpoint {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Network = cmp.Or(config.Network, network.System)
 	config.PingTimeout = cmp.Or(config.PingTimeout, time.Second)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, 10*time.Minute)
 	config.MaxVersion = cmp.Or(config.MaxVersion, clusterconfig.LatestVersion)
@@ -80,6 +84,9 @@ func NewEndpoint(config Config) *Endpoint {
 	go e.runMonitor()
 	return e
 }
+
+// GetNetwork returns Config.Network.
+func (e *Endpoint) GetNetwork() network.Network { return e.config.Network }
 
 // GetLogger returns Config.Logger.
 func (e *Endpoint) GetLogger() *slog.Logger { return e.config.Logger }
@@ -152,7 +159,7 @@ func (e *Endpoint) Listen(address string) (*net.TCPAddr, error) {
 	if err := e.checkPlaintextAllowed(resolved.IP, address); err != nil {
 		return nil, err
 	}
-	listener, err := net.ListenTCP("tcp", resolved)
+	listener, err := e.config.Network.Listen(resolved.String())
 	if err != nil {
 		return nil, err
 	}
@@ -163,9 +170,9 @@ func (e *Endpoint) Listen(address string) (*net.TCPAddr, error) {
 	return listener.Addr().(*net.TCPAddr), nil
 }
 
-func (e *Endpoint) acceptConnections(listener *net.TCPListener) {
+func (e *Endpoint) acceptConnections(listener net.Listener) {
 	for {
-		accepted, err := listener.AcceptTCP()
+		accepted, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -178,7 +185,7 @@ func (e *Endpoint) acceptConnections(listener *net.TCPListener) {
 	}
 }
 
-func (e *Endpoint) serveOrClose(accepted *net.TCPConn) {
+func (e *Endpoint) serveOrClose(accepted net.Conn) {
 	if err := e.serveAccepted(accepted); err != nil {
 		e.config.Logger.Debug("refused a node connection", "remote", accepted.RemoteAddr(), "error", err)
 		accepted.Close()
@@ -186,7 +193,7 @@ func (e *Endpoint) serveOrClose(accepted *net.TCPConn) {
 }
 
 // ServeGreeted acknowledges the Config.Greeting that the caller has read from accepted, and serves the connection.
-func (e *Endpoint) ServeGreeted(accepted *net.TCPConn) {
+func (e *Endpoint) ServeGreeted(accepted net.Conn) {
 	_, _ = accepted.Write([]byte{0}) // After a failure, the handshake fails too.
 	e.serveOrClose(accepted)
 }

@@ -38,7 +38,7 @@ func (p *Peer) checkExit() {
 // IsPortClosed reports whether the host of address refuses a new connection, so that no process listens there.
 func (e *Endpoint) IsPortClosed(address string) bool {
 	dialer := net.Dialer{Timeout: e.config.PingTimeout}
-	probe, err := dialer.DialContext(e.ctx, "tcp", e.MapAddress(address))
+	probe, err := e.config.Network.MakeDialFunc(&dialer)(e.ctx, "tcp", e.MapAddress(address))
 	if err == nil {
 		probe.Close()
 	}

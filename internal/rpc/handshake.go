@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/rawio"
 )
 
 const (
@@ -81,7 +80,7 @@ func (e *Endpoint) dial(ctx context.Context, target Target, streamMethod Method)
 		host, _, _ := net.SplitHostPort(address)
 		return e.checkPlaintextAllowed(net.ParseIP(host), target.Address)
 	}}
-	dialed, err := dialer.DialContext(ctx, "tcp", e.MapAddress(target.Address))
+	dialed, err := e.config.Network.MakeDialFunc(&dialer)(ctx, "tcp", e.MapAddress(target.Address))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -89,7 +88,7 @@ func (e *Endpoint) dial(ctx context.Context, target Target, streamMethod Method)
 		dialed.Close()
 		return nil, nil, err
 	}
-	stream, socket, err := e.secureConnection(dialed.(*net.TCPConn), tls.Client, time.Now().Add(e.config.PingTimeout))
+	stream, socket, err := e.secureConnection(dialed, tls.Client, time.Now().Add(e.config.PingTimeout))
 	if err == nil {
 		// TLS and the hello take two more round trips.
 		err = socket.SetDeadline(time.Now().Add(2 * e.config.PingTimeout))
@@ -122,13 +121,13 @@ func (e *Endpoint) sendGreeting(dialed net.Conn) error {
 }
 
 func (e *Endpoint) secureConnection(
-	connection *net.TCPConn, wrap func(net.Conn, *tls.Config) *tls.Conn, deadline time.Time,
+	connection net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, deadline time.Time,
 ) (net.Conn, *socket, error) {
-	raw, err := rawio.NewConn(connection)
+	raw, err := makeNonBlockingConn(connection)
 	if err != nil {
 		return nil, nil, err
 	}
-	socket := &socket{Conn: raw}
+	socket := &socket{nonBlockingConn: raw}
 	if err := socket.SetDeadline(deadline); err != nil {
 		return nil, nil, err
 	}
@@ -158,7 +157,7 @@ func (e *Endpoint) sendHello(stream net.Conn, message hello) (remote versionRang
 	return remote, errors.Join(err, stream.SetDeadline(time.Time{}))
 }
 
-func (e *Endpoint) serveAccepted(accepted *net.TCPConn) error {
+func (e *Endpoint) serveAccepted(accepted net.Conn) error {
 	stream, socket, err := e.secureConnection(accepted, tls.Server, time.Now().Add(acceptTimeout))
 	if err != nil {
 		return err

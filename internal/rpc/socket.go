@@ -1,15 +1,33 @@
 package rpc
 
 import (
+	"net"
 	"sync"
+	"time"
 
+	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/rawio"
 )
+
+// nonBlockingConn is a *rawio.Conn, or a connection of a simulated Config.Network.
+type nonBlockingConn interface {
+	net.Conn
+	TryWrite(data []byte) (int, error)
+	GetMinRoundTrip() time.Duration
+	SetReader(reader *eventloop.Task)
+}
+
+func makeNonBlockingConn(connection net.Conn) (nonBlockingConn, error) {
+	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		return rawio.NewConn(tcp)
+	}
+	return connection.(nonBlockingConn), nil
+}
 
 // socket is a TCP connection whose Write, after stopBlocking, never waits: what the kernel does not accept is kept for
 // drainOverflow. It lies below TLS, so that any goroutine may write on an encrypted connection too.
 type socket struct {
-	*rawio.Conn
+	nonBlockingConn
 	// remoteVersions is set by the handshake of the dialing side.
 	remoteVersions versionRange
 
@@ -29,7 +47,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isNonBlocking {
-		return s.Conn.Write(data)
+		return s.nonBlockingConn.Write(data)
 	}
 	writtenSize := 0
 	if len(s.overflow) == 0 {
@@ -55,7 +73,7 @@ func (s *socket) drainOverflow() error {
 	for len(s.overflow) > 0 {
 		pending := s.overflow
 		s.mutex.Unlock()
-		_, err := s.Conn.Write(pending)
+		_, err := s.nonBlockingConn.Write(pending)
 		s.mutex.Lock()
 		if err != nil {
 			return err

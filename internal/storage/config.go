@@ -16,10 +16,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/baltra/baltradb/internal/backup"
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/placement"
+	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 // Config configures Run. DataDirectory and ListenAddress are required.
@@ -50,8 +53,15 @@ type Config struct {
 	// Backup needs only its store and its window. Without a store, the node makes no backup.
 	Backup backup.Config
 
-	// FS holds the engine and the Raft log. It defaults to the operating system's filesystem.
+	// FS holds DataDirectory. It defaults to the operating system's filesystem.
 	FS vfs.FS
+	// Network is rpc.Config.Network.
+	Network network.Network
+	// Clock times replication and concurrency control. It defaults to clock.System.
+	Clock clock.Clock
+	// AdjustStoreConfig and AdjustServerConfig, if set, let a simulation change the thresholds that have no flag.
+	AdjustStoreConfig  func(*replica.Config)
+	AdjustServerConfig func(*concurrency.Config)
 	// MapAddress is rpc.Config.MapAddress.
 	MapAddress func(address string) string
 
@@ -99,7 +109,7 @@ func (c Config) applyDefaults() (Config, error) {
 			return c, fmt.Errorf("cannot use the host name as the failure domain: %w", err)
 		}
 	}
-	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.Logger, c.FS, c.Clock = cmp.Or(c.Logger, slog.Default()), cmp.Or(c.FS, vfs.Default), cmp.Or(c.Clock, clock.System)
 	return c, c.Placement.Validate()
 }
 

@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/clusterconfig"
@@ -158,35 +161,35 @@ func makeFirstDescriptors() []*kv.RangeDescriptor {
 }
 
 // setStoreAside renames an old copy of the store, which may be an operator's only backup, and returns its new path.
-func setStoreAside(dataDirectory string) (string, error) {
-	directory, err := os.MkdirTemp(dataDirectory, "stale-")
-	if err != nil {
+func setStoreAside(fs vfs.FS, dataDirectory string) (string, error) {
+	directory := filepath.Join(dataDirectory, fmt.Sprint("stale-", rand.Uint64()))
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
 		return "", err
 	}
 	path := filepath.Join(directory, storeDirectoryName)
-	if err := os.Rename(filepath.Join(dataDirectory, storeDirectoryName), path); err != nil {
+	if err := fs.Rename(filepath.Join(dataDirectory, storeDirectoryName), path); err != nil {
 		return "", err
 	}
-	return path, errors.Join(syncDirectory(directory), syncDirectory(dataDirectory))
+	return path, errors.Join(syncDirectory(fs, directory), syncDirectory(fs, dataDirectory))
 }
 
 // createDirectory durably creates path and its missing parents.
-func createDirectory(path string) error {
+func createDirectory(fs vfs.FS, path string) error {
 	parent := filepath.Dir(path)
-	if _, err := os.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != path {
-		if err := createDirectory(parent); err != nil {
+	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != path {
+		if err := createDirectory(fs, parent); err != nil {
 			return err
 		}
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
 	// The entry of an existing directory is not durable either if its creator was killed at this point.
-	return syncDirectory(parent)
+	return syncDirectory(fs, parent)
 }
 
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
 	if err != nil {
 		return err
 	}

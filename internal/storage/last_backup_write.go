@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/baltra/baltradb/internal/backup"
 )
 
@@ -30,7 +32,7 @@ func saveLastBackupWrite(directory string, last backup.LastWrite) error {
 		return err
 	}
 	_, err = fmt.Fprintf(file, "%-*s", lastBackupWriteSize, encoded)
-	return errors.Join(err, file.Sync(), file.Close(), syncDirectory(directory))
+	return errors.Join(err, file.Sync(), file.Close(), syncDirectory(vfs.Default, directory))
 }
 
 // loadLastBackupWrite returns the zero value if no save has finished.

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,11 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/backup"
-	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
@@ -68,7 +64,7 @@ func Run(ctx context.Context, config Config) error {
 		} else if !errors.Is(err, replica.ErrStaleDisk) {
 			return err
 		}
-		path, renameError := setStoreAside(config.DataDirectory)
+		path, renameError := setStoreAside(config.FS, config.DataDirectory)
 		if renameError != nil {
 			return errors.Join(err, renameError)
 		}
@@ -123,7 +119,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	// The node keeps working after ctx is done, until it has handed over.
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	n.workContext, n.mux = workContext, control.NewMux(workContext)
-	n.endpoint = rpc.NewEndpoint(rpc.Config{Credentials: n.credentials, Logger: n.logger, MapAddress: n.config.MapAddress})
+	n.endpoint = rpc.NewEndpoint(rpc.Config{Credentials: n.credentials, Logger: n.logger, Network: n.config.Network, MapAddress: n.config.MapAddress})
 	defer func() {
 		stopWork()
 		err = errors.Join(err, n.close(errors.Is(err, errDiskFailure)))
@@ -157,11 +153,11 @@ func (n *node) run(ctx context.Context) (err error) {
 func (n *node) open() (err error) {
 	// The directory holds the admin token.
 	directory := filepath.Join(n.config.DataDirectory, storeDirectoryName)
-	if err := createDirectory(directory); err != nil {
+	if err := createDirectory(n.config.FS, directory); err != nil {
 		return err
 	}
 	// A node creates its Raft log only after its engine holds its identity.
-	_, err = cmp.Or(n.config.FS, vfs.Default).Stat(filepath.Join(directory, replica.LogDirectoryName))
+	_, err = n.config.FS.Stat(filepath.Join(directory, replica.LogDirectoryName))
 	hasLog := err == nil
 	memory := n.config.planMemory()
 	if n.engine, err = engine.Open(engine.Options{
@@ -262,21 +258,25 @@ func (n *node) openServer(identity control.Identity) (err error) {
 	n.client = kvclient.New(kvclient.Config{Sender: n.router, HashKey: identity.HashKey, FilterDrops: n.config.FilterDrops})
 	n.allocator = &allocator{system: n.client.OpenSystemDatabase()}
 	memory := n.config.planMemory()
-	n.server, err = concurrency.NewServer(concurrency.Config{
-		Engine: n.engine.DB, Clock: clock.System, Scheduler: admission.NewProcessScheduler(),
+	config := concurrency.Config{
+		Engine: n.engine.DB, Clock: n.config.Clock, Scheduler: admission.NewProcessScheduler(),
 		RowCacheSize: int(memory.rowCacheSize), ScanCacheSize: int(memory.scanCacheSize), RequestMemorySize: memory.requestMemorySize,
 		Client: n.client, Backup: n.prepareBackup(identity), Logger: n.logger, IsCongested: func() bool { return n.store.IsCongested() },
 		IsNodeLive: func(nodeID kv.NodeID) bool {
 			member, _ := n.gossip.GetView().FindMember(nodeID)
 			return member.IsLive
 		},
-	})
+	}
+	if n.config.AdjustServerConfig != nil {
+		n.config.AdjustServerConfig(&config)
+	}
+	n.server, err = concurrency.NewServer(config)
 	return err
 }
 
 func (n *node) openStore() (err error) {
-	n.store, err = replica.Open(replica.Config{
-		NodeID: n.id, Engine: n.engine, Application: n.server, Transport: raftTransport{n}, Logger: n.logger,
+	config := replica.Config{
+		NodeID: n.id, Engine: n.engine, Application: n.server, Transport: raftTransport{n}, Clock: n.config.Clock, Logger: n.logger,
 		GetLoad:       func() []byte { return n.controller.GetEncodedLoad() },
 		ReadLease:     n.config.ReadLease,
 		OnRangeChange: func(replica.RangeStatus) { n.routeServer.NotifyRouteChange() },
@@ -290,7 +290,11 @@ func (n *node) openStore() (err error) {
 		AcceptsOldDisk:      n.config.AcceptsOldDisk,
 		MaxBacklogBytes:     int(n.config.planMemory().requestMemorySize),
 		TryRunAfterHandlers: n.endpoint.TryRunAfterHandlers,
-	})
+	}
+	if n.config.AdjustStoreConfig != nil {
+		n.config.AdjustStoreConfig(&config)
+	}
+	n.store, err = replica.Open(config)
 	return err
 }
 
