@@ -106,7 +106,7 @@ func (r *Runner) recordAdvisoryGrant() {
 	s.hasAcquiredAdvisoryLock = true
 	switch {
 	case s.Txn == nil || r.transaction.isSnapshotOnly:
-	case s.isInteractive || r.unit.isWholeTransaction && !r.unit.isFinal:
+	case s.isInteractive || r.retryScope.isWholeTransaction && r.retryScope.isRetryable():
 		s.RequireLatestSnapshot()
 	default:
 		// A conflict cannot be retried. As in PostgreSQL, the running query keeps its snapshot.
@@ -116,7 +116,7 @@ func (r *Runner) recordAdvisoryGrant() {
 
 // advanceAfterAdvisoryLock precedes the streaming of output. It completes RequireLatestSnapshot while a conflict can be retried.
 func (r *Runner) advanceAfterAdvisoryLock() (err error) {
-	if s, u := &r.storage, &r.unit; s.hasAcquiredAdvisoryLock && s.hasRead && !s.isInteractive && u.isWholeTransaction && !u.isFinal {
+	if s, scope := &r.storage, &r.retryScope; s.hasAcquiredAdvisoryLock && s.hasRead && !s.isInteractive && scope.isWholeTransaction && scope.isRetryable() {
 		_, err = s.Read(r.environment.StatementContext, []kv.Read{{Start: unusedKey}}, kv.ReadOptions{})
 	}
 	return err
@@ -125,7 +125,7 @@ func (r *Runner) advanceAfterAdvisoryLock() (err error) {
 // ReleaseAdvisoryLock undoes one acquisition of a session-level lock, and reports whether there was one.
 func (r *Runner) ReleaseAdvisoryLock(lock builtins.AdvisoryLock) (bool, error) {
 	return r.runRecorded(makeLockRequest(sessionLockRelease, lock), func() (bool, error) {
-		defer r.freeAdvisoryLocksOfUnit()
+		defer r.freeAdvisoryLocksOfScope()
 		return r.advisoryLocks != nil && r.advisoryLocks.Release(lock), nil
 	})
 }
@@ -135,7 +135,7 @@ func (r *Runner) ReleaseAllAdvisoryLocks() error {
 	_, err := r.runRecorded(valueRequest{kind: allSessionLocksRelease}, func() (bool, error) {
 		if r.advisoryLocks != nil {
 			r.advisoryLocks.ReleaseSessionLocks()
-			r.freeAdvisoryLocksOfUnit()
+			r.freeAdvisoryLocksOfScope()
 		}
 		return true, nil
 	})
@@ -153,15 +153,15 @@ func (r *Runner) ListAdvisoryLocks() []activity.AdvisoryLock {
 // freeAdvisoryLocks gives up the advisory locks whose release can no longer be undone by a retry.
 func (r *Runner) freeAdvisoryLocks() { r.deleteAdvisoryRecords(nil) }
 
-// freeAdvisoryLocksOfUnit follows a release within a statement. A retry acquires the unit's own locks again, but needs
+// freeAdvisoryLocksOfScope follows a release within a statement. A retry acquires the retry scope's own locks again, but needs
 // those from before it without an interruption, as a replay needs all of its block's.
-func (r *Runner) freeAdvisoryLocksOfUnit() {
+func (r *Runner) freeAdvisoryLocksOfScope() {
 	switch {
 	case r.execution != executingForClient:
-	case r.unit.isFinal:
+	case !r.retryScope.isRetryable():
 		r.freeAdvisoryLocks()
-	case r.unit.isOpen:
-		r.deleteAdvisoryRecords(r.unit.start.advisoryLocks)
+	case r.retryScope.isOpen():
+		r.deleteAdvisoryRecords(r.retryScope.start.advisoryLocks)
 	}
 }
 

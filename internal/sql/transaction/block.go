@@ -47,13 +47,15 @@ func (r *Runner) setSavepoints(top *savepoint) {
 }
 
 // IsBlock reports whether a transaction block is open.
-func (r *Runner) IsBlock() bool { return r.transaction.isBlock }
+func (r *Runner) IsBlock() bool { return r.transaction.state.isInBlock() }
 
 // IsSnapshotOnly reports whether the block has been read-only since its first query, and stays so.
 func (r *Runner) IsSnapshotOnly() bool { return r.transaction.isSnapshotOnly }
 
 // IsInAnyBlock is IsBlock that also accepts an implicit block.
-func (r *Runner) IsInAnyBlock() bool { return r.transaction.isBlock || r.scope != ScopeStatement }
+func (r *Runner) IsInAnyBlock() bool {
+	return r.transaction.state.isInBlock() || r.scope != ScopeStatement
+}
 
 // NewBlockRequiredError returns the error of the named command outside a transaction block.
 func NewBlockRequiredError(command string) error {
@@ -61,7 +63,7 @@ func NewBlockRequiredError(command string) error {
 }
 
 func (r *Runner) checkSavepointsAllowed(command string) error {
-	if r.transaction.isBlock || r.scope == ScopeBatch {
+	if r.transaction.state.isInBlock() || r.scope == ScopeBatch {
 		return nil
 	}
 	return NewBlockRequiredError(command)
@@ -71,7 +73,7 @@ func (r *Runner) checkSavepointsAllowed(command string) error {
 func (t *transaction) isAlwaysReadOnly() bool {
 	isReadOnly := t.isReadOnly
 	for entry := t.savepoints; entry != nil && isReadOnly; entry = entry.start.savepoints {
-		isReadOnly = entry.start.mode.isReadOnly
+		isReadOnly = entry.start.isReadOnly
 	}
 	return isReadOnly
 }
@@ -79,8 +81,8 @@ func (t *transaction) isAlwaysReadOnly() bool {
 // BeginBlock makes the transaction a block. setModes applies the options of BEGIN.
 func (r *Runner) BeginBlock(setModes func() error) error {
 	t := &r.transaction
-	isFirst := !t.isBlock && !t.hasQueried && t.savepoints == nil
-	if !t.isBlock && r.scope != ScopeCommittedScript && r.scope != ScopeBatch {
+	isFirst := !t.state.isInBlock() && !t.hasQueried && t.savepoints == nil
+	if !t.state.isInBlock() && r.scope != ScopeCommittedScript && r.scope != ScopeBatch {
 		if r.needsLocks(true) {
 			return errNeedsLocks
 		} else if err := r.makeStorageInteractive(); err != nil {
@@ -88,11 +90,12 @@ func (r *Runner) BeginBlock(setModes func() error) error {
 		}
 	}
 	if isFirst {
-		r.closeUnit()
+		r.closeRetryScope()
 		r.endPlanningTransaction()
 	}
-	if !t.isBlock {
-		t.isBlock, t.blockStartCost = true, r.meter.GetTotalCost()
+	if !t.state.isInBlock() {
+		t.state.apply(eventBeginBlock)
+		t.blockStartCost = r.meter.GetTotalCost()
 	}
 	err := setModes()
 	if isFirst {
@@ -103,20 +106,20 @@ func (r *Runner) BeginBlock(setModes func() error) error {
 
 // EndBlock commits, or rolls back if isCommit is false or the block has failed. It reports whether it has committed.
 func (r *Runner) EndBlock(isCommit, isChained bool) (isCommitted bool, err error) {
-	previous := r.transaction.mode
+	wasReadOnly := r.transaction.isReadOnly
 	if isCommit && r.transaction.commitError != nil {
 		return false, r.transaction.commitError
 	}
-	if isCommitted = isCommit && !r.transaction.isFailed; isCommitted {
+	if isCommitted = isCommit && r.transaction.state != stateFailedBlock; isCommitted {
 		err = r.Commit()
 	} else {
-		r.rollback()
+		r.rollBack(eventEnd)
 	}
 	if err != nil || !isChained {
 		return isCommitted, err
 	}
 	r.startTransaction(time.Now())
-	return isCommitted, r.BeginBlock(func() error { r.transaction.mode = previous; return nil })
+	return isCommitted, r.BeginBlock(func() error { r.transaction.isReadOnly = wasReadOnly; return nil })
 }
 
 // DefineSavepoint executes SAVEPOINT.
@@ -167,17 +170,19 @@ func (r *Runner) RollBackToSavepoint(name string) error {
 	if err != nil {
 		return err
 	}
-	// Storage cannot bring back the writes between an older savepoint and the unit's start.
-	for older := r.unit.start.savepoints; older.getDepth() >= target.depth; older = older.start.savepoints {
-		r.unit.isFinal = r.unit.isFinal || older == target
+	// Storage cannot bring back the writes between an older savepoint and the retry scope's start.
+	for older := r.retryScope.start.savepoints; older.getDepth() >= target.depth; older = older.start.savepoints {
+		if older == target {
+			r.retryScope.state.apply(eventForbidRetry)
+		}
 	}
 	r.setSavepoints(target)
+	r.transaction.state.apply(eventRollBackToSavepoint)
 	// The checkpoints of a lost block refer to a storage transaction that has ended, and only a full rollback follows.
-	if !r.transaction.isLost || r.transaction.needsReplay {
+	if r.transaction.writeState != writesLost {
 		r.abortSubtransaction(&target.start)
 	}
 	r.portals.DiscardBoundPortals(target.boundSerial, r.stepSerial)
-	r.transaction.isFailed = false
 	if !r.isReplayPending() {
 		r.transaction.commitError = cmp.Or(r.transaction.commitError, r.CheckUsable())
 	}

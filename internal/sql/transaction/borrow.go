@@ -12,16 +12,16 @@ import (
 // CanDelegate reports whether the running statement, if it is the last, is all of a transaction whose commit needs
 // nothing of the session. Storage or a batch can then commit it.
 func (r *Runner) CanDelegate() bool {
-	u := &r.unit
-	// A restarted unit may hold locks, and deadlock detection does not see the queue of a batch.
-	isAlone := !r.transaction.isBlock && u.isWholeTransaction && !r.RetainsPortals() && r.transaction.savepoints == nil &&
-		!u.mustRunAlone && (!u.isRestarted || r.storage.GetRoundTripCount() == 0)
-	return isAlone && (r.advisoryLocks == nil || len(r.advisoryLocks.GetCounts()) == 0) && r.temporaryStore == nil
+	scope := &r.retryScope
+	// A restarted retry scope may hold locks, and deadlock detection does not see the queue of a batch.
+	isAlone := !r.transaction.state.isInBlock() && scope.isWholeTransaction && !r.RetainsPortals() && r.transaction.savepoints == nil &&
+		!scope.mustRunAlone && (!scope.isRestarted || r.storage.GetRoundTripCount() == 0)
+	return isAlone && (r.advisoryLocks == nil || len(r.advisoryLocks.GetCounts()) == 0) && r.storage.temporaryStore == nil
 }
 
 // RequireOwnTransaction returns the error that executes the statement again, without delegation.
 func (r *Runner) RequireOwnTransaction() error {
-	r.unit.mustRunAlone = true
+	r.retryScope.mustRunAlone = true
 	return kv.ErrConflict
 }
 
@@ -41,13 +41,13 @@ func (r *Runner) IsBorrowed() bool { return r.execution == executingBatch }
 // RewindStatement undoes what a statement for which CanDelegate holds has done before its first read.
 func (r *Runner) RewindStatement() {
 	r.output.Replace((*r.output.Data)[:r.output.GetActionStart()])
-	r.rewindTo(&r.unit.start)
+	r.rewindTo(&r.retryScope.start)
 }
 
 // ReleaseOwnLocks precedes the queueing of a statement for a batch. Its sequence values may have taken locks, and deadlock
 // detection does not see that queue.
 func (r *Runner) ReleaseOwnLocks() {
-	r.storage.RollbackTo(r.unit.start.storage)
+	r.storage.RollbackTo(r.retryScope.start.storage)
 	r.storage.ReleaseLocks(r.environment.StatementContext)
 }
 
@@ -72,7 +72,7 @@ func (r *Runner) CommitPatch(key, patch []byte, returnsValue bool) ([]byte, erro
 // GetSchemaVersion returns the version of the catalog that the running statement was planned with.
 func (r *Runner) GetSchemaVersion() kv.Version { return r.schema.Version }
 
-// Borrow runs execute, the session's statement, from the start of its unit in txn, the storage transaction of a batch.
+// Borrow runs execute, the session's statement, from the start of its retry scope in txn, the storage transaction of a batch.
 // The session's own goroutine must be blocked. After an error, the caller rolls txn back to its state before the call.
 func (r *Runner) Borrow(txn kv.Txn, meter *admission.Meter, execute func() error) error {
 	environment := r.environment

@@ -323,7 +323,7 @@ func (r *Runner) fetchLatestSchema() (*schema.Snapshot, error) {
 // schemaPolicy implements kv.SchemaPolicy.
 type schemaPolicy Runner
 
-// FindIgnorableSchema lets the statement adopt the schema later, because it may go on to become final and then write.
+// FindIgnorableSchema lets the statement adopt the schema later, because it may cease to be retryable and then write.
 func (p *schemaPolicy) FindIgnorableSchema() (kv.Version, error) {
 	if p.needsLatestSchema || p.execution != executingForClient {
 		return 0, nil
@@ -340,14 +340,14 @@ func (p *schemaPolicy) FindIgnorableSchema() (kv.Version, error) {
 // statement has changed, and none of an earlier one.
 func (p *schemaPolicy) CanFollowSchema() (bool, error) {
 	r := (*Runner)(p)
-	if r.unit.isFinal || r.execution != executingForClient {
+	if !r.retryScope.isRetryable() || r.execution != executingForClient {
 		return false, nil
 	}
 	latest, err := r.fetchLatestSchema()
 	if err != nil {
 		return false, err
 	}
-	reads, count := &r.catalogReads, r.unit.start.catalogReadCount
+	reads, count := &r.catalogReads, r.retryScope.start.catalogReadCount
 	before, after := r.schema.Catalog, latest.Catalog
 	return reads.holdUnder(count, before, after) ||
 		r.canReplay() && !reads.hasReadChange(count, before, after) && reads.hasReadChange(len(reads.oids), before, after), nil
@@ -355,7 +355,7 @@ func (p *schemaPolicy) CanFollowSchema() (bool, error) {
 
 // adoptSchema is kv.Statement.AdoptSchema.
 func (r *Runner) adoptSchema() (kv.Version, error) {
-	if !r.unit.isFinal && !r.unit.isRestarted || r.state.hasSchemaChange || r.catalogReads.isEditing {
+	if r.retryScope.isRetryable() && !r.retryScope.isRestarted || r.state.hasSchemaChange || r.catalogReads.isEditing {
 		return 0, kv.ErrSchemaChanged
 	}
 	adopted, err := r.database.Schemas.FetchNewer(r.environment.StatementContext, r.meter, r.schema)
@@ -473,8 +473,8 @@ func appendRecordLocks(records []kv.RecordLock, oid catalog.OID, committed, chan
 const maxExcludedRecordCount = 64
 
 func (h *ddlHost) EnableTemporaryStorage() {
-	if h.temporaryStore == nil {
-		h.temporaryStore = temporary.NewStore(h.meter.GetMemoryAccount())
-		h.storage.Txn = h.temporaryStore.Wrap(h.storage.Txn)
+	if h.storage.temporaryStore == nil {
+		h.storage.temporaryStore = temporary.NewStore(h.meter.GetMemoryAccount())
+		h.storage.Txn = h.storage.temporaryStore.Wrap(h.storage.Txn)
 	}
 }

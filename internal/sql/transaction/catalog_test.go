@@ -14,7 +14,7 @@ func TestInterruptedSchemaChangeLeavesEnvironmentUnchanged(t *testing.T) {
 	environment := new(exec.Environment)
 	environment.Catalog = catalog.Empty
 	require.Panics(t, func() {
-		_, _ = (&Runner{environment: environment}).ChangeSchema(func(ddl.Host) (ddl.Result, error) {
+		_, _ = (&Runner{sessionContext: sessionContext{environment: environment}}).ChangeSchema(func(ddl.Host) (ddl.Result, error) {
 			environment.Catalog, environment.IsChangingSchema, environment.ForbidsSchemaChange, environment.RewrittenTableOID = nil, true, true, 1
 			panic("interrupt")
 		})

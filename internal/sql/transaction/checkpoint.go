@@ -13,7 +13,7 @@ import (
 type Checkpoint struct {
 	// A rollback and a re-execution both restore these.
 	state                sessionState
-	mode                 mode
+	isBlock, isReadOnly  bool
 	deferred             exec.DeferredMark
 	storage              kv.Savepoint
 	portalSerial         portal.Serial
@@ -31,7 +31,7 @@ type Checkpoint struct {
 func (r *Runner) MakeCheckpoint() Checkpoint {
 	t := &r.transaction
 	created := Checkpoint{
-		state: r.state, mode: t.mode, deferred: r.environment.Deferred.Mark(), portalSerial: r.portals.GetSerial(),
+		state: r.state, isBlock: t.state.isInBlock(), isReadOnly: t.isReadOnly, deferred: r.environment.Deferred.Mark(), portalSerial: r.portals.GetSerial(),
 		savepoints: t.savepoints, sequences: r.sequences.getSnapshot(), catalogReadCount: len(r.catalogReads.oids),
 		hasQueried: t.hasQueried, createdSequenceCount: len(r.sequences.createdIDs), advisoryLocks: r.getAdvisoryCounts(),
 	}
@@ -50,7 +50,7 @@ func (r *Runner) getAdvisoryCounts() advisory.Counts {
 
 // CommitSubtransaction ends the subtransaction that started at start, and keeps its effects except SET TRANSACTION READ ONLY.
 func (r *Runner) CommitSubtransaction(start *Checkpoint) {
-	r.transaction.isReadOnly = start.mode.isReadOnly
+	r.transaction.isReadOnly = start.isReadOnly
 }
 
 // RollBackTo aborts the exception block that started at target.
@@ -62,9 +62,9 @@ func (r *Runner) RollBackTo(target *Checkpoint) {
 
 func (r *Runner) abortSubtransaction(target *Checkpoint) {
 	// Before a replay, target may refer to a storage transaction that has ended. The replay repeats the rollback.
-	if !r.transaction.needsReplay {
+	if r.transaction.writeState != writesAwaitReplay {
 		if r.rollBackWrites(target) != nil {
-			r.transaction.isLost = true
+			r.transaction.writeState.apply(eventLoseWrites)
 		}
 		if r.storage.Txn != nil {
 			r.storage.ReleaseLocks(r.environment.StatementContext)
@@ -73,7 +73,7 @@ func (r *Runner) abortSubtransaction(target *Checkpoint) {
 	r.portals.DiscardPortals(target.portalSerial)
 	if r.advisoryLocks != nil {
 		r.advisoryLocks.RestoreTransactionCounts(target.advisoryLocks)
-		r.freeAdvisoryLocksOfUnit()
+		r.freeAdvisoryLocksOfScope()
 	}
 	restored := *target
 	restored.state.keepCustomNames(r.state.settings)
@@ -108,7 +108,8 @@ func (r *Runner) rewindTo(target *Checkpoint) {
 }
 
 func (r *Runner) restoreTransactionalState(target *Checkpoint) {
-	r.state, r.transaction.mode = target.state, target.mode
+	r.state, r.transaction.isReadOnly = target.state, target.isReadOnly
+	r.transaction.state.apply(getRestoreEvent(target.isBlock))
 	r.environment.Deferred.RollbackTo(target.deferred)
 	r.sequences.createdIDs = r.sequences.createdIDs[:min(target.createdSequenceCount, len(r.sequences.createdIDs))]
 	r.applyState()

@@ -36,7 +36,7 @@ func (r *Runner) Commit() error {
 	if err := r.commitEffects(); err != nil {
 		return err
 	}
-	r.endTransaction()
+	r.endTransaction(eventEnd)
 	return nil
 }
 
@@ -88,14 +88,14 @@ func (r *Runner) finishWrites() error {
 		if len(cursors) == 0 {
 			return r.applyCommitActions()
 		}
-		// A retry of the unit would discard the writes of the rows, and not compute them again.
+		// A retry of the retry scope would discard the writes of the rows, and not compute them again.
 		if err := r.PrepareIrreversible(); err != nil {
 			return err
 		}
 		r.enableSchemaAdoption()
 		// The function of one cursor can close another.
 		cursor := cursors[0]
-		cursor.HasFailed = cursor.HasFailed || cursor.HasUndeliveredRows && r.transaction.isBlock
+		cursor.HasFailed = cursor.HasFailed || cursor.HasUndeliveredRows && r.transaction.state.isInBlock()
 		if err := cursor.Persist(); err != nil {
 			return err
 		}
@@ -122,14 +122,14 @@ func (r *Runner) commitStorageTransaction(hasDeferredWork bool) (kv.Version, err
 			return 0, err
 		}
 	}
-	if !r.unit.isWholeTransaction && r.storage.isInteractive && !hasDeferredWork {
+	if !r.retryScope.isWholeTransaction && r.storage.isInteractive && !hasDeferredWork {
 		// The statements whose locks the commit may wait for have been acknowledged.
 		txn.SetLockTimeout(0)
 	}
-	if !r.unit.isFinal {
+	if r.retryScope.isRetryable() {
 		return txn.Commit(ctx)
 	}
-	// The unit cannot be executed again, but its commit can be, if what it read still holds.
+	// The retry scope cannot be executed again, but its commit can be, if what it read still holds.
 	txn.StartStatement()
 	start := r.MakeCheckpoint()
 	for attemptCount := 1; ; attemptCount++ {
@@ -153,12 +153,12 @@ func (r *Runner) RecordPortalStart(source *compiler.Statement) {
 // EndRoutineTransaction executes COMMIT or ROLLBACK in a procedure or a DO block, and starts the next transaction. The
 // client's statement cannot be executed again afterwards. It never divides a pipeline that has been one transaction so far.
 func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
-	isAlone := r.unit.isWholeTransaction && !r.RetainsPortals()
+	isAlone := r.retryScope.isWholeTransaction && !r.RetainsPortals()
 	if r.IsInAnyBlock() || !isAlone && !r.transaction.continuesRoutine {
 		return sqlstate.Errorf(sqlstate.InvalidTransactionTermination, "invalid transaction termination")
 	}
 	err := r.RecordEffect(EffectUnrepeatable)
-	if err == nil && isCommit && !r.unit.isFinal && !r.hasSentRequest() {
+	if err == nil && isCommit && r.retryScope.isRetryable() && !r.hasSentRequest() {
 		// This is the last point at which an outdated catalog can restart the statement.
 		err = r.CheckLatestSchema()
 	}
@@ -174,34 +174,37 @@ func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
 	if !isChained {
 		r.transaction.isReadOnly = r.isReadOnlyByDefault()
 	}
-	r.unit.isFinal, r.transaction.isCommitting, r.transaction.continuesRoutine = true, false, true
+	r.retryScope.state.apply(eventForbidRetry)
+	r.transaction.isCommitting, r.transaction.continuesRoutine = false, true
 	r.environment.TransactionTime = types.TimestampFromTime(time.Now())
 	r.environment.TransactionID = 0
 	// Nothing can be executed again, so the routine's reads must keep their locks until it writes.
-	r.statement.Writes, r.statement.AdoptSchema = true, r.adoptSchema
+	r.storage.statement.Writes, r.storage.statement.AdoptSchema = true, r.adoptSchema
 	r.replaceStorageTransaction()
 	r.meter.SetCommitted(false)
 	return nil
 }
 
-func (r *Runner) rollback() {
-	if r.transaction.isStarted {
+func (r *Runner) rollBack(event transactionEvent) {
+	if r.transaction.state != stateIdle {
 		r.portals.DiscardPortals(r.transaction.startSerial)
 	}
-	r.endTransaction()
+	r.endTransaction(event)
 }
 
-func (r *Runner) endTransaction() {
+// endTransaction releases everything that the transaction holds. After eventFail, the client must still end the block.
+func (r *Runner) endTransaction(event transactionEvent) {
 	r.portals.DiscardTransactionPortals()
 	r.endStorageTransaction()
-	if r.temporaryStore != nil && r.committedState.editedCatalog == nil {
-		r.temporaryStore.Close()
-		r.temporaryStore = nil
+	if r.storage.temporaryStore != nil && r.committedState.editedCatalog == nil {
+		r.storage.temporaryStore.Close()
+		r.storage.temporaryStore = nil
 	}
 	r.discardRecord()
 	r.portals.ReleaseClosedPrepared()
 	r.discardInput()
-	r.transaction, r.unit, r.record = transaction{}, unit{}, record{steps: r.record.steps}
+	r.transaction.state.apply(event)
+	r.transaction, r.retryScope, r.record = transaction{state: r.transaction.state}, retryScope{}, record{sessionContext: &r.sessionContext, steps: r.record.steps}
 	r.meter.Shrink(r.meter.GetUsedSize())
 	r.meter.EndCommit()
 	r.releaseTransactionState()
@@ -223,6 +226,7 @@ func (r *Runner) releaseTransactionState() {
 
 // Fail fails the transaction.
 func (r *Runner) Fail() {
+	defer r.checkInvariants()
 	// statement_timeout no longer applies, so this bounds the release of locks.
 	outer := r.environment.StatementContext
 	ctx, cancel := context.WithTimeout(outer, verificationTimeout)
@@ -230,18 +234,17 @@ func (r *Runner) Fail() {
 	r.environment.StatementContext = ctx
 	defer func() { r.environment.StatementContext = outer }()
 	switch t := &r.transaction; {
-	case !t.isBlock || t.isEnding:
-		r.rollback()
+	case !t.state.isInBlock() || t.isEnding:
+		r.rollBack(eventEnd)
 	case t.savepoints == nil:
 		// Nothing can be saved, so the locks are released before the client's ROLLBACK.
-		failedMode, commitError := t.mode, t.commitError
-		r.rollback()
-		t.isStarted, t.mode, t.isFailed, t.startSerial = true, failedMode, true, r.portals.GetSerial()
-		t.commitError = commitError
+		isReadOnly, commitError := t.isReadOnly, t.commitError
+		r.rollBack(eventFail)
+		t.isReadOnly, t.commitError, t.startSerial = isReadOnly, commitError, r.portals.GetSerial()
 	default:
-		t.isFailed = true
-		r.closeUnit()
-		if !t.isLost || t.needsReplay {
+		t.state.apply(eventFail)
+		r.closeRetryScope()
+		if t.writeState != writesLost {
 			// As in PostgreSQL, the locks since the last savepoint end with the error. If that takes long, ROLLBACK TO repeats it.
 			r.abortSubtransaction(&t.savepoints.start)
 		}

@@ -75,7 +75,7 @@ func (r *Runner) convertPanic(cause any) error {
 // verifyError replaces an error that an outdated catalog, a provisional read or a deleted database may have caused.
 func (r *Runner) verifyError(err error) error {
 	sqlError, isFinal := errors.AsType[*sqlstate.Error](err)
-	if !isFinal || !r.unit.isOpen || r.transaction.isCommitting {
+	if !isFinal || !r.retryScope.isOpen() || r.transaction.isCommitting {
 		return err
 	}
 	if !dependsOnData(sqlError) {
@@ -106,7 +106,7 @@ func (r *Runner) verifyError(err error) error {
 // hasRoutineEndedTransaction reports whether the running routine has executed COMMIT or ROLLBACK. That has verified its
 // catalog and its reads, and it has locked every read since.
 func (r *Runner) hasRoutineEndedTransaction() bool {
-	return r.transaction.continuesRoutine && r.unit.isFinal
+	return r.transaction.continuesRoutine && !r.retryScope.isRetryable()
 }
 
 // verifyNotices reports whether the notices before cause, which dependsOnData rejects, are known to show no provisional read,
@@ -119,7 +119,7 @@ func (r *Runner) verifyNotices(cause *sqlstate.Error) bool {
 	mayBeProvisional := !r.storage.isInteractive && r.storage.hasRead && r.storage.mayHaveStoredWrites
 	// A block with a savepoint can outlive cause, and its replay omits the interrupted statement.
 	mayContinue := r.transaction.savepoints != nil
-	if !isInterrupted || mayBeProvisional || mayContinue || r.unit.hasPostponedCheck || r.execution != executingForClient {
+	if !isInterrupted || mayBeProvisional || mayContinue || r.retryScope.check != checkComplete || r.execution != executingForClient {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), verificationTimeout)

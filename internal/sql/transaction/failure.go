@@ -15,21 +15,21 @@ const verificationTimeout = time.Second
 // VerifyFailure precedes Fail, under a context that is not canceled, and returns the error for the client. It leaves
 // only verified completions in the output.
 func (r *Runner) VerifyFailure(cause *sqlstate.Error) *sqlstate.Error {
-	u := &r.unit
+	scope := &r.retryScope
 	switch {
 	case cause.Severity == output.SeverityFatal || r.transaction.isCommitting:
-	case u.hasPostponedCheck && !u.hasFailedCheck:
+	case scope.check == checkPostponed:
 		// The violation of an earlier statement takes precedence.
-		r.storage.RollbackTo(u.postponedEnd)
+		r.storage.RollbackTo(scope.postponedEnd)
 		cause = ConvertError(cmp.Or(r.runVerification(cause, r.Check), error(cause)))
-	case u.isOpen && !r.hasSentRequest() && sqlstate.HasCode(cause, sqlstate.QueryCanceled):
+	case scope.isOpen() && !r.hasSentRequest() && sqlstate.HasCode(cause, sqlstate.QueryCanceled):
 		// An outdated routine that never ends would otherwise stay in use.
 		if err := r.runVerification(cause, r.refreshCatalog); sqlstate.HasCode(err, sqlstate.DatabaseDropped) {
 			cause = ConvertError(err)
 		}
 	}
-	if steps := r.getUnitSteps(); u.hasPostponedCheck && u.postponedIndex < len(steps) {
-		r.withdrawResults(steps[u.postponedIndex])
+	if steps := r.getRetrySteps(); scope.check != checkComplete && scope.postponedIndex < len(steps) {
+		r.withdrawResults(steps[scope.postponedIndex])
 	}
 	return cause
 }
@@ -52,7 +52,7 @@ func (r *Runner) refreshCatalog() error {
 	return err
 }
 
-// withdrawResults makes the next error that of a finished step of the unit.
+// withdrawResults makes the next error that of a finished step of the retry scope.
 func (r *Runner) withdrawResults(failed step) {
 	r.output.Replace((*r.output.Data)[:failed.outputStart])
 	r.skipMessagesAfter(failed)

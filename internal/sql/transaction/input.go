@@ -8,7 +8,7 @@ import (
 // chunkOverhead is the memory of one of keptInput.chunks beyond its bytes.
 const chunkOverhead = 32
 
-// keptInput is what the first step of the unit has read from its client, so that a retry can read it again.
+// keptInput is what the first step of the retry scope has read from its client, so that a retry can read it again.
 type keptInput struct {
 	source io.Reader
 	chunks [][]byte
@@ -22,12 +22,12 @@ func (r *Runner) ReadInput(request func() io.Reader) (io.Reader, error) {
 	if err := r.RecordEffect(EffectUnrepeatable); err != nil {
 		return nil, err
 	}
-	u, isFirstStep := &r.unit, !r.RetainsPortals()
+	scope, isFirstStep := &r.retryScope, !r.RetainsPortals()
 	if isFirstStep && r.input != nil {
 		return &inputReader{runner: r}, nil
 	}
 	// A block locks its keys instead, which for a large COPY would make the table's other writers wait.
-	if !isFirstStep || r.transaction.isBlock || !u.isWholeTransaction || u.isFinal {
+	if !isFirstStep || r.transaction.state.isInBlock() || !scope.isWholeTransaction || !scope.isRetryable() {
 		if r.storage.hasRead && r.canRestartWithLocks() {
 			return nil, errNeedsLocks
 		}
@@ -41,7 +41,7 @@ func (r *Runner) ReadInput(request func() io.Reader) (io.Reader, error) {
 	return &inputReader{runner: r}, r.output.Send()
 }
 
-// discardInput follows the end of the unit.
+// discardInput follows the end of the retry scope.
 func (r *Runner) discardInput() {
 	if r.input != nil {
 		r.meter.Shrink(r.input.size)
@@ -49,11 +49,11 @@ func (r *Runner) discardInput() {
 	}
 }
 
-// keepInput makes the unit final if there is no memory for data. It first locks the reads so far, whose conflict can still be retried.
+// keepInput forbids a retry if there is no memory for data. It first locks the reads so far, whose conflict can still be retried.
 func (r *Runner) keepInput(data []byte) (err error) {
 	input, size := r.input, len(data)+chunkOverhead
-	isKept := !r.unit.isFinal && r.reserveRetained(input.size, size)
-	if !isKept && !r.unit.isFinal && r.storage.hasRead {
+	isKept := r.retryScope.isRetryable() && r.reserveRetained(input.size, size)
+	if !isKept && r.retryScope.isRetryable() && r.storage.hasRead {
 		r.storage.LockReads()
 		err = r.Check()
 		isKept = err != nil && r.meter.Grow(size) == nil
@@ -62,7 +62,8 @@ func (r *Runner) keepInput(data []byte) (err error) {
 		input.chunks, input.size = append(input.chunks, bytes.Clone(data)), input.size+size
 	} else {
 		r.meter.Shrink(input.size)
-		input.chunks, input.size, r.unit.isFinal = nil, 0, true
+		input.chunks, input.size = nil, 0
+		r.retryScope.state.apply(eventForbidRetry)
 	}
 	return err
 }

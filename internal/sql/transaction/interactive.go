@@ -10,22 +10,22 @@ import (
 )
 
 // An implicit transaction takes no read or write locks, because a conflict executes all of it again. That ends with its
-// first unit. If the transaction outlasts that, it must therefore lock and be replayable, as a block is. Whether it will
-// is often unknown at its start, and the unit is then executed again in an interactive storage transaction.
+// first retry scope. If the transaction outlasts that, it must therefore lock and be replayable, as a block is. Whether it will
+// is often unknown at its start, and the retry scope is then executed again in an interactive storage transaction.
 //
 // If that is too late, or would lock the table of a large load, it continues with locks on its reads only.
 
-// errNeedsLocks restarts the unit in an interactive storage transaction.
-var errNeedsLocks = errors.New("the transaction outlasts its first unit")
+// errNeedsLocks restarts the retry scope in an interactive storage transaction.
+var errNeedsLocks = errors.New("the transaction outlasts its first retryScope")
 
 // ExpectFlush precedes the execution of a portal whose results the client awaits before it sends Sync.
 func (r *Runner) ExpectFlush(p *portal.Portal, options portal.Options) {
 	// A query with a row limit is a cursor, whose locks would delay writers for as long as it is open.
 	isCursor := options.MaxRowCount > 0 && p.Statement.Command == "SELECT"
-	if t := &r.transaction; t.isBlock || t.hasQueried || t.isReadOnly || t.savepoints != nil || p.Statement.Command == "" || isCursor {
+	if t := &r.transaction; t.state.isInBlock() || t.hasQueried || t.isReadOnly || t.savepoints != nil || p.Statement.Command == "" || isCursor {
 		return
 	}
-	r.closeUnit()
+	r.closeRetryScope()
 	r.endPlanningTransaction()
 	r.makeInteractive(r.MakeCheckpoint())
 }
@@ -33,7 +33,7 @@ func (r *Runner) ExpectFlush(p *portal.Portal, options portal.Options) {
 // makeInteractive applies to the next storage transaction. start is the transaction's state before its first query.
 func (r *Runner) makeInteractive(start Checkpoint) {
 	r.transaction.isInteractive = true
-	if !start.mode.isBlock {
+	if !start.isBlock {
 		r.record.isReplayable, r.record.blockStart = true, start
 	}
 }
@@ -70,13 +70,13 @@ func (r *Runner) PrepareFlush(isRequested bool) error {
 	return r.CheckPostponed()
 }
 
-// canRestartWithLocks reports whether the transaction, which may write, relies on another execution of its unit in place of locks.
+// canRestartWithLocks reports whether the transaction, which may write, relies on another execution of its retry scope in place of locks.
 func (r *Runner) canRestartWithLocks() bool {
-	t, u := &r.transaction, &r.unit
-	return r.execution == executingForClient && !u.isFinal && u.isWholeTransaction && t.hasQueried && !t.isAlwaysReadOnly() && !r.storage.isInteractive
+	t, scope := &r.transaction, &r.retryScope
+	return r.execution == executingForClient && scope.isRetryable() && scope.isWholeTransaction && t.hasQueried && !t.isAlwaysReadOnly() && !r.storage.isInteractive
 }
 
-// RequireLocks precedes an effect that ends the unit, and that leaves work to later statements or to the commit.
+// RequireLocks precedes an effect that ends the retry scope, and that leaves work to later statements or to the commit.
 func (r *Runner) RequireLocks() error {
 	if r.canRestartWithLocks() {
 		return errNeedsLocks
@@ -93,10 +93,10 @@ func (r *Runner) RequireLocksForReads(isLast bool) error {
 	return nil
 }
 
-// needsLocks reports whether the unit must restart before it ends. A pipeline of inserts that is merely long need not,
+// needsLocks reports whether the retry scope must restart before it ends. A pipeline of inserts that is merely long need not,
 // which keeps concurrent loads apart. Nor does a cursor.
 func (r *Runner) needsLocks(isRequested bool) bool {
-	steps := r.getUnitSteps()
+	steps := r.getRetrySteps()
 	if len(steps) == 0 || !r.canRestartWithLocks() {
 		return false
 	} else if !r.storage.mayHaveWrites && slices.ContainsFunc(steps, func(finished step) bool { return !finished.portal.IsExhausted }) {
@@ -116,11 +116,11 @@ func (r *Runner) StreamRows() error {
 	return r.Stream()
 }
 
-// lockReadsIfFinal accompanies each read and write. Once the transaction has done both and cannot be executed again, only locks
+// lockReadsUnlessRetryable accompanies each read and write. Once the transaction has done both and cannot be executed again, only locks
 // keep its reads valid until the commit.
-func (r *Runner) lockReadsIfFinal() {
-	s, u := &r.storage, &r.unit
-	if (u.isFinal || !u.isWholeTransaction) && !s.isInteractive && s.hasRead && (s.mayHaveStoredWrites || r.input != nil) && r.execution == executingForClient {
+func (r *Runner) lockReadsUnlessRetryable() {
+	s, scope := &r.storage, &r.retryScope
+	if (!scope.isRetryable() || !scope.isWholeTransaction) && !s.isInteractive && s.hasRead && (s.mayHaveStoredWrites || r.input != nil) && r.execution == executingForClient {
 		s.LockReads()
 	}
 }
@@ -144,7 +144,7 @@ func (r *Runner) StreamNotices() error {
 // mayCommitWrites reports whether the implicit transaction has written or can still write. A STABLE routine can call any
 // volatile function, which is unknown until that statement of its body is planned.
 func (r *Runner) mayCommitWrites() bool {
-	if r.storage.mayHaveWrites || !r.unit.isStatementReadOnly || !r.unit.isStatementLast {
+	if r.storage.mayHaveWrites || !r.retryScope.isStatementReadOnly || !r.retryScope.isStatementLast {
 		return true
 	}
 	for function := range catalog.IterateObjects[*catalog.Function](r.environment.Catalog) {

@@ -9,7 +9,6 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/exec"
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // Storage decides what to lock. This file tells it what only SQL knows.
@@ -20,26 +19,26 @@ var shapeTable = crc32.MakeTable(crc32.Castagnoli)
 // DescribeStatement precedes the execution of each statement. compiled is nil until a query has been planned.
 func (r *Runner) DescribeStatement(source *compiler.Statement, compiled *exec.Statement) {
 	t := &r.transaction
-	r.statement = kv.Statement{
+	r.storage.statement = kv.Statement{
 		Shape:  crc32.Checksum(unsafe.Slice(unsafe.StringData(source.Text), len(source.Text)), shapeTable),
 		Writes: compiled != nil && compiled.ModifiesData, IsVisible: compiled == nil || compiled.ReturnsRows && !compiled.IsBlindUpdate(),
-		IsReadOnly:   r.isSessionReadOnly || t.isReadOnly && (!t.hasQueried || r.statement.IsReadOnly),
-		IsReplayable: r.canReplay() || r.storage.Txn == nil || r.unit.isWholeTransaction,
+		IsReadOnly:   r.isSessionReadOnly || t.isReadOnly && (!t.hasQueried || r.storage.statement.IsReadOnly),
+		IsReplayable: r.canReplay() || r.storage.Txn == nil || r.retryScope.isWholeTransaction,
 	}
-	r.unit.isStatementReadOnly = compiled != nil && !compiled.ModifiesData && !compiled.CanWrite && !compiled.LocksRows
-	if r.unit.isRestarted && compiled != nil {
+	r.retryScope.isStatementReadOnly = compiled != nil && !compiled.ModifiesData && !compiled.CanWrite && !compiled.LocksRows
+	if r.retryScope.isRestarted && compiled != nil {
 		// Otherwise frequent DDL on other tables would restart a long statement without end.
-		r.statement.AdoptSchema = r.adoptSchema
+		r.storage.statement.AdoptSchema = r.adoptSchema
 	}
 	if r.storage.Txn != nil && r.execution != executingBatch {
-		r.storage.DescribeStatement(r.statement)
+		r.storage.DescribeStatement(r.storage.statement)
 	}
 }
 
 // DescribeCopyFrom follows DescribeStatement for a statement that consumes the client's input.
 func (r *Runner) DescribeCopyFrom() {
-	r.statement.Writes, r.statement.SharesCatalog, r.statement.AdoptSchema = true, true, r.adoptSchema
-	r.storage.DescribeStatement(r.statement)
+	r.storage.statement.Writes, r.storage.statement.SharesCatalog, r.storage.statement.AdoptSchema = true, true, r.adoptSchema
+	r.storage.DescribeStatement(r.storage.statement)
 }
 
 // MarkIdle is called when the session waits for its client.
@@ -53,12 +52,6 @@ func (r *Runner) applyLockTimeout() {
 	if r.storage.Txn != nil && r.execution != executingBatch {
 		r.storage.SetLockTimeout(r.state.settings.LockTimeout)
 	}
-}
-
-// needsNewTransaction accepts a deadlock, if a new storage transaction can replace the current one and so release its
-// locks.
-func (r *Runner) needsNewTransaction(err error) bool {
-	return (r.unit.isWholeTransaction || r.canReplay()) && sqlstate.HasCode(err, sqlstate.DeadlockDetected)
 }
 
 // shareObject makes a change of the object wait for the transaction's end.

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxUnitSize bounds the memory of a unit's steps.
-	maxUnitSize = 1 << 20
+	// maxRetryScopeSize bounds the memory of a retry scope's steps.
+	maxRetryScopeSize = 1 << 20
 	// maxReplayInputSize bounds the texts and arguments of a transaction's steps. A longer one is not replayed.
 	maxReplayInputSize = 1 << 20
 	// minReplayMemorySize is the memory that those steps may take even if the database has little left.
@@ -34,9 +34,9 @@ type Effect uint8
 const (
 	// EffectSession waits, or changes state that only the session's own commit keeps. It cannot happen in a batch.
 	EffectSession Effect = iota
-	// EffectUnrepeatable cannot be repeated once its unit has ended. The block cannot be replayed.
+	// EffectUnrepeatable cannot be repeated once its retry scope has ended. The block cannot be replayed.
 	EffectUnrepeatable
-	// EffectIrreversible cannot be undone at all. The unit cannot be retried.
+	// EffectIrreversible cannot be undone at all. The retry scope cannot be retried.
 	EffectIrreversible
 )
 
@@ -67,7 +67,9 @@ func (r *Runner) RecordEffect(effect Effect) error {
 		return errDiverged
 	}
 	r.record.isReplayable = false
-	r.unit.isFinal = r.unit.isFinal || effect == EffectIrreversible
+	if effect == EffectIrreversible {
+		r.retryScope.state.apply(eventForbidRetry)
+	}
 	return nil
 }
 
@@ -75,38 +77,39 @@ func (r *Runner) RecordEffect(effect Effect) error {
 // session-level lock.
 func (r *Runner) GetEffectCount() int { return r.effectCount }
 
-// errHasEffect restarts the unit after RunWithoutEffects has met an effect.
+// errHasEffect restarts the retry scope after RunWithoutEffects has met an effect.
 var errHasEffect = fmt.Errorf("the query has a side effect: %w", kv.ErrConflict)
 
 // countEffect precedes each change of GetEffectCount's result.
 func (r *Runner) countEffect() error {
-	if u := &r.unit; u.forbidsEffects && !u.isFinal {
-		u.hasMetEffect = true
+	if scope := &r.retryScope; scope.forbidsEffects && scope.isRetryable() {
+		scope.hasMetEffect = true
 		return errHasEffect
 	}
 	r.effectCount++
 	return nil
 }
 
-// RunWithoutEffects runs compute, and restarts the unit before the first effect that GetEffectCount would count. In the
-// restarted unit it reports false, and runs nothing.
+// RunWithoutEffects runs compute, and restarts the retry scope before the first effect that GetEffectCount would count. In the
+// restarted retry scope it reports false, and runs nothing.
 func (r *Runner) RunWithoutEffects(compute func() error) (hasRun bool, err error) {
-	if r.unit.hasMetEffect {
+	if r.retryScope.hasMetEffect {
 		return false, nil
 	}
-	r.unit.forbidsEffects = true
-	defer func() { r.unit.forbidsEffects = false }()
+	r.retryScope.forbidsEffects = true
+	defer func() { r.retryScope.forbidsEffects = false }()
 	return true, compute()
 }
 
-// record lists the finished statements that may be executed again: those of the unit and, while isReplayable is set,
+// record lists the finished statements that may be executed again: those of the retry scope and, while isReplayable is set,
 // all since BEGIN.
 type record struct {
+	*sessionContext
 	steps []step
 	// running is what the running statement has added so far.
 	running stepEffects
-	// replay is zero outside a replay.
-	replay replayState
+	// replay is nil unless execution is executingReplay.
+	replay *replay
 
 	isReplayable bool
 	// blockStart is the state after BEGIN.
@@ -128,7 +131,7 @@ type record struct {
 type step struct {
 	// planning is nil for a portal.
 	planning func() error
-	// portal is nil once the unit has ended. A replay makes its own from binding.
+	// portal is nil once the retry scope has ended. A replay makes its own from binding.
 	portal        *portal.Portal
 	binding       portal.Binding
 	options       portal.Options
@@ -227,18 +230,6 @@ func (r *Runner) reserveStep(p *portal.Portal) bool {
 	return r.reserveForReplay(size)
 }
 
-// reserveUnitPlan reports whether the unit could be charged for the plan of p, which it retains.
-func (r *Runner) reserveUnitPlan(p *portal.Portal) bool {
-	size := p.GetPlanSize()
-	if size == 0 || p.Compiled == r.unit.lastPlan {
-		return true
-	} else if r.meter.Grow(size) != nil {
-		return false
-	}
-	r.unit.planSize, r.unit.lastPlan = r.unit.planSize+size, p.Compiled
-	return true
-}
-
 // discardRecord releases the steps, none of which will be executed again.
 func (r *Runner) discardRecord() {
 	c := &r.record
@@ -307,7 +298,7 @@ func (r *Runner) getRandomSource() *rand.ChaCha8 {
 
 // chooseTime records nothing, so a replay reads the clock again.
 func (r *Runner) chooseTime(now int64) (int64, error) {
-	r.record.replay.hasNewValue = r.execution == executingReplay
+	r.record.markNewValue()
 	if !r.storage.hasUnlockedPatch {
 		return now, nil
 	}
@@ -344,7 +335,9 @@ func (r *Runner) AccessPrepared(access func() error) error {
 // ChangePrepared is AccessPrepared for a creation or removal, which no retry can undo.
 func (r *Runner) ChangePrepared(change func() error) error {
 	err := r.AccessPrepared(change)
-	r.unit.isFinal = r.unit.isFinal || err == nil
+	if err == nil {
+		r.retryScope.state.apply(eventForbidRetry)
+	}
 	return err
 }
 
@@ -382,9 +375,9 @@ func (r *Runner) digestOutcome(err error, isPlanning bool) uint64 {
 // recordStep adds a step that has completed, or that has failed with err. wasReplayable is the state before the step,
 // which is not set for BEGIN.
 func (r *Runner) recordStep(finished step, wasReplayable bool, err error) {
-	p, u := finished.portal, &r.unit
+	p, scope := finished.portal, &r.retryScope
 	isInterrupted := sqlstate.HasCode(err, sqlstate.LockNotAvailable) || sqlstate.HasCode(err, sqlstate.QueryCanceled) && !IsDataError(err)
-	if err != nil && r.transaction.needsReplay || isInterrupted && len(r.record.running.values) == 0 {
+	if err != nil && r.transaction.writeState == writesAwaitReplay || isInterrupted && len(r.record.running.values) == 0 {
 		return // The client has learned nothing about the data, and only a rollback can follow, so a replay omits the step.
 	} else if err != nil && !IsDataError(err) {
 		r.record.isReplayable = false
@@ -398,10 +391,12 @@ func (r *Runner) recordStep(finished step, wasReplayable bool, err error) {
 		}
 	}
 	switch {
-	case u.isOpen && !u.isFinal && err == nil:
+	case scope.state == scopeRetryable && err == nil:
 		finished.outputStart, finished.outputEnd = r.output.GetActionStart(), r.output.GetSize()
-		u.retainedSize += p.GetMemorySize()
-		u.isFinal = u.retainedSize > maxUnitSize || !r.reserveUnitPlan(p)
+		scope.retainedSize += p.GetMemorySize()
+		if scope.retainedSize > maxRetryScopeSize || !scope.reservePlan(r.meter, p) {
+			scope.state.apply(eventForbidRetry)
+		}
 		r.portals.KeepClosedPrepared()
 	case isReplayed:
 		finished.portal = nil
@@ -419,4 +414,11 @@ func (c *record) truncateSteps(count int) {
 		c.steps = nil
 	}
 	c.steps = c.steps[:count]
+}
+
+// markNewValue follows a clock reading or the allocation of a sequence value.
+func (c *record) markNewValue() {
+	if c.replay != nil {
+		c.replay.hasNewValue = true
+	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// After a deadlock, or when an earlier unit's reads no longer hold, the runner executes the block again in a new storage
+// After a deadlock, or when an earlier retry scope's reads no longer hold, the runner executes the block again in a new storage
 // transaction. If every step has the same output and writes the same rows,
 // the client cannot tell that transaction from its own, and continues in it. See
 // journal/server-side-retry.md.
@@ -17,8 +17,9 @@ import (
 // A sequence value or clock reading that is taken after a read or a lock exceeds those of the commits before it. A replay reads
 // newer commits, so it takes new values, and diverges if the client has seen an old one. See journal/single-replay.md.
 
-// replayState is the state of one replay.
-type replayState struct {
+// replay executes the recorded steps of a block again, and compares their outcomes.
+type replay struct {
+	runner *Runner
 	// originalValues are those of the step being replayed, which has requested the first repeatedCount again.
 	originalValues []recordedValue
 	repeatedCount  int
@@ -37,8 +38,8 @@ type sequenceUse struct {
 	isAssigned bool
 }
 
-// collectSequenceUses covers the steps before the unit interrupted, and that unit's own values.
-func collectSequenceUses(steps []step, interrupted *unit) map[int64]sequenceUse {
+// collectSequenceUses covers the steps before the retry scope interrupted, and that retry scope's own values.
+func collectSequenceUses(steps []step, interrupted *retryScope) map[int64]sequenceUse {
 	uses := map[int64]sequenceUse{}
 	for index := range steps {
 		for _, value := range steps[index].values {
@@ -66,41 +67,28 @@ func (r *Runner) canReplay() bool {
 	return r.record.isReplayable && r.record.replayCount < maxReplayCount
 }
 
-// errNeedsReplay restarts the unit after a replay of the block.
+// errNeedsReplay restarts the retry scope after a replay of the block.
 var errNeedsReplay = errors.New("the block has not been replayed since a cancellation")
 
-func (r *Runner) isReplayPending() bool { return r.transaction.needsReplay && r.canReplay() }
-
-// postponeReplay follows the cancellation of a restart that has lost the block, whose record is complete. heldLocks are the
-// advisory locks that the client has been granted, none of which a restart frees.
-func (r *Runner) postponeReplay(heldLocks advisory.Counts) {
-	// The replay may have rewound a suspended portal, which would then start again.
-	if slices.ContainsFunc(r.record.steps, func(recorded step) bool { return r.portals.FindBySerial(recorded.suspendedSerial) != nil }) {
-		return
-	}
-	r.transaction.needsReplay, r.record.isReplayable = true, true
-	if r.advisoryLocks != nil {
-		r.advisoryLocks.RestoreCounts(heldLocks)
-	}
+func (r *Runner) isReplayPending() bool {
+	return r.transaction.writeState == writesAwaitReplay && r.canReplay()
 }
 
-// replayBlock brings a new storage transaction to the start of the unit. If that fails, the transaction is lost.
-func (r *Runner) replayBlock(cause error) (err error) {
+// replayBlock brings a new storage transaction to the start of the retry scope. If that fails, the transaction is lost.
+func replayBlock(r *Runner, cause error) (err error) {
 	t, start := &r.transaction, &r.record.blockStart
-	interrupted, savepoints, statementTime, unsent := r.unit, t.savepoints, r.environment.StatementTime, *r.output
+	interrupted, savepoints, statementTime, unsent := r.retryScope, t.savepoints, r.environment.StatementTime, *r.output
 	unsentData := *r.output.Data
-	if t.needsReplay {
-		t.isLost, t.needsReplay = false, false
-	}
+	t.writeState.apply(eventStartReplay)
 	r.rewindTo(&interrupted.start)
 	r.execution, *r.output.Data = executingReplay, nil
 	r.record.replayCount++
 	r.rewindTo(start)
 	r.replaceStorageTransaction()
 	steps := r.record.steps[:interrupted.firstStepIndex]
-	r.record.replay = replayState{sequenceUses: collectSequenceUses(r.record.steps, &interrupted), heldLocks: interrupted.start.advisoryLocks}
-	err = r.replayUntilStable(steps)
-	r.record.replay = replayState{}
+	r.record.replay = &replay{runner: r, sequenceUses: collectSequenceUses(r.record.steps, &interrupted), heldLocks: interrupted.start.advisoryLocks}
+	err = r.record.replay.replayUntilStable(steps)
+	r.record.replay = nil
 	if err == nil && r.record.needsSchema {
 		t.hasQueried = true
 		r.catalogReads.ReadCatalog()
@@ -108,14 +96,15 @@ func (r *Runner) replayBlock(cause error) (err error) {
 			err = errDiverged
 		}
 	}
-	r.execution, r.unit, r.environment.StatementTime = executingForClient, interrupted, statementTime
+	r.execution, r.retryScope, r.environment.StatementTime = executingForClient, interrupted, statementTime
 	*r.output, *r.output.Data = unsent, unsentData
 	r.output.DiscardNotices()
 	if err != nil {
 		r.replaceStorageTransaction()
 		r.setSavepoints(savepoints)
 		r.sequences.restore(interrupted.start.sequences)
-		t.isLost, t.hasQueried, r.record.isReplayable = true, true, false
+		t.writeState.apply(eventLoseWrites)
+		t.hasQueried, r.record.isReplayable = true, false
 		// 55P03 would belong to an earlier statement, and suggest that a rollback to a savepoint helps.
 		if errors.Is(err, errDiverged) || sqlstate.HasCode(err, sqlstate.LockNotAvailable) {
 			return cause
@@ -124,16 +113,17 @@ func (r *Runner) replayBlock(cause error) (err error) {
 	}
 	r.database.Metrics.ReplayCount.Inc()
 	r.storage.StartStatement()
-	r.unit.start = r.MakeCheckpoint()
-	r.unit.start.portalSerial = interrupted.start.portalSerial
+	r.retryScope.start = r.MakeCheckpoint()
+	r.retryScope.start.portalSerial = interrupted.start.portalSerial
 	return nil
 }
 
 // replayUntilStable runs steps as one storage statement, so that they keep their locks if they must start again.
-func (r *Runner) replayUntilStable(steps []step) error {
+func (p *replay) replayUntilStable(steps []step) error {
+	r := p.runner
 	start := &r.record.blockStart
 	for range maxAttemptCount {
-		err := r.replaySteps(steps)
+		err := p.replaySteps(steps)
 		if IsRetryable(err) {
 			if err = r.restartStorageStatement(err, start); err == nil {
 				r.rewindTo(start)
@@ -151,9 +141,10 @@ func (r *Runner) replayUntilStable(steps []step) error {
 }
 
 // replayStep uses the client's own portal if that is still suspended, so that it continues in the new transaction.
-func (r *Runner) replayStep(original *step) error {
+func (p *replay) replayStep(original *step) error {
+	r := p.runner
 	if original.planning != nil {
-		return r.attempt(func() error { return r.runPlanning(original.planning) })
+		return r.attemptAction(func() error { return r.runPlanning(original.planning) })
 	}
 	replayed := r.portals.FindBySerial(original.suspendedSerial)
 	if replayed == nil {
@@ -162,19 +153,20 @@ func (r *Runner) replayStep(original *step) error {
 	}
 	replayed.Rewind()
 	r.stepSerial = original.portalSerial
-	return r.attempt(func() error { return r.executor.ExecutePortal(replayed, original.options) })
+	return r.attemptAction(func() error { return r.executor.ExecutePortal(replayed, original.options) })
 }
 
 // replaySteps replaces the effects of steps if all of them match, so that the next replay compares with the new values.
-func (r *Runner) replaySteps(steps []step) error {
+func (p *replay) replaySteps(steps []step) error {
+	r := p.runner
 	c, replayed := &r.record, slices.Clone(steps)
-	c.replay.hasNewValue = false
+	p.hasNewValue = false
 	for index := range steps {
 		original := &steps[index]
-		r.unit, r.environment.StatementTime = unit{isOpen: true, firstStepIndex: len(r.record.steps)}, original.statementTime
-		c.running, c.replay.originalValues, c.replay.repeatedCount = stepEffects{}, original.values, 0
+		r.retryScope, r.environment.StatementTime = retryScope{state: scopeRetryable, firstStepIndex: len(r.record.steps)}, original.statementTime
+		c.running, p.originalValues, p.repeatedCount = stepEffects{}, original.values, 0
 		*r.output.Data = (*r.output.Data)[:0]
-		err := r.replayStep(original)
+		err := p.replayStep(original)
 		if sqlError, isFinal := errors.AsType[*sqlstate.Error](err); err != nil && (!isFinal || !dependsOnData(sqlError)) {
 			return err
 		}
@@ -182,7 +174,7 @@ func (r *Runner) replaySteps(steps []step) error {
 			r.output.DiscardAction()
 		}
 		if original.hasFailed != (err != nil) || original.digest != r.digestOutcome(err, original.planning != nil) || original.storedRowDigest != c.running.storedRowDigest ||
-			!c.replay.hasNewValue && original.rowDigest != c.running.rowDigest {
+			!p.hasNewValue && original.rowDigest != c.running.rowDigest {
 			return errDiverged
 		}
 		if original.planning == nil {

@@ -3,264 +3,193 @@ package transaction
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
-	"github.com/baltra/baltradb/internal/sql/compiler"
-	"github.com/baltra/baltradb/internal/sql/portal"
-	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // maxAttemptCount bounds the retries when locks are lost or the schema keeps changing.
 const maxAttemptCount = 100
 
-// RunPortal executes a portal that has not started as one action, and records it. See Run.
-func (r *Runner) RunPortal(p *portal.Portal, options portal.Options) error {
-	current := step{portal: p, options: options, portalSerial: r.portals.GetSerial()}
-	wasReplayable := r.record.isReplayable && !r.transaction.isFailed
-	err := r.Run(func() error {
-		// The unit will end with this step.
-		if r.unit.retainedSize+p.GetMemorySize() > maxUnitSize && !options.IsLast && r.needsLocks(false) {
-			return errNeedsLocks
-		}
-		return r.executeStep(current)
-	})
-	if err != nil && wasReplayable {
-		r.recordStep(current, true, err)
+// restartKind is what must happen in storage before the retry scope is executed again.
+type restartKind uint8
+
+const (
+	// restartNone returns the error to the client.
+	restartNone restartKind = iota
+	restartAtSameSnapshot
+	restartAtLatestSnapshot
+	// The remaining kinds replace the storage transaction, and so release its locks.
+	restartInteractive
+	restartInNewTransaction
+	restartAfterReplay
+)
+
+// chooseRestart classifies the error of an action.
+func (r *Runner) chooseRestart(cause error) restartKind {
+	switch isDeadlock := sqlstate.HasCode(cause, sqlstate.DeadlockDetected); {
+	case r.retryScope.state != scopeRetryable:
+	case errors.Is(cause, errHasEffect) && !r.storage.mayHaveWrites:
+		// Storage has no write to discard, and the reads of a block without locks may hold only at its snapshot.
+		return restartAtSameSnapshot
+	case IsRetryable(cause):
+		return restartAtLatestSnapshot
+	case errors.Is(cause, errNeedsLocks):
+		return restartInteractive
+	case isDeadlock && r.retryScope.isWholeTransaction:
+		return restartInNewTransaction
+	case isDeadlock && r.canReplay(), errors.Is(cause, errNeedsReplay):
+		return restartAfterReplay
 	}
-	return err
+	return restartNone
 }
 
-// RunMessage is Run for an action without a portal. If the block can outlive its error, which may show that an object does not
-// exist, a replay repeats the argument of RecordFailedPlanning, or else needs the same catalog.
-func (r *Runner) RunMessage(action func() error) error {
-	err := r.Run(func() error {
-		r.record.failedPlanning = nil
-		return r.runPlanning(action)
-	})
-	switch repeat := r.record.failedPlanning; {
-	case !r.canOutlive(err):
-	case repeat == nil:
-		r.record.needsSchema, r.record.schemaVersion = true, r.schema.Version
-	case r.reserveForReplay(r.record.failedPlanningSize):
-		r.record.steps = append(r.record.steps, step{planning: repeat, statementTime: r.environment.StatementTime, digest: r.digestOutcome(err, true), hasFailed: true})
-	}
-	r.record.failedPlanning = nil
-	return err
+// retry executes a retry scope again. It holds what the unsent output implied when an action first failed.
+type retry struct {
+	runner *Runner
+	steps  []step
+	// originalOutput includes the caller's messages between the steps, which are kept.
+	originalOutput   []byte
+	interrupted      retryScope
+	shownTransaction transaction
+	shownSequences   *exec.SequenceState
+	shownLocks       advisory.Counts
 }
 
-// RecordFailedPlanning states that the running message has the error of repeat, which retains size bytes.
-func (r *Runner) RecordFailedPlanning(repeat func() error, size int) {
-	r.record.failedPlanning, r.record.failedPlanningSize = repeat, size
+func newRetry(r *Runner, shownLocks advisory.Counts) *retry {
+	return &retry{
+		runner: r, steps: slices.Clone(r.getRetrySteps()), originalOutput: slices.Clone((*r.output.Data)[:r.output.GetActionStart()]),
+		interrupted: r.retryScope, shownTransaction: r.transaction, shownSequences: r.sequences.getSnapshot(), shownLocks: shownLocks,
+	}
 }
 
-func (r *Runner) canOutlive(err error) bool {
-	return err != nil && r.transaction.savepoints != nil && r.unit.isOpen && IsDataError(err)
-}
-
-// runPlanning makes an error that the block can outlive count as a query.
-func (r *Runner) runPlanning(action func() error) error {
-	err := action()
-	if r.canOutlive(err) {
-		r.BeginQuery()
-	}
-	return err
-}
-
-// StartStatement precedes RunPortal, and the action that resumes a portal.
-func (r *Runner) StartStatement(p *portal.Portal, now time.Time) {
-	r.startTransaction(now)
-	if p.Statement != compiler.EmptyStatement {
-		r.transaction.statementCount++
-	}
-	r.environment.StatementTime = types.TimestampFromTime(now)
-	r.transaction.isEnding = p.Statement.EndsBlock()
-	if r.transaction.isBlock && p.Statement.IsCommit() {
-		r.exemptCommitFromBudget()
-	}
-	r.DescribeStatement(p.Statement, p.Compiled)
-}
-
-// executeStep runs a portal from its start. It may be called again for the same step.
-func (r *Runner) executeStep(current step) error {
-	wasReplayable, isFinished := r.record.isReplayable, false
-	defer func() {
-		if !isFinished {
-			current.portal.Rewind()
-		}
-	}()
-	current.portal.Rewind()
-	r.record.running = stepEffects{}
-	r.stepSerial, r.unit.isStatementLast = current.portalSerial, current.options.IsLast
-	if err := r.executor.ExecutePortal(current.portal, current.options); err != nil {
-		return err
-	}
-	isFinished = true
-	r.recordStep(current, wasReplayable && !current.portal.Statement.EndsBlock(), nil)
-	return nil
-}
-
-// Run runs one client-visible action, and runs it again after the unit's steps while it fails with a retryable error.
-// After an error the action has left only its notices in the output, and the caller calls Fail.
-func (r *Runner) Run(action func() error) error {
-	shownLocks := r.getAdvisoryCounts()
-	err := r.attempt(action)
-	if err != nil {
-		if err = r.retry(action, err, shownLocks); err != nil {
-			r.output.DiscardAction()
-			return err
-		}
-	}
-	if r.unit.isFinal {
-		r.closeUnit()
-	}
-	return nil
-}
-
-// attempt runs action once.
-func (r *Runner) attempt(action func() error) error {
-	r.output.StartAction()
-	err := r.runRecovering(action)
-	hasCommitted := r.meter.IsCommitted()
-	r.meter.SetCommitted(false)
-	if err == nil {
-		return nil
-	} else if hasCommitted {
-		return newUndeliveredResultError(err)
-	}
-	// A violation may be that of an earlier statement, even if another transaction removes its cause before the verification.
-	mayBeEarlier := r.unit.hasPostponedCheck && (sqlstate.HasCode(err, sqlstate.UniqueViolation) || sqlstate.HasCode(err, sqlstate.ForeignKeyViolation))
-	err = r.runRecovering(func() error { return r.verifyError(err) })
-	if u := &r.unit; (u.hasPostponedCheck || mayBeEarlier) && !u.isFinal && IsDataError(err) {
-		return kv.ErrConflict // A restarted unit checks each statement.
-	}
-	return err
-}
-
-// runRecovering returns a panic of action as its error.
-func (r *Runner) runRecovering(action func() error) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = r.convertPanic(cause)
-		}
-	}()
-	return r.meter.RunInterruptible(action)
-}
-
-func (r *Runner) canRetry(err error) bool {
-	return r.unit.isOpen && !r.unit.isFinal && (IsRetryable(err) || r.needsNewTransaction(err) || errors.Is(err, errNeedsLocks) || errors.Is(err, errNeedsReplay))
-}
-
-// retry follows the failure of action with err. shownLocks are the advisory locks that the output before action implies.
-func (r *Runner) retry(action func() error, err error, shownLocks advisory.Counts) error {
-	if !r.canRetry(err) {
-		return err
-	}
-	steps, interrupted, shown := slices.Clone(r.getUnitSteps()), r.unit, r.transaction
-	// The caller's messages between the steps are kept.
-	original := slices.Clone((*r.output.Data)[:r.output.GetActionStart()])
-	shownSequences := r.sequences.getSnapshot()
+// runUntilDone follows the failure of action with err.
+func (y *retry) runUntilDone(action func() error, err error) error {
+	r := y.runner
 	var isRecordComplete bool
 	var heldLocks advisory.Counts
 	for attemptIndex := range maxAttemptCount {
 		r.database.Metrics.RetryCount.Inc()
 		// Another execution of the steps replaces them in the record, but not in the output.
-		isRecordComplete = r.canReplay() && (attemptIndex == 0 || len(steps) == 0) && (!shown.isLost || shown.needsReplay)
+		isRecordComplete = r.canReplay() && (attemptIndex == 0 || len(y.steps) == 0) && y.shownTransaction.writeState != writesLost
 		heldLocks = r.getAdvisoryCounts()
-		if err = r.restartUnit(err); err != nil {
+		if err = y.restartScope(err); err != nil {
 			break
 		}
-		if err = r.executeUnit(steps, original, action); !r.canRetry(err) {
+		if err = y.executeSteps(action); r.chooseRestart(err) == restartNone {
 			return err
 		}
-		if len(steps) == 0 && r.input != nil {
-			original = nil // It has been sent with the request for the input.
+		if len(y.steps) == 0 && r.input != nil {
+			y.originalOutput = nil // It has been sent with the request for the input.
 		}
-		r.output.Replace(append((*r.output.Data)[:0], original...))
+		r.output.Replace(append((*r.output.Data)[:0], y.originalOutput...))
 	}
-	if t := &r.transaction; len(steps) > 0 {
-		// The client gets the results of steps that have been undone. Rolling back to a savepoint would hide that.
-		t.isLost, t.needsReplay = true, false
-		// No rollback undoes these effects of the steps.
-		r.sequences.restore(shownSequences)
-		if !r.restoreSessionLocks(shownLocks) {
-			r.restoreSessionLocks(interrupted.start.advisoryLocks)
-			r.withdrawResults(steps[0])
-			shown.savepoints, shown.isBlock, interrupted.hasPostponedCheck = interrupted.start.savepoints, interrupted.start.mode.isBlock, false
-		}
-		r.setSavepoints(shown.savepoints)
+	y.restoreShownState()
+	if r.transaction.writeState != writesIntact && isRecordComplete && sqlstate.HasCode(err, sqlstate.QueryCanceled) {
+		y.postponeReplay(heldLocks)
 	}
-	if r.transaction.isLost {
-		// The re-execution may have ended before BEGIN.
-		r.transaction.isBlock = shown.isBlock
-	}
-	if r.transaction.isLost && isRecordComplete && sqlstate.HasCode(err, sqlstate.QueryCanceled) {
-		r.postponeReplay(heldLocks)
-	}
-	r.unit.hasPostponedCheck = false
-	if interrupted.hasPostponedCheck && interrupted.postponedIndex < len(steps) {
-		r.withdrawResults(steps[interrupted.postponedIndex])
+	r.retryScope.check = checkComplete
+	if y.interrupted.check != checkComplete && y.interrupted.postponedIndex < len(y.steps) {
+		r.withdrawResults(y.steps[y.interrupted.postponedIndex])
 	}
 	return err
 }
 
-// executeUnit executes steps and then action, and rebuilds the output from original with their new results.
-func (r *Runner) executeUnit(steps []step, original []byte, action func() error) error {
+// restoreShownState follows a failed restart, and makes the session agree with the output that the client will receive.
+func (y *retry) restoreShownState() {
+	r, start := y.runner, &y.interrupted.start
+	savepoints, isBlock := y.shownTransaction.savepoints, y.shownTransaction.state.isInBlock()
+	if len(y.steps) > 0 {
+		// The client gets the results of steps that have been undone. Rolling back to a savepoint would hide that.
+		r.transaction.writeState.apply(eventLoseWrites)
+		// No rollback undoes these effects of the steps.
+		r.sequences.restore(y.shownSequences)
+		if !r.restoreSessionLocks(y.shownLocks) {
+			r.restoreSessionLocks(start.advisoryLocks)
+			r.withdrawResults(y.steps[0])
+			savepoints, isBlock, y.interrupted.check = start.savepoints, start.isBlock, checkComplete
+		}
+		r.setSavepoints(savepoints)
+	}
+	if r.transaction.writeState != writesIntact {
+		// The re-execution may have ended before BEGIN.
+		r.transaction.state.apply(getRestoreEvent(isBlock))
+	}
+}
+
+// postponeReplay follows the cancellation of a restart that has lost the block, whose record is complete. heldLocks are the
+// advisory locks that the client has been granted, none of which a restart frees.
+func (y *retry) postponeReplay(heldLocks advisory.Counts) {
+	r := y.runner
+	// The replay may have rewound a suspended portal, which would then start again.
+	if slices.ContainsFunc(r.record.steps, func(recorded step) bool { return r.portals.FindBySerial(recorded.suspendedSerial) != nil }) {
+		return
+	}
+	r.transaction.writeState.apply(eventPostponeReplay)
+	r.record.isReplayable = true
+	if r.advisoryLocks != nil {
+		r.advisoryLocks.RestoreCounts(heldLocks)
+	}
+}
+
+// executeSteps executes the steps and then action, and rebuilds the output with their new results.
+func (y *retry) executeSteps(action func() error) error {
+	r := y.runner
 	data, copiedSize := r.output.Data, 0
 	*data = (*data)[:0]
-	for _, previous := range steps {
-		*data = append(*data, original[copiedSize:previous.outputStart]...)
+	for _, previous := range y.steps {
+		*data = append(*data, y.originalOutput[copiedSize:previous.outputStart]...)
 		copiedSize = previous.outputEnd
-		if err := r.attempt(func() error { return r.executeStep(previous) }); err != nil {
-			if !r.canRetry(err) {
+		if err := r.attemptAction(func() error { return r.executeStep(previous) }); err != nil {
+			if r.chooseRestart(err) == restartNone {
 				r.skipMessagesAfter(previous)
 			}
 			return err
 		}
 	}
-	*data = append(*data, original[copiedSize:]...)
-	return r.attempt(action)
+	*data = append(*data, y.originalOutput[copiedSize:]...)
+	return r.attemptAction(action)
 }
 
-// restartUnit returns the session and the transaction to the start of the unit, after a conflict at a newer snapshot.
-func (r *Runner) restartUnit(cause error) error {
-	u := &r.unit
-	var err error
-	switch {
-	case errors.Is(cause, errHasEffect) && !r.storage.mayHaveWrites:
-		// Storage has no write to discard, and the reads of a block without locks may hold only at its snapshot.
-	case IsRetryable(cause):
-		err = r.restartStorageStatement(cause, &u.start)
-		if r.needsNewTransaction(err) {
-			return r.restartUnit(err) // The restart's own locks have closed a cycle.
+// restartScope returns the session and the transaction to the start of the retry scope.
+func (y *retry) restartScope(cause error) (err error) {
+	r, scope := y.runner, &y.runner.retryScope
+	switch r.chooseRestart(cause) {
+	case restartNone:
+		return cause
+	case restartAtSameSnapshot:
+	case restartAtLatestSnapshot:
+		if err = r.restartStorageStatement(cause, &scope.start); sqlstate.HasCode(err, sqlstate.DeadlockDetected) {
+			return y.restartScope(err) // The restart's own locks have closed a cycle.
 		} else if err != nil && r.canReplay() && ConvertError(err).Code == sqlstate.SerializationFailure {
-			err = r.replayBlock(err)
+			err = replayBlock(r, err)
 		}
-	case errors.Is(cause, errNeedsLocks):
+	case restartInteractive:
 		r.executor.RestartStatementTimer()
-		r.makeInteractive(u.start)
+		r.makeInteractive(scope.start)
 		r.replaceStorageTransaction()
-	case errors.Is(cause, errNeedsReplay):
-		err = r.replayBlock(kv.ErrConflict)
-	case u.isWholeTransaction:
+	case restartInNewTransaction:
 		r.record.replayCount++
 		r.replaceStorageTransaction()
-	default:
-		err = r.replayBlock(cause)
+	case restartAfterReplay:
+		if errors.Is(cause, errNeedsReplay) {
+			cause = kv.ErrConflict
+		}
+		err = replayBlock(r, cause)
 	}
 	if err != nil {
 		return err
 	}
-	for _, previous := range r.getUnitSteps() {
+	for _, previous := range r.getRetrySteps() {
 		previous.portal.Rewind()
 	}
-	r.record.truncateSteps(u.firstStepIndex)
-	r.record.inputSize = u.startInputSize
-	u.retainedSize, u.isRestarted, u.hasPostponedCheck = 0, true, false
+	r.record.truncateSteps(scope.firstStepIndex)
+	r.record.inputSize = scope.startInputSize
+	scope.retainedSize, scope.isRestarted, scope.check = 0, true, checkComplete
 	// Unless something has conflicted, the client must see no gap in a sequence.
-	u.sequenceChanges.rewind(errors.Is(cause, errNeedsLocks) || errors.Is(cause, errHasEffect))
-	r.rewindTo(&u.start)
+	scope.sequenceChanges.rewind(errors.Is(cause, errNeedsLocks) || errors.Is(cause, errHasEffect))
+	r.rewindTo(&scope.start)
 	return nil
 }

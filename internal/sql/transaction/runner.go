@@ -5,9 +5,9 @@
 //
 //	Mechanism                   Returns to the checkpoint of   Then
 //	ROLLBACK TO, EXCEPTION      the savepoint                  continues
-//	Retry (retry.go)            the unit                       executes the unit again and replaces its unsent output
+//	Retry (retry.go)            the retry scope                       executes the retry scope again and replaces its unsent output
 //	Replay (replay.go)          BEGIN                          executes the block again and compares its output
-//	Batch (borrow.go)           the unit                       executes the statement in a shared storage transaction
+//	Batch (borrow.go)           the retry scope                       executes the statement in a shared storage transaction
 //
 // The executor reaches storage only through storageTxn, and the catalog only through catalogReads' hooks, so no
 // execution path registers what it reads. See journal/transaction-runner.md.
@@ -29,7 +29,6 @@ import (
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/schema"
 	"github.com/baltra/baltradb/internal/sql/settings"
-	"github.com/baltra/baltradb/internal/sql/temporary"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -103,19 +102,25 @@ type Config struct {
 	IsReadOnly bool
 }
 
-// Runner runs the transactions of one session. It is not safe for concurrent use.
-type Runner struct {
+// sessionContext is what the parts of a Runner share.
+type sessionContext struct {
 	database    *Database
 	environment *exec.Environment
 	output      *output.Buffer
-	portals     *portal.Registry
-	executor    Executor
-	sessionID   uint64
-	terminate   func(cause error)
+	// meter is the session's own. environment.Meter differs from it in a batch.
+	meter     *admission.Meter
+	execution executionKind
+}
+
+// Runner runs the transactions of one session. It is not safe for concurrent use.
+type Runner struct {
+	sessionContext
+	portals   *portal.Registry
+	executor  Executor
+	sessionID uint64
+	terminate func(cause error)
 	// isSessionReadOnly is Config.IsReadOnly.
 	isSessionReadOnly bool
-	// meter is the session's own. environment.Meter differs from it in a batch.
-	meter *admission.Meter
 
 	// schema is the catalog that the storage transaction's schema version refers to.
 	schema *schema.Snapshot
@@ -126,8 +131,6 @@ type Runner struct {
 	state, committedState sessionState
 	applied               appliedState
 	sequences             sequenceTracker
-	// temporaryStore is nil unless the session has temporary objects, or its transaction has had some.
-	temporaryStore *temporary.Store
 	// advisoryLocks is nil until the first use of an advisory lock.
 	advisoryLocks *advisory.Holder
 	// publishedLocks is advisoryLocks, for other goroutines.
@@ -135,8 +138,6 @@ type Runner struct {
 
 	// stepSerial is step.portalSerial of the running step.
 	stepSerial portal.Serial
-	// storageTxnCount is the number of storage transactions that the session has begun.
-	storageTxnCount int
 	// effectCount is the result of GetEffectCount.
 	effectCount int
 	// needsLatestSchema is set during CheckLatestSchema.
@@ -144,30 +145,23 @@ type Runner struct {
 
 	transaction  transaction
 	storage      storageTxn
-	statement    kv.Statement
 	catalogReads catalogReads
 	record       record
-	unit         unit
+	retryScope   retryScope
 	input        *keptInput
-	execution    executionKind
 	scope        Scope
 }
 
 // transaction is the state of an implicit or explicit transaction. The zero value is no transaction.
 type transaction struct {
-	isStarted bool
-	startTime time.Time
-	mode
-	// isFailed is set in a transaction block from an error until a rollback.
-	isFailed bool
+	state      transactionState
+	writeState writeState
+	startTime  time.Time
+	isReadOnly bool
 	// isEnding is set during COMMIT and ROLLBACK, whose errors end the transaction even in a block.
 	isEnding bool
 	// isCommitting is set once the commit has been sent, after which an error needs no verification.
 	isCommitting bool
-	// isLost is set once a replay has failed, and the writes of earlier statements are gone.
-	isLost bool
-	// needsReplay is set with isLost if the record still holds the whole block. Its next query, or its commit, replays it.
-	needsReplay bool
 	// commitError, if set, is the answer to COMMIT even in a failed block. The client has been given reason to believe that
 	// the block has survived an error, so it would not notice a silent rollback.
 	commitError error
@@ -177,7 +171,7 @@ type transaction struct {
 	statementCount int
 	// continuesRoutine is set from a routine's COMMIT or ROLLBACK until a statement other than CALL or DO starts.
 	continuesRoutine bool
-	// isInteractive is set once the transaction is known to outlast its first unit.
+	// isInteractive is set once the transaction is known to outlast its first retry scope.
 	isInteractive bool
 	// isSnapshotOnly is set if the transaction has been read-only since its first query, and stays so.
 	isSnapshotOnly bool
@@ -190,16 +184,12 @@ type transaction struct {
 	lastWriteCounts map[string]int
 }
 
-type mode struct {
-	isBlock, isReadOnly bool
-}
-
 // NewRunner returns a runner without a transaction, and installs it in config.Environment.
 func NewRunner(config Config) *Runner {
 	environment := config.Environment
 	r := &Runner{
-		database: config.Database, environment: environment, output: config.Output, portals: config.Portals,
-		executor: config.Executor, meter: environment.Meter, schema: config.Schema, sessionID: config.SessionID, terminate: config.Terminate,
+		sessionContext: sessionContext{database: config.Database, environment: environment, output: config.Output, meter: environment.Meter},
+		portals:        config.Portals, executor: config.Executor, schema: config.Schema, sessionID: config.SessionID, terminate: config.Terminate,
 		state: sessionState{settings: config.Settings, sessionSettings: config.Settings}, isSessionReadOnly: config.IsReadOnly,
 	}
 	r.committedState, r.storage.runner, r.sequences.current = r.state, r, exec.NewSequenceState(environment)
@@ -209,6 +199,7 @@ func NewRunner(config Config) *Runner {
 	environment.CatalogObserver, r.catalogReads.storage = &r.catalogReads, &r.storage
 	environment.Statistics, environment.BeginProbe = &r.database.Statistics, r.beginProbe
 	environment.Names = observedNames{environment.Names, &r.catalogReads}
+	r.record.sessionContext = &r.sessionContext
 	r.schemaHolder.Terminate = config.Terminate
 	r.applyState()
 	return r
@@ -217,7 +208,7 @@ func NewRunner(config Config) *Runner {
 // Close rolls back the transaction, and releases the session's temporary tables and advisory locks.
 func (r *Runner) Close() {
 	r.committedState.editedCatalog, r.temporaryBase = nil, nil
-	r.rollback()
+	r.rollBack(eventEnd)
 	r.database.Schemas.Hold(&r.schemaHolder, [2]*schema.Snapshot{})
 	if r.advisoryLocks != nil {
 		r.advisoryLocks.Close()
@@ -226,17 +217,11 @@ func (r *Runner) Close() {
 
 // GetStatus returns the state of the transaction block.
 func (r *Runner) GetStatus() Status {
-	switch {
-	case r.transaction.isFailed:
-		return StatusFailed
-	case r.transaction.isBlock:
-		return StatusActive
-	}
-	return StatusIdle
+	return [...]Status{stateIdle: StatusIdle, stateImplicit: StatusIdle, stateBlock: StatusActive, stateFailedBlock: StatusFailed}[r.transaction.state]
 }
 
 // IsStarted reports whether a transaction, implicit or explicit, is open.
-func (r *Runner) IsStarted() bool { return r.transaction.isStarted }
+func (r *Runner) IsStarted() bool { return r.transaction.state != stateIdle }
 
 // GetStartTime returns when the open transaction started, or the zero time.
 func (r *Runner) GetStartTime() time.Time { return r.transaction.startTime }
@@ -254,7 +239,7 @@ func (r *Runner) GetStage() admission.Stage {
 
 // IsNewWork reports whether the running statement is the first execution of its transaction's first query.
 func (r *Runner) IsNewWork() bool {
-	return !r.transaction.hasQueried && !r.unit.isRestarted && r.execution == executingForClient
+	return !r.transaction.hasQueried && !r.retryScope.isRestarted && r.execution == executingForClient
 }
 
 // IsFirstStatement reports whether no statement of the transaction precedes the running one.
@@ -269,8 +254,9 @@ func (r *Runner) isReadOnlyByDefault() bool {
 
 // startTransaction does nothing if one is open.
 func (r *Runner) startTransaction(now time.Time) {
-	if t := &r.transaction; !t.isStarted {
-		t.isStarted, t.isReadOnly, t.startSerial = true, r.isReadOnlyByDefault(), r.portals.GetSerial()
+	if t := &r.transaction; t.state == stateIdle {
+		t.state.apply(eventStart)
+		t.isReadOnly, t.startSerial = r.isReadOnlyByDefault(), r.portals.GetSerial()
 		t.startTime, r.environment.TransactionTime = now, types.TimestampFromTime(now)
 		r.environment.TransactionID = 0
 	}
@@ -280,9 +266,9 @@ func (r *Runner) startTransaction(now time.Time) {
 // since rolled back to a savepoint. It runs within an action, which it restarts if a replay has only been interrupted.
 func (r *Runner) CheckUsable() error {
 	switch t := &r.transaction; {
-	case !t.isLost || t.isFailed:
+	case t.writeState == writesIntact || t.state == stateFailedBlock:
 		return r.CheckNotFailed()
-	case r.isReplayPending() && !r.unit.isFinal:
+	case r.isReplayPending() && r.retryScope.isRetryable():
 		r.OpenUnit()
 		return errNeedsReplay
 	}
@@ -291,7 +277,7 @@ func (r *Runner) CheckUsable() error {
 
 // CheckNotFailed rejects a statement in a failed transaction block.
 func (r *Runner) CheckNotFailed() error {
-	if r.transaction.isFailed {
+	if r.transaction.state == stateFailedBlock {
 		return sqlstate.Errorf(sqlstate.InFailedSQLTransaction,
 			"current transaction is aborted, commands ignored until end of transaction block")
 	}

@@ -96,8 +96,8 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 			return repeated.first, repeated.allocatedCount, nil
 		}
 	}
-	r.record.replay.hasNewValue = r.execution == executingReplay
-	changes := &r.unit.sequenceChanges
+	r.record.markNewValue()
+	changes := &r.retryScope.sequenceChanges
 	change := changes.takeValues(request.key, count)
 	isKept := change.allocatedCount > 0 && change.increment == sequence.Increment
 	if isKept {
@@ -192,7 +192,7 @@ func (t *storageTxn) GetSequence(ctx context.Context, id uint32) (kv.SequenceSta
 	if r.catalogReads.isEditing || slices.Contains(r.sequences.createdIDs, id) {
 		return t.Txn.GetSequence(ctx, id)
 	}
-	return r.unit.sequenceChanges.readState(id, func() (kv.SequenceState, error) { return t.Txn.GetSequence(ctx, id) })
+	return r.retryScope.sequenceChanges.readState(id, func() (kv.SequenceState, error) { return t.Txn.GetSequence(ctx, id) })
 }
 
 func (t *storageTxn) SetSequence(ctx context.Context, sequence kv.Sequence, state kv.SequenceState, onlyAdvances bool) error {
@@ -205,7 +205,7 @@ func (t *storageTxn) SetSequence(ctx context.Context, sequence kv.Sequence, stat
 		return t.Txn.SetSequence(ctx, sequence, state, onlyAdvances)
 	}
 	_, err := r.runRecorded(request, func() (bool, error) {
-		changes := &r.unit.sequenceChanges
+		changes := &r.retryScope.sequenceChanges
 		// With another argument than before, the sequence must still not return below the values that it has issued since.
 		if earlier, isRepeated := changes.findAssignment(request.key); earlier != request {
 			// No rollback undoes the change, so it must not follow from a violated condition or a provisional read.

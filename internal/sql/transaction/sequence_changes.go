@@ -6,7 +6,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// maxSequenceChangeCount bounds the changes that one execution of a unit records.
+// maxSequenceChangeCount bounds the changes that one execution of a retry scope records.
 const maxSequenceChangeCount = 4096
 
 // sequenceChange is a setval, or calls of nextval that have returned consecutive values.
@@ -20,7 +20,7 @@ type sequenceChange struct {
 
 func (c *sequenceChange) getNextValue() int64 { return c.first + int64(c.allocatedCount)*c.increment }
 
-// sequenceChanges lets the retry of a unit repeat the results of a sequence that the unit has set. A second setval would
+// sequenceChanges lets the retry of a retry scope repeat the results of a sequence that the retry scope has set. A second setval would
 // move the sequence back below the values that other sessions have taken since the first.
 type sequenceChanges struct {
 	// current are those of the running execution, and earlier those of previous ones that it has not reached.
@@ -74,7 +74,7 @@ func (c *sequenceChanges) add(change sequenceChange) bool {
 	return true
 }
 
-// rewind precedes a retry. Unless keepsValues is set, a sequence that the unit has not set allocates new values.
+// rewind precedes a retry. Unless keepsValues is set, a sequence that the retry scope has not set allocates new values.
 func (c *sequenceChanges) rewind(keepsValues bool) {
 	changes, isSet := slices.Concat(c.current, c.earlier), map[int64]bool{}
 	for _, change := range changes {
@@ -113,7 +113,7 @@ func countValues(changes []sequenceChange, key int64) (count int) {
 	return count
 }
 
-// hasAssignment reports whether any execution of the unit has set the sequence key.
+// hasAssignment reports whether any execution of the retry scope has set the sequence key.
 func (c *sequenceChanges) hasAssignment(key int64) bool {
 	isAssignment := func(change sequenceChange) bool { return change.key == key && change.kind == sequenceAssignment }
 	return slices.ContainsFunc(c.current, isAssignment) || slices.ContainsFunc(c.earlier, isAssignment)

@@ -18,6 +18,19 @@ type storageTxn struct {
 	ended kv.Txn
 	// isUpdatingBlindly is kv.ReadOptions.IsBlind.
 	isUpdatingBlindly bool
+	storageUsage
+	// statement is the last argument of DescribeStatement.
+	statement kv.Statement
+	// txnCount is the number of storage transactions that the session has begun.
+	txnCount int
+	// temporaryStore is nil unless the session has temporary objects, or its transaction has had some.
+	temporaryStore *temporary.Store
+	// visibleWriteLimit, unless it is zero, bounds kv.ReadOptions.Before.
+	visibleWriteLimit kv.Savepoint
+}
+
+// storageUsage is what has happened in one storage transaction.
+type storageUsage struct {
 	// hasUnlockedPatch is set from DeferPatch until lockPatchedRows.
 	hasUnlockedPatch bool
 	// hasLockedSpans is set by the first LockSpans or LockRecords.
@@ -32,15 +45,13 @@ type storageTxn struct {
 	hasAcquiredAdvisoryLock bool
 	// nextQueryNeedsLatest postpones RequireLatestSnapshot until startQuery.
 	nextQueryNeedsLatest bool
-	// visibleWriteLimit, unless it is zero, bounds kv.ReadOptions.Before.
-	visibleWriteLimit kv.Savepoint
 }
 
 // urgentTxnCount is the number of a session's first storage transactions that have kv.TxnOptions.IsUrgent. Their client has
 // already waited for a login, beside which their extra packets cost little.
 const urgentTxnCount = 4
 
-func (r *Runner) isUrgent() bool { return r.storageTxnCount <= urgentTxnCount }
+func (r *Runner) isUrgent() bool { return r.storage.txnCount <= urgentTxnCount }
 
 // beginProbe starts a transaction that reads only to estimate. It must not wait for a lock, which r's transaction may hold.
 func (r *Runner) beginProbe() kv.Txn {
@@ -51,23 +62,22 @@ func (r *Runner) beginProbe() kv.Txn {
 
 func (r *Runner) beginStorageTransaction() {
 	t := &r.transaction
-	if !t.isStarted {
+	if t.state == stateIdle {
 		r.startTransaction(time.Now())
 	}
-	r.schema, r.storage.isPinned, r.storage.mayHaveWrites = r.database.Schemas.GetLatest(), false, false
-	r.storage.hasRead, r.storage.mayHaveStoredWrites, r.storage.hasAcquiredAdvisoryLock, r.storage.nextQueryNeedsLatest = false, false, false, false
-	t.isInteractive = t.isInteractive || t.isBlock && r.scope != ScopeCommittedScript
-	r.storage.isInteractive = t.isInteractive || r.unit.isFinal
-	r.storageTxnCount++
+	r.schema, r.storage.storageUsage = r.database.Schemas.GetLatest(), storageUsage{}
+	t.isInteractive = t.isInteractive || t.state.isInBlock() && r.scope != ScopeCommittedScript
+	r.storage.isInteractive = t.isInteractive || !r.retryScope.isRetryable()
+	r.storage.txnCount++
 	r.storage.Txn = r.database.Storage.Begin(kv.TxnOptions{
 		ReplayCount: r.record.replayCount, Recycled: r.storage.ended, IsReadOnly: r.isSessionReadOnly,
 		IsAdmitted: t.hasQueried, IsUrgent: r.isUrgent(), SessionID: r.sessionID, Terminate: r.terminate,
 		SchemaVersion: r.schema.Version, Meter: r.meter, Interactive: r.storage.isInteractive, SchemaPolicy: (*schemaPolicy)(r),
 	})
-	r.storage.ended, r.storage.hasUnlockedPatch, r.storage.hasLockedSpans = nil, false, false
-	r.storage.DescribeStatement(r.statement)
-	if r.temporaryStore != nil {
-		r.storage.Txn = r.temporaryStore.Wrap(r.storage.Txn)
+	r.storage.ended = nil
+	r.storage.DescribeStatement(r.storage.statement)
+	if r.storage.temporaryStore != nil {
+		r.storage.Txn = r.storage.temporaryStore.Wrap(r.storage.Txn)
 	}
 	r.applyState()
 	r.applyLockTimeout()
@@ -83,7 +93,7 @@ func (r *Runner) replaceStorageTransaction() {
 func (r *Runner) endStorageTransaction() {
 	if r.storage.Txn != nil {
 		r.storage.Rollback()
-		if r.temporaryStore == nil {
+		if r.storage.temporaryStore == nil {
 			r.storage.ended = r.storage.Txn
 		}
 		r.storage.Txn = nil
@@ -146,7 +156,7 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 		options.Before = limit
 	}
 	options.IsBlind, t.hasRead = t.isUpdatingBlindly, true
-	t.runner.lockReadsIfFinal()
+	t.runner.lockReadsUnlessRetryable()
 	previousCount := t.GetRoundTripCount()
 	results, err := t.Txn.Read(ctx, reads, options)
 	if err == nil && t.runner.canPinSnapshot() && t.GetRoundTripCount() > previousCount {
@@ -187,7 +197,7 @@ func (t *storageTxn) checkWritable(command string, key []byte) error {
 		return err
 	}
 	t.mayHaveStoredWrites = true
-	t.runner.lockReadsIfFinal()
+	t.runner.lockReadsUnlessRetryable()
 	return nil
 }
 
