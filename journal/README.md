@@ -35,6 +35,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Quorum-confirmed reads against leases](read-confirmation.md)
 - [Failure detection](failure-detection.md)
 - [Continuous backup](backup.md)
+- [One backpressure rule for the backup](backup-lag.md)
 - [Loading a state: restores, clones and templates](restore.md)
 
 ## Placement and scale

@@ -38,6 +38,7 @@ func (f backupFlags) openBackup(ctx context.Context) (config backup.Config, err 
 }
 
 type backupCommands struct {
+	Status  backupStatusCommand  `cmd:"" help:"Show the backup store, and the time through which it has every commit."`
 	Restore restoreBackupCommand `cmd:"" help:"Create the databases of a lost cluster from its backup, all or one."`
 }
 

@@ -12,17 +12,14 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// After a move of the leadership, both nodes export the same changes, perhaps over one link, and only the first to finish counts.
+// After a move of the leadership, both nodes export the same changes, and only the first to finish counts. The former leader
+// continues, so that repeated moves cannot starve an upload.
 
-const (
-	// The former leader gives up only changes younger than maxAbandonedAge, so that repeated moves cannot starve an upload.
-	maxAbandonedAge        = 10 * time.Second
-	duplicateCheckInterval = 250 * time.Millisecond
-)
+const duplicateCheckInterval = 250 * time.Millisecond
 
 var errDuplicatedExport = errors.New("another node exports the same changes")
 
-// exportUnlessDuplicated is exportChanges. A large export ends with errDuplicatedExport once another node has finished it, or takes it over early.
+// exportUnlessDuplicated is exportChanges. A large export ends with errDuplicatedExport once another node has finished it.
 func (u *Uploader) exportUnlessDuplicated(ctx context.Context, exported *export) error {
 	if exported.isSmall {
 		return exported.exportChanges(ctx)
@@ -36,8 +33,7 @@ func (u *Uploader) exportUnlessDuplicated(ctx context.Context, exported *export)
 	watcher.Go(func() {
 		for clock.SystemRuntime.Sleep(ctx, duplicateCheckInterval) == nil {
 			state, isFound := u.readBackupState(homeKey)
-			isYoung := u.config.getTime()-first.PendingTime < maxAbandonedAge.Microseconds()
-			if isFound && state.Cursor != first.Cursor || isYoung && !u.node.IsLeader(homeKey) {
+			if isFound && state.Cursor != first.Cursor {
 				cancel(errDuplicatedExport)
 			}
 		}

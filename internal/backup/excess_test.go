@@ -15,7 +15,7 @@ import (
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
-// excessSize exceeds the capacity of a link that has not been measured.
+// excessSize is late at the rate of newSlowFixture.
 const excessSize = 5 << 20
 
 // newSlowFixture returns a database whose large uploads wait for releaseLink. Only an urgent change starts an upload.
@@ -24,6 +24,7 @@ func newSlowFixture(t *testing.T) (database *testDatabase, link *slowBucket, rel
 	f.stopUploader()
 	link = &slowBucket{bucket: f.config.Store.bucket, mayContinue: make(chan struct{})}
 	f.config.Store.bucket = link
+	f.uploadRate.Store(1 << 20)
 	f.restartNode()
 	database = f.createDatabase("app")
 	database.flushChanges()
@@ -43,21 +44,22 @@ func TestCommitBeyondTheUploadCapacityIsAcknowledgedAfterItsUpload(t *testing.T)
 	t.Parallel()
 	for name, testCase := range map[string]struct {
 		written      rows
-		capacity     int64
+		rate         int64
 		expectedWait bool
 	}{
-		"one phase": {written: makeRows(8, 0, 1, makeRandomValue(excessSize)), expectedWait: true},
-		"staged":    {written: makeRows(8, 0, 80, makeRandomValue(excessSize/80)), expectedWait: true},
-		"fast link": {written: makeRows(8, 0, 80, makeRandomValue(excessSize/80)), capacity: 2 * excessSize},
-		"small":     {written: makeRows(8, 0, 1, makeRandomValue(excessSize/2))},
+		"one phase":       {written: makeRows(8, 0, 1, makeRandomValue(excessSize)), rate: 1 << 20, expectedWait: true},
+		"staged":          {written: makeRows(8, 0, 80, makeRandomValue(excessSize/80)), rate: 1 << 20, expectedWait: true},
+		"fast link":       {written: makeRows(8, 0, 80, makeRandomValue(excessSize/80)), rate: excessSize / 2},
+		"unmeasured link": {written: makeRows(8, 0, 1, makeRandomValue(excessSize/10)), expectedWait: true},
+		"small":           {written: makeRows(8, 0, 1, makeRandomValue(excessSize/2)), rate: 1 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			database, _, releaseLink := newSlowFixture(t)
-			database.uploader.Load().uploadCapacity.Store(testCase.capacity)
+			database.uploadRate.Store(testCase.rate)
 			require.Equal(t, testCase.expectedWait, database.commitRowsAndObserve(testCase.written, releaseLink))
 			if testCase.expectedWait {
-				require.Positive(t, database.uploader.Load().GetUploadCapacity(), "the upload has measured the link")
+				require.Positive(t, database.uploader.Load().uploadRate.Load(), "the upload has measured the link")
 			}
 		})
 	}
@@ -68,13 +70,16 @@ func TestExcessDelaysLaterCommitsButNotTheUploadOfEarlierOnes(t *testing.T) {
 	const rowSize = excessSize / 10
 	database, link, releaseLink := newSlowFixture(t)
 	var states []pastState
-	// These rows compress to a small extent. The last one takes them beyond the capacity.
+	database.deferredUpload = new(kv.PendingUpload)
+	database.uploadRate.Store(excessSize)
+	// These rows compress to a small extent, and await a round.
 	for index := range 7 {
 		states = append(states, database.commitRows(makeRows(8, index, 1, string(make([]byte, rowSize)))))
 		// No round ends a wait for the lag, so that must not grow on a slow machine.
 		database.timeOffset.Store(int64(-time.Hour))
 	}
-	excess := database.commitRows(makeRows(9, 0, 1, makeRandomValue(3*rowSize/2)))
+	database.uploadRate.Store(1 << 20)
+	excess := database.commitRows(makeRows(9, 0, 1, makeRandomValue(excessSize)))
 	require.True(t, database.commitAndObserve(10, 1, sync.OnceFunc(func() {
 		database.waitUntil("the excess has reached the link", func(Statistics) bool { return link.blockedCount.Load() > 0 })
 		require.True(t, database.isUploaded(states[len(states)-1].version))
@@ -106,6 +111,8 @@ func TestUndecidedExcessDelaysLaterCommitsUntilItEnds(t *testing.T) {
 func TestNextLeadershipHoldsCommitsBehindAnExcess(t *testing.T) {
 	t.Parallel()
 	database, _, releaseLink := newSlowFixture(t)
+	database.deferredUpload = new(kv.PendingUpload)
+	database.uploadRate.Store(1100 << 10)
 	// The last row replaces one of its size, so the excess does not change the database's size.
 	for index := range 7 {
 		database.commitRows(makeRows(8, index, 1, makeRandomValue(excessSize/9)))
@@ -149,9 +156,10 @@ func TestBaseImageOfALoadIsAnExcess(t *testing.T) {
 	})
 }
 
-func TestCloneWithinTheCapacityIsAcknowledgedAfterItsUpload(t *testing.T) {
+func TestCloneBehindTheBacklogOfANeighborIsAcknowledgedAfterItsUpload(t *testing.T) {
 	t.Parallel()
 	source, _, releaseLink := newSlowFixture(t)
+	source.commitRows(makeRows(8, 0, 1, makeRandomValue(3<<20)))
 	client := source.NewClient(kvclient.Config{Sender: retryObserver{source.Cluster, releaseLink}})
 	created, err := client.CreateDatabaseFrom(t.Context(), "clone", kv.Header{Budget: storagetest.UnlimitedBudget}, func(yield func([]kv.Pair, error) bool) {
 		for index := range 32 {
@@ -164,7 +172,17 @@ func TestCloneWithinTheCapacityIsAcknowledgedAfterItsUpload(t *testing.T) {
 	require.True(t, (&testDatabase{fixture: source.fixture, name: "clone"}).isUploaded(created.SchemaVersion))
 }
 
-func TestOnlyLargeObjectsLowerTheUploadCapacity(t *testing.T) {
+func TestBacklogsOfSeveralDatabasesHoldOnlyLargeCommits(t *testing.T) {
+	t.Parallel()
+	first, _, releaseLink := newSlowFixture(t)
+	second, largeRow := first.createDatabase("second"), makeRows(8, 0, 1, makeRandomValue(5<<19))
+	second.flushChanges()
+	require.False(t, first.commitRowsAndObserve(largeRow, releaseLink))
+	require.False(t, second.commitAndObserve(9, 1, releaseLink))
+	require.True(t, second.commitRowsAndObserve(largeRow, releaseLink))
+}
+
+func TestOnlyLargeObjectsLowerTheUploadRate(t *testing.T) {
 	uploader := NewUploader(Config{}, idleInterval)
 	for _, step := range []struct {
 		size     int64
@@ -172,12 +190,12 @@ func TestOnlyLargeObjectsLowerTheUploadCapacity(t *testing.T) {
 		expected int64
 	}{
 		{size: 1 << 10, duration: time.Millisecond},
-		{size: 64 << 10, duration: time.Second / 64, expected: 16 << 20},
-		{size: 64 << 10, duration: time.Second, expected: 16 << 20},
-		{size: 2 << 20, duration: time.Second, expected: 8 << 20},
+		{size: 64 << 10, duration: time.Second / 64, expected: 4 << 20},
+		{size: 64 << 10, duration: time.Second, expected: 4 << 20},
+		{size: 2 << 20, duration: time.Second, expected: 2 << 20},
 	} {
-		uploader.measureCapacity(&objectWriter{size: step.size, duration: step.duration})
-		require.Equal(t, step.expected, uploader.uploadCapacity.Load())
+		uploader.measureUploadRate(&objectWriter{size: step.size, duration: step.duration})
+		require.Equal(t, step.expected, uploader.uploadRate.Load())
 	}
 }
 
@@ -187,15 +205,15 @@ func TestDuplicatedExportEnds(t *testing.T) {
 		age                                      time.Duration
 		isDeposed, isFinishedByPeer, expectedEnd bool
 	}{
-		"early move":       {age: -time.Hour, isDeposed: true, expectedEnd: true},
-		"late move":        {age: maxAbandonedAge, isDeposed: true},
-		"finished by peer": {age: maxAbandonedAge, isFinishedByPeer: true, expectedEnd: true},
+		"early move":       {age: -time.Hour, isDeposed: true},
+		"late move":        {age: time.Second, isDeposed: true},
+		"finished by peer": {age: time.Second, isFinishedByPeer: true, expectedEnd: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			database, link, releaseLink := newSlowFixture(t)
 			uploader := database.uploader.Load()
-			uploader.uploadCapacity.Store(2 * excessSize)
+			database.uploadRate.Store(2 * excessSize)
 			state := database.commitRows(makeRows(8, 0, 1, makeRandomValue(excessSize)))
 			database.timeOffset.Add(int64(testCase.age))
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)

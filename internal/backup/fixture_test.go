@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -42,6 +43,8 @@ type fixture struct {
 	reader    *Reader
 	// timeOffset is added to the wall time.
 	timeOffset atomic.Int64
+	// uploadRate, unless it is zero, replaces the measured one.
+	uploadRate atomic.Int64
 	// isDeposed makes the uploader, but not storage, act as a former leader.
 	isDeposed         atomic.Bool
 	isUploaderStopped atomic.Bool
@@ -117,12 +120,12 @@ func (f *fixture) ExpediteUpload(name string, pendingTime int64) bool {
 	return f.uploader.Load().ExpediteUpload(name, pendingTime)
 }
 
-// GetUploadCapacity lets a test that has stopped the uploader build a backlog of any size.
-func (f *fixture) GetUploadCapacity() int {
+// GetUploadRate lets a test that has stopped the uploader build a backlog of any size.
+func (f *fixture) GetUploadRate() int64 {
 	if f.isUploaderStopped.Load() {
 		return math.MaxInt
 	}
-	return f.uploader.Load().GetUploadCapacity()
+	return cmp.Or(f.uploadRate.Load(), f.uploader.Load().GetUploadRate())
 }
 
 func (f *fixture) IsOtherStore(storeID uint64) bool { return f.uploader.Load().IsOtherStore(storeID) }
@@ -260,9 +263,11 @@ func makeRows(indexID uint32, first, count int, value string) rows {
 // testDatabase is a database with the content that it is expected to have.
 type testDatabase struct {
 	*fixture
-	name     string
-	id       kv.Version
-	expected rows
+	name string
+	id   kv.Version
+	// deferredUpload, if set, makes commitRows return before an acknowledgment.
+	deferredUpload *kv.PendingUpload
+	expected       rows
 }
 
 // pastState is the expected content at a version and at a time.
@@ -282,7 +287,7 @@ func (d *testDatabase) beginTransaction() kv.Txn {
 	// A larger commit has two phases.
 	database, _, _, err := d.NewClient(kvclient.Config{MaxOnePhaseSize: 64 << 10}).OpenDatabase(d.t.Context(), d.name, 0)
 	require.NoError(d.t, err)
-	return database.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
+	return database.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter(), DeferredUpload: d.deferredUpload})
 }
 
 // commitRows writes rows, of which an empty value deletes, and drops indexes.

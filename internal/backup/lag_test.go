@@ -54,6 +54,13 @@ func (d *testDatabase) commitRowsAndObserve(written rows, release func()) bool {
 	return hasWaited.Load()
 }
 
+// newMeasuredDatabase returns a database whose backlog of 2 MiB awaits the next round.
+func newMeasuredDatabase(t *testing.T) *testDatabase {
+	f := newFixture(t, idleInterval)
+	f.uploadRate.Store(5 << 19)
+	return f.createDatabase("app")
+}
+
 func TestCommitsWaitWhileTheBackupIsBehind(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
@@ -74,7 +81,7 @@ func TestCommitsWaitWhileTheBackupIsBehind(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			// With this interval, the store never counts as silent.
-			database := newFixture(t, idleInterval).createDatabase("app")
+			database := newMeasuredDatabase(t)
 			database.flushChanges()
 			database.waitUntilUploaded()
 			if testCase.isBacklogSmall {
@@ -87,8 +94,8 @@ func TestCommitsWaitWhileTheBackupIsBehind(t *testing.T) {
 			}
 			database.timeOffset.Add(int64(testCase.lag))
 			release := database.flushChanges
-			if testCase.hasOutage {
-				// The round must not end the backlog.
+			if testCase.hasOutage || testCase.valueSize > 1<<20 {
+				// Neither the round nor an urgent upload may end the backlog.
 				blocked, unblock := context.WithCancel(t.Context())
 				defer unblock()
 				database.interceptRequest.Store(new(func(context.Context, message.Type) error {
@@ -96,6 +103,8 @@ func TestCommitsWaitWhileTheBackupIsBehind(t *testing.T) {
 					return nil
 				}))
 				release = unblock
+			}
+			if testCase.hasOutage {
 				database.uploader.Load().pauseJobs()
 				require.NoError(t, database.uploader.Load().startRound(t.Context()))
 			}
@@ -112,14 +121,14 @@ func TestEveryKindOfCommitAndBacklogCountsTowardTheLag(t *testing.T) {
 		lag              time.Duration
 		hasFailover      bool
 	}{
-		"staged commit":        {backlog: smallRow, written: stagedRows, lag: 6 * time.Second},
+		"staged commit":        {backlog: smallRow, written: stagedRows, lag: 8 * time.Second},
 		"commit in two ranges": {backlog: largeRow, written: rows{makeKey(9, 0): "row", makeKey(11, 0): "row"}, lag: 10 * time.Second},
 		"staged backlog":       {backlog: stagedRows, written: smallRow, lag: 10 * time.Second},
 		"inherited backlog":    {backlog: largeRow, written: smallRow, lag: 10 * time.Second, hasFailover: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			database := newFixture(t, idleInterval).createDatabase("app")
+			database := newMeasuredDatabase(t)
 			database.SplitDatabase("app", keys.AppendIndexID(nil, 10))
 			database.flushChanges()
 			database.waitUntilUploaded()
@@ -154,7 +163,7 @@ func TestHugeCommitIsAcknowledgedAfterItsUpload(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			database := newFixture(t, idleInterval).createDatabase("app")
+			database := newMeasuredDatabase(t)
 			database.flushChanges()
 			database.waitUntilUploaded()
 			blocked, unblock := context.WithCancel(t.Context())
@@ -168,16 +177,17 @@ func TestHugeCommitIsAcknowledgedAfterItsUpload(t *testing.T) {
 			}))
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 			defer cancel()
+			database.uploadRate.Store(1 << 20)
 			hasWaited := false
 			sender := retryObserver{database.Cluster, sync.OnceFunc(func() {
 				hasWaited = true
 				endWait(database.fixture, cancel, unblock)
 			})}
-			client := database.NewClient(kvclient.Config{Sender: sender, MaxOnePhaseSize: 64 << 10, MaxUnsavedCommitSize: 128 << 10})
+			client := database.NewClient(kvclient.Config{Sender: sender, MaxOnePhaseSize: 64 << 10})
 			session, _, _, err := client.OpenDatabase(ctx, "app", 0)
 			require.NoError(t, err)
 			txn := session.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
-			for key, value := range makeRows(8, 0, 32, makeRandomValue(8<<10)) {
+			for key, value := range makeRows(8, 0, 80, makeRandomValue(excessSize/80)) {
 				require.NoError(t, txn.Put([]byte(key), []byte(value)))
 			}
 			version, err := txn.Commit(ctx)
@@ -216,7 +226,7 @@ func TestCommitsWaitBeforeTheFirstRoundUnlessItFails(t *testing.T) {
 
 func TestUndecidedCommitHoldsBackLaterOnesButNotItself(t *testing.T) {
 	t.Parallel()
-	database := newFixture(t, idleInterval).createDatabase("app")
+	database := newMeasuredDatabase(t)
 	database.flushChanges()
 	decide := database.startUndecidedCommit(makeRows(8, 0, 2, makeRandomValue(64<<10)))
 	database.commitRows(makeRows(10, 0, 1, "pending"))

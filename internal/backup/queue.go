@@ -295,3 +295,13 @@ func (q *jobQueue) close() {
 		q.hasWork[index].Broadcast()
 	}
 }
+
+// listNames returns the database of each job.
+func (q *jobQueue) listNames() (names []string) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for key := range q.jobs {
+		names = append(names, key.database.name)
+	}
+	return names
+}

@@ -33,7 +33,9 @@ func TestCommitIsAcknowledgedAfterTheFirstImageInAnotherStore(t *testing.T) {
 
 	require.False(t, database.commitAndObserve(keys.AdvisoryLockIndexID, 1, unblock))
 	require.True(t, database.commitAndObserve(9, 1, unblock))
-	require.True(t, database.isUploaded(aboveAllChanges))
+	page, err := database.OpenChangeLog("app").ReadChanges(t.Context(), aboveAllChanges)
+	require.NoError(t, err)
+	require.False(t, database.IsOtherStore(page.State.StoreID))
 	database.waitUntilUploaded()
 	require.False(t, database.commitAndObserve(10, 1, database.flushChanges))
 }

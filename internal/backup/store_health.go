@@ -1,8 +1,8 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,8 +25,8 @@ const (
 	stallCheckInterval = 500 * time.Millisecond
 	// stallRecordInterval is the period at which a request that stays stalled is recorded again.
 	stallRecordInterval = 100 * time.Millisecond
-	// maxUploadDuration leaves a change 4 s to wait for its round, and slack, within a lag of 10 s.
-	maxUploadDuration = 4 * time.Second
+	// initialUploadRate is assumed of a link that no object has measured, in bytes per second.
+	initialUploadRate = 64 << 10
 	// An object from minMeasuredSize on shows the rate of the link. Latency dominates one from minBoundingSize on, which shows a lower
 	// bound. A smaller one may fit in the burst of a rate limiter.
 	minMeasuredSize, minBoundingSize = 1 << 20, 8 << 10
@@ -103,13 +103,8 @@ func (u *Uploader) isStoreSilent() bool {
 	return u.config.getTime()-u.answerTime.Load() > (u.interval+maxAnswerDelay).Microseconds() && !u.config.Store.isProgressing()
 }
 
-// GetUploadCapacity returns what an upload carries in maxUploadDuration at the measured rate. A silent store limits nothing.
-func (u *Uploader) GetUploadCapacity() int {
-	if u.isStoreSilent() {
-		return math.MaxInt
-	}
-	return int(u.uploadCapacity.Load())
-}
+// GetUploadRate returns the measured rate of the link in bytes per second.
+func (u *Uploader) GetUploadRate() int64 { return cmp.Or(u.uploadRate.Load(), initialUploadRate) }
 
 // IsOtherStore is false until the store has answered. It uses the identities that jobs use, since a true result starts an urgent one.
 func (u *Uploader) IsOtherStore(storeID uint64) bool {
@@ -120,10 +115,10 @@ func (u *Uploader) IsOtherStore(storeID uint64) bool {
 	return ids != nil && !slices.Contains(ids, storeID)
 }
 
-func (u *Uploader) measureCapacity(object *objectWriter) {
-	capacity := int64(float64(object.size) * maxUploadDuration.Seconds() / max(object.duration, time.Millisecond).Seconds())
-	if object.size >= minMeasuredSize || object.size >= minBoundingSize && capacity > u.uploadCapacity.Load() {
-		u.uploadCapacity.Store(capacity)
+func (u *Uploader) measureUploadRate(object *objectWriter) {
+	rate := int64(float64(object.size) / max(object.duration, time.Millisecond).Seconds())
+	if object.size >= minMeasuredSize || object.size >= minBoundingSize && rate > u.uploadRate.Load() {
+		u.uploadRate.Store(rate)
 	}
 }
 

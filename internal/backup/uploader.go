@@ -78,7 +78,7 @@ type Uploader struct {
 	confirmedDirectory atomic.Pointer[ConfirmedDirectory]
 	// answerTime is the end of the last successful round or else the start, and outageTime the last time without a working store.
 	answerTime, outageTime atomic.Int64
-	uploadCapacity         atomic.Int64
+	uploadRate             atomic.Int64
 	exported               [writerCount]chan exportedJob
 	pacer                  *rate.Limiter
 	// witnessStallTime is when a witness last reported a recent stall.
@@ -492,7 +492,7 @@ func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) e
 			} else if extent.base == nil || extent.base.archive != extent.archive {
 				u.countObject(extent.archive)
 				if !exported.export.isPaced {
-					u.measureCapacity(extent.archive)
+					u.measureUploadRate(extent.archive)
 				}
 			}
 		}
@@ -518,7 +518,7 @@ func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) e
 		return err
 	}
 	u.countObject(object)
-	u.measureCapacity(object)
+	u.measureUploadRate(object)
 	return nil
 }
 

@@ -4,7 +4,4 @@ package kv
 // precede its acknowledgment. The zero value needs no wait.
 type PendingUpload struct {
 	Version Version
-	// Size is that of the writes. Unless IsRequired is set, there is no wait if the next upload is expected to be in time.
-	Size       int
-	IsRequired bool
 }

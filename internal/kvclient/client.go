@@ -44,8 +44,6 @@ type Config struct {
 	SpillSize int
 	// MaxOnePhaseSize bounds, in buffered bytes, the commit that is one log entry. It defaults to 1 MiB.
 	MaxOnePhaseSize int
-	// MaxUnsavedCommitSize bounds, in buffered bytes, the commit that is acknowledged before the backup has it. It defaults to 64 MiB.
-	MaxUnsavedCommitSize int
 	// FilterDrops is for StartTask. By default, every drop is taken as unused.
 	FilterDrops kv.DropFilter
 }
@@ -65,7 +63,6 @@ func New(config Config) *Client {
 		config.Runtime = clock.SystemRuntime
 	}
 	config.SpillSize, config.MaxOnePhaseSize = cmp.Or(config.SpillSize, 16<<20), cmp.Or(config.MaxOnePhaseSize, 1<<20)
-	config.MaxUnsavedCommitSize = cmp.Or(config.MaxUnsavedCommitSize, 64<<20)
 	return &Client{
 		config: config, runtime: config.Runtime, states: newStateCache(),
 		databases: otter.Must(&otter.Options[string, *database]{MaximumSize: maxCachedDatabaseCount}),

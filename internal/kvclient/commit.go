@@ -35,9 +35,8 @@ func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 		return 0, err
 	}
 	t.database.ObserveVersion(version)
-	size := t.writes.totalSize
 	t.Rollback()
-	if err := t.waitForUpload(ctx, version, size); err != nil {
+	if err := t.waitForUpload(ctx); err != nil {
 		return 0, err
 	}
 	return version, nil

@@ -33,7 +33,7 @@ func (d *database) FenceDelegation(ctx context.Context, id kv.DelegationID) (rep
 		return nil, false, newUnknownOutcomeError(err)
 	}
 	if response.NeedsUpload {
-		if err := d.WaitForUpload(ctx, kv.PendingUpload{Version: response.Version, IsRequired: true}); err != nil {
+		if err := d.WaitForUpload(ctx, kv.PendingUpload{Version: response.Version}); err != nil {
 			return nil, false, err
 		}
 	}

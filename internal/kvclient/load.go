@@ -21,8 +21,7 @@ const loadRenewalInterval = time.Second
 func (c *Client) CreateDatabaseFrom(ctx context.Context, name string, header kv.Header, state kv.State) (kv.Header, error) {
 	create := &message.Create{Header: header}
 	header, err := c.ImportDatabase(ctx, name, create, state)
-	if err == nil && create.Content.StagedSize > minAwaitedSize {
-		// A series of clones can exceed the upload capacity although none does alone.
+	if err == nil && create.Content.StagedSize > 0 {
 		err = c.waitForHeaderUpload(ctx, name, header.Incarnation, header.SchemaVersion)
 	}
 	return header, err

@@ -34,7 +34,7 @@ func (t *txn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue b
 		value = response.Results[0].Pairs[0].Value
 	}
 	// The wait comes last, because it can outlast the version that readCommittedValue needs.
-	if err := t.waitForUpload(ctx, response.Version, 0); err != nil {
+	if err := t.waitForUpload(ctx); err != nil {
 		return nil, err
 	}
 	return value, err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
@@ -21,6 +22,8 @@ const (
 	maxListedKeyCount = 256
 	// maxTwoPhaseAttemptCount bounds the attempts that leader changes and other commits abort.
 	maxTwoPhaseAttemptCount = 50
+	// minLongValidationCost is the storage work from which a validation may delay the backup beyond its promised lag.
+	minLongValidationCost = admission.Cost(time.Second)
 )
 
 // twoPhaseCommit is one attempt to commit across ranges, or in several log entries: register, write the intents, take a
@@ -32,8 +35,8 @@ type twoPhaseCommit struct {
 	task     message.Task
 	isStaged bool
 	// registeredAt is below the commit's version.
-	registeredAt    kv.Version
-	hasRequirements bool
+	registeredAt                       kv.Version
+	hasRequirements, hasLongValidation bool
 	// commitLocks are the write locks of a transaction that has not taken them at its statements.
 	commitLocks []message.Lock
 
@@ -72,6 +75,8 @@ func (t *txn) runTwoPhaseCommit(ctx context.Context, decision message.Decision) 
 		}
 	}
 	commit := &twoPhaseCommit{txn: t, decision: message.Decide{Decision: decision}}
+	// A validation repeats at most the reads of the transaction.
+	commit.hasLongValidation = !t.isProtected() && len(t.reads.checks) > 0 && t.storageCost > minLongValidationCost
 	if err := commit.listWrittenSpans(); err != nil {
 		return 0, err
 	}
@@ -217,7 +222,8 @@ func (c *twoPhaseCommit) attempt(ctx context.Context) error {
 		c.task.Version = response.Version
 		return err
 	}
-	response, err = c.send(ctx, &message.Request{Body: &message.TakeVersion{IsSchemaChange: c.decision.IsSchemaChange}, Locker: locker})
+	takeVersion := &message.TakeVersion{IsSchemaChange: c.decision.IsSchemaChange, HasLongValidation: c.hasLongValidation}
+	response, err = c.send(ctx, &message.Request{Body: takeVersion, Locker: locker})
 	if err != nil {
 		return err
 	}

@@ -8,9 +8,6 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// minAwaitedSize is the size above which a change asks home whether its acknowledgment must wait for its upload.
-const minAwaitedSize = 1 << 20
-
 // WaitForUpload implements kv.Database.
 func (d *database) WaitForUpload(ctx context.Context, upload kv.PendingUpload) error {
 	if upload.Version == 0 {
@@ -25,11 +22,11 @@ func (d *database) WaitForUpload(ctx context.Context, upload kv.PendingUpload) e
 	return nil
 }
 
-// waitForUpload follows the successful commit of size bytes at version, which is zero if at most sequences have changed.
-func (t *txn) waitForUpload(ctx context.Context, version kv.Version, size int) error {
-	upload := kv.PendingUpload{Version: max(version, t.uploadVersion), Size: size, IsRequired: t.uploadVersion != 0 || size > t.database.client.config.MaxUnsavedCommitSize}
+// waitForUpload follows a successful commit.
+func (t *txn) waitForUpload(ctx context.Context) error {
+	upload := kv.PendingUpload{Version: t.uploadVersion}
 	t.uploadVersion = 0
-	if !upload.IsRequired && size <= minAwaitedSize {
+	if upload.Version == 0 {
 		return nil
 	} else if deferred := t.locks.options.DeferredUpload; deferred != nil {
 		*deferred = upload
@@ -42,5 +39,5 @@ func (t *txn) waitForUpload(ctx context.Context, version kv.Version, size int) e
 
 // waitForHeaderUpload follows an operator's change of a database at version.
 func (c *Client) waitForHeaderUpload(ctx context.Context, name string, incarnation, version kv.Version) error {
-	return c.OpenChangeLog(name).openIncarnation(incarnation).WaitForUpload(ctx, kv.PendingUpload{Version: version, IsRequired: true})
+	return c.OpenChangeLog(name).openIncarnation(incarnation).WaitForUpload(ctx, kv.PendingUpload{Version: version})
 }

@@ -11,18 +11,20 @@ import (
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 )
 
 var (
-	backupLagMetric      = describeMetric("backup_lag_seconds", "Age of the oldest change in the led ranges that the backup store lacks.")
-	backupPendingMetric  = describeMetric("backup_pending_databases", "Databases in the led ranges with such changes.")
-	backupBytesMetric    = describeMetric("backup_uploaded_bytes_total", "Changes and base images in the uploaded objects.")
-	backupObjectsMetric  = describeMetric("backup_uploaded_objects_total", "Uploaded objects, without those of compaction.")
-	backupFailuresMetric = describeMetric("backup_failures_total", "Failed attempts, which are repeated.", "step")
-	backupGapsMetric     = describeMetric("backup_gaps_total", "Intervals of a database's history that expired before their upload.")
+	backupLagMetric        = describeMetric("backup_lag_seconds", "Age of the oldest change in the led ranges that the backup store lacks.")
+	backupRestorableMetric = describeMetric("backup_restorable_through_timestamp_seconds", "Unix time by which the store has every acknowledged commit of the led ranges, or 0 if that is unknown.")
+	backupPendingMetric    = describeMetric("backup_pending_databases", "Databases in the led ranges with such changes.")
+	backupBytesMetric      = describeMetric("backup_uploaded_bytes_total", "Changes and base images in the uploaded objects.")
+	backupObjectsMetric    = describeMetric("backup_uploaded_objects_total", "Uploaded objects, without those of compaction.")
+	backupFailuresMetric   = describeMetric("backup_failures_total", "Failed attempts, which are repeated.", "step")
+	backupGapsMetric       = describeMetric("backup_gaps_total", "Intervals of a database's history that expired before their upload.")
 )
 
 // prepareBackup returns nil if the node has no backup store.
@@ -79,6 +81,9 @@ func (n *node) startBackup(ctx context.Context) {
 		n.logger.Warn("this node makes no backup; set --backup-url on every node")
 		return
 	}
+	control.MeasureBackupProcedure.HandleNode(n.mux, func(_ context.Context, spans []keys.Span) (control.BackupProgress, error) {
+		return n.uploader.MeasureProgress(spans)
+	})
 	n.background.Go(func() { n.uploader.Run(ctx, n.server) })
 	n.background.Go(func() { n.collector.Run(ctx, n.server) })
 	n.background.Go(func() { n.recordRollback(ctx) })
@@ -113,6 +118,11 @@ func (n *node) collectBackupMetrics(output chan<- prometheus.Metric) {
 		return
 	}
 	statistics := n.uploader.GetStatistics()
+	progress, err := n.uploader.MeasureOwnProgress()
+	if err != nil {
+		progress.RestorableTime = 0
+	}
+	output <- prometheus.MustNewConstMetric(backupRestorableMetric, prometheus.GaugeValue, float64(progress.RestorableTime/1e3)/1e3)
 	output <- prometheus.MustNewConstMetric(backupLagMetric, prometheus.GaugeValue, statistics.Lag.Seconds())
 	output <- prometheus.MustNewConstMetric(backupPendingMetric, prometheus.GaugeValue, float64(statistics.PendingDatabaseCount))
 	output <- prometheus.MustNewConstMetric(backupBytesMetric, prometheus.CounterValue, float64(statistics.UploadedBytes))

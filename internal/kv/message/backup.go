@@ -204,19 +204,13 @@ func (b *ListDeletions) codeFields(c *coder) { codeInteger(c, 1, &b.FinishedID) 
 // GetType implements Body.
 func (*ListDeletions) GetType() Type { return TypeListDeletions }
 
-// AwaitBackup starts an upload, and succeeds once the backup has the commit of Version, or is failing. Until then it gives StatusRetry.
+// AwaitBackup starts an upload, and succeeds once the backup has the commit of Version, is expected to get it in time, or is failing.
+// Until then it gives StatusRetry.
 type AwaitBackup struct {
 	Version kv.Version
-	// Size is that of Register. Unless IsRequired is set, the request succeeds at once if the next upload is expected to be in time.
-	Size       int
-	IsRequired bool
 }
 
 // GetType implements Body.
 func (*AwaitBackup) GetType() Type { return TypeAwaitBackup }
 
-func (b *AwaitBackup) codeFields(c *coder) {
-	codeInteger(c, 1, &b.Version)
-	codeInteger(c, 2, &b.Size)
-	codeBool(c, 3, &b.IsRequired)
-}
+func (b *AwaitBackup) codeFields(c *coder) { codeInteger(c, 1, &b.Version) }

@@ -120,12 +120,17 @@ func (b *Prepare) codeFields(c *coder) {
 // TakeVersion gives a registered commit its version.
 type TakeVersion struct {
 	IsSchemaChange bool
+	// HasLongValidation is set if the decision may take seconds, during which the backup cannot pass the version.
+	HasLongValidation bool
 }
 
 // GetType implements Body.
 func (*TakeVersion) GetType() Type { return TypeTakeVersion }
 
-func (b *TakeVersion) codeFields(c *coder) { codeBool(c, 1, &b.IsSchemaChange) }
+func (b *TakeVersion) codeFields(c *coder) {
+	codeBool(c, 1, &b.IsSchemaChange)
+	codeBool(c, 2, &b.HasLongValidation)
+}
 
 // Validate verifies that Checks are unchanged since the snapshot, and that Conditions hold at Version.
 type Validate struct {

@@ -120,7 +120,7 @@ type Response struct {
 	HasChanged, HasWriteLocks bool
 	// VoterCount is the number of replicas that a replicated request has been written to, or of which a majority has confirmed a read.
 	VoterCount int
-	// NeedsUpload is set for a commit that must not be acknowledged before an AwaitBackup, because a base image precedes its upload.
+	// NeedsUpload is set for a commit that must not be acknowledged before an AwaitBackup, because its upload is expected to be late.
 	NeedsUpload bool
 
 	Details *Details

@@ -82,7 +82,7 @@ func EncodeReply(result []byte, outcome Outcome) []byte {
 	}
 	const fixedSize = 32
 	reply := codec.AppendUint(codec.AppendUint(make([]byte, 0, fixedSize+len(result)), status), outcome.Version)
-	reply = codec.AppendBool(codec.AppendInt(codec.AppendUint(reply, outcome.upload.Version), int64(outcome.upload.Size)), outcome.upload.IsRequired)
+	reply = codec.AppendUint(reply, outcome.upload.Version)
 	return codec.AppendBytes(codec.AppendBool(codec.AppendInt(reply, int64(outcome.Cost)), outcome.IsContended), result)
 }
 
@@ -90,7 +90,7 @@ func decodeReply(encoded []byte) (result []byte, outcome Outcome, err error) {
 	d := codec.NewDecoder(encoded)
 	status := d.ReadUint()
 	outcome.Version = kv.Version(d.ReadUint())
-	outcome.upload = kv.PendingUpload{Version: kv.Version(d.ReadUint()), Size: int(d.ReadInt()), IsRequired: d.ReadBool()}
+	outcome.upload = kv.PendingUpload{Version: kv.Version(d.ReadUint())}
 	outcome.Cost, outcome.IsContended = admission.Cost(d.ReadInt()), d.ReadBool()
 	switch result = d.ReadBytes(); {
 	case d.Err() != nil || status >= uint64(len(statusErrors)):

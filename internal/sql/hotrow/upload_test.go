@@ -17,15 +17,20 @@ import (
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
-// uploadBlocker answers no message.AwaitBackup while isBlocked is set.
+// uploadBlocker makes every commit need an upload, and answers no message.AwaitBackup while isBlocked is set.
 type uploadBlocker struct {
 	kv.Sender
 	isBlocked, hasWaiter atomic.Bool
 }
 
 func (b *uploadBlocker) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
-	if message.Type(request[0]) != message.TypeAwaitBackup || !b.isBlocked.Load() {
-		return b.Sender.Send(ctx, clusterKey, request)
+	if requestType := message.Type(request[0]); requestType != message.TypeAwaitBackup || !b.isBlocked.Load() {
+		reply, err := b.Sender.Send(ctx, clusterKey, request)
+		if response := new(message.Response); err == nil && response.Decode(reply) == nil && requestType.IsCommit() {
+			response.NeedsUpload = response.Status == message.StatusOK
+			reply = response.Append(nil)
+		}
+		return reply, err
 	}
 	b.hasWaiter.Store(true)
 	time.Sleep(10 * time.Millisecond)
@@ -35,7 +40,7 @@ func (b *uploadBlocker) Send(ctx context.Context, clusterKey, request []byte) ([
 func startShopWithBlockedUploads(t *testing.T) (*shop, *uploadBlocker) {
 	storage := storagetest.NewCluster(t)
 	blocker := &uploadBlocker{Sender: storage}
-	s := startShop(t, storage, storage.NewClient(kvclient.Config{Sender: blocker, MaxUnsavedCommitSize: 1}), counterSchema)
+	s := startShop(t, storage, storage.NewClient(kvclient.Config{Sender: blocker}), counterSchema)
 	blocker.isBlocked.Store(true)
 	t.Cleanup(func() { blocker.isBlocked.Store(false) })
 	return s, blocker

@@ -1,7 +1,7 @@
 package concurrency
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -10,67 +10,163 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
+// The backup has one backpressure rule: while a database's backlog is expected to reach the store late, none of its commits
+// takes effect or is acknowledged. See journal/backup-lag.md.
+
 const (
-	// The commits of a database that delays its own backup wait while that is behind by more than maxBackupLag, so that the
-	// store lacks those of less than 10 s. Large ones wait from maxBulkBackupLag on, which usually spares the others.
-	maxBackupLag, maxBulkBackupLag = 8500 * time.Millisecond, 5 * time.Second
+	// maxBackupLag leaves slack for the replication of a commit within the promised 10 s.
+	maxBackupLag = 8 * time.Second
+	// uploadAttemptCount allows for a new leader that repeats the upload, or shares the link with the former one.
+	uploadAttemptCount = 2
+	// An upload that is expected to take over maxDeferredUploadDuration does not wait for the next round.
+	maxDeferredUploadDuration = time.Second
 	// Beyond maxHeldBackupLag the backup is failing, and must not stop the database.
 	maxHeldBackupLag = 2 * time.Minute
-	// minBacklogSize is the size of unsaved changes from which a database is a cause of its lag.
-	minBacklogSize = 1 << 20
+	// A commit of up to maxSmallCommitSize in a backlog of up to maxSmallBacklogSize is no cause of a lag, and is exempt.
+	maxSmallCommitSize, maxSmallBacklogSize = 256 << 10, 1 << 20
+	// unknownCommitSize is never exempt.
+	unknownCommitSize = math.MaxInt
+	// maxUsualDecisionDelay is the time from its version after which an undecided commit is a cause of its database's lag.
+	maxUsualDecisionDelay = time.Second
 )
 
-// backupProgress is what a leadership knows beyond message.BackupState.PendingTime, which can be a whole round too early.
-// Times are Unix microseconds.
-type backupProgress struct {
-	// readVersion was the applied version at readTime, the last read of the change log.
-	readVersion kv.Version
-	readTime    int64
-	// The store has every commit that was acknowledged before uploadedTime.
-	uploadedTime int64
-	// loggedSize counts the bytes of the logged changes, from firstVersion on. readSize and uploadedSize are its values at
-	// readTime and uploadedTime. bulkVersion is that of the last change whose writes are not in home's log.
-	loggedSize, readSize, uploadedSize int
-	firstVersion, bulkVersion          kv.Version
-	unsaved                            unsavedChanges
-	waiters                            waitQueue
+// backupForecast says when the store is expected to have a database's backlog.
+type backupForecast struct {
+	// pendingTime is the time of the backlog's oldest change in Unix microseconds, and lag its age.
+	pendingTime int64
+	lag         time.Duration
+	isLate      bool
+	// isUrgent is set if the upload should start before the next round.
+	isUrgent bool
 }
 
-// countLoggedChangeLocked follows the logging of change in a.writer.
-func (a *attempt) countLoggedChangeLocked(pending *proposal, change *message.Change) {
-	progress := &a.view.backupProgress
-	progress.loggedSize, progress.firstVersion = progress.loggedSize+a.writer.GetBatchSize(), cmp.Or(progress.firstVersion, change.Version)
-	size := 0
-	if change.Kind == message.ChangeIncarnation {
-		size = int(pending.usageDelta + a.view.usage.StorageBytes)
+// forecastBackupLocked never sets isLate if a commit of commitSize is exempt.
+func (a *attempt) forecastBackupLocked(commitSize int) (forecast backupForecast) {
+	home, listener := a.view, a.server.config.Backup
+	state, backlog := &home.backup, &home.backlog
+	if listener == nil || state.HasGap {
+		return forecast
 	}
-	isStaged := size >= minBacklogSize
-	if change.Kind == message.ChangeTwoPhase {
-		own := a.view.findRegistrationLocked(a.request.CommitID)
-		isStaged = own != nil && own.isStaged
-	}
-	if isStaged {
-		progress.bulkVersion = max(progress.bulkVersion, change.Version)
-	}
-	for index := range pending.mutations {
-		if mutation := &pending.mutations[index]; mutation.IsWrite {
-			size += len(mutation.Key) + len(mutation.Value)
+	// All databases need their images at about the same time, so the delay of one is unknown. So is that of a long validation.
+	size, isUnbounded, undecidedAge := backlog.size, home.needsImageLocked(), time.Duration(0)
+	for _, undecided := range home.registrations {
+		if undecided.version != 0 && !undecided.isDeciding {
+			size, isUnbounded = size+undecided.size, isUnbounded || undecided.hasLongValidation
+			undecidedAge = max(undecidedAge, time.Duration(a.server.history.Now()-undecided.version)*time.Microsecond)
 		}
 	}
-	a.countUnsavedChangeLocked(change.Version, size)
-	pending.storesUsage = pending.storesUsage || change.Version == progress.unsaved.excessVersion
+	isInherited := backlog.firstVersion == 0 || state.PendingVersion < backlog.firstVersion
+	hasUnmeasuredWork := state.PendingVersion != 0 && (backlog.stagedVersion >= state.PendingVersion || isInherited && home.usage.StorageBytes > maxSmallBacklogSize)
+	isExempt := commitSize <= maxSmallCommitSize && size <= maxSmallBacklogSize && !isUnbounded && !hasUnmeasuredWork && undecidedAge <= maxUsualDecisionDelay
+	if isExempt && size <= backlogPartSize {
+		return forecast
+	}
+	now := listener.GetWallTime().UnixMicro()
+	forecast.pendingTime = now - undecidedAge.Microseconds()
+	if state.PendingVersion != 0 {
+		forecast.pendingTime = min(forecast.pendingTime, max(state.PendingTime, backlog.uploadedTime))
+	}
+	uploadDuration := a.estimateUploadDurationLocked(size)
+	forecast.lag = time.Duration(max(0, now-forecast.pendingTime)) * time.Microsecond
+	forecast.isLate = isUnbounded || !isExempt && forecast.lag+uploadAttemptCount*uploadDuration > maxBackupLag
+	forecast.isUrgent = isUnbounded || uploadDuration > maxDeferredUploadDuration
+	return forecast
 }
 
-// needsUploadLocked reports whether pending is a change that only a base image can bring to the store. The delay of that is
-// unknown, since all databases need one at about the same time.
-func (a *attempt) needsUploadLocked(pending *proposal) bool {
-	return a.view.needsImageLocked() && (pending.changesHeader || pending.isLogged || pending.decision != nil && (!pending.isOnePhase || hasRestoredWrite(pending.mutations)))
+// waitForBackupLocked applies the rule to a commit that has no version yet. The backup waits for one that has.
+func (a *attempt) waitForBackupLocked() error {
+	home, commitSize := a.view, int(a.memorySize)
+	switch body := a.request.Body.(type) {
+	case *message.Commit:
+		if !hasRestoredWrite(body.Mutations) {
+			return nil
+		}
+	case *message.Register:
+		commitSize = body.Size
+	case *message.TakeVersion, *message.Decide:
+		own := home.findRegistrationLocked(a.request.CommitID)
+		if own == nil || own.version != 0 {
+			return nil
+		}
+		commitSize = own.size
+	default:
+		return nil
+	}
+	forecast := a.forecastBackupLocked(commitSize)
+	if !forecast.isLate || home.backup.PendingVersion == 0 && home.findFirstUndecidedLocked() == nil {
+		return nil
+	}
+	return a.waitForUploadLocked(forecast)
+}
+
+// holdAcknowledgmentLocked applies the rule to pending, which has logged a change of size bytes at version.
+func (a *attempt) holdAcknowledgmentLocked(pending *proposal, version kv.Version, size int) {
+	if pending.isOnePhase && !pending.isLogged && !pending.changesHeader && !hasRestoredWrite(pending.mutations) {
+		return
+	}
+	backlog, forecast := &a.view.backlog, a.forecastBackupLocked(size)
+	a.response.NeedsUpload = forecast.isLate
+	if forecast.isLate && backlog.excessVersion == 0 && backlog.size > backlogPartSize {
+		backlog.backupExcess, pending.storesUsage = backupExcess{excessVersion: version, excessSize: backlog.size}, true
+	}
+	if forecast.isUrgent {
+		listener, name := a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix)
+		pendingTime := forecast.pendingTime
+		pending.reportToBackup = func() { listener.ObserveChange(name, pendingTime, true) }
+	}
+}
+
+// repeatAcknowledgmentHold applies the rule to a repeated reply, whose commit's size is unknown.
+func (a *attempt) repeatAcknowledgmentHold() {
+	a.tenant.mutex.Lock()
+	defer a.tenant.mutex.Unlock()
+	a.response.NeedsUpload = a.forecastBackupLocked(a.view.backlog.excessSize).isLate
+}
+
+func (a *attempt) awaitBackup(await *message.AwaitBackup) error {
+	return a.withLock(func() error {
+		pendingVersion, forecast := a.view.backup.PendingVersion, a.forecastBackupLocked(unknownCommitSize)
+		if pendingVersion == 0 || pendingVersion > await.Version || !forecast.isLate {
+			return nil
+		}
+		forecast.isUrgent = true
+		return a.waitForUploadLocked(forecast)
+	})
+}
+
+// waitForUploadLocked waits for the next upload, or for the decision that must precede it. It returns nil if the backup is failing.
+func (a *attempt) waitForUploadLocked(forecast backupForecast) error {
+	home, listener, name := a.view, a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix)
+	// The report of a change follows its application, and may not have arrived.
+	listener.ObserveChange(name, forecast.pendingTime, false)
+	if forecast.lag > maxHeldBackupLag || !listener.ExpediteUpload(name, forecast.pendingTime) {
+		return nil
+	}
+	// The wait does not count toward lock_timeout.
+	a.getDetails().IsAwaitingAdmission = true
+	a.updateNodeBacklogLocked()
+	a.granted = home.expireRegistrationsLocked(a.now, a.granted)
+	if undecided := home.findFirstUndecidedLocked(); undecided != nil && (home.backup.PendingVersion == 0 || undecided.version <= home.backup.PendingVersion) {
+		return a.waitLocked(&undecided.waiters, message.WaitTimeout/2)
+	}
+	listener.ObserveChange(name, forecast.pendingTime, forecast.isUrgent)
+	return a.waitLocked(&home.backlog.waiters, message.WaitTimeout/2)
+}
+
+// findFirstUndecidedLocked returns the registration with the lowest version, or nil if none has one.
+func (v *view) findFirstUndecidedLocked() (first *registration) {
+	for _, undecided := range v.registrations {
+		if undecided.version != 0 && (first == nil || undecided.version < first.version) {
+			first = undecided
+		}
+	}
+	return first
 }
 
 // needsImageLocked reports whether the database's changes wait for the base image that replaces a chain of storage format 2,
 // or one in a former store.
 func (v *view) needsImageLocked() bool {
-	return (v.isInFormerStoreLocked() || v.backup.ReplayCost >= message.UntrustedReplayCost) && !v.backup.HasGap
+	return v.isInFormerStoreLocked() || v.backup.ReplayCost >= message.UntrustedReplayCost
 }
 
 func (v *view) isInFormerStoreLocked() bool {
@@ -83,112 +179,4 @@ func hasRestoredWrite(mutations []message.Mutation) bool {
 	return slices.ContainsFunc(mutations, func(mutation message.Mutation) bool {
 		return mutation.IsWrite && mutation.Key[0] != keys.AdvisoryLockIndexID
 	})
-}
-
-// delaysOwnBackupLocked is false for a database whose few changes only wait behind those of its neighbors.
-func (a *attempt) delaysOwnBackupLocked() bool {
-	progress, pendingVersion := &a.view.backupProgress, a.view.backup.PendingVersion
-	// The size of a backlog from before this view is unknown.
-	isInherited := progress.firstVersion == 0 || pendingVersion < progress.firstVersion
-	// A commit that is undecided for a second holds back the log.
-	isValidating := slices.ContainsFunc(a.view.registrations, func(other *registration) bool {
-		return other.version != 0 && other.version+kv.Version(time.Second.Microseconds()) < a.server.history.Now()
-	})
-	// The changes of a chain of storage format 2 wait for a base image.
-	needsImage := a.view.backup.ReplayCost >= message.UntrustedReplayCost
-	return isValidating || progress.bulkVersion >= pendingVersion || progress.loggedSize-progress.uploadedSize >= minBacklogSize ||
-		(isInherited || needsImage) && a.view.usage.StorageBytes >= minBacklogSize
-}
-
-func (a *attempt) recordLogReadLocked() {
-	if listener := a.server.config.Backup; listener != nil {
-		progress := &a.view.backupProgress
-		progress.readVersion, progress.readTime, progress.readSize = a.appliedVersion, listener.GetWallTime().UnixMicro(), progress.loggedSize
-	}
-}
-
-func (a *attempt) recordUploadLocked(resolvedVersion kv.Version) {
-	progress := &a.view.backupProgress
-	if resolvedVersion >= progress.readVersion {
-		progress.uploadedTime, progress.uploadedSize = progress.readTime, progress.readSize
-	}
-	progress.unsaved.removeParts(resolvedVersion)
-	a.granted = progress.waiters.drainInto(a.granted)
-}
-
-// waitForBackupLocked holds back a commit that has no version yet. The backup waits for one that has.
-func (a *attempt) waitForBackupLocked() error {
-	state, hasExcess := &a.view.backup, a.view.backupProgress.unsaved.excessVersion != 0
-	if state.PendingVersion == 0 && !hasExcess || state.HasGap || a.server.config.Backup == nil {
-		return nil
-	}
-	maxLag := maxBackupLag
-	switch body := a.request.Body.(type) {
-	case *message.Commit:
-		if !hasRestoredWrite(body.Mutations) {
-			return nil
-		} else if a.memorySize > maxProposedSize/4 {
-			maxLag = maxBulkBackupLag
-		}
-	case *message.Register:
-		if !body.IsStaged {
-			return nil
-		}
-		maxLag = maxBulkBackupLag
-	case *message.TakeVersion, *message.Decide:
-		if own := a.view.findRegistrationLocked(a.request.CommitID); own == nil || own.version != 0 {
-			return nil
-		}
-	default:
-		return nil
-	}
-	if hasExcess {
-		return a.waitForExcessLocked()
-	} else if a.measureBackupLagLocked() <= maxLag || maxLag == maxBackupLag && !a.delaysOwnBackupLocked() {
-		return nil
-	}
-	return a.waitForUploadLocked()
-}
-
-func (a *attempt) awaitBackup(await *message.AwaitBackup) error {
-	return a.withLock(func() error {
-		state, listener := &a.view.backup, a.server.config.Backup
-		if state.PendingVersion == 0 || state.PendingVersion > await.Version || state.HasGap || listener == nil {
-			return nil
-		}
-		// An earlier leadership may have counted the commit.
-		a.detectExcessLocked(await.Version, await.Size)
-		if excessVersion := a.view.backupProgress.unsaved.excessVersion; !await.IsRequired && (excessVersion == 0 || excessVersion > await.Version) {
-			return nil
-		}
-		listener.ObserveChange(keys.GetDatabaseName(a.tenant.prefix), state.PendingTime, true)
-		return a.waitForUploadLocked()
-	})
-}
-
-func (v *view) getPendingTimeLocked() int64 {
-	return max(v.backup.PendingTime, v.backupProgress.uploadedTime)
-}
-
-func (a *attempt) measureBackupLagLocked() time.Duration {
-	return a.server.config.Backup.GetWallTime().Sub(time.UnixMicro(a.view.getPendingTimeLocked()))
-}
-
-// waitForUploadLocked returns nil if the backup is failing.
-func (a *attempt) waitForUploadLocked() error {
-	if !a.expediteUploadLocked() {
-		return nil
-	}
-	return a.waitForAdvanceLocked()
-}
-
-// expediteUploadLocked reports false if the backup is failing.
-func (a *attempt) expediteUploadLocked() bool {
-	return a.measureBackupLagLocked() <= maxHeldBackupLag && a.server.config.Backup.ExpediteUpload(keys.GetDatabaseName(a.tenant.prefix), a.view.getPendingTimeLocked())
-}
-
-func (a *attempt) waitForAdvanceLocked() error {
-	// The wait does not count toward lock_timeout.
-	a.getDetails().IsAwaitingAdmission = true
-	return a.waitLocked(&a.view.backupProgress.waiters, message.WaitTimeout/2)
 }

@@ -27,8 +27,8 @@ type BackupListener interface {
 	ObserveChange(name string, pendingTime int64, isUrgent bool)
 	// ExpediteUpload reports whether a database's commits should wait for the upload of its changes from pendingTime on.
 	ExpediteUpload(name string, pendingTime int64) bool
-	// GetUploadCapacity returns the unsaved bytes of a database that are expected to reach the store in time, or zero if that is unknown.
-	GetUploadCapacity() int
+	// GetUploadRate returns the bytes per second that the link to the store is expected to carry, at least one.
+	GetUploadRate() int64
 	// IsOtherStore reports whether the node's backup store is known not to have the identity storeID.
 	IsOtherStore(storeID uint64) bool
 	// ObserveDeletion reports an applied deletion.
@@ -52,11 +52,11 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 		version = home.leader.issueVersionLocked()
 	}
 	home.loggedAt = max(home.loggedAt, version)
-	state, change := home.backup, a.describeChange(pending, version)
+	state, change, size := home.backup, a.describeChange(pending, version), 0
 	if listener != nil {
-		change.Time = listener.GetWallTime().UnixMicro()
+		change.Time = home.dateChangeLocked(version, listener.GetWallTime().UnixMicro())
 		a.writer.LogChange(a.tenant.prefix, &change, pending.mutations)
-		a.countLoggedChangeLocked(pending, &change)
+		size = a.addToBacklogLocked(pending, &change)
 	} else {
 		change.Time, state.HasGap = time.Now().UnixMicro(), true
 	}
@@ -68,6 +68,7 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 	state.PendingVersion = min(state.PendingVersion, version)
 	state.WasSplit = state.WasSplit || bytes.HasPrefix(home.leader.span.End, a.tenant.prefix)
 	a.setBackupStateLocked(pending, state)
+	a.holdAcknowledgmentLocked(pending, version, size)
 	return version
 }
 
@@ -96,6 +97,7 @@ func (a *attempt) logDeletionLocked(pending *proposal) {
 	listener, name, databaseID := a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix), a.header.GetCreationVersion()
 	writeDeletion(&a.writer, listener, a.tenant.prefix, databaseID, listener != nil || a.view.backup.StoreID != 0)
 	a.view.backup = message.BackupState{}
+	a.recordUploadLocked(newVersion)
 	if listener != nil {
 		pending.reportToBackup = func() { listener.ObserveDeletion(name, databaseID) }
 	}
@@ -156,7 +158,7 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 	a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
 	state, resolved, usage := a.view.backup, a.getResolvedVersionLocked(), a.view.getUsageLocked()
 	a.recordLogReadLocked()
-	excessVersion, gapVersion := a.view.backupProgress.unsaved.excessVersion, a.view.gapVersion
+	excessVersion, gapVersion := a.view.backlog.excessVersion, a.view.gapVersion
 	a.tenant.mutex.Unlock()
 
 	var result kv.Result

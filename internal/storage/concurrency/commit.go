@@ -52,9 +52,7 @@ func (a *attempt) commitOnce() error {
 	}
 	commit, isOnePhase := a.request.Body.(*message.Commit)
 	if isFound && err == nil && (!isOnePhase || hasRestoredWrite(commit.Mutations)) {
-		a.tenant.mutex.Lock()
-		a.response.NeedsUpload = a.view.needsImageLocked()
-		a.tenant.mutex.Unlock()
+		a.repeatAcknowledgmentHold()
 	}
 	if isFound || isOnePhase && commit.HasNoLease && !errors.Is(err, message.StatusRetry) {
 		if err := a.withLock(a.releaseLocksLocked); err != nil {

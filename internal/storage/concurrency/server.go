@@ -87,6 +87,7 @@ type Server struct {
 	// tenants holds the recently used databases by prefix.
 	tenants map[string]*tenant
 
+	backlog nodeBacklog
 	// lockSize is the memory of all lock tables.
 	lockSize atomic.Int64
 	// diskLevels is nil while all are DiskAmple.

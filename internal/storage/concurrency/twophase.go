@@ -30,6 +30,9 @@ type registration struct {
 	ownsHeaderBarrier bool
 	isStaged          bool
 	size              int
+	// overtakenTime, unless it is zero, is the time of the first logged change with a higher one.
+	overtakenTime     int64
+	hasLongValidation bool
 	// writtenBefore bounds the writes of the commits with a lower version.
 	writtenBefore versionBounds
 	// isDeciding is set once the decision is being evaluated, which no one else may then prevent.
@@ -201,7 +204,7 @@ func (a *attempt) takeVersion(body *message.TakeVersion) error {
 			a.view.leader.mutex.Lock()
 			own.version = a.view.leader.issueVersionLocked()
 			a.view.leader.mutex.Unlock()
-			a.countUnsavedChangeLocked(own.version, own.size)
+			own.hasLongValidation = body.HasLongValidation
 			a.view.writtenAt.copyTo(&own.writtenBefore)
 			for _, span := range own.spans {
 				a.view.writtenAt.raise(span.Start, own.version)

@@ -89,7 +89,7 @@ func (v *view) getUsageLocked() kv.Usage {
 // takeUsageLocked returns the stored key and value of the current usage, which the caller proposes.
 func (v *view) takeUsageLocked() kv.Pair {
 	v.usage.Usage, v.usage.deficit, v.usage.storedAt = v.getUsageLocked(), v.tenant.bucket.Deficit, v.leader.server.history.Now()
-	v.tenant.unstoredUsage, v.usage.excess = kv.Usage{}, v.backupProgress.unsaved.backupExcess
+	v.tenant.unstoredUsage, v.usage.excess = kv.Usage{}, v.backlog.backupExcess
 	if volume := &v.usage.volume; volume.Size >= volumeUnitSize {
 		volume.Add(v.tenant.bucketBudget, 0, v.leader.server.config.Clock.Now())
 	}

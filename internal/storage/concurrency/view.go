@@ -53,8 +53,8 @@ type view struct {
 	loggedAt kv.Version
 	// gapVersion is an upper bound on the versions of message.MarkBackupGap and of unlogged changes. An earlier image closes no gap.
 	gapVersion kv.Version
-	// backupProgress measures the lag for which commits wait.
-	backupProgress backupProgress
+	// backlog measures the changes for whose upload commits may wait.
+	backlog backupBacklog
 	// durableUsage is a usage that is known to be applied.
 	durableUsage kv.Usage
 
@@ -112,7 +112,8 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 	if loaded.usage, loaded.backup, err = loadUsage(engine, owner.prefix); err != nil {
 		return nil, err
 	}
-	loaded.durableUsage, loaded.backupProgress.unsaved.backupExcess = loaded.usage.Usage, loaded.usage.excess
+	loaded.durableUsage = loaded.usage.Usage
+	loaded.backlog.inheritExcess(loaded.usage.excess)
 	loaded.restoreBucketLocked(now)
 	return loaded, nil
 }

@@ -25,7 +25,7 @@ func (backupListener) ObserveChange(string, int64, bool) {}
 
 func (backupListener) ExpediteUpload(string, int64) bool { return false }
 
-func (backupListener) GetUploadCapacity() int { return 0 }
+func (backupListener) GetUploadRate() int64 { return 1 << 20 }
 
 func (backupListener) IsOtherStore(uint64) bool { return false }
 

@@ -1,0 +1,62 @@
+package backup
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+var errNoRound = errors.New("the backup store has not answered since the start of the node")
+
+// MeasureProgress reads the replicated backup state of the databases in spans. It fails unless the node leads those.
+func (u *Uploader) MeasureProgress(spans []keys.Span) (control.BackupProgress, error) {
+	progress, storeIDs := control.BackupProgress{RestorableTime: u.config.getTime()}, u.storeIDs.Load()
+	if storeIDs == nil {
+		return progress, errNoRound
+	}
+	visitDatabase := func(name string, state message.BackupState) {
+		// A database without a StoreID is new, and its first image has the time of its creation, or it predates the store.
+		if !slices.Contains(*storeIDs, state.StoreID) && (state.StoreID != 0 || state.PendingVersion == 0 || state.HasGap) {
+			progress.Add(control.BackupProgress{OldestDatabase: name, PendingDatabaseCount: 1})
+		} else if state.PendingVersion != 0 {
+			progress.Add(control.BackupProgress{RestorableTime: state.PendingTime - 1, OldestDatabase: name, PendingDatabaseCount: 1})
+		}
+	}
+	visitMissingTombstone := func(name string, _ kv.Version) {
+		progress.Add(control.BackupProgress{OldestDatabase: name, PendingDatabaseCount: 1})
+	}
+	for _, span := range spans {
+		if !u.node.IsLeader(span.Start) {
+			return progress, control.ErrNotLeader
+		}
+		// An unfinished deletion is either unacknowledged, or has its tombstone.
+		err := errors.Join(u.node.ListBackupWork(span, visitDatabase, func(string, kv.Version) {}), u.node.ListMissingTombstones(span, *storeIDs, visitMissingTombstone))
+		if err != nil {
+			return progress, err
+		}
+	}
+	return progress, nil
+}
+
+// MeasureOwnProgress is MeasureProgress for all ranges that the node leads. It reads no idle database.
+func (u *Uploader) MeasureOwnProgress() (control.BackupProgress, error) {
+	startTime := u.config.getTime()
+	if u.storeIDs.Load() == nil {
+		return control.BackupProgress{}, errNoRound
+	} else if err := u.searchSpans(false); err != nil {
+		return control.BackupProgress{}, err
+	}
+	var spans []keys.Span
+	for _, name := range u.queue.listNames() {
+		if homeKey := u.config.Client.OpenChangeLog(name).GetHomeKey(); u.node.IsLeader(homeKey) {
+			spans = append(spans, keys.MakePrefixSpan(homeKey))
+		}
+	}
+	progress, err := u.MeasureProgress(spans)
+	progress.RestorableTime = min(progress.RestorableTime, startTime)
+	return progress, err
+}

@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+func (f *fixture) measureRestorableTimes() []int64 {
+	scanned, err := f.uploader.Load().MeasureProgress([]keys.Span{keys.ClusterSpan})
+	require.NoError(f.t, err)
+	own, err := f.uploader.Load().MeasureOwnProgress()
+	require.NoError(f.t, err)
+	return []int64{scanned.RestorableTime, own.RestorableTime}
+}
+
+func TestRestorableTimePrecedesEveryCommitThatTheStoreLacks(t *testing.T) {
+	t.Parallel()
+	database, _, releaseLink := newSlowFixture(t)
+	saved := database.commitRows(makeRows(8, 0, 1, "saved"))
+	database.flushChanges()
+	unsaved := database.commitRows(makeRows(8, 1, 1, makeRandomValue(2*maxSmallExportSize)))
+	for range 2 {
+		for _, restorableTime := range database.measureRestorableTimes() {
+			require.GreaterOrEqual(t, restorableTime, saved.time.UnixMicro())
+			require.Less(t, restorableTime, unsaved.time.UnixMicro())
+		}
+		database.restartNode()
+		database.waitUntil("a round has ended", func(Statistics) bool { return database.uploader.Load().storeIDs.Load() != nil })
+	}
+	releaseLink()
+	database.flushChanges()
+	for _, restorableTime := range database.measureRestorableTimes() {
+		require.GreaterOrEqual(t, restorableTime, unsaved.time.UnixMicro())
+	}
+	database.isDeposed.Store(true)
+	_, err := database.uploader.Load().MeasureProgress([]keys.Span{keys.ClusterSpan})
+	require.ErrorIs(t, err, control.ErrNotLeader)
+}
+
+// An extent that ends with the two-phase commit makes its time the database's PendingTime.
+func TestTwoPhaseCommitIsDatedBeforeTheCommitsThatOvertakeIt(t *testing.T) {
+	t.Parallel()
+	database, _, _ := newSlowFixture(t)
+	decide := database.startUndecidedCommit(makeRows(8, 0, 2, makeRandomValue(64<<10)))
+	overtaking := database.commitRows(makeRows(10, 0, 1, "row"))
+	decide()
+	page, err := database.OpenChangeLog("app").ReadChanges(t.Context(), 0)
+	require.NoError(t, err)
+	require.Equal(t, message.ChangeTwoPhase, page.Changes[0].Kind)
+	require.LessOrEqual(t, page.Changes[0].Time, overtaking.time.UnixMicro())
+}

@@ -1,0 +1,177 @@
+package concurrency
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+const (
+	// backlogPartSize is the precision of a backlog's size.
+	backlogPartSize = 256 << 10
+	// maxQueuedUploadSize is the size up to which the uploads of a node are sequential. Larger ones share the link.
+	maxQueuedUploadSize = 4 << 20
+	// maxExportRate is the bytes per second at which the changes of one database are assumed to be read and compressed.
+	maxExportRate = 32 << 20
+)
+
+// backupBacklog describes the changes of a database that the backup lacks. Times are Unix microseconds.
+type backupBacklog struct {
+	// parts measures the changes that this view has logged, from firstVersion on, and an inherited excess. size is their sum.
+	parts        []backlogPart
+	size         int
+	firstVersion kv.Version
+	// stagedVersion is that of the last staged commit, whose export awaits the resolution of its intents.
+	stagedVersion kv.Version
+	// neighborSize is the last result of nodeBacklog.updateSize.
+	neighborSize int
+	backupExcess
+	// readVersion was the applied version at readTime, the last read of the change log. The store has every commit that was
+	// acknowledged before uploadedTime, which can be a whole round later than message.BackupState.PendingTime.
+	readVersion            kv.Version
+	readTime, uploadedTime int64
+	waiters                waitQueue
+}
+
+// backupExcess is the first change whose acknowledgment awaits its upload. The earlier changes are uploaded without it. It is
+// stored with the usage, so that the next leadership holds back the same commits.
+type backupExcess struct {
+	// excessVersion is zero while there is no excess. excessSize was the backlog's size with that change.
+	excessVersion kv.Version
+	excessSize    int
+}
+
+type backlogPart struct {
+	lastVersion kv.Version
+	size        int
+}
+
+// addChange reports whether the change starts a part.
+func (b *backupBacklog) addChange(version kv.Version, size int) bool {
+	startsPart := len(b.parts) == 0 || b.parts[len(b.parts)-1].size+size > backlogPartSize
+	if startsPart {
+		b.parts = append(b.parts, backlogPart{})
+	}
+	last := &b.parts[len(b.parts)-1]
+	last.lastVersion, last.size, b.size = max(last.lastVersion, version), last.size+size, b.size+size
+	return startsPart
+}
+
+func (b *backupBacklog) inheritExcess(excess backupExcess) {
+	b.backupExcess = excess
+	if excess.excessVersion != 0 {
+		b.addChange(excess.excessVersion, excess.excessSize)
+	}
+}
+
+// addToBacklogLocked follows the logging of change, and returns its size.
+func (a *attempt) addToBacklogLocked(pending *proposal, change *message.Change) (size int) {
+	backlog := &a.view.backlog
+	backlog.firstVersion = cmp.Or(backlog.firstVersion, change.Version)
+	if change.Kind == message.ChangeIncarnation {
+		size = int(pending.usageDelta + a.view.usage.StorageBytes)
+	}
+	for _, undecided := range a.view.registrations {
+		if undecided.version == change.Version {
+			size = undecided.size
+			if undecided.isStaged {
+				backlog.stagedVersion = max(backlog.stagedVersion, change.Version)
+			}
+		}
+	}
+	for index := range pending.mutations {
+		if mutation := &pending.mutations[index]; mutation.IsWrite {
+			size += len(mutation.Key) + len(mutation.Value)
+		}
+	}
+	if backlog.addChange(change.Version, size) && backlog.size > backlogPartSize {
+		a.updateNodeBacklogLocked()
+	}
+	return size
+}
+
+// dateChangeLocked returns the time of the change of version that is logged at now. A two-phase commit gets that of the first
+// commit that has overtaken it, so that the times ascend with the versions.
+func (v *view) dateChangeLocked(version kv.Version, now int64) int64 {
+	for _, undecided := range v.registrations {
+		if undecided.version == version {
+			now = cmp.Or(undecided.overtakenTime, now)
+		}
+	}
+	for _, undecided := range v.registrations {
+		if undecided.version != 0 && undecided.version < version {
+			undecided.overtakenTime = cmp.Or(undecided.overtakenTime, now)
+		}
+	}
+	return now
+}
+
+func (a *attempt) recordLogReadLocked() {
+	if listener := a.server.config.Backup; listener != nil {
+		a.view.backlog.readVersion, a.view.backlog.readTime = a.appliedVersion, listener.GetWallTime().UnixMicro()
+	}
+}
+
+func (a *attempt) recordUploadLocked(resolvedVersion kv.Version) {
+	backlog := &a.view.backlog
+	if resolvedVersion >= backlog.readVersion {
+		backlog.uploadedTime = backlog.readTime
+	}
+	backlog.parts = slices.DeleteFunc(backlog.parts, func(part backlogPart) bool {
+		if part.lastVersion <= resolvedVersion {
+			backlog.size -= part.size
+		}
+		return part.lastVersion <= resolvedVersion
+	})
+	if backlog.excessVersion <= resolvedVersion {
+		backlog.backupExcess = backupExcess{}
+	}
+	a.updateNodeBacklogLocked()
+	a.granted = backlog.waiters.drainInto(a.granted)
+}
+
+// estimateUploadDurationLocked returns how long the export and upload of size bytes of the database would take now.
+func (a *attempt) estimateUploadDurationLocked(size int) time.Duration {
+	seconds := float64(size)/maxExportRate + float64(size+a.view.backlog.neighborSize)/float64(a.server.config.Backup.GetUploadRate())
+	return time.Duration(seconds * float64(time.Second))
+}
+
+func (a *attempt) updateNodeBacklogLocked() {
+	a.view.backlog.neighborSize = a.server.backlog.updateSize(a.tenant.prefix, a.view.leader, a.view.backlog.size)
+}
+
+// nodeBacklog holds the backlogs above backlogPartSize, which compete for a node's link to the store.
+type nodeBacklog struct {
+	mutex    sync.Mutex
+	byPrefix map[string]databaseBacklog
+}
+
+type databaseBacklog struct {
+	leader *leader
+	size   int
+}
+
+// updateSize sets the backlog of one database, and returns the bytes of the others that the link carries until that is uploaded.
+func (n *nodeBacklog) updateSize(prefix []byte, home *leader, size int) (neighborSize int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	delete(n.byPrefix, string(prefix))
+	if size <= backlogPartSize {
+		return 0
+	} else if n.byPrefix == nil {
+		n.byPrefix = map[string]databaseBacklog{}
+	}
+	for neighborPrefix, neighbor := range n.byPrefix {
+		if neighbor.leader.isStopped.Load() {
+			delete(n.byPrefix, neighborPrefix)
+		} else {
+			neighborSize += min(neighbor.size, max(size, maxQueuedUploadSize))
+		}
+	}
+	n.byPrefix[string(prefix)] = databaseBacklog{leader: home, size: size}
+	return neighborSize
+}

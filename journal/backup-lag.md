@@ -1,0 +1,50 @@
+# One backpressure rule for the backup
+
+## Problem
+
+The backup is asynchronous, and promises a lag of at most 10 s. Four waits protected that: two on the age of a database's backlog, one behind a backlog above the
+"upload capacity", and one after large commits, which the query node chose by size. Each was added for one reproduction, and six more stayed open:
+
+| Case in test/bugs/backup | Why no wait applied |
+| --- | --- |
+| commits_of_many_databases_exceed_link | Each database was compared with the whole link |
+| commit_below_minimum_link_rate_is_late | Any link was assumed to carry 1 MB/s |
+| commit_with_repeated_upload_is_late | A former leader abandoned its upload, so frequent moves starved it |
+| commit_behind_validation_is_late | Commits waited only from a lag of 8.5 s, when the earlier ones were already acknowledged |
+| bulk_updates_exceed_backup_lag | The age limit ignored the time that the export would still take |
+| commit_after_link_slows_is_late | Nothing can know it at the acknowledgment |
+
+## Decision
+
+Home computes one forecast: a backlog is late if `age + 2 × upload time > 8 s`. While it is late, no commit of the database takes effect or is acknowledged. The query node
+no longer judges sizes; it waits when the reply says so.
+
+- The upload time is `size / 32 MiB/s` for the export, plus the bytes that the link carries meanwhile divided by its measured rate. A neighbor counts with at most the
+  database's own size, since large uploads share the link, but with up to 4 MiB, since smaller ones queue for one writer.
+- An unmeasured link counts as 64 KiB/s. A backlog that would take over 1 s is uploaded at once, without the next round, which measures the link before anything waits.
+- The factor of 2 pays for a leader change. The former leader now finishes its upload, and the first of the two to finish cancels the other.
+- A missing image and a long validation have no bound. The coordinator announces the latter when it takes its version, if the transaction's storage work exceeded 1 s.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Wait only after the effect | Not built. `statement_timeout` must end that wait with success, so an app with a timeout would bypass the rule. |
+| Wait only before the effect, counting the commit's own size | Not built. A commit above the capacity would never start, or would be late. |
+| Throttle on the age alone, and publish the lag | Not built. It fails the eleven cases that the last two waits had fixed. |
+| Count all backlogs of the node in full | Not built. One commit of 500 MB would hold every busy neighbor until its end. |
+| Abandon an upload at a leader change | Removed. It helps only where both nodes share one saturated link. |
+
+## Cost
+
+The writers of a database now wait for the whole of a long validation, where they had the first 8.5 s free. The first commit above 256 KiB on a node with an unmeasured link waits for its upload.
+A small commit in a small backlog reads no clock for the rule, and takes no lock beyond its database's.
+
+## `restorable_through`
+
+The first draft took the oldest job in the uploader's queue. That is ahead of the store for a database that a search finds without an image, whose job has the time of the search. The value
+now comes from the replicated `PendingTime`, and is unknown while a database or a tombstone is missing. The API first has a majority confirm each leader, and then asks those leaders.
+
+Reading the code for this found one way for `PendingTime` to be ahead: a two-phase commit was dated at its decision, after commits with higher versions, and an extent that ended with it
+advanced `PendingTime` past those. It now gets the time of the first commit that overtakes it. The image that closes a gap is still dated just after its version is read, so for one upload
+the value can be ahead by that interval.
