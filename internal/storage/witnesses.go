@@ -174,16 +174,16 @@ func (n *node) runWitnessExchanges(ctx context.Context) {
 		if time.Now().Before(deadline) {
 			members, interval = n.gossip.GetView().ListOldestPerDomain(startWitnessNodeCount), startWitnessInterval
 		}
-		for _, member := range members {
+		for index, member := range members {
 			witnessesByStart[member.StartID] = previous[member.StartID]
 			if previous[member.StartID] == nil {
 				witnessesByStart[member.StartID] = n.newNodeWitness(member)
 			}
+			// A node that received only the version at the start would later confirm any disk of this start.
+			n.startWitnessExchange(ctx, witnessesByStart[member.StartID], index < witnessNodeCount)
 		}
-		for _, current := range append(slices.Collect(maps.Values(witnessesByStart)), storeWitness) {
-			if current != nil {
-				n.startWitnessExchange(ctx, current)
-			}
+		if storeWitness != nil {
+			n.startWitnessExchange(ctx, storeWitness, true)
 		}
 		select {
 		case <-ctx.Done():
@@ -194,11 +194,14 @@ func (n *node) runWitnessExchanges(ctx context.Context) {
 }
 
 // startWitnessExchange does nothing while the witness is up to date and every peer can check the disk, as on an idle node.
-func (n *node) startWitnessExchange(ctx context.Context, asked *witness) {
+func (n *node) startWitnessExchange(ctx context.Context, asked *witness, savesVersion bool) {
 	if asked.isExchanging.Swap(true) {
 		return
 	}
-	version := n.store.GetDiskVersion()
+	var version []byte
+	if savesVersion {
+		version = n.store.GetDiskVersion()
+	}
 	isPeerDown := slices.ContainsFunc(n.store.ListPeers(), func(peer replica.PeerStatus) bool { return !peer.IsLive })
 	if version != nil && bytes.Equal(version, asked.savedVersion) && !isPeerDown {
 		asked.isExchanging.Store(false)

@@ -14,7 +14,7 @@ const (
 	maxBootRecordCount = 64
 	// verificationTimeoutTicks is how long a starting node waits for every peer's disk version.
 	verificationTimeoutTicks = 10
-	// disk versionSaveIntervalTicks is how often changed disk versions of peers are written to the log.
+	// diskVersionSaveIntervalTicks is how often changed disk versions of peers are written to the log.
 	diskVersionSaveIntervalTicks = 10
 	// bootCountBits is the width of the boot count in a start order.
 	bootCountBits = 28
@@ -54,6 +54,8 @@ type bootRecords struct {
 	isVerified        bool
 	isOld             atomic.Bool
 	hasAskedWitnesses bool
+	// isConfirmed means that the disk contains the last version that the backup store, or a node that has kept running, received from an earlier start.
+	isConfirmed bool
 	// latestEpoch is that of the disk's last recovery, and maxWitnessedEpoch the highest that a witness has remembered since the start.
 	latestEpoch, maxWitnessedEpoch uint64
 	// hasRecovered means that latestEpoch comes from this start.
@@ -92,6 +94,13 @@ func (h *bootRecords) describeDifference(remembered diskVersion, currentSequence
 		boot.sequence, boot.bootCount, boot.bootID)
 }
 
+// recordConfirmation takes a remembered point that describeDifference has accepted.
+func (h *bootRecords) recordConfirmation(remembered diskVersion) {
+	if !h.isVerified && !h.isConfirmed {
+		h.isConfirmed = slices.ContainsFunc(h.boots[:len(h.boots)-1], func(boot diskVersion) bool { return boot.bootID == remembered.bootID })
+	}
+}
+
 func (s *Store) getDiskVersion() diskVersion {
 	current := s.bootRecords.boots[len(s.bootRecords.boots)-1]
 	current.recoveryEpoch, current.sequence = s.bootRecords.latestEpoch, s.log.GetDurableSequence()
@@ -106,6 +115,7 @@ func (s *Store) updateDiskVersion(from *peer, header batchHeader) bool {
 	if isVerifiedRestart || isSameBoot && reported.sequence > known.sequence {
 		from.diskVersion, s.bootRecords.hasUnsavedDiskVersions = reported, true
 	}
+	from.isDiskVersionObserved = from.isDiskVersionObserved || header.isServing && from.diskVersion.bootID == reported.bootID
 	return isSameBoot || isVerifiedRestart
 }
 

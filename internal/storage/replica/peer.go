@@ -42,6 +42,8 @@ type peer struct {
 	diskVersion diskVersion
 	// hasVerifiedDisk means that this node has compared its own disk with the disk version that the peer remembers.
 	hasVerifiedDisk bool
+	// isDiskVersionObserved means that the peer has sent diskVersion since this node's start, while it served.
+	isDiskVersionObserved bool
 	logReport
 
 	outbox
@@ -72,12 +74,14 @@ type batchHeader struct {
 	silentTickCount                                                             int
 	writeTickCount                                                              int
 	hasVerifiedDisk, isServing, sharesRange, isCongested, isSlow, hasLostWrites bool
+	// isReceiverObserved is peer.isDiskVersionObserved.
+	isReceiverObserved bool
 }
 
 func (s *Store) appendBatchHeader(buffer []byte, to *peer) []byte {
 	buffer = to.diskVersion.append(s.getDiskVersion().append(buffer))
 	buffer = codec.AppendUint(codec.AppendUint(buffer, s.getSilentTickCount(to)), s.getWriteTickCount())
-	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isLocallyCongested(), s.IsSlow(), s.hasLostWrites()} {
+	for _, flag := range [...]bool{to.hasVerifiedDisk, s.isServing.Load(), to.sharesRange, s.isLocallyCongested(), s.IsSlow(), s.hasLostWrites(), to.isDiskVersionObserved} {
 		buffer = codec.AppendBool(buffer, flag)
 	}
 	return buffer
@@ -89,6 +93,7 @@ func readBatchHeader(decoder *codec.Decoder) batchHeader {
 		silentTickCount: int(decoder.ReadUint()), writeTickCount: int(min(decoder.ReadUint(), stallTicks)),
 		hasVerifiedDisk: decoder.ReadBool(), isServing: decoder.ReadBool(),
 		sharesRange: decoder.ReadBool(), isCongested: decoder.ReadBool(), isSlow: decoder.ReadBool(), hasLostWrites: decoder.ReadBool(),
+		isReceiverObserved: decoder.ReadBool(),
 	}
 }
 
@@ -132,6 +137,9 @@ func (s *Store) acceptHeader(from *peer, header batchHeader) (isAccepted, isLive
 	isNewBoot := header.sender.bootID != from.diskVersion.bootID
 	if !isNewBoot && s.tickCount < from.ignoredUntilTick {
 		return false, false
+	}
+	if header.isReceiverObserved {
+		s.bootRecords.recordConfirmation(header.receiver)
 	}
 	isFirstContact, wasSilent := !from.hasVerifiedDisk, s.getSilentTickCount(from) > livenessTimeoutTicks
 	from.hasVerifiedDisk, from.expectsHeartbeats = true, header.sharesRange

@@ -42,6 +42,8 @@ func (s *Store) CheckDiskVersion(remembered []byte, witness string, done func(is
 	s.postTask(func() {
 		if difference := s.compareDiskVersion(remembered); difference != "" {
 			s.handleOldDisk(fmt.Errorf("the data directory is an old copy: %s %s; %s", witness, difference, oldDiskAdvice))
+		} else if len(remembered) > 0 {
+			s.bootRecords.recordConfirmation(readDiskVersion(new(codec.NewDecoder(remembered))))
 		}
 		done(!s.bootRecords.isOld.Load() && !s.isHalted.Load())
 	})
@@ -85,7 +87,7 @@ func (s *Store) handleOldDisk(err error) {
 	}
 }
 
-// IsWithheld reports whether the node stays out of service because its disk is old, or is a copy that too few peers have checked.
+// IsWithheld reports whether the node stays out of service because its disk is old, or is copied or unconfirmed and too few peers have checked it.
 func (s *Store) IsWithheld() bool { return s.bootRecords.isWithheld.Load() }
 
 // FinishWitnessCheck ends the wait of Config.AwaitsWitnesses.
@@ -105,11 +107,16 @@ func (s *Store) verifyDisk() bool {
 	if !records.hasHeardAllPeers.Load() && s.tickCount <= verificationTimeoutTicks {
 		return false
 	}
-	if !s.log.IsCopy() || s.hasHeardEveryMajority() {
+	isTrusted := records.isConfirmed || s.config.AcceptsOldDisk || !s.config.AwaitsWitnesses
+	if isTrusted && !s.log.IsCopy() || s.hasHeardEveryMajority() {
 		return true
 	}
 	if !records.isWithheld.Swap(true) {
-		s.config.Logger.Warn("the data directory was copied or restored, so this node waits for its peers before it votes or answers; " +
+		cause := "neither the backup store nor a node that has kept running confirms that the data directory is current"
+		if s.log.IsCopy() {
+			cause = "the data directory was copied or restored"
+		}
+		s.config.Logger.Warn(cause + ", so this node waits for its peers before it votes or answers; " +
 			"if one will not return, start this node once with --accept-old-disk, which loses any commit that only that peer had")
 	}
 	return false

@@ -171,6 +171,45 @@ func TestWitnessKeepsARestoredVolumeOutOfService(t *testing.T) {
 	c.requireCommitSurvives()
 }
 
+func TestUnconfirmedDiskWaitsForItsPeers(t *testing.T) {
+	c := newOldDiskCluster(t, time.Second)
+	c.intact.crash()
+	c.lagging.start()
+	// The lagging node hears the first of these starts, which confirms nothing for the second.
+	for range 2 {
+		c.startWithWitness(nil, false)
+		c.requireNoLeader()
+		require.True(t, c.restored.store.IsWithheld())
+	}
+	c.requireCommitSurvives()
+}
+
+func TestDiskServesBesideASilentPeerOnlyIfConfirmed(t *testing.T) {
+	for _, confirmation := range []string{"none", "running peer", "witness", "flag"} {
+		t.Run(confirmation, func(t *testing.T) {
+			quiescent := newQuiescentCluster(t, 3, 1)
+			c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1]}
+			quiescent.nodes[2].crash()
+			var version []byte
+			if confirmation == "witness" {
+				version = c.restored.store.GetDiskVersion()
+			}
+			c.restored.crash()
+			if confirmation != "running peer" {
+				c.lagging.crash()
+				c.runFor(time.Second)
+				c.lagging.start()
+			}
+			c.startWithWitness(version, confirmation == "flag")
+			if confirmation == "none" {
+				c.requireNoLeader()
+			} else {
+				c.completeIncrement(0)
+			}
+		})
+	}
+}
+
 // startWithWitness restarts the restored node with a witness that remembers version, and reports whether it accepts the disk.
 func (c oldDiskCluster) startWithWitness(version []byte, acceptsOldDisk bool) (isAccepted bool) {
 	c.restored.crash()
@@ -253,7 +292,7 @@ func TestRecoveryLeavesOtherReplicasSuspended(t *testing.T) {
 	oldDisk := c.restored.copyDisk()
 	c.intact.crash()
 	c.lagging.crash()
-	require.True(t, c.startWithWitness(nil, false))
+	require.True(t, c.startWithWitness(c.restored.store.GetDiskVersion(), false))
 	c.runFor(2 * time.Second)
 	lostVersion := c.restored.store.GetDiskVersion()
 	c.restored.crash()
