@@ -5,7 +5,7 @@ ARCHIVE = baltradb-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
 # Writes bin/baltradb.
 build:
-	go build -trimpath -ldflags "-X main.version=$(VERSION)" -o bin/baltradb ./cmd/baltradb
+	go build -trimpath -ldflags "-X github.com/baltra/baltradb/internal/clusterconfig.Release=$(VERSION)" -o bin/baltradb ./cmd/baltradb
 
 # Starts a local cluster and prints a psql command line. Example: make dev ARGS="--base-port 6000"
 dev: build

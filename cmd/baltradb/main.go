@@ -10,14 +10,13 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/baltra/baltradb/internal/clusterconfig"
 )
 
 const description = `A multi-tenant, PostgreSQL-compatible distributed database.
 
 Start a local cluster with "baltradb dev". Every flag can also be set as BALTRADB_<FLAG> in the environment.`
-
-// version is set by the Makefile.
-var version = "unknown"
 
 type commandLine struct {
 	Dev     devCommand     `cmd:"" group:"Run a cluster" help:"Start a cluster on loopback, one process per node."`
@@ -25,12 +24,13 @@ type commandLine struct {
 	Query   queryCommand   `cmd:"" group:"Run a cluster" help:"Run a stateless query node."`
 	Init    initCommand    `cmd:"" group:"Run a cluster" help:"Initialize a new cluster, once, and print its admin token."`
 
-	DB     databaseCommands `cmd:"" group:"Operate a cluster" name:"db" help:"Manage databases."`
-	Backup backupCommands   `cmd:"" group:"Operate a cluster" help:"Restore from the backup of a lost cluster."`
-	Node   nodeCommands     `cmd:"" group:"Operate a cluster" help:"List and drain nodes."`
-	Range  rangeCommands    `cmd:"" group:"Operate a cluster" help:"List and check ranges."`
-	Status statusCommand    `cmd:"" group:"Operate a cluster" help:"Count databases and ranges."`
-	Top    topCommand       `cmd:"" group:"Operate a cluster" help:"Show the nodes and the busiest databases, live."`
+	DB      databaseCommands `cmd:"" group:"Operate a cluster" name:"db" help:"Manage databases."`
+	Backup  backupCommands   `cmd:"" group:"Operate a cluster" help:"Restore from the backup of a lost cluster."`
+	Node    nodeCommands     `cmd:"" group:"Operate a cluster" help:"List and drain nodes."`
+	Range   rangeCommands    `cmd:"" group:"Operate a cluster" help:"List and check ranges."`
+	Upgrade upgradeCommands  `cmd:"" group:"Operate a cluster" help:"Show the versions of the nodes, and finalize an upgrade."`
+	Status  statusCommand    `cmd:"" group:"Operate a cluster" help:"Count databases and ranges."`
+	Top     topCommand       `cmd:"" group:"Operate a cluster" help:"Show the nodes and the busiest databases, live."`
 
 	Workload workloadCommands `cmd:"" group:"Test a cluster" help:"Generate load and check every answer."`
 	Testbed  testbedCommand   `cmd:"" group:"Test a cluster" help:"Run a command against many query nodes with a delayed network to storage. Needs root on Linux."`
@@ -54,7 +54,7 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, FlagsLast: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Vars{"version": "baltradb " + version + " " + runtime.Version(), "host_name": hostName, "data_directory": "baltradb-data"},
+		kong.Vars{"version": "baltradb " + clusterconfig.Release + " " + runtime.Version(), "host_name": hostName, "data_directory": "baltradb-data"},
 		placementDefaults,
 	)
 	err := command.Run()

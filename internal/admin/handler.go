@@ -71,6 +71,7 @@ func RegisterAPI(mux *http.ServeMux, config Config) {
 	s.registerBudgetOperations()
 	s.registerRestoreOperations()
 	s.registerClusterOperations()
+	s.registerUpgradeOperations()
 
 	mux.Handle("GET /openapi.json", apiMux)
 	mux.Handle("GET /openapi.yaml", apiMux)
@@ -110,7 +111,7 @@ func convertError(err error) error {
 		return huma.Error404NotFound(kv.ErrDatabaseNotFound.Error())
 	case errors.Is(err, control.ErrNodeNotFound), errors.Is(err, control.ErrRangeNotFound), errors.Is(err, kv.ErrSnapshotNotFound):
 		return huma.Error404NotFound(err.Error())
-	case errors.Is(err, kv.ErrDatabaseExists), errors.Is(err, control.ErrRecoveryRefused), errors.Is(err, kv.ErrDeleteProtected),
+	case errors.Is(err, kv.ErrDatabaseExists), errors.Is(err, control.ErrRecoveryRefused), errors.Is(err, kv.ErrDeleteProtected), errors.Is(err, control.ErrUpgradeIncomplete),
 		errors.Is(err, kv.ErrLoadAborted), errors.Is(err, kv.ErrTooManySnapshots), errors.Is(err, tenant.ErrSourceChanged), errors.Is(err, tenant.ErrNoHistory):
 		return huma.Error409Conflict(err.Error())
 	case errors.Is(err, kv.ErrDiskFull):

@@ -105,6 +105,8 @@ type Header struct {
 	RecoveryVersion Version
 	// IsSuspended refuses every transaction but the operator's.
 	IsSuspended, IsDeleteProtected bool
+	// UnknownFields holds the encoded fields of later releases, so that a rewrite of the header keeps them.
+	UnknownFields []byte
 }
 
 // GetCreationVersion distinguishes the databases that have had the same name. A restore does not change it.

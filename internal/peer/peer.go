@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/rpc"
 	"github.com/baltra/baltradb/internal/workerpool"
@@ -71,6 +72,11 @@ func NewNetwork(config Config) *Network {
 func (n *Network) Close() {
 	n.endpoint.Close()
 	n.stopHandlers()
+}
+
+// RequireVersion is rpc.Endpoint.RequireVersion.
+func (n *Network) RequireVersion(version clusterconfig.Version) error {
+	return n.endpoint.RequireVersion(version)
 }
 
 // Accept reports whether proof, the body of a startup packet with RequestCode, is valid. It then owns connection.

@@ -111,6 +111,7 @@ type node struct {
 func newNode(config Config, controlClient *control.Client, credentials *rpc.Credentials) *node {
 	identity, registry := controlClient.GetIdentity(), process.NewRegistry()
 	registerEventLoopGauge(registry)
+	registry.MustRegister(prometheus.CollectorFunc(controlClient.GetSettingsCache().CollectMetrics))
 	sender := newTimedSender(controlClient.GetSender(), registry)
 	client := kvclient.New(kvclient.Config{Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime})
 	if history := config.Backup; history.Store != nil {
@@ -221,6 +222,7 @@ func (n *node) serve(ctx context.Context) error {
 		stopServing()
 	})()
 	group, ctx := errgroup.WithContext(serveContext)
+	group.Go(func() error { return n.followRequiredVersion(ctx) })
 	group.Go(func() error { return n.sqlServer.Serve(listener) })
 	for httpListener, handler := range handlers {
 		group.Go(func() error { return config.Security.ServeHTTP(ctx, httpListener, handler, config.Logger) })

@@ -17,6 +17,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/network"
@@ -43,6 +44,8 @@ type Config struct {
 	CacheSize int64
 	// ReadLease is replica.Config.ReadLease.
 	ReadLease time.Duration
+	// MaxVersion is rpc.Config.MaxVersion.
+	MaxVersion clusterconfig.Version
 	// AcceptsOldDisk is replica.Config.AcceptsOldDisk.
 	AcceptsOldDisk bool
 	// IndexIDCounter is concurrency.ForcedRecovery.IndexIDCounter.

@@ -95,6 +95,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		return
 	}
 	n.collectBackupMetrics(output)
+	n.settings.CollectMetrics(output)
 	gauges := n.measureRanges()
 	engineMetrics, view := n.engine.DB.Metrics(), n.gossip.GetView()
 	gauges[throttledMetric] = int64(len(n.server.ListThrottles()))

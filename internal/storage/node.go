@@ -119,7 +119,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	// The node keeps working after ctx is done, until it has handed over.
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	n.workContext, n.mux = workContext, control.NewMux(workContext)
-	n.endpoint = rpc.NewEndpoint(rpc.Config{Credentials: n.credentials, Logger: n.logger, Network: n.config.Network, MapAddress: n.config.MapAddress})
+	n.endpoint = rpc.NewEndpoint(rpc.Config{Credentials: n.credentials, MaxVersion: n.config.MaxVersion, Logger: n.logger, Network: n.config.Network, MapAddress: n.config.MapAddress})
 	defer func() {
 		stopWork()
 		err = errors.Join(err, n.close(errors.Is(err, errDiskFailure)))

@@ -115,6 +115,19 @@ func (c *coder) skipField(depth int) {
 	c.readKey()
 }
 
+// codeUnknownFields follows a record's last known field, and keeps the fields with higher tags.
+func codeUnknownFields(c *coder, encoded *[]byte) {
+	if c.isEncoding {
+		c.buffer = append(c.buffer, *encoded...)
+	} else if c.nextKey != endKey {
+		firstKey, rest := c.nextKey, new(c.decoder).ReadRest()
+		c.findField(endKey)
+		// The decoder has also read endKey.
+		length := max(0, len(rest)-len(new(c.decoder).ReadRest())-1)
+		*encoded = append([]byte{firstKey}, rest[:length]...)
+	}
+}
+
 // The functions for scalars are inlined, so that an absent field costs two comparisons and no call: a field is set
 // only while encoding, and nextKey is below endKey only while decoding.
 

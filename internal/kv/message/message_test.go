@@ -32,7 +32,11 @@ func fillValue(value reflect.Value, counter *int) {
 		fillValue(value.Elem(), counter)
 	case value.Kind() == reflect.Struct:
 		for index := range value.NumField() {
-			if !localFields[value.Type().Name()+"."+value.Type().Field(index).Name] {
+			if name := value.Type().Field(index).Name; name == "UnknownFields" {
+				c := startEncoding(nil)
+				codeLaterFields(c, 59)
+				value.Field(index).SetBytes(c.buffer)
+			} else if !localFields[value.Type().Name()+"."+name] {
 				fillValue(value.Field(index), counter)
 			}
 		}

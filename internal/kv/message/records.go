@@ -90,6 +90,7 @@ func codeHeader(c *coder, header *kv.Header) {
 	codeBool(c, 11, &header.IsDeleteProtected)
 	codeInteger(c, 12, &header.FirstIncarnation)
 	codeInteger(c, 13, &header.RecoveryVersion)
+	codeUnknownFields(c, &header.UnknownFields)
 }
 
 func codeDatabase(c *coder, database *kv.DatabaseInfo) {
