@@ -7,7 +7,6 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +14,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -35,11 +35,15 @@ const (
 	defaultMemTableBytes   = 32 << 20
 	maxMemTableCount       = 4
 	congestedSublevelCount = 16
-	// garbageDivisor bounds the deleted bytes of an idle engine to an eighth of its size.
-	garbageDivisor  = 8
-	bloomBitsPerKey = 10
-	// maxQuietFlushCount allows for the periodic flush and for those that range tombstones cause.
-	maxQuietFlushCount = 3
+	// congestedFillFactor is twice the overlap depth of level 0 at which Pebble compacts it.
+	congestedFillFactor = 2
+	bloomBitsPerKey     = 10
+	baseLevelBytes      = 256 << 20
+	// maxTableBytes gives an engine of 1 TB about 20,000 tables, and bounds one compaction to about 25 of them.
+	maxTableBytes = 64 << 20
+	// An open table takes a descriptor and heap memory, so their number follows the size of the cache.
+	minOpenTableCount, maxOpenTableCount = 1000, 32768
+	cacheBytesPerOpenTable               = 8 << 10
 )
 
 var formatVersionKey = []byte("aformat")
@@ -71,12 +75,12 @@ type Engine struct {
 	failure *failureState
 	monitor *monitoredFS
 
-	// flushMutex is held during a flush, and guards finishedFlushCount.
-	flushMutex         sync.Mutex
+	// flushSemaphore is held during a flush, and guards finishedFlushCount.
+	flushSemaphore     chan struct{}
 	startedFlushCount  atomic.Uint64
 	finishedFlushCount uint64
 
-	// reclaimMutex guards flushCount, which is that of the last ReclaimSpaceIfQuiet.
+	// reclaimMutex is only acquired with TryLock. It guards flushCount, which is that of the last ReclaimSpaceIfQuiet.
 	reclaimMutex sync.Mutex
 	flushCount   int64
 }
@@ -88,7 +92,7 @@ func Open(options Options) (*Engine, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	engine := &Engine{FS: options.FS, Directory: options.Directory, failure: newFailureState()}
+	engine := &Engine{FS: options.FS, Directory: options.Directory, failure: newFailureState(), flushSemaphore: make(chan struct{}, 1)}
 	directory := options.FS.PathJoin(options.Directory, "engine")
 	if err := checkManifest(options.FS, directory, options.MustExist); err != nil {
 		return nil, fmt.Errorf("open the storage engine in %q: %w", options.Directory, err)
@@ -124,7 +128,9 @@ func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 		L0CompactionThreshold: 8,
 		// A write stall stops every tenant, so IsCongested slows bulk writers long before this.
 		L0StopWritesThreshold: 200,
-		LBaseMaxBytes:         256 << 20,
+		LBaseMaxBytes:         baseLevelBytes,
+		TargetFileSizes:       [...]int64{2 << 20, 4 << 20, 8 << 20, 16 << 20, 32 << 20, maxTableBytes, maxTableBytes},
+		MaxOpenFiles:          getMaxOpenFiles(cmp.Or(options.CacheBytes, defaultCacheBytes)),
 		// A range tombstone in the memtable slows every iterator.
 		FlushDelayDeleteRange:      30 * time.Second,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
@@ -150,6 +156,13 @@ func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 	result.Experimental.SpanPolicyFunc = findTableBoundary
 	result.EnsureDefaults()
 	return result
+}
+
+// getMaxOpenFiles leaves half of the process's descriptors to connections.
+func getMaxOpenFiles(cacheBytes int64) int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
+	return int(max(minOpenTableCount, min(maxOpenTableCount, uint64(cacheBytes/cacheBytesPerOpenTable), limit.Cur/2)))
 }
 
 // tableBoundaries are the first key bytes that no table file crosses. Every flush writes a few local, usage and outcome
@@ -207,8 +220,8 @@ func (e *Engine) SetDurably(key, value []byte) error {
 // Concurrent calls share a flush, because each one queues a memtable, and maxMemTableCount of them stall every write.
 func (e *Engine) Flush() error {
 	earlierCount := e.startedFlushCount.Load()
-	e.flushMutex.Lock()
-	defer e.flushMutex.Unlock()
+	e.flushSemaphore <- struct{}{}
+	defer func() { <-e.flushSemaphore }()
 	if e.finishedFlushCount > earlierCount {
 		return nil
 	}
@@ -242,44 +255,9 @@ func (e *Engine) CreateTable(path string) (*sstable.Writer, error) {
 func (e *Engine) IsCongested() bool {
 	metrics := e.DB.Metrics()
 	level0 := &metrics.Levels[0]
+	// A chain of small tables has many sublevels and no debt. FillFactor is the overlap depth that no running compaction covers.
 	return metrics.MemTable.Size >= (maxMemTableCount-1)*e.options.MemTableSize ||
-		level0.Sublevels >= congestedSublevelCount && uint64(level0.TablesSize) >= e.options.MemTableSize
-}
-
-// ReclaimSpace compacts the whole engine if flushed deletions may cover a large share of it. Writes trigger compactions by
-// themselves, so this is for an idle node. Pebble's estimate trails a flush by a moment.
-func (e *Engine) ReclaimSpace(ctx context.Context) error {
-	metrics := e.DB.Metrics()
-	garbageBytes := int64(metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate)
-	// The estimate omits what deletions cover within level 0.
-	if level0 := &metrics.Levels[0]; level0.Sublevels > 1 {
-		garbageBytes += level0.TablesSize
-	}
-	if garbageBytes*garbageDivisor <= metrics.Total().TablesSize {
-		return nil
-	}
-	if err := e.DB.Compact(ctx, []byte{0}, []byte{0xff}, false); err != nil && ctx.Err() == nil {
-		return fmt.Errorf("compact the storage engine: %w", err)
-	}
-	return nil
-}
-
-// ReclaimSpaceIfQuiet is called periodically. It reclaims space if too little has been written since the last call to
-// trigger compactions, and flushes, so that the next call sees the latest deletions.
-func (e *Engine) ReclaimSpaceIfQuiet(ctx context.Context) error {
-	if !e.reclaimMutex.TryLock() {
-		return nil
-	}
-	defer e.reclaimMutex.Unlock()
-	previousCount := e.flushCount
-	e.flushCount = e.DB.Metrics().Flush.Count
-	if e.flushCount-previousCount > maxQuietFlushCount {
-		return nil
-	}
-	if err := e.ReclaimSpace(ctx); err != nil {
-		return err
-	}
-	return e.Flush()
+		level0.Sublevels >= congestedSublevelCount && level0.FillFactor >= congestedFillFactor && uint64(level0.TablesSize) >= e.options.MemTableSize
 }
 
 // GetFailure returns the first I/O error or corruption that Pebble reported, or nil.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -102,14 +103,21 @@ func (s *Store) handleTick() {
 	s.maintainEngine()
 }
 
+// getPhaseTicks returns this node's offset within periodTicks. Replicas hold the same garbage, and must not compact it
+// together. Fibonacci hashing spreads consecutive node IDs evenly.
+func (s *Store) getPhaseTicks(periodTicks int) int {
+	_, fraction := math.Modf(float64(s.config.NodeID-1) * math.Phi)
+	return int(fraction * float64(periodTicks))
+}
+
 func (s *Store) maintainEngine() {
 	switch s.tickCount - s.applier.lastCommitTick {
 	case idleFlushTicks:
 		s.runInBackground(s.config.Engine.Flush, func() {})
-	case idleReclaimTicks:
+	case idleReclaimTicks + s.getPhaseTicks(idleReclaimTicks):
 		s.runInBackground(func() error { return s.config.Engine.ReclaimSpace(s.lifetime) }, func() {})
 	}
-	if s.tickCount%reclaimIntervalTicks == 0 {
+	if s.tickCount >= reclaimIntervalTicks && s.tickCount%reclaimIntervalTicks == s.getPhaseTicks(reclaimIntervalTicks) {
 		s.runInBackground(func() error { return s.config.Engine.ReclaimSpaceIfQuiet(s.lifetime) }, func() {})
 	}
 }
