@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/idlesync"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -85,7 +85,7 @@ func (r *replay) visitExtent(ctx context.Context, index int, visit func(*message
 	for len(r.fetches) < min(len(r.chain), index+prefetchCount) {
 		var fetch func() ([]byte, error)
 		if extent := r.chain[len(r.fetches)]; extent.Size > 0 && extent.Size <= maxPrefetchSize {
-			fetch = sync.OnceValues(func() ([]byte, error) { return r.store.readRange(ctx, extent.Object, extent.Offset, extent.Size) })
+			fetch = idlesync.OnceValues(func() ([]byte, error) { return r.store.readRange(ctx, extent.Object, extent.Offset, extent.Size) })
 			go func() { _, _ = fetch() }()
 		}
 		r.fetches = append(r.fetches, fetch)

@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/idlesync"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
@@ -27,7 +27,7 @@ var (
 type allocator struct {
 	system kv.Database
 
-	mutex sync.Mutex
+	mutex idlesync.Mutex
 	// The unused part of the node's block is [nextRangeID, endRangeID).
 	nextRangeID, endRangeID kv.RangeID
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -16,7 +17,10 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-const closeTimeout = time.Second
+const (
+	closeTimeout    = time.Second
+	copyMessageSize = 64 << 10
+)
 
 // Rows is a result in text format. NULL is the string "NULL".
 type Rows [][]string
@@ -68,10 +72,39 @@ func (c *Connection) Execute(script string) error {
 	return c.wire.Exec(context.Background(), script).Close()
 }
 
-// CopyFrom runs a COPY FROM STDIN statement with the content of source.
+// CopyFrom runs a COPY FROM STDIN statement with the content of source. pgconn's CopyFrom holds a mutex while it reads, which
+// stops the virtual time of a simulation.
 func (c *Connection) CopyFrom(statement string, source io.Reader) error {
-	_, err := c.wire.CopyFrom(context.Background(), source, statement)
-	return err
+	frontend := c.wire.Frontend()
+	frontend.SendQuery(&pgproto3.Query{String: statement})
+	if err := sendCopyData(frontend, source); err != nil {
+		c.Close()
+		return err
+	}
+	var statementError error
+	for {
+		message, err := c.wire.ReceiveMessage(context.Background())
+		if _, isReady := message.(*pgproto3.ReadyForQuery); isReady || err != nil {
+			return cmp.Or(err, statementError)
+		} else if response, isError := message.(*pgproto3.ErrorResponse); isError {
+			statementError = pgconn.ErrorResponseToPgError(response)
+		}
+	}
+}
+
+func sendCopyData(frontend *pgproto3.Frontend, source io.Reader) error {
+	for buffer := make([]byte, copyMessageSize); ; {
+		size, err := source.Read(buffer)
+		if size > 0 {
+			frontend.Send(&pgproto3.CopyData{Data: buffer[:size]})
+		}
+		if errors.Is(err, io.EOF) {
+			frontend.Send(&pgproto3.CopyDone{})
+			return frontend.Flush()
+		} else if err := cmp.Or(err, frontend.Flush()); err != nil {
+			return err
+		}
+	}
 }
 
 // Query runs one statement with the extended protocol.
