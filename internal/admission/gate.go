@@ -3,11 +3,10 @@ package admission
 import (
 	"cmp"
 	"container/heap"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 const (
@@ -22,8 +21,8 @@ const (
 	admittedPerProcessor = 8
 	// A statement counts once more for each weightCost of its tenant's previous one, up to maxWeight, to keep rounds short.
 	weightCost, maxWeight = Cost(100 * time.Microsecond), 4
-	// A statement is shed when it has waited for maxQueueTime and for minShedRoundCount rounds. The rounds distinguish
-	// overload from a pause of the process.
+	// A storage request is shed when it has waited for maxQueueTime, or a statement for statementQueueTimeout, and for
+	// minShedRoundCount rounds. The rounds distinguish overload from a pause of the process.
 	maxQueueTime, minShedRoundCount = 50 * time.Millisecond, 16
 	// Nothing is shed in the first minOverloadTime of saturation, which a burst or a garbage collection can cause.
 	minOverloadTime = 300 * time.Millisecond
@@ -37,9 +36,6 @@ const (
 	// maxTenantsPerSlot is the queue for a slot from which a tenant that waits in it may start nothing more.
 	maxTenantsPerSlot = int(maxQueueTime / 2 / TimeSlice)
 )
-
-var errOverloaded = sqlstate.Errorf(sqlstate.InsufficientResources, "query node is overloaded").
-	WithHint("The statement has not run. Retry it after a short delay.")
 
 var hasSaturatedGate, hasUnusedProcessors atomic.Bool
 
@@ -107,42 +103,10 @@ type GatedWork interface {
 }
 
 type gateWaiter struct {
-	work      GatedWork
-	arrivedAt time.Duration
-	round     int
-}
-
-// WaitForTurn precedes the first statement of a transaction. On a saturated node it waits behind other tenants' statements,
-// and on an overloaded one it may return SQLSTATE 53000.
-func (m *Meter) WaitForTurn() error {
-	s := m.scheduler
-	if s.isSlotQueueFull.Load() && m.share.isWaitingForSlot.Load() {
-		return errOverloaded
-	}
-	if m.watch.coroutine != nil && m.watch.coroutine.IsLoopOverloaded() {
-		s.closeGate()
-	}
-	if !s.gate.isClosed.Load() || m.hasSlot {
-		return nil
-	}
-	if s.gate.enqueue(m.share, m, s.clock.Now()) {
-		// The wait is no work of the statement, so it is not charged as a Pause is.
-		m.endRun()
-		m.detachCoroutine()
-		<-m.granted
-		m.beginRun()
-		if m.isShed {
-			return errOverloaded
-		}
-	}
-	m.hasPassedGate = true
-	return nil
-}
-
-// EndGateWait implements GatedWork.
-func (m *Meter) EndGateWait(isShed bool) {
-	m.isShed = isShed
-	m.grant()
+	work GatedWork
+	// deadline is the time after which the work may be shed.
+	deadline time.Duration
+	round    int
 }
 
 // QueueIfSaturated is WaitForTurn for a storage node, whose requests must not block. It returns false if the first request
@@ -151,7 +115,7 @@ func (s *Scheduler) QueueIfSaturated(share *Share, work GatedWork, now time.Dura
 	if next := s.gate.nextProbeTime.Load(); s.gate.isProbed && int64(now) >= next && s.gate.nextProbeTime.CompareAndSwap(next, int64(now+probeInterval)) {
 		go s.closeGateIfBusy(storageBusyDelay)
 	}
-	return s.gate.isClosed.Load() && s.gate.enqueue(share, work, now)
+	return s.gate.isClosed.Load() && s.gate.enqueue(share, work, now+maxQueueTime)
 }
 
 // AddGatedCost adds to a tenant's service what its work has cost, beyond what shedding it would have.
@@ -161,17 +125,10 @@ func (s *Share) AddGatedCost(cost Cost) {
 	s.gate.endedCost.Add(int64(min(cost, maxGatedCost)))
 }
 
-func (m *Meter) leaveGate() {
-	if m.hasPassedGate {
-		m.hasPassedGate = false
-		m.share.AddGatedCost(m.cpu.chargedCost - sheddingCost)
-	}
-}
-
 // enqueue returns false if the statement need not wait.
-func (g *gate) enqueue(share *Share, work GatedWork, now time.Duration) bool {
+func (g *gate) enqueue(share *Share, work GatedWork, deadline time.Duration) bool {
 	if !g.mutex.TryLock() {
-		g.arrivals.push(&arrival{state: &share.gate, work: work, arrivedAt: now})
+		g.arrivals.push(&arrival{state: &share.gate, work: work, deadline: deadline})
 		if !g.isClosed.Load() {
 			g.arrivals.admitAll()
 		}
@@ -188,15 +145,34 @@ func (g *gate) enqueue(share *Share, work GatedWork, now time.Duration) bool {
 		state.service, g.bypassRound = floor+minGatedCost, g.round
 		return false
 	}
-	g.addWaiterLocked(state, work, now)
+	g.addWaiterLocked(state, work, deadline)
 	return true
 }
 
-func (g *gate) addWaiterLocked(state *gateState, work GatedWork, arrivedAt time.Duration) {
-	state.waiters = append(state.waiters, gateWaiter{work, arrivedAt, g.round})
+func (g *gate) addWaiterLocked(state *gateState, work GatedWork, deadline time.Duration) {
+	state.waiters = append(state.waiters, gateWaiter{work, deadline, g.round})
 	if !state.isListed {
 		g.listLocked(state)
 	}
+}
+
+func (g *gate) addArrivalsLocked() {
+	for next := g.arrivals.takeAll(); next != nil; next = next.next {
+		g.addWaiterLocked(next.state, next.work, next.deadline)
+	}
+}
+
+// withdraw removes a waiter. If it returns false, EndGateWait has been or will be called.
+func (g *gate) withdraw(share *Share, work GatedWork) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isClosed.Load() {
+		return false
+	}
+	g.addArrivalsLocked()
+	waiterCount := len(share.gate.waiters)
+	share.gate.waiters = slices.DeleteFunc(share.gate.waiters, func(waiter gateWaiter) bool { return waiter.work == work })
+	return len(share.gate.waiters) < waiterCount
 }
 
 func (g *gate) listLocked(state *gateState) {
@@ -233,9 +209,7 @@ func (g *gate) dispatchRound(count int, now time.Duration) (isClosed bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.round, g.closedAt = g.round+1, cmp.Or(g.closedAt, now)
-	for next := g.arrivals.takeAll(); next != nil; next = next.next {
-		g.addWaiterLocked(next.state, next.work, next.arrivedAt)
-	}
+	g.addArrivalsLocked()
 	for count > 0 && len(g.waiting) > 0 {
 		state := heap.Pop(&g.waiting).(*gateState)
 		state.isListed = false
@@ -276,7 +250,7 @@ func (g *gate) handleSaturationLocked(now time.Duration) {
 
 func (g *gate) shedLocked(now time.Duration) {
 	for _, state := range g.waiting {
-		for len(state.waiters) > 0 && now-state.waiters[0].arrivedAt > maxQueueTime && g.round-state.waiters[0].round > minShedRoundCount {
+		for len(state.waiters) > 0 && now > state.waiters[0].deadline && g.round-state.waiters[0].round > minShedRoundCount {
 			state.releaseFirst(true)
 		}
 	}

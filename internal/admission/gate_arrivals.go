@@ -7,10 +7,10 @@ import (
 
 // arrival is work that has found the gate's mutex taken.
 type arrival struct {
-	state     *gateState
-	work      GatedWork
-	arrivedAt time.Duration
-	next      *arrival
+	state    *gateState
+	work     GatedWork
+	deadline time.Duration
+	next     *arrival
 }
 
 // arrivalStack passes work to the gate's dispatcher without a lock. If work waited for the gate's mutex, each waiter would

@@ -1,11 +1,15 @@
 package admission
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/clock"
 )
 
 // gateTest records the outcomes at a closed gate.
@@ -26,7 +30,7 @@ func (g *gateTest) addStatements(share *Share, name string, count int) {
 				g.outcomes = append(g.outcomes, name)
 			}
 		}
-		g.enqueue(share, meter, g.now)
+		g.enqueue(share, meter, g.now+maxQueueTime)
 	}
 }
 
@@ -107,16 +111,36 @@ func TestGateAsksForUnusedProcessorsBeforeItSheds(t *testing.T) {
 	}
 }
 
+func waitForNewTurn(ctx context.Context, meter *Meter) error {
+	meter.Start(ctx)
+	defer meter.Stop()
+	return meter.WaitForTurn()
+}
+
 func TestFullSlotQueueShedsOnlyTenantsThatWaitInIt(t *testing.T) {
-	scheduler := NewScheduler(new(manualClock), 1)
-	shares := make([]Share, maxTenantsPerSlot+2)
-	waiting, other := NewMeter(scheduler, &shares[1], nil), NewMeter(scheduler, new(Share), nil)
-	for index := range shares {
-		require.NoError(t, waiting.WaitForTurn())
-		scheduler.acquire(&shares[index], func() {})
-	}
-	require.Equal(t, errOverloaded, waiting.WaitForTurn())
-	require.NoError(t, other.WaitForTurn())
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, startTime := NewScheduler(clock.System, 1), time.Now()
+		shares := make([]Share, maxTenantsPerSlot+2)
+		waiting, other := NewMeter(scheduler, &shares[1], nil), NewMeter(scheduler, new(Share), nil)
+		for index := range shares {
+			require.NoError(t, waitForNewTurn(t.Context(), waiting))
+			scheduler.acquire(&shares[index], func() {})
+		}
+		require.Equal(t, errOverloaded, waitForNewTurn(t.Context(), waiting))
+		require.NoError(t, waitForNewTurn(t.Context(), other))
+		require.Equal(t, statementQueueTimeout, time.Since(startTime))
+	})
+}
+
+func TestCancellationEndsWaitAtGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, share := NewScheduler(clock.System, 1), new(Share)
+		scheduler.gate.isClosed.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, waitForNewTurn(ctx, NewMeter(scheduler, share, nil)), context.DeadlineExceeded)
+		require.Empty(t, share.gate.waiters)
+	})
 }
 
 func TestRoundAdmitsFewerExpensiveStatements(t *testing.T) {

@@ -52,9 +52,9 @@ type Meter struct {
 	// isLong is set once the statement has outlasted its first slice.
 	isLong, hasSlot bool
 	// isShed is the outcome of a wait at the gate.
-	isShed, hasPassedGate bool
-	granted               chan struct{}
-	grant                 func()
+	isShed, hasPassedGate, hasTurn bool
+	granted                        chan struct{}
+	grant                          func()
 
 	unreportedCost, totalCost      Cost
 	usedSize, reservedSize         int64

@@ -5,6 +5,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -22,11 +23,33 @@ func (s *Session) logThrottle() {
 	}
 }
 
-// checkBudget repeats a recent throttle. A refused statement adds no debt, or a tenant that keeps asking would never
-// be admitted again.
+// checkBudget repeats a recent throttle, and then waits at the overload gate. A refused statement adds no debt, or a tenant
+// that keeps asking would never be admitted again.
 func (s *Session) checkBudget() error {
 	s.unadmittedStepCount = 0
-	return s.admitWork(s.executor.Runner.GetStage())
+	if err := s.admitWork(s.runner.GetStage()); err != nil || !s.runner.IsNewWork() {
+		return err
+	}
+	return s.meter.WaitForTurn()
+}
+
+// waitBeforeParsing moves the wait of checkBudget before all work on text, so that a refusal is cheap.
+func (s *Session) waitBeforeParsing(text string) error {
+	if !s.meter.IsSaturated() || !s.runner.IsNewWork() || compiler.MayBeExemptFromBudget(text) {
+		return nil
+	}
+	s.startStatementTimer()
+	return s.failOnError(s.meter.WaitForTurn())
+}
+
+// waitBeforeBinding is waitBeforeParsing for a prepared statement.
+func (s *Session) waitBeforeBinding(statementName string) error {
+	if !s.meter.IsSaturated() {
+		return nil
+	} else if prepared := s.executor.Portals.GetPrepared(statementName); prepared != nil {
+		return s.waitBeforeParsing(prepared.Text)
+	}
+	return nil
 }
 
 func (s *Session) admitWork(stage admission.Stage) error {
@@ -46,6 +69,7 @@ const (
 // PaceMessage precedes each of the client's messages. needsReply is set if the message ends with a flush.
 func (s *Session) PaceMessage(needsReply bool) {
 	if needsReply {
+		s.meter.EndTurn()
 		s.paceUnadmitted(stepsPerReply)
 	} else {
 		s.paceUnadmitted(stepsPerMessage)

@@ -52,11 +52,20 @@ func (s *Session) runAction(action func() error) error {
 
 // Prepare creates a prepared statement. An empty name replaces the unnamed one. It retains no argument.
 func (s *Session) Prepare(name, text string, parameterOIDs []types.OID) error {
+	if name == "" {
+		s.ClosePrepared("") // A refusal must not leave the previous statement for the next Bind.
+	}
+	if err := s.waitBeforeParsing(text); err != nil {
+		return err
+	}
 	return s.runAction(func() error { return s.executor.Prepare(name, text, compiler.MakeSignature(parameterOIDs)) })
 }
 
 // Bind creates a portal. An empty name replaces the unnamed one. It retains arguments and formats, but not the names.
 func (s *Session) Bind(portalName, statementName string, arguments []Argument, formats Formats) error {
+	if err := s.waitBeforeBinding(statementName); err != nil {
+		return err
+	}
 	return s.runAction(func() error { return s.executor.Bind(portalName, statementName, arguments, formats) })
 }
 
@@ -157,6 +166,9 @@ func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions, queryT
 func (s *Session) ExecuteQuery(text string) error {
 	s.ClosePrepared("")
 	s.executor.Portals.ClosePortal("")
+	if err := s.waitBeforeParsing(text); err != nil {
+		return err
+	}
 	if s.runner.IsReplayable() {
 		text = strings.Clone(text)
 	}

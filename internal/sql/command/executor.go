@@ -32,7 +32,7 @@ import (
 type Connection interface {
 	GetBackendPID() int32
 	GetClientAddress() string
-	// CheckBudget fails while the database is throttled.
+	// CheckBudget fails while the database is throttled or the node is overloaded.
 	CheckBudget() error
 	// RecordRepetition attributes the cost of a retry or a replay to an earlier statement than the client is executing.
 	RecordRepetition(repeated *compiler.Statement, cost admission.Cost)
@@ -191,11 +191,6 @@ func (e *Executor) admitStatement(source *compiler.Statement) error {
 	}
 	if err := e.connection.CheckBudget(); err != nil {
 		return err
-	}
-	if e.Runner.IsNewWork() {
-		if err := e.environment.Meter.WaitForTurn(); err != nil {
-			return err
-		}
 	}
 	return e.environment.Meter.StepStatement()
 }

@@ -19,6 +19,16 @@ var (
 	unlockWords = []string{"pg_catalog", "hashtext", "hashtextextended", "cast", "as", "int", "integer", "bigint", "int4", "int8", "text"}
 )
 
+// MayBeExemptFromBudget reports whether the first statement of text may be one that is never refused.
+func MayBeExemptFromBudget(text string) bool {
+	if len(text) > maxExemptLength {
+		return true
+	}
+	lexer := parser.NewLexer(text)
+	token := lexer.Next()
+	return token.Kind == parser.TokenEnd || token.Text == ";" || slices.ContainsFunc(exemptCommands, token.IsKeyword) || isUnlockQuery(text)
+}
+
 // isExemptFromBudget reports whether text is cheap to parse, and is empty, starts or ends a transaction or a savepoint, or
 // releases resources of the session.
 func isExemptFromBudget(text string) bool {
