@@ -50,8 +50,9 @@ type stream struct {
 	// Outside [overloadStartTime, overloadEndTime), the rate is lower by reservedShare of peakRate.
 	overloadStartTime, overloadEndTime time.Duration
 	reservedShare                      float64
-	// queues receive the arrivals by Zipf's law.
-	queues []chan request
+	// queues receive the arrivals by Zipf's law, unless isUniform is set.
+	queues    []chan request
+	isUniform bool
 	// isClosedLoop replaces the arrivals: each worker starts an operation when its last one has ended.
 	isClosedLoop bool
 	// clientCount, if set, is the number of a closed loop's workers. Each takes an executor from one of pools by Zipf's law.
@@ -67,6 +68,13 @@ func (s *stream) getRateShare(dueTime time.Duration) float64 {
 		return 1
 	}
 	return (1 - s.reservedShare) * min(1, float64(dueTime-s.startTime+1)/float64(s.rampDuration+1))
+}
+
+func (s *stream) pickQueue(random *rand.Rand) chan request {
+	if s.isUniform {
+		return s.queues[random.IntN(len(s.queues))]
+	}
+	return s.queues[app.PickZipf(random, len(s.queues))]
 }
 
 // executor runs one operation, and returns the detail series, if any, that it also belongs to.
@@ -165,7 +173,7 @@ func (g *generator) dispatch(ctx context.Context, arrivals *stream, random *rand
 			arrivals.lag.Record(dueTime, g.getElapsed()-dueTime, report.Failure{})
 		}
 		select {
-		case arrivals.queues[app.PickZipf(random, len(arrivals.queues))] <- request{dueTime, random.Uint64()}:
+		case arrivals.pickQueue(random) <- request{dueTime, random.Uint64()}:
 		default:
 			arrivals.series.Record(dueTime, g.Timeout, classifyError(errNotSent))
 		}
