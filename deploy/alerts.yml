@@ -82,6 +82,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 log write on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+      - alert: DiskSpaceLow
+        expr: baltradb_storage_disk_free_bytes / baltradb_storage_disk_size_bytes < 0.2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} free. Add storage nodes, or free space."
+      - alert: DiskNearlyFull
+        # Large writes are refused below 3 GiB, or 3/8 of a smaller disk.
+        expr: baltradb_storage_disk_free_bytes < clamp_max(baltradb_storage_disk_size_bytes / 2, 6 * 2^30)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has {{ $value | humanize1024 }}B free, and its ranges will refuse writes."
+      - alert: CorruptionFound
+        expr: increase(baltradb_storage_patched_tables_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found a corrupt file, and replaces its replicas from peers. Check its disk."
+      - alert: CorruptionNotRepaired
+        expr: baltradb_storage_corrupt_tables + baltradb_storage_quarantined_replicas > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has corrupt replicas that no peer has replaced. See `baltradb status` and its log."
       - alert: CompactionsBehind
         expr: baltradb_storage_engine_l0_sublevels > 10
         for: 10m

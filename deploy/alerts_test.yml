@@ -13,6 +13,31 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Statements fail with internal errors. See the query nodes' logs."}
       - {eval_time: 15m, alertname: InternalErrors}
+  - name: A disk alerts before it refuses writes, and so does corruption that lasts
+    interval: 1m
+    input_series:
+      - {series: 'baltradb_storage_disk_size_bytes{instance="storage-1"}', values: 107374182400x30}
+      - {series: 'baltradb_storage_disk_free_bytes{instance="storage-1"}', values: 10737418240x15 5368709120x14}
+      - {series: 'baltradb_storage_corrupt_tables{instance="storage-1"}', values: 0x30}
+      - {series: 'baltradb_storage_quarantined_replicas{instance="storage-1"}', values: 0x4 1x25}
+    alert_rule_test:
+      - {eval_time: 12m, alertname: DiskNearlyFull}
+      - {eval_time: 12m, alertname: CorruptionNotRepaired}
+      - eval_time: 12m
+        alertname: DiskSpaceLow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: storage-1}
+            exp_annotations: {summary: "The disk of storage-1 has 10% free. Add storage nodes, or free space."}
+      - eval_time: 20m
+        alertname: DiskNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: storage-1}
+            exp_annotations: {summary: "The disk of storage-1 has 5GiB free, and its ranges will refuse writes."}
+      - eval_time: 20m
+        alertname: CorruptionNotRepaired
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: storage-1}
+            exp_annotations: {summary: "storage-1 has corrupt replicas that no peer has replaced. See `baltradb status` and its log."}
   - name: A later internal error alerts
     interval: 1m
     input_series:

@@ -26,10 +26,10 @@ func (c *statusCommand) Run(ctx context.Context, client *adminapi.Client) error 
 
 func tabulateStatus(status adminapi.Status) [][]any {
 	return [][]any{
-		{"DATABASES", "RANGES", "UNDER-REPLICATED", "UNAVAILABLE", "UNAVAILABLE DATABASES"},
+		{"DATABASES", "RANGES", "UNDER-REPLICATED", "UNAVAILABLE", "UNAVAILABLE DATABASES", "CORRUPT REPLICAS"},
 		{
 			status.DatabaseCount, status.RangeCount, status.UnderReplicatedRangeCount, status.UnavailableRangeCount,
-			fmt.Sprintf("%.3g%%", 100*status.UnavailableDatabaseShare),
+			fmt.Sprintf("%.3g%%", 100*status.UnavailableDatabaseShare), status.CorruptReplicaCount,
 		},
 	}
 }

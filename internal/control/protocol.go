@@ -77,6 +77,8 @@ type ReplicaReport struct {
 	TargetReplicaCount int
 	// LaggingNodeIDs is set by a leader. It holds the followers that it does not hear, or that are behind.
 	LaggingNodeIDs []kv.NodeID `json:",omitempty"`
+	// IsCorrupt means that the replica is quarantined, or has an unreadable block.
+	IsCorrupt bool `json:",omitempty"`
 	// IsSuspended means that the replica's disk is old, so that only a forced recovery can use it.
 	IsSuspended bool `json:",omitempty"`
 	// IsWithheld means that the disk is old or an unchecked copy, so the node creates no replica.

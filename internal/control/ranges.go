@@ -40,6 +40,7 @@ type Range struct {
 	followerCount int
 	// laggingCount is the number of voters that answered, but that a commit cannot rely on yet.
 	laggingCount int
+	corruptCount int
 }
 
 // isServing includes a range whose leader reaches its followers but not this client, because they relay requests.
@@ -178,6 +179,11 @@ func makeRange(report ReplicaReport, isFromLeader bool, replies map[kv.NodeID][]
 			}) || len(reply) > 0 && reply[0].IsWithheld && !slices.ContainsFunc(reply, func(own ReplicaReport) bool {
 				return own.Descriptor.RangeID == report.Descriptor.RangeID
 			})
+			if slices.ContainsFunc(reply, func(own ReplicaReport) bool {
+				return own.IsCorrupt && own.Descriptor.RangeID == report.Descriptor.RangeID
+			}) {
+				result.corruptCount++
+			}
 			if hasAnswered && !isSuspended {
 				result.LiveReplicaCount++
 				if slices.Contains(report.LaggingNodeIDs, replica.NodeID) {

@@ -17,6 +17,7 @@ type Status struct {
 	// UnavailableDatabaseShare is the share of the databases that have a range without a leader. It omits the ranges whose
 	// leader only this client cannot reach, which UnavailableRangeCount includes.
 	UnavailableDatabaseShare float64
+	CorruptReplicaCount      int
 }
 
 // GetStatus asks every storage node. Keys that no reachable node knows a range for count as one unavailable range.
@@ -59,6 +60,7 @@ func summarizeRanges(ranges []Range) Status {
 		if listed.Descriptor.Span.Overlaps(keys.DatabasesSpan) {
 			status.DatabaseCount += listed.DatabaseCount
 		}
+		status.CorruptReplicaCount += listed.corruptCount
 		if listed.LiveReplicaCount-listed.laggingCount < listed.TargetReplicaCount {
 			status.UnderReplicatedRangeCount++
 		}

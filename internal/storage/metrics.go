@@ -31,6 +31,13 @@ var (
 	logicalBytesMetric    = describeMetric("replica_bytes", "Logical size of the replicas on this node.")
 	diskBytesMetric       = describeMetric("engine_disk_bytes", "Disk space of the storage engine, without the Raft log.")
 	sublevelsMetric       = describeMetric("engine_l0_sublevels", "Sublevels of level 0, which grow when compactions fall behind.")
+	compactionDebtMetric  = describeMetric("engine_compaction_debt_bytes", "Estimate of the bytes that compactions have yet to rewrite.")
+	freeDiskMetric        = describeMetric("disk_free_bytes", "Available space of the data directory's filesystem.")
+	totalDiskMetric       = describeMetric("disk_size_bytes", "Size of the data directory's filesystem.")
+	quarantinedMetric     = describeMetric("quarantined_replicas", "Corrupt replicas on this node that wait for a snapshot.")
+	corruptTablesMetric   = describeMetric("corrupt_tables", "Files of the storage engine with an unreadable block.")
+	patchedTablesMetric   = describeMetric("patched_tables_total", "Corrupt files of the storage engine whose replicas were quarantined.")
+	scrubbedMetric        = describeMetric("scrubbed_bytes_total", "Bytes of the storage engine whose checksums were verified in the background.")
 	cacheLookupsMetric    = describeMetric("block_cache_lookups_total", "Block cache lookups.", "result")
 	connectionsMetric     = describeMetric("node_connections", "Open connections from and to other nodes.")
 	liveMembersMetric     = describeMetric("live_members", "Storage nodes that gossip considers live.")
@@ -47,6 +54,8 @@ type metrics struct {
 	// mutex keeps the node open during a collection.
 	mutex sync.Mutex
 	node  *node
+	// earlierPatchCount covers the stores that this process has closed.
+	earlierPatchCount int64
 }
 
 func newMetrics(registerer prometheus.Registerer) (*metrics, error) {
@@ -77,6 +86,9 @@ func (m *metrics) recordLogWrite(duration time.Duration) {
 func (m *metrics) setNode(serving *node) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.node != nil {
+		m.earlierPatchCount += m.node.store.GetPatchCount()
+	}
 	m.node = serving
 }
 
@@ -102,6 +114,13 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	gauges[nodeIDMetric] = int64(n.id)
 	gauges[diskBytesMetric] = int64(engineMetrics.DiskSpaceUsage())
 	gauges[sublevelsMetric] = int64(engineMetrics.Levels[0].Sublevels)
+	gauges[compactionDebtMetric] = int64(engineMetrics.Compact.EstimatedDebt)
+	gauges[corruptTablesMetric] = int64(len(n.engine.ListSuspectTables()))
+	if usage, err := n.engine.FS.GetDiskUsage(n.engine.Directory); err == nil {
+		gauges[freeDiskMetric], gauges[totalDiskMetric] = int64(usage.AvailBytes), int64(usage.TotalBytes)
+	}
+	output <- prometheus.MustNewConstMetric(scrubbedMetric, prometheus.CounterValue, float64(n.engine.GetScrubbedBytes()))
+	output <- prometheus.MustNewConstMetric(patchedTablesMetric, prometheus.CounterValue, float64(m.earlierPatchCount+n.store.GetPatchCount()))
 	gauges[connectionsMetric] = int64(n.endpoint.GetConnectionCount())
 	gauges[liveMembersMetric] = int64(view.CountLive())
 	if isDegraded, _ := n.controller.DescribeLocalNode(); isDegraded || n.store.IsWithheld() {
@@ -123,11 +142,14 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 func (n *node) measureRanges() map[*prometheus.Desc]int64 {
 	gauges := map[*prometheus.Desc]int64{
 		replicasMetric: 0, logicalBytesMetric: 0, leaderlessMetric: 0, leadersMetric: 0, databasesMetric: 0, underReplicatedMetric: 0,
-		degradedMetric: 0,
+		degradedMetric: 0, quarantinedMetric: 0,
 	}
 	for _, status := range n.store.ListRanges(keys.ClusterSpan) {
 		gauges[replicasMetric]++
 		gauges[logicalBytesMetric] += status.SizeBytes
+		if status.IsQuarantined {
+			gauges[quarantinedMetric]++
+		}
 		if status.LeaderNodeID == 0 {
 			gauges[leaderlessMetric]++
 		}
@@ -159,7 +181,7 @@ func (n *node) measureServedRanges() (share float64, boundsChecksum int64) {
 		return int64(crc32.ChecksumIEEE(key))
 	}
 	for _, status := range n.store.ListRanges(keys.DatabasesSpan) {
-		if status.LeaderNodeID == n.id {
+		if status.LeaderNodeID == n.id && !status.IsQuarantined {
 			share += keys.GetHashShare(status.Descriptor.Span)
 			boundsChecksum += hashBound(status.Descriptor.Span.End) - hashBound(status.Descriptor.Span.Start)
 		}

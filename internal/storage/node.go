@@ -58,6 +58,10 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("%w; put the damaged or missing files back, or move %s away so that the node joins under a new ID",
 				err, filepath.Join(config.DataDirectory, storeDirectoryName))
 		}
+		if errors.Is(err, engine.ErrTableReplaced) {
+			config.Logger.Warn("reopening the data directory; peers then replace the quarantined replicas", "error", err)
+			continue
+		}
 		if errors.Is(err, replica.ErrRecoveredOldDisk) {
 			config.Logger.Warn("restarting to serve only the recovered ranges; empty the data directory once they have moved to other nodes", "error", err)
 			continue
@@ -142,7 +146,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	case <-n.endpoint.GetSupportContext().Done():
 		return context.Cause(n.endpoint.GetSupportContext())
 	case err := <-n.failures:
-		if errors.Is(err, replica.ErrStaleDisk) || errors.Is(err, replica.ErrRecoveredOldDisk) {
+		if errors.Is(err, replica.ErrStaleDisk) || errors.Is(err, engine.ErrTableReplaced) || errors.Is(err, replica.ErrRecoveredOldDisk) {
 			return err
 		}
 		return fmt.Errorf("%w; check the free space and the health of the disk of %s: %w", errDiskFailure, n.config.DataDirectory, err)
@@ -231,6 +235,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.background.Go(func() { n.runWitnessExchanges(ctx) })
 	n.background.Go(func() { n.routeServer.PublishRoutes(ctx) })
 	n.background.Go(func() { n.controller.Run(ctx) })
+	n.background.Go(func() { n.engine.ScrubTables(ctx) })
 	n.background.Go(func() { n.removeObsoleteReplicas(ctx) })
 	n.background.Go(func() { n.drainReturnedNodes(ctx) })
 	n.startBackup(ctx)

@@ -90,6 +90,7 @@ func (n *node) handleListReplicas(_ context.Context, span keys.Span) ([]control.
 	var reports []control.ReplicaReport
 	for _, status := range n.store.ListRanges(span) {
 		reports = append(reports, control.ReplicaReport{
+			IsCorrupt:      status.IsQuarantined || n.store.IsDamaged(status.Descriptor.Span),
 			LaggingNodeIDs: status.ListLaggingNodes(), IsSuspended: n.store.IsSuspended(status.Descriptor.RangeID), IsWithheld: n.store.IsWithheld(),
 			Route: makeRoute(status), SizeBytes: status.SizeBytes, DatabaseCount: status.DatabaseCount, AppliedIndex: status.AppliedIndex,
 			TargetReplicaCount: n.controller.GetTargetReplicaCount(status.Descriptor),
@@ -147,6 +148,8 @@ func compareChecksums(descriptor *kv.RangeDescriptor, checksums []replica.Replic
 	for _, other := range checksums {
 		member, isMember := descriptor.FindReplica(other.NodeID)
 		switch {
+		case other.IsCorrupt:
+			return fmt.Sprintf("the replica on node %d is corrupt, and is replaced if another is intact", other.NodeID), nil
 		case other.Checksum == nil && isMember && !member.IsLearner:
 			err = fmt.Errorf("replica of range %d on node %d did not answer", descriptor.RangeID, other.NodeID)
 		case other.Checksum == nil:

@@ -116,6 +116,7 @@ type Status struct {
 	UnderReplicatedRangeCount int     `json:"under_replicated_range_count"`
 	UnavailableRangeCount     int     `json:"unavailable_range_count"`
 	UnavailableDatabaseShare  float64 `json:"unavailable_database_share" doc:"From 0 to 1. It is an estimate for ranges of which no replica answers."`
+	CorruptReplicaCount       int     `json:"corrupt_replica_count" doc:"Replicas that are quarantined, or have an unreadable block."`
 }
 
 // Node describes a member of the cluster.

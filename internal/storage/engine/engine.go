@@ -31,6 +31,7 @@ const (
 	// from 1 on.
 	FormatVersion = 3
 
+	engineDirectoryName    = "engine"
 	defaultCacheBytes      = 512 << 20
 	defaultMemTableBytes   = 32 << 20
 	maxMemTableCount       = 4
@@ -75,6 +76,10 @@ type Engine struct {
 	failure *failureState
 	monitor *monitoredFS
 
+	scrubbedBytes atomic.Int64
+	// cleanInspectionCounts belongs to LocateDamage, and is keyed by path.
+	cleanInspectionCounts map[string]int
+
 	// flushSemaphore is held during a flush, and guards finishedFlushCount.
 	flushSemaphore     chan struct{}
 	startedFlushCount  atomic.Uint64
@@ -92,8 +97,11 @@ func Open(options Options) (*Engine, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
-	engine := &Engine{FS: options.FS, Directory: options.Directory, failure: newFailureState(), flushSemaphore: make(chan struct{}, 1)}
-	directory := options.FS.PathJoin(options.Directory, "engine")
+	engine := &Engine{
+		FS: options.FS, Directory: options.Directory, failure: newFailureState(), flushSemaphore: make(chan struct{}, 1),
+		cleanInspectionCounts: map[string]int{},
+	}
+	directory := options.FS.PathJoin(options.Directory, engineDirectoryName)
 	if err := checkManifest(options.FS, directory, options.MustExist); err != nil {
 		return nil, fmt.Errorf("open the storage engine in %q: %w", options.Directory, err)
 	}
@@ -102,6 +110,13 @@ func Open(options Options) (*Engine, error) {
 	engine.options = makePebbleOptions(options, engine.failure)
 	scheduler := newCompactionScheduler()
 	engine.options.Experimental.CompactionScheduler = scheduler
+	engine.options.EventListener.BackgroundError = func(err error) {
+		if !pebble.IsCorruptionError(err) {
+			engine.failure.report(err)
+		} else if scheduler.pause() {
+			engine.failure.suspects.hasUnnamed.Store(true)
+		}
+	}
 	database, err := pebble.Open(directory, engine.options)
 	if err != nil {
 		return nil, fmt.Errorf("open the storage engine in %q: %w", options.Directory, err)
@@ -136,10 +151,7 @@ func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
 		Logger:                     pebbleLogger{logger: cmp.Or(options.Logger, slog.Default()), failure: failure},
 		EventListener: &pebble.EventListener{
-			BackgroundError: failure.report,
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				failure.report(fmt.Errorf("file %q is corrupt: %w", info.Path, info.Details))
-			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { failure.suspects.add(info.Path) },
 		},
 	}
 	if options.YieldsProcessor {
@@ -203,6 +215,9 @@ func (e *Engine) Get(key []byte) ([]byte, error) {
 		return nil, nil
 	}
 	if err != nil {
+		if pebble.IsCorruptionError(err) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 		return nil, fmt.Errorf("read key %q: %w", key, err)
 	}
 	return bytes.Clone(value), closer.Close()
@@ -260,7 +275,7 @@ func (e *Engine) IsCongested() bool {
 		level0.Sublevels >= congestedSublevelCount && level0.FillFactor >= congestedFillFactor && uint64(level0.TablesSize) >= e.options.MemTableSize
 }
 
-// GetFailure returns the first I/O error or corruption that Pebble reported, or nil.
+// GetFailure returns the first I/O error that Pebble reported, or nil.
 func (e *Engine) GetFailure() error {
 	select {
 	case <-e.failure.reported:

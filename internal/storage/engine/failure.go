@@ -6,15 +6,18 @@ import (
 	"sync"
 )
 
-// failureState holds the first error of Pebble's background work, or of a read of a table.
+// failureState holds the first error of Pebble's background work or of a read of a table, and the corruption that peers can repair.
 type failureState struct {
 	once sync.Once
 	// err is set before reported is closed.
 	err      error
 	reported chan struct{}
+	suspects suspectSet
 }
 
-func newFailureState() *failureState { return &failureState{reported: make(chan struct{})} }
+func newFailureState() *failureState {
+	return &failureState{reported: make(chan struct{}), suspects: suspectSet{paths: map[string]struct{}{}}}
+}
 
 func (f *failureState) report(err error) {
 	f.once.Do(func() {

@@ -92,11 +92,15 @@ func (m *monitoredFS) Open(path string, options ...vfs.OpenOption) (vfs.File, er
 	if err == nil {
 		return &monitoredFile{File: file, monitor: m, path: path}, nil
 	}
-	// A shortage of file descriptors says nothing about the disk.
-	if !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+	if !isDescriptorShortage(err) {
 		err = m.reportReadError(err)
 	}
 	return nil, err
+}
+
+// isDescriptorShortage reports whether err says nothing about the disk.
+func isDescriptorShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 func (m *monitoredFS) reportReadError(err error) error {
@@ -105,7 +109,7 @@ func (m *monitoredFS) reportReadError(err error) error {
 	return err
 }
 
-// IsDiskFailure reports whether the error of a read is also a failure of the engine, so that another replica must answer.
+// IsDiskFailure reports whether the error of a read is an I/O error or corruption, so that another replica must answer.
 func IsDiskFailure(err error) bool {
 	return errors.Is(err, errUnreadableTable) || pebble.IsCorruptionError(err)
 }

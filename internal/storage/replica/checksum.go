@@ -47,18 +47,28 @@ func (s *Store) applyChecksum(r *replica, decoder *codec.Decoder) error {
 	if err := errors.Join(decoder.Err(), s.commitChange(r)); err != nil || !s.applier.isLive {
 		return err
 	}
-	snapshot, state := s.openEngineSnapshot(), r.rangeState
-	var checksum []byte
-	s.runInBackground(func() (err error) {
-		checksum, err = computeChecksum(snapshot, &state)
-		return err
-	}, func() {
-		s.closeEngineSnapshot(snapshot)
+	report := func(checksum []byte) {
 		if requester == s.config.NodeID {
 			s.recordChecksum(requester, id, checksum)
 		} else {
 			s.sendRecord(requester, checksumRecord, append(codec.AppendUint(nil, id), checksum...))
 		}
+	}
+	if r.isQuarantined {
+		report(nil)
+		return nil
+	}
+	snapshot, state, patchCount := s.openEngineSnapshot(), r.rangeState, s.GetPatchCount()
+	var checksum []byte
+	s.readInBackground(func() (err error) {
+		checksum, err = computeChecksum(snapshot, &state)
+		return err
+	}, func(isIntact bool) {
+		s.closeEngineSnapshot(snapshot)
+		if !isIntact || patchCount != s.GetPatchCount() {
+			checksum = nil
+		}
+		report(checksum)
 	})
 	return nil
 }
@@ -78,6 +88,7 @@ func computeChecksum(reader pebble.Reader, state *rangeState) ([]byte, error) {
 	return hash.Sum(nil), err
 }
 
+// recordChecksum takes an empty checksum from a corrupt replica.
 func (s *Store) recordChecksum(from kv.NodeID, id uint64, checksum []byte) {
 	request, exists := s.checksumRequests.Get(id)
 	if !exists {
@@ -85,7 +96,10 @@ func (s *Store) recordChecksum(from kv.NodeID, id uint64, checksum []byte) {
 	}
 	for index := range request.results {
 		if request.results[index].NodeID == from {
-			request.results[index].Checksum = checksum
+			request.results[index].IsCorrupt = len(checksum) == 0
+			if len(checksum) > 0 {
+				request.results[index].Checksum = checksum
+			}
 		}
 	}
 	if !s.awaitsChecksum(request) {
@@ -95,7 +109,7 @@ func (s *Store) recordChecksum(from kv.NodeID, id uint64, checksum []byte) {
 
 func (s *Store) awaitsChecksum(request *checksumRequest) bool {
 	for _, result := range request.results {
-		if result.Checksum == nil && s.isNodeLive(result.NodeID) {
+		if result.Checksum == nil && !result.IsCorrupt && s.isNodeLive(result.NodeID) {
 			return s.tickCount-request.startTick <= checksumTimeoutTicks
 		}
 	}

@@ -31,7 +31,7 @@ type Config struct {
 	// LacksMajority, if set, reports whether a range in span has no live majority, or no known descriptor above obsoleteGeneration.
 	// It must not block.
 	LacksMajority func(span keys.Span, obsoleteGeneration uint64) bool
-	// OnFailure is called once if the store takes itself out of service: its disk is full, stalled or corrupt, or it is
+	// OnFailure is called once if the store takes itself out of service: its disk is full, stalled or irreparable, or it is
 	// an old copy (ErrStaleDisk or ErrRecoveredOldDisk). The store then sends and answers nothing.
 	OnFailure func(err error)
 
@@ -135,6 +135,8 @@ type RangeStatus struct {
 	IsMerging bool
 	// IsRetained means that the replica is obsolete, and kept for a forced recovery. The node takes no learner that overlaps it.
 	IsRetained bool
+	// IsQuarantined means that the replica's keys are corrupt until a snapshot replaces them. It still votes and appends.
+	IsQuarantined bool
 	// Followers is set only on the leader.
 	Followers []FollowerStatus
 }
@@ -174,6 +176,7 @@ type PeerStatus struct {
 // ReplicaChecksum is one replica's digest of its descriptor, statistics and keys in keys.DurableSpaces.
 type ReplicaChecksum struct {
 	NodeID kv.NodeID
-	// Checksum is nil if the replica did not answer.
-	Checksum []byte
+	// Checksum is nil if the replica did not answer, or if IsCorrupt.
+	Checksum  []byte
+	IsCorrupt bool
 }

@@ -112,6 +112,7 @@ func (s *Store) publishStatus(r *replica) {
 		SizeBytes:     max(0, r.sizeBytes),
 		DatabaseCount: r.databaseCount,
 		AppliedIndex:  r.appliedIndex,
+		IsQuarantined: r.isQuarantined,
 		IsMerging:     r.isMerging(),
 		IsRetained:    r.pendingTombstone != 0,
 	}

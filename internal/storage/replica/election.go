@@ -87,13 +87,13 @@ func (s *Store) forgetLeader(r *replica) {
 }
 
 // deferCampaign staggers the live voters by their order in the descriptor, so that they do not split the vote. Slow
-// nodes come last.
+// nodes and quarantined replicas come last.
 func (s *Store) deferCampaign(r *replica) {
 	r.campaignDelayTicks, r.campaignCount, r.isStaggered = 1, 0, r.isInitialized()
 	if !r.isInitialized() {
 		return
 	}
-	if s.IsSlow() {
+	if s.IsSlow() || r.isQuarantined {
 		r.campaignDelayTicks += 2 * len(r.descriptor.Replicas)
 	}
 	for _, member := range listVoters(r.descriptor) {
@@ -191,7 +191,7 @@ func (s *Store) tickLeader(r *replica) {
 // canQuiesce reports whether a leader has nothing to do until a proposal, a message or a change of liveness wakes it.
 func (s *Store) canQuiesce(r *replica) bool {
 	if !r.isSettledLeader() || r.isMerging() || r.operation != nil || r.appliedIndex != r.log.GetLastIndex() ||
-		r.leadership.hasCommands() {
+		r.leadership.hasCommands() || r.isQuarantined || len(r.repairRequests) > 0 {
 		return false
 	}
 	for _, member := range r.descriptor.Replicas {
@@ -226,7 +226,7 @@ func HasQuorum(descriptor *kv.RangeDescriptor, isCounted func(kv.NodeID) bool) b
 // quiesceFollower stops a follower's ticks if the leader's last heartbeat covers its whole log.
 func (s *Store) quiesceFollower(r *replica, heartbeat *raftpb.Message) {
 	if r.leaderID == kv.ReplicaID(heartbeat.GetFrom()) && r.term.Load() == heartbeat.GetTerm() &&
-		r.log.GetLastIndex() == heartbeat.GetCommit() && !r.isMerging() {
+		r.log.GetLastIndex() == heartbeat.GetCommit() && !r.isMerging() && !r.isQuarantined {
 		r.isActive = false
 		s.publishStatus(r)
 	}

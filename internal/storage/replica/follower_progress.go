@@ -62,7 +62,7 @@ func (s *Store) getFollowerStatus(leader *replica, member kv.ReplicaDescriptor) 
 	return FollowerStatus{
 		NodeID:     member.NodeID,
 		MatchIndex: progress.Match,
-		IsCaughtUp: s.isNodeLive(member.NodeID) && progress.State == tracker.StateReplicate &&
+		IsCaughtUp: s.isNodeLive(member.NodeID) && progress.State == tracker.StateReplicate && !leader.isAwaitingRepair(member.ReplicaID) &&
 			progress.Match+maxCaughtUpLag >= leader.appliedIndex && !leader.isStalled(member.ReplicaID, progress.Match, followerStallTicks) &&
 			leader.log.SumEntryBytes(progress.Match, leader.appliedIndex) <= maxCaughtUpLagBytes,
 	}
@@ -71,6 +71,9 @@ func (s *Store) getFollowerStatus(leader *replica, member kv.ReplicaDescriptor) 
 // getRetainedIndex returns the first index of a group's log that a live follower will need after its snapshot or its current
 // entries, or zero.
 func (s *Store) getRetainedIndex(group *raftlog.Group) (retainedIndex uint64) {
+	if index := s.getRewindIndex(group.GetID().RangeID); index != 0 {
+		return index + 1
+	}
 	r := s.directory.byID[group.GetID().RangeID]
 	if r == nil || r.log != group || !r.isLeader() {
 		return 0

@@ -131,6 +131,8 @@ func (s *Store) RecoverRange(recovery Recovery, done func(recovered []keys.Span,
 		switch r := s.directory.byID[rangeID]; {
 		case s.isHalted.Load() || r == nil || !r.isInitialized() || r.descriptor.Generation != generation:
 			done(nil, fmt.Errorf("node %d has no replica of range %d at generation %d", s.config.NodeID, rangeID, generation))
+		case s.isRecoveryQuarantined(r):
+			done(nil, fmt.Errorf("the replica of range %d on node %d is corrupt", rangeID, s.config.NodeID))
 		case r.pendingTombstone == 0 && HasQuorum(r.descriptor, func(nodeID kv.NodeID) bool {
 			return s.canVote(r, nodeID) && !slices.Contains(recovery.AbsentNodeIDs, nodeID)
 		}):

@@ -185,7 +185,7 @@ func (l *leadership) failProposals() {
 
 // advanceLeader starts whatever a leader's applied state now allows.
 func (s *Store) advanceLeader(r *replica) {
-	if !r.isSettledLeader() || s.isHalted.Load() {
+	if !r.isSettledLeader() || r.isQuarantined || s.isHalted.Load() {
 		return
 	}
 	if r.leadership == nil && r.frozenBy == (mergeID{}) {

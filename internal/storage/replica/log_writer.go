@@ -170,7 +170,7 @@ func (s *Store) measureFreeSpace() {
 // compactLog runs the steps of raftlog.Compaction if the log is too large.
 func (s *Store) compactLog() {
 	// Retention is judged once per tick, because that visits every group.
-	if s.logWriter.isCompacting || s.logWriter.retainedTick == s.tickCount {
+	if s.logWriter.isCompacting || s.logWriter.retainedTick == s.tickCount || s.isRewinding() {
 		return
 	}
 	// The log may take a third of the space that it and the free space have together.

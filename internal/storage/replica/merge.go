@@ -200,6 +200,9 @@ func (s *Store) applyMergeCommit(left *replica) error {
 	left.applicationState = s.config.Application.MergeStates(left.applicationState, right.applicationState)
 	s.detachReplica(right)
 	err := addWrites(s.applier.batch, listTombstoneWrites(right.rangeID, mergedTombstone))
+	if right.isQuarantined {
+		err = errors.Join(err, s.quarantineReplica(left))
+	}
 	if err := errors.Join(err, s.commitChange(left)); err != nil {
 		return err
 	}

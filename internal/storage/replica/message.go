@@ -38,6 +38,10 @@ const (
 	// Each of these is alone in its batch, and is handled even if either node does not serve.
 	logQueryRecord
 	logReportRecord
+	// Each of these holds a replicaReference.
+	intactQueryRecord
+	intactAnswerRecord
+	repairRequestRecord
 )
 
 func (s *Store) handleBatch(batch receivedBatch) {
@@ -98,6 +102,12 @@ func (s *Store) handleRecord(from kv.NodeID, kind byte, payload *codec.Decoder, 
 		if incoming := s.findIncomingSnapshot(payload.ReadUint()); incoming != nil {
 			incoming.lastHeardTick = s.tickCount
 		}
+	case intactQueryRecord:
+		s.answerIntactQuery(from, payload)
+	case intactAnswerRecord:
+		s.handleIntactAnswer(payload)
+	case repairRequestRecord:
+		s.handleRepairRequest(from, payload)
 	case commitHintRecord:
 		s.handleCommitHint(payload)
 	case checksumRecord:

@@ -137,7 +137,7 @@ func (s *Store) suspendReplica(r *replica) {
 
 // clearSpan adds the deletion of a span, in every replicated space, to the batch.
 func (s *Store) clearSpan(span keys.Span) error {
-	storedSpans, err := listStoredSpans(s.config.Engine.DB, keys.ReplicatedSpaces, span)
+	storedSpans, err := s.listClearedSpans(span)
 	for _, stored := range storedSpans {
 		err = errors.Join(err, s.applier.batch.DeleteRange(stored.Start, stored.End, nil))
 	}

@@ -48,6 +48,9 @@ type replica struct {
 	// pendingTombstone is set while the replica is obsolete, and retained for a forced recovery.
 	pendingTombstone kv.ReplicaID
 
+	// isQuarantined means that the replica's keys are arbitrary. See quarantine.go.
+	isQuarantined bool
+
 	isDirty, isDestroyed bool
 	// isActive means that the replica ticks, and isListedActive that Store.active holds it.
 	isActive, isListedActive bool
@@ -81,6 +84,7 @@ type leaderState struct {
 	sendsEmptyAppends bool
 	commitSample      commitSample
 	followerStalls    map[kv.ReplicaID]followerStall
+	repairRequests    map[kv.ReplicaID]repairRequest
 	// mergeConfirmations holds the nodes that are ready for the range's merge.
 	mergeConfirmations []kv.NodeID
 }
@@ -187,6 +191,9 @@ func (s *Store) initializeReplica(id kv.ReplicaID, state rangeState) (*replica, 
 	}
 	epoch, err := s.readEpoch(r.rangeID)
 	if err != nil {
+		return nil, err
+	}
+	if r.isQuarantined, err = s.readQuarantine(r.rangeID); err != nil {
 		return nil, err
 	}
 	r.rangeState = state

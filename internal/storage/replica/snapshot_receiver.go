@@ -48,6 +48,8 @@ type incomingSnapshot struct {
 	isWriting     bool
 	nextNumber    uint64
 	lastHeardTick int
+	// isRepair means that the snapshot replaces a quarantined replica, and isComplete that its last chunk is written.
+	isRepair, isComplete bool
 }
 
 // installPlan is what installing a snapshot replaces.
@@ -87,7 +89,7 @@ func (s *Store) handleSnapshotOffer(from kv.NodeID, payload *codec.Decoder) {
 	}
 	if reply == snapshotContinue {
 		s.incomingSnapshots = append(s.incomingSnapshots, &incomingSnapshot{
-			snapshotOffer: offer, nodeID: from, nextNumber: 1, lastHeardTick: s.tickCount,
+			snapshotOffer: offer, nodeID: from, nextNumber: 1, lastHeardTick: s.tickCount, isRepair: plan.replica.isQuarantined,
 			data: snapshotData{snapshotFiles: s.newSnapshotFiles(offer.id, plan.clearedSpan)},
 		})
 	}
@@ -109,7 +111,10 @@ func (s *Store) planInstallation(from kv.NodeID, offer *snapshotOffer) (installP
 	if r.term.Load() != offer.term {
 		return installPlan{}, snapshotRefused
 	}
-	if state.appliedIndex <= r.appliedIndex || r.log.HasEntry(state.appliedIndex, state.appliedTerm) {
+	if s.damage.isPatching || r.isQuarantined && !r.canRewindTo(state) {
+		return installPlan{}, snapshotRefused
+	}
+	if !r.isQuarantined && (state.appliedIndex <= r.appliedIndex || r.log.HasEntry(state.appliedIndex, state.appliedTerm)) {
 		s.acknowledgeState(r, offer.leaderID, offer.term, state.appliedIndex, state.appliedTerm)
 		return installPlan{}, snapshotDone
 	}
@@ -194,6 +199,12 @@ func (s *Store) handleSnapshotChunk(from kv.NodeID, payload *codec.Decoder) {
 // startInstallation writes a complete snapshot in the background, so that no other range waits for the disk.
 func (s *Store) startInstallation(incoming *incomingSnapshot) {
 	plan, reply := s.planInstallation(incoming.nodeID, &incoming.snapshotOffer)
+	incoming.isComplete, incoming.isRepair = true, reply == snapshotContinue && plan.replica.isQuarantined
+	// A running compaction of the log truncates it up to an index that may be above the snapshot's.
+	if incoming.isRepair && s.logWriter.isCompacting {
+		s.config.Clock.AfterFunc(tickInterval, func() { s.postUnlessHalted(func() { s.startInstallation(incoming) }) })
+		return
+	}
 	if reply == snapshotContinue && !bytes.Equal(plan.clearedSpan.End, incoming.data.clearedSpan.End) {
 		reply = snapshotRefused
 	}
@@ -205,16 +216,38 @@ func (s *Store) startInstallation(incoming *incomingSnapshot) {
 	s.config.Application.RaiseHistoryFloor(incoming.historyFloor)
 	s.suspendReplica(plan.replica)
 	writes := listStateWrites(&incoming.state)
+	if isQuarantined, err := s.readQuarantine(plan.replica.rangeID); s.checkError(err) && isQuarantined {
+		writes = append(writes, makeQuarantineWrite(plan.replica.rangeID, false))
+	}
 	if plan.absorbed != nil {
 		s.suspendReplica(plan.absorbed)
 		writes = append(writes, listTombstoneWrites(plan.absorbed.rangeID, mergedTombstone)...)
 	}
-	s.runInBackground(func() error {
+	s.readInBackground(func() error {
 		if err := incoming.data.install(writes); err != nil {
 			return fmt.Errorf("install a snapshot of range %d: %w", plan.replica.rangeID, err)
 		}
 		return nil
-	}, func() { s.finishInstallation(incoming) })
+	}, func(isIntact bool) {
+		if isIntact {
+			s.finishInstallation(incoming)
+		} else {
+			s.abortInstallation(incoming)
+		}
+	})
+}
+
+// abortInstallation restarts the suspended replicas after an installation has read a corrupt table, and written nothing.
+func (s *Store) abortInstallation(incoming *incomingSnapshot) {
+	for _, suspended := range []*replica{incoming.plan.replica, incoming.plan.absorbed} {
+		if suspended == nil || !suspended.isInitialized() {
+			continue
+		}
+		if r, err := s.initializeReplica(suspended.id, suspended.rangeState); s.checkError(err) {
+			r.promise.extend(suspended.promise.endTime.Load())
+		}
+	}
+	s.finishIncomingSnapshot(incoming, snapshotRefused)
 }
 
 // finishInstallation resets the replica's log, which is safe only once the engine's new state is durable.

@@ -48,6 +48,8 @@ type outgoingSnapshot struct {
 	// source is at this log index.
 	index  uint64
 	source *pebble.Snapshot
+	// patchCount is the store's when source was opened.
+	patchCount int64
 	// remaining holds the stored keys that are still to be read, and unsent the rest of chunk. They belong to the background
 	// task while isReading.
 	remaining     []keys.Span
@@ -62,11 +64,11 @@ type outgoingSnapshot struct {
 	resendTicks int
 }
 
-// isNeeded reports whether Raft still waits for the snapshot. The right side of a split often catches up without it.
+// isNeeded reports whether Raft or a quarantine still waits for the snapshot. The right side of a split often catches up without it.
 func (t snapshotTarget) isNeeded() bool {
 	r := t.leader
-	return !r.isDestroyed && r.isLeader() && r.term.Load() == t.term &&
-		r.getProgress(t.followerID).State == tracker.StateSnapshot
+	return !r.isDestroyed && r.isLeader() && !r.isQuarantined && r.term.Load() == t.term &&
+		(r.getProgress(t.followerID).State == tracker.StateSnapshot || r.isAwaitingRepair(t.followerID))
 }
 
 func (s *Store) queueSnapshot(leader *replica, followerID kv.ReplicaID) {
@@ -111,7 +113,7 @@ func (s *Store) startQueuedSnapshots() {
 func (s *Store) startSnapshot(target snapshotTarget, nodeID kv.NodeID) {
 	outgoing := &outgoingSnapshot{
 		snapshotTarget: target, id: s.random.Uint64(), nodeID: nodeID, source: s.openEngineSnapshot(),
-		lastAnswerTick: s.tickCount, resendTicks: snapshotResendTicks,
+		lastAnswerTick: s.tickCount, resendTicks: snapshotResendTicks, patchCount: s.GetPatchCount(),
 	}
 	outgoing.index = target.leader.appliedIndex
 	offer := snapshotOffer{
@@ -159,8 +161,13 @@ func (s *Store) sendNextChunk(outgoing *outgoingSnapshot) {
 	outgoing.number++
 	delay := time.Duration(len(outgoing.payload)) * time.Second / time.Duration(s.config.SnapshotBytesPerSecond)
 	s.config.Clock.AfterFunc(delay, func() {
-		s.runInBackground(func() error { return outgoing.makePayload(s.config.SnapshotChunkBytes) }, func() {
+		s.readInBackground(func() error { return outgoing.makePayload(s.config.SnapshotChunkBytes) }, func(isIntact bool) {
 			outgoing.isReading, outgoing.lastAnswerTick = false, s.tickCount
+			// A patch also changes what an open engine snapshot reads.
+			if !isIntact || outgoing.patchCount != s.GetPatchCount() {
+				s.finishOutgoingSnapshot(outgoing, false)
+				return
+			}
 			s.sendSnapshotMessage(outgoing)
 		})
 	})
@@ -211,6 +218,7 @@ func (s *Store) finishOutgoingSnapshot(outgoing *outgoingSnapshot, isDone bool) 
 	switch {
 	case !outgoing.isNeeded():
 	case isDone:
+		delete(outgoing.leader.repairRequests, outgoing.followerID)
 		outgoing.leader.rawNode.ReportSnapshot(uint64(outgoing.followerID), raft.SnapshotFinish)
 	default:
 		outgoing.startTick = s.tickCount + snapshotRetryTicks

@@ -46,7 +46,7 @@ func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 	key, rightID, rightSizeBytes := bytes.Clone(decoder.ReadBytes()), kv.RangeID(decoder.ReadUint()), decoder.ReadInt()
 	s.stopLeadership(left)
 	rightState, err := s.config.Application.SplitData(keys.Span{Start: left.descriptor.Span.Start, End: key}, left.applicationState, s.applier.batch)
-	if err != nil {
+	if err := s.quarantineIfCorrupt(left, err); err != nil {
 		return err
 	}
 	// The right side may be cleared below, which needs its keys in the engine.
@@ -56,7 +56,7 @@ func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 	right.applicationState = rightState
 	right.sizeBytes = max(0, min(rightSizeBytes, left.sizeBytes))
 	right.databaseCount, err = s.countDatabases(right.descriptor.Span)
-	if err := errors.Join(err, decoder.Err()); err != nil {
+	if err := errors.Join(s.quarantineIfCorrupt(left, err), decoder.Err()); err != nil {
 		return err
 	}
 	left.descriptor = makeNextDescriptor(left.descriptor)
@@ -71,6 +71,9 @@ func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 		return errors.Join(s.clearSpan(right.descriptor.Span), s.commitChange(left))
 	}
 	writes := append(listStateWrites(&right), listEpochWrites(rightID, left.recoveryEpoch.Load())...)
+	if left.isQuarantined {
+		writes = append(writes, makeQuarantineWrite(rightID, true))
+	}
 	if err := errors.Join(addWrites(s.applier.batch, writes), s.commitChange(left)); err != nil {
 		return err
 	}

@@ -15,10 +15,11 @@ import (
 
 // The store's engine keys are 'a', one of these kinds, and a range ID.
 const (
-	structureKind = 'd' // rangeStructure.
-	epochKind     = 'e' // The recovery epoch, unless it is zero.
-	progressKind  = 'p' // rangeProgress.
-	tombstoneKind = 't' // The least replica ID that this node may still create.
+	structureKind  = 'd' // rangeStructure.
+	epochKind      = 'e' // The recovery epoch, unless it is zero.
+	progressKind   = 'p' // rangeProgress.
+	quarantineKind = 'q' // A JSON object, while the replica's keys are corrupt. Only a snapshot deletes it.
+	tombstoneKind  = 't' // The least replica ID that this node may still create.
 )
 
 // mergedTombstone marks a range that no longer exists.

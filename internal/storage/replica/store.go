@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/raftlog"
 )
@@ -73,6 +74,11 @@ type Store struct {
 	bootRecords bootRecords
 	peers       peerTable
 	slowness    slownessMonitor
+	damage      damageTracker
+	// patchCount increases before each patch of a table.
+	patchCount atomic.Int64
+	// damagedSpans holds the cluster keys of damage.damages, for any goroutine.
+	damagedSpans atomic.Pointer[[]keys.Span]
 
 	// dirty holds the replicas that may have Raft output, and active those that tick.
 	dirty, active []*replica

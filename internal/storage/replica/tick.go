@@ -96,6 +96,7 @@ func (s *Store) handleTick() {
 	if records.isSaveDue && !s.logWriter.isWriting {
 		s.saveDiskVersions()
 	}
+	s.tickDamage()
 	s.tickReplicas()
 	s.tickOutgoingSnapshots()
 	s.tickIncomingSnapshots()
@@ -164,6 +165,7 @@ func (s *Store) tickReplicas() {
 		if r.merge != nil {
 			s.supportMerge(r)
 		}
+		s.tickQuarantine(r)
 		if r.isLeader() {
 			s.tickLeader(r)
 		} else {

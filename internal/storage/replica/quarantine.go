@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+)
+
+// A quarantined replica has an intact log and rangeState, but arbitrary keys. It votes, appends and applies as before, so
+// every quorum stays. It has no leadership, sends no snapshot and reports no checksum. Splits and merges pass the quarantine on,
+// and only the installation of a snapshot ends it. See journal/scrubbing.md.
+
+const (
+	// A quarantined replica repeats its request for a snapshot, which the leader forgets after repairRequestExpiryTicks.
+	repairRequestIntervalTicks = 3
+	repairRequestExpiryTicks   = 20
+)
+
+// repairRequest is the leader's record of a quarantined follower.
+type repairRequest struct{ receivedTick int }
+
+func makeQuarantineWrite(rangeID kv.RangeID, isQuarantined bool) localWrite {
+	write := localWrite{key: appendLocalKey(nil, quarantineKind, rangeID)}
+	if isQuarantined {
+		write.value = []byte("{}")
+	}
+	return write
+}
+
+func (s *Store) readQuarantine(rangeID kv.RangeID) (isQuarantined bool, err error) {
+	value, err := s.config.Engine.Get(appendLocalKey(nil, quarantineKind, rangeID))
+	return value != nil, err
+}
+
+// quarantineReplica adds the quarantine to the applier's batch. No bulk write may be in progress.
+func (s *Store) quarantineReplica(r *replica) error {
+	if !r.isQuarantined {
+		s.config.Logger.Error("quarantining a corrupt replica until a snapshot replaces it", "range_id", r.rangeID)
+	}
+	r.isQuarantined = true
+	if r.leadership != nil {
+		r.abandonedEntryCount += len(r.leadership.entrySizes)
+		s.stopLeadership(r)
+	}
+	if operation := r.operation; operation != nil {
+		r.operation, r.isTransferring = nil, false
+		operation.done(ErrNotLeader)
+	}
+	s.activateReplica(r)
+	s.publishStatus(r)
+	return addWrites(s.applier.batch, []localWrite{makeQuarantineWrite(r.rangeID, true)})
+}
+
+// quarantineIfCorrupt takes the error of a read that an entry needs. The log must advance even if that read cannot succeed.
+func (s *Store) quarantineIfCorrupt(r *replica, readError error) error {
+	if r.isQuarantined || pebble.IsCorruptionError(readError) {
+		return s.quarantineReplica(r)
+	}
+	return readError
+}
+
+// isRecoveryQuarantined reports whether a forced recovery of r would adopt arbitrary keys, which includes the other side of its merge.
+func (s *Store) isRecoveryQuarantined(r *replica) bool {
+	other := s.findAbsorber(r)
+	if r.merge != nil {
+		other = s.directory.byID[r.merge.right.RangeID]
+	}
+	return r.isQuarantined || other != nil && other.isQuarantined
+}
+
+// listClearedSpans returns the stored spans that a deletion of span must cover. If corruption hides some, it covers every kind of
+// durable space, and leaves the history to expire.
+func (s *Store) listClearedSpans(span keys.Span) ([]keys.Span, error) {
+	storedSpans, err := listStoredSpans(s.config.Engine.DB, keys.ReplicatedSpaces, span)
+	if !pebble.IsCorruptionError(err) {
+		return storedSpans, err
+	}
+	for kind := keys.DurableSpaces.Start[0]; kind < keys.DurableSpaces.End[0]; kind++ {
+		storedSpans = append(storedSpans, keys.Space{kind}.MakeSpan(span))
+	}
+	return append(storedSpans, keys.DeletedIDSpace.MakeSpan(span)), nil
+}
+
+// tickQuarantine asks the leader for a snapshot. A quarantined leader, which may have had the longest log, hands over as soon as
+// an intact follower has that log.
+func (s *Store) tickQuarantine(r *replica) {
+	maps.DeleteFunc(r.repairRequests, func(_ kv.ReplicaID, request repairRequest) bool {
+		return s.tickCount-request.receivedTick > repairRequestExpiryTicks
+	})
+	if !r.isQuarantined {
+		return
+	}
+	if r.isLeader() {
+		if successor, exists := r.descriptor.FindReplica(s.chooseSuccessor(r)); exists {
+			r.hasSentTransfer = true
+			s.sendRaftMessage(r, raftRecord, makeRaftMessage(raftpb.MsgTimeoutNow, r.id, successor.ReplicaID, r.term.Load()))
+		}
+	} else if leaderNodeID := r.findNode(r.leaderID); leaderNodeID != 0 && s.tickCount%repairRequestIntervalTicks == 0 {
+		s.sendReplicaReference(leaderNodeID, repairRequestRecord, replicaReference{RangeID: r.rangeID})
+	}
+}
+
+// canRewindTo reports whether r, which keeps applying while it receives a snapshot, can install state and apply the later entries
+// again. An entry that has changed the range's structure must not be repeated.
+func (r *replica) canRewindTo(state *rangeState) bool {
+	return state.appliedIndex >= r.appliedIndex ||
+		r.log.HasEntry(state.appliedIndex, state.appliedTerm) && bytes.Equal(state.appendStructure(nil), r.appendStructure(nil))
+}
+
+// getRewindIndex returns the index of the snapshot that a quarantined replica is receiving, or zero.
+func (s *Store) getRewindIndex(rangeID kv.RangeID) uint64 {
+	for _, incoming := range s.incomingSnapshots {
+		if incoming.isRepair && incoming.state.descriptor.RangeID == rangeID {
+			return incoming.state.appliedIndex
+		}
+	}
+	return 0
+}
+
+// isRewinding reports whether the engine's applied index of a replica may be decreasing, so that its log must not be truncated.
+func (s *Store) isRewinding() bool {
+	return slices.ContainsFunc(s.incomingSnapshots, func(incoming *incomingSnapshot) bool { return incoming.isRepair && incoming.isComplete })
+}
+
+func (r *replica) isAwaitingRepair(followerID kv.ReplicaID) bool {
+	_, isRequested := r.repairRequests[followerID]
+	return isRequested
+}
+
+func (s *Store) handleRepairRequest(from kv.NodeID, payload *codec.Decoder) {
+	r := s.directory.byID[readReplicaReference(payload).RangeID]
+	if r == nil || !r.isLeader() {
+		return
+	}
+	member, isMember := r.descriptor.FindReplica(from)
+	if !isMember {
+		return
+	}
+	if r.repairRequests == nil {
+		r.repairRequests = make(map[kv.ReplicaID]repairRequest)
+	}
+	r.repairRequests[member.ReplicaID] = repairRequest{receivedTick: s.tickCount}
+	s.activateReplica(r)
+	if !slices.ContainsFunc(s.snapshotQueue, func(target snapshotTarget) bool { return target.leader == r && target.followerID == member.ReplicaID }) {
+		s.queueSnapshot(r, member.ReplicaID)
+	}
+}

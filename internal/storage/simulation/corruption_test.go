@@ -1,0 +1,233 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/storage/engine"
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+// The database of counter 0 also has rows in several blocks, of which the tests corrupt the one with corruptRowIndex.
+const fillerRowCount, corruptRowIndex = 40, 20
+
+func makeFillerRow(index int) (storedKey, value []byte) {
+	value = make([]byte, 1000)
+	_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(value)
+	return keys.DataSpace.AppendKey(nil, append(makeCounterKey(0), 1, byte(index))), value
+}
+
+// newFilledCluster has two ranges that node 1 leads, and no cached block.
+func newFilledCluster(t *testing.T, nodeCount int) *counterCluster {
+	c := newQuiescentCluster(t, nodeCount, 2)
+	l := c.nodes[0].findLeadership(0)
+	for index := range fillerRowCount {
+		var batch pebble.Batch
+		key, value := makeFillerRow(index)
+		require.NoError(t, batch.Set(key, value, nil))
+		l.Propose(&replica.Command{Batch: batch.Repr(), State: binary.AppendUvarint(nil, l.writeCount)}, func(replica.Outcome) {})
+		c.runFor(50 * time.Millisecond)
+	}
+	c.runFor(time.Second)
+	for _, n := range c.nodes {
+		require.NoError(t, n.engine.DB.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	}
+	return c
+}
+
+// corruptTable durably flips a bit of the first occurrence of pattern in the node's table of space.
+func (n *node) corruptTable(space keys.Space, pattern []byte) {
+	levels, err := n.engine.DB.SSTables(pebble.WithKeyRangeFilter(space[:], keys.MakePrefixEnd(space[:])))
+	require.NoError(n.cluster.t, err)
+	path := fmt.Sprintf("/engine/%s.sst", levels[len(levels)-1][0].BackingSSTNum)
+	data, err := n.memory.UnsafeGetFileDataBuffer(path)
+	require.NoError(n.cluster.t, err)
+	data[bytes.Index(data, pattern)] ^= 1
+	file, err := n.memory.OpenReadWrite(path, "")
+	require.NoError(n.cluster.t, err)
+	require.NoError(n.cluster.t, errors.Join(file.Sync(), file.Close()))
+}
+
+func (n *node) corruptRow(index int) {
+	_, value := makeFillerRow(index)
+	n.corruptTable(keys.DataSpace, value[100:120])
+}
+
+func (n *node) readRow(index int) error {
+	key, expected := makeFillerRow(index)
+	value, err := n.engine.Get(key)
+	if err == nil && !bytes.Equal(expected, value) {
+		return fmt.Errorf("row %d on node %d has a wrong value of %d bytes", index, n.id, len(value))
+	}
+	return err
+}
+
+func (n *node) corruptAndReadRow(index int) {
+	n.corruptRow(index)
+	require.True(n.cluster.t, engine.IsDiskFailure(n.readRow(index)))
+}
+
+func (n *node) countQuarantinedReplicas() int {
+	return len(slices.DeleteFunc(n.store.ListRanges(keys.ClusterSpan), func(status replica.RangeStatus) bool { return !status.IsQuarantined }))
+}
+
+// blockSnapshots keeps every quarantine until removeFaults.
+func (c *counterCluster) blockSnapshots() {
+	c.filter = func(_ link, class replica.MessageClass) bool { return class != replica.BulkClass }
+}
+
+func (c *counterCluster) waitForPatch(n *node) {
+	c.t.Helper()
+	c.waitUntil(10*time.Second, "the table is patched", func() bool { return n.countQuarantinedReplicas() > 0 && !n.engine.HasSuspectTables() })
+}
+
+func (c *counterCluster) checkRepair() {
+	c.t.Helper()
+	c.removeFaults()
+	c.waitUntil(settleTimeout, "every replica is repaired", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.engine.HasSuspectTables() || n.countQuarantinedReplicas() > 0 })
+	})
+	c.checkCounters()
+	_, status := c.waitForLeader(makeCounterKey(0))
+	for _, member := range status.Descriptor.Replicas {
+		for index := range fillerRowCount {
+			require.NoError(c.t, c.findNode(member.NodeID).readRow(index))
+		}
+	}
+}
+
+func TestCorruptionIsRepairedWhoeverFindsIt(t *testing.T) {
+	for name, findCorruption := range map[string]func(c *counterCluster){
+		"read":     func(c *counterCluster) { require.Error(c.t, c.nodes[0].readRow(corruptRowIndex)) },
+		"checksum": func(c *counterCluster) { require.True(c.t, c.computeChecksums(makeCounterKey(0))[0].IsCorrupt) },
+		"snapshot": func(c *counterCluster) { c.moveReplica(makeCounterKey(0), 3, 4) },
+		"compaction": func(c *counterCluster) {
+			c.completeIncrement(0)
+			require.True(c.t, engine.IsDiskFailure(c.nodes[0].engine.DB.Compact(c.t.Context(), []byte{0}, []byte{0xff}, false)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newFilledCluster(t, 4)
+			c.nodes[0].corruptRow(corruptRowIndex)
+			findCorruption(c)
+			c.checkRepair()
+		})
+	}
+}
+
+func TestSplitThatReadsCorruptionQuarantinesBothSides(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	corrupt := c.nodes[1]
+	corrupt.corruptTable(keys.HeaderSpace, nil)
+	c.blockSnapshots()
+	c.completeOperation(makeCounterKey(5), c.splitAt(makeCounterKey(5)))
+	c.waitUntil(time.Second, "the split is applied", func() bool { return corrupt.countQuarantinedReplicas() > 0 })
+	require.Equal(t, 2, corrupt.countQuarantinedReplicas())
+	corrupt.crash()
+	corrupt.start()
+	c.waitForPatch(corrupt)
+	c.checkRepair()
+}
+
+func TestQuarantineSurvivesARestartAndASplit(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	corrupt := c.nodes[0]
+	c.blockSnapshots()
+	corrupt.corruptAndReadRow(corruptRowIndex)
+	c.waitForPatch(corrupt)
+	require.Same(t, corrupt, c.completeIncrement(counterCount-1), "the other range keeps its leader")
+	require.NotSame(t, corrupt, c.completeIncrement(0))
+	corrupt.crash()
+	corrupt.start()
+	require.Equal(t, 1, corrupt.countQuarantinedReplicas())
+	c.completeOperation(makeCounterKey(0), c.splitAt(makeCounterKey(0)))
+	c.runFor(3 * time.Second)
+	require.Equal(t, 2, corrupt.countQuarantinedReplicas())
+	_, status := c.waitForLeader(makeCounterKey(0))
+	require.Contains(t, status.ListLaggingNodes(), corrupt.id)
+	c.checkRepair()
+}
+
+func TestTwoQuarantinedReplicasKeepTheQuorum(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	c.blockSnapshots()
+	c.nodes[0].corruptAndReadRow(corruptRowIndex)
+	c.nodes[1].corruptAndReadRow(corruptRowIndex)
+	c.waitForPatch(c.nodes[0])
+	c.waitForPatch(c.nodes[1])
+	require.Same(t, c.nodes[2], c.completeIncrement(0))
+	c.checkRepair()
+}
+
+// The write is in the logs of nodes 1 and 2 only, so node 2 must win the election and pass it to node 3.
+func TestQuarantinedReplicaKeepsAcknowledgedEntries(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	c.blockSnapshots()
+	c.nodes[1].corruptAndReadRow(corruptRowIndex)
+	c.waitForPatch(c.nodes[1])
+	c.nodes[2].crash()
+	require.True(t, c.tryIncrement(c.nodes[0], 0, time.Second))
+	c.nodes[0].crash()
+	c.nodes[2].start()
+	require.Same(t, c.nodes[2], c.completeIncrement(0))
+	c.checkRepair()
+}
+
+func TestLastCopyIsNeverPatched(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	c.blockSnapshots()
+	for _, n := range c.nodes {
+		n.corruptAndReadRow(corruptRowIndex)
+	}
+	c.runFor(10 * time.Second)
+	leader := c.completeIncrement(0)
+	require.Zero(t, leader.countQuarantinedReplicas())
+	require.True(t, engine.IsDiskFailure(leader.readRow(corruptRowIndex)))
+	require.NoError(t, leader.readRow(0))
+}
+
+func TestForcedRecoveryRefusesAQuarantinedReplica(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	c.blockSnapshots()
+	c.nodes[2].corruptAndReadRow(corruptRowIndex)
+	c.waitForPatch(c.nodes[2])
+	c.nodes[0].crash()
+	c.nodes[1].crash()
+	c.runFor(5 * time.Second)
+	status, _ := c.nodes[2].store.FindRange(makeCounterKey(0))
+	var result error
+	c.nodes[2].store.RecoverRange(replica.Recovery{Descriptor: status.Descriptor}, func(_ []keys.Span, err error) { result = err })
+	c.runFor(time.Second)
+	require.ErrorContains(t, result, "corrupt")
+}
+
+// The replica applies entries beyond the snapshot's index while it receives that snapshot.
+func TestRepairUnderWritesAndCrashes(t *testing.T) {
+	for crashDelay := time.Duration(0); crashDelay < 1500*time.Millisecond; crashDelay += 110 * time.Millisecond {
+		c, isRunning := newFilledCluster(t, 3), true
+		corrupt := c.nodes[0]
+		c.runClient(10*time.Millisecond, &isRunning)
+		corrupt.corruptAndReadRow(corruptRowIndex)
+		c.runFor(crashDelay)
+		corrupt.crash()
+		corrupt.start()
+		if err := corrupt.readRow(corruptRowIndex); err != nil && !engine.IsDiskFailure(err) {
+			require.Positive(t, corrupt.countQuarantinedReplicas(), "a patched replica is not quarantined after a crash at %v", crashDelay)
+		}
+		c.waitUntil(settleTimeout, "the replica is repaired under load", func() bool {
+			return !corrupt.engine.HasSuspectTables() && corrupt.countQuarantinedReplicas() == 0
+		})
+		isRunning = false
+		c.checkRepair()
+	}
+}
