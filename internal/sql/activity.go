@@ -51,7 +51,7 @@ type publishedActivity struct {
 func (s *Session) publishStatement(text string, now time.Time) {
 	a := &s.activity
 	a.mutex.Lock()
-	a.query, a.settings = append(a.query[:0], text[:min(len(text), maxQueryTextSize)]...), s.runner.GetSettings()
+	a.query, a.settings = append(a.query[:0], text[:min(len(text), maxQueryTextSize)]...), s.runner.Session.GetSettings()
 	a.session.State, a.session.QueryTime, a.session.StateChangeTime = activity.Active, now, now
 	a.session.TransactionTime = s.runner.GetStartTime()
 	a.mutex.Unlock()
@@ -71,7 +71,7 @@ func (s *Session) publishIdle() {
 	if a.session.State != state {
 		a.session.State, a.session.StateChangeTime = state, time.Now()
 	}
-	a.session.TransactionTime, a.settings = s.runner.GetStartTime(), s.runner.GetSettings()
+	a.session.TransactionTime, a.settings = s.runner.GetStartTime(), s.runner.Session.GetSettings()
 	a.mutex.Unlock()
 }
 
@@ -84,7 +84,7 @@ func (s *Session) describe() activity.Session {
 	described.ProcessID, described.ClientAddress = int32(s.cancellation.key.ProcessID), s.options.ClientAddress
 	described.Query = strings.TrimSpace(strings.ToValidUTF8(string(a.query), ""))
 	described.ApplicationName, _ = a.settings.Get("application_name")
-	described.AdvisoryLocks = s.runner.ListAdvisoryLocks()
+	described.AdvisoryLocks = s.runner.AdvisoryLocks.List()
 	return described
 }
 

@@ -152,7 +152,7 @@ func (s *Session) startContext() {
 
 // startStatementTimer enforces statement_timeout until stopStatementTimer, unless a timer is running.
 func (s *Session) startStatementTimer() {
-	if timeout := s.runner.GetSettings().StatementTimeout; timeout > 0 && s.cancellation.timer == nil {
+	if timeout := s.runner.Session.GetSettings().StatementTimeout; timeout > 0 && s.cancellation.timer == nil {
 		cancel := s.cancellation.cancel
 		s.cancellation.timer = time.AfterFunc(timeout, func() { cancel(errStatementTimeout) })
 		s.cancellation.deadline = time.Now().Add(timeout)
@@ -169,7 +169,7 @@ func (c *connection) RestartStatementTimer() {
 
 // TimeRepetition implements command.Connection.
 func (c *connection) TimeRepetition() (endRepetition func()) {
-	state, timeout := &c.cancellation, c.runner.GetSettings().StatementTimeout
+	state, timeout := &c.cancellation, c.runner.Session.GetSettings().StatementTimeout
 	if state.timer == nil && timeout > 0 {
 		(*Session)(c).startStatementTimer()
 		return func() {

@@ -22,7 +22,7 @@ func (s *Session) chargeIdleMemory() {
 	s.executor.Compiler.ReleaseLargeEntries()
 	s.runner.ReleaseCatalog()
 	s.environment.ReleaseDomainChecks(transaction.FreeStateSize)
-	size := int64(max(0, s.runner.GetStateSize()+s.executor.Portals.GetUnnamedPortalSize()-transaction.FreeStateSize))
+	size := int64(max(0, s.runner.Session.GetStateSize()+s.executor.Portals.GetUnnamedPortalSize()-transaction.FreeStateSize))
 	if size != s.idleSize {
 		s.GetMemoryAccount().ReserveAllocated(size - s.idleSize)
 		s.idleSize = size

@@ -150,7 +150,7 @@ func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions, queryT
 	s.publishStatement(cmp.Or(p.OriginalText, p.Statement.Text), cmp.Or(queryTime, startTime))
 	s.startStatementTimer()
 	if p.IsStarted {
-		err = s.runner.Run(func() error { return s.executor.ResumePortal(p, options) })
+		err = s.runner.ResumePortal(p, options)
 	} else {
 		err = s.runner.RunPortal(p, options)
 	}

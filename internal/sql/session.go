@@ -168,7 +168,7 @@ func (s *Session) Suspend() {
 
 // Wait runs wait, which blocks on the client in the middle of a statement, without metering it.
 func (s *Session) Wait(wait func(ctx context.Context) error) error {
-	return s.runner.WaitForClient(func() error { return s.runner.Wait(wait) })
+	return s.runner.Client.WaitForClient(func() error { return s.runner.Wait(wait) })
 }
 
 // Fail fails the transaction because of err, and returns the error for the client. The caller uses it for an error
@@ -176,7 +176,7 @@ func (s *Session) Wait(wait func(ctx context.Context) error) error {
 func (s *Session) Fail(err error) error {
 	s.stopStatementTimer()
 	s.startContext()
-	converted := s.runner.VerifyFailure(transaction.ConvertError(err))
+	converted := s.runner.Verifier.VerifyFailure(transaction.ConvertError(err))
 	s.engine.metrics.recordError(string(converted.Code))
 	s.runner.Fail()
 	if sqlstate.HasCode(converted, sqlstate.ConfigurationLimitExceeded) {
@@ -201,9 +201,9 @@ func (s *Session) FlushLast() error {
 // IsOutputFull reports whether a long pipeline should be flushed before its next message.
 func (s *Session) IsOutputFull() bool { return s.buffer.IsFull() }
 
-// ReadInput is transaction.Runner.ReadInput.
+// ReadInput is transaction.ClientStream.ReadInput.
 func (s *Session) ReadInput(request func() io.Reader) (io.Reader, error) {
-	return s.runner.ReadInput(request)
+	return s.runner.Client.ReadInput(request)
 }
 
 // Stream sends the output so far in the middle of a statement, if the buffer is full. The statement can then no longer
@@ -212,7 +212,7 @@ func (s *Session) Stream() error {
 	if !s.buffer.IsFull() {
 		return nil
 	}
-	return s.runner.StreamRows()
+	return s.runner.Client.StreamRows()
 }
 
 // GetStatus returns the state of the transaction block.
@@ -228,14 +228,14 @@ func (s *Session) GetMemoryAccount() *admission.MemoryAccount { return s.meter.G
 // prepared or described statements count as no transaction.
 func (s *Session) GetIdleTimeout() (timeout time.Duration, isInTransaction bool) {
 	if s.runner.IsBlock() || s.runner.HasStorageTransaction() {
-		return s.runner.GetSettings().IdleInTransactionTimeout, true
+		return s.runner.Session.GetSettings().IdleInTransactionTimeout, true
 	}
-	return s.runner.GetSettings().IdleSessionTimeout, false
+	return s.runner.Session.GetSettings().IdleSessionTimeout, false
 }
 
 // GetSendTimeout returns how long the client may leave its output unread, or zero for no limit.
 func (s *Session) GetSendTimeout() time.Duration {
-	if timeout := s.runner.GetSettings().IdleInTransactionTimeout; timeout > 0 {
+	if timeout := s.runner.Session.GetSettings().IdleInTransactionTimeout; timeout > 0 {
 		return timeout
 	}
 	timeout, _ := s.GetIdleTimeout()
@@ -244,7 +244,7 @@ func (s *Session) GetSendTimeout() time.Duration {
 
 // TakeParameterChanges yields the reported run-time parameters that have changed since the last call, or is nil.
 func (s *Session) TakeParameterChanges() iter.Seq2[string, string] {
-	previous, current := s.reportedSettings, s.runner.GetSettings()
+	previous, current := s.reportedSettings, s.runner.Session.GetSettings()
 	if previous == current {
 		return nil
 	}

@@ -72,11 +72,11 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 // reads could fail the COMMIT.
 func (e *Executor) materializeVolatileCursor(cursor *portal.Portal, query *pg.Node) error {
 	if cursor.IsHoldable {
-		if hasRun, err := e.Runner.RunWithoutEffects(func() error { return e.precomputeCursor(cursor, query) }); hasRun {
+		if hasRun, err := e.Runner.Cursors.RunWithoutEffects(func() error { return e.precomputeCursor(cursor, query) }); hasRun {
 			return err
 		}
 	}
-	cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.GetEffectCount)
+	cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.Cursors.GetEffectCount)
 	return nil
 }
 
@@ -85,7 +85,7 @@ func (e *Executor) precomputeCursor(cursor *portal.Portal, query *pg.Node) error
 	if !cursor.Compiled.CanWrite {
 		return e.materializeCursor(cursor)
 	}
-	reads, err := e.Runner.WatchCursorReads(func() error { return e.materializeCursor(cursor) }, cursor.HasStoredRows)
+	reads, err := e.Runner.Cursors.WatchReads(func() error { return e.materializeCursor(cursor) }, cursor.HasStoredRows)
 	if reads == nil {
 		return err
 	}
@@ -271,7 +271,7 @@ func (e *Executor) detachRoutineCursors(loopCursorNames []string) (err error) {
 // prepareCursorChange precedes a change of the named cursor, which only a retry of the unit that opened it can undo.
 func (e *Executor) prepareCursorChange(name string) error {
 	cursor := e.Portals.GetPortal(name)
-	if err := e.Runner.RecordEffect(transaction.EffectSession); err != nil || e.Runner.IsUnitCursor(cursor) {
+	if err := e.Runner.RecordEffect(transaction.EffectSession); err != nil || e.Runner.IsRetryScopeCursor(cursor) {
 		return err
 	}
 	// A portal is marked as failed while it runs, so a routine cannot change the cursor that calls it.

@@ -85,6 +85,9 @@ type Executor struct {
 	routines    *plpgsql.Runtime
 	hotRows     *hotrow.Queues
 	claim       hotrow.Claim
+	// repetitionStartCost and endRepetition belong to the execution of another portal than ClientPortal.
+	repetitionStartCost admission.Cost
+	endRepetition       func()
 	// resetSettings is what RESET restores.
 	resetSettings      *settings.Values
 	unnamedCursorCount int
@@ -98,10 +101,10 @@ func NewExecutor(config Config) *Executor {
 	e := &Executor{
 		Portals: portal.MakeRegistry(config.Environment.Meter.GetMemoryAccount()), connection: config.Connection, database: config.Database,
 		environment: environment, output: config.Output, isBuffered: config.IsBuffered, hotRows: config.HotRows,
-		resetSettings: config.Settings,
+		resetSettings: config.Settings, claim: hotrow.Claim{Queues: config.HotRows},
 	}
 	e.routines = plpgsql.NewRuntime((*host)(e))
-	environment.Session, environment.Host, environment.Notify = (*host)(e), environment, e.addNotice
+	environment.Session, environment.Host, environment.SendNotice = (*host)(e), environment, e.addNotice
 	environment.Names, environment.SystemTables = pgcatalog.NewObjectNames(environment), pgcatalog.SystemTables{}
 	environment.BufferMeter = environment.Meter
 	environment.Routines, environment.Triggers = e.routines, e.routines
@@ -111,7 +114,7 @@ func NewExecutor(config Config) *Executor {
 		Settings: config.Settings, Schema: config.Schema, IsReadOnly: config.IsReadOnly,
 		SessionID: uint64(config.Connection.GetBackendPID()), Terminate: e.terminate,
 	})
-	e.Compiler = compiler.New(config.Caches, config.Quotas, environment, e.Runner.GetSearchPathKey, config.Connection.CheckBudget)
+	e.Compiler = compiler.New(config.Caches, config.Quotas, environment, e.Runner.Session.GetSearchPathKey, config.Connection.CheckBudget)
 	return e
 }
 
@@ -125,12 +128,10 @@ func (e *Executor) terminate(cause error) {
 // ExecutePortal implements transaction.Executor.
 func (e *Executor) ExecutePortal(p *portal.Portal, options portal.Options) error {
 	if p != e.ClientPortal {
-		meter := e.environment.Meter
-		startCost := meter.GetTotalCost()
-		defer func() { e.connection.RecordRepetition(p.Statement, meter.GetTotalCost()-startCost) }()
+		e.repetitionStartCost = e.environment.Meter.GetTotalCost()
 		// The client has seen the statements of a replay end, so those count as part of the running one.
-		if e.Runner.CanStream() {
-			defer e.connection.TimeRepetition()()
+		if e.Runner.Client.CanStream() {
+			e.endRepetition = e.connection.TimeRepetition()
 		}
 	}
 	if p.Statement.EndsBlock() {
@@ -139,21 +140,28 @@ func (e *Executor) ExecutePortal(p *portal.Portal, options portal.Options) error
 		}
 	}
 	p.CanSuspend, p.IsLast = options.MaxRowCount > 0, options.IsLast
-	switch err := e.startPortal(p); {
-	case err != nil:
+	if err := e.startPortal(p); err != nil {
 		return err
-	case e.canDelegate(p, options):
-		return e.deliverDelegatedResult(p, options)
-	case e.Runner.IsReplayable() && p.Compiled != nil && p.Compiled.IsBlindUpdate():
-		return e.deliverBlindUpdate(p, options)
 	}
-	return e.deliverResult(p, options)
+	return e.executeWithStrategy(p, options, e.chooseWriteStrategy(p, options))
+}
+
+// EndExecution implements transaction.Executor.
+func (e *Executor) EndExecution(p *portal.Portal, failure error) {
+	e.claim.Release(failure)
+	if endRepetition := e.endRepetition; endRepetition != nil {
+		e.endRepetition = nil
+		endRepetition()
+	}
+	if p != e.ClientPortal {
+		e.connection.RecordRepetition(p.Statement, e.environment.Meter.GetTotalCost()-e.repetitionStartCost)
+	}
 }
 
 // RestartStatementTimer implements transaction.Executor.
 func (e *Executor) RestartStatementTimer() { e.connection.RestartStatementTimer() }
 
-// ResumePortal continues a suspended portal, or a cursor.
+// ResumePortal implements transaction.Executor.
 func (e *Executor) ResumePortal(p *portal.Portal, options portal.Options) error {
 	if err := e.Runner.CheckUsable(); err != nil {
 		return err
@@ -165,7 +173,7 @@ func (e *Executor) ResumePortal(p *portal.Portal, options portal.Options) error 
 		return err
 	}
 	p.HasUndeliveredRows = true
-	return e.deliverResult(p, options)
+	return e.writeRows(p, options)
 }
 
 // checkNotFailed rejects a statement in a failed transaction block, unless it can end the failure.
@@ -179,7 +187,7 @@ func (e *Executor) checkNotFailed(candidate *compiler.Statement) error {
 // admitStatement checks the transaction's state and the budget, except for a statement that starts or ends a
 // transaction or a savepoint, that releases resources, or that has been admitted before it joined a batch.
 func (e *Executor) admitStatement(source *compiler.Statement) error {
-	if source == compiler.EmptyStatement || source.CanEndFailure() || e.Runner.IsBorrowed() {
+	if source == compiler.EmptyStatement || source.CanEndFailure() || e.Runner.Autocommit.IsInSharedTransaction() {
 		return nil
 	} else if source.DefinesOrReleasesSavepoint() || source.ClosesCursorOrPrepared() {
 		// After an error of these, libraries report the commit of a block that they have rolled back.
@@ -206,7 +214,7 @@ func (e *Executor) startPortal(p *portal.Portal) error {
 	}
 	// Only a write or the commit can share the check of earlier writes. Other statements can have lasting effects.
 	if !canShareCheck(p.Statement) {
-		if err := e.Runner.CheckPostponed(); err != nil {
+		if err := e.Runner.Verifier.CheckPostponed(); err != nil {
 			return err
 		}
 	}

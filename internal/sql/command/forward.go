@@ -46,8 +46,8 @@ func (e *Executor) makeRequest(p *portal.Portal, row kv.Read) *hotrow.Request {
 	}
 	parameters, err := p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes)
 	request := &hotrow.Request{
-		Database: e.database.Name, Incarnation: e.database.Incarnation, SchemaVersion: e.Runner.GetSchemaVersion(), Row: row,
-		Text: p.Statement.Query.Text, Signature: string(p.Signature), Settings: e.Runner.GetSettings().Encode(),
+		Database: e.database.Name, Incarnation: e.database.Incarnation, SchemaVersion: e.Runner.Session.GetSchemaVersion(), Row: row,
+		Text: p.Statement.Query.Text, Signature: string(p.Signature), Settings: e.Runner.Session.GetSettings().Encode(),
 		ClientAddress: e.connection.GetClientAddress(), ProcessID: e.connection.GetBackendPID(),
 		TransactionTime: e.environment.TransactionTime, StatementTime: e.environment.StatementTime, LiteralTime: e.environment.TransactionTime,
 	}
@@ -76,7 +76,7 @@ func (e *Executor) forwardStatement(ctx context.Context, p *portal.Portal, optio
 	} else if err := e.prepareResult(p); err != nil {
 		return err
 	}
-	e.Runner.RewindStatement()
+	e.Runner.Autocommit.RewindStatement()
 	meter := e.environment.Meter
 	meter.Pause()
 	result, outcome := e.hotRows.Forward(ctx, owner, request)
@@ -85,7 +85,7 @@ func (e *Executor) forwardStatement(ctx context.Context, p *portal.Portal, optio
 	if outcome.Err != nil {
 		return outcome.Err
 	}
-	e.Runner.FinishDelegated()
+	e.Runner.Autocommit.MarkCommitted()
 	return e.writeForwardedResult(p, options, result)
 }
 
@@ -163,7 +163,7 @@ func (e *Executor) ExecuteForwarded(request *hotrow.Request) (result []byte, out
 		return err
 	})
 	switch {
-	case e.Runner.GetSchemaVersion() != request.SchemaVersion:
+	case e.Runner.Session.GetSchemaVersion() != request.SchemaVersion:
 		return nil, hotrow.Outcome{Err: kv.ErrSchemaChanged}
 	case err != nil:
 		return nil, hotrow.Outcome{Err: hotrow.ErrNotForwarded}

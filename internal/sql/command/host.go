@@ -38,7 +38,7 @@ func (h *host) GetResetSetting(name string) string {
 }
 
 func (h *host) GetSessionSetting(name string) string {
-	text, _ := h.Runner.GetSessionSettings().Get(name)
+	text, _ := h.Runner.Session.GetSessionSettings().Get(name)
 	return text
 }
 
@@ -91,7 +91,7 @@ type routineSavepoint struct {
 }
 
 func (h *host) Savepoint() (savepoint any, memorySize int) {
-	return &routineSavepoint{h.Runner.MakeCheckpoint(), h.environment.Catalog}, h.Runner.GetSettingsSize()
+	return &routineSavepoint{h.Runner.MakeCheckpoint(), h.environment.Catalog}, h.Runner.Session.GetSettingsSize()
 }
 
 func (h *host) ReleaseSavepoint(released any) {
@@ -124,11 +124,11 @@ func (h *host) EndTransaction(isCommit, isChained bool, loopCursorNames []string
 }
 
 func (h *host) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool) (bool, error) {
-	return h.Runner.AcquireAdvisoryLock(lock, wait, (*Executor)(h).makeDeadlockCheck())
+	return h.Runner.AdvisoryLocks.Acquire(lock, wait, (*Executor)(h).makeDeadlockCheck())
 }
 
 func (h *host) ReleaseAdvisoryLock(lock builtins.AdvisoryLock) (bool, error) {
-	isReleased, err := h.Runner.ReleaseAdvisoryLock(lock)
+	isReleased, err := h.Runner.AdvisoryLocks.Release(lock)
 	if !isReleased && err == nil {
 		mode := "ExclusiveLock"
 		if lock.IsShared {
@@ -139,4 +139,4 @@ func (h *host) ReleaseAdvisoryLock(lock builtins.AdvisoryLock) (bool, error) {
 	return isReleased, err
 }
 
-func (h *host) ReleaseAllAdvisoryLocks() error { return h.Runner.ReleaseAllAdvisoryLocks() }
+func (h *host) ReleaseAllAdvisoryLocks() error { return h.Runner.AdvisoryLocks.ReleaseAll() }

@@ -64,7 +64,7 @@ func (e *Executor) resolveParameterTypes(source *compiler.Statement, declared co
 	if cursor := node.GetDeclareCursorStmt(); cursor != nil {
 		node = cursor.Query
 	} else if query := ddl.FindTableQuery(node); query != nil {
-		e.Runner.OpenUnit()
+		e.Runner.OpenRetryScope()
 		options, err := e.Compiler.MakePlanOptions(source, declared)
 		if err != nil {
 			return nil, err
@@ -83,7 +83,7 @@ func (e *Executor) resolveParameterTypes(source *compiler.Statement, declared co
 		}
 		return resolved, err
 	}
-	e.Runner.OpenUnit()
+	e.Runner.OpenRetryScope()
 	compiled, err := e.Compiler.GetPlan(source, node, declared)
 	if err != nil {
 		return nil, err
@@ -169,7 +169,7 @@ func (e *Executor) DescribePrepared(name string) (parameterTypes []*types.Type, 
 
 // checkDescription verifies the catalog under which source has been described.
 func (e *Executor) checkDescription(source *compiler.Statement) error {
-	if err := e.Runner.CheckLatestSchema(); !source.IsUnlock() || !e.Runner.IsRefusalHarmless(err) {
+	if err := e.Runner.Verifier.CheckLatestSchema(); !source.IsUnlock() || !e.Runner.Verifier.IsRefusalHarmless(err) {
 		return err
 	}
 	return nil
@@ -229,7 +229,7 @@ func (e *Executor) describeStatement(source *compiler.Statement, declared compil
 	if source.Command == "" {
 		return output.Result{}, nil
 	}
-	e.Runner.OpenUnit()
+	e.Runner.OpenRetryScope()
 	compiled, err := e.Compiler.GetPlan(source, source.Node, declared)
 	if err != nil {
 		return output.Result{}, err
@@ -239,7 +239,7 @@ func (e *Executor) describeStatement(source *compiler.Statement, declared compil
 
 // executePrepare runs the PREPARE statement.
 func (e *Executor) executePrepare(source *compiler.Statement, node *pg.PrepareStmt) error {
-	e.Runner.OpenUnit()
+	e.Runner.OpenRetryScope()
 	oids, declaredTypes := make([]types.OID, len(node.Argtypes)), make([]*types.Type, len(node.Argtypes))
 	for index, typeName := range node.Argtypes {
 		resolved, err := e.environment.Catalog.ResolveType(e.environment.SearchPath, typeName.GetTypeName())

@@ -11,14 +11,6 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// deliverResult writes the rows of a started portal, finishes the statement and writes its tag.
-func (e *Executor) deliverResult(p *portal.Portal, options portal.Options) error {
-	if err := e.writeRows(p, options); err != nil {
-		return err
-	}
-	return e.completeResult(p, options.IsLast)
-}
-
 // prepareResult sets the formats of a started portal's result.
 func (e *Executor) prepareResult(p *portal.Portal) error {
 	result := &p.Result
@@ -72,7 +64,7 @@ func (e *Executor) deliverRows(p *portal.Portal, row []types.Datum, maxRowCount 
 		if err := e.environment.Meter.Step(exec.GetOutputStepCount(len(row), len(*data)-previousSize)); err != nil {
 			return 0, err
 		}
-		if err := e.limitOutput(canStream, (*transaction.Runner).StreamRows); err != nil {
+		if err := e.limitOutput(canStream, (*transaction.ClientStream).StreamRows); err != nil {
 			return 0, err
 		}
 		if deliveredCount++; deliveredCount == maxRowCount {
@@ -82,11 +74,8 @@ func (e *Executor) deliverRows(p *portal.Portal, row []types.Datum, maxRowCount 
 	return deliveredCount, err
 }
 
-// completeResult finishes the statement and writes its tag, which is nil for a suspended portal.
-func (e *Executor) completeResult(p *portal.Portal, isLast bool) error {
-	if err := e.Runner.FinishStatement(p, isLast); err != nil {
-		return err
-	}
+// DeliverResult implements transaction.Executor. The tag of a suspended portal is nil.
+func (e *Executor) DeliverResult(p *portal.Portal) {
 	if p.Prepared != nil && p.Statement.Command != "" {
 		p.Prepared.RecordExecution(p.Compiled.ParameterTypes, p.Compiled.Columns)
 	}
@@ -96,16 +85,15 @@ func (e *Executor) completeResult(p *portal.Portal, isLast bool) error {
 		tag = p.AppendTag(e.tag[:0])
 	}
 	*e.output.Data = e.output.Client.AppendCompletion(*e.output.Data, &p.Result, tag)
-	return nil
 }
 
 // limitOutput is called after each row. It streams a full buffer if canStream is set, and otherwise charges it.
-func (e *Executor) limitOutput(canStream bool, stream func(*transaction.Runner) error) error {
+func (e *Executor) limitOutput(canStream bool, stream func(*transaction.ClientStream) error) error {
 	switch {
 	case !e.output.NeedsCharge():
 		return nil
-	case canStream && !e.isBuffered && e.Runner.CanStream():
-		return stream(e.Runner)
+	case canStream && !e.isBuffered && e.Runner.Client.CanStream():
+		return stream(&e.Runner.Client)
 	}
 	return e.output.Charge()
 }
@@ -114,11 +102,11 @@ func (e *Executor) limitOutput(canStream bool, stream func(*transaction.Runner) 
 func (e *Executor) addNotice(notice *sqlstate.Error) {
 	completed := *notice
 	completed.Severity = cmp.Or(notice.Severity, output.SeverityNotice)
-	if !e.Runner.GetSettings().AllowsNotice(completed.Severity) {
+	if !e.Runner.Session.GetSettings().AllowsNotice(completed.Severity) {
 		return
 	}
 	e.output.AppendNotice(&completed)
-	if err := e.limitOutput(!e.Runner.ShouldHoldNotices(), (*transaction.Runner).StreamNotices); err != nil {
+	if err := e.limitOutput(!e.Runner.Client.ShouldHoldNotices(), (*transaction.ClientStream).StreamNotices); err != nil {
 		// The caller cannot fail, but it steps the meter.
 		e.connection.Interrupt(transaction.ConvertError(err))
 	}

@@ -24,7 +24,7 @@ func (e *Executor) getSetting(name string) (string, bool) {
 	case sessionAuthorization:
 		return e.database.Name, true
 	}
-	return e.Runner.GetSettings().Get(name)
+	return e.Runner.Session.GetSettings().Get(name)
 }
 
 // assignSetting is SET, or SET LOCAL if isLocal is set.
@@ -37,12 +37,12 @@ func (e *Executor) assignSetting(name, text string, isLocal bool) error {
 	case key == sessionAuthorization:
 		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, `permission denied to set session authorization "%s"`, text)
 	}
-	updated, err := e.Runner.GetSettings().With(name, text)
+	updated, err := e.Runner.Session.GetSettings().With(name, text)
 	if err != nil {
 		return err
 	}
-	sessionUpdated := e.Runner.GetSessionSettings()
-	if !isLocal && sessionUpdated == e.Runner.GetSettings() {
+	sessionUpdated := e.Runner.Session.GetSessionSettings()
+	if !isLocal && sessionUpdated == e.Runner.Session.GetSettings() {
 		sessionUpdated = updated
 	} else if !isLocal {
 		sessionUpdated, err = sessionUpdated.With(name, text)
@@ -66,7 +66,7 @@ func (e *Executor) assignReadOnly(text string) error {
 
 func (e *Executor) resetAllSettings() error {
 	// As in PostgreSQL, custom parameters stay defined, and empty.
-	reset := e.resetSettings.WithCustomNamesOf(e.Runner.GetSettings())
+	reset := e.resetSettings.WithCustomNamesOf(e.Runner.Session.GetSettings())
 	return e.Runner.SetSettings(reset, reset)
 }
 

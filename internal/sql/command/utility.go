@@ -240,7 +240,7 @@ func (e *Executor) executeDiscard(target pg.DiscardMode) (tag string, err error)
 	if isAll {
 		e.Portals.DiscardPortals(0)
 		e.Portals.DiscardPrepared(0)
-		err = cmp.Or(e.resetAllSettings(), e.Runner.ReleaseAllAdvisoryLocks())
+		err = cmp.Or(e.resetAllSettings(), e.Runner.AdvisoryLocks.ReleaseAll())
 	}
 	if isAll || target == pg.DiscardMode_DISCARD_SEQUENCES {
 		e.Runner.ChangeSequences().Reset()
@@ -254,7 +254,7 @@ func (e *Executor) dropTemporaryObjects() error {
 	}
 	// DISCARD cannot be executed again, so a concurrent schema change must show before it has any effect.
 	e.Runner.BeginQuery()
-	if err := e.Runner.CheckLatestSchema(); err != nil {
+	if err := e.Runner.Verifier.CheckLatestSchema(); err != nil {
 		return err
 	}
 	_, err := e.Runner.ChangeSchema(func(host ddl.Host) (ddl.Result, error) { return ddl.DropTemporaryObjects(e.environment, host) })

@@ -178,7 +178,7 @@ func (c *copyInput) insertRow(row []types.Datum) (bool, error) {
 func (c *copyInput) notify(format string, args ...any) {
 	notice := sqlstate.Errorf(sqlstate.SuccessfulCompletion, format, args...)
 	notice.Severity = "NOTICE"
-	c.environment.Notify(notice)
+	c.environment.SendNotice(notice)
 }
 
 func (c *copyInput) readHeader() error {

@@ -48,8 +48,8 @@ type Environment struct {
 	ForbidsSchemaChange bool
 	// RewrittenTableOID, unless 0, is the table whose rows that statement is copying. A write to it would be lost.
 	RewrittenTableOID catalog.OID
-	// Notify sends a notice to the client.
-	Notify func(*sqlstate.Error)
+	// SendNotice sends a notice to the client.
+	SendNotice func(*sqlstate.Error)
 
 	domains domainCache
 	// callerWrites is nil unless a suspended function is computing a row after a write of its caller.

@@ -36,6 +36,9 @@ func (e *execution) newPatchBuilder(source *plan.Patch) *patchBuilder {
 	return b
 }
 
+// HasPatch reports whether the plan can be a patch. MakePatch can still fail for the values of its operands.
+func (c *Cursor) HasPatch() bool { return c.patchBuilder != nil }
+
 // MakePatch returns the key and the patch for kv.Txn.CommitPatch that have the statement's effect, or nil. They are valid
 // until Close. It does not start the cursor, which also reports any error that the operands raise.
 func (c *Cursor) MakePatch() (key, patch []byte) {

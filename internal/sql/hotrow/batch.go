@@ -213,7 +213,7 @@ func (b *batch) executeMembers(ctx context.Context) error {
 			return errInterrupted
 		case isUnavailable(err):
 			return err
-		case transaction.IsRetryable(err) && current.Runner.GetSchemaVersion() == b.schemaVersion:
+		case transaction.IsRetryable(err) && current.Runner.Session.GetSchemaVersion() == b.schemaVersion:
 			return err
 		case b.txn.violator != nil && b.txn.violator != current:
 			return errExcluded
@@ -248,10 +248,10 @@ func (b *batch) executeMember(current *member) (err error) {
 			err = transaction.ErrNotBatched
 		}
 	}()
-	if current.Runner.GetSchemaVersion() != b.schemaVersion {
+	if current.Runner.Session.GetSchemaVersion() != b.schemaVersion {
 		return kv.ErrSchemaChanged
 	}
-	return current.Runner.Borrow(&b.txn, b.meter, func() (err error) {
+	return current.Runner.Autocommit.RunInSharedTransaction(&b.txn, b.meter, func() (err error) {
 		current.hasWrites, err = current.Execute()
 		return err
 	})

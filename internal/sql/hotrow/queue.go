@@ -14,7 +14,6 @@ package hotrow
 
 import (
 	"context"
-	"errors"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -42,9 +41,6 @@ const (
 	// outageTimeout is how long a statement waits in an outage. It equals storage's timeout for a range without a leader.
 	outageTimeout = 10 * time.Second
 )
-
-// ErrRowContended tells a statement to join a batch.
-var ErrRowContended = errors.New("other statements are updating the row")
 
 // Node is what the databases of a query node share.
 type Node struct {
@@ -321,48 +317,29 @@ func (q *Queues) commitInBatch(ctx context.Context, statement Statement) Outcome
 	return Outcome{Err: context.Cause(ctx)}
 }
 
-// Claim is a statement's transaction, which claims the key of its first read.
+// Claim implements transaction.RowClaim for one session.
 type Claim struct {
-	kv.Txn
 	Queues *Queues
-	// Row is the first read, after ErrRowContended.
-	Row               kv.Read
-	row               uint64
-	hasRead, hasClaim bool
+	row    uint64
+	isHeld bool
 }
 
-// Read implements kv.Txn.
-func (c *Claim) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
-	isFirst := !c.hasRead
-	if isFirst && len(reads) == 1 && reads[0].End == nil && options.Lock.IsExclusiveWait() {
-		if err := c.ClaimRow(reads[0]); err != nil {
-			return nil, err
-		}
-	}
-	c.hasRead = true
-	results, err := c.Txn.Read(ctx, reads, options)
-	if isFirst && c.hasClaim && c.HasMetWriter() {
-		c.Queues.markHot(c.row)
-	}
-	return results, err
-}
-
-// ClaimRow returns ErrRowContended unless the statement may update the row of a point read by itself.
-func (c *Claim) ClaimRow(read kv.Read) error {
+// TryClaim implements transaction.RowClaim.
+func (c *Claim) TryClaim(key []byte) bool {
 	c.Queues.Node.prefetchPeers()
-	c.row, c.hasRead = hashKey(read.Start), true
-	if c.hasClaim = c.Queues.claim(c.row); !c.hasClaim {
-		c.Row = kv.Read{Start: slices.Clone(read.Start), IndexJoin: read.IndexJoin}
-		return ErrRowContended
-	}
-	return nil
+	c.row = hashKey(key)
+	c.isHeld = c.Queues.claim(c.row)
+	return c.isHeld
 }
+
+// MarkContended implements transaction.RowClaim.
+func (c *Claim) MarkContended() { c.Queues.markHot(c.row) }
 
 // Release passes on the claim, if there is one. failure is the statement's error, or nil.
 func (c *Claim) Release(failure error) {
-	if c.hasClaim {
+	if c.isHeld {
 		c.Queues.refuseIfUnavailable(c.row, failure)
 		c.Queues.release(c.row, nil)
 	}
-	*c = Claim{}
+	c.isHeld = false
 }

@@ -119,7 +119,7 @@ func (r *raiseStatement) run(f *frame) (_ jump, err error) {
 		return jump{}, err
 	}
 	report.Where = f.describeCurrent()
-	f.environment.Notify(report)
+	f.environment.SendNotice(report)
 	return jump{}, nil
 }
 

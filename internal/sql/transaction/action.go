@@ -27,6 +27,27 @@ func (r *Runner) RunPortal(p *portal.Portal, options portal.Options) error {
 	return err
 }
 
+// ResumePortal continues a started portal as one action.
+func (r *Runner) ResumePortal(p *portal.Portal, options portal.Options) error {
+	return r.Run(func() error { return r.runStatement(Executor.ResumePortal, p, options) })
+}
+
+// runStatement executes p, verifies it, commits if it ends an implicit transaction, and only then delivers its result.
+func (r *Runner) runStatement(execute func(Executor, *portal.Portal, portal.Options) error, p *portal.Portal, options portal.Options) (err error) {
+	defer func() { r.executor.EndExecution(p, err) }()
+	if err := execute(r.executor, p, options); err != nil {
+		return err
+	}
+	commits := (options.IsLast || p.Statement.IsDiscardAll()) && r.transaction.state == stateImplicit
+	if err = r.Verifier.verifyStatement(p, commits); err == nil && commits {
+		err = r.Commit()
+	}
+	if err == nil {
+		r.executor.DeliverResult(p)
+	}
+	return err
+}
+
 // RunMessage is Run for an action without a portal. If the block can outlive its error, which may show that an object does not
 // exist, a replay repeats the argument of RecordFailedPlanning, or else needs the same catalog.
 func (r *Runner) RunMessage(action func() error) error {
@@ -37,9 +58,9 @@ func (r *Runner) RunMessage(action func() error) error {
 	switch repeat := r.record.failedPlanning; {
 	case !r.canOutlive(err):
 	case repeat == nil:
-		r.record.needsSchema, r.record.schemaVersion = true, r.schema.Version
-	case r.reserveForReplay(r.record.failedPlanningSize):
-		r.record.steps = append(r.record.steps, step{planning: repeat, statementTime: r.environment.StatementTime, digest: r.digestOutcome(err, true), hasFailed: true})
+		r.record.needsSchema, r.record.schemaVersion = true, r.Session.schema.Version
+	case r.record.reserveForReplay(r.record.failedPlanningSize):
+		r.record.steps = append(r.record.steps, step{planning: repeat, statementTime: r.environment.StatementTime, digest: r.record.digestOutcome(err, true), hasFailed: true})
 	}
 	r.record.failedPlanning = nil
 	return err
@@ -88,7 +109,7 @@ func (r *Runner) executeStep(current step) error {
 	current.portal.Rewind()
 	r.record.running = stepEffects{}
 	r.stepSerial, r.retryScope.isStatementLast = current.portalSerial, current.options.IsLast
-	if err := r.executor.ExecutePortal(current.portal, current.options); err != nil {
+	if err := r.runStatement(Executor.ExecutePortal, current.portal, current.options); err != nil {
 		return err
 	}
 	isFinished = true
@@ -99,7 +120,7 @@ func (r *Runner) executeStep(current step) error {
 // Run runs one client-visible action, and runs it again after the retry scope's steps while it fails with a retryable error.
 // After an error the action has left only its notices in the output, and the caller calls Fail.
 func (r *Runner) Run(action func() error) error {
-	shownLocks := r.getAdvisoryCounts()
+	shownLocks := r.AdvisoryLocks.getCounts()
 	err := r.attemptAction(action)
 	if err != nil && r.chooseRestart(err) != restartNone {
 		err = newRetry(r, shownLocks).runUntilDone(action, err)
@@ -126,7 +147,7 @@ func (r *Runner) attemptAction(action func() error) error {
 	}
 	// A violation may be that of an earlier statement, even if another transaction removes its cause before the verification.
 	mayBeEarlier := r.retryScope.check != checkComplete && (sqlstate.HasCode(err, sqlstate.UniqueViolation) || sqlstate.HasCode(err, sqlstate.ForeignKeyViolation))
-	err = r.runRecovering(func() error { return r.verifyError(err) })
+	err = r.runRecovering(func() error { return r.Verifier.verifyError(err) })
 	if scope := &r.retryScope; (scope.check != checkComplete || mayBeEarlier) && scope.isRetryable() && IsDataError(err) {
 		return kv.ErrConflict // A restarted retry scope checks each statement.
 	}

@@ -85,7 +85,7 @@ func (r *Runner) BeginBlock(setModes func() error) error {
 	if !t.state.isInBlock() && r.scope != ScopeCommittedScript && r.scope != ScopeBatch {
 		if r.needsLocks(true) {
 			return errNeedsLocks
-		} else if err := r.makeStorageInteractive(); err != nil {
+		} else if err := r.storage.convertToInteractive(); err != nil {
 			return err
 		}
 	}
@@ -127,16 +127,16 @@ func (r *Runner) DefineSavepoint(name string) error {
 	if err := r.checkSavepointsAllowed("SAVEPOINT"); err != nil {
 		return err
 	}
-	below, previous := r.transaction.savepoints, &r.committedState
+	below, previous := r.transaction.savepoints, &r.Session.committed
 	if below != nil {
 		previous = &below.start.state
 	}
-	size := savepointSize + r.getUnsharedStateSize(previous)
+	size := savepointSize + r.Session.getUnsharedStateSize(previous)
 	if err := r.meter.Grow(size); err != nil {
 		r.transaction.commitError = err
 		return err
 	}
-	r.OpenUnit()
+	r.OpenRetryScope()
 	r.transaction.savepoints = &savepoint{name, r.MakeCheckpoint(), r.stepSerial, below.getDepth() + 1, below.getStackSize() + size}
 	return nil
 }

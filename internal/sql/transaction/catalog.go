@@ -1,20 +1,11 @@
 package transaction
 
 import (
-	"encoding/binary"
-	"errors"
-	"math"
 	"slices"
 
-	"github.com/baltra/baltradb/internal/keys"
-	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
-	"github.com/baltra/baltradb/internal/sql/ddl"
-	"github.com/baltra/baltradb/internal/sql/schema"
-	"github.com/baltra/baltradb/internal/sql/temporary"
 	"github.com/baltra/baltradb/internal/sql/types"
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // The entries of catalogReads that stand for several objects.
@@ -40,7 +31,7 @@ type catalogReads struct {
 	storage *storageTxn
 	// isEditing is set during DDL, whose result would lack the changes of a catalog that was adopted meanwhile.
 	isEditing bool
-	// cursorReads is nil outside WatchCursorReads.
+	// cursorReads is nil outside CursorWatcher.WatchReads.
 	cursorReads *CursorReads
 }
 
@@ -62,7 +53,7 @@ func (c *catalogReads) addWithoutLock(oid catalog.OID) {
 func (c *catalogReads) addDefinition(oid catalog.OID) {
 	switch {
 	case catalog.IsTemporary(oid):
-	case isRelation(c.storage.runner.schema.Catalog.GetObject(oid)):
+	case isRelation(c.storage.runner.Session.schema.Catalog.GetObject(oid)):
 		c.add(oid | definitionFlag)
 	default:
 		c.addWithoutLock(oid | definitionFlag)
@@ -248,233 +239,4 @@ func (n observedNames) ResolveObjectName(aliasType *types.Type, name string) (ty
 func (n observedNames) FormatObjectName(aliasType *types.Type, oid types.OID) (string, bool) {
 	n.reads.ReadCatalog()
 	return n.ObjectNames.FormatObjectName(aliasType, oid)
-}
-
-// A block that only reads keeps its first snapshot, and the catalog that storage has verified with it.
-
-func (r *Runner) canPinSnapshot() bool {
-	return r.transaction.isSnapshotOnly && r.transaction.hasQueried && !r.storage.isPinned
-}
-
-func (r *Runner) pinSnapshot() {
-	r.storage.isPinned = true
-	r.storage.SetSchemaVersion(0)
-}
-
-func (r *Runner) unpinSnapshot() {
-	if r.storage.isPinned {
-		r.storage.isPinned = false
-		r.storage.SetSchemaVersion(r.schema.Version)
-	}
-}
-
-// takePinnedSnapshot gives a snapshot to a block whose first query has read only the catalog.
-func (r *Runner) takePinnedSnapshot() error {
-	if !r.canPinSnapshot() {
-		return nil
-	}
-	_, err := r.storage.Read(r.environment.StatementContext, []kv.Read{{Start: unusedKey}}, kv.ReadOptions{})
-	return err
-}
-
-// unusedKey is in the home range, and is never written.
-var unusedKey = binary.BigEndian.AppendUint32(keys.AppendIndexID(nil, keys.CatalogIndexID), math.MaxUint32)
-
-// restartStorageStatement follows a retryable error, and discards what storage has done since start. Either the
-// snapshot and the catalog both advance, or neither does.
-func (r *Runner) restartStorageStatement(cause error, start *Checkpoint) error {
-	ctx, txn, adopted := r.environment.StatementContext, r.storage.Txn, r.schema
-	r.unpinSnapshot()
-	for range maxAttemptCount {
-		if errors.Is(cause, kv.ErrSchemaChanged) {
-			if adopted, cause = r.database.Schemas.FetchNewer(ctx, r.meter, adopted); cause != nil {
-				break
-			}
-			if start.state.hasSchemaChange || start.hasQueried && !r.catalogReads.holdUnder(start.catalogReadCount, r.schema.Catalog, adopted.Catalog) {
-				cause = sqlstate.Errorf(sqlstate.SerializationFailure, "%s", kv.ErrSchemaChanged.Error())
-				break
-			}
-			txn.SetSchemaVersion(adopted.Version)
-		}
-		if cause = txn.RestartStatement(ctx); !errors.Is(cause, kv.ErrSchemaChanged) {
-			break
-		}
-	}
-	if cause != nil {
-		txn.SetSchemaVersion(r.schema.Version)
-		return cause
-	}
-	r.schema = adopted
-	r.applyState()
-	return nil
-}
-
-// fetchLatestSchema returns a schema with every acknowledged change. FetchNewer alone can return an older one from the cache.
-func (r *Runner) fetchLatestSchema() (*schema.Snapshot, error) {
-	for known := r.database.Schemas.GetLatest(); ; {
-		fetched, err := r.database.Schemas.FetchNewer(r.environment.StatementContext, r.meter, known)
-		if err != nil || fetched.Version == known.Version {
-			return fetched, err
-		}
-		known = fetched
-	}
-}
-
-// schemaPolicy implements kv.SchemaPolicy.
-type schemaPolicy Runner
-
-// FindIgnorableSchema lets the statement adopt the schema later, because it may cease to be retryable and then write.
-func (p *schemaPolicy) FindIgnorableSchema() (kv.Version, error) {
-	if p.needsLatestSchema || p.execution != executingForClient {
-		return 0, nil
-	}
-	latest, err := (*Runner)(p).fetchLatestSchema()
-	if err != nil || !p.catalogReads.holdUnder(len(p.catalogReads.oids), p.schema.Catalog, latest.Catalog) {
-		return 0, err
-	}
-	(*Runner)(p).enableSchemaAdoption()
-	return latest.Version, nil
-}
-
-// CanFollowSchema counts on a restart or a replay. A replay can fail, so it is tried only if a relation or function of the running
-// statement has changed, and none of an earlier one.
-func (p *schemaPolicy) CanFollowSchema() (bool, error) {
-	r := (*Runner)(p)
-	if !r.retryScope.isRetryable() || r.execution != executingForClient {
-		return false, nil
-	}
-	latest, err := r.fetchLatestSchema()
-	if err != nil {
-		return false, err
-	}
-	reads, count := &r.catalogReads, r.retryScope.start.catalogReadCount
-	before, after := r.schema.Catalog, latest.Catalog
-	return reads.holdUnder(count, before, after) ||
-		r.canReplay() && !reads.hasReadChange(count, before, after) && reads.hasReadChange(len(reads.oids), before, after), nil
-}
-
-// adoptSchema is kv.Statement.AdoptSchema.
-func (r *Runner) adoptSchema() (kv.Version, error) {
-	if r.retryScope.isRetryable() && !r.retryScope.isRestarted || r.state.hasSchemaChange || r.catalogReads.isEditing {
-		return 0, kv.ErrSchemaChanged
-	}
-	adopted, err := r.database.Schemas.FetchNewer(r.environment.StatementContext, r.meter, r.schema)
-	if err != nil {
-		return 0, err
-	} else if !r.catalogReads.holdUnder(len(r.catalogReads.oids), r.schema.Catalog, adopted.Catalog) {
-		return 0, kv.ErrSchemaChanged
-	}
-	r.schema = adopted
-	r.applyState()
-	return adopted.Version, nil
-}
-
-// ChangeSchema runs a DDL statement, and makes its catalog the session's unless it fails.
-func (r *Runner) ChangeSchema(change func(ddl.Host) (ddl.Result, error)) (ddl.Result, error) {
-	defer func(wasEditing bool) { r.catalogReads.isEditing = wasEditing }(r.catalogReads.isEditing)
-	r.catalogReads.isEditing = true
-	result, err := r.runSchemaChange(change)
-	if err == nil {
-		err = r.checkStateGrowth(r.environment.Catalog.GetTemporarySize(), result.Catalog.GetTemporarySize())
-	}
-	if err == nil && result.Catalog != r.environment.Catalog {
-		r.state.editedCatalog = result.Catalog
-		r.state.hasSchemaChange = r.state.hasSchemaChange || result.IsSchemaChanged
-		r.applyState()
-	}
-	return result, err
-}
-
-// runSchemaChange restores what DDL sets in the environment. Package ddl does too, but the watchdog can interrupt it at any instruction.
-func (r *Runner) runSchemaChange(change func(ddl.Host) (ddl.Result, error)) (ddl.Result, error) {
-	e := r.environment
-	previous, wasChanging, wasForbidden, rewrittenOID := e.Catalog, e.IsChangingSchema, e.ForbidsSchemaChange, e.RewrittenTableOID
-	defer func() {
-		e.Catalog, e.IsChangingSchema, e.ForbidsSchemaChange, e.RewrittenTableOID = previous, wasChanging, wasForbidden, rewrittenOID
-	}()
-	return change((*ddlHost)(r))
-}
-
-// ddlHost implements ddl.Host.
-type ddlHost Runner
-
-func (h *ddlHost) GetCommittedCatalog() *catalog.Catalog { return h.schema.Catalog }
-
-func (h *ddlHost) LockSchema(oid catalog.OID) error {
-	if h.state.hasSchemaChange {
-		return nil
-	}
-	record := kv.RecordLock{Span: keys.CatalogSpan, ExcludesOnlyWriters: true}
-	if table := h.schema.Catalog.GetTable(oid); table != nil && table.Primary != nil {
-		record.IndexID = table.Primary.ID
-	} else if sequence := h.schema.Catalog.GetSequence(oid); sequence != nil {
-		record.IndexID = sequence.ID
-	}
-	return h.storage.LockRecords(h.environment.StatementContext, []kv.RecordLock{record})
-}
-
-// ExcludeReaders also waits for the transactions that share none of the records, but for which holdUnder would fail. They
-// would otherwise learn of the change at COMMIT.
-func (h *ddlHost) ExcludeReaders(oids []catalog.OID, current, changed *catalog.Catalog) error {
-	if h.state.excludesCatalogReaders {
-		return nil
-	}
-	var records []kv.RecordLock
-	for _, oid := range oids {
-		records = appendRecordLocks(records, oid, h.schema.Catalog.GetTable(oid), changed.GetTable(oid), current == changed)
-		if h.schema.Catalog.GetSequence(oid) != nil {
-			records[len(records)-1].IsExclusive = true
-		} else if table := h.schema.Catalog.GetTable(oid); table != nil && !hasSameRowType(table, changed.GetTable(oid)) {
-			records = appendRecordLocks(records, oid|definitionFlag, nil, nil, false)
-		}
-	}
-	routineReads, isWholeCatalog := catalogReads{oids: []catalog.OID{allNonRelations, allRowTypes}}, len(oids) > maxExcludedRecordCount
-	if !routineReads.holdUnder(2, current, changed) {
-		records, isWholeCatalog = appendRecordLocks(records, routineCalls, nil, nil, false), isWholeCatalog || !routineReads.holdUnder(1, current, changed)
-	}
-	if isWholeCatalog {
-		records = slices.DeleteFunc(records, func(record kv.RecordLock) bool { return record.IndexID == 0 && !record.IsExclusive })
-		whole := kv.RecordLock{Span: keys.CatalogSpan}
-		if len(oids) == 1 && h.schema.Catalog.GetSequence(oids[0]) != nil {
-			whole.IndexID = h.schema.Catalog.GetSequence(oids[0]).ID // An insert has locked it with its value.
-		}
-		records = append(records[:min(len(records), maxExcludedRecordCount)], whole)
-	} else if len(records) == 0 {
-		return nil
-	}
-	err := h.storage.LockRecords(h.environment.StatementContext, records)
-	h.state.excludesCatalogReaders = isWholeCatalog && err == nil
-	return err
-}
-
-// appendRecordLocks appends the locks of the object oid. If that is a table, committed and changed are its definitions, and
-// isAltered is set if ALTER TABLE has yet to change it.
-func appendRecordLocks(records []kv.RecordLock, oid catalog.OID, committed, changed *catalog.Table, isAltered bool) []kv.RecordLock {
-	record := kv.RecordLock{Span: keys.MakePrefixSpan(catalog.MakeRecordKey(oid))}
-	if committed == nil {
-		return append(records, record)
-	}
-	record.IsExclusive = isAltered || !hasSameColumns(committed, changed)
-	if committed.Primary == nil {
-		record.IsExclusive = record.IsExclusive || changed.Query != committed.Query
-		return append(records, record)
-	}
-	record.IsExclusive = record.IsExclusive || changed.Primary == nil || changed.Primary.ID != committed.Primary.ID
-	for _, index := range committed.ListStoredIndexes() {
-		if committed.IsLockedByWriters(index) {
-			record.IndexID = index.ID
-			records = append(records, record)
-		}
-	}
-	return records
-}
-
-// maxExcludedRecordCount is the number of records above which ExcludeReaders locks the whole catalog.
-const maxExcludedRecordCount = 64
-
-func (h *ddlHost) EnableTemporaryStorage() {
-	if h.storage.temporaryStore == nil {
-		h.storage.temporaryStore = temporary.NewStore(h.meter.GetMemoryAccount())
-		h.storage.Txn = h.storage.temporaryStore.Wrap(h.storage.Txn)
-	}
 }

@@ -12,7 +12,7 @@ import (
 // State that a statement can change belongs here, or else the change is an Effect.
 type Checkpoint struct {
 	// A rollback and a re-execution both restore these.
-	state                sessionState
+	state                stateVersion
 	isBlock, isReadOnly  bool
 	deferred             exec.DeferredMark
 	storage              kv.Savepoint
@@ -31,21 +31,14 @@ type Checkpoint struct {
 func (r *Runner) MakeCheckpoint() Checkpoint {
 	t := &r.transaction
 	created := Checkpoint{
-		state: r.state, isBlock: t.state.isInBlock(), isReadOnly: t.isReadOnly, deferred: r.environment.Deferred.Mark(), portalSerial: r.portals.GetSerial(),
+		state: r.Session.current, isBlock: t.state.isInBlock(), isReadOnly: t.isReadOnly, deferred: r.environment.Deferred.Mark(), portalSerial: r.portals.GetSerial(),
 		savepoints: t.savepoints, sequences: r.sequences.getSnapshot(), catalogReadCount: len(r.catalogReads.oids),
-		hasQueried: t.hasQueried, createdSequenceCount: len(r.sequences.createdIDs), advisoryLocks: r.getAdvisoryCounts(),
+		hasQueried: t.hasQueried, createdSequenceCount: len(r.sequences.createdIDs), advisoryLocks: r.AdvisoryLocks.getCounts(),
 	}
 	if r.storage.Txn != nil {
 		created.storage = r.storage.Savepoint()
 	}
 	return created
-}
-
-func (r *Runner) getAdvisoryCounts() advisory.Counts {
-	if r.advisoryLocks == nil {
-		return nil
-	}
-	return r.advisoryLocks.GetCounts()
 }
 
 // CommitSubtransaction ends the subtransaction that started at start, and keeps its effects except SET TRANSACTION READ ONLY.
@@ -63,7 +56,7 @@ func (r *Runner) RollBackTo(target *Checkpoint) {
 func (r *Runner) abortSubtransaction(target *Checkpoint) {
 	// Before a replay, target may refer to a storage transaction that has ended. The replay repeats the rollback.
 	if r.transaction.writeState != writesAwaitReplay {
-		if r.rollBackWrites(target) != nil {
+		if r.storage.rollBackWrites(target) != nil {
 			r.transaction.writeState.apply(eventLoseWrites)
 		}
 		if r.storage.Txn != nil {
@@ -71,17 +64,15 @@ func (r *Runner) abortSubtransaction(target *Checkpoint) {
 		}
 	}
 	r.portals.DiscardPortals(target.portalSerial)
-	if r.advisoryLocks != nil {
-		r.advisoryLocks.RestoreTransactionCounts(target.advisoryLocks)
-		r.freeAdvisoryLocksOfScope()
-	}
+	r.AdvisoryLocks.restoreTransactionCounts(target.advisoryLocks)
+	r.AdvisoryLocks.freeReleasedInScope()
 	restored := *target
-	restored.state.keepCustomNames(r.state.settings)
+	restored.state.keepCustomNames(r.Session.current.settings)
 	r.restoreTransactionalState(&restored)
 }
 
 // keepCustomNames gives s the custom parameters of aborted. As in PostgreSQL, a rollback leaves them defined and empty.
-func (s *sessionState) keepCustomNames(aborted *settings.Values) {
+func (s *stateVersion) keepCustomNames(aborted *settings.Values) {
 	hasLocalSettings := s.settings != s.sessionSettings
 	s.sessionSettings = s.sessionSettings.WithCustomNamesOf(aborted)
 	if hasLocalSettings {
@@ -99,18 +90,18 @@ func (r *Runner) rewindTo(target *Checkpoint) {
 	r.catalogReads.truncate(target.catalogReadCount)
 	r.sequences.restore(target.sequences)
 	r.portals.DiscardRoutineCursors(target.portalSerial)
-	if r.advisoryLocks != nil && r.execution == executingReplay {
-		r.advisoryLocks.RestoreTransactionCounts(target.advisoryLocks) // A replay omits the session-level changes.
-	} else if r.advisoryLocks != nil {
-		r.advisoryLocks.RestoreCounts(target.advisoryLocks)
+	if r.execution == executingReplay {
+		r.AdvisoryLocks.restoreTransactionCounts(target.advisoryLocks) // A replay omits the session-level changes.
+	} else {
+		r.AdvisoryLocks.restoreCounts(target.advisoryLocks)
 	}
 	r.restoreTransactionalState(target)
 }
 
 func (r *Runner) restoreTransactionalState(target *Checkpoint) {
-	r.state, r.transaction.isReadOnly = target.state, target.isReadOnly
+	r.Session.current, r.transaction.isReadOnly = target.state, target.isReadOnly
 	r.transaction.state.apply(getRestoreEvent(target.isBlock))
 	r.environment.Deferred.RollbackTo(target.deferred)
 	r.sequences.createdIDs = r.sequences.createdIDs[:min(target.createdSequenceCount, len(r.sequences.createdIDs))]
-	r.applyState()
+	r.Session.applyState()
 }

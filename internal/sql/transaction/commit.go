@@ -46,9 +46,9 @@ func (r *Runner) commitEffects() error {
 		return err
 	}
 	if t := &r.transaction; r.storage.Txn != nil && t.hasQueried {
-		r.OpenUnit()
+		r.OpenRetryScope()
 		hasDeferredWork := !r.environment.Deferred.IsEmpty()
-		err := r.verifyError(r.finishWrites())
+		err := r.Verifier.verifyError(r.finishWrites())
 		t.isCommitting = true
 		if err != nil {
 			return err
@@ -58,22 +58,11 @@ func (r *Runner) commitEffects() error {
 			return err
 		}
 		r.meter.SetCommitted(true)
-		if r.state.hasSchemaChange && version != 0 {
-			r.schema = r.database.Schemas.InstallCommitted(version, r.state.editedCatalog.WithoutTemporaryObjects(), r.schema)
+		if r.Session.current.hasSchemaChange && version != 0 {
+			r.Session.schema = r.database.Schemas.InstallCommitted(version, r.Session.current.editedCatalog.WithoutTemporaryObjects(), r.Session.schema)
 		}
 	}
-	previous := r.committedState.editedCatalog
-	r.committedState = sessionState{settings: r.state.sessionSettings, sessionSettings: r.state.sessionSettings}
-	if edited := r.state.editedCatalog; edited != nil && edited.HasTemporaryObjects() {
-		r.committedState.editedCatalog = edited
-	}
-	if current := r.committedState.editedCatalog; current != previous {
-		r.temporaryBase = nil
-		if current != nil {
-			r.temporaryBase = r.schema
-		}
-		r.holdSchemas()
-	}
+	r.Session.commitChanges()
 	return nil
 }
 
@@ -92,7 +81,7 @@ func (r *Runner) finishWrites() error {
 		if err := r.PrepareIrreversible(); err != nil {
 			return err
 		}
-		r.enableSchemaAdoption()
+		r.storage.enableSchemaAdoption()
 		// The function of one cursor can close another.
 		cursor := cursors[0]
 		cursor.HasFailed = cursor.HasFailed || cursor.HasUndeliveredRows && r.transaction.state.isInBlock()
@@ -117,8 +106,8 @@ func (r *Runner) commitStorageTransaction(hasDeferredWork bool) (kv.Version, err
 		return 0, context.Cause(ctx)
 	}
 	// Without writes, the commit needs no validation, and so cannot fail.
-	if r.advisoryLocks != nil && r.storage.mayHaveWrites && txn.HasWrites() {
-		if err := r.advisoryLocks.RequireLeases(ctx, txn); err != nil {
+	if r.AdvisoryLocks.holder != nil && r.storage.mayHaveWrites && txn.HasWrites() {
+		if err := r.AdvisoryLocks.holder.RequireLeases(ctx, txn); err != nil {
 			return 0, err
 		}
 	}
@@ -137,7 +126,7 @@ func (r *Runner) commitStorageTransaction(hasDeferredWork bool) (kv.Version, err
 		if !IsRetryable(err) || errors.Is(err, kv.ErrConditionChanged) || attemptCount == maxAttemptCount {
 			return version, err
 		}
-		if err := r.restartStorageStatement(err, &start); err != nil {
+		if err := r.storage.restartFromCheckpoint(err, &start); err != nil {
 			return 0, err
 		}
 	}
@@ -158,14 +147,14 @@ func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
 		return sqlstate.Errorf(sqlstate.InvalidTransactionTermination, "invalid transaction termination")
 	}
 	err := r.RecordEffect(EffectUnrepeatable)
-	if err == nil && isCommit && r.retryScope.isRetryable() && !r.hasSentRequest() {
+	if err == nil && isCommit && r.retryScope.isRetryable() && !r.Verifier.hasSentRequest() {
 		// This is the last point at which an outdated catalog can restart the statement.
-		err = r.CheckLatestSchema()
+		err = r.Verifier.CheckLatestSchema()
 	}
 	if err == nil && isCommit {
 		err = r.commitEffects()
 	} else if err == nil {
-		err = r.Check()
+		err = r.Verifier.Check()
 	}
 	if err != nil {
 		return err
@@ -179,8 +168,8 @@ func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
 	r.environment.TransactionTime = types.TimestampFromTime(time.Now())
 	r.environment.TransactionID = 0
 	// Nothing can be executed again, so the routine's reads must keep their locks until it writes.
-	r.storage.statement.Writes, r.storage.statement.AdoptSchema = true, r.adoptSchema
-	r.replaceStorageTransaction()
+	r.storage.statement.Writes, r.storage.statement.AdoptSchema = true, r.storage.adoptSchema
+	r.storage.replaceTxn()
 	r.meter.SetCommitted(false)
 	return nil
 }
@@ -195,14 +184,14 @@ func (r *Runner) rollBack(event transactionEvent) {
 // endTransaction releases everything that the transaction holds. After eventFail, the client must still end the block.
 func (r *Runner) endTransaction(event transactionEvent) {
 	r.portals.DiscardTransactionPortals()
-	r.endStorageTransaction()
-	if r.storage.temporaryStore != nil && r.committedState.editedCatalog == nil {
+	r.storage.endTxn()
+	if r.storage.temporaryStore != nil && r.Session.committed.editedCatalog == nil {
 		r.storage.temporaryStore.Close()
 		r.storage.temporaryStore = nil
 	}
-	r.discardRecord()
+	r.record.discardSteps()
 	r.portals.ReleaseClosedPrepared()
-	r.discardInput()
+	r.Client.discardInput()
 	r.transaction.state.apply(event)
 	r.transaction, r.retryScope, r.record = transaction{state: r.transaction.state}, retryScope{}, record{sessionContext: &r.sessionContext, steps: r.record.steps}
 	r.meter.Shrink(r.meter.GetUsedSize())
@@ -210,18 +199,14 @@ func (r *Runner) endTransaction(event transactionEvent) {
 	r.releaseTransactionState()
 }
 
-// releaseTransactionState returns the session to committedState.
+// releaseTransactionState returns the session to SessionState.committed.
 func (r *Runner) releaseTransactionState() {
 	r.environment.Deferred.Reset()
 	r.catalogReads.truncate(0)
 	r.sequences.createdIDs = nil
-	if r.advisoryLocks != nil {
-		r.advisoryLocks.RestoreTransactionCounts(nil)
-		r.freeAdvisoryLocks()
-	}
-	r.committedState.keepCustomNames(r.state.settings)
-	r.state = r.committedState
-	r.applyState()
+	r.AdvisoryLocks.restoreTransactionCounts(nil)
+	r.AdvisoryLocks.freeReleased()
+	r.Session.discardChanges()
 }
 
 // Fail fails the transaction.

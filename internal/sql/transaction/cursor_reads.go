@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -8,6 +9,16 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 )
+
+// CursorWatcher detects the side effects and writes that could change the rows of a cursor which are computed before their FETCH.
+type CursorWatcher struct {
+	runner *Runner
+	// effectCount is the result of GetEffectCount.
+	effectCount int
+}
+
+// errHasEffect restarts the retry scope after RunWithoutEffects has met an effect.
+var errHasEffect = fmt.Errorf("the query has a side effect: %w", kv.ErrConflict)
 
 // CursorReads is what the routines of a started query have used while its rows were computed ahead of their FETCH. It
 // implements portal.Inputs, until its transaction ends.
@@ -24,10 +35,11 @@ type CursorReads struct {
 	randomSource rand.ChaCha8
 }
 
-// WatchCursorReads runs compute, which must have no side effect. It returns nil if that starts no plan with a relation.
-func (r *Runner) WatchCursorReads(compute func() error, hasRows func() bool) (*CursorReads, error) {
+// WatchReads runs compute, which must have no side effect. It returns nil if that starts no plan with a relation.
+func (w *CursorWatcher) WatchReads(compute func() error, hasRows func() bool) (*CursorReads, error) {
+	r := w.runner
 	reads := &CursorReads{
-		runner: r, hasRows: hasRows, catalog: r.environment.Catalog, savepoint: r.storage.Savepoint(), effectCount: r.effectCount, randomSource: *r.getRandomSource(),
+		runner: r, hasRows: hasRows, catalog: r.environment.Catalog, savepoint: r.storage.Savepoint(), effectCount: w.effectCount, randomSource: *r.record.getRandomSource(),
 	}
 	r.catalogReads.cursorReads = reads
 	defer func() { r.catalogReads.cursorReads = nil }()
@@ -66,11 +78,11 @@ func (c *CursorReads) addTable(table *catalog.Table) {
 }
 
 // recordWatchedWrite follows countEffect for a write of key.
-func (r *Runner) recordWatchedWrite(key []byte) {
-	if counts := r.transaction.lastWriteCounts; counts != nil {
+func (w *CursorWatcher) recordWatchedWrite(key []byte) {
+	if counts := w.runner.transaction.lastWriteCounts; counts != nil {
 		prefix := string(keys.MakeEnclosingIndexSpan(key).Start)
 		if _, isWatched := counts[prefix]; isWatched {
-			counts[prefix] = r.effectCount
+			counts[prefix] = w.effectCount
 		}
 	}
 }
@@ -97,4 +109,30 @@ func (c *CursorReads) RunUnchanged(compute func() error) error {
 }
 
 // GetEffectCount implements portal.Inputs.
-func (c *CursorReads) GetEffectCount() int { return c.runner.effectCount }
+func (c *CursorReads) GetEffectCount() int { return c.runner.Cursors.effectCount }
+
+// GetEffectCount returns a number that changes whenever the session writes or locks a row, or changes a sequence or a
+// session-level lock.
+func (w *CursorWatcher) GetEffectCount() int { return w.effectCount }
+
+// countEffect precedes each change of GetEffectCount's result.
+func (w *CursorWatcher) countEffect() error {
+	if scope := &w.runner.retryScope; scope.forbidsEffects && scope.isRetryable() {
+		scope.hasMetEffect = true
+		return errHasEffect
+	}
+	w.effectCount++
+	return nil
+}
+
+// RunWithoutEffects runs compute, and restarts the retry scope before the first effect that GetEffectCount would count. In the
+// restarted retry scope it reports false, and runs nothing.
+func (w *CursorWatcher) RunWithoutEffects(compute func() error) (hasRun bool, err error) {
+	r := w.runner
+	if r.retryScope.hasMetEffect {
+		return false, nil
+	}
+	r.retryScope.forbidsEffects = true
+	defer func() { r.retryScope.forbidsEffects = false }()
+	return true, compute()
+}

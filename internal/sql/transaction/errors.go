@@ -1,8 +1,6 @@
 package transaction
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"runtime/debug"
 
@@ -72,62 +70,10 @@ func (r *Runner) convertPanic(cause any) error {
 	return sqlstate.Errorf(sqlstate.InternalError, "internal error: %v", cause)
 }
 
-// verifyError replaces an error that an outdated catalog, a provisional read or a deleted database may have caused.
-func (r *Runner) verifyError(err error) error {
-	sqlError, isFinal := errors.AsType[*sqlstate.Error](err)
-	if !isFinal || !r.retryScope.isOpen() || r.transaction.isCommitting {
-		return err
-	}
-	if !dependsOnData(sqlError) {
-		// The error needs no verification of rows, but the notices before it may.
-		if r.output.HasNotices() && !r.verifyNotices(sqlError) {
-			r.output.DiscardNotices()
-		}
-		if mayDependOnCatalog(sqlError) && !r.hasSentRequest() {
-			return cmp.Or(r.CheckLatestSchema(), err)
-		}
-		return err
-	}
-	if r.transaction.savepoints != nil && sqlError.Code[:2] != "23" {
-		// The block may outlive the error, which can show that an object does not exist. A constraint violation cannot.
-		r.catalogReads.ReadCatalog()
-	}
-	// A violation that the check finds belongs to an earlier row, so it also takes precedence.
-	plannedSchema := r.schema
-	if checkError := r.CheckLatestSchema(); checkError != nil {
-		return checkError
-	}
-	if r.schema != plannedSchema && (sqlError.Code[:2] == "42" || sqlError.Code == sqlstate.InvalidSchemaName) {
-		return kv.ErrSchemaChanged // The catalog that the check has adopted may have the missing object.
-	}
-	return err
-}
-
 // hasRoutineEndedTransaction reports whether the running routine has executed COMMIT or ROLLBACK. That has verified its
 // catalog and its reads, and it has locked every read since.
 func (r *Runner) hasRoutineEndedTransaction() bool {
 	return r.transaction.continuesRoutine && !r.retryScope.isRetryable()
-}
-
-// verifyNotices reports whether the notices before cause, which dependsOnData rejects, are known to show no provisional read,
-// outdated catalog or deleted database. Unlike Check, it waits for no lock.
-func (r *Runner) verifyNotices(cause *sqlstate.Error) bool {
-	if r.hasRoutineEndedTransaction() {
-		return cause.Code != sqlstate.DatabaseDropped
-	}
-	isInterrupted := cause.Code == sqlstate.QueryCanceled || cause.Code == sqlstate.LockNotAvailable
-	mayBeProvisional := !r.storage.isInteractive && r.storage.hasRead && r.storage.mayHaveStoredWrites
-	// A block with a savepoint can outlive cause, and its replay omits the interrupted statement.
-	mayContinue := r.transaction.savepoints != nil
-	if !isInterrupted || mayBeProvisional || mayContinue || r.retryScope.check != checkComplete || r.execution != executingForClient {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), verificationTimeout)
-	defer cancel()
-	r.meter.Pause()
-	defer r.meter.Resume()
-	latest, err := r.database.Storage.LoadCatalog(ctx, r.schema.Version)
-	return err == nil && latest.Version == r.schema.Version
 }
 
 // IsDataError reports whether err follows from the catalog and the rows.

@@ -3,8 +3,10 @@ package transaction
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -14,17 +16,18 @@ const verificationTimeout = time.Second
 
 // VerifyFailure precedes Fail, under a context that is not canceled, and returns the error for the client. It leaves
 // only verified completions in the output.
-func (r *Runner) VerifyFailure(cause *sqlstate.Error) *sqlstate.Error {
+func (v *Verifier) VerifyFailure(cause *sqlstate.Error) *sqlstate.Error {
+	r := v.runner
 	scope := &r.retryScope
 	switch {
 	case cause.Severity == output.SeverityFatal || r.transaction.isCommitting:
 	case scope.check == checkPostponed:
 		// The violation of an earlier statement takes precedence.
 		r.storage.RollbackTo(scope.postponedEnd)
-		cause = ConvertError(cmp.Or(r.runVerification(cause, r.Check), error(cause)))
-	case scope.isOpen() && !r.hasSentRequest() && sqlstate.HasCode(cause, sqlstate.QueryCanceled):
+		cause = ConvertError(cmp.Or(v.runVerification(cause, v.Check), error(cause)))
+	case scope.isOpen() && !v.hasSentRequest() && sqlstate.HasCode(cause, sqlstate.QueryCanceled):
 		// An outdated routine that never ends would otherwise stay in use.
-		if err := r.runVerification(cause, r.refreshCatalog); sqlstate.HasCode(err, sqlstate.DatabaseDropped) {
+		if err := v.runVerification(cause, r.Session.refreshCatalog); sqlstate.HasCode(err, sqlstate.DatabaseDropped) {
 			cause = ConvertError(err)
 		}
 	}
@@ -35,7 +38,8 @@ func (r *Runner) VerifyFailure(cause *sqlstate.Error) *sqlstate.Error {
 }
 
 // runVerification runs action, which fails with cause after verificationTimeout.
-func (r *Runner) runVerification(cause error, action func() error) error {
+func (v *Verifier) runVerification(cause error, action func() error) error {
+	r := v.runner
 	outer := r.environment.StatementContext
 	ctx, cancel := context.WithTimeoutCause(outer, verificationTimeout, cause)
 	defer cancel()
@@ -44,11 +48,6 @@ func (r *Runner) runVerification(cause error, action func() error) error {
 	err := r.Run(action)
 	r.environment.StatementContext = outer
 	r.meter.Start(outer)
-	return err
-}
-
-func (r *Runner) refreshCatalog() error {
-	_, err := r.database.Schemas.FetchNewer(r.environment.StatementContext, r.meter, r.schema)
 	return err
 }
 
@@ -62,4 +61,58 @@ func (r *Runner) withdrawResults(failed step) {
 func (r *Runner) skipMessagesAfter(failed step) {
 	r.portals.RestorePrepared(failed.portalSerial)
 	r.transaction.isEnding, r.record.isReplayable = false, false
+}
+
+// verifyError replaces an error that an outdated catalog, a provisional read or a deleted database may have caused.
+func (v *Verifier) verifyError(err error) error {
+	r := v.runner
+	sqlError, isFinal := errors.AsType[*sqlstate.Error](err)
+	if !isFinal || !r.retryScope.isOpen() || r.transaction.isCommitting {
+		return err
+	}
+	if !dependsOnData(sqlError) {
+		// The error needs no verification of rows, but the notices before it may.
+		if r.output.HasNotices() && !v.verifyNotices(sqlError) {
+			r.output.DiscardNotices()
+		}
+		if mayDependOnCatalog(sqlError) && !v.hasSentRequest() {
+			return cmp.Or(v.CheckLatestSchema(), err)
+		}
+		return err
+	}
+	if r.transaction.savepoints != nil && sqlError.Code[:2] != "23" {
+		// The block may outlive the error, which can show that an object does not exist. A constraint violation cannot.
+		r.catalogReads.ReadCatalog()
+	}
+	// A violation that the check finds belongs to an earlier row, so it also takes precedence.
+	plannedSchema := r.Session.schema
+	if checkError := v.CheckLatestSchema(); checkError != nil {
+		return checkError
+	}
+	if r.Session.schema != plannedSchema && (sqlError.Code[:2] == "42" || sqlError.Code == sqlstate.InvalidSchemaName) {
+		return kv.ErrSchemaChanged // The catalog that the check has adopted may have the missing object.
+	}
+	return err
+}
+
+// verifyNotices reports whether the notices before cause, which dependsOnData rejects, are known to show no provisional read,
+// outdated catalog or deleted database. Unlike Check, it waits for no lock.
+func (v *Verifier) verifyNotices(cause *sqlstate.Error) bool {
+	r := v.runner
+	if r.hasRoutineEndedTransaction() {
+		return cause.Code != sqlstate.DatabaseDropped
+	}
+	isInterrupted := cause.Code == sqlstate.QueryCanceled || cause.Code == sqlstate.LockNotAvailable
+	mayBeProvisional := !r.storage.isInteractive && r.storage.hasRead && r.storage.mayHaveStoredWrites
+	// A block with a savepoint can outlive cause, and its replay omits the interrupted statement.
+	mayContinue := r.transaction.savepoints != nil
+	if !isInterrupted || mayBeProvisional || mayContinue || r.retryScope.check != checkComplete || r.execution != executingForClient {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), verificationTimeout)
+	defer cancel()
+	r.meter.Pause()
+	defer r.meter.Resume()
+	latest, err := r.database.Storage.LoadCatalog(ctx, r.Session.schema.Version)
+	return err == nil && latest.Version == r.Session.schema.Version
 }

@@ -18,12 +18,13 @@ type keptInput struct {
 
 // ReadInput returns the client's input to the running statement. request, which is called at most once for all executions
 // of the statement, appends the message that asks for it.
-func (r *Runner) ReadInput(request func() io.Reader) (io.Reader, error) {
+func (c *ClientStream) ReadInput(request func() io.Reader) (io.Reader, error) {
+	r := c.runner
 	if err := r.RecordEffect(EffectUnrepeatable); err != nil {
 		return nil, err
 	}
 	scope, isFirstStep := &r.retryScope, !r.RetainsPortals()
-	if isFirstStep && r.input != nil {
+	if isFirstStep && c.input != nil {
 		return &inputReader{runner: r}, nil
 	}
 	// A block locks its keys instead, which for a large COPY would make the table's other writers wait.
@@ -31,31 +32,32 @@ func (r *Runner) ReadInput(request func() io.Reader) (io.Reader, error) {
 		if r.storage.hasRead && r.canRestartWithLocks() {
 			return nil, errNeedsLocks
 		}
-		return request(), r.Stream()
+		return request(), c.sendOutput()
 	}
 	source := request()
-	if err := r.Check(); err != nil {
+	if err := r.Verifier.Check(); err != nil {
 		return nil, err
 	}
-	r.input = &keptInput{source: source}
+	c.input = &keptInput{source: source}
 	return &inputReader{runner: r}, r.output.Send()
 }
 
 // discardInput follows the end of the retry scope.
-func (r *Runner) discardInput() {
-	if r.input != nil {
-		r.meter.Shrink(r.input.size)
-		r.input = nil
+func (c *ClientStream) discardInput() {
+	if c.input != nil {
+		c.runner.meter.Shrink(c.input.size)
+		c.input = nil
 	}
 }
 
 // keepInput forbids a retry if there is no memory for data. It first locks the reads so far, whose conflict can still be retried.
-func (r *Runner) keepInput(data []byte) (err error) {
-	input, size := r.input, len(data)+chunkOverhead
-	isKept := r.retryScope.isRetryable() && r.reserveRetained(input.size, size)
+func (c *ClientStream) keepInput(data []byte) (err error) {
+	r := c.runner
+	input, size := c.input, len(data)+chunkOverhead
+	isKept := r.retryScope.isRetryable() && r.record.reserveRetained(input.size, size)
 	if !isKept && r.retryScope.isRetryable() && r.storage.hasRead {
 		r.storage.LockReads()
-		err = r.Check()
+		err = r.Verifier.Check()
 		isKept = err != nil && r.meter.Grow(size) == nil
 	}
 	if isKept {
@@ -68,7 +70,7 @@ func (r *Runner) keepInput(data []byte) (err error) {
 	return err
 }
 
-// inputReader reads Runner.input, and then continues with the client.
+// inputReader reads ClientStream.input, and then continues with the client.
 type inputReader struct {
 	runner *Runner
 	// unread is the rest of the chunk before nextIndex.
@@ -77,7 +79,7 @@ type inputReader struct {
 }
 
 func (i *inputReader) Read(destination []byte) (size int, err error) {
-	input := i.runner.input
+	input := i.runner.Client.input
 	if len(i.unread) == 0 && i.nextIndex < len(input.chunks) {
 		i.unread = input.chunks[i.nextIndex]
 		i.nextIndex++
@@ -88,7 +90,7 @@ func (i *inputReader) Read(destination []byte) (size int, err error) {
 		return size, nil
 	}
 	if size, err = input.source.Read(destination); size > 0 {
-		if err := i.runner.keepInput(destination[:size]); err != nil {
+		if err := i.runner.Client.keepInput(destination[:size]); err != nil {
 			return 0, err
 		}
 		i.nextIndex++

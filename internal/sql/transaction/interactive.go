@@ -4,9 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/portal"
-	"github.com/baltra/baltradb/internal/sql/types"
 )
 
 // An implicit transaction takes no read or write locks, because a conflict executes all of it again. That ends with its
@@ -38,26 +36,27 @@ func (r *Runner) makeInteractive(start Checkpoint) {
 	}
 }
 
-// makeStorageInteractive converts the open storage transaction at a BEGIN that cannot restart it, because its later statements
+// convertToInteractive converts the open storage transaction at a BEGIN that cannot restart it, because its later statements
 // must lock their writes, and not keep its snapshot.
-func (r *Runner) makeStorageInteractive() error {
-	t, s := &r.transaction, &r.storage
-	if s.Txn == nil || s.isInteractive || !t.hasQueried || t.isAlwaysReadOnly() {
+func (t *storageTxn) convertToInteractive() error {
+	r := t.runner
+	current := &r.transaction
+	if t.Txn == nil || t.isInteractive || !current.hasQueried || current.isAlwaysReadOnly() {
 		return nil
 	}
-	if s.mayHaveStoredWrites {
-		r.OpenUnit() // The locks can meet a schema change, which needs a retry.
+	if t.mayHaveStoredWrites {
+		r.OpenRetryScope() // The locks can meet a schema change, which needs a retry.
 	}
-	t.isInteractive, s.isInteractive = true, true
-	err := s.MakeInteractive(r.environment.StatementContext, s.mayHaveStoredWrites)
-	if s.hasAcquiredAdvisoryLock {
-		s.RequireLatestSnapshot()
+	current.isInteractive, t.isInteractive = true, true
+	err := t.MakeInteractive(r.environment.StatementContext, t.mayHaveStoredWrites)
+	if t.hasAcquiredAdvisoryLock {
+		t.RequireLatestSnapshot()
 	}
 	for _, oid := range r.catalogReads.oids {
-		s.shareObject(oid)
+		t.shareObject(oid)
 	}
-	if err == nil && s.mayHaveStoredWrites {
-		return r.Check() // This sends the locks of shareObject.
+	if err == nil && t.mayHaveStoredWrites {
+		return r.Verifier.Check() // This sends the locks of shareObject.
 	}
 	return err
 }
@@ -67,7 +66,7 @@ func (r *Runner) PrepareFlush(isRequested bool) error {
 	if r.needsLocks(isRequested) {
 		return errNeedsLocks
 	}
-	return r.CheckPostponed()
+	return r.Verifier.CheckPostponed()
 }
 
 // canRestartWithLocks reports whether the transaction, which may write, relies on another execution of its retry scope in place of locks.
@@ -105,61 +104,12 @@ func (r *Runner) needsLocks(isRequested bool) bool {
 	return isRequested || r.storage.hasRead
 }
 
-// StreamRows is Stream for a caller that returns its error, and so can be restarted with locks.
-func (r *Runner) StreamRows() error {
-	if r.storage.mayHaveWrites && r.storage.hasRead && r.canRestartWithLocks() {
-		return errNeedsLocks
-	}
-	if err := r.advanceAfterAdvisoryLock(); err != nil {
-		return err
-	}
-	return r.Stream()
-}
-
 // lockReadsUnlessRetryable accompanies each read and write. Once the transaction has done both and cannot be executed again, only locks
 // keep its reads valid until the commit.
-func (r *Runner) lockReadsUnlessRetryable() {
-	s, scope := &r.storage, &r.retryScope
-	if (!scope.isRetryable() || !scope.isWholeTransaction) && !s.isInteractive && s.hasRead && (s.mayHaveStoredWrites || r.input != nil) && r.execution == executingForClient {
-		s.LockReads()
+func (t *storageTxn) lockReadsUnlessRetryable() {
+	r := t.runner
+	scope := &r.retryScope
+	if (!scope.isRetryable() || !scope.isWholeTransaction) && !t.isInteractive && t.hasRead && (t.mayHaveStoredWrites || r.Client.input != nil) && r.execution == executingForClient {
+		t.LockReads()
 	}
-}
-
-// StreamNotices is Stream for a caller that cannot fail. After a conflict it keeps the notices, and the statement's next read or check
-// meets that conflict again. A transaction that only reads stays at its snapshot, as it does for streamed rows.
-func (r *Runner) StreamNotices() error {
-	err := r.advanceAfterAdvisoryLock()
-	if err == nil && r.canRestartWithLocks() && r.mayCommitWrites() {
-		r.storage.LockReads()
-		err = r.Check()
-	}
-	if IsRetryable(err) {
-		return r.output.Charge()
-	} else if err != nil {
-		return err
-	}
-	return r.Stream()
-}
-
-// mayCommitWrites reports whether the implicit transaction has written or can still write. A STABLE routine can call any
-// volatile function, which is unknown until that statement of its body is planned.
-func (r *Runner) mayCommitWrites() bool {
-	if r.storage.mayHaveWrites || !r.retryScope.isStatementReadOnly || !r.retryScope.isStatementLast {
-		return true
-	}
-	for function := range catalog.IterateObjects[*catalog.Function](r.environment.Catalog) {
-		if function.Volatility == catalog.Volatile && !function.IsProcedure && !function.ReturnType.Is(types.Trigger) {
-			return true
-		}
-	}
-	return false
-}
-
-// noticeOverhead is the memory of a short notice per byte of its message.
-const noticeOverhead = 8
-
-// ShouldHoldNotices reports whether the running statement's notices are to stay in memory, because a conflict can be
-// retried only while they are unsent.
-func (r *Runner) ShouldHoldNotices() bool {
-	return r.canRestartWithLocks() && (r.storage.hasRead || r.input != nil) && r.canRetain(0, noticeOverhead*r.output.GetSize())
 }

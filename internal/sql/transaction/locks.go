@@ -23,12 +23,12 @@ func (r *Runner) DescribeStatement(source *compiler.Statement, compiled *exec.St
 		Shape:  crc32.Checksum(unsafe.Slice(unsafe.StringData(source.Text), len(source.Text)), shapeTable),
 		Writes: compiled != nil && compiled.ModifiesData, IsVisible: compiled == nil || compiled.ReturnsRows && !compiled.IsBlindUpdate(),
 		IsReadOnly:   r.isSessionReadOnly || t.isReadOnly && (!t.hasQueried || r.storage.statement.IsReadOnly),
-		IsReplayable: r.canReplay() || r.storage.Txn == nil || r.retryScope.isWholeTransaction,
+		IsReplayable: r.record.canReplay() || r.storage.Txn == nil || r.retryScope.isWholeTransaction,
 	}
 	r.retryScope.isStatementReadOnly = compiled != nil && !compiled.ModifiesData && !compiled.CanWrite && !compiled.LocksRows
 	if r.retryScope.isRestarted && compiled != nil {
 		// Otherwise frequent DDL on other tables would restart a long statement without end.
-		r.storage.statement.AdoptSchema = r.adoptSchema
+		r.storage.statement.AdoptSchema = r.storage.adoptSchema
 	}
 	if r.storage.Txn != nil && r.execution != executingBatch {
 		r.storage.DescribeStatement(r.storage.statement)
@@ -37,7 +37,7 @@ func (r *Runner) DescribeStatement(source *compiler.Statement, compiled *exec.St
 
 // DescribeCopyFrom follows DescribeStatement for a statement that consumes the client's input.
 func (r *Runner) DescribeCopyFrom() {
-	r.storage.statement.Writes, r.storage.statement.SharesCatalog, r.storage.statement.AdoptSchema = true, true, r.adoptSchema
+	r.storage.statement.Writes, r.storage.statement.SharesCatalog, r.storage.statement.AdoptSchema = true, true, r.storage.adoptSchema
 	r.storage.DescribeStatement(r.storage.statement)
 }
 
@@ -45,12 +45,6 @@ func (r *Runner) DescribeCopyFrom() {
 func (r *Runner) MarkIdle() {
 	if r.storage.Txn != nil {
 		r.storage.MarkIdle()
-	}
-}
-
-func (r *Runner) applyLockTimeout() {
-	if r.storage.Txn != nil && r.execution != executingBatch {
-		r.storage.SetLockTimeout(r.state.settings.LockTimeout)
 	}
 }
 
@@ -65,3 +59,6 @@ func (t *storageTxn) shareObject(oid catalog.OID) {
 		t.ShareSpan(keys.Span{Start: append(catalog.MakeRecordKey(oid), 0)})
 	}
 }
+
+// HasOnlyRead is kv.Txn.HasOnlyRead for the open transaction.
+func (r *Runner) HasOnlyRead() bool { return r.storage.Txn != nil && r.storage.HasOnlyRead() }

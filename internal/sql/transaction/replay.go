@@ -63,15 +63,15 @@ func collectSequenceUses(steps []step, interrupted *retryScope) map[int64]sequen
 // maxReplayCount bounds the replays of one transaction.
 const maxReplayCount = 50
 
-func (r *Runner) canReplay() bool {
-	return r.record.isReplayable && r.record.replayCount < maxReplayCount
+func (c *record) canReplay() bool {
+	return c.isReplayable && c.replayCount < maxReplayCount
 }
 
 // errNeedsReplay restarts the retry scope after a replay of the block.
 var errNeedsReplay = errors.New("the block has not been replayed since a cancellation")
 
 func (r *Runner) isReplayPending() bool {
-	return r.transaction.writeState == writesAwaitReplay && r.canReplay()
+	return r.transaction.writeState == writesAwaitReplay && r.record.canReplay()
 }
 
 // replayBlock brings a new storage transaction to the start of the retry scope. If that fails, the transaction is lost.
@@ -84,7 +84,7 @@ func replayBlock(r *Runner, cause error) (err error) {
 	r.execution, *r.output.Data = executingReplay, nil
 	r.record.replayCount++
 	r.rewindTo(start)
-	r.replaceStorageTransaction()
+	r.storage.replaceTxn()
 	steps := r.record.steps[:interrupted.firstStepIndex]
 	r.record.replay = &replay{runner: r, sequenceUses: collectSequenceUses(r.record.steps, &interrupted), heldLocks: interrupted.start.advisoryLocks}
 	err = r.record.replay.replayUntilStable(steps)
@@ -92,7 +92,7 @@ func replayBlock(r *Runner, cause error) (err error) {
 	if err == nil && r.record.needsSchema {
 		t.hasQueried = true
 		r.catalogReads.ReadCatalog()
-		if r.schema.Version != r.record.schemaVersion {
+		if r.Session.schema.Version != r.record.schemaVersion {
 			err = errDiverged
 		}
 	}
@@ -100,7 +100,7 @@ func replayBlock(r *Runner, cause error) (err error) {
 	*r.output, *r.output.Data = unsent, unsentData
 	r.output.DiscardNotices()
 	if err != nil {
-		r.replaceStorageTransaction()
+		r.storage.replaceTxn()
 		r.setSavepoints(savepoints)
 		r.sequences.restore(interrupted.start.sequences)
 		t.writeState.apply(eventLoseWrites)
@@ -125,7 +125,7 @@ func (p *replay) replayUntilStable(steps []step) error {
 	for range maxAttemptCount {
 		err := p.replaySteps(steps)
 		if IsRetryable(err) {
-			if err = r.restartStorageStatement(err, start); err == nil {
+			if err = r.storage.restartFromCheckpoint(err, start); err == nil {
 				r.rewindTo(start)
 				continue
 			}
@@ -135,7 +135,7 @@ func (p *replay) replayUntilStable(steps []step) error {
 		}
 		r.record.replayCount++
 		r.rewindTo(start)
-		r.replaceStorageTransaction()
+		r.storage.replaceTxn()
 	}
 	return errDiverged
 }
@@ -153,7 +153,7 @@ func (p *replay) replayStep(original *step) error {
 	}
 	replayed.Rewind()
 	r.stepSerial = original.portalSerial
-	return r.attemptAction(func() error { return r.executor.ExecutePortal(replayed, original.options) })
+	return r.attemptAction(func() error { return r.runStatement(Executor.ExecutePortal, replayed, original.options) })
 }
 
 // replaySteps replaces the effects of steps if all of them match, so that the next replay compares with the new values.
@@ -173,7 +173,7 @@ func (p *replay) replaySteps(steps []step) error {
 		if err != nil {
 			r.output.DiscardAction()
 		}
-		if original.hasFailed != (err != nil) || original.digest != r.digestOutcome(err, original.planning != nil) || original.storedRowDigest != c.running.storedRowDigest ||
+		if original.hasFailed != (err != nil) || original.digest != r.record.digestOutcome(err, original.planning != nil) || original.storedRowDigest != c.running.storedRowDigest ||
 			!p.hasNewValue && original.rowDigest != c.running.rowDigest {
 			return errDiverged
 		}

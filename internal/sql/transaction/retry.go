@@ -40,7 +40,7 @@ func (r *Runner) chooseRestart(cause error) restartKind {
 		return restartInteractive
 	case isDeadlock && r.retryScope.isWholeTransaction:
 		return restartInNewTransaction
-	case isDeadlock && r.canReplay(), errors.Is(cause, errNeedsReplay):
+	case isDeadlock && r.record.canReplay(), errors.Is(cause, errNeedsReplay):
 		return restartAfterReplay
 	}
 	return restartNone
@@ -73,15 +73,15 @@ func (y *retry) runUntilDone(action func() error, err error) error {
 	for attemptIndex := range maxAttemptCount {
 		r.database.Metrics.RetryCount.Inc()
 		// Another execution of the steps replaces them in the record, but not in the output.
-		isRecordComplete = r.canReplay() && (attemptIndex == 0 || len(y.steps) == 0) && y.shownTransaction.writeState != writesLost
-		heldLocks = r.getAdvisoryCounts()
+		isRecordComplete = r.record.canReplay() && (attemptIndex == 0 || len(y.steps) == 0) && y.shownTransaction.writeState != writesLost
+		heldLocks = r.AdvisoryLocks.getCounts()
 		if err = y.restartScope(err); err != nil {
 			break
 		}
 		if err = y.executeSteps(action); r.chooseRestart(err) == restartNone {
 			return err
 		}
-		if len(y.steps) == 0 && r.input != nil {
+		if len(y.steps) == 0 && r.Client.input != nil {
 			y.originalOutput = nil // It has been sent with the request for the input.
 		}
 		r.output.Replace(append((*r.output.Data)[:0], y.originalOutput...))
@@ -106,8 +106,8 @@ func (y *retry) restoreShownState() {
 		r.transaction.writeState.apply(eventLoseWrites)
 		// No rollback undoes these effects of the steps.
 		r.sequences.restore(y.shownSequences)
-		if !r.restoreSessionLocks(y.shownLocks) {
-			r.restoreSessionLocks(start.advisoryLocks)
+		if !r.AdvisoryLocks.restoreSessionLocks(y.shownLocks) {
+			r.AdvisoryLocks.restoreSessionLocks(start.advisoryLocks)
 			r.withdrawResults(y.steps[0])
 			savepoints, isBlock, y.interrupted.check = start.savepoints, start.isBlock, checkComplete
 		}
@@ -129,9 +129,7 @@ func (y *retry) postponeReplay(heldLocks advisory.Counts) {
 	}
 	r.transaction.writeState.apply(eventPostponeReplay)
 	r.record.isReplayable = true
-	if r.advisoryLocks != nil {
-		r.advisoryLocks.RestoreCounts(heldLocks)
-	}
+	r.AdvisoryLocks.restoreCounts(heldLocks)
 }
 
 // executeSteps executes the steps and then action, and rebuilds the output with their new results.
@@ -161,18 +159,18 @@ func (y *retry) restartScope(cause error) (err error) {
 		return cause
 	case restartAtSameSnapshot:
 	case restartAtLatestSnapshot:
-		if err = r.restartStorageStatement(cause, &scope.start); sqlstate.HasCode(err, sqlstate.DeadlockDetected) {
+		if err = r.storage.restartFromCheckpoint(cause, &scope.start); sqlstate.HasCode(err, sqlstate.DeadlockDetected) {
 			return y.restartScope(err) // The restart's own locks have closed a cycle.
-		} else if err != nil && r.canReplay() && ConvertError(err).Code == sqlstate.SerializationFailure {
+		} else if err != nil && r.record.canReplay() && ConvertError(err).Code == sqlstate.SerializationFailure {
 			err = replayBlock(r, err)
 		}
 	case restartInteractive:
 		r.executor.RestartStatementTimer()
 		r.makeInteractive(scope.start)
-		r.replaceStorageTransaction()
+		r.storage.replaceTxn()
 	case restartInNewTransaction:
 		r.record.replayCount++
-		r.replaceStorageTransaction()
+		r.storage.replaceTxn()
 	case restartAfterReplay:
 		if errors.Is(cause, errNeedsReplay) {
 			cause = kv.ErrConflict

@@ -4,9 +4,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/exec"
-	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/portal"
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // retryScope is the run of statements of the current transaction whose output the client has not been sent. Storage sees it
@@ -42,8 +40,8 @@ type retryScope struct {
 	startRoundTripCount, startInputSize int
 }
 
-// OpenUnit makes sure that a transaction and a retry scope are open. It precedes every use of the catalog.
-func (r *Runner) OpenUnit() {
+// OpenRetryScope makes sure that a transaction and a retry scope are open. It precedes every use of the catalog.
+func (r *Runner) OpenRetryScope() {
 	scope := &r.retryScope
 	if scope.isOpen() {
 		return
@@ -51,20 +49,15 @@ func (r *Runner) OpenUnit() {
 	scope.state.apply(eventOpenScope)
 	scope.isWholeTransaction, scope.firstStepIndex = r.storage.Txn == nil, len(r.record.steps)
 	if r.storage.Txn == nil {
-		r.beginStorageTransaction()
+		r.storage.beginTxn()
 	}
 	r.storage.StartStatement()
 	scope.start, scope.startRoundTripCount, scope.startInputSize = r.MakeCheckpoint(), r.storage.GetRoundTripCount(), r.record.inputSize
 }
 
-// hasSentRequest reports whether the open retry scope has asked storage, which then has compared its schema version.
-func (r *Runner) hasSentRequest() bool {
-	return r.retryScope.isRestarted || r.storage.GetRoundTripCount() != r.retryScope.startRoundTripCount
-}
-
 // BeginQuery precedes every statement that can use the database.
 func (r *Runner) BeginQuery() {
-	r.OpenUnit()
+	r.OpenRetryScope()
 	if t := &r.transaction; !t.hasQueried {
 		t.hasQueried, t.isSnapshotOnly = true, (t.state.isInBlock() || r.scope == ScopeBatch) && t.isAlwaysReadOnly()
 	}
@@ -77,13 +70,13 @@ func (r *Runner) closeRetryScope() {
 			r.getRetrySteps()[index].portal = nil
 		}
 	} else {
-		r.discardRecord()
+		r.record.discardSteps()
 	}
 	r.meter.Shrink(r.retryScope.planSize)
 	r.retryScope = retryScope{}
 	r.portals.ReleaseClosedPrepared()
-	r.discardInput()
-	r.freeAdvisoryLocks()
+	r.Client.discardInput()
+	r.AdvisoryLocks.freeReleased()
 }
 
 func (r *Runner) getRetrySteps() []step {
@@ -96,8 +89,8 @@ func (r *Runner) getRetrySteps() []step {
 // RetainsPortals reports whether a retry would execute a finished portal again.
 func (r *Runner) RetainsPortals() bool { return len(r.getRetrySteps()) > 0 }
 
-// IsUnitCursor reports whether a routine opened cursor in the current retry scope, whose retry therefore discards it.
-func (r *Runner) IsUnitCursor(cursor *portal.Portal) bool {
+// IsRetryScopeCursor reports whether a routine opened cursor in the current retry scope, whose retry therefore discards it.
+func (r *Runner) IsRetryScopeCursor(cursor *portal.Portal) bool {
 	return cursor != nil && r.retryScope.isOpen() && cursor.IsRoutineCursorAfter(r.retryScope.start.portalSerial)
 }
 
@@ -115,149 +108,31 @@ func (r *Runner) Flush() error {
 // first query starts its own.
 func (r *Runner) endPlanningTransaction() {
 	if t := &r.transaction; !t.hasQueried && t.savepoints == nil {
-		r.endStorageTransaction()
+		r.storage.endTxn()
 	}
-}
-
-// CanStream reports whether Stream can succeed in the running statement.
-func (r *Runner) CanStream() bool { return r.execution == executingForClient }
-
-// Stream sends the output so far in the middle of a statement, which can then no longer be retried.
-func (r *Runner) Stream() error {
-	if err := r.PrepareIrreversible(); err != nil {
-		return err
-	}
-	r.enableSchemaAdoption()
-	return r.WaitForClient(r.output.Send)
-}
-
-// enableSchemaAdoption lets the running statement, which cannot be retried, outlive DDL on objects that it does not use.
-func (r *Runner) enableSchemaAdoption() {
-	if r.storage.Txn != nil {
-		r.storage.statement.AdoptSchema = r.adoptSchema
-		r.storage.DescribeStatement(r.storage.statement)
-	}
-}
-
-// WaitForClient runs wait, which blocks on the client within a statement. A client that stops there is idle too.
-func (r *Runner) WaitForClient(wait func() error) error {
-	if txn := r.storage.Txn; txn != nil {
-		txn.SetClientWait(true)
-		defer txn.SetClientWait(false)
-	}
-	return wait()
 }
 
 // PrepareFetch is PrepareIrreversible for a statement that goes on to read the rows of a cursor.
 func (r *Runner) PrepareFetch() error {
 	r.BeginQuery()
 	if r.retryScope.isRetryable() && r.execution == executingForClient {
-		r.enableSchemaAdoption() // After the check, this would make storage check again.
+		r.storage.enableSchemaAdoption() // After the check, this would make storage check again.
 	}
 	return r.PrepareIrreversible()
 }
 
 // PrepareIrreversible verifies the retry scope so far, and records an effect that cannot be undone.
 func (r *Runner) PrepareIrreversible() error {
-	if err := r.Check(); err != nil {
+	if err := r.Verifier.Check(); err != nil {
 		return err
 	}
 	return r.RecordEffect(EffectIrreversible)
 }
 
-// Check verifies the pending conditions, the schema version and that the database exists.
-func (r *Runner) Check() error {
-	if !r.retryScope.isOpen() {
-		return nil
-	}
-	err := r.takePinnedSnapshot()
-	if err == nil {
-		err = r.storage.Check(r.environment.StatementContext)
-	}
-	if err == nil && r.retryScope.hasNewInput {
-		err = r.confirmDatabase()
-	}
-	if err == nil {
-		r.retryScope.check = checkComplete
-	} else if r.retryScope.check == checkPostponed {
-		r.retryScope.check = checkFailed
-	}
-	return err
-}
-
-// CheckLatestSchema is Check for an outcome that can depend on objects which no statement has registered, such as an error or
-// a description.
-func (r *Runner) CheckLatestSchema() error {
-	r.needsLatestSchema = true
-	defer func() { r.needsLatestSchema = false }()
-	return r.Check()
-}
-
 // RecordInput is called when messages arrive. They may have been sent after the database was deleted.
 func (r *Runner) RecordInput() {
-	r.restoreCatalog()
+	r.Session.restoreCatalog()
 	r.retryScope.hasNewInput = r.RetainsPortals()
-}
-
-func (r *Runner) confirmDatabase() error {
-	r.meter.Pause()
-	defer r.meter.Resume()
-	_, err := r.database.Storage.LoadCatalog(r.environment.StatementContext, r.database.Schemas.GetLatest().Version)
-	r.retryScope.hasNewInput = err != nil
-	return err
-}
-
-// FinishStatement verifies a statement before the client sees its outcome, and commits if it ends an implicit
-// transaction.
-func (r *Runner) FinishStatement(p *portal.Portal, isLast bool) (err error) {
-	t := &r.transaction
-	commits := (isLast || p.Statement.IsDiscardAll()) && t.state != stateIdle && !t.state.isInBlock()
-	switch {
-	case !t.hasQueried || !r.retryScope.isOpen() || p.Statement.Node.GetTransactionStmt() != nil:
-	case p.HasWrites() && commits: // The commit verifies everything.
-	case p.HasWrites() && !p.Result.ReturnsRows && r.canPostponeCheck(p):
-		r.postponeCheck()
-	case p.HasWrites() && r.retryScope.check == checkComplete && (!p.Result.ReturnsRows || p.Compiled != nil && p.Compiled.IsBlindUpdate()):
-		err = r.storage.CheckWrite(r.environment.StatementContext)
-	default:
-		err = r.Check()
-	}
-	if (p.Statement.ResetsSession() || p.Statement.IsUnlock() && !p.Compiled.CallsUserFunctions) && r.IsRefusalHarmless(err) {
-		err = nil
-	}
-	if err == nil && commits {
-		return r.Commit()
-	}
-	return err
-}
-
-// IsRefusalHarmless reports whether err, the result of Check, is a refusal by the budget that leaves no earlier write unverified.
-func (r *Runner) IsRefusalHarmless(err error) bool {
-	return sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded) && r.retryScope.check == checkComplete
-}
-
-func (r *Runner) postponeCheck() {
-	scope := &r.retryScope
-	if scope.check == checkComplete {
-		scope.check, scope.postponedIndex = checkPostponed, len(r.getRetrySteps())
-	}
-	scope.postponedEnd = r.storage.Savepoint()
-}
-
-// CheckPostponed is Check if a finished write has not been verified. It precedes what a restart cannot undo.
-func (r *Runner) CheckPostponed() error {
-	if r.retryScope.check == checkComplete {
-		return nil
-	}
-	return r.Check()
-}
-
-// canPostponeCheck lets the writes of an implicit batch share one check. It holds only while the retry scope is far from
-// its limits, and can therefore run again to find the statement that a violation belongs to.
-func (r *Runner) canPostponeCheck(p *portal.Portal) bool {
-	scope := &r.retryScope
-	return r.execution == executingForClient && !r.transaction.state.isInBlock() && !r.storage.isInteractive && !scope.isRestarted && scope.isRetryable() &&
-		scope.retainedSize+p.GetMemorySize() < maxRetryScopeSize/2 && r.output.GetSize() < output.StreamingThreshold/2
 }
 
 // reservePlan reports whether the retry scope could be charged for the plan of p, which it retains.

@@ -5,9 +5,9 @@
 //
 //	Mechanism                   Returns to the checkpoint of   Then
 //	ROLLBACK TO, EXCEPTION      the savepoint                  continues
-//	Retry (retry.go)            the retry scope                       executes the retry scope again and replaces its unsent output
+//	Retry (retry.go)            the retry scope                 executes the retry scope again and replaces its unsent output
 //	Replay (replay.go)          BEGIN                          executes the block again and compares its output
-//	Batch (borrow.go)           the retry scope                       executes the statement in a shared storage transaction
+//	Batch (autocommit.go)       the retry scope                 executes the statement in a shared storage transaction
 //
 // The executor reaches storage only through storageTxn, and the catalog only through catalogReads' hooks, so no
 // execution path registers what it reads. See journal/transaction-runner.md.
@@ -16,7 +16,6 @@ package transaction
 import (
 	"context"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -76,10 +75,16 @@ type Database struct {
 	transactionIDs advisory.IDAllocator
 }
 
-// Executor executes statements for a Runner.
+// Executor executes statements for a Runner, which commits between ExecutePortal and DeliverResult.
 type Executor interface {
-	// ExecutePortal runs a portal from its start, and writes its output. It may be called again for the same portal.
+	// ExecutePortal runs a portal from its start, and buffers its rows. It may be called again for the same portal.
 	ExecutePortal(p *portal.Portal, options portal.Options) error
+	// ResumePortal is ExecutePortal for a suspended portal, or a cursor.
+	ResumePortal(p *portal.Portal, options portal.Options) error
+	// DeliverResult completes the output of a statement that has been verified or committed.
+	DeliverResult(p *portal.Portal)
+	// EndExecution follows each execution, even after a panic. failure is the statement's error, or nil.
+	EndExecution(p *portal.Portal, failure error)
 	// RestartStatementTimer gives the running statement its whole statement_timeout again.
 	RestartStatementTimer()
 }
@@ -115,41 +120,29 @@ type sessionContext struct {
 // Runner runs the transactions of one session. It is not safe for concurrent use.
 type Runner struct {
 	sessionContext
+	Session       SessionState
+	Verifier      Verifier
+	Client        ClientStream
+	AdvisoryLocks AdvisoryLocks
+	Cursors       CursorWatcher
+	Autocommit    Autocommit
+
 	portals   *portal.Registry
 	executor  Executor
 	sessionID uint64
 	terminate func(cause error)
 	// isSessionReadOnly is Config.IsReadOnly.
 	isSessionReadOnly bool
-
-	// schema is the catalog that the storage transaction's schema version refers to.
-	schema *schema.Snapshot
-	// temporaryBase is the catalog from which committedState.editedCatalog was derived, or nil.
-	temporaryBase *schema.Snapshot
-	schemaHolder  schema.Holder
-	// state is current, and committedState is what the end of the transaction restores.
-	state, committedState sessionState
-	applied               appliedState
-	sequences             sequenceTracker
-	// advisoryLocks is nil until the first use of an advisory lock.
-	advisoryLocks *advisory.Holder
-	// publishedLocks is advisoryLocks, for other goroutines.
-	publishedLocks atomic.Pointer[advisory.Holder]
-
+	scope             Scope
 	// stepSerial is step.portalSerial of the running step.
 	stepSerial portal.Serial
-	// effectCount is the result of GetEffectCount.
-	effectCount int
-	// needsLatestSchema is set during CheckLatestSchema.
-	needsLatestSchema bool
+	sequences  sequenceTracker
 
 	transaction  transaction
+	retryScope   retryScope
 	storage      storageTxn
 	catalogReads catalogReads
 	record       record
-	retryScope   retryScope
-	input        *keptInput
-	scope        Scope
 }
 
 // transaction is the state of an implicit or explicit transaction. The zero value is no transaction.
@@ -189,29 +182,31 @@ func NewRunner(config Config) *Runner {
 	environment := config.Environment
 	r := &Runner{
 		sessionContext: sessionContext{database: config.Database, environment: environment, output: config.Output, meter: environment.Meter},
-		portals:        config.Portals, executor: config.Executor, schema: config.Schema, sessionID: config.SessionID, terminate: config.Terminate,
-		state: sessionState{settings: config.Settings, sessionSettings: config.Settings}, isSessionReadOnly: config.IsReadOnly,
+		portals:        config.Portals, executor: config.Executor, sessionID: config.SessionID, terminate: config.Terminate, isSessionReadOnly: config.IsReadOnly,
 	}
-	r.committedState, r.storage.runner, r.sequences.current = r.state, r, exec.NewSequenceState(environment)
-	environment.Txn, environment.Sequences, environment.ChooseUUID = &r.storage, r.sequences.current, r.chooseUUID
-	environment.RecordRowChange, environment.GetRandomSource, environment.ChooseTime = r.recordRowChange, r.getRandomSource, r.chooseTime
+	initial := stateVersion{settings: config.Settings, sessionSettings: config.Settings}
+	r.Session = SessionState{sessionContext: &r.sessionContext, storage: &r.storage, schema: config.Schema, current: initial, committed: initial}
+	r.Verifier.runner, r.Client.runner, r.AdvisoryLocks.runner, r.Cursors.runner, r.Autocommit.runner, r.storage.runner = r, r, r, r, r, r
+	r.sequences.current = exec.NewSequenceState(environment)
+	environment.Txn, environment.Sequences, environment.ChooseUUID = &r.storage, r.sequences.current, r.record.chooseUUID
+	environment.RecordRowChange, environment.GetRandomSource, environment.ChooseTime = r.storage.recordRowChange, r.record.getRandomSource, r.storage.chooseTime
 	environment.GetTransactionID = r.getTransactionID
 	environment.CatalogObserver, r.catalogReads.storage = &r.catalogReads, &r.storage
-	environment.Statistics, environment.BeginProbe = &r.database.Statistics, r.beginProbe
+	environment.Statistics, environment.BeginProbe = &r.database.Statistics, r.storage.beginProbe
 	environment.Names = observedNames{environment.Names, &r.catalogReads}
 	r.record.sessionContext = &r.sessionContext
-	r.schemaHolder.Terminate = config.Terminate
-	r.applyState()
+	r.Session.schemaHolder.Terminate = config.Terminate
+	r.Session.applyState()
 	return r
 }
 
 // Close rolls back the transaction, and releases the session's temporary tables and advisory locks.
 func (r *Runner) Close() {
-	r.committedState.editedCatalog, r.temporaryBase = nil, nil
+	r.Session.committed.editedCatalog, r.Session.temporaryBase = nil, nil
 	r.rollBack(eventEnd)
-	r.database.Schemas.Hold(&r.schemaHolder, [2]*schema.Snapshot{})
-	if r.advisoryLocks != nil {
-		r.advisoryLocks.Close()
+	r.database.Schemas.Hold(&r.Session.schemaHolder, [2]*schema.Snapshot{})
+	if r.AdvisoryLocks.holder != nil {
+		r.AdvisoryLocks.holder.Close()
 	}
 }
 
@@ -249,7 +244,7 @@ func (r *Runner) IsFirstStatement() bool { return r.transaction.statementCount <
 func (r *Runner) SetScope(scope Scope) { r.scope = scope }
 
 func (r *Runner) isReadOnlyByDefault() bool {
-	return r.state.settings.IsReadOnlyByDefault || r.isSessionReadOnly
+	return r.Session.current.settings.IsReadOnlyByDefault || r.isSessionReadOnly
 }
 
 // startTransaction does nothing if one is open.
@@ -269,7 +264,7 @@ func (r *Runner) CheckUsable() error {
 	case t.writeState == writesIntact || t.state == stateFailedBlock:
 		return r.CheckNotFailed()
 	case r.isReplayPending() && r.retryScope.isRetryable():
-		r.OpenUnit()
+		r.OpenRetryScope()
 		return errNeedsReplay
 	}
 	return ConvertError(kv.ErrConflict)
@@ -297,10 +292,20 @@ func (r *Runner) Wait(wait func(ctx context.Context) error) error {
 	if err := r.RecordEffect(EffectSession); err != nil {
 		return err
 	}
-	if err := r.CheckPostponed(); err != nil {
+	if err := r.Verifier.CheckPostponed(); err != nil {
 		return err
 	}
 	r.meter.Pause()
 	defer r.meter.Resume()
 	return wait(r.environment.StatementContext)
+}
+
+// Reopen makes a closed runner that of a new session. It must have run only in batches, in which a statement can change
+// nothing of its session but the values of currval.
+func (r *Runner) Reopen(sessionID uint64, values *settings.Values) {
+	r.sessionID, r.Session.committed = sessionID, stateVersion{settings: values, sessionSettings: values}
+	// The end of a transaction keeps the names of its custom parameters, which must not be the previous client's.
+	r.Session.current = r.Session.committed
+	r.ChangeSequences().Reset()
+	r.releaseTransactionState()
 }

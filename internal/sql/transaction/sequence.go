@@ -39,14 +39,15 @@ func (r *Runner) ChangeSequences() *exec.SequenceState {
 }
 
 // rollBackWrites discards the writes since target, except for the states of the sequences that existed by then.
-func (r *Runner) rollBackWrites(target *Checkpoint) error {
+func (t *storageTxn) rollBackWrites(target *Checkpoint) error {
+	r := t.runner
 	var states map[uint32]kv.SequenceState
 	for _, id := range r.sequences.createdIDs[:min(target.createdSequenceCount, len(r.sequences.createdIDs))] {
 		// The temporary store does not version the state of a sequence.
-		if id >= keys.FirstTemporaryIndexID || !r.storage.IsWrittenSince(keys.AppendIndexID(nil, id), target.storage) {
+		if id >= keys.FirstTemporaryIndexID || !t.IsWrittenSince(keys.AppendIndexID(nil, id), target.storage) {
 			continue
 		}
-		state, err := r.storage.GetSequence(r.environment.StatementContext, id)
+		state, err := t.GetSequence(r.environment.StatementContext, id)
 		if err != nil {
 			return err
 		} else if states == nil {
@@ -54,9 +55,9 @@ func (r *Runner) rollBackWrites(target *Checkpoint) error {
 		}
 		states[id] = state
 	}
-	r.storage.RollbackTo(target.storage)
+	t.RollbackTo(target.storage)
 	for id, state := range states {
-		if err := r.storage.Txn.CreateSequence(id, state); err != nil {
+		if err := t.Txn.CreateSequence(id, state); err != nil {
 			return err
 		}
 	}
@@ -70,29 +71,30 @@ func (t *storageTxn) CreateSequence(id uint32, state kv.SequenceState) error {
 
 // prepareSequenceChange reports whether the sequence is private. A re-execution then creates it again, and so repeats the
 // change.
-func (r *Runner) prepareSequenceChange(command string, id uint32) (isPrivate bool, err error) {
+func (t *storageTxn) prepareSequenceChange(command string, id uint32) (isPrivate bool, err error) {
+	r := t.runner
 	if id < keys.FirstTemporaryIndexID {
 		if err = r.CheckWritable(command); err == nil {
-			err = r.lockPatchedRows()
+			err = t.lockPatchedRows()
 		}
 	}
 	r.sequences.snapshot = nil
-	return slices.Contains(r.sequences.createdIDs, id), cmp.Or(err, r.countEffect())
+	return slices.Contains(r.sequences.createdIDs, id), cmp.Or(err, r.Cursors.countEffect())
 }
 
 func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count int) (_ int64, _ int, err error) {
 	r, request := t.runner, valueRequest{kind: sequenceValues, key: int64(sequence.OID), argument: int64(count)}
 	r.catalogReads.add(sequence.OID)
-	if isPrivate, err := r.prepareSequenceChange("nextval()", sequence.ID); err != nil {
+	if isPrivate, err := t.prepareSequenceChange("nextval()", sequence.ID); err != nil {
 		return 0, 0, err
 	} else if isPrivate {
 		return t.Txn.AdvanceSequence(ctx, sequence, count)
 	}
-	if repeated, found := r.takeOriginalValue(request); found {
+	if repeated, found := r.record.takeOriginalValue(request); found {
 		if isValid, err := t.canRepeatValues(ctx, sequence, repeated); err != nil {
 			return 0, 0, err
 		} else if isValid {
-			r.recordValue(repeated)
+			r.record.recordValue(repeated)
 			return repeated.first, repeated.allocatedCount, nil
 		}
 	}
@@ -126,7 +128,7 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 		changes.earlierStates = slices.DeleteFunc(changes.earlierStates, func(earlier sequenceStateRead) bool { return earlier.id == sequence.ID })
 	}
 	changes.add(change)
-	r.recordValue(recordedValue{valueRequest: request, first: change.first, allocatedCount: change.allocatedCount, sequenceVersion: change.version})
+	r.record.recordValue(recordedValue{valueRequest: request, first: change.first, allocatedCount: change.allocatedCount, sequenceVersion: change.version})
 	return change.first, change.allocatedCount, nil
 }
 
@@ -185,7 +187,7 @@ func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, 
 
 func (t *storageTxn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, error) {
 	r := t.runner
-	if err := r.lockPatchedRows(); err != nil {
+	if err := t.lockPatchedRows(); err != nil {
 		return kv.SequenceState{}, err
 	}
 	// DDL copies the latest state.
@@ -199,7 +201,7 @@ func (t *storageTxn) SetSequence(ctx context.Context, sequence kv.Sequence, stat
 	r, request := t.runner, valueRequest{kind: sequenceAssignment, key: int64(sequence.OID), argument: state.LastValue, flags: [2]bool{state.IsCalled}}
 	// Check must not adopt a catalog in which sequence has another ID. An entry for sequence.OID would suppress the lock of a later nextval.
 	r.catalogReads.addDefinition(sequence.OID)
-	if isPrivate, err := r.prepareSequenceChange("setval()", sequence.ID); err != nil {
+	if isPrivate, err := t.prepareSequenceChange("setval()", sequence.ID); err != nil {
 		return err
 	} else if isPrivate {
 		return t.Txn.SetSequence(ctx, sequence, state, onlyAdvances)
@@ -209,7 +211,7 @@ func (t *storageTxn) SetSequence(ctx context.Context, sequence kv.Sequence, stat
 		// With another argument than before, the sequence must still not return below the values that it has issued since.
 		if earlier, isRepeated := changes.findAssignment(request.key); earlier != request {
 			// No rollback undoes the change, so it must not follow from a violated condition or a provisional read.
-			if err := r.Check(); err != nil {
+			if err := r.Verifier.Check(); err != nil {
 				return false, err
 			} else if err := t.Txn.SetSequence(ctx, sequence, state, onlyAdvances || isRepeated); err != nil {
 				return false, err

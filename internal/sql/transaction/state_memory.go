@@ -19,13 +19,13 @@ func getSettingsSize(current, session *settings.Values) int {
 }
 
 // GetSettingsSize returns the memory of the run-time parameters, which a checkpoint retains.
-func (r *Runner) GetSettingsSize() int {
-	return getSettingsSize(r.state.settings, r.state.sessionSettings)
+func (s *SessionState) GetSettingsSize() int {
+	return getSettingsSize(s.current.settings, s.current.sessionSettings)
 }
 
-// getUnsharedStateSize returns the memory that r.state retains besides that of an earlier state.
-func (r *Runner) getUnsharedStateSize(earlier *sessionState) (size int) {
-	state := &r.state
+// getUnsharedStateSize returns the memory that s.current retains besides that of an earlier state.
+func (s *SessionState) getUnsharedStateSize(earlier *stateVersion) (size int) {
+	state := &s.current
 	if state.settings != earlier.settings {
 		size += state.settings.GetMemorySize()
 	}
@@ -33,31 +33,31 @@ func (r *Runner) getUnsharedStateSize(earlier *sessionState) (size int) {
 		size += state.sessionSettings.GetMemorySize()
 	}
 	if state.editedCatalog != nil {
-		size += state.editedCatalog.GetUnsharedSize(cmp.Or(earlier.editedCatalog, r.schema.Catalog))
+		size += state.editedCatalog.GetUnsharedSize(cmp.Or(earlier.editedCatalog, s.schema.Catalog))
 	}
 	return size
 }
 
 // GetStateSize returns the memory of the session's settings and temporary objects, with those that a rollback restores.
-func (r *Runner) GetStateSize() int {
-	size := r.GetSettingsSize() + r.environment.Catalog.GetTemporarySize()
-	if committed := &r.committedState; committed.sessionSettings != r.state.sessionSettings {
+func (s *SessionState) GetStateSize() int {
+	size := s.GetSettingsSize() + s.environment.Catalog.GetTemporarySize()
+	if committed := &s.committed; committed.sessionSettings != s.current.sessionSettings {
 		size += committed.sessionSettings.GetMemorySize()
 	}
 	return size
 }
 
 // checkStateGrowth precedes the growth of a part of GetStateSize. The session is charged once it idles, which cannot fail.
-func (r *Runner) checkStateGrowth(previousSize, size int) error {
+func (s *SessionState) checkStateGrowth(previousSize, size int) error {
 	if size <= max(previousSize, FreeStateSize) {
 		return nil
 	}
-	return r.meter.GetMemoryAccount().CheckAvailable(size)
+	return s.meter.GetMemoryAccount().CheckAvailable(size)
 }
 
 // holdSchemas tells the database's cache which committed catalogs the session retains.
-func (r *Runner) holdSchemas() {
-	r.database.Schemas.Hold(&r.schemaHolder, [2]*schema.Snapshot{r.schema, r.temporaryBase})
+func (s *SessionState) holdSchemas() {
+	s.database.Schemas.Hold(&s.schemaHolder, [2]*schema.Snapshot{s.schema, s.temporaryBase})
 }
 
 // releasedSchema stands for the schema of an idle session after ReleaseCatalog.
@@ -66,16 +66,14 @@ var releasedSchema = &schema.Snapshot{Catalog: catalog.Empty}
 // ReleaseCatalog keeps a session that idles between transactions from retaining a large catalog, which a schema change would
 // make its own. RecordInput must precede its next statement.
 func (r *Runner) ReleaseCatalog() {
-	if !r.IsStarted() && r.storage.Txn == nil && r.state.editedCatalog == nil && r.schema.Catalog.GetMemorySize() > schema.MaxUntrackedSize {
-		r.schema = releasedSchema
-		r.applyState()
+	if !r.IsStarted() && r.storage.Txn == nil && r.Session.current.editedCatalog == nil && r.Session.schema.Catalog.GetMemorySize() > schema.MaxUntrackedSize {
+		r.Session.setSchema(releasedSchema)
 	}
 }
 
 // restoreCatalog undoes ReleaseCatalog, with the latest catalog.
-func (r *Runner) restoreCatalog() {
-	if r.schema == releasedSchema {
-		r.schema = r.database.Schemas.GetLatest()
-		r.applyState()
+func (s *SessionState) restoreCatalog() {
+	if s.schema == releasedSchema {
+		s.setSchema(s.database.Schemas.GetLatest())
 	}
 }

@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -51,52 +52,54 @@ type storageUsage struct {
 // already waited for a login, beside which their extra packets cost little.
 const urgentTxnCount = 4
 
-func (r *Runner) isUrgent() bool { return r.storage.txnCount <= urgentTxnCount }
+func (t *storageTxn) isUrgent() bool { return t.txnCount <= urgentTxnCount }
 
 // beginProbe starts a transaction that reads only to estimate. It must not wait for a lock, which r's transaction may hold.
-func (r *Runner) beginProbe() kv.Txn {
-	txn := r.database.Storage.Begin(kv.TxnOptions{SchemaVersion: r.schema.Version, Meter: r.meter, IsAdmitted: r.transaction.hasQueried, IsUrgent: r.isUrgent()})
+func (t *storageTxn) beginProbe() kv.Txn {
+	r := t.runner
+	txn := r.database.Storage.Begin(kv.TxnOptions{SchemaVersion: r.Session.schema.Version, Meter: r.meter, IsAdmitted: r.transaction.hasQueried, IsUrgent: t.isUrgent()})
 	txn.DescribeStatement(kv.Statement{IsReadOnly: true})
 	return txn
 }
 
-func (r *Runner) beginStorageTransaction() {
-	t := &r.transaction
-	if t.state == stateIdle {
+func (t *storageTxn) beginTxn() {
+	r := t.runner
+	current := &r.transaction
+	if current.state == stateIdle {
 		r.startTransaction(time.Now())
 	}
-	r.schema, r.storage.storageUsage = r.database.Schemas.GetLatest(), storageUsage{}
-	t.isInteractive = t.isInteractive || t.state.isInBlock() && r.scope != ScopeCommittedScript
-	r.storage.isInteractive = t.isInteractive || !r.retryScope.isRetryable()
-	r.storage.txnCount++
-	r.storage.Txn = r.database.Storage.Begin(kv.TxnOptions{
-		ReplayCount: r.record.replayCount, Recycled: r.storage.ended, IsReadOnly: r.isSessionReadOnly,
-		IsAdmitted: t.hasQueried, IsUrgent: r.isUrgent(), SessionID: r.sessionID, Terminate: r.terminate,
-		SchemaVersion: r.schema.Version, Meter: r.meter, Interactive: r.storage.isInteractive, SchemaPolicy: (*schemaPolicy)(r),
+	r.Session.schema, t.storageUsage = r.database.Schemas.GetLatest(), storageUsage{}
+	current.isInteractive = current.isInteractive || current.state.isInBlock() && r.scope != ScopeCommittedScript
+	t.isInteractive = current.isInteractive || !r.retryScope.isRetryable()
+	t.txnCount++
+	t.Txn = r.database.Storage.Begin(kv.TxnOptions{
+		ReplayCount: r.record.replayCount, Recycled: t.ended, IsReadOnly: r.isSessionReadOnly,
+		IsAdmitted: current.hasQueried, IsUrgent: t.isUrgent(), SessionID: r.sessionID, Terminate: r.terminate,
+		SchemaVersion: r.Session.schema.Version, Meter: r.meter, Interactive: t.isInteractive, SchemaPolicy: (*schemaPolicy)(r),
 	})
-	r.storage.ended = nil
-	r.storage.DescribeStatement(r.storage.statement)
-	if r.storage.temporaryStore != nil {
-		r.storage.Txn = r.storage.temporaryStore.Wrap(r.storage.Txn)
+	t.ended = nil
+	t.DescribeStatement(t.statement)
+	if t.temporaryStore != nil {
+		t.Txn = t.temporaryStore.Wrap(t.Txn)
 	}
-	r.applyState()
-	r.applyLockTimeout()
+	r.Session.applyState()
+	r.Session.applyLockTimeout()
 }
 
-// replaceStorageTransaction discards every read, write and lock so far.
-func (r *Runner) replaceStorageTransaction() {
-	r.storage.Rollback()
-	r.beginStorageTransaction()
-	r.storage.StartStatement()
+// replaceTxn discards every read, write and lock so far.
+func (t *storageTxn) replaceTxn() {
+	t.Rollback()
+	t.beginTxn()
+	t.StartStatement()
 }
 
-func (r *Runner) endStorageTransaction() {
-	if r.storage.Txn != nil {
-		r.storage.Rollback()
-		if r.storage.temporaryStore == nil {
-			r.storage.ended = r.storage.Txn
+func (t *storageTxn) endTxn() {
+	if t.Txn != nil {
+		t.Rollback()
+		if t.temporaryStore == nil {
+			t.ended = t.Txn
 		}
-		r.storage.Txn = nil
+		t.Txn = nil
 	}
 }
 
@@ -109,25 +112,27 @@ func (r *Runner) RunBlindUpdate(update func() error) error {
 }
 
 // DeferPatch is kv.Txn.DeferPatch for a statement that RunBlindUpdate could run.
-func (r *Runner) DeferPatch(key, patch []byte) error {
+func (r *Runner) DeferPatch(key, patch []byte) (isDeferred bool, err error) {
 	if r.transaction.isReadOnly {
-		return kv.ErrNotPatched
+		return false, nil
 	}
-	err := r.storage.DeferPatch(r.environment.StatementContext, key, patch)
-	if err == nil {
-		r.storage.mayHaveWrites, r.storage.hasUnlockedPatch = true, true
-		r.effectCount++
-		r.record.running.addRowKey(key, false)
+	if err = r.storage.DeferPatch(r.environment.StatementContext, key, patch); errors.Is(err, kv.ErrNotPatched) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	return err
+	r.storage.mayHaveWrites, r.storage.hasUnlockedPatch = true, true
+	r.Cursors.effectCount++
+	r.record.running.addRowKey(key, false)
+	return true, nil
 }
 
 // lockPatchedRows precedes each use of a sequence or of the clock. In PostgreSQL, the row locks of earlier updates order those.
 // It also precedes each read, table lock and advisory lock, because a row lock after those would invert the client's lock order.
-func (r *Runner) lockPatchedRows() (err error) {
-	if s := &r.storage; s.hasUnlockedPatch && s.Txn != nil {
-		err = s.LockPatchedRows(r.environment.StatementContext)
-		s.hasUnlockedPatch = err != nil
+func (t *storageTxn) lockPatchedRows() (err error) {
+	if t.hasUnlockedPatch && t.Txn != nil {
+		err = t.LockPatchedRows(t.runner.environment.StatementContext)
+		t.hasUnlockedPatch = err != nil
 	}
 	return err
 }
@@ -141,6 +146,9 @@ func (t *storageTxn) startQuery() {
 }
 
 func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
+	if autocommit := &t.runner.Autocommit; autocommit.claim != nil {
+		return autocommit.readWithClaim(ctx, reads, options)
+	}
 	if options.Lock.LocksRows() && len(reads) > 0 {
 		if err := t.checkWritable("SELECT FOR UPDATE", reads[0].Start); err != nil {
 			return nil, err
@@ -148,7 +156,7 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 	}
 	// A blind update shows nothing of its row, so a replay can resolve a cycle through its lock.
 	if !t.isUpdatingBlindly {
-		if err := t.runner.lockPatchedRows(); err != nil {
+		if err := t.lockPatchedRows(); err != nil {
 			return nil, err
 		}
 	}
@@ -156,30 +164,30 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 		options.Before = limit
 	}
 	options.IsBlind, t.hasRead = t.isUpdatingBlindly, true
-	t.runner.lockReadsUnlessRetryable()
+	t.lockReadsUnlessRetryable()
 	previousCount := t.GetRoundTripCount()
 	results, err := t.Txn.Read(ctx, reads, options)
-	if err == nil && t.runner.canPinSnapshot() && t.GetRoundTripCount() > previousCount {
-		t.runner.pinSnapshot()
+	if err == nil && t.canPinSnapshot() && t.GetRoundTripCount() > previousCount {
+		t.pinSnapshot()
 	}
 	return results, err
 }
 
 // LockSpans advances the snapshot, which needs the schema version.
 func (t *storageTxn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.SpanLockMode, isNoWait bool) error {
-	if err := t.runner.lockPatchedRows(); err != nil {
+	if err := t.lockPatchedRows(); err != nil {
 		return err
 	}
-	t.runner.unpinSnapshot()
+	t.unpinSnapshot()
 	t.hasLockedSpans = true
 	return t.Txn.LockSpans(ctx, spans, mode, isNoWait)
 }
 
 func (t *storageTxn) LockRecords(ctx context.Context, records []kv.RecordLock) error {
-	if err := t.runner.lockPatchedRows(); err != nil {
+	if err := t.lockPatchedRows(); err != nil {
 		return err
 	}
-	t.runner.unpinSnapshot()
+	t.unpinSnapshot()
 	t.hasLockedSpans = true
 	return t.Txn.LockRecords(ctx, records)
 }
@@ -187,17 +195,17 @@ func (t *storageTxn) LockRecords(ctx context.Context, records []kv.RecordLock) e
 // checkWritable lets a read-only transaction change temporary tables.
 func (t *storageTxn) checkWritable(command string, key []byte) error {
 	t.mayHaveWrites = true
-	if err := t.runner.countEffect(); err != nil {
+	if err := t.runner.Cursors.countEffect(); err != nil {
 		return err
 	}
-	t.runner.recordWatchedWrite(key)
+	t.runner.Cursors.recordWatchedWrite(key)
 	if temporary.IsTemporaryKey(key) {
 		return nil
 	} else if err := t.runner.CheckWritable(command); err != nil {
 		return err
 	}
 	t.mayHaveStoredWrites = true
-	t.runner.lockReadsUnlessRetryable()
+	t.lockReadsUnlessRetryable()
 	return nil
 }
 

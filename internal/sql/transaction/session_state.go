@@ -1,0 +1,197 @@
+package transaction
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/ddl"
+	"github.com/baltra/baltradb/internal/sql/schema"
+	"github.com/baltra/baltradb/internal/sql/settings"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// SessionState holds a session's settings and catalog, and derives the execution environment from them.
+type SessionState struct {
+	*sessionContext
+	// storage receives lock_timeout.
+	storage *storageTxn
+	// schema is the catalog that the storage transaction's schema version refers to.
+	schema *schema.Snapshot
+	// temporaryBase is the catalog from which committed.editedCatalog was derived, or nil.
+	temporaryBase *schema.Snapshot
+	schemaHolder  schema.Holder
+	// The end of the transaction replaces current by committed.
+	current, committed stateVersion
+	applied            appliedState
+}
+
+// stateVersion is the part of a session that outlives a transaction if that commits. It is immutable.
+type stateVersion struct {
+	// settings includes the effects of SET LOCAL, and sessionSettings does not.
+	settings, sessionSettings *settings.Values
+	// editedCatalog is the result of the session's last DDL statement, or nil. Unless hasSchemaChange is set, only its
+	// temporary objects are in use.
+	editedCatalog   *catalog.Catalog
+	hasSchemaChange bool
+	// excludesCatalogReaders is set while the transaction holds the whole catalog as a kv.RecordLock.
+	excludesCatalogReaders bool
+}
+
+// appliedState is what the execution environment reflects.
+type appliedState struct {
+	state  stateVersion
+	schema *schema.Snapshot
+	// searchPathKey identifies environment.SearchPath.
+	searchPathKey string
+}
+
+// GetSettings returns the run-time parameters in effect.
+func (s *SessionState) GetSettings() *settings.Values { return s.current.settings }
+
+// GetSessionSettings returns the run-time parameters without the effects of SET LOCAL.
+func (s *SessionState) GetSessionSettings() *settings.Values { return s.current.sessionSettings }
+
+// SetSettings replaces the results of GetSettings and GetSessionSettings.
+func (r *Runner) SetSettings(current, session *settings.Values) error {
+	if err := r.Session.checkStateGrowth(r.Session.GetSettingsSize(), getSettingsSize(current, session)); err != nil {
+		return err
+	}
+	if err := r.RecordEffect(EffectSession); err != nil {
+		return err
+	}
+	r.Session.current.settings, r.Session.current.sessionSettings = current, session
+	r.Session.applyState()
+	return nil
+}
+
+// IsReadOnly returns the parameter transaction_read_only.
+func (r *Runner) IsReadOnly() bool { return r.transaction.isReadOnly }
+
+// SetReadOnly sets the parameter transaction_read_only.
+func (r *Runner) SetReadOnly(isReadOnly bool) error {
+	if r.isSessionReadOnly && !isReadOnly {
+		return kv.NewReadOnlyError("set transaction read-write mode")
+	}
+	t := &r.transaction
+	if t.isReadOnly && !isReadOnly && (t.hasQueried || t.savepoints != nil) {
+		return sqlstate.Errorf(sqlstate.ActiveSQLTransaction, "transaction read-write mode must be set before any query")
+	}
+	if err := r.RecordEffect(EffectSession); err != nil {
+		return err
+	}
+	t.isReadOnly = isReadOnly
+	return nil
+}
+
+// GetSearchPathKey returns a string that identifies the environment's search path.
+func (s *SessionState) GetSearchPathKey() string { return s.applied.searchPathKey }
+
+// applyState derives the execution environment from current and schema.
+func (s *SessionState) applyState() {
+	if s.current == s.applied.state && s.schema == s.applied.schema {
+		return
+	}
+	s.holdSchemas()
+	environment := s.environment
+	if values := s.current.settings; values != s.applied.state.settings {
+		environment.Location, environment.IntervalStyle = values.Location, values.IntervalStyle
+		environment.FloatDigitReduction = values.FloatDigitReduction
+		environment.SettingsVersion++
+		s.applyLockTimeout()
+	}
+	switch edited := s.current.editedCatalog; {
+	case environment.IsChangingSchema:
+		// A function that DDL calls must not discard that statement's unfinished catalog. Its own DDL continues from it.
+		if edited != nil && edited != s.applied.state.editedCatalog {
+			environment.Catalog = edited
+		}
+	case s.current.hasSchemaChange:
+		environment.Catalog = edited
+	case edited != nil && edited.HasTemporaryObjects():
+		environment.Catalog = ddl.MergeTemporaryObjects(s.schema.Catalog, edited)
+	default:
+		environment.Catalog = s.schema.Catalog
+	}
+	s.applied = appliedState{s.current, s.schema, s.applySearchPath()}
+}
+
+// applySearchPath replaces "$user" only if that schema exists, so that tenants normally have equal search paths.
+func (s *SessionState) applySearchPath() (key string) {
+	const userSchema = "$user"
+	path, key := s.current.settings.SearchPath, s.current.settings.SearchPathText
+	if index := slices.Index(path, userSchema); index >= 0 && s.environment.Catalog.FindSchema(s.database.Name) != nil {
+		path = slices.Clone(path)
+		path[index] = s.database.Name
+		key = "\x00" + strings.Join(path, "\x00")
+	} else if index >= 0 {
+		path = slices.Concat(path[:index], path[index+1:])
+	}
+	s.environment.SearchPath = path
+	return key
+}
+
+// commitChanges makes the transaction's settings and temporary objects the session's.
+func (s *SessionState) commitChanges() {
+	previous := s.committed.editedCatalog
+	s.committed = stateVersion{settings: s.current.sessionSettings, sessionSettings: s.current.sessionSettings}
+	if edited := s.current.editedCatalog; edited != nil && edited.HasTemporaryObjects() {
+		s.committed.editedCatalog = edited
+	}
+	if current := s.committed.editedCatalog; current != previous {
+		s.temporaryBase = nil
+		if current != nil {
+			s.temporaryBase = s.schema
+		}
+		s.holdSchemas()
+	}
+}
+
+// discardChanges returns to the committed state.
+func (s *SessionState) discardChanges() {
+	s.committed.keepCustomNames(s.current.settings)
+	s.current = s.committed
+	s.applyState()
+}
+
+func (s *SessionState) setSchema(snapshot *schema.Snapshot) {
+	s.schema = snapshot
+	s.applyState()
+}
+
+// GetSchemaVersion returns the version of the catalog that the running statement was planned with.
+func (s *SessionState) GetSchemaVersion() kv.Version { return s.schema.Version }
+
+// fetchLatestSchema returns a schema with every acknowledged change. FetchNewer alone can return an older one from the cache.
+func (s *SessionState) fetchLatestSchema() (*schema.Snapshot, error) {
+	for known := s.database.Schemas.GetLatest(); ; {
+		fetched, err := s.database.Schemas.FetchNewer(s.environment.StatementContext, s.meter, known)
+		if err != nil || fetched.Version == known.Version {
+			return fetched, err
+		}
+		known = fetched
+	}
+}
+
+func (s *SessionState) refreshCatalog() error {
+	_, err := s.database.Schemas.FetchNewer(s.environment.StatementContext, s.meter, s.schema)
+	return err
+}
+
+// LimitLockWait applies lock_timeout to a wait that storage does not see.
+func (s *SessionState) LimitLockWait(ctx context.Context) (context.Context, context.CancelFunc) {
+	if timeout := s.current.settings.LockTimeout; timeout > 0 {
+		return context.WithTimeoutCause(ctx, timeout, errLockTimeout)
+	}
+	return ctx, func() {}
+}
+
+func (s *SessionState) applyLockTimeout() {
+	if s.storage.Txn != nil && s.execution != executingBatch {
+		s.storage.SetLockTimeout(s.current.settings.LockTimeout)
+	}
+}
+
+var errLockTimeout = sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to lock timeout")

@@ -1,0 +1,128 @@
+package transaction
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// A block that only reads keeps its first snapshot, and the catalog that storage has verified with it. Any other transaction
+// advances both together.
+
+// unusedKey is in the home range, and is never written.
+var unusedKey = binary.BigEndian.AppendUint32(keys.AppendIndexID(nil, keys.CatalogIndexID), math.MaxUint32)
+
+// schemaPolicy implements kv.SchemaPolicy.
+type schemaPolicy Runner
+
+// FindIgnorableSchema lets the statement adopt the schema later, because it may cease to be retryable and then write.
+func (p *schemaPolicy) FindIgnorableSchema() (kv.Version, error) {
+	if p.Verifier.needsLatestSchema || p.execution != executingForClient {
+		return 0, nil
+	}
+	latest, err := p.Session.fetchLatestSchema()
+	if err != nil || !p.catalogReads.holdUnder(len(p.catalogReads.oids), p.Session.schema.Catalog, latest.Catalog) {
+		return 0, err
+	}
+	p.storage.enableSchemaAdoption()
+	return latest.Version, nil
+}
+
+// CanFollowSchema counts on a restart or a replay. A replay can fail, so it is tried only if a relation or function of the running
+// statement has changed, and none of an earlier one.
+func (p *schemaPolicy) CanFollowSchema() (bool, error) {
+	r := (*Runner)(p)
+	if !r.retryScope.isRetryable() || r.execution != executingForClient {
+		return false, nil
+	}
+	latest, err := r.Session.fetchLatestSchema()
+	if err != nil {
+		return false, err
+	}
+	reads, count := &r.catalogReads, r.retryScope.start.catalogReadCount
+	before, after := r.Session.schema.Catalog, latest.Catalog
+	return reads.holdUnder(count, before, after) ||
+		r.record.canReplay() && !reads.hasReadChange(count, before, after) && reads.hasReadChange(len(reads.oids), before, after), nil
+}
+
+func (t *storageTxn) canPinSnapshot() bool {
+	return t.runner.transaction.isSnapshotOnly && t.runner.transaction.hasQueried && !t.isPinned
+}
+
+func (t *storageTxn) pinSnapshot() {
+	t.isPinned = true
+	t.SetSchemaVersion(0)
+}
+
+func (t *storageTxn) unpinSnapshot() {
+	if t.isPinned {
+		t.isPinned = false
+		t.SetSchemaVersion(t.runner.Session.schema.Version)
+	}
+}
+
+// takePinnedSnapshot gives a snapshot to a block whose first query has read only the catalog.
+func (t *storageTxn) takePinnedSnapshot() error {
+	if !t.canPinSnapshot() {
+		return nil
+	}
+	_, err := t.Read(t.runner.environment.StatementContext, []kv.Read{{Start: unusedKey}}, kv.ReadOptions{})
+	return err
+}
+
+// restartFromCheckpoint follows a retryable error, and discards what storage has done since start. Either the
+// snapshot and the catalog both advance, or neither does.
+func (t *storageTxn) restartFromCheckpoint(cause error, start *Checkpoint) error {
+	r := t.runner
+	ctx, txn, adopted := r.environment.StatementContext, t.Txn, r.Session.schema
+	t.unpinSnapshot()
+	for range maxAttemptCount {
+		if errors.Is(cause, kv.ErrSchemaChanged) {
+			if adopted, cause = r.database.Schemas.FetchNewer(ctx, r.meter, adopted); cause != nil {
+				break
+			}
+			if start.state.hasSchemaChange || start.hasQueried && !r.catalogReads.holdUnder(start.catalogReadCount, r.Session.schema.Catalog, adopted.Catalog) {
+				cause = sqlstate.Errorf(sqlstate.SerializationFailure, "%s", kv.ErrSchemaChanged.Error())
+				break
+			}
+			txn.SetSchemaVersion(adopted.Version)
+		}
+		if cause = txn.RestartStatement(ctx); !errors.Is(cause, kv.ErrSchemaChanged) {
+			break
+		}
+	}
+	if cause != nil {
+		txn.SetSchemaVersion(r.Session.schema.Version)
+		return cause
+	}
+	r.Session.setSchema(adopted)
+	return nil
+}
+
+// adoptSchema is kv.Statement.AdoptSchema.
+func (t *storageTxn) adoptSchema() (kv.Version, error) {
+	r := t.runner
+	if r.retryScope.isRetryable() && !r.retryScope.isRestarted || r.Session.current.hasSchemaChange || r.catalogReads.isEditing {
+		return 0, kv.ErrSchemaChanged
+	}
+	adopted, err := r.database.Schemas.FetchNewer(r.environment.StatementContext, r.meter, r.Session.schema)
+	if err != nil {
+		return 0, err
+	} else if !r.catalogReads.holdUnder(len(r.catalogReads.oids), r.Session.schema.Catalog, adopted.Catalog) {
+		return 0, kv.ErrSchemaChanged
+	}
+	r.Session.setSchema(adopted)
+	return adopted.Version, nil
+}
+
+// enableSchemaAdoption lets the running statement, which cannot be retried, outlive DDL on objects that it does not use.
+func (t *storageTxn) enableSchemaAdoption() {
+	if t.Txn != nil {
+		t.statement.AdoptSchema = t.adoptSchema
+		t.DescribeStatement(t.statement)
+	}
+}

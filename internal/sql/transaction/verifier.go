@@ -1,0 +1,109 @@
+package transaction
+
+import (
+	"github.com/baltra/baltradb/internal/sql/output"
+	"github.com/baltra/baltradb/internal/sql/portal"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// Verifier confirms with storage what a client is about to see: that no violated condition, provisional read, outdated catalog
+// or deleted database has produced it.
+type Verifier struct {
+	runner *Runner
+	// needsLatestSchema is set during CheckLatestSchema.
+	needsLatestSchema bool
+}
+
+// verifyStatement follows the execution of p. commits is set if the commit of its transaction follows.
+func (v *Verifier) verifyStatement(p *portal.Portal, commits bool) (err error) {
+	r := v.runner
+	switch {
+	case !r.transaction.hasQueried || !r.retryScope.isOpen() || p.Statement.Node.GetTransactionStmt() != nil:
+	case p.HasWrites() && commits: // The commit verifies everything.
+	case p.HasWrites() && !p.Result.ReturnsRows && v.canPostponeCheck(p):
+		v.postponeCheck()
+	case p.HasWrites() && r.retryScope.check == checkComplete && (!p.Result.ReturnsRows || p.Compiled != nil && p.Compiled.IsBlindUpdate()):
+		err = r.storage.CheckWrite(r.environment.StatementContext)
+	default:
+		err = v.Check()
+	}
+	if (p.Statement.ResetsSession() || p.Statement.IsUnlock() && !p.Compiled.CallsUserFunctions) && v.IsRefusalHarmless(err) {
+		return nil
+	}
+	return err
+}
+
+// Check verifies the pending conditions, the schema version and that the database exists.
+func (v *Verifier) Check() error {
+	r := v.runner
+	if !r.retryScope.isOpen() {
+		return nil
+	}
+	err := r.storage.takePinnedSnapshot()
+	if err == nil {
+		err = r.storage.Check(r.environment.StatementContext)
+	}
+	if err == nil && r.retryScope.hasNewInput {
+		err = v.confirmDatabase()
+	}
+	if err == nil {
+		r.retryScope.check = checkComplete
+	} else if r.retryScope.check == checkPostponed {
+		r.retryScope.check = checkFailed
+	}
+	return err
+}
+
+// CheckLatestSchema is Check for an outcome that can depend on objects which no statement has registered, such as an error or
+// a description.
+func (v *Verifier) CheckLatestSchema() error {
+	v.needsLatestSchema = true
+	defer func() { v.needsLatestSchema = false }()
+	return v.Check()
+}
+
+// CheckPostponed is Check if a finished write has not been verified. It precedes what a restart cannot undo.
+func (v *Verifier) CheckPostponed() error {
+	if v.runner.retryScope.check == checkComplete {
+		return nil
+	}
+	return v.Check()
+}
+
+// IsRefusalHarmless reports whether err, the result of Check, is a refusal by the budget that leaves no earlier write unverified.
+func (v *Verifier) IsRefusalHarmless(err error) bool {
+	return sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded) && v.runner.retryScope.check == checkComplete
+}
+
+func (v *Verifier) confirmDatabase() error {
+	r := v.runner
+	r.meter.Pause()
+	defer r.meter.Resume()
+	_, err := r.database.Storage.LoadCatalog(r.environment.StatementContext, r.database.Schemas.GetLatest().Version)
+	r.retryScope.hasNewInput = err != nil
+	return err
+}
+
+func (v *Verifier) postponeCheck() {
+	r := v.runner
+	scope := &r.retryScope
+	if scope.check == checkComplete {
+		scope.check, scope.postponedIndex = checkPostponed, len(r.getRetrySteps())
+	}
+	scope.postponedEnd = r.storage.Savepoint()
+}
+
+// canPostponeCheck lets the writes of an implicit batch share one check. It holds only while the retry scope is far from
+// its limits, and can therefore run again to find the statement that a violation belongs to.
+func (v *Verifier) canPostponeCheck(p *portal.Portal) bool {
+	r := v.runner
+	scope := &r.retryScope
+	return r.execution == executingForClient && !r.transaction.state.isInBlock() && !r.storage.isInteractive && !scope.isRestarted && scope.isRetryable() &&
+		scope.retainedSize+p.GetMemorySize() < maxRetryScopeSize/2 && r.output.GetSize() < output.StreamingThreshold/2
+}
+
+// hasSentRequest reports whether the open retry scope has asked storage, which then has compared its schema version.
+func (v *Verifier) hasSentRequest() bool {
+	r := v.runner
+	return r.retryScope.isRestarted || r.storage.GetRoundTripCount() != r.retryScope.startRoundTripCount
+}
