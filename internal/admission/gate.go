@@ -53,6 +53,8 @@ func SetUnusedProcessors(hasUnused bool) { hasUnusedProcessors.Store(hasUnused) 
 // of the node's capacity. A tenant that uses less than an equal share falls behind the others in service, and goes first.
 type gate struct {
 	isClosed atomic.Bool
+	// hasBacklog is set while the gate has been closed for maxQueueTime and its last round has left waiters.
+	hasBacklog atomic.Bool
 	// isProbed is false on simulated processors, which are never saturated.
 	isProbed      bool
 	nextProbeTime atomic.Int64
@@ -228,6 +230,7 @@ func (g *gate) dispatchRound(count int, now time.Duration) (isClosed bool) {
 	} else {
 		g.closedAt = 0
 	}
+	g.hasBacklog.Store(len(g.waiting) > 0 && now-g.closedAt > maxQueueTime)
 	g.isClosed.Store(isClosed)
 	if !isClosed {
 		g.arrivals.admitAll()

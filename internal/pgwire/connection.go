@@ -13,6 +13,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/eventloop"
+	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -38,6 +39,7 @@ func newFatalError(code sqlstate.Code, format string, args ...any) *sqlstate.Err
 type connection struct {
 	server *Server
 	socket net.Conn
+	ticket *ingress.Ticket
 	task   *eventloop.Task
 	// transport is socket, or TLS over it.
 	transport net.Conn

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/eventloop"
+	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sql"
@@ -68,11 +69,13 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
+	listener = s.options.Engine.GetIngress().PaceListener(listener)
 	for !s.isDraining.Load() {
 		socket, err := rawio.Listener{Listener: listener}.Accept()
 		switch {
 		case err == nil:
-			go eventloop.Run(func(task *eventloop.Task) { s.serveConnection(&connection{socket: socket, task: task}) })
+			ticket := s.options.Engine.GetIngress().Register(socket)
+			go eventloop.Run(func(task *eventloop.Task) { s.serveConnection(&connection{socket: socket, ticket: ticket, task: task}) })
 		case s.isDraining.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -93,11 +96,12 @@ type Tunnel interface {
 
 // ServeTunnel serves one connection whose transport the caller has secured, and returns after closing it. The client
 // sends its password in cleartext, as Neon's driver does over a WebSocket.
-func (s *Server) ServeTunnel(socket Tunnel) {
-	s.serveConnection(&connection{socket: socket, task: new(eventloop.Task), isTunnel: true})
+func (s *Server) ServeTunnel(socket Tunnel, ticket *ingress.Ticket) {
+	s.serveConnection(&connection{socket: socket, ticket: ticket, task: new(eventloop.Task), isTunnel: true})
 }
 
 func (s *Server) serveConnection(c *connection) {
+	defer c.ticket.Release()
 	c.server, c.transport = s, c.socket
 	s.mutex.Lock()
 	s.connections[c] = struct{}{}

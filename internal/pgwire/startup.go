@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/peer"
 	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sql"
@@ -45,7 +46,7 @@ func (c *connection) startSession() error {
 	defer cancel()
 	c.hasReadDeadline, c.hasWriteDeadline = true, true
 	_ = c.socket.SetDeadline(makeDeadline(startupTimeout))
-	version, fields, err := c.negotiate()
+	version, fields, err := c.negotiate(ingress.WithTicket(ctx, c.ticket))
 	if err != nil {
 		return err
 	}
@@ -64,6 +65,9 @@ func (c *connection) startSession() error {
 			return err
 		}
 	}
+	if err := c.ticket.WaitForLogin(ctx, parameters.databaseName); err != nil {
+		return err
+	}
 	login, response, err := c.startLogin(ctx, parameters)
 	if err != nil {
 		return err
@@ -76,11 +80,13 @@ func (c *connection) startSession() error {
 }
 
 // negotiate answers the requests that can precede the startup message, and returns that message.
-func (c *connection) negotiate() (version uint32, fields fieldReader, err error) {
+func (c *connection) negotiate(ctx context.Context) (version uint32, fields fieldReader, err error) {
 	const maxPacketCount = 3 // A request for GSSAPI, a request for TLS, and the startup message.
 	c.isIdle.Store(true)
 	defer c.isIdle.Store(false)
-	if err := c.acceptDirectTLS(); err != nil {
+	if err := c.readProxyHeader(); err != nil {
+		return 0, fields, err
+	} else if err := c.acceptDirectTLS(ctx); err != nil {
 		return 0, fields, err
 	}
 	for range maxPacketCount {
@@ -101,7 +107,7 @@ func (c *connection) negotiate() (version uint32, fields fieldReader, err error)
 			c.isHandedOver = c.transport == c.socket && !c.isTunnel && peers != nil && peers.Accept(socket, fields.remaining)
 			return 0, fields, io.EOF
 		case tlsRequestCode, gssRequestCode:
-			if err := c.answerEncryptionRequest(version == tlsRequestCode); err != nil {
+			if err := c.answerEncryptionRequest(ctx, version == tlsRequestCode); err != nil {
 				return 0, fields, err
 			}
 		default:
@@ -111,7 +117,7 @@ func (c *connection) negotiate() (version uint32, fields fieldReader, err error)
 	return 0, fields, newFatalError(sqlstate.ProtocolViolation, "repeated encryption request")
 }
 
-func (c *connection) answerEncryptionRequest(isTLS bool) error {
+func (c *connection) answerEncryptionRequest(ctx context.Context, isTLS bool) error {
 	if !isTLS || !c.canStartTLS() {
 		_, err := c.transport.Write([]byte{'N'})
 		return err
@@ -121,7 +127,7 @@ func (c *connection) answerEncryptionRequest(isTLS bool) error {
 	}
 	_, err := c.socket.Write([]byte{'S'})
 	if err == nil {
-		_, err = c.startTLS(c.socket)
+		_, err = c.startTLS(ctx, c.socket)
 	}
 	return err
 }
@@ -264,6 +270,7 @@ func (c *connection) openSession(login *sql.Login, settings [][2]string, output 
 		_, _ = c.transport.Write(output)
 		return sqlstate.Convert(err)
 	}
+	c.ticket.Release()
 	c.session, c.input.account = session, session.GetMemoryAccount()
 	c.input.paceInput = session.PaceInput
 	c.publishedSession.Store(session)

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/xdg-go/scram"
 
+	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -45,7 +47,9 @@ func newTLSEndpoint(certificate *tls.Certificate, minVersion uint16) (*tlsEndpoi
 	configWithoutTickets := config.Clone()
 	configWithoutTickets.SessionTicketsDisabled = true
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
+		if err := ingress.WaitForKeyExchange(hello); err != nil {
+			return nil, err
+		} else if slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
 			return config, nil
 		}
 		return configWithoutTickets, nil
@@ -77,25 +81,25 @@ func (c *connection) canStartTLS() bool {
 }
 
 // startTLS performs the handshake on source, and makes the result the transport.
-func (c *connection) startTLS(source net.Conn) (protocol string, err error) {
+func (c *connection) startTLS(ctx context.Context, source net.Conn) (protocol string, err error) {
 	endpoint, err := c.server.endpoints.getEndpoint(c.server.options.TLSConfig)
 	if err != nil {
 		return "", err
 	}
 	transport := tls.Server(source, endpoint.config)
 	c.transport, c.certificateHash = transport, endpoint.certificateHash
-	err = transport.Handshake()
+	err = transport.HandshakeContext(context.WithoutCancel(ctx)) // The socket has the deadline.
 	return transport.ConnectionState().NegotiatedProtocol, err
 }
 
 // acceptDirectTLS starts TLS if the client begins with a handshake, which saves the round trip of the SSL request.
-func (c *connection) acceptDirectTLS() error {
+func (c *connection) acceptDirectTLS(ctx context.Context) error {
 	if err := c.input.fill(c.socket, 1); err != nil || c.input.data[c.input.start] != tlsHandshakeRecord || !c.canStartTLS() {
 		return err
 	}
 	received := c.input.data[c.input.start:c.input.end]
 	c.input = inputBuffer{}
-	protocol, err := c.startTLS(prefixedConnection{Conn: c.socket, reader: io.MultiReader(bytes.NewReader(received), c.socket)})
+	protocol, err := c.startTLS(ctx, prefixedConnection{Conn: c.socket, reader: io.MultiReader(bytes.NewReader(received), c.socket)})
 	if err == nil && protocol != applicationProtocol {
 		return newFatalError(sqlstate.ProtocolViolation, "received direct SSL connection request without ALPN protocol negotiation extension")
 	}

@@ -29,19 +29,28 @@ func (s Security) CheckAddress(flag, address string) error {
 	return nil
 }
 
-// ServeHTTP serves handler on listener, with TLS if s has a certificate, until ctx ends. It then waits up to
-// ShutdownTimeout for running requests.
+// ServeHTTP serves handler on listener, with TLS if s has a certificate, as RunHTTPServer does.
 func (s Security) ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
-	listener = (rawio.Listener{Listener: listener})
-	if s.TLSConfig != nil {
-		listener = tls.NewListener(listener, s.TLSConfig)
-	}
-	server := &http.Server{
+	return RunHTTPServer(ctx, s.NewHTTPServer(handler, logger), listener)
+}
+
+// NewHTTPServer returns a server for RunHTTPServer.
+func (s Security) NewHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
+	return &http.Server{
 		Handler:           handler,
+		TLSConfig:         s.TLSConfig,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// RunHTTPServer serves HTTP/1 on listener until ctx ends. It then waits up to ShutdownTimeout for running requests.
+func RunHTTPServer(ctx context.Context, server *http.Server, listener net.Listener) error {
+	listener = (rawio.Listener{Listener: listener})
+	if server.TLSConfig != nil {
+		listener = tls.NewListener(listener, server.TLSConfig)
 	}
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()

@@ -17,6 +17,7 @@ import (
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/eventloop"
+	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/network"
@@ -205,14 +206,19 @@ func (n *node) serve(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	handlers := map[net.Listener]http.Handler{}
+	servers := map[net.Listener]*http.Server{}
 	for address, mux := range n.makeMuxes() {
 		httpListener, err := config.Control.Network.Listen(address)
 		if err != nil {
 			return err
 		}
 		defer httpListener.Close()
-		handlers[httpListener] = admin.ReportUnknownRoutes(mux)
+		server := config.Security.NewHTTPServer(ingress.ExemptRoutes(admin.ReportUnknownRoutes(mux), "/v1/", "/debug/"), config.Logger)
+		if address == config.HTTPAddress {
+			n.engine.GetIngress().ConfigureHTTPServer(server)
+			httpListener = n.engine.GetIngress().PaceListener(httpListener)
+		}
+		servers[httpListener] = server
 	}
 	n.control.AnnounceQueryNode(config.AdvertiseAddress, config.FailureDomain)
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
@@ -224,8 +230,8 @@ func (n *node) serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(serveContext)
 	group.Go(func() error { return n.followRequiredVersion(ctx) })
 	group.Go(func() error { return n.sqlServer.Serve(listener) })
-	for httpListener, handler := range handlers {
-		group.Go(func() error { return config.Security.ServeHTTP(ctx, httpListener, handler, config.Logger) })
+	for httpListener, server := range servers {
+		group.Go(func() error { return process.RunHTTPServer(ctx, server, httpListener) })
 	}
 	config.Logger.Info("serving", "sql_address", config.SQLAddress, "http_address", config.HTTPAddress)
 

@@ -23,6 +23,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/eventloop"
+	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/peer"
 	"github.com/baltra/baltradb/internal/rpc"
@@ -54,6 +55,8 @@ type Options struct {
 	MemoryLimit int64
 	// MaxConnectionCount is the number of sessions that one database can have on this node.
 	MaxConnectionCount int
+	// MaxNodeConnectionCount is the number of sessions of all databases. It defaults to what fits in half of MemoryLimit.
+	MaxNodeConnectionCount int
 	// DisableRowBatching commits every autocommit update of a contended row by itself. It exists to measure what
 	// batching gains; see journal/hot-row-batching.md.
 	DisableRowBatching bool
@@ -67,14 +70,16 @@ type Engine struct {
 	options   Options
 	scheduler *admission.Scheduler
 	watchdog  *admission.Watchdog
+	ingress   *ingress.Controller
 	metrics   *metrics
 	tenants   *tenantRegistry
 	sessions  sessionRegistry
 
-	forwarding       forwardingState
-	sessionlessShare admission.Share
-	compilerCaches   *compiler.Caches
-	catalogLoads     singleflight.Group
+	forwarding          forwardingState
+	sessionlessShare    admission.Share
+	throttledLoginPacer *tenant.RefusalPacer
+	compilerCaches      *compiler.Caches
+	catalogLoads        singleflight.Group
 }
 
 // NewEngine returns an engine for the databases of options.Cluster.
@@ -82,6 +87,7 @@ func NewEngine(options Options) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.MemoryLimit = cmp.Or(options.MemoryLimit, defaultMemoryLimit)
 	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, defaultMaxConnectionCount)
+	options.MaxNodeConnectionCount = cmp.Or(options.MaxNodeConnectionCount, getMaxNodeConnectionCount(options.MemoryLimit))
 	scheduler, memory := admission.NewProcessScheduler(), admission.NewMemoryAccount(nil, options.MemoryLimit)
 	metrics := newMetrics(options.Registerer, memory)
 	// A process's first parse takes 5 ms, which would be charged to a tenant and can exceed a small burst.
@@ -91,10 +97,13 @@ func NewEngine(options Options) *Engine {
 		options.Logger.Error("statements cannot be interrupted", "error", err)
 	}
 	engine := &Engine{
-		options: options, scheduler: scheduler, metrics: metrics,
+		options: options, scheduler: scheduler, metrics: metrics, throttledLoginPacer: tenant.NewRefusalPacer(throttledLoginRate),
 		watchdog: admission.NewWatchdog(admission.WatchdogConfig{
 			Scheduler: scheduler, Memory: memory, Interrupter: interrupter, CountInterrupt: metrics.interruptCount.Inc, Logger: options.Logger,
 			UsesEventLoop: eventloop.IsEnabled,
+		}),
+		ingress: ingress.NewController(ingress.Config{
+			Processors: scheduler, MaxSessionlessCount: getMaxSessionlessCount(options.MaxNodeConnectionCount), Registerer: options.Registerer,
 		}),
 		tenants:        newTenantRegistry(options, memory, metrics),
 		compilerCaches: compiler.NewCaches(options.getCacheSize()/2, metrics.parseCount, metrics.planCount),

@@ -16,6 +16,9 @@ import (
 // loginCatalogTimeout outlasts a failover, after which the request for a large catalog fails by itself.
 const loginCatalogTimeout = 30 * time.Second
 
+// throttledLoginRate is the number of logins per second above which those of a throttled database are delayed.
+const throttledLoginRate = 20
+
 // ErrLoginTimeout ends a login for which storage has not answered.
 var ErrLoginTimeout = sqlstate.Errorf(sqlstate.CannotConnectNow, "the database's replicas did not answer the login in time")
 
@@ -133,6 +136,15 @@ func (l *Login) installCatalog(schemas *schema.Cache) (*schema.Snapshot, error) 
 	return schemas.InstallOpened(ctx, l.stored, l.cached)
 }
 
+// delayThrottledLogin slows down a database that is over its budget and keeps connecting, as pools do after each refusal. The login
+// still succeeds, so that its statement gets SQLSTATE 53400 with the retry delay.
+func (s *Session) delayThrottledLogin() {
+	if sqlstate.HasCode(s.admitWork(admission.StageNew), sqlstate.ConfigurationLimitExceeded) {
+		s.meter.Stop()
+		s.engine.throttledLoginPacer.DelayRefusal(context.Background(), s.tenant.Name)
+	}
+}
+
 func (l *Login) openSession(options SessionOptions) (*Session, *schema.Snapshot, error) {
 	state, err := l.engine.tenants.acquire(l.name, l.databaseName, l.header.Incarnation, l.database, options.isReadOnly)
 	if err != nil {
@@ -145,6 +157,9 @@ func (l *Login) openSession(options SessionOptions) (*Session, *schema.Snapshot,
 	var initial *settings.Values
 	if err == nil {
 		initial, err = s.makeInitialSettings(snapshot)
+	}
+	if err == nil && !options.IsSingleRequest {
+		s.delayThrottledLogin()
 	}
 	s.meter.Stop()
 	if err != nil {

@@ -68,6 +68,8 @@ type tenantRegistry struct {
 	mutex  sync.Mutex
 	active map[string]*tenantState
 	idle   *otter.Cache[string, *tenantState]
+	// sessionCount is the sum over all tenants.
+	sessionCount int
 }
 
 func newTenantRegistry(options Options, memory *admission.MemoryAccount, metrics *metrics) *tenantRegistry {
@@ -141,8 +143,11 @@ func (r *tenantRegistry) acquire(userName, name string, incarnation kv.Version, 
 	if count >= maxCount {
 		return nil, sqlstate.Errorf(sqlstate.TooManyConnections, `too many connections for database "%s"`, name).
 			WithDetail("A database can have %d connections with this password on each query node.", maxCount)
+	} else if err := r.checkNodeLimitLocked(state.sessionCount); err != nil {
+		return nil, err
 	}
 	r.activateLocked(state)
+	r.sessionCount++
 	state.sessionCount++
 	if isReadOnly {
 		state.readOnlySessionCount++
@@ -161,6 +166,7 @@ func (r *tenantRegistry) activateLocked(state *tenantState) {
 func (r *tenantRegistry) release(state *tenantState, isReadOnly bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.sessionCount--
 	state.sessionCount--
 	if isReadOnly {
 		state.readOnlySessionCount--

@@ -6,10 +6,11 @@ import (
 	"crypto/sha256"
 	"net/url"
 	"strings"
-	"sync"
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/baltra/baltradb/internal/idlesync"
+	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -66,8 +67,16 @@ func (h *handler) logIn(ctx context.Context, client credentials) (*sql.Login, er
 // runWithLogin calls run with a valid login. If the same credentials were valid before, it first tries the earlier login
 // while it checks the current one, which saves a query without effects one round trip to storage.
 func (h *handler) runWithLogin(ctx context.Context, client credentials, run func(login *sql.Login, awaitLogin func() error) error) error {
-	getCurrent := sync.OnceValues(func() (*sql.Login, error) { return h.logIn(ctx, client) })
-	if earlier := h.findEarlierLogin(client); earlier != nil {
+	getCurrent := idlesync.OnceValues(func() (*sql.Login, error) { return h.logIn(ctx, client) })
+	earlier, ticket := h.findEarlierLogin(client), ingress.GetTicket(ctx)
+	// Known credentials on a reused connection are a statement, which the overload gate schedules.
+	if earlier == nil || !ticket.HasLogin() {
+		if err := ticket.WaitForLogin(ctx, client.databaseName); err != nil {
+			return err
+		}
+	}
+	if earlier != nil {
+		ticket.Release()
 		awaitLogin := func() error {
 			if current, err := getCurrent(); err != nil || !current.IsEquivalent(earlier) {
 				return errLoginOutdated
@@ -82,6 +91,7 @@ func (h *handler) runWithLogin(ctx context.Context, client credentials, run func
 	if err != nil {
 		return err
 	}
+	ticket.Release()
 	h.logins.Set(client.key, current.MakeRecord())
 	return run(current, nil)
 }

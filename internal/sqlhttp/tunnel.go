@@ -11,13 +11,15 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+
+	"github.com/baltra/baltradb/internal/ingress"
 )
 
 func (h *handler) serveTunnel(writer http.ResponseWriter, request *http.Request) {
 	recorder := &hijackRecorder{ResponseWriter: writer}
 	socket, err := websocket.Accept(recorder, request, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
 	if err == nil {
-		h.wire.ServeTunnel(startTunnel(socket, recorder.transport))
+		h.wire.ServeTunnel(startTunnel(socket, recorder.transport), ingress.GetTicket(request.Context()))
 	}
 }
 

@@ -1,0 +1,201 @@
+// Package ingress admits the clients' connections to a query node. It gives TLS key exchanges and logins a bounded share of the
+// processors, serves the clients that connect least often first, and bounds the connections that have no session. It charges no
+// budget, because its clients have not proven a password. See journal/connection-admission.md.
+package ingress
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/baltra/baltradb/internal/rawio"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+const (
+	queueTimeout = 10 * time.Second
+	// acceptsPerProcessor connections are accepted between two yields.
+	acceptsPerProcessor = 4
+	// ipv6PrefixLength is the part of an IPv6 address that its owner cannot vary.
+	ipv6PrefixLength = 64
+)
+
+var (
+	errAbandoned = errors.New("the client has closed the connection")
+	errQueueFull = sqlstate.Errorf(sqlstate.TooManyConnections, "query node has too many connection attempts").
+			WithHint("Reuse connections through a pool.")
+)
+
+// Config configures a Controller.
+type Config struct {
+	Processors Processors
+	// MaxSessionlessCount bounds the connections that have not authenticated, and separately the idle HTTP connections.
+	// Each further one closes the oldest, so that silent clients cannot lock others out.
+	MaxSessionlessCount int
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Controller is safe for concurrent use.
+type Controller struct {
+	config       Config
+	queue        *stepQueue
+	droppedCount prometheus.Counter
+
+	mutex sync.Mutex
+	// These hold *Ticket, oldest first.
+	unauthenticated, idle list.List
+}
+
+// NewController returns a Controller without connections.
+func NewController(config Config) *Controller {
+	queue, factory := newStepQueue(config.Processors), promauto.With(config.Registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baltradb_connections_waiting", Help: "Connections that wait for a key exchange or a login."},
+		func() float64 { return float64(queue.getLength()) })
+	return &Controller{config: config, queue: queue, droppedCount: factory.NewCounter(prometheus.CounterOpts{
+		Name: "baltradb_connections_dropped_total", Help: "Connections that ended while they waited for a key exchange or a login.",
+	})}
+}
+
+// PaceListener returns a listener that lets statements run between small batches of new connections.
+func (c *Controller) PaceListener(listener net.Listener) net.Listener {
+	return &pacedListener{Listener: listener, processors: c.config.Processors}
+}
+
+type pacedListener struct {
+	net.Listener
+	processors    Processors
+	acceptedCount int
+}
+
+// Accept implements net.Listener. It is not safe for concurrent use.
+func (l *pacedListener) Accept() (net.Conn, error) {
+	if l.acceptedCount++; l.acceptedCount >= acceptsPerProcessor*l.processors.GetProcessorCount() {
+		l.acceptedCount = 0
+		l.processors.Yield()
+	}
+	return l.Listener.Accept()
+}
+
+// Ticket is the admission state of one connection. A nil Ticket admits everything.
+type Ticket struct {
+	controller *Controller
+	socket     net.Conn
+	values     attributes
+	hasLogin   bool
+
+	// controller.mutex guards the rest. element is the ticket's entry in owner, and both may be nil.
+	owner      *list.List
+	element    *list.Element
+	cancelWait context.CancelCauseFunc
+}
+
+// Register returns the ticket of a new connection. Release must follow.
+func (c *Controller) Register(socket net.Conn) *Ticket {
+	t := &Ticket{controller: c, socket: socket}
+	// An address of another network than TCP counts as the zero address.
+	peer, _ := netip.ParseAddrPort(socket.RemoteAddr().String())
+	local, _ := netip.ParseAddrPort(socket.LocalAddr().String())
+	t.SetOrigin(peer.Addr(), local.Port())
+	t.values[attributePeer] = t.values[attributeSource]
+	t.moveTo(&c.unauthenticated)
+	return t
+}
+
+// SetOrigin sets the client's address, and the port to which it has connected, as a proxy reports them. They need not be trusted:
+// they only order the queue, in which the proxy's own address still counts.
+func (t *Ticket) SetOrigin(source netip.Addr, destinationPort uint16) {
+	if source = source.Unmap(); source.Is6() {
+		source = netip.PrefixFrom(source, ipv6PrefixLength).Masked().Addr()
+	}
+	t.values[attributeSource], t.values[attributePort] = source.String(), strconv.Itoa(int(destinationPort))
+}
+
+type ticketKey struct{}
+
+// WithTicket returns a context for the connection of ticket.
+func WithTicket(ctx context.Context, ticket *Ticket) context.Context {
+	return context.WithValue(ctx, ticketKey{}, ticket)
+}
+
+// GetTicket returns the ticket of WithTicket, or nil.
+func GetTicket(ctx context.Context) *Ticket {
+	ticket, _ := ctx.Value(ticketKey{}).(*Ticket)
+	return ticket
+}
+
+// WaitForKeyExchange belongs in tls.Config.GetConfigForClient. It uses the ticket of the handshake's context.
+func WaitForKeyExchange(hello *tls.ClientHelloInfo) error {
+	return GetTicket(hello.Context()).waitForTurn(hello.Context(), classKeyExchange, hello.ServerName)
+}
+
+// WaitForLogin precedes all work on a login. It returns SQLSTATE 53300 if the wait is too long.
+func (t *Ticket) WaitForLogin(ctx context.Context, databaseName string) error {
+	return t.waitForTurn(ctx, classLogin, databaseName)
+}
+
+// HasLogin reports whether WaitForLogin has succeeded before.
+func (t *Ticket) HasLogin() bool { return t == nil || t.hasLogin }
+
+func (t *Ticket) waitForTurn(ctx context.Context, class stepClass, name string) error {
+	if t == nil {
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(queueTimeout, func() { cancel(errQueueFull) }).Stop()
+	t.controller.mutex.Lock()
+	t.cancelWait = cancel
+	t.controller.mutex.Unlock()
+	values := t.values
+	values[attributeName] = name
+	err := t.controller.queue.waitForTurn(ctx, class, values, func() bool { return rawio.IsClosedByPeer(t.socket) })
+	if err != nil {
+		t.controller.droppedCount.Inc()
+	}
+	t.hasLogin = err == nil && class == classLogin
+	return err
+}
+
+// Release follows the connection's authentication, and its end. The Controller then does not close it.
+func (t *Ticket) Release() { t.moveTo(nil) }
+
+func (t *Ticket) moveTo(destination *list.List) {
+	if t == nil {
+		return
+	}
+	c := t.controller
+	c.mutex.Lock()
+	t.unlistLocked()
+	var evicted *Ticket
+	if destination != nil {
+		t.owner, t.element = destination, destination.PushBack(t)
+		if destination.Len() > c.config.MaxSessionlessCount {
+			evicted = destination.Front().Value.(*Ticket)
+			if evicted.cancelWait != nil {
+				evicted.cancelWait(errQueueFull)
+			}
+			evicted.unlistLocked()
+		}
+	}
+	c.mutex.Unlock()
+	if evicted != nil {
+		_ = evicted.socket.Close()
+	}
+}
+
+func (t *Ticket) unlistLocked() {
+	if t.owner != nil {
+		t.owner.Remove(t.element)
+		t.owner, t.element, t.cancelWait = nil, nil, nil
+	}
+}

@@ -1,0 +1,58 @@
+package ingress
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// ConfigureHTTPServer registers the connections of an HTTP/1 server, and queues the key exchanges of its TLSConfig. A handler calls
+// Ticket.Release once a request has authenticated.
+func (c *Controller) ConfigureHTTPServer(server *http.Server) {
+	if server.TLSConfig != nil {
+		server.TLSConfig = server.TLSConfig.Clone()
+		server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return nil, WaitForKeyExchange(hello)
+		}
+	}
+	var tickets sync.Map
+	server.ConnContext = func(ctx context.Context, transport net.Conn) context.Context {
+		socket := transport
+		if secured, isTLS := transport.(*tls.Conn); isTLS {
+			socket = secured.NetConn()
+		}
+		ticket := c.Register(socket)
+		tickets.Store(transport, ticket)
+		return WithTicket(ctx, ticket)
+	}
+	server.ConnState = func(transport net.Conn, state http.ConnState) {
+		value, _ := tickets.Load(transport)
+		switch ticket, _ := value.(*Ticket); state {
+		case http.StateNew:
+		case http.StateActive:
+			ticket.moveTo(&c.unauthenticated)
+		case http.StateIdle:
+			ticket.moveTo(&c.idle)
+		case http.StateHijacked: // The handler releases the ticket.
+			tickets.Delete(transport)
+		case http.StateClosed:
+			tickets.Delete(transport)
+			ticket.Release()
+		}
+	}
+}
+
+// ExemptRoutes keeps a connection open while handler serves a path with one of pathPrefixes. Those routes must answer an
+// unauthenticated request at once.
+func ExemptRoutes(handler http.Handler, pathPrefixes ...string) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if slices.ContainsFunc(pathPrefixes, func(prefix string) bool { return strings.HasPrefix(request.URL.Path, prefix) }) {
+			GetTicket(request.Context()).Release()
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}

@@ -1,0 +1,167 @@
+package ingress
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/baltra/baltradb/internal/clock"
+)
+
+// stepClass orders the waiting steps. The logins of a database that connects very often follow the key exchanges, because only
+// a key exchange reveals that a connection belongs to another database.
+type stepClass uint8
+
+const (
+	classLogin stepClass = iota
+	classKeyExchange
+	classFrequentLogin
+)
+
+const (
+	// frequentLoginShare is the share of the recent logins from which those of a database are in classFrequentLogin.
+	frequentLoginShare = 0.125
+	// ranksPerShare rounds shares, so that clients with similar rates have the same rank.
+	ranksPerShare = 16
+	// While statements have a backlog, only one of backlogRoundCount rounds admits steps.
+	backlogRoundCount = 3
+)
+
+// preferredClasses lists the first class that consecutive admissions consider, so that no class starves.
+var preferredClasses = [...]stepClass{
+	classLogin, classKeyExchange, classLogin, classLogin, classLogin, classKeyExchange, classLogin, classFrequentLogin,
+}
+
+// Processors is the node's admission.Scheduler.
+type Processors interface {
+	GetProcessorCount() int
+	// Yield returns after the work that has arrived has run.
+	Yield()
+	// HasBacklog reports whether statements wait for more than one round of the overload gate.
+	HasBacklog() bool
+}
+
+// step is a key exchange or a login that waits.
+type step struct {
+	class stepClass
+	// rank grows with the shares of the connection's attributes in the recent arrivals.
+	rank int
+	// The newest step of a rank goes first, because the client of an old one is about to time out.
+	sequenceNumber uint64
+	// isAbandoned reports whether the client has disconnected.
+	isAbandoned func() bool
+	outcome     chan error
+}
+
+func isStepBefore(left, right *step) bool {
+	return cmp.Or(cmp.Compare(left.class, right.class), cmp.Compare(left.rank, right.rank), cmp.Compare(right.sequenceNumber, left.sequenceNumber)) < 0
+}
+
+// stepQueue admits a few steps at a time, and lets all statements that have arrived run in between. So steps use the idle CPU time
+// and a bounded share of the rest, without an estimate of the node's capacity.
+type stepQueue struct {
+	processors Processors
+
+	mutex                          sync.Mutex
+	keyExchangeShares, loginShares shareTable
+	waiting                        *btree.BTreeG[*step]
+	arrivalCount, admissionCount   uint64
+	isDispatching                  bool
+}
+
+func newStepQueue(processors Processors) *stepQueue {
+	return &stepQueue{processors: processors, waiting: btree.NewBTreeGOptions(isStepBefore, btree.Options{NoLocks: true})}
+}
+
+// waitForTurn returns nil when the step may run. class is classKeyExchange or classLogin.
+func (q *stepQueue) waitForTurn(ctx context.Context, class stepClass, values attributes, isAbandoned func() bool) error {
+	waiting := &step{class: class, isAbandoned: isAbandoned, outcome: make(chan error, 1)}
+	if !q.enqueue(waiting, values) {
+		go q.dispatch()
+		return nil
+	}
+	select {
+	case err := <-waiting.outcome:
+		return err
+	case <-ctx.Done():
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.waiting.Delete(waiting)
+		return context.Cause(ctx)
+	}
+}
+
+// enqueue returns false if no dispatcher is running. The step then runs at once, and its caller starts one.
+func (q *stepQueue) enqueue(added *step, values attributes) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	table := &q.keyExchangeShares
+	if added.class == classLogin {
+		table = &q.loginShares
+	}
+	shares := table.recordArrival(values, clock.System.Now())
+	if !q.isDispatching {
+		q.isDispatching = true
+		return false
+	}
+	for _, share := range shares {
+		added.rank += int(share*ranksPerShare + 0.5)
+	}
+	if added.class == classLogin && shares[attributeName] >= frequentLoginShare {
+		added.class = classFrequentLogin
+	}
+	q.arrivalCount++
+	added.sequenceNumber = q.arrivalCount
+	q.waiting.Set(added)
+	return true
+}
+
+// dispatch runs until a round finds no step.
+func (q *stepQueue) dispatch() {
+	for round := 1; ; round++ {
+		q.processors.Yield()
+		if round%backlogRoundCount != 0 && q.processors.HasBacklog() {
+			continue
+		}
+		for admittedCount := 0; admittedCount < (q.processors.GetProcessorCount()+1)/2; {
+			next := q.takeNext(admittedCount == 0)
+			if next == nil && admittedCount == 0 {
+				return
+			} else if next == nil {
+				break
+			}
+			admittedCount++
+			if next.isAbandoned() {
+				next.outcome <- errAbandoned
+			} else {
+				next.outcome <- nil
+			}
+		}
+	}
+}
+
+// takeNext returns nil if no step waits. With stopsIfEmpty, the dispatcher must then return.
+func (q *stepQueue) takeNext(stopsIfEmpty bool) *step {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	next, isFound := q.waiting.Min()
+	if !isFound {
+		q.isDispatching = !stopsIfEmpty
+		return nil
+	}
+	q.waiting.Ascend(&step{class: preferredClasses[q.admissionCount%uint64(len(preferredClasses))], rank: -1}, func(preferred *step) bool {
+		next = preferred
+		return false
+	})
+	q.admissionCount++
+	q.waiting.Delete(next)
+	return next
+}
+
+func (q *stepQueue) getLength() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.waiting.Len()
+}
