@@ -98,7 +98,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 type queryCommand struct {
 	SQLListen     string          `name:"sql-listen" default:"127.0.0.1:5432" placeholder:"ADDR" help:"Address for the PostgreSQL protocol. Default: ${default}."`
 	Advertise     string          `placeholder:"ADDR" help:"Address at which other query nodes reach --sql-listen. Default: that address, with the host name in place of a wildcard."`
-	PublicSQLAddr string          `name:"public-sql-addr" placeholder:"ADDR" help:"Address in connection URIs, such as a load balancer's. Default: --sql-listen."`
+	PublicSQLAddr string          `name:"public-sql-addr" placeholder:"ADDR" help:"Address in connection URIs, such as a load balancer's. {database} stands for the database's name. Default: --sql-listen."`
 	AffinityPorts admin.PortRange `placeholder:"FIRST-LAST" help:"Give each database one of these ports in its connection URI, so that a load balancer can send it to a few nodes."`
 	HTTPListen    string          `name:"http-listen" default:"127.0.0.1:5433" placeholder:"ADDR" help:"Address for the Neon endpoints, the admin API and metrics. Default: ${default}."`
 	AdminListen   string          `placeholder:"ADDR" help:"Separate address for the admin API and metrics."`

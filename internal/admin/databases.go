@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -89,7 +90,7 @@ func (s *server) createDatabase(ctx context.Context, input *createInput) (_ *bod
 }
 
 func (s *server) makeConnectionURI(request RequestHost, databaseName, userName, password string) string {
-	address := s.AffinityPorts.replacePort(process.ReplaceWildcardHost(s.SQLAddress, request.host), databaseName)
+	address := s.AffinityPorts.replacePort(process.ReplaceWildcardHost(strings.ReplaceAll(s.SQLAddress, "{database}", databaseName), request.host), databaseName)
 	uri := adminapi.MakeUserConnectionURI(address, databaseName, userName, password)
 	if s.RequiresTLS {
 		uri += "?sslmode=require"

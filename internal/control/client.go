@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"sync/atomic"
 	"time"
 
-	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -47,11 +45,6 @@ type Client struct {
 	// ctx is canceled by Close.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// lastAnswerTime is the time of clock.System at which a storage node last answered callAnyNode.
-	lastAnswerTime atomic.Int64
-	// lacksQuorum is the last verdict of checkQuorum, and lastQuorumTime the time of clock.System at which that was last false.
-	lacksQuorum    atomic.Bool
-	lastQuorumTime atomic.Int64
 }
 
 func openEndpoint(config Config) (*rpc.Endpoint, error) {
@@ -109,22 +102,14 @@ func callAnyNode[Request, Reply any](
 	defer cancel()
 	for _, address := range c.router.ListContactAddresses() {
 		if reply, err = procedure.CallNode(ctx, c.endpoint, address, 0, request); err == nil {
-			c.lastAnswerTime.Store(int64(clock.System.Now()))
 			return reply, nil
 		}
 	}
 	return reply, fmt.Errorf("no storage node answered: %w", err)
 }
 
-// GetSilenceDuration returns the time for which no storage node has answered. It requires AnnounceQueryNode.
-func (c *Client) GetSilenceDuration() time.Duration {
-	return clock.System.Now() - time.Duration(c.lastAnswerTime.Load())
-}
-
 // AnnounceQueryNode lists this process as a query node until Close. It does not block.
 func (c *Client) AnnounceQueryNode(address, failureDomain string) {
-	c.lastAnswerTime.Store(int64(clock.System.Now()))
-	go c.watchQuorum()
 	go func() {
 		ticker := time.NewTicker(AnnounceInterval)
 		defer ticker.Stop()

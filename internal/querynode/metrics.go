@@ -15,15 +15,16 @@ import (
 type timedSender struct {
 	kv.Sender
 	durations prometheus.Histogram
+	health    *healthState
 }
 
-func newTimedSender(sender kv.Sender, registerer prometheus.Registerer) *timedSender {
+func newTimedSender(sender kv.Sender, registerer prometheus.Registerer, health *healthState) *timedSender {
 	durations := promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
 		Name:    "baltradb_kv_request_duration_seconds",
 		Help:    "Round trips to storage nodes, with lock waits and replication.",
 		Buckets: prometheus.ExponentialBuckets(100e-6, 2.5, 14),
 	})
-	return &timedSender{Sender: sender, durations: durations}
+	return &timedSender{Sender: sender, durations: durations, health: health}
 }
 
 // Send implements kv.Sender.
@@ -31,6 +32,7 @@ func (s *timedSender) Send(ctx context.Context, clusterKey, request []byte) ([]b
 	start := clock.System.Now()
 	reply, err := s.Sender.Send(ctx, clusterKey, request)
 	s.durations.Observe((clock.System.Now() - start).Seconds())
+	s.health.observeReply(reply, err)
 	return reply, err
 }
 

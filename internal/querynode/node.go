@@ -4,10 +4,12 @@ package querynode
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -92,7 +94,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	n := newNode(config, controlClient, credentials)
+	n := newNode(ctx, config, controlClient, credentials)
 	defer n.peers.Close()
 	defer n.engine.Close()
 	return n.serve(ctx)
@@ -106,26 +108,30 @@ type node struct {
 	peers     *peer.Network
 	engine    *sql.Engine
 	sqlServer *pgwire.Server
-	health    healthState
+	health    *healthState
+	tenants   *tenant.Service
 }
 
-func newNode(config Config, controlClient *control.Client, credentials *rpc.Credentials) *node {
+func newNode(ctx context.Context, config Config, controlClient *control.Client, credentials *rpc.Credentials) *node {
 	identity, registry := controlClient.GetIdentity(), process.NewRegistry()
 	registerEventLoopGauge(registry)
 	registry.MustRegister(prometheus.CollectorFunc(controlClient.GetSettingsCache().CollectMetrics))
-	sender := newTimedSender(controlClient.GetSender(), registry)
+	health := &healthState{ctx: ctx}
+	sender := newTimedSender(controlClient.GetSender(), registry, health)
 	client := kvclient.New(kvclient.Config{Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime})
 	if history := config.Backup; history.Store != nil {
 		history.Store, history.Client, history.Logger = history.Store.SelectCluster(identity.ClusterID), client, config.Logger
 		history.AskWitnesses, history.SaveReplicaVersions = controlClient.AskStoreWitnesses, controlClient.SaveReplicaVersions
 		config.Tenants.History = backup.NewReader(history)
 	}
+	health.sendProbe = func(ctx context.Context) { _, _, _, _ = client.OpenDatabase(ctx, strings.ToLower(rand.Text()), 0) }
 	n := &node{
 		config:   config,
 		control:  controlClient,
 		cluster:  client,
 		registry: registry,
-		health:   healthState{getSilenceDuration: controlClient.GetSilenceDuration, getQuorumLossDuration: controlClient.GetQuorumLossDuration},
+		health:   health,
+		tenants:  tenant.NewService(client, config.Tenants),
 	}
 	n.peers = peer.NewNetwork(peer.Config{
 		ListAddresses: n.listPeers, Secret: []byte(identity.AdminToken), Credentials: credentials, Logger: config.Logger,
@@ -166,7 +172,7 @@ func (n *node) makeMuxes() map[string]*http.ServeMux {
 	}
 	admin.RegisterMonitoring(adminMux, n.registry, listTokens, n.health.checkHealth)
 	admin.RegisterAPI(adminMux, admin.Config{
-		Tenants:        tenant.NewService(n.cluster, n.config.Tenants),
+		Tenants:        n.tenants,
 		Control:        n.control,
 		ListTokens:     listTokens,
 		ListStatements: n.listStatements,
@@ -229,6 +235,7 @@ func (n *node) serve(ctx context.Context) error {
 	})()
 	group, ctx := errgroup.WithContext(serveContext)
 	group.Go(func() error { return n.followRequiredVersion(ctx) })
+	go n.tenants.FollowDefaultBudget(ctx)
 	group.Go(func() error { return n.sqlServer.Serve(listener) })
 	for httpListener, server := range servers {
 		group.Go(func() error { return process.RunHTTPServer(ctx, server, httpListener) })

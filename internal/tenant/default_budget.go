@@ -16,6 +16,13 @@ import (
 // defaultBudgetCacheDuration keeps creations off the system range, and is how long other query nodes take to see a change.
 const defaultBudgetCacheDuration = time.Second
 
+const (
+	// After defaultBudgetTimeout, which outlasts a failover, a creation uses the last known default budget.
+	defaultBudgetTimeout = 2 * time.Second
+	// defaultBudgetRefreshInterval bounds the age of that value at the start of an outage.
+	defaultBudgetRefreshInterval = 30 * time.Second
+)
+
 // defaultBudgetKey holds the cluster's default budget in the system database, as JSON.
 var defaultBudgetKey = append(keys.AppendIndexID(nil, keys.FirstUserIndexID+8), 0)
 
@@ -52,13 +59,55 @@ func readDefaultBudget(ctx context.Context, txn kv.Txn) (admission.Budget, error
 func (s *Service) GetDefaultBudget(ctx context.Context) (admission.Budget, error) {
 	txn := s.beginSystemTxn()
 	defer txn.Rollback()
-	return readDefaultBudget(ctx, txn)
+	budget, err := readDefaultBudget(ctx, txn)
+	if err == nil {
+		s.lastDefaultBudget.Store(&knownBudget{Budget: budget})
+	}
+	return budget, err
+}
+
+// knownBudget is the last default budget that a node has read or written.
+type knownBudget struct {
+	admission.Budget
+	// isUnavailable is set if a later read has failed.
+	isUnavailable bool
+}
+
+// FollowDefaultBudget reads the default budget periodically until ctx ends, so that creations can continue without the system range.
+func (s *Service) FollowDefaultBudget(ctx context.Context) {
+	for ctx.Err() == nil {
+		if _, err := s.GetDefaultBudget(ctx); err != nil {
+			sleep(ctx, defaultBudgetCacheDuration)
+		} else {
+			sleep(ctx, defaultBudgetRefreshInterval)
+		}
+	}
+}
+
+// loadDefaultBudget returns the last known value if the system range does not answer. Only the first call of an outage waits.
+func (s *Service) loadDefaultBudget(ctx context.Context, _ struct{}) (admission.Budget, error) {
+	known := s.lastDefaultBudget.Load()
+	if known == nil {
+		return s.GetDefaultBudget(ctx)
+	}
+	refresh := func() {
+		ctx, cancel := context.WithTimeout(ctx, defaultBudgetTimeout)
+		defer cancel()
+		if _, err := s.GetDefaultBudget(ctx); err != nil {
+			s.lastDefaultBudget.CompareAndSwap(known, &knownBudget{Budget: known.Budget, isUnavailable: true})
+		}
+	}
+	if known.isUnavailable {
+		go refresh()
+	} else {
+		refresh()
+	}
+	return s.lastDefaultBudget.Load().Budget, nil
 }
 
 // getCachedDefaultBudget shares one read between concurrent callers, so none of them may cancel it.
 func (s *Service) getCachedDefaultBudget(ctx context.Context) (admission.Budget, error) {
-	return s.defaultBudget.Get(context.WithoutCancel(ctx), struct{}{}, otter.LoaderFunc[struct{}, admission.Budget](
-		func(ctx context.Context, _ struct{}) (admission.Budget, error) { return s.GetDefaultBudget(ctx) }))
+	return s.defaultBudget.Get(context.WithoutCancel(ctx), struct{}{}, otter.LoaderFunc[struct{}, admission.Budget](s.loadDefaultBudget))
 }
 
 // UpdateDefaultBudget changes the limits that settings holds. Existing databases keep their budgets.
@@ -88,6 +137,9 @@ func (s *Service) writeDefaultBudget(ctx context.Context, settings Settings) (ad
 	}
 	if err == nil {
 		_, err = txn.Commit(ctx)
+	}
+	if err == nil {
+		s.lastDefaultBudget.Store(&knownBudget{Budget: budget})
 	}
 	return budget, err
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
@@ -35,9 +36,10 @@ type Settings struct {
 // Service validates and performs operations on databases. Besides ErrInvalidArgument, its methods return the errors of
 // kv.Cluster. It is safe for concurrent use.
 type Service struct {
-	cluster       kv.Cluster
-	options       Options
-	defaultBudget *budgetCache
+	cluster           kv.Cluster
+	options           Options
+	defaultBudget     *budgetCache
+	lastDefaultBudget atomic.Pointer[knownBudget]
 }
 
 // NewService returns a Service for the databases of cluster.
