@@ -121,7 +121,7 @@ func (c *Client) AnnounceQueryNode(address, failureDomain string) {
 				node.NodeID = state.NodeID
 			}
 			if node.NodeID != 0 {
-				reply, _ := callAnyNode(c.ctx, c, AnnounceProcedure, Announcement{Node: node, DiskVersions: diskVersions})
+				reply, _ := callAnyNode(c.ctx, c, AnnounceProcedure, Announcement{Node: node, DiskVersions: diskVersions, Settings: c.settings.GetSettings()})
 				maps.Copy(diskVersions, reply.DiskVersions)
 				c.adoptSettings(reply.Settings)
 			} else {

@@ -60,6 +60,8 @@ type Announcement struct {
 	Node Node
 	// DiskVersions combines the replies to its earlier announcements.
 	DiskVersions DiskVersions
+	// Settings updates a storage node that has missed a change, and has no live peer.
+	Settings clusterconfig.Settings
 }
 
 // AnnouncementReply is a storage node's answer to an Announcement.

@@ -176,6 +176,7 @@ type announcement struct {
 
 func (n *node) handleAnnouncement(_ context.Context, received control.Announcement) (control.AnnouncementReply, error) {
 	n.queryNodes.addNode(received.Node)
+	n.settings.ObserveSettings(received.Settings)
 	return control.AnnouncementReply{
 		DiskVersions: n.diskVersions.exchangeWithQueryNode(received.DiskVersions, n.listWitnessNodes()), Settings: n.settings.GetSettings(),
 	}, nil

@@ -30,6 +30,8 @@ measured upload looks the same to the node. Only acknowledging every commit afte
 
 ## Open
 
+Only commit_after_link_slows_is_late is still open. [One backpressure rule](../backup-lag.md) has since fixed the other cases below.
+
 These cases in test/bugs/backup are expected failures. Two remedies were built, and measured in three alternating runs on a busy machine. Each passed one run of its cases, and was removed.
 
 **Acknowledging every commit after its upload** covers commit_after_link_slows_is_late, commit_below_minimum_link_rate_is_late, commit_with_repeated_upload_is_late and commits_of_many_databases_exceed_link.
