@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -170,11 +171,13 @@ func (e *Engine) findDamagedBlocks(reader *sstable.Reader, damage *Damage) error
 		_, readError := readBlock(reader, data.Handle)
 		if readError == nil {
 			continue
-		} else if !pebble.IsCorruptionError(readError) || bytes.Equal(bounds[index], bounds[index+1]) {
+		} else if !pebble.IsCorruptionError(readError) {
 			return readError
 		}
-		placeholder := e.makePlaceholderBlock(bounds[index], int(data.Length))
-		if placeholder == nil {
+		// The key is unique, because a compaction panics on two versions of a key with one sequence number.
+		key := binary.AppendUvarint(slices.Concat(bounds[index], []byte{0, 0}), uint64(damage.table.BackingSSTNum))
+		placeholder := e.makePlaceholderBlock(pebble.MakeInternalKey(key, damage.table.SmallestSeqNum, pebble.InternalKeyKindDelete), int(data.Length))
+		if placeholder == nil || bytes.Compare(key, bounds[index+1]) >= 0 {
 			return readError
 		}
 		damage.Spans = append(damage.Spans, keys.Span{Start: bounds[index], End: keys.MakeSuccessor(bounds[index+1])})

@@ -36,9 +36,12 @@ func openCorruptEngine(t *testing.T, key []byte, selectOffset func(*sstable.Layo
 		require.NoError(t, engine.DB.Set(makeRowKey(index), []byte(rand.Text()), pebble.NoSync))
 	}
 	require.NoError(t, engine.SetDurably(key, []byte("value")))
+	// This zeroes the sequence numbers, which a placeholder must not repeat.
+	require.NoError(t, engine.SetDurably(key, []byte("value")))
+	require.NoError(t, engine.DB.Compact(t.Context(), key, []byte{0xff}, false))
 	levels, err := engine.DB.SSTables(pebble.WithKeyRangeFilter(key, keys.MakeSuccessor(key)))
 	require.NoError(t, err)
-	path := engine.getTablePath(&levels[0][0])
+	path := engine.getTablePath(&levels[len(levels)-1][0])
 	require.NoError(t, engine.Close())
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -78,7 +81,7 @@ func TestScrubbedDamageIsLocatedAndPatched(t *testing.T) {
 				engine = openDirectory(t, engine.Directory)
 			}
 			defer engine.Close()
-			require.NoError(t, engine.DB.Set(makeRowKey(0), []byte("value"), pebble.NoSync))
+			require.NoError(t, engine.DB.DeleteRange(damages[0].Spans[0].Start, damages[0].Spans[0].End, pebble.NoSync))
 			require.NoError(t, engine.DB.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 			lostRowCount := 0
 			for index := range testRowCount {

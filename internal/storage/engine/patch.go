@@ -24,7 +24,7 @@ type blockPatch struct {
 
 // makePlaceholder returns the part that extract selects from a table with a deletion of key, padded so that the part has
 // length bytes. It returns nil if no padding gives that length.
-func (e *Engine) makePlaceholder(key []byte, length int, extract func(table []byte) []byte) []byte {
+func (e *Engine) makePlaceholder(key pebble.InternalKey, length int, extract func(table []byte) []byte) []byte {
 	// The lengths of offsets depend on the padding, so that it takes a few corrections.
 	const maxAttemptCount = 8
 	options := e.options.MakeWriterOptions(0, e.DB.TableFormat())
@@ -32,8 +32,7 @@ func (e *Engine) makePlaceholder(key []byte, length int, extract func(table []by
 	for attempt, paddingLength := 0, 1; attempt < maxAttemptCount && paddingLength >= 0; attempt++ {
 		var object objstorage.MemObj
 		writer := sstable.NewRawWriter(&object, options)
-		// Sequence number zero sorts after every other version of key, with which the previous block may end.
-		err := writer.Add(pebble.MakeInternalKey(key, 0, pebble.InternalKeyKindDelete), make([]byte, paddingLength), false)
+		err := writer.Add(pebble.MakeInternalKey(key.UserKey, key.SeqNum(), pebble.InternalKeyKindDelete), make([]byte, paddingLength), false)
 		if errors.Join(err, writer.Close()) != nil {
 			return nil
 		}
@@ -47,7 +46,7 @@ func (e *Engine) makePlaceholder(key []byte, length int, extract func(table []by
 }
 
 // makePlaceholderBlock returns a data block of length bytes and its trailer, or nil.
-func (e *Engine) makePlaceholderBlock(key []byte, length int) []byte {
+func (e *Engine) makePlaceholderBlock(key pebble.InternalKey, length int) []byte {
 	return e.makePlaceholder(key, length+block.TrailerLen, func(table []byte) []byte {
 		reader, err := sstable.NewMemReader(table, e.options.MakeReaderOptions())
 		if err != nil {
@@ -87,7 +86,7 @@ func (e *Engine) writePatches(path string, patches []blockPatch) error {
 
 // replaceTable keeps the table's size, which Pebble compares with its manifest. Open readers keep the old file.
 func (e *Engine) replaceTable(damage *Damage) error {
-	placeholder := e.makePlaceholder(damage.table.Smallest.UserKey, int(damage.table.Size), func(table []byte) []byte { return table })
+	placeholder := e.makePlaceholder(damage.table.Smallest, int(damage.table.Size), func(table []byte) []byte { return table })
 	if placeholder == nil {
 		return fmt.Errorf("%w: file %q is corrupt, and no placeholder has its size of %d bytes", ErrCorrupt, damage.Path, damage.table.Size)
 	}
