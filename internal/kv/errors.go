@@ -13,8 +13,6 @@ var (
 	ErrConflict = errors.New("could not serialize access due to concurrent update")
 	// ErrConditionChanged is an ErrConflict from Txn.Commit: a verified condition no longer holds, so the same writes cannot commit.
 	ErrConditionChanged = fmt.Errorf("%w", ErrConflict)
-	// ErrNotPatched means that a patch does not apply to its key, or that the key is locked or not in the home range.
-	ErrNotPatched = errors.New("the patch was not applied")
 	// ErrSchemaChanged means that the transaction's schema version is outdated. Call Database.LoadCatalog,
 	// Txn.SetSchemaVersion and Txn.RestartStatement, and plan again.
 	ErrSchemaChanged = errors.New("could not serialize access due to concurrent schema change")

@@ -62,45 +62,15 @@ type SchemaPolicy interface {
 //
 // Any method with a context may return ErrSchemaChanged, ErrConflict, the context's cause, or a *sqlstate.Error.
 type Txn interface {
-	// Read executes all reads at the transaction's snapshot, normally in one round trip, and merges buffered writes.
-	// It returns one result per read.
-	Read(ctx context.Context, reads []Read, options ReadOptions) ([]Result, error)
+	StatementTxn
+	Lifecycle
+	LockControl
+	Patcher
+	SequenceReuse
+}
 
-	// RejectRow states that a row of one locking Read has failed the caller's filter. Once that holds for every such Read of
-	// the statement, Check and CheckWrite leave it only a read lock.
-	RejectRow(key []byte)
-
-	// Put buffers a write. A key that may already exist must have been read, or its row must have been.
-	Put(key, value []byte) error
-	// Create is Put for a key that is absent if the transaction's reads and its other conditions hold, such as an index
-	// entry of a new row. Storage does not read it, so a value that it does have would be lost to older snapshots.
-	Create(key, value []byte) error
-	// Delete buffers a deletion.
-	Delete(key []byte) error
-	// HasWrites reports whether the buffer holds anything that Commit must send.
-	HasWrites() bool
-	// IsWrittenSince reports whether the buffer holds a write of key that was made after savepoint.
-	IsWrittenSince(key []byte, savepoint Savepoint) bool
-	// Insert is Put for a key that must be absent. If the key exists, the result of makeError is returned, by this
-	// call or by a later Insert, Require, Check or Commit; so an autocommit INSERT is one round trip.
-	Insert(ctx context.Context, key, value []byte, makeError func() error) error
-	// Require states that key must exist, now and at commit, whatever its value. A violation is reported as for
-	// Insert. A buffered write of key decides at once, so call it after the statement's writes.
-	Require(ctx context.Context, key []byte, makeError func() error) error
-	// Check verifies the pending conditions of Insert and Require and, if the current statement has not contacted the
-	// home range, the schema version and that the database exists. It is free if there is nothing to verify. Call it
-	// before the client sees an outcome that depends on the database and that Commit does not follow: rows, a command
-	// tag, or an execution error, since the locking reads of a transaction that is not Interactive are provisional.
-	Check(ctx context.Context) error
-	// CheckWrite is Check for a statement that returns no rows, which needs no round trip if it has left no condition or
-	// lock, and one of its requests has reached the home range.
-	CheckWrite(ctx context.Context) error
-
-	// Savepoint returns a position in the write buffer: after every write so far and before every later one.
-	Savepoint() Savepoint
-	// RollbackTo discards the writes, conditions, dropped spans and schema change made after savepoint.
-	RollbackTo(savepoint Savepoint)
-
+// Lifecycle starts, restarts and ends a transaction and its statements.
+type Lifecycle interface {
 	// StartStatement marks the start of a client statement.
 	StartStatement()
 	// RestartStatement discards the current statement's reads and writes, keeps its locks, and advances the snapshot,
@@ -111,15 +81,27 @@ type Txn interface {
 	// SetSchemaVersion replaces TxnOptions.SchemaVersion after ErrSchemaChanged. The caller has verified that the
 	// objects used by earlier statements are unchanged.
 	SetSchemaVersion(version Version)
-
 	// DescribeStatement precedes each SQL statement, of which there may be several per StartStatement.
 	DescribeStatement(statement Statement)
-	// MarkIdle states that the caller waits for its client, until the next DescribeStatement.
-	MarkIdle()
-	// SetClientWait brackets a wait for the client within a statement. One that lasts long counts as MarkIdle does.
-	SetClientWait(isWaiting bool)
 	// RequireLatestSnapshot makes the next Read see every commit so far, or else fail with ErrConflict or ErrSchemaChanged.
 	RequireLatestSnapshot()
+	// CheckWrite is Check for a statement that returns no rows, which needs no round trip if it has left no condition or
+	// lock, and one of its requests has reached the home range.
+	CheckWrite(ctx context.Context) error
+	// HasWrites reports whether the buffer holds anything that Commit must send.
+	HasWrites() bool
+	// SetDelegations makes Commit, if it writes, give each delegation its outcome, or fail with a *FencedError.
+	SetDelegations(delegations []Delegation)
+	// Commit applies the buffered writes exactly once and returns the commit version. Without writes it returns zero,
+	// and is free unless conditions are pending or locks are held. After an error, call RestartStatement or Rollback.
+	Commit(ctx context.Context) (Version, error)
+	// Rollback ends the transaction. It blocks only briefly, for the release of an interactive one's row, write and
+	// table locks. After a successful Commit it does nothing.
+	Rollback()
+}
+
+// LockControl decides what a transaction locks, and how long it waits.
+type LockControl interface {
 	// LockReads makes a transaction that is not Interactive lock its reads from now on, but not its writes. The next request or
 	// Check locks the earlier reads, and fails with ErrConflict if one no longer holds.
 	LockReads()
@@ -129,79 +111,53 @@ type Txn interface {
 	MakeInteractive(ctx context.Context, hasWrites bool) error
 	// HasOnlyRead reports whether the transaction could continue without its locks. Storage ends those if they delay a writer.
 	HasOnlyRead() bool
-	// LocksReads reports whether plain reads take locks now.
-	LocksReads() bool
-	// LockSpans waits for the transactions whose locks in spans conflict with mode, or else fails with 55P03 if isNoWait
-	// is set, and advances the snapshot. DDL calls it before it reads a table.
-	LockSpans(ctx context.Context, spans []keys.Span, mode SpanLockMode, isNoWait bool) error
+	// SetLockTimeout makes a wait for a statement lock fail with 55P03 after timeout. Zero, the default, waits forever.
+	// In the Commit of an Interactive transaction, it covers only the waits that PostgreSQL has too.
+	SetLockTimeout(timeout time.Duration)
 	// LockRecords is LockSpans for DDL that waits for the transactions which have called ShareSpan.
 	LockRecords(ctx context.Context, records []RecordLock) error
 	// ShareSpan locks span as read with the next locking request, or in Check if the transaction holds locks. It is for
 	// the catalog, which the schema version validates, and does nothing if the whole transaction can be executed again.
 	ShareSpan(span keys.Span)
-	// DescribeQuery precedes the reads of a query that has several plans. parameters encodes its parameter values. If
-	// the query tends to precede a write into its result, its executions wait for each other whichever keys they read.
-	DescribeQuery(parameters []byte)
-	// ReleaseLocks follows RollbackTo, and releases the locks of what that has discarded. It is free if there are none.
-	// If it fails, the next locking request releases them.
-	ReleaseLocks(ctx context.Context)
-	// SetLockTimeout makes a wait for a statement lock fail with 55P03 after timeout. Zero, the default, waits forever.
-	// In the Commit of an Interactive transaction, it covers only the waits that PostgreSQL has too.
-	SetLockTimeout(timeout time.Duration)
-	// MarkSchemaChanged makes the commit version the database's schema version.
-	MarkSchemaChanged()
-	// DropSpan reclaims span after the commit, which still verifies the conditions there. The transaction must also change the schema so that no later
-	// transaction uses a key in span.
-	DropSpan(span keys.Span)
+	// MarkIdle states that the caller waits for its client, until the next DescribeStatement.
+	MarkIdle()
+	// SetClientWait brackets a wait for the client within a statement. One that lasts long counts as MarkIdle does.
+	SetClientWait(isWaiting bool)
+	// HasMetWriter reports whether the last locking read returned a value whose commit was still in flight.
+	HasMetWriter() bool
+}
 
-	// CreateSequence creates a sequence whose state is private to this transaction until it commits. The ID is an
-	// unused index ID; a transactional restart uses a new one. DropSpan of that index removes the sequence.
-	CreateSequence(id uint32, state SequenceState) error
-	// AnnounceInsert precedes the computation of rows for the table with a primary index. The statement's AdvanceSequence then
-	// first takes RowExclusive on those tables and on the sequence, so that no table lock comes between a value and its row.
-	AnnounceInsert(indexID uint32)
-	// AdvanceSequence allocates between 1 and count values, spaced by the increment, and returns the first and their
-	// number. It is not undone by a rollback. It returns ErrSequenceExhausted at the limit.
-	AdvanceSequence(ctx context.Context, sequence Sequence, count int) (first int64, allocatedCount int, err error)
+// Patcher updates a row without reading it.
+type Patcher interface {
+	// CommitPatch takes the place of Commit in a transaction that has read and written nothing. In one round trip it
+	// replaces the value of key by the result of fields.ApplyPatch.
+	CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) (PatchResult, error)
+	// DeferPatch is an Interactive transaction's update of an existing row, whose value starts with fields.RowHeader, by
+	// fields.ApplyPatch. The commit applies patch to the latest value, so other patches need not wait. The client must
+	// learn only that the row exists. It reports false, and changes nothing, if the index is not contended or the patch
+	// does not apply.
+	DeferPatch(ctx context.Context, key, patch []byte) (isDeferred bool, err error)
+	// LockPatchedRows takes the row locks that DeferPatch has omitted. It precedes an operation that no commit validates, and
+	// whose order those locks would determine.
+	LockPatchedRows(ctx context.Context) error
+}
+
+// PatchResult is the outcome of CommitPatch.
+type PatchResult struct {
+	// IsApplied is false, and the transaction is unchanged, if the patch does not apply or its key is outside the home range.
+	IsApplied bool
+	// Value is the patched value, if returnsValue is set.
+	Value []byte
+}
+
+// SequenceReuse carries allocated values over to another execution.
+type SequenceReuse interface {
 	// GetSequenceVersion follows AdvanceSequence. If that has taken locks, it returns the version of the sequence's last
 	// SetSequence or of its creation, and otherwise zero.
 	GetSequenceVersion(id uint32) Version
 	// KeepSequenceValue takes the locks of AdvanceSequence for a value of an earlier attempt, with its GetSequenceVersion. It
 	// reports false if the sequence may issue that value again, or may have.
 	KeepSequenceValue(ctx context.Context, sequence Sequence, value int64, version Version) (bool, error)
-	// SetSequence replaces a sequence's state, exactly once. With onlyAdvances, it keeps a state that is beyond state. It is
-	// not undone by a rollback.
-	SetSequence(ctx context.Context, sequence Sequence, state SequenceState, onlyAdvances bool) error
-	// GetSequence returns a sequence's state.
-	GetSequence(ctx context.Context, id uint32) (SequenceState, error)
-
-	// Commit applies the buffered writes exactly once and returns the commit version. Without writes it returns zero,
-	// and is free unless conditions are pending or locks are held. After an error, call RestartStatement or Rollback.
-	Commit(ctx context.Context) (Version, error)
-	// CommitPatch takes the place of Commit in a transaction that has read and written nothing. In one round trip it
-	// replaces the value of key by the result of fields.ApplyPatch, which it returns if returnsValue is set. After
-	// ErrNotPatched the transaction is unchanged.
-	CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) ([]byte, error)
-	// DeferPatch is an Interactive transaction's update of an existing row, whose value starts with fields.RowHeader, by
-	// fields.ApplyPatch. The commit applies patch to the latest value, so other patches need not wait. The client must
-	// learn only that the row exists. After ErrNotPatched, which is the result unless the index is contended, the
-	// transaction is unchanged.
-	DeferPatch(ctx context.Context, key, patch []byte) error
-	// LockPatchedRows takes the row locks that DeferPatch has omitted. It precedes an operation that no commit validates, and
-	// whose order those locks would determine.
-	LockPatchedRows(ctx context.Context) error
-	// SetDelegations makes Commit, if it writes, give each delegation its outcome, or fail with a *FencedError.
-	SetDelegations(delegations []Delegation)
-	// HasMetWriter reports whether the last locking read returned a value whose commit was still in flight.
-	HasMetWriter() bool
-	// Rollback ends the transaction. It blocks only briefly, for the release of an interactive one's row, write and
-	// table locks. After a successful Commit it does nothing.
-	Rollback()
-
-	// GetRoundTripCount returns the number of storage requests so far.
-	GetRoundTripCount() int
-	// GetStorageCost returns the modelled cost of those requests.
-	GetStorageCost() admission.Cost
 }
 
 // Savepoint is a position in a transaction's write buffer. Txn.Savepoint never returns zero.

@@ -14,7 +14,7 @@ import (
 // ShareSpan implements kv.Txn.
 func (t *txn) ShareSpan(span keys.Span) {
 	l := &t.locks
-	if t.isInteractive && t.wantsReadLocks() || l.statement.SharesCatalog {
+	if t.locks.isInteractive() && t.locks.needsReadLocks() || l.statement.SharesCatalog {
 		l.deferred.add(message.Lock{Span: span, Mode: message.ModeShared})
 	}
 }

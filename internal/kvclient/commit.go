@@ -19,9 +19,9 @@ func (t *txn) HasWrites() bool { return !t.writes.isEmpty() || t.schemaChangedAt
 func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 	isReadOnly := !t.HasWrites()
 	// A statement whose first request is its commit has not been admitted yet.
-	if t.stage != admission.StageNew || t.isInteractive || isReadOnly {
-		t.stage = admission.StageCommit
-		defer func() { t.stage = admission.StageRunning }()
+	if t.costs.stage != admission.StageNew || t.locks.isInteractive() || isReadOnly {
+		t.costs.stage = admission.StageCommit
+		defer func() { t.costs.stage = admission.StageRunning }()
 	}
 	if isReadOnly {
 		err = t.finishReadOnly(ctx)
@@ -48,14 +48,14 @@ func (t *txn) finishReadOnly(ctx context.Context) error {
 		return t.Check(ctx)
 	}
 	if t.meter.ShouldReport() {
-		return t.ReportCost(ctx)
+		return t.costs.ReportCost(ctx)
 	}
 	return nil
 }
 
 // makeDecision measures the dropped spans only if the writes may need their space.
 func (t *txn) makeDecision(ctx context.Context) (decision message.Decision, err error) {
-	decision = message.Decision{IsSchemaChange: t.schemaChangedAt != 0, SizeLimit: t.getSizeLimit(), Delegations: t.delegations}
+	decision = message.Decision{IsSchemaChange: t.schemaChangedAt != 0, SizeLimit: t.growth.getSizeLimit(), Delegations: t.delegations}
 	if len(t.drops) == 0 {
 		return decision, nil
 	}
@@ -66,12 +66,12 @@ func (t *txn) makeDecision(ctx context.Context) (decision message.Decision, err 
 	slices.SortFunc(decision.Drops, func(left, right keys.Span) int { return bytes.Compare(left.Start, right.Start) })
 	decision.Drops = slices.CompactFunc(decision.Drops, keys.Span.Overlaps)
 	if t.growth.bufferedSize > t.database.budget.getFreeSize() {
-		decision.DroppedSize, err = t.measureSpans(ctx, decision.Drops)
+		decision.DroppedSize, err = t.growth.measureSpans(ctx, decision.Drops)
 	}
 	return decision, err
 }
 
-func (t *txn) getMaxOnePhaseSize() int { return t.database.client.config.MaxOnePhaseSize }
+func (d *database) getMaxOnePhaseSize() int { return d.client.config.MaxOnePhaseSize }
 
 // getMaxChunkSize bounds one request of a staged commit or a load.
 func (c *Client) getMaxChunkSize() int { return c.config.MaxOnePhaseSize * 3 / 16 }
@@ -84,10 +84,10 @@ func getMutationSize(mutation *message.Mutation) int {
 // collectMutations returns all mutations if they are within bounds and fit in one log entry, and otherwise false.
 func (t *txn) collectMutations(bounds keys.Span, dropped []keys.Span) (mutations []message.Mutation, isComplete bool, err error) {
 	size, isComplete := 0, true
-	mutations = make([]message.Mutation, 0, min(t.writes.totalSize, t.getMaxOnePhaseSize())/versionOverhead)
+	mutations = make([]message.Mutation, 0, min(t.writes.totalSize, t.database.getMaxOnePhaseSize())/versionOverhead)
 	err = t.writes.iterateMutations(dropped, func(mutation message.Mutation) (bool, error) {
 		size += getMutationSize(&mutation)
-		isComplete = bytes.Compare(mutation.Key, bounds.End) < 0 && (size <= t.getMaxOnePhaseSize() || len(mutations) == 0)
+		isComplete = bytes.Compare(mutation.Key, bounds.End) < 0 && (size <= t.database.getMaxOnePhaseSize() || len(mutations) == 0)
 		mutations = append(mutations, mutation)
 		return isComplete, nil
 	})
@@ -114,7 +114,7 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 	switch {
 	case isComplete && t.schemaChangedAt == 0 && !slices.ContainsFunc(commit.Mutations, func(mutation message.Mutation) bool { return mutation.IsWrite }):
 		// Every write was rolled back.
-		if err := t.checkConditions(ctx, false); err != nil {
+		if err := t.conditions.checkPending(ctx, false); err != nil {
 			return 0, err
 		}
 		return 0, t.finishReadOnly(ctx)
@@ -123,7 +123,7 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 		if !t.isProtected() || !t.reads.isWidened && home.bounds.ContainsSpan(keys.RelativeSpan) {
 			commit.Checks = t.reads.checks
 		}
-		commit.Patches = t.takePatches(commit.Mutations)
+		commit.Patches = t.patches.takePatches(commit.Mutations)
 		var response message.Response
 		err = t.commitOnePhase(ctx, commit, &response)
 		if hasStatus(err, message.StatusTooLarge) && response.Details == nil && !t.isProtected() {
@@ -141,8 +141,8 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 	}
 	if hasStatus(err, message.StatusConditionFailed) {
 		// Report the first violated condition. One that held earlier is a conflict.
-		t.hasFailedPatch = len(commit.Patches) > 0
-		return 0, cmp.Or(t.checkConditions(ctx, false), kv.ErrConditionChanged)
+		t.patches.hasFailedPatch = len(commit.Patches) > 0
+		return 0, cmp.Or(t.conditions.checkPending(ctx, false), kv.ErrConditionChanged)
 	}
 	return version, err
 }
@@ -152,7 +152,7 @@ func (t *txn) commitOnePhase(ctx context.Context, commit *message.Commit, respon
 	request := &message.Request{Body: commit, Snapshot: t.snapshot}
 	if t.lease == nil {
 		request.TxnID, commit.HasNoLease = client.runtime.Random()|1, true
-	} else if t.locks.token != 0 || t.locks.frozenToken != 0 || t.locks.sequences.token != 0 {
+	} else if t.locks.token != 0 || t.locks.frozenToken != 0 || t.sequences.token != 0 {
 		request.Locker = t.makeEmptyLocker()
 	}
 	if len(t.reads.checks) == 0 {

@@ -15,35 +15,52 @@ import (
 // minSortedConditionCount is the number of conditions from which storage reads sorted keys much faster.
 const minSortedConditionCount = 64
 
-// checkConditions takes the locks of the writes so far, verifies the pending conditions, and returns the error of the
+// conditionSet verifies the conditions of Insert and Require.
+type conditionSet struct {
+	txn *txn
+	// pending are the conditions that no request has verified yet, in call order.
+	pending []pendingCondition
+	// verified has the conditions that held at verifiedAt or later. If one is rolled back, it remains as a read and, in a
+	// transaction that locks its reads, in undone.
+	verified, undone conditionList
+	verifiedAt       kv.Version
+	// conditionArena holds their keys, which must not keep spilled rows in memory.
+	conditionArena []byte
+	// emptySpans had no stored key during the current statement, so inserts into them need no verification before the
+	// commit.
+	emptySpans []keys.Span
+}
+
+// checkPending takes the locks of the writes so far, verifies the pending conditions, and returns the error of the
 // first that is violated. isBlind is set if the client learns nothing else.
-func (t *txn) checkConditions(ctx context.Context, isBlind bool) error {
-	if err := t.releaseRejectedRows(ctx); err != nil || len(t.conditions) == 0 && len(t.locks.pending.locks) == 0 {
+func (c *conditionSet) checkPending(ctx context.Context, isBlind bool) error {
+	t := c.txn
+	if err := t.rows.releaseRejectedRows(ctx); err != nil || len(c.pending) == 0 && len(t.locks.pending.locks) == 0 {
 		return err
 	}
 	return t.retryRouting(ctx, func() error {
-		if len(t.conditions) == 0 {
+		if len(c.pending) == 0 {
 			return t.lockWrites(ctx, isBlind)
 		}
 		// Ranges are checked one after another, so a violation is the first only once all earlier conditions hold.
 		var violation *pendingCondition
-		for conditions := t.conditions; len(conditions) > 0; {
+		for conditions := c.pending; len(conditions) > 0; {
 			// In call order, each range names its first violation.
-			violatedKey, err := t.findViolatedKey(ctx, conditions, violation == nil && len(conditions) >= minSortedConditionCount, isBlind)
+			violatedKey, err := c.findViolatedKey(ctx, conditions, violation == nil && len(conditions) >= minSortedConditionCount, isBlind)
 			if err != nil {
 				return err
 			} else if violatedKey == nil {
-				t.recordVerified(conditions)
+				c.recordVerified(conditions)
 				break
 			}
 			index := slices.IndexFunc(conditions, func(condition pendingCondition) bool { return bytes.Equal(condition.mutation.Key, violatedKey) })
 			violation, conditions = &conditions[index], conditions[:index]
 		}
 		if violation != nil {
-			return t.observeViolation(ctx, violation)
+			return c.observeViolation(ctx, violation)
 		}
-		clear(t.conditions)
-		t.conditions = t.conditions[:0]
+		clear(c.pending)
+		c.pending = c.pending[:0]
 		return nil
 	})
 }
@@ -62,14 +79,14 @@ func (t *txn) lockWrites(ctx context.Context, isBlind bool) error {
 
 // observeViolation returns the error of a violated condition. That error reveals the key's latest state, which the
 // transaction may outlive by a savepoint, so it counts as a read.
-func (t *txn) observeViolation(ctx context.Context, violation *pendingCondition) error {
-	if !t.isProtected() {
-		if err := t.advanceSnapshot(ctx); err != nil {
+func (c *conditionSet) observeViolation(ctx context.Context, violation *pendingCondition) error {
+	if !c.txn.isProtected() {
+		if err := c.txn.advanceSnapshot(ctx); err != nil {
 			return err
 		}
 	}
-	call := &readCall{deriver: message.ReadLocks{Predicate: fields.ExistencePredicate}}
-	results, err := t.executeReadCall(ctx, []kv.Read{{Start: violation.mutation.Key}}, call)
+	call := &readCall{txn: c.txn, deriver: message.ReadLocks{Predicate: fields.ExistencePredicate}}
+	results, err := call.executeReads(ctx, []kv.Read{{Start: violation.mutation.Key}})
 	if err != nil {
 		return err
 	} else if exists := len(results[0].Pairs) > 0; exists == (violation.mutation.Condition == message.ConditionExists) {
@@ -79,12 +96,13 @@ func (t *txn) observeViolation(ctx context.Context, violation *pendingCondition)
 }
 
 // findViolatedKey returns the key of one violated condition, or nil.
-func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition, sortsKeys, isBlind bool) ([]byte, error) {
+func (c *conditionSet) findViolatedKey(ctx context.Context, conditions []pendingCondition, sortsKeys, isBlind bool) ([]byte, error) {
+	t := c.txn
 	spans := make([]keys.Span, len(conditions))
 	for index := range conditions {
 		spans[index].Start = conditions[index].mutation.Key
 	}
-	groups, err := t.groupSpans(ctx, spans)
+	groups, err := t.database.groupSpans(ctx, spans)
 	if err == nil {
 		err = t.prepareLocks(ctx, true)
 	}
@@ -101,13 +119,13 @@ func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition
 		}
 		request, response := message.Request{Body: check, Snapshot: t.snapshot}, message.Response{}
 		// The lock token shows that home was deposed. Nothing would show it of another range.
-		if isBlind && index == 0 && t.hasConfirmedStatement() {
+		if isBlind && index == 0 && t.homeContact == contactInStatement {
 			request.Flags |= message.FlagSkipConfirm
 		}
 		if index > 0 {
 			err = t.call(ctx, groups[index].clusterKey, &request, &response)
 		} else if len(check.Conditions)+len(t.locks.pending.locks) > 0 || t.snapshot == 0 {
-			err = t.checkAtHome(ctx, &request, &response)
+			err = c.checkAtHome(ctx, &request, &response)
 		}
 		if hasStatus(err, message.StatusConditionFailed) {
 			return response.Details.Span.Start, nil
@@ -122,10 +140,11 @@ func (t *txn) findViolatedKey(ctx context.Context, conditions []pendingCondition
 }
 
 // checkAtHome sends a message.CheckConditions with the pending locks, which so precede the checks of all other ranges.
-func (t *txn) checkAtHome(ctx context.Context, request *message.Request, response *message.Response) error {
+func (c *conditionSet) checkAtHome(ctx context.Context, request *message.Request, response *message.Response) error {
+	t := c.txn
 	if len(t.locks.pending.locks) == 0 {
 		err := t.call(ctx, t.database.prefix, request, response)
-		t.verifiedAt = cmp.Or(t.verifiedAt, t.snapshot, response.Version)
+		c.verifiedAt = cmp.Or(c.verifiedAt, t.snapshot, response.Version)
 		return err
 	}
 	request.Locker = t.makeLocker(kv.LockWait)
@@ -138,9 +157,102 @@ func (t *txn) checkAtHome(ctx context.Context, request *message.Request, respons
 	return nil
 }
 
-func (t *txn) recordVerified(conditions []pendingCondition) {
-	t.verifiedAt = cmp.Or(t.verifiedAt, t.snapshot)
+func (c *conditionSet) recordVerified(conditions []pendingCondition) {
+	c.verifiedAt = cmp.Or(c.verifiedAt, c.txn.snapshot)
 	for _, condition := range conditions {
-		t.verified.add(keys.Span{Start: condition.mutation.Key}, condition.mutation.Condition, condition.position)
+		c.verified.add(keys.Span{Start: condition.mutation.Key}, condition.mutation.Condition, condition.position)
 	}
+}
+
+// reportViolation returns the error of a condition that the buffer violates, unless an earlier one is violated too.
+func (c *conditionSet) reportViolation(ctx context.Context, makeError func() error) error {
+	if err := c.checkPending(ctx, false); err != nil {
+		return err
+	}
+	return makeError()
+}
+
+func (c *conditionSet) addCondition(ctx context.Context, key []byte, added version, makeError func() error) error {
+	t := c.txn
+	if err := t.addWrite(key, added, true); err != nil {
+		return err
+	}
+	condition := pendingCondition{mutation: message.Mutation{Key: key, Condition: added.condition}, makeError: makeError, position: t.writes.position}
+	if c.verifyByEmptySpan(condition) {
+		return nil
+	}
+	condition.mutation.Key = retain(&c.conditionArena, key)
+	c.pending = append(c.pending, condition)
+	if len(c.pending) < maxPendingConditionCount {
+		return nil
+	}
+	if err := t.retryRouting(ctx, func() error { return c.findEmptySpans(ctx) }); err != nil {
+		return err
+	}
+	c.pending = slices.DeleteFunc(c.pending, c.verifyByEmptySpan)
+	return c.checkPending(ctx, false)
+}
+
+// verifyByEmptySpan reports whether condition is the absence of a key in c.emptySpans, and then records it as verified.
+func (c *conditionSet) verifyByEmptySpan(condition pendingCondition) bool {
+	index := slices.IndexFunc(c.emptySpans, func(span keys.Span) bool { return span.Contains(condition.mutation.Key) })
+	if index < 0 || condition.mutation.Condition != message.ConditionAbsent {
+		return false
+	}
+	c.verified.add(c.emptySpans[index], message.ConditionAbsent, condition.position)
+	return true
+}
+
+// findEmptySpans finds the highest stored key of each index that the last pending conditions insert into, once per
+// statement. A load into a new or empty index, or past its end, then needs no more round trips.
+func (c *conditionSet) findEmptySpans(ctx context.Context) error {
+	t := c.txn
+	const sampleCount = 16
+	if t.locks.needsWriteLocks() {
+		// The spans stay empty only under a lock.
+		t.locks.pending.widen()
+		if err := t.lockWrites(ctx, false); err != nil {
+			return err
+		}
+	}
+	for _, condition := range c.pending[len(c.pending)-sampleCount:] {
+		key := condition.mutation.Key
+		isKnown := slices.ContainsFunc(c.emptySpans, func(span keys.Span) bool { return keys.HaveSameIndex(key, span.Start) })
+		if isKnown || condition.mutation.Condition != message.ConditionAbsent {
+			continue
+		}
+		destination, err := t.database.locate(ctx, key)
+		if err != nil {
+			return err
+		}
+		snapshot, err := c.chooseVerificationSnapshot(ctx)
+		if err != nil {
+			return err
+		}
+		span := keys.MakeEnclosingIndexSpan(key).Intersect(destination.bounds)
+		body := &message.Read{Reads: []kv.Read{{Start: span.Start, End: span.End, Reverse: true, Limit: 1}}}
+		var response message.Response
+		if err := t.call(ctx, destination.clusterKey, &message.Request{Body: body, Snapshot: snapshot}, &response); err != nil {
+			return err
+		}
+		if result := response.Results[0]; len(result.Pairs) > 0 {
+			span.Start = keys.MakeSuccessor(result.Pairs[0].Key)
+		} else if result.Resume != nil {
+			span.Start = result.Resume
+		}
+		c.emptySpans = append(c.emptySpans, keys.Span{Start: bytes.Clone(span.Start), End: span.End})
+	}
+	return nil
+}
+
+// chooseVerificationSnapshot returns a version of home that has every acknowledged commit in the transaction's locked
+// spans. The applied version of another range lacks the commits whose intents it has not resolved.
+func (c *conditionSet) chooseVerificationSnapshot(ctx context.Context) (snapshot kv.Version, err error) {
+	t := c.txn
+	response := message.Response{Version: t.snapshot}
+	if !t.locks.needsWriteLocks() || t.snapshot == 0 {
+		err = t.call(ctx, t.database.prefix, &message.Request{Body: &message.Read{}}, &response)
+	}
+	c.verifiedAt = cmp.Or(c.verifiedAt, t.snapshot, response.Version)
+	return response.Version, err
 }

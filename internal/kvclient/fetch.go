@@ -3,7 +3,6 @@ package kvclient
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -18,8 +17,9 @@ const maxReadsPerRequest = 512
 // freeReadSetSize is the memory of a read set that counts as part of its session.
 const freeReadSetSize = 16 << 10
 
-// readCall is what all requests of one fetch have in common.
+// readCall sends the requests of one fetch.
 type readCall struct {
+	txn *txn
 	kv.ReadOptions
 	selection *kv.Selection
 	deriver   message.ReadLocks
@@ -30,7 +30,7 @@ type readCall struct {
 }
 
 // holdResults counts a reply of a fetch in *heldSize before the next is requested. The caller of Read charges the last.
-func (t *txn) holdResults(heldSize *int, results []kv.Result) error {
+func (c *readCall) holdResults(heldSize *int, results []kv.Result) error {
 	const minChargedSize = 64 << 10
 	for index := range results {
 		*heldSize += results[index].GetMemorySize()
@@ -38,7 +38,7 @@ func (t *txn) holdResults(heldSize *int, results []kv.Result) error {
 	if *heldSize < minChargedSize {
 		return nil
 	}
-	return t.meter.ReserveWorkingMemory(t.meter.GetUsedSize() + *heldSize)
+	return c.txn.meter.ReserveWorkingMemory(c.txn.meter.GetUsedSize() + *heldSize)
 }
 
 func (c *readCall) makeBody(reads []kv.Read) message.Read {
@@ -55,8 +55,10 @@ func (c *readCall) makeBody(reads []kv.Read) message.Read {
 // fetch executes reads in storage, without the buffered writes, and adds them to the read set. A pair that is to be
 // followed but has no RowKey is not followed yet.
 func (t *txn) fetch(ctx context.Context, reads []kv.Read, options kv.ReadOptions) (results []kv.Result, err error) {
-	call := &readCall{ReadOptions: options, deriver: message.ReadLocks{Mode: options.Lock, KeyPredicate: options.KeyPredicate}}
-	t.locks.hasTriedWrite = t.locks.hasTriedWrite || options.Lock.LocksRows()
+	call := &readCall{txn: t, ReadOptions: options, deriver: message.ReadLocks{Mode: options.Lock, KeyPredicate: options.KeyPredicate}}
+	if options.Lock.LocksRows() {
+		t.locks.writeAttempt = max(t.locks.writeAttempt, writeTried)
+	}
 	t.locks.precedesRowLock = options.PrecedesRowLock || options.Lock.LocksRows()
 	defer func() { t.locks.precedesRowLock = false }()
 	if selection := reads[0].Selection; selection != nil && !options.Lock.LocksRows() {
@@ -67,19 +69,20 @@ func (t *txn) fetch(ctx context.Context, reads []kv.Read, options kv.ReadOptions
 	} else if options.Lock.GetStrength() == kv.ForKeyShare {
 		call.deriver.Predicate = fields.ExistencePredicate
 	}
-	return t.executeReadCall(ctx, reads, call)
+	return call.executeReads(ctx, reads)
 }
 
-func (t *txn) executeReadCall(ctx context.Context, reads []kv.Read, call *readCall) (results []kv.Result, err error) {
+func (c *readCall) executeReads(ctx context.Context, reads []kv.Read) (results []kv.Result, err error) {
+	t := c.txn
 	err = t.retryRouting(ctx, func() error {
 		for len(results) < len(reads) {
-			fetched, err := t.fetchSome(ctx, reads[len(results):], call)
+			fetched, err := c.fetchSome(ctx, reads[len(results):])
 			if hasStatus(err, message.StatusReadersExcluded) {
 				t.locks.checksAccess = true
-				if t.LocksReads() && t.hasOnlyRead() && !call.Lock.LocksRows() {
-					t.acceptDecline()
+				if t.LocksReads() && t.HasOnlyRead() && !c.Lock.LocksRows() {
+					t.unlocked.dropReadLocks(true)
 				}
-			} else if isRestrictionTimeout(err) && !call.Lock.LocksRows() && t.tryDeclineReadLocks() {
+			} else if isRestrictionTimeout(err) && !c.Lock.LocksRows() && t.unlocked.tryDropReadLocks() {
 				continue
 			} else if err != nil {
 				return err
@@ -90,7 +93,7 @@ func (t *txn) executeReadCall(ctx context.Context, reads []kv.Read, call *readCa
 			}
 			if len(results) == len(reads) {
 				break
-			} else if err := t.holdResults(&call.heldSize, fetched); err != nil {
+			} else if err := c.holdResults(&c.heldSize, fetched); err != nil {
 				return err
 			}
 		}
@@ -101,8 +104,8 @@ func (t *txn) executeReadCall(ctx context.Context, reads []kv.Read, call *readCa
 			t.readSetSize = size
 		}
 	}
-	if call.Lock == kv.LockCandidates && *call.SeenAt == 0 {
-		*call.SeenAt = t.snapshot
+	if c.Lock == kv.LockCandidates && *c.SeenAt == 0 {
+		*c.SeenAt = t.snapshot
 	}
 	return results, err
 }
@@ -113,17 +116,18 @@ func isRestrictionTimeout(err error) bool {
 }
 
 // fetchSome answers a prefix of reads, which may be empty.
-func (t *txn) fetchSome(ctx context.Context, reads []kv.Read, call *readCall) (results []kv.Result, err error) {
-	if err := t.prepareLocks(ctx, call.Lock.LocksRows()); err != nil {
+func (c *readCall) fetchSome(ctx context.Context, reads []kv.Read) (results []kv.Result, err error) {
+	t := c.txn
+	if err := t.prepareLocks(ctx, c.Lock.LocksRows()); err != nil {
 		return nil, err
 	}
-	if t.shouldAdvanceBefore(reads) {
-		if err := t.advanceDeclined(ctx); err != nil {
+	if t.unlocked.shouldAdvanceBefore(reads) {
+		if err := t.unlocked.tryAdvanceSnapshot(ctx); err != nil {
 			return nil, err
 		}
 	}
 	// No validation would reveal the rows that such a read has missed. The lock token of a protected one reveals a deposed leader.
-	if t.mayBeStale && !call.Lock.IsValidated() && !t.isProtected() {
+	if t.mayBeStale && !c.Lock.IsValidated() && !t.isProtected() {
 		if err := t.refresh(ctx); err != nil {
 			return nil, err
 		}
@@ -133,53 +137,53 @@ func (t *txn) fetchSome(ctx context.Context, reads []kv.Read, call *readCall) (r
 		return nil, err
 	}
 	isOneRange := home.bounds.ContainsSpan(keys.RelativeSpan)
-	call.deriver.LocksReads = t.LocksReads()
-	if (call.deriver.LocksReads || call.Lock.LocksRows()) && (t.snapshot == 0 || call.Lock.SkipsLocked() || !t.isLocked(reads, &call.deriver)) {
+	c.deriver.LocksReads = t.LocksReads()
+	if (c.deriver.LocksReads || c.Lock.LocksRows()) && (t.snapshot == 0 || c.Lock.SkipsLocked() || !t.isLocked(reads, &c.deriver)) {
 		if isOneRange {
-			results, err = t.readAndLockAtHome(ctx, reads, call)
+			results, err = c.readAndLockAtHome(ctx, reads)
 		} else {
-			results, err = t.readAndLockAcrossRanges(ctx, home, reads, call)
+			results, err = c.readAndLockAcrossRanges(ctx, home, reads)
 		}
-		t.recordLockedScans(reads, results, &call.deriver)
+		t.recordLockedScans(reads, results, &c.deriver)
 		return results, err
 	}
-	if !t.wantsReadLocks() {
+	if !t.locks.needsReadLocks() {
 		t.locks.token = 0 // It would not cover these reads if a rollback ended the read-only mode.
 	}
 	if t.locks.checksAccess {
-		if err := t.waitForAccess(ctx, reads); err != nil {
+		if err := c.waitForAccess(ctx, reads); err != nil {
 			return nil, err
 		}
 	}
 	if isOneRange {
-		results, err = t.readRange(ctx, home, reads, call)
+		results, err = c.readRange(ctx, home, reads)
 	} else {
-		results, err = t.readAcrossRanges(ctx, home, reads, call)
+		results, err = c.readAcrossRanges(ctx, home, reads)
 	}
 	if err == nil {
-		t.recordReads(reads, results, call)
+		c.recordReads(reads, results)
 	}
 	return results, err
 }
 
 // readAcrossRanges executes plain reads of a split database.
-func (t *txn) readAcrossRanges(ctx context.Context, home target, reads []kv.Read, call *readCall) ([]kv.Result, error) {
-	groups, err := t.groupReads(ctx, home, reads)
+func (c *readCall) readAcrossRanges(ctx context.Context, home target, reads []kv.Read) ([]kv.Result, error) {
+	groups, err := c.txn.database.groupReads(ctx, home, reads)
 	if err != nil {
 		return nil, err
 	}
 	// Every statement checks the header, and the first takes its snapshot, at home.
-	if len(groups[0].reads) == 0 && !t.hasConfirmedSnapshot() {
-		if _, err := t.readRange(ctx, home, nil, call); err != nil {
+	if len(groups[0].reads) == 0 && !c.txn.hasConfirmedSnapshot() {
+		if _, err := c.readRange(ctx, home, nil); err != nil {
 			return nil, err
 		}
 	}
-	results, heldSize := make([]kv.Result, len(reads)), call.heldSize
+	results, heldSize := make([]kv.Result, len(reads)), c.heldSize
 	for _, group := range groups {
 		for doneCount := 0; doneCount < len(group.reads); {
-			answered, err := t.readRange(ctx, group.target, group.reads[doneCount:], call)
+			answered, err := c.readRange(ctx, group.target, group.reads[doneCount:])
 			if err == nil && len(answered) < len(reads) {
-				err = t.holdResults(&heldSize, answered)
+				err = c.holdResults(&heldSize, answered)
 			}
 			if err != nil {
 				return nil, err
@@ -198,61 +202,26 @@ func (t *txn) readAcrossRanges(ctx context.Context, home target, reads []kv.Read
 	return results, nil
 }
 
-// readGroup is the reads that start in one range, clipped to it and without IndexJoin.
-type readGroup struct {
-	target
-	reads   []kv.Read
-	indexes []int
-}
-
-// groupReads divides reads among the ranges of a split database. The first group is home's, even if it is empty.
-func (t *txn) groupReads(ctx context.Context, home target, reads []kv.Read) ([]readGroup, error) {
-	groups := []readGroup{{target: home}}
-	for readIndex, read := range reads {
-		var group *readGroup
-		for key := read.Start; group == nil || (read.Reverse && bytes.Compare(key, read.End) < 0); key = group.bounds.End {
-			index := slices.IndexFunc(groups, func(candidate readGroup) bool { return candidate.bounds.Contains(key) })
-			if index < 0 {
-				destination, err := t.database.locate(ctx, key)
-				if err != nil {
-					return nil, err
-				}
-				index, groups = len(groups), append(groups, readGroup{target: destination})
-			}
-			group = &groups[index]
-		}
-		if read.IndexJoin && read.Selection.UsesRows() {
-			read.Selection = nil
-		}
-		read.IndexJoin = false
-		if read.End != nil {
-			clipped := keys.Span{Start: read.Start, End: read.End}.Intersect(group.bounds)
-			read.Start, read.End = clipped.Start, clipped.End
-		}
-		group.reads, group.indexes = append(group.reads, read), append(group.indexes, readIndex)
-	}
-	return groups, nil
-}
-
 // readRange executes a prefix of plain reads in one request.
-func (t *txn) readRange(ctx context.Context, destination target, reads []kv.Read, call *readCall) (_ []kv.Result, err error) {
-	t.readBody = call.makeBody(reads)
+func (c *readCall) readRange(ctx context.Context, destination target, reads []kv.Read) (_ []kv.Result, err error) {
+	t := c.txn
+	t.readBody = c.makeBody(reads)
 	defer func() { t.readBody = message.Read{} }()
 	body, isOneRange := &t.readBody, destination.bounds.ContainsSpan(keys.RelativeSpan)
 	request := message.Request{Body: body, Flags: t.getReadFlags(), Snapshot: t.snapshot}
-	body.WaitsForAccess = (t.snapshot == 0 || t.locks.isDeclined) && !t.locks.statement.IsReadOnly && !t.locks.checksAccess
+	body.WaitsForAccess = (t.snapshot == 0 || t.locks.hasLostReadLocks) && !t.locks.statement.IsReadOnly && !t.locks.checksAccess
 	if t.hasConfirmedSnapshot() && isOneRange {
 		request.Flags |= message.FlagSkipConfirm
 	}
 	if t.locks.options.IsUrgent {
 		request.Flags |= message.FlagUrgent
 	}
-	if call.PrefetchHints != nil && isOneRange && !t.LocksReads() {
-		body.PrefetchHints = call.PrefetchHints.Requested
+	if c.PrefetchHints != nil && isOneRange && !t.LocksReads() {
+		body.PrefetchHints = c.PrefetchHints.Requested
 	}
 	var response message.Response
-	if t.isLongScan(body) {
-		err = t.callLongScan(ctx, destination, &request, body, &response)
+	if t.scans.isLongScan(body) {
+		err = t.scans.callLongScan(ctx, destination, &request, body, &response)
 	} else {
 		err = t.call(ctx, destination.clusterKey, &request, &response)
 	}
@@ -266,9 +235,9 @@ func (t *txn) readRange(ctx context.Context, destination target, reads []kv.Read
 	}
 	for index := range response.Prefetched {
 		prefetched := &response.Prefetched[index]
-		read := call.PrefetchHints.Requested[prefetched.HintIndex].MakeRead(prefetched.Start)
-		t.recordRead(&read, &prefetched.Result, kv.LockNone, nil)
-		call.PrefetchHints.Results = append(call.PrefetchHints.Results, *prefetched)
+		read := c.PrefetchHints.Requested[prefetched.HintIndex].MakeRead(prefetched.Start)
+		c.recordRead(&read, &prefetched.Result, kv.LockNone, nil)
+		c.PrefetchHints.Results = append(c.PrefetchHints.Results, *prefetched)
 	}
 	return response.Results, nil
 }
@@ -276,20 +245,21 @@ func (t *txn) readRange(ctx context.Context, destination target, reads []kv.Read
 // hasConfirmedSnapshot reports whether the statement has checked the header and has a durable snapshot. Any node that
 // has applied the snapshot holds the same rows at it, whether or not it still leads.
 func (t *txn) hasConfirmedSnapshot() bool {
-	return t.hasContactedHome && t.snapshot != 0 && t.dependency == 0
+	return t.homeContact != contactNone && t.snapshot != 0 && t.dependency == 0
 }
 
-func (t *txn) recordReads(reads []kv.Read, results []kv.Result, call *readCall) {
+func (c *readCall) recordReads(reads []kv.Read, results []kv.Result) {
 	if !reads[0].IsContinued {
-		d := &t.locks.decline
+		d := &c.txn.unlocked
 		d.hasStatementSnapshot, d.needsLatest, d.ignoredVersion = true, false, 0
 	}
 	for index := range results {
-		t.recordRead(&reads[index], &results[index], call.Lock, call.deriver.Predicate)
+		c.recordRead(&reads[index], &results[index], c.Lock, c.deriver.Predicate)
 	}
 }
 
-func (t *txn) recordRead(read *kv.Read, result *kv.Result, lock kv.LockMode, predicate []byte) {
+func (c *readCall) recordRead(read *kv.Read, result *kv.Result, lock kv.LockMode, predicate []byte) {
+	t := c.txn
 	if read.End != nil && result.Resume != nil && (bytes.Equal(result.Resume, read.End) || bytes.Equal(result.Resume, read.Start)) {
 		result.Resume = nil
 	}

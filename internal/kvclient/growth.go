@@ -29,6 +29,7 @@ const (
 
 // growth tracks a transaction's effect on the size of its database.
 type growth struct {
+	txn *txn
 	// bufferedSize counts every buffered write, even a replaced one.
 	bufferedSize int64
 	// measuredSize is the result of the last measurement, and addedSize bounds the growth since.
@@ -49,8 +50,8 @@ type growthIncrement struct {
 }
 
 // trackIncrement precedes the buffering of a write.
-func (t *txn) trackIncrement(increment *growthIncrement, key []byte, added version) error {
-	previous, err := t.writes.findVersion(key, 0)
+func (g *growth) trackIncrement(increment *growthIncrement, key []byte, added version) error {
+	previous, err := g.txn.writes.findVersion(key, 0)
 	if len(added.value) > 0 {
 		increment.size += int64(len(key) + len(added.value))
 	}
@@ -64,18 +65,18 @@ func (t *txn) trackIncrement(increment *growthIncrement, key []byte, added versi
 }
 
 // fitsByIncrement reports whether the increment shows that the transaction's growth is within the storage budget.
-func (t *txn) fitsByIncrement(ctx context.Context) (bool, error) {
-	increment, budget := t.growth.increment, &t.database.budget
+func (g *growth) fitsByIncrement(ctx context.Context) (bool, error) {
+	increment, budget := g.increment, &g.txn.database.budget
 	if increment == nil || budget.isOverWriteVolume.Load() {
 		return false, nil
 	}
 	slices.SortFunc(increment.replacedKeys, func(left, right keys.Span) int { return bytes.Compare(left.Start, right.Start) })
-	replacedSize, err := t.measureSpans(ctx, increment.replacedKeys)
+	replacedSize, err := g.measureSpans(ctx, increment.replacedKeys)
 	if err != nil {
 		return false, err
 	}
 	increment.size, increment.replacedKeys = increment.size-replacedSize, nil
-	return t.growth.measuredSize+increment.size <= max(0, budget.getFreeSize()), nil
+	return g.measuredSize+increment.size <= max(0, budget.getFreeSize()), nil
 }
 
 // getBound returns an upper bound on the growth.
@@ -104,21 +105,22 @@ func newCommitSizeError() error {
 
 // bufferWrite adds a write or a condition to the buffer, unless the database's transactions on this node have buffered
 // more than it could ever store.
-func (t *txn) bufferWrite(key []byte, added version) error {
+func (g *growth) bufferWrite(key []byte, added version) error {
+	t := g.txn
 	budget, size := &t.database.budget, int64(len(key)+len(added.value))
 	if t.writes.isEmpty() {
-		t.releaseBufferedSize()
+		g.releaseBufferedSize()
 	}
 	// The increment ends with a failed write, and once a measurement is cheap beside the writes since the last.
-	increment := t.growth.increment
-	t.growth.increment = nil
-	t.growth.bufferedSize += size + recordOverhead
+	increment := g.increment
+	g.increment = nil
+	g.bufferedSize += size + recordOverhead
 	if len(added.value) > 0 {
-		t.growth.addedSize += size
+		g.addedSize += size
 	}
 	totalSize := budget.bufferedSize.Add(size + recordOverhead)
 	// Small transactions proceed beside a large one that has used up the allowance.
-	if maxSize := budget.maxStorageSize.Load(); t.growth.bufferedSize > smallBufferSize && maxSize != 0 &&
+	if maxSize := budget.maxStorageSize.Load(); g.bufferedSize > smallBufferSize && maxSize != 0 &&
 		totalSize > admission.GetStorageCeiling(max(maxSize, budget.storageBytes.Load())) {
 		if t.meter.IsCommitting() {
 			return newCommitSizeError()
@@ -127,52 +129,52 @@ func (t *txn) bufferWrite(key []byte, added version) error {
 			WithDetail("Uncommitted writes of %d bytes are too many for storage_bytes (%d). Commit in smaller transactions.", totalSize, maxSize)
 	}
 	if increment != nil && added.isWrite {
-		if err := t.trackIncrement(increment, key, added); err != nil {
+		if err := g.trackIncrement(increment, key, added); err != nil {
 			return err
 		}
 	}
 	if err := t.writes.add(key, added); err != nil {
 		return err
 	}
-	if t.growth.addedSize < t.growth.bufferedSize/remeasureDivisor && increment != nil && len(increment.replacedKeys) < maxMeasuredSpanCount {
-		t.growth.increment = increment
+	if g.addedSize < g.bufferedSize/remeasureDivisor && increment != nil && len(increment.replacedKeys) < maxMeasuredSpanCount {
+		g.increment = increment
 	}
 	return nil
 }
 
 // releaseBufferedSize follows the discarding of all writes.
-func (t *txn) releaseBufferedSize() {
-	if t.growth.bufferedSize != 0 {
-		t.database.budget.bufferedSize.Add(-t.growth.bufferedSize)
+func (g *growth) releaseBufferedSize() {
+	if g.bufferedSize != 0 {
+		g.txn.database.budget.bufferedSize.Add(-g.bufferedSize)
 	}
-	t.growth = growth{}
+	*g = growth{txn: g.txn}
 }
 
 // invalidateMeasurement follows a rollback to a savepoint, which may have undone deletions.
-func (t *txn) invalidateMeasurement() {
-	if t.writes.isEmpty() {
-		t.releaseBufferedSize()
+func (g *growth) invalidateMeasurement() {
+	if g.txn.writes.isEmpty() {
+		g.releaseBufferedSize()
 	}
-	t.growth.measuredSize, t.growth.addedSize, t.growth.increment = 0, t.growth.bufferedSize, nil
+	g.measuredSize, g.addedSize, g.increment = 0, g.bufferedSize, nil
 }
 
 // mayExceedStorageBudget reports whether the upper bound on the growth does not fit, or home refuses all writes.
-func (t *txn) mayExceedStorageBudget() bool {
-	budget := &t.database.budget
-	return t.growth.addedSize > 0 && (t.growth.getBound() > max(0, budget.getFreeSize()) || budget.isOverWriteVolume.Load())
+func (g *growth) mayExceedStorageBudget() bool {
+	budget := &g.txn.database.budget
+	return g.addedSize > 0 && (g.getBound() > max(0, budget.getFreeSize()) || budget.isOverWriteVolume.Load())
 }
 
 // checkStorageBudget ends a statement of a block. It is free unless the block is large or the database is close to its
 // storage budget. What the statements of a COMMIT write is left to the commit's own check.
-func (t *txn) checkStorageBudget(ctx context.Context) error {
-	g := &t.growth
+func (g *growth) checkStorageBudget(ctx context.Context) error {
+	t := g.txn
 	if g.checkedSize == g.bufferedSize || t.meter.IsCommitting() {
 		return nil
 	}
 	isMeasuredLately := g.bufferedSize > smallBufferSize && g.addedSize < g.bufferedSize/remeasureDivisor
-	needsReservation := t.isInteractive && g.getBound() > max(smallBufferSize, g.reservedSize)
-	if needsReservation && !isMeasuredLately || t.mayExceedStorageBudget() {
-		if err := t.retryRouting(ctx, func() error { return t.admitGrowth(ctx, isMeasuredLately) }); err != nil {
+	needsReservation := t.locks.isInteractive() && g.getBound() > max(smallBufferSize, g.reservedSize)
+	if needsReservation && !isMeasuredLately || g.mayExceedStorageBudget() {
+		if err := t.retryRouting(ctx, func() error { return g.admitGrowth(ctx, isMeasuredLately) }); err != nil {
 			return err
 		}
 	}
@@ -181,27 +183,28 @@ func (t *txn) checkStorageBudget(ctx context.Context) error {
 }
 
 // admitGrowth reserves twice the upper bound on the growth while that is far from the budget, and otherwise measures it.
-func (t *txn) admitGrowth(ctx context.Context, isMeasuredLately bool) error {
+func (g *growth) admitGrowth(ctx context.Context, isMeasuredLately bool) error {
 	if isMeasuredLately {
-		if isFitting, err := t.fitsByIncrement(ctx); isFitting || err != nil {
+		if isFitting, err := g.fitsByIncrement(ctx); isFitting || err != nil {
 			return err
 		}
 	}
-	if size := 2 * t.growth.getBound(); 2*size < t.database.budget.getFreeSize() && !t.mayExceedStorageBudget() {
-		return t.reserveGrowth(ctx, &message.CheckGrowth{SizeDelta: size})
+	if size := 2 * g.getBound(); 2*size < g.txn.database.budget.getFreeSize() && !g.mayExceedStorageBudget() {
+		return g.reserveGrowth(ctx, &message.CheckGrowth{SizeDelta: size})
 	}
-	decision, err := t.makeDecision(ctx)
+	decision, err := g.txn.makeDecision(ctx)
 	if err != nil {
 		return err
 	}
 	decision.SizeLimit = message.SizeLimitBudget
-	return t.checkGrowth(ctx, decision)
+	return g.checkGrowth(ctx, decision)
 }
 
 // getSizeLimit returns what the commit must still fit in.
-func (t *txn) getSizeLimit() message.SizeLimit {
-	switch isChecked := t.growth.checkedSize > 0 && t.growth.checkedSize == t.growth.bufferedSize; {
-	case isChecked && t.isInteractive, t.locks.options.IgnoresStorageBudget:
+func (g *growth) getSizeLimit() message.SizeLimit {
+	t := g.txn
+	switch isChecked := g.checkedSize > 0 && g.checkedSize == g.bufferedSize; {
+	case isChecked && t.locks.isInteractive(), t.locks.options.IgnoresStorageBudget:
 		return message.SizeLimitNone
 	case isChecked || t.meter.IsCommitting():
 		return message.SizeLimitCeiling
@@ -211,15 +214,15 @@ func (t *txn) getSizeLimit() message.SizeLimit {
 }
 
 // checkGrowth measures the buffered writes, and asks home whether a commit with decision could store them.
-func (t *txn) checkGrowth(ctx context.Context, decision message.Decision) error {
+func (g *growth) checkGrowth(ctx context.Context, decision message.Decision) error {
 	check := &message.CheckGrowth{Decision: decision}
 	var replacedKeys []keys.Span
 	subtractReplacedSize := func() error {
-		size, err := t.measureSpans(ctx, replacedKeys)
+		size, err := g.measureSpans(ctx, replacedKeys)
 		check.SizeDelta, replacedKeys = check.SizeDelta-size, replacedKeys[:0]
 		return err
 	}
-	err := t.writes.iterateMutations(decision.Drops, func(mutation message.Mutation) (bool, error) {
+	err := g.txn.writes.iterateMutations(decision.Drops, func(mutation message.Mutation) (bool, error) {
 		check.WrittenSize += mutation.GetWrittenSize()
 		if mutation.IsWrite && !mutation.Condition.IsAbsent() {
 			replacedKeys = append(replacedKeys, keys.Span{Start: bytes.Clone(mutation.Key)})
@@ -236,23 +239,24 @@ func (t *txn) checkGrowth(ctx context.Context, decision message.Decision) error 
 		return err
 	}
 	check.SizeDelta += check.WrittenSize
-	if err := t.reserveGrowth(ctx, check); err != nil {
+	if err := g.reserveGrowth(ctx, check); err != nil {
 		return err
 	}
-	t.growth.measuredSize, t.growth.addedSize, t.growth.increment = t.growth.reservedSize, 0, new(growthIncrement)
+	g.measuredSize, g.addedSize, g.increment = g.reservedSize, 0, new(growthIncrement)
 	return nil
 }
 
-func (t *txn) reserveGrowth(ctx context.Context, check *message.CheckGrowth) error {
-	err := t.call(ctx, t.database.prefix, &message.Request{Body: check}, new(message.Response))
+func (g *growth) reserveGrowth(ctx context.Context, check *message.CheckGrowth) error {
+	err := g.txn.call(ctx, g.txn.database.prefix, &message.Request{Body: check}, new(message.Response))
 	if err == nil {
-		t.growth.reservedSize = check.SizeDelta - check.DroppedSize
+		g.reservedSize = check.SizeDelta - check.DroppedSize
 	}
 	return err
 }
 
 // measureSpans returns the stored size of sorted spans.
-func (t *txn) measureSpans(ctx context.Context, spans []keys.Span) (int64, error) {
+func (g *growth) measureSpans(ctx context.Context, spans []keys.Span) (int64, error) {
+	t := g.txn
 	t.meter.Pause()
 	defer t.meter.Resume()
 	return t.database.measureSpans(ctx, spans)

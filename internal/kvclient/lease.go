@@ -79,7 +79,7 @@ func (l *lease) setIdle(isIdle bool, unusedKeys []keys.Span) {
 // request, which can also be within a statement. An idle block that has only read loses its locks anyway.
 func (t *txn) publishLocks() {
 	l, published := &t.locks, t.lease
-	if published == nil || !t.isInteractive {
+	if published == nil || !t.locks.isInteractive() {
 		return
 	}
 	published.mutex.Lock()

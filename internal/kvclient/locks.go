@@ -32,25 +32,18 @@ var restartLockSpan = keys.Span{Start: []byte{keys.QueryLockIndexID}, End: []byt
 // validation. If home has lost or declined them, it keeps its snapshot until it needs locks again, and then requests
 // all of them and validates its reads.
 type lockState struct {
+	lockMode
 	options   kv.TxnOptions
 	statement kv.Statement
 	// class is message.Locker.Class.
 	class        uint32
 	timeout      time.Duration
 	restartCount int
-	// hasTriedWrite is set once the statement has written or locked a row, and repeatsWrite if it has restarted since.
-	hasTriedWrite, repeatsWrite bool
-	// isPessimistic is set once a transaction that is not interactive locks its reads. It had no write at that time.
-	isPessimistic bool
-	// locksOnlyReads is set by LockReads. Until the commit, no lock then protects a write or a verified condition.
-	locksOnlyReads bool
+	writeAttempt writeAttempt
 	// token is valid for every lock in held and, if the transaction locks its reads, for every read. It is zero otherwise.
 	token uint64
 	// isDeadlockVictim is set from releaseStatementLocks until the statement restarts.
 	isDeadlockVictim bool
-	// isDeclined is set while a transaction that has only read continues without locks.
-	isDeclined bool
-	decline    declineState
 	// precedesRowLock is message.Locker.PrecedesRowLock, for the running read.
 	precedesRowLock bool
 	// hasImplicitRowLocks is set once a transaction that is not interactive has requested row locks, which held omits.
@@ -71,14 +64,6 @@ type lockState struct {
 	patchPosition kv.Savepoint
 	// spanLockPosition is that of the last LockSpans, whose locks may be all that protects the later reads.
 	spanLockPosition kv.Savepoint
-	// lockedRows has the rows that the statement has locked, as far as their write locks will need them.
-	lockedRows map[string]lockedRow
-	// hasRejectedRow is set if one of lockedRows may have had all of its reads rejected.
-	hasRejectedRow bool
-	// unusedKeys is the next message.Heartbeat.UnusedKeys, and unusedRowKeys has the lockedRow.rowKey of each.
-	unusedKeys    []keys.Span
-	unusedRowKeys [][]byte
-	sequences     sequenceLocks
 	// frozenToken is the token of the first kv.FreezeSequence, or zero, and frozenPosition is its position.
 	frozenToken    uint64
 	frozenPosition kv.Savepoint
@@ -87,6 +72,15 @@ type lockState struct {
 	// lockedScans are the last unlimited scans that home has locked whole.
 	lockedScans []message.Lock
 }
+
+// writeAttempt says whether the statement has written or locked a row, and whether it has restarted since.
+type writeAttempt uint8
+
+const (
+	writeNotTried writeAttempt = iota
+	writeTried
+	writeRepeated
+)
 
 func (l *lockState) hold(locks ...message.Lock) {
 	for _, lock := range locks {
@@ -98,9 +92,9 @@ func (l *lockState) hold(locks ...message.Lock) {
 }
 
 // forgetTokens follows a loss of the locks.
-func (l *lockState) forgetTokens() {
-	l.token, l.lockedScans = 0, nil
-	l.sequences.forgetLocks()
+func (t *txn) forgetTokens() {
+	t.locks.token, t.locks.lockedScans = 0, nil
+	t.sequences.forgetLocks()
 }
 
 // holdAll empties granted.
@@ -112,14 +106,15 @@ func (l *lockState) holdAll(granted *lockList) {
 
 // DescribeStatement implements kv.Txn.
 func (t *txn) DescribeStatement(statement kv.Statement) {
-	t.locks.statement, t.locks.hasQueryLock, t.hasCheckedHeader, t.locks.sequences.targetCount = statement, false, false, 0
-	t.locks.decline.hasStatementSnapshot = false
+	t.locks.statement, t.locks.hasQueryLock, t.sequences.targetCount = statement, false, 0
+	t.homeContact = min(t.homeContact, contactSinceStart)
+	t.unlocked.hasStatementSnapshot = false
 	t.lease.setIdle(false, nil)
 }
 
 // DescribeQuery implements kv.Txn.
 func (t *txn) DescribeQuery(parameters []byte) {
-	if l := &t.locks; t.isInteractive && !l.hasQueryLock && l.statement.IsVisible {
+	if l := &t.locks; t.locks.isInteractive() && !l.hasQueryLock && l.statement.IsVisible {
 		key := binary.BigEndian.AppendUint32(keys.AppendIndexID(nil, keys.QueryLockIndexID), crc32.Update(l.statement.Shape, crc32.IEEETable, parameters))
 		l.deferred.add(message.Lock{Span: keys.Span{Start: key}, LockOrigin: message.LockOrigin{Shape: l.statement.Shape, IsVisible: true}})
 		l.hasQueryLock = true
@@ -128,77 +123,68 @@ func (t *txn) DescribeQuery(parameters []byte) {
 
 // MarkIdle implements kv.Txn.
 func (t *txn) MarkIdle() {
-	t.collectUnusedKeys()
+	t.rows.collectUnusedKeys()
 	t.publishLocks()
-	t.lease.setIdle(true, t.locks.unusedKeys)
+	t.lease.setIdle(true, t.rows.unusedKeys)
 }
 
 // SetLockTimeout implements kv.Txn.
 func (t *txn) SetLockTimeout(timeout time.Duration) { t.locks.timeout = timeout }
 
-// wantsReadLocks reports whether the transaction locks its reads, unless home declines.
-func (t *txn) wantsReadLocks() bool {
-	return t.wantsWriteLocks() || t.locks.locksOnlyReads && !t.locks.statement.IsReadOnly
-}
-
-// wantsWriteLocks reports whether each statement locks its writes and conditions.
-func (t *txn) wantsWriteLocks() bool {
-	return !t.locks.statement.IsReadOnly && (t.isInteractive || t.locks.isPessimistic)
-}
-
 // LockReads implements kv.Txn.
-func (t *txn) LockReads() { t.locks.locksOnlyReads = !t.isInteractive }
+func (t *txn) LockReads() { t.locks.apply(eventLockReads) }
 
 // lockEarlierReads completes LockReads, if no request has.
 func (t *txn) lockEarlierReads(ctx context.Context) error {
-	if !t.locks.locksOnlyReads || t.isProtected() {
+	if !t.locks.isStreaming() || t.isProtected() {
 		return nil
 	}
 	// The wait is not optional, because a write after a conflict could no longer be retried.
 	err := t.retryRouting(ctx, func() error { return t.prepareLocks(ctx, false) })
-	if sqlstate.HasCode(err, sqlstate.LockNotAvailable) && t.tryDeclineReadLocks() {
+	if sqlstate.HasCode(err, sqlstate.LockNotAvailable) && t.unlocked.tryDropReadLocks() {
 		return nil
 	}
 	return err
 }
 
 // LocksReads implements kv.Txn.
-func (t *txn) LocksReads() bool { return t.wantsReadLocks() && !t.locks.isDeclined }
+func (t *txn) LocksReads() bool { return t.locks.needsReadLocks() && !t.locks.hasLostReadLocks }
 
 // isProtected reports whether every read so far is locked.
 func (t *txn) isProtected() bool {
 	return t.LocksReads() && (t.locks.token != 0 || len(t.reads.checks) == 0)
 }
 
-// hasOnlyRead reports whether the transaction could continue at its snapshot without any lock.
-func (t *txn) hasOnlyRead() bool {
+// HasOnlyRead implements kv.Txn.
+func (t *txn) HasOnlyRead() bool {
 	l := &t.locks
-	return (t.isInteractive || l.locksOnlyReads && !l.hasTriedWrite) && !l.statement.Writes && !l.repeatsWrite && t.writes.isEmpty() && t.schemaChangedAt == 0 && !l.held.hasMoreThanReads && len(l.pending.locks) == 0
+	return (t.locks.isInteractive() || l.isStreaming() && l.writeAttempt == writeNotTried) && !l.statement.Writes && l.writeAttempt != writeRepeated &&
+		t.writes.isEmpty() && t.schemaChangedAt == 0 && !l.held.hasMoreThanReads && len(l.pending.locks) == 0
 }
 
 // getReadFlags lets a block that has only read, and holds no lock, outlive a schema change. So does any other such
 // transaction, within a statement whose schema home has confirmed.
 func (t *txn) getReadFlags() message.Flags {
-	isPlainQuery := !t.isInteractive && t.hasContactedHome && t.lease == nil && !t.locks.statement.Writes && t.writes.isEmpty()
-	if (isPlainQuery || t.hasOnlyRead()) && len(t.reads.checks) > 0 {
+	isPlainQuery := !t.locks.isInteractive() && t.homeContact != contactNone && t.lease == nil && !t.locks.statement.Writes && t.writes.isEmpty()
+	if (isPlainQuery || t.HasOnlyRead()) && len(t.reads.checks) > 0 {
 		return message.FlagKeepsSchema
 	}
 	return 0
 }
 
 func (t *txn) makeLockOrigin() message.LockOrigin {
-	return message.LockOrigin{Shape: t.locks.statement.Shape, Position: cmp.Or(t.locks.patchPosition, t.writes.usePosition()), IsVisible: t.isInteractive && t.locks.statement.IsVisible}
+	return message.LockOrigin{Shape: t.locks.statement.Shape, Position: cmp.Or(t.locks.patchPosition, t.writes.usePosition()), IsVisible: t.locks.isInteractive() && t.locks.statement.IsVisible}
 }
 
 // prepareLocks precedes a request that takes locks. isRequired is set if that request needs more than a snapshot.
 func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 	l := &t.locks
-	if !t.wantsReadLocks() {
-		return t.recoverSequenceLocks(ctx)
-	} else if l.isDeclined && !isRequired && t.hasOnlyRead() {
+	if !t.locks.needsReadLocks() {
+		return t.sequences.recoverSequenceLocks(ctx)
+	} else if l.hasLostReadLocks && !isRequired && t.HasOnlyRead() {
 		return nil
 	}
-	l.isDeclined = false
+	l.apply(eventRelockReads)
 	if l.token != 0 || len(t.reads.checks)+len(l.held.locks) == 0 {
 		return nil
 	}
@@ -216,13 +202,13 @@ func (t *txn) recoverLocks(ctx context.Context, mode kv.LockMode) error {
 	if err := t.refresh(ctx); err != nil {
 		return err
 	}
-	if err := t.verifyConditionsAgain(ctx); err != nil {
+	if err := t.conditions.verifyAgain(ctx); err != nil {
 		return err
 	}
-	if err := t.verifySequenceValues(ctx); err != nil {
+	if err := t.sequences.verifySequenceValues(ctx); err != nil {
 		return err
 	}
-	l.decline.isOutdated = false
+	t.unlocked.isOutdated = false
 	t.recordGrant(&response)
 	return nil
 }
@@ -230,7 +216,7 @@ func (t *txn) recoverLocks(ctx context.Context, mode kv.LockMode) error {
 // appendReadLocks appends the locks of checks, which are part of the read set.
 func (t *txn) appendReadLocks(locks []message.Lock, checks []message.Check) []message.Lock {
 	for _, check := range checks {
-		locks = append(locks, message.Lock{Span: check.Span, Predicate: check.Predicate, LockOrigin: message.LockOrigin{IsVisible: t.isInteractive}})
+		locks = append(locks, message.Lock{Span: check.Span, Predicate: check.Predicate, LockOrigin: message.LockOrigin{IsVisible: t.locks.isInteractive()}})
 	}
 	return locks
 }
@@ -243,16 +229,17 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 		l.deferred.add(message.Lock{Span: restartLockSpan, Mode: message.ModeWrite, LockOrigin: t.makeLockOrigin()})
 	}
 	t.startLease(0)
-	l.hasImplicitRowLocks = l.hasImplicitRowLocks || !t.isInteractive && mode.LocksRows()
-	if l.class == 0 && t.isInteractive {
+	l.hasImplicitRowLocks = l.hasImplicitRowLocks || !t.locks.isInteractive() && mode.LocksRows()
+	if l.class == 0 && t.locks.isInteractive() {
 		l.class = cmp.Or(l.statement.Shape, 1)
 	}
 	locker := &message.Locker{
 		Locks: slices.Clip(l.deferred.locks), ReleaseStart: l.releaseStart, ReleaseEnd: l.releaseEnd, LockOrigin: t.makeLockOrigin(),
-		LocksReads: t.LocksReads(), Class: l.class, Writes: l.statement.Writes || l.repeatsWrite || !t.isInteractive && !t.hasOnlyRead(), IsOptional: !mode.LocksRows() && t.hasOnlyRead(),
-		IsNoWait: mode.IsNoWait(), SkipsAdmission: mode.IsNoWait() || !mode.IsValidated(),
-		IsCommitting: t.isInteractive && t.stage == admission.StageCommit, PrecedesRowLock: l.precedesRowLock,
-		IsReplayable: (l.statement.IsReplayable || !t.isInteractive) && !l.locksOnlyReads, ReplayCount: restartCount, SessionID: l.options.SessionID,
+		LocksReads: t.LocksReads(), Class: l.class, Writes: l.statement.Writes || l.writeAttempt == writeRepeated || !t.locks.isInteractive() && !t.HasOnlyRead(),
+		IsOptional: !mode.LocksRows() && t.HasOnlyRead(),
+		IsNoWait:   mode.IsNoWait(), SkipsAdmission: mode.IsNoWait() || !mode.IsValidated(),
+		IsCommitting: t.locks.isInteractive() && t.costs.stage == admission.StageCommit, PrecedesRowLock: l.precedesRowLock,
+		IsReplayable: (l.statement.IsReplayable || !t.locks.isInteractive()) && !l.isStreaming(), ReplayCount: restartCount, SessionID: l.options.SessionID,
 	}
 	if l.releaseEnd != 0 && l.spanLockPosition >= l.releaseStart {
 		heldReads := slices.DeleteFunc(slices.Concat(l.held.locks, l.lockedScans), func(lock message.Lock) bool { return !lock.Mode.IsRead() })
@@ -261,8 +248,8 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 	l.lastPosition = t.writes.usePosition()
 	if locker.LocksReads {
 		locker.Token = l.token
-	} else if !t.wantsReadLocks() {
-		locker.Token = l.sequences.token
+	} else if !t.locks.needsReadLocks() {
+		locker.Token = t.sequences.token
 	}
 	locker.Token = cmp.Or(l.frozenToken, locker.Token)
 	return locker
@@ -290,7 +277,7 @@ func (t *txn) recordGrant(response *message.Response) {
 	l.releaseStart, l.releaseEnd = 0, 0
 	switch {
 	case response.Token == 0:
-		t.acceptDecline()
+		t.unlocked.dropReadLocks(true)
 	case t.LocksReads():
 		l.token = response.Token
 		t.database.contendedIndexes.Store(uint64(response.ContendedIndexes))
@@ -302,12 +289,6 @@ func (t *txn) recordGrant(response *message.Response) {
 	}
 }
 
-// acceptDecline follows a reply for which home has ended the transaction's optional locks.
-func (t *txn) acceptDecline() {
-	t.locks.isDeclined, t.locks.lockedScans = true, nil
-	t.endLease(true)
-}
-
 // acquire takes locks, with the deferred ones. If the transaction is protected, its snapshot advances. Unless home has
 // declined, the reply tells whether the locked keys may have changed since the previous snapshot.
 func (t *txn) acquire(ctx context.Context, body *message.Acquire, locks []message.Lock, mode kv.LockMode) (*message.Response, error) {
@@ -316,7 +297,7 @@ func (t *txn) acquire(ctx context.Context, body *message.Acquire, locks []messag
 	if len(locks) > 0 {
 		request.Flags = t.getReadFlags()
 	}
-	if body.IsBlind && t.snapshot != 0 && t.hasConfirmedStatement() {
+	if body.IsBlind && t.snapshot != 0 && t.homeContact == contactInStatement {
 		request.Flags |= message.FlagSkipConfirm
 	}
 	canAdvance := t.isProtected() || len(t.reads.checks) == 0
@@ -391,7 +372,7 @@ func (t *txn) rollBackLocks(savepoint kv.Savepoint) {
 	l := &t.locks
 	l.held.rollBackTo(savepoint)
 	l.heldSpans.rollBackTo(savepoint)
-	l.sequences.lockedIDs = nil
+	t.sequences.lockedIDs = nil
 	t.publishLocks()
 	if t.lease != nil && l.lastPosition >= savepoint {
 		l.releaseStart, l.releaseEnd = min(cmp.Or(l.releaseStart, savepoint), savepoint), t.Savepoint()
@@ -410,7 +391,7 @@ func (t *txn) ReleaseLocks(ctx context.Context) {
 	err := sendRelease()
 	if hasStatus(err, message.StatusLocksLost) {
 		// A heartbeat may have recovered the locks under another token.
-		t.locks.forgetTokens()
+		t.forgetTokens()
 		err = sendRelease()
 	}
 	if err == nil {
@@ -424,7 +405,7 @@ func (t *txn) releaseStatementLocks() {
 	t.releaseAllLocks()
 	l := &t.locks
 	l.heldSpans, l.releaseStart, l.releaseEnd, l.isDeadlockVictim = lockList{}, 0, 0, true
-	l.forgetTokens()
+	t.forgetTokens()
 }
 
 // isLocked reports whether the transaction holds span locks that make those of reads needless.
@@ -438,33 +419,6 @@ func (t *txn) isLocked(reads []kv.Read, deriver *message.ReadLocks) bool {
 			return span.IsWithin(held.Span) && (held.Predicate == nil || bytes.Equal(held.Predicate, deriver.Predicate))
 		}))
 	})
-}
-
-// continueLockWait follows StatusRetry, and returns nil if request is to be sent again.
-func (t *txn) continueLockWait(request *message.Request, response *message.Response, startTime *time.Duration) error {
-	if request.TxnID != 0 {
-		// The transaction may now have a request in the lock table.
-		t.startLease(request.TxnID)
-		if request.Locker == nil && request.GetType() == message.TypeCommit {
-			request.Locker = t.makeEmptyLocker()
-		}
-	}
-	if t.locks.timeout == 0 {
-		return nil
-	}
-	now := t.database.client.runtime.Now()
-	isExplicit := response.Details != nil && response.Details.HasExplicitBlocker
-	if response.Details != nil && response.Details.IsAwaitingAdmission || !isExplicit && t.isInteractive && t.stage == admission.StageCommit {
-		*startTime = now
-	}
-	if request.LockTimeout = *startTime + t.locks.timeout - now; request.LockTimeout > 0 {
-		return nil
-	}
-	failure := sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to lock timeout")
-	if !isExplicit {
-		return failure.MarkRestriction()
-	}
-	return failure
 }
 
 func newIdleHolderError() error {

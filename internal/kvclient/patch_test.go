@@ -1,7 +1,6 @@
 package kvclient_test
 
 import (
-	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -39,11 +38,11 @@ func TestPatchesApplyExactlyOnce(t *testing.T) {
 				if worker == 0 && count%10 == 0 {
 					cluster.MergeAll()
 				}
-				row, err := beginTxn(database, false).CommitPatch(ctx, makeKey(0), incrementPatch, true)
-				if err == nil {
-					returnedRows.Store(string(row), true)
+				result, err := beginTxn(database, false).CommitPatch(ctx, makeKey(0), incrementPatch, true)
+				if result.IsApplied {
+					returnedRows.Store(string(result.Value), true)
 					count++
-				} else if !errors.Is(err, kv.ErrNotPatched) {
+				} else if err != nil {
 					return err
 				}
 			}
@@ -62,23 +61,23 @@ func TestPatchWaitsForLockAndLeavesAbsentRowAlone(t *testing.T) {
 	require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeKey(1), makeCounterRow(0)) }))
 	holder := beginTxn(database, true)
 	require.Empty(t, tryLock(holder, kv.LockWait))
-	_, err := beginTxn(database, false).CommitPatch(ctx, makeKey(0), incrementPatch, false)
-	require.ErrorIs(t, err, kv.ErrNotPatched)
+	result, err := beginTxn(database, false).CommitPatch(ctx, makeKey(0), incrementPatch, false)
+	require.NoError(t, err)
+	require.False(t, result.IsApplied)
 	timedOut := beginTxn(database, false)
 	timedOut.SetLockTimeout(time.Millisecond)
 	_, err = timedOut.CommitPatch(ctx, makeKey(1), incrementPatch, false)
 	require.True(t, sqlstate.HasCode(err, sqlstate.LockNotAvailable), err)
 	timedOut.Rollback()
-	var row []byte
 	var waiter errgroup.Group
 	waiter.Go(func() (err error) {
-		row, err = beginTxn(database, false).CommitPatch(ctx, makeKey(1), incrementPatch, true)
+		result, err = beginTxn(database, false).CommitPatch(ctx, makeKey(1), incrementPatch, true)
 		return err
 	})
 	require.NoError(t, holder.Put(makeKey(1), makeCounterRow(5)))
 	requireCommit(t, holder)
 	require.NoError(t, waiter.Wait())
-	require.Equal(t, makeCounterRow(6), row)
+	require.Equal(t, makeCounterRow(6), result.Value)
 }
 
 func TestResultOfAResentPatchIsNotThrottled(t *testing.T) {
@@ -92,7 +91,7 @@ func TestResultOfAResentPatchIsNotThrottled(t *testing.T) {
 	}}
 	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: &replyLosingSender{throttling, message.TypeCommit, func() {}}}).OpenDatabase(ctx, "test", 0)
 	require.NoError(t, err)
-	value, err := beginTxn(database, false).CommitPatch(ctx, makeKey(1), fields.AppendAddition(nil, 1, 64, 1), true)
+	result, err := beginTxn(database, false).CommitPatch(ctx, makeKey(1), fields.AppendAddition(nil, 1, 64, 1), true)
 	require.NoError(t, err)
-	require.Equal(t, makeCounterRow(2), value)
+	require.Equal(t, makeCounterRow(2), result.Value)
 }

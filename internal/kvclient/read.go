@@ -17,8 +17,8 @@ const maxBufferedScanSize = 512 << 10
 func (t *txn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) (results []kv.Result, err error) {
 	options.IsBlind = options.IsBlind && options.Lock == kv.LockWait && len(reads) == 1 && reads[0].End == nil && !reads[0].IndexJoin
 	t.hasVisibleRead = t.hasVisibleRead || !options.IsBlind
-	if options.FollowsWrites && len(t.conditions) == 0 {
-		if err := t.checkConditions(ctx, false); err != nil {
+	if options.FollowsWrites && len(t.conditions.pending) == 0 {
+		if err := t.conditions.checkPending(ctx, false); err != nil {
 			return nil, err
 		}
 	} else if options.FollowsWrites && len(t.locks.pending.locks) > 0 {
@@ -46,7 +46,7 @@ func (t *txn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions)
 	if err := t.joinPairs(ctx, reads, results, options); err != nil {
 		return nil, err
 	}
-	return results, t.resolvePlaceholders(ctx, results)
+	return results, t.patches.resolvePlaceholders(ctx, results)
 }
 
 func isEmptyScan(read kv.Read) bool {
@@ -57,7 +57,7 @@ func (t *txn) readThroughBuffer(ctx context.Context, reads []kv.Read, options kv
 	results := make([]kv.Result, len(reads))
 	var remoteReads []kv.Read
 	var remoteIndexes []int
-	selection := t.limitSelection(reads)
+	selection := t.writes.limitSelection(reads)
 	for index, read := range reads {
 		read.Selection = selection
 		if read.End == nil {
@@ -66,7 +66,7 @@ func (t *txn) readThroughBuffer(ctx context.Context, reads []kv.Read, options kv
 				return nil, err
 			}
 			if write != nil {
-				if options.Lock == kv.LockWait|kv.ForUpdate && t.wantsReadLocks() {
+				if options.Lock == kv.LockWait|kv.ForUpdate && t.locks.needsReadLocks() {
 					// The lock of the write does not exclude kv.ForKeyShare.
 					t.locks.pending.add((&message.ReadLocks{Mode: options.Lock, Origin: t.makeLockOrigin()}).MakeRowLock(read.Start))
 				}
@@ -89,7 +89,7 @@ func (t *txn) readThroughBuffer(ctx context.Context, reads []kv.Read, options kv
 	for index := 0; err == nil && index < len(fetched); index++ {
 		results[remoteIndexes[index]] = fetched[index]
 		if remoteReads[index].End != nil && fetched[index].PackedCount == 0 {
-			results[remoteIndexes[index]], err = t.mergeBufferedWrites(&remoteReads[index], fetched[index], options.Before)
+			results[remoteIndexes[index]], err = t.writes.mergeBufferedWrites(&remoteReads[index], fetched[index], options.Before)
 			if err == nil {
 				err = t.recordEmptiedSpan(ctx, &remoteReads[index], fetched[index], results[remoteIndexes[index]], &options)
 			}
@@ -99,11 +99,11 @@ func (t *txn) readThroughBuffer(ctx context.Context, reads []kv.Read, options kv
 }
 
 // limitSelection returns as much of the selection of reads as leaves their results mergeable with the buffered writes.
-func (t *txn) limitSelection(reads []kv.Read) *kv.Selection {
+func (b *writeBuffer) limitSelection(reads []kv.Read) *kv.Selection {
 	if len(reads) == 0 || reads[0].Selection == nil {
 		return nil
 	}
-	selection, written := reads[0].Selection, t.writes.records.ListIndexSpans()
+	selection, written := reads[0].Selection, b.records.ListIndexSpans()
 	isWritten := func(read kv.Read) bool {
 		return slices.ContainsFunc(written, keys.Span{Start: read.Start, End: read.End}.Widen().Overlaps)
 	}
@@ -117,15 +117,15 @@ func (t *txn) limitSelection(reads []kv.Read) *kv.Selection {
 }
 
 // mergeBufferedWrites applies the buffered writes in the span that a scan's result covers.
-func (t *txn) mergeBufferedWrites(read *kv.Read, stored kv.Result, before kv.Savepoint) (kv.Result, error) {
+func (b *writeBuffer) mergeBufferedWrites(read *kv.Read, stored kv.Result, before kv.Savepoint) (kv.Result, error) {
 	merged, bufferedSize := kv.Result{Resume: stored.Resume}, 0
-	span, err := t.skipDeletedRun(read, &stored, before)
+	span, err := b.skipDeletedRun(read, &stored, before)
 	if err != nil {
 		return kv.Result{}, err
 	}
 	var lastDeletedKey []byte
 	deletedCount := 0
-	err = t.writes.iterateWrites(span, read.Reverse, before, func(key, value []byte) bool {
+	err = b.iterateWrites(span, read.Reverse, before, func(key, value []byte) bool {
 		if value == nil && bufferedSize == 0 {
 			lastDeletedKey, deletedCount = key, deletedCount+1
 		}
@@ -149,7 +149,7 @@ func (t *txn) mergeBufferedWrites(read *kv.Read, stored kv.Result, before kv.Sav
 		return false
 	})
 	if err == nil && deletedCount >= minDeletedRunLength {
-		t.writes.addDeletedRun(read.GetCoveredSpan(read.MakeResumeAfter(lastDeletedKey)), before)
+		b.addDeletedRun(read.GetCoveredSpan(read.MakeResumeAfter(lastDeletedKey)), before)
 	}
 	if merged.Pairs == nil {
 		merged.Pairs = stored.Pairs
@@ -161,16 +161,16 @@ func (t *txn) mergeBufferedWrites(read *kv.Read, stored kv.Result, before kv.Sav
 
 // skipDeletedRun applies a known run of deletions at the start of a scan to its result, and returns the rest of the span
 // that the result covers. So a transaction that drains a queue does not pass each deleted key again.
-func (t *txn) skipDeletedRun(read *kv.Read, stored *kv.Result, before kv.Savepoint) (rest keys.Span, err error) {
+func (b *writeBuffer) skipDeletedRun(read *kv.Read, stored *kv.Result, before kv.Savepoint) (rest keys.Span, err error) {
 	rest = read.GetCoveredSpan(stored.Resume)
-	run := t.writes.findDeletedRun(rest, read.Reverse, before)
+	run := b.findDeletedRun(rest, read.Reverse, before)
 	if run == nil {
 		return rest, nil
 	}
 	stored.Pairs = slices.DeleteFunc(slices.Clone(stored.Pairs), func(pair kv.Pair) bool {
 		var write *version
 		if err == nil && run.Contains(pair.Key) {
-			write, err = t.writes.findWrite(pair.Key, before)
+			write, err = b.findWrite(pair.Key, before)
 		}
 		return write != nil
 	})

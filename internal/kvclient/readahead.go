@@ -41,6 +41,13 @@ type readAhead struct {
 	stride keys.Stride
 }
 
+// scanPrefetcher reads the long scans of one transaction ahead.
+type scanPrefetcher struct {
+	txn *txn
+	// readAheads has the scans that are being read ahead, oldest first.
+	readAheads []*readAhead
+}
+
 type scanPiece struct {
 	span     keys.Span
 	isHome   bool
@@ -49,21 +56,22 @@ type scanPiece struct {
 }
 
 // isLongScan reports whether body is a plain scan that continues without a limit.
-func (t *txn) isLongScan(body *message.Read) bool {
-	return len(body.Reads) == 1 && t.snapshot != 0 && t.dependency == 0 &&
+func (p *scanPrefetcher) isLongScan(body *message.Read) bool {
+	return len(body.Reads) == 1 && p.txn.snapshot != 0 && p.txn.dependency == 0 &&
 		body.Reads[0].IsContinued && body.Reads[0].Limit == 0
 }
 
 // callLongScan is call for a request for which isLongScan holds. A reply that was read ahead may precede the current
 // statement, so it does not count as contact with home.
-func (t *txn) callLongScan(ctx context.Context, destination target, request *message.Request, body *message.Read, response *message.Response) error {
+func (p *scanPrefetcher) callLongScan(ctx context.Context, destination target, request *message.Request, body *message.Read, response *message.Response) error {
+	t := p.txn
 	request.Flags |= message.FlagLarge
-	read, ahead := body.Reads[0], t.takeReadAhead(body)
+	read, ahead := body.Reads[0], p.takeReadAhead(body)
 	pieceEnd := read.End
 	if piece := ahead.takePiece(); piece != nil {
 		*response, pieceEnd = piece.response, piece.span.End
-		t.roundTripCount++
-		t.recordCost(piece.isHome, response.Cost)
+		t.costs.roundTripCount++
+		t.costs.recordCost(piece.isHome, response.Cost)
 	} else if err := t.call(ctx, destination.clusterKey, request, response); err != nil {
 		return err
 	}
@@ -85,19 +93,19 @@ func (t *txn) callLongScan(ctx context.Context, destination target, request *mes
 		growth := pieceCostShare * float64(ahead.fullCost) / float64(response.Cost)
 		ahead.stride = keys.MakeStride(keys.Span{Start: read.Start, End: next.Start}, growth)
 	}
-	t.readAheads = append(t.readAheads[max(0, len(t.readAheads)+1-maxReadAheadCount):], ahead)
-	return t.fillWindow(ctx, destination, ahead)
+	p.readAheads = append(p.readAheads[max(0, len(p.readAheads)+1-maxReadAheadCount):], ahead)
+	return p.fillWindow(ctx, destination, ahead)
 }
 
 // takeReadAhead removes and returns the read-ahead that expects body, or else returns an empty one.
-func (t *txn) takeReadAhead(body *message.Read) *readAhead {
+func (p *scanPrefetcher) takeReadAhead(body *message.Read) *readAhead {
 	read := &body.Reads[0]
-	for index, ahead := range t.readAheads {
+	for index, ahead := range p.readAheads {
 		expected := &ahead.body.Reads[0]
 		if bytes.Equal(expected.Start, read.Start) && bytes.Equal(expected.End, read.End) && expected.Reverse == read.Reverse &&
 			expected.IndexJoin == read.IndexJoin && bytes.Equal(ahead.body.Program, body.Program) && ahead.body.IsPacked == body.IsPacked &&
-			ahead.request.Snapshot == t.snapshot && ahead.request.SchemaVersion == t.schemaVersion {
-			t.readAheads = slices.Delete(t.readAheads, index, index+1)
+			ahead.request.Snapshot == p.txn.snapshot && ahead.request.SchemaVersion == p.txn.schemaVersion {
+			p.readAheads = slices.Delete(p.readAheads, index, index+1)
 			return ahead
 		}
 	}
@@ -117,7 +125,8 @@ func (a *readAhead) takePiece() *scanPiece {
 
 // fillWindow requests the pieces that are missing at the start of the scan's remaining span. A piece that storage cut
 // short leaves such a gap.
-func (t *txn) fillWindow(ctx context.Context, destination target, ahead *readAhead) error {
+func (p *scanPrefetcher) fillWindow(ctx context.Context, destination target, ahead *readAhead) error {
+	t := p.txn
 	read := ahead.body.Reads[0]
 	for index, start := 0, read.Start; index < ahead.windowSize && bytes.Compare(start, read.End) < 0; index++ {
 		gap := keys.Span{Start: start, End: read.End}

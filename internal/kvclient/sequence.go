@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/codec"
@@ -17,8 +18,8 @@ func (t *txn) CreateSequence(id uint32, state kv.SequenceState) error {
 }
 
 // findPrivateSequence returns the state of a sequence that this transaction created, or nil.
-func (t *txn) findPrivateSequence(id uint32) (*kv.SequenceState, error) {
-	write, err := t.writes.findWrite(keys.AppendIndexID(nil, id), 0)
+func (b *writeBuffer) findPrivateSequence(id uint32) (*kv.SequenceState, error) {
+	write, err := b.findWrite(keys.AppendIndexID(nil, id), 0)
 	if write == nil {
 		return nil, err
 	}
@@ -29,7 +30,8 @@ func (t *txn) findPrivateSequence(id uint32) (*kv.SequenceState, error) {
 
 // sendSequenceRequest distinguishes a lost record from a dropped one, although a range answers StatusSchemaChanged for both. If home
 // still accepts t.schemaVersion after that answer, no DDL has removed the record, and no retry can succeed.
-func (t *txn) sendSequenceRequest(ctx context.Context, clusterKey []byte, body message.Body, response *message.Response) error {
+func (s *sequenceClient) sendSequenceRequest(ctx context.Context, clusterKey []byte, body message.Body, response *message.Response) error {
+	t := s.txn
 	err := t.call(ctx, clusterKey, &message.Request{Body: body}, response)
 	if t.schemaVersion == 0 || !hasStatus(err, message.StatusSchemaChanged) {
 		return err
@@ -42,9 +44,10 @@ func (t *txn) sendSequenceRequest(ctx context.Context, clusterKey []byte, body m
 }
 
 // callSequence sends body to a range, and waits while DDL holds the sequence id.
-func (t *txn) callSequence(ctx context.Context, clusterKey []byte, id uint32, body message.Body, response *message.Response) error {
+func (s *sequenceClient) callSequence(ctx context.Context, clusterKey []byte, id uint32, body message.Body, response *message.Response) error {
+	t := s.txn
 	for {
-		if err := t.callIgnoringSchema(ctx, clusterKey, body, response); !hasStatus(err, message.StatusReadersExcluded) {
+		if err := s.callIgnoringSchema(ctx, clusterKey, body, response); !hasStatus(err, message.StatusReadersExcluded) {
 			return err
 		}
 		locker := t.makeEmptyLocker()
@@ -57,18 +60,18 @@ func (t *txn) callSequence(ctx context.Context, clusterKey []byte, id uint32, bo
 
 // checkSequence returns a new version of home if logsChange is set. After a change outside home, its success shows that
 // any DDL which copies the state will see that change.
-func (t *txn) checkSequence(ctx context.Context, id uint32, logsChange bool) (kv.Version, error) {
+func (s *sequenceClient) checkSequence(ctx context.Context, id uint32, logsChange bool) (kv.Version, error) {
 	var response message.Response
-	if err := t.callSequence(ctx, t.database.prefix, id, &message.CheckSequence{ID: id, LogsChange: logsChange}, &response); err != nil {
+	if err := s.callSequence(ctx, s.txn.database.prefix, id, &message.CheckSequence{ID: id, LogsChange: logsChange}, &response); err != nil {
 		return 0, err
 	}
 	return response.Version, nil
 }
 
 // routeToSequence calls action with the cluster key of the range that holds the sequence id.
-func (t *txn) routeToSequence(ctx context.Context, id uint32, action func(clusterKey []byte) error) error {
-	return t.retryRouting(ctx, func() error {
-		destination, err := t.database.locate(ctx, keys.AppendIndexID(nil, id))
+func (s *sequenceClient) routeToSequence(ctx context.Context, id uint32, action func(clusterKey []byte) error) error {
+	return s.txn.retryRouting(ctx, func() error {
+		destination, err := s.txn.database.locate(ctx, keys.AppendIndexID(nil, id))
 		if err != nil {
 			return err
 		}
@@ -76,27 +79,27 @@ func (t *txn) routeToSequence(ctx context.Context, id uint32, action func(cluste
 	})
 }
 
-func (t *txn) allocateValues(ctx context.Context, clusterKey []byte, advance *message.AdvanceSequence, response *message.Response) error {
+func (s *sequenceClient) allocateValues(ctx context.Context, clusterKey []byte, advance *message.AdvanceSequence, response *message.Response) error {
 	id := advance.Sequence.ID
-	unlockedIDs, isHome := t.locks.sequences.listUnlockedIDs(id), t.database.isHome(clusterKey)
+	unlockedIDs, isHome := s.listUnlockedIDs(id), s.txn.database.isHome(clusterKey)
 	if len(unlockedIDs) > 0 && isHome && unlockedIDs[0] == id {
-		return t.callWithSequenceLocks(ctx, unlockedIDs, advance, response)
+		return s.callWithSequenceLocks(ctx, unlockedIDs, advance, response)
 	} else if len(unlockedIDs) > 0 {
-		if err := t.callWithSequenceLocks(ctx, unlockedIDs, &message.Acquire{}, response); err != nil {
+		if err := s.callWithSequenceLocks(ctx, unlockedIDs, &message.Acquire{}, response); err != nil {
 			return err
 		}
 	}
-	if err := t.callSequence(ctx, clusterKey, id, advance, response); err != nil || isHome || slices.Contains(unlockedIDs, id) && !response.Details.IsSequenceStored {
+	if err := s.callSequence(ctx, clusterKey, id, advance, response); err != nil || isHome || slices.Contains(unlockedIDs, id) && !response.Details.IsSequenceStored {
 		return err
 	}
 	// The backup reads the sequences outside home only for a logged change.
-	_, err := t.checkSequence(ctx, id, response.Details.IsSequenceStored)
+	_, err := s.checkSequence(ctx, id, response.Details.IsSequenceStored)
 	return err
 }
 
 // AdvanceSequence implements kv.Txn.
 func (t *txn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count int) (first int64, allocatedCount int, err error) {
-	private, err := t.findPrivateSequence(sequence.ID)
+	private, err := t.writes.findPrivateSequence(sequence.ID)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -108,68 +111,87 @@ func (t *txn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count i
 	}
 	var response message.Response
 	advance := &message.AdvanceSequence{Sequence: sequence, Count: count}
-	if err := t.routeToSequence(ctx, sequence.ID, func(clusterKey []byte) error { return t.allocateValues(ctx, clusterKey, advance, &response) }); err != nil {
+	if err := t.sequences.routeToSequence(ctx, sequence.ID, func(clusterKey []byte) error { return t.sequences.allocateValues(ctx, clusterKey, advance, &response) }); err != nil {
 		return 0, 0, err
 	}
 	first, allocatedCount = response.Details.SequenceState.LastValue, response.Details.Count
-	t.recordSequenceValue(sequence, response.Details.SequenceVersion)
+	t.sequences.recordSequenceValue(sequence, response.Details.SequenceVersion)
 	return first, allocatedCount, nil
 }
 
 // SetSequence implements kv.Txn.
 func (t *txn) SetSequence(ctx context.Context, sequence kv.Sequence, state kv.SequenceState, onlyAdvances bool) error {
 	id := sequence.ID
-	private, err := t.findPrivateSequence(id)
+	private, err := t.writes.findPrivateSequence(id)
 	if err != nil {
 		return err
 	} else if private != nil {
 		return t.CreateSequence(id, state)
 	}
-	if set := t.unfinishedSet; set == nil || set.ID != id || set.State != state {
-		t.unfinishedSet = &message.SetSequence{ID: id, State: state}
+	if set := t.sequences.unfinishedSet; set == nil || set.ID != id || set.State != state {
+		t.sequences.unfinishedSet = &message.SetSequence{ID: id, State: state}
 		if onlyAdvances {
-			t.unfinishedSet.Increment = sequence.Increment
+			t.sequences.unfinishedSet.Increment = sequence.Increment
 		}
 	}
-	set := t.unfinishedSet
-	err = t.routeToSequence(ctx, id, func(clusterKey []byte) (err error) {
+	set := t.sequences.unfinishedSet
+	err = t.sequences.routeToSequence(ctx, id, func(clusterKey []byte) (err error) {
 		if set.Version == 0 {
-			if set.Version, err = t.checkSequence(ctx, id, true); err != nil {
+			if set.Version, err = t.sequences.checkSequence(ctx, id, true); err != nil {
 				return err
 			}
 		}
-		if err = t.callSequence(ctx, clusterKey, id, set, new(message.Response)); err == nil && !t.database.isHome(clusterKey) {
-			_, err = t.checkSequence(ctx, id, true)
+		if err = t.sequences.callSequence(ctx, clusterKey, id, set, new(message.Response)); err == nil && !t.database.isHome(clusterKey) {
+			_, err = t.sequences.checkSequence(ctx, id, true)
 		}
 		return err
 	})
 	if err == nil {
-		t.unfinishedSet = nil
-		t.locks.sequences.values = slices.DeleteFunc(t.locks.sequences.values, func(taken sequenceValue) bool { return taken.id == id })
+		t.sequences.unfinishedSet = nil
+		t.sequences.values = slices.DeleteFunc(t.sequences.values, func(taken sequenceValue) bool { return taken.id == id })
 	}
 	return err
 }
 
 // GetSequence implements kv.Txn.
 func (t *txn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, error) {
-	private, err := t.findPrivateSequence(id)
+	private, err := t.writes.findPrivateSequence(id)
 	if err != nil {
 		return kv.SequenceState{}, err
 	} else if private != nil {
 		return *private, nil
 	}
 	var state kv.SequenceState
-	err = t.routeToSequence(ctx, id, func(clusterKey []byte) (err error) {
-		state, _, err = t.readSequence(ctx, clusterKey, id)
+	err = t.sequences.routeToSequence(ctx, id, func(clusterKey []byte) (err error) {
+		state, _, err = t.sequences.readSequence(ctx, clusterKey, id)
 		return err
 	})
 	return state, err
 }
 
-func (t *txn) readSequence(ctx context.Context, clusterKey []byte, id uint32) (kv.SequenceState, kv.Version, error) {
+func (s *sequenceClient) readSequence(ctx context.Context, clusterKey []byte, id uint32) (kv.SequenceState, kv.Version, error) {
 	var response message.Response
-	if err := t.sendSequenceRequest(ctx, clusterKey, &message.GetSequence{ID: id}, &response); err != nil {
+	if err := s.sendSequenceRequest(ctx, clusterKey, &message.GetSequence{ID: id}, &response); err != nil {
 		return kv.SequenceState{}, 0, err
 	}
 	return response.Details.SequenceState, response.Details.SequenceVersion, nil
+}
+
+// callIgnoringSchema sends body, which does not use the snapshot, under the latest schema version if ignoreSchemaChange allows that.
+func (s *sequenceClient) callIgnoringSchema(ctx context.Context, clusterKey []byte, body message.Body, response *message.Response) error {
+	t := s.txn
+	err := s.sendSequenceRequest(ctx, clusterKey, body, response)
+	for hasStatus(err, message.StatusSchemaChanged) {
+		if ignoreErr := t.unlocked.ignoreSchemaChange(ctx); ignoreErr != nil {
+			if errors.Is(ignoreErr, kv.ErrSchemaChanged) {
+				return err
+			}
+			return ignoreErr
+		}
+		ownVersion := t.schemaVersion
+		t.schemaVersion = max(ownVersion, t.unlocked.ignoredVersion)
+		err = s.sendSequenceRequest(ctx, clusterKey, body, response)
+		t.schemaVersion = ownVersion
+	}
+	return err
 }

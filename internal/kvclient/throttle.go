@@ -138,47 +138,6 @@ func (d *database) reportCost(ctx context.Context, request *message.Request) err
 	return d.convertError(d.call(ctx, d.prefix, request, &response, nil), &response)
 }
 
-// ReportCost implements admission.Reporter. It also works after the transaction has ended.
-func (t *txn) ReportCost(ctx context.Context) error {
-	t.meter.Pause()
-	defer t.meter.Resume()
-	// Once the writes are being committed, no statement runs any more.
-	if excessCost, needsAdmission := t.meter.ExtendCommit(); needsAdmission && t.stage != admission.StageCommit {
-		return t.database.ReportRunningCost(ctx, admission.StageLongCommit, t.meter.TakeUnreportedCost(), excessCost)
-	}
-	var request message.Request
-	t.attachProgress(&request)
-	err := t.database.reportCost(ctx, &request)
-	if err == nil {
-		t.markAdmitted()
-	}
-	return err
-}
-
-// attachProgress gives a request for home the cost to charge, and what its admission depends on.
-func (t *txn) attachProgress(request *message.Request) {
-	request.Stage, request.Cost = t.stage, t.meter.TakeUnreportedCost()
-	if t.meter.IsCommitting() {
-		request.Stage = admission.StageCommit
-	} else if t.stage == admission.StageRunning {
-		request.StatementCost = t.meter.GetTotalCost() - t.statementStartCost
-	}
-}
-
-// markAdmitted follows a request that home has not refused.
-func (t *txn) markAdmitted() {
-	if t.stage != admission.StageCommit {
-		t.stage = admission.StageRunning
-	}
-}
-
-func (t *txn) startStatementAdmission() {
-	t.statementStartCost = t.meter.GetTotalCost()
-	if t.stage != admission.StageNew {
-		t.stage = admission.StageNextStatement
-	}
-}
-
 // isReplicated reports whether a request of a transaction has waited for a command. Most changes of a sequence do not.
 func isReplicated(request *message.Request, response *message.Response) bool {
 	requestType := request.GetType()

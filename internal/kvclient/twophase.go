@@ -54,7 +54,7 @@ func (t *txn) commitTwoPhase(ctx context.Context, decision message.Decision) (ve
 		return t.runTwoPhaseCommit(ctx, decision)
 	}
 	load, runtime := &t.database.commitLoad, t.database.client.runtime
-	isRefusable := !t.isInteractive && !t.meter.IsCommitting() && !decision.IsSchemaChange && len(decision.Delegations) == 0 &&
+	isRefusable := !t.locks.isInteractive() && !t.meter.IsCommitting() && !decision.IsSchemaChange && len(decision.Delegations) == 0 &&
 		!t.locks.options.IsAdmitted && !t.locks.options.IgnoresStorageBudget && t.database.operatorFlag == 0
 	startTime := runtime.Now()
 	if !load.startCommit(startTime, isRefusable) {
@@ -65,18 +65,18 @@ func (t *txn) commitTwoPhase(ctx context.Context, decision message.Decision) (ve
 }
 
 func (t *txn) runTwoPhaseCommit(ctx context.Context, decision message.Decision) (kv.Version, error) {
-	if err := t.resolvePatches(ctx); err != nil {
+	if err := t.patches.resolvePatches(ctx); err != nil {
 		return 0, err
 	}
 	// A load that cannot fit must not fill the disks with intents first.
-	if t.writes.totalSize > t.getMaxOnePhaseSize() && decision.SizeLimit != message.SizeLimitNone && t.mayExceedStorageBudget() {
-		if err := t.checkGrowth(ctx, decision); err != nil {
+	if t.writes.totalSize > t.database.getMaxOnePhaseSize() && decision.SizeLimit != message.SizeLimitNone && t.growth.mayExceedStorageBudget() {
+		if err := t.growth.checkGrowth(ctx, decision); err != nil {
 			return 0, err
 		}
 	}
 	commit := &twoPhaseCommit{txn: t, decision: message.Decide{Decision: decision}}
 	// A validation repeats at most the reads of the transaction.
-	commit.hasLongValidation = !t.isProtected() && len(t.reads.checks) > 0 && t.storageCost > minLongValidationCost
+	commit.hasLongValidation = !t.isProtected() && len(t.reads.checks) > 0 && t.costs.storageCost > minLongValidationCost
 	if err := commit.listWrittenSpans(); err != nil {
 		return 0, err
 	}
@@ -116,14 +116,14 @@ func (c *twoPhaseCommit) listWrittenSpans() error {
 	err := c.writes.iterateMutations(c.decision.Drops, func(mutation message.Mutation) (bool, error) {
 		if mutation.IsWrite {
 			c.task.Spans = append(c.task.Spans, keys.Span{Start: bytes.Clone(mutation.Key)})
-			if !c.wantsWriteLocks() {
-				lock, _ := c.makeWriteLock(c.task.Spans[len(c.task.Spans)-1].Start, mutation.Value, message.ModeCommit, mutation.Condition.IsAbsent())
+			if !c.locks.needsWriteLocks() {
+				lock, _ := c.rows.makeWriteLock(c.task.Spans[len(c.task.Spans)-1].Start, mutation.Value, message.ModeCommit, mutation.Condition.IsAbsent())
 				c.commitLocks = append(c.commitLocks, lock)
 			}
 		}
 		return len(c.task.Spans) <= maxListedKeyCount, nil
 	})
-	c.isStaged = len(c.task.Spans) > maxListedKeyCount || c.writes.totalSize > c.getMaxOnePhaseSize()
+	c.isStaged = len(c.task.Spans) > maxListedKeyCount || c.writes.totalSize > c.database.getMaxOnePhaseSize()
 	if len(c.task.Spans) > maxListedKeyCount {
 		// A span of the catalog would cover the records of unrelated tables, which their users have locked.
 		listsCatalog := bytes.Compare(c.task.Spans[maxListedKeyCount].Start, keys.CatalogSpan.End) >= 0
@@ -131,7 +131,7 @@ func (c *twoPhaseCommit) listWrittenSpans() error {
 		c.commitLocks = slices.DeleteFunc(c.commitLocks, func(lock message.Lock) bool { return !isListed(lock.Span) })
 		c.task.Spans = c.writes.records.ListIndexSpans()
 		for _, span := range c.task.Spans {
-			if !c.wantsWriteLocks() && !isListed(span) {
+			if !c.locks.needsWriteLocks() && !isListed(span) {
 				c.commitLocks = append(c.commitLocks, message.Lock{Span: span, Mode: message.ModeCommit, Before: fields.UnknownRow})
 			}
 		}
@@ -170,7 +170,7 @@ func (c *twoPhaseCommit) sendParallel(ctx context.Context, clusterKey []byte, re
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.roundTripCount++
+	c.costs.roundTripCount++
 	if c.database.isHome(clusterKey) {
 		c.homeCost += response.Cost
 	} else {
@@ -188,8 +188,8 @@ func (c *twoPhaseCommit) sendParallel(ctx context.Context, clusterKey []byte, re
 // join waits for concurrent steps. A failure with details takes precedence, so that the error and c.failure agree.
 func (c *twoPhaseCommit) join(requests *requestGroup, err error) error {
 	err = cmp.Or(requests.wait(), err)
-	c.recordCost(true, c.homeCost)
-	c.recordCost(false, c.otherCost)
+	c.costs.recordCost(true, c.homeCost)
+	c.costs.recordCost(false, c.otherCost)
 	c.homeCost, c.otherCost = 0, 0
 	if c.failure.Status != message.StatusOK {
 		return c.failure.Status
@@ -238,7 +238,7 @@ func (c *twoPhaseCommit) attempt(ctx context.Context) error {
 // needsValidation reports whether the commit has a read or a required key that no lock has protected since it was verified.
 func (c *twoPhaseCommit) needsValidation() bool {
 	if c.isProtected() {
-		return c.hasRequirements && (!c.wantsWriteLocks() || len(c.conditions)+len(c.verified.wide) > 0)
+		return c.hasRequirements && (!c.locks.needsWriteLocks() || len(c.conditions.pending)+len(c.conditions.verified.wide) > 0)
 	}
 	return c.hasRequirements || len(c.reads.checks) > 0
 }
@@ -262,7 +262,7 @@ func (c *twoPhaseCommit) startMutations(ctx context.Context, requests *requestGr
 			return nil
 		}
 		// A chunk of one huge row must not be one of many in memory.
-		if size > c.getMaxOnePhaseSize() {
+		if size > c.database.getMaxOnePhaseSize() {
 			if err := requests.waitUntilAtMost(1); err != nil {
 				return err
 			}
@@ -330,7 +330,7 @@ func (c *twoPhaseCommit) makeChunkRequest(mutations []message.Mutation) message.
 }
 
 func (c *twoPhaseCommit) startValidation(ctx context.Context, requests *requestGroup) error {
-	groups, err := c.groupChecks(ctx, c.reads.checks)
+	groups, err := c.database.groupChecks(ctx, c.reads.checks)
 	// Home has verified the locks of a protected transaction together with its version.
 	for index := 0; err == nil && index < len(groups) && !c.isProtected(); index++ {
 		if group := groups[index]; len(group.checks) > 0 {
@@ -360,7 +360,7 @@ func (c *twoPhaseCommit) finish(ctx context.Context, isCommitted bool) {
 	if !isCommitted && owner.send(ctx, owner.prefix, &message.Request{Body: &message.Abort{}, CommitID: c.task.CommitID}, new(message.Response)) != nil {
 		return
 	}
-	groups, err := c.groupSpans(ctx, c.task.Spans)
+	groups, err := c.database.groupSpans(ctx, c.task.Spans)
 	if err != nil {
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
@@ -19,7 +18,6 @@ type txn struct {
 	database      *database
 	meter         *admission.Meter
 	schemaVersion kv.Version
-	isInteractive bool
 	// isShared is set once another goroutine may refer to the transaction.
 	isShared bool
 
@@ -36,53 +34,43 @@ type txn struct {
 	reads          readSet
 	// readBody is the body of the plain read that is in flight.
 	readBody message.Read
-	// readAheads has the scans that are being read ahead, oldest first.
-	readAheads []*readAhead
 	// readSetSize is the memory of reads that the meter has been charged.
 	readSetSize int
 	locks       lockState
 
-	writes writeBuffer
-	// patchedKeys may have a placeholder in writes. hasFailedPatch is set once one no longer applies to its row.
-	patchedKeys    [][]byte
-	hasFailedPatch bool
-	// lockedPatchCount is the length of patchedKeys at the last successful LockPatchedRows.
-	lockedPatchCount int
-	// conditions are those that no request has verified yet, in call order.
-	conditions []pendingCondition
-	// verified has the conditions that held at verifiedAt or later. If one is rolled back, it remains as a read and, in a
-	// transaction that locks its reads, in undone.
-	verified, undone conditionList
-	verifiedAt       kv.Version
-	// conditionArena holds their keys, which must not keep spilled rows in memory.
-	conditionArena []byte
-	// emptySpans had no stored key during the current statement, so inserts into them need no verification before the
-	// commit.
-	emptySpans  []keys.Span
+	writes      writeBuffer
 	drops       []droppedSpan
 	delegations []kv.Delegation
-	// unfinishedSet is the request of a SetSequence that has failed, and may have had its effect. Its retry sends the same.
-	unfinishedSet *message.SetSequence
 	// schemaChangedAt is the position of the first MarkSchemaChanged, or zero.
 	schemaChangedAt kv.Savepoint
 
-	statementStart   kv.Savepoint
-	hasContactedHome bool
-	// hasCheckedHeader is set once home has confirmed its leadership since DescribeStatement.
-	hasCheckedHeader bool
+	statementStart kv.Savepoint
+	homeContact    homeContact
 	// uploadVersion is the highest version of a reply with message.Response.NeedsUpload, until the end of Commit.
 	uploadVersion kv.Version
 
 	// lease is nil until the transaction may hold a lock or a registration.
-	lease          *lease
-	roundTripCount int
-	storageCost    admission.Cost
+	lease *lease
 
-	stage admission.Stage
-	// statementStartCost is the meter's total cost at the start of the statement.
-	statementStartCost admission.Cost
-	growth             growth
+	costs      costAccount
+	growth     growth
+	rows       rowLocks
+	conditions conditionSet
+	patches    patchSet
+	sequences  sequenceClient
+	unlocked   unlockedReader
+	scans      scanPrefetcher
 }
+
+// homeContact says how recently home has confirmed its leadership. Until then, an unconfirmed reply can lack an acknowledged commit.
+type homeContact uint8
+
+const (
+	contactNone homeContact = iota
+	// contactSinceStart follows StartStatement or RestartStatement, and contactInStatement also the last DescribeStatement.
+	contactSinceStart
+	contactInStatement
+)
 
 type droppedSpan struct {
 	span     keys.Span
@@ -104,39 +92,36 @@ func (d *database) Begin(options kv.TxnOptions) kv.Txn {
 	prefetch.LoadObject(started)
 	*started = txn{
 		reads:    reads,
-		database: d, meter: options.Meter, schemaVersion: options.SchemaVersion, isInteractive: options.Interactive,
-		statementStart: 1, stage: admission.StageNew, statementStartCost: options.Meter.GetTotalCost(),
+		database: d, meter: options.Meter, schemaVersion: options.SchemaVersion,
+		statementStart: 1,
+		costs:          costAccount{database: d, meter: options.Meter, stage: admission.StageNew, statementStartCost: options.Meter.GetTotalCost()},
+		growth:         growth{txn: started}, rows: rowLocks{txn: started}, conditions: conditionSet{txn: started}, patches: patchSet{txn: started},
+		sequences: sequenceClient{txn: started}, unlocked: unlockedReader{txn: started}, scans: scanPrefetcher{txn: started},
 	}
 	if options.IsAdmitted {
-		started.stage = admission.StageRunning
+		started.costs.stage = admission.StageRunning
 	}
 	started.locks.options = options
+	if options.Interactive {
+		started.locks.apply(eventMakeInteractive)
+	}
 	started.writes = makeWriteBuffer(&d.client.config, options.Meter)
-	options.Meter.SetReporter(started)
+	options.Meter.SetReporter(&started.costs)
 	return started
 }
 
 // call sends one of the transaction's requests, and waits for what is in its way. It returns statuses unconverted.
 func (t *txn) call(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) error {
-	var startTime time.Duration
+	wait := lockWait{txn: t}
 	request.LockTimeout = t.locks.timeout
 	if t.locks.timeout > 0 {
-		startTime = t.database.client.runtime.Now()
+		wait.startTime = t.database.client.runtime.Now()
 	}
-	err := t.callSince(ctx, clusterKey, request, response, &startTime)
+	err := wait.sendRequest(ctx, clusterKey, request, response)
 	if hasStatus(err, message.StatusIdleHolder) {
-		return t.retryAfterKeyWaits(ctx, request, response, &startTime)
+		return wait.retryAfterKeyWaits(ctx, request, response)
 	}
 	return err
-}
-
-// callSince sends request under a lock timeout that counts from startTime.
-func (t *txn) callSince(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response, startTime *time.Duration) error {
-	return t.meterRequest(clusterKey, request, response, func() error {
-		return t.database.call(ctx, clusterKey, request, response, func() error {
-			return t.continueLockWait(request, response, startTime)
-		})
-	})
 }
 
 // meterRequest fills in the transaction's fields of request, and accounts for the exchange that send makes.
@@ -149,15 +134,15 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	isHome := t.database.isHome(clusterKey)
 	if isHome {
 		request.SchemaVersion, request.Dependency = t.schemaVersion, t.dependency
-		t.attachProgress(request)
+		t.costs.attachProgress(request)
 	}
 	if t.lease != nil && isHome {
 		request.TxnID = t.lease.txnID
 	}
-	t.roundTripCount++
+	t.costs.roundTripCount++
 	err := send()
 	prefetch.LoadObject(t)
-	t.recordCost(isHome, response.Cost)
+	t.costs.recordCost(isHome, response.Cost)
 	if isReplicated(request, response) {
 		t.meter.ReplicaCount = response.VoterCount
 		t.meter.ChargeReplication()
@@ -165,33 +150,19 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 		t.meter.ChargeConfirmation(response.VoterCount)
 	}
 	if isHome && !hasStatus(err, message.StatusThrottled) {
-		t.markAdmitted()
+		t.costs.markAdmitted()
 	}
 	if isHome && err == nil && request.Flags&message.FlagSkipConfirm == 0 {
-		t.hasContactedHome, t.hasCheckedHeader = true, true
+		t.homeContact = contactInStatement
 	}
 	if response.NeedsUpload {
 		t.uploadVersion = max(t.uploadVersion, response.Version)
 	}
-	if hasStatus(err, message.StatusDeadlock) && !t.isInteractive {
+	if hasStatus(err, message.StatusDeadlock) && !t.locks.isInteractive() {
 		t.releaseStatementLocks()
 		return message.StatusConflict
 	}
 	return t.convertDetailedError(err, response)
-}
-
-// hasConfirmedStatement reports whether home has confirmed its leadership since the SQL statement started or restarted.
-// Until then, an unconfirmed reply can lack a commit that was acknowledged before the statement.
-func (t *txn) hasConfirmedStatement() bool { return t.hasContactedHome && t.hasCheckedHeader }
-
-// recordCost accounts for storage work, which only home has already taken from the bucket.
-func (t *txn) recordCost(isHome bool, cost admission.Cost) {
-	t.storageCost += cost
-	if isHome {
-		t.meter.RecordStorageCost(cost)
-	} else {
-		t.meter.Charge(cost)
-	}
 }
 
 // convertDetailedError converts the statuses that need the response's details, which callers do not keep.
@@ -214,18 +185,19 @@ func (t *txn) retryRouting(ctx context.Context, action func() error) error {
 	var retry backoff
 	for {
 		err := action()
+		t.locks.checkInvariants(t.lease != nil)
 		if t.locks.statement.AdoptSchema != nil && hasStatus(err, message.StatusSchemaChanged) {
 			snapshotSchemaVersion := t.schemaVersion
 			if err = t.adoptSchema(ctx, err); err == nil {
 				continue
 			}
 			// Without locks, a reader keeps the schema of its snapshot.
-			if errors.Is(err, kv.ErrSchemaChanged) && t.schemaVersion == snapshotSchemaVersion && t.locks.token != 0 && t.tryDeclineReadLocks() {
+			if errors.Is(err, kv.ErrSchemaChanged) && t.schemaVersion == snapshotSchemaVersion && t.locks.token != 0 && t.unlocked.tryDropReadLocks() {
 				continue
 			}
 		}
 		if hasStatus(err, message.StatusLocksLost) {
-			t.locks.forgetTokens()
+			t.forgetTokens()
 			if t.locks.frozenToken != 0 {
 				t.locks.hasLostFreeze = true
 				return kv.ErrConflict
@@ -252,19 +224,19 @@ func (t *txn) Savepoint() kv.Savepoint { return t.writes.makeSavepoint() }
 
 // RollbackTo implements kv.Txn. Reads stay, because the client has seen their results.
 func (t *txn) RollbackTo(savepoint kv.Savepoint) {
-	t.keepVerifiedConditions(savepoint)
+	t.conditions.keepVerified(savepoint)
 	t.discardWrites(savepoint)
 	t.rollBackLocks(savepoint)
 }
 
 func (t *txn) discardWrites(savepoint kv.Savepoint) {
-	t.verified.rollBackTo(savepoint)
+	t.conditions.verified.rollBackTo(savepoint)
 	t.locks.pending.rollBackTo(savepoint)
 	t.locks.deferred.rollBackTo(savepoint)
-	clear(t.locks.lockedRows)
+	clear(t.rows.lockedRows)
 	t.writes.rollBackTo(savepoint)
-	t.invalidateMeasurement()
-	t.conditions = slices.DeleteFunc(t.conditions, func(condition pendingCondition) bool { return condition.position >= savepoint })
+	t.growth.invalidateMeasurement()
+	t.conditions.pending = slices.DeleteFunc(t.conditions.pending, func(condition pendingCondition) bool { return condition.position >= savepoint })
 	t.drops = slices.DeleteFunc(t.drops, func(drop droppedSpan) bool { return drop.position >= savepoint })
 	if t.schemaChangedAt >= savepoint {
 		t.schemaChangedAt = 0
@@ -272,45 +244,50 @@ func (t *txn) discardWrites(savepoint kv.Savepoint) {
 	if t.locks.frozenPosition >= savepoint {
 		t.locks.frozenToken, t.locks.hasLostFreeze = 0, false
 	}
-	t.locks.sequences.rollBackTo(savepoint)
+	t.sequences.rollBackTo(savepoint)
 }
 
 // StartStatement implements kv.Txn.
 func (t *txn) StartStatement() {
-	t.statementStart, t.hasContactedHome, t.hasVisibleRead = t.Savepoint(), false, false
-	t.emptySpans, t.locks.lockedScans, t.locks.hasTriedWrite, t.locks.repeatsWrite = nil, nil, false, false
-	clear(t.locks.lockedRows)
+	t.statementStart, t.homeContact, t.hasVisibleRead = t.Savepoint(), contactNone, false
+	t.conditions.emptySpans, t.locks.lockedScans, t.locks.writeAttempt = nil, nil, writeNotTried
+	clear(t.rows.lockedRows)
 	t.reads.startStatement()
-	t.startStatementAdmission()
+	t.costs.startStatement()
 }
 
 // RestartStatement implements kv.Txn.
 func (t *txn) RestartStatement(ctx context.Context) error {
-	if t.hasFailedPatch {
+	if t.patches.hasFailedPatch {
 		return kv.ErrConflict
 	}
 	t.discardWrites(t.statementStart)
 	if t.locks.hasLostFreeze {
 		return kv.ErrConflict
 	}
-	t.undone.rollBackTo(t.statementStart)
+	t.conditions.undone.rollBackTo(t.statementStart)
 	if t.locks.isDeadlockVictim {
 		t.locks.held.rollBackTo(t.statementStart)
 		t.locks.isDeadlockVictim = false
 	}
-	t.emptySpans, t.locks.lockedScans = nil, nil
+	t.conditions.emptySpans, t.locks.lockedScans = nil, nil
 	t.locks.restartCount++
 	// The caller chooses the schema version. The statement sets AdoptSchema again when it runs.
-	t.locks.repeatsWrite, t.locks.statement.AdoptSchema = t.locks.hasTriedWrite, nil
-	t.locks.isPessimistic = t.locks.isPessimistic || t.locks.restartCount >= maxOptimisticRestartCount && t.writes.isEmpty()
+	t.locks.statement.AdoptSchema = nil
+	if t.locks.writeAttempt == writeTried {
+		t.locks.writeAttempt = writeRepeated
+	}
+	if t.locks.restartCount >= maxOptimisticRestartCount && t.writes.isEmpty() {
+		t.locks.apply(eventRepeatConflict)
+	}
 	t.reads.discardStatement()
-	t.hasContactedHome = false
+	t.homeContact = contactNone
 	return t.retryRouting(ctx, func() error { return t.advanceSnapshot(ctx) })
 }
 
 // advanceSnapshot makes the next read see every commit so far, if the earlier reads still hold.
 func (t *txn) advanceSnapshot(ctx context.Context) error {
-	if len(t.reads.checks) == 0 && (len(t.verified.locks) == 0 || !t.wantsReadLocks()) {
+	if len(t.reads.checks) == 0 && (len(t.conditions.verified.locks) == 0 || !t.locks.needsReadLocks()) {
 		t.snapshot, t.isProvisional, t.mayBeStale, t.dependency = 0, false, false, 0
 		return nil
 	}
@@ -327,7 +304,7 @@ func (t *txn) advanceSnapshot(ctx context.Context) error {
 
 // refresh takes a new snapshot from home, and verifies in every range that the reads hold until then.
 func (t *txn) refresh(ctx context.Context) error {
-	groups, err := t.groupChecks(ctx, t.reads.checks)
+	groups, err := t.database.groupChecks(ctx, t.reads.checks)
 	if err != nil {
 		return err
 	}
@@ -345,57 +322,6 @@ func (t *txn) refresh(ctx context.Context) error {
 	t.snapshot, t.isProvisional, t.mayBeStale, t.dependency = snapshot, false, false, 0
 	t.reads.markValidated()
 	return nil
-}
-
-// checkGroup is the part of a list of checks that one range holds.
-type checkGroup struct {
-	target
-	checks []message.Check
-}
-
-func (g *checkGroup) listSpans() (spans []keys.Span) {
-	for _, check := range g.checks {
-		spans = append(spans, check.Span)
-	}
-	return spans
-}
-
-// groupSpans is groupChecks for plain spans.
-func (t *txn) groupSpans(ctx context.Context, spans []keys.Span) ([]checkGroup, error) {
-	checks := make([]message.Check, len(spans))
-	for index := range spans {
-		checks[index].Span = spans[index]
-	}
-	return t.groupChecks(ctx, checks)
-}
-
-// groupChecks divides checks at range boundaries. The first group is home's, even if it is empty.
-func (t *txn) groupChecks(ctx context.Context, checks []message.Check) ([]checkGroup, error) {
-	home, err := t.database.locate(ctx, nil)
-	if err != nil || home.bounds.ContainsSpan(keys.RelativeSpan) {
-		return []checkGroup{{target: home, checks: checks}}, err
-	}
-	groups := []checkGroup{{target: home}}
-	for _, check := range checks {
-		for span := check.Span; span.Start != nil; {
-			index := slices.IndexFunc(groups, func(group checkGroup) bool { return group.bounds.Contains(span.Start) })
-			if index < 0 {
-				destination, err := t.database.locate(ctx, span.Start)
-				if err != nil {
-					return nil, err
-				}
-				index, groups = len(groups), append(groups, checkGroup{target: destination})
-			}
-			group := &groups[index]
-			if span.IsWithin(group.bounds) {
-				check.Span, span = span, keys.Span{}
-			} else {
-				check.Span, span.Start = span.Intersect(group.bounds), group.bounds.End
-			}
-			group.checks = append(group.checks, check)
-		}
-	}
-	return groups, nil
 }
 
 // SetSchemaVersion implements kv.Txn.
@@ -419,15 +345,15 @@ func (t *txn) Rollback() {
 	t.releaseAllLocks()
 	t.locks = lockState{options: t.locks.options}
 	t.meter.Shrink(t.readSetSize)
-	t.readSetSize, t.verified, t.undone, t.patchedKeys, t.hasFailedPatch = 0, conditionList{}, conditionList{}, nil, false
-	t.lockedPatchCount = 0
 	t.writes.close()
-	t.releaseBufferedSize()
-	t.reads, t.readAheads, t.conditions, t.drops, t.schemaChangedAt = t.reads.recycle(), nil, nil, nil, 0
+	t.growth.releaseBufferedSize()
+	t.reads, t.readSetSize, t.drops, t.schemaChangedAt = t.reads.recycle(), 0, nil, 0
+	t.rows, t.conditions, t.patches = rowLocks{txn: t}, conditionSet{txn: t}, patchSet{txn: t}
+	t.sequences, t.unlocked, t.scans = sequenceClient{txn: t}, unlockedReader{txn: t}, scanPrefetcher{txn: t}
 }
 
 // GetRoundTripCount implements kv.Txn.
-func (t *txn) GetRoundTripCount() int { return t.roundTripCount }
+func (t *txn) GetRoundTripCount() int { return t.costs.roundTripCount }
 
 // GetStorageCost implements kv.Txn.
-func (t *txn) GetStorageCost() admission.Cost { return t.storageCost }
+func (t *txn) GetStorageCost() admission.Cost { return t.costs.storageCost }

@@ -54,19 +54,20 @@ func getCondition(element *message.Lock) message.Condition {
 	return message.ConditionAbsent
 }
 
-// keepVerifiedConditions precedes a rollback. The client may have learned that the conditions since savepoint held, so
+// keepVerified precedes a rollback. The client may have learned that the conditions since savepoint held, so
 // they become reads. Their locks, if any, keep protecting them.
-func (t *txn) keepVerifiedConditions(savepoint kv.Savepoint) {
-	for _, element := range t.verified.listSince(savepoint) {
+func (c *conditionSet) keepVerified(savepoint kv.Savepoint) {
+	t := c.txn
+	for _, element := range c.verified.listSince(savepoint) {
 		check := message.Check{Span: element.Span, Predicate: fields.ExistencePredicate}
-		t.snapshot = cmp.Or(t.snapshot, t.verifiedAt)
-		if t.wantsWriteLocks() {
-			t.undone.add(element.Span, getCondition(&element), t.writes.usePosition())
+		t.snapshot = cmp.Or(t.snapshot, c.verifiedAt)
+		if t.locks.needsWriteLocks() {
+			c.undone.add(element.Span, getCondition(&element), t.writes.usePosition())
 		} else {
 			// The condition held at some time after verifiedAt, which need not be the snapshot's.
-			check.Predicate, check.Version, t.isProvisional = nil, t.verifiedAt, true
-			if t.locks.locksOnlyReads {
-				t.locks.forgetTokens() // No lock protects this read yet.
+			check.Predicate, check.Version, t.isProvisional = nil, c.verifiedAt, true
+			if t.locks.isStreaming() {
+				t.forgetTokens() // No lock protects this read yet.
 			}
 		}
 		t.reads.add(check)
@@ -74,18 +75,19 @@ func (t *txn) keepVerifiedConditions(savepoint kv.Savepoint) {
 	}
 }
 
-// verifyConditionsAgain follows the recovery of lost locks, and returns StatusConflict if a verified condition no longer
+// verifyAgain follows the recovery of lost locks, and returns StatusConflict if a verified condition no longer
 // holds. A comparison with the snapshot would not do, because a condition is verified at the latest state. The conditions
 // of a bulk load are left to the commit.
-func (t *txn) verifyConditionsAgain(ctx context.Context) error {
+func (c *conditionSet) verifyAgain(ctx context.Context) error {
+	t := c.txn
 	var conditions []message.Mutation
 	var spans []keys.Span
-	for _, element := range slices.Concat(t.verified.locks, t.undone.locks) {
+	for _, element := range slices.Concat(c.verified.locks, c.undone.locks) {
 		if element.Span.IsPoint() {
 			conditions, spans = append(conditions, message.Mutation{Key: element.Span.Start, Condition: getCondition(&element)}), append(spans, element.Span)
 		}
 	}
-	groups, err := t.groupSpans(ctx, spans)
+	groups, err := t.database.groupSpans(ctx, spans)
 	for index := 0; err == nil && index < len(groups); index++ {
 		inRange := slices.DeleteFunc(slices.Clone(conditions), func(condition message.Mutation) bool { return !groups[index].bounds.Contains(condition.Key) })
 		if len(inRange) > 0 {

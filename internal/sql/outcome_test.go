@@ -113,10 +113,10 @@ func (t scriptedTxn) Check(ctx context.Context) error {
 }
 
 // CommitPatch calls its hook after the commit.
-func (t scriptedTxn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) ([]byte, error) {
-	value, err := t.Txn.CommitPatch(ctx, key, patch, returnsValue)
+func (t scriptedTxn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) (kv.PatchResult, error) {
+	result, err := t.Txn.CommitPatch(ctx, key, patch, returnsValue)
 	_ = t.cluster.runHook(ctx, "CommitPatch")
-	return value, err
+	return result, err
 }
 
 func TestFailedRetryPreventsCommit(t *testing.T) {

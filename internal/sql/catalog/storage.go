@@ -30,7 +30,7 @@ func MakeRecordKey(oid OID) []byte {
 }
 
 // WriteChanges buffers the result of Diff and marks the schema as changed.
-func WriteChanges(txn kv.Txn, changes []Record) error {
+func WriteChanges(txn kv.StatementTxn, changes []Record) error {
 	for _, change := range changes {
 		key := MakeRecordKey(change.OID)
 		var err error

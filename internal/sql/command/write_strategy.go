@@ -143,12 +143,12 @@ func (e *Executor) commitPatch(p *portal.Portal, options portal.Options) (isAppl
 	} else if err := e.prepareResult(p); err != nil {
 		return false, err
 	}
-	value, isApplied, err := e.Runner.Autocommit.CommitPatch(key, patch, p.Result.ReturnsRows)
-	if !isApplied {
+	result, err := e.Runner.Autocommit.CommitPatch(key, patch, p.Result.ReturnsRows)
+	if !result.IsApplied {
 		return false, err
 	}
 	e.finishForwardedCommit()
-	return true, e.writePatchedRow(p, options, func() ([]types.Datum, error) { return p.Cursor.DecodePatchedRow(value) })
+	return true, e.writePatchedRow(p, options, func() ([]types.Datum, error) { return p.Cursor.DecodePatchedRow(result.Value) })
 }
 
 // writePatchedRow ends the execution of a portal whose one row storage updates.

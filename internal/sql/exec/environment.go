@@ -24,7 +24,7 @@ type Environment struct {
 	builtins.Context
 	// StatementContext cancels the storage requests of the current statement or fetch.
 	StatementContext context.Context
-	Txn              kv.Txn
+	Txn              kv.StatementTxn
 	Catalog          *catalog.Catalog
 	SearchPath       catalog.SearchPath
 	SystemTables     SystemTables

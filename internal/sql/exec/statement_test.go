@@ -44,7 +44,7 @@ var bufferingQueries = map[string]string{
 
 // replayingTxn answers the reads of a repeated execution from the first one, which leaves only the executor's cost.
 type replayingTxn struct {
-	kv.Txn
+	kv.StatementTxn
 	replies  [][]kv.Result
 	position int
 }
@@ -53,7 +53,7 @@ func (t *replayingTxn) Read(ctx context.Context, reads []kv.Read, options kv.Rea
 	if t.position++; t.position <= len(t.replies) {
 		return t.replies[t.position-1], nil
 	}
-	results, err := t.Txn.Read(ctx, reads, options)
+	results, err := t.StatementTxn.Read(ctx, reads, options)
 	t.replies = append(t.replies, append([]kv.Result(nil), results...))
 	return results, err
 }
@@ -65,8 +65,9 @@ func newEnvironment(t testing.TB) *exec.Environment {
 	environment := &exec.Environment{StatementContext: t.Context(), Catalog: catalog.Empty, SearchPath: []string{"public"}}
 	environment.Meter, environment.Host = meter, environment
 	database := storagetest.NewDatabase(t)
-	environment.Txn = database.Begin(kv.TxnOptions{Meter: meter})
-	t.Cleanup(environment.Txn.Rollback)
+	txn := database.Begin(kv.TxnOptions{Meter: meter})
+	environment.Txn = txn
+	t.Cleanup(txn.Rollback)
 	statements, err := parser.Parse(setupScript)
 	require.NoError(t, err)
 	for _, statement := range statements {
@@ -113,7 +114,7 @@ func runStatement(t testing.TB, environment *exec.Environment, statement *exec.S
 
 // prepareReplay returns a function that executes text without storage requests.
 func prepareReplay(t testing.TB, environment *exec.Environment, text string) func() {
-	statement, replaying := compileStatement(t, environment, text), &replayingTxn{Txn: environment.Txn}
+	statement, replaying := compileStatement(t, environment, text), &replayingTxn{StatementTxn: environment.Txn}
 	private := *environment
 	private.Txn = replaying
 	run := func() {

@@ -24,27 +24,27 @@ var digestSeed = maphash.MakeSeed()
 // expressionErrorClasses are the SQLSTATE classes that concern one expression, and not the transaction or the node.
 var expressionErrorClasses = []string{"22", "23", "2F", "3F", "42", "P0"}
 
-// entryDigest summarizes a set of index entries in constant memory, whatever their order. As a kv.Txn it receives the
+// entryDigest summarizes a set of index entries in constant memory, whatever their order. As a kv.Writer it receives the
 // entries that a table.Writer would write.
 type entryDigest struct {
-	kv.Txn
+	kv.Writer
 	entryCount int64
 	hashSum    uint64
 	// failure is the first error of the index's expressions.
 	failure *sqlstate.Error
 }
 
-// Put implements kv.Txn.
+// Put implements kv.Writer.
 func (d *entryDigest) Put(key, value []byte) error {
 	d.entryCount++
 	d.hashSum += maphash.Comparable(digestSeed, [2]uint64{maphash.Bytes(digestSeed, key), maphash.Bytes(digestSeed, value)})
 	return nil
 }
 
-// Create implements kv.Txn.
+// Create implements kv.Writer.
 func (d *entryDigest) Create(key, value []byte) error { return d.Put(key, value) }
 
-// Insert implements kv.Txn.
+// Insert implements kv.Writer.
 func (d *entryDigest) Insert(_ context.Context, key, value []byte, _ func() error) error {
 	return d.Put(key, value)
 }

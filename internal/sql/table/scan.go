@@ -14,7 +14,7 @@ import (
 
 // Scan calls visit for each row of a table, in key order, without showing it its own writes. The slice row is reused
 // between calls. Unless positions is nil, only the columns at those positions are set.
-func Scan(ctx context.Context, txn kv.Txn, meter *admission.Meter, definition *catalog.Table, positions []int,
+func Scan(ctx context.Context, txn kv.Rows, meter *admission.Meter, definition *catalog.Table, positions []int,
 	visit func(rowKey []byte, row []types.Datum) error) error {
 	decoder, selection := selectColumns(definition, positions)
 	row := make([]types.Datum, len(definition.Columns))

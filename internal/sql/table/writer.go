@@ -79,7 +79,7 @@ func (w *Writer) GetEncoder(index *catalog.Index) *IndexEncoder {
 // InsertRow writes a new row and returns its key, which is valid until the writer's next use. The transaction must
 // have read the row's key in each of verifiedIndexes and found it absent. A concurrent insertion into one of those is
 // then a conflict rather than a unique violation.
-func (w *Writer) InsertRow(ctx context.Context, txn kv.Txn, row []types.Datum, verifiedIndexes ...*catalog.Index) (rowKey []byte, err error) {
+func (w *Writer) InsertRow(ctx context.Context, txn kv.Writer, row []types.Datum, verifiedIndexes ...*catalog.Index) (rowKey []byte, err error) {
 	if err := w.EvaluateIndexExpressions(row); err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (w *Writer) EvaluateIndexExpressions(row []types.Datum) error {
 }
 
 // InsertIndexEntry writes the entry of an existing row in one secondary index, as a backfill does.
-func (w *Writer) InsertIndexEntry(ctx context.Context, txn kv.Txn, encoder *IndexEncoder, rowKey []byte, row []types.Datum, verifiedIndexes ...*catalog.Index) (err error) {
+func (w *Writer) InsertIndexEntry(ctx context.Context, txn kv.Writer, encoder *IndexEncoder, rowKey []byte, row []types.Datum, verifiedIndexes ...*catalog.Index) (err error) {
 	if encoder.invertedColumns != nil {
 		return w.replacePostings(txn, encoder, nil, rowKey, nil, row)
 	}
@@ -123,7 +123,7 @@ func (w *Writer) InsertIndexEntry(ctx context.Context, txn kv.Txn, encoder *Inde
 }
 
 // insertEntry writes the entry of the row that encoder encoded last.
-func (w *Writer) insertEntry(ctx context.Context, txn kv.Txn, encoder *IndexEncoder, key, value []byte, verifiedIndexes ...*catalog.Index) error {
+func (w *Writer) insertEntry(ctx context.Context, txn kv.Writer, encoder *IndexEncoder, key, value []byte, verifiedIndexes ...*catalog.Index) error {
 	index, settings := encoder.Index, w.settings
 	if len(index.Keys) == 0 || !IsCompleteKey(index, encoder.values) || slices.Contains(verifiedIndexes, index) {
 		return txn.Create(key, value)
@@ -149,7 +149,7 @@ func (w *Writer) newDuplicateError(settings *types.Settings, index *catalog.Inde
 
 // UpdateRow replaces oldRow, which the transaction has read at rowKey, and rewrites only the index entries that
 // change. It returns the row's new key, which is valid until the writer's next use.
-func (w *Writer) UpdateRow(ctx context.Context, txn kv.Txn, rowKey []byte, oldRow, newRow []types.Datum) (newRowKey []byte, err error) {
+func (w *Writer) UpdateRow(ctx context.Context, txn kv.Writer, rowKey []byte, oldRow, newRow []types.Datum) (newRowKey []byte, err error) {
 	if err := w.EvaluateIndexExpressions(newRow); err != nil {
 		return nil, err
 	}
@@ -175,7 +175,7 @@ func (w *Writer) UpdateRow(ctx context.Context, txn kv.Txn, rowKey []byte, oldRo
 	return newRowKey, err
 }
 
-func (w *Writer) updateIndexEntry(ctx context.Context, txn kv.Txn, encoder *IndexEncoder, oldRowKey, newRowKey []byte, oldRow, newRow []types.Datum) (err error) {
+func (w *Writer) updateIndexEntry(ctx context.Context, txn kv.Writer, encoder *IndexEncoder, oldRowKey, newRowKey []byte, oldRow, newRow []types.Datum) (err error) {
 	if encoder.invertedColumns != nil {
 		return w.replacePostings(txn, encoder, oldRowKey, newRowKey, oldRow, newRow)
 	}
@@ -201,7 +201,7 @@ func (w *Writer) updateIndexEntry(ctx context.Context, txn kv.Txn, encoder *Inde
 }
 
 // DeleteRow deletes row, which the transaction has read at rowKey.
-func (w *Writer) DeleteRow(txn kv.Txn, rowKey []byte, row []types.Datum) (err error) {
+func (w *Writer) DeleteRow(txn kv.Writer, rowKey []byte, row []types.Datum) (err error) {
 	for _, encoder := range w.indexes {
 		if encoder.invertedColumns != nil {
 			err = w.replacePostings(txn, encoder, rowKey, nil, row, nil)

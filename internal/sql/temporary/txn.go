@@ -195,17 +195,17 @@ func (t *Txn) Commit(ctx context.Context) (kv.Version, error) {
 }
 
 // DeferPatch implements kv.Txn.
-func (t *Txn) DeferPatch(ctx context.Context, key, patch []byte) error {
+func (t *Txn) DeferPatch(ctx context.Context, key, patch []byte) (isDeferred bool, err error) {
 	if IsTemporaryKey(key) {
-		return kv.ErrNotPatched
+		return false, nil
 	}
 	return t.Txn.DeferPatch(ctx, key, patch)
 }
 
 // CommitPatch implements kv.Txn. Only storage applies patches, so the executor must update a temporary row.
-func (t *Txn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) ([]byte, error) {
+func (t *Txn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) (kv.PatchResult, error) {
 	if IsTemporaryKey(key) {
-		return nil, kv.ErrNotPatched
+		return kv.PatchResult{}, nil
 	}
 	return t.Txn.CommitPatch(ctx, key, patch, returnsValue)
 }

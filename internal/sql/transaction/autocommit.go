@@ -104,18 +104,16 @@ func (a *Autocommit) MarkCommitted() {
 }
 
 // CommitPatch is kv.Txn.CommitPatch for a statement for which IsEligible holds.
-func (a *Autocommit) CommitPatch(key, patch []byte, returnsValue bool) (value []byte, isApplied bool, err error) {
+func (a *Autocommit) CommitPatch(key, patch []byte, returnsValue bool) (kv.PatchResult, error) {
 	r := a.runner
 	ctx := r.environment.StatementContext
 	if ctx.Err() != nil {
-		return nil, false, context.Cause(ctx)
+		return kv.PatchResult{}, context.Cause(ctx)
 	}
-	if value, err = r.storage.CommitPatch(ctx, key, patch, returnsValue); errors.Is(err, kv.ErrNotPatched) {
-		return nil, false, nil
-	}
-	r.transaction.isCommitting = true
-	r.meter.SetCommitted(err == nil)
-	return value, err == nil, err
+	result, err := r.storage.CommitPatch(ctx, key, patch, returnsValue)
+	r.transaction.isCommitting = result.IsApplied || err != nil
+	r.meter.SetCommitted(result.IsApplied)
+	return result, err
 }
 
 // RunInSharedTransaction runs execute, the session's statement, from the start of its retry scope in txn, the storage transaction of a batch.

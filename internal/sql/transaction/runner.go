@@ -5,12 +5,13 @@
 //
 //	Mechanism                   Returns to the checkpoint of   Then
 //	ROLLBACK TO, EXCEPTION      the savepoint                  continues
-//	Retry (retry.go)            the retry scope                 executes the retry scope again and replaces its unsent output
+//	Retry (retry.go)            the retry scope                executes the retry scope again and replaces its unsent output
 //	Replay (replay.go)          BEGIN                          executes the block again and compares its output
-//	Batch (autocommit.go)       the retry scope                 executes the statement in a shared storage transaction
+//	Batch (autocommit.go)       the retry scope                executes the statement in a shared storage transaction
 //
 // The executor reaches storage only through storageTxn, and the catalog only through catalogReads' hooks, so no
-// execution path registers what it reads. See journal/transaction-runner.md.
+// execution path registers what it reads. state_machine.go has the states and their invariants.
+// See journal/transaction-runner.md and journal/transaction-states.md.
 package transaction
 
 import (

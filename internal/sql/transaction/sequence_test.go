@@ -16,6 +16,7 @@ func TestCanRepeatValuesTakesConstantTime(t *testing.T) {
 	value := recordedValue{valueRequest: valueRequest{kind: sequenceValues}, allocatedCount: 1}
 	storage := storageTxn{runner: &Runner{}}
 	storage.runner.record.steps = []step{{stepEffects: stepEffects{values: slices.Repeat([]recordedValue{value}, valueCount)}}}
+	storage.runner.record.replay = &replay{sequenceUses: collectSequenceUses(storage.runner.record.steps, &retryScope{firstStepIndex: 1})}
 	startTime := time.Now()
 	for range valueCount {
 		canRepeat, err := storage.canRepeatValues(t.Context(), kv.Sequence{ID: keys.FirstTemporaryIndexID}, value)

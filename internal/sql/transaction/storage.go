@@ -2,7 +2,6 @@ package transaction
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -15,7 +14,7 @@ import (
 type storageTxn struct {
 	kv.Txn
 	runner *Runner
-	// ended is the last Txn that endStorageTransaction has rolled back, until the next one recycles it.
+	// ended is the last Txn that endTxn has rolled back, until the next one recycles it.
 	ended kv.Txn
 	// isUpdatingBlindly is kv.ReadOptions.IsBlind.
 	isUpdatingBlindly bool
@@ -54,7 +53,7 @@ const urgentTxnCount = 4
 
 func (t *storageTxn) isUrgent() bool { return t.txnCount <= urgentTxnCount }
 
-// beginProbe starts a transaction that reads only to estimate. It must not wait for a lock, which r's transaction may hold.
+// beginProbe starts a transaction that reads only to estimate. It must not wait for a lock, which the session's transaction may hold.
 func (t *storageTxn) beginProbe() kv.Txn {
 	r := t.runner
 	txn := r.database.Storage.Begin(kv.TxnOptions{SchemaVersion: r.Session.schema.Version, Meter: r.meter, IsAdmitted: r.transaction.hasQueried, IsUrgent: t.isUrgent()})
@@ -116,9 +115,7 @@ func (r *Runner) DeferPatch(key, patch []byte) (isDeferred bool, err error) {
 	if r.transaction.isReadOnly {
 		return false, nil
 	}
-	if err = r.storage.DeferPatch(r.environment.StatementContext, key, patch); errors.Is(err, kv.ErrNotPatched) {
-		return false, nil
-	} else if err != nil {
+	if isDeferred, err = r.storage.DeferPatch(r.environment.StatementContext, key, patch); !isDeferred {
 		return false, err
 	}
 	r.storage.mayHaveWrites, r.storage.hasUnlockedPatch = true, true

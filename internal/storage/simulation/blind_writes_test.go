@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -48,7 +47,7 @@ func (a *blockAttempt) countLogEntries(ctx context.Context) error {
 func (a *blockAttempt) incrementCounter(ctx context.Context) error {
 	key, patch := makeRelativeKey(patchedIndexID, 0), fields.AppendAddition(nil, amountFieldID, 32, 1)
 	a.trace, a.steps = append(a.trace, "increment"), append(a.steps, makeIncrementStep(counterItemID))
-	if err := a.txn.DeferPatch(ctx, key, patch); !errors.Is(err, kv.ErrNotPatched) {
+	if isDeferred, err := a.txn.DeferPatch(ctx, key, patch); isDeferred || err != nil {
 		return err
 	}
 	row, err := a.fetchCounterRow(ctx, kv.ReadOptions{Lock: kv.LockWait, IsBlind: true})

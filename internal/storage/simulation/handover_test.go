@@ -135,7 +135,9 @@ func TestDeferredPatchesCommitAfterASplit(t *testing.T) {
 		for _, block := range blocks {
 			block.DescribeStatement(kv.Statement{Shape: 1, Writes: true})
 			for _, key := range rowKeys {
-				require.NoError(t, block.DeferPatch(t.Context(), key, fields.AppendAddition(nil, amountFieldID, 32, 1)))
+				isDeferred, err := block.DeferPatch(t.Context(), key, fields.AppendAddition(nil, amountFieldID, 32, 1))
+				require.NoError(t, err)
+				require.True(t, isDeferred)
 			}
 		}
 		splitKey := slices.Concat(c.databases[0].dataPrefix, rowKeys[0])

@@ -13,6 +13,8 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
+var errNotPatched = errors.New("the patch was not applied")
+
 // The counter row is incremented by one-request updates and by locking transactions, and read without locks. It precedes
 // every split key, so it stays in the home range.
 var (
@@ -55,7 +57,12 @@ func (c *transactionCluster) incrementCounter(database kv.Database, history *dat
 	case record.isRead:
 		record.row, err = readCounterRow(ctx, txn, kv.LockNone)
 	case c.drawBool(0.6):
-		record.row, err = txn.CommitPatch(ctx, counterRowKey, incrementPatch, c.drawBool(0.8))
+		var result kv.PatchResult
+		result, err = txn.CommitPatch(ctx, counterRowKey, incrementPatch, c.drawBool(0.8))
+		record.row = result.Value
+		if !result.IsApplied && err == nil {
+			err = errNotPatched
+		}
 	default:
 		record.delegationID = database.NewDelegationID()
 		if record.row, err = readCounterRow(ctx, txn, kv.LockWait); err == nil {
@@ -71,7 +78,7 @@ func (c *transactionCluster) incrementCounter(database kv.Database, history *dat
 	} else if !sqlstate.HasCode(err, sqlstate.StatementCompletionUnknown) {
 		record.outcome = outcomeAborted
 	}
-	if _, isFenced := errors.AsType[*kv.FencedError](err); isFenced || errors.Is(err, kv.ErrNotPatched) {
+	if _, isFenced := errors.AsType[*kv.FencedError](err); isFenced || errors.Is(err, errNotPatched) {
 		return nil
 	}
 	return err

@@ -3,7 +3,6 @@ package kvclient
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -13,8 +12,9 @@ import (
 // A transaction that has only read continues without locks once home has ended them. Each of its statements still starts at
 // the latest snapshot, for as long as its reads hold there, and ends by taking the locks again if that needs no wait.
 
-// declineState is the part of lockState for such a transaction.
-type declineState struct {
+// unlockedReader advances the snapshot of such a transaction, and restores its locks.
+type unlockedReader struct {
+	txn *txn
 	// hasStatementSnapshot is set once the statement has read, or has tried to advance the snapshot.
 	hasStatementSnapshot bool
 	// isOutdated is set once a read or the schema is known to have changed, and needsLatest by RequireLatestSnapshot.
@@ -27,31 +27,27 @@ type declineState struct {
 
 // RequireLatestSnapshot implements kv.Txn.
 func (t *txn) RequireLatestSnapshot() {
-	t.locks.decline.hasStatementSnapshot, t.locks.decline.needsLatest = false, true
+	t.unlocked.hasStatementSnapshot, t.unlocked.needsLatest = false, true
 }
-
-// HasOnlyRead implements kv.Txn.
-func (t *txn) HasOnlyRead() bool { return t.hasOnlyRead() }
 
 // MakeInteractive implements kv.Txn.
 func (t *txn) MakeInteractive(ctx context.Context, hasWrites bool) error {
-	t.isInteractive, t.locks.locksOnlyReads = true, false
+	t.locks.apply(eventMakeInteractive)
 	if hasWrites {
 		return t.lockEarlierWrites(ctx)
-	} else if !t.isProtected() && t.hasOnlyRead() {
-		t.locks.isDeclined = true
-		t.endLease(false)
+	} else if !t.isProtected() && t.HasOnlyRead() {
+		t.unlocked.dropReadLocks(false)
 	}
 	return nil
 }
 
 // lockEarlierWrites takes the locks of the buffered writes and conditions, as if they had been lost.
 func (t *txn) lockEarlierWrites(ctx context.Context) error {
-	t.locks.forgetTokens()
+	t.forgetTokens()
 	err := t.writes.iterateMutations(nil, func(mutation message.Mutation) (bool, error) {
 		lock := message.Lock{Span: keys.Span{Start: mutation.Key}, Mode: message.ModeExists, LockOrigin: t.makeLockOrigin()}
 		if mutation.IsWrite {
-			lock, _ = t.makeWriteLock(mutation.Key, mutation.Value, message.ModeWrite, mutation.Condition.IsAbsent())
+			lock, _ = t.rows.makeWriteLock(mutation.Key, mutation.Value, message.ModeWrite, mutation.Condition.IsAbsent())
 		}
 		t.locks.hold(lock)
 		return true, t.meter.Step(1)
@@ -62,22 +58,21 @@ func (t *txn) lockEarlierWrites(ctx context.Context) error {
 	return t.retryRouting(ctx, func() error { return t.prepareLocks(ctx, true) })
 }
 
-// tryDeclineReadLocks undoes LockReads in a transaction that has only read, and reports whether it has. Its first write locks them again.
-func (t *txn) tryDeclineReadLocks() bool {
-	l := &t.locks
-	if !l.locksOnlyReads || l.isDeclined || !t.hasOnlyRead() {
+// tryDropReadLocks undoes LockReads in a transaction that has only read, and reports whether it has. Its first write locks them again.
+func (u *unlockedReader) tryDropReadLocks() bool {
+	l := &u.txn.locks
+	if !l.isStreaming() || l.hasLostReadLocks || !u.txn.HasOnlyRead() {
 		return false
 	}
-	l.isDeclined, l.lockedScans = true, nil
-	t.endLease(false)
+	u.dropReadLocks(false)
 	return true
 }
 
-// shouldAdvanceBefore reports whether advanceDeclined must precede reads. A continued scan keeps its snapshot.
-func (t *txn) shouldAdvanceBefore(reads []kv.Read) bool {
-	d := &t.locks.decline
-	keepsSnapshot := t.locks.isDeclined || d.needsLatest && !t.wantsReadLocks()
-	return keepsSnapshot && t.snapshot != 0 && !d.hasStatementSnapshot && (!d.isOutdated || d.needsLatest) && !reads[0].IsContinued
+// shouldAdvanceBefore reports whether tryAdvanceSnapshot must precede reads. A continued scan keeps its snapshot.
+func (u *unlockedReader) shouldAdvanceBefore(reads []kv.Read) bool {
+	t := u.txn
+	keepsSnapshot := t.locks.hasLostReadLocks || u.needsLatest && !t.locks.needsReadLocks()
+	return keepsSnapshot && t.snapshot != 0 && !u.hasStatementSnapshot && (!u.isOutdated || u.needsLatest) && !reads[0].IsContinued
 }
 
 // isOutdatedError reports whether err states that the transaction's reads or its schema do not hold at the latest snapshot.
@@ -85,25 +80,26 @@ func isOutdatedError(err error) bool {
 	return hasStatus(err, message.StatusConflict) || hasStatus(err, message.StatusSchemaChanged) || hasStatus(err, message.StatusTooOld)
 }
 
-// advanceDeclined keeps the snapshot if the reads hold only there.
-func (t *txn) advanceDeclined(ctx context.Context) error {
-	d, err := &t.locks.decline, t.refresh(ctx)
-	if err != nil && (d.needsLatest || !isOutdatedError(err)) {
+// tryAdvanceSnapshot keeps the snapshot if the reads hold only there.
+func (u *unlockedReader) tryAdvanceSnapshot(ctx context.Context) error {
+	err := u.txn.refresh(ctx)
+	if err != nil && (u.needsLatest || !isOutdatedError(err)) {
 		return err
 	}
 	if hasStatus(err, message.StatusSchemaChanged) {
-		if canFollow, err := t.canFollowSchema(ctx); err != nil {
+		if canFollow, err := u.canFollowSchema(ctx); err != nil {
 			return err
 		} else if canFollow {
 			return message.StatusSchemaChanged
 		}
 	}
-	*d = declineState{hasStatementSnapshot: true, isOutdated: err != nil, canRelock: err == nil}
+	*u = unlockedReader{txn: u.txn, hasStatementSnapshot: true, isOutdated: err != nil, canRelock: err == nil}
 	return nil
 }
 
 // canFollowSchema reports whether the statement can restart under the latest schema. It keeps the snapshot.
-func (t *txn) canFollowSchema(ctx context.Context) (bool, error) {
+func (u *unlockedReader) canFollowSchema(ctx context.Context) (bool, error) {
+	t := u.txn
 	if t.locks.options.SchemaPolicy == nil {
 		return false, nil
 	} else if canFollow, err := t.locks.options.SchemaPolicy.CanFollowSchema(); !canFollow {
@@ -121,20 +117,21 @@ func (t *txn) canFollowSchema(ctx context.Context) (bool, error) {
 
 // ignoreSchemaChange follows the kv.ErrSchemaChanged of a statement that has read no row. It returns that error unless the
 // transaction has lost its locks, without which a restart may fail, and the change does not concern it.
-func (t *txn) ignoreSchemaChange(ctx context.Context) error {
+func (u *unlockedReader) ignoreSchemaChange(ctx context.Context) error {
+	t := u.txn
 	l := &t.locks
-	if l.options.SchemaPolicy == nil || !t.hasOnlyRead() || len(t.reads.checks) == 0 || t.isProvisional || !l.isDeclined && l.token == 0 {
+	if l.options.SchemaPolicy == nil || !t.HasOnlyRead() || len(t.reads.checks) == 0 || t.isProvisional || !l.hasLostReadLocks && l.token == 0 {
 		return kv.ErrSchemaChanged
 	}
 	version, err := l.options.SchemaPolicy.FindIgnorableSchema()
 	if version == 0 {
 		return cmp.Or(err, kv.ErrSchemaChanged)
 	}
-	l.decline.ignoredVersion = version
+	u.ignoredVersion = version
 	// Home ignores the flag for a transaction that still has its locks.
 	request := message.Request{Body: &message.Read{}, Flags: message.FlagKeepsSchema, Snapshot: t.snapshot}
 	return t.retryRouting(ctx, func() error {
-		if l.isDeclined {
+		if l.hasLostReadLocks {
 			return t.call(ctx, t.database.prefix, &request, new(message.Response))
 		} else if l.token == 0 {
 			return message.StatusSchemaChanged
@@ -144,27 +141,10 @@ func (t *txn) ignoreSchemaChange(ctx context.Context) error {
 	})
 }
 
-// callIgnoringSchema sends body, which does not use the snapshot, under the latest schema version if ignoreSchemaChange allows that.
-func (t *txn) callIgnoringSchema(ctx context.Context, clusterKey []byte, body message.Body, response *message.Response) error {
-	err := t.sendSequenceRequest(ctx, clusterKey, body, response)
-	for hasStatus(err, message.StatusSchemaChanged) {
-		if ignoreErr := t.ignoreSchemaChange(ctx); ignoreErr != nil {
-			if errors.Is(ignoreErr, kv.ErrSchemaChanged) {
-				return err
-			}
-			return ignoreErr
-		}
-		ownVersion := t.schemaVersion
-		t.schemaVersion = max(ownVersion, t.locks.decline.ignoredVersion)
-		err = t.sendSequenceRequest(ctx, clusterKey, body, response)
-		t.schemaVersion = ownVersion
-	}
-	return err
-}
-
 // checkIgnoredSchema repeats the test of ignoreSchemaChange, because the statement may have used more objects since.
-func (t *txn) checkIgnoredSchema() error {
-	if t.locks.decline.ignoredVersion <= t.schemaVersion || t.schemaVersion == 0 || !t.hasContactedHome {
+func (u *unlockedReader) checkIgnoredSchema() error {
+	t := u.txn
+	if u.ignoredVersion <= t.schemaVersion || t.schemaVersion == 0 || t.homeContact == contactNone {
 		return nil
 	} else if version, err := t.locks.options.SchemaPolicy.FindIgnorableSchema(); version == 0 {
 		return cmp.Or(err, kv.ErrSchemaChanged)
@@ -172,23 +152,31 @@ func (t *txn) checkIgnoredSchema() error {
 	return nil
 }
 
-// tryRelock follows advanceDeclined.
-func (t *txn) tryRelock(ctx context.Context) error {
+// tryRelock follows tryAdvanceSnapshot.
+func (u *unlockedReader) tryRelock(ctx context.Context) error {
+	t := u.txn
 	l := &t.locks
-	if !l.isDeclined || !l.decline.canRelock {
+	if !l.hasLostReadLocks || !u.canRelock {
 		return nil
 	}
-	l.decline.canRelock = false
+	u.canRelock = false
 	return t.retryRouting(ctx, func() error {
-		l.isDeclined = false
+		l.apply(eventRelockReads)
 		err := t.recoverLocks(ctx, kv.LockNoWait)
 		if err != nil {
-			l.isDeclined = true
-			t.endLease(false)
+			u.dropReadLocks(false)
 		}
 		if isOutdatedError(err) || hasStatus(err, message.StatusLockUnavailable) {
 			return nil
 		}
 		return err
 	})
+}
+
+// dropReadLocks continues without locks. isReleased is set if home has already ended them.
+func (u *unlockedReader) dropReadLocks(isReleased bool) {
+	t := u.txn
+	t.locks.apply(eventLoseReadLocks)
+	t.locks.lockedScans = nil
+	t.endLease(isReleased)
 }
