@@ -1,7 +1,7 @@
 VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
 ARCHIVE = baltradb-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build build-releases dev test test-invariants test-race test-fleet test-clients test-bugs lint dist clean
+.PHONY: build build-releases dev test test-invariants test-simulation test-race test-fleet test-clients test-bugs lint dist clean
 
 # Writes bin/baltradb.
 build:
@@ -19,6 +19,12 @@ test:
 # in test-race.
 test-invariants:
 	go test -timeout 30m -tags invariants ./internal/storage/simulation ./internal/storage/mvcc ./internal/sql/sqltest
+
+# Runs whole clusters in virtual time, with the assertions and with varied thresholds. Example: make test-simulation SEED=100 SEEDS=50
+SEED ?= 2
+SEEDS ?= 8
+test-simulation:
+	go test -timeout 0 -tags invariants ./test/simulation -seed $(SEED) -seeds $(SEEDS)
 
 # Runs the packages with shared state, and then real nodes that fail, under the race detector and with the assertions.
 RACE_PACKAGES = admission eventloop backup kvclient/routing membership pgwire rawio rpc sql sqlhttp storage/concurrency storage/engine storage/replica

@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/idlesync"
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -66,7 +67,7 @@ func (s *Store) replayChain(ctx context.Context, chain []message.Extent, target 
 	return func(yield func([]kv.Pair, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		r := &replay{store: s, chain: chain, yield: yield, writes: recordstore.Store{Meter: admission.NewUnlimitedMeter(), MaxMemorySize: maxReplayMemorySize}}
+		r := &replay{store: s, chain: chain, yield: yield, writes: recordstore.Store{Meter: admission.NewUnlimitedMeter(), MaxMemorySize: invariants.VaryValue("maxReplayMemorySize", maxReplayMemorySize, 64<<10)}}
 		defer r.writes.Clear()
 		err := r.loadChanges(ctx, target)
 		if err == nil {

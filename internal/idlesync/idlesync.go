@@ -29,3 +29,12 @@ func OnceValues[Value any](compute func() (Value, error)) func() (Value, error) 
 		return computeOnce()
 	}
 }
+
+// OnceValue corresponds to sync.OnceValue.
+func OnceValue[Value any](compute func() Value) func() Value {
+	computeOnce := OnceValues(func() (Value, error) { return compute(), nil })
+	return func() Value {
+		value, _ := computeOnce()
+		return value
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -62,7 +63,8 @@ func New(config Config) *Client {
 	if config.Runtime == nil {
 		config.Runtime = clock.SystemRuntime
 	}
-	config.SpillSize, config.MaxOnePhaseSize = cmp.Or(config.SpillSize, 16<<20), cmp.Or(config.MaxOnePhaseSize, 1<<20)
+	config.SpillSize = cmp.Or(config.SpillSize, invariants.VaryValue("SpillSize", 16<<20, 32<<10))
+	config.MaxOnePhaseSize = cmp.Or(config.MaxOnePhaseSize, invariants.VaryValue("MaxOnePhaseSize", 1<<20, 8<<10))
 	return &Client{
 		config: config, runtime: config.Runtime, states: newStateCache(),
 		databases: otter.Must(&otter.Options[string, *database]{MaximumSize: maxCachedDatabaseCount}),

@@ -6,6 +6,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -35,7 +36,7 @@ func newStateCache() *otter.Cache[string, *cachedState] {
 func (s *cachedState) add(pairs []kv.Pair) {
 	for index := 0; index < len(pairs) && s.token != 0; index++ {
 		s.pairs, s.size = append(s.pairs, pairs[index]), s.size+pairMemorySize+len(pairs[index].Key)+len(pairs[index].Value)
-		if s.size > maxCachedStateSize {
+		if s.size > invariants.VaryValue("maxCachedStateSize", maxCachedStateSize, 1<<10) {
 			*s = cachedState{}
 		}
 	}

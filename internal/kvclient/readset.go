@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
@@ -72,14 +73,14 @@ func (s *readSet) add(added message.Check) {
 	}
 	added.Span = keys.Span{Start: retain(&s.arena, span.Start), End: retain(&s.arena, span.End)}
 	s.checks, s.statementSize = append(s.checks, added), s.statementSize+len(span.Start)+len(span.End)
-	if len(s.checks)-s.statementStart > maxReadSpanCount || s.statementSize > maxReadSetSize {
+	if len(s.checks)-s.statementStart > invariants.VaryValue("maxReadSpanCount", maxReadSpanCount, 4) || s.statementSize > maxReadSetSize {
 		s.condense(s.statementStart)
 	}
 }
 
 // addFollowed adds packed keys like row, or the span that holds them once the statement has followed too many to list.
 func (s *readSet) addFollowed(packed []byte, span keys.Span, row message.Check) {
-	if s.followedCount > maxReadSpanCount {
+	if s.followedCount > invariants.VaryValue("maxReadSpanCount", maxReadSpanCount, 4) {
 		row.Span, s.isWidened = span, true
 		s.add(row)
 		return
@@ -92,7 +93,7 @@ func (s *readSet) addFollowed(packed []byte, span keys.Span, row message.Check) 
 }
 
 func (s *readSet) startStatement() {
-	if s.earlierSize += s.statementSize; len(s.checks) > maxReadSpanCount || s.earlierSize > maxReadSetSize {
+	if s.earlierSize += s.statementSize; len(s.checks) > invariants.VaryValue("maxReadSpanCount", maxReadSpanCount, 4) || s.earlierSize > maxReadSetSize {
 		s.condense(0)
 		s.earlierSize = 0
 	}

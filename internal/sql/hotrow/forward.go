@@ -5,9 +5,9 @@ import (
 	"errors"
 	"hash/fnv"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/baltra/baltradb/internal/idlesync"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/rpc"
 	"github.com/baltra/baltradb/internal/sql/transaction"
@@ -107,7 +107,7 @@ func (o fenceOutcome) isResultLost() bool { return o.isCommitted && len(o.result
 
 // makeFence returns a function that fences id once, and that is safe for concurrent use.
 func (q *Queues) makeFence(ctx context.Context, id kv.DelegationID) func() fenceOutcome {
-	return sync.OnceValue(func() fenceOutcome {
+	return idlesync.OnceValue(func() fenceOutcome {
 		result, isCommitted, err := q.Database.Storage.FenceDelegation(ctx, id)
 		return fenceOutcome{result, isCommitted, err}
 	})

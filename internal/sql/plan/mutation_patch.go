@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -50,7 +51,8 @@ func (s *Statement) FindKeyUpdate() (*Modify, *Scan) {
 // exists. Transaction blocks then pass the row's lock on without waiting for each other's replication.
 func (s *Statement) IsBlindUpdate() bool {
 	update, scan := s.FindKeyUpdate()
-	return update != nil && !slices.ContainsFunc(s.Results, func(register ColumnID) bool { return s.findKeyResult(update, scan, register) == nil })
+	return update != nil && invariants.VaryValue("blind updates", true, false) &&
+		!slices.ContainsFunc(s.Results, func(register ColumnID) bool { return s.findKeyResult(update, scan, register) == nil })
 }
 
 // findKeyResult returns the value that selects the row if a result column only repeats it, and otherwise nil. In a type
@@ -74,7 +76,7 @@ func (s *Statement) findKeyResult(update *Modify, scan *Scan, register ColumnID)
 // FindPatch returns nil unless the statement is a Patch.
 func (s *Statement) FindPatch() *Patch {
 	update, scan := s.FindKeyUpdate()
-	if update == nil || update.KeyColumn == 0 || len(update.ViewChecks) > 0 || update.Actions[0].Condition != nil ||
+	if update == nil || !invariants.VaryValue("patches", true, false) || update.KeyColumn == 0 || len(update.ViewChecks) > 0 || update.Actions[0].Condition != nil ||
 		!update.Target.isPatchable() || !scan.IsPrefetchable() ||
 		slices.ContainsFunc(scan.Matches, func(match KeyMatch) bool { return !match.Value.IsRepeatable() }) {
 		return nil

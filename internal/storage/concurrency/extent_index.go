@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -111,7 +112,7 @@ func (a *attempt) listExtents(list *message.ListExtents) error {
 	}
 	var result kv.Result
 	for isValid := start(iterator); isValid; isValid = step(iterator) {
-		if len(result.Pairs) == maxListedExtentCount {
+		if len(result.Pairs) == invariants.VaryValue("maxListedExtentCount", maxListedExtentCount, 4) {
 			result.Resume = bytes.Clone(iterator.Key()[len(prefix):])
 			break
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
@@ -72,7 +73,7 @@ func (o *operation) start() {
 	if o.request.Locker != nil {
 		o.footprint.spanCount += len(o.request.Locker.Locks)
 	}
-	o.isLarge = o.hasTrait(isBulk) || o.hasFlag(message.FlagLarge) || o.footprint.getKeyCount() > maxInlineKeyCount ||
+	o.isLarge = o.hasTrait(isBulk) || o.hasFlag(message.FlagLarge) || o.footprint.getKeyCount() > invariants.VaryValue("maxInlineKeyCount", maxInlineKeyCount, 2) ||
 		o.memorySize > maxInlineRequestSize || !o.tenant.share.HasInlineCredit(o.arrivedAt) && o.isMultiRowRead()
 	if o.queueIfSaturated() {
 		return

@@ -3,6 +3,7 @@ package locktable
 import (
 	"slices"
 
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -41,7 +42,8 @@ func (t *Table) escalate(owner *Owner, locks []message.Lock) []message.Lock {
 	for index := range locks {
 		size += measureLock(&locks[index])
 	}
-	if size <= crowdedOwnerSize && t.size < 2*maxTableSize || size <= maxOwnerSize && t.size-owner.size+size < t.getSizeLimit() {
+	if size <= invariants.VaryValue("maxOwnerSize", crowdedOwnerSize, 1<<10) && t.size < 2*maxTableSize ||
+		size <= invariants.VaryValue("maxOwnerSize", maxOwnerSize, 1<<10) && t.size-owner.size+size < t.getSizeLimit() {
 		return locks
 	}
 	var escalated []message.Lock

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -54,7 +55,7 @@ func (s *statistics) get(id uint32) *shape {
 		return found
 	}
 	if found = s.olderShapes[id]; found == nil {
-		initial := message.Prediction{RemainingCount: initialTrustCount}
+		initial := message.Prediction{RemainingCount: invariants.VaryValue("initialTrustCount", initialTrustCount, 1)}
 		found = &shape{ShapeStatistics: message.ShapeStatistics{ID: id, PrecedesWrite: initial, Writes: initial, RequiredSafeCount: minSafeCount}}
 	}
 	if s.shapes == nil || len(s.shapes) >= maxShapeCount {

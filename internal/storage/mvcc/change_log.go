@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -57,7 +58,7 @@ func (r *Reader) ReadChanges(databasePrefix []byte, minVersion, maxVersion kv.Ve
 	span := keys.Span{Start: appendChangeKey(nil, databasePrefix, minVersion), End: appendChangeKey(nil, databasePrefix, maxVersion+1)}
 	err = IterateSpace(r.history.engine, keys.MakeHistorySpace(keys.ChangeHistory, getEpoch(minVersion)), span, func(clusterKey, value []byte) (bool, error) {
 		changes = append(changes, kv.Pair{Value: r.retain(value)})
-		isFull := len(r.arena) >= maxChangePageSize || len(changes) == maxChangePageKeyCount
+		isFull := len(r.arena) >= invariants.VaryValue("maxChangePageSize", maxChangePageSize, 2<<10) || len(changes) == maxChangePageKeyCount
 		if isFull {
 			_, maxVersion = splitHistoryKey(clusterKey)
 		}
@@ -80,7 +81,7 @@ func (r *Reader) ReadLoggedChunks(read *message.ReadLoggedChunks, end []byte) (r
 	visitedCount := 0
 	err = r.iterateSpace(keys.MakeHistorySpace(keys.ChunkHistory, epoch), keys.Span{Start: read.Start, End: end}, false, func(key, writes []byte) (bool, error) {
 		visitedCount++
-		if visitedCount > maxChangePageKeyCount || len(r.arena) >= maxChangePageSize {
+		if visitedCount > maxChangePageKeyCount || len(r.arena) >= invariants.VaryValue("maxChangePageSize", maxChangePageSize, 2<<10) {
 			result.Resume = r.retain(key)
 		} else if _, version := splitHistoryKey(key); read.MinVersion <= version && version <= read.MaxVersion {
 			result.Pairs = append(result.Pairs, kv.Pair{Key: r.retain(key), Value: r.retain(writes)})

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -37,7 +38,7 @@ func appendUndo(buffer, value []byte, version kv.Version, previous *Record) []by
 	}
 	extended := codec.AppendUint(codec.AppendUint(buffer, version-previous.Version), suffixLength)
 	extended = append(codec.AppendBytes(extended, edits), previous.Undo...)
-	if len(extended)-len(buffer) > maxInlineUndoSize {
+	if len(extended)-len(buffer) > invariants.VaryValue("maxInlineUndoSize", maxInlineUndoSize, 0) {
 		return buffer
 	}
 	return extended

@@ -1,0 +1,69 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"github.com/baltra/baltradb/test/simulation/machine"
+)
+
+// objectStore serves the S3 protocol from memory, so that nodes use their production client.
+type objectStore struct {
+	machine *machine.Machine
+	handler http.Handler
+
+	mutex  sync.Mutex
+	random *rand.Rand
+	faults objectStoreFaults
+}
+
+type objectStoreFaults struct {
+	// maxDelay bounds an additional delay before a request takes effect.
+	maxDelay time.Duration
+	// errorRate is the fraction of requests that get status 503. Half of those take effect.
+	errorRate float64
+}
+
+func startObjectStore(s *simulation) *objectStore {
+	store := &objectStore{
+		machine: s.network.AddMachine(), random: s.makeRandom("object store"),
+		handler: gofakes3.New(s3mem.New(), gofakes3.WithAutoBucket(true), gofakes3.WithoutVersioning()).Server(),
+	}
+	listener, err := store.machine.StartProcess().Listen(store.machine.FormatAddress(httpPort))
+	s.requireNoError(err, "open the port of the object store")
+	go func() { s.requireNoError(http.Serve(listener, store), "serve the object store") }()
+	return store
+}
+
+func (o *objectStore) formatURL(bucketName string) string {
+	return fmt.Sprintf("s3://%s?region=simulation&use_path_style=true&endpoint=http://%s", bucketName, o.machine.FormatAddress(httpPort))
+}
+
+func (o *objectStore) setFaults(faults objectStoreFaults) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.faults = faults
+}
+
+func (o *objectStore) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	o.mutex.Lock()
+	delay := drawDuration(o.random, 40*time.Millisecond+o.faults.maxDelay)
+	isFailed, takesEffect := o.random.Float64() < o.faults.errorRate, o.random.IntN(2) == 0
+	o.mutex.Unlock()
+	time.Sleep(delay)
+	if !isFailed {
+		o.handler.ServeHTTP(response, request)
+		return
+	}
+	if takesEffect {
+		o.handler.ServeHTTP(httptest.NewRecorder(), request)
+	}
+	response.WriteHeader(http.StatusServiceUnavailable)
+}

@@ -1,0 +1,268 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/baltra/baltradb/internal/workload/client"
+)
+
+// Each transaction reads the highest number of a series, and inserts the next one under a key of its own. No constraint protects the
+// numbers, so they are unique only if the transactions are serializable.
+const (
+	ticketDatabase = "tickets"
+	ticketSchema   = `
+		CREATE TABLE tickets (token bigint PRIMARY KEY, series int, number int, id serial, nonce float8 DEFAULT random(), padding text DEFAULT repeat('x', 500));
+		CREATE INDEX ON tickets (series, number);
+		CREATE TABLE counters (id int PRIMARY KEY, value int NOT NULL);
+		INSERT INTO counters SELECT generate_series(0, 3), 0;
+		CREATE TABLE parents (id int PRIMARY KEY);
+		CREATE TABLE children (token bigint, parent int REFERENCES parents ON DELETE CASCADE);
+		CREATE FUNCTION get_last_number(int) RETURNS int LANGUAGE plpgsql AS $$
+			BEGIN RETURN (SELECT coalesce(max(number), 0) FROM tickets WHERE series = $1); END $$`
+	counterCount = 4
+)
+
+// The last row of each of these lists of statements has the highest number of {series}.
+var numberReads = [][]string{
+	{`SELECT coalesce(max(number), 0) FROM tickets WHERE series = {series}`},
+	{`SELECT count(nonce) FROM tickets WHERE series = {series}`},
+	{`SELECT count(*) FROM tickets WHERE series + 0 = {series}`},
+	{`SELECT get_last_number({series})`},
+	{`SELECT coalesce((SELECT number FROM tickets WHERE series = {series} ORDER BY number DESC LIMIT 1 FOR UPDATE), 0)`},
+	{`SAVEPOINT s`, `SELECT count(*) FROM tickets WHERE series = {series}`, `ROLLBACK TO s`},
+	{`DECLARE c CURSOR FOR SELECT count(*) FROM tickets WHERE series = {series}`, `FETCH c`},
+}
+
+// lockingStatements provoke waits, deadlocks and replays. They change neither tickets nor counters.
+var lockingStatements = [][]string{
+	{`SELECT FROM counters WHERE id = {counter} FOR UPDATE`},
+	{`SELECT FROM counters WHERE id = {counter} FOR SHARE`},
+	{`SELECT pg_advisory_xact_lock({counter})`},
+	{`SAVEPOINT s`, `UPDATE counters SET value = value + 1000000 WHERE id = {counter}`, `ROLLBACK TO s`},
+	{`DO $$ BEGIN UPDATE counters SET value = NULL WHERE id = {counter}; EXCEPTION WHEN not_null_violation THEN NULL; END $$`},
+	{`INSERT INTO parents VALUES ({counter}) ON CONFLICT DO NOTHING`, `INSERT INTO children VALUES ({token}, {counter})`},
+	{`DELETE FROM parents WHERE id = {counter}`},
+	{`ALTER TABLE children ADD IF NOT EXISTS extra int`, `ALTER TABLE children DROP extra`},
+}
+
+// TestTransactions runs random interactive transactions and pipelines on one contended database, under faults.
+func TestTransactions(t *testing.T) {
+	runSeeds(t, func(s *simulation) {
+		c := s.startCluster("source", 3, s.objectStore.formatURL("backup"))
+		s.requireNoError(c.client.CreateDatabase(context.Background(), ticketDatabase, largeBudget), "create the database")
+		s.requireNoError(client.RunScript(context.Background(), c.client, ticketDatabase, ticketSchema), "create the tables")
+		w := &ticketWorkload{cluster: c, seriesCount: chooseOne(s.random, 1, 3, 8), maxIdleTime: chooseOne(s.random, 20*time.Millisecond, 3*time.Second)}
+		clients := make([]*ticketClient, chooseOne(s.random, 3, 8))
+		for index := range clients {
+			clients[index] = &ticketClient{ticketWorkload: w, random: s.makeRandom(fmt.Sprint("ticket", index))}
+		}
+		stopClients := startLoops(len(clients), func(index int) time.Duration {
+			clients[index].runTransaction()
+			return drawDuration(clients[index].random, 600*time.Millisecond)
+		})
+		c.injectFaults(time.Minute)
+		stopClients()
+		c.checkConsistency()
+		c.retryUntilSuccess("the final read", w.checkTables)
+	})
+}
+
+type ticketWorkload struct {
+	*cluster
+	seriesCount int
+	maxIdleTime time.Duration
+	// transactions has each *ticketTransaction that has or may have committed, by token.
+	transactions sync.Map
+}
+
+type ticketTransaction struct {
+	token, series   string
+	incrementCounts [counterCount]int
+	// returnedRow is the ticket as the client saw it, or empty.
+	returnedRow    string
+	isAcknowledged bool
+	statements     []string
+}
+
+type ticketClient struct {
+	*ticketWorkload
+	random     *rand.Rand
+	connection *client.Connection
+
+	current *ticketTransaction
+	// isPipeline makes sendStatements only collect the statements.
+	isPipeline bool
+	// err is the first error of current.
+	err error
+}
+
+// sendStatements returns the first value of the last row that has one.
+func (c *ticketClient) sendStatements(counterID int, templates ...string) (value string) {
+	replacer := strings.NewReplacer("{token}", c.current.token, "{series}", c.current.series, "{counter}", strconv.Itoa(counterID))
+	for _, template := range templates {
+		if c.err != nil {
+			break
+		}
+		statement := replacer.Replace(template)
+		c.current.statements = append(c.current.statements, statement)
+		if c.isPipeline {
+			continue
+		}
+		if c.random.IntN(6) == 0 {
+			time.Sleep(drawDuration(c.random, c.maxIdleTime))
+		}
+		var rows client.Rows
+		if rows, c.err = c.connection.Query(statement); len(rows) > 0 && len(rows[0]) > 0 {
+			value = rows[0][0]
+		}
+	}
+	return value
+}
+
+// chooseStatements omits savepoints and cursors in a pipeline, which is an implicit transaction.
+func (c *ticketClient) chooseStatements(choices [][]string) []string {
+	for {
+		if chosen := chooseOne(c.random, choices...); !c.isPipeline || !strings.HasPrefix(chosen[0], "SAVEPOINT") && !strings.HasPrefix(chosen[0], "DECLARE") {
+			return chosen
+		}
+	}
+}
+
+func (c *ticketClient) sendLockingStatements() {
+	for c.random.IntN(5) < 2 {
+		counterID := c.random.IntN(counterCount)
+		if c.random.IntN(2) == 0 {
+			c.sendStatements(counterID, c.chooseStatements(lockingStatements)...)
+			continue
+		}
+		c.current.incrementCounts[counterID]++
+		c.sendStatements(counterID, `UPDATE counters SET value = value + 1 WHERE id = {counter}`+chooseOne(c.random, "", " AND value >= 0"))
+	}
+}
+
+func (c *ticketClient) sendBody() {
+	const returning = ` RETURNING concat_ws(' ', number, id, nonce)`
+	c.sendLockingStatements()
+	lastNumber := `get_last_number({series})`
+	if c.random.IntN(3) > 0 {
+		lastNumber = cmp.Or(c.sendStatements(0, c.chooseStatements(numberReads)...), lastNumber)
+		c.sendLockingStatements()
+	}
+	c.current.returnedRow = c.sendStatements(0, `INSERT INTO tickets VALUES ({token}, {series}, `+lastNumber+` + 1)`+chooseOne(c.random, "", returning))
+	c.sendLockingStatements()
+}
+
+func (c *ticketClient) runTransaction() {
+	if c.connection == nil || c.connection.IsClosed() {
+		if err := callWithTimeout(func(ctx context.Context) (err error) {
+			c.connection, err = c.client.Connect(ctx, ticketDatabase)
+			return err
+		}); err != nil {
+			c.requireDocumentedError(err)
+			return
+		}
+	}
+	c.connection.SetDeadline(time.Now().Add(retryTimeout))
+	c.current = &ticketTransaction{token: fmt.Sprint(c.random.Int64()), series: fmt.Sprint(c.random.IntN(c.seriesCount))}
+	c.isPipeline, c.err = c.random.IntN(4) == 0, nil
+	run := c.runBlock
+	if c.isPipeline {
+		run = c.runPipeline
+	}
+	if mayHaveCommitted := run(); mayHaveCommitted {
+		c.current.isAcknowledged = c.err == nil
+		c.transactions.Store(c.current.token, c.current)
+	}
+	c.logger.Info("transaction", "token", c.current.token, "statements", strings.Join(c.current.statements, "; "), "error", c.err)
+	c.requireDocumentedError(c.err)
+	if errors.Is(c.err, os.ErrDeadlineExceeded) {
+		c.reportViolation("transaction %s has not ended within %v", c.current.token, retryTimeout)
+	}
+}
+
+func (c *ticketClient) runBlock() (mayHaveCommitted bool) {
+	c.sendStatements(0, "BEGIN")
+	c.sendBody()
+	if c.err == nil && c.random.IntN(10) > 0 {
+		c.sendStatements(0, "COMMIT")
+		return !client.HadNoEffect(c.err)
+	}
+	if c.connection.Execute("ROLLBACK") != nil {
+		c.connection.Close()
+	}
+	return false
+}
+
+func (c *ticketClient) runPipeline() (mayHaveCommitted bool) {
+	c.sendBody()
+	var statements []client.Statement
+	for _, text := range c.current.statements {
+		statements = append(statements, client.Statement{Text: text})
+	}
+	_, c.err = c.connection.QueryPipeline(statements)
+	return !client.HadNoEffect(c.err)
+}
+
+// checkTables returns only the errors of its queries.
+func (w *ticketWorkload) checkTables(ctx context.Context) error {
+	connection, err := w.client.Connect(ctx, ticketDatabase)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	results, err := connection.QueryPipeline([]client.Statement{
+		{Text: `SELECT token, concat_ws(' ', number, id, nonce), number, row_number() OVER (PARTITION BY series ORDER BY number) FROM tickets`},
+		{Text: `SELECT value FROM counters ORDER BY id`},
+		{Text: `SELECT token FROM children WHERE parent NOT IN (SELECT id FROM parents)`},
+		{Text: `SELECT id FROM tickets GROUP BY id HAVING count(*) > 1`},
+	})
+	if err != nil {
+		return err
+	}
+	tickets, counters, orphans, duplicateIDs := results[0], results[1], results[2], results[3]
+	if len(tickets) == 0 || len(orphans)+len(duplicateIDs) > 0 {
+		w.reportViolation("found %d tickets, the orphaned children %v and the duplicate sequence values %v", len(tickets), orphans, duplicateIDs)
+	}
+	for counterID, expected := range w.checkTickets(tickets) {
+		if counters[counterID][0] != strconv.Itoa(expected) {
+			w.reportViolation("counter %d is %s, expected %d", counterID, counters[counterID][0], expected)
+		}
+	}
+	return nil
+}
+
+// checkTickets returns the increments of the transactions that have committed.
+func (w *ticketWorkload) checkTickets(tickets client.Rows) (incrementCounts [counterCount]int) {
+	for _, row := range tickets {
+		token, storedRow, number, expectedNumber := row[0], row[1], row[2], row[3]
+		loaded, mayHaveCommitted := w.transactions.LoadAndDelete(token)
+		if !mayHaveCommitted {
+			w.reportViolation("transaction %s has failed or rolled back, but its ticket exists", token)
+		}
+		transaction := loaded.(*ticketTransaction)
+		if number != expectedNumber {
+			w.reportViolation("transaction %s has number %s in series %s, expected %s", token, number, transaction.series, expectedNumber)
+		} else if transaction.returnedRow != "" && transaction.returnedRow != storedRow {
+			w.reportViolation("transaction %s has stored %q, but returned %q", token, storedRow, transaction.returnedRow)
+		}
+		for counterID, count := range transaction.incrementCounts {
+			incrementCounts[counterID] += count
+		}
+	}
+	for token, transaction := range w.transactions.Range {
+		if transaction.(*ticketTransaction).isAcknowledged {
+			w.reportViolation("transaction %s was acknowledged, but its ticket is missing", token)
+		}
+	}
+	return incrementCounts
+}
