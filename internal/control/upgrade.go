@@ -40,7 +40,7 @@ func (c *Client) GetUpgradeStatus(ctx context.Context) (UpgradeStatus, error) {
 	}
 	nodes, err := c.ListNodes(ctx)
 	status := UpgradeStatus{
-		Versions: settings.GetVersions(), Target: settings.GetVersions().Required,
+		Versions: settings.GetVersions(), Target: c.endpoint.GetMaxVersion(),
 		Nodes: slices.DeleteFunc(nodes, func(node Node) bool { return !node.IsLive && node.ReplicaCount == 0 }),
 	}
 	for _, node := range status.Nodes {
