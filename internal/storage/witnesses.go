@@ -185,10 +185,21 @@ func (n *node) runWitnessExchanges(ctx context.Context) {
 		if storeWitness != nil {
 			n.startWitnessExchange(ctx, storeWitness, true)
 		}
+		if n.store.IsWithheld() {
+			n.reportReplacedPeers()
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-clock.AfterAligned(interval):
+		}
+	}
+}
+
+func (n *node) reportReplacedPeers() {
+	for _, member := range n.gossip.GetView().Members {
+		if member.IsReplaced {
+			n.store.ReportReplacement(member.NodeID)
 		}
 	}
 }

@@ -158,13 +158,14 @@ func (s *Store) tickLogReports() {
 }
 
 // hasHeardEveryMajority reports whether each majority of each range that includes this node has a peer that has reported its logs.
+// A replaced peer is the lost minority, so only a disk that is known to be a copy waits for it.
 func (s *Store) hasHeardEveryMajority() bool {
 	for _, r := range s.directory.byStartKey.Values() {
 		voterCount, silentCount := 1, 0
 		for _, member := range listVoters(r.descriptor) {
 			if member.NodeID != s.config.NodeID {
 				voterCount++
-				if !s.getPeer(member.NodeID).hasReportedLogs {
+				if other := s.getPeer(member.NodeID); !other.hasReportedLogs && (!other.isReplaced || s.log.IsCopy()) {
 					silentCount++
 				}
 			}

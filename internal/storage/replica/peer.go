@@ -44,6 +44,8 @@ type peer struct {
 	hasVerifiedDisk bool
 	// isDiskVersionObserved means that the peer has sent diskVersion since this node's start, while it served.
 	isDiskVersionObserved bool
+	// isReplaced is set by ReportReplacement.
+	isReplaced bool
 	logReport
 
 	outbox

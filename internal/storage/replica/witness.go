@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/kv"
 )
 
 // A witness is a place other than a peer that remembers this node's disk version. Unlike a peer, it does not show that a newer
@@ -95,6 +96,15 @@ func (s *Store) FinishWitnessCheck() {
 	s.postUnlessHalted(func() {
 		s.bootRecords.hasAskedWitnesses = true
 		s.updateServing()
+	})
+}
+
+// ReportReplacement records that another node has taken a peer's address, so that the peer will never check this disk.
+func (s *Store) ReportReplacement(nodeID kv.NodeID) {
+	s.postUnlessHalted(func() {
+		if replaced, isKnown := s.peers.byID.Get(nodeID); isKnown {
+			replaced.isReplaced = true
+		}
 	})
 }
 

@@ -1,8 +1,8 @@
 """Promise: a node that returns with an old disk catches up before it votes, also if the copy overwrote its files in place.
 
 Rows are committed on two nodes while the third is down. One of the two gets an earlier copy written into its existing files, with their
-times, and starts beside the third while the intact node is down. The query node restarts and the backup store loses its disk versions,
-so that no witness is left. With CONTROL=1, the node keeps its current files.
+times, and starts beside the third while the intact node is down. The query node restarts and the backup store returns to its earlier disk versions,
+so that it confirms the copy. With CONTROL=1, the node keeps its current files.
 """
 import os
 import shutil
@@ -28,13 +28,16 @@ def check():
         connection = create_table(cluster)
         intact_node, restored_node, lagging_node = cluster.get_nodes("storage")
         stop_node(cluster, lagging_node)
+        time.sleep(2)
+        versions_path = os.path.join(cluster.directory, "backup", "disks")
+        shutil.copytree(versions_path, versions_path + ".copy", ignore=shutil.ignore_patterns("*.*"))
         copy_path = copy_disk(cluster, restored_node)
         for row_id in range(ROW_COUNT):
             connection.execute("INSERT INTO item VALUES (%s)", [row_id])
         time.sleep(2)
         for node in cluster.get_nodes():
             cluster.kill_node(node)
-        shutil.rmtree(os.path.join(cluster.directory, "backup", "disks"), ignore_errors=True)
+        shutil.copytree(versions_path + ".copy", versions_path, dirs_exist_ok=True)
         if not IS_CONTROL:
             overwrite_files(restored_node["data_dir"], copy_path)
         for node in cluster.get_nodes():
