@@ -112,6 +112,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} does not keep up with its writes."
+      - alert: UpgradeNotFinalized
+        expr: max(baltradb_max_cluster_version) > max(baltradb_cluster_version)
+        for: 7d
+        labels: {severity: info}
+        annotations:
+          summary: An upgrade has not been finalized. See `baltradb upgrade status`.
       - alert: InternalErrors
         # increase() misses the errors that precede a series' first sample.
         expr: >

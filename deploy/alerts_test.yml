@@ -38,6 +38,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: storage-1}
             exp_annotations: {summary: "storage-1 has corrupt replicas that no peer has replaced. See `baltradb status` and its log."}
+  - name: An upgrade alerts after a week without a finalization
+    interval: 5m
+    input_series:
+      - {series: 'baltradb_max_cluster_version{instance="query-1"}', values: 5x2100}
+      - {series: 'baltradb_cluster_version{instance="query-1"}', values: 4x2050 5x50}
+    alert_rule_test:
+      - {eval_time: 6d, alertname: UpgradeNotFinalized}
+      - eval_time: 7d1h
+        alertname: UpgradeNotFinalized
+        exp_alerts:
+          - exp_labels: {severity: info}
+            exp_annotations: {summary: "An upgrade has not been finalized. See `baltradb upgrade status`."}
+      - {eval_time: 7d5h, alertname: UpgradeNotFinalized}
   - name: A later internal error alerts
     interval: 1m
     input_series:

@@ -49,6 +49,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Timeouts of the app mix at high load](fleet-timeouts.md)
 - [Affinity of databases to query nodes, and the round trips of a login](query-node-affinity.md)
 - [Deployment defaults](deployment.md)
+- [The cluster version, and settings that every node holds](cluster-version.md)
 - [Splits and leadership transfers under load](handovers.md)
 
 ## Isolation and budgets

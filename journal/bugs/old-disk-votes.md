@@ -82,3 +82,18 @@ restored from disk copies of this format needs an empty backup store.
 `TestQueryNodeExposesARestoredVolume`; test/bugs/replication/{old_copy_votes_with_all_peers,old_copy_votes_without_peer},
 test/bugs/replication/{restored_new_volume_votes,old_copy_overwrites_files,chown_keeps_node_from_majority,waiting_node_reports_health,recovery_refuses_old_survivor,upgrade_after_rollback_never_serves,accepted_old_disks_*}. The last three now also accept a refusal that names the cause.
 test/bugs/replication/restored_volume_votes_without_witness shows what remains, and is expected to fail. It used to restore to a new volume, as restored_new_volume_votes does, and now rolls back in place.
+
+## The other promise is now kept
+
+The choice above was reversed for the case without any witness. A restarted node with a silent peer waits, unless something confirms its disk:
+the backup store, a witness, or a peer that has heard it serve and has not restarted since. A confirmation is a version of one of the disk's earlier starts.
+An empty answer used to count as consent. restored_volume_votes_without_witness passes.
+
+- A peer's *stored* memory of the node confirms nothing. The lagging node of that case remembers exactly the snapshot's version. One flag in the batch header says that the version was observed by the running process.
+- It must have been observed while the node served. Otherwise the lagging node hears the first withheld start, and confirms the second (`TestUnconfirmedDiskWaitsForItsPeers`).
+- A starting node used to save its version with nine nodes, and then kept only three current. The other six would have confirmed any disk of that start, so they are now only asked.
+- The first version broke old_copy_overwrites_files. The intact node returned and exposed the old copy, which rejoined under a new ID, and the intact node then waited for the former ID for ever.
+  A peer whose address another node has taken is the lost minority, so only a disk that is known to be a copy waits for it.
+
+**Cost.** After a power failure of all nodes from which one machine does not return, a cluster without a reachable backup store needs `--accept-old-disk`.
+The proof's case remains where the confirming party has itself heard nothing after the snapshot.

@@ -27,9 +27,9 @@ import (
 )
 
 const (
-	// FormatVersion covers every stored format of a data directory, catalogs included. This binary reads every version
-	// from 1 on.
-	FormatVersion = 3
+	// FormatVersion makes the releases without a cluster version refuse the directory. This binary reads every version from 1 on.
+	// The node's settings record the later formats.
+	FormatVersion = 4
 
 	engineDirectoryName    = "engine"
 	defaultCacheBytes      = 512 << 20
