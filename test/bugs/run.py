@@ -2,7 +2,7 @@
 """Runs the reproductions in this directory against bin/baltradb, or the binary in BALTRADB.
 
 Each case gets its own network, PID and mount namespaces, so cases share no port and leave no process. That needs root.
-The exit status is 0 only if every selected case passes, or shows its bug and is listed in expected-failures.
+The exit status is 0 only if the selected cases of expected-failures show their bugs, and all others pass.
 """
 import argparse
 import collections
@@ -22,13 +22,14 @@ RELEASED_BINARIES = {
     for variable, commit in (("BALTRADB_PREVIOUS", "540daa6"), ("BALTRADB_RELEASED", "b8828e1"), ("BALTRADB_FORMAT_3", "808e25a9"))}
 
 
-def read_case_names(file_name: str) -> set[str]:
-    """Returns the first word of each line that is not a comment."""
-    return {words[0] for line in (ROOT / file_name).read_text().splitlines() if (words := line.split()) and words[0] != "#"}
+def read_case_names(file_name: str, marker: str = "") -> set[str]:
+    """Returns the first word of each line that contains marker and is not a comment."""
+    return {words[0] for line in (ROOT / file_name).read_text().splitlines() if (words := line.split()) and words[0] != "#" and marker in line}
 
 
 SLOW_CASES = read_case_names("slow-cases")
 EXPECTED_FAILURES = read_case_names("expected-failures")
+DETERMINISTIC_FAILURES = EXPECTED_FAILURES - read_case_names("expected-failures", "(intermittent")
 
 
 def get_name(path: pathlib.Path) -> str:
@@ -65,7 +66,7 @@ def run_script(path: pathlib.Path, log_path: pathlib.Path, is_control: bool) -> 
 
 
 def run_case(path: pathlib.Path, arguments: argparse.Namespace) -> str:
-    """Prints and returns the outcome: ok, xfail (an expected failure), BUG, error or timeout."""
+    """Prints and returns the outcome: ok, xfail (an expected failure), XPASS (a deterministic one that passed), BUG, error or timeout."""
     name = get_name(path)
     log_path = arguments.log_directory / (name.replace("/", ".") + ".log")
     start_time = time.monotonic()
@@ -73,7 +74,7 @@ def run_case(path: pathlib.Path, arguments: argparse.Namespace) -> str:
     lines = log_path.read_text(errors="replace").splitlines()
     verdict = next((line for line in reversed(lines) if line.startswith("BUG")), "")
     if status == 0:
-        outcome = "ok"
+        outcome = "XPASS" if name in DETERMINISTIC_FAILURES and not arguments.control else "ok"
     elif status == 1 and verdict:
         outcome = "xfail" if name in EXPECTED_FAILURES and not arguments.control else "BUG"
     else:
@@ -113,7 +114,7 @@ def main() -> int:
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as pool:
         counts = collections.Counter(pool.map(lambda path: run_case(path, arguments), cases))
     print(f"of {len(cases)} cases, {counts['ok']} pass, {counts['xfail']} fail as expected, {counts['BUG']} fail, "
-          f"and {counts['error'] + counts['timeout']} gave no verdict")
+          f"{counts['XPASS']} pass unexpectedly, and {counts['error'] + counts['timeout']} gave no verdict")
     return 0 if cases and counts["ok"] + counts["xfail"] == len(cases) else 1
 
 

@@ -29,6 +29,8 @@ type Options struct {
 	// StorageNodeCount and QueryNodeCount are at most 9.
 	StorageNodeCount, QueryNodeCount int
 	StorageFlags, QueryFlags         []string
+	// Executable defaults to a build of the current source.
+	Executable string
 	// BackupURL defaults to a directory in the cluster's data directory.
 	BackupURL string
 	// InitialFiles, if set, is copied into the cluster's data directory before the start.
@@ -48,7 +50,7 @@ type Cluster struct {
 // StartCluster starts a cluster and waits until it serves. If the test fails, the end of each node's log is printed.
 func StartCluster(t testing.TB, options Options) *Cluster {
 	config := devcluster.Config{
-		Executable:       GetExecutable(t),
+		Executable:       cmp.Or(options.Executable, GetExecutable(t)),
 		DataDirectory:    t.TempDir(),
 		StorageNodeCount: cmp.Or(options.StorageNodeCount, 3),
 		QueryNodeCount:   cmp.Or(options.QueryNodeCount, 2),
