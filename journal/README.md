@@ -29,6 +29,8 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [A cache of scanned spans at the leader](scan-cache.md)
 - [Filters and projections in storage, as a hint](scan-pushdown.md)
 - [Following joins inside storage](storage-joins.md)
+- [Reclaiming space in bounded pieces](bounded-compaction.md)
+- [Scrubbing, and the repair of corrupt replicas](scrubbing.md)
 - [The structure of the multi-Raft store](replica-store.md)
 - [The Raft log and the cost of a write](raft-log.md)
 - [Elections and durability](election-durability.md)

@@ -123,7 +123,7 @@ func (s *Store) startInspection() {
 func (s *Store) confirmIntactPeers(affected []*replica) bool {
 	tracker, isComplete := &s.damage, true
 	for _, r := range affected {
-		if r.isQuarantined || tracker.confirmedRangeIDs[r.rangeID] {
+		if tracker.confirmedRangeIDs[r.rangeID] {
 			continue
 		}
 		isComplete = false

@@ -45,17 +45,20 @@ func newFilledCluster(t *testing.T, nodeCount int) *counterCluster {
 	return c
 }
 
-// corruptTable durably flips a bit of the first occurrence of pattern in the node's table of space.
+// corruptTable durably flips a bit of the first occurrence of pattern in each of the node's tables of space.
 func (n *node) corruptTable(space keys.Space, pattern []byte) {
 	levels, err := n.engine.DB.SSTables(pebble.WithKeyRangeFilter(space[:], keys.MakePrefixEnd(space[:])))
 	require.NoError(n.cluster.t, err)
-	path := fmt.Sprintf("/engine/%s.sst", levels[len(levels)-1][0].BackingSSTNum)
-	data, err := n.memory.UnsafeGetFileDataBuffer(path)
-	require.NoError(n.cluster.t, err)
-	data[bytes.Index(data, pattern)] ^= 1
-	file, err := n.memory.OpenReadWrite(path, "")
-	require.NoError(n.cluster.t, err)
-	require.NoError(n.cluster.t, errors.Join(file.Sync(), file.Close()))
+	for _, table := range slices.Concat(levels...) {
+		path := fmt.Sprintf("/engine/%s.sst", table.BackingSSTNum)
+		data, _ := n.memory.UnsafeGetFileDataBuffer(path) // A compaction may have removed the table.
+		if offset := bytes.Index(data, pattern); offset >= 0 {
+			file, err := n.memory.OpenReadWrite(path, "")
+			require.NoError(n.cluster.t, err)
+			_, err = file.WriteAt([]byte{data[offset] ^ 1}, int64(offset))
+			require.NoError(n.cluster.t, errors.Join(err, file.Sync(), file.Close()))
+		}
+	}
 }
 
 func (n *node) corruptRow(index int) {
@@ -95,6 +98,10 @@ func (c *counterCluster) checkRepair() {
 	c.t.Helper()
 	c.removeFaults()
 	c.waitUntil(settleTimeout, "every replica is repaired", func() bool {
+		// A node does not list a replica during the installation of its snapshot, but its leader does.
+		if slices.ContainsFunc(c.listLedRanges(), func(status replica.RangeStatus) bool { return len(status.ListLaggingNodes()) > 0 }) {
+			return false
+		}
 		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.engine.HasSuspectTables() || n.countQuarantinedReplicas() > 0 })
 	})
 	c.checkCounters()
@@ -137,6 +144,24 @@ func TestSplitThatReadsCorruptionQuarantinesBothSides(t *testing.T) {
 	corrupt.start()
 	c.waitForPatch(corrupt)
 	c.checkRepair()
+}
+
+func TestRemovalThatReadsCorruptionDeletesTheRows(t *testing.T) {
+	c := newFilledCluster(t, 4)
+	c.nodes[2].corruptTable(keys.HeaderSpace, nil)
+	c.moveReplica(makeCounterKey(0), 3, 4)
+	c.runFor(time.Second)
+	c.checkRepair()
+	require.Positive(t, c.nodes[2].store.GetPatchCount())
+}
+
+func TestInstallationThatReadsCorruptionIsRepeated(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	corrupt := c.nodes[2]
+	corrupt.corruptTable(keys.HeaderSpace, nil)
+	corrupt.corruptAndReadRow(corruptRowIndex)
+	c.checkRepair()
+	require.EqualValues(t, 2, corrupt.store.GetPatchCount())
 }
 
 func TestQuarantineSurvivesARestartAndASplit(t *testing.T) {
@@ -209,6 +234,39 @@ func TestForcedRecoveryRefusesAQuarantinedReplica(t *testing.T) {
 	c.nodes[2].store.RecoverRange(replica.Recovery{Descriptor: status.Descriptor}, func(_ []keys.Span, err error) { result = err })
 	c.runFor(time.Second)
 	require.ErrorContains(t, result, "corrupt")
+}
+
+// Node 1 keeps corrupting one row, amid the faults and range operations of TestRandomReplication. Those can leave a range with
+// two voters, so a second such node would corrupt last copies.
+func TestRandomCorruption(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, isRunning := newFilledCluster(t, randomNodeCount), true
+		c.random = rand.New(rand.NewPCG(seed, 0))
+		c.runClient(c.drawMilliseconds(20, 200), &isRunning)
+		c.runRandomOperations(func() []byte { return makeCounterKey(c.random.IntN(3)) }, &isRunning)
+		c.runRandomFaults(&isRunning)
+		c.repeat(50*time.Millisecond, func() bool {
+			for _, n := range c.listRunningNodes() {
+				if isRunning && n.id == 1 && c.drawBool(0.03) {
+					require.NoError(t, n.engine.Flush())
+					n.corruptRow(corruptRowIndex)
+				}
+				if err := n.readRow(corruptRowIndex); n.findLeadership(0) != nil && !engine.IsDiskFailure(err) {
+					require.NoError(t, err)
+				}
+			}
+			return isRunning
+		})
+		c.runFor(faultDuration / 2)
+		isRunning = false
+		c.removeFaults()
+		// The cache may have hidden a corrupt block.
+		c.nodes[0].crash()
+		c.nodes[0].start()
+		_ = c.nodes[0].readRow(corruptRowIndex)
+		c.runFor(5 * time.Second)
+		c.checkRepair()
+	})
 }
 
 // The replica applies entries beyond the snapshot's index while it receives that snapshot.
