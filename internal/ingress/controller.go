@@ -23,8 +23,8 @@ import (
 
 const (
 	queueTimeout = 10 * time.Second
-	// acceptsPerProcessor connections are accepted between two yields.
-	acceptsPerProcessor = 4
+	// acceptsPerProcessor connections are accepted between two yields, or one while statements have a backlog.
+	acceptsPerProcessor = 2
 	// ipv6PrefixLength is the part of an IPv6 address that its owner cannot vary.
 	ipv6PrefixLength = 64
 )
@@ -79,7 +79,7 @@ type pacedListener struct {
 
 // Accept implements net.Listener. It is not safe for concurrent use.
 func (l *pacedListener) Accept() (net.Conn, error) {
-	if l.acceptedCount++; l.acceptedCount >= acceptsPerProcessor*l.processors.GetProcessorCount() {
+	if l.acceptedCount++; l.acceptedCount >= acceptsPerProcessor*l.processors.GetProcessorCount() || l.processors.HasBacklog() {
 		l.acceptedCount = 0
 		l.processors.Yield()
 	}

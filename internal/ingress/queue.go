@@ -25,8 +25,9 @@ const (
 	frequentLoginShare = 0.125
 	// ranksPerShare rounds shares, so that clients with similar rates have the same rank.
 	ranksPerShare = 16
-	// While statements have a backlog, only one of backlogRoundCount rounds admits steps.
-	backlogRoundCount = 3
+	// A round yields yieldCount times before it admits steps. An admitted step runs ahead of the goroutines that the last yield has
+	// woken, so one would not do. While statements have a backlog, more connections are of little use, and it is backlogYieldCount.
+	yieldCount, backlogYieldCount = 3, 6
 )
 
 // preferredClasses lists the first class that consecutive admissions consider, so that no class starves.
@@ -120,10 +121,9 @@ func (q *stepQueue) enqueue(added *step, values attributes) bool {
 
 // dispatch runs until a round finds no step.
 func (q *stepQueue) dispatch() {
-	for round := 1; ; round++ {
-		q.processors.Yield()
-		if round%backlogRoundCount != 0 && q.processors.HasBacklog() {
-			continue
+	for {
+		for count := 0; count < yieldCount || count < backlogYieldCount && q.processors.HasBacklog(); count++ {
+			q.processors.Yield()
 		}
 		for admittedCount := 0; admittedCount < (q.processors.GetProcessorCount()+1)/2; {
 			next := q.takeNext(admittedCount == 0)

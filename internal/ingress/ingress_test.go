@@ -1,0 +1,179 @@
+package ingress
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// manualProcessors is one processor whose Yield waits for a value of yields.
+type manualProcessors struct {
+	yields     chan struct{}
+	hasBacklog atomic.Bool
+}
+
+func (*manualProcessors) GetProcessorCount() int { return 1 }
+func (p *manualProcessors) Yield()               { <-p.yields }
+func (p *manualProcessors) HasBacklog() bool     { return p.hasBacklog.Load() }
+
+type queueTest struct {
+	manualProcessors
+	ctx        context.Context
+	controller *Controller
+	mutex      sync.Mutex
+	admitted   []string
+}
+
+// startQueueTest returns a test whose dispatcher is running.
+func startQueueTest(t *testing.T, maxSessionlessCount int) *queueTest {
+	q := &queueTest{ctx: t.Context(), manualProcessors: manualProcessors{yields: make(chan struct{})}}
+	q.controller = NewController(Config{Processors: q, MaxSessionlessCount: maxSessionlessCount})
+	t.Cleanup(func() { close(q.yields) })
+	ticket, _ := q.register()
+	defer ticket.Release()
+	require.NoError(t, ticket.WaitForLogin(q.ctx, "first"))
+	return q
+}
+
+func (q *queueTest) register() (ticket *Ticket, client net.Conn) {
+	client, server := net.Pipe()
+	return q.controller.Register(server), client
+}
+
+type arrival struct {
+	class  stepClass
+	source string
+	port   uint16
+	name   string
+}
+
+func (q *queueTest) addSteps(label string, count int, from arrival) {
+	for range count {
+		ticket, _ := q.register()
+		ticket.SetOrigin(netip.MustParseAddr(from.source), from.port)
+		go func() {
+			if ticket.waitForTurn(q.ctx, from.class, from.name) == nil {
+				q.mutex.Lock()
+				defer q.mutex.Unlock()
+				q.admitted = append(q.admitted, label)
+			}
+		}()
+		synctest.Wait()
+	}
+}
+
+// endYields returns the labels of the steps that count yields admit.
+func (q *queueTest) endYields(count int) []string {
+	q.admitted = nil
+	for range count {
+		q.yields <- struct{}{}
+		synctest.Wait()
+	}
+	return q.admitted
+}
+
+func TestAnyAttributeSeparatesNeighborFromStorm(t *testing.T) {
+	storm := arrival{classKeyExchange, "2001:db8::1", 6000, "storm"}
+	for name, neighbor := range map[string]arrival{
+		"source":      {classKeyExchange, "2001:db8:0:1::1", 6000, "storm"},
+		"port":        {classKeyExchange, "2001:db8::1", 6001, "storm"},
+		"server name": {classKeyExchange, "2001:db8::1", 6000, "shop"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			q := startQueueTest(t, 1000)
+			q.addSteps("storm", 100, storm)
+			q.addSteps("neighbor", 1, neighbor)
+			q.addSteps("storm", 100, arrival{classKeyExchange, "2001:db8::2", 6000, "storm"})
+			require.Equal(t, []string{"neighbor"}, q.endYields(yieldCount), name)
+		})
+	}
+}
+
+func TestFrequentLoginsFollowKeyExchangesWithoutStarving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := startQueueTest(t, 1000)
+		q.addSteps("wrong password", len(preferredClasses), arrival{classLogin, "10.0.0.1", 5432, "shop"})
+		q.endYields(yieldCount * len(preferredClasses))
+		q.addSteps("owner", 1, arrival{classLogin, "10.0.0.2", 5432, "shop"})
+		q.addSteps("neighbor", 1, arrival{classLogin, "10.0.0.1", 5432, "blog"})
+		q.addSteps("wrong password", 100, arrival{classLogin, "10.0.0.1", 5432, "shop"})
+		q.addSteps("unknown", 100, arrival{classKeyExchange, "10.0.0.1", 5432, ""})
+		expected := slices.Concat([]string{"neighbor"}, slices.Repeat([]string{"unknown"}, len(preferredClasses)-2), []string{"owner"})
+		require.Equal(t, expected, q.endYields(yieldCount*len(preferredClasses)))
+	})
+}
+
+func TestBacklogOfStatementsSlowsSteps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := startQueueTest(t, 1000)
+		q.addSteps("storm", 100, arrival{classKeyExchange, "10.0.0.1", 5432, ""})
+		require.Len(t, q.endYields(yieldCount*backlogYieldCount), backlogYieldCount)
+		q.hasBacklog.Store(true)
+		require.Len(t, q.endYields(yieldCount*backlogYieldCount), yieldCount)
+	})
+}
+
+func TestLongWaitGivesTooManyConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := startQueueTest(t, 1000)
+		ticket, _ := q.register()
+		require.Equal(t, errQueueFull, ticket.WaitForLogin(t.Context(), "shop"))
+		require.Zero(t, q.controller.queue.getLength())
+	})
+}
+
+func TestNewConnectionEvictsOldestUnauthenticatedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := startQueueTest(t, 2)
+		ticket, authenticated := q.register()
+		ticket.Release()
+		_, oldest := q.register()
+		_, newer := q.register()
+		q.register()
+		require.ErrorIs(t, oldest.SetDeadline(time.Time{}), io.ErrClosedPipe)
+		require.NoError(t, newer.SetDeadline(time.Time{}))
+		require.NoError(t, authenticated.SetDeadline(time.Time{}))
+	})
+}
+
+func TestHTTPServerQueuesKeyExchanges(t *testing.T) {
+	q := startQueueTest(t, 1000)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, GetTicket(request.Context()) != nil)
+	}))
+	server.Config.TLSConfig = new(tls.Config)
+	q.controller.ConfigureHTTPServer(server.Config)
+	server.TLS = server.Config.TLSConfig
+	server.StartTLS()
+	defer server.Close()
+	var hasWaited atomic.Bool
+	go func() {
+		for q.ctx.Err() == nil && !hasWaited.Load() {
+			time.Sleep(time.Millisecond)
+			hasWaited.Store(q.controller.queue.getLength() == 1)
+		}
+		for count := 0; count < yieldCount && hasWaited.Load(); count++ {
+			q.yields <- struct{}{}
+		}
+	}()
+	response, err := server.Client().Get(server.URL)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, "true", string(body))
+	require.True(t, hasWaited.Load())
+}

@@ -1,0 +1,61 @@
+package pgwire_test
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+)
+
+func TestNodeLimitReservesConnectionsForSmallPools(t *testing.T) {
+	node := sqltest.StartNodeWithOptions(t, storagetest.NewCluster(t), sql.Options{MaxNodeConnectionCount: 20}, pgwire.Options{})
+	largeURL, smallURL := node.CreateDatabase("large"), node.CreateDatabase("small")
+	for range 18 {
+		sqltest.Connect(t, largeURL)
+	}
+	require.Equal(t, "53300", getLoginError(t, largeURL).Code)
+	sqltest.Connect(t, smallURL)
+	last := sqltest.Connect(t, smallURL)
+	require.Equal(t, "53300", getLoginError(t, smallURL).Code)
+	require.NoError(t, last.Close(t.Context()))
+	require.Eventually(t, func() bool {
+		connection, err := pgconn.Connect(t.Context(), smallURL)
+		return err == nil && connection.Close(t.Context()) == nil
+	}, time.Minute, time.Millisecond)
+}
+
+func TestProxyHeaderPrecedesStartup(t *testing.T) {
+	const signature = "\r\n\r\n\x00\r\nQUIT\n"
+	config, err := pgconn.ParseConfig(sqltest.StartNode(t).CreateDatabase("shop"))
+	require.NoError(t, err)
+	for header, expectedCode := range map[string]string{
+		signature + "\x21\x11\x00\x0c\x0a\x00\x00\x01\x0a\x00\x00\x02\x80\x00\x17\x70": "",
+		signature + "\x20\x00\x00\x00":           "",
+		signature + "\x21\x21\x00\x01\x00":       "",
+		signature + "\x21\x11\xff\xff":           "08P01",
+		"\r\n\r\n\x00\r\nQUIX\n\x20\x00\x00\x00": "08P01",
+	} {
+		config.DialFunc = func(ctx context.Context, protocol, address string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(ctx, protocol, address)
+			if err == nil {
+				_, err = socket.Write([]byte(header))
+			}
+			return socket, err
+		}
+		connection, err := pgconn.ConnectConfig(t.Context(), config)
+		if expectedCode != "" {
+			require.ErrorContains(t, err, expectedCode, "%q", header)
+			continue
+		}
+		require.NoError(t, err, "%q", header)
+		require.NoError(t, connection.Close(t.Context()))
+	}
+}
