@@ -95,7 +95,7 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	targetID := target.GetIdentity().ClusterID
-	recovery := backup.Recovery{
+	recovery := backup.ClusterRestore{
 		Source: store.SelectCluster(sourceID), Name: c.Database, Time: c.Timestamp, TargetClusterID: targetID,
 		SkipsSnapshots: c.SkipSnapshots, Replaces: c.Replace, IgnoredClusterIDs: c.IgnoreDeletionsIn,
 	}
@@ -149,10 +149,10 @@ func (c *restoreBackupCommand) selectSourceCluster(ctx context.Context, store *b
 	return clusterIDs[0], nil
 }
 
-func (c *restoreBackupCommand) printReport(report backup.RecoveryReport, sourceID string) error {
+func (c *restoreBackupCommand) printReport(report backup.RestoreReport, sourceID string) error {
 	if clusterID, isDeleted := report.DeletedElsewhere[c.Database]; isDeleted {
 		return fmt.Errorf("database %q was deleted in the cluster %s; if that was a drill or the name had no database, pass --ignore-deletions-in %[2]s", c.Database, clusterID)
-	} else if report.RestoredCount+report.ExistingCount+len(report.Failures)+len(report.CorruptObjects)+len(report.DeletedElsewhere) == 0 {
+	} else if report.RestoredCount+report.ExistingCount+len(report.Failures)+len(report.CorruptObjects)+len(report.ManifestGaps)+len(report.DeletedElsewhere) == 0 {
 		return fmt.Errorf("the backup of cluster %s holds no such database; a deleted one cannot be restored", sourceID)
 	} else if c.Database != "" && report.ExistingCount > len(report.NameConflicts) {
 		return fmt.Errorf("database %q exists; --replace restores it from this backup, and \"baltradb db restore\" from its own", c.Database)
@@ -175,9 +175,14 @@ func (c *restoreBackupCommand) printReport(report backup.RecoveryReport, sourceI
 	for _, corruption := range report.CorruptObjects {
 		rows = append(rows, []any{"skipped", corruption})
 	}
+	for _, gap := range report.ManifestGaps {
+		rows = append(rows, []any{"incomplete", gap})
+	}
 	switch err := c.printResult(report, rows); {
 	case len(report.Failures) > 0:
 		return fmt.Errorf("%d databases were not restored; the same command retries them", len(report.Failures))
+	case len(report.ManifestGaps) > 0:
+		return fmt.Errorf("the backup is incomplete, so databases may be missing or lack their last changes: %s", report.ManifestGaps[0])
 	case len(report.CorruptObjects) > 0:
 		return fmt.Errorf("%d objects are corrupt, so databases may be missing or lack their last changes", len(report.CorruptObjects))
 	case hasConflict:

@@ -9,7 +9,8 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// chainBuilder finds the chain of a database's state at target without the index, from extents in any order.
+// chainBuilder finds the chain of a database's state at target without the index, from extents in any order. Of two that are
+// interchangeable, it takes the first.
 type chainBuilder struct {
 	target position
 	// image is the newest base image before the target, if hasImage is set. changes holds at least the later extents.
@@ -47,7 +48,7 @@ func (b *chainBuilder) measureExtents() int64 {
 // buildChain allows for extents that overlap, because a leader was lost between an upload and its record. Only the chain's
 // last extent has changes after the target.
 func (b *chainBuilder) buildChain() ([]message.Extent, error) {
-	slices.SortFunc(b.changes, func(left, right message.Extent) int {
+	slices.SortStableFunc(b.changes, func(left, right message.Extent) int {
 		return cmp.Or(cmp.Compare(left.From, right.From), cmp.Compare(right.To, left.To))
 	})
 	chain, cursor := []message.Extent{b.image}, b.image.To

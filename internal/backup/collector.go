@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/baltra/baltradb/internal/backup/manifest"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
@@ -40,14 +42,18 @@ const (
 // The index decides what is needed, and an extent moves by compare-and-swap before its old object is deleted. So a
 // collector can stop at any point, and two can serve the same shard.
 type Collector struct {
-	config       *Config
-	failureCount atomic.Int64
+	config         *Config
+	manifestWriter *manifest.Writer
+	failureCount   atomic.Int64
 	// collectionTimes holds the start of this collector's last collection of each shard, successful or not.
 	collectionTimes [shardCount]int64
 }
 
 // NewCollector makes no request.
-func NewCollector(config Config) *Collector { return &Collector{config: config.applyDefaults()} }
+func NewCollector(config Config) *Collector {
+	completed := config.applyDefaults()
+	return &Collector{config: completed, manifestWriter: completed.newManifestWriter(config.Client.GetHashKey(), removalLogPeriodCount)}
+}
 
 // GetFailureCount returns the number of failed collections.
 func (c *Collector) GetFailureCount() int64 { return c.failureCount.Load() }
@@ -106,6 +112,9 @@ func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 			err = ignoreMissingObject(store.deleteKey(ctx, reviewKeys[index]))
 		}
 	}
+	if err == nil && len(shards) > 0 {
+		err = c.deleteObsoleteLogs(ctx, shards)
+	}
 	if err == nil && slices.Contains(shards, 0) {
 		err = store.deleteUnfinishedUploads(ctx, store.clusterPrefix, func(key string) bool {
 			id, isValid := parseObjectName(path.Base(key), false)
@@ -115,7 +124,7 @@ func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 	return errors.Join(append(failures.causes, err)...)
 }
 
-// collectionFailures holds what one collection skips. An index or a Recovery may need those objects, so they stay, with their reviews.
+// collectionFailures holds what one collection skips. An index or a ClusterRestore may need those objects, so they stay, with their reviews.
 type collectionFailures struct {
 	mutex  sync.Mutex
 	causes []error
@@ -173,7 +182,7 @@ type examinedExtent struct {
 	entry
 	isNeeded bool
 	// fillsGap is set if the extent lies in a gap of the index that ends in the restore window. It may hold commits that a forced
-	// recovery has lost, which a Recovery can return. It is also set if a snapshot in an older gap can need the extent.
+	// recovery has lost, which a ClusterRestore can return. It is also set if a snapshot in an older gap can need the extent.
 	fillsGap bool
 	// copied is set once the new archive has the extent.
 	copied *entry
@@ -200,28 +209,77 @@ func (c *Collector) compactFirstObjects(ctx context.Context, objects []storedObj
 	if err := c.visitDatabases(ctx, byDatabase, failures, c.markNeededExtents); err != nil {
 		return nil, err
 	}
+	// No checkpoint repeats an extent that the index lacks, so each collection does.
+	var unindexedRecords []message.ManifestRecord
 	for id, extents := range byObject {
-		if slices.ContainsFunc(extents, func(extent *examinedExtent) bool { return extent.fillsGap }) {
-			failures.keptObjectNames[formatObjectName(id)] = true
+		for _, extent := range extents {
+			if extent.fillsGap {
+				failures.keptObjectNames[formatObjectName(id)], unindexedRecords = true, append(unindexedRecords, c.config.makeUploadRecord(&extent.entry))
+			}
 		}
 		if failures.keptObjectNames[formatObjectName(id)] || id.IsArchive && isMostlyNeeded(extents) {
 			delete(byObject, id)
 		}
 	}
-	if err := c.copyNeededExtents(ctx, byObject); err != nil {
+	if err := c.config.Store.recordAndSeal(ctx, c.manifestWriter, unindexedRecords); err != nil {
+		return nil, err
+	} else if err := c.copyNeededExtents(ctx, byObject); err != nil {
 		return nil, err
 	}
 	if err := c.visitDatabases(ctx, byDatabase, failures, c.recordCopies); err != nil {
 		return nil, err
 	}
-	for id := range byObject {
-		if failures.keptObjectNames[formatObjectName(id)] {
-			continue
-		} else if err := c.config.Store.deleteKey(ctx, c.config.Store.makeObjectKey(id)); ignoreMissingObject(err) != nil {
-			return nil, err
+	maps.DeleteFunc(byObject, func(id message.ObjectID, _ []*examinedExtent) bool {
+		return failures.keptObjectNames[formatObjectName(id)]
+	})
+	return objects, c.deleteObjects(ctx, byObject, byDatabase)
+}
+
+// deleteObjects first records their removal in the manifest, where a missing object otherwise means a loss.
+func (c *Collector) deleteObjects(ctx context.Context, byObject map[message.ObjectID][]*examinedExtent, byDatabase map[databaseKey][]*examinedExtent) error {
+	var records []message.ManifestRecord
+	for database, extents := range byDatabase {
+		record := c.config.makeRecord(message.ManifestRemoval, database)
+		for _, extent := range extents {
+			if byObject[extent.Object] != nil {
+				record.Objects = append(record.Objects, extent.Object)
+			}
+		}
+		if len(record.Objects) > 0 {
+			records = append(records, record)
 		}
 	}
-	return objects, nil
+	err := c.config.Store.recordAndSeal(ctx, c.manifestWriter, records)
+	for id := range byObject {
+		if err == nil {
+			err = ignoreMissingObject(c.config.Store.deleteKey(ctx, c.config.Store.makeObjectKey(id)))
+		}
+	}
+	return err
+}
+
+// deleteObsoleteLogs also deletes the requests to repair their gaps.
+func (c *Collector) deleteObsoleteLogs(ctx context.Context, shards []uint32) error {
+	store := c.config.Store
+	storeIDs, err := store.listCurrentStoreIDs(ctx)
+	if err != nil {
+		return err
+	}
+	var logNames []string
+	for _, shard := range shards {
+		deletedNames, deletionError := manifest.DeleteObsoleteLogs(ctx, manifestBucket{store}, storeIDs, shard, c.config.getWindowStart())
+		logNames, err = append(logNames, deletedNames...), errors.Join(err, deletionError)
+	}
+	if len(logNames) == 0 {
+		return err
+	}
+	requests, listError := store.listRepairRequests(ctx)
+	for _, gapID := range requests[gapRepair] {
+		if slices.ContainsFunc(logNames, func(logName string) bool { return strings.HasPrefix(gapID, logName) }) {
+			err = errors.Join(err, ignoreMissingObject(store.deleteKey(ctx, store.makeRepairKey(gapRepair, gapID))))
+		}
+	}
+	return errors.Join(err, listError)
 }
 
 // visitDatabases records the errors of visit in failures.
@@ -309,17 +367,24 @@ func (c *Collector) copyNeededExtents(ctx context.Context, byObject map[message.
 	if len(sources) == 0 {
 		return nil
 	}
-	archive, err := c.config.startArchive(ctx)
+	archive, err := c.config.startArchive(ctx, sources[0][0].database.name)
 	if err != nil {
 		return err
 	}
 	defer archive.abort()
+	var records []message.ManifestRecord
 	for _, extents := range sources {
 		if err := c.copyExtents(ctx, extents, archive); err != nil {
 			return err
 		}
+		for _, extent := range extents {
+			records = append(records, c.config.makeUploadRecord(extent.copied))
+		}
 	}
-	return archive.commit()
+	if err := archive.commit(); err != nil {
+		return err
+	}
+	return c.config.Store.recordAndSeal(ctx, c.manifestWriter, records)
 }
 
 // copyExtents reads extents, which are in one object and in its order, with one request.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kvclient"
 )
 
 // temporaryLeader leads all ranges from start until end.
@@ -31,13 +33,13 @@ func TestNewLeaderCollectsAtOnceAndThenHourly(t *testing.T) {
 		require.NoError(t, err)
 		store = store.SelectCluster("first")
 		// Each collection reports the expired, corrupt object, so the failure count is the number of collections.
-		object, err := store.startObject(t.Context(), time.Now().Add(-2*DefaultWindow).UnixMicro(), false)
+		object, err := store.startObject(t.Context(), time.Now().Add(-2*DefaultWindow).UnixMicro(), false, nil)
 		require.NoError(t, err)
 		require.NoError(t, object.commit())
 		require.NoError(t, os.WriteFile(filepath.Join(directory, store.makeObjectKey(object.id)), make([]byte, 100), 0o600))
 
 		start := time.Now()
-		collector := NewCollector(Config{Store: store, Logger: slog.New(slog.DiscardHandler)})
+		collector := NewCollector(Config{Store: store, Client: kvclient.New(kvclient.Config{}), Logger: slog.New(slog.DiscardHandler)})
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer running.Wait()

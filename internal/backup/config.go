@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
+	"github.com/baltra/baltradb/internal/backup/manifest"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kvclient"
 )
@@ -38,6 +40,9 @@ type Config struct {
 	// ConfirmedDirectory is the same for SaveConfirmedDirectory.
 	ConfirmedDirectory     ConfirmedDirectory
 	SaveConfirmedDirectory func(ConfirmedDirectory) error
+
+	// getManifestWriter returns the writer of uploads and deletions.
+	getManifestWriter func() *manifest.Writer
 }
 
 func (c Config) applyDefaults() *Config {
@@ -48,6 +53,7 @@ func (c Config) applyDefaults() *Config {
 	if c.AskWitnesses == nil {
 		c.AskWitnesses = func(context.Context, control.StoreQuery) []control.StoreReport { return nil }
 	}
+	c.getManifestWriter = sync.OnceValue(func() *manifest.Writer { return c.newManifestWriter(c.Client.GetHashKey(), ordinaryLogPeriodCount) })
 	return &c
 }
 

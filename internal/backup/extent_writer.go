@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/backup/block"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -64,7 +65,7 @@ func (w *extentWriter) addState(ctx context.Context, state kv.State) error {
 func (w *extentWriter) endBlock(ctx context.Context) (err error) {
 	if len(w.block) > 0 {
 		start := len(w.data)
-		w.data, w.block = appendBlock(w.data, w.block), w.block[:0]
+		w.data, w.block = block.Append(w.data, w.block), w.block[:0]
 		w.entry.Size += int64(len(w.data) - start)
 	}
 	if w.isSmall && w.entry.Size > maxSmallExportSize {
@@ -83,7 +84,7 @@ func (w *extentWriter) endBlock(ctx context.Context) (err error) {
 }
 
 func (w *extentWriter) startArchive(ctx context.Context) (err error) {
-	if w.archive, err = w.config.startArchive(ctx); err != nil || w.base == nil || w.base.archive != nil {
+	if w.archive, err = w.config.startArchive(ctx, w.entry.database.name); err != nil || w.base == nil || w.base.archive != nil {
 		return err
 	}
 	_, err = w.archive.Write(w.base.data)

@@ -54,7 +54,7 @@ func TestCrashAtEveryStepOfAnUpload(t *testing.T) {
 			})
 			f.stopUploader()
 			isFinished = !hasCrashed()
-			if recovered, report := f.recoverFleet(Recovery{}); report.RestoredCount > 0 {
+			if recovered, report := f.recoverFleet(ClusterRestore{}); report.RestoredCount > 0 {
 				require.Equal(t, 1, report.RestoredCount)
 				require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 			}
@@ -64,7 +64,7 @@ func TestCrashAtEveryStepOfAnUpload(t *testing.T) {
 			f.restartNode()
 			f.waitUntilUploaded()
 			database.requireStates(states...)
-			recovered, _ := f.recoverFleet(Recovery{})
+			recovered, _ := f.recoverFleet(ClusterRestore{})
 			require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 			require.Len(t, f.listObjects(tombstonePrefix), 1)
 		})
@@ -142,7 +142,7 @@ func TestEmptiedStoreGetsEveryDatabaseAgain(t *testing.T) {
 		return statistics.ObjectCount > 0 && statistics.PendingDatabaseCount == 0
 	})
 	busy.requireStates(state)
-	recovered, _ := f.recoverFleet(Recovery{})
+	recovered, _ := f.recoverFleet(ClusterRestore{})
 	require.Equal(t, idle.expected, exportRows(t, recovered, "idle"))
 	require.Equal(t, busy.expected, exportRows(t, recovered, "busy"))
 }
@@ -191,7 +191,7 @@ func TestCorruptObjectIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	_, err = f.CreateDatabaseFrom(t.Context(), "clone", kv.Header{Budget: storagetest.UnlimitedBudget}, replayed)
 	require.ErrorIs(t, err, kv.ErrHistoryUnavailable)
-	report, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
+	report, err := ClusterRestore{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{"app"}, slices.Collect(maps.Keys(report.Failures)))
 }
@@ -222,7 +222,7 @@ func TestRecoveryKeepsSettingsAndOmitsDeletedDatabases(t *testing.T) {
 	require.NoError(t, f.reader.FlushDeletions(ctx, "late"))
 
 	second := newFixtureInStore(t, fastInterval, f.directory, "second")
-	recovery := Recovery{Source: f.config.Store, Target: second.config, Name: "clone"}
+	recovery := ClusterRestore{Source: f.config.Store, Target: second.config, Name: "clone"}
 	report, err := recovery.Run(ctx)
 	require.NoError(t, err)
 	require.Equal(t, 1, report.RestoredCount)
@@ -239,7 +239,7 @@ func TestRecoveryKeepsSettingsAndOmitsDeletedDatabases(t *testing.T) {
 	// A deletion in the second cluster also covers the backup of the first.
 	require.NoError(t, second.DeleteDatabase(ctx, "clone"))
 	second.waitUntilUploaded()
-	_, report = f.recoverFleet(Recovery{Name: "clone"})
+	_, report = f.recoverFleet(ClusterRestore{Name: "clone"})
 	require.Zero(t, report.RestoredCount)
 }
 
@@ -276,7 +276,7 @@ func TestDeletionIsAcknowledgedOnlyWithItsTombstone(t *testing.T) {
 
 	f.reconnectStore()
 	require.ErrorIs(t, service.DeleteDatabase(ctx, "app"), kv.ErrDatabaseNotFound)
-	_, report := f.recoverFleet(Recovery{})
+	_, report := f.recoverFleet(ClusterRestore{})
 	require.Zero(t, report.RestoredCount)
 }
 
@@ -313,6 +313,10 @@ func TestChangesReachTheStoreOnlyWithTheirBaseImage(t *testing.T) {
 	// The cluster is lost before the export's shared object.
 	uploader := database.uploader.Load()
 	require.NoError(t, uploader.config.newExport("app", *uploader.storeIDs.Load(), true).exportChanges(ctx))
-	recovered, _ := database.recoverFleet(Recovery{})
+	recovered, _ := database.recoverFleet(ClusterRestore{})
+	require.Empty(t, exportRows(t, recovered, "app"), "the manifest has neither extent")
+	// A scan finds both.
+	database.hideObjects("/manifest")
+	recovered, _ = database.tryRestore(ClusterRestore{})
 	require.True(t, maps.Equal(database.expected, exportRows(t, recovered, "app")))
 }

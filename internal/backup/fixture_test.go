@@ -144,6 +144,12 @@ func (f *fixture) ListMissingTombstones(span keys.Span, storeIDs []uint64, visit
 	return f.server.Load().ListMissingTombstones(span, storeIDs, visit)
 }
 
+func (f *fixture) ListLedSpans() []keys.Span { return f.server.Load().ListLedSpans() }
+
+func (f *fixture) ReadCheckpointPage(span keys.Span, windowStart int64) ([]message.ManifestRecord, []byte, error) {
+	return f.server.Load().ReadCheckpointPage(span, windowStart)
+}
+
 func (f *fixture) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
 	intercept := f.interceptRequest.Load()
 	if intercept == nil {
@@ -167,7 +173,7 @@ func (f *fixture) waitUntil(description string, condition func(Statistics) bool)
 func (f *fixture) waitUntilUploaded() {
 	f.t.Helper()
 	f.waitUntil("everything is uploaded", func(statistics Statistics) bool {
-		isUploaded := statistics.PendingDatabaseCount == 0
+		isUploaded := statistics.PendingDatabaseCount == 0 && f.pollCheckpoint()
 		visitDatabase := func(_ string, state message.BackupState) { isUploaded = isUploaded && state.Covers(aboveAllChanges) }
 		return f.ListBackupWork(keys.ClusterSpan, visitDatabase, func(string, kv.Version) { isUploaded = false }) == nil && isUploaded
 	})
@@ -204,20 +210,22 @@ func (f *fixture) listObjects(part string) map[string]int64 {
 }
 
 // recoverFleet restores the store into a new cluster.
-func (f *fixture) recoverFleet(recovery Recovery) (*storagetest.Cluster, RecoveryReport) {
+func (f *fixture) recoverFleet(recovery ClusterRestore) (*storagetest.Cluster, RestoreReport) {
+	f.waitUntil("the checkpoint is written", func(Statistics) bool { return f.pollCheckpoint() })
 	target := storagetest.NewCluster(f.t)
 	recovery.Source, recovery.Target.Client = f.config.Store, target.Client
 	report, err := recovery.Run(f.t.Context())
 	require.NoError(f.t, err)
 	require.Empty(f.t, report.Failures)
+	require.Empty(f.t, report.ManifestGaps)
 	return target, report
 }
 
 // recoverWithSnapshots restores the store into a new cluster that also uses it, and returns d there.
-func (d *testDatabase) recoverWithSnapshots(clusterID string) (*testDatabase, RecoveryReport) {
+func (d *testDatabase) recoverWithSnapshots(clusterID string) (*testDatabase, RestoreReport) {
 	d.waitUntilUploaded()
 	target := newFixtureInStore(d.t, fastInterval, d.directory, clusterID)
-	report, err := Recovery{Source: d.config.Store, Target: target.config}.Run(d.t.Context())
+	report, err := ClusterRestore{Source: d.config.Store, Target: target.config}.Run(d.t.Context())
 	require.NoError(d.t, err)
 	require.Empty(d.t, report.Failures)
 	return &testDatabase{fixture: target, name: d.name, id: d.id, expected: maps.Clone(d.expected)}, report

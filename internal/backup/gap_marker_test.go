@@ -24,7 +24,7 @@ func TestImageDoesNotCloseALaterGap(t *testing.T) {
 	require.NoError(t, uploader.recordUpload(ctx, first))
 
 	require.NoError(t, uploader.UploadDatabase(ctx, "app"))
-	target, _ := database.recoverFleet(Recovery{})
+	target, _ := database.recoverFleet(ClusterRestore{})
 	require.Equal(t, database.expected, exportRows(t, target, "app"))
 	extents := database.listExtents()
 	require.True(t, extents[len(extents)-1].IsBase)

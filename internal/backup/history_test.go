@@ -88,7 +88,7 @@ func TestEveryPastStateIsRebuilt(t *testing.T) {
 			latest, _ := database.recoverWithSnapshots("second")
 			latest.requireSnapshots(snapshots)
 			require.Equal(t, database.expected, exportRows(t, latest, "app"))
-			earlier, _ := database.recoverFleet(Recovery{Time: states[60].time})
+			earlier, _ := database.recoverFleet(ClusterRestore{Time: states[60].time})
 			require.Equal(t, states[60].expected, exportRows(t, earlier, "app"))
 		})
 	}

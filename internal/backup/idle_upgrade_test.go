@@ -35,7 +35,7 @@ func TestStoreChangeKeepsTheHistoryOfAnIdleDatabaseOfFormat1(t *testing.T) {
 
 	f.changeStore(func() {})("recent|archives")
 	require.Equal(t, database.expected, database.readTime(pastTime))
-	target, _ := f.recoverFleet(Recovery{Time: pastTime})
+	target, _ := f.recoverFleet(ClusterRestore{Time: pastTime})
 	require.Equal(t, database.expected, exportRows(t, target, "app"))
 }
 
@@ -60,7 +60,7 @@ func TestIdleSplitDatabaseOfFormat2GetsABaseImage(t *testing.T) {
 			database.waitUntilUploaded()
 			state := readStoredBackupState(database.fixture)
 			require.Equal(t, isSplit, state.ReplayCost < message.UntrustedReplayCost)
-			target, _ := database.recoverFleet(Recovery{})
+			target, _ := database.recoverFleet(ClusterRestore{})
 			require.Equal(t, database.expected, exportRows(t, target, "app"))
 		})
 	}

@@ -51,17 +51,17 @@ func TestRepeatedDeletionCoversADatabaseThatARecoveryHasLost(t *testing.T) {
 				f.createDatabase("app")
 			})
 			f.deleteAbsentName("app")
-			report, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
+			report, err := ClusterRestore{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
 			require.NoError(t, err)
 			require.Zero(t, report.RestoredCount)
 			require.Contains(t, report.Failures["app"], "--ignore-deletions-in first")
-			_, report = f.recoverFleet(Recovery{IgnoredClusterIDs: []string{"first"}})
+			_, report = f.recoverFleet(ClusterRestore{IgnoredClusterIDs: []string{"first"}})
 			require.Equal(t, 1, report.RestoredCount)
 
 			later := f.createDatabase("app")
 			later.commitRows(makeRows(8, 0, 1, "after the deletion"))
 			f.waitUntilUploaded()
-			recovered, _ := f.recoverFleet(Recovery{})
+			recovered, _ := f.recoverFleet(ClusterRestore{})
 			require.Equal(t, later.expected, exportRows(t, recovered, "app"))
 		})
 	}
@@ -76,7 +76,7 @@ func TestRepeatedDeletionSparesTheDatabaseOfAnotherCluster(t *testing.T) {
 	target.createAndDelete("app")
 	target.loseWrites(func() {})
 	target.deleteAbsentName("app")
-	report, err := Recovery{Source: source.config.Store, Target: target.config, TargetClusterID: "second"}.Run(t.Context())
+	report, err := ClusterRestore{Source: source.config.Store, Target: target.config, TargetClusterID: "second"}.Run(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, 1, report.RestoredCount)
 }
@@ -98,7 +98,7 @@ func TestLateTombstoneOfANameSparesItsNextDatabase(t *testing.T) {
 			}
 			f.restartNode()
 			f.waitUntilUploaded()
-			recovered, _ := f.recoverFleet(Recovery{})
+			recovered, _ := f.recoverFleet(ClusterRestore{})
 			require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 		})
 	}
@@ -122,7 +122,7 @@ func TestUndatedTombstoneSparesTheNextDatabaseOfItsName(t *testing.T) {
 	f.timeOffset.Add(int64(time.Minute))
 	f.restartNode()
 	f.waitUntilUploaded()
-	recovered, _ := f.recoverFleet(Recovery{})
+	recovered, _ := f.recoverFleet(ClusterRestore{})
 	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 }
 
@@ -149,12 +149,12 @@ func TestTombstoneKeepsItsTimeInEveryLaterStore(t *testing.T) {
 	}
 }
 
-func TestRecoveryListsALostDatabaseWhoseNameWasReused(t *testing.T) {
+func TestRestoreReturnsALostDatabaseWhoseNameWasReused(t *testing.T) {
 	t.Parallel()
-	for name, testCase := range map[string]struct{ isDeleted, lacksTombstone, isListed bool }{
-		"lost":                      {isListed: true},
+	for name, testCase := range map[string]struct{ isDeleted, lacksTombstone, isRestored bool }{
+		"lost":                      {isRestored: true},
 		"deleted":                   {isDeleted: true},
-		"deleted without tombstone": {isDeleted: true, lacksTombstone: true, isListed: true},
+		"deleted without tombstone": {isDeleted: true, lacksTombstone: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -181,12 +181,14 @@ func TestRecoveryListsALostDatabaseWhoseNameWasReused(t *testing.T) {
 			f.createDatabase("app")
 			f.waitUntilUploaded()
 
-			report, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}, Time: lost.time}.Run(ctx)
-			require.NoError(t, err)
-			require.Zero(t, report.RestoredCount)
-			require.Equal(t, testCase.isListed, report.Failures["app"] != "")
+			target, report := f.recoverFleet(ClusterRestore{Time: lost.time})
+			if testCase.isRestored {
+				require.Equal(t, lost.expected, exportRows(t, target, "app"))
+			} else {
+				require.Zero(t, report.RestoredCount)
+			}
 			for at, expectedCount := range map[time.Time]int{startTime: 0, time.UnixMicro(recovery.Time): 0, f.GetWallTime(): 1, {}: 1} {
-				_, report = f.recoverFleet(Recovery{Name: "app", Time: at})
+				_, report = f.recoverFleet(ClusterRestore{Name: "app", Time: at})
 				require.Equal(t, expectedCount, report.RestoredCount)
 			}
 		})

@@ -5,14 +5,12 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"io"
-	"slices"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
+	"github.com/baltra/baltradb/internal/backup/block"
 	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -20,43 +18,12 @@ import (
 // An object is its extents, then its directory as one block, then that block's size and formatVersion, in four bytes each.
 // An extent is a sequence of blocks of encoded changes with their lengths.
 const (
-	// A directory of minFormatVersion has no entry.storeID.
-	formatVersion, minFormatVersion = 3, 2
-	trailerSize                     = 8
-	blockHeaderSize                 = 8
+	// A directory of minFormatVersion has no entry.storeID. From manifestFormatVersion on, the manifest lists an object's extents.
+	formatVersion, minFormatVersion, manifestFormatVersion = 4, 2, 4
+	trailerSize                                            = 8
 	// directoryReadSize is the end of an object that is read in the expectation that it holds the directory.
 	directoryReadSize = 128 << 10
 )
-
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
-
-// appendBlock appends data in compressed form, after the size and the checksum of that.
-func appendBlock(buffer, data []byte) []byte {
-	buffer = slices.Grow(buffer, blockHeaderSize+s2.MaxEncodedLen(len(data)))
-	compressed := s2.Encode(buffer[len(buffer)+blockHeaderSize:cap(buffer)], data)
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(compressed)))
-	return append(binary.BigEndian.AppendUint32(buffer, crc32.Checksum(compressed, checksumTable)), compressed...)
-}
-
-// readBlock returns the data of the next block of source. It uses scratch for the compressed form.
-func readBlock(source *io.LimitedReader, scratch *[]byte) ([]byte, error) {
-	var header [blockHeaderSize]byte
-	if _, err := io.ReadFull(source, header[:]); err != nil {
-		return nil, err
-	}
-	size := int(binary.BigEndian.Uint32(header[:]))
-	if size == 0 || int64(size) > source.N {
-		return nil, codec.ErrMalformed
-	}
-	*scratch = slices.Grow((*scratch)[:0], size)[:size]
-	if _, err := io.ReadFull(source, *scratch); err != nil {
-		return nil, err
-	}
-	if checksum, expected := crc32.Checksum(*scratch, checksumTable), binary.BigEndian.Uint32(header[4:]); checksum != expected {
-		return nil, fmt.Errorf("%w: block has checksum %08x, expected %08x", codec.ErrMalformed, checksum, expected)
-	}
-	return s2.Decode(nil, *scratch)
-}
 
 // entry is an element of an object's directory.
 type entry struct {
@@ -67,6 +34,9 @@ type entry struct {
 	snapshotChanges []byte
 	// storeID is the highest identity of the store to which the extent was first uploaded, or zero if that is unknown.
 	storeID uint64
+	// origin and requiresManifest are not stored. The latter is set in a directory of manifestFormatVersion.
+	origin           entryOrigin
+	requiresManifest bool
 	message.Extent
 }
 
@@ -81,8 +51,11 @@ type objectWriter struct {
 	duration  time.Duration
 }
 
-func (s *Store) startObject(ctx context.Context, now int64, isArchive bool) (_ *objectWriter, err error) {
-	started := &objectWriter{id: message.ObjectID{Time: now, Nonce: generateNonce(), IsArchive: isArchive}, startTime: time.Now()}
+// startObject puts the object in the shard of homeKey, which is that of one of its databases. A collector therefore serves the databases
+// near its own keys, and its manifest segments concern few readers.
+func (s *Store) startObject(ctx context.Context, now int64, isArchive bool, homeKey []byte) (_ *objectWriter, err error) {
+	shard := uint32(shardCount * keys.GetHashShare(keys.Span{Start: keys.DatabasesSpan.Start, End: homeKey}))
+	started := &objectWriter{id: message.ObjectID{Time: now, Nonce: generateNonce()/shardCount*shardCount + shard, IsArchive: isArchive}, startTime: time.Now()}
 	started.upload, err = s.startUpload(ctx, s.makeObjectKey(started.id))
 	if err != nil {
 		return nil, err
@@ -100,8 +73,8 @@ func (w *objectWriter) addEntry(added *entry) {
 }
 
 func (w *objectWriter) commit() error {
-	block := appendBlock(nil, w.directory)
-	if _, err := w.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(block, uint32(len(block))), formatVersion)); err != nil {
+	encoded := block.Append(nil, w.directory)
+	if _, err := w.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(encoded, uint32(len(encoded))), formatVersion)); err != nil {
 		return err
 	}
 	err := w.upload.commit()
@@ -135,6 +108,7 @@ func (s *Store) readDirectory(ctx context.Context, object storedObject) (entries
 		database := databaseKey{name: string(decoder.ReadBytes()), id: kv.Version(decoder.ReadUint())}
 		header, snapshotChanges := bytes.Clone(decoder.ReadBytes()), bytes.Clone(decoder.ReadBytes())
 		listed := entry{database: database, header: header, snapshotChanges: snapshotChanges, Extent: message.ReadExtent(&decoder)}
+		listed.requiresManifest = version >= manifestFormatVersion
 		if version > minFormatVersion {
 			listed.storeID = decoder.ReadUint()
 		}
@@ -159,14 +133,14 @@ func (s *Store) readDirectoryBytes(ctx context.Context, object storedObject) (di
 	size := int64(binary.BigEndian.Uint32(trailer)) + trailerSize
 	if version = binary.BigEndian.Uint32(trailer[4:]); version < minFormatVersion || version > formatVersion {
 		return nil, 0, fmt.Errorf("%w: format version is %d, expected %d to %d", codec.ErrMalformed, version, minFormatVersion, formatVersion)
-	} else if size < trailerSize+blockHeaderSize || size > object.size {
+	} else if size < trailerSize+block.HeaderSize || size > object.size {
 		return nil, 0, codec.ErrMalformed
 	} else if size > int64(len(tail)) {
 		if tail, err = readTail(size); err != nil {
 			return nil, 0, err
 		}
 	}
-	directory, err = readBlock(&io.LimitedReader{R: bytes.NewReader(tail[len(tail)-int(size):]), N: size - trailerSize}, new([]byte))
+	directory, err = block.Read(block.NewSource(tail[len(tail)-int(size):len(tail)-trailerSize]), new([]byte))
 	return directory, version, err
 }
 
@@ -174,8 +148,8 @@ func (s *Store) readDirectoryBytes(ctx context.Context, object storedObject) (di
 func visitChanges(extent io.Reader, size int64, visit func(*message.Change) error) error {
 	var scratch []byte
 	for source := (&io.LimitedReader{R: extent, N: size}); source.N > 0; {
-		block, err := readBlock(source, &scratch)
-		for decoder := codec.NewDecoder(block); err == nil && decoder.HasMore(); {
+		data, err := block.Read(source, &scratch)
+		for decoder := codec.NewDecoder(data); err == nil && decoder.HasMore(); {
 			var change message.Change
 			if change, err = message.DecodeChange(decoder.ReadBytes()); err == nil {
 				err = visit(&change)

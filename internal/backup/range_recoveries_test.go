@@ -87,7 +87,7 @@ func (d *testDatabase) uploadExtent(extent message.Extent, written rows) message
 	storeID := (*d.uploader.Load().storeIDs.Load())[0]
 	writer := &extentWriter{entry: entry{database: databaseKey{name: d.name, id: d.id}, storeID: storeID, Extent: extent}}
 	var err error
-	writer.archive, err = d.config.Store.startObject(ctx, extent.LastTime, true)
+	writer.archive, err = d.config.Store.startObject(ctx, extent.LastTime, true, nil)
 	require.NoError(d.t, err)
 	change := &message.Change{Version: extent.To, Time: extent.LastTime}
 	for _, key := range slices.Sorted(maps.Keys(written)) {
@@ -95,12 +95,13 @@ func (d *testDatabase) uploadExtent(extent message.Extent, written rows) message
 	}
 	require.NoError(d.t, writer.addChange(ctx, change))
 	require.NoError(d.t, writer.finish(ctx))
+	d.recordExtent(writer)
 	return writer.entry.Extent
 }
 
 func (d *testDatabase) requireRecoveryFailure(at time.Time, expected error) {
 	d.t.Helper()
-	report, err := Recovery{Source: d.config.Store, Target: Config{Client: storagetest.NewCluster(d.t).Client}, Time: at}.Run(d.t.Context())
+	report, err := ClusterRestore{Source: d.config.Store, Target: Config{Client: storagetest.NewCluster(d.t).Client}, Time: at}.Run(d.t.Context())
 	require.NoError(d.t, err)
 	require.Contains(d.t, report.Failures[d.name], expected.Error())
 }
@@ -117,7 +118,7 @@ func TestRecoveryReturnsTheLastLostCommit(t *testing.T) {
 				database.uploadExtent(extent, makeRows(8, 3, 1, "later"))
 			}
 			for _, at := range []time.Time{lost.time, time.UnixMicro(recovery.Time - 1)} {
-				target, _ := database.recoverFleet(Recovery{Time: at})
+				target, _ := database.recoverFleet(ClusterRestore{Time: at})
 				require.Equal(t, lost.expected, exportRows(t, target, "app"))
 			}
 			// The recovered range has served other rows since then.
@@ -150,7 +151,7 @@ func TestLostCommitsStayUntilTheRecoveryLeavesTheWindow(t *testing.T) {
 		require.NoError(t, f.OpenChangeLog("app").UpdateExtents(t.Context(), update))
 		require.NoError(t, NewCollector(f.config).CollectGarbage(t.Context(), f))
 	}
-	target, _ := f.recoverFleet(Recovery{Time: time.UnixMicro(recovery.Time).Add(-time.Hour)})
+	target, _ := f.recoverFleet(ClusterRestore{Time: time.UnixMicro(recovery.Time).Add(-time.Hour)})
 	require.Equal(t, lost.expected, exportRows(t, target, "app"))
 
 	f.collectAfterWindow()

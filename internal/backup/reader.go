@@ -59,7 +59,7 @@ func (r *Reader) Flush(ctx context.Context, name string, databaseID kv.Version) 
 	database := databaseKey{name: name, id: databaseID}
 	err := r.flushState(ctx, database, latestPosition.version, latestPosition)
 	if errors.Is(err, errIncompleteStore) {
-		// The second attempt waits for a new base image.
+		// The second attempt finds a new base image.
 		err = r.flushState(ctx, database, latestPosition.version, latestPosition)
 	}
 	if errors.Is(err, errIncompleteStore) {
@@ -101,7 +101,6 @@ func (r *Reader) FlushSnapshot(ctx context.Context, name string, databaseID, ver
 }
 
 // flushState flushes version, and then looks for each object of the chain to target. A copy of a store can lack any of them.
-// Other databases then lack some too, so the store gets a new identity.
 func (r *Reader) flushState(ctx context.Context, database databaseKey, version kv.Version, target position) error {
 	storeIDs, err := r.flushVersion(ctx, database, version)
 	if err != nil {
@@ -115,7 +114,7 @@ func (r *Reader) flushState(ctx context.Context, database databaseKey, version k
 		}
 		// The collector deletes an object only after the index has ceased to name it.
 		if index := slices.IndexFunc(missing, func(extent message.Extent) bool { return slices.Contains(chain, extent) }); index >= 0 {
-			return r.handleMissingExtent(ctx, missing[index], isLastChain, storeIDs)
+			return r.handleMissingExtent(ctx, database.name, missing[index], isLastChain, storeIDs)
 		}
 		if missing, err = r.config.Store.findMissingExtents(ctx, chain); err == nil {
 			err = r.config.Store.requireConfirmation(ctx)
@@ -129,11 +128,11 @@ func (r *Reader) flushState(ctx context.Context, database databaseKey, version k
 }
 
 // handleMissingExtent always fails. Only the last chain of a database is known to have been written under storeIDs.
-func (r *Reader) handleMissingExtent(ctx context.Context, missing message.Extent, isLastChain bool, storeIDs []uint64) error {
+func (r *Reader) handleMissingExtent(ctx context.Context, name string, missing message.Extent, isLastChain bool, storeIDs []uint64) error {
 	key := r.config.Store.makeObjectKey(missing.Object)
 	if isLastChain {
-		r.config.Logger.Warn("the backup store lacks an object, so it gets every database again", "key", key)
-		if err := r.config.Store.deleteStoreIDs(ctx, storeIDs); err != nil {
+		r.config.Logger.Warn("the backup store lacks an object, so its database gets a new base image", "database", name, "key", key)
+		if err := errors.Join(r.config.replaceChain(ctx, name, storeIDs), r.config.Store.requestVerification(ctx)); err != nil {
 			return fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
 		}
 	}
@@ -178,12 +177,19 @@ func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 		err = r.config.Store.waitForConfirmation(ctx)
 	}
 	for id, deletionTime := range deletionTimes {
+		database, deletionTime := databaseKey{name: name, id: id}, cmp.Or(deletionTime, r.config.getTime())
 		if err == nil {
-			err = r.config.Store.writeTombstone(ctx, databaseKey{name: name, id: id}, cmp.Or(deletionTime, r.config.getTime()))
+			err = r.config.Store.writeTombstone(ctx, database, deletionTime)
+		}
+		if err == nil {
+			err = r.config.recordDeletion(ctx, storeIDs[0], database, deletionTime)
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("%w, so a restore of the fleet would undo the deletion of %q: %w", kv.ErrHistoryUnavailable, name, err)
+	}
+	if err := r.config.getManifestWriter().MergeSegments(ctx); err != nil {
+		r.config.Logger.Debug("cannot merge the manifest segments of deletions; the next deletion retries", "error", err)
 	}
 	// Old copies of the disks would serve the database, unless the store contradicts them. A node that fails here saves later.
 	if save := r.config.SaveReplicaVersions; save != nil {

@@ -70,7 +70,7 @@ func TestRecoveryStopsAtItsTimeInOverlappingExtents(t *testing.T) {
 	uploadWithoutRecord := func() exportedJob {
 		exported := exportedJob{export: uploader.config.newExport("app", *uploader.storeIDs.Load(), true)}
 		require.NoError(t, exported.export.exportChanges(ctx))
-		require.NoError(t, uploader.writeSharedObject(ctx, []exportedJob{exported}))
+		require.NoError(t, uploader.writeBatch(ctx, []exportedJob{exported}))
 		return exported
 	}
 	// The extents hold the commits 1, 1 to 3, and 2 to 4.
@@ -83,7 +83,7 @@ func TestRecoveryStopsAtItsTimeInOverlappingExtents(t *testing.T) {
 	database.commitRows(makeRows(8, 4, 1, "row"))
 	uploadWithoutRecord()
 
-	recovered, _ := database.recoverFleet(Recovery{Time: target.time})
+	recovered, _ := database.recoverFleet(ClusterRestore{Time: target.time})
 	require.Equal(t, target.expected, exportRows(t, recovered, "app"))
 }
 
@@ -117,13 +117,13 @@ func TestInterruptedImportLeavesSnapshotsUnchanged(t *testing.T) {
 
 	// The interrupted attempt has the later time.
 	third := &testDatabase{fixture: newFixtureInStore(t, fastInterval, first.directory, "third"), name: "app", id: first.id}
-	interrupted := Recovery{Source: first.config.Store, Target: third.config}
+	interrupted := ClusterRestore{Source: first.config.Store, Target: third.config}
 	interrupted.Target.GetWallTime = func() time.Time { return time.Now().Add(time.Hour) }
 	interrupted.Target.Client = third.NewClient(kvclient.Config{Sender: failingCreationSender{third.Cluster}})
 	report, err := interrupted.Run(ctx)
 	require.NoError(t, err)
 	require.Len(t, report.Failures, 1)
-	_, err = Recovery{Source: second.config.Store, Target: third.config}.Run(ctx)
+	_, err = ClusterRestore{Source: second.config.Store, Target: third.config}.Run(ctx)
 	require.NoError(t, err)
 	for index := range 8 {
 		recovered, _ := third.recoverWithSnapshots(fmt.Sprint("fourth", index))
@@ -152,9 +152,9 @@ func TestRecoveryReplacesAWrongAttemptAndReportsConflicts(t *testing.T) {
 	target.startNextEpoch(early.version)
 	target.createDatabase("taken")
 
-	_, err := Recovery{Source: f.config.Store, Target: target.config, Time: early.time, SkipsSnapshots: true}.Run(ctx)
+	_, err := ClusterRestore{Source: f.config.Store, Target: target.config, Time: early.time, SkipsSnapshots: true}.Run(ctx)
 	require.NoError(t, err)
-	report, err := Recovery{Source: f.config.Store, Target: target.config, Replaces: true}.Run(ctx)
+	report, err := ClusterRestore{Source: f.config.Store, Target: target.config, Replaces: true}.Run(ctx)
 	require.NoError(t, err)
 	require.Equal(t, []any{1, []string{"taken"}}, []any{report.RestoredCount, report.NameConflicts})
 	require.Equal(t, database.expected, exportRows(t, target, "app"))
@@ -163,7 +163,7 @@ func TestRecoveryReplacesAWrongAttemptAndReportsConflicts(t *testing.T) {
 	require.Equal(t, early.expected, target.readVersion(snapshots[0].Version))
 	require.Equal(t, []string{kv.Snapshot{Version: skipped.version}.FormatID()}, report.LostSnapshots["app"])
 
-	_, err = Recovery{Source: f.config.Store.SelectCluster("other"), Target: target.config, Replaces: true}.Run(ctx)
+	_, err = ClusterRestore{Source: f.config.Store.SelectCluster("other"), Target: target.config, Replaces: true}.Run(ctx)
 	require.ErrorContains(t, err, "restore into another empty cluster")
 }
 
@@ -181,7 +181,7 @@ func TestRecoveryListsADatabaseThatWasImportedAfterItsTime(t *testing.T) {
 	require.NoError(t, err)
 	imported.waitUntilUploaded()
 
-	report, err := Recovery{Source: imported.config.Store, Target: Config{Client: f.Client}, Time: beforeImport}.Run(ctx)
+	report, err := ClusterRestore{Source: imported.config.Store, Target: Config{Client: f.Client}, Time: beforeImport}.Run(ctx)
 	require.NoError(t, err)
 	require.Contains(t, report.Failures, "app")
 	require.NotContains(t, report.Failures, "later")

@@ -40,7 +40,7 @@ func TestMarkedGapEndsOnlyEarlierSnapshots(t *testing.T) {
 	}
 
 	database.waitUntilUploaded()
-	target, _ := database.recoverFleet(Recovery{})
+	target, _ := database.recoverFleet(ClusterRestore{})
 	restored, err := target.GetDatabase(ctx, "app")
 	require.NoError(t, err)
 	require.Zero(t, restored.Header.RecoveryVersion, "the target cluster has other versions")

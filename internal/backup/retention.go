@@ -23,8 +23,8 @@ func (c *Config) scheduleReview(ctx context.Context, archive message.ObjectID) e
 }
 
 // startArchive also schedules the first review, which deletes the archive if no index comes to refer to it.
-func (c *Config) startArchive(ctx context.Context) (*objectWriter, error) {
-	archive, err := c.Store.startObject(ctx, c.getTime(), true)
+func (c *Config) startArchive(ctx context.Context, databaseName string) (*objectWriter, error) {
+	archive, err := c.Store.startObject(ctx, c.getTime(), true, c.Client.OpenChangeLog(databaseName).GetHomeKey())
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +57,8 @@ func (c *Config) removeExtents(ctx context.Context, database databaseKey, extent
 func (c *Config) finishDeletion(ctx context.Context, database databaseKey, storeID uint64) error {
 	deletionTime, err := c.uploadTombstone(ctx, database)
 	if err != nil {
+		return err
+	} else if err := c.recordDeletion(ctx, storeID, database, deletionTime); err != nil {
 		return err
 	} else if err := c.Store.checkIdentity(ctx, storeID); err != nil {
 		return err

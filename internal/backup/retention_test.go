@@ -92,7 +92,7 @@ func checkRetention(t *testing.T, f *fixture) {
 	}
 	require.Less(t, neededSize, sizeWithSnapshot-12*databaseSize)
 	require.Less(t, f.measureStore(), 2*neededSize+16<<10)
-	recovered, report := f.recoverFleet(Recovery{})
+	recovered, report := f.recoverFleet(ClusterRestore{})
 	require.Equal(t, 2, report.RestoredCount)
 	require.True(t, maps.Equal(database.expected, exportRows(t, recovered, "app")))
 	require.Equal(t, idle.expected, exportRows(t, recovered, "idle"))
@@ -122,7 +122,7 @@ func TestCrashAtEveryStepOfACollection(t *testing.T) {
 			f.interceptRequest.Store(nil)
 			for range 2 {
 				require.Equal(t, snapshot.expected, database.readVersion(snapshot.version))
-				recovered, _ := f.recoverFleet(Recovery{})
+				recovered, _ := f.recoverFleet(ClusterRestore{})
 				require.True(t, maps.Equal(database.expected, exportRows(t, recovered, "app")))
 				f.collectAfterWindow()
 			}
@@ -213,7 +213,7 @@ func TestRecoveryRefusesATimeThatRetentionHasRemoved(t *testing.T) {
 	}
 	f.collectAfterWindow()
 
-	report, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}, Time: removedTime}.Run(t.Context())
+	report, err := ClusterRestore{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}, Time: removedTime}.Run(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{"pinned", "unpinned"}, slices.Sorted(maps.Keys(report.Failures)))
 	require.Zero(t, report.RestoredCount)
@@ -232,7 +232,12 @@ func TestCorruptDirectoryAffectsOnlyItsObject(t *testing.T) {
 
 	require.ErrorIs(t, NewCollector(f.config).CollectGarbage(t.Context(), f), codec.ErrMalformed)
 	require.Equal(t, map[string]int64{corruptKey: 100}, f.listObjects("recent/"))
-	recovered, report := f.recoverFleet(Recovery{})
+	recovered, report := f.recoverFleet(ClusterRestore{})
+	require.Equal(t, 2, report.RestoredCount, "the manifest replaces the directory")
+	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
+	f.stopUploader()
+	f.hideObjects("/manifest")
+	recovered, report = f.tryRestore(ClusterRestore{})
 	require.Len(t, report.CorruptObjects, 1)
 	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 }

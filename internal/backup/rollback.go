@@ -75,7 +75,9 @@ func (c *storeChange) isOfFormerStore(listed entry) bool {
 }
 
 func (c *storeChange) addEntry(added entry) {
-	if c.isOfFormerStore(added) {
+	if added.origin == originEarlierChain {
+		return
+	} else if c.isOfFormerStore(added) {
 		c.hasFormerExtent = true
 	} else if !c.hasCurrentExtent || added.From < c.cursor {
 		c.hasCurrentExtent, c.cursor = true, added.From
@@ -140,13 +142,17 @@ func (f *rollbackFinder) getLastRestartTime() int64 {
 	return lastTime
 }
 
+func (d *storedDatabase) isOnlyInFormerStore() bool {
+	return d.finder.storeChange.hasFormerExtent && !d.finder.storeChange.hasCurrentExtent
+}
+
 func (d *storedDatabase) isDiscarded(listed entry) bool {
 	return d.finder.storeChange.discardsEntry(listed) ||
 		slices.ContainsFunc(d.rollbacks, func(found rollback) bool { return listed.LastTime < found.time && listed.To >= found.minVersion })
 }
 
-// discardRolledBackExtents reads the directories again if some databases may have such extents.
-func (r Recovery) discardRolledBackExtents(ctx context.Context, objects []storedObject, databases map[databaseKey]*storedDatabase) error {
+// discardRolledBackExtents reads source again if some databases may have such extents.
+func discardRolledBackExtents(source inventorySource, databases map[databaseKey]*storedDatabase) error {
 	rebuilt := map[databaseKey]*storedDatabase{}
 	for key, database := range databases {
 		if rollbacks := database.finder.listRollbacks(); len(rollbacks) > 0 || database.finder.storeChange.isOutlived() {
@@ -157,10 +163,9 @@ func (r Recovery) discardRolledBackExtents(ctx context.Context, objects []stored
 	if len(rebuilt) == 0 {
 		return nil
 	}
-	_, err := r.Source.visitEntries(ctx, objects, func(listed entry) {
+	return source.visitEntries(func(listed entry) {
 		if database := rebuilt[listed.database]; database != nil && !listed.IsImported() && !database.isDiscarded(listed) {
 			database.addEntry(listed)
 		}
 	})
-	return err
 }

@@ -22,7 +22,7 @@ func TestRecoveryUsesOnlyTheChainOfTheLastUpgrade(t *testing.T) {
 	writeExtent := func(from, to kv.Version, seconds int, key string) {
 		extent := message.Extent{IsBase: to == 0, From: from, To: to, FirstVersion: to, FirstTime: getTime(seconds), LastTime: getTime(seconds)}
 		writer := &extentWriter{entry: entry{database: database, Extent: extent, header: message.AppendHeader(nil, kv.Header{Budget: storagetest.UnlimitedBudget})}}
-		writer.archive, err = store.startObject(ctx, extent.LastTime, true)
+		writer.archive, err = store.startObject(ctx, extent.LastTime, true, nil)
 		require.NoError(t, err)
 		require.NoError(t, writer.addChange(ctx, &message.Change{Version: to, Time: extent.LastTime, Writes: message.AppendWrite(nil, []byte(key), []byte("row"))}))
 		require.NoError(t, writer.finish(ctx))
@@ -32,23 +32,23 @@ func TestRecoveryUsesOnlyTheChainOfTheLastUpgrade(t *testing.T) {
 	writeExtent(0, 900, 2, makeKey(8, 2))
 	writeExtent(0, 0, 4, makeKey(8, 3))
 	writeExtent(0, 100, 5, makeKey(8, 4))
-	runRecovery := func(recovery Recovery) (*storagetest.Cluster, RecoveryReport) {
+	runRecovery := func(recovery ClusterRestore) (*storagetest.Cluster, RestoreReport) {
 		target := storagetest.NewCluster(t)
 		recovery.Source, recovery.Target.Client = store, target.Client
 		report, err := recovery.Run(ctx)
 		require.NoError(t, err)
 		return target, report
 	}
-	target, _ := runRecovery(Recovery{})
+	target, _ := runRecovery(ClusterRestore{})
 	require.Equal(t, makeRows(8, 3, 2, "row"), exportRows(t, target, "app"))
 
-	_, report := runRecovery(Recovery{Time: startTime})
+	_, report := runRecovery(ClusterRestore{Time: startTime})
 	require.Contains(t, report.Failures, "app", "the database is older than its backup")
 
 	require.NoError(t, store.writeTombstone(ctx, database, getTime(3)))
-	_, report = runRecovery(Recovery{})
+	_, report = runRecovery(ClusterRestore{})
 	require.Contains(t, report.Failures, "app", "only the discarded upgrade has deleted it")
-	_, report = runRecovery(Recovery{IgnoredClusterIDs: []string{"first"}})
+	_, report = runRecovery(ClusterRestore{IgnoredClusterIDs: []string{"first"}})
 	require.Equal(t, 1, report.RestoredCount)
 }
 
@@ -77,8 +77,9 @@ func (d *testDatabase) uploadDiscardedChange() {
 		database: databaseKey{name: d.name, id: d.id}, Extent: message.Extent{From: cursor, To: version, FirstVersion: version, FirstTime: now, LastTime: now},
 	}}
 	var err error
-	lost.archive, err = d.config.Store.startObject(ctx, now, true)
+	lost.archive, err = d.config.Store.startObject(ctx, now, true, nil)
 	require.NoError(d.t, err)
 	require.NoError(d.t, lost.addChange(ctx, &message.Change{Version: version, Time: now, Writes: message.AppendWrite(nil, []byte(makeKey(8, 1)), []byte("lost"))}))
 	require.NoError(d.t, lost.finish(ctx))
+	d.recordExtent(lost)
 }

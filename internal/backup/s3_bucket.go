@@ -18,6 +18,9 @@ import (
 	"github.com/baltra/baltradb/internal/network"
 )
 
+// maxIdleConnectionCount lets the concurrent requests of a restore reuse their connections.
+const maxIdleConnectionCount = 256
+
 // s3Bucket is a bucket of the S3 API, or the part of it that has keyPrefix.
 type s3Bucket struct {
 	stallRecord
@@ -48,7 +51,10 @@ func openS3Bucket(ctx context.Context, sockets network.Network, location string,
 	configured.As(&opened.client)
 	opened.client = s3.New(opened.client.Options(), func(options *s3.Options) {
 		client := options.HTTPClient.(*awshttp.BuildableClient).WithDialerOptions(limitUnsentSize)
-		client = client.WithTransportOptions(func(transport *http.Transport) { transport.DialContext = sockets.MakeDialFunc(client.GetDialer()) })
+		client = client.WithTransportOptions(func(transport *http.Transport) {
+			transport.DialContext = sockets.MakeDialFunc(client.GetDialer())
+			transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
+		})
 		options.HTTPClient = progressClient{client, attemptTimeout, &opened.stallRecord}
 		options.Retryer = progressRetryer{options.Retryer}
 	})

@@ -11,29 +11,27 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// The versions of two clusters have no order. A Recovery therefore numbers a database's snapshots from 1 on, and writes one
+// The versions of two clusters have no order. A ClusterRestore therefore numbers a database's snapshots from 1 on, and writes one
 // extent for each to the new cluster's store: the changes since the previous snapshot, or else a base image.
 
 // storedSnapshot gets the extents that follow the previous snapshot.
 type storedSnapshot struct {
 	kv.Snapshot
 	chainBuilder
+	// isDamaged is set once an object of its chain has turned out to be missing or corrupt.
+	isDamaged bool
 }
 
-// findSnapshots sets the snapshots of databases. It reads the directories again, since all extents would not fit in memory.
-func (r Recovery) findSnapshots(ctx context.Context, objects []storedObject, databases map[string]*storedDatabase) error {
+// findSnapshots sets the snapshots of databases. It reads source again, since the extents of a scan would not fit in memory.
+func findSnapshots(source inventorySource, databases map[string]*storedDatabase) error {
 	byKey := map[databaseKey][]storedSnapshot{}
 	for _, database := range databases {
-		var changes []byte
-		for _, listed := range database.snapshotEntries {
-			changes = append(changes, listed.snapshotChanges...)
-		}
-		snapshots, err := message.MergeSnapshotChanges(changes)
+		snapshots, err := database.listSnapshots()
 		if err != nil {
 			return err
 		}
 		for _, snapshot := range snapshots {
-			database.snapshots = append(database.snapshots, storedSnapshot{snapshot, chainBuilder{target: makeVersionPosition(snapshot.Version)}})
+			database.snapshots = append(database.snapshots, storedSnapshot{Snapshot: snapshot, chainBuilder: chainBuilder{target: makeVersionPosition(snapshot.Version)}})
 			byKey[database.key] = database.snapshots
 		}
 	}
@@ -54,7 +52,7 @@ func (r Recovery) findSnapshots(ctx context.Context, objects []storedObject, dat
 		version  kv.Version
 	}
 	imported := map[importedKey]message.Extent{}
-	_, err := r.Source.visitEntries(ctx, objects, func(listed entry) {
+	err := source.visitEntries(func(listed entry) {
 		key, snapshots := importedKey{listed.database, listed.To}, byKey[listed.database]
 		if len(snapshots) == 0 || databases[listed.database.name].isDiscarded(listed) {
 			return
@@ -79,43 +77,53 @@ func getImportNonce(imported entry) uint32 {
 }
 
 // importSnapshots writes the states of a database's snapshots to one archive, and adds them to create.
-func (r Recovery) importSnapshots(ctx context.Context, database *storedDatabase, create *message.Create) (lostIDs []string, err error) {
+func (r *restoreRun) importSnapshots(ctx context.Context, database *storedDatabase, create *message.Create) (lostIDs []string, err error) {
 	if _, err := r.Target.Client.GetDatabase(ctx, database.key.name); !errors.Is(err, kv.ErrDatabaseNotFound) {
 		return nil, cmp.Or(err, kv.ErrDatabaseExists)
 	}
-	archive, err := r.Target.applyDefaults().startArchive(ctx)
+	archive, err := r.importConfig.startArchive(ctx, database.key.name)
 	if err != nil {
 		return nil, err
 	}
 	defer archive.abort()
 	// copiedVersion is that of the previous snapshot, or zero if there is none or it is lost.
 	var copiedVersion kv.Version
-	for _, snapshot := range database.snapshots {
+	var records []message.ManifestRecord
+	for index, snapshot := range database.snapshots {
 		isBase := snapshot.hasImage || copiedVersion == 0
 		if !isBase {
 			snapshot.image, snapshot.hasImage = message.Extent{To: copiedVersion}, true
 		}
 		chain, err := snapshot.buildChain()
 		// The snapshot's own creation is a later change. Without an extent that reaches it, the store can lack earlier ones too.
-		if err != nil || snapshot.next == nil && chain[len(chain)-1].To < snapshot.Version {
+		if err != nil || snapshot.isDamaged || snapshot.next == nil && chain[len(chain)-1].To < snapshot.Version {
 			lostIDs, copiedVersion = append(lostIDs, snapshot.FormatID()), 0
 			continue
 		}
 		version := kv.Version(len(create.Snapshots) + 1)
 		extent := message.Extent{IsBase: isBase, From: version - 1, To: version, FirstVersion: version}
 		writer := &extentWriter{archive: archive, entry: entry{database: database.key, Extent: extent}}
-		if err := r.copyChain(ctx, chain, snapshot.target, writer); err != nil {
+		if err := r.copyChain(ctx, chain, snapshot.target, writer); isDamagedObject(err) {
+			// The archive may hold a part of that snapshot.
+			archive.abort()
+			database.snapshots[index].isDamaged, create.Snapshots, create.Extents = true, nil, nil
+			return r.importSnapshots(ctx, database, create)
+		} else if err != nil {
 			return nil, fmt.Errorf("copy snapshot %s: %w", snapshot.FormatID(), err)
 		}
 		imported := kv.Snapshot{Version: version, ImportedID: snapshot.GetID(), ImportNonce: archive.id.Nonce, CreatedAt: snapshot.CreatedAt, Label: snapshot.Label}
 		writer.entry.snapshotChanges = message.AppendSnapshotChange(nil, imported, false)
 		archive.addEntry(&writer.entry)
+		records = append(records, r.importConfig.makeUploadRecord(&writer.entry))
 		create.Snapshots, create.Extents, copiedVersion = append(create.Snapshots, imported), append(create.Extents, writer.entry.Extent), snapshot.Version
 	}
-	return lostIDs, archive.commit()
+	if err := archive.commit(); err != nil {
+		return nil, err
+	}
+	return lostIDs, r.Target.Store.recordAndSeal(ctx, r.importConfig.getManifestWriter(), records)
 }
 
-func (r Recovery) copyChain(ctx context.Context, chain []message.Extent, target position, writer *extentWriter) (err error) {
+func (r ClusterRestore) copyChain(ctx context.Context, chain []message.Extent, target position, writer *extentWriter) (err error) {
 	if writer.entry.IsBase {
 		err = writer.addState(ctx, r.Source.replayChain(ctx, chain, target))
 	} else {

@@ -24,7 +24,7 @@ import (
 func (d *testDatabase) requireRecoveredSnapshots(expected ...pastState) {
 	d.stopUploader()
 	target := newFixtureInStore(d.t, fastInterval, d.directory, "second")
-	_, err := Recovery{Source: d.config.Store, Target: target.config}.Run(d.t.Context())
+	_, err := ClusterRestore{Source: d.config.Store, Target: target.config}.Run(d.t.Context())
 	require.NoError(d.t, err)
 	(&testDatabase{fixture: target, name: d.name, id: d.id}).requireSnapshots(expected)
 }
@@ -96,7 +96,7 @@ func TestStoreThatLacksAnEarlierObjectGetsEveryDatabaseAgain(t *testing.T) {
 					extents := idle.listExtents()
 					return extents[len(extents)-1].IsBase
 				})
-				recovered, _ := f.recoverFleet(Recovery{})
+				recovered, _ := f.recoverFleet(ClusterRestore{})
 				require.Equal(t, idle.expected, exportRows(t, recovered, "idle"))
 			})
 		}

@@ -1,8 +1,8 @@
 // Package backup copies every database's change log to an object store, and rebuilds past states from there.
 //
 // A database's backup is a chain of extents: a base image, and then its changes. One object holds extents of many
-// databases. The database's home range has an index of its extents, and each object ends with a directory of its own, from
-// which a lost cluster is restored.
+// databases. The database's home range has an index of its extents, and each object ends with a directory of its own. The
+// store's manifest lists every database and extent, so that the restore of a lost cluster knows what it must find.
 package backup
 
 import (
@@ -39,6 +39,8 @@ import (
 //	clusters/CLUSTER/rollbacks/TIME           a node has started from an old disk
 //	clusters/CLUSTER/rollbacks/recovery.*     a RangeRecovery
 //	clusters/CLUSTER/gaps/NAME                that database needs a new base image after a recovery
+//	clusters/CLUSTER/manifest*                see package manifest
+//	clusters/CLUSTER/repairs/KIND.NAME        a verification has found damage
 //	clusters/CLUSTER/recent/SHARD/OBJECT      extents of the restore window
 //	clusters/CLUSTER/archives/OBJECT          older extents, and large ones
 //	clusters/CLUSTER/reviews/SHARD/DUE.OBJECT an archive that may have become garbage
@@ -230,11 +232,15 @@ func (r *rangeReader) close() {
 }
 
 func (s *Store) readRange(ctx context.Context, id message.ObjectID, offset, size int64) ([]byte, error) {
+	return s.readKeyRange(ctx, s.makeObjectKey(id), offset, size)
+}
+
+func (s *Store) readKeyRange(ctx context.Context, key string, offset, size int64) ([]byte, error) {
 	if err := s.requestedSize.Acquire(ctx, min(size, maxRequestedSize)); err != nil {
 		return nil, err
 	}
 	defer s.requestedSize.Release(min(size, maxRequestedSize))
-	reader, data := s.newRangeReader(ctx, id, offset, size), make([]byte, size)
+	reader, data := &rangeReader{ctx: ctx, source: s.bucket, key: key, offset: offset, end: offset + size}, make([]byte, size)
 	defer reader.close()
 	_, err := io.ReadFull(reader, data)
 	return data, err

@@ -106,7 +106,8 @@ func TestIdleNodeNoticesAnEmptiedStore(t *testing.T) {
 
 	require.NoError(t, os.Rename(f.directory, f.directory+".emptied"))
 	f.waitUntil("the database is uploaded again", func(Statistics) bool { return len(f.listObjects("recent/")) > 0 })
-	recovered, _ := f.recoverFleet(Recovery{})
+	f.waitUntilUploaded()
+	recovered, _ := f.recoverFleet(ClusterRestore{})
 	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 }
 
@@ -211,7 +212,7 @@ func TestOutdatedCopyOfTheStoreGetsEveryDatabaseAndTombstone(t *testing.T) {
 	f.waitUntil("both are uploaded again", func(statistics Statistics) bool {
 		return statistics.ObjectCount > 0 && statistics.PendingDatabaseCount == 0
 	})
-	recovered, report := f.recoverFleet(Recovery{})
+	recovered, report := f.recoverFleet(ClusterRestore{})
 	require.Equal(t, 1, report.RestoredCount)
 	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
 }

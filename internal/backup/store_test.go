@@ -55,7 +55,7 @@ func TestUnansweredUploadIsRepeated(t *testing.T) {
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	object, err := store.startObject(ctx, 1, true)
+	object, err := store.startObject(ctx, 1, true, nil)
 	require.NoError(t, err)
 	require.NoError(t, object.commit())
 }
@@ -166,7 +166,7 @@ func TestUnreadableDirectoryFailsARecovery(t *testing.T) {
 	f.waitUntilUploaded()
 	// A loop of links is unreadable for root too.
 	require.NoError(t, os.Symlink("deleted", filepath.Join(f.directory, "deleted")))
-	_, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
+	_, err := ClusterRestore{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
 	require.ErrorIs(t, err, syscall.ELOOP)
 }
 
@@ -187,7 +187,7 @@ func checkUnfinishedUploads(t *testing.T, f *fixture) {
 		return unfinishedKeys
 	}
 	startArchive := func() string {
-		archive, err := store.startObject(t.Context(), f.GetWallTime().UnixMicro(), true)
+		archive, err := store.startObject(t.Context(), f.GetWallTime().UnixMicro(), true, nil)
 		require.NoError(t, err)
 		t.Cleanup(archive.abort)
 		// This is above the size from which S3 gets an object in parts.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -209,7 +210,7 @@ func (s *Store) visitTombstones(ctx context.Context, namePrefix string, visit fu
 	})
 }
 
-func (r Recovery) listStores() []*Store {
+func (r ClusterRestore) listStores() []*Store {
 	if r.Target.Store == nil {
 		return []*Store{r.Source}
 	}
@@ -217,7 +218,7 @@ func (r Recovery) listStores() []*Store {
 }
 
 // findDerivedClusters returns the target, and the clusters that were restored from the source or from one of them.
-func (r Recovery) findDerivedClusters(ctx context.Context) (map[string]bool, error) {
+func (r ClusterRestore) findDerivedClusters(ctx context.Context) (map[string]bool, error) {
 	targetIDs := map[string][]string{}
 	for _, store := range r.listStores() {
 		err := store.visitNames(ctx, restorePrefix, func(listed listedKey) bool {
@@ -240,7 +241,7 @@ func (r Recovery) findDerivedClusters(ctx context.Context) (map[string]bool, err
 }
 
 // checkOnlySource refuses a replacement in a target that has another source, whose passwords and snapshots would stay.
-func (r Recovery) checkOnlySource(ctx context.Context) error {
+func (r ClusterRestore) checkOnlySource(ctx context.Context) error {
 	var otherID string
 	err := r.Target.Store.visitNames(ctx, restorePrefix, func(listed listedKey) bool {
 		if sourceID, targetID, _ := strings.Cut(listed.name, "."); targetID == r.Target.Store.clusterID && sourceID != r.Source.clusterID {
@@ -254,7 +255,7 @@ func (r Recovery) checkOnlySource(ctx context.Context) error {
 	return err
 }
 
-// verdict is the effect of a tombstone on a Recovery. The highest one of a database counts.
+// verdict is the effect of a tombstone on a ClusterRestore. The highest one of a database counts.
 type verdict int
 
 const (
@@ -266,7 +267,7 @@ const (
 )
 
 // judgeTombstone lets no clock decide alone that a database returns.
-func (r Recovery) judgeTombstone(found tombstone, database *storedDatabase, isDerived bool, lastChangeTime time.Time) verdict {
+func (r ClusterRestore) judgeTombstone(found tombstone, database *storedDatabase, isDerived bool, lastChangeTime time.Time) verdict {
 	isOfName, hasOutlived := found.database.id == 0, lastChangeTime.After(found.writeTime)
 	isIgnored := slices.Contains(r.IgnoredClusterIDs, found.clusterID)
 	switch {
@@ -293,41 +294,29 @@ func (r Recovery) judgeTombstone(found tombstone, database *storedDatabase, isDe
 	return verdictContested
 }
 
-// removeDeleted reports each database that it removes for another cluster's tombstone, or for one that the store may lack.
-func (r Recovery) removeDeleted(ctx context.Context, databases map[string]*storedDatabase, report *RecoveryReport) error {
-	isDerived, err := r.findDerivedClusters(ctx)
-	if err != nil {
-		return err
-	}
-	verdicts, clusterIDs := map[string]verdict{}, map[string]string{}
+// loadTombstones keeps those of the names in span.
+func (r *restoreRun) loadTombstones(ctx context.Context, span keys.Span) (err error) {
+	r.tombstones = map[string][]tombstone{}
+	r.isDerived, err = r.findDerivedClusters(ctx)
 	for _, store := range r.listStores() {
-		err := store.visitTombstones(ctx, r.Name, func(found tombstone) {
-			if name := found.database.name; databases[name] != nil {
-				if judged := r.judgeTombstone(found, databases[name], isDerived[found.clusterID], report.LastChangeTime); judged > verdicts[name] {
-					verdicts[name], clusterIDs[name] = judged, found.clusterID
-				}
+		if err != nil {
+			break
+		}
+		err = store.visitTombstones(ctx, r.Name, func(found tombstone) {
+			if name := found.database.name; r.content.isNameInSpan(name, span) {
+				r.tombstones[name] = append(r.tombstones[name], found)
 			}
 		})
-		if err != nil {
-			return err
+	}
+	return err
+}
+
+// judgeDeletions returns the highest verdict on database, and the cluster that has caused it.
+func (r *restoreRun) judgeDeletions(database *storedDatabase) (highest verdict, clusterID string) {
+	for _, found := range slices.Concat(r.tombstones[database.key.name], database.deletions) {
+		if judged := r.judgeTombstone(found, database, r.isDerived[found.clusterID], time.UnixMicro(r.content.lastChangeTime)); judged > highest {
+			highest, clusterID = judged, found.clusterID
 		}
 	}
-	for name, judged := range verdicts {
-		delete(databases, name)
-		switch judged {
-		case verdictDeletedElsewhere:
-			report.DeletedElsewhere[name] = clusterIDs[name]
-		case verdictContested:
-			report.Failures[name] = fmt.Sprintf("the cluster %s has deleted this name, but perhaps not this copy of its database; "+
-				"if that is needed, repeat the command with --ignore-deletions-in %[1]s", clusterIDs[name])
-		}
-	}
-	for name, database := range databases {
-		if !database.finder.storeChange.hasCurrentExtent && !slices.Contains(r.IgnoredClusterIDs, formerStoreID) {
-			delete(databases, name)
-			report.Failures[name] = "the cluster has not uploaded this database since it changed its store, and may have deleted or discarded it; " +
-				"if it was live, repeat the command with --database " + name + " --ignore-deletions-in " + formerStoreID
-		}
-	}
-	return nil
+	return highest, clusterID
 }

@@ -25,7 +25,7 @@ func TestDeletionDuringARecoveryIsFinal(t *testing.T) {
 			ctx, f, target := t.Context(), newFixture(t, fastInterval), storagetest.NewCluster(t)
 			f.createDatabase("app")
 			f.waitUntilUploaded()
-			recovery := Recovery{Source: f.config.Store, Target: Config{Client: target.Client}, TargetClusterID: "second"}
+			recovery := ClusterRestore{Source: f.config.Store, Target: Config{Client: target.Client}, TargetClusterID: "second"}
 			if expectedError == nil {
 				_, err := recovery.Run(ctx)
 				require.NoError(t, err)
@@ -79,7 +79,7 @@ func TestTombstoneCoversOnlyItsOwnCopy(t *testing.T) {
 			require.NoError(t, os.Chtimes(filepath.Join(directory, key), time.Time{}, time.Now().Add(testCase.sourceAge)))
 
 			target := Config{Client: storagetest.NewCluster(t).Client}
-			report, err := Recovery{Source: source.config.Store, Target: target, TargetClusterID: "new", IgnoredClusterIDs: []string{testCase.ignored}}.Run(ctx)
+			report, err := ClusterRestore{Source: source.config.Store, Target: target, TargetClusterID: "new", IgnoredClusterIDs: []string{testCase.ignored}}.Run(ctx)
 			require.NoError(t, err)
 			expectedCounts := map[string][]int{"omitted": {0, 0, 0}, "restored": {1, 0, 0}, "listed": {0, 1, 0}, "failed": {0, 0, 1}}[testCase.expected]
 			require.Equal(t, expectedCounts, []int{report.RestoredCount, len(report.DeletedElsewhere), len(report.Failures)})
@@ -101,14 +101,14 @@ func TestOnlyItsOwnChangesReturnACopyOfADeletedDatabase(t *testing.T) {
 	require.NoError(t, copied.config.Store.deleteStoreIDs(ctx, storeIDs))
 	copied.createDatabase("neighbor").flushChanges()
 	copied.flushChanges()
-	report, err := Recovery{Source: copied.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}, Name: "app"}.Run(ctx)
+	report, err := ClusterRestore{Source: copied.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}, Name: "app"}.Run(ctx)
 	require.NoError(t, err)
 	require.Zero(t, report.RestoredCount)
 	require.Contains(t, report.Failures["app"], "--ignore-deletions-in first")
 
 	copied.commitRows(makeRows(8, 0, 1, "after the deletion"))
 	copied.flushChanges()
-	recovered, _ := copied.recoverFleet(Recovery{})
+	recovered, _ := copied.recoverFleet(ClusterRestore{})
 	require.Equal(t, copied.expected, exportRows(t, recovered, "app"))
 }
 
@@ -120,10 +120,10 @@ func TestDeletionOfAMissingNameOutlastsItsCluster(t *testing.T) {
 	f.waitUntilUploaded()
 	second := newFixtureInStore(t, fastInterval, f.directory, "second")
 	require.ErrorIs(t, second.newService().DeleteDatabase(t.Context(), "app"), kv.ErrDatabaseNotFound)
-	_, err := Recovery{Source: f.config.Store, Target: second.config, TargetClusterID: "second"}.Run(t.Context())
+	_, err := ClusterRestore{Source: f.config.Store, Target: second.config, TargetClusterID: "second"}.Run(t.Context())
 	require.NoError(t, err)
 
-	_, report := f.recoverFleet(Recovery{})
+	_, report := f.recoverFleet(ClusterRestore{})
 	require.Equal(t, []any{1, map[string]string{"app": "second"}}, []any{report.RestoredCount, report.DeletedElsewhere})
 }
 
@@ -151,7 +151,7 @@ func TestDeletedNameCoversADatabaseThatARecoveryHasLost(t *testing.T) {
 			// Neither a repetition nor a copy of the store changes the time.
 			require.NoError(t, f.config.Store.writeTombstone(ctx, deleted, writeTime.Add(time.Hour).UnixMicro()))
 			require.NoError(t, os.Chtimes(filepath.Join(f.directory, f.config.Store.makeTombstoneKey(deleted)), time.Time{}, writeTime.Add(time.Hour)))
-			report, err := Recovery{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(ctx)
+			report, err := ClusterRestore{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(ctx)
 			require.NoError(t, err)
 			require.Equal(t, []int{testCase.expectedRestoredCount, 1 - testCase.expectedRestoredCount}, []int{report.RestoredCount, len(report.Failures)})
 		})

@@ -192,6 +192,6 @@ func TestNoChangeExtendsAChainOfFormat2(t *testing.T) {
 		}
 	}
 	require.Equal(t, chain[:1], images)
-	target, _ := database.recoverFleet(Recovery{})
+	target, _ := database.recoverFleet(ClusterRestore{})
 	require.True(t, maps.Equal(database.expected, exportRows(t, target, "app")))
 }

@@ -58,16 +58,20 @@ type Node interface {
 	ListBackupWork(span keys.Span, visitDatabase func(name string, state message.BackupState), visitDeletion func(name string, databaseID kv.Version)) error
 	// ListMissingTombstones calls visit for each deletion in span whose tombstone is in no store with one of storeIDs.
 	ListMissingTombstones(span keys.Span, storeIDs []uint64, visit func(name string, databaseID kv.Version)) error
+	// ListLedSpans and ReadCheckpointPage are those of concurrency.Server.
+	ListLedSpans() []keys.Span
+	ReadCheckpointPage(span keys.Span, windowStart int64) (records []message.ManifestRecord, end []byte, err error)
 }
 
 // Uploader backs up the databases whose home range one node leads. All of its progress is replicated with them, so it can
 // stop at any point. It implements concurrency.BackupListener.
 type Uploader struct {
-	config   *Config
-	interval time.Duration
-	node     Node
-	queue    *jobQueue
-	identity storeIdentity
+	config      *Config
+	interval    time.Duration
+	node        Node
+	queue       *jobQueue
+	identity    storeIdentity
+	maintenance *manifestMaintenance
 	// storeIDs are those of the last successful round.
 	storeIDs atomic.Pointer[[]uint64]
 	// hasUnconfirmedDeletion is set from a tombstone's write to an unconfirmed directory until a round finds a confirmed one.
@@ -102,7 +106,7 @@ func NewUploader(config Config, interval time.Duration) *Uploader {
 	u := &Uploader{
 		config: config.applyDefaults(), interval: interval, queue: newJobQueue(), stallCheckRequests: make(chan struct{}, 1),
 		exported: [writerCount]chan exportedJob{make(chan exportedJob), make(chan exportedJob)},
-		pacer:    rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute},
+		pacer:    rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute}, maintenance: newManifestMaintenance(),
 	}
 	u.identity.config, u.identity.isStorageNode = u.config, true
 	u.confirmedDirectory.Store(&u.config.ConfirmedDirectory)
@@ -136,6 +140,8 @@ type Statistics struct {
 	UploadedBytes, ObjectCount, FailureCount int64
 	// GapCount is the number of times that a database's changes were lost before their upload.
 	GapCount int64
+	// DamageCount is the number of defects that the background verification has found in the store.
+	DamageCount int64
 }
 
 // GetStatistics is safe for concurrent use.
@@ -149,6 +155,7 @@ func (u *Uploader) GetStatistics() Statistics {
 	return Statistics{
 		Lag: time.Duration(now-oldestTime) * time.Microsecond, PendingDatabaseCount: databaseCount,
 		UploadedBytes: u.uploadedBytes.Load(), ObjectCount: u.objectCount.Load(), FailureCount: u.failureCount.Load(), GapCount: u.gapCount.Load(),
+		DamageCount: u.maintenance.damageCount.Load(),
 	}
 }
 
@@ -167,6 +174,7 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 	for writer := range writerCount {
 		workers.Go(func() { u.writeBatches(ctx, writer) })
 	}
+	workers.Go(func() { u.maintainManifest(ctx) })
 	workers.Go(func() { u.checkWitnessStalls(ctx) })
 	// A silent witness must not delay a round.
 	workers.Go(func() {
@@ -247,6 +255,7 @@ func (u *Uploader) startRound(ctx context.Context) error {
 		u.outageTime.Store(0)
 		u.queue.clearFailureTimes()
 	}
+	u.maintenance.observeRound()
 	err = u.searchSpans(isEmptied)
 	u.pacer.SetLimit(rate.Limit(max(minJobRate, float64(roundSpreadDivisor*u.queue.startRound())/u.interval.Seconds())))
 	return err
@@ -361,7 +370,7 @@ func (u *Uploader) UploadDatabase(ctx context.Context, name string) error {
 	exported := exportedJob{export: u.config.newExport(name, storeIDs, true)}
 	if err := exported.export.exportChanges(ctx); err != nil {
 		return err
-	} else if err := u.writeSharedObject(ctx, []exportedJob{exported}); err != nil {
+	} else if err := u.writeBatch(ctx, []exportedJob{exported}); err != nil {
 		return err
 	}
 	return u.recordUpload(ctx, exported)
@@ -390,7 +399,7 @@ func (u *Uploader) writeBatches(ctx context.Context, writer int) {
 	var requests errgroup.Group
 	requests.SetLimit(maxConcurrentRequestCount)
 	for batch := u.collectBatch(ctx, writer); ctx.Err() == nil; batch = u.collectBatch(ctx, writer) {
-		err := u.writeSharedObject(ctx, batch)
+		err := u.writeBatch(ctx, batch)
 		if err == nil {
 			err = u.checkStoreOfBatch(ctx, batch)
 		}
@@ -483,6 +492,16 @@ func (u *Uploader) appendWaitingJobs(batch []exportedJob, writer int) []exported
 	return batch
 }
 
+// writeBatch makes the extents of batch part of the backup.
+func (u *Uploader) writeBatch(ctx context.Context, batch []exportedJob) error {
+	ctx, cancel := context.WithTimeout(ctx, u.config.getUploadTimeout())
+	defer cancel()
+	if err := u.writeSharedObject(ctx, batch); err != nil {
+		return err
+	}
+	return u.config.recordExports(ctx, batch...)
+}
+
 func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) error {
 	var shared []*extentWriter
 	for _, exported := range batch {
@@ -500,9 +519,7 @@ func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) e
 	if len(shared) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, u.config.getUploadTimeout())
-	defer cancel()
-	object, err := u.config.Store.startObject(ctx, u.config.getTime(), false)
+	object, err := u.config.Store.startObject(ctx, u.config.getTime(), false, batch[0].export.log.GetHomeKey())
 	if err != nil {
 		return err
 	}

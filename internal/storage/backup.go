@@ -24,6 +24,7 @@ var (
 	backupBytesMetric      = describeMetric("backup_uploaded_bytes_total", "Changes and base images in the uploaded objects.")
 	backupObjectsMetric    = describeMetric("backup_uploaded_objects_total", "Uploaded objects, without those of compaction.")
 	backupFailuresMetric   = describeMetric("backup_failures_total", "Failed attempts, which are repeated.", "step")
+	backupDamageMetric     = describeMetric("backup_damage_total", "Databases and manifest segments for which the store has lost or corrupted an object.")
 	backupGapsMetric       = describeMetric("backup_gaps_total", "Intervals of a database's history that expired before their upload.")
 )
 
@@ -127,6 +128,7 @@ func (n *node) collectBackupMetrics(output chan<- prometheus.Metric) {
 	output <- prometheus.MustNewConstMetric(backupPendingMetric, prometheus.GaugeValue, float64(statistics.PendingDatabaseCount))
 	output <- prometheus.MustNewConstMetric(backupBytesMetric, prometheus.CounterValue, float64(statistics.UploadedBytes))
 	output <- prometheus.MustNewConstMetric(backupObjectsMetric, prometheus.CounterValue, float64(statistics.ObjectCount))
+	output <- prometheus.MustNewConstMetric(backupDamageMetric, prometheus.CounterValue, float64(statistics.DamageCount))
 	output <- prometheus.MustNewConstMetric(backupGapsMetric, prometheus.CounterValue, float64(statistics.GapCount))
 	output <- prometheus.MustNewConstMetric(backupFailuresMetric, prometheus.CounterValue, float64(statistics.FailureCount), "upload")
 	output <- prometheus.MustNewConstMetric(backupFailuresMetric, prometheus.CounterValue, float64(n.collector.GetFailureCount()), "collection")

@@ -59,7 +59,7 @@ func TestDestroyedFleetIsRestored(t *testing.T) {
 	restored, startedAt := harness.StartCluster(t, options), time.Now()
 	output, err := restored.RunCommand(t, "backup", "restore", "--json", "--backup-url", options.BackupURL)
 	require.NoError(t, err)
-	var report backup.RecoveryReport
+	var report backup.RestoreReport
 	require.NoError(t, json.Unmarshal([]byte(output), &report))
 	t.Logf("restored %d databases from %d objects of %d bytes in %v", report.RestoredCount, objectCount, size, time.Since(startedAt).Round(time.Millisecond))
 	require.Equal(t, idleCount+2*len(ledgers), report.RestoredCount)

@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/baltra/baltradb/internal/backup/manifest"
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/keys"
+)
+
+// maxCheckpointBatchSize bounds the records of one segment of a checkpoint.
+const maxCheckpointBatchSize = 4 << 20
+
+// checkpointEpoch is a time in which a node describes each key that it leads once, however often the key's range splits, merges or changes
+// its leader. Another one starts with each log period, each store identity and each known gap of the manifest.
+type checkpointEpoch struct {
+	storeID        uint64
+	endTime        int64
+	repairedGapIDs []string
+	writtenSpans   []keys.Span
+}
+
+// selectCheckpointEpoch returns a copy of the current epoch, or a new one. It requires storeIDs.
+func (u *Uploader) selectCheckpointEpoch() checkpointEpoch {
+	now, last := u.config.getTime(), u.maintenance.checkpointEpoch.Load()
+	next := checkpointEpoch{storeID: (*u.storeIDs.Load())[0], endTime: now + u.config.getLogPeriod()}
+	if gapIDs := u.maintenance.knownGapIDs.Load(); gapIDs != nil {
+		next.repairedGapIDs = *gapIDs
+	}
+	if last == nil || last.storeID != next.storeID || now >= last.endTime ||
+		slices.ContainsFunc(next.repairedGapIDs, func(id string) bool { return !slices.Contains(last.repairedGapIDs, id) }) {
+		return next
+	}
+	next = *last
+	next.writtenSpans = slices.Clone(last.writtenSpans)
+	return next
+}
+
+func (e *checkpointEpoch) listDueSpans(node Node) (due []keys.Span) {
+	for _, span := range node.ListLedSpans() {
+		due = append(due, span.Intersect(keys.DatabasesSpan).Subtract(e.writtenSpans)...)
+	}
+	return due
+}
+
+// writeCheckpoints describes the led databases that the current epoch lacks.
+func (u *Uploader) writeCheckpoints(ctx context.Context, writer *manifest.Writer) error {
+	epoch := u.selectCheckpointEpoch()
+	for due := epoch.listDueSpans(u.node); len(due) > 0; {
+		var batch manifest.Batch
+		checkpoint := manifest.Checkpoint{WindowStart: u.config.getWindowStart(), RepairedGapIDs: epoch.repairedGapIDs}
+		for len(due) > 0 && batch.MeasureRecords() < maxCheckpointBatchSize {
+			startTime := time.Now()
+			records, end, err := u.node.ReadCheckpointPage(due[0], checkpoint.WindowStart)
+			if err == nil {
+				err = clock.SystemRuntime.Sleep(ctx, pauseRatio*time.Since(startTime))
+			}
+			if err != nil {
+				return err
+			} else if end != nil {
+				addRecords(&batch, records...)
+				checkpoint.Spans, due[0].Start = appendSpan(checkpoint.Spans, keys.Span{Start: due[0].Start, End: end}), end
+			}
+			if end == nil || due[0].IsEmpty() {
+				due = due[1:]
+			}
+		}
+		if len(checkpoint.Spans) == 0 {
+			break
+		}
+		batch.Checkpoints = []manifest.Checkpoint{checkpoint}
+		if err := writer.AppendBatch(ctx, epoch.storeID, batch); err != nil {
+			return err
+		}
+		epoch.writtenSpans = slices.Concat(epoch.writtenSpans, checkpoint.Spans)
+		if err := writer.SealLog(ctx); err != nil {
+			return err
+		} else if err := writer.MergeSegments(ctx); err != nil {
+			return err
+		}
+		u.maintenance.checkpointEpoch.Store(new(epoch))
+	}
+	return nil
+}
+
+// appendSpan extends the last of spans if added continues it.
+func appendSpan(spans []keys.Span, added keys.Span) []keys.Span {
+	if last := len(spans) - 1; last >= 0 && bytes.Equal(spans[last].End, added.Start) {
+		spans[last].End = added.End
+		return spans
+	}
+	return append(spans, added)
+}

@@ -1,0 +1,164 @@
+package manifest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/baltra/baltradb/internal/keys"
+)
+
+// maxSequence is the last sequence number of a segment that replaces a whole log, and of the gap of a log without segments.
+const maxSequence = math.MaxUint32
+
+// Reader is a listing of the manifest. It has every record that was durable when OpenReader was called.
+type Reader struct {
+	bucket   Bucket
+	segments []segment
+	losses   []loss
+	// LogCount, ListedSegmentCount and LastChangeTime describe the whole manifest.
+	LogCount, ListedSegmentCount int
+	LastChangeTime               int64
+}
+
+// loss describes missing or corrupt segments.
+type loss struct {
+	gapID, description string
+	filter             keyFilter
+}
+
+// OpenReader lists the logs of storeIDs, and keeps the segments that may have keys in spans. Writers may be running.
+func OpenReader(ctx context.Context, bucket Bucket, storeIDs []uint64, spans ...keys.Span) (*Reader, error) {
+	// Each log that is registered now has a segment in the later listing, unless it expires.
+	unlisted := map[logID]bool{}
+	err := bucket.ListKeys(ctx, registrationPrefix, false, func(name string, _ int64) {
+		if log, _, isValid := cutLogID(name); isValid && slices.Contains(storeIDs, log.storeID) {
+			unlisted[log] = true
+		}
+	})
+	var shardNames []string
+	if err == nil {
+		err = bucket.ListKeys(ctx, segmentPrefix, true, func(name string, _ int64) { shardNames = append(shardNames, name) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	reader, filter := &Reader{bucket: bucket}, makeFilter(spans...)
+	addLog := func(ctx context.Context, log logID, listed []segment) error {
+		segments, losses, err := checkLog(ctx, bucket, log, listed)
+		mutex.Lock()
+		defer mutex.Unlock()
+		delete(unlisted, log)
+		reader.addLog(segments, losses, filter)
+		return err
+	}
+	err = runConcurrently(ctx, len(shardNames), func(ctx context.Context, index int) error {
+		logs, err := listSegments(ctx, bucket, segmentPrefix+shardNames[index], "")
+		for log, listed := range logs {
+			if err == nil && slices.Contains(storeIDs, log.storeID) {
+				err = addLog(ctx, log, listed)
+			}
+		}
+		return err
+	})
+	for log := range unlisted {
+		if err == nil {
+			err = addLog(ctx, log, nil)
+		}
+	}
+	return reader, err
+}
+
+func (r *Reader) addLog(segments []segment, losses []loss, filter keyFilter) {
+	r.LogCount, r.ListedSegmentCount, r.losses = r.LogCount+1, r.ListedSegmentCount+len(segments), append(r.losses, losses...)
+	for _, listed := range segments {
+		r.LastChangeTime = max(r.LastChangeTime, listed.lastChangeTime)
+	}
+	r.segments = append(r.segments, selectSegments(segments, filter)...)
+}
+
+func selectSegments(segments []segment, filter keyFilter) (selected []segment) {
+	for _, listed := range segments {
+		if filter.overlapsFilter(listed.filter) {
+			selected = append(selected, listed)
+		}
+	}
+	return selected
+}
+
+// runConcurrently calls run for each index below count, until one fails.
+func runConcurrently(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequestCount)
+	for index := range count {
+		group.Go(func() error { return run(ctx, index) })
+	}
+	return group.Wait()
+}
+
+func listSegments(ctx context.Context, bucket Bucket, shardPrefix, namePrefix string) (map[logID][]segment, error) {
+	logs := map[logID][]segment{}
+	return logs, bucket.ListKeys(ctx, shardPrefix+namePrefix, false, func(name string, size int64) {
+		if listed, isValid := parseSegmentName(namePrefix+name, size); isValid {
+			logs[listed.log] = append(logs[listed.log], listed)
+		}
+	})
+}
+
+func listLog(ctx context.Context, bucket Bucket, log logID) ([]segment, error) {
+	logs, err := listSegments(ctx, bucket, makeShardPrefix(log.getShard()), log.String()+".")
+	return logs[log], err
+}
+
+// orderSegments removes the replaced segments of one log, and returns the indexes of those whose predecessor is missing.
+func orderSegments(listed []segment) (ordered []segment, orphanIndexes []int) {
+	slices.SortFunc(listed, func(left, right segment) int {
+		return cmp.Or(cmp.Compare(left.firstSequence, right.firstSequence), cmp.Compare(right.lastSequence, left.lastSequence))
+	})
+	var nextSequence uint64
+	for _, next := range listed {
+		if next.firstSequence > nextSequence {
+			orphanIndexes = append(orphanIndexes, len(ordered))
+		}
+		if next.lastSequence >= nextSequence {
+			ordered, nextSequence = append(ordered, next), next.lastSequence+1
+		}
+	}
+	return ordered, orphanIndexes
+}
+
+// checkLog returns the current segments of a log, and those that it lacks.
+func checkLog(ctx context.Context, bucket Bucket, log logID, listed []segment) (_ []segment, losses []loss, err error) {
+	segments, orphanIndexes := orderSegments(listed)
+	if len(segments) > 0 && len(orphanIndexes) == 0 {
+		return segments, nil, nil
+	}
+	// A listing can miss both the inputs and the output of a concurrent merge. The next one has the output.
+	if listed, err = listLog(ctx, bucket, log); err != nil {
+		return nil, nil, err
+	} else if len(listed) == 0 {
+		err = bucket.ListKeys(ctx, registrationPrefix+log.String(), false, func(string, int64) {
+			description := fmt.Sprintf("every manifest segment %s* is missing", log.makeSegmentPrefix())
+			losses = []loss{{gapID: makeGapID(log, maxSequence), description: description, filter: makeFilter(keys.DatabasesSpan)}}
+		})
+		return nil, losses, err
+	}
+	segments, orphanIndexes = orderSegments(append(segments, listed...))
+	for _, index := range orphanIndexes {
+		orphan, filter := openedSegment{segment: segments[index], bucket: bucket}, makeFilter(keys.DatabasesSpan)
+		if err := orphan.loadFooter(ctx); err == nil {
+			filter = keyFilter(orphan.LogFilter)
+		} else if !isDamage(err) {
+			return nil, nil, err
+		}
+		description := fmt.Sprintf("the manifest segment %s%08x.* is missing", log.makeSegmentPrefix(), orphan.firstSequence-1)
+		losses = append(losses, loss{gapID: makeGapID(log, orphan.firstSequence-1), description: description, filter: filter})
+	}
+	return segments, losses, nil
+}

@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// ErrIncompleteBackup means that databases may be missing, deleted or outdated.
+var ErrIncompleteBackup = errors.New("the backup is incomplete")
+
+var errAmbiguousDeletion = errors.New("a rollback or a forced recovery leaves in doubt whether a tombstone of this name covers the database")
+
+// SavedDatabase is the latest state of a database in its own cluster's backup. If IsDeleted or Err is set, only Name and ID are valid.
+type SavedDatabase struct {
+	Name      string
+	ID        kv.Version
+	IsDeleted bool
+	Err       error
+	// Version and Time are those of the last saved change.
+	Version   kv.Version
+	Time      time.Time
+	Header    kv.Header
+	Snapshots []kv.Snapshot
+	// Extents is the database's extent index, in order. The last one ends at Version.
+	Extents []message.Extent
+
+	store *Store
+	chain []message.Extent
+}
+
+// ReadState returns the rows at d.Version.
+func (d *SavedDatabase) ReadState(ctx context.Context) kv.State {
+	return d.store.replayChain(ctx, d.chain, latestPosition)
+}
+
+// VisitSavedDatabases visits the last database of each name whose prefix under hashKey is in span, until visit fails. The deletions of other
+// clusters do not count. If the manifest of span has a gap, it visits what it finds, and then returns ErrIncompleteBackup.
+func (s *Store) VisitSavedDatabases(ctx context.Context, hashKey []byte, span keys.Span, visit func(*SavedDatabase) error) (err error) {
+	run := &restoreRun{ClusterRestore: ClusterRestore{Source: s}}
+	if prefix := keys.GetEnclosingDatabase(span); keys.DatabasesSpan.Contains(prefix) {
+		run.Name = keys.GetDatabaseName(prefix)
+	}
+	if run.content, err = s.loadContent(ctx, hashKey, span); err != nil {
+		return err
+	} else if err := run.loadTombstones(ctx, span); err != nil {
+		return err
+	}
+	for name, tombstones := range run.tombstones {
+		run.tombstones[name] = slices.DeleteFunc(tombstones, func(found tombstone) bool {
+			return found.clusterID != s.clusterID && found.clusterID != unknownClusterID
+		})
+	}
+	err = run.content.visitDatabases(ctx, span, func(group *databaseGroup) error {
+		extents, err := group.listExtents()
+		for _, databases := range group.databasesByName {
+			if database := databases[len(databases)-1]; err == nil {
+				err = visit(run.describeDatabase(database, extents[database.key]))
+			}
+		}
+		return err
+	})
+	if defects := slices.Concat(run.content.gapDescriptions, run.content.corruptions); err == nil && len(defects) > 0 {
+		return fmt.Errorf("%w: %s", ErrIncompleteBackup, strings.Join(defects, "; "))
+	}
+	return err
+}
+
+func (r *restoreRun) describeDatabase(database *storedDatabase, extents []message.Extent) *SavedDatabase {
+	saved := &SavedDatabase{Name: database.key.name, ID: database.key.id, store: r.Source}
+	if judged, _ := r.judgeDeletions(database); judged > verdictContested {
+		saved.IsDeleted = true
+	} else if judged == verdictContested {
+		saved.Err = errAmbiguousDeletion
+	} else if database.isOnlyInFormerStore() {
+		saved.Err = errNeverUploaded
+	} else if saved.chain, saved.Err = database.findChain(); saved.Err == nil {
+		last := saved.chain[len(saved.chain)-1]
+		saved.Version, saved.Time, saved.Extents = last.To, time.UnixMicro(last.LastTime).UTC(), rebuildIndex(extents, last.To)
+		if saved.Header, saved.Err = database.decodeHeader(); saved.Err == nil {
+			saved.Snapshots, saved.Err = database.listSnapshots()
+		}
+	}
+	return saved
+}
+
+// listExtents returns those of the last database of each name that no rollback has discarded, in the order of g.source.
+func (g *databaseGroup) listExtents() (map[databaseKey][]message.Extent, error) {
+	extents := map[databaseKey][]message.Extent{}
+	return extents, g.source.visitEntries(func(listed entry) {
+		databases := g.databasesByName[listed.database.name]
+		if len(databases) == 0 || listed.origin == originSummary {
+			return
+		}
+		database := databases[len(databases)-1]
+		if database.key == listed.database && !database.isDiscarded(listed) && (!listed.IsImported() || database.usesImport(listed)) {
+			extents[database.key] = append(extents[database.key], listed.Extent)
+		}
+	})
+}
+
+// usesImport is false for an extent of an interrupted import.
+func (d *storedDatabase) usesImport(imported entry) bool {
+	snapshots, _ := d.listSnapshots()
+	return len(snapshots) > 0 && snapshots[0].ImportedID != 0 && snapshots[0].ImportNonce == getImportNonce(imported)
+}
+
+// rebuildIndex follows extents back from cursor. That omits the uploads that a lost leader did not record, which overlap the others.
+func rebuildIndex(extents []message.Extent, cursor kv.Version) (index []message.Extent) {
+	slices.SortStableFunc(extents, func(left, right message.Extent) int {
+		return cmp.Or(cmp.Compare(right.To, left.To), cmp.Compare(right.From, left.From))
+	})
+	for _, extent := range slices.CompactFunc(extents, func(left, right message.Extent) bool { return left.From == right.From && left.To == right.To }) {
+		if extent.To <= cursor {
+			index, cursor = append(index, extent), extent.From
+		}
+	}
+	slices.Reverse(index)
+	return index
+}
