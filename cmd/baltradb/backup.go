@@ -39,13 +39,15 @@ func (f backupFlags) openBackup(ctx context.Context) (config backup.Config, err 
 
 type backupCommands struct {
 	Status  backupStatusCommand  `cmd:"" help:"Show the backup store, and the time through which it has every commit."`
+	Verify  verifyBackupCommand  `cmd:"" help:"Read the whole backup, and ask the cluster to replace what is missing or corrupt."`
 	Restore restoreBackupCommand `cmd:"" help:"Create the databases of a lost cluster from its backup, all or one."`
 }
 
 type restoreBackupCommand struct {
 	BackupURL         string    `name:"backup-url" required:"" placeholder:"URL" help:"The lost cluster's --backup-url."`
 	SourceCluster     string    `placeholder:"ID" help:"The lost cluster's ID. Default: the only other cluster in the store."`
-	Database          string    `placeholder:"NAME" help:"Restore only this database."`
+	Database          string    `placeholder:"NAME" xor:"selection" help:"Restore only this database."`
+	Part              fleetPart `placeholder:"I/N" xor:"selection" help:"Restore only the Ith of N disjoint sets of databases. Run one process for each I."`
 	Timestamp         time.Time `placeholder:"RFC3339" help:"Restore the state of this time. Default: the latest."`
 	SkipSnapshots     bool      `help:"Restore the databases without their snapshots."`
 	Replace           bool      `help:"Restore the databases that an earlier attempt has created in place, to correct it. Each keeps its replaced state as a snapshot."`
@@ -90,14 +92,14 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer target.Close()
-	sourceID, err := c.selectSourceCluster(ctx, store, target.GetIdentity().ClusterID)
+	sourceID, err := selectSourceCluster(ctx, store, c.BackupURL, c.SourceCluster, target.GetIdentity().ClusterID)
 	if err != nil {
 		return err
 	}
 	targetID := target.GetIdentity().ClusterID
 	recovery := backup.ClusterRestore{
 		Source: store.SelectCluster(sourceID), Name: c.Database, Time: c.Timestamp, TargetClusterID: targetID,
-		SkipsSnapshots: c.SkipSnapshots, Replaces: c.Replace, IgnoredClusterIDs: c.IgnoreDeletionsIn,
+		SkipsSnapshots: c.SkipSnapshots, Replaces: c.Replace, IgnoredClusterIDs: c.IgnoreDeletionsIn, PartIndex: c.Part.index, PartCount: c.Part.count,
 	}
 	recovery.Target.Client = kvclient.New(kvclient.Config{Sender: target.GetSender(), HashKey: target.GetIdentity().HashKey})
 	targetStore, err := backup.OpenStore(ctx, cmp.Or(c.TargetBackupURL, c.BackupURL))
@@ -134,17 +136,17 @@ func waitForCluster(ctx context.Context, store *backup.Store, clusterID string) 
 	return fmt.Errorf("the new cluster %s has another backup store or none; pass its --backup-url as --target-backup-url, or pass --skip-snapshots", clusterID)
 }
 
-func (c *restoreBackupCommand) selectSourceCluster(ctx context.Context, store *backup.Store, targetID string) (string, error) {
+func selectSourceCluster(ctx context.Context, store *backup.Store, backupURL, requestedID, targetID string) (string, error) {
 	clusterIDs, err := store.ListClusters(ctx)
-	if err != nil || slices.Contains(clusterIDs, c.SourceCluster) {
-		return c.SourceCluster, err
+	if err != nil || slices.Contains(clusterIDs, requestedID) {
+		return requestedID, err
 	}
 	clusterIDs = slices.DeleteFunc(clusterIDs, func(id string) bool { return id == targetID })
 	switch {
 	case len(clusterIDs) == 0:
-		return "", fmt.Errorf("--backup-url %s holds no backup of another cluster", c.BackupURL)
-	case len(clusterIDs) > 1 || c.SourceCluster != "":
-		return "", fmt.Errorf("--source-cluster is %q, expected one of %v", c.SourceCluster, clusterIDs)
+		return "", fmt.Errorf("--backup-url %s holds no backup of another cluster", backupURL)
+	case len(clusterIDs) > 1 || requestedID != "":
+		return "", fmt.Errorf("--source-cluster is %q, expected one of %v", requestedID, clusterIDs)
 	}
 	return clusterIDs[0], nil
 }
@@ -152,18 +154,13 @@ func (c *restoreBackupCommand) selectSourceCluster(ctx context.Context, store *b
 func (c *restoreBackupCommand) printReport(report backup.RestoreReport, sourceID string) error {
 	if clusterID, isDeleted := report.DeletedElsewhere[c.Database]; isDeleted {
 		return fmt.Errorf("database %q was deleted in the cluster %s; if that was a drill or the name had no database, pass --ignore-deletions-in %[2]s", c.Database, clusterID)
-	} else if report.RestoredCount+report.ExistingCount+len(report.Failures)+len(report.CorruptObjects)+len(report.ManifestGaps)+len(report.DeletedElsewhere) == 0 {
+	} else if c.Part.count <= 1 && report.RestoredCount+report.ExistingCount+len(report.Failures)+len(report.CorruptObjects)+len(report.ManifestGaps)+len(report.DeletedElsewhere) == 0 {
 		return fmt.Errorf("the backup of cluster %s holds no such database; a deleted one cannot be restored", sourceID)
 	} else if c.Database != "" && report.ExistingCount > len(report.NameConflicts) {
 		return fmt.Errorf("database %q exists; --replace restores it from this backup, and \"baltradb db restore\" from its own", c.Database)
 	}
 	rows := [][]any{{"restored", report.RestoredCount}, {"already present", report.ExistingCount}, {"last change in the backup", report.LastChangeTime.Format(time.RFC3339Nano)}}
-	for _, name := range slices.Sorted(maps.Keys(report.Failures)) {
-		rows = append(rows, []any{"failed: " + name, report.Failures[name]})
-	}
-	for _, name := range slices.Sorted(maps.Keys(report.LostSnapshots)) {
-		rows = append(rows, []any{"lost snapshots: " + name, report.LostSnapshots[name]})
-	}
+	rows = appendNamedRows(appendNamedRows(rows, "failed: ", report.Failures), "lost snapshots: ", report.LostSnapshots)
 	for _, name := range slices.Sorted(maps.Keys(report.DeletedElsewhere)) {
 		rows = append(rows, []any{"omitted: " + name, "deleted in the cluster " + report.DeletedElsewhere[name]})
 	}
@@ -175,9 +172,7 @@ func (c *restoreBackupCommand) printReport(report backup.RestoreReport, sourceID
 	for _, corruption := range report.CorruptObjects {
 		rows = append(rows, []any{"skipped", corruption})
 	}
-	for _, gap := range report.ManifestGaps {
-		rows = append(rows, []any{"incomplete", gap})
-	}
+	rows = appendGapRows(rows, report.ManifestGaps)
 	switch err := c.printResult(report, rows); {
 	case len(report.Failures) > 0:
 		return fmt.Errorf("%d databases were not restored; the same command retries them", len(report.Failures))
@@ -187,6 +182,8 @@ func (c *restoreBackupCommand) printReport(report backup.RestoreReport, sourceID
 		return fmt.Errorf("%d objects are corrupt, so databases may be missing or lack their last changes", len(report.CorruptObjects))
 	case hasConflict:
 		return fmt.Errorf("%d databases were not restored, because other databases have their names; delete those, and repeat the command", len(report.NameConflicts))
+	case len(report.LostSnapshots) > 0:
+		return fmt.Errorf("%d databases were restored without some of their snapshots, whose states the store lacks", len(report.LostSnapshots))
 	default:
 		return err
 	}
