@@ -56,6 +56,8 @@ type node struct {
 	exited chan struct{}
 	// hasFault gives one fault at a time the right to stop and start the node.
 	hasFault atomic.Bool
+	// mayExit is set while the disk is corrupt.
+	mayExit atomic.Bool
 }
 
 // startCluster returns an initialized cluster whose ranges are fully replicated.
@@ -104,7 +106,7 @@ func (c *cluster) startNode(target *node) {
 	target.process, target.exited = process, exited
 	go func() {
 		defer close(exited)
-		if err := target.runProgram(target, process); !process.IsKilled() && (err != nil || process.Context.Err() == nil) {
+		if err := target.runProgram(target, process); !process.IsKilled() && !target.mayExit.Load() && (err != nil || process.Context.Err() == nil) {
 			c.reportViolation("node %s has exited: %v", target.name, err)
 		}
 	}()

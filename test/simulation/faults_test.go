@@ -75,6 +75,9 @@ var faults = []fault{
 		time.Sleep(f.duration)
 		f.target.SetSyncDelay(f.settings.SyncDelay)
 	}},
+	{name: "empty disk", isExclusive: true, inject: (*faultRun).emptyDisk},
+	{name: "old disk", isExclusive: true, inject: (*faultRun).revertDisk},
+	{name: "corrupt table", isExclusive: true, inject: (*faultRun).corruptTable},
 	{name: "unreachable object store", inject: func(f *faultRun) {
 		nodes := chooseOne(f.random, []*node{f.target}, f.listNodes())
 		defer f.partitionNetwork(listMachines(nodes...), []*machine.Machine{f.objectStore.machine})()
