@@ -13,6 +13,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
 	"github.com/baltra/baltradb/internal/backup"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/querynode"
@@ -56,6 +57,8 @@ type node struct {
 	exited chan struct{}
 	// hasFault gives one fault at a time the right to stop and start the node.
 	hasFault atomic.Bool
+	// maxVersion is the highest cluster version that the next process supports.
+	maxVersion clusterconfig.Version
 	// mayExit is set while the disk is corrupt.
 	mayExit atomic.Bool
 }
@@ -130,7 +133,7 @@ func (c *cluster) runStorageNode(target *node, process *machine.Process) error {
 	c.requireNoError(os.MkdirAll(filepath.Join(dataDirectory, "store"), 0o700), "create the directory of the last backup write")
 	return storagenode.Run(process.Context, storage.Config{
 		DataDirectory: dataDirectory, ListenAddress: target.FormatAddress(storagePort), JoinAddresses: c.joinAddresses, FailureDomain: target.name,
-		FS: process.FS, Network: process, Clock: process, Logger: c.makeLogger(target.name),
+		FS: process.FS, MaxVersion: target.maxVersion, Network: process, Clock: process, Logger: c.makeLogger(target.name),
 		CacheSize: c.settings.CacheSize, Placement: c.settings.Placement, Backup: c.makeBackupConfig(process),
 		AdjustStoreConfig: func(config *replica.Config) {
 			config.LogSegmentBytes, config.MinBulkBytes = c.settings.LogSegmentBytes, c.settings.MinBulkBytes
@@ -146,9 +149,11 @@ func (c *cluster) runStorageNode(target *node, process *machine.Process) error {
 
 func (c *cluster) runQueryNode(target *node, process *machine.Process) error {
 	logger := c.makeLogger(target.name)
+	controlConfig := c.makeControlConfig(process, logger)
+	controlConfig.MaxVersion = target.maxVersion
 	return querynode.Run(process.Context, querynode.Config{
 		SQLAddress: target.FormatAddress(sqlPort), HTTPAddress: target.FormatAddress(httpPort), FailureDomain: target.name,
-		Control: c.makeControlConfig(process, logger), Backup: c.makeBackupConfig(process), Logger: logger,
+		Control: controlConfig, Backup: c.makeBackupConfig(process), Logger: logger,
 		DisableRowBatching: c.settings.DisablesRowBatching,
 	})
 }

@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/test/simulation/machine"
 )
 
@@ -78,6 +81,7 @@ var faults = []fault{
 	{name: "empty disk", isExclusive: true, inject: (*faultRun).emptyDisk},
 	{name: "old disk", isExclusive: true, inject: (*faultRun).revertDisk},
 	{name: "corrupt table", isExclusive: true, inject: (*faultRun).corruptTable},
+	{name: "rolling upgrade", isExclusive: true, inject: (*faultRun).upgradeCluster},
 	{name: "unreachable object store", inject: func(f *faultRun) {
 		nodes := chooseOne(f.random, []*node{f.target}, f.listNodes())
 		defer f.partitionNetwork(listMachines(nodes...), []*machine.Machine{f.objectStore.machine})()
@@ -91,11 +95,12 @@ var faults = []fault{
 }
 
 // injectFaults starts faults for duration, and returns when they have ended. Each call uses a random subset of the kinds, because
-// frequent crashes would hide the bugs that need a long-lived process.
-func (c *cluster) injectFaults(duration time.Duration) {
+// frequent crashes would hide the bugs that need a long-lived process. Each of additional is as frequent as that whole subset.
+func (c *cluster) injectFaults(duration time.Duration, additional ...fault) {
 	enabled := slices.Clone(faults)
 	c.random.Shuffle(len(enabled), func(i, j int) { enabled[i], enabled[j] = enabled[j], enabled[i] })
 	enabled = enabled[:3+c.random.IntN(len(enabled)-2)]
+	enabled = append(enabled, slices.Repeat(additional, len(enabled))...)
 	maxInterval := chooseOne(c.random, 6*time.Second, 20*time.Second)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -129,6 +134,30 @@ func (f *faultRun) cyclePower(nodes ...*node) {
 	for _, target := range nodes {
 		f.startNode(target)
 	}
+}
+
+// upgradeCluster restarts each node with support for one more cluster version, and finalizes that version during a power failure.
+func (f *faultRun) upgradeCluster() {
+	nodes, version := f.listNodes(), max(f.target.maxVersion, clusterconfig.LatestVersion)+1
+	for _, index := range f.random.Perm(len(nodes)) {
+		f.terminateNode(nodes[index])
+		nodes[index].maxVersion = version
+		f.startNode(nodes[index])
+		time.Sleep(f.duration / 4)
+	}
+	var finalization sync.WaitGroup
+	defer finalization.Wait()
+	finalization.Go(func() {
+		f.retryUntilSuccess("the finalization of an upgrade", func(ctx context.Context) error {
+			status, err := f.client.Admin.FinalizeUpgrade(ctx)
+			if err == nil && status.ActiveVersion != uint32(version) {
+				return fmt.Errorf("the active version is %d, expected %d", status.ActiveVersion, version)
+			}
+			return err
+		})
+	})
+	time.Sleep(drawDuration(f.random, 100*time.Millisecond))
+	f.cyclePower(f.target)
 }
 
 // terminateNode stops a node gracefully.

@@ -57,6 +57,9 @@ func newLedgerWorkload(c *cluster, clientCount int) *ledgerWorkload {
 
 // startClients runs the clients until stop is called, which waits for their last operations.
 func (w *ledgerWorkload) startClients() (stop func()) {
+	for _, owner := range w.clients {
+		owner.closeConnection()
+	}
 	return startLoops(len(w.clients), func(index int) time.Duration {
 		w.clients[index].runOperation()
 		return drawDuration(w.clients[index].random, 2*time.Second)

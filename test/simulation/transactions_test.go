@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,11 +72,30 @@ func TestTransactions(t *testing.T) {
 			clients[index].runTransaction()
 			return drawDuration(clients[index].random, 600*time.Millisecond)
 		})
-		c.injectFaults(time.Minute)
+		c.injectFaults(time.Minute, leaderFaults...)
 		stopClients()
 		c.checkConsistency()
 		c.retryUntilSuccess("the final read", w.checkTables)
 	})
+}
+
+// leaderFaults end the leadership that holds the lock table of ticketDatabase.
+var leaderFaults = []fault{
+	{name: "partition of the home range leader from its followers", inject: func(f *faultRun) {
+		ranges, err := f.client.Admin.ListDatabaseRanges(context.Background(), ticketDatabase)
+		if err != nil || len(ranges) == 0 {
+			return
+		}
+		if leader := f.findNode(ranges[0].LeaderNodeID); leader != nil {
+			isolatedFrom := slices.Concat(f.storageNodes, f.queryNodes[:f.random.IntN(queryNodeCount)])
+			defer f.partitionNetwork(listMachines(leader), listMachines(isolatedFrom...))()
+			time.Sleep(2 * time.Second)
+		}
+	}},
+	{name: "leadership transfer", inject: func(f *faultRun) {
+		// Another fault may prevent the transfer.
+		_ = f.client.Admin.TransferLeadership(context.Background(), ticketDatabase, chooseOne(f.random, f.storageNodes...).nodeID.Load())
+	}},
 }
 
 type ticketWorkload struct {
@@ -82,7 +103,8 @@ type ticketWorkload struct {
 	seriesCount int
 	maxIdleTime time.Duration
 	// transactions has each *ticketTransaction that has or may have committed, by token.
-	transactions sync.Map
+	transactions     sync.Map
+	lastAcknowledged atomic.Pointer[ticketTransaction]
 }
 
 type ticketTransaction struct {
@@ -141,12 +163,44 @@ func (c *ticketClient) chooseStatements(choices [][]string) []string {
 func (c *ticketClient) sendLockingStatements() {
 	for c.random.IntN(5) < 2 {
 		counterID := c.random.IntN(counterCount)
-		if c.random.IntN(2) == 0 {
+		switch choice := c.random.IntN(8); {
+		case choice < 3:
 			c.sendStatements(counterID, c.chooseStatements(lockingStatements)...)
-			continue
+		case choice < 5 || c.isPipeline:
+			c.sendStatements(counterID, c.recordIncrement(counterID))
+		case choice < 6:
+			c.sendRealTimeCheck()
+		default:
+			c.sendWithTimeout(counterID)
 		}
-		c.current.incrementCounts[counterID]++
-		c.sendStatements(counterID, `UPDATE counters SET value = value + 1 WHERE id = {counter}`+chooseOne(c.random, "", " AND value >= 0"))
+	}
+}
+
+func (c *ticketClient) recordIncrement(counterID int) (statement string) {
+	c.current.incrementCounts[counterID]++
+	return fmt.Sprint(`UPDATE counters SET value = value + 1 WHERE id = `, counterID, chooseOne(c.random, "", " AND value >= 0"))
+}
+
+// sendRealTimeCheck requires a blind update to find the last acknowledged ticket.
+func (c *ticketClient) sendRealTimeCheck() {
+	last := c.lastAcknowledged.Load()
+	if last != nil && c.sendStatements(0, `UPDATE tickets SET padding = reverse(padding) WHERE token = `+last.token+` RETURNING token`) == "" && c.err == nil {
+		c.reportViolation("transaction %s has not found the acknowledged ticket %s", c.current.token, last.token)
+	}
+}
+
+// sendWithTimeout requests a row lock under a savepoint and a short timeout. After any error, it returns to the savepoint and continues.
+func (c *ticketClient) sendWithTimeout(counterID int) {
+	c.sendStatements(0, `SAVEPOINT attempt`)
+	if c.err != nil {
+		return
+	}
+	c.sendStatements(counterID, fmt.Sprint(`SET LOCAL `, chooseOne(c.random, "statement", "lock"), `_timeout = `, 1+drawDuration(c.random, 300*time.Millisecond).Milliseconds()),
+		`SELECT value FROM counters WHERE id = {counter} FOR UPDATE`, `SET LOCAL statement_timeout = 0`)
+	if client.HadNoEffect(c.err) {
+		c.requireDocumentedError(c.err)
+		c.err = nil
+		c.sendStatements(0, `ROLLBACK TO attempt`)
 	}
 }
 
@@ -182,6 +236,9 @@ func (c *ticketClient) runTransaction() {
 	if mayHaveCommitted := run(); mayHaveCommitted {
 		c.current.isAcknowledged = c.err == nil
 		c.transactions.Store(c.current.token, c.current)
+		if c.current.isAcknowledged {
+			c.lastAcknowledged.Store(c.current)
+		}
 	}
 	c.logger.Info("transaction", "token", c.current.token, "statements", strings.Join(c.current.statements, "; "), "error", c.err)
 	c.requireDocumentedError(c.err)
@@ -191,8 +248,12 @@ func (c *ticketClient) runTransaction() {
 }
 
 func (c *ticketClient) runBlock() (mayHaveCommitted bool) {
-	c.sendStatements(0, "BEGIN")
+	c.err = c.connection.Execute(chooseOne(c.random, "BEGIN", "BEGIN", "BEGIN", "SELECT value FROM counters WHERE id = 0; BEGIN"))
+	hasBegun := c.err == nil
 	c.sendBody()
+	if hasBegun && c.err != nil && c.connection.Execute("SELECT 1") == nil {
+		c.reportViolation("transaction %s has accepted a statement after the error %v", c.current.token, c.err)
+	}
 	if c.err == nil && c.random.IntN(10) > 0 {
 		c.sendStatements(0, "COMMIT")
 		return !client.HadNoEffect(c.err)
@@ -225,6 +286,7 @@ func (w *ticketWorkload) checkTables(ctx context.Context) error {
 		{Text: `SELECT value FROM counters ORDER BY id`},
 		{Text: `SELECT token FROM children WHERE parent NOT IN (SELECT id FROM parents)`},
 		{Text: `SELECT id FROM tickets GROUP BY id HAVING count(*) > 1`},
+		{Text: `SELECT token FROM (SELECT token, id < lag(id) OVER (PARTITION BY series ORDER BY number) AS is_reordered FROM tickets) WHERE is_reordered`},
 	})
 	if err != nil {
 		return err
@@ -237,6 +299,9 @@ func (w *ticketWorkload) checkTables(ctx context.Context) error {
 		if counters[counterID][0] != strconv.Itoa(expected) {
 			w.reportViolation("counter %d is %s, expected %d", counterID, counters[counterID][0], expected)
 		}
+	}
+	if reordered := results[4]; len(reordered) > 0 {
+		w.reportViolation("the transactions %v have a lower sequence value than a ticket that they have read", reordered)
 	}
 	return nil
 }
