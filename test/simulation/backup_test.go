@@ -72,7 +72,7 @@ func (c *cluster) restoreBackup(sourceClusterID string) {
 		}
 		defer connection.Close()
 		store := c.openBackupStore(c.clientProcess)
-		restore := backup.Recovery{Source: store.SelectCluster(sourceClusterID), TargetClusterID: c.identity.ClusterID, Target: backup.Config{
+		restore := backup.ClusterRestore{Source: store.SelectCluster(sourceClusterID), TargetClusterID: c.identity.ClusterID, Target: backup.Config{
 			Store: store.SelectCluster(c.identity.ClusterID), Client: kvclient.New(kvclient.Config{Sender: connection.GetSender(), HashKey: c.identity.HashKey}),
 		}}
 		report, err := restore.Run(ctx)
