@@ -35,6 +35,8 @@ type Config struct {
 	Secret      []byte
 	Credentials *rpc.Credentials
 	Logger      *slog.Logger
+	// MaxVersion is rpc.Config.MaxVersion.
+	MaxVersion clusterconfig.Version
 	// Network is rpc.Config.Network.
 	Network network.Network
 }
@@ -63,7 +65,9 @@ func NewNetwork(config Config) *Network {
 	n := &Network{config: config, proof: signer.Sum(nil), handlers: workerpool.New(lifetime.Done()), stopHandlers: stop}
 	const headerSize = 8
 	greeting := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(headerSize+len(n.proof))), RequestCode)
-	n.endpoint = rpc.NewEndpoint(rpc.Config{Credentials: config.Credentials, Logger: config.Logger, Network: config.Network, Greeting: append(greeting, n.proof...)})
+	n.endpoint = rpc.NewEndpoint(rpc.Config{
+		Credentials: config.Credentials, Logger: config.Logger, Network: config.Network, MaxVersion: config.MaxVersion, Greeting: append(greeting, n.proof...),
+	})
 	n.listing.Store(&listing{})
 	return n
 }

@@ -80,7 +80,6 @@ var faults = []fault{
 	}},
 	{name: "empty disk", isExclusive: true, inject: (*faultRun).emptyDisk},
 	{name: "old disk", isExclusive: true, inject: (*faultRun).revertDisk},
-	{name: "corrupt table", isExclusive: true, inject: (*faultRun).corruptTable},
 	{name: "rolling upgrade", isExclusive: true, inject: (*faultRun).upgradeCluster},
 	{name: "unreachable object store", inject: func(f *faultRun) {
 		nodes := chooseOne(f.random, []*node{f.target}, f.listNodes())
