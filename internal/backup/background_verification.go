@@ -1,15 +1,15 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/baltra/baltradb/internal/backup/manifest"
 	"github.com/baltra/baltradb/internal/keys"
 )
 
@@ -19,6 +19,8 @@ const (
 	// It starts after firstVerificationDelay, and rests for minVerificationPause between two passes. Each segment of the manifest adds
 	// listedSegmentPause, so that the rate of its listings does not grow with the cluster.
 	firstVerificationDelay, minVerificationPause, listedSegmentPause = time.Minute, 10 * time.Minute, time.Second
+	// A pass starts at one of verificationPartCount positions in the key space.
+	verificationPartCount = 4096
 )
 
 // verifyPeriodically checks the backup of the led databases, until ctx ends.
@@ -60,21 +62,27 @@ func (u *Uploader) verifyLedSpans(ctx context.Context, store *Store) (segmentCou
 	if err != nil {
 		return 0, err
 	}
-	// A pass can take days, so a node that restarts must not always begin with the same span.
-	v, firstIndex := store.newVerification(), int(generateNonce())%len(spans)
-	for _, span := range slices.Concat(spans[firstIndex:], spans[:firstIndex]) {
-		// The damage that precedes a failed request is repaired too.
-		verificationError := v.verifySpan(ctx, content, span)
-		if defectCount := len(v.gapIDs) + max(len(v.brokenNames), len(v.damageRecords)); defectCount > 0 {
-			u.maintenance.damageCount.Add(int64(defectCount))
-			u.config.Logger.Error("the backup store has lost or corrupted objects, and the affected databases are uploaded again; `backup verify` lists the lost history",
-				"manifest_gap_count", len(v.gapIDs), "unrestorable_database_count", len(v.brokenNames), "affected_database_count", len(v.damageRecords))
-		}
-		if err = errors.Join(verificationError, v.requestRepairs(ctx)); err != nil {
-			break
+	v := store.newVerification()
+	v.observeRepairs = func(defectCount int) {
+		u.maintenance.damageCount.Add(int64(defectCount))
+		u.config.Logger.Error("the backup store has lost or corrupted objects, so their databases are uploaded again; `backup verify` lists the lost history", "defect_count", defectCount)
+	}
+	// A pass can take days, so a node that restarts must not always begin with the same keys.
+	var parts []keys.Span
+	for index := range verificationPartCount {
+		for _, span := range spans {
+			if part := span.Intersect(manifest.MakePartSpan(index, verificationPartCount)); !part.IsEmpty() {
+				parts = append(parts, part)
+			}
 		}
 	}
-	return content.manifest.ListedSegmentCount, err
+	firstKey := parts[int(generateNonce())%len(parts)].Start
+	for _, half := range []keys.Span{{Start: firstKey, End: keys.DatabasesSpan.End}, {Start: keys.DatabasesSpan.Start, End: firstKey}} {
+		for index := 0; index < len(spans) && err == nil; index++ {
+			err = v.verifySpan(ctx, content, spans[index].Intersect(half))
+		}
+	}
+	return content.manifest.ListedSegmentCount, cmp.Or(err, v.repairError)
 }
 
 // throttledBucket limits the rate of reads.

@@ -118,7 +118,7 @@ func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 	if err == nil && slices.Contains(shards, 0) {
 		err = store.deleteUnfinishedUploads(ctx, store.clusterPrefix, func(key string) bool {
 			id, isValid := parseObjectName(path.Base(key), false)
-			return isValid && id.Time <= maxTime
+			return isValid && id.Time <= maxTime || manifest.IsExpiredKey(key, maxTime)
 		})
 	}
 	return errors.Join(append(failures.causes, err)...)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,13 +40,22 @@ func (r *VerificationReport) CountDefects() int {
 // verification reads every object that the manifest lists for the live databases of some spans.
 type verification struct {
 	store *Store
-	// objectErrors holds the result of checkObject for each object that has been read.
-	objectErrors map[message.ObjectID]error
-	report       VerificationReport
+	// damages has a key for each object that has been read. Its value is nil if that is intact.
+	damages map[message.ObjectID]*objectDamage
+	report  VerificationReport
 	// The following fields are the arguments of requestRepairs.
 	hashKey             []byte
 	gapIDs, brokenNames []string
 	damageRecords       []message.ManifestRecord
+	// observeRepairs, if set, gets the number of defects in a slice. repairError is the first failure to request a repair, as in a read-only store.
+	observeRepairs func(defectCount int)
+	repairError    error
+}
+
+type objectDamage struct {
+	cause error
+	// extentOffsets are those of the corrupt extents. If it is nil, the object is missing or its directory is corrupt, and no extent is trusted.
+	extentOffsets []int64
 }
 
 func isDamagedObject(err error) bool {
@@ -54,7 +64,7 @@ func isDamagedObject(err error) bool {
 
 func (s *Store) newVerification() *verification {
 	return &verification{
-		store: s, objectErrors: map[message.ObjectID]error{},
+		store: s, damages: map[message.ObjectID]*objectDamage{},
 		report: VerificationReport{Failures: map[string]string{}, DamagedObjects: map[string]string{}, LostHistory: map[string]string{}},
 	}
 }
@@ -67,10 +77,7 @@ func (s *Store) VerifyBackup(ctx context.Context, partIndex, partCount int) (Ver
 	if err == nil {
 		err = v.verifySpan(ctx, content, manifest.MakePartSpan(partIndex, partCount))
 	}
-	if err == nil {
-		err = v.requestRepairs(ctx)
-	}
-	return v.report, err
+	return v.report, cmp.Or(err, v.repairError)
 }
 
 func (v *verification) verifySpan(ctx context.Context, content *backupContent, span keys.Span) error {
@@ -112,6 +119,7 @@ func (v *verification) verifySlice(ctx context.Context, content *backupContent, 
 		database := databases[len(databases)-1]
 		v.reportDatabase(database, extents[database.key], decoded.isKnownDamage)
 	}
+	v.requestRepairs(ctx)
 	return nil
 }
 
@@ -120,12 +128,12 @@ func (d *storedDatabase) isDeleted() bool {
 	return slices.ContainsFunc(d.deletions, func(found tombstone) bool { return found.writeTime.UnixMicro() >= d.finder.getLastRestartTime() })
 }
 
-// checkObjects reads those of extents that v.objectErrors lacks.
+// checkObjects reads those of extents that v.damages lacks.
 func (v *verification) checkObjects(ctx context.Context, extents map[databaseKey][]message.Extent) (hasDamage bool, _ error) {
 	unchecked := map[message.ObjectID]bool{}
 	for _, listed := range extents {
 		for _, extent := range listed {
-			if _, isChecked := v.objectErrors[extent.Object]; !isChecked {
+			if _, isChecked := v.damages[extent.Object]; !isChecked {
 				unchecked[extent.Object] = true
 			}
 		}
@@ -135,13 +143,15 @@ func (v *verification) checkObjects(ctx context.Context, extents map[databaseKey
 	group.SetLimit(directoryReaderCount)
 	for id := range unchecked {
 		group.Go(func() error {
-			err := v.store.checkObject(ctx, id)
-			if err != nil && !isDamagedObject(err) {
+			damage, err := v.store.checkObject(ctx, id)
+			if isDamagedObject(err) {
+				damage = &objectDamage{cause: err}
+			} else if err != nil {
 				return err
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			v.objectErrors[id], v.report.ObjectCount, hasDamage = err, v.report.ObjectCount+1, hasDamage || err != nil
+			v.damages[id], v.report.ObjectCount, hasDamage = damage, v.report.ObjectCount+1, hasDamage || damage != nil
 			return nil
 		})
 	}
@@ -149,24 +159,39 @@ func (v *verification) checkObjects(ctx context.Context, extents map[databaseKey
 	return hasDamage, err
 }
 
-// checkObject decodes the directory and every extent of an object.
-func (s *Store) checkObject(ctx context.Context, id message.ObjectID) error {
+// checkObject decodes the directory and every extent of an object, and returns the corrupt extents.
+func (s *Store) checkObject(ctx context.Context, id message.ObjectID) (damage *objectDamage, _ error) {
 	size, err := s.getSize(ctx, s.makeObjectKey(id))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	entries, err := s.readDirectory(ctx, storedObject{id: id, size: size})
-	if err != nil || len(entries) == 0 {
-		return err
+	if len(entries) == 0 {
+		return nil, err
 	}
 	last := entries[len(entries)-1]
-	extentsSize := last.Offset + last.Size
-	if last.Object != id || extentsSize > size {
-		return fmt.Errorf("%w: the directory describes %d bytes of %s", codec.ErrMalformed, extentsSize, s.makeObjectKey(last.Object))
-	}
-	reader := s.newRangeReader(ctx, id, 0, extentsSize)
+	reader := s.newRangeReader(ctx, id, 0, last.Offset+last.Size)
 	defer reader.close()
-	return visitChanges(reader, extentsSize, func(*message.Change) error { return nil })
+	for _, listed := range entries {
+		if listed.Object != id || listed.Offset+listed.Size > size {
+			return nil, fmt.Errorf("%w: the directory describes %d bytes of %s", codec.ErrMalformed, listed.Offset+listed.Size, s.makeObjectKey(listed.Object))
+		} else if reader.offset != listed.Offset {
+			reader.close()
+			reader.offset = listed.Offset
+		}
+		if err := visitChanges(reader, listed.Size, func(*message.Change) error { return nil }); errors.Is(err, codec.ErrMalformed) {
+			damage = cmp.Or(damage, &objectDamage{cause: err})
+			damage.extentOffsets = append(damage.extentOffsets, listed.Offset)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return damage, nil
+}
+
+func (v *verification) isExtentDamaged(extent message.Extent) bool {
+	damage := v.damages[extent.Object]
+	return damage != nil && (damage.extentOffsets == nil || extent.Size > 0 && slices.Contains(damage.extentOffsets, extent.Offset))
 }
 
 func (v *verification) reportDatabase(database *storedDatabase, extents []message.Extent, isKnownDamage map[objectUse]bool) {
@@ -178,8 +203,7 @@ func (v *verification) reportDatabase(database *storedDatabase, extents []messag
 		v.report.Failures[name] = errNeverUploaded.Error()
 		return
 	}
-	isDamaged := func(extent message.Extent) bool { return v.objectErrors[extent.Object] != nil }
-	if index := slices.IndexFunc(chain, isDamaged); index >= 0 {
+	if index := slices.IndexFunc(chain, v.isExtentDamaged); index >= 0 {
 		err = fmt.Errorf("the object %s is missing or corrupt", v.store.makeObjectKey(chain[index].Object))
 	}
 	if err != nil {
@@ -188,10 +212,10 @@ func (v *verification) reportDatabase(database *storedDatabase, extents []messag
 	record := message.ManifestRecord{DatabasePrefix: keys.MakeDatabasePrefix(v.hashKey, name), Kind: message.ManifestDamage, DatabaseID: database.key.id}
 	firstTime := latestPosition.time
 	for _, extent := range extents {
-		if !isDamaged(extent) {
+		if !v.isExtentDamaged(extent) {
 			continue
 		} else if !isKnownDamage[objectUse{database.key, extent.Object}] {
-			v.report.DamagedObjects[v.store.makeObjectKey(extent.Object)] = v.objectErrors[extent.Object].Error()
+			v.report.DamagedObjects[v.store.makeObjectKey(extent.Object)] = v.damages[extent.Object].cause.Error()
 			record.Objects = append(record.Objects, extent.Object)
 		}
 		firstTime = min(firstTime, extent.FirstTime)
@@ -203,9 +227,12 @@ func (v *verification) reportDatabase(database *storedDatabase, extents []messag
 }
 
 // requestRepairs covers the defects since its last call.
-func (v *verification) requestRepairs(ctx context.Context) error {
+func (v *verification) requestRepairs(ctx context.Context) {
 	// Keys without a checkpoint get one from their next leader.
 	requests := map[repairKind][]string{gapRepair: slices.DeleteFunc(v.gapIDs, func(id string) bool { return id == "" }), databaseRepair: v.brokenNames}
+	if defectCount := len(requests[gapRepair]) + max(len(v.brokenNames), len(v.damageRecords)); defectCount > 0 && v.observeRepairs != nil {
+		v.observeRepairs(defectCount)
+	}
 	var writes errgroup.Group
 	writes.SetLimit(directoryReaderCount)
 	for kind, names := range requests {
@@ -218,8 +245,7 @@ func (v *verification) requestRepairs(ctx context.Context) error {
 		err = v.store.recordAndSeal(ctx, Config{Store: v.store}.applyDefaults().newManifestWriter(v.hashKey, removalLogPeriodCount), v.damageRecords)
 	}
 	if err != nil {
-		return fmt.Errorf("request the repair of the backup: %w", err)
+		v.repairError = cmp.Or(v.repairError, fmt.Errorf("request the repair of the backup: %w", err))
 	}
 	v.gapIDs, v.brokenNames, v.damageRecords = nil, nil, nil
-	return nil
 }

@@ -79,6 +79,30 @@ func TestVerificationFindsADamagedObjectAndTheClusterRepairsIt(t *testing.T) {
 	}
 }
 
+func TestCorruptExtentFailsOnlyItsOwnDatabase(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	databases := []*testDatabase{f.createDatabase("corrupt"), f.createDatabase("intact")}
+	f.waitUntilUploaded()
+	f.stopUploader()
+	uploader := f.uploader.Load()
+	var batch []exportedJob
+	for _, database := range databases {
+		database.commitRows(makeRows(8, 0, 1, "row"))
+		batch = append(batch, exportedJob{export: uploader.config.newExport(database.name, *uploader.storeIDs.Load(), true)})
+		require.NoError(t, batch[len(batch)-1].export.exportChanges(t.Context()))
+	}
+	require.NoError(t, uploader.writeBatch(t.Context(), batch))
+	path := filepath.Join(f.directory, f.config.Store.makeObjectKey(batch[0].export.extents[0].entry.Object))
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	data[0]++
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	report := f.verifyBackup()
+	require.Len(t, report.Failures, 1)
+	require.Contains(t, report.Failures, "corrupt")
+}
+
 func TestBackgroundVerificationRepairsAMissingObject(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fastInterval)

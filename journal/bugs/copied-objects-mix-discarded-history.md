@@ -27,7 +27,7 @@ still cannot restore its earlier snapshots in place by the manual. The checks do
 
 **Tests.** internal/backup/copied_history_test.go, and in test/bugs/backup: copied_objects_mix_discarded_history and wrong_copy_of_store_is_accepted.
 
-## Open
+## A store without its tombstones
 
-A store that keeps its identity and loses a tombstone returns the deleted database: test/bugs/backup/store_without_tombstone_returns_database. A deletion adds nothing under `clusters/`, so that directory
-equals the one of a right backup from before the deletion. No check of it can tell the two apart.
+A store that kept its identity and lost a tombstone returned the deleted database. A deletion added nothing under `clusters/`, so that directory equaled the one of a right backup
+from before the deletion. A deletion is now also recorded in [the manifest](../backup-manifests.md) before it is acknowledged. The test is test/bugs/backup/store_without_tombstone_returns_database.

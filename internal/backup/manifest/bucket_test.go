@@ -94,7 +94,7 @@ func (b *memoryBucket) DeleteObject(_ context.Context, key string) error {
 func (b *memoryBucket) newWriter() *Writer {
 	return NewWriter(WriterConfig{
 		Bucket: b, HashKey: testHashKey, GetTime: b.now.Load, GenerateNonce: rand.Uint64,
-		ScheduleLog: func() (int64, int64) { return b.now.Load() + testLogPeriod, b.now.Load() + testLogPeriod },
+		ScheduleLog: func() (int64, int64) { return b.now.Load() + testLogPeriod/2, b.now.Load() + testLogPeriod },
 	})
 }
 

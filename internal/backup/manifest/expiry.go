@@ -3,6 +3,7 @@ package manifest
 import (
 	"context"
 	"maps"
+	"path"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -45,6 +46,12 @@ func DeleteObsoleteLogs(ctx context.Context, bucket Bucket, storeIDs []uint64, s
 		deletedNames = append(deletedNames, log.String())
 	}
 	return deletedNames, nil
+}
+
+// IsExpiredKey reports whether key belongs to a log that has expired by windowStart, and whose unfinished uploads are therefore abandoned.
+func IsExpiredKey(key string, windowStart int64) bool {
+	log, _, isValid := cutLogID(path.Base(key))
+	return isValid && log.expiryTime <= windowStart
 }
 
 // deleteLog first replaces the segments by an empty one, so that no reader finds a part of them.

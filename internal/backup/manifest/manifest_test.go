@@ -106,6 +106,21 @@ func TestWriterFindsItsLostTail(t *testing.T) {
 	require.Empty(t, gaps, "the log has never had this key")
 }
 
+func TestRotationSealsALog(t *testing.T) {
+	bucket := newMemoryBucket()
+	bucket.writeCheckpoint(t, fullCheckpoint)
+	writer := bucket.newWriter()
+	appendEachName(t, writer, []string{"blog", "shop"})
+	lastKey := writer.log.getLastSegment().makeKey()
+	bucket.now.Store(testLogPeriod / 2)
+	appendEachName(t, writer, []string{"wiki"})
+	delete(bucket.objects, lastKey)
+	_, gaps := bucket.readSpan(t, makeNameSpan("shop"))
+	require.Len(t, gaps, 1)
+	require.False(t, IsExpiredKey(lastKey, testLogPeriod-1))
+	require.True(t, IsExpiredKey(lastKey, testLogPeriod))
+}
+
 func TestFailedWritesLeaveNoGap(t *testing.T) {
 	bucket, random := newMemoryBucket(), rand.New(rand.NewPCG(1, 2))
 	bucket.writeCheckpoint(t, fullCheckpoint)

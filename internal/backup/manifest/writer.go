@@ -59,6 +59,8 @@ type openLog struct {
 // getLastSegment requires durableCount > 0.
 func (l *openLog) getLastSegment() *segment { return &l.unmerged[len(l.unmerged)-1].segment }
 
+func (l *openLog) isSealed() bool { return l.getLastSegment().filter == keyFilter{} }
+
 type writtenSegment struct {
 	segment
 	data       []byte
@@ -91,7 +93,10 @@ func (w *Writer) AppendBatch(ctx context.Context, storeID uint64, batch Batch) e
 		for _, other := range requests {
 			shared.addBatch(other.batch)
 		}
-		err := w.appendSegment(ctx, w.selectLog(storeID), shared)
+		log, err := w.selectLog(ctx, storeID)
+		if err == nil {
+			err = w.appendSegment(ctx, log, shared)
+		}
 		for _, other := range requests {
 			other.result <- err
 		}
@@ -111,21 +116,28 @@ func (w *Writer) takeRequests(isSelected func(*appendRequest) bool) (taken []*ap
 	return taken
 }
 
-func (w *Writer) selectLog(storeID uint64) *openLog {
+// selectLog requires appendSlot. It seals a log before it starts the next.
+func (w *Writer) selectLog(ctx context.Context, storeID uint64) (*openLog, error) {
+	if w.log != nil && w.log.id.storeID == storeID && w.config.GetTime() < w.log.rotationTime {
+		return w.log, nil
+	}
+	if log, state := w.copyCurrentLog(); log != nil && state.id.storeID == storeID && !state.isSealed() {
+		if err := w.appendSegment(ctx, log, Batch{}); err != nil {
+			return nil, err
+		}
+	}
+	rotationTime, expiryTime := w.config.ScheduleLog()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.log == nil || w.log.id.storeID != storeID || w.config.GetTime() >= w.log.rotationTime {
-		rotationTime, expiryTime := w.config.ScheduleLog()
-		w.log = &openLog{id: logID{nonce: w.config.GenerateNonce(), storeID: storeID, expiryTime: expiryTime}, rotationTime: rotationTime}
-	}
-	return w.log
+	w.log = &openLog{id: logID{nonce: w.config.GenerateNonce(), storeID: storeID, expiryTime: expiryTime}, rotationTime: rotationTime}
+	return w.log, nil
 }
 
-// copyCurrentLog returns nil unless a log has a segment and takes further ones.
+// copyCurrentLog returns nil unless the last log has a segment, and is too new to be deleted.
 func (w *Writer) copyCurrentLog() (log *openLog, state openLog) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.log == nil || w.log.durableCount == 0 || w.config.GetTime() >= w.log.rotationTime {
+	if w.log == nil || w.log.durableCount == 0 || w.config.GetTime() >= w.log.id.expiryTime {
 		return nil, state
 	}
 	return w.log, *w.log
@@ -169,7 +181,7 @@ func (w *Writer) writeSegment(ctx context.Context, log *openLog, firstSequence, 
 // SealLog appends an empty segment unless the last one is empty. Only a later segment shows that one is missing.
 func (w *Writer) SealLog(ctx context.Context) error {
 	log, state := w.copyCurrentLog()
-	if log == nil || state.getLastSegment().filter == (keyFilter{}) {
+	if log == nil || state.isSealed() {
 		return nil
 	}
 	return w.AppendBatch(ctx, state.id.storeID, Batch{})
