@@ -53,6 +53,11 @@ groups:
         labels: {severity: critical, cause: configuration}
         annotations:
           summary: "{{ $labels.instance }} uploads none of its databases, unlike other storage nodes. Restart it with their --backup-url."
+      - alert: BackupDamaged
+        expr: increase(baltradb_storage_backup_damage_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found missing or corrupt objects in the backup store. Run `baltradb backup verify`."
       - alert: BackupNotCollected
         expr: increase(baltradb_storage_backup_failures_total{step="collection"}[90m]) > 0
         for: 3h

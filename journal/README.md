@@ -37,6 +37,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Quorum-confirmed reads against leases](read-confirmation.md)
 - [Failure detection](failure-detection.md)
 - [Continuous backup](backup.md)
+- [Manifests of the backup](backup-manifests.md)
 - [One backpressure rule for the backup](backup-lag.md)
 - [Loading a state: restores, clones and templates](restore.md)
 
