@@ -59,5 +59,5 @@ The key is now the separator, two zero bytes and the table's number.
 
 - Corruption of the Raft log, the manifest or a node's own keys, and any I/O error, still stop the node.
 - While a last copy stays corrupt, its table is not patched for any other range either. Compactions pause for 1 s after each failure, so level 0 can grow.
-- Pebble repeats the initial collection of statistics without a pause while a table's footer or properties are corrupt.
+- Pebble repeats the initial collection of statistics while a table's footer or properties are corrupt. That was a busy loop until the error callback slept for 100 ms.
 - A reopening node does not hand over its leaderships first, and two nodes can reopen together.

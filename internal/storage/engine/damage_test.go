@@ -98,6 +98,16 @@ func TestScrubbedDamageIsLocatedAndPatched(t *testing.T) {
 	}
 }
 
+// Virtual time does not advance while Pebble's collection of statistics retries without a delay.
+func TestCorruptPropertiesCauseNoBusyLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := openCorruptEngine(t, makeRowKey(0), func(l *sstable.Layout) uint64 { return l.Properties.Offset })
+		defer engine.Close()
+		time.Sleep(corruptionPause / 2)
+		require.True(t, engine.HasSuspectTables())
+	})
+}
+
 func TestDamagedLocalKeysAreNotRepairable(t *testing.T) {
 	engine := openCorruptEngine(t, []byte("bnode"), func(*sstable.Layout) uint64 { return 10 })
 	defer engine.Close()

@@ -31,6 +31,7 @@ const (
 	// The node's settings record the later formats.
 	FormatVersion = 4
 
+	statisticsRetryDelay   = 100 * time.Millisecond
 	engineDirectoryName    = "engine"
 	defaultCacheBytes      = 512 << 20
 	defaultMemTableBytes   = 32 << 20
@@ -110,11 +111,23 @@ func Open(options Options) (*Engine, error) {
 	engine.options = makePebbleOptions(options, engine.failure)
 	scheduler := newCompactionScheduler()
 	engine.options.Experimental.CompactionScheduler = scheduler
+	var compactionErrors sync.Map
+	engine.options.EventListener.CompactionEnd = func(info pebble.CompactionInfo) {
+		if pebble.IsCorruptionError(info.Err) {
+			compactionErrors.Store(info.Err, nil)
+		}
+	}
 	engine.options.EventListener.BackgroundError = func(err error) {
 		if !pebble.IsCorruptionError(err) {
 			engine.failure.report(err)
-		} else if scheduler.pause() {
+			return
+		}
+		if scheduler.pause() {
 			engine.failure.suspects.hasUnnamed.Store(true)
+		}
+		// A compaction reports under Pebble's mutex. The collection of statistics holds none, and would retry at once.
+		if _, isCompaction := compactionErrors.LoadAndDelete(err); !isCompaction {
+			time.Sleep(statisticsRetryDelay)
 		}
 	}
 	database, err := pebble.Open(directory, engine.options)
