@@ -31,9 +31,20 @@ no longer judges sizes; it waits when the reply says so.
 | --- | --- |
 | Wait only after the effect | Not built. `statement_timeout` must end that wait with success, so an app with a timeout would bypass the rule. |
 | Wait only before the effect, counting the commit's own size | Not built. A commit above the capacity would never start, or would be late. |
-| Throttle on the age alone, and publish the lag | Not built. It fails the eleven cases that the last two waits had fixed. |
+| Throttle on the age alone, and publish the lag | Not built. It would reopen the cases that the last two waits had fixed. |
 | Count all backlogs of the node in full | Not built. One commit of 500 MB would hold every busy neighbor until its end. |
 | Abandon an upload at a leader change | Removed. It helps only where both nodes share one saturated link. |
+
+## Measurements
+
+Five of the six cases pass, and the last fails as before. bulk_updates_exceed_backup_lag also passed its one run before the change, with 8.8 s lost; afterwards it lost 7.4, 6.3, 6.6 and 6.2 s.
+
+16 pgbench clients inserted rows of 512 bytes into one database for 10 s, alternately before and after, on four cores of a busy machine. That is a backlog far above the exemption. No difference exceeds the noise.
+
+| | Commits per second | p99, ms | Slowest, ms |
+| --- | --- | --- | --- |
+| Before | 7,863, 10,955, 8,184 | 7.4, 4.9, 9.1 | 37, 23, 33 |
+| After | 10,509, 9,149, 9,071 | 5.4, 7.7, 7.9 | 15, 45, 18 |
 
 ## Cost
 

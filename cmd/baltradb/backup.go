@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -21,26 +22,31 @@ import (
 
 const connectTimeout, firstUploadTimeout = time.Minute, 20 * time.Second
 
-// backupFlags are the same on every node of a cluster.
+// backupFlags initialize the cluster's backup.Setting.
 type backupFlags struct {
-	BackupURL     string        `name:"backup-url" placeholder:"URL" help:"Object store of the continuous backup: s3://BUCKET?region=REGION, or a directory that all nodes share. Snapshots and restores need it. Default: none."`
-	RestoreWindow time.Duration `default:"168h" help:"How far back a database can be restored to any time."`
+	BackupURL     string        `name:"backup-url" placeholder:"URL" help:"Object store of the continuous backup: s3://BUCKET?region=REGION, or a directory that all nodes share. Snapshots and restores need it. It only initializes the cluster's setting, which \"backup set-store\" changes. \"none\" makes this node ignore that setting."`
+	RestoreWindow time.Duration `placeholder:"DURATION" help:"How far back a database can be restored to any time. It only initializes the cluster's setting. Default: 168h."`
 }
 
 // openBackup returns a configuration without a store if there is no --backup-url.
 func (f backupFlags) openBackup(ctx context.Context) (config backup.Config, err error) {
-	if config.Window = f.RestoreWindow; config.Window < backup.MinWindow {
-		return config, fmt.Errorf("--restore-window is %v, expected at least %v", config.Window, backup.MinWindow)
-	} else if f.BackupURL != "" {
-		config.Store, err = storagenode.OpenBackupStore(ctx, network.System, f.BackupURL)
+	config.InitialWindow, config.IsDisabled = f.RestoreWindow, f.BackupURL == "none"
+	config.OpenStore = func(ctx context.Context, url string) (*backup.Store, error) {
+		return storagenode.OpenBackupStore(ctx, network.System, url)
+	}
+	if f.RestoreWindow != 0 && f.RestoreWindow < backup.MinWindow {
+		return config, fmt.Errorf("--restore-window is %v, expected at least %v", f.RestoreWindow, backup.MinWindow)
+	} else if f.BackupURL != "" && !config.IsDisabled {
+		config.Store, err = config.OpenStore(ctx, f.BackupURL)
 	}
 	return config, err
 }
 
 type backupCommands struct {
-	Status  backupStatusCommand  `cmd:"" help:"Show the backup store, and the time through which it has every commit."`
-	Verify  verifyBackupCommand  `cmd:"" help:"Read the whole backup, and ask the cluster to replace what is missing or corrupt."`
-	Restore restoreBackupCommand `cmd:"" help:"Create the databases of a lost cluster from its backup, all or one."`
+	SetStore setStoreCommand      `cmd:"" help:"Change the backup store or the restore window of a running cluster."`
+	Status   backupStatusCommand  `cmd:"" help:"Show the backup store, and the time through which it has every commit."`
+	Verify   verifyBackupCommand  `cmd:"" help:"Read the whole backup, and ask the cluster to replace what is missing or corrupt."`
+	Restore  restoreBackupCommand `cmd:"" help:"Create the databases of a lost cluster from its backup, all or one."`
 }
 
 type restoreBackupCommand struct {
@@ -51,13 +57,16 @@ type restoreBackupCommand struct {
 	Timestamp         time.Time `placeholder:"RFC3339" help:"Restore the state of this time. Default: the latest."`
 	SkipSnapshots     bool      `help:"Restore the databases without their snapshots."`
 	Replace           bool      `help:"Restore the databases that an earlier attempt has created in place, to correct it. Each keeps its replaced state as a snapshot."`
+	IgnoreSeal        bool      `help:"Restore from a store that its cluster has left. That lacks the later commits, and returns databases that were deleted later."`
 	IgnoreDeletionsIn []string  `placeholder:"ID" help:"Restore databases although this other cluster has deleted its copy, as after a drill."`
 	outputFlags
 
 	Join              []string `group:"New cluster" placeholder:"ADDR" help:"Addresses of some storage nodes. Default: those of the dev cluster in --data-dir."`
 	ClusterSecretFile string   `group:"New cluster" type:"existingfile" placeholder:"FILE" help:"The nodes' --cluster-secret-file."`
 	DataDir           string   `group:"New cluster" default:"${data_directory}" help:"Directory of a running dev cluster."`
-	TargetBackupURL   string   `group:"New cluster" name:"target-backup-url" placeholder:"URL" help:"The nodes' --backup-url, which gets the snapshots. Default: that of the dev cluster, or else --backup-url."`
+	TargetBackupURL   string   `group:"New cluster" name:"target-backup-url" placeholder:"URL" help:"This machine's URL of the new cluster's store, which gets the snapshots. Default: that of the cluster's setting."`
+
+	devBackupURL string
 }
 
 func (c *restoreBackupCommand) connectToTarget(ctx context.Context) (*control.Client, error) {
@@ -69,7 +78,7 @@ func (c *restoreBackupCommand) connectToTarget(ctx context.Context) (*control.Cl
 		}
 		for _, node := range manifest.Nodes {
 			if address := node.GetFlagValue("--listen"); address != "" {
-				flags.Join, c.TargetBackupURL = append(flags.Join, address), cmp.Or(c.TargetBackupURL, node.GetFlagValue("--backup-url"))
+				flags.Join, c.devBackupURL = append(flags.Join, address), node.GetFlagValue("--backup-url")
 			}
 		}
 	}
@@ -96,13 +105,16 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := store.SelectCluster(sourceID).CheckRestorable(ctx); err != nil && (!c.IgnoreSeal || !errors.Is(err, backup.ErrSealedStore)) {
+		return err
+	}
 	targetID := target.GetIdentity().ClusterID
 	recovery := backup.ClusterRestore{
 		Source: store.SelectCluster(sourceID), Name: c.Database, Time: c.Timestamp, TargetClusterID: targetID,
 		SkipsSnapshots: c.SkipSnapshots, Replaces: c.Replace, IgnoredClusterIDs: c.IgnoreDeletionsIn, PartIndex: c.Part.index, PartCount: c.Part.count,
 	}
 	recovery.Target.Client = kvclient.New(kvclient.Config{Sender: target.GetSender(), HashKey: target.GetIdentity().HashKey})
-	targetStore, err := backup.OpenStore(ctx, cmp.Or(c.TargetBackupURL, c.BackupURL))
+	targetStore, err := c.openTargetStore(ctx, target)
 	if err != nil {
 		return err
 	}
@@ -122,6 +134,21 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.printReport(report, sourceID)
+}
+
+// openTargetStore follows the target's setting, so that a concurrent change of its store loses no snapshot.
+func (c *restoreBackupCommand) openTargetStore(ctx context.Context, target *control.Client) (*backup.Store, error) {
+	clusterStore := backup.ConnectClusterStore(backup.Config{}, target)
+	if setting, err := clusterStore.FetchSetting(ctx); err != nil {
+		return nil, err
+	} else if setting.Epoch != 0 && cmp.Or(c.TargetBackupURL, setting.URL) == setting.URL {
+		return clusterStore.MakeStore(ctx)
+	}
+	store, err := backup.OpenStore(ctx, cmp.Or(c.TargetBackupURL, c.devBackupURL, c.BackupURL))
+	if err != nil {
+		return nil, err
+	}
+	return store, store.SelectCluster(target.GetIdentity().ClusterID).CheckRestorable(ctx)
 }
 
 // waitForCluster checks that a cluster uses store, which a new one shows soon after its initialization.

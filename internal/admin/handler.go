@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -25,8 +26,9 @@ const (
 
 // Config holds the dependencies of the API.
 type Config struct {
-	Tenants *tenant.Service
-	Control *control.Client
+	Tenants     *tenant.Service
+	Control     *control.Client
+	BackupStore *backup.ClusterStore
 	// ListTokens returns the tokens that authorize requests.
 	ListTokens func() []string
 	// ListStatements returns a database's most expensive statements on this node.
@@ -70,6 +72,7 @@ func RegisterAPI(mux *http.ServeMux, config Config) {
 	s.registerDatabaseOperations()
 	s.registerBudgetOperations()
 	s.registerRestoreOperations()
+	s.registerBackupOperations()
 	s.registerClusterOperations()
 	s.registerUpgradeOperations()
 

@@ -29,7 +29,6 @@ type restoreInput struct {
 }
 
 func (s *server) registerRestoreOperations() {
-	s.registerBackupOperations()
 	const snapshotsPath = databasePath + "/snapshots"
 	register(s.api, route{method: http.MethodPost, path: snapshotsPath, id: "create-snapshot",
 		summary: "Record a database's current state", status: http.StatusCreated}, s.createSnapshot)

@@ -23,8 +23,12 @@ const (
 type Config struct {
 	Store  *Store
 	Client *kvclient.Client
-	// Window defaults to DefaultWindow.
-	Window time.Duration
+	// InitialWindow applies until the cluster has a Setting. Zero means DefaultWindow.
+	InitialWindow time.Duration
+	// OpenStore opens the stores of a Setting. It defaults to the function of that name.
+	OpenStore func(ctx context.Context, url string) (*Store, error)
+	// IsDisabled makes a node ignore the Setting. RequiresFlagURL makes it use no store while the Setting names another than Store.
+	IsDisabled, RequiresFlagURL bool
 	// GetWallTime defaults to time.Now.
 	GetWallTime func() time.Time
 	Logger      *slog.Logger
@@ -34,19 +38,16 @@ type Config struct {
 	SaveReplicaVersions func(ctx context.Context, name string) error
 	// ReportCutOff, if set, learns in each round of an Uploader whether other nodes can use the store and this one cannot.
 	ReportCutOff func(isCutOff bool)
-	// LastWrite is the last argument of SaveLastWrite, which stores it durably if it is set.
-	LastWrite     LastWrite
-	SaveLastWrite func(LastWrite) error
-	// ConfirmedDirectory is the same for SaveConfirmedDirectory.
-	ConfirmedDirectory     ConfirmedDirectory
-	SaveConfirmedDirectory func(ConfirmedDirectory) error
 
 	// getManifestWriter returns the writer of uploads and deletions.
 	getManifestWriter func() *manifest.Writer
 }
 
 func (c Config) applyDefaults() *Config {
-	c.Window, c.Logger = cmp.Or(c.Window, DefaultWindow), cmp.Or(c.Logger, slog.Default())
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.OpenStore == nil {
+		c.OpenStore = OpenStore
+	}
 	if c.GetWallTime == nil {
 		c.GetWallTime = time.Now
 	}
@@ -57,10 +58,17 @@ func (c Config) applyDefaults() *Config {
 	return &c
 }
 
+func (c *Config) getWindow() time.Duration {
+	if cluster := cmp.Or(c.Store, new(Store)).cluster; cluster != nil {
+		return cmp.Or(cluster.GetSetting().Window, c.InitialWindow, DefaultWindow)
+	}
+	return cmp.Or(c.InitialWindow, DefaultWindow)
+}
+
 // getUploadTimeout is far below the age at which the collector deletes an object that is unfinished or in no index.
-func (c *Config) getUploadTimeout() time.Duration { return c.Window / 2 }
+func (c *Config) getUploadTimeout() time.Duration { return c.getWindow() / 2 }
 
 // getTime returns the wall time in Unix microseconds.
 func (c *Config) getTime() int64 { return c.GetWallTime().UnixMicro() }
 
-func (c *Config) getWindowStart() int64 { return c.getTime() - c.Window.Microseconds() }
+func (c *Config) getWindowStart() int64 { return c.getTime() - c.getWindow().Microseconds() }

@@ -238,12 +238,6 @@ func (b *directoryBucket) makeMissingDirectories(directories []string) error {
 			return err
 		}
 		inheritOwner(directory)
-		if directory == b.root {
-			if err := os.WriteFile(b.makePath(createdRootKey), nil, 0o666); err != nil {
-				return err
-			}
-			inheritOwner(b.makePath(createdRootKey))
-		}
 	}
 	return nil
 }
@@ -341,4 +335,17 @@ func (u *fileUpload) abort() {
 		// If this fails, the collector deletes the file.
 		_ = u.bucket.runCleanup(func() error { return errors.Join(u.file.Close(), os.Remove(u.file.Name())) })
 	}
+}
+
+// getRootInode returns zero for a store that is no directory.
+func (s *Store) getRootInode(ctx context.Context) (uint64, error) {
+	directory, isDirectory := s.bucket.(*directoryBucket)
+	if !isDirectory {
+		return 0, nil
+	}
+	return callFilesystem(ctx, directory, func() (uint64, error) {
+		var root syscall.Stat_t
+		err := syscall.Stat(directory.root, &root)
+		return root.Ino, err
+	})
 }

@@ -71,7 +71,7 @@ func (s *Store) listCurrentStoreIDs(ctx context.Context) ([]uint64, error) {
 }
 
 // getLogPeriod returns microseconds.
-func (c *Config) getLogPeriod() int64 { return c.Window.Microseconds() / logsPerWindow }
+func (c *Config) getLogPeriod() int64 { return c.getWindow().Microseconds() / logsPerWindow }
 
 func (c *Config) newManifestWriter(hashKey []byte, periodCount int64) *manifest.Writer {
 	return manifest.NewWriter(manifest.WriterConfig{

@@ -17,6 +17,11 @@ func (u *Uploader) MeasureProgress(spans []keys.Span) (control.BackupProgress, e
 	progress, storeIDs := control.BackupProgress{RestorableTime: u.config.getTime()}, u.storeIDs.Load()
 	if storeIDs == nil {
 		return progress, errNoRound
+	} else if err := u.GetRoundError(); errors.Is(err, errNoEpochMarker) {
+		// The store may have been emptied.
+		return progress, err
+	} else if cluster := u.config.Store.cluster; cluster != nil {
+		storeIDs = new(cluster.GetSetting().StoreIDs)
 	}
 	visitDatabase := func(name string, state message.BackupState) {
 		// A database without a StoreID is new, and its first image has the time of its creation, or it predates the store.

@@ -28,14 +28,12 @@ var errIncompleteStore = errors.New("the backup store lacks an object")
 
 // Reader returns past states of the databases of a running cluster. It is safe for concurrent use.
 type Reader struct {
-	config   *Config
-	identity storeIdentity
+	config *Config
 }
 
 // NewReader makes no request.
 func NewReader(config Config) *Reader {
-	completed := config.applyDefaults()
-	return &Reader{config: completed, identity: storeIdentity{config: completed}}
+	return &Reader{config: config.applyDefaults()}
 }
 
 // ReadVersion returns a database's state at version, which is in the restore window or is that of a snapshot.
@@ -46,7 +44,7 @@ func (r *Reader) ReadVersion(ctx context.Context, name string, databaseID, versi
 // ReadTime returns a database's state at a time in the restore window. A future time gives the current state.
 func (r *Reader) ReadTime(ctx context.Context, name string, databaseID kv.Version, at time.Time) (kv.State, error) {
 	if at.UnixMicro() < r.config.getWindowStart() {
-		return nil, fmt.Errorf("%w: the restore window is %v", kv.ErrBeforeHistory, r.config.Window)
+		return nil, fmt.Errorf("%w: the restore window is %v", kv.ErrBeforeHistory, r.config.getWindow())
 	}
 	return r.readState(ctx, databaseKey{name: name, id: databaseID}, position{version: latestPosition.version, time: at.UnixMicro()})
 }
@@ -82,8 +80,6 @@ func (r *Reader) flushVersion(ctx context.Context, database databaseKey, version
 	list := &message.ListExtents{DatabaseID: database.id, FlushVersion: version}
 	if list.StoreIDs, err = r.probeStore(ctx); err != nil {
 		return nil, err
-	} else if err := r.config.Store.waitForConfirmation(ctx); err != nil {
-		return nil, fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
 	}
 	_, err = r.listExtents(ctx, database.name, list)
 	return list.StoreIDs, err
@@ -116,10 +112,7 @@ func (r *Reader) flushState(ctx context.Context, database databaseKey, version k
 		if index := slices.IndexFunc(missing, func(extent message.Extent) bool { return slices.Contains(chain, extent) }); index >= 0 {
 			return r.handleMissingExtent(ctx, database.name, missing[index], isLastChain, storeIDs)
 		}
-		if missing, err = r.config.Store.findMissingExtents(ctx, chain); err == nil {
-			err = r.config.Store.requireConfirmation(ctx)
-		}
-		if err != nil {
+		if missing, err = r.config.Store.findMissingExtents(ctx, chain); err != nil {
 			return fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
 		} else if len(missing) == 0 {
 			return nil
@@ -169,13 +162,7 @@ func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, errNoProgress)
 	defer cancel()
-	storeIDs, err := r.identity.loadIDs(ctx)
-	if err == nil {
-		err = r.identity.reconfirmIDs(ctx, storeIDs)
-	}
-	if err == nil {
-		err = r.config.Store.waitForConfirmation(ctx)
-	}
+	storeIDs, err := r.config.loadStoreIDs(ctx)
 	for id, deletionTime := range deletionTimes {
 		database, deletionTime := databaseKey{name: name, id: id}, cmp.Or(deletionTime, r.config.getTime())
 		if err == nil {
@@ -228,7 +215,7 @@ func (r *Reader) listExtents(ctx context.Context, name string, list *message.Lis
 }
 
 func (r *Reader) probeStore(ctx context.Context) (storeIDs []uint64, err error) {
-	if storeIDs, err = r.identity.loadIDs(ctx); err != nil {
+	if storeIDs, err = r.config.loadStoreIDs(ctx); err != nil {
 		return nil, fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
 	}
 	return storeIDs, nil
@@ -274,7 +261,7 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 	return func(yield func([]kv.Pair, error) bool) {
 		for pairs, err := range r.replayChainOrCopies(ctx, database, chain, target) {
 			if isMissingObject(err) && r.isChainLost(ctx, database, target, chain) {
-				err = fmt.Errorf("%w; docs/backup.md says whether and how the history of a former store can be copied: %w", kv.ErrHistoryMissing, err)
+				err = fmt.Errorf("%w, as after \"backup set-store --abandon-former\": %w", kv.ErrHistoryMissing, err)
 			} else if err != nil {
 				err = fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
 			}
@@ -311,7 +298,7 @@ func (r *Reader) replayChainOrCopies(ctx context.Context, database databaseKey, 
 // isChainLost follows a missing object of chain. It rules out a compaction, and a store that is not the cluster's.
 func (r *Reader) isChainLost(ctx context.Context, database databaseKey, target position, chain []message.Extent) bool {
 	current, err := r.loadChainWithLostExtents(ctx, database, target)
-	if err != nil || !slices.Equal(current, chain) || r.config.Store.requireConfirmation(ctx) != nil {
+	if err != nil || !slices.Equal(current, chain) {
 		return false
 	}
 	_, err = r.probeStore(ctx)

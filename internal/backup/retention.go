@@ -16,7 +16,7 @@ const maxUpdatedExtentCount = 512
 // scheduleReview makes the Collector examine an archive later. The due times are a window apart, so that all requests
 // within one window cause one review.
 func (c *Config) scheduleReview(ctx context.Context, archive message.ObjectID) error {
-	window := c.Window.Microseconds()
+	window := c.getWindow().Microseconds()
 	dueTime := archive.Time + (max(0, c.getTime()+jobTimeout.Microseconds()-archive.Time)/window+1)*window
 	name := fmt.Sprintf("%014x.%s", dueTime, formatObjectName(archive))
 	return c.Store.writeMarker(ctx, c.Store.makeShardPrefix("reviews", archive.Nonce)+name)

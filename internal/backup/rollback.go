@@ -27,7 +27,7 @@ func (s *Store) makeRollbackPrefix() string { return s.clusterPrefix + "rollback
 // RecordRollback follows a start from an old disk at startTime. It gives each database that node has a replica of a new base
 // image, whose extent also shows where its chain has continued. It can be repeated.
 func (u *Uploader) RecordRollback(ctx context.Context, node Node, startTime time.Time) error {
-	if _, err := u.identity.loadIDs(ctx); err != nil {
+	if _, err := u.config.loadStoreIDs(ctx); err != nil {
 		return err
 	} else if err := u.config.Store.writeMarker(ctx, fmt.Sprint(u.config.Store.makeRollbackPrefix(), startTime.UnixMicro())); err != nil {
 		return err

@@ -27,14 +27,14 @@ import (
 
 // The keys of a store:
 //
-//	created                                   the root of a directory store was missing
 //	deleted/NAME.ID.CLUSTER                   tombstone, forever; storage format 2 has no CLUSTER
 //	deletion-times/NAME.ID.CLUSTER.TIME       when that tombstone was written
 //	restores/CLUSTER.TARGET_CLUSTER           a restore of the fleet has started
 //	disks/CLUSTER/NODE                        a storage node's disk version
 //	clusters/CLUSTER/identity/STORE_ID        tells this store from another, or from itself before it was emptied
-//	clusters/CLUSTER/confirmed                a directory store is no empty mount point
-//	clusters/CLUSTER/lineage/NONCE            tells a copy of a directory store from its original
+//	clusters/CLUSTER/epochs/EPOCH.NONCE       the nodes with that Setting may use this store
+//	clusters/CLUSTER/incomplete               the copy to this store has not finished
+//	clusters/CLUSTER/sealed                   the cluster has changed to another store
 //	clusters/CLUSTER/probe                    shows that a node can write
 //	clusters/CLUSTER/rollbacks/TIME           a node has started from an old disk
 //	clusters/CLUSTER/rollbacks/recovery.*     a RangeRecovery
@@ -98,6 +98,10 @@ type Store struct {
 	bucket
 	requestedSize            *semaphore.Weighted
 	clusterID, clusterPrefix string
+	// location is the URL, or the absolute path of a directory.
+	location string
+	// cluster is nil unless the store follows a Setting.
+	cluster *ClusterStore
 	// FilterDrops, if set, checks the drops of each replay against its catalog.
 	FilterDrops kv.DropFilter
 }
@@ -109,7 +113,7 @@ func OpenStore(ctx context.Context, location string) (*Store, error) {
 
 // OpenStoreOnNetwork is OpenStore with S3 connections that are opened by sockets.
 func OpenStoreOnNetwork(ctx context.Context, sockets network.Network, location string) (_ *Store, err error) {
-	store := &Store{requestedSize: semaphore.NewWeighted(maxRequestedSize)}
+	store := &Store{requestedSize: semaphore.NewWeighted(maxRequestedSize), location: location}
 	switch scheme, _, isURL := strings.Cut(location, "://"); {
 	case isURL && scheme == "s3":
 		store.bucket, err = openS3Bucket(ctx, sockets, location, progressTimeout/time.Duration(retry.DefaultMaxAttempts))
@@ -119,6 +123,7 @@ func OpenStoreOnNetwork(ctx context.Context, sockets network.Network, location s
 		directory := &directoryBucket{slots: semaphore.NewWeighted(maxFilesystemCallCount)}
 		store.bucket = directory
 		directory.root, err = filepath.Abs(strings.TrimPrefix(location, "file://"))
+		store.location = directory.root
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the backup store: %w", err)
@@ -128,7 +133,10 @@ func OpenStoreOnNetwork(ctx context.Context, sockets network.Network, location s
 
 // SelectCluster returns the part of the store that belongs to clusterID.
 func (s *Store) SelectCluster(clusterID string) *Store {
-	return &Store{bucket: s.bucket, requestedSize: s.requestedSize, clusterID: clusterID, clusterPrefix: clustersPrefix + clusterID + "/", FilterDrops: s.FilterDrops}
+	return &Store{
+		bucket: s.bucket, requestedSize: s.requestedSize, location: s.location, cluster: s.cluster,
+		clusterID: clusterID, clusterPrefix: clustersPrefix + clusterID + "/", FilterDrops: s.FilterDrops,
+	}
 }
 
 // Close also ends the results of SelectCluster.

@@ -124,7 +124,7 @@ func TestCommitWaitsForTheImageAfterTheEmptyingHasFailedAnUpload(t *testing.T) {
 			require.NoError(t, err)
 
 			require.NoError(t, database.config.Store.deleteStoreIDs(ctx, formerIDs))
-			_, err = uploader.identity.loadIDs(ctx)
+			_, err = uploader.config.loadStoreIDs(ctx)
 			require.NoError(t, err)
 			assert.False(t, uploader.IsOtherStore(formerIDs[0]), "jobs still use the former identity")
 			if !isFailureBeforeRound {

@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// probeName follows the cluster's prefix in the key of probeWrite.
+	probeName = "probe"
 	// witnessTimeout bounds the requests to the store that another node waits for.
 	witnessTimeout = 2 * time.Second
 	// maxAnswerDelay is how long a round's request may take before the store counts as silent for waiting commits.
@@ -108,11 +110,8 @@ func (u *Uploader) GetUploadRate() int64 { return cmp.Or(u.uploadRate.Load(), in
 
 // IsOtherStore is false until the store has answered. It uses the identities that jobs use, since a true result starts an urgent one.
 func (u *Uploader) IsOtherStore(storeID uint64) bool {
-	ids := u.identity.getLastIDs()
-	if roundIDs := u.storeIDs.Load(); roundIDs != nil {
-		ids = *roundIDs
-	}
-	return ids != nil && !slices.Contains(ids, storeID)
+	ids := u.storeIDs.Load()
+	return ids != nil && !slices.Contains(*ids, storeID)
 }
 
 func (u *Uploader) measureUploadRate(object *objectWriter) {
@@ -125,35 +124,22 @@ func (u *Uploader) measureUploadRate(object *objectWriter) {
 func (s *Store) probeWrite(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, errNoProgress)
 	defer cancel()
-	return writeEmptyObject(ctx, s.bucket, s.clusterPrefix+"probe")
+	return writeEmptyObject(ctx, s.bucket, s.clusterPrefix+probeName)
 }
 
-// InspectStore answers another node. It adds no identity.
+// InspectStore answers another node.
 func (u *Uploader) InspectStore(ctx context.Context, query control.StoreQuery) control.StoreReport {
 	if query.ChecksOnlyStall {
 		return control.StoreReport{HasRecentStall: u.config.Store.hasStalledWithin(recentStallDuration)}
-	} else if query.UsesCachedIDs {
-		return control.StoreReport{StoreIDs: u.identity.getLastIDs()}
 	}
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	ids, err := u.config.Store.listStoreIDs(ctx)
-	if err == nil && query.RequiresWrite {
-		err = u.config.Store.probeWrite(ctx)
-	}
-	var isReplaced bool
-	if err == nil && query.ChecksDirectory {
-		isReplaced, err = u.inspectDirectory(ctx)
-	}
-	if last := u.identity.getLastIDs(); err != nil && last != nil {
-		ids = last
-	}
-	return control.StoreReport{IsReachable: err == nil, StoreIDs: ids, IsDirectoryReplaced: isReplaced}
+	return control.StoreReport{IsReachable: u.config.Store.probeWrite(ctx) == nil}
 }
 
 // isStoreAvailableElsewhere reports whether at least half of the witnesses can write to their store.
 func (u *Uploader) isStoreAvailableElsewhere(ctx context.Context) bool {
-	reports, reachableCount := u.config.AskWitnesses(ctx, control.StoreQuery{RequiresWrite: true}), 0
+	reports, reachableCount := u.config.AskWitnesses(ctx, control.StoreQuery{}), 0
 	for _, report := range reports {
 		if report.IsReachable {
 			reachableCount++
@@ -161,3 +147,6 @@ func (u *Uploader) isStoreAvailableElsewhere(ctx context.Context) bool {
 	}
 	return reachableCount > 0 && 2*reachableCount >= len(reports)
 }
+
+// GetRoundError returns the failure of the last round, or nil.
+func (u *Uploader) GetRoundError() error { return *cmp.Or(u.roundError.Load(), new(error)) }

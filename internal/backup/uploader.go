@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -24,8 +23,6 @@ const (
 	DefaultInterval = 4 * time.Second
 	// earlyRoundDivisor is how much more often than the interval leadership changes can start rounds.
 	earlyRoundDivisor = 8
-	// confirmationCheckDivisor is how much more often than the interval a node compares its store with those of the witnesses.
-	confirmationCheckDivisor = 2
 	// A round starts at least minJobRate exports per second, and all within 1/roundSpreadDivisor of the interval. A burst
 	// would delay the tenants' requests. Their results are recorded recordGroupSize at a time, at half that pace per group.
 	minJobRate, roundSpreadDivisor, recordGroupSize = 500, 3, 16
@@ -70,16 +67,12 @@ type Uploader struct {
 	interval    time.Duration
 	node        Node
 	queue       *jobQueue
-	identity    storeIdentity
 	maintenance *manifestMaintenance
 	// storeIDs are those of the last successful round.
-	storeIDs atomic.Pointer[[]uint64]
-	// hasUnconfirmedDeletion is set from a tombstone's write to an unconfirmed directory until a round finds a confirmed one.
-	hasUnconfirmedDeletion atomic.Bool
+	storeIDs   atomic.Pointer[[]uint64]
+	roundError atomic.Pointer[error]
 	// needsWriteProbe is set from a failure of the store until a round has written to it.
-	needsWriteProbe    atomic.Bool
-	lastWrite          atomic.Pointer[LastWrite]
-	confirmedDirectory atomic.Pointer[ConfirmedDirectory]
+	needsWriteProbe atomic.Bool
 	// answerTime is the end of the last successful round or else the start, and outageTime the last time without a working store.
 	answerTime, outageTime atomic.Int64
 	uploadRate             atomic.Int64
@@ -108,8 +101,6 @@ func NewUploader(config Config, interval time.Duration) *Uploader {
 		exported: [writerCount]chan exportedJob{make(chan exportedJob), make(chan exportedJob)},
 		pacer:    rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute}, maintenance: newManifestMaintenance(),
 	}
-	u.identity.config, u.identity.isStorageNode = u.config, true
-	u.confirmedDirectory.Store(&u.config.ConfirmedDirectory)
 	// A commit can precede Run, and must not take the store for silent.
 	u.answerTime.Store(u.config.getTime())
 	return u
@@ -176,17 +167,13 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 	}
 	workers.Go(func() { u.maintainManifest(ctx) })
 	workers.Go(func() { u.checkWitnessStalls(ctx) })
-	// A silent witness must not delay a round.
-	workers.Go(func() {
-		for clock.SystemRuntime.Sleep(ctx, u.interval/confirmationCheckDivisor) == nil {
-			u.identity.checkConfirmation(ctx)
-		}
-	})
 	// failingSince is the start of the first of the successive rounds that have failed.
 	var failingSince time.Time
 	for u.waitForRound(ctx) {
 		startTime := time.Now()
-		if err := u.startRound(ctx); err == nil {
+		err := u.startRound(ctx)
+		u.roundError.Store(&err)
+		if err == nil {
 			failingSince = time.Time{}
 		} else {
 			failingSince = cmp.Or(failingSince, startTime)
@@ -207,6 +194,7 @@ func (u *Uploader) waitForRound(ctx context.Context) bool {
 	select {
 	case <-time.After(u.interval - u.interval/earlyRoundDivisor):
 	case <-u.queue.earlyRoundRequests:
+	case <-u.config.Store.watchSetting():
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
@@ -221,22 +209,7 @@ func (u *Uploader) pauseJobs() {
 
 // startRound first asks the store for its identity, so an unreachable one causes no export.
 func (u *Uploader) startRound(ctx context.Context) error {
-	storeIDs, err := u.identity.loadIDs(ctx)
-	if err == nil {
-		storeIDs, err = u.checkLastWrite(ctx, storeIDs)
-	}
-	var isNewlyConfirmed bool
-	if err == nil {
-		isNewlyConfirmed, err = u.confirmDirectory(ctx, storeIDs)
-	}
-	if err == nil && u.hasUnconfirmedDeletion.Load() && u.config.Store.requireConfirmation(ctx) == nil {
-		// The last confirmed directory may have returned, which confirmDirectory does not report.
-		u.hasUnconfirmedDeletion.Store(false)
-		isNewlyConfirmed = true
-	}
-	if isNewlyConfirmed && u.storeIDs.Load() != nil {
-		u.ObserveLeadership(keys.ClusterSpan)
-	}
+	storeIDs, err := u.config.loadStoreIDs(ctx)
 	if err == nil && u.needsWriteProbe.Swap(false) {
 		err = u.config.Store.probeWrite(ctx)
 	}
@@ -250,7 +223,7 @@ func (u *Uploader) startRound(ctx context.Context) error {
 	previous := u.storeIDs.Swap(&storeIDs)
 	isEmptied := previous != nil && !slices.Contains(storeIDs, (*previous)[0])
 	if isEmptied {
-		u.config.Logger.Warn("the backup store has been emptied; uploading every database again")
+		u.config.Logger.Warn("the backup store has a new identity; uploading every database again")
 		// The emptying has failed the uploads in progress. That was no outage, so commits wait for the images.
 		u.outageTime.Store(0)
 		u.queue.clearFailureTimes()
@@ -327,32 +300,9 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, u.config.getUploadTimeout())
 	defer cancel()
-	// The round may have preceded the start of the other nodes.
-	confirmIDs := u.identity.confirmIDs
-	if run.kind == jobDeletion {
-		confirmIDs = u.identity.reconfirmIDs
-	}
-	if err := confirmIDs(ctx, exported.storeIDs); err != nil {
-		return nil, err
-	}
 	switch run.kind {
 	case jobDeletion:
-		_, err := u.withdrawFormerConfirmation(ctx)
-		if err == nil {
-			err = u.config.Store.requireConfirmation(ctx)
-		}
-		if errors.Is(err, errUnconfirmedDirectory) {
-			// The deletion stays unfinished until the search that follows a confirmation or another identity.
-			u.hasUnconfirmedDeletion.Store(true)
-			_, err = u.config.uploadTombstone(ctx, run.database)
-			return nil, err
-		} else if err == nil {
-			err = u.config.finishDeletion(ctx, run.database, exported.storeIDs[0])
-		}
-		if err == nil {
-			err = u.recordWrite(u.config.Store.makeTombstoneKey(run.database), exported.storeIDs[0], u.config.getTime())
-		}
-		return nil, err
+		return nil, u.config.finishDeletion(ctx, run.database, exported.storeIDs[0])
 	case jobImage:
 		return exported, exported.exportImage(ctx)
 	default:
@@ -441,14 +391,8 @@ func (u *Uploader) checkStoreOfBatch(ctx context.Context, batch []exportedJob) e
 		if id := exported.export.storeIDs[0]; id != checkedID && len(exported.export.extents) > 0 {
 			if err := u.config.Store.checkIdentity(ctx, id); err != nil {
 				return err
-			} else if _, err := u.withdrawFormerConfirmation(ctx); err != nil {
-				return err
 			}
 			checkedID = id
-			object := exported.export.extents[0].entry.Object
-			if err := u.recordWrite(u.config.Store.makeObjectKey(object), id, object.Time); err != nil {
-				return err
-			}
 		}
 	}
 	return nil

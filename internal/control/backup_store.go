@@ -3,14 +3,18 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/rpc"
 )
 
 const (
-	// storeWitnessCount is the number of storage nodes with which a node compares its view of the backup store.
+	// storeWitnessCount is the number of storage nodes that a node asks whether the backup store fails for them too.
 	storeWitnessCount = 4
 	// storeWitnessTimeout is above the time that a witness waits for its store.
 	storeWitnessTimeout = 5 * time.Second
@@ -18,27 +22,12 @@ const (
 
 // StoreQuery asks a storage node about its backup store.
 type StoreQuery struct {
-	// RequiresWrite makes the node write to the store too.
-	RequiresWrite bool
-	// ChecksDirectory makes the node set StoreReport.IsDirectoryReplaced.
-	ChecksDirectory bool
-	// ChecksOnlyStall makes the node set only StoreReport.HasRecentStall, without a request to the store.
+	// ChecksOnlyStall makes the node set only StoreReport.HasRecentStall. Otherwise it writes to the store.
 	ChecksOnlyStall bool
-	// UsesCachedIDs makes the node set only StoreReport.StoreIDs, without a request to the store.
-	UsesCachedIDs bool
-	// AsksAllMembers makes AskStoreWitnesses return a report for every member, also for one that is down or has no store.
-	AsksAllMembers bool `json:"-"`
 }
 
 // StoreReport answers a StoreQuery. The zero value is that of a node that knows nothing.
-type StoreReport struct {
-	HasNoStore, IsReachable bool
-	// StoreIDs are the store's identities: the current ones if IsReachable is set, and otherwise the last that the node has read.
-	StoreIDs []uint64
-	// IsDirectoryReplaced means that an unconfirmed directory has taken the path of the node's directory store.
-	IsDirectoryReplaced bool
-	HasRecentStall      bool
-}
+type StoreReport struct{ HasNoStore, IsReachable, HasRecentStall bool }
 
 // InspectStoreProcedure is served by every storage node.
 var InspectStoreProcedure = Procedure[StoreQuery, StoreReport]("InspectStore")
@@ -47,25 +36,37 @@ var InspectStoreProcedure = Procedure[StoreQuery, StoreReport]("InspectStore")
 func AskStoreWitnesses(ctx context.Context, endpoint *rpc.Endpoint, members []Node, query StoreQuery) (reports []StoreReport) {
 	ctx, cancel := context.WithTimeout(ctx, storeWitnessTimeout)
 	defer cancel()
-	if !query.AsksAllMembers {
-		members = slices.DeleteFunc(members, func(member Node) bool { return !member.IsLive })
-		slices.SortFunc(members, func(left, right Node) int { return cmp.Compare(left.NodeID, right.NodeID) })
-		members = members[:min(len(members), storeWitnessCount)]
-	}
+	members = slices.DeleteFunc(members, func(member Node) bool { return !member.IsLive })
+	slices.SortFunc(members, func(left, right Node) int { return cmp.Compare(left.NodeID, right.NodeID) })
+	members = members[:min(len(members), storeWitnessCount)]
 	replies := callNodes(ctx, &Client{endpoint: endpoint}, members, InspectStoreProcedure, query)
 	for _, member := range members {
-		if report := replies[member.NodeID]; query.AsksAllMembers || !report.HasNoStore {
+		if report := replies[member.NodeID]; !report.HasNoStore {
 			reports = append(reports, report)
 		}
 	}
 	return reports
 }
 
-// AskStoreWitnesses asks among all storage nodes. Without their list, it returns one zero report.
-func (c *Client) AskStoreWitnesses(ctx context.Context, query StoreQuery) []StoreReport {
+// CheckStoreProcedure returns what keeps a storage node from using the backup store of the request's settings. Without
+// settings, it returns the node's problems with the current ones.
+var CheckStoreProcedure = Procedure[clusterconfig.Settings, string]("CheckStore")
+
+// CheckBackupStore joins the results of CheckStoreProcedure on the storage nodes that answer.
+func (c *Client) CheckBackupStore(ctx context.Context, proposed clusterconfig.Settings) error {
 	members, err := callAnyNode(ctx, c, ListMembersProcedure, None{})
-	if err != nil {
-		return []StoreReport{{}}
+	problems := callNodes(ctx, c, members, CheckStoreProcedure, proposed)
+	for _, nodeID := range slices.Sorted(maps.Keys(problems)) {
+		if problems[nodeID] != "" {
+			err = errors.Join(err, fmt.Errorf("node %d: %s", nodeID, problems[nodeID]))
+		}
 	}
-	return AskStoreWitnesses(ctx, c.endpoint, members, query)
+	return err
+}
+
+// MakeSettingUpdater returns UpdateSetting for key in the cluster of c.
+func MakeSettingUpdater[Value any](c *Client, key clusterconfig.Key[Value]) func(context.Context, func(*Value) error) (clusterconfig.Settings, error) {
+	return func(ctx context.Context, update func(*Value) error) (clusterconfig.Settings, error) {
+		return UpdateSetting(ctx, c.router, key, update)
+	}
 }

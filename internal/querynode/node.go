@@ -53,7 +53,7 @@ type Config struct {
 	// DisableRowBatching is sql.Options.DisableRowBatching.
 	DisableRowBatching bool
 
-	// Backup needs only its store and its window. Without a store, the node refuses snapshots and past states.
+	// Backup has the store and the window of the command line. If the cluster has no store, the node refuses snapshots and past states.
 	Backup backup.Config
 	// Control.Network opens all of the node's sockets.
 	Control  control.Config
@@ -94,22 +94,30 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	clusterStore := backup.ConnectClusterStore(config.Backup, controlClient)
+	if config.Backup.Store, err = clusterStore.MakeStore(ctx); err != nil {
+		return err
+	} else if err := clusterStore.CheckFlags(); err != nil {
+		config.Logger.Error("a flag differs from the cluster's backup setting", "error", err)
+	}
 	n := newNode(ctx, config, controlClient, credentials)
+	n.clusterStore = clusterStore
 	defer n.peers.Close()
 	defer n.engine.Close()
 	return n.serve(ctx)
 }
 
 type node struct {
-	config    Config
-	control   *control.Client
-	cluster   kv.Cluster
-	registry  *prometheus.Registry
-	peers     *peer.Network
-	engine    *sql.Engine
-	sqlServer *pgwire.Server
-	health    *healthState
-	tenants   *tenant.Service
+	clusterStore *backup.ClusterStore
+	config       Config
+	control      *control.Client
+	cluster      kv.Cluster
+	registry     *prometheus.Registry
+	peers        *peer.Network
+	engine       *sql.Engine
+	sqlServer    *pgwire.Server
+	health       *healthState
+	tenants      *tenant.Service
 }
 
 func newNode(ctx context.Context, config Config, controlClient *control.Client, credentials *rpc.Credentials) *node {
@@ -121,7 +129,7 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 	client := kvclient.New(kvclient.Config{Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime})
 	if history := config.Backup; history.Store != nil {
 		history.Store, history.Client, history.Logger = history.Store.SelectCluster(identity.ClusterID), client, config.Logger
-		history.AskWitnesses, history.SaveReplicaVersions = controlClient.AskStoreWitnesses, controlClient.SaveReplicaVersions
+		history.SaveReplicaVersions = controlClient.SaveReplicaVersions
 		config.Tenants.History = backup.NewReader(history)
 	}
 	health.sendProbe = func(ctx context.Context) { _, _, _, _ = client.OpenDatabase(ctx, strings.ToLower(rand.Text()), 0) }
@@ -134,6 +142,7 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 		tenants:  tenant.NewService(client, config.Tenants),
 	}
 	n.peers = peer.NewNetwork(peer.Config{
+		MaxVersion:    config.Control.MaxVersion,
 		ListAddresses: n.listPeers, Secret: []byte(identity.AdminToken), Credentials: credentials, Logger: config.Logger,
 		Network: config.Control.Network,
 	})
@@ -174,6 +183,7 @@ func (n *node) makeMuxes() map[string]*http.ServeMux {
 	admin.RegisterAPI(adminMux, admin.Config{
 		Tenants:        n.tenants,
 		Control:        n.control,
+		BackupStore:    n.clusterStore,
 		ListTokens:     listTokens,
 		ListStatements: n.listStatements,
 		CheckIndexes:   n.checkIndexes,

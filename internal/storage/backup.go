@@ -39,18 +39,6 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 	if n.config.AcceptsOldDisk {
 		n.storeRollbackTime(time.Now())
 	}
-	var err error
-	if config.LastWrite, err = loadLastBackupWrite(n.engine.Directory); err != nil {
-		n.logger.Warn("cannot read this node's last write to the backup store, so an incomplete copy of that may go unnoticed", "error", err)
-	}
-	config.SaveLastWrite = func(last backup.LastWrite) error { return saveLastBackupWrite(n.engine.Directory, last) }
-	config.ConfirmedDirectory = n.getRecord().BackupDirectory
-	config.SaveConfirmedDirectory = func(directory backup.ConfirmedDirectory) error {
-		return n.updateRecord(func(record *nodeRecord) error {
-			record.BackupDirectory = directory
-			return nil
-		})
-	}
 	config.AskWitnesses = n.askStoreWitnesses
 	config.ReportCutOff = func(isCutOff bool) { n.controller.ReportBackupCutOff(isCutOff) }
 	n.uploader, n.collector = backup.NewUploader(config, backup.DefaultInterval), backup.NewCollector(config)
@@ -60,9 +48,7 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 func (n *node) askStoreWitnesses(ctx context.Context, query control.StoreQuery) []control.StoreReport {
 	var others []control.Node
 	for _, member := range n.gossip.GetView().Members {
-		// A node that has been removed or replaced stays in the view for a day, but uploads nothing again.
-		isRemoved := member.IsReplaced || !member.IsLive && (member.IsDraining || n.controller.IsRetired(member.NodeID))
-		if member.NodeID != n.id && !isRemoved {
+		if member.NodeID != n.id {
 			others = append(others, describeMember(member))
 		}
 	}
@@ -78,6 +64,7 @@ func (n *node) handleInspectStore(ctx context.Context, query control.StoreQuery)
 
 func (n *node) startBackup(ctx context.Context) {
 	control.InspectStoreProcedure.HandleNode(n.mux, n.handleInspectStore)
+	n.startStoreCoordinator(ctx)
 	if n.uploader == nil {
 		n.logger.Warn("this node makes no backup; set --backup-url on every node")
 		return
@@ -103,11 +90,16 @@ func (n *node) storeRollbackTime(rollbackTime time.Time) {
 func (n *node) recordRollback(ctx context.Context) {
 	failureLog := rate.Sometimes{Interval: time.Minute}
 	for rollbackTime := n.getRecord().RollbackTime; !rollbackTime.IsZero(); {
+		_, settingsChanged := n.settings.WatchSettings()
 		err := n.uploader.RecordRollback(ctx, n.server, rollbackTime)
 		if err == nil {
 			n.storeRollbackTime(time.Time{})
 			return
-		} else if clock.SystemRuntime.Sleep(ctx, time.Second) != nil {
+		}
+		select {
+		case <-settingsChanged:
+		case <-clock.AfterAligned(time.Second):
+		case <-ctx.Done():
 			return
 		}
 		failureLog.Do(func() { n.logger.Warn("cannot yet start the backup anew after --accept-old-disk", "error", err) })

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
@@ -40,8 +39,6 @@ type nodeRecord struct {
 	IsDraining     bool
 	// RetiredNodeIDs are the nodes that were drained while they were down.
 	RetiredNodeIDs []kv.NodeID `json:",omitempty"`
-	// BackupDirectory is backup.Config.ConfirmedDirectory.
-	BackupDirectory backup.ConfirmedDirectory `json:",omitzero"`
 	// HasSavedDiskVersion means that the backup store has received one. Storage formats 1 and 2 save none.
 	HasSavedDiskVersion bool `json:",omitempty"`
 	// RollbackTime is that of a start with Config.AcceptsOldDisk or after the rollback of an upgrade, until the backup has recorded it.

@@ -100,16 +100,17 @@ type node struct {
 	probedReplicas atomic.Pointer[replicaGenerations]
 
 	// These are set by startServing.
-	id          kv.NodeID
-	settings    *nodeSettings
-	gossip      *membership.Gossip
-	router      *routing.Router
-	client      *kvclient.Client
-	allocator   *allocator
-	server      *concurrency.Server
-	store       *replica.Store
-	controller  *placement.Controller
-	routeServer *routing.Server
+	id               kv.NodeID
+	settings         *nodeSettings
+	gossip           *membership.Gossip
+	router           *routing.Router
+	client           *kvclient.Client
+	allocator        *allocator
+	server           *concurrency.Server
+	store            *replica.Store
+	controller       *placement.Controller
+	routeServer      *routing.Server
+	storeCoordinator *backup.StoreCoordinator
 	// storeWitness, uploader and collector are nil without a backup store.
 	storeWitness *witness
 	uploader     *backup.Uploader
@@ -203,6 +204,9 @@ func (n *node) startServing(ctx context.Context) (err error) {
 		StartCount: record.StartCount, StartTime: time.Now().UnixMilli(), IsDraining: record.IsDraining,
 	}
 	n.router = routing.NewRouter(n.endpoint, []string{n.address})
+	if err := n.followBackupSetting(ctx, record.Identity.ClusterID); err != nil {
+		return err
+	}
 	if err := n.openServer(record.Identity); err != nil {
 		return err
 	}

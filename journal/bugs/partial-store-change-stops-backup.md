@@ -13,7 +13,9 @@ Neither store had the 20 s old commits of 15 to 18 of 24 databases.
 
 **Tests.** `TestConfirmationIsRevokedOnlyIfEveryRangeHasAReplicaWithTheOtherStore`, test/bugs/backup/partial_store_change_stops_backup.
 
-## Open
+## Fixed later
+
+The following stayed open until [a replicated setting](../backup-store-setting.md) replaced the voting on stores.
 
 These cases in test/bugs/backup are expected failures.
 

@@ -12,7 +12,9 @@
 
 **Tests.** `TestRefusedTombstoneKeepsTheConfirmationOfUploads`, test/bugs/backup/deletion_during_store_change_stops_backup.
 
-## Open
+## Fixed later
+
+The following stayed open until [a replicated setting](../backup-store-setting.md) replaced the voting on stores.
 
 Another independent tester (a model) showed that such a node no longer hands over its leaderships. Its deletions then get 503, and no tombstone, until at most two nodes have the former store.
 The fix stays, because those deletions are not acknowledged, while the commits were. No other fix was tried. The expected failure is test/bugs/backup/deletion_during_store_change_has_no_tombstone.

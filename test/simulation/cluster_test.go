@@ -126,11 +126,12 @@ func (c *cluster) openBackupStore(process *machine.Process) *backup.Store {
 }
 
 func (c *cluster) makeBackupConfig(process *machine.Process) backup.Config {
-	return backup.Config{Store: c.openBackupStore(process), Window: backup.MinWindow}
+	return backup.Config{Store: c.openBackupStore(process), InitialWindow: backup.MinWindow, OpenStore: func(ctx context.Context, url string) (*backup.Store, error) {
+		return storagenode.OpenBackupStore(ctx, process, url)
+	}}
 }
 
 func (c *cluster) runStorageNode(target *node, process *machine.Process) error {
-	c.requireNoError(os.MkdirAll(filepath.Join(dataDirectory, "store"), 0o700), "create the directory of the last backup write")
 	return storagenode.Run(process.Context, storage.Config{
 		DataDirectory: dataDirectory, ListenAddress: target.FormatAddress(storagePort), JoinAddresses: c.joinAddresses, FailureDomain: target.name,
 		FS: process.FS, MaxVersion: target.maxVersion, Network: process, Clock: process, Logger: c.makeLogger(target.name),

@@ -10,6 +10,7 @@ import time
 from backup_helpers import Minio, check_last_commits, wait_for_upload
 from cluster import BASE_PORT, Cluster, IS_CONTROL, run_case
 from link_limiter import LinkLimiter
+from store_change import set_store
 
 
 def check():
@@ -22,9 +23,7 @@ def check():
             for _ in range(1 if IS_CONTROL else 25):
                 connection.execute("INSERT INTO item VALUES (1, %b)", [os.urandom(1_000_000)])
             wait_for_upload(cluster)
-            cluster.kill_all()
-            cluster.flags[-1] = minio.get_url(link.port)
-            cluster.start()
+            set_store(cluster, minio.get_url(link.port), "--abandon-former")
             cluster.connect("shop").execute("INSERT INTO item VALUES (0)")
             time.sleep(11)
             return check_last_commits(cluster, minio.get_url())

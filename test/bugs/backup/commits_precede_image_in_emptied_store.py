@@ -1,6 +1,6 @@
 """Promise (docs/backup.md, CHANGELOG.md): a commit before its database's first image in an emptied store is acknowledged once the store has it.
 
-A database of 30 MB commits small rows without a pause, and its store, behind a link of 1 MB/s, is emptied. The cluster is lost 25 s later.
+A database of 30 MB commits small rows without a pause, and its store, behind a link of 1 MB/s, is emptied and set again. The cluster is lost 25 s later.
 CONTROL=1 commits only 5 rows per second.
 """
 import glob
@@ -14,6 +14,7 @@ import psycopg
 from backup_helpers import Minio, get_backup_metrics, run_restore, wait_for_upload
 from cluster import BASE_PORT, Cluster, IS_CONTROL, run_case
 from link_limiter import LinkLimiter
+from store_change import set_store
 
 
 def check():
@@ -42,6 +43,7 @@ def check():
             start_time = time.monotonic()
             for path in sorted(glob.glob(minio.directory + "/backup/clusters/*/*"), key=lambda path: path.endswith("identity")):
                 shutil.rmtree(path)
+            set_store(cluster, minio.get_url(link.port), "--abandon-former")
             time.sleep(25)
             print({name: get_backup_metrics(cluster, name) for name in ("lag_seconds", "failures_total")})
             print("last acknowledgment", round(acknowledgment_times[-1] - start_time, 1), "s after the store was emptied")

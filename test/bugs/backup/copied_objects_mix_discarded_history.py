@@ -14,6 +14,7 @@ import time
 
 from backup_helpers import run_restore
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from store_change import set_store
 
 QUERY = "SELECT (SELECT array_agg(note ORDER BY id) FROM item), (SELECT array_agg(balance ORDER BY id) FROM account)"
 
@@ -57,6 +58,7 @@ def check():
             cluster.flags[-1] = new_store
             cluster.flags += [f"--storage-flag={flag}" for flag in list_documented_flags()]
             cluster.start()
+            set_store(cluster, new_store, "--abandon-former")
             create_snapshot(cluster)
             clone = {"name": "clone", "source": {"database": "shop", "snapshot_id": snapshot_id}}
             print(cluster.call_admin("POST", "/v1/databases", clone))

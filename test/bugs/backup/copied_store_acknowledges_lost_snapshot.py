@@ -10,6 +10,7 @@ import time
 
 from backup_helpers import get_backup_metrics, run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case
+from store_change import set_store
 
 
 def check():
@@ -30,6 +31,8 @@ def check():
             shutil.copytree(old_store, new_store)
         violations = []
         with Cluster("--backup-url", new_store, directory=directory) as cluster:
+            assert set_store(cluster, new_store, check=False) == 1
+            set_store(cluster, new_store, "--moved" if IS_CONTROL else "--abandon-former")
             time.sleep(10)
             cluster.connect("shop").execute("INSERT INTO item VALUES (3)")
             status, snapshot = cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})

@@ -14,6 +14,7 @@ from backup_helpers import wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
 from old_disk_steps import create_table, list_ids
 from operator_steps import recover_unavailable_ranges
+from store_change import set_store
 
 TOMBSTONE_PREFIXES, HISTORY_PREFIXES = ["deleted", "deletion-times"], ["restores", "rollbacks", "recent", "archives", "reviews"]
 
@@ -38,6 +39,7 @@ def check():
             cluster.flags[-1] = new_store
             cluster.flags.append("--storage-flag=--accept-old-disk")
             cluster.start()
+            set_store(cluster, new_store, "--abandon-former")
             create_snapshot(cluster)
             for prefix in ([] if IS_CONTROL else TOMBSTONE_PREFIXES) + HISTORY_PREFIXES:
                 for path in glob.glob(f"{former_store}/{prefix}") + glob.glob(f"{former_store}/clusters/*/{prefix}"):

@@ -12,6 +12,7 @@ import time
 
 from backup_helpers import run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from store_change import set_store
 
 PREFIXES = ["deleted", "deletion-times", "restores", "rollbacks", "recent", "archives", "reviews"]
 
@@ -43,6 +44,7 @@ def check():
             cluster.flags[-1] = new_store
             cluster.flags.append("--storage-flag=--accept-old-disk")
             cluster.start()
+            set_store(cluster, new_store, "--abandon-former")
             create_snapshot(cluster, "shop")
             create_snapshot(cluster, "blog")
             for prefix in PREFIXES:

@@ -1,7 +1,7 @@
 """Promise (CHANGELOG.md): a deletion is final through `backup restore` and a change of the store.
 
-The four newest of seven storage nodes get another --backup-url, and upload to it. One of them dies and is drained, so the other three are no
-majority, but keep their confirmation. Every database is then deleted through a query node with the former store, and the cluster is lost 15 s later.
+After `backup set-store`, the four newest of seven storage nodes get the new --backup-url. One of them dies and is drained.
+Every database is then deleted through a query node with the former flag, and the cluster is lost 15 s later.
 CONTROL=1 does not drain the dead node.
 """
 import tempfile
@@ -10,6 +10,7 @@ import time
 from backup_helpers import run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case
 from operator_steps import replace_flag, stop_node, wait_until_live, wait_until_replicated
+from store_change import set_store
 
 NAMES = [f"shop{index}" for index in range(24)]
 
@@ -24,6 +25,7 @@ def check() -> str | None:
                 cluster.connect(name).execute("CREATE TABLE item AS SELECT 1 AS id")
             wait_for_upload(cluster)
             changed_nodes = sorted(cluster.get_nodes("storage"), key=lambda node: node["node_id"])[3:]
+            set_store(cluster, new_store)
             for node in changed_nodes:
                 stop_node(cluster, node)
                 cluster.restart_node(node, replace_flag(node["command"], "--backup-url", new_store))

@@ -1,6 +1,6 @@
-"""Promise (docs/backup.md): a node with the former store keeps uploading to it until most storage nodes have the new one.
+"""Promise (docs/backup.md): the backup continues while the nodes have different flags after `backup set-store`.
 
-A rolling change of --backup-url in the recommended order has reached the five oldest of ten storage nodes. Then 48 other databases are deleted.
+A rolling change of --backup-url has reached the five oldest of ten storage nodes. Then 48 other databases are deleted.
 Each of 24 databases commits a row 20 s later, and the cluster is lost after another 20 s. One of the stores must have each row. CONTROL=1 deletes nothing.
 """
 import tempfile
@@ -10,6 +10,7 @@ from backup_helpers import get_backup_metrics, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case
 from operator_steps import replace_flag, stop_node, wait_until_live, wait_until_replicated
 from partial_store_change import NAMES, list_saved_names
+from store_change import set_store
 
 DELETED_NAMES = [f"trial{index}" for index in range(48)]
 
@@ -24,6 +25,7 @@ def check() -> str | None:
                 cluster.connect(name).execute("CREATE TABLE item (id int)")
             wait_for_upload(cluster)
             nodes = sorted(cluster.get_nodes("storage"), key=lambda node: node["node_id"])
+            set_store(cluster, new_store)
             for node in nodes[:5]:
                 stop_node(cluster, node)
                 cluster.restart_node(node, replace_flag(node["command"], "--backup-url", new_store))

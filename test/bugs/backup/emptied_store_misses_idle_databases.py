@@ -1,4 +1,4 @@
-"""Promise: an emptied store gets each database once.
+"""Promise: an emptied store that is set again gets each database once.
 
 A storage node notices the emptied store only in an upload round, and starts a round only for a change in a range that it
 leads. The idle databases of the other nodes stay without a backup, while every metric reports no lag. CONTROL=1 does not
@@ -10,6 +10,7 @@ import time
 
 from backup_helpers import get_backup_metrics, run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case
+from store_change import set_store
 
 DATABASE_COUNT, OBSERVATION_SECONDS = 30, int(os.environ.get("OBSERVATION_SECONDS", "30"))
 
@@ -26,6 +27,7 @@ def check():
         wait_for_upload(old_cluster)
         if not IS_CONTROL:
             shutil.rmtree(os.path.join(store, "clusters"))
+            set_store(old_cluster, store, "--abandon-former")
         with old_cluster.connect("tenant0") as connection:
             for _ in range(OBSERVATION_SECONDS):
                 connection.execute("INSERT INTO item DEFAULT VALUES")

@@ -1,5 +1,4 @@
-"""Promise (docs/backup.md): a cluster that gets another store uploads each database "when most storage nodes see that store", the lag metrics show
-what the store lacks, and `backup restore` exits with 0 only if every live database has returned.
+"""Promise (docs/backup.md): after `backup set-store`, every node uploads to the new store, whatever its --backup-url.
 
 A rolling restart changes --backup-url on all nodes but one storage node. Each database then commits, and the cluster is lost 30 s later.
 CONTROL=1 restarts that node too.
@@ -10,6 +9,7 @@ import time
 from backup_helpers import get_backup_metrics, run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case
 from helpers import replace_flag, stop_node
+from store_change import set_store
 
 NAMES = [f"shop{index}" for index in range(6)]
 
@@ -20,7 +20,7 @@ def list_incomplete_names(store):
         missing_names = [name for name in NAMES if cluster.call_admin("GET", f"/v1/databases/{name}")[0] == 404]
         stale_names = [name for name in NAMES if name not in missing_names and not cluster.connect(name).execute("TABLE item").rowcount]
         print(store, exit_status, report, "missing:", missing_names, "stale:", stale_names)
-        return missing_names + stale_names if exit_status == 0 else []
+        return missing_names + stale_names
 
 
 def check():
@@ -32,6 +32,7 @@ def check():
                 cluster.connect(name).execute("CREATE TABLE item (id int)")
                 cluster.call_admin("POST", f"/v1/databases/{name}/isolate", {})
             wait_for_upload(cluster)
+            set_store(cluster, new_store)
             for node in cluster.get_nodes("query") + cluster.get_nodes("storage")[0 if IS_CONTROL else 1:]:
                 stop_node(cluster, node)
                 node["command"] = replace_flag(node["command"], "--backup-url", new_store)
@@ -52,7 +53,7 @@ def check():
             print([(node["degraded"], node["leader_count"]) for node in cluster.call_admin("GET", "/v1/nodes")[1]["nodes"] if node["role"] == "storage"])
         names = list_incomplete_names(new_store)
         if names and list_incomplete_names(former_store):
-            return f"neither store has all commits from 30 s before the loss; `backup restore` of the new one exits with 0 and lacks those of {names}"
+            return f"neither store has all commits from 30 s before the loss; `backup restore` of the new one lacks those of {names}"
 
 
 run_case(check)

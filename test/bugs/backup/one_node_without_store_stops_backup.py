@@ -5,11 +5,12 @@ leads have no backup. The cluster is lost OBSERVATION_SECONDS after a commit in 
 """
 import concurrent.futures
 import os
+import tempfile
 import time
 
 from backup_helpers import Minio, run_restore, wait_for_upload
 from cluster import BASE_PORT, Cluster, IS_CONTROL, run_case
-from operator_steps import replace_flag, stop_node, wait_until_live, wait_until_replicated
+from operator_steps import stop_node, wait_until_live, wait_until_replicated
 from store_proxy import StoreProxy
 
 OBSERVATION_SECONDS = int(os.environ.get("OBSERVATION_SECONDS", "45"))
@@ -24,12 +25,15 @@ def request_snapshot(cluster, name):
 
 
 def check():
-    with Minio(BASE_PORT + 95) as minio:
-        with StoreProxy(BASE_PORT + 96, minio.port) as proxy, Cluster("--backup-url", minio.get_url()) as cluster:
+    with Minio(BASE_PORT + 95) as minio, tempfile.NamedTemporaryFile("w") as hosts_file:
+        # All nodes share one URL. Only one of them resolves its host to the proxy.
+        print("127.0.0.2 localhost", file=hosts_file, flush=True)
+        url = minio.get_url().replace("127.0.0.1", "localhost")
+        with StoreProxy(minio.port, minio.port, "127.0.0.2") as proxy, Cluster("--backup-url", url) as cluster:
             wait_until_replicated(cluster)
             node = cluster.get_nodes("storage")[2]
             stop_node(cluster, node)
-            cluster.restart_node(node, replace_flag(node["command"], "--backup-url", minio.get_url(proxy.port)))
+            cluster.restart_node(node, ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', hosts_file.name, *node["command"]])
             wait_until_live(cluster, node)
             for name in NAMES:
                 cluster.create_database(name)

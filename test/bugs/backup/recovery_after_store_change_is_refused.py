@@ -1,20 +1,19 @@
 """Promise: a database whose tombstone is in the store stays deleted after `range recover`, and a refusal names a next step that keeps it so.
 
-While one node is down, the cluster gets another store, with the documented copy, and deletes a database. The other nodes are then lost.
+While one node is down, the cluster gets another store and deletes a database. The other nodes are then lost.
 The survivor's replicas name the former identity, so the recovery is refused. The error's only advice was a start without --backup-url, which
 returns the deleted database. CONTROL=1 keeps the store.
 """
-import glob
 import os
 import pathlib
 import re
-import shutil
 import tempfile
 import time
 
 from backup_helpers import wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case
 from operator_steps import list_ranges, recover_unavailable_ranges, stop_node, wait_until_live, wait_until_replicated
+from store_change import set_store
 
 
 def restart_with_store(cluster, node, former_store, store):
@@ -35,12 +34,10 @@ def check():
             time.sleep(1)
             *lost_nodes, survivor = cluster.get_nodes("storage")
             stop_node(cluster, survivor)
+            set_store(cluster, store)
             for node in lost_nodes + cluster.get_nodes("query"):
                 restart_with_store(cluster, node, former_store, store)
             time.sleep(15)
-            for prefix in [] if IS_CONTROL else ["deleted", "deletion-times", "restores", "rollbacks", "recent", "archives", "reviews"]:
-                for path in glob.glob(f"{former_store}/{prefix}") + glob.glob(f"{former_store}/clusters/*/{prefix}"):
-                    shutil.copytree(path, path.replace(former_store, store), dirs_exist_ok=True)
             assert cluster.call_admin("DELETE", "/v1/databases/shop")[0] == 204
             for node in lost_nodes:
                 cluster.kill_node(node)

@@ -1,4 +1,4 @@
-"""Promise (docs/backup.md): a node with the former store hands over its leaderships once most storage nodes have the new one, and at most two lack it.
+"""Promise (docs/backup.md): `backup set-store` does not wait for removed nodes, and the others then upload to the new store.
 
 Two of five storage nodes are removed as docs/operations.md describes: drained, then stopped. A rolling restart then changes --backup-url on all
 remaining nodes but one storage node. Each database commits, and the cluster is lost 30 s later. CONTROL=1 starts with three nodes, and removes none.
@@ -9,6 +9,7 @@ import time
 from backup_helpers import get_backup_metrics, run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
 from operator_steps import get_node_report, replace_flag, stop_node, wait_until_replicated
+from store_change import set_store
 
 NAMES = [f"shop{index}" for index in range(6)]
 
@@ -19,7 +20,7 @@ def list_incomplete_names(store):
         missing_names = [name for name in NAMES if cluster.call_admin("GET", f"/v1/databases/{name}")[0] == 404]
         stale_names = [name for name in NAMES if name not in missing_names and not cluster.connect(name).execute("TABLE item").rowcount]
         print(store, exit_status, report, "missing:", missing_names, "stale:", stale_names)
-        return missing_names + stale_names if exit_status == 0 else []
+        return missing_names + stale_names
 
 
 def check():
@@ -38,6 +39,7 @@ def check():
                 cluster.connect(name).execute("CREATE TABLE item (id int)")
                 cluster.call_admin("POST", f"/v1/databases/{name}/isolate", {})
             wait_for_upload(cluster)
+            set_store(cluster, new_store)
             for node in cluster.get_nodes("query") + cluster.get_nodes("storage")[1:]:
                 stop_node(cluster, node)
                 node["command"] = replace_flag(node["command"], "--backup-url", new_store)
@@ -58,7 +60,7 @@ def check():
             print([(node["degraded"], node["leader_count"]) for node in cluster.call_admin("GET", "/v1/nodes")[1]["nodes"] if node["role"] == "storage"])
         names = list_incomplete_names(new_store)
         if names and list_incomplete_names(former_store):
-            return f"neither store has all commits from 30 s before the loss; `backup restore` of the new one exits with 0 and lacks those of {names}"
+            return f"neither store has all commits from 30 s before the loss; `backup restore` of the new one lacks those of {names}"
 
 
 run_case(check)

@@ -38,7 +38,7 @@ def check():
             cluster.connect("blog").execute("INSERT INTO item VALUES (2)")
             snapshot_status, snapshot = cluster.call_admin("POST", "/v1/databases/blog/snapshots", {})
             cluster.connect("blog").execute("INSERT INTO item VALUES (3)")
-            wait_for_upload(cluster)
+            time.sleep(6)
             if not IS_CONTROL:
                 mount_store()
             statuses = [status, cluster.call_admin("GET", "/v1/databases/shop")[0], cluster.call_admin("DELETE", "/v1/databases/shop")[0]]

@@ -1,8 +1,7 @@
 """Promise: a cluster that gets another store uploads each database, and `backup restore` returns it with all commits but those of the last 10 s.
 
-A rolling restart changes --backup-url. A restarted node starts the base image of an idle database in the new store, and the leadership
-moves to the last node with the former store. That node uploads a commit there, and records it just after the image was recorded.
-The roll then ends, and the cluster is lost 20 s after its last commit. CONTROL=1 makes that commit after the image was recorded.
+A rolling restart changes --backup-url during the slow copy of `backup set-store`, while the leadership moves between restarted nodes and the last one
+during large uploads. The cluster is lost 20 s after its last commit. CONTROL=1 lets the copy finish before the large commit.
 """
 import os
 import time
@@ -46,9 +45,10 @@ def check():
             wait_for_upload(cluster)
             last_node = get_leader(cluster, "shop")
             restarted_nodes = [node for node in cluster.get_nodes("storage") if node is not last_node]
+            new_link.bytes_per_second = 2e5
+            assert cluster.call_admin("PATCH", "/v1/backup/store", {"url": new_url})[0] == 200
             for node in restarted_nodes:
                 change_store(node)
-            # The chain must be in the former store when the race starts.
             hold_leadership(cluster, last_node, 6)
             connection.execute("INSERT INTO item VALUES (99)")
             hold_leadership(cluster, last_node, 6)

@@ -1,4 +1,4 @@
-"""After a change of --backup-url, a listed snapshot must be restorable, or be refused with a final error.
+"""After `backup set-store --abandon-former`, a listed snapshot must be restorable, or be refused with a final error.
 
 docs/restore.md: a snapshot lasts until it or its database is deleted. docs/admin-api.md: 503 means that the outcome is unknown.
 The trigger restarts the cluster with another store, while the former one stays intact. The control keeps the store.
@@ -8,6 +8,7 @@ import tempfile
 
 from backup_helpers import wait_for_upload
 from cluster import IS_CONTROL, Cluster, run_case
+from store_change import set_store
 
 
 def check_snapshot_after_store_change():
@@ -20,6 +21,8 @@ def check_snapshot_after_store_change():
             snapshot_id = cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})[1]["id"]
             cluster.connect("shop").execute("DELETE FROM orders")
         with Cluster("--backup-url", second_store, directory=data_directory) as cluster:
+            if not IS_CONTROL:
+                set_store(cluster, second_store, "--abandon-former")
             assert cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})[0] == 201
             wait_for_upload(cluster)
             listed_ids = [listed["id"] for listed in cluster.call_admin("GET", "/v1/databases/shop/snapshots")[1]["snapshots"]]

@@ -1,6 +1,6 @@
 """Promise: a snapshot returns only once the backup has its commits, also after the cluster gets another store.
 
-The cluster restarts with another --backup-url, whose store does not answer yet. A snapshot of an unchanged database gets 201, although
+The cluster abandons its store for one that stops answering before the first image. A snapshot of an unchanged database gets 201, although
 that store has no byte of it. The cluster is then lost. CONTROL=1 lets the store answer, and waits for the upload before the snapshot.
 
 OUTAGE_SECONDS=800 keeps the cluster and resumes the store after that time. The snapshot then never becomes readable.
@@ -11,23 +11,24 @@ import time
 
 from backup_helpers import Minio, run_restore, wait_for_upload
 from cluster import BASE_PORT, PASSWORD, Cluster, IS_CONTROL, run_case
+from store_proxy import StoreProxy
+from store_change import set_store
 
 OUTAGE_SECONDS = int(os.environ.get("OUTAGE_SECONDS", "0"))
 
 
 def check():
-    with Minio(BASE_PORT + 95) as minio:
+    with Minio(BASE_PORT + 95) as minio, StoreProxy(BASE_PORT + 96, minio.port) as proxy:
         with Cluster() as cluster:
             cluster.create_database("shop")
             cluster.connect("shop").execute("CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
             wait_for_upload(cluster)
             time.sleep(1)
-            cluster.kill_all()
+            proxy.should_stall = lambda method, path: method == "PUT" and "/recent/" in path and not IS_CONTROL
+            set_store(cluster, minio.get_url(proxy.port), "--abandon-former")
             if not IS_CONTROL:
                 minio.process.send_signal(signal.SIGSTOP)
-            cluster.flags = ["--backup-url", minio.get_url()]
-            time.sleep(1)
-            cluster.start()
+            proxy.should_stall = lambda method, path: False
             if IS_CONTROL:
                 time.sleep(3)
                 wait_for_upload(cluster)

@@ -1,16 +1,15 @@
-"""Promise (R3, R16): any moment of the restore window can be cloned, and restored with --timestamp, once a former store's history is copied.
+"""Promise (R3, R16): any moment of the restore window can be cloned, and restored with --timestamp, also after a change of the store.
 
-540daa6 creates `shop`, which stays idle after the upgrade. The cluster changes its store, and the operator copies the history.
+540daa6 creates `shop`, which stays idle after the upgrade. The cluster changes its store.
 The timestamp lies between the first upload and that change. CONTROL=1 writes to `shop` after the upgrade.
 """
-import glob
 import os
-import shutil
 import tempfile
 import time
 
 from backup_helpers import get_timestamp, run_restore, wait_for_upload
 from cluster import BALTRADB, Cluster, IS_CONTROL, run_case
+from store_change import set_store
 
 
 def check():
@@ -24,12 +23,12 @@ def check():
                 cluster.kill_all()
                 cluster.binary, cluster.flags = BALTRADB, ["--query-nodes", "1", "--backup-url", store]
                 cluster.start()
+                if store == new_store:
+                    set_store(cluster, store)
                 if IS_CONTROL:
                     cluster.connect("shop").execute("INSERT INTO item VALUES (2)")
                 time.sleep(6)
                 wait_for_upload(cluster)
-            for path in glob.glob(f"{former_store}/clusters/*/recent") + glob.glob(f"{former_store}/clusters/*/archives"):
-                shutil.copytree(path, path.replace(former_store, new_store), dirs_exist_ok=True)
             status, body = cluster.call_admin("POST", "/v1/databases", {"name": "preview", "source": {"database": "shop", "timestamp": timestamp}})
         with Cluster("--query-nodes", "1") as cluster:
             exit_status, report, _ = run_restore(cluster, new_store, "--database", "shop", "--timestamp", timestamp)

@@ -1,19 +1,16 @@
 """Promise: a deletion is final through `backup restore` and a change of the store.
 
-b8828e1 deletes a database. After the upgrade the cluster gets another store, and the operator copies the prefixes that docs/backup.md names to it.
+b8828e1 deletes a database. After the upgrade the cluster gets another store by `backup set-store`.
 The cluster has no record of that deletion, so only the copy can bring its tombstone to the new store.
 CONTROL=1 deletes it after the upgrade.
 """
-import glob
 import os
-import pathlib
-import re
-import shutil
 import tempfile
 import time
 
 from backup_helpers import run_restore, wait_for_upload
 from cluster import BALTRADB, Cluster, IS_CONTROL, run_case, wait_until
+from store_change import set_store
 
 
 def create_snapshot(cluster, name):
@@ -24,11 +21,6 @@ def delete_database(cluster, name):
     assert cluster.call_admin("DELETE", f"/v1/databases/{name}")[0] == 204
     time.sleep(6)
     wait_for_upload(cluster)
-
-
-def list_documented_prefixes():
-    manual = pathlib.Path(__file__).parents[3].joinpath("docs/backup.md").read_text()
-    return re.findall(r"([a-z-]+)/`", re.search(r"Earlier snapshots stay listed(.*?)(Without|To empty)", manual, re.DOTALL)[1])
 
 
 def check():
@@ -47,13 +39,8 @@ def check():
             create_snapshot(cluster, "blog")
             if IS_CONTROL:
                 delete_database(cluster, "shop")
-            cluster.kill_all()
-            cluster.flags[-1] = new_store
-            cluster.start()
+            set_store(cluster, new_store)
             create_snapshot(cluster, "blog")
-            for prefix in list_documented_prefixes():
-                for path in glob.glob(f"{former_store}/{prefix}") + glob.glob(f"{former_store}/clusters/*/{prefix}"):
-                    shutil.copytree(path, path.replace(former_store, new_store), dirs_exist_ok=True)
             time.sleep(10)
             wait_for_upload(cluster)
         with Cluster("--query-nodes", "1") as new_cluster:

@@ -1,13 +1,16 @@
 """Promise (docs/backup.md): `backup restore` exits with 0 only if every live database has returned.
 
-A rolling change of --backup-url omits three of seven storage nodes, and the cluster is lost 30 s later. CONTROL=1 omits one node.
+Three of seven storage nodes, one failure domain, are paused during `backup set-store`, and all keep the former --backup-url. Each database
+then commits, and the cluster is lost 11 s later. CONTROL=1 pauses no node.
 """
+import signal
 import tempfile
 import time
 
 from backup_helpers import run_restore, wait_for_upload
-from cluster import Cluster, IS_CONTROL, run_case
-from operator_steps import replace_flag, stop_node, wait_until_live, wait_until_replicated
+from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from operator_steps import wait_until_replicated
+from store_change import set_store
 
 NAMES = [f"shop{index}" for index in range(48)]
 
@@ -20,17 +23,21 @@ def check() -> str | None:
             for name in NAMES:
                 cluster.create_database(name)
             wait_for_upload(cluster)
-            for node in sorted(cluster.get_nodes("storage"), key=lambda node: node["node_id"])[:6 if IS_CONTROL else 4]:
-                stop_node(cluster, node)
-                cluster.restart_node(node, replace_flag(node["command"], "--backup-url", new_store))
-                time.sleep(3)
-                wait_until_live(cluster, node)
-            time.sleep(30)
+            paused_nodes = [] if IS_CONTROL else cluster.get_nodes("storage")[::3]
+            for node in paused_nodes:
+                cluster.signal_node(node, signal.SIGSTOP)
+            wait_until(lambda: set_store(cluster, new_store, check=False) == 0, 90, "the change of the store")
+            for node in paused_nodes:
+                cluster.signal_node(node, signal.SIGCONT)
+            for name in NAMES:
+                cluster.connect(name).execute("CREATE TABLE item AS SELECT 1 AS id")
+            time.sleep(11)
         with Cluster("--query-nodes", "1") as restored:
             exit_status, _, _ = run_restore(restored, new_store)
-            missing_names = [name for name in NAMES if restored.call_admin("GET", f"/v1/databases/{name}")[0] == 404]
-    if exit_status == 0 and missing_names:
-        return f"`backup restore` of the new store exits with 0 and lacks {len(missing_names)} of {len(NAMES)} databases"
+            missing_names = [name for name in NAMES if restored.call_admin("GET", f"/v1/databases/{name}")[0] == 404
+                             or not restored.connect(name).execute("SELECT to_regclass('item')").fetchone()[0]]
+    if exit_status or missing_names:
+        return f"`backup restore` of the new store exits with {exit_status} and lacks {len(missing_names)} of {len(NAMES)} databases or their tables"
     return None
 
 

@@ -28,7 +28,7 @@ def check():
         for node in cluster.get_nodes():
             cluster.kill_node(node)
             if not IS_CONTROL:
-                node["command"] = remove_flag(node["command"], "--backup-url")
+                node["command"] = [*remove_flag(node["command"], "--backup-url"), "--backup-url=none"]
         restore_disk(survivor, copy_path)
         cluster.restart_node(survivor, [*survivor["command"], "--accept-old-disk"])
         cluster.restart_node(cluster.get_nodes("query")[0])

@@ -49,17 +49,4 @@ func TestUploadsDoNotFlushTheEngine(t *testing.T) {
 	})
 	c.stopAllNodes()
 	require.Less(t, tableCount.Load(), int64(databaseCount/2))
-	last, err := loadLastBackupWrite(filepath.Join(c.configs[0].DataDirectory, storeDirectoryName))
-	require.NoError(t, err)
-	require.FileExists(t, filepath.Join(storeDirectory, last.Key))
-}
-
-func TestShorterLastBackupWriteReplacesALongerOne(t *testing.T) {
-	directory := t.TempDir()
-	for _, expected := range []backup.LastWrite{{Key: strings.Repeat("k", 300), StoreID: 1, Time: 2}, {Key: "k", StoreID: 3, Time: 4}} {
-		require.NoError(t, saveLastBackupWrite(directory, expected))
-		actual, err := loadLastBackupWrite(directory)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
-	}
 }

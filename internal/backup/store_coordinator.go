@@ -1,0 +1,217 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+const (
+	// A StoreCoordinator looks for work every coordinationInterval, or initializationInterval while the cluster has no Setting.
+	coordinationInterval, initializationInterval = time.Second, 50 * time.Millisecond
+	// sealRetryInterval applies to a former store that may never answer again.
+	sealRetryInterval = time.Minute
+)
+
+// StoreCoordinator initializes the Setting, and finishes its changes, while its node leads the system range. Each step can
+// be repeated, also by two nodes at once.
+type StoreCoordinator struct {
+	*ClusterStore
+	// fencedEpoch is the last whose predecessors this node has fenced in the written stores.
+	fencedEpoch  uint64
+	lastSealTime time.Time
+	lastError    atomic.Pointer[error]
+}
+
+// GetLastError returns the failure of the last step, or nil.
+func (c *StoreCoordinator) GetLastError() error { return *cmp.Or(c.lastError.Load(), new(error)) }
+
+// Run returns when ctx ends.
+func (c *StoreCoordinator) Run(ctx context.Context, node Node) {
+	flagLog, failureLog := rate.Sometimes{Interval: time.Hour}, rate.Sometimes{Interval: time.Minute}
+	for ctx.Err() == nil {
+		_, changed := c.source.Cache.WatchSettings()
+		setting, interval := c.GetSetting(), coordinationInterval
+		if err := c.CheckFlags(); err != nil {
+			flagLog.Do(func() { c.flags.Logger.Error("a flag differs from the cluster's backup setting", "error", err) })
+		}
+		var err error
+		if node.IsLeader(keys.SystemPrefix) {
+			err = c.runStep(ctx, node, setting)
+		}
+		c.lastError.Store(&err)
+		if err != nil && ctx.Err() == nil {
+			failureLog.Do(func() { c.flags.Logger.Error("cannot apply the backup setting, and will retry", "error", err) })
+		} else if setting.Epoch == 0 && c.flags.Store != nil {
+			interval = initializationInterval
+		}
+		select {
+		case <-changed:
+		case <-clock.AfterAligned(interval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *StoreCoordinator) runStep(ctx context.Context, node Node, setting Setting) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		// A long copy ends with its change, or with the leadership.
+		for clock.SystemRuntime.Sleep(ctx, coordinationInterval) == nil {
+			if !reflect.DeepEqual(c.GetSetting(), setting) || !node.IsLeader(keys.SystemPrefix) {
+				cancel()
+			}
+		}
+	}()
+	if setting.Epoch == 0 {
+		return c.initializeSetting(ctx, node)
+	}
+	stores, err := c.openWrittenStores(ctx, setting)
+	if err != nil {
+		return err
+	} else if err := c.settleEpoch(ctx, setting, stores); err != nil {
+		return err
+	}
+	next := setting
+	switch source, target := stores[len(stores)-1], stores[0]; {
+	case setting.IsCopied:
+		return c.switchStore(ctx, setting, source, target)
+	case setting.NextURL != "":
+		if err := checkEpochs(ctx, setting, stores); err != nil {
+			return err
+		} else if err := cmp.Or(copyStore(ctx, c.makeFencedStore(source), target), checkEpochs(ctx, setting, stores)); err != nil {
+			return err
+		}
+		next.IsCopied = true
+	case setting.UnsealedURL != "" && time.Since(c.lastSealTime) > sealRetryInterval:
+		c.lastSealTime = time.Now()
+		if !c.trySealing(ctx, setting) {
+			return nil
+		}
+		next.UnsealedURL = ""
+	default:
+		return c.fenceReplacedDirectory(ctx, setting, source)
+	}
+	return c.replaceSetting(ctx, setting, next)
+}
+
+// initializeSetting adopts the identity of a store from before the Setting, and creates one only for a cluster without uploads.
+func (c *StoreCoordinator) initializeSetting(ctx context.Context, node Node) error {
+	if c.flags.Store == nil {
+		return nil
+	}
+	store := c.flags.Store.SelectCluster(c.clusterID)
+	ids, err := store.listStoreIDs(ctx)
+	if err != nil {
+		return err
+	} else if len(ids) == 0 {
+		hasUploads := false
+		visitDatabase := func(_ string, state message.BackupState) { hasUploads = hasUploads || state.StoreID != 0 }
+		if err := node.ListBackupWork(keys.ClusterSpan, visitDatabase, func(string, kv.Version) {}); err != nil {
+			return err
+		} else if hasUploads {
+			return fmt.Errorf(`--backup-url %s lacks the cluster's backup; mount the store, or start a new backup with "baltradb backup set-store"`, store.location)
+		}
+	}
+	next := Setting{URL: store.location, Window: cmp.Or(c.flags.InitialWindow, DefaultWindow)}.makeNextEpoch()
+	if next.StoreIDs, err = store.loadStoreIDs(ctx, c.flags.getTime()); err != nil {
+		return err
+	} else if err := c.writeEpochMarkers(ctx, &next); err != nil {
+		return err
+	}
+	return c.replaceSetting(ctx, Setting{}, next)
+}
+
+// settleEpoch makes the markers of the written stores agree with setting, once per epoch.
+func (c *StoreCoordinator) settleEpoch(ctx context.Context, setting Setting, stores []*Store) error {
+	if c.fencedEpoch == setting.Epoch {
+		return nil
+	} else if err := checkEpochs(ctx, setting, stores); err != nil {
+		return err
+	}
+	for _, store := range stores {
+		if err := store.fenceEarlierEpochs(ctx, setting); err != nil {
+			return err
+		}
+	}
+	if setting.NextURL == "" {
+		if err := stores[0].adoptIdentity(ctx, setting.StoreIDs); err != nil {
+			return err
+		}
+	}
+	c.fencedEpoch, c.lastSealTime = setting.Epoch, time.Time{}
+	return nil
+}
+
+// adoptIdentity makes ids the only identities of the store, which may have been a former store or the target of a canceled copy.
+func (s *Store) adoptIdentity(ctx context.Context, ids []uint64) error {
+	listed, err := s.listStoreIDs(ctx)
+	if err != nil || hasCommonID(listed, ids) {
+		return err
+	}
+	obsoleteKeys := []string{s.clusterPrefix + incompleteMarkerName, s.clusterPrefix + sealedMarkerName}
+	for _, id := range listed {
+		obsoleteKeys = append(obsoleteKeys, s.makeIdentityKey(id))
+	}
+	for _, key := range slices.Backward(obsoleteKeys) {
+		if err := s.deleteKey(ctx, key); ignoreMissingObject(err) != nil {
+			return err
+		}
+	}
+	return s.writeMarker(ctx, s.makeIdentityKey(ids[0]))
+}
+
+// switchStore seals source while it still gets every write, so a restore never accepts a store that lacks one.
+func (c *StoreCoordinator) switchStore(ctx context.Context, setting Setting, source, target *Store) error {
+	next := setting.makeNextEpoch()
+	next.URL, next.UnsealedURL = setting.NextURL, setting.URL
+	if err := target.checkEpoch(ctx, setting); err != nil {
+		return err
+	} else if err := target.deleteKey(ctx, target.clusterPrefix+incompleteMarkerName); ignoreMissingObject(err) != nil {
+		return err
+	} else if err := source.sealFormerStore(ctx, setting); err != nil {
+		return err
+	} else if err := c.writeEpochMarkers(ctx, &next); err != nil {
+		return err
+	}
+	return c.replaceSetting(ctx, setting, next)
+}
+
+// trySealing reports no error, since an abandoned store may be lost. The status of the backup shows Setting.UnsealedURL.
+func (c *StoreCoordinator) trySealing(ctx context.Context, setting Setting) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	former, err := c.openStore(ctx, setting.UnsealedURL)
+	if err != nil {
+		return false
+	}
+	// Two URLs can name one store.
+	isCurrent, err := former.hasKey(ctx, former.makeEpochKey(setting))
+	return isCurrent || err == nil && former.sealFormerStore(ctx, setting) == nil
+}
+
+// fenceReplacedDirectory starts an epoch in a copy that is mounted over a directory store, so that the original below it is refused.
+func (c *StoreCoordinator) fenceReplacedDirectory(ctx context.Context, setting Setting, store *Store) error {
+	if inode, err := store.getRootInode(ctx); err == nil && inode == setting.RootInode {
+		return nil
+	} else if err := store.checkEpoch(ctx, setting); err != nil {
+		return err
+	}
+	next := setting.makeNextEpoch()
+	if err := c.writeEpochMarkers(ctx, &next); err != nil {
+		return err
+	}
+	return c.replaceSetting(ctx, setting, next)
+}

@@ -1,0 +1,54 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/backup"
+	"github.com/baltra/baltradb/internal/clusterconfig"
+	"github.com/baltra/baltradb/internal/control"
+)
+
+// followBackupSetting replaces the store of the command line by the cluster's.
+func (n *node) followBackupSetting(ctx context.Context, clusterID string) (err error) {
+	flags := n.config.Backup
+	// The operator of a rollback chooses another store to keep the former one unchanged.
+	flags.Logger, flags.RequiresFlagURL = n.logger, n.config.AcceptsOldDisk
+	n.storeCoordinator = &backup.StoreCoordinator{ClusterStore: backup.NewClusterStore(flags, clusterID, backup.SettingSource{
+		Cache: n.settings.Cache,
+		Update: func(ctx context.Context, update func(*backup.Setting) error) (clusterconfig.Settings, error) {
+			return control.UpdateSetting(ctx, n.router, backup.SettingKey, update)
+		},
+	})}
+	n.config.Backup.Store, err = n.storeCoordinator.MakeStore(ctx)
+	return err
+}
+
+func (n *node) startStoreCoordinator(ctx context.Context) {
+	control.CheckStoreProcedure.HandleNode(n.mux, func(ctx context.Context, proposed clusterconfig.Settings) (problem string, _ error) {
+		if err := n.checkBackupStore(ctx, proposed); err != nil {
+			problem = strings.ReplaceAll(err.Error(), "\n", "; ")
+		}
+		return problem, nil
+	})
+	if !n.config.Backup.IsDisabled {
+		n.background.Go(func() { n.storeCoordinator.Run(ctx, n.server) })
+	}
+}
+
+func (n *node) checkBackupStore(ctx context.Context, proposed clusterconfig.Settings) error {
+	// A node whose store is silent must answer before its caller gives up.
+	ctx, cancel := context.WithTimeout(ctx, control.CallTimeout/2)
+	defer cancel()
+	switch coordinator := n.storeCoordinator; {
+	case len(proposed) > 0:
+		return coordinator.CheckAccess(ctx, backup.SettingKey.Get(proposed))
+	case n.uploader != nil:
+		return errors.Join(coordinator.CheckFlags(), coordinator.GetLastError(), n.uploader.GetRoundError())
+	case coordinator.GetSetting().Epoch != 0:
+		return errors.New("it has started without a backup store; restart it")
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,9 @@
+"""Runs `baltradb backup set-store`."""
+import subprocess
+
+from cluster import BALTRADB, Cluster
+
+
+def set_store(cluster: Cluster, url: str, *flags: str, check: bool = True) -> int:
+    """Returns the exit status once the change is complete."""
+    return subprocess.run([BALTRADB, "backup", "set-store", url, "--data-dir", cluster.directory, *flags], check=check, timeout=180).returncode
