@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,27 +28,78 @@ func TestClusterRestore(t *testing.T) {
 	})
 }
 
-// checkRestore destroys every node under load, and restores the backup into a new cluster. Each database must return to one of its
-// states, no earlier than restorable_through and than its last acknowledged deletion, snapshot or restore.
+// TestDamagedBackup deletes or corrupts one object after the loss of the cluster. The restore must be right, or name what it lacks.
+func TestDamagedBackup(t *testing.T) {
+	runSeeds(t, func(s *simulation) {
+		c := s.startCluster("source", 3, s.objectStore.formatURL("backup"))
+		ledgers := newLedgerWorkload(c, 6)
+		stopClients := ledgers.startClients()
+		time.Sleep(20 * time.Second)
+		key := chooseOne(s.random, slices.DeleteFunc(s.listObjectKeys("backup"), func(key string) bool { return !strings.Contains(key, "/recent/") })...)
+		stopClients()
+		restorableTime := c.destroyUnderLoad(ledgers)
+		s.damageObject("backup", key)
+
+		target := s.startCluster("target", 3, c.backupURL)
+		report := target.restoreBackup(c.identity.ClusterID)
+		for _, model := range ledgers.listLedgers() {
+			if _, hasFailed := report.Failures[model.name]; hasFailed {
+				s.requireContent("failed database "+model.name, target.fetchContent(model.name), model.states[model.deletionIndex:])
+				continue
+			}
+			for _, id := range report.LostSnapshots[model.name] {
+				delete(model.snapshots, id)
+			}
+			target.checkRestoredLedger(model, restorableTime)
+		}
+	})
+}
+
+// checkRestore destroys the cluster, verifies its backup, and restores that into a new cluster.
 func (c *cluster) checkRestore(ledgers *ledgerWorkload) {
+	restorableTime := c.destroyUnderLoad(ledgers)
+	verification, err := c.openBackupStore(c.clientProcess).SelectCluster(c.identity.ClusterID).VerifyBackup(context.Background(), 0, 1)
+	if err != nil || verification.CountDefects() > 0 {
+		c.reportViolation("the verification of an intact backup has returned %+v and the error %v", verification, err)
+	}
+	target := c.startCluster("target", 3, c.backupURL)
+	// A deletion can reach the new cluster before its database.
+	deleted := chooseOne(c.random, ledgers.listLedgers()...)
+	c.requireNoError(target.deleteLedger(deleted), "delete a database before its restore")
+	if report := target.restoreBackup(c.identity.ClusterID); len(report.Failures)+len(report.CorruptObjects)+len(report.ManifestGaps) > 0 {
+		c.reportViolation("the restore of an intact backup has returned %+v", report)
+	}
+	for _, model := range ledgers.listLedgers() {
+		target.checkRestoredLedger(model, restorableTime)
+	}
+	target.checkConsistency()
+}
+
+// destroyUnderLoad kills every node, possibly during a fault of the object store. It returns an earlier value of restorable_through.
+func (c *cluster) destroyUnderLoad(ledgers *ledgerWorkload) (restorableTime time.Time) {
 	ledgers.checkLedgers(c)
-	stopClients := ledgers.startClients()
-	restorableTime := c.waitForBackup(time.Now())
-	time.Sleep(drawDuration(c.random, 5*time.Second))
+	defer ledgers.startClients()()
+	restorableTime = c.waitForBackup(time.Now())
+	c.objectStore.setFaults(chooseOne(c.random, objectStoreFaults{}, objectStoreFaults{maxDelay: 5 * time.Second}, objectStoreFaults{errorRate: 1}))
+	defer c.objectStore.setFaults(objectStoreFaults{})
+	time.Sleep(drawDuration(c.random, 10*time.Second))
+	// An acknowledgment that precedes its upload shows only if the cluster is lost right after it.
+	select {
+	case <-ledgers.adminSuccesses:
+	case <-time.After(10 * time.Second):
+	}
 	c.logger.Info("destroying the cluster", "restorable_through", restorableTime)
 	for _, destroyed := range c.listNodes() {
 		destroyed.KillProcess()
 	}
-	stopClients()
+	return restorableTime
+}
 
-	target := c.startCluster("target", 3, c.backupURL)
-	target.restoreBackup(c.identity.ClusterID)
-	for _, model := range ledgers.listLedgers() {
-		firstIndex := max(model.uploadedIndex, model.findAcknowledgedIndex(restorableTime))
-		c.requireContent("restored database "+model.name, target.fetchContent(model.name), model.states[firstIndex:])
-		target.checkSnapshots(model)
-	}
-	target.checkConsistency()
+// checkRestoredLedger requires a state no earlier than restorableTime and than the last acknowledged deletion, snapshot or restore.
+func (c *cluster) checkRestoredLedger(model *ledger, restorableTime time.Time) {
+	firstIndex := max(model.uploadedIndex, model.findAcknowledgedIndex(restorableTime))
+	c.requireContent("restored database "+model.name, c.fetchContent(model.name), model.states[firstIndex:])
+	c.checkSnapshots(model)
 }
 
 // waitForBackup returns the first value of restorable_through that is after minTime.
@@ -63,7 +116,7 @@ func (c *cluster) waitForBackup(minTime time.Time) (restorableTime time.Time) {
 }
 
 // restoreBackup corresponds to `baltradb backup restore`.
-func (c *cluster) restoreBackup(sourceClusterID string) {
+func (c *cluster) restoreBackup(sourceClusterID string) (report backup.RestoreReport) {
 	c.waitForBackup(c.startTime)
 	c.requireNoError(callWithTimeout(func(ctx context.Context) error {
 		connection, err := control.Connect(ctx, c.makeControlConfig(c.clientProcess, c.logger))
@@ -75,7 +128,7 @@ func (c *cluster) restoreBackup(sourceClusterID string) {
 		restore := backup.ClusterRestore{Source: store.SelectCluster(sourceClusterID), TargetClusterID: c.identity.ClusterID, Target: backup.Config{
 			Store: store.SelectCluster(c.identity.ClusterID), Client: kvclient.New(kvclient.Config{Sender: connection.GetSender(), HashKey: c.identity.HashKey}),
 		}}
-		report, err := restore.Run(ctx)
+		report, err = restore.Run(ctx)
 		c.logger.Info("restored the backup", "report", fmt.Sprintf("%+v", report))
 		return err
 	}), "restore the backup")
@@ -85,4 +138,5 @@ func (c *cluster) restoreBackup(sourceClusterID string) {
 		_, err = c.client.Admin.UpdateDatabase(context.Background(), database.Name, adminapi.DatabaseSettings{Password: new(c.client.Admin.DerivePassword(database.Name))})
 		c.requireNoError(err, "set the password of database "+database.Name)
 	}
+	return report
 }

@@ -30,7 +30,11 @@ var neutralStatements = []string{
 }
 
 // ledgerWorkload commits to ledgers, and deletes, snapshots, restores and clones them.
-type ledgerWorkload struct{ clients []*ledgerClient }
+type ledgerWorkload struct {
+	clients []*ledgerClient
+	// adminSuccesses wakes a waiting receiver after each acknowledged deletion, snapshot or restore.
+	adminSuccesses chan struct{}
+}
 
 type ledgerClient struct {
 	*cluster
@@ -45,7 +49,7 @@ type ledgerClient struct {
 }
 
 func newLedgerWorkload(c *cluster, clientCount int) *ledgerWorkload {
-	w := &ledgerWorkload{}
+	w := &ledgerWorkload{adminSuccesses: make(chan struct{})}
 	for index := range clientCount {
 		name := fmt.Sprint("ledger", index)
 		added := &ledgerClient{cluster: c, name: name, random: c.makeRandom(name), maxPaddingSize: []int{30_000, 100}[index%2], successCounts: map[string]int{}}
@@ -61,7 +65,12 @@ func (w *ledgerWorkload) startClients() (stop func()) {
 		owner.closeConnection()
 	}
 	return startLoops(len(w.clients), func(index int) time.Duration {
-		w.clients[index].runOperation()
+		if kind, err := w.clients[index].runOperation(); err == nil && slices.Contains([]string{"delete", "snapshot", "restore"}, kind) {
+			select {
+			case w.adminSuccesses <- struct{}{}:
+			default:
+			}
+		}
 		return drawDuration(w.clients[index].random, 2*time.Second)
 	})
 }
@@ -132,7 +141,7 @@ func (c *ledgerClient) closeConnection() {
 	}
 }
 
-func (c *ledgerClient) runOperation() {
+func (c *ledgerClient) runOperation() (kind string, err error) {
 	model := c.ledgers[len(c.ledgers)-1]
 	kind, operation := "append", c.appendToken
 	switch choice := c.random.IntN(60); {
@@ -141,7 +150,7 @@ func (c *ledgerClient) runOperation() {
 	case model.currentIndex < len(model.states)-1 || model.getContent() == noTables:
 		// Only a later commit settles an unknown outcome.
 	case choice < 1:
-		kind, operation = "delete", c.deleteDatabase
+		kind, operation = "delete", c.deleteLedger
 	case choice < 3:
 		kind, operation = "snapshot", c.createSnapshot
 	case choice < 4:
@@ -149,7 +158,7 @@ func (c *ledgerClient) runOperation() {
 	case choice < 5 && len(model.snapshots) > 0:
 		kind, operation = "restore", c.restoreSnapshot
 	}
-	err := operation(model)
+	err = operation(model)
 	c.logger.Info("ledger operation", "kind", kind, "database", model.name, "content", model.getContent(), "error", err)
 	c.requireDocumentedError(err)
 	if err == nil {
@@ -161,6 +170,7 @@ func (c *ledgerClient) runOperation() {
 	if err != nil || kind != "append" {
 		c.closeConnection()
 	}
+	return kind, err
 }
 
 // requireDocumentedError reports each SQLSTATE that neither a fault nor a conflict explains.
@@ -212,8 +222,8 @@ func (c *ledgerClient) makeAppendScript(current content) (script string, next co
 	return fmt.Sprintf(chooseOne(c.random, "%s", "BEGIN; %s; COMMIT"), script), next
 }
 
-// deleteDatabase repeats a failed request, as an operator would. Status 404 then acknowledges the deletion.
-func (c *ledgerClient) deleteDatabase(model *ledger) error {
+// deleteLedger repeats a failed request, as an operator would. Status 404 then acknowledges the deletion.
+func (c *cluster) deleteLedger(model *ledger) error {
 	clear(model.snapshots)
 	request := func(ctx context.Context) error { return c.client.DeleteDatabase(ctx, model.name) }
 	firstError := model.applyChange(noDatabase, request)

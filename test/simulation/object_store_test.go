@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -17,6 +19,7 @@ import (
 // objectStore serves the S3 protocol from memory, so that nodes use their production client.
 type objectStore struct {
 	machine *machine.Machine
+	backend *s3mem.Backend
 	handler http.Handler
 
 	mutex  sync.Mutex
@@ -32,9 +35,10 @@ type objectStoreFaults struct {
 }
 
 func startObjectStore(s *simulation) *objectStore {
+	backend := s3mem.New()
 	store := &objectStore{
-		machine: s.network.AddMachine(), random: s.makeRandom("object store"),
-		handler: gofakes3.New(s3mem.New(), gofakes3.WithAutoBucket(true), gofakes3.WithoutVersioning()).Server(),
+		machine: s.network.AddMachine(), random: s.makeRandom("object store"), backend: backend,
+		handler: gofakes3.New(backend, gofakes3.WithAutoBucket(true), gofakes3.WithoutVersioning()).Server(),
 	}
 	listener, err := store.machine.StartProcess().Listen(store.machine.FormatAddress(httpPort))
 	s.requireNoError(err, "open the port of the object store")
@@ -44,6 +48,32 @@ func startObjectStore(s *simulation) *objectStore {
 
 func (o *objectStore) formatURL(bucketName string) string {
 	return fmt.Sprintf("s3://%s?region=simulation&use_path_style=true&endpoint=http://%s", bucketName, o.machine.FormatAddress(httpPort))
+}
+
+func (s *simulation) listObjectKeys(bucketName string) (keys []string) {
+	listing, err := s.objectStore.backend.ListBucket(bucketName, nil, gofakes3.ListBucketPage{})
+	s.requireNoError(err, "list the bucket")
+	for _, object := range listing.Contents {
+		keys = append(keys, object.Key)
+	}
+	return keys
+}
+
+// damageObject deletes an object, or inverts one of its bytes.
+func (s *simulation) damageObject(bucketName, key string) {
+	backend, isDeleted := s.objectStore.backend, s.random.IntN(2) == 0
+	s.logger.Info("damaging an object", "key", key, "is_deleted", isDeleted)
+	object, err := backend.GetObject(bucketName, key, nil)
+	s.requireNoError(err, "open object "+key)
+	data, err := io.ReadAll(object.Contents)
+	s.requireNoError(err, "read object "+key)
+	if isDeleted {
+		_, err = backend.DeleteObject(bucketName, key)
+	} else {
+		data[s.random.IntN(len(data))] ^= 0xff
+		_, err = backend.PutObject(bucketName, key, object.Metadata, bytes.NewReader(data), object.Size, nil)
+	}
+	s.requireNoError(err, "damage object "+key)
 }
 
 func (o *objectStore) setFaults(faults objectStoreFaults) {

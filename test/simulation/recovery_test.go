@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,9 +26,13 @@ func TestRangeRecovery(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			c.waitUntilReplicated()
 			replicatedTime := time.Now()
-			lostNodes := c.destroyMajority()
-			stopClients()
+			var checkOpenBlocks func()
+			lostNodes := c.destroyMajority(func() {
+				stopClients()
+				checkOpenBlocks = c.openReadOnlyBlocks(ledgers)
+			})
 			c.recoverRanges()
+			checkOpenBlocks()
 			for _, lost := range lostNodes {
 				lost.ReplaceDisk(vfs.NewCrashableMem())
 				c.startNode(lost)
@@ -42,7 +48,7 @@ func TestRangeRecovery(t *testing.T) {
 	})
 }
 
-func (c *cluster) destroyMajority() (lostNodes []*node) {
+func (c *cluster) destroyMajority(beforeLoss func()) (lostNodes []*node) {
 	nodes := slices.Clone(c.storageNodes)
 	c.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	lagging, lostNodes := nodes[0], nodes[1:3]
@@ -51,12 +57,40 @@ func (c *cluster) destroyMajority() (lostNodes []*node) {
 	c.logger.Info("isolating a survivor", "target", lagging.name)
 	defer c.partitionNetwork(listMachines(lagging), listMachines(c.listNodes()...))()
 	time.Sleep(drawDuration(c.random, 30*time.Second))
+	beforeLoss()
 	for _, lost := range lostNodes {
 		c.logger.Info("destroying a node", "target", lost.name)
 		lost.KillProcess()
 		lost.nodeID.Store(0)
 	}
 	return lostNodes
+}
+
+// openReadOnlyBlocks reads each ledger in a transaction block. check requires a second read to fail or to return the same content.
+func (c *cluster) openReadOnlyBlocks(ledgers *ledgerWorkload) (check func()) {
+	var firstReads, blocks sync.WaitGroup
+	resumed := make(chan struct{})
+	for _, model := range ledgers.listLedgers() {
+		firstReads.Go(func() {
+			connection, err := c.client.Connect(context.Background(), model.name)
+			if err != nil || connection.Execute("BEGIN READ ONLY") != nil {
+				return
+			}
+			first, firstError := c.readContent(connection, model.name)
+			blocks.Go(func() {
+				defer connection.Close()
+				<-resumed
+				if second, err := c.readContent(connection, model.name); firstError == nil && err == nil && second != first {
+					c.reportViolation("one transaction block in database %s has read %v and then %v", model.name, first, second)
+				}
+			})
+		})
+	}
+	firstReads.Wait()
+	return func() {
+		close(resumed)
+		blocks.Wait()
+	}
 }
 
 // recoverRanges repeats `baltradb range recover` until every range has a leader.
@@ -82,7 +116,14 @@ func (c *cluster) checkRecoveredLedgers(ledgers *ledgerWorkload, replicatedTime 
 		observed := c.fetchContent(model.name)
 		c.requireContent("recovered database "+model.name, observed, model.states[max(model.deletionIndex, model.findAcknowledgedIndex(replicatedTime)):])
 		c.logger.Info("recovered a database", "database", model.name, "content", observed, "previous_content", model.getContent())
-		clear(model.snapshots)
+		// A recovery may lose a snapshot, but one that is still listed must be intact.
+		listed, err := c.client.Admin.ListSnapshots(context.Background(), model.name)
+		if observed != noDatabase {
+			c.requireNoError(err, "list the snapshots of database "+model.name)
+		}
+		maps.DeleteFunc(model.snapshots, func(id string, _ content) bool {
+			return !slices.ContainsFunc(listed.Snapshots, func(snapshot adminapi.Snapshot) bool { return snapshot.ID == id })
+		})
 		// The backup must reach the recovered state as if a client had committed it.
 		_ = model.applyChange(observed, func(context.Context) error { return nil })
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -39,7 +40,7 @@ func (c *contention) add(index message.IndexSet, delta int16) {
 
 func (c *contention) recordWait(waiter *Owner) {
 	if first := waiter.request.locks[0]; waiter.locker.Class != 0 && first.Mode == message.ModeRow && first.Span.IsPoint() && !first.IsVisible {
-		c.add(message.MakeIndexSet(first.Span), 1)
+		c.add(message.MakeIndexSet(first.Span), invariants.VaryValue[int16]("row wait weight", 1, minRowWaitCount))
 	}
 }
 
