@@ -77,6 +77,14 @@ func (c *cluster) checkRestore(ledgers *ledgerWorkload) {
 
 // destroyUnderLoad kills every node, possibly during a fault of the object store. It returns an earlier value of restorable_through.
 func (c *cluster) destroyUnderLoad(ledgers *ledgerWorkload) (restorableTime time.Time) {
+	c.retryUntilSuccess("the change of the backup store", func(ctx context.Context) error {
+		store, err := c.client.Admin.GetBackupStore(ctx)
+		if err != nil || store.NextURL != "" {
+			return cmp.Or(err, fmt.Errorf("the setting is %+v", store))
+		}
+		c.backupURL = store.URL
+		return nil
+	})
 	ledgers.checkLedgers(c)
 	defer ledgers.startClients()()
 	restorableTime = c.waitForBackup(time.Now())

@@ -57,7 +57,9 @@ func (f *faultRun) corruptTable() {
 		data, err := disk.UnsafeGetFileDataBuffer(filepath.Join(directory, chooseOne(f.random, names...)))
 		f.requireNoError(err, "open a table")
 		data[f.random.IntN(len(data))] ^= 0xff
-		f.requireNoError(disk.RemoveAll(filepath.Join(directory, "..", "scrub-progress")), "request a scrub pass")
+		// An empty progress file starts a new scrub pass.
+		_, err = disk.Create(filepath.Join(directory, "..", "scrub-progress"), vfs.WriteCategoryUnspecified)
+		f.requireNoError(err, "reset the scrub progress")
 		return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: f.random})
 	})
 }

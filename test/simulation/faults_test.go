@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/baltradb/internal/admin/adminapi"
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/test/simulation/machine"
 )
@@ -80,6 +81,13 @@ var faults = []fault{
 	}},
 	{name: "empty disk", isExclusive: true, inject: (*faultRun).emptyDisk},
 	{name: "old disk", isExclusive: true, inject: (*faultRun).revertDisk},
+	{name: "corrupt table", isExclusive: true, inject: (*faultRun).corruptTable},
+	{name: "store change", inject: func(f *faultRun) {
+		// The copy continues beside later faults. Another fault or an unfinished change may fail the request.
+		change := adminapi.BackupStoreChange{URL: f.objectStore.formatURL(fmt.Sprint("backup-", f.random.Uint32()))}
+		_, err := f.client.Admin.SetBackupStore(context.Background(), change)
+		f.logger.Info("requested a store change", "url", change.URL, "error", err)
+	}},
 	{name: "rolling upgrade", isExclusive: true, inject: (*faultRun).upgradeCluster},
 	{name: "unreachable object store", inject: func(f *faultRun) {
 		nodes := chooseOne(f.random, []*node{f.target}, f.listNodes())
