@@ -9,6 +9,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Locks for transaction blocks](locking.md)
 - [Carrying the lock table through a leader change](lock-handover.md)
 - [The transaction runner](transaction-runner.md)
+- [Transaction states as enumerations](transaction-states.md)
 - [Contention between transaction blocks](explicit-transactions.md)
 - [Server-side retry](server-side-retry.md)
 - [One replay, with new sequence values and clock readings](single-replay.md)

@@ -4,7 +4,7 @@ import (
 	"github.com/baltra/baltradb/internal/invariants"
 )
 
-// Each state changes only in its apply method, or by the reset of its owner to the zero value. An event that is invalid in
+// A state with an apply method changes only there, or by the reset of its owner to the zero value. An event that is invalid in
 // a state leaves it unchanged, and fails an assertion in test builds. See journal/transaction-states.md.
 
 // transactionState is the session's state as its client sees it.
