@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,13 +26,33 @@ func (p *fleetPart) UnmarshalText(text []byte) error {
 }
 
 type verifyBackupCommand struct {
-	BackupURL     string    `name:"backup-url" required:"" placeholder:"URL" help:"The backup store."`
-	SourceCluster string    `placeholder:"ID" help:"The cluster whose backup is checked. Default: the only one in the store."`
+	BackupURL     string    `name:"backup-url" placeholder:"URL" help:"The backup store. Default: that of the running cluster."`
+	SourceCluster string    `placeholder:"ID" help:"The cluster whose backup is checked. Default: the running one, or the only one in --backup-url."`
 	Part          fleetPart `placeholder:"I/N" help:"Check only the Ith of N disjoint sets of databases."`
-	outputFlags
+	clientFlags
+}
+
+// applyClusterDefaults asks the running cluster for its store, unless --backup-url is set.
+func (c *verifyBackupCommand) applyClusterDefaults(ctx context.Context) error {
+	if c.BackupURL != "" {
+		return nil
+	}
+	client, err := c.ProvideClient()
+	if err != nil {
+		return err
+	}
+	status, err := client.GetBackupStatus(ctx)
+	if err == nil && status.Store.URL == "" {
+		return errors.New("the cluster has no backup store; `backup set-store` sets one")
+	}
+	c.BackupURL, c.SourceCluster = status.Store.URL, cmp.Or(c.SourceCluster, status.ClusterID)
+	return err
 }
 
 func (c *verifyBackupCommand) Run(ctx context.Context) error {
+	if err := c.applyClusterDefaults(ctx); err != nil {
+		return err
+	}
 	store, err := backup.OpenStore(ctx, c.BackupURL)
 	if err != nil {
 		return err
@@ -39,6 +60,8 @@ func (c *verifyBackupCommand) Run(ctx context.Context) error {
 	defer store.Close()
 	clusterID, err := selectSourceCluster(ctx, store, c.BackupURL, c.SourceCluster, "")
 	if err != nil {
+		return err
+	} else if err := store.SelectCluster(clusterID).CheckRestorable(ctx); err != nil {
 		return err
 	}
 	report, err := store.SelectCluster(clusterID).VerifyBackup(ctx, c.Part.index, max(1, c.Part.count))
