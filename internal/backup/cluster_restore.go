@@ -319,6 +319,3 @@ func (r *restoreRun) listMissingSnapshots(ctx context.Context, database *storedD
 	}
 	return missingIDs, err
 }
-
-// Recovery is the former name of ClusterRestore.
-type Recovery = ClusterRestore

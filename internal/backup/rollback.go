@@ -63,7 +63,7 @@ type rollback struct {
 
 // storeChange divides the extents of one database into those of the current store, and those that were copied from former ones.
 type storeChange struct {
-	// identityTime is the result of Store.loadIdentityTime.
+	// identityTime is the creation time of the oldest current identity, or zero. An extent with an older one is from a former store.
 	identityTime                      int64
 	hasFormerExtent, hasCurrentExtent bool
 	// cursor is the lowest From in the current store.
