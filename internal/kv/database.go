@@ -52,12 +52,12 @@ type Database interface {
 	LoadCatalog(ctx context.Context, cachedSchemaVersion Version) (Catalog, error)
 	// ListLocks returns the granted and awaited locks, up to a bound per transaction.
 	ListLocks(ctx context.Context) ([]LockInfo, error)
-	// NewDelegationID returns an unused ID. ObserveVersion gives later ones a version that a commit has had.
-	NewDelegationID() DelegationID
+	// NewForwardedCommitID returns an unused ID. ObserveVersion gives later ones a version that a commit has had.
+	NewForwardedCommitID() ForwardedCommitID
 	ObserveVersion(version Version)
-	// FenceDelegation returns Delegation.Reply if a delegation has committed, and otherwise makes sure that it never does.
+	// FenceForwardedCommit returns ForwardedCommit.Reply if a forwarded commit has committed, and otherwise makes sure that it never does.
 	// It includes WaitForUpload, and otherwise ignores the cancellation of ctx.
-	FenceDelegation(ctx context.Context, id DelegationID) (reply []byte, isCommitted bool, err error)
+	FenceForwardedCommit(ctx context.Context, id ForwardedCommitID) (reply []byte, isCommitted bool, err error)
 	// WaitForUpload returns once the backup has upload or is failing, or ctx ends. The commit has succeeded, so the only error
 	// is SQLSTATE 40003, if ctx ends with 57P01: the client has not asked for an early acknowledgment then.
 	WaitForUpload(ctx context.Context, upload PendingUpload) error

@@ -90,8 +90,8 @@ type Lifecycle interface {
 	CheckWrite(ctx context.Context) error
 	// HasWrites reports whether the buffer holds anything that Commit must send.
 	HasWrites() bool
-	// SetDelegations makes Commit, if it writes, give each delegation its outcome, or fail with a *FencedError.
-	SetDelegations(delegations []Delegation)
+	// SetForwardedCommits makes Commit, if it writes, give each forwarded commit its outcome, or fail with a *FencedError.
+	SetForwardedCommits(forwardedCommits []ForwardedCommit)
 	// Commit applies the buffered writes exactly once and returns the commit version. Without writes it returns zero,
 	// and is free unless conditions are pending or locks are held. After an error, call RestartStatement or Rollback.
 	Commit(ctx context.Context) (Version, error)

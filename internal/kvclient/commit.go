@@ -55,7 +55,7 @@ func (t *txn) finishReadOnly(ctx context.Context) error {
 
 // makeDecision measures the dropped spans only if the writes may need their space.
 func (t *txn) makeDecision(ctx context.Context) (decision message.Decision, err error) {
-	decision = message.Decision{IsSchemaChange: t.schemaChangedAt != 0, SizeLimit: t.growth.getSizeLimit(), Delegations: t.delegations}
+	decision = message.Decision{IsSchemaChange: t.schemaChangedAt != 0, SizeLimit: t.growth.getSizeLimit(), ForwardedCommits: t.forwardedCommits}
 	if len(t.drops) == 0 {
 		return decision, nil
 	}

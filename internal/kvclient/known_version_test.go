@@ -45,5 +45,5 @@ func TestCommitAfterAnIdlePeriodNamesARecentVersion(t *testing.T) {
 	putKey(t, idle, 2, encodeNumber(1))
 	require.GreaterOrEqual(t, lowerBound, recent)
 	recent = commitElsewhereAndIdle()
-	require.GreaterOrEqual(t, kv.Version(idle.NewDelegationID()[0]), recent)
+	require.GreaterOrEqual(t, kv.Version(idle.NewForwardedCommitID()[0]), recent)
 }

@@ -54,7 +54,7 @@ func (t *txn) commitTwoPhase(ctx context.Context, decision message.Decision) (ve
 		return t.runTwoPhaseCommit(ctx, decision)
 	}
 	load, runtime := &t.database.commitLoad, t.database.client.runtime
-	isRefusable := !t.locks.isInteractive() && !t.meter.IsCommitting() && !decision.IsSchemaChange && len(decision.Delegations) == 0 &&
+	isRefusable := !t.locks.isInteractive() && !t.meter.IsCommitting() && !decision.IsSchemaChange && len(decision.ForwardedCommits) == 0 &&
 		!t.locks.options.IsAdmitted && !t.locks.options.IgnoresStorageBudget && t.database.operatorFlag == 0
 	startTime := runtime.Now()
 	if !load.startCommit(startTime, isRefusable) {

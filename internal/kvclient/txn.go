@@ -38,9 +38,9 @@ type txn struct {
 	readSetSize int
 	locks       lockState
 
-	writes      writeBuffer
-	drops       []droppedSpan
-	delegations []kv.Delegation
+	writes           writeBuffer
+	drops            []droppedSpan
+	forwardedCommits []kv.ForwardedCommit
 	// schemaChangedAt is the position of the first MarkSchemaChanged, or zero.
 	schemaChangedAt kv.Savepoint
 

@@ -29,8 +29,8 @@ type Decision struct {
 	// WrittenSize is the sum of Mutation.GetWrittenSize. For a one-phase commit, home computes it.
 	WrittenSize int64
 	SizeLimit   SizeLimit
-	// Delegations get the outcome of the commit.
-	Delegations []kv.Delegation
+	// ForwardedCommits get the outcome of the commit.
+	ForwardedCommits []kv.ForwardedCommit
 }
 
 func codeDecision(c *coder, decision *Decision) {
@@ -38,7 +38,7 @@ func codeDecision(c *coder, decision *Decision) {
 	codeBool(c, 2, &decision.IsSchemaChange)
 	codeInteger(c, 3, &decision.DroppedSize)
 	codeInteger(c, 4, &decision.SizeLimit)
-	codeRecords(c, 5, &decision.Delegations, codeDelegation)
+	codeRecords(c, 5, &decision.ForwardedCommits, codeForwardedCommit)
 	codeInteger(c, 6, &decision.WrittenSize)
 }
 

@@ -67,7 +67,7 @@ const (
 	// StatusTooLarge means that only the first Count mutations fit in one command with the values that they replace.
 	// At admission.StageLongCommit it is admission.Verdict.IsTooLarge.
 	StatusTooLarge
-	// StatusFenced refuses a commit because of the delegations that Skipped marks.
+	// StatusFenced refuses a commit because of the forwarded commits that Skipped marks.
 	StatusFenced
 	// StatusReplaced means that a restore has replaced the incarnation.
 	StatusReplaced
@@ -148,7 +148,7 @@ type Details struct {
 	HasExplicitBlocker bool
 	// IsAwaitingTurn is set if StatusBusy only spaces the commands with huge rows.
 	IsAwaitingTurn bool
-	// Skipped answers Acquire.Candidates or Decision.Delegations.
+	// Skipped answers Acquire.Candidates or Decision.ForwardedCommits.
 	Skipped    []byte
 	LockOwners []LockOwner
 	// LockStatistics is set in a stored lock table.

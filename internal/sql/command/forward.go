@@ -183,12 +183,12 @@ func (e *Executor) ExecuteForwarded(request *hotrow.Request) (result []byte, out
 				return err
 			})
 		},
-		Delegate: func() kv.Delegation {
+		Delegate: func() kv.ForwardedCommit {
 			result = append(e.Runner.ChangeSequences().AppendChanges(codec.AppendInt(result[:0], p.RowCount)), *e.output.Data...)
-			if len(result) > kv.MaxDelegationReplySize {
-				return kv.Delegation{ID: request.ID}
+			if len(result) > kv.MaxForwardedCommitReplySize {
+				return kv.ForwardedCommit{ID: request.ID}
 			}
-			return kv.Delegation{ID: request.ID, Reply: result}
+			return kv.ForwardedCommit{ID: request.ID, Reply: result}
 		},
 	})
 	if outcome.Err != nil && e.output.HasNotices() && transaction.IsDataError(outcome.Err) {

@@ -257,15 +257,15 @@ func (b *batch) executeMember(current *member) (err error) {
 	})
 }
 
-// commit excludes the members whose delegations have been fenced.
+// commit excludes the members whose forwarded commits have been fenced.
 func (b *batch) commit(ctx context.Context) (kv.Version, error) {
-	var delegations []kv.Delegation
+	var forwardedCommits []kv.ForwardedCommit
 	var delegators []*member
 	hasWrites := false
 	for _, executed := range b.members {
 		hasWrites = hasWrites || executed.hasWrites
 		if executed.Delegate != nil && executed.failure == nil {
-			delegations, delegators = append(delegations, executed.Delegate()), append(delegators, executed)
+			forwardedCommits, delegators = append(forwardedCommits, executed.Delegate()), append(delegators, executed)
 		}
 	}
 	if !hasWrites {
@@ -276,7 +276,7 @@ func (b *batch) commit(ctx context.Context) (kv.Version, error) {
 	// The next batch waits in storage for the row's lock, which passes to it before this commit is durable.
 	b.releaseClaim(nil)
 	b.fallback = sqlstate.Errorf(sqlstate.StatementCompletionUnknown, "the outcome of the commit is unknown")
-	b.txn.SetDelegations(delegations)
+	b.txn.SetForwardedCommits(forwardedCommits)
 	version, err := b.txn.Commit(ctx)
 	if fenced, isFenced := errors.AsType[*kv.FencedError](err); isFenced {
 		for _, index := range fenced.Indexes {

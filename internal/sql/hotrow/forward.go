@@ -68,7 +68,7 @@ func (q *Queues) FindOwner(key []byte, excluded []string) (owner string) {
 func (q *Queues) Forward(ctx context.Context, owner string, request *Request) (result []byte, outcome Outcome) {
 	var failed []string
 	for ; owner != "" && len(failed) < maxForwardCount; owner = q.FindOwner(request.Row.Start, failed) {
-		request.ID = q.Database.Storage.NewDelegationID()
+		request.ID = q.Database.Storage.NewForwardedCommitID()
 		fence := q.makeFence(ctx, request.ID)
 		encoded, err := q.callOwner(ctx, owner, request, fence)
 		if err == nil {
@@ -96,7 +96,7 @@ func (q *Queues) Forward(ctx context.Context, owner string, request *Request) (r
 	return nil, Outcome{Err: ErrNotForwarded}
 }
 
-// fenceOutcome is the result of kv.Database.FenceDelegation.
+// fenceOutcome is the result of kv.Database.FenceForwardedCommit.
 type fenceOutcome struct {
 	result      []byte
 	isCommitted bool
@@ -106,9 +106,9 @@ type fenceOutcome struct {
 func (o fenceOutcome) isResultLost() bool { return o.isCommitted && len(o.result) == 0 }
 
 // makeFence returns a function that fences id once, and that is safe for concurrent use.
-func (q *Queues) makeFence(ctx context.Context, id kv.DelegationID) func() fenceOutcome {
+func (q *Queues) makeFence(ctx context.Context, id kv.ForwardedCommitID) func() fenceOutcome {
 	return idlesync.OnceValue(func() fenceOutcome {
-		result, isCommitted, err := q.Database.Storage.FenceDelegation(ctx, id)
+		result, isCommitted, err := q.Database.Storage.FenceForwardedCommit(ctx, id)
 		return fenceOutcome{result, isCommitted, err}
 	})
 }
@@ -127,7 +127,7 @@ func isFenceAnswered(fence func() fenceOutcome) bool {
 
 func (q *Queues) acceptOutcome(ctx context.Context, request *Request, outcome Outcome) Outcome {
 	q.Node.ForwardedCount.Inc()
-	// Storage checks a delegation faster if its ID has a recent version.
+	// Storage checks a forwarded commit faster if its ID has a recent version.
 	q.Database.Storage.ObserveVersion(outcome.Version)
 	if outcome.IsContended {
 		q.markHot(hashKey(request.Row.Start))
@@ -156,11 +156,11 @@ func (q *Queues) callOwner(ctx context.Context, owner string, request *Request, 
 }
 
 // RunForwarded is RunInBatch for a statement of another node, which can withdraw it, and which waits for the upload.
-func (q *Queues) RunForwarded(id kv.DelegationID, statement Statement) Outcome {
+func (q *Queues) RunForwarded(id kv.ForwardedCommitID, statement Statement) Outcome {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	q.mutex.Lock()
 	if q.withdrawals == nil {
-		q.withdrawals = map[kv.DelegationID]context.CancelCauseFunc{}
+		q.withdrawals = map[kv.ForwardedCommitID]context.CancelCauseFunc{}
 	}
 	q.withdrawals[id] = cancel
 	q.mutex.Unlock()
@@ -169,7 +169,7 @@ func (q *Queues) RunForwarded(id kv.DelegationID, statement Statement) Outcome {
 }
 
 // Withdraw cancels a forwarded statement.
-func (q *Queues) Withdraw(id kv.DelegationID) {
+func (q *Queues) Withdraw(id kv.ForwardedCommitID) {
 	q.mutex.Lock()
 	cancel := q.withdrawals[id]
 	delete(q.withdrawals, id)

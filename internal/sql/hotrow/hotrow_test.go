@@ -215,9 +215,9 @@ func (t *failingTxn) Put(key, value []byte) error {
 	return t.Txn.Put(key, value)
 }
 
-func (t *failingTxn) SetDelegations(delegations []kv.Delegation) {
-	t.isOnlyDelegated = len(delegations) == t.writeCount
-	t.Txn.SetDelegations(delegations)
+func (t *failingTxn) SetForwardedCommits(forwardedCommits []kv.ForwardedCommit) {
+	t.isOnlyDelegated = len(forwardedCommits) == t.writeCount
+	t.Txn.SetForwardedCommits(forwardedCommits)
 }
 
 func (t *failingTxn) Commit(ctx context.Context) (kv.Version, error) {

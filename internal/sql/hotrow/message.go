@@ -16,7 +16,7 @@ import (
 type Request struct {
 	Database                   string
 	Incarnation, SchemaVersion kv.Version
-	ID                         kv.DelegationID
+	ID                         kv.ForwardedCommitID
 	Row                        kv.Read
 	Text, Signature            string
 	// Parameters holds stored values, and Settings a result of settings.Values.Encode.
@@ -44,7 +44,7 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 	d := codec.NewDecoder(encoded)
 	request := &Request{
 		Database: string(d.ReadBytes()), Incarnation: kv.Version(d.ReadUint()), SchemaVersion: kv.Version(d.ReadUint()),
-		ID: kv.DelegationID{d.ReadUint(), d.ReadUint()}, Row: kv.Read{Start: d.ReadBytes(), IndexJoin: d.ReadBool()},
+		ID: kv.ForwardedCommitID{d.ReadUint(), d.ReadUint()}, Row: kv.Read{Start: d.ReadBytes(), IndexJoin: d.ReadBool()},
 		Text: string(d.ReadBytes()), Signature: string(d.ReadBytes()), Parameters: d.ReadBytes(),
 		Settings: string(d.ReadBytes()), ClientAddress: string(d.ReadBytes()),
 		ProcessID: int32(d.ReadInt()), TransactionTime: d.ReadInt(), StatementTime: d.ReadInt(), LiteralTime: d.ReadInt(),

@@ -63,7 +63,7 @@ type Queues struct {
 	// hotUntil holds times of clock.System.
 	hotUntil map[uint64]time.Duration
 	// withdrawals cancels the wait of each statement that another node has forwarded.
-	withdrawals map[kv.DelegationID]context.CancelCauseFunc
+	withdrawals map[kv.ForwardedCommitID]context.CancelCauseFunc
 }
 
 // queue is the state of a claimed row.
@@ -82,7 +82,7 @@ type Statement struct {
 	// Execute runs the statement up to its last row.
 	Execute func() (hasWrites bool, err error)
 	// Delegate is set for a forwarded statement, and is called after Execute.
-	Delegate func() kv.Delegation
+	Delegate func() kv.ForwardedCommit
 }
 
 // Outcome is the result of a statement in a batch.

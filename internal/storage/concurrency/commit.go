@@ -109,7 +109,7 @@ func (a *attempt) commit(commit *message.Commit) error {
 	if err != nil {
 		return err
 	}
-	if err := a.checkDelegations(commit.Delegations); err != nil {
+	if err := a.checkForwardedCommits(commit.ForwardedCommits); err != nil {
 		return err
 	}
 	if err := a.validateChecks(commit.Checks, newVersion); err != nil {
@@ -189,9 +189,9 @@ func (a *attempt) writeDecisionLocked(pending *proposal, decision *message.Decis
 	request := &a.request
 	a.writer.SetOutcome(a.tenant.prefix, request.CommitID, version, true)
 	a.addWriteVolumeLocked(decision.WrittenSize)
-	pending.decision, pending.delegations = decision, decision.Delegations
-	for _, delegation := range decision.Delegations {
-		a.writer.SetOutcomeWithReply(a.tenant.prefix, message.CommitID(delegation.ID), version, delegation.Reply)
+	pending.decision, pending.forwardedCommits = decision, decision.ForwardedCommits
+	for _, forwardedCommit := range decision.ForwardedCommits {
+		a.writer.SetOutcomeWithReply(a.tenant.prefix, message.CommitID(forwardedCommit.ID), version, forwardedCommit.Reply)
 	}
 	if decision.IsSchemaChange {
 		header := *a.header

@@ -29,8 +29,8 @@ const (
 type proposal struct {
 	// commitID is set if the command records that commit's outcome.
 	commitID message.CommitID
-	// delegations get the outcome of that commit.
-	delegations []kv.Delegation
+	// forwarded commits get the outcome of that commit.
+	forwardedCommits []kv.ForwardedCommit
 	// isReclaim is set if the command removes records that mutations does not name.
 	isReclaim bool
 	// firstLoadedKey is the stored key of the first row of a message.LoadChunk.
@@ -173,7 +173,7 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 	}
 	current.addProposalLocked(pending)
 	if pending.isOnePhase {
-		rangeLeader.commitCount += max(1, len(pending.delegations))
+		rangeLeader.commitCount += max(1, len(pending.forwardedCommits))
 	}
 	if pending.isOnePhase && a.tenant.locks != nil {
 		// The next holder waits for this command, so it is already queued when the command is applied.

@@ -85,7 +85,7 @@ func (s *script) parseValue(target reflect.Value, text string) {
 	case *message.CommitID:
 		s.commitIDs[text] = cmp.Or(s.commitIDs[text], message.CommitID{0, s.incrementCounter()})
 		*pointer = s.commitIDs[text]
-	case *kv.DelegationID:
+	case *kv.ForwardedCommitID:
 		s.parseInto((*message.CommitID)(pointer), text)
 	case *time.Duration:
 		*pointer, err = time.ParseDuration(text)

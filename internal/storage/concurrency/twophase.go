@@ -282,7 +282,7 @@ func (a *attempt) decide(decide *message.Decide) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(a.checkDelegations(decide.Delegations), a.checkStorageBudget(&decide.Decision, decide.SizeDelta)); err != nil {
+	if err := cmp.Or(a.checkForwardedCommits(decide.ForwardedCommits), a.checkStorageBudget(&decide.Decision, decide.SizeDelta)); err != nil {
 		return a.withLock(func() error {
 			a.granted = a.view.removeRegistrationLocked(own, a.granted)
 			return err

@@ -127,7 +127,7 @@ func (w *Writer) SetOutcome(databasePrefix []byte, id message.CommitID, version 
 	w.setStoredKey(&w.historyBatch, w.value)
 }
 
-// SetOutcomeWithReply is SetOutcome for a delegation that has committed.
+// SetOutcomeWithReply is SetOutcome for a forwarded commit that has committed.
 func (w *Writer) SetOutcomeWithReply(databasePrefix []byte, id message.CommitID, version kv.Version, reply []byte) {
 	w.storedKey = appendOutcomeKey(w.storedKey[:0], getEpoch(version), databasePrefix, id)
 	w.value = append(codec.AppendUint(w.value[:0], version), reply...)

@@ -29,9 +29,9 @@ type incrementRecord struct {
 	startTime, endTime time.Duration
 	// row is the value that a committed operation returned, if it returned one.
 	row []byte
-	// delegationID is set if the increment is delegated. fenceOutcomes are the answers of its fences.
-	delegationID  kv.DelegationID
-	fenceOutcomes []transactionOutcome
+	// forwardedCommitID is set if the increment is delegated. fenceOutcomes are the answers of its fences.
+	forwardedCommitID kv.ForwardedCommitID
+	fenceOutcomes     []transactionOutcome
 }
 
 func makeCounterRow(count int) []byte { return fields.AppendInteger([]byte{1, 1}, int64(count)) }
@@ -64,11 +64,11 @@ func (c *transactionCluster) incrementCounter(database kv.Database, history *dat
 			err = errNotPatched
 		}
 	default:
-		record.delegationID = database.NewDelegationID()
+		record.forwardedCommitID = database.NewForwardedCommitID()
 		if record.row, err = readCounterRow(ctx, txn, kv.LockWait); err == nil {
 			record.row, _ = fields.ApplyPatch(nil, record.row, incrementPatch)
 			require.NoError(c.t, txn.Put(counterRowKey, record.row))
-			txn.SetDelegations([]kv.Delegation{{ID: record.delegationID, Reply: record.row}})
+			txn.SetForwardedCommits([]kv.ForwardedCommit{{ID: record.forwardedCommitID, Reply: record.row}})
 			_, err = txn.Commit(ctx)
 		}
 	}
@@ -87,10 +87,10 @@ func (c *transactionCluster) incrementCounter(database kv.Database, history *dat
 // fenceIncrement fences the latest delegated increment, which may be committing.
 func (c *transactionCluster) fenceIncrement(database kv.Database, history *databaseHistory) error {
 	for _, record := range slices.Backward(history.increments) {
-		if record.delegationID == (kv.DelegationID{}) {
+		if record.forwardedCommitID == (kv.ForwardedCommitID{}) {
 			continue
 		}
-		reply, isCommitted, err := database.FenceDelegation(context.Background(), record.delegationID)
+		reply, isCommitted, err := database.FenceForwardedCommit(context.Background(), record.forwardedCommitID)
 		if isCommitted {
 			require.Equal(c.t, record.row, reply)
 			record.fenceOutcomes = append(record.fenceOutcomes, outcomeCommitted)

@@ -8,15 +8,15 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// A delegation has an outcome record as a commit does. Its commit and its fence both run under the database's latch, and
+// A forwarded commit has an outcome record as a commit does. Its commit and its fence both run under the database's latch, and
 // each looks for the other among the proposals and then among the records, so only the first has an effect.
 
-// fence records that a delegation can never commit, unless it has an outcome.
+// fence records that a forwarded commit can never commit, unless it has an outcome.
 func (a *attempt) fence(*message.Fence) error {
 	id := a.request.CommitID
 	err := a.withLock(func() error {
 		for _, pending := range a.view.proposals {
-			if pending.commitID == id || slices.ContainsFunc(pending.delegations, func(d kv.Delegation) bool { return d.ID == kv.DelegationID(id) }) {
+			if pending.commitID == id || slices.ContainsFunc(pending.forwardedCommits, func(d kv.ForwardedCommit) bool { return d.ID == kv.ForwardedCommitID(id) }) {
 				return a.waitLocked(&pending.waiters, message.WaitTimeout)
 			}
 		}
@@ -38,28 +38,30 @@ func (a *attempt) fence(*message.Fence) error {
 	})
 }
 
-// checkDelegations returns StatusFenced if one of a commit's delegations has, or may have, an outcome.
-func (a *attempt) checkDelegations(delegations []kv.Delegation) error {
-	if len(delegations) == 0 {
+// checkForwardedCommits returns StatusFenced if one of a commit's forwarded commits has, or may have, an outcome.
+func (a *attempt) checkForwardedCommits(forwardedCommits []kv.ForwardedCommit) error {
+	if len(forwardedCommits) == 0 {
 		return nil
 	}
-	isFenced := make([]byte, len(delegations))
-	mayBeFenced := func(delegation kv.Delegation) bool { return a.view.resentAt > kv.Version(delegation.ID[0]) }
+	isFenced := make([]byte, len(forwardedCommits))
+	mayBeFenced := func(forwardedCommit kv.ForwardedCommit) bool {
+		return a.view.resentAt > kv.Version(forwardedCommit.ID[0])
+	}
 	_ = a.withLock(func() error {
-		for index, delegation := range delegations {
-			if mayBeFenced(delegation) && slices.ContainsFunc(a.view.proposals, func(pending *proposal) bool {
-				return pending.commitID == message.CommitID(delegation.ID)
+		for index, forwardedCommit := range forwardedCommits {
+			if mayBeFenced(forwardedCommit) && slices.ContainsFunc(a.view.proposals, func(pending *proposal) bool {
+				return pending.commitID == message.CommitID(forwardedCommit.ID)
 			}) {
 				isFenced[index] = 1
 			}
 		}
 		return nil
 	})
-	for index, delegation := range delegations {
-		if !mayBeFenced(delegation) {
+	for index, forwardedCommit := range forwardedCommits {
+		if !mayBeFenced(forwardedCommit) {
 			continue
 		}
-		version, err := a.reader.FindOutcome(a.tenant.prefix, message.CommitID(delegation.ID), kv.Version(delegation.ID[0]))
+		version, err := a.reader.FindOutcome(a.tenant.prefix, message.CommitID(forwardedCommit.ID), kv.Version(forwardedCommit.ID[0]))
 		if version != 0 || errors.Is(err, message.StatusAborted) || errors.Is(err, message.StatusTooOld) {
 			isFenced[index] = 1
 		} else if err != nil {

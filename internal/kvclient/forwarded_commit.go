@@ -7,8 +7,8 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// NewDelegationID implements kv.Database.
-func (d *database) NewDelegationID() kv.DelegationID {
+// NewForwardedCommitID implements kv.Database.
+func (d *database) NewForwardedCommitID() kv.ForwardedCommitID {
 	if d.isKnownVersionExpired() {
 		// After a failure the ID is still unique, and home refuses it if it is too old.
 		ctx, cancel := context.WithCancel(context.Background())
@@ -17,11 +17,11 @@ func (d *database) NewDelegationID() kv.DelegationID {
 		timer.Stop()
 		cancel()
 	}
-	return kv.DelegationID(d.client.newCommitID(kv.Version(d.knownVersion.Load())))
+	return kv.ForwardedCommitID(d.client.newCommitID(kv.Version(d.knownVersion.Load())))
 }
 
-// FenceDelegation implements kv.Database.
-func (d *database) FenceDelegation(ctx context.Context, id kv.DelegationID) (reply []byte, isCommitted bool, err error) {
+// FenceForwardedCommit implements kv.Database.
+func (d *database) FenceForwardedCommit(ctx context.Context, id kv.ForwardedCommitID) (reply []byte, isCommitted bool, err error) {
 	var response message.Response
 	request := &message.Request{Body: &message.Fence{}, CommitID: message.CommitID(id)}
 	switch err := d.call(context.WithoutCancel(ctx), d.prefix, request, &response, nil); {
@@ -40,8 +40,10 @@ func (d *database) FenceDelegation(ctx context.Context, id kv.DelegationID) (rep
 	return response.Results[0].Pairs[0].Value, true, nil
 }
 
-// SetDelegations implements kv.Txn.
-func (t *txn) SetDelegations(delegations []kv.Delegation) { t.delegations = delegations }
+// SetForwardedCommits implements kv.Txn.
+func (t *txn) SetForwardedCommits(forwardedCommits []kv.ForwardedCommit) {
+	t.forwardedCommits = forwardedCommits
+}
 
 // HasMetWriter implements kv.Txn.
 func (t *txn) HasMetWriter() bool { return t.dependency != 0 }
