@@ -11,6 +11,7 @@ import tempfile
 
 from backup_helpers import run_restore
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from store_change import set_store
 
 
 def set_balance(cluster, balance):
@@ -32,10 +33,11 @@ def read_snapshot(cluster, snapshot_id):
     return balance
 
 
-def change_store(cluster, store):
+def change_store(cluster, store, method_flag):
     cluster.kill_all()
     cluster.flags[-1] = store
     cluster.start()
+    set_store(cluster, store, method_flag)
 
 
 def check():
@@ -48,14 +50,14 @@ def check():
             snapshot_ids = {100: set_balance(cluster, 100)}
             copy_store = functools.partial(shutil.copytree, first_store, second_store, ignore=shutil.ignore_patterns("*.tmp"))
             if returns_to_first:
-                change_store(cluster, second_store)
+                change_store(cluster, second_store, "--abandon-former")
             elif not IS_CONTROL:
                 copy_store()
             snapshot_ids |= {balance: set_balance(cluster, balance) for balance in (200, 300)}
             if IS_CONTROL:
                 copy_store()
             store = first_store if returns_to_first else second_store
-            change_store(cluster, store)
+            change_store(cluster, store, "--abandon-former" if returns_to_first else "--moved")
             snapshot_ids[400] = set_balance(cluster, 400)
             print("before the loss:", {balance: read_snapshot(cluster, snapshot_id) for balance, snapshot_id in snapshot_ids.items()})
         with Cluster("--query-nodes", "1") as new_cluster:
