@@ -22,10 +22,13 @@ func TestOverloadRefusesBeforeParsingButNeverBeginOrLaterStatements(t *testing.T
 	for _, statement := range []string{"BEGIN", "ROLLBACK", "BEGIN", "SELECT 1"} {
 		begun.Run(statement)
 	}
+	const cachedText = "SELECT $1::int"
+	_, err := idle.Prepare(t.Context(), "", cachedText, nil)
+	require.NoError(t, err)
 	release := node.Engine.FillSlotQueue("shop")
 	defer release()
 	require.Equal(t, "53000", idle.TryRun("this is not SQL"))
-	_, err := idle.Prepare(t.Context(), "", "neither is this", nil)
+	_, err = idle.Prepare(t.Context(), "", cachedText, nil)
 	require.Equal(t, "53000", sqltest.GetCode(err))
 	idle.Run("BEGIN")
 	require.Equal(t, "53000", idle.TryRun("SELECT 1"))

@@ -67,9 +67,8 @@ func (p *reconnectingPool) closeIdle() { p.takeIdle(0) }
 
 // runStatement uses connection, or opens one to one of the first nodeCount query nodes if that is the zero value.
 func (p *reconnectingPool) runStatement(ctx context.Context, connection nodeConnection, nodeCount int, timeout time.Duration, random *rand.Rand) (err error) {
-	deadline := time.Now().Add(timeout)
 	if connection.Connection == nil {
-		ctx, cancel := context.WithDeadline(ctx, deadline)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		connection.nodeIndex = random.IntN(nodeCount)
 		if connection.Connection, err = p.dialer.Connect(ctx, connection.nodeIndex); err != nil {
@@ -77,7 +76,7 @@ func (p *reconnectingPool) runStatement(ctx context.Context, connection nodeConn
 		}
 		connection.UsesPreparedStatements = p.usesPreparedStatements
 	}
-	connection.SetDeadline(deadline)
+	connection.SetDeadline(time.Now().Add(timeout))
 	if err := runItemStatement(p.name, random, connection.Query); err != nil {
 		connection.Close()
 		return addDatabaseName(p.name, err)
