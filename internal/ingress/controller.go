@@ -83,9 +83,6 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 		l.acceptedCount = 0
 		l.processors.Yield()
 	}
-	for i := 0; i < 7 && l.processors.HasBacklog(); i++ {
-		l.processors.Yield()
-	}
 	return l.Listener.Accept()
 }
 
