@@ -64,6 +64,8 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Containment: code that does not meter itself](containment.md)
 - [CPU scheduling: slots, and yielding through the network poller](cpu-scheduling.md)
 - [Overload of a node: a self-clocking gate](overload-gate.md)
+- [Admission of connections](connection-admission.md)
+- [Stable overload: late refusals, health, and creation without the system range](stable-overload.md)
 - [Known mistakes of multi-tenant databases](known-mistakes.md)
 
 ## Cost per request

@@ -1,0 +1,53 @@
+# Stable overload
+
+## Problem
+
+`pool.query` of node-postgres closes its connection after any error. A refused statement therefore caused a login, which cost more and ran first. A short spike left a node at 2 to 3% goodput without
+recovery (inherited). With `workload overload`, 808e25a9 completed 49 statements/s in a spike and none afterwards. At 9,000/s, half of its capacity, it collapsed without a spike in three of three runs.
+
+## Decision
+
+[Connections are admitted](connection-admission.md). A statement waits at [the gate](overload-gate.md) for 500 ms before it is refused, and a cancellation ends the wait. A pool has a bounded number
+of connections, so a delay slows it down at no cost. The wait precedes Parse and Bind, except for a text that may be exempt, such as `BEGIN`.
+
+## Measurements
+
+One query node on one core, 300 pools of up to 10 connections, 5,000 statements/s and a spike of 54,000/s for 10 s. The capacity is the goodput with two connections per pool. Compilers shared the cores.
+
+| Variant | Completed per second | Share of the adjacent run's capacity | `53000` | Failed first queries of about 490 |
+| --- | --- | --- | --- | --- |
+| Capacity | 19,129; 21,081; 14,412; 19,380; 19,467 | | 0 | 0 |
+| 808e25a9 | 49 | 0% | 705 | 403 |
+| The delay without the admission of connections (9,000/s before the spike) | Collapsed as 808e25a9 did | | | |
+| **All changes** | 13,629; 12,131; 9,648; 14,961; 12,710 | 71; 58; 67; 77; 65% | 1; 537; 0; 1; 0 | 54; 88; 287; 26; 66 |
+| With a delay of 50 ms | 12,329; 14,528 | 64; 75% | 2,024; 2,130 | 453; 408 |
+| Without the wait before Parse and Bind | 13,692 | 72% | 0 | 50 |
+| Handshakes slow down only just before refusals begin | 6,546; 11,743; 11,923 | 45; 61; 62% | 3; 802; 1,837 | 209; 18; 19 |
+| One accept per eight yields during a backlog | 16,972 | 87% | 0 | 487 |
+
+The admission of connections ends the collapse. The longer delay gains no goodput, but saves most first queries. The early wait gains nothing here, because so little is refused.
+
+The target of 80% is missed on one core. The loss is the pools' attempts to grow, which time out and are repeated. The last variant leaves them in the kernel's backlog and meets the target, but no idle
+database can connect, so it was committed and then removed. A wrong guess was that letting the pools fill quickly would end that waste: the node served fewer statements.
+
+Errors almost end 2 s after the spike, with at most 2 of 15,000 afterwards in the runs that were examined. The latency takes 1 to 2 s more, while the clients' own queues drain.
+
+| Single runs | 808e25a9 | Now |
+| --- | --- | --- |
+| The spike on two cores, whose capacity is 31,529/s | 8,914/s | 28,057/s, or 89% |
+| Loss of one of two nodes at 10,000/s | 1% goodput to the end | No error |
+| 3,000 connections at once, beside empty pools at 5,000/s | No goodput to the end | 8% of the first 5 s failed, and nothing later. Most of the 3,000 were closed as the oldest unauthenticated ones. |
+| 90 real node-postgres pools, 700 heavy statements/s and 6,000/s for 5 s | 9 to 322/s in the 6 s after the spike | No `53000`; about 1,000/s from the spike's fourth second; 16 errors in the fourth second after it, and then none |
+
+No rule detects a garbage collection. Collections that marked for 183 and 244 ms caused no refusal. One that holds statements back for more than 500 ms still would.
+
+## Health
+
+Health followed gossip, and a node in a partitioned zone stayed in the load balancer for 35 s (inherited). Now a health check or a failed request starts a count, which any served request ends. Every 250 ms
+the node sends a login request for a random name, so that a node without clients can fail and recover. Seven intervals outlast a failover. Without checks or failures it sends nothing.
+A threshold on the error rate was not built: one unavailable busy range would fail every node together.
+
+## Creation without the system range
+
+A creation read the default budget from the system range. A node now also reads it every 30 s, and uses the last value after a read has failed for 2 s. Returning the cached value first would have broken the
+promise that a change applies within 1 s. A node that has never read the value still refuses, since a guess would be stored for good.
