@@ -89,6 +89,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Statements whose time grew faster than their input](superlinear-statements.md)
 - [Search indexes: one entry per term and row](search-indexes.md)
 - [The catalog: one compact record per object, in sorted slices](catalog-format.md)
+- [Filters and security levels](security-levels.md)
 - [Stored expressions: canonical SQL text, printed by binding it again](stored-expressions.md)
 - [Stored text names functions by OID](binding-by-identity.md)
 - [DDL on existing rows: one transaction, new index IDs](ddl-on-rows.md)

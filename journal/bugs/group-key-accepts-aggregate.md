@@ -4,6 +4,6 @@
 
 **How it shows.** `SELECT generate_series(1, count(*)) ... GROUP BY 1` returns no rows. PostgreSQL gives `42803`. b8828e1 has the same fault.
 
-**Open.** The cause was not traced, and no fix was tried.
+**Cause.** The check did not enter the arguments of a set-returning call. It now does, also for window calls.
 
-**Test.** The expected failure test/bugs/sql/group_key_accepts_aggregate_in_set_function.
+**Test.** `TestSQL/query/shared_keys`.

@@ -25,9 +25,9 @@ The planner now records the unread columns of a subquery, view or `UNION ALL` in
 
 The case counted calls with a permanent sequence, and failed in about one run of ten because a busy sequence can have gaps. It now uses a temporary one, and still fails without the fix.
 
-## Open
+## Window keys
 
-A window key that repeats a set-returning call with a volatile argument runs again, and multiplies the rows. A third tester (a model) found this, and no fix was tried. Its expected failure is test/bugs/sql/window_set_function_multiplies_rows.
+A window key that repeated a set-returning call with a volatile argument ran again, and multiplied the rows. A third tester (a model) found this. The rule for group keys now covers window keys too.
 
-A window that only a whole-row reference reads counts as unused, so its volatile key runs again, as on b8828e1 (expected failure whole_row_reference_repeats_window_key).
-Counting each such reference as a read was tried and undone: an unread one then merged independent calls (unread_whole_row_merges_volatile_calls).
+A window that only a whole-row reference read counted as unused, so its volatile key ran again. Counting each such reference as a read was tried and undone: an unread one then merged independent calls
+(test/bugs/sql/unread_whole_row_merges_volatile_calls). A reference now counts if it is read itself. Test: `TestSQL/query/shared_keys`.

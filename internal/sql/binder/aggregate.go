@@ -204,9 +204,9 @@ func (b *Binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 	}
 	key, targetIndex := b.bindTargetReference(s, node, true)
 	b.setErrorPosition(key)
-	if key.ContainsKind(plan.ExprAggregate) {
+	if containsThroughSetFunctions(key, plan.ExprAggregate) {
 		b.failf(sqlstate.GroupingError, "aggregate functions are not allowed in GROUP BY")
-	} else if key.ContainsKind(plan.ExprWindow) {
+	} else if containsThroughSetFunctions(key, plan.ExprWindow) {
 		b.failf(sqlstate.WindowingError, "window functions are not allowed in GROUP BY")
 	}
 	b.requireEquality(key)
@@ -230,6 +230,14 @@ func (b *Binder) bindGroupKeys(s *scope, node *pg.Node) []int {
 		b.checkListLength(len(query.GroupBy))
 	}
 	return []int{index}
+}
+
+// containsThroughSetFunctions is ContainsKind that also enters the arguments of set-returning calls.
+func containsThroughSetFunctions(expr *plan.Expr, kind plan.ExprKind) bool {
+	return expr.Contains(func(node *plan.Expr) bool {
+		return node.Kind == kind || node.Kind == plan.ExprSetFunction &&
+			slices.ContainsFunc(node.Args, func(arg *plan.Expr) bool { return containsThroughSetFunctions(arg, kind) })
+	})
 }
 
 // isNullableConstantKey reports whether expr is a constant that some grouping sets of query have as a key, and others omit.

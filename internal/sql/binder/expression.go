@@ -277,6 +277,7 @@ func (b *Binder) bindVariadicForm(s *scope, kind plan.ExprKind, construct string
 
 func (b *Binder) bindGreatest(s *scope, node *pg.MinMaxExpr) *plan.Expr {
 	result := b.bindVariadicForm(s, plan.ExprGreatest, strings.TrimPrefix(node.Op.String(), "IS_"), node.Args)
+	b.rejectRowAddressOrder(result.Args...)
 	result.Negated = node.Op == pg.MinMaxOp_IS_LEAST
 	if !result.Type.IsComparable() {
 		b.failf(sqlstate.UndefinedFunction, "could not identify a comparison function for type %s", result.Type)

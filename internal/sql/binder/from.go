@@ -177,6 +177,7 @@ func (b *Binder) bindView(source *plan.Source) {
 	node, err := parser.ParseStatement(view.Query)
 	b.check(err)
 	source.Kind, source.Query = plan.SourceQuery, b.bindStatement(nil, node)
+	source.IsSecurityBarrier = view.IsSecurityBarrier()
 	b.storedTextDepth--
 	b.openViews = b.openViews[:len(b.openViews)-1]
 	if len(source.Query.Targets) != len(view.Columns) {

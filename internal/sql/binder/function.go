@@ -156,6 +156,9 @@ func (b *Binder) bindFunctionCall(s *scope, node *pg.FuncCall) *plan.Expr {
 		b.Fail(sqlstate.Errorf(sqlstate.WrongObjectType, "%s is a procedure", name).
 			WithHint("To call a procedure, use CALL."))
 	}
+	if call.Function.Kind == builtins.KindAggregate && (name == "min" || name == "max") {
+		b.rejectRowAddressOrder(args...)
+	}
 	result := b.makeCall(s, call, site, args)
 	result.SQLSyntax, result.Location = node.Funcformat == pg.CoercionForm_COERCE_SQL_SYNTAX, b.location
 	b.checkCallDecorations(result, node)

@@ -79,19 +79,19 @@ func (b *Binder) repeatsEarlierTarget(query *plan.Query, index int) bool {
 		slices.ContainsFunc(query.Targets[:index], isRepeated)
 }
 
-// shareGroupedSetFunctions replaces each repetition of a set-returning group key by that key. A repetition with a volatile
-// argument has its own register, and would otherwise run once for each group.
-func (b *Binder) shareGroupedSetFunctions(query *plan.Query) {
-	groupedCalls := FindSetFunctions(query, query.GroupBy)
-	if !slices.ContainsFunc(groupedCalls, hasVolatileInput) {
+// shareSetFunctionKeys replaces each repetition of a set-returning member of keys by that key. A repetition with a volatile
+// argument has its own register, and would otherwise run again for each row of the key.
+func (b *Binder) shareSetFunctionKeys(query *plan.Query, keys []*plan.Expr) {
+	keyCalls := FindSetFunctions(query, keys)
+	if !slices.ContainsFunc(keyCalls, hasVolatileInput) {
 		return
 	}
 	findKey := func(node *plan.Expr) *plan.Expr {
-		b.Step(len(query.GroupBy))
-		if slices.ContainsFunc(query.GroupBy, node.Equal) {
+		b.Step(len(keys))
+		if slices.ContainsFunc(keys, node.Equal) {
 			return node
 		}
-		for _, key := range query.GroupBy {
+		for _, key := range keys {
 			if b.hasSameDefinition(key, node) && key.ContainsKind(plan.ExprSetFunction) {
 				return key
 			}
@@ -100,7 +100,7 @@ func (b *Binder) shareGroupedSetFunctions(query *plan.Query) {
 	}
 	exprLists, sortKeyLists := [][]*plan.Expr{query.DistinctOn}, [][]plan.SortKey{query.OrderBy}
 	for _, call := range query.SetFunctions {
-		if !slices.Contains(groupedCalls, call) {
+		if !slices.Contains(keyCalls, call) {
 			exprLists = append(exprLists, call.Args)
 		}
 	}

@@ -18,7 +18,7 @@ type mutationBinder struct {
 	// target is the relation that the statement names, and table is the one that it writes, through views.
 	target, table *catalog.Table
 	views         []viewLayer
-	// viewConditions select the stored rows that views show.
+	// viewConditions select the stored rows that views show, unless one of them is a security barrier.
 	viewConditions []*plan.Expr
 	action         string // Names the statement in errors, as in "insert into".
 	base           plan.MutationBase
@@ -96,7 +96,11 @@ func (m *mutationBinder) bindStoredRows(command string, name *pg.RangeVar) (*pla
 		node.KeyColumn, node.ValueColumn = source.KeyColumn, source.ValueColumn
 	}
 	m.scope.query.Mutation = node
-	return node, source, m.exposeRow(stored, func(_ viewLayer, condition *plan.Expr) { m.viewConditions = append(m.viewConditions, condition) })
+	conditions := &m.viewConditions
+	if slices.ContainsFunc(m.views, func(layer viewLayer) bool { return layer.view.IsSecurityBarrier() }) {
+		conditions = &source.SecurityConditions
+	}
+	return node, source, m.exposeRow(stored, func(_ viewLayer, condition *plan.Expr) { *conditions = append(*conditions, condition) })
 }
 
 // restrictToViews returns condition, which may be nil, for only those stored rows that the target shows.

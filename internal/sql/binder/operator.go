@@ -93,6 +93,9 @@ func (b *Binder) MakeOperator(name string, left, right *plan.Expr) *plan.Expr {
 	}
 	call, err := builtins.ResolveOperator(name, leftType, right.Type, b.HasExtension)
 	b.check(err)
+	if call.Function.Comparison >= builtins.Less {
+		b.rejectRowAddressOrder(args...)
+	}
 	for i, arg := range args {
 		args[i] = b.Coerce(arg, call.ArgumentTypes[i])
 	}

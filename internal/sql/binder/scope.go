@@ -145,16 +145,6 @@ func (b *Binder) findColumn(r *relation, name string) *plan.Expr {
 	return nil
 }
 
-// makeRowAddress returns the value of ctid. The row's key makes it unique and ordered, and a digest of the row's
-// value makes it change with an update.
-func (b *Binder) makeRowAddress(source *plan.Source) *plan.Expr {
-	if source.ValueColumn == 0 {
-		source.ValueColumn = b.NewRegister(plan.Column{Name: "value", Type: types.Bytea})
-	}
-	key := b.CastExplicitly(b.NewColumnExpr(b.GetKeyColumn(source)), types.Text)
-	return b.MakeOperator("||", key, b.makeSystemCall(nil, "md5", b.NewColumnExpr(source.ValueColumn)))
-}
-
 // GetKeyColumn returns the register that receives the keys of a stored table's rows.
 func (b *Binder) GetKeyColumn(source *plan.Source) plan.ColumnID {
 	if source.KeyColumn == 0 {

@@ -36,7 +36,8 @@ func (b *Binder) bindRecursiveSelect(parent *scope, statement *pg.SelectStmt, en
 	b.bindOrderBy(s, statement.SortClause)
 	b.bindDistinct(s, statement.DistinctClause)
 	b.bindLimit(s, statement)
-	b.shareGroupedSetFunctions(s.query)
+	b.shareSetFunctionKeys(s.query, s.query.GroupBy)
+	b.shareSetFunctionKeys(s.query, listWindowKeys(s.query))
 	b.checkGrouping(s.query)
 	for _, clause := range statement.LockingClause {
 		b.bindLockingClause(s, clause.GetLockingClause())
@@ -189,6 +190,7 @@ func (b *Binder) makeSortKey(expr *plan.Expr, node *pg.SortBy) plan.SortKey {
 		b.Fail(sqlstate.Errorf(sqlstate.UndefinedFunction, "could not identify an ordering operator for type %s", expr.Type).
 			WithHint("Use an explicit ordering operator or modify the query."))
 	}
+	b.rejectRowAddressOrder(key.Expr)
 	key.Descending = node.SortbyDir == pg.SortByDir_SORTBY_DESC
 	if node.SortbyDir == pg.SortByDir_SORTBY_USING {
 		name := b.getOperatorName(node.UseOp)

@@ -312,6 +312,16 @@ func (t *Table) GetOption(name string) string {
 	return ""
 }
 
+// IsSecurityBarrier reports whether a view has the option security_barrier. An invalid value, which formats 1 to 3 can hold, counts as true.
+func (t *Table) IsSecurityBarrier() bool {
+	text := t.GetOption("security_barrier")
+	if text == "" {
+		return false
+	}
+	value, err := types.Bool.ParseText(&types.Settings{}, text)
+	return err != nil || value.GetBool()
+}
+
 // CheckOptionName is the option of a view that holds the mode of WITH CHECK OPTION: local or cascaded.
 const CheckOptionName = "check_option"
 

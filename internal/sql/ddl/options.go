@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -43,7 +44,7 @@ func getOptionText(value *pg.Node) string {
 }
 
 // storageParameters are the accepted names of WITH (...), beside those that start with autovacuum_.
-// Only check_option affects results.
+// Only check_option and security_barrier affect results. security_invoker cannot, while the invoker owns every view.
 var storageParameters = strings.Fields(`fillfactor toast_tuple_target parallel_workers vacuum_index_cleanup
 	vacuum_truncate log_autovacuum_min_duration user_catalog_table deduplicate_items fastupdate gin_pending_list_limit
 	buffering pages_per_range autosummarize security_barrier security_invoker check_option`)
@@ -59,6 +60,8 @@ func setStorageParameters(parameters []string, nodes []*pg.Node) ([]string, erro
 			return nil, sqlstate.Errorf(sqlstate.FeatureNotSupported, "tables declared WITH OIDS are not supported")
 		case option.Defname == catalog.CheckOptionName && value != "local" && value != "cascaded":
 			return nil, sqlstate.Errorf(sqlstate.InvalidParameterValue, `invalid value for enum option "%s": %s`, option.Defname, value)
+		case strings.HasPrefix(option.Defname, "security_") && !isBooleanText(value):
+			return nil, sqlstate.Errorf(sqlstate.InvalidParameterValue, `invalid value for boolean option "%s": %s`, option.Defname, value)
 		case slices.Contains(storageParameters, option.Defname) || strings.HasPrefix(option.Defname, "autovacuum_"):
 			parameters = append(removeAssignment(parameters, option.Defname), option.Defname+"="+value)
 		default:
@@ -66,6 +69,11 @@ func setStorageParameters(parameters []string, nodes []*pg.Node) ([]string, erro
 		}
 	}
 	return parameters, nil
+}
+
+func isBooleanText(text string) bool {
+	_, err := types.Bool.ParseText(&types.Settings{}, text)
+	return err == nil
 }
 
 // removeAssignment deletes the element name=value from assignments.

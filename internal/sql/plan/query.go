@@ -196,6 +196,11 @@ type Source struct {
 	KeyColumn, ValueColumn ColumnID
 	Lock                   RowLock
 
+	// IsSecurityBarrier is set if the rows that Query discards are hidden from the consumer's filters.
+	IsSecurityBarrier bool
+	// SecurityConditions select the visible rows, lowest security level first. They read no other source.
+	SecurityConditions []*Expr
+
 	Query       *Query
 	CommonTable *CommonTable
 	// Iteration is a register that changes whenever a recursion's work table does.

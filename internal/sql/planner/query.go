@@ -172,7 +172,15 @@ func (q *queryPlanner) recordUnusedColumns() {
 		}
 	})
 	if !candidates.IsEmpty() && q.query.Mutation == nil {
-		q.unusedColumns.AddSet(candidates.Subtract(q.collectUsedColumns()).Subtract(collectSourceReads(q.query.From)))
+		used := q.collectUsedColumns().Union(collectSourceReads(q.query.From))
+		q.query.From.VisitLeaves(func(source *plan.Source) {
+			for _, computed := range source.Computed {
+				if used.Contains(computed.Column) {
+					used.AddSet(computed.Expr.CollectColumns())
+				}
+			}
+		})
+		q.unusedColumns.AddSet(candidates.Subtract(used))
 	}
 }
 

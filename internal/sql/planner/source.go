@@ -7,8 +7,8 @@ import (
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
 
-// planSource returns a plan for one FROM item that applies the filters of r.
-func (p *planner) planSource(source *plan.Source, r request) path {
+// planSourceRows is planSource for filters that may run in any order.
+func (p *planner) planSourceRows(source *plan.Source, r request) path {
 	p.countAttempt(r)
 	if len(source.Computed) == 0 {
 		return p.planSourceColumns(source, r)

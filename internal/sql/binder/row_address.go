@@ -1,0 +1,42 @@
+package binder
+
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// rowAddressType is text. Its pointer identity marks a ctid through subqueries, common tables and views.
+var rowAddressType = new(*types.Text)
+
+// makeRowAddress returns the value of ctid. The row's key makes it unique, and a digest of the row's value makes it change
+// with an update.
+func (b *Binder) makeRowAddress(source *plan.Source) *plan.Expr {
+	if source.ValueColumn == 0 {
+		source.ValueColumn = b.NewRegister(plan.Column{Name: "value", Type: types.Bytea})
+	}
+	key := b.CastExplicitly(b.NewColumnExpr(b.GetKeyColumn(source)), types.Text)
+	address := b.MakeOperator("||", key, b.makeSystemCall(nil, "md5", b.NewColumnExpr(source.ValueColumn)))
+	address.Type = rowAddressType
+	return address
+}
+
+// containsRowAddress reports whether the value of expr is a ctid, or a row or an array with one.
+func containsRowAddress(expr *plan.Expr) bool {
+	switch expr.Kind {
+	case plan.ExprCast, plan.ExprCollate, plan.ExprCoalesce, plan.ExprCase, plan.ExprRow, plan.ExprArray:
+		return slices.ContainsFunc(expr.Args, containsRowAddress)
+	}
+	return expr.Type == rowAddressType
+}
+
+// rejectRowAddressOrder fails if one of operands, which the caller orders, is a ctid. PostgreSQL's order is that of the
+// heap, which is not stored here.
+func (b *Binder) rejectRowAddressOrder(operands ...*plan.Expr) {
+	if slices.ContainsFunc(operands, containsRowAddress) {
+		b.Fail(sqlstate.Unsupportedf("ordering by ctid").
+			WithHint("Order by a column. To keep any one of several duplicates, number them with row_number() OVER (PARTITION BY ...)."))
+	}
+}
