@@ -30,7 +30,7 @@ The admission of connections ends the collapse. The longer delay gains no goodpu
 The target of 80% is missed on one core. The loss is the pools' attempts to grow, which time out and are repeated. The last variant leaves them in the kernel's backlog and meets the target, but no idle
 database can connect, so it was committed and then removed. A wrong guess was that letting the pools fill quickly would end that waste: the node served fewer statements.
 
-Errors almost end 2 s after the spike, with at most 2 of 15,000 afterwards in the runs that were examined. The latency takes 1 to 2 s more, while the clients' own queues drain.
+From 2 s after the spike, four runs had no pooled error, and one had 22 in 10,000. The latency is not normal by then: the p99 of the next 2 to 3 s was 0.9 to 1.8 s, while the clients' own queues drained.
 
 | Single runs | 808e25a9 | Now |
 | --- | --- | --- |
@@ -45,6 +45,7 @@ No rule detects a garbage collection. Collections that marked for 183 and 244 ms
 
 Health followed gossip, and a node in a partitioned zone stayed in the load balancer for 35 s (inherited). Now a health check or a failed request starts a count, which any served request ends. Every 250 ms
 the node sends a login request for a random name, so that a node without clients can fail and recover. Seven intervals outlast a failover. Without checks or failures it sends nothing.
+With two of three storage nodes paused and one check per second, the first 503 came after 2.6 s in three of three runs.
 A threshold on the error rate was not built: one unavailable busy range would fail every node together.
 
 ## Creation without the system range
