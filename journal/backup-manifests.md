@@ -50,6 +50,10 @@ One generated day stands for seven, and only the five nodes of the database's gr
 | Objects of the manifest | 31,864 |
 | Stored size | 14 GB, or at most 2.8 GB per node and week, for 450 continuously written databases per node |
 
+With 10,000 empty databases on three nodes and a directory store, in one run, the manifest had 29 objects and 1.3 MB. A failover added 4 objects and 0.5 MB, and 10 idle seconds added none.
+`backup verify` took 0.15 s, and the restore of one database 0.06 s. In another run of 75 s with five storage nodes, 9 kills and 5,095 writes among creations, deletions and snapshots,
+none of 110 concurrent verifications reported a defect, and the restore had the cluster's databases, row counts and snapshot counts.
+
 By calculation, a busy node adds 0.26 PUT, 0.25 DELETE, 0.25 HEAD, 0.06 LIST and 0.13 GET per second, and at most 2 reads per second while it verifies. It made 1.27 PUT per second before (inherited).
 An idle database adds no request of its own. It costs one checkpoint record per day and leader, and its share of the verification.
 

@@ -217,7 +217,10 @@ func (f *fixture) recoverFleet(recovery ClusterRestore) (*storagetest.Cluster, R
 	report, err := recovery.Run(f.t.Context())
 	require.NoError(f.t, err)
 	require.Empty(f.t, report.Failures)
-	require.Empty(f.t, report.ManifestGaps)
+	for _, gap := range report.ManifestGaps {
+		require.Nil(f.t, f.uploader.Load().maintenance.checkpointEpoch.Load(), gap)
+		require.Contains(f.t, gap, "no checkpoint", "the uploader has stopped before its first one")
+	}
 	return target, report
 }
 

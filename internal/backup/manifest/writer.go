@@ -180,11 +180,17 @@ func (w *Writer) writeSegment(ctx context.Context, log *openLog, firstSequence, 
 
 // SealLog appends an empty segment unless the last one is empty. Only a later segment shows that one is missing.
 func (w *Writer) SealLog(ctx context.Context) error {
+	select {
+	case w.appendSlot <- struct{}{}:
+		defer func() { <-w.appendSlot }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 	log, state := w.copyCurrentLog()
 	if log == nil || state.isSealed() {
 		return nil
 	}
-	return w.AppendBatch(ctx, state.id.storeID, Batch{})
+	return w.appendSegment(ctx, log, Batch{})
 }
 
 // FindLostTail returns the ID of a gap if the store of storeID has lost the newest segment, and then appends one that shows the gap to readers.
