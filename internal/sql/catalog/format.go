@@ -6,7 +6,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
-// formatVersion is the first byte of every record. The code methods in this file define the rest: each lists the
+// formatVersion is the first byte of every record without tagged fields. The code methods in this file define the rest: each lists the
 // fields of a record once, in stored order, for both encoding and decoding.
 const formatVersion = 1
 
@@ -78,8 +78,8 @@ func (h *Header) code(c *coder) {
 
 func (s *Schema) code(c *coder) {
 	s.Header.code(c)
-	if c.hasOptionalSuffix(s.changedGrants != 0) {
-		codeInteger(c, &s.changedGrants)
+	if c.hasOptionalSuffix(false) {
+		s.applyChangedGrants(Privileges(c.codeVarint(0)))
 	}
 }
 

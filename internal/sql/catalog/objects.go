@@ -39,6 +39,10 @@ type Header struct {
 	SchemaOID OID // 0 for a Schema.
 	Name      string
 	Comment   string
+	// ACLs is shared between copies of the header, so a change replaces the slice.
+	ACLs []StoredACL
+	// unknownFields holds the tagged fields of later releases.
+	unknownFields []taggedField
 }
 
 // GetHeader implements Object.
@@ -60,7 +64,6 @@ type Dependency struct {
 // Schema is a namespace.
 type Schema struct {
 	Header
-	changedGrants grantSet // The grants that differ from those of a new schema.
 }
 
 // Sequence is the definition of a sequence. Its current value is stored outside the catalog.

@@ -119,8 +119,8 @@ func getStoredKind(record string) byte {
 }
 
 func (c *Catalog) newDecoder(record string) coder {
-	if len(record) < recordHeaderSize || record[0] != formatVersion {
-		return coder{isDecoding: true, catalog: c, err: fmt.Errorf("the format version is not %d", formatVersion)}
+	if len(record) < recordHeaderSize || record[0] != formatVersion && record[0] != taggedFormatVersion {
+		return coder{isDecoding: true, catalog: c, err: fmt.Errorf("the format version is not %d or %d", formatVersion, taggedFormatVersion)}
 	}
 	return coder{isDecoding: true, catalog: c, input: record[recordHeaderSize:]}
 }
@@ -144,6 +144,9 @@ func (c *Catalog) decodeEntry(oid OID, record string) (entry, error) {
 		return entry{}, decoder.finish(oid)
 	}
 	object.GetHeader().OID = oid
+	if record[0] == taggedFormatVersion {
+		object.GetHeader().decodeTaggedFields(&decoder)
+	}
 	object.code(&decoder)
 	if table, ok := object.(*Table); ok {
 		table.record = record
@@ -208,10 +211,16 @@ func (t *Table) deriveKeyTypes() error {
 	return nil
 }
 
-func encodeObject(object Object) string { return encodeRecord(getRecordKind(object), object.code) }
+func encodeObject(object Object) string {
+	return encodeRecord(getRecordKind(object), object.code, object.GetHeader().encodeTaggedFields()...)
+}
 
-func encodeRecord(kind byte, code func(*coder)) string {
+func encodeRecord(kind byte, code func(*coder), taggedFields ...taggedField) string {
 	encoder := coder{output: []byte{formatVersion, kind}}
+	if len(taggedFields) > 0 {
+		encoder.output[0] = taggedFormatVersion
+		codeSlice(&encoder, &taggedFields, (*taggedField).code)
+	}
 	code(&encoder)
 	return string(encoder.output)
 }

@@ -1,9 +1,10 @@
 package ddl
 
 import (
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/settings"
@@ -73,9 +74,17 @@ func (e *executor) dropOwned(statement *pg.DropOwnedStmt) error {
 		sequence, isSequence := object.(*catalog.Sequence)
 		if oid := object.GetHeader().OID; oid >= catalog.FirstUserOID && (!isSequence || sequence.OwnerTableOID == 0) {
 			targets = append(targets, catalog.Dependency{OID: oid})
+		} else if err := edit(e, object, removeDefaultPrivileges); err != nil {
+			return err
 		}
 	}
 	return e.dropObjects(targets, statement.Behavior)
+}
+
+func removeDefaultPrivileges(object catalog.Object) error {
+	header := object.GetHeader()
+	header.ACLs = slices.DeleteFunc(slices.Clone(header.ACLs), func(stored catalog.StoredACL) bool { return stored.CreatorOID != 0 })
+	return nil
 }
 
 // denyCreation answers as PostgreSQL answers an owner without CREATEDB or CREATEROLE.

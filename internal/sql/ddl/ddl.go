@@ -254,7 +254,7 @@ func dispatchChange(node *pg.Node) (string, handler) {
 		statement := node.AlterObjectSchemaStmt
 		return getTag("ALTER", statement.ObjectType), handle((*executor).setSchema, statement)
 	case *pg.Node_AlterDefaultPrivilegesStmt:
-		return "ALTER DEFAULT PRIVILEGES", handle((*executor).grant, node.AlterDefaultPrivilegesStmt.Action)
+		return "ALTER DEFAULT PRIVILEGES", handle((*executor).alterDefaultPrivileges, node.AlterDefaultPrivilegesStmt)
 	case *pg.Node_RenameStmt:
 		return getTag("ALTER", getRenamedObjectType(node.RenameStmt)), handle((*executor).rename, node.RenameStmt)
 	case *pg.Node_DropStmt:
@@ -296,6 +296,9 @@ func (e *executor) put(object catalog.Object) error {
 	}
 	if err := e.prepareChange(object.GetHeader().OID); err != nil {
 		return err
+	}
+	if oid := object.GetHeader().OID; oid >= catalog.FirstUserOID && e.editor.GetCatalog().GetObject(oid) == nil {
+		e.editor.GetCatalog().ApplyDefaultPrivileges(object)
 	}
 	if err := e.editor.Put(object); err != nil {
 		return err

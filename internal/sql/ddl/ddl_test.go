@@ -34,7 +34,7 @@ func TestStatementsWithoutEffectKeepSchemaVersion(t *testing.T) {
 	connection := sqltest.Connect(t, node.CreateDatabase(databaseName))
 	const function = "CREATE OR REPLACE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'"
 	connection.Run(`CREATE TABLE t (id serial PRIMARY KEY, name text NOT NULL); CREATE INDEX by_name ON t (name);
-		CREATE TYPE mood AS ENUM ('calm'); CREATE EXTENSION pgcrypto; CREATE VIEW v AS SELECT id FROM t;` + function)
+		CREATE TYPE mood AS ENUM ('calm'); CREATE EXTENSION pgcrypto; CREATE VIEW v AS SELECT id FROM t; GRANT ALL ON t TO PUBLIC;` + function)
 	expected := getDatabaseInfo(t, node).Header.SchemaVersion
 	for _, statement := range []string{
 		"CREATE TABLE IF NOT EXISTS t (other serial)",

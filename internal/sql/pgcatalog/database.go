@@ -58,9 +58,10 @@ func (s *scan) listUsers() {
 }
 
 func (s *scan) listDatabases() {
-	s.add("oid", databaseOID, "datname", s.Session.GetDatabaseName(), "datdba", userRoleOID, "encoding", utf8Encoding,
+	added := s.add("oid", databaseOID, "datname", s.Session.GetDatabaseName(), "datdba", userRoleOID, "encoding", utf8Encoding,
 		"datlocprovider", 'b', "datlocale", localeName, "datallowconn", true, "datconnlimit", -1, "dattablespace", defaultTablespaceOID,
 		"datcollate", localeName, "datctype", localeName)
+	s.setACL(added, "datacl", &s.Catalog.GetDatabase().Header, catalog.ACLScope{Kind: catalog.ACLDatabase})
 }
 
 func (s *scan) listTablespaces() {
@@ -85,26 +86,8 @@ func getSchemaOwner(schema *catalog.Schema) catalog.OID {
 func (s *scan) listNamespaces() {
 	for _, schema := range listSchemas(s.Catalog) {
 		added := s.add("oid", schema.OID, "nspname", schema.Name, "nspowner", getSchemaOwner(schema))
-		if schema.OID == catalog.PublicSchemaOID || schema.HasChangedGrants() {
-			added.set("nspacl", types.NewArray(toDatums(s.listSchemaGrants(schema))))
-		}
+		s.setACL(added, "nspacl", &schema.Header, catalog.ACLScope{Kind: catalog.ACLSchema})
 	}
-}
-
-// listSchemaGrants returns the aclitem texts of a schema, with its owner's first.
-func (s *scan) listSchemaGrants(schema *catalog.Schema) []string {
-	owner := getSchemaOwner(schema)
-	var items []string
-	for grantee, roleOID := range [...]catalog.OID{catalog.GranteeDatabaseOwner: databaseOwnerRoleOID, catalog.GranteePublic: 0, catalog.GranteeUser: userRoleOID} {
-		privileges := schema.GetPrivileges(catalog.Grantee(grantee))
-		if privileges == 0 {
-			continue
-		}
-		items = slices.Insert(items, choose(roleOID == owner, 0, len(items)),
-			includeIf(roleOID != 0, types.QuoteIdentifier(s.getRoleName(roleOID)))+"="+includeIf(privileges&catalog.PrivilegeUsage != 0, "U")+
-				includeIf(privileges&catalog.PrivilegeCreate != 0, "C")+"/"+types.QuoteIdentifier(s.getRoleName(owner)))
-	}
-	return items
 }
 
 func (s *scan) listSessionDefaults() {

@@ -32,7 +32,12 @@ func (r *registry) definePrivilegeFunctions() {
 		oid, err := c.Names.ResolveObjectName(types.RegRole, types.QuoteIdentifier(c.getText(0)))
 		return oid != systemRoleOID, err
 	}, types.Name, types.Text)
+	// Policies do not apply to the owner.
 	r.define("row_security_active", types.Bool, returnConstant(false), types.Oid)
+	r.define("row_security_active", types.Bool, func(c call) (any, error) {
+		_, err := c.Names.ResolveObjectName(types.RegClass, c.getText(0))
+		return false, err
+	}, types.Text)
 	r.define("acldefault", types.ACLItem.GetArrayType(), getDefaultPrivileges, types.Char, types.Oid)
 }
 
@@ -60,7 +65,7 @@ func (r *registry) definePrivilegeTest(name string, aliasType *types.Type, colum
 	}
 }
 
-// checkOwnRole fails unless the first argument, of type roleType, is the tenant's role. Other roles' grants are not recorded.
+// checkOwnRole fails unless the first argument, of type roleType, is the tenant's role.
 func checkOwnRole(c call, roleType *types.Type) (err error) {
 	var oid catalog.OID
 	if roleType == types.Oid {
@@ -76,7 +81,7 @@ func checkOwnRole(c call, roleType *types.Type) (err error) {
 
 // hasPrivilege reports whether the tenant's role holds any of a comma-separated list of privileges on an object.
 func hasPrivilege(c *catalog.Catalog, oid catalog.OID, privileges string) bool {
-	if schema := c.GetSchema(oid); schema != nil && schema.HasChangedGrants() {
+	if schema := c.GetSchema(oid); schema != nil && len(schema.ACLs) > 0 {
 		privileges = strings.ToUpper(privileges)
 		return schema.HasPrivilege(choose(strings.Contains(privileges, "USAGE"), catalog.PrivilegeUsage, 0) |
 			choose(strings.Contains(privileges, "CREATE"), catalog.PrivilegeCreate, 0))
@@ -104,26 +109,4 @@ func checkDatabaseName(c call, name string) error {
 		return sqlstate.Errorf(sqlstate.InvalidCatalogName, `database "%s" does not exist`, name)
 	}
 	return nil
-}
-
-// defaultPrivileges gives the privileges of PUBLIC and of the owner, by the object type codes of acldefault.
-var defaultPrivileges = map[string]struct{ public, owner string }{
-	"c": {}, "r": {"", "arwdDxtm"}, "s": {"", "rwU"}, "d": {"Tc", "CTc"}, "f": {"X", "X"}, "l": {"U", "U"}, "L": {"", "rw"},
-	"n": {"", "UC"}, "p": {"", "sA"}, "t": {"", "C"}, "F": {"", "U"}, "S": {"", "U"}, "T": {"U", "U"},
-}
-
-func getDefaultPrivileges(c call) (any, error) {
-	privileges, ok := defaultPrivileges[c.getText(0)]
-	if !ok {
-		return nil, sqlstate.Errorf(sqlstate.InternalError, "unrecognized object type abbreviation: %s", c.getText(0))
-	}
-	owner, _ := c.Names.FormatObjectName(types.RegRole, c.getOID(1))
-	var items []string
-	if privileges.public != "" {
-		items = append(items, "="+privileges.public+"/"+owner)
-	}
-	if privileges.owner != "" {
-		items = append(items, owner+"="+privileges.owner+"/"+owner)
-	}
-	return types.NewArray(toDatums(items)), nil
 }

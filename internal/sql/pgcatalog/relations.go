@@ -37,9 +37,11 @@ func (s *scan) addClass(header catalog.Header, kind rune) (row, bool) {
 		!s.accepts("relnamespace", header.SchemaOID) || !s.accepts("relkind", kind) {
 		return row{}, false
 	}
-	return s.add("oid", header.OID, "relname", header.Name, "relnamespace", header.SchemaOID, "relowner", getOwner(header.OID),
+	added := s.add("oid", header.OID, "relname", header.Name, "relnamespace", header.SchemaOID, "relowner", getOwner(header.OID),
 		"relkind", kind, "relpersistence", choose(catalog.IsTemporary(header.OID), 't', 'p'), "relreplident", 'n', "relispopulated", true, "reltuples", -1.0,
-		"relfilenode", choose(kind == 'v', 0, header.OID)), true
+		"relfilenode", choose(kind == 'v', 0, header.OID))
+	s.setACL(added, "relacl", &header, catalog.ACLScope{Kind: choose(kind == 'S', catalog.ACLSequence, catalog.ACLTable)})
+	return added, true
 }
 
 // hasTriggers counts foreign keys, which PostgreSQL implements with triggers on both tables. psql relies on that.
@@ -111,6 +113,7 @@ func (s *scan) listTableAttributes(table *catalog.Table) {
 		added := s.addAttribute(table.OID, int(column.ID), column.Name, column.Type, column.Collation).
 			set("attnotnull", column.NotNull, "atthasdef", column.DefaultOID != 0, "atthasmissing", !column.MissingValue.IsNull(),
 				"attidentity", byte(column.Identity), "attgenerated", includeIf(column.Generated != "", "s"))
+		s.setACL(added, "attacl", &table.Header, catalog.ACLScope{Kind: catalog.ACLColumn, ColumnID: column.ID})
 		if tuning := column.Tuning; tuning != nil {
 			target, err := strconv.Atoi(tuning.StatisticsTarget)
 			added.set("attstattarget", choose[any](err == nil, target, nil), "attstorage", cmp.Or(rune(tuning.Storage), getStorage(column.Type)),

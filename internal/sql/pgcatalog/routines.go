@@ -75,6 +75,7 @@ func (s *scan) addProcedure(function *catalog.Function, kind rune) {
 		"provolatile", byte(function.Volatility), "proparallel", function.Parallel, "pronargs", len(inputTypes),
 		"prorettype", getTypeOID(function.ReturnType), "proargtypes", toVector(mapSlice(inputTypes, getTypeOID)),
 		"prosrc", includeIf(!function.HasStandardBody, function.Body), "prosqlbody", choose[any](function.HasStandardBody, function.Body, nil), "proconfig", function.Settings)
+	s.setACL(added, "proacl", &function.Header, catalog.ACLScope{Kind: catalog.ACLFunction})
 	var names, modes, defaults []string
 	var typeOIDs []catalog.OID
 	for _, parameter := range function.Parameters {

@@ -27,7 +27,7 @@ var generators = map[string]func(*scan){
 	"pg_sequence": (*scan).listSequences, "pg_settings": (*scan).listSettings, "pg_tablespace": (*scan).listTablespaces,
 	"pg_statistic_ext": (*scan).listStatistics, "pg_db_role_setting": (*scan).listSessionDefaults,
 	"pg_aggregate": (*scan).listAggregates, "pg_cast": (*scan).listCasts, "pg_operator": (*scan).listOperators,
-	"pg_range": (*scan).listRanges, "pg_timezone_names": (*scan).listTimeZones,
+	"pg_default_acl": (*scan).listDefaultACLs, "pg_range": (*scan).listRanges, "pg_timezone_names": (*scan).listTimeZones,
 	"pg_trigger": (*scan).listTriggers, "pg_type": (*scan).listTypes, "pg_user": (*scan).listUsers,
 
 	"pg_locks": (*scan).listLocks, "pg_stat_activity": (*scan).listSessions,

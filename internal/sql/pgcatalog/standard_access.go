@@ -4,20 +4,6 @@ import "github.com/baltra/baltradb/internal/sql/catalog"
 
 var viewColumns = makeNameColumns("view")
 
-// listTablePrivileges lists the owner's privileges, which are all that exist.
-func (s *scan) listTablePrivileges() {
-	owner := s.Session.GetUserName()
-	for table := range s.iterateUserTables() {
-		if !s.acceptsStandardTable(table) {
-			continue
-		}
-		for _, privilege := range []string{"INSERT", "SELECT", "UPDATE", "DELETE", "TRUNCATE", "REFERENCES", "TRIGGER"} {
-			s.setObjectName(s.add("grantor", owner, "grantee", owner, "privilege_type", privilege, "is_grantable", "YES",
-				"with_hierarchy", formatYesOrNo(privilege == "SELECT")), tableColumns, table)
-		}
-	}
-}
-
 func (s *scan) listEnabledRoles() {
 	s.add("role_name", s.Session.GetUserName())
 	s.add("role_name", "pg_database_owner")

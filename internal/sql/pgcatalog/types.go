@@ -75,6 +75,9 @@ func (s *scan) addType(t *types.Type, schemaOID catalog.OID) {
 		"typisdefined", true, "typdelim", ',', "typalign", getAlignment(t), "typstorage", getStorage(t), "typtypmod", -1,
 		"typcollation", getCollationOID(t, ""), "typinput", findTypeFunction(t, "in"), "typoutput", findTypeFunction(t, "out"),
 		"typreceive", findTypeFunction(t, "recv"), "typsend", findTypeFunction(t, "send"))
+	if definer := s.Catalog.GetObject(catalog.GetDefiningOID(t)); definer != nil && (t.Element == nil || t.Domain != nil) {
+		s.setACL(added, "typacl", definer.GetHeader(), catalog.ACLScope{Kind: catalog.ACLType})
+	}
 	if array := t.GetArrayType(); array != nil {
 		added.set("typarray", array.GetCatalogOID())
 	}
