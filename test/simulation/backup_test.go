@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +24,26 @@ func TestClusterRestore(t *testing.T) {
 		stopClients := ledgers.startClients()
 		c.injectFaults(time.Minute)
 		stopClients()
+		c.checkConsistency()
+		c.checkRestore(ledgers)
+	})
+}
+
+// TestBackupRetention lasts longer than the restore window, so that the collectors archive and delete objects before the restore.
+func TestBackupRetention(t *testing.T) {
+	if _, isChild := os.LookupEnv(seedVariable); !isChild && !*runsLongTests {
+		t.Skip("needs -long")
+	}
+	runSeeds(t, func(s *simulation) {
+		const roundCount = 6
+		c := s.startCluster("source", 3, s.objectStore.formatURL("backup"))
+		ledgers := newLedgerWorkload(c, 4)
+		for range roundCount {
+			stopClients := ledgers.startClients()
+			c.injectFaults(20 * time.Second)
+			stopClients()
+			time.Sleep(2 * backup.MinWindow / roundCount)
+		}
 		c.checkConsistency()
 		c.checkRestore(ledgers)
 	})

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/workload/client"
@@ -173,11 +175,11 @@ func (c *ledgerClient) runOperation() (kind string, err error) {
 	return kind, err
 }
 
-// requireDocumentedError reports each SQLSTATE that neither a fault nor a conflict explains.
+// requireDocumentedError reports each SQLSTATE or HTTP status that neither a fault nor a conflict explains.
 func (s *simulation) requireDocumentedError(err error) {
 	if code := client.GetSQLState(err); code != "" && !slices.Contains([]sqlstate.Code{
 		"23505", "25P03", "40001", "40003", "40P01", "42P07", "53000", "55P03", "57014", "57P01", "57P03",
-	}, code) {
+	}, code) || adminapi.HasStatus(err, http.StatusBadRequest) || adminapi.HasStatus(err, http.StatusInternalServerError) {
 		s.reportViolation("unexpected error: %v", err)
 	}
 }
@@ -257,7 +259,8 @@ func (c *ledgerClient) restoreSnapshot(model *ledger) error {
 // cloneDatabase clones the current state or that of a past acknowledgment, and continues with the clone.
 func (c *ledgerClient) cloneDatabase(model *ledger) error {
 	source, expected := &adminapi.Source{Database: model.name}, model.getContent()
-	if past := chooseOne(c.random, model.states[model.deletionIndex+1:]...); past.acknowledgmentTime.After(c.historyStartTime) && c.random.IntN(3) > 0 {
+	past := chooseOne(c.random, model.states[model.deletionIndex+1:]...)
+	if past.acknowledgmentTime.After(c.historyStartTime) && time.Since(past.acknowledgmentTime) < backup.MinWindow-requestTimeout && c.random.IntN(3) > 0 {
 		source.Timestamp, expected = &past.acknowledgmentTime, past.content
 	}
 	clone := c.addLedger()

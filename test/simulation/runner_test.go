@@ -28,9 +28,10 @@ import (
 )
 
 var (
-	firstSeed    = flag.Uint64("seed", 1, "first seed")
-	seedCount    = flag.Uint64("seeds", 1, "number of seeds of each test")
-	stallTimeout = flag.Duration("stall-timeout", time.Minute, "real time without progress of the virtual time after which a seed fails")
+	firstSeed     = flag.Uint64("seed", 1, "first seed")
+	seedCount     = flag.Uint64("seeds", 1, "number of seeds of each test")
+	runsLongTests = flag.Bool("long", false, "also run the tests that take hours of virtual time")
+	stallTimeout  = flag.Duration("stall-timeout", time.Minute, "real time without progress of the virtual time after which a seed fails")
 )
 
 // seedVariable is set in the child process that runs one seed.
