@@ -159,6 +159,11 @@ func (c *cluster) runQueryNode(target *node, process *machine.Process) error {
 	})
 }
 
+func (c *cluster) createDatabaseWithSchema(name, schema string) {
+	c.requireNoError(c.client.CreateDatabase(context.Background(), name, largeBudget), "create database "+name)
+	c.requireNoError(client.RunScript(context.Background(), c.client, name, schema), "create the schema of database "+name)
+}
+
 // waitUntilReplicated waits until every range has a leader and three replicas on the nodes that are running now.
 func (c *cluster) waitUntilReplicated() {
 	c.retryUntilSuccess("replication of every range", func(ctx context.Context) error {

@@ -42,6 +42,7 @@ var numberReads = [][]string{
 	{`SELECT get_last_number({series})`},
 	{`SELECT coalesce((SELECT number FROM tickets WHERE series = {series} ORDER BY number DESC LIMIT 1 FOR UPDATE), 0)`},
 	{`SAVEPOINT s`, `SELECT count(*) FROM tickets WHERE series = {series}`, `ROLLBACK TO s`},
+	{`SAVEPOINT s`, `SET LOCAL transaction_read_only = on`, `SELECT count(*) FROM tickets WHERE series = {series}`, `ROLLBACK TO s`},
 	{`DECLARE c CURSOR FOR SELECT count(*) FROM tickets WHERE series = {series}`, `FETCH c`},
 }
 
@@ -53,6 +54,8 @@ var lockingStatements = [][]string{
 	{`SAVEPOINT s`, `UPDATE counters SET value = value + 1000000 WHERE id = {counter}`, `ROLLBACK TO s`},
 	{`DO $$ BEGIN UPDATE counters SET value = NULL WHERE id = {counter}; EXCEPTION WHEN not_null_violation THEN NULL; END $$`},
 	{`INSERT INTO parents VALUES ({counter}) ON CONFLICT DO NOTHING`, `INSERT INTO children VALUES ({token}, {counter})`},
+	{`INSERT INTO parents VALUES ({counter}) ON CONFLICT DO NOTHING`},
+	{`DO $$ BEGIN INSERT INTO children VALUES ({token}, {counter}); EXCEPTION WHEN foreign_key_violation THEN NULL; END $$`},
 	{`DELETE FROM parents WHERE id = {counter}`},
 	{`ALTER TABLE children ADD IF NOT EXISTS extra int`, `ALTER TABLE children DROP extra`},
 }
@@ -61,9 +64,11 @@ var lockingStatements = [][]string{
 func TestTransactions(t *testing.T) {
 	runSeeds(t, func(s *simulation) {
 		c := s.startCluster("source", 3, s.objectStore.formatURL("backup"))
-		s.requireNoError(c.client.CreateDatabase(context.Background(), ticketDatabase, largeBudget), "create the database")
-		s.requireNoError(client.RunScript(context.Background(), c.client, ticketDatabase, ticketSchema), "create the tables")
-		w := &ticketWorkload{cluster: c, seriesCount: chooseOne(s.random, 1, 3, 8), maxIdleTime: chooseOne(s.random, 20*time.Millisecond, 3*time.Second)}
+		c.createDatabaseWithSchema(ticketDatabase, ticketSchema)
+		w := &ticketWorkload{
+			cluster: c, seriesCount: chooseOne(s.random, 1, 3, 8), locksSeries: s.random.IntN(5) == 0,
+			maxIdleTime: chooseOne(s.random, 20*time.Millisecond, time.Second, 3*time.Second, 15*time.Second),
+		}
 		clients := make([]*ticketClient, chooseOne(s.random, 3, 8))
 		for index := range clients {
 			clients[index] = &ticketClient{ticketWorkload: w, random: s.makeRandom(fmt.Sprint("ticket", index))}
@@ -102,6 +107,8 @@ type ticketWorkload struct {
 	*cluster
 	seriesCount int
 	maxIdleTime time.Duration
+	// locksSeries makes every transaction use sendLockedBody.
+	locksSeries bool
 	// transactions has each *ticketTransaction that has or may have committed, by token.
 	transactions     sync.Map
 	lastAcknowledged atomic.Pointer[ticketTransaction]
@@ -178,13 +185,21 @@ func (c *ticketClient) sendLockingStatements() {
 
 func (c *ticketClient) recordIncrement(counterID int) (statement string) {
 	c.current.incrementCounts[counterID]++
-	return fmt.Sprint(`UPDATE counters SET value = value + 1 WHERE id = `, counterID, chooseOne(c.random, "", " AND value >= 0"))
+	update := fmt.Sprint(`UPDATE counters SET value = value + 1 WHERE id = `, counterID)
+	// Without a lock_timeout, the handler must never run.
+	return chooseOne(c.random, update, update+` AND value >= 0`, `DO $$ BEGIN `+update+`; EXCEPTION WHEN lock_not_available THEN NULL; END $$`)
 }
 
-// sendRealTimeCheck requires a blind update to find the last acknowledged ticket.
+// sendRealTimeCheck requires a blind update, or a read after an advisory lock, to find the last acknowledged ticket.
 func (c *ticketClient) sendRealTimeCheck() {
 	last := c.lastAcknowledged.Load()
-	if last != nil && c.sendStatements(0, `UPDATE tickets SET padding = reverse(padding) WHERE token = `+last.token+` RETURNING token`) == "" && c.err == nil {
+	if last == nil {
+		return
+	}
+	statements := chooseOne(c.random,
+		[]string{`UPDATE tickets SET padding = reverse(padding) WHERE token = ` + last.token + ` RETURNING token`},
+		[]string{`SELECT pg_advisory_xact_lock({token})`, `SELECT token FROM tickets WHERE token = ` + last.token})
+	if c.sendStatements(0, statements...) == "" && c.err == nil {
 		c.reportViolation("transaction %s has not found the acknowledged ticket %s", c.current.token, last.token)
 	}
 }
@@ -196,7 +211,7 @@ func (c *ticketClient) sendWithTimeout(counterID int) {
 		return
 	}
 	c.sendStatements(counterID, fmt.Sprint(`SET LOCAL `, chooseOne(c.random, "statement", "lock"), `_timeout = `, 1+drawDuration(c.random, 300*time.Millisecond).Milliseconds()),
-		`SELECT value FROM counters WHERE id = {counter} FOR UPDATE`, `SET LOCAL statement_timeout = 0`)
+		`SELECT value FROM counters WHERE id = {counter} FOR UPDATE`, `SET LOCAL statement_timeout = 0`, `SET LOCAL lock_timeout = 0`)
 	if client.HadNoEffect(c.err) {
 		c.requireDocumentedError(c.err)
 		c.err = nil
@@ -204,7 +219,18 @@ func (c *ticketClient) sendWithTimeout(counterID int) {
 	}
 }
 
+// sendLockedBody takes the ticket's sequence value before any read, so only the lock of the counter orders those values.
+func (c *ticketClient) sendLockedBody() {
+	c.current.incrementCounts[0]++
+	c.sendStatements(0, `UPDATE counters SET value = value + 1 WHERE id = 0`, `INSERT INTO tickets VALUES ({token}, {series}, 0)`,
+		`UPDATE tickets SET number = get_last_number({series}) + 1 WHERE token = {token}`)
+}
+
 func (c *ticketClient) sendBody() {
+	if c.locksSeries {
+		c.sendLockedBody()
+		return
+	}
 	const returning = ` RETURNING concat_ws(' ', number, id, nonce)`
 	c.sendLockingStatements()
 	lastNumber := `get_last_number({series})`
