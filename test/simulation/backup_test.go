@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -49,17 +50,27 @@ func TestBackupRetention(t *testing.T) {
 	})
 }
 
-// TestDamagedBackup deletes or corrupts one object after the loss of the cluster. The restore must be right, or name what it lacks.
+// TestDamagedBackup deletes or corrupts some consecutive objects after the loss of the cluster. The restore must be right, or name what it lacks.
 func TestDamagedBackup(t *testing.T) {
 	runSeeds(t, func(s *simulation) {
 		c := s.startCluster("source", 3, s.objectStore.formatURL("backup"))
 		ledgers := newLedgerWorkload(c, 6)
 		stopClients := ledgers.startClients()
 		time.Sleep(20 * time.Second)
-		key := chooseOne(s.random, slices.DeleteFunc(s.listObjectKeys("backup"), func(key string) bool { return !strings.Contains(key, "/recent/") })...)
 		stopClients()
+		// The damage can then hit the last upload of a database, which no later extent refers to.
+		for _, owner := range ledgers.clients[:3] {
+			owner.addLedger()
+		}
+		c.waitForBackup(time.Now())
+		keys := slices.DeleteFunc(s.listObjectKeys("backup"), func(key string) bool { return !strings.Contains(key, "/recent/") })
+		slices.SortFunc(keys, func(left, right string) int { return strings.Compare(path.Base(left), path.Base(right)) })
+		endIndex := chooseOne(s.random, len(keys), 1+s.random.IntN(len(keys)))
+		keys = keys[max(0, endIndex-chooseOne(s.random, 1, 3, 20)):endIndex]
 		restorableTime := c.destroyUnderLoad(ledgers)
-		s.damageObject("backup", key)
+		for _, key := range keys {
+			s.damageObject("backup", key)
+		}
 
 		target := s.startCluster("target", 3, c.backupURL)
 		report := target.restoreBackup(c.identity.ClusterID)
