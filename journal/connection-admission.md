@@ -53,4 +53,13 @@ and two accepts gave none. Those two changes were measured together, and the lat
 ## Limits
 
 A quarter of `--memory` holds connections, at 48 KiB each (43 KiB is inherited). A few databases could fill that, so the last tenth is for small pools. Connections that have not authenticated
-have a limit of their own, at which the oldest is closed. Refusing the newest would let silent sockets lock everyone out.
+have a limit of their own. Refusing the newest would let silent sockets lock everyone out.
+
+The first version closed the oldest. That gives every connection a lifetime of the limit divided by the arrival rate. An independent test stalled 2,000 connections/s before the password, from
+another address, on a node with a limit of 1,024. Three of three logins with round trips of 300 ms failed, and none on 808e25a9 (`containment/unauthenticated_clients_evict_neighbor`).
+
+| Connection to close | Result |
+| --- | --- |
+| The one with the highest rank in the queue | Not built: a stalled connection has no step, and a lone arrival in a quiet second has the highest rank. |
+| The oldest of the largest group with equal attributes | Not built: a serverless app has many sources, and so no large group. |
+| **The oldest whose attributes are not rarer than the mean of the set** | Kept. None of the three logins fails. |

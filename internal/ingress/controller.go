@@ -39,7 +39,7 @@ var (
 type Config struct {
 	Processors Processors
 	// MaxSessionlessCount bounds the connections that have not authenticated, and separately the idle HTTP connections.
-	// Each further one closes the oldest, so that silent clients cannot lock others out.
+	// Each further one closes an old one with common attributes, so that silent clients cannot lock others out.
 	MaxSessionlessCount int
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
@@ -51,9 +51,8 @@ type Controller struct {
 	queue        *stepQueue
 	droppedCount prometheus.Counter
 
-	mutex sync.Mutex
-	// These hold *Ticket, oldest first.
-	unauthenticated, idle list.List
+	mutex                 sync.Mutex
+	unauthenticated, idle ticketSet
 }
 
 // NewController returns a Controller without connections.
@@ -90,11 +89,11 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 type Ticket struct {
 	controller *Controller
 	socket     net.Conn
-	values     attributes
 	hasLogin   bool
 
 	// controller.mutex guards the rest. element is the ticket's entry in owner, and both may be nil.
-	owner      *list.List
+	values     attributes
+	owner      *ticketSet
 	element    *list.Element
 	cancelWait context.CancelCauseFunc
 }
@@ -117,7 +116,20 @@ func (t *Ticket) SetOrigin(source netip.Addr, destinationPort uint16) {
 	if source = source.Unmap(); source.Is6() {
 		source = netip.PrefixFrom(source, ipv6PrefixLength).Masked().Addr()
 	}
-	t.values[attributeSource], t.values[attributePort] = source.String(), strconv.Itoa(int(destinationPort))
+	t.setAttribute(attributeSource, source.String())
+	t.setAttribute(attributePort, strconv.Itoa(int(destinationPort)))
+}
+
+// setAttribute returns the new values. The connection has made progress, so it becomes the last candidate for eviction.
+func (t *Ticket) setAttribute(index int, value string) attributes {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	if owner := t.owner; owner != nil {
+		owner.removeTicket(t)
+		defer owner.addTicket(t)
+	}
+	t.values[index] = hashAttribute(value)
+	return t.values
 }
 
 type ticketKey struct{}
@@ -156,8 +168,7 @@ func (t *Ticket) waitForTurn(ctx context.Context, class stepClass, name string) 
 	t.controller.mutex.Lock()
 	t.cancelWait = cancel
 	t.controller.mutex.Unlock()
-	values := t.values
-	values[attributeName] = name
+	values := t.setAttribute(attributeName, name)
 	err := t.controller.queue.waitForTurn(ctx, class, values, func() bool { return rawio.IsClosedByPeer(t.socket) })
 	if err != nil {
 		t.controller.droppedCount.Inc()
@@ -169,33 +180,27 @@ func (t *Ticket) waitForTurn(ctx context.Context, class stepClass, name string) 
 // Release follows the connection's authentication, and its end. The Controller then does not close it.
 func (t *Ticket) Release() { t.moveTo(nil) }
 
-func (t *Ticket) moveTo(destination *list.List) {
+func (t *Ticket) moveTo(destination *ticketSet) {
 	if t == nil {
 		return
 	}
 	c := t.controller
 	c.mutex.Lock()
-	t.unlistLocked()
+	if t.owner != nil {
+		t.owner.removeTicket(t)
+	}
+	t.cancelWait = nil
 	var evicted *Ticket
 	if destination != nil {
-		t.owner, t.element = destination, destination.PushBack(t)
-		if destination.Len() > c.config.MaxSessionlessCount {
-			evicted = destination.Front().Value.(*Ticket)
-			if evicted.cancelWait != nil {
+		if destination.order.Len() >= c.config.MaxSessionlessCount {
+			if evicted = destination.evictTicket(); evicted.cancelWait != nil {
 				evicted.cancelWait(errQueueFull)
 			}
-			evicted.unlistLocked()
 		}
+		destination.addTicket(t)
 	}
 	c.mutex.Unlock()
 	if evicted != nil {
 		_ = evicted.socket.Close()
-	}
-}
-
-func (t *Ticket) unlistLocked() {
-	if t.owner != nil {
-		t.owner.Remove(t.element)
-		t.owner, t.element, t.cancelWait = nil, nil, nil
 	}
 }

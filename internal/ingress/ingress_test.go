@@ -149,6 +149,24 @@ func TestNewConnectionEvictsOldestUnauthenticatedOne(t *testing.T) {
 	})
 }
 
+func TestStormDoesNotEvictSlowNeighbors(t *testing.T) {
+	const maxSessionlessCount, poolSize = 200, 20
+	for _, attributeIndex := range []int{attributeSource, attributePort, attributeName} {
+		synctest.Test(t, func(t *testing.T) {
+			q := startQueueTest(t, maxSessionlessCount)
+			var clients []net.Conn
+			for _, value := range slices.Concat(slices.Repeat([]string{"neighbor"}, poolSize), slices.Repeat([]string{"storm"}, 5*maxSessionlessCount)) {
+				ticket, client := q.register()
+				ticket.setAttribute(attributeIndex, value)
+				clients = append(clients, client)
+			}
+			expected := slices.Concat(clients[:poolSize], clients[len(clients)-maxSessionlessCount+poolSize:])
+			openClients := slices.DeleteFunc(clients, func(client net.Conn) bool { return client.SetDeadline(time.Time{}) != nil })
+			require.True(t, slices.Equal(expected, openClients), "attribute %d", attributeIndex)
+		})
+	}
+}
+
 func TestHTTPServerQueuesKeyExchanges(t *testing.T) {
 	q := startQueueTest(t, 1000)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -22,7 +22,12 @@ const (
 	attributeCount
 )
 
-type attributes [attributeCount]string
+// attributes holds results of hashAttribute. An unknown value is zero, as the empty one is.
+type attributes [attributeCount]uint16
+
+func hashAttribute(value string) uint16 {
+	return uint16(crc32.ChecksumIEEE([]byte(value)) % counterCount)
+}
 
 // decayingCounter counts recent events.
 type decayingCounter struct {
@@ -45,7 +50,7 @@ type shareTable struct {
 func (t *shareTable) recordArrival(values attributes, now time.Duration) (shares [attributeCount]float64) {
 	totalCount := t.total.increment(now)
 	for index, value := range values {
-		shares[index] = t.counters[index][crc32.ChecksumIEEE([]byte(value))%counterCount].increment(now) / totalCount
+		shares[index] = t.counters[index][value].increment(now) / totalCount
 	}
 	return shares
 }

@@ -47,3 +47,21 @@ func TestHealthFollowsRequests(t *testing.T) {
 		require.Error(t, checkAfter(2*time.Second), "a failed request starts the probes")
 	})
 }
+
+func TestOneUnavailableRangeKeepsNodeHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var probeCount atomic.Int32
+		health := &healthState{ctx: t.Context()}
+		health.sendProbe = func(ctx context.Context) {
+			if probeCount.Add(1)%2 == 1 {
+				<-ctx.Done()
+			}
+			health.observeReply(encodeStatus(message.StatusNotFound), ctx.Err())
+		}
+		for range 1000 {
+			health.observeReply(nil, kv.ErrNotDelivered) // All clients use the unavailable range.
+			time.Sleep(10 * time.Millisecond)
+			require.NoError(t, health.checkHealth())
+		}
+	})
+}
