@@ -39,6 +39,8 @@ type nodeRecord struct {
 	IsDraining     bool
 	// RetiredNodeIDs are the nodes that were drained while they were down.
 	RetiredNodeIDs []kv.NodeID `json:",omitempty"`
+	// BackupDirectory is the directory store of storage format 3.
+	BackupDirectory struct{ Path string } `json:",omitzero"`
 	// HasSavedDiskVersion means that the backup store has received one. Storage formats 1 and 2 save none.
 	HasSavedDiskVersion bool `json:",omitempty"`
 	// RollbackTime is that of a start with Config.AcceptsOldDisk or after the rollback of an upgrade, until the backup has recorded it.
