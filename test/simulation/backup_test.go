@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -91,6 +92,7 @@ func TestDamagedBackup(t *testing.T) {
 func (c *cluster) checkRestore(ledgers *ledgerWorkload) {
 	restorableTime := c.destroyUnderLoad(ledgers)
 	verification, err := c.openBackupStore(c.clientProcess).SelectCluster(c.identity.ClusterID).VerifyBackup(context.Background(), 0, 1)
+	maps.DeleteFunc(verification.Failures, isAwaitingFirstUpload)
 	if err != nil || verification.CountDefects() > 0 {
 		c.reportViolation("the verification of an intact backup has returned %+v and the error %v", verification, err)
 	}
@@ -98,13 +100,21 @@ func (c *cluster) checkRestore(ledgers *ledgerWorkload) {
 	// A deletion can reach the new cluster before its database.
 	deleted := chooseOne(c.random, ledgers.listLedgers()...)
 	c.requireNoError(target.deleteLedger(deleted), "delete a database before its restore")
-	if report := target.restoreBackup(c.identity.ClusterID); len(report.Failures)+len(report.CorruptObjects)+len(report.ManifestGaps) > 0 {
+	report := target.restoreBackup(c.identity.ClusterID)
+	maps.DeleteFunc(report.Failures, isAwaitingFirstUpload)
+	if len(report.Failures)+len(report.CorruptObjects)+len(report.ManifestGaps) > 0 {
 		c.reportViolation("the restore of an intact backup has returned %+v", report)
 	}
 	for _, model := range ledgers.listLedgers() {
 		target.checkRestoredLedger(model, restorableTime)
 	}
 	target.checkConsistency()
+}
+
+// isAwaitingFirstUpload matches the failure of a database that only the manifest has. checkRestoredLedger accepts its absence only if
+// it was created after restorable_through.
+func isAwaitingFirstUpload(_, failure string) bool {
+	return strings.HasSuffix(failure, "has not uploaded it")
 }
 
 // destroyUnderLoad kills every node, possibly during a fault of the object store. It returns an earlier value of restorable_through.
@@ -138,6 +148,10 @@ func (c *cluster) destroyUnderLoad(ledgers *ledgerWorkload) (restorableTime time
 // checkRestoredLedger requires a state no earlier than restorableTime and than the last acknowledged deletion, snapshot or restore.
 func (c *cluster) checkRestoredLedger(model *ledger, restorableTime time.Time) {
 	firstIndex := max(model.uploadedIndex, model.findAcknowledgedIndex(restorableTime))
+	if model.states[firstIndex].content == noDatabase {
+		// The backup keeps a database whose creation a recovery has lost, until its name is deleted.
+		firstIndex = model.deletionIndex
+	}
 	c.requireContent("restored database "+model.name, c.fetchContent(model.name), model.states[firstIndex:])
 	c.checkSnapshots(model)
 }
