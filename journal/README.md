@@ -105,6 +105,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 ## Tests and measurements
 
 - [The independent history check](independent-check.md)
+- [A whole cluster in virtual time](cluster-simulation.md)
 - [Differential testing](differential-testing.md)
 - [Tests that do not depend on timing](test-reliability.md)
 - [Review of loosened tests](loosened-tests.md)
