@@ -24,8 +24,10 @@ const connectTimeout, firstUploadTimeout = time.Minute, 20 * time.Second
 
 // backupFlags initialize the cluster's backup.Setting.
 type backupFlags struct {
-	BackupURL     string        `name:"backup-url" placeholder:"URL" help:"Object store of the continuous backup: s3://BUCKET?region=REGION, or a directory that all nodes share. Snapshots and restores need it. It only initializes the cluster's setting, which \"backup set-store\" changes. \"none\" makes this node ignore that setting."`
+	BackupURL     string        `name:"backup-url" placeholder:"URL" help:"Object store of the continuous backup: s3://BUCKET?region=REGION, or a directory that all nodes share. Snapshots and restores need it. It only initializes the cluster's setting, which \"backup set-store\" changes. \"none\" makes a storage node ignore that setting."`
 	RestoreWindow time.Duration `placeholder:"DURATION" help:"How far back a database can be restored to any time. It only initializes the cluster's setting. Default: 168h."`
+
+	BundledBackupURL string `name:"bundled-backup-url" hidden:"" help:"The directory store within the data directory of \"baltradb dev\"."`
 }
 
 // openBackup returns a configuration without a store if there is no --backup-url.
@@ -38,6 +40,7 @@ func (f backupFlags) openBackup(ctx context.Context) (config backup.Config, err 
 		return config, fmt.Errorf("--restore-window is %v, expected at least %v", f.RestoreWindow, backup.MinWindow)
 	} else if f.BackupURL != "" && !config.IsDisabled {
 		config.Store, err = config.OpenStore(ctx, f.BackupURL)
+		config.IsBundled = f.BackupURL == f.BundledBackupURL
 	}
 	return config, err
 }

@@ -92,16 +92,3 @@ func waitForCopy(ctx context.Context, client *adminapi.Client, url string) (stor
 	}
 	return store, context.Cause(ctx)
 }
-
-// followMovedDevStore updates the setting of a dev cluster whose data directory has been moved or copied with its store.
-func followMovedDevStore(ctx context.Context, client *adminapi.Client, dataDirectory string) error {
-	url, err := filepath.Abs(filepath.Join(dataDirectory, "backup"))
-	if err != nil {
-		return err
-	}
-	store, err := client.GetBackupStore(ctx)
-	if err == nil && store.URL != "" && store.URL != url {
-		_, err = client.SetBackupStore(ctx, adminapi.BackupStoreChange{URL: url, Method: string(backup.ChangeByMove)})
-	}
-	return err
-}

@@ -61,11 +61,6 @@ func (c *devCommand) Run(ctx context.Context) error {
 	}
 	defer cluster.Close()
 
-	if c.BackupURL == "" {
-		if err := followMovedDevStore(startContext, cluster.Admin, c.DataDir); err != nil {
-			fmt.Fprintf(os.Stderr, "The backup may not be in %s: %v\n", c.DataDir, err)
-		}
-	}
 	password := cluster.Admin.DerivePassword(sampleDatabaseName)
 	_, err = cluster.Admin.CreateDatabase(startContext, sampleDatabaseName, adminapi.DatabaseSettings{Password: &password})
 	if err != nil && !adminapi.HasStatus(err, http.StatusConflict) {

@@ -29,6 +29,10 @@ type Config struct {
 	OpenStore func(ctx context.Context, url string) (*Store, error)
 	// IsDisabled makes a node ignore the Setting. RequiresFlagURL makes it use no store while the Setting names another than Store.
 	IsDisabled, RequiresFlagURL bool
+	// IsBundled means that Store is a directory that is moved, copied and deleted with the data of all nodes.
+	IsBundled bool
+	// Format3Directory is the directory store that this node has used before the Setting, if any.
+	Format3Directory string
 	// GetWallTime defaults to time.Now.
 	GetWallTime func() time.Time
 	Logger      *slog.Logger

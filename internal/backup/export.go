@@ -88,14 +88,6 @@ func (e *export) readFirstPage(ctx context.Context, after kv.Version) (err error
 	return nil
 }
 
-// logEmptyChange then reads the first page again, with the changes above after.
-func (e *export) logEmptyChange(ctx context.Context, after kv.Version) error {
-	if _, err := e.log.LogEmptyChange(ctx, e.page.Header.Incarnation); err != nil {
-		return err
-	}
-	return e.readFirstPage(ctx, after)
-}
-
 // mayLackSequenceValues is true for an idle split database of storage format 2, which logged no nextval outside the home range.
 func mayLackSequenceValues(state message.BackupState) bool {
 	return state.WasSplit && state.PendingVersion == 0 && state.ReplayCost >= message.UntrustedReplayCost
@@ -107,7 +99,9 @@ func (e *export) exportChanges(ctx context.Context) error {
 		return err
 	}
 	if mayLackSequenceValues(e.page.State) {
-		if err := e.logEmptyChange(ctx, 0); err != nil {
+		if _, err := e.log.LogEmptyChange(ctx, e.page.Header.Incarnation); err != nil {
+			return err
+		} else if err := e.readFirstPage(ctx, 0); err != nil {
 			return err
 		}
 	}
@@ -121,20 +115,42 @@ func (e *export) exportChanges(ctx context.Context) error {
 	if err := e.readFirstPage(ctx, aboveAllChanges); err != nil {
 		return err
 	}
-	state, version := e.page.State, e.page.ResolvedVersion
-	if state.PendingVersion == 0 {
-		// A gap needs a change. The database may be idle, and lack only an image whose version has expired.
-		if err := e.logEmptyChange(ctx, aboveAllChanges); err != nil {
-			return err
-		}
-		state, version = e.page.State, e.page.ResolvedVersion
+	if e.page.Usage.StorageBytes > maxSmallDatabaseSize && !e.allowsLargeImage {
+		return errLargeImage
 	}
+	// The image ends at a change of its own, whose time separates the commits that it has from the pending ones.
+	version, err := e.log.LogEmptyChange(ctx, e.page.Header.Incarnation)
+	if err != nil {
+		return err
+	}
+	lastTime, err := e.readChangeTime(ctx, version)
+	if err != nil {
+		return err
+	} else if err := e.readFirstPage(ctx, aboveAllChanges); err != nil {
+		return err
+	}
+	state := e.page.State
 	if state.PendingVersion == 0 || version < max(state.PendingVersion, e.page.Header.SchemaVersion) {
 		return errSuperseded
 	}
-	e.advance.ClosesGap = true
-	extent := message.Extent{From: state.Cursor, To: version, FirstVersion: state.PendingVersion, FirstTime: state.PendingTime, LastTime: e.config.getTime()}
+	e.advance.ClosesGap, e.advance.ResolvedVersion = true, version
+	extent := message.Extent{From: state.Cursor, To: version, FirstVersion: state.PendingVersion, FirstTime: state.PendingTime, LastTime: lastTime}
 	return e.writeGapImage(ctx, extent)
+}
+
+// readChangeTime returns the time of the logged change of version, once that is resolved.
+func (e *export) readChangeTime(ctx context.Context, version kv.Version) (int64, error) {
+	for {
+		if page, err := e.log.ReadLoggedChanges(ctx, version-1); err != nil {
+			return 0, err
+		} else if len(page.Changes) > 0 && page.Changes[0].Version == version {
+			return page.Changes[0].Time, nil
+		} else if page.ResolvedVersion >= version {
+			return 0, errSuperseded
+		} else if err := clock.SystemRuntime.Sleep(ctx, maxFlushPollDelay); err != nil {
+			return 0, err
+		}
+	}
 }
 
 // exportImage adds a base image at the cursor, which shortens later replays. The chain may advance meanwhile.

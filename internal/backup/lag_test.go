@@ -121,7 +121,7 @@ func TestEveryKindOfCommitAndBacklogCountsTowardTheLag(t *testing.T) {
 		lag              time.Duration
 		hasFailover      bool
 	}{
-		"staged commit":        {backlog: smallRow, written: stagedRows, lag: 8 * time.Second},
+		"staged commit":        {backlog: smallRow, written: stagedRows, lag: 6 * time.Second},
 		"commit in two ranges": {backlog: largeRow, written: rows{makeKey(9, 0): "row", makeKey(11, 0): "row"}, lag: 10 * time.Second},
 		"staged backlog":       {backlog: stagedRows, written: smallRow, lag: 10 * time.Second},
 		"inherited backlog":    {backlog: largeRow, written: smallRow, lag: 10 * time.Second, hasFailover: true},
@@ -294,6 +294,8 @@ func TestLargeUploadsDelayNoSmallChange(t *testing.T) {
 			f.stopUploader()
 			link := &slowBucket{bucket: f.config.Store.bucket, mayContinue: make(chan struct{})}
 			f.config.Store.bucket = link
+			// The link slows down only after the neighbors' acknowledgments.
+			f.uploadRate.Store(8 << 20)
 			f.restartNode()
 			small := f.createDatabase("small")
 			var neighbors []*testDatabase

@@ -84,10 +84,13 @@ func (e *export) continueLongImage(ctx context.Context, image *extentWriter, res
 	if err != nil {
 		return err
 	}
+	lastTime, err := e.readChangeTime(ctx, version)
+	if err != nil {
+		return err
+	}
 	// A snapshot's version is just below that of its own change, and the change of version is an empty one.
-	now := e.config.getTime()
-	image.entry.To, image.entry.LastTime, image.entry.header = version-1, now, message.AppendHeader(nil, e.page.Header)
-	changes.entry.Extent = message.Extent{From: version - 1, To: version, FirstVersion: version, FirstTime: now, LastTime: now, Size: changes.entry.Size}
+	image.entry.To, image.entry.LastTime, image.entry.header = version-1, lastTime, message.AppendHeader(nil, e.page.Header)
+	changes.entry.Extent = message.Extent{From: version - 1, To: version, FirstVersion: version, FirstTime: lastTime, LastTime: lastTime, Size: changes.entry.Size}
 	if image.entry.snapshotChanges, err = e.encodeSnapshots(ctx, version); err != nil {
 		return err
 	} else if err := errors.Join(changes.endBlock(ctx), image.endBlock(ctx)); err != nil {

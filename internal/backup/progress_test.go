@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -53,4 +55,42 @@ func TestTwoPhaseCommitIsDatedBeforeTheCommitsThatOvertakeIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, message.ChangeTwoPhase, page.Changes[0].Kind)
 	require.LessOrEqual(t, page.Changes[0].Time, overtaking.time.UnixMicro())
+}
+
+func TestRestorableTimePrecedesTheCommitsDuringAGapImage(t *testing.T) {
+	t.Parallel()
+	database := newFixture(t, idleInterval).createDatabase("app")
+	database.flushChanges()
+	database.stopUploader()
+	states := []pastState{database.commitRows(makeRows(8, 0, 1, "in the gap"))}
+	for number := range 2 {
+		database.startNextEpoch(states[number].version)
+		states = append(states, database.commitRows(makeRows(8, 1, 1, "in the gap")))
+	}
+	database.expireEpochsBefore(states[2].version)
+	// A commit follows each reply to the export.
+	uploader := database.uploadWithSender(replyObserver{database.Cluster, func() {
+		states = append(states, database.commitRows(makeRows(8, 2, 1, "during the image")))
+	}})
+	uploader.node = database.fixture
+	uploader.storeIDs.Store(database.uploader.Load().storeIDs.Load())
+	progress, err := uploader.MeasureProgress([]keys.Span{keys.ClusterSpan})
+	require.NoError(t, err)
+	page, err := database.OpenChangeLog("app").ReadChanges(t.Context(), 0)
+	require.NoError(t, err)
+	require.Greater(t, states[len(states)-1].version, page.State.Cursor)
+	for _, state := range states {
+		require.Equal(t, state.version <= page.State.Cursor, state.time.UnixMicro() <= progress.RestorableTime, "version %d", state.version)
+	}
+}
+
+// replyObserver calls observeReply before it returns each reply.
+type replyObserver struct {
+	kv.Sender
+	observeReply func()
+}
+
+func (s replyObserver) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	defer s.observeReply()
+	return s.Sender.Send(ctx, clusterKey, request)
 }

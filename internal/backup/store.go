@@ -34,6 +34,7 @@ import (
 //	clusters/CLUSTER/identity/STORE_ID        tells this store from another, or from itself before it was emptied
 //	clusters/CLUSTER/epochs/EPOCH.NONCE       the nodes with that Setting may use this store
 //	clusters/CLUSTER/incomplete               the copy to this store has not finished
+//	clusters/CLUSTER/copied                   it has finished
 //	clusters/CLUSTER/sealed                   the cluster has changed to another store
 //	clusters/CLUSTER/probe                    shows that a node can write
 //	clusters/CLUSTER/rollbacks/TIME           a node has started from an old disk

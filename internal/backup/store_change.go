@@ -23,7 +23,7 @@ const (
 	ChangeByCopy ChangeMethod = "copy"
 	// ChangeByAbandoning uploads every database and tombstone again, under a new identity. It needs no former store.
 	ChangeByAbandoning ChangeMethod = "abandon"
-	// ChangeByMove takes the URL for another name of the current store.
+	// ChangeByMove requires the current store or a copy of it at the URL. It uploads everything again to a possible copy.
 	ChangeByMove ChangeMethod = "moved"
 )
 
@@ -84,23 +84,43 @@ func (c *ClusterStore) prepareChange(ctx context.Context, current Setting, chang
 	next := current.makeNextEpoch()
 	switch url := target.location; {
 	case change.Method == ChangeByAbandoning || current.Epoch == 0:
-		next.URL = url
-		if url != current.URL {
-			next.UnsealedURL = current.URL
-		}
-		next.StoreIDs = []uint64{makeStoreID(c.flags.getTime())}
-		return next, nil
+		return c.abandonStore(next, url), nil
 	case change.Method == ChangeByCopy && url == cmp.Or(current.NextURL, current.URL):
 		return current, target.checkEpoch(ctx, current)
 	case current.IsCopied || current.NextURL != "" && url != current.URL:
 		return current, fmt.Errorf("the change to %s is in progress; wait for it, or cancel its copy with the URL %s", current.NextURL, current.URL)
 	case change.Method == ChangeByMove || url == current.URL:
+		if err := target.checkHoldsBackup(ctx, current); err != nil {
+			return next, err
+		} else if !c.isCurrentStore(ctx, target, current, next) {
+			return c.abandonStore(next, url), nil
+		}
 		next.URL = url
-		return next, target.checkHoldsBackup(ctx, current)
+		return next, nil
 	default:
 		next.NextURL = url
 		return next, c.prepareCopy(ctx, target)
 	}
+}
+
+// abandonStore gives next, which still has the former URL, the store at url and a new identity.
+func (c *ClusterStore) abandonStore(next Setting, url string) Setting {
+	if url != next.URL {
+		next.UnsealedURL = next.URL
+	}
+	next.URL, next.StoreIDs = url, []uint64{makeStoreID(c.flags.getTime())}
+	return next
+}
+
+// isCurrentStore reports whether a new marker in target appears at the URL of current. Otherwise target may be an outdated copy.
+func (c *ClusterStore) isCurrentStore(ctx context.Context, target *Store, current, next Setting) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if target.location == current.URL {
+		return !errors.Is(target.checkEpoch(ctx, current), errNoEpochMarker)
+	}
+	former, err := c.openStore(ctx, current.URL)
+	return err == nil && cmp.Or(target.checkEpoch(ctx, current), target.writeMarker(ctx, target.makeEpochKey(next)), former.checkEpoch(ctx, next)) == nil
 }
 
 func (s *Store) checkHoldsBackup(ctx context.Context, setting Setting) error {

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -13,8 +14,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
-	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/kv/message"
 )
 
 const (
@@ -31,7 +30,9 @@ type StoreCoordinator struct {
 	// fencedEpoch is the last whose predecessors this node has fenced in the written stores.
 	fencedEpoch  uint64
 	lastSealTime time.Time
-	lastError    atomic.Pointer[error]
+	// hasFoundBundledStore is set once the epoch marker has existed since the start of the node.
+	hasFoundBundledStore bool
+	lastError            atomic.Pointer[error]
 }
 
 // GetLastError returns the failure of the last step, or nil.
@@ -46,6 +47,7 @@ func (c *StoreCoordinator) Run(ctx context.Context, node Node) {
 		if err := c.CheckFlags(); err != nil {
 			flagLog.Do(func() { c.flags.Logger.Error("a flag differs from the cluster's backup setting", "error", err) })
 		}
+		isBundledStoreMissing := c.isBundledStoreMissing(ctx, setting)
 		var err error
 		if node.IsLeader(keys.SystemPrefix) {
 			err = c.runStep(ctx, node, setting)
@@ -53,7 +55,7 @@ func (c *StoreCoordinator) Run(ctx context.Context, node Node) {
 		c.lastError.Store(&err)
 		if err != nil && ctx.Err() == nil {
 			failureLog.Do(func() { c.flags.Logger.Error("cannot apply the backup setting, and will retry", "error", err) })
-		} else if setting.Epoch == 0 && c.flags.Store != nil {
+		} else if setting.Epoch == 0 && c.flags.Store != nil || isBundledStoreMissing {
 			interval = initializationInterval
 		}
 		select {
@@ -76,7 +78,11 @@ func (c *StoreCoordinator) runStep(ctx context.Context, node Node, setting Setti
 		}
 	}()
 	if setting.Epoch == 0 {
-		return c.initializeSetting(ctx, node)
+		return c.initializeSetting(ctx)
+	} else if next, err := c.followBundledStore(ctx, setting); err != nil {
+		return err
+	} else if !reflect.DeepEqual(next, setting) {
+		return c.replaceSetting(ctx, setting, next)
 	}
 	stores, err := c.openWrittenStores(ctx, setting)
 	if err != nil {
@@ -107,8 +113,38 @@ func (c *StoreCoordinator) runStep(ctx context.Context, node Node, setting Setti
 	return c.replaceSetting(ctx, setting, next)
 }
 
-// initializeSetting adopts the identity of a store from before the Setting, and creates one only for a cluster without uploads.
-func (c *StoreCoordinator) initializeSetting(ctx context.Context, node Node) error {
+// isBundledStoreMissing reports whether the current store is bundled, and was deleted before the start of the node.
+func (c *StoreCoordinator) isBundledStoreMissing(ctx context.Context, setting Setting) bool {
+	if !c.flags.IsBundled || c.hasFoundBundledStore || setting.Epoch == 0 || setting.URL != setting.BundledURL {
+		return false
+	}
+	err := c.flags.Store.SelectCluster(c.clusterID).checkEpoch(ctx, setting)
+	c.hasFoundBundledStore = err == nil
+	return errors.Is(err, errNoEpochMarker)
+}
+
+// followBundledStore returns setting with the present path of a bundled store, and with a new identity if that is missing.
+func (c *StoreCoordinator) followBundledStore(ctx context.Context, setting Setting) (Setting, error) {
+	if !c.flags.IsBundled {
+		return setting, nil
+	}
+	next := setting
+	for _, url := range []*string{&next.URL, &next.NextURL, &next.UnsealedURL} {
+		if *url != "" && *url == setting.BundledURL {
+			*url = c.getFlagURL()
+		}
+	}
+	next.BundledURL = c.getFlagURL()
+	if !c.isBundledStoreMissing(ctx, setting) {
+		return next, nil
+	}
+	next = c.abandonStore(next.makeNextEpoch(), next.URL)
+	err := c.writeEpochMarkers(ctx, &next)
+	return next, err
+}
+
+// initializeSetting adopts the identity of a store from before the Setting. It creates none in a possible mount point of that store.
+func (c *StoreCoordinator) initializeSetting(ctx context.Context) error {
 	if c.flags.Store == nil {
 		return nil
 	}
@@ -116,16 +152,13 @@ func (c *StoreCoordinator) initializeSetting(ctx context.Context, node Node) err
 	ids, err := store.listStoreIDs(ctx)
 	if err != nil {
 		return err
-	} else if len(ids) == 0 {
-		hasUploads := false
-		visitDatabase := func(_ string, state message.BackupState) { hasUploads = hasUploads || state.StoreID != 0 }
-		if err := node.ListBackupWork(keys.ClusterSpan, visitDatabase, func(string, kv.Version) {}); err != nil {
-			return err
-		} else if hasUploads {
-			return fmt.Errorf(`--backup-url %s lacks the cluster's backup; mount the store, or start a new backup with "baltradb backup set-store"`, store.location)
-		}
 	}
 	next := Setting{URL: store.location, Window: cmp.Or(c.flags.InitialWindow, DefaultWindow)}.makeNextEpoch()
+	if c.flags.IsBundled {
+		next.BundledURL = next.URL
+	} else if len(ids) == 0 && store.location == c.flags.Format3Directory {
+		return fmt.Errorf(`--backup-url %s lacks the cluster's backup; mount the store, or start a new backup with "baltradb backup set-store"`, store.location)
+	}
 	if next.StoreIDs, err = store.loadStoreIDs(ctx, c.flags.getTime()); err != nil {
 		return err
 	} else if err := c.writeEpochMarkers(ctx, &next); err != nil {
@@ -178,6 +211,8 @@ func (c *StoreCoordinator) switchStore(ctx context.Context, setting Setting, sou
 	next := setting.makeNextEpoch()
 	next.URL, next.UnsealedURL = setting.NextURL, setting.URL
 	if err := target.checkEpoch(ctx, setting); err != nil {
+		return err
+	} else if err := target.writeMarker(ctx, target.clusterPrefix+copiedMarkerName); err != nil {
 		return err
 	} else if err := target.deleteKey(ctx, target.clusterPrefix+incompleteMarkerName); ignoreMissingObject(err) != nil {
 		return err

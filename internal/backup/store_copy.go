@@ -27,8 +27,9 @@ func copyStore(ctx context.Context, source, target *Store) error {
 	var listError error
 	for _, prefix := range []string{deletionTimePrefix, tombstonePrefix, restorePrefix, "disks/" + source.clusterID + "/", source.clusterPrefix} {
 		listError = cmp.Or(listError, source.visitKeys(ctx, prefix, false, func(listed listedKey) error {
-			// Another leader may have finished the copy, and sealed source.
-			if !strings.HasPrefix(listed.name, source.makeEpochPrefix()) && listed.name != source.clusterPrefix+sealedMarkerName {
+			// These markers describe source itself, which another leader may have sealed.
+			name := strings.TrimPrefix(listed.name, source.clusterPrefix)
+			if !strings.HasPrefix(listed.name, source.makeEpochPrefix()) && name != sealedMarkerName && name != copiedMarkerName {
 				group.Go(func() error { return mirrorKey(ctx, source, target, listed.name) })
 			}
 			return ctx.Err()

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,9 @@ import (
 
 // The markers of a store that a restore must not use, after its cluster's prefix.
 const incompleteMarkerName, sealedMarkerName = "incomplete", "sealed"
+
+// copiedMarkerName overrides incompleteMarkerName, which a concurrent request for the same change can write at any later time.
+const copiedMarkerName = "copied"
 
 var (
 	errNoEpochMarker = errors.New("the backup store lacks the marker of the cluster's current epoch")
@@ -28,7 +32,9 @@ func (s *Store) CheckRestorable(ctx context.Context) error {
 	if exists, err := s.hasKey(ctx, s.clusterPrefix+incompleteMarkerName); err != nil {
 		return err
 	} else if exists {
-		return errPartialCopy
+		if isCopied, err := s.hasKey(ctx, s.clusterPrefix+copiedMarkerName); !isCopied {
+			return cmp.Or(err, errPartialCopy)
+		}
 	}
 	exists, err := s.hasKey(ctx, s.clusterPrefix+sealedMarkerName)
 	if exists {

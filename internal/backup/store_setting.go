@@ -8,10 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/kv"
 )
 
 // SettingKey names the cluster's Setting.
@@ -40,6 +42,8 @@ type Setting struct {
 	UnsealedURL string `json:",omitempty"`
 	// RootInode is that of a directory store at the start of the epoch. A copy that takes its path starts another epoch.
 	RootInode uint64 `json:",omitempty"`
+	// BundledURL is the last known path of a store with Config.IsBundled. A copy of the cluster must not access that path.
+	BundledURL string `json:",omitempty"`
 }
 
 // listWrittenURLs puts URL last, so that NextURL has every object that a reader finds in URL, or gets it by the copy.
@@ -98,6 +102,11 @@ func (c *ClusterStore) MakeStore(ctx context.Context) (*Store, error) {
 		return nil, err
 	}
 	return c.makeFencedStore(first), nil
+}
+
+// MakeDeferredStore returns a store that works once the cluster has a Setting.
+func (c *ClusterStore) MakeDeferredStore(filterDrops kv.DropFilter) *Store {
+	return c.makeFencedStore(&Store{requestedSize: semaphore.NewWeighted(maxRequestedSize), FilterDrops: filterDrops})
 }
 
 // makeFencedStore returns a store with the options of template, and c as its bucket.
@@ -189,6 +198,9 @@ func makeFlagError(name string, flagValue, settingValue any) error {
 
 // openStore returns the cluster's part of the store at url, without any check of its markers.
 func (c *ClusterStore) openStore(ctx context.Context, url string) (*Store, error) {
+	if c.flags.IsBundled && url == c.GetSetting().BundledURL {
+		url = c.getFlagURL()
+	}
 	if cached, isCached := c.storesByURL.Load(url); isCached {
 		return cached.(*Store), nil
 	}

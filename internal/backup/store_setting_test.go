@@ -244,11 +244,27 @@ func TestChangeIsRefusedCanceledOrMoved(t *testing.T) {
 	database.requireStates(state)
 }
 
-func TestUpgradedClusterRefusesAnEmptyStore(t *testing.T) {
+func TestUpgradedClusterRefusesAnEmptyDirectoryAtThePathOfItsStore(t *testing.T) {
 	t.Parallel()
 	f, _ := newSettingFixture(t)
-	coordinator := &StoreCoordinator{ClusterStore: NewClusterStore(Config{Store: f.openDirectory(t.TempDir())}, "first", newSettingSource())}
+	directory := t.TempDir()
+	coordinator := &StoreCoordinator{ClusterStore: NewClusterStore(Config{Store: f.openDirectory(directory), Format3Directory: directory}, "first", newSettingSource())}
 	require.ErrorContains(t, coordinator.runStep(t.Context(), f, Setting{}), "lacks the cluster's backup")
+	coordinator.flags.Format3Directory = f.directory
+	require.NoError(t, coordinator.runStep(t.Context(), f, Setting{}))
+}
+
+func TestDelayedMarkerOfAConcurrentChangeLeavesTheStoreRestorable(t *testing.T) {
+	t.Parallel()
+	f, _ := newSettingFixture(t)
+	second, third := f.openDirectory(t.TempDir()), f.openDirectory(t.TempDir())
+	require.NoError(t, f.setStore(second.location, ChangeByCopy))
+	f.runSteps(3)
+	require.NoError(t, second.writeMarker(t.Context(), second.clusterPrefix+incompleteMarkerName))
+	require.NoError(t, second.CheckRestorable(t.Context()))
+	require.NoError(t, f.setStore(third.location, ChangeByCopy))
+	f.runSteps(1)
+	require.ErrorIs(t, third.CheckRestorable(t.Context()), errPartialCopy)
 }
 
 func TestCopyKeepsTheTimeOfATombstoneOfFormat2(t *testing.T) {

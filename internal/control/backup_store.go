@@ -48,6 +48,12 @@ func AskStoreWitnesses(ctx context.Context, endpoint *rpc.Endpoint, members []No
 	return reports
 }
 
+// HasStoreWitness is false if each of the oldest live storage nodes answers that it makes no backup.
+func (c *Client) HasStoreWitness(ctx context.Context) (bool, error) {
+	members, err := callAnyNode(ctx, c, ListMembersProcedure, None{})
+	return len(AskStoreWitnesses(ctx, c.endpoint, members, StoreQuery{ChecksOnlyStall: true})) > 0, err
+}
+
 // CheckStoreProcedure returns what keeps a storage node from using the backup store of the request's settings. Without
 // settings, it returns the node's problems with the current ones.
 var CheckStoreProcedure = Procedure[clusterconfig.Settings, string]("CheckStore")

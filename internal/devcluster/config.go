@@ -87,9 +87,13 @@ func (c Config) makeNode(role string, index, portOffset, httpOffset int) *Node {
 	if memorySize == 0 {
 		memorySize = process.GetAvailableMemory() / 2 / int64(c.StorageNodeCount+c.QueryNodeCount)
 	}
+	backupURL := cmp.Or(c.BackupURL, filepath.Join(c.DataDirectory, "backup"))
 	command := []string{
 		c.Executable, role, "--join", strings.Join(c.makeJoinAddresses(), ","), "--failure-domain", name,
-		"--memory", fmt.Sprintf("%dMiB", memorySize>>20), "--backup-url", cmp.Or(c.BackupURL, filepath.Join(c.DataDirectory, "backup")),
+		"--memory", fmt.Sprintf("%dMiB", memorySize>>20), "--backup-url", backupURL,
+	}
+	if c.BackupURL == "" {
+		command = append(command, "--bundled-backup-url="+backupURL)
 	}
 	if c.NodeCPUCount > 0 {
 		command = append(command, "--cpus", strconv.Itoa(c.NodeCPUCount))

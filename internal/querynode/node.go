@@ -28,6 +28,7 @@ import (
 	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/rpc"
 	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sqlhttp"
 	"github.com/baltra/baltradb/internal/tenant"
 )
@@ -95,13 +96,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	clusterStore := backup.ConnectClusterStore(config.Backup, controlClient)
-	if config.Backup.Store, err = clusterStore.MakeStore(ctx); err != nil {
-		return err
-	} else if err := clusterStore.CheckFlags(); err != nil {
+	if err := clusterStore.CheckFlags(); err != nil {
 		config.Logger.Error("a flag differs from the cluster's backup setting", "error", err)
 	}
-	n := newNode(ctx, config, controlClient, credentials)
-	n.clusterStore = clusterStore
+	n := newNode(ctx, config, controlClient, clusterStore, credentials)
 	defer n.peers.Close()
 	defer n.engine.Close()
 	return n.serve(ctx)
@@ -120,27 +118,27 @@ type node struct {
 	tenants      *tenant.Service
 }
 
-func newNode(ctx context.Context, config Config, controlClient *control.Client, credentials *rpc.Credentials) *node {
+func newNode(ctx context.Context, config Config, controlClient *control.Client, clusterStore *backup.ClusterStore, credentials *rpc.Credentials) *node {
 	identity, registry := controlClient.GetIdentity(), process.NewRegistry()
 	registerEventLoopGauge(registry)
 	registry.MustRegister(prometheus.CollectorFunc(controlClient.GetSettingsCache().CollectMetrics))
 	health := &healthState{ctx: ctx}
 	sender := newTimedSender(controlClient.GetSender(), registry, health)
 	client := kvclient.New(kvclient.Config{Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime})
-	if history := config.Backup; history.Store != nil {
-		history.Store, history.Client, history.Logger = history.Store.SelectCluster(identity.ClusterID), client, config.Logger
-		history.SaveReplicaVersions = controlClient.SaveReplicaVersions
-		config.Tenants.History = backup.NewReader(history)
-	}
+	history := config.Backup
+	history.Store, history.Client, history.Logger = clusterStore.MakeDeferredStore(catalog.SelectUnusedSpans), client, config.Logger
+	history.SaveReplicaVersions = controlClient.SaveReplicaVersions
 	health.sendProbe = func(ctx context.Context) { _, _, _, _ = client.OpenDatabase(ctx, strings.ToLower(rand.Text()), 0) }
 	n := &node{
-		config:   config,
-		control:  controlClient,
-		cluster:  client,
-		registry: registry,
-		health:   health,
-		tenants:  tenant.NewService(client, config.Tenants),
+		config:       config,
+		clusterStore: clusterStore,
+		control:      controlClient,
+		cluster:      client,
+		registry:     registry,
+		health:       health,
 	}
+	config.Tenants.History, config.Tenants.CheckHistory = backup.NewReader(history), n.checkHistory
+	n.tenants = tenant.NewService(client, config.Tenants)
 	n.peers = peer.NewNetwork(peer.Config{
 		MaxVersion:    config.Control.MaxVersion,
 		ListAddresses: n.listPeers, Secret: []byte(identity.AdminToken), Credentials: credentials, Logger: config.Logger,

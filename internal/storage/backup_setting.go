@@ -15,6 +15,7 @@ func (n *node) followBackupSetting(ctx context.Context, clusterID string) (err e
 	flags := n.config.Backup
 	// The operator of a rollback chooses another store to keep the former one unchanged.
 	flags.Logger, flags.RequiresFlagURL = n.logger, n.config.AcceptsOldDisk
+	flags.Format3Directory = n.getRecord().BackupDirectory.Path
 	n.storeCoordinator = &backup.StoreCoordinator{ClusterStore: backup.NewClusterStore(flags, clusterID, backup.SettingSource{
 		Cache: n.settings.Cache,
 		Update: func(ctx context.Context, update func(*backup.Setting) error) (clusterconfig.Settings, error) {

@@ -20,8 +20,8 @@ const (
 )
 
 var (
-	// ErrNoHistory refuses snapshots and past states on a node without Options.History.
-	ErrNoHistory = errors.New("snapshots and restores need a backup, and this node has no --backup-url")
+	// ErrNoHistory refuses snapshots and past states in a cluster without a backup.
+	ErrNoHistory = errors.New("snapshots and restores need a backup, and the cluster has no --backup-url")
 	// ErrSourceChanged means that a creation has had no effect.
 	ErrSourceChanged = errors.New("the source was restored, or its old versions expired, while it was being copied")
 
@@ -50,6 +50,15 @@ type RestorePoint struct {
 	Timestamp  *time.Time
 }
 
+func (s *Service) checkHistory(ctx context.Context) error {
+	if s.options.History == nil {
+		return ErrNoHistory
+	} else if s.options.CheckHistory == nil {
+		return nil
+	}
+	return s.options.CheckHistory(ctx)
+}
+
 // CreateSnapshot records the current state of a database, and returns once the history holds the snapshot.
 func (s *Service) CreateSnapshot(ctx context.Context, name, label string) (kv.Snapshot, error) {
 	switch {
@@ -57,8 +66,9 @@ func (s *Service) CreateSnapshot(ctx context.Context, name, label string) (kv.Sn
 		return kv.Snapshot{}, kv.ErrDatabaseNotFound
 	case len(label) > maxLabelLength:
 		return kv.Snapshot{}, fmt.Errorf("%w: label has %d bytes, expected at most %d", ErrInvalidArgument, len(label), maxLabelLength)
-	case s.options.History == nil:
-		return kv.Snapshot{}, ErrNoHistory
+	}
+	if err := s.checkHistory(ctx); err != nil {
+		return kv.Snapshot{}, err
 	}
 	database, err := s.cluster.GetDatabase(ctx, name)
 	if err != nil {
@@ -134,9 +144,10 @@ func (s *Service) readState(ctx context.Context, name string, point RestorePoint
 	case point == RestorePoint{}:
 		header, _, state, err = s.cluster.ExportDatabase(ctx, name)
 		return header, state, err
-	case s.options.History == nil:
-		return header, nil, ErrNoHistory
-	case point.Timestamp != nil:
+	}
+	if err := s.checkHistory(ctx); err != nil {
+		return header, nil, err
+	} else if point.Timestamp != nil {
 		database, err := s.cluster.GetDatabase(ctx, name)
 		if err == nil {
 			state, err = s.options.History.ReadTime(ctx, name, database.Header.GetCreationVersion(), *point.Timestamp)

@@ -22,6 +22,8 @@ type Options struct {
 	GeneratedPasswordIterationCount int
 	// History is nil if the cluster has no backup.
 	History History
+	// CheckHistory, if set, precedes each use of History. It returns ErrNoHistory while the cluster has no backup.
+	CheckHistory func(context.Context) error
 }
 
 // Settings are the changeable properties of a database. A nil field keeps its current or default value.
@@ -138,8 +140,10 @@ func (s *Service) DeleteDatabase(ctx context.Context, name string) error {
 
 // flushDeletions precedes each answer that tells the outcome of a deletion.
 func (s *Service) flushDeletions(ctx context.Context, name string) error {
-	if s.options.History == nil {
+	if err := s.checkHistory(ctx); errors.Is(err, ErrNoHistory) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	return s.options.History.FlushDeletions(ctx, name)
 }

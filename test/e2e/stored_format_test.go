@@ -90,7 +90,6 @@ func testArchive(t *testing.T, path string) {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
-	storeDirectory := t.TempDir()
 	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 1, QueryNodeCount: 1, InitialFiles: archive})
 	ctx := harness.NewContext(t)
 	database, err := cluster.Admin.GetDatabase(ctx, storedDatabaseName)
@@ -99,9 +98,7 @@ func testArchive(t *testing.T, path string) {
 	require.Positive(t, database.Usage.StorageBytes)
 
 	connection := connectToURI(t, adminapi.MakeConnectionURI(cluster.QueryNodes[0].Address, storedDatabaseName, storedDatabasePassword))
-	// The archive has no backup store, so the clone needs a base image in a new one.
-	_, err = cluster.RunCommand(t, "backup", "set-store", "--abandon-former", storeDirectory)
-	require.NoError(t, err)
+	// The archive's rows are in no backup yet, so this needs a base image.
 	clone := cluster.CloneAtTime(t, "clone", storedDatabaseName, time.Now()).Connect(t, 0)
 	for query, expected := range expectedStoredValues {
 		require.Equal(t, expected, harness.QueryValue[string](t, clone, query), query)

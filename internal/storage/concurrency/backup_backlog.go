@@ -12,7 +12,7 @@ import (
 
 const (
 	// backlogPartSize is the precision of a backlog's size.
-	backlogPartSize = 256 << 10
+	backlogPartSize = 64 << 10
 	// maxQueuedUploadSize is the size up to which the uploads of a node are sequential. Larger ones share the link.
 	maxQueuedUploadSize = 4 << 20
 	// maxExportRate is the bytes per second at which the changes of one database are assumed to be read and compressed.
@@ -27,8 +27,8 @@ type backupBacklog struct {
 	firstVersion kv.Version
 	// stagedVersion is that of the last staged commit, whose export awaits the resolution of its intents.
 	stagedVersion kv.Version
-	// neighborSize is the last result of nodeBacklog.updateSize.
-	neighborSize int
+	// neighborSize and smallNeighborSize are the last results of nodeBacklog.updateSize.
+	neighborSize, smallNeighborSize int
 	backupExcess
 	// readVersion was the applied version at readTime, the last read of the change log. The store has every commit that was
 	// acknowledged before uploadedTime, which can be a whole round later than message.BackupState.PendingTime.
@@ -141,7 +141,7 @@ func (a *attempt) estimateUploadDurationLocked(size int) time.Duration {
 }
 
 func (a *attempt) updateNodeBacklogLocked() {
-	a.view.backlog.neighborSize = a.server.backlog.updateSize(a.tenant.prefix, a.view.leader, a.view.backlog.size)
+	a.view.backlog.neighborSize, a.view.backlog.smallNeighborSize = a.server.backlog.updateSize(a.tenant.prefix, a.view.leader, a.view.backlog.size)
 }
 
 // nodeBacklog holds the backlogs above backlogPartSize, which compete for a node's link to the store.
@@ -156,22 +156,25 @@ type databaseBacklog struct {
 }
 
 // updateSize sets the backlog of one database, and returns the bytes of the others that the link carries until that is uploaded.
-func (n *nodeBacklog) updateSize(prefix []byte, home *leader, size int) (neighborSize int) {
+// smallNeighborSize counts only the backlogs up to maxSmallBacklogSize.
+func (n *nodeBacklog) updateSize(prefix []byte, home *leader, size int) (neighborSize, smallNeighborSize int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	delete(n.byPrefix, string(prefix))
 	if size <= backlogPartSize {
-		return 0
+		return 0, 0
 	} else if n.byPrefix == nil {
 		n.byPrefix = map[string]databaseBacklog{}
 	}
 	for neighborPrefix, neighbor := range n.byPrefix {
 		if neighbor.leader.isStopped.Load() {
 			delete(n.byPrefix, neighborPrefix)
-		} else {
-			neighborSize += min(neighbor.size, max(size, maxQueuedUploadSize))
+			continue
+		} else if neighbor.size <= maxSmallBacklogSize {
+			smallNeighborSize += neighbor.size
 		}
+		neighborSize += min(neighbor.size, max(size, maxQueuedUploadSize))
 	}
 	n.byPrefix[string(prefix)] = databaseBacklog{leader: home, size: size}
-	return neighborSize
+	return neighborSize, smallNeighborSize
 }

@@ -24,6 +24,8 @@ const (
 	maxHeldBackupLag = 2 * time.Minute
 	// A commit of up to maxSmallCommitSize in a backlog of up to maxSmallBacklogSize is no cause of a lag, and is exempt.
 	maxSmallCommitSize, maxSmallBacklogSize = 256 << 10, 1 << 20
+	// intentResolutionDuration is expected between the decision of a staged commit and the start of its export.
+	intentResolutionDuration = time.Second
 	// unknownCommitSize is never exempt.
 	unknownCommitSize = math.MaxInt
 	// maxUsualDecisionDelay is the time from its version after which an undecided commit is a cause of its database's lag.
@@ -56,7 +58,8 @@ func (a *attempt) forecastBackupLocked(commitSize int) (forecast backupForecast)
 		}
 	}
 	isInherited := backlog.firstVersion == 0 || state.PendingVersion < backlog.firstVersion
-	hasUnmeasuredWork := state.PendingVersion != 0 && (backlog.stagedVersion >= state.PendingVersion || isInherited && home.usage.StorageBytes > maxSmallBacklogSize)
+	hasStagedCommit := state.PendingVersion != 0 && backlog.stagedVersion >= state.PendingVersion
+	hasUnmeasuredWork := hasStagedCommit || state.PendingVersion != 0 && isInherited && home.usage.StorageBytes > maxSmallBacklogSize
 	isExempt := commitSize <= maxSmallCommitSize && size <= maxSmallBacklogSize && !isUnbounded && !hasUnmeasuredWork && undecidedAge <= maxUsualDecisionDelay
 	if isExempt && size <= backlogPartSize {
 		return forecast
@@ -68,8 +71,13 @@ func (a *attempt) forecastBackupLocked(commitSize int) (forecast backupForecast)
 	}
 	uploadDuration := a.estimateUploadDurationLocked(size)
 	forecast.lag = time.Duration(max(0, now-forecast.pendingTime)) * time.Microsecond
-	forecast.isLate = isUnbounded || !isExempt && forecast.lag+uploadAttemptCount*uploadDuration > maxBackupLag
 	forecast.isUrgent = isUnbounded || uploadDuration > maxDeferredUploadDuration
+	if register, isRegister := a.request.Body.(*message.Register); hasStagedCommit || isRegister && register.IsStaged {
+		uploadDuration += intentResolutionDuration
+	}
+	// Small backlogs that exceed the link together are a cause of their lag.
+	isExempt = isExempt && float64(uploadAttemptCount*backlog.smallNeighborSize) <= maxBackupLag.Seconds()*float64(listener.GetUploadRate())
+	forecast.isLate = isUnbounded || !isExempt && forecast.lag+uploadAttemptCount*uploadDuration > maxBackupLag
 	return forecast
 }
 
