@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,13 +16,15 @@ import (
 // A damaged table is patched in these steps. Until the last one, a read of the damage fails its checksum.
 //
 //  1. The engine locates the damage.
-//  2. For each replica that it overlaps, a peer confirms an intact replica that has applied as much. A node confirms none of its
-//     own damaged replicas, so the last node to find damage in a range keeps its copy, and serves what is readable.
-//  3. Those replicas are quarantined, and the engine is flushed.
+//  2. For each replica that it overlaps, a peer sends a spanCopy. Failing that, a peer confirms an intact replica that has applied as much. A
+//     node confirms none of its own damaged replicas, so the last node to find damage in a range keeps its copy, and serves what is readable.
+//  3. One batch deletes the damaged spans, writes the copies and quarantines the other replicas, and the engine is flushed.
 //  4. The engine overwrites the damage, after which compactions and snapshots can replace its keys.
 
 const (
-	intactQueryIntervalTicks = 3
+	sourceQueryIntervalTicks = 3
+	// spanCopyTimeoutTicks precede the queries that make peers read whole replicas.
+	spanCopyTimeoutTicks = 6
 	// inspectionIntervalTicks bounds the reads of a table that stays damaged.
 	inspectionIntervalTicks = 600
 )
@@ -29,19 +32,22 @@ const (
 // damageTracker is the state of steps 1 to 4.
 type damageTracker struct {
 	damages []*engine.Damage
-	// inspectionID identifies the inspection that found damages, and confirmedRangeIDs holds the peers' answers since.
-	inspectionID      uint64
-	inspectionTick    int
-	confirmedRangeIDs map[kv.RangeID]bool
+	// inspectionID identifies the inspection that found damages, and the maps hold the peers' answers since.
+	inspectionID            uint64
+	inspectionTick          int
+	spanCopies              map[kv.RangeID]*spanCopy
+	confirmedBoundsVersions map[kv.RangeID]uint64
 	// No snapshot is installed while isPatching, because that would end a quarantine before its keys change.
 	isInspecting, isPatching bool
 }
 
 // replicaReference is the payload of the records of repairs.
 type replicaReference struct {
-	RangeID      kv.RangeID `json:"range_id"`
-	AppliedIndex uint64     `json:"applied_index,omitempty"`
-	InspectionID uint64     `json:"inspection_id,omitempty"`
+	RangeID       kv.RangeID  `json:"range_id"`
+	AppliedIndex  uint64      `json:"applied_index,omitempty"`
+	BoundsVersion uint64      `json:"bounds_version,omitempty"`
+	StoredSpans   []keys.Span `json:"stored_spans,omitempty"`
+	InspectionID  uint64      `json:"inspection_id,omitempty"`
 }
 
 func (s *Store) sendReplicaReference(to kv.NodeID, kind byte, reference replicaReference) {
@@ -95,7 +101,7 @@ func (s *Store) tickDamage() {
 	isInstalling := slices.ContainsFunc(s.incomingSnapshots, func(incoming *incomingSnapshot) bool { return incoming.plan != nil })
 	for _, damage := range tracker.damages {
 		affected := slices.DeleteFunc(s.directory.byStartKey.Values(), func(r *replica) bool { return !isDamagedBy(r, damage) })
-		if s.confirmIntactPeers(affected) && !isInstalling {
+		if s.collectSources(affected) && !isInstalling {
 			s.startPatch(damage, affected)
 			return
 		}
@@ -109,56 +115,75 @@ func (s *Store) startInspection() {
 		damages, err = s.config.Engine.LocateDamage()
 		return err
 	}, func() {
-		s.damage = damageTracker{damages: damages, inspectionID: s.random.Uint64(), inspectionTick: s.tickCount, confirmedRangeIDs: map[kv.RangeID]bool{}}
+		s.damage = damageTracker{
+			damages: damages, inspectionID: s.random.Uint64(), inspectionTick: s.tickCount,
+			spanCopies: map[kv.RangeID]*spanCopy{}, confirmedBoundsVersions: map[kv.RangeID]uint64{},
+		}
 		var spans []keys.Span
 		for _, damage := range damages {
 			spans = append(spans, damage.ListClusterSpans()...)
-			s.config.Logger.Error("a table is corrupt, and is repaired once peers have intact replicas of its ranges; check the disk", "path", damage.Path)
+			s.config.Logger.Error("a table is corrupt, and is repaired once peers can read its keys; check the disk", "path", damage.Path)
 		}
 		s.damagedSpans.Store(&spans)
 	})
 }
 
-// confirmIntactPeers reports whether step 2 is complete, and otherwise asks the peers.
-func (s *Store) confirmIntactPeers(affected []*replica) bool {
+// collectSources reports whether step 2 is complete, and otherwise asks the peers.
+func (s *Store) collectSources(affected []*replica) bool {
 	tracker, isComplete := &s.damage, true
+	tickCount := s.tickCount - tracker.inspectionTick
 	for _, r := range affected {
-		if tracker.confirmedRangeIDs[r.rangeID] {
+		if version, isConfirmed := tracker.confirmedBoundsVersions[r.rangeID]; isConfirmed && version == r.boundsVersion || s.findSpanCopy(r) != nil {
 			continue
 		}
 		isComplete = false
 		for _, member := range listVoters(r.descriptor) {
-			if member.ReplicaID != r.id && (s.tickCount-tracker.inspectionTick)%intactQueryIntervalTicks == 1 {
-				s.sendReplicaReference(member.NodeID, intactQueryRecord, replicaReference{r.rangeID, r.appliedIndex, tracker.inspectionID})
+			if member.ReplicaID == r.id || tickCount%sourceQueryIntervalTicks != 1 {
+				continue
 			}
+			query := replicaReference{RangeID: r.rangeID, AppliedIndex: r.appliedIndex, BoundsVersion: r.boundsVersion, InspectionID: tracker.inspectionID}
+			if tickCount > spanCopyTimeoutTicks {
+				s.sendReplicaReference(member.NodeID, intactQueryRecord, query)
+			}
+			for _, damage := range tracker.damages {
+				query.StoredSpans = append(query.StoredSpans, damage.Spans...)
+			}
+			s.sendReplicaReference(member.NodeID, spanCopyQueryRecord, query)
 		}
 	}
 	return isComplete
 }
 
-// answerIntactQuery compares the end of the log, because a follower defers its application.
-func (s *Store) answerIntactQuery(from kv.NodeID, payload *codec.Decoder) {
-	query := readReplicaReference(payload)
-	r := s.directory.byID[query.RangeID]
-	if r == nil || !r.isInitialized() || r.isQuarantined || r.pendingTombstone != 0 || s.isSuspended(r) || r.log.GetLastIndex() < query.AppliedIndex {
-		return
-	}
-	if !s.IsDamaged(r.descriptor.Span) {
-		s.sendReplicaReference(from, intactAnswerRecord, query)
+func (s *Store) handleIntactAnswer(payload *codec.Decoder) {
+	if answer := readReplicaReference(payload); len(s.damage.damages) > 0 && answer.InspectionID == s.damage.inspectionID {
+		s.damage.confirmedBoundsVersions[answer.RangeID] = answer.BoundsVersion
 	}
 }
 
-func (s *Store) handleIntactAnswer(payload *codec.Decoder) {
-	if answer := readReplicaReference(payload); len(s.damage.damages) > 0 && answer.InspectionID == s.damage.inspectionID {
-		s.damage.confirmedRangeIDs[answer.RangeID] = true
+// addRepair is step 3. Without the deletion, the patch would uncover the keys that the corrupt blocks have deleted, also where
+// the block cache hides them from a snapshot's installation, and outside every replica.
+func (s *Store) addRepair(damage *engine.Damage, affected []*replica) (err error) {
+	for _, stored := range damage.Spans {
+		err = errors.Join(err, s.applier.batch.DeleteRange(stored.Start, stored.End, nil))
 	}
+	for _, r := range affected {
+		if source := s.findSpanCopy(r); source != nil {
+			// An iterator that is open already would read the patch without this batch.
+			s.abandonLeadership(r)
+			err = errors.Join(err, s.addSpanCopy(r, source))
+		} else {
+			err = errors.Join(err, s.quarantineReplica(r))
+		}
+	}
+	return err
 }
 
 func (s *Store) startPatch(damage *engine.Damage, affected []*replica) {
 	s.applyBulkTasks()
 	s.commitBatch()
-	for _, r := range affected {
-		s.checkError(s.quarantineReplica(r))
+	if s.isHalted.Load() || !s.checkError(s.addRepair(damage, affected)) {
+		s.applier.batch.Reset()
+		return
 	}
 	s.commitBatch()
 	s.damage.isPatching = true

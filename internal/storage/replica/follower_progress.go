@@ -75,10 +75,14 @@ func (s *Store) getRetainedIndex(group *raftlog.Group) (retainedIndex uint64) {
 		return index + 1
 	}
 	r := s.directory.byID[group.GetID().RangeID]
-	if r == nil || r.log != group || !r.isLeader() {
+	if r == nil || r.log != group || !r.isLeader() && !r.isQuarantined {
 		return 0
 	}
 	firstIndex, _ := group.FirstIndex()
+	// A quarantined replica sends no snapshot, so an intact one that lags can catch up only from its log.
+	if r.isQuarantined {
+		return firstIndex
+	}
 	retain := func(index uint64) {
 		if index >= firstIndex && (retainedIndex == 0 || index < retainedIndex) {
 			retainedIndex = index

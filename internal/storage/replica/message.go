@@ -42,6 +42,9 @@ const (
 	intactQueryRecord
 	intactAnswerRecord
 	repairRequestRecord
+	spanCopyQueryRecord
+
+	spanCopyRecord
 )
 
 func (s *Store) handleBatch(batch receivedBatch) {
@@ -103,7 +106,11 @@ func (s *Store) handleRecord(from kv.NodeID, kind byte, payload *codec.Decoder, 
 			incoming.lastHeardTick = s.tickCount
 		}
 	case intactQueryRecord:
-		s.answerIntactQuery(from, payload)
+		s.queueSourceQuery(&s.intactQueries, sourceQuery{readReplicaReference(payload), from}, s.newIntactReader)
+	case spanCopyQueryRecord:
+		s.queueSourceQuery(&s.spanCopyQueries, sourceQuery{readReplicaReference(payload), from}, s.newSpanCopyReader)
+	case spanCopyRecord:
+		s.handleSpanCopy(payload)
 	case intactAnswerRecord:
 		s.handleIntactAnswer(payload)
 	case repairRequestRecord:

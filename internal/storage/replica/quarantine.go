@@ -45,6 +45,13 @@ func (s *Store) quarantineReplica(r *replica) error {
 		s.config.Logger.Error("quarantining a corrupt replica until a snapshot replaces it", "range_id", r.rangeID)
 	}
 	r.isQuarantined = true
+	s.abandonLeadership(r)
+	s.publishStatus(r)
+	return addWrites(s.applier.batch, []localWrite{makeQuarantineWrite(r.rangeID, true)})
+}
+
+// abandonLeadership ends r's leadership and operation, if any. Unless r is quarantined, it starts another once it has settled.
+func (s *Store) abandonLeadership(r *replica) {
 	if r.leadership != nil {
 		r.abandonedEntryCount += len(r.leadership.entrySizes)
 		s.stopLeadership(r)
@@ -54,8 +61,6 @@ func (s *Store) quarantineReplica(r *replica) error {
 		operation.done(ErrNotLeader)
 	}
 	s.activateReplica(r)
-	s.publishStatus(r)
-	return addWrites(s.applier.batch, []localWrite{makeQuarantineWrite(r.rangeID, true)})
 }
 
 // quarantineIfCorrupt takes the error of a read that an entry needs. The log must advance even if that read cannot succeed.
@@ -108,10 +113,14 @@ func (s *Store) tickQuarantine(r *replica) {
 }
 
 // canRewindTo reports whether r, which keeps applying while it receives a snapshot, can install state and apply the later entries
-// again. An entry that has changed the range's structure must not be repeated.
+// again.
 func (r *replica) canRewindTo(state *rangeState) bool {
-	return state.appliedIndex >= r.appliedIndex ||
-		r.log.HasEntry(state.appliedIndex, state.appliedTerm) && bytes.Equal(state.appendStructure(nil), r.appendStructure(nil))
+	return state.appliedIndex >= r.appliedIndex || r.canReplayFrom(state)
+}
+
+// canReplayFrom is false after an entry that has changed the range's structure, which must not be repeated.
+func (r *replica) canReplayFrom(state *rangeState) bool {
+	return r.log.HasEntry(state.appliedIndex, state.appliedTerm) && bytes.Equal(state.appendStructure(nil), r.appendStructure(nil))
 }
 
 // getRewindIndex returns the index of the snapshot that a quarantined replica is receiving, or zero.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/baltra/baltradb/internal/codec"
@@ -38,8 +39,21 @@ func (s *Store) Split(rangeID kv.RangeID, key []byte, rightID kv.RangeID, sizes 
 		if change := max(0, r.leadership.proposedSizeBytes) - sizes.RangeBytes; sizes.MaxChangeBytes > 0 && max(change, -change) > sizes.MaxChangeBytes {
 			return ErrSizeChanged
 		}
+		if err := s.checkSplitReads(r, key); pebble.IsCorruptionError(err) {
+			return err
+		}
 		return s.proposeBarrier(r, entry)
 	}))
+}
+
+// checkSplitReads makes the reads of applySplit, which would quarantine even a range's last copy.
+func (s *Store) checkSplitReads(r *replica, key []byte) error {
+	var discarded pebble.Batch
+	if _, err := s.config.Application.SplitData(keys.Span{Start: r.descriptor.Span.Start, End: key}, r.applicationState, &discarded); err != nil {
+		return err
+	}
+	_, err := s.countDatabases(keys.Span{Start: key, End: r.descriptor.Span.End})
+	return err
 }
 
 func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {

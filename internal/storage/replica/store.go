@@ -75,6 +75,8 @@ type Store struct {
 	peers       peerTable
 	slowness    slownessMonitor
 	damage      damageTracker
+
+	intactQueries, spanCopyQueries sourceQueue
 	// patchCount increases before each patch of a table.
 	patchCount atomic.Int64
 	// damagedSpans holds the cluster keys of damage.damages, for any goroutine.

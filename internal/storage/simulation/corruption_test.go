@@ -50,14 +50,18 @@ func (n *node) corruptTable(space keys.Space, pattern []byte) {
 	levels, err := n.engine.DB.SSTables(pebble.WithKeyRangeFilter(space[:], keys.MakePrefixEnd(space[:])))
 	require.NoError(n.cluster.t, err)
 	for _, table := range slices.Concat(levels...) {
-		path := fmt.Sprintf("/engine/%s.sst", table.BackingSSTNum)
-		data, _ := n.memory.UnsafeGetFileDataBuffer(path) // A compaction may have removed the table.
-		if offset := bytes.Index(data, pattern); offset >= 0 {
-			file, err := n.memory.OpenReadWrite(path, "")
-			require.NoError(n.cluster.t, err)
-			_, err = file.WriteAt([]byte{data[offset] ^ 1}, int64(offset))
-			require.NoError(n.cluster.t, errors.Join(err, file.Sync(), file.Close()))
-		}
+		n.flipBit(table, pattern)
+	}
+}
+
+func (n *node) flipBit(table pebble.SSTableInfo, pattern []byte) {
+	path := fmt.Sprintf("/engine/%s.sst", table.BackingSSTNum)
+	data, _ := n.memory.UnsafeGetFileDataBuffer(path) // A compaction may have removed the table.
+	if offset := bytes.Index(data, pattern); offset >= 0 {
+		file, err := n.memory.OpenReadWrite(path, "")
+		require.NoError(n.cluster.t, err)
+		_, err = file.WriteAt([]byte{data[offset] ^ 1}, int64(offset))
+		require.NoError(n.cluster.t, errors.Join(err, file.Sync(), file.Close()))
 	}
 }
 
@@ -158,8 +162,10 @@ func TestRemovalThatReadsCorruptionDeletesTheRows(t *testing.T) {
 func TestInstallationThatReadsCorruptionIsRepeated(t *testing.T) {
 	c := newFilledCluster(t, 3)
 	corrupt := c.nodes[2]
+	c.blockSpanCopies()
 	corrupt.corruptTable(keys.HeaderSpace, nil)
 	corrupt.corruptAndReadRow(corruptRowIndex)
+	c.waitForPatch(corrupt)
 	c.checkRepair()
 	require.EqualValues(t, 2, corrupt.store.GetPatchCount())
 }
@@ -236,8 +242,16 @@ func TestForcedRecoveryRefusesAQuarantinedReplica(t *testing.T) {
 	require.ErrorContains(t, result, "corrupt")
 }
 
-// Node 1 keeps corrupting one row, amid the faults and range operations of TestRandomReplication. Those can leave a range with
-// two voters, so a second such node would corrupt last copies.
+// blockSpanCopies makes every repair use a quarantine and a snapshot, until removeFaults.
+func (c *counterCluster) blockSpanCopies() {
+	c.filter = func(route link, class replica.MessageClass) bool {
+		n := c.findNode(route.to)
+		return class != replica.BulkClass || !n.isRunning() || !n.engine.HasSuspectTables()
+	}
+}
+
+// Nodes 1 and 2 each keep corrupting one row, amid the faults and range operations of TestRandomReplication. Those can leave them as a
+// range's only voters, so the rows differ.
 func TestRandomCorruption(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, isRunning := newFilledCluster(t, randomNodeCount), true
@@ -245,14 +259,20 @@ func TestRandomCorruption(t *testing.T) {
 		c.runClient(c.drawMilliseconds(20, 200), &isRunning)
 		c.runRandomOperations(func() []byte { return makeCounterKey(c.random.IntN(3)) }, &isRunning)
 		c.runRandomFaults(&isRunning)
+		if seed%2 == 0 {
+			c.blockSpanCopies()
+		}
+		rowIndexes := []int{corruptRowIndex - 9, corruptRowIndex + 9}
 		c.repeat(50*time.Millisecond, func() bool {
 			for _, n := range c.listRunningNodes() {
-				if isRunning && n.id == 1 && c.drawBool(0.03) {
+				if isRunning && n.id <= 2 && c.drawBool(0.03) {
 					require.NoError(t, n.engine.Flush())
-					n.corruptRow(corruptRowIndex)
+					n.corruptRow(rowIndexes[n.id-1])
 				}
-				if err := n.readRow(corruptRowIndex); n.findLeadership(0) != nil && !engine.IsDiskFailure(err) {
-					require.NoError(t, err)
+				for _, index := range rowIndexes {
+					if err := n.readRow(index); n.findLeadership(0) != nil && !engine.IsDiskFailure(err) {
+						require.NoError(t, err)
+					}
 				}
 			}
 			return isRunning
@@ -261,9 +281,11 @@ func TestRandomCorruption(t *testing.T) {
 		isRunning = false
 		c.removeFaults()
 		// The cache may have hidden a corrupt block.
-		c.nodes[0].crash()
-		c.nodes[0].start()
-		_ = c.nodes[0].readRow(corruptRowIndex)
+		for index, n := range c.nodes[:2] {
+			n.crash()
+			n.start()
+			_ = n.readRow(rowIndexes[index])
+		}
 		c.runFor(5 * time.Second)
 		c.checkRepair()
 	})
@@ -271,9 +293,15 @@ func TestRandomCorruption(t *testing.T) {
 
 // The replica applies entries beyond the snapshot's index while it receives that snapshot.
 func TestRepairUnderWritesAndCrashes(t *testing.T) {
+	t.Run("snapshot", func(t *testing.T) { runRepairsWithCrashes(t, (*counterCluster).blockSpanCopies) })
+	t.Run("span copy", func(t *testing.T) { runRepairsWithCrashes(t, func(*counterCluster) {}) })
+}
+
+func runRepairsWithCrashes(t *testing.T, configureNetwork func(*counterCluster)) {
 	for crashDelay := time.Duration(0); crashDelay < 1500*time.Millisecond; crashDelay += 110 * time.Millisecond {
 		c, isRunning := newFilledCluster(t, 3), true
 		corrupt := c.nodes[0]
+		configureNetwork(c)
 		c.runClient(10*time.Millisecond, &isRunning)
 		corrupt.corruptAndReadRow(corruptRowIndex)
 		c.runFor(crashDelay)
